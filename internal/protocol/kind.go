@@ -1,0 +1,121 @@
+package protocol
+
+// Version is the version of every message between nodes. Links compare it when
+// they open.
+const Version = 1
+
+// MaxFrameBytes bounds one message.
+const MaxFrameBytes = 16 << 20
+
+// A Kind is the first byte of a frame, and says what the rest is.
+type Kind uint8
+
+// The kinds of frame.
+const (
+	// Between the replicas of one group. Package replica owns the bodies of the first three.
+	KindRaftUrgent Kind = iota + 1 // votes, heartbeats, acknowledgements
+	KindRaftLog                    // entries
+	KindRaftBulk                   // checkpoints in transfer
+	KindRelay
+
+	KindProbe
+	KindLeading
+
+	KindSubmit
+	KindAsk
+	KindAnswers
+
+	KindOrders
+	KindVotes
+
+	KindLookup
+	KindCoins
+
+	KindAuditBegin
+	KindAuditBegun
+	KindAuditEnd
+	KindAuditMark
+	KindTallyAsk
+	KindTallied
+	KindViewAsk
+	KindView
+	KindSupplyAsk
+	KindSupply
+
+	kindCount
+)
+
+// A Lane is the service that a frame needs from the network. Frames in one lane
+// never wait behind those in another.
+type Lane uint8
+
+// No lane promises delivery.
+const (
+	Urgent  Lane = iota // small, and worth sending twice
+	Ordered             // slow to recover from if reordered
+	Loose               // may overtake one another freely
+	Bulk                // large, and in no hurry
+	Lanes   = iota
+)
+
+// A roles value is a set of roles.
+type roles uint8
+
+const (
+	validators   roles = 1 << Validator
+	coordinators roles = 1 << Coordinator
+	shards       roles = 1 << Shard
+	ownGroup     roles = 1 // the other replicas of the sender's group
+)
+
+var kinds = [kindCount]struct {
+	from, to roles
+	lane     Lane
+}{
+	KindRaftUrgent: {coordinators | shards, ownGroup, Urgent},
+	KindRaftLog:    {coordinators | shards, ownGroup, Ordered},
+	KindRaftBulk:   {coordinators | shards, ownGroup, Bulk},
+	KindRelay:      {coordinators | shards, ownGroup, Loose},
+	KindProbe:      {validators | coordinators, coordinators | shards, Urgent},
+	KindLeading:    {coordinators | shards, validators | coordinators, Urgent},
+	KindSubmit:     {validators, coordinators, Loose},
+	KindAsk:        {validators, coordinators, Loose},
+	KindAnswers:    {coordinators, validators, Loose},
+	KindOrders:     {coordinators, shards, Loose},
+	KindVotes:      {shards, coordinators, Loose},
+	KindLookup:     {validators, shards, Loose},
+	KindCoins:      {shards, validators, Loose},
+	KindAuditBegin: {validators, coordinators, Urgent},
+	KindAuditBegun: {coordinators, validators, Urgent},
+	KindAuditEnd:   {validators, coordinators, Urgent},
+	KindAuditMark:  {coordinators, shards, Urgent},
+	KindTallyAsk:   {validators, validators, Urgent},
+	KindTallied:    {validators, validators, Urgent},
+	KindViewAsk:    {validators, shards, Loose},
+	KindView:       {shards, validators, Bulk},
+	KindSupplyAsk:  {validators, coordinators, Urgent},
+	KindSupply:     {coordinators, validators, Urgent},
+}
+
+// KindOf returns a frame's kind, or 0, which nobody may send, if it has none.
+func KindOf(frame []byte) Kind {
+	if len(frame) == 0 || Kind(frame[0]) >= kindCount {
+		return 0
+	}
+	return Kind(frame[0])
+}
+
+// Lane returns the lane in which frames of this kind travel.
+func (k Kind) Lane() Lane { return kinds[k].lane }
+
+// Allowed reports whether one node may send this kind of frame to another.
+func (k Kind) Allowed(from, to Node) bool {
+	rule := kinds[k]
+	if rule.from&(1<<from.Role) == 0 {
+		return false
+	}
+	if rule.to == ownGroup {
+		return from.At(to.Site) == to && from != to
+	}
+	return rule.to&(1<<to.Role) != 0
+}

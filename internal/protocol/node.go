@@ -1,0 +1,149 @@
+// Package protocol names the nodes of a cluster and defines the messages
+// between them.
+//
+// Any message may be lost, late, repeated or reordered, and is harmless when it
+// is. Each kind of message is accepted from one role only; see [Kind.Allowed].
+package protocol
+
+import (
+	"encoding/binary"
+	"fmt"
+	"strconv"
+	"strings"
+)
+
+// Sites is the number of data centres. Every group has one replica in each.
+const Sites = 5
+
+// Majority is the number of sites that a group needs to make progress.
+const Majority = Sites/2 + 1
+
+// A Site is a data centre, numbered from 0 and written "a" to "e".
+type Site uint8
+
+func (s Site) String() string { return string(rune('a' + s)) }
+
+// ParseSite is the inverse of [Site.String].
+func ParseSite(name string) (Site, error) {
+	if len(name) != 1 || name[0] < 'a' || name[0] >= 'a'+Sites {
+		return 0, fmt.Errorf("%q is not a site: use a letter from a to e", name)
+	}
+	return Site(name[0] - 'a'), nil
+}
+
+// A Role is what a certificate entitles its holder to do.
+type Role uint8
+
+// The first three roles are nodes. The rest are the cluster's callers.
+const (
+	Validator Role = iota + 1
+	Coordinator
+	Shard
+	Provider
+	Auditor
+	Operator
+)
+
+var roleNames = [...]string{"nobody", "validator", "coordinator", "shard", "provider", "auditor", "operator"}
+
+func (r Role) String() string {
+	if int(r) >= len(roleNames) {
+		return roleNames[0]
+	}
+	return roleNames[r]
+}
+
+// ParseRole is the inverse of [Role.String].
+func ParseRole(name string) (Role, error) {
+	for r := Validator; r <= Operator; r++ {
+		if r.String() == name {
+			return r, nil
+		}
+	}
+	return 0, fmt.Errorf("%q is not a role: use one of %s", name, strings.Join(roleNames[1:], ", "))
+}
+
+// A Node is one process, written like "shard-3-b". Validators share no state,
+// so a validator's Group only tells it from the others of its site.
+type Node struct {
+	Role  Role
+	Group uint16
+	Site  Site
+}
+
+func (n Node) String() string { return fmt.Sprintf("%s-%d-%s", n.Role, n.Group, n.Site) }
+
+// At returns the member of n's group at another site.
+func (n Node) At(site Site) Node { return Node{n.Role, n.Group, site} }
+
+// ParseNode is the inverse of [Node.String].
+func ParseNode(name string) (Node, error) {
+	if parts := strings.Split(name, "-"); len(parts) == 3 {
+		role, roleErr := ParseRole(parts[0])
+		group, groupErr := strconv.ParseUint(parts[1], 10, 16)
+		site, siteErr := ParseSite(parts[2])
+		if roleErr == nil && groupErr == nil && siteErr == nil && role <= Shard {
+			return Node{role, uint16(group), site}, nil
+		}
+	}
+	return Node{}, fmt.Errorf("%q is not a node: write role-number-site, like shard-0-a", name)
+}
+
+// MarshalText implements [encoding.TextMarshaler].
+func (n Node) MarshalText() ([]byte, error) { return []byte(n.String()), nil }
+
+// UnmarshalText implements [encoding.TextUnmarshaler].
+func (n *Node) UnmarshalText(text []byte) (err error) {
+	*n, err = ParseNode(string(text))
+	return err
+}
+
+// LayoutVersion names the maps in [Layout.ShardOf] and [Layout.HomeOf].
+const LayoutVersion = 1
+
+// A Layout is the shape of a cluster. All but Validators is fixed in genesis.
+type Layout struct {
+	Validators   int // at each site
+	Coordinators int // groups
+	Shards       int // groups
+	PartBits     int // a shard keeps, saves and audits its coins in 1<<PartBits parts
+}
+
+// Groups returns how many nodes of a role each site has.
+func (l Layout) Groups(role Role) int {
+	switch role {
+	case Validator:
+		return l.Validators
+	case Coordinator:
+		return l.Coordinators
+	case Shard:
+		return l.Shards
+	}
+	return 0
+}
+
+// Has reports whether n is a node of the cluster.
+func (l Layout) Has(n Node) bool { return n.Site < Sites && int(n.Group) < l.Groups(n.Role) }
+
+// Nodes lists the nodes that have one of the roles.
+func (l Layout) Nodes(roles ...Role) []Node {
+	var nodes []Node
+	for _, role := range roles {
+		for group := range l.Groups(role) {
+			for site := range Site(Sites) {
+				nodes = append(nodes, Node{role, uint16(group), site})
+			}
+		}
+	}
+	return nodes
+}
+
+// ShardOf returns the shard that holds a coin.
+func (l Layout) ShardOf(h *Hash) uint16 { return spread(h[:4], l.Shards) }
+
+// HomeOf returns the coordinator group in whose log every copy of a payment meets.
+func (l Layout) HomeOf(t *Tag) uint16 { return spread(t[:4], l.Coordinators) }
+
+func spread(random []byte, n int) uint16 {
+	return uint16(uint64(binary.BigEndian.Uint32(random)) * uint64(n) >> 32)
+}
