@@ -1,0 +1,33 @@
+// Package cli holds the commands of the kestrel program.
+package cli
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// Root returns the kestrel command.
+func Root() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "kestrel",
+		Short: "The settlement core of a retail digital cash",
+	}
+	return root
+}
+
+// Main runs a command until it ends or is interrupted, and exits.
+func Main(root *cobra.Command) {
+	root.SilenceUsage, root.SilenceErrors = true, true
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := root.ExecuteContext(ctx)
+	stop()
+	if err != nil {
+		fmt.Fprintf(os.Stderr, "%s: %v\n", root.Name(), err)
+		os.Exit(1)
+	}
+}
