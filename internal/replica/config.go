@@ -1,0 +1,61 @@
+package replica
+
+import (
+	"cmp"
+	"log/slog"
+
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/storage"
+)
+
+// A Machine is the state that a group replicates. Its methods run on the node's
+// goroutine.
+type Machine interface {
+	// Apply takes the next committed entry, which it may keep but not change.
+	Apply(entry []byte)
+	// Lead says that this replica leads, and has applied an entry of this term.
+	Lead(term uint64)
+	// Follow ends what Lead began. Entries proposed in between may still commit.
+	Follow()
+	// Digest is the same on every replica that has applied the same entries.
+	Digest() uint64
+	// Save captures the state as it is now.
+	Save() storage.Save
+	Close()
+}
+
+// A Config says which replica this is and what it replicates.
+type Config struct {
+	Self    protocol.Node
+	Genesis [32]byte
+	// Ranking lists the sites, the preferred leader first.
+	Ranking [protocol.Sites]protocol.Site
+	// Load builds a machine from a checkpoint, off the node's goroutine. Any
+	// earlier machine has been closed.
+	Load func(storage.Checkpoint) (Machine, error)
+	// Loaded announces the machine that Load built, or nil once it is closed.
+	Loaded func(Machine)
+	Log    *slog.Logger
+	Limits Limits
+}
+
+// Limits bound what a replica uses. Zero means the default, which suits production.
+type Limits struct {
+	TailBytes              int // of applied entries kept in memory
+	LogBytes               int // of log kept on disk for followers that lag
+	SegmentBytes           int // in one file of the log
+	CheckpointBytes        int // of entries applied between checkpoints
+	ChunkBytes             int // in one frame of a transfer, or of entries
+	TransferBytesPerSecond int // at which a checkpoint is fetched
+}
+
+func (l Limits) withDefaults() Limits {
+	return Limits{
+		TailBytes:              cmp.Or(l.TailBytes, 16<<20),
+		LogBytes:               cmp.Or(l.LogBytes, 512<<20),
+		SegmentBytes:           cmp.Or(l.SegmentBytes, 16<<20),
+		CheckpointBytes:        cmp.Or(l.CheckpointBytes, 16<<20),
+		ChunkBytes:             cmp.Or(l.ChunkBytes, 512<<10),
+		TransferBytesPerSecond: cmp.Or(l.TransferBytesPerSecond, 60<<20),
+	}
+}

@@ -1,0 +1,110 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+// A Dir is an [FS] on a directory of the operating system. One process at a
+// time may hold it.
+type Dir struct {
+	path string
+	self *os.File // holds the lock
+}
+
+// OpenDir locks a directory, after making it if it is missing.
+func OpenDir(path string) (*Dir, error) {
+	if err := makeDir(path); err != nil {
+		return nil, fmt.Errorf("making the data directory: %w", err)
+	}
+	self, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(self.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		self.Close()
+		if errors.Is(err, unix.EWOULDBLOCK) {
+			return nil, fmt.Errorf("another process is using %s: stop it, or choose another directory", path)
+		}
+		return nil, fmt.Errorf("locking %s: %w", path, err)
+	}
+	return &Dir{path: path, self: self}, nil
+}
+
+// makeDir syncs the parent too: a power cut must not take a whole directory of
+// synced files with it.
+func makeDir(path string) error {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	parent, err := os.Open(filepath.Join(path, ".."))
+	if err != nil {
+		return err
+	}
+	defer parent.Close()
+	return parent.Sync()
+}
+
+// Close releases the lock.
+func (d *Dir) Close() error { return d.self.Close() }
+
+// Create implements [FS].
+func (d *Dir) Create(name string) (File, error) { return d.open(name, os.O_CREATE|os.O_TRUNC) }
+
+// Open implements [FS].
+func (d *Dir) Open(name string) (File, error) { return d.open(name, 0) }
+
+func (d *Dir) open(name string, flags int) (File, error) {
+	file, err := os.OpenFile(d.join(name), os.O_RDWR|flags, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return osFile{file}, nil
+}
+
+// Remove implements [FS].
+func (d *Dir) Remove(name string) error { return os.Remove(d.join(name)) }
+
+// Rename implements [FS].
+func (d *Dir) Rename(from, to string) error { return os.Rename(d.join(from), d.join(to)) }
+
+// List implements [FS]. It leaves out directories, such as lost+found.
+func (d *Dir) List() ([]string, error) {
+	entries, err := os.ReadDir(d.path)
+	var names []string
+	for _, entry := range entries {
+		if !entry.IsDir() {
+			names = append(names, entry.Name())
+		}
+	}
+	return names, err
+}
+
+// Sync implements [FS].
+func (d *Dir) Sync() error { return d.self.Sync() }
+
+// Identity implements [FS] with the file's inode number and its time of birth,
+// since a file system gives the numbers of removed files to new ones.
+func (d *Dir) Identity(name string) (string, error) {
+	identity, err := identify(d.join(name))
+	if err != nil {
+		return "", &os.PathError{Op: "identify", Path: d.join(name), Err: err}
+	}
+	return identity, nil
+}
+
+func (d *Dir) join(name string) string { return filepath.Join(d.path, name) }
+
+type osFile struct{ *os.File }
+
+func (f osFile) Size() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}

@@ -1,0 +1,15 @@
+package storage
+
+import (
+	"fmt"
+
+	"golang.org/x/sys/unix"
+)
+
+func identify(path string) (string, error) {
+	var stat unix.Stat_t
+	if err := unix.Stat(path, &stat); err != nil {
+		return "", err
+	}
+	return fmt.Sprintf("%d born %d.%09d", stat.Ino, stat.Btim.Sec, stat.Btim.Nsec), nil
+}

@@ -1,0 +1,46 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// Sync skips the times of access and change, which nothing reads.
+func (f osFile) Sync() error {
+	for {
+		if err := unix.Fdatasync(int(f.Fd())); !errors.Is(err, unix.EINTR) {
+			return os.NewSyscallError("fdatasync "+f.Name(), err)
+		}
+	}
+}
+
+func identify(path string) (string, error) {
+	var stat unix.Statx_t
+	err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_BTIME, &stat)
+	if err == nil && stat.Mask&unix.STATX_BTIME != 0 {
+		return fmt.Sprintf("%d born %d.%09d", stat.Ino, stat.Btime.Sec, stat.Btime.Nsec), nil
+	}
+	return identifyByGeneration(path)
+}
+
+// getVersion is the ioctl FS_IOC_GETVERSION on 64-bit machines.
+const getVersion = 0x80087601
+
+// identifyByGeneration serves file systems that keep no time of birth. One that
+// keeps no generation either leaves it zero.
+func identifyByGeneration(path string) (string, error) {
+	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return "", err
+	}
+	defer unix.Close(fd)
+	var stat unix.Stat_t
+	if err := unix.Fstat(fd, &stat); err != nil {
+		return "", err
+	}
+	generation, _ := unix.IoctlGetInt(fd, getVersion)
+	return fmt.Sprintf("%d generation %d", stat.Ino, generation), nil
+}
