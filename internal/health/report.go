@@ -1,4 +1,7 @@
 // Package health says how a node is, and from that how the cluster is.
+//
+// A diagnosis is made from the nodes' own reports and nothing else, so it needs
+// no majority: it is most wanted when there is none.
 package health
 
 import (
@@ -15,9 +18,46 @@ type Report struct {
 	ResidentBytes int64         `json:"resident_bytes"`
 	CPUSeconds    float64       `json:"cpu_seconds"`
 
+	Validator   *Validator   `json:"validator,omitempty"`
 	Replica     *Replica     `json:"replica,omitempty"`
 	Coordinator *Coordinator `json:"coordinator,omitempty"`
 	Shard       *Shard       `json:"shard,omitempty"`
+}
+
+// Validator is what one validator has told its callers.
+type Validator struct {
+	// The four answers to submitted payments. Every copy of a payment counts.
+	Confirmed uint64 `json:"confirmed"`
+	Rejected  uint64 `json:"rejected"`
+	Invalid   uint64 `json:"invalid"`
+	TryAgain  uint64 `json:"try_again"`
+
+	Waits      Waits               `json:"waits"`      // from a payment's arrival to its confirmation
+	Queued     int                 `json:"queued"`     // payments and questions waiting for a worker
+	Signatures uint64              `json:"signatures"` // checked, good or bad
+	Providers  map[string]Provider `json:"providers,omitempty"`
+
+	LastAudit       *Audit `json:"last_audit,omitempty"`
+	AuditMismatches uint64 `json:"audit_mismatches"`
+}
+
+// Provider counts one provider's payments and questions at one validator.
+type Provider struct {
+	Received uint64 `json:"received"`
+	Limited  uint64 `json:"limited"` // refused for exceeding the provider's rate
+	Shed     uint64 `json:"shed"`    // refused because the validator was overloaded
+}
+
+// Audit is a finished audit. Its sums are decimal, since they may pass 64 bits.
+type Audit struct {
+	Number   uint64    `json:"number"`
+	At       time.Time `json:"at"`
+	TookMS   int64     `json:"took_ms"`
+	Balanced bool      `json:"balanced"`
+	Unspent  string    `json:"unspent_value"`
+	Minted   string    `json:"minted"`
+	Redeemed string    `json:"redeemed"`
+	Coins    int64     `json:"coins"`
 }
 
 // Replica is a coordinator's or shard's standing in its group.

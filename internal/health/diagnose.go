@@ -1,0 +1,213 @@
+package health
+
+import (
+	"fmt"
+	"slices"
+
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+// A Level says how bad something is.
+type Level string
+
+// The levels, from best to worst.
+const (
+	Healthy  Level = "healthy"
+	Degraded Level = "degraded" // payments settle, but someone should look
+	Critical Level = "critical" // some payments cannot settle, or the money is in question
+)
+
+// A Status is the diagnosis of a whole cluster.
+type Status struct {
+	Level   Level  `json:"level"`
+	Summary string `json:"summary"`
+	// Settling is true when every group has a leader and a majority, and some validator is ready.
+	Settling bool `json:"settling"`
+	// SitesToSpare is how many more sites can be lost, whichever they are, with payments still settling.
+	SitesToSpare int       `json:"sites_to_spare"`
+	Problems     []Problem `json:"problems"` // worst first
+
+	Groups        []Group `json:"groups"`
+	Coins         int64   `json:"coins"`
+	InDoubt       int     `json:"in_doubt"`
+	OldestDoubtMS int64   `json:"oldest_doubt_ms"`
+	LastAudit     *Audit  `json:"last_audit,omitempty"`
+}
+
+// A Problem is something wrong, and what to do about it.
+type Problem struct {
+	Level  Level  `json:"level"`
+	What   string `json:"what"`
+	Remedy string `json:"remedy"`
+}
+
+// A Group is the nodes of one role and number, one in each site.
+type Group struct {
+	Name string `json:"name"`
+	// States holds, by site, a replica's own state or one of those below.
+	States [protocol.Sites]string `json:"states"`
+
+	first   protocol.Node           // the member at site a
+	members [protocol.Sites]*Report // nil where there was no answer
+	leader  *Report
+}
+
+// States that only a view of the whole cluster can tell, and a validator's two.
+const (
+	stateSilent  = "silent"
+	stateLagging = "lagging"
+	stateDeposed = "deposed"
+	stateServing = "serving"
+	stateWaiting = "waiting"
+)
+
+// maxLagEntries is how far a follower may trail its leader and still be counted
+// on: about ten seconds of a busy log, far more than the skew between reports.
+const maxLagEntries = 2000
+
+// Diagnose judges a cluster by the reports of those of its nodes that answered.
+func Diagnose(layout protocol.Layout, reports []Report) Status {
+	s := Status{Groups: arrange(layout, reports), Problems: []Problem{}}
+	s.addUp(reports)
+	s.countSpareSites()
+	s.findProblems(reports)
+	s.conclude()
+	return s
+}
+
+func arrange(layout protocol.Layout, reports []Report) []Group {
+	byNode := make(map[protocol.Node]*Report, len(reports))
+	for i := range reports {
+		byNode[reports[i].Node] = &reports[i]
+	}
+	var groups []Group
+	for _, n := range layout.Nodes(protocol.Validator, protocol.Coordinator, protocol.Shard) {
+		if n.Site == 0 {
+			groups = append(groups, newGroup(n, byNode))
+		}
+	}
+	return groups
+}
+
+func newGroup(first protocol.Node, byNode map[protocol.Node]*Report) Group {
+	g := Group{Name: fmt.Sprintf("%s-%d", first.Role, first.Group), first: first}
+	for site := range protocol.Site(protocol.Sites) {
+		r := byNode[first.At(site)]
+		g.members[site] = r
+		if r != nil && r.Leads() && (g.leader == nil || r.Replica.Term > g.leader.Replica.Term) {
+			g.leader = r
+		}
+	}
+	for site, r := range g.members {
+		g.States[site] = g.stateOf(r)
+	}
+	return g
+}
+
+func (g *Group) stateOf(r *Report) string {
+	switch {
+	case r == nil:
+		return stateSilent
+	case r.Replica == nil && r.Ready:
+		return stateServing
+	case r.Replica == nil:
+		return stateWaiting
+	case r.Leads() && r != g.leader:
+		return stateDeposed
+	case r.Ready && g.leader != nil && r.Replica.Committed+maxLagEntries < g.leader.Replica.Committed:
+		return stateLagging
+	}
+	return r.Replica.State
+}
+
+func (g *Group) replicated() bool { return g.first.Role != protocol.Validator }
+
+// sound reports whether the group can count on its member at a site.
+func (g *Group) sound(site protocol.Site) bool {
+	r, state := g.members[site], g.States[site]
+	return r != nil && r.Ready && state != stateLagging && state != stateDeposed
+}
+
+func (g *Group) voters() int {
+	return len(sitesWhere(g.sound))
+}
+
+func sitesWhere(test func(protocol.Site) bool) []protocol.Site {
+	var sites []protocol.Site
+	for site := range protocol.Site(protocol.Sites) {
+		if test(site) {
+			sites = append(sites, site)
+		}
+	}
+	return sites
+}
+
+// furthest returns the member that has applied most of the log, or nil. With no
+// leader it is the best account of the group that there is.
+func (g *Group) furthest() *Report {
+	if g.leader != nil {
+		return g.leader
+	}
+	var best *Report
+	for _, r := range g.members {
+		if r != nil && r.Replica != nil && (best == nil || r.Replica.Applied > best.Replica.Applied) {
+			best = r
+		}
+	}
+	return best
+}
+
+func (s *Status) addUp(reports []Report) {
+	for _, g := range s.Groups {
+		switch r := g.furthest(); {
+		case r == nil:
+		case r.Shard != nil:
+			s.Coins += r.Shard.Coins
+		case r.Coordinator != nil:
+			s.InDoubt += r.Coordinator.InDoubt
+			s.OldestDoubtMS = max(s.OldestDoubtMS, r.Coordinator.OldestDoubtMS)
+		}
+	}
+	for _, r := range reports {
+		if r.Validator == nil || r.Validator.LastAudit == nil {
+			continue
+		}
+		if audit := r.Validator.LastAudit; s.LastAudit == nil || audit.Number > s.LastAudit.Number {
+			s.LastAudit = audit
+		}
+	}
+}
+
+func (s *Status) servingSites() []protocol.Site {
+	return sitesWhere(func(site protocol.Site) bool {
+		return slices.ContainsFunc(s.Groups, func(g Group) bool { return !g.replicated() && g.sound(site) })
+	})
+}
+
+func (s *Status) countSpareSites() {
+	spare, led := len(s.servingSites())-1, true
+	for _, g := range s.Groups {
+		if g.replicated() {
+			spare = min(spare, g.voters()-protocol.Majority)
+			led = led && g.leader != nil
+		}
+	}
+	s.Settling, s.SitesToSpare = led && spare >= 0, max(spare, 0)
+}
+
+func (s *Status) conclude() {
+	s.Level = Healthy
+	if len(s.Problems) > 0 {
+		s.Level = s.Problems[0].Level
+	}
+	switch {
+	case !s.Settling:
+		s.Summary = `Payments are being told "try again". Nothing confirmed is lost.`
+	case s.SitesToSpare == 0:
+		s.Summary = "Payments are settling, but the loss of one more site could stop them."
+	case s.SitesToSpare == 1:
+		s.Summary = "Payments are settling. One more site can be lost."
+	default:
+		s.Summary = "Payments are settling. Any two sites can be lost."
+	}
+}

@@ -1,0 +1,145 @@
+package health
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+const (
+	maxDoubt     = 10 * time.Second // with a majority, everything in doubt should be resolved by then
+	maxClockSkew = 10 * time.Second // well above the time that gathering reports takes
+	maxNamed     = 6                // a longer list of names is cut short
+)
+
+// findProblems lists what is wrong, worst first.
+func (s *Status) findProblems(reports []Report) {
+	s.findWrongMoney(reports)
+	s.findStoppedGroups()
+	s.findStuckPayments(reports)
+	s.findSilence()
+	s.findUnsoundNodes()
+	s.findWrongClocks(reports)
+}
+
+// note adds a problem about some names, if there are any. what has one %s for them.
+func (s *Status) note(level Level, names []string, what, remedy string) {
+	if len(names) > 0 {
+		s.Problems = append(s.Problems, Problem{level, fmt.Sprintf(what, list(names)), remedy})
+	}
+}
+
+func list(names []string) string {
+	last := len(names) - 1
+	switch {
+	case last == 0:
+		return names[0]
+	case last >= maxNamed:
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:maxNamed-1], ", "), len(names)-maxNamed+1)
+	}
+	return strings.Join(names[:last], ", ") + " and " + names[last]
+}
+
+func nodesWhere(reports []Report, test func(Report) bool) []string {
+	var names []string
+	for _, r := range reports {
+		if test(r) {
+			names = append(names, r.Node.String())
+		}
+	}
+	return names
+}
+
+func (s *Status) groupsWhere(test func(*Group) bool) []string {
+	var names []string
+	for _, g := range s.Groups {
+		if test(&g) {
+			names = append(names, g.Name)
+		}
+	}
+	return names
+}
+
+func (s *Status) findWrongMoney(reports []Report) {
+	s.note(Critical, nodesWhere(reports, func(r Report) bool { return r.Validator != nil && r.Validator.AuditMismatches > 0 }),
+		"An audit run by %s did not balance.",
+		"Stop the validators, keep every data directory, and follow docs/operating.md.")
+	s.note(Critical, nodesWhere(reports, func(r Report) bool { return r.Replica != nil && r.Replica.Diverged }),
+		"The state of %s differs from that of another replica.",
+		"Run an audit, keep a copy of the group's data directories, and follow docs/operating.md.")
+}
+
+func (s *Status) findStoppedGroups() {
+	s.note(Critical, s.groupsWhere(func(g *Group) bool { return g.replicated() && g.voters() < protocol.Majority }),
+		"No majority in %s.",
+		"Bring back three sites with their disks. Never start a group afresh.")
+	s.note(Critical, s.groupsWhere(func(g *Group) bool {
+		return g.replicated() && g.voters() >= protocol.Majority && g.leader == nil
+	}), "No leader in %s.", "An election takes about a second. If this lasts, check the links between the sites.")
+	if len(s.servingSites()) == 0 {
+		s.note(Critical, []string{"validator"}, "No %s is ready.", "A validator is ready once it has heard from every coordinator's leader.")
+	}
+}
+
+func (s *Status) findStuckPayments(reports []Report) {
+	s.note(Critical, s.groupsWhere(func(g *Group) bool {
+		return g.leader != nil && g.leader.Coordinator != nil && g.leader.Coordinator.OldestDoubtMS > maxDoubt.Milliseconds()
+	}), "Payments have been in doubt for over "+maxDoubt.String()+" at %s.",
+		"They resolve by themselves once every shard that they touch has a majority.")
+	s.note(Degraded, s.groupsWhere(func(g *Group) bool {
+		return g.first.Role == protocol.Shard && slices.ContainsFunc(reports, func(r Report) bool {
+			return r.Leads() && r.Coordinator != nil && slices.Contains(r.Coordinator.StalledShards, g.first.Group)
+		})
+	}), "Votes are not coming from %s.", "Payments that touch a stalled shard are refused meanwhile. Check its leader's disk and links.")
+	s.note(Degraded, nodesWhere(reports, func(r Report) bool { return r.Shard != nil && r.Shard.Full }),
+		"Memory is nearly full on %s.",
+		"Payments that add coins are refused. Raise the limit, or have merchants sweep their coins.")
+}
+
+// findSilence names whole sites where it can, and single nodes otherwise.
+func (s *Status) findSilence() {
+	var sites, nodes []string
+	for site := range protocol.Site(protocol.Sites) {
+		silent := s.groupsWhere(func(g *Group) bool { return g.members[site] == nil })
+		if len(silent) == len(s.Groups) {
+			sites = append(sites, "site "+site.String())
+			continue
+		}
+		for _, group := range silent {
+			nodes = append(nodes, group+"-"+site.String())
+		}
+	}
+	s.note(Degraded, sites, "No answer from %s.", "Restore power or network there. Nodes catch up by themselves.")
+	s.note(Degraded, nodes, "No answer from %s.", "Read the node's log and start it again.")
+}
+
+func (s *Status) findUnsoundNodes() {
+	var replicas, validators []string
+	for _, g := range s.Groups {
+		for _, site := range sitesWhere(func(site protocol.Site) bool { return g.members[site] != nil && !g.sound(site) }) {
+			if name := g.first.At(site).String(); g.replicated() {
+				replicas = append(replicas, name+" ("+g.States[site]+")")
+			} else {
+				validators = append(validators, name)
+			}
+		}
+	}
+	s.note(Degraded, replicas, "Not voting yet: %s.", "A replica catches up by itself. If it does not, check its disk and links.")
+	if len(s.servingSites()) > 0 {
+		s.note(Degraded, validators, "Not in touch with every coordinator: %s.", "Check the validator's links to the other sites.")
+	}
+}
+
+func (s *Status) findWrongClocks(reports []Report) {
+	if len(reports) == 0 {
+		return
+	}
+	byClock := slices.SortedFunc(slices.Values(reports), func(a, b Report) int { return a.Clock.Compare(b.Clock) })
+	median := byClock[len(byClock)/2].Clock
+	s.note(Degraded, nodesWhere(reports, func(r Report) bool { return r.Clock.Sub(median).Abs() > maxClockSkew }),
+		"The clock of %s is more than "+maxClockSkew.String()+" from most others.",
+		"Fix its time service. Wrong clocks at two sites are harmless, but not at three.")
+}
