@@ -1,0 +1,211 @@
+package money
+
+import (
+	"encoding/binary"
+	"slices"
+)
+
+// The least that each item takes up, which bounds what a count can make us allocate.
+const (
+	minOutputBytes = 1 + 8 + 1 + len(PublicKey{})
+	minCoinBytes   = len(ID{}) + 2 + minOutputBytes
+	signatureBytes = len(PublicKey{}) + len(Signature{}.Bytes)
+)
+
+// Encode returns the payment's canonical bytes.
+func (p *Payment) Encode() []byte {
+	const fixedBytes = 64
+	size := fixedBytes + len(p.Inputs)*minCoinBytes + len(p.Outputs)*minOutputBytes + len(p.Signatures)*signatureBytes
+	return p.Append(make([]byte, 0, size))
+}
+
+// Append appends the payment's canonical bytes to dst.
+func (p *Payment) Append(dst []byte) []byte {
+	dst = append(dst, Version)
+	dst = append(dst, p.Network[:]...)
+	dst = binary.BigEndian.AppendUint64(dst, uint64(p.Expiry))
+	dst = p.appendBody(dst)
+	dst = binary.BigEndian.AppendUint16(dst, uint16(len(p.Signatures)))
+	for i := range p.Signatures {
+		dst = append(dst, p.Signatures[i].Key[:]...)
+		dst = append(dst, p.Signatures[i].Bytes[:]...)
+	}
+	return dst
+}
+
+func (p *Payment) appendBody(dst []byte) []byte {
+	dst = binary.BigEndian.AppendUint64(dst, p.Nonce)
+	dst = append(dst, byte(p.Kind))
+	dst = binary.BigEndian.AppendUint64(dst, p.Amount)
+	dst = binary.BigEndian.AppendUint16(dst, uint16(len(p.Inputs)))
+	for i := range p.Inputs {
+		dst = p.Inputs[i].Append(dst)
+	}
+	dst = binary.BigEndian.AppendUint16(dst, uint16(len(p.Outputs)))
+	for i := range p.Outputs {
+		dst = p.Outputs[i].append(dst)
+	}
+	return dst
+}
+
+// Decode replaces p with the payment in raw, and returns its Ref. It reuses p's
+// slices, so that it seldom allocates, and keeps no reference to raw. Its error
+// is an [*Error]. A payment that decodes has yet to pass [Payment.Check].
+func (p *Payment) Decode(raw []byte) (Ref, error) {
+	if len(raw) > MaxPaymentBytes {
+		return Ref{}, invalid(TooLarge, "the payment has %d bytes and the limit is %d: split it", len(raw), MaxPaymentBytes)
+	}
+	r := reader{rest: raw}
+	p.Network = r.network()
+	p.Expiry = int64(r.uint64())
+	body := r.rest
+	r.body(p)
+	body = body[:len(body)-len(r.rest)]
+	p.Signatures = resize(p.Signatures, r.count("signatures", MaxSignatures, signatureBytes))
+	for i := range p.Signatures {
+		r.fill(p.Signatures[i].Key[:])
+		r.fill(p.Signatures[i].Bytes[:])
+	}
+	if err := r.end(); err != nil {
+		return Ref{}, err
+	}
+	return Ref{p.Expiry, hashOf(bodyDomain, body)}, nil
+}
+
+// NetworkOf reads no more of an encoded payment than its version and network.
+// Its error is an [*Error].
+func NetworkOf(raw []byte) (Network, error) {
+	r := reader{rest: raw}
+	network := r.network()
+	return network, r.err
+}
+
+func resize[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }
+
+// A reader remembers its first error, after which it has nothing more to give.
+type reader struct {
+	rest []byte
+	err  error
+}
+
+func (r *reader) fail(reason Reason, format string, args ...any) {
+	if r.err == nil {
+		r.err = invalid(reason, format, args...)
+	}
+	r.rest = nil
+}
+
+func (r *reader) has(n int) bool {
+	if len(r.rest) < n {
+		r.fail(Malformed, "the bytes end too soon")
+	}
+	return r.err == nil
+}
+
+func (r *reader) end() error {
+	if len(r.rest) > 0 {
+		r.fail(Malformed, "%d bytes are left over at the end", len(r.rest))
+	}
+	return r.err
+}
+
+func (r *reader) fill(dst []byte) {
+	if r.has(len(dst)) {
+		r.rest = r.rest[copy(dst, r.rest):]
+	}
+}
+
+func (r *reader) uint8() uint8 {
+	var b [1]byte
+	r.fill(b[:])
+	return b[0]
+}
+
+func (r *reader) uint16() uint16 {
+	var b [2]byte
+	r.fill(b[:])
+	return binary.BigEndian.Uint16(b[:])
+}
+
+func (r *reader) uint64() uint64 {
+	var b [8]byte
+	r.fill(b[:])
+	return binary.BigEndian.Uint64(b[:])
+}
+
+func (r *reader) count(what string, limit, minItemBytes int) int {
+	n := int(r.uint16())
+	if n > limit {
+		r.fail(TooLarge, "the payment has %d %s and the limit is %d: split it", n, what, limit)
+	}
+	if !r.has(n * minItemBytes) {
+		return 0
+	}
+	return n
+}
+
+func (r *reader) network() (network Network) {
+	if version := r.uint8(); version != Version {
+		r.fail(WrongVersion, "the payment is in format %d: write it in format %d", version, Version)
+	}
+	r.fill(network[:])
+	return network
+}
+
+func (r *reader) body(p *Payment) {
+	p.Nonce = r.uint64()
+	p.Kind = Kind(r.uint8())
+	p.Amount = r.uint64()
+	p.Inputs = resize(p.Inputs, r.count("inputs", MaxInputs, minCoinBytes))
+	for i := range p.Inputs {
+		r.coin(&p.Inputs[i])
+	}
+	p.Outputs = resize(p.Outputs, r.count("outputs", MaxOutputs, minOutputBytes))
+	for i := range p.Outputs {
+		r.output(&p.Outputs[i])
+	}
+}
+
+func (r *reader) coin(c *Coin) {
+	r.fill(c.Payment[:])
+	c.Index = r.uint16()
+	r.output(&c.Output)
+}
+
+func (r *reader) output(o *Output) {
+	o.KeyVersion = r.uint8()
+	o.Value = r.uint64()
+	o.Owner = r.owner()
+}
+
+func (r *reader) owner() (o Owner) {
+	switch kind := r.uint8(); kind {
+	case ownerSingle:
+		r.fill(o.single[:])
+	case ownerShared:
+		o.shared = r.sharedOwner()
+	default:
+		r.fail(Malformed, "%d is not a type of owner", kind)
+	}
+	return o
+}
+
+func (r *reader) sharedOwner() string {
+	start := r.rest
+	m, n := r.uint8(), r.uint8()
+	if m < 1 || m > n || n < 2 || n > MaxOwnerKeys {
+		r.fail(Malformed, "a shared owner cannot be %d of %d keys", m, n)
+	}
+	var last, key PublicKey
+	for i := range n {
+		r.fill(key[:])
+		if i > 0 && last.compare(key) >= 0 {
+			r.fail(Malformed, "an owner's keys must be distinct, and in ascending order")
+		}
+		last = key
+	}
+	if r.err != nil {
+		return ""
+	}
+	return string(start[:len(start)-len(r.rest)])
+}
