@@ -1,0 +1,217 @@
+package world
+
+import (
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"kestrel.example/kestrel/internal/storage"
+)
+
+// The errors that a simulated disk returns.
+var (
+	ErrSyncFailed = errors.New("simulated disk: sync failed")
+	ErrDiskFull   = errors.New("simulated disk: no space left")
+	ErrGone       = errors.New("simulated disk: the process is dead")
+)
+
+// A Disk is one directory behind a volatile cache. Only what has been synced is
+// sure to survive [Disk.Crash]. It can be used without a [World].
+type Disk struct {
+	// SyncTime is the longest that a sync takes in background work.
+	SyncTime time.Duration
+	// Full makes every write that would grow a file stop part way, with [ErrDiskFull].
+	Full bool
+	// FailSyncs makes every sync fail with [ErrSyncFailed], and lose or tear what it was to save.
+	FailSyncs bool
+
+	mu       sync.Mutex
+	rand     *rand.Rand
+	names    map[string]*inode // as a process sees them
+	saved    map[string]*inode // as of the last sync of the directory
+	relinks  []relink          // what leads from saved to names
+	identity uint64            // the last one given to a file
+
+	power     int // counts the crashes, each of which ends every mount
+	fuse      int // changes left before a crash; 0 if none is planned
+	powerLost func()
+}
+
+// A relink is one atomic change to the directory. Either name may be empty.
+type relink struct {
+	remove, add string
+	file        *inode
+}
+
+func (r relink) apply(names map[string]*inode) {
+	if names[r.remove] == r.file {
+		delete(names, r.remove)
+	}
+	if r.add != "" {
+		names[r.add] = r.file
+	}
+}
+
+// NewDisk returns an empty disk, whose crashes follow from the seed.
+func NewDisk(seed uint64) *Disk {
+	d := &Disk{SyncTime: 2 * time.Millisecond, rand: rand.New(rand.NewPCG(seed, 0)), powerLost: func() {}}
+	d.Wipe()
+	return d
+}
+
+// FS returns a view of the disk that works until the next crash.
+func (d *Disk) FS() storage.FS { return &mount{disk: d, power: d.power, await: func() {}} }
+
+// Crash cuts the power, which kills the host's process. Of the changes that were
+// not synced, none may survive, or all, or the first few with the last one torn,
+// or any at all. The directory and each file have a fate of their own.
+func (d *Disk) Crash() {
+	d.power++
+	d.fuse = 0
+	d.powerLost()
+	for _, r := range survivors(d.rand, d.relinks) {
+		r.apply(d.saved)
+	}
+	d.names, d.relinks = maps.Clone(d.saved), nil
+	for _, name := range d.Files() {
+		d.names[name].tear(d.rand)
+	}
+}
+
+// CrashAfter plans a crash in place of the disk's next change or sync but n.
+func (d *Disk) CrashAfter(n int) { d.fuse = n + 1 }
+
+// Spare cancels a planned crash, and reports whether it was still to come.
+func (d *Disk) Spare() bool {
+	planned := d.fuse > 0
+	d.fuse = 0
+	return planned
+}
+
+// survivors draws which of some unsynced changes reached the disk.
+func survivors[T any](r *rand.Rand, changes []T) []T {
+	switch r.IntN(4) {
+	case 0:
+		return nil
+	case 1:
+		return changes
+	case 2:
+		return changes[:r.IntN(len(changes)+1)]
+	}
+	return slices.DeleteFunc(changes, func(T) bool { return r.IntN(2) == 0 })
+}
+
+// Files lists the names of the files, sorted.
+func (d *Disk) Files() []string { return slices.Sorted(maps.Keys(d.names)) }
+
+// Size returns the length of a file.
+func (d *Disk) Size(name string) int { return len(d.names[name].cached) }
+
+// Corrupt flips one bit, for good, in the byte at an offset below the file's size.
+func (d *Disk) Corrupt(name string, offset int) {
+	file, bit := d.names[name], byte(1)<<d.rand.IntN(8)
+	file.cached[offset] ^= bit
+	if offset < len(file.saved) {
+		file.saved[offset] ^= bit
+	}
+}
+
+// Wipe crashes the host and replaces the disk with an empty one.
+func (d *Disk) Wipe() { d.Restore(Image{}) }
+
+// An Image is the content of a disk at one moment.
+type Image struct{ files map[string]*inode }
+
+// Image copies the disk as its process sees it now.
+func (d *Disk) Image() Image {
+	files := map[string]*inode{}
+	for name, file := range d.names {
+		files[name] = file.clone()
+	}
+	return Image{files}
+}
+
+// Restore crashes the host and puts back a copy of an image, as from a backup:
+// every file has a new identity.
+func (d *Disk) Restore(image Image) {
+	d.RollBack(image)
+	for _, name := range d.Files() {
+		d.identity++
+		d.names[name].identity = d.identity
+	}
+}
+
+// RollBack crashes the host and takes the device back to an image, without a trace.
+func (d *Disk) RollBack(image Image) {
+	d.Crash()
+	d.names = map[string]*inode{}
+	for name, file := range image.files {
+		d.names[name] = file.clone()
+	}
+	d.saved = maps.Clone(d.names)
+}
+
+// An inode is the content of one file.
+type inode struct {
+	identity      uint64
+	cached, saved []byte
+	unsynced      []write // what leads from saved to cached
+}
+
+// A write puts data at an offset or, if data is nil, sets the length to it.
+type write struct {
+	offset int
+	data   []byte
+}
+
+func (w write) apply(content []byte) []byte {
+	if short := w.offset + len(w.data) - len(content); short > 0 {
+		content = append(content, make([]byte, short)...)
+	}
+	if w.data == nil {
+		return content[:w.offset]
+	}
+	copy(content[w.offset:], w.data)
+	return content
+}
+
+func (f *inode) clone() *inode {
+	return &inode{identity: f.identity, cached: slices.Clone(f.cached), saved: slices.Clone(f.cached)}
+}
+
+func (f *inode) change(w write) {
+	f.cached = w.apply(f.cached)
+	f.unsynced = append(f.unsynced, w)
+}
+
+func (f *inode) sync() {
+	for _, w := range f.unsynced {
+		f.saved = w.apply(f.saved)
+	}
+	f.unsynced = f.unsynced[:0]
+}
+
+// tear saves some of the unsynced writes, perhaps one of them only in part, and
+// forgets the rest.
+func (f *inode) tear(r *rand.Rand) {
+	if len(f.unsynced) == 0 {
+		return
+	}
+	f.unsynced = survivors(r, f.unsynced)
+	if n := len(f.unsynced); n > 0 && len(f.unsynced[n-1].data) > 0 {
+		last := &f.unsynced[n-1]
+		switch cut := r.IntN(len(last.data)); r.IntN(4) {
+		case 0:
+			last.data = last.data[:cut]
+		case 1: // the file grew, but the end of the data never came
+			clear(last.data[cut:])
+		case 2: // the device wrote the end first
+			last.offset, last.data = last.offset+cut, last.data[cut:]
+		}
+	}
+	f.sync()
+	f.cached = slices.Clone(f.saved)
+}
