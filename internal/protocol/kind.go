@@ -34,7 +34,6 @@ const (
 	KindAuditBegin
 	KindAuditBegun
 	KindAuditEnd
-	KindAuditMark
 	KindTallyAsk
 	KindTallied
 	KindViewAsk
@@ -88,7 +87,6 @@ var kinds = [kindCount]struct {
 	KindAuditBegin: {validators, coordinators, Urgent},
 	KindAuditBegun: {coordinators, validators, Urgent},
 	KindAuditEnd:   {validators, coordinators, Urgent},
-	KindAuditMark:  {coordinators, shards, Urgent},
 	KindTallyAsk:   {validators, validators, Urgent},
 	KindTallied:    {validators, validators, Urgent},
 	KindViewAsk:    {validators, shards, Loose},

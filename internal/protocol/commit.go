@@ -1,0 +1,212 @@
+package protocol
+
+import (
+	"cmp"
+	"slices"
+
+	"kestrel.example/kestrel/internal/wire"
+)
+
+// This file holds two-phase commit: what coordinators and shards say to each other.
+
+// MaxBatchAttempts bounds the attempts in one batch.
+const MaxBatchAttempts = 1 << 14
+
+// A BatchID names a batch within its coordinator group. Only one replica leads
+// in a term, so no two batches share a name.
+type BatchID struct{ Term, Sequence uint64 }
+
+// Compare orders batches as their group's log does.
+func (id BatchID) Compare(other BatchID) int {
+	return cmp.Or(cmp.Compare(id.Term, other.Term), cmp.Compare(id.Sequence, other.Sequence))
+}
+
+// Append appends the name's encoding to b.
+func (id *BatchID) Append(b []byte) []byte {
+	return wire.AppendUint(wire.AppendUint(b, id.Term), id.Sequence)
+}
+
+// Read is the inverse of [BatchID.Append].
+func (id *BatchID) Read(r *wire.Reader) { id.Term, id.Sequence = r.Uint(), r.Uint() }
+
+// Orders is everything that a coordinator's leader has to tell a shard for now.
+// The shard logs it, and carries it out in the order of its fields.
+type Orders struct {
+	Serial   uint64 // changes with Audit and Horizon, and is echoed to show that they arrived
+	Audit    Marker
+	Horizon  Horizon
+	Resolves []Resolve
+	Prepares []Prepare
+}
+
+// A Marker tells shards of the newest audit. Only the first coordinator group has one.
+type Marker struct {
+	Number uint64
+	Over   bool // its views may be dropped
+}
+
+// A Horizon says that every batch up to Last, except those in Open, is finished
+// or never existed.
+type Horizon struct {
+	Last BatchID
+	Open []BatchID // ascending
+}
+
+// Closes reports whether the horizon covers a batch.
+func (h *Horizon) Closes(id BatchID) bool {
+	_, open := slices.BinarySearchFunc(h.Open, id, BatchID.Compare)
+	return !open && id.Compare(h.Last) <= 0
+}
+
+// Union returns the horizon that closes whatever either of two does.
+func (h Horizon) Union(other Horizon) Horizon {
+	union := Horizon{Last: h.Last, Open: slices.Concat(h.Open, other.Open)}
+	if other.Last.Compare(h.Last) > 0 {
+		union.Last = other.Last
+	}
+	union.Open = slices.DeleteFunc(union.Open, func(id BatchID) bool { return h.Closes(id) || other.Closes(id) })
+	slices.SortFunc(union.Open, BatchID.Compare)
+	union.Open = slices.Compact(union.Open)
+	return union
+}
+
+// Append appends the horizon's encoding to b.
+func (h *Horizon) Append(b []byte) []byte {
+	return wire.AppendList(h.Last.Append(b), h.Open, (*BatchID).Append)
+}
+
+// Read is the inverse of [Horizon.Append].
+func (h *Horizon) Read(r *wire.Reader) {
+	h.Last.Read(r)
+	h.Open = wire.List(r, 2, (*BatchID).Read)
+	r.Require(slices.IsSortedFunc(h.Open, BatchID.Compare))
+}
+
+// Prepare asks a shard to vote on its share of each attempt of a batch that
+// touches it. Whoever sends it, and however often, it says the same.
+type Prepare struct {
+	Batch  BatchID
+	Shares []Share
+}
+
+// A Share is the hashes of one attempt that belong to one shard.
+type Share struct{ Inputs, Outputs []Hash }
+
+// Bytes is about the size of the share's encoding.
+func (s *Share) Bytes() int { return 2 + (len(s.Inputs)+len(s.Outputs))*HashBytes }
+
+// Append appends the encoding of p to b.
+func (p *Prepare) Append(b []byte) []byte {
+	return wire.AppendList(p.Batch.Append(b), p.Shares, func(s *Share, b []byte) []byte {
+		return appendHashes(appendHashes(b, s.Inputs), s.Outputs)
+	})
+}
+
+// Read is the inverse of [Prepare.Append].
+func (p *Prepare) Read(r *wire.Reader) {
+	p.Batch.Read(r)
+	p.Shares = wire.List(r, 2, func(s *Share, r *wire.Reader) {
+		s.Inputs, s.Outputs = readHashes(r, MaxHashes), readHashes(r, MaxHashes)
+	})
+	r.Require(len(p.Shares) <= MaxBatchAttempts)
+}
+
+// Resolve ends some of the shares for which a shard voted yes.
+type Resolve struct {
+	Batch       BatchID
+	Resolutions []Resolution
+}
+
+// A Resolution swaps one share's hashes, or releases them.
+type Resolution struct {
+	Share  uint32 // its place in the Prepare
+	Swap   bool
+	Number uint64 // of a swap: the largest audit number among the attempt's votes
+}
+
+func (m *Resolve) append(b []byte) []byte {
+	return wire.AppendList(m.Batch.Append(b), m.Resolutions, func(res *Resolution, b []byte) []byte {
+		return wire.AppendUint(wire.AppendBool(wire.AppendUint(b, res.Share), res.Swap), res.Number)
+	})
+}
+
+func (m *Resolve) read(r *wire.Reader) {
+	m.Batch.Read(r)
+	m.Resolutions = wire.List(r, 3, func(res *Resolution, r *wire.Reader) {
+		res.Share, res.Swap, res.Number = uint32(r.UpTo(MaxBatchAttempts)), r.Bool(), r.Uint()
+	})
+}
+
+func (*Orders) Kind() Kind { return KindOrders }
+
+func (m *Orders) sizeHint() int {
+	n := 6 * len(m.Horizon.Open)
+	for _, resolve := range m.Resolves {
+		n += 8 + 5*len(resolve.Resolutions)
+	}
+	for _, prepare := range m.Prepares {
+		n += 8
+		for i := range prepare.Shares {
+			n += prepare.Shares[i].Bytes()
+		}
+	}
+	return n
+}
+
+func (m *Orders) append(b []byte) []byte {
+	b = wire.AppendBool(wire.AppendUint(wire.AppendUint(b, m.Serial), m.Audit.Number), m.Audit.Over)
+	b = wire.AppendList(m.Horizon.Append(b), m.Resolves, (*Resolve).append)
+	return wire.AppendList(b, m.Prepares, (*Prepare).Append)
+}
+
+func (m *Orders) read(r *wire.Reader) {
+	m.Serial, m.Audit.Number, m.Audit.Over = r.Uint(), r.Uint(), r.Bool()
+	m.Horizon.Read(r)
+	m.Resolves = wire.List(r, 3, (*Resolve).read)
+	m.Prepares = wire.List(r, 3, (*Prepare).Read)
+}
+
+// A Vote is a shard's durable answer on one share.
+type Vote uint8
+
+// After any vote but Yes the attempt can never confirm.
+const (
+	Yes    Vote = iota // inputs locked and outputs staged, in this attempt's name
+	Absent             // an input is neither in the set nor staged
+	Busy               // another attempt holds one of the hashes, or an output is already there
+)
+
+// Votes is a shard's reply to [Orders], sent once they are committed and carried out.
+type Votes struct {
+	Term, Serial uint64 // of the orders
+	Full         bool   // the shard is near its memory limit
+	Receipts     []Receipt
+}
+
+// A Receipt answers one Prepare or Resolve.
+type Receipt struct {
+	Batch   BatchID
+	Closed  bool   // a horizon covers the batch. This is not a vote.
+	Holding int    // shares that are still locked or staged
+	Number  uint64 // the shard's audit number when it voted
+	Votes   []Vote // for a Prepare, one for each share
+}
+
+func (*Votes) Kind() Kind { return KindVotes }
+
+func (m *Votes) append(b []byte) []byte {
+	b = wire.AppendBool(wire.AppendUint(wire.AppendUint(b, m.Term), m.Serial), m.Full)
+	return wire.AppendList(b, m.Receipts, func(receipt *Receipt, b []byte) []byte {
+		b = wire.AppendUint(wire.AppendBool(receipt.Batch.Append(b), receipt.Closed), receipt.Holding)
+		return AppendCodes(wire.AppendUint(b, receipt.Number), receipt.Votes)
+	})
+}
+
+func (m *Votes) read(r *wire.Reader) {
+	m.Term, m.Serial, m.Full = r.Uint(), r.Uint(), r.Bool()
+	m.Receipts = wire.List(r, 6, func(receipt *Receipt, r *wire.Reader) {
+		receipt.Batch.Read(r)
+		receipt.Closed, receipt.Holding = r.Bool(), r.UpTo(MaxBatchAttempts)
+		receipt.Number, receipt.Votes = r.Uint(), ReadCodes(r, Busy)
+	})
+}
