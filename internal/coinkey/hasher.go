@@ -1,0 +1,123 @@
+package coinkey
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"hash"
+
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/money"
+)
+
+const (
+	hashBytes = len(protocol.Hash{})
+	nameBytes = 24 // then the key version, then the value
+	valueBits = 56
+)
+
+// A Hasher applies the keys without allocating, for one goroutine at a time.
+type Hasher struct {
+	tag      cipher.Block
+	versions []version
+
+	// Arguments of interface methods escape, so their buffers live here.
+	coin  []byte
+	sum   [sha256.Size]byte
+	block [aes.BlockSize]byte
+}
+
+type version struct {
+	name hash.Hash
+	pad  cipher.Block
+}
+
+// NewHasher returns a new hasher for the keys.
+func (k *Keys) NewHasher() *Hasher {
+	h := &Hasher{tag: k.tag.cipher("kestrel/1/tag")}
+	for _, s := range k.versions {
+		h.versions = append(h.versions, version{hmac.New(sha256.New, s.derive("kestrel/1/name")), s.cipher("kestrel/1/pad")})
+	}
+	return h
+}
+
+// derive gives each use of a secret a key of its own.
+func (s secret) derive(purpose string) []byte {
+	mac := hmac.New(sha256.New, s[:])
+	mac.Write([]byte(purpose))
+	return mac.Sum(nil)
+}
+
+func (s secret) cipher(purpose string) cipher.Block {
+	block, err := aes.NewCipher(s.derive(purpose))
+	if err != nil {
+		panic(err) // 32 bytes is always a good length
+	}
+	return block
+}
+
+// Hash returns the hash that stands for a coin. Its error is a [*money.Error].
+func (h *Hasher) Hash(c *money.Coin) (sum protocol.Hash, err error) {
+	if int(c.KeyVersion) >= len(h.versions) {
+		detail := fmt.Sprintf("a coin has key version %d, and the latest is %d", c.KeyVersion, len(h.versions)-1)
+		return sum, &money.Error{Reason: money.UnknownKeyVersion, Detail: detail}
+	}
+	if c.Value > money.MaxValue {
+		return sum, &money.Error{Reason: money.BadValue, Detail: "a coin is worth 2^56 or more"}
+	}
+	v := h.versions[c.KeyVersion]
+	h.coin = c.Append(h.coin[:0])
+	v.name.Reset()
+	v.name.Write(h.coin)
+	copy(sum[:nameBytes], v.name.Sum(h.sum[:0]))
+	binary.BigEndian.PutUint64(sum[nameBytes:], uint64(c.KeyVersion)<<valueBits|(c.Value^h.pad(v, &sum)))
+	return sum, nil
+}
+
+// Tag shortens a payment's id.
+func (h *Hasher) Tag(id money.ID) protocol.Tag {
+	h.mac(h.tag, (*[32]byte)(&id), ^uint64(0))
+	return h.block
+}
+
+// Tally reads the values out of hashes that are laid end to end.
+func (h *Hasher) Tally(hashes []byte) (t protocol.Tally) {
+	for ; len(hashes) >= hashBytes; hashes = hashes[hashBytes:] {
+		sum := (*protocol.Hash)(hashes)
+		t.Coins++
+		if int(sum[nameBytes]) >= len(h.versions) {
+			t.Unreadable++
+			continue
+		}
+		value := binary.BigEndian.Uint64(sum[nameBytes:])&money.MaxValue ^ h.pad(h.versions[sum[nameBytes]], sum)
+		if value == 0 {
+			t.Worthless++
+		}
+		t.Value = t.Value.Plus(protocol.Sum{Lo: value})
+	}
+	if len(hashes) > 0 {
+		t.Unreadable++
+	}
+	return t
+}
+
+// pad depends on every byte of the name, so that damage to any of them spoils
+// the value and shows in an audit.
+func (h *Hasher) pad(v version, sum *protocol.Hash) uint64 {
+	h.mac(v.pad, (*[32]byte)(sum), 0)
+	return binary.BigEndian.Uint64(h.block[:]) & money.MaxValue
+}
+
+// mac leaves in h.block the CBC-MAC of a message whose last eight bytes are
+// masked. Every message is two blocks long, which makes it a sound keyed hash.
+func (h *Hasher) mac(key cipher.Block, message *[32]byte, lastMask uint64) {
+	block, order := h.block[:], binary.LittleEndian
+	copy(block, message[:16])
+	key.Encrypt(block, block)
+	order.PutUint64(block, order.Uint64(block)^order.Uint64(message[16:]))
+	order.PutUint64(block[8:], order.Uint64(block[8:])^order.Uint64(message[24:])&lastMask)
+	key.Encrypt(block, block)
+}
