@@ -25,7 +25,7 @@ func tell(lie string, sink Sink) *story {
 	s.Recorder = NewRecorder(storyHeader, func() time.Time { return s.clock }, sink)
 	genesis := s.Declare(Payment{Kind: Existing, Outputs: 6})
 	var unspent []Coin
-	for i, chapter := range []func(Coin) []Coin{s.chain, s.race, s.refusals, s.slowConfirmation, s.outage, s.supply} {
+	for i, chapter := range []func(Coin) []Coin{s.supply, s.chain, s.race, s.refusals, s.slowConfirmation, s.outage} {
 		unspent = append(unspent, chapter(Coin{genesis, uint32(i)})...)
 	}
 	s.finalReads(unspent)

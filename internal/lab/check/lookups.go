@@ -76,18 +76,15 @@ func (c *Checker) sawUnspent(l lookup) {
 }
 
 func (c *Checker) sawAbsent(l lookup) {
-	maker := &c.payments[l.coin.Payment]
-	switch {
+	id := c.coin(l.coin).spender
+	switch maker, spender := &c.payments[l.coin.Payment], &c.payments[id]; {
 	case maker.outcome != Confirmed:
-	case c.mayBeSpent(l.coin, l.ended):
-		if !c.mayBeUnmade(l.coin, l.began) {
-			spender := &c.payments[c.coin(l.coin).spender]
-			spender.before = min(spender.before, l.ended)
-		}
-	case maker.settled <= l.began:
+	case maker.settled <= l.began && (id == 0 || spender.sent > l.ended):
 		c.report.violate(Saved, "%v was absent at event %d, after its payment, sent at %d ms, was confirmed and before any spent it",
 			l.coin, l.ended, maker.sentMS)
-	default:
+	case id != 0 && !c.mayBeUnmade(l.coin, l.began):
+		spender.before = min(spender.before, l.ended)
+	case !c.mayBeSpent(l.coin, l.ended):
 		maker.after = max(maker.after, l.began)
 	}
 }
