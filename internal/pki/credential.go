@@ -1,0 +1,94 @@
+package pki
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"os"
+
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+// A Credential is a certificate, its key, and the authority that it trusts.
+type Credential struct {
+	Identity
+	pair  tls.Certificate
+	roots *x509.CertPool
+}
+
+// LoadCredential reads what [Credential.Save] wrote, and refuses it unless the
+// authority whose certificate is at authorityPath signed it.
+func LoadCredential(path, authorityPath string) (*Credential, error) {
+	pair, err := loadPair(path)
+	if err != nil {
+		return nil, err
+	}
+	authorityPEM, err := os.ReadFile(authorityPath)
+	if err != nil {
+		return nil, fmt.Errorf("%w: copy the authority's certificate from where `kestrel init` wrote it", err)
+	}
+	credential, err := newCredential(pair, authorityPEM)
+	if err != nil {
+		return nil, fmt.Errorf("%s does not go with %s (%w): take both from the same cluster", path, authorityPath, err)
+	}
+	return credential, nil
+}
+
+func newCredential(pair tls.Certificate, authorityPEM []byte) (*Credential, error) {
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(authorityPEM) {
+		return nil, errors.New("the authority's file holds no certificate")
+	}
+	usages := []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
+	if _, err := pair.Leaf.Verify(x509.VerifyOptions{Roots: roots, KeyUsages: usages}); err != nil {
+		return nil, err
+	}
+	id, err := identityOf(pair.Leaf)
+	if err != nil {
+		return nil, err
+	}
+	return &Credential{id, pair, roots}, nil
+}
+
+// Save writes the certificate and its key to one new secret file.
+func (c *Credential) Save(path string) error { return savePair(path, c.pair) }
+
+// ServerConfig accepts any certificate of the cluster. The server must then ask
+// [Peer] whether its holder may do what it asks.
+func (c *Credential) ServerConfig() *tls.Config {
+	return &tls.Config{
+		MinVersion:             tls.VersionTLS13,
+		Certificates:           []tls.Certificate{c.pair},
+		ClientAuth:             tls.RequireAndVerifyClientCert,
+		ClientCAs:              c.roots,
+		SessionTicketsDisabled: true, // links are few and long-lived
+	}
+}
+
+// ClientConfig accepts any node of the cluster that was certified for the host dialled.
+func (c *Credential) ClientConfig() *tls.Config {
+	return &tls.Config{
+		MinVersion:   tls.VersionTLS13,
+		Certificates: []tls.Certificate{c.pair},
+		RootCAs:      c.roots,
+	}
+}
+
+// ClientConfigFor accepts one node only, at whatever address it is found.
+func (c *Credential) ClientConfigFor(want protocol.Node) *tls.Config {
+	config := c.ClientConfig()
+	config.ServerName = want.String()
+	// A host could be named like a node, so the name check is not enough.
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		id, err := Peer(&state)
+		if err != nil {
+			return err
+		}
+		if got, err := id.Node(); err != nil || got != want {
+			return fmt.Errorf("reached %s in place of %s: check its address in the cluster file", id, want)
+		}
+		return nil
+	}
+	return config
+}

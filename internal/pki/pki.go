@@ -1,0 +1,56 @@
+// Package pki makes and checks the certificates of one cluster.
+//
+// Every link is TLS 1.3 with a certificate at both ends, signed directly by the
+// cluster's own authority. A certificate's subject names a role (the
+// organizational unit) and a holder (the common name), and nothing else about a
+// peer is trusted. Keys are P-256 in PEM files, which curl, Node and browsers
+// all take.
+package pki
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+// An Identity is who a certificate says that its holder is.
+type Identity struct {
+	Role protocol.Role
+	Name string // a node's name, or the name of a provider, auditor or operator
+	// Serial tells one of a holder's certificates from the others.
+	Serial string
+}
+
+func (id Identity) String() string { return fmt.Sprintf("%s %q", id.Role, id.Name) }
+
+// Node returns the node that id names. It fails for the cluster's callers,
+// whatever they are called.
+func (id Identity) Node() (protocol.Node, error) {
+	node, err := protocol.ParseNode(id.Name)
+	if err != nil || node.Role != id.Role {
+		return protocol.Node{}, fmt.Errorf("the certificate of %s is not a node's", id)
+	}
+	return node, nil
+}
+
+// Peer returns the identity that the other end of a connection has proved.
+func Peer(state *tls.ConnectionState) (Identity, error) {
+	if state == nil || len(state.VerifiedChains) == 0 {
+		return Identity{}, errors.New("no certificate was presented: connect with a credential of this cluster")
+	}
+	return identityOf(state.VerifiedChains[0][0])
+}
+
+func identityOf(cert *x509.Certificate) (Identity, error) {
+	if len(cert.Subject.OrganizationalUnit) != 1 {
+		return Identity{}, fmt.Errorf("the certificate of %q does not name one role", cert.Subject.CommonName)
+	}
+	role, err := protocol.ParseRole(cert.Subject.OrganizationalUnit[0])
+	if err != nil {
+		return Identity{}, fmt.Errorf("the certificate of %q: %w", cert.Subject.CommonName, err)
+	}
+	return Identity{role, cert.Subject.CommonName, cert.SerialNumber.Text(16)}, nil
+}

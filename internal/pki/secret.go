@@ -1,0 +1,71 @@
+package pki
+
+import (
+	"crypto"
+	"crypto/ed25519"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+)
+
+// WriteSecret creates a file that only its owner can read, and any directories
+// above it. It never replaces a file, which might be the last copy of a key.
+func WriteSecret(path string, secret []byte) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(secret)
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
+// ReadSecret reads a file, unless others than its owner could have done so too.
+func ReadSecret(path string) ([]byte, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, fmt.Errorf("%w: copy this secret from where it was made", err)
+	}
+	if mode := info.Mode().Perm(); mode&0o077 != 0 {
+		return nil, fmt.Errorf("%s is a secret that other users can reach (mode %04o): run chmod 600 %[1]s", path, mode)
+	}
+	return os.ReadFile(path)
+}
+
+// WriteSigningKey saves an Ed25519 key as a secret, in the form that
+// `openssl genpkey -algorithm ed25519` also writes.
+func WriteSigningKey(path string, key ed25519.PrivateKey) error {
+	text, err := keyPEM(key)
+	if err != nil {
+		return err
+	}
+	return WriteSecret(path, text)
+}
+
+// ReadSigningKey is the inverse of [WriteSigningKey].
+func ReadSigningKey(path string) (ed25519.PrivateKey, error) {
+	text, err := ReadSecret(path)
+	if err != nil {
+		return nil, err
+	}
+	if block, _ := pem.Decode(text); block != nil {
+		parsed, err := x509.ParsePKCS8PrivateKey(block.Bytes)
+		if key, ok := parsed.(ed25519.PrivateKey); err == nil && ok {
+			return key, nil
+		}
+	}
+	return nil, fmt.Errorf("%s is not a signing key: use an Ed25519 private key in PKCS #8 PEM form", path)
+}
+
+func keyPEM(key crypto.PrivateKey) ([]byte, error) {
+	der, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		return nil, err
+	}
+	return pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}), nil
+}
