@@ -17,6 +17,7 @@ func Root() *cobra.Command {
 		Use:   "kestrel",
 		Short: "The settlement core of a retail digital cash",
 	}
+	root.AddCommand(initCommand(), credentialCommand())
 	return root
 }
 

@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+
+	"kestrel.example/kestrel/money"
 )
 
 // WriteSecret creates a file that only its owner can read, and any directories
@@ -39,8 +41,9 @@ func ReadSecret(path string) ([]byte, error) {
 
 // WriteSigningKey saves an Ed25519 key as a secret, in the form that
 // `openssl genpkey -algorithm ed25519` also writes.
-func WriteSigningKey(path string, key ed25519.PrivateKey) error {
-	text, err := keyPEM(key)
+func WriteSigningKey(path string, key money.PrivateKey) error {
+	seed := key.Seed()
+	text, err := keyPEM(ed25519.NewKeyFromSeed(seed[:]))
 	if err != nil {
 		return err
 	}
@@ -48,18 +51,18 @@ func WriteSigningKey(path string, key ed25519.PrivateKey) error {
 }
 
 // ReadSigningKey is the inverse of [WriteSigningKey].
-func ReadSigningKey(path string) (ed25519.PrivateKey, error) {
+func ReadSigningKey(path string) (money.PrivateKey, error) {
 	text, err := ReadSecret(path)
 	if err != nil {
-		return nil, err
+		return money.PrivateKey{}, err
 	}
 	if block, _ := pem.Decode(text); block != nil {
 		parsed, err := x509.ParsePKCS8PrivateKey(block.Bytes)
 		if key, ok := parsed.(ed25519.PrivateKey); err == nil && ok {
-			return key, nil
+			return money.KeyFromSeed(money.Seed(key.Seed())), nil
 		}
 	}
-	return nil, fmt.Errorf("%s is not a signing key: use an Ed25519 private key in PKCS #8 PEM form", path)
+	return money.PrivateKey{}, fmt.Errorf("%s is not a signing key: use an Ed25519 private key in PKCS #8 PEM form", path)
 }
 
 func keyPEM(key crypto.PrivateKey) ([]byte, error) {

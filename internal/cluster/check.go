@@ -1,0 +1,140 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"net"
+	"regexp"
+	"slices"
+
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/money"
+)
+
+const (
+	maxGroups   = 4096
+	maxPartBits = 16
+	maxPort     = 65535
+	// maxWindowSeconds bounds the outcomes that a coordinator holds in memory.
+	maxWindowSeconds = 3600
+	// maxPeriodSeconds keeps a period well within a [time.Duration].
+	maxPeriodSeconds = 100 * 365 * 24 * 3600
+)
+
+// check returns all that is wrong with c, each with its field and its remedy.
+func (c *Cluster) check() error {
+	if err := c.Genesis.check(); err != nil {
+		return err
+	}
+	var shaperErr error
+	if _, _, err := net.SplitHostPort(c.Shaper); c.Shaper != "" && err != nil {
+		shaperErr = fmt.Errorf("shaper: %q is not an address: write host:port, or remove the field", c.Shaper)
+	}
+	return errors.Join(shaperErr, c.Leaders.check(), c.Tunables.check(), c.checkNodes())
+}
+
+func (g *Genesis) check() error {
+	if g.LayoutVersion != protocol.LayoutVersion {
+		return fmt.Errorf("genesis.layout_version: is %d, and this program knows %d: use the release that wrote the file",
+			g.LayoutVersion, protocol.LayoutVersion)
+	}
+	return errors.Join(
+		present("genesis.network", g.Network),
+		present("genesis.coin_key_fingerprint", g.CoinKeyFingerprint),
+		present("genesis.authority_hash", g.AuthorityHash),
+		within("genesis.coordinators", g.Coordinators, 1, maxGroups),
+		within("genesis.shards", g.Shards, 1, maxGroups),
+		within("genesis.part_bits", g.PartBits, 0, maxPartBits),
+		within("genesis.minted", g.Minted, 0, math.MaxInt64),
+		within("genesis.admission_window_seconds", g.AdmissionWindowSeconds, 1, maxWindowSeconds),
+		within("genesis.outcome_bucket_seconds", g.OutcomeBucketSeconds, 1, maxWindowSeconds),
+		g.checkIssuer(),
+	)
+}
+
+func (g *Genesis) checkIssuer() error {
+	if _, err := money.NewOwner(g.IssuerThreshold, g.IssuerKeys...); err != nil {
+		return fmt.Errorf("genesis.issuer_keys: %w: list 1 to %d different keys, and no fewer than issuer_threshold", err, money.MaxOwnerKeys)
+	}
+	return nil
+}
+
+func (l Leaders) check() error {
+	if l.Placement != Gathered && l.Placement != Spread {
+		return fmt.Errorf("leaders.placement: is %q: use %q or %q", l.Placement, Gathered, Spread)
+	}
+	if !slices.Equal(slices.Sorted(slices.Values(l.Ranking)), slices.Sorted(slices.Values(DefaultRanking))) {
+		return fmt.Errorf("leaders.ranking: is %q: name each of the sites a to e once", l.Ranking)
+	}
+	return nil
+}
+
+func (t Tunables) check() error {
+	return errors.Join(
+		within("tunables.shard_memory_limit_bytes", t.ShardMemoryLimitBytes, 0, math.MaxInt64),
+		within("tunables.outcome_retention_seconds", t.OutcomeRetentionSeconds, 0, maxPeriodSeconds),
+		within("tunables.audit_every_seconds", t.AuditEverySeconds, 0, maxPeriodSeconds),
+		within("tunables.log_kept_bytes", t.LogKeptBytes, 0, math.MaxInt64),
+		within("tunables.transfer_bytes_per_second", t.TransferBytesPerSecond, 0, math.MaxInt64),
+	)
+}
+
+// checkNodes requires exactly the nodes of the layout, each on ports of its own.
+func (c *Cluster) checkNodes() error {
+	layout := c.Layout()
+	layout.Validators = max(layout.Validators, 1)
+	for node := range c.Nodes {
+		if !layout.Has(node) {
+			return fmt.Errorf("nodes.%s: genesis has only %d %s groups: remove the line", node, layout.Groups(node.Role), node.Role)
+		}
+	}
+	users := map[string]protocol.Node{}
+	for _, node := range allNodes(layout) {
+		endpoint, ok := c.Nodes[node]
+		if !ok {
+			return fmt.Errorf("nodes.%s: is missing: every site has the same nodes, so add a line for it", node)
+		}
+		if err := endpoint.check(node); err != nil {
+			return err
+		}
+		for _, port := range endpoint.ports() {
+			address := endpoint.Address(port)
+			if other, taken := users[address]; taken {
+				return fmt.Errorf("nodes.%s: %s is also used by %s: choose another port", node, address, other)
+			}
+			users[address] = node
+		}
+	}
+	return nil
+}
+
+var hostName = regexp.MustCompile(`^[A-Za-z0-9]([A-Za-z0-9._-]*[A-Za-z0-9])?$`)
+
+func (e Endpoint) check(node protocol.Node) error {
+	field := "nodes." + node.String()
+	if net.ParseIP(e.Host) == nil && !hostName.MatchString(e.Host) {
+		return fmt.Errorf("%s.host: is %q: write a host name or an IP address, without a port", field, e.Host)
+	}
+	var apiErr error
+	if node.Role == protocol.Validator {
+		apiErr = within(field+".api_port", e.APIPort, 1, maxPort)
+	} else if e.APIPort != 0 {
+		apiErr = fmt.Errorf("%s.api_port: only validators serve providers: remove the field", field)
+	}
+	return errors.Join(within(field+".peer_port", e.PeerPort, 1, maxPort), within(field+".admin_port", e.AdminPort, 1, maxPort), apiErr)
+}
+
+func within[N int | int64 | uint64](field string, value, least, most N) error {
+	if value < least || value > most {
+		return fmt.Errorf("%s: is %d: use a number from %d to %d", field, value, least, most)
+	}
+	return nil
+}
+
+func present(field string, value [32]byte) error {
+	if value == [32]byte{} {
+		return fmt.Errorf("%s: is missing: restore the file that `kestrel init` wrote", field)
+	}
+	return nil
+}

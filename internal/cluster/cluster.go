@@ -1,0 +1,197 @@
+// Package cluster reads and writes the files that define a cluster.
+//
+// Every node and caller holds a copy of one cluster.toml. Its genesis never
+// changes: nodes compare [Genesis.Digest] with each other and with their disks,
+// and refuse a mismatch. The rest may be edited, and takes effect at a restart.
+// The file holds no secret. Those lie beside it, and each host gets only its own:
+//
+//	cluster.toml, ca.pem      public
+//	providers.toml            public; who may call the validators
+//	nodes/NAME/               one node's credential and data; a validator's coin key
+//	credentials/              of providers, auditors and operators
+//	offline/                  the certificate authority, and any trial issuer keys
+package cluster
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"net"
+	"slices"
+	"strconv"
+
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/money"
+)
+
+// Version is the version of cluster.toml and providers.toml.
+const Version = 1
+
+// A Cluster is the content of cluster.toml.
+type Cluster struct {
+	Version int `toml:"version"`
+	// Shaper is the address of a stand-in for the network between sites. Only
+	// a cluster on one machine has one.
+	Shaper   string                     `toml:"shaper"`
+	Genesis  Genesis                    `toml:"genesis"`
+	Leaders  Leaders                    `toml:"leaders"`
+	Tunables Tunables                   `toml:"tunables"`
+	Nodes    map[protocol.Node]Endpoint `toml:"nodes"`
+
+	path string
+}
+
+// Layout returns the shape of the cluster.
+func (c *Cluster) Layout() protocol.Layout {
+	layout := protocol.Layout{Coordinators: c.Genesis.Coordinators, Shards: c.Genesis.Shards, PartBits: c.Genesis.PartBits}
+	for node := range c.Nodes {
+		if node.Role == protocol.Validator {
+			layout.Validators = max(layout.Validators, int(node.Group)+1)
+		}
+	}
+	return layout
+}
+
+// AllNodes lists the validators, then the coordinators, then the shards.
+func (c *Cluster) AllNodes() []protocol.Node { return allNodes(c.Layout()) }
+
+func allNodes(layout protocol.Layout) []protocol.Node {
+	return layout.Nodes(protocol.Validator, protocol.Coordinator, protocol.Shard)
+}
+
+// Genesis is all that nodes must agree on for ever.
+type Genesis struct {
+	Network       money.Network `toml:"network"`
+	LayoutVersion int           `toml:"layout_version"`
+	Coordinators  int           `toml:"coordinators"`
+	Shards        int           `toml:"shards"`
+	PartBits      int           `toml:"part_bits"`
+
+	IssuerThreshold    int               `toml:"issuer_threshold"`
+	IssuerKeys         []money.PublicKey `toml:"issuer_keys"`
+	CoinKeyFingerprint Bytes32           `toml:"coin_key_fingerprint"`
+	// AuthorityHash is the hash of the first authority coin. Shards start with
+	// it, and could not work it out, as they lack the coin key.
+	AuthorityHash Bytes32 `toml:"authority_hash"`
+	// Minted is the value of the coins that the shards start with.
+	Minted uint64 `toml:"minted"`
+
+	AdmissionWindowSeconds int64 `toml:"admission_window_seconds"`
+	OutcomeBucketSeconds   int64 `toml:"outcome_bucket_seconds"`
+}
+
+// Digest covers every field of g.
+func (g *Genesis) Digest() [32]byte {
+	text := []byte("kestrel genesis 1\n")
+	for _, n := range []int64{
+		int64(g.LayoutVersion), int64(g.Coordinators), int64(g.Shards), int64(g.PartBits),
+		int64(g.Minted), g.AdmissionWindowSeconds, g.OutcomeBucketSeconds,
+	} {
+		text = binary.BigEndian.AppendUint64(text, uint64(n))
+	}
+	text = slices.Concat(text, g.Network[:], g.CoinKeyFingerprint[:], g.AuthorityHash[:])
+	return sha256.Sum256(g.Issuer().Append(text))
+}
+
+// Issuer returns the condition for minting and redeeming.
+func (g *Genesis) Issuer() money.Owner {
+	issuer, _ := money.NewOwner(g.IssuerThreshold, g.IssuerKeys...) // checked on loading
+	return issuer
+}
+
+// Bytes32 is a hash, written as 64 hexadecimal digits.
+type Bytes32 [32]byte
+
+func (b Bytes32) String() string { return hex.EncodeToString(b[:]) }
+
+// UnmarshalText implements [encoding.TextUnmarshaler].
+func (b *Bytes32) UnmarshalText(text []byte) error {
+	decoded, err := hex.DecodeString(string(text))
+	if err != nil || len(decoded) != len(b) {
+		return fmt.Errorf("write %d hexadecimal digits", 2*len(b))
+	}
+	*b = Bytes32(decoded)
+	return nil
+}
+
+// A Placement is a way to share out the groups' leaders among the sites.
+type Placement string
+
+// The placements.
+const (
+	Gathered Placement = "gathered" // every group prefers the first site of the ranking
+	Spread   Placement = "spread"   // each group starts the ranking one site further on
+)
+
+// DefaultRanking prefers the sites nearest to a majority on the reference network.
+var DefaultRanking = []string{"b", "c", "d", "a", "e"}
+
+// Leaders says where the groups' leaders should be.
+type Leaders struct {
+	Placement Placement `toml:"placement"`
+	Ranking   []string  `toml:"ranking"` // every site once, the most preferred first
+}
+
+// Ranking returns the sites in the order in which they should lead a replica's group.
+func (c *Cluster) Ranking(replica protocol.Node) (ranking [protocol.Sites]protocol.Site) {
+	first := 0
+	if c.Leaders.Placement == Spread {
+		first = int(replica.Group)
+		if replica.Role == protocol.Shard {
+			first += c.Genesis.Coordinators
+		}
+	}
+	for i := range ranking {
+		ranking[i], _ = protocol.ParseSite(c.Leaders.Ranking[(first+i)%protocol.Sites]) // checked on loading
+	}
+	return ranking
+}
+
+// Tunables are limits that an operator may change. The template of the cluster
+// file explains each one.
+type Tunables struct {
+	ShardMemoryLimitBytes   int64 `toml:"shard_memory_limit_bytes"`  // 0: none
+	OutcomeRetentionSeconds int64 `toml:"outcome_retention_seconds"` // 0: for ever
+	AuditEverySeconds       int64 `toml:"audit_every_seconds"`       // 0: only on demand
+	LogKeptBytes            int64 `toml:"log_kept_bytes"`            // 0: the replica's default
+	TransferBytesPerSecond  int64 `toml:"transfer_bytes_per_second"` // 0: the replica's default
+}
+
+// An Endpoint is where a node can be reached.
+type Endpoint struct {
+	Host      string `toml:"host"`
+	PeerPort  int    `toml:"peer_port"`  // for other nodes
+	AdminPort int    `toml:"admin_port"` // HTTPS, for operators
+	APIPort   int    `toml:"api_port"`   // HTTPS, for providers; validators only
+}
+
+// Address returns the address at which others reach one of the node's ports.
+func (e Endpoint) Address(port int) string { return net.JoinHostPort(e.Host, strconv.Itoa(port)) }
+
+// Listen opens one of the node's ports. It takes every interface, because the
+// host's public address may not be its own, unless the host is loopback.
+func (e Endpoint) Listen(port int) (net.Listener, error) {
+	if e.Host != "localhost" && !net.ParseIP(e.Host).IsLoopback() {
+		e.Host = ""
+	}
+	listener, err := net.Listen("tcp", e.Address(port))
+	if err != nil {
+		return nil, fmt.Errorf("%w: stop whatever holds the port, or give the node another in the cluster file", err)
+	}
+	return listener, nil
+}
+
+// AdminURL returns the base of the node's status and metrics pages.
+func (e Endpoint) AdminURL() string { return "https://" + e.Address(e.AdminPort) }
+
+// APIURL returns the base of a validator's provider API.
+func (e Endpoint) APIURL() string { return "https://" + e.Address(e.APIPort) }
+
+// ports lists the ports that the node uses.
+func (e Endpoint) ports() []int {
+	if e.APIPort == 0 {
+		return []int{e.PeerPort, e.AdminPort}
+	}
+	return []int{e.PeerPort, e.AdminPort, e.APIPort}
+}

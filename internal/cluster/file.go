@@ -1,0 +1,105 @@
+package cluster
+
+import (
+	"bytes"
+	_ "embed" // for the file's template
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"text/template"
+
+	"github.com/pelletier/go-toml/v2"
+)
+
+// FileName is what [Create] calls the cluster file.
+const FileName = "cluster.toml"
+
+//go:embed cluster.toml.tmpl
+var fileText string
+
+var fileTemplate = template.Must(template.New(FileName).Parse(fileText))
+
+// Load reads a cluster file. Its errors name the file, the field and the remedy.
+func Load(path string) (*Cluster, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("%w: name the cluster file that `kestrel init` or `kestrel demo` wrote", err)
+	}
+	c, err := parse(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	c.path = path
+	return c, nil
+}
+
+func parse(text []byte) (*Cluster, error) {
+	c := new(Cluster)
+	if err := decode(text, c); err != nil {
+		return nil, err
+	}
+	return c, c.check()
+}
+
+// Save replaces the cluster file with c. Genesis may differ only if no node has ever started.
+func (c *Cluster) Save() error {
+	if err := c.check(); err != nil {
+		return err
+	}
+	var text bytes.Buffer
+	if err := fileTemplate.Execute(&text, c); err != nil {
+		return err
+	}
+	return replaceFile(c.path, text.Bytes())
+}
+
+// decode fills in v from a versioned TOML file, and refuses fields that v lacks:
+// a misspelt limit would otherwise silently be no limit.
+func decode(text []byte, v any) error {
+	// The version comes first, because it explains any other mismatch.
+	var header struct {
+		Version int `toml:"version"`
+	}
+	if err := toml.Unmarshal(text, &header); err != nil {
+		return explain(err)
+	}
+	if header.Version != Version {
+		return fmt.Errorf("version: is %d, and this program reads %d: use the release that wrote the file", header.Version, Version)
+	}
+	return explain(toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(v))
+}
+
+// explain adds the line and the field to an error of the TOML decoder.
+func explain(err error) error {
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		return fmt.Errorf("%s: no such field: correct its spelling or remove it", position(&unknown.Errors[0]))
+	}
+	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
+		return fmt.Errorf("%s: %s", position(bad), strings.TrimPrefix(bad.Error(), "toml: "))
+	}
+	return err
+}
+
+func position(err *toml.DecodeError) string {
+	line, _ := err.Position()
+	if len(err.Key()) == 0 {
+		return fmt.Sprintf("line %d", line)
+	}
+	return fmt.Sprintf("line %d: %s", line, strings.Join(err.Key(), "."))
+}
+
+// replaceFile writes a public file so that a reader sees all of it or none.
+func replaceFile(path string, content []byte) error {
+	file, err := os.CreateTemp(filepath.Dir(path), ".new-*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	_, err = file.Write(content)
+	if err := errors.Join(err, file.Chmod(0o644), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return os.Rename(file.Name(), path)
+}
