@@ -1,0 +1,79 @@
+package coinset
+
+import (
+	"encoding/binary"
+
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+// A blob is a version byte and then records. A record starts with a uvarint: an
+// argument, shifted left over the record's kind.
+const (
+	kindAdd    = iota // the argument counts the hashes that follow
+	kindRemove        // the argument is a position, shifted left over a part
+	kindImage         // the argument is a part, emptied here and refilled by the next adds
+	kindBits   = 2
+)
+
+const (
+	hashBytes = len(protocol.Hash{})
+
+	// chunkBytes is the unit in which the journal takes and reuses memory.
+	chunkBytes = 256 << 10
+	// blobChunks bounds a blob to 32 MiB, and also the chunks kept for reuse.
+	blobChunks = 128
+)
+
+// A chunk is a run of whole records.
+type chunk struct {
+	records []byte
+	images  int // how many of the records are of kindImage
+}
+
+// A journal holds the records since the last save.
+type journal struct {
+	chunks []chunk
+	spare  [][]byte
+}
+
+func (j *journal) add(hashes []byte) { j.append(kindAdd, uint64(len(hashes)/hashBytes), hashes) }
+
+func (j *journal) remove(place uint64) { j.append(kindRemove, place, nil) }
+
+func (j *journal) beginImage(part int) {
+	j.append(kindImage, uint64(part), nil)
+	j.chunks[len(j.chunks)-1].images++
+}
+
+func (j *journal) append(kind, argument uint64, body []byte) {
+	if n := len(j.chunks); n == 0 || len(j.chunks[n-1].records)+binary.MaxVarintLen64+len(body) > chunkBytes {
+		j.beginChunk()
+	}
+	last := &j.chunks[len(j.chunks)-1]
+	last.records = append(binary.AppendUvarint(last.records, argument<<kindBits|kind), body...)
+}
+
+// beginChunk lets a first chunk grow from nothing, which keeps a small set cheap.
+func (j *journal) beginChunk() {
+	var records []byte
+	if n := len(j.spare); n > 0 {
+		records, j.spare = j.spare[n-1], j.spare[:n-1]
+	} else if len(j.chunks) > 0 {
+		records = make([]byte, 0, chunkBytes)
+	}
+	j.chunks = append(j.chunks, chunk{records: records})
+}
+
+// take empties the journal.
+func (j *journal) take() []chunk {
+	chunks := j.chunks
+	j.chunks = nil
+	return chunks
+}
+
+// reuse takes back chunks that have been written.
+func (j *journal) reuse(chunks []chunk) {
+	for _, c := range chunks[:min(len(chunks), blobChunks-len(j.spare))] {
+		j.spare = append(j.spare, c.records[:0])
+	}
+}

@@ -1,0 +1,93 @@
+package table
+
+import (
+	"fmt"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	pageBytes = 4 << 10
+
+	// regionPages is how much is mapped at a time: 32 MiB, so that a billion
+	// coins need about a thousand of the 65,530 mappings that Linux allows.
+	regionPages = 8 << 10
+
+	// heapPages is the size of the first region, which is on the Go heap so that
+	// a small table costs no system call and no huge page.
+	heapPages = 256
+)
+
+type page [pageBytes / 8]uint64
+
+// A pageID stands in for a pointer, which the garbage collector would follow.
+type pageID uint32
+
+// A pool hands out pages. They are all of one size, so any freed page serves the
+// next request and memory never fragments.
+type pool struct {
+	regions [][]page
+	free    []pageID
+}
+
+// at returns a page's address, which holds until the next call of get.
+func (p *pool) at(id pageID) unsafe.Pointer {
+	return unsafe.Pointer(&p.regions[id/regionPages][id%regionPages])
+}
+
+// get returns a page with any content.
+func (p *pool) get() pageID {
+	if n := len(p.free); n > 0 {
+		id := p.free[n-1]
+		p.free = p.free[:n-1]
+		return id
+	}
+	last := len(p.regions) - 1
+	if last < 0 {
+		p.regions, last = [][]page{nil}, 0
+	} else if n := len(p.regions[last]); n == regionPages || last == 0 && n == heapPages {
+		p.regions, last = append(p.regions, mapRegion()), last+1
+	}
+	p.regions[last] = append(p.regions[last], page{})
+	return pageID(last*regionPages + len(p.regions[last]) - 1)
+}
+
+// resize lengthens or shortens a list of pages.
+func (p *pool) resize(pages []pageID, n int) []pageID {
+	for len(pages) < n {
+		pages = append(pages, p.get())
+	}
+	p.free = append(p.free, pages[n:]...)
+	return pages[:n]
+}
+
+// bytes returns the size of the pages that were ever in use.
+func (p *pool) bytes() (n int64) {
+	for _, region := range p.regions {
+		n += int64(len(region)) * pageBytes
+	}
+	return n
+}
+
+// close returns the memory to the operating system.
+func (p *pool) close() {
+	for i := 1; i < len(p.regions); i++ {
+		start := (*byte)(unsafe.Pointer(unsafe.SliceData(p.regions[i])))
+		if err := unix.Munmap(unsafe.Slice(start, regionPages*pageBytes)); err != nil {
+			panic(fmt.Sprintf("table: unmapping a region: %v", err))
+		}
+	}
+	*p = pool{}
+}
+
+// mapRegion returns an empty slice with room for regionPages. Like the Go
+// runtime, it stops the process if there is no memory.
+func mapRegion() []page {
+	memory, err := unix.Mmap(-1, 0, regionPages*pageBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	if err != nil {
+		panic(fmt.Sprintf("table: out of memory: %v", err))
+	}
+	preferHugePages(memory)
+	return unsafe.Slice((*page)(unsafe.Pointer(&memory[0])), regionPages)[:0]
+}

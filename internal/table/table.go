@@ -1,0 +1,287 @@
+// Package table is a set of fixed-size records, kept off the Go heap at about
+// 4.4 bytes a record above their own size.
+//
+// A record's position in its part follows from the order of the part's additions,
+// removals and packings and from nothing else. So a log of those, with removals
+// given by position alone, is enough for a [Builder] to make the same table.
+//
+// A table is split into parts by the leading bits of each record's bytes 4 and 5.
+// A part is an array of records with almost no gaps, and an index of their
+// positions. Both are lists of small pages from one pool. To grow, a part takes
+// another page for its records or builds its index again in place; nothing is
+// ever copied, and no step touches more than one part.
+package table
+
+import (
+	"encoding/binary"
+	"iter"
+	"math/bits"
+	"slices"
+	"unsafe"
+)
+
+// MaxPartBits is the most that bytes 4 and 5 can tell apart.
+const MaxPartBits = 16
+
+// maxHoles bounds the gaps in a part. A removal leaves a gap for the next
+// addition to fill, which is far cheaper than moving the last record into it.
+const maxHoles = 32
+
+// A Record is a coin's hash or a payment's tag.
+type Record interface{ ~[16]byte | ~[32]byte }
+
+// Options shape a table.
+type Options struct {
+	PartBits int
+	// GrowthPercent is how much larger an index gets when it is full. Less saves
+	// memory, and more saves time while the table grows.
+	GrowthPercent int
+}
+
+// A Table is a set of records. Goroutines may share it while none changes it.
+type Table[R Record] struct {
+	options Options
+	pool    pool
+	parts   []part
+	len     int64
+	digest  uint64
+}
+
+type part struct {
+	index   index
+	records []pageID
+	end     uint32 // every position before it has a record or is a hole
+	gaps    uint32 // how many of holes are in use
+	digest  uint64
+	holes   [maxHoles]uint32
+}
+
+func (p *part) len() int { return int(p.end - p.gaps) }
+
+// New returns an empty table.
+func New[R Record](options Options) *Table[R] {
+	return &Table[R]{options: options, parts: make([]part, 1<<options.PartBits)}
+}
+
+// Close frees the table's memory. Any later look-up panics.
+func (t *Table[R]) Close() {
+	t.pool.close()
+	t.parts = nil
+}
+
+// Len returns the number of records.
+func (t *Table[R]) Len() int64 { return t.len }
+
+// Bytes returns the memory that the table holds.
+func (t *Table[R]) Bytes() int64 {
+	pages := t.pool.bytes()
+	return pages + pages/pageBytes*int64(unsafe.Sizeof(pageID(0))) + int64(len(t.parts))*int64(unsafe.Sizeof(part{}))
+}
+
+// Digest returns the sum of the records' keys.
+func (t *Table[R]) Digest() uint64 { return t.digest }
+
+// Parts returns the number of parts.
+func (t *Table[R]) Parts() int { return len(t.parts) }
+
+// PartOf returns the part in which a record belongs.
+func (t *Table[R]) PartOf(r *R) int {
+	return (int((*r)[4])<<8 | int((*r)[5])) >> (MaxPartBits - t.options.PartBits)
+}
+
+// Key scrambles a whole record, so that even records that are not random spread
+// over an index. Digests on disk depend on it.
+func Key[R Record](r *R) uint64 {
+	const odd = 0x9e3779b97f4a7c15
+	key := uint64(odd)
+	for b := Bytes(unsafe.Slice(r, 1)); len(b) >= 8; b = b[8:] {
+		key = (key ^ binary.LittleEndian.Uint64(b)) * odd
+		key ^= key >> 32
+	}
+	hi, lo := bits.Mul64(key, odd)
+	return hi ^ lo
+}
+
+// Bytes returns the memory of some records.
+func Bytes[R Record](records []R) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(records))), len(records)*len(*new(R)))
+}
+
+// Find returns a record's position in its part.
+func (t *Table[R]) Find(r *R) (position uint32, found bool) {
+	var at probe
+	b, _, position := t.search(&at, &t.parts[t.PartOf(r)], r, Key(r))
+	return position, b != nil
+}
+
+// Add adds a record unless it is there, and returns its position.
+func (t *Table[R]) Add(r *R) (position uint32, added bool) {
+	var at probe
+	p, key := &t.parts[t.PartOf(r)], Key(r)
+	if b, _, position := t.search(&at, p, r, key); b != nil {
+		return position, false
+	}
+	// The entry goes in first, because taking a page may move the probe's buckets.
+	indexed := p.len() < p.index.limit() && p.index.insert(&at, &t.pool, p.nextPosition())
+	position = t.place(p, r, key)
+	if !indexed {
+		t.reindex(p, t.grown(len(p.index.pages)))
+	}
+	return position, true
+}
+
+// Remove removes a record if it is there, and returns the position that it had.
+func (t *Table[R]) Remove(r *R) (position uint32, removed bool) {
+	var at probe
+	p, key := &t.parts[t.PartOf(r)], Key(r)
+	b, slot, position := t.search(&at, p, r, key)
+	if b == nil {
+		return 0, false
+	}
+	b.set(slot, 0)
+	t.vacate(p, position, key)
+	return position, true
+}
+
+// Pack closes the gaps in a part, which changes the positions of a few records.
+func (t *Table[R]) Pack(part int) { t.pack(&t.parts[part]) }
+
+// Runs yields a part's records in order, a few kilobytes at a time, each run
+// with the position of its first. A run is valid until the table changes.
+func (t *Table[R]) Runs(part int) iter.Seq2[uint32, []R] { return t.runs(&t.parts[part]) }
+
+// Intact reports whether a part still has the digest that its additions and
+// removals add up to.
+func (t *Table[R]) Intact(part int) bool {
+	var digest uint64
+	for _, run := range t.Runs(part) {
+		for i := range run {
+			digest += Key(&run[i])
+		}
+	}
+	return digest == t.parts[part].digest
+}
+
+// search returns the slot that indexes a record, or a nil bucket.
+func (t *Table[R]) search(at *probe, p *part, r *R, key uint64) (b *bucket, slot int, position uint32) {
+	if len(p.index.pages) == 0 {
+		return nil, 0, 0
+	}
+	p.index.aim(at, &t.pool, key)
+	for m := at.match(at.tag); m != 0; m &= m - 1 {
+		b, slot = at.first(m)
+		if position = b.get(slot) &^ at.tagMask; *t.record(p, position) == *r {
+			return b, slot, position
+		}
+	}
+	return nil, 0, 0
+}
+
+func (t *Table[R]) pageRecords() uint32 { return pageBytes / uint32(unsafe.Sizeof(*new(R))) }
+
+func (t *Table[R]) record(p *part, position uint32) *R {
+	page := t.pool.at(p.records[position/t.pageRecords()])
+	return (*R)(unsafe.Add(page, uintptr(position%t.pageRecords())*unsafe.Sizeof(*new(R))))
+}
+
+func (p *part) nextPosition() uint32 {
+	if p.gaps > 0 {
+		return p.holes[p.gaps-1]
+	}
+	return p.end
+}
+
+// place stores a record, without indexing it.
+func (t *Table[R]) place(p *part, r *R, key uint64) uint32 {
+	position := p.nextPosition()
+	if p.gaps > 0 {
+		p.gaps--
+	} else if p.end++; position%t.pageRecords() == 0 {
+		if position == maxPartRecords {
+			panic("table: a part is full; use more part bits")
+		}
+		p.records = append(p.records, t.pool.get())
+	}
+	*t.record(p, position) = *r
+	p.digest += key
+	t.digest += key
+	t.len++
+	return position
+}
+
+// vacate gives up the position of a record that is no longer indexed.
+func (t *Table[R]) vacate(p *part, position uint32, key uint64) {
+	p.digest -= key
+	t.digest -= key
+	t.len--
+	p.holes[p.gaps] = position
+	if p.gaps++; p.gaps == maxHoles {
+		t.pack(p)
+	}
+}
+
+func (t *Table[R]) pack(p *part) {
+	slices.Sort(p.holes[:p.gaps])
+	for ; p.gaps > 0; p.gaps-- {
+		p.end--
+		if hole := p.holes[p.gaps-1]; hole != p.end {
+			t.move(p, p.end, hole)
+		}
+	}
+	p.records = t.pool.resize(p.records, int((p.end+t.pageRecords()-1)/t.pageRecords()))
+	if need := indexPages(p.len()); len(p.index.pages) > t.grown(need) {
+		t.reindex(p, need)
+	}
+}
+
+func (t *Table[R]) move(p *part, from, to uint32) {
+	var at probe
+	r := t.record(p, from)
+	if b, slot, _ := t.search(&at, p, r, Key(r)); b != nil { // a Builder has no index yet
+		b.set(slot, at.tag|to)
+	}
+	*t.record(p, to) = *r
+}
+
+func (t *Table[R]) runs(p *part) iter.Seq2[uint32, []R] {
+	return func(yield func(uint32, []R) bool) {
+		sorted := p.holes
+		slices.Sort(sorted[:p.gaps])
+		position := uint32(0)
+		for _, stop := range append(sorted[:p.gaps], p.end) {
+			for position < stop {
+				n := min(stop-position, t.pageRecords()-position%t.pageRecords())
+				if !yield(position, unsafe.Slice(t.record(p, position), n)) {
+					return
+				}
+				position += n
+			}
+			position++
+		}
+	}
+}
+
+func indexPages(records int) int { return (records + pageLimit - 1) / pageLimit }
+
+func (t *Table[R]) grown(pages int) int { return pages + max(1, pages*t.options.GrowthPercent/100) }
+
+// reindex builds a part's index again, with at least the given number of pages.
+func (t *Table[R]) reindex(p *part, pages int) {
+	for !t.tryIndex(p, pages) {
+		pages = t.grown(pages)
+	}
+}
+
+func (t *Table[R]) tryIndex(p *part, pages int) bool {
+	var at probe
+	p.index.reset(&t.pool, pages)
+	for first, run := range t.runs(p) {
+		for i := range run {
+			p.index.aim(&at, &t.pool, Key(&run[i]))
+			if !p.index.insert(&at, &t.pool, first+uint32(i)) {
+				return false
+			}
+		}
+	}
+	return true
+}
