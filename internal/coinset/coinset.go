@@ -48,11 +48,8 @@ type Set struct {
 	options Options
 	coins   *table.Table[protocol.Hash]
 	journal journal
-	saved   []savedBlob
+	saved   savedJournal
 	pace    pace
-	// whole says that no blob has been dropped, so that a part without an image
-	// started empty.
-	whole bool
 }
 
 // Has reports whether a coin is in the set.

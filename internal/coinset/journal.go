@@ -2,6 +2,7 @@ package coinset
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"kestrel.example/kestrel/internal/protocol"
 )
@@ -30,9 +31,10 @@ type chunk struct {
 	images  int // how many of the records are of kindImage
 }
 
-// A journal holds the records since the last save.
+// A journal holds the records that are not yet saved.
 type journal struct {
 	chunks []chunk
+	frozen int // how many of them a save is writing
 	spare  [][]byte
 }
 
@@ -46,7 +48,7 @@ func (j *journal) beginImage(part int) {
 }
 
 func (j *journal) append(kind, argument uint64, body []byte) {
-	if n := len(j.chunks); n == 0 || len(j.chunks[n-1].records)+binary.MaxVarintLen64+len(body) > chunkBytes {
+	if n := len(j.chunks); n == j.frozen || len(j.chunks[n-1].records)+binary.MaxVarintLen64+len(body) > chunkBytes {
 		j.beginChunk()
 	}
 	last := &j.chunks[len(j.chunks)-1]
@@ -58,22 +60,22 @@ func (j *journal) beginChunk() {
 	var records []byte
 	if n := len(j.spare); n > 0 {
 		records, j.spare = j.spare[n-1], j.spare[:n-1]
-	} else if len(j.chunks) > 0 {
+	} else if len(j.chunks) > j.frozen {
 		records = make([]byte, 0, chunkBytes)
 	}
 	j.chunks = append(j.chunks, chunk{records: records})
 }
 
-// take empties the journal.
-func (j *journal) take() []chunk {
-	chunks := j.chunks
-	j.chunks = nil
-	return chunks
+// cut returns the records so far. They stay as they are until they are released.
+func (j *journal) cut() []chunk {
+	j.frozen = len(j.chunks)
+	return slices.Clone(j.chunks)
 }
 
-// reuse takes back chunks that have been written.
-func (j *journal) reuse(chunks []chunk) {
-	for _, c := range chunks[:min(len(chunks), blobChunks-len(j.spare))] {
+// release forgets the first n chunks, which are saved, and keeps their memory.
+func (j *journal) release(n int) {
+	for _, c := range j.chunks[:min(n, blobChunks-len(j.spare))] {
 		j.spare = append(j.spare, c.records[:0])
 	}
+	j.chunks, j.frozen = slices.Delete(j.chunks, 0, n), 0
 }

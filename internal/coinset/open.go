@@ -17,7 +17,7 @@ func Open(dir storage.FS, cp storage.Checkpoint, options Options) (*Set, error) 
 		return nil, err
 	}
 	if len(cp.Head) == 0 && len(cp.Blobs) == 0 {
-		return &Set{options: options, coins: table.New[protocol.Hash](options.table()), whole: true}, nil
+		return &Set{options: options, coins: table.New[protocol.Hash](options.table())}, nil
 	}
 	h, err := parseHead(cp.Head, options)
 	if err != nil {
@@ -26,9 +26,9 @@ func Open(dir storage.FS, cp storage.Checkpoint, options Options) (*Set, error) 
 	r := replay{
 		coins:    table.NewBuilder[protocol.Hash](options.table()),
 		partBits: options.PartBits,
-		known:    slices.Repeat([]bool{h.Whole}, 1<<options.PartBits),
+		known:    slices.Repeat([]bool{h.Dropped == 0}, 1<<options.PartBits),
 	}
-	saved, err := r.read(dir, cp.Blobs)
+	blobs, err := r.read(dir, cp.Blobs)
 	if err != nil {
 		r.coins.Abandon()
 		return nil, err
@@ -41,7 +41,7 @@ func Open(dir storage.FS, cp storage.Checkpoint, options Options) (*Set, error) 
 		defer coins.Close()
 		return nil, damaged("%d coins with digest %016x, where the head has %d with %016x", coins.Len(), coins.Digest(), h.Coins, h.Digest)
 	}
-	return &Set{options: options, coins: coins, saved: saved, pace: h.Pace, whole: h.Whole}, nil
+	return &Set{options: options, coins: coins, saved: savedJournal{blobs, h.Dropped}, pace: h.Pace}, nil
 }
 
 func damaged(format string, args ...any) error {

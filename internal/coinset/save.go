@@ -15,7 +15,6 @@ import (
 const (
 	// formatVersion starts the head and every blob.
 	formatVersion = 1
-	blobLabel     = "coins"
 
 	// swapBytes is the most by which an addition and a removal together make the
 	// disk outgrow the set: both their records, or the removal's and a stale hash.
@@ -32,10 +31,10 @@ const (
 // A head is the head of a checkpoint, in big-endian order.
 type head struct {
 	Version, PartBits uint8
-	Whole             bool
 	Coins             int64
 	Digest            uint64
 	Pace              pace
+	Dropped           uint64
 }
 
 // A pace says which part's image is next, and counts the changes that no image
@@ -43,6 +42,14 @@ type head struct {
 type pace struct {
 	NextPart             uint32
 	Adds, Removes, Saves uint64
+}
+
+// A savedJournal is the part of the journal that is on disk.
+type savedJournal struct {
+	blobs []savedBlob
+	// dropped counts the earlier blobs. While there are none, a part without an
+	// image is known to have started empty.
+	dropped uint64
 }
 
 type savedBlob struct {
@@ -87,60 +94,62 @@ func (s *Set) journalImage() error {
 	return nil
 }
 
-// Save captures the set, at a cost that does not depend on its size. Every save
-// must be done before the next begins.
+// Save captures the set, at a cost that does not depend on its size. If a save is
+// given up before it is done, the next one includes its changes.
 func (s *Set) Save() storage.Save {
-	chunks := s.journal.take()
+	chunks := s.journal.cut()
 	if len(chunks) > 0 {
 		s.pace.Saves += uint64(s.coins.Parts()) // an image makes up for maxRoundSaves of these
 	}
-	blobs, parts := slices.Clone(s.saved), s.coins.Parts()
-	h := head{formatVersion, uint8(s.options.PartBits), s.whole, s.Len(), s.Digest(), s.pace}
+	h := head{formatVersion, uint8(s.options.PartBits), s.Len(), s.Digest(), s.pace, 0}
+	before, after := s.saved, s.saved
 	return storage.Save{
 		Write: func(dir storage.FS) (cp storage.Checkpoint, err error) {
-			if blobs, err = writeBlobs(dir, blobs, chunks); err != nil {
+			if after, err = before.with(dir, chunks); err != nil {
 				return cp, err
 			}
-			if n := superseded(blobs, parts); n > 0 {
-				blobs, h.Whole = blobs[n:], false
-			}
-			for _, blob := range blobs {
+			after.dropSuperseded(1 << h.PartBits)
+			for _, blob := range after.blobs {
 				cp.Blobs = append(cp.Blobs, blob.Blob)
 			}
+			h.Dropped = after.dropped
 			cp.Head, err = binary.Append(nil, binary.BigEndian, h)
 			return cp, err
 		},
 		Done: func() {
-			s.saved, s.whole = blobs, h.Whole
-			s.journal.reuse(chunks)
+			s.saved = after
+			s.journal.release(len(chunks))
 		},
 	}
 }
 
-// writeBlobs writes chunks, and appends their blobs.
-func writeBlobs(dir storage.FS, blobs []savedBlob, chunks []chunk) ([]savedBlob, error) {
+// with writes chunks, and returns the saved journal that ends with them.
+func (j savedJournal) with(dir storage.FS, chunks []chunk) (savedJournal, error) {
+	j.blobs = slices.Clip(j.blobs)
 	for group := range slices.Chunk(chunks, blobChunks) {
 		content, images := [][]byte{{formatVersion}}, 0
 		for _, c := range group {
 			content, images = append(content, c.records), images+c.images
 		}
-		blob, err := storage.WriteBlob(dir, blobLabel, content...)
+		// The number keeps a new blob apart from an equal one that is being removed.
+		label := fmt.Sprintf("coins-%d", j.dropped+uint64(len(j.blobs)))
+		blob, err := storage.WriteBlob(dir, label, content...)
 		if err != nil {
-			return nil, err
+			return j, err
 		}
-		blobs = append(blobs, savedBlob{blob, images})
+		j.blobs = append(j.blobs, savedBlob{blob, images})
 	}
-	return blobs, nil
+	return j, nil
 }
 
-// superseded returns how many of the oldest blobs precede a full round of images.
-func superseded(blobs []savedBlob, parts int) int {
-	for i, blob := range slices.Backward(blobs) {
+// dropSuperseded drops the blobs that precede a full round of images.
+func (j *savedJournal) dropSuperseded(parts int) {
+	for i, blob := range slices.Backward(j.blobs) {
 		if parts -= blob.images; parts <= 0 {
-			return i
+			j.blobs, j.dropped = j.blobs[i:], j.dropped+uint64(i)
+			return
 		}
 	}
-	return 0
 }
 
 // Create writes the checkpoint of a set that holds the given coins, which must be
@@ -170,12 +179,10 @@ func Create(dir storage.FS, options Options, coins iter.Seq[protocol.Hash]) (sto
 	return s.Save().Write(dir)
 }
 
+// writeFullBlobs leaves alone the journal's last chunk, which may still grow.
 func (s *Set) writeFullBlobs(dir storage.FS) (err error) {
-	chunks := s.journal.chunks
-	if full := len(chunks) / blobChunks * blobChunks; full > 0 {
-		s.saved, err = writeBlobs(dir, s.saved, chunks[:full])
-		s.journal.chunks = chunks[full:]
-		s.journal.reuse(chunks[:full])
-	}
+	full := (len(s.journal.chunks) - 1) / blobChunks * blobChunks
+	s.saved, err = s.saved.with(dir, s.journal.chunks[:full])
+	s.journal.release(full)
 	return err
 }
