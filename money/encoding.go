@@ -72,14 +72,6 @@ func (p *Payment) Decode(raw []byte) (Ref, error) {
 	return Ref{p.Expiry, hashOf(bodyDomain, body)}, nil
 }
 
-// NetworkOf reads no more of an encoded payment than its version and network.
-// Its error is an [*Error].
-func NetworkOf(raw []byte) (Network, error) {
-	r := reader{rest: raw}
-	network := r.network()
-	return network, r.err
-}
-
 func resize[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }
 
 // A reader remembers its first error, after which it has nothing more to give.

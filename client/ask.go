@@ -1,0 +1,82 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+)
+
+// ask puts a question to one site, and to one more whenever those asked so far
+// fail or are late. It returns the first answer.
+func ask[T any](ctx context.Context, c *Client, question func(context.Context, validator) (T, error)) (none T, _ error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type reply struct {
+		answer T
+		site   int
+		err    error
+	}
+	sites, first := len(c.validators), c.detour.first(c.now())
+	replies := make(chan reply, sites)
+	var failures []error
+	for asked := 0; len(failures) < sites; {
+		if asked < sites {
+			site := (first + asked) % sites
+			asked++
+			go func() {
+				answer, err := question(ctx, c.validators[site][rand.N(len(c.validators[site]))])
+				replies <- reply{answer, site, err}
+			}()
+		}
+		select {
+		case r := <-replies:
+			if r.err == nil && r.site != first {
+				c.detour.set(r.site, c.now()+shunFor)
+			}
+			if r.err == nil || sameEverywhere(r.err) {
+				return r.answer, r.err
+			}
+			failures = append(failures, fmt.Errorf("site %s: %w", c.config.Sites[r.site].Name, r.err))
+		case <-time.After(silentAfter):
+		case <-c.ctx.Done():
+			return none, ErrClosed
+		}
+	}
+	return none, fmt.Errorf("no site answered: check that the cluster is running\n%w", errors.Join(failures...))
+}
+
+func sameEverywhere(err error) bool {
+	switch connect.CodeOf(err) {
+	case connect.CodeInvalidArgument, connect.CodePermissionDenied, connect.CodeUnauthenticated:
+		return true
+	}
+	return errors.Is(err, ErrWrongCluster)
+}
+
+// A detour remembers for a while which site answered when home did not.
+type detour struct {
+	mu    sync.Mutex
+	site  int
+	until time.Duration
+}
+
+func (d *detour) set(site int, until time.Duration) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.site, d.until = site, until
+}
+
+// first returns the position of the site to ask first.
+func (d *detour) first(now time.Duration) int {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if now < d.until {
+		return d.site
+	}
+	return 0
+}

@@ -1,0 +1,139 @@
+// Package client sends payments to a Kestrel cluster, and asks it questions.
+//
+// The client only ever repeats the bytes that it was given, which is always
+// safe, and reports each payment's result exactly once. It never guesses: a
+// payment that has no final answer by its deadline is reported as "try again",
+// and may yet be confirmed.
+//
+// It keeps streams open to every site and sends batches to its home site. When
+// a site falls silent, all that was in flight there goes to the others within
+// about half a second.
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"kestrel.example/kestrel/money"
+)
+
+// DefaultMaxPendingBytes holds about two million retail payments.
+const DefaultMaxPendingBytes = 1 << 30
+
+var (
+	// ErrWrongCluster means that the validators serve another network or protocol version.
+	ErrWrongCluster = errors.New("wrong cluster")
+	// ErrFull means that Config.MaxPendingBytes is reached. The payment was not sent.
+	ErrFull = errors.New("too many payments are waiting for an answer: send this one later")
+	// ErrClosed means that Close has been called.
+	ErrClosed = errors.New("the client is closed")
+)
+
+// A Site is one of the cluster's data centres.
+type Site struct {
+	Name       string
+	Validators []string // each as host:port
+}
+
+// Config says how to reach a cluster.
+type Config struct {
+	Network money.Network
+	Sites   []Site
+	// Home names the site that is used while it answers. The default is the first.
+	Home string
+	// TLS holds the caller's certificate and the cluster's authority.
+	TLS *tls.Config
+	// Dial, if set, replaces the ordinary way to open a TCP connection.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// MaxPendingBytes bounds the memory of payments that have no result yet.
+	// Zero means DefaultMaxPendingBytes.
+	MaxPendingBytes int64
+}
+
+// A Client is safe for any number of goroutines.
+type Client struct {
+	config Config // with the home site first
+	info   Info
+	epoch  time.Time
+
+	transport  *http.Transport
+	validators [][]validator // by site, for questions
+	detour     detour
+
+	ctx      context.Context // ends at Close
+	cancel   context.CancelFunc
+	running  sync.WaitGroup
+	events   chan event
+	counters counters
+
+	mu        sync.Mutex
+	inbox     []*payment
+	started   bool // the streams open at the first payment, so an auditor has none
+	closed    bool
+	linkError error // the latest, to explain a payment that got nowhere
+}
+
+// Dial returns a client as soon as any site has confirmed the network and the
+// protocol version. It fails at once if they are wrong, or if every site refuses.
+func Dial(ctx context.Context, config Config) (*Client, error) {
+	if err := config.complete(); err != nil {
+		return nil, err
+	}
+	const eventQueueLength = 1024
+	c := &Client{config: config, epoch: time.Now(), transport: newTransport(config), events: make(chan event, eventQueueLength)}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	for _, site := range config.Sites {
+		var validators []validator
+		for _, address := range site.Validators {
+			validators = append(validators, newValidator(c.transport, site.Name, address))
+		}
+		c.validators = append(c.validators, validators)
+	}
+	var err error
+	if c.info, err = ask(ctx, c, c.fetchInfo); err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+func (c *Config) complete() error {
+	if c.TLS == nil {
+		return errors.New("client: Config.TLS is nil: give it the caller's certificate, as LoadTLS does")
+	}
+	home := slices.IndexFunc(c.Sites, func(s Site) bool { return s.Name == c.Home || c.Home == "" })
+	if home < 0 {
+		return fmt.Errorf("client: Config.Sites has no home site %q: list every site of the cluster", c.Home)
+	}
+	for _, site := range c.Sites {
+		if len(site.Validators) == 0 {
+			return fmt.Errorf("client: site %q has no validators: list at least one", site.Name)
+		}
+	}
+	c.Sites = slices.Concat(c.Sites[home:], c.Sites[:home])
+	if c.MaxPendingBytes == 0 {
+		c.MaxPendingBytes = DefaultMaxPendingBytes
+	}
+	return nil
+}
+
+// Close reports every pending payment as "try again", and waits until that is
+// done. It must not be called from a callback.
+func (c *Client) Close() {
+	c.mu.Lock()
+	c.closed = true
+	c.mu.Unlock()
+	c.cancel()
+	c.running.Wait()
+	c.transport.CloseIdleConnections()
+}
+
+// now is the client's monotonic clock.
+func (c *Client) now() time.Duration { return time.Since(c.epoch) }

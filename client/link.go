@@ -1,0 +1,128 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"kestrel.example/kestrel/api"
+)
+
+const (
+	// minLinksPerDistantSite spreads the load that leaves home over enough
+	// connections: each collapses above about 2 MB/s when 1% of packets are lost.
+	minLinksPerDistantSite = 4
+
+	minRedialDelay = 100 * time.Millisecond
+	maxRedialDelay = time.Second
+)
+
+type submitStream = connect.BidiStreamForClient[api.SubmitStreamRequest, api.SubmitStreamResponse]
+
+// A link keeps one stream open to one validator, on a connection of its own.
+type link struct {
+	*Client
+	site, address string
+	home          bool
+}
+
+func (c *Client) startLinks() {
+	for i, site := range c.config.Sites {
+		home, links := i == 0, len(site.Validators)
+		if !home {
+			links = max(links, minLinksPerDistantSite)
+		}
+		for n := range links {
+			c.running.Go(link{c, site.Name, site.Validators[n%len(site.Validators)], home}.run)
+		}
+	}
+}
+
+func (l link) run() {
+	delay := minRedialDelay
+	for returning := false; ; returning = true {
+		began := l.now()
+		err := l.connect(returning)
+		l.mu.Lock()
+		l.linkError = fmt.Errorf("site %s: %w", l.site, err)
+		l.mu.Unlock()
+		if l.now()-began > maxRedialDelay {
+			delay = minRedialDelay
+		}
+		select {
+		case <-l.ctx.Done():
+			return
+		case <-time.After(delay/2 + rand.N(delay)):
+			delay = min(2*delay, maxRedialDelay)
+		}
+	}
+}
+
+// connect serves one connection until it fails.
+func (l link) connect(returning bool) error {
+	ctx, hangUp := context.WithCancel(l.ctx)
+	defer hangUp()
+	opening := time.AfterFunc(2*connectTimeout, hangUp)
+	defer opening.Stop()
+
+	conn, err := l.transport.NewClientConn(ctx, "https", l.address)
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, func() { conn.Close() }) // frees a write that is blocked on a lost site
+	v := newValidator(conn, l.site, l.address)
+	if _, err := l.fetchInfo(ctx, v); err != nil {
+		return err
+	}
+
+	call := v.provider.SubmitStream(ctx)
+	s := &stream{site: l.site, home: l.home, batches: make(chan [][]byte, maxQueuedBatches), hangUp: hangUp}
+	if returning {
+		s.shunnedUntil = l.now() + shunFor // it may have yet to find the leaders
+	}
+	var writer sync.WaitGroup
+	writer.Go(func() { write(ctx, call, s) })
+	err = l.read(call, s, opening)
+	l.post(event{ended: s})
+	hangUp()
+	call.CloseResponse()
+	writer.Wait()
+	return err
+}
+
+// write sends batches until the call ends. The reader reports why it did.
+func write(ctx context.Context, call *submitStream, s *stream) {
+	defer call.CloseRequest()
+	for err := call.Send(nil); err == nil; {
+		select {
+		case batch := <-s.batches:
+			err = call.Send(&api.SubmitStreamRequest{Payments: batch})
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (l link) read(call *submitStream, s *stream, opening *time.Timer) error {
+	for first := true; ; first = false {
+		response, err := call.Receive()
+		if err != nil {
+			return err
+		}
+		if len(response.Numbers) != len(response.Reasons) {
+			return errors.New("the validator sent more numbers than reasons, or fewer")
+		}
+		s.heard.Store(int64(l.now()))
+		if first {
+			opening.Stop()
+		}
+		if first || len(response.Numbers) > 0 {
+			l.post(event{from: s, response: response})
+		}
+	}
+}

@@ -1,0 +1,91 @@
+package client
+
+import (
+	"container/heap"
+	"math"
+	"time"
+)
+
+const (
+	never   = time.Duration(math.MaxInt64)
+	noAlarm = -1
+
+	// paymentOverheadBytes is about what a pending payment costs beside its bytes.
+	paymentOverheadBytes = 192
+)
+
+// A payment is a request on its way. Until it is finished, it has an alarm and
+// is in exactly one place: ready to send, in flight, backing off, or in a backlog.
+type payment struct {
+	raw            []byte
+	done, observe  func(Result)
+	born, deadline time.Duration
+	latest         Result
+
+	// The copy in flight. Earlier copies may still be answered.
+	stream *stream
+	number uint64
+	// left is the stream on which the payment was last given up as late.
+	left *stream
+
+	alarm      time.Duration // the deadline, or the end of a back-off if that is sooner
+	alarmIndex int
+	finished   bool
+}
+
+func (p *payment) bytes() int64 { return int64(len(p.raw)) + paymentOverheadBytes }
+
+// alarms is a heap of every unfinished payment, the soonest alarm first.
+type alarms []*payment
+
+func (a *alarms) set(p *payment, at time.Duration) {
+	p.alarm = min(at, p.deadline)
+	if p.alarmIndex == noAlarm {
+		heap.Push(a, p)
+	} else {
+		heap.Fix(a, p.alarmIndex)
+	}
+}
+
+func (a *alarms) remove(p *payment) {
+	if p.alarmIndex != noAlarm {
+		heap.Remove(a, p.alarmIndex)
+	}
+}
+
+func (a alarms) Len() int           { return len(a) }
+func (a alarms) Less(i, j int) bool { return a[i].alarm < a[j].alarm }
+
+func (a alarms) Swap(i, j int) {
+	a[i], a[j] = a[j], a[i]
+	a[i].alarmIndex, a[j].alarmIndex = i, j
+}
+
+func (a *alarms) Push(x any) {
+	p := x.(*payment)
+	p.alarmIndex = len(*a)
+	*a = append(*a, p)
+}
+
+func (a *alarms) Pop() any {
+	last := len(*a) - 1
+	p := (*a)[last]
+	(*a)[last], *a, p.alarmIndex = nil, (*a)[:last], noAlarm
+	return p
+}
+
+// A queue is payments in the order in which they are to be sent.
+type queue []*payment
+
+// peek returns the first unfinished payment, or nil, and drops those before it.
+func (q *queue) peek() *payment {
+	for len(*q) > 0 {
+		if p := (*q)[0]; !p.finished {
+			return p
+		}
+		q.drop()
+	}
+	return nil
+}
+
+func (q *queue) drop() { (*q)[0], *q = nil, (*q)[1:] }

@@ -1,0 +1,125 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"kestrel.example/kestrel/api"
+	"kestrel.example/kestrel/money"
+)
+
+// Info is what a payer needs to know of a network.
+type Info struct {
+	Network money.Network
+	Issuer  money.Owner
+	// KeyVersion is the one to give new outputs.
+	KeyVersion uint8
+	// AdmissionWindow is how long before its expiry a payment can be admitted.
+	AdmissionWindow time.Duration
+	// ClockOffset is how far the cluster's clock is ahead of ours, to a second or two.
+	ClockOffset time.Duration
+}
+
+// Expiry returns an expiry for a payment that is to be sent now. It is in the
+// middle of the admission window, to allow for clocks that differ.
+func (i Info) Expiry() int64 { return time.Now().Add(i.ClockOffset + i.AdmissionWindow/2).Unix() }
+
+// Info returns what the cluster said at Dial.
+func (c *Client) Info() Info { return c.info }
+
+func (c *Client) fetchInfo(ctx context.Context, v validator) (Info, error) {
+	response, err := v.provider.Info(ctx, connect.NewRequest(&api.InfoRequest{}))
+	if err != nil {
+		return Info{}, err
+	}
+	m := response.Msg
+	if m.ProtocolVersion != money.Version {
+		return Info{}, fmt.Errorf("%w: %s speaks protocol version %d and this client %d: use a matching release", ErrWrongCluster, v.address, m.ProtocolVersion, money.Version)
+	}
+	if m.Network != c.config.Network.String() {
+		return Info{}, fmt.Errorf("%w: %s serves network %s, not %s: check the addresses and the network id", ErrWrongCluster, v.address, m.Network, c.config.Network)
+	}
+	issuer, err := money.ParseAddress(m.Issuer)
+	return Info{
+		Network:         c.config.Network,
+		Issuer:          issuer,
+		KeyVersion:      uint8(m.KeyVersion),
+		AdmissionWindow: time.Duration(m.AdmissionWindowSeconds) * time.Second,
+		ClockOffset:     time.Until(time.Unix(m.ServerTime, 0)),
+	}, err
+}
+
+// Outcomes returns what became of each payment, and changes nothing. Any result
+// may be "try again": it asks other sites only if the first is late or fails.
+func (c *Client) Outcomes(ctx context.Context, refs ...money.Ref) ([]Result, error) {
+	return askEach(ctx, c, refs, api.NewRef, func(ctx context.Context, v validator, refs []*api.Ref) ([]Result, error) {
+		response, err := v.provider.Outcomes(ctx, connect.NewRequest(&api.OutcomesRequest{Refs: refs}))
+		if err != nil {
+			return nil, err
+		}
+		results := make([]Result, len(response.Msg.Outcomes))
+		for i, outcome := range response.Msg.Outcomes {
+			results[i] = Result{outcome.Reason, v.site}
+		}
+		return results, nil
+	})
+}
+
+// Coins returns the state of each coin. As in Outcomes, any may be "try again".
+func (c *Client) Coins(ctx context.Context, coins ...money.Coin) ([]api.CoinState, error) {
+	return askEach(ctx, c, coins, api.NewCoin, func(ctx context.Context, v validator, coins []*api.Coin) ([]api.CoinState, error) {
+		response, err := v.provider.Coins(ctx, connect.NewRequest(&api.CoinsRequest{Coins: coins}))
+		if err != nil {
+			return nil, err
+		}
+		return response.Msg.States, nil
+	})
+}
+
+// itemsPerQuestion keeps a request within api.MaxRequestBytes, even if every
+// coin has the longest possible address.
+const itemsPerQuestion = 1024
+
+// askEach asks about any number of items, in requests of a bounded size.
+func askEach[Item, Message, Answer any](ctx context.Context, c *Client, items []Item, encode func(Item) Message,
+	call func(context.Context, validator, []Message) ([]Answer, error),
+) ([]Answer, error) {
+	var all []Answer
+	for chunk := range slices.Chunk(items, itemsPerQuestion) {
+		messages := make([]Message, len(chunk))
+		for i, item := range chunk {
+			messages[i] = encode(item)
+		}
+		answers, err := ask(ctx, c, func(ctx context.Context, v validator) ([]Answer, error) { return call(ctx, v, messages) })
+		if err != nil {
+			return nil, err
+		}
+		if len(answers) != len(chunk) {
+			return nil, fmt.Errorf("a validator gave %d answers to %d questions", len(answers), len(chunk))
+		}
+		all = append(all, answers...)
+	}
+	return all, nil
+}
+
+// Audit totals the money in existence, which needs the auditor's role. After
+// an error it is safe to try again.
+func (c *Client) Audit(ctx context.Context) (*api.Audit, error) {
+	// An audit can take a minute, so lateness says nothing. Find a live validator, and ask only it.
+	live, err := ask(ctx, c, func(ctx context.Context, v validator) (validator, error) {
+		_, err := c.fetchInfo(ctx, v)
+		return v, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	response, err := live.audit.RunAudit(ctx, connect.NewRequest(&api.RunAuditRequest{}))
+	if err != nil {
+		return nil, fmt.Errorf("auditing at site %s: %w", live.site, err)
+	}
+	return response.Msg.Audit, nil
+}

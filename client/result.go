@@ -1,0 +1,43 @@
+package client
+
+import (
+	"strings"
+
+	"kestrel.example/kestrel/api"
+)
+
+// A Result is what the cluster says of a payment.
+type Result struct {
+	Reason api.Reason
+	// Site is where the answer came from. It is empty if none came.
+	Site string
+}
+
+// Answer returns confirmed, rejected, invalid or try again.
+func (r Result) Answer() api.Answer { return r.Reason.Answer() }
+
+// Confirmed reports whether the payment has settled.
+func (r Result) Confirmed() bool { return r.Answer() == api.Answer_ANSWER_CONFIRMED }
+
+// Final reports whether the same bytes will always get the same answer.
+func (r Result) Final() bool {
+	return r.Answer() >= api.Answer_ANSWER_CONFIRMED && r.Answer() <= api.Answer_ANSWER_INVALID
+}
+
+// String is like "confirmed", or "rejected (input absent)".
+func (r Result) String() string {
+	answer := plainWords(r.Answer().String(), "ANSWER_")
+	if r.Confirmed() {
+		return answer
+	}
+	return answer + " (" + plainWords(r.Reason.String(), "REASON_") + ")"
+}
+
+// worthRetrying reports whether sending the payment again may get a better answer.
+func (r Result) worthRetrying() bool {
+	return !r.Final() && r.Reason != api.Reason_REASON_TOO_OLD_TO_SAY
+}
+
+func plainWords(name, prefix string) string {
+	return strings.ToLower(strings.ReplaceAll(strings.TrimPrefix(name, prefix), "_", " "))
+}

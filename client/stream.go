@@ -1,0 +1,96 @@
+package client
+
+import (
+	"sync/atomic"
+	"time"
+
+	"kestrel.example/kestrel/api"
+)
+
+const (
+	// silentAfter is how long a stream may go without a heartbeat before its
+	// site is taken for lost. It outlasts a packet that is lost and resent.
+	silentAfter = 5 * api.HeartbeatInterval
+	// lateAfter is when a payment on a live stream is worth trying elsewhere.
+	lateAfter = 600 * time.Millisecond
+	// bypassGrace is how long a stream has to settle anything, once another has
+	// settled a payment that was late on it.
+	bypassGrace = 250 * time.Millisecond
+	// shunFor is how long a stream that failed us, or has just come back, is a last resort.
+	shunFor = 3 * time.Second
+	// A stream is replaced if it stays silent, or leaves a payment unanswered, for so long.
+	deadAfter    = 3 * time.Second
+	overdueAfter = 30 * time.Second
+
+	// maxQueuedBatches bounds what waits for a validator that has stopped reading.
+	maxQueuedBatches = 32
+)
+
+// A stream is the dispatcher's view of one open SubmitStream call.
+type stream struct {
+	site    string
+	home    bool
+	batches chan [][]byte
+	heard   atomic.Int64 // when the last response came; set by the reader, so a busy dispatcher is not misled
+	hangUp  func()
+
+	listed       bool
+	shunnedUntil time.Duration
+	bypassed     time.Duration // when another stream first did better; zero if none has since our last final answer
+
+	flights    []flight // from the oldest unanswered copy on
+	first      uint64   // the number of flights[0]
+	searched   uint64   // no copy before this number is still relied on
+	unanswered int
+}
+
+// A flight is one copy of a payment. Its payment is nil once it is answered.
+type flight struct {
+	payment *payment
+	sent    time.Duration
+}
+
+func (s *stream) silence(now time.Duration) time.Duration { return now - time.Duration(s.heard.Load()) }
+
+func (s *stream) canSend(now time.Duration) bool {
+	return s.silence(now) <= silentAfter && len(s.batches) < cap(s.batches)
+}
+
+// board makes a new copy of p the one that is relied on.
+func (s *stream) board(now time.Duration, p *payment) {
+	p.stream, p.number = s, s.first+uint64(len(s.flights))
+	s.flights = append(s.flights, flight{p, now})
+	s.unanswered++
+}
+
+// land returns the payment that an answer is for, or nil if there is none.
+func (s *stream) land(number uint64) *payment {
+	i := number - s.first
+	if i >= uint64(len(s.flights)) || s.flights[i].payment == nil {
+		return nil
+	}
+	p := s.flights[i].payment
+	s.flights[i].payment = nil
+	s.unanswered--
+	for len(s.flights) > 0 && s.flights[0].payment == nil {
+		s.flights, s.first = s.flights[1:], s.first+1
+	}
+	return p
+}
+
+// carries reports whether this copy of p is the one that is relied on.
+func (s *stream) carries(p *payment, number uint64) bool { return p.stream == s && p.number == number }
+
+// oldest returns the earliest copy that is still relied on, or nil.
+func (s *stream) oldest() *flight {
+	for s.searched = max(s.searched, s.first); s.searched < s.first+uint64(len(s.flights)); s.searched++ {
+		if f := &s.flights[s.searched-s.first]; f.payment != nil && s.carries(f.payment, s.searched) {
+			return f
+		}
+	}
+	return nil
+}
+
+func (s *stream) dead(now time.Duration) bool {
+	return s.silence(now) > deadAfter || len(s.flights) > 0 && now-s.flights[0].sent > overdueAfter
+}
