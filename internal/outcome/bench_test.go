@@ -1,0 +1,100 @@
+package outcome
+
+import (
+	"fmt"
+	"io"
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/internal/lab/world"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/storage"
+)
+
+// benchOutcomes is one minute of a quarter of the payday peak.
+const benchOutcomes = 2_500_000
+
+// filled returns a store whose first n payments all expire in bucket 0.
+func filled(t failer, dir storage.FS, bucketSeconds int64, n uint64) *Store {
+	s := open(t, dir, storage.Checkpoint{}, bucketSeconds)
+	for i := range n {
+		s.Put(protocol.Ref{Tag: random(i)}, fate(i))
+	}
+	return s
+}
+
+func realDir(b *testing.B) storage.FS {
+	dir, err := storage.OpenDir(b.TempDir())
+	check(b, err)
+	b.Cleanup(func() { dir.Close() })
+	return dir
+}
+
+// BenchmarkFresh is what a new payment costs a replica: a miss and a put.
+func BenchmarkFresh(b *testing.B) {
+	for _, prefetch := range []bool{false, true} {
+		b.Run(fmt.Sprint("prefetch=", prefetch), func(b *testing.B) {
+			s := open(b, nil, storage.Checkpoint{}, 60)
+			defer s.Close()
+			refs, longest := make([]protocol.Ref, 256), time.Duration(0)
+			for n := 0; n < b.N; n += len(refs) {
+				for i := range refs {
+					refs[i] = protocol.Ref{Tag: random(uint64(n + i)), Expiry: int64(n+i) * 60 / benchOutcomes}
+				}
+				start := time.Now()
+				if prefetch {
+					s.Prefetch(refs)
+				}
+				for _, ref := range refs {
+					if _, where := s.Get(ref); where == Missing {
+						s.Put(ref, protocol.Confirmed)
+					}
+				}
+				s.unsaved, longest = s.unsaved[:0], max(longest, time.Since(start))
+			}
+			var bytes int64
+			for _, bucket := range s.live {
+				bytes += bucket.tags.Bytes()
+			}
+			b.ReportMetric(float64(bytes)/float64(s.Live()), "B/outcome")
+			b.ReportMetric(longest.Seconds()*1000, "ms/worst-batch")
+		})
+	}
+}
+
+// BenchmarkSeal leaves out the disk.
+func BenchmarkSeal(b *testing.B) {
+	s := filled(b, nil, 60, benchOutcomes)
+	defer s.Close()
+	for b.Loop() {
+		check(b, s.live[0].writeSealed(io.Discard))
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/benchOutcomes, "ns/outcome")
+}
+
+func BenchmarkRead(b *testing.B) {
+	dir := realDir(b)
+	s := filled(b, dir, 60, benchOutcomes)
+	s.SealBefore(60)
+	finish(b, dir, s.Save())
+	for n := uint64(0); b.Loop(); n = (n + 1) % benchOutcomes {
+		if answer, err := ask(s, protocol.Ref{Tag: random(n)}); answer != fate(n) {
+			b.Fatal(answer, err)
+		}
+	}
+	b.ReportMetric(float64(s.SealedBytes())/benchOutcomes, "B/outcome")
+}
+
+// BenchmarkTinyBucket is the life of a bucket in the simulator.
+func BenchmarkTinyBucket(b *testing.B) {
+	for b.Loop() {
+		dir := world.NewDisk(1).FS()
+		s := filled(b, dir, 1, 20)
+		s.SealBefore(1)
+		finish(b, dir, s.Save())
+		_, err := ask(s, protocol.Ref{Tag: random(0)})
+		check(b, err)
+		b.ReportMetric(float64(s.SealedBytes())/20, "B/outcome")
+		s.Close()
+	}
+}

@@ -1,0 +1,200 @@
+// Package outcome remembers what became of every payment, in bounded memory.
+//
+// An outcome that was put is never reported missing: it is found, on disk, or
+// pruned, and a file that cannot be trusted gives an error.
+//
+// Outcomes are kept in buckets by expiry. A live bucket is a table in memory,
+// saved as a journal of what was put. Once its payments are all decided, a bucket
+// is sealed: written out sorted, to a file that is the same on every replica,
+// and freed. Its journal then goes too.
+package outcome
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/storage"
+)
+
+// Options shape a store. They must be the same for the life of a group.
+type Options struct {
+	// BucketSeconds is the span of expiries that are sealed together.
+	BucketSeconds int64
+}
+
+// A Where is the result of a search of memory.
+type Where uint8
+
+// The places where an outcome can be.
+const (
+	Missing Where = iota // the payment has no outcome
+	Found
+	OnDisk // if anywhere: see [Store.Read]
+	Pruned
+)
+
+// A Store holds outcomes. Only one goroutine may use it.
+type Store struct {
+	dir     storage.FS
+	options Options
+
+	sealBefore, pruneBefore int64 // expiries
+	digest                  uint64
+
+	live    []*bucket     // by number
+	sealed  []sealedBlob  // by number, all before the live ones
+	unsaved []put         // since the last save that was done
+	journal []journalBlob // holds the rest of what is live
+
+	journalBlobs uint64 // how many were ever written
+	savingBefore int64  // the last save to begin sealed the buckets before this one
+	sealedBytes  int64
+}
+
+type put struct {
+	tag      protocol.Tag
+	bucket   int64
+	rejected bool
+}
+
+type sealedBlob struct {
+	storage.Blob
+	bucket int64
+}
+
+// bucketOf rounds down, also before 1970.
+func (s *Store) bucketOf(expiry int64) int64 {
+	number := expiry / s.options.BucketSeconds
+	if expiry%s.options.BucketSeconds < 0 {
+		number--
+	}
+	return number
+}
+
+// findLive returns the index of the first live bucket from a number on.
+func (s *Store) findLive(number int64) (int, bool) {
+	return slices.BinarySearchFunc(s.live, number, func(b *bucket, n int64) int { return cmp.Compare(b.number, n) })
+}
+
+// findSealed returns the index of the first sealed bucket from a number on.
+func (s *Store) findSealed(number int64) (int, bool) {
+	return slices.BinarySearchFunc(s.sealed, number, func(b sealedBlob, n int64) int { return cmp.Compare(b.bucket, n) })
+}
+
+// Put records that a payment is Confirmed, or rejected as InputAbsent. Repeating
+// an outcome does nothing. Changing one, or breaking the promise made by
+// [Store.SealBefore], stops the process.
+func (s *Store) Put(ref protocol.Ref, answer protocol.Answer) {
+	if ref.Expiry < s.sealBefore || answer != protocol.Confirmed && answer != protocol.InputAbsent {
+		panic(fmt.Sprintf("outcome: putting answer %d at expiry %d, with all before %d sealed", answer, ref.Expiry, s.sealBefore))
+	}
+	p := put{ref.Tag, s.bucketOf(ref.Expiry), answer == protocol.InputAbsent}
+	b := s.liveBucket(p.bucket)
+	if b.add(&p.tag, p.rejected) {
+		s.unsaved = append(s.unsaved, p)
+		s.digest += digest(&p.tag, p.rejected)
+	} else if known, _ := b.get(&p.tag); known != answer {
+		panic(fmt.Sprintf("outcome: payment %x had answer %d and is given %d", ref.Tag, known, answer))
+	}
+}
+
+// liveBucket returns a live bucket, which it makes if need be.
+func (s *Store) liveBucket(number int64) *bucket {
+	i, found := s.findLive(number)
+	if !found {
+		s.live = slices.Insert(s.live, i, newBucket(number, s.options.BucketSeconds))
+	}
+	return s.live[i]
+}
+
+// Get looks for an outcome without touching the disk. At or after the expiry
+// given to [Store.SealBefore], every replica gets the same result; before it,
+// one may say OnDisk where another still has the bucket in memory.
+func (s *Store) Get(ref protocol.Ref) (protocol.Answer, Where) {
+	if ref.Expiry < s.pruneBefore {
+		return 0, Pruned
+	}
+	number := s.bucketOf(ref.Expiry)
+	if i, live := s.findLive(number); live {
+		if answer, found := s.live[i].get(&ref.Tag); found {
+			return answer, Found
+		}
+	} else if _, sealed := s.findSealed(number); sealed {
+		return 0, OnDisk
+	}
+	return 0, Missing
+}
+
+// Prefetch makes the next Get or Put of these payments quick.
+func (s *Store) Prefetch(refs []protocol.Ref) {
+	var room [256]protocol.Tag
+	for batch := range slices.Chunk(refs, len(room)) {
+		for _, b := range s.live {
+			tags, start := room[:0], b.number*s.options.BucketSeconds
+			for i := range batch {
+				if uint64(batch[i].Expiry-start) < uint64(s.options.BucketSeconds) {
+					tags = append(tags, batch[i].Tag)
+				}
+			}
+			b.tags.Prefetch(tags)
+		}
+	}
+}
+
+// Read returns the search of the disk for a payment that [Store.Get] has just
+// said is OnDisk. The search may run on any goroutine, and holds one file open.
+// It returns the answer, or 0 if there is none, and the file that it read, which
+// after an error should be fetched again.
+func (s *Store) Read(ref protocol.Ref) func() (protocol.Answer, storage.Blob, error) {
+	i, sealed := s.findSealed(s.bucketOf(ref.Expiry))
+	if !sealed {
+		panic(fmt.Sprintf("outcome: reading expiry %d, which is not on disk", ref.Expiry))
+	}
+	dir, blob := s.dir, s.sealed[i]
+	return func() (protocol.Answer, storage.Blob, error) {
+		answer, err := blob.search(dir, &ref.Tag)
+		return answer, blob.Blob, err
+	}
+}
+
+// SealBefore promises that no more outcomes with an earlier expiry will be put.
+// The next save seals the buckets that end by then.
+func (s *Store) SealBefore(expiry int64) { s.sealBefore = max(s.sealBefore, expiry) }
+
+// PruneBefore forgets the outcomes with an earlier expiry, but none from the
+// expiry given to [Store.SealBefore] on. The next save drops their files.
+func (s *Store) PruneBefore(expiry int64) {
+	s.pruneBefore = max(s.pruneBefore, min(expiry, s.sealBefore))
+}
+
+// WantsSave reports whether a bucket is ready to be sealed, and no save has begun on it.
+func (s *Store) WantsSave() bool {
+	i, _ := s.findLive(s.savingBefore)
+	return i < len(s.live) && s.live[i].number < s.bucketOf(s.sealBefore)
+}
+
+// Live returns the number of outcomes in memory. Replicas may differ in it.
+func (s *Store) Live() (n int64) {
+	for _, b := range s.live {
+		n += b.tags.Len()
+	}
+	return n
+}
+
+// SealedBytes returns the size of the sealed files.
+func (s *Store) SealedBytes() int64 { return s.sealedBytes }
+
+// Digest returns a checksum of all outcomes ever put, sealed and pruned ones too.
+func (s *Store) Digest() uint64 { return s.digest }
+
+// Close frees the store's memory. A save under way may still be written, or fail.
+func (s *Store) Close() {
+	for _, b := range s.live {
+		b.release()
+	}
+	// Everything now reads as pruned, and nothing as missing.
+	s.live, s.sealBefore, s.pruneBefore = nil, math.MaxInt64, math.MaxInt64
+}
