@@ -1,98 +1,139 @@
 package outcome
 
 import (
-	"bytes"
-	"context"
 	"encoding/binary"
+	"fmt"
 	"io"
+	"sort"
 
-	"github.com/cockroachdb/pebble/v2/objstorage"
-	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cespare/xxhash/v2"
 
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/storage"
+	"kestrel.example/kestrel/internal/wire"
 )
 
-// A sealed bucket is a Pebble sstable from sort keys to one byte, 1 for a rejection.
+// A sealed bucket is a sorted array of entries, cut into blocks:
+//
+//	block = version (1) ‖ entries ‖ checksum (8)
+//	entry = sort key (16) ‖ 1 if rejected, else 0
+//
+// Numbers are big-endian, and every block but the last is full. The checksum is
+// seeded with the numbers of the bucket and the block, so that a good block in
+// the wrong place fails it too. Keys are random, so a key's value says nearly
+// where it is, and the file needs no index.
+const (
+	sealedVersion = 1
+	entryBytes    = 17
+	checksumBytes = 8
+	blockEntries  = 240
+	blockBytes    = 1 + blockEntries*entryBytes + checksumBytes // just under 4 KiB
 
-func (k sortKey) append(b []byte) []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, k.hi), k.lo)
+	// maxGuesses is how many blocks a search picks by the key's value. After that
+	// the keys are evidently not random, and it bisects.
+	maxGuesses = 5
+)
+
+func checksum(bucket, block int64, content []byte) uint64 {
+	sum := xxhash.NewWithSeed(uint64(bucket<<32 ^ block))
+	sum.Write(content)
+	return sum.Sum64()
 }
 
 func (b *bucket) writeSealed(out io.Writer) error {
-	w := sstable.NewWriter(writable{out}, sstable.WriterOptions{
-		TableFormat:    sstable.TableFormatPebblev2,
-		Compression:    sstable.NoCompression,
-		BlockSize:      16 << 10,
-		IndexBlockSize: 16 << 10,
-	})
-	key, value := make([]byte, 0, 16), []byte{0}
-	err := b.sorted(func(entries []entry) error {
-		for _, e := range entries {
-			if value[0] = 0; e.rejected {
-				value[0] = 1
-			}
-			if err := w.Set(e.key.append(key), value); err != nil {
+	w := blockWriter{out: out, bucket: b.number, block: append(make([]byte, 0, blockBytes), sealedVersion)}
+	if err := b.sorted(w.add); err != nil {
+		return err
+	}
+	return w.flush()
+}
+
+type blockWriter struct {
+	out            io.Writer
+	bucket, number int64
+	block          []byte
+}
+
+func (w *blockWriter) add(entries []entry) error {
+	for _, e := range entries {
+		if len(w.block) == blockBytes-checksumBytes {
+			if err := w.flush(); err != nil {
 				return err
 			}
 		}
-		return nil
-	})
-	if closeErr := w.Close(); err == nil {
-		err = closeErr
+		block := binary.BigEndian.AppendUint64(w.block, e.key.hi)
+		w.block = wire.AppendBool(binary.BigEndian.AppendUint64(block, e.key.lo), e.rejected)
 	}
+	return nil
+}
+
+func (w *blockWriter) flush() error {
+	_, err := w.out.Write(binary.BigEndian.AppendUint64(w.block, checksum(w.bucket, w.number, w.block)))
+	w.block, w.number = w.block[:1], w.number+1
 	return err
 }
 
+// A block is the entries of a block that has passed its check. It is never empty.
+type block []byte
+
+func (b block) len() int { return len(b) / entryBytes }
+
+func (b block) entry(i int) entry {
+	e := b[i*entryBytes:]
+	return entry{sortKey{binary.BigEndian.Uint64(e), binary.BigEndian.Uint64(e[8:])}, e[16] != 0}
+}
+
+// find returns a key's answer, or 0.
+func (b block) find(key sortKey) protocol.Answer {
+	if i, found := sort.Find(b.len(), func(i int) int { return key.compare(b.entry(i).key) }); found {
+		return answerOf(b.entry(i).rejected)
+	}
+	return 0
+}
+
+// search returns a payment's answer, or 0. It rules out a block only on the word
+// of another that has passed its check.
 func (s sealedBlob) search(dir storage.FS, tag *protocol.Tag) (protocol.Answer, error) {
 	file, err := storage.OpenBlob(dir, s.Blob)
 	if err != nil {
 		return 0, err
 	}
 	defer file.Close()
-	r, err := sstable.NewReader(context.Background(), readable{file, s.Size}, sstable.ReaderOptions{})
-	if err != nil {
-		return 0, damaged("%s: %v", s.Name(), err)
+	key, buffer := sortKeyOf(tag), make([]byte, blockBytes)
+	low, high := int64(0), max(1, (s.Size+blockBytes-1)/blockBytes) // the key is in none but blocks low to high-1
+	lowKey, highKey := uint64(0), ^uint64(0)
+	for reads := 0; low < high; reads++ {
+		share := 0.5
+		if reads < maxGuesses {
+			share = float64(key.hi-lowKey) / (float64(highKey-lowKey) + 1)
+		}
+		number := min(low+int64(share*float64(high-low)), high-1)
+		b, err := s.readBlock(file, number, buffer)
+		if err != nil {
+			return 0, err
+		}
+		if first := b.entry(0).key; key.compare(first) < 0 {
+			high, highKey = number, first.hi
+		} else if last := b.entry(b.len() - 1).key; key.compare(last) > 0 {
+			low, lowKey = number+1, last.hi
+		} else {
+			return b.find(key), nil
+		}
 	}
-	defer r.Close()
-	it, err := r.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
-	if err != nil {
-		return 0, damaged("%s: %v", s.Name(), err)
-	}
-	defer it.Close()
-	key := sortKeyOf(tag).append(nil)
-	found := it.SeekGE(key, 0)
-	if err := it.Error(); err != nil {
-		return 0, damaged("%s: %v", s.Name(), err)
-	}
-	if found == nil || !bytes.Equal(found.K.UserKey, key) {
-		return 0, nil
-	}
-	return answerOf(bytes.Equal(found.InPlaceValue(), []byte{1})), nil
+	return 0, nil
 }
 
-type writable struct{ out io.Writer }
-
-func (w writable) Write(b []byte) error {
-	_, err := w.out.Write(b)
-	return err
-}
-func (writable) Finish() error { return nil }
-func (writable) Abort()        {}
-
-type readable struct {
-	file storage.File
-	size int64
-}
-
-func (r readable) ReadAt(_ context.Context, b []byte, offset int64) error {
-	if n, err := r.file.ReadAt(b, offset); n < len(b) {
-		return err
+func (s sealedBlob) readBlock(file storage.File, number int64, buffer []byte) (block, error) {
+	buffer = buffer[:min(blockBytes, s.Size-number*blockBytes)]
+	if n, err := file.ReadAt(buffer, number*blockBytes); n < len(buffer) {
+		return nil, fmt.Errorf("reading %s: %w", s.Name(), err)
 	}
-	return nil
-}
-func (readable) Close() error  { return nil }
-func (r readable) Size() int64 { return r.size }
-func (r readable) NewReadHandle(objstorage.ReadBeforeSize) objstorage.ReadHandle {
-	return new(objstorage.MakeNoopReadHandle(r))
+	end := len(buffer) - checksumBytes
+	if end <= 1 || (end-1)%entryBytes != 0 || checksum(s.bucket, number, buffer[:end]) != binary.BigEndian.Uint64(buffer[end:]) {
+		return nil, damaged("block %d of %s fails its checksum", number, s.Name())
+	}
+	if buffer[0] != sealedVersion {
+		return nil, fmt.Errorf("%s is in format %d, and this program reads %d: run the release that wrote it", s.Name(), buffer[0], sealedVersion)
+	}
+	return buffer[1:end], nil
 }
