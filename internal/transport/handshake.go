@@ -1,0 +1,149 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"kestrel.example/kestrel/internal/pki"
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+const (
+	// connectTimeout is short, so that a site's return is not met by TCP's own back-off.
+	connectTimeout = time.Second
+	// handshakeTimeout allows for a peer that is busy with hundreds of others.
+	handshakeTimeout = 5 * time.Second
+)
+
+// A refusal is an error that trying again will not cure.
+type refusal struct{ error }
+
+func isRefusal(err error) bool {
+	_, refused := errors.AsType[refusal](err)
+	return refused
+}
+
+// A hello is what the dialler says once TLS is up, and the listener repeats with
+// its own version and genesis. Those two come first in every version.
+type hello struct {
+	version uint16
+	genesis [32]byte
+	lane    protocol.Lane
+	link    uint64
+	joins   bool // the stripe is not its link's first
+}
+
+const helloBytes = 2 + 32 + 1 + 8 + 1
+
+func (h hello) encode() []byte {
+	b := binary.BigEndian.AppendUint16(make([]byte, 0, helloBytes), h.version)
+	b = append(append(b, h.genesis[:]...), byte(h.lane))
+	b = binary.BigEndian.AppendUint64(b, h.link)
+	if h.joins {
+		return append(b, 1)
+	}
+	return append(b, 0)
+}
+
+// readHello reads a hello, and refuses it unless it is of our version and genesis.
+func readHello(r io.Reader, genesis [32]byte) (hello, error) {
+	var b [helloBytes]byte
+	if _, err := io.ReadFull(r, b[:2]); err != nil {
+		return hello{}, err
+	}
+	if version := binary.BigEndian.Uint16(b[:]); version != protocol.Version {
+		return hello{}, refusal{fmt.Errorf("it speaks version %d, and this node %d: run the same release on both", version, protocol.Version)}
+	}
+	if _, err := io.ReadFull(r, b[2:]); err != nil {
+		return hello{}, err
+	}
+	h := hello{protocol.Version, [32]byte(b[2:]), protocol.Lane(b[34]), binary.BigEndian.Uint64(b[35:]), b[43] == 1}
+	if h.genesis != genesis {
+		return hello{}, refusal{errors.New("its genesis differs from this node's: give both the same cluster file")}
+	}
+	if h.lane >= protocol.Lanes || b[43] > 1 {
+		return hello{}, refusal{errors.New("its greeting is malformed")}
+	}
+	return h, nil
+}
+
+func (t *Transport) sayHello(c *conn, h hello) error {
+	h.version, h.genesis = protocol.Version, t.genesis
+	return c.writeAtOnce(h.encode())
+}
+
+// connect opens a connection to a peer, which is closed when ctx ends.
+func (t *Transport) connect(ctx context.Context, peer protocol.Node, h hello) (*conn, error) {
+	dialCtx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	endpoint := t.config.Cluster.Nodes[peer]
+	raw, err := t.dial(dialCtx, "tcp", endpoint.Address(endpoint.PeerPort))
+	if err != nil {
+		return nil, err
+	}
+	forget := context.AfterFunc(ctx, func() { raw.Close() })
+	c := newConn(raw, tls.Client, t.config.Credential.ClientConfigFor(peer))
+	if err := t.greet(c, h); err != nil {
+		forget()
+		raw.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+// greet is the dialler's half of the handshake.
+func (t *Transport) greet(c *conn, h hello) error {
+	if err := cmp.Or(tune(c.socket.Conn), c.handshake()); err != nil {
+		return err
+	}
+	if err := t.sayHello(c, h); err != nil {
+		return err
+	}
+	if _, err := readHello(c, t.genesis); err != nil {
+		return err
+	}
+	return c.SetDeadline(time.Time{})
+}
+
+// welcome is the listener's half of the handshake.
+func (t *Transport) welcome(raw net.Conn) (*conn, *receiver, error) {
+	c := newConn(raw, tls.Server, t.config.Credential.ServerConfig())
+	if err := c.handshake(); err != nil {
+		return nil, nil, err
+	}
+	from, err := t.identify(c)
+	if err != nil {
+		return nil, nil, refusal{err}
+	}
+	h, err := readHello(c, t.genesis)
+	if err != nil {
+		// Our own version and genesis let the dialler explain the mismatch too.
+		return nil, nil, errors.Join(fmt.Errorf("%s: %w", from, err), t.sayHello(c, hello{}))
+	}
+	r, err := t.attach(from, h, raw)
+	if err != nil {
+		return nil, nil, err
+	}
+	return c, r, cmp.Or(t.sayHello(c, h), c.SetDeadline(time.Time{}))
+}
+
+// identify returns the node at the other end of a connection.
+func (t *Transport) identify(c *conn) (protocol.Node, error) {
+	state := c.ConnectionState()
+	id, err := pki.Peer(&state)
+	if err != nil {
+		return protocol.Node{}, err
+	}
+	node, err := id.Node()
+	if _, known := t.config.Cluster.Nodes[node]; err == nil && !known {
+		err = fmt.Errorf("%s is not in this node's cluster file: give both the same one", node)
+	}
+	return node, err
+}

@@ -1,0 +1,49 @@
+package transport
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+const (
+	// pieceHeaderBytes holds the sequence (8), the bytes to follow (4) and the body's length (4).
+	pieceHeaderBytes = 16
+	// maxPieceBytes bounds what a header can make its reader allocate, and one write.
+	maxPieceBytes = 256 << 10
+)
+
+// A piece is all or part of one frame.
+type piece struct {
+	sequence uint64 // from 0 on each link, across its stripes
+	toFollow int    // bytes of the frame that are in later pieces
+	body     []byte
+}
+
+func (p piece) append(dst []byte) []byte {
+	dst = binary.BigEndian.AppendUint64(dst, p.sequence)
+	dst = binary.BigEndian.AppendUint32(dst, uint32(p.toFollow))
+	dst = binary.BigEndian.AppendUint32(dst, uint32(len(p.body)))
+	return append(dst, p.body...)
+}
+
+// A pieceReader reads the pieces of one stripe.
+type pieceReader struct {
+	io.Reader
+	header [pieceHeaderBytes]byte
+}
+
+func (r *pieceReader) next() (piece, error) {
+	if _, err := io.ReadFull(r, r.header[:]); err != nil {
+		return piece{}, err
+	}
+	toFollow, size := binary.BigEndian.Uint32(r.header[8:]), binary.BigEndian.Uint32(r.header[12:])
+	if size == 0 || size > maxPieceBytes || toFollow > protocol.MaxFrameBytes-size {
+		return piece{}, refusal{fmt.Errorf("a piece of %d bytes, with %d to follow, is empty or too large", size, toFollow)}
+	}
+	p := piece{binary.BigEndian.Uint64(r.header[:]), int(toFollow), make([]byte, size)}
+	_, err := io.ReadFull(r, p.body)
+	return p, err
+}

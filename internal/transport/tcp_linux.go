@@ -1,0 +1,79 @@
+package transport
+
+import (
+	"cmp"
+	"net"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// silenceLimit is how long a peer's kernel may leave data or probes
+	// unacknowledged. It allows for three losses in a row, or two of probes.
+	silenceLimit = 2500 * time.Millisecond
+	// shortPath is a round trip over which one connection's window is never the limit.
+	shortPath = 5 * time.Millisecond
+)
+
+// tune makes the kernel notice a peer that has vanished, whether or not we are sending.
+func tune(c net.Conn) error {
+	tcp, ok := c.(*net.TCPConn)
+	if !ok {
+		return nil
+	}
+	return cmp.Or(
+		tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second}),
+		control(tcp, func(fd int) error {
+			return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(silenceLimit.Milliseconds()))
+		}),
+	)
+}
+
+// kernelGauge implements [Transport.gauge] by asking the kernel.
+func kernelGauge(c net.Conn) func() int {
+	tcp, ok := c.(*net.TCPConn)
+	if !ok {
+		return nil
+	}
+	if info, err := tcpInfo(tcp); err != nil || time.Duration(info.Min_rtt)*time.Microsecond < shortPath {
+		return nil
+	}
+	return func() int {
+		info, err := tcpInfo(tcp)
+		if err != nil {
+			return 0 // closed, and so the link is breaking
+		}
+		return room(info)
+	}
+}
+
+// room returns how many bytes of plain text fit in both the congestion window
+// and the receiver's.
+func room(info *unix.TCPInfo) int {
+	inFlight := int(info.Unacked) - int(info.Sacked) - int(info.Lost) + int(info.Retrans)
+	bytes := (int(info.Snd_cwnd) - inFlight) * int(info.Snd_mss)
+	if info.Snd_wnd > 0 { // kernels before 5.4 don't say
+		bytes = min(bytes, int(info.Snd_wnd)-int(int64(info.Bytes_sent-info.Bytes_retrans-info.Bytes_acked)))
+	}
+	const tlsRecordBytes, tlsOverheadBytes = 16 << 10, 22
+	return bytes - int(info.Notsent_bytes) - (bytes/tlsRecordBytes+1)*tlsOverheadBytes
+}
+
+func tcpInfo(tcp *net.TCPConn) (info *unix.TCPInfo, err error) {
+	err = control(tcp, func(fd int) (err error) {
+		info, err = unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+		return err
+	})
+	return info, err
+}
+
+func control(tcp *net.TCPConn, use func(fd int) error) error {
+	raw, err := tcp.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var useErr error
+	err = raw.Control(func(fd uintptr) { useErr = use(int(fd)) })
+	return cmp.Or(err, useErr)
+}

@@ -1,0 +1,190 @@
+package transport
+
+import (
+	"bytes"
+	"encoding/binary"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/internal/cluster"
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+// patience is how long a test waits for what should happen at once.
+const patience = 20 * time.Second
+
+var (
+	shardA       = protocol.Node{Role: protocol.Shard, Site: 0}
+	shardB       = protocol.Node{Role: protocol.Shard, Site: 1}
+	coordinatorA = protocol.Node{Role: protocol.Coordinator, Site: 0}
+	validatorA   = protocol.Node{Role: protocol.Validator, Site: 0}
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// A testbed is a cluster whose every node has a port that is already open.
+type testbed struct {
+	*testing.T
+	cluster   *cluster.Cluster
+	listeners map[protocol.Node]net.Listener
+}
+
+func newTestbed(t *testing.T) *testbed {
+	layout := protocol.Layout{Validators: 1, Coordinators: 1, Shards: 2}
+	b := &testbed{T: t, listeners: map[protocol.Node]net.Listener{}}
+	nodes := map[protocol.Node]cluster.Endpoint{}
+	for i, node := range layout.Nodes(protocol.Validator, protocol.Coordinator, protocol.Shard) {
+		listener := must(net.Listen("tcp", "127.0.0.1:0"))
+		t.Cleanup(func() { listener.Close() })
+		endpoint := cluster.Endpoint{Host: "127.0.0.1", PeerPort: listener.Addr().(*net.TCPAddr).Port, AdminPort: 1 + i}
+		if node.Role == protocol.Validator {
+			endpoint.APIPort = 100 + i
+		}
+		b.listeners[node], nodes[node] = listener, endpoint
+	}
+	b.cluster = must(cluster.Create(t.TempDir(), cluster.Plan{Layout: layout, Nodes: nodes}))
+	return b
+}
+
+type delivery struct {
+	from  protocol.Node
+	frame []byte
+}
+
+// A peer is a running transport, with what it has received and logged.
+type peer struct {
+	*Transport
+	t        *testing.T
+	received chan delivery
+	logged   chan string
+}
+
+func (p *peer) Write(line []byte) (int, error) {
+	select {
+	case p.logged <- string(line):
+	default:
+	}
+	return len(line), nil
+}
+
+// start runs a node's transport, after letting adjust change it.
+func (b *testbed) start(self protocol.Node, adjust ...func(*Transport)) *peer {
+	p := &peer{t: b.T, received: make(chan delivery, 4096), logged: make(chan string, 64)}
+	p.Transport = newTransport(Config{
+		Cluster: b.cluster, Self: self, Credential: must(b.cluster.NodeCredential(self)),
+		Deliver: func(from protocol.Node, frame []byte) { p.received <- delivery{from, frame} },
+		Log:     slog.New(slog.NewTextHandler(p, nil)),
+	})
+	for _, f := range adjust {
+		f(p.Transport)
+	}
+	p.start(b.listeners[self])
+	b.Cleanup(p.Close)
+	return p
+}
+
+func dialsAhead(peers ...protocol.Node) func(*Transport) {
+	return func(t *Transport) { t.config.Peers = peers }
+}
+
+func (p *peer) expect(from protocol.Node, frame []byte) {
+	p.t.Helper()
+	select {
+	case got := <-p.received:
+		if got.from != from || !bytes.Equal(got.frame, frame) {
+			p.t.Fatalf("got %d bytes %.12x from %s, want %d bytes %.12x from %s", len(got.frame), got.frame, got.from, len(frame), frame, from)
+		}
+	case <-time.After(patience):
+		p.t.Fatalf("no frame came from %s", from)
+	}
+}
+
+func (p *peer) expectLog(text string) {
+	p.t.Helper()
+	for timeout := time.After(patience); ; {
+		select {
+		case line := <-p.logged:
+			if strings.Contains(line, text) {
+				return
+			}
+		case <-timeout:
+			p.t.Fatalf("%s never logged %q", p.config.Self, text)
+		}
+	}
+}
+
+// awaitLink waits until a lane's link is open, or is not.
+func (p *peer) awaitLink(to protocol.Node, lane protocol.Lane, open bool) {
+	p.t.Helper()
+	queue := p.sender(route{to, lane}, false).queue
+	for deadline := time.Now().Add(patience); queue.isDraining() != open; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			p.t.Fatalf("the link to %s in lane %d never had open = %t", to, lane, open)
+		}
+	}
+}
+
+// numbered returns a frame whose every byte depends on n.
+func numbered(kind protocol.Kind, n, size int) []byte {
+	var seed [32]byte
+	binary.BigEndian.PutUint64(seed[:], uint64(n))
+	frame := make([]byte, size)
+	rand.NewChaCha8(seed).Read(frame)
+	frame[0] = byte(kind)
+	return frame
+}
+
+func TestFramesOfEverySizeArriveInOrder(t *testing.T) {
+	b := newTestbed(t)
+	from, to := b.start(shardA, dialsAhead(shardB)), b.start(shardB)
+	from.awaitLink(shardB, protocol.Ordered, true)
+	sizes := []int{1, 2, 100, maxPieceBytes - pieceHeaderBytes, maxPieceBytes, maxPieceBytes + 1, protocol.MaxFrameBytes, 1}
+	for n, size := range sizes {
+		from.Send(shardB, numbered(protocol.KindRaftLog, n, size))
+	}
+	for n, size := range sizes {
+		to.expect(shardA, numbered(protocol.KindRaftLog, n, size))
+	}
+}
+
+func TestStripesAreAddedAndKeepOrder(t *testing.T) {
+	b := newTestbed(t)
+	var used sync.Map
+	fickleWindows := func(t *Transport) {
+		t.gauge = func(c net.Conn) func() int {
+			return func() int {
+				if rand.N(4) > 0 {
+					return 0
+				}
+				used.Store(c, true)
+				return minWriteBytes + rand.N(20<<10)
+			}
+		}
+	}
+	from, to := b.start(shardA, dialsAhead(shardB), fickleWindows), b.start(shardB)
+	from.awaitLink(shardB, protocol.Ordered, true)
+	const frames = 400
+	for n := range frames {
+		from.Send(shardB, numbered(protocol.KindRaftLog, n, 1+n*n/3))
+	}
+	for n := range frames {
+		to.expect(shardA, numbered(protocol.KindRaftLog, n, 1+n*n/3))
+	}
+	stripes := 0
+	for range used.Range {
+		stripes++
+	}
+	if stripes < 4 || stripes > maxStripes[protocol.Ordered] {
+		t.Errorf("%d stripes were used, want 4 to %d", stripes, maxStripes[protocol.Ordered])
+	}
+}
