@@ -42,6 +42,11 @@ func (c *Cluster) TrialIssuerKeyPath(i int) string {
 	return filepath.Join(c.Dir(), "offline", fmt.Sprintf("issuer-%d.key", i+1))
 }
 
+// IssuerWalletPath returns where a trial keeps the wallet that knows the latest authority coin.
+func (c *Cluster) IssuerWalletPath() string {
+	return filepath.Join(c.Dir(), "offline", "issuer.wallet")
+}
+
 // DataDir returns the default place for a replica's log and checkpoints.
 func (c *Cluster) DataDir(node protocol.Node) string { return c.nodeFile(node, "data") }
 

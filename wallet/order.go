@@ -1,0 +1,166 @@
+package wallet
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"kestrel.example/kestrel/money"
+)
+
+// maxOrderCopies bounds an order's file and the work of signing it. With the
+// default admission window it allows for over two weeks.
+const maxOrderCopies = 20_000
+
+// An Order is a mint or a redeem that travels, as a file, between the issuer's
+// key holders. It holds no secret.
+//
+// A payment can be admitted for a few minutes only, and gathering signatures
+// can take days. So an order stands for many copies of one payment, which
+// differ in nothing but their expiry, and a key holder signs them all at once.
+// All spend the same coins, so at most one can ever be confirmed.
+type Order struct {
+	file    orderFile
+	payment money.Payment // the first copy, unsigned
+}
+
+type orderFile struct {
+	Version     int         `json:"version"`
+	Issuer      money.Owner `json:"issuer"`
+	Payment     []byte      `json:"payment"`
+	Copies      int         `json:"copies"`
+	StepSeconds uint16      `json:"step_seconds"` // from one copy's expiry to the next
+	// Signatures holds, for each key that has signed, its signature of each copy in turn.
+	Signatures map[money.PublicKey][]byte `json:"signatures"`
+}
+
+const signatureBytes = len(money.Signature{}.Bytes)
+
+// ReadOrder reads an order, and checks the payment and every signature in it.
+func ReadOrder(path string) (*Order, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	o, err := parseOrder(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s is not a sound order: %w", path, err)
+	}
+	return o, nil
+}
+
+func parseOrder(text []byte) (*Order, error) {
+	var file orderFile
+	if err := json.Unmarshal(text, &file); err != nil {
+		return nil, err
+	}
+	return newOrder(file)
+}
+
+func newOrder(file orderFile) (*Order, error) {
+	if file.Version != fileVersion {
+		return nil, fmt.Errorf("its version is %d and this program reads %d", file.Version, fileVersion)
+	}
+	if file.Copies < 1 || file.Copies > maxOrderCopies || file.StepSeconds == 0 {
+		return nil, fmt.Errorf("an order can last from 1 to %d steps, and this has %d of %d seconds", maxOrderCopies, file.Copies, file.StepSeconds)
+	}
+	if file.Signatures == nil {
+		file.Signatures = make(map[money.PublicKey][]byte)
+	}
+	o := &Order{file: file}
+	if _, err := o.payment.Decode(file.Payment); err != nil {
+		return nil, err
+	}
+	if o.payment.Kind == money.Transfer || len(o.payment.Signatures) > 0 {
+		return nil, errors.New("its payment is not an unsigned mint or redeem")
+	}
+	if err := o.payment.CheckUnsigned(o.payment.Network, file.Issuer); err != nil {
+		return nil, err
+	}
+	return o, o.verifySignatures()
+}
+
+func (o *Order) verifySignatures() error {
+	var verifier money.Verifier
+	for key, all := range o.file.Signatures {
+		if !slices.Contains(o.file.Issuer.Keys(), key) || len(all) != o.file.Copies*signatureBytes {
+			return fmt.Errorf("key %s is not the issuer's, or has not signed every copy", key)
+		}
+		for i, ref := range o.refs() {
+			verifier.Add(ref.ID(o.payment.Network), []money.Signature{o.signature(key, i)})
+		}
+		if slices.Contains(verifier.Verify(), false) {
+			return fmt.Errorf("it is not what key %s signed", key)
+		}
+	}
+	return nil
+}
+
+// Save writes the order to a file, in place of any that is there.
+func (o *Order) Save(path string) error { return writeJSON(path, o.file) }
+
+// Payment returns what a key holder agrees to by signing, but for the expiry.
+func (o *Order) Payment() money.Payment { return o.payment }
+
+// Issuer returns the owner whose keys are to sign.
+func (o *Order) Issuer() money.Owner { return o.file.Issuer }
+
+// Expires returns the expiry of the last copy, after which the order is void.
+func (o *Order) Expires() time.Time { return time.Unix(o.expiry(o.file.Copies-1), 0) }
+
+// Signers returns the issuer's keys that have signed, in ascending order.
+func (o *Order) Signers() []money.PublicKey {
+	return slices.DeleteFunc(o.file.Issuer.Keys(), func(k money.PublicKey) bool { return o.file.Signatures[k] == nil })
+}
+
+// Sign adds a key holder's signatures. It needs no network.
+func (o *Order) Sign(key money.PrivateKey) error {
+	if !slices.Contains(o.file.Issuer.Keys(), key.Public()) {
+		return fmt.Errorf("key %s is not one of the issuer's: use a key that is named in genesis", key.Public())
+	}
+	var all []byte
+	for _, ref := range o.refs() {
+		signature := key.Sign(ref.ID(o.payment.Network))
+		all = append(all, signature.Bytes[:]...)
+	}
+	o.file.Signatures[key.Public()] = all
+	return nil
+}
+
+// Merge adds the signatures from another holder's file of the same order.
+func (o *Order) Merge(other *Order) error {
+	if o.payment.Network != other.payment.Network || o.file.Issuer != other.file.Issuer || !slices.Equal(o.refs(), other.refs()) {
+		return errors.New("the files are not of the same order")
+	}
+	for key, all := range other.file.Signatures {
+		o.file.Signatures[key] = all
+	}
+	return nil
+}
+
+func (o *Order) expiry(i int) int64 { return o.payment.Expiry + int64(i)*int64(o.file.StepSeconds) }
+
+func (o *Order) refs() []money.Ref {
+	refs := slices.Repeat([]money.Ref{o.payment.Ref()}, o.file.Copies)
+	for i := range refs {
+		refs[i].Expiry = o.expiry(i)
+	}
+	return refs
+}
+
+func (o *Order) signature(key money.PublicKey, i int) money.Signature {
+	return money.Signature{Key: key, Bytes: [signatureBytes]byte(o.file.Signatures[key][i*signatureBytes:])}
+}
+
+// signedCopy returns copy i with the issuer's signatures.
+func (o *Order) signedCopy(i int) money.Payment {
+	p := o.payment
+	p.Expiry, p.Signatures = o.expiry(i), nil
+	for _, key := range o.Signers() {
+		p.AddSignature(o.signature(key, i))
+	}
+	return p
+}

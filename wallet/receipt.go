@@ -1,0 +1,89 @@
+package wallet
+
+import (
+	"context"
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"kestrel.example/kestrel/money"
+)
+
+// A Receipt is what a payee needs to check its coin and to spend it. It gives
+// nobody else the power to spend, but it does show the owner and the value.
+type Receipt struct {
+	Ref  money.Ref
+	Coin money.Coin
+}
+
+// Receipt returns the receipt for the payee of a transfer or a mint. A redeem has no payee.
+func (p Payment) Receipt() (Receipt, bool) {
+	payee := slices.IndexFunc(p.Outputs, func(o money.Output) bool { return o.Value > 0 })
+	if payee < 0 || p.Kind == money.Redeem {
+		return Receipt{}, false
+	}
+	return Receipt{p.Ref(), p.Coin(p.ID(), payee)}, true
+}
+
+const (
+	receiptPrefix = "kesr1"
+	refBytes      = 8 + len(money.Digest{})
+)
+
+// String returns the receipt as one word, to be passed on by any means.
+func (r Receipt) String() string {
+	raw := binary.BigEndian.AppendUint64(nil, uint64(r.Ref.Expiry))
+	raw = r.Coin.Append(append(raw, r.Ref.Digest[:]...))
+	return receiptPrefix + base64.RawURLEncoding.EncodeToString(raw)
+}
+
+// ParseReceipt is the inverse of [Receipt.String].
+func ParseReceipt(text string) (Receipt, error) {
+	raw, err := base64.RawURLEncoding.DecodeString(strings.TrimPrefix(text, receiptPrefix))
+	if err == nil && len(raw) > refBytes {
+		r := Receipt{Ref: money.Ref{Expiry: int64(binary.BigEndian.Uint64(raw)), Digest: money.Digest(raw[8:refBytes])}}
+		if r.Coin, err = money.DecodeCoin(raw[refBytes:]); err == nil && r.String() == text {
+			return r, nil
+		}
+	}
+	return Receipt{}, fmt.Errorf("that is not a receipt: copy the whole word, which begins with %q", receiptPrefix)
+}
+
+// Receive adds a receipt's coin to the wallet, if the cluster says that it is
+// unspent. It succeeds at most once for each coin, so a payer cannot show one
+// receipt for two purchases.
+func (w *Wallet) Receive(ctx context.Context, c Cluster, r Receipt) error {
+	if err := w.checkNetwork(c); err != nil {
+		return err
+	}
+	switch {
+	case r.Ref.ID(w.state.Network) != r.Coin.Payment:
+		return errors.New("the receipt is for another network, or has been altered: ask the payer for it again")
+	case r.Coin.Owner != w.Address():
+		return fmt.Errorf("the receipt is for %s, and this wallet is %s", r.Coin.Owner, w.Address())
+	case slices.Contains(w.state.Coins, r.Coin):
+		return errors.New("this receipt has been received already")
+	}
+	unspent, err := unspentOf(ctx, c, r.Coin)
+	if err != nil {
+		return err
+	}
+	if len(unspent) == 0 {
+		return explainAbsence(ctx, c, r)
+	}
+	return w.update(func(s *state) { s.Coins = append(s.Coins, r.Coin) })
+}
+
+func explainAbsence(ctx context.Context, c Cluster, r Receipt) error {
+	results, err := c.Outcomes(ctx, r.Ref)
+	if err != nil {
+		return fmt.Errorf("the receipt's coin does not exist, and asking why failed: %w", err)
+	}
+	if results[0].Confirmed() {
+		return errors.New("the receipt's coin has been spent already, or is not one that its payment made")
+	}
+	return fmt.Errorf("the receipt's coin does not exist: the answer for its payment is %q", results[0])
+}
