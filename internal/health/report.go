@@ -93,3 +93,6 @@ type Shard struct {
 	SetBytes int64 `json:"set_bytes"`
 	Full     bool  `json:"full"` // near its memory limit, and refusing payments that add coins
 }
+
+// Votes reports whether the replica has caught up and counts towards a majority.
+func (r Replica) Votes() bool { return r.State == "following" || r.State == "leading" }

@@ -12,6 +12,9 @@ import (
 // MaxBatchAttempts bounds the attempts in one batch.
 const MaxBatchAttempts = 1 << 14
 
+// MaxOrdersBytes bounds one [Orders], which has to fit in a log entry.
+const MaxOrdersBytes = MaxFrameBytes / 2
+
 // A BatchID names a batch within its coordinator group. Only one replica leads
 // in a term, so no two batches share a name.
 type BatchID struct{ Term, Sequence uint64 }

@@ -1,5 +1,7 @@
 package protocol
 
+import "fmt"
+
 // Version is the version of every message between nodes. Links compare it when
 // they open.
 const Version = 1
@@ -115,5 +117,14 @@ func (k Kind) Allowed(from, to Node) bool {
 	if rule.to == ownGroup {
 		return from.At(to.Site) == to && from != to
 	}
-	return rule.to&(1<<to.Role) != 0
+	return rule.to&(1<<to.Role) != 0 && (from.Role != to.Role || from.Role == Validator)
+}
+
+// Admit returns an error unless both nodes are of the cluster, and the one may
+// send the frame to the other.
+func (l Layout) Admit(from, to Node, frame []byte) error {
+	if kind := KindOf(frame); !l.Has(from) || !l.Has(to) || !kind.Allowed(from, to) {
+		return fmt.Errorf("%s may not send a frame of kind %d to %s", from, kind, to)
+	}
+	return nil
 }

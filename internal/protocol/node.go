@@ -8,6 +8,7 @@ package protocol
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -146,4 +147,13 @@ func (l Layout) HomeOf(t *Tag) uint16 { return spread(t[:4], l.Coordinators) }
 
 func spread(random []byte, n int) uint16 {
 	return uint16(uint64(binary.BigEndian.Uint32(random)) * uint64(n) >> 32)
+}
+
+// Touches reports whether any of a swap's hashes belongs to one of the shards.
+func (l Layout) Touches(swap *Swap, shards []uint16) bool {
+	if len(shards) == 0 {
+		return false
+	}
+	among := func(h Hash) bool { return slices.Contains(shards, l.ShardOf(&h)) }
+	return slices.ContainsFunc(swap.Inputs, among) || slices.ContainsFunc(swap.Outputs, among)
 }

@@ -13,8 +13,10 @@ import (
 )
 
 const (
-	// ProbeAfter is the silence that sets off probes, and the time between them.
-	ProbeAfter = 250 * time.Millisecond
+	// WatchInterval is how often [Table.Watch] wants to be called.
+	WatchInterval = 50 * time.Millisecond
+	// probeAfter is the silence that sets off probes, and the time between them.
+	probeAfter = 250 * time.Millisecond
 	// detourAfter is the silence after which any way that works is preferred.
 	detourAfter = 700 * time.Millisecond
 )
@@ -38,7 +40,7 @@ type route struct {
 func NewTable(role protocol.Role, groups int, own protocol.Site) *Table {
 	t := &Table{role: role, routes: make([]route, groups)}
 	for i := range t.routes {
-		t.routes[i] = route{leader: own, via: own, probedAt: -ProbeAfter}
+		t.routes[i] = route{leader: own, via: own, probedAt: -probeAfter}
 	}
 	return t
 }
@@ -79,16 +81,15 @@ func (t *Table) Learn(now time.Duration, from protocol.Node, m *protocol.Leading
 	return true
 }
 
-// Watch sends any probes that a group is due. It is called several times in
-// each ProbeAfter, saying whether an answer from the group is awaited.
+// Watch sends any probes that a group is due, given whether an answer from it is awaited.
 func (t *Table) Watch(now time.Duration, group uint16, waiting bool, send func(protocol.Node, protocol.Message)) {
 	r := &t.routes[group]
 	if !r.waiting {
 		r.quietSince = now
 	}
 	r.waiting = waiting
-	doubtful := r.term == 0 || r.via != r.leader || now-r.quietSince >= ProbeAfter
-	if !waiting || !doubtful || now-r.probedAt < ProbeAfter {
+	doubtful := r.term == 0 || r.via != r.leader || now-r.quietSince >= probeAfter
+	if !waiting || !doubtful || now-r.probedAt < probeAfter {
 		return
 	}
 	r.probedAt = now

@@ -1,0 +1,77 @@
+package coordinator
+
+import (
+	"fmt"
+
+	"kestrel.example/kestrel/internal/machine"
+	"kestrel.example/kestrel/internal/outcome"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/storage"
+	"kestrel.example/kestrel/internal/wire"
+)
+
+// Open restores a coordinator from a checkpoint. The zero checkpoint is a new one.
+func Open(dir storage.FS, cp storage.Checkpoint, cfg Config) (*Coordinator, error) {
+	cfg.Limits = cfg.Limits.orDefaults()
+	c := &Coordinator{Config: cfg, ledger: ledger{admitted: map[protocol.Tag]payment{}}}
+	cp, err := machine.Unwrap(cp, formatVersion, c.readState)
+	if err != nil {
+		return nil, fmt.Errorf("coordinator checkpoint: %w", err)
+	}
+	if c.outcomes, err = outcome.Open(dir, cp, outcome.Options{BucketSeconds: cfg.Limits.BucketSeconds}); err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+// Save captures the ledger as it is now.
+func (c *Coordinator) Save() storage.Save {
+	return machine.WrapSave(c.outcomes.Save(), formatVersion, c.appendState(nil))
+}
+
+// Close frees the outcomes.
+func (c *Coordinator) Close() { c.outcomes.Close() }
+
+// Digest is the same on every replica that has applied the same entries.
+func (c *Coordinator) Digest() uint64 {
+	digest := machine.Digest(c.outcomes.Digest(), uint64(c.time), c.audits, uint64(len(c.admitted)), uint64(len(c.batches)))
+	for _, s := range c.supply {
+		digest = machine.Digest(digest, s.Number, s.Minted.Lo, s.Redeemed.Lo)
+	}
+	return digest
+}
+
+func (l *ledger) appendState(b []byte) []byte {
+	b = wire.AppendUint(wire.AppendUint(b, l.time), l.audits)
+	b = wire.AppendList(b, l.supply, (*protocol.Supply).Append)
+	b = wire.AppendList(b, l.betweenAttempts(), (*protocol.Swap).Append)
+	b = wire.AppendUint(b, len(l.batches))
+	for _, batch := range l.batches {
+		b = wire.AppendList(batch.admit.append(b), batch.fates, (*fate).append)
+	}
+	return b
+}
+
+func (l *ledger) readState(r *wire.Reader) {
+	l.time, l.audits = int64(r.Uint()), r.Uint()
+	l.supply = wire.List(r, 5, (*protocol.Supply).Read)
+	waiting := protocol.ReadSwaps(r)
+	for i := range waiting {
+		l.admitted[waiting[i].Tag] = payment{swap: &waiting[i]}
+	}
+	l.batches = wire.List(r, 4, func(b **batch, r *wire.Reader) { *b = l.readBatch(r) })
+}
+
+func (l *ledger) readBatch(r *wire.Reader) *batch {
+	b := new(batch)
+	b.admit.read(r)
+	b.fates = wire.List(r, 2, (*fate).read)
+	r.Require(len(b.fates) == len(b.swaps))
+	for i := range min(len(b.fates), len(b.swaps)) {
+		if b.fates[i].verdict == undecided {
+			l.admitted[b.swaps[i].Tag] = payment{swap: &b.swaps[i], attempting: true}
+			b.open++
+		}
+	}
+	return b
+}

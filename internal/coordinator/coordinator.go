@@ -1,0 +1,169 @@
+// Package coordinator is the state machine of a coordinator group, which gives
+// each payment one outcome and makes the shards agree with it.
+//
+// Its invariants:
+//
+//   - An attempt is confirmed exactly when its Admit is committed and accepted
+//     it, and every one of its shards has voted yes. That is a fact about
+//     durable state, so the leader may tell it at once and any successor will
+//     find the same.
+//   - Every other end of an attempt is a choice, and is in the log before anyone
+//     is told and before the payment's next attempt.
+//   - A payment has at most one attempt under way, and none once it has an outcome.
+//   - No timeout decides anything.
+//
+// The ledger (ledger.go) follows from the log and is the same on every replica.
+// The rest is the leader's, and a successor rebuilds it from the ledger: how
+// payments come in (intake.go), how batches are run (run.go), and how shards are
+// kept informed (link.go).
+package coordinator
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"kestrel.example/kestrel/internal/health"
+	"kestrel.example/kestrel/internal/machine"
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+// A Config says which coordinator this is, and the rules fixed in genesis.
+type Config struct {
+	Self   protocol.Node
+	Layout protocol.Layout
+	Limits Limits
+	Log    *slog.Logger
+}
+
+// Limits bound what a coordinator uses. Zero means the default, which suits
+// production. The first two are fixed in genesis.
+type Limits struct {
+	WindowSeconds    int64         // before its expiry, in which a payment may be admitted
+	BucketSeconds    int64         // of expiries whose outcomes are sealed together
+	RetentionSeconds int64         // after its expiry, for which an outcome is kept; by default for ever
+	Pace             time.Duration // between batches under load
+	BatchBytes       int           // of swaps in one batch, give or take a swap
+	Payments         int           // at work at once; then "overloaded"
+	SharesPerShard   int           // awaiting one shard's votes; then it counts as stalled
+	StallAfter       time.Duration // without a vote that is awaited; then a shard counts as stalled
+	DiskReads        int           // of sealed outcomes, queued; then "overloaded"
+}
+
+func (l Limits) orDefaults() Limits {
+	l.WindowSeconds = cmp.Or(l.WindowSeconds, 300)
+	l.BucketSeconds = cmp.Or(l.BucketSeconds, 30)
+	l.Pace = cmp.Or(l.Pace, 10*time.Millisecond)
+	l.BatchBytes = cmp.Or(l.BatchBytes, 512<<10)
+	l.Payments = cmp.Or(l.Payments, 1<<18)
+	l.SharesPerShard = cmp.Or(l.SharesPerShard, 1<<17)
+	l.StallAfter = cmp.Or(l.StallAfter, 1500*time.Millisecond)
+	l.DiskReads = cmp.Or(l.DiskReads, 1<<12)
+	return l
+}
+
+// A Coordinator is one replica's copy of a coordinator group.
+type Coordinator struct {
+	Config
+	ledger
+	leader  *leader // nil on a follower
+	term    uint64  // the last in which this replica led
+	now     time.Duration
+	retries uint64
+	out     machine.Effects
+}
+
+// Lead takes over from whoever led before. Every batch of an earlier term that
+// will ever be in the log has been applied.
+func (c *Coordinator) Lead(term uint64) {
+	require(term > c.term, "leading twice in one term would reuse the names of batches")
+	c.term, c.leader = term, newLeader(c, term)
+}
+
+// Follow ends what Lead began. Validators send their payments to the successor.
+func (c *Coordinator) Follow() { c.leader = nil }
+
+// Receive takes a message. A follower ignores all but who leads the shards,
+// which the caller keeps for it.
+func (c *Coordinator) Receive(now time.Duration, from protocol.Node, message protocol.Message) error {
+	c.now = now
+	l := c.leader
+	if l == nil {
+		return nil
+	}
+	switch m := message.(type) {
+	case *protocol.Submit:
+		return l.submit(from, m.Swaps)
+	case *protocol.Ask:
+		return l.ask(from, m.Refs)
+	case *protocol.Votes:
+		return l.receiveVotes(from.Group, m)
+	case *protocol.AuditBegin:
+		return l.beginAudit(from, m.Nonce)
+	case *protocol.AuditEnd:
+		l.endAudit(m.Nonce)
+	case *protocol.SupplyAsk:
+		l.askSupply(from, m.Number)
+	default:
+		return fmt.Errorf("a coordinator takes no %T", message)
+	}
+	return nil
+}
+
+// Apply takes the next committed entry.
+func (c *Coordinator) Apply(bytes []byte) {
+	e, err := decodeEntry(bytes)
+	require(err == nil, "a log entry is malformed")
+	c.ledger.apply(e, c.Limits.WindowSeconds, c.now)
+	c.out.Save = c.out.Save || c.outcomes.WantsSave()
+	if c.leader != nil {
+		c.leader.applied(e)
+	}
+}
+
+// Step returns what the coordinator wants done. What it sends to a shard is
+// addressed to the group; the caller knows the way to its leader.
+func (c *Coordinator) Step(clock machine.Clock) machine.Effects {
+	c.now = clock.Now
+	if c.leader == nil {
+		return c.out.Take(machine.Never)
+	}
+	return c.out.Take(c.leader.step(clock))
+}
+
+// Awaits reports whether an answer from a shard is outstanding.
+func (c *Coordinator) Awaits(shard uint16) bool { return c.leader != nil && c.leader.awaits(shard) }
+
+// Resend repeats whatever a shard has not answered, as when it has a new leader.
+func (c *Coordinator) Resend(shard uint16) {
+	if c.leader != nil {
+		c.leader.resend(shard)
+	}
+}
+
+// Describe fills in the coordinator's part of a report.
+func (c *Coordinator) Describe(report *health.Report) {
+	report.Coordinator = &health.Coordinator{
+		InDoubt:      len(c.admitted),
+		OpenBatches:  len(c.batches),
+		LogTime:      c.time,
+		LiveOutcomes: c.outcomes.Live(),
+		SealedBytes:  c.outcomes.SealedBytes(),
+		Retries:      c.retries,
+	}
+	oldest := c.now
+	for _, p := range c.admitted {
+		oldest = min(oldest, p.since)
+	}
+	report.Coordinator.OldestDoubtMS = (c.now - oldest).Milliseconds()
+	if c.leader != nil {
+		report.Coordinator.StalledShards = c.leader.stalled
+	}
+}
+
+func require(invariant bool, otherwise string) {
+	if !invariant {
+		panic("coordinator: " + otherwise)
+	}
+}

@@ -1,0 +1,259 @@
+package coordinator
+
+import (
+	"encoding/binary"
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"kestrel.example/kestrel/internal/machine"
+	"kestrel.example/kestrel/internal/outcome"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/storage"
+)
+
+// Rivals that block each other rest for a random time, whose bound doubles from
+// firstRest to longestRest.
+const (
+	firstRest   = 40 * time.Millisecond
+	longestRest = 640 * time.Millisecond
+)
+
+// A flight is a payment that the leader is working on. Every copy that arrives
+// meanwhile joins it and shares its answer.
+type flight struct {
+	swap      protocol.Swap
+	waiters   []waiter
+	first     [1]waiter // backs waiters in the usual case
+	confirmed bool      // and told so, though its Decide is not yet in the log
+	tries     int
+	restUntil time.Duration
+}
+
+// A waiter is a validator, as an index into leader.replies.
+type waiter uint32
+
+func waiterOf(validator protocol.Node) waiter {
+	return waiter(validator.Group)*protocol.Sites + waiter(validator.Site)
+}
+
+func (w waiter) node() protocol.Node {
+	return protocol.Node{Role: protocol.Validator, Group: uint16(w / protocol.Sites), Site: protocol.Site(w % protocol.Sites)}
+}
+
+var errMisrouted = errors.New("a payment belongs to another coordinator; the sender's cluster file differs from this node's")
+
+func (l *leader) submit(from protocol.Node, swaps []protocol.Swap) error {
+	for i := range swaps {
+		if l.Layout.HomeOf(&swaps[i].Tag) != l.Self.Group {
+			return errMisrouted
+		}
+	}
+	w := waiterOf(from)
+	for i := range swaps {
+		swap := &swaps[i]
+		if f := l.flights[swap.Tag]; f != nil {
+			l.join(f, w)
+		} else if l.recall(swap.Ref, w) {
+			continue
+		} else if refusal := l.refusal(swap); refusal != 0 {
+			l.reply(w, swap.Tag, refusal)
+		} else {
+			f := l.board(*swap)
+			l.join(f, w)
+			l.queue = append(l.queue, f)
+		}
+	}
+	return nil
+}
+
+func (l *leader) ask(from protocol.Node, refs []protocol.Ref) error {
+	for i := range refs {
+		if l.Layout.HomeOf(&refs[i].Tag) != l.Self.Group {
+			return errMisrouted
+		}
+	}
+	w := waiterOf(from)
+	for _, ref := range refs {
+		if f := l.flights[ref.Tag]; f != nil && f.confirmed {
+			l.reply(w, ref.Tag, protocol.Confirmed)
+		} else if f != nil || !l.recall(ref, w) {
+			l.reply(w, ref.Tag, protocol.Undecided)
+		}
+	}
+	return nil
+}
+
+func (l *leader) board(swap protocol.Swap) *flight {
+	f := &flight{swap: swap}
+	f.waiters = f.first[:0]
+	l.flights[swap.Tag] = f
+	return f
+}
+
+func (l *leader) join(f *flight, w waiter) {
+	if f.confirmed {
+		l.reply(w, f.swap.Tag, protocol.Confirmed)
+	} else if !slices.Contains(f.waiters, w) {
+		f.waiters = append(f.waiters, w)
+	}
+}
+
+// recall answers for a payment that has no flight, if the ledger already
+// settles it. Only committed state is used, so a deposed leader is right too.
+func (l *leader) recall(ref protocol.Ref, w waiter) (answered bool) {
+	switch answer, where := l.outcomes.Get(ref); {
+	case where == outcome.Found:
+		l.reply(w, ref.Tag, answer)
+	case where == outcome.Pruned:
+		l.reply(w, ref.Tag, protocol.Pruned)
+	case where == outcome.OnDisk:
+		l.readSealed(ref, w)
+	case ref.Expiry < l.time:
+		l.reply(w, ref.Tag, protocol.Expired)
+	default:
+		return false
+	}
+	return true
+}
+
+// refusal returns why a new payment must try again, or zero. It has locked nothing yet.
+func (l *leader) refusal(swap *protocol.Swap) protocol.Answer {
+	switch {
+	case swap.Expiry > l.proposedTime+l.Limits.WindowSeconds:
+		return protocol.TooEarly
+	case len(l.flights) >= l.Limits.Payments:
+		return protocol.Overloaded
+	case l.Layout.Touches(swap, l.stalled):
+		return protocol.ShardStalled
+	case len(swap.Outputs) > len(swap.Inputs) && l.anyShardFull():
+		return protocol.ShardFull
+	}
+	return 0
+}
+
+// confirm tells a payment's waiters at once: nothing can undo it.
+func (l *leader) confirm(f *flight) {
+	f.confirmed = true
+	l.tell(f, protocol.Confirmed)
+}
+
+// decisionLogged lands a flight whose outcome the ledger now holds.
+func (l *leader) decisionLogged(f *flight, v verdict) {
+	if v == rejected {
+		l.tell(f, protocol.InputAbsent)
+	}
+	if v != retried {
+		delete(l.flights, f.swap.Tag)
+	}
+}
+
+// turnAway lands a flight that its Admit refused, as when it expired on the way.
+func (l *leader) turnAway(f *flight) {
+	l.Log.Debug("attempt refused by its admit")
+	delete(l.flights, f.swap.Tag)
+	for _, w := range f.waiters {
+		if !l.recall(f.swap.Ref, w) {
+			l.reply(w, f.swap.Tag, protocol.Unavailable)
+		}
+	}
+}
+
+// rest holds back a payment that found a hash busy. The payment's tag stands in
+// for a random number, so that rivals part company without the leader drawing one.
+func (l *leader) rest(f *flight) {
+	bound := min(firstRest<<min(f.tries, 8), longestRest)
+	luck := machine.Digest(binary.LittleEndian.Uint64(f.swap.Tag[8:]), uint64(f.tries), l.term) >> 32
+	f.tries, f.restUntil = f.tries+1, l.now+time.Duration(luck)%bound
+	l.resting = append(l.resting, f)
+	l.retries++
+}
+
+func (l *leader) wakeRested() {
+	l.resting = slices.DeleteFunc(l.resting, func(f *flight) bool {
+		if f.restUntil > l.now || l.Layout.Touches(&f.swap, l.stalled) {
+			return false
+		}
+		l.queue = append(l.queue, f)
+		return true
+	})
+}
+
+func (l *leader) tell(f *flight, answer protocol.Answer) {
+	for _, w := range f.waiters {
+		l.reply(w, f.swap.Tag, answer)
+	}
+	f.waiters = nil
+}
+
+func (l *leader) reply(w waiter, tag protocol.Tag, answer protocol.Answer) {
+	l.replies[w], l.replying = append(l.replies[w], protocol.Reply{Tag: tag, Answer: answer}), true
+}
+
+func (l *leader) sendReplies() {
+	for w, replies := range l.replies {
+		if len(replies) > 0 {
+			l.out.Post(waiter(w).node(), &protocol.Answers{Replies: replies, Stalled: l.stalled})
+			l.replies[w] = make([]protocol.Reply, 0, len(replies))
+		}
+	}
+	l.replying = false
+}
+
+// A read is a question about a payment whose bucket is sealed.
+type read struct {
+	tag    protocol.Tag
+	waiter waiter
+	do     func() (protocol.Answer, storage.Blob, error)
+
+	answer protocol.Answer
+	blob   storage.Blob
+	err    error
+}
+
+func (l *leader) readSealed(ref protocol.Ref, w waiter) {
+	if len(l.reads) >= l.Limits.DiskReads {
+		l.reply(w, ref.Tag, protocol.Overloaded)
+		return
+	}
+	l.reads = append(l.reads, read{tag: ref.Tag, waiter: w, do: l.outcomes.Read(ref)})
+}
+
+// startReads hands the queued reads to one job, so that a flood of old
+// questions can take no more than one core.
+func (l *leader) startReads() {
+	if l.reading || len(l.reads) == 0 {
+		return
+	}
+	reads := l.reads
+	l.reads, l.reading = nil, true
+	l.out.Work = append(l.out.Work, machine.Work{
+		Run: func() {
+			for i := range reads {
+				reads[i].answer, reads[i].blob, reads[i].err = reads[i].do()
+			}
+		},
+		Done: func() {
+			l.reading = false
+			for _, r := range reads {
+				l.reply(r.waiter, r.tag, l.answerFrom(r))
+			}
+		},
+	})
+}
+
+func (l *leader) answerFrom(r read) protocol.Answer {
+	switch {
+	case r.err != nil:
+		if !slices.Contains(l.out.Refetch, r.blob) {
+			l.Log.Error("sealed outcomes are unreadable; fetching them from a peer", slog.Any("error", r.err))
+			l.out.Refetch = append(l.out.Refetch, r.blob)
+		}
+		return protocol.Unavailable
+	case r.answer == 0:
+		return protocol.Expired
+	}
+	l.Log.Debug("answered from sealed outcomes")
+	return r.answer
+}

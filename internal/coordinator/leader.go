@@ -1,0 +1,147 @@
+package coordinator
+
+import (
+	"log/slog"
+	"time"
+
+	"kestrel.example/kestrel/internal/machine"
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+// tickInterval is how often a leader with nothing else to do looks at its timers.
+const tickInterval = 50 * time.Millisecond
+
+// A leader drives payments to their outcomes. None of its state is durable.
+type leader struct {
+	*Coordinator
+	last    protocol.BatchID // the newest batch, or the start of this term
+	flights map[protocol.Tag]*flight
+	queue   []*flight // for the next batch
+	resting []*flight // between attempts
+	runs    []*run    // batches not finished, in order
+	links   []link    // by shard
+	stalled []uint16
+	serial  uint64 // counts changes to the horizon and the audit marker
+
+	next         entry // gathers for the next proposal
+	proposed     int   // entries in this term
+	committed    int
+	proposedTime int64
+
+	replies   [][]protocol.Reply // by validator
+	replying  bool
+	reads     []read
+	reading   bool
+	auditing  auditing
+	pace      machine.Pace
+	replyPace machine.Pace
+	tickPace  machine.Pace
+}
+
+// newLeader resumes every open batch and every payment between attempts. Its
+// first horizon lists just those batches, and so closes all others of earlier terms.
+func newLeader(c *Coordinator, term uint64) *leader {
+	l := &leader{
+		Coordinator:  c,
+		last:         protocol.BatchID{Term: term},
+		flights:      map[protocol.Tag]*flight{},
+		links:        make([]link, c.Layout.Shards),
+		serial:       1,
+		proposedTime: c.time,
+		replies:      make([][]protocol.Reply, c.Layout.Validators*protocol.Sites),
+		auditing:     auditing{marker: protocol.Marker{Number: c.audits, Over: true}},
+	}
+	for _, b := range c.batches {
+		l.resume(b)
+	}
+	waiting := c.betweenAttempts()
+	for _, swap := range waiting {
+		l.resting = append(l.resting, l.board(swap))
+	}
+	if len(c.admitted) > 0 {
+		c.Log.Info("resuming payments in doubt", slog.Int("payments", len(c.admitted)), slog.Int("batches", len(c.batches)))
+	}
+	if len(waiting) > 0 {
+		c.Log.Debug("resuming payments between attempts")
+	}
+	return l
+}
+
+// step does what is due, and returns when to step again.
+func (l *leader) step(clock machine.Clock) time.Duration {
+	if l.tickPace.Due(l.now, tickInterval) {
+		l.keepTime(clock.Agreed)
+		l.watchShards()
+		l.watchAudits()
+	}
+	wake := l.tickPace.Next()
+	if l.hasWork() {
+		if l.pace.Due(l.now, l.Limits.Pace) {
+			l.flush()
+		} else {
+			wake = min(wake, l.pace.Next())
+		}
+	}
+	l.startReads()
+	if l.replying {
+		if l.replyPace.Due(l.now, l.Limits.Pace/2) {
+			l.sendReplies()
+		} else {
+			wake = min(wake, l.replyPace.Next())
+		}
+	}
+	return wake
+}
+
+func (l *leader) hasWork() bool {
+	return len(l.queue)+len(l.resting)+len(l.runs) > 0 || !l.next.empty() || l.needsBarrier() || l.anyShardBehind()
+}
+
+// keepTime moves log time up to what three replicas' clocks have reached.
+func (l *leader) keepTime(agreed int64) {
+	if agreed <= l.proposedTime {
+		return
+	}
+	l.proposedTime, l.next.time = agreed, agreed
+	if l.Limits.RetentionSeconds > 0 {
+		l.next.pruneBefore = max(0, agreed-l.Limits.RetentionSeconds)
+	}
+}
+
+// flush is one beat of the pipeline: it proposes the next entries and, at the
+// same moment, sends each shard its orders.
+func (l *leader) flush() {
+	l.advanceRuns()
+	l.wakeRested()
+	for len(l.queue) > 0 {
+		l.next.admit = l.startBatch()
+		l.propose()
+	}
+	if !l.next.empty() || l.needsBarrier() {
+		l.propose()
+	}
+	l.sendOrders()
+}
+
+func (l *leader) propose() {
+	l.out.Propose = append(l.out.Propose, l.next.encode())
+	l.next, l.proposed = entry{}, l.proposed+1
+}
+
+// applied follows up an entry of this leader's that the ledger has just applied.
+func (l *leader) applied(e *entry) {
+	l.committed++
+	for _, d := range e.decides {
+		r := l.run(d.batch)
+		for _, decision := range d.decisions {
+			l.decisionLogged(r.attempts[decision.attempt].flight, decision.verdict)
+		}
+	}
+	if len(e.admit.swaps) > 0 {
+		l.admitLogged(l.run(e.admit.batch), l.batch(e.admit.batch))
+	}
+	if e.newAudit {
+		l.auditNumbered()
+	}
+	l.answerSupply()
+}

@@ -1,0 +1,139 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/kestrel/internal/outcome"
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+// A ledger is the state that follows from the log.
+type ledger struct {
+	time     int64                    // log time, in Unix seconds; never goes back
+	batches  []*batch                 // admitted and not finished, in log order
+	admitted map[protocol.Tag]payment // admitted and without an outcome
+	outcomes *outcome.Store
+	supply   supply
+	audits   uint64 // the newest audit's number
+}
+
+type batch struct {
+	admit
+	fates []fate // one for each swap
+	open  int    // fates still undecided
+}
+
+type payment struct {
+	swap       *protocol.Swap
+	attempting bool
+	since      time.Duration // on this replica's clock, for reports alone
+}
+
+func (l *ledger) apply(e *entry, windowSeconds int64, now time.Duration) {
+	if e.time > l.time {
+		l.advance(e.time)
+		l.outcomes.PruneBefore(min(e.pruneBefore, l.sealableBefore()))
+	}
+	if e.newAudit {
+		l.audits++
+	}
+	for _, d := range e.decides {
+		b := l.batch(d.batch)
+		for _, decision := range d.decisions {
+			l.decide(b, decision)
+		}
+	}
+	for _, id := range e.finished {
+		at := l.find(id)
+		require(l.batches[at].open == 0, "a batch finished with an attempt undecided")
+		l.batches = slices.Delete(l.batches, at, at+1)
+	}
+	if len(e.admit.swaps) > 0 {
+		l.admit(e.admit, windowSeconds, now)
+	}
+}
+
+func (l *ledger) advance(to int64) {
+	l.time = to
+	l.outcomes.SealBefore(l.sealableBefore())
+}
+
+// sealableBefore returns the earliest expiry that may yet get an outcome. An
+// admitted payment runs to its end however late, and so keeps its bucket open.
+func (l *ledger) sealableBefore() int64 {
+	earliest := l.time
+	for _, p := range l.admitted {
+		earliest = min(earliest, p.swap.Expiry)
+	}
+	return earliest
+}
+
+func (l *ledger) admit(a admit, windowSeconds int64, now time.Duration) {
+	b := &batch{admit: a, fates: make([]fate, len(a.swaps))}
+	for i := range a.swaps {
+		swap := &a.swaps[i]
+		p, again := l.admitted[swap.Tag]
+		if p.attempting || !again && !l.admissible(swap.Ref, windowSeconds) {
+			b.fates[i].verdict = refused
+			continue
+		}
+		if !again {
+			p.since = now
+		}
+		l.admitted[swap.Tag] = payment{swap: swap, attempting: true, since: p.since}
+		b.open++
+	}
+	l.batches = append(l.batches, b)
+}
+
+// admissible reports whether a payment may have its first attempt at this
+// position of the log.
+func (l *ledger) admissible(ref protocol.Ref, windowSeconds int64) bool {
+	if ref.Expiry < l.time || ref.Expiry > l.time+windowSeconds {
+		return false
+	}
+	_, where := l.outcomes.Get(ref)
+	return where == outcome.Missing
+}
+
+func (l *ledger) decide(b *batch, d decision) {
+	require(b.fates[d.attempt].verdict == undecided, "an attempt was decided twice")
+	b.fates[d.attempt], b.open = d.fate, b.open-1
+	swap := &b.swaps[d.attempt]
+	switch d.verdict {
+	case confirmed:
+		l.conclude(swap, protocol.Confirmed)
+		l.supply.record(swap, d.number)
+	case rejected:
+		l.conclude(swap, protocol.InputAbsent)
+	default:
+		l.admitted[swap.Tag] = payment{swap: swap, since: l.admitted[swap.Tag].since}
+	}
+}
+
+func (l *ledger) conclude(swap *protocol.Swap, answer protocol.Answer) {
+	delete(l.admitted, swap.Tag)
+	l.outcomes.Put(swap.Ref, answer)
+}
+
+func (l *ledger) batch(id protocol.BatchID) *batch { return l.batches[l.find(id)] }
+
+func (l *ledger) find(id protocol.BatchID) int {
+	at, found := slices.BinarySearchFunc(l.batches, id, func(b *batch, id protocol.BatchID) int { return b.batch.Compare(id) })
+	require(found, "the log speaks of a batch that it does not hold")
+	return at
+}
+
+// betweenAttempts returns the admitted payments that have no attempt under way,
+// in an order that is the same on every replica.
+func (l *ledger) betweenAttempts() []protocol.Swap {
+	var swaps []protocol.Swap
+	for _, p := range l.admitted {
+		if !p.attempting {
+			swaps = append(swaps, *p.swap)
+		}
+	}
+	slices.SortFunc(swaps, func(a, b protocol.Swap) int { return slices.Compare(a.Tag[:], b.Tag[:]) })
+	return swaps
+}

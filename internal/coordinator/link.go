@@ -1,0 +1,199 @@
+package coordinator
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+const (
+	// resendAfter is how long an order goes unanswered before it is repeated. It
+	// doubles twice. A shard's new leader is not kept waiting for this.
+	resendAfter = 500 * time.Millisecond
+	// remindAfter is the time between horizons to a shard that gets no other orders.
+	remindAfter = 250 * time.Millisecond
+	// fullOrdersBytes is the size at which orders leave without waiting for more.
+	fullOrdersBytes = 1 << 20
+)
+
+// A link is the leader's dealings with one shard.
+type link struct {
+	orders     protocol.Orders // gathering
+	size       int
+	sentAt     time.Duration
+	serial     uint64        // the newest that the shard has echoed
+	awaited    int           // shares without votes
+	quietSince time.Duration // since a vote came, or one was first awaited
+	unanswered bool          // some order has been, as of the last tick
+	full       bool
+}
+
+func (k *link) await(now time.Duration, shares int) {
+	if k.awaited == 0 {
+		k.quietSince = now
+	}
+	k.awaited += shares
+}
+
+func (l *leader) receiveVotes(shard uint16, m *protocol.Votes) error {
+	k := &l.links[shard]
+	if m.Term == l.term {
+		k.serial, k.full = max(k.serial, m.Serial), m.Full
+	}
+	for i := range m.Receipts {
+		receipt := &m.Receipts[i]
+		r := l.run(receipt.Batch)
+		if r == nil {
+			continue
+		}
+		at := slices.IndexFunc(r.legs, func(g *leg) bool { return g.shard == shard })
+		if at < 0 || len(receipt.Votes) > 0 && len(receipt.Votes) != len(r.legs[at].shares) {
+			return fmt.Errorf("votes on batch %v do not fit its Prepare", r.id)
+		}
+		l.takeReceipt(r, r.legs[at], receipt)
+	}
+	return nil
+}
+
+func (l *leader) takeReceipt(r *run, g *leg, receipt *protocol.Receipt) {
+	hadVoted := g.voted
+	switch {
+	case receipt.Closed && r.logged != nil && r.logged.open == 0:
+		// An earlier leader finished the batch but did not live to log that.
+		l.Log.Debug("resumed batch was already closed")
+		g.voted, g.holding, g.unresolved = true, 0, nil
+	case receipt.Closed:
+		// A later leader has fenced this one. A refusal is not a vote.
+		l.Log.Debug("fenced by a later leader")
+	case g.voted:
+		g.holding = min(g.holding, receipt.Holding)
+	case len(receipt.Votes) > 0:
+		l.count(r, g, receipt)
+	}
+	if k := &l.links[g.shard]; g.voted && !hadVoted {
+		k.awaited, k.quietSince = k.awaited-len(g.shares), l.now
+	}
+}
+
+// send orders whatever the shard has not answered of one leg.
+func (l *leader) send(r *run, g *leg) {
+	g.sentAt = l.now
+	if g.voted {
+		l.orderResolve(g.shard, protocol.Resolve{Batch: r.id, Resolutions: g.resolved})
+		return
+	}
+	k := &l.links[g.shard]
+	k.orders.Prepares = append(k.orders.Prepares, protocol.Prepare{Batch: r.id, Shares: g.shares})
+	for i := range g.shares {
+		k.size += g.shares[i].Bytes()
+	}
+}
+
+func (l *leader) orderResolve(shard uint16, m protocol.Resolve) {
+	k := &l.links[shard]
+	k.orders.Resolves = append(k.orders.Resolves, m)
+	k.size += 5 * len(m.Resolutions)
+}
+
+func (l *leader) resend(shard uint16) {
+	l.links[shard].sentAt = l.now - remindAfter
+	l.resendIf(func(g *leg) bool { return g.shard == shard })
+}
+
+func (l *leader) resendIf(due func(*leg) bool) {
+	for _, r := range l.runs {
+		for _, g := range r.legs {
+			if !g.answered() && due(g) {
+				l.send(r, g)
+			}
+		}
+	}
+}
+
+// watchShards repeats what is overdue, and notes which shards are stalled.
+func (l *leader) watchShards() {
+	var stalled []uint16
+	for shard := range l.links {
+		k := &l.links[shard]
+		k.unanswered = k.serial < l.serial
+		if k.awaited > l.Limits.SharesPerShard || k.awaited > 0 && l.now-k.quietSince > l.Limits.StallAfter {
+			stalled = append(stalled, uint16(shard))
+		}
+	}
+	if len(stalled) > len(l.stalled) {
+		l.Log.Warn("refusing payments that touch stalled shards", slog.Any("shards", stalled))
+	}
+	l.stalled = stalled
+	l.resendIf(func(g *leg) bool {
+		l.links[g.shard].unanswered = true
+		if l.now-g.sentAt < resendAfter<<min(g.resends, 2) {
+			return false
+		}
+		g.resends++
+		return true
+	})
+}
+
+func (l *leader) awaits(shard uint16) bool { return l.links[shard].unanswered }
+
+// behind reports whether a shard is due a horizon even without other orders. A
+// full one is asked again, so that the leader learns when it has room.
+func (l *leader) behind(k *link) bool {
+	return (k.serial < l.serial || k.full) && l.now-k.sentAt >= remindAfter
+}
+
+func (l *leader) anyShardBehind() bool {
+	for shard := range l.links {
+		if l.behind(&l.links[shard]) {
+			return true
+		}
+	}
+	return false
+}
+
+func (l *leader) anyShardFull() bool {
+	for shard := range l.links {
+		if l.links[shard].full {
+			return true
+		}
+	}
+	return false
+}
+
+// sendOrders sends what has gathered. Every message carries the horizon.
+func (l *leader) sendOrders() {
+	head := protocol.Orders{Serial: l.serial, Audit: l.auditing.marker, Horizon: protocol.Horizon{Last: l.last}}
+	for _, r := range l.runs {
+		head.Horizon.Open = append(head.Horizon.Open, r.id)
+	}
+	for shard := range l.links {
+		k := &l.links[shard]
+		if k.size == 0 && !l.behind(k) {
+			continue
+		}
+		for _, orders := range k.take(head) {
+			l.out.Post(protocol.Node{Role: protocol.Shard, Group: uint16(shard)}, orders)
+		}
+		k.sentAt = l.now
+	}
+}
+
+// take returns the gathered orders, in several messages if a backlog is being resent.
+func (k *link) take(head protocol.Orders) []*protocol.Orders {
+	first := head
+	first.Resolves, first.Prepares = k.orders.Resolves, k.orders.Prepares
+	messages := []*protocol.Orders{&first}
+	if k.size > fullOrdersBytes {
+		first.Prepares = nil
+		for prepare := range slices.Chunk(k.orders.Prepares, 1) {
+			next := head
+			next.Prepares = prepare
+			messages = append(messages, &next)
+		}
+	}
+	k.orders, k.size = protocol.Orders{}, 0
+	return messages
+}

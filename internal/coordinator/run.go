@@ -1,0 +1,258 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+// A run is the leader's progress with one batch. Its attempts advance one by
+// one: each waits only for its Admit and its own shards.
+type run struct {
+	id        protocol.BatchID
+	logged    *batch // nil until the Admit is applied
+	attempts  []attempt
+	legs      []*leg
+	decisions []decision // made, and not yet proposed
+	changed   bool       // since resolutions were last drawn from it
+}
+
+type attempt struct {
+	fate
+	flight  *flight
+	missing int32 // votes
+	absent  bool
+	busy    bool
+}
+
+// doomed reports whether the attempt is known never to confirm.
+func (a *attempt) doomed() bool {
+	return a.absent || a.busy || a.verdict != undecided && a.verdict != confirmed
+}
+
+// A leg is a run's dealings with one shard: Prepare until the votes come, then
+// Resolve for each yes until the shard holds nothing.
+type leg struct {
+	shard      uint16
+	shares     []protocol.Share
+	attemptOf  []uint32 // for each share
+	voted      bool
+	unresolved []uint32              // shares voted yes whose attempts are still open
+	resolved   []protocol.Resolution // kept for resending
+	holding    int                   // the fewest shares that the shard has said it holds
+	sentAt     time.Duration
+	resends    int
+}
+
+// answered reports whether the shard has acted on all that it has been sent.
+func (g *leg) answered() bool { return g.voted && g.holding <= len(g.unresolved) }
+
+// startBatch makes a batch from the front of the queue.
+func (l *leader) startBatch() admit {
+	n, size := 0, 0
+	for ; n < min(len(l.queue), protocol.MaxBatchAttempts) && size < l.Limits.BatchBytes; n++ {
+		size += l.queue[n].swap.Bytes()
+	}
+	l.last.Sequence++
+	a := admit{batch: l.last, swaps: make([]protocol.Swap, n)}
+	attempts := make([]attempt, n)
+	for i, f := range l.queue[:n] {
+		a.swaps[i], attempts[i].flight = f.swap, f
+	}
+	l.queue = slices.Delete(l.queue, 0, n)
+	l.launch(a, attempts)
+	return a
+}
+
+// resume takes up a predecessor's batch. It is prepared again as a whole,
+// decided or not, and the shards' stored votes say what is left to do.
+func (l *leader) resume(b *batch) {
+	attempts := make([]attempt, len(b.swaps))
+	for i, fate := range b.fates {
+		if attempts[i].fate = fate; fate.verdict == undecided {
+			attempts[i].flight = l.board(b.swaps[i])
+		}
+	}
+	l.launch(b.admit, attempts).logged = b
+}
+
+func (l *leader) launch(a admit, attempts []attempt) *run {
+	r := &run{id: a.batch, attempts: attempts, legs: split(l.Layout, a.swaps)}
+	for _, g := range r.legs {
+		for _, i := range g.attemptOf {
+			attempts[i].missing++
+		}
+		l.links[g.shard].await(l.now, len(g.shares))
+		l.send(r, g)
+	}
+	l.runs = append(l.runs, r)
+	return r
+}
+
+// admitLogged notes which attempts the Admit accepted.
+func (l *leader) admitLogged(r *run, b *batch) {
+	r.logged, r.changed = b, true
+	for i := range r.attempts {
+		if a := &r.attempts[i]; b.fates[i].verdict == refused {
+			a.verdict = refused
+			l.turnAway(a.flight)
+		} else {
+			l.judge(r, uint32(i))
+		}
+	}
+}
+
+// count takes one shard's votes.
+func (l *leader) count(r *run, g *leg, receipt *protocol.Receipt) {
+	g.voted, g.holding, r.changed = true, receipt.Holding, true
+	g.unresolved = make([]uint32, 0, len(receipt.Votes))
+	for share, vote := range receipt.Votes {
+		a := &r.attempts[g.attemptOf[share]]
+		require(vote == protocol.Yes || a.verdict != confirmed, "a shard changed its vote on a confirmed attempt")
+		a.missing--
+		switch vote {
+		case protocol.Yes:
+			a.number = max(a.number, receipt.Number)
+			g.unresolved = append(g.unresolved, uint32(share))
+		case protocol.Absent:
+			a.absent = true
+		case protocol.Busy:
+			a.busy = true
+		}
+		l.judge(r, g.attemptOf[share])
+	}
+}
+
+// judge decides an attempt if it can. One absent input is enough to reject. A
+// busy attempt waits for its other votes, since one of them may be absent and
+// save it a retry; what it holds is released meanwhile.
+func (l *leader) judge(r *run, i uint32) {
+	a := &r.attempts[i]
+	switch {
+	case a.verdict != undecided || r.logged == nil:
+		return
+	case a.absent:
+		a.verdict = rejected
+	case a.missing > 0:
+		return
+	case a.busy:
+		a.verdict = retried
+		l.rest(a.flight)
+	default:
+		a.verdict = confirmed
+		l.confirm(a.flight)
+	}
+	r.decisions = append(r.decisions, decision{i, a.fate})
+}
+
+// advanceRuns turns what has been learnt into Decides and Resolves, and lets go
+// of the batches that are finished.
+func (l *leader) advanceRuns() {
+	l.runs = slices.DeleteFunc(l.runs, func(r *run) bool {
+		if len(r.decisions) > 0 {
+			l.next.decides = append(l.next.decides, decide{r.id, r.decisions})
+			r.decisions = nil
+		}
+		if r.changed {
+			r.changed = false
+			for _, g := range r.legs {
+				l.resolve(r, g)
+			}
+		}
+		if !r.finished() {
+			return false
+		}
+		l.next.finished = append(l.next.finished, r.id)
+		l.serial++
+		return true
+	})
+}
+
+// finished reports whether every decision is in the log and no shard holds anything.
+func (r *run) finished() bool {
+	return r.logged != nil && r.logged.open == 0 &&
+		!slices.ContainsFunc(r.legs, func(g *leg) bool { return !g.voted || g.holding > 0 })
+}
+
+// resolve tells a shard of the shares whose end is now known.
+func (l *leader) resolve(r *run, g *leg) {
+	if g.answered() {
+		g.sentAt, g.resends = l.now, 0
+	}
+	sent := len(g.resolved)
+	g.resolved = slices.Grow(g.resolved, len(g.unresolved))
+	g.unresolved = slices.DeleteFunc(g.unresolved, func(share uint32) bool {
+		a := &r.attempts[g.attemptOf[share]]
+		if a.verdict != confirmed && !a.doomed() {
+			return false
+		}
+		g.resolved = append(g.resolved, protocol.Resolution{Share: share, Swap: a.verdict == confirmed, Number: a.number})
+		return true
+	})
+	if news := g.resolved[sent:]; len(news) > 0 {
+		l.orderResolve(g.shard, protocol.Resolve{Batch: r.id, Resolutions: news})
+	}
+}
+
+// run returns an open batch's run, or nil.
+func (l *leader) run(id protocol.BatchID) *run {
+	at, found := slices.BinarySearchFunc(l.runs, id, func(r *run, id protocol.BatchID) int { return r.id.Compare(id) })
+	if !found {
+		return nil
+	}
+	return l.runs[at]
+}
+
+// split returns a leg for each shard that a batch touches. It depends on
+// nothing but the Admit, so every leader sends a shard the same Prepare.
+func split(layout protocol.Layout, swaps []protocol.Swap) []*leg {
+	counts := make([]int, layout.Shards)
+	for i := range swaps {
+		for _, hashes := range [2][]protocol.Hash{swaps[i].Inputs, swaps[i].Outputs} {
+			for j := range hashes {
+				counts[layout.ShardOf(&hashes[j])]++
+			}
+		}
+	}
+	var legs []*leg
+	cutters := make([]cutter, layout.Shards)
+	for shard, n := range counts {
+		if n > 0 {
+			most := min(n, len(swaps))
+			g := &leg{shard: uint16(shard), shares: make([]protocol.Share, 0, most), attemptOf: make([]uint32, 0, most)}
+			legs, cutters[shard] = append(legs, g), cutter{g, make([]protocol.Hash, 0, n)}
+		}
+	}
+	for i := range swaps {
+		for j := range swaps[i].Inputs {
+			c := &cutters[layout.ShardOf(&swaps[i].Inputs[j])]
+			c.add(&c.share(uint32(i)).Inputs, &swaps[i].Inputs[j])
+		}
+		for j := range swaps[i].Outputs {
+			c := &cutters[layout.ShardOf(&swaps[i].Outputs[j])]
+			c.add(&c.share(uint32(i)).Outputs, &swaps[i].Outputs[j])
+		}
+	}
+	return legs
+}
+
+// A cutter fills a leg's shares from one allocation.
+type cutter struct {
+	*leg
+	hashes []protocol.Hash
+}
+
+// share returns an attempt's share, which is the last or a new one.
+func (c *cutter) share(attempt uint32) *protocol.Share {
+	if n := len(c.shares); n == 0 || c.attemptOf[n-1] != attempt {
+		c.shares, c.attemptOf = append(c.shares, protocol.Share{}), append(c.attemptOf, attempt)
+	}
+	return &c.shares[len(c.shares)-1]
+}
+
+// add extends the list that ends the allocation.
+func (c *cutter) add(list *[]protocol.Hash, h *protocol.Hash) {
+	c.hashes = append(c.hashes, *h)
+	*list = c.hashes[len(c.hashes)-len(*list)-1:]
+}

@@ -1,0 +1,173 @@
+package router
+
+import (
+	"time"
+
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+// A call is one Submit or Ask.
+type call struct {
+	swaps          []protocol.Swap // for an Ask, only their Refs
+	asking         bool
+	reply          func(int, protocol.Answer)
+	answered       []bool
+	left           int
+	madeAt, sentAt time.Duration
+}
+
+// A waiter is one payment of a call. Those for the same payment form a list.
+type waiter struct {
+	call  *call
+	index int
+	next  *waiter
+}
+
+// A home is what is bound for one coordinator group.
+type home struct {
+	submit  protocol.Submit
+	ask     protocol.Ask
+	size    int
+	waiting int
+}
+
+// Submit settles swaps, which it keeps until each has had its reply.
+func (r *Router) Submit(swaps []protocol.Swap, reply func(i int, a protocol.Answer)) {
+	r.start(&call{swaps: swaps, reply: reply})
+}
+
+// Ask finds payments' outcomes, and changes nothing.
+func (r *Router) Ask(refs []protocol.Ref, reply func(i int, a protocol.Answer)) {
+	swaps := make([]protocol.Swap, len(refs))
+	for i, ref := range refs {
+		swaps[i].Ref = ref
+	}
+	r.start(&call{swaps: swaps, asking: true, reply: reply})
+}
+
+func (r *Router) start(c *call) {
+	if len(r.waiting) >= maxWaiting {
+		for i := range c.swaps {
+			c.reply(i, protocol.Overloaded)
+		}
+		return
+	}
+	c.answered, c.left = make([]bool, len(c.swaps)), len(c.swaps)
+	c.madeAt, c.sentAt = r.env.Now(), r.env.Now()
+	r.calls = append(r.calls, c)
+	for i := range c.swaps {
+		tag, w := c.swaps[i].Tag, waiter{call: c, index: i}
+		if earlier, ok := r.waiting[tag]; ok {
+			w.next = new(earlier)
+		}
+		r.waiting[tag] = w
+		r.homes[r.layout.HomeOf(&tag)].waiting++
+		r.enqueue(c, i)
+	}
+}
+
+func (r *Router) enqueue(c *call, i int) {
+	swap := &c.swaps[i]
+	group := r.layout.HomeOf(&swap.Tag)
+	h := &r.homes[group]
+	if c.asking {
+		h.ask.Refs = append(h.ask.Refs, swap.Ref)
+	} else {
+		h.submit.Swaps = append(h.submit.Swaps, *swap)
+	}
+	if h.size += swap.Bytes(); h.size >= fullFrameBytes {
+		r.flush(group)
+	}
+}
+
+func (r *Router) flush(group uint16) {
+	h := &r.homes[group]
+	if len(h.submit.Swaps) > 0 {
+		r.send(r.coordinators.To(group), &h.submit)
+	}
+	if len(h.ask.Refs) > 0 {
+		r.send(r.coordinators.To(group), &h.ask)
+	}
+	clear(h.submit.Swaps)
+	h.submit.Swaps, h.ask.Refs, h.size = h.submit.Swaps[:0], h.ask.Refs[:0], 0
+}
+
+func (r *Router) takeAnswers(m *protocol.Answers) {
+	for _, reply := range m.Replies {
+		// A final answer is for all who wait. Of the others, "undecided" answers only a question.
+		r.settle(reply.Tag, reply.Answer, func(w waiter) bool { return reply.Answer != protocol.Undecided || w.call.asking })
+	}
+	if len(m.Stalled) > 0 {
+		r.stalled.Store(&m.Stalled)
+		r.stalledUntil = r.env.Now() + stallMemory
+	}
+}
+
+// settle gives an answer to those of a payment's waiters that it is for.
+func (r *Router) settle(tag protocol.Tag, answer protocol.Answer, isFor func(waiter) bool) {
+	w, more := r.waiting[tag]
+	if !more {
+		return
+	}
+	delete(r.waiting, tag)
+	var kept *waiter
+	for more {
+		if isFor(w) {
+			w.call.answered[w.index], w.call.left = true, w.call.left-1
+			r.homes[r.layout.HomeOf(&tag)].waiting--
+			w.call.reply(w.index, answer)
+		} else {
+			kept = &waiter{w.call, w.index, kept}
+		}
+		if more = w.next != nil; more {
+			w = *w.next
+		}
+	}
+	if kept != nil {
+		r.waiting[tag] = *kept
+	}
+}
+
+// unanswered yields the indexes of the call's payments that still wait.
+func (c *call) unanswered(yield func(int) bool) {
+	for i := 0; i < len(c.answered) && c.left > 0; i++ {
+		if !c.answered[i] && !yield(i) {
+			return
+		}
+	}
+}
+
+func (r *Router) resendPayments(group uint16) {
+	for _, c := range r.calls {
+		for i := range c.unanswered {
+			if r.layout.HomeOf(&c.swaps[i].Tag) == group {
+				r.enqueue(c, i)
+			}
+		}
+	}
+}
+
+func (r *Router) watchPayments(now time.Duration) {
+	open := r.calls[:0]
+	for _, c := range r.calls {
+		if now-c.madeAt >= giveUpAfter {
+			for i := range c.unanswered {
+				r.settle(c.swaps[i].Tag, protocol.Unavailable, func(w waiter) bool { return w.call == c })
+			}
+		} else if now-c.sentAt >= resendAfter {
+			c.sentAt = now
+			for i := range c.unanswered {
+				r.enqueue(c, i)
+			}
+		}
+		if c.left > 0 {
+			open = append(open, c)
+		}
+	}
+	clear(r.calls[len(open):])
+	r.calls = open
+	for group := range uint16(len(r.homes)) {
+		waiting := r.homes[group].waiting > 0 || r.auditor.Busy() || !r.coordinators.Known(group)
+		r.coordinators.Watch(now, group, waiting, r.send)
+	}
+}

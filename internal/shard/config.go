@@ -1,0 +1,42 @@
+package shard
+
+import (
+	"cmp"
+	"log/slog"
+	"time"
+
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+// fullEntryBytes is the size at which an entry is proposed without waiting.
+const fullEntryBytes = 1 << 20
+
+// A Config says which shard this is.
+type Config struct {
+	Self   protocol.Node
+	Layout protocol.Layout
+	Limits Limits
+	Log    *slog.Logger
+}
+
+// Limits bound what a shard uses. Zero means the default, which suits production.
+type Limits struct {
+	// SetBytes is the size of the set at which payments that add coins are
+	// refused. By default there is none.
+	SetBytes              int64
+	JournalAllowanceBytes int64         // on disk, beyond what is in proportion to the set
+	Pace                  time.Duration // between proposals under load
+	BacklogBytes          int           // proposed and not applied; further orders are dropped
+	LookupHashes          int           // awaiting an answer; further look-ups are dropped
+	ViewHashes            int           // swapped since an audit's marker; then its view is dropped
+	ViewChunkBytes        int           // of a view in one message, give or take a part
+}
+
+func (l Limits) orDefaults() Limits {
+	l.Pace = cmp.Or(l.Pace, 5*time.Millisecond)
+	l.BacklogBytes = cmp.Or(l.BacklogBytes, 64<<20)
+	l.LookupHashes = cmp.Or(l.LookupHashes, 1<<18)
+	l.ViewHashes = cmp.Or(l.ViewHashes, 16<<20)
+	l.ViewChunkBytes = cmp.Or(l.ViewChunkBytes, 256<<10)
+	return l
+}

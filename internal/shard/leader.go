@@ -1,0 +1,192 @@
+package shard
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"kestrel.example/kestrel/internal/machine"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/wire"
+)
+
+// lookupPatience is how long a look-up waits for a held coin.
+const lookupPatience = 3 * time.Second
+
+// leading is what only the leader keeps. Losing it costs a resend.
+type leading struct {
+	entry    []byte // orders gathered for the next proposal
+	pace     machine.Pace
+	inFlight []int // the size of each entry proposed and not yet applied
+	backlog  int   // their sum
+	applied  int   // entries in this term
+	lookups  []*lookup
+	looking  int // hashes in lookups
+}
+
+// A lookup is linearizable because it is answered only after an entry that was
+// proposed after it arrived has been applied.
+type lookup struct {
+	protocol.Lookup
+	from     protocol.Node
+	after    int // the value of applied that shows this
+	deadline time.Duration
+	states   []protocol.CoinState
+}
+
+var errMisrouted = errors.New("a hash belongs to another shard; the sender's cluster file differs from this node's")
+
+// Lead makes this replica the one that takes orders and look-ups.
+func (s *Shard) Lead(uint64) { s.leader = new(leading) }
+
+// Follow ends what Lead began.
+func (s *Shard) Follow() { s.leader = nil }
+
+// Receive takes a message. A follower ignores all but reads of an audit's view.
+func (s *Shard) Receive(now time.Duration, from protocol.Node, message protocol.Message) error {
+	switch m := message.(type) {
+	case *protocol.Orders:
+		return s.receiveOrders(from, m)
+	case *protocol.Lookup:
+		return s.receiveLookup(now, from, m)
+	case *protocol.ViewAsk:
+		if m.To > 1<<s.Layout.PartBits {
+			return fmt.Errorf("a view has no part %d", m.To)
+		}
+		s.out.Post(from, s.readView(*m))
+		return nil
+	}
+	return fmt.Errorf("a shard takes no %T", message)
+}
+
+func (s *Shard) receiveOrders(from protocol.Node, m *protocol.Orders) error {
+	for _, prepare := range m.Prepares {
+		for _, share := range prepare.Shares {
+			if len(share.Inputs)+len(share.Outputs) == 0 {
+				return errors.New("a share has no hashes")
+			}
+			if !s.owns(share.Inputs) || !s.owns(share.Outputs) {
+				return errMisrouted
+			}
+		}
+	}
+	l := s.leader
+	if l == nil || l.backlog+len(l.entry) > s.Limits.BacklogBytes {
+		return nil
+	}
+	frame := protocol.Encode(m)
+	if len(frame) > protocol.MaxOrdersBytes {
+		return fmt.Errorf("orders of %d bytes are too large to log", len(frame))
+	}
+	if len(l.entry) > fullEntryBytes {
+		s.propose()
+	}
+	l.entry = wire.AppendBytes(from.Append(l.entry), frame)
+	return nil
+}
+
+func (s *Shard) receiveLookup(now time.Duration, from protocol.Node, m *protocol.Lookup) error {
+	if !s.owns(m.Hashes) {
+		return errMisrouted
+	}
+	if l := s.leader; l != nil && l.looking < s.Limits.LookupHashes {
+		l.looking += len(m.Hashes)
+		l.lookups = append(l.lookups, &lookup{
+			Lookup:   *m,
+			from:     from,
+			after:    l.applied + len(l.inFlight) + 1,
+			deadline: now + lookupPatience,
+			states:   make([]protocol.CoinState, len(m.Hashes)),
+		})
+	}
+	return nil
+}
+
+func (s *Shard) owns(hashes []protocol.Hash) bool {
+	for i := range hashes {
+		if s.Layout.ShardOf(&hashes[i]) != s.Self.Group {
+			return false
+		}
+	}
+	return true
+}
+
+// Step returns what the shard wants done.
+func (s *Shard) Step(clock machine.Clock) machine.Effects {
+	l := s.leader
+	if l == nil {
+		return s.out.Take(machine.Never)
+	}
+	for len(l.lookups) > 0 && l.lookups[0].deadline < clock.Now {
+		l.looking -= len(l.lookups[0].Hashes)
+		l.lookups = l.lookups[1:]
+	}
+	lookupNeedsEntry := len(l.lookups) > 0 && l.lookups[len(l.lookups)-1].after > l.applied+len(l.inFlight)
+	if len(l.entry) > 0 || lookupNeedsEntry {
+		if !l.pace.Due(clock.Now, s.Limits.Pace) {
+			return s.out.Take(l.pace.Next())
+		}
+		s.propose()
+	}
+	return s.out.Take(machine.Never)
+}
+
+// propose closes the entry that has been gathering. Its last byte is its
+// version, which also keeps it from being empty.
+func (s *Shard) propose() {
+	l := s.leader
+	entry := append(l.entry, formatVersion)
+	s.out.Propose = append(s.out.Propose, entry)
+	l.entry, l.inFlight, l.backlog = nil, append(l.inFlight, len(entry)), l.backlog+len(entry)
+}
+
+// Apply takes the next committed entry.
+func (s *Shard) Apply(entry []byte) {
+	last := len(entry) - 1
+	s.require(entry[last] == formatVersion, "a log entry is of an unknown version")
+	for r := wire.NewReader(entry[:last]); r.More(); {
+		var from protocol.Node
+		from.Read(r)
+		message, err := protocol.Decode(r.Bytes())
+		s.require(err == nil, "a log entry is malformed")
+		orders := message.(*protocol.Orders)
+		receipts := s.carryOut(&s.groups[from.Group], orders)
+		if s.leader != nil {
+			s.out.Post(from, &protocol.Votes{Term: orders.Horizon.Last.Term, Serial: orders.Serial, Full: s.full(), Receipts: receipts})
+		}
+	}
+	if err := s.set.Maintain(); err != nil {
+		s.out.Broken = err
+	}
+	if l := s.leader; l != nil {
+		l.applied, l.backlog, l.inFlight = l.applied+1, l.backlog-l.inFlight[0], l.inFlight[1:]
+		l.lookups = slices.DeleteFunc(l.lookups, s.answer)
+	}
+}
+
+// answer tells a look-up what has newly become known, and reports whether that is everything.
+func (s *Shard) answer(q *lookup) (done bool) {
+	if q.after > s.leader.applied {
+		return false
+	}
+	news, done := false, true
+	for i := range q.Hashes {
+		switch h := &q.Hashes[i]; {
+		case q.states[i] != protocol.CoinUnknown:
+		case s.held.has(h):
+			done = false
+		case s.set.Has(h):
+			q.states[i], news = protocol.CoinUnspent, true
+		default:
+			q.states[i], news = protocol.CoinAbsent, true
+		}
+	}
+	if news {
+		s.out.Post(q.from, &protocol.Coins{ID: q.ID, States: slices.Clone(q.states)})
+	}
+	if done {
+		s.leader.looking -= len(q.Hashes)
+	}
+	return done
+}

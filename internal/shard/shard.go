@@ -1,0 +1,208 @@
+// Package shard is the state machine of a shard: the hashes of some of the
+// unspent coins, and the attempts that have locked or staged them.
+//
+// Its invariants:
+//
+//   - A hash is held by at most one attempt, and only that attempt frees it.
+//   - The set changes only when a share that was voted yes is resolved as a swap.
+//   - A batch gets the same votes however often it is prepared, until a horizon
+//     closes it. From then on it gets none.
+//
+// Everything but audit views and the leader's queues follows from the log.
+package shard
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"kestrel.example/kestrel/internal/coinset"
+	"kestrel.example/kestrel/internal/machine"
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+// A Shard is one replica's copy of a shard.
+type Shard struct {
+	Config
+	set    *coinset.Set
+	held   heldSet  // inputs locked and outputs staged
+	groups []group  // by coordinator
+	number uint64   // of the newest audit whose marker has been passed
+	view   *view    // nil unless that audit can be served from here
+	leader *leading // nil on a follower
+	out    machine.Effects
+
+	scratch []protocol.Hash
+}
+
+// A group is what the shard remembers of one coordinator group.
+type group struct {
+	horizon protocol.Horizon
+	batches []*batch // prepared and not closed, ascending
+}
+
+type batch struct {
+	protocol.Prepare // a share is emptied once it holds nothing
+	votes            []protocol.Vote
+	number           uint64 // the shard's audit number when it voted
+	holding          int    // shares not yet emptied
+}
+
+func (g *group) find(id protocol.BatchID) (at int, found bool) {
+	return slices.BinarySearchFunc(g.batches, id, func(b *batch, id protocol.BatchID) int { return b.Batch.Compare(id) })
+}
+
+// carryOut applies one coordinator's orders.
+func (s *Shard) carryOut(g *group, orders *protocol.Orders) (receipts []protocol.Receipt) {
+	s.mark(orders.Audit)
+	s.close(g, orders.Horizon)
+	for i := range orders.Resolves {
+		if receipt, ok := s.resolve(g, &orders.Resolves[i]); ok {
+			receipts = append(receipts, receipt)
+		}
+	}
+	for i := range orders.Prepares {
+		receipts = append(receipts, s.prepare(g, &orders.Prepares[i]))
+	}
+	return receipts
+}
+
+// prepare votes on a batch, or repeats the votes that it was given before.
+func (s *Shard) prepare(g *group, m *protocol.Prepare) protocol.Receipt {
+	if g.horizon.Closes(m.Batch) {
+		s.Log.Debug("prepare for a closed batch")
+		return protocol.Receipt{Batch: m.Batch, Closed: true}
+	}
+	at, repeated := g.find(m.Batch)
+	if repeated {
+		s.Log.Debug("prepare repeated")
+	} else {
+		g.batches = slices.Insert(g.batches, at, s.voteOn(m))
+	}
+	b := g.batches[at]
+	return protocol.Receipt{Batch: m.Batch, Holding: b.holding, Number: b.number, Votes: b.votes}
+}
+
+func (s *Shard) voteOn(m *protocol.Prepare) *batch {
+	b := &batch{Prepare: *m, votes: make([]protocol.Vote, len(m.Shares)), number: s.number}
+	s.prefetch(len(b.Shares), func(i int) *protocol.Share { return &b.Shares[i] })
+	for i := range b.Shares {
+		if b.votes[i] = s.vote(&b.Shares[i]); b.votes[i] == protocol.Yes {
+			b.holding++
+		} else {
+			b.Shares[i] = protocol.Share{}
+		}
+	}
+	return b
+}
+
+// vote decides one share, and on yes holds its hashes. Absent outranks busy,
+// because waiting cannot help a payment that has lost an input.
+func (s *Shard) vote(share *protocol.Share) protocol.Vote {
+	busy := false
+	for i := range share.Inputs {
+		if h := &share.Inputs[i]; s.held.has(h) {
+			busy = true
+		} else if !s.set.Has(h) {
+			return protocol.Absent
+		}
+	}
+	for i := range share.Outputs {
+		h := &share.Outputs[i]
+		busy = busy || s.held.has(h) || s.set.Has(h)
+	}
+	if busy {
+		return protocol.Busy
+	}
+	if distinct := s.held.take(share); !distinct {
+		// A validator should have refused this. The second copy of a coin does not exist.
+		s.held.free(share)
+		return protocol.Absent
+	}
+	return protocol.Yes
+}
+
+// resolve ends shares. A coordinator resolves only what it has seen votes for,
+// so a batch that is neither known nor closed gets no receipt.
+func (s *Shard) resolve(g *group, m *protocol.Resolve) (protocol.Receipt, bool) {
+	at, known := g.find(m.Batch)
+	if !known {
+		return protocol.Receipt{Batch: m.Batch, Closed: true}, g.horizon.Closes(m.Batch)
+	}
+	b := g.batches[at]
+	s.prefetch(len(m.Resolutions), func(i int) *protocol.Share { return b.heldShare(m.Resolutions[i].Share) })
+	for _, resolution := range m.Resolutions {
+		if share := b.heldShare(resolution.Share); share != nil {
+			if resolution.Swap {
+				s.swap(share, resolution.Number)
+			}
+			s.release(b, share)
+		}
+	}
+	return protocol.Receipt{Batch: m.Batch, Holding: b.holding}, true
+}
+
+// heldShare returns share i if it still holds its hashes.
+func (b *batch) heldShare(i uint32) *protocol.Share {
+	if int(i) >= len(b.Shares) || len(b.Shares[i].Inputs)+len(b.Shares[i].Outputs) == 0 {
+		return nil
+	}
+	return &b.Shares[i]
+}
+
+func (s *Shard) swap(share *protocol.Share, number uint64) {
+	// Another shard passed a marker before voting on this payment, so the
+	// payment is outside that cut here as well.
+	s.mark(protocol.Marker{Number: number})
+	s.leaveOutOfView(share, number)
+	for i := range share.Inputs {
+		s.require(s.set.Remove(&share.Inputs[i]), "a locked input has left the set")
+	}
+	for i := range share.Outputs {
+		s.require(s.set.Add(&share.Outputs[i]), "a staged output was already in the set")
+	}
+}
+
+func (s *Shard) release(b *batch, share *protocol.Share) {
+	s.held.free(share)
+	*share = protocol.Share{}
+	b.holding--
+}
+
+// close forgets the batches that a horizon covers. A finished batch holds
+// nothing, so whatever is released here never reached its coordinator's log.
+func (s *Shard) close(g *group, horizon protocol.Horizon) {
+	g.horizon = g.horizon.Union(horizon)
+	g.batches = slices.DeleteFunc(g.batches, func(b *batch) bool {
+		if !g.horizon.Closes(b.Batch) {
+			return false
+		}
+		if b.holding > 0 {
+			s.Log.Debug("horizon freed an orphaned batch", slog.Int("shares", b.holding))
+		}
+		for i := uint32(0); b.holding > 0; i++ {
+			if share := b.heldShare(i); share != nil {
+				s.release(b, share)
+			}
+		}
+		return true
+	})
+}
+
+// prefetch has the memory of n shares, some of which may be nil, fetched all at
+// once, where using them would wait for each in turn.
+func (s *Shard) prefetch(n int, shareAt func(int) *protocol.Share) {
+	s.scratch = s.scratch[:0]
+	for i := range n {
+		if share := shareAt(i); share != nil {
+			s.scratch = append(append(s.scratch, share.Inputs...), share.Outputs...)
+		}
+	}
+	s.set.Prefetch(s.scratch)
+}
+
+func (s *Shard) require(invariant bool, otherwise string) {
+	if !invariant {
+		panic(fmt.Sprintf("%s: %s", s.Self, otherwise))
+	}
+}
