@@ -1,0 +1,137 @@
+// Package fund starts a cluster that already holds a population's coins.
+//
+// Every key and coin follows from a seed and a count, so the hosts that write the
+// shards and the generators that spend the coins agree without exchanging any of
+// them, and the total that genesis declares as minted is known in advance. Anyone
+// can derive the keys: this money is for measuring, and the product never imports
+// this package.
+package fund
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"iter"
+	"os"
+	"path/filepath"
+
+	"kestrel.example/kestrel/money"
+)
+
+// The brief has 800 million coins, 40 million wallets and 300,000 merchants.
+// Other sizes keep those proportions.
+const (
+	MinCoins = 10_000
+	MaxCoins = 2_000_000_000
+
+	// WalletCoins is how many coins each wallet starts with. Merchants hold the rest.
+	WalletCoins = 19
+	// MeanValue is large beside a price, so that a wallet can shop for hours.
+	MeanValue = 30_000_000
+
+	coinsForEachWallet = WalletCoins + 1
+)
+
+// planFile, beside the cluster file, says how the cluster was funded.
+const planFile = "funding.json"
+
+// A Plan is all that there is to know of a funded start.
+type Plan struct {
+	Seed  uint64 `json:"seed"`
+	Coins int64  `json:"coins"`
+}
+
+// Value returns the worth of all the coins.
+func (p Plan) Value() uint64 { return uint64(p.Coins) * MeanValue }
+
+// Save writes the plan into a cluster's directory.
+func (p Plan) Save(dir string) error {
+	text, err := json.Marshal(p)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(dir, planFile), text, 0o644)
+}
+
+// ReadPlan reads the plan in a cluster's directory. If the cluster was not
+// funded, the error is [os.ErrNotExist].
+func ReadPlan(dir string) (Plan, error) {
+	var plan Plan
+	text, err := os.ReadFile(filepath.Join(dir, planFile))
+	if err == nil {
+		err = json.Unmarshal(text, &plan)
+	}
+	if err != nil {
+		return plan, fmt.Errorf("reading the %s that kestrel-lab init writes: %w", planFile, err)
+	}
+	return plan, nil
+}
+
+// A Population is the wallets and merchants of a plan. Holders are numbered from
+// zero, wallets first. It may be shared between goroutines.
+type Population struct {
+	Plan
+	Wallets, Merchants int
+
+	keys *progression
+	salt money.ID
+}
+
+// A Holder is a wallet or a merchant.
+type Holder struct {
+	Number uint32
+	Key    money.PublicKey
+}
+
+// NewPopulation derives a plan's population.
+func NewPopulation(plan Plan) (*Population, error) {
+	if plan.Coins < MinCoins || plan.Coins > MaxCoins {
+		return nil, fmt.Errorf("cannot fund %d coins: choose from %d to %d", plan.Coins, MinCoins, MaxCoins)
+	}
+	salt := sha256.Sum256(fmt.Appendf(nil, "kestrel/lab/population/%d", plan.Seed))
+	wallets := int(plan.Coins / coinsForEachWallet)
+	return &Population{plan, wallets, wallets * 3 / 400, newProgression(salt[:]), salt}, nil
+}
+
+// Holders yields the holders numbered from one number up to another. It is cheap
+// for hundreds at a time, not for one.
+func (p *Population) Holders(from, to int) iter.Seq[Holder] {
+	return func(yield func(Holder) bool) {
+		var keys [pointBatch]money.PublicKey
+		for i := range to - from {
+			if i%pointBatch == 0 {
+				p.keys.points(uint64(from+i), &keys)
+			}
+			if !yield(Holder{uint32(from + i), keys[i%pointBatch]}) {
+				return
+			}
+		}
+	}
+}
+
+// CoinsOf returns how many coins a holder starts with.
+func (p *Population) CoinsOf(holder *Holder) int {
+	merchant := int(holder.Number) - p.Wallets
+	if merchant < 0 {
+		return WalletCoins
+	}
+	rest := int(p.Coins) - p.Wallets*WalletCoins
+	return (rest + p.Merchants - 1 - merchant) / p.Merchants
+}
+
+// Coin returns one of the coins that a holder starts with.
+func (p *Population) Coin(holder *Holder, index int) money.Coin {
+	coin := money.Coin{Payment: p.salt, Index: uint16(index)}
+	binary.BigEndian.PutUint32(coin.Payment[:], holder.Number)
+	coin.Output = money.Output{KeyVersion: money.FirstKeyVersion, Owner: holder.Key.Owner(), Value: MeanValue}
+	// Coins differ from the mean in pairs, so the total needs no adding up.
+	if index|1 < p.CoinsOf(holder) {
+		offset := uint64(binary.BigEndian.Uint32(holder.Key[:])) * uint64(index/2+1) % (MeanValue / 2)
+		if index%2 == 0 {
+			offset = -offset
+		}
+		coin.Value += offset
+	}
+	return coin
+}

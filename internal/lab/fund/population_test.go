@@ -1,0 +1,83 @@
+package fund
+
+import (
+	"crypto/ed25519"
+	"testing"
+
+	"kestrel.example/kestrel/money"
+)
+
+func populate(t testing.TB, coins int64) *Population {
+	t.Helper()
+	p, err := NewPopulation(Plan{Seed: 7, Coins: coins})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return p
+}
+
+func TestTheBriefsPopulation(t *testing.T) {
+	if p := populate(t, 800_000_000); p.Wallets != 40_000_000 || p.Merchants != 300_000 {
+		t.Errorf("%d wallets and %d merchants", p.Wallets, p.Merchants)
+	}
+}
+
+func TestCoinsAreDistinctAndAddUpToThePlan(t *testing.T) {
+	for _, coins := range []int64{MinCoins, 12_347, 54_321} {
+		p := populate(t, coins)
+		seen, value := map[money.Coin]bool{}, uint64(0)
+		for holder := range p.Holders(0, p.Wallets+p.Merchants) {
+			for index := range p.CoinsOf(&holder) {
+				coin := p.Coin(&holder, index)
+				seen[coin] = true
+				value += coin.Value
+			}
+		}
+		if int64(len(seen)) != coins || value != p.Value() {
+			t.Errorf("%d coins worth %d, want %d worth %d", len(seen), value, coins, p.Value())
+		}
+	}
+}
+
+func TestSignaturesAreOrdinaryEd25519(t *testing.T) {
+	p := populate(t, MaxCoins)
+	signer, commitments := p.NewSigner(), map[[32]byte]bool{}
+	for holder := range p.Holders(p.Wallets-300, p.Wallets+300) {
+		id := money.ID{byte(holder.Number)}
+		signature := signer.Sign(&holder, id)
+		if !ed25519.Verify(holder.Key[:], id[:], signature.Bytes[:]) || !signature.Verify(id) {
+			t.Fatalf("the signature of holder %d does not verify", holder.Number)
+		}
+		commitments[[32]byte(signature.Bytes[:])] = true
+	}
+	if len(commitments) != 600 {
+		t.Errorf("600 signatures have %d nonces", len(commitments))
+	}
+}
+
+func BenchmarkKey(b *testing.B) {
+	b.Run("progression", func(b *testing.B) {
+		for range populate(b, MaxCoins).Holders(0, b.N) {
+		}
+	})
+	b.Run("rfc8032", func(b *testing.B) {
+		for b.Loop() {
+			money.KeyFromSeed(money.Seed{})
+		}
+	})
+}
+
+func BenchmarkSign(b *testing.B) {
+	b.Run("progression", func(b *testing.B) {
+		signer := populate(b, MaxCoins).NewSigner()
+		for b.Loop() {
+			signer.Sign(&Holder{}, money.ID{})
+		}
+	})
+	b.Run("rfc8032", func(b *testing.B) {
+		key := money.GenerateKey()
+		for b.Loop() {
+			key.Sign(money.ID{})
+		}
+	})
+}

@@ -1,0 +1,210 @@
+// Package figures records what a run of the load generator saw, and reduces it
+// to the figures that the project reports.
+//
+// Every payment that came due is counted exactly once, in the second in which it
+// was due, and one that got no answer waited for ever. A [Record] holds whole
+// distributions, never quantiles, so the records of several generators merge
+// into the figures that one large generator would have given.
+package figures
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+)
+
+// Version is the version of a saved [Record].
+const Version = 1
+
+// maxExamples bounds the wrong answers that a record describes. All are counted.
+const maxExamples = 10
+
+// A Record is everything measured in one run.
+type Record struct {
+	Version int       `json:"version"`
+	Seed    uint64    `json:"seed"`
+	Start   time.Time `json:"start"`
+	Phases  []Phase   `json:"phases"`
+
+	All      Series             `json:"all"`
+	Parts    map[string]*Series `json:"parts,omitempty"` // some of All, again under a name
+	Arrivals []Arrivals         `json:"arrivals"`        // by the second in which they came
+
+	Wrong         int64    `json:"wrong"`
+	WrongExamples []string `json:"wrong_examples,omitempty"`
+
+	Unsent   int64 `json:"unsent"`   // unanswered payments that the generator had no room or no coin for
+	Lateness Waits `json:"lateness"` // of the generator itself, once for each time that it woke
+	Rivals   Waits `json:"rivals"`   // winners and losers
+	Side     Side  `json:"side"`
+
+	Audits       []Audit     `json:"audits,omitempty"`
+	Marks        []Mark      `json:"marks,omitempty"`
+	GeneratorCPU float64     `json:"generator_cpu_seconds"`
+	Servers      *Servers    `json:"servers,omitempty"`
+	Resources    []Resources `json:"resources,omitempty"`
+}
+
+// A Phase is a stretch of one workload at one rate.
+type Phase struct {
+	Workload string `json:"workload"`
+	Rate     int    `json:"rate"` // payments a second
+	Seconds  int    `json:"seconds"`
+}
+
+// A Series holds the waits of payments by the second in which they were due.
+type Series []Waits
+
+// At returns the waits of the payments due in the second that holds due.
+func (s *Series) At(due time.Duration) *Waits { return at((*[]Waits)(s), int(due/time.Second)) }
+
+func (s *Series) add(other Series) {
+	for second := range other {
+		at((*[]Waits)(s), second).Add(&other[second])
+	}
+}
+
+// at returns an element of a slice, which it first grows as far as needed.
+func at[T any](s *[]T, i int) *T {
+	if missing := i + 1 - len(*s); missing > 0 {
+		*s = append(*s, make([]T, missing)...)
+	}
+	return &(*s)[i]
+}
+
+// Arrivals counts the answers of one second.
+type Arrivals struct {
+	Confirmed int64 `json:"confirmed"`
+	TryAgains int64 `json:"try_agains"`
+}
+
+// Side counts the requests sent beside the payments.
+type Side struct {
+	Sent     int64 `json:"sent"`
+	Answered int64 `json:"answered"` // the rest got "try again" or nothing
+}
+
+// An Audit is one audit, timed from the start of the load.
+type Audit struct {
+	Second   float64 `json:"second"`
+	TookMS   float64 `json:"took_ms"`
+	Coins    int64   `json:"coins"`
+	Balanced bool    `json:"balanced"`
+	Final    bool    `json:"final,omitempty"` // made after the last answer
+	Failure  string  `json:"failure,omitempty"`
+}
+
+// A Mark is something that happened during the run.
+type Mark struct {
+	Second float64 `json:"second"`
+	Label  string  `json:"label"`
+}
+
+// Servers is what the nodes of a local cluster used under the load.
+type Servers struct {
+	CPUSeconds        map[string]float64 `json:"cpu_seconds"` // by role
+	WrittenBytes      int64              `json:"written_bytes"`
+	ShardBytesPerCoin float64            `json:"shard_bytes_per_coin"`
+}
+
+// Resources is one second's memory and disk, summed by role, in columns such as
+// "shard_memory_mb".
+type Resources map[string]float64
+
+// Part returns the series with a name.
+func (r *Record) Part(name string) *Series {
+	if r.Parts[name] == nil {
+		if r.Parts == nil {
+			r.Parts = map[string]*Series{}
+		}
+		r.Parts[name] = new(Series)
+	}
+	return r.Parts[name]
+}
+
+// ArrivalsAt returns the counts of the second that holds now.
+func (r *Record) ArrivalsAt(now time.Duration) *Arrivals {
+	return at(&r.Arrivals, int(now/time.Second))
+}
+
+// NoteWrong counts a wrong answer.
+func (r *Record) NoteWrong(format string, args ...any) {
+	r.Wrong++
+	if len(r.WrongExamples) < maxExamples {
+		r.WrongExamples = append(r.WrongExamples, fmt.Sprintf(format, args...))
+	}
+}
+
+// Seconds returns the length of the load.
+func (r *Record) Seconds() int {
+	seconds := 0
+	for _, phase := range r.Phases {
+		seconds += phase.Seconds
+	}
+	return seconds
+}
+
+// Merge adds the record of another generator that ran beside r's.
+func (r *Record) Merge(other *Record) error {
+	sameLength := func(a, b Phase) bool { return a.Seconds == b.Seconds }
+	if !r.Start.Equal(other.Start) || !slices.EqualFunc(r.Phases, other.Phases, sameLength) {
+		return errors.New("the records are not of one run: give every generator the same --start-at and durations")
+	}
+	for i, phase := range other.Phases {
+		r.Phases[i].Rate += phase.Rate
+	}
+	r.All.add(other.All)
+	for name, series := range other.Parts {
+		r.Part(name).add(*series)
+	}
+	for second, arrivals := range other.Arrivals {
+		sum := at(&r.Arrivals, second)
+		sum.Confirmed += arrivals.Confirmed
+		sum.TryAgains += arrivals.TryAgains
+	}
+	r.Wrong += other.Wrong
+	r.WrongExamples = append(r.WrongExamples, other.WrongExamples...)
+	r.Unsent += other.Unsent
+	r.Lateness.Add(&other.Lateness)
+	r.Rivals.Add(&other.Rivals)
+	r.Side.Sent += other.Side.Sent
+	r.Side.Answered += other.Side.Answered
+	r.Audits = append(r.Audits, other.Audits...)
+	r.Marks = append(r.Marks, other.Marks...)
+	r.GeneratorCPU += other.GeneratorCPU
+	return nil
+}
+
+// Save writes the record to a file.
+func (r *Record) Save(path string) error {
+	text, err := json.Marshal(r)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, text, 0o644)
+}
+
+// Parse reads what [Record.Save] wrote.
+func Parse(text []byte) (*Record, error) {
+	r := new(Record)
+	if err := json.Unmarshal(text, r); err != nil {
+		return nil, err
+	}
+	if r.Version != Version {
+		return nil, fmt.Errorf("not a record of version %d: make one with bench --out", Version)
+	}
+	for name, series := range r.Parts {
+		if series == nil {
+			return nil, fmt.Errorf("the part %q is empty", name)
+		}
+	}
+	for _, phase := range r.Phases {
+		if phase.Seconds < 1 || phase.Seconds > len(r.All) {
+			return nil, fmt.Errorf("a phase of %d seconds does not fit the record", phase.Seconds)
+		}
+	}
+	return r, nil
+}

@@ -1,0 +1,179 @@
+package figures
+
+import "slices"
+
+// A Summary is the result of a run. Scripts depend on its JSON names.
+type Summary struct {
+	Seed uint64 `json:"seed"`
+	Stretch
+	WrongAnswers  int64    `json:"wrong_answers"`
+	WrongExamples []string `json:"wrong_examples,omitempty"`
+	AuditBalanced bool     `json:"audit_balanced"` // there was a final audit, and no audit failed to balance
+	TryAgains     int64    `json:"try_agains"`
+
+	*ServerCost
+	Phases    []PhaseSummary     `json:"phases,omitempty"`
+	Parts     map[string]Latency `json:"parts,omitempty"`
+	Rivals    *Latency           `json:"rivals,omitempty"`
+	Side      Side               `json:"side,omitzero"`
+	Audits    []Audit            `json:"audits,omitempty"`
+	Marks     []Mark             `json:"marks,omitempty"`
+	Generator Generator          `json:"generator"`
+}
+
+// A Stretch is the figures of some consecutive seconds.
+type Stretch struct {
+	OfferedPerS   float64 `json:"offered_per_s"`
+	ConfirmedPerS float64 `json:"confirmed_per_s"`
+	Latency
+}
+
+// A PhaseSummary is the figures of one phase.
+type PhaseSummary struct {
+	Phase
+	Stretch
+}
+
+// Latency is the waits of some payments. Over2S includes the unanswered.
+type Latency struct {
+	Payments         int64   `json:"payments"`
+	P50MS            float64 `json:"p50_ms"`
+	P99MS            float64 `json:"p99_ms"`
+	WorstSecondP99MS float64 `json:"worst_second_p99_ms"`
+	MaxMS            float64 `json:"max_ms"`
+	Over2S           int64   `json:"over_2s"`
+	Unanswered       int64   `json:"unanswered"`
+}
+
+// ServerCost is what a local cluster used for each confirmed payment.
+type ServerCost struct {
+	CPUMicros         float64            `json:"server_cpu_us_per_payment"`
+	CPUMicrosByRole   map[string]float64 `json:"server_cpu_us_by_role"`
+	WrittenBytes      float64            `json:"disk_bytes_per_payment"`
+	ShardBytesPerCoin float64            `json:"shard_bytes_per_coin"`
+}
+
+// Generator shows whether the figures describe the cluster or the generator.
+type Generator struct {
+	Cores     float64 `json:"cores"`
+	LateP99MS float64 `json:"late_p99_ms"`
+	LateMaxMS float64 `json:"late_max_ms"`
+	Unsent    int64   `json:"unsent"`
+}
+
+// Summary reduces the record to its figures.
+func (r *Record) Summary() Summary {
+	s := Summary{
+		Seed: r.Seed, Stretch: r.stretch(0, r.Seconds()),
+		WrongAnswers: r.Wrong, WrongExamples: r.WrongExamples, AuditBalanced: r.balanced(),
+		Side: r.Side, Audits: r.Audits, Marks: r.Marks, Parts: map[string]Latency{},
+		Generator: Generator{
+			Cores:     per(r.GeneratorCPU, int64(r.Seconds())),
+			LateP99MS: r.Lateness.QuantileMS(0.99), LateMaxMS: r.Lateness.QuantileMS(1), Unsent: r.Unsent,
+		},
+	}
+	for _, arrivals := range r.Arrivals {
+		s.TryAgains += arrivals.TryAgains
+	}
+	for name, series := range r.Parts {
+		s.Parts[name] = series.latency()
+	}
+	if r.Rivals.Count() > 0 {
+		s.Rivals = new(Series{r.Rivals}.latency())
+	}
+	if r.Servers != nil {
+		s.ServerCost = r.Servers.cost(s.Payments - s.Unanswered)
+	}
+	if len(r.Phases) > 1 {
+		from := 0
+		for _, phase := range r.Phases {
+			s.Phases = append(s.Phases, PhaseSummary{phase, r.stretch(from, from+phase.Seconds)})
+			from += phase.Seconds
+		}
+	}
+	return s
+}
+
+func (r *Record) balanced() bool {
+	return slices.ContainsFunc(r.Audits, func(a Audit) bool { return a.Final && a.Balanced }) &&
+		!slices.ContainsFunc(r.Audits, func(a Audit) bool { return a.Failure == "" && !a.Balanced })
+}
+
+// stretch counts confirmations by when they came, so that a backlog which drains
+// after the load has stopped does not pass for throughput. The last stretch also
+// gets the following second, in which the answers still on their way arrive.
+func (r *Record) stretch(from, to int) Stretch {
+	latency := window(r.All, from, to).latency()
+	seconds := int64(to - from)
+	if to == r.Seconds() {
+		to++
+	}
+	var confirmed int64
+	for _, arrivals := range window(r.Arrivals, from, to) {
+		confirmed += arrivals.Confirmed
+	}
+	confirmed = min(confirmed, latency.Payments-latency.Unanswered)
+	return Stretch{per(float64(latency.Payments), seconds), per(float64(confirmed), seconds), latency}
+}
+
+func window[S ~[]E, E any](s S, from, to int) S { return s[min(from, len(s)):min(to, len(s))] }
+
+func per(total float64, n int64) float64 { return Round(total / float64(max(n, 1))) }
+
+func (s Series) latency() Latency {
+	var all Waits
+	var worst float64
+	for second := range s {
+		all.Add(&s[second])
+		worst = max(worst, s[second].QuantileMS(0.99))
+	}
+	return Latency{
+		Payments: all.Count(), P50MS: all.QuantileMS(0.5), P99MS: all.QuantileMS(0.99), WorstSecondP99MS: worst,
+		MaxMS: all.QuantileMS(1), Over2S: all.Late + all.Unanswered, Unanswered: all.Unanswered,
+	}
+}
+
+func (s *Servers) cost(confirmed int64) *ServerCost {
+	cost := &ServerCost{
+		CPUMicrosByRole: map[string]float64{}, WrittenBytes: per(float64(s.WrittenBytes), confirmed),
+		ShardBytesPerCoin: Round(s.ShardBytesPerCoin),
+	}
+	var total float64
+	for role, seconds := range s.CPUSeconds {
+		cost.CPUMicrosByRole[role] = per(seconds*1e6, confirmed)
+		total += seconds
+	}
+	cost.CPUMicros = per(total*1e6, confirmed)
+	return cost
+}
+
+// A Row is one second of a run, by column name.
+type Row map[string]float64
+
+// Rows returns the run second by second. A part's columns start with its name.
+func (r *Record) Rows() []Row {
+	rows := make([]Row, len(r.All))
+	for second := range rows {
+		arrivals := at(&r.Arrivals, second)
+		row := Row{"second": float64(second), "confirmed": float64(arrivals.Confirmed), "try_agains": float64(arrivals.TryAgains)}
+		row.describe("", &r.All[second])
+		for name, series := range r.Parts {
+			row.describe(name+"_", at((*[]Waits)(series), second))
+		}
+		if second < len(r.Resources) {
+			for column, value := range r.Resources[second] {
+				row[column] = value
+			}
+		}
+		rows[second] = row
+	}
+	return rows
+}
+
+func (row Row) describe(prefix string, w *Waits) {
+	row[prefix+"offered"] = float64(w.Count())
+	row[prefix+"unanswered"] = float64(w.Unanswered)
+	row[prefix+"p50_ms"] = w.QuantileMS(0.5)
+	row[prefix+"p99_ms"] = w.QuantileMS(0.99)
+	row[prefix+"max_ms"] = w.QuantileMS(1)
+}
