@@ -20,19 +20,18 @@ func (g *Generator) auditOpening(ctx context.Context) (err error) {
 		return nil
 	}
 	fmt.Fprintln(g.Progress, "auditing before the load")
-	ctx, cancel := context.WithTimeout(ctx, auditPatience)
-	defer cancel()
-	if g.opening, err = g.target.Audit(ctx); err != nil {
+	if g.opening, err = g.insistOnAudit(ctx); err != nil {
 		return fmt.Errorf("auditing before the load: %w", err)
 	}
 	return nil
 }
 
+// auditUnderLoad starts audits while the load lasts, and sees the last one to its end.
 func (g *Generator) auditUnderLoad(ctx context.Context) {
 	if g.target.Audit == nil || g.AuditEvery == 0 {
 		return
 	}
-	for sleep(ctx, g.AuditEvery) && g.now() < g.length() {
+	for g.now()+g.AuditEvery < g.length() && sleep(ctx, g.AuditEvery) {
 		_, _ = g.audit(ctx, false) // a failure is in the record
 	}
 }
@@ -53,10 +52,8 @@ func (g *Generator) auditClosing(ctx context.Context) error {
 }
 
 func (g *Generator) audit(ctx context.Context, final bool) (*api.Audit, error) {
-	ctx, cancel := context.WithTimeout(ctx, auditPatience)
-	defer cancel()
 	began := g.now()
-	audit, err := g.target.Audit(ctx)
+	audit, err := g.insistOnAudit(ctx)
 	entry := figures.Audit{
 		Second: figures.Round(began.Seconds()), TookMS: float64((g.now() - began).Milliseconds()),
 		Coins: audit.GetCoins(), Final: final,
@@ -68,6 +65,17 @@ func (g *Generator) audit(ctx context.Context, final bool) (*api.Audit, error) {
 	}
 	g.note(func(r *figures.Record) { r.Audits = append(r.Audits, entry) })
 	return audit, err
+}
+
+func (g *Generator) insistOnAudit(ctx context.Context) (*api.Audit, error) {
+	ctx, cancel := context.WithTimeout(ctx, auditPatience)
+	defer cancel()
+	for {
+		audit, err := g.target.Audit(ctx)
+		if err == nil || !sleep(ctx, retryPause) {
+			return audit, err
+		}
+	}
 }
 
 // balanced does the sum again, and takes the cluster's word only for the worse.

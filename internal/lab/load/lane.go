@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/api"
+	"kestrel.example/kestrel/client"
 	"kestrel.example/kestrel/internal/lab/fund"
 	"kestrel.example/kestrel/internal/lab/load/figures"
 	"kestrel.example/kestrel/money"
@@ -16,10 +17,6 @@ const (
 	// A lane sleeps between these bounds. The time that a payment is due before its
 	// lane wakes counts towards its wait.
 	shortestSleep, longestSleep = time.Millisecond, 10 * time.Millisecond
-
-	// A payment expires this long after it is due, so never before it is given up.
-	lifetime    = 60 * time.Second
-	maxPatience = lifetime - 5*time.Second
 
 	// A ledger's idle purses, in seconds of its lane's traffic. The least makes it
 	// unlikely that a wallet shops while it is being paid; the most rides out a stall.
@@ -37,7 +34,7 @@ type order struct {
 	rivalry *rivalry
 	spared  *purse // wanted only by rivals, so unspent if this one wins
 
-	done       func(api.Reason)
+	done       func(client.Result)
 	answer     api.Reason
 	answeredAt time.Duration
 }
@@ -91,6 +88,7 @@ type lane struct {
 
 	// The payment being made.
 	due     time.Duration
+	expiry  int64
 	part    string
 	draft   money.Payment
 	signers []fund.Holder
@@ -120,7 +118,7 @@ func (l *lane) run(ctx context.Context) {
 	var began time.Duration
 	for _, phase := range l.Phases {
 		workload := workloads[phase.Workload]
-		var woke time.Duration
+		woke := time.Duration(-1)
 		for n := l.number; n < phase.Rate*phase.Seconds && ctx.Err() == nil; n += len(l.providers) {
 			l.due = began + time.Duration(n/phase.Rate)*time.Second + time.Duration(n%phase.Rate)*time.Second/time.Duration(phase.Rate)
 			if l.due > woke {
@@ -144,6 +142,7 @@ func (l *lane) waitUntil(due time.Duration) time.Duration {
 		l.takeAnswers()
 		if now := l.now(); now >= due {
 			l.note(func(r *figures.Record) { r.Lateness.Observe(now - due) })
+			l.expiry = l.provider.Info().Expiry()
 			return now
 		}
 	}
@@ -160,7 +159,7 @@ func (l *lane) offer(workload func(*lane) bool) {
 // begin starts a payment, which spend and pay fill in and seal signs.
 func (l *lane) begin() *order {
 	l.draft = money.Payment{
-		Network: l.target.Network, Expiry: l.start.Add(l.due + lifetime).Unix(), Nonce: l.random.Uint64(),
+		Network: l.target.Network, Expiry: l.expiry, Nonce: l.random.Uint64(),
 		Inputs: l.draft.Inputs[:0], Outputs: l.draft.Outputs[:0], Signatures: l.draft.Signatures[:0],
 	}
 	l.signers = l.signers[:0]
@@ -174,8 +173,8 @@ func (l *lane) begin() *order {
 
 func (l *lane) newOrder() *order {
 	o := new(order)
-	o.done = func(answer api.Reason) {
-		o.answer, o.answeredAt = answer, l.now()
+	o.done = func(result client.Result) {
+		o.answer, o.answeredAt = result.Reason, l.now()
 		l.inboxMu.Lock()
 		l.inbox = append(l.inbox, o)
 		l.inboxMu.Unlock()
@@ -217,7 +216,7 @@ func (l *lane) seal(o *order) *order {
 
 func (l *lane) send(o *order, provider Provider) {
 	l.inFlight++
-	provider.Send(o.raw, l.deadline(o), o.done)
+	send(provider, o.raw, l.deadline(o), o.done)
 }
 
 func (l *lane) deadline(o *order) time.Time { return l.start.Add(o.due + l.Patience) }

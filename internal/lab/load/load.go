@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/api"
+	"kestrel.example/kestrel/client"
 	"kestrel.example/kestrel/internal/lab/fund"
 	"kestrel.example/kestrel/internal/lab/load/figures"
 	"kestrel.example/kestrel/internal/protocol"
@@ -30,21 +31,27 @@ import (
 // several times as many, and needs that to catch up after a pause.
 const laneRate = 40_000
 
-// A Provider is a client of the cluster.
+// A Provider is what the generator uses of a [client.Client].
 type Provider interface {
-	// Send sends a payment until it has an answer or the deadline passes, and then
-	// calls done, with "try again" if it gave up. It does not block.
-	Send(payment []byte, deadline time.Time, done func(api.Reason))
-	Outcomes(ctx context.Context, refs []money.Ref) ([]api.Reason, error)
-	Unspent(ctx context.Context, coins []money.Coin) ([]bool, error)
-	// TryAgains counts the answers that made it send a payment again.
-	TryAgains() int64
+	Info() client.Info
+	Send(client.Request) error
+	Outcomes(context.Context, ...money.Ref) ([]client.Result, error)
+	Coins(context.Context, ...money.Coin) ([]api.CoinState, error)
+	Stats() client.Stats
+}
+
+// send calls done exactly once, also if the client has no room for the payment.
+func send(provider Provider, payment []byte, deadline time.Time, done func(client.Result)) {
+	if provider.Send(client.Request{Payment: payment, Deadline: deadline, Done: done}) != nil {
+		done(client.Result{Reason: api.Reason_REASON_OVERLOADED})
+	}
 }
 
 // An Issuer mints and redeems.
 type Issuer interface {
-	// Mint settles a mint, whose outputs follow the authority coin, and returns its id.
-	Mint(ctx context.Context, outputs []money.Output) (money.ID, error)
+	// Mint submits a mint of some outputs, which follow the authority coin.
+	// After an error it may or may not have settled.
+	Mint(ctx context.Context, outputs []money.Output) (money.ID, client.Result, error)
 	// Sign adds the issuer's signatures to a redemption.
 	Sign(*money.Payment)
 }
@@ -102,10 +109,8 @@ func (c *Config) Check() error {
 		return errors.New("a load needs a phase and a site")
 	case c.Share <= 0 || c.Share > 1:
 		return errors.New("the share of the coins must be above 0 and at most 1")
-	case c.Patience <= 0 || c.Patience > maxPatience:
-		return fmt.Errorf("patience must be above zero and at most %s, or payments would expire", maxPatience)
-	case c.MaxInFlight < 1:
-		return errors.New("at least one payment must be allowed in flight")
+	case c.Patience <= 0 || c.MaxInFlight < 1:
+		return errors.New("patience, and the most payments in flight, must be above zero")
 	case c.SideRate < 0 || c.SideRate > 0 && !slices.Contains(sideKinds, c.Side):
 		return fmt.Errorf("side traffic needs a rate above zero and one of the kinds %s", sideKinds)
 	}
@@ -165,6 +170,9 @@ func Prepare(ctx context.Context, target Target, config Config) (*Generator, err
 	}
 	if err := g.connect(ctx); err != nil {
 		return nil, fmt.Errorf("reaching the cluster: %w", err)
+	}
+	if lifetime := time.Until(time.Unix(g.providers[0].Info().Expiry(), 0)); g.Patience > lifetime {
+		return nil, fmt.Errorf("this cluster's payments expire after %s: be less patient than that", lifetime.Truncate(time.Second))
 	}
 	if err := g.stock(ctx); err != nil {
 		return nil, fmt.Errorf("getting coins to spend: %w", err)
@@ -243,18 +251,18 @@ func (g *Generator) Drive(ctx context.Context, start time.Time) error {
 	}
 	cpuBefore := processCPU()
 	watching, stopWatching := context.WithCancel(ctx)
-	var lanes, watchers sync.WaitGroup
+	var work, watcher sync.WaitGroup
 	for _, lane := range g.lanes {
-		lanes.Go(func() { lane.run(ctx) })
+		work.Go(func() { lane.run(ctx) })
 	}
 	for _, provider := range g.sides {
-		lanes.Go(func() { g.sendSide(ctx, provider) })
+		work.Go(func() { g.sendSide(ctx, provider) })
 	}
-	watchers.Go(func() { g.watch(watching) })
-	watchers.Go(func() { g.auditUnderLoad(watching) })
-	lanes.Wait()
+	work.Go(func() { g.auditUnderLoad(ctx) })
+	watcher.Go(func() { g.watch(watching) })
+	work.Wait()
 	stopWatching()
-	watchers.Wait()
+	watcher.Wait()
 	g.record.GeneratorCPU = (processCPU() - cpuBefore).Seconds()
 	return ctx.Err()
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/api"
+	"kestrel.example/kestrel/client"
 	"kestrel.example/kestrel/internal/lab/load/figures"
 	"kestrel.example/kestrel/money"
 )
@@ -101,9 +102,9 @@ func (s *sideSender) ask(ctx context.Context, sample []confirmed) {
 		s.pending.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, sidePatience)
 			defer cancel()
-			answers, _ := s.provider.Outcomes(ctx, refs) // a failure leaves them unanswered
-			for _, answer := range answers {
-				s.expect(api.Reason_REASON_SETTLED, answer)
+			results, _ := s.provider.Outcomes(ctx, refs...) // a failure leaves them unanswered
+			for _, result := range results {
+				s.expect(api.Reason_REASON_SETTLED, result.Reason)
 			}
 		})
 	}
@@ -114,8 +115,8 @@ func (s *sideSender) resend(sample []confirmed) {
 	if s.Side == BadSignatures {
 		want = api.Reason_REASON_BAD_SIGNATURE
 	}
-	done := func(answer api.Reason) {
-		s.expect(want, answer)
+	done := func(result client.Result) {
+		s.expect(want, result.Reason)
 		s.pending.Done()
 	}
 	s.pending.Add(len(sample))
@@ -127,7 +128,7 @@ func (s *sideSender) resend(sample []confirmed) {
 			forgery.Nonce = rand.Uint64()
 			payment.raw = forgery.Encode()
 		}
-		s.provider.Send(payment.raw, deadline, done)
+		send(s.provider, payment.raw, deadline, done)
 	}
 }
 

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/api"
+	"kestrel.example/kestrel/client"
 	"kestrel.example/kestrel/internal/lab/fund"
 	"kestrel.example/kestrel/money"
 )
@@ -26,6 +28,7 @@ const (
 	maxRanges     = 256 // into which the wallets are divided
 	mintedFanOut  = 500
 	setupPatience = 45 * time.Second
+	retryPause    = 200 * time.Millisecond
 )
 
 // purseSizes is how a wallet's genesis coins fall into purses.
@@ -190,10 +193,13 @@ func (g *Generator) mintSupply(ctx context.Context, purses int) error {
 	for purses > 0 {
 		count := min((purses-1)/mintedFanOut+1, mintedFanOut)
 		minting, cancel := context.WithTimeout(ctx, setupPatience)
-		mint, err := g.target.Issuer.Mint(minting, slices.Repeat([]money.Output{large}, count))
+		mint, result, err := g.target.Issuer.Mint(minting, slices.Repeat([]money.Output{large}, count))
 		cancel()
 		if err != nil {
 			return err
+		}
+		if !result.Confirmed() {
+			return fmt.Errorf("a mint was %s: see that the issuer's wallet holds the latest authority coin", result)
 		}
 		splits := make([]*money.Payment, count)
 		for i := range splits {
@@ -231,7 +237,7 @@ func (g *Generator) shareOut(signer *fund.Signer, bank *fund.Holder, coin money.
 // transfer's nonce is not from the seed: two generators' claims must be rivals, not copies.
 func (g *Generator) transfer(signer *fund.Signer, holder *fund.Holder, coin money.Coin, outputs []money.Output) *money.Payment {
 	p := &money.Payment{
-		Network: g.target.Network, Expiry: time.Now().Add(lifetime).Unix(), Nonce: rand.Uint64(),
+		Network: g.target.Network, Expiry: g.providers[0].Info().Expiry(), Nonce: rand.Uint64(),
 		Inputs: []money.Coin{coin}, Outputs: outputs,
 	}
 	p.AddSignature(signer.Sign(holder, p.ID()))
@@ -246,7 +252,7 @@ func (g *Generator) settleAll(ctx context.Context, payments []*money.Payment) ([
 	}
 	replies, deadline := make(chan reply, len(payments)), time.Now().Add(setupPatience)
 	for i, p := range payments {
-		g.providers[i%len(g.providers)].Send(p.Encode(), deadline, func(answer api.Reason) { replies <- reply{i, answer} })
+		send(g.providers[i%len(g.providers)], p.Encode(), deadline, func(r client.Result) { replies <- reply{i, r.Reason} })
 	}
 	answers := make([]api.Reason, len(payments))
 	for range payments {
@@ -263,8 +269,21 @@ func (g *Generator) settleAll(ctx context.Context, payments []*money.Payment) ([
 	return answers, nil
 }
 
+// lookUp says which coins are unspent, and asks again until it knows of all.
 func lookUp(ctx context.Context, provider Provider, coins []money.Coin) ([]bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, setupPatience)
 	defer cancel()
-	return provider.Unspent(ctx, coins)
+	for {
+		states, err := provider.Coins(ctx, coins...)
+		if err == nil && !slices.Contains(states, api.CoinState_COIN_STATE_TRY_AGAIN) {
+			unspent := make([]bool, len(states))
+			for i, state := range states {
+				unspent[i] = state == api.CoinState_COIN_STATE_UNSPENT
+			}
+			return unspent, nil
+		}
+		if !sleep(ctx, retryPause) {
+			return nil, fmt.Errorf("a look-up got no answer: see `kestrel status`: %w", cmp.Or(err, ctx.Err()))
+		}
+	}
 }

@@ -158,11 +158,11 @@ func (l *lane) mint() {
 	go func() {
 		ctx, cancel := context.WithDeadline(context.Background(), l.deadline(o))
 		defer cancel()
-		var err error
-		if o.id, err = l.target.Issuer.Mint(ctx, []money.Output{output(&payee.to, payee.value)}); err == nil {
-			o.done(api.Reason_REASON_SETTLED)
-		} else {
-			o.done(reasonOf(err))
+		id, result, err := l.target.Issuer.Mint(ctx, []money.Output{output(&payee.to, payee.value)})
+		if err != nil {
+			result.Reason = api.Reason_REASON_UNAVAILABLE
 		}
+		o.id = id
+		o.done(result)
 	}()
 }

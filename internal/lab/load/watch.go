@@ -30,7 +30,7 @@ func (g *Generator) watch(ctx context.Context) {
 
 func (g *Generator) tryAgains() (total int64) {
 	for _, provider := range slices.Concat(g.providers, g.rivals) {
-		total += provider.TryAgains()
+		total += int64(provider.Stats().TryAgains)
 	}
 	return total
 }

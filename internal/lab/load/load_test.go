@@ -1,0 +1,252 @@
+package load
+
+import (
+	"io"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kestrel.example/kestrel/api"
+	"kestrel.example/kestrel/internal/lab/fund"
+	"kestrel.example/kestrel/internal/lab/load/figures"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/money"
+)
+
+// These tests run on a fake clock, so their waits are exact however slow the machine.
+
+func configOf(workload string, rate, seconds int) Config {
+	return Config{
+		Seed: 1, Phases: []figures.Phase{{Workload: workload, Rate: rate, Seconds: seconds}},
+		Sites: []protocol.Site{0, 1}, Share: 1, Patience: 10 * time.Second, MaxInFlight: 1 << 20, Progress: io.Discard,
+	}
+}
+
+// run calls misbehave, if it is set, once the generator is prepared.
+func run(t *testing.T, target Target, config Config, misbehave func(*Generator)) figures.Summary {
+	g, err := Prepare(t.Context(), target, config)
+	if err != nil {
+		t.Error(err)
+		return figures.Summary{}
+	}
+	if misbehave != nil {
+		misbehave(g)
+	}
+	if err := g.Drive(t.Context(), time.Now()); err != nil {
+		t.Error(err)
+	}
+	record, err := g.Finish(t.Context())
+	if err != nil {
+		t.Error(err)
+	}
+	return record.Summary()
+}
+
+func wantClean(t *testing.T, s figures.Summary, payments int64) {
+	t.Helper()
+	if s.Payments != payments || s.Unanswered != 0 || s.WrongAnswers != 0 || s.ConfirmedPerS != s.OfferedPerS {
+		t.Errorf("want %d payments, all confirmed; got %+v", payments, s)
+	}
+}
+
+func inBubble(t *testing.T, name string, test func(*testing.T)) {
+	t.Run(name, func(t *testing.T) {
+		t.Parallel()
+		synctest.Test(t, test)
+	})
+}
+
+func TestEveryWorkloadSettlesOnAnHonestCluster(t *testing.T) {
+	for workload := range workloads {
+		for name, coins := range map[string]int64{"funded": fund.MinCoins, "empty": 0} {
+			inBubble(t, workload+"/"+name, func(t *testing.T) {
+				s := run(t, newBank(coins).target(), configOf(workload, 300, 3), nil)
+				wantClean(t, s, 900)
+				if !s.AuditBalanced {
+					t.Error("the audit did not balance")
+				}
+			})
+		}
+	}
+}
+
+// A small supply is spent several times over.
+func TestPaydayNeverRunsDryAndKeepsItsCoinsLevel(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBank(fund.MinCoins)
+		config := configOf("payday", 50, 300)
+		config.Share = 0.1
+		wantClean(t, run(t, b.target(), config, nil), 15_000)
+
+		// What merchants have yet to sweep is the most that the count should grow by.
+		if grown := len(b.coins) - fund.MinCoins; grown < -500 || grown > 3*mostSwept+500 {
+			t.Errorf("the number of coins changed by %d", grown)
+		}
+		var sweeps, payrolls int
+		for _, p := range b.confirmed {
+			if len(p.Inputs) == mostSwept {
+				sweeps++
+			} else if len(p.Outputs) > 2 {
+				payrolls++
+			}
+		}
+		if sweeps == 0 || payrolls == 0 || b.redeemed == 0 || b.minted == b.plan.Value() {
+			t.Errorf("%d sweeps, %d payrolls, %d redeemed, %d minted", sweeps, payrolls, b.redeemed, b.minted-b.plan.Value())
+		}
+	})
+}
+
+func TestGeneratorsNeverCollide(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		target := newBank(4 * fund.MinCoins).target()
+		target.Private, target.Issuer = false, nil
+		config := configOf("retail", 200, 2) // the same seed for all
+		for range 2 {
+			var wg sync.WaitGroup
+			for range 5 {
+				wg.Go(func() { wantClean(t, run(t, target, config, nil), 400) })
+			}
+			wg.Wait()
+		}
+	})
+}
+
+func TestWrongAnswersAreCaught(t *testing.T) {
+	const settled, absent = api.Reason_REASON_SETTLED, api.Reason_REASON_INPUT_ABSENT
+	type lie = func(b *bank, p *money.Payment, truth api.Reason) api.Reason
+	always := func(answer api.Reason) lie {
+		return func(*bank, *money.Payment, api.Reason) api.Reason { return answer }
+	}
+	quietly := func(change func(b *bank, p *money.Payment)) lie {
+		return func(b *bank, p *money.Payment, truth api.Reason) api.Reason { change(b, p); return truth }
+	}
+	// repeats gives another answer to every payment that spends a coin seen before.
+	repeats := func(answer api.Reason) lie {
+		seen := map[money.Coin]bool{}
+		return func(_ *bank, p *money.Payment, truth api.Reason) api.Reason {
+			if seen[p.Inputs[0]] {
+				truth = answer
+			}
+			seen[p.Inputs[0]] = true
+			return truth
+		}
+	}
+	for _, c := range []struct {
+		name, workload string
+		side           SideKind
+		lie            lie
+		want           string
+	}{
+		{"a good payment is rejected", "retail", "", always(absent), "valid and uncontested"},
+		{"two rivals win", "conflict", "", always(settled), "both confirmed"},
+		{"a copy is rejected", "conflict", "", repeats(absent), "rival"},
+		{"a resubmission is rejected", "retail", Resubmissions, repeats(absent), "side traffic"},
+		{"a forgery is confirmed", "retail", BadSignatures, always(settled), "side traffic"},
+		{"an outcome is forgotten", "retail", StatusChecks, quietly(func(b *bank, p *money.Payment) {
+			b.outcomes[p.ID()] = api.Reason_REASON_EXPIRED
+		}), "side traffic"},
+		{"an input comes back", "pairs", "", quietly(func(b *bank, p *money.Payment) {
+			b.coins[p.Inputs[0]] = true
+		}), "against a confirmation"},
+		{"money appears", "retail", "", quietly(func(b *bank, _ *money.Payment) {
+			b.coins[money.Coin{Output: money.Output{Value: 1}}] = true
+		}), "does not balance"},
+		{"a worthless coin appears", "retail", "", quietly(func(b *bank, _ *money.Payment) {
+			b.coins[money.Coin{}] = true
+		}), "coins, and the ledger"},
+		{"the totals drift together", "retail", "", quietly(func(b *bank, _ *money.Payment) {
+			b.minted, b.redeemed = b.minted+1, b.redeemed+1
+		}), "redeemed, and the ledger"},
+	} {
+		inBubble(t, c.name, func(t *testing.T) {
+			b, config := newBank(fund.MinCoins), configOf(c.workload, 400, 2)
+			if c.side != "" {
+				config.Side, config.SideRate = c.side, 100
+			}
+			s := run(t, b.target(), config, func(*Generator) {
+				b.lie = func(p *money.Payment, truth api.Reason) api.Reason { return c.lie(b, p, truth) }
+			})
+			if s.WrongAnswers == 0 || !strings.Contains(s.WrongExamples[0], c.want) {
+				t.Errorf("want a wrong answer like %q, got %q", c.want, s.WrongExamples)
+			}
+		})
+	}
+}
+
+func TestRivalsWithNoWinnerAreWrong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBank(fund.MinCoins)
+		s := run(t, b.target(), configOf("conflict", 400, 2), func(g *Generator) {
+			refuser := newBank(0) // holds none of the coins
+			for i := range g.rivals {
+				g.rivals[i] = refuser
+			}
+		})
+		if sets := s.Parts[contestedPart]; sets.Unanswered != sets.Payments || !strings.Contains(strings.Join(s.WrongExamples, ""), "neither") {
+			t.Errorf("got %+v", s)
+		}
+	})
+}
+
+func TestHonestSideTrafficIsAnsweredAndNotCounted(t *testing.T) {
+	for _, kind := range sideKinds {
+		inBubble(t, string(kind), func(t *testing.T) {
+			config := configOf("retail", 200, 2)
+			config.Side, config.SideRate = kind, 300
+			s := run(t, newBank(fund.MinCoins).target(), config, nil)
+			wantClean(t, s, 400)
+			if s.Side.Sent < 580 || s.Side.Answered != s.Side.Sent {
+				t.Errorf("side traffic: %+v", s.Side)
+			}
+		})
+	}
+}
+
+// stall holds every answer back from the start of one second until another.
+func stall(b *bank, from, to time.Duration) func(*Generator) {
+	return func(g *Generator) {
+		b.delay = func() time.Duration {
+			if now := g.now(); now >= from*time.Second && now < to*time.Second {
+				return to*time.Second - now
+			}
+			return 50 * time.Millisecond
+		}
+	}
+}
+
+func TestAStallTooShortForTheP99ShowsInTheWorstSecond(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBank(fund.MinCoins)
+		s := run(t, b.target(), configOf("retail", 4, 400), stall(b, 100, 103))
+		if s.P99MS > 52 || s.WorstSecondP99MS != 3000 || s.MaxMS != 3000 || s.Over2S != 4 || s.Unanswered != 0 {
+			t.Errorf("got %+v", s.Latency)
+		}
+	})
+}
+
+func TestAWaitRunsFromWhenThePaymentWasDue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config := configOf("retail", 100, 5)
+		config.NewSplitter = func() func(*money.Payment) string {
+			pause := sync.OnceFunc(func() { time.Sleep(3 * time.Second) }) // the generator's own fault
+			return func(*money.Payment) string { pause(); return "" }
+		}
+		s := run(t, newBank(fund.MinCoins).target(), config, nil)
+		if s.Payments != 500 || s.MaxMS < 3000 || s.Over2S < 100 || s.Generator.LateMaxMS < 2900 {
+			t.Errorf("got %+v and %+v", s.Latency, s.Generator)
+		}
+	})
+}
+
+func TestOverloadIsBoundedAndCountsAsUnanswered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, config := newBank(fund.MinCoins), configOf("retail", 200, 4)
+		config.MaxInFlight = 100
+		s := run(t, b.target(), config, stall(b, 2, 1000))
+		if s.Payments != 800 || s.Unanswered != 400 || s.Generator.Unsent != 300 || s.P99MS != figures.ForeverMS || s.WrongAnswers != 0 {
+			t.Errorf("got %+v", s)
+		}
+	})
+}
