@@ -100,7 +100,7 @@ func TestPaydayNeverRunsDryAndKeepsItsCoinsLevel(t *testing.T) {
 
 func TestGeneratorsNeverCollide(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		target := newBank(4 * fund.MinCoins).target()
+		target := newBank(5 * fund.MinCoins).target()
 		target.Private, target.Issuer = false, nil
 		config := configOf("retail", 200, 2) // the same seed for all
 		for range 2 {
