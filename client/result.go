@@ -24,13 +24,18 @@ func (r Result) Final() bool {
 	return r.Answer() >= api.Answer_ANSWER_CONFIRMED && r.Answer() <= api.Answer_ANSWER_INVALID
 }
 
+// Words returns the answer and the reason in plain words, such as "rejected" and "input absent".
+func (r Result) Words() (answer, reason string) {
+	return plainWords(r.Answer().String(), "ANSWER_"), plainWords(r.Reason.String(), "REASON_")
+}
+
 // String is like "confirmed", or "rejected (input absent)".
 func (r Result) String() string {
-	answer := plainWords(r.Answer().String(), "ANSWER_")
+	answer, reason := r.Words()
 	if r.Confirmed() {
 		return answer
 	}
-	return answer + " (" + plainWords(r.Reason.String(), "REASON_") + ")"
+	return answer + " (" + reason + ")"
 }
 
 // worthRetrying reports whether sending the payment again may get a better answer.

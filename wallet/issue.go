@@ -74,8 +74,8 @@ func (w *Wallet) prepare(info client.Info, validFor time.Duration, p money.Payme
 }
 
 // Submit settles a signed order, and adds this wallet's signature for any coins
-// of its own. Submitting an order again, from any wallet and at any time, finds
-// the copy that was confirmed: that is also how to recover the authority coin.
+// of its own. Submitting an order again, at any time, finds the copy that was
+// confirmed. So any wallet can recover the authority coin from the last mint's order.
 func (w *Wallet) Submit(ctx context.Context, c Cluster, o *Order) (Payment, error) {
 	if have, need := len(o.Signers()), o.Issuer().Threshold(); have < need {
 		return Payment{}, fmt.Errorf("the order has %d of the %d signatures that it needs: take it to another key holder", have, need)

@@ -18,6 +18,7 @@ func Root() *cobra.Command {
 		Short: "The settlement core of a retail digital cash",
 	}
 	root.AddCommand(initCommand(), credentialCommand())
+	root.AddCommand(walletCommand(), mintCommand(), redeemCommand(), issuerCommand(), auditCommand())
 	return root
 }
 

@@ -1,0 +1,233 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"kestrel.example/kestrel/internal/pki"
+	"kestrel.example/kestrel/money"
+	"kestrel.example/kestrel/wallet"
+)
+
+const ceremonyHelp = `A mint or a redeem needs the signatures of several key holders, whose keys need
+never meet:
+
+  kestrel mint 1000000 --wallet treasury.wallet --order mint.json
+  kestrel issuer sign mint.json --key holder.key    # each holder, offline
+  kestrel issuer submit mint.json --wallet treasury.wallet
+
+Holders may sign one file in turn, or a copy each. An order settles at most
+once, however often it is submitted. The wallet that submits a mint remembers
+the authority coin that the next mint must spend. Keep the last mint's order:
+submitting it again teaches any other wallet that coin.`
+
+func issuerCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "issuer", Short: "Make the issuer's keys, and sign and submit its orders", Long: ceremonyHelp}
+	cmd.AddCommand(keygenCommand(), signCommand(), submitCommand())
+	return cmd
+}
+
+func mintCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "mint AMOUNT", Short: "Prepare an order to create money"}
+	address := cmd.Flags().String("to", "", "the address that gets the money (default the wallet's own)")
+	return withOrder(cmd, func(ctx context.Context, p payer, amount uint64, validFor time.Duration) (_ *wallet.Order, err error) {
+		to := p.wallet.Address()
+		if *address != "" {
+			if to, err = money.ParseAddress(*address); err != nil {
+				return nil, err
+			}
+		}
+		return p.wallet.PrepareMint(ctx, p.cluster, to, amount, validFor)
+	})
+}
+
+func redeemCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "redeem AMOUNT", Short: "Prepare an order to destroy some of a wallet's money"}
+	return withOrder(cmd, func(_ context.Context, p payer, amount uint64, validFor time.Duration) (*wallet.Order, error) {
+		return p.wallet.PrepareRedeem(p.cluster, amount, validFor)
+	})
+}
+
+// withOrder makes cmd prepare an order, and either save it or, in a trial, sign and submit it.
+func withOrder(cmd *cobra.Command, prepare func(context.Context, payer, uint64, time.Duration) (*wallet.Order, error)) *cobra.Command {
+	cmd.Long, cmd.Args = cmd.Short+".\n\n"+ceremonyHelp, cobra.ExactArgs(1)
+	path := cmd.Flags().String("order", "", "a new file for the order")
+	validFor := cmd.Flags().Duration("valid-for", 24*time.Hour, "how long the key holders have to sign and submit the order")
+	trialKeys := cmd.Flags().StringArray("trial-key", nil, "sign with this key file and submit at once, which only a trial should do; give one for each holder")
+	cmd.MarkFlagsOneRequired("order", "trial-key")
+	cmd.MarkFlagsMutuallyExclusive("order", "trial-key")
+	return withPayer(cmd, func(ctx context.Context, p payer, args []string) error {
+		amount, err := parseAmount(args[0])
+		if err != nil {
+			return err
+		}
+		if *path == "" {
+			*validFor = 0
+		}
+		order, err := prepare(ctx, p, amount, *validFor)
+		if err != nil {
+			return err
+		}
+		if *path != "" {
+			return saveNewOrder(p.out, order, *path)
+		}
+		if err := signOrder(order, *trialKeys...); err != nil {
+			return err
+		}
+		return p.report(p.wallet.Submit(ctx, p.cluster, order))
+	})
+}
+
+func saveNewOrder(out *printer, order *wallet.Order, path string) error {
+	if _, err := os.Lstat(path); err == nil {
+		return fmt.Errorf("%s exists, and may hold signatures: choose another name", path)
+	}
+	return saveOrder(out, order, path)
+}
+
+func saveOrder(out *printer, order *wallet.Order, path string) error {
+	if err := order.Save(path); err != nil {
+		return err
+	}
+	have, need := len(order.Signers()), order.Issuer().Threshold()
+	next := fmt.Sprintf("Next, a key holder runs: kestrel issuer sign %s --key KEY", path)
+	if have >= need {
+		next = fmt.Sprintf("Next, with the cluster and wallet that prepared it: kestrel issuer submit %s", path)
+	}
+	summary := map[string]any{"order": path, "digest": digestOf(order), "signatures": have, "needed": need, "expires": order.Expires().UTC()}
+	return out.print(summary, "%s has %d of the %d signatures that it needs. Its digest is %s.\n%s", path, have, need, digestOf(order), next)
+}
+
+// digestOf returns what key holders read out to each other, to know that they sign the same thing.
+func digestOf(order *wallet.Order) money.Digest {
+	p := order.Payment()
+	return p.Ref().Digest
+}
+
+func signOrder(order *wallet.Order, keyPaths ...string) error {
+	for _, path := range keyPaths {
+		key, err := pki.ReadSigningKey(path)
+		if err != nil {
+			return err
+		}
+		if err := order.Sign(key); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func keygenCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "keygen FILE",
+		Short: "Make one holder's key, and print the public half for kestrel init",
+		Args:  cobra.ExactArgs(1),
+	}
+	out := addPrinter(cmd)
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		key := money.GenerateKey()
+		if err := pki.WriteSigningKey(args[0], key); err != nil {
+			return err
+		}
+		return out.print(map[string]any{"key_file": args[0], "public_key": key.Public()}, "%s", key.Public())
+	}
+	return cmd
+}
+
+func signCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "sign ORDER", Short: "Show an order and add one holder's signature, with no network", Args: cobra.ExactArgs(1)}
+	keyPath := cmd.Flags().String("key", "", "the holder's key file")
+	yes := cmd.Flags().Bool("yes", false, "sign without asking")
+	cmd.MarkFlagsOneRequired("key")
+	out := addPrinter(cmd)
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		order, err := wallet.ReadOrder(args[0])
+		if err != nil {
+			return err
+		}
+		cmd.PrintErr(describeOrder(order))
+		if !*yes && !agrees(cmd) {
+			return errors.New("nothing was signed")
+		}
+		if err := signOrder(order, *keyPath); err != nil {
+			return err
+		}
+		return saveOrder(out, order, args[0])
+	}
+	return cmd
+}
+
+// describeOrder is drawn from the very bytes that get signed.
+func describeOrder(order *wallet.Order) string {
+	var b strings.Builder
+	p, issuer := order.Payment(), order.Issuer()
+	line := func(label, format string, args ...any) {
+		fmt.Fprintf(&b, "  %-10s"+format+"\n", append([]any{label}, args...)...)
+	}
+	fmt.Fprintf(&b, "An order to %s %d, once\n", strings.ToUpper(p.Kind.String()), p.Amount)
+	line("network", "%s", p.Network)
+	line("digest", "%s", digestOf(order))
+	line("void at", "%s", order.Expires().UTC().Format(time.RFC3339))
+	for _, coin := range p.Inputs {
+		line("spends", "%s", describeOutput(coin.Output, "of"))
+	}
+	for _, output := range p.Outputs {
+		line("creates", "%s", describeOutput(output, "for"))
+	}
+	line("needs", "%d of %d keys", issuer.Threshold(), len(issuer.Keys()))
+	for _, key := range order.Signers() {
+		line("signed by", "%s", key)
+	}
+	return b.String()
+}
+
+func describeOutput(o money.Output, preposition string) string {
+	if o.Value == 0 {
+		return "the issuer's authority coin"
+	}
+	return fmt.Sprintf("%d %s %s", o.Value, preposition, o.Owner)
+}
+
+func agrees(cmd *cobra.Command) bool {
+	cmd.PrintErr("Type yes to sign: ")
+	answers := bufio.NewScanner(cmd.InOrStdin())
+	agreed := make(chan bool, 1)
+	go func() { agreed <- answers.Scan() && strings.TrimSpace(answers.Text()) == "yes" }()
+	select {
+	case yes := <-agreed:
+		return yes
+	case <-cmd.Context().Done(): // Ctrl-C does not end a read
+		return false
+	}
+}
+
+func submitCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "submit ORDER...",
+		Short: "Settle an order, with the signatures from each of its files",
+		Args:  cobra.MinimumNArgs(1),
+	}
+	return withPayer(cmd, func(ctx context.Context, p payer, paths []string) error {
+		order, err := wallet.ReadOrder(paths[0])
+		if err != nil {
+			return err
+		}
+		for _, path := range paths[1:] {
+			other, err := wallet.ReadOrder(path)
+			if err != nil {
+				return err
+			}
+			if err := order.Merge(other); err != nil {
+				return fmt.Errorf("%s and %s: %w", paths[0], path, err)
+			}
+		}
+		return p.report(p.wallet.Submit(ctx, p.cluster, order))
+	})
+}
