@@ -76,6 +76,9 @@ func Parse(text []byte) (*Keys, error) {
 	return &Keys{tag: secrets[0], versions: secrets[1:]}, nil
 }
 
+// Latest returns the key version that new coins should take.
+func (k *Keys) Latest() uint8 { return uint8(len(k.versions) - 1) }
+
 // Fingerprint identifies the keys without revealing them. Genesis records it,
 // because a validator with other keys would reject good payments for ever.
 func (k *Keys) Fingerprint() [32]byte { return sha256.Sum256(k.Marshal()) }

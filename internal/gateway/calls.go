@@ -1,0 +1,173 @@
+package gateway
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"kestrel.example/kestrel/api"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/money"
+)
+
+// providerService implements [apiconnect.ProviderServiceHandler].
+type providerService struct{ *Gateway }
+
+func (s providerService) Info(context.Context, *connect.Request[api.InfoRequest]) (*connect.Response[api.InfoResponse], error) {
+	return connect.NewResponse(&api.InfoResponse{
+		Network:                s.network.String(),
+		ProtocolVersion:        money.Version,
+		KeyVersion:             uint32(s.config.Keys.Latest()),
+		Issuer:                 s.issuer.String(),
+		Limits:                 api.PublishedLimits(),
+		AdmissionWindowSeconds: uint32(s.config.Cluster.Genesis.AdmissionWindowSeconds),
+		ServerTime:             time.Now().Unix(),
+		Node:                   s.config.Self.String(),
+	}), nil
+}
+
+func (s providerService) Submit(ctx context.Context, r *connect.Request[api.SubmitRequest]) (*connect.Response[api.SubmitResponse], error) {
+	response, answers := new(api.SubmitResponse), newAnswers[api.Reason](1)
+	payment := &submission{payments: [][]byte{r.Msg.Payment}, meter: &s.meter, deliver: answers.put}
+	payment.decoded = func(id money.ID, err error) {
+		if money.ReasonOf(err) != 0 {
+			response.Detail = err.Error()
+		}
+		response.Id = id.String()
+	}
+	reasons, err := await(ctx, s.Gateway, payment, answers)
+	if err != nil {
+		return nil, err
+	}
+	response.Answer, response.Reason = reasons[0].Answer(), reasons[0]
+	if response.Answer == api.Answer_ANSWER_INVALID {
+		response.Id = "" // the answer is about the bytes, and must not be filed under the id
+	}
+	return connect.NewResponse(response), nil
+}
+
+func (s providerService) Outcomes(ctx context.Context, r *connect.Request[api.OutcomesRequest]) (*connect.Response[api.OutcomesResponse], error) {
+	refs, err := parseAll(r.Msg.Refs, (*api.Ref).Parse)
+	if err != nil {
+		return nil, err
+	}
+	q := outcomeQuestions{refs, newAnswers[api.Reason](len(refs))}
+	reasons, err := await(ctx, s.Gateway, q, q.answers)
+	if err != nil {
+		return nil, err
+	}
+	response := &api.OutcomesResponse{Outcomes: make([]*api.Outcome, len(reasons))}
+	for i, reason := range reasons {
+		response.Outcomes[i] = &api.Outcome{Answer: reason.Answer(), Reason: reason}
+	}
+	return connect.NewResponse(response), nil
+}
+
+func (s providerService) Coins(ctx context.Context, r *connect.Request[api.CoinsRequest]) (*connect.Response[api.CoinsResponse], error) {
+	coins, err := parseAll(r.Msg.Coins, (*api.Coin).Parse)
+	if err != nil {
+		return nil, err
+	}
+	q := coinQuestions{coins, newAnswers[api.CoinState](len(coins))}
+	states, err := await(ctx, s.Gateway, q, q.answers)
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(&api.CoinsResponse{States: states}), nil
+}
+
+func parseAll[Message, Value any](messages []Message, parse func(Message) (Value, error)) ([]Value, error) {
+	var values []Value
+	for i, message := range messages {
+		value, err := parse(message)
+		if err != nil {
+			return nil, refusal(connect.CodeInvalidArgument, "item %d: %w", i, err)
+		}
+		values = append(values, value)
+	}
+	return values, nil
+}
+
+// answers collects one answer for each item of a request.
+type answers[T any] struct {
+	list    []T
+	missing atomic.Int64
+	done    chan struct{}
+}
+
+func newAnswers[T any](n int) *answers[T] {
+	a := &answers[T]{list: make([]T, n), done: make(chan struct{})}
+	if a.missing.Store(int64(n)); n == 0 {
+		close(a.done)
+	}
+	return a
+}
+
+func (a *answers[T]) put(i int, answer T) {
+	if a.list[i] = answer; a.missing.Add(-1) == 0 {
+		close(a.done)
+	}
+}
+
+// await admits a request and waits for all of its answers.
+func await[T any](ctx context.Context, g *Gateway, r request, a *answers[T]) ([]T, error) {
+	if err := g.admit(callOf(ctx), r, len(a.list)); err != nil {
+		return nil, err
+	}
+	select {
+	case <-a.done:
+		return a.list, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// outcomeQuestions is a request for the outcomes of payments.
+type outcomeQuestions struct {
+	refs    []money.Ref
+	answers *answers[api.Reason]
+}
+
+func (outcomeQuestions) itemBytes(int) int                 { return minItemBytes }
+func (q outcomeQuestions) refuse(i int, reason api.Reason) { q.answers.put(i, reason) }
+
+func (q outcomeQuestions) start(w *worker, j *job) {
+	refs := make([]protocol.Ref, j.to-j.from)
+	for i := range refs {
+		refs[i] = w.checker.Question(q.refs[j.from+i])
+	}
+	w.config.Core.Ask(refs, func(i int, a protocol.Answer) { q.answers.put(j.from+i, reasons[a]) })
+}
+
+// coinQuestions is a request to look up coins.
+type coinQuestions struct {
+	coins   []money.Coin
+	answers *answers[api.CoinState]
+}
+
+func (coinQuestions) itemBytes(int) int { return minItemBytes }
+
+func (q coinQuestions) refuse(i int, _ api.Reason) {
+	q.answers.put(i, api.CoinState_COIN_STATE_TRY_AGAIN)
+}
+
+func (q coinQuestions) start(w *worker, j *job) {
+	var hashes []protocol.Hash
+	var asked []int
+	for i := j.from; i < j.to; i++ {
+		if hash, err := w.hasher.Hash(&q.coins[i]); err == nil {
+			hashes, asked = append(hashes, hash), append(asked, i)
+		} else {
+			q.answers.put(i, api.CoinState_COIN_STATE_ABSENT) // no validator could have made it
+		}
+	}
+	w.config.Core.Lookup(hashes, func(i int, state protocol.CoinState) { q.answers.put(asked[i], coinStates[state]) })
+}
+
+var coinStates = [...]api.CoinState{
+	protocol.CoinUnknown: api.CoinState_COIN_STATE_TRY_AGAIN,
+	protocol.CoinUnspent: api.CoinState_COIN_STATE_UNSPENT,
+	protocol.CoinAbsent:  api.CoinState_COIN_STATE_ABSENT,
+}

@@ -1,0 +1,181 @@
+package gateway
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// A model runs the queue in simulated time, in front of one worker that takes
+// a millisecond for each job.
+type model struct {
+	queue
+	start, now, busyUntil time.Time
+	senders               []*sender
+}
+
+const (
+	modelJobBytes = batchBytes / 16
+	modelCapacity = 1000 // jobs a second
+)
+
+type sender struct {
+	account
+	perSecond int
+	forges    bool
+	owed      int // thousandths of a job
+
+	// Since the last run began.
+	served, refused int
+	longestWait     time.Duration
+}
+
+func newModel(senders ...*sender) *model {
+	start := time.Now()
+	return &model{queue: queue{pushed: make(chan struct{}, 1)}, start: start, now: start, senders: senders}
+}
+
+func (m *model) run(d time.Duration) {
+	owners := map[*account]*sender{}
+	for _, s := range m.senders {
+		owners[&s.account], s.served, s.refused, s.longestWait = s, 0, 0, 0
+	}
+	for end := m.now.Add(d); m.now.Before(end); m.now = m.now.Add(time.Millisecond) {
+		for _, s := range m.senders {
+			for s.owed += s.perSecond; s.owed >= 1000; s.owed -= 1000 {
+				if !m.push(job{to: 64, bytes: modelJobBytes, arrived: m.now, account: &s.account}) {
+					s.refused++
+				}
+			}
+		}
+		if m.now.Before(m.busyUntil) || m.untilDue(m.now) > 0 {
+			continue
+		}
+		next, late := m.take(m.now)
+		m.busyUntil = m.now.Add(time.Duration(len(next.jobs)) * time.Second / modelCapacity)
+		for _, j := range late {
+			owners[j.account].refused++
+		}
+		for _, j := range next.jobs {
+			s := owners[j.account]
+			s.served, s.longestWait = s.served+1, max(s.longestWait, m.now.Sub(j.arrived))
+			if s.forges {
+				m.verified(&j, j.to, j.to)
+			}
+		}
+	}
+}
+
+func TestOverloadKeepsGoodputAndShortWaitsThenEnds(t *testing.T) {
+	for _, offered := range []int{1100, 2000, 10000} {
+		s := &sender{perSecond: offered}
+		m := newModel(s)
+		m.run(3 * time.Second)
+		m.run(10 * time.Second)
+		if s.served < 10*modelCapacity*98/100 || s.longestWait > overloadWait {
+			t.Errorf("offered %d/s: served %d in 10 s, waiting up to %v", offered, s.served, s.longestWait)
+		}
+		s.perSecond = 800
+		m.run(500 * time.Millisecond)
+		m.run(time.Second)
+		if s.refused > 0 || s.longestWait > 2*gatherTime {
+			t.Errorf("after %d/s: refused %d, waiting up to %v", offered, s.refused, s.longestWait)
+		}
+	}
+}
+
+func TestBacklogOfOneSecondIsWorkedOff(t *testing.T) {
+	for _, arrivesIn := range []time.Duration{time.Millisecond, 500 * time.Millisecond} {
+		const usual = 800
+		s := &sender{perSecond: usual + int(usual*time.Second/arrivesIn)}
+		m := newModel(s)
+		m.run(arrivesIn)
+		refused := s.refused
+		s.perSecond = usual
+		m.run(5 * time.Second)
+		if refused += s.refused; refused > 0 || m.bytes > batchBytes {
+			t.Errorf("arriving in %v: refused %d, and %d bytes are left", arrivesIn, refused, m.bytes)
+		}
+	}
+}
+
+func TestFloodDoesNotCrowdOutAModestProvider(t *testing.T) {
+	modest, flood := &sender{perSecond: 400}, &sender{}
+	m := newModel(flood, modest)
+	m.run(time.Second)
+	flood.perSecond = 20 * modelCapacity
+	m.run(5 * time.Second)
+	if modest.refused > 0 || modest.longestWait > 2*overloadWait {
+		t.Errorf("refused %d, waiting up to %v", modest.refused, modest.longestWait)
+	}
+}
+
+func TestForgeriesGetOnlyWhatOthersLeave(t *testing.T) {
+	honest, forger := &sender{perSecond: 900}, &sender{perSecond: 2000, forges: true}
+	m := newModel(forger, honest)
+	m.run(10 * time.Second)
+	if honest.refused > 0 || forger.served == 0 {
+		t.Errorf("the honest had %d refused, and the forger %d served", honest.refused, forger.served)
+	}
+}
+
+func TestSuspectIsBatchedAloneUntilItsRecordIsClean(t *testing.T) {
+	var q queue
+	var accounts [3]account
+	now := time.Now()
+	batchSizes := func() (sizes []int, smallestGroup int) {
+		for i := range accounts {
+			q.push(job{to: 1, bytes: 300, arrived: now, account: &accounts[i]})
+		}
+		for smallestGroup = maxGroupSize; q.len() > 0; {
+			b, _ := q.take(now)
+			sizes, smallestGroup = append(sizes, len(b.jobs)), min(smallestGroup, b.groupSize)
+		}
+		return slices.Sorted(slices.Values(sizes)), smallestGroup
+	}
+	suspect := &job{to: 1000, account: &accounts[1]}
+	q.verified(suspect, 1000, 1000)
+	if sizes, group := batchSizes(); !slices.Equal(sizes, []int{1, 2}) || group != 1 {
+		t.Errorf("with a suspect: batches of %v, groups of %d", sizes, group)
+	}
+	for range 100 {
+		q.verified(suspect, 1000, 0)
+	}
+	if sizes, group := batchSizes(); !slices.Equal(sizes, []int{3}) || group != maxGroupSize {
+		t.Errorf("afterwards: batches of %v, groups of %d", sizes, group)
+	}
+}
+
+func TestLineIsBounded(t *testing.T) {
+	var q queue
+	j := job{bytes: maxLineBytes / 2, account: new(account)}
+	if got := []bool{q.push(j), q.push(j), q.push(j)}; !slices.Equal(got, []bool{true, true, false}) {
+		t.Errorf("got %v", got)
+	}
+}
+
+func TestThrottleFindsACoordinatorsCapacityAndReopens(t *testing.T) {
+	const capacity, offered, rounds = 1000, 3000, 100
+	throttle, now := newThrottle(2), time.Now()
+	var passed, accepted, late int
+	for round := -20; round < rounds; round++ {
+		now = now.Add(throttleRound + time.Millisecond)
+		passes := throttle.appendPasses(nil, now)
+		for i := range late { // answers take a round to come back
+			throttle.answered(0, i >= capacity)
+			throttle.answered(1, false)
+		}
+		if late = int(offered * passes[0]); round >= 0 {
+			passed, accepted = passed+late, accepted+min(late, capacity)
+		}
+		if passes[1] != 1 {
+			t.Fatalf("a sound group was throttled to %v", passes[1])
+		}
+	}
+	if accepted < rounds*capacity*95/100 || passed > accepted*5/4 {
+		t.Errorf("verified %d to have %d accepted, of a possible %d", passed, accepted, rounds*capacity)
+	}
+	if passes := throttle.appendPasses(nil, now.Add(3*time.Second)); passes[0] != 1 {
+		t.Errorf("three seconds later, %v passes", passes[0])
+	}
+}
