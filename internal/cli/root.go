@@ -19,6 +19,7 @@ func Root() *cobra.Command {
 	}
 	root.AddCommand(initCommand(), credentialCommand())
 	root.AddCommand(walletCommand(), mintCommand(), redeemCommand(), issuerCommand(), auditCommand())
+	root.AddCommand(statusCommand(), consoleCommand())
 	return root
 }
 

@@ -1,0 +1,121 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"kestrel.example/kestrel/internal/admin"
+	"kestrel.example/kestrel/internal/cluster"
+	"kestrel.example/kestrel/internal/console"
+	"kestrel.example/kestrel/internal/health"
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+// errCritical gives scripts an exit code to act on.
+var errCritical = errors.New("the cluster needs attention now")
+
+func statusCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Say what is wrong with the cluster, and how many more sites can be lost",
+		Long: `Status asks every node for its own report, so it works without a majority.
+It exits with 1 if some payments cannot settle, or the money is in question.`,
+		Args: cobra.NoArgs,
+	}
+	asJSON := cmd.Flags().Bool("json", false, "print one JSON object")
+	timeout := cmd.Flags().Duration("timeout", 2*time.Second, "how long to wait for the nodes")
+	return asOperator(cmd, func(layout protocol.Layout, nodes *admin.Client) (err error) {
+		ctx, cancel := context.WithTimeout(cmd.Context(), *timeout)
+		defer cancel()
+		status := health.Diagnose(layout, nodes.Gather(ctx))
+		if *asJSON {
+			err = json.NewEncoder(cmd.OutOrStdout()).Encode(status)
+		} else {
+			err = printStatus(cmd.OutOrStdout(), status)
+		}
+		if err == nil && status.Level == health.Critical {
+			return errCritical
+		}
+		return err
+	})
+}
+
+func printStatus(out io.Writer, s health.Status) error {
+	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(w, "%s: %s\n", strings.ToUpper(string(s.Level)), s.Summary)
+	for _, p := range s.Problems {
+		fmt.Fprintf(w, "\n- %s\n  %s\n", p.What, p.Remedy)
+	}
+	fmt.Fprintln(w)
+	for site := range protocol.Site(protocol.Sites) {
+		fmt.Fprintf(w, "\tsite %s", site)
+	}
+	for _, g := range s.Groups {
+		fmt.Fprintf(w, "\n%s\t%s", g.Name, strings.Join(g.States[:], "\t"))
+	}
+	fmt.Fprintf(w, "\n\nCoins:\t%d\nIn doubt:\t%d", s.Coins, s.InDoubt)
+	if s.InDoubt > 0 {
+		fmt.Fprintf(w, ", the oldest for %d ms", s.OldestDoubtMS)
+	}
+	fmt.Fprintf(w, "\nLast audit:\t%s\n", summarizeAudit(s.LastAudit))
+	return w.Flush()
+}
+
+func summarizeAudit(a *health.Audit) string {
+	if a == nil {
+		return "none since the validators started"
+	}
+	verdict := "balanced"
+	if !a.Balanced {
+		verdict = "DID NOT BALANCE"
+	}
+	return fmt.Sprintf("%s at %s: %s unspent, %s minted, %s redeemed", verdict, a.At.Format(time.RFC3339), a.Unspent, a.Minted, a.Redeemed)
+}
+
+func consoleCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "console",
+		Short: "Serve a live page of the cluster's sites, rate, wait and last audit",
+		Long: `The console only reads, and has no login. To see it from another machine,
+forward its port with ssh instead of listening on a public address.`,
+		Args: cobra.NoArgs,
+	}
+	address := cmd.Flags().String("listen", "127.0.0.1:7400", "the address of the page")
+	return asOperator(cmd, func(layout protocol.Layout, nodes *admin.Client) error {
+		l, err := net.Listen("tcp", *address)
+		if err != nil {
+			return fmt.Errorf("%w: choose another address with --listen", err)
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "The console is at http://%s/ until Ctrl-C.\n", l.Addr())
+		return console.New(layout, nodes, nil).Serve(cmd.Context(), l)
+	})
+}
+
+// asOperator makes cmd run with a client for the admin ports of the cluster that --cluster names.
+func asOperator(cmd *cobra.Command, run func(protocol.Layout, *admin.Client) error) *cobra.Command {
+	path := cmd.Flags().String("cluster", cluster.FileName, "the cluster file")
+	credentialPath := cmd.Flags().String("credential", "", "an operator's credential (default credentials/operator-default.pem beside the cluster file)")
+	cmd.RunE = func(*cobra.Command, []string) error {
+		c, err := cluster.Load(*path)
+		if err != nil {
+			return err
+		}
+		operator, err := c.Credential(protocol.Operator, *credentialPath)
+		if err != nil {
+			return err
+		}
+		nodes := admin.NewClient(operator, c.Layout(), func(n protocol.Node) string { return c.Nodes[n].Address(c.Nodes[n].AdminPort) })
+		defer nodes.Close()
+		return run(c.Layout(), nodes)
+	}
+	return cmd
+}
