@@ -1,0 +1,197 @@
+// Package wan stands in for the network between five sites on one machine,
+// without root.
+//
+// A [Shaper] relays every connection that is made through [cluster.Cluster.Dialer].
+// It never changes or reorders a connection's bytes: it delays them, holds them
+// while their path is cut, or breaks the connection. A lost packet therefore
+// shows only as a stall, and never shrinks a window as it would on a real path.
+package wan
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kestrel.example/kestrel/internal/cluster"
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+const (
+	maxOpeningBytes = 128
+	openingTimeout  = 10 * time.Second
+	// acceptPause follows a failure to accept, as when file descriptors run out.
+	acceptPause = 100 * time.Millisecond
+)
+
+// A Shaper is a running network. It is safe for concurrent use.
+type Shaper struct {
+	network Network
+	targets map[string]protocol.Node // by address; it relays to no others
+	ctx     context.Context
+	stop    context.CancelFunc
+	running sync.WaitGroup
+
+	state  atomic.Pointer[state] // replaced with mu held
+	mu     sync.Mutex
+	relays map[*relay]bool
+}
+
+// A state is the cuts in force. It never changes, so every write can consult it without a lock.
+type state struct {
+	cuts     map[*cut]bool
+	replaced chan struct{} // closed when the next state begins
+}
+
+// A cut reports whether it stops what one end sends to another.
+type cut func(from, to protocol.Node) bool
+
+func (st *state) blocks(from, to protocol.Node) bool {
+	for c := range st.cuts {
+		if (*c)(from, to) {
+			return true
+		}
+	}
+	return false
+}
+
+// Serve relays connections from a listener, which is at the cluster's shaper
+// address, until the Shaper is closed.
+func Serve(listener net.Listener, c *cluster.Cluster, network Network) *Shaper {
+	s := &Shaper{network: network, targets: map[string]protocol.Node{}, relays: map[*relay]bool{}}
+	for node, endpoint := range c.Nodes {
+		s.targets[endpoint.Address(endpoint.PeerPort)] = node
+		if node.Role == protocol.Validator {
+			s.targets[endpoint.Address(endpoint.APIPort)] = node
+		}
+	}
+	s.ctx, s.stop = context.WithCancel(context.Background())
+	s.state.Store(&state{map[*cut]bool{}, make(chan struct{})})
+	s.running.Go(func() { s.accept(listener) })
+	s.running.Go(func() {
+		<-s.ctx.Done()
+		listener.Close()
+	})
+	return s
+}
+
+// Close breaks every connection and stops listening.
+func (s *Shaper) Close() {
+	s.stop()
+	s.running.Wait()
+}
+
+// Cut silently stops what one party sends to another, but not the replies, until
+// heal is called. Even a process's death is not heard across a cut.
+func (s *Shaper) Cut(from, to Party) (heal func()) {
+	return s.add(func(a, b protocol.Node) bool { return from(a) && to(b) })
+}
+
+// Isolate cuts a party off from all others, both ways, until heal is called.
+func (s *Shaper) Isolate(p Party) (heal func()) {
+	return s.add(func(a, b protocol.Node) bool { return p(a) != p(b) })
+}
+
+// Heal ends every cut.
+func (s *Shaper) Heal() { s.change(func(cuts map[*cut]bool) { clear(cuts) }) }
+
+// Break closes the connections between two parties at once, and loses what is on its way.
+func (s *Shaper) Break(a, b Party) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for r := range s.relays {
+		if a(r.from) && b(r.to) || a(r.to) && b(r.from) {
+			r.end()
+		}
+	}
+}
+
+func (s *Shaper) add(c cut) (remove func()) {
+	s.change(func(cuts map[*cut]bool) { cuts[&c] = true })
+	return func() { s.change(func(cuts map[*cut]bool) { delete(cuts, &c) }) }
+}
+
+func (s *Shaper) change(edit func(map[*cut]bool)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	cuts := maps.Clone(s.state.Load().cuts)
+	edit(cuts)
+	close(s.state.Swap(&state{cuts, make(chan struct{})}).replaced)
+}
+
+// awaitPath waits until no cut stops what from sends to to, or ctx ends. It
+// returns how long that took.
+func (s *Shaper) awaitPath(ctx context.Context, from, to protocol.Node) time.Duration {
+	st := s.state.Load()
+	if !st.blocks(from, to) {
+		return 0
+	}
+	start := time.Now()
+	for ; st.blocks(from, to) && ctx.Err() == nil; st = s.state.Load() {
+		select {
+		case <-st.replaced:
+		case <-ctx.Done():
+		}
+	}
+	return time.Since(start)
+}
+
+func (s *Shaper) accept(listener net.Listener) {
+	for s.ctx.Err() == nil {
+		if conn, err := listener.Accept(); err == nil {
+			s.running.Go(func() { s.serve(conn) })
+		} else if !errors.Is(err, net.ErrClosed) {
+			time.Sleep(acceptPause)
+		}
+	}
+}
+
+func (s *Shaper) serve(dialler net.Conn) {
+	r := &relay{shaper: s}
+	r.ctx, r.end = context.WithCancel(s.ctx)
+	defer r.end()
+	context.AfterFunc(r.ctx, func() { dialler.Close() })
+
+	dialler.SetReadDeadline(time.Now().Add(openingTimeout))
+	from, address, err := readOpening(dialler)
+	to, known := s.targets[address]
+	if err != nil || !known {
+		return
+	}
+	dialler.SetReadDeadline(time.Time{})
+	r.from, r.to = from, to
+
+	s.mu.Lock()
+	s.relays[r] = true
+	s.mu.Unlock()
+	r.run(dialler, address)
+	s.mu.Lock()
+	delete(s.relays, r)
+	s.mu.Unlock()
+}
+
+// readOpening reads the line with which [cluster.Cluster.Dialer] opens a connection, and no further.
+func readOpening(r io.Reader) (from protocol.Node, address string, err error) {
+	var line []byte
+	for b := make([]byte, 1); len(line) < maxOpeningBytes; line = append(line, b[0]) {
+		if _, err := io.ReadFull(r, b); err != nil {
+			return from, "", err
+		}
+		if b[0] != '\n' {
+			continue
+		}
+		name, address, _ := strings.Cut(string(line), " ")
+		if site, err := protocol.ParseSite(name); err == nil {
+			return caller(site), address, nil
+		}
+		from, err = protocol.ParseNode(name)
+		return from, address, err
+	}
+	return from, "", fmt.Errorf("the opening line is over %d bytes", maxOpeningBytes)
+}
