@@ -5,9 +5,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrel.example/kestrel/internal/cli"
+	"kestrel.example/kestrel/internal/lab/local"
 )
 
 func main() {
+	local.Main(cli.Kestrel)
 	root := &cobra.Command{
 		Use:   "kestrel-lab",
 		Short: "Measure Kestrel and try to break it",

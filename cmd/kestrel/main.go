@@ -2,6 +2,12 @@
 // operator's tools. Start with "kestrel demo".
 package main
 
-import "kestrel.example/kestrel/internal/cli"
+import (
+	"kestrel.example/kestrel/internal/cli"
+	"kestrel.example/kestrel/internal/lab/local"
+)
 
-func main() { cli.Main(cli.Root()) }
+func main() {
+	local.Main(cli.Kestrel) // for the demo's nodes
+	cli.Kestrel()
+}

@@ -23,6 +23,9 @@ func Root() *cobra.Command {
 	return root
 }
 
+// Kestrel runs the kestrel command, and exits.
+func Kestrel() { Main(Root()) }
+
 // Main runs a command until it ends or is interrupted, and exits.
 func Main(root *cobra.Command) {
 	root.SilenceUsage, root.SilenceErrors = true, true

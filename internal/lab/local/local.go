@@ -1,0 +1,188 @@
+// Package local runs a whole cluster on one machine, each node a real process.
+//
+// No node outlives the program that started it, however that program ends. A
+// node is that same program run again, so it is never a stale build, and works
+// alike under `go run` and `go test`: call [Main] first in main or TestMain.
+package local
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+
+	"kestrel.example/kestrel/internal/admin"
+	"kestrel.example/kestrel/internal/cluster"
+	"kestrel.example/kestrel/internal/lab/wan"
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+// unfinishedMarker is in a directory while [Options.Prepare] runs.
+const unfinishedMarker = "unfinished"
+
+// Options describe a local cluster.
+type Options struct {
+	// Dir holds the cluster's files, and each node's log in logs/. If it already
+	// holds a cluster, that one carries on, and Plan and Prepare are not used.
+	Dir string
+	// Plan needs only its Layout. Its Nodes and Shaper are filled in here.
+	Plan cluster.Plan
+	// Prepare, if set, runs once between a cluster's creation and its first start.
+	Prepare func(*cluster.Cluster) error
+	Network wan.Network
+	// Env is added to each node's environment.
+	Env []string
+}
+
+// A Cluster is a running cluster. It is safe for concurrent use.
+type Cluster struct {
+	Config *cluster.Cluster
+	WAN    *wan.Shaper
+	Admin  *admin.Client // it goes round the shaper, and so sees both sides of a cut
+	Fresh  bool          // the cluster was created by this Start
+
+	env  []string
+	held []io.Closer // the directory's lock and the ports' reservations
+
+	mu      sync.Mutex
+	lives   map[protocol.Node][]*process // each node's processes, the latest last
+	crashes []error
+	// oldCrashes is how many of them came before the last Restart.
+	oldCrashes int
+	closed     bool
+}
+
+// Start starts every node on free loopback ports, and waits until the cluster is
+// ready or ctx ends. After that ctx has no effect.
+func Start(ctx context.Context, options Options) (*Cluster, error) {
+	if !mainCalled {
+		return nil, errors.New("this program cannot be run as a node: call local.Main first in main or TestMain")
+	}
+	c := &Cluster{env: options.Env, lives: map[protocol.Node][]*process{}}
+	err := c.setUp(options)
+	if err == nil {
+		err = c.Restart(c.Config.AllNodes()...)
+	}
+	if err == nil {
+		err = c.WaitReady(ctx)
+	}
+	if err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+func (c *Cluster) setUp(options Options) error {
+	dir, err := filepath.Abs(options.Dir)
+	if err != nil {
+		return err
+	}
+	if err := c.lock(dir); err != nil {
+		return err
+	}
+	plan, path := options.Plan, filepath.Join(dir, cluster.FileName)
+	if c.Config, err = cluster.Load(path); err == nil {
+		plan.Layout = c.Config.Layout()
+	} else if c.Fresh = errors.Is(err, fs.ErrNotExist); !c.Fresh {
+		return err
+	}
+	shaper, err := c.reservePorts(&plan)
+	if err != nil {
+		return err
+	}
+	if c.Fresh {
+		err = c.create(dir, plan, options.Prepare)
+	} else {
+		err = c.carryOn(plan)
+	}
+	if err != nil {
+		return err
+	}
+	operator, err := c.Config.Credential(protocol.Operator, "")
+	if err != nil {
+		return err
+	}
+	c.Admin = admin.NewClient(operator, plan.Layout, func(n protocol.Node) string { return plan.Nodes[n].Address(plan.Nodes[n].AdminPort) })
+	c.WAN = wan.Serve(shaper, c.Config, options.Network)
+	return os.MkdirAll(filepath.Join(dir, "logs"), 0o700)
+}
+
+// lock keeps a second program from running the same cluster.
+func (c *Cluster) lock(dir string) error {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	file, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	c.held = append(c.held, file)
+	if syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) != nil {
+		return fmt.Errorf("the cluster in %s is already running: stop it, or use another directory", dir)
+	}
+	return nil
+}
+
+func (c *Cluster) create(dir string, plan cluster.Plan, prepare func(*cluster.Cluster) error) (err error) {
+	if c.Config, err = cluster.Create(dir, plan); err != nil || prepare == nil {
+		return err
+	}
+	marker := filepath.Join(dir, unfinishedMarker)
+	if err := os.WriteFile(marker, nil, 0o600); err != nil {
+		return err
+	}
+	if err := prepare(c.Config); err != nil {
+		return err
+	}
+	return os.Remove(marker)
+}
+
+// carryOn moves an existing cluster to the ports that are free today.
+func (c *Cluster) carryOn(plan cluster.Plan) error {
+	if _, err := os.Stat(filepath.Join(c.Config.Dir(), unfinishedMarker)); err == nil {
+		return fmt.Errorf("the cluster in %s was never finished: remove the directory", c.Config.Dir())
+	}
+	if c.Config.Shaper == "" {
+		return fmt.Errorf("%s is of a real cluster, not one made to run on this machine: use another directory", c.Config.Path())
+	}
+	c.Config.Nodes, c.Config.Shaper = plan.Nodes, plan.Shaper
+	return c.Config.Save()
+}
+
+// Close kills every node, which loses nothing that was confirmed. It leaves the directory.
+func (c *Cluster) Close() {
+	c.mu.Lock()
+	c.closed = true
+	c.mu.Unlock()
+	if c.WAN != nil {
+		c.Kill(c.Config.AllNodes()...)
+		c.WAN.Close()
+		c.Admin.Close()
+	}
+	for _, closer := range c.held {
+		closer.Close()
+	}
+}
+
+// At lists the nodes at some sites.
+func (c *Cluster) At(sites ...protocol.Site) []protocol.Node {
+	var nodes []protocol.Node
+	there := wan.Sites(sites...)
+	for _, node := range c.Config.AllNodes() {
+		if there(node) {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+// LogPath returns the file that gets a node's output, over all its lives.
+func (c *Cluster) LogPath(node protocol.Node) string {
+	return filepath.Join(c.Config.Dir(), "logs", node.String()+".log")
+}

@@ -1,0 +1,232 @@
+package local
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+const (
+	// stopTimeout is how long a node may take to hand over and exit before it is killed.
+	stopTimeout  = 15 * time.Second
+	logTailBytes = 4 << 10
+)
+
+// A process is one life of a node.
+type process struct {
+	cmd    *exec.Cmd
+	doomed atomic.Bool   // we have asked for its end
+	exited chan struct{} // closed once cmd.ProcessState is set
+}
+
+func (p *process) running() bool {
+	select {
+	case <-p.exited:
+		return false
+	default:
+		return true
+	}
+}
+
+// Restart starts those of the nodes that are not running.
+func (c *Cluster) Restart(nodes ...protocol.Node) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.closed {
+		return errors.New("the cluster is closed")
+	}
+	c.oldCrashes = len(c.crashes)
+	for _, node := range nodes {
+		if c.current(node) != nil {
+			continue
+		}
+		p, err := c.spawn(node)
+		if err != nil {
+			return fmt.Errorf("starting %s: %w", node, err)
+		}
+		c.lives[node] = append(c.lives[node], p)
+	}
+	return nil
+}
+
+// current returns a node's process if it is running. The caller holds c.mu.
+func (c *Cluster) current(node protocol.Node) *process {
+	if lives := c.lives[node]; len(lives) > 0 && lives[len(lives)-1].running() {
+		return lives[len(lives)-1]
+	}
+	return nil
+}
+
+func (c *Cluster) spawn(node protocol.Node) (*process, error) {
+	log, err := os.OpenFile(c.LogPath(node), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer log.Close()
+	cmd, err := c.command(node)
+	if err != nil {
+		return nil, err
+	}
+	cmd.Stdout, cmd.Stderr = log, log
+	p := &process{cmd: cmd, exited: make(chan struct{})}
+	started := make(chan error)
+	go func() {
+		// Linux takes the end of the starting thread for the death of the parent.
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		err := cmd.Start()
+		if started <- err; err == nil {
+			c.watch(node, p)
+		}
+	}()
+	return p, <-started
+}
+
+func (c *Cluster) command(node protocol.Node) (*exec.Cmd, error) {
+	program, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	cmd := exec.Command(program, "node", "--cluster", c.Config.Path(), "--name", node.String())
+	cmd.Env = slices.Concat(os.Environ(), []string{childVariable + "=1", fmt.Sprint("GOMAXPROCS=", c.processors(node))}, c.env)
+	cmd.SysProcAttr = childAttributes()
+	_, err = cmd.StdinPipe() // never written; see Main
+	return cmd, err
+}
+
+// processors returns how many cores a node may use at once. If each took the
+// whole machine, their idle threads would spin against one another. Only a
+// validator has much to do in parallel.
+func (c *Cluster) processors(node protocol.Node) int {
+	const least, most = 2, 8
+	if node.Role != protocol.Validator {
+		return least
+	}
+	return min(max(runtime.NumCPU()/(protocol.Sites*c.Config.Layout().Validators), least), most)
+}
+
+// watch waits for a process to end, and records a crash unless we ended it.
+func (c *Cluster) watch(node protocol.Node, p *process) {
+	defer close(p.exited)
+	p.cmd.Wait()
+	state := p.cmd.ProcessState
+	if killed := !state.Exited(); p.doomed.Load() && (killed || state.Success()) {
+		return
+	}
+	crash := fmt.Errorf("%s ended by itself (%s); the end of %s:\n%s", node, state, c.LogPath(node), tail(c.LogPath(node)))
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.crashes = append(c.crashes, crash)
+}
+
+// tail returns the start of a panic in a log, or else its last lines.
+func tail(path string) []byte {
+	text, _ := os.ReadFile(path) // it only adorns an error
+	start := max(bytes.LastIndex(text, []byte("\npanic: ")), bytes.LastIndex(text, []byte("\nfatal error: ")))
+	if start < 0 {
+		start = max(len(text)-logTailBytes, 0)
+	}
+	return text[start:min(start+logTailBytes, len(text))]
+}
+
+// Crashes describes every process so far that ended without being told to.
+func (c *Cluster) Crashes() []error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.crashes)
+}
+
+// Running reports whether a node has a process, even a paused one.
+func (c *Cluster) Running(node protocol.Node) bool { return len(c.processes(node)) > 0 }
+
+// processes returns the processes of those of the nodes that are running.
+func (c *Cluster) processes(nodes ...protocol.Node) []*process {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var running []*process
+	for _, node := range nodes {
+		if p := c.current(node); p != nil {
+			running = append(running, p)
+		}
+	}
+	return running
+}
+
+// Pause freezes nodes. Their kernel still accepts connections and bytes.
+func (c *Cluster) Pause(nodes ...protocol.Node) { send(syscall.SIGSTOP, c.processes(nodes...)) }
+
+// Resume undoes [Cluster.Pause].
+func (c *Cluster) Resume(nodes ...protocol.Node) { send(syscall.SIGCONT, c.processes(nodes...)) }
+
+// Kill ends nodes at once, and returns when they are gone. Their peers hear of
+// it at once too, unless the nodes were first isolated on [Cluster.WAN].
+func (c *Cluster) Kill(nodes ...protocol.Node) { end(syscall.SIGKILL, c.processes(nodes...)) }
+
+// Stop asks nodes to hand over and exit, and returns when they are gone.
+func (c *Cluster) Stop(nodes ...protocol.Node) {
+	processes := c.processes(nodes...)
+	defer time.AfterFunc(stopTimeout, func() { send(syscall.SIGKILL, processes) }).Stop()
+	send(syscall.SIGCONT, processes)
+	end(syscall.SIGTERM, processes)
+}
+
+func end(signal os.Signal, processes []*process) {
+	for _, p := range processes {
+		p.doomed.Store(true)
+	}
+	send(signal, processes)
+	for _, p := range processes {
+		<-p.exited
+	}
+}
+
+func send(signal os.Signal, processes []*process) {
+	for _, p := range processes {
+		p.cmd.Process.Signal(signal) // fails only if it has just exited
+	}
+}
+
+// Usage is what a node has cost.
+type Usage struct {
+	CPU           time.Duration // over all its lives, killed ones too
+	ResidentBytes int64         // now; 0 if it is not running
+}
+
+// Usage returns the sum of some nodes' usage, as the kernel counts it.
+func (c *Cluster) Usage(nodes ...protocol.Node) Usage {
+	var lives []*process
+	c.mu.Lock()
+	for _, node := range nodes {
+		lives = append(lives, c.lives[node]...)
+	}
+	c.mu.Unlock()
+	var sum Usage
+	for _, p := range lives {
+		usage := p.usage()
+		sum.CPU, sum.ResidentBytes = sum.CPU+usage.CPU, sum.ResidentBytes+usage.ResidentBytes
+	}
+	return sum
+}
+
+func (p *process) usage() Usage {
+	if p.running() {
+		if usage, err := usageOf(p.cmd.Process.Pid); err == nil {
+			return usage
+		}
+	}
+	select {
+	case <-p.exited:
+		return Usage{CPU: p.cmd.ProcessState.UserTime() + p.cmd.ProcessState.SystemTime()}
+	case <-time.After(time.Second): // it is alive, and the system would not say
+		return Usage{}
+	}
+}

@@ -1,0 +1,32 @@
+package local
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"strconv"
+	"syscall"
+	"time"
+)
+
+// childAttributes keeps Ctrl-C from reaching a node, and has the kernel kill it
+// with its parent, even if it is paused.
+func childAttributes() *syscall.SysProcAttr {
+	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+}
+
+func usageOf(pid int) (Usage, error) {
+	stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	if err != nil {
+		return Usage{}, err
+	}
+	// Fields are numbered as in proc(5). The second, in brackets, may hold spaces.
+	const firstAfterName, userTicks, systemTicks, residentPages = 3, 14, 15, 24
+	const tick = 10 * time.Millisecond
+	fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
+	field := func(number int) int64 {
+		n, _ := strconv.ParseInt(string(fields[number-firstAfterName]), 10, 64)
+		return n
+	}
+	return Usage{time.Duration(field(userTicks)+field(systemTicks)) * tick, field(residentPages) * int64(os.Getpagesize())}, nil
+}
