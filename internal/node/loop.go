@@ -1,0 +1,123 @@
+package node
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"log/slog"
+	"runtime"
+	"time"
+
+	"kestrel.example/kestrel/internal/env"
+	"kestrel.example/kestrel/internal/machine"
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+const (
+	// maxEvents bounds what waits for the loop. Beyond it senders block, which
+	// pushes back on their connections.
+	maxEvents = 1024
+	// longestRun is how long the loop takes events before it steps the process.
+	longestRun = 2 * time.Millisecond
+	// refusalLogInterval keeps a peer that sends nonsense from filling the log.
+	refusalLogInterval = time.Second
+)
+
+// A loop is the real [env.Env]: one goroutine that runs a process.
+type loop struct {
+	began  time.Time
+	send   func(protocol.Node, []byte)
+	log    *slog.Logger
+	events chan event
+	fail   func(error)
+	ended  chan struct{}
+
+	refusalPace machine.Pace
+}
+
+// An event is a frame, or else a function to run.
+type event struct {
+	from  protocol.Node
+	frame []byte
+	do    func()
+}
+
+func newLoop(log *slog.Logger, fail func(error)) *loop {
+	return &loop{began: time.Now(), log: log, events: make(chan event, maxEvents), fail: fail, ended: make(chan struct{})}
+}
+
+func (l *loop) Now() time.Duration                  { return time.Since(l.began) }
+func (l *loop) Wall() time.Time                     { return time.Now() }
+func (l *loop) Send(to protocol.Node, frame []byte) { l.send(to, frame) }
+
+func (l *loop) Random() uint64 {
+	var b [8]byte
+	rand.Read(b[:])
+	return binary.LittleEndian.Uint64(b[:])
+}
+
+func (l *loop) Go(work, done func()) {
+	go func() {
+		work()
+		l.do(done)
+	}()
+}
+
+// Fail does not return, so the process can act on nothing after it.
+func (l *loop) Fail(err error) {
+	l.fail(err)
+	runtime.Goexit()
+}
+
+// deliver hands a frame to the process, from any goroutine.
+func (l *loop) deliver(from protocol.Node, frame []byte) { l.post(event{from: from, frame: frame}) }
+
+// do runs f on the loop, unless that has ended.
+func (l *loop) do(f func()) { l.post(event{do: f}) }
+
+func (l *loop) post(e event) {
+	select {
+	case l.events <- e:
+	case <-l.ended:
+	}
+}
+
+// ask runs f on the loop and returns its result, or zero if the loop has ended.
+func ask[T any](l *loop, f func() T) (result T) {
+	answer := make(chan T, 1)
+	l.do(func() { answer <- f() })
+	select {
+	case result = <-answer:
+	case <-l.ended:
+	}
+	return result
+}
+
+// run runs the process until ctx ends or the process fails.
+func (l *loop) run(ctx context.Context, p env.Process) {
+	defer close(l.ended)
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		timer.Reset(p.Step() - l.Now())
+		select {
+		case <-ctx.Done():
+			return
+		case <-timer.C:
+		case e := <-l.events:
+			l.take(p, e)
+		}
+		// Whatever has arrived is seen before any timer is judged to have run out.
+		for until := l.Now() + longestRun; len(l.events) > 0 && l.Now() < until; {
+			l.take(p, <-l.events)
+		}
+	}
+}
+
+func (l *loop) take(p env.Process, e event) {
+	if e.do != nil {
+		e.do()
+	} else if err := p.Receive(e.from, e.frame); err != nil && l.refusalPace.Due(l.Now(), refusalLogInterval) {
+		l.log.Warn("frame refused", slog.Any("from", e.from), slog.Any("error", err))
+	}
+}

@@ -1,0 +1,105 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"time"
+
+	"kestrel.example/kestrel/internal/cluster"
+	"kestrel.example/kestrel/internal/coordinator"
+	"kestrel.example/kestrel/internal/health"
+	"kestrel.example/kestrel/internal/member"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/replica"
+	"kestrel.example/kestrel/internal/shard"
+	"kestrel.example/kestrel/internal/storage"
+)
+
+const (
+	// handOverPatience is how long a stopping leader waits for a successor.
+	handOverPatience = 2 * time.Second
+	// lingerTime lets a former leader's vote and last frames reach its successor.
+	lingerTime = 300 * time.Millisecond
+	// shardReserveBytes is the memory that a shard may need beside its set: the
+	// log's tail, a checkpoint being written, an audit's view and queues.
+	shardReserveBytes = 1 << 30
+)
+
+type replicaRole struct {
+	*member.Member
+	loop *loop
+}
+
+func (n *node) openReplica() (role, error) {
+	path := cmp.Or(n.DataDir, n.Cluster.DataDir(n.Self))
+	dir, err := storage.OpenDir(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := n.foundIfNew(dir); err != nil {
+		return nil, fmt.Errorf("founding a replica in %s: %w", path, err)
+	}
+	m, err := member.Open(n.loop, dir, n.memberConfig())
+	if err != nil {
+		return nil, fmt.Errorf("data directory %s: %w", path, err)
+	}
+	return replicaRole{m, n.loop}, nil
+}
+
+// foundIfNew makes a founding voter if the directory is marked as never used.
+// The mark is gone for good before the replica first votes.
+func (n *node) foundIfNew(dir storage.FS) error {
+	marker, err := dir.Open(cluster.FoundingMarker)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	marker.Close()
+	genesis := &n.Cluster.Genesis
+	coins := slices.Values([]protocol.Hash{protocol.Hash(genesis.AuthorityHash)})
+	if err := member.Found(dir, n.Self, n.Cluster.Layout(), genesis.Digest(), coins); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	if err := dir.Remove(cluster.FoundingMarker); err != nil {
+		return err
+	}
+	return dir.Sync()
+}
+
+func (n *node) memberConfig() member.Config {
+	genesis, tunables := &n.Cluster.Genesis, n.Cluster.Tunables
+	return member.Config{
+		Self:    n.Self,
+		Layout:  n.Cluster.Layout(),
+		Genesis: genesis.Digest(),
+		Ranking: n.Cluster.Ranking(n.Self),
+		Log:     n.Log,
+		Replica: replica.Limits{LogBytes: int(tunables.LogKeptBytes), TransferBytesPerSecond: int(tunables.TransferBytesPerSecond)},
+		Coordinator: coordinator.Limits{
+			WindowSeconds:    genesis.AdmissionWindowSeconds,
+			BucketSeconds:    genesis.OutcomeBucketSeconds,
+			RetentionSeconds: tunables.OutcomeRetentionSeconds,
+		},
+		Shard: shard.Limits{SetBytes: max(tunables.ShardMemoryLimitBytes/2, tunables.ShardMemoryLimitBytes-shardReserveBytes)},
+	}
+}
+
+func (r replicaRole) report() health.Report { return ask(r.loop, r.Report) }
+
+func (r replicaRole) serve(ctx context.Context) error {
+	<-ctx.Done()
+	led := r.report().Leads()
+	r.loop.do(r.HandOver)
+	for deadline := time.Now().Add(handOverPatience); r.report().Leads() && time.Now().Before(deadline); {
+		time.Sleep(20 * time.Millisecond)
+	}
+	if led {
+		time.Sleep(lingerTime)
+	}
+	return nil
+}

@@ -1,0 +1,93 @@
+package node
+
+import (
+	"context"
+	"net"
+	"sync"
+	"time"
+
+	"kestrel.example/kestrel/internal/audit"
+	"kestrel.example/kestrel/internal/coinkey"
+	"kestrel.example/kestrel/internal/gateway"
+	"kestrel.example/kestrel/internal/health"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/router"
+)
+
+type validatorRole struct {
+	*router.Router
+	*node
+	gateway   *gateway.Gateway
+	providers net.Listener
+}
+
+func (n *node) openValidator() (role, error) {
+	keys, err := n.Cluster.CoinKeys(n.Self)
+	if err != nil {
+		return nil, err
+	}
+	v := &validatorRole{node: n, Router: router.New(n.loop, router.Config{
+		Self: n.Self, Layout: n.Cluster.Layout(), Tally: tallyWith(keys), Minted: n.Cluster.Genesis.Minted, Near: n.validatorNear,
+	})}
+	v.gateway, err = gateway.New(gateway.Config{
+		Cluster: n.Cluster, Self: n.Self, Credential: n.credential, Keys: keys, Core: core{v.Router, n.loop}, Log: n.Log,
+	})
+	if err != nil {
+		return nil, err
+	}
+	endpoint := n.Cluster.Nodes[n.Self]
+	v.providers, err = endpoint.Listen(endpoint.APIPort)
+	return v, err
+}
+
+func (v *validatorRole) serve(ctx context.Context) error { return v.gateway.Serve(ctx, v.providers) }
+
+func (v *validatorRole) report() health.Report {
+	return health.Report{Node: v.Self, Ready: ask(v.loop, v.Ready), Clock: time.Now(), Validator: v.gateway.Report()}
+}
+
+func tallyWith(keys *coinkey.Keys) func([]byte) protocol.Tally {
+	hashers := sync.Pool{New: func() any { return keys.NewHasher() }}
+	return func(hashes []byte) protocol.Tally {
+		hasher := hashers.Get().(*coinkey.Hasher)
+		defer hashers.Put(hasher)
+		return hasher.Tally(hashes)
+	}
+}
+
+// validatorNear prefers a validator on the shard's own host, so that an audit's
+// gigabytes cross no network.
+func (n *node) validatorNear(shard protocol.Node) protocol.Node {
+	count := uint16(n.Cluster.Layout().Validators)
+	nth := func(i uint16) protocol.Node {
+		return protocol.Node{Role: protocol.Validator, Group: (shard.Group + i) % count, Site: shard.Site}
+	}
+	for i := range count {
+		if n.Cluster.Nodes[nth(i)].Host == n.Cluster.Nodes[shard].Host {
+			return nth(i)
+		}
+	}
+	return nth(0)
+}
+
+// core lets the gateway's goroutines use the router, which belongs to the loop.
+type core struct {
+	router *router.Router
+	loop   *loop
+}
+
+func (c core) Submit(swaps []protocol.Swap, reply func(int, protocol.Answer)) {
+	c.loop.do(func() { c.router.Submit(swaps, reply) })
+}
+
+func (c core) Ask(refs []protocol.Ref, reply func(int, protocol.Answer)) {
+	c.loop.do(func() { c.router.Ask(refs, reply) })
+}
+
+func (c core) Lookup(hashes []protocol.Hash, reply func(int, protocol.CoinState)) {
+	c.loop.do(func() { c.router.Lookup(hashes, reply) })
+}
+
+func (c core) Audit(reply func(audit.Result, error)) { c.loop.do(func() { c.router.Audit(reply) }) }
+
+func (c core) Stalled(swap *protocol.Swap) bool { return c.router.Stalled(swap) }
