@@ -20,6 +20,7 @@ func Root() *cobra.Command {
 	root.AddCommand(initCommand(), credentialCommand())
 	root.AddCommand(walletCommand(), mintCommand(), redeemCommand(), issuerCommand(), auditCommand())
 	root.AddCommand(statusCommand(), consoleCommand())
+	root.AddCommand(nodeCommand())
 	return root
 }
 

@@ -1,0 +1,45 @@
+package cli
+
+import (
+	"fmt"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"kestrel.example/kestrel/internal/cluster"
+	"kestrel.example/kestrel/internal/node"
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+func nodeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "node --name NODE",
+		Short: "Run one validator, coordinator replica or shard replica",
+		Long: `Run one node of a cluster until it is told to stop. On SIGTERM or Ctrl-C a
+leader first hands over to another site. Logs go to standard error as JSON.`,
+		Example: "  kestrel node --cluster cluster.toml --name shard-0-a",
+		Args:    cobra.NoArgs,
+	}
+	path := cmd.Flags().String("cluster", cluster.FileName, "the cluster file")
+	name := cmd.Flags().String("name", "", "which of the cluster file's nodes this is, like shard-0-a")
+	data := cmd.Flags().String("data", "", "a replica's data directory (default nodes/NAME/data beside the cluster file)")
+	levelName := cmd.Flags().String("log-level", "info", "debug, info, warn or error")
+	cmd.MarkFlagRequired("name")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		var level slog.Level
+		if level.UnmarshalText([]byte(*levelName)) != nil {
+			return fmt.Errorf("--log-level %q is not one of debug, info, warn and error", *levelName)
+		}
+		self, err := protocol.ParseNode(*name)
+		if err != nil {
+			return err
+		}
+		c, err := cluster.Load(*path)
+		if err != nil {
+			return err
+		}
+		log := slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level})).With(slog.Any("node", self))
+		return node.Run(cmd.Context(), node.Options{Cluster: c, Self: self, DataDir: *data, Log: log})
+	}
+	return cmd
+}
