@@ -1,0 +1,282 @@
+package client
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/api"
+)
+
+const (
+	settled     = api.Reason_REASON_SETTLED
+	stalled     = api.Reason_REASON_SHARD_STALLED
+	unavailable = api.Reason_REASON_UNAVAILABLE
+	roundTrip   = 100 * time.Millisecond
+)
+
+// A model runs a dispatcher on a simulated clock, against one validator at each of five sites.
+type model struct {
+	*dispatcher
+	clock time.Duration
+	sites []*modelSite
+	// judge says how a site answers a payment now, or 0 to keep it waiting.
+	judge   func(site string, raw []byte) api.Reason
+	results map[byte][]modelResult // by the payment's one byte
+}
+
+type modelSite struct {
+	*stream
+	silent   bool
+	received uint64
+	held     []modelCopy
+}
+
+type modelCopy struct {
+	number  uint64
+	raw     []byte
+	arrived time.Duration
+}
+
+type modelResult struct {
+	Result
+	at, wait time.Duration
+}
+
+func newModel() *model {
+	m := &model{dispatcher: newDispatcher(new(counters)), clock: time.Minute, results: make(map[byte][]modelResult)}
+	m.judge = func(string, []byte) api.Reason { return settled }
+	for _, name := range []string{"a", "b", "c", "d", "e"} {
+		s := &stream{site: name, home: name == "a", batches: make(chan [][]byte, maxQueuedBatches), hangUp: func() {}}
+		m.sites = append(m.sites, &modelSite{stream: s})
+		m.handle(m.clock, event{from: s, response: &api.SubmitStreamResponse{}})
+	}
+	return m
+}
+
+func (m *model) pay(raw []byte, deadline time.Duration) {
+	born := m.clock
+	p := &payment{raw: raw, born: born, deadline: deadline, latest: Result{Reason: unavailable}, alarmIndex: noAlarm}
+	p.done = func(r Result) { m.results[raw[0]] = append(m.results[raw[0]], modelResult{r, m.clock, m.clock - born}) }
+	m.counters.pending.Add(1)
+	m.counters.pendingBytes.Add(p.bytes())
+	m.accept([]*payment{p})
+}
+
+// run offers each of the payments so many times a second.
+func (m *model) run(d time.Duration, perSecond int, payments ...[]byte) {
+	for end := m.clock + d; m.clock < end; m.clock += batchInterval {
+		for range perSecond / int(time.Second/batchInterval) {
+			for _, raw := range payments {
+				m.pay(raw, never)
+			}
+		}
+		for _, s := range m.sites {
+			if !s.silent {
+				m.serve(s)
+			}
+		}
+		m.tick(m.clock)
+	}
+}
+
+func (m *model) serve(s *modelSite) {
+	s.heard.Store(int64(m.clock))
+	for len(s.batches) > 0 {
+		for _, raw := range <-s.batches {
+			s.held = append(s.held, modelCopy{s.received, raw, m.clock})
+			s.received++
+		}
+	}
+	response := new(api.SubmitStreamResponse)
+	s.held = slices.DeleteFunc(s.held, func(c modelCopy) bool {
+		reason := m.judge(s.site, c.raw)
+		if reason == 0 || m.clock-c.arrived < roundTrip {
+			return false
+		}
+		response.Numbers, response.Reasons = append(response.Numbers, c.number), append(response.Reasons, reason)
+		return true
+	})
+	m.handle(m.clock, event{from: s.stream, response: response})
+}
+
+// worst checks that every payment is confirmed, and returns the longest wait and the last finish of one sort.
+func (m *model) worst(t *testing.T, raw []byte) (wait, at time.Duration) {
+	t.Helper()
+	if pending, bytes := m.counters.pending.Load(), m.counters.pendingBytes.Load(); pending != 0 || bytes != 0 || len(m.alarms) != 0 {
+		t.Fatalf("%d payments, %d bytes and %d alarms are left", pending, bytes, len(m.alarms))
+	}
+	for _, r := range m.results[raw[0]] {
+		if !r.Confirmed() {
+			t.Fatalf("a payment ended as %v", r.Result)
+		}
+		wait, at = max(wait, r.wait), max(at, r.at)
+	}
+	return wait, at
+}
+
+func (m *model) copiesPerPayment() float64 {
+	payments := 0
+	for _, results := range m.results {
+		payments += len(results)
+	}
+	return float64(m.counters.copies.Load()) / float64(payments)
+}
+
+var ordinary, unlucky = []byte{0}, []byte{1}
+
+func TestHealthyTrafficStaysAtHomeAndIsSentOnce(t *testing.T) {
+	m := newModel()
+	m.run(2*time.Second, 10_000, ordinary)
+	m.run(time.Second, 0)
+	m.worst(t, ordinary)
+	if home, all := m.sites[0].received, m.counters.copies.Load(); home != 20_000 || all != 20_000 {
+		t.Errorf("home got %d of %d copies of 20000 payments", home, all)
+	}
+}
+
+func TestSilentSitesAreLeftAndReturnedTo(t *testing.T) {
+	m := newModel()
+	m.run(time.Second, 10_000, ordinary)
+	m.sites[0].silent, m.sites[1].silent = true, true
+	m.run(2*time.Second, 10_000, ordinary)
+	for _, s := range m.sites[2:] {
+		if s.received < 5000 {
+			t.Errorf("site %s took only %d of the 20000 payments that left home", s.site, s.received)
+		}
+	}
+	m.sites[0].silent, m.sites[1].silent = false, false
+	m.run(shunFor+time.Second, 10_000, ordinary)
+	m.run(time.Second, 0)
+	if wait, _ := m.worst(t, ordinary); wait > silentAfter+3*roundTrip {
+		t.Errorf("a payment waited %v", wait)
+	}
+	results := m.results[0]
+	if len(results) != 70_000 || results[len(results)-1].Site != "a" {
+		t.Errorf("got %d results of 70000, the last from site %s", len(results), results[len(results)-1].Site)
+	}
+}
+
+func TestWaitingForAFailoverDoesNotDoubleTheWork(t *testing.T) {
+	m := newModel()
+	recovered := m.clock + 1500*time.Millisecond
+	m.judge = func(string, []byte) api.Reason {
+		if m.clock < recovered {
+			return 0
+		}
+		return settled
+	}
+	m.run(2*time.Second, 20_000, ordinary)
+	m.run(time.Second, 0)
+	m.worst(t, ordinary)
+	t.Logf("%.3f copies a payment", m.copiesPerPayment())
+	if copies := m.copiesPerPayment(); copies > 1.02 {
+		t.Errorf("sent %.2f copies of each payment", copies)
+	}
+}
+
+func TestLiveValidatorThatIsCutOffIsLeft(t *testing.T) {
+	m := newModel()
+	recovered := m.clock + time.Second
+	m.judge = func(site string, _ []byte) api.Reason {
+		if site == "a" || m.clock < recovered {
+			return 0
+		}
+		return settled
+	}
+	m.run(8*time.Second, 5000, ordinary)
+	m.run(2*time.Second, 0)
+	wait, _ := m.worst(t, ordinary)
+	t.Logf("longest wait %v", wait)
+	if wait > 1500*time.Millisecond {
+		t.Errorf("a payment waited %v", wait)
+	}
+}
+
+// stall refuses the unlucky payments for a time, and returns when it ends.
+func (m *model) stall(d time.Duration) time.Duration {
+	end := m.clock + d
+	m.judge = func(_ string, raw []byte) api.Reason {
+		if raw[0] == unlucky[0] && m.clock < end {
+			return stalled
+		}
+		return settled
+	}
+	return end
+}
+
+func TestBriefRefusalsCostLittleMoreThanTheirLength(t *testing.T) {
+	m := newModel()
+	m.stall(1100 * time.Millisecond)
+	m.run(2*time.Second, 20_000, unlucky)
+	m.run(time.Second, 0)
+	wait, _ := m.worst(t, unlucky)
+	t.Logf("longest wait %v, %.2f copies a payment", wait, m.copiesPerPayment())
+	if wait > 1800*time.Millisecond {
+		t.Errorf("a payment waited %v", wait)
+	}
+}
+
+func TestLongOutageIsNoStormAndDrainsInTime(t *testing.T) {
+	const perSecond = 2000
+	m := newModel()
+	end := m.stall(20 * time.Second)
+	var busiest uint64
+	for range 30 {
+		before := m.counters.copies.Load()
+		m.run(time.Second, perSecond, ordinary, unlucky)
+		busiest = max(busiest, m.counters.copies.Load()-before)
+	}
+	m.run(time.Second, 0)
+	wait, _ := m.worst(t, ordinary)
+	var drained time.Duration
+	for _, r := range m.results[unlucky[0]] {
+		if r.at-r.wait < end {
+			drained = max(drained, r.at-end)
+		}
+	}
+	t.Logf("busiest second: %d copies for %d offered; drained in %v", busiest, 2*perSecond, drained)
+	if busiest > 4*2*perSecond || drained > 7*time.Second || wait > roundTrip+2*batchInterval {
+		t.Errorf("the busiest second had %d copies, the backlog took %v to drain, and other payments waited %v", busiest, drained, wait)
+	}
+}
+
+func TestDeadlineEndsAPaymentWhereverItIs(t *testing.T) {
+	for name, test := range map[string]struct {
+		answer, want api.Reason
+		silent       bool
+	}{
+		"in flight":   {want: unavailable},
+		"backing off": {answer: stalled, want: stalled},
+		"never sent":  {silent: true, want: unavailable},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newModel()
+			m.judge = func(string, []byte) api.Reason { return test.answer }
+			for _, s := range m.sites {
+				s.silent = test.silent
+			}
+			m.pay(ordinary, m.clock+time.Second)
+			m.run(1100*time.Millisecond, 0)
+			copies := m.counters.copies.Load()
+			m.judge = func(string, []byte) api.Reason { return settled }
+			m.run(2*time.Second, 0)
+			if got := m.results[0]; len(got) != 1 || got[0].Reason != test.want || got[0].wait != time.Second {
+				t.Errorf("got %+v, want %v after a second", got, test.want)
+			}
+			if m.counters.copies.Load() != copies {
+				t.Error("the payment was sent after its deadline")
+			}
+		})
+	}
+}
+
+func TestTooOldToSayIsNotRetried(t *testing.T) {
+	m := newModel()
+	m.judge = func(string, []byte) api.Reason { return api.Reason_REASON_TOO_OLD_TO_SAY }
+	m.pay(ordinary, never)
+	m.run(time.Second, 0)
+	if got := m.results[0]; len(got) != 1 || got[0].Final() || m.counters.copies.Load() != 1 {
+		t.Errorf("got %+v after %d copies", got, m.counters.copies.Load())
+	}
+}

@@ -1,0 +1,135 @@
+package client_test
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"kestrel.example/kestrel/api"
+	"kestrel.example/kestrel/api/apiconnect"
+	"kestrel.example/kestrel/client"
+	"kestrel.example/kestrel/money"
+)
+
+var network = money.Network{7}
+
+// A fakeSite is a validator on a real socket. It confirms every payment, unless told otherwise.
+type fakeSite struct {
+	apiconnect.UnimplementedProviderServiceHandler
+	server   *httptest.Server
+	version  atomic.Uint32
+	reason   atomic.Int32
+	vanished atomic.Bool // its packets are dropped, with no reset
+}
+
+type fakeCluster []*fakeSite
+
+func startFakeCluster() (fakeCluster, client.Config) {
+	var sites fakeCluster
+	config := client.Config{Network: network}
+	byAddress := make(map[string]*fakeSite)
+	for _, name := range []string{"a", "b", "c", "d", "e"} {
+		site := new(fakeSite)
+		site.version.Store(money.Version)
+		site.reason.Store(int32(api.Reason_REASON_SETTLED))
+		_, handler := apiconnect.NewProviderServiceHandler(site)
+		site.server = httptest.NewUnstartedServer(handler)
+		site.server.EnableHTTP2 = true
+		site.server.Config.ErrorLog = slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)
+		site.server.StartTLS()
+		address := site.server.Listener.Addr().String()
+		sites, byAddress[address] = append(sites, site), site
+		config.Sites = append(config.Sites, client.Site{Name: name, Validators: []string{address}})
+	}
+	config.TLS = sites[0].server.Client().Transport.(*http.Transport).TLSClientConfig
+	config.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return lossyConn{conn, &byAddress[address].vanished}, nil
+	}
+	return sites, config
+}
+
+func (c fakeCluster) stop() {
+	for _, site := range c {
+		site.server.CloseClientConnections()
+		site.server.Close()
+	}
+}
+
+type lossyConn struct {
+	net.Conn
+	vanished *atomic.Bool
+}
+
+func (c lossyConn) Read(b []byte) (int, error) {
+	for {
+		if n, err := c.Conn.Read(b); err != nil || !c.vanished.Load() {
+			return n, err
+		}
+	}
+}
+
+func (c lossyConn) Write(b []byte) (int, error) {
+	if c.vanished.Load() {
+		return len(b), nil
+	}
+	return c.Conn.Write(b)
+}
+
+func (s *fakeSite) Info(context.Context, *connect.Request[api.InfoRequest]) (*connect.Response[api.InfoResponse], error) {
+	return connect.NewResponse(&api.InfoResponse{
+		Network:                network.String(),
+		ProtocolVersion:        s.version.Load(),
+		Issuer:                 money.PublicKey{1}.Owner().String(),
+		AdmissionWindowSeconds: 300,
+		ServerTime:             time.Now().Add(time.Hour).Unix(),
+	}), nil
+}
+
+// Coins finds unspent the coins of even value.
+func (s *fakeSite) Coins(_ context.Context, r *connect.Request[api.CoinsRequest]) (*connect.Response[api.CoinsResponse], error) {
+	response := new(api.CoinsResponse)
+	for _, coin := range r.Msg.Coins {
+		response.States = append(response.States, api.CoinState_COIN_STATE_UNSPENT+api.CoinState(coin.Value%2))
+	}
+	return connect.NewResponse(response), nil
+}
+
+func (s *fakeSite) SubmitStream(ctx context.Context, call *connect.BidiStream[api.SubmitStreamRequest, api.SubmitStreamResponse]) error {
+	batchSizes := make(chan int, 1)
+	batchSizes <- 0
+	go func() {
+		for request, err := call.Receive(); err == nil; request, err = call.Receive() {
+			select {
+			case batchSizes <- len(request.Payments):
+			case <-ctx.Done():
+			}
+		}
+	}()
+	for next := uint64(0); ; {
+		response := new(api.SubmitStreamResponse)
+		select {
+		case size := <-batchSizes:
+			for range size {
+				response.Numbers = append(response.Numbers, next)
+				response.Reasons = append(response.Reasons, api.Reason(s.reason.Load()))
+				next++
+			}
+		case <-time.After(api.HeartbeatInterval):
+		case <-ctx.Done():
+			return nil
+		}
+		if err := call.Send(response); err != nil {
+			return err
+		}
+	}
+}
