@@ -45,8 +45,15 @@ type Plan struct {
 // Value returns the worth of all the coins.
 func (p Plan) Value() uint64 { return uint64(p.Coins) * MeanValue }
 
-// Save writes the plan into a cluster's directory.
-func (p Plan) Save(dir string) error {
+// Check refuses a size that cannot be funded.
+func (p Plan) Check() error {
+	if p.Coins < MinCoins || p.Coins > MaxCoins {
+		return fmt.Errorf("cannot fund %d coins: choose from %d to %d", p.Coins, MinCoins, MaxCoins)
+	}
+	return nil
+}
+
+func (p Plan) save(dir string) error {
 	text, err := json.Marshal(p)
 	if err != nil {
 		return err
@@ -86,8 +93,8 @@ type Holder struct {
 
 // NewPopulation derives a plan's population.
 func NewPopulation(plan Plan) (*Population, error) {
-	if plan.Coins < MinCoins || plan.Coins > MaxCoins {
-		return nil, fmt.Errorf("cannot fund %d coins: choose from %d to %d", plan.Coins, MinCoins, MaxCoins)
+	if err := plan.Check(); err != nil {
+		return nil, err
 	}
 	salt := sha256.Sum256(fmt.Appendf(nil, "kestrel/lab/population/%d", plan.Seed))
 	wallets := int(plan.Coins / coinsForEachWallet)

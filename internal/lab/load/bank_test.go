@@ -150,13 +150,10 @@ func (b *bank) audit(context.Context) (*api.Audit, error) {
 
 func (b *bank) Sign(p *money.Payment) { p.Sign(b.issuer) }
 
-func (b *bank) Mint(_ context.Context, outputs []money.Output) (money.ID, client.Result, error) {
+func (b *bank) Mint(_ context.Context, to money.Owner, amount uint64) (money.ID, client.Result, error) {
 	p := &money.Payment{
-		Network: testNetwork, Kind: money.Mint,
-		Inputs: []money.Coin{b.authority}, Outputs: append([]money.Output{b.authority.Output}, outputs...),
-	}
-	for _, o := range outputs {
-		p.Amount += o.Value
+		Network: testNetwork, Kind: money.Mint, Amount: amount,
+		Inputs: []money.Coin{b.authority}, Outputs: []money.Output{b.authority.Output, {Owner: to, Value: amount}},
 	}
 	id := p.Sign(b.issuer)
 	b.authority = p.Coin(id, 0)

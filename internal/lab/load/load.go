@@ -49,9 +49,9 @@ func send(provider Provider, payment []byte, deadline time.Time, done func(clien
 
 // An Issuer mints and redeems.
 type Issuer interface {
-	// Mint submits a mint of some outputs, which follow the authority coin.
+	// Mint submits a mint of one coin, which follows the authority coin.
 	// After an error it may or may not have settled.
-	Mint(ctx context.Context, outputs []money.Output) (money.ID, client.Result, error)
+	Mint(ctx context.Context, to money.Owner, amount uint64) (money.ID, client.Result, error)
 	// Sign adds the issuer's signatures to a redemption.
 	Sign(*money.Payment)
 }

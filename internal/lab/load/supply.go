@@ -185,36 +185,43 @@ func (g *Generator) freeDeeds(ctx context.Context) ([]deed, error) {
 	return free, err
 }
 
-// mintSupply mints large coins, and splits each among many wallets.
+// mintSupply mints a coin, splits it into large ones, and each of those among many wallets.
 func (g *Generator) mintSupply(ctx context.Context, purses int) error {
 	fmt.Fprintf(g.Progress, "minting %d coins to spend\n", purses)
 	bank, signer := &g.merchants[0], g.population.NewSigner()
 	large := output(bank, mintedFanOut*fund.MeanValue)
-	for purses > 0 {
-		count := min((purses-1)/mintedFanOut+1, mintedFanOut)
-		minting, cancel := context.WithTimeout(ctx, setupPatience)
-		mint, result, err := g.target.Issuer.Mint(minting, slices.Repeat([]money.Output{large}, count))
-		cancel()
+	for ; purses > 0; purses -= mintedFanOut * mintedFanOut {
+		shares := make([]*money.Payment, min((purses-1)/mintedFanOut+1, mintedFanOut))
+		minted, err := g.mintCoin(ctx, output(bank, large.Value*uint64(len(shares))))
 		if err != nil {
 			return err
 		}
-		if !result.Confirmed() {
-			return fmt.Errorf("a mint was %s: see that the issuer's wallet holds the latest authority coin", result)
+		split := g.transfer(signer, bank, minted, slices.Repeat([]money.Output{large}, len(shares)))
+		id := split.ID()
+		for i := range shares {
+			shares[i] = g.shareOut(signer, bank, split.Coin(id, i))
 		}
-		splits := make([]*money.Payment, count)
-		for i := range splits {
-			splits[i] = g.shareOut(signer, bank, money.Coin{Payment: mint, Index: uint16(1 + i), Output: large})
+		for _, step := range [][]*money.Payment{{split}, shares} {
+			answers, err := g.settleAll(ctx, step)
+			if err != nil {
+				return err
+			}
+			if slices.Contains(answers, api.Reason_REASON_INPUT_ABSENT) {
+				return fmt.Errorf("money from the confirmed mint %s does not exist", minted.Payment)
+			}
 		}
-		answers, err := g.settleAll(ctx, splits)
-		if err != nil {
-			return err
-		}
-		if slices.Contains(answers, api.Reason_REASON_INPUT_ABSENT) {
-			return fmt.Errorf("a coin of the confirmed mint %s does not exist", mint)
-		}
-		purses -= count * mintedFanOut
 	}
 	return nil
+}
+
+func (g *Generator) mintCoin(ctx context.Context, out money.Output) (money.Coin, error) {
+	ctx, cancel := context.WithTimeout(ctx, setupPatience)
+	defer cancel()
+	id, result, err := g.target.Issuer.Mint(ctx, out.Owner, out.Value)
+	if err == nil && !result.Confirmed() {
+		err = fmt.Errorf("a mint was %s: see that nobody else is minting", result)
+	}
+	return money.Coin{Payment: id, Index: 1, Output: out}, err
 }
 
 // shareOut splits a coin among wallets, and adds their purses to the supply.

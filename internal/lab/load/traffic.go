@@ -158,7 +158,7 @@ func (l *lane) mint() {
 	go func() {
 		ctx, cancel := context.WithDeadline(context.Background(), l.deadline(o))
 		defer cancel()
-		id, result, err := l.target.Issuer.Mint(ctx, []money.Output{output(&payee.to, payee.value)})
+		id, result, err := l.target.Issuer.Mint(ctx, payee.to.Key.Owner(), payee.value)
 		if err != nil {
 			result.Reason = api.Reason_REASON_UNAVAILABLE
 		}

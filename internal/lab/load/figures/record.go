@@ -41,11 +41,11 @@ type Record struct {
 	Rivals   Waits `json:"rivals"`   // winners and losers
 	Side     Side  `json:"side"`
 
-	Audits       []Audit     `json:"audits,omitempty"`
-	Marks        []Mark      `json:"marks,omitempty"`
-	GeneratorCPU float64     `json:"generator_cpu_seconds"`
-	Servers      *Servers    `json:"servers,omitempty"`
-	Resources    []Resources `json:"resources,omitempty"`
+	Audits       []Audit  `json:"audits,omitempty"`
+	Marks        []Mark   `json:"marks,omitempty"`
+	GeneratorCPU float64  `json:"generator_cpu_seconds"`
+	Servers      *Servers `json:"servers,omitempty"`
+	Resources    []Row    `json:"resources,omitempty"` // of a local cluster, by second
 }
 
 // A Phase is a stretch of one workload at one rate.
@@ -110,10 +110,6 @@ type Servers struct {
 	ShardBytesPerCoin float64            `json:"shard_bytes_per_coin"`
 }
 
-// Resources is one second's memory and disk, summed by role, in columns such as
-// "shard_memory_mb".
-type Resources map[string]float64
-
 // Part returns the series with a name.
 func (r *Record) Part(name string) *Series {
 	if r.Parts[name] == nil {
@@ -139,9 +135,12 @@ func (r *Record) NoteWrong(format string, args ...any) {
 }
 
 // Seconds returns the length of the load.
-func (r *Record) Seconds() int {
+func (r *Record) Seconds() int { return Seconds(r.Phases) }
+
+// Seconds returns the length of some phases together.
+func Seconds(phases []Phase) int {
 	seconds := 0
-	for _, phase := range r.Phases {
+	for _, phase := range phases {
 		seconds += phase.Seconds
 	}
 	return seconds

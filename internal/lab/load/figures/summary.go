@@ -1,6 +1,9 @@
 package figures
 
-import "slices"
+import (
+	"maps"
+	"slices"
+)
 
 // A Summary is the result of a run. Scripts depend on its JSON names.
 type Summary struct {
@@ -55,7 +58,7 @@ type ServerCost struct {
 
 // Generator shows whether the figures describe the cluster or the generator.
 type Generator struct {
-	Cores     float64 `json:"cores"`
+	Cores     float64 `json:"cores"` // with --local, the link shaper's too
 	LateP99MS float64 `json:"late_p99_ms"`
 	LateMaxMS float64 `json:"late_max_ms"`
 	Unsent    int64   `json:"unsent"`
@@ -161,9 +164,7 @@ func (r *Record) Rows() []Row {
 			row.describe(name+"_", at((*[]Waits)(series), second))
 		}
 		if second < len(r.Resources) {
-			for column, value := range r.Resources[second] {
-				row[column] = value
-			}
+			maps.Copy(row, r.Resources[second])
 		}
 		rows[second] = row
 	}

@@ -5,6 +5,7 @@ package plot
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"html"
 	"math"
@@ -53,7 +54,7 @@ func (c Chart) SVG() ([]byte, error) {
 	p.printf(`<rect width="%d" height="%d" fill="#fff"/>`, width, height)
 	p.text(left, 24, `font-size="16" font-weight="bold"`, c.Title)
 	p.drawAxes(c.XLabel, c.YLabel)
-	for i, mark := range c.Marks {
+	for i, mark := range slices.SortedFunc(slices.Values(c.Marks), bySecond) {
 		x := p.x.place(mark.Second)
 		p.line(x, top, x, bottom, `stroke="#666" stroke-dasharray="4 4"`)
 		p.text(x+5, float64(top+14+i%3*16), `fill="#444"`, mark.Label)
@@ -69,6 +70,8 @@ func (c Chart) SVG() ([]byte, error) {
 	p.printf(`</svg>`)
 	return p.Bytes(), nil
 }
+
+func bySecond(a, b figures.Mark) int { return cmp.Compare(a.Second, b.Second) }
 
 // largest leaves out the waits of unanswered payments, which no axis can hold.
 func (c Chart) largest(columns ...string) float64 {

@@ -1,0 +1,171 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"kestrel.example/kestrel/internal/cluster"
+	"kestrel.example/kestrel/internal/lab/load/bench"
+	"kestrel.example/kestrel/internal/lab/load/figures"
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+// benchFlags are the flags of `kestrel-lab bench`.
+type benchFlags struct {
+	options bench.Options
+	local   bench.Local
+
+	isLocal, follow, json bool
+	clusterFile, out      string
+	workload              string
+	rate                  int
+	duration              time.Duration
+	then, sites           []string
+	startAt               int64
+}
+
+func benchCommand() *cobra.Command {
+	var f benchFlags
+	cmd := &cobra.Command{
+		Use:   "bench",
+		Short: "Offer payments at a set rate, check every answer, and report the waits",
+		Long: `Offer payments at a set rate, check every answer, and report the waits.
+
+A wait runs from when the payment was due. One that is never answered waits for ever,
+which is printed as 1000000000 ms. The exit code is 0 unless an answer was wrong or
+the run could not be made.
+
+To load a cluster from several machines, give every generator its own --site and
+--out and the same --start-at, give all but one --follow, and then run "merge".
+Generators claim their coins from the cluster, so they never collide.`,
+		Example: `  kestrel-lab bench --local --wan reference --workload retail --rate 20000 --duration 20s --json
+  kestrel-lab bench --cluster cluster.toml --rate 100000 --duration 10m --then payday:170000:5m --out run.json`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return f.run(cmd) },
+	}
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	flags.BoolVar(&f.isLocal, "local", false, "start a cluster on this machine, and remove it afterwards")
+	flags.StringVar(&f.clusterFile, "cluster", "", "load the running cluster of this file")
+	cmd.MarkFlagsOneRequired("local", "cluster")
+	cmd.MarkFlagsMutuallyExclusive("local", "cluster")
+	f.addLoadFlags(flags)
+	addFlagsNotWith(cmd, "cluster", f.localFlags())
+	addFlagsNotWith(cmd, "local", f.clusterFlags())
+	return cmd
+}
+
+func addFlagsNotWith(cmd *cobra.Command, other string, flags *pflag.FlagSet) {
+	cmd.Flags().AddFlagSet(flags)
+	flags.VisitAll(func(flag *pflag.Flag) { cmd.MarkFlagsMutuallyExclusive(other, flag.Name) })
+}
+
+func (f *benchFlags) addLoadFlags(flags *pflag.FlagSet) {
+	o := &f.options
+	flags.StringVar(&f.workload, "workload", "retail", "retail, payday, conflict or pairs")
+	flags.IntVar(&f.rate, "rate", 1000, "payments a second")
+	flags.DurationVar(&f.duration, "duration", 10*time.Second, "how long to offer them, in whole seconds")
+	flags.StringArrayVar(&f.then, "then", nil, "a further phase, as WORKLOAD:RATE:DURATION")
+	flags.Uint64Var(&o.Seed, "seed", 0, "of the traffic (default fresh)")
+	flags.BoolVar(&f.json, "json", false, "end standard output with one line of JSON")
+	flags.StringVar(&f.out, "out", "", "save the whole record to this file, for merge and plot")
+	flags.StringSliceVar(&f.sites, "site", []string{"a", "b", "c", "d", "e"}, "the sites at which the providers are")
+	flags.DurationVar(&o.Patience, "patience", 45*time.Second, "give a payment up this long after it was due")
+	flags.IntVar(&o.MaxInFlight, "max-in-flight", 3_000_000, "payments that come due beyond this many go unanswered")
+	flags.DurationVar(&o.AuditEvery, "audit-every", 0, "also audit under load, with this pause between audits")
+	flags.StringVar((*string)(&o.Side), "side", "", "side traffic: resubmit, status or bad-signature")
+	flags.IntVar(&o.SideRate, "side-rate", 0, "side requests a second")
+	flags.IntVar(&o.SplitShard, "split-shard", -1, "split the figures by whether a payment touches this shard")
+}
+
+func (f *benchFlags) clusterFlags() *pflag.FlagSet {
+	flags := pflag.NewFlagSet("", pflag.ContinueOnError)
+	flags.Int64Var(&f.startAt, "start-at", 0, "--cluster: when the first payment is due, in Unix seconds")
+	flags.BoolVar(&f.follow, "follow", false, "--cluster: leave minting, redeeming and auditing to another generator")
+	flags.Float64Var(&f.options.Share, "share", 1.0/32, "--cluster: the part of the unclaimed genesis coins to use up")
+	flags.StringVar(&f.options.SideCredential, "side-credential", "", "--cluster: another provider's credential, for side traffic")
+	return flags
+}
+
+func (f *benchFlags) localFlags() *pflag.FlagSet {
+	flags, l := pflag.NewFlagSet("", pflag.ContinueOnError), &f.local
+	flags.StringVar(&l.WAN, "wan", "reference", "--local: the network between sites: reference, lossy or none")
+	flags.Int64Var(&l.Coins, "coins", 0, "--local: coins to start with (default to suit the rate)")
+	flags.IntVar(&l.Layout.Validators, "validators", 0, "--local: validators at each site (default to suit the rate)")
+	flags.IntVar(&l.Layout.Coordinators, "coordinators", 0, "--local: coordinator groups (default to suit the rate)")
+	flags.IntVar(&l.Layout.Shards, "shards", 0, "--local: shard groups (default to suit the rate)")
+	flags.IntVar(&l.LoseSites, "lose-sites", 0, "--local: halfway through, lose this many sites, those with most leaders")
+	flags.StringVar((*string)(&l.Leaders), "leaders", string(cluster.Gathered), "--local: gathered or spread")
+	flags.StringVar(&l.Dir, "dir", "", "--local: put the cluster in this new directory, and keep it")
+	return flags
+}
+
+func (f *benchFlags) run(cmd *cobra.Command) error {
+	f.options.Progress, f.options.Leads = cmd.ErrOrStderr(), !f.follow
+	if !cmd.Flags().Changed("seed") {
+		f.options.Seed = uint64(rand.Uint32())
+	}
+	if err := f.complete(); err != nil {
+		return err
+	}
+	record, err := f.measure(cmd.Context())
+	if record == nil {
+		return err
+	}
+	if f.out != "" {
+		err = errors.Join(err, record.Save(f.out))
+	}
+	return errors.Join(err, printSummary(cmd.OutOrStdout(), record, f.json))
+}
+
+func (f *benchFlags) measure(ctx context.Context) (*figures.Record, error) {
+	if f.isLocal {
+		return f.local.Run(ctx, f.options)
+	}
+	c, err := cluster.Load(f.clusterFile)
+	if err != nil {
+		return nil, err
+	}
+	return bench.Run(ctx, c, f.options)
+}
+
+// complete adds to the options what the flags could not set directly.
+func (f *benchFlags) complete() error {
+	for _, text := range append([]string{fmt.Sprintf("%s:%d:%s", f.workload, f.rate, f.duration)}, f.then...) {
+		phase, err := parsePhase(text)
+		if err != nil {
+			return err
+		}
+		f.options.Phases = append(f.options.Phases, phase)
+	}
+	for _, name := range f.sites {
+		site, err := protocol.ParseSite(name)
+		if err != nil {
+			return err
+		}
+		f.options.Sites = append(f.options.Sites, site)
+	}
+	if f.startAt != 0 {
+		f.options.StartAt = time.Unix(f.startAt, 0)
+	}
+	return f.options.Check()
+}
+
+func parsePhase(text string) (figures.Phase, error) {
+	if parts := strings.Split(text, ":"); len(parts) == 3 {
+		rate, rateErr := strconv.Atoi(parts[1])
+		duration, durationErr := time.ParseDuration(parts[2])
+		if rateErr == nil && durationErr == nil && duration%time.Second == 0 {
+			return figures.Phase{Workload: parts[0], Rate: rate, Seconds: int(duration / time.Second)}, nil
+		}
+	}
+	return figures.Phase{}, fmt.Errorf("%q is not a phase: give a workload, a rate and whole seconds, like payday:170000:5m", text)
+}

@@ -1,0 +1,78 @@
+package main
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"kestrel.example/kestrel/internal/cli"
+	"kestrel.example/kestrel/internal/cluster"
+	"kestrel.example/kestrel/internal/lab/fund"
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+// initCommand is the product's own, with a funded start added after it.
+func initCommand() *cobra.Command {
+	cmd, _, _ := cli.Root().Find([]string{"init"})
+	cmd.Short = "Make a trial cluster whose genesis declares a population's coins"
+	cmd.Long = `As "kestrel init", but genesis declares a population's coins as minted. Anyone can
+derive their keys. Copy the directory to every host, and run "kestrel-lab fund" there
+before starting its nodes.`
+	cmd.Example = "  kestrel-lab init --dir cluster --coins 800000000 --site a=a1,a2 --site b=b1,b2 ..."
+
+	var plan fund.Plan
+	flags := cmd.Flags()
+	flags.Int64Var(&plan.Coins, "coins", 800_000_000, "coins to start with")
+	flags.Uint64Var(&plan.Seed, "seed", 1, "from which the coins and their owners are derived")
+	cmd.PreRunE = func(*cobra.Command, []string) error {
+		if err := plan.Check(); err != nil || flags.Changed("issuer-key") || flags.Changed("trial-issuer-keys") {
+			return err
+		}
+		return flags.Set("trial-issuer-keys", fmt.Sprint(cluster.DefaultTrialIssuerKeys))
+	}
+	cmd.PostRunE = func(cmd *cobra.Command, _ []string) error {
+		c, err := cluster.Load(filepath.Join(flags.Lookup("dir").Value.String(), cluster.FileName))
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "\nBefore the last step, on each host: kestrel-lab fund --cluster %s --host HOST\n", cluster.FileName)
+		return fund.Declare(c, plan)
+	}
+	return cmd
+}
+
+func fundCommand() *cobra.Command {
+	var file, host string
+	var names []string
+	cmd := &cobra.Command{
+		Use:   "fund",
+		Short: "Write the coins that \"kestrel-lab init\" declared into this host's shard replicas",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			c, err := cluster.Load(file)
+			if err != nil {
+				return err
+			}
+			chosen := slices.DeleteFunc(c.AllNodes(), func(n protocol.Node) bool {
+				return c.Nodes[n].Host != host && !slices.Contains(names, n.String())
+			})
+			if len(chosen) < max(len(names), 1) {
+				return fmt.Errorf("%s has no such host or node: use the names that are written there", file)
+			}
+			replicas := slices.DeleteFunc(chosen, func(n protocol.Node) bool { return n.Role != protocol.Shard })
+			if len(replicas) == 0 {
+				_, err := fmt.Fprintln(cmd.ErrOrStderr(), "no shard replica to fund here")
+				return err
+			}
+			return fund.Write(cmd.Context(), c, replicas, cmd.ErrOrStderr())
+		},
+	}
+	cmd.Flags().StringVar(&file, "cluster", "", "the cluster file")
+	cmd.Flags().StringVar(&host, "host", "", "fund the shard replicas of this host, as the cluster file names it")
+	cmd.Flags().StringSliceVar(&names, "node", nil, "fund these shard replicas")
+	cmd.MarkFlagsOneRequired("cluster")
+	cmd.MarkFlagsOneRequired("host", "node")
+	return cmd
+}

@@ -1,0 +1,154 @@
+// Package bench runs the load generator against a real cluster: one that is
+// already up, or one that it starts on this machine and measures from outside.
+//
+// Load enters only through the public API and the real client. Nothing here
+// changes how a node behaves.
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"kestrel.example/kestrel/client"
+	"kestrel.example/kestrel/internal/cluster"
+	"kestrel.example/kestrel/internal/lab/fund"
+	"kestrel.example/kestrel/internal/lab/load"
+	"kestrel.example/kestrel/internal/lab/load/figures"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/money"
+)
+
+const (
+	dialPatience = 30 * time.Second
+	// leadTime is the pause between the end of preparation and the first payment.
+	leadTime = 100 * time.Millisecond
+)
+
+// Options describe a run.
+type Options struct {
+	load.Config
+	// StartAt, if set, is when the first payment is due.
+	StartAt time.Time
+	// Leads is set for one of a run's generators, which mints, redeems and audits.
+	Leads bool
+	// SideCredential is the provider credential of side traffic, if not the usual one.
+	SideCredential string
+	// SplitShard, unless negative, splits the figures by whether a payment touches it.
+	SplitShard int
+}
+
+// Run loads a cluster that is up. If only the checks after the load fail, it
+// returns the record as well as the error.
+func Run(ctx context.Context, c *cluster.Cluster, options Options) (*figures.Record, error) {
+	r := &run{Options: options, cluster: c}
+	defer r.close()
+	if err := r.prepare(ctx, false); err != nil {
+		return nil, err
+	}
+	if err := r.generator.Drive(ctx, r.StartAt); err != nil {
+		return nil, err
+	}
+	return r.generator.Finish(ctx)
+}
+
+type run struct {
+	Options
+	cluster   *cluster.Cluster
+	clients   []*client.Client
+	generator *load.Generator
+}
+
+func (r *run) prepare(ctx context.Context, private bool) error {
+	target, err := r.target(ctx)
+	if err != nil {
+		return err
+	}
+	target.Private = private
+	if r.SplitShard >= 0 {
+		if r.NewSplitter, err = byShard(r.cluster, r.SplitShard); err != nil {
+			return err
+		}
+	}
+	r.generator, err = load.Prepare(ctx, target, r.Config)
+	if r.StartAt.IsZero() {
+		r.StartAt = time.Now().Add(leadTime)
+	}
+	return err
+}
+
+func (r *run) target(ctx context.Context) (load.Target, error) {
+	target := load.Target{Network: money.Network(r.cluster.Genesis.Network)}
+	target.Connect = func(site protocol.Site, side bool) (load.Provider, error) {
+		if side {
+			return r.connect(ctx, protocol.Provider, r.SideCredential, site)
+		}
+		return r.connect(ctx, protocol.Provider, "", site)
+	}
+	if plan, err := fund.ReadPlan(r.cluster.Dir()); err == nil {
+		target.Funding = &plan
+	} else if !errors.Is(err, os.ErrNotExist) {
+		return target, err
+	}
+	if !r.Leads {
+		return target, nil
+	}
+	auditor, err := r.connect(ctx, protocol.Auditor, "", r.Sites[0])
+	if err != nil {
+		return target, err
+	}
+	target.Audit = auditor.Audit
+	keys, err := r.cluster.TrialIssuerKeys()
+	if err != nil {
+		fmt.Fprintf(r.Progress, "minting and redeeming nothing, for want of the issuer's keys: %v\n", err)
+		return target, nil
+	}
+	provider, err := r.connect(ctx, protocol.Provider, "", r.Sites[0])
+	target.Issuer = &issuer{r.cluster.IssuerWalletPath(), keys[:r.cluster.Genesis.IssuerThreshold], provider}
+	return target, err
+}
+
+func (r *run) connect(ctx context.Context, role protocol.Role, credential string, site protocol.Site) (*client.Client, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialPatience)
+	defer cancel()
+	c, err := r.cluster.Connect(ctx, role, credential, site)
+	if err == nil {
+		r.clients = append(r.clients, c)
+	}
+	return c, err
+}
+
+func (r *run) close() {
+	for _, c := range r.clients {
+		c.Close()
+	}
+}
+
+// byShard tells the payments that touch a shard from those that don't.
+func byShard(c *cluster.Cluster, shard int) (func() func(*money.Payment) string, error) {
+	layout := c.Layout()
+	if shard >= layout.Shards {
+		return nil, fmt.Errorf("there is no shard %d: choose one below %d", shard, layout.Shards)
+	}
+	keys, err := fund.CoinKeys(c)
+	return func() func(*money.Payment) string {
+		hasher := keys.NewHasher()
+		onShard := func(coin money.Coin) bool {
+			hash, err := hasher.Hash(&coin)
+			return err == nil && int(layout.ShardOf(&hash)) == shard
+		}
+		return func(p *money.Payment) string {
+			touches, id := slices.ContainsFunc(p.Inputs, onShard), p.ID()
+			for i := range p.Outputs {
+				touches = touches || onShard(p.Coin(id, i))
+			}
+			if touches {
+				return "on_shard"
+			}
+			return "off_shard"
+		}
+	}, err
+}

@@ -1,0 +1,50 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"os"
+
+	"kestrel.example/kestrel/client"
+	"kestrel.example/kestrel/money"
+	"kestrel.example/kestrel/wallet"
+)
+
+// An issuer mints through the issuer's own wallet, so that the authority coin is
+// never lost, and is where the next run or `kestrel mint` will look for it.
+type issuer struct {
+	walletPath string
+	keys       []money.PrivateKey
+	client     *client.Client
+}
+
+func (i *issuer) Sign(p *money.Payment) { p.Sign(i.keys...) }
+
+func (i *issuer) Mint(ctx context.Context, to money.Owner, amount uint64) (money.ID, client.Result, error) {
+	w, err := wallet.Open(i.walletPath)
+	if errors.Is(err, os.ErrNotExist) {
+		w, err = wallet.Create(i.walletPath, i.client.Info().Network, i.client.Info().Issuer)
+	}
+	if err != nil {
+		return money.ID{}, client.Result{}, err
+	}
+	defer w.Close()
+	mint, err := i.mint(ctx, w, to, amount)
+	return mint.ID(), mint.Result, err
+}
+
+func (i *issuer) mint(ctx context.Context, w *wallet.Wallet, to money.Owner, amount uint64) (wallet.Payment, error) {
+	if err := w.Resume(ctx, i.client); err != nil {
+		return wallet.Payment{}, err
+	}
+	order, err := w.PrepareMint(ctx, i.client, to, amount, 0)
+	if err != nil {
+		return wallet.Payment{}, err
+	}
+	for _, key := range i.keys {
+		if err := order.Sign(key); err != nil {
+			return wallet.Payment{}, err
+		}
+	}
+	return w.Submit(ctx, i.client, order)
+}

@@ -1,0 +1,166 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"kestrel.example/kestrel/internal/cluster"
+	"kestrel.example/kestrel/internal/lab/fund"
+	"kestrel.example/kestrel/internal/lab/load/figures"
+	"kestrel.example/kestrel/internal/lab/local"
+	"kestrel.example/kestrel/internal/lab/wan"
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+// The sizes that suit a rate. Every group costs CPU even when idle, so there are
+// no more than leave each node's one goroutine some slack.
+const (
+	coordinatorRate = 90_000 // payments a second
+	shardRate       = 45_000
+	leastShards     = 2 // or no payment would cross shards
+	coinSeconds     = 30
+	partCoins       = 100_000
+	leastPartBits   = 4
+
+	startPatience = 3 * time.Minute
+)
+
+// Local describes a cluster on this machine. Sizes that are zero are chosen to suit the rate.
+type Local struct {
+	WAN     string
+	Coins   int64
+	Layout  protocol.Layout
+	Leaders cluster.Placement
+	// LoseSites is how many sites vanish halfway through, without a word to their peers.
+	LoseSites int
+	// Dir, if set, is where the cluster is made, and then kept.
+	Dir string
+}
+
+// Run starts a funded cluster, loads it as [Run] does, and ends it.
+func (l Local) Run(ctx context.Context, options Options) (*figures.Record, error) {
+	if most := protocol.Sites - protocol.Majority; l.LoseSites < 0 || l.LoseSites > most {
+		return nil, fmt.Errorf("losing %d sites leaves no majority: lose at most %d", l.LoseSites, most)
+	}
+	if l.Dir == "" {
+		dir, err := os.MkdirTemp("", "kestrel-bench-")
+		if err != nil {
+			return nil, err
+		}
+		defer os.RemoveAll(dir)
+		l.Dir = dir
+	}
+	l.suit(options.PeakRate())
+	c, err := l.start(ctx, &options)
+	if err != nil {
+		return nil, err
+	}
+	defer c.Close()
+	options.Share = 1
+	r := &run{Options: options, cluster: c.Config}
+	defer r.close()
+	record, err := l.measure(ctx, c, r)
+	return record, errors.Join(err, errors.Join(c.Crashes()...))
+}
+
+func (l *Local) suit(rate int) {
+	layout := &l.Layout
+	layout.Validators = cmp.Or(layout.Validators, 1)
+	layout.Coordinators = cmp.Or(layout.Coordinators, (rate-1)/coordinatorRate+1)
+	layout.Shards = cmp.Or(layout.Shards, max((rate-1)/shardRate+1, leastShards))
+	l.Coins = cmp.Or(l.Coins, max(int64(rate)*coinSeconds, fund.MinCoins))
+	layout.PartBits = leastPartBits
+	for l.Coins/int64(layout.Shards)>>layout.PartBits > partCoins {
+		layout.PartBits++
+	}
+}
+
+func (l *Local) start(ctx context.Context, options *Options) (*local.Cluster, error) {
+	network, err := wan.Named(l.WAN)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := os.Stat(filepath.Join(l.Dir, cluster.FileName)); err == nil {
+		return nil, fmt.Errorf("%s already holds a cluster: name a new directory", l.Dir)
+	}
+	fmt.Fprintf(options.Progress, "seed %d; at each site, validators: %d, coordinators: %d, shards: %d; network: %s\n",
+		options.Seed, l.Layout.Validators, l.Layout.Coordinators, l.Layout.Shards, l.WAN)
+	starting, cancel := context.WithCancel(ctx)
+	defer cancel()
+	return local.Start(starting, local.Options{
+		Dir: l.Dir, Network: network,
+		Plan: cluster.Plan{Layout: l.Layout, Leaders: cluster.Leaders{Placement: l.Leaders}},
+		Prepare: func(c *cluster.Cluster) error {
+			if err := fund.Declare(c, fund.Plan{Seed: options.Seed, Coins: l.Coins}); err != nil {
+				return err
+			}
+			err := fund.Write(ctx, c, c.Layout().Nodes(protocol.Shard), options.Progress)
+			time.AfterFunc(startPatience, cancel) // from now, since funding may take longer
+			return err
+		},
+	})
+}
+
+func (l *Local) measure(ctx context.Context, c *local.Cluster, r *run) (*figures.Record, error) {
+	if err := r.prepare(ctx, true); err != nil {
+		return nil, err
+	}
+	driving, stop := context.WithCancel(ctx)
+	m := newMeter(c)
+	var marks []figures.Mark
+	var beside sync.WaitGroup
+	beside.Go(func() { m.sample(driving, r.StartAt) })
+	beside.Go(func() { marks = l.loseSites(driving, c, r) })
+	err := r.generator.Drive(ctx, r.StartAt)
+	servers := m.servers(ctx)
+	stop()
+	beside.Wait()
+	if err != nil {
+		return nil, err
+	}
+	record, err := r.generator.Finish(ctx)
+	record.Servers, record.Resources, record.Marks = servers, m.rows, append(record.Marks, marks...)
+	return record, err
+}
+
+func (l *Local) loseSites(ctx context.Context, c *local.Cluster, r *run) []figures.Mark {
+	halfway := time.Duration(figures.Seconds(r.Phases)) * time.Second / 2
+	if l.LoseSites == 0 || !sleepUntil(ctx, r.StartAt.Add(halfway)) {
+		return nil
+	}
+	sites := mostLeading(c.Config, c.Leaders(ctx))[:l.LoseSites]
+	c.WAN.Isolate(wan.Sites(sites...))
+	mark := figures.Mark{Second: figures.Round(time.Since(r.StartAt).Seconds()), Label: fmt.Sprint("lost sites ", sites)}
+	c.Kill(c.At(sites...)...)
+	fmt.Fprintln(r.Progress, mark.Label)
+	return []figures.Mark{mark}
+}
+
+// mostLeading orders the sites by their leaders. Among equals the next in line to
+// lead comes first, because its loss hurts most.
+func mostLeading(c *cluster.Cluster, leaders []protocol.Node) []protocol.Site {
+	var count [protocol.Sites]int
+	for _, leader := range leaders {
+		count[leader.Site]++
+	}
+	sites := c.Ranking(protocol.Node{Role: protocol.Coordinator})
+	slices.SortStableFunc(sites[:], func(a, b protocol.Site) int { return count[b] - count[a] })
+	return sites[:]
+}
+
+// sleepUntil reports whether it slept to the end.
+func sleepUntil(ctx context.Context, t time.Time) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(time.Until(t)):
+		return true
+	}
+}
