@@ -14,5 +14,6 @@ func main() {
 		Use:   "kestrel-lab",
 		Short: "Measure Kestrel and try to break it",
 	}
+	root.AddCommand(benchCommand(), mergeCommand(), plotCommand(), initCommand(), fundCommand())
 	cli.Main(root)
 }

@@ -198,6 +198,7 @@ func send(signal os.Signal, processes []*process) {
 // Usage is what a node has cost.
 type Usage struct {
 	CPU           time.Duration // over all its lives, killed ones too
+	WrittenBytes  int64         // to disk, over all its lives; 0 where the system does not say
 	ResidentBytes int64         // now; 0 if it is not running
 }
 
@@ -212,7 +213,9 @@ func (c *Cluster) Usage(nodes ...protocol.Node) Usage {
 	var sum Usage
 	for _, p := range lives {
 		usage := p.usage()
-		sum.CPU, sum.ResidentBytes = sum.CPU+usage.CPU, sum.ResidentBytes+usage.ResidentBytes
+		sum.CPU += usage.CPU
+		sum.WrittenBytes += usage.WrittenBytes
+		sum.ResidentBytes += usage.ResidentBytes
 	}
 	return sum
 }
@@ -225,7 +228,9 @@ func (p *process) usage() Usage {
 	}
 	select {
 	case <-p.exited:
-		return Usage{CPU: p.cmd.ProcessState.UserTime() + p.cmd.ProcessState.SystemTime()}
+		const blockBytes = 512
+		state := p.cmd.ProcessState
+		return Usage{CPU: state.UserTime() + state.SystemTime(), WrittenBytes: int64(state.SysUsage().(*syscall.Rusage).Oublock) * blockBytes}
 	case <-time.After(time.Second): // it is alive, and the system would not say
 		return Usage{}
 	}

@@ -28,5 +28,14 @@ func usageOf(pid int) (Usage, error) {
 		n, _ := strconv.ParseInt(string(fields[number-firstAfterName]), 10, 64)
 		return n
 	}
-	return Usage{time.Duration(field(userTicks)+field(systemTicks)) * tick, field(residentPages) * int64(os.Getpagesize())}, nil
+	return Usage{time.Duration(field(userTicks)+field(systemTicks)) * tick, writtenBy(pid), field(residentPages) * int64(os.Getpagesize())}, nil
+}
+
+// writtenBy returns 0 if the kernel keeps no account of it.
+func writtenBy(pid int) (written int64) {
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/io", pid))
+	if _, rest, ok := bytes.Cut(text, []byte("\nwrite_bytes:")); ok {
+		fmt.Sscan(string(rest), &written)
+	}
+	return written
 }

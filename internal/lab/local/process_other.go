@@ -22,5 +22,5 @@ func usageOf(pid int) (Usage, error) {
 	var kibibytes int64
 	var minutes, seconds float64
 	_, err = fmt.Sscanf(string(out), "%d %f:%f", &kibibytes, &minutes, &seconds)
-	return Usage{time.Duration((60*minutes + seconds) * float64(time.Second)), kibibytes << 10}, err
+	return Usage{CPU: time.Duration((60*minutes + seconds) * float64(time.Second)), ResidentBytes: kibibytes << 10}, err
 }

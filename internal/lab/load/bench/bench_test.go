@@ -1,0 +1,75 @@
+package bench
+
+import (
+	"context"
+	"io"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/internal/cli"
+	"kestrel.example/kestrel/internal/cluster"
+	"kestrel.example/kestrel/internal/lab/load"
+	"kestrel.example/kestrel/internal/lab/load/figures"
+	"kestrel.example/kestrel/internal/lab/local"
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+func TestMain(m *testing.M) {
+	local.Main(cli.Kestrel)
+	os.Exit(m.Run())
+}
+
+// testRate suits two cores under the race detector. These tests assert no speed.
+const testRate = 100
+
+func optionsOf(workloads ...string) Options {
+	o := Options{Leads: true, SplitShard: -1, Config: load.Config{
+		Seed: 1, Sites: []protocol.Site{0, 1, 2, 3, 4}, Share: 1, Patience: time.Minute, MaxInFlight: 1 << 20, Progress: io.Discard,
+	}}
+	for _, workload := range workloads {
+		o.Phases = append(o.Phases, figures.Phase{Workload: workload, Rate: testRate, Seconds: 1})
+	}
+	return o
+}
+
+func wantAllConfirmed(t *testing.T, record *figures.Record, err error) figures.Summary {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := record.Summary()
+	if s.OfferedPerS != testRate || s.Unanswered != 0 || s.WrongAnswers != 0 || !s.AuditBalanced {
+		t.Fatalf("got %+v", s)
+	}
+	return s
+}
+
+func TestAFundedClusterSettlesEveryWorkloadAndLosesTwoSites(t *testing.T) {
+	options := optionsOf("payday", "conflict", "retail", "pairs")
+	options.SplitShard = 1
+	record, err := Local{WAN: "reference", Coins: 20_000, LoseSites: 2}.Run(t.Context(), options)
+	s := wantAllConfirmed(t, record, err)
+	if s.CPUMicros == 0 || s.ShardBytesPerCoin < 32 || s.Parts["on_shard"].Payments == 0 || s.Parts["off_shard"].Payments == 0 {
+		t.Errorf("figures are missing: %+v, %+v", s.ServerCost, s.Parts)
+	}
+	if got := s.Marks[len(s.Marks)-1].Label; !strings.HasPrefix(got, "lost sites") {
+		t.Errorf("the last mark is %q", got)
+	}
+}
+
+func TestAnEmptyClusterCanBeLoadedTwice(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), startPatience)
+	defer cancel()
+	layout := protocol.Layout{Validators: 1, Coordinators: 1, Shards: 1}
+	c, err := local.Start(ctx, local.Options{Dir: t.TempDir(), Plan: cluster.Plan{Layout: layout}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	for range 2 {
+		record, err := Run(ctx, c.Config, optionsOf("payday"))
+		wantAllConfirmed(t, record, err)
+	}
+}
