@@ -31,3 +31,5 @@ func (s heldSet) free(share *protocol.Share) {
 		delete(s, h)
 	}
 }
+
+func (s heldSet) len() int { return len(s) }

@@ -1,0 +1,54 @@
+package coordinator
+
+import (
+	"reflect"
+	"testing"
+
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/wire"
+)
+
+var sampleAdmit = admit{protocol.BatchID{Term: 1, Sequence: 2}, []protocol.Swap{{Inputs: []protocol.Hash{{3}}, Minted: 4}}}
+
+func FuzzEntry(f *testing.F) {
+	f.Add((&entry{
+		time: 1, pruneBefore: 2, newAudit: true, admit: sampleAdmit, finished: []protocol.BatchID{{Term: 3}},
+		decides: []decide{{protocol.BatchID{Term: 4}, []decision{{5, fate{confirmed, 6}}}}},
+	}).encode())
+	f.Fuzz(func(t *testing.T, b []byte) {
+		e, err := decodeEntry(b)
+		if err != nil {
+			return
+		}
+		if again, err := decodeEntry(e.encode()); err != nil || !reflect.DeepEqual(again, e) {
+			t.Fatalf("%+v came back as %+v, %v", e, again, err)
+		}
+	})
+}
+
+func FuzzCheckpoint(f *testing.F) {
+	sample := ledger{time: 1, audits: 2, supply: supply{{Number: 3}}, batches: []*batch{{admit: sampleAdmit, fates: []fate{{}}}}}
+	f.Add(sample.appendState(nil))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		l := ledger{admitted: map[protocol.Tag]payment{}}
+		l.readState(wire.NewReader(b))
+	})
+}
+
+func TestSupplyIsExactForRecentAuditsAndSilentForOldOnes(t *testing.T) {
+	const audits = 3 * supplyNumbers
+	var s supply
+	for number := range uint64(audits) {
+		s.record(&protocol.Swap{Minted: 10}, number)
+		s.record(&protocol.Swap{Redeemed: 1}, number/2) // decided late
+	}
+	for n := uint64(1); n <= audits; n++ {
+		total, known := s.cut(n)
+		if n > audits-supplyNumbers && !known {
+			t.Errorf("the supply of audit %d is forgotten", n)
+		}
+		if known && (total.Minted.Lo != 10*n || total.Redeemed.Lo != min(2*n, audits)) {
+			t.Errorf("audit %d: %+v", n, total)
+		}
+	}
+}

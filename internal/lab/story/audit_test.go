@@ -1,0 +1,149 @@
+package story
+
+import (
+	"slices"
+	"testing"
+
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+// beginAudit has the audit group number an audit. Its marker is still on the way to the shards.
+func (l *leader) beginAudit() {
+	l.take(validator, &protocol.AuditBegin{Nonce: 1})
+	l.commit()
+	for len(l.outbox[left]) == 0 {
+		l.step()
+	}
+}
+
+// view returns a shard's view of the first audit, if it is ready.
+func (s *stage) view(shard int) (view coins, ready bool) {
+	ask := &protocol.ViewAsk{Number: 1, To: 1 << layout.PartBits}
+	reply := s.toShard(shard, validator, ask)[0].(*protocol.View)
+	for h := range slices.Chunk(reply.Plus, protocol.HashBytes) {
+		view = append(view, protocol.Hash(h))
+	}
+	for h := range slices.Chunk(reply.Minus, protocol.HashBytes) {
+		at := slices.Index(view, protocol.Hash(h))
+		view = slices.Delete(view, at, at+1)
+	}
+	return view, reply.To == ask.To
+}
+
+func (s *stage) expectView(shard int, want ...protocol.Hash) {
+	s.Helper()
+	if got, ready := s.view(shard); !ready || !slices.Equal(got, want) {
+		s.Fatalf("shard %d's view has %d coins (ready: %t), want %d", shard, len(got), ready, len(want))
+	}
+}
+
+func (s *stage) supplies() (supplies []*protocol.Supply) {
+	for _, m := range s.heard {
+		if supply, ok := m.(*protocol.Supply); ok {
+			supplies = append(supplies, supply)
+		}
+	}
+	return supplies
+}
+
+func TestViewWaitsForAttemptsPreparedBeforeItsMarker(t *testing.T) {
+	s := newStage(t)
+	in, out := s.coinAt(left), s.coinAt(right)
+	a := s.open(in)
+	other := s.elect(1)
+	s.settle(a, other)
+	other.submit(other.payment(coins{in}, coins{out}))
+	other.talk(left, right)
+
+	a.beginAudit()
+	a.talk(left, right)
+	if _, ready := s.view(left); ready {
+		t.Fatal("the view was ready while a payment of its cut was in doubt")
+	}
+
+	s.settle(other)
+	s.expectView(left)
+	s.expectView(right, out)
+}
+
+func TestTrap10ResolveActsAsTheMarker(t *testing.T) {
+	s := newStage(t)
+	in, out := s.coinAt(left), s.coinAt(right)
+	a := s.open(in)
+	other := s.elect(1)
+	s.settle(a, other)
+
+	a.beginAudit()
+	a.talk(left) // the right shard's marker is late
+	other.submit(other.payment(coins{in}, coins{out}))
+	s.settle(other)
+	a.talk(right)
+
+	s.expectView(left, in)
+	s.expectView(right) // or the money would be counted twice
+}
+
+func TestTrap11SupplyWaitsForMintsOfItsCut(t *testing.T) {
+	s := newStage(t)
+	authority, out := s.coinAt(left), s.coinAt(right)
+	a := s.open(authority)
+	other := s.elect(1)
+	s.settle(a, other)
+	mint := other.payment(coins{authority}, coins{out})
+	mint.Minted = 500
+	other.submit(mint)
+	other.commit()
+	other.talk(left, right)
+	other.tell(left, right) // the shards swap, and the leader dies before its Decide commits
+
+	a.beginAudit()
+	a.talk(left, right)
+	s.expectView(right, out)
+
+	b := other.successor()
+	b.take(validator, &protocol.SupplyAsk{Number: 1})
+	b.commit()
+	if len(s.supplies()) > 0 {
+		t.Fatal("the supply was given while a mint of its cut was undecided")
+	}
+	s.settle(b)
+	if got := s.supplies(); len(got) != 1 || got[0].Minted.Lo != 500 {
+		t.Fatalf("supplies %v, want one of 500", got)
+	}
+}
+
+func TestMintAfterTheMarkerIsOutsideTheCut(t *testing.T) {
+	s := newStage(t)
+	authority := s.coinAt(left)
+	a := s.open(authority)
+	s.settle(a)
+	a.beginAudit()
+	a.talk(left, right)
+
+	mint := a.payment(coins{authority}, coins{s.coinAt(right)})
+	mint.Minted = 500
+	a.submit(mint)
+	a.commit()
+	a.talk(left, right, left, right)
+	a.commit()
+	s.expect(mint, protocol.Confirmed)
+	s.expectView(right)
+
+	a.take(validator, &protocol.SupplyAsk{Number: 1})
+	a.commit()
+	if got := s.supplies(); len(got) != 1 || got[0].Minted.Lo != 0 {
+		t.Fatalf("supplies %v, want one of nothing", got)
+	}
+}
+
+func TestDeposedLeaderGivesNoSupply(t *testing.T) {
+	s := newStage(t)
+	a := s.open()
+	s.settle(a)
+	a.successor()
+
+	a.take(validator, &protocol.SupplyAsk{Number: 1})
+	if len(s.supplies()) > 0 {
+		t.Fatal("a leader that may have missed a mint gave the supply")
+	}
+}

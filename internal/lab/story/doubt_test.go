@@ -1,0 +1,230 @@
+package story
+
+import (
+	"testing"
+
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/shard"
+)
+
+// doubts are the points at which a leader can die with a batch on its hands.
+var doubts = []struct {
+	name     string
+	admitted bool
+	play     func(*leader)
+}{
+	{"nothing has left it", false, func(*leader) {}},
+	{"one shard prepared, Admit lost", false, func(a *leader) { a.talk(left) }},
+	{"every shard voted yes, Admit lost", false, func(a *leader) { a.talk(left, right) }},
+	{"admitted, no shard prepared", true, func(a *leader) { a.commit() }},
+	{"admitted, one shard prepared", true, func(a *leader) { a.commit(); a.talk(left) }},
+	{"admitted, votes lost", true, func(a *leader) { a.commit(); a.tell(left, right) }},
+	{"confirmed, nothing resolved", true, func(a *leader) { a.commit(); a.talk(left, right) }},
+	{"input swapped, output not", true, func(a *leader) { a.commit(); a.talk(left, right, left) }},
+	{"output swapped, input not", true, func(a *leader) { a.commit(); a.talk(left, right, right) }},
+	{"resolved, Decide lost", true, func(a *leader) { a.commit(); a.talk(left, right, left, right) }},
+	{"decided, nothing resolved", true, func(a *leader) { a.commit(); a.talk(left, right); a.commit() }},
+	{"decided and resolved, not finished", true, func(a *leader) { a.commit(); a.talk(left, right, left, right); a.commit() }},
+}
+
+// sequels are what can happen next. Each returns the leader that is left.
+var sequels = []struct {
+	name string
+	play func(old *leader) *leader
+}{
+	{"successor finishes", (*leader).successor},
+	{"successor dies too", func(a *leader) *leader {
+		b := a.successor()
+		b.talk(right, left, right)
+		return b.successor()
+	}},
+	{"old leader wakes beside its successor", func(a *leader) *leader {
+		b := a.successor()
+		b.talk(left)
+		a.talk(left, right, left, right)
+		return b
+	}},
+	{"old leader wakes when all is over", func(a *leader) *leader {
+		b := a.successor()
+		a.settle(b)
+		a.talk(left, right, left, right)
+		return b
+	}},
+}
+
+func TestBatchLeftInDoubt(t *testing.T) {
+	for _, doubt := range doubts {
+		for _, sequel := range sequels {
+			t.Run(doubt.name+"/"+sequel.name, func(t *testing.T) {
+				s := newStage(t)
+				in, out := s.coinAt(left), s.coinAt(right)
+				a := s.open(in)
+				good, bad := a.payment(coins{in}, coins{out}), a.payment(coins{s.coinAt(left)}, coins{s.coinAt(right)})
+				a.submit(good, bad)
+
+				doubt.play(a)
+				b := sequel.play(a)
+				s.settle(b)
+
+				if doubt.admitted {
+					s.expectCoins(out)
+				} else {
+					s.expectCoins(in)
+					s.expect(good)
+				}
+				clear(s.answers)
+				b.submit(good, bad)
+				s.settle(b)
+				s.expect(good, protocol.Confirmed)
+				s.expect(bad, protocol.InputAbsent)
+				s.expectCoins(out)
+			})
+		}
+	}
+}
+
+func TestLeaderDiesWithFiftyThousandPaymentsHalfCommitted(t *testing.T) {
+	const payments = 50_000
+	for _, sequel := range sequels {
+		t.Run(sequel.name, func(t *testing.T) {
+			s := newStage(t)
+			var inputs coins
+			for range payments {
+				inputs = append(inputs, s.coinAt(left))
+			}
+			a := s.open(inputs...)
+			var swaps []protocol.Swap
+			for _, in := range inputs {
+				swaps = append(swaps, a.payment(coins{in}, coins{s.coinAt(right)}))
+			}
+			a.submit(swaps...)
+			a.commit()
+			a.talk(left, right)
+			a.tell(left) // every input is gone, and every output still staged
+
+			b := sequel.play(a)
+			s.settle(b)
+
+			clear(s.answers)
+			b.submit(swaps...)
+			for _, swap := range swaps {
+				s.expect(swap, protocol.Confirmed)
+			}
+			if l, r := describe(s.shards[left]).Shard.Coins, describe(s.shards[right]).Shard.Coins; l != 0 || r != payments {
+				t.Fatalf("%d inputs and %d outputs are left", l, r)
+			}
+		})
+	}
+}
+
+func TestShardKeepsItsVotesAndLocksThroughACheckpoint(t *testing.T) {
+	s := newStage(t)
+	in, out := s.coinAt(left), s.coinAt(left)
+	a := s.open()
+	dir := s.dir()
+	p := a.payment(coins{in}, coins{out})
+	s.shards[left] = s.shardHolding(left, dir, in)
+	a.submit(p)
+	a.commit()
+	a.talk(left)
+	s.expect(p, protocol.Confirmed)
+
+	cp, err := s.shards[left].Save().Write(dir)
+	s.must(err)
+	s.shards[left] = s.openShard(left, dir, cp)
+	if state := s.lookUp(in); state != protocol.CoinUnknown {
+		t.Fatalf("a locked coin has state %d", state)
+	}
+
+	s.settle(a.successor())
+	s.expectCoins(out)
+}
+
+func TestStalledShardDelaysOnlyItsOwnPayments(t *testing.T) {
+	s := newStage(t)
+	ins := coins{s.coinAt(left), s.coinAt(left), s.coinAt(left)}
+	a := s.open(ins...)
+	stuck, free := a.payment(ins[:1], coins{s.coinAt(third)}), a.payment(ins[1:2], coins{s.coinAt(right)})
+
+	a.submit(stuck, free) // in one batch
+	s.run([]int{left, right}, a)
+	s.expect(stuck)
+	s.expect(free, protocol.Confirmed)
+
+	late := a.payment(ins[2:], coins{s.coinAt(third)})
+	a.expectOutcome(late, protocol.ShardStalled)
+	s.run([]int{left, right}, a)
+	if s.lookUp(ins[2]) != protocol.CoinUnspent || s.lookUp(free.Outputs[0]) != protocol.CoinUnspent {
+		t.Fatal("the stalled shard holds up coins that are none of its business")
+	}
+
+	s.settle(a)
+	s.expect(stuck, protocol.Confirmed)
+}
+
+func TestSpendOfAJustConfirmedOutputIsDelayedNotRejected(t *testing.T) {
+	s := newStage(t)
+	in, change, out := s.coinAt(left), s.coinAt(right), s.coinAt(third)
+	a := s.open(in)
+	other := s.elect(1)
+	a.submit(a.payment(coins{in}, coins{change}))
+	a.commit()
+	a.talk(left, right) // confirmed, and the Resolve is slow
+
+	next := other.payment(coins{change}, coins{out})
+	other.submit(next)
+	s.run([]int{right, third}, other)
+	s.expect(next)
+
+	s.settle(a, other)
+	s.expect(next, protocol.Confirmed)
+}
+
+func TestRivalsThatBlockEachOtherStillHaveOneWinner(t *testing.T) {
+	s := newStage(t)
+	both := coins{s.coinAt(left), s.coinAt(right)}
+	a := s.open(both...)
+	other := s.elect(1)
+	p, q := a.payment(both, coins{s.coinAt(third)}), other.payment(both, coins{s.coinAt(third)})
+	a.submit(p)
+	other.submit(q)
+	a.talk(left)
+	other.talk(right, left)
+	a.talk(right)
+
+	s.settle(a, other)
+	if s.answers[q.Tag][0] == protocol.Confirmed {
+		p, q = q, p
+	}
+	s.expect(p, protocol.Confirmed)
+	s.expect(q, protocol.InputAbsent)
+	s.expectCoins(p.Outputs...)
+}
+
+func TestFullShardStillTakesMerges(t *testing.T) {
+	s := newStage(t)
+	s.limits = shard.Limits{SetBytes: 1}
+	ins := coins{s.coinAt(left), s.coinAt(left), s.coinAt(left)}
+	a := s.open(ins...)
+	s.settle(a)
+
+	a.expectOutcome(a.payment(ins[:1], coins{s.coinAt(left), s.coinAt(right)}), protocol.ShardFull)
+
+	merge := a.payment(ins[1:], coins{s.coinAt(left)})
+	a.submit(merge)
+	s.settle(a)
+	s.expect(merge, protocol.Confirmed)
+}
+
+func TestMisroutedRequestsAreRefused(t *testing.T) {
+	s := newStage(t)
+	a := s.open()
+	foreign := s.elect(1).payment(coins{s.coinAt(left)}, nil)
+	if a.Receive(s.now, validator, &protocol.Submit{Swaps: []protocol.Swap{foreign}}) == nil {
+		t.Error("a coordinator took a payment whose home is elsewhere")
+	}
+	orders := &protocol.Orders{Prepares: []protocol.Prepare{{Shares: []protocol.Share{{Outputs: foreign.Inputs}}}}}
+	if s.shards[right].Receive(s.now, a.Self, orders) == nil {
+		t.Error("a shard took a hash that belongs elsewhere")
+	}
+}

@@ -1,0 +1,118 @@
+package protocol
+
+import (
+	"reflect"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+var samples = []Message{
+	&Relay{Outsider: Node{Validator, 300, 4}, Outbound: true, Frame: []byte{1}},
+	&Probe{},
+	&Leading{Site: 3, Term: 9},
+	&Submit{Swaps: []Swap{{Ref: Ref{Tag{1}, 2}, Inputs: []Hash{{3}, {4}}, Outputs: []Hash{{5}}, Minted: 6, Redeemed: 7}}},
+	&Ask{Refs: []Ref{{Tag{1}, 2}}},
+	&Answers{Replies: []Reply{{Tag{1}, Expired}}, Stalled: []uint16{700}},
+	&Orders{
+		Serial: 1, Audit: Marker{2, true}, Horizon: Horizon{BatchID{3, 9}, []BatchID{{2, 8}, {3, 1}}},
+		Resolves: []Resolve{{BatchID{2, 8}, []Resolution{{4, true, 5}}}},
+		Prepares: []Prepare{{BatchID{3, 1}, []Share{{Inputs: []Hash{{6}}}, {Outputs: []Hash{{7}}}}}},
+	},
+	&Votes{Term: 1, Serial: 2, Full: true, Receipts: []Receipt{{BatchID{3, 4}, true, 5, 6, []Vote{Yes, Busy}}}},
+	&Lookup{ID: 1, Hashes: []Hash{{2}}},
+	&Coins{ID: 1, States: []CoinState{CoinAbsent}},
+	&AuditBegin{1},
+	&AuditBegun{1, 2},
+	&AuditEnd{1},
+	&TallyAsk{1, 2},
+	&Tallied{TallyAsk{1, 2}, 3, Tally{Sum{4, 5}, -6, 7, 8}},
+	&ViewAsk{1, 2, 3},
+	&View{ViewAsk{1, 2, 3}, true, make([]byte, 64), make([]byte, 32)},
+	&SupplyAsk{1},
+	&Supply{1, Sum{2, 3}, Sum{4, 5}},
+}
+
+func TestEveryMessageSurvivesTheWireAndNoPartOfOneDoes(t *testing.T) {
+	if want := int(kindCount - KindRelay); len(samples) != want {
+		t.Fatalf("%d samples for %d kinds", len(samples), want)
+	}
+	for _, m := range samples {
+		frame := Encode(m)
+		if got, err := Decode(frame); err != nil || !reflect.DeepEqual(got, m) {
+			t.Errorf("%T came back as %+v, %v", m, got, err)
+		}
+		for n := range frame {
+			if _, err := Decode(frame[:n]); err == nil {
+				t.Errorf("%T cut to %d bytes was accepted", m, n)
+			}
+		}
+		if _, err := Decode(append(frame, 0)); err == nil {
+			t.Errorf("%T with a byte too many was accepted", m)
+		}
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	for _, m := range samples {
+		f.Add(Encode(m))
+	}
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		m, err := Decode(frame)
+		if err != nil {
+			return
+		}
+		if again, err := Decode(Encode(m)); err != nil || !reflect.DeepEqual(again, m) {
+			t.Fatalf("%+v came back as %+v, %v", m, again, err)
+		}
+	})
+}
+
+// The expected table is written out here, so that a change to the real one has to be made twice.
+func TestEachRoleMaySendOnlyItsOwnMessages(t *testing.T) {
+	raft := []Kind{KindRaftUrgent, KindRaftLog, KindRaftBulk, KindRelay}
+	allowed := map[[2]Role][]Kind{
+		{Validator, Validator}:   {KindTallyAsk, KindTallied},
+		{Validator, Coordinator}: {KindProbe, KindSubmit, KindAsk, KindAuditBegin, KindAuditEnd, KindSupplyAsk},
+		{Validator, Shard}:       {KindProbe, KindLookup, KindViewAsk},
+		{Coordinator, Validator}: {KindLeading, KindAnswers, KindAuditBegun, KindSupply},
+		{Coordinator, Shard}:     {KindProbe, KindOrders},
+		{Shard, Validator}:       {KindLeading, KindCoins, KindView},
+		{Shard, Coordinator}:     {KindLeading, KindVotes},
+	}
+	for fromRole := range Operator + 1 {
+		for toRole := range Operator + 1 {
+			for group := range uint16(2) {
+				from, to := Node{fromRole, 0, 0}, Node{toRole, group, 1}
+				want := allowed[[2]Role{fromRole, toRole}]
+				if fromRole == toRole && group == 0 && (toRole == Coordinator || toRole == Shard) {
+					want = raft
+				}
+				for kind := range kindCount {
+					if got := kind.Allowed(from, to); got != slices.Contains(want, kind) {
+						t.Errorf("kind %d from %s to %s: allowed is %t", kind, from, to, got)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestUnionClosesExactlyWhatEitherHorizonDoes(t *testing.T) {
+	id := rapid.Custom(func(t *rapid.T) BatchID {
+		return BatchID{rapid.Uint64Range(0, 2).Draw(t, "term"), rapid.Uint64Range(0, 3).Draw(t, "sequence")}
+	})
+	horizon := rapid.Custom(func(t *rapid.T) Horizon {
+		return Horizon{id.Draw(t, "last"), slices.SortedFunc(slices.Values(rapid.SliceOf(id).Draw(t, "open")), BatchID.Compare)}
+	})
+	rapid.Check(t, func(t *rapid.T) {
+		a, b := horizon.Draw(t, "a"), horizon.Draw(t, "b")
+		union := a.Union(b)
+		for n := range uint64(12) {
+			if id := (BatchID{n / 4, n % 4}); union.Closes(id) != (a.Closes(id) || b.Closes(id)) {
+				t.Fatalf("the union %v is wrong about %v", union, id)
+			}
+		}
+	})
+}

@@ -1,0 +1,51 @@
+package shard
+
+import (
+	"log/slog"
+	"testing"
+
+	"kestrel.example/kestrel/internal/machine"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/storage"
+	"kestrel.example/kestrel/internal/wire"
+)
+
+var fuzzConfig = Config{Layout: protocol.Layout{Coordinators: 1, Shards: 1}, Log: slog.New(slog.DiscardHandler)}
+
+var sampleOrders = &protocol.Orders{
+	Audit:    protocol.Marker{Number: 1},
+	Resolves: []protocol.Resolve{{Batch: protocol.BatchID{Term: 1}, Resolutions: []protocol.Resolution{{Swap: true, Number: 2}}}},
+	Prepares: []protocol.Prepare{{Batch: protocol.BatchID{Term: 1}, Shares: []protocol.Share{{Outputs: []protocol.Hash{{1}}}}}},
+}
+
+// Whatever a shard's leader accepts, it must be able to apply and to save.
+func FuzzOrders(f *testing.F) {
+	f.Add(protocol.Encode(sampleOrders), protocol.Encode(sampleOrders))
+	f.Fuzz(func(t *testing.T, first, second []byte) {
+		s, err := Open(nil, storage.Checkpoint{}, fuzzConfig)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer s.Close()
+		s.Lead(1)
+		for i, frame := range [][]byte{first, second} {
+			if m, err := protocol.Decode(frame); err == nil {
+				s.Receive(0, protocol.Node{Role: protocol.Coordinator}, m)
+			}
+			for _, entry := range s.Step(machine.Clock{Now: s.Limits.Pace << i}).Propose {
+				s.Apply(entry)
+			}
+		}
+		restored, r := empty(fuzzConfig), wire.NewReader(s.appendState(nil))
+		if restored.readState(r); r.End() != nil || restored.held.len() != s.held.len() {
+			t.Fatalf("%d held hashes came back as %d: %v", s.held.len(), restored.held.len(), r.End())
+		}
+	})
+}
+
+func FuzzCheckpoint(f *testing.F) {
+	s := empty(fuzzConfig)
+	s.groups[0].batches = []*batch{{Prepare: sampleOrders.Prepares[0], votes: []protocol.Vote{protocol.Yes}}}
+	f.Add(s.appendState(nil))
+	f.Fuzz(func(t *testing.T, b []byte) { empty(fuzzConfig).readState(wire.NewReader(b)) })
+}
