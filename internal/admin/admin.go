@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/http/pprof"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -77,5 +78,7 @@ func routes(report func() health.Report) http.Handler {
 			http.Error(w, r.Node.String()+" is not ready: see kestrel status", http.StatusServiceUnavailable)
 		}
 	})
+	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
+	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	return mux
 }

@@ -1,0 +1,211 @@
+package story
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/internal/audit"
+	"kestrel.example/kestrel/internal/coinkey"
+	"kestrel.example/kestrel/internal/env"
+	"kestrel.example/kestrel/internal/lab/world"
+	"kestrel.example/kestrel/internal/member"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/router"
+	"kestrel.example/kestrel/internal/storage"
+	"kestrel.example/kestrel/money"
+)
+
+// The stories in this file need whole nodes, with Raft and a network.
+
+// A realm is a cluster that begins with the authority coin and ten coins of 100.
+type realm struct {
+	*testing.T
+	*world.World
+	hasher *coinkey.Hasher
+	coins  coins
+	made   uint16
+}
+
+// newRealm starts a cluster. Any replica named is founded without its last coin.
+func newRealm(t *testing.T, shortOfACoin ...protocol.Node) *realm {
+	keys, err := coinkey.Generate(rand.NewChaCha8([32]byte{}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	r := &realm{T: t, World: world.New(1), hasher: keys.NewHasher()}
+	t.Cleanup(r.Close)
+	r.coins = coins{r.coin(0)}
+	for range 10 {
+		r.coins = append(r.coins, r.coin(100))
+	}
+	for _, node := range layout.Nodes(protocol.Validator) {
+		r.Add(node, func(e env.Env, _ storage.FS) (env.Process, error) {
+			return router.New(e, router.Config{Self: node, Layout: layout, Tally: keys.NewHasher().Tally, Minted: 1000}), nil
+		})
+	}
+	for _, node := range layout.Nodes(protocol.Coordinator, protocol.Shard) {
+		ranking := [protocol.Sites]protocol.Site{0, 1, 2, 3, 4}
+		if node.Role == protocol.Shard {
+			slices.Reverse(ranking[:])
+		}
+		host := r.Add(node, func(e env.Env, dir storage.FS) (env.Process, error) {
+			return member.Open(e, dir, member.Config{Self: node, Layout: layout, Ranking: ranking, Log: quiet})
+		})
+		own := slices.DeleteFunc(slices.Clone(r.coins), func(h protocol.Hash) bool { return layout.ShardOf(&h) != node.Group })
+		if slices.Contains(shortOfACoin, node) {
+			own = own[:len(own)-1]
+		}
+		if err := member.Found(host.Disk.FS(), node, layout, [32]byte{}, slices.Values(own)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, host := range r.Hosts() {
+		if err := host.Start(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	r.World.Run(30 * time.Second)
+	return r
+}
+
+func (r *realm) coin(value uint64) protocol.Hash {
+	r.made++
+	h, err := r.hasher.Hash(&money.Coin{Index: r.made, Output: money.Output{Owner: money.PublicKey{1}.Owner(), Value: value}})
+	if err != nil {
+		r.Fatal(err)
+	}
+	return h
+}
+
+// call runs f at site a's validator, and waits until f says that it is done.
+func (r *realm) call(f func(v *router.Router, done func())) {
+	r.Helper()
+	host, finished := r.Host(validator), false
+	host.Do(func() { f(host.Process().(*router.Router), func() { finished = true }) })
+	if !r.RunUntil(time.Minute, func() bool { return finished }) {
+		r.Fatal("no reply")
+	}
+}
+
+func (r *realm) pay(inputs, outputs coins) (answer protocol.Answer) {
+	swap := protocol.Swap{Inputs: inputs, Outputs: outputs}
+	swap.Tag, swap.Expiry = protocol.Tag(inputs[0][:]), world.Epoch.Add(r.Now()+time.Minute).Unix()
+	r.call(func(v *router.Router, done func()) {
+		v.Submit([]protocol.Swap{swap}, func(_ int, a protocol.Answer) { answer = a; done() })
+	})
+	return answer
+}
+
+func (r *realm) balanced() (balanced bool) {
+	r.call(func(v *router.Router, done func()) {
+		v.Audit(func(result audit.Result, err error) {
+			if err != nil {
+				r.Error(err)
+			}
+			balanced = result.Balanced()
+			done()
+		})
+	})
+	return balanced
+}
+
+// tamper changes a shard's set on every replica, with no payment to account for it.
+func (r *realm) tamper(share protocol.Share) {
+	group := layout.ShardOf(&slices.Concat(share.Inputs, share.Outputs)[0])
+	batch := protocol.BatchID{Term: 1 << 40}
+	for _, orders := range []*protocol.Orders{
+		{Prepares: []protocol.Prepare{{Batch: batch, Shares: []protocol.Share{share}}}},
+		{Resolves: []protocol.Resolve{{Batch: batch, Resolutions: []protocol.Resolution{{Swap: true}}}}},
+	} {
+		r.Deliver(protocol.Node{Role: protocol.Coordinator}, protocol.Node{Role: protocol.Shard, Group: group}, protocol.Encode(orders))
+		r.World.Run(time.Second)
+	}
+}
+
+func TestAuditFailsWhenTheHashesAreWrong(t *testing.T) {
+	altered := func(at int) func(*realm) {
+		return func(r *realm) {
+			h := r.coins[1]
+			h[at] ^= 1
+			r.tamper(protocol.Share{Inputs: r.coins[1:2], Outputs: coins{h}})
+		}
+	}
+	for name, harm := range map[string]func(*realm){
+		"one added":           func(r *realm) { r.tamper(protocol.Share{Outputs: coins{r.coin(1)}}) },
+		"one removed":         func(r *realm) { r.tamper(protocol.Share{Inputs: r.coins[1:2]}) },
+		"authority removed":   func(r *realm) { r.tamper(protocol.Share{Inputs: r.coins[:1]}) },
+		"name altered":        altered(20),
+		"key version altered": altered(24),
+		"value altered":       altered(31),
+		"unbalanced payment":  func(r *realm) { r.pay(r.coins[1:2], coins{r.coin(101)}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRealm(t)
+			if r.pay(r.coins[2:4], coins{r.coin(150), r.coin(50)}) != protocol.Confirmed || !r.balanced() {
+				t.Fatal("all was not well to begin with")
+			}
+			if harm(r); r.balanced() {
+				t.Fatal("the audit balanced")
+			}
+		})
+	}
+}
+
+func TestReplicaThatDiffersIsFoundAndRebuilt(t *testing.T) {
+	odd := protocol.Node{Role: protocol.Shard, Group: left}
+	r := newRealm(t, odd)
+
+	report, peer := r.member(odd).Report(), r.member(odd.At(1)).Report()
+	if !report.Ready || report.Shard.Coins != peer.Shard.Coins {
+		t.Fatalf("it has %+v, and its peer %+v", report.Shard, peer.Shard)
+	}
+	if !r.balanced() { // read from the odd replica's site
+		t.Fatal("the audit did not balance")
+	}
+}
+
+func (r *realm) member(node protocol.Node) *member.Member {
+	return r.Host(node).Process().(*member.Member)
+}
+
+func TestLeadersThatCannotReachEachOtherGoByWayOfFollowers(t *testing.T) {
+	for _, cut := range [][2]protocol.Site{{0, 4}, {4, 0}} {
+		r := newRealm(t) // coordinators lead at site a, and shards at site e
+		r.Cut(func(from, to protocol.Node) bool { return from.Site == cut[0] && to.Site == cut[1] })
+		for _, in := range r.coins[1:] {
+			if answer := r.pay(coins{in}, coins{r.coin(100)}); answer != protocol.Confirmed {
+				t.Fatalf("with %s unable to send to %s, the answer was %d", cut[0], cut[1], answer)
+			}
+		}
+	}
+}
+
+func TestNodesRefuseEveryFrameThatIsNotItsSendersOwn(t *testing.T) {
+	r := newRealm(t)
+	orders := protocol.Encode(&protocol.Orders{})
+	shard := protocol.Node{Role: protocol.Shard, Site: 4}
+	refused := func(from, to protocol.Node, frame []byte) bool {
+		return r.Host(to).Process().Receive(from, frame) != nil
+	}
+
+	if refused(protocol.Node{Role: protocol.Coordinator}, shard, orders) {
+		t.Fatal("a coordinator's orders were refused")
+	}
+	for role := range protocol.Operator + 1 {
+		from := protocol.Node{Role: role, Site: 1}
+		if role == protocol.Coordinator {
+			from.Group = uint16(layout.Coordinators) // no such group
+		}
+		if !refused(from, shard, orders) {
+			t.Errorf("orders from %s were taken", from)
+		}
+		if !refused(shard.At(2), shard, protocol.Encode(&protocol.Relay{Outsider: from, Frame: orders})) {
+			t.Errorf("orders from %s were taken by way of a follower", from)
+		}
+		if !refused(from, validator, protocol.Encode(&protocol.Answers{})) {
+			t.Errorf("answers from %s were taken", from)
+		}
+	}
+}
