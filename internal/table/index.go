@@ -26,9 +26,12 @@ const (
 // churn does not slow it.
 type index struct {
 	pages []pageID
-	// tagMask covers the bits of an entry that come from the record's key, at
-	// most the upper 16. The rest are its position. No tag is zero.
-	tagMask uint32
+}
+
+// tagMask covers the bits of an entry that come from the record's key: the upper
+// 16, or fewer in a large part. The rest are its position. No tag is zero.
+func (x *index) tagMask() uint32 {
+	return ^uint32(0) << (bits.Len32(uint32(x.limit()+maxHoles)|0xffff) & 31)
 }
 
 // A bucket is one cache line of entries. Their upper halves are packed four to a
@@ -66,7 +69,7 @@ func (b *bucket) match(tag, tagMask uint32) matches {
 // A probe is the two buckets in which a key's entry may be.
 type probe struct {
 	buckets      [2]*bucket
-	home         uint32 // the number of the first
+	numbers      [2]uint32
 	tag, tagMask uint32
 }
 
@@ -80,13 +83,23 @@ func (p *probe) first(m matches) (b *bucket, slot int) {
 	return p.buckets[bit>>3&1], bit>>4<<2 | bit&3
 }
 
+// choose sets a probe's tag and bucket numbers.
+func (x *index) choose(p *probe, key uint64) {
+	p.tagMask = x.tagMask()
+	p.tag = max(uint32(key)&p.tagMask, -p.tagMask)
+	p.numbers[0] = x.scale(uint32(key >> 32))
+	p.numbers[1] = x.other(p.numbers[0], p.tag)
+}
+
+// locate points a probe at the buckets that it has chosen.
+func (x *index) locate(p *probe, pool *pool) {
+	p.buckets[0], p.buckets[1] = x.bucket(pool, p.numbers[0]), x.bucket(pool, p.numbers[1])
+}
+
 // aim points a probe at a key's buckets.
 func (x *index) aim(p *probe, pool *pool, key uint64) {
-	p.tagMask = x.tagMask
-	p.tag = max(uint32(key)&x.tagMask, -x.tagMask)
-	p.home = x.scale(uint32(key >> 32))
-	p.buckets[0] = x.bucket(pool, p.home)
-	p.buckets[1] = x.bucket(pool, x.other(p.home, p.tag))
+	x.choose(p, key)
+	x.locate(p, pool)
 }
 
 // scale maps random bits to a bucket's number.
@@ -111,7 +124,7 @@ func (x *index) insert(p *probe, pool *pool, position uint32) bool {
 	const inFirst = 0x000f_000f_000f_000f
 	free := p.match(0)
 	if free == 0 {
-		return x.kick(pool, p.home, p.tag|position)
+		return x.kick(pool, p.numbers[0], p.tag|position)
 	}
 	choice := free & inFirst
 	if second := free &^ inFirst; bits.OnesCount64(uint64(second)) > bits.OnesCount64(uint64(choice)) {
@@ -125,14 +138,14 @@ func (x *index) insert(p *probe, pool *pool, position uint32) bool {
 // kick puts an entry in the full bucket n, in place of one that it sends to its
 // other bucket, and so on until one finds room.
 func (x *index) kick(pool *pool, n, entry uint32) bool {
-	b := x.bucket(pool, n)
+	b, tagMask := x.bucket(pool, n), x.tagMask()
 	for kicks := range uint32(maxKicks) {
 		slot := int((entry + kicks) * 0x9e3779b1 >> 28)
 		evicted := b.get(slot)
 		b.set(slot, entry)
-		entry, n = evicted, x.other(n, evicted&x.tagMask)
+		entry, n = evicted, x.other(n, evicted&tagMask)
 		b = x.bucket(pool, n)
-		if free := b.match(0, x.tagMask); free != 0 {
+		if free := b.match(0, tagMask); free != 0 {
 			_, slot = (&probe{}).first(free)
 			b.set(slot, entry)
 			return true
@@ -147,7 +160,6 @@ func (x *index) reset(pool *pool, pages int) {
 	for _, id := range x.pages {
 		*(*page)(pool.at(id)) = page{}
 	}
-	x.tagMask = ^uint32(0) << max(16, bits.Len(uint(x.limit()+maxHoles)))
 }
 
 // limit returns how many entries the index may hold.

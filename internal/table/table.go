@@ -47,6 +47,7 @@ type Table[R Record] struct {
 	digest  uint64
 }
 
+// A part fills three cache lines, and a look-up reads only the first.
 type part struct {
 	index   index
 	records []pageID
