@@ -34,36 +34,34 @@ func (x *index) tagMask() uint32 {
 	return ^uint32(0) << (bits.Len32(uint32(x.limit()+maxHoles)|0xffff) & 31)
 }
 
-// A bucket is one cache line of entries. Their upper halves are packed four to a
-// word, so that all 16 tags are compared in a few instructions.
-type bucket struct {
-	upper [4]uint64
-	lower [bucketSlots]uint16
-}
+// A bucket is one cache line of entries. Their upper halves are side by side, so
+// that all 16 tags are compared at once.
+type bucket struct{ upper, lower [bucketSlots]uint16 }
 
-func (b *bucket) get(slot int) uint32 {
-	return uint32(b.upper[slot&3]>>(slot&12*4))<<16 | uint32(b.lower[slot&15])
-}
+func (b *bucket) get(slot int) uint32 { return uint32(b.upper[slot])<<16 | uint32(b.lower[slot]) }
 
 func (b *bucket) set(slot int, entry uint32) {
-	word, shift := &b.upper[slot&3], slot&12*4
-	*word = *word&^(0xffff<<shift) | uint64(entry>>16)<<shift
-	b.lower[slot&15] = uint16(entry)
+	b.upper[slot], b.lower[slot] = uint16(entry>>16), uint16(entry)
 }
 
-// A matches value is a set of slots in a pair of buckets. Bit 16i+8k+j stands for
-// slot 4i+j of bucket k.
-type matches uint64
+// A slots value has a bit for each slot of one bucket, and then of another.
+type slots uint32
 
-// match returns the slots that hold a tag.
-func (b *bucket) match(tag, tagMask uint32) matches {
-	const ones, tops = 0x0001_0001_0001_0001, 0x8000_8000_8000_8000
-	want, mask := uint64(tag>>16)*ones, uint64(tagMask>>16)*ones
-	equal := func(word uint64) uint64 {
-		differ := word&mask ^ want
-		return tops &^ (differ | (differ | tops - ones))
+const inFirstBucket slots = 1<<bucketSlots - 1
+
+// comparePortably returns the slots that have a tag, and those that are free.
+func comparePortably(first, second *bucket, tag, tagMask uint32) (tagged, free slots) {
+	for i, b := range [...]*bucket{first, second} {
+		for slot := range bucketSlots {
+			switch b.get(slot) & tagMask {
+			case tag:
+				tagged |= 1 << (i*bucketSlots + slot)
+			case 0:
+				free |= 1 << (i*bucketSlots + slot)
+			}
+		}
 	}
-	return matches(equal(b.upper[0])>>15 | equal(b.upper[1])>>14 | equal(b.upper[2])>>13 | equal(b.upper[3])>>12)
+	return tagged, free
 }
 
 // A probe is the two buckets in which a key's entry may be.
@@ -71,16 +69,15 @@ type probe struct {
 	buckets      [2]*bucket
 	numbers      [2]uint32
 	tag, tagMask uint32
+	tagged, free slots
 }
 
-func (p *probe) match(tag uint32) matches {
-	return p.buckets[0].match(tag, p.tagMask) | p.buckets[1].match(tag, p.tagMask)<<8
-}
+func (p *probe) compare() { p.tagged, p.free = compare(p.buckets[0], p.buckets[1], p.tag, p.tagMask) }
 
-// first returns the first of some matches.
-func (p *probe) first(m matches) (b *bucket, slot int) {
-	bit := bits.TrailingZeros64(uint64(m))
-	return p.buckets[bit>>3&1], bit>>4<<2 | bit&3
+// first returns the first of some slots.
+func (p *probe) first(s slots) (b *bucket, slot int) {
+	bit := uint(bits.TrailingZeros32(uint32(s)))
+	return p.buckets[bit/bucketSlots%2], int(bit % bucketSlots)
 }
 
 // choose sets a probe's tag and bucket numbers.
@@ -96,10 +93,11 @@ func (x *index) locate(p *probe, pool *pool) {
 	p.buckets[0], p.buckets[1] = x.bucket(pool, p.numbers[0]), x.bucket(pool, p.numbers[1])
 }
 
-// aim points a probe at a key's buckets.
+// aim points a probe at a key's buckets, and compares their tags.
 func (x *index) aim(p *probe, pool *pool, key uint64) {
 	x.choose(p, key)
 	x.locate(p, pool)
+	p.compare()
 }
 
 // scale maps random bits to a bucket's number.
@@ -121,13 +119,11 @@ func (x *index) bucket(pool *pool, n uint32) *bucket {
 // insert adds an entry, to the emptier of its buckets. After a failure some
 // entry is lost, and the index must be built again.
 func (x *index) insert(p *probe, pool *pool, position uint32) bool {
-	const inFirst = 0x000f_000f_000f_000f
-	free := p.match(0)
-	if free == 0 {
+	if p.free == 0 {
 		return x.kick(pool, p.numbers[0], p.tag|position)
 	}
-	choice := free & inFirst
-	if second := free &^ inFirst; bits.OnesCount64(uint64(second)) > bits.OnesCount64(uint64(choice)) {
+	choice := p.free & inFirstBucket
+	if second := p.free &^ inFirstBucket; bits.OnesCount32(uint32(second)) > bits.OnesCount32(uint32(choice)) {
 		choice = second
 	}
 	b, slot := p.first(choice)
@@ -136,20 +132,28 @@ func (x *index) insert(p *probe, pool *pool, position uint32) bool {
 }
 
 // kick puts an entry in the full bucket n, in place of one that it sends to its
-// other bucket, and so on until one finds room.
+// other bucket, and so on until one finds room. It looks at the other buckets of
+// two entries at a time, which takes no longer than looking at one.
 func (x *index) kick(pool *pool, n, entry uint32) bool {
-	b, tagMask := x.bucket(pool, n), x.tagMask()
+	p := probe{tag: entry & x.tagMask(), tagMask: x.tagMask()}
 	for kicks := range uint32(maxKicks) {
-		slot := int((entry + kicks) * 0x9e3779b1 >> 28)
-		evicted := b.get(slot)
-		b.set(slot, entry)
-		entry, n = evicted, x.other(n, evicted&tagMask)
-		b = x.bucket(pool, n)
-		if free := b.match(0, tagMask); free != 0 {
-			_, slot = (&probe{}).first(free)
-			b.set(slot, entry)
+		full := x.bucket(pool, n)
+		pair := int((entry+kicks)*0x9e3779b1>>28) &^ 1
+		p.numbers = [2]uint32{x.other(n, full.get(pair)&p.tagMask), x.other(n, full.get(pair+1)&p.tagMask)}
+		x.locate(&p, pool)
+		p.compare()
+		which := 0
+		if p.free&inFirstBucket == 0 {
+			which = 1
+		}
+		evicted := full.get(pair + which)
+		full.set(pair+which, entry)
+		if p.free != 0 {
+			b, slot := p.first(p.free)
+			b.set(slot, evicted)
 			return true
 		}
+		entry, n = evicted, p.numbers[which]
 	}
 	return false
 }

@@ -149,35 +149,45 @@ func (t *Inline) Prefetch(records [][32]byte) {
 	}
 }
 
-//go:noinline
-func (t *Inline) prefetch(batch [][32]byte) (sum uint64) {
+func (t *Inline) prefetch(batch [][32]byte) {
 	var (
-		words  [prefetchBatch][2]*uint64
-		pairs  [prefetchBatch][2]uint32
-		tags   [prefetchBatch]uint64
-		likely [prefetchBatch]*[32]byte
+		next  wanted
+		pairs [prefetchBatch][2]uint32
+		tags  [prefetchBatch]uint64
+		slots [prefetchBatch]int
 	)
+	for i := range batch {
+		next.add(unsafe.Pointer(t.part(&batch[i])))
+	}
+	next.fetch()
 	for i := range batch {
 		p := t.part(&batch[i])
 		if p.buckets == 0 {
-			return 0
+			return
 		}
 		pairs[i], tags[i] = p.aim(&batch[i])
-		words[i] = [2]*uint64{t.tags(p, pairs[i][0]), t.tags(p, pairs[i][1])}
+		next.add(unsafe.Pointer(&p.tags[0]))
 	}
+	next.fetch()
 	for i := range batch {
-		sum += *words[i][0] + *words[i][1]
+		p := t.part(&batch[i])
+		next.add(unsafe.Pointer(t.tags(p, pairs[i][0])))
+		next.add(unsafe.Pointer(t.tags(p, pairs[i][1])))
 	}
-	n := 0
+	next.fetch()
 	for i := range batch {
-		if m := matchBytes(*words[i][0], tags[i]) | matchBytes(*words[i][1], tags[i])<<1; m != 0 {
-			bit := bits.TrailingZeros64(m)
-			likely[n] = t.slot(t.part(&batch[i]), pairs[i][bit&1], bit/8)
-			n++
+		p := t.part(&batch[i])
+		m := t.match(p, pairs[i], tags[i])
+		if m == 0 {
+			m = t.match(p, pairs[i], 0) | 1<<56
 		}
+		bit := bits.TrailingZeros64(m)
+		pairs[i][0], slots[i] = pairs[i][bit&1], bit/8
+		next.add(unsafe.Pointer(&p.records[pairs[i][0]/16]))
 	}
-	for _, r := range likely[:n] {
-		sum += uint64(r[0])
+	next.fetch()
+	for i := range batch {
+		next.add(unsafe.Pointer(t.slot(t.part(&batch[i]), pairs[i][0], slots[i])))
 	}
-	return sum
+	next.fetch()
 }

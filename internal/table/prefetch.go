@@ -80,8 +80,8 @@ func (t *Table[R]) prefetch(batch []R) {
 
 // likelyPosition returns where the record probably is, or else where it would go.
 func (l *lookup) likelyPosition() uint32 {
-	if m := l.probe.match(l.probe.tag); m != 0 {
-		b, slot := l.probe.first(m)
+	if l.probe.compare(); l.probe.tagged != 0 {
+		b, slot := l.probe.first(l.probe.tagged)
 		return b.get(slot) &^ l.probe.tagMask
 	}
 	return l.part.nextPosition()
@@ -91,7 +91,6 @@ func (l *lookup) likelyPosition() uint32 {
 type wanted struct {
 	addresses [3 * prefetchBatch]unsafe.Pointer
 	len       int
-	sum       byte // keeps the reads from being optimised away
 }
 
 func (w *wanted) add(address unsafe.Pointer) {
@@ -99,14 +98,7 @@ func (w *wanted) add(address unsafe.Pointer) {
 	w.len++
 }
 
-// fetch empties the list. Its loop is so short that the processor runs far ahead
-// of the first read.
-//
-//go:noinline
 func (w *wanted) fetch() {
-	var sum byte
-	for _, address := range w.addresses[:w.len] {
-		sum += *(*byte)(address)
-	}
-	w.len, w.sum = 0, sum
+	fetch(w.addresses[:w.len])
+	w.len = 0
 }

@@ -169,8 +169,8 @@ func (t *Table[R]) search(at *probe, p *part, r *R, key uint64) (b *bucket, slot
 		return nil, 0, 0
 	}
 	p.index.aim(at, &t.pool, key)
-	for m := at.match(at.tag); m != 0; m &= m - 1 {
-		b, slot = at.first(m)
+	for s := at.tagged; s != 0; s &= s - 1 {
+		b, slot = at.first(s)
 		if position = b.get(slot) &^ at.tagMask; *t.record(p, position) == *r {
 			return b, slot, position
 		}

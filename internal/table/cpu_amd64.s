@@ -1,0 +1,61 @@
+#include "textflag.h"
+
+// func fetch(addresses []unsafe.Pointer)
+TEXT ·fetch(SB), NOSPLIT, $0-24
+	MOVQ addresses_base+0(FP), AX
+	MOVQ addresses_len+8(FP), CX
+	LEAQ (AX)(CX*8), CX
+
+next:
+	CMPQ       AX, CX
+	JEQ        done
+	MOVQ       (AX), DX
+	PREFETCHT0 (DX)
+	ADDQ       $8, AX
+	JMP        next
+
+done:
+	RET
+
+// SPREAD fills the eight lanes of X with the upper half of DX.
+#define SPREAD(X) \
+	MOVQ    DX, X;       \
+	PSHUFLW $0x55, X, X; \
+	PSHUFD  $0, X, X
+
+// COMPARE sets, for the bucket at B, a bit of TAGGED for each slot with the tag
+// in X0 under the mask in X1, and a bit of FREE for each slot with no tag; X2 is zero.
+#define COMPARE(B, TAGGED, FREE) \
+	MOVOU    (B), X3;    \
+	MOVOU    16(B), X4;  \
+	PAND     X1, X3;     \
+	PAND     X1, X4;     \
+	MOVO     X3, X5;     \
+	MOVO     X4, X6;     \
+	PCMPEQW  X0, X3;     \
+	PCMPEQW  X0, X4;     \
+	PACKSSWB X4, X3;     \
+	PMOVMSKB X3, TAGGED; \
+	PCMPEQW  X2, X5;     \
+	PCMPEQW  X2, X6;     \
+	PACKSSWB X6, X5;     \
+	PMOVMSKB X5, FREE
+
+// func compare(first, second *bucket, tag, tagMask uint32) (tagged, free slots)
+TEXT ·compare(SB), NOSPLIT, $0-32
+	MOVQ first+0(FP), SI
+	MOVQ second+8(FP), DI
+	MOVL tag+16(FP), DX
+	SPREAD(X0)
+	MOVL tagMask+20(FP), DX
+	SPREAD(X1)
+	PXOR X2, X2
+	COMPARE(SI, AX, BX)
+	COMPARE(DI, CX, DX)
+	SHLL $16, CX
+	SHLL $16, DX
+	ORL  CX, AX
+	ORL  DX, BX
+	MOVL AX, tagged+24(FP)
+	MOVL BX, free+28(FP)
+	RET
