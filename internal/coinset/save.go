@@ -2,12 +2,9 @@ package coinset
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
-	"iter"
 	"slices"
 
-	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/storage"
 	"kestrel.example/kestrel/internal/table"
 )
@@ -62,8 +59,7 @@ type savedBlob struct {
 // and that the set must not be used or saved.
 func (s *Set) Maintain() error {
 	parts := uint64(s.coins.Parts())
-	roundBytes := s.Len()*int64(hashBytes)*journalPercent/100 + s.options.allowanceBytes()
-	swaps := max(1, uint64(roundBytes)/uint64(swapBytes)/parts)
+	swaps := max(1, s.roundSwaps()/parts)
 	for range parts {
 		p := &s.pace
 		if max(p.Adds, p.Removes) < swaps && p.Saves < maxRoundSaves {
@@ -77,6 +73,11 @@ func (s *Set) Maintain() error {
 		}
 	}
 	return nil
+}
+
+// roundSwaps returns the swaps that the disk has room for in one round of images.
+func (s *Set) roundSwaps() uint64 {
+	return uint64(s.Len()*int64(hashBytes)*journalPercent/100+s.options.allowanceBytes()) / uint64(swapBytes)
 }
 
 // journalImage journals the next part.
@@ -152,37 +153,3 @@ func (j *savedJournal) dropSuperseded(parts int) {
 	}
 }
 
-// Create writes the checkpoint of a set that holds the given coins, which must be
-// distinct. It needs the memory of that set and of one blob.
-func Create(dir storage.FS, options Options, coins iter.Seq[protocol.Hash]) (storage.Checkpoint, error) {
-	if err := options.check(); err != nil {
-		return storage.Checkpoint{}, err
-	}
-	builder := table.NewBuilder[protocol.Hash](options.table())
-	for h := range coins {
-		builder.Add(&h)
-	}
-	built, distinct := builder.Finish()
-	if !distinct {
-		return storage.Checkpoint{}, errors.New("the first coins of a set must be distinct")
-	}
-	s := &Set{options: options, coins: built}
-	defer s.Close()
-	for range built.Parts() {
-		if err := s.journalImage(); err != nil {
-			return storage.Checkpoint{}, err
-		}
-		if err := s.writeFullBlobs(dir); err != nil {
-			return storage.Checkpoint{}, err
-		}
-	}
-	return s.Save().Write(dir)
-}
-
-// writeFullBlobs leaves alone the journal's last chunk, which may still grow.
-func (s *Set) writeFullBlobs(dir storage.FS) (err error) {
-	full := (len(s.journal.chunks) - 1) / blobChunks * blobChunks
-	s.saved, err = s.saved.with(dir, s.journal.chunks[:full])
-	s.journal.release(full)
-	return err
-}
