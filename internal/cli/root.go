@@ -18,7 +18,7 @@ func Root() *cobra.Command {
 		Short: "The settlement core of a retail digital cash",
 	}
 	root.AddCommand(initCommand(), credentialCommand())
-	root.AddCommand(walletCommand(), mintCommand(), redeemCommand(), issuerCommand(), auditCommand())
+	root.AddCommand(demoCommand(), walletCommand(), mintCommand(), redeemCommand(), issuerCommand(), auditCommand())
 	root.AddCommand(statusCommand(), consoleCommand())
 	root.AddCommand(nodeCommand())
 	return root

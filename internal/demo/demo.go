@@ -1,0 +1,162 @@
+// Package demo runs five sites on one machine, and shows them at work.
+//
+// It takes no short cut: the nodes are the real processes, behind the real TLS,
+// and money moves only through the public client and wallet. All that it makes
+// stays in one directory, from which a later run carries on.
+package demo
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrel.example/kestrel/client"
+	"kestrel.example/kestrel/internal/cluster"
+	"kestrel.example/kestrel/internal/console"
+	"kestrel.example/kestrel/internal/lab/local"
+	"kestrel.example/kestrel/internal/lab/wan"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/money"
+	"kestrel.example/kestrel/wallet"
+)
+
+// openingTimeout bounds starting the cluster and the tour, on a slow machine.
+const openingTimeout = 3 * time.Minute
+
+// plan has the fewest nodes with which a payment can span shards.
+var plan = cluster.Plan{
+	Layout:   protocol.Layout{Validators: 1, Coordinators: 1, Shards: 2, PartBits: 4},
+	Tunables: cluster.Tunables{AuditEverySeconds: 5},
+}
+
+// Options describe a demo.
+type Options struct {
+	Dir string
+	WAN string // the name of the network between the sites
+	// Duration is how long to stay up after the tour. Zero is until the context ends.
+	Duration time.Duration
+	// Program is how to start kestrel, in the commands that the demo suggests.
+	Program string
+	Out     io.Writer
+}
+
+type demo struct {
+	Options
+	sites *local.Cluster
+	// Providers at the two sites that are furthest apart, and an auditor.
+	near, far, auditor *client.Client
+
+	// What the tour leaves for the reader to try.
+	alice money.Owner
+	tip   wallet.Receipt
+}
+
+// Run runs a demo, and leaves no process behind. The end of ctx is no error.
+func Run(ctx context.Context, options Options) error {
+	d := &demo{Options: options}
+	defer d.close()
+	opening, cancel := context.WithTimeout(ctx, openingTimeout)
+	defer cancel()
+	err := d.start(opening)
+	if err == nil {
+		err = d.tour(opening)
+	}
+	if ctx.Err() != nil {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	return d.stayUp(ctx)
+}
+
+func (d *demo) say(format string, args ...any) { fmt.Fprintf(d.Out, format+"\n", args...) }
+
+func (d *demo) start(ctx context.Context) error {
+	network, err := wan.Named(d.WAN)
+	if err != nil {
+		return err
+	}
+	d.say("Starting five sites in %s, behind the %q network...", d.Dir, d.WAN)
+	began := time.Now()
+	if d.sites, err = local.Start(ctx, local.Options{Dir: d.Dir, Plan: plan, Network: network}); err != nil {
+		return err
+	}
+	origin := "a new network"
+	if !d.sites.Fresh {
+		origin = "carrying on with the same money"
+	}
+	config := d.sites.Config
+	d.say("%d processes are ready after %.1f s: %s.", len(config.Nodes), time.Since(began).Seconds(), origin)
+	if d.near, err = config.Connect(ctx, protocol.Provider, "", 0); err != nil {
+		return err
+	}
+	if d.far, err = config.Connect(ctx, protocol.Provider, "", protocol.Sites-1); err != nil {
+		return err
+	}
+	d.auditor, err = config.Connect(ctx, protocol.Auditor, "", 0)
+	return err
+}
+
+func (d *demo) close() {
+	for _, c := range []*client.Client{d.near, d.far, d.auditor} {
+		if c != nil {
+			c.Close()
+		}
+	}
+	if d.sites != nil {
+		d.sites.Close()
+		d.say("\nStopped. Run the same command again to carry on, or remove %s to start afresh.", d.Dir)
+	}
+}
+
+// stayUp serves the console under a gentle load, until the demo is to end.
+func (d *demo) stayUp(ctx context.Context) error {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	if err := d.suggest(listener.Addr()); err != nil {
+		return err
+	}
+	if d.Duration > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, d.Duration)
+		defer cancel()
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		return console.New(d.sites.Config.Layout(), d.sites.Admin, &controls{sites: d.sites}).Serve(ctx, listener)
+	})
+	group.Go(func() error { return d.runTraffic(ctx) })
+	return errors.Join(group.Wait(), errors.Join(d.sites.Crashes()...))
+}
+
+// controls are the console's buttons.
+type controls struct {
+	sites *local.Cluster
+	heal  [protocol.Sites]func()
+}
+
+// StopSite makes a site vanish without a word to the others, as a power cut would.
+func (c *controls) StopSite(site protocol.Site) error {
+	if c.heal[site] == nil {
+		c.heal[site] = c.sites.WAN.Isolate(wan.Sites(site))
+	}
+	c.sites.Kill(c.sites.At(site)...)
+	return nil
+}
+
+func (c *controls) StartSite(site protocol.Site) error {
+	if heal := c.heal[site]; heal != nil {
+		heal()
+		c.heal[site] = nil
+	}
+	return c.sites.Restart(c.sites.At(site)...)
+}
