@@ -19,9 +19,6 @@ import (
 // ErrUnwanted is returned for a payment that the caller itself turned away.
 var ErrUnwanted = errors.New("the payment was turned away before its signatures were checked")
 
-// ErrBadSignature is the reason for each payment that [Checker.Verify] fails.
-var ErrBadSignature error = &money.Error{Reason: money.BadSignature, Detail: "a signature is not over this payment's id"}
-
 // slabHashes is how many hashes are allocated at a time. A swap that is slow to
 // settle keeps its whole slab alive, so slabs are small.
 const slabHashes = 256
