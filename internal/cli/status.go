@@ -2,10 +2,8 @@ package cli
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"strings"
 	"text/tabwriter"
@@ -31,17 +29,13 @@ func statusCommand() *cobra.Command {
 It exits with 1 if some payments cannot settle, or the money is in question.`,
 		Args: cobra.NoArgs,
 	}
-	asJSON := cmd.Flags().Bool("json", false, "print one JSON object")
+	out := addPrinter(cmd)
 	timeout := cmd.Flags().Duration("timeout", 2*time.Second, "how long to wait for the nodes")
-	return asOperator(cmd, func(layout protocol.Layout, nodes *admin.Client) (err error) {
+	return asOperator(cmd, func(layout protocol.Layout, nodes *admin.Client) error {
 		ctx, cancel := context.WithTimeout(cmd.Context(), *timeout)
 		defer cancel()
 		status := health.Diagnose(layout, nodes.Gather(ctx))
-		if *asJSON {
-			err = json.NewEncoder(cmd.OutOrStdout()).Encode(status)
-		} else {
-			err = printStatus(cmd.OutOrStdout(), status)
-		}
+		err := out.print(status, "%s", describeStatus(status))
 		if err == nil && status.Level == health.Critical {
 			return errCritical
 		}
@@ -49,8 +43,9 @@ It exits with 1 if some payments cannot settle, or the money is in question.`,
 	})
 }
 
-func printStatus(out io.Writer, s health.Status) error {
-	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+func describeStatus(s health.Status) string {
+	var text strings.Builder
+	w := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(w, "%s: %s\n", strings.ToUpper(string(s.Level)), s.Summary)
 	for _, p := range s.Problems {
 		fmt.Fprintf(w, "\n- %s\n  %s\n", p.What, p.Remedy)
@@ -66,8 +61,9 @@ func printStatus(out io.Writer, s health.Status) error {
 	if s.InDoubt > 0 {
 		fmt.Fprintf(w, ", the oldest for %d ms", s.OldestDoubtMS)
 	}
-	fmt.Fprintf(w, "\nLast audit:\t%s\n", summarizeAudit(s.LastAudit))
-	return w.Flush()
+	fmt.Fprintf(w, "\nLast audit:\t%s", summarizeAudit(s.LastAudit))
+	w.Flush()
+	return text.String()
 }
 
 func summarizeAudit(a *health.Audit) string {
@@ -89,7 +85,7 @@ func consoleCommand() *cobra.Command {
 forward its port with ssh instead of listening on a public address.`,
 		Args: cobra.NoArgs,
 	}
-	address := cmd.Flags().String("listen", "127.0.0.1:7400", "the address of the page")
+	address := cmd.Flags().String("listen", "127.0.0.1:7380", "the address of the page")
 	return asOperator(cmd, func(layout protocol.Layout, nodes *admin.Client) error {
 		l, err := net.Listen("tcp", *address)
 		if err != nil {

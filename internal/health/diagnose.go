@@ -52,6 +52,9 @@ type Group struct {
 	leader  *Report
 }
 
+// GroupName returns a node's name without its site, like "shard-3".
+func GroupName(n protocol.Node) string { return fmt.Sprintf("%s-%d", n.Role, n.Group) }
+
 // States that only a view of the whole cluster can tell, and a validator's two.
 const (
 	stateSilent  = "silent"
@@ -90,7 +93,7 @@ func arrange(layout protocol.Layout, reports []Report) []Group {
 }
 
 func newGroup(first protocol.Node, byNode map[protocol.Node]*Report) Group {
-	g := Group{Name: fmt.Sprintf("%s-%d", first.Role, first.Group), first: first}
+	g := Group{Name: GroupName(first), first: first}
 	for site := range protocol.Site(protocol.Sites) {
 		r := byNode[first.At(site)]
 		g.members[site] = r
@@ -192,7 +195,9 @@ func (s *Status) countSpareSites() {
 			led = led && g.leader != nil
 		}
 	}
-	s.Settling, s.SitesToSpare = led && spare >= 0, max(spare, 0)
+	if led && spare >= 0 {
+		s.Settling, s.SitesToSpare = true, spare
+	}
 }
 
 func (s *Status) conclude() {

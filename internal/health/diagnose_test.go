@@ -1,0 +1,114 @@
+package health
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+var layout = protocol.Layout{Validators: 1, Coordinators: 1, Shards: 2}
+
+// A scene is the reports of a cluster, by node name.
+type scene map[string]*Report
+
+// healthyScene has every group led from site b.
+func healthyScene() scene {
+	s := scene{}
+	for _, n := range layout.Nodes(protocol.Validator, protocol.Coordinator, protocol.Shard) {
+		r := &Report{Node: n, Ready: true, Replica: &Replica{State: "following", Term: 2, Committed: 9000}}
+		if n.Site == 1 {
+			r.Replica.State = "leading"
+		}
+		switch n.Role {
+		case protocol.Validator:
+			r.Replica, r.Validator = nil, &Validator{}
+		case protocol.Coordinator:
+			r.Coordinator = &Coordinator{InDoubt: 3}
+		case protocol.Shard:
+			r.Shard = &Shard{Coins: 10}
+		}
+		s[n.String()] = r
+	}
+	return s
+}
+
+// lose removes the nodes whose names contain any of the parts.
+func (s scene) lose(parts ...string) {
+	for name := range s {
+		if slices.ContainsFunc(parts, func(part string) bool { return strings.Contains(name, part) }) {
+			delete(s, name)
+		}
+	}
+}
+
+func (s scene) diagnose() Status {
+	var reports []Report
+	for _, r := range s {
+		reports = append(reports, *r)
+	}
+	return Diagnose(layout, reports)
+}
+
+func TestDiagnosis(t *testing.T) {
+	const stopped = -1
+	for _, test := range []struct {
+		name   string
+		change func(scene)
+		level  Level
+		spare  int
+		worst  string
+	}{
+		{"all well", func(scene) {}, Healthy, 2, ""},
+		{"one site lost", func(s scene) { s.lose("-e") }, Degraded, 1, "No answer from site e."},
+		{"two sites lost", func(s scene) { s.lose("-a", "-e") }, Degraded, 0, "No answer from site a and site e."},
+		{"three sites lost", func(s scene) { s.lose("-a", "-c", "-e") }, Critical, stopped, "No majority in coordinator-0, shard-0 and shard-1."},
+		{"nobody answers", func(s scene) { s.lose("-") }, Critical, stopped, "No majority in coordinator-0, shard-0 and shard-1."},
+		{"losses in different groups don't add up", func(s scene) { s.lose("shard-0-a", "shard-1-c") }, Degraded, 1, "No answer from shard-0-a and shard-1-c."},
+		{"leader lost", func(s scene) { s.lose("shard-1-b") }, Critical, stopped, "No leader in shard-1."},
+		{"validators lost", func(s scene) { s.lose("validator") }, Critical, stopped, "No validator is ready."},
+		{"a replica is rebuilding", func(s scene) { s["shard-0-d"].Ready, s["shard-0-d"].Replica.State = false, "joining" },
+			Degraded, 1, "Not voting yet: shard-0-d (joining)."},
+		{"a replica is cut off", func(s scene) { s["shard-0-d"].Replica.Committed = 1 }, Degraded, 1, "Not voting yet: shard-0-d (lagging)."},
+		{"an old leader wakes", func(s scene) { *s["shard-0-a"].Replica = Replica{State: "leading", Term: 1} }, Degraded, 1, "Not voting yet: shard-0-a (deposed)."},
+		{"a mismatch outranks a lost site", func(s scene) { s.lose("-e"); s["validator-0-c"].Validator.AuditMismatches = 1 },
+			Critical, 1, "An audit run by validator-0-c did not balance."},
+		{"replicas differ", func(s scene) { s["shard-1-a"].Replica.Diverged = true }, Critical, 2, "The state of shard-1-a differs from that of another replica."},
+		{"long doubt", func(s scene) { s["coordinator-0-b"].Coordinator.OldestDoubtMS = 11000 },
+			Critical, 2, "Payments have been in doubt for over 10s at coordinator-0."},
+		{"stalled shard", func(s scene) { s["coordinator-0-b"].Coordinator.StalledShards = []uint16{1} }, Degraded, 2, "Votes are not coming from shard-1."},
+		{"full shard", func(s scene) { s["shard-0-b"].Shard.Full = true }, Degraded, 2, "Memory is nearly full on shard-0-b."},
+		{"wrong clock", func(s scene) { s["shard-0-c"].Clock = time.Now() }, Degraded, 2, "The clock of shard-0-c is more than 10s from most others."},
+	} {
+		s := healthyScene()
+		test.change(s)
+		got, worst := s.diagnose(), ""
+		if len(got.Problems) > 0 {
+			worst = got.Problems[0].What
+		}
+		if got.Level != test.level || got.Settling != (test.spare != stopped) || got.SitesToSpare != max(test.spare, 0) || worst != test.worst {
+			t.Errorf("%s: %s, settling %v, %d to spare, %v", test.name, got.Level, got.Settling, got.SitesToSpare, got.Problems)
+		}
+	}
+}
+
+func TestTotalsCountEachGroupOnceEvenWithNoLeader(t *testing.T) {
+	s := healthyScene()
+	s.lose("-a", "-b", "-c")
+	s["shard-0-e"].Replica.Applied, s["shard-0-e"].Shard.Coins = 1, 11
+	s["validator-0-d"].Validator.LastAudit, s["validator-0-e"].Validator.LastAudit = &Audit{Number: 5}, &Audit{Number: 4}
+	if got := s.diagnose(); got.Coins != 21 || got.InDoubt != 3 || got.LastAudit.Number != 5 {
+		t.Errorf("%d coins, %d in doubt, audit %v", got.Coins, got.InDoubt, got.LastAudit)
+	}
+}
+
+func TestQuantiles(t *testing.T) {
+	var w Waits
+	w.Add(100*time.Millisecond, 98) // a bound belongs to the bucket below it
+	w.Add(time.Minute, 2)
+	if median, slowest := w.QuantileMS(0.49), w.QuantileMS(0.99); median != 87.5 || slowest != 4000 {
+		t.Errorf("got %v and %v", median, slowest)
+	}
+}
