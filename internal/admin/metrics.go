@@ -78,7 +78,8 @@ func (pick section[T]) counter(name, help string, value func(*T) uint64) Metric 
 	return pick.family("counter", name, help, nil, func(part *T, s sink) { s.put(float64(value(part))) })
 }
 
-// Metrics lists everything that nodes export, besides the usual go_ and process_ series.
+// Metrics lists everything that nodes export, besides the usual go_ and process_
+// series. Each also has the labels role, group and site.
 var Metrics = []Metric{
 	node.gauge("ready", "1 if a replica votes, or a validator knows every coordinator's leader.",
 		func(r *health.Report) float64 { return truth(r.Ready) }),
@@ -168,8 +169,9 @@ func (collector) Describe(chan<- *prometheus.Desc) {}
 // Collect implements [prometheus.Collector].
 func (report collector) Collect(out chan<- prometheus.Metric) {
 	r := report()
+	where := prometheus.Labels{"role": r.Node.Role.String(), "group": health.GroupName(r.Node), "site": r.Node.Site.String()}
 	for _, m := range Metrics {
-		s := sink{prometheus.NewDesc(m.Name, m.Help, m.Labels, nil), prometheus.GaugeValue, out}
+		s := sink{prometheus.NewDesc(m.Name, m.Help, m.Labels, where), prometheus.GaugeValue, out}
 		if m.Type == "counter" {
 			s.valueType = prometheus.CounterValue
 		}

@@ -1,0 +1,86 @@
+# docs/operating.md says what to do about each alert.
+groups:
+  - name: kestrel-rollups
+    rules:
+      # The second half counts 0 for a group whose every replica has vanished.
+      - record: group:kestrel_voters:sum
+        expr: |
+          sum by (group) (kestrel_ready{role!="validator"})
+            or 0 * count by (group) (max_over_time(kestrel_ready{role!="validator"}[6h]))
+      - record: cluster:kestrel_answers:rate30s
+        expr: sum by (answer) (rate(kestrel_answers_total[30s]))
+
+  - name: kestrel-money
+    rules:
+      - alert: KestrelAuditMismatch
+        expr: max_over_time(kestrel_audit_mismatches_total[6h]) > 0
+        labels: {severity: page}
+        annotations: {summary: "An audit at site {{ $labels.site }} did not balance."}
+      - alert: KestrelReplicaDiverged
+        expr: kestrel_replica_diverged == 1
+        labels: {severity: page}
+        annotations: {summary: "Replicas of {{ $labels.group }} differ, as seen at site {{ $labels.site }}."}
+      - alert: KestrelAuditOverdue
+        expr: time() - (max(max_over_time(kestrel_audit_timestamp_seconds[1h])) or vector(0)) > 3600
+        for: 1h
+        labels: {severity: ticket}
+        annotations: {summary: "No audit has finished for over an hour."}
+
+  - name: kestrel-settlement
+    rules:
+      - alert: KestrelNoMajority
+        expr: group:kestrel_voters:sum < 3
+        for: 10s
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.group }} has no majority."}
+      - alert: KestrelNoLeader
+        expr: sum by (group) (kestrel_replica_leading) == 0 and group:kestrel_voters:sum >= 3
+        for: 15s
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.group }} has a majority but no leader."}
+      - alert: KestrelNoValidator
+        expr: absent(kestrel_ready{role="validator"} == 1)
+        for: 15s
+        labels: {severity: page}
+        annotations: {summary: "No validator is ready."}
+      - alert: KestrelPaymentsInDoubt
+        expr: max by (group) (kestrel_coordinator_oldest_doubt_seconds and kestrel_replica_leading == 1) > 10
+        labels: {severity: page}
+        annotations: {summary: "Payments have been in doubt for over 10 s at {{ $labels.group }}."}
+      - alert: KestrelSlowPayments
+        expr: histogram_quantile(0.99, sum by (le) (rate(kestrel_wait_seconds_bucket[1m]))) > 1
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "The slowest 1% of payments wait over a second."}
+      - alert: KestrelRefusingPayments
+        expr: sum(cluster:kestrel_answers:rate30s{answer="try_again"}) / sum(cluster:kestrel_answers:rate30s) > 0.05
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "Over 5% of payments are told to try again."}
+      - alert: KestrelShardFull
+        expr: max by (group) (kestrel_shard_full) == 1
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.group }} is near its memory limit."}
+
+  - name: kestrel-margin
+    rules:
+      - alert: KestrelNoSiteToSpare
+        expr: group:kestrel_voters:sum == 3
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.group }} would stop if it lost one more replica."}
+      - alert: KestrelNodeDown
+        expr: up{job="kestrel"} == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} does not answer."}
+      - alert: KestrelNodeNotReady
+        expr: kestrel_ready == 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.group }}-{{ $labels.site }} has not been ready for 10 minutes."}
+      - alert: KestrelClockWrong
+        expr: abs(kestrel_clock_seconds - timestamp(kestrel_clock_seconds)) > 10
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "The clock of {{ $labels.group }}-{{ $labels.site }} is over 10 s out."}

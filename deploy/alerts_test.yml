@@ -1,0 +1,179 @@
+# Run with: promtool test rules alerts_test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 5s
+group_eval_order: [kestrel-rollups, kestrel-money, kestrel-settlement, kestrel-margin]
+
+tests:
+  - name: a mismatch outlives its validator's restart
+    interval: 10s
+    input_series:
+      - {series: 'kestrel_audit_mismatches_total{role="validator", group="validator-0", site="a"}', values: '0x5 1x2 0x60'}
+    alert_rule_test:
+      - {alertname: KestrelAuditMismatch, eval_time: 50s, exp_alerts: []}
+      - alertname: KestrelAuditMismatch
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {role: validator, group: validator-0, site: a, severity: page}
+            exp_annotations: {summary: "An audit at site a did not balance."}
+
+  - name: replicas differ
+    interval: 10s
+    input_series:
+      - {series: 'kestrel_replica_diverged{role="shard", group="shard-0", site="b"}', values: '0x5 1x5'}
+    alert_rule_test:
+      - {alertname: KestrelReplicaDiverged, eval_time: 50s, exp_alerts: []}
+      - alertname: KestrelReplicaDiverged
+        eval_time: 70s
+        exp_alerts:
+          - exp_labels: {role: shard, group: shard-0, site: b, severity: page}
+            exp_annotations: {summary: "Replicas of shard-0 differ, as seen at site b."}
+
+  - name: audits stop after an hour
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_audit_timestamp_seconds{role="validator", group="validator-0", site="a"}', values: '0+60x60 3600x140'}
+    alert_rule_test:
+      - {alertname: KestrelAuditOverdue, eval_time: 110m, exp_alerts: []}
+      - alertname: KestrelAuditOverdue
+        eval_time: 190m
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: "No audit has finished for over an hour."}
+
+  - name: a group loses two sites, then a third, then all
+    interval: 10s
+    input_series:
+      - {series: 'kestrel_ready{role="shard", group="shard-0", site="a"}', values: '1x5 stale'}
+      - {series: 'kestrel_ready{role="shard", group="shard-0", site="b"}', values: '1x5 stale'}
+      - {series: 'kestrel_ready{role="shard", group="shard-0", site="c"}', values: '1x17 0x5 stale'}
+      - {series: 'kestrel_ready{role="shard", group="shard-0", site="d"}', values: '1x23 stale'}
+      - {series: 'kestrel_ready{role="shard", group="shard-0", site="e"}', values: '1x23 stale'}
+    alert_rule_test:
+      - {alertname: KestrelNoSiteToSpare, eval_time: 50s, exp_alerts: []}
+      - alertname: KestrelNoSiteToSpare
+        eval_time: 150s
+        exp_alerts:
+          - exp_labels: {group: shard-0, severity: page}
+            exp_annotations: {summary: "shard-0 would stop if it lost one more replica."}
+      - {alertname: KestrelNoMajority, eval_time: 150s, exp_alerts: []}
+      - alertname: KestrelNoMajority
+        eval_time: 210s
+        exp_alerts:
+          - exp_labels: {group: shard-0, severity: page}
+            exp_annotations: {summary: "shard-0 has no majority."}
+      - alertname: KestrelNoMajority
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {group: shard-0, severity: page}
+            exp_annotations: {summary: "shard-0 has no majority."}
+
+  - name: a short election is no alarm, and a long one is
+    interval: 10s
+    input_series:
+      - {series: 'kestrel_ready{role="shard", group="shard-0", site="a"}', values: '1x20'}
+      - {series: 'kestrel_ready{role="shard", group="shard-0", site="b"}', values: '1x20'}
+      - {series: 'kestrel_ready{role="shard", group="shard-0", site="c"}', values: '1x20'}
+      - {series: 'kestrel_replica_leading{role="shard", group="shard-0", site="a"}', values: '1 1 0 1x5 0x10'}
+    alert_rule_test:
+      - {alertname: KestrelNoLeader, eval_time: 25s, exp_alerts: []}
+      - alertname: KestrelNoLeader
+        eval_time: 130s
+        exp_alerts:
+          - exp_labels: {group: shard-0, severity: page}
+            exp_annotations: {summary: "shard-0 has a majority but no leader."}
+
+  - name: the last validator stops being ready
+    interval: 10s
+    input_series:
+      - {series: 'kestrel_ready{role="validator", group="validator-0", site="a"}', values: '1x5 0x80'}
+    alert_rule_test:
+      - {alertname: KestrelNoValidator, eval_time: 50s, exp_alerts: []}
+      - alertname: KestrelNoValidator
+        eval_time: 90s
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "No validator is ready."}
+      - {alertname: KestrelNodeNotReady, eval_time: 5m, exp_alerts: []}
+      - alertname: KestrelNodeNotReady
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {role: validator, group: validator-0, site: a, severity: ticket}
+            exp_annotations: {summary: "validator-0-a has not been ready for 10 minutes."}
+
+  - name: only the leader's doubt counts
+    interval: 10s
+    input_series:
+      - {series: 'kestrel_replica_leading{role="coordinator", group="coordinator-0", site="a"}', values: '1x10'}
+      - {series: 'kestrel_coordinator_oldest_doubt_seconds{role="coordinator", group="coordinator-0", site="a"}', values: '0x5 15x5'}
+      - {series: 'kestrel_replica_leading{role="coordinator", group="coordinator-0", site="b"}', values: '0x10'}
+      - {series: 'kestrel_coordinator_oldest_doubt_seconds{role="coordinator", group="coordinator-0", site="b"}', values: '99x10'}
+    alert_rule_test:
+      - {alertname: KestrelPaymentsInDoubt, eval_time: 50s, exp_alerts: []}
+      - alertname: KestrelPaymentsInDoubt
+        eval_time: 70s
+        exp_alerts:
+          - exp_labels: {group: coordinator-0, severity: page}
+            exp_annotations: {summary: "Payments have been in doubt for over 10 s at coordinator-0."}
+
+  - name: payments slow down
+    interval: 10s
+    input_series:
+      - {series: 'kestrel_wait_seconds_bucket{role="validator", group="validator-0", site="a", le="0.3"}', values: '0+100x30 3090+90x30'}
+      - {series: 'kestrel_wait_seconds_bucket{role="validator", group="validator-0", site="a", le="2"}', values: '0+100x61'}
+      - {series: 'kestrel_wait_seconds_bucket{role="validator", group="validator-0", site="a", le="+Inf"}', values: '0+100x61'}
+    alert_rule_test:
+      - {alertname: KestrelSlowPayments, eval_time: 5m, exp_alerts: []}
+      - alertname: KestrelSlowPayments
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "The slowest 1% of payments wait over a second."}
+
+  - name: refusals grow
+    interval: 10s
+    input_series:
+      - {series: 'kestrel_answers_total{role="validator", group="validator-0", site="a", answer="confirmed"}', values: '0+100x61'}
+      - {series: 'kestrel_answers_total{role="validator", group="validator-0", site="a", answer="try_again"}', values: '0+1x30 50+20x30'}
+    alert_rule_test:
+      - {alertname: KestrelRefusingPayments, eval_time: 5m, exp_alerts: []}
+      - alertname: KestrelRefusingPayments
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: "Over 5% of payments are told to try again."}
+
+  - name: a shard fills
+    interval: 10s
+    input_series:
+      - {series: 'kestrel_shard_full{role="shard", group="shard-1", site="c"}', values: '0x5 1x5'}
+    alert_rule_test:
+      - {alertname: KestrelShardFull, eval_time: 50s, exp_alerts: []}
+      - alertname: KestrelShardFull
+        eval_time: 70s
+        exp_alerts:
+          - exp_labels: {group: shard-1, severity: page}
+            exp_annotations: {summary: "shard-1 is near its memory limit."}
+
+  - name: a restart is no alarm, and an outage is
+    interval: 10s
+    input_series:
+      - {series: 'up{job="kestrel", instance="a1:7001"}', values: '1 0x3 1x5 0x20'}
+    alert_rule_test:
+      - {alertname: KestrelNodeDown, eval_time: 40s, exp_alerts: []}
+      - alertname: KestrelNodeDown
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: kestrel, instance: "a1:7001", severity: ticket}
+            exp_annotations: {summary: "a1:7001 does not answer."}
+
+  - name: a clock jumps
+    interval: 10s
+    input_series:
+      - {series: 'kestrel_clock_seconds{role="shard", group="shard-0", site="e"}', values: '0+10x20 4000+10x20'}
+    alert_rule_test:
+      - {alertname: KestrelClockWrong, eval_time: 3m, exp_alerts: []}
+      - alertname: KestrelClockWrong
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {role: shard, group: shard-0, site: e, severity: ticket}
+            exp_annotations: {summary: "The clock of shard-0-e is over 10 s out."}
