@@ -50,11 +50,13 @@ type Limits struct {
 }
 
 func (l Limits) withDefaults() Limits {
+	logBytes := cmp.Or(l.LogBytes, 512<<20)
+	share := min(16<<20, max(logBytes/8, 1))
 	return Limits{
-		TailBytes:              cmp.Or(l.TailBytes, 16<<20),
-		LogBytes:               cmp.Or(l.LogBytes, 512<<20),
-		SegmentBytes:           cmp.Or(l.SegmentBytes, 16<<20),
-		CheckpointBytes:        cmp.Or(l.CheckpointBytes, 16<<20),
+		TailBytes:              cmp.Or(l.TailBytes, share),
+		LogBytes:               logBytes,
+		SegmentBytes:           cmp.Or(l.SegmentBytes, share),
+		CheckpointBytes:        cmp.Or(l.CheckpointBytes, share),
 		ChunkBytes:             cmp.Or(l.ChunkBytes, 512<<10),
 		TransferBytesPerSecond: cmp.Or(l.TransferBytesPerSecond, 60<<20),
 	}

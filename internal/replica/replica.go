@@ -1,9 +1,34 @@
-// Package replica runs Raft around a state machine.
+// Package replica runs Raft around a state machine, on disks that may forget.
+//
+// An entry that one replica of a group applies is applied by all, at the same
+// index, for good. Raft gives that only while every disk keeps what it has synced.
+// This package does not assume so:
+//
+//   - A replica with an empty or damaged disk takes a new identity, and is swapped
+//     in for its old one once it has caught up (members.go).
+//   - A replica that has restarted neither votes nor acknowledges until it has
+//     proof that its log is current (recovery.go).
+//
+// The library decides what is appended, committed and elected. It is never ticked.
+// Instead the replicas tell one another how they are, in pulses, and from those
+// each decides when to stand (election.go) and when to give way (leader.go). The
+// library sends a follower only entries that are still in memory. One that needs
+// more pulls it from the leader's disk (catchup.go), or fetches a checkpoint from
+// any peer (transfer.go).
+//
+// A Replica is part of an [env.Process]: one goroutine calls it, and it does its
+// disk work through [env.Env.Go].
 package replica
 
 import (
-	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"sync/atomic"
 	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"kestrel.example/kestrel/internal/env"
 	"kestrel.example/kestrel/internal/health"
@@ -14,27 +39,209 @@ import (
 // MaxEntryBytes bounds one proposal.
 const MaxEntryBytes = protocol.MaxFrameBytes - 4<<20
 
+// Times before and after any that [env.Env.Now] returns.
+const (
+	longAgo time.Duration = math.MinInt64 / 2
+	never   time.Duration = math.MaxInt64 / 2
+)
+
 // A Replica is one of the five members of a group.
-type Replica struct{ limits Limits }
+type Replica struct {
+	env env.Env
+	dir storage.FS
+	cfg Config
 
-// Create makes dir the disk of a founding voter.
-func Create(dir storage.FS, self protocol.Node, genesis [32]byte, cp storage.Checkpoint) error {
-	return errors.ErrUnsupported
+	life     uint64 // a nonce that tells this process from earlier ones on the same disk
+	recovery recovery
+	peers    [protocol.Sites]peer // our own is unused
+	tickAt   time.Duration
+	ticks    int
+	news     bool // the peers should not wait for the next tick to hear from us
+	leaving  bool
+	diverged bool
+
+	jobs      int  // pieces of disk work under way
+	stopped   bool // closed, or failed
+	reopening *reopening
+	unclaimed atomic.Pointer[Machine] // loaded but not yet announced, or withdrawn but not yet closed
+
+	opened
 }
 
-// Open starts a replica on its disk.
+// opened is all that derives from the disk. It is built afresh whenever the disk
+// is reopened, with another checkpoint or another identity.
+type opened struct {
+	manifest manifest
+	log      *storage.Log
+	logBase  storage.Position
+
+	raft    *raft.RawNode
+	role    raft.StateType
+	hard    storage.HardState
+	tail    *tail
+	writer  writer
+	members members
+
+	machine   Machine // nil while it is loaded or fetched
+	applied   storage.Position
+	committed []*pb.Message // runs of entries that wait to be applied
+	checks    checks
+
+	term     term
+	election election
+	saver    saver
+	transfer transfer
+	download download
+	repair   repair
+	reads    int // of pieces, for peers
+}
+
+// term is what holds for one term only.
+type term struct {
+	leader  id            // 0 if unknown
+	heardAt time.Duration // from the leader
+	matched uint64        // our log is the leader's up to here
+	acked   uint64        // and durably so up to here
+	pull    pullState
+	office  *office // if we lead
+}
+
+// Open starts a replica. If dir is empty or damaged, it joins its group under a new
+// identity. It is an error for dir to belong to another node, cluster or version.
 func Open(e env.Env, dir storage.FS, cfg Config) (*Replica, error) {
-	return &Replica{cfg.Limits.withDefaults()}, errors.ErrUnsupported
+	cfg.Limits = cfg.Limits.withDefaults()
+	if cfg.Log == nil {
+		cfg.Log = slog.New(slog.DiscardHandler)
+	}
+	d, err := openDisk(dir, cfg, newID(e.Random(), cfg.Self.Site))
+	if err != nil {
+		return nil, err
+	}
+	r := &Replica{env: e, dir: dir, cfg: cfg, tickAt: e.Now()}
+	r.start(d)
+	return r, nil
 }
 
-func (r *Replica) Receive(from protocol.Node, frame []byte) error        { return nil }
-func (r *Replica) Step() time.Duration                                   { return 0 }
-func (r *Replica) Propose(entry []byte) bool                             { return false }
-func (r *Replica) Backlog() int                                          { return 0 }
-func (r *Replica) Leader() (site protocol.Site, term uint64, known bool) { return }
-func (r *Replica) AgreedTime() (time.Time, bool)                         { return time.Time{}, false }
-func (r *Replica) SaveSoon()                                             {}
-func (r *Replica) Refetch(storage.Blob)                                  {}
-func (r *Replica) HandOver()                                             {}
-func (r *Replica) Report() health.Replica                                { return health.Replica{} }
-func (r *Replica) Close()                                                {}
+// Receive takes a frame of one of the Raft kinds.
+func (r *Replica) Receive(from protocol.Node, frame []byte) error {
+	if from.Site >= protocol.Sites || !protocol.KindOf(frame).Allowed(from, r.cfg.Self) {
+		return fmt.Errorf("%s is not a peer of %s", from, r.cfg.Self)
+	}
+	m, err := decode(from.Site, frame)
+	if err == nil && !r.stopped && r.reopening == nil {
+		m.deliver(r, &r.peers[from.Site])
+	}
+	return err
+}
+
+// Step does what is due, and returns when to call it next.
+func (r *Replica) Step() time.Duration {
+	now := r.env.Now()
+	if r.stopped || r.reopening != nil {
+		r.tendReopening()
+		return now + tickInterval
+	}
+	r.apply()
+	r.tendRecovery(now)
+	r.tendOffice(now)
+	next := min(r.tendElection(now), r.tendCatchUp(now))
+	if r.reopening == nil {
+		r.tendCheckpoint()
+		r.tendTransfer(now)
+		r.tendRepair(now)
+		next = min(next, r.tendDownload(now))
+	}
+	r.write()
+	r.tendPulses(now)
+	if r.reopening != nil || r.machine != nil && len(r.committed) > 0 {
+		return now
+	}
+	return min(next, r.tickAt)
+}
+
+// Propose copies an entry into the log. It succeeds exactly between [Machine.Lead]
+// and [Machine.Follow], and of the entries proposed in that time a prefix commits.
+// An entry must not be empty.
+func (r *Replica) Propose(entry []byte) bool {
+	if len(entry) == 0 || len(entry) > MaxEntryBytes {
+		panic(fmt.Sprintf("replica: proposal of %d bytes", len(entry)))
+	}
+	if !r.leading() {
+		return false
+	}
+	r.term.office.backlogBytes += len(entry)
+	r.propose(pb.EntryNormal, entry)
+	return true
+}
+
+// Backlog returns the bytes that have been proposed and not yet applied.
+func (r *Replica) Backlog() int {
+	if !r.leading() {
+		return 0
+	}
+	return r.term.office.backlogBytes
+}
+
+// Leader returns the leader, if one has been heard from lately.
+func (r *Replica) Leader() (site protocol.Site, term uint64, known bool) {
+	return r.term.leader.site(), r.hard.Term, r.reopening == nil && r.hasLeader(r.env.Now(), electionTimeout)
+}
+
+// HandOver passes the leadership on, and never takes it again.
+func (r *Replica) HandOver() { r.leaving, r.news = true, true }
+
+// Report says how the replica is.
+func (r *Replica) Report() health.Replica {
+	report := health.Replica{
+		State:     "following",
+		Term:      r.hard.Term,
+		Committed: r.hard.Commit,
+		Applied:   r.applied.Index,
+		Diverged:  r.diverged,
+	}
+	switch {
+	case r.manifest.dropped:
+		report.State, report.BytesToFetch = "joining", r.download.missingBytes()
+	case r.machine == nil:
+		report.State = "loading"
+	case !r.isVoter() || r.members.outgoing.replaces(r.manifest.id):
+		report.State = "joining"
+	case r.recovery.pending:
+		report.State = "recovering"
+	case r.leading():
+		report.State = "leading"
+	}
+	return report
+}
+
+// Close closes the machine and the log. Call it once no disk work is running.
+func (r *Replica) Close() {
+	r.stopped = true
+	if r.machine != nil {
+		r.machine.Close()
+		r.machine = nil
+	}
+	r.closeUnclaimed()
+	r.log.Close()
+}
+
+// spawn does disk work away from the loop. If the work fails, the process stops.
+func (r *Replica) spawn(work func() error, done func()) {
+	var err error
+	r.jobs++
+	r.env.Go(func() { err = work() }, func() {
+		r.jobs--
+		switch {
+		case r.stopped:
+		case err != nil:
+			r.stopped = true
+			r.env.Fail(fmt.Errorf("%w: repair the disk or make room on it, then restart %s", err, r.cfg.Self))
+		default:
+			done()
+		}
+	})
+}
+
+func (r *Replica) send(to protocol.Site, m message) {
+	r.env.Send(r.cfg.Self.At(to), encode(m))
+}

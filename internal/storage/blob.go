@@ -56,7 +56,7 @@ func WriteBlob(dir FS, label string, chunks ...[]byte) (Blob, error) {
 // WriteFile replaces a file atomically. The change is durable after the next
 // [FS.Sync].
 func WriteFile(dir FS, name string, chunks ...[]byte) error {
-	file, err := dir.Create(name + ".tmp")
+	file, err := dir.Create(name + DraftSuffix)
 	if err != nil {
 		return err
 	}
@@ -70,7 +70,7 @@ func WriteFile(dir FS, name string, chunks ...[]byte) error {
 	if err := file.Sync(); err != nil {
 		return err
 	}
-	return dir.Rename(name+".tmp", name)
+	return dir.Rename(name+DraftSuffix, name)
 }
 
 // ReadBlob returns a blob's content, in buf if that has room. A blob that is

@@ -1,0 +1,128 @@
+package replica
+
+import (
+	"errors"
+	"time"
+
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/storage"
+)
+
+const (
+	// pullChunks bounds the answer to one pull, in units of [Limits.ChunkBytes].
+	pullChunks = 16
+	// pullTimeout is the silence after which a pull is repeated.
+	pullTimeout = 500 * time.Millisecond
+	// pullPause is the wait after a pull that brought nothing.
+	pullPause = 20 * time.Millisecond
+)
+
+// A pull asks the leader for the entries after an index. The library cannot serve a
+// follower that is behind the tail, and must not serve one that is recovering: it
+// sends more only in return for acknowledgements, and counts those towards commit.
+type pull struct{ term, after uint64 }
+
+func (*pull) tag() tag { return tagPull }
+
+func (m *pull) code(c *codec, _ protocol.Site) { c.counters(&m.term, &m.after) }
+
+type pullState struct{ dueAt time.Duration }
+
+func (s *pullState) arrived(now time.Duration, last, useful bool) {
+	switch {
+	case last && useful:
+		s.dueAt = now
+	case last:
+		s.dueAt = now + pullPause
+	case useful && s.dueAt > now:
+		s.dueAt = now + pullTimeout
+	}
+}
+
+// tendCatchUp gets what the leader will not send unasked.
+func (r *Replica) tendCatchUp(now time.Duration) time.Duration {
+	t, leader := &r.term, &r.peers[r.term.leader.site()]
+	if t.office != nil || !r.hasLeader(now, electionTimeout) || !leader.leads || leader.term != r.hard.Term {
+		return never
+	}
+	t.matched = max(t.matched, r.hard.Commit)
+	if r.tail.has(leader.logBase) {
+		t.matched = max(t.matched, leader.logBase.Index)
+	}
+	switch {
+	case t.matched < leader.logBase.Index:
+		r.needCheckpoint(leader.logBase.Index)
+		return never
+	case !r.takesEntries() || !r.recovery.pending && t.matched >= leader.tailBase:
+		return never
+	case now >= t.pull.dueAt:
+		t.pull.dueAt = now + pullTimeout
+		r.send(leader.site, &pull{r.hard.Term, t.matched})
+	}
+	return t.pull.dueAt
+}
+
+// oldestServed returns the position after which a leader can send every entry.
+func (r *Replica) oldestServed() storage.Position {
+	if r.logBase.Index < r.tail.base.Index {
+		return r.logBase
+	}
+	return r.tail.base
+}
+
+func (m *pull) deliver(r *Replica, p *peer) {
+	maxBytes := pullChunks * r.cfg.Limits.ChunkBytes
+	switch {
+	case r.term.office == nil || m.term != r.hard.Term || m.after > r.tail.lastIndex() || p.reading:
+	case p.pulled == *m && r.env.Now()-p.pulledAt < pullPause/2: // the network sent it twice
+	case m.after >= r.tail.base.Index:
+		p.pulled, p.pulledAt = *m, r.env.Now()
+		r.sendPulled(p, r.tail.run(m.after, uint64(maxBytes)))
+	default:
+		p.pulled, p.pulledAt = *m, r.env.Now()
+		r.readForPull(p, m.after, maxBytes)
+	}
+}
+
+// readForPull reads only entries before the tail, which are committed and so cannot
+// change meanwhile.
+func (r *Replica) readForPull(p *peer, after uint64, maxBytes int) {
+	log, office, through := r.log, r.term.office, r.tail.base.Index
+	var run storage.Run
+	var err error
+	p.reading = true
+	r.spawn(func() error {
+		run, err = log.Read(after, through, int64(maxBytes))
+		return unless(err, storage.ErrCompacted, storage.ErrDamaged)
+	}, func() {
+		p.reading = false
+		if errors.Is(err, storage.ErrDamaged) {
+			r.foundLogDamaged(err)
+		} else if err == nil && r.term.office == office {
+			r.sendPulled(p, run)
+		}
+	})
+}
+
+func (r *Replica) sendPulled(p *peer, run storage.Run) {
+	for last := false; !last; {
+		n := 0
+		for size := 0; n < len(run.Entries) && size < r.cfg.Limits.ChunkBytes; n++ {
+			size += entryOverheadBytes + len(run.Entries[n].Data)
+		}
+		var chunk storage.Run
+		chunk, run = run.Cut(n)
+		last = len(run.Entries) == 0
+		r.send(p.site, &entries{leader: r.manifest.id, term: r.hard.Term, commit: r.hard.Commit, endsPull: last, run: chunk})
+	}
+}
+
+// unless returns err, or nil if it is one that the caller expects.
+func unless(err error, expected ...error) error {
+	for _, target := range expected {
+		if errors.Is(err, target) {
+			return nil
+		}
+	}
+	return err
+}

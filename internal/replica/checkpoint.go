@@ -1,0 +1,116 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"kestrel.example/kestrel/internal/storage"
+)
+
+// A saver has at most one job under way that changes the manifest or removes blobs.
+type saver struct {
+	busy         bool
+	wanted       bool
+	unsavedBytes int
+}
+
+// SaveSoon asks for a checkpoint, however few entries there have been since the last.
+func (r *Replica) SaveSoon() { r.saver.wanted = true }
+
+func (r *Replica) spawnSaver(work func() error, done func()) {
+	r.saver.busy = true
+	r.spawn(work, func() {
+		r.saver.busy = false
+		done()
+	})
+}
+
+// load builds the machine from the checkpoint.
+func (r *Replica) load() {
+	cp := r.manifest.checkpoint
+	var err error
+	r.spawnSaver(func() error {
+		err = r.loadUnclaimed(cp)
+		return unless(err, storage.ErrDamaged)
+	}, func() {
+		if err != nil {
+			r.rebuild(err.Error())
+		} else if r.reopening == nil {
+			r.machine, r.news = *r.unclaimed.Swap(nil), true
+			r.cfg.Loaded(r.machine)
+		}
+	})
+}
+
+// loadUnclaimed runs off the loop. It first removes what a save that was cut short
+// has left, or a replica that keeps crashing would fill its disk.
+func (r *Replica) loadUnclaimed(cp checkpoint) error {
+	if err := storage.SweepBlobs(r.dir, cp.blobs); err != nil {
+		return err
+	}
+	head, err := storage.ReadBlob(r.dir, cp.head(), nil)
+	if err != nil {
+		return err
+	}
+	machine, err := r.cfg.Load(storage.Checkpoint{Head: head, Blobs: slices.Clone(cp.blobs[:len(cp.blobs)-1])})
+	if err != nil {
+		return fmt.Errorf("loading the checkpoint: %w", err)
+	}
+	r.unclaimed.Store(&machine)
+	return nil
+}
+
+func (r *Replica) tendCheckpoint() {
+	s, next := &r.saver, r.manifest
+	next.original = !r.recovery.barred
+	switch {
+	case s.busy:
+	case next.original != r.manifest.original: // so that a bar outlives a restart, and no longer than recovery
+		r.spawnSaver(func() error { return next.write(r.dir) }, func() { r.manifest = next })
+	case r.machine != nil && (s.wanted || s.unsavedBytes >= r.cfg.Limits.CheckpointBytes):
+		s.wanted, s.unsavedBytes = false, 0
+		next.at, next.members = r.applied, r.members
+		r.save(next, r.machine.Save())
+	}
+}
+
+func (r *Replica) save(next manifest, save storage.Save) {
+	r.spawnSaver(func() error {
+		cp, err := save.Write(r.dir)
+		if err == nil {
+			next.blobs, err = saveHead(r.dir, cp)
+		}
+		if err != nil {
+			return fmt.Errorf("saving a checkpoint: %w", err)
+		}
+		return next.write(r.dir)
+	}, func() {
+		r.manifest = next
+		if r.machine != nil && save.Done != nil {
+			save.Done()
+		}
+		r.sweep()
+	})
+}
+
+// sweep removes the blobs and the log that the checkpoint has made needless.
+func (r *Replica) sweep() {
+	log, through, keepBytes := r.log, r.manifest.at.Index, int64(r.cfg.Limits.LogBytes)
+	keep := slices.Clip(r.manifest.blobs)
+	for p := range r.others {
+		if r.env.Now() < p.offered.until {
+			keep = append(keep, p.offered.head)
+		}
+	}
+	r.spawnSaver(func() error {
+		if err := storage.SweepBlobs(r.dir, keep); err != nil {
+			return err
+		}
+		if log.Bytes() > keepBytes/2 {
+			if err := removeDamaged(r.dir); err != nil {
+				return err
+			}
+		}
+		return log.Compact(through, keepBytes)
+	}, func() { r.logBase, _ = log.Bounds() })
+}

@@ -1,0 +1,197 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+const (
+	// electionTimeout is the leader's silence after which the first successor stands.
+	// It outlasts a tick and a stall of TCP together.
+	electionTimeout = 500 * time.Millisecond
+	// leaseTimeout is the silence before which a follower ignores pre-votes. It is
+	// shorter, because followers do not hear the leader's last word at the same time.
+	leaseTimeout = 350 * time.Millisecond
+	// aliveTimeout is the silence after which a peer loses its place in the order of
+	// succession. One that vanishes with the leader is out before the election opens.
+	aliveTimeout = 350 * time.Millisecond
+	// turnInterval is each successor's lead over the next.
+	turnInterval = 300 * time.Millisecond
+	// A vote gets electionTimeout to finish, doubled after each failure up to this
+	// many times, so that slow disks can finish too.
+	maxRoundDoublings = 3
+)
+
+// fitness is how good a leader a replica would make.
+type fitness uint8
+
+const (
+	unable    fitness = iota
+	reluctant         // its disk is slow or damaged
+	willing
+)
+
+type election struct {
+	opensAt  time.Duration // when the first successor's turn begins
+	retryAt  time.Duration // of our own pre-vote
+	round    uint64        // the last term in which we saw a vote begin
+	failures int           // rounds since there was a leader
+}
+
+// beginRound leaves a vote time to finish.
+func (e *election) beginRound(now time.Duration, term uint64) {
+	if term > e.round {
+		e.opensAt, e.round = now+electionTimeout<<min(e.failures, maxRoundDoublings), term
+		e.failures++
+	}
+}
+
+func (r *Replica) fitness(now time.Duration) fitness {
+	switch {
+	case r.leaving || r.machine == nil || !r.isVoter() || r.recovery.barred:
+		return unable
+	case r.writer.slow(now) || r.repair.hopeless(now):
+		return reluctant
+	}
+	return willing
+}
+
+func (r *Replica) hasLeader(now, within time.Duration) bool {
+	return r.term.office != nil || r.term.leader != 0 && now-r.term.heardAt < within
+}
+
+// hearLeader notes word from a leader, and reports whether it is the current one.
+func (r *Replica) hearLeader(leader id, term uint64) bool {
+	r.raiseTerm(term)
+	if term != r.hard.Term || term == 0 || r.term.office != nil {
+		return false
+	}
+	now := r.env.Now()
+	r.term.leader, r.term.heardAt = leader, now
+	r.election = election{opensAt: now + electionTimeout}
+	return true
+}
+
+// loseLeader opens the election at once: the leader has said that it is none.
+func (r *Replica) loseLeader(now time.Duration) {
+	r.term.leader, r.election.opensAt, r.news = 0, now, true
+}
+
+// heedLeader takes a heartbeat. We commit only what we ourselves have matched with
+// the leader's log: its record of our progress may be from a disk that we have lost.
+func (r *Replica) heedLeader(p *peer) {
+	if !r.hearLeader(p.id, p.term) {
+		return
+	}
+	if commit := min(p.commit.Index, r.term.matched); commit > r.hard.Commit || r.role != raft.StateFollower {
+		r.commitTo(commit, p.id)
+	}
+}
+
+// heedCommit learns of commits from any peer while there is no leader. Otherwise the
+// only replica that could win might not know that the members have changed.
+func (r *Replica) heedCommit(p *peer) {
+	if p.commit.Index > r.hard.Commit && r.tail.has(p.commit) {
+		r.commitTo(p.commit.Index, p.id)
+		r.step(&pb.Message{Type: pb.MsgForgetLeader.Enum()})
+	}
+}
+
+// admitsToElection decides whether the library sees a request for a vote, or an answer.
+func (r *Replica) admitsToElection(s *signal, from *peer) bool {
+	now, kind := r.env.Now(), pb.MessageType(s.kind)
+	if kind == pb.MsgPreVote && r.hasLeader(now, leaseTimeout) {
+		return false
+	}
+	if kind == pb.MsgVote {
+		r.raiseTerm(s.term)
+		if s.term == r.hard.Term && r.term.leader == 0 {
+			r.election.beginRound(now, s.term)
+		}
+	}
+	return !r.recovery.pending || r.pollAdmits(s, from, now)
+}
+
+// tendElection stands for election when it is our turn.
+func (r *Replica) tendElection(now time.Duration) time.Duration {
+	e := &r.election
+	switch {
+	case r.term.office != nil:
+		return never
+	case r.isHeir(now):
+		r.step(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(uint64(r.term.leader)), Term: new(r.hard.Term)})
+		return never
+	case now < e.opensAt:
+		return e.opensAt
+	case !r.couldWin(now):
+		e.opensAt = now // turns count from when an election is possible
+		return never
+	}
+	if due := max(e.opensAt+time.Duration(r.turn(now))*turnInterval, e.retryAt); now < due {
+		return due
+	}
+	e.retryAt = now + tickInterval
+	if !r.recovery.pending || r.approveSelf(now) {
+		r.step(&pb.Message{Type: pb.MsgHup.Enum(), From: new(uint64(raft.LocalApplyThread))})
+	}
+	return e.retryAt
+}
+
+// isHeir reports whether the leader has named us, and we hold all of its log.
+func (r *Replica) isHeir(now time.Duration) bool {
+	leader := &r.peers[r.term.leader.site()]
+	return r.term.leader != 0 && leader.heir == r.manifest.id && leader.term == r.hard.Term &&
+		r.term.matched >= leader.last.Index && !r.recovery.pending && r.fitness(now) != unable
+}
+
+func (r *Replica) couldWin(now time.Duration) bool {
+	votes := 1 + r.count(func(p *peer) bool { return p.votes && p.heardWithin(now, touchTimeout) })
+	return votes >= protocol.Majority && r.mayVote(now) && r.fitness(now) != unable
+}
+
+// turn returns how many live replicas should stand before us: first those whose
+// logs could win, among them the fitter, and among those the better ranked.
+func (r *Replica) turn(now time.Duration) (ahead int) {
+	own := r.ownPulse(now)
+	field := []*pulse{&own}
+	for p := range r.others {
+		if p.heardWithin(now, aliveTimeout) && p.voter && p.answers {
+			field = append(field, &p.pulse)
+		}
+	}
+	merit := func(p *pulse) []int {
+		return []int{prospect(p, field), int(p.fitness), -r.rank(p.id.site())}
+	}
+	for _, rival := range field[1:] {
+		if rival.fitness != unable && slices.Compare(merit(rival), merit(&own)) > 0 {
+			ahead++
+		}
+	}
+	return ahead
+}
+
+// prospect is 1 if the field would elect the candidate, and otherwise 0.
+func prospect(candidate *pulse, field []*pulse) int {
+	recovered, backers, newest := 0, 0, true
+	for _, p := range field {
+		newer := candidate.last.Before(p.last)
+		newest = newest && !newer
+		if !p.recovering {
+			recovered++
+			if !newer {
+				backers++
+			}
+		}
+	}
+	if backers >= protocol.Majority && !candidate.recovering || recovered < protocol.Majority && newest {
+		return 1
+	}
+	return 0
+}
+
+func (r *Replica) rank(site protocol.Site) int { return slices.Index(r.cfg.Ranking[:], site) }

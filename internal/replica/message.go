@@ -1,0 +1,164 @@
+package replica
+
+import (
+	"fmt"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/storage"
+)
+
+// A message is the body of a frame between two replicas of a group.
+type message interface {
+	tag() tag
+	// code writes or reads the message. What it lets through from the sender's
+	// site must be safe to hand to the Raft library, which panics at nonsense.
+	code(c *codec, sender protocol.Site)
+	deliver(r *Replica, from *peer)
+}
+
+// A tag is the second byte of a frame.
+type tag uint8
+
+const (
+	tagPulse tag = iota
+	tagSignal
+	tagEntries
+	tagPull
+	tagWantOffer
+	tagOffer
+	tagWantPiece
+	tagPiece
+	tagNoBlob
+	tagBadBlob
+)
+
+var messages = [...]struct {
+	kind  protocol.Kind
+	empty func() message
+}{
+	tagPulse:     {protocol.KindRaftUrgent, func() message { return new(pulse) }},
+	tagSignal:    {protocol.KindRaftUrgent, func() message { return new(signal) }},
+	tagEntries:   {protocol.KindRaftLog, func() message { return new(entries) }},
+	tagPull:      {protocol.KindRaftUrgent, func() message { return new(pull) }},
+	tagWantOffer: {protocol.KindRaftBulk, func() message { return new(wantOffer) }},
+	tagOffer:     {protocol.KindRaftBulk, func() message { return new(offer) }},
+	tagWantPiece: {protocol.KindRaftBulk, func() message { return new(wantPiece) }},
+	tagPiece:     {protocol.KindRaftBulk, func() message { return new(piece) }},
+	tagNoBlob:    {protocol.KindRaftBulk, func() message { return new(noBlob) }},
+	tagBadBlob:   {protocol.KindRaftBulk, func() message { return new(badBlob) }},
+}
+
+// smallFrameBytes is room for any message that carries no entries or blobs.
+const smallFrameBytes = 160
+
+func encode(m message) []byte {
+	c := codec{buf: append(make([]byte, 0, smallFrameBytes), byte(messages[m.tag()].kind), byte(m.tag()))}
+	m.code(&c, 0)
+	return c.buf
+}
+
+func decode(sender protocol.Site, frame []byte) (message, error) {
+	if len(frame) < 2 || int(frame[1]) >= len(messages) || messages[frame[1]].kind != protocol.KindOf(frame) {
+		return nil, fmt.Errorf("site %s sent a frame that is no replica's message", sender)
+	}
+	m, c := messages[frame[1]].empty(), codec{buf: frame[2:], reading: true}
+	if m.code(&c, sender); !c.whole() {
+		return nil, fmt.Errorf("site %s sent a malformed %T", sender, m)
+	}
+	return m, nil
+}
+
+// A signal is one of Raft's messages that carry no entries.
+type signal struct {
+	kind     uint8 // a pb.MessageType
+	from, to id
+	term     uint64
+	at       storage.Position
+	reject   bool
+	hint     uint64
+}
+
+func signalOf(m *pb.Message) *signal {
+	return &signal{
+		kind: uint8(m.GetType()), from: id(m.GetFrom()), to: id(m.GetTo()), term: m.GetTerm(),
+		at:     storage.Position{Index: m.GetIndex(), Term: m.GetLogTerm()},
+		reject: m.GetReject(), hint: m.GetRejectHint(),
+	}
+}
+
+func (s *signal) raftMessage() *pb.Message {
+	return &pb.Message{
+		Type: pb.MessageType(s.kind).Enum(), From: (*uint64)(&s.from), To: (*uint64)(&s.to), Term: &s.term,
+		Index: &s.at.Index, LogTerm: &s.at.Term, Reject: &s.reject, RejectHint: &s.hint,
+	}
+}
+
+func isSignal(kind pb.MessageType) bool {
+	switch kind {
+	case pb.MsgAppResp, pb.MsgPreVote, pb.MsgPreVoteResp, pb.MsgVote, pb.MsgVoteResp:
+		return true
+	}
+	return false
+}
+
+func (*signal) tag() tag { return tagSignal }
+
+func (s *signal) code(c *codec, sender protocol.Site) {
+	number(c, &s.kind)
+	number(c, &s.from)
+	number(c, &s.to)
+	c.counters(&s.term, &s.hint)
+	c.position(&s.at)
+	c.flags(&s.reject)
+	c.require(isSignal(pb.MessageType(s.kind)) && s.from.belongsAt(sender) && s.term > 0)
+}
+
+func (s *signal) deliver(r *Replica, from *peer) {
+	switch {
+	case s.to != r.manifest.id || r.writer.swamped():
+	case pb.MessageType(s.kind) == pb.MsgAppResp:
+		r.acknowledged(s)
+	case r.admitsToElection(s, from):
+		r.step(s.raftMessage())
+	}
+}
+
+// entries is a run of the leader's log. It names no recipient, so that one frame
+// serves every follower.
+type entries struct {
+	leader   id
+	term     uint64
+	commit   uint64
+	endsPull bool
+	run      storage.Run
+}
+
+func (*entries) tag() tag { return tagEntries }
+
+func (e *entries) code(c *codec, sender protocol.Site) {
+	number(c, &e.leader)
+	c.counters(&e.term, &e.commit)
+	c.flags(&e.endsPull)
+	if !c.reading {
+		c.buf = storage.AppendRun(c.buf, e.run)
+		return
+	}
+	var err error
+	e.run, err = storage.ParseRun(c.buf)
+	c.buf = nil
+	c.require(err == nil && e.leader.belongsAt(sender) && e.term > 0 && e.run.Last().Term <= e.term)
+}
+
+func (e *entries) deliver(r *Replica, _ *peer) {
+	if !r.hearLeader(e.leader, e.term) || !r.takesEntries() {
+		return
+	}
+	before := r.term.matched
+	r.step(&pb.Message{
+		Type: pb.MsgApp.Enum(), From: (*uint64)(&e.leader), Term: &e.term, Commit: &e.commit,
+		Index: &e.run.After.Index, LogTerm: &e.run.After.Term, Entries: raftEntries(e.run),
+	})
+	r.term.pull.arrived(r.env.Now(), e.endsPull, r.term.matched > before)
+}

@@ -1,0 +1,217 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/storage"
+)
+
+const (
+	// offerTimeout is the wait for an offer before asking again.
+	offerTimeout = 300 * time.Millisecond
+	// sourceTimeout is how long a source may be of no use before another is chosen.
+	// Replicas share few blobs, so a change of source loses most of the work.
+	sourceTimeout = 3 * time.Second
+	// staleRound is how long a checkpoint may take to fetch before a newer one is
+	// worth fetching on top of it. The leader's log must still reach it once loaded.
+	staleRound = 5 * time.Second
+	// pinTime is how long a source keeps the head of a checkpoint that it has offered.
+	pinTime = 30 * time.Second
+)
+
+// A transfer fetches a peer's checkpoint. The source keeps no account of it, and
+// goes on making checkpoints. Blobs are fetched newest first, since those last
+// longest. When one is gone, the next round takes the source's newer checkpoint
+// and fetches only what that adds, so the rounds get shorter.
+type transfer struct {
+	atLeast      uint64 // the index that the checkpoint must reach
+	sourceSeenAt time.Duration
+	askAt        time.Duration
+	next         *offer // has arrived
+	current      *offer // is being fetched
+	begunAt      time.Duration
+	lastRound    time.Duration
+	whole        map[storage.Blob]bool // known to be sound
+}
+
+// pinned is the one blob that every checkpoint replaces, kept a little for a peer.
+type pinned struct {
+	head  storage.Blob
+	until time.Duration
+}
+
+type wantOffer struct{ atLeast uint64 }
+
+func (*wantOffer) tag() tag { return tagWantOffer }
+
+func (m *wantOffer) code(c *codec, _ protocol.Site) { c.counters(&m.atLeast) }
+
+func (m *wantOffer) deliver(r *Replica, p *peer) {
+	switch {
+	case r.manifest.dropped:
+	case r.manifest.at.Index >= m.atLeast:
+		p.offered = pinned{r.manifest.head(), r.env.Now() + pinTime}
+		r.send(p.site, &offer{r.hard.Term, r.manifest.checkpoint})
+	case r.applied.Index >= m.atLeast && !r.saver.busy:
+		r.SaveSoon()
+	}
+}
+
+// An offer lists a source's checkpoint.
+type offer struct {
+	term uint64 // the source's: no leader of an earlier term may be told that we hold this
+	checkpoint
+}
+
+func (*offer) tag() tag { return tagOffer }
+
+func (m *offer) code(c *codec, _ protocol.Site) {
+	c.counters(&m.term)
+	m.checkpoint.code(c)
+	c.require(m.loadable() && m.at.Term <= m.term)
+}
+
+func (m *offer) deliver(r *Replica, p *peer) {
+	t := &r.transfer
+	if r.manifest.dropped && t.current == nil && p.site == r.download.source && m.at.Index >= r.manifest.at.Index {
+		r.raiseTerm(m.term)
+		t.next = m
+	}
+}
+
+// needCheckpoint gives up our checkpoint, for there may be no room for two. The
+// identity and the log stay, so that we can still vote.
+func (r *Replica) needCheckpoint(atLeast uint64) {
+	r.transfer.atLeast = max(atLeast, r.manifest.at.Index)
+	if !r.manifest.dropped && !r.saver.busy && r.reopening == nil {
+		r.cfg.Log.Info("too far behind for the leader's log: fetching a checkpoint", "applied", r.applied.Index, "log_from", atLeast)
+		next := r.manifest
+		next.dropped, next.blobs = true, nil
+		r.replaceManifest(next)
+	}
+}
+
+func (r *Replica) tendTransfer(now time.Duration) {
+	t, d := &r.transfer, &r.download
+	if !r.manifest.dropped || r.saver.busy || !r.keepSource(now) {
+		return
+	}
+	if d.refused {
+		t.current, d.refused, d.paused = nil, false, true
+	}
+	switch {
+	case t.next != nil:
+		if !d.writing {
+			r.beginRound(now)
+		}
+	case t.current == nil:
+		if now >= t.askAt {
+			t.askAt = now + offerTimeout
+			r.send(d.source, &wantOffer{t.atLeast})
+		}
+	case len(d.parts) == 0:
+		r.endRound(now)
+	}
+}
+
+// keepSource chooses a source if there is none, and reports whether there is one now.
+// It spares the leader if it can.
+func (r *Replica) keepSource(now time.Duration) bool {
+	t, d := &r.transfer, &r.download
+	useful := func(p *peer) bool { return p.serves && now-p.answeredAt < sourceTimeout && p.applied >= t.atLeast }
+	if d.source != r.cfg.Self.Site {
+		if useful(&r.peers[d.source]) {
+			t.sourceSeenAt = now
+		}
+		if now-t.sourceSeenAt < sourceTimeout {
+			return true
+		}
+	}
+	var choices []*peer
+	for p := range r.others {
+		if useful(p) && p.inTouch(now) {
+			choices = append(choices, p)
+		}
+	}
+	if len(choices) == 0 {
+		return false
+	} else if len(choices) > 1 {
+		choices = slices.DeleteFunc(choices, func(p *peer) bool { return p.id == r.term.leader })
+	}
+	d.source, d.paused = choices[r.env.Random()%uint64(len(choices))].site, true
+	t.sourceSeenAt, t.current, t.next, t.askAt = now, nil, nil, now
+	r.cfg.Log.Info("fetching a checkpoint", "from", d.source.String())
+	return true
+}
+
+// beginRound makes room for the offer that has arrived, and finds what is missing.
+func (r *Replica) beginRound(now time.Duration) {
+	t, d := &r.transfer, &r.download
+	t.current, t.next, t.begunAt, t.askAt, d.paused = t.next, nil, now, now, true
+	blobs, known, next := t.current.blobs, t.whole, r.manifest
+	moved := next.source != d.source
+	next.source = d.source
+	var missing []storage.Blob
+	r.spawnSaver(func() (err error) {
+		if moved { // so that a restart resumes with the same source
+			err = next.write(r.dir)
+		}
+		if err == nil {
+			// Only an identity with no past may have come from a damaged disk.
+			missing, err = makeRoom(r.dir, blobs, func(b storage.Blob) bool { return next.at.Index > 0 || known[b] })
+		}
+		return err
+	}, func() {
+		r.manifest, t.whole = next, make(map[storage.Blob]bool, len(blobs))
+		for _, blob := range blobs {
+			t.whole[blob] = true // or will be checked on arrival, and until then is missing
+		}
+		d.want(missing, r.env.Now())
+	})
+}
+
+// makeRoom removes every blob but those listed, and returns the listed ones that
+// are missing or damaged, newest first. It does not read those that are trusted.
+func makeRoom(dir storage.FS, blobs []storage.Blob, trusted func(storage.Blob) bool) (missing []storage.Blob, err error) {
+	if err := storage.SweepBlobs(dir, blobs); err != nil {
+		return nil, err
+	}
+	names, err := dir.List()
+	if err != nil {
+		return nil, err
+	}
+	for _, blob := range slices.Backward(blobs) {
+		_, present := slices.BinarySearch(names, blob.Name())
+		if present && !trusted(blob) {
+			if err := storage.VerifyBlob(dir, blob); errors.Is(err, storage.ErrDamaged) {
+				present, err = false, dir.Remove(blob.Name())
+				if err != nil {
+					return nil, err
+				}
+			} else if err != nil {
+				return nil, err
+			}
+		}
+		if !present {
+			missing = append(missing, blob)
+		}
+	}
+	return missing, nil
+}
+
+// endRound installs the checkpoint, unless a newer one is needed or worth having.
+func (r *Replica) endRound(now time.Duration) {
+	t := &r.transfer
+	took, cp := now-t.begunAt, t.current.checkpoint
+	if cp.at.Index < t.atLeast || took > staleRound && took < t.lastRound {
+		t.current, t.lastRound = nil, took
+		return
+	}
+	r.cfg.Log.Info("fetched a checkpoint", "index", cp.at.Index)
+	next := r.manifest
+	next.checkpoint, next.dropped = cp, false
+	r.replaceManifest(next)
+}

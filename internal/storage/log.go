@@ -1,0 +1,236 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"sort"
+	"sync"
+)
+
+// ErrCompacted says that the log no longer holds the entries asked for.
+var ErrCompacted = errors.New("entries are no longer in the log")
+
+// maxSpans bounds the memory that a log of very small records takes.
+const maxSpans = 1 << 18
+
+// A Log is a replica's entries and promises, in numbered files called segments.
+//
+// A record is begun only once the one before it is synced, so only the last can
+// be torn, and a bad record with another after it is damage. The highest segment
+// is always empty, so that the loss of the newest file is seen as damage too.
+//
+// One goroutine may append while others read and one compacts.
+type Log struct {
+	dir          FS
+	segmentBytes int64
+	file         File // the segment being written
+	buf          []byte
+
+	mu       sync.Mutex
+	segments []place // where each ends; the empty one is not listed
+	spans    []span
+	state    HardState
+	last     Position
+}
+
+// A span is the part of a record's run that no later record has replaced.
+type span struct {
+	place
+	bytes int64
+	after Position
+	last  uint64
+}
+
+// State returns the state that was saved last.
+func (l *Log) State() HardState {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.state
+}
+
+// Bounds returns the position before the log's first entry, and that of its last.
+func (l *Log) Bounds() (base, last Position) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.spans) == 0 {
+		return l.last, l.last
+	}
+	return l.spans[0].after, l.last
+}
+
+// Bytes returns the size of the log's files.
+func (l *Log) Bytes() (total int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, end := range l.segments {
+		total += end.offset
+	}
+	return total
+}
+
+// Append durably saves the state, and the run in place of any entries that follow
+// run.After. After an error the log must not be used again.
+func (l *Log) Append(state HardState, run Run) error { return l.write(header{State: state}, run) }
+
+// Restart durably empties the log, which then continues from a checkpoint's position.
+func (l *Log) Restart(state HardState, at Position) error {
+	return l.write(header{State: state, Restart: 1}, Run{After: at})
+}
+
+func (l *Log) write(h header, run Run) error {
+	if l.end().offset >= l.segmentBytes {
+		if err := l.roll(); err != nil {
+			return fmt.Errorf("starting a segment of the log: %w", err)
+		}
+	}
+	at := l.end()
+	record := encodeRecord(l.buf, at, &h, run)
+	if int64(cap(record)) <= l.segmentBytes {
+		l.buf = record
+	}
+	if _, err := l.file.WriteAt(record, at.offset); err != nil {
+		return fmt.Errorf("writing the log: %w", err)
+	}
+	if err := l.file.Sync(); err != nil {
+		return fmt.Errorf("syncing the log: %w", err)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.admit(h)
+}
+
+func (l *Log) end() place {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.segments[len(l.segments)-1]
+}
+
+// roll moves on to the empty segment, once there is another beyond it.
+func (l *Log) roll() error {
+	next := l.end().segment + 1
+	if err := createSegments(l.dir, next+1); err != nil {
+		return err
+	}
+	file, err := l.dir.Open(segmentName(next))
+	if err != nil {
+		return err
+	}
+	l.file.Close()
+	l.file = file
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.segments = append(l.segments, place{segment: next})
+	return nil
+}
+
+// admit accounts for a record at the end of the last segment.
+func (l *Log) admit(h header) error {
+	end := &l.segments[len(l.segments)-1]
+	switch {
+	case h.Restart != 0:
+		l.spans = nil
+	case h.After.Index > l.last.Index && *end != (place{segment: l.segments[0].segment}):
+		return fmt.Errorf("%s skips from entry %d to %d: %w", segmentName(end.segment), l.last.Index, h.After.Index, ErrDamaged)
+	}
+	for len(l.spans) > 0 && l.spans[len(l.spans)-1].after.Index >= h.After.Index {
+		l.spans = l.spans[:len(l.spans)-1]
+	}
+	if len(l.spans) > 0 {
+		l.spans[len(l.spans)-1].last = h.After.Index
+	}
+	if h.Last.Index > h.After.Index {
+		l.spans = append(l.spans, span{*end, h.recordBytes(), h.After, h.Last.Index})
+	}
+	end.offset += h.recordBytes()
+	l.state, l.last = h.State, h.Last
+	return nil
+}
+
+// Read returns the entries after one index and up to another. It stops early once
+// it has read maxBytes.
+func (l *Log) Read(after, through uint64, maxBytes int64) (Run, error) {
+	spans := l.find(after, through, maxBytes)
+	if len(spans) == 0 || spans[0].after.Index > after {
+		return Run{}, ErrCompacted
+	}
+	all := Run{After: spans[0].after}
+	for _, s := range spans {
+		run, err := l.readSpan(s)
+		if base, _ := l.Bounds(); err != nil && base.Index > s.after.Index {
+			return Run{}, ErrCompacted
+		} else if err != nil {
+			return Run{}, err
+		}
+		all.Entries = append(all.Entries, run.Entries[:min(s.last, through)-s.after.Index]...)
+	}
+	_, wanted := all.Cut(int(after - all.After.Index))
+	return wanted, nil
+}
+
+func (l *Log) find(after, through uint64, maxBytes int64) []span {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	first := sort.Search(len(l.spans), func(i int) bool { return l.spans[i].last > after })
+	end := first
+	for ; end < len(l.spans) && max(after, l.spans[end].after.Index) < through && maxBytes > 0; end++ {
+		maxBytes -= l.spans[end].bytes
+	}
+	return slices.Clone(l.spans[first:end])
+}
+
+func (l *Log) readSpan(s span) (Run, error) {
+	file, err := l.dir.Open(segmentName(s.segment))
+	if errors.Is(err, fs.ErrNotExist) {
+		return Run{}, s.damaged()
+	} else if err != nil {
+		return Run{}, err
+	}
+	defer file.Close()
+	data, err := readUpTo(file, s.offset, s.bytes)
+	if err != nil {
+		return Run{}, err
+	}
+	_, run, ok := parseRecord(data, s.place)
+	if !ok || run.After != s.after || run.Last().Index < s.last {
+		return Run{}, s.damaged()
+	}
+	return run, nil
+}
+
+// Compact removes the oldest segments while the log is larger than keepBytes, but
+// no entry after the given index.
+func (l *Log) Compact(through uint64, keepBytes int64) error {
+	for {
+		segment, ok := l.dropOldest(through, l.Bytes() > keepBytes)
+		if !ok {
+			return nil
+		}
+		if err := l.dir.Remove(segmentName(segment)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		// One at a time, or a crash could leave a gap.
+		if err := l.dir.Sync(); err != nil {
+			return err
+		}
+	}
+}
+
+func (l *Log) dropOldest(through uint64, large bool) (segment uint64, ok bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.segments) < 2 || l.segments[1].offset == 0 {
+		return 0, false // it holds the newest state
+	}
+	segment = l.segments[0].segment
+	n := sort.Search(len(l.spans), func(i int) bool { return l.spans[i].segment > segment })
+	if n > 0 && (l.spans[n-1].last > through || !large && len(l.spans) <= maxSpans) {
+		return 0, false
+	}
+	l.segments, l.spans = l.segments[1:], l.spans[n:]
+	return segment, true
+}
+
+// Close closes the segment being written.
+func (l *Log) Close() error { return l.file.Close() }
