@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/netip"
 	"os"
 	"regexp"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/kestrel/internal/cluster"
 	"kestrel.example/kestrel/internal/health"
 	"kestrel.example/kestrel/internal/pki"
 	"kestrel.example/kestrel/internal/protocol"
@@ -73,14 +75,14 @@ func TestNodeThatIsCatchingUpIsHealthyButNotReady(t *testing.T) {
 }
 
 func TestGatherLeavesOutSilentAndMistakenNodes(t *testing.T) {
-	address, hung := serve(t, true), must(net.Listen("tcp", "127.0.0.1:0"))
+	hung := must(net.Listen("tcp", "127.0.0.1:0"))
 	defer hung.Close()
-	client := NewClient(must(authority.Issue(protocol.Operator, "caller")), protocol.Layout{Shards: 1}, func(n protocol.Node) string {
-		if n.Site == 0 {
-			return hung.Addr().String()
-		}
-		return address // which is right for one node only
-	})
+	c := &cluster.Cluster{Genesis: cluster.Genesis{Shards: 1}, Nodes: map[protocol.Node]cluster.Endpoint{}}
+	answering := serve(t, true) // which is the right address for one node only
+	for site, address := range []string{hung.Addr().String(), answering, answering, answering, answering} {
+		c.Nodes[self.At(protocol.Site(site))] = cluster.Endpoint{Host: "127.0.0.1", AdminPort: int(netip.MustParseAddrPort(address).Port())}
+	}
+	client := NewClient(c, must(authority.Issue(protocol.Operator, "caller")))
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()

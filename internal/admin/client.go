@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 
+	"kestrel.example/kestrel/internal/cluster"
 	"kestrel.example/kestrel/internal/health"
 	"kestrel.example/kestrel/internal/pki"
 	"kestrel.example/kestrel/internal/protocol"
@@ -27,15 +28,11 @@ type port struct {
 	transport *http.Transport
 }
 
-// NewClient returns a client for every node of a layout. address gives a node's
-// admin port as host:port.
-func NewClient(operator *pki.Credential, layout protocol.Layout, address func(protocol.Node) string) *Client {
-	c := &Client{
-		nodes: layout.Nodes(protocol.Validator, protocol.Coordinator, protocol.Shard),
-		ports: map[protocol.Node]port{},
-	}
+// NewClient returns a client for every node of a cluster.
+func NewClient(of *cluster.Cluster, operator *pki.Credential) *Client {
+	c := &Client{nodes: of.AllNodes(), ports: map[protocol.Node]port{}}
 	for _, n := range c.nodes {
-		c.ports[n] = port{"https://" + address(n) + "/status", &http.Transport{
+		c.ports[n] = port{of.Nodes[n].AdminURL() + "/status", &http.Transport{
 			TLSClientConfig:     operator.ClientConfigFor(n),
 			TLSHandshakeTimeout: requestTimeout,
 			MaxConnsPerHost:     2, // or every poll of a paused node would leave a connection waiting

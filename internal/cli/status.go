@@ -109,7 +109,7 @@ func asOperator(cmd *cobra.Command, run func(protocol.Layout, *admin.Client) err
 		if err != nil {
 			return err
 		}
-		nodes := admin.NewClient(operator, c.Layout(), func(n protocol.Node) string { return c.Nodes[n].Address(c.Nodes[n].AdminPort) })
+		nodes := admin.NewClient(c, operator)
 		defer nodes.Close()
 		return run(c.Layout(), nodes)
 	}

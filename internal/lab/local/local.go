@@ -108,7 +108,7 @@ func (c *Cluster) setUp(options Options) error {
 	if err != nil {
 		return err
 	}
-	c.Admin = admin.NewClient(operator, plan.Layout, func(n protocol.Node) string { return plan.Nodes[n].Address(plan.Nodes[n].AdminPort) })
+	c.Admin = admin.NewClient(c.Config, operator)
 	c.WAN = wan.Serve(shaper, c.Config, options.Network)
 	return os.MkdirAll(filepath.Join(dir, "logs"), 0o700)
 }
