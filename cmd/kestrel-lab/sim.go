@@ -1,0 +1,111 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"kestrel.example/kestrel/internal/lab/sim"
+)
+
+// simExamples is how many failed seeds are described in full.
+const simExamples = 10
+
+type simOptions struct {
+	seeds               int
+	seed                uint64
+	json, trace, frames bool
+}
+
+func simCommand() *cobra.Command {
+	var o simOptions
+	cmd := &cobra.Command{
+		Use:   "sim",
+		Short: "Run whole clusters through faults on a simulated clock, network and disk",
+		Long: `Each seed draws a topology, traffic and faults, runs the production code through
+them, heals a majority and checks every promise. The same seed gives the same run.
+
+With --seeds alone the first seed is fresh. With both flags it is --seed.`,
+		Example: "  kestrel-lab sim --seeds 1000\n  kestrel-lab sim --seed 42 --trace",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if !cmd.Flags().Changed("seed") {
+				o.seed = rand.Uint64N(1 << 48) // exact in any reader of JSON
+			}
+			return o.run(cmd.Context(), cmd.OutOrStdout(), cmd.ErrOrStderr())
+		},
+	}
+	flags := cmd.Flags()
+	flags.IntVar(&o.seeds, "seeds", 1, "how many seeds to run")
+	flags.Uint64Var(&o.seed, "seed", 0, "the first seed (default: a fresh one)")
+	flags.BoolVar(&o.json, "json", false, "print the result as one JSON object")
+	flags.BoolVar(&o.trace, "trace", false, "print the first seed's faults, requests, answers and logs")
+	flags.BoolVar(&o.frames, "frames", false, "like --trace, with every frame as well")
+	return cmd
+}
+
+func (o simOptions) run(ctx context.Context, out, progress io.Writer) error {
+	if o.seeds < 1 {
+		return fmt.Errorf("--seeds is %d: give 1 or more", o.seeds)
+	}
+	// Runs are small and short-lived, so by default the collector would never rest.
+	debug.SetGCPercent(800)
+	fmt.Fprintf(progress, "running %d seeds from %d\n", o.seeds, o.seed)
+	if o.trace || o.frames {
+		sim.Run(o.seed, progress, o.frames)
+	}
+	summary := sim.RunMany(ctx, o.seed, o.seeds, runtime.GOMAXPROCS(0), o.reporter(progress))
+	if o.json {
+		if err := json.NewEncoder(out).Encode(summary); err != nil {
+			return err
+		}
+	} else {
+		printSimSummary(out, summary)
+	}
+	switch missed := summary.Paths.Missed(); {
+	case summary.Violations > 0:
+		return fmt.Errorf("%d seeds failed; replay one with --seed %d --trace", len(summary.FailedSeeds), summary.FailedSeeds[0])
+	case summary.Seeds < o.seeds:
+		return ctx.Err()
+	case summary.Seeds >= sim.LongRun && len(missed) > 0:
+		return fmt.Errorf("%d seeds never reached these paths, so they are untested: %q", summary.Seeds, missed)
+	}
+	return nil
+}
+
+func (o simOptions) reporter(progress io.Writer) func(sim.Result, *sim.Summary) {
+	last := time.Now()
+	return func(r sim.Result, s *sim.Summary) {
+		if len(r.Violations) > 0 {
+			text := strings.Join(r.Violations, "\n")
+			if len(s.FailedSeeds) > simExamples {
+				text, _, _ = strings.Cut(text, "\n")
+			}
+			fmt.Fprintf(progress, "seed %d FAILED: %s\n", r.Seed, text)
+		}
+		if time.Since(last) > 5*time.Second {
+			last = time.Now()
+			fmt.Fprintf(progress, "%d of %d seeds, %d failed\n", s.Seeds, o.seeds, len(s.FailedSeeds))
+		}
+	}
+}
+
+func printSimSummary(out io.Writer, s sim.Summary) {
+	fmt.Fprintln(out, "  seeds  that reached")
+	for _, path := range slices.Sorted(maps.Keys(s.Paths)) {
+		fmt.Fprintf(out, "%7d  %s\n", s.Paths[path], path)
+	}
+	fmt.Fprintf(out, "%d violations in %d seeds from %d: %d payments confirmed, %d faults, %d audits, %.0f s simulated\n",
+		s.Violations, s.Seeds, s.FirstSeed, s.Confirmed, s.Faults, s.Audits, s.SimulatedSeconds)
+	fmt.Fprintf(out, "longest doubt %d ms from a majority's return; trace hash %d\n", s.LongestDoubtMS, s.TraceHash)
+}

@@ -1,0 +1,67 @@
+package sim
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// A Summary adds up the results of many seeds.
+type Summary struct {
+	Seeds      int    `json:"seeds"`
+	FirstSeed  uint64 `json:"first_seed"`
+	Violations int    `json:"violations"`
+	Confirmed  int    `json:"confirmed"`
+	Faults     int    `json:"faults"`
+	// TraceHash is the sum of the seeds' own, so the order in which they end does not matter.
+	TraceHash uint64 `json:"trace_hash,string"`
+
+	Audits           int      `json:"audits"`
+	LongestDoubtMS   int64    `json:"longest_doubt_ms"`
+	SimulatedSeconds float64  `json:"simulated_seconds"`
+	FailedSeeds      []uint64 `json:"failed_seeds,omitempty"`
+	// Paths counts the seeds that reached each path.
+	Paths Paths `json:"paths"`
+}
+
+func (s *Summary) add(r Result) {
+	s.Seeds++
+	s.Violations += len(r.Violations)
+	s.Confirmed += r.Report.Confirmed
+	s.Faults += r.Report.Faults
+	s.TraceHash += r.TraceHash
+	s.Audits += r.Report.Audits
+	s.LongestDoubtMS = max(s.LongestDoubtMS, r.Report.LongestDoubtMS)
+	s.SimulatedSeconds += r.Simulated.Round(time.Second).Seconds()
+	if len(r.Violations) > 0 {
+		s.FailedSeeds = append(s.FailedSeeds, r.Seed)
+	}
+	for path := range r.Paths {
+		s.Paths[path]++
+	}
+}
+
+// RunMany simulates count seeds from first on, workers at a time, or as many as
+// it can before ctx ends. It calls ended after each, from one goroutine at a time.
+func RunMany(ctx context.Context, first uint64, count, workers int, ended func(Result, *Summary)) Summary {
+	summary := Summary{FirstSeed: first, Paths: Paths{}}
+	var (
+		started atomic.Int64
+		mu      sync.Mutex
+		wg      sync.WaitGroup
+	)
+	for range workers {
+		wg.Go(func() {
+			for n := started.Add(1); n <= int64(count) && ctx.Err() == nil; n = started.Add(1) {
+				result := Run(first+uint64(n-1), nil, false)
+				mu.Lock()
+				summary.add(result)
+				ended(result, &summary)
+				mu.Unlock()
+			}
+		})
+	}
+	wg.Wait()
+	return summary
+}

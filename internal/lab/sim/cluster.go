@@ -1,0 +1,244 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"time"
+
+	"kestrel.example/kestrel/internal/env"
+	"kestrel.example/kestrel/internal/health"
+	"kestrel.example/kestrel/internal/lab/check"
+	"kestrel.example/kestrel/internal/lab/world"
+	"kestrel.example/kestrel/internal/member"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/router"
+	"kestrel.example/kestrel/internal/storage"
+)
+
+// restartAfter is how long a supervisor waits to restart a process that stopped itself.
+const restartAfter = 300 * time.Millisecond
+
+// A cluster is the nodes of one run, and the supervisor that restarts them.
+type cluster struct {
+	*run
+	nodes      []*node
+	groups     [][]*node // of replicas, by site
+	validators []*world.Host
+	byName     map[protocol.Node]*node
+
+	traps       []*trap
+	frames      [256]int // sent, by kind
+	traceFrames bool
+	outage      bool // the history says that no group has a majority
+}
+
+// A trap takes frames out of the network by returning true.
+type trap func(from, to protocol.Node, frame []byte) bool
+
+// A node is a host and what has been done to it.
+type node struct {
+	*world.Host
+	cluster  *cluster
+	faults   int  // that are not yet repaired
+	heldDown int  // how many of them forbid a restart
+	forsaken bool // its site was left out of the healing
+	forgot   forgetting
+	wounds   []wound
+	images   []world.Image
+}
+
+func newCluster(r *run, t *traffic, traceFrames bool) *cluster {
+	c := &cluster{run: r, byName: map[protocol.Node]*node{}, traceFrames: traceFrames}
+	r.Weather, r.Filter = r.plan.weather, c.carries
+	r.Latency = func(from, to protocol.Node) time.Duration { return r.plan.oneWay[from.Site][to.Site] }
+	r.Refused = func(from, to protocol.Node, frame []byte, err error) {
+		r.violate("%s refused a frame of kind %d from %s: %v", to, protocol.KindOf(frame), from, err)
+	}
+	for _, name := range r.plan.layout.Nodes(protocol.Validator) {
+		c.validators = append(c.validators, c.add(name, c.bootValidator(name, t)).Host)
+	}
+	for names := range slices.Chunk(r.plan.layout.Nodes(protocol.Coordinator, protocol.Shard), protocol.Sites) {
+		c.addGroup(names, t)
+	}
+	return c
+}
+
+func (c *cluster) add(name protocol.Node, boot world.Boot) *node {
+	n := &node{Host: c.Add(name, boot), cluster: c}
+	n.Disk.SyncTime, n.Failed = c.plan.syncTime, n.stopped
+	n.setClockRight()
+	c.nodes, c.byName[name] = append(c.nodes, n), n
+	return n
+}
+
+func (c *cluster) bootValidator(name protocol.Node, t *traffic) world.Boot {
+	config := router.Config{Self: name, Layout: c.plan.layout, Tally: t.hasher.Tally, Minted: t.opening().Minted}
+	return func(e env.Env, _ storage.FS) (env.Process, error) { return router.New(e, config), nil }
+}
+
+func (c *cluster) addGroup(names []protocol.Node, t *traffic) {
+	config := member.Config{
+		Layout: c.plan.layout, Genesis: t.network,
+		Replica: c.plan.replica, Coordinator: c.plan.coordinator,
+	}
+	for rank, site := range c.Rand.Perm(protocol.Sites) {
+		config.Ranking[rank] = protocol.Site(site)
+	}
+	var coins []protocol.Hash
+	for _, x := range t.coins {
+		coins = append(coins, x.hash)
+	}
+	var group []*node
+	for _, name := range names {
+		config := config
+		config.Self, config.Shard = name, c.plan.shard
+		if int(name.Site) == c.plan.crampedSite {
+			config.Shard.SetBytes = 1
+		}
+		n := c.add(name, func(e env.Env, dir storage.FS) (env.Process, error) { return member.Open(e, dir, config) })
+		config.Log = slog.New(&listener{node: n})
+		if err := member.Found(n.Disk.FS(), name, config.Layout, config.Genesis, slices.Values(coins)); err != nil {
+			panic(err)
+		}
+		n.images = append(n.images, n.Disk.Image())
+		group = append(group, n)
+	}
+	c.groups = append(c.groups, group)
+}
+
+func (c *cluster) start() {
+	for _, n := range c.nodes {
+		n.revive()
+	}
+}
+
+// at returns the nodes at some sites.
+func (c *cluster) at(sites []int) []*node {
+	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return !slices.Contains(sites, int(n.Node.Site)) })
+}
+
+// intercept sets a trap, until release is called.
+func (c *cluster) intercept(t trap) (release func()) {
+	c.traps = append(c.traps, &t)
+	return func() { c.traps = slices.DeleteFunc(c.traps, func(other *trap) bool { return other == &t }) }
+}
+
+// carries sees each frame that is sent, and reports whether the network gets it.
+func (c *cluster) carries(from, to protocol.Node, frame []byte) bool {
+	kind := protocol.KindOf(frame)
+	if !kind.Allowed(from, to) {
+		c.violate("%s sent %s a frame of kind %d, which a real link refuses", from, to, kind)
+	}
+	c.frames[kind]++
+	if c.traceFrames {
+		c.tracef("%s -> %s: %s", from, to, describeFrame(frame))
+	}
+	if c.nemesis.ambush != nil {
+		c.nemesis.ambush(c.byName[from], kind)
+	}
+	for _, catches := range c.traps {
+		if (*catches)(from, to, frame) {
+			return false
+		}
+	}
+	return true
+}
+
+// noteOutage tells the checker when no group has a majority, so that it can
+// hold the cluster to answering nothing but "try again".
+func (c *cluster) noteOutage() {
+	for _, group := range c.groups {
+		if len(slices.DeleteFunc(slices.Clone(group), func(n *node) bool { return !n.Up() })) >= protocol.Majority {
+			return
+		}
+	}
+	c.reach("no group had a majority")
+	c.outage = true
+	c.history.Majority(check.Lost)
+}
+
+// atRest reports whether the healed replicas all vote, and have nothing in
+// doubt and nothing locked.
+func (c *cluster) atRest() bool {
+	for _, n := range slices.Concat(c.groups...) {
+		if n.forsaken {
+			continue
+		}
+		r := n.inspect()
+		if !r.Ready || r.Coordinator != nil && r.Coordinator.InDoubt+r.Coordinator.OpenBatches > 0 || r.Shard != nil && r.Shard.Held > 0 {
+			return false
+		}
+	}
+	return true
+}
+
+func (c *cluster) String() string {
+	var b strings.Builder
+	for _, n := range slices.Concat(c.groups...) {
+		r := n.inspect()
+		fmt.Fprintf(&b, "  %s up:%v forsaken:%v forgot:%d %+v", n, n.Up(), n.forsaken, n.forgot, r.Replica)
+		if r.Coordinator != nil {
+			fmt.Fprintf(&b, " %+v", *r.Coordinator)
+		} else if r.Shard != nil {
+			fmt.Fprintf(&b, " %+v", *r.Shard)
+		}
+		b.WriteByte('\n')
+	}
+	return b.String()
+}
+
+func (n *node) String() string { return n.Node.String() }
+
+// revive starts the node's process, unless it is up or must stay down.
+func (n *node) revive() {
+	c := n.cluster
+	if n.Up() || n.heldDown > 0 {
+		return
+	}
+	if c.outage {
+		c.outage = false
+		c.history.Majority(check.Uncertain)
+	}
+	c.tracef("%s starts", n)
+	if err := n.Start(); err != nil {
+		n.stopped(err)
+	}
+}
+
+// stopped restarts a process that stopped itself, for which only its disk can give it cause.
+func (n *node) stopped(err error) {
+	c := n.cluster
+	c.tracef("%s stopped: %v", n, err)
+	switch {
+	case errors.Is(err, world.ErrSyncFailed), errors.Is(err, world.ErrDiskFull), errors.Is(err, world.ErrGone):
+		c.reach("stopped for its disk")
+	case errors.Is(err, storage.ErrDamaged) && n.forgot != intact:
+		c.reach("stopped for damage")
+	default:
+		c.violate("%s stopped: %v", n, err)
+	}
+	c.After(restartAfter, n.revive)
+}
+
+func (n *node) setClockRight() { n.ClockError = n.cluster.Between(-soundClockError, soundClockError) }
+
+func (n *node) member() *member.Member {
+	m, _ := n.Process().(*member.Member)
+	return m
+}
+
+// inspect returns a replica's report, which is empty while it is down.
+func (n *node) inspect() (r health.Report) {
+	if m := n.member(); m != nil {
+		if r = m.Report(); r.Replica.Diverged {
+			n.cluster.violate("%s differs from a peer", n)
+		}
+	}
+	return r
+}
+
+func (n *node) ready() bool { return n.inspect().Ready }
+func (n *node) leads() bool { return n.inspect().Leads() }

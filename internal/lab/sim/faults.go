@@ -1,0 +1,211 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+// A fault is one kind of harm.
+type fault struct {
+	name    string
+	disk    bool // it means nothing to a validator, which has none
+	forgets forgetting
+	inject  func(n *nemesis, victims []*node) (undo func())
+}
+
+var (
+	powerCut  = fault{name: "power cut", inject: each(downAfter((*node).Crash))}
+	pause     = fault{name: "pause", inject: each(freeze)}
+	isolation = fault{name: "isolation", inject: cutting(func(out, in bool) bool { return out != in })}
+)
+
+// faults lists them all. Each run draws its own mix.
+var faults = []fault{
+	powerCut, pause, isolation,
+	{name: "kill", inject: each(downAfter((*node).Kill))},
+	{name: "orderly stop", disk: true, inject: each(stopInOrder)},
+	{name: "power cut at a write", disk: true, inject: each(crashAtWrite)},
+	{name: "power cut during a restart", disk: true, inject: each(crashInRestart)},
+
+	{name: "deafness", inject: cutting(func(out, in bool) bool { return in && !out })},
+	{name: "muteness", inject: cutting(func(out, in bool) bool { return out && !in })},
+	{name: "some links cut", inject: cutSomeLinks},
+	{name: "flapping", inject: flap},
+	{name: "one kind of frame lost", inject: loseOneKind},
+	{name: "frames held back", inject: holdBack},
+	{name: "wrong clock", inject: each(setClockWrong)},
+
+	{name: "slow disk", disk: true, inject: each(slowDisk)},
+	{name: "failed sync", disk: true, inject: each(func(v *node) func() { return raise(&v.Disk.FailSyncs) })},
+	{name: "full disk", disk: true, inject: each(func(v *node) func() { return raise(&v.Disk.Full) })},
+
+	{name: "wiped disk", disk: true, forgets: evident, inject: each(downAfter(func(v *node) { v.Disk.Wipe() }))},
+	{name: "restored disk", disk: true, forgets: evident, inject: each(downAfter(restore))},
+	{name: "rolled-back disk", disk: true, forgets: traceless, inject: each(downAfter(rollBack))},
+	{name: "corrupt file", disk: true, forgets: evident, inject: each(corrupt)},
+}
+
+// each makes a fault of something that is done to one node at a time.
+func each(inject func(*node) (undo func())) func(*nemesis, []*node) func() {
+	return func(_ *nemesis, victims []*node) func() {
+		var undos []func()
+		for _, v := range victims {
+			undos = append(undos, inject(v))
+		}
+		return func() {
+			for _, undo := range undos {
+				undo()
+			}
+		}
+	}
+}
+
+// downAfter makes a fault of a harm that ends the process, which stays down until the repair.
+func downAfter(harm func(*node)) func(*node) func() {
+	return func(v *node) func() {
+		v.inspect()
+		v.heldDown++
+		harm(v)
+		v.cluster.noteOutage()
+		return func() {
+			v.heldDown--
+			v.revive()
+		}
+	}
+}
+
+func restore(v *node)  { v.Disk.Restore(pick(v.cluster.Rand, v.images...)) }
+func rollBack(v *node) { v.Disk.RollBack(pick(v.cluster.Rand, v.images...)) }
+
+func freeze(v *node) func() {
+	v.Pause()
+	return v.Resume
+}
+
+func stopInOrder(v *node) func() {
+	v.Do(func() { v.member().HandOver() })
+	return func() {
+		v.Kill()
+		v.revive()
+	}
+}
+
+func crashAtWrite(v *node) func() {
+	v.Disk.CrashAfter(spread(v.cluster.Rand, 1, 30) - 1)
+	return func() {
+		v.Disk.Spare()
+		v.revive()
+	}
+}
+
+func crashInRestart(v *node) func() {
+	pick(v.cluster.Rand, v.Kill, v.Crash)()
+	undo := crashAtWrite(v)
+	v.revive()
+	return undo
+}
+
+func raise(flag *bool) (lower func()) {
+	*flag = true
+	return func() { *flag = false }
+}
+
+func slowDisk(v *node) func() {
+	v.Disk.SyncTime = spread(v.cluster.Rand, 20*time.Millisecond, 2*time.Second)
+	return func() { v.Disk.SyncTime = v.cluster.plan.syncTime }
+}
+
+// corrupt flips a bit in any file. Half the time the process does not stop to notice.
+func corrupt(v *node) func() {
+	r := v.cluster.Rand
+	files := slices.DeleteFunc(v.Disk.Files(), func(name string) bool {
+		return v.Disk.Size(name) == 0 || strings.HasSuffix(name, ".tmp") // its wound would be lost in the renaming
+	})
+	if len(files) == 0 {
+		return func() {}
+	}
+	name := pick(r, files...)
+	offset := r.IntN(v.Disk.Size(name))
+	v.cluster.tracef("corrupting byte %d of %d in %s at %s", offset, v.Disk.Size(name), name, v)
+	v.Disk.Corrupt(name, offset)
+	identity, _ := v.Disk.FS().Identity(name)
+	v.wounds = append(v.wounds, wound{name, identity})
+	if r.IntN(2) == 0 {
+		return func() {}
+	}
+	return downAfter((*node).Kill)(v)
+}
+
+func setClockWrong(v *node) func() {
+	if !slices.Contains(v.cluster.plan.wrongClocks, int(v.Node.Site)) {
+		return func() {}
+	}
+	r := v.cluster.Rand
+	v.ClockError = pick[time.Duration](r, -1, 1) * spread(r, time.Second, 100*time.Hour)
+	return v.setClockRight
+}
+
+func among(victims []*node) func(protocol.Node) bool {
+	set := map[protocol.Node]bool{}
+	for _, v := range victims {
+		set[v.Node] = true
+	}
+	return func(name protocol.Node) bool { return set[name] }
+}
+
+// cutting makes a fault that cuts links by whether they lead out of a victim and into one.
+func cutting(severs func(out, in bool) bool) func(*nemesis, []*node) func() {
+	return func(n *nemesis, victims []*node) func() {
+		victim := among(victims)
+		return n.Cut(func(from, to protocol.Node) bool { return severs(victim(from), victim(to)) })
+	}
+}
+
+// cutSomeLinks cuts the victims off from some sites, in each direction apart.
+func cutSomeLinks(n *nemesis, victims []*node) func() {
+	victim, outward, inward := among(victims), n.Rand.Uint32(), n.Rand.Uint32()
+	if n.Chance(0.5) {
+		inward = outward
+	}
+	return n.Cut(func(from, to protocol.Node) bool {
+		return victim(from) && outward>>to.Site&1 == 1 || victim(to) && inward>>from.Site&1 == 1
+	})
+}
+
+func flap(n *nemesis, victims []*node) func() {
+	victim, period := among(victims), spread(n.Rand, 20*time.Millisecond, time.Second)
+	return n.Cut(func(from, to protocol.Node) bool { return n.Now()/period%2 == 0 && victim(from) != victim(to) })
+}
+
+func loseOneKind(n *nemesis, victims []*node) func() {
+	victim := among(victims)
+	kind := pick(n.Rand, protocol.KindRaftLog, protocol.KindRaftLog, protocol.KindRaftBulk, protocol.KindOrders,
+		protocol.KindVotes, protocol.KindAnswers, protocol.KindLeading, protocol.KindAuditEnd)
+	return n.cluster.intercept(func(from, to protocol.Node, frame []byte) bool {
+		return protocol.KindOf(frame) == kind && (victim(from) || victim(to))
+	})
+}
+
+// holdBack keeps what the victims send, or copies of it, and delivers that long afterwards.
+func holdBack(n *nemesis, victims []*node) func() {
+	const maxHeld = 300
+	victim, copies := among(victims), n.Chance(0.5)
+	var held []func()
+	release := n.cluster.intercept(func(from, to protocol.Node, frame []byte) bool {
+		if !victim(from) || len(held) == maxHeld {
+			return false
+		}
+		held = append(held, func() { n.Deliver(from, to, frame) })
+		return !copies
+	})
+	return func() {
+		release()
+		within := n.duration()
+		for _, deliver := range held {
+			n.After(n.Between(0, within), deliver)
+		}
+	}
+}

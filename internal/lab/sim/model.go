@@ -1,0 +1,75 @@
+package sim
+
+import (
+	"slices"
+
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+// The fault model. Any number of nodes may crash, pause or be cut off, at any
+// moment and together. Only disks that forget are limited, by two rules:
+//
+//  1. At most two replicas of a group have lost what they saved and not yet got it
+//     back. A third could take the last copy of a committed entry with it.
+//  2. While one of them cannot tell, because its device was rolled back without a
+//     trace, at most two replicas of its group are faulty in any way, itself
+//     included. With three it could join two that lag in electing a stale log.
+//
+// Clocks are wrong at no more than two sites, which the plan fixes.
+
+// maxFaulty is how many of its replicas a group can do without.
+const maxFaulty = protocol.Sites - protocol.Majority
+
+// A forgetting is how a replica's disk has let it down.
+type forgetting uint8
+
+const (
+	intact    forgetting = iota
+	evident              // wiped, damaged or a restored copy
+	traceless            // looks like an ordinary restart
+)
+
+// A wound is a corrupt file, which may lie unnoticed for as long as it exists.
+type wound struct{ name, identity string }
+
+// forgotten reports how the node's disk has let it down, unless it has recovered since.
+func (n *node) forgotten() forgetting {
+	if n.forgot == intact {
+		return intact
+	}
+	n.wounds = slices.DeleteFunc(n.wounds, func(w wound) bool {
+		identity, err := n.Disk.FS().Identity(w.name)
+		return err != nil || identity != w.identity
+	})
+	if len(n.wounds) == 0 && n.ready() {
+		n.forgot = intact
+	}
+	return n.forgot
+}
+
+func (n *node) faulty() bool { return n.faults > 0 || !n.ready() || n.forgotten() != intact }
+
+// allows reports whether the model lets a fault strike the victims now, and make
+// their disks forget in the given way.
+func (c *cluster) allows(victims []*node, forgets forgetting) bool {
+	for _, group := range c.groups {
+		forgetful, faulty, worst, struck := 0, 0, intact, false
+		for _, n := range group {
+			forgot, hit := n.forgotten(), slices.Contains(victims, n)
+			if hit {
+				forgot, struck = max(forgot, forgets), true
+			}
+			if forgot != intact {
+				forgetful++
+			}
+			if hit || n.faulty() {
+				faulty++
+			}
+			worst = max(worst, forgot)
+		}
+		if struck && (forgetful > maxFaulty || worst == traceless && faulty > maxFaulty) {
+			return false
+		}
+	}
+	return true
+}

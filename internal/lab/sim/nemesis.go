@@ -1,0 +1,166 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/kestrel/internal/lab/check"
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+// A nemesis injects faults, and at last heals a majority.
+type nemesis struct {
+	*run
+	faults []fault
+	aims   []aim
+	// prey are the nodes that may be struck: at first all, and after the healing
+	// those of the sites that were left out.
+	prey    []*node
+	repairs []func() // of the faults so far; each is harmless when repeated
+	// ambush, if set, is told of what nodes do: a kind of frame sent, or 0 for a line logged.
+	ambush func(*node, protocol.Kind)
+}
+
+// An aim chooses the victims of a fault, now or later, and calls strike with them.
+type aim func(n *nemesis, strike func(...*node))
+
+var aims = []aim{
+	(*nemesis).atAnyNode, (*nemesis).atLeader, (*nemesis).atLeader, (*nemesis).atPartOfGroup,
+	(*nemesis).atSites, (*nemesis).atSender, (*nemesis).atLogger,
+}
+
+func newNemesis(r *run) *nemesis {
+	return &nemesis{run: r, faults: drawMix(r.Rand, faults...), aims: drawMix(r.Rand, aims...), prey: r.cluster.nodes}
+}
+
+func (n *nemesis) start() {
+	n.history.Majority(check.Uncertain)
+	n.every(n.plan.turmoil/time.Duration(n.plan.faults), func() bool {
+		f := pick(n.Rand, n.faults...)
+		pick(n.Rand, n.aims...)(n, func(victims ...*node) { n.strike(f, victims, n.duration()) })
+		return len(n.prey) > 0
+	})
+}
+
+func (n *nemesis) duration() time.Duration {
+	return spread(n.Rand, 30*time.Millisecond, n.plan.longestFault)
+}
+
+func (n *nemesis) atAnyNode(strike func(...*node)) { strike(pick(n.Rand, n.cluster.nodes...)) }
+
+func (n *nemesis) atLeader(strike func(...*node)) {
+	group := pick(n.Rand, n.cluster.groups...)
+	if i := slices.IndexFunc(group, (*node).leads); i >= 0 {
+		strike(group[i])
+	}
+}
+
+func (n *nemesis) atPartOfGroup(strike func(...*node)) {
+	strike(shuffled(n.Rand, pick(n.Rand, n.cluster.groups...))[:1+n.Rand.IntN(protocol.Sites)]...)
+}
+
+func (n *nemesis) atSites(strike func(...*node)) {
+	strike(n.cluster.at(n.Rand.Perm(protocol.Sites)[:pick(n.Rand, 1, 1, 2, 2, 2, 3, 5)])...)
+}
+
+// atSender strikes the next node to send one of the frames on which outcomes turn.
+func (n *nemesis) atSender(strike func(...*node)) {
+	n.lieInWait(strike, pick(n.Rand, protocol.KindOrders, protocol.KindOrders, protocol.KindVotes, protocol.KindAnswers,
+		protocol.KindRaftBulk, protocol.KindAuditBegun, protocol.KindView))
+}
+
+// atLogger strikes the next node that has something to say, which it has when it
+// takes a rare path.
+func (n *nemesis) atLogger(strike func(...*node)) { n.lieInWait(strike, 0) }
+
+func (n *nemesis) lieInWait(strike func(...*node), trigger protocol.Kind) {
+	n.ambush = func(victim *node, kind protocol.Kind) {
+		if kind == trigger {
+			n.ambush = nil
+			n.After(n.Between(0, pick(n.Rand, 0, 5*time.Millisecond, 80*time.Millisecond)), func() { strike(victim) })
+		}
+	}
+}
+
+// strike injects a fault if the model allows it, and repairs it after a time.
+func (n *nemesis) strike(f fault, victims []*node, lasts time.Duration) {
+	victims = slices.DeleteFunc(slices.Clone(victims), func(v *node) bool {
+		return !slices.Contains(n.prey, v) || f.disk && v.Node.Role == protocol.Validator
+	})
+	if f.forgets != intact {
+		victims = shuffled(n.Rand, victims)
+		for len(victims) > 0 && !n.cluster.allows(victims, f.forgets) {
+			victims = victims[1:]
+		}
+	}
+	if len(victims) == 0 || !n.cluster.allows(victims, f.forgets) {
+		return
+	}
+	n.history.Fault(f.name)
+	n.reach(f.name)
+	n.tracef("FAULT %s for %v: %v", f.name, lasts, victims)
+	for _, v := range victims {
+		v.backUp()
+		v.faults++
+		v.forgot = max(v.forgot, f.forgets)
+	}
+	undo, repaired := f.inject(n, victims), false
+	repair := func() {
+		if repaired {
+			return
+		}
+		repaired = true
+		n.tracef("REPAIR %s: %v", f.name, victims)
+		for _, v := range victims {
+			v.faults--
+		}
+		undo()
+	}
+	n.repairs = append(n.repairs, repair)
+	n.After(lasts, repair)
+}
+
+// healMajority ends every fault. Sometimes it then gives two sites up, for good
+// or to further faults, so that the other three must do all that is left.
+func (n *nemesis) healMajority() {
+	n.tracef("HEAL")
+	for _, repair := range n.repairs {
+		repair()
+	}
+	n.cluster.start()
+	n.prey = n.forsakable()
+	n.Weather.Loss = min(n.Weather.Loss, healedLoss)
+	n.Weather.Straggling = min(n.Weather.Straggling, healedLoss)
+	n.history.Majority(check.Held)
+	if len(n.prey) == 0 {
+		return
+	}
+	n.reach("only three sites healed")
+	for _, v := range n.prey {
+		v.forsaken = true
+	}
+	if n.Chance(0.7) {
+		n.strike(pick(n.Rand, powerCut, pause, isolation), n.prey, time.Hour)
+	}
+}
+
+// healedLoss is the most that a healed network loses: as much as the lossy one.
+const healedLoss = 0.01
+
+// forsakable draws two sites that the cluster must be able to do without, or none.
+func (n *nemesis) forsakable() []*node {
+	sites := n.Rand.Perm(protocol.Sites)
+	lost, kept := n.cluster.at(sites[:maxFaulty]), n.cluster.at(sites[maxFaulty:])
+	forgetful := func(v *node) bool { return v.forgotten() != intact }
+	if n.Chance(0.3) || slices.ContainsFunc(kept, forgetful) || !n.cluster.allows(lost, intact) {
+		return nil
+	}
+	return lost
+}
+
+// backUp sometimes keeps an image of the node's disk, to go back to later.
+func (n *node) backUp() {
+	if n.Node.Role != protocol.Validator && n.forgotten() == intact && n.cluster.Chance(0.3) {
+		n.images = append(n.images, n.Disk.Image())
+	}
+}

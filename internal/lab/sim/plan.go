@@ -1,0 +1,112 @@
+package sim
+
+import (
+	"time"
+
+	"kestrel.example/kestrel/internal/coordinator"
+	"kestrel.example/kestrel/internal/lab/world"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/replica"
+	"kestrel.example/kestrel/internal/shard"
+)
+
+// soundClockError is the most by which a clock that is not faulty is wrong.
+const soundClockError = 200 * time.Millisecond
+
+// A plan is what a seed decides before its run begins.
+type plan struct {
+	layout   protocol.Layout
+	coins    int                                           // in genesis
+	oneWay   [protocol.Sites][protocol.Sites]time.Duration // between sites
+	weather  world.Weather
+	syncTime time.Duration
+
+	// The limits are far below production's, so that a few seconds hold
+	// checkpoints, transfers, sealing, stalls and overload.
+	replica     replica.Limits
+	coordinator coordinator.Limits
+	shard       shard.Limits
+	window      time.Duration // the coordinator's, in which a payment is admitted
+	crampedSite int           // where shards are at their memory limit; often no site
+
+	warmUp, turmoil, afterglow time.Duration // before faults, with them, and from the healing until traffic stops
+	actions, faults            int           // on average, in the turmoil
+	longestFault               time.Duration
+	wrongClocks                []int // the sites whose clocks may go wrong
+}
+
+func drawPlan(w *world.World) plan {
+	r := w.Rand
+	p := plan{
+		layout: protocol.Layout{
+			Validators:   pick(r, 1, 1, 1, 2),
+			Coordinators: pick(r, 1, 1, 1, 2, 2, 3),
+			Shards:       pick(r, 1, 2, 2, 2, 3, 4),
+			PartBits:     r.IntN(4),
+		},
+		coins: spread(r, 4, 200),
+		weather: world.Weather{
+			Loss:        pick(r, 0, 0, 0.001, 0.01, 0.03, 0.1),
+			Duplication: pick(r, 0, 0, 0.01, 0.1),
+			Jitter:      pick(r, 0, 0, time.Millisecond, 20*time.Millisecond),
+			Straggling:  pick(r, 0, 0, 0.003, 0.03),
+			StraggleBy:  spread(r, 50*time.Millisecond, 5*time.Second),
+		},
+		syncTime:    spread(r, 200*time.Microsecond, 20*time.Millisecond),
+		window:      time.Duration(3+r.IntN(3)) * time.Second,
+		crampedSite: r.IntN(10 * protocol.Sites),
+
+		warmUp:       pick(r, 0, time.Second, time.Second),
+		turmoil:      w.Between(2*time.Second, 10*time.Second),
+		afterglow:    w.Between(0, time.Second),
+		actions:      spread(r, 15, 120),
+		faults:       spread(r, 2, 40),
+		longestFault: spread(r, 500*time.Millisecond, 8*time.Second),
+		wrongClocks:  r.Perm(protocol.Sites)[:maxFaulty],
+	}
+	p.drawDistances(w)
+	p.drawLimits(w)
+	return p
+}
+
+func (p *plan) drawDistances(w *world.World) {
+	farthest := pick(w.Rand, 2, 20, 40, 40) * int(time.Millisecond)
+	for a := range p.oneWay {
+		p.oneWay[a][a] = 100 * time.Microsecond
+		for b := range a {
+			p.oneWay[a][b] = w.Between(time.Duration(farthest/2), time.Duration(farthest))
+			p.oneWay[b][a] = p.oneWay[a][b]
+		}
+	}
+}
+
+func (p *plan) drawLimits(w *world.World) {
+	r := w.Rand
+	p.replica = replica.Limits{
+		TailBytes:              spread(r, 200, 20_000),
+		LogBytes:               spread(r, 1000, 50_000),
+		SegmentBytes:           spread(r, 1000, 20_000),
+		CheckpointBytes:        spread(r, 1000, 50_000),
+		ChunkBytes:             spread(r, 1000, 50_000),
+		TransferBytesPerSecond: spread(r, 100_000, 10_000_000),
+	}
+	// Zero is production's limit, which leaves the others room to be reached.
+	p.coordinator = coordinator.Limits{
+		WindowSeconds:  int64(p.window.Seconds()),
+		BucketSeconds:  pick[int64](r, 1, 1, 2, 3),
+		Pace:           pick(r, 0, 0, 40*time.Millisecond),
+		BatchBytes:     pick(r, 0, 0, 1, 500),
+		Payments:       pick(r, 0, 0, 0, 20),
+		SharesPerShard: pick(r, 0, 0, 0, 10),
+		StallAfter:     pick(r, 0, 400*time.Millisecond),
+		DiskReads:      pick(r, 0, 0, 2),
+	}
+	p.shard = shard.Limits{
+		JournalAllowanceBytes: spread[int64](r, 1, 10_000),
+		Pace:                  pick(r, 0, 0, 30*time.Millisecond),
+		BacklogBytes:          pick(r, 0, 0, 0, 5000),
+		LookupHashes:          pick(r, 0, 0, 0, 50),
+		ViewHashes:            pick(r, 0, 0, 0, 5),
+		ViewChunkBytes:        pick(r, 0, 1),
+	}
+}

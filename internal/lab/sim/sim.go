@@ -1,0 +1,143 @@
+// Package sim runs whole clusters of the production code in a simulated world,
+// breaks them, and has package check judge what their clients saw.
+//
+// A run is a function of its seed alone. The seed draws a topology, a mix of
+// traffic and a mix of faults. After some seconds of both a majority is healed,
+// and then every payment must be settled in time and every coin be where the
+// answers said. The faults go up to the edge of what the design promises to
+// survive and never over it (see model.go), so every violation is a bug.
+package sim
+
+import (
+	"fmt"
+	"io"
+	"runtime/debug"
+	"time"
+
+	"kestrel.example/kestrel/internal/lab/check"
+	"kestrel.example/kestrel/internal/lab/world"
+)
+
+const (
+	// doubtLimit is our mark for settling a payment once a majority is back.
+	doubtLimit = 10 * time.Second
+	// patience is the promise: how long each step of the ending may take.
+	patience = 30 * time.Second
+	// maxViolations bounds those that a run reports beside the checker's.
+	maxViolations = 5
+)
+
+// A Result is what one run showed.
+type Result struct {
+	Seed       uint64
+	Violations []string
+	Report     check.Report
+	TraceHash  uint64
+	Paths      Paths
+	Simulated  time.Duration
+}
+
+// A run is one seed's cluster, clients and faults.
+type run struct {
+	*world.World
+	plan    plan
+	history *check.Recorder
+	cluster *cluster
+	clients *clients
+	nemesis *nemesis
+	trace   io.Writer
+	result  Result
+}
+
+// Run simulates one seed. If trace is not nil, it gets an account of the run:
+// faults, requests, answers and the nodes' logs, and with frames set every frame
+// too. Tracing does not change the run.
+func Run(seed uint64, trace io.Writer, frames bool) (result Result) {
+	r := &run{World: world.New(seed), trace: trace, result: Result{Seed: seed, Paths: Paths{}}}
+	defer func() {
+		if cause := recover(); cause != nil {
+			r.violate("panic: %v\n%s", cause, debug.Stack())
+		}
+		result = r.result
+		result.TraceHash, result.Simulated = r.TraceHash(), r.Now()
+	}()
+	r.plan = drawPlan(r.World)
+	r.tracef("plan %+v", r.plan)
+	traffic := newTraffic(r)
+	header := check.Header{Start: world.Epoch, DoubtLimit: doubtLimit, ClockSlack: soundClockError, Opening: traffic.opening()}
+	checker := check.New(header)
+	r.history = check.NewRecorder(header, r.wall, checker)
+	r.cluster = newCluster(r, traffic, frames)
+	r.clients = newClients(r, traffic)
+	r.nemesis = newNemesis(r)
+
+	r.play()
+	r.judge(checker.Finish())
+	r.Close()
+	return result
+}
+
+func (r *run) play() {
+	r.cluster.start()
+	r.Run(r.plan.warmUp)
+	r.clients.start()
+	r.nemesis.start()
+	r.Run(r.plan.turmoil)
+
+	r.nemesis.healMajority()
+	r.Run(r.plan.afterglow)
+	r.clients.stop()
+	_ = r.await("settle every payment", patience, r.clients.settled) &&
+		r.await("confirm a new payment", doubtLimit, r.clients.probe()) &&
+		r.await("answer the final reads", patience, r.clients.finalReads()) &&
+		r.await("come to rest", patience, r.cluster.atRest)
+}
+
+// await runs until the cluster has done its duty, and reports whether all is well.
+func (r *run) await(duty string, limit time.Duration, done func() bool) bool {
+	const pollEvery = 50 * time.Millisecond
+	r.tracef("waiting for the cluster to %s", duty)
+	for deadline := r.Now() + limit; len(r.result.Violations) == 0 && !done(); r.Run(pollEvery) {
+		if r.Now() > deadline {
+			r.violate("the cluster did not %s within %v:\n%s", duty, limit, r.cluster)
+		}
+	}
+	return len(r.result.Violations) == 0
+}
+
+func (r *run) judge(report check.Report) {
+	r.result.Report = report
+	cutShort := len(r.result.Violations) > 0
+	for _, v := range report.Examples {
+		if cutShort && v.Rule == check.Complete {
+			continue
+		}
+		r.result.Violations = append(r.result.Violations, fmt.Sprintf("%s: %s", v.Rule, v.Detail))
+	}
+}
+
+func (r *run) violate(format string, args ...any) {
+	if len(r.result.Violations) < maxViolations {
+		r.result.Violations = append(r.result.Violations, fmt.Sprintf("at %v ", r.Now())+fmt.Sprintf(format, args...))
+		r.tracef("VIOLATION: "+format, args...)
+	}
+}
+
+func (r *run) tracef(format string, args ...any) {
+	if r.trace != nil {
+		fmt.Fprintf(r.trace, "%10.6f %s\n", r.Now().Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+func (r *run) reach(path string) { r.result.Paths[path]++ }
+
+func (r *run) wall() time.Time { return world.Epoch.Add(r.Now()) }
+
+// every calls f at random moments, mean apart on average, until it returns false.
+func (r *run) every(mean time.Duration, f func() bool) {
+	r.After(time.Duration(r.Rand.ExpFloat64()*float64(mean)), func() {
+		if f() {
+			r.every(mean, f)
+		}
+	})
+}

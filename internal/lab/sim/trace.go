@@ -1,0 +1,51 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+// A listener is a node's log. Each message is a path that the node has reached.
+type listener struct {
+	node  *node
+	attrs []slog.Attr
+}
+
+func (l *listener) Enabled(context.Context, slog.Level) bool { return true }
+func (l *listener) WithGroup(string) slog.Handler            { return l }
+
+func (l *listener) WithAttrs(attrs []slog.Attr) slog.Handler {
+	return &listener{l.node, slices.Concat(l.attrs, attrs)}
+}
+
+func (l *listener) Handle(_ context.Context, record slog.Record) error {
+	c := l.node.cluster
+	if !l.node.Up() {
+		return nil
+	}
+	c.reach(record.Message)
+	if c.nemesis.ambush != nil {
+		c.nemesis.ambush(l.node, 0)
+	}
+	if c.trace != nil {
+		attrs := slices.Clone(l.attrs)
+		for attr := range record.Attrs {
+			attrs = append(attrs, attr)
+		}
+		c.tracef("%s: %s %v", l.node, record.Message, attrs)
+	}
+	return nil
+}
+
+func describeFrame(frame []byte) string {
+	const maxRunes = 400
+	m, err := protocol.Decode(frame)
+	if err != nil { // Raft's frames are package replica's own
+		return fmt.Sprintf("kind %d, %d bytes: %.48x", protocol.KindOf(frame), len(frame), frame[1:])
+	}
+	return fmt.Sprintf("%T %.*s", m, maxRunes, fmt.Sprintf("%+v", m))
+}
