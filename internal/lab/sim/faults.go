@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/storage"
 )
 
 // A fault is one kind of harm.
@@ -45,7 +46,8 @@ var faults = []fault{
 	{name: "wiped disk", disk: true, forgets: evident, inject: each(downAfter(func(v *node) { v.Disk.Wipe() }))},
 	{name: "restored disk", disk: true, forgets: evident, inject: each(downAfter(restore))},
 	{name: "rolled-back disk", disk: true, forgets: traceless, inject: each(downAfter(rollBack))},
-	{name: "corrupt file", disk: true, forgets: evident, inject: each(corrupt)},
+	{name: "corrupt file", disk: true, forgets: evident, inject: corrupting(settledFiles)},
+	{name: "corrupt end of the log", disk: true, forgets: traceless, inject: corrupting(liveSegment)},
 }
 
 // each makes a fault of something that is done to one node at a time.
@@ -118,25 +120,44 @@ func slowDisk(v *node) func() {
 	return func() { v.Disk.SyncTime = v.cluster.plan.syncTime }
 }
 
-// corrupt flips a bit in any file. Half the time the process does not stop to notice.
-func corrupt(v *node) func() {
-	r := v.cluster.Rand
-	files := slices.DeleteFunc(v.Disk.Files(), func(name string) bool {
-		return v.Disk.Size(name) == 0 || strings.HasSuffix(name, ".tmp") // its wound would be lost in the renaming
+// liveSegment names the file of the log that is being written. Damage to its last
+// record cannot be told from a torn write, so it may make a replica forget
+// without a trace.
+func liveSegment(v *node) []string {
+	segments := slices.DeleteFunc(v.files(), func(name string) bool { return !strings.HasSuffix(name, storage.SegmentSuffix) })
+	return segments[max(0, len(segments)-1):]
+}
+
+// settledFiles names all the others, but for those about to take another name.
+func settledFiles(v *node) []string {
+	live := liveSegment(v)
+	return slices.DeleteFunc(v.files(), func(name string) bool {
+		return slices.Contains(live, name) || strings.HasSuffix(name, storage.DraftSuffix)
 	})
-	if len(files) == 0 {
-		return func() {}
-	}
-	name := pick(r, files...)
-	offset := r.IntN(v.Disk.Size(name))
-	v.cluster.tracef("corrupting byte %d of %d in %s at %s", offset, v.Disk.Size(name), name, v)
-	v.Disk.Corrupt(name, offset)
-	identity, _ := v.Disk.FS().Identity(name)
-	v.wounds = append(v.wounds, wound{name, identity})
-	if r.IntN(2) == 0 {
-		return func() {}
-	}
-	return downAfter((*node).Kill)(v)
+}
+
+func (n *node) files() []string {
+	return slices.DeleteFunc(n.Disk.Files(), func(name string) bool { return n.Disk.Size(name) == 0 })
+}
+
+// corrupting makes a fault that flips a bit in one of some files. Half the time
+// the process is not restarted, and the damage lies in wait.
+func corrupting(candidates func(*node) []string) func(*nemesis, []*node) func() {
+	return each(func(v *node) func() {
+		r, files := v.cluster.Rand, candidates(v)
+		if len(files) > 0 {
+			name := pick(r, files...)
+			offset := r.IntN(v.Disk.Size(name))
+			v.cluster.tracef("corrupting byte %d of %d in %s at %s", offset, v.Disk.Size(name), name, v)
+			v.Disk.Corrupt(name, offset)
+			identity, _ := v.Disk.FS().Identity(name)
+			v.wounds = append(v.wounds, wound{name, identity})
+		}
+		if r.IntN(2) == 0 {
+			return func() {}
+		}
+		return downAfter((*node).Kill)(v)
+	})
 }
 
 func setClockWrong(v *node) func() {
