@@ -30,7 +30,6 @@ type cluster struct {
 	byName     map[protocol.Node]*node
 
 	traps       []*trap
-	frames      [256]int // sent, by kind
 	traceFrames bool
 	outage      bool // the history says that no group has a majority
 }
@@ -132,7 +131,6 @@ func (c *cluster) carries(from, to protocol.Node, frame []byte) bool {
 	if !kind.Allowed(from, to) {
 		c.violate("%s sent %s a frame of kind %d, which a real link refuses", from, to, kind)
 	}
-	c.frames[kind]++
 	if c.traceFrames {
 		c.tracef("%s -> %s: %s", from, to, describeFrame(frame))
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 
 	"kestrel.example/kestrel/internal/protocol"
 )
@@ -27,7 +28,9 @@ func (l *listener) Handle(_ context.Context, record slog.Record) error {
 	if !l.node.Up() {
 		return nil
 	}
-	c.reach(record.Message)
+	if !strings.HasPrefix(record.Message, "WARN:") { // the Raft library's are not constant
+		c.reach(record.Message)
+	}
 	if c.nemesis.ambush != nil {
 		c.nemesis.ambush(l.node, 0)
 	}
