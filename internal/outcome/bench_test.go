@@ -14,22 +14,6 @@ import (
 // benchOutcomes is one minute of a quarter of the payday peak.
 const benchOutcomes = 2_500_000
 
-// filled returns a store whose first n payments all expire in bucket 0.
-func filled(t failer, dir storage.FS, bucketSeconds int64, n uint64) *Store {
-	s := open(t, dir, storage.Checkpoint{}, bucketSeconds)
-	for i := range n {
-		s.Put(protocol.Ref{Tag: random(i)}, fate(i))
-	}
-	return s
-}
-
-func realDir(b *testing.B) storage.FS {
-	dir, err := storage.OpenDir(b.TempDir())
-	check(b, err)
-	b.Cleanup(func() { dir.Close() })
-	return dir
-}
-
 // BenchmarkFresh is what a new payment costs a replica: a miss and a put.
 func BenchmarkFresh(b *testing.B) {
 	for _, prefetch := range []bool{false, true} {
@@ -73,16 +57,28 @@ func BenchmarkSeal(b *testing.B) {
 }
 
 func BenchmarkRead(b *testing.B) {
-	dir := realDir(b)
-	s := filled(b, dir, 60, benchOutcomes)
-	s.SealBefore(60)
-	finish(b, dir, s.Save())
+	dir, err := storage.OpenDir(b.TempDir())
+	check(b, err)
+	defer dir.Close()
+	s, _ := sealed(b, dir, benchOutcomes)
 	for n := uint64(0); b.Loop(); n = (n + 1) % benchOutcomes {
 		if answer, err := ask(s, protocol.Ref{Tag: random(n)}); answer != fate(n) {
 			b.Fatal(answer, err)
 		}
 	}
 	b.ReportMetric(float64(s.SealedBytes())/benchOutcomes, "B/outcome")
+}
+
+// BenchmarkOpen restores live outcomes.
+func BenchmarkOpen(b *testing.B) {
+	dir := world.NewDisk(1).FS()
+	s := filled(b, dir, 60, benchOutcomes)
+	cp := finish(b, dir, s.Save())
+	s.Close()
+	for b.Loop() {
+		open(b, dir, cp, 60).Close()
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/benchOutcomes, "ns/outcome")
 }
 
 // BenchmarkTinyBucket is the life of a bucket in the simulator.

@@ -1,12 +1,9 @@
 package outcome
 
 import (
-	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/bits"
-	"slices"
 	"sync/atomic"
 
 	"kestrel.example/kestrel/internal/protocol"
@@ -100,27 +97,6 @@ func (b *bucket) isRejected(part int, position uint32) bool {
 	return int(position/64) < len(words) && words[position/64]>>(position%64)&1 == 1
 }
 
-// A sortKey is a tag rotated to start at byte 4. That puts a table's parts in
-// order, and puts last the bytes that a group's payments partly share.
-type sortKey struct{ hi, lo uint64 }
-
-func sortKeyOf(tag *protocol.Tag) sortKey {
-	hi, lo := binary.BigEndian.Uint64(tag[:8]), binary.BigEndian.Uint64(tag[8:])
-	return sortKey{hi<<32 | lo>>32, lo<<32 | hi>>32}
-}
-
-func (k sortKey) compare(other sortKey) int {
-	if k.hi != other.hi {
-		return cmp.Compare(k.hi, other.hi)
-	}
-	return cmp.Compare(k.lo, other.lo)
-}
-
-type entry struct {
-	key      sortKey
-	rejected bool
-}
-
 // sorted passes the outcomes to emit in order, a part at a time, so that it needs
 // little memory. It may run on any goroutine once nothing is added any more.
 func (b *bucket) sorted(emit func([]entry) error) error {
@@ -130,6 +106,7 @@ func (b *bucket) sorted(emit func([]entry) error) error {
 	defer b.release()
 	var (
 		entries []entry
+		sorter  sorter
 		sum     uint64
 	)
 	for part := range b.tags.Parts() {
@@ -141,8 +118,7 @@ func (b *bucket) sorted(emit func([]entry) error) error {
 				sum += digest(&run[i], rejected)
 			}
 		}
-		slices.SortFunc(entries, func(a, b entry) int { return a.key.compare(b.key) })
-		if err := emit(entries); err != nil {
+		if err := emit(sorter.sort(entries, b.partBits)); err != nil {
 			return err
 		}
 	}

@@ -12,7 +12,6 @@ package outcome
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"slices"
 
 	"kestrel.example/kestrel/internal/protocol"
@@ -190,11 +189,11 @@ func (s *Store) SealedBytes() int64 { return s.sealedBytes }
 // Digest returns a checksum of all outcomes ever put, sealed and pruned ones too.
 func (s *Store) Digest() uint64 { return s.digest }
 
-// Close frees the store's memory. A save under way may still be written, or fail.
+// Close frees the store's memory. A save under way may still be written, or
+// fail, but must not be done. Any later Get or Put panics.
 func (s *Store) Close() {
 	for _, b := range s.live {
 		b.release()
 	}
-	// Everything now reads as pruned, and nothing as missing.
-	s.live, s.sealBefore, s.pruneBefore = nil, math.MaxInt64, math.MaxInt64
+	s.live, s.options = nil, Options{} // no expiry has a bucket, so none reads as missing
 }
