@@ -2,6 +2,7 @@ package coinset
 
 import (
 	"errors"
+	"fmt"
 	"iter"
 
 	"kestrel.example/kestrel/internal/protocol"
@@ -30,9 +31,9 @@ func found(dir storage.FS, options Options, coins iter.Seq[protocol.Hash]) (*Set
 	for h := range coins {
 		builder.Add(&h)
 	}
-	built, distinct := builder.Finish()
-	if !distinct {
-		return nil, errors.New("the first coins of a set must be distinct")
+	built, err := builder.Finish()
+	if err != nil {
+		return nil, fmt.Errorf("the first coins of a set must be distinct: %w", err)
 	}
 	s := &Set{options: options, coins: built}
 	for range built.Parts() {

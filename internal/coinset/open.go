@@ -33,9 +33,9 @@ func Open(dir storage.FS, cp storage.Checkpoint, options Options) (*Set, error) 
 		r.coins.Abandon()
 		return nil, err
 	}
-	coins, distinct := r.coins.Finish()
-	if !distinct {
-		return nil, damaged("a coin is added twice")
+	coins, err := r.coins.Finish()
+	if err != nil {
+		return nil, damaged("%v", err)
 	}
 	if coins.Len() != h.Coins || coins.Digest() != h.Digest {
 		defer coins.Close()
@@ -63,7 +63,7 @@ func parseHead(b []byte, options Options) (h head, err error) {
 
 // A replay turns a journal back into a table.
 type replay struct {
-	coins    table.Builder[protocol.Hash]
+	coins    *table.Builder[protocol.Hash]
 	partBits int
 	// known marks the parts whose image has been reached. Changes to the others
 	// are skipped: their image, further on, includes them.
@@ -106,9 +106,8 @@ func (r *replay) apply(b []byte) (images int, ok bool) {
 				b = b[hashBytes:]
 			}
 		case kind == kindRemove && argument>>r.partBits < 1<<32:
-			part := int(argument & (1<<r.partBits - 1))
-			if r.known[part] && !r.coins.Remove(part, uint32(argument>>r.partBits)) {
-				return 0, false
+			if part := int(argument & (1<<r.partBits - 1)); r.known[part] {
+				r.coins.Remove(part, uint32(argument>>r.partBits))
 			}
 		case kind == kindImage && argument < uint64(len(r.known)):
 			r.coins.Clear(int(argument))

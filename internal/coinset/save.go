@@ -152,4 +152,3 @@ func (j *savedJournal) dropSuperseded(parts int) {
 		}
 	}
 }
-

@@ -1,70 +1,115 @@
 package table
 
-import "slices"
+import (
+	"errors"
+	"slices"
+	"unsafe"
+)
 
-// A Builder replays a table's history. It keeps no index until the end, when it
-// builds each part's in one pass that stays in the processor's cache.
-type Builder[R Record] struct{ table *Table[R] }
+// The ways in which a history can be impossible.
+var (
+	ErrDuplicate = errors.New("a record is added twice")
+	ErrVacant    = errors.New("a record is removed from a vacant position")
+)
 
-// NewBuilder starts from an empty table.
-func NewBuilder[R Record](options Options) Builder[R] { return Builder[R]{New[R](options)} }
-
-// Add replays an addition.
-func (b Builder[R]) Add(r *R) {
-	t := b.table
-	t.place(&t.parts[t.PartOf(r)], r, Key(r))
+// A Builder replays a table's history, several times faster than the table could.
+// It applies changes in batches, whose cache misses overlap. It keeps no index
+// until the end, when it builds each part's in one pass that stays in the cache.
+type Builder[R Record] struct {
+	table   *Table[R]
+	pending []change[R]
+	err     error
 }
 
-// Remove replays a removal, and reports whether the position held a record.
-func (b Builder[R]) Remove(part int, position uint32) bool {
-	t, p := b.table, &b.table.parts[part]
-	if position >= p.end || slices.Contains(p.holes[:p.gaps], position) {
-		return false
-	}
-	t.vacate(p, position, Key(t.record(p, position)))
-	return true
+type change[R Record] struct {
+	part     *part
+	removal  bool
+	position uint32 // of a removal
+	record   R      // of an addition
+}
+
+// NewBuilder starts from an empty table.
+func NewBuilder[R Record](options Options) *Builder[R] { return &Builder[R]{table: New[R](options)} }
+
+// Add replays an addition.
+func (b *Builder[R]) Add(r *R) {
+	b.queue(change[R]{part: &b.table.parts[b.table.PartOf(r)], record: *r})
+}
+
+// Remove replays a removal.
+func (b *Builder[R]) Remove(part int, position uint32) {
+	b.queue(change[R]{part: &b.table.parts[part], removal: true, position: position})
 }
 
 // Clear empties a part.
-func (b Builder[R]) Clear(number int) {
+func (b *Builder[R]) Clear(number int) {
+	b.flush()
 	t, p := b.table, &b.table.parts[number]
 	t.len -= int64(p.len())
 	t.digest -= p.digest
 	*p = part{records: t.pool.resize(p.records, 0)}
 }
 
-// Finish returns the table, or false if a record was added twice. Either way the
+// Finish returns the table, unless its history is impossible. Either way the
 // Builder is spent.
-func (b Builder[R]) Finish() (*Table[R], bool) {
-	for i := range b.table.parts {
-		if !b.index(&b.table.parts[i]) {
-			b.Abandon()
-			return nil, false
-		}
+func (b *Builder[R]) Finish() (*Table[R], error) {
+	b.flush()
+	for i := 0; i < len(b.table.parts) && b.err == nil; i++ {
+		p := &b.table.parts[i]
+		b.err = b.table.build(p, indexPages(p.len()))
 	}
-	return b.table, true
+	if b.err != nil {
+		b.Abandon()
+		return nil, b.err
+	}
+	return b.table, nil
 }
 
 // Abandon frees the memory of a Builder that will not be finished.
-func (b Builder[R]) Abandon() { b.table.Close() }
+func (b *Builder[R]) Abandon() { b.table.Close() }
 
-// index is [Table.reindex] for records that may not be distinct.
-func (b Builder[R]) index(p *part) (distinct bool) {
-	var at probe
-	t := b.table
-attempts:
-	for pages := indexPages(p.len()); ; pages = t.grown(pages) {
-		p.index.reset(&t.pool, pages)
-		for first, run := range t.runs(p) {
-			for i := range run {
-				if twin, _, _ := t.search(&at, p, &run[i], Key(&run[i])); twin != nil {
-					return false
-				}
-				if !p.index.insert(&at, &t.pool, first+uint32(i)) {
-					continue attempts
-				}
-			}
-		}
-		return true
+func (b *Builder[R]) queue(c change[R]) {
+	if b.pending = append(b.pending, c); len(b.pending) == prefetchBatch {
+		b.flush()
 	}
+}
+
+func (b *Builder[R]) flush() {
+	// A batch that ends in the part where it began is most likely one run of records.
+	if n := len(b.pending); n > 0 && b.pending[0].part != b.pending[n-1].part {
+		b.prefetch()
+	}
+	t := b.table
+	for i := range b.pending {
+		switch c, p := &b.pending[i], b.pending[i].part; {
+		case !c.removal:
+			t.store(p, &c.record, Key(&c.record))
+		case c.position < p.end && !slices.Contains(p.holes[:p.gaps], c.position):
+			t.vacate(p, c.position, Key(t.record(p, c.position)))
+		default:
+			b.err = ErrVacant
+		}
+	}
+	b.pending = b.pending[:0]
+}
+
+func (b *Builder[R]) prefetch() {
+	var (
+		next   wanted
+		places [prefetchBatch]place
+	)
+	for i := range b.pending {
+		p := b.pending[i].part
+		next.add(unsafe.Pointer(p))
+		next.add(unsafe.Pointer(&p.holes[0]))
+		next.add(unsafe.Pointer(&p.holes[maxHoles-1]))
+	}
+	next.fetch()
+	for i := range b.pending {
+		c := &b.pending[i]
+		if places[i] = (place{c.part, c.position}); !c.removal {
+			places[i].position = c.part.nextPosition()
+		}
+	}
+	b.table.prefetchRecords(&next, places[:len(b.pending)])
 }

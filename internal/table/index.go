@@ -122,11 +122,9 @@ func (x *index) insert(p *probe, pool *pool, position uint32) bool {
 	if p.free == 0 {
 		return x.kick(pool, p.numbers[0], p.tag|position)
 	}
-	choice := p.free & inFirstBucket
-	if second := p.free &^ inFirstBucket; bits.OnesCount32(uint32(second)) > bits.OnesCount32(uint32(choice)) {
-		choice = second
-	}
-	b, slot := p.first(choice)
+	// The choice is a toss-up, so it is computed: a branch would be mispredicted.
+	lead := bits.OnesCount32(uint32(p.free&inFirstBucket)) - bits.OnesCount32(uint32(p.free&^inFirstBucket))
+	b, slot := p.first(p.free &^ (inFirstBucket & slots(lead>>31)))
 	b.set(slot, p.tag|position)
 	return true
 }

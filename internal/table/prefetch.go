@@ -19,72 +19,70 @@ func (t *Table[R]) Prefetch(records []R) {
 	}
 }
 
-// A lookup is how far a prefetch has got with one record.
-type lookup struct {
+// A place is where a record is, or may be.
+type place struct {
 	part     *part
 	position uint32
-	probe    probe
 }
 
 func (t *Table[R]) prefetch(batch []R) {
 	var (
-		next wanted
-		room [prefetchBatch]lookup
+		next   wanted
+		places [prefetchBatch]place
+		probes [prefetchBatch]probe
 	)
 	for i := range batch {
-		room[i].part = &t.parts[t.PartOf(&batch[i])]
-		next.add(unsafe.Pointer(room[i].part))
+		places[i].part = &t.parts[t.PartOf(&batch[i])]
+		next.add(unsafe.Pointer(places[i].part))
 	}
 	next.fetch()
 
-	lookups := room[:0]
+	n := 0 // the records whose parts are not empty
 	for i := range batch {
-		if p := room[i].part; len(p.index.pages) > 0 {
-			lookups = lookups[:len(lookups)+1]
-			l := &lookups[len(lookups)-1]
-			l.part = p
-			p.index.choose(&l.probe, Key(&batch[i]))
-			next.add(unsafe.Pointer(&p.index.pages[l.probe.numbers[0]/pageBuckets]))
-			next.add(unsafe.Pointer(&p.index.pages[l.probe.numbers[1]/pageBuckets]))
+		if p := places[i].part; len(p.index.pages) > 0 {
+			p.index.choose(&probes[n], Key(&batch[i]))
+			next.add(unsafe.Pointer(&p.index.pages[probes[n].numbers[0]/pageBuckets]))
+			next.add(unsafe.Pointer(&p.index.pages[probes[n].numbers[1]/pageBuckets]))
 			next.add(unsafe.Pointer(&p.holes[(p.gaps-1)%maxHoles]))
+			places[n].part = p
+			n++
 		}
 	}
 	next.fetch()
 
-	for i := range lookups {
-		l := &lookups[i]
-		l.part.index.locate(&l.probe, &t.pool)
-		next.add(unsafe.Pointer(l.probe.buckets[0]))
-		next.add(unsafe.Pointer(l.probe.buckets[1]))
+	for i := range n {
+		places[i].part.index.locate(&probes[i], &t.pool)
+		next.add(unsafe.Pointer(probes[i].buckets[0]))
+		next.add(unsafe.Pointer(probes[i].buckets[1]))
 	}
 	next.fetch()
 
-	for i := range lookups {
-		l := &lookups[i]
-		l.position = l.likelyPosition()
-		if page := int(l.position / t.pageRecords()); page < len(l.part.records) {
-			next.add(unsafe.Pointer(&l.part.records[page]))
+	for i := range n {
+		at := &probes[i]
+		if at.compare(); at.tagged != 0 {
+			b, slot := at.first(at.tagged)
+			places[i].position = b.get(slot) &^ at.tagMask
 		} else {
-			l.part = nil
+			places[i].position = places[i].part.nextPosition()
 		}
 	}
-	next.fetch()
-
-	for i := range lookups {
-		if l := &lookups[i]; l.part != nil {
-			next.add(unsafe.Pointer(t.record(l.part, l.position)))
-		}
-	}
-	next.fetch()
+	t.prefetchRecords(&next, places[:n])
 }
 
-// likelyPosition returns where the record probably is, or else where it would go.
-func (l *lookup) likelyPosition() uint32 {
-	if l.probe.compare(); l.probe.tagged != 0 {
-		b, slot := l.probe.first(l.probe.tagged)
-		return b.get(slot) &^ l.probe.tagMask
+// prefetchRecords takes the last two links, for the places that have a page.
+func (t *Table[R]) prefetchRecords(next *wanted, places []place) {
+	paged := places[:0]
+	for _, at := range places {
+		if page := int(at.position / t.pageRecords()); page < len(at.part.records) {
+			next.add(unsafe.Pointer(&at.part.records[page]))
+			paged = append(paged, at)
+		}
 	}
-	return l.part.nextPosition()
+	next.fetch()
+	for _, at := range paged {
+		next.add(unsafe.Pointer(t.record(at.part, at.position)))
+	}
+	next.fetch()
 }
 
 // A wanted is a list of addresses to bring into the cache.

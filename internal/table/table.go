@@ -14,6 +14,7 @@ package table
 
 import (
 	"encoding/binary"
+	"errors"
 	"iter"
 	"math/bits"
 	"slices"
@@ -124,7 +125,7 @@ func (t *Table[R]) Add(r *R) (position uint32, added bool) {
 	}
 	// The entry goes in first, because taking a page may move the probe's buckets.
 	indexed := p.len() < p.index.limit() && p.index.insert(&at, &t.pool, p.nextPosition())
-	position = t.place(p, r, key)
+	position = t.store(p, r, key)
 	if !indexed {
 		t.reindex(p, t.grown(len(p.index.pages)))
 	}
@@ -169,6 +170,11 @@ func (t *Table[R]) search(at *probe, p *part, r *R, key uint64) (b *bucket, slot
 		return nil, 0, 0
 	}
 	p.index.aim(at, &t.pool, key)
+	return t.confirm(at, p, r)
+}
+
+// confirm is search among the slots that have the record's tag.
+func (t *Table[R]) confirm(at *probe, p *part, r *R) (b *bucket, slot int, position uint32) {
 	for s := at.tagged; s != 0; s &= s - 1 {
 		b, slot = at.first(s)
 		if position = b.get(slot) &^ at.tagMask; *t.record(p, position) == *r {
@@ -192,8 +198,8 @@ func (p *part) nextPosition() uint32 {
 	return p.end
 }
 
-// place stores a record, without indexing it.
-func (t *Table[R]) place(p *part, r *R, key uint64) uint32 {
+// store gives a record a position, without indexing it.
+func (t *Table[R]) store(p *part, r *R, key uint64) uint32 {
 	position := p.nextPosition()
 	if p.gaps > 0 {
 		p.gaps--
@@ -268,21 +274,36 @@ func (t *Table[R]) grown(pages int) int { return pages + max(1, pages*t.options.
 
 // reindex builds a part's index again, with at least the given number of pages.
 func (t *Table[R]) reindex(p *part, pages int) {
-	for !t.tryIndex(p, pages) {
-		pages = t.grown(pages)
+	if err := t.build(p, pages); err != nil {
+		panic("table: memory has been corrupted: " + err.Error())
 	}
 }
 
-func (t *Table[R]) tryIndex(p *part, pages int) bool {
+var errCrowded = errors.New("an entry found no room")
+
+// build is reindex for records that may not be distinct.
+func (t *Table[R]) build(p *part, pages int) error {
+	for ; ; pages = t.grown(pages) {
+		p.index.reset(&t.pool, pages)
+		if err := t.fillIndex(p); err != errCrowded {
+			return err
+		}
+	}
+}
+
+func (t *Table[R]) fillIndex(p *part) error {
 	var at probe
-	p.index.reset(&t.pool, pages)
 	for first, run := range t.runs(p) {
 		for i := range run {
-			p.index.aim(&at, &t.pool, Key(&run[i]))
+			if p.index.aim(&at, &t.pool, Key(&run[i])); at.tagged != 0 {
+				if twin, _, _ := t.confirm(&at, p, &run[i]); twin != nil {
+					return ErrDuplicate
+				}
+			}
 			if !p.index.insert(&at, &t.pool, first+uint32(i)) {
-				return false
+				return errCrowded
 			}
 		}
 	}
-	return true
+	return nil
 }
