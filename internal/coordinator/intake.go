@@ -51,6 +51,7 @@ func (l *leader) submit(from protocol.Node, swaps []protocol.Swap) error {
 		}
 	}
 	w := waiterOf(from)
+	l.outcomes.Prefetch(len(swaps), func(i int) *protocol.Ref { return &swaps[i].Ref })
 	for i := range swaps {
 		swap := &swaps[i]
 		if f := l.flights[swap.Tag]; f != nil {

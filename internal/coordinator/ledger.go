@@ -40,6 +40,7 @@ func (l *ledger) apply(e *entry, windowSeconds int64, now time.Duration) {
 	}
 	for _, d := range e.decides {
 		b := l.batch(d.batch)
+		l.outcomes.Prefetch(len(d.decisions), func(i int) *protocol.Ref { return &b.swaps[d.decisions[i].attempt].Ref })
 		for _, decision := range d.decisions {
 			l.decide(b, decision)
 		}
@@ -71,6 +72,7 @@ func (l *ledger) sealableBefore() int64 {
 
 func (l *ledger) admit(a admit, windowSeconds int64, now time.Duration) {
 	b := &batch{admit: a, fates: make([]fate, len(a.swaps))}
+	l.outcomes.Prefetch(len(a.swaps), func(i int) *protocol.Ref { return &a.swaps[i].Ref })
 	for i := range a.swaps {
 		swap := &a.swaps[i]
 		p, again := l.admitted[swap.Tag]

@@ -27,7 +27,7 @@ func BenchmarkFresh(b *testing.B) {
 				}
 				start := time.Now()
 				if prefetch {
-					s.Prefetch(refs)
+					s.Prefetch(len(refs), func(i int) *protocol.Ref { return &refs[i] })
 				}
 				for _, ref := range refs {
 					if _, where := s.Get(ref); where == Missing {

@@ -12,7 +12,7 @@ import (
 
 const (
 	// growthPercent is generous, because a bucket grows for all of its life.
-	growthPercent = 50
+	growthPercent = 100
 	maxPartBits   = 10
 )
 
@@ -25,6 +25,7 @@ type bucket struct {
 	// set. Tags are never removed, so they keep their positions.
 	rejected [][]uint64
 	digest   uint64
+	expected []protocol.Tag // scratch space of [Store.Prefetch]
 	// holders counts the store and a save that is sealing the bucket. The last to
 	// let go frees it.
 	holders atomic.Int32

@@ -127,19 +127,17 @@ func (s *Store) Get(ref protocol.Ref) (protocol.Answer, Where) {
 	return 0, Missing
 }
 
-// Prefetch makes the next Get or Put of these payments quick.
-func (s *Store) Prefetch(refs []protocol.Ref) {
-	var room [256]protocol.Tag
-	for batch := range slices.Chunk(refs, len(room)) {
-		for _, b := range s.live {
-			tags, start := room[:0], b.number*s.options.BucketSeconds
-			for i := range batch {
-				if uint64(batch[i].Expiry-start) < uint64(s.options.BucketSeconds) {
-					tags = append(tags, batch[i].Tag)
-				}
-			}
-			b.tags.Prefetch(tags)
+// Prefetch makes the next Get or Put of n payments quick.
+func (s *Store) Prefetch(n int, ref func(i int) *protocol.Ref) {
+	for i := range n {
+		r := ref(i)
+		if at, live := s.findLive(s.bucketOf(r.Expiry)); live {
+			s.live[at].expected = append(s.live[at].expected, r.Tag)
 		}
+	}
+	for _, b := range s.live {
+		b.tags.Prefetch(b.expected)
+		b.expected = b.expected[:0]
 	}
 }
 
