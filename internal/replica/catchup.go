@@ -53,7 +53,7 @@ func (r *Replica) tendCatchUp(now time.Duration) time.Duration {
 	case t.matched < leader.logBase.Index:
 		r.needCheckpoint(leader.logBase.Index)
 		return never
-	case !r.takesEntries() || !r.recovery.pending && t.matched >= leader.tailBase:
+	case !r.takesEntries(pullChunks) || !r.recovery.pending && t.matched >= leader.tailBase:
 		return never
 	case now >= t.pull.dueAt:
 		t.pull.dueAt = now + pullTimeout
@@ -84,10 +84,10 @@ func (m *pull) deliver(r *Replica, p *peer) {
 	}
 }
 
-// readForPull reads only entries before the tail, which are committed and so cannot
-// change meanwhile.
+// readForPull reads only applied entries, which cannot change meanwhile. It must not
+// stop where the tail begins: by the time they arrive the tail has moved on.
 func (r *Replica) readForPull(p *peer, after uint64, maxBytes int) {
-	log, office, through := r.log, r.term.office, r.tail.base.Index
+	log, office, through := r.log, r.term.office, r.applied.Index
 	var run storage.Run
 	var err error
 	p.reading = true

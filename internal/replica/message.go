@@ -152,7 +152,7 @@ func (e *entries) code(c *codec, sender protocol.Site) {
 }
 
 func (e *entries) deliver(r *Replica, _ *peer) {
-	if !r.hearLeader(e.leader, e.term) || !r.takesEntries() {
+	if !r.hearLeader(e.leader, e.term) || !r.takesEntries(backlogChunks) {
 		return
 	}
 	before := r.term.matched

@@ -23,9 +23,9 @@ const (
 	// These bound what is on its way to one follower and not yet acknowledged.
 	inFlightFrames = 1024
 	inFlightBytes  = 16 << 20
-	// backlogTails bounds the committed entries that wait in a follower's memory for
-	// its disk or its machine, in units of [Limits.TailBytes].
-	backlogTails = 4
+	// backlogChunks bounds the committed entries that wait in a follower's memory for
+	// its disk or its machine, in units of [Limits.ChunkBytes].
+	backlogChunks = 8 * pullChunks
 )
 
 // quietLogger drops the library's account of ordinary events.
@@ -170,10 +170,11 @@ func (r *Replica) acknowledged(s *signal) {
 	}
 }
 
-// takesEntries reports whether a follower has a use for entries, and room.
-func (r *Replica) takesEntries() bool {
+// takesEntries reports whether a follower has a use for entries, and no more than
+// so many chunks of them waiting.
+func (r *Replica) takesEntries(maxChunks int) bool {
 	return r.machine != nil && !r.writer.swamped() &&
-		r.tail.bytes(r.applied.Index, r.hard.Commit) <= backlogTails*r.cfg.Limits.TailBytes
+		r.tail.bytes(r.applied.Index, r.hard.Commit) <= maxChunks*r.cfg.Limits.ChunkBytes
 }
 
 // apply applies the committed entries that the library has handed over so far.
