@@ -207,7 +207,7 @@ func (s *Status) conclude() {
 	}
 	switch {
 	case !s.Settling:
-		s.Summary = `Payments are being told "try again". Nothing confirmed is lost.`
+		s.Summary = `Some or all payments cannot settle, and are told "try again".`
 	case s.SitesToSpare == 0:
 		s.Summary = "Payments are settling, but the loss of one more site could stop them."
 	case s.SitesToSpare == 1:

@@ -73,7 +73,7 @@ function addSite(name) {
 }
 
 function drawNode(group, site) {
-  const node = element("i", `node ${group.states[site]}`, group.name.split("-")[1]);
+  const node = element("i", `node ${group.states[site]}`, group.name[0] + group.name.split("-")[1]);
   node.title = `${group.name}-${siteNames[site]}: ${group.states[site]}`;
   return node;
 }

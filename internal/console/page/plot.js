@@ -16,7 +16,7 @@ function shape(name, attributes, text = "") {
 function gridStep(highest) {
   const least = Math.max((highest * 1.05) / gridLines, 1);
   const magnitude = 10 ** Math.floor(Math.log10(least));
-  return magnitude * [1, 2, 2.5, 5, 10].find((factor) => factor * magnitude >= least);
+  return magnitude * [1, 1.5, 2, 3, 4, 5, 6, 8, 10].find((factor) => factor * magnitude >= least);
 }
 
 // Splits samples into the runs of those that have a value.
