@@ -130,10 +130,13 @@ func (r *Replica) pollComplete(now time.Duration) bool {
 }
 
 // pollNeeded reports whether the others have no leader, and are too few to elect one.
+// Three of them are not always enough: during a swap the old members must agree too.
 func (r *Replica) pollNeeded(now time.Duration) bool {
 	led := r.count(func(p *peer) bool { return p.inTouch(now) && p.hasLeader })
-	recovered := r.count(func(p *peer) bool { return p.inTouch(now) && r.inPoll(p, now) && !p.recovering })
-	return led == 0 && recovered < protocol.Majority
+	return led == 0 && !r.members.hasQuorum(func(i id) bool {
+		p := &r.peers[i.site()]
+		return p.id == i && p.inTouch(now) && p.answers && !p.recovering
+	})
 }
 
 func (r *Replica) tendRecovery(now time.Duration) {
