@@ -16,14 +16,15 @@ const (
 	shortPath = 5 * time.Millisecond
 )
 
-// tune makes the kernel notice a peer that has vanished, whether or not we are sending.
-func tune(c net.Conn) error {
+// tune makes the kernel notice a peer that has vanished, even while the
+// connection is idle if probe is set.
+func tune(c net.Conn, probe bool) error {
 	tcp, ok := c.(*net.TCPConn)
 	if !ok {
 		return nil
 	}
 	return cmp.Or(
-		tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second}),
+		tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: probe, Idle: time.Second, Interval: time.Second}),
 		control(tcp, func(fd int) error {
 			return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(silenceLimit.Milliseconds()))
 		}),
@@ -76,4 +77,21 @@ func control(tcp *net.TCPConn, use func(fd int) error) error {
 	var useErr error
 	err = raw.Control(func(fd uintptr) { useErr = use(int(fd)) })
 	return cmp.Or(err, useErr)
+}
+
+func setCongestion(c net.Conn, algorithm string) error {
+	if algorithm == "" {
+		return nil
+	}
+	return control(c.(*net.TCPConn), func(fd int) error {
+		return unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, algorithm)
+	})
+}
+
+func progress(c net.Conn) (acknowledged int64, roundTrip time.Duration) {
+	info, err := tcpInfo(c.(*net.TCPConn))
+	if err != nil {
+		return 0, 0
+	}
+	return int64(info.Bytes_acked), time.Duration(info.Min_rtt) * time.Microsecond
 }

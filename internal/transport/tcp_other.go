@@ -2,11 +2,18 @@
 
 package transport
 
-import "net"
+import (
+	"net"
+	"time"
+)
 
 // Other systems serve for trials on one machine, where no peer vanishes without
 // a reset and one connection is enough.
 
-func tune(net.Conn) error { return nil }
+func tune(net.Conn, bool) error { return nil }
 
 func kernelGauge(net.Conn) func() int { return nil }
+
+func setCongestion(net.Conn, string) error { return nil }
+
+func progress(net.Conn) (int64, time.Duration) { return 0, 0 }
