@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"time"
 )
 
@@ -186,7 +187,16 @@ func decode(r *bufio.Reader, open func(Header) Sink) error {
 }
 
 // File returns the verdict on a history file.
-func File(in io.Reader) (Report, error) {
+func File(path string) (Report, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return Report{}, err
+	}
+	defer file.Close()
+	return judgeStream(file)
+}
+
+func judgeStream(in io.Reader) (Report, error) {
 	var checker *Checker
 	err := Read(in, func(h Header) Sink {
 		checker = New(h)

@@ -24,7 +24,7 @@ func TestFileGetsTheSameVerdict(t *testing.T) {
 	lies[""] = ""
 	for lie := range lies {
 		want, _ := judge(lie)
-		got, err := File(bytes.NewReader(storyFile(t, lie)))
+		got, err := judgeStream(bytes.NewReader(storyFile(t, lie)))
 		if err != nil || !reflect.DeepEqual(got, want) {
 			t.Errorf("%q: got %v, %v; want %v", lie, got, err, want)
 		}
@@ -34,12 +34,12 @@ func TestFileGetsTheSameVerdict(t *testing.T) {
 func TestDamagedFileIsRefused(t *testing.T) {
 	file := storyFile(t, "")
 	for n := range file {
-		if _, err := File(bytes.NewReader(file[:n])); err == nil {
+		if _, err := judgeStream(bytes.NewReader(file[:n])); err == nil {
 			t.Fatalf("the first %d of %d bytes were accepted", n, len(file))
 		}
 	}
 	file[len(file)/2] ^= 1
-	if _, err := File(bytes.NewReader(file)); err == nil {
+	if _, err := judgeStream(bytes.NewReader(file)); err == nil {
 		t.Fatal("a flipped bit was accepted")
 	}
 }

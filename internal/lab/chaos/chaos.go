@@ -1,0 +1,162 @@
+// Package chaos runs real nodes and the real client under load, breaks things,
+// and has package check judge what the clients saw.
+//
+// It stays inside the fault model that Kestrel promises to survive, so every
+// violation is a bug. Any number of sites may stop or be cut off, but no more than
+// two at a time have a disk that forgot something.
+//
+// The seed fixes the order of the faults and the mix of payments. Real processes
+// keep their own time, so it does not replay a run as the simulator's does. A run
+// that fails keeps its history and the nodes' logs instead.
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"time"
+
+	"kestrel.example/kestrel/internal/cluster"
+	"kestrel.example/kestrel/internal/lab/check"
+	"kestrel.example/kestrel/internal/lab/local"
+	"kestrel.example/kestrel/internal/lab/wan"
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+// The promised limits.
+const (
+	doubtLimit    = 30 * time.Second
+	settledWithin = 2 * time.Second
+)
+
+// A local cluster is small enough in these ways that a run of seconds seals
+// outcomes, drops old log, and has to send checkpoints to replicas that were away.
+const (
+	admissionWindowSeconds = 8
+	outcomeBucketSeconds   = 2
+	logKeptBytes           = 1 << 20
+	// paymentsPerGroup is the rate for which a local cluster gets another group of each kind.
+	paymentsPerGroup = 25_000
+)
+
+// Options describe a run.
+type Options struct {
+	// Rate is the payments a second that are meant to be confirmed. Rivals,
+	// duplicates, bad payments and questions come on top.
+	Rate     int
+	Duration time.Duration
+	Seed     uint64
+	// Dir gets the history, and a local cluster's files and logs.
+	Dir      string
+	Progress io.Writer
+}
+
+func (o *Options) historyPath() string { return filepath.Join(o.Dir, "history") }
+
+// say stamps its line as the nodes do theirs, so that the two can be read together.
+func (o *Options) say(format string, args ...any) {
+	fmt.Fprintf(o.Progress, "%s %s\n", time.Now().Format("15:04:05.000"), fmt.Sprintf(format, args...))
+}
+
+// A Result is the verdict on a run. Its Violations include its Incidents.
+type Result struct {
+	check.Report
+	Seed uint64 `json:"seed"`
+	// Incidents are what no client could see: a node that crashed, did not rejoin,
+	// came to differ from its peers, or held a lock at the end.
+	Incidents []string `json:"incidents,omitempty"`
+}
+
+func (r Result) String() string {
+	text := fmt.Sprintf("seed %d: %v", r.Seed, r.Report)
+	for _, incident := range r.Incidents {
+		text += "\nincident: " + incident
+	}
+	return text
+}
+
+// Local starts a cluster on this machine, and injects faults under load. The
+// program must have called [local.Main].
+func Local(ctx context.Context, o Options) (Result, error) {
+	return runLocal(ctx, o, func(n *nemesis) { n.rage(o.Duration) })
+}
+
+func runLocal(ctx context.Context, o Options, faults func(*nemesis)) (Result, error) {
+	rng := rand.New(rand.NewPCG(o.Seed, 1))
+	c, err := startLocal(ctx, o, pick(rng, []cluster.Placement{cluster.Gathered, cluster.Spread}))
+	if err != nil {
+		return Result{}, err
+	}
+	defer c.Close()
+
+	n := &nemesis{Cluster: c, ctx: ctx, rng: rng, say: o.say}
+	r := &run{Options: o, config: c.Config, doubtLimit: doubtLimit, clockSlack: 10 * time.Millisecond, patience: time.Minute}
+	r.meanwhile = func(_ context.Context, l *load) {
+		n.load = l
+		faults(n)
+	}
+	report, err := r.record(ctx)
+	if len(n.incidents) == 0 {
+		n.awaitHealth()
+		n.inspect()
+	}
+	report.Violations += len(n.incidents)
+	return Result{report, o.Seed, n.incidents}, err
+}
+
+func startLocal(ctx context.Context, o Options, placement cluster.Placement) (*local.Cluster, error) {
+	groups := 2 + o.Rate/paymentsPerGroup
+	o.say("seed %d: starting %d coordinators and %d shards, leaders %s, in %s", o.Seed, groups, groups, placement, o.Dir)
+	ctx, cancel := context.WithTimeout(ctx, rejoinLimit)
+	defer cancel()
+	return local.Start(ctx, local.Options{
+		Dir:     filepath.Join(o.Dir, "cluster"),
+		Plan:    cluster.Plan{Layout: protocol.Layout{Validators: 1, Coordinators: groups, Shards: groups, PartBits: 4}},
+		Network: wan.Reference,
+		Prepare: func(c *cluster.Cluster) error {
+			c.Genesis.AdmissionWindowSeconds, c.Genesis.OutcomeBucketSeconds = admissionWindowSeconds, outcomeBucketSeconds
+			c.Tunables.LogKeptBytes, c.Leaders.Placement = logKeptBytes, placement
+			return c.Save()
+		},
+	})
+}
+
+// Existing plays the load against a cluster whose faults come from outside. Nobody
+// else may pay meanwhile, since the audits are compared with the history.
+//
+// It cannot know when a majority is there, only which nodes answer it. So it
+// reports the longest doubt by that measure, but does not judge it.
+func Existing(ctx context.Context, o Options, c *cluster.Cluster) (Result, error) {
+	o.say("seed %d: recording in %s", o.Seed, o.Dir)
+	lookout, err := newLookout(c, o.say)
+	if err != nil {
+		return Result{}, err
+	}
+	defer lookout.admin.Close()
+
+	r := &run{Options: o, config: c, doubtLimit: math.MaxInt64, clockSlack: time.Second, patience: 5 * time.Minute}
+	r.meanwhile = func(ctx context.Context, l *load) {
+		ctx, cancel := context.WithTimeout(ctx, o.Duration)
+		defer cancel()
+		lookout.watch(ctx, l.history)
+	}
+	report, err := r.record(ctx)
+	return Result{Report: report, Seed: o.Seed}, err
+}
+
+// InTempDir calls run with a new directory, which it keeps only if the run fails.
+func InTempDir(o Options, run func(Options) (Result, error)) (result Result, err error) {
+	if o.Dir, err = os.MkdirTemp("", "kestrel-chaos-"); err != nil {
+		return result, err
+	}
+	if result, err = run(o); err != nil && !errors.Is(err, context.Canceled) || result.Violations > 0 {
+		o.say("the history and logs are kept in %s", o.Dir)
+		return result, err
+	}
+	return result, errors.Join(err, os.RemoveAll(o.Dir))
+}

@@ -1,0 +1,71 @@
+package chaos
+
+import (
+	"math/rand/v2"
+	"os"
+	"runtime"
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/internal/lab/local"
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+func TestMain(m *testing.M) {
+	local.Main()
+	os.Exit(m.Run())
+}
+
+// mustPass runs a fresh seed at a rate that suits the machine.
+func mustPass(t *testing.T, run func(Options) (Result, error)) Result {
+	t.Helper()
+	o := Options{Rate: 15 * runtime.NumCPU(), Duration: 10 * time.Second, Seed: rand.Uint64(), Progress: t.Output()}
+	result, err := InTempDir(o, run)
+	if err != nil || result.Violations > 0 {
+		t.Fatalf("%v\n%v", err, result)
+	}
+	t.Log(result)
+	return result
+}
+
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	result := mustPass(t, func(o Options) (Result, error) { return Local(t.Context(), o) })
+	if result.Faults == 0 || result.Rejected == 0 || result.Invalid == 0 || result.Audits < 2 {
+		t.Fatal("the run showed too little: want faults, rejections, invalid payments and audits")
+	}
+}
+
+func TestRollingRestartKeepsEveryPaymentUnderTwoSeconds(t *testing.T) {
+	result := mustPass(t, func(o Options) (Result, error) {
+		return runLocal(t.Context(), o, func(n *nemesis) {
+			for site := range protocol.Site(protocol.Sites) {
+				sleep(n.ctx, time.Second/2)
+				n.strike(stop, n.siteTarget(site))()
+				n.awaitHealth()
+			}
+		})
+	})
+	if wait := time.Duration(result.LongestWaitMS) * time.Millisecond; wait >= settledWithin {
+		t.Fatalf("a payment waited %v", wait)
+	}
+}
+
+func TestExistingClusterSurvivesFaultsFromOutside(t *testing.T) {
+	result := mustPass(t, func(o Options) (Result, error) {
+		c, err := startLocal(t.Context(), o, "gathered")
+		if err != nil {
+			return Result{}, err
+		}
+		defer c.Close()
+		c.Kill(c.At(0, 1)...)
+		o.Duration = 2 * time.Second
+		if _, err := Existing(t.Context(), o, c.Config); err != nil {
+			return Result{}, err
+		}
+		// The second run starts from money, and an authority coin, that it did not make.
+		return Existing(t.Context(), o, c.Config)
+	})
+	if result.Faults == 0 {
+		t.Fatal("the two dead sites went unnoticed")
+	}
+}

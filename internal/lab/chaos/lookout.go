@@ -1,0 +1,66 @@
+package chaos
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"kestrel.example/kestrel/internal/admin"
+	"kestrel.example/kestrel/internal/cluster"
+	"kestrel.example/kestrel/internal/health"
+	"kestrel.example/kestrel/internal/lab/check"
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+const (
+	lookoutEvery   = 200 * time.Millisecond
+	lookoutTimeout = 800 * time.Millisecond
+)
+
+// A lookout records faults that others inject, as far as they silence a node.
+type lookout struct {
+	admin  *admin.Client
+	layout protocol.Layout
+	say    func(format string, args ...any)
+}
+
+func newLookout(c *cluster.Cluster, say func(string, ...any)) (*lookout, error) {
+	operator, err := c.Credential(protocol.Operator, "")
+	if err != nil {
+		return nil, err
+	}
+	address := func(n protocol.Node) string { return c.Nodes[n].Address(c.Nodes[n].AdminPort) }
+	return &lookout{admin.NewClient(operator, c.Layout(), address), c.Layout(), say}, nil
+}
+
+// watch asks every node for its report again and again, until ctx ends.
+func (l *lookout) watch(ctx context.Context, history *check.Recorder) {
+	nodes := len(l.layout.Nodes(protocol.Validator, protocol.Coordinator, protocol.Shard))
+	for answering := nodes; sleep(ctx, lookoutEvery); {
+		brief, cancel := context.WithTimeout(context.WithoutCancel(ctx), lookoutTimeout)
+		reports := l.admin.Gather(brief)
+		cancel()
+		if len(reports) != answering {
+			note := fmt.Sprintf("%d of %d nodes answer", len(reports), nodes)
+			l.say("%s", note)
+			if len(reports) < answering {
+				history.Fault(note)
+			}
+			answering = len(reports)
+		}
+		history.Majority(l.majority(reports))
+	}
+}
+
+func (l *lookout) majority(reports []health.Report) check.Majority {
+	answering := map[protocol.Node]int{} // by the group's replica at the first site
+	for _, r := range reports {
+		answering[r.Node.At(0)]++
+	}
+	for _, node := range l.layout.Nodes(protocol.Coordinator, protocol.Shard) {
+		if answering[node.At(0)] < protocol.Majority {
+			return check.Uncertain
+		}
+	}
+	return check.Held
+}
