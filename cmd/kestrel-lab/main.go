@@ -15,5 +15,6 @@ func main() {
 		Short: "Measure Kestrel and try to break it",
 	}
 	root.AddCommand(benchCommand(), simCommand(), mergeCommand(), plotCommand(), initCommand(), fundCommand())
+	root.AddCommand(benchCommand(), chaosCommand(), checkCommand(), mergeCommand(), plotCommand(), initCommand(), fundCommand())
 	cli.Main(root)
 }

@@ -116,12 +116,13 @@ func startLocal(ctx context.Context, o Options, placement cluster.Placement) (*l
 	defer cancel()
 	return local.Start(ctx, local.Options{
 		Dir:     filepath.Join(o.Dir, "cluster"),
-		Plan:    cluster.Plan{Layout: protocol.Layout{Validators: 1, Coordinators: groups, Shards: groups, PartBits: 4}},
 		Network: wan.Reference,
-		Prepare: func(c *cluster.Cluster) error {
-			c.Genesis.AdmissionWindowSeconds, c.Genesis.OutcomeBucketSeconds = admissionWindowSeconds, outcomeBucketSeconds
-			c.Tunables.LogKeptBytes, c.Leaders.Placement = logKeptBytes, placement
-			return c.Save()
+		Plan: cluster.Plan{
+			Layout:                 protocol.Layout{Validators: 1, Coordinators: groups, Shards: groups, PartBits: 4},
+			AdmissionWindowSeconds: admissionWindowSeconds,
+			OutcomeBucketSeconds:   outcomeBucketSeconds,
+			Leaders:                cluster.Leaders{Placement: placement, Ranking: cluster.DefaultRanking},
+			Tunables:               cluster.Tunables{LogKeptBytes: logKeptBytes},
 		},
 	})
 }

@@ -7,12 +7,13 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/kestrel/internal/cli"
 	"kestrel.example/kestrel/internal/lab/local"
 	"kestrel.example/kestrel/internal/protocol"
 )
 
 func TestMain(m *testing.M) {
-	local.Main()
+	local.Main(cli.Kestrel)
 	os.Exit(m.Run())
 }
 
