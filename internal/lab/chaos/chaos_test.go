@@ -1,6 +1,8 @@
 package chaos
 
 import (
+	"errors"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"runtime"
@@ -37,18 +39,19 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 }
 
 func TestRollingRestartKeepsEveryPaymentUnderTwoSeconds(t *testing.T) {
-	result := mustPass(t, func(o Options) (Result, error) {
-		return runLocal(t.Context(), o, func(n *nemesis) {
+	mustPass(t, func(o Options) (Result, error) {
+		result, err := runLocal(t.Context(), o, func(n *nemesis) {
 			for site := range protocol.Site(protocol.Sites) {
 				sleep(n.ctx, time.Second/2)
 				n.strike(stop, n.siteTarget(site))()
 				n.awaitHealth()
 			}
 		})
+		if wait := time.Duration(result.LongestWaitMS) * time.Millisecond; wait >= settledWithin {
+			err = errors.Join(err, fmt.Errorf("a payment waited %v", wait))
+		}
+		return result, err
 	})
-	if wait := time.Duration(result.LongestWaitMS) * time.Millisecond; wait >= settledWithin {
-		t.Fatalf("a payment waited %v", wait)
-	}
 }
 
 func TestExistingClusterSurvivesFaultsFromOutside(t *testing.T) {

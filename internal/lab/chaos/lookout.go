@@ -29,8 +29,7 @@ func newLookout(c *cluster.Cluster, say func(string, ...any)) (*lookout, error) 
 	if err != nil {
 		return nil, err
 	}
-	address := func(n protocol.Node) string { return c.Nodes[n].Address(c.Nodes[n].AdminPort) }
-	return &lookout{admin.NewClient(operator, c.Layout(), address), c.Layout(), say}, nil
+	return &lookout{admin.NewClient(c, operator), c.Layout(), say}, nil
 }
 
 // watch asks every node for its report again and again, until ctx ends.

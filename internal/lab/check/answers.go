@@ -53,10 +53,7 @@ func (c *Checker) checkExpiry(id ID) {
 func (c *Checker) settle(id ID, a Answer) {
 	p := &c.payments[id]
 	p.outcome, p.settled, p.before = a, c.now, c.now
-	*[...]*int{
-		Confirmed: &c.report.Confirmed, InputAbsent: &c.report.Rejected,
-		Expired: &c.report.Expired, Invalid: &c.report.Invalid,
-	}[a] += 1
+	c.report.count(a)
 
 	needsVotes := a == Confirmed || a == InputAbsent
 	if p.sent == never {
@@ -80,11 +77,11 @@ func (c *Checker) checkDoubt(id ID) {
 	for i := len(c.held) - 1; i >= 0 && c.held[i].to > sent; i-- {
 		s := c.held[i]
 		wait := min(s.to, c.at) - max(s.from, sent)
-		longest := &c.report.LongestWaitMS
-		if sent < s.from {
-			longest = &c.report.LongestDoubtMS
+		if ms := wait.Milliseconds(); sent < s.from {
+			c.report.LongestDoubtMS = max(c.report.LongestDoubtMS, ms)
+		} else if ms > c.report.LongestWaitMS {
+			c.report.LongestWaitMS, c.report.slowest = ms, c.header.Start.Add(sent)
 		}
-		*longest = max(*longest, wait.Milliseconds())
 		if wait > c.header.DoubtLimit {
 			c.report.violate(DoubtEnds, "payment %d, sent at %v, waited %v with a majority there", id, sent, wait)
 		}

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 )
 
 // A Rule is one thing that a history must show.
@@ -56,7 +57,21 @@ type Report struct {
 	// stayed unanswered after it.
 	LongestDoubtMS int64 `json:"longest_doubt_ms"`
 	// LongestWaitMS is the same for payments sent while the majority held.
-	LongestWaitMS int64 `json:"longest_wait_ms"`
+	LongestWaitMS int64     `json:"longest_wait_ms"`
+	slowest       time.Time // when the payment that waited so long was sent
+}
+
+func (r *Report) count(outcome Answer) {
+	switch outcome {
+	case Confirmed:
+		r.Confirmed++
+	case InputAbsent:
+		r.Rejected++
+	case Expired:
+		r.Expired++
+	case Invalid:
+		r.Invalid++
+	}
 }
 
 func (r *Report) violate(rule Rule, format string, args ...any) {
@@ -74,7 +89,8 @@ func (r Report) String() string {
 	fmt.Fprintf(&b, "%d violations in %d confirmed, %d rejected, %d expired and %d invalid payments\n",
 		r.Violations, r.Confirmed, r.Rejected, r.Expired, r.Invalid)
 	fmt.Fprintf(&b, "%d repeated answers, %d look-ups, %d audits, %d faults\n", r.Repeats, r.Lookups, r.Audits, r.Faults)
-	fmt.Fprintf(&b, "longest wait %d ms with a majority, %d ms from its return", r.LongestWaitMS, r.LongestDoubtMS)
+	fmt.Fprintf(&b, "longest wait %d ms with a majority (sent at %s), %d ms from its return",
+		r.LongestWaitMS, r.slowest.UTC().Format("15:04:05.000"), r.LongestDoubtMS)
 	for _, rule := range slices.Sorted(maps.Keys(r.Broken)) {
 		fmt.Fprintf(&b, "\nbroken %d times: %s", r.Broken[rule], rule)
 		for _, v := range r.Examples {
