@@ -1,0 +1,122 @@
+package wallet_test
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"kestrel.example/kestrel/api"
+	"kestrel.example/kestrel/client"
+	"kestrel.example/kestrel/money"
+)
+
+const window = 5 * time.Minute
+
+var (
+	network   = money.Network{3}
+	holders   = []money.PrivateKey{money.GenerateKey(), money.GenerateKey(), money.GenerateKey()}
+	issuer, _ = money.NewOwner(2, holders[0].Public(), holders[1].Public(), holders[2].Public())
+	errLost   = errors.New("the connection was lost")
+)
+
+// A ledger is a cluster in memory, with the real one's rules.
+type ledger struct {
+	unspent  map[money.Coin]bool
+	outcomes map[money.Ref]api.Reason
+	elapsed  time.Duration
+	pruned   bool
+	// before and after, if set, run around each settlement. An error is returned to the wallet.
+	before, after func() error
+}
+
+func newLedger() *ledger {
+	return &ledger{unspent: map[money.Coin]bool{money.GenesisAuthority(network, issuer): true}, outcomes: map[money.Ref]api.Reason{}}
+}
+
+func (l *ledger) Info() client.Info {
+	return client.Info{Network: network, Issuer: issuer, AdmissionWindow: window, ClockOffset: l.elapsed}
+}
+
+func (l *ledger) Submit(_ context.Context, raw []byte) (client.Result, error) {
+	var p money.Payment
+	ref, err := p.Decode(raw)
+	if err == nil {
+		err = p.Verify(network, issuer)
+	}
+	if err != nil {
+		return client.Result{Reason: api.InvalidReason(money.ReasonOf(err))}, nil
+	}
+	if err := run(l.before); err != nil {
+		return client.Result{}, err
+	}
+	if time.Unix(p.Expiry, 0).After(time.Now().Add(l.elapsed + window)) {
+		return client.Result{}, errors.New("too early")
+	}
+	if l.outcome(ref) == api.Reason_REASON_UNDECIDED {
+		l.outcomes[ref] = l.swap(&p)
+	}
+	if err := run(l.after); err != nil {
+		return client.Result{}, err
+	}
+	return client.Result{Reason: l.outcome(ref)}, nil
+}
+
+func run(hook func() error) error {
+	if hook == nil {
+		return nil
+	}
+	return hook()
+}
+
+func (l *ledger) swap(p *money.Payment) api.Reason {
+	for _, coin := range p.Inputs {
+		if !l.unspent[coin] {
+			return api.Reason_REASON_INPUT_ABSENT
+		}
+	}
+	for _, coin := range p.Inputs {
+		delete(l.unspent, coin)
+	}
+	for i := range p.Outputs {
+		l.unspent[p.Coin(p.ID(), i)] = true
+	}
+	return api.Reason_REASON_SETTLED
+}
+
+func (l *ledger) outcome(ref money.Ref) api.Reason {
+	expired := time.Now().Add(l.elapsed).Unix() > ref.Expiry
+	switch reason, ok := l.outcomes[ref]; {
+	case expired && l.pruned:
+		return api.Reason_REASON_TOO_OLD_TO_SAY
+	case ok:
+		return reason
+	case expired:
+		return api.Reason_REASON_EXPIRED
+	}
+	return api.Reason_REASON_UNDECIDED
+}
+
+func (l *ledger) Outcomes(_ context.Context, refs ...money.Ref) (results []client.Result, _ error) {
+	for _, ref := range refs {
+		results = append(results, client.Result{Reason: l.outcome(ref)})
+	}
+	return results, nil
+}
+
+func (l *ledger) Coins(_ context.Context, coins ...money.Coin) (states []api.CoinState, _ error) {
+	for _, coin := range coins {
+		state := api.CoinState_COIN_STATE_ABSENT
+		if l.unspent[coin] {
+			state = api.CoinState_COIN_STATE_UNSPENT
+		}
+		states = append(states, state)
+	}
+	return states, nil
+}
+
+func (l *ledger) supply() (sum uint64) {
+	for coin := range l.unspent {
+		sum += coin.Value
+	}
+	return sum
+}
