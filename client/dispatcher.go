@@ -26,6 +26,7 @@ type dispatcher struct {
 	counters *counters
 	now      time.Duration // of the tick or event in hand
 	lastTick time.Duration
+	excused  bool // the streams were not watched in the last tick
 
 	streams  []*stream
 	turn     int // breaks ties between streams
@@ -120,7 +121,8 @@ func (d *dispatcher) tick(now time.Duration) {
 	elapsed := now - d.lastTick
 	d.now, d.lastTick = now, now
 	d.expire(now)
-	if elapsed < stallAfter {
+	// After a stall, the readers get one tick in which to catch up.
+	if d.excused = elapsed >= stallAfter && !d.excused; !d.excused {
 		for _, s := range d.streams {
 			d.watch(s)
 		}

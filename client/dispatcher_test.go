@@ -157,6 +157,18 @@ func TestSilentSitesAreLeftAndReturnedTo(t *testing.T) {
 	}
 }
 
+func TestSlowClientStillLeavesASilentSite(t *testing.T) {
+	m := newModel()
+	m.pay(ordinary, never)
+	m.run(batchInterval, 0)
+	m.sites[0].silent = true
+	for range 10 {
+		m.clock += 2 * stallAfter
+		m.run(batchInterval, 0)
+	}
+	m.worst(t, ordinary)
+}
+
 func TestWaitingForAFailoverDoesNotDoubleTheWork(t *testing.T) {
 	m := newModel()
 	recovered := m.clock + 1500*time.Millisecond
