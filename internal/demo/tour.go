@@ -50,7 +50,7 @@ func (d *demo) openWallet(ctx context.Context, path string) (*wallet.Wallet, err
 
 // tour tells the story. It then closes the wallets, for the reader to use.
 func (d *demo) tour(ctx context.Context) (err error) {
-	issuer, alice, bob, traffic := person{name: "The issuer"}, person{name: "Alice"}, person{name: "Bob"}, person{name: "a stream of background traffic"}
+	issuer, alice, bob, traffic := person{name: "The issuer"}, person{name: "Alice"}, person{name: "Bob"}, person{name: "the background traffic"}
 	for p, path := range map[*person]string{
 		&issuer:  d.sites.Config.IssuerWalletPath(),
 		&alice:   d.walletPath("alice"),
