@@ -92,7 +92,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	for _, site := range config.Sites {
 		var validators []validator
 		for _, address := range site.Validators {
-			validators = append(validators, newValidator(c.transport, site.Name, address))
+			validators = append(validators, newValidator(&line{client: c, address: address}, site.Name, address))
 		}
 		c.validators = append(c.validators, validators)
 	}
@@ -132,7 +132,6 @@ func (c *Client) Close() {
 	c.mu.Unlock()
 	c.cancel()
 	c.running.Wait()
-	c.transport.CloseIdleConnections()
 }
 
 // now is the client's monotonic clock.

@@ -3,8 +3,10 @@ package client_test
 import (
 	"context"
 	"errors"
+	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -77,6 +79,31 @@ func TestQuestionsGoRoundVanishedSites(t *testing.T) {
 		if (state == api.CoinState_COIN_STATE_UNSPENT) != (i%2 == 0) {
 			t.Fatalf("coin %d is %v", i, state)
 		}
+	}
+}
+
+func TestQuestionsShareOneConnection(t *testing.T) {
+	sites, config := start(t)
+	var dials atomic.Int64
+	dialSite := config.Dial
+	config.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+		dials.Add(1)
+		time.Sleep(50 * time.Millisecond) // a round trip, in which more questions come
+		return dialSite(ctx, network, address)
+	}
+	c := dial(t, config)
+	sites[0].server.CloseClientConnections()
+	var asking sync.WaitGroup
+	for range 500 {
+		asking.Go(func() {
+			if _, err := c.Coins(t.Context(), money.Coin{}); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	asking.Wait()
+	if n := dials.Load(); n > int64(1+len(sites)) {
+		t.Fatalf("500 questions opened %d connections", n)
 	}
 }
 

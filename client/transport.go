@@ -1,12 +1,15 @@
 package client
 
 import (
+	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
 	"os"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -70,5 +73,79 @@ func newValidator(transport http.RoundTripper, site, address string) validator {
 		address:  address,
 		provider: apiconnect.NewProviderServiceClient(httpClient, url, options),
 		audit:    apiconnect.NewAuditServiceClient(httpClient, url, options),
+	}
+}
+
+// A line is the one connection that all questions to a validator share.
+//
+// Left to itself, an [http.Transport] dials once for each request that finds no
+// connection. After an outage that is thousands of handshakes at once, just when
+// the validators can least afford them.
+type line struct {
+	client  *Client
+	address string
+
+	mu     sync.Mutex
+	latest *dialling
+}
+
+type dialling struct {
+	done  chan struct{} // closed once the rest is set
+	conn  *http.ClientConn
+	err   error
+	ended time.Time
+}
+
+// RoundTrip implements [http.RoundTripper].
+func (l *line) RoundTrip(request *http.Request) (*http.Response, error) {
+	d := l.dial()
+	select {
+	case <-d.done:
+	case <-request.Context().Done():
+		return nil, errors.Join(request.Context().Err(), request.Body.Close())
+	}
+	if d.err != nil {
+		return nil, errors.Join(d.err, request.Body.Close())
+	}
+	return d.conn.RoundTrip(request)
+}
+
+// dial returns the attempt to connect that is under way or still good, or starts one.
+func (l *line) dial() *dialling {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.latest != nil && !l.latest.stale() {
+		return l.latest
+	}
+	d := &dialling{done: make(chan struct{})}
+	l.latest = d
+	go func() {
+		defer close(d.done)
+		ctx, cancel := context.WithTimeout(l.client.ctx, 2*connectTimeout)
+		defer cancel()
+		if d.conn, d.err = l.client.transport.NewClientConn(ctx, "https", l.address); d.err == nil {
+			forget := context.AfterFunc(l.client.ctx, func() { d.conn.Close() })
+			d.conn.SetStateHook(func(conn *http.ClientConn) {
+				if conn.Err() != nil {
+					forget()
+				}
+			})
+		}
+		d.ended = time.Now()
+	}()
+	return d
+}
+
+// stale reports whether the connection is broken or used up, or a failure is old
+// enough to try again.
+func (d *dialling) stale() bool {
+	select {
+	case <-d.done:
+		if d.err != nil {
+			return time.Since(d.ended) > minRedialDelay
+		}
+		return d.conn.Err() != nil || d.conn.Available()+d.conn.InFlight() == 0
+	default:
+		return false
 	}
 }
