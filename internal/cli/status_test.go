@@ -1,0 +1,40 @@
+package cli
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"kestrel.example/kestrel/internal/cluster"
+	"kestrel.example/kestrel/internal/health"
+)
+
+func TestStatusOfAClusterThatIsNotRunning(t *testing.T) {
+	kestrel := func(args ...string) (string, error) {
+		root, out := Root(), new(bytes.Buffer)
+		root.SilenceUsage, root.SilenceErrors = true, true
+		root.SetOut(out)
+		root.SetArgs(args)
+		err := root.ExecuteContext(t.Context())
+		return out.String(), err
+	}
+	dir := t.TempDir()
+	if _, err := kestrel("init", "--dir", dir, "--trial-issuer-keys=2", "--validators=1", "--coordinators=1", "--shards=1",
+		"--site=a=127.0.0.1", "--site=b=127.0.0.1", "--site=c=127.0.0.1", "--site=d=127.0.0.1", "--site=e=127.0.0.1"); err != nil {
+		t.Fatal(err)
+	}
+	file := filepath.Join(dir, cluster.FileName)
+
+	text, err := kestrel("status", "--cluster", file)
+	if !errors.Is(err, errCritical) || !strings.Contains(text, "No majority in coordinator-0 and shard-0.") {
+		t.Errorf("got %v and\n%s", err, text)
+	}
+	text, _ = kestrel("status", "--cluster", file, "--json")
+	var status health.Status
+	if err := json.Unmarshal([]byte(text), &status); err != nil || status.Level != health.Critical || len(status.Groups) != 3 {
+		t.Errorf("got %v and %s", err, text)
+	}
+}
