@@ -59,7 +59,10 @@ func TestManySmallSavesLeaveFewFiles(t *testing.T) {
 	for n := range uint64(3 * maxRoundSaves) {
 		s.Add(new(random(n)))
 		check(t, s.Maintain())
-		if cp := finish(t, dir, s.Save()); len(cp.Blobs) > maxRoundSaves+1 {
+		save := s.Save()
+		cp, err := save.Write(dir)
+		check(t, err)
+		if save.Done(); len(cp.Blobs) > maxRoundSaves+1 {
 			t.Fatalf("%d files after %d saves", len(cp.Blobs), n)
 		}
 	}

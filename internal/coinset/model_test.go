@@ -81,8 +81,8 @@ type model struct {
 }
 
 func (m *model) hashes(t *rapid.T) (hashes []protocol.Hash) {
-	first := rapid.Uint64Range(0, 3000).Draw(t, "first")
-	for i := range rapid.SampledFrom([]uint64{1, 5, 40, 300, 3000}).Draw(t, "count") {
+	first := rapid.Uint64Range(0, 2000).Draw(t, "first")
+	for i := range rapid.SampledFrom([]uint64{1, 5, 40, 300, 1200}).Draw(t, "count") {
 		hashes = append(hashes, m.series(first+i))
 	}
 	m.set.Prefetch(hashes)

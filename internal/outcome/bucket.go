@@ -31,10 +31,10 @@ type bucket struct {
 	holders atomic.Int32
 }
 
-// newBucket gives a bucket more than two parts for each second, so that no part
-// holds more than half a second's payments, and none takes long to grow.
+// newBucket gives a bucket of 30 seconds 128 parts, so that none takes long to
+// grow, and a bucket of one second only two, so that it is cheap.
 func newBucket(number, seconds int64) *bucket {
-	b := &bucket{number: number, partBits: min(bits.Len64(uint64(seconds))+1, maxPartBits)}
+	b := &bucket{number: number, partBits: min(bits.Len64(uint64(seconds))*3/2, maxPartBits)}
 	b.tags = table.New[protocol.Tag](table.Options{PartBits: b.partBits, GrowthPercent: growthPercent})
 	b.rejected = make([][]uint64, b.tags.Parts())
 	b.holders.Store(1)

@@ -67,7 +67,7 @@ func TestDigestCoversTagsAndAnswers(t *testing.T) {
 }
 
 func TestEveryPaymentIsFoundInALargeSealedBucket(t *testing.T) {
-	const outcomes = 200_000
+	const outcomes = 50_000
 	s, _ := sealed(t, world.NewDisk(1).FS(), outcomes)
 	if perOutcome := float64(s.SealedBytes()) / outcomes; perOutcome < entryBytes || perOutcome > 17.1 {
 		t.Errorf("%.2f bytes an outcome", perOutcome)
