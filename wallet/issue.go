@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/client"
 	"kestrel.example/kestrel/money"
 )
@@ -64,6 +65,9 @@ func (w *Wallet) prepare(info client.Info, validFor time.Duration, p money.Payme
 	p.Network, p.Expiry, p.Nonce = w.state.Network, info.Expiry(), rand.Uint64()
 	// A quarter of the window, so that some copy is always well inside it.
 	step := min(max(info.AdmissionWindow/4/time.Second, 1), math.MaxUint16)
+	if longest := (maxOrderCopies - 1) * step * time.Second; validFor < 0 || validFor > longest {
+		return nil, fmt.Errorf("an order cannot be valid for %s: on this network, choose up to %s", validFor, longest)
+	}
 	return newOrder(orderFile{
 		Version:     fileVersion,
 		Issuer:      info.Issuer,
@@ -84,7 +88,19 @@ func (w *Wallet) Submit(ctx context.Context, c Cluster, o *Order) (Payment, erro
 	if err != nil {
 		return Payment{}, err
 	}
-	p := o.signedCopy(i)
+	p, err := w.submitCopy(ctx, c, o.signedCopy(i))
+	if err != nil || p.Result.Reason != api.Reason_REASON_INPUT_ABSENT {
+		return p, err
+	}
+	// The coins may have gone to another copy that was in flight. An issuer who
+	// was then told "rejected" would order the same thing twice.
+	if i, err = chooseCopy(ctx, c, o); err != nil {
+		return Payment{}, err
+	}
+	return w.submitCopy(ctx, c, o.signedCopy(i))
+}
+
+func (w *Wallet) submitCopy(ctx context.Context, c Cluster, p money.Payment) (Payment, error) {
 	if slices.ContainsFunc(p.Inputs, func(coin money.Coin) bool { return coin.Owner == w.Address() }) {
 		if p.Kind != money.Redeem || slices.ContainsFunc(p.Outputs, func(o money.Output) bool { return o.Owner != w.Address() }) {
 			return Payment{}, errors.New("the order would pay this wallet's coins to someone else: prepare a new one")
@@ -105,5 +121,12 @@ func chooseCopy(ctx context.Context, c Cluster, o *Order) (int, error) {
 	if confirmed := slices.IndexFunc(results, client.Result.Confirmed); confirmed >= 0 {
 		return confirmed, nil
 	}
+	if slices.ContainsFunc(results, unanswered) {
+		return 0, errors.New("the cluster cannot say now whether the order has settled already: submit it again")
+	}
 	return current, err
+}
+
+func unanswered(r client.Result) bool {
+	return !r.Final() && r.Reason != api.Reason_REASON_UNDECIDED && r.Reason != api.Reason_REASON_TOO_OLD_TO_SAY
 }

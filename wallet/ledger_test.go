@@ -1,6 +1,7 @@
 package wallet_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -25,6 +26,8 @@ type ledger struct {
 	outcomes map[money.Ref]api.Reason
 	elapsed  time.Duration
 	pruned   bool
+	// excuse, if set, is the answer to the next question about outcomes.
+	excuse api.Reason
 	// before and after, if set, run around each settlement. An error is returned to the wallet.
 	before, after func() error
 }
@@ -98,8 +101,9 @@ func (l *ledger) outcome(ref money.Ref) api.Reason {
 
 func (l *ledger) Outcomes(_ context.Context, refs ...money.Ref) (results []client.Result, _ error) {
 	for _, ref := range refs {
-		results = append(results, client.Result{Reason: l.outcome(ref)})
+		results = append(results, client.Result{Reason: cmp.Or(l.excuse, l.outcome(ref))})
 	}
+	l.excuse = 0
 	return results, nil
 }
 

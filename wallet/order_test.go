@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/money"
 	"kestrel.example/kestrel/wallet"
 )
@@ -37,6 +38,19 @@ func TestSlowCeremonyMintsOnce(t *testing.T) {
 		}
 	}
 	wantBalance(t, l, treasury, 500)
+}
+
+// An issuer who is wrongly told "rejected" would order the same mint again.
+func TestSettledOrderIsNeverReportedRejected(t *testing.T) {
+	for _, excuse := range []api.Reason{api.Reason_REASON_UNAVAILABLE, api.Reason_REASON_UNDECIDED} {
+		l, ctx, first, second := newLedger(), t.Context(), create(t), create(t)
+		order := signed(must(first.PrepareMint(ctx, l, first.Address(), 500, time.Hour)))
+		must(first.Submit(ctx, l, order))
+		l.elapsed, l.excuse = 10*time.Minute, excuse
+		if p, err := second.Submit(ctx, l, order); err == nil && !p.Result.Confirmed() {
+			t.Errorf("after %v: got %v", excuse, p.Result)
+		}
+	}
 }
 
 func TestOrderLastsAsLongAsAskedAndNoLonger(t *testing.T) {
