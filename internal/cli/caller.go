@@ -71,6 +71,16 @@ func (p *printer) print(value any, format string, args ...any) error {
 	return err
 }
 
+// takes is [cobra.ExactArgs] with an error that shows what to type.
+func takes(n int) cobra.PositionalArgs {
+	return func(cmd *cobra.Command, args []string) error {
+		if len(args) != n {
+			return fmt.Errorf("got %s: write %s", plural(len(args), "argument"), cmd.UseLine())
+		}
+		return nil
+	}
+}
+
 func parseAmount(text string) (uint64, error) {
 	amount, err := strconv.ParseUint(text, 10, 56)
 	if err != nil || amount == 0 {

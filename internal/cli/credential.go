@@ -24,7 +24,7 @@ func issueCommand() *cobra.Command {
 		Use:     "issue ROLE NAME",
 		Short:   "Issue a credential to a provider, auditor or operator",
 		Example: "  kestrel credential issue --cluster cluster.toml provider first-bank",
-		Args:    cobra.ExactArgs(2),
+		Args:    takes(2),
 	}
 	cmd.Flags().StringVar(&authorityPath, "authority", "", "the certificate authority's key (default offline/authority.pem beside the cluster file)")
 	cmd.Flags().StringVar(&out, "out", "", "the file to write (default credentials/ROLE-NAME.pem beside the cluster file)")
@@ -49,7 +49,7 @@ func issueCommand() *cobra.Command {
 
 func revokeCommand() *cobra.Command {
 	var serial string
-	cmd := &cobra.Command{Use: "revoke PROVIDER", Short: "Revoke a provider's credentials", Args: cobra.ExactArgs(1)}
+	cmd := &cobra.Command{Use: "revoke PROVIDER", Short: "Revoke a provider's credentials", Args: takes(1)}
 	cmd.Flags().StringVar(&serial, "serial", "", "revoke only the credential with this serial")
 	return changeCallers(cmd, func(c *cluster.Cluster, args []string) (string, error) {
 		return "Revoked." + spreadProviders(c), c.Revoke(args[0], serial)
@@ -60,7 +60,7 @@ func limitCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "limit PROVIDER RATE",
 		Short: "Limit the payments a second that a provider may send to each validator; 0 for no limit",
-		Args:  cobra.ExactArgs(2),
+		Args:  takes(2),
 	}
 	return changeCallers(cmd, func(c *cluster.Cluster, args []string) (string, error) {
 		rate, err := strconv.Atoi(args[1])

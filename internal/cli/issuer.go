@@ -57,7 +57,7 @@ func redeemCommand() *cobra.Command {
 
 // withOrder makes cmd prepare an order, and either save it or, in a trial, sign and submit it.
 func withOrder(cmd *cobra.Command, prepare func(context.Context, payer, uint64, time.Duration) (*wallet.Order, error)) *cobra.Command {
-	cmd.Long, cmd.Args = cmd.Short+".\n\n"+ceremonyHelp, cobra.ExactArgs(1)
+	cmd.Long, cmd.Args = cmd.Short+".\n\n"+ceremonyHelp, takes(1)
 	path := cmd.Flags().String("order", "", "a new file for the order")
 	validFor := cmd.Flags().Duration("valid-for", 24*time.Hour, "how long the key holders have to sign and submit the order")
 	trialKeys := cmd.Flags().StringArray("trial-key", nil, "sign with this key file and submit at once, which only a trial should do; give one for each holder")
@@ -128,7 +128,7 @@ func keygenCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "keygen FILE",
 		Short: "Make one holder's key, and print the public half for kestrel init",
-		Args:  cobra.ExactArgs(1),
+		Args:  takes(1),
 	}
 	out := addPrinter(cmd)
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
@@ -142,7 +142,7 @@ func keygenCommand() *cobra.Command {
 }
 
 func signCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "sign ORDER", Short: "Show an order and add one holder's signature, with no network", Args: cobra.ExactArgs(1)}
+	cmd := &cobra.Command{Use: "sign ORDER", Short: "Show an order and add one holder's signature, with no network", Args: takes(1)}
 	keyPath := cmd.Flags().String("key", "", "the holder's key file")
 	yes := cmd.Flags().Bool("yes", false, "sign without asking")
 	cmd.MarkFlagsOneRequired("key")

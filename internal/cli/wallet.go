@@ -122,7 +122,7 @@ func payCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "pay ADDRESS AMOUNT",
 		Short: "Pay an address, and print the receipt to hand to the payee",
-		Args:  cobra.ExactArgs(2),
+		Args:  takes(2),
 	}
 	return withPayer(cmd, func(ctx context.Context, p payer, args []string) error {
 		to, err := money.ParseAddress(args[0])
@@ -141,7 +141,7 @@ func receiveCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "receive RECEIPT",
 		Short: "Check a payer's receipt with the cluster, and keep its coin",
-		Args:  cobra.ExactArgs(1),
+		Args:  takes(1),
 	}
 	return withPayer(cmd, func(ctx context.Context, p payer, args []string) error {
 		receipt, err := wallet.ParseReceipt(args[0])
