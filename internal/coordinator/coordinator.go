@@ -56,7 +56,7 @@ func (l Limits) orDefaults() Limits {
 	l.BucketSeconds = cmp.Or(l.BucketSeconds, 30)
 	l.Pace = cmp.Or(l.Pace, 10*time.Millisecond)
 	l.BatchBytes = cmp.Or(l.BatchBytes, 512<<10)
-	l.Payments = cmp.Or(l.Payments, 1<<18)
+	l.Payments = cmp.Or(l.Payments, 1<<17)
 	l.SharesPerShard = cmp.Or(l.SharesPerShard, 1<<17)
 	l.StallAfter = cmp.Or(l.StallAfter, 1500*time.Millisecond)
 	l.DiskReads = cmp.Or(l.DiskReads, 1<<12)

@@ -66,8 +66,8 @@ type View struct {
 	Plus, Minus []byte
 }
 
-func (*View) Kind() Kind      { return KindView }
-func (m *View) sizeHint() int { return len(m.Plus) + len(m.Minus) }
+func (*View) Kind() Kind   { return KindView }
+func (m *View) Bytes() int { return len(m.Plus) + len(m.Minus) }
 
 func (m *View) append(b []byte) []byte {
 	return wire.AppendBytes(wire.AppendBytes(wire.AppendBool(m.ViewAsk.append(b), m.Gone), m.Plus), m.Minus)

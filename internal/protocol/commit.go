@@ -140,10 +140,13 @@ func (m *Resolve) read(r *wire.Reader) {
 	})
 }
 
-func (*Orders) Kind() Kind { return KindOrders }
+func (*Orders) Kind() Kind               { return KindOrders }
+func (m *Orders) append(b []byte) []byte { return m.Append(b) }
+func (m *Orders) read(r *wire.Reader)    { m.Read(r) }
 
-func (m *Orders) sizeHint() int {
-	n := 6 * len(m.Horizon.Open)
+// Bytes is about the size of the encoding of m.
+func (m *Orders) Bytes() int {
+	n := 32 + 6*len(m.Horizon.Open)
 	for _, resolve := range m.Resolves {
 		n += 8 + 5*len(resolve.Resolutions)
 	}
@@ -156,13 +159,15 @@ func (m *Orders) sizeHint() int {
 	return n
 }
 
-func (m *Orders) append(b []byte) []byte {
+// Append appends the encoding of m's fields to b.
+func (m *Orders) Append(b []byte) []byte {
 	b = wire.AppendBool(wire.AppendUint(wire.AppendUint(b, m.Serial), m.Audit.Number), m.Audit.Over)
 	b = wire.AppendList(m.Horizon.Append(b), m.Resolves, (*Resolve).append)
 	return wire.AppendList(b, m.Prepares, (*Prepare).Append)
 }
 
-func (m *Orders) read(r *wire.Reader) {
+// Read is the inverse of [Orders.Append].
+func (m *Orders) Read(r *wire.Reader) {
 	m.Serial, m.Audit.Number, m.Audit.Over = r.Uint(), r.Uint(), r.Bool()
 	m.Horizon.Read(r)
 	m.Resolves = wire.List(r, 3, (*Resolve).read)

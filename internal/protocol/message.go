@@ -17,8 +17,8 @@ type Message interface {
 // Encode returns the frame for a message.
 func Encode(m Message) []byte {
 	size := 64
-	if sized, ok := m.(interface{ sizeHint() int }); ok {
-		size += sized.sizeHint()
+	if sized, ok := m.(interface{ Bytes() int }); ok {
+		size += sized.Bytes()
 	}
 	return m.append(append(make([]byte, 0, size), byte(m.Kind())))
 }

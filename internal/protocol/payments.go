@@ -8,7 +8,7 @@ import "kestrel.example/kestrel/internal/wire"
 type Submit struct{ Swaps []Swap }
 
 func (*Submit) Kind() Kind               { return KindSubmit }
-func (m *Submit) sizeHint() int          { return SwapsBytes(m.Swaps) }
+func (m *Submit) Bytes() int             { return SwapsBytes(m.Swaps) }
 func (m *Submit) append(b []byte) []byte { return wire.AppendList(b, m.Swaps, (*Swap).Append) }
 func (m *Submit) read(r *wire.Reader)    { m.Swaps = ReadSwaps(r) }
 
@@ -31,8 +31,8 @@ type Reply struct {
 	Answer Answer
 }
 
-func (*Answers) Kind() Kind      { return KindAnswers }
-func (m *Answers) sizeHint() int { return len(m.Replies) * (len(Tag{}) + 1) }
+func (*Answers) Kind() Kind   { return KindAnswers }
+func (m *Answers) Bytes() int { return len(m.Replies) * (len(Tag{}) + 1) }
 
 func (m *Answers) append(b []byte) []byte {
 	b = wire.AppendList(b, m.Replies, func(reply *Reply, b []byte) []byte {

@@ -23,6 +23,13 @@ type leading struct {
 	applied  int   // entries in this term
 	lookups  []*lookup
 	looking  int // hashes in lookups
+
+	preparing map[batchName]bool // proposed and not yet applied
+}
+
+type batchName struct {
+	group uint16
+	id    protocol.BatchID
 }
 
 // A lookup is linearizable because it is answered only after an entry that was
@@ -38,7 +45,7 @@ type lookup struct {
 var errMisrouted = errors.New("a hash belongs to another shard; the sender's cluster file differs from this node's")
 
 // Lead makes this replica the one that takes orders and look-ups.
-func (s *Shard) Lead(uint64) { s.leader = new(leading) }
+func (s *Shard) Lead(uint64) { s.leader = &leading{preparing: map[batchName]bool{}} }
 
 // Follow ends what Lead began.
 func (s *Shard) Follow() { s.leader = nil }
@@ -61,6 +68,9 @@ func (s *Shard) Receive(now time.Duration, from protocol.Node, message protocol.
 }
 
 func (s *Shard) receiveOrders(from protocol.Node, m *protocol.Orders) error {
+	if m.Bytes() > protocol.MaxOrdersBytes {
+		return fmt.Errorf("orders of %d bytes are too large to log", m.Bytes())
+	}
 	for _, prepare := range m.Prepares {
 		for _, share := range prepare.Shares {
 			if len(share.Inputs)+len(share.Outputs) == 0 {
@@ -75,15 +85,26 @@ func (s *Shard) receiveOrders(from protocol.Node, m *protocol.Orders) error {
 	if l == nil || l.backlog+len(l.entry) > s.Limits.BacklogBytes {
 		return nil
 	}
-	frame := protocol.Encode(m)
-	if len(frame) > protocol.MaxOrdersBytes {
-		return fmt.Errorf("orders of %d bytes are too large to log", len(frame))
-	}
 	if len(l.entry) > fullEntryBytes {
 		s.propose()
 	}
-	l.entry = wire.AppendBytes(from.Append(l.entry), frame)
+	for i := range m.Prepares {
+		s.shortenRepeat(from.Group, &m.Prepares[i])
+	}
+	l.entry = m.Append(from.Append(slices.Grow(l.entry, m.Bytes()+16)))
 	return nil
+}
+
+// shortenRepeat drops the shares of a Prepare that the log already has, or will
+// have before this one. Otherwise a shard that fell behind would be sent more
+// to write the further behind it fell.
+func (s *Shard) shortenRepeat(group uint16, m *protocol.Prepare) {
+	g, name := &s.groups[group], batchName{group, m.Batch}
+	if _, known := g.find(m.Batch); known || g.horizon.Closes(m.Batch) || s.leader.preparing[name] {
+		m.Shares = nil
+	} else {
+		s.leader.preparing[name] = true
+	}
 }
 
 func (s *Shard) receiveLookup(now time.Duration, from protocol.Node, m *protocol.Lookup) error {
@@ -147,12 +168,15 @@ func (s *Shard) Apply(entry []byte) {
 	s.require(entry[last] == formatVersion, "a log entry is of an unknown version")
 	for r := wire.NewReader(entry[:last]); r.More(); {
 		var from protocol.Node
+		var orders protocol.Orders
 		from.Read(r)
-		message, err := protocol.Decode(r.Bytes())
-		s.require(err == nil, "a log entry is malformed")
-		orders := message.(*protocol.Orders)
-		receipts := s.carryOut(&s.groups[from.Group], orders)
+		orders.Read(r)
+		s.require(r.More() || r.End() == nil, "a log entry is malformed")
+		receipts := s.carryOut(&s.groups[from.Group], &orders)
 		if s.leader != nil {
+			for _, prepare := range orders.Prepares {
+				delete(s.leader.preparing, batchName{from.Group, prepare.Batch})
+			}
 			s.out.Post(from, &protocol.Votes{Term: orders.Horizon.Last.Term, Serial: orders.Serial, Full: s.full(), Receipts: receipts})
 		}
 	}
