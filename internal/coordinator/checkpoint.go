@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"fmt"
+	"slices"
 
 	"kestrel.example/kestrel/internal/machine"
 	"kestrel.example/kestrel/internal/outcome"
@@ -13,7 +14,7 @@ import (
 // Open restores a coordinator from a checkpoint. The zero checkpoint is a new one.
 func Open(dir storage.FS, cp storage.Checkpoint, cfg Config) (*Coordinator, error) {
 	cfg.Limits = cfg.Limits.orDefaults()
-	c := &Coordinator{Config: cfg, ledger: ledger{admitted: map[protocol.Tag]payment{}}}
+	c := &Coordinator{Config: cfg}
 	cp, err := machine.Unwrap(cp, formatVersion, c.readState)
 	if err != nil {
 		return nil, fmt.Errorf("coordinator checkpoint: %w", err)
@@ -34,7 +35,7 @@ func (c *Coordinator) Close() { c.outcomes.Close() }
 
 // Digest is the same on every replica that has applied the same entries.
 func (c *Coordinator) Digest() uint64 {
-	digest := machine.Digest(c.outcomes.Digest(), uint64(c.time), c.audits, uint64(len(c.admitted)), uint64(len(c.batches)))
+	digest := machine.Digest(c.outcomes.Digest(), uint64(c.time), c.audits, uint64(c.admitted.Len()), uint64(len(c.batches)))
 	for _, s := range c.supply {
 		digest = machine.Digest(digest, s.Number, s.Minted.Lo, s.Redeemed.Lo)
 	}
@@ -45,7 +46,11 @@ func (l *ledger) appendState(b []byte) []byte {
 	b = wire.AppendUint(wire.AppendUint(b, l.time), l.audits)
 	b = wire.AppendList(b, l.supply, (*protocol.Supply).Append)
 	b = wire.AppendList(b, l.betweenAttempts(), (*protocol.Swap).Append)
-	b = wire.AppendUint(b, len(l.batches))
+	size := 0
+	for _, batch := range l.batches {
+		size += 8 + protocol.SwapsBytes(batch.swaps) + 3*len(batch.fates)
+	}
+	b = wire.AppendUint(slices.Grow(b, size), len(l.batches))
 	for _, batch := range l.batches {
 		b = wire.AppendList(batch.admit.append(b), batch.fates, (*fate).append)
 	}
@@ -57,7 +62,7 @@ func (l *ledger) readState(r *wire.Reader) {
 	l.supply = wire.List(r, 5, (*protocol.Supply).Read)
 	waiting := protocol.ReadSwaps(r)
 	for i := range waiting {
-		l.admitted[waiting[i].Tag] = payment{swap: &waiting[i]}
+		l.admitted.Put(waiting[i].Tag.Key(), payment{swap: &waiting[i]})
 	}
 	l.batches = wire.List(r, 4, func(b **batch, r *wire.Reader) { *b = l.readBatch(r) })
 }
@@ -69,7 +74,7 @@ func (l *ledger) readBatch(r *wire.Reader) *batch {
 	r.Require(len(b.fates) == len(b.swaps))
 	for i := range min(len(b.fates), len(b.swaps)) {
 		if b.fates[i].verdict == undecided {
-			l.admitted[b.swaps[i].Tag] = payment{swap: &b.swaps[i], attempting: true}
+			l.admitted.Put(b.swaps[i].Tag.Key(), payment{swap: &b.swaps[i], attempting: true})
 			b.open++
 		}
 	}

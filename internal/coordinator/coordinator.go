@@ -145,7 +145,7 @@ func (c *Coordinator) Resend(shard uint16) {
 // Describe fills in the coordinator's part of a report.
 func (c *Coordinator) Describe(report *health.Report) {
 	report.Coordinator = &health.Coordinator{
-		InDoubt:      len(c.admitted),
+		InDoubt:      c.admitted.Len(),
 		OpenBatches:  len(c.batches),
 		LogTime:      c.time,
 		LiveOutcomes: c.outcomes.Live(),
@@ -153,7 +153,7 @@ func (c *Coordinator) Describe(report *health.Report) {
 		Retries:      c.retries,
 	}
 	oldest := c.now
-	for _, p := range c.admitted {
+	for p := range c.admitted.Values {
 		oldest = min(oldest, p.since)
 	}
 	report.Coordinator.OldestDoubtMS = (c.now - oldest).Milliseconds()

@@ -30,7 +30,7 @@ func FuzzCheckpoint(f *testing.F) {
 	sample := ledger{time: 1, audits: 2, supply: supply{{Number: 3}}, batches: []*batch{{admit: sampleAdmit, fates: []fate{{}}}}}
 	f.Add(sample.appendState(nil))
 	f.Fuzz(func(t *testing.T, b []byte) {
-		l := ledger{admitted: map[protocol.Tag]payment{}}
+		var l ledger
 		l.readState(wire.NewReader(b))
 	})
 }

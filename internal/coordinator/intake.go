@@ -53,8 +53,11 @@ func (l *leader) submit(from protocol.Node, swaps []protocol.Swap) error {
 	w := waiterOf(from)
 	l.outcomes.Prefetch(len(swaps), func(i int) *protocol.Ref { return &swaps[i].Ref })
 	for i := range swaps {
+		l.flights.Warm(swaps[i].Tag.Key())
+	}
+	for i := range swaps {
 		swap := &swaps[i]
-		if f := l.flights[swap.Tag]; f != nil {
+		if f, _ := l.flights.Get(swap.Tag.Key()); f != nil {
 			l.join(f, w)
 		} else if l.recall(swap.Ref, w) {
 			continue
@@ -77,7 +80,7 @@ func (l *leader) ask(from protocol.Node, refs []protocol.Ref) error {
 	}
 	w := waiterOf(from)
 	for _, ref := range refs {
-		if f := l.flights[ref.Tag]; f != nil && f.confirmed {
+		if f, _ := l.flights.Get(ref.Tag.Key()); f != nil && f.confirmed {
 			l.reply(w, ref.Tag, protocol.Confirmed)
 		} else if f != nil || !l.recall(ref, w) {
 			l.reply(w, ref.Tag, protocol.Undecided)
@@ -89,7 +92,7 @@ func (l *leader) ask(from protocol.Node, refs []protocol.Ref) error {
 func (l *leader) board(swap protocol.Swap) *flight {
 	f := &flight{swap: swap}
 	f.waiters = f.first[:0]
-	l.flights[swap.Tag] = f
+	l.flights.Put(swap.Tag.Key(), f)
 	return f
 }
 
@@ -124,7 +127,7 @@ func (l *leader) refusal(swap *protocol.Swap) protocol.Answer {
 	switch {
 	case swap.Expiry > l.proposedTime+l.Limits.WindowSeconds:
 		return protocol.TooEarly
-	case len(l.flights) >= l.Limits.Payments:
+	case l.flights.Len() >= l.Limits.Payments:
 		return protocol.Overloaded
 	case l.Layout.Touches(swap, l.stalled):
 		return protocol.ShardStalled
@@ -146,14 +149,14 @@ func (l *leader) decisionLogged(f *flight, v verdict) {
 		l.tell(f, protocol.InputAbsent)
 	}
 	if v != retried {
-		delete(l.flights, f.swap.Tag)
+		l.flights.Delete(f.swap.Tag.Key())
 	}
 }
 
 // turnAway lands a flight that its Admit refused, as when it expired on the way.
 func (l *leader) turnAway(f *flight) {
 	l.Log.Debug("attempt refused by its admit")
-	delete(l.flights, f.swap.Tag)
+	l.flights.Delete(f.swap.Tag.Key())
 	for _, w := range f.waiters {
 		if !l.recall(f.swap.Ref, w) {
 			l.reply(w, f.swap.Tag, protocol.Unavailable)

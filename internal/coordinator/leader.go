@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"time"
 
+	"kestrel.example/kestrel/internal/hot"
 	"kestrel.example/kestrel/internal/machine"
 	"kestrel.example/kestrel/internal/protocol"
 )
@@ -15,7 +16,7 @@ const tickInterval = 50 * time.Millisecond
 type leader struct {
 	*Coordinator
 	last    protocol.BatchID // the newest batch, or the start of this term
-	flights map[protocol.Tag]*flight
+	flights hot.Map[*flight]
 	queue   []*flight // for the next batch
 	resting []*flight // between attempts
 	runs    []*run    // batches not finished, in order
@@ -44,7 +45,6 @@ func newLeader(c *Coordinator, term uint64) *leader {
 	l := &leader{
 		Coordinator:  c,
 		last:         protocol.BatchID{Term: term},
-		flights:      map[protocol.Tag]*flight{},
 		links:        make([]link, c.Layout.Shards),
 		serial:       1,
 		proposedTime: c.time,
@@ -58,8 +58,8 @@ func newLeader(c *Coordinator, term uint64) *leader {
 	for _, swap := range waiting {
 		l.resting = append(l.resting, l.board(swap))
 	}
-	if len(c.admitted) > 0 {
-		c.Log.Info("resuming payments in doubt", slog.Int("payments", len(c.admitted)), slog.Int("batches", len(c.batches)))
+	if c.admitted.Len() > 0 {
+		c.Log.Info("resuming payments in doubt", slog.Int("payments", c.admitted.Len()), slog.Int("batches", len(c.batches)))
 	}
 	if len(waiting) > 0 {
 		c.Log.Debug("resuming payments between attempts")
@@ -133,6 +133,9 @@ func (l *leader) applied(e *entry) {
 	l.committed++
 	for _, d := range e.decides {
 		r := l.run(d.batch)
+		for _, decision := range d.decisions {
+			l.flights.Warm(r.logged.swaps[decision.attempt].Tag.Key())
+		}
 		for _, decision := range d.decisions {
 			l.decisionLogged(r.attempts[decision.attempt].flight, decision.verdict)
 		}

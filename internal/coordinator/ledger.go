@@ -4,15 +4,16 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/kestrel/internal/hot"
 	"kestrel.example/kestrel/internal/outcome"
 	"kestrel.example/kestrel/internal/protocol"
 )
 
 // A ledger is the state that follows from the log.
 type ledger struct {
-	time     int64                    // log time, in Unix seconds; never goes back
-	batches  []*batch                 // admitted and not finished, in log order
-	admitted map[protocol.Tag]payment // admitted and without an outcome
+	time     int64            // log time, in Unix seconds; never goes back
+	batches  []*batch         // admitted and not finished, in log order
+	admitted hot.Map[payment] // admitted and without an outcome
 	outcomes *outcome.Store
 	supply   supply
 	audits   uint64 // the newest audit's number
@@ -40,7 +41,7 @@ func (l *ledger) apply(e *entry, windowSeconds int64, now time.Duration) {
 	}
 	for _, d := range e.decides {
 		b := l.batch(d.batch)
-		l.outcomes.Prefetch(len(d.decisions), func(i int) *protocol.Ref { return &b.swaps[d.decisions[i].attempt].Ref })
+		l.prefetch(len(d.decisions), func(i int) *protocol.Ref { return &b.swaps[d.decisions[i].attempt].Ref })
 		for _, decision := range d.decisions {
 			l.decide(b, decision)
 		}
@@ -55,6 +56,14 @@ func (l *ledger) apply(e *entry, windowSeconds int64, now time.Duration) {
 	}
 }
 
+// prefetch has what the ledger knows of n payments fetched from memory all at once.
+func (l *ledger) prefetch(n int, ref func(int) *protocol.Ref) {
+	l.outcomes.Prefetch(n, ref)
+	for i := range n {
+		l.admitted.Warm(ref(i).Tag.Key())
+	}
+}
+
 func (l *ledger) advance(to int64) {
 	l.time = to
 	l.outcomes.SealBefore(l.sealableBefore())
@@ -64,7 +73,7 @@ func (l *ledger) advance(to int64) {
 // admitted payment runs to its end however late, and so keeps its bucket open.
 func (l *ledger) sealableBefore() int64 {
 	earliest := l.time
-	for _, p := range l.admitted {
+	for p := range l.admitted.Values {
 		earliest = min(earliest, p.swap.Expiry)
 	}
 	return earliest
@@ -72,10 +81,10 @@ func (l *ledger) sealableBefore() int64 {
 
 func (l *ledger) admit(a admit, windowSeconds int64, now time.Duration) {
 	b := &batch{admit: a, fates: make([]fate, len(a.swaps))}
-	l.outcomes.Prefetch(len(a.swaps), func(i int) *protocol.Ref { return &a.swaps[i].Ref })
+	l.prefetch(len(a.swaps), func(i int) *protocol.Ref { return &a.swaps[i].Ref })
 	for i := range a.swaps {
 		swap := &a.swaps[i]
-		p, again := l.admitted[swap.Tag]
+		p, again := l.admitted.Get(swap.Tag.Key())
 		if p.attempting || !again && !l.admissible(swap.Ref, windowSeconds) {
 			b.fates[i].verdict = refused
 			continue
@@ -83,7 +92,7 @@ func (l *ledger) admit(a admit, windowSeconds int64, now time.Duration) {
 		if !again {
 			p.since = now
 		}
-		l.admitted[swap.Tag] = payment{swap: swap, attempting: true, since: p.since}
+		l.admitted.Put(swap.Tag.Key(), payment{swap: swap, attempting: true, since: p.since})
 		b.open++
 	}
 	l.batches = append(l.batches, b)
@@ -110,12 +119,14 @@ func (l *ledger) decide(b *batch, d decision) {
 	case rejected:
 		l.conclude(swap, protocol.InputAbsent)
 	default:
-		l.admitted[swap.Tag] = payment{swap: swap, since: l.admitted[swap.Tag].since}
+		p, _ := l.admitted.Get(swap.Tag.Key())
+		p.attempting = false
+		l.admitted.Put(swap.Tag.Key(), p)
 	}
 }
 
 func (l *ledger) conclude(swap *protocol.Swap, answer protocol.Answer) {
-	delete(l.admitted, swap.Tag)
+	l.admitted.Delete(swap.Tag.Key())
 	l.outcomes.Put(swap.Ref, answer)
 }
 
@@ -131,7 +142,7 @@ func (l *ledger) find(id protocol.BatchID) int {
 // in an order that is the same on every replica.
 func (l *ledger) betweenAttempts() []protocol.Swap {
 	var swaps []protocol.Swap
-	for _, p := range l.admitted {
+	for p := range l.admitted.Values {
 		if !p.attempting {
 			swaps = append(swaps, *p.swap)
 		}

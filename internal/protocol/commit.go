@@ -96,7 +96,21 @@ type Prepare struct {
 type Share struct{ Inputs, Outputs []Hash }
 
 // Bytes is about the size of the share's encoding.
-func (s *Share) Bytes() int { return 2 + (len(s.Inputs)+len(s.Outputs))*HashBytes }
+func (s *Share) Bytes() int { return 2 + s.Len()*HashBytes }
+
+// Len returns the number of hashes.
+func (s *Share) Len() int { return len(s.Inputs) + len(s.Outputs) }
+
+// Hashes yields the inputs and then the outputs.
+func (s *Share) Hashes(yield func(*Hash) bool) {
+	for _, hashes := range [...][]Hash{s.Inputs, s.Outputs} {
+		for i := range hashes {
+			if !yield(&hashes[i]) {
+				return
+			}
+		}
+	}
+}
 
 // Append appends the encoding of p to b.
 func (p *Prepare) Append(b []byte) []byte {

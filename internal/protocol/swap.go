@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"math/big"
 	"math/bits"
+
+	"kestrel.example/kestrel/internal/hot"
 )
 
 // A Hash stands for one coin. Without the coin key all of it looks random.
@@ -19,6 +21,9 @@ func (h *Hash) Part(partBits int) int {
 // A Tag is a payment's id, shortened by a keyed hash so that nobody outside can
 // make two collide. Bytes 0 to 3 choose the home coordinator.
 type Tag [16]byte
+
+// Key returns the tag as a key for the maps of payments in flight.
+func (t *Tag) Key() hot.Key { return hot.KeyOf(t[:]) }
 
 // A Ref is all that a coordinator needs to find a payment's outcome.
 type Ref struct {

@@ -46,7 +46,7 @@ func (r *Router) Ask(refs []protocol.Ref, reply func(i int, a protocol.Answer)) 
 }
 
 func (r *Router) start(c *call) {
-	if len(r.waiting) >= maxWaiting {
+	if r.waiting.Len() >= maxWaiting {
 		for i := range c.swaps {
 			c.reply(i, protocol.Overloaded)
 		}
@@ -56,11 +56,14 @@ func (r *Router) start(c *call) {
 	c.madeAt, c.sentAt = r.env.Now(), r.env.Now()
 	r.calls = append(r.calls, c)
 	for i := range c.swaps {
+		r.waiting.Warm(c.swaps[i].Tag.Key())
+	}
+	for i := range c.swaps {
 		tag, w := c.swaps[i].Tag, waiter{call: c, index: i}
-		if earlier, ok := r.waiting[tag]; ok {
+		if earlier, ok := r.waiting.Get(tag.Key()); ok {
 			w.next = new(earlier)
 		}
-		r.waiting[tag] = w
+		r.waiting.Put(tag.Key(), w)
 		r.homes[r.layout.HomeOf(&tag)].waiting++
 		r.enqueue(c, i)
 	}
@@ -93,6 +96,9 @@ func (r *Router) flush(group uint16) {
 }
 
 func (r *Router) takeAnswers(m *protocol.Answers) {
+	for i := range m.Replies {
+		r.waiting.Warm(m.Replies[i].Tag.Key())
+	}
 	for _, reply := range m.Replies {
 		// A final answer is for all who wait. Of the others, "undecided" answers only a question.
 		r.settle(reply.Tag, reply.Answer, func(w waiter) bool { return reply.Answer != protocol.Undecided || w.call.asking })
@@ -105,11 +111,11 @@ func (r *Router) takeAnswers(m *protocol.Answers) {
 
 // settle gives an answer to those of a payment's waiters that it is for.
 func (r *Router) settle(tag protocol.Tag, answer protocol.Answer, isFor func(waiter) bool) {
-	w, more := r.waiting[tag]
+	w, more := r.waiting.Get(tag.Key())
 	if !more {
 		return
 	}
-	delete(r.waiting, tag)
+	r.waiting.Delete(tag.Key())
 	var kept *waiter
 	for more {
 		if isFor(w) {
@@ -124,7 +130,7 @@ func (r *Router) settle(tag protocol.Tag, answer protocol.Answer, isFor func(wai
 		}
 	}
 	if kept != nil {
-		r.waiting[tag] = *kept
+		r.waiting.Put(tag.Key(), *kept)
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"kestrel.example/kestrel/internal/audit"
 	"kestrel.example/kestrel/internal/env"
+	"kestrel.example/kestrel/internal/hot"
 	"kestrel.example/kestrel/internal/machine"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/route"
@@ -46,7 +47,7 @@ type Router struct {
 	watchPace            machine.Pace
 
 	calls   []*call // oldest first
-	waiting map[protocol.Tag]waiter
+	waiting hot.Map[waiter]
 	homes   []home // by coordinator
 
 	lookups    []*lookup // oldest first
@@ -65,7 +66,6 @@ func New(e env.Env, cfg Config) *Router {
 		layout:       cfg.Layout,
 		coordinators: route.NewTable(protocol.Coordinator, cfg.Layout.Coordinators, cfg.Self.Site),
 		shards:       route.NewTable(protocol.Shard, cfg.Layout.Shards, cfg.Self.Site),
-		waiting:      map[protocol.Tag]waiter{},
 		homes:        make([]home, cfg.Layout.Coordinators),
 		nextLookup:   e.Random() >> 1,
 	}

@@ -35,7 +35,7 @@ func Genesis(layout protocol.Layout, coins storage.Checkpoint) storage.Checkpoin
 
 func empty(cfg Config) *Shard {
 	cfg.Limits = cfg.Limits.orDefaults()
-	return &Shard{Config: cfg, held: heldSet{}, groups: make([]group, cfg.Layout.Coordinators)}
+	return &Shard{Config: cfg, groups: make([]group, cfg.Layout.Coordinators)}
 }
 
 // Save captures the shard as it is now.
@@ -81,7 +81,7 @@ func (s *Shard) readBatch(r *wire.Reader) *batch {
 
 // Digest is the same on every replica that has applied the same entries.
 func (s *Shard) Digest() uint64 {
-	digest := machine.Digest(s.set.Digest(), s.number, uint64(s.held.len()))
+	digest := machine.Digest(s.set.Digest(), s.number, uint64(s.held.Len()))
 	for _, g := range s.groups {
 		digest = machine.Digest(digest, g.horizon.Last.Sequence, uint64(len(g.batches)))
 	}
@@ -92,5 +92,5 @@ func (s *Shard) full() bool { return s.Limits.SetBytes > 0 && s.set.Bytes() >= s
 
 // Describe fills in the shard's part of a report.
 func (s *Shard) Describe(report *health.Report) {
-	report.Shard = &health.Shard{Coins: s.set.Len(), Held: s.held.len(), SetBytes: s.set.Bytes(), Full: s.full()}
+	report.Shard = &health.Shard{Coins: s.set.Len(), Held: s.held.Len(), SetBytes: s.set.Bytes(), Full: s.full()}
 }

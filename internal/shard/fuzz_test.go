@@ -37,8 +37,8 @@ func FuzzOrders(f *testing.F) {
 			}
 		}
 		restored, r := empty(fuzzConfig), wire.NewReader(s.appendState(nil))
-		if restored.readState(r); r.End() != nil || restored.held.len() != s.held.len() {
-			t.Fatalf("%d held hashes came back as %d: %v", s.held.len(), restored.held.len(), r.End())
+		if restored.readState(r); r.End() != nil || restored.held.Len() != s.held.Len() {
+			t.Fatalf("%d held hashes came back as %d: %v", s.held.Len(), restored.held.Len(), r.End())
 		}
 	})
 }

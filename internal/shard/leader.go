@@ -73,7 +73,7 @@ func (s *Shard) receiveOrders(from protocol.Node, m *protocol.Orders) error {
 	}
 	for _, prepare := range m.Prepares {
 		for _, share := range prepare.Shares {
-			if len(share.Inputs)+len(share.Outputs) == 0 {
+			if share.Len() == 0 {
 				return errors.New("a share has no hashes")
 			}
 			if !s.owns(share.Inputs) || !s.owns(share.Outputs) {

@@ -144,7 +144,7 @@ func (s *Shard) resolve(g *group, m *protocol.Resolve) (protocol.Receipt, bool) 
 
 // heldShare returns share i if it still holds its hashes.
 func (b *batch) heldShare(i uint32) *protocol.Share {
-	if int(i) >= len(b.Shares) || len(b.Shares[i].Inputs)+len(b.Shares[i].Outputs) == 0 {
+	if int(i) >= len(b.Shares) || b.Shares[i].Len() == 0 {
 		return nil
 	}
 	return &b.Shares[i]
@@ -199,6 +199,7 @@ func (s *Shard) prefetch(n int, shareAt func(int) *protocol.Share) {
 		}
 	}
 	s.set.Prefetch(s.scratch)
+	s.held.warm(s.scratch)
 }
 
 func (s *Shard) require(invariant bool, otherwise string) {

@@ -42,7 +42,7 @@ func (s *Shard) leaveOutOfView(share *protocol.Share, number uint64) {
 		u := &v.undo[share.Outputs[i].Part(s.Layout.PartBits)]
 		u.added = append(u.added, share.Outputs[i][:]...)
 	}
-	if v.hashes += len(share.Inputs) + len(share.Outputs); v.hashes > s.Limits.ViewHashes {
+	if v.hashes += share.Len(); v.hashes > s.Limits.ViewHashes {
 		s.Log.Warn("audit view dropped: the audit is too slow for this rate of payments")
 		s.view = nil
 	}

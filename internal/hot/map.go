@@ -1,0 +1,125 @@
+// Package hot is a map for the payments and hashes that are in flight.
+//
+// Such a map holds some tens of thousands of random keys, each for a tenth of a
+// second, and has left the cache by the time that the next batch comes. Go's own
+// map then waits for memory several times in each operation. This one keeps a
+// key and its value in one slot, and [Map.Warm] lets a whole batch's slots be
+// fetched together.
+package hot
+
+import (
+	"encoding/binary"
+	"math/bits"
+)
+
+const minSlots = 16
+
+// A Key is 127 bits that no outsider can choose. The zero Key marks a free slot.
+type Key struct{ a, b uint64 }
+
+// KeyOf folds a tag or a hash into a key. Two that differ give the same key no
+// more often than two payments get the same tag.
+func KeyOf(random []byte) (k Key) {
+	for ; len(random) >= 16; random = random[16:] {
+		k.a ^= binary.LittleEndian.Uint64(random)
+		k.b ^= binary.LittleEndian.Uint64(random[8:])
+	}
+	k.b |= 1 << 63
+	return k
+}
+
+// A Map is open-addressed, with linear probing, and at most half full. Its zero
+// value is empty.
+type Map[V any] struct {
+	slots []slot[V]
+	shift int // takes a product to an index
+	len   int
+	sink  uint64 // keeps Warm's loads from being optimised away
+}
+
+type slot[V any] struct {
+	value V
+	key   Key
+}
+
+// Len returns the number of keys.
+func (m *Map[V]) Len() int { return m.len }
+
+func (m *Map[V]) home(k Key) int { return int((k.a ^ k.b) * 0x9e3779b97f4a7c15 >> (m.shift & 63)) }
+
+// find returns the slot that holds k, or else the free one where it would go.
+func (m *Map[V]) find(k Key) int {
+	i := m.home(k)
+	for m.slots[i].key != k && m.slots[i].key.b != 0 {
+		i = (i + 1) & (len(m.slots) - 1)
+	}
+	return i
+}
+
+// Warm starts to fetch k's slot. Called in a tight loop, the fetches overlap.
+func (m *Map[V]) Warm(k Key) {
+	if len(m.slots) > 0 {
+		m.sink += m.slots[m.home(k)].key.a
+	}
+}
+
+// Get returns k's value, if it has one.
+func (m *Map[V]) Get(k Key) (value V, ok bool) {
+	if m.len == 0 {
+		return value, false
+	}
+	s := &m.slots[m.find(k)]
+	return s.value, s.key == k
+}
+
+// Put sets k's value, and reports whether k is new.
+func (m *Map[V]) Put(k Key, value V) (added bool) {
+	if 2*m.len >= len(m.slots) {
+		m.resize(max(2*len(m.slots), minSlots))
+	}
+	s := &m.slots[m.find(k)]
+	if added = s.key != k; added {
+		m.len++
+	}
+	*s = slot[V]{value, k}
+	return added
+}
+
+// Delete removes k. It leaves no tombstone, so the map never slows with age.
+func (m *Map[V]) Delete(k Key) {
+	if m.len == 0 {
+		return
+	}
+	gap, mask := m.find(k), len(m.slots)-1
+	if m.slots[gap].key != k {
+		return
+	}
+	for i := (gap + 1) & mask; m.slots[i].key.b != 0; i = (i + 1) & mask {
+		if displaced := (i - m.home(m.slots[i].key)) & mask; displaced >= (i-gap)&mask {
+			m.slots[gap], gap = m.slots[i], i
+		}
+	}
+	m.slots[gap] = slot[V]{}
+	if m.len--; 32*m.len < len(m.slots) && len(m.slots) > minSlots {
+		m.resize(len(m.slots) / 2)
+	}
+}
+
+// Values yields the values in no useful order. The map may not change meanwhile.
+func (m *Map[V]) Values(yield func(V) bool) {
+	for i := range m.slots {
+		if m.slots[i].key.b != 0 && !yield(m.slots[i].value) {
+			return
+		}
+	}
+}
+
+func (m *Map[V]) resize(slots int) {
+	old := m.slots
+	m.slots, m.shift = make([]slot[V], slots), 64-bits.TrailingZeros(uint(slots))
+	for _, s := range old {
+		if s.key.b != 0 {
+			m.slots[m.find(s.key)] = s
+		}
+	}
+}

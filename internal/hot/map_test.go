@@ -1,0 +1,42 @@
+package hot
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+func TestMapAgreesWithGosOwnAsItGrowsAndShrinks(t *testing.T) {
+	random := rand.NewChaCha8([32]byte{})
+	keys := make([]Key, 3000)
+	for i := range keys {
+		var hash [32]byte
+		random.Read(hash[:])
+		keys[i] = KeyOf(hash[:])
+	}
+	var m Map[int]
+	model, draw := map[Key]int{}, rand.New(random)
+	for step := range 400_000 {
+		k, filling := keys[draw.IntN(len(keys))], step/40_000%2 == 0
+		m.Warm(k)
+		want, had := model[k]
+		if got, ok := m.Get(k); got != want || ok != had || m.Len() != len(model) {
+			t.Fatalf("step %d: got %d, %t of %d; want %d, %t of %d", step, got, ok, m.Len(), want, had, len(model))
+		}
+		if filling && draw.IntN(4) > 0 {
+			if model[k] = step; m.Put(k, step) == had {
+				t.Fatalf("step %d: Put is wrong about whether the key is new", step)
+			}
+		} else {
+			m.Delete(k)
+			delete(model, k)
+		}
+		if step%10_000 == 0 && !slices.Equal(slices.Sorted(m.Values), slices.Sorted(maps.Values(model))) {
+			t.Fatalf("step %d: the values differ", step)
+		}
+	}
+	if len(m.slots) > 8*minSlots {
+		t.Errorf("%d keys are left in %d slots", m.Len(), len(m.slots))
+	}
+}
