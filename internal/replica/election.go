@@ -94,9 +94,10 @@ func (r *Replica) heedLeader(p *peer) {
 }
 
 // heedCommit learns of commits from any peer while there is no leader. Otherwise the
-// only replica that could win might not know that the members have changed.
+// only replica that could win might not know that the members have changed. A
+// candidate waits, since the library would make it a follower.
 func (r *Replica) heedCommit(p *peer) {
-	if p.commit.Index > r.hard.Commit && r.tail.has(p.commit) {
+	if r.role != raft.StateCandidate && p.commit.Index > r.hard.Commit && r.tail.has(p.commit) {
 		r.commitTo(p.commit.Index, p.id)
 		r.step(&pb.Message{Type: pb.MsgForgetLeader.Enum()})
 	}
