@@ -283,7 +283,7 @@ func (l *lane) abandon(o *order) {
 func (l *lane) report(r *figures.Record) {
 	for _, seen := range l.observed {
 		if seen.rival {
-			seen.countIn(&r.Rivals)
+			seen.countIn(r.Rivals.At(seen.due))
 			continue
 		}
 		seen.countIn(r.All.At(seen.due))

@@ -270,13 +270,6 @@ func (g *Generator) Drive(ctx context.Context, start time.Time) error {
 // Finish compares the cluster with the ledger, and returns the run's record.
 func (g *Generator) Finish(ctx context.Context) (*figures.Record, error) {
 	g.record.All.At(g.length() - 1) // a slow load may leave the last second empty
-	second := 0
-	for i, phase := range g.Phases {
-		if i > 0 {
-			g.record.Marks = append(g.record.Marks, figures.Mark{Second: float64(second), Label: phase.Workload})
-		}
-		second += phase.Seconds
-	}
 	return g.record, errors.Join(g.checkCoins(ctx), g.auditClosing(ctx))
 }
 

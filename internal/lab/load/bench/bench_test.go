@@ -54,8 +54,8 @@ func TestAFundedClusterSettlesEveryWorkloadAndLosesTwoSites(t *testing.T) {
 	if s.CPUMicros == 0 || s.ShardBytesPerCoin < 32 || s.Parts["on_shard"].Payments == 0 || s.Parts["off_shard"].Payments == 0 {
 		t.Errorf("figures are missing: %+v, %+v", s.ServerCost, s.Parts)
 	}
-	if got := s.Marks[len(s.Marks)-1].Label; !strings.HasPrefix(got, "lost sites") {
-		t.Errorf("the last mark is %q", got)
+	if got := s.Marks[0].Label; !strings.HasPrefix(got, "lost sites") {
+		t.Errorf("the first mark is %q", got)
 	}
 }
 

@@ -126,7 +126,7 @@ func (l *Local) measure(ctx context.Context, c *local.Cluster, r *run) (*figures
 		return nil, err
 	}
 	record, err := r.generator.Finish(ctx)
-	record.Servers, record.Resources, record.Marks = servers, m.rows, append(record.Marks, marks...)
+	record.Servers, record.Resources, record.Marks = servers, m.rows, marks
 	return record, err
 }
 

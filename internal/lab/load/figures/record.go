@@ -36,10 +36,10 @@ type Record struct {
 	Wrong         int64    `json:"wrong"`
 	WrongExamples []string `json:"wrong_examples,omitempty"`
 
-	Unsent   int64 `json:"unsent"`   // unanswered payments that the generator had no room or no coin for
-	Lateness Waits `json:"lateness"` // of the generator itself, once for each time that it woke
-	Rivals   Waits `json:"rivals"`   // winners and losers
-	Side     Side  `json:"side"`
+	Unsent   int64  `json:"unsent"`           // unanswered payments that the generator had no room or no coin for
+	Lateness Waits  `json:"lateness"`         // of the generator itself, once for each time that it woke
+	Rivals   Series `json:"rivals,omitempty"` // winners and losers
+	Side     Side   `json:"side"`
 
 	Audits       []Audit  `json:"audits,omitempty"`
 	Marks        []Mark   `json:"marks,omitempty"`
@@ -168,7 +168,7 @@ func (r *Record) Merge(other *Record) error {
 	r.WrongExamples = append(r.WrongExamples, other.WrongExamples...)
 	r.Unsent += other.Unsent
 	r.Lateness.Add(&other.Lateness)
-	r.Rivals.Add(&other.Rivals)
+	r.Rivals.add(other.Rivals)
 	r.Side.Sent += other.Side.Sent
 	r.Side.Answered += other.Side.Answered
 	r.Audits = append(r.Audits, other.Audits...)

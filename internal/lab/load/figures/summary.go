@@ -69,7 +69,7 @@ func (r *Record) Summary() Summary {
 	s := Summary{
 		Seed: r.Seed, Stretch: r.stretch(0, r.Seconds()),
 		WrongAnswers: r.Wrong, WrongExamples: r.WrongExamples, AuditBalanced: r.balanced(),
-		Side: r.Side, Audits: r.Audits, Marks: r.Marks, Parts: map[string]Latency{},
+		Side: r.Side, Audits: r.Audits, Marks: slices.Clone(r.Marks), Parts: map[string]Latency{},
 		Generator: Generator{
 			Cores:     per(r.GeneratorCPU, int64(r.Seconds())),
 			LateP99MS: r.Lateness.QuantileMS(0.99), LateMaxMS: r.Lateness.QuantileMS(1), Unsent: r.Unsent,
@@ -81,20 +81,27 @@ func (r *Record) Summary() Summary {
 	for name, series := range r.Parts {
 		s.Parts[name] = series.latency()
 	}
-	if r.Rivals.Count() > 0 {
-		s.Rivals = new(Series{r.Rivals}.latency())
+	if len(r.Rivals) > 0 {
+		s.Rivals = new(r.Rivals.latency())
 	}
 	if r.Servers != nil {
 		s.ServerCost = r.Servers.cost(s.Payments - s.Unanswered)
 	}
 	if len(r.Phases) > 1 {
-		from := 0
-		for _, phase := range r.Phases {
-			s.Phases = append(s.Phases, PhaseSummary{phase, r.stretch(from, from+phase.Seconds)})
-			from += phase.Seconds
-		}
+		s.addPhases(r)
 	}
 	return s
+}
+
+func (s *Summary) addPhases(r *Record) {
+	from := 0
+	for _, phase := range r.Phases {
+		s.Phases = append(s.Phases, PhaseSummary{phase, r.stretch(from, from+phase.Seconds)})
+		if from > 0 {
+			s.Marks = append(s.Marks, Mark{float64(from), phase.Workload})
+		}
+		from += phase.Seconds
+	}
 }
 
 func (r *Record) balanced() bool {
