@@ -127,9 +127,8 @@ func (n *nemesis) loseMajority(kinds []fault, sites int) {
 func (n *nemesis) majorityReturns(repairs []func()) {
 	repairAll(repairs)
 	n.load.history.Majority(check.Held)
-	start := time.Now()
+	n.say("the majority is back")
 	n.catchUp()
-	n.say("everything in doubt was answered %v after the majority's return", time.Since(start).Round(time.Millisecond))
 }
 
 func (n *nemesis) strike(f fault, t target) (repair func()) {
@@ -172,8 +171,13 @@ func (n *nemesis) catchUp() {
 	ctx, cancel := context.WithTimeout(n.ctx, doubtLimit+time.Second)
 	defer cancel()
 	start := time.Now()
-	if n.load.tally.catchUp(ctx); time.Since(start) > settledWithin {
-		n.say("the answers took %v", time.Since(start).Round(time.Millisecond))
+	n.load.tally.catchUp(ctx)
+	n.sayIfSlow("the answers", start)
+}
+
+func (n *nemesis) sayIfSlow(what string, start time.Time) {
+	if took := time.Since(start); took > settledWithin {
+		n.say("%s took %v", what, took.Round(time.Millisecond))
 	}
 }
 
@@ -181,7 +185,9 @@ func (n *nemesis) catchUp() {
 func (n *nemesis) awaitHealth() {
 	ctx, cancel := context.WithTimeout(n.ctx, rejoinLimit)
 	defer cancel()
+	start := time.Now()
 	err := n.WaitReady(ctx)
+	n.sayIfSlow("rejoining", start)
 	crashes := n.Crashes()
 	for _, crash := range crashes {
 		n.fail(crash)
