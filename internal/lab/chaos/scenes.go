@@ -88,6 +88,7 @@ func (s *scene) settle(p *payment) bool {
 // outputs. On the way it makes the final reads of those that failed.
 func (s *scene) left(coins []coin, payments ...*payment) []coin {
 	coins = slices.Clone(coins)
+	var unmade []coin
 	for _, p := range payments {
 		if p.outcome == check.Confirmed {
 			coins = append(coins, p.outputs...)
@@ -95,10 +96,11 @@ func (s *scene) left(coins []coin, payments ...*payment) []coin {
 				return slices.ContainsFunc(p.inputs, func(in coin) bool { return in.name == c.name })
 			})
 		} else {
-			s.anywhere().read(s.ctx, p.outputs)
+			unmade = append(unmade, p.outputs...)
 		}
 		s.archive.offer(s.rng, p)
 	}
+	s.anywhere().read(s.ctx, unmade)
 	return coins
 }
 
