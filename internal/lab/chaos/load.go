@@ -25,6 +25,9 @@ const (
 	// maxScenes bounds the scenes under way, as the purse does those that take coins.
 	maxScenes = 200_000
 
+	// readsPerCall is how many of the final reads are made together.
+	readsPerCall = 500
+
 	paceEvery  = 2 * time.Millisecond
 	auditEvery = 250 * time.Millisecond
 )
@@ -165,13 +168,11 @@ func (l *load) watchSupply(ctx context.Context, at *teller) {
 // looks up every coin that should be unspent, and takes the closing audit.
 func (l *load) finalReads(ctx context.Context) {
 	s := l.newScene(ctx)
-	for old := range slices.Chunk(l.archive.kept, 512) {
-		s.together(len(old), func(i int, at *teller) {
-			at.settle(ctx, old[i])
-			at.ask(ctx, old[i])
-		})
+	for old := range slices.Chunk(l.archive.kept, 2*readsPerCall) {
+		s.together(len(old), func(i int, at *teller) { at.settle(ctx, old[i]) })
+		s.anywhere().ask(ctx, old...)
 	}
-	unspent := slices.Collect(slices.Chunk(append(l.purse.coins, l.authority), 500))
+	unspent := slices.Collect(slices.Chunk(append(l.purse.coins, l.authority), readsPerCall))
 	for some := range slices.Chunk(unspent, protocol.Sites) {
 		s.together(len(some), func(i int, at *teller) { at.read(ctx, some[i]) })
 	}

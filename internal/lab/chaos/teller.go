@@ -89,15 +89,22 @@ func (t *teller) settle(ctx context.Context, p *payment) check.Answer {
 	}
 }
 
-// ask asks once what became of a payment.
-func (t *teller) ask(ctx context.Context, p *payment) {
+// ask asks once what became of some payments.
+func (t *teller) ask(ctx context.Context, payments ...*payment) {
 	ctx, cancel := context.WithTimeout(ctx, questionTimeout)
 	defer cancel()
-	answer := check.TryAgain
-	if results, err := t.provider.Outcomes(ctx, p.ref); err == nil {
-		answer = answerOf(results[0])
+	refs := make([]money.Ref, len(payments))
+	for i, p := range payments {
+		refs[i] = p.ref
 	}
-	t.history.Told(p.id, answer)
+	results, err := t.provider.Outcomes(ctx, refs...)
+	for i, p := range payments {
+		answer := check.TryAgain
+		if err == nil {
+			answer = answerOf(results[i])
+		}
+		t.history.Told(p.id, answer)
+	}
 }
 
 // glance looks up some coins once, and returns those that got no answer.
