@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"kestrel.example/kestrel/internal/protocol"
@@ -15,6 +16,8 @@ const (
 	pullTimeout = 500 * time.Millisecond
 	// pullPause is the wait after a pull that brought nothing.
 	pullPause = 20 * time.Millisecond
+	// maxEarlyFrames bounds the frames that wait for a gap before them to be filled.
+	maxEarlyFrames = 4 * pullChunks
 )
 
 // A pull asks the leader for the entries after an index. The library cannot serve a
@@ -37,6 +40,27 @@ func (s *pullState) arrived(now time.Duration, last, useful bool) {
 	case useful && s.dueAt > now:
 		s.dueAt = now + pullTimeout
 	}
+}
+
+// takeEntries appends a frame, and then those that had overtaken it. The library
+// refuses a frame that leaves a gap, and the leader will send it again, but a
+// follower that had only that would gain one frame a round trip on a lossy link.
+func (r *Replica) takeEntries(e *entries) {
+	t := &r.term
+	before := t.matched
+	r.step(e.raftMessage())
+	if e.run.After.Index > r.tail.lastIndex() && len(t.early) < maxEarlyFrames {
+		t.early = append(t.early, e)
+	}
+	for {
+		i := slices.IndexFunc(t.early, func(e *entries) bool { return e.run.After.Index <= r.tail.lastIndex() })
+		if i < 0 {
+			break
+		}
+		r.step(t.early[i].raftMessage())
+		t.early = slices.Delete(t.early, i, i+1)
+	}
+	t.pull.arrived(r.env.Now(), e.endsPull, t.matched > before)
 }
 
 // tendCatchUp gets what the leader will not send unasked.
@@ -75,12 +99,13 @@ func (m *pull) deliver(r *Replica, p *peer) {
 	switch {
 	case r.term.office == nil || m.term != r.hard.Term || m.after > r.tail.lastIndex() || p.reading:
 	case p.pulled == *m && r.env.Now()-p.pulledAt < pullPause/2: // the network sent it twice
-	case m.after >= r.tail.base.Index:
-		p.pulled, p.pulledAt = *m, r.env.Now()
-		r.sendPulled(p, r.tail.run(m.after, uint64(maxBytes)))
 	default:
 		p.pulled, p.pulledAt = *m, r.env.Now()
-		r.readForPull(p, m.after, maxBytes)
+		if m.after >= r.tail.base.Index {
+			r.sendPulled(p, r.tail.run(m.after, uint64(maxBytes)))
+		} else {
+			r.readForPull(p, m.after, maxBytes)
+		}
 	}
 }
 

@@ -152,13 +152,14 @@ func (e *entries) code(c *codec, sender protocol.Site) {
 }
 
 func (e *entries) deliver(r *Replica, _ *peer) {
-	if !r.hearLeader(e.leader, e.term) || !r.takesEntries(backlogChunks) {
-		return
+	if r.hearLeader(e.leader, e.term) && r.takesEntries(backlogChunks) {
+		r.takeEntries(e)
 	}
-	before := r.term.matched
-	r.step(&pb.Message{
+}
+
+func (e *entries) raftMessage() *pb.Message {
+	return &pb.Message{
 		Type: pb.MsgApp.Enum(), From: (*uint64)(&e.leader), Term: &e.term, Commit: &e.commit,
 		Index: &e.run.After.Index, LogTerm: &e.run.After.Term, Entries: raftEntries(e.run),
-	})
-	r.term.pull.arrived(r.env.Now(), e.endsPull, r.term.matched > before)
+	}
 }

@@ -102,6 +102,7 @@ type term struct {
 	heardAt time.Duration // from the leader
 	matched uint64        // our log is the leader's up to here
 	acked   uint64        // and durably so up to here
+	early   []*entries    // frames that have overtaken others
 	pull    pullState
 	office  *office // if we lead
 }
