@@ -1,0 +1,158 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+func TestTheBestRankedSurvivorTakesOver(t *testing.T) {
+	var took []time.Duration
+	for seed := range uint64(40) {
+		g := foundGroup(t, seed, smallLimits)
+		g.start(g.nodes...)
+		g.Run(g.Between(time.Second, 2*time.Second))
+		g.require(g.a.leads(), "the first leader is not the best ranked")
+		g.crash(g.a, g.b)
+		took = append(took, g.await(800*time.Millisecond, "c to lead", g.c.leads))
+		g.require(g.terms[1] == g.terms[0]+1, "it took more than one vote")
+	}
+	slices.Sort(took)
+	t.Log("least, median and most:", took[0], took[len(took)/2], took[len(took)-1])
+}
+
+func TestASuccessorWithAShortLogIsPassedOver(t *testing.T) {
+	g := newGroup(t)
+	g.drop(func(_, to *node, m message) bool { return isEntries(m) && to == g.b })
+	g.Run(300 * time.Millisecond)
+	g.crash(g.a, g.c)
+	g.await(800*time.Millisecond, "d to stand", func() bool { return g.d.term.office != nil })
+}
+
+func TestStallsCauseNoElection(t *testing.T) {
+	g := newGroup(t)
+	g.idle = true
+	for range 100 {
+		heal := g.Isolate(g.a.host.Node)
+		g.Run(250 * time.Millisecond)
+		heal()
+		g.Run(g.Between(100*time.Millisecond, 500*time.Millisecond))
+	}
+	g.require(g.a.leads() && len(g.terms) == 1, "there was an election")
+}
+
+func TestAReplicaThatHearsNoLeaderDisturbsNobody(t *testing.T) {
+	g := newGroup(t)
+	g.drop(func(from, to *node, _ message) bool { return from == g.a && to == g.b })
+	g.Run(5 * time.Second)
+	g.Filter = nil
+	g.awaitHealth(time.Second, g.b)
+	g.require(g.a.leads() && len(g.terms) == 1, "there was an election")
+}
+
+func TestALeaderThatHearsNobodyStepsDown(t *testing.T) {
+	g := newGroup(t)
+	g.drop(func(_, to *node, _ message) bool { return to == g.a })
+	t.Log("b led after", g.await(1500*time.Millisecond, "b to lead", g.b.leads))
+	_, _, known := g.a.Leader()
+	g.require(!g.a.leads() && !known, "a still believes in itself")
+}
+
+func TestALeaderWithAStuckDiskHandsOver(t *testing.T) {
+	g := newGroup(t)
+	g.a.host.Disk.SyncTime = time.Hour
+	t.Log("b led after", g.await(time.Second, "b to lead", g.b.leads))
+	g.Run(3 * steadyTime)
+	g.require(g.b.leads() && len(g.terms) == 2, "the leadership went back to the stuck disk")
+}
+
+func TestSlowDisksEverywhereStillElect(t *testing.T) {
+	g := newGroup(t)
+	g.crash(g.a, g.b)
+	for _, n := range g.nodes {
+		n.host.Disk.SyncTime = 1500 * time.Millisecond
+	}
+	g.Run(time.Second)
+	g.awaitProgress(15 * time.Second)
+}
+
+func TestLeadershipDriftsBack(t *testing.T) {
+	g := newGroup(t)
+	g.restart(g.a)
+	g.await(time.Second, "b to lead", g.b.leads)
+	held := g.await(steadyTime+time.Second, "b to hand over", func() bool { return !g.b.leads() })
+	g.require(held > steadyTime-time.Second, "b handed over after only %v", held)
+	t.Log("nobody led for", g.await(200*time.Millisecond, "a to lead", g.a.leads))
+}
+
+func TestAFlappingSiteWaitsLongerEachTime(t *testing.T) {
+	g := newGroup(t)
+	var waited time.Duration
+	for range 3 {
+		heal := g.isolate(g.a)
+		g.await(2*time.Second, "a to be replaced", func() bool { return g.b.leads() && !g.a.leads() })
+		heal()
+		wait := g.await(time.Minute, "a to lead again", g.a.leads)
+		g.require(wait > waited*3/2, "a waited %v, after %v the time before", wait, waited)
+		waited = wait
+	}
+}
+
+func TestAFailedHandOverEndsTheTerm(t *testing.T) {
+	g := newGroup(t)
+	g.crash(g.b) // too lately for a to know
+	g.a.host.Do(g.a.HandOver)
+	g.await(1200*time.Millisecond, "c to lead", g.c.leads)
+}
+
+func TestHandOverIsForGood(t *testing.T) {
+	g := newGroup(t)
+	g.a.host.Do(g.a.HandOver)
+	t.Log("nobody led for", g.await(200*time.Millisecond, "b to lead", g.b.leads))
+	g.Run(2 * steadyTime)
+	g.crash(g.b)
+	g.await(time.Second, "c to lead", g.c.leads)
+	site, term, known := g.e.Leader()
+	g.require(known && site == 2 && term == g.terms[2], "e takes %s for the leader of term %d", site, term)
+}
+
+func TestBacklogIsWhatIsProposedAndNotApplied(t *testing.T) {
+	g := newGroup(t)
+	g.idle = true
+	g.Run(time.Second)
+	g.a.host.Do(func() { g.a.toy.propose(100) })
+	g.require(g.a.Backlog() == markBytes+100, "the backlog is %d", g.a.Backlog())
+	g.await(100*time.Millisecond, "the backlog to clear", func() bool { return g.a.Backlog() == 0 })
+}
+
+func TestAnEntryCostsOneFrameEachWay(t *testing.T) {
+	g := newGroup(t)
+	frames, before := 0, g.a.tail.lastIndex()
+	g.drop(func(_, _ *node, m message) bool {
+		if m.tag() != tagPulse {
+			frames++
+		}
+		return false
+	})
+	g.Run(10 * time.Second)
+	perEntry := float64(frames) / float64(g.a.tail.lastIndex()-before) / (protocol.Sites - 1)
+	g.require(perEntry < 2.05, "an entry costs %.2f frames for each follower", perEntry)
+}
+
+func TestTwoWrongClocksDoNotMoveTheAgreedTime(t *testing.T) {
+	g := newGroup(t)
+	truth := g.c.env.Wall
+	g.a.host.ClockError, g.b.host.ClockError = time.Hour, 2*time.Hour
+	for _, dead := range [][]*node{nil, {g.d, g.e}} {
+		g.crash(dead...)
+		g.Run(clockTimeout + time.Second)
+		agreed, ok := g.a.AgreedTime()
+		g.require(ok && !agreed.After(truth()) && truth().Sub(agreed) < 200*time.Millisecond, "agreed on %v at %v", agreed, truth())
+	}
+	g.crash(g.c)
+	g.Run(clockTimeout + 100*time.Millisecond)
+	_, ok := g.a.AgreedTime()
+	g.require(!ok, "two clocks were enough")
+}

@@ -1,0 +1,102 @@
+package replica
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/storage"
+)
+
+// sampleFrames returns a frame of each kind from b, which nearly fits a new group.
+func sampleFrames() (frames [][]byte) {
+	a, b := foundingID(0), foundingID(1)
+	blob := storage.Blob{Label: "sealed", Size: 512, Sum: 7}
+	at := storage.Position{Index: 2, Term: 3}
+	for _, m := range []message{
+		&pulse{id: b, term: 3, last: at, commit: at, acked: 2, stamp: stamp{1, 1}},
+		&pulse{id: b, term: 4, leads: true, commit: at, heir: a, logBase: at},
+		&signal{kind: 4, from: b, to: a, term: 3, at: at, reject: true, hint: 9},
+		&signal{kind: 5, from: b, to: a, term: 4, at: at},
+		&entries{leader: b, term: 4, commit: 3, run: storage.Run{After: at, Entries: []storage.Entry{{Term: 4, Kind: 2, Data: []byte{26, 2, 4, 8}}}}},
+		&pull{3, 2},
+		&wantOffer{1},
+		&offer{3, checkpoint{at, foundingMembers(), []storage.Blob{blob}}},
+		&wantPiece{blob, 1, 2},
+		&piece{blob, 1, []byte("xy")},
+		&noBlob{blob},
+		&badBlob{blob},
+	} {
+		frames = append(frames, encode(m))
+	}
+	return frames
+}
+
+func TestMessagesSurviveTheWire(t *testing.T) {
+	for _, frame := range sampleFrames() {
+		m, err := decode(1, frame)
+		if err != nil || !bytes.Equal(encode(m), frame) {
+			t.Errorf("% x came back as %+v, %v", frame, m, err)
+		}
+	}
+}
+
+func TestNonsenseIsRefused(t *testing.T) {
+	b := foundingID(1)
+	twice := foundingMembers()
+	twice.learners[0] = twice.voters[0]
+	for name, m := range map[string]message{
+		"another site's identity": &pulse{id: foundingID(2)},
+		"a proposal":              &signal{kind: 2, from: b, term: 1},
+		"a vote with no term":     &signal{kind: 5, from: b},
+		"an entry from later":     &entries{leader: b, term: 1, run: storage.Run{Entries: []storage.Entry{{Term: 2}}}},
+		"a path for a label":      &wantPiece{blob: storage.Blob{Label: "../manifest"}},
+		"a piece beyond the end":  &wantPiece{storage.Blob{Label: "x", Size: 4}, 3, 2},
+		"a checkpoint of nothing": &offer{},
+		"a voter that learns":     &offer{checkpoint: checkpoint{members: twice, blobs: []storage.Blob{{Label: "x"}}}},
+	} {
+		if _, err := decode(1, encode(m)); err == nil {
+			t.Errorf("%s was accepted", name)
+		}
+	}
+}
+
+// FuzzReceive gives a leader and a follower any two frames. A peer that lies can make
+// them go wrong, but not panic.
+func FuzzReceive(f *testing.F) {
+	frames := sampleFrames()
+	for i, frame := range frames {
+		f.Add(frames[(i+1)%len(frames)], frame)
+	}
+	f.Fuzz(func(t *testing.T, first, second []byte) {
+		g := foundGroup(t, 1, smallLimits)
+		g.idle, g.Refused = true, nil
+		g.start(g.nodes...)
+		g.await(time.Second, "a leader", g.a.leads)
+		g.trusting = true
+		for _, frame := range [][]byte{first, second} {
+			for _, to := range []protocol.Node{g.a.host.Node, g.c.host.Node} {
+				g.Deliver(g.b.host.Node, to, frame)
+			}
+		}
+		g.Run(time.Second)
+	})
+}
+
+func FuzzManifest(f *testing.F) {
+	var seed codec
+	m := manifest{owner: ownerOf(protocol.Node{Role: protocol.Shard}, testGenesis), id: foundingID(0)}
+	m.checkpoint = checkpoint{storage.Position{Index: 1, Term: 1}, foundingMembers(), []storage.Blob{{Label: "head"}}}
+	m.code(&seed)
+	f.Add(seed.buf)
+	f.Fuzz(func(t *testing.T, body []byte) {
+		g := foundGroup(t, 1, smallLimits)
+		g.trusting = true
+		if err := storage.WriteManifest(g.a.host.Disk.FS(), storage.Manifest{Body: body}); err != nil {
+			t.Fatal(err)
+		}
+		g.a.host.Start()
+		g.Run(time.Second)
+	})
+}

@@ -1,0 +1,176 @@
+package replica
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/internal/lab/world"
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+var (
+	firstSeed = flag.Uint64("first-seed", 0, "of TestRandomFaults")
+	seedCount = flag.Uint64("seeds", 24, "that TestRandomFaults runs")
+)
+
+// TestRandomFaults throws faults at a group, heals it, and requires that it recovers
+// with every entry that was ever applied.
+func TestRandomFaults(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			runStorm(t, seed)
+		})
+	}
+}
+
+func TestSameSeedSameRun(t *testing.T) {
+	if first, second := runStorm(t, 7), runStorm(t, 7); first != second {
+		t.Errorf("two runs of one seed had the traces %x and %x", first, second)
+	}
+}
+
+// A storm keeps to what the design promises to survive. At most two disks are lost at
+// a time. Disks forget without a trace only in a confined storm, where no more than
+// two sites are faulty in any way, though the others may still restart.
+type storm struct {
+	*group
+	confined bool
+	faulty   [protocol.Sites]int // faults under way
+	lost     [protocol.Sites]bool
+	images   [protocol.Sites][]world.Image
+}
+
+func runStorm(t *testing.T, seed uint64) (trace uint64) {
+	s := &storm{group: foundGroup(t, seed, smallLimits), confined: seed%2 == 0}
+	s.limits.LogBytes = 16 << 10 << s.Rand.IntN(5)
+	s.Weather = world.Weather{
+		Loss: s.Rand.Float64() * 0.05, Duplication: s.Rand.Float64() * 0.1, Jitter: s.Between(0, 20*time.Millisecond),
+		Straggling: s.Rand.Float64() * 0.02, StraggleBy: s.Between(0, 5*time.Second),
+	}
+	s.start(s.nodes...)
+	gap := s.Between(200*time.Millisecond, 4*time.Second)
+	for s.Now() < 30*time.Second && !t.Failed() {
+		s.Run(s.Between(0, gap))
+		s.idle = s.Chance(0.1)
+		s.strike(s.nodes[s.Rand.IntN(protocol.Sites)])
+	}
+	s.Run(maxFault)
+	s.narrate("all is healed")
+	s.idle, s.Weather = false, world.Weather{}
+	s.awaitProgress(10 * time.Second)
+	s.awaitHealth(30*time.Second, s.nodes...)
+	return s.TraceHash()
+}
+
+const maxFault = 6 * time.Second
+
+func (s *storm) strike(n *node) {
+	if i := slices.IndexFunc(s.nodes, (*node).leads); i >= 0 && s.Chance(0.4) {
+		n = s.nodes[i]
+	}
+	site := n.host.Node.Site
+	s.images[site] = append(s.images[site], n.host.Disk.Image())
+	others := 0
+	for i, other := range s.nodes {
+		s.lost[i] = s.lost[i] && (s.faulty[i] > 0 || !other.votes())
+		if other != n && (s.lost[i] || s.confined && s.faulty[i] > 0) {
+			others++
+		}
+	}
+	switch {
+	case s.faulty[site] > 0:
+	case s.Chance(0.15):
+		s.restart(n)
+	case !s.confined && s.Chance(0.1):
+		for _, n := range s.nodes {
+			if s.faulty[n.host.Node.Site] == 0 {
+				s.lasting(n, s.cutPower(n))
+			}
+		}
+	case others < 2 && s.Chance(0.4):
+		s.lost[site] = true
+		s.lasting(n, s.spoilDisk(n, s.images[site][s.Rand.IntN(len(s.images[site]))]))
+	case others < 2 || !s.confined:
+		s.lasting(n, s.hinder(n))
+	}
+}
+
+// lasting undoes a fault after a while.
+func (s *storm) lasting(n *node, undo func()) {
+	s.faulty[n.host.Node.Site]++
+	s.After(s.Between(0, maxFault), func() {
+		s.narrate("%s is let be", n)
+		s.faulty[n.host.Node.Site]--
+		undo()
+		s.start(n)
+	})
+}
+
+func (s *storm) cutPower(n *node) (undo func()) {
+	s.crash(n)
+	return func() {}
+}
+
+func (s *storm) spoilDisk(n *node, image world.Image) (undo func()) {
+	disk, kinds := n.host.Disk, 2
+	if s.confined {
+		kinds = 4
+	}
+	kind := s.Rand.IntN(kinds)
+	s.narrate("%s's disk is %s", n, []string{"wiped", "restored", "rolled back", "corrupted"}[kind])
+	switch kind {
+	case 0:
+		disk.Wipe()
+	case 1:
+		disk.Restore(image)
+	case 2:
+		disk.RollBack(image)
+	case 3:
+		disk.Crash()
+		// Blobs and the manifest are read at the start, so the damage is not left latent.
+		names := append(n.files(".blob"), n.files("manifest")...)
+		if name := names[s.Rand.IntN(len(names))]; disk.Size(name) > 0 {
+			disk.Corrupt(name, s.Rand.IntN(disk.Size(name)))
+		}
+	}
+	return func() {}
+}
+
+func (s *storm) hinder(n *node) (undo func()) {
+	disk, self := n.host.Disk, n.host.Node
+	kind := s.Rand.IntN(9)
+	s.narrate("%s %s", n, []string{"loses power", "is killed", "will lose power in a write", "is paused", "is cut off",
+		"loses some links", "has a slow disk", "has a full disk", "has a failing disk"}[kind])
+	switch kind {
+	case 0:
+		disk.Crash()
+	case 1:
+		n.host.Kill()
+	case 2:
+		disk.CrashAfter(s.Rand.IntN(100))
+		return func() { disk.Spare() }
+	case 3:
+		n.host.Pause()
+		return n.host.Resume
+	case 4:
+		return s.Isolate(self)
+	case 5:
+		deaf, mute := s.Rand.Uint32(), s.Rand.Uint32()
+		return s.Cut(func(from, to protocol.Node) bool {
+			return to == self && deaf>>from.Site&1 == 1 || from == self && mute>>to.Site&1 == 1
+		})
+	case 6:
+		usual := disk.SyncTime
+		disk.SyncTime = s.Between(0, 3*time.Second)
+		return func() { disk.SyncTime = usual }
+	case 7:
+		disk.Full = true
+	case 8:
+		disk.FailSyncs = true
+	}
+	return func() { disk.Full, disk.FailSyncs = false, false }
+}

@@ -1,0 +1,245 @@
+package replica
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"kestrel.example/kestrel/internal/lab/world"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/storage"
+)
+
+func isElection(m message) bool {
+	s, ok := m.(*signal)
+	return ok && pb.MessageType(s.kind) != pb.MsgAppResp
+}
+
+func isEntries(m message) bool { return m.tag() == tagEntries }
+
+// activeSegment returns the file that the log is being written to.
+func (n *node) activeSegment() string {
+	segments := slices.DeleteFunc(n.files(storage.SegmentSuffix), func(name string) bool { return n.host.Disk.Size(name) == 0 })
+	return segments[len(segments)-1]
+}
+
+// forgetfulC commits entries on a, b and c alone, crashes all three, and rolls c back
+// without a trace. Only a and b are left to say that those entries exist.
+func forgetfulC(t *testing.T) *group {
+	g := newGroup(t)
+	heal := g.isolate(g.d, g.e)
+	g.Run(200 * time.Millisecond)
+	image := g.c.host.Disk.Image()
+	g.awaitProgress(time.Second)
+	g.Run(500 * time.Millisecond)
+	g.crash(g.a, g.b)
+	g.c.host.Disk.RollBack(image)
+	heal()
+	return g
+}
+
+func TestRestartedReplicaRecoversWithinHalfASecond(t *testing.T) {
+	g := newGroup(t)
+	g.restart(g.e)
+	g.require(!g.e.votes(), "e votes before it has heard from anyone")
+	t.Log("recovered in", g.awaitHealth(500*time.Millisecond, g.e))
+	g.require(g.e.hasSaid("recovered") && len(g.terms) == 1, "the restart cost an election")
+}
+
+func TestTrap12TornTailsAreNotDamage(t *testing.T) {
+	g := newGroup(t)
+	g.crash(g.nodes...)
+	for _, n := range g.nodes { // each was halfway through a record
+		file, _ := n.host.Disk.FS().Open(n.activeSegment())
+		half := make([]byte, 90)
+		file.ReadAt(half, 0)
+		file.WriteAt(half, int64(n.host.Disk.Size(n.activeSegment())))
+	}
+	g.start(g.c, g.d, g.e) // and only three return
+	t.Log("progress after", g.awaitProgress(3*time.Second))
+	g.require(g.e.manifest.id == foundingID(4), "e has changed its identity")
+}
+
+func TestTrap13CatchingUpIsNotAcknowledging(t *testing.T) {
+	g := newGroup(t)
+	g.drop(func(_, to *node, m message) bool { return isEntries(m) && (to == g.d || to == g.e) })
+	g.restart(g.c)
+	g.requireStall(3 * time.Second)
+	g.require(g.a.leads() && g.c.tail.lastIndex() > g.a.hard.Commit, "c should have caught up with a")
+	g.require(g.c.is("recovering"), "c recovered with only two others behind it")
+
+	g.Filter = nil
+	g.awaitHealth(time.Second, g.c)
+}
+
+func TestTrap13TheLeaderRemembersMoreThanTheDisk(t *testing.T) {
+	g := newGroup(t)
+	image := g.c.host.Disk.Image()
+	g.Run(2 * time.Second)
+	g.c.host.Disk.RollBack(image)
+	g.start(g.c)
+	g.awaitHealth(time.Second, g.c)
+	g.require(len(g.terms) == 1, "it took another leader")
+
+	g.crash(g.d, g.e) // c counts again
+	g.awaitProgress(500 * time.Millisecond)
+}
+
+func TestTrap14AnOldPollElectsNoStaleLog(t *testing.T) {
+	g := forgetfulC(t)
+	g.drop(func(_, _ *node, m message) bool { return isElection(m) })
+	g.start(g.c)
+	g.Run(2 * pollTime) // c has a poll of d and e, but no election gets through
+
+	g.start(g.a)
+	g.Run(300 * time.Millisecond)
+	g.drop(func(from, _ *node, m message) bool { return isElection(m) && from == g.a })
+	g.requireStall(3 * time.Second) // c, d and e would be a majority
+
+	g.Filter = nil
+	g.awaitProgress(2 * time.Second)
+}
+
+func TestTrap14AnOldPollDoesNotBlockForEver(t *testing.T) {
+	g := newGroup(t)
+	g.drop(func(_, _ *node, m message) bool { return isEntries(m) || isElection(m) })
+	g.Run(300 * time.Millisecond) // a gathers entries that nobody else has
+	g.crash(g.b)
+	g.restart(g.c)
+	g.Run(2 * pollTime) // and is the newest in c's poll
+
+	g.crash(g.a)
+	g.Filter = nil
+	g.awaitProgress(4 * time.Second)
+}
+
+func TestAPollWaitsForSlowAnswers(t *testing.T) {
+	g := forgetfulC(t)
+	g.start(g.c)
+	g.requireStall(time.Second)
+	g.start(g.b)
+	g.awaitProgress(4 * time.Second)
+}
+
+func TestAPollsAnswerIsAPromise(t *testing.T) {
+	g := newGroup(t)
+	g.idle = true
+	g.Run(2 * time.Second)
+	image := g.c.host.Disk.Image()
+
+	// c acknowledges an entry to a, and forgets it. The copy for b is held up.
+	var late []byte
+	g.drop(func(from, to *node, m message) bool {
+		if to == g.b && isEntries(m) && late == nil {
+			late = encode(m)
+		}
+		return isEntries(m) && to != g.c || from == g.c && to != g.a
+	})
+	g.a.host.Do(func() { g.a.toy.propose(0) })
+	g.Run(100 * time.Millisecond)
+	g.a.host.Pause()
+	g.c.host.Disk.RollBack(image)
+	g.start(g.c)
+	g.restart(g.d)
+
+	// b answers the polls without the entry, and gets it just as c, d and e vote.
+	g.drop(func(from, to *node, m message) bool {
+		if s, ok := m.(*signal); ok && pb.MessageType(s.kind) == pb.MsgVote {
+			g.Deliver(g.a.host.Node, g.b.host.Node, late)
+		}
+		return from == g.b && isElection(m) || to == g.a && m.tag() != tagSignal || to == g.a && isElection(m) ||
+			to == g.b && g.b.tail.lastIndex() == g.a.tail.lastIndex()
+	})
+	g.idle = false
+	g.awaitProgress(5 * time.Second)
+	g.a.host.Resume() // had b acknowledged it, a would now commit it
+	g.Run(time.Second)
+}
+
+func TestTwoSitesDeadAndAThirdRestarts(t *testing.T) {
+	for _, third := range []int{0, 1} { // the leader, and a follower
+		g := newGroup(t)
+		g.crash(g.d, g.e)
+		g.Run(time.Second)
+		g.restart(g.nodes[third])
+		g.Run(200 * time.Millisecond)
+		t.Log("progress after", 200*time.Millisecond+g.awaitProgress(3*time.Second))
+	}
+}
+
+func TestARestoredCopyDoesNotPoll(t *testing.T) {
+	g := newGroup(t)
+	g.crash(g.nodes...)
+	g.c.host.Disk.Restore(g.c.host.Disk.Image())
+	g.start(g.a, g.b, g.c)
+	g.requireStall(3 * pollTime)
+
+	g.start(g.d)
+	g.awaitHealth(4*time.Second, g.c)
+
+	g.Run(time.Second) // its disk is trusted again
+	g.crash(g.nodes...)
+	g.start(g.a, g.b, g.c)
+	g.awaitProgress(3 * time.Second)
+}
+
+func TestAReplicaRememberedFurtherAlongDoesNotPoll(t *testing.T) {
+	g := newGroup(t)
+	image := g.c.host.Disk.Image()
+	g.Run(time.Second)
+	g.crash(g.d, g.e)
+	g.c.host.Disk.RollBack(image)
+	g.start(g.c)
+	g.requireStall(3 * pollTime)
+
+	g.restart(g.a, g.b, g.c) // the witnesses forget, but c does not
+	g.requireStall(3 * pollTime)
+
+	g.start(g.d)
+	g.awaitHealth(4*time.Second, g.c)
+}
+
+func TestFoundersStartAtDifferentTimes(t *testing.T) {
+	g := foundGroup(t, 1, smallLimits)
+	for _, n := range []*node{g.e, g.c, g.d} {
+		g.requireStall(3 * time.Second)
+		g.start(n)
+	}
+	g.awaitProgress(3 * time.Second)
+	g.Run(20 * time.Second)
+	g.start(g.a, g.b)
+	g.awaitHealth(2*time.Second, g.nodes...)
+}
+
+func TestAFailedWriteStopsTheProcess(t *testing.T) {
+	g := newGroup(t)
+	g.a.host.Disk.FailSyncs, g.b.host.Disk.Full = true, true
+	g.Run(100 * time.Millisecond)
+	g.require(errors.Is(g.a.failed, world.ErrSyncFailed) && !g.a.host.Up(), "a's failed fsync ended in %v", g.a.failed)
+	g.require(errors.Is(g.b.failed, world.ErrDiskFull) && !g.b.host.Up(), "b's full disk ended in %v", g.b.failed)
+	g.awaitProgress(time.Second)
+
+	g.a.host.Disk.FailSyncs, g.b.host.Disk.Full = false, false
+	g.start(g.a, g.b)
+	g.awaitHealth(time.Second, g.nodes...)
+}
+
+func TestAnotherDirectoryIsRefusedAndLeftAlone(t *testing.T) {
+	g := foundGroup(t, 1, smallLimits)
+	g.b.host.Disk.Restore(g.a.host.Disk.Image())
+	g.c.host.Disk.Wipe()
+	g.require(Create(g.c.host.Disk.FS(), g.c.host.Node, [32]byte{2}, storage.Checkpoint{}) == nil, "founding another cluster")
+	for _, n := range []*node{g.b, g.c} {
+		before := n.host.Disk.Files()
+		err := n.host.Start()
+		g.require(err != nil && strings.Contains(err.Error(), "belongs to"), "%s started with %v", n, err)
+		g.require(slices.Equal(before, n.host.Disk.Files()), "%s changed the directory", n)
+	}
+	err := Create(g.a.host.Disk.FS(), protocol.Node{Role: protocol.Shard}, testGenesis, storage.Checkpoint{})
+	g.require(errors.Is(err, fs.ErrExist), "founding a twice gave %v", err)
+}

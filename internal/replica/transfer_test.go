@@ -1,0 +1,167 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/internal/storage"
+)
+
+// logSeconds is more traffic than the log of smallLimits holds.
+const logSeconds = 15 * time.Second
+
+// countPieces counts the bytes of blobs that are sent to a node.
+func (g *group) countPieces(n *node) *int {
+	var total int
+	g.drop(func(_, to *node, m message) bool {
+		if p, ok := m.(*piece); ok && to == n {
+			total += len(p.data)
+		}
+		return false
+	})
+	return &total
+}
+
+func (n *node) bytesIn(part string) (total int) {
+	for _, name := range n.files(part) {
+		total += n.host.Disk.Size(name)
+	}
+	return total
+}
+
+// slowTransfers returns a group whose checkpoint takes several seconds to fetch, in
+// which time its source saves many more.
+func slowTransfers(t *testing.T) *group {
+	limits := smallLimits
+	limits.TransferBytesPerSecond, limits.ChunkBytes = 4000, 200
+	g := foundGroup(t, 1, limits)
+	g.start(g.nodes...)
+	g.Run(time.Minute)
+	return g
+}
+
+func TestMemoryAndDiskStayBounded(t *testing.T) {
+	g := newGroup(t)
+	limits := g.limits.withDefaults()
+	for range 60 {
+		g.Run(time.Second)
+		for _, n := range g.nodes {
+			g.require(n.bytesIn(".wal") <= limits.LogBytes+2*limits.SegmentBytes, "%s has %d bytes of log", n, n.bytesIn(".wal"))
+			g.require(n.tail.bytes(n.tail.base.Index, n.applied.Index) <= limits.TailBytes, "%s's tail is too long", n)
+			g.require(len(n.files("rolling")) <= 2 && len(n.files("head")) <= 2, "%s keeps old blobs: %v", n, n.files(".blob"))
+		}
+	}
+}
+
+func TestALaggingFollowerIsServedFromTheLog(t *testing.T) {
+	g := newGroup(t)
+	heal := g.isolate(g.e)
+	g.Run(5 * time.Second)
+	g.require(g.e.tail.lastIndex() < g.a.tail.base.Index, "e should be behind the tail")
+	heal()
+	g.awaitHealth(time.Second, g.e)
+	g.require(!g.e.hasSaid("fetching"), "e fetched a checkpoint")
+
+	g.Run(time.Second) // and the leader sends to it unasked again
+	g.require(g.a.applied.Index-g.e.applied.Index < 10, "e still trails by %d", g.a.applied.Index-g.e.applied.Index)
+}
+
+func TestAReplicaFarBehindIsNeededForTheQuorum(t *testing.T) {
+	g := newGroup(t)
+	g.Run(logSeconds)
+	g.crash(g.c)
+	had := g.c.bytesIn("sealed")
+	g.Run(logSeconds)
+	g.crash(g.a, g.b)
+	fetched := g.countPieces(g.c)
+	g.start(g.c)
+	g.await(4*time.Second, "c to make room", func() bool { return len(g.c.files(rollingLabel(2))) == 0 })
+	g.require(len(g.c.files("rolling")) == 0, "c held two checkpoints at once")
+	g.awaitProgress(2 * time.Second)
+	g.require(g.c.manifest.id == foundingID(2), "c lost its identity")
+	g.require(*fetched <= g.c.bytesIn(".blob")-had, "c fetched %d bytes, among them blobs that it had", *fetched)
+}
+
+func TestATransferKeepsToItsRateAndCatchesAMovingSource(t *testing.T) {
+	g := slowTransfers(t)
+	size := g.a.bytesIn(".blob")
+	fetched := g.countPieces(g.e)
+	g.wipe(g.e)
+	g.Run(time.Second)
+	g.require(g.e.Report().BytesToFetch > int64(size/2), "e reports %+v", g.e.Report())
+	took := time.Second + g.awaitHealth(15*time.Second, g.e)
+	g.require(float64(*fetched)/took.Seconds() < float64(g.limits.TransferBytesPerSecond), "%d bytes in %v", *fetched, took)
+	g.require(*fetched < size*3/2, "e fetched %d bytes of a checkpoint of %d", *fetched, size)
+}
+
+func TestATransferResumesAfterARestartAndALostSource(t *testing.T) {
+	g := slowTransfers(t)
+	size := g.a.bytesIn(".blob")
+	fetched := g.countPieces(g.e)
+	g.wipe(g.e)
+	g.Run(2 * time.Second)
+	source := g.nodes[g.e.download.source]
+	g.e.host.Kill()
+	g.start(g.e)
+	g.Run(2 * time.Second)
+	g.require(g.e.download.source == source.host.Node.Site, "e left a living source")
+	g.crash(source)
+	g.awaitHealth(15*time.Second, g.e)
+	g.require(*fetched < size*3/2, "e fetched %d bytes of a checkpoint of %d", *fetched, size)
+}
+
+func TestATransferOutlastsHeavyLoss(t *testing.T) {
+	g := newGroup(t)
+	g.Run(2 * logSeconds)
+	g.Weather.Loss, g.Weather.Jitter = 0.1, 30*time.Millisecond
+	g.wipe(g.e)
+	g.awaitHealth(20*time.Second, g.e)
+}
+
+func (n *node) sound(blob storage.Blob) bool {
+	return storage.VerifyBlob(n.host.Disk.FS(), blob) == nil
+}
+
+func TestRefetchReplacesABlobInPlace(t *testing.T) {
+	g := newGroup(t)
+	g.Run(3 * time.Second)
+	blob := g.a.manifest.blobs[0]
+	g.a.host.Disk.Corrupt(blob.Name(), 9)
+	g.b.host.Disk.Corrupt(blob.Name(), 99) // the first that a asks
+	g.a.host.Do(func() { g.a.Refetch(blob) })
+	g.await(2*time.Second, "both to be repaired", func() bool { return g.a.sound(blob) && g.b.sound(blob) })
+	g.Run(2 * repairTimeout)
+	g.require(g.a.leads() && len(g.terms) == 1 && g.b.manifest.id == foundingID(1), "the repair disturbed the group")
+}
+
+func TestASourceWithDamageOfItsOwnHealsItself(t *testing.T) {
+	g := newGroup(t)
+	g.Run(3 * time.Second)
+	g.idle = true
+	g.Run(2 * time.Second)
+	g.drop(func(_, _ *node, m message) bool { return m.tag() == tagWantOffer })
+	g.wipe(g.e)
+	g.Run(time.Second)
+	source := g.nodes[g.e.download.source]
+	old := source.manifest.id
+	source.host.Do(source.SaveSoon) // so that no checkpoint is due, which would drop the blob
+	g.Run(100 * time.Millisecond)
+	source.host.Disk.Corrupt(source.files("rolling")[0], 0) // no peer has a copy
+	g.Filter = nil
+	g.awaitHealth(2*sourceTimeout, g.e)
+	g.await(2*repairTimeout, "the source to start over", func() bool { return source.manifest.id != old })
+	g.awaitHealth(2*time.Second, g.nodes...)
+}
+
+func TestALeaderWithADamagedLogMakesWay(t *testing.T) {
+	g := newGroup(t)
+	heal := g.isolate(g.e)
+	g.Run(5 * time.Second)
+	for _, name := range slices.DeleteFunc(g.a.files(".wal"), func(name string) bool { return name >= g.a.activeSegment() }) {
+		g.a.host.Disk.Corrupt(name, g.a.host.Disk.Size(name)-1)
+	}
+	heal()
+	g.await(2*time.Second, "a to start over", func() bool { return g.a.manifest.id != foundingID(0) })
+	g.awaitHealth(2*time.Second, g.nodes...)
+}
