@@ -43,7 +43,8 @@ func BenchmarkSwap(b *testing.B) {
 	)
 	b.ResetTimer()
 	for c.swaps < uint64(b.N) {
-		tenth, took := c.swaps*10/uint64(b.N), c.swap(b)
+		tenth := c.swaps * 10 / uint64(b.N)
+		took := c.swap(b)
 		tenths[tenth], longest = tenths[tenth]+took, max(longest, took)
 		if c.swaps%saveSwaps == 0 {
 			c.save(b)
