@@ -56,8 +56,7 @@ func (b *bank) target() Target {
 	}
 }
 
-func (b *bank) Info() client.Info   { return client.Info{AdmissionWindow: 5 * time.Minute} }
-func (b *bank) Stats() client.Stats { return client.Stats{} }
+func (b *bank) Info() client.Info { return client.Info{AdmissionWindow: 5 * time.Minute} }
 
 func (b *bank) Send(r client.Request) error {
 	answer := b.settle(r.Payment)

@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"time"
 
@@ -67,7 +68,7 @@ type books struct {
 	supplyInDoubt    bool // the same, of a mint or redemption
 }
 
-// A lane sends every n'th payment. All but its inbox belongs to its goroutine.
+// A lane sends every n'th payment. All but what inboxMu guards belongs to its goroutine.
 type lane struct {
 	*Generator
 	number   int
@@ -95,11 +96,14 @@ type lane struct {
 
 	inboxMu        sync.Mutex
 	inbox, judging []*order
+	tryAgains      map[api.Reason]int64
+	observe        func(client.Result) // countTryAgain, bound once
 }
 
 func newLane(g *Generator, number int, provider Provider) *lane {
 	random := rand.New(rand.NewPCG(g.Seed, uint64(number)))
 	l := &lane{Generator: g, number: number, provider: provider, random: random, signer: g.population.NewSigner()}
+	l.tryAgains, l.observe = map[api.Reason]int64{}, l.countTryAgain
 	if g.NewSplitter != nil {
 		l.split = g.NewSplitter()
 	}
@@ -182,6 +186,14 @@ func (l *lane) newOrder() *order {
 	return o
 }
 
+func (l *lane) countTryAgain(result client.Result) {
+	if !result.Final() {
+		l.inboxMu.Lock()
+		l.tryAgains[result.Reason]++
+		l.inboxMu.Unlock()
+	}
+}
+
 // spend adds inputs, and returns their value.
 func (l *lane) spend(holder *fund.Holder, coins []held) (value uint64) {
 	l.signers = append(l.signers, *holder)
@@ -216,7 +228,7 @@ func (l *lane) seal(o *order) *order {
 
 func (l *lane) send(o *order, provider Provider) {
 	l.inFlight++
-	send(provider, o.raw, l.deadline(o), o.done)
+	send(provider, client.Request{Payment: o.raw, Deadline: l.deadline(o), Done: o.done, Observe: l.observe})
 }
 
 func (l *lane) deadline(o *order) time.Time { return l.start.Add(o.due + l.Patience) }
@@ -296,6 +308,14 @@ func (l *lane) report(r *figures.Record) {
 	}
 	r.Unsent += l.unsent
 	l.observed, l.unsent = l.observed[:0], 0
+
+	l.inboxMu.Lock()
+	defer l.inboxMu.Unlock()
+	for reason, count := range l.tryAgains {
+		r.ArrivalsAt(l.now()).TryAgains += count
+		r.NoteTryAgains(strings.ToLower(strings.TrimPrefix(reason.String(), "REASON_")), count)
+	}
+	clear(l.tryAgains)
 }
 
 func (o *observation) countIn(waits *figures.Waits) {

@@ -37,13 +37,12 @@ type Provider interface {
 	Send(client.Request) error
 	Outcomes(context.Context, ...money.Ref) ([]client.Result, error)
 	Coins(context.Context, ...money.Coin) ([]api.CoinState, error)
-	Stats() client.Stats
 }
 
-// send calls done exactly once, also if the client has no room for the payment.
-func send(provider Provider, payment []byte, deadline time.Time, done func(client.Result)) {
-	if provider.Send(client.Request{Payment: payment, Deadline: deadline, Done: done}) != nil {
-		done(client.Result{Reason: api.Reason_REASON_OVERLOADED})
+// send sees that Done is called exactly once, also if the client has no room for the payment.
+func send(provider Provider, request client.Request) {
+	if provider.Send(request) != nil {
+		request.Done(client.Result{Reason: api.Reason_REASON_OVERLOADED})
 	}
 }
 

@@ -128,7 +128,7 @@ func (s *sideSender) resend(sample []confirmed) {
 			forgery.Nonce = rand.Uint64()
 			payment.raw = forgery.Encode()
 		}
-		send(s.provider, payment.raw, deadline, done)
+		send(s.provider, client.Request{Payment: payment.raw, Deadline: deadline, Done: done})
 	}
 }
 

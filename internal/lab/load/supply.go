@@ -259,7 +259,8 @@ func (g *Generator) settleAll(ctx context.Context, payments []*money.Payment) ([
 	}
 	replies, deadline := make(chan reply, len(payments)), time.Now().Add(setupPatience)
 	for i, p := range payments {
-		send(g.providers[i%len(g.providers)], p.Encode(), deadline, func(r client.Result) { replies <- reply{i, r.Reason} })
+		done := func(r client.Result) { replies <- reply{i, r.Reason} }
+		send(g.providers[i%len(g.providers)], client.Request{Payment: p.Encode(), Deadline: deadline, Done: done})
 	}
 	answers := make([]api.Reason, len(payments))
 	for range payments {

@@ -3,43 +3,29 @@ package load
 import (
 	"context"
 	"fmt"
-	"slices"
 	"syscall"
 	"time"
 
 	"kestrel.example/kestrel/internal/lab/load/figures"
 )
 
-// watch counts the try-agains of each second, and prints the progress line.
+// watch prints a line at the end of each second.
 func (g *Generator) watch(ctx context.Context) {
-	counted := g.tryAgains()
-	for second := time.Duration(0); ctx.Err() == nil; second += time.Second {
-		sleep(ctx, second+time.Second-g.now())
-		total := g.tryAgains()
+	for second := time.Duration(0); sleep(ctx, second+time.Second-g.now()); second += time.Second {
 		var line string
-		g.note(func(r *figures.Record) {
-			r.ArrivalsAt(second).TryAgains = total - counted
-			line = progress(r, second)
-		})
-		counted = total
-		if ctx.Err() == nil {
-			fmt.Fprintln(g.Progress, line)
-		}
+		g.note(func(r *figures.Record) { line = progress(r, second) })
+		fmt.Fprintln(g.Progress, line)
 	}
-}
-
-func (g *Generator) tryAgains() (total int64) {
-	for _, provider := range slices.Concat(g.providers, g.rivals) {
-		total += int64(provider.Stats().TryAgains)
-	}
-	return total
 }
 
 // progress gives the waits of the second before, more of whose answers are in.
 func progress(r *figures.Record, second time.Duration) string {
-	arrivals, waits := r.ArrivalsAt(second), r.All.At(min(max(second-time.Second, 0), time.Duration(r.Seconds()-1)*time.Second))
-	return fmt.Sprintf("%4d/%ds  confirmed %7d/s  p50 %6.1f ms  p99 %6.1f ms  try again %d  wrong %d",
-		second/time.Second+1, r.Seconds(), arrivals.Confirmed, waits.QuantileMS(0.5), waits.QuantileMS(0.99), arrivals.TryAgains, r.Wrong)
+	arrivals, waits := r.ArrivalsAt(second), ""
+	if before := max(int(second/time.Second)-1, 0); before < len(r.All) && r.All[before].Count() > 0 {
+		waits = fmt.Sprintf("  p50 %.0f ms  p99 %.0f ms", r.All[before].QuantileMS(0.5), r.All[before].QuantileMS(0.99))
+	}
+	return fmt.Sprintf("%4d/%ds  confirmed %7d/s  try again %d  wrong %d%s",
+		second/time.Second+1, r.Seconds(), arrivals.Confirmed, arrivals.TryAgains, r.Wrong, waits)
 }
 
 func processCPU() time.Duration {

@@ -29,9 +29,10 @@ type Record struct {
 	Start   time.Time `json:"start"`
 	Phases  []Phase   `json:"phases"`
 
-	All      Series             `json:"all"`
-	Parts    map[string]*Series `json:"parts,omitempty"` // some of All, again under a name
-	Arrivals []Arrivals         `json:"arrivals"`        // by the second in which they came
+	All       Series             `json:"all"`
+	Parts     map[string]*Series `json:"parts,omitempty"`      // some of All, again under a name
+	Arrivals  []Arrivals         `json:"arrivals"`             // by the second in which they came
+	TryAgains map[string]int64   `json:"try_agains,omitempty"` // by reason
 
 	Wrong         int64    `json:"wrong"`
 	WrongExamples []string `json:"wrong_examples,omitempty"`
@@ -126,6 +127,14 @@ func (r *Record) ArrivalsAt(now time.Duration) *Arrivals {
 	return at(&r.Arrivals, int(now/time.Second))
 }
 
+// NoteTryAgains counts answers that were not final.
+func (r *Record) NoteTryAgains(reason string, count int64) {
+	if r.TryAgains == nil {
+		r.TryAgains = map[string]int64{}
+	}
+	r.TryAgains[reason] += count
+}
+
 // NoteWrong counts a wrong answer.
 func (r *Record) NoteWrong(format string, args ...any) {
 	r.Wrong++
@@ -163,6 +172,9 @@ func (r *Record) Merge(other *Record) error {
 		sum := at(&r.Arrivals, second)
 		sum.Confirmed += arrivals.Confirmed
 		sum.TryAgains += arrivals.TryAgains
+	}
+	for reason, count := range other.TryAgains {
+		r.NoteTryAgains(reason, count)
 	}
 	r.Wrong += other.Wrong
 	r.WrongExamples = append(r.WrongExamples, other.WrongExamples...)

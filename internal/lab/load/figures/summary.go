@@ -9,10 +9,11 @@ import (
 type Summary struct {
 	Seed uint64 `json:"seed"`
 	Stretch
-	WrongAnswers  int64    `json:"wrong_answers"`
-	WrongExamples []string `json:"wrong_examples,omitempty"`
-	AuditBalanced bool     `json:"audit_balanced"` // there was a final audit, and no audit failed to balance
-	TryAgains     int64    `json:"try_agains"`
+	WrongAnswers    int64            `json:"wrong_answers"`
+	WrongExamples   []string         `json:"wrong_examples,omitempty"`
+	AuditBalanced   bool             `json:"audit_balanced"` // there was a final audit, and no audit failed to balance
+	TryAgains       int64            `json:"try_agains"`
+	TryAgainReasons map[string]int64 `json:"try_again_reasons,omitempty"`
 
 	*ServerCost
 	Phases    []PhaseSummary     `json:"phases,omitempty"`
@@ -69,7 +70,7 @@ func (r *Record) Summary() Summary {
 	s := Summary{
 		Seed: r.Seed, Stretch: r.stretch(0, r.Seconds()),
 		WrongAnswers: r.Wrong, WrongExamples: r.WrongExamples, AuditBalanced: r.balanced(),
-		Side: r.Side, Audits: r.Audits, Marks: slices.Clone(r.Marks), Parts: map[string]Latency{},
+		TryAgainReasons: r.TryAgains, Side: r.Side, Audits: r.Audits, Marks: slices.Clone(r.Marks), Parts: map[string]Latency{},
 		Generator: Generator{
 			Cores:     per(r.GeneratorCPU, int64(r.Seconds())),
 			LateP99MS: r.Lateness.QuantileMS(0.99), LateMaxMS: r.Lateness.QuantileMS(1), Unsent: r.Unsent,
