@@ -112,6 +112,9 @@ type record struct {
 func (r *record) add(frame []byte) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if !r.last.IsZero() && time.Since(r.last) > 2*time.Second {
+		fmt.Printf("%s: silent from %.2f to %.2f\n", *label, float64(r.last.UnixMilli())/1e3, float64(time.Now().UnixMilli())/1e3)
+	}
 	r.last = time.Now()
 	delay := r.last.Sub(time.Unix(0, int64(binary.BigEndian.Uint64(frame[9:]))))
 	if time.Duration(binary.BigEndian.Uint64(frame[1:])) < warmUp/interval() {

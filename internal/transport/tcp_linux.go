@@ -14,6 +14,9 @@ const (
 	silenceLimit = 2500 * time.Millisecond
 	// shortPath is a round trip over which one connection's window is never the limit.
 	shortPath = 5 * time.Millisecond
+	// maxUnacknowledgedBytes keeps a stripe within the kernel's send buffer. A
+	// write that blocked there would keep the link from using its other stripes.
+	maxUnacknowledgedBytes = 1 << 20
 )
 
 // tune makes the kernel notice a peer that has vanished, even while the
@@ -53,10 +56,12 @@ func kernelGauge(c net.Conn) func() int {
 // and the receiver's.
 func room(info *unix.TCPInfo) int {
 	inFlight := int(info.Unacked) - int(info.Sacked) - int(info.Lost) + int(info.Retrans)
-	bytes := (int(info.Snd_cwnd) - inFlight) * int(info.Snd_mss)
+	window := maxUnacknowledgedBytes
 	if info.Snd_wnd > 0 { // kernels before 5.4 don't say
-		bytes = min(bytes, int(info.Snd_wnd)-int(int64(info.Bytes_sent-info.Bytes_retrans-info.Bytes_acked)))
+		window = min(window, int(info.Snd_wnd))
 	}
+	unacknowledged := int(int64(info.Bytes_sent - info.Bytes_retrans - info.Bytes_acked))
+	bytes := min((int(info.Snd_cwnd)-inFlight)*int(info.Snd_mss), window-unacknowledged)
 	const tlsRecordBytes, tlsOverheadBytes = 16 << 10, 22
 	return bytes - int(info.Notsent_bytes) - (bytes/tlsRecordBytes+1)*tlsOverheadBytes
 }
