@@ -20,6 +20,11 @@ way. Such signatures give the keys away, which costs nothing where the seed is p
 library's `ed25519.Verify`, no two share a nonce, and a validator does the same work for them as for any other. The
 price is that these keys cannot be put in a `wallet`, which wants a seed.
 
+`kestrel-lab fund` wrote one shard of 100 million coins, out of 800 million, in 2 min 8 s on four cores that were
+shared with other work. It took 309 core-seconds, 3.6 GB of memory and 3.0 GiB of disk. With `--local`, each coin is
+hashed once for all five replicas; 50 million took 18 s. A replica that nobody funded has no founding marker, so it
+cannot found an empty shard.
+
 ## Which coins a run may spend
 
 Runs follow one another on one funded cluster, and several generators run at once. Spending a coin that another has
@@ -54,6 +59,18 @@ million coins, and take some minutes to fill.
 
 Against the same stand-in in real time, at 170,000 a second with 800 million coins, the generator without the client
 took 0.9 cores for `retail` and 1.1 for `pairs`. It allocated about 550 bytes a payment, most of it the payment itself.
+
+With the client and the link shaper, which share its process, it took 2.4 cores while offering 170,000 a second to a
+cluster that could not keep up. That is the CPU of the load and of the drain after it, over the length of the load.
+
+## When the machine is starved
+
+At a load average of 120 to 260, three runs at 170,000 a second and one at 250,000 ended with next to nothing being
+confirmed, and the generator up to 21 s late. No answer was wrong. The first guess was that the generator's garbage
+collector stalled the shaper, and so every link. A watchdog in the process was never more than 141 ms late in such a
+run, so that is at most part of it. The likelier cause is that the kernel gives a lane, or a leader's one loop, no more
+than any other of some hundred runnable threads: the nodes' logs showed 13 needless elections in 12 s. A run whose
+`late_p99_ms` is more than a few milliseconds says more about the machine than about Kestrel.
 
 ## How the figures are counted
 

@@ -122,11 +122,11 @@ func (l *lane) run(ctx context.Context) {
 	var began time.Duration
 	for _, phase := range l.Phases {
 		workload := workloads[phase.Workload]
-		woke := time.Duration(-1)
+		cleared := time.Duration(-1)
 		for n := l.number; n < phase.Rate*phase.Seconds && ctx.Err() == nil; n += len(l.providers) {
 			l.due = began + time.Duration(n/phase.Rate)*time.Second + time.Duration(n%phase.Rate)*time.Second/time.Duration(phase.Rate)
-			if l.due > woke {
-				woke = l.waitUntil(l.due)
+			if l.due > cleared {
+				cleared = l.waitUntil(l.due)
 			}
 			l.offer(workload)
 		}
@@ -137,7 +137,9 @@ func (l *lane) run(ctx context.Context) {
 	}
 }
 
-// waitUntil takes answers until a payment is due, and returns the time.
+// waitUntil takes answers until a payment is due, and returns the time up to which
+// payments are now to be sent. A lane that is far behind catches up in steps, so
+// that it goes on taking answers.
 func (l *lane) waitUntil(due time.Duration) time.Duration {
 	for {
 		if early := due - l.now(); early > 0 {
@@ -147,7 +149,7 @@ func (l *lane) waitUntil(due time.Duration) time.Duration {
 		if now := l.now(); now >= due {
 			l.note(func(r *figures.Record) { r.Lateness.Observe(now - due) })
 			l.expiry = l.provider.Info().Expiry()
-			return now
+			return min(now, due+longestSleep)
 		}
 	}
 }
