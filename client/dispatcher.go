@@ -16,8 +16,6 @@ const (
 
 	// stallAfter is the gap between ticks which shows that we, not the sites, were away.
 	stallAfter = 100 * time.Millisecond
-	// overloadMemory is how long an answer of "overloaded" slows the other backlogs.
-	overloadMemory = 50 * time.Millisecond
 )
 
 // A dispatcher decides where and when each payment is sent. It starts no
@@ -34,6 +32,7 @@ type dispatcher struct {
 	moved    queue // taken off a stream, so older than any in fresh
 	fresh    queue
 	backlogs map[api.Reason]*backlog
+	gauge    gauge
 }
 
 func newDispatcher(counters *counters) *dispatcher {
@@ -85,10 +84,12 @@ func (d *dispatcher) handle(now time.Duration, e event) {
 }
 
 func (d *dispatcher) answered(s *stream, number uint64, result Result) {
-	p := s.land(number)
+	f := s.land(number)
+	p := f.payment
 	if p == nil {
 		return
 	}
+	d.gauge.observe(d.now, d.now-f.sent, result)
 	if p.observe != nil {
 		p.observe(result)
 	}
@@ -184,13 +185,8 @@ func (d *dispatcher) evacuate(s *stream) {
 // retry sends each backlog's share of a tick. Retries go to any site, as the
 // trouble may be at home.
 func (d *dispatcher) retry(elapsed time.Duration) {
-	overload := d.backlogs[api.Reason_REASON_OVERLOADED]
-	for _, b := range d.backlogs {
-		share := elapsed
-		if overload != nil && b != overload && d.now-overload.latest < overloadMemory {
-			share /= 4 // leave the validators to the payments that are not late yet
-		}
-		d.send(&b.waiting, b.allowance(share), d.anywhere)
+	for reason, b := range d.backlogs {
+		d.send(&b.waiting, b.allowance(elapsed, d.gauge.spare(d.now, reason)), d.anywhere)
 	}
 }
 

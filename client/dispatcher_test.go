@@ -23,6 +23,8 @@ type model struct {
 	// judge says how a site answers a payment now, or 0 to keep it waiting.
 	judge   func(site string, raw []byte) api.Reason
 	results map[byte][]modelResult // by the payment's one byte
+	// Every copy, at any site, waits its turn for workTime of one shared worker.
+	workTime, busyUntil time.Duration
 }
 
 type modelSite struct {
@@ -35,7 +37,7 @@ type modelSite struct {
 type modelCopy struct {
 	number  uint64
 	raw     []byte
-	arrived time.Duration
+	checked time.Duration
 }
 
 type modelResult struct {
@@ -84,14 +86,15 @@ func (m *model) serve(s *modelSite) {
 	s.heard.Store(int64(m.clock))
 	for len(s.batches) > 0 {
 		for _, raw := range <-s.batches {
-			s.held = append(s.held, modelCopy{s.received, raw, m.clock})
+			m.busyUntil = max(m.busyUntil, m.clock) + m.workTime
+			s.held = append(s.held, modelCopy{s.received, raw, m.busyUntil})
 			s.received++
 		}
 	}
 	response := new(api.SubmitStreamResponse)
 	s.held = slices.DeleteFunc(s.held, func(c modelCopy) bool {
 		reason := m.judge(s.site, c.raw)
-		if reason == 0 || m.clock-c.arrived < roundTrip {
+		if reason == 0 || m.clock-c.checked < roundTrip {
 			return false
 		}
 		response.Numbers, response.Reasons = append(response.Numbers, c.number), append(response.Reasons, reason)
@@ -250,6 +253,21 @@ func TestLongOutageIsNoStormAndDrainsInTime(t *testing.T) {
 	t.Logf("busiest second: %d copies for %d offered; drained in %v", busiest, 2*perSecond, drained)
 	if busiest > 4*2*perSecond || drained > 7*time.Second || wait > roundTrip+2*batchInterval {
 		t.Errorf("the busiest second had %d copies, the backlog took %v to drain, and other payments waited %v", busiest, drained, wait)
+	}
+}
+
+func TestBacklogTakesOnlySpareCapacity(t *testing.T) {
+	const perSecond, capacity = 4000, 14_000 // the backlog would like twice what is spare
+	m := newModel()
+	end := m.stall(16 * time.Second)
+	m.run(end-m.clock, perSecond, ordinary, unlucky)
+	m.workTime = time.Second / capacity
+	m.run(14*time.Second, perSecond, ordinary, unlucky)
+	m.run(time.Second, 0)
+	wait, _ := m.worst(t, ordinary)
+	t.Logf("other payments waited up to %v", wait)
+	if wait > 800*time.Millisecond {
+		t.Errorf("other payments waited %v", wait)
 	}
 }
 

@@ -63,19 +63,19 @@ func (s *stream) board(now time.Duration, p *payment) {
 	s.unanswered++
 }
 
-// land returns the payment that an answer is for, or nil if there is none.
-func (s *stream) land(number uint64) *payment {
+// land returns the flight that an answer is for, which is empty if there is none.
+func (s *stream) land(number uint64) flight {
 	i := number - s.first
 	if i >= uint64(len(s.flights)) || s.flights[i].payment == nil {
-		return nil
+		return flight{}
 	}
-	p := s.flights[i].payment
+	f := s.flights[i]
 	s.flights[i].payment = nil
 	s.unanswered--
 	for len(s.flights) > 0 && s.flights[0].payment == nil {
 		s.flights, s.first = s.flights[1:], s.first+1
 	}
-	return p
+	return f
 }
 
 // carries reports whether this copy of p is the one that is relied on.
