@@ -1,38 +1,46 @@
 package replica
 
 import (
-	"encoding/binary"
-
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/storage"
+	"kestrel.example/kestrel/internal/wire"
 )
 
-// A codec writes or reads a sequence of fields, so that each layout is described
-// once. After the first bad field it reads zeros.
+// A codec writes or reads a sequence of fields, so that each layout is described once.
 type codec struct {
-	buf     []byte
-	reading bool
-	bad     bool
+	out []byte
+	in  *wire.Reader // nil when writing
+}
+
+// marshal appends what code describes.
+func marshal(dst []byte, code func(*codec)) []byte {
+	c := codec{out: dst}
+	code(&c)
+	return c.out
+}
+
+// unmarshal fills in what code describes, which must be all of data.
+func unmarshal(data []byte, code func(*codec)) error {
+	c := codec{in: wire.NewReader(data)}
+	code(&c)
+	return c.in.End()
 }
 
 // require rejects what is being read unless it meets a condition.
 func (c *codec) require(ok bool) {
-	if c.reading && !ok {
-		c.buf, c.bad = nil, true
+	if c.in != nil {
+		c.in.Require(ok)
 	}
 }
 
-// whole reports whether everything was read, and was good.
-func (c *codec) whole() bool { return !c.bad && len(c.buf) == 0 }
-
 func number[T ~uint8 | ~int | ~int64 | ~uint64](c *codec, v *T) {
-	if !c.reading {
-		c.buf = binary.AppendUvarint(c.buf, uint64(*v))
+	if c.in == nil {
+		c.out = wire.AppendUint(c.out, *v)
 		return
 	}
-	value, n := binary.Uvarint(c.buf)
-	*v, c.buf = T(value), c.buf[max(n, 0):]
-	c.require(n > 0 && uint64(*v) == value)
+	value := c.in.Uint()
+	*v = T(value)
+	c.require(uint64(*v) == value)
 }
 
 // counters codes indexes and terms.
@@ -46,43 +54,41 @@ func (c *codec) counters(values ...*uint64) {
 func (c *codec) position(p *storage.Position) { c.counters(&p.Index, &p.Term) }
 
 func (c *codec) flags(flags ...*bool) {
-	var bits uint64
-	for i, flag := range flags {
-		if *flag {
-			bits |= 1 << i
+	for _, flag := range flags {
+		if c.in == nil {
+			c.out = wire.AppendBool(c.out, *flag)
+		} else {
+			*flag = c.in.Bool()
 		}
 	}
-	if number(c, &bits); c.reading {
-		for i, flag := range flags {
-			*flag = bits&(1<<i) != 0
-		}
-	}
-}
-
-// length codes the number of things to come, each of which takes at least a byte.
-func (c *codec) length(n int) int {
-	number(c, &n)
-	if c.require(n >= 0 && n <= len(c.buf)); c.bad {
-		return 0
-	}
-	return n
 }
 
 func (c *codec) text(s *string) {
-	if n := c.length(len(*s)); c.reading {
-		*s, c.buf = string(c.buf[:n]), c.buf[n:]
+	if c.in == nil {
+		c.out = wire.AppendBytes(c.out, []byte(*s))
 	} else {
-		c.buf = append(c.buf, *s...)
+		*s = string(c.in.Bytes())
 	}
 }
 
 // rest codes the last field, without copying it when reading.
 func (c *codec) rest(data *[]byte) {
-	if c.reading {
-		*data, c.buf = c.buf, nil
+	if c.in == nil {
+		c.out = append(c.out, *data...)
 	} else {
-		c.buf = append(c.buf, *data...)
+		*data = c.in.Rest()
 	}
+}
+
+// run codes the last field.
+func (c *codec) run(run *storage.Run) {
+	if c.in == nil {
+		c.out = storage.AppendRun(c.out, *run)
+		return
+	}
+	var err error
+	*run, err = storage.ParseRun(c.in.Rest())
+	c.require(err == nil)
 }
 
 func (c *codec) site(s *protocol.Site) {
@@ -98,12 +104,13 @@ func (c *codec) blob(b *storage.Blob) {
 }
 
 func (c *codec) blobs(blobs *[]storage.Blob) {
-	for i := range c.length(len(*blobs)) {
-		if c.bad {
-			return
-		} else if c.reading {
-			*blobs = append(*blobs, storage.Blob{})
-		}
+	const minBlobBytes = 4
+	if c.in != nil {
+		*blobs = wire.List(c.in, minBlobBytes, func(b *storage.Blob, _ *wire.Reader) { c.blob(b) })
+		return
+	}
+	c.out = wire.AppendUint(c.out, len(*blobs))
+	for i := range *blobs {
 		c.blob(&(*blobs)[i])
 	}
 }

@@ -63,9 +63,7 @@ func (m *manifest) code(c *codec) {
 }
 
 func (m manifest) write(dir storage.FS) error {
-	var c codec
-	m.code(&c)
-	return storage.WriteManifest(dir, storage.Manifest{Body: c.buf, Original: m.original})
+	return storage.WriteManifest(dir, storage.Manifest{Body: marshal(nil, m.code), Original: m.original})
 }
 
 func readManifest(dir storage.FS) (manifest, error) {
@@ -73,8 +71,8 @@ func readManifest(dir storage.FS) (manifest, error) {
 	if err != nil {
 		return manifest{}, err
 	}
-	m, c := manifest{original: stored.Original}, codec{buf: stored.Body, reading: true}
-	if m.code(&c); !c.whole() {
+	m := manifest{original: stored.Original}
+	if unmarshal(stored.Body, m.code) != nil {
 		return manifest{}, fmt.Errorf("the manifest is malformed: %w", storage.ErrDamaged)
 	}
 	return m, nil
@@ -175,6 +173,9 @@ func readDisk(dir storage.FS, cfg Config) (*disk, error) {
 	log, err := storage.OpenLog(dir, int64(cfg.Limits.SegmentBytes))
 	if err != nil {
 		return nil, err
+	}
+	if torn := log.TornBytes(); torn > 0 {
+		cfg.Log.Info("cut off a torn tail of the log", "bytes", torn)
 	}
 	d := &disk{manifest: m, log: log, hard: log.State()}
 	if err := d.readTail(); err != nil {

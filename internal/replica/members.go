@@ -171,10 +171,8 @@ func (r *Replica) tendMembers(o *office) {
 	if !ok {
 		return
 	}
-	var c codec
-	ch.code(&c)
 	_, cc := r.members.after(ch)
-	cc.Context = c.buf
+	cc.Context = marshal(nil, ch.code)
 	_, data, err := pb.MarshalConfChange(cc)
 	if err != nil {
 		panic(err)
@@ -186,12 +184,8 @@ func (r *Replica) tendMembers(o *office) {
 // because the library panics at a change that makes no sense.
 func (r *Replica) applyChange(data []byte) {
 	var proposed pb.ConfChangeV2
-	if proto.Unmarshal(data, &proposed) != nil {
-		return
-	}
 	var ch change
-	c := codec{buf: proposed.Context, reading: true}
-	if ch.code(&c); !c.whole() {
+	if proto.Unmarshal(data, &proposed) != nil || unmarshal(proposed.Context, ch.code) != nil {
 		return
 	}
 	if next, cc := r.members.after(ch); cc != nil {

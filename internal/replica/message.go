@@ -54,18 +54,17 @@ var messages = [...]struct {
 const smallFrameBytes = 160
 
 func encode(m message) []byte {
-	c := codec{buf: append(make([]byte, 0, smallFrameBytes), byte(messages[m.tag()].kind), byte(m.tag()))}
-	m.code(&c, 0)
-	return c.buf
+	frame := append(make([]byte, 0, smallFrameBytes), byte(messages[m.tag()].kind), byte(m.tag()))
+	return marshal(frame, func(c *codec) { m.code(c, 0) })
 }
 
 func decode(sender protocol.Site, frame []byte) (message, error) {
 	if len(frame) < 2 || int(frame[1]) >= len(messages) || messages[frame[1]].kind != protocol.KindOf(frame) {
 		return nil, fmt.Errorf("site %s sent a frame that is no replica's message", sender)
 	}
-	m, c := messages[frame[1]].empty(), codec{buf: frame[2:], reading: true}
-	if m.code(&c, sender); !c.whole() {
-		return nil, fmt.Errorf("site %s sent a malformed %T", sender, m)
+	m := messages[frame[1]].empty()
+	if err := unmarshal(frame[2:], func(c *codec) { m.code(c, sender) }); err != nil {
+		return nil, fmt.Errorf("a %T from site %s: %w", m, sender, err)
 	}
 	return m, nil
 }
@@ -141,14 +140,8 @@ func (e *entries) code(c *codec, sender protocol.Site) {
 	number(c, &e.leader)
 	c.counters(&e.term, &e.commit)
 	c.flags(&e.endsPull)
-	if !c.reading {
-		c.buf = storage.AppendRun(c.buf, e.run)
-		return
-	}
-	var err error
-	e.run, err = storage.ParseRun(c.buf)
-	c.buf = nil
-	c.require(err == nil && e.leader.belongsAt(sender) && e.term > 0 && e.run.Last().Term <= e.term)
+	c.run(&e.run)
+	c.require(e.leader.belongsAt(sender) && e.term > 0 && e.run.Last().Term <= e.term)
 }
 
 func (e *entries) deliver(r *Replica, _ *peer) {

@@ -85,11 +85,9 @@ func FuzzReceive(f *testing.F) {
 }
 
 func FuzzManifest(f *testing.F) {
-	var seed codec
 	m := manifest{owner: ownerOf(protocol.Node{Role: protocol.Shard}, testGenesis), id: foundingID(0)}
 	m.checkpoint = checkpoint{storage.Position{Index: 1, Term: 1}, foundingMembers(), []storage.Blob{{Label: "head"}}}
-	m.code(&seed)
-	f.Add(seed.buf)
+	f.Add(marshal(nil, m.code))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		g := foundGroup(t, 1, smallLimits)
 		g.trusting = true

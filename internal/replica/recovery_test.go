@@ -62,7 +62,7 @@ func TestTrap12TornTailsAreNotDamage(t *testing.T) {
 	}
 	g.start(g.c, g.d, g.e) // and only three return
 	t.Log("progress after", g.awaitProgress(3*time.Second))
-	g.require(g.e.manifest.id == foundingID(4), "e has changed its identity")
+	g.require(g.e.hasSaid("cut off a torn tail") && g.e.manifest.id == foundingID(4), "e has changed its identity")
 }
 
 func TestTrap13CatchingUpIsNotAcknowledging(t *testing.T) {

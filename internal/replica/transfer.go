@@ -34,7 +34,7 @@ type transfer struct {
 	current      *offer // is being fetched
 	begunAt      time.Duration
 	lastRound    time.Duration
-	whole        map[storage.Blob]bool // known to be sound
+	checked      map[storage.Blob]bool // sound, if they are on the disk at all
 }
 
 // pinned is the one blob that every checkpoint replaces, kept a little for a peer.
@@ -151,7 +151,7 @@ func (r *Replica) keepSource(now time.Duration) bool {
 func (r *Replica) beginRound(now time.Duration) {
 	t, d := &r.transfer, &r.download
 	t.current, t.next, t.begunAt, t.askAt, d.paused = t.next, nil, now, now, true
-	blobs, known, next := t.current.blobs, t.whole, r.manifest
+	blobs, checked, next := t.current.blobs, t.checked, r.manifest
 	moved := next.source != d.source
 	next.source = d.source
 	var missing []storage.Blob
@@ -161,13 +161,13 @@ func (r *Replica) beginRound(now time.Duration) {
 		}
 		if err == nil {
 			// Only an identity with no past may have come from a damaged disk.
-			missing, err = makeRoom(r.dir, blobs, func(b storage.Blob) bool { return next.at.Index > 0 || known[b] })
+			missing, err = makeRoom(r.dir, blobs, func(b storage.Blob) bool { return next.at.Index > 0 || checked[b] })
 		}
 		return err
 	}, func() {
-		r.manifest, t.whole = next, make(map[storage.Blob]bool, len(blobs))
+		r.manifest, t.checked = next, make(map[storage.Blob]bool, len(blobs))
 		for _, blob := range blobs {
-			t.whole[blob] = true // or will be checked on arrival, and until then is missing
+			t.checked[blob] = true
 		}
 		d.want(missing, r.env.Now())
 	})
@@ -186,12 +186,7 @@ func makeRoom(dir storage.FS, blobs []storage.Blob, trusted func(storage.Blob) b
 	for _, blob := range slices.Backward(blobs) {
 		_, present := slices.BinarySearch(names, blob.Name())
 		if present && !trusted(blob) {
-			if err := storage.VerifyBlob(dir, blob); errors.Is(err, storage.ErrDamaged) {
-				present, err = false, dir.Remove(blob.Name())
-				if err != nil {
-					return nil, err
-				}
-			} else if err != nil {
+			if present, err = keepIfSound(dir, blob); err != nil {
 				return nil, err
 			}
 		}
@@ -200,6 +195,13 @@ func makeRoom(dir storage.FS, blobs []storage.Blob, trusted func(storage.Blob) b
 		}
 	}
 	return missing, nil
+}
+
+func keepIfSound(dir storage.FS, blob storage.Blob) (sound bool, err error) {
+	if err = storage.VerifyBlob(dir, blob); errors.Is(err, storage.ErrDamaged) {
+		return false, dir.Remove(blob.Name())
+	}
+	return true, err
 }
 
 // endRound installs the checkpoint, unless a newer one is needed or worth having.

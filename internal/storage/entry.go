@@ -2,8 +2,10 @@ package storage
 
 import (
 	"encoding/binary"
-	"errors"
+	"math"
 	"slices"
+
+	"kestrel.example/kestrel/internal/wire"
 )
 
 // MaxPosition bounds every index and term, so that no sum of two overflows.
@@ -50,44 +52,26 @@ func (r Run) Cut(n int) (head, rest Run) {
 func AppendRun(dst []byte, run Run) []byte {
 	size := 2 * binary.MaxVarintLen64
 	for _, entry := range run.Entries {
-		size += 2*binary.MaxVarintLen64 + 1 + len(entry.Data)
+		size += 3*binary.MaxVarintLen64 + len(entry.Data)
 	}
 	dst = slices.Grow(dst, size)
-	dst = binary.AppendUvarint(dst, run.After.Index)
-	dst = binary.AppendUvarint(dst, run.After.Term)
+	dst = wire.AppendUint(wire.AppendUint(dst, run.After.Index), run.After.Term)
 	for _, entry := range run.Entries {
-		dst = binary.AppendUvarint(dst, entry.Term)
-		dst = binary.AppendUvarint(dst, uint64(len(entry.Data)))
-		dst = append(append(dst, entry.Kind), entry.Data...)
+		dst = wire.AppendUint(wire.AppendUint(dst, entry.Term), entry.Kind)
+		dst = wire.AppendBytes(dst, entry.Data)
 	}
 	return dst
 }
 
-var errMalformedRun = errors.New("malformed run of entries")
-
 // ParseRun is the inverse of [AppendRun]. The entries share data's memory.
 func ParseRun(data []byte) (Run, error) {
-	ok := true
-	number := func() uint64 {
-		value, n := binary.Uvarint(data)
-		if n <= 0 || value > MaxPosition {
-			ok = false
-			return 0
-		}
-		data = data[n:]
-		return value
+	r := wire.NewReader(data)
+	run := Run{After: Position{r.Uint(), r.Uint()}}
+	for r.More() {
+		entry := Entry{Term: r.Uint(), Kind: uint8(r.UpTo(math.MaxUint8)), Data: r.Bytes()}
+		r.Require(entry.Term >= run.Last().Term)
+		run.Entries = append(run.Entries, entry)
 	}
-	run := Run{After: Position{number(), number()}}
-	for ok && len(data) > 0 {
-		term, size := number(), number()
-		if term < run.Last().Term || size >= uint64(len(data)) {
-			return Run{}, errMalformedRun
-		}
-		run.Entries = append(run.Entries, Entry{term, data[0], data[1 : 1+size : 1+size]})
-		data = data[1+size:]
-	}
-	if !ok {
-		return Run{}, errMalformedRun
-	}
-	return run, nil
+	r.Require(run.After.Index <= MaxPosition && run.Last().Term <= MaxPosition)
+	return run, r.End()
 }

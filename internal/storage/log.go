@@ -27,6 +27,7 @@ type Log struct {
 	segmentBytes int64
 	file         File // the segment being written
 	buf          []byte
+	tornBytes    int64
 
 	mu       sync.Mutex
 	segments []place // where each ends; the empty one is not listed
@@ -49,6 +50,9 @@ func (l *Log) State() HardState {
 	defer l.mu.Unlock()
 	return l.state
 }
+
+// TornBytes returns how much of a torn tail was cut off when the log was opened.
+func (l *Log) TornBytes() int64 { return l.tornBytes }
 
 // Bounds returns the position before the log's first entry, and that of its last.
 func (l *Log) Bounds() (base, last Position) {

@@ -119,7 +119,7 @@ func readAll(disk *world.Disk) (storage.Run, error) {
 }
 
 func TestAFlippedBitIsDamageExceptInTheLastRecord(t *testing.T) {
-	const recordBytes = 86
+	const recordBytes = 86 // a header, and a run of one entry
 	disk, names := fullLog(t)
 	image := disk.Image()
 	for i, name := range names {

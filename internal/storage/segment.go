@@ -143,8 +143,8 @@ func (l *Log) replayActive(size int64) error {
 			return err
 		}
 	}
-	if end := l.end().offset; end < size {
-		if err := l.file.Truncate(end); err != nil {
+	if l.tornBytes = size - l.end().offset; l.tornBytes > 0 {
+		if err := l.file.Truncate(l.end().offset); err != nil {
 			return err
 		}
 	}

@@ -100,6 +100,9 @@ func (r *Reader) Take(n int) []byte {
 	return taken
 }
 
+// Rest reads all that is left.
+func (r *Reader) Rest() []byte { return r.Take(len(r.rest)) }
+
 // Bytes reads what [AppendBytes] wrote.
 func (r *Reader) Bytes() []byte { return r.Take(r.UpTo(len(r.rest))) }
 
