@@ -74,7 +74,7 @@ func (r *Replica) tendCatchUp(now time.Duration) time.Duration {
 		t.matched = max(t.matched, leader.logBase.Index)
 	}
 	switch {
-	case t.matched < leader.logBase.Index:
+	case t.matched < leader.logBase.Index || r.manifest.dropped:
 		r.needCheckpoint(leader.logBase.Index)
 		return never
 	case !r.takesEntries(pullChunks) || !r.recovery.pending && t.matched >= leader.tailBase:

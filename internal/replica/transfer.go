@@ -125,8 +125,9 @@ func (r *Replica) keepSource(now time.Duration) bool {
 	if d.source != r.cfg.Self.Site {
 		if useful(&r.peers[d.source]) {
 			t.sourceSeenAt = now
+			return true
 		}
-		if now-t.sourceSeenAt < sourceTimeout {
+		if begun := d.source == r.manifest.source; begun && now-t.sourceSeenAt < sourceTimeout {
 			return true
 		}
 	}
