@@ -45,6 +45,8 @@ func TestStallsCauseNoElection(t *testing.T) {
 
 func TestAReplicaThatHearsNoLeaderDisturbsNobody(t *testing.T) {
 	g := newGroup(t)
+	g.idle = true // so that b's log is good enough to win
+	g.Run(2 * time.Second)
 	g.drop(func(from, to *node, _ message) bool { return from == g.a && to == g.b })
 	g.Run(5 * time.Second)
 	g.Filter = nil

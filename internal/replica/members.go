@@ -189,11 +189,16 @@ func (r *Replica) applyChange(data []byte) {
 		return
 	}
 	if next, cc := r.members.after(ch); cc != nil {
-		r.members, r.news = next, true
+		r.members, r.news, r.writer.commitDue = next, true, r.applied.Index
 		r.raft.ApplyConfChange(cc)
 		r.drain()
 		r.cfg.Log.Info("members changed", "voters", next.voters.ids(), "learners", next.learners.ids(), "swapping", next.joint())
 	}
+}
+
+func (r *Replica) tendSeat() {
+	saved := r.writer.durable.Commit >= r.writer.commitDue
+	r.seated = r.isVoter() && !r.members.outgoing.replaces(r.manifest.id) && (r.seated || saved)
 }
 
 func (r *Replica) isVoter() bool { return r.members.voters.has(r.manifest.id) }

@@ -63,6 +63,26 @@ func TestTheLeaderDiesInMidSwap(t *testing.T) {
 	g.requireSeated(g.b, g.c)
 }
 
+func TestOnlyOneSurvivorKnowsThatTheSwapIsComplete(t *testing.T) {
+	g := newGroup(t)
+	g.idle = true
+	g.Run(2 * time.Second)
+	g.wipe(g.e)
+	g.await(2*time.Second, "the swap to begin", func() bool { return g.a.members.joint() })
+	g.drop(func(from, to *node, _ message) bool {
+		return from == g.a && !g.a.members.joint() && (to == g.c || to == g.d)
+	})
+	g.awaitHealth(time.Second, g.e)
+	g.require(g.c.members.joint() && g.d.members.joint(), "c and d should not know")
+
+	// Without a and b, the old members have no majority, and e does not stand.
+	g.crash(g.a, g.b)
+	g.restart(g.e)
+	g.e.host.Do(g.e.HandOver)
+	g.idle = false
+	g.awaitProgress(4 * time.Second)
+}
+
 func TestTheDiskOfAReplacedIdentityComesBack(t *testing.T) {
 	g := newGroup(t)
 	image := g.e.host.Disk.Image()

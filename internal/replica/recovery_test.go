@@ -148,16 +148,23 @@ func TestAPollsAnswerIsAPromise(t *testing.T) {
 	g.restart(g.d)
 
 	// b answers the polls without the entry, and gets it just as c, d and e vote.
+	var answer []byte
 	g.drop(func(from, to *node, m message) bool {
 		if s, ok := m.(*signal); ok && pb.MessageType(s.kind) == pb.MsgVote {
 			g.Deliver(g.a.host.Node, g.b.host.Node, late)
+		} else if ok && from == g.b && to == g.a && !isElection(m) {
+			answer = encode(m)
 		}
-		return from == g.b && isElection(m) || to == g.a && m.tag() != tagSignal || to == g.a && isElection(m) ||
-			to == g.b && g.b.tail.lastIndex() == g.a.tail.lastIndex()
+		return to == g.a || from == g.b && isElection(m) || to == g.b && g.b.tail.last() == g.a.tail.last()
 	})
 	g.idle = false
 	g.awaitProgress(5 * time.Second)
-	g.a.host.Resume() // had b acknowledged it, a would now commit it
+
+	// a wakes to b's answer. Were that an acknowledgement, it would commit the entry.
+	if answer != nil {
+		g.require(g.a.Receive(g.b.host.Node, answer) == nil, "a refused b's answer")
+	}
+	g.a.host.Resume()
 	g.Run(time.Second)
 }
 

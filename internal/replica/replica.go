@@ -81,6 +81,7 @@ type opened struct {
 	tail    *tail
 	writer  writer
 	members members
+	seated  bool // we vote, the identity that we replaced is gone, and our disk says so
 
 	machine   Machine // nil while it is loaded or fetched
 	applied   storage.Position
@@ -153,6 +154,7 @@ func (r *Replica) Step() time.Duration {
 		next = min(next, r.tendDownload(now))
 	}
 	r.write()
+	r.tendSeat()
 	r.tendPulses(now)
 	if r.reopening != nil || r.machine != nil && len(r.committed) > 0 {
 		return now
@@ -205,12 +207,12 @@ func (r *Replica) Report() health.Replica {
 		report.State, report.BytesToFetch = "joining", r.download.missingBytes()
 	case r.machine == nil:
 		report.State = "loading"
-	case !r.isVoter() || r.members.outgoing.replaces(r.manifest.id):
-		report.State = "joining"
-	case r.recovery.pending:
-		report.State = "recovering"
 	case r.leading():
 		report.State = "leading"
+	case !r.seated:
+		report.State = "joining"
+	case r.recovery.pending || !r.manifest.original:
+		report.State = "recovering"
 	}
 	return report
 }

@@ -27,6 +27,7 @@ type writer struct {
 	durableIndex uint64
 	handed       uint64        // the tail has been handed to the disk up to here
 	waiting      []*pb.Message // may be delivered once all that is now in memory is durable
+	commitDue    uint64        // a commit index that is worth an fsync of its own
 	busy         bool
 	busySince    time.Duration
 	slowUntil    time.Duration
@@ -57,11 +58,12 @@ func (r *Replica) isAck(m *pb.Message) bool {
 	return m.GetType() == pb.MsgAppResp && !m.GetReject() && m.GetTerm() == r.hard.Term && id(m.GetTo()) != r.manifest.id
 }
 
-// unwritten leaves out the commit index: it rides along with entries, and is not
-// worth an fsync of its own.
+// unwritten leaves out the commit index: it rides along with entries. Only a change of
+// members is worth more, since a group that forgets one waits for voters that are gone.
 func (r *Replica) unwritten() bool {
 	w := &r.writer
-	return w.handed < r.tail.lastIndex() || w.durable.Term != r.hard.Term || w.durable.Vote != r.hard.Vote
+	return w.handed < r.tail.lastIndex() || w.durable.Term != r.hard.Term || w.durable.Vote != r.hard.Vote ||
+		w.durable.Commit < w.commitDue
 }
 
 func (r *Replica) write() {
