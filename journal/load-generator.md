@@ -65,7 +65,7 @@ cluster that could not keep up. That is the CPU of the load and of the drain aft
 
 ## When the machine is starved
 
-At a load average of 120 to 260, three runs at 170,000 a second and one at 250,000 ended with next to nothing being
+At a load average of 120 to 260, three runs at 170,000 a second and one at 250,000 fell to next to nothing being
 confirmed, and the generator up to 21 s late. No answer was wrong. The first guess was that the generator's garbage
 collector stalled the shaper, and so every link. A watchdog in the process was never more than 141 ms late in such a
 run, so that is at most part of it. The likelier cause is that the kernel gives a lane, or a leader's one loop, no more

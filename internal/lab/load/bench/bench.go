@@ -107,7 +107,7 @@ func (r *run) target(ctx context.Context) (load.Target, error) {
 		return target, nil
 	}
 	provider, err := r.connect(ctx, protocol.Provider, "", r.Sites[0])
-	target.Issuer = &issuer{r.cluster.IssuerWalletPath(), keys[:r.cluster.Genesis.IssuerThreshold], provider}
+	target.Issuer = &issuer{walletPath: r.cluster.IssuerWalletPath(), keys: keys[:r.cluster.Genesis.IssuerThreshold], client: provider}
 	return target, err
 }
 
