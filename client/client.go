@@ -21,6 +21,7 @@ import (
 	"sync"
 	"time"
 
+	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/money"
 )
 
@@ -66,6 +67,8 @@ type Client struct {
 	transport  *http.Transport
 	validators [][]validator // by site, for questions
 	detour     detour
+	outcomes   *crowd[money.Ref, Result]
+	coins      *crowd[money.Coin, api.CoinState]
 
 	ctx      context.Context // ends at Close
 	cancel   context.CancelFunc
@@ -89,6 +92,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	const eventQueueLength = 1024
 	c := &Client{config: config, epoch: time.Now(), transport: newTransport(config), events: make(chan event, eventQueueLength)}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.outcomes, c.coins = newCrowd(c.askOutcomes), newCrowd(c.askCoins)
 	for _, site := range config.Sites {
 		var validators []validator
 		for _, address := range site.Validators {

@@ -56,6 +56,10 @@ func (c *Client) fetchInfo(ctx context.Context, v validator) (Info, error) {
 // Outcomes returns what became of each payment, and changes nothing. Any result
 // may be "try again": it asks other sites only if the first is late or fails.
 func (c *Client) Outcomes(ctx context.Context, refs ...money.Ref) ([]Result, error) {
+	return c.outcomes.ask(ctx, refs)
+}
+
+func (c *Client) askOutcomes(ctx context.Context, refs []money.Ref) ([]Result, error) {
 	return askEach(ctx, c, refs, api.NewRef, func(ctx context.Context, v validator, refs []*api.Ref) ([]Result, error) {
 		response, err := v.provider.Outcomes(ctx, connect.NewRequest(&api.OutcomesRequest{Refs: refs}))
 		if err != nil {
@@ -71,6 +75,10 @@ func (c *Client) Outcomes(ctx context.Context, refs ...money.Ref) ([]Result, err
 
 // Coins returns the state of each coin. As in Outcomes, any may be "try again".
 func (c *Client) Coins(ctx context.Context, coins ...money.Coin) ([]api.CoinState, error) {
+	return c.coins.ask(ctx, coins)
+}
+
+func (c *Client) askCoins(ctx context.Context, coins []money.Coin) ([]api.CoinState, error) {
 	return askEach(ctx, c, coins, api.NewCoin, func(ctx context.Context, v validator, coins []*api.Coin) ([]api.CoinState, error) {
 		response, err := v.provider.Coins(ctx, connect.NewRequest(&api.CoinsRequest{Coins: coins}))
 		if err != nil {

@@ -1,0 +1,98 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+)
+
+// maxAlone is how many questions of one kind may each have a request of their own.
+const maxAlone = 32
+
+// A crowd lets many callers share requests for one kind of question.
+//
+// A request is answered only when all its items are, so a caller is best off
+// alone. But questions pile up during an outage, and each then goes to every
+// site: unshared, they would crowd out the payments when the cluster returns.
+type crowd[Item, Answer any] struct {
+	askAll func(context.Context, []Item) ([]Answer, error)
+	alone  chan struct{} // holds a token for each caller that asks alone
+
+	mu        sync.Mutex
+	gathering *party[Item, Answer]
+}
+
+// A party is the callers that came within one batchInterval.
+type party[Item, Answer any] struct {
+	items   []Item
+	waiting int                // callers
+	abandon context.CancelFunc // called when none is left
+
+	done    chan struct{} // closed once the rest is set
+	answers []Answer
+	err     error
+}
+
+func newCrowd[Item, Answer any](askAll func(context.Context, []Item) ([]Answer, error)) *crowd[Item, Answer] {
+	return &crowd[Item, Answer]{askAll: askAll, alone: make(chan struct{}, maxAlone)}
+}
+
+func (c *crowd[Item, Answer]) ask(ctx context.Context, items []Item) ([]Answer, error) {
+	select {
+	case c.alone <- struct{}{}:
+		defer func() { <-c.alone }()
+		return c.askAll(ctx, items)
+	default:
+	}
+	p, first := c.join(items)
+	defer c.leave(p)
+	select {
+	case <-p.done:
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+	switch {
+	case p.err == nil:
+		return slices.Clip(p.answers[first : first+len(items)]), nil
+	case connect.CodeOf(p.err) == connect.CodeInvalidArgument: // perhaps another caller's
+		return c.askAll(ctx, items)
+	}
+	return nil, p.err
+}
+
+// join adds items to a request that is yet to be sent, so that its answers are
+// never older than the question. It returns the position of the first.
+func (c *crowd[Item, Answer]) join(items []Item) (p *party[Item, Answer], first int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if p = c.gathering; p == nil || p.waiting == 0 || len(p.items)+len(items) > itemsPerQuestion {
+		ctx, abandon := context.WithCancel(context.Background())
+		p = &party[Item, Answer]{abandon: abandon, done: make(chan struct{})}
+		c.gathering = p
+		time.AfterFunc(batchInterval, func() { c.send(ctx, p) })
+	}
+	first = len(p.items)
+	p.items, p.waiting = append(p.items, items...), p.waiting+1
+	return p, first
+}
+
+func (c *crowd[Item, Answer]) leave(p *party[Item, Answer]) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if p.waiting--; p.waiting == 0 {
+		p.abandon()
+	}
+}
+
+func (c *crowd[Item, Answer]) send(ctx context.Context, p *party[Item, Answer]) {
+	c.mu.Lock()
+	if c.gathering == p {
+		c.gathering = nil
+	}
+	c.mu.Unlock()
+	p.answers, p.err = c.askAll(ctx, p.items)
+	close(p.done)
+}

@@ -1,0 +1,77 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"connectrpc.com/connect"
+)
+
+// echo answers each number with itself after a second, and refuses negative ones.
+type echo struct{ requests, open atomic.Int64 }
+
+func (e *echo) ask(ctx context.Context, numbers []int) ([]int, error) {
+	e.requests.Add(1)
+	e.open.Add(1)
+	defer e.open.Add(-1)
+	select {
+	case <-time.After(time.Second):
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	if slices.Min(numbers) < 0 {
+		return nil, connect.NewError(connect.CodeInvalidArgument, errors.New("negative"))
+	}
+	return numbers, nil
+}
+
+// askMany has each of n callers ask about two numbers, counting up from first.
+func askMany(ctx context.Context, c *crowd[int, int], first, n int) (wrong int64) {
+	var callers sync.WaitGroup
+	var failed atomic.Int64
+	for i := first; i < first+n; i++ {
+		callers.Go(func() {
+			if got, err := c.ask(ctx, []int{i, i + 1}); err != nil || !slices.Equal(got, []int{i, i + 1}) {
+				failed.Add(1)
+			}
+		})
+	}
+	callers.Wait()
+	return failed.Load()
+}
+
+func TestCrowdSharesRequestsAndEachGetsItsOwnAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var e echo
+		wrong := askMany(t.Context(), newCrowd(e.ask), 0, 5000)
+		if most := int64(maxAlone + 1 + 2*5000/itemsPerQuestion); wrong > 0 || e.requests.Load() > most {
+			t.Fatalf("%d wrong answers from %d requests; want none from at most %d", wrong, e.requests.Load(), most)
+		}
+	})
+}
+
+func TestBadQuestionFailsOnlyItsOwnCaller(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if wrong := askMany(t.Context(), newCrowd(new(echo).ask), -50, 200); wrong != 50 {
+			t.Fatalf("%d callers failed, want 50", wrong)
+		}
+	})
+}
+
+func TestSharedRequestEndsWithItsLastCaller(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var e echo
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second/2)
+		defer cancel()
+		askMany(ctx, newCrowd(e.ask), 0, 200)
+		if synctest.Wait(); e.open.Load() > 0 {
+			t.Fatalf("%d requests go on that nobody waits for", e.open.Load())
+		}
+	})
+}
