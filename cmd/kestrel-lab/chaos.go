@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,6 +15,10 @@ import (
 	"kestrel.example/kestrel/internal/lab/chaos"
 	"kestrel.example/kestrel/internal/lab/check"
 )
+
+// chaosGCPercent trades memory for fewer collections. The network between the
+// sites runs in this process, so whatever stalls it stalls every link.
+const chaosGCPercent = 400
 
 func chaosCommand() *cobra.Command {
 	var (
@@ -39,6 +44,7 @@ else may pay meanwhile.`,
 			if !cmd.Flags().Changed("seed") {
 				options.Seed = uint64(rand.Uint32())
 			}
+			debug.SetGCPercent(chaosGCPercent)
 			options.Progress = cmd.ErrOrStderr()
 			result, err := runChaos(cmd, options, clusterFile)
 			if err != nil {

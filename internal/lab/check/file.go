@@ -140,6 +140,7 @@ type Writer struct {
 	codec     codec
 	zip       *gzip.Writer
 	startUnix int64
+	event     Event // the one being written; here, it costs no allocation
 }
 
 // NewWriter starts a history file. Any error is kept for [Writer.Close].
@@ -152,7 +153,10 @@ func NewWriter(out io.Writer, h Header) *Writer {
 }
 
 // Add implements [Sink].
-func (w *Writer) Add(e Event) { w.codec.event(&e, w.startUnix) }
+func (w *Writer) Add(e Event) {
+	w.event = e
+	w.codec.event(&w.event, w.startUnix)
+}
 
 // Close ends the history, and leaves the underlying writer open.
 func (w *Writer) Close() error { return errors.Join(w.codec.err, w.codec.w.Flush(), w.zip.Close()) }

@@ -2,23 +2,31 @@ package check
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 )
+
+// maxAtLock bounds the clients that wait for the recorder's mutex. When an outage
+// ends, a hundred thousand may come at once, and the garbage collector's work on
+// the goroutines in one mutex's queue grows with the square of their number.
+const maxAtLock = 64
 
 // A Recorder puts what many clients do into one order. It is safe for concurrent use.
 type Recorder struct {
 	start time.Time
 	now   func() time.Time
 
+	events    atomic.Uint32
+	turnstile chan struct{}
+
 	mu       sync.Mutex
 	sink     Sink
-	events   Mark
 	payments ID
 }
 
 // NewRecorder returns a recorder that reads the true time from now.
 func NewRecorder(h Header, now func() time.Time, sink Sink) *Recorder {
-	return &Recorder{start: h.Start, now: now, sink: sink}
+	return &Recorder{start: h.Start, now: now, sink: sink, turnstile: make(chan struct{}, maxAtLock)}
 }
 
 // Declare describes a payment, and numbers it.
@@ -39,11 +47,7 @@ func (r *Recorder) Told(id ID, a Answer) { r.add(Event{Op: OpTold, ID: id, Answe
 func (r *Recorder) GaveUp(id ID) { r.add(Event{Op: OpGaveUp, ID: id}) }
 
 // Begin marks the start of a look-up or an audit, before its request is sent.
-func (r *Recorder) Begin() Mark {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.events
-}
+func (r *Recorder) Begin() Mark { return Mark(r.events.Load()) }
 
 // Looked records the result of a look-up.
 func (r *Recorder) Looked(began Mark, c Coin, s CoinState) {
@@ -63,11 +67,13 @@ func (r *Recorder) Fault(note string) { r.add(Event{Op: OpFault, Note: note}) }
 
 // add returns the number of the latest payment.
 func (r *Recorder) add(e Event) ID {
+	r.turnstile <- struct{}{}
+	defer func() { <-r.turnstile }()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	// Rounding up never makes a timely expiry look early.
 	e.At = (r.now().Sub(r.start) + time.Millisecond - 1).Truncate(time.Millisecond)
-	r.events++
+	r.events.Add(1)
 	if e.Op == OpDeclare {
 		r.payments++
 	}
