@@ -107,5 +107,5 @@ func printSimSummary(out io.Writer, s sim.Summary) {
 	}
 	fmt.Fprintf(out, "%d violations in %d seeds from %d: %d payments confirmed, %d faults, %d audits, %.0f s simulated\n",
 		s.Violations, s.Seeds, s.FirstSeed, s.Confirmed, s.Faults, s.Audits, s.SimulatedSeconds)
-	fmt.Fprintf(out, "longest doubt %d ms from a majority's return; trace hash %d\n", s.LongestDoubtMS, s.TraceHash)
+	fmt.Fprintf(out, "longest doubt %d ms from a majority's return, in seed %d; trace hash %d\n", s.LongestDoubtMS, s.LongestDoubtSeed, s.TraceHash)
 }

@@ -19,6 +19,7 @@ type Summary struct {
 
 	Audits           int      `json:"audits"`
 	LongestDoubtMS   int64    `json:"longest_doubt_ms"`
+	LongestDoubtSeed uint64   `json:"longest_doubt_seed"`
 	SimulatedSeconds float64  `json:"simulated_seconds"`
 	FailedSeeds      []uint64 `json:"failed_seeds,omitempty"`
 	// Paths counts the seeds that reached each path.
@@ -32,7 +33,9 @@ func (s *Summary) add(r Result) {
 	s.Faults += r.Report.Faults
 	s.TraceHash += r.TraceHash
 	s.Audits += r.Report.Audits
-	s.LongestDoubtMS = max(s.LongestDoubtMS, r.Report.LongestDoubtMS)
+	if r.Report.LongestDoubtMS > s.LongestDoubtMS {
+		s.LongestDoubtMS, s.LongestDoubtSeed = r.Report.LongestDoubtMS, r.Seed
+	}
 	s.SimulatedSeconds += r.Simulated.Round(time.Second).Seconds()
 	if len(r.Violations) > 0 {
 		s.FailedSeeds = append(s.FailedSeeds, r.Seed)

@@ -22,6 +22,7 @@ const (
 // They sit right beside every validator, so that no delay blurs the record.
 type clients struct {
 	*traffic
+	habits    []func(*clients)
 	payments  []*payment // all that were sent
 	unsettled int
 	stopped   bool
@@ -29,17 +30,21 @@ type clients struct {
 
 func newClients(r *run, t *traffic) *clients {
 	r.history.Declare(check.Payment{Kind: check.Existing, Outputs: len(t.coins)})
-	return &clients{traffic: t}
+	return &clients{traffic: t, habits: drawMix(r.Rand, habits...)}
 }
 
 func (c *clients) start() {
-	mix := drawMix(c.Rand, habits...)
 	c.every(c.plan.turmoil/time.Duration(c.plan.actions), func() bool {
-		if !c.stopped {
-			pick(c.Rand, mix...)(c)
-		}
+		c.act(1)
 		return !c.stopped
 	})
+}
+
+// act has the clients do n things, soon.
+func (c *clients) act(n int) {
+	for range n {
+		c.soon(func() { pick(c.Rand, c.habits...)(c) })
+	}
 }
 
 // stop ends new traffic, and asks after the payments that were abandoned.

@@ -14,6 +14,7 @@ type fault struct {
 	name    string
 	disk    bool // it means nothing to a validator, which has none
 	forgets forgetting
+	aim     aim // if it has one of its own
 	inject  func(n *nemesis, victims []*node) (undo func())
 }
 
@@ -26,6 +27,7 @@ var (
 // faults lists them all. Each run draws its own mix.
 var faults = []fault{
 	powerCut, pause, isolation,
+	{name: "blackout", aim: (*nemesis).atMostSites, inject: powerCut.inject},
 	{name: "kill", inject: each(downAfter((*node).Kill))},
 	{name: "orderly stop", disk: true, inject: each(stopInOrder)},
 	{name: "power cut at a write", disk: true, inject: each(crashAtWrite)},
@@ -33,6 +35,8 @@ var faults = []fault{
 
 	{name: "deafness", inject: cutting(func(out, in bool) bool { return in && !out })},
 	{name: "muteness", inject: cutting(func(out, in bool) bool { return out && !in })},
+	{name: "cut off from its group", inject: cutFromGroup},
+	{name: "leader cut off from its group", aim: (*nemesis).atLeader, inject: cutFromGroup},
 	{name: "some links cut", inject: cutSomeLinks},
 	{name: "flapping", inject: flap},
 	{name: "one kind of frame lost", inject: loseOneKind},
@@ -183,6 +187,14 @@ func cutting(severs func(out, in bool) bool) func(*nemesis, []*node) func() {
 		victim := among(victims)
 		return n.Cut(func(from, to protocol.Node) bool { return severs(victim(from), victim(to)) })
 	}
+}
+
+// cutFromGroup leaves a leader in touch with all who give it work or take its orders.
+func cutFromGroup(n *nemesis, victims []*node) func() {
+	victim, bothWays := among(victims), n.Chance(0.5)
+	return n.Cut(func(from, to protocol.Node) bool {
+		return from.At(to.Site) == to && victim(from) != victim(to) && (bothWays || victim(to))
+	})
 }
 
 // cutSomeLinks cuts the victims off from some sites, in each direction apart.

@@ -36,14 +36,21 @@ func newNemesis(r *run) *nemesis {
 func (n *nemesis) start() {
 	n.history.Majority(check.Uncertain)
 	n.every(n.plan.turmoil/time.Duration(n.plan.faults), func() bool {
-		f := pick(n.Rand, n.faults...)
-		pick(n.Rand, n.aims...)(n, func(victims ...*node) { n.strike(f, victims, n.duration()) })
+		f, aim := pick(n.Rand, n.faults...), pick(n.Rand, n.aims...)
+		if f.aim != nil {
+			aim = f.aim
+		}
+		// A fault does most harm when there is work under way.
+		n.clients.act(pick(n.Rand, 0, 2, 6))
+		n.After(n.Between(0, 150*time.Millisecond), func() {
+			aim(n, func(victims ...*node) { n.strike(f, victims, n.duration()) })
+		})
 		return len(n.prey) > 0
 	})
 }
 
 func (n *nemesis) duration() time.Duration {
-	return spread(n.Rand, 30*time.Millisecond, n.plan.longestFault)
+	return spread(n.Rand, pick(n.Rand, 20*time.Millisecond, 400*time.Millisecond), n.plan.longestFault)
 }
 
 func (n *nemesis) atAnyNode(strike func(...*node)) { strike(pick(n.Rand, n.cluster.nodes...)) }
@@ -61,6 +68,10 @@ func (n *nemesis) atPartOfGroup(strike func(...*node)) {
 
 func (n *nemesis) atSites(strike func(...*node)) {
 	strike(n.cluster.at(n.Rand.Perm(protocol.Sites)[:pick(n.Rand, 1, 1, 2, 2, 2, 3, 5)])...)
+}
+
+func (n *nemesis) atMostSites(strike func(...*node)) {
+	strike(n.cluster.at(n.Rand.Perm(protocol.Sites)[:pick(n.Rand, 3, 4, 5, 5)])...)
 }
 
 // atSender strikes the next node to send one of the frames on which outcomes turn.

@@ -59,7 +59,7 @@ func drawPlan(w *world.World) plan {
 		warmUp:       pick(r, 0, time.Second, time.Second),
 		turmoil:      w.Between(2*time.Second, 10*time.Second),
 		afterglow:    w.Between(0, time.Second),
-		actions:      spread(r, 15, 120),
+		actions:      spread(r, 10, 100),
 		faults:       spread(r, 2, 40),
 		longestFault: spread(r, 500*time.Millisecond, 8*time.Second),
 		wrongClocks:  r.Perm(protocol.Sites)[:maxFaulty],
