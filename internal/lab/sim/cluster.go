@@ -18,8 +18,12 @@ import (
 	"kestrel.example/kestrel/internal/storage"
 )
 
-// restartAfter is how long a supervisor waits to restart a process that stopped itself.
-const restartAfter = 300 * time.Millisecond
+const (
+	// restartAfter is how long a supervisor waits to restart a process that stopped itself.
+	restartAfter = 300 * time.Millisecond
+	// maxFrames ends a run in which messages breed. A usual one sends some tens of thousands.
+	maxFrames = 3_000_000
+)
 
 // A cluster is the nodes of one run, and the supervisor that restarts them.
 type cluster struct {
@@ -30,6 +34,7 @@ type cluster struct {
 	byName     map[protocol.Node]*node
 
 	traps       []*trap
+	frames      int // sent so far
 	traceFrames bool
 	outage      bool // the history says that no group has a majority
 }
@@ -130,6 +135,9 @@ func (c *cluster) carries(from, to protocol.Node, frame []byte) bool {
 	kind := protocol.KindOf(frame)
 	if !kind.Allowed(from, to) {
 		c.violate("%s sent %s a frame of kind %d, which a real link refuses", from, to, kind)
+	}
+	if c.frames++; c.frames > maxFrames {
+		panic("the nodes are sending frames without end")
 	}
 	if c.traceFrames {
 		c.tracef("%s -> %s: %s", from, to, describeFrame(frame))
