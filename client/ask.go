@@ -11,9 +11,13 @@ import (
 	"connectrpc.com/connect"
 )
 
+// infoPatience is shorter than silentAfter, because Info waits for nothing but
+// the network, and a new client may have two lost sites to get past.
+const infoPatience = 150 * time.Millisecond
+
 // ask puts a question to one site, and to one more whenever those asked so far
 // fail or are late. It returns the first answer.
-func ask[T any](ctx context.Context, c *Client, question func(context.Context, validator) (T, error)) (none T, _ error) {
+func ask[T any](ctx context.Context, c *Client, patience time.Duration, question func(context.Context, validator) (T, error)) (none T, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type reply struct {
@@ -42,7 +46,7 @@ func ask[T any](ctx context.Context, c *Client, question func(context.Context, v
 				return r.answer, r.err
 			}
 			failures = append(failures, fmt.Errorf("site %s: %w", c.config.Sites[r.site].Name, r.err))
-		case <-time.After(silentAfter):
+		case <-time.After(patience):
 		case <-c.ctx.Done():
 			return none, ErrClosed
 		}

@@ -101,7 +101,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 		c.validators = append(c.validators, validators)
 	}
 	var err error
-	if c.info, err = ask(ctx, c, c.fetchInfo); err != nil {
+	if c.info, err = ask(ctx, c, infoPatience, c.fetchInfo); err != nil {
 		c.Close()
 		return nil, err
 	}

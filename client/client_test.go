@@ -40,7 +40,9 @@ func TestDialRefusesTheWrongCluster(t *testing.T) {
 	if _, err := client.Dial(t.Context(), elsewhere); !errors.Is(err, client.ErrWrongCluster) {
 		t.Errorf("another network: got %v", err)
 	}
-	sites[0].version.Add(1)
+	for _, site := range sites {
+		site.version.Add(1)
+	}
 	if _, err := client.Dial(t.Context(), config); !errors.Is(err, client.ErrWrongCluster) {
 		t.Errorf("another version: got %v", err)
 	}

@@ -51,7 +51,7 @@ Payments go on meanwhile. The exit code is 1 unless the audit balances.`,
 func runAudit(ctx context.Context, c *client.Client) (*api.Audit, error) {
 	for {
 		audit, err := c.Audit(ctx)
-		if connect.CodeOf(err) != connect.CodeUnavailable {
+		if code := connect.CodeOf(err); code != connect.CodeUnavailable && code != connect.CodeDeadlineExceeded {
 			return audit, err
 		}
 		select {
