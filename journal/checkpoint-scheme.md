@@ -15,7 +15,7 @@ With 50 million coins, on a shared 32-core virtual machine, with writes counted 
 | | longest pause | resident bytes a coin | most disk, over the set |
 |---|---|---|---|
 | whole | 4,214 ms | 69.2 | 2.00 |
-| rolling | 12 ms (a batch of 250 swaps, on the clock) | 38.2 | 1.66, of which 0.34 is the 512 MiB allowance |
+| rolling | 12 and 29 ms in two runs (a batch of 250 swaps) | 38.2 | 1.66, of which 0.34 is the 512 MiB allowance |
 
 A copy-on-write snapshot would remove the pause and most of the memory, but not the second copy on disk, so we did not
 build one. Rolling has two more gains: the log can be cut every few seconds, and a peer that holds most of the blobs

@@ -54,6 +54,9 @@ an addition, and their share of journal and images):
 | swaps | ns a swap, in each tenth of the run | table, bytes a coin | process, bytes a coin | worst batch of 250 |
 |---|---|---|---|---|
 | 100 million | 421 394 473 513 471 442 408 435 452 431 | 36.61 | 38.16 | 12 ms |
+| a billion | 462 444 405 422 399 382 423 440 459 451 | 36.62 | 38.25 | 29 ms |
+
+The machine's load average was above 100 in both runs, so the worst batch includes waiting for a core.
 
 Each part wastes up to a page of records and a page of index, so a smaller set costs more for each coin (38.2 bytes
 at 12.5 million, 59 at one million), but by no more than about 32 MB in all. A set that shrinks reuses its
