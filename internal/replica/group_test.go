@@ -30,7 +30,7 @@ var (
 // entries at one place, or a term's entries have a gap.
 type group struct {
 	*world.World
-	t             testing.TB
+	t             *testing.T
 	limits        Limits
 	nodes         []*node
 	a, b, c, d, e *node
@@ -55,7 +55,7 @@ type node struct {
 func (n *node) String() string { return n.host.Node.Site.String() }
 
 // foundGroup makes the five disks, and starts nothing.
-func foundGroup(t testing.TB, seed uint64, limits Limits) *group {
+func foundGroup(t *testing.T, seed uint64, limits Limits) *group {
 	g := &group{World: world.New(seed), t: t, limits: limits}
 	t.Cleanup(g.Close)
 	g.Latency = func(from, to protocol.Node) time.Duration {
