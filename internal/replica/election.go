@@ -22,6 +22,9 @@ const (
 	aliveTimeout = 350 * time.Millisecond
 	// turnInterval is each successor's lead over the next.
 	turnInterval = 300 * time.Millisecond
+	// loadingTurns is how long a group that is starting up waits for a better-ranked
+	// replica to load its machine, rather than hand over to it under load.
+	loadingTurns = 5
 	// A vote gets electionTimeout to finish, doubled after each failure up to this
 	// many times, so that slow disks can finish too.
 	maxRoundDoublings = 3
@@ -157,8 +160,8 @@ func (r *Replica) couldWin(now time.Duration) bool {
 
 // turn returns how many live replicas should stand before us: first those whose
 // logs could win, among them the fitter, and among those the better ranked.
-func (r *Replica) turn(now time.Duration) (ahead int) {
-	own := r.ownPulse(now)
+func (r *Replica) turn(now time.Duration) int {
+	own, ahead, grace := r.ownPulse(now), 0, 0
 	field := []*pulse{&own}
 	for p := range r.others {
 		if p.heardWithin(now, aliveTimeout) && p.voter && p.answers {
@@ -169,11 +172,14 @@ func (r *Replica) turn(now time.Duration) (ahead int) {
 		return []int{prospect(p, field), int(p.fitness), -r.rank(p.id.site())}
 	}
 	for _, rival := range field[1:] {
-		if rival.fitness != unable && slices.Compare(merit(rival), merit(&own)) > 0 {
+		switch {
+		case rival.fitness != unable && slices.Compare(merit(rival), merit(&own)) > 0:
 			ahead++
+		case rival.loading && own.recovering && r.rank(rival.id.site()) < r.rank(r.cfg.Self.Site):
+			grace = loadingTurns
 		}
 	}
-	return ahead
+	return ahead + grace
 }
 
 // prospect is 1 if the field would elect the candidate, and otherwise 0.

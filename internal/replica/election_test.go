@@ -23,6 +23,15 @@ func TestTheBestRankedSurvivorTakesOver(t *testing.T) {
 	t.Log("least, median and most:", took[0], took[len(took)/2], took[len(took)-1])
 }
 
+func TestAStartingGroupWaitsALittleForItsBestRanked(t *testing.T) {
+	for loadTime, want := range map[time.Duration]protocol.Site{time.Second: 0, time.Minute: 1} {
+		g := foundGroup(t, 1, smallLimits)
+		g.a.loadTime = loadTime
+		g.start(g.nodes...)
+		g.await(2500*time.Millisecond, want.String()+" to lead", g.nodes[want].leads)
+	}
+}
+
 func TestASuccessorWithAShortLogIsPassedOver(t *testing.T) {
 	g := newGroup(t)
 	g.drop(func(_, to *node, m message) bool { return isEntries(m) && to == g.b })

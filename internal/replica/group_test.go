@@ -50,6 +50,8 @@ type node struct {
 	toy    *toy
 	said   map[string]int // how often it has logged each message
 	failed error
+
+	loadTime time.Duration // that its first piece of background work takes
 }
 
 func (n *node) String() string { return n.host.Node.Site.String() }
@@ -87,7 +89,7 @@ func newGroup(t *testing.T) *group {
 
 func (n *node) boot(e env.Env, dir storage.FS) (env.Process, error) {
 	n.toy = nil
-	r, err := Open(e, dir, Config{
+	r, err := Open(&slowStart{e, n, n.loadTime}, dir, Config{
 		Self:    n.host.Node,
 		Genesis: testGenesis,
 		Ranking: [protocol.Sites]protocol.Site{0, 1, 2, 3, 4},
@@ -101,6 +103,20 @@ func (n *node) boot(e env.Env, dir storage.FS) (env.Process, error) {
 	}
 	n.Replica = r
 	return r, nil
+}
+
+// slowStart delays the end of a process's first piece of work, which is its load.
+type slowStart struct {
+	env.Env
+	node  *node
+	delay time.Duration
+}
+
+func (e *slowStart) Go(work, done func()) {
+	if delay, atOnce := e.delay, done; delay > 0 {
+		e.delay, done = 0, func() { e.node.group.After(delay, func() { e.node.host.Do(atOnce) }) }
+	}
+	e.Env.Go(work, done)
 }
 
 func (g *group) keepProposing() {
