@@ -78,6 +78,7 @@ type Gateway struct {
 	callers  *callers
 	queue    queue
 	throttle *throttle
+	repeats  repeats
 	auditor  *auditor
 	meter    meter
 }

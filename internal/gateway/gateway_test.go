@@ -78,6 +78,28 @@ func TestStreamAnswersEachPaymentOnceAndSubmitsOnlyTheValid(t *testing.T) {
 	}
 }
 
+func TestRepeatsAreAnsweredAlikeAndFined(t *testing.T) {
+	r := newRig(t)
+	var payments [][]byte
+	for range 40 * repeatSample { // enough that some are sure to be watched
+		payments = append(payments, r.payment().Encode())
+	}
+	first := r.streamAll(payments)
+	repeated, fresh := job{to: 1, bytes: 1, account: new(account)}, job{to: 1, bytes: 1, account: new(account)}
+	for ref := range r.core.settled {
+		for j, tag := range map[*job]protocol.Tag{&repeated: ref.Tag, &fresh: r.config.Keys.NewHasher().Tag(r.payment().ID())} {
+			j.request = &submission{payments: [][]byte{nil}, meter: &r.meter, deliver: func(int, api.Reason) {}}
+			r.settled(ticket{job: j}, &tag, protocol.Confirmed)
+		}
+	}
+	if repeated.account.line.usage == 0 || fresh.account.line.usage != 0 {
+		t.Errorf("repeats were fined %v, and fresh payments %v", repeated.account.line.usage, fresh.account.line.usage)
+	}
+	if again := r.streamAll(payments); !slices.Equal(again, first) {
+		t.Errorf("first %v\nthen %v", first, again)
+	}
+}
+
 func TestJSONPaymentThenQuestions(t *testing.T) {
 	r := newRig(t)
 	p, other := r.payment(), r.payment()

@@ -30,9 +30,9 @@ const (
 
 	// usageHalfLife is how soon a provider's past use stops counting against it.
 	usageHalfLife = 200 * time.Millisecond
-	// badSignatureFine multiplies the weight of a badly signed payment, so that
-	// a flood of them gets a small share when others are waiting.
-	badSignatureFine = 32
+	// wasteFine multiplies the weight of a payment that is badly signed or already
+	// answered, so that a flood of them gets a small share when others are waiting.
+	wasteFine = 32
 )
 
 // How a provider's record of bad signatures sets the size of its groups.
@@ -195,11 +195,21 @@ func (q *queue) fill(mostUsage float64) (b batch) {
 
 // verified records how many of a job's payments were verified, and how many failed.
 func (q *queue) verified(j *job, payments, bad int) {
+	q.fine(j, bad)
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	l := &j.account.line
-	l.usage += badSignatureFine * float64(j.bytes) * float64(bad) / float64(j.to-j.from)
 	l.badRate += (float64(bad) - l.badRate*float64(payments)) / recordPayments
+}
+
+// fine charges a job's provider for payments that were a waste to verify.
+func (q *queue) fine(j *job, payments int) {
+	if payments == 0 {
+		return
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	j.account.line.usage += float64(wasteFine * payments * j.bytes / (j.to - j.from))
 }
 
 func (l *line) empty() bool   { return len(l.jobs) == 0 }

@@ -117,12 +117,11 @@ type worker struct {
 // A ticket leads back from a swap to the caller who is waiting for it.
 type ticket struct {
 	job   *job
-	index int32
-	home  uint16
+	index int
 }
 
 func (t ticket) answer(reason api.Reason) {
-	t.job.request.(*submission).answer(int(t.index), reason)
+	t.job.request.(*submission).answer(t.index, reason)
 }
 
 func (g *Gateway) newWorker() *worker {
@@ -141,7 +140,7 @@ func (w *worker) run(b batch) {
 	w.meter.signatures.Add(uint64(w.checker.Signatures()))
 	swaps, passed := w.checker.Verify(b.groupSize)
 	if tickets := w.sift(passed); len(tickets) > 0 {
-		w.config.Core.Submit(swaps, func(i int, a protocol.Answer) { w.settled(tickets[i], a) })
+		w.config.Core.Submit(swaps, func(i int, a protocol.Answer) { w.settled(tickets[i], &swaps[i].Tag, a) })
 	}
 }
 
@@ -166,8 +165,11 @@ func (w *worker) sift(passed []bool) []ticket {
 	return good
 }
 
-func (g *Gateway) settled(t ticket, a protocol.Answer) {
-	g.throttle.answered(t.home, a == protocol.Overloaded)
+func (g *Gateway) settled(t ticket, tag *protocol.Tag, a protocol.Answer) {
+	g.throttle.answered(g.layout.HomeOf(tag), a == protocol.Overloaded)
+	if a.Final() {
+		g.queue.fine(t.job, g.repeats.answered(tag))
+	}
 	if a == protocol.Confirmed {
 		g.meter.waited(time.Since(t.job.arrived))
 	}
@@ -206,11 +208,9 @@ func (s *submission) answer(i int, reason api.Reason) {
 }
 
 func (s *submission) start(w *worker, j *job) {
-	var home uint16
 	var why api.Reason
 	wanted := func(swap *protocol.Swap) bool {
-		home = w.layout.HomeOf(&swap.Tag)
-		why = w.screen(j, swap, home)
+		why = w.screen(j, swap)
 		return why == 0
 	}
 	for i := j.from; i < j.to; i++ {
@@ -220,7 +220,7 @@ func (s *submission) start(w *worker, j *job) {
 		}
 		switch err {
 		case nil:
-			w.tickets = append(w.tickets, ticket{j, int32(i), home})
+			w.tickets = append(w.tickets, ticket{j, i})
 		case validator.ErrUnwanted:
 			s.refuse(i, why)
 		default:
@@ -230,11 +230,11 @@ func (s *submission) start(w *worker, j *job) {
 }
 
 // screen returns the reason, if any, that makes a payment not worth verifying now.
-func (w *worker) screen(j *job, swap *protocol.Swap, home uint16) api.Reason {
+func (w *worker) screen(j *job, swap *protocol.Swap) api.Reason {
 	if w.config.Core.Stalled(swap) {
 		return api.Reason_REASON_SHARD_STALLED
 	}
-	if j.heavy && rand.Float64() >= w.passes[home] {
+	if j.heavy && rand.Float64() >= w.passes[w.layout.HomeOf(&swap.Tag)] {
 		j.account.shed.Add(1)
 		return api.Reason_REASON_OVERLOADED
 	}
