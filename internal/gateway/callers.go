@@ -46,7 +46,17 @@ type account struct {
 	calls, streams, callBytes atomic.Int64
 	received, limited, shed   atomic.Uint64
 	bucket                    bucket
-	line                      line
+	callsLine                 *line
+
+	// The queue's lock guards the rest.
+	record      record
+	queuedBytes int
+}
+
+func newAccount() *account {
+	a := new(account)
+	a.callsLine = &line{account: a}
+	return a
 }
 
 // A call is one request or stream, from a caller that was let in.
@@ -132,7 +142,7 @@ func (c *callers) accountOf(id pki.Identity) *account {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.accounts[id] == nil {
-		c.accounts[id] = new(account)
+		c.accounts[id] = newAccount()
 	}
 	return c.accounts[id]
 }

@@ -113,7 +113,8 @@ func (a *answers[T]) put(i int, answer T) {
 
 // await admits a request and waits for all of its answers.
 func await[T any](ctx context.Context, g *Gateway, r request, a *answers[T]) ([]T, error) {
-	if err := g.admit(callOf(ctx), r, len(a.list)); err != nil {
+	call := callOf(ctx)
+	if err := g.admit(call, call.callsLine, r, len(a.list)); err != nil {
 		return nil, err
 	}
 	select {

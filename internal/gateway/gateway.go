@@ -5,10 +5,10 @@
 // nothing final but that some bytes are invalid: whatever it refuses, it
 // refuses with "try again", and before it has paid for the signatures.
 //
-// A request is cut into jobs, which wait in their provider's line (queue.go).
-// Workers take batches of jobs, fairly between providers, verify them together
-// and hand them to the core (worker.go), whose replies go back to each caller
-// as they come (stream.go, calls.go).
+// A request is cut into jobs, which wait in their stream's line (line.go).
+// Workers take batches of jobs, fairly between providers (queue.go), verify
+// them together and hand them to the core (worker.go), whose replies go back to
+// each caller as they come (stream.go, calls.go).
 package gateway
 
 import (

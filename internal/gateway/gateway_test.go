@@ -85,15 +85,15 @@ func TestRepeatsAreAnsweredAlikeAndFined(t *testing.T) {
 		payments = append(payments, r.payment().Encode())
 	}
 	first := r.streamAll(payments)
-	repeated, fresh := job{to: 1, bytes: 1, account: new(account)}, job{to: 1, bytes: 1, account: new(account)}
+	repeated, fresh := job{to: 1, bytes: 1, line: newAccount().callsLine}, job{to: 1, bytes: 1, line: newAccount().callsLine}
 	for ref := range r.core.settled {
 		for j, tag := range map[*job]protocol.Tag{&repeated: ref.Tag, &fresh: r.config.Keys.NewHasher().Tag(r.payment().ID())} {
 			j.request = &submission{payments: [][]byte{nil}, meter: &r.meter, deliver: func(int, api.Reason) {}}
 			r.settled(ticket{job: j}, &tag, protocol.Confirmed)
 		}
 	}
-	if repeated.account.line.usage == 0 || fresh.account.line.usage != 0 {
-		t.Errorf("repeats were fined %v, and fresh payments %v", repeated.account.line.usage, fresh.account.line.usage)
+	if repeated.line.record.fines == 0 || fresh.line.record.fines != 0 {
+		t.Errorf("repeats were fined %v, and fresh payments %v", repeated.line.record.fines, fresh.line.record.fines)
 	}
 	if again := r.streamAll(payments); !slices.Equal(again, first) {
 		t.Errorf("first %v\nthen %v", first, again)

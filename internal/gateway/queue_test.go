@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -10,8 +11,8 @@ import (
 // a millisecond for each job.
 type model struct {
 	queue
-	start, now, busyUntil time.Time
-	senders               []*sender
+	now, busyUntil time.Time
+	senders        []*sender
 }
 
 const (
@@ -20,7 +21,7 @@ const (
 )
 
 type sender struct {
-	account
+	line
 	perSecond int
 	forges    bool
 	owed      int // thousandths of a job
@@ -31,19 +32,21 @@ type sender struct {
 }
 
 func newModel(senders ...*sender) *model {
-	start := time.Now()
-	return &model{queue: queue{pushed: make(chan struct{}, 1)}, start: start, now: start, senders: senders}
+	for _, s := range senders {
+		s.account = cmp.Or(s.account, newAccount())
+	}
+	return &model{queue: queue{pushed: make(chan struct{}, 1)}, now: time.Now(), senders: senders}
 }
 
 func (m *model) run(d time.Duration) {
-	owners := map[*account]*sender{}
+	owners := map[*line]*sender{}
 	for _, s := range m.senders {
-		owners[&s.account], s.served, s.refused, s.longestWait = s, 0, 0, 0
+		owners[&s.line], s.served, s.refused, s.longestWait = s, 0, 0, 0
 	}
 	for end := m.now.Add(d); m.now.Before(end); m.now = m.now.Add(time.Millisecond) {
 		for _, s := range m.senders {
 			for s.owed += s.perSecond; s.owed >= 1000; s.owed -= 1000 {
-				if !m.push(job{to: 64, bytes: modelJobBytes, arrived: m.now, account: &s.account}) {
+				if !m.push(job{to: 64, bytes: modelJobBytes, arrived: m.now, line: &s.line}) {
 					s.refused++
 				}
 			}
@@ -54,10 +57,10 @@ func (m *model) run(d time.Duration) {
 		next, late := m.take(m.now)
 		m.busyUntil = m.now.Add(time.Duration(len(next.jobs)) * time.Second / modelCapacity)
 		for _, j := range late {
-			owners[j.account].refused++
+			owners[j.line].refused++
 		}
 		for _, j := range next.jobs {
-			s := owners[j.account]
+			s := owners[j.line]
 			s.served, s.longestWait = s.served+1, max(s.longestWait, m.now.Sub(j.arrived))
 			if s.forges {
 				m.verified(&j, j.to, j.to)
@@ -119,13 +122,33 @@ func TestForgeriesGetOnlyWhatOthersLeave(t *testing.T) {
 	}
 }
 
+func TestOneBadStreamSparesItsProvidersOthers(t *testing.T) {
+	provider := line{account: newAccount()}
+	honest, forger := &sender{line: provider, perSecond: 900}, &sender{line: provider, perSecond: 2000, forges: true}
+	newModel(forger, honest).run(10 * time.Second)
+	if honest.refused > 0 || honest.record.groupSize() != maxGroupSize || honest.mayShareBatch(&forger.line) {
+		t.Errorf("refused %d, in groups of %d", honest.refused, honest.record.groupSize())
+	}
+}
+
+func TestMoreStreamsGainAProviderNothing(t *testing.T) {
+	senders, greedy := []*sender{{perSecond: 450}}, line{account: newAccount()}
+	for range 10 {
+		senders = append(senders, &sender{line: greedy, perSecond: 400})
+	}
+	newModel(senders...).run(10 * time.Second)
+	if refused := senders[0].refused; refused > 0 {
+		t.Errorf("the provider with one stream had %d refused", refused)
+	}
+}
+
 func TestSuspectIsBatchedAloneUntilItsRecordIsClean(t *testing.T) {
 	var q queue
-	var accounts [3]account
+	lines := []*line{newAccount().callsLine, newAccount().callsLine, newAccount().callsLine}
 	now := time.Now()
 	batchSizes := func() (sizes []int, smallestGroup int) {
-		for i := range accounts {
-			q.push(job{to: 1, bytes: 300, arrived: now, account: &accounts[i]})
+		for _, l := range lines {
+			q.push(job{to: 1, bytes: 300, arrived: now, line: l})
 		}
 		for smallestGroup = maxGroupSize; q.len() > 0; {
 			b, _ := q.take(now)
@@ -133,7 +156,7 @@ func TestSuspectIsBatchedAloneUntilItsRecordIsClean(t *testing.T) {
 		}
 		return slices.Sorted(slices.Values(sizes)), smallestGroup
 	}
-	suspect := &job{to: 1000, account: &accounts[1]}
+	suspect := &job{to: 1000, line: lines[1]}
 	q.verified(suspect, 1000, 1000)
 	if sizes, group := batchSizes(); !slices.Equal(sizes, []int{1, 2}) || group != 1 {
 		t.Errorf("with a suspect: batches of %v, groups of %d", sizes, group)
@@ -146,9 +169,9 @@ func TestSuspectIsBatchedAloneUntilItsRecordIsClean(t *testing.T) {
 	}
 }
 
-func TestLineIsBounded(t *testing.T) {
+func TestProvidersQueuedBytesAreBounded(t *testing.T) {
 	var q queue
-	j := job{bytes: maxLineBytes / 2, account: new(account)}
+	j := job{bytes: maxQueuedBytes / 2, line: newAccount().callsLine}
 	if got := []bool{q.push(j), q.push(j), q.push(j)}; !slices.Equal(got, []bool{true, true, false}) {
 		t.Errorf("got %v", got)
 	}

@@ -45,6 +45,7 @@ func (s providerService) SubmitStream(ctx context.Context, stream *paymentStream
 // receive admits a stream's payments until the caller has sent its last. It
 // never waits for room, so excess is refused at once and not left in a buffer.
 func (g *Gateway) receive(call *call, stream *paymentStream, out *outbox) error {
+	own := &line{account: call.account}
 	for next := uint64(0); ; {
 		message, err := stream.Receive()
 		if errors.Is(err, io.EOF) {
@@ -61,7 +62,8 @@ func (g *Gateway) receive(call *call, stream *paymentStream, out *outbox) error 
 		first := next
 		deliver := func(i int, reason api.Reason) { out.put(first+uint64(i), reason) }
 		next += uint64(len(message.Payments))
-		if err := g.admit(call, &submission{payments: message.Payments, meter: &g.meter, deliver: deliver}, len(message.Payments)); err != nil {
+		request := &submission{payments: message.Payments, meter: &g.meter, deliver: deliver}
+		if err := g.admit(call, own, request, len(message.Payments)); err != nil {
 			return err
 		}
 	}

@@ -26,7 +26,7 @@ type request interface {
 
 // admit queues as many of a request's n items as the provider's rate and the
 // queue allow, and refuses the rest. If it returns an error it has done neither.
-func (g *Gateway) admit(c *call, r request, n int) error {
+func (g *Gateway) admit(c *call, l *line, r request, n int) error {
 	if n > api.MaxRequestItems {
 		return refusal(connect.CodeInvalidArgument, "the request has %d items and the limit is %d: split it", n, api.MaxRequestItems)
 	}
@@ -42,7 +42,7 @@ func (g *Gateway) admit(c *call, r request, n int) error {
 		r.refuse(i, api.Reason_REASON_RATE_LIMITED)
 	}
 	for next := 0; next < allowed; {
-		j := job{request: r, from: next, arrived: now, account: c.account}
+		j := job{request: r, from: next, arrived: now, line: l}
 		for ; next < allowed && j.bytes < jobBytes; next++ {
 			j.bytes += max(r.itemBytes(next), minItemBytes)
 		}
@@ -54,7 +54,7 @@ func (g *Gateway) admit(c *call, r request, n int) error {
 }
 
 func (j *job) shed() {
-	j.account.shed.Add(uint64(j.to - j.from))
+	j.line.account.shed.Add(uint64(j.to - j.from))
 	for i := j.from; i < j.to; i++ {
 		j.request.refuse(i, api.Reason_REASON_OVERLOADED)
 	}
@@ -235,7 +235,7 @@ func (w *worker) screen(j *job, swap *protocol.Swap) api.Reason {
 		return api.Reason_REASON_SHARD_STALLED
 	}
 	if j.heavy && rand.Float64() >= w.passes[w.layout.HomeOf(&swap.Tag)] {
-		j.account.shed.Add(1)
+		j.line.account.shed.Add(1)
 		return api.Reason_REASON_OVERLOADED
 	}
 	return 0

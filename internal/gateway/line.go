@@ -1,0 +1,126 @@
+package gateway
+
+import (
+	"cmp"
+	"math"
+	"time"
+)
+
+const (
+	// A line may be backlogWait long while it is being worked off, as after a
+	// failover. Once it has failed to shrink for a whole trialTime it is
+	// overloaded, and held to overloadWait until trialTime after the last refusal.
+	backlogWait  = time.Second
+	overloadWait = 80 * time.Millisecond
+	trialTime    = 700 * time.Millisecond
+
+	// usageHalfLife is how soon past use stops counting.
+	usageHalfLife = 200 * time.Millisecond
+	// wasteFine multiplies the weight of a payment that is badly signed or already
+	// answered, so that a flood of them gets a small share when others are waiting.
+	// Fines last longer than use, or each would be forgotten before it was paid.
+	wasteFine    = 16
+	fineHalfLife = 2 * time.Second
+)
+
+// How a record of bad signatures sets the size of its groups.
+const (
+	recordPayments = 8192        // the length of the record
+	suspectRate    = 1.0 / 65536 // above this, its payments are kept out of others' batches
+	maxGroupSize   = 4096
+	minGroupSize   = 4 // below this, signatures are cheaper singly
+)
+
+// A line is where the jobs of one stream wait, or those of all of a provider's
+// other calls. The queue's lock guards it.
+type line struct {
+	account *account
+	record  record // the account has one too, of all its lines together
+
+	jobs  []job
+	bytes int
+
+	trialEnds       time.Time // zero unless the line is longer than overloadWait
+	trialBytes      int       // at the trial's start; 0 in the first, while a backlog is still arriving
+	overloadedUntil time.Time
+}
+
+func (l *line) empty() bool { return len(l.jobs) == 0 }
+
+// compare puts first the provider that has been served least, and then its
+// stream that has. Opening more streams gains a provider nothing.
+func (l *line) compare(other *line) int {
+	return cmp.Or(cmp.Compare(l.account.record.debt(), other.account.record.debt()), cmp.Compare(l.record.debt(), other.record.debt()))
+}
+
+// mayShareBatch keeps a bad signature from tripling the cost of others' good ones.
+func (l *line) mayShareBatch(other *line) bool {
+	if l.account != other.account {
+		return !l.account.record.suspect() && !other.account.record.suspect()
+	}
+	return l == other || !l.record.suspect() && !other.record.suspect()
+}
+
+// records returns the records against which the line's work counts.
+func (l *line) records() [2]*record { return [...]*record{&l.record, &l.account.record} }
+
+// waited returns the age of the oldest job, or 0.
+func (l *line) waited(now time.Time) time.Duration {
+	if l.empty() {
+		return 0
+	}
+	return now.Sub(l.jobs[0].arrived)
+}
+
+// giveUpOldest reports whether the oldest job is to be refused, which prolongs an overload.
+func (l *line) giveUpOldest(now time.Time) bool {
+	if now.Before(l.overloadedUntil) && l.waited(now) > overloadWait {
+		l.overloadedUntil = now.Add(trialTime)
+		return true
+	}
+	return l.waited(now) > backlogWait
+}
+
+// judge tells a backlog, which shrinks, from an overload, which does not.
+// Refusing a backlog would only bring it back a moment later.
+func (l *line) judge(now time.Time) {
+	switch {
+	case l.waited(now) <= overloadWait:
+		l.trialEnds = time.Time{}
+	case l.trialEnds.IsZero():
+		l.trialEnds, l.trialBytes = now.Add(trialTime), 0
+	case now.After(l.trialEnds):
+		if l.trialBytes > 0 && l.bytes > l.trialBytes*19/20 {
+			l.overloadedUntil = now.Add(trialTime)
+		}
+		l.trialEnds, l.trialBytes = now.Add(trialTime), l.bytes
+	}
+}
+
+// A record is how a provider, or one of its lines, has behaved of late.
+type record struct {
+	usage, fines float64 // in bytes
+	aged         time.Time
+	badRate      float64 // the fraction of payments that were badly signed
+}
+
+func (r *record) age(now time.Time) {
+	elapsed := float64(now.Sub(r.aged))
+	r.usage *= math.Exp2(-elapsed / float64(usageHalfLife))
+	r.fines *= math.Exp2(-elapsed / float64(fineHalfLife))
+	r.aged = now
+}
+
+func (r *record) debt() float64 { return r.usage + r.fines }
+
+func (r *record) suspect() bool { return r.badRate > suspectRate }
+
+// groupSize is such that about one group in eight holds a bad signature, which
+// is where what large groups save and what spoiled groups cost are in balance.
+func (r *record) groupSize() int {
+	size := int(min(1/(8*r.badRate), maxGroupSize))
+	if size < minGroupSize {
+		return 1
+	}
+	return size
+}
