@@ -63,6 +63,23 @@ func TestTheLeaderDiesInMidSwap(t *testing.T) {
 	g.requireSeated(g.b, g.c)
 }
 
+// Three replicas have recovered, but one of them has no seat among the old members.
+func TestASwapNeedsThePollOfARestartedLeader(t *testing.T) {
+	g := newGroup(t)
+	g.crash(g.d)
+	g.wipe(g.e)
+	g.drop(func(from, _ *node, m message) bool {
+		_, isEntries := m.(*entries)
+		return isEntries && from.members.joint()
+	})
+	g.await(2*time.Second, "the swap to begin", func() bool {
+		return g.b.members.joint() && g.c.members.joint() && g.e.members.joint()
+	})
+	g.restart(g.a)
+	g.Filter = nil
+	g.awaitHealth(3*pollTime, g.a, g.e)
+}
+
 func TestOnlyOneSurvivorKnowsThatTheSwapIsComplete(t *testing.T) {
 	g := newGroup(t)
 	g.idle = true

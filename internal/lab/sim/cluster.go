@@ -22,7 +22,7 @@ const (
 	// restartAfter is how long a supervisor waits to restart a process that stopped itself.
 	restartAfter = 300 * time.Millisecond
 	// maxFrames ends a run in which messages breed. A usual one sends some tens of thousands.
-	maxFrames = 3_000_000
+	maxFrames = 1_000_000
 )
 
 // A cluster is the nodes of one run, and the supervisor that restarts them.

@@ -12,6 +12,7 @@ var habits = []func(*clients){
 	(*clients).race, (*clients).raceOverSeveral, (*clients).spendAnyCoin, (*clients).payBadly,
 	(*clients).mintAnew, (*clients).mintOnOldAuthority, (*clients).redeemSome,
 	(*clients).repeatOld, (*clients).askAboutAny, (*clients).watch, (*clients).lookAtAny, (*clients).auditOnce,
+	(*clients).auditAmidIssuing,
 }
 
 func (c *clients) ordinary() *payment { return c.transfer(c.take(c.fewOrMany())...) }
@@ -124,6 +125,14 @@ func (c *clients) watch() {
 func (c *clients) lookAtAny() { c.look([]*coin{pick(c.Rand, c.coins...)}, c.anyValidator()) }
 
 func (c *clients) auditOnce() { c.audit(c.anyValidator(), func() {}) }
+
+// auditAmidIssuing puts payments that change the supply on both sides of a cut.
+func (c *clients) auditAmidIssuing() {
+	c.soon(c.auditOnce)
+	c.soon(c.mintAnew)
+	c.soon(c.redeemSome)
+	c.soon(c.redeemSome)
+}
 
 // soon runs f at once, or within a few round trips, unless the clients have stopped by then.
 func (c *clients) soon(f func()) {

@@ -6,12 +6,53 @@ import "slices"
 // messages that nodes logged.
 type Paths map[string]int
 
-// LongRun is the number of seeds in which every rare path must be reached.
-const LongRun = 2000
+// LongRun is the number of seeds in which every rare path must be reached. The
+// rarest comes once in 500 seeds, so chance alone fails under one such run in 10,000.
+const LongRun = 5000
 
 // rarePaths are those that a sound simulation reaches. If one is missed, the
 // code that handles it is untested, however many seeds pass.
-var rarePaths = []string{}
+var rarePaths = []string{
+	// What clients are told.
+	"confirmed", "input absent", "expired", "undecided", "too early", "overloaded",
+	"unavailable", "shard stalled", "shard full", "audit failed",
+
+	// Situations.
+	"no group had a majority", "only three sites healed", "stopped for its disk",
+
+	// Two-phase commit.
+	"answered from sealed outcomes",
+	"attempt refused by its admit",
+	"fenced by a later leader",
+	"horizon freed an orphaned batch",
+	"prepare for a closed batch",
+	"prepare repeated",
+	"request relayed by a follower",
+	"resumed batch was already closed",
+	"resuming payments between attempts",
+	"resuming payments in doubt",
+	"sealed outcomes are unreadable; fetching them from a peer",
+
+	// Audits.
+	"audit view dropped: the audit is too slow for this rate of payments",
+	"supply waits for a mint or redeem",
+	"swap inside the cut after the marker",
+
+	// Replicas.
+	"cut off a torn tail of the log",
+	"fetched a checkpoint",
+	"handing over",
+	"members changed",
+	"rebuilding this replica under a new identity",
+	"replaced a damaged blob",
+	"stepping down",
+	"the data directory is a copy, or is known to be old: this replica will vote only once three others are up",
+	"the data directory is damaged: joining under a new identity",
+	"the data directory is empty: joining under a new identity",
+	"the disk has gone back in time: this replica will vote only once three others are up",
+	"the log is damaged",
+	"too far behind for the leader's log: fetching a checkpoint",
+}
 
 // Missed lists the rare paths and the faults that were never reached.
 func (p Paths) Missed() []string {

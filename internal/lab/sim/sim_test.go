@@ -4,6 +4,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -29,5 +30,33 @@ func TestTheSameSeedGivesTheSameRun(t *testing.T) {
 			t.Errorf("seed %d gave trace %d and then %d; earlier seeds gave %v", seed, plain.TraceHash, traced.TraceHash, seen)
 		}
 		seen[plain.TraceHash] = true
+	}
+}
+
+// Any change to the code changes what a seed does, so each bug also has a story
+// in the package that had it.
+func TestSeedsThatOnceFailed(t *testing.T) {
+	for bug, seeds := range map[string][]uint64{
+		"nobody polled during a swap":  {245, 764, 2179, 2460, 2697, 2827, 2958},
+		"a seat was lost in a restart": {5917},
+	} {
+		t.Run(bug, func(t *testing.T) {
+			t.Parallel()
+			for _, seed := range seeds {
+				requirePass(t, Run(seed, nil, false))
+			}
+		})
+	}
+}
+
+func TestAPathThatIsNeverReachedIsMissed(t *testing.T) {
+	paths := Paths{}
+	for _, path := range paths.Missed() {
+		paths[path]++
+	}
+	delete(paths, "wiped disk")
+	delete(paths, "prepare repeated")
+	if got := paths.Missed(); !slices.Equal(got, []string{"prepare repeated", "wiped disk"}) {
+		t.Errorf("missed %q", got)
 	}
 }
