@@ -57,9 +57,8 @@ type socket struct {
 	unread     []byte
 	filled     bool // the last read filled readBuffer
 
-	mu      sync.Mutex // TLS may write an alert from the goroutine that reads
-	held    *[]byte    // writes that wait for release
-	written int64
+	mu   sync.Mutex // TLS may write an alert from the goroutine that reads
+	held *[]byte    // writes that wait for release
 }
 
 func (s *socket) Read(b []byte) (int, error) {
@@ -82,7 +81,6 @@ func (s *socket) Write(b []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.held == nil {
-		s.written += int64(len(b))
 		return s.Conn.Write(b)
 	}
 	*s.held = append(*s.held, b...)
@@ -99,7 +97,6 @@ func (s *socket) hold() {
 func (s *socket) release() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.written += int64(len(*s.held))
 	_, err := s.Conn.Write(*s.held)
 	buffers.Put(s.held)
 	s.held = nil

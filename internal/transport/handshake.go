@@ -101,7 +101,7 @@ func (t *Transport) connect(ctx context.Context, peer protocol.Node, h hello) (*
 // greet is the dialler's half of the handshake.
 func (t *Transport) greet(c *conn, h hello) error {
 	// Only a link's first stripe probes. Lost probes on any of many would often break it.
-	if err := cmp.Or(tune(c.socket.Conn, !h.joins), setCongestion(c.socket.Conn, t.config.Trial.Congestion), c.handshake()); err != nil {
+	if err := cmp.Or(tune(c.socket.Conn, !h.joins), c.handshake()); err != nil {
 		return err
 	}
 	if err := t.sayHello(c, h); err != nil {

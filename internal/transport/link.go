@@ -10,8 +10,9 @@ import (
 	"kestrel.example/kestrel/internal/protocol"
 )
 
-// maxStripes bounds the connections of one link.
-var maxStripes = [protocol.Lanes]int{protocol.Urgent: 1, protocol.Ordered: 16, protocol.Loose: 8, protocol.Bulk: 16}
+// maxStripes bounds the connections of one link. A leader's log needs a few;
+// the rest are for the worst case: 1% loss, 1,500-byte packets and no BBR.
+var maxStripes = [protocol.Lanes]int{protocol.Urgent: 1, protocol.Ordered: 48, protocol.Loose: 8, protocol.Bulk: 16}
 
 const (
 	// minWriteBytes is the least room in a window that is worth a write.
@@ -38,12 +39,11 @@ type link struct {
 // A stripe is one connection of a link.
 type stripe struct {
 	*conn
-	room    func() int // how many bytes it can send at once; nil on a short path
-	flights []flight
+	room func() int // how many bytes it can send at once; nil on a short path
 }
 
 func openLink(t *Transport, r route) (*link, error) {
-	l := &link{transport: t, route: r, id: rand.Uint64(), dialled: make(chan *stripe, 64)}
+	l := &link{transport: t, route: r, id: rand.Uint64(), dialled: make(chan *stripe, maxStripes[r.lane])}
 	l.ctx, l.fail = context.WithCancelCause(t.ctx)
 	first, err := l.dial(false)
 	if err != nil {
@@ -51,7 +51,6 @@ func openLink(t *Transport, r route) (*link, error) {
 		return nil, err
 	}
 	l.stripes = []*stripe{first}
-	l.openAll()
 	return l, nil
 }
 
@@ -66,7 +65,7 @@ func (l *link) dial(joins bool) (*stripe, error) {
 		_, err := c.Read(make([]byte, 1))
 		l.fail(cmp.Or(err, errors.New("the peer wrote to a link that only we may write to")))
 	})
-	return &stripe{conn: c, room: l.transport.gauge(c.socket.Conn)}, nil
+	return &stripe{c, l.transport.gauge(c.socket.Conn)}, nil
 }
 
 // send writes frames in as few writes as the stripes' windows allow.
@@ -89,7 +88,7 @@ func (l *link) send(frames [][]byte) error {
 			}
 		}
 		*buffer = batch
-		if err := cmp.Or(stripe.writeAtOnce(batch), l.insure(stripe, batch)); err != nil {
+		if err := stripe.writeAtOnce(batch); err != nil {
 			return err
 		}
 	}
@@ -102,11 +101,8 @@ func (l *link) send(frames [][]byte) error {
 // It takes the first that has room, not the emptiest. TCP sees a loss when later
 // packets arrive, so a few busy stripes recover sooner than many quiet ones.
 func (l *link) choose() (*stripe, int, error) {
-	if first := l.stripes[0]; first.room == nil || l.limit() == 1 || l.transport.config.Trial.Twice {
+	if first := l.stripes[0]; first.room == nil || maxStripes[l.lane] == 1 {
 		return first, maxPieceBytes, nil
-	}
-	if stripe := l.chooseBlindly(); stripe != nil {
-		return stripe, maxPieceBytes, nil
 	}
 	for {
 		for _, stripe := range l.stripes {
@@ -115,9 +111,6 @@ func (l *link) choose() (*stripe, int, error) {
 			}
 		}
 		l.widen()
-		if err := l.resendLate(); err != nil {
-			return nil, 0, err
-		}
 		select {
 		case stripe := <-l.dialled:
 			l.dialling--
@@ -136,7 +129,7 @@ func (l *link) widen() {
 	if l.dialling > 0 {
 		return
 	}
-	l.dialling = min(len(l.stripes), l.limit()-len(l.stripes))
+	l.dialling = min(len(l.stripes), maxStripes[l.lane]-len(l.stripes))
 	for range l.dialling {
 		l.transport.running.Go(func() {
 			stripe, err := l.dial(true)

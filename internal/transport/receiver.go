@@ -77,7 +77,7 @@ func (t *Transport) attach(from protocol.Node, h hello, stripe io.Closer) (*rece
 			}
 		}
 	}
-	if r == nil || r.link != h.link || !r.add(stripe, max(maxStripes[h.lane], t.config.Trial.Stripes)) {
+	if r == nil || r.link != h.link || !r.add(stripe, maxStripes[h.lane]) {
 		return nil, errors.New("the link has ended or is full")
 	}
 	return r, nil
@@ -155,7 +155,7 @@ func (r *receiver) put(p piece) error {
 	case r.closed:
 		return net.ErrClosed
 	case repeated || p.sequence < r.next || p.sequence == r.next && r.delivering:
-		return nil
+		return refusal{fmt.Errorf("piece %d came twice", p.sequence)}
 	case p.sequence > r.next:
 		r.early[p.sequence] = p
 		r.earlyBytes += len(p.body) + frameCostBytes

@@ -34,7 +34,8 @@ func tune(c net.Conn, probe bool) error {
 	)
 }
 
-// kernelGauge implements [Transport.gauge] by asking the kernel.
+// kernelGauge implements [Transport.gauge] by asking the kernel, and readies
+// a connection for a long path if it is on one.
 func kernelGauge(c net.Conn) func() int {
 	tcp, ok := c.(*net.TCPConn)
 	if !ok {
@@ -43,6 +44,9 @@ func kernelGauge(c net.Conn) func() int {
 	if info, err := tcpInfo(tcp); err != nil || time.Duration(info.Min_rtt)*time.Microsecond < shortPath {
 		return nil
 	}
+	// BBR does not take random loss for congestion. Where the system does not
+	// offer it, the call fails, and the link makes do with more stripes.
+	control(tcp, func(fd int) error { return unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr") })
 	return func() int {
 		info, err := tcpInfo(tcp)
 		if err != nil {
@@ -82,21 +86,4 @@ func control(tcp *net.TCPConn, use func(fd int) error) error {
 	var useErr error
 	err = raw.Control(func(fd uintptr) { useErr = use(int(fd)) })
 	return cmp.Or(err, useErr)
-}
-
-func setCongestion(c net.Conn, algorithm string) error {
-	if algorithm == "" {
-		return nil
-	}
-	return control(c.(*net.TCPConn), func(fd int) error {
-		return unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, algorithm)
-	})
-}
-
-func progress(c net.Conn) (acknowledged int64, roundTrip time.Duration) {
-	info, err := tcpInfo(c.(*net.TCPConn))
-	if err != nil {
-		return 0, 0
-	}
-	return int64(info.Bytes_acked), time.Duration(info.Min_rtt) * time.Microsecond
 }

@@ -2,10 +2,7 @@
 
 package transport
 
-import (
-	"net"
-	"time"
-)
+import "net"
 
 // Other systems serve for trials on one machine, where no peer vanishes without
 // a reset and one connection is enough.
@@ -13,7 +10,3 @@ import (
 func tune(net.Conn, bool) error { return nil }
 
 func kernelGauge(net.Conn) func() int { return nil }
-
-func setCongestion(net.Conn, string) error { return nil }
-
-func progress(net.Conn) (int64, time.Duration) { return 0, 0 }

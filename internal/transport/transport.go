@@ -47,7 +47,6 @@ type Config struct {
 	// but must return for Close to finish.
 	Deliver func(from protocol.Node, frame []byte)
 	Log     *slog.Logger
-	Trial   Trial
 }
 
 // A Transport is one node's links to all others. It is safe for concurrent use.
