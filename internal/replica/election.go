@@ -20,6 +20,8 @@ const (
 	// aliveTimeout is the silence after which a peer loses its place in the order of
 	// succession. One that vanishes with the leader is out before the election opens.
 	aliveTimeout = 350 * time.Millisecond
+	// stallTime is how late a tick must be for this replica to count as having stalled.
+	stallTime = 2 * tickInterval
 	// turnInterval is each successor's lead over the next.
 	turnInterval = 300 * time.Millisecond
 	// loadingTurns is how long a group that is starting up waits for a better-ranked
@@ -106,6 +108,19 @@ func (r *Replica) heedCommit(p *peer) {
 	}
 }
 
+// excuseStall gives the others time to be heard after we ourselves were stalled.
+// Their silence meanwhile says nothing of them.
+func (r *Replica) excuseStall(now time.Duration) {
+	if now-r.tickAt < stallTime {
+		return
+	}
+	if o := r.term.office; o != nil {
+		o.graceUntil, o.diskKeptUpAt = max(o.graceUntil, now+electionTimeout), now
+	} else if r.hasLeader(r.tickAt, electionTimeout) {
+		r.election.opensAt = max(r.election.opensAt, now+leaseTimeout)
+	}
+}
+
 // admitsToElection decides whether the library sees a request for a vote, or an answer.
 func (r *Replica) admitsToElection(s *signal, from *peer) bool {
 	now, kind := r.env.Now(), pb.MessageType(s.kind)
@@ -164,7 +179,7 @@ func (r *Replica) turn(now time.Duration) int {
 	own, ahead, grace := r.ownPulse(now), 0, 0
 	field := []*pulse{&own}
 	for p := range r.others {
-		if p.heardWithin(now, aliveTimeout) && p.voter && p.answers {
+		if p.heardWithin(now, aliveTimeout) && p.inTouch(now) && p.voter && p.answers {
 			field = append(field, &p.pulse)
 		}
 	}

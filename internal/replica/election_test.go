@@ -52,6 +52,34 @@ func TestStallsCauseNoElection(t *testing.T) {
 	g.require(g.a.leads() && len(g.terms) == 1, "there was an election")
 }
 
+func TestReplicasDoNotBlameOthersForTheirOwnStall(t *testing.T) {
+	g := newGroup(t)
+	for range 20 { // as when all five share one starved machine
+		stall := g.Between(500*time.Millisecond, 2*time.Second)
+		for _, n := range g.nodes {
+			n.host.Pause()
+			g.After(stall+g.Between(0, 200*time.Millisecond), n.host.Resume)
+		}
+		g.Run(stall + time.Second)
+	}
+	g.require(len(g.terms) == 1, "there were %d elections", len(g.terms)-1)
+}
+
+func TestALeaderWithALongQueueStays(t *testing.T) {
+	g := newGroup(t)
+	usual := g.Latency
+	for queue := time.Duration(0); queue < 2*touchTimeout; queue += 100 * time.Millisecond {
+		g.Latency = func(from, to protocol.Node) time.Duration {
+			if to == g.a.host.Node {
+				return queue
+			}
+			return usual(from, to)
+		}
+		g.Run(500 * time.Millisecond)
+	}
+	g.require(g.a.leads() && len(g.terms) == 1, "there was an election")
+}
+
 func TestAReplicaThatHearsNoLeaderDisturbsNobody(t *testing.T) {
 	g := newGroup(t)
 	g.idle = true // so that b's log is good enough to win

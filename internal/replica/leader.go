@@ -27,8 +27,8 @@ const (
 
 // An office is the state of a leader.
 type office struct {
-	since        time.Duration
-	announced    bool // the machine has been told to lead, and not yet to follow
+	graceUntil   time.Duration // no majority is looked for before then
+	announced    bool          // the machine has been told to lead, and not yet to follow
 	backlogBytes int
 
 	heir         id // once named, nothing more is proposed
@@ -65,7 +65,7 @@ func (h handOvers) recent(now time.Duration) int {
 func (r *Replica) leading() bool { return r.term.office != nil && r.term.office.announced }
 
 func (r *Replica) takeOffice(now time.Duration) {
-	o := &office{since: now, diskKeptUpAt: now, tick: r.ticks}
+	o := &office{graceUntil: now + touchTimeout, diskKeptUpAt: now, tick: r.ticks}
 	for i := range o.commits {
 		o.commits[i] = r.hard.Commit
 	}
@@ -148,7 +148,7 @@ func (r *Replica) tendOffice(now time.Duration) {
 	o.tick = r.ticks
 	o.commits[o.tick%lagTicks] = r.hard.Commit
 	switch {
-	case now-o.since > touchTimeout && !r.hasFollowing(now):
+	case now > o.graceUntil && !r.hasFollowing(now):
 		r.stepDown("no majority follows")
 	case o.heir != 0 && now > o.heirDeadline:
 		r.stepDown("the heir did not stand")
@@ -167,7 +167,9 @@ func (r *Replica) tendOffice(now time.Duration) {
 func (r *Replica) hasFollowing(now time.Duration) bool {
 	return r.members.hasQuorum(func(i id) bool {
 		p := &r.peers[i.site()]
-		return i == r.manifest.id || p.id == i && p.inTouch(now) && (!p.recovering || p.backs)
+		// Its own word will do when its pulses wait so long in our queue that their echoes are old.
+		hearsUs := p.inTouch(now) || p.heardWithin(now, electionTimeout) && p.hasLeader && p.term == r.hard.Term
+		return i == r.manifest.id || p.id == i && hearsUs && (!p.recovering || p.backs)
 	})
 }
 

@@ -143,6 +143,7 @@ func (r *Replica) Step() time.Duration {
 		r.tendReopening()
 		return now + tickInterval
 	}
+	r.excuseStall(now)
 	r.apply()
 	r.tendRecovery(now)
 	r.tendOffice(now)

@@ -8,8 +8,8 @@ import (
 	"kestrel.example/kestrel/internal/storage"
 )
 
-// logSeconds is more traffic than the log of smallLimits holds.
-const logSeconds = 15 * time.Second
+// pastTheLog is more traffic than the log of smallLimits holds.
+const pastTheLog = 15 * time.Second
 
 // countPieces counts the bytes of blobs that are sent to a node.
 func (g *group) countPieces(n *node) *int {
@@ -69,10 +69,10 @@ func TestALaggingFollowerIsServedFromTheLog(t *testing.T) {
 
 func TestAReplicaFarBehindIsNeededForTheQuorum(t *testing.T) {
 	g := newGroup(t)
-	g.Run(logSeconds)
+	g.Run(pastTheLog)
 	g.crash(g.c)
 	had := g.c.bytesIn("sealed")
-	g.Run(logSeconds)
+	g.Run(pastTheLog)
 	g.crash(g.a, g.b)
 	fetched := g.countPieces(g.c)
 	g.start(g.c)
@@ -113,7 +113,7 @@ func TestATransferResumesAfterARestartAndALostSource(t *testing.T) {
 
 func TestATransferOutlastsHeavyLoss(t *testing.T) {
 	g := newGroup(t)
-	g.Run(2 * logSeconds)
+	g.Run(2 * pastTheLog)
 	g.Weather.Loss, g.Weather.Jitter = 0.1, 30*time.Millisecond
 	g.wipe(g.e)
 	g.awaitHealth(20*time.Second, g.e)
