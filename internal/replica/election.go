@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -24,6 +25,8 @@ const (
 	stallTime = 2 * tickInterval
 	// turnInterval is each successor's lead over the next.
 	turnInterval = 300 * time.Millisecond
+	// maxYield bounds the wait for a better-ranked candidate, which may be unable to win.
+	maxYield = time.Second
 	// loadingTurns is how long a group that is starting up waits for a better-ranked
 	// replica to load its machine, rather than hand over to it under load.
 	loadingTurns = 5
@@ -46,6 +49,17 @@ type election struct {
 	retryAt  time.Duration // of our own pre-vote
 	round    uint64        // the last term in which we saw a vote begin
 	failures int           // rounds since there was a leader
+
+	yieldUntil time.Duration
+	yieldLimit time.Duration // 0 until we first yield
+}
+
+// yield holds back our own candidacy while a better-ranked one is under way. With
+// three sites up, two candidates at once both lose.
+func (e *election) yield(now time.Duration) {
+	e.yieldLimit = cmp.Or(e.yieldLimit, now+maxYield)
+	e.yieldUntil = min(now+turnInterval, e.yieldLimit)
+	e.opensAt = max(e.opensAt, e.yieldUntil-turnInterval) // those who wait keep their order
 }
 
 // beginRound leaves a vote time to finish.
@@ -80,6 +94,12 @@ func (r *Replica) hearLeader(leader id, term uint64) bool {
 	r.term.leader, r.term.heardAt = leader, now
 	r.election = election{opensAt: now + electionTimeout}
 	return true
+}
+
+func (r *Replica) hearCandidate(term uint64, now time.Duration) {
+	if r.raiseTerm(term); term == r.hard.Term && r.term.leader == 0 {
+		r.election.beginRound(now, term)
+	}
 }
 
 // loseLeader opens the election at once: the leader has said that it is none.
@@ -123,15 +143,21 @@ func (r *Replica) excuseStall(now time.Duration) {
 
 // admitsToElection decides whether the library sees a request for a vote, or an answer.
 func (r *Replica) admitsToElection(s *signal, from *peer) bool {
-	now, kind := r.env.Now(), pb.MessageType(s.kind)
-	if kind == pb.MsgPreVote && r.hasLeader(now, leaseTimeout) {
-		return false
-	}
-	if kind == pb.MsgVote {
-		r.raiseTerm(s.term)
-		if s.term == r.hard.Term && r.term.leader == 0 {
-			r.election.beginRound(now, s.term)
+	now, e := r.env.Now(), &r.election
+	switch pb.MessageType(s.kind) {
+	case pb.MsgPreVote:
+		if r.hasLeader(now, leaseTimeout) {
+			return false
 		}
+		if r.rank(from.site) < r.rank(r.cfg.Self.Site) && !s.at.Before(r.tail.last()) {
+			e.yield(now)
+		}
+	case pb.MsgPreVoteResp:
+		if now < e.yieldUntil {
+			return false
+		}
+	case pb.MsgVote:
+		r.hearCandidate(s.term, now)
 	}
 	return !r.recovery.pending || r.pollAdmits(s, from, now)
 }
@@ -151,7 +177,7 @@ func (r *Replica) tendElection(now time.Duration) time.Duration {
 		e.opensAt = now // turns count from when an election is possible
 		return never
 	}
-	if due := max(e.opensAt+time.Duration(r.turn(now))*turnInterval, e.retryAt); now < due {
+	if due := max(e.opensAt+time.Duration(r.turn(now))*turnInterval, e.retryAt, e.yieldUntil); now < due {
 		return due
 	}
 	e.retryAt = now + tickInterval

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"kestrel.example/kestrel/internal/protocol"
 )
 
@@ -38,6 +40,26 @@ func TestASuccessorWithAShortLogIsPassedOver(t *testing.T) {
 	g.Run(300 * time.Millisecond)
 	g.crash(g.a, g.c)
 	g.await(800*time.Millisecond, "d to stand", func() bool { return g.d.term.office != nil })
+}
+
+func TestALateCandidateDoesNotSplitTheVote(t *testing.T) {
+	g := newGroup(t)
+	g.crash(g.a, g.e)
+	g.drop(func(_, to *node, m message) bool { return isElection(m) && to == g.b })
+	g.Run(electionTimeout + turnInterval) // b is still standing when c's turn comes
+	g.Filter = nil
+	g.await(400*time.Millisecond, "b to lead", g.b.leads)
+	g.require(g.terms[1] == g.terms[0]+1, "it took more than one vote")
+}
+
+func TestACandidateThatCannotWinIsNotAwaitedForEver(t *testing.T) {
+	g := newGroup(t)
+	g.crash(g.a, g.e)
+	g.drop(func(_, to *node, m message) bool {
+		s, ok := m.(*signal)
+		return ok && to == g.b && pb.MessageType(s.kind) == pb.MsgPreVoteResp
+	})
+	g.await(electionTimeout+maxYield+400*time.Millisecond, "c to lead", g.c.leads)
 }
 
 func TestStallsCauseNoElection(t *testing.T) {

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
+
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/storage"
 )
@@ -39,6 +41,7 @@ type pulse struct {
 	check   check
 
 	leads      bool
+	stands     bool // as a candidate in this term
 	hasLeader  bool
 	recovering bool
 	backs      bool // though recovering, it has voted for this term's leader
@@ -80,7 +83,7 @@ func (p *pulse) code(c *codec, sender protocol.Site) {
 	c.position(&p.last)
 	c.position(&p.commit)
 	c.position(&p.logBase)
-	c.flags(&p.leads, &p.hasLeader, &p.recovering, &p.backs, &p.votes, &p.voter, &p.answers, &p.serves, &p.loading)
+	c.flags(&p.leads, &p.stands, &p.hasLeader, &p.recovering, &p.backs, &p.votes, &p.voter, &p.answers, &p.serves, &p.loading)
 	number(c, &p.fitness)
 	number(c, &p.reach)
 	number(c, &p.heir)
@@ -141,6 +144,9 @@ func (m *pulse) deliver(r *Replica, p *peer) {
 	p.furthest.raise(m)
 	r.heedMemory(p)
 	r.raiseTerm(m.term)
+	if m.stands { // its request for our vote may be held up
+		r.hearCandidate(m.term, now)
+	}
 	switch {
 	case m.leads:
 		r.heedLeader(p)
@@ -189,6 +195,7 @@ func (r *Replica) ownPulse(now time.Duration) pulse {
 		durable: r.writer.durable.Term,
 		check:   r.checks.latest(),
 
+		stands:     r.role == raft.StateCandidate,
 		hasLeader:  r.hasLeader(now, leaseTimeout),
 		recovering: r.recovery.pending,
 		backs:      r.backsLeader(),
