@@ -12,8 +12,10 @@ import (
 const (
 	// pullChunks bounds the answer to one pull, in units of [Limits.ChunkBytes].
 	pullChunks = 16
-	// pullTimeout is the silence after which a pull is repeated.
-	pullTimeout = 500 * time.Millisecond
+	// pullTimeout is the silence after which a pull is repeated. It doubles while
+	// nothing comes, or repeats would choke a link that is merely slow.
+	pullTimeout      = 500 * time.Millisecond
+	maxPullDoublings = 2
 	// pullPause is the wait after a pull that brought nothing.
 	pullPause = 20 * time.Millisecond
 	// maxEarlyFrames bounds the frames that wait for a gap before them to be filled.
@@ -29,9 +31,18 @@ func (*pull) tag() tag { return tagPull }
 
 func (m *pull) code(c *codec, _ protocol.Site) { c.counters(&m.term, &m.after) }
 
-type pullState struct{ dueAt time.Duration }
+type pullState struct {
+	dueAt      time.Duration
+	unanswered int
+}
+
+func (s *pullState) sent(now time.Duration) {
+	s.dueAt = now + pullTimeout<<min(s.unanswered, maxPullDoublings)
+	s.unanswered++
+}
 
 func (s *pullState) arrived(now time.Duration, last, useful bool) {
+	s.unanswered = 0
 	switch {
 	case last && useful:
 		s.dueAt = now
@@ -80,7 +91,7 @@ func (r *Replica) tendCatchUp(now time.Duration) time.Duration {
 	case !r.takesEntries(pullChunks) || !r.recovery.pending && t.matched >= leader.tailBase:
 		return never
 	case now >= t.pull.dueAt:
-		t.pull.dueAt = now + pullTimeout
+		t.pull.sent(now)
 		r.send(leader.site, &pull{r.hard.Term, t.matched})
 	}
 	return t.pull.dueAt
