@@ -7,3 +7,10 @@
 | After a shard's outage the client's backlog crowded out payments that never touched the shard. | bench, with replicas paused | client: drain a long backlog only with the cluster's spare capacity |
 | With no usable connection, every question in the client opened its own. After an outage the handshakes held the cluster at about 50 payments a second, and doubt lasted up to 77 s. | chaos, seeds 3, 4 and 5 | client: share one connection among the questions to a validator |
 | Every look-up and status question was a request of its own, sent to all five sites when late, so an outage at 20,000 payments a second left tens of thousands of requests open. | chaos, seed 6 | client: let questions share requests once many are waiting |
+| A follower served from the leader's disk trailed by the length of the leader's memory for ever. | the replica's random test | replica: let a pull reach into the tail, and never drop its answer for lack of room |
+| A candidate that heard of a commit gave up, so most hand-overs needed a second election. | a story | replica: keep a candidate standing when it hears of a commit |
+| With frames lost and reordered, a new replica never caught up. | a story | replica: keep frames of entries that arrive early |
+| Two replicas that were far behind chose each other as the source of a checkpoint. | a story, run against a planted bug | replica: fetch only from a source that the leader's log can follow on from |
+| A replica reported itself well before its disk said so. After a crash it was barred again, or the group forgot a swap, and with two more disks lost it never recovered. | the replica's random test (seeds 860 and 2047) | replica: report a seat or a recovery only once the disk knows of it |
+| A replica took its own stall for the leader's silence, and a leader its long queue for a lost majority. | bench, on a starved machine | replica: do not take a stall of our own for the others' silence |
+| One late frame could split the vote of three survivors, which took an election to 1.8 s. | timing elections in the simulated world | replica: give way to a better-ranked candidate, so that votes do not split |

@@ -16,10 +16,16 @@ var (
 	seedCount = flag.Uint64("seeds", 24, "that TestRandomFaults runs")
 )
 
+var onceFailed = []uint64{34, 85, 262, 395, 549, 598, 860, 2047}
+
 // TestRandomFaults throws faults at a group, heals it, and requires that it recovers
 // with every entry that was ever applied.
 func TestRandomFaults(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+	seeds := slices.Clone(onceFailed)
+	for i := range *seedCount {
+		seeds = append(seeds, *firstSeed+i)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			runStorm(t, seed)
