@@ -34,14 +34,14 @@ func must[T any](value T, err error) T {
 
 // A testbed is a cluster whose every node has a port that is already open.
 type testbed struct {
-	*testing.T
+	testing.TB
 	cluster   *cluster.Cluster
 	listeners map[protocol.Node]net.Listener
 }
 
-func newTestbed(t *testing.T) *testbed {
+func newTestbed(t testing.TB) *testbed {
 	layout := protocol.Layout{Validators: 1, Coordinators: 1, Shards: 2}
-	b := &testbed{T: t, listeners: map[protocol.Node]net.Listener{}}
+	b := &testbed{TB: t, listeners: map[protocol.Node]net.Listener{}}
 	nodes := map[protocol.Node]cluster.Endpoint{}
 	for i, node := range layout.Nodes(protocol.Validator, protocol.Coordinator, protocol.Shard) {
 		listener := must(net.Listen("tcp", "127.0.0.1:0"))
@@ -64,7 +64,7 @@ type delivery struct {
 // A peer is a running transport, with what it has received and logged.
 type peer struct {
 	*Transport
-	t        *testing.T
+	t        testing.TB
 	received chan delivery
 	logged   chan string
 }
@@ -79,7 +79,7 @@ func (p *peer) Write(line []byte) (int, error) {
 
 // start runs a node's transport, after letting adjust change it.
 func (b *testbed) start(self protocol.Node, adjust ...func(*Transport)) *peer {
-	p := &peer{t: b.T, received: make(chan delivery, 4096), logged: make(chan string, 64)}
+	p := &peer{t: b.TB, received: make(chan delivery, 4096), logged: make(chan string, 64)}
 	p.Transport = newTransport(Config{
 		Cluster: b.cluster, Self: self, Credential: must(b.cluster.NodeCredential(self)),
 		Deliver: func(from protocol.Node, frame []byte) { p.received <- delivery{from, frame} },
