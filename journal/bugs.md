@@ -14,3 +14,5 @@
 | A replica reported itself well before its disk said so. After a crash it was barred again, or the group forgot a swap, and with two more disks lost it never recovered. | the replica's random test (seeds 860 and 2047) | replica: report a seat or a recovery only once the disk knows of it |
 | A replica took its own stall for the leader's silence, and a leader its long queue for a lost majority. | bench, on a starved machine | replica: do not take a stall of our own for the others' silence |
 | One late frame could split the vote of three survivors, which took an election to 1.8 s. | timing elections in the simulated world | replica: give way to a better-ranked candidate, so that votes do not split |
+| At 1% loss, lost keep-alive probes on any idle stripe broke its whole link. | link trial on separate machines, by the kernel's counters | transport: put rival designs of link on trial |
+| With BBR a write could block on a full send buffer, so the link never added stripes. | link trial on separate machines | transport: keep each stripe within its send buffer |
