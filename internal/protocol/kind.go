@@ -52,7 +52,7 @@ type Lane uint8
 
 // No lane promises delivery.
 const (
-	Urgent  Lane = iota // small, and worth sending twice
+	Urgent  Lane = iota // small, and must not queue behind the rest
 	Ordered             // slow to recover from if reordered
 	Loose               // may overtake one another freely
 	Bulk                // large, and in no hurry
