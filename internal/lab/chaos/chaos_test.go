@@ -1,8 +1,6 @@
 package chaos
 
 import (
-	"errors"
-	"fmt"
 	"math/rand/v2"
 	"os"
 	"runtime"
@@ -11,7 +9,6 @@ import (
 
 	"kestrel.example/kestrel/internal/cli"
 	"kestrel.example/kestrel/internal/lab/local"
-	"kestrel.example/kestrel/internal/protocol"
 )
 
 func TestMain(m *testing.M) {
@@ -36,22 +33,6 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	if result.Faults == 0 || result.Rejected == 0 || result.Invalid == 0 || result.Audits < 2 {
 		t.Fatal("the run showed too little: want faults, rejections, invalid payments and audits")
 	}
-}
-
-func TestRollingRestartKeepsEveryPaymentUnderTwoSeconds(t *testing.T) {
-	mustPass(t, func(o Options) (Result, error) {
-		result, err := runLocal(t.Context(), o, func(n *nemesis) {
-			for site := range protocol.Site(protocol.Sites) {
-				sleep(n.ctx, time.Second/2)
-				n.strike(stop, n.siteTarget(site))()
-				n.awaitHealth()
-			}
-		})
-		if wait := time.Duration(result.LongestWaitMS) * time.Millisecond; wait >= settledWithin {
-			err = errors.Join(err, fmt.Errorf("a payment waited %v", wait))
-		}
-		return result, err
-	})
 }
 
 func TestExistingClusterSurvivesFaultsFromOutside(t *testing.T) {

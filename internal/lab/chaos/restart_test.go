@@ -1,0 +1,31 @@
+//go:build !race
+
+// The race detector makes every node several times slower, and a limit in
+// seconds would then measure the detector.
+
+package chaos
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+func TestRollingRestartKeepsEveryPaymentUnderTwoSeconds(t *testing.T) {
+	mustPass(t, func(o Options) (Result, error) {
+		result, err := runLocal(t.Context(), o, func(n *nemesis) {
+			for site := range protocol.Site(protocol.Sites) {
+				sleep(n.ctx, time.Second/2)
+				n.strike(stop, n.siteTarget(site))()
+				n.awaitHealth()
+			}
+		})
+		if wait := time.Duration(result.LongestWaitMS) * time.Millisecond; wait >= settledWithin {
+			err = errors.Join(err, fmt.Errorf("a payment waited %v", wait))
+		}
+		return result, err
+	})
+}
