@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"kestrel.example/kestrel/internal/lab/world"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/storage"
 )
@@ -19,14 +20,16 @@ type fault struct {
 }
 
 var (
-	powerCut  = fault{name: "power cut", inject: each(downAfter((*node).Crash))}
-	pause     = fault{name: "pause", inject: each(freeze)}
-	isolation = fault{name: "isolation", inject: cutting(func(out, in bool) bool { return out != in })}
+	powerCut     = fault{name: "power cut", inject: each(downAfter((*node).Crash))}
+	pause        = fault{name: "pause", inject: each(freeze)}
+	isolation    = fault{name: "isolation", inject: cutting(func(out, in bool) bool { return out != in })}
+	wipedDisk    = fault{name: "wiped disk", disk: true, forgets: evident, inject: each(downAfter(func(v *node) { v.Disk.Wipe() }))}
+	restoredDisk = fault{name: "restored disk", disk: true, forgets: evident, inject: each(downAfter(restore))}
 )
 
 // faults lists them all. Each run draws its own mix.
 var faults = []fault{
-	powerCut, pause, isolation,
+	powerCut, pause, isolation, wipedDisk, restoredDisk,
 	{name: "blackout", aim: (*nemesis).atMostSites, inject: powerCut.inject},
 	{name: "kill", inject: each(downAfter((*node).Kill))},
 	{name: "orderly stop", disk: true, inject: each(stopInOrder)},
@@ -41,14 +44,13 @@ var faults = []fault{
 	{name: "flapping", inject: flap},
 	{name: "one kind of frame lost", inject: loseOneKind},
 	{name: "frames held back", inject: holdBack},
-	{name: "wrong clock", inject: each(setClockWrong)},
+	{name: "wrong clocks", aim: (*nemesis).atWrongClocks, inject: setClocksWrong},
+	{name: "majority shifted", aim: (*nemesis).atGroup, inject: shiftMajority},
 
 	{name: "slow disk", disk: true, inject: each(slowDisk)},
 	{name: "failed sync", disk: true, inject: each(func(v *node) func() { return raise(&v.Disk.FailSyncs) })},
 	{name: "full disk", disk: true, inject: each(func(v *node) func() { return raise(&v.Disk.Full) })},
 
-	{name: "wiped disk", disk: true, forgets: evident, inject: each(downAfter(func(v *node) { v.Disk.Wipe() }))},
-	{name: "restored disk", disk: true, forgets: evident, inject: each(downAfter(restore))},
 	{name: "rolled-back disk", disk: true, forgets: traceless, inject: each(downAfter(rollBack))},
 	{name: "corrupt file", disk: true, forgets: evident, inject: corrupting(settledFiles)},
 	{name: "corrupt end of the log", disk: true, forgets: traceless, inject: corrupting(liveSegment)},
@@ -83,8 +85,21 @@ func downAfter(harm func(*node)) func(*node) func() {
 	}
 }
 
-func restore(v *node)  { v.Disk.Restore(pick(v.cluster.Rand, v.images...)) }
-func rollBack(v *node) { v.Disk.RollBack(pick(v.cluster.Rand, v.images...)) }
+func restore(v *node)  { v.Disk.Restore(v.oldImage()) }
+func rollBack(v *node) { v.Disk.RollBack(v.oldImage()) }
+
+// backUp keeps an image of a sound disk, to go back to later.
+func (n *node) backUp() {
+	if n.Node.Role != protocol.Validator && n.forgotten() == intact {
+		n.images = append(n.images, n.Disk.Image())
+	}
+}
+
+// oldImage favours the newest, which is the hardest to recognise as old.
+func (n *node) oldImage() world.Image {
+	r := n.cluster.Rand
+	return pick(r, n.images[len(n.images)-1], pick(r, n.images...))
+}
 
 func freeze(v *node) func() {
 	v.Pause()
@@ -164,13 +179,31 @@ func corrupting(candidates func(*node) []string) func(*nemesis, []*node) func() 
 	})
 }
 
-func setClockWrong(v *node) func() {
-	if !slices.Contains(v.cluster.plan.wrongClocks, int(v.Node.Site)) {
+// setClocksWrong makes the victims agree on a wrong time, which is the harder case.
+func setClocksWrong(n *nemesis, victims []*node) func() {
+	by := pick[time.Duration](n.Rand, -1, 1) * spread(n.Rand, time.Second, 100*time.Hour)
+	return each(func(v *node) func() {
+		v.ClockError = by
+		return v.setClockRight
+	})(n, victims)
+}
+
+// shiftMajority lets two replicas of a group fall behind, and then leaves them
+// with just one of the three that went on, whose disk may forget meanwhile.
+func shiftMajority(n *nemesis, victims []*node) func() {
+	victims = shuffled(n.Rand, victims)
+	if len(victims) < protocol.Sites {
 		return func() {}
 	}
-	r := v.cluster.Rand
-	v.ClockError = pick[time.Duration](r, -1, 1) * spread(r, time.Second, 100*time.Hour)
-	return v.setClockRight
+	behind, witness, ahead := victims[:2], victims[2:3], victims[3:]
+	lag := n.Between(300*time.Millisecond, 2*time.Second)
+	n.strike(isolation, behind, lag)
+	n.After(lag/4, witness[0].backUp)
+	n.After(lag, func() {
+		n.strike(powerCut, ahead, n.Between(2*time.Second, 5*time.Second))
+		n.strike(pick(n.Rand, powerCut, wipedDisk, restoredDisk), witness, 10*time.Millisecond)
+	})
+	return func() {}
 }
 
 func among(victims []*node) func(protocol.Node) bool {

@@ -62,6 +62,12 @@ func (n *nemesis) atLeader(strike func(...*node)) {
 	}
 }
 
+func (n *nemesis) atGroup(strike func(...*node)) { strike(pick(n.Rand, n.cluster.groups...)...) }
+
+func (n *nemesis) atWrongClocks(strike func(...*node)) {
+	strike(n.cluster.at(n.plan.wrongClocks[n.Rand.IntN(maxFaulty):])...)
+}
+
 func (n *nemesis) atPartOfGroup(strike func(...*node)) {
 	strike(shuffled(n.Rand, pick(n.Rand, n.cluster.groups...))[:1+n.Rand.IntN(protocol.Sites)]...)
 }
@@ -111,7 +117,9 @@ func (n *nemesis) strike(f fault, victims []*node, lasts time.Duration) {
 	n.reach(f.name)
 	n.tracef("FAULT %s for %v: %v", f.name, lasts, victims)
 	for _, v := range victims {
-		v.backUp()
+		if f.forgets == intact && n.Chance(0.3) {
+			v.backUp()
+		}
 		v.faults++
 		v.forgot = max(v.forgot, f.forgets)
 	}
@@ -167,11 +175,4 @@ func (n *nemesis) forsakable() []*node {
 		return nil
 	}
 	return lost
-}
-
-// backUp sometimes keeps an image of the node's disk, to go back to later.
-func (n *node) backUp() {
-	if n.Node.Role != protocol.Validator && n.forgotten() == intact && n.cluster.Chance(0.3) {
-		n.images = append(n.images, n.Disk.Image())
-	}
 }
