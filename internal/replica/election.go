@@ -165,6 +165,9 @@ func (r *Replica) admitsToElection(s *signal, from *peer) bool {
 // tendElection stands for election when it is our turn.
 func (r *Replica) tendElection(now time.Duration) time.Duration {
 	e := &r.election
+	if r.role == raft.StateCandidate && now >= r.tickAt {
+		r.canvass()
+	}
 	switch {
 	case r.term.office != nil:
 		return never
@@ -185,6 +188,16 @@ func (r *Replica) tendElection(now time.Duration) time.Duration {
 		r.step(&pb.Message{Type: pb.MsgHup.Enum(), From: new(uint64(raft.LocalApplyThread))})
 	}
 	return e.retryAt
+}
+
+// canvass repeats a candidate's requests. The library sends them once, and with
+// three sites up one lost frame would cost a whole round.
+func (r *Replica) canvass() {
+	for p := range r.others {
+		if r.members.voters.has(p.id) || r.members.outgoing.has(p.id) {
+			r.send(p.site, &signal{kind: uint8(pb.MsgVote), from: r.manifest.id, to: p.id, term: r.hard.Term, at: r.tail.last()})
+		}
+	}
 }
 
 // isHeir reports whether the leader has named us, and we hold all of its log.

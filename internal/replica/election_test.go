@@ -62,6 +62,20 @@ func TestACandidateThatCannotWinIsNotAwaitedForEver(t *testing.T) {
 	g.await(electionTimeout+maxYield+400*time.Millisecond, "c to lead", g.c.leads)
 }
 
+func TestALostVoteCostsNoRound(t *testing.T) {
+	g := newGroup(t)
+	term, lost := g.a.hard.Term, false
+	g.drop(func(_, _ *node, m message) bool {
+		s, ok := m.(*signal)
+		first := ok && !lost && pb.MessageType(s.kind) == pb.MsgVoteResp
+		lost = lost || first
+		return first
+	})
+	g.crash(g.a, g.b)
+	g.await(3*time.Second, "a leader", func() bool { return g.c.leads() || g.d.leads() || g.e.leads() })
+	g.require(lost && g.c.hard.Term == term+1, "lost a vote: %v; went from term %d to %d", lost, term, g.c.hard.Term)
+}
+
 func TestStallsCauseNoElection(t *testing.T) {
 	g := newGroup(t)
 	g.idle = true
