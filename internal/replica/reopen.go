@@ -22,7 +22,7 @@ func (r *Replica) start(d *disk) {
 		members:  d.manifest.members,
 		applied:  d.manifest.at,
 		election: election{opensAt: now},
-		transfer: transfer{atLeast: max(r.transfer.atLeast, d.manifest.at.Index), sourceSeenAt: now, lastRound: never},
+		transfer: transfer{atLeast: max(r.transfer.atLeast, d.manifest.at.Index), stake: r.transfer.stake, progressAt: now, lastRound: never},
 		download: download{source: d.manifest.source},
 	}
 	r.logBase, _ = d.log.Bounds()

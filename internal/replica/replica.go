@@ -120,6 +120,7 @@ func Open(e env.Env, dir storage.FS, cfg Config) (*Replica, error) {
 		return nil, err
 	}
 	r := &Replica{env: e, dir: dir, cfg: cfg, tickAt: e.Now()}
+	r.transfer.stake = maxStake // of a transfer that is resumed, until the source makes an offer
 	r.start(d)
 	return r, nil
 }

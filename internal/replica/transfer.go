@@ -12,9 +12,13 @@ import (
 const (
 	// offerTimeout is the wait for an offer before asking again.
 	offerTimeout = 300 * time.Millisecond
-	// sourceTimeout is how long a source may be of no use before another is chosen.
-	// Replicas share few blobs, so a change of source loses most of the work.
-	sourceTimeout = 3 * time.Second
+	// sourceTimeout is how long a source may send nothing before another is chosen.
+	// It doubles with each change, in case it is our own link that is slow.
+	sourceTimeout      = 1500 * time.Millisecond
+	maxSourceDoublings = 2
+	// Replicas share few blobs, so a change of source loses most of the work. A source
+	// is waited for as long again as that work takes, up to maxStake.
+	maxStake = 3 * time.Second
 	// staleRound is how long a checkpoint may take to fetch before a newer one is
 	// worth fetching on top of it. The leader's log must still reach it once loaded.
 	staleRound = 5 * time.Second
@@ -27,14 +31,16 @@ const (
 // longest. When one is gone, the next round takes the source's newer checkpoint
 // and fetches only what that adds, so the rounds get shorter.
 type transfer struct {
-	atLeast      uint64 // the index that the checkpoint must reach
-	sourceSeenAt time.Duration
-	askAt        time.Duration
-	next         *offer // has arrived
-	current      *offer // is being fetched
-	begunAt      time.Duration
-	lastRound    time.Duration
-	checked      map[storage.Blob]bool // sound, if they are on the disk at all
+	atLeast    uint64        // the index that the checkpoint must reach
+	progressAt time.Duration // when the source was chosen, or last kept us busy
+	stake      time.Duration
+	changes    int // of source
+	askAt      time.Duration
+	next       *offer // has arrived
+	current    *offer // is being fetched
+	begunAt    time.Duration
+	lastRound  time.Duration
+	checked    map[storage.Blob]bool // sound, if they are on the disk at all
 }
 
 // pinned is the one blob that every checkpoint replaces, kept a little for a peer.
@@ -88,6 +94,7 @@ func (r *Replica) needCheckpoint(atLeast uint64) {
 	r.transfer.atLeast = max(atLeast, r.manifest.at.Index)
 	if !r.manifest.dropped && !r.saver.busy && r.reopening == nil {
 		r.cfg.Log.Info("too far behind for the leader's log: fetching a checkpoint", "applied", r.applied.Index, "log_from", atLeast)
+		r.transfer.stake = r.stakeIn(r.manifest.blobs)
 		next := r.manifest
 		next.dropped, next.blobs = true, nil
 		r.replaceManifest(next)
@@ -117,41 +124,57 @@ func (r *Replica) tendTransfer(now time.Duration) {
 	}
 }
 
-// keepSource chooses a source if there is none, and reports whether there is one now.
-// It spares the leader if it can.
+// keepSource chooses a source if there is none, or if it has fallen silent, and
+// reports whether there is one now.
 func (r *Replica) keepSource(now time.Duration) bool {
 	t, d := &r.transfer, &r.download
-	useful := func(p *peer) bool { return p.serves && now-p.answeredAt < sourceTimeout && p.applied >= t.atLeast }
-	if d.source != r.cfg.Self.Site {
-		if useful(&r.peers[d.source]) {
-			t.sourceSeenAt = now
-			return true
-		}
-		if begun := d.source == r.manifest.source; begun && now-t.sourceSeenAt < sourceTimeout {
-			return true
-		}
+	switch {
+	case !r.peers[d.source].serves: // whatever it sends, some of it is damaged
+	case d.writing:
+		t.progressAt = now
+	default:
+		t.progressAt = max(t.progressAt, d.heardAt)
 	}
-	var choices []*peer
-	for p := range r.others {
-		if useful(p) && p.inTouch(now) {
-			choices = append(choices, p)
-		}
+	had, after := d.source != r.cfg.Self.Site, d.source
+	if !had {
+		after = protocol.Site(r.env.Random() % protocol.Sites)
+	} else if now-t.progressAt < sourceTimeout<<min(t.changes, maxSourceDoublings)+t.stake {
+		return true
 	}
-	if len(choices) == 0 {
+	source := r.sourceAfter(after, now)
+	if source == nil {
 		return false
-	} else if len(choices) > 1 {
-		choices = slices.DeleteFunc(choices, func(p *peer) bool { return p.id == r.term.leader })
 	}
-	d.source, d.paused = choices[r.env.Random()%uint64(len(choices))].site, true
-	t.sourceSeenAt, t.current, t.next, t.askAt = now, nil, nil, now
+	if had {
+		t.changes++
+	}
+	d.source, d.paused = source.site, true
+	t.progressAt, t.stake, t.current, t.next, t.askAt = now, 0, nil, nil, now
 	r.cfg.Log.Info("fetching a checkpoint", "from", d.source.String())
 	return true
+}
+
+// sourceAfter takes the peers that could serve in turn, so that two bad ones are
+// soon passed. The first choice spares the leader, if it can.
+func (r *Replica) sourceAfter(site protocol.Site, now time.Duration) (source *peer) {
+	for range protocol.Sites {
+		site = (site + 1) % protocol.Sites
+		switch p := &r.peers[site]; {
+		case site == r.cfg.Self.Site || !p.serves || p.applied < r.transfer.atLeast || !p.inTouch(now):
+		case p.id == r.term.leader && r.download.source == r.cfg.Self.Site:
+			source = p
+		default:
+			return p
+		}
+	}
+	return source
 }
 
 // beginRound makes room for the offer that has arrived, and finds what is missing.
 func (r *Replica) beginRound(now time.Duration) {
 	t, d := &r.transfer, &r.download
 	t.current, t.next, t.begunAt, t.askAt, d.paused = t.next, nil, now, now, true
+	t.stake = r.stakeIn(t.current.blobs)
 	blobs, checked, next := t.current.blobs, t.checked, r.manifest
 	moved := next.source != d.source
 	next.source = d.source
@@ -172,6 +195,14 @@ func (r *Replica) beginRound(now time.Duration) {
 		}
 		d.want(missing, r.env.Now())
 	})
+}
+
+func (r *Replica) stakeIn(blobs []storage.Blob) time.Duration {
+	var seconds float64
+	for _, blob := range blobs {
+		seconds += float64(blob.Size) / float64(r.cfg.Limits.TransferBytesPerSecond)
+	}
+	return time.Duration(min(seconds, maxStake.Seconds()) * float64(time.Second))
 }
 
 // makeRoom removes every blob but those listed, and returns the listed ones that

@@ -111,6 +111,20 @@ func TestATransferResumesAfterARestartAndALostSource(t *testing.T) {
 	g.require(*fetched < size*3/2, "e fetched %d bytes of a checkpoint of %d", *fetched, size)
 }
 
+func TestASmallTransferSoonLeavesASourceThatSendsNothing(t *testing.T) {
+	g := newGroup(t)
+	var mute *node
+	g.drop(func(from, _ *node, m message) bool {
+		_, isPiece := m.(*piece)
+		if isPiece && mute == nil {
+			mute = from
+		}
+		return isPiece && from == mute
+	})
+	g.wipe(g.e)
+	g.awaitHealth(3*time.Second, g.e)
+}
+
 func TestATransferOutlastsHeavyLoss(t *testing.T) {
 	g := newGroup(t)
 	g.Run(2 * pastTheLog)
