@@ -16,3 +16,7 @@
 | One late frame could split the vote of three survivors, which took an election to 1.8 s. | timing elections in the simulated world | replica: give way to a better-ranked candidate, so that votes do not split |
 | At 1% loss, lost keep-alive probes on any idle stripe broke its whole link. | link trial on separate machines, by the kernel's counters | transport: put rival designs of link on trial |
 | With BBR a write could block on a full send buffer, so the link never added stripes. | link trial on separate machines | transport: keep each stripe within its send buffer |
+| A group stopped for good if a voter restarted during a swap of identities while another site's disk was empty. Three replicas had recovered, so it never polled, but one of the three had no seat among the old members. | simulator, 7 of the first 3,000 seeds | replica: poll when a swap's old members cannot elect without us |
+| A new identity reported itself ready before its disk knew that the swap was complete. After a restart, with two other sites lost, the group stopped. | simulator, seed 5917; the replica's own tests too | replica: report a seat or a recovery only once the disk knows of it |
+| Requests for votes were sent once. With three sites up each lost frame cost a round, and rounds double: 10 s without a leader at 1% loss. | simulator, seed 12435 | replica: repeat a candidate's requests for votes |
+| A replica that the majority needed waited 6 s for a dead source of a checkpoint, and without end for one that kept restarting. | simulator, seeds 20626 and 558343121 | replica: leave a source that sends nothing, sooner if little is at stake |
