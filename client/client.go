@@ -85,6 +85,7 @@ type Client struct {
 
 // Dial returns a client as soon as any site has confirmed the network and the
 // protocol version. It fails at once if they are wrong, or if every site refuses.
+// If that site's clock differs from ours, it also asks the others for theirs.
 func Dial(ctx context.Context, config Config) (*Client, error) {
 	if err := config.complete(); err != nil {
 		return nil, err
@@ -105,6 +106,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 		c.Close()
 		return nil, err
 	}
+	c.info.ClockOffset = c.checkClock(ctx, c.info.ClockOffset)
 	return c, nil
 }
 

@@ -64,6 +64,18 @@ func TestExpiryFollowsTheClustersClock(t *testing.T) {
 	}
 }
 
+// A payment whose expiry came from a slow clock would be rejected, for good.
+func TestTwoWrongClocksDoNotMoveTheExpiry(t *testing.T) {
+	for _, skew := range []time.Duration{-5 * time.Hour, 5 * time.Hour} {
+		sites, config := start(t)
+		sites[0].skew.Store(int64(skew))
+		sites[1].skew.Store(int64(skew))
+		if offset := dial(t, config).Info().ClockOffset; (offset - time.Hour).Abs() > 10*time.Second {
+			t.Errorf("with two clocks off by %v, the cluster's is taken to be %v ahead, not 1h", skew, offset)
+		}
+	}
+}
+
 func TestQuestionsGoRoundVanishedSites(t *testing.T) {
 	sites, config := start(t)
 	c := dial(t, config)

@@ -25,7 +25,8 @@ type fakeSite struct {
 	server   *httptest.Server
 	version  atomic.Uint32
 	reason   atomic.Int32
-	vanished atomic.Bool // its packets are dropped, with no reset
+	skew     atomic.Int64 // of its clock, as a duration
+	vanished atomic.Bool  // its packets are dropped, with no reset
 }
 
 type fakeCluster []*fakeSite
@@ -91,7 +92,7 @@ func (s *fakeSite) Info(context.Context, *connect.Request[api.InfoRequest]) (*co
 		ProtocolVersion:        s.version.Load(),
 		Issuer:                 money.PublicKey{1}.Owner().String(),
 		AdmissionWindowSeconds: 300,
-		ServerTime:             time.Now().Add(time.Hour).Unix(),
+		ServerTime:             time.Now().Add(time.Hour + time.Duration(s.skew.Load())).Unix(),
 	}), nil
 }
 
