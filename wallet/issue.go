@@ -89,15 +89,24 @@ func (w *Wallet) Submit(ctx context.Context, c Cluster, o *Order) (Payment, erro
 		return Payment{}, err
 	}
 	p, err := w.submitCopy(ctx, c, o.signedCopy(i))
-	if err != nil || p.Result.Reason != api.Reason_REASON_INPUT_ABSENT {
+	if err != nil || p.Result.Answer() != api.Answer_ANSWER_REJECTED {
 		return p, err
 	}
-	// The coins may have gone to another copy that was in flight. An issuer who
-	// was then told "rejected" would order the same thing twice.
-	if i, err = chooseCopy(ctx, c, o); err != nil {
+	// Another copy may have taken the coins, or be in doubt and yet take them. An
+	// issuer who was then told "rejected" would order the same thing twice.
+	_, results, err := askCopies(ctx, c, o)
+	if err != nil {
 		return Payment{}, err
 	}
-	return w.submitCopy(ctx, c, o.signedCopy(i))
+	for i, r := range results {
+		if !r.Confirmed() && r.Reason != api.Reason_REASON_UNDECIDED {
+			continue
+		}
+		if other, err := w.submitCopy(ctx, c, o.signedCopy(i)); err != nil || other.Result.Confirmed() {
+			return other, err
+		}
+	}
+	return p, nil
 }
 
 func (w *Wallet) submitCopy(ctx context.Context, c Cluster, p money.Payment) (Payment, error) {
@@ -112,19 +121,25 @@ func (w *Wallet) submitCopy(ctx context.Context, c Cluster, p money.Payment) (Pa
 
 // chooseCopy returns the copy that is confirmed, or else the one to send now.
 func chooseCopy(ctx context.Context, c Cluster, o *Order) (int, error) {
-	refs, ideal := o.refs(), c.Info().Expiry()
-	current := slices.IndexFunc(refs, func(r money.Ref) bool { return r.Expiry >= ideal })
-	if current < 0 {
-		current = len(refs) - 1 // the cluster will say whether it has expired
-	}
-	results, err := c.Outcomes(ctx, refs[:min(current+2, len(refs))]...) // one more, for a clock ahead of ours
+	current, results, err := askCopies(ctx, c, o)
 	if confirmed := slices.IndexFunc(results, client.Result.Confirmed); confirmed >= 0 {
 		return confirmed, nil
 	}
-	if slices.ContainsFunc(results, unanswered) {
-		return 0, errors.New("the cluster cannot say now whether the order has settled already: submit it again")
-	}
 	return current, err
+}
+
+// askCopies returns the copy to send now, and the outcomes of all that can have been sent so far.
+func askCopies(ctx context.Context, c Cluster, o *Order) (current int, results []client.Result, err error) {
+	refs, ideal := o.refs(), c.Info().Expiry()
+	current = slices.IndexFunc(refs, func(r money.Ref) bool { return r.Expiry >= ideal })
+	if current < 0 {
+		current = len(refs) - 1 // the cluster will say whether it has expired
+	}
+	results, err = c.Outcomes(ctx, refs[:min(current+2, len(refs))]...) // one more, for a clock ahead of ours
+	if slices.ContainsFunc(results, unanswered) && !slices.ContainsFunc(results, client.Result.Confirmed) {
+		err = errors.New("the cluster cannot say now whether the order has settled already: submit it again")
+	}
+	return current, results, err
 }
 
 func unanswered(r client.Result) bool {

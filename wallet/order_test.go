@@ -53,6 +53,19 @@ func TestSettledOrderIsNeverReportedRejected(t *testing.T) {
 	}
 }
 
+func TestOrderInDoubtIsNotReportedExpired(t *testing.T) {
+	l, ctx, treasury := newLedger(), t.Context(), create(t)
+	order := signed(must(treasury.PrepareMint(ctx, l, treasury.Address(), 500, 10*time.Minute)))
+	l.before = func() error { return errLost }
+	admitted, _ := treasury.Submit(ctx, l, order)
+	l.outcomes[admitted.Ref()] = api.Reason_REASON_UNDECIDED // it will run to its end, however late
+
+	l.before, l.elapsed = nil, time.Hour
+	if p := must(treasury.Submit(ctx, l, order)); !p.Result.Confirmed() || l.supply() != 500 {
+		t.Errorf("got %v, and the supply is %d", p.Result, l.supply())
+	}
+}
+
 func TestOrderLastsAsLongAsAskedAndNoLonger(t *testing.T) {
 	for elapsed := time.Duration(0); elapsed < 30*time.Minute; elapsed += 61 * time.Second {
 		l, treasury := newLedger(), create(t)
