@@ -3,6 +3,7 @@ package router
 import (
 	"time"
 
+	"kestrel.example/kestrel/internal/hot"
 	"kestrel.example/kestrel/internal/protocol"
 )
 
@@ -46,7 +47,7 @@ func (r *Router) Ask(refs []protocol.Ref, reply func(i int, a protocol.Answer)) 
 }
 
 func (r *Router) start(c *call) {
-	if r.waiting.Len() >= maxWaiting {
+	if r.submitting.Len()+r.asking.Len() >= maxWaiting {
 		for i := range c.swaps {
 			c.reply(i, protocol.Overloaded)
 		}
@@ -55,18 +56,26 @@ func (r *Router) start(c *call) {
 	c.answered, c.left = make([]bool, len(c.swaps)), len(c.swaps)
 	c.madeAt, c.sentAt = r.env.Now(), r.env.Now()
 	r.calls = append(r.calls, c)
+	waiting := r.waitersLike(c)
 	for i := range c.swaps {
-		r.waiting.Warm(c.swaps[i].Tag.Key())
+		waiting.Warm(c.swaps[i].Tag.Key())
 	}
 	for i := range c.swaps {
 		tag, w := c.swaps[i].Tag, waiter{call: c, index: i}
-		if earlier, ok := r.waiting.Get(tag.Key()); ok {
+		if earlier, ok := waiting.Get(tag.Key()); ok {
 			w.next = new(earlier)
 		}
-		r.waiting.Put(tag.Key(), w)
+		waiting.Put(tag.Key(), w)
 		r.homes[r.layout.HomeOf(&tag)].waiting++
 		r.enqueue(c, i)
 	}
+}
+
+func (r *Router) waitersLike(c *call) *hot.Map[waiter] {
+	if c.asking {
+		return &r.asking
+	}
+	return &r.submitting
 }
 
 func (r *Router) enqueue(c *call, i int) {
@@ -97,11 +106,13 @@ func (r *Router) flush(group uint16) {
 
 func (r *Router) takeAnswers(m *protocol.Answers) {
 	for i := range m.Replies {
-		r.waiting.Warm(m.Replies[i].Tag.Key())
+		r.submitting.Warm(m.Replies[i].Tag.Key())
 	}
 	for _, reply := range m.Replies {
-		// A final answer is for all who wait. Of the others, "undecided" answers only a question.
-		r.settle(reply.Tag, reply.Answer, func(w waiter) bool { return reply.Answer != protocol.Undecided || w.call.asking })
+		r.settle(&r.asking, reply.Tag, reply.Answer)
+		if reply.Answer != protocol.Undecided { // that answers only a question
+			r.settle(&r.submitting, reply.Tag, reply.Answer)
+		}
 	}
 	if len(m.Stalled) > 0 {
 		r.stalled.Store(&m.Stalled)
@@ -109,28 +120,17 @@ func (r *Router) takeAnswers(m *protocol.Answers) {
 	}
 }
 
-// settle gives an answer to those of a payment's waiters that it is for.
-func (r *Router) settle(tag protocol.Tag, answer protocol.Answer, isFor func(waiter) bool) {
-	w, more := r.waiting.Get(tag.Key())
-	if !more {
+// settle gives an answer to all of a payment's waiters of one kind.
+func (r *Router) settle(waiting *hot.Map[waiter], tag protocol.Tag, answer protocol.Answer) {
+	first, found := waiting.Get(tag.Key())
+	if !found {
 		return
 	}
-	r.waiting.Delete(tag.Key())
-	var kept *waiter
-	for more {
-		if isFor(w) {
-			w.call.answered[w.index], w.call.left = true, w.call.left-1
-			r.homes[r.layout.HomeOf(&tag)].waiting--
-			w.call.reply(w.index, answer)
-		} else {
-			kept = &waiter{w.call, w.index, kept}
-		}
-		if more = w.next != nil; more {
-			w = *w.next
-		}
-	}
-	if kept != nil {
-		r.waiting.Put(tag.Key(), *kept)
+	waiting.Delete(tag.Key())
+	for w := &first; w != nil; w = w.next {
+		w.call.answered[w.index], w.call.left = true, w.call.left-1
+		r.homes[r.layout.HomeOf(&tag)].waiting--
+		w.call.reply(w.index, answer)
 	}
 }
 
@@ -158,7 +158,7 @@ func (r *Router) watchPayments(now time.Duration) {
 	for _, c := range r.calls {
 		if now-c.madeAt >= giveUpAfter {
 			for i := range c.unanswered {
-				r.settle(c.swaps[i].Tag, protocol.Unavailable, func(w waiter) bool { return w.call == c })
+				r.settle(r.waitersLike(c), c.swaps[i].Tag, protocol.Unavailable)
 			}
 		} else if now-c.sentAt >= resendAfter {
 			c.sentAt = now

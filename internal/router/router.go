@@ -46,9 +46,10 @@ type Router struct {
 	coordinators, shards *route.Table
 	watchPace            machine.Pace
 
-	calls   []*call // oldest first
-	waiting hot.Map[waiter]
-	homes   []home // by coordinator
+	calls []*call // oldest first
+	// Kept apart, so that every answer ends a whole list of waiters, however long.
+	submitting, asking hot.Map[waiter]
+	homes              []home // by coordinator
 
 	lookups    []*lookup // oldest first
 	looking    int       // coins in lookups

@@ -1,0 +1,56 @@
+package router_test
+
+import (
+	"runtime"
+	"slices"
+	"testing"
+
+	"kestrel.example/kestrel/internal/env"
+	"kestrel.example/kestrel/internal/lab/world"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/router"
+	"kestrel.example/kestrel/internal/storage"
+)
+
+// One provider could otherwise stop a validator's loop, by sending one payment
+// and one question about it many times over.
+func TestCopiesOfOnePaymentCostNoMoreThanOthers(t *testing.T) {
+	const copies, allocationsEach = 2000, 10
+	w := world.New(1)
+	defer w.Close()
+	var r *router.Router
+	config := router.Config{Self: protocol.Node{Role: protocol.Validator}, Layout: protocol.Layout{Validators: 1, Coordinators: 1, Shards: 1}}
+	host := w.Add(config.Self, func(e env.Env, _ storage.FS) (env.Process, error) {
+		r = router.New(e, config)
+		return r, nil
+	})
+	if err := host.Start(); err != nil {
+		t.Fatal(err)
+	}
+	swap := protocol.Swap{Ref: protocol.Ref{Tag: protocol.Tag{1}}, Inputs: []protocol.Hash{{2}}}
+	heard := map[protocol.Answer]int{}
+	hear := func(_ int, a protocol.Answer) { heard[a]++ }
+	answer := func(a protocol.Answer) {
+		frame := protocol.Encode(&protocol.Answers{Replies: slices.Repeat([]protocol.Reply{{Tag: swap.Tag, Answer: a}}, copies)})
+		if err := r.Receive(protocol.Node{Role: protocol.Coordinator}, frame); err != nil {
+			t.Error(err)
+		}
+	}
+
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	host.Do(func() {
+		r.Submit(slices.Repeat([]protocol.Swap{swap}, copies), hear)
+		r.Ask(slices.Repeat([]protocol.Ref{swap.Ref}, copies), hear)
+		answer(protocol.Undecided)
+		answer(protocol.Confirmed)
+	})
+	runtime.ReadMemStats(&after)
+
+	if heard[protocol.Undecided] != copies || heard[protocol.Confirmed] != copies {
+		t.Errorf("the answers were %v", heard)
+	}
+	if n := after.Mallocs - before.Mallocs; n > copies*allocationsEach {
+		t.Errorf("%d copies took %d allocations", copies, n)
+	}
+}
