@@ -46,6 +46,8 @@ type Limits struct {
 	Pace             time.Duration // between batches under load
 	BatchBytes       int           // of swaps in one batch, give or take a swap
 	Payments         int           // at work at once; then "overloaded"
+	LargeBytes       int           // of large swaps at work at once; then those are "overloaded"
+	UnsealedOutcomes int64         // in memory, while a payment long in doubt holds up sealing; then "overloaded"
 	SharesPerShard   int           // awaiting one shard's votes; then it counts as stalled
 	StallAfter       time.Duration // without a vote that is awaited; then a shard counts as stalled
 	DiskReads        int           // of sealed outcomes, queued; then "overloaded"
@@ -57,6 +59,8 @@ func (l Limits) orDefaults() Limits {
 	l.Pace = cmp.Or(l.Pace, 10*time.Millisecond)
 	l.BatchBytes = cmp.Or(l.BatchBytes, 512<<10)
 	l.Payments = cmp.Or(l.Payments, 1<<17)
+	l.LargeBytes = cmp.Or(l.LargeBytes, 32<<20)
+	l.UnsealedOutcomes = cmp.Or(l.UnsealedOutcomes, 1<<26)
 	l.SharesPerShard = cmp.Or(l.SharesPerShard, 1<<17)
 	l.StallAfter = cmp.Or(l.StallAfter, 1500*time.Millisecond)
 	l.DiskReads = cmp.Or(l.DiskReads, 1<<12)

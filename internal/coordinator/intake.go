@@ -20,6 +20,10 @@ const (
 	longestRest = 640 * time.Millisecond
 )
 
+// largeSwapBytes is the size above which swaps are bounded by their bytes, and
+// not only by their number. The largest is 128 times this.
+const largeSwapBytes = 512
+
 // A flight is a payment that the leader is working on. Every copy that arrives
 // meanwhile joins it and shares its answer.
 type flight struct {
@@ -93,7 +97,20 @@ func (l *leader) board(swap protocol.Swap) *flight {
 	f := &flight{swap: swap}
 	f.waiters = f.first[:0]
 	l.flights.Put(swap.Tag.Key(), f)
+	l.largeBytes += bytesIfLarge(&swap)
 	return f
+}
+
+func (l *leader) land(f *flight) {
+	l.flights.Delete(f.swap.Tag.Key())
+	l.largeBytes -= bytesIfLarge(&f.swap)
+}
+
+func bytesIfLarge(swap *protocol.Swap) int {
+	if swap.Bytes() <= largeSwapBytes {
+		return 0
+	}
+	return swap.Bytes()
 }
 
 func (l *leader) join(f *flight, w waiter) {
@@ -131,6 +148,8 @@ func (l *leader) refusal(swap *protocol.Swap) protocol.Answer {
 		return protocol.Overloaded
 	case l.Layout.Touches(swap, l.stalled):
 		return protocol.ShardStalled
+	case l.cannotSeal, l.largeBytes >= l.Limits.LargeBytes && bytesIfLarge(swap) > 0:
+		return protocol.Overloaded
 	case len(swap.Outputs) > len(swap.Inputs) && l.anyShardFull():
 		return protocol.ShardFull
 	}
@@ -149,14 +168,14 @@ func (l *leader) decisionLogged(f *flight, v verdict) {
 		l.tell(f, protocol.InputAbsent)
 	}
 	if v != retried {
-		l.flights.Delete(f.swap.Tag.Key())
+		l.land(f)
 	}
 }
 
 // turnAway lands a flight that its Admit refused, as when it expired on the way.
 func (l *leader) turnAway(f *flight) {
 	l.Log.Debug("attempt refused by its admit")
-	l.flights.Delete(f.swap.Tag.Key())
+	l.land(f)
 	for _, w := range f.waiters {
 		if !l.recall(f.swap.Ref, w) {
 			l.reply(w, f.swap.Tag, protocol.Unavailable)

@@ -24,6 +24,9 @@ type leader struct {
 	stalled []uint16
 	serial  uint64 // counts changes to the horizon and the audit marker
 
+	largeBytes int  // of the large swaps among the flights
+	cannotSeal bool // and has no room for more outcomes meanwhile
+
 	next         entry // gathers for the next proposal
 	proposed     int   // entries in this term
 	committed    int
@@ -71,6 +74,7 @@ func newLeader(c *Coordinator, term uint64) *leader {
 func (l *leader) step(clock machine.Clock) time.Duration {
 	if l.tickPace.Due(l.now, tickInterval) {
 		l.keepTime(clock.Agreed)
+		l.watchSealing()
 		l.watchShards()
 		l.watchAudits()
 	}
@@ -105,6 +109,16 @@ func (l *leader) keepTime(agreed int64) {
 	l.proposedTime, l.next.time = agreed, agreed
 	if l.Limits.RetentionSeconds > 0 {
 		l.next.pruneBefore = max(0, agreed-l.Limits.RetentionSeconds)
+	}
+}
+
+// watchSealing keeps a stall of hours from filling every replica's memory. Buckets
+// are sealed in order, so a payment in doubt holds up all that follow its own.
+func (l *leader) watchSealing() {
+	was := l.cannotSeal
+	l.cannotSeal = l.sealLagSeconds > l.Limits.WindowSeconds && l.outcomes.Live() > l.Limits.UnsealedOutcomes
+	if l.cannotSeal && !was {
+		l.Log.Error("refusing all new payments: outcomes cannot leave memory until the stalled shards return", slog.Any("shards", l.stalled))
 	}
 }
 

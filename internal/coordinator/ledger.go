@@ -17,6 +17,8 @@ type ledger struct {
 	outcomes *outcome.Store
 	supply   supply
 	audits   uint64 // the newest audit's number
+
+	sealLagSeconds int64 // by which sealing trailed log time when that last moved; not saved
 }
 
 type batch struct {
@@ -66,7 +68,9 @@ func (l *ledger) prefetch(n int, ref func(int) *protocol.Ref) {
 
 func (l *ledger) advance(to int64) {
 	l.time = to
-	l.outcomes.SealBefore(l.sealableBefore())
+	sealable := l.sealableBefore()
+	l.sealLagSeconds = to - sealable
+	l.outcomes.SealBefore(sealable)
 }
 
 // sealableBefore returns the earliest expiry that may yet get an outcome. An

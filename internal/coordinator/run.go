@@ -38,6 +38,7 @@ type leg struct {
 	shares     []protocol.Share
 	attemptOf  []uint32 // for each share
 	voted      bool
+	inherited  bool                  // an earlier leader may have resolved some of its shares
 	unresolved []uint32              // shares voted yes whose attempts are still open
 	resolved   []protocol.Resolution // kept for resending
 	holding    int                   // the fewest shares that the shard has said it holds
@@ -45,8 +46,14 @@ type leg struct {
 	resends    int
 }
 
-// answered reports whether the shard has acted on all that it has been sent.
-func (g *leg) answered() bool { return g.voted && g.holding <= len(g.unresolved) }
+// answered reports whether the shard has acted on all that it has been sent. Its
+// count of held shares shows that only if no other leader has lowered it.
+func (g *leg) answered() bool {
+	if g.inherited && len(g.resolved) > 0 {
+		return g.holding == 0
+	}
+	return g.voted && g.holding <= len(g.unresolved)
+}
 
 // startBatch makes a batch from the front of the queue.
 func (l *leader) startBatch() admit {
@@ -74,7 +81,11 @@ func (l *leader) resume(b *batch) {
 			attempts[i].flight = l.board(b.swaps[i])
 		}
 	}
-	l.launch(b.admit, attempts).logged = b
+	r := l.launch(b.admit, attempts)
+	r.logged = b
+	for _, g := range r.legs {
+		g.inherited = true
+	}
 }
 
 func (l *leader) launch(a admit, attempts []attempt) *run {

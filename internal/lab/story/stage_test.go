@@ -50,10 +50,15 @@ type stage struct {
 	terms   [2]uint64
 	answers map[protocol.Tag][]protocol.Answer
 	heard   []protocol.Message // by the validator, answers apart
+
+	coordinatorLimits coordinator.Limits
 }
 
 func newStage(t *testing.T) *stage {
-	return &stage{T: t, agreed: opening, answers: map[protocol.Tag][]protocol.Answer{}}
+	return &stage{
+		T: t, agreed: opening, answers: map[protocol.Tag][]protocol.Answer{},
+		coordinatorLimits: coordinator.Limits{WindowSeconds: windowSeconds, BucketSeconds: 1},
+	}
 }
 
 // draw returns fresh bytes that meet a condition.
@@ -154,7 +159,7 @@ func (s *stage) elect(group uint16) *leader {
 	l := &leader{stage: s, term: s.terms[group], disk: s.dir()}
 	cfg := coordinator.Config{
 		Self: protocol.Node{Role: protocol.Coordinator, Group: group}, Layout: layout, Log: quiet,
-		Limits: coordinator.Limits{WindowSeconds: windowSeconds, BucketSeconds: 1},
+		Limits: s.coordinatorLimits,
 	}
 	var err error
 	l.Coordinator, err = coordinator.Open(l.disk, storage.Checkpoint{}, cfg)

@@ -1,0 +1,83 @@
+package story
+
+import (
+	"testing"
+
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+// The stories in this file are about what a stall may cost the other payments.
+
+// A successor cannot tell from a shard's count of held shares whether its own
+// Resolve has arrived, because its predecessor may have resolved others.
+func TestSuccessorRepeatsALostResolveWhileAnotherShardIsStalled(t *testing.T) {
+	s := newStage(t)
+	ins := coins{s.coinAt(left), s.coinAt(left)}
+	a := s.open(ins...)
+	stuck, free := a.payment(ins[:1], coins{s.coinAt(third)}), a.payment(ins[1:], coins{s.coinAt(right)})
+	a.submit(stuck, free)
+	a.commit()
+	a.talk(left, third, left) // one of the two is confirmed, and swapped on the left
+
+	b := a.successor()
+	b.talk(left, right)
+	b.intercept(left) // the other's Resolve
+	s.run([]int{left, right}, b)
+
+	if state := s.lookUp(ins[1]); state != protocol.CoinAbsent {
+		t.Fatalf("a confirmed payment's input has state %d while another shard is stalled", state)
+	}
+	s.settle(b)
+}
+
+func TestLargePaymentsInFlightAreBoundedInBytes(t *testing.T) {
+	s := newStage(t)
+	s.coordinatorLimits.LargeBytes = 100 * protocol.HashBytes
+	in := s.coinAt(left)
+	a := s.open(in)
+	large := func() protocol.Swap {
+		var inputs coins
+		for range 60 {
+			inputs = append(inputs, s.coinAt(third))
+		}
+		return a.payment(inputs, nil)
+	}
+	first, second, excess, small := large(), large(), large(), a.payment(coins{in}, coins{s.coinAt(right)})
+
+	a.submit(first, second, excess, small)
+	s.expect(excess, protocol.Overloaded)
+	s.settle(a)
+	s.expect(small, protocol.Confirmed)
+
+	a.submit(excess)
+	s.settle(a)
+	s.expect(excess, protocol.InputAbsent)
+}
+
+// A payment in doubt keeps its own bucket, and every later one, from being sealed.
+func TestLongStallDoesNotFillMemoryWithOutcomes(t *testing.T) {
+	const limit = 5
+	s := newStage(t)
+	s.coordinatorLimits.UnsealedOutcomes = limit
+	a := s.open()
+	pay := func(shards ...int) protocol.Swap {
+		p := a.payment(coins{s.coinAt(left)}, nil)
+		a.submit(p)
+		s.run(shards, a)
+		return p
+	}
+	a.submit(a.payment(coins{s.coinAt(third)}, nil))
+	for range 2 * limit { // the limit is nothing to a young stall
+		s.expect(pay(left, right), protocol.InputAbsent)
+	}
+
+	s.agreed += 2 * windowSeconds
+	s.run([]int{left, right}, a)
+	s.expect(pay(left, right), protocol.Overloaded)
+
+	a.intercept(third) // a minute of repeats, which the story would spend all its time delivering
+	s.settle(a)
+	s.agreed++
+	s.settle(a)
+	s.expect(pay(left, right, third), protocol.InputAbsent)
+}
