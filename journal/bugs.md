@@ -20,3 +20,9 @@
 | A new identity reported itself ready before its disk knew that the swap was complete. After a restart, with two other sites lost, the group stopped. | simulator, seed 5917; the replica's own tests too | replica: report a seat or a recovery only once the disk knows of it |
 | Requests for votes were sent once. With three sites up each lost frame cost a round, and rounds double: 10 s without a leader at 1% loss. | simulator, seed 12435 | replica: repeat a candidate's requests for votes |
 | A replica that the majority needed waited 6 s for a dead source of a checkpoint, and without end for one that kept restarting. | simulator, seeds 20626 and 558343121 | replica: leave a source that sends nothing, sooner if little is at stake |
+| A client took the time from the first site that answered. If that site's clock was hours slow, all the client's payments were rejected as expired; if fast, refused as too early. The simulator's clients ask no site for the time. | review | client: do not take the time from one site's wrong clock |
+| A mint or redeem order was reported as expired while an earlier copy was in doubt and could still confirm. | review | wallet: settle every copy of an order that is in doubt before reporting it rejected |
+| Sending one payment n times, and asking about it n times, cost a validator's loop n² allocations: 4 million for n = 2,000. | review | router: answer any number of copies of a payment in linear time |
+| A successor could take a lost Resolve for delivered, if its predecessor had resolved other shares of the batch. A confirmed payment's coins then stayed locked until an unrelated stalled shard returned. | review | coordinator: bound what a stall or large payments can cost the rest |
+| Payments in flight were bounded only in number, which allowed 8 GB of the largest. | review | the same |
+| One payment in doubt kept every later bucket from being sealed, so a shard's long outage filled the memory of all five coordinator replicas. Now the group refuses payments first; sealing out of order would be better. | review | the same |
