@@ -19,7 +19,8 @@ const (
 	holderCount = 256
 	coinValue   = 1 << 24
 	// fanOut is the number of coins that one payment makes while the purse is filled.
-	fanOut = 500
+	fanOut     = 500
+	bagsAtOnce = 64
 	// purseSeconds is how long the load can go on sending while nothing is answered.
 	purseSeconds = 5
 	// maxScenes bounds the scenes under way, as the purse does those that take coins.
@@ -49,6 +50,7 @@ type load struct {
 	minting   sync.Mutex
 	authority coin
 
+	stage  stage
 	scenes sync.WaitGroup
 	tally  *tally
 }
@@ -115,12 +117,12 @@ func (l *load) fund(ctx context.Context) error {
 			return fmt.Errorf("the first mint was %v: nobody else may mint while this starts", mint.outcome)
 		}
 		l.authority, bags = mint.outputs[0], bags-n
-		for some := range slices.Chunk(mint.outputs[1:], 16) {
+		for some := range slices.Chunk(mint.outputs[1:], bagsAtOnce) {
 			for _, bag := range some {
 				s := l.newScene(ctx)
-				l.scenes.Go(func() { l.purse.put(s.step(s.transfer(fanOut, bag))...) })
+				l.stage.start(&l.scenes, func() { l.purse.put(s.step(s.transfer(fanOut, bag))...) })
 			}
-			l.scenes.Wait()
+			l.stage.off(l.scenes.Wait)
 		}
 	}
 	return ctx.Err()
@@ -147,7 +149,7 @@ func (l *load) play(ctx context.Context, stop <-chan struct{}) {
 				continue
 			}
 			room <- struct{}{}
-			l.scenes.Go(func() {
+			l.stage.start(&l.scenes, func() {
 				if coins := l.purse.take(s.rng, script.coins); coins != nil {
 					script.play(s, coins)
 				}

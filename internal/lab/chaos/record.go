@@ -70,7 +70,7 @@ func (r *run) writeHistory(ctx context.Context, file *os.File) (err error) {
 	out = check.NewWriter(file, header)
 	l.history = check.NewRecorder(header, time.Now, out)
 	for _, t := range l.tellers {
-		t.history, t.tally = l.history, l.tally
+		t.history, t.tally, t.stage = l.history, l.tally, l.stage
 	}
 	return r.asIssuer(l, func() error { return r.act(ctx, l) })
 }
@@ -87,6 +87,7 @@ func (r *run) newLoad() (*load, error) {
 		rate:     r.Rate,
 		rng:      rand.New(rand.NewPCG(r.Seed, 0)),
 		issuer:   &holder{genesis.Issuer(), keys[:genesis.IssuerThreshold]},
+		stage:    newStage(),
 		tally:    &tally{waiting: map[int]int{}},
 	}
 	l.holders, err = newHolders(l.rng, holderCount)
@@ -135,7 +136,8 @@ func (r *run) act(ctx context.Context, l *load) error {
 	r.say("minting")
 	funding, cancel := context.WithTimeout(ctx, r.patience)
 	defer cancel()
-	if err := l.fund(funding); err != nil {
+	var err error
+	if l.stage.play(func() { err = l.fund(funding) }); err != nil {
 		return err
 	}
 
@@ -158,7 +160,7 @@ func (r *run) act(ctx context.Context, l *load) error {
 	r.say("making the final reads")
 	reading, cancel := context.WithTimeout(ctx, r.patience)
 	defer cancel()
-	l.finalReads(reading)
+	l.stage.play(func() { l.finalReads(reading) })
 	return ctx.Err()
 }
 

@@ -73,9 +73,9 @@ func (s *scene) together(n int, part func(i int, at *teller)) {
 	var parts sync.WaitGroup
 	first := s.rng.IntN(protocol.Sites)
 	for i := range n {
-		parts.Go(func() { part(i, s.tellers[(first+i)%protocol.Sites]) })
+		s.stage.start(&parts, func() { part(i, s.tellers[(first+i)%protocol.Sites]) })
 	}
-	parts.Wait()
+	s.stage.off(parts.Wait)
 }
 
 // settle sends a payment until it has a final answer, and reports whether it was confirmed.
@@ -130,7 +130,7 @@ func (s *scene) hastyChain(coins []coin) {
 	both := []*payment{parent, s.sign(s.transfer(1, parent.outputs...))}
 	delay := s.upTo(100 * time.Millisecond)
 	s.together(2, func(i int, at *teller) {
-		sleep(s.ctx, time.Duration(i)*delay)
+		s.stage.sleep(s.ctx, time.Duration(i)*delay)
 		both[i].outcome = at.settle(s.ctx, both[i])
 	})
 	s.end(coins, both...)
@@ -213,7 +213,7 @@ func (s *scene) nearExpiry(coins []coin) {
 	d := s.transfer(1, coins...)
 	d.Expiry = time.Now().Unix() + 1
 	p := s.sign(d)
-	sleep(s.ctx, time.Until(time.Unix(d.Expiry, 0))+s.upTo(2*time.Second)-time.Second/2)
+	s.stage.sleep(s.ctx, time.Until(time.Unix(d.Expiry, 0))+s.upTo(2*time.Second)-time.Second/2)
 	if s.rng.IntN(2) == 0 {
 		s.settleEverywhere(p)
 	} else {

@@ -22,11 +22,13 @@ const (
 )
 
 // A teller is the clients at one site. It is the load's only way to the cluster,
-// so nothing is sent or answered off the record.
+// so nothing is sent or answered off the record. All its calls but audit are made
+// from the stage.
 type teller struct {
 	provider, auditor *client.Client
 	history           *check.Recorder
 	tally             *tally
+	stage             stage
 }
 
 func connect(ctx context.Context, c *cluster.Cluster, site protocol.Site) (*teller, error) {
@@ -63,7 +65,7 @@ func answerOf(r client.Result) check.Answer {
 
 // settle submits a payment until it has a final answer or ctx ends. The answer to
 // every copy is recorded, also one that comes after this has returned.
-func (t *teller) settle(ctx context.Context, p *payment) check.Answer {
+func (t *teller) settle(ctx context.Context, p *payment) (answer check.Answer) {
 	defer t.tally.open()()
 	done := make(chan check.Answer, 1)
 	request := client.Request{
@@ -74,19 +76,20 @@ func (t *teller) settle(ctx context.Context, p *payment) check.Answer {
 	request.Deadline, _ = ctx.Deadline()
 	t.history.Sent(p.id)
 	for t.provider.Send(request) != nil {
-		if !sleep(ctx, pollEvery) {
+		if !t.stage.sleep(ctx, pollEvery) {
 			return check.TryAgain
 		}
 	}
-	select {
-	case answer := <-done:
-		if answer == check.Confirmed {
-			t.tally.confirmed.Add(1)
+	t.stage.off(func() {
+		select {
+		case answer = <-done:
+		case <-ctx.Done():
 		}
-		return answer
-	case <-ctx.Done():
-		return check.TryAgain
+	})
+	if answer == check.Confirmed {
+		t.tally.confirmed.Add(1)
 	}
+	return answer
 }
 
 // ask asks once what became of some payments.
@@ -97,7 +100,9 @@ func (t *teller) ask(ctx context.Context, payments ...*payment) {
 	for i, p := range payments {
 		refs[i] = p.ref
 	}
-	results, err := t.provider.Outcomes(ctx, refs...)
+	var results []client.Result
+	var err error
+	t.stage.off(func() { results, err = t.provider.Outcomes(ctx, refs...) })
 	for i, p := range payments {
 		answer := check.TryAgain
 		if err == nil {
@@ -116,7 +121,9 @@ func (t *teller) glance(ctx context.Context, coins []coin) (unknown []coin) {
 		question[i] = c.Coin
 	}
 	began := t.history.Begin()
-	states, err := t.provider.Coins(ctx, question...)
+	var states []api.CoinState
+	var err error
+	t.stage.off(func() { states, err = t.provider.Coins(ctx, question...) })
 	for i, c := range coins {
 		state := check.Unknown
 		switch {
@@ -135,7 +142,7 @@ func (t *teller) glance(ctx context.Context, coins []coin) (unknown []coin) {
 // read looks up some coins until each has an answer or ctx ends.
 func (t *teller) read(ctx context.Context, coins []coin) {
 	for pause := pollEvery; len(coins) > 0; pause = min(2*pause, time.Second) {
-		if coins = t.glance(ctx, coins); len(coins) > 0 && !sleep(ctx, pause) {
+		if coins = t.glance(ctx, coins); len(coins) > 0 && !t.stage.sleep(ctx, pause) {
 			return
 		}
 	}

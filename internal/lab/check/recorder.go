@@ -6,18 +6,12 @@ import (
 	"time"
 )
 
-// maxAtLock bounds the clients that wait for the recorder's mutex. When an outage
-// ends, a hundred thousand may come at once, and the garbage collector's work on
-// the goroutines in one mutex's queue grows with the square of their number.
-const maxAtLock = 64
-
 // A Recorder puts what many clients do into one order. It is safe for concurrent use.
 type Recorder struct {
 	start time.Time
 	now   func() time.Time
 
-	events    atomic.Uint32
-	turnstile chan struct{}
+	events atomic.Uint32
 
 	mu       sync.Mutex
 	sink     Sink
@@ -26,7 +20,7 @@ type Recorder struct {
 
 // NewRecorder returns a recorder that reads the true time from now.
 func NewRecorder(h Header, now func() time.Time, sink Sink) *Recorder {
-	return &Recorder{start: h.Start, now: now, sink: sink, turnstile: make(chan struct{}, maxAtLock)}
+	return &Recorder{start: h.Start, now: now, sink: sink}
 }
 
 // Declare describes a payment, and numbers it.
@@ -67,8 +61,6 @@ func (r *Recorder) Fault(note string) { r.add(Event{Op: OpFault, Note: note}) }
 
 // add returns the number of the latest payment.
 func (r *Recorder) add(e Event) ID {
-	r.turnstile <- struct{}{}
-	defer func() { <-r.turnstile }()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	// Rounding up never makes a timely expiry look early.

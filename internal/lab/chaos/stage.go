@@ -1,0 +1,41 @@
+package chaos
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"time"
+)
+
+// A stage bounds the scenes that compute at once. A scene is on it except while it waits.
+//
+// When an outage ends, a hundred thousand scenes are answered together. Let loose,
+// they would queue on every mutex and processor ahead of the clients and of the
+// network between the sites, which run in this process too. The stall would be the
+// test's own, and look like the cluster's.
+type stage chan struct{}
+
+func newStage() stage { return make(stage, 1+runtime.GOMAXPROCS(0)/3) }
+
+// play runs a part on the stage.
+func (s stage) play(part func()) {
+	s <- struct{}{}
+	part()
+	<-s
+}
+
+// start plays a part in a new goroutine of the group.
+func (s stage) start(group *sync.WaitGroup, part func()) { group.Go(func() { s.play(part) }) }
+
+// off gives up the caller's place for as long as wait takes.
+func (s stage) off(wait func()) {
+	<-s
+	wait()
+	s <- struct{}{}
+}
+
+// sleep reports whether ctx is still alive afterwards.
+func (s stage) sleep(ctx context.Context, d time.Duration) (alive bool) {
+	s.off(func() { alive = sleep(ctx, d) })
+	return alive
+}
