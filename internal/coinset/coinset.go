@@ -88,6 +88,9 @@ func (s *Set) Len() int64 { return s.coins.Len() }
 // Bytes returns the memory that holds the coins. Replicas may differ in it.
 func (s *Set) Bytes() int64 { return s.coins.Bytes() }
 
+// SpareBytes returns the part of [Set.Bytes] that new coins will fill before it grows.
+func (s *Set) SpareBytes() int64 { return s.coins.SpareBytes() }
+
 // Digest returns a checksum of the coins that does not depend on their history.
 func (s *Set) Digest() uint64 { return s.coins.Digest() }
 

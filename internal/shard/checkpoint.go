@@ -88,7 +88,10 @@ func (s *Shard) Digest() uint64 {
 	return digest
 }
 
-func (s *Shard) full() bool { return s.Limits.SetBytes > 0 && s.set.Bytes() >= s.Limits.SetBytes }
+// full leaves out spare memory, which is never given back, so that merges make room.
+func (s *Shard) full() bool {
+	return s.Limits.SetBytes > 0 && s.set.Bytes()-s.set.SpareBytes() >= s.Limits.SetBytes
+}
 
 // Describe fills in the shard's part of a report.
 func (s *Shard) Describe(report *health.Report) {

@@ -80,6 +80,9 @@ func (t *Table[R]) Bytes() int64 {
 	return pages + pages/pageBytes*int64(unsafe.Sizeof(pageID(0))) + int64(len(t.parts))*int64(unsafe.Sizeof(part{}))
 }
 
+// SpareBytes returns the part of [Table.Bytes] that removals have freed for reuse.
+func (t *Table[R]) SpareBytes() int64 { return int64(len(t.pool.free)) * pageBytes }
+
 // Digest returns the sum of the records' keys.
 func (t *Table[R]) Digest() uint64 { return t.digest }
 

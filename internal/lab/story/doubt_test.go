@@ -1,6 +1,7 @@
 package story
 
 import (
+	"slices"
 	"testing"
 
 	"kestrel.example/kestrel/internal/protocol"
@@ -227,4 +228,27 @@ func TestMisroutedRequestsAreRefused(t *testing.T) {
 	if s.shards[right].Receive(s.now, a.Self, orders) == nil {
 		t.Error("a shard took a hash that belongs elsewhere")
 	}
+}
+
+func TestMergesMakeRoomInAFullShard(t *testing.T) {
+	const count = 4 * protocol.MaxHashes
+	s := newStage(t)
+	s.limits = shard.Limits{SetBytes: int64(count * protocol.HashBytes)}
+	var ins coins
+	for range count {
+		ins = append(ins, s.coinAt(left))
+	}
+	a := s.open(ins...)
+	s.settle(a)
+	split := a.payment(ins[count-1:], coins{s.coinAt(left), s.coinAt(left)})
+	a.expectOutcome(split, protocol.ShardFull)
+
+	for merged := range slices.Chunk(ins[:count/2], protocol.MaxHashes) {
+		a.submit(a.payment(merged, coins{s.coinAt(left)}))
+	}
+	s.settle(a)
+
+	a.submit(split)
+	s.settle(a)
+	s.expect(split, protocol.Confirmed)
 }
