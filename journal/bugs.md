@@ -26,3 +26,4 @@
 | A successor could take a lost Resolve for delivered, if its predecessor had resolved other shares of the batch. A confirmed payment's coins then stayed locked until an unrelated stalled shard returned. | review | coordinator: bound what a stall or large payments can cost the rest |
 | Payments in flight were bounded only in number, which allowed 8 GB of the largest. | review | the same |
 | One payment in doubt kept every later bucket from being sealed, so a shard's long outage filled the memory of all five coordinator replicas. Now the group refuses payments first; sealing out of order would be better. | review | the same |
+| A shard was judged full by the most memory that its set had ever taken, so no merging ended the refusal of payments that add coins, anywhere, until its replicas restarted. | review | shard: let merges make room in a full shard |
