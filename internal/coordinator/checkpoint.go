@@ -19,7 +19,10 @@ func Open(dir storage.FS, cp storage.Checkpoint, cfg Config) (*Coordinator, erro
 	if err != nil {
 		return nil, fmt.Errorf("coordinator checkpoint: %w", err)
 	}
-	if c.outcomes, err = outcome.Open(dir, cp, outcome.Options{BucketSeconds: cfg.Limits.BucketSeconds}); err != nil {
+	options := outcome.Options{
+		BucketSeconds: cfg.Limits.BucketSeconds, VolumeBuckets: cfg.Limits.VolumeBuckets, VolumeBytes: cfg.Limits.VolumeBytes,
+	}
+	if c.outcomes, err = outcome.Open(dir, cp, options); err != nil {
 		return nil, err
 	}
 	return c, nil

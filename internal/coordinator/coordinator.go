@@ -38,10 +38,12 @@ type Config struct {
 }
 
 // Limits bound what a coordinator uses. Zero means the default, which suits
-// production. The first two are fixed in genesis.
+// production. The first four are fixed in genesis.
 type Limits struct {
 	WindowSeconds    int64         // before its expiry, in which a payment may be admitted
 	BucketSeconds    int64         // of expiries whose outcomes are sealed together
+	VolumeBuckets    int64         // at most, bound into one file
+	VolumeBytes      int64         // at which such a file is full
 	RetentionSeconds int64         // after its expiry, for which an outcome is kept; by default for ever
 	Pace             time.Duration // between batches under load
 	BatchBytes       int           // of swaps in one batch, give or take a swap
@@ -130,6 +132,7 @@ func (c *Coordinator) Apply(bytes []byte) {
 // addressed to the group; the caller knows the way to its leader.
 func (c *Coordinator) Step(clock machine.Clock) machine.Effects {
 	c.now = clock.Now
+	c.out.Refetch = append(c.out.Refetch, c.outcomes.TakeDamaged()...)
 	if c.leader == nil {
 		return c.out.Take(machine.Never)
 	}

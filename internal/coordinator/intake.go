@@ -277,6 +277,9 @@ func (l *leader) answerFrom(r read) protocol.Answer {
 	case r.answer == 0:
 		return protocol.Expired
 	}
+	if outcome.IsVolume(r.blob) {
+		l.Log.Debug("answered from a volume")
+	}
 	l.Log.Debug("answered from sealed outcomes")
 	return r.answer
 }

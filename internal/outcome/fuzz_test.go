@@ -29,7 +29,7 @@ func FuzzOpen(f *testing.F) {
 		check(t, err)
 		journalBlob, err := storage.WriteBlob(dir, "journal", journal)
 		check(t, err)
-		s, err := Open(dir, storage.Checkpoint{Head: head, Blobs: []storage.Blob{sealedBlob, journalBlob}}, Options{60})
+		s, err := Open(dir, storage.Checkpoint{Head: head, Blobs: []storage.Blob{sealedBlob, journalBlob}}, Options{BucketSeconds: 60})
 		if err != nil {
 			return
 		}
@@ -61,7 +61,7 @@ func FuzzSealed(f *testing.F) {
 		dir, tag := world.NewDisk(1).FS(), random(n)
 		blob, err := storage.WriteBlob(dir, "sealed-0", content)
 		check(t, err)
-		answer, err := sealedBlob{blob, 0}.search(dir, &tag)
+		answer, err := sealedBlob{Blob: blob}.search(dir, 0, &tag)
 		if answer != 0 && (err != nil || !bytes.Contains(content, slices.Concat(tag[4:], tag[:4]))) {
 			t.Errorf("answer %d, %v for a payment that may not be there", answer, err)
 		}

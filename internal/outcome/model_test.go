@@ -47,7 +47,12 @@ func check(t failer, err error) {
 
 func open(t failer, dir storage.FS, cp storage.Checkpoint, bucketSeconds int64) *Store {
 	t.Helper()
-	s, err := Open(dir, cp, Options{bucketSeconds})
+	return openWith(t, dir, cp, Options{BucketSeconds: bucketSeconds})
+}
+
+func openWith(t failer, dir storage.FS, cp storage.Checkpoint, options Options) *Store {
+	t.Helper()
+	s, err := Open(dir, cp, options)
 	check(t, err)
 	return s
 }
@@ -58,17 +63,7 @@ func finish(t failer, dir storage.FS, save storage.Save) storage.Checkpoint {
 	cp, err := save.Write(dir)
 	check(t, err)
 	save.Done()
-	listed := map[string]bool{}
-	for _, blob := range cp.Blobs {
-		listed[blob.Name()] = true
-	}
-	names, err := dir.List()
-	check(t, err)
-	for _, name := range names {
-		if !listed[name] {
-			check(t, dir.Remove(name))
-		}
-	}
+	check(t, storage.SweepBlobs(dir, cp.Blobs))
 	return cp
 }
 
@@ -99,7 +94,7 @@ func (h history) clone() history {
 // A model runs a store beside a map.
 type model struct {
 	dir     storage.FS
-	seconds int64
+	options Options
 	series  func(uint64) protocol.Tag
 	store   *Store
 	want    history
@@ -156,9 +151,23 @@ func (m *model) FinishSave(t *rapid.T) {
 	m.cp, m.saved, m.save = finish(t, m.dir, *m.save), m.saving, nil
 }
 
+// SaveOften gives volumes the time to be bound.
+func (m *model) SaveOften(t *rapid.T) {
+	for range 4 {
+		m.FinishSave(t)
+	}
+}
+
+// WriteInVain writes a save that never becomes the checkpoint.
+func (m *model) WriteInVain(t *rapid.T) {
+	_, err := m.store.Save().Write(m.dir)
+	check(t, err)
+	m.save = nil
+}
+
 func (m *model) Reopen(t *rapid.T) {
 	m.store.Close()
-	m.store, m.want, m.save = open(t, m.dir, m.cp, m.seconds), m.saved.clone(), nil
+	m.store, m.want, m.save = openWith(t, m.dir, m.cp, m.options), m.saved.clone(), nil
 }
 
 func (m *model) Check(t *rapid.T) {
@@ -178,13 +187,21 @@ func (m *model) Check(t *rapid.T) {
 	}
 }
 
+func drawOptions(t *rapid.T) Options {
+	return Options{
+		BucketSeconds: rapid.Int64Range(1, 5).Draw(t, "bucket seconds"),
+		VolumeBuckets: rapid.Int64Range(1, 8).Draw(t, "volume buckets"),
+		VolumeBytes:   rapid.Int64Range(1, 30_000).Draw(t, "volume bytes"),
+	}
+}
+
 func TestBehavesLikeAMapThroughSealsAndRestarts(t *testing.T) {
 	series := []func(uint64) protocol.Tag{random, counter(0), counter(4), counter(12)}
 	rapid.Check(t, func(t *rapid.T) {
-		m := &model{dir: world.NewDisk(1).FS(), seconds: rapid.Int64Range(1, 5).Draw(t, "bucket seconds")}
+		m := &model{dir: world.NewDisk(1).FS(), options: drawOptions(t)}
 		m.series = series[rapid.IntRange(0, len(series)-1).Draw(t, "series")]
 		m.saved = history{answers: map[protocol.Ref]protocol.Answer{}, sealBefore: math.MinInt64, pruneBefore: math.MinInt64}
-		m.store, m.want = open(t, m.dir, m.cp, m.seconds), m.saved.clone()
+		m.store, m.want = openWith(t, m.dir, m.cp, m.options), m.saved.clone()
 		defer func() { m.store.Close() }()
 		t.Repeat(rapid.StateMachineActions(m))
 	})

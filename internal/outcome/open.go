@@ -1,6 +1,7 @@
 package outcome
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -18,6 +19,8 @@ func Open(dir storage.FS, cp storage.Checkpoint, options Options) (*Store, error
 	if options.BucketSeconds < 1 {
 		return nil, fmt.Errorf("outcome buckets of %d seconds: use at least 1", options.BucketSeconds)
 	}
+	options.VolumeBuckets = cmp.Or(options.VolumeBuckets, defaultVolumeBuckets)
+	options.VolumeBytes = cmp.Or(options.VolumeBytes, defaultVolumeBytes)
 	s := &Store{dir: dir, options: options, sealBefore: math.MinInt64, pruneBefore: math.MinInt64, savingBefore: math.MinInt64}
 	if len(cp.Head) == 0 && len(cp.Blobs) == 0 {
 		return s, nil
@@ -75,17 +78,26 @@ func parseHead(cp storage.Checkpoint, options Options) (h head, err error) {
 }
 
 func (s *Store) restoreSealed(blob storage.Blob) error {
-	digits, labelled := strings.CutPrefix(blob.Label, sealedPrefix)
-	number, err := strconv.ParseInt(digits, 10, 64)
-	if n := len(s.sealed); !labelled || err != nil || number >= s.savingBefore || n > 0 && number <= s.sealed[n-1].bucket {
+	first, last, ok := parseLabel(blob.Label)
+	if n := len(s.sealed); !ok || last >= s.savingBefore || n > 0 && first <= s.sealed[n-1].last {
 		return damaged("%s is not the next sealed bucket", blob.Name())
 	}
 	file, err := storage.OpenBlob(s.dir, blob)
 	if err != nil {
 		return err
 	}
-	s.sealed, s.sealedBytes = append(s.sealed, sealedBlob{blob, number}), s.sealedBytes+blob.Size
+	s.sealed, s.sealedBytes = append(s.sealed, sealedBlob{blob, first, last}), s.sealedBytes+blob.Size
 	return file.Close()
+}
+
+// parseLabel returns the buckets that a sealed file spans.
+func parseLabel(label string) (first, last int64, ok bool) {
+	if digits, single := strings.CutPrefix(label, sealedPrefix); single {
+		number, err := strconv.ParseInt(digits, 10, 64)
+		return number, number, err == nil
+	}
+	_, err := fmt.Sscanf(label, volumeLabel, &first, &last)
+	return first, last, err == nil && first <= last
 }
 
 // replay puts a journal blob's outcomes again, but for those sealed since.

@@ -6,7 +6,8 @@
 // Outcomes are kept in buckets by expiry. A live bucket is a table in memory,
 // saved as a journal of what was put. Once its payments are all decided, a bucket
 // is sealed: written out sorted, to a file that is the same on every replica,
-// and freed. Its journal then goes too.
+// and freed. Its journal then goes too. Hours later, sealed buckets are bound into
+// a volume (volume.go, binding.go), so that years of them are few files.
 package outcome
 
 import (
@@ -22,6 +23,9 @@ import (
 type Options struct {
 	// BucketSeconds is the span of expiries that are sealed together.
 	BucketSeconds int64
+	// A volume ends at every multiple of VolumeBuckets, and with the bucket that
+	// brings it to VolumeBytes. Zero means the default, which suits production.
+	VolumeBuckets, VolumeBytes int64
 }
 
 // A Where is the result of a search of memory.
@@ -47,6 +51,8 @@ type Store struct {
 	sealed  []sealedBlob  // by number, all before the live ones
 	unsaved []put         // since the last save that was done
 	journal []journalBlob // holds the rest of what is live
+	binding binding
+	damaged []storage.Blob // found by saves, and not yet reported
 
 	journalBlobs uint64 // how many were ever written
 	savingBefore int64  // the last save to begin sealed the buckets before this one
@@ -59,18 +65,20 @@ type put struct {
 	rejected bool
 }
 
+// A sealedBlob is the file of one bucket, or a volume of those from first to last.
 type sealedBlob struct {
 	storage.Blob
-	bucket int64
+	first, last int64
 }
 
-// bucketOf rounds down, also before 1970.
-func (s *Store) bucketOf(expiry int64) int64 {
-	number := expiry / s.options.BucketSeconds
-	if expiry%s.options.BucketSeconds < 0 {
-		number--
+func (s *Store) bucketOf(expiry int64) int64 { return divideDown(expiry, s.options.BucketSeconds) }
+
+// divideDown rounds down, also before 1970.
+func divideDown(n, by int64) int64 {
+	if n%by < 0 {
+		return n/by - 1
 	}
-	return number
+	return n / by
 }
 
 // findLive returns the index of the first live bucket from a number on.
@@ -78,9 +86,11 @@ func (s *Store) findLive(number int64) (int, bool) {
 	return slices.BinarySearchFunc(s.live, number, func(b *bucket, n int64) int { return cmp.Compare(b.number, n) })
 }
 
-// findSealed returns the index of the first sealed bucket from a number on.
+// findSealed returns the index of the first file that reaches a bucket, and
+// whether it spans it.
 func (s *Store) findSealed(number int64) (int, bool) {
-	return slices.BinarySearchFunc(s.sealed, number, func(b sealedBlob, n int64) int { return cmp.Compare(b.bucket, n) })
+	i, _ := slices.BinarySearchFunc(s.sealed, number, func(b sealedBlob, n int64) int { return cmp.Compare(b.last, n) })
+	return i, i < len(s.sealed) && s.sealed[i].first <= number
 }
 
 // Put records that a payment is Confirmed, or rejected as InputAbsent. Repeating
@@ -144,17 +154,24 @@ func (s *Store) Prefetch(n int, ref func(i int) *protocol.Ref) {
 // Read returns the search of the disk for a payment that [Store.Get] has just
 // said is OnDisk. The search may run on any goroutine, and holds one file open.
 // It returns the answer, or 0 if there is none, and the file that it read, which
-// after an error should be fetched again.
+// after an error should be fetched again, unless a save has dropped it meanwhile.
 func (s *Store) Read(ref protocol.Ref) func() (protocol.Answer, storage.Blob, error) {
-	i, sealed := s.findSealed(s.bucketOf(ref.Expiry))
+	number := s.bucketOf(ref.Expiry)
+	i, sealed := s.findSealed(number)
 	if !sealed {
 		panic(fmt.Sprintf("outcome: reading expiry %d, which is not on disk", ref.Expiry))
 	}
 	dir, blob := s.dir, s.sealed[i]
 	return func() (protocol.Answer, storage.Blob, error) {
-		answer, err := blob.search(dir, &ref.Tag)
+		answer, err := blob.search(dir, number, &ref.Tag)
 		return answer, blob.Blob, err
 	}
+}
+
+// TakeDamaged returns the files that saves have found damaged since the last call.
+func (s *Store) TakeDamaged() (blobs []storage.Blob) {
+	blobs, s.damaged = s.damaged, nil
+	return blobs
 }
 
 // SealBefore promises that no more outcomes with an earlier expiry will be put.
@@ -162,7 +179,8 @@ func (s *Store) Read(ref protocol.Ref) func() (protocol.Answer, storage.Blob, er
 func (s *Store) SealBefore(expiry int64) { s.sealBefore = max(s.sealBefore, expiry) }
 
 // PruneBefore forgets the outcomes with an earlier expiry, but none from the
-// expiry given to [Store.SealBefore] on. The next save drops their files.
+// expiry given to [Store.SealBefore] on. The next save drops the files that hold
+// no others.
 func (s *Store) PruneBefore(expiry int64) {
 	s.pruneBefore = max(s.pruneBefore, min(expiry, s.sealBefore))
 }

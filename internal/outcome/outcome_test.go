@@ -134,13 +134,13 @@ func TestOpenNoticesAMissingOrAlteredBlob(t *testing.T) {
 	} {
 		damaged := cp
 		damage(&damaged)
-		if _, err := Open(disk.FS(), damaged, Options{60}); !errors.Is(err, storage.ErrDamaged) {
+		if _, err := Open(disk.FS(), damaged, Options{BucketSeconds: 60}); !errors.Is(err, storage.ErrDamaged) {
 			t.Errorf("%s: %v", name, err)
 		}
 		disk.RollBack(image)
 	}
 	open(t, disk.FS(), cp, 60)
-	if _, err := Open(disk.FS(), cp, Options{30}); err == nil || errors.Is(err, storage.ErrDamaged) {
+	if _, err := Open(disk.FS(), cp, Options{BucketSeconds: 30}); err == nil || errors.Is(err, storage.ErrDamaged) {
 		t.Errorf("with another size of bucket: %v", err)
 	}
 }

@@ -17,6 +17,9 @@ const (
 	// A blob's label ends with the number of a sealed bucket, or of a journal blob.
 	sealedPrefix  = "sealed-"
 	journalPrefix = "outcomes-"
+	// A volume's has the numbers of its first and last buckets.
+	volumePrefix = "volume-"
+	volumeLabel  = volumePrefix + "%d-to-%d"
 
 	// maxBlobPuts bounds a journal blob to about 18 MiB.
 	maxBlobPuts = 1 << 20
@@ -25,7 +28,7 @@ const (
 )
 
 // A head is the head of a checkpoint, in big-endian order. The checkpoint lists
-// the sealed buckets in order, and then the journal.
+// the sealed files in order, and then the journal.
 type head struct {
 	Version                 uint8
 	BucketSeconds           int64
@@ -43,10 +46,14 @@ type journalBlob struct {
 // A saving is a save under way. It starts from what the store has on disk and
 // ends with what it will have.
 type saving struct {
-	head      head
-	sealed    []sealedBlob
-	journal   []journalBlob
-	firstLive int64
+	head    head
+	sealed  []sealedBlob
+	journal []journalBlob
+	binding binding
+	damaged []storage.Blob
+
+	options              Options
+	firstKept, firstLive int64 // buckets
 }
 
 // Save captures the store, at a cost that does not depend on its size. If a save
@@ -61,6 +68,9 @@ func (s *Store) Save() storage.Save {
 		head:      head{formatVersion, s.options.BucketSeconds, s.sealBefore, s.pruneBefore, s.digest, sumDigests(s.live[leaving:]), s.journalBlobs, 0},
 		sealed:    s.sealed[prunedFiles:],
 		journal:   slices.DeleteFunc(slices.Clone(s.journal), func(j journalBlob) bool { return j.lastBucket < s.savingBefore }),
+		binding:   s.binding,
+		options:   s.options,
+		firstKept: firstKept,
 		firstLive: s.savingBefore,
 	}
 	buckets, puts := slices.Clone(s.live[prunedBuckets:leaving]), s.unsaved
@@ -69,6 +79,9 @@ func (s *Store) Save() storage.Save {
 		Write: func(dir storage.FS) (storage.Checkpoint, error) {
 			after = before
 			if err := after.seal(dir, buckets); err != nil {
+				return storage.Checkpoint{}, err
+			}
+			if err := after.bind(dir, len(buckets)); err != nil {
 				return storage.Checkpoint{}, err
 			}
 			if err := after.writeJournal(dir, puts); err != nil {
@@ -83,7 +96,7 @@ func (s *Store) Save() storage.Save {
 			}
 			s.live = slices.Delete(s.live, 0, leaving)
 			s.unsaved = slices.Delete(s.unsaved, 0, len(puts))
-			s.sealedBytes += sumSizes(after.sealed[len(before.sealed):]) - sumSizes(s.sealed[:prunedFiles])
+			s.sealedBytes, s.binding, s.damaged = sumSizes(after.sealed), after.binding, append(s.damaged, after.damaged...)
 			s.sealed, s.journal, s.journalBlobs = after.sealed, after.journal, after.head.JournalBlobs
 		},
 	}
@@ -110,7 +123,7 @@ func (v *saving) seal(dir storage.FS, buckets []*bucket) error {
 		if err != nil {
 			return err
 		}
-		v.sealed = append(v.sealed, sealedBlob{blob, b.number})
+		v.sealed = append(v.sealed, sealedBlob{blob, b.number, b.number})
 	}
 	return nil
 }

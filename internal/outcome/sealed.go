@@ -91,16 +91,33 @@ func (b block) find(key sortKey) protocol.Answer {
 	return 0
 }
 
-// search returns a payment's answer, or 0. It rules out a block only on the word
-// of another that has passed its check.
-func (s sealedBlob) search(dir storage.FS, tag *protocol.Tag) (protocol.Answer, error) {
+// search returns the answer of a payment in one of the file's buckets, or 0.
+func (s sealedBlob) search(dir storage.FS, bucket int64, tag *protocol.Tag) (protocol.Answer, error) {
 	file, err := storage.OpenBlob(dir, s.Blob)
 	if err != nil {
 		return 0, err
 	}
 	defer file.Close()
+	offset, size := int64(0), s.Size
+	if IsVolume(s.Blob) {
+		if offset, size, err = s.locate(file, bucket); size == 0 {
+			return 0, err
+		}
+	}
+	return array{io.NewSectionReader(file, offset, size), bucket, s.Blob}.search(tag)
+}
+
+// An array is the bytes of one sealed bucket.
+type array struct {
+	*io.SectionReader
+	bucket int64
+	in     storage.Blob
+}
+
+// search rules out a block only on the word of another that has passed its check.
+func (a array) search(tag *protocol.Tag) (protocol.Answer, error) {
 	key, buffer := sortKeyOf(tag), make([]byte, blockBytes)
-	low, high := int64(0), max(1, (s.Size+blockBytes-1)/blockBytes) // the key is in none but blocks low to high-1
+	low, high := int64(0), max(1, (a.Size()+blockBytes-1)/blockBytes) // the key is in none but blocks low to high-1
 	lowKey, highKey := uint64(0), ^uint64(0)
 	for reads := 0; low < high; reads++ {
 		share := 0.5
@@ -108,7 +125,7 @@ func (s sealedBlob) search(dir storage.FS, tag *protocol.Tag) (protocol.Answer, 
 			share = float64(key.hi-lowKey) / (float64(highKey-lowKey) + 1)
 		}
 		number := min(low+int64(share*float64(high-low)), high-1)
-		b, err := s.readBlock(file, number, buffer)
+		b, err := a.readBlock(number, buffer)
 		if err != nil {
 			return 0, err
 		}
@@ -123,17 +140,21 @@ func (s sealedBlob) search(dir storage.FS, tag *protocol.Tag) (protocol.Answer, 
 	return 0, nil
 }
 
-func (s sealedBlob) readBlock(file storage.File, number int64, buffer []byte) (block, error) {
-	buffer = buffer[:min(blockBytes, s.Size-number*blockBytes)]
-	if n, err := file.ReadAt(buffer, number*blockBytes); n < len(buffer) {
-		return nil, fmt.Errorf("reading %s: %w", s.Name(), err)
+func (a array) readBlock(number int64, buffer []byte) (block, error) {
+	buffer = buffer[:min(blockBytes, a.Size()-number*blockBytes)]
+	if n, err := a.ReadAt(buffer, number*blockBytes); n < len(buffer) {
+		return nil, fmt.Errorf("reading %s: %w", a.in.Name(), err)
 	}
 	end := len(buffer) - checksumBytes
-	if end <= 1 || (end-1)%entryBytes != 0 || checksum(s.bucket, number, buffer[:end]) != binary.BigEndian.Uint64(buffer[end:]) {
-		return nil, damaged("block %d of %s fails its checksum", number, s.Name())
+	if end <= 1 || (end-1)%entryBytes != 0 || checksum(a.bucket, number, buffer[:end]) != binary.BigEndian.Uint64(buffer[end:]) {
+		return nil, damaged("block %d of bucket %d in %s fails its checksum", number, a.bucket, a.in.Name())
 	}
 	if buffer[0] != sealedVersion {
-		return nil, fmt.Errorf("%s is in format %d, and this program reads %d: run the release that wrote it", s.Name(), buffer[0], sealedVersion)
+		return nil, unknownFormat(a.in, buffer[0])
 	}
 	return buffer[1:end], nil
+}
+
+func unknownFormat(blob storage.Blob, version byte) error {
+	return fmt.Errorf("%s is in format %d, and this program reads %d: run the release that wrote it", blob.Name(), version, sealedVersion)
 }

@@ -28,19 +28,22 @@ func (b Blob) Valid() bool {
 }
 
 // VerifyBlob returns [ErrDamaged] if a blob is missing or altered.
-func VerifyBlob(dir FS, blob Blob) error {
+func VerifyBlob(dir FS, blob Blob) error { return CopyBlob(io.Discard, dir, blob) }
+
+// CopyBlob writes out a blob. If the error is [ErrDamaged], what it wrote is wrong.
+func CopyBlob(out io.Writer, dir FS, blob Blob) error {
 	file, err := OpenBlob(dir, blob)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	return verify(file, blob)
+	return verify(out, file, blob)
 }
 
-func verify(file File, blob Blob) error {
+func verify(out io.Writer, file File, blob Blob) error {
 	sum := xxhash.New()
 	buf := make([]byte, min(blob.Size, verifyBufferBytes)+1)
-	size, err := io.CopyBuffer(sum, io.NewSectionReader(file, 0, blob.Size+1), buf)
+	size, err := io.CopyBuffer(io.MultiWriter(out, sum), io.NewSectionReader(file, 0, blob.Size+1), buf)
 	if err == nil && (size != blob.Size || sum.Sum64() != blob.Sum) {
 		return fmt.Errorf("%s fails its checksum: %w", blob.Name(), ErrDamaged)
 	}
@@ -87,7 +90,7 @@ func FinishBlob(dir FS, blob Blob) error {
 		return err
 	}
 	defer file.Close()
-	if err := verify(file, blob); err != nil {
+	if err := verify(io.Discard, file, blob); err != nil {
 		return errors.Join(err, dir.Remove(partial))
 	}
 	if err := file.Sync(); err != nil {
@@ -114,7 +117,7 @@ func RemoveFiles(dir FS, unwanted func(name string) bool) error {
 }
 
 // SweepBlobs removes the blobs that are not listed, whole or partial, and all
-// drafts. No blob or manifest may be being saved meanwhile.
+// drafts but the [Assembly]. No blob or manifest may be being saved meanwhile.
 func SweepBlobs(dir FS, listed []Blob) error {
 	keep := make(map[string]bool, len(listed))
 	for _, blob := range listed {
@@ -122,6 +125,6 @@ func SweepBlobs(dir FS, listed []Blob) error {
 	}
 	return RemoveFiles(dir, func(name string) bool {
 		name = strings.TrimSuffix(name, PartialSuffix)
-		return strings.HasSuffix(name, DraftSuffix) || strings.HasSuffix(name, BlobSuffix) && !keep[name]
+		return strings.HasSuffix(name, DraftSuffix) && name != assemblyName || strings.HasSuffix(name, BlobSuffix) && !keep[name]
 	})
 }

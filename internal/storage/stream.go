@@ -22,19 +22,27 @@ func StreamBlob(dir FS, label string, write func(io.Writer) error) (Blob, error)
 		return Blob{}, err
 	}
 	defer file.Close()
-	out, sum := &syncingWriter{file: file}, xxhash.New()
+	sum := xxhash.New()
+	size, err := stream(file, 0, sum, write)
+	if err != nil {
+		return Blob{}, err
+	}
+	blob := Blob{label, size, sum.Sum64()}
+	return blob, dir.Rename(temporary, blob.Name())
+}
+
+// stream writes to a file from an offset on, and to its checksum. It syncs the
+// file, and returns the offset that it has reached.
+func stream(file File, offset int64, sum *xxhash.Digest, write func(io.Writer) error) (int64, error) {
+	out := &syncingWriter{file: file, written: offset, synced: offset}
 	buffered := bufio.NewWriterSize(io.MultiWriter(out, sum), streamBufferBytes)
 	if err := write(buffered); err != nil {
-		return Blob{}, err
+		return 0, err
 	}
 	if err := buffered.Flush(); err != nil {
-		return Blob{}, err
+		return 0, err
 	}
-	if err := file.Sync(); err != nil {
-		return Blob{}, err
-	}
-	blob := Blob{label, out.written, sum.Sum64()}
-	return blob, dir.Rename(temporary, blob.Name())
+	return out.written, file.Sync()
 }
 
 type syncingWriter struct {

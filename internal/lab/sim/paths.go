@@ -21,6 +21,7 @@ var rarePaths = []string{
 	"no group had a majority", "only three sites healed", "stopped for its disk",
 
 	// Two-phase commit.
+	"answered from a volume",
 	"answered from sealed outcomes",
 	"attempt refused by its admit",
 	"fenced by a later leader",

@@ -94,6 +94,8 @@ func (p *plan) drawLimits(w *world.World) {
 	p.coordinator = coordinator.Limits{
 		WindowSeconds:  int64(p.window.Seconds()),
 		BucketSeconds:  pick[int64](r, 1, 1, 2, 3),
+		VolumeBuckets:  int64(p.window.Seconds()) - 1,
+		VolumeBytes:    int64(p.replica.SegmentBytes / 20),
 		Pace:           pick(r, 0, 0, 40*time.Millisecond),
 		BatchBytes:     pick(r, 0, 0, 1, 500),
 		Payments:       pick(r, 0, 0, 0, 20),
