@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"log/slog"
+	"time"
 
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/storage"
@@ -47,6 +48,8 @@ type Limits struct {
 	CheckpointBytes        int // of entries applied between checkpoints
 	ChunkBytes             int // in one frame of a transfer, or of entries
 	TransferBytesPerSecond int // at which a checkpoint is fetched
+
+	ScrubRest time.Duration // before each reading of the whole checkpoint in search of damage
 }
 
 func (l Limits) withDefaults() Limits {
@@ -59,5 +62,6 @@ func (l Limits) withDefaults() Limits {
 		CheckpointBytes:        cmp.Or(l.CheckpointBytes, share),
 		ChunkBytes:             cmp.Or(l.ChunkBytes, 512<<10),
 		TransferBytesPerSecond: cmp.Or(l.TransferBytesPerSecond, 60<<20),
+		ScrubRest:              cmp.Or(l.ScrubRest, time.Minute),
 	}
 }

@@ -94,6 +94,7 @@ type opened struct {
 	transfer transfer
 	download download
 	repair   repair
+	scrub    scrub
 	reads    int // of pieces, for peers
 }
 
@@ -153,6 +154,7 @@ func (r *Replica) Step() time.Duration {
 		r.tendCheckpoint()
 		r.tendTransfer(now)
 		r.tendRepair(now)
+		r.tendScrub(now)
 		next = min(next, r.tendDownload(now))
 	}
 	r.write()

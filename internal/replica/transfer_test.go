@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/storage"
 )
 
@@ -147,6 +148,29 @@ func TestRefetchReplacesABlobInPlace(t *testing.T) {
 	g.await(2*time.Second, "both to be repaired", func() bool { return g.a.sound(blob) && g.b.sound(blob) })
 	g.Run(2 * repairTimeout)
 	g.require(g.a.leads() && len(g.terms) == 1 && g.b.manifest.id == foundingID(1), "the repair disturbed the group")
+}
+
+func TestScrubMendsBlobsThatNobodyAsksFor(t *testing.T) {
+	limits := smallLimits
+	limits.ChunkBytes, limits.ScrubRest = 300, 5*time.Second // a blob takes several pieces
+	g := foundGroup(t, 1, limits)
+	g.start(g.nodes...)
+	g.Run(4 * time.Second)
+	g.idle = true
+	blob := g.a.manifest.blobs[0]
+	g.require(blob.Label == "sealed" && blob.Size > 300, "the first blob is %v", blob)
+	// Every copy is lost in turn, so only scrubbing keeps one sound.
+	for i, n := range g.nodes {
+		if i%2 == 0 {
+			n.host.Disk.Corrupt(blob.Name(), int(blob.Size)-1)
+		} else if err := n.host.Disk.FS().Remove(blob.Name()); err != nil {
+			t.Fatal(err)
+		}
+		g.await(2*limits.ScrubRest, "the blob to be mended", func() bool { return n.sound(blob) })
+	}
+	for site, n := range g.nodes {
+		g.require(n.manifest.id == foundingID(protocol.Site(site)), "%s rebuilt itself", n)
+	}
 }
 
 func TestASourceWithDamageOfItsOwnHealsItself(t *testing.T) {

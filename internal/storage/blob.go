@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"syscall"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -110,5 +111,16 @@ func OpenBlob(dir FS, blob Blob) (File, error) {
 		file.Close()
 		return nil, err
 	}
-	return file, nil
+	return blobFile{file}, nil
+}
+
+// A blobFile takes a bad sector for damage, which a peer's copy can mend.
+type blobFile struct{ File }
+
+func (f blobFile) ReadAt(b []byte, offset int64) (int, error) {
+	n, err := f.File.ReadAt(b, offset)
+	if errors.Is(err, syscall.EIO) {
+		err = fmt.Errorf("%w: %w", err, ErrDamaged)
+	}
+	return n, err
 }

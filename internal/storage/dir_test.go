@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"kestrel.example/kestrel/internal/lab/world"
@@ -105,3 +106,23 @@ func TestSweepLeavesListedBlobsAndOtherFiles(t *testing.T) {
 		t.Errorf("left %v, not %v", disk.Files(), want)
 	}
 }
+
+func TestABadSectorInABlobIsDamage(t *testing.T) {
+	dir := world.NewDisk(1).FS()
+	blob, err := storage.WriteBlob(dir, "blob", []byte("content"))
+	check(t, err)
+	if err := storage.VerifyBlob(unreadableDir{dir}, blob); !errors.Is(err, storage.ErrDamaged) {
+		t.Errorf("verifying gave %v", err)
+	}
+}
+
+type unreadableDir struct{ storage.FS }
+
+func (d unreadableDir) Open(name string) (storage.File, error) {
+	file, err := d.FS.Open(name)
+	return unreadableFile{file}, err
+}
+
+type unreadableFile struct{ storage.File }
+
+func (unreadableFile) ReadAt([]byte, int64) (int, error) { return 0, syscall.EIO }
