@@ -3,6 +3,8 @@ package outcome
 import (
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -79,6 +81,53 @@ func BenchmarkOpen(b *testing.B) {
 		open(b, dir, cp, 60).Close()
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/benchOutcomes, "ns/outcome")
+}
+
+// BenchmarkHistory is what a number of sealed files costs at a start, and at each
+// save with its sweep. The files are empty, since neither reads them.
+func BenchmarkHistory(b *testing.B) {
+	for _, files := range []int64{12_000, 35_000, 60_480, 259_200} {
+		b.Run(fmt.Sprint("files=", files), func(b *testing.B) {
+			path := b.TempDir()
+			dir, err := storage.OpenDir(path)
+			check(b, err)
+			defer dir.Close()
+			past := saving{head: head{Version: formatVersion, BucketSeconds: 1, SealBefore: files}}
+			for n := range files {
+				blob := storage.Blob{Label: fmt.Sprintf(volumeLabel, n, n)}
+				check(b, os.WriteFile(filepath.Join(path, blob.Name()), nil, 0o600))
+				past.sealed = append(past.sealed, sealedBlob{blob, n, n})
+			}
+			cp, err := past.checkpoint()
+			check(b, err)
+			start := time.Now()
+			s := open(b, dir, cp, 1)
+			opening := time.Since(start)
+			for b.Loop() {
+				finish(b, dir, s.Save())
+			}
+			b.ReportMetric(opening.Seconds()*1000, "ms/open")
+		})
+	}
+}
+
+// BenchmarkReadVolume reads from a volume with the longest index.
+func BenchmarkReadVolume(b *testing.B) {
+	dir, err := storage.OpenDir(b.TempDir())
+	check(b, err)
+	defer dir.Close()
+	s := open(b, dir, storage.Checkpoint{}, 1)
+	for n := range uint64(defaultVolumeBuckets * perBucket) {
+		s.Put(protocol.Ref{Tag: random(n), Expiry: int64(n / perBucket)}, fate(n))
+	}
+	for s.SealBefore(defaultVolumeBuckets); len(s.sealed) != 1; {
+		finish(b, dir, s.Save())
+	}
+	for n := uint64(0); b.Loop(); n = (n + 997) % (defaultVolumeBuckets * perBucket) {
+		if answer, err := ask(s, protocol.Ref{Tag: random(n), Expiry: int64(n / perBucket)}); answer != fate(n) {
+			b.Fatal(answer, err)
+		}
+	}
 }
 
 // BenchmarkTinyBucket is the life of a bucket in the simulator.
