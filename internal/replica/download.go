@@ -173,7 +173,10 @@ func storePieces(dir storage.FS, batch []*request, finished []*part) (bad []*par
 			bad = append(bad, p)
 		}
 	}
-	return bad, nil
+	if len(finished) == 0 {
+		return nil, nil
+	}
+	return bad, dir.Sync() // or a power cut could bring back the damaged copy
 }
 
 type wantPiece struct {

@@ -150,6 +150,22 @@ func TestRefetchReplacesABlobInPlace(t *testing.T) {
 	g.require(g.a.leads() && len(g.terms) == 1 && g.b.manifest.id == foundingID(1), "the repair disturbed the group")
 }
 
+func TestAReplacedBlobOutlivesAPowerCut(t *testing.T) {
+	for seed := range uint64(8) {
+		g := foundGroup(t, seed, smallLimits)
+		g.start(g.nodes...)
+		g.Run(4 * time.Second)
+		g.idle = true
+		g.Run(time.Second)
+		blob := g.c.manifest.blobs[0]
+		g.c.host.Disk.Corrupt(blob.Name(), 9)
+		g.c.host.Do(func() { g.c.Refetch(blob) })
+		g.await(2*time.Second, "the repair", func() bool { return g.c.said["replaced a damaged blob"] > 0 })
+		g.c.host.Crash()
+		g.require(g.c.sound(blob), "the damage came back")
+	}
+}
+
 func TestScrubMendsBlobsThatNobodyAsksFor(t *testing.T) {
 	limits := smallLimits
 	limits.ChunkBytes, limits.ScrubRest = 300, 5*time.Second // a blob takes several pieces
