@@ -14,13 +14,13 @@ import (
 const (
 	// electionTimeout is the leader's silence after which the first successor stands.
 	// It outlasts a tick and a stall of TCP together.
-	electionTimeout = 500 * time.Millisecond
+	electionTimeout = 400 * time.Millisecond
 	// leaseTimeout is the silence before which a follower ignores pre-votes. It is
 	// shorter, because followers do not hear the leader's last word at the same time.
-	leaseTimeout = 350 * time.Millisecond
+	leaseTimeout = 280 * time.Millisecond
 	// aliveTimeout is the silence after which a peer loses its place in the order of
 	// succession. One that vanishes with the leader is out before the election opens.
-	aliveTimeout = 350 * time.Millisecond
+	aliveTimeout = 280 * time.Millisecond
 	// stallTime is how late a tick must be for this replica to count as having stalled.
 	stallTime = 2 * tickInterval
 	// turnInterval is each successor's lead over the next.

@@ -14,6 +14,10 @@ import (
 // the rest are for the worst case: 1% loss, 1,500-byte packets and no BBR.
 var maxStripes = [protocol.Lanes]int{protocol.Urgent: 1, protocol.Ordered: 48, protocol.Loose: 8, protocol.Bulk: 16}
 
+// readyStripes are opened ahead of need on a long path. A new leader has a
+// second's backlog to send at once, and each doubling costs three round trips.
+var readyStripes = [protocol.Lanes]int{protocol.Ordered: 6, protocol.Loose: 2}
+
 const (
 	// minWriteBytes is the least room in a window that is worth a write.
 	minWriteBytes = 1 << 10
@@ -51,8 +55,14 @@ func openLink(t *Transport, r route) (*link, error) {
 		return nil, err
 	}
 	l.stripes = []*stripe{first}
+	if l.long() {
+		l.widen(readyStripes[r.lane] - 1)
+	}
 	return l, nil
 }
+
+// long reports whether the path is too long for one connection to fill.
+func (l *link) long() bool { return l.stripes[0].room != nil }
 
 // dial opens a stripe, which lasts as long as the link. It may be called from any goroutine.
 func (l *link) dial(joins bool) (*stripe, error) {
@@ -101,8 +111,8 @@ func (l *link) send(frames [][]byte) error {
 // It takes the first that has room, not the emptiest. TCP sees a loss when later
 // packets arrive, so a few busy stripes recover sooner than many quiet ones.
 func (l *link) choose() (*stripe, int, error) {
-	if first := l.stripes[0]; first.room == nil || maxStripes[l.lane] == 1 {
-		return first, maxPieceBytes, nil
+	if !l.long() || maxStripes[l.lane] == 1 {
+		return l.stripes[0], maxPieceBytes, nil
 	}
 	for {
 		for _, stripe := range l.stripes {
@@ -110,7 +120,7 @@ func (l *link) choose() (*stripe, int, error) {
 				return stripe, min(room, maxPieceBytes), nil
 			}
 		}
-		l.widen()
+		l.widen(len(l.stripes))
 		select {
 		case stripe := <-l.dialled:
 			l.dialling--
@@ -124,12 +134,12 @@ func (l *link) choose() (*stripe, int, error) {
 	}
 }
 
-// widen starts to double the number of stripes.
-func (l *link) widen() {
-	if l.dialling > 0 {
+// widen starts to dial more stripes, unless some are being dialled.
+func (l *link) widen(more int) {
+	if l.dialling > 0 || more <= 0 {
 		return
 	}
-	l.dialling = min(len(l.stripes), maxStripes[l.lane]-len(l.stripes))
+	l.dialling = min(more, maxStripes[l.lane]-len(l.stripes))
 	for range l.dialling {
 		l.transport.running.Go(func() {
 			stripe, err := l.dial(true)

@@ -4,6 +4,8 @@ import (
 	"context"
 	"math/rand/v2"
 	"time"
+
+	"kestrel.example/kestrel/internal/protocol"
 )
 
 // The pause before dialling again doubles from the first of these to the second.
@@ -32,6 +34,10 @@ func (s *sender) run() {
 		link, err := openLink(s.transport, s.route)
 		if err == nil {
 			pause, s.failure = minRedialPause, ""
+			if s.standing && s.lane == protocol.Urgent && link.long() && s.peer.Role != s.transport.config.Self.Role {
+				// Far away, a handshake after a failover would cost a quarter of a second.
+				s.transport.sender(route{s.peer, protocol.Loose}, false).queue.signal()
+			}
 			err = s.drain(link)
 		}
 		s.report(err)
