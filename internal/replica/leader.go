@@ -28,6 +28,7 @@ const (
 // An office is the state of a leader.
 type office struct {
 	graceUntil   time.Duration // no majority is looked for before then
+	begun        bool          // it has been tended once
 	announced    bool          // the machine has been told to lead, and not yet to follow
 	backlogBytes int
 
@@ -134,10 +135,26 @@ func (r *Replica) pausePushes(p *peer) {
 	r.raft.ReportUnreachable(uint64(p.id))
 }
 
+// foreseeRefusals saves a new leader a round trip. A follower whose log is shorter
+// will refuse the term's first entry, and its pulse already says what it will ask for.
+func (r *Replica) foreseeRefusals(now time.Duration) {
+	offered := r.tail.lastIndex() - 1
+	for p := range r.others {
+		if p.heardWithin(now, aliveTimeout) && p.last.Index < offered && r.tail.has(p.last) {
+			at := storage.Position{Index: offered, Term: p.last.Term}
+			r.acknowledged(&signal{kind: uint8(pb.MsgAppResp), from: p.id, term: r.hard.Term, at: at, reject: true, hint: p.last.Index})
+		}
+	}
+}
+
 func (r *Replica) tendOffice(now time.Duration) {
 	o := r.term.office
 	if o == nil {
 		return
+	}
+	if !o.begun {
+		o.begun = true
+		r.foreseeRefusals(now)
 	}
 	if r.writer.durableIndex >= r.hard.Commit {
 		o.diskKeptUpAt = now
