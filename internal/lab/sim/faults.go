@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 	"time"
@@ -52,8 +53,8 @@ var faults = []fault{
 	{name: "full disk", disk: true, inject: each(func(v *node) func() { return raise(&v.Disk.Full) })},
 
 	{name: "rolled-back disk", disk: true, forgets: traceless, inject: each(downAfter(rollBack))},
-	{name: "corrupt file", disk: true, forgets: evident, inject: corrupting(settledFiles)},
-	{name: "corrupt end of the log", disk: true, forgets: traceless, inject: corrupting(liveSegment)},
+	{name: "corrupt file", disk: true, forgets: evident, inject: corrupting((*node).settledBytes)},
+	{name: "corrupt end of the log", disk: true, forgets: traceless, inject: corrupting((*node).liveSegmentBytes)},
 }
 
 // each makes a fault of something that is done to one node at a time.
@@ -139,34 +140,48 @@ func slowDisk(v *node) func() {
 	return func() { v.Disk.SyncTime = v.cluster.plan.syncTime }
 }
 
-// liveSegment names the file of the log that is being written. Damage to its last
-// record cannot be told from a torn write, so it may make a replica forget
-// without a trace.
-func liveSegment(v *node) []string {
-	segments := slices.DeleteFunc(v.files(), func(name string) bool { return !strings.HasSuffix(name, storage.SegmentSuffix) })
-	return segments[max(0, len(segments)-1):]
+// liveSegmentBytes is all of the file of the log that is being written, and
+// nothing of any other. Damage to its last record cannot be told from a torn
+// write, so it may make a replica forget without a trace.
+func (n *node) liveSegmentBytes(name string) int {
+	segments := slices.DeleteFunc(n.files(), func(name string) bool { return !strings.HasSuffix(name, storage.SegmentSuffix) })
+	if len(segments) == 0 || name != segments[len(segments)-1] {
+		return 0
+	}
+	return n.Disk.Size(name)
 }
 
-// settledFiles names all the others, but for those about to take another name.
-func settledFiles(v *node) []string {
-	live := liveSegment(v)
-	return slices.DeleteFunc(v.files(), func(name string) bool {
-		return slices.Contains(live, name) || strings.HasSuffix(name, storage.DraftSuffix)
-	})
+// settledBytes is how much of a file cannot be damaged without a trace. In the
+// live segment that leaves out two records, since a power cut may yet take the last.
+func (n *node) settledBytes(name string) int {
+	switch {
+	case strings.HasSuffix(name, storage.DraftSuffix): // its wound would be lost in the renaming
+		return 0
+	case n.liveSegmentBytes(name) == 0:
+		return n.Disk.Size(name)
+	}
+	content := n.Disk.Content(name)
+	for range 2 {
+		content = content[:max(0, bytes.LastIndex(content, []byte(recordStart)))]
+	}
+	return len(content)
 }
+
+// recordStart begins every record of a log.
+const recordStart = "KLG\x01"
 
 func (n *node) files() []string {
 	return slices.DeleteFunc(n.Disk.Files(), func(name string) bool { return n.Disk.Size(name) == 0 })
 }
 
-// corrupting makes a fault that flips a bit in one of some files. Half the time
-// the process is not restarted, and the damage lies in wait.
-func corrupting(candidates func(*node) []string) func(*nemesis, []*node) func() {
+// corrupting makes a fault that flips a bit within the first so many bytes of a
+// file. Half the time the process is not restarted, and the damage lies in wait.
+func corrupting(reach func(v *node, name string) int) func(*nemesis, []*node) func() {
 	return each(func(v *node) func() {
-		r, files := v.cluster.Rand, candidates(v)
+		r, files := v.cluster.Rand, slices.DeleteFunc(v.files(), func(name string) bool { return reach(v, name) == 0 })
 		if len(files) > 0 {
 			name := pick(r, files...)
-			offset := r.IntN(v.Disk.Size(name))
+			offset := r.IntN(reach(v, name))
 			v.cluster.tracef("corrupting byte %d of %d in %s at %s", offset, v.Disk.Size(name), name, v)
 			v.Disk.Corrupt(name, offset)
 			identity, _ := v.Disk.FS().Identity(name)

@@ -110,6 +110,9 @@ func (d *Disk) Files() []string { return slices.Sorted(maps.Keys(d.names)) }
 // Size returns the length of a file.
 func (d *Disk) Size(name string) int { return len(d.names[name].cached) }
 
+// Content returns a copy of a file.
+func (d *Disk) Content(name string) []byte { return slices.Clone(d.names[name].cached) }
+
 // Corrupt flips one bit, for good, in the byte at an offset below the file's size.
 func (d *Disk) Corrupt(name string, offset int) {
 	file, bit := d.names[name], byte(1)<<d.rand.IntN(8)
