@@ -1,5 +1,23 @@
 # Bugs, and what found them
 
+## Fault tests that were changed
+
+Every change to an existing fault test or to the checker, up to 6ae77f6, was read by someone who did not make it.
+Those not listed only added cases, moved code or tightened a condition. No limit was loosened.
+
+| change | as strict as before? |
+|---|---|
+| 9f52ebb, the checker's rule for an absent coin | Yes, by cases: the same histories fail, some under another rule's name. |
+| 993f7b4, damage to the log's last record counts as a rollback | **No.** That record is a stated limit, but the change spared the whole live segment whenever three sites were faulty. Now only its last two records are spared (sim: corrupt the live segment beside other faults again, short of its last records). |
+| 05264f5 and 55771bd, chaos reads in batches | The same reads are made and judged. They make fewer requests, so are a little less load. |
+| 41b49a4, chaos bounds the scenes that compute at once | The same rules and limits, but **a gentler burst** after an outage. Chaos does not fail for falling short of `--rate`, so judge a run's rate by its count of confirmed payments. |
+| b171208, the rolling restart is timed without the race detector | The same limit, load and seeds. **It no longer runs under the detector**, where it had failed on two shared cores with waits of 11 and 20 s. Orderly stops are still among the random faults there. |
+| 5729a01, `TestAPollsAnswerIsAPromise` and `TestAReplicaThatHearsNoLeaderDisturbsNobody` | Stricter. The first fails when the poll does not raise the term; we ran that. |
+| 509ba63 and d20aaf4, the simulator's mix | More kinds of fault, and 10 to 100 background actions where there were 15 to 120, plus some before each fault. Old seeds now mean other runs, so `TestSeedsThatOnceFailed` no longer replays their failures. Seeds 245, 764, 5917, 12435, 20626 and 558343121 also pass with the simulator of 0aa5868 on the fixed code. |
+| `TestADamagedDiskTakesANewIdentity` and `TestASourceWithDamageOfItsOwnHealsItself`, before their first commit | The originals are not in the history. As they stand, each damages a file that is in use and demands the rebuild; before, by their author's account, they could damage one that nobody would read. |
+
+## Bugs
+
 | what was wrong | found by | fixed by |
 |---|---|---|
 | A client whose every tick came late never took its payments off a silent site. | review, then a unit test | client: watch for silent sites even when every tick is late |
