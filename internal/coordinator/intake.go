@@ -164,6 +164,9 @@ func (l *leader) confirm(f *flight) {
 
 // decisionLogged lands a flight whose outcome the ledger now holds.
 func (l *leader) decisionLogged(f *flight, v verdict) {
+	if v == confirmed && twoRounds() {
+		l.tell(f, protocol.Confirmed)
+	}
 	if v == rejected {
 		l.tell(f, protocol.InputAbsent)
 	}

@@ -147,6 +147,7 @@ func (l *leader) applied(e *entry) {
 	l.committed++
 	for _, d := range e.decides {
 		r := l.run(d.batch)
+		r.changed = r.changed || twoRounds()
 		for _, decision := range d.decisions {
 			l.flights.Warm(r.logged.swaps[decision.attempt].Tag.Key())
 		}
