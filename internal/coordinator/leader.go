@@ -40,6 +40,8 @@ type leader struct {
 	pace      machine.Pace
 	replyPace machine.Pace
 	tickPace  machine.Pace
+
+	lingerUntil time.Duration
 }
 
 // newLeader resumes every open batch and every payment between attempts. Its
@@ -80,10 +82,10 @@ func (l *leader) step(clock machine.Clock) time.Duration {
 	}
 	wake := l.tickPace.Next()
 	if l.hasWork() {
-		if l.pace.Due(l.now, l.Limits.Pace) {
+		if due, next := l.flushDue(); due {
 			l.flush()
 		} else {
-			wake = min(wake, l.pace.Next())
+			wake = min(wake, next)
 		}
 	}
 	l.startReads()
