@@ -42,3 +42,17 @@ func (l *leader) flushDue() (bool, time.Duration) {
 	due := l.pace.Due(l.now, l.Limits.Pace)
 	return due, l.pace.Next()
 }
+
+// lastTurn is the rest of the rival with the highest tag there can be.
+const lastTurn = 320 * time.Millisecond
+
+// restFor returns how long a payment that found a hash busy is held back.
+func restFor(f *flight, usual time.Duration) time.Duration {
+	switch trial {
+	case "at-once":
+		return 0
+	case "by-tag": // rivals come back in the same order every time
+		return lastTurn * time.Duration(f.swap.Tag[15]) / 256
+	}
+	return usual
+}
