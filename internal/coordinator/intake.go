@@ -164,9 +164,6 @@ func (l *leader) confirm(f *flight) {
 
 // decisionLogged lands a flight whose outcome the ledger now holds.
 func (l *leader) decisionLogged(f *flight, v verdict) {
-	if v == confirmed && twoRounds() {
-		l.tell(f, protocol.Confirmed)
-	}
 	if v == rejected {
 		l.tell(f, protocol.InputAbsent)
 	}
@@ -191,7 +188,7 @@ func (l *leader) turnAway(f *flight) {
 func (l *leader) rest(f *flight) {
 	bound := min(firstRest<<min(f.tries, 8), longestRest)
 	luck := machine.Digest(binary.LittleEndian.Uint64(f.swap.Tag[8:]), uint64(f.tries), l.term) >> 32
-	f.tries, f.restUntil = f.tries+1, l.now+restFor(f, time.Duration(luck)%bound)
+	f.tries, f.restUntil = f.tries+1, l.now+time.Duration(luck)%bound
 	l.resting = append(l.resting, f)
 	l.retries++
 }

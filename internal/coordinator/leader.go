@@ -40,8 +40,6 @@ type leader struct {
 	pace      machine.Pace
 	replyPace machine.Pace
 	tickPace  machine.Pace
-
-	lingerUntil time.Duration
 }
 
 // newLeader resumes every open batch and every payment between attempts. Its
@@ -82,10 +80,10 @@ func (l *leader) step(clock machine.Clock) time.Duration {
 	}
 	wake := l.tickPace.Next()
 	if l.hasWork() {
-		if due, next := l.flushDue(); due {
+		if l.pace.Due(l.now, l.Limits.Pace) {
 			l.flush()
 		} else {
-			wake = min(wake, next)
+			wake = min(wake, l.pace.Next())
 		}
 	}
 	l.startReads()
@@ -149,7 +147,6 @@ func (l *leader) applied(e *entry) {
 	l.committed++
 	for _, d := range e.decides {
 		r := l.run(d.batch)
-		r.changed = r.changed || twoRounds()
 		for _, decision := range d.decisions {
 			l.flights.Warm(r.logged.swaps[decision.attempt].Tag.Key())
 		}

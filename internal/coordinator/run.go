@@ -152,9 +152,7 @@ func (l *leader) judge(r *run, i uint32) {
 		l.rest(a.flight)
 	default:
 		a.verdict = confirmed
-		if !twoRounds() {
-			l.confirm(a.flight)
-		}
+		l.confirm(a.flight)
 	}
 	r.decisions = append(r.decisions, decision{i, a.fate})
 }
@@ -198,9 +196,6 @@ func (l *leader) resolve(r *run, g *leg) {
 	g.unresolved = slices.DeleteFunc(g.unresolved, func(share uint32) bool {
 		a := &r.attempts[g.attemptOf[share]]
 		if a.verdict != confirmed && !a.doomed() {
-			return false
-		}
-		if twoRounds() && a.verdict == confirmed && r.logged.fates[g.attemptOf[share]].verdict != confirmed {
 			return false
 		}
 		g.resolved = append(g.resolved, protocol.Resolution{Share: share, Swap: a.verdict == confirmed, Number: a.number})
