@@ -141,7 +141,9 @@ func (l *load) play(ctx context.Context, stop <-chan struct{}) {
 			return
 		case <-pace.C:
 		}
-		for due := int(time.Since(start).Seconds() * float64(l.rate)); started < due; {
+		// A machine that cannot keep up makes good the last second, and no more.
+		due := int(time.Since(start).Seconds() * float64(l.rate))
+		for started = max(started, due-l.rate); started < due; {
 			s := l.newScene(ctx)
 			script := drawScript(s.rng)
 			started += script.confirms
@@ -149,7 +151,7 @@ func (l *load) play(ctx context.Context, stop <-chan struct{}) {
 				continue
 			}
 			room <- struct{}{}
-			l.stage.start(&l.scenes, func() {
+			l.stage.admit(&l.scenes, func() {
 				if coins := l.purse.take(s.rng, script.coins); coins != nil {
 					script.play(s, coins)
 				}

@@ -15,7 +15,10 @@ import (
 // test's own, and look like the cluster's.
 type stage chan struct{}
 
-func newStage() stage { return make(stage, 1+runtime.GOMAXPROCS(0)/3) }
+// scenesPerProcessor keeps the processors busy while places change hands.
+const scenesPerProcessor = 8
+
+func newStage() stage { return make(stage, scenesPerProcessor*runtime.GOMAXPROCS(0)) }
 
 // play runs a part on the stage.
 func (s stage) play(part func()) {
@@ -26,6 +29,16 @@ func (s stage) play(part func()) {
 
 // start plays a part in a new goroutine of the group.
 func (s stage) start(group *sync.WaitGroup, part func()) { group.Go(func() { s.play(part) }) }
+
+// admit waits for a place before it starts a part, so that scenes that are under
+// way go ahead of new ones. The caller is not on the stage.
+func (s stage) admit(group *sync.WaitGroup, part func()) {
+	s <- struct{}{}
+	group.Go(func() {
+		part()
+		<-s
+	})
+}
 
 // off gives up the caller's place for as long as wait takes.
 func (s stage) off(wait func()) {
