@@ -67,13 +67,16 @@ func (o *Options) say(format string, args ...any) {
 type Result struct {
 	check.Report
 	Seed uint64 `json:"seed"`
+	// ConfirmedPerSecond falls short of the rate by what outages cost, and on a
+	// machine that cannot keep up.
+	ConfirmedPerSecond int `json:"confirmed_per_s"`
 	// Incidents are what no client could see: a node that crashed, did not rejoin,
 	// came to differ from its peers, or held a lock at the end.
 	Incidents []string `json:"incidents,omitempty"`
 }
 
 func (r Result) String() string {
-	text := fmt.Sprintf("seed %d: %v", r.Seed, r.Report)
+	text := fmt.Sprintf("seed %d, %d confirmed a second: %v", r.Seed, r.ConfirmedPerSecond, r.Report)
 	for _, incident := range r.Incidents {
 		text += "\nincident: " + incident
 	}
@@ -100,13 +103,14 @@ func runLocal(ctx context.Context, o Options, faults func(*nemesis)) (Result, er
 		n.load = l
 		faults(n)
 	}
-	report, err := r.record(ctx)
+	result, err := r.record(ctx)
 	if len(n.incidents) == 0 {
 		n.awaitHealth()
 		n.inspect()
 	}
-	report.Violations += len(n.incidents)
-	return Result{report, o.Seed, n.incidents}, err
+	result.Incidents = n.incidents
+	result.Violations += len(n.incidents)
+	return result, err
 }
 
 func startLocal(ctx context.Context, o Options, placement cluster.Placement) (*local.Cluster, error) {
@@ -146,8 +150,7 @@ func Existing(ctx context.Context, o Options, c *cluster.Cluster) (Result, error
 		defer cancel()
 		lookout.watch(ctx, l.history)
 	}
-	report, err := r.record(ctx)
-	return Result{Report: report, Seed: o.Seed}, err
+	return r.record(ctx)
 }
 
 // InTempDir calls run with a new directory, which it keeps only if the run fails.

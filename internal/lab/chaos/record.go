@@ -30,20 +30,22 @@ type run struct {
 	patience time.Duration
 	// meanwhile runs beside the load, which stops when it returns.
 	meanwhile func(context.Context, *load)
+	played    time.Duration // how long that took
 }
 
 // record plays the load, makes the final reads, and judges the history that it wrote.
-func (r *run) record(ctx context.Context) (check.Report, error) {
+func (r *run) record(ctx context.Context) (Result, error) {
 	file, err := os.Create(r.historyPath())
 	if err != nil {
-		return check.Report{}, err
+		return Result{}, err
 	}
 	defer file.Close()
 	if err := r.writeHistory(ctx, file); err != nil {
-		return check.Report{}, err
+		return Result{}, err
 	}
 	r.say("checking the history")
-	return check.File(r.historyPath())
+	report, err := check.File(r.historyPath())
+	return Result{Report: report, Seed: r.Seed, ConfirmedPerSecond: int(float64(report.Confirmed) / r.played.Seconds())}, err
 }
 
 func (r *run) writeHistory(ctx context.Context, file *os.File) (err error) {
@@ -151,7 +153,9 @@ func (r *run) act(ctx context.Context, l *load) error {
 	for _, at := range l.tellers {
 		running.Go(func() { l.watchSupply(playing, at) })
 	}
+	start := time.Now()
 	r.meanwhile(ctx, l)
+	r.played = time.Since(start)
 	stop()
 	running.Wait()
 	defer time.AfterFunc(r.patience, abandon).Stop()
