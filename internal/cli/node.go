@@ -26,6 +26,7 @@ leader first hands over to another site. Logs go to standard error as JSON.`,
 	levelName := cmd.Flags().String("log-level", "info", "debug, info, warn or error")
 	cmd.MarkFlagRequired("name")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		node.RelaxTimers()
 		var level slog.Level
 		if level.UnmarshalText([]byte(*levelName)) != nil {
 			return fmt.Errorf("--log-level %q is not one of debug, info, warn and error", *levelName)
