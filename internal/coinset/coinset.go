@@ -41,7 +41,7 @@ func (o Options) allowanceBytes() int64 {
 }
 
 // table grows indexes in small steps, because coins fill most of a machine.
-func (o Options) table() table.Options { return table.Options{PartBits: o.PartBits, GrowthPercent: 6} }
+func (o Options) table() table.Options { return table.Options{PartBits: o.PartBits, GrowthPercent: 12} }
 
 // A Set is a set of coin hashes. Only one goroutine may use it.
 type Set struct {

@@ -55,8 +55,10 @@ func (b *Builder[R]) Clear(number int) {
 func (b *Builder[R]) Finish() (*Table[R], error) {
 	b.flush()
 	for i := 0; i < len(b.table.parts) && b.err == nil; i++ {
+		// Parts get unequal room to grow, so that they do not all run out of it at once.
 		p := &b.table.parts[i]
-		b.err = b.table.build(p, indexPages(p.len()))
+		need := indexPages(p.len())
+		b.err = b.table.build(p, need+(b.table.grown(need)-need)*(i+1)/len(b.table.parts))
 	}
 	if b.err != nil {
 		b.Abandon()

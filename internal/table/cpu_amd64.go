@@ -7,7 +7,8 @@ import "unsafe"
 //go:noescape
 func fetch(addresses []unsafe.Pointer)
 
-// compare is [comparePortably] in SSE2.
+// compare is [comparePortably] in SSE2. It takes the whole probe, because Go
+// would copy two fields as one word, and so stall until both had been stored.
 //
 //go:noescape
-func compare(first, second *bucket, tag, tagMask uint32) (tagged, free slots)
+func compare(p *probe)

@@ -1,3 +1,4 @@
+#include "go_asm.h"
 #include "textflag.h"
 
 // func fetch(addresses []unsafe.Pointer)
@@ -41,13 +42,14 @@ done:
 	PACKSSWB X6, X5;     \
 	PMOVMSKB X5, FREE
 
-// func compare(first, second *bucket, tag, tagMask uint32) (tagged, free slots)
-TEXT ·compare(SB), NOSPLIT, $0-32
-	MOVQ first+0(FP), SI
-	MOVQ second+8(FP), DI
-	MOVL tag+16(FP), DX
+// func compare(p *probe)
+TEXT ·compare(SB), NOSPLIT, $0-8
+	MOVQ p+0(FP), R8
+	MOVQ probe_buckets(R8), SI
+	MOVQ probe_buckets+8(R8), DI
+	MOVL probe_tag(R8), DX
 	SPREAD(X0)
-	MOVL tagMask+20(FP), DX
+	MOVL probe_tagMask(R8), DX
 	SPREAD(X1)
 	PXOR X2, X2
 	COMPARE(SI, AX, BX)
@@ -56,6 +58,6 @@ TEXT ·compare(SB), NOSPLIT, $0-32
 	SHLL $16, DX
 	ORL  CX, AX
 	ORL  DX, BX
-	MOVL AX, tagged+24(FP)
-	MOVL BX, free+28(FP)
+	MOVL AX, probe_tagged(R8)
+	MOVL BX, probe_free(R8)
 	RET

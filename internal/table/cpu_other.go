@@ -15,6 +15,6 @@ func fetch(addresses []unsafe.Pointer) (sum byte) {
 	return sum
 }
 
-func compare(first, second *bucket, tag, tagMask uint32) (tagged, free slots) {
-	return comparePortably(first, second, tag, tagMask)
+func compare(p *probe) {
+	p.tagged, p.free = comparePortably(p.buckets[0], p.buckets[1], p.tag, p.tagMask)
 }

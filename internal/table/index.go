@@ -72,8 +72,6 @@ type probe struct {
 	tagged, free slots
 }
 
-func (p *probe) compare() { p.tagged, p.free = compare(p.buckets[0], p.buckets[1], p.tag, p.tagMask) }
-
 // first returns the first of some slots.
 func (p *probe) first(s slots) (b *bucket, slot int) {
 	bit := uint(bits.TrailingZeros32(uint32(s)))
@@ -97,7 +95,7 @@ func (x *index) locate(p *probe, pool *pool) {
 func (x *index) aim(p *probe, pool *pool, key uint64) {
 	x.choose(p, key)
 	x.locate(p, pool)
-	p.compare()
+	compare(p)
 }
 
 // scale maps random bits to a bucket's number.
@@ -139,7 +137,7 @@ func (x *index) kick(pool *pool, n, entry uint32) bool {
 		pair := int((entry+kicks)*0x9e3779b1>>28) &^ 1
 		p.numbers = [2]uint32{x.other(n, full.get(pair)&p.tagMask), x.other(n, full.get(pair+1)&p.tagMask)}
 		x.locate(&p, pool)
-		p.compare()
+		compare(&p)
 		which := 0
 		if p.free&inFirstBucket == 0 {
 			which = 1

@@ -59,7 +59,7 @@ func (t *Table[R]) prefetch(batch []R) {
 
 	for i := range n {
 		at := &probes[i]
-		if at.compare(); at.tagged != 0 {
+		if compare(at); at.tagged != 0 {
 			b, slot := at.first(at.tagged)
 			places[i].position = b.get(slot) &^ at.tagMask
 		} else {

@@ -97,14 +97,21 @@ func (t *Table[R]) PartOf(r *R) int {
 // Key scrambles a whole record, so that even records that are not random spread
 // over an index. Digests on disk depend on it.
 func Key[R Record](r *R) uint64 {
-	const odd = 0x9e3779b97f4a7c15
-	key := uint64(odd)
-	for b := Bytes(unsafe.Slice(r, 1)); len(b) >= 8; b = b[8:] {
-		key = (key ^ binary.LittleEndian.Uint64(b)) * odd
-		key ^= key >> 32
+	b := Bytes(unsafe.Slice(r, 1))
+	key := stir(odd, (*[16]byte)(b))
+	if len(b) > 16 {
+		key = stir(key, (*[16]byte)(b[16:]))
 	}
 	hi, lo := bits.Mul64(key, odd)
 	return hi ^ lo
+}
+
+const odd = 0x9e3779b97f4a7c15
+
+func stir(key uint64, b *[16]byte) uint64 {
+	key = (key ^ binary.LittleEndian.Uint64(b[:8])) * odd
+	key = (key ^ key>>32 ^ binary.LittleEndian.Uint64(b[8:])) * odd
+	return key ^ key>>32
 }
 
 // Bytes returns the memory of some records.
@@ -239,8 +246,9 @@ func (t *Table[R]) pack(p *part) {
 		}
 	}
 	p.records = t.pool.resize(p.records, int((p.end+t.pageRecords()-1)/t.pageRecords()))
-	if need := indexPages(p.len()); len(p.index.pages) > t.grown(need) {
-		t.reindex(p, need)
+	// A step to spare each way keeps a part of steady size from being indexed over and over.
+	if roomy := t.grown(indexPages(p.len())); len(p.index.pages) > t.grown(roomy) {
+		t.reindex(p, roomy)
 	}
 }
 

@@ -132,7 +132,9 @@ func TestCompareAgreesWithItsPortableForm(t *testing.T) {
 		}
 		mask := ^uint32(0) << (16 + choice.IntN(12))
 		tag := max(half()&mask, -mask)
-		tagged, free := compare(&pair[0], &pair[1], tag, mask)
+		p := probe{buckets: [2]*bucket{&pair[0], &pair[1]}, tag: tag, tagMask: mask}
+		compare(&p)
+		tagged, free := p.tagged, p.free
 		if wantTagged, wantFree := comparePortably(&pair[0], &pair[1], tag, mask); tagged != wantTagged || free != wantFree {
 			t.Fatalf("%x with tag %x under %x: got %x and %x, want %x and %x", pair, tag, mask, tagged, free, wantTagged, wantFree)
 		}
