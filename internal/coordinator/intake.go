@@ -55,11 +55,7 @@ func (l *leader) submit(from protocol.Node, swaps []protocol.Swap) error {
 		}
 	}
 	w := waiterOf(from)
-	l.outcomes.Prefetch(len(swaps), func(i int) *protocol.Ref { return &swaps[i].Ref })
-	for i := range swaps {
-		l.flights.Warm(swaps[i].Tag.Key())
-	}
-	for i := range swaps {
+	for i := range prefetched(l.outcomes, &l.flights, len(swaps), func(i int) *protocol.Ref { return &swaps[i].Ref }) {
 		swap := &swaps[i]
 		if f, _ := l.flights.Get(swap.Tag.Key()); f != nil {
 			l.join(f, w)

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -43,9 +44,8 @@ func (l *ledger) apply(e *entry, windowSeconds int64, now time.Duration) {
 	}
 	for _, d := range e.decides {
 		b := l.batch(d.batch)
-		l.prefetch(len(d.decisions), func(i int) *protocol.Ref { return &b.swaps[d.decisions[i].attempt].Ref })
-		for _, decision := range d.decisions {
-			l.decide(b, decision)
+		for i := range prefetched(l.outcomes, &l.admitted, len(d.decisions), func(i int) *protocol.Ref { return &b.swaps[d.decisions[i].attempt].Ref }) {
+			l.decide(b, d.decisions[i])
 		}
 	}
 	for _, id := range e.finished {
@@ -58,11 +58,22 @@ func (l *ledger) apply(e *entry, windowSeconds int64, now time.Duration) {
 	}
 }
 
-// prefetch has what the ledger knows of n payments fetched from memory all at once.
-func (l *ledger) prefetch(n int, ref func(int) *protocol.Ref) {
-	l.outcomes.Prefetch(n, ref)
-	for i := range n {
-		l.admitted.Warm(ref(i).Tag.Key())
+// prefetched counts through n payments. It has their places among the outcomes
+// and in a map fetched from memory together, a few payments ahead.
+func prefetched[V any](outcomes *outcome.Store, m *hot.Map[V], n int, ref func(int) *protocol.Ref) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for i := range n {
+			if i%hot.Stride == 0 {
+				ahead := min(hot.Stride, n-i)
+				for j := range ahead {
+					m.Warm(ref(i + j).Tag.Key())
+				}
+				outcomes.Prefetch(ahead, func(j int) *protocol.Ref { return ref(i + j) })
+			}
+			if !yield(i) {
+				return
+			}
+		}
 	}
 }
 
@@ -85,8 +96,7 @@ func (l *ledger) sealableBefore() int64 {
 
 func (l *ledger) admit(a admit, windowSeconds int64, now time.Duration) {
 	b := &batch{admit: a, fates: make([]fate, len(a.swaps))}
-	l.prefetch(len(a.swaps), func(i int) *protocol.Ref { return &a.swaps[i].Ref })
-	for i := range a.swaps {
+	for i := range prefetched(l.outcomes, &l.admitted, len(a.swaps), func(i int) *protocol.Ref { return &a.swaps[i].Ref }) {
 		swap := &a.swaps[i]
 		p, again := l.admitted.Get(swap.Tag.Key())
 		if p.attempting || !again && !l.admissible(swap.Ref, windowSeconds) {

@@ -10,9 +10,14 @@ package hot
 import (
 	"encoding/binary"
 	"math/bits"
+	"unsafe"
 )
 
 const minSlots = 16
+
+// Stride is how many keys to fetch together before using them. Fewer overlap
+// less, and with many more the first are out of the processor's reach again.
+const Stride = 64
 
 // A Key is 127 bits that no outsider can choose. The zero Key marks a free slot.
 type Key struct{ a, b uint64 }
@@ -28,17 +33,16 @@ func KeyOf(random []byte) (k Key) {
 	return k
 }
 
-// A Map is open-addressed, with linear probing, and at most half full. Its zero
+// A Map is open-addressed, with linear probing, and at most a quarter full. Its zero
 // value is empty.
 type Map[V any] struct {
 	slots []slot[V]
 	shift int // takes a product to an index
 	len   int
-	sink  uint64 // keeps Warm's loads from being optimised away
 }
 
 type slot[V any] struct {
-	value V
+	value V // first, because an empty last field would be padded
 	key   Key
 }
 
@@ -56,10 +60,11 @@ func (m *Map[V]) find(k Key) int {
 	return i
 }
 
-// Warm starts to fetch k's slot. Called in a tight loop, the fetches overlap.
+// Warm starts to fetch k's slot and the next, which a deletion reads. Called in a
+// tight loop, the fetches overlap.
 func (m *Map[V]) Warm(k Key) {
 	if len(m.slots) > 0 {
-		m.sink += m.slots[m.home(k)].key.a
+		fetch(unsafe.Pointer(&m.slots[m.home(k)]))
 	}
 }
 
@@ -74,7 +79,7 @@ func (m *Map[V]) Get(k Key) (value V, ok bool) {
 
 // Put sets k's value, and reports whether k is new.
 func (m *Map[V]) Put(k Key, value V) (added bool) {
-	if 2*m.len >= len(m.slots) {
+	if 4*m.len >= len(m.slots) {
 		m.resize(max(2*len(m.slots), minSlots))
 	}
 	s := &m.slots[m.find(k)]
@@ -100,7 +105,7 @@ func (m *Map[V]) Delete(k Key) {
 		}
 	}
 	m.slots[gap] = slot[V]{}
-	if m.len--; 32*m.len < len(m.slots) && len(m.slots) > minSlots {
+	if m.len--; 64*m.len < len(m.slots) && len(m.slots) > minSlots {
 		m.resize(len(m.slots) / 2)
 	}
 }

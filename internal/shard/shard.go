@@ -13,10 +13,12 @@ package shard
 
 import (
 	"fmt"
+	"iter"
 	"log/slog"
 	"slices"
 
 	"kestrel.example/kestrel/internal/coinset"
+	"kestrel.example/kestrel/internal/hot"
 	"kestrel.example/kestrel/internal/machine"
 	"kestrel.example/kestrel/internal/protocol"
 )
@@ -85,12 +87,11 @@ func (s *Shard) prepare(g *group, m *protocol.Prepare) protocol.Receipt {
 
 func (s *Shard) voteOn(m *protocol.Prepare) *batch {
 	b := &batch{Prepare: *m, votes: make([]protocol.Vote, len(m.Shares)), number: s.number}
-	s.prefetch(len(b.Shares), func(i int) *protocol.Share { return &b.Shares[i] })
-	for i := range b.Shares {
-		if b.votes[i] = s.vote(&b.Shares[i]); b.votes[i] == protocol.Yes {
+	for i, share := range s.prefetched(len(b.Shares), func(i int) *protocol.Share { return &b.Shares[i] }) {
+		if b.votes[i] = s.vote(share); b.votes[i] == protocol.Yes {
 			b.holding++
 		} else {
-			b.Shares[i] = protocol.Share{}
+			*share = protocol.Share{}
 		}
 	}
 	return b
@@ -130,14 +131,11 @@ func (s *Shard) resolve(g *group, m *protocol.Resolve) (protocol.Receipt, bool) 
 		return protocol.Receipt{Batch: m.Batch, Closed: true}, g.horizon.Closes(m.Batch)
 	}
 	b := g.batches[at]
-	s.prefetch(len(m.Resolutions), func(i int) *protocol.Share { return b.heldShare(m.Resolutions[i].Share) })
-	for _, resolution := range m.Resolutions {
-		if share := b.heldShare(resolution.Share); share != nil {
-			if resolution.Swap {
-				s.swap(share, resolution.Number)
-			}
-			s.release(b, share)
+	for i, share := range s.prefetched(len(m.Resolutions), func(i int) *protocol.Share { return b.heldShare(m.Resolutions[i].Share) }) {
+		if resolution := &m.Resolutions[i]; resolution.Swap {
+			s.swap(share, resolution.Number)
 		}
+		s.release(b, share)
 	}
 	return protocol.Receipt{Batch: m.Batch, Holding: b.holding}, true
 }
@@ -189,17 +187,32 @@ func (s *Shard) close(g *group, horizon protocol.Horizon) {
 	})
 }
 
-// prefetch has the memory of n shares, some of which may be nil, fetched all at
-// once, where using them would wait for each in turn.
-func (s *Shard) prefetch(n int, shareAt func(int) *protocol.Share) {
+// prefetched yields those of n shares that are not nil. It has the memory of the
+// next few fetched together, where using them would wait for each in turn.
+func (s *Shard) prefetched(n int, shareAt func(int) *protocol.Share) iter.Seq2[int, *protocol.Share] {
+	return func(yield func(int, *protocol.Share) bool) {
+		for i, fetched := 0, 0; i < n; i++ {
+			if i == fetched {
+				fetched = s.prefetch(i, n, shareAt)
+			}
+			if share := shareAt(i); share != nil && !yield(i, share) {
+				return
+			}
+		}
+	}
+}
+
+// prefetch fetches for some shares from next on, and returns the first that it left.
+func (s *Shard) prefetch(next, n int, shareAt func(int) *protocol.Share) int {
 	s.scratch = s.scratch[:0]
-	for i := range n {
-		if share := shareAt(i); share != nil {
+	for ; next < n && len(s.scratch) < hot.Stride; next++ {
+		if share := shareAt(next); share != nil {
 			s.scratch = append(append(s.scratch, share.Inputs...), share.Outputs...)
 		}
 	}
-	s.set.Prefetch(s.scratch)
 	s.held.warm(s.scratch)
+	s.set.Prefetch(s.scratch)
+	return next
 }
 
 func (s *Shard) require(invariant bool, otherwise string) {
