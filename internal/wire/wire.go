@@ -67,6 +67,10 @@ func (r *Reader) End() error {
 
 // Uint reads what [AppendUint] wrote.
 func (r *Reader) Uint() uint64 {
+	if b := r.rest; len(b) > 0 && b[0] < 0x80 { // as most are
+		r.rest = b[1:]
+		return uint64(b[0])
+	}
 	n, size := binary.Uvarint(r.rest)
 	if size <= 0 {
 		r.Require(false)
