@@ -57,8 +57,9 @@ groups:
         for: 2m
         labels: {severity: ticket}
         annotations: {summary: "Over 5% of payments are told to try again."}
+      # A shard at its limit opens with each merge and closes with the next split.
       - alert: KestrelShardFull
-        expr: max by (group) (kestrel_shard_full) == 1
+        expr: max by (group) (max_over_time(kestrel_shard_full[5m])) == 1
         labels: {severity: page}
         annotations: {summary: "{{ $labels.group }} is near its memory limit."}
 

@@ -145,8 +145,9 @@ tests:
   - name: a shard fills
     interval: 10s
     input_series:
-      - {series: 'kestrel_shard_full{role="shard", group="shard-1", site="c"}', values: '0x5 1x5'}
+      - {series: 'kestrel_shard_full{role="shard", group="shard-1", site="c"}', values: '0x5 1 0 1 0x40'}
     alert_rule_test:
+      - {alertname: KestrelShardFull, eval_time: 7m, exp_alerts: []}
       - {alertname: KestrelShardFull, eval_time: 50s, exp_alerts: []}
       - alertname: KestrelShardFull
         eval_time: 70s

@@ -15,7 +15,6 @@ import (
 	"kestrel.example/kestrel/internal/member"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/replica"
-	"kestrel.example/kestrel/internal/shard"
 	"kestrel.example/kestrel/internal/storage"
 )
 
@@ -24,9 +23,6 @@ const (
 	handOverPatience = 2 * time.Second
 	// lingerTime lets a former leader's vote and last frames reach its successor.
 	lingerTime = 300 * time.Millisecond
-	// shardReserveBytes is the memory that a shard may need beside its set: the
-	// log's tail, a checkpoint being written, an audit's view and queues.
-	shardReserveBytes = 1 << 30
 )
 
 type replicaRole struct {
@@ -35,6 +31,9 @@ type replicaRole struct {
 }
 
 func (n *node) openReplica() (role, error) {
+	if n.Self.Role == protocol.Shard {
+		shareMemory(n.Cluster.Tunables.ShardMemoryLimitBytes).boundHeap()
+	}
 	path := cmp.Or(n.DataDir, n.Cluster.DataDir(n.Self))
 	dir, err := storage.OpenDir(path)
 	if err != nil {
@@ -85,7 +84,7 @@ func (n *node) memberConfig() member.Config {
 			BucketSeconds:    genesis.OutcomeBucketSeconds,
 			RetentionSeconds: tunables.OutcomeRetentionSeconds,
 		},
-		Shard: shard.Limits{SetBytes: max(tunables.ShardMemoryLimitBytes/2, tunables.ShardMemoryLimitBytes-shardReserveBytes)},
+		Shard: shareMemory(tunables.ShardMemoryLimitBytes).limits(),
 	}
 }
 

@@ -1,0 +1,42 @@
+package node
+
+import (
+	"runtime/debug"
+
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/shard"
+)
+
+const (
+	// shardReserveBytes is the memory that a shard may need beside its set: the
+	// log's tail, a checkpoint being written, an audit's view and queues.
+	shardReserveBytes = 1 << 30
+	// leastReserveBytes is assumed however low the limit is. With less the
+	// collector would never rest.
+	leastReserveBytes = 256 << 20
+)
+
+// A shardMemory is a shard's limit, shared out. The zero value has no limit.
+type shardMemory struct{ setBytes, reserveBytes int64 }
+
+func shareMemory(limitBytes int64) shardMemory {
+	if limitBytes == 0 {
+		return shardMemory{}
+	}
+	reserve := min(limitBytes/2, shardReserveBytes)
+	return shardMemory{limitBytes - reserve, max(reserve, leastReserveBytes)}
+}
+
+// limits give an audit's view half of the reserve.
+func (m shardMemory) limits() shard.Limits {
+	return shard.Limits{SetBytes: m.setBytes, ViewHashes: int(m.reserveBytes / 2 / int64(len(protocol.Hash{})))}
+}
+
+// boundHeap keeps garbage within the reserve, less an eighth for what the runtime
+// does not count. Left alone, the collector lets the heap grow to twice what is in
+// use. The set is not on the heap.
+func (m shardMemory) boundHeap() {
+	if m.reserveBytes > 0 {
+		debug.SetMemoryLimit(min(m.reserveBytes/8*7, debug.SetMemoryLimit(-1)))
+	}
+}

@@ -1,0 +1,22 @@
+# A shard near its memory limit
+
+**Problem.** A shard must refuse coins before the kernel kills it, and a start must fit where running does.
+
+The limit is shared out: 1 GiB, or half if that is less, for the Go heap, and the rest for the set. An audit's view
+may take half of the heap's share. At first nothing told the collector so, and since it lets the heap grow to twice
+what is in use, a long audit alone could have used up the reserve. We found that by reading, and have not run a shard
+at such a size under a hard limit.
+
+Resident memory of one replica of 20 million coins, in one run on a shared machine:
+
+| | peak, in MiB |
+|---|---|
+| founding (a fifth of the process that founded five at once) | 739 |
+| first start | 813 |
+| 40 s at 10,000 payments a second, with audits | 810 |
+| a restart after that | 843 |
+
+The 30 MiB more at a restart is about the size of the one buffer into which blobs are read.
+
+A shard at its limit opens with each merge and closes with the next split, so its alert looks back five minutes.
+`TestAFullShardRaisesAnAlarmAndOpensOnceCoinsAreMerged` follows one through filling, a restart and merging, on real processes.
