@@ -46,3 +46,4 @@ Those not listed only added cases, moved code or tightened a condition. No limit
 | One payment in doubt kept every later bucket from being sealed, so a shard's long outage filled the memory of all five coordinator replicas. Now the group refuses payments first; sealing out of order would be better. | review | the same |
 | A shard was judged full by the most memory that its set had ever taken, so no merging ended the refusal of payments that add coins, anywhere, until its replicas restarted. | review | shard: let merges make room in a full shard |
 | A damaged file that had been replaced with a peer's copy could come back after a power cut. | the simulator (seed 392), once replicas scrubbed | replica: make a repair durable |
+| Nothing kept a shard's garbage within the memory reserved beside its set. | review | node: keep a shard's heap within the memory reserved for it |

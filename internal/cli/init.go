@@ -77,7 +77,7 @@ func (o *initOptions) addFlags(cmd *cobra.Command) {
 	flags.Int64Var(&plan.OutcomeBucketSeconds, "outcome-bucket-seconds", cluster.DefaultOutcomeBucketSeconds, "the span of expiries whose outcomes are sealed together")
 	flags.StringVar((*string)(&plan.Leaders.Placement), "leaders", string(cluster.Gathered), "where leaders should be: gathered or spread")
 	flags.StringSliceVar(&plan.Leaders.Ranking, "ranking", cluster.DefaultRanking, "the sites in the order in which they should lead")
-	flags.Int32Var(&o.shardMemoryGiB, "shard-memory-gib", 8, "memory for each shard replica's coins; 0 for no limit")
+	flags.Int32Var(&o.shardMemoryGiB, "shard-memory-gib", 8, "memory for each shard replica; 0 for no limit")
 	flags.Int64Var(&plan.Tunables.AuditEverySeconds, "audit-every-seconds", 0, "audit on a schedule; 0 for only on demand")
 	flags.BoolVar(&o.systemd, "systemd", false, "also write each host's systemd units, into systemd/HOST")
 	flags.StringVar(&o.installDir, "install-dir", "/var/lib/kestrel", "where the units expect the cluster's files")
