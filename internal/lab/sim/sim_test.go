@@ -40,7 +40,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"nobody polled during a swap":         {245, 764, 2179, 2460, 2697, 2827, 2958},
 		"a seat was lost in a restart":        {5917},
 		"a lost vote cost a round":            {12435},
-		"a transfer waited for a dead source": {20626, 558343121},
+		"a transfer waited for a dead source": {20626, 22893, 558343121},
 	} {
 		t.Run(bug, func(t *testing.T) {
 			t.Parallel()
