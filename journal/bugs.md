@@ -48,3 +48,4 @@ Those not listed only added cases, moved code or tightened a condition. No limit
 | A damaged file that had been replaced with a peer's copy could come back after a power cut. | the simulator (seed 392), once replicas scrubbed | replica: make a repair durable |
 | Nothing kept a shard's garbage within the memory reserved beside its set. | review | node: keep a shard's heap within the memory reserved for it |
 | A replica that the majority needed waited 6 s for a dead source of a checkpoint, and without end for one that kept restarting. | simulator, seeds 20626, 22893 and 558343121 | replica: leave a source that sends nothing, sooner if little is at stake |
+| A replica that had found damage in its log gave up its identity even after compaction had removed the damage. With two other disks damaged at that moment, the group stopped for good. | simulator, seed 14419 | replica: keep an identity whose damage has been compacted away |

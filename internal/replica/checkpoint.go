@@ -112,5 +112,9 @@ func (r *Replica) sweep() {
 			}
 		}
 		return log.Compact(through, keepBytes)
-	}, func() { r.logBase, _ = log.Bounds() })
+	}, func() {
+		r.logBase, _ = log.Bounds()
+		// Giving up an identity leaves the group one short, so it is not done for damage that is gone.
+		r.repair.logDamaged = r.repair.logDamaged && log.Damaged()
+	})
 }

@@ -219,3 +219,18 @@ func TestALeaderWithADamagedLogMakesWay(t *testing.T) {
 	g.await(2*time.Second, "a to start over", func() bool { return g.a.manifest.id != foundingID(0) })
 	g.awaitHealth(2*time.Second, g.nodes...)
 }
+
+func TestDamageThatIsCompactedAwayCostsNoIdentity(t *testing.T) {
+	g := newGroup(t)
+	g.crash(g.d, g.e) // so that a cannot be spared
+	g.Run(5 * time.Second)
+	oldest := g.a.files(".wal")[0]
+	g.a.host.Disk.Corrupt(oldest, g.a.host.Disk.Size(oldest)-1)
+	g.a.host.Do(func() { g.a.readForPull(&g.a.peers[4], g.a.logBase.Index, 1<<20) })
+	g.await(time.Second, "a to find the damage", func() bool { return g.a.hasSaid("the log is damaged") })
+	g.Run(pastTheLog)
+	g.start(g.d, g.e)
+	g.awaitHealth(5*time.Second, g.nodes...)
+	g.Run(time.Second)
+	g.require(g.a.manifest.id == foundingID(0), "a gave up a sound identity")
+}

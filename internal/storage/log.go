@@ -34,6 +34,7 @@ type Log struct {
 	spans    []span
 	state    HardState
 	last     Position
+	damaged  uint64 // the highest segment in which a read has found damage
 }
 
 // A span is the part of a record's run that no later record has replaced.
@@ -165,12 +166,28 @@ func (l *Log) Read(after, through uint64, maxBytes int64) (Run, error) {
 		if base, _ := l.Bounds(); err != nil && base.Index > s.after.Index {
 			return Run{}, ErrCompacted
 		} else if err != nil {
+			l.noteDamage(s.segment, err)
 			return Run{}, err
 		}
 		all.Entries = append(all.Entries, run.Entries[:min(s.last, through)-s.after.Index]...)
 	}
 	_, wanted := all.Cut(int(after - all.After.Index))
 	return wanted, nil
+}
+
+func (l *Log) noteDamage(segment uint64, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if errors.Is(err, ErrDamaged) {
+		l.damaged = max(l.damaged, segment)
+	}
+}
+
+// Damaged reports whether the log still holds a record that failed to be read.
+func (l *Log) Damaged() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.damaged >= l.segments[0].segment
 }
 
 func (l *Log) find(after, through uint64, maxBytes int64) []span {

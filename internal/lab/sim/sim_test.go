@@ -37,10 +37,12 @@ func TestTheSameSeedGivesTheSameRun(t *testing.T) {
 // in the package that had it.
 func TestSeedsThatOnceFailed(t *testing.T) {
 	for bug, seeds := range map[string][]uint64{
-		"nobody polled during a swap":         {245, 764, 2179, 2460, 2697, 2827, 2958},
-		"a seat was lost in a restart":        {5917},
-		"a lost vote cost a round":            {12435},
-		"a transfer waited for a dead source": {20626, 22893, 558343121},
+		"nobody polled during a swap":          {245, 764, 2179, 2460, 2697, 2827, 2958},
+		"a seat was lost in a restart":         {5917},
+		"a lost vote cost a round":             {12435},
+		"a transfer waited for a dead source":  {20626, 22893, 558343121},
+		"a repair was not synced":              {17279},
+		"a sound replica gave up its identity": {14419},
 	} {
 		t.Run(bug, func(t *testing.T) {
 			t.Parallel()
