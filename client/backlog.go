@@ -26,6 +26,8 @@ const (
 	maxRound = 6 * time.Second
 	// minRetriesPerSecond spares a small backlog from waiting for its round.
 	minRetriesPerSecond = 1000
+	// minSpare lets a backlog of any size go round in 24 s even while the cluster is slow.
+	minSpare = 0.25
 	// briefTrouble is as long as a failover, whose payments can still be on time.
 	briefTrouble = 2 * time.Second
 	// episodeGap is the quiet time after which refusals count as new trouble.
@@ -58,7 +60,7 @@ func (b *backlog) allowance(elapsed time.Duration, spare float64) int {
 	round := min(max((b.latest-b.began)/4, minBackOff), maxRound)
 	perSecond := float64(b.peak) / round.Seconds()
 	if b.latest-b.began > briefTrouble {
-		perSecond *= spare
+		perSecond *= max(spare, minSpare)
 	}
 	return 1 + int(max(perSecond, minRetriesPerSecond)*elapsed.Seconds())
 }
