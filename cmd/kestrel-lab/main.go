@@ -14,7 +14,6 @@ func main() {
 		Use:   "kestrel-lab",
 		Short: "Measure Kestrel and try to break it",
 	}
-	root.AddCommand(benchCommand(), simCommand(), mergeCommand(), plotCommand(), initCommand(), fundCommand())
-	root.AddCommand(benchCommand(), chaosCommand(), checkCommand(), mergeCommand(), plotCommand(), initCommand(), fundCommand())
+	root.AddCommand(benchCommand(), simCommand(), chaosCommand(), checkCommand(), plantedCommand(), mergeCommand(), plotCommand(), initCommand(), fundCommand())
 	cli.Main(root)
 }

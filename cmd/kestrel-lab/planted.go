@@ -1,0 +1,82 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"runtime"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"kestrel.example/kestrel/internal/lab/planted"
+)
+
+func plantedCommand() *cobra.Command {
+	trial := planted.Trial{Root: "."}
+	cmd := &cobra.Command{
+		Use:   "planted [BUG...]",
+		Short: "Plant bugs in the code, one at a time, and see that the tests catch them",
+		Long: `Builds the tests with each patch of internal/lab/planted/bugs laid over the source,
+which is not changed, and fails unless every test that the patch names then fails.
+Run it at the root of the repository. It needs the go command.`,
+		Example: "  kestrel-lab planted\n  kestrel-lab planted trap05-refusal-is-a-vote --survey 2000",
+		RunE: func(cmd *cobra.Command, names []string) error {
+			if trial.Workers < 1 {
+				return fmt.Errorf("--workers is %d: give 1 or more", trial.Workers)
+			}
+			bugs, err := planted.Load(os.DirFS(trial.Root), names...)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.ErrOrStderr(), "planting %d bugs, %d at a time\n", len(bugs), trial.Workers)
+			findings, err := trial.Run(cmd.Context(), bugs)
+			if err != nil {
+				return err
+			}
+			return printFindings(cmd.OutOrStdout(), findings, trial.Seeds > 0)
+		},
+	}
+	flags := cmd.Flags()
+	flags.IntVar(&trial.Workers, "workers", runtime.GOMAXPROCS(0)/2+1, "how many bugs to try at once")
+	flags.DurationVar(&trial.Patience, "timeout", 5*time.Minute, "after which a run of tests counts as hung, which is not a catch")
+	flags.IntVar(&trial.Seeds, "survey", 0, "also try all stories, the unit tests and up to this many seeds of the simulator")
+	return cmd
+}
+
+// printFindings returns an error for each bug that was not caught.
+func printFindings(out io.Writer, findings []planted.Finding, surveyed bool) error {
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	if surveyed {
+		fmt.Fprintln(table, "bug\tresult\tfirst seed\tfirst story\tfirst unit test")
+	} else {
+		fmt.Fprintln(table, "bug\tresult\tby")
+	}
+	var errs []error
+	for _, f := range findings {
+		result := "caught"
+		if f.Err != nil {
+			result, errs = "FAILED", append(errs, fmt.Errorf("%s (%s)\n  %w", f.Name, f.Breaks, f.Err))
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\n", f.Name, result, catchers(f, surveyed))
+	}
+	fmt.Fprintf(table, "%d of %d caught\n", len(findings)-len(errs), len(findings))
+	return errors.Join(append(errs, table.Flush())...)
+}
+
+func catchers(f planted.Finding, surveyed bool) (cells string) {
+	if !surveyed {
+		for _, test := range f.CaughtBy {
+			cells += test.Name + " "
+		}
+		return cells
+	}
+	seed := "-"
+	if f.Seed != 0 {
+		seed = fmt.Sprint(f.Seed)
+	}
+	return seed + "\t" + cmp.Or(f.Story, "-") + "\t" + cmp.Or(f.Unit, "-")
+}

@@ -1,0 +1,115 @@
+package planted
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"time"
+)
+
+// A plot is the repository with one bug planted in it, or none.
+type plot struct {
+	root      string
+	scratch   string        // holds the patched files, and what is built from them
+	patience  time.Duration // with each run of a program that has been built
+	simulator string        // once it has been built
+}
+
+// plant makes a plot. The caller clears it.
+func plant(root string, bug *Bug, patience time.Duration) (*plot, error) {
+	files, err := bug.patch(os.DirFS(root))
+	if err != nil {
+		return nil, err
+	}
+	scratch, err := os.MkdirTemp("", "kestrel-planted-")
+	if err != nil {
+		return nil, err
+	}
+	p := &plot{root: root, scratch: scratch, patience: patience}
+	if err := p.writeOverlay(files); err != nil {
+		p.clear()
+		return nil, err
+	}
+	return p, nil
+}
+
+func (p *plot) clear() { os.RemoveAll(p.scratch) }
+
+func (p *plot) overlay() string { return filepath.Join(p.scratch, "overlay.json") }
+
+func (p *plot) writeOverlay(files map[string]string) error {
+	replace := map[string]string{}
+	for name, source := range files {
+		replace[name] = filepath.Join(p.scratch, fmt.Sprint(len(replace), "-", filepath.Base(name)))
+		if err := os.WriteFile(replace[name], []byte(source), 0o600); err != nil {
+			return err
+		}
+	}
+	overlay, err := json.Marshal(map[string]any{"Replace": replace})
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(p.overlay(), overlay, 0o600)
+}
+
+// build has the go command make a program of a package, and returns its path.
+func (p *plot) build(ctx context.Context, pkg string, command ...string) (string, error) {
+	program := filepath.Join(p.scratch, filepath.Base(pkg)+"."+command[0])
+	cmd := exec.CommandContext(ctx, "go", append(command, "-overlay", p.overlay(), "-ldflags=-w", "-o", program, pkg)...)
+	cmd.Dir = p.root
+	if output, err := cmd.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("%s does not build: %w\n%s", pkg, err, output)
+	}
+	return program, nil
+}
+
+var errHung = errors.New("it did not end in time")
+
+// run returns a program's standard output, and whether the program said that it failed.
+func (p *plot) run(ctx context.Context, dir, program string, args ...string) (output []byte, failed bool, err error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, p.patience, errHung)
+	defer cancel()
+	cmd := exec.CommandContext(ctx, program, args...)
+	cmd.Dir = filepath.Join(p.root, dir)
+	output, err = cmd.Output()
+	var exit *exec.ExitError
+	switch {
+	case ctx.Err() != nil:
+		return nil, false, context.Cause(ctx)
+	case errors.As(err, &exit) && exit.Exited():
+		return output, true, nil
+	}
+	return output, false, err
+}
+
+var failure = regexp.MustCompile(`(?m)^--- FAIL: (\w+)`)
+
+// firstFailure runs those of a package's tests that match a pattern, and returns the
+// name of the first to fail, if any does.
+func (p *plot) firstFailure(ctx context.Context, pkg, pattern string) (string, error) {
+	program, err := p.build(ctx, pkg, "test", "-c", "-vet=off")
+	if err != nil {
+		return "", err
+	}
+	output, failed, err := p.run(ctx, pkg, program, "-test.run", pattern, "-test.v", "-test.failfast")
+	switch match := failure.FindSubmatch(output); {
+	case err != nil:
+		return "", fmt.Errorf("%s %s: %w", pkg, pattern, err)
+	case match != nil:
+		return string(match[1]), nil
+	case failed || !bytes.Contains(output, []byte("--- PASS: ")):
+		return "", fmt.Errorf("%s %s: no test passed or failed\n%s", pkg, pattern, output)
+	}
+	return "", nil
+}
+
+func (p *plot) fails(ctx context.Context, test Test) (bool, error) {
+	name, err := p.firstFailure(ctx, test.Package, "^"+test.Name+"$")
+	return name != "", err
+}

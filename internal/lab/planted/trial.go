@@ -1,0 +1,185 @@
+package planted
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+)
+
+// storyPackages hold the scripted scenarios.
+var storyPackages = []string{"./internal/lab/story", "./internal/replica"}
+
+// A Trial says how bugs are tried.
+type Trial struct {
+	Root     string        // of the repository
+	Workers  int           // bugs tried at once
+	Patience time.Duration // with one run of tests or of seeds
+	// Seeds, if not zero, asks for a survey, with up to this many seeds of the simulator.
+	Seeds int
+}
+
+// A Finding is what became of one bug.
+type Finding struct {
+	Bug
+	Err error // nil if the bug was caught by each test that it names
+
+	// A survey adds the first failure in each layer, or zero if the layer missed the bug.
+	Story, Unit string
+	Seed        uint64
+}
+
+// Run tries the bugs. It returns an error if their tests fail even without them.
+func (t Trial) Run(ctx context.Context, bugs []Bug) ([]Finding, error) {
+	sound, err := plant(t.Root, &Bug{}, t.Patience)
+	if err != nil {
+		return nil, err
+	}
+	defer sound.clear()
+	if err := t.control(ctx, sound, bugs); err != nil {
+		return nil, fmt.Errorf("with no bug planted: %w", err)
+	}
+	findings := make([]Finding, len(bugs))
+	t.each(len(bugs), func(i int) {
+		findings[i].Bug = bugs[i]
+		findings[i].Err = t.try(ctx, sound, &findings[i])
+	})
+	return findings, ctx.Err()
+}
+
+func (t Trial) each(n int, do func(i int)) {
+	var wg sync.WaitGroup
+	turns := make(chan struct{}, t.Workers)
+	for i := range n {
+		turns <- struct{}{}
+		wg.Go(func() { do(i); <-turns })
+	}
+	wg.Wait()
+}
+
+// control checks that the bugs' tests pass on the code as it is.
+func (t Trial) control(ctx context.Context, sound *plot, bugs []Bug) error {
+	var packages []string
+	names := map[string][]string{}
+	for _, bug := range bugs {
+		for _, test := range bug.CaughtBy {
+			if names[test.Package] == nil {
+				packages = append(packages, test.Package)
+			}
+			names[test.Package] = append(names[test.Package], test.Name)
+		}
+	}
+	errs := make([]error, len(packages))
+	t.each(len(packages), func(i int) {
+		var failed string
+		failed, errs[i] = sound.firstFailure(ctx, packages[i], "^("+strings.Join(names[packages[i]], "|")+")$")
+		if failed != "" {
+			errs[i] = fmt.Errorf("%s fails", failed)
+		}
+	})
+	if t.Seeds > 0 {
+		errs = append(errs, sound.buildSimulator(ctx))
+	}
+	return errors.Join(errs...)
+}
+
+func (t Trial) try(ctx context.Context, sound *plot, f *Finding) error {
+	p, err := plant(t.Root, &f.Bug, t.Patience)
+	if err != nil {
+		return err
+	}
+	defer p.clear()
+	var errs []error
+	for _, test := range f.CaughtBy {
+		failed, err := p.fails(ctx, test)
+		if err == nil && !failed {
+			err = fmt.Errorf("%s missed it: make the test stronger", test.Name)
+		}
+		errs = append(errs, err)
+	}
+	if t.Seeds > 0 {
+		errs = append(errs, t.survey(ctx, sound, p, f))
+	}
+	return errors.Join(errs...)
+}
+
+// survey gives every layer of tests its chance at a bug.
+func (t Trial) survey(ctx context.Context, sound, p *plot, f *Finding) error {
+	var errs [3]error
+	f.Story, errs[0] = p.firstFailureAmong(ctx, storyPackages)
+	f.Unit, errs[1] = p.firstFailureAmong(ctx, f.unitPackages(t.Root))
+	f.Seed, errs[2] = t.firstFailedSeed(ctx, sound, p)
+	return errors.Join(errs[:]...)
+}
+
+// unitPackages returns the packages that the bug changes, if they have tests of their own.
+func (b *Bug) unitPackages(root string) (packages []string) {
+	for _, e := range b.edits {
+		pkg := "./" + path.Dir(e.file)
+		tests, _ := filepath.Glob(filepath.Join(root, pkg, "*_test.go"))
+		if len(tests) > 0 && !slices.Contains(storyPackages, pkg) && !slices.Contains(packages, pkg) {
+			packages = append(packages, pkg)
+		}
+	}
+	return packages
+}
+
+func (p *plot) firstFailureAmong(ctx context.Context, packages []string) (string, error) {
+	for _, pkg := range packages {
+		if name, err := p.firstFailure(ctx, pkg, "."); name != "" || err != nil {
+			return name, err
+		}
+	}
+	return "", nil
+}
+
+// maxSeedsAtOnce bounds one run of the simulator. Runs begin far smaller, because
+// most bugs fall to the first few seeds.
+const maxSeedsAtOnce = 128
+
+// firstFailedSeed counts from 1, and passes over seeds that fail without the bug.
+func (t Trial) firstFailedSeed(ctx context.Context, sound, p *plot) (uint64, error) {
+	if err := p.buildSimulator(ctx); err != nil {
+		return 0, err
+	}
+	for first, count := 1, 0; first <= t.Seeds; first += count {
+		count = min(first, maxSeedsAtOnce, t.Seeds-first+1)
+		failed, err := p.simulate(ctx, uint64(first), count)
+		if err != nil {
+			return 0, err
+		}
+		for _, seed := range failed {
+			if anyway, err := sound.simulate(ctx, seed, 1); len(anyway) == 0 {
+				return seed, err
+			}
+		}
+	}
+	return 0, nil
+}
+
+func (p *plot) buildSimulator(ctx context.Context) (err error) {
+	p.simulator, err = p.build(ctx, "./cmd/kestrel-lab", "build")
+	return err
+}
+
+// simulate returns the seeds that fail, in order.
+func (p *plot) simulate(ctx context.Context, first uint64, count int) ([]uint64, error) {
+	var summary struct {
+		Failed []uint64 `json:"failed_seeds"`
+	}
+	output, _, err := p.run(ctx, ".", p.simulator, "sim", "--json", "--seed", fmt.Sprint(first), "--seeds", fmt.Sprint(count))
+	if err == nil {
+		err = json.Unmarshal(output, &summary)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("simulating %d seeds from %d: %w", count, first, err)
+	}
+	slices.Sort(summary.Failed)
+	return summary.Failed, nil
+}
