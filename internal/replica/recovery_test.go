@@ -39,6 +39,7 @@ func forgetfulC(t *testing.T) *group {
 	g.Run(500 * time.Millisecond)
 	g.crash(g.a, g.b)
 	g.c.host.Disk.RollBack(image)
+	g.Run(100 * time.Millisecond) // a pulse still on its way would tell c what it has forgotten
 	heal()
 	return g
 }
@@ -95,6 +96,7 @@ func TestTrap14AnOldPollElectsNoStaleLog(t *testing.T) {
 	g.drop(func(_, _ *node, m message) bool { return isElection(m) })
 	g.start(g.c)
 	g.Run(2 * pollTime) // c has a poll of d and e, but no election gets through
+	g.require(g.c.recovery.fence != 0, "c took no poll")
 
 	g.start(g.a)
 	g.Run(300 * time.Millisecond)
