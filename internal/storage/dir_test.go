@@ -126,3 +126,18 @@ func (d unreadableDir) Open(name string) (storage.File, error) {
 type unreadableFile struct{ storage.File }
 
 func (unreadableFile) ReadAt([]byte, int64) (int, error) { return 0, syscall.EIO }
+
+func TestACheckpointThatWasWrittenSurvivesAPowerCut(t *testing.T) {
+	for seed := range uint64(50) {
+		disk := world.NewDisk(seed)
+		blob := must(storage.WriteBlob(disk.FS(), "x", []byte("content")))
+		check(t, storage.WriteManifest(disk.FS(), storage.Manifest{}))
+		disk.Crash()
+		if _, err := storage.ReadManifest(disk.FS()); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+		if _, err := storage.ReadBlob(disk.FS(), blob, nil); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+	}
+}

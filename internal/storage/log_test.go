@@ -97,6 +97,16 @@ func TestAPowerCutLosesAtMostTheWriteUnderWay(t *testing.T) {
 	}
 }
 
+func TestAFailedSyncFailsTheAppend(t *testing.T) {
+	disk := world.NewDisk(1)
+	check(t, storage.CreateLog(disk.FS(), storage.Position{}))
+	log := must(storage.OpenLog(disk.FS(), segmentBytes))
+	disk.FailSyncs = true
+	if err := log.Append(storage.HardState{Term: 1}, storage.Run{}); !errors.Is(err, world.ErrSyncFailed) {
+		t.Errorf("got %v", err)
+	}
+}
+
 // fullLog returns a disk with twenty records of one entry, and its segments.
 func fullLog(t testing.TB) (*world.Disk, []string) {
 	disk := world.NewDisk(1)

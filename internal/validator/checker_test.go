@@ -104,6 +104,21 @@ func TestFateDoesNotDependOnNeighboursOrGrouping(t *testing.T) {
 	}
 }
 
+func TestEverySignatureOfAPaymentIsChecked(t *testing.T) {
+	for _, groupSize := range []int{1, 64} {
+		for i, forged := range []money.PrivateKey{alice, bob} {
+			c, p := newChecker(), purchase(0, bob)
+			p.AddSignature(forged.Sign(money.ID{}))
+			if _, err := c.Add(p.Encode(), nil); err != nil {
+				t.Fatal(err)
+			}
+			if swaps, passed := c.Verify(groupSize); len(swaps) > 0 || passed[0] {
+				t.Errorf("in groups of %d, a forgery of owner %d's signature passed", groupSize, i)
+			}
+		}
+	}
+}
+
 func TestBrokenRulesAreNamedAndNothingIsQueued(t *testing.T) {
 	for want, spoil := range map[money.Reason]func(*money.Payment){
 		money.WrongNetwork:      func(p *money.Payment) { p.Network[0]++ },

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"kestrel.example/kestrel/internal/machine"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/shard"
 )
@@ -139,6 +140,44 @@ func TestShardKeepsItsVotesAndLocksThroughACheckpoint(t *testing.T) {
 
 	s.settle(a.successor())
 	s.expectCoins(out)
+}
+
+func TestShardKeepsItsHorizonThroughACheckpoint(t *testing.T) {
+	s := newStage(t)
+	in := s.coinAt(left)
+	a := s.open()
+	dir := s.dir()
+	s.shards[left] = s.shardHolding(left, dir, in)
+	a.submit(a.payment(coins{in}, nil))
+	latePrepare := a.intercept(left)
+	s.settle(a.successor()) // closes the batch, which never reached the log
+
+	cp, err := s.shards[left].Save().Write(dir)
+	s.must(err)
+	s.shards[left] = s.openShard(left, dir, cp)
+	a.deliver(left, latePrepare)
+	s.expectCoins(in) // a lock now would never be freed
+}
+
+func TestShardLeaderThatCannotCommitAnswersNoLookUp(t *testing.T) {
+	s := newStage(t)
+	in := s.coinAt(left)
+	s.open(in)
+	deposed, lookUp := s.shards[left], &protocol.Lookup{Hashes: coins{in}}
+	ask := func() machine.Effects {
+		s.must(deposed.Receive(s.now, validator, lookUp))
+		return deposed.Step(s.tick())
+	}
+
+	first := ask()
+	if len(first.Send) > 0 {
+		t.Fatal("a look-up was answered from a set that a successor may have changed")
+	}
+	ask()
+	deposed.Apply(first.Propose[0]) // its last entry to commit, proposed before the second look-up came
+	if answers := deposed.Step(s.tick()).Send; len(answers) != 1 {
+		t.Fatalf("%d look-ups were answered, want the first alone", len(answers))
+	}
 }
 
 func TestStalledShardDelaysOnlyItsOwnPayments(t *testing.T) {

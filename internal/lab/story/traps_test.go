@@ -3,6 +3,7 @@ package story
 import (
 	"path/filepath"
 	"testing"
+	"time"
 
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/storage"
@@ -141,6 +142,18 @@ func TestTrap4OutputStagedByALostAttemptIsBusy(t *testing.T) {
 	s.expectCoins(out)
 }
 
+func TestTrap4OutputAlreadyInTheSetIsBusy(t *testing.T) {
+	s := newStage(t)
+	in, out := s.coinAt(left), s.coinAt(right)
+	a := s.open(in, out)
+	p := a.payment(coins{in}, coins{out})
+
+	a.submit(p)
+	a.commit()
+	a.talk(left, right)
+	s.expect(p) // a swap would take the input, and add nothing
+}
+
 func TestTrap5RefusalIsNotAVote(t *testing.T) {
 	s := newStage(t)
 	in, out := s.coinAt(left), s.coinAt(right)
@@ -254,6 +267,32 @@ func TestTrap9PaymentBetweenAttemptsIsResumed(t *testing.T) {
 	a.talk(left, right)
 	a.commit()
 	a.commit() // the decision to retry, and then the leader dies
+
+	b := a.successor() // nobody submits the payment again
+	s.settle(other.successor(), b)
+	s.expectCoins(out)
+	b.expectOutcome(p, protocol.Confirmed)
+}
+
+func TestTrap9PaymentInNoOpenBatchIsResumed(t *testing.T) {
+	s := newStage(t)
+	in, out := s.coinAt(left), s.coinAt(right)
+	a := s.open(in)
+	other := s.elect(1)
+	other.submit(other.payment(coins{in}, nil))
+	other.tell(left)
+
+	// A short rest puts the next Admit in the same entry as the decision to retry,
+	// so the leader lives until a rest is long enough to leave the log with no attempt.
+	p := a.payment(coins{in}, coins{out})
+	a.submit(p)
+	a.commit()
+	for deadline := s.now + time.Minute; describe(a).Coordinator.OpenBatches > 0; a.commit() {
+		if a.talk(left, right); s.now > deadline {
+			t.Fatal("the payment never rested")
+		}
+	}
+	s.expect(p)
 
 	b := a.successor() // nobody submits the payment again
 	s.settle(other.successor(), b)
