@@ -121,7 +121,10 @@ func (b *Bug) patch(repository fs.FS) (map[string]string, error) {
 			files[e.file] = string(source)
 		}
 		words := strings.Fields(e.search)
-		search := regexp.MustCompile(strings.ReplaceAll(regexp.QuoteMeta(strings.Join(words, " ")), " ", `\s+`))
+		search, err := regexp.Compile(strings.ReplaceAll(regexp.QuoteMeta(strings.Join(words, " ")), " ", `\s+`))
+		if err != nil {
+			return nil, err
+		}
 		if n := len(search.FindAllStringIndex(files[e.file], -1)); n != 1 {
 			return nil, fmt.Errorf("%s has %q %d times: make %s/%s%s fit the code again", e.file, e.search, n, bugsFolder, b.Name, bugSuffix)
 		}

@@ -1,0 +1,110 @@
+package planted
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"testing"
+	"testing/fstest"
+	"time"
+)
+
+var repository = os.DirFS("../../..")
+
+func allBugs(t *testing.T) []Bug {
+	bugs, err := Load(repository)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return bugs
+}
+
+// `kestrel-lab planted` takes minutes of CPU. This tells at once that a change has outdated a bug.
+func TestEveryBugStillFitsTheCode(t *testing.T) {
+	for _, bug := range allBugs(t) {
+		if _, err := bug.patch(repository); err != nil {
+			t.Error(err)
+		}
+		for _, test := range bug.CaughtBy {
+			files, _ := fs.Glob(repository, path.Join(test.Package, "*_test.go"))
+			if !slices.ContainsFunc(files, func(name string) bool {
+				source, _ := fs.ReadFile(repository, name)
+				return strings.Contains(string(source), "\nfunc "+test.Name+"(")
+			}) {
+				t.Errorf("%s relies on %s, which %s no longer has", bug.Name, test.Name, test.Package)
+			}
+		}
+	}
+}
+
+func TestEveryTrapIsPlantedForItsOwnStory(t *testing.T) {
+	const traps = 14
+	bugs := allBugs(t)
+	for trap := 1; trap <= traps; trap++ {
+		if !slices.ContainsFunc(bugs, func(b Bug) bool {
+			return strings.HasPrefix(b.Name, fmt.Sprintf("trap%02d-", trap)) && strings.HasPrefix(b.CaughtBy[0].Name, fmt.Sprint("TestTrap", trap))
+		}) {
+			t.Errorf("trap %d has no bug", trap)
+		}
+	}
+}
+
+// toy is a module with one function, a test that it passes and a test that it fails.
+var toy = fstest.MapFS{
+	"go.mod": {Data: []byte("module toy\n")},
+	"toy.go": {Data: []byte("package toy\nfunc two() int { return 1 + 1 }\n")},
+	"toy_test.go": {Data: []byte(`package toy
+		import "testing"
+		func TestTwo(t *testing.T) { if two() != 2 { t.Fail() } }
+		func TestThree(t *testing.T) { if two() != 3 { t.Fail() } }`)},
+}
+
+func TestOnlyATestThatFailsBecauseOfTheBugIsACatch(t *testing.T) {
+	root := t.TempDir()
+	if err := os.CopyFS(root, toy); err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range []struct{ test, search, replace, want string }{
+		{"TestTwo", "1  +  1", "3", "<nil>"},
+		{"TestTwo", "1 + 1", "2", "missed it"},
+		{"TestTwo", "1 + 1", "three", "does not build"},
+		{"TestTwo", "1 + 2", "3", "0 times"},
+		{"TestTwo", "1", "3", "2 times"},
+		{"TestTwo", "return", "select {}; return", "no test passed or failed"},
+		{"TestFour", "1 + 1", "3", "no test passed or failed"},
+		{"TestThree", "1 + 1", "4", "with no bug planted"},
+	} {
+		bug, err := parse("toy", fmt.Sprintf("Wrong.\n\ncaught by . %s\n\nin toy.go\n- %s\n+ %s", c.test, c.search, c.replace))
+		if err != nil {
+			t.Fatal(err)
+		}
+		findings, err := Trial{Root: root, Workers: 1, Patience: time.Minute}.Run(t.Context(), []Bug{bug})
+		if err == nil {
+			err = findings[0].Err
+		}
+		if !strings.Contains(fmt.Sprint(err), c.want) {
+			t.Errorf("%+v gave %v", c, err)
+		}
+	}
+}
+
+func TestAHangIsNotACatch(t *testing.T) {
+	p := &plot{patience: 10 * time.Millisecond}
+	if _, failed, err := p.run(t.Context(), ".", "sleep", "60"); failed || err != errHung {
+		t.Errorf("got %t, %v", failed, err)
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	f.Add("Wrong.\n\ncaught by . TestTwo\n\nin toy.go\n- 1 + 1\n+ 3")
+	f.Fuzz(func(t *testing.T, text string) {
+		if bug, err := parse("toy", text); err == nil {
+			if files, err := bug.patch(toy); err == nil && (len(files) == 0 || len(bug.CaughtBy) == 0) {
+				t.Errorf("%+v changes nothing, or names no test", bug)
+			}
+		}
+	})
+}
