@@ -179,6 +179,28 @@ func TestTrap5RefusalIsNotAVote(t *testing.T) {
 	s.expectCoins(out)
 }
 
+func TestTrap5SilenceIsNotAVote(t *testing.T) {
+	s := newStage(t)
+	in, out := s.coinAt(left), s.coinAt(right)
+	a := s.open(in)
+	p := a.payment(coins{in}, coins{out})
+	a.submit(p)
+	a.commit()
+	a.talk(left)
+	a.tell(right)
+
+	for range 10 { // the leader waits long for the right shard's vote, and commits nothing more
+		s.now += time.Minute
+		a.step()
+		a.tell(left)
+	}
+
+	b := a.successor()
+	s.settle(b)
+	b.expectOutcome(p, protocol.Confirmed)
+	s.expectCoins(out)
+}
+
 func TestTrap6RejectionIsLoggedBeforeItIsTold(t *testing.T) {
 	s := newStage(t)
 	a := s.open()
