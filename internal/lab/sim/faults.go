@@ -41,6 +41,7 @@ var faults = []fault{
 	{name: "muteness", inject: cutting(func(out, in bool) bool { return out && !in })},
 	{name: "cut off from its group", inject: cutFromGroup},
 	{name: "leader cut off from its group", aim: (*nemesis).atLeader, inject: cutFromGroup},
+	{name: "decisions stranded", aim: (*nemesis).atIssuingLeader, inject: strandDecisions},
 	{name: "some links cut", inject: cutSomeLinks},
 	{name: "flapping", inject: flap},
 	{name: "one kind of frame lost", inject: loseOneKind},
@@ -243,6 +244,18 @@ func cutFromGroup(n *nemesis, victims []*node) func() {
 	return n.Cut(func(from, to protocol.Node) bool {
 		return from.At(to.Site) == to && victim(from) != victim(to) && (bothWays || victim(to))
 	})
+}
+
+// strandDecisions lets a coordinator's leader resolve what it can no longer log, and
+// keeps the votes from its successor, while audits ask that one for the supply.
+func strandDecisions(n *nemesis, victims []*node) func() {
+	old := victims[0].Node
+	heal := cutFromGroup(n, victims)
+	release := n.cluster.intercept(func(_, to protocol.Node, frame []byte) bool {
+		return protocol.KindOf(frame) == protocol.KindVotes && to != old && to.At(old.Site) == old
+	})
+	n.After(n.Between(0, time.Second), func() { n.clients.soon(n.clients.auditOnce) })
+	return func() { heal(); release() }
 }
 
 // cutSomeLinks cuts the victims off from some sites, in each direction apart.

@@ -86,6 +86,21 @@ func (n *nemesis) atSender(strike func(...*node)) {
 		protocol.KindRaftBulk, protocol.KindAuditBegun, protocol.KindView))
 }
 
+// atIssuingLeader has some coins redeemed, and strikes a coordinator's leader as
+// the first votes leave a shard.
+func (n *nemesis) atIssuingLeader(strike func(...*node)) {
+	for range n.plan.layout.Coordinators {
+		n.clients.soon(n.clients.redeemSome)
+	}
+	n.lieInWait(func(...*node) {
+		leads := func(v *node) bool { return v.Node.Role == protocol.Coordinator && v.leads() }
+		nodes := shuffled(n.Rand, n.cluster.nodes)
+		if i := slices.IndexFunc(nodes, leads); i >= 0 {
+			strike(nodes[i])
+		}
+	}, protocol.KindVotes)
+}
+
 // atLogger strikes the next node that has something to say, which it has when it
 // takes a rare path.
 func (n *nemesis) atLogger(strike func(...*node)) { n.lieInWait(strike, 0) }

@@ -235,27 +235,42 @@ func (t *traffic) redeem(inputs ...*coin) *payment {
 	return t.issue(d, inputs)
 }
 
+// flaws are the ways of breaking one rule. Each spoils a valid draft, and signs it.
+var flaws = []func(t *traffic, d *money.Payment){
+	func(t *traffic, d *money.Payment) {
+		d.Inputs, d.Outputs = append(d.Inputs, d.Inputs[0]), append(d.Outputs, d.Inputs[0].Output)
+		t.sign(d)
+	},
+	func(t *traffic, d *money.Payment) { d.Outputs[0].Value++; t.sign(d) },
+	func(t *traffic, d *money.Payment) { d.Network[0]++; t.sign(d) },
+	func(t *traffic, d *money.Payment) { t.sign(d); d.Signatures[0].Bytes[40]++ },
+	func(t *traffic, d *money.Payment) { t.sign(d); d.Signatures = d.Signatures[1:] },
+	func(t *traffic, d *money.Payment) { // a redeem with one forgery among its several signatures
+		redeemAll(d)
+		t.sign(d)
+		d.Signatures[t.Rand.IntN(len(d.Signatures))].Bytes[40]++
+	},
+	func(t *traffic, d *money.Payment) { // a redeem that too few of the issuer's keys sign
+		redeemAll(d)
+		d.Sign(slices.Concat(t.signers[d.Inputs[0].Owner], t.signers[t.issuer][:t.Rand.IntN(t.issuer.Threshold())])...)
+	},
+	func(t *traffic, d *money.Payment) { // a mint that spends an ordinary coin for its authority
+		d.Kind, d.Amount, d.Outputs = money.Mint, d.Inputs[0].Value, slices.Insert(d.Outputs, 0, t.authorities[0].Output)
+		d.Sign(slices.Concat(t.signers[d.Inputs[0].Owner], t.signers[t.issuer])...)
+	},
+	func(t *traffic, d *money.Payment) { // further outputs that add up to 2^64
+		const value = 1 << 55
+		d.Outputs = append(d.Outputs, slices.Repeat([]money.Output{{Owner: d.Inputs[0].Owner, Value: value}}, 1<<64/value)...)
+		t.sign(d)
+	},
+}
+
+func redeemAll(d *money.Payment) { d.Kind, d.Amount, d.Outputs = money.Redeem, d.Inputs[0].Value, nil }
+
 // invalid makes a payment that breaks one rule, and would otherwise be confirmed.
 func (t *traffic) invalid(input *coin) *payment {
-	inputs := []*coin{input}
-	flaw := t.Rand.IntN(5)
-	if flaw == 0 {
-		inputs = append(inputs, input)
-	}
-	d := t.draft(inputs, 0)
-	switch flaw {
-	case 1:
-		d.Outputs[0].Value++
-	case 2:
-		d.Network[0]++
-	}
-	t.sign(d)
-	switch flaw {
-	case 3:
-		d.Signatures[0].Bytes[40]++
-	case 4:
-		d.Signatures = d.Signatures[1:]
-	}
+	d := t.draft([]*coin{input}, 0)
+	pick(t.Rand, flaws...)(t, d)
 	p := &payment{kind: check.Bad, swap: t.validate(d)}
 	p.id = t.history.Declare(check.Payment{Kind: check.Bad, Expiry: d.Expiry})
 	return p
@@ -284,7 +299,7 @@ func (t *traffic) validate(d *money.Payment) *protocol.Swap {
 	if _, err := t.validator.Add(d.Encode(), nil); err != nil {
 		return nil
 	}
-	if swaps, passed := t.validator.Verify(1); passed[0] {
+	if swaps, _ := t.validator.Verify(1); len(swaps) > 0 {
 		return &swaps[0]
 	}
 	return nil
