@@ -9,8 +9,8 @@ import (
 const never Mark = math.MaxUint32
 
 // A Checker is a [Sink] that judges what it is given. It keeps about 80 bytes for
-// each payment. What one event can show wrong is found as the event is added, and
-// the rest by [Checker.Finish], when every outcome is known.
+// each payment and 20 for each look-up. What one event can show wrong is found as
+// the event is added, and the rest by [Checker.Finish], when every outcome is known.
 type Checker struct {
 	header Header
 	report Report
