@@ -12,12 +12,12 @@ import (
 const (
 	// offerTimeout is the wait for an offer before asking again.
 	offerTimeout = 300 * time.Millisecond
-	// sourceTimeout is how long a source may send nothing before another is chosen.
+	// sourceTimeout is how long a living source may send nothing before another is chosen.
 	// It doubles with each change, in case it is our own link that is slow.
 	sourceTimeout      = 1500 * time.Millisecond
 	maxSourceDoublings = 2
 	// Replicas share few blobs, so a change of source loses most of the work. A source
-	// is waited for as long again as that work takes, up to maxStake.
+	// is also waited for as long as that work takes, up to maxStake.
 	maxStake = 3 * time.Second
 	// staleRound is how long a checkpoint may take to fetch before a newer one is
 	// worth fetching on top of it. The leader's log must still reach it once loaded.
@@ -138,7 +138,7 @@ func (r *Replica) keepSource(now time.Duration) bool {
 	had, after := d.source != r.cfg.Self.Site, d.source
 	if !had {
 		after = protocol.Site(r.env.Random() % protocol.Sites)
-	} else if now-t.progressAt < sourceTimeout<<min(t.changes, maxSourceDoublings)+t.stake {
+	} else if now-t.progressAt < t.patience(r.peers[d.source].inTouch(now)) {
 		return true
 	}
 	source := r.sourceAfter(after, now)
@@ -152,6 +152,14 @@ func (r *Replica) keepSource(now time.Duration) bool {
 	t.progressAt, t.stake, t.current, t.next, t.askAt = now, 0, nil, nil, now
 	r.cfg.Log.Info("fetching a checkpoint", "from", d.source.String())
 	return true
+}
+
+// patience is how long the source may send nothing.
+func (t *transfer) patience(alive bool) time.Duration {
+	if !alive {
+		return t.stake
+	}
+	return t.stake + sourceTimeout<<min(t.changes, maxSourceDoublings)
 }
 
 // sourceAfter takes the peers that could serve in turn, so that two bad ones are
