@@ -2,8 +2,7 @@ package hot
 
 import "unsafe"
 
-// fetch starts to bring the 64 bytes at an address into the cache, and does not
-// wait for them. They need not exist.
+// fetch starts to bring two addresses into the cache, and does not wait for them.
 //
 //go:noescape
-func fetch(address unsafe.Pointer)
+func fetch(first, second unsafe.Pointer)

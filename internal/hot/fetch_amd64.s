@@ -1,8 +1,9 @@
 #include "textflag.h"
 
-// func fetch(address unsafe.Pointer)
-TEXT ·fetch(SB), NOSPLIT, $0-8
-	MOVQ       address+0(FP), AX
+// func fetch(first, second unsafe.Pointer)
+TEXT ·fetch(SB), NOSPLIT, $0-16
+	MOVQ       first+0(FP), AX
+	MOVQ       second+8(FP), BX
 	PREFETCHT0 (AX)
-	PREFETCHT0 63(AX)
+	PREFETCHT0 (BX)
 	RET

@@ -4,8 +4,8 @@ package hot
 
 import "unsafe"
 
-// fetch brings an address into the cache. Its result keeps the read from being
+// fetch brings two addresses into the cache. Its result keeps the reads from being
 // optimised away.
 //
 //go:noinline
-func fetch(address unsafe.Pointer) byte { return *(*byte)(address) }
+func fetch(first, second unsafe.Pointer) byte { return *(*byte)(first) + *(*byte)(second) }

@@ -64,7 +64,8 @@ func (m *Map[V]) find(k Key) int {
 // tight loop, the fetches overlap.
 func (m *Map[V]) Warm(k Key) {
 	if len(m.slots) > 0 {
-		fetch(unsafe.Pointer(&m.slots[m.home(k)]))
+		i := m.home(k)
+		fetch(unsafe.Pointer(&m.slots[i]), unsafe.Pointer(&m.slots[(i+1)&(len(m.slots)-1)].key.b))
 	}
 }
 
