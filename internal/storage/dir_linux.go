@@ -8,12 +8,29 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// uncacheBytes is the step in which a file leaves the page cache. Its end stays,
+// or the next append would have to read it back.
+const uncacheBytes = 1 << 20
+
 // Sync skips the times of access and change, which nothing reads.
 func (f osFile) Sync() error {
 	for {
-		if err := unix.Fdatasync(int(f.Fd())); !errors.Is(err, unix.EINTR) {
+		switch err := unix.Fdatasync(int(f.Fd())); {
+		case err == nil:
+			f.uncache()
+			return nil
+		case !errors.Is(err, unix.EINTR):
 			return os.NewSyscallError("fdatasync "+f.Name(), err)
 		}
+	}
+}
+
+// uncache hands back the memory of what is on disk, little of which is ever read.
+// The next write then reuses those pages. It would otherwise take fresh ones,
+// which on a virtual machine cost more than the write itself.
+func (f osFile) uncache() {
+	if size, err := f.Size(); err == nil && size >= uncacheBytes {
+		_ = unix.Fadvise(int(f.Fd()), 0, size-size%uncacheBytes, unix.FADV_DONTNEED) // only a hint
 	}
 }
 
