@@ -54,12 +54,13 @@ type Limits struct {
 
 func (l Limits) withDefaults() Limits {
 	logBytes := cmp.Or(l.LogBytes, 512<<20)
-	share := min(16<<20, max(logBytes/8, 1))
+	eighth := max(logBytes/8, 1)
+	share := min(16<<20, eighth)
 	return Limits{
 		TailBytes:              cmp.Or(l.TailBytes, share),
 		LogBytes:               logBytes,
 		SegmentBytes:           cmp.Or(l.SegmentBytes, share),
-		CheckpointBytes:        cmp.Or(l.CheckpointBytes, share),
+		CheckpointBytes:        cmp.Or(l.CheckpointBytes, min(32<<20, eighth)), // each repeats all that is in flight
 		ChunkBytes:             cmp.Or(l.ChunkBytes, 512<<10),
 		TransferBytesPerSecond: cmp.Or(l.TransferBytesPerSecond, 60<<20),
 		ScrubRest:              cmp.Or(l.ScrubRest, time.Minute),
