@@ -40,3 +40,16 @@ func (m shardMemory) boundHeap() {
 		debug.SetMemoryLimit(min(m.reserveBytes/8*7, debug.SetMemoryLimit(-1)))
 	}
 }
+
+// ballastBytes is about a second of a busy validator's or coordinator's garbage.
+const ballastBytes = 32 << 20
+
+// ballast returns memory to keep and never touch. The collector counts it as in
+// use, and so no longer runs many times a second on a small heap. A shard does
+// without, because its memory is what coins cost.
+func ballast(role protocol.Role) []byte {
+	if role == protocol.Shard {
+		return nil
+	}
+	return make([]byte, ballastBytes)
+}

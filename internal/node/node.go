@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"runtime"
 
 	"kestrel.example/kestrel/internal/admin"
 	"kestrel.example/kestrel/internal/cluster"
@@ -50,6 +51,7 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
+	defer runtime.KeepAlive(ballast(options.Self.Role))
 	// The node outlives ctx by as long as it takes to leave gracefully.
 	life, end := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer end(nil)
