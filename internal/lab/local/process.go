@@ -107,9 +107,9 @@ func (c *Cluster) command(node protocol.Node) (*exec.Cmd, error) {
 // whole machine, their idle threads would spin against one another. Only a
 // validator has much to do in parallel.
 func (c *Cluster) processors(node protocol.Node) int {
-	const least, most = 2, 8
+	const least, most, mostForReplica = 2, 8, 4
 	if node.Role != protocol.Validator {
-		return least
+		return min(max(runtime.NumCPU()/most, least), mostForReplica)
 	}
 	return min(max(runtime.NumCPU()/(protocol.Sites*c.Config.Layout().Validators), least), most)
 }
