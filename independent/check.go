@@ -1,0 +1,187 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"strings"
+	"time"
+)
+
+const never = Moment(math.MaxInt64)
+
+// A verdict is what the record shows of one promise.
+type verdict struct {
+	promise    string
+	evidence   []string
+	lacking    bool // something that would put the promise to the test did not happen
+	violations int
+	examples   []string
+}
+
+func (v *verdict) violate(format string, args ...any) {
+	if v.violations++; v.violations <= 5 {
+		v.examples = append(v.examples, fmt.Sprintf(format, args...))
+	}
+}
+
+// need notes evidence without which the promise was not exercised.
+func (v *verdict) need(count int, what string) {
+	v.lacking = v.lacking || count == 0
+	v.note("%d %s", count, what)
+}
+
+func (v *verdict) note(format string, args ...any) {
+	v.evidence = append(v.evidence, fmt.Sprintf(format, args...))
+}
+
+func (v *verdict) result() string {
+	switch {
+	case v.violations > 0:
+		return "BROKEN"
+	case v.lacking:
+		return "NOT EXERCISED"
+	}
+	return "KEPT"
+}
+
+// A fate is the first final answer to a payment.
+type fate struct {
+	reason string
+	at     Moment
+}
+
+// A ledger is a record, with what follows from believing each payment's first final answer.
+type ledger struct {
+	*Record
+	fates   []fate
+	spender map[CoinRef]int32 // the first confirmed payment to name each coin
+}
+
+func newLedger(r *Record) *ledger {
+	l := &ledger{r, make([]fate, len(r.Payments)), map[CoinRef]int32{}}
+	for i := range l.fates {
+		l.fates[i].at = never
+	}
+	for _, a := range r.Answers {
+		if isFinal(a.Reason) && a.At < l.fates[a.Payment].at {
+			l.fates[a.Payment] = fate{a.Reason, a.At}
+		}
+	}
+	for n, p := range l.confirmed {
+		for _, in := range p.Inputs {
+			if _, spent := l.spender[in]; !spent {
+				l.spender[in] = n
+			}
+		}
+	}
+	return l
+}
+
+func (l *ledger) confirmed(yield func(int32, *Payment) bool) {
+	for n := range l.Payments {
+		if l.fates[n].reason == settled && !yield(int32(n), &l.Payments[n]) {
+			return
+		}
+	}
+}
+
+// made reports whether a coin ever existed.
+func (l *ledger) made(c CoinRef) bool {
+	return c.Payment == beforeTheRun || c.Payment >= 0 && l.fates[c.Payment].reason == settled
+}
+
+func (l *ledger) count(class, reason string) (count int) {
+	for n, p := range l.Payments {
+		if p.Class == class && l.fates[n].reason == reason {
+			count++
+		}
+	}
+	return count
+}
+
+// rules names each promise, by its number in journal/independent-check.md.
+var rules = []struct {
+	promise string
+	judge   func(*ledger, *verdict)
+}{
+	{"1 A confirmed payment is saved", (*ledger).saved},
+	{"2 A coin is consumed at most once", (*ledger).spentOnce},
+	{"3 No payment is rejected without cause", (*ledger).rejectedWithCause},
+	{"4 Invalid payments are refused, and only those", (*ledger).validated},
+	{"5 A payment takes effect at one instant, or never", (*ledger).atomic},
+	{"6 Every audit balances", (*ledger).audited},
+	{"7 Confirmations and rejections are final", (*ledger).final},
+	{"8 Without a majority nothing is guessed", (*ledger).neverGuessed},
+	{"9 Doubt ends within 30 seconds", (*ledger).doubtEnds},
+	{"10 Payments go on, and replicas come back", (*ledger).goesOn},
+}
+
+func (l *ledger) judge() []verdict {
+	verdicts := make([]verdict, len(rules))
+	for i, rule := range rules {
+		verdicts[i].promise = rule.promise
+		rule.judge(l, &verdicts[i])
+	}
+	return verdicts
+}
+
+// report prints the verdicts, and fails unless every promise was exercised and kept.
+func report(w io.Writer, r *Record) error {
+	slices.SortFunc(r.Faults, func(a, b Fault) int { return cmp.Compare(a.From, b.From) })
+	l := newLedger(r)
+	l.measure(w)
+	var failures []string
+	for _, v := range l.judge() {
+		fmt.Fprintf(w, "\n%s: %s\n", v.promise, v.result())
+		for _, line := range v.evidence {
+			fmt.Fprintf(w, "    %s\n", line)
+		}
+		for _, line := range v.examples {
+			fmt.Fprintf(w, "    violation (of %d): %s\n", v.violations, line)
+		}
+		if v.result() != "KEPT" {
+			failures = append(failures, v.promise+": "+v.result())
+		}
+	}
+	if failures != nil {
+		return errors.New(strings.Join(failures, "; "))
+	}
+	fmt.Fprintln(w, "\nEvery promise was exercised and kept.")
+	return nil
+}
+
+// measure prints the waits, which are a target and no promise, and how well the tester itself kept time.
+func (l *ledger) measure(w io.Writer) {
+	var waits []time.Duration
+	slow := 0
+	for n, p := range l.Payments {
+		if p.Class != ordinary || l.metOutage(p.Due, l.fates[n].at) {
+			continue
+		}
+		wait := time.Duration(l.fates[n].at - p.Due)
+		waits = append(waits, wait.Round(time.Millisecond))
+		if wait > 2*time.Second {
+			slow++
+		}
+	}
+	fmt.Fprintf(w, "%d payments, %d answers, %d coin reads, %d audits and %d faults in %d seconds of load\n",
+		len(l.Payments), len(l.Answers), len(l.Reads), len(l.Audits), len(l.Faults), len(l.Pulses))
+	if slices.Sort(waits); len(waits) > 0 {
+		fmt.Fprintf(w, "Waits of the %d ordinary payments that met no lost majority: p50 %v, p99 %v, max %v, %d over 2s\n",
+			len(waits), waits[len(waits)/2], waits[len(waits)*99/100], waits[len(waits)-1], slow)
+	}
+	var worst time.Duration
+	starved, skipped := 0, 0
+	for _, p := range l.Pulses {
+		worst, skipped = max(worst, p.Late), skipped+p.Skipped
+		if p.Late > 100*time.Millisecond {
+			starved++
+		}
+	}
+	fmt.Fprintf(w, "The tester's timer was over 100ms late in %d seconds (worst %v); %d payments were skipped for want of a free coin\n",
+		starved, worst.Round(time.Millisecond), skipped)
+}

@@ -1,0 +1,178 @@
+package main
+
+import (
+	"io"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// The payments of the honest record, in order.
+const (
+	theMint = iota
+	winner
+	loser
+	copied
+	respent
+	replayed
+	inflated
+	tooLate
+	forged
+	redeemed
+	duringCrash
+	leftInDoubt
+	duringOutage
+)
+
+// honest is a small record that exercises and keeps every promise. Its times are in seconds.
+func honest() *Record {
+	r := &Record{FinalFrom: 200 * second}
+	pay := func(class string, sent, answered Moment, reason string, outputs uint16, inputs ...CoinRef) {
+		r.Answers = append(r.Answers, Answer{int32(len(r.Payments)), 'a', false, reason, sent * second, answered * second})
+		r.Payments = append(r.Payments, Payment{
+			Class: class, Inputs: inputs, Outputs: outputs, Due: sent * second, Sent: sent * second, Expiry: (sent + 10) * second,
+		})
+	}
+	minted := func(i uint16) CoinRef { return CoinRef{theMint, i} }
+	pay(issuance, 1, 2, settled, 7, CoinRef{beforeTheRun, 0})
+	pay(rival, 3, 6, settled, 2, minted(1))
+	pay(rival, 3, 6, inputAbsent, 1, minted(1))
+	pay(tenCopies, 7, 8, settled, 1, minted(2))
+	pay(respend, 9, 10, inputAbsent, 1, minted(2), CoinRef{copied, 0})
+	pay(replayedMint, 9, 10, inputAbsent, 2, CoinRef{beforeTheRun, 0})
+	pay(phantom, 9, 10, inputAbsent, 1, CoinRef{neverMade, 0})
+	pay(stale, 9, 10, expired, 1, minted(3))
+	pay(invalid, 9, 10, "BAD_SIGNATURE", 1, minted(3))
+	pay(issuance, 11, 12, settled, 0, minted(3))
+	pay(ordinary, 23, 24, settled, 1, minted(4))
+	pay(abandoned, 39, 65, settled, 1, minted(5))
+	pay(ordinary, 45, 66, settled, 1, minted(6))
+	r.Payments[theMint].Kind, r.Payments[theMint].Amount = kindMint, 100
+	r.Payments[redeemed].Kind, r.Payments[redeemed].Amount = kindRedeem, 10
+	r.Payments[tooLate].Expiry = -3600 * second
+	r.Answers = append(r.Answers,
+		Answer{winner, 'b', false, settled, 201 * second, 202 * second},
+		Answer{loser, 'c', true, inputAbsent, 201 * second, 202 * second})
+	r.Faults = []Fault{{"crash", majorityKept, 20 * second, 30 * second}, {"outage", majorityLost, 40 * second, 60 * second}}
+	r.Audits = []Audit{
+		{true, "5", "5", "", "2", 0, second / 2},
+		{true, "95", "105", "10", "8", 21 * second, 22 * second},
+		{true, "95", "105", "10", "8", 210 * second, 211 * second},
+	}
+	read(r, 4, CoinRef{winner, 0}, true)
+	read(r, 11, CoinRef{loser, 0}, false)
+	read(r, 66, minted(5), false)
+	read(r, 201, minted(1), false)
+	for _, c := range []CoinRef{minted(0), {winner, 0}, {winner, 1}, {copied, 0}, {duringCrash, 0}, {leftInDoubt, 0}, {duringOutage, 0}} {
+		read(r, 201, c, true)
+	}
+	return r
+}
+
+func read(r *Record, at Moment, c CoinRef, unspent bool) {
+	r.Reads = append(r.Reads, Read{c, unspent, at * second, at*second + second/10})
+}
+
+func TestHonestRecordPasses(t *testing.T) {
+	var text strings.Builder
+	if err := report(&text, honest()); err != nil {
+		t.Fatal(err, "\n", text.String())
+	}
+}
+
+func TestDoctoredRecordBreaksItsPromise(t *testing.T) {
+	answer := func(payment int, reason string) func(*Record) {
+		return func(r *Record) { r.Answers[payment].Reason = reason }
+	}
+	for _, c := range []struct {
+		lie     string
+		promise int
+		doctor  func(*Record)
+	}{
+		{"a confirmed output is lost", 1, func(r *Record) { r.Reads[len(r.Reads)-1].Unspent = false }},
+		{"a spent coin is back", 1, func(r *Record) { read(r, 202, CoinRef{theMint, 2}, true) }},
+		{"an unread coin is back", 1, func(r *Record) { r.Audits[2].Coins = "9" }},
+		{"a final read is missing", 1, func(r *Record) { r.Reads = r.Reads[:len(r.Reads)-1] }},
+		{"the final audit is missing", 1, func(r *Record) { r.Audits = r.Audits[:2] }},
+		{"the run never finished", 1, func(r *Record) { r.FinalFrom = 0 }},
+		{"a race has two winners", 2, answer(loser, settled)},
+		{"a spent coin is spent again", 2, answer(respent, settled)},
+		{"a mint is replayed", 2, answer(replayed, settled)},
+		{"an inflated coin is spent", 2, answer(inflated, settled)},
+		{"a race has no winner", 3, answer(winner, inputAbsent)},
+		{"a payment expires early", 3, answer(duringCrash, expired)},
+		{"a forgery is confirmed", 4, answer(forged, settled)},
+		{"a stale payment is confirmed", 4, answer(tooLate, settled)},
+		{"a good payment is called invalid", 4, answer(duringCrash, "UNBALANCED")},
+		{"an input outlasts an output's arrival", 5, func(r *Record) { read(r, 5, CoinRef{theMint, 1}, true) }},
+		{"one output arrives without the other", 5, func(r *Record) { read(r, 5, CoinRef{winner, 1}, false) }},
+		{"a read is stale", 5, func(r *Record) { read(r, 25, CoinRef{theMint, 4}, true) }},
+		{"a rejection takes a good coin", 5, func(r *Record) { read(r, 11, CoinRef{copied, 0}, false) }},
+		{"a rejection leaves an output", 5, func(r *Record) { read(r, 11, CoinRef{respent, 0}, true) }},
+		{"an audit says that it is unbalanced", 6, func(r *Record) { r.Audits[1].Balanced = false }},
+		{"an audit's sums differ", 6, func(r *Record) { r.Audits[1].UnspentValue = "96" }},
+		{"a mint counts twice", 6, func(r *Record) { r.Audits[1].UnspentValue, r.Audits[1].Minted = "195", "205" }},
+		{"an audit misses a redeem", 6, func(r *Record) { r.Audits[1].UnspentValue, r.Audits[1].Redeemed = "105", "" }},
+		{"a confirmation later expires", 7, answer(duringOutage+1, expired)},
+		{"a rejection is later confirmed", 7, answer(duringOutage+2, settled)},
+		{"a payment is confirmed with no majority", 8, func(r *Record) { r.Answers[duringOutage].At = 50 * second }},
+		{"doubt lasts 31 seconds", 9, func(r *Record) { r.Answers[duringOutage].At = 91 * second }},
+		{"a coin stays locked", 9, func(r *Record) { r.Reads[2].At = 91 * second }},
+		{"a payment is never answered", 9, answer(duringOutage, "UNAVAILABLE")},
+		{"nothing settles with two sites down", 10, func(r *Record) { r.Answers[duringCrash].At = 31 * second }},
+		{"a replica never votes again", 10, func(r *Record) { r.Recoveries = []Recovery{{Failed: "not healthy"}} }},
+		{"a node crashes", 10, func(r *Record) { r.Mishaps = []string{"shard-0-a ended"} }},
+	} {
+		r := honest()
+		c.doctor(r)
+		if v := newLedger(r).judge()[c.promise-1]; v.result() != "BROKEN" || report(io.Discard, r) == nil {
+			t.Errorf("%s, but %q is %s", c.lie, v.promise, v.result())
+		}
+	}
+}
+
+func TestWhatWasNotExercisedDoesNotPass(t *testing.T) {
+	r := honest()
+	r.Faults = nil
+	for i, v := range newLedger(r).judge() {
+		if needsFault := slices.Contains([]int{1, 6, 7, 8, 9, 10}, i+1); needsFault != (v.result() == "NOT EXERCISED") {
+			t.Errorf("with no faults, %q is %s", v.promise, v.result())
+		}
+	}
+	if report(io.Discard, r) == nil || report(io.Discard, &Record{}) == nil {
+		t.Error("a record that shows nothing passed")
+	}
+}
+
+func TestRecordSurvivesTheDisk(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "record")
+	recorder, err := newRecorder(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	recorder.add(func(r *Record) { *r = *honest() })
+	if err := recorder.close(); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := readRecord(path); err != nil || !reflect.DeepEqual(got, honest()) {
+		t.Errorf("read %+v, %v", got, err)
+	}
+}
+
+func TestParseFaults(t *testing.T) {
+	got, err := parseFaults("# times\n10 20.5\n30 40 majority-kept two sites\n")
+	want := []Fault{
+		{"majority-lost", majorityLost, 10 * second, 20*second + second/2},
+		{"majority-kept two sites", majorityKept, 30 * second, 40 * second},
+	}
+	if err != nil || !slices.Equal(got, want) {
+		t.Errorf("got %v, %v", got, err)
+	}
+	for _, bad := range []string{"10", "20 10", "10 20 partial"} {
+		if _, err := parseFaults(bad); err == nil {
+			t.Errorf("%q was accepted", bad)
+		}
+	}
+}

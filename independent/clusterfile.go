@@ -1,0 +1,96 @@
+package main
+
+import (
+	"crypto/ed25519"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+)
+
+// A node is one line of the cluster file's [nodes].
+type node struct {
+	name, group       string
+	site              byte
+	host              string
+	peerPort, apiPort string
+}
+
+// A clusterFile is what a tester needs of cluster.toml, as `kestrel init` writes it.
+type clusterFile struct {
+	dir, text       string
+	nodes           []node
+	issuerThreshold int
+}
+
+var nodeLine = regexp.MustCompile(`(?m)^(\w+-\d+)-([a-e]) *= *\{.*\}`)
+
+func setting(text, key string) string {
+	if m := regexp.MustCompile(`\b` + key + ` *= *"?([^", }\n]+)`).FindStringSubmatch(text); m != nil {
+		return m[1]
+	}
+	return ""
+}
+
+func readClusterFile(path string) (*clusterFile, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	c := &clusterFile{dir: filepath.Dir(path), text: string(text)}
+	for _, m := range nodeLine.FindAllStringSubmatch(c.text, -1) {
+		c.nodes = append(c.nodes, node{
+			name: m[1] + "-" + m[2], group: m[1], site: m[2][0],
+			host: setting(m[0], "host"), peerPort: setting(m[0], "peer_port"), apiPort: setting(m[0], "api_port"),
+		})
+	}
+	c.issuerThreshold, err = strconv.Atoi(setting(c.text, "issuer_threshold"))
+	if err != nil || len(c.nodes) == 0 {
+		return nil, fmt.Errorf("%s names no nodes, or no issuer threshold", path)
+	}
+	return c, nil
+}
+
+// credential returns the TLS settings of the default provider or auditor.
+func (c *clusterFile) credential(role string) (*tls.Config, error) {
+	authority, err := os.ReadFile(filepath.Join(c.dir, "ca.pem"))
+	if err != nil {
+		return nil, err
+	}
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM(authority)
+	path := filepath.Join(c.dir, "credentials", role+"-default.pem")
+	pair, err := tls.LoadX509KeyPair(path, path)
+	return &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: roots, Certificates: []tls.Certificate{pair}}, err
+}
+
+// issuer loads the keys that `kestrel init --trial-issuer-keys` left in offline/.
+func (c *clusterFile) issuer() (*owner, error) {
+	pattern := filepath.Join(c.dir, "offline", "issuer-*.key")
+	paths, _ := filepath.Glob(pattern)
+	if len(paths) < c.issuerThreshold {
+		return nil, fmt.Errorf("too few trial issuer keys match %s", pattern)
+	}
+	var keys []ed25519.PrivateKey
+	for _, path := range paths {
+		text, err := os.ReadFile(path)
+		if err != nil {
+			return nil, err
+		}
+		block, _ := pem.Decode(text)
+		if block == nil {
+			return nil, fmt.Errorf("%s is not PEM", path)
+		}
+		parsed, _ := x509.ParsePKCS8PrivateKey(block.Bytes)
+		key, ok := parsed.(ed25519.PrivateKey)
+		if !ok {
+			return nil, fmt.Errorf("%s is not an Ed25519 key", path)
+		}
+		keys = append(keys, key)
+	}
+	return newOwner(c.issuerThreshold, keys...), nil
+}

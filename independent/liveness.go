@@ -1,0 +1,140 @@
+package main
+
+import (
+	"slices"
+	"time"
+)
+
+const doubtLimit = 30 * second
+
+func (l *ledger) metOutage(from, to Moment) bool {
+	return slices.ContainsFunc(l.Faults, func(f Fault) bool { return f.Effect != majorityKept && from < f.To && f.From < to })
+}
+
+// within counts the payments first sent while a fault was in full force, and lists those also decided then.
+func (l *ledger) within(f Fault) (sent int, decided []int) {
+	for n, p := range l.Payments {
+		if p.Class != invalid && p.Class != stale && p.Sent > f.From+clockSlack && p.Sent < f.To-clockSlack {
+			if sent++; l.fates[n].at < f.To-clockSlack {
+				decided = append(decided, n)
+			}
+		}
+	}
+	return sent, decided
+}
+
+func (l *ledger) neverGuessed(v *verdict) {
+	total := 0
+	for _, f := range l.Faults {
+		if f.Effect != majorityLost {
+			continue
+		}
+		sent, decided := l.within(f)
+		total += sent
+		for _, n := range decided {
+			v.violate("payment %d was sent at %v and %s at %v, during %q",
+				n, l.Payments[n].Sent, l.fates[n].reason, l.fates[n].at, f.Name)
+		}
+		v.note("%s: %d sent, %d decided", f.Name, sent, len(decided))
+	}
+	v.need(total, "payments first sent without a majority")
+}
+
+// doubtEnds gives every payment 30 unbroken seconds of majority. That is stricter than the promise, since it covers
+// refused payments too. An abandoned payment's time runs until its coins have been read as well.
+func (l *ledger) doubtEnds(v *verdict) {
+	reads := map[CoinRef][]Read{}
+	for _, r := range l.Reads {
+		reads[r.Coin] = append(reads[r.Coin], r)
+	}
+	var longest, longestCaught Moment
+	var caught, alone, aloneConfirmed int
+	for n, p := range l.Payments {
+		if p.Class == invalid {
+			continue
+		}
+		end := l.fates[n].at
+		if p.Class == abandoned {
+			for _, in := range p.Inputs {
+				freed := never
+				for _, r := range reads[in] {
+					if r.Asked >= l.fates[n].at {
+						freed = min(freed, r.At)
+					}
+				}
+				end = max(end, freed)
+			}
+		}
+		if end == never {
+			v.violate("payment %d, sent at %v, was never resolved", n, p.Sent)
+			continue
+		}
+		start := p.Sent
+		for _, f := range l.Faults {
+			if f.Effect != majorityKept && f.To > start && f.From < min(end, start+doubtLimit) {
+				start = f.To
+			}
+		}
+		if end-start > doubtLimit {
+			v.violate("payment %d (%s) had a majority from %v, and was open until %v", n, p.Class, start, end)
+		}
+		longest = max(longest, end-start)
+		if start == p.Sent || end < start {
+			continue
+		}
+		caught++
+		longestCaught = max(longestCaught, end-start)
+		if p.Class == abandoned {
+			if alone++; l.fates[n].reason == settled {
+				aloneConfirmed++
+			}
+		}
+	}
+	if len(l.Faults) == 0 && l.FinalFrom != 0 {
+		*v = verdict{promise: v.promise, evidence: []string{"no times of faults were given: see check --faults"}}
+	}
+	v.need(caught, "payments open when a majority returned")
+	v.need(alone, "of them never sent again")
+	v.note("%d of those confirmed all the same", aloneConfirmed)
+	v.note("the last was resolved %v s after the return; the longest wait with a majority was %v s", longestCaught, longest)
+}
+
+func (l *ledger) goesOn(v *verdict) {
+	survivable := 0
+	for _, f := range l.Faults {
+		if f.Effect == majorityLost {
+			continue
+		}
+		sent, decided := l.within(f)
+		if sent == 0 {
+			continue
+		}
+		survivable++
+		confirmed, slowest := 0, Moment(0)
+		for _, n := range decided {
+			if l.fates[n].reason == settled {
+				confirmed++
+			}
+		}
+		for n, p := range l.Payments {
+			if p.Class == ordinary && l.fates[n].at > f.From && p.Due < f.To {
+				slowest = max(slowest, l.fates[n].at-p.Due)
+			}
+		}
+		if confirmed == 0 {
+			v.violate("nothing sent during %q was confirmed before it ended", f.Name)
+		}
+		v.note("%s: %d sent, %d confirmed meanwhile, slowest %v s", f.Name, sent, confirmed, slowest)
+	}
+	v.need(survivable, "faults under which payments should go on")
+	var slowest time.Duration
+	for _, r := range l.Recoveries {
+		if slowest = max(slowest, r.Took); r.Failed != "" {
+			v.violate("%v after %q: %s", r.Took, r.Fault, r.Failed)
+		}
+	}
+	v.note("%d recoveries to five voting sites watched, the slowest in %v", len(l.Recoveries), slowest.Round(time.Millisecond))
+	for _, mishap := range l.Mishaps {
+		v.violate("%s", mishap)
+	}
+}

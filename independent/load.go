@@ -1,0 +1,227 @@
+package main
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/hex"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	peakFactor   = 1.7     // the payday peak over the sustained rate
+	keptOrdinary = 100_000 // about this many ordinary payments are kept, to be sent again and asked about
+)
+
+// A load is the wallets, and all that they do to the cluster.
+type load struct {
+	*client
+	options
+	network    []byte
+	keyVersion uint8
+	lifetime   int64 // seconds from signing to expiry
+	owners     []*owner
+	issuer     *issuer
+	nonce      atomic.Uint64
+	peak       atomic.Bool
+	confirmed  atomic.Int64
+	running    sync.WaitGroup
+
+	mu   sync.Mutex
+	pool []coin // unspent, and in no payment that is under way
+	kept []*payment
+}
+
+func newLoad(c *client, cluster *clusterFile, o options) (*load, error) {
+	info, ok := c.info()
+	if !ok {
+		return nil, c.trouble("no answer to Info")
+	}
+	window, _ := info.AdmissionWindowSeconds.Int64()
+	l := &load{client: c, options: o, keyVersion: info.KeyVersion, lifetime: window / 2}
+	l.network, _ = hex.DecodeString(info.Network)
+	l.nonce.Store(uint64(now()))
+	key := func(i, j int) ed25519.PrivateKey {
+		seed := hash("independent", fmt.Append(nil, o.seed, i, j))
+		return ed25519.NewKeyFromSeed(seed[:])
+	}
+	for i := range 1000 {
+		if i%50 == 0 {
+			l.owners = append(l.owners, newOwner(2, key(i, 0), key(i, 1), key(i, 2)))
+		} else {
+			l.owners = append(l.owners, newOwner(1, key(i, 0)))
+		}
+	}
+	var err error
+	l.issuer, err = newIssuer(l, cluster, info.Issuer)
+	return l, err
+}
+
+// poolSize bounds the backlog of an outage: a payment that falls due with no coin free is skipped, and counted.
+func (l *load) poolSize() int { return max(40_000, 8*l.rate) }
+
+// take removes n coins from the pool, or none. One in four is the newest, so change is spent again at once.
+func (l *load) take(rng *rand.Rand, n int) []coin {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.pool) < n {
+		return nil
+	}
+	coins := make([]coin, n)
+	for i := range coins {
+		last := len(l.pool) - 1
+		pick := last
+		if rng.IntN(4) != 0 {
+			pick = rng.IntN(len(l.pool))
+		}
+		coins[i], l.pool[pick] = l.pool[pick], l.pool[last]
+		l.pool = l.pool[:last]
+	}
+	return coins
+}
+
+func (l *load) put(coins ...coin) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.pool = append(l.pool, coins...)
+}
+
+func (l *load) keep(p *payment) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.kept = append(l.kept, p)
+}
+
+// anyKept returns an earlier payment that has had a final answer.
+func (l *load) anyKept(rng *rand.Rand) *payment {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.kept[rng.IntN(len(l.kept))]
+}
+
+// transfer drafts a payment of the inputs to at most n owners.
+func (l *load) transfer(rng *rand.Rand, inputs []coin, n int) draft {
+	var total uint64
+	for _, in := range inputs {
+		total += in.value
+	}
+	return l.draft(inputs, l.share(rng, total, n))
+}
+
+func (l *load) draft(inputs []coin, outputs []output) draft {
+	return draft{expiry: time.Now().Unix() + l.lifetime, nonce: l.nonce.Add(1), inputs: inputs, outputs: outputs}
+}
+
+func (l *load) share(rng *rand.Rand, total uint64, n int) []output {
+	var outputs []output
+	for left := min(uint64(n), total); left > 0; left-- {
+		value := total / left
+		if left > 1 {
+			value -= rng.Uint64N(value/2 + 1)
+		}
+		total -= value
+		outputs = append(outputs, output{l.keyVersion, value, l.owners[rng.IntN(len(l.owners))]})
+	}
+	return outputs
+}
+
+// prepare signs a draft and enters it in the record.
+func (l *load) prepare(class string, due Moment, d draft, others ...ed25519.PrivateKey) *payment {
+	p := &payment{signed: d.sign(l.network, others...), expiry: d.expiry, inputs: d.inputs}
+	entry := Payment{
+		Class: class, Kind: d.kind, Amount: d.amount, Outputs: uint16(len(d.outputs)),
+		Due: due, Sent: now(), Expiry: Moment(d.expiry) * second,
+	}
+	for _, in := range d.inputs {
+		entry.Inputs = append(entry.Inputs, in.ref)
+	}
+	p.number = l.record.addPayment(entry)
+	for i, out := range d.outputs {
+		p.outputs = append(p.outputs, coin{out, p.id, CoinRef{p.number, uint16(i)}})
+	}
+	return p
+}
+
+// offer starts payments as they fall due, whatever became of the earlier ones, until ctx ends.
+func (l *load) offer(ctx context.Context) {
+	l.running.Go(func() { l.issuer.run(ctx) })
+	l.running.Go(func() {
+		for sleep(ctx, time.Second) {
+			l.audit()
+		}
+	})
+	const tick = 2 * time.Millisecond
+	var skipped atomic.Int64
+	var slot uint64
+	var late time.Duration
+	due, pulse := now(), now()
+	for seconds := 0; ; {
+		if !sleep(ctx, tick) {
+			return
+		}
+		late = max(late, time.Duration(now()-due))
+		gap := second / Moment(l.rate)
+		if l.peak.Load() {
+			gap = Moment(float64(gap) / peakFactor)
+		}
+		for until := now(); due < until; due += gap {
+			slot++
+			t := turn{l, rand.New(rand.NewPCG(l.seed, slot)), due}
+			l.running.Go(func() {
+				if !t.play() {
+					skipped.Add(1)
+				}
+			})
+		}
+		if now()-pulse >= second {
+			pulse = now()
+			l.record.add(func(r *Record) { r.Pulses = append(r.Pulses, Pulse{pulse, late, int(skipped.Swap(0))}) })
+			late = 0
+			if seconds++; seconds%10 == 0 {
+				log.Printf("%d fell due, %d confirmed", slot, l.confirmed.Load())
+			}
+		}
+	}
+}
+
+// finish waits for every payment, and then reads back every unspent coin and every kept payment.
+func (l *load) finish() {
+	l.running.Wait()
+	if l.ctx.Err() != nil {
+		return
+	}
+	l.record.add(func(r *Record) { r.FinalFrom = now() })
+	coins := append(slices.Clone(l.pool), l.issuer.authority)
+	for _, p := range l.kept {
+		coins = append(append(coins, p.inputs...), p.outputs...)
+	}
+	log.Printf("final reads: %d coins and %d payments", len(coins), len(l.kept))
+	inBatches(coins, func(batch []coin) { l.read(batch...) })
+	inBatches(l.kept, func(batch []*payment) {
+		l.ask(batch...)
+		var copies sync.WaitGroup
+		for _, p := range batch {
+			copies.Go(func() { l.settle(p) })
+		}
+		copies.Wait()
+	})
+	l.audit()
+}
+
+func inBatches[T any](items []T, do func([]T)) {
+	var all sync.WaitGroup
+	slots := make(chan struct{}, 8)
+	for batch := range slices.Chunk(items, 1000) {
+		slots <- struct{}{}
+		all.Go(func() {
+			do(batch)
+			<-slots
+		})
+	}
+	all.Wait()
+}

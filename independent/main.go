@@ -1,0 +1,153 @@
+// Command independent checks Kestrel's promises from outside. It was written from the documents alone,
+// and shares no code with the system or with the system's own checker. See README.md beside this file.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"runtime"
+	"syscall"
+	"time"
+)
+
+// patience is how long setting up may take, and how long draining and the final reads may.
+const patience = 10 * time.Minute
+
+type options struct {
+	cluster, out string
+	rate         int
+	duration     time.Duration
+	seed         uint64
+}
+
+func main() {
+	log.SetFlags(log.Ltime)
+	command, args := run, os.Args[1:]
+	if len(args) > 0 && args[0] == "check" {
+		command, args = recheck, args[1:]
+	}
+	if err := command(args); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func recheck(args []string) error {
+	flags := flag.NewFlagSet("independent check [--faults FILE] RECORD", flag.ExitOnError)
+	faultFile := flags.String("faults", "",
+		"faults injected from outside, one a line: FROM TO [majority-lost|group-lost|majority-kept [NAME]], in Unix seconds")
+	_ = flags.Parse(args)
+	if flags.NArg() != 1 {
+		return errors.New("usage: " + flags.Name())
+	}
+	record, err := readRecord(flags.Arg(0))
+	if err != nil {
+		return err
+	}
+	if *faultFile != "" {
+		text, err := os.ReadFile(*faultFile)
+		if err != nil {
+			return err
+		}
+		faults, err := parseFaults(string(text))
+		if err != nil {
+			return err
+		}
+		record.Faults = append(record.Faults, faults...)
+	}
+	return report(os.Stdout, record)
+}
+
+func run(args []string) error {
+	var o options
+	flags := flag.NewFlagSet("independent", flag.ExitOnError)
+	flags.StringVar(&o.cluster, "cluster", "", "only load and check this running trial cluster; you inject the faults")
+	flags.StringVar(&o.out, "out", "", "keep the record and logs in this directory (default: a temporary one, kept on failure)")
+	flags.IntVar(&o.rate, "rate", min(100*runtime.NumCPU(), 2000), "payments a second")
+	flags.DurationVar(&o.duration, "duration", 3*time.Minute, "how long the load lasts; locally, recoveries come on top")
+	flags.Uint64Var(&o.seed, "seed", rand.Uint64N(1e9), "chooses the payments and the sites that fail")
+	_ = flags.Parse(args)
+	if flags.NArg() > 0 || o.rate < 1 {
+		return errors.New("usage: independent [flags], or independent check [--faults FILE] RECORD")
+	}
+	var err error
+	temporary := o.out == ""
+	if temporary {
+		o.out, err = os.MkdirTemp("", "kestrel-independent-")
+	} else {
+		err = os.MkdirAll(o.out, 0o755)
+	}
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(o.out, "record")
+	log.Printf("seed %d, %d payments a second for %v, recording to %s", o.seed, o.rate, o.duration, path)
+	record, err := newRecorder(path)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(exercise(o, record), record.close()); err != nil {
+		return err
+	}
+	if err := recheck([]string{path}); err != nil || !temporary || o.cluster != "" {
+		return err
+	}
+	return os.RemoveAll(o.out)
+}
+
+// exercise loads a cluster while faults befall it, and then makes the final reads.
+func exercise(o options, record *recorder) error {
+	ctx, cancel := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer cancel()
+	faults := func(*load) error {
+		sleep(ctx, o.duration)
+		return nil
+	}
+	if o.cluster == "" {
+		local, err := startLocal(ctx, o, record)
+		if err != nil {
+			return err
+		}
+		defer local.close()
+		o.cluster, faults = local.file, local.injectFaults
+	}
+	cluster, err := readClusterFile(o.cluster)
+	if err != nil {
+		return err
+	}
+	limit := time.AfterFunc(patience, cancel)
+	c, err := dial(ctx, cluster, record, min(1+o.rate/10_000, 4))
+	if err != nil {
+		return err
+	}
+	l, err := newLoad(c, cluster, o)
+	if err != nil {
+		return err
+	}
+	if !l.audit() {
+		return c.trouble("the first audit did not finish")
+	}
+	if err := l.issuer.fund(); err != nil {
+		return err
+	}
+	limit.Stop()
+
+	log.Printf("the load begins at %v", now())
+	offering, stop := context.WithCancel(ctx)
+	l.running.Go(func() { l.offer(offering) })
+	err = faults(l)
+	stop()
+	log.Printf("the load ends at %v", now())
+	if err != nil {
+		record.addMishap(fmt.Sprint("the faults were cut short: ", err))
+	}
+	limit.Reset(patience)
+	l.finish()
+	return nil
+}

@@ -1,0 +1,116 @@
+package main
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/base32"
+	"encoding/binary"
+	"slices"
+	"strings"
+)
+
+// The kinds of payment, as docs/protocol.md numbers them.
+const (
+	kindTransfer = 0
+	kindMint     = 1
+	kindRedeem   = 2
+)
+
+func hash(purpose string, parts ...[]byte) [32]byte {
+	h := sha256.New()
+	h.Write([]byte("kestrel/1/" + purpose))
+	for _, part := range parts {
+		h.Write(part)
+	}
+	return [32]byte(h.Sum(nil))
+}
+
+// An owner can hold coins, and has enough keys to spend them.
+type owner struct {
+	encoded []byte
+	address string
+	signers []ed25519.PrivateKey
+}
+
+func publicKey(key ed25519.PrivateKey) []byte { return key[ed25519.SeedSize:] }
+
+func byPublicKey(a, b ed25519.PrivateKey) int { return bytes.Compare(publicKey(a), publicKey(b)) }
+
+// newOwner makes the owner that needs any threshold of the keys.
+func newOwner(threshold int, keys ...ed25519.PrivateKey) *owner {
+	keys = slices.SortedFunc(slices.Values(keys), byPublicKey)
+	encoded := []byte{1}
+	if len(keys) > 1 {
+		encoded = []byte{2, byte(threshold), byte(len(keys))}
+	}
+	for _, key := range keys {
+		encoded = append(encoded, publicKey(key)...)
+	}
+	sum := hash("address", encoded)
+	text := base32.StdEncoding.WithPadding(base32.NoPadding).EncodeToString(slices.Concat(encoded, sum[:4]))
+	return &owner{encoded, "kes1" + strings.ToLower(text), keys[:threshold]}
+}
+
+type output struct {
+	keyVersion uint8
+	value      uint64
+	owner      *owner
+}
+
+func (o output) appendTo(b []byte) []byte {
+	b = binary.BigEndian.AppendUint64(append(b, o.keyVersion), o.value)
+	return append(b, o.owner.encoded...)
+}
+
+type coin struct {
+	output
+	payment [32]byte
+	ref     CoinRef
+}
+
+// A draft is a payment before it is signed.
+type draft struct {
+	expiry  int64
+	nonce   uint64
+	kind    uint8
+	amount  uint64
+	inputs  []coin
+	outputs []output
+}
+
+// signed is a payment ready to send.
+type signed struct {
+	id, digest [32]byte
+	bytes      []byte
+}
+
+// sign encodes the draft, signed by the owners of its inputs and by any others given.
+func (d draft) sign(network []byte, others ...ed25519.PrivateKey) signed {
+	be := binary.BigEndian
+	b := append(make([]byte, 0, 512), 1)
+	b = be.AppendUint64(append(b, network...), uint64(d.expiry))
+	bodyStart := len(b)
+	b = be.AppendUint64(b, d.nonce)
+	b = be.AppendUint64(append(b, d.kind), d.amount)
+	b = be.AppendUint16(b, uint16(len(d.inputs)))
+	keys := slices.Clone(others)
+	for _, in := range d.inputs {
+		b = in.appendTo(be.AppendUint16(append(b, in.payment[:]...), in.ref.Index))
+		keys = append(keys, in.owner.signers...)
+	}
+	b = be.AppendUint16(b, uint16(len(d.outputs)))
+	for _, out := range d.outputs {
+		b = out.appendTo(b)
+	}
+	digest := hash("body", b[bodyStart:])
+	id := hash("id", b[1:bodyStart], digest[:])
+
+	slices.SortFunc(keys, byPublicKey)
+	keys = slices.CompactFunc(keys, func(a, b ed25519.PrivateKey) bool { return byPublicKey(a, b) == 0 })
+	b = be.AppendUint16(b, uint16(len(keys)))
+	for _, key := range keys {
+		b = append(append(b, publicKey(key)...), ed25519.Sign(key, id[:])...)
+	}
+	return signed{id, digest, b}
+}

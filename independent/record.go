@@ -1,0 +1,261 @@
+package main
+
+import (
+	"bufio"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+)
+
+// A Moment is Unix nanoseconds, by one monotonic clock.
+type Moment int64
+
+const second = Moment(time.Second)
+
+var began = time.Now()
+
+func now() Moment { return Moment(began.UnixNano()) + Moment(time.Since(began)) }
+
+func (m Moment) String() string { return fmt.Sprintf("%.3f", float64(m)/1e9) }
+
+// A CoinRef names an output of a recorded payment, by that payment's place in the record.
+type CoinRef struct {
+	Payment int32
+	Index   uint16
+}
+
+// Coins that no recorded payment made.
+const (
+	beforeTheRun = -1 // the authority coin that the run began with
+	neverMade    = -2
+)
+
+// Why a payment was sent.
+const (
+	ordinary     = "ordinary"
+	issuance     = "issuance"
+	rival        = "rival"
+	tenCopies    = "ten copies"
+	respend      = "respend"
+	phantom      = "phantom"
+	replayedMint = "replayed mint"
+	stale        = "stale"
+	invalid      = "invalid"
+	abandoned    = "abandoned" // sent once, and then only asked about
+)
+
+// A Payment is what a client sent. No copy of it left before Sent.
+type Payment struct {
+	Class             string
+	Kind              uint8
+	Amount            uint64
+	Inputs            []CoinRef
+	Outputs           uint16
+	Due, Sent, Expiry Moment
+}
+
+// The final reasons, less their prefix.
+const (
+	settled     = "SETTLED"
+	inputAbsent = "INPUT_ABSENT"
+	expired     = "EXPIRED"
+)
+
+func isFinal(reason string) bool {
+	return reason == settled || reason == inputAbsent || reason == expired
+}
+
+func isInvalid(reason string) bool {
+	switch reason {
+	case "MALFORMED", "WRONG_VERSION", "WRONG_NETWORK", "UNKNOWN_KEY_VERSION", "TOO_LARGE", "NO_INPUTS",
+		"REPEATED_INPUT", "BAD_VALUE", "UNBALANCED", "BAD_AUTHORITY",
+		"MISSING_SIGNATURE", "UNNEEDED_SIGNATURE", "BAD_SIGNATURE":
+		return true
+	}
+	return false
+}
+
+// An Answer is the reply to one copy of a payment, or to one question about it.
+type Answer struct {
+	Payment   int32
+	Site      byte
+	Question  bool
+	Reason    string
+	Asked, At Moment
+}
+
+// A Read is a look-up that found a coin unspent or absent.
+type Read struct {
+	Coin      CoinRef
+	Unspent   bool
+	Asked, At Moment
+}
+
+// An Audit is a finished audit. The first in a record precedes every payment, and the last follows them.
+type Audit struct {
+	Balanced                              bool
+	UnspentValue, Minted, Redeemed, Coins string
+	Asked, At                             Moment
+}
+
+// What a fault leaves standing.
+const (
+	majorityKept = iota
+	oneGroupLost
+	majorityLost
+)
+
+// A Fault was in full force from From until To.
+type Fault struct {
+	Name     string
+	Effect   int
+	From, To Moment
+}
+
+// A Recovery says whether every replica voted again after a fault was lifted.
+type Recovery struct {
+	Fault  string
+	Took   time.Duration
+	Failed string
+}
+
+// A Pulse tells how the tester itself fared in one second.
+type Pulse struct {
+	At      Moment
+	Late    time.Duration // the worst lateness of its timer
+	Skipped int           // payments that fell due while every coin was tied up
+}
+
+// A Record is all that was sent and heard. On disk it is a series of gob-encoded parts.
+type Record struct {
+	Payments   []Payment
+	Answers    []Answer
+	Reads      []Read
+	Audits     []Audit
+	Faults     []Fault
+	Recoveries []Recovery
+	Pulses     []Pulse
+	Mishaps    []string // nodes that ended unbidden, and replies that break the protocol
+	FinalFrom  Moment   // when the load had drained and the final reads began
+}
+
+// A recorder appends to a record on disk.
+type recorder struct {
+	mu       sync.Mutex
+	part     Record
+	payments int32
+	closing  chan struct{}
+	closed   chan error
+}
+
+func newRecorder(path string) (*recorder, error) {
+	file, err := os.Create(path)
+	if err != nil {
+		return nil, err
+	}
+	r := &recorder{closing: make(chan struct{}), closed: make(chan error)}
+	go func() {
+		encoder := gob.NewEncoder(file)
+		var err error
+		for last := false; !last; {
+			select {
+			case <-r.closing:
+				last = true
+			case <-time.After(time.Second):
+			}
+			var part Record
+			r.add(func(current *Record) { part, *current = *current, Record{} })
+			if err == nil {
+				err = encoder.Encode(part)
+			}
+		}
+		r.closed <- errors.Join(err, file.Close())
+	}()
+	return r, nil
+}
+
+func (r *recorder) add(change func(*Record)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	change(&r.part)
+}
+
+func (r *recorder) addPayment(p Payment) (number int32) {
+	r.add(func(part *Record) {
+		part.Payments = append(part.Payments, p)
+		number = r.payments
+		r.payments++
+	})
+	return number
+}
+
+func (r *recorder) addAnswer(a Answer) {
+	r.add(func(part *Record) { part.Answers = append(part.Answers, a) })
+}
+
+func (r *recorder) addMishap(what string) {
+	r.add(func(part *Record) { part.Mishaps = append(part.Mishaps, what) })
+}
+
+func (r *recorder) close() error {
+	close(r.closing)
+	return <-r.closed
+}
+
+func readRecord(path string) (*Record, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	var r Record
+	decoder := gob.NewDecoder(bufio.NewReader(file))
+	for {
+		var part Record
+		if err := decoder.Decode(&part); err == io.EOF {
+			return &r, nil
+		} else if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		r.Payments = append(r.Payments, part.Payments...)
+		r.Answers = append(r.Answers, part.Answers...)
+		r.Reads = append(r.Reads, part.Reads...)
+		r.Audits = append(r.Audits, part.Audits...)
+		r.Faults = append(r.Faults, part.Faults...)
+		r.Recoveries = append(r.Recoveries, part.Recoveries...)
+		r.Pulses = append(r.Pulses, part.Pulses...)
+		r.Mishaps = append(r.Mishaps, part.Mishaps...)
+		r.FinalFrom = max(r.FinalFrom, part.FinalFrom)
+	}
+}
+
+// parseFaults reads faults that were injected from outside: lines of "FROM TO [EFFECT [NAME]]".
+func parseFaults(text string) ([]Fault, error) {
+	effects := map[string]int{"majority-lost": majorityLost, "group-lost": oneGroupLost, "majority-kept": majorityKept}
+	var faults []Fault
+	for line := range strings.Lines(text) {
+		line, _, _ = strings.Cut(line, "#")
+		words := strings.Fields(line)
+		if len(words) == 0 {
+			continue
+		}
+		if len(words) < 3 {
+			words = append(words, "majority-lost", "")
+		}
+		from, fromErr := strconv.ParseFloat(words[0], 64)
+		to, toErr := strconv.ParseFloat(words[1], 64)
+		effect, known := effects[words[2]]
+		if fromErr != nil || toErr != nil || !known || to < from {
+			return nil, fmt.Errorf("%q is not FROM TO [majority-lost|group-lost|majority-kept [NAME]]", line)
+		}
+		name := strings.TrimSpace(strings.Join(words[2:], " "))
+		faults = append(faults, Fault{name, effect, Moment(from * 1e9), Moment(to * 1e9)})
+	}
+	return faults, nil
+}

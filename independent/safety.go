@@ -1,0 +1,256 @@
+package main
+
+import (
+	"cmp"
+	"math/big"
+	"slices"
+)
+
+// clockSlack allows for the sites' clocks, and for times given in whole seconds.
+const clockSlack = second
+
+// saved wants every coin that the confirmations leave unspent to be found at the end, and no other.
+// Spent coins are only sampled, but the last audit's count shows that none of the rest came back.
+func (l *ledger) saved(v *verdict) {
+	if l.FinalFrom == 0 {
+		v.violate("the load never drained, so there are no final reads")
+		return
+	}
+	seen := map[CoinRef]bool{}
+	gone := 0
+	for _, r := range l.Reads {
+		if r.Asked < l.FinalFrom {
+			continue
+		}
+		_, spent := l.spender[r.Coin]
+		if want := l.made(r.Coin) && !spent; r.Unspent != want {
+			v.violate("at the end coin %v is unspent: %v, but should be: %v", r.Coin, r.Unspent, want)
+		}
+		if spent && !seen[r.Coin] {
+			gone++
+		}
+		seen[r.Coin] = true
+	}
+	var confirmed, unspent, beforeFault, added int
+	for n, p := range l.confirmed {
+		confirmed++
+		added += int(p.Outputs) - len(p.Inputs)
+		if len(l.Faults) > 0 && l.fates[n].at < l.Faults[len(l.Faults)-1].From {
+			beforeFault++
+		}
+		for i := range p.Outputs {
+			c := CoinRef{n, i}
+			if _, spent := l.spender[c]; !spent {
+				if unspent++; !seen[c] {
+					v.violate("coin %v has no final read", c)
+				}
+			}
+		}
+	}
+	if len(l.Audits) < 2 || l.Audits[len(l.Audits)-1].Asked < l.FinalFrom {
+		v.violate("there is no final audit")
+	} else if got := since(l.Audits[0].Coins, l.Audits[len(l.Audits)-1].Coins); got.Cmp(big.NewInt(int64(added))) != 0 {
+		v.violate("the cluster gained %v coins, but the confirmations add %d", got, added)
+	}
+	v.need(confirmed, "payments confirmed")
+	v.need(beforeFault, "of them before a fault")
+	v.need(unspent, "coins that they leave unspent, to be read at the end")
+	v.need(gone, "spent coins read at the end")
+}
+
+func (l *ledger) spentOnce(v *verdict) {
+	for n, p := range l.confirmed {
+		for _, in := range p.Inputs {
+			if other := l.spender[in]; other != n {
+				v.violate("payments %d and %d both spent coin %v", other, n, in)
+			}
+			if !l.made(in) {
+				v.violate("payment %d spent coin %v, which was never made", n, in)
+			}
+		}
+	}
+	v.need(len(l.spender), "coins spent")
+	v.need(l.count(rival, settled), "winners of ten-way races")
+	v.need(l.count(rival, inputAbsent), "losers")
+	v.need(l.count(tenCopies, settled), "payments confirmed that were sent ten times at once")
+	v.need(l.count(respend, inputAbsent), "later spends of a spent coin rejected")
+	v.need(l.count(replayedMint, inputAbsent), "replayed mints rejected")
+	v.need(l.count(phantom, inputAbsent), "coins of inflated value rejected")
+}
+
+// rejectedWithCause also shows that every race has a winner. No client spends a coin before it is confirmed.
+func (l *ledger) rejectedWithCause(v *verdict) {
+	absent, late := 0, 0
+	for n, p := range l.Payments {
+		switch f := l.fates[n]; f.reason {
+		case inputAbsent:
+			absent++
+			if !slices.ContainsFunc(p.Inputs, func(in CoinRef) bool {
+				other, spent := l.spender[in]
+				return !l.made(in) || spent && l.Payments[other].Sent <= f.at
+			}) {
+				v.violate("payment %d was rejected at %v, when nothing had spent its inputs", n, f.at)
+			}
+		case expired:
+			if late++; f.at < p.Expiry-clockSlack {
+				v.violate("payment %d was called expired at %v, before %v", n, f.at, p.Expiry)
+			}
+		}
+	}
+	v.need(absent, "rejections for an absent input")
+	v.need(late, "rejections for expiry")
+}
+
+func (l *ledger) validated(v *verdict) {
+	refused := 0
+	for _, a := range l.Answers {
+		switch class := l.Payments[a.Payment].Class; {
+		case class == invalid && isInvalid(a.Reason):
+			refused++
+		case class == invalid && isFinal(a.Reason), class != invalid && isInvalid(a.Reason),
+			class == stale && a.Reason == settled:
+			v.violate("payment %d (%s) was answered %s", a.Payment, class, a.Reason)
+		}
+	}
+	v.need(refused, "forged, stolen, unbalanced, repeated or unauthorised payments called invalid")
+	v.need(l.count(stale, expired), "payments an hour past their expiry rejected")
+}
+
+// atomic narrows the span in which each confirmed payment can have taken effect, by every read
+// of its coins and by the payments that spent them. The span must not become empty.
+func (l *ledger) atomic(v *verdict) {
+	type span struct{ from, to Moment }
+	spans := make([]span, len(l.Payments))
+	for n, p := range l.confirmed {
+		spans[n] = span{p.Sent, l.fates[n].at}
+	}
+	after := func(n int32, m Moment) { spans[n].from = max(spans[n].from, m) }
+	before := func(n int32, m Moment) { spans[n].to = min(spans[n].to, m) }
+	during, unmade := 0, 0
+	for _, r := range l.Reads {
+		maker := r.Coin.Payment
+		spender, spent := l.spender[r.Coin]
+		if maker >= 0 && r.Asked < l.fates[maker].at || spent && r.Asked < l.fates[spender].at && r.At > l.Payments[spender].Sent {
+			during++
+		}
+		if !l.made(r.Coin) {
+			if unmade++; r.Unspent {
+				v.violate("coin %v was found at %v, though no confirmed payment made it", r.Coin, r.At)
+			}
+		} else if r.Unspent {
+			if maker >= 0 {
+				before(maker, r.At)
+			}
+			if spent {
+				after(spender, r.Asked)
+			}
+		}
+	}
+	for _, r := range l.Reads {
+		if r.Unspent || !l.made(r.Coin) {
+			continue
+		}
+		maker := r.Coin.Payment
+		spender, spent := l.spender[r.Coin]
+		notYet := maker >= 0 && r.Asked <= spans[maker].to
+		already := spent && spans[spender].from <= r.At
+		switch {
+		case !notYet && !already:
+			v.violate("coin %v was absent at %v, after it was made and before it was spent", r.Coin, r.At)
+		case !notYet:
+			before(spender, r.At)
+		case !already:
+			after(maker, r.Asked)
+		}
+	}
+	for n := range l.confirmed {
+		if s := spans[n]; s.from > s.to {
+			v.violate("payment %d had taken effect by %v, and yet had not at %v", n, s.to, s.from)
+		}
+	}
+	v.need(len(l.Reads), "coin reads")
+	v.need(during, "of them while a payment of the coin was under way")
+	v.need(unmade, "of coins that only a rejected payment names")
+}
+
+// since subtracts decimal totals, of which a missing one is zero.
+func since(earlier, later string) *big.Int {
+	var a, b big.Int
+	a.SetString(cmp.Or(earlier, "0"), 10)
+	b.SetString(cmp.Or(later, "0"), 10)
+	return b.Sub(&b, &a)
+}
+
+// audited does not trust an audit's totals of minted and redeemed: they must match the issuer's own orders.
+func (l *ledger) audited(v *verdict) {
+	orders := map[uint8][]int32{}
+	for n, p := range l.confirmed {
+		if p.Kind != kindTransfer {
+			orders[p.Kind] = append(orders[p.Kind], n)
+		}
+	}
+	// The issuer has one order under way at a time, so a total is the sum of the first so many.
+	explained := func(a Audit, kind uint8, total *big.Int) bool {
+		sum := new(big.Int)
+		for _, n := range orders[kind] {
+			if l.Payments[n].Sent > a.At || l.fates[n].at >= a.Asked && sum.Cmp(total) == 0 {
+				break
+			}
+			sum.Add(sum, new(big.Int).SetUint64(l.Payments[n].Amount))
+		}
+		return sum.Cmp(total) == 0
+	}
+	inFault := 0
+	for _, a := range l.Audits {
+		if !a.Balanced || since(a.Redeemed, a.Minted).Cmp(since("", a.UnspentValue)) != 0 {
+			v.violate("an audit does not balance: %+v", a)
+		}
+		if !explained(a, kindMint, since(l.Audits[0].Minted, a.Minted)) ||
+			!explained(a, kindRedeem, since(l.Audits[0].Redeemed, a.Redeemed)) {
+			v.violate("an audit's totals are not those of the confirmed orders: %+v", a)
+		}
+		if slices.ContainsFunc(l.Faults, func(f Fault) bool { return f.From < a.At && a.Asked < f.To }) {
+			inFault++
+		}
+	}
+	v.need(len(l.Audits), "audits")
+	v.need(inFault, "of them overlapping a fault")
+	v.need(len(orders[kindMint]), "mints")
+	v.need(len(orders[kindRedeem]), "redeems")
+}
+
+func (l *ledger) final(v *verdict) {
+	var repeats, questions, rejections, longAfter, acrossFault int
+	for _, a := range l.Answers {
+		f := l.fates[a.Payment]
+		if a.Reason == "TOO_OLD_TO_SAY" && l.Payments[a.Payment].Class != stale {
+			v.violate("payment %d is too old to say, within one run", a.Payment)
+		}
+		if !isFinal(a.Reason) {
+			continue
+		}
+		if a.Reason != f.reason {
+			v.violate("payment %d was %s at %v, but %s at site %c at %v", a.Payment, f.reason, f.at, a.Reason, a.Site, a.At)
+		}
+		if a.Asked < f.at {
+			continue
+		}
+		repeats++
+		if a.Question {
+			questions++
+		} else if p := l.Payments[a.Payment]; p.Class != stale && a.Asked > p.Expiry+60*second {
+			longAfter++
+		}
+		if a.Reason != settled {
+			rejections++
+		}
+		if slices.ContainsFunc(l.Faults, func(x Fault) bool { return f.at < x.From && x.From < a.Asked }) {
+			acrossFault++
+		}
+	}
+	v.need(repeats, "final answers given again")
+	v.need(questions, "of them to questions")
+	v.need(rejections, "of them rejections")
+	v.need(acrossFault, "of them across a fault")
+	v.need(longAfter, "of them to copies sent over a minute after expiry")
+}

@@ -1,0 +1,202 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	gatherFor       = 5 * time.Millisecond
+	silentAfter     = second / 2
+	reconnectAfter  = 5 * time.Second
+	maxMessageBytes = 600_000 // of payments: base64 adds a third, and the limit is 1 MiB
+	maxMessageItems = 4096
+)
+
+// A sending is one copy of a payment on one stream.
+type sending struct {
+	payment *payment
+	asked   Moment
+	reason  chan string // gets the answer, or "" if the stream ends first
+}
+
+// A stream keeps one SubmitStream call open to one validator, on a connection of its own.
+type stream struct {
+	*validator
+	record    *recorder
+	queue     chan sending
+	lastHeard atomic.Int64
+	lastFinal atomic.Int64  // when it last gave a final answer
+	anyFinal  *atomic.Int64 // when any stream did
+}
+
+// lagging reports whether others settle payments while this one does not, as when its site is cut off.
+func (s *stream) lagging() bool { return Moment(s.anyFinal.Load()-s.lastFinal.Load()) > silentAfter }
+
+func (s *stream) responding() bool { return now()-Moment(s.lastHeard.Load()) < silentAfter }
+
+func (s *stream) keepOpen(ctx context.Context, config *tls.Config) {
+	for ctx.Err() == nil {
+		err := s.call(ctx, config)
+		s.lastHeard.Store(0)
+		s.lastError.Store(&err)
+		for len(s.queue) > 0 {
+			(<-s.queue).reason <- ""
+		}
+		sleep(ctx, 200*time.Millisecond)
+	}
+}
+
+// inFlight holds the copies that one call has yet to answer, by their numbers.
+type inFlight struct {
+	sync.Mutex
+	copies map[uint64]sending
+	next   uint64
+}
+
+func (s *stream) call(ctx context.Context, config *tls.Config) error {
+	ctx, cancel := context.WithCancel(ctx)
+	client := newHTTPClient(config)
+	body, requests := io.Pipe()
+	context.AfterFunc(ctx, func() { body.Close() })
+	flight := &inFlight{copies: map[uint64]sending{}}
+	var writer sync.WaitGroup
+	writer.Go(func() { s.write(ctx, requests, flight) })
+	watchdog := time.AfterFunc(reconnectAfter, cancel)
+	defer func() {
+		watchdog.Stop()
+		cancel()
+		writer.Wait()
+		requests.Close()
+		client.CloseIdleConnections()
+		for _, c := range flight.copies {
+			c.reason <- ""
+		}
+	}()
+
+	response, err := post(ctx, client, s.url+"ProviderService/SubmitStream", "application/connect+json", body)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	for responses := bufio.NewReader(response.Body); ; {
+		if err := s.readOne(responses, flight); err != nil {
+			return err
+		}
+		watchdog.Reset(reconnectAfter)
+		s.lastHeard.Store(int64(now()))
+	}
+}
+
+func (s *stream) write(ctx context.Context, w io.Writer, flight *inFlight) {
+	for sleep(ctx, gatherFor) {
+		for len(s.queue) > 0 {
+			var payments [][]byte
+			flight.Lock()
+			for size := 0; len(s.queue) > 0 && size < maxMessageBytes && len(payments) < maxMessageItems; {
+				c := <-s.queue
+				flight.copies[flight.next] = c
+				flight.next++
+				payments = append(payments, c.payment.bytes)
+				size += len(c.payment.bytes)
+			}
+			flight.Unlock()
+			message, _ := json.Marshal(map[string][][]byte{"payments": payments})
+			envelope := binary.BigEndian.AppendUint32([]byte{0}, uint32(len(message)))
+			if _, err := w.Write(append(envelope, message...)); err != nil {
+				return
+			}
+		}
+	}
+}
+
+func (s *stream) readOne(r io.Reader, flight *inFlight) error {
+	var head [5]byte
+	if _, err := io.ReadFull(r, head[:]); err != nil {
+		return err
+	}
+	message := make([]byte, binary.BigEndian.Uint32(head[1:]))
+	if _, err := io.ReadFull(r, message); err != nil {
+		return err
+	}
+	if head[0] != 0 {
+		return fmt.Errorf("the stream was ended: %s", message)
+	}
+	var reply struct {
+		Numbers []json.Number
+		Reasons []string
+	}
+	if err := json.Unmarshal(message, &reply); err != nil {
+		return err
+	}
+	if len(reply.Numbers) != len(reply.Reasons) {
+		return s.breach("a response's lists differ in length")
+	}
+	flight.Lock()
+	defer flight.Unlock()
+	for i, text := range reply.Numbers {
+		number, _ := text.Int64()
+		c, waiting := flight.copies[uint64(number)]
+		if !waiting {
+			return s.breach("a payment was answered twice, or without being sent")
+		}
+		delete(flight.copies, uint64(number))
+		reason := strings.TrimPrefix(reply.Reasons[i], "REASON_")
+		s.record.addAnswer(Answer{c.payment.number, s.site, false, reason, c.asked, now()})
+		if isFinal(reason) {
+			s.lastFinal.Store(int64(now()))
+			s.anyFinal.Store(s.lastFinal.Load())
+		}
+		c.reason <- reason
+	}
+	return nil
+}
+
+func (s *stream) breach(what string) error {
+	s.record.addMishap(s.name + ": " + what)
+	return errors.New(what)
+}
+
+func newHTTPClient(config *tls.Config) *http.Client {
+	return &http.Client{Transport: &http.Transport{
+		TLSClientConfig:     config.Clone(),
+		ForceAttemptHTTP2:   true,
+		TLSHandshakeTimeout: reconnectAfter,
+		HTTP2:               &http.HTTP2Config{SendPingTimeout: 2 * time.Second, PingTimeout: 3 * time.Second},
+	}}
+}
+
+func post(ctx context.Context, client *http.Client, url, contentType string, body io.Reader) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, body)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Content-Type", contentType)
+	response, err := client.Do(request)
+	if err == nil && response.StatusCode != http.StatusOK {
+		defer response.Body.Close()
+		text, _ := io.ReadAll(response.Body)
+		return nil, fmt.Errorf("%s: %s: %s", url, response.Status, text)
+	}
+	return response, err
+}
+
+// sleep reports whether the context outlasted the wait.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+	return ctx.Err() == nil
+}
