@@ -32,7 +32,8 @@ func honest() *Record {
 	pay := func(class string, sent, answered Moment, reason string, outputs uint16, inputs ...CoinRef) {
 		r.Answers = append(r.Answers, Answer{int32(len(r.Payments)), 'a', false, reason, sent * second, answered * second})
 		r.Payments = append(r.Payments, Payment{
-			Class: class, Inputs: inputs, Outputs: outputs, Due: sent * second, Sent: sent * second, Expiry: (sent + 10) * second,
+			Number: int32(len(r.Payments)), Class: class, Inputs: inputs, Outputs: outputs,
+			Due: sent * second, Sent: sent * second, Expiry: (sent + 10) * second,
 		})
 	}
 	minted := func(i uint16) CoinRef { return CoinRef{theMint, i} }

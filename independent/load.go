@@ -32,9 +32,15 @@ type load struct {
 	confirmed  atomic.Int64
 	running    sync.WaitGroup
 
+	pool [lanes]purse
 	mu   sync.Mutex
-	pool []coin // unspent, and in no payment that is under way
 	kept []*payment
+}
+
+// A purse holds coins that are unspent, and in no payment that is under way.
+type purse struct {
+	sync.Mutex
+	coins []coin
 }
 
 func newLoad(c *client, cluster *clusterFile, o options) (*load, error) {
@@ -67,28 +73,32 @@ func (l *load) poolSize() int { return max(40_000, 8*l.rate) }
 
 // take removes n coins from the pool, or none. One in four is the newest, so change is spent again at once.
 func (l *load) take(rng *rand.Rand, n int) []coin {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if len(l.pool) < n {
+	p := &l.pool[rng.IntN(lanes)]
+	p.Lock()
+	defer p.Unlock()
+	if len(p.coins) < n {
 		return nil
 	}
 	coins := make([]coin, n)
 	for i := range coins {
-		last := len(l.pool) - 1
+		last := len(p.coins) - 1
 		pick := last
 		if rng.IntN(4) != 0 {
-			pick = rng.IntN(len(l.pool))
+			pick = rng.IntN(len(p.coins))
 		}
-		coins[i], l.pool[pick] = l.pool[pick], l.pool[last]
-		l.pool = l.pool[:last]
+		coins[i], p.coins[pick] = p.coins[pick], p.coins[last]
+		p.coins = p.coins[:last]
 	}
 	return coins
 }
 
 func (l *load) put(coins ...coin) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.pool = append(l.pool, coins...)
+	for _, k := range coins {
+		p := &l.pool[rand.IntN(lanes)]
+		p.Lock()
+		p.coins = append(p.coins, k)
+		p.Unlock()
+	}
 }
 
 func (l *load) keep(p *payment) {
@@ -196,7 +206,10 @@ func (l *load) finish() {
 		return
 	}
 	l.record.add(func(r *Record) { r.FinalFrom = now() })
-	coins := append(slices.Clone(l.pool), l.issuer.authority)
+	coins := []coin{l.issuer.authority}
+	for i := range l.pool {
+		coins = append(coins, l.pool[i].coins...)
+	}
 	for _, p := range l.kept {
 		coins = append(append(coins, p.inputs...), p.outputs...)
 	}

@@ -13,6 +13,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
 	"syscall"
 	"time"
 )
@@ -29,6 +30,8 @@ type options struct {
 
 func main() {
 	log.SetFlags(log.Ltime)
+	debug.SetGCPercent(300) // each collection scans the stack of every payment under way
+	debug.SetMemoryLimit(20 << 30)
 	command, args := run, os.Args[1:]
 	if len(args) > 0 && args[0] == "check" {
 		command, args = recheck, args[1:]

@@ -2,14 +2,18 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/gob"
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -52,6 +56,7 @@ const (
 
 // A Payment is what a client sent. No copy of it left before Sent.
 type Payment struct {
+	Number            int32 // its place in the record
 	Class             string
 	Kind              uint8
 	Amount            uint64
@@ -145,11 +150,16 @@ type Record struct {
 	FinalFrom  Moment   // when the load had drained and the final reads began
 }
 
+// lanes is how many ways the busiest locks are split, so that waiters form no convoy.
+const lanes = 64
+
 // A recorder appends to a record on disk.
 type recorder struct {
-	mu       sync.Mutex
-	part     Record
-	payments int32
+	lanes [lanes]struct {
+		sync.Mutex
+		part Record
+	}
+	payments atomic.Int32
 	closing  chan struct{}
 	closed   chan error
 }
@@ -169,10 +179,15 @@ func newRecorder(path string) (*recorder, error) {
 				last = true
 			case <-time.After(time.Second):
 			}
-			var part Record
-			r.add(func(current *Record) { part, *current = *current, Record{} })
-			if err == nil {
-				err = encoder.Encode(part)
+			for i := range r.lanes {
+				lane := &r.lanes[i]
+				lane.Lock()
+				part := lane.part
+				lane.part = Record{}
+				lane.Unlock()
+				if err == nil {
+					err = encoder.Encode(part)
+				}
 			}
 		}
 		r.closed <- errors.Join(err, file.Close())
@@ -181,18 +196,16 @@ func newRecorder(path string) (*recorder, error) {
 }
 
 func (r *recorder) add(change func(*Record)) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	change(&r.part)
+	lane := &r.lanes[rand.IntN(lanes)]
+	lane.Lock()
+	defer lane.Unlock()
+	change(&lane.part)
 }
 
 func (r *recorder) addPayment(p Payment) (number int32) {
-	r.add(func(part *Record) {
-		part.Payments = append(part.Payments, p)
-		number = r.payments
-		r.payments++
-	})
-	return number
+	p.Number = r.payments.Add(1) - 1
+	r.add(func(part *Record) { part.Payments = append(part.Payments, p) })
+	return p.Number
 }
 
 func (r *recorder) addAnswer(a Answer) {
@@ -219,6 +232,8 @@ func readRecord(path string) (*Record, error) {
 	for {
 		var part Record
 		if err := decoder.Decode(&part); err == io.EOF {
+			slices.SortFunc(r.Payments, func(a, b Payment) int { return cmp.Compare(a.Number, b.Number) })
+			slices.SortFunc(r.Audits, func(a, b Audit) int { return cmp.Compare(a.Asked, b.Asked) })
 			return &r, nil
 		} else if err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
