@@ -7,7 +7,7 @@ Every test passed, and that says little: a story can walk past its trap, and a s
 see which tests notice.
 
 ```
-go run ./cmd/kestrel-lab planted                    # all of them, as CI does; 51 took 39 s on 32 shared cores
+go run ./cmd/kestrel-lab planted                    # all of them, as CI does; 46 s on 8 shared cores
 go run ./cmd/kestrel-lab planted trap14-old-poll    # one
 go run ./cmd/kestrel-lab planted --survey 1000      # the table below; 10 minutes on 8 shared cores
 ```
@@ -63,8 +63,8 @@ The first form of *issuer not checked* fell to seed 1 for the wrong reason: it r
 
 Measured at c7f3c3b. *Story* is any test in `internal/lab/story` or `internal/replica`, and *unit* any in
 another package that the bug changes. *Seeds* is how many the simulator ran, from 1, until one failed
-that passes without the bug: at most 1,000, and 500 at first. One such count is a single draw, and
-moved by a factor of twenty between the two runs. Chaos was not tried.
+that passes without the bug: at most 1,000, and 500 at first. Each count is a single draw:
+one moved from 21 to 421 between the two runs. Chaos was not tried.
 
 | bug | story | unit | seeds | at first: story, unit, seeds |
 |---|---|---|---|---|
