@@ -1,0 +1,226 @@
+package scale
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/internal/cluster"
+	"kestrel.example/kestrel/internal/env"
+	"kestrel.example/kestrel/internal/lab/wan"
+	"kestrel.example/kestrel/internal/lab/world"
+	"kestrel.example/kestrel/internal/member"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/router"
+	"kestrel.example/kestrel/internal/storage"
+)
+
+const (
+	// submitEvery is how long a validator gathers payments before it submits them.
+	submitEvery = 5 * time.Millisecond
+	// warmUp fills the pipeline before a second of load is measured.
+	warmUp = 300 * time.Millisecond
+	// coinsEach is the inputs of a payment, and also its outputs.
+	coinsEach = 2
+)
+
+// BenchmarkGroups grows a cluster and its load in proportion.
+func BenchmarkGroups(b *testing.B) {
+	const ratePerGroup = 5000
+	for _, groups := range []int{10, 50, 200} {
+		b.Run(fmt.Sprint(groups), func(b *testing.B) {
+			layout := protocol.Layout{Validators: groups / 10, Coordinators: groups * 3 / 10, Shards: groups * 7 / 10}
+			rate := groups * ratePerGroup
+			t := newTrial(b, layout, cluster.Gathered, rate)
+			idle := t.measureSecond()
+			b.ReportMetric(float64(idle.allFrames())/float64(groups), "idle-frames/group/s")
+			b.ReportMetric(idle.cpu.Seconds()*1e3/float64(groups), "idle-cpu-ms/group/s")
+
+			busy := t.measureLoad()
+			b.ReportMetric(busy.cpu.Seconds()*1e6/float64(rate), "cpu-µs/payment")
+			b.ReportMetric(float64(busy.allBytes())/float64(rate), "wan-B/payment")
+			for name, frames := range busy.frames {
+				b.ReportMetric(float64(frames)/float64(rate), name+"-frames/payment")
+			}
+		})
+	}
+}
+
+// BenchmarkLeaders shows what each placement of leaders sends between sites.
+func BenchmarkLeaders(b *testing.B) {
+	const rate = 170_000
+	for _, placement := range []cluster.Placement{cluster.Gathered, cluster.Spread} {
+		b.Run(string(placement), func(b *testing.B) {
+			busy := newTrial(b, protocol.Layout{Validators: 1, Coordinators: 5, Shards: 5}, placement, rate).measureLoad()
+			var bySite, byLink []int
+			for _, sent := range busy.bytes {
+				bySite, byLink = append(bySite, sum(sent[:])), append(byLink, sent[:]...)
+			}
+			b.ReportMetric(float64(busy.allBytes())/rate, "wan-B/payment")
+			b.ReportMetric(float64(slices.Max(bySite))/rate, "busiest-site-B/payment")
+			b.ReportMetric(float64(slices.Max(byLink))/rate, "busiest-link-B/payment")
+		})
+	}
+}
+
+// A cost is what a cluster used in one simulated second.
+type cost struct {
+	cpu    time.Duration
+	frames map[string]int                      // by the roles at their ends
+	bytes  [protocol.Sites][protocol.Sites]int // from one site to another
+}
+
+func (c *cost) count(from, to protocol.Node, frame []byte) bool {
+	switch {
+	case from.Role == to.Role:
+		c.frames["raft"]++
+	case min(from.Role, to.Role) == protocol.Validator:
+		c.frames["validator"]++
+	default:
+		c.frames["commit"]++
+	}
+	if from.Site != to.Site {
+		c.bytes[from.Site][to.Site] += len(frame)
+	}
+	return true
+}
+
+func (c *cost) allFrames() (n int) {
+	for _, frames := range c.frames {
+		n += frames
+	}
+	return n
+}
+
+func (c *cost) allBytes() (n int) {
+	for _, sent := range c.bytes {
+		n += sum(sent[:])
+	}
+	return n
+}
+
+func sum(numbers []int) (total int) {
+	for _, n := range numbers {
+		total += n
+	}
+	return total
+}
+
+// A trial is a cluster on the reference network, with coins for one spell of load.
+type trial struct {
+	*world.World
+	b      *testing.B
+	layout protocol.Layout
+	rate   int
+	random *rand.ChaCha8
+	coins  []protocol.Hash // unspent
+
+	submitted, confirmed int
+}
+
+func newTrial(b *testing.B, layout protocol.Layout, placement cluster.Placement, rate int) *trial {
+	t := &trial{World: world.New(1), b: b, layout: layout, rate: rate, random: rand.NewChaCha8([32]byte{})}
+	b.Cleanup(t.Close)
+	t.Latency = func(from, to protocol.Node) time.Duration {
+		return max(wan.Reference.RoundTrip(from.Site, to.Site)/2, 100*time.Microsecond)
+	}
+	t.coins = t.newCoins(int((warmUp + time.Second).Seconds()*float64(rate)) * coinsEach)
+	for _, node := range layout.Nodes(protocol.Validator) {
+		t.Add(node, func(e env.Env, _ storage.FS) (env.Process, error) {
+			return router.New(e, router.Config{Self: node, Layout: layout}), nil
+		})
+	}
+	t.addReplicas(placement)
+	for _, host := range t.Hosts() {
+		t.check(host.Start())
+	}
+	t.Run(3 * time.Second)
+	return t
+}
+
+func (t *trial) addReplicas(placement cluster.Placement) {
+	var ranker cluster.Cluster
+	ranker.Genesis.Coordinators = t.layout.Coordinators
+	ranker.Leaders = cluster.Leaders{Placement: placement, Ranking: cluster.DefaultRanking}
+	byShard := map[uint16][]protocol.Hash{}
+	for _, coin := range t.coins {
+		shard := t.layout.ShardOf(&coin)
+		byShard[shard] = append(byShard[shard], coin)
+	}
+	for _, node := range t.layout.Nodes(protocol.Coordinator, protocol.Shard) {
+		config := member.Config{Self: node, Layout: t.layout, Ranking: ranker.Ranking(node), Log: slog.New(slog.DiscardHandler)}
+		host := t.Add(node, func(e env.Env, dir storage.FS) (env.Process, error) { return member.Open(e, dir, config) })
+		t.check(member.Found(host.Disk.FS(), node, t.layout, config.Genesis, slices.Values(byShard[node.Group])))
+	}
+}
+
+func (t *trial) newCoins(n int) []protocol.Hash {
+	coins := make([]protocol.Hash, n)
+	for i := range coins {
+		t.random.Read(coins[i][:])
+	}
+	return coins
+}
+
+func (t *trial) measureSecond() *cost {
+	c, before := &cost{frames: map[string]int{}}, t.cpu()
+	t.Filter = c.count
+	t.Run(time.Second)
+	t.Filter, c.cpu = nil, t.cpu()-before
+	return c
+}
+
+// measureLoad spends all the coins at the trial's rate, and wants every payment confirmed.
+func (t *trial) measureLoad() *cost {
+	validators := t.layout.Nodes(protocol.Validator)
+	each := t.rate / len(validators) / int(time.Second/submitEvery)
+	for _, node := range validators {
+		t.After(t.Between(0, submitEvery), func() { t.keepSubmitting(t.Host(node), each) })
+	}
+	t.Run(warmUp)
+	c := t.measureSecond()
+	if !t.RunUntil(time.Second, func() bool { return t.confirmed == t.submitted }) {
+		t.b.Fatalf("only %d of %d payments were confirmed", t.confirmed, t.submitted)
+	}
+	return c
+}
+
+func (t *trial) keepSubmitting(validator *world.Host, n int) {
+	if len(t.coins) < n*coinsEach {
+		return
+	}
+	swaps := make([]protocol.Swap, n)
+	for i := range swaps {
+		swap := &swaps[i]
+		t.random.Read(swap.Tag[:])
+		swap.Expiry = world.Epoch.Add(time.Minute).Unix()
+		swap.Inputs, swap.Outputs, t.coins = t.coins[:coinsEach], t.newCoins(coinsEach), t.coins[coinsEach:]
+	}
+	t.submitted += n
+	validator.Do(func() {
+		validator.Process().(*router.Router).Submit(swaps, func(_ int, answer protocol.Answer) {
+			if answer == protocol.Confirmed {
+				t.confirmed++
+			}
+		})
+	})
+	t.After(submitEvery, func() { t.keepSubmitting(validator, n) })
+}
+
+// cpu returns what this process has used.
+func (t *trial) cpu() time.Duration {
+	var usage syscall.Rusage
+	t.check(syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+func (t *trial) check(err error) {
+	t.b.Helper()
+	if err != nil {
+		t.b.Fatal(err)
+	}
+}
