@@ -146,7 +146,7 @@ func (l *leader) refusal(swap *protocol.Swap) protocol.Answer {
 		return protocol.ShardStalled
 	case l.cannotSeal, l.largeBytes >= l.Limits.LargeBytes && bytesIfLarge(swap) > 0:
 		return protocol.Overloaded
-	case len(swap.Outputs) > len(swap.Inputs) && l.anyShardFull():
+	case len(swap.Outputs) > len(swap.Inputs) && l.anyShardFull:
 		return protocol.ShardFull
 	}
 	return 0

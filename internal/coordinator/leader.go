@@ -24,6 +24,8 @@ type leader struct {
 	stalled []uint16
 	serial  uint64 // counts changes to the horizon and the audit marker
 
+	anyShardFull bool
+
 	largeBytes int  // of the large swaps among the flights
 	cannotSeal bool // and has no room for more outcomes meanwhile
 

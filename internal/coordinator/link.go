@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -41,7 +42,8 @@ func (k *link) await(now time.Duration, shares int) {
 func (l *leader) receiveVotes(shard uint16, m *protocol.Votes) error {
 	k := &l.links[shard]
 	if m.Term == l.term {
-		k.serial, k.full = max(k.serial, m.Serial), m.Full
+		k.serial = max(k.serial, m.Serial)
+		l.noteFull(k, m.Full)
 	}
 	for i := range m.Receipts {
 		receipt := &m.Receipts[i]
@@ -49,8 +51,8 @@ func (l *leader) receiveVotes(shard uint16, m *protocol.Votes) error {
 		if r == nil {
 			continue
 		}
-		at := slices.IndexFunc(r.legs, func(g *leg) bool { return g.shard == shard })
-		if at < 0 || len(receipt.Votes) > 0 && len(receipt.Votes) != len(r.legs[at].shares) {
+		at, found := slices.BinarySearchFunc(r.legs, shard, func(g *leg, shard uint16) int { return cmp.Compare(g.shard, shard) })
+		if !found || len(receipt.Votes) > 0 && len(receipt.Votes) != len(r.legs[at].shares) {
 			return fmt.Errorf("votes on batch %v do not fit its Prepare", r.id)
 		}
 		l.takeReceipt(r, r.legs[at], receipt)
@@ -154,13 +156,12 @@ func (l *leader) anyShardBehind() bool {
 	return false
 }
 
-func (l *leader) anyShardFull() bool {
-	for shard := range l.links {
-		if l.links[shard].full {
-			return true
-		}
+// noteFull keeps the answer ready, because it is wanted for every payment.
+func (l *leader) noteFull(k *link, full bool) {
+	if k.full != full {
+		k.full = full
+		l.anyShardFull = slices.ContainsFunc(l.links, func(k link) bool { return k.full })
 	}
-	return false
 }
 
 // sendOrders sends what has gathered. Every message carries the horizon.

@@ -13,7 +13,7 @@ type run struct {
 	id        protocol.BatchID
 	logged    *batch // nil until the Admit is applied
 	attempts  []attempt
-	legs      []*leg
+	legs      []*leg     // by ascending shard
 	decisions []decision // made, and not yet proposed
 	changed   bool       // since resolutions were last drawn from it
 }
