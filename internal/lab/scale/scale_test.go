@@ -35,12 +35,12 @@ func BenchmarkGroups(b *testing.B) {
 		b.Run(fmt.Sprint(groups), func(b *testing.B) {
 			layout := protocol.Layout{Validators: groups / 10, Coordinators: groups * 3 / 10, Shards: groups * 7 / 10}
 			rate := groups * ratePerGroup
-			t := newTrial(b, layout, cluster.Gathered, rate)
+			t := newTrial(b, layout, cluster.Gathered, coinsFor(rate))
 			idle := t.measureSecond()
 			b.ReportMetric(float64(idle.allFrames())/float64(groups), "idle-frames/group/s")
 			b.ReportMetric(idle.cpu.Seconds()*1e3/float64(groups), "idle-cpu-ms/group/s")
 
-			busy := t.measureLoad()
+			busy := t.measureLoad(rate)
 			b.ReportMetric(busy.cpu.Seconds()*1e6/float64(rate), "cpu-µs/payment")
 			b.ReportMetric(float64(busy.allBytes())/float64(rate), "wan-B/payment")
 			for name, frames := range busy.frames {
@@ -55,7 +55,7 @@ func BenchmarkLeaders(b *testing.B) {
 	const rate = 170_000
 	for _, placement := range []cluster.Placement{cluster.Gathered, cluster.Spread} {
 		b.Run(string(placement), func(b *testing.B) {
-			busy := newTrial(b, protocol.Layout{Validators: 1, Coordinators: 5, Shards: 5}, placement, rate).measureLoad()
+			busy := newTrial(b, protocol.Layout{Validators: 1, Coordinators: 5, Shards: 5}, placement, coinsFor(rate)).measureLoad(rate)
 			var bySite, byLink []int
 			for _, sent := range busy.bytes {
 				bySite, byLink = append(bySite, sum(sent[:])), append(byLink, sent[:]...)
@@ -110,25 +110,24 @@ func sum(numbers []int) (total int) {
 	return total
 }
 
-// A trial is a cluster on the reference network, with coins for one spell of load.
+// A trial is a cluster on the reference network.
 type trial struct {
 	*world.World
 	b      *testing.B
 	layout protocol.Layout
-	rate   int
 	random *rand.ChaCha8
 	coins  []protocol.Hash // unspent
 
 	submitted, confirmed int
 }
 
-func newTrial(b *testing.B, layout protocol.Layout, placement cluster.Placement, rate int) *trial {
-	t := &trial{World: world.New(1), b: b, layout: layout, rate: rate, random: rand.NewChaCha8([32]byte{})}
+func newTrial(b *testing.B, layout protocol.Layout, placement cluster.Placement, coins int) *trial {
+	t := &trial{World: world.New(1), b: b, layout: layout, random: rand.NewChaCha8([32]byte{})}
 	b.Cleanup(t.Close)
 	t.Latency = func(from, to protocol.Node) time.Duration {
 		return max(wan.Reference.RoundTrip(from.Site, to.Site)/2, 100*time.Microsecond)
 	}
-	t.coins = t.newCoins(int((warmUp + time.Second).Seconds()*float64(rate)) * coinsEach)
+	t.coins = t.newCoins(coins)
 	for _, node := range layout.Nodes(protocol.Validator) {
 		t.Add(node, func(e env.Env, _ storage.FS) (env.Process, error) {
 			return router.New(e, router.Config{Self: node, Layout: layout}), nil
@@ -166,6 +165,18 @@ func (t *trial) newCoins(n int) []protocol.Hash {
 	return coins
 }
 
+func (t *trial) take(n int) (coins []protocol.Hash) {
+	coins, t.coins = t.coins[:n], t.coins[n:]
+	return coins
+}
+
+func (t *trial) spend(inputs []protocol.Hash) protocol.Swap {
+	swap := protocol.Swap{Inputs: inputs, Outputs: t.newCoins(coinsEach)}
+	t.random.Read(swap.Tag[:])
+	swap.Expiry = world.Epoch.Add(time.Minute).Unix()
+	return swap
+}
+
 func (t *trial) measureSecond() *cost {
 	c, before := &cost{frames: map[string]int{}}, t.cpu()
 	t.Filter = c.count
@@ -174,10 +185,13 @@ func (t *trial) measureSecond() *cost {
 	return c
 }
 
-// measureLoad spends all the coins at the trial's rate, and wants every payment confirmed.
-func (t *trial) measureLoad() *cost {
+// coinsFor returns how many coins [trial.measureLoad] spends.
+func coinsFor(rate int) int { return int((warmUp + time.Second).Seconds()*float64(rate)) * coinsEach }
+
+// measureLoad spends all the coins, and wants every payment confirmed.
+func (t *trial) measureLoad(rate int) *cost {
 	validators := t.layout.Nodes(protocol.Validator)
-	each := t.rate / len(validators) / int(time.Second/submitEvery)
+	each := rate / len(validators) / int(time.Second/submitEvery)
 	for _, node := range validators {
 		t.After(t.Between(0, submitEvery), func() { t.keepSubmitting(t.Host(node), each) })
 	}
@@ -195,10 +209,7 @@ func (t *trial) keepSubmitting(validator *world.Host, n int) {
 	}
 	swaps := make([]protocol.Swap, n)
 	for i := range swaps {
-		swap := &swaps[i]
-		t.random.Read(swap.Tag[:])
-		swap.Expiry = world.Epoch.Add(time.Minute).Unix()
-		swap.Inputs, swap.Outputs, t.coins = t.coins[:coinsEach], t.newCoins(coinsEach), t.coins[coinsEach:]
+		swaps[i] = t.spend(t.take(coinsEach))
 	}
 	t.submitted += n
 	validator.Do(func() {
