@@ -117,7 +117,7 @@ func (c *client) sendOnce(p *payment) string {
 		case reason := <-sent.reason:
 			return reason
 		case <-time.After(250 * time.Millisecond):
-			if waited := now() - sent.asked; !s.responding() || waited > 6*second || waited > silentAfter && s.lagging() {
+			if waited := now() - sent.asked; !s.responding() || waited > 6*second || waited > second && s.lagging() {
 				return ""
 			}
 		}

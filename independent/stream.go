@@ -42,7 +42,7 @@ type stream struct {
 }
 
 // lagging reports whether others settle payments while this one does not, as when its site is cut off.
-func (s *stream) lagging() bool { return Moment(s.anyFinal.Load()-s.lastFinal.Load()) > silentAfter }
+func (s *stream) lagging() bool { return Moment(s.anyFinal.Load()-s.lastFinal.Load()) > second }
 
 func (s *stream) responding() bool { return now()-Moment(s.lastHeard.Load()) < silentAfter }
 
