@@ -141,9 +141,9 @@ func (l *load) play(ctx context.Context, stop <-chan struct{}) {
 			return
 		case <-pace.C:
 		}
-		// A machine that cannot keep up makes good the last second, and no more.
+		// Scenes that came due while the stage was full start late, up to maxScenes of them.
 		due := int(time.Since(start).Seconds() * float64(l.rate))
-		for started = max(started, due-l.rate); started < due; {
+		for started = max(started, due-maxScenes); started < due; {
 			s := l.newScene(ctx)
 			script := drawScript(s.rng)
 			started += script.confirms
