@@ -90,7 +90,7 @@ func (c *Cluster) checkNodes() error {
 		}
 	}
 	users := map[string]protocol.Node{}
-	for _, node := range allNodes(layout) {
+	for _, node := range layout.AllNodes() {
 		endpoint, ok := c.Nodes[node]
 		if !ok {
 			return fmt.Errorf("nodes.%s: is missing: every site has the same nodes, so add a line for it", node)

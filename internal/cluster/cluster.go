@@ -54,11 +54,7 @@ func (c *Cluster) Layout() protocol.Layout {
 }
 
 // AllNodes lists the validators, then the coordinators, then the shards.
-func (c *Cluster) AllNodes() []protocol.Node { return allNodes(c.Layout()) }
-
-func allNodes(layout protocol.Layout) []protocol.Node {
-	return layout.Nodes(protocol.Validator, protocol.Coordinator, protocol.Shard)
-}
+func (c *Cluster) AllNodes() []protocol.Node { return c.Layout().AllNodes() }
 
 // Genesis is all that nodes must agree on for ever.
 type Genesis struct {

@@ -35,7 +35,7 @@ func ParseHosts(text string) ([]Host, error) {
 		host := Host{Site: site, Name: name}
 		for roleName := range strings.FieldsFuncSeq(roleNames, func(r rune) bool { return r == '+' }) {
 			role, err := protocol.ParseRole(roleName)
-			if err != nil || role > protocol.Shard {
+			if err != nil || !role.IsNode() {
 				return nil, fmt.Errorf("host %s cannot run a %q: use validator, coordinator or shard", name, roleName)
 			}
 			host.Roles = append(host.Roles, role)
@@ -54,7 +54,7 @@ func Place(layout protocol.Layout, hosts []Host, basePort int) (map[protocol.Nod
 	}
 	ofRole, portsUsed := map[hostRole]int{}, map[string]int{}
 	nodes := map[protocol.Node]Endpoint{}
-	for _, node := range allNodes(layout) {
+	for _, node := range layout.AllNodes() {
 		able := slices.DeleteFunc(slices.Clone(hosts), func(h Host) bool {
 			return h.Site != node.Site || len(h.Roles) > 0 && !slices.Contains(h.Roles, node.Role)
 		})

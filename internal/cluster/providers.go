@@ -86,7 +86,7 @@ var callerName = regexp.MustCompile(`^[a-z0-9][a-z0-9-]{0,62}$`)
 // Issue writes a new credential for a provider, auditor or operator to path. A
 // provider's is also added to the providers file, beside any that it has.
 func (c *Cluster) Issue(authority *pki.Authority, role protocol.Role, name, path string) (pki.Identity, error) {
-	if role < protocol.Provider {
+	if role.IsNode() {
 		return pki.Identity{}, fmt.Errorf("a %s is a node, and got its credential from `kestrel init`: use provider, auditor or operator", role)
 	}
 	if !callerName.MatchString(name) {

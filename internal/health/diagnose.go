@@ -84,7 +84,7 @@ func arrange(layout protocol.Layout, reports []Report) []Group {
 		byNode[reports[i].Node] = &reports[i]
 	}
 	var groups []Group
-	for _, n := range layout.Nodes(protocol.Validator, protocol.Coordinator, protocol.Shard) {
+	for _, n := range layout.AllNodes() {
 		if n.Site == 0 {
 			groups = append(groups, newGroup(n, byNode))
 		}

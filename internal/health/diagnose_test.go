@@ -17,7 +17,7 @@ type scene map[string]*Report
 // healthyScene has every group led from site b.
 func healthyScene() scene {
 	s := scene{}
-	for _, n := range layout.Nodes(protocol.Validator, protocol.Coordinator, protocol.Shard) {
+	for _, n := range layout.AllNodes() {
 		r := &Report{Node: n, Ready: true, Replica: &Replica{State: "following", Term: 2, Committed: 9000}}
 		if n.Site == 1 {
 			r.Replica.State = "leading"

@@ -133,7 +133,7 @@ func (m *Member) Receive(from protocol.Node, frame []byte) error {
 	if err := m.Layout.Admit(from, m.Self, frame); err != nil {
 		return err
 	}
-	if protocol.KindOf(frame) < protocol.KindRelay {
+	if protocol.KindOf(frame).IsRaft() {
 		return m.replica.Receive(from, frame)
 	}
 	message, err := protocol.Decode(frame)

@@ -64,7 +64,7 @@ func (m *Member) relay(via protocol.Site, r *protocol.Relay) error {
 	if err := m.Layout.Admit(from, to, r.Frame); err != nil {
 		return err
 	}
-	if r.Outsider.Role >= m.Self.Role {
+	if r.Outsider.Role >= m.Self.Role { // requests go only down the order validator, coordinator, shard
 		return errNotAnOutsider
 	}
 	if r.Outbound {

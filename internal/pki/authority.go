@@ -66,7 +66,7 @@ func (a *Authority) Issue(role protocol.Role, name string, hosts ...string) (*Cr
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
-	if role <= protocol.Shard {
+	if role.IsNode() {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 		template.DNSNames = []string{name}
 		for _, host := range hosts {

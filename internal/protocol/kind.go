@@ -105,6 +105,9 @@ func KindOf(frame []byte) Kind {
 	return Kind(frame[0])
 }
 
+// IsRaft reports whether package replica owns the bodies of frames of this kind.
+func (k Kind) IsRaft() bool { return k >= KindRaftUrgent && k <= KindRaftBulk }
+
 // Lane returns the lane in which frames of this kind travel.
 func (k Kind) Lane() Lane { return kinds[k].lane }
 

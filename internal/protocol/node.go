@@ -54,6 +54,9 @@ func (r Role) String() string {
 	return roleNames[r]
 }
 
+// IsNode reports whether the role is one that a node of the cluster has.
+func (r Role) IsNode() bool { return r >= Validator && r <= Shard }
+
 // ParseRole is the inverse of [Role.String].
 func ParseRole(name string) (Role, error) {
 	for r := Validator; r <= Operator; r++ {
@@ -83,7 +86,7 @@ func ParseNode(name string) (Node, error) {
 		role, roleErr := ParseRole(parts[0])
 		group, groupErr := strconv.ParseUint(parts[1], 10, 16)
 		site, siteErr := ParseSite(parts[2])
-		if roleErr == nil && groupErr == nil && siteErr == nil && role <= Shard {
+		if roleErr == nil && groupErr == nil && siteErr == nil && role.IsNode() {
 			return Node{role, uint16(group), site}, nil
 		}
 	}
@@ -138,6 +141,9 @@ func (l Layout) Nodes(roles ...Role) []Node {
 	}
 	return nodes
 }
+
+// AllNodes lists the validators, then the coordinators, then the shards.
+func (l Layout) AllNodes() []Node { return l.Nodes(Validator, Coordinator, Shard) }
 
 // ShardOf returns the shard that holds a coin.
 func (l Layout) ShardOf(h *Hash) uint16 { return spread(h[:4], l.Shards) }

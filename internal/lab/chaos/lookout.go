@@ -34,7 +34,7 @@ func newLookout(c *cluster.Cluster, say func(string, ...any)) (*lookout, error) 
 
 // watch asks every node for its report again and again, until ctx ends.
 func (l *lookout) watch(ctx context.Context, history *check.Recorder) {
-	nodes := len(l.layout.Nodes(protocol.Validator, protocol.Coordinator, protocol.Shard))
+	nodes := len(l.layout.AllNodes())
 	for answering := nodes; sleep(ctx, lookoutEvery); {
 		brief, cancel := context.WithTimeout(context.WithoutCancel(ctx), lookoutTimeout)
 		reports := l.admin.Gather(brief)

@@ -21,7 +21,7 @@ const (
 
 // reservePorts gives each node of the plan its ports, and returns the shaper's listener.
 func (c *Cluster) reservePorts(plan *cluster.Plan) (net.Listener, error) {
-	nodes := plan.Layout.Nodes(protocol.Validator, protocol.Coordinator, protocol.Shard)
+	nodes := plan.Layout.AllNodes()
 	ports, err := c.freePorts(2*len(nodes) + protocol.Sites*plan.Layout.Validators)
 	if err != nil {
 		return nil, err
