@@ -60,9 +60,18 @@ type Audit struct {
 	Coins    int64     `json:"coins"`
 }
 
+// The states of a replica.
+const (
+	Loading    = "loading"    // reading its checkpoint
+	Joining    = "joining"    // fetching a checkpoint, or yet to be given a seat
+	Recovering = "recovering" // restarted, and yet to learn that its log is current
+	Following  = "following"
+	Leading    = "leading"
+)
+
 // Replica is a coordinator's or shard's standing in its group.
 type Replica struct {
-	State     string `json:"state"` // loading, joining, recovering, following or leading
+	State     string `json:"state"`
 	Term      uint64 `json:"term"`
 	Committed uint64 `json:"committed"`
 	Applied   uint64 `json:"applied"`
@@ -71,8 +80,11 @@ type Replica struct {
 	BytesToFetch int64 `json:"bytes_to_fetch"`
 }
 
+// Votes reports whether the replica has caught up and counts towards a majority.
+func (r Replica) Votes() bool { return r.State == Following || r.State == Leading }
+
 // Leads reports whether the node is its group's leader.
-func (r Report) Leads() bool { return r.Replica != nil && r.Replica.State == "leading" }
+func (r Report) Leads() bool { return r.Replica != nil && r.Replica.State == Leading }
 
 // Coordinator is the work of one coordinator replica.
 type Coordinator struct {
@@ -93,6 +105,3 @@ type Shard struct {
 	SetBytes int64 `json:"set_bytes"`
 	Full     bool  `json:"full"` // near its memory limit, and refusing payments that add coins
 }
-
-// Votes reports whether the replica has caught up and counts towards a majority.
-func (r Replica) Votes() bool { return r.State == "following" || r.State == "leading" }

@@ -200,7 +200,7 @@ func (r *Replica) HandOver() { r.leaving, r.news = true, true }
 // Report says how the replica is.
 func (r *Replica) Report() health.Replica {
 	report := health.Replica{
-		State:     "following",
+		State:     health.Following,
 		Term:      r.hard.Term,
 		Committed: r.hard.Commit,
 		Applied:   r.applied.Index,
@@ -208,15 +208,15 @@ func (r *Replica) Report() health.Replica {
 	}
 	switch {
 	case r.manifest.dropped:
-		report.State, report.BytesToFetch = "joining", r.download.missingBytes()
+		report.State, report.BytesToFetch = health.Joining, r.download.missingBytes()
 	case r.machine == nil:
-		report.State = "loading"
+		report.State = health.Loading
 	case r.leading():
-		report.State = "leading"
+		report.State = health.Leading
 	case !r.seated:
-		report.State = "joining"
+		report.State = health.Joining
 	case r.recovery.pending || !r.manifest.original:
-		report.State = "recovering"
+		report.State = health.Recovering
 	}
 	return report
 }
