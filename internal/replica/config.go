@@ -52,7 +52,7 @@ type Limits struct {
 	ScrubRest time.Duration // before each reading of the whole checkpoint in search of damage
 }
 
-func (l Limits) withDefaults() Limits {
+func (l Limits) orDefaults() Limits {
 	logBytes := cmp.Or(l.LogBytes, 512<<20)
 	eighth := max(logBytes/8, 1)
 	share := min(16<<20, eighth)

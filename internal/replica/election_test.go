@@ -193,15 +193,6 @@ func TestHandOverIsForGood(t *testing.T) {
 	g.require(known && site == 2 && term == g.terms[2], "e takes %s for the leader of term %d", site, term)
 }
 
-func TestBacklogIsWhatIsProposedAndNotApplied(t *testing.T) {
-	g := newGroup(t)
-	g.idle = true
-	g.Run(time.Second)
-	g.a.host.Do(func() { g.a.toy.propose(100) })
-	g.require(g.a.Backlog() == markBytes+100, "the backlog is %d", g.a.Backlog())
-	g.await(100*time.Millisecond, "the backlog to clear", func() bool { return g.a.Backlog() == 0 })
-}
-
 func TestAnEntryCostsOneFrameEachWay(t *testing.T) {
 	g := newGroup(t)
 	frames, before := 0, g.a.tail.lastIndex()

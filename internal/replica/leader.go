@@ -27,10 +27,9 @@ const (
 
 // An office is the state of a leader.
 type office struct {
-	graceUntil   time.Duration // no majority is looked for before then
-	begun        bool          // it has been tended once
-	announced    bool          // the machine has been told to lead, and not yet to follow
-	backlogBytes int
+	graceUntil time.Duration // no majority is looked for before then
+	begun      bool          // it has been tended once
+	announced  bool          // the machine has been told to lead, and not yet to follow
 
 	heir         id // once named, nothing more is proposed
 	heirDeadline time.Duration

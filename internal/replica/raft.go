@@ -205,9 +205,6 @@ func (r *Replica) applyEntry(entry *pb.Entry) {
 	switch entry.GetType() {
 	case pb.EntryNormal:
 		if len(entry.Data) > 0 {
-			if o != nil {
-				o.backlogBytes -= len(entry.Data)
-			}
 			r.checks.due = true
 			r.machine.Apply(entry.Data)
 		} else if o != nil {

@@ -112,7 +112,7 @@ type term struct {
 // Open starts a replica. If dir is empty or damaged, it joins its group under a new
 // identity. It is an error for dir to belong to another node, cluster or version.
 func Open(e env.Env, dir storage.FS, cfg Config) (*Replica, error) {
-	cfg.Limits = cfg.Limits.withDefaults()
+	cfg.Limits = cfg.Limits.orDefaults()
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
@@ -176,17 +176,8 @@ func (r *Replica) Propose(entry []byte) bool {
 	if !r.leading() {
 		return false
 	}
-	r.term.office.backlogBytes += len(entry)
 	r.propose(pb.EntryNormal, entry)
 	return true
-}
-
-// Backlog returns the bytes that have been proposed and not yet applied.
-func (r *Replica) Backlog() int {
-	if !r.leading() {
-		return 0
-	}
-	return r.term.office.backlogBytes
 }
 
 // Leader returns the leader, if one has been heard from lately.

@@ -44,7 +44,7 @@ func slowTransfers(t *testing.T) *group {
 
 func TestMemoryAndDiskStayBounded(t *testing.T) {
 	g := newGroup(t)
-	limits := g.limits.withDefaults()
+	limits := g.limits.orDefaults()
 	for range 60 {
 		g.Run(time.Second)
 		for _, n := range g.nodes {
