@@ -18,7 +18,7 @@ const module = "kestrel.example/kestrel/"
 // layers lists the product's packages. Each may import only those before it.
 var layers = []string{
 	"money", "api", "api/apiconnect", "client", "wallet",
-	"internal/wire", "internal/hot", "internal/protocol", "internal/env", "internal/health", "internal/storage", "internal/machine",
+	"internal/sleep", "internal/wire", "internal/hot", "internal/protocol", "internal/env", "internal/health", "internal/storage", "internal/machine",
 	"internal/table", "internal/coinset", "internal/outcome", "internal/shard", "internal/coordinator",
 	"internal/replica", "internal/route", "internal/member", "internal/audit", "internal/router",
 	"internal/coinkey", "internal/validator", "internal/pki", "internal/cluster", "internal/transport",

@@ -13,6 +13,7 @@ import (
 	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/client"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/sleep"
 )
 
 const (
@@ -54,10 +55,8 @@ func runAudit(ctx context.Context, c *client.Client) (*api.Audit, error) {
 		if code := connect.CodeOf(err); code != connect.CodeUnavailable && code != connect.CodeDeadlineExceeded {
 			return audit, err
 		}
-		select {
-		case <-ctx.Done():
+		if !sleep.For(ctx, auditRetryDelay) {
 			return nil, errors.Join(err, context.Cause(ctx))
-		case <-time.After(auditRetryDelay):
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"kestrel.example/kestrel/internal/audit"
 	"kestrel.example/kestrel/internal/health"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/sleep"
 )
 
 const auditRetryPause = time.Second
@@ -95,7 +96,7 @@ func (a *auditor) keepSchedule(ctx context.Context, self protocol.Node, every ti
 	if every == 0 || self.Group != 0 {
 		return
 	}
-	for sleep(ctx, time.Until(nextTurn(time.Now(), self.Site, every))) {
+	for sleep.Until(ctx, nextTurn(time.Now(), self.Site, every)) {
 		turn, endTurn := context.WithTimeout(ctx, every)
 		a.runUntilDone(turn)
 		endTurn()
@@ -120,7 +121,7 @@ func (a *auditor) runUntilDone(ctx context.Context) {
 			return
 		}
 		a.log.Warn("a scheduled audit did not finish", "err", err)
-		if !sleep(ctx, auditRetryPause) {
+		if !sleep.For(ctx, auditRetryPause) {
 			return
 		}
 	}

@@ -19,6 +19,7 @@ import (
 	"kestrel.example/kestrel/internal/health"
 	"kestrel.example/kestrel/internal/pki"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/sleep"
 )
 
 // What one caller may hold at one validator, whatever its rate limit.
@@ -83,7 +84,7 @@ func loadCallers(path string, log *slog.Logger) (*callers, error) {
 // watch reloads the list of providers until ctx ends. A list that cannot be
 // read changes nothing: an operator's slip must not stop every payment.
 func (c *callers) watch(ctx context.Context) {
-	for failing := false; sleep(ctx, reloadInterval); {
+	for failing := false; sleep.For(ctx, reloadInterval); {
 		providers, err := cluster.LoadProviders(c.path)
 		switch {
 		case err != nil && !failing:
@@ -92,16 +93,6 @@ func (c *callers) watch(ctx context.Context) {
 			c.log.Info("reloaded the list of providers", "providers", len(providers.ByName))
 		}
 		failing = err != nil
-	}
-}
-
-// sleep reports whether the time passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"kestrel.example/kestrel/internal/lab/wan"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/sleep"
 )
 
 // A target is some nodes of one site.
@@ -91,7 +92,7 @@ func (n *nemesis) cutOneLink(t target) func() {
 func (n *nemesis) repeat(gap time.Duration, step func(wait func())) (repair func()) {
 	ctx, cancel := context.WithCancel(n.ctx)
 	rng := rand.New(rand.NewPCG(n.rng.Uint64(), 0))
-	wait := func() { sleep(ctx, time.Duration(rng.Int64N(int64(gap)))) }
+	wait := func() { sleep.For(ctx, time.Duration(rng.Int64N(int64(gap)))) }
 	var running sync.WaitGroup
 	running.Go(func() {
 		for ; ctx.Err() == nil; wait() {
@@ -154,7 +155,7 @@ func (n *nemesis) damage(t target) func() {
 func (n *nemesis) revert(t target, putBack func(image, string) error) func() {
 	images := map[string]image{}
 	resume := n.pause(t)
-	sleep(n.ctx, settleTime)
+	sleep.For(n.ctx, settleTime)
 	n.eachDisk(t, func(dir string) (err error) {
 		images[dir], err = takeImage(dir)
 		return err

@@ -12,6 +12,7 @@ import (
 
 	"kestrel.example/kestrel/internal/lab/check"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/sleep"
 	"kestrel.example/kestrel/money"
 )
 
@@ -99,7 +100,7 @@ func (t *tally) catchUp(ctx context.Context) {
 	last := t.batch
 	t.batch++
 	t.mu.Unlock()
-	for t.waitingUpTo(last) > 0 && sleep(ctx, pollEvery) {
+	for t.waitingUpTo(last) > 0 && sleep.For(ctx, pollEvery) {
 	}
 }
 
@@ -163,7 +164,7 @@ func (l *load) play(ctx context.Context, stop <-chan struct{}) {
 
 // watchSupply audits from one site again and again, until ctx ends.
 func (l *load) watchSupply(ctx context.Context, at *teller) {
-	for sleep(ctx, auditEvery) {
+	for sleep.For(ctx, auditEvery) {
 		at.audit(ctx)
 	}
 }
@@ -180,20 +181,9 @@ func (l *load) finalReads(ctx context.Context) {
 	for some := range slices.Chunk(unspent, protocol.Sites) {
 		s.together(len(some), func(i int, at *teller) { at.read(ctx, some[i]) })
 	}
-	for !s.anywhere().audit(ctx) && sleep(ctx, pollEvery) {
+	for !s.anywhere().audit(ctx) && sleep.For(ctx, pollEvery) {
 	}
 }
 
 // pollEvery paces every wait for something that cannot announce itself.
 const pollEvery = 50 * time.Millisecond
-
-// sleep reports whether ctx is still alive afterwards.
-func sleep(ctx context.Context, d time.Duration) bool {
-	timer := time.NewTimer(d)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
-}

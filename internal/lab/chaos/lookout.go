@@ -10,6 +10,7 @@ import (
 	"kestrel.example/kestrel/internal/health"
 	"kestrel.example/kestrel/internal/lab/check"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/sleep"
 )
 
 const (
@@ -35,7 +36,7 @@ func newLookout(c *cluster.Cluster, say func(string, ...any)) (*lookout, error) 
 // watch asks every node for its report again and again, until ctx ends.
 func (l *lookout) watch(ctx context.Context, history *check.Recorder) {
 	nodes := len(l.layout.AllNodes())
-	for answering := nodes; sleep(ctx, lookoutEvery); {
+	for answering := nodes; sleep.For(ctx, lookoutEvery); {
 		brief, cancel := context.WithTimeout(context.WithoutCancel(ctx), lookoutTimeout)
 		reports := l.admin.Gather(brief)
 		cancel()

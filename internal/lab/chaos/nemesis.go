@@ -11,6 +11,7 @@ import (
 	"kestrel.example/kestrel/internal/lab/check"
 	"kestrel.example/kestrel/internal/lab/local"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/sleep"
 )
 
 const (
@@ -66,7 +67,7 @@ func (n *nemesis) minority(f fault) {
 	first := n.aim()
 	repairs := []func(){n.strike(f, first)}
 	if n.rng.IntN(4) > 0 {
-		sleep(n.ctx, time.Duration(n.rng.IntN(3))*500*time.Millisecond)
+		sleep.For(n.ctx, time.Duration(n.rng.IntN(3))*500*time.Millisecond)
 		repairs = append(repairs, n.strike(pick(n.rng, faults), n.aim(first.site)))
 	}
 	n.endure()
@@ -113,7 +114,7 @@ func (n *nemesis) loseMajority(kinds []fault, sites int) {
 	const spare = protocol.Sites - protocol.Majority
 	n.load.history.Majority(check.Uncertain)
 	repairs := n.strikeAll(kinds, n.sites()[:sites])
-	sleep(n.ctx, settleTime)
+	sleep.For(n.ctx, settleTime)
 	n.load.history.Majority(check.Lost)
 	n.linger()
 	n.linger()
@@ -157,7 +158,7 @@ func repairAll(repairs []func()) {
 
 // linger waits for a time that may be shorter or longer than a failover.
 func (n *nemesis) linger() {
-	sleep(n.ctx, 200*time.Millisecond+time.Duration(n.rng.Int64N(int64(2*time.Second))))
+	sleep.For(n.ctx, 200*time.Millisecond+time.Duration(n.rng.Int64N(int64(2*time.Second))))
 }
 
 func (n *nemesis) endure() {
@@ -204,7 +205,7 @@ func (n *nemesis) inspect() {
 	defer cancel()
 	for {
 		err := leftovers(n.Reports(n.ctx), len(n.Config.AllNodes()))
-		if err == nil || !sleep(ctx, pollEvery) {
+		if err == nil || !sleep.For(ctx, pollEvery) {
 			n.fail(err)
 			return
 		}

@@ -13,6 +13,7 @@ import (
 	"kestrel.example/kestrel/internal/cluster"
 	"kestrel.example/kestrel/internal/lab/check"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/sleep"
 	"kestrel.example/kestrel/money"
 	"kestrel.example/kestrel/wallet"
 )
@@ -112,7 +113,7 @@ func (r *run) open(ctx context.Context, l *load) (header check.Header, err error
 			header.Opening, err = totalsOf(audit)
 			return header, err
 		}
-		if !sleep(ctx, pollEvery) {
+		if !sleep.For(ctx, pollEvery) {
 			return header, fmt.Errorf("taking the opening audit: %w", err)
 		}
 	}
@@ -169,7 +170,7 @@ func (r *run) act(ctx context.Context, l *load) error {
 }
 
 func (r *run) showProgress(ctx context.Context, l *load) {
-	for last := l.tally.confirmed.Load(); sleep(ctx, progressEvery); {
+	for last := l.tally.confirmed.Load(); sleep.For(ctx, progressEvery); {
 		confirmed := l.tally.confirmed.Load()
 		r.say("%.0f confirmations a second, %d waiting", float64(confirmed-last)/progressEvery.Seconds(), l.tally.unanswered())
 		last = confirmed

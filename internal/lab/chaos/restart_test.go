@@ -12,13 +12,14 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/sleep"
 )
 
 func TestRollingRestartKeepsEveryPaymentUnderTwoSeconds(t *testing.T) {
 	mustPass(t, func(o Options) (Result, error) {
 		result, err := runLocal(t.Context(), o, func(n *nemesis) {
 			for site := range protocol.Site(protocol.Sites) {
-				sleep(n.ctx, time.Second/2)
+				sleep.For(n.ctx, time.Second/2)
 				n.strike(stop, n.siteTarget(site))()
 				n.awaitHealth()
 			}

@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"sync"
 	"time"
+
+	"kestrel.example/kestrel/internal/sleep"
 )
 
 // A stage bounds the scenes that compute at once. A scene is on it except while it waits.
@@ -49,6 +51,6 @@ func (s stage) off(wait func()) {
 
 // sleep reports whether ctx is still alive afterwards.
 func (s stage) sleep(ctx context.Context, d time.Duration) (alive bool) {
-	s.off(func() { alive = sleep(ctx, d) })
+	s.off(func() { alive = sleep.For(ctx, d) })
 	return alive
 }

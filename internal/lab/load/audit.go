@@ -8,6 +8,7 @@ import (
 
 	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/internal/lab/load/figures"
+	"kestrel.example/kestrel/internal/sleep"
 	"kestrel.example/kestrel/money"
 )
 
@@ -31,7 +32,7 @@ func (g *Generator) auditUnderLoad(ctx context.Context) {
 	if g.target.Audit == nil || g.AuditEvery == 0 {
 		return
 	}
-	for g.now()+g.AuditEvery < g.length() && sleep(ctx, g.AuditEvery) {
+	for g.now()+g.AuditEvery < g.length() && sleep.For(ctx, g.AuditEvery) {
 		_, _ = g.audit(ctx, false) // a failure is in the record
 	}
 }
@@ -72,7 +73,7 @@ func (g *Generator) insistOnAudit(ctx context.Context) (*api.Audit, error) {
 	defer cancel()
 	for {
 		audit, err := g.target.Audit(ctx)
-		if err == nil || !sleep(ctx, retryPause) {
+		if err == nil || !sleep.For(ctx, retryPause) {
 			return audit, err
 		}
 	}

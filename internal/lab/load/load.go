@@ -24,6 +24,7 @@ import (
 	"kestrel.example/kestrel/internal/lab/fund"
 	"kestrel.example/kestrel/internal/lab/load/figures"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/sleep"
 	"kestrel.example/kestrel/money"
 )
 
@@ -245,7 +246,7 @@ func (g *Generator) Drive(ctx context.Context, start time.Time) error {
 		return fmt.Errorf("the start time passed %s ago, during preparation: choose a later one", -wait.Round(time.Millisecond))
 	}
 	g.start, g.record.Start = time.Now().Add(wait), start // by the monotonic clock
-	if !sleep(ctx, wait) {
+	if !sleep.For(ctx, wait) {
 		return ctx.Err()
 	}
 	cpuBefore := processCPU()
@@ -285,14 +286,4 @@ func (g *Generator) note(change func(*figures.Record)) {
 
 func (g *Generator) wrong(format string, args ...any) {
 	g.note(func(r *figures.Record) { r.NoteWrong(format, args...) })
-}
-
-// sleep reports whether it slept to the end.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
 }

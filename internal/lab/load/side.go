@@ -11,6 +11,7 @@ import (
 	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/client"
 	"kestrel.example/kestrel/internal/lab/load/figures"
+	"kestrel.example/kestrel/internal/sleep"
 	"kestrel.example/kestrel/money"
 )
 
@@ -76,7 +77,7 @@ type sideSender struct {
 func (g *Generator) sendSide(ctx context.Context, provider Provider) {
 	s := &sideSender{Generator: g, provider: provider}
 	passed, sent := 0, 0
-	for sleep(ctx, sideInterval) && g.now() < g.length() {
+	for sleep.For(ctx, sideInterval) && g.now() < g.length() {
 		due := int(g.now().Seconds() * float64(g.SideRate) / float64(len(g.sides)))
 		sample := g.recent.sample(due - passed)
 		passed, sent = due, sent+len(sample)

@@ -13,6 +13,7 @@ import (
 	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/client"
 	"kestrel.example/kestrel/internal/lab/fund"
+	"kestrel.example/kestrel/internal/sleep"
 	"kestrel.example/kestrel/money"
 )
 
@@ -290,7 +291,7 @@ func lookUp(ctx context.Context, provider Provider, coins []money.Coin) ([]bool,
 			}
 			return unspent, nil
 		}
-		if !sleep(ctx, retryPause) {
+		if !sleep.For(ctx, retryPause) {
 			return nil, fmt.Errorf("a look-up got no answer: see `kestrel status`: %w", cmp.Or(err, ctx.Err()))
 		}
 	}

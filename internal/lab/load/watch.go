@@ -7,11 +7,12 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/lab/load/figures"
+	"kestrel.example/kestrel/internal/sleep"
 )
 
 // watch prints a line at the end of each second.
 func (g *Generator) watch(ctx context.Context) {
-	for second := time.Duration(0); sleep(ctx, second+time.Second-g.now()); second += time.Second {
+	for second := time.Duration(0); sleep.For(ctx, second+time.Second-g.now()); second += time.Second {
 		var line string
 		g.note(func(r *figures.Record) { line = progress(r, second) })
 		fmt.Fprintln(g.Progress, line)

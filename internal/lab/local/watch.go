@@ -8,6 +8,7 @@ import (
 
 	"kestrel.example/kestrel/internal/health"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/sleep"
 )
 
 const (
@@ -54,9 +55,7 @@ func (c *Cluster) WaitReady(ctx context.Context) error {
 		if lack == "" {
 			return nil
 		}
-		select {
-		case <-time.After(readyPoll):
-		case <-ctx.Done():
+		if !sleep.For(ctx, readyPoll) {
 			return fmt.Errorf("%s (%w): see the logs in %s", lack, ctx.Err(), c.Config.Dir())
 		}
 	}

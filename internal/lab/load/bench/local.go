@@ -17,6 +17,7 @@ import (
 	"kestrel.example/kestrel/internal/lab/local"
 	"kestrel.example/kestrel/internal/lab/wan"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/sleep"
 )
 
 // The sizes that suit a rate. Every group costs CPU even when idle, so there are
@@ -132,7 +133,7 @@ func (l *Local) measure(ctx context.Context, c *local.Cluster, r *run) (*figures
 
 func (l *Local) loseSites(ctx context.Context, c *local.Cluster, r *run) []figures.Mark {
 	halfway := time.Duration(figures.Seconds(r.Phases)) * time.Second / 2
-	if l.LoseSites == 0 || !sleepUntil(ctx, r.StartAt.Add(halfway)) {
+	if l.LoseSites == 0 || !sleep.Until(ctx, r.StartAt.Add(halfway)) {
 		return nil
 	}
 	sites := mostLeading(c.Config, c.Leaders(ctx))[:l.LoseSites]
@@ -153,14 +154,4 @@ func mostLeading(c *cluster.Cluster, leaders []protocol.Node) []protocol.Site {
 	sites := c.Ranking(protocol.Node{Role: protocol.Coordinator})
 	slices.SortStableFunc(sites[:], func(a, b protocol.Site) int { return count[b] - count[a] })
 	return sites[:]
-}
-
-// sleepUntil reports whether it slept to the end.
-func sleepUntil(ctx context.Context, t time.Time) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(time.Until(t)):
-		return true
-	}
 }

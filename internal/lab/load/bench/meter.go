@@ -9,6 +9,7 @@ import (
 	"kestrel.example/kestrel/internal/lab/load/figures"
 	"kestrel.example/kestrel/internal/lab/local"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/sleep"
 )
 
 const megabyte = 1e6
@@ -37,7 +38,7 @@ func (m *meter) usage(role protocol.Role) local.Usage {
 // sample adds a row at the end of each second: each role's sums over all five sites.
 func (m *meter) sample(ctx context.Context, start time.Time) {
 	last := maps.Clone(m.before)
-	for sleepUntil(ctx, start.Add(time.Duration(len(m.rows)+1)*time.Second)) {
+	for sleep.Until(ctx, start.Add(time.Duration(len(m.rows)+1)*time.Second)) {
 		row := figures.Row{}
 		for _, role := range roles {
 			usage := m.usage(role)
