@@ -17,9 +17,8 @@ import (
 )
 
 const (
-	auditTimeout     = 10 * time.Minute
-	auditRetryDelay  = 500 * time.Millisecond
-	progressInterval = 5 * time.Second
+	auditTimeout    = 10 * time.Minute
+	auditRetryDelay = 500 * time.Millisecond
 )
 
 var errUnbalanced = errors.New("THE AUDIT DOES NOT BALANCE: keep every disk as it is, and see docs/operating.md")
@@ -86,21 +85,4 @@ func describeAudit(a *api.Audit) string {
 	}
 	return fmt.Sprintf("Audit %d %s: the shards hold %s in %s; %s was minted and %s redeemed (%d ms).",
 		a.Number, verdict, a.UnspentValue, plural(int(a.Coins), "coin"), a.Minted, a.Redeemed, a.TookMs)
-}
-
-// showProgress says now and then, on standard error, that slow work is going on.
-func showProgress(cmd *cobra.Command, work string) (stop func()) {
-	began, ticker, done := time.Now(), time.NewTicker(progressInterval), make(chan struct{})
-	go func() {
-		defer ticker.Stop()
-		for {
-			select {
-			case <-ticker.C:
-				cmd.PrintErrf("still %s after %s\n", work, time.Since(began).Round(time.Second))
-			case <-done:
-				return
-			}
-		}
-	}()
-	return func() { done <- struct{}{} }
 }

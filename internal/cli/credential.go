@@ -73,7 +73,7 @@ func limitCommand() *cobra.Command {
 
 // changeCallers makes cmd apply a change to the cluster that --cluster names, and say what it did.
 func changeCallers(cmd *cobra.Command, change func(c *cluster.Cluster, args []string) (done string, err error)) *cobra.Command {
-	path := cmd.Flags().String("cluster", cluster.FileName, "the cluster file")
+	path := addClusterFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		c, err := cluster.Load(*path)
 		if err != nil {

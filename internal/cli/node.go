@@ -20,7 +20,7 @@ leader first hands over to another site. Logs go to standard error as JSON.`,
 		Example: "  kestrel node --cluster cluster.toml --name shard-0-a",
 		Args:    cobra.NoArgs,
 	}
-	path := cmd.Flags().String("cluster", cluster.FileName, "the cluster file")
+	path := addClusterFlag(cmd)
 	name := cmd.Flags().String("name", "", "which of the cluster file's nodes this is, like shard-0-a")
 	data := cmd.Flags().String("data", "", "a replica's data directory (default nodes/NAME/data beside the cluster file)")
 	levelName := cmd.Flags().String("log-level", "info", "debug, info, warn or error")

@@ -17,10 +17,11 @@ func Root() *cobra.Command {
 		Use:   "kestrel",
 		Short: "The settlement core of a retail digital cash",
 	}
-	root.AddCommand(initCommand(), credentialCommand())
-	root.AddCommand(demoCommand(), walletCommand(), mintCommand(), redeemCommand(), issuerCommand(), auditCommand())
-	root.AddCommand(statusCommand(), consoleCommand())
-	root.AddCommand(nodeCommand())
+	root.AddCommand(
+		demoCommand(),
+		initCommand(), nodeCommand(), credentialCommand(), statusCommand(), consoleCommand(), // for operators
+		walletCommand(), mintCommand(), redeemCommand(), issuerCommand(), auditCommand(), // for those who hold, issue or audit money
+	)
 	return root
 }
 

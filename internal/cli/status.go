@@ -98,7 +98,7 @@ forward its port with ssh instead of listening on a public address.`,
 
 // asOperator makes cmd run with a client for the admin ports of the cluster that --cluster names.
 func asOperator(cmd *cobra.Command, run func(protocol.Layout, *admin.Client) error) *cobra.Command {
-	path := cmd.Flags().String("cluster", cluster.FileName, "the cluster file")
+	path := addClusterFlag(cmd)
 	credentialPath := cmd.Flags().String("credential", "", "an operator's credential (default credentials/operator-default.pem beside the cluster file)")
 	cmd.RunE = func(*cobra.Command, []string) error {
 		c, err := cluster.Load(*path)

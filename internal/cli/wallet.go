@@ -71,14 +71,14 @@ func withPayer(cmd *cobra.Command, run func(ctx context.Context, p payer, args [
 
 func createWalletCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "create", Short: "Make a wallet with a new key", Args: cobra.NoArgs}
-	clusterPath := cmd.Flags().String("cluster", cluster.FileName, "the cluster file")
+	clusterPath := addClusterFlag(cmd)
 	path, out := addWalletFlag(cmd), addPrinter(cmd)
 	cmd.RunE = func(*cobra.Command, []string) error {
 		c, err := cluster.Load(*clusterPath)
 		if err != nil {
 			return err
 		}
-		w, err := createWallet(c, *path)
+		w, err := wallet.Create(*path, c.Genesis.Network, c.Genesis.Issuer())
 		if err != nil {
 			return err
 		}
@@ -86,10 +86,6 @@ func createWalletCommand() *cobra.Command {
 		return out.print(map[string]any{"wallet": *path, "address": w.Address()}, "Created %s. Its address is\n%s", *path, w.Address())
 	}
 	return cmd
-}
-
-func createWallet(c *cluster.Cluster, path string) (*wallet.Wallet, error) {
-	return wallet.Create(path, money.Network(c.Genesis.Network), c.Genesis.Issuer())
 }
 
 func addressCommand() *cobra.Command {
@@ -109,13 +105,6 @@ func balanceCommand() *cobra.Command {
 		}
 		return out.print(b, "%s", text)
 	})
-}
-
-func plural(n int, noun string) string {
-	if n != 1 {
-		noun += "s"
-	}
-	return fmt.Sprintf("%d %s", n, noun)
 }
 
 func payCommand() *cobra.Command {

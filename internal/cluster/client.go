@@ -6,7 +6,6 @@ import (
 	"kestrel.example/kestrel/client"
 	"kestrel.example/kestrel/internal/pki"
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/money"
 )
 
 // ClientConfig returns the way to reach the validators for a caller at a site.
@@ -18,7 +17,7 @@ func (c *Cluster) ClientConfig(credential *pki.Credential, home protocol.Site) c
 		site.Validators = append(site.Validators, endpoint.Address(endpoint.APIPort))
 	}
 	return client.Config{
-		Network: money.Network(c.Genesis.Network),
+		Network: c.Genesis.Network,
 		Sites:   sites,
 		Home:    home.String(),
 		TLS:     credential.ClientConfig(),

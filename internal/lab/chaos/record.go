@@ -14,7 +14,6 @@ import (
 	"kestrel.example/kestrel/internal/lab/check"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/sleep"
-	"kestrel.example/kestrel/money"
 	"kestrel.example/kestrel/wallet"
 )
 
@@ -85,7 +84,7 @@ func (r *run) newLoad() (*load, error) {
 		return nil, fmt.Errorf("the load mints its own coins, so it needs the issuer's keys beside the cluster file: %w", err)
 	}
 	l := &load{
-		network:  money.Network(genesis.Network),
+		network:  genesis.Network,
 		lifetime: time.Duration(genesis.AdmissionWindowSeconds) * time.Second * 3 / 4,
 		rate:     r.Rate,
 		rng:      rand.New(rand.NewPCG(r.Seed, 0)),

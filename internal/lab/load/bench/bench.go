@@ -81,7 +81,7 @@ func (r *run) prepare(ctx context.Context, private bool) error {
 }
 
 func (r *run) target(ctx context.Context) (load.Target, error) {
-	target := load.Target{Network: money.Network(r.cluster.Genesis.Network)}
+	target := load.Target{Network: r.cluster.Genesis.Network}
 	target.Connect = func(site protocol.Site, side bool) (load.Provider, error) {
 		if side {
 			return r.connect(ctx, protocol.Provider, r.SideCredential, site)
