@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"strings"
 	"syscall"
 
 	"github.com/cespare/xxhash/v2"
@@ -42,6 +43,15 @@ const BlobSuffix = ".blob"
 // Name returns the name of the blob's file.
 func (b Blob) Name() string { return fmt.Sprintf("%s-%016x%s", b.Label, b.Sum, BlobSuffix) }
 
+const maxLabelBytes = 100
+
+// Valid reports whether the blob's name is a plain file name. Check a blob that a
+// peer has named before touching the disk with it.
+func (b Blob) Valid() bool {
+	return b.Size >= 0 && b.Label != "" && len(b.Label) <= maxLabelBytes &&
+		strings.Trim(b.Label, "abcdefghijklmnopqrstuvwxyz0123456789-") == ""
+}
+
 // WriteBlob saves the chunks, one after another, as a blob. Its name is durable
 // after the next [FS.Sync].
 func WriteBlob(dir FS, label string, chunks ...[]byte) (Blob, error) {
@@ -53,6 +63,9 @@ func WriteBlob(dir FS, label string, chunks ...[]byte) (Blob, error) {
 	blob.Sum = sum.Sum64()
 	return blob, WriteFile(dir, blob.Name(), chunks...)
 }
+
+// DraftSuffix marks a file that is renamed once it is whole.
+const DraftSuffix = ".tmp"
 
 // WriteFile replaces a file atomically. The change is durable after the next
 // [FS.Sync].
@@ -90,7 +103,7 @@ func ReadBlob(dir FS, blob Blob, buf []byte) ([]byte, error) {
 		return nil, fmt.Errorf("reading %s: %w", blob.Name(), err)
 	}
 	if xxhash.Sum64(buf) != blob.Sum {
-		return nil, fmt.Errorf("%s fails its checksum: %w", blob.Name(), ErrDamaged)
+		return nil, blob.failsChecksum()
 	}
 	return buf, nil
 }

@@ -16,8 +16,8 @@ const (
 
 // StreamBlob is [WriteBlob] for content too large to hold in memory.
 func StreamBlob(dir FS, label string, write func(io.Writer) error) (Blob, error) {
-	temporary := label + ".tmp"
-	file, err := dir.Create(temporary)
+	draft := label + DraftSuffix
+	file, err := dir.Create(draft)
 	if err != nil {
 		return Blob{}, err
 	}
@@ -28,7 +28,7 @@ func StreamBlob(dir FS, label string, write func(io.Writer) error) (Blob, error)
 		return Blob{}, err
 	}
 	blob := Blob{label, size, sum.Sum64()}
-	return blob, dir.Rename(temporary, blob.Name())
+	return blob, dir.Rename(draft, blob.Name())
 }
 
 // stream writes to a file from an offset on, and to its checksum. It syncs the
