@@ -59,7 +59,8 @@ func (c *Client) Report(ctx context.Context, n protocol.Node) (report health.Rep
 	if response.StatusCode != http.StatusOK {
 		return report, fmt.Errorf("%s refused: %s", n, body)
 	}
-	return report, json.Unmarshal(body, &report)
+	err = json.Unmarshal(body, &report)
+	return report, err
 }
 
 // Gather asks all nodes at once, and returns the reports of those that answer

@@ -29,7 +29,7 @@ import (
 	"kestrel.example/kestrel/internal/protocol"
 )
 
-// A Config says which coordinator this is, and the rules fixed in genesis.
+// A Config says which coordinator this is.
 type Config struct {
 	Self   protocol.Node
 	Layout protocol.Layout
@@ -38,7 +38,7 @@ type Config struct {
 }
 
 // Limits bound what a coordinator uses. Zero means the default, which suits
-// production. The first four are fixed in genesis.
+// production. The first four must be the same on every replica, for good.
 type Limits struct {
 	WindowSeconds    int64         // before its expiry, in which a payment may be admitted
 	BucketSeconds    int64         // of expiries whose outcomes are sealed together
@@ -90,8 +90,7 @@ func (c *Coordinator) Lead(term uint64) {
 // Follow ends what Lead began. Validators send their payments to the successor.
 func (c *Coordinator) Follow() { c.leader = nil }
 
-// Receive takes a message. A follower ignores all but who leads the shards,
-// which the caller keeps for it.
+// Receive takes a message, which a follower ignores.
 func (c *Coordinator) Receive(now time.Duration, from protocol.Node, message protocol.Message) error {
 	c.now = now
 	l := c.leader

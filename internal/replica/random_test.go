@@ -39,7 +39,7 @@ func TestSameSeedSameRun(t *testing.T) {
 	}
 }
 
-// A storm keeps to what the design promises to survive. At most two disks are lost at
+// A storm keeps to what Kestrel promises to survive. At most two disks are lost at
 // a time. Disks forget without a trace only in a confined storm, where no more than
 // two sites are faulty in any way, though the others may still restart.
 type storm struct {

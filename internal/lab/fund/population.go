@@ -19,7 +19,7 @@ import (
 	"kestrel.example/kestrel/money"
 )
 
-// The brief has 800 million coins, 40 million wallets and 300,000 merchants.
+// The reference population has 800 million coins, 40 million wallets and 300,000 merchants.
 // Other sizes keep those proportions.
 const (
 	MinCoins = 10_000

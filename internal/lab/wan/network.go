@@ -9,7 +9,7 @@ import (
 	"kestrel.example/kestrel/internal/protocol"
 )
 
-// packetBytes is the largest packet of the networks that the targets assume.
+// packetBytes is the largest packet of the networks over which Kestrel is measured.
 const packetBytes = 60_000
 
 // A Network is the delay and loss between the sites. The zero value has neither.

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// Promised is the wait within which the brief wants every payment settled.
+	// Promised is the wait within which every payment is meant to settle.
 	Promised = 2 * time.Second
 	// ForeverMS stands for the wait of a payment that got no answer. JSON has no
 	// infinity, and a null would pass a script's test for "under 300".
