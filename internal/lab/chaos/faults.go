@@ -115,12 +115,11 @@ func (n *nemesis) flap(t target) func() {
 
 // loseReplies lets payments in, and destroys the answers on their way out.
 func (n *nemesis) loseReplies(t target) func() {
-	callers := func(node protocol.Node) bool { return node.Role == protocol.Provider }
 	site := wan.Sites(t.site)
 	return n.repeat(time.Second, func(wait func()) {
-		defer n.WAN.Cut(site, callers)()
+		defer n.WAN.Cut(site, wan.Callers)()
 		wait()
-		n.WAN.Break(site, callers)
+		n.WAN.Break(site, wan.Callers)
 	})
 }
 

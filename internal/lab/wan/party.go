@@ -25,10 +25,8 @@ func Sites(sites ...protocol.Site) Party {
 	return func(n protocol.Node) bool { return n != caller(n.Site) && slices.Contains(sites, n.Site) }
 }
 
-// Callers is the party of the callers at these sites.
-func Callers(sites ...protocol.Site) Party {
-	return func(n protocol.Node) bool { return n == caller(n.Site) && slices.Contains(sites, n.Site) }
-}
+// Callers is the party of the callers at every site.
+func Callers(n protocol.Node) bool { return n == caller(n.Site) }
 
 // Others is the party of all nodes and callers that are not in p.
 func (p Party) Others() Party { return func(n protocol.Node) bool { return !p(n) } }

@@ -98,9 +98,6 @@ func (s *Shaper) Isolate(p Party) (heal func()) {
 	return s.add(func(a, b protocol.Node) bool { return p(a) != p(b) })
 }
 
-// Heal ends every cut.
-func (s *Shaper) Heal() { s.change(func(cuts map[*cut]bool) { clear(cuts) }) }
-
 // Break closes the connections between two parties at once, and loses what is on its way.
 func (s *Shaper) Break(a, b Party) {
 	s.mu.Lock()

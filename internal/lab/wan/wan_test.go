@@ -144,10 +144,10 @@ func TestACutHoldsOneWayUntilItHeals(t *testing.T) {
 func TestADeathIsNotHeardAcrossACut(t *testing.T) {
 	b := newTestbed(t, None)
 	near, far := b.connect(protocol.Site(4))
-	b.Isolate(Sites(4))
+	heal := b.Isolate(Sites(4))
 	far.Close()
 	expect(t, near, "nothing")
-	b.Heal()
+	heal()
 	expect(t, near, "the end")
 }
 
@@ -165,7 +165,7 @@ func TestBreakSparesOtherParties(t *testing.T) {
 	b := newTestbed(t, None)
 	provider, _ := b.connect(protocol.Site(0))
 	shard, _ := b.connect(shardA)
-	b.Break(Sites(4), Callers(0))
+	b.Break(Sites(4), Callers)
 	expect(t, provider, "the end")
 	expect(t, shard, "nothing")
 }
