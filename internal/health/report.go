@@ -13,7 +13,7 @@ import (
 // A Report is one node's account of itself. Counters start from zero with the process.
 type Report struct {
 	Node          protocol.Node `json:"node"`
-	Ready         bool          `json:"ready"` // a replica votes; a validator knows every coordinator's leader
+	Ready         bool          `json:"ready"` // a replica votes; a validator has, since it started, found every coordinator's leader
 	Clock         time.Time     `json:"clock"`
 	ResidentBytes int64         `json:"resident_bytes"`
 	CPUSeconds    float64       `json:"cpu_seconds"`

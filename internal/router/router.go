@@ -78,6 +78,9 @@ func New(e env.Env, cfg Config) *Router {
 func (r *Router) Audit(reply func(audit.Result, error)) { r.auditor.Request(reply) }
 
 // Ready reports whether a leader of every coordinator group has been heard of.
+//
+// It stays true when a group loses its majority. Every validator would turn unready
+// at once, and a load balancer would then stop the other groups' payments too.
 func (r *Router) Ready() bool {
 	for group := range uint16(r.layout.Coordinators) {
 		if !r.coordinators.Known(group) {
