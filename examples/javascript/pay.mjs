@@ -39,12 +39,21 @@ async function call(method, message, willDo) {
   throw new Error(`${method} got no final answer; the last was ${JSON.stringify(reply)}`);
 }
 
+// agreedTime returns the median of the validators' clocks. By one that is wrong, the
+// payment would be expired or too early. Our own clock breaks a tie.
+async function agreedTime() {
+  const replies = await Promise.all(validators.map((validator) => post(validator, "Info", {}).catch(() => ({}))));
+  const times = replies.filter((reply) => reply.serverTime).map((reply) => Number(reply.serverTime));
+  if (times.length % 2 === 0) times.push(Math.floor(Date.now() / 1000));
+  return times.toSorted((a, b) => a - b)[(times.length - 1) / 2];
+}
+
 const info = await call("Info", {}, (reply) => reply.network);
 if (info.protocolVersion !== 1) throw new Error(`the cluster speaks version ${info.protocolVersion}`);
 
 const coin = coinOfReceipt(receipt);
 const output = { key_version: info.keyVersion ?? 0, owner: payee, value: coin.value };
-const expiry = Number(info.serverTime) + Math.floor(info.admissionWindowSeconds / 2);
+const expiry = (await agreedTime()) + Math.floor(info.admissionWindowSeconds / 2);
 const { bytes, digest, id } = signPayment(info.network, { expiry, nonce: 0, kind: 0, amount: 0, inputs: [coin], outputs: [output] }, [key]);
 
 // The receipt is the only record of the new coin, so it is out before the payment is.
