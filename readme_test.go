@@ -17,7 +17,7 @@ import (
 )
 
 // The README has two commands. One is running this test, which runs the other
-// as a newcomer would: until it says what to do next, and then Ctrl-C.
+// as a newcomer would: until it says what to do next, then some of that, and then Ctrl-C.
 func TestReadmeCommands(t *testing.T) {
 	readme, err := os.ReadFile("README.md")
 	if err != nil {
@@ -32,7 +32,9 @@ func TestReadmeCommands(t *testing.T) {
 	}
 
 	dir := filepath.Join(t.TempDir(), "demo")
-	said := runUntilInterrupted(t, append(strings.Fields(commands[0]), "--dir", dir), "Ctrl-C")
+	said := runUntilInterrupted(t, append(strings.Fields(commands[0]), "--dir", dir), "Ctrl-C", func(said string) {
+		trySuggestions(t, said)
+	})
 	for _, want := range []string{"confirmed", "rejected (input absent)", "The audit balances", "The console is at", "Stopped"} {
 		if !strings.Contains(said, want) {
 			t.Fatalf("the demo never said %q:\n%s", want, said)
@@ -51,9 +53,20 @@ func TestReadmeCommands(t *testing.T) {
 	}
 }
 
-// runUntilInterrupted interrupts a command's process group, as a terminal does,
-// once a line has the cue in it. It returns all that the command printed.
-func runUntilInterrupted(t *testing.T, words []string, cue string) string {
+// trySuggestions pastes the demo's first commands into a shell in another directory.
+func trySuggestions(t *testing.T, said string) {
+	_, suggestions, _ := strings.Cut(said, "in another terminal:")
+	script, _, _ := strings.Cut(suggestions, "# Mint")
+	shell := exec.Command("sh", "-ec", script)
+	shell.Dir = t.TempDir()
+	if out, err := shell.CombinedOutput(); err != nil || !strings.Contains(string(out), "transfer of 250: confirmed") {
+		t.Errorf("%s\nended with %v:\n%s", script, err, out)
+	}
+}
+
+// runUntilInterrupted waits for a line with the cue in it, calls atCue, and interrupts
+// the command's process group, as a terminal does. It returns all that the command printed.
+func runUntilInterrupted(t *testing.T, words []string, cue string, atCue func(said string)) string {
 	cmd := exec.Command(words[0], words[1:]...)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	out, err := cmd.StdoutPipe()
@@ -67,6 +80,7 @@ func runUntilInterrupted(t *testing.T, words []string, cue string) string {
 	var said strings.Builder
 	for lines := bufio.NewScanner(io.TeeReader(out, &said)); lines.Scan(); {
 		if strings.Contains(lines.Text(), cue) {
+			atCue(said.String())
 			syscall.Kill(-cmd.Process.Pid, syscall.SIGINT)
 		}
 	}

@@ -31,10 +31,11 @@ with the same money.`,
 	return cmd
 }
 
-// programName returns what the user types to start this program.
+// programName returns the shell words that start this program from this directory.
+// What "go run" has built has a long path, which only lasts as long as the demo.
 func programName() string {
-	if strings.Contains(os.Args[0], "go-build") {
+	if _, err := os.Stat("cmd/kestrel"); err == nil && strings.Contains(os.Args[0], "go-build") {
 		return "go run ./cmd/kestrel"
 	}
-	return os.Args[0]
+	return demo.Quote(os.Args[0])
 }

@@ -2,6 +2,7 @@ package demo
 
 import (
 	"net"
+	"os"
 	"regexp"
 	"strings"
 	"text/template"
@@ -10,14 +11,16 @@ import (
 	"kestrel.example/kestrel/internal/protocol"
 )
 
-// Each indented line is a whole command, and the demo's test runs them all.
-var suggestions = template.Must(template.New("").Funcs(template.FuncMap{"quote": quote}).Parse(`
+// Each indented line is a whole command, and tests run them all.
+var suggestions = template.Must(template.New("").Funcs(template.FuncMap{"quote": Quote}).Parse(`
 {{- $cluster := print "--cluster " (quote .Cluster.Path) }}
 {{- $curl := print "curl -sS --cacert " (quote .Cluster.CAPath) " --cert " (quote .Provider) " -H 'Content-Type: application/json'" }}
 The console is at http://{{.Console}}/
 Take any two sites down there, and watch the payments go on.
 
 Next, in another terminal:
+
+  cd {{quote .WorkDir}}
 
 # Pick up Bob's tip with its receipt, and pay Alice.
   {{.Program}} wallet receive {{$cluster}} --wallet {{quote .Bob}} {{.Tip}}
@@ -36,12 +39,17 @@ Next, in another terminal:
 `))
 
 func (d *demo) suggest(console net.Addr) error {
+	workDir, err := os.Getwd()
+	if err != nil {
+		return err
+	}
 	c := d.sites.Config
 	var keys []string
 	for i := range c.Genesis.IssuerThreshold {
 		keys = append(keys, c.TrialIssuerKeyPath(i))
 	}
 	return suggestions.Execute(d.Out, map[string]any{
+		"WorkDir":  workDir,
 		"Program":  d.Program,
 		"Duration": d.Duration,
 		"Console":  console,
@@ -57,8 +65,8 @@ func (d *demo) suggest(console net.Addr) error {
 
 var plainWord = regexp.MustCompile(`^[\w./-]+$`)
 
-// quote makes a path one word to a shell.
-func quote(path string) string {
+// Quote makes a path one word to a shell.
+func Quote(path string) string {
 	if plainWord.MatchString(path) {
 		return path
 	}
