@@ -145,6 +145,18 @@ tests:
   - name: a shard fills
     interval: 10s
     input_series:
+      - {series: 'kestrel_shard_full{role="shard", group="shard-1", site="c"}', values: '0x5 1x5'}
+    alert_rule_test:
+      - {alertname: KestrelShardFull, eval_time: 50s, exp_alerts: []}
+      - alertname: KestrelShardFull
+        eval_time: 70s
+        exp_alerts:
+          - exp_labels: {group: shard-1, severity: page}
+            exp_annotations: {summary: "shard-1 is near its memory limit."}
+
+  - name: a full shard opens and closes, and then has room
+    interval: 10s
+    input_series:
       - {series: 'kestrel_shard_full{role="shard", group="shard-1", site="c"}', values: '0x5 1 0 1 0x40'}
     alert_rule_test:
       - {alertname: KestrelShardFull, eval_time: 7m, exp_alerts: []}

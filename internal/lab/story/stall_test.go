@@ -81,3 +81,17 @@ func TestLongStallDoesNotFillMemoryWithOutcomes(t *testing.T) {
 	s.settle(a)
 	s.expect(pay(left, right, third), protocol.InputAbsent)
 }
+
+func TestLongStallRefusesNothingWhileOutcomesAreFew(t *testing.T) {
+	s := newStage(t)
+	a := s.open()
+	a.submit(a.payment(coins{s.coinAt(third)}, nil))
+	s.run([]int{left, right}, a)
+	s.agreed += 2 * windowSeconds
+	s.run([]int{left, right}, a)
+
+	p := a.payment(coins{s.coinAt(left)}, nil)
+	a.submit(p)
+	s.run([]int{left, right}, a)
+	s.expect(p, protocol.InputAbsent)
+}
