@@ -2,7 +2,7 @@
 
 ## Fault tests that were changed
 
-Every change to an existing fault test or to the checker, up to 6ae77f6, was read by someone who did not make it.
+Every change to an existing fault test or to the checker, up to 6ed6226, was read by someone who did not make it.
 Those not listed only added cases, moved code or tightened a condition. No limit was loosened.
 
 | change | as strict as before? |
@@ -15,6 +15,12 @@ Those not listed only added cases, moved code or tightened a condition. No limit
 | 5729a01, `TestAPollsAnswerIsAPromise` and `TestAReplicaThatHearsNoLeaderDisturbsNobody` | Stricter. The first fails when the poll does not raise the term; we ran that. |
 | 509ba63 and d20aaf4, the simulator's mix | More kinds of fault, and 10 to 100 background actions where there were 15 to 120, plus some before each fault. Old seeds now mean other runs, so `TestSeedsThatOnceFailed` no longer replays their failures. Seeds 245, 764, 5917, 12435, 20626 and 558343121 also pass with the simulator of 0aa5868 on the fixed code. |
 | `TestADamagedDiskTakesANewIdentity` and `TestASourceWithDamageOfItsOwnHealsItself`, before their first commit | The originals are not in the history. As they stand, each damages a file that is in use and demands the rebuild; before, by their author's account, they could damage one that nobody would read. |
+| f45e50d, the simulator corrupts the live segment again | Yes, but for its last two records. The last is the stated limit, and a power cut can make the one before it last. Both are still damaged by the fault that counts as a rollback. |
+| `TestLongStallDoesNotFillMemoryWithOutcomes`, before its first commit | The original is not in the history, so we broke the rule in four ways. It fails if the group never refuses, refuses in a young stall, or never stops refusing. **It passed** when the group refused in any old stall, however few its outcomes; `TestLongStallRefusesNothingWhileOutcomesAreFew` now fails then. |
+| 55b6ce1, `forgetfulC` waits 100 ms | Stricter. Trap 14's story now demands that c polls, and fails with its bug planted, as does `TestAPollWaitsForSlowAnswers`. The late pulse that the wait removes has its own story, `TestAReplicaRememberedFurtherAlongDoesNotPoll`. |
+| e7357fe, chaos lets scenes under way go first | **No.** It also dropped every scene that was over a second late, which eased the load just as an outage's backlog drained. Since 8fce22e up to 200,000 start late, as many as could queue before. Runs between the two had the gentler load. That repair has been read only by its author. |
+| 14dad1d, the test of the alert `KestrelShardFull` | Stricter for a shard that opens and closes: the old rule fails it. But it took the place of a shard that stays full, and that case is back beside it. |
+| c7f3c3b, the simulator's invalid payments and stranded decisions | Yes. The five old flaws are among the nine, so each is drawn about half as often. One fault is added and none removed. |
 
 ## Bugs
 
@@ -37,7 +43,7 @@ Those not listed only added cases, moved code or tightened a condition. No limit
 | A group stopped for good if a voter restarted during a swap of identities while another site's disk was empty. Three replicas had recovered, so it never polled, but one of the three had no seat among the old members. | simulator, 7 of the first 3,000 seeds | replica: poll when a swap's old members cannot elect without us |
 | A new identity reported itself ready before its disk knew that the swap was complete. After a restart, with two other sites lost, the group stopped. | simulator, seed 5917; the replica's own tests too | replica: report a seat or a recovery only once the disk knows of it |
 | Requests for votes were sent once. With three sites up each lost frame cost a round, and rounds double: 10 s without a leader at 1% loss. | simulator, seed 12435 | replica: repeat a candidate's requests for votes |
-| A replica that the majority needed waited 6 s for a dead source of a checkpoint, and without end for one that kept restarting. | simulator, seeds 20626 and 558343121 | replica: leave a source that sends nothing, sooner if little is at stake |
+| A replica that the majority needed waited 6 s for a dead source of a checkpoint, and without end for one that kept restarting. | simulator, seeds 20626, 22893 and 558343121 | replica: leave a source that sends nothing, sooner if little is at stake |
 | A client took the time from the first site that answered. If that site's clock was hours slow, all the client's payments were rejected as expired; if fast, refused as too early. The simulator's clients ask no site for the time. | review | client: do not take the time from one site's wrong clock |
 | A mint or redeem order was reported as expired while an earlier copy was in doubt and could still confirm. | review | wallet: settle every copy of an order that is in doubt before reporting it rejected |
 | Sending one payment n times, and asking about it n times, cost a validator's loop n² allocations: 4 million for n = 2,000. | review | router: answer any number of copies of a payment in linear time |
@@ -47,5 +53,4 @@ Those not listed only added cases, moved code or tightened a condition. No limit
 | A shard was judged full by the most memory that its set had ever taken, so no merging ended the refusal of payments that add coins, anywhere, until its replicas restarted. | review | shard: let merges make room in a full shard |
 | A damaged file that had been replaced with a peer's copy could come back after a power cut. | the simulator (seed 392), once replicas scrubbed | replica: make a repair durable |
 | Nothing kept a shard's garbage within the memory reserved beside its set. | review | node: keep a shard's heap within the memory reserved for it |
-| A replica that the majority needed waited 6 s for a dead source of a checkpoint, and without end for one that kept restarting. | simulator, seeds 20626, 22893 and 558343121 | replica: leave a source that sends nothing, sooner if little is at stake |
 | A replica that had found damage in its log gave up its identity even after compaction had removed the damage. With two other disks damaged at that moment, the group stopped for good. | simulator, seed 14419 | replica: keep an identity whose damage has been compacted away |
