@@ -51,7 +51,8 @@ The network between the sites runs in the same process, so every link stalled.
 | 11 scenes computing at once (41b49a4) | no queue on any mutex, but about 9,000 payments a second, with 200,000 scenes waiting their turn |
 | 8 for each processor, and new scenes last (e7357fe) | kept: a starved machine offers less, and `confirmed_per_s` shows it |
 
-This changed the test after it had failed. Its limits, faults, mix of payments and seed are as they were.
+This changed the test after it had failed. Its limits, faults, mix of payments and seed are as they were. The last
+change also dropped scenes that were over a second late, which [was undone](bugs.md).
 
 **The rolling restart failed three times.** Once, with a wait of 6.1 s, before the client's fix and at a load average of
 320; its logs were not kept, so the cause is not known. It keeps them now. Twice, with 11 and 20 s, under the race detector

@@ -42,7 +42,7 @@ When too few lots are left, or the cluster started empty, the generator mints th
 
 Untouched coins are derived when needed, and drawn at a pace that makes them last twice the run. Otherwise the generator
 spends what it has been paid, from a pool of at most 20 seconds of traffic; beyond that it forgets coins, which stay
-unspent. With few coins it is a closed economy, and that needs a choice which `targets.md` leaves open. A purchase takes
+unspent. With few coins it is a closed economy, and that needs a choice which the retail mix leaves open. A purchase takes
 1.32 coins from a wallet and returns one, so if merchants were the only payees, wallets would empty. So 32% of
 purchases pay another wallet. Merchants sweep at 10 to 500 coins, by popularity.
 

@@ -3,7 +3,7 @@
 ## The problem
 
 Every test passed, and that says little: a story can walk past its trap, and a simulator can run
-100,000 seeds without reaching one. So 55 bugs were planted, each trap of the design among them, to
+100,000 seeds without reaching one. So 55 bugs were planted, each of the [traps](traps.md) among them, to
 see which tests notice.
 
 ```

@@ -1,0 +1,25 @@
+# The fourteen traps
+
+Before any code was written, the starting design listed these ways in which a plausible version of the protocol goes
+wrong. Tests, [planted bugs](planted-bugs.md) and the journal call them by number. To see one's stories:
+
+```
+go test ./internal/lab/story ./internal/replica -run 'Trap7[A-Z]' -v
+```
+
+| trap | what would go wrong | the rule that prevents it |
+|---|---|---|
+| 1 | A payment names one coin twice, and balances at twice its value. | Inputs are distinct. Validator and shard both check. |
+| 2 | A confirmed payment later reads as expired. | A bucket is sealed only once all in it is decided. A file that cannot be read means "try again". |
+| 3 | A payment is called expired, and then confirmed. | Expiry is judged by committed log time, at the Admit's own position. |
+| 4 | One coin is made twice. | An output that is staged or present is busy. |
+| 5 | An old leader releases one shard while its successor confirms at another. | A refusal, or silence, is not a vote. |
+| 6 | One attempt is rejected and the next confirmed. | Every end but a confirmation is logged before it is told. |
+| 7 | A loser frees the winner's lock. | An attempt releases only what it holds. |
+| 8 | A late Prepare brings back a spent coin. | A closed batch never reopens. |
+| 9 | A payment between two attempts stays in doubt for ever. | A successor resumes every admitted payment that has no outcome. |
+| 10 | An audit counts half of a payment. | A Resolve with a newer audit number acts as the marker. |
+| 11 | An audit finds money that it thinks was never minted. | The supply waits for the mints and redeems of its cut. |
+| 12 | One power cut leaves too few voters. | A torn tail is not damage. |
+| 13 | A replica with an old disk counts for entries that it has lost. | It acknowledges nothing while it catches up, and commits only what it has matched itself. |
+| 14 | An old poll elects a stale log, or nobody ever. | The poll is taken afresh for each election. |
