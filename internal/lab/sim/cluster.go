@@ -33,14 +33,14 @@ type cluster struct {
 	validators []*world.Host
 	byName     map[protocol.Node]*node
 
-	traps       []*trap
-	frames      int // sent so far
-	traceFrames bool
-	outage      bool // the history says that no group has a majority
+	interceptors []*interceptor
+	frames       int // sent so far
+	traceFrames  bool
+	outage       bool // the history says that no group has a majority
 }
 
-// A trap takes frames out of the network by returning true.
-type trap func(from, to protocol.Node, frame []byte) bool
+// An interceptor takes frames out of the network by returning true.
+type interceptor func(from, to protocol.Node, frame []byte) bool
 
 // A node is a host and what has been done to it.
 type node struct {
@@ -124,10 +124,12 @@ func (c *cluster) at(sites []int) []*node {
 	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return !slices.Contains(sites, int(n.Node.Site)) })
 }
 
-// intercept sets a trap, until release is called.
-func (c *cluster) intercept(t trap) (release func()) {
-	c.traps = append(c.traps, &t)
-	return func() { c.traps = slices.DeleteFunc(c.traps, func(other *trap) bool { return other == &t }) }
+// intercept applies an interceptor, until release is called.
+func (c *cluster) intercept(i interceptor) (release func()) {
+	c.interceptors = append(c.interceptors, &i)
+	return func() {
+		c.interceptors = slices.DeleteFunc(c.interceptors, func(other *interceptor) bool { return other == &i })
+	}
 }
 
 // carries sees each frame that is sent, and reports whether the network gets it.
@@ -145,7 +147,7 @@ func (c *cluster) carries(from, to protocol.Node, frame []byte) bool {
 	if c.nemesis.ambush != nil {
 		c.nemesis.ambush(c.byName[from], kind)
 	}
-	for _, catches := range c.traps {
+	for _, catches := range c.interceptors {
 		if (*catches)(from, to, frame) {
 			return false
 		}

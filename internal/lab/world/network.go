@@ -56,9 +56,6 @@ func (n *Network) Isolate(nodes ...protocol.Node) (heal func()) {
 	return n.Cut(func(from, to protocol.Node) bool { return inside[from] != inside[to] })
 }
 
-// Heal ends every cut.
-func (n *Network) Heal() { n.cuts = nil }
-
 func (n *Network) severed(from, to protocol.Node) bool {
 	for _, severs := range n.cuts {
 		if (*severs)(from, to) {
