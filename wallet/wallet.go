@@ -78,6 +78,15 @@ func Open(path string) (*Wallet, error) {
 	return &Wallet{path, lock, money.KeyFromSeed(state.Seed), state}, nil
 }
 
+// OpenOrCreate is [Open], or [Create] if there is no file.
+func OpenOrCreate(path string, network money.Network, issuer money.Owner) (*Wallet, error) {
+	w, err := Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return Create(path, network, issuer)
+	}
+	return w, err
+}
+
 // Close releases the lock. Every change has already been saved.
 func (w *Wallet) Close() error { return w.lock.Close() }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"path/filepath"
 	"time"
 
@@ -34,10 +33,8 @@ func (d *demo) walletPath(name string) string { return filepath.Join(d.Dir, name
 
 // openWallet opens or creates a wallet, and finishes whatever an earlier run left pending.
 func (d *demo) openWallet(ctx context.Context, path string) (*wallet.Wallet, error) {
-	w, err := wallet.Open(path)
-	if info := d.near.Info(); errors.Is(err, fs.ErrNotExist) {
-		w, err = wallet.Create(path, info.Network, info.Issuer)
-	}
+	info := d.near.Info()
+	w, err := wallet.OpenOrCreate(path, info.Network, info.Issuer)
 	if err != nil {
 		return nil, err
 	}

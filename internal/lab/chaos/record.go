@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"math/rand/v2"
 	"os"
 	"sync"
@@ -121,10 +120,7 @@ func (r *run) open(ctx context.Context, l *load) (header check.Header, err error
 // asIssuer lends the load the authority coin from the issuer's wallet, and puts
 // the latest one back, so that others can mint afterwards.
 func (r *run) asIssuer(l *load, act func() error) error {
-	w, err := wallet.Open(r.config.IssuerWalletPath())
-	if errors.Is(err, fs.ErrNotExist) {
-		w, err = wallet.Create(r.config.IssuerWalletPath(), l.network, l.issuer.owner)
-	}
+	w, err := wallet.OpenOrCreate(r.config.IssuerWalletPath(), l.network, l.issuer.owner)
 	if err != nil {
 		return err
 	}

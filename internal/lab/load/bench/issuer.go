@@ -2,8 +2,6 @@ package bench
 
 import (
 	"context"
-	"errors"
-	"os"
 	"slices"
 
 	"kestrel.example/kestrel/api"
@@ -24,10 +22,7 @@ type issuer struct {
 func (i *issuer) Sign(p *money.Payment) { p.Sign(i.keys...) }
 
 func (i *issuer) Mint(ctx context.Context, to money.Owner, amount uint64) (money.ID, client.Result, error) {
-	w, err := wallet.Open(i.walletPath)
-	if errors.Is(err, os.ErrNotExist) {
-		w, err = wallet.Create(i.walletPath, i.client.Info().Network, i.client.Info().Issuer)
-	}
+	w, err := wallet.OpenOrCreate(i.walletPath, i.client.Info().Network, i.client.Info().Issuer)
 	if err != nil {
 		return money.ID{}, client.Result{}, err
 	}
