@@ -186,7 +186,7 @@ func (t *trial) measureSecond() *cost {
 }
 
 // coinsFor returns how many coins [trial.measureLoad] spends.
-func coinsFor(rate int) int { return int((warmUp + time.Second).Seconds()*float64(rate)) * coinsEach }
+func coinsFor(rate int) int { return int((warmUp+time.Second).Seconds()*float64(rate)) * coinsEach }
 
 // measureLoad spends all the coins, and wants every payment confirmed.
 func (t *trial) measureLoad(rate int) *cost {
