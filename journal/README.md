@@ -3,7 +3,8 @@
 One file for each decision: the problem, what was tried and measured, what won, and our wrong guesses. Each was true at
 the commits that it names. For how things stand now, read [the architecture](../docs/architecture.md).
 
-"The design" is the plan that we started from, which is not kept here. Its [numbered traps](traps.md) are.
+"The design" is the plan that we started from, and "the starting evidence" the trials that came before it. Neither is
+kept here, but the design's [numbered traps](traps.md) are.
 
 | about | files |
 |---|---|
