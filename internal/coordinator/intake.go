@@ -100,6 +100,7 @@ func (l *leader) board(swap protocol.Swap) *flight {
 func (l *leader) land(f *flight) {
 	l.flights.Delete(f.swap.Tag.Key())
 	l.largeBytes -= bytesIfLarge(&f.swap)
+	l.gate.left++
 }
 
 func bytesIfLarge(swap *protocol.Swap) int {
@@ -140,7 +141,7 @@ func (l *leader) refusal(swap *protocol.Swap) protocol.Answer {
 	switch {
 	case swap.Expiry > l.proposedTime+l.Limits.WindowSeconds:
 		return protocol.TooEarly
-	case l.flights.Len() >= l.Limits.Payments:
+	case l.flights.Len() >= l.Limits.Payments || !l.gate.admits(l.now, l.flights.Len()):
 		return protocol.Overloaded
 	case l.Layout.Touches(swap, l.stalled):
 		return protocol.ShardStalled

@@ -25,6 +25,7 @@ type leader struct {
 	serial  uint64 // counts changes to the horizon and the audit marker
 
 	anyShardFull bool
+	gate         gate
 
 	largeBytes int  // of the large swaps among the flights
 	cannotSeal bool // and has no room for more outcomes meanwhile
@@ -52,6 +53,7 @@ func newLeader(c *Coordinator, term uint64) *leader {
 		last:         protocol.BatchID{Term: term},
 		links:        make([]link, c.Layout.Shards),
 		serial:       1,
+		gate:         gate{roundAt: c.now, easyAt: c.now},
 		proposedTime: c.time,
 		replies:      make([][]protocol.Reply, c.Layout.Validators*protocol.Sites),
 		auditing:     auditing{marker: protocol.Marker{Number: c.audits, Over: true}},
@@ -78,6 +80,7 @@ func (l *leader) step(clock machine.Clock) time.Duration {
 		l.keepTime(clock.Agreed)
 		l.watchSealing()
 		l.watchShards()
+		l.gate.watch(l.now, l.flights.Len(), len(l.stalled) > 0)
 		l.watchAudits()
 	}
 	wake := l.tickPace.Next()
