@@ -13,12 +13,10 @@ import (
 	"kestrel.example/kestrel/internal/storage"
 )
 
-// Rivals that block each other rest for a random time, whose bound doubles from
-// firstRest to longestRest.
-const (
-	firstRest   = 40 * time.Millisecond
-	longestRest = 640 * time.Millisecond
-)
+// restBoundsMS bounds the random rest after each busy attempt; the last repeats.
+// The first is short, because a busy coin has most often been won by another. If
+// not, rivals block each other, and only a rest of several rounds parts them.
+var restBoundsMS = [...]int{40, 320, 320, 320, 640}
 
 // largeSwapBytes is the size above which swaps are bounded by their bytes, and
 // not only by their number. The largest is 128 times this.
@@ -183,7 +181,7 @@ func (l *leader) turnAway(f *flight) {
 // rest holds back a payment that found a hash busy. The payment's tag stands in
 // for a random number, so that rivals part company without the leader drawing one.
 func (l *leader) rest(f *flight) {
-	bound := min(firstRest<<min(f.tries, 8), longestRest)
+	bound := time.Duration(restBoundsMS[min(f.tries, len(restBoundsMS)-1)]) * time.Millisecond
 	luck := machine.Digest(binary.LittleEndian.Uint64(f.swap.Tag[8:]), uint64(f.tries), l.term) >> 32
 	f.tries, f.restUntil = f.tries+1, l.now+time.Duration(luck)%bound
 	l.resting = append(l.resting, f)
