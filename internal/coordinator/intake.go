@@ -13,10 +13,10 @@ import (
 	"kestrel.example/kestrel/internal/storage"
 )
 
-// restBoundsMS bounds the random rest after each busy attempt; the last repeats.
-// The first is short, because a busy coin has most often been won by another. If
-// not, rivals block each other, and only a rest of several rounds parts them.
-var restBoundsMS = [...]int{40, 320, 320, 320, 640}
+// restBounds bounds a payment's first rest after a busy attempt, and its later
+// ones. The first is short, because the coin has most often been won by another.
+// If not, rivals block each other, and only a rest of several rounds parts them.
+var restBounds = [...]time.Duration{40 * time.Millisecond, 480 * time.Millisecond}
 
 // largeSwapBytes is the size above which swaps are bounded by their bytes, and
 // not only by their number. The largest is 128 times this.
@@ -178,12 +178,17 @@ func (l *leader) turnAway(f *flight) {
 	}
 }
 
-// rest holds back a payment that found a hash busy. The payment's tag stands in
-// for a random number, so that rivals part company without the leader drawing one.
+// rest holds back a payment that found a hash busy, until the next wave of
+// retries. A wave is one batch, which every shard takes in the same order, so
+// rivals within it cannot each get half. Waves come at random, to miss those of
+// other coordinators; the tag that starts one stands in for a random number.
 func (l *leader) rest(f *flight) {
-	bound := time.Duration(restBoundsMS[min(f.tries, len(restBoundsMS)-1)]) * time.Millisecond
-	luck := machine.Digest(binary.LittleEndian.Uint64(f.swap.Tag[8:]), uint64(f.tries), l.term) >> 32
-	f.tries, f.restUntil = f.tries+1, l.now+time.Duration(luck)%bound
+	kind := min(f.tries, len(restBounds)-1)
+	if l.waves[kind] <= l.now {
+		luck := machine.Digest(binary.LittleEndian.Uint64(f.swap.Tag[8:]), uint64(f.tries), l.term) >> 32
+		l.waves[kind] = l.now + time.Duration(luck)%restBounds[kind]
+	}
+	f.tries, f.restUntil = f.tries+1, l.waves[kind]
 	l.resting = append(l.resting, f)
 	l.retries++
 }

@@ -26,6 +26,7 @@ type leader struct {
 
 	anyShardFull bool
 	gate         gate
+	waves        [len(restBounds)]time.Duration // when the resting next try again
 
 	largeBytes int  // of the large swaps among the flights
 	cannotSeal bool // and has no room for more outcomes meanwhile
