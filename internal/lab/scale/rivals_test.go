@@ -14,7 +14,7 @@ import (
 
 const (
 	// rivalsInAll is how many payments one benchmark makes, and rivalEvery their mean spacing.
-	rivalsInAll = 100_000
+	rivalsInAll = 50_000
 	rivalEvery  = 200 * time.Microsecond
 	// ringCoins is the coins of a set. Each rival wants two, so any two rivals
 	// clash, and each can hold one coin while it finds the other busy.
@@ -28,7 +28,7 @@ func BenchmarkRivals(b *testing.B) {
 			b.Run(fmt.Sprintf("%s/%d", placement, size), func(b *testing.B) {
 				sets := rivalsInAll / size
 				c := contest{trial: newTrial(b, protocol.Layout{Validators: 1, Coordinators: 4, Shards: 8}, placement, sets*ringCoins)}
-				c.Weather = world.Weather{Jitter: 3 * time.Millisecond, Straggling: 0.001, StraggleBy: 100 * time.Millisecond}
+				c.Weather = world.Weather{Jitter: 10 * time.Millisecond, Straggling: 0.001, StraggleBy: 100 * time.Millisecond}
 				for range sets {
 					c.begin(size)
 					c.Run(time.Duration(size) * rivalEvery)
