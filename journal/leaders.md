@@ -31,7 +31,7 @@ Commit `757e94a`, three alternating runs of each on a quiet 32-core machine, wit
 Spreading adds 70 ms to a payment, and does nothing for a failover. The sites lost, b and c, led
 three of the six groups, both coordinators among them. More groups would not change much: a payment
 with four coins needs up to five leaders, and with two fifths of them gone, 92% of such payments
-need a lost one.
+need a lost one. Locks are held for longer too, which makes [rivals](rivals.md) slower to part.
 
 ## Bytes between sites
 
