@@ -97,9 +97,11 @@ func (r *Replica) tendCatchUp(now time.Duration) time.Duration {
 	return t.pull.dueAt
 }
 
-// oldestServed returns the position after which a leader can send every entry.
-func (r *Replica) oldestServed() storage.Position {
-	if r.logBase.Index < r.tail.base.Index {
+// oldestServed returns the position after which a leader can send every entry. One
+// whose log is damaged first looks for an heir, which spares those behind a checkpoint.
+// But they may be the only heirs there are, so it does not keep them waiting for long.
+func (r *Replica) oldestServed(o *office, now time.Duration) storage.Position {
+	if r.logBase.Index < r.tail.base.Index && now-o.logSoundAt < damagedLogTimeout {
 		return r.logBase
 	}
 	return r.tail.base

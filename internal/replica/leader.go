@@ -16,6 +16,8 @@ const (
 	// diskLagTimeout is how long the leader's own disk may stay behind a majority's.
 	// It applies only what it has written, so everyone waits for it meanwhile.
 	diskLagTimeout = 600 * time.Millisecond
+	// damagedLogTimeout is how long a leader goes on offering a log that it cannot read.
+	damagedLogTimeout = time.Second
 	// handOverTimeout is how long an heir has to stand.
 	handOverTimeout = 500 * time.Millisecond
 	// steadyTime is how long a better-ranked replica must keep up before it is handed
@@ -37,6 +39,7 @@ type office struct {
 	commits      [lagTicks]uint64 // at each of the last ticks
 	tick         int
 	diskKeptUpAt time.Duration
+	logSoundAt   time.Duration
 	checkAt      time.Duration
 	changeIndex  uint64 // of the last change of members proposed
 	probing      id     // the follower to which an empty append may go
@@ -65,7 +68,7 @@ func (h handOvers) recent(now time.Duration) int {
 func (r *Replica) leading() bool { return r.term.office != nil && r.term.office.announced }
 
 func (r *Replica) takeOffice(now time.Duration) {
-	o := &office{graceUntil: now + touchTimeout, diskKeptUpAt: now, tick: r.ticks}
+	o := &office{graceUntil: now + touchTimeout, diskKeptUpAt: now, logSoundAt: now, tick: r.ticks}
 	for i := range o.commits {
 		o.commits[i] = r.hard.Commit
 	}
@@ -157,6 +160,9 @@ func (r *Replica) tendOffice(now time.Duration) {
 	}
 	if r.writer.durableIndex >= r.hard.Commit {
 		o.diskKeptUpAt = now
+	}
+	if !r.repair.logDamaged {
+		o.logSoundAt = now
 	}
 	if o.tick == r.ticks && !r.news {
 		return

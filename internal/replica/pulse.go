@@ -208,7 +208,7 @@ func (r *Replica) ownPulse(now time.Duration) pulse {
 		reach:      r.reach(now),
 	}
 	if o := r.term.office; o != nil {
-		own.leads, own.heir, own.logBase, own.tailBase = true, o.heir, r.oldestServed(), r.tail.base.Index
+		own.leads, own.heir, own.logBase, own.tailBase = true, o.heir, r.oldestServed(o, now), r.tail.base.Index
 	}
 	return own
 }

@@ -208,15 +208,33 @@ func TestASourceWithDamageOfItsOwnHealsItself(t *testing.T) {
 	g.awaitHealth(2*time.Second, g.nodes...)
 }
 
+func (n *node) corruptOldSegments() {
+	for _, name := range slices.DeleteFunc(n.files(".wal"), func(name string) bool { return name >= n.activeSegment() }) {
+		n.host.Disk.Corrupt(name, n.host.Disk.Size(name)-1)
+	}
+}
+
 func TestALeaderWithADamagedLogMakesWay(t *testing.T) {
 	g := newGroup(t)
 	heal := g.isolate(g.e)
 	g.Run(5 * time.Second)
-	for _, name := range slices.DeleteFunc(g.a.files(".wal"), func(name string) bool { return name >= g.a.activeSegment() }) {
-		g.a.host.Disk.Corrupt(name, g.a.host.Disk.Size(name)-1)
-	}
+	g.a.corruptOldSegments()
 	heal()
 	g.await(2*time.Second, "a to start over", func() bool { return g.a.manifest.id != foundingID(0) })
+	g.awaitHealth(2*time.Second, g.nodes...)
+}
+
+// Nobody keeps up, so the leader has no heir, and nobody can until it has made way.
+func TestALeaderWithADamagedLogAndNoHeirSendsFollowersToACheckpoint(t *testing.T) {
+	g := newGroup(t)
+	heal := g.isolate(g.d, g.e)
+	g.Run(5 * time.Second)
+	g.a.corruptOldSegments()
+	heal()
+	g.restart(g.b, g.c) // they can recover only once d and e acknowledge
+	g.await(time.Second, "a to find the damage", func() bool { return g.a.hasSaid("the log is damaged") })
+	g.awaitProgress(3 * time.Second)
+	g.await(3*time.Second, "a to start over", func() bool { return g.a.manifest.id != foundingID(0) })
 	g.awaitHealth(2*time.Second, g.nodes...)
 }
 
