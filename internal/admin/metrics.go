@@ -81,7 +81,7 @@ func (pick section[T]) counter(name, help string, value func(*T) uint64) Metric 
 // Metrics lists everything that nodes export, besides the usual go_ and process_
 // series. Each also has the labels role, group and site.
 var Metrics = []Metric{
-	node.gauge("ready", "1 if a replica votes, or a validator has found every coordinator's leader since it started.",
+	node.gauge("ready", "1 if a replica votes and knows of no damage, or a validator has found every coordinator's leader since it started.",
 		func(r *health.Report) float64 { return truth(r.Ready) }),
 	node.gauge("clock_seconds", "The node's own clock, in Unix time.",
 		func(r *health.Report) float64 { return seconds(r.Clock.UnixMilli()) }),

@@ -60,6 +60,7 @@ const (
 	stateSilent  = "silent"
 	stateLagging = "lagging"
 	stateDeposed = "deposed"
+	stateDamaged = "damaged"
 	stateServing = "serving"
 	stateWaiting = "waiting"
 )
@@ -117,8 +118,10 @@ func (g *Group) stateOf(r *Report) string {
 		return stateWaiting
 	case r.Leads() && r != g.leader:
 		return stateDeposed
-	case r.Ready && g.leader != nil && r.Replica.Committed+maxLagEntries < g.leader.Replica.Committed:
+	case r.Replica.Votes() && g.leader != nil && r.Replica.Committed+maxLagEntries < g.leader.Replica.Committed:
 		return stateLagging
+	case r.Replica.Votes() && r.Replica.Damaged:
+		return stateDamaged
 	}
 	return r.Replica.State
 }
@@ -131,8 +134,9 @@ func (g *Group) sound(site protocol.Site) bool {
 	return r != nil && r.Ready && state != stateLagging && state != stateDeposed
 }
 
+// voters counts damaged members too, which vote for as long as they run.
 func (g *Group) voters() int {
-	return len(sitesWhere(g.sound))
+	return len(sitesWhere(func(site protocol.Site) bool { return g.sound(site) || g.States[site] == stateDamaged }))
 }
 
 func sitesWhere(test func(protocol.Site) bool) []protocol.Site {
@@ -188,15 +192,16 @@ func (s *Status) servingSites() []protocol.Site {
 }
 
 func (s *Status) countSpareSites() {
-	spare, led := len(s.servingSites())-1, true
+	spare := len(s.servingSites()) - 1
+	s.Settling = spare >= 0
 	for _, g := range s.Groups {
 		if g.replicated() {
-			spare = min(spare, g.voters()-protocol.Majority)
-			led = led && g.leader != nil
+			spare = min(spare, len(sitesWhere(g.sound))-protocol.Majority)
+			s.Settling = s.Settling && g.leader != nil && g.voters() >= protocol.Majority
 		}
 	}
-	if led && spare >= 0 {
-		s.Settling, s.SitesToSpare = true, spare
+	if s.Settling {
+		s.SitesToSpare = max(spare, 0)
 	}
 }
 

@@ -117,16 +117,21 @@ func (s *Status) findSilence() {
 }
 
 func (s *Status) findUnsoundNodes() {
-	var replicas, validators []string
+	var damaged, replicas, validators []string
 	for _, g := range s.Groups {
 		for _, site := range sitesWhere(func(site protocol.Site) bool { return g.members[site] != nil && !g.sound(site) }) {
-			if name := g.first.At(site).String(); g.replicated() {
+			switch name := g.first.At(site).String(); {
+			case g.States[site] == stateDamaged:
+				damaged = append(damaged, name)
+			case g.replicated():
 				replicas = append(replicas, name+" ("+g.States[site]+")")
-			} else {
+			default:
 				validators = append(validators, name)
 			}
 		}
 	}
+	s.note(Degraded, damaged, "Damage on the disk of %s.",
+		"A replica mends or rebuilds itself once the others can spare it. Do not restart it meanwhile.")
 	s.note(Degraded, replicas, "Not voting yet: %s.", "A replica catches up by itself. If it does not, check its disk and links.")
 	if len(s.servingSites()) > 0 {
 		s.note(Degraded, validators, "Not in touch with every coordinator: %s.", "Check the validator's links to the other sites.")

@@ -249,7 +249,7 @@ func (m *Member) watchShards() {
 // Report says how the member is.
 func (m *Member) Report() health.Report {
 	standing := m.replica.Report()
-	report := health.Report{Node: m.Self, Ready: m.ready(), Clock: m.env.Wall(), Replica: &standing}
+	report := health.Report{Node: m.Self, Ready: m.ready() && !standing.Damaged, Clock: m.env.Wall(), Replica: &standing}
 	if m.machine != nil {
 		m.machine.Describe(&report)
 	}

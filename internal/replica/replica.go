@@ -196,6 +196,7 @@ func (r *Replica) Report() health.Replica {
 		Committed: r.hard.Commit,
 		Applied:   r.applied.Index,
 		Diverged:  r.diverged,
+		Damaged:   r.repair.knowsDamage(),
 	}
 	switch {
 	case r.manifest.dropped:

@@ -166,6 +166,23 @@ func TestAReplacedBlobOutlivesAPowerCut(t *testing.T) {
 	}
 }
 
+// Whoever takes the replica at its word may cut the power at once.
+func TestDamageIsReportedUntilItsRepairIsDurable(t *testing.T) {
+	for seed := range uint64(8) {
+		g := foundGroup(t, seed, smallLimits)
+		g.start(g.nodes...)
+		g.Run(4 * time.Second)
+		g.idle = true
+		g.Run(time.Second)
+		blob := g.c.manifest.blobs[0]
+		g.c.host.Disk.Corrupt(blob.Name(), 9)
+		g.c.host.Do(func() { g.c.Refetch(blob) })
+		g.await(2*time.Second, "c to look well", func() bool { return g.c.sound(blob) && !g.c.Report().Damaged })
+		g.c.host.Crash()
+		g.require(g.c.sound(blob), "the damage came back")
+	}
+}
+
 func TestScrubMendsBlobsThatNobodyAsksFor(t *testing.T) {
 	limits := smallLimits
 	limits.ChunkBytes, limits.ScrubRest = 300, 5*time.Second // a blob takes several pieces
