@@ -32,6 +32,7 @@ const (
 	tagPiece
 	tagNoBlob
 	tagBadBlob
+	tagBequest
 )
 
 var messages = [...]struct {
@@ -48,6 +49,7 @@ var messages = [...]struct {
 	tagPiece:     {protocol.KindRaftBulk, func() message { return new(piece) }},
 	tagNoBlob:    {protocol.KindRaftBulk, func() message { return new(noBlob) }},
 	tagBadBlob:   {protocol.KindRaftBulk, func() message { return new(badBlob) }},
+	tagBequest:   {protocol.KindRaftLog, func() message { return new(bequest) }},
 }
 
 // smallFrameBytes is room for any message that carries no entries or blobs.

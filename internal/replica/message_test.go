@@ -27,6 +27,7 @@ func sampleFrames() (frames [][]byte) {
 		&piece{blob, 1, []byte("xy")},
 		&noBlob{blob},
 		&badBlob{blob},
+		&bequest{storage.Run{After: at, Entries: []storage.Entry{{Term: 3}}}},
 	} {
 		frames = append(frames, encode(m))
 	}

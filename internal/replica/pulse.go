@@ -157,6 +157,7 @@ func (m *pulse) deliver(r *Replica, p *peer) {
 	case !r.hasLeader(now, electionTimeout):
 		r.heedCommit(p)
 	}
+	r.bequeath(p, now)
 	r.compareCheck(p)
 }
 

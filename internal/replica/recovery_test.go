@@ -120,6 +120,44 @@ func TestTrap14AnOldPollDoesNotBlockForEver(t *testing.T) {
 	g.awaitProgress(4 * time.Second)
 }
 
+// a is in every poll, with the newest log, and never up for long enough to stand.
+func TestTheNewestLogKeepsRestarting(t *testing.T) {
+	g := newGroup(t)
+	g.drop(func(_, _ *node, m message) bool { return isEntries(m) })
+	g.Run(300 * time.Millisecond)
+	newest := g.a.tail.last()
+	g.crash(g.nodes...)
+	g.Filter = nil
+	g.start(g.b, g.c, g.d)
+	var flap func()
+	flap = func() {
+		g.restart(g.a)
+		g.After(pollTime/2, flap)
+	}
+	g.After(0, flap)
+	g.awaitProgress(2 * pollTime)
+	g.require(g.b.applied.Index > newest.Index && g.b.tail.has(newest), "the leader's log lacks the end of a's")
+}
+
+func TestABequestOnlyExtendsAndIsNotAcknowledged(t *testing.T) {
+	g := newGroup(t)
+	g.drop(func(_, _ *node, m message) bool { return isElection(m) })
+	g.restart(g.nodes...)
+	g.Run(2 * pollTime)
+	last, commit := g.c.tail.last(), g.c.hard.Commit
+	offer := func(after storage.Position, term uint64) {
+		run := storage.Run{After: after, Entries: []storage.Entry{{Term: term}}}
+		g.Deliver(g.a.host.Node, g.c.host.Node, encode(&bequest{run}))
+		g.Run(100 * time.Millisecond)
+	}
+	offer(g.c.tail.at(last.Index-1), g.c.hard.Term)
+	offer(last, g.c.hard.Term+1)
+	g.require(g.c.tail.last() == last, "c took entries in place of its own, or from a later term")
+	offer(last, last.Term)
+	g.require(g.c.tail.lastIndex() == last.Index+1, "c took nothing")
+	g.require(g.c.term.matched == 0 && g.c.term.acked == 0 && g.c.hard.Commit == commit, "c took a bequest for a leader's word")
+}
+
 func TestAPollWaitsForSlowAnswers(t *testing.T) {
 	g := forgetfulC(t)
 	g.start(g.c)
