@@ -36,6 +36,11 @@ five lose power and three return; nearly all of that is the poll's wait.
 3. **A commit index can be worth an fsync.** A group that lost power just after a swap forgot that it was complete, and
    waited for a majority of the old members. That one is now synced, and while there is no leader any peer's word on
    the commit index is taken.
+4. **The newest log may never get to stand.** Its replica can keep restarting, and so hold up each poll without
+   finishing its own. Leaving it out of the poll would risk the entries that only it remembers, so we did not build
+   that. Instead, while it cannot stand, it sends those who poll the entries that they lack. They only append them,
+   and acknowledge nothing; the poll's rules are as they were. In `TestTheNewestLogKeepsRestarting` nobody is elected
+   without this.
 
 ## Evidence
 
@@ -54,4 +59,6 @@ corrupts replicas of a toy machine. It found three failures to recover (see [bug
   the whole of a poll counts as faulty.
 - If three or more of a group's directories are copies, as after restoring a whole cluster or moving it to another
   file system, it never starts. There is no operator's command to vouch for them.
+- The newest log is passed on only to a replica whose own log is a prefix of it, and reaches its last checkpoint. If no
+  steady replica's does, one that keeps restarting still holds up elections, until it stays up or down for 2 s.
 - Peers remember one another's progress only in memory.

@@ -43,6 +43,9 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"a transfer waited for a dead source":  {20626, 22893, 558343121},
 		"a repair was not synced":              {17279},
 		"a sound replica gave up its identity": {14419},
+		"a leader offered a damaged log":       {1053324, 1057480},
+		"a damaged replica said it was ready":  {1068623},
+		"the newest log kept restarting":       {1108892},
 	} {
 		t.Run(bug, func(t *testing.T) {
 			t.Parallel()
