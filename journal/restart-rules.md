@@ -56,7 +56,7 @@ corrupts replicas of a toy machine. It found three failures to recover (see [bug
 ## Limits
 
 - Three faulty sites at once, one of them rolled back without a trace, can lose an entry. A site that is silent for
-  the whole of a poll counts as faulty.
+  the whole of a poll counts as faulty, and so does one that restarts during it: it is out of the poll for a round trip.
 - If three or more of a group's directories are copies, as after restoring a whole cluster or moving it to another
   file system, it never starts. There is no operator's command to vouch for them.
 - The newest log is passed on only to a replica whose own log is a prefix of it, and reaches its last checkpoint. If no

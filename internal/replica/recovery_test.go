@@ -127,7 +127,10 @@ func TestTheNewestLogKeepsRestarting(t *testing.T) {
 	g.Run(300 * time.Millisecond)
 	newest := g.a.tail.last()
 	g.crash(g.nodes...)
-	g.Filter = nil
+	g.drop(func(from, _ *node, m message) bool { // a pulse with no echo would take a out of the polls for a moment
+		p, ok := m.(*pulse)
+		return ok && from == g.a && p.echo.life == 0
+	})
 	g.start(g.b, g.c, g.d)
 	var flap func()
 	flap = func() {
