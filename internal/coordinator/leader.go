@@ -9,8 +9,13 @@ import (
 	"kestrel.example/kestrel/internal/protocol"
 )
 
-// tickInterval is how often a leader with nothing else to do looks at its timers.
-const tickInterval = 50 * time.Millisecond
+const (
+	// tickInterval is how often a leader with nothing else to do looks at its timers.
+	tickInterval = 50 * time.Millisecond
+	// In a large cluster, batches and replies are paced by how many get them.
+	beatPerShard     = 2 * time.Millisecond
+	beatPerValidator = 400 * time.Microsecond
+)
 
 // A leader drives payments to their outcomes. None of its state is durable.
 type leader struct {
@@ -86,7 +91,7 @@ func (l *leader) step(clock machine.Clock) time.Duration {
 	}
 	wake := l.tickPace.Next()
 	if l.hasWork() {
-		if l.pace.Due(l.now, l.Limits.Pace) {
+		if l.pace.Due(l.now, machine.Beat(l.Limits.Pace, len(l.links), beatPerShard)) {
 			l.flush()
 		} else {
 			wake = min(wake, l.pace.Next())
@@ -94,7 +99,7 @@ func (l *leader) step(clock machine.Clock) time.Duration {
 	}
 	l.startReads()
 	if l.replying {
-		if l.replyPace.Due(l.now, l.Limits.Pace/2) {
+		if l.replyPace.Due(l.now, machine.Beat(l.Limits.Pace/2, len(l.replies), beatPerValidator)) {
 			l.sendReplies()
 		} else {
 			wake = min(wake, l.replyPace.Next())

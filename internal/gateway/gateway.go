@@ -96,7 +96,7 @@ func New(config Config) (*Gateway, error) {
 		network:  config.Cluster.Genesis.Network,
 		issuer:   config.Cluster.Genesis.Issuer(),
 		callers:  callers,
-		queue:    queue{pushed: make(chan struct{}, 1)},
+		queue:    queue{coordinators: layout.Coordinators, pushed: make(chan struct{}, 1)},
 		throttle: newThrottle(layout.Coordinators),
 		auditor:  &auditor{core: config.Core, log: config.Log},
 	}, nil

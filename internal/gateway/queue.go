@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"kestrel.example/kestrel/internal/machine"
 )
 
 // Work is weighed in bytes of payment, which bound both the memory that it
@@ -17,6 +19,10 @@ const (
 
 // gatherTime is how long a job waits for others to share its batch.
 const gatherTime = 10 * time.Millisecond
+
+// gatherPerCoordinator lengthens that in a large cluster, where each batch is
+// cut into a message for every coordinator.
+const gatherPerCoordinator = 2 * time.Millisecond
 
 // A job is items from up to to of a request.
 type job struct {
@@ -33,7 +39,8 @@ type job struct {
 // of the provider that has been served least of late. So a provider that asks
 // for less than an equal share never waits behind one that asks for more.
 type queue struct {
-	pushed chan struct{} // signalled when a push may have brought the next batch forward
+	coordinators int
+	pushed       chan struct{} // signalled when a push may have brought the next batch forward
 
 	mu      sync.Mutex
 	lines   []*line // those that have jobs
@@ -103,7 +110,7 @@ func (q *queue) untilDue(now time.Time) time.Duration {
 	}
 	wait := time.Hour
 	for _, l := range q.lines {
-		wait = min(wait, gatherTime-l.waited(now))
+		wait = min(wait, machine.Beat(gatherTime, q.coordinators, gatherPerCoordinator)-l.waited(now))
 	}
 	return wait
 }

@@ -69,3 +69,13 @@ func (p *Pace) Due(now, interval time.Duration) bool {
 
 // Next returns the first moment at which Due will be true.
 func (p *Pace) Next() time.Duration { return p.next }
+
+// longestBeat bounds what [Beat] adds to a payment's wait.
+const longestBeat = 25 * time.Millisecond
+
+// Beat returns the interval for something that costs a message for each of some
+// peers. Every group deals with every other, so at a fixed interval messages
+// would grow as the square of the cluster.
+func Beat(least time.Duration, peers int, each time.Duration) time.Duration {
+	return max(least, min(time.Duration(peers)*each, longestBeat))
+}

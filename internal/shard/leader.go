@@ -11,8 +11,12 @@ import (
 	"kestrel.example/kestrel/internal/wire"
 )
 
-// lookupPatience is how long a look-up waits for a held coin.
-const lookupPatience = 3 * time.Second
+const (
+	// lookupPatience is how long a look-up waits for a held coin.
+	lookupPatience = 3 * time.Second
+	// beatPerCoordinator lets several coordinators' orders share an entry.
+	beatPerCoordinator = time.Millisecond
+)
 
 // leading is what only the leader keeps. Losing it costs a resend.
 type leading struct {
@@ -145,7 +149,7 @@ func (s *Shard) Step(clock machine.Clock) machine.Effects {
 	}
 	lookupNeedsEntry := len(l.lookups) > 0 && l.lookups[len(l.lookups)-1].after > l.applied+len(l.inFlight)
 	if len(l.entry) > 0 || lookupNeedsEntry {
-		if !l.pace.Due(clock.Now, s.Limits.Pace) {
+		if !l.pace.Due(clock.Now, machine.Beat(s.Limits.Pace, len(s.groups), beatPerCoordinator)) {
 			return s.out.Take(l.pace.Next())
 		}
 		s.propose()
