@@ -77,7 +77,7 @@ func (r *Replica) takeEntries(e *entries) {
 // tendCatchUp gets what the leader will not send unasked.
 func (r *Replica) tendCatchUp(now time.Duration) time.Duration {
 	t, leader := &r.term, &r.peers[r.term.leader.site()]
-	if t.office != nil || !r.hasLeader(now, electionTimeout) || !leader.leads || leader.term != r.hard.Term {
+	if t.office != nil || !r.hasLeader(now, r.stretched(electionTimeout)) || !leader.leads || leader.term != r.hard.Term {
 		return never
 	}
 	t.matched = max(t.matched, r.hard.Commit)

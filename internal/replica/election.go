@@ -17,6 +17,7 @@ const (
 	electionTimeout = 400 * time.Millisecond
 	// leaseTimeout is the silence before which a follower ignores pre-votes. It is
 	// shorter, because followers do not hear the leader's last word at the same time.
+	// It gets no slack, or one slow follower could hold up a failover.
 	leaseTimeout = 280 * time.Millisecond
 	// aliveTimeout is the silence after which a peer loses its place in the order of
 	// succession. One that vanishes with the leader is out before the election opens.
@@ -63,9 +64,9 @@ func (e *election) yield(now time.Duration) {
 }
 
 // beginRound leaves a vote time to finish.
-func (e *election) beginRound(now time.Duration, term uint64) {
+func (e *election) beginRound(now, slack time.Duration, term uint64) {
 	if term > e.round {
-		e.opensAt, e.round = now+electionTimeout<<min(e.failures, maxRoundDoublings), term
+		e.opensAt, e.round = now+slack+electionTimeout<<min(e.failures, maxRoundDoublings), term
 		e.failures++
 	}
 }
@@ -92,13 +93,13 @@ func (r *Replica) hearLeader(leader id, term uint64) bool {
 	}
 	now := r.env.Now()
 	r.term.leader, r.term.heardAt = leader, now
-	r.election = election{opensAt: now + electionTimeout}
+	r.election = election{opensAt: now + r.stretched(electionTimeout)}
 	return true
 }
 
 func (r *Replica) hearCandidate(term uint64, now time.Duration) {
 	if r.raiseTerm(term); term == r.hard.Term && r.term.leader == 0 {
-		r.election.beginRound(now, term)
+		r.election.beginRound(now, r.slack, term)
 	}
 }
 
@@ -135,9 +136,9 @@ func (r *Replica) excuseStall(now time.Duration) {
 		return
 	}
 	if o := r.term.office; o != nil {
-		o.graceUntil, o.diskKeptUpAt = max(o.graceUntil, now+electionTimeout), now
-	} else if r.hasLeader(r.tickAt, electionTimeout) {
-		r.election.opensAt = max(r.election.opensAt, now+leaseTimeout)
+		o.graceUntil, o.diskKeptUpAt = max(o.graceUntil, now+r.stretched(electionTimeout)), now
+	} else if r.hasLeader(r.tickAt, r.stretched(electionTimeout)) {
+		r.election.opensAt = max(r.election.opensAt, now+r.stretched(leaseTimeout))
 	}
 }
 
@@ -180,7 +181,7 @@ func (r *Replica) tendElection(now time.Duration) time.Duration {
 		e.opensAt = now // turns count from when an election is possible
 		return never
 	}
-	if due := max(e.opensAt+time.Duration(r.turn(now))*turnInterval, e.retryAt, e.yieldUntil); now < due {
+	if due := max(e.opensAt+time.Duration(r.turn(now))*r.stretched(turnInterval), e.retryAt, e.yieldUntil); now < due {
 		return due
 	}
 	e.retryAt = now + tickInterval
@@ -208,7 +209,7 @@ func (r *Replica) isHeir(now time.Duration) bool {
 }
 
 func (r *Replica) couldWin(now time.Duration) bool {
-	votes := 1 + r.count(func(p *peer) bool { return p.votes && p.heardWithin(now, touchTimeout) })
+	votes := 1 + r.count(func(p *peer) bool { return p.votes && p.heardWithin(now, r.stretched(touchTimeout)) })
 	return votes >= protocol.Majority && r.mayVote(now) && r.fitness(now) != unable
 }
 
@@ -218,7 +219,7 @@ func (r *Replica) turn(now time.Duration) int {
 	own, ahead, grace := r.ownPulse(now), 0, 0
 	field := []*pulse{&own}
 	for p := range r.others {
-		if p.heardWithin(now, aliveTimeout) && p.inTouch(now) && p.voter && p.answers {
+		if p.heardWithin(now, r.stretched(aliveTimeout)) && r.converses(p, now) && p.voter && p.answers {
 			field = append(field, &p.pulse)
 		}
 	}

@@ -68,7 +68,7 @@ func (h handOvers) recent(now time.Duration) int {
 func (r *Replica) leading() bool { return r.term.office != nil && r.term.office.announced }
 
 func (r *Replica) takeOffice(now time.Duration) {
-	o := &office{graceUntil: now + touchTimeout, diskKeptUpAt: now, logSoundAt: now, tick: r.ticks}
+	o := &office{graceUntil: now + r.stretched(touchTimeout), diskKeptUpAt: now, logSoundAt: now, tick: r.ticks}
 	for i := range o.commits {
 		o.commits[i] = r.hard.Commit
 	}
@@ -101,7 +101,7 @@ func (r *Replica) leaveOffice(now time.Duration) {
 	r.stopProposals()
 	r.term.office = nil
 	r.loseLeader(now)
-	r.election.opensAt += turnInterval // whatever unseated us is likely to again
+	r.election.opensAt += r.stretched(turnInterval) // whatever unseated us is likely to again
 }
 
 // stepDown uses the library's check of its quorum, which fails when run twice with
@@ -190,7 +190,7 @@ func (r *Replica) hasFollowing(now time.Duration) bool {
 	return r.members.hasQuorum(func(i id) bool {
 		p := &r.peers[i.site()]
 		// Its own word will do when its pulses wait so long in our queue that their echoes are old.
-		hearsUs := p.inTouch(now) || p.heardWithin(now, electionTimeout) && p.hasLeader && p.term == r.hard.Term
+		hearsUs := r.converses(p, now) || p.heardWithin(now, electionTimeout) && p.hasLeader && p.term == r.hard.Term
 		return i == r.manifest.id || p.id == i && hearsUs && (!p.recovering || p.backs)
 	})
 }
@@ -207,7 +207,7 @@ func (r *Replica) watchFollowers(o *office, now time.Duration) {
 		if !r.keepsUp(p, now) || p.fitness != willing || p.reach < reach {
 			o.followers[p.site].steadySince = now
 		}
-		if !p.heardWithin(now, touchTimeout) {
+		if !p.heardWithin(now, r.stretched(touchTimeout)) {
 			r.pausePushes(p)
 		}
 	}
@@ -242,6 +242,6 @@ func (r *Replica) considerHeirs(o *office, now time.Duration) {
 // library's own transfer does: the heir can see for itself when it has them.
 func (r *Replica) nameHeir(o *office, p *peer, why string) {
 	r.cfg.Log.Info("handing over", "to", p.site.String(), "why", why)
-	o.heir, o.heirDeadline, r.news = p.id, r.env.Now()+handOverTimeout, true
+	o.heir, o.heirDeadline, r.news = p.id, r.env.Now()+r.stretched(handOverTimeout), true
 	r.stopProposals()
 }

@@ -96,6 +96,7 @@ type peer struct {
 
 	heardAt    time.Duration // when that came
 	answeredAt time.Duration // when we sent the pulse that it echoes
+	lateness   lateness
 	furthest   memory
 	approval   approval
 	handOvers  handOvers
@@ -141,6 +142,7 @@ func (m *pulse) deliver(r *Replica, p *peer) {
 	if m.stamp.life != previous.stamp.life || m.echo.life != previous.echo.life {
 		r.news = true // finish the introductions at once
 	}
+	r.timeRoundTrip(p, &previous, now)
 	p.furthest.raise(m)
 	r.heedMemory(p)
 	r.raiseTerm(m.term)
@@ -154,7 +156,7 @@ func (m *pulse) deliver(r *Replica, p *peer) {
 		r.heedFollower(p, &previous)
 	case previous.leads && previous.term == r.hard.Term:
 		r.loseLeader(now)
-	case !r.hasLeader(now, electionTimeout):
+	case !r.hasLeader(now, r.stretched(electionTimeout)):
 		r.heedCommit(p)
 	}
 	r.bequeath(p, now)

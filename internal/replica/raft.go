@@ -125,7 +125,7 @@ func (r *Replica) changedStanding(newTerm bool) {
 	}
 	switch r.role {
 	case raft.StateCandidate:
-		r.election.beginRound(now, r.hard.Term)
+		r.election.beginRound(now, r.slack, r.hard.Term)
 	case raft.StateLeader:
 		r.takeOffice(now)
 	}

@@ -54,6 +54,7 @@ type Replica struct {
 	life     uint64 // a nonce that tells this process from earlier ones on the same disk
 	recovery recovery
 	peers    [protocol.Sites]peer // our own is unused
+	slack    time.Duration        // added to timeouts while the links are slow
 	tickAt   time.Duration
 	ticks    int
 	news     bool // the peers should not wait for the next tick to hear from us
@@ -182,7 +183,7 @@ func (r *Replica) Propose(entry []byte) bool {
 
 // Leader returns the leader, if one has been heard from lately.
 func (r *Replica) Leader() (site protocol.Site, term uint64, known bool) {
-	return r.term.leader.site(), r.hard.Term, r.reopening == nil && r.hasLeader(r.env.Now(), electionTimeout)
+	return r.term.leader.site(), r.hard.Term, r.reopening == nil && r.hasLeader(r.env.Now(), r.stretched(electionTimeout))
 }
 
 // HandOver passes the leadership on, and never takes it again.

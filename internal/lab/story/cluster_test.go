@@ -89,9 +89,15 @@ func (r *realm) call(f func(v *router.Router, done func())) {
 	}
 }
 
-func (r *realm) pay(inputs, outputs coins) (answer protocol.Answer) {
+func (r *realm) pay(inputs, outputs coins) protocol.Answer { return r.submit(r.swap(inputs, outputs)) }
+
+func (r *realm) swap(inputs, outputs coins) protocol.Swap {
 	swap := protocol.Swap{Inputs: inputs, Outputs: outputs}
 	swap.Tag, swap.Expiry = protocol.Tag(inputs[0][:]), world.Epoch.Add(r.Now()+time.Minute).Unix()
+	return swap
+}
+
+func (r *realm) submit(swap protocol.Swap) (answer protocol.Answer) {
 	r.call(func(v *router.Router, done func()) {
 		v.Submit([]protocol.Swap{swap}, func(_ int, a protocol.Answer) { answer = a; done() })
 	})

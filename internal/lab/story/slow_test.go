@@ -1,0 +1,77 @@
+package story
+
+import (
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/internal/lab/world"
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+// The story in this file is about a cluster whose messages outlast its timeouts.
+
+func TestSlowClusterIsSlowNotStopped(t *testing.T) {
+	const promised = 30 * time.Second
+	for name, slowDown := range map[string]func(*realm){
+		"every frame is late": (*realm).delayLinks,
+		"all links freeze":    (*realm).freezeLinks,
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRealm(t)
+			slowDown(r)
+			for _, host := range r.Hosts() {
+				if site := host.Node.Site; site == 3 || site == 4 { // the shards' leaders and their successors
+					host.Kill()
+				} else {
+					r.keepStalling(host)
+				}
+			}
+			r.World.Run(promised)
+
+			for i, in := range r.coins[1:] {
+				answer, took := r.insist(coins{in}, coins{r.coin(100)}, promised)
+				if answer != protocol.Confirmed || took > promised {
+					t.Fatalf("after %v payment %d has the answer %d", took, i, answer)
+				}
+				t.Log("confirmed after", took)
+			}
+		})
+	}
+}
+
+// delayLinks makes every frame take from one to two seconds.
+func (r *realm) delayLinks() {
+	r.Latency = func(_, _ protocol.Node) time.Duration { return time.Second }
+	r.Weather.Jitter = time.Second
+}
+
+// freezeLinks holds all frames for one to two seconds at a time, as a starved relay does.
+func (r *realm) freezeLinks() {
+	usual, thawAt := r.Latency, time.Duration(0)
+	r.Latency = func(from, to protocol.Node) time.Duration {
+		if r.Now() > thawAt+200*time.Millisecond {
+			thawAt = r.Now() + r.Between(time.Second, 2*time.Second)
+		}
+		return max(thawAt-r.Now(), 0) + usual(from, to)
+	}
+}
+
+// keepStalling pauses a process every few seconds, for up to one and a half.
+func (r *realm) keepStalling(host *world.Host) {
+	r.After(r.Between(2*time.Second, 8*time.Second), func() {
+		host.Pause()
+		r.After(r.Between(0, 1500*time.Millisecond), func() {
+			host.Resume()
+			r.keepStalling(host)
+		})
+	})
+}
+
+// insist sends one payment again and again, until it is confirmed or the time is up.
+func (r *realm) insist(inputs, outputs coins, limit time.Duration) (answer protocol.Answer, took time.Duration) {
+	began, swap := r.Now(), r.swap(inputs, outputs)
+	for answer = r.submit(swap); answer != protocol.Confirmed && r.Now()-began < limit; answer = r.submit(swap) {
+		r.World.Run(100 * time.Millisecond)
+	}
+	return answer, r.Now() - began
+}

@@ -1,0 +1,58 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+// delay adds a second and a half to the links of some nodes, until restore is called.
+func (g *group) delay(nodes ...*node) (restore func()) {
+	usual := g.Latency
+	g.Latency = func(from, to protocol.Node) time.Duration {
+		if slices.Contains(nodes, g.nodes[from.Site]) || slices.Contains(nodes, g.nodes[to.Site]) {
+			return usual(from, to) + 1500*time.Millisecond
+		}
+		return usual(from, to)
+	}
+	return func() { g.Latency = usual }
+}
+
+func TestASlowGroupKeepsItsLeaderAndLaterFailsOverAsFastAsEver(t *testing.T) {
+	g := newGroup(t)
+	restore := g.delay(g.nodes...)
+	g.Run(20 * time.Second)
+	terms := len(g.terms)
+	g.awaitProgress(10 * time.Second)
+	g.Run(30 * time.Second)
+	g.require(len(g.terms) == terms, "there were %d more elections", len(g.terms)-terms)
+
+	restore()
+	g.Run(maxSlack/slackFactor*forgetSeconds + 5*time.Second)
+	g.require(g.a.leads(), "the best ranked does not lead")
+	g.crash(g.a, g.b)
+	g.await(800*time.Millisecond, "c to lead", g.c.leads)
+}
+
+func TestTwoSlowSitesGiveTheOthersNoSlack(t *testing.T) {
+	g := newGroup(t)
+	g.delay(g.d, g.e)
+	g.Run(10 * time.Second)
+	g.require(g.d.slack > 0, "d has not noticed")
+	g.require(g.a.slack+g.b.slack+g.c.slack == 0, "the quick majority has slack")
+}
+
+func TestACutLinkIsNotASlowOne(t *testing.T) {
+	g := newGroup(t)
+	for range 10 {
+		heal := g.Cut(func(_, _ protocol.Node) bool { return true })
+		g.Run(g.Between(time.Second, 3*time.Second))
+		heal()
+		g.Run(2 * time.Second)
+		for _, n := range g.nodes {
+			g.require(n.slack == 0, "%s has a slack of %v", n, n.slack)
+		}
+	}
+}
