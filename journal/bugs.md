@@ -57,3 +57,4 @@ Those not listed only added cases, moved code or tightened a condition. No limit
 | A group stopped for good if its leader's log was damaged where two lagging followers needed it, and the other two had restarted. The leader waited for an heir that kept up, and the followers for its log. | simulator, seeds 1053324 and 1057480 | replica: stop offering a damaged log when there is no heir |
 | A replica that knew of damage on its disk reported itself ready. A power cut came just before its repair was durable, and two more sites were then given up on the strength of that report. The stop that followed is a stated limit; the report was the bug. | simulator, seed 1068623 | health: do not report a replica ready while it knows of damage |
 | A replica that had the newest log and restarted every second was in every poll, and seldom up for long enough to win. The three steady ones waited 12 s, and could have waited for ever. | simulator, seed 1108892 | replica: let one that cannot stand pass its log on to those who poll |
+| Once round trips passed a second, fixed timeouts unseated every leader, so a slow cluster all but stopped. Payments stayed open for up to 50 s. | the independent check, run 3 | replica: stretch the election timeouts while round trips are long |

@@ -47,4 +47,28 @@ election before the loss. The tail beyond 900 ms remains: an election is three r
 At load averages over 200 the local benchmark had 13 elections in 12 s. Two causes were ours. A replica took its own
 stall for the leader's silence (14 elections in 20 simulated stalls of the whole machine, now none), and a leader with
 a long queue took its followers' old echoes for a lost majority. A leader that is itself stalled for 500 ms is still
-replaced. We did not build a timeout that grows after false alarms, since the next real loss would pay for it.
+replaced. At first we built no timeout that grows, since the next real loss would pay for it. That was a mistake.
+
+## Slow links
+
+In [the independent check's](independent-check.md) third run all links froze for up to 1.75 s at a time. In one minute
+the five groups had 42 new leaders, and 34 stepped down with "no majority follows", many within two seconds. A leader
+wanted an echo under a second old, and a slow link gives none. Each change cost about three seconds, and a payment needs
+its coordinator and its shards to have leaders at once.
+
+Now each replica times the echoes that it already gets. Twice what the quickest majority's round trip exceeds 500 ms is
+added to the timeouts that choose and keep a leader, up to 6 s, and is forgotten within 30 s. Under 500 ms nothing changes.
+
+- We measure delay rather than count failed leaders, which would also slow the second of two real failovers. The price
+  is that a sudden slowness may still cost one election, before the first late echo is back. Counting was not built.
+- The follower's lease gets no slack, so one replica that was paused cannot refuse a calm candidate.
+- The restart rules' poll gets none. A group that needs a poll waits for round trips of under a second.
+- Nor does the choice of a checkpoint's source, which is a gap: on such links a wiped replica waits too.
+
+`TestSlowClusterIsSlowNotStopped` kills two sites, stalls every other process for up to 1.5 s every few seconds, waits
+30 s, and makes ten payments in turn. One seed:
+
+| links | before | after |
+|---|---|---|
+| every frame takes 1 to 2 s | the first is not confirmed in 30 s | 9.6 to 13.2 s each |
+| all freeze for 1 to 2 s, with 200 ms between | the first is not confirmed in 30 s | up to 11.2 s each |

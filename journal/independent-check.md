@@ -71,6 +71,12 @@ That is no proof. The run was not repeated, and no limit was changed; the same a
 it. It does show that stalls of about a second cost leaders their office, and that throughput then falls to almost
 nothing for seconds at a time. The rule counts refused payments too, which is stricter than the promise.
 
+**The outcome** (added by those who fixed it). Starvation set it off, but the fault was the system's: fixed timeouts
+unseated every leader once round trips passed a second. The simulated world, where processor time is free, stopped in the
+same way on slow links alone. The timeouts now [stretch](elections.md#slow-links), and
+`TestSlowClusterIsSlowNotStopped`, which failed before, passes. The check was not changed. Run 3 stands as a failure
+until the check has been repeated on the fixed code.
+
 **Faults of the check itself,** mended before runs 2 to 4. Neither had failed a promise.
 
 - In run 1 the client kept choosing validators that were cut off but still responding, and one payment waited 8.5 s.
