@@ -2,7 +2,7 @@
 
 ## Fault tests that were changed
 
-Every change to an existing fault test or to the checker, up to 6ed6226, was read by someone who did not make it.
+Every change to an existing fault test or to the checker, up to 6d9aeba, was read by someone who did not make it.
 Those not listed only added cases, moved code or tightened a condition. No limit was loosened.
 
 | change | as strict as before? |
@@ -21,6 +21,8 @@ Those not listed only added cases, moved code or tightened a condition. No limit
 | e7357fe, chaos lets scenes under way go first | **No.** It also dropped every scene that was over a second late, which eased the load just as an outage's backlog drained. Since 8fce22e up to 200,000 start late, as many as could queue before. Runs between the two had the gentler load. That repair has been read only by its author. |
 | 14dad1d, the test of the alert `KestrelShardFull` | Stricter for a shard that opens and closes: the old rule fails it. But it took the place of a shard that stays full, and that case is back beside it. |
 | c7f3c3b, the simulator's invalid payments and stranded decisions | Yes. The five old flaws are among the nine, so each is drawn about half as often. One fault is added and none removed. |
+| bb2acde, a damaged replica is not ready, and the simulator's model reads that | Narrower by the moment between a repair and its fsync, in which the disk still counts as bad, as promised. Stricter at the end, when no replica may know of damage. Seeds 1 to 300 inject 3,762 faults and give up two sites in 125 runs, with the change and without. |
+| 739a5a4, `TestTheNewestLogKeepsRestarting` keeps a in the polls | Stricter. Without the fix it now fails for want of a leader, which was the bug; before, it failed only on whose log won. Given 100 other seeds, both versions elect a log without a's uncommitted end in 4, so a restart can still take a replica out of a poll. |
 
 ## Bugs
 
