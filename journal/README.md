@@ -3,14 +3,14 @@
 One file for each decision: the problem, what was tried and measured, what won, and our wrong guesses. Each was true at
 the commits that it names. For how things stand now, read [the architecture](../docs/architecture.md).
 
-"The design" is the plan that we started from, and "the starting evidence" the trials that came before it. Neither is
-kept here, but the design's [numbered traps](traps.md) are.
+"The brief" is the bank's requirements, "the design" the plan that we started from, and "the starting evidence" the
+trials that came before it. None is kept here, but the design's [numbered traps](traps.md) are.
 
 | about | files |
 |---|---|
 | money | [a payment's bytes](payment-bytes.md), [the coin hash](coin-hash.md), [minting with keys that never meet](issuer-orders.md) |
-| settling a payment | [the commit protocol](commit-protocol.md), [verifying and refusing work](verification-and-shedding.md), [the client's retries](client-retries.md) |
-| replication | [elections](elections.md), [restarts](restart-rules.md), [fetching a checkpoint](checkpoint-transfer.md), [the link between sites](links.md) |
+| settling a payment | [the commit protocol](commit-protocol.md), [one round or two](rounds.md), [rivals](rivals.md), [verifying and refusing work](verification-and-shedding.md), [the client's retries](client-retries.md) |
+| replication | [elections](elections.md), [where leaders sit](leaders.md), [restarts](restart-rules.md), [fetching a checkpoint](checkpoint-transfer.md), [the link between sites](links.md) |
 | memory and disk | [the coin table](table-layout.md), [saving it](checkpoint-scheme.md), [the log](log-format.md), [sealed outcomes](sealed-outcomes.md), [a shard near its limit](memory-limit.md) |
-| running and measuring | [the cluster's files](cluster-files.md), [the load generator](load-generator.md) |
-| testing | [the simulator](simulator.md), [real processes under faults](chaos.md), [checking a history](checking-histories.md), [planted bugs](planted-bugs.md), [bugs found](bugs.md) |
+| running and measuring | [the cluster's files](cluster-files.md), [the load generator](load-generator.md), [the baseline](baseline.md) |
+| testing | [the simulator](simulator.md), [real processes under faults](chaos.md), [checking a history](checking-histories.md), [planted bugs](planted-bugs.md), [the independent check](independent-check.md), [bugs found](bugs.md) |
