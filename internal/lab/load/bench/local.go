@@ -24,7 +24,7 @@ import (
 // no more than leave each node's one goroutine some slack.
 const (
 	coordinatorRate = 90_000 // payments a second
-	shardRate       = 45_000
+	shardRate       = 90_000
 	leastShards     = 2 // or no payment would cross shards
 	coinSeconds     = 30
 	partCoins       = 100_000
