@@ -10,7 +10,7 @@ runs unless a range is given: trust the ratios.
 
 ## Two layouts
 
-Both split the set into 4,096 parts that grow by themselves, 6% at a time, out of one pool of 4 KiB pages. With one
+Both split the set into 4,096 parts that grow by themselves, 6% at a time ([now 12%](cpu.md)), out of one pool of 4 KiB pages. With one
 size of page nothing fragments, and with 32 MiB mappings a billion coins need about a thousand.
 
 - **Inline** (added in 92ed6e0, removed in 446a612): a cuckoo table whose slots are the hashes, eight to a bucket, with

@@ -1,0 +1,126 @@
+# Server CPU for each payment
+
+The aim was 40 µs on `retail` and 60 µs on `pairs`, at 170,000 payments a second on one machine. **Both are missed:**
+`retail` went from 104 to about 67, and `pairs` took 79 and 80 in set-ups a little cheaper than the one that we kept.
+[What limits it](#what-limits-it) is at the end. One [stall](#longer-runs-and-a-stall-that-is-not-explained) is not explained.
+
+Unless a line says otherwise, a figure is from an otherwise idle 32-core AMD EPYC virtual machine, in runs of 10 to
+15 s of
+
+```
+kestrel-lab bench --local --rate 170000 --duration 12s --coordinators C --shards S --json
+```
+
+Repeats differ by about 2 µs, and a run is single unless several figures are given. The first run on a fresh machine is
+always dearer and is marked *cold*. Shares of a profile are from `perf record -e cpu-clock -g`.
+
+## The way down
+
+| | C, S | µs a payment | validator, coordinator, shard | p99, ms |
+|---|---|---|---|---|
+| baseline (f79bb784) | 2, 4 | 112.4, 103.6, 104.3 | | 267, 222, 235 |
+| package `hot` in place of Go's maps (96132fe6) | 2, 4 | 99.6, 101.9, 96.5 | 33, 19, 47 | 214, 216, 206 |
+| timer slack, short prefetches, steady indexes, no page cache (b0af9db to 3dc58ba) | 2, 4 | 84.4 cold, 79.9 | 33, 15, 32 | 216, 198 |
+| half the shards; fewer checkpoints and collections, more threads (7cf71e2 to c478f47) | 2, 2 | 77.5 cold, 69.7, 67.1, 65.8 | 31, 14, 22 | 395, 230, 208, 219 |
+
+The changes within a row were timed together, so what follows gives each one's share of a profile, not its own gain.
+
+**Most of a replica's cost was for each wake-up, not for each payment.** Halving both kinds of group took 99.5 µs to 73
+with no change to the code. That set the direction: fewer processes, woken less often, and cheaper to wake.
+
+- *The runtime's monitor* took 13% of a shard and 11% of a coordinator (a profiler exaggerates this). It sleeps 20 µs at
+  a time while any goroutine runs, and on a virtual machine each sleep is dear. A millisecond of timer slack leaves it
+  at about 2%. Slack is inherited and Go cannot reach that thread, so `kestrel node` sets it and executes itself again.
+  The price is that any timer may be a millisecond late.
+- *The page cache.* Copying into fresh pages took 7% of a shard and 15% of a coordinator on a cold machine, and about
+  1% once synced pages were dropped and so reused. On a warm machine it gains nothing (69.0 and 69.2). The price is that
+  a follower's catch-up and an old question read the disk.
+- *Prefetching a whole batch* fetched more than the processor could keep in reach. `BenchmarkApply` in package `shard`
+  gave 624 ns a hash for whole batches and 422 for 48 hashes at a time, on a busy machine. A stall in passing the
+  arguments of `table.compare`, a sparser `hot.Map` and a real prefetch instruction for it then took 525, 536 and 549 ns
+  to 431, 444 and 453, side by side on a busier one.
+- *Indexes were built over and over*, 2.5 of a shard's 22 µs. A part shrank its index one page below the size at which
+  it had grown. It now keeps a step to spare each way, grows by 12% and not 6%, and after a restart the parts get
+  unequal room, so that they do not all grow in the same second.
+- *Checkpoints* repeat every batch in flight. With two shards, one every 16, 32 and 64 MiB wrote 2,240, 2,080 and 1,830
+  bytes a payment, and left a shard of 2.5 million starting coins with 79, 90 and 100 resident bytes a coin. We took 32.
+
+## Longer runs, and a stall that is not explained
+
+With `--coins 50000000 --duration 60s`, which includes checkpoints but is short of the five minutes asked for:
+
+| | C, S | µs a payment | p99, ms | over 2 s |
+|---|---|---|---|---|
+| 8907cda, second run on its machine | 2, 2 | 67.6 | 227 | 0 |
+| 8907cda, cold | 2, 4 | 81.8 | 2,778 | **286,572** |
+| with the stretched beat (below), cold | 2, 2 | 75.2 | unanswered | **1,343,425** |
+
+In the second, confirmations all but stopped in the 18th second, both coordinators reported stalled shards, no leader
+changed, and all was normal by the 27th. Of the third we kept only the totals. Both were the first run on a fresh virtual
+machine, so we suspect its host, giving it memory or disk for the first time. We have not shown that, nor ruled out the
+changes above, nor that two shards recover worse than four.
+
+A replica with 50 million coins (`--coins 100000000`, two shards, 15 s) held 40.1 resident bytes a coin. One with 25
+million held 43.0.
+
+## How many groups
+
+| C, S | µs a payment | p99, ms | longest wait with `--lose-sites 2`, ms |
+|---|---|---|---|
+| 2, 4 | 79.9 | 198 | 1,395, 1,600 |
+| 2, 2 | 68.2 | 216 | 1,642; 1,569 with the stretched beat |
+| 1, 3 | 65.1 | 242 | |
+| 1, 2 | 61.4; 64.3 cold | 246; 293 | **2,650, 2,740** |
+
+The first row's CPU is with checkpoints every 16 MiB and the others' with 32 or 64. One coordinator is cheapest, but
+a failover's backlog is more than it will take in hand, and the payments that it turns away come back too late: 349 and
+180 waited over 2 s. So `--local` starts two of each. With two threads for each replica and checkpoints every 16 MiB,
+one coordinator had a p99 of 339 to 373 ms, and with one thread 445; we did not find out which of the two mattered.
+
+## Tried and left out
+
+| option | result |
+|---|---|
+| a beat that stretches to double with the work in hand (coordinator 10 to 20 ms, shard 5 to 10) | 63.8, 61.6, 61.8 against 69.7, 67.1, 65.8, alternating; p99 219, 229, 226; see below |
+| profile-guided optimisation, on top of that | 66.5, 61.6, 62.5 |
+| `GOGC=400` everywhere | 101.6 against 99.5, and 186 resident bytes a coin against 109 |
+| gathering signatures for 25 ms, not 10 | validators 31.1 µs against 31.3, and 24 ms more at the median |
+| one thread for each replica | 65.3 against 66.4, and 50 ms more at the median |
+| a prefetch that interleaves the five links of different look-ups | slower: 542 to 645 ns a hash against 488 to 606, side by side on a busy machine |
+| an Ed25519 library that uses AVX-512 | the one that we knew of was not available from the module proxy, so it is untested |
+
+The stretched beat is a real gain of 5 µs, and does not reach the aim either. It adds 10 ms to the median, and the longest
+rival of `conflict` took 1,018 and 1,606 ms against 1,213 and 959. `TestTrap6RejectionIsLoggedBeforeItIsTold` failed with
+it, for want of an answer, and we did not find out why. So it was never committed to main.
+
+These were judged from the profile and never built. AES in place of HMAC for a coin's name could save at most the 1.3 µs
+that naming takes. Followers that took votes from the log could save 2 to 3 µs, but a leader does not know its votes
+when it proposes, and a follower would stop checking its own set. Keeping a look-up's addresses from the vote to the
+swap could save about 1 µs.
+
+## Wrong guesses
+
+- That allocation and the collector were a main cost. They are about a tenth at most, and a larger heap alone gained nothing.
+- That longer gathering would make signatures clearly cheaper. Over half of their cost is decompressing two points,
+  which no batch shares.
+- That overlapping a prefetch's waits with its arithmetic must be faster.
+- That the cheapest layout was the best. We had recommended it before we tried it with two sites lost.
+
+## What limits it
+
+One profile, in µs a payment, with one coordinator, two shards and a 20 ms beat (59.8 in all by the kernel's count):
+
+| | µs |
+|---|---|
+| signatures: 12.0 to decompress and hash, 10.5 for the batch's equation | 22.6 |
+| a validator's decoding and hashing | 2.8 |
+| the rest of a validator: HTTP/2, TLS, routing, the runtime | 5.2 |
+| applying the log at five shard replicas: about 20 hashes, each looked up twice | 12.9 |
+| applying the log at five coordinator replicas | 4.3 |
+| the rest of the replicas: TLS, Raft, disks, leading, the runtime | 10.2 |
+
+A signature costs 22.6 µs here, not the 15 to 18 that the aim assumed. The same code took 15 to 16 on another machine of
+the same kind; we suspect cores shared between threads, but have not shown it. The first two rows and the applying of
+logs come to 42.6 before a byte is sent or synced. `pairs` has two signatures, and its validators alone take 49 of its
+60. The rest is spread thinly, so the aim needs cheaper curve arithmetic, which we will not write
+ourselves, or followers that do less than their leader.
