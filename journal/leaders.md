@@ -55,3 +55,5 @@ leaders need 1.7 Gbit/s out of whichever site leads at the payday peak, and abou
 million payments a second; spread ones need a quarter of that from each site. An operator whose
 links are thinner than that should spread, and pay the 70 ms. The links on one machine have no limit
 on bandwidth, so the waits above do not show where the two cross.
+
+On 200 cores in separate machines, [spreading](scale.md) added 65 ms at the median and did not raise the highest rate.

@@ -49,8 +49,8 @@ That is about the largest size above, with a machine for each replica. These are
    shards. A small frame costs [about 12 µs](links.md) at its two ends together, so the mesh takes 20
    cores in all, and a sixth of a core at each such leader. At 85,000 payments a second for each
    coordinator that is 4 µs a payment, and bearable. It grows with the number of shards, to more than a core at
-   each leader by 1,000. The cures are a longer beat, which every payment waits for, or a relay that
-   merges the orders of several coordinators. Neither is built.
+   each leader by 1,000. The cures are a longer beat, which every payment waits for and which has
+   [since been built](scale.md), or a relay that merges the orders of several coordinators, which has not.
 3. **Connections.** So that a failover waits for no handshake, each coordinator replica stays
    connected to all 700 shard replicas and every validator: 210,000 pairs of coordinator and shard
    replicas, and some thousands of sockets for each coordinator, many probed once a second. A site that
