@@ -39,6 +39,24 @@ Reading the leader's code for the same habit found two walks over all the shards
 receipt and one for each payment that adds coins. Commit `fe024a0` removes both. Neither was
 large in the profile, and the table is from before it.
 
+## On real processes
+
+```
+kestrel-lab bench --local --wan reference --workload retail --rate 50000 --duration 5s --coordinators 3 --shards 7 --json
+```
+
+The same load on more and more groups, at commit `757e94a`, three runs on a quiet 32-core machine:
+
+| coordinators, shards | p99, ms | server CPU, µs a payment | cores |
+|---|---|---|---|
+| 1, 2 | 166, 159, 173 | 121, 122, 123 | 6 |
+| 3, 7 | 170, 177, 166 | 302, 311, 293 | 15 |
+| 6, 14 | 240, 234, 218 | 428, 413, 427 | 21, with the machine nearly full |
+
+This is the cost that the simulator hides. A group that has any work at all beats, and the wake-ups
+and fsyncs of its five replicas came to over a core for each group added between the first two rows.
+That is linear, but it is paid whether the group is full or not.
+
 ## What would limit 1,000 machines
 
 That is about the largest size above, with a machine for each replica. These are reckoned, not measured.
@@ -60,6 +78,6 @@ That is about the largest size above, with a machine for each replica. These are
    all of its shards are, and an audit needs every group. With 200 groups, one that is
    failing over is an everyday state. Batches then stay open, and every horizon lists them.
 5. **Growing.** The numbers of coordinators and shards are fixed in genesis, at most 4,096 of each.
-   Groups can move to more machines, but cannot split.
+   A group cannot be split.
 
 So use as few groups as carry the load, and give them larger machines before adding more.

@@ -29,6 +29,8 @@ had a wrong answer, an unanswered payment or a wait over 2 s.
 | server CPU, µs a payment | 107\*, 96, 96 | 100, 95, 97 |
 | two sites lost: p99, ms | 1299\*, 1088, 1146 | 1261, 1267, 1203 |
 | two sites lost: longest wait, ms | 1796\*, 1349, 1578 | 1516, 1667, 1483 |
+| at 1,000 a second: p50, ms | 114, 114, 112 | 162, 161, 162 |
+| at 1,000 a second: p99, ms | 156, 152, 150 | 201, 205, 203 |
 
 \* In the first round of each set of runs, the machine's host took CPU away from it.
 
