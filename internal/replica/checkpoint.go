@@ -66,6 +66,7 @@ func (r *Replica) tendCheckpoint() {
 	switch {
 	case s.busy:
 	case next.original != r.manifest.original: // so that a bar outlives a restart, and no longer than recovery
+		r.manifest.original = false // until the write ends, a restart may find either
 		r.spawnSaver(func() error { return next.write(r.dir) }, func() { r.manifest = next })
 	case r.machine != nil && (s.wanted || s.unsavedBytes >= r.cfg.Limits.CheckpointBytes):
 		s.wanted, s.unsavedBytes = false, 0

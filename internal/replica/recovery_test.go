@@ -254,6 +254,30 @@ func TestAReplicaRememberedFurtherAlongDoesNotPoll(t *testing.T) {
 	g.awaitHealth(4*time.Second, g.c)
 }
 
+// c recovers while its bar is still on the way to a slow disk. Whenever it then says
+// that it is well, two other sites may be given up, so a restart must not find the bar.
+func TestAReplicaIsNotWellWhileItsBarIsBeingWritten(t *testing.T) {
+	for seed := range uint64(8) { // the time of each sync is random
+		g := foundGroup(t, seed, smallLimits)
+		g.start(g.nodes...)
+		g.Run(time.Second)
+		image := g.c.host.Disk.Image()
+		g.Run(time.Second)
+		g.c.host.Disk.RollBack(image)
+		g.c.host.Disk.SyncTime = 500 * time.Millisecond
+		g.start(g.c)
+		g.await(10*time.Second, "c to be well", g.c.votes)
+		g.require(g.c.hasSaid("the disk has gone back in time"), "c was never barred")
+		g.require(!g.RunUntil(3*time.Second, func() bool { return !g.c.votes() }), "c said that it was well, and was then barred")
+
+		g.crash(g.c, g.d, g.e)
+		g.c.host.Disk.SyncTime = g.a.host.Disk.SyncTime
+		g.start(g.c)
+		g.Run(200 * time.Millisecond)
+		g.awaitProgress(2 * pollTime)
+	}
+}
+
 func TestFoundersStartAtDifferentTimes(t *testing.T) {
 	g := foundGroup(t, 1, smallLimits)
 	for _, n := range []*node{g.e, g.c, g.d} {
