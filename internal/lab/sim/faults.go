@@ -248,11 +248,12 @@ func cutFromGroup(n *nemesis, victims []*node) func() {
 
 // strandDecisions lets a coordinator's leader resolve what it can no longer log, and
 // keeps the votes from its successor, while audits ask that one for the supply.
+// That harms the successor too, so it spares one that has been healed for good.
 func strandDecisions(n *nemesis, victims []*node) func() {
-	old := victims[0].Node
+	old, prey := victims[0].Node, among(n.prey)
 	heal := cutFromGroup(n, victims)
 	release := n.cluster.intercept(func(_, to protocol.Node, frame []byte) bool {
-		return protocol.KindOf(frame) == protocol.KindVotes && to != old && to.At(old.Site) == old
+		return protocol.KindOf(frame) == protocol.KindVotes && to != old && to.At(old.Site) == old && prey(to)
 	})
 	n.After(n.Between(0, time.Second), func() { n.clients.soon(n.clients.auditOnce) })
 	return func() { heal(); release() }

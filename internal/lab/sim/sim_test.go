@@ -7,6 +7,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"kestrel.example/kestrel/internal/lab/world"
+	"kestrel.example/kestrel/internal/protocol"
 )
 
 func requirePass(t *testing.T, r Result) {
@@ -46,6 +49,8 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"a leader offered a damaged log":       {1053324, 1057480},
 		"a damaged replica said it was ready":  {1068623},
 		"the newest log kept restarting":       {1108892},
+		"ready while a bar was being written":  {2025571},
+		"a fault struck the healed sites":      {2023718},
 	} {
 		t.Run(bug, func(t *testing.T) {
 			t.Parallel()
@@ -53,6 +58,25 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 				requirePass(t, Run(seed, nil, false))
 			}
 		})
+	}
+}
+
+func TestStrandedDecisionsSpareOnlyTheHealedSites(t *testing.T) {
+	r := &run{World: world.New(1), cluster: &cluster{}}
+	var group []*node
+	for site := range protocol.Site(protocol.Sites) {
+		group = append(group, &node{Host: r.Add(protocol.Node{Role: protocol.Coordinator, Site: site}, nil)})
+	}
+	votes := protocol.Encode(&protocol.Votes{})
+	for _, prey := range [][]*node{group, group[:maxFaulty]} {
+		undo := strandDecisions(&nemesis{run: r, prey: prey}, prey[:1])
+		catches := *r.cluster.interceptors[0]
+		for _, successor := range group[1:] {
+			if lost := catches(protocol.Node{Role: protocol.Shard}, successor.Node, votes); lost != slices.Contains(prey, successor) {
+				t.Errorf("with %v open to faults, votes for %s lost: %t", prey, successor, lost)
+			}
+		}
+		undo()
 	}
 }
 
