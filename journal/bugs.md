@@ -23,6 +23,7 @@ Those not listed only added cases, moved code or tightened a condition. No limit
 | c7f3c3b, the simulator's invalid payments and stranded decisions | Yes. The five old flaws are among the nine, so each is drawn about half as often. One fault is added and none removed. |
 | bb2acde, a damaged replica is not ready, and the simulator's model reads that | Narrower by the moment between a repair and its fsync, in which the disk still counts as bad, as promised. Stricter at the end, when no replica may know of damage. Seeds 1 to 300 inject 3,762 faults and give up two sites in 125 runs, with the change and without. |
 | 739a5a4, `TestTheNewestLogKeepsRestarting` keeps a in the polls | Stricter. Without the fix it now fails for want of a leader, which was the bug; before, it failed only on whose log won. Given 100 other seeds, both versions elect a log without a's uncommitted end in 4, so a restart can still take a replica out of a poll. |
+| sim: do not strand the decisions of the healed sites | **Not yet read by anyone but its author.** After the healing, the fault no longer drops votes that are bound for the three healed sites. Before the healing it is as it was, and so are the limits and the draws. |
 
 ## Bugs
 
@@ -60,3 +61,5 @@ Those not listed only added cases, moved code or tightened a condition. No limit
 | A replica that knew of damage on its disk reported itself ready. A power cut came just before its repair was durable, and two more sites were then given up on the strength of that report. The stop that followed is a stated limit; the report was the bug. | simulator, seed 1068623 | health: do not report a replica ready while it knows of damage |
 | A replica that had the newest log and restarted every second was in every poll, and seldom up for long enough to win. The three steady ones waited 12 s, and could have waited for ever. | simulator, seed 1108892 | replica: let one that cannot stand pass its log on to those who poll |
 | Once round trips passed a second, fixed timeouts unseated every leader, so a slow cluster all but stopped. Payments stayed open for up to 50 s. | the independent check, run 3 | replica: stretch the election timeouts while round trips are long |
+| A rolled-back replica recovered while its bar was still on the way to a slow disk, and reported itself ready. It was stopped before it could lift the bar, and two more disks were wiped on the strength of that report. The stop that followed is a stated limit; the report was the bug. With the fix the seed's run is the same until that stop, which the fault model then forbids. | simulator, seed 2025571 | replica: do not report a replica ready while its bar is being written |
+| A bug in the simulator: a fault aimed at a site that had been given up dropped every vote for the three healed coordinators too, for 7.2 s that were counted as time with a majority. The payments settled 2 s after it ended, at the next resend, and so after 11.0 s in all. Without the stray drops the seed's longest doubt is 2.5 s. | simulator, seed 2023718 | sim: do not strand the decisions of the healed sites |
