@@ -2,7 +2,7 @@
 
 ## Fault tests that were changed
 
-Every change to an existing fault test or to the checker, up to 6d9aeba, was read by someone who did not make it.
+Every change to an existing fault test or to the checker, up to 569358c, was read by someone who did not make it.
 Those not listed only added cases, moved code or tightened a condition. No limit was loosened.
 
 | change | as strict as before? |
@@ -23,7 +23,8 @@ Those not listed only added cases, moved code or tightened a condition. No limit
 | c7f3c3b, the simulator's invalid payments and stranded decisions | Yes. The five old flaws are among the nine, so each is drawn about half as often. One fault is added and none removed. |
 | bb2acde, a damaged replica is not ready, and the simulator's model reads that | Narrower by the moment between a repair and its fsync, in which the disk still counts as bad, as promised. Stricter at the end, when no replica may know of damage. Seeds 1 to 300 inject 3,762 faults and give up two sites in 125 runs, with the change and without. |
 | 739a5a4, `TestTheNewestLogKeepsRestarting` keeps a in the polls | Stricter. Without the fix it now fails for want of a leader, which was the bug; before, it failed only on whose log won. Given 100 other seeds, both versions elect a log without a's uncommitted end in 4, so a restart can still take a replica out of a poll. |
-| sim: do not strand the decisions of the healed sites | **Not yet read by anyone but its author.** After the healing, the fault no longer drops votes that are bound for the three healed sites. Before the healing it is as it was, and so are the limits and the draws. |
+| eae3674, stranded decisions spare the healed sites | Yes, within the promise. Before the healing nothing changes. After it, the old fault kept every vote from the three healed coordinators while their time counted as having a majority: in seed 2023718 for 7.2 s of the 11.0. Seeds 1 to 300 meet the fault in 66 runs, and a supply that waits in 130, with the change and without. |
+| fb1aa77, a replica is not ready while its bar is being written | As for bb2acde: the model counts its disk as bad for the length of one more write. The model trusts a replica's own report, so `TestAReplicaIsNotWellWhileItsBarIsBeingWritten` holds that report to account. |
 
 ## Bugs
 
