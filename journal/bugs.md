@@ -25,6 +25,7 @@ Those not listed only added cases, moved code or tightened a condition. No limit
 | 739a5a4, `TestTheNewestLogKeepsRestarting` keeps a in the polls | Stricter. Without the fix it now fails for want of a leader, which was the bug; before, it failed only on whose log won. Given 100 other seeds, both versions elect a log without a's uncommitted end in 4, so a restart can still take a replica out of a poll. |
 | eae3674, stranded decisions spare the healed sites | Yes, within the promise. Before the healing nothing changes. After it, the old fault kept every vote from the three healed coordinators while their time counted as having a majority: in seed 2023718 for 7.2 s of the 11.0. Seeds 1 to 300 meet the fault in 66 runs, and a supply that waits in 130, with the change and without. |
 | fb1aa77, a replica is not ready while its bar is being written | As for bb2acde: the model counts its disk as bad for the length of one more write. The model trusts a replica's own report, so `TestAReplicaIsNotWellWhileItsBarIsBeingWritten` holds that report to account. |
+| `TestSilenceIsNoticedOnBusyAndIdleLinks` moves behind the tag `privileged` | The same test, but **`go test ./...` no longer runs it**. It had only ever run as root, and Linux 6.18 refused its socket filter to an ordinary user. `.ci/run` runs it where it has CAP_NET_ADMIN, and says so where it has not. This move has been read only by its author. |
 
 ## Bugs
 
