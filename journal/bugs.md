@@ -18,14 +18,15 @@ Those not listed only added cases, moved code or tightened a condition. No limit
 | f45e50d, the simulator corrupts the live segment again | Yes, but for its last two records. The last is the stated limit, and a power cut can make the one before it last. Both are still damaged by the fault that counts as a rollback. |
 | `TestLongStallDoesNotFillMemoryWithOutcomes`, before its first commit | The original is not in the history, so we broke the rule in four ways. It fails if the group never refuses, refuses in a young stall, or never stops refusing. **It passed** when the group refused in any old stall, however few its outcomes; `TestLongStallRefusesNothingWhileOutcomesAreFew` now fails then. |
 | 55b6ce1, `forgetfulC` waits 100 ms | Stricter. Trap 14's story now demands that c polls, and fails with its bug planted, as does `TestAPollWaitsForSlowAnswers`. The late pulse that the wait removes has its own story, `TestAReplicaRememberedFurtherAlongDoesNotPoll`. |
-| e7357fe, chaos lets scenes under way go first | **No.** It also dropped every scene that was over a second late, which eased the load just as an outage's backlog drained. Since 8fce22e up to 200,000 start late, as many as could queue before. Runs between the two had the gentler load. That repair has been read only by its author. |
+| e7357fe, chaos lets scenes under way go first | **No.** It also dropped every scene that was over a second late, which eased the load just as an outage's backlog drained. Since 8fce22e up to 200,000 start late, as many as could queue before. Runs between the two had the gentler load. |
+| 8fce22e, that repair, read as a diff alone | Stricter than e7357fe at any rate under 200,000 a second: it skips less, and touches no rule, limit or seed. It skips nothing until the load is 200,000 behind, which is 100 s at 2,000 a second and 10 s at 20,000. Beyond that, **it is not shown to equal the load before e7357fe**: the bound is on a count of expected confirmations, though its name and comment say scenes. |
 | 14dad1d, the test of the alert `KestrelShardFull` | Stricter for a shard that opens and closes: the old rule fails it. But it took the place of a shard that stays full, and that case is back beside it. |
 | c7f3c3b, the simulator's invalid payments and stranded decisions | Yes. The five old flaws are among the nine, so each is drawn about half as often. One fault is added and none removed. |
 | bb2acde, a damaged replica is not ready, and the simulator's model reads that | Narrower by the moment between a repair and its fsync, in which the disk still counts as bad, as promised. Stricter at the end, when no replica may know of damage. Seeds 1 to 300 inject 3,762 faults and give up two sites in 125 runs, with the change and without. |
 | 739a5a4, `TestTheNewestLogKeepsRestarting` keeps a in the polls | Stricter. Without the fix it now fails for want of a leader, which was the bug; before, it failed only on whose log won. Given 100 other seeds, both versions elect a log without a's uncommitted end in 4, so a restart can still take a replica out of a poll. |
 | eae3674, stranded decisions spare the healed sites | Yes, within the promise. Before the healing nothing changes. After it, the old fault kept every vote from the three healed coordinators while their time counted as having a majority: in seed 2023718 for 7.2 s of the 11.0. Seeds 1 to 300 meet the fault in 66 runs, and a supply that waits in 130, with the change and without. |
 | fb1aa77, a replica is not ready while its bar is being written | As for bb2acde: the model counts its disk as bad for the length of one more write. The model trusts a replica's own report, so `TestAReplicaIsNotWellWhileItsBarIsBeingWritten` holds that report to account. |
-| `TestSilenceIsNoticedOnBusyAndIdleLinks` moves behind the tag `privileged` | The same test, but **`go test ./...` no longer runs it**. It had only ever run as root, and Linux 6.18 refused its socket filter to an ordinary user. `.ci/run` runs it where it has CAP_NET_ADMIN, and says so where it has not. This move has been read only by its author. |
+| 55a0774, `TestSilenceIsNoticedOnBusyAndIdleLinks` moves behind the tag `privileged` | As strict where it runs: the test and its helper are the same line for line, and `.ci/run privileged` passed as root, under the race detector. But **`go test ./...` no longer runs it**. It had only ever run as root, and Linux 6.18 refused its socket filter to an ordinary user. Without CAP_NET_ADMIN the step prints `NOT RUN` **and still passes**, so CI must keep that capability, which root in a container often lacks. |
 
 ## Bugs
 

@@ -1,44 +1,54 @@
 # The independent check
 
 [`independent/`](../independent) was written from the brief, the README, `docs/` and the programs' output, without
-reading the implementation or its checker. This is what those promise, and what the check found.
+reading the implementation or its checker. This is what those promise, and what the check found. After the last fixes,
+at 55a0774, a second outsider compared the list with the documents again and repeated the check, unchanged.
 
 ## The promises
 
-Numbers are those that the check prints. The evidence is from runs 1 to 4, below.
+Numbers are those that the check prints. The verdicts are those on the final code. Of the earlier runs, one
+[broke promise 9](#failures-seen).
 
-| | promise | made in | how it is judged | runs 1, 2, 3, 4 | evidence in run 2 |
+| | promise | made in | how it is judged | run 5 | evidence in run 5 |
 |---|---|---|---|---|---|
-| 1 | A confirmed payment survives the loss of two sites or their disks, and a power cut at all five. Its inputs are gone and its outputs can be spent at once. | brief, README, guarantees 1 | Every coin that should be unspent is read at the end, with a sample of the spent. The last audit's count of coins must be exact. | kept in all | 200,894 confirmed; 41,873 unspent and 244,631 spent coins read |
-| 2 | A coin is consumed at most once. Rivals lose, and a replayed mint is a double spend. | brief, README, guarantees 2 | No coin is in two confirmed payments, and none that was never made is in one. | kept in all | 1,250 winners, 11,250 losers; 402 replayed mints |
-| 3 | Nobody is rejected for losing a lock, so a race has a winner. "Expired" is never said early. | guarantees 2 and 4, protocol | Each rejection needs a confirmed rival already sent, a coin never made, or a passed expiry. | kept in all | 13,376 rejections |
-| 4 | No invalid or stale payment is confirmed, and no valid one called invalid. A forged copy does not harm the true one. | protocol, guarantees 4 | Forged, stolen, unbalanced and repeated inputs, and mints without the issuer. | kept in all | 795 invalid, 179 stale |
-| 5 | A payment takes effect at one instant before its confirmation, or never. Look-ups are linearizable. | brief, guarantees 3, protocol | Every read narrows the instant of the payments that made and spent its coin. | kept in all | 507,668 reads, 8,330 of them in mid-payment |
-| 6 | Every audit finds minted less redeemed, and counts every order confirmed before it. | brief, README, guarantees 3 | The totals must also be those of the issuer's own orders. | kept in all | 103 audits, 38 in faults |
-| 7 | Confirmations and rejections are final, at any site and any later time. | brief, README, guarantees 4 | All final answers to one payment agree. | kept in all | 267,040 repeats, 80,389 over a minute after expiry |
-| 8 | Without a majority nothing is guessed. | brief, README, guarantees 5 | Nothing first sent in an outage is decided in it. | kept in all | 12,964 sent, none decided |
-| 9 | Doubt ends within 30 seconds of a majority's return, whether or not the client still asks. | brief, guarantees 5 | Every payment, even a refused one, is final within 30 unbroken seconds of majority. Abandoned payments' coins must be readable too. | kept, kept, **broken**, kept | 24,175 open at a return, 716 abandoned; the last took 14.6 s |
-| 10 | Payments go on with three sites, and past a stalled shard. Wiped and old replicas rebuild themselves. A stream answers each payment once. | guarantees, operating, protocol | Confirmations during each fault; two sites to spare again within two minutes; no node ends unbidden. | kept in all | 9 faults, 12 recoveries |
+| 1 | A confirmed payment survives the loss of two sites or their disks, and a power cut at all five. Its inputs are gone and its outputs can be spent at once. | brief, README, guarantees 1 | Every coin that should be unspent is read at the end, with a sample of the spent. The last audit's count of coins must be exact. | kept | 406,959 confirmed; 41,392 unspent and 312,457 spent coins read |
+| 2 | A coin is consumed at most once. Rivals lose, and a replayed mint is a double spend. | brief, README, guarantees 2 | No coin is in two confirmed payments, and none that was never made is in one. | kept | 1,180 winners, 10,620 losers; 628 sent ten times at once; 395 replayed mints |
+| 3 | Nobody is rejected for losing a lock, so a race has a winner. "Expired" is never said early. | guarantees 2 and 4, protocol | Each rejection needs a confirmed rival already sent, a coin never made, or a passed expiry. | kept | 12,675 rejections |
+| 4 | No invalid or stale payment is confirmed, and no valid one called invalid. A forged copy does not harm the true one. | protocol, guarantees 4 | Forged, stolen, unbalanced and repeated inputs, and mints without the issuer. | kept | 808 invalid, 198 stale |
+| 5 | A payment takes effect at one instant before its confirmation, or never. Look-ups are linearizable. | brief, guarantees 3, protocol | Every read narrows the instant of the payments that made and spent its coin. | kept | 523,492 reads, 9,075 of them in mid-payment |
+| 6 | Every audit finds minted less redeemed, and counts every order confirmed before it. | brief, README, guarantees 3 | The totals must also be those of the issuer's own orders. | kept | 105 audits, 42 in faults |
+| 7 | Confirmations and rejections are final, at any site and any later time. | brief, README, guarantees 4 | All final answers to one payment agree. | kept | 275,725 repeats, 85,218 over a minute after expiry |
+| 8 | Without a majority nothing is guessed. | brief, README, guarantees 5 | Nothing first sent in an outage is decided in it. | kept | 25,477 sent, none decided |
+| 9 | Doubt ends within 30 seconds of a majority's return, whether or not the client still asks. | brief, guarantees 5 | Every payment, even a refused one, is final within 30 unbroken seconds of majority. Abandoned payments' coins must be readable too. | kept | 46,297 open at a return, 713 abandoned; the last took 17.5 s |
+| 10 | Payments go on with three sites, and past a stalled shard. Wiped and old replicas rebuild themselves. A stream answers each payment once. | guarantees, operating, protocol | Confirmations during each fault; two sites to spare again within two minutes; no node ends unbidden. | kept | 9 faults, 12 recoveries, the slowest in 2.2 s |
 
 `TestDoctoredRecordBreaksItsPromise` tells 33 lies, at least one against each promise, and each is caught.
 
 ### Promised, but not shown by these runs
 
-- **100,000 and 170,000 payments a second, each within two seconds, with 800 million coins** (brief). The check
-  prints its waits, but these runs were far smaller. Guarantees calls two seconds a target, where the brief demands it.
+- **100,000 and 170,000 payments a second, each within two seconds, with 800 million coins** and forty million
+  wallets (brief). These runs were far smaller, and even so some waits passed two seconds. Guarantees calls that a
+  target, where the brief demands it.
 - **Synced to disk at three sites.** Killing a process loses no unsynced write. Only `--cluster`, with real power cuts,
   can show it.
 - **A leader that dies with 50,000 payments half committed** (brief). Far fewer were in flight here.
+- That a group keeps a leader with round trips of up to four seconds, and refuses new payments once a stall has left it
+  67 million outcomes (guarantees 5). A shard that is slow, and not gone (brief).
+- That a disk restored from a copy does not vote until three others are up. That an audit exposes money made with a
+  stolen credential, or a replica that differs. That a locked coin's look-up ends in about three seconds (guarantees).
 - Safety with wrong clocks, failed fsyncs, full or damaged disks, and lost, repeated or reordered packets. That a group
   with three disks gone stays stopped. That a rolling restart keeps every payment under two seconds (guarantees).
 - Outcomes kept for ever (tried for minutes), "too old to say", `TOO_EARLY`, `SHARD_FULL`, the size limits, most of the
   reasons for "invalid", unary `Submit`, gRPC, and the 100 ms heartbeat (protocol).
 - Roles, revocation, rate limits, fair shares, scheduled audits, alerts and the sizing table (operating).
+- What `/readyz` means, that `status` works without a majority, that only sealed outcomes grow without bound, that each
+  link is mutual TLS, and that a node refuses a bad file or an exposed secret (operating).
+- What the Go client, the wallet and the issuer's commands promise. The check uses none of them.
 - That shards learn neither owners nor amounts, and that the demo works (README).
 
 ## The runs
 
-All were on loopback, on one 32-core machine that other work kept at a load average of 40 to 130.
+Runs 1 to 5 were on loopback, on one 32-core machine that other work kept at a load average of 40 to 130.
 
 | run | commit | arguments | payments | result | seconds in which the tester ran over 100 ms late |
 |---|---|---|---|---|---|
@@ -46,13 +56,15 @@ All were on loopback, on one 32-core machine that other work kept at a load aver
 | 2 | 407a988 | `--rate 1000 --seed 2` | 215,064 | all kept | 4 of 192 |
 | 3 | fd85f35 | `--rate 2000 --seed 3` | 543,049 | **9 broken** | 103 of 259 |
 | 4 | fd85f35 | `--cluster --rate 5000 --duration 110s --seed 4`, then `check --faults` | 404,259 | all kept | 42 of 106 |
+| 5 | 55a0774 | `--rate 2000 --seed 3`, as run 3 | 420,442 | all kept | 6 of 194 |
 
 Run 4 came before run 3. It had no link delay; two sites were killed for 15 s, and later three were paused for 35 s.
 It skipped 151,232 payments for want of a free coin, as the load does in a long outage.
 
-In run 2 the median wait was 149 ms. The slowest payment took 0.98 s with two sites killed at peak, 0.92 s with the
-leaders killed and 1.00 s with them paused. With two sites cut off from the others, but not from the client, it took
-2.5 s. After every node was killed and three sites restarted, payments took up to 4.8 s more.
+Run 5 was made once, at a load average of 56 to 90. Of its 349,173 ordinary payments that met no lost majority, the
+median waited 152 ms, but **4,359 (1.2%) waited over two seconds**, and the slowest 5.1 s. The slowest took 1.0 s with
+two sites killed at peak, 1.2 s with the leaders killed and 1.3 s with them paused. With two sites cut off from the
+others, but not from the client, it took 3.2 s (2.5 s in run 2). The output does not say when the other long waits fell.
 
 ## Failures seen
 
@@ -74,8 +86,11 @@ nothing for seconds at a time. The rule counts refused payments too, which is st
 **The outcome** (added by those who fixed it). Starvation set it off, but the fault was the system's: fixed timeouts
 unseated every leader once round trips passed a second. The simulated world, where processor time is free, stopped in the
 same way on slow links alone. The timeouts now [stretch](elections.md#slow-links), and
-`TestSlowClusterIsSlowNotStopped`, which failed before, passes. The check was not changed. Run 3 stands as a failure
-until the check has been repeated on the fixed code.
+`TestSlowClusterIsSlowNotStopped`, which failed before, passes. The check was not changed.
+
+**The repeat.** Run 5 had run 3's arguments and kept every promise. In the fault that had failed, the slowest payment
+took 0.3 s. But the machine was less starved: the tester ran at most 139 ms late, against 1.75 s. So run 5 shows that
+the fixed code passes, and not that it would survive run 3's stalls. For that, the evidence is the test above.
 
 **Faults of the check itself,** mended before runs 2 to 4. Neither had failed a promise.
 
@@ -87,16 +102,12 @@ until the check has been repeated on the fixed code.
 
 ## The documents
 
-The client was written from `docs/protocol.md` and worked at the first attempt. Nothing was plainly wrong. At fd85f35:
+The client was written from `docs/protocol.md` and worked at the first attempt. Nothing was plainly wrong. The
+trial keys, the keeping of the authority coin and a stream's JSON have since been documented. Left at 55a0774:
 
 - `docs/performance.md` says only "Being measured", though the README, guarantees and operating send readers there for
-  figures. The README's "about a sixth of a second" agrees with run 2.
-- Guarantees 5 is narrower than the brief. It adds the time to load data to the 30 seconds, and exempts a starved
-  cluster without saying how to recognise one.
-- Nothing says where `--trial-issuer-keys` puts the keys, or in what form: `offline/issuer-N.key`, PKCS #8 in PEM.
+  figures. The README's "about a sixth of a second" agrees with runs 2 and 5.
+- Guarantees 5 is narrower than the brief. It adds the time to load data to the 30 seconds, assumes round trips of
+  under a second, and exempts a starved cluster without saying how to recognise one.
 - The fields of `kestrel status --json` are not documented, nor is the form of `[nodes]` in `cluster.toml`.
-- The protocol gives only the first authority coin. No call finds the current one, and only the help of `kestrel mint`
-  warns that it must be kept.
-- `SubmitStream` has no example in JSON. That `reasons` are names, like `REASON_SETTLED`, has to be inferred.
-- `cluster.toml` says that every host needs the same copy. Nodes accept copies whose ports differ, and the check's
-  relays depend on that.
+- The check's relays depend on nodes accepting copies of `cluster.toml` whose ports differ, which no document promises.
