@@ -9,18 +9,18 @@ at 55a0774, a second outsider compared the list with the documents again and rep
 Numbers are those that the check prints. The verdicts are those on the final code. Of the earlier runs, one
 [broke promise 9](#failures-seen).
 
-| | promise | made in | how it is judged | run 5 | evidence in run 5 |
+| | promise | made in | how it is judged | run 5, on one machine | run 6, on twenty |
 |---|---|---|---|---|---|
-| 1 | A confirmed payment survives the loss of two sites or their disks, and a power cut at all five. Its inputs are gone and its outputs can be spent at once. | brief, README, guarantees 1 | Every coin that should be unspent is read at the end, with a sample of the spent. The last audit's count of coins must be exact. | kept | 406,959 confirmed; 41,392 unspent and 312,457 spent coins read |
-| 2 | A coin is consumed at most once. Rivals lose, and a replayed mint is a double spend. | brief, README, guarantees 2 | No coin is in two confirmed payments, and none that was never made is in one. | kept | 1,180 winners, 10,620 losers; 628 sent ten times at once; 395 replayed mints |
-| 3 | Nobody is rejected for losing a lock, so a race has a winner. "Expired" is never said early. | guarantees 2 and 4, protocol | Each rejection needs a confirmed rival already sent, a coin never made, or a passed expiry. | kept | 12,675 rejections |
-| 4 | No invalid or stale payment is confirmed, and no valid one called invalid. A forged copy does not harm the true one. | protocol, guarantees 4 | Forged, stolen, unbalanced and repeated inputs, and mints without the issuer. | kept | 808 invalid, 198 stale |
-| 5 | A payment takes effect at one instant before its confirmation, or never. Look-ups are linearizable. | brief, guarantees 3, protocol | Every read narrows the instant of the payments that made and spent its coin. | kept | 523,492 reads, 9,075 of them in mid-payment |
-| 6 | Every audit finds minted less redeemed, and counts every order confirmed before it. | brief, README, guarantees 3 | The totals must also be those of the issuer's own orders. | kept | 105 audits, 42 in faults |
-| 7 | Confirmations and rejections are final, at any site and any later time. | brief, README, guarantees 4 | All final answers to one payment agree. | kept | 275,725 repeats, 85,218 over a minute after expiry |
-| 8 | Without a majority nothing is guessed. | brief, README, guarantees 5 | Nothing first sent in an outage is decided in it. | kept | 25,477 sent, none decided |
-| 9 | Doubt ends within 30 seconds of a majority's return, whether or not the client still asks. | brief, guarantees 5 | Every payment, even a refused one, is final within 30 unbroken seconds of majority. Abandoned payments' coins must be readable too. | kept | 46,297 open at a return, 713 abandoned; the last took 17.5 s |
-| 10 | Payments go on with three sites, and past a stalled shard. Wiped and old replicas rebuild themselves. A stream answers each payment once. | guarantees, operating, protocol | Confirmations during each fault; two sites to spare again within two minutes; no node ends unbidden. | kept | 9 faults, 12 recoveries, the slowest in 2.2 s |
+| 1 | A confirmed payment survives the loss of two sites or their disks, and a power cut at all five. Its inputs are gone and its outputs can be spent at once. | brief, README, guarantees 1 | Every coin that should be unspent is read at the end, with a sample of the spent. The last audit's count of coins must be exact. | kept: 406,959 confirmed; 41,392 unspent and 312,457 spent coins read | kept: 3,042,163 confirmed, 1,808,171 before all five sites lost power; 166,148 unspent and 401,866 spent coins read |
+| 2 | A coin is consumed at most once. Rivals lose, and a replayed mint is a double spend. | brief, README, guarantees 2 | No coin is in two confirmed payments, and none that was never made is in one. | kept: 1,180 winners, 10,620 losers; 628 sent ten times at once; 395 replayed mints | kept: 3,630 winners, 32,670 losers; 1,761 sent ten times at once; 300 replayed mints |
+| 3 | Nobody is rejected for losing a lock, so a race has a winner. "Expired" is never said early. | guarantees 2 and 4, protocol | Each rejection needs a confirmed rival already sent, a coin never made, or a passed expiry. | kept: 12,675 rejections | kept: 39,269 rejections |
+| 4 | No invalid or stale payment is confirmed, and no valid one called invalid. A forged copy does not harm the true one. | protocol, guarantees 4 | Forged, stolen, unbalanced and repeated inputs, and mints without the issuer. | kept: 808 invalid, 198 stale | kept: 2,411 invalid, 596 stale |
+| 5 | A payment takes effect at one instant before its confirmation, or never. Look-ups are linearizable. | brief, guarantees 3, protocol | Every read narrows the instant of the payments that made and spent its coin. | kept: 523,492 reads, 9,075 of them in mid-payment | kept: 889,392 reads, 26,934 in mid-payment |
+| 6 | Every audit finds minted less redeemed, and counts every order confirmed before it. | brief, README, guarantees 3 | The totals must also be those of the issuer's own orders. | kept: 105 audits, 42 in faults | kept: 69 audits, 12 in faults |
+| 7 | Confirmations and rejections are final, at any site and any later time. | brief, README, guarantees 4 | All final answers to one payment agree. | kept: 275,725 repeats, 85,218 over a minute after expiry | kept: 350,514 repeats, 27,358 over a minute after expiry |
+| 8 | Without a majority nothing is guessed. | brief, README, guarantees 5 | Nothing first sent in an outage is decided in it. | kept: 25,477 sent, none decided | kept: 137,743 sent, none decided |
+| 9 | Doubt ends within 30 seconds of a majority's return, whether or not the client still asks. | brief, guarantees 5 | Every payment, even a refused one, is final within 30 unbroken seconds of majority. Abandoned payments' coins must be readable too. | kept: 46,297 open at a return, 713 abandoned; the last took 17.5 s | kept: 219,732 open at a return, 1,354 abandoned; the last took 5.8 s |
+| 10 | Payments go on with three sites, and past a stalled shard. Wiped and old replicas rebuild themselves. A stream answers each payment once. | guarantees, operating, protocol | Confirmations during each fault; two sites to spare again within two minutes; no node ends unbidden. | kept: 9 faults, 12 recoveries, the slowest in 2.2 s | kept **in part**: payments went on in 2 faults; no recovery was watched |
 
 `TestDoctoredRecordBreaksItsPromise` tells 33 lies, at least one against each promise, and each is caught.
 
@@ -29,14 +29,12 @@ Numbers are those that the check prints. The verdicts are those on the final cod
 - **100,000 and 170,000 payments a second, each within two seconds, with 800 million coins** and forty million
   wallets (brief). These runs were far smaller, and even so some waits passed two seconds. Guarantees calls that a
   target, where the brief demands it.
-- **Synced to disk at three sites.** Killing a process loses no unsynced write. Only `--cluster`, with real power cuts,
-  can show it.
-- **A leader that dies with 50,000 payments half committed** (brief). Far fewer were in flight here.
+- **A leader that dies with 50,000 payments half committed** (brief). The check cannot see how many were.
 - That a group keeps a leader with round trips of up to four seconds, and refuses new payments once a stall has left it
   67 million outcomes (guarantees 5). A shard that is slow, and not gone (brief).
 - That a disk restored from a copy does not vote until three others are up. That an audit exposes money made with a
   stolen credential, or a replica that differs. That a locked coin's look-up ends in about three seconds (guarantees).
-- Safety with wrong clocks, failed fsyncs, full or damaged disks, and lost, repeated or reordered packets. That a group
+- Safety with wrong clocks, failed fsyncs, full or damaged disks, and repeated or reordered packets. That a group
   with three disks gone stays stopped. That a rolling restart keeps every payment under two seconds (guarantees).
 - Outcomes kept for ever (tried for minutes), "too old to say", `TOO_EARLY`, `SHARD_FULL`, the size limits, most of the
   reasons for "invalid", unary `Submit`, gRPC, and the 100 ms heartbeat (protocol).
@@ -57,6 +55,7 @@ Runs 1 to 5 were on loopback, on one 32-core machine that other work kept at a l
 | 3 | fd85f35 | `--rate 2000 --seed 3` | 543,049 | **9 broken** | 103 of 259 |
 | 4 | fd85f35 | `--cluster --rate 5000 --duration 110s --seed 4`, then `check --faults` | 404,259 | all kept | 42 of 106 |
 | 5 | 55a0774 | `--rate 2000 --seed 3`, as run 3 | 420,442 | all kept | 6 of 194 |
+| 6 | 55a0774 | `--cluster --rate 20000 --duration 175s`, seed 318933611, then `check --faults` | 3,083,843 | all kept, 10 in part | 3 of 174 |
 
 Run 4 came before run 3. It had no link delay; two sites were killed for 15 s, and later three were paused for 35 s.
 It skipped 151,232 payments for want of a free coin, as the load does in a long outage.
@@ -65,6 +64,31 @@ Run 5 was made once, at a load average of 56 to 90. Of its 349,173 ordinary paym
 median waited 152 ms, but **4,359 (1.2%) waited over two seconds**, and the slowest 5.1 s. The slowest took 1.0 s with
 two sites killed at peak, 1.2 s with the leaders killed and 1.3 s with them paused. With two sites cut off from the
 others, but not from the client, it took 3.2 s (2.5 s in run 2). The output does not say when the other long waits fell.
+
+### Run 6, on separate machines
+
+Twenty four-core virtual machines in five sites ran 2 coordinator groups and 4 shards, with 8 million coins, the
+reference latencies, 0.1% loss and 1,500-byte packets. The check had a machine of its own at site a. A maintainer ran
+it and gave the times of the faults; the outsider judged its output, and did not see the record.
+
+| seconds | fault | what the check saw |
+|---|---|---|
+| 10 to 22 | b and c silently cut off | 189,627 confirmed meanwhile, the slowest in 1.4 s |
+| 35 to 48 | b and c lose power, and their unsynced writes | 204,600 confirmed meanwhile, the slowest in **2.1 s** |
+| 63 to 78 | a partition in three, with no majority | 82,593 sent, none decided |
+| 101 to 114 | all five lose power; a, d and e return | 55,150 sent, none decided; 20,000 a second again from 120 s |
+| 142 | b returns, and c with wiped disks | not judged |
+
+Of 2,804,814 ordinary payments that met no lost majority, the median waited 182 ms and 99% under 0.87 s. **99 waited
+over two seconds**, and the slowest 4.5 s. The longest doubt of any payment that had a majority was 11.8 s.
+
+The check printed that every promise was exercised. That holds for 1 to 9, with these limits:
+
+- **Promise 10 was half tried.** Nothing saw c rebuild itself or relied on it, and no shard stalled alone. Those, and
+  pauses and rollbacks, were tried only on one machine.
+- This is the only run that can show a missing fsync, and it has one cut of all five sites, spread over two seconds.
+- The outages' backlogs were lighter than the rate implies: 454,080 payments, 13% of those due, were skipped for want of
+  a free coin.
 
 ## Failures seen
 
