@@ -1,7 +1,7 @@
 # Server CPU for each payment
 
 The aim was 40 µs on `retail` and 60 µs on `pairs`, at 170,000 payments a second on one machine. **Both are missed:**
-`retail` went from 104 to about 67, and `pairs` took 79 and 80 in set-ups a little cheaper than the one that we kept.
+`retail` went from 104 to about 67, and `pairs` from 116 to 92 (79 and 80 in cheaper set-ups than the one that we kept).
 [What limits it](#what-limits-it) is at the end. One [stall](#longer-runs-and-a-stall-that-is-not-explained) is not explained.
 
 Unless a line says otherwise, a figure is from an otherwise idle 32-core AMD EPYC virtual machine, in runs of 10 to
@@ -59,6 +59,9 @@ In the second, confirmations all but stopped in the 18th second, both coordinato
 changed, and all was normal by the 27th. Of the third we kept only the totals. Both were the first run on a fresh virtual
 machine, so we suspect its host, giving it memory or disk for the first time. We have not shown that, nor ruled out the
 changes above, nor that two shards recover worse than four.
+
+[Five-minute runs](../docs/performance.md#five-minutes-with-50-million-coins) later showed that guess to be at best half
+right: the stalls are waits for the disk, and recur on a machine that is not fresh.
 
 A replica with 50 million coins (`--coins 100000000`, two shards, 15 s) held 40.1 resident bytes a coin. One with 25
 million held 43.0.
