@@ -35,3 +35,7 @@ balanced.
 
 These runs are short. They begin with 30 coins for each payment a second, and end before any
 outcome is sealed, so they flatter the baseline beside a run of minutes.
+
+At 20,000 a second for 20 s, on a busy machine, the baseline's `retail` had a p99 of 191 ms and cost 193 µs a payment. On
+55a0774 the same command gave 158 ms and 170 µs; `conflict` gave 162 ms; and with `--lose-sites 2` the longest wait was
+1,240 ms. One run each, with every answer right and every audit balanced.

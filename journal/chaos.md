@@ -33,6 +33,27 @@ The last two runs confirmed only about 11,000 and 13,000 a second, and both miss
 had a leader within 4 s. In the first, one shard then lost its leader for a second. The rest of the time went on the
 clients' backlog of 80,000 to 120,000 payments.
 
+## Thirty minutes, and real power cuts
+
+Both half-hour runs had `--rate 22000`, and shared the machine with another cluster taking 50,000 payments a second.
+
+| commit | seed | confirmed a second | confirmed | faults | audits | violations | longest doubt |
+|---|---|---|---|---|---|---|---|
+| fd85f35, with the gentler load | 926491298 | 19,256 | 34,708,217 | 274 | 2,298 | 0 | 18.7 s |
+| 569358c | 2816590862 | 22,180 | 40,063,644 | 321 | 2,336 | 0 | 15.6 s |
+
+**Both keep the promise of 30 s and miss our mark of 10.** The figure counts every payment that a client still holds, also
+those that were refused and never in doubt. In the second run the clients had all their answers a median of 5.1 s after a
+fault, and took over 10 s in 9 of 54 cases. In the worst, one site had been restored from a backup and another damaged, and
+155,000 payments queued up while the other three confirmed as few as 4,000 a second. We believe that the machine was out of
+processor time, but did not record its load then. Four changes to [the client's retries](client-retries.md) and questions
+brought this figure down from 77 s.
+
+On five machines in five sites (3077440 with the changes in [failover.md](failover.md)), at 10,000 a second with
+`--cluster`, two sites lost power and came back; then all five did, and three came back. Unsynced writes were really
+dropped. There was no violation in 857,804 confirmed payments, and the longest doubt was 8.0 s.
+[The independent check](independent-check.md) repeated this on the final code.
+
 ## What went wrong
 
 **The client opened a connection for every question.** After an outage the cluster stayed at about 50 payments a second,

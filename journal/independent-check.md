@@ -129,8 +129,8 @@ the fixed code passes, and not that it would survive run 3's stalls. For that, t
 The client was written from `docs/protocol.md` and worked at the first attempt. Nothing was plainly wrong. The
 trial keys, the keeping of the authority coin and a stream's JSON have since been documented. Left at 55a0774:
 
-- `docs/performance.md` says only "Being measured", though the README, guarantees and operating send readers there for
-  figures. The README's "about a sixth of a second" agrees with runs 2 and 5.
+- `docs/performance.md` and the README's figures were written after the last run, and this check has not read them.
+  The README's "about a sixth of a second" agrees with runs 2 and 5.
 - Guarantees 5 is narrower than the brief. It adds the time to load data to the 30 seconds, assumes round trips of
   under a second, and exempts a starved cluster without saying how to recognise one.
 - The fields of `kestrel status --json` are not documented, nor is the form of `[nodes]` in `cluster.toml`.
