@@ -67,7 +67,12 @@ func (b *bank) Send(r client.Request) error {
 	if patience := time.Until(r.Deadline); delay > patience {
 		answer, delay = api.Reason_REASON_UNAVAILABLE, patience
 	}
-	time.AfterFunc(delay, func() { r.Done(client.Result{Reason: answer}) })
+	// Not time.AfterFunc: in a bubble, under the race detector, Go 1.26 can crash
+	// when several goroutines at once set timers that are already due.
+	go func() {
+		time.Sleep(delay)
+		r.Done(client.Result{Reason: answer})
+	}()
 	return nil
 }
 
