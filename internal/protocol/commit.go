@@ -101,17 +101,6 @@ func (s *Share) Bytes() int { return 2 + s.Len()*HashBytes }
 // Len returns the number of hashes.
 func (s *Share) Len() int { return len(s.Inputs) + len(s.Outputs) }
 
-// Hashes yields the inputs and then the outputs.
-func (s *Share) Hashes(yield func(*Hash) bool) {
-	for _, hashes := range [...][]Hash{s.Inputs, s.Outputs} {
-		for i := range hashes {
-			if !yield(&hashes[i]) {
-				return
-			}
-		}
-	}
-}
-
 // Append appends the encoding of p to b.
 func (p *Prepare) Append(b []byte) []byte {
 	return wire.AppendList(p.Batch.Append(b), p.Shares, func(s *Share, b []byte) []byte {

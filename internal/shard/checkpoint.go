@@ -12,7 +12,7 @@ import (
 )
 
 // formatVersion is the version of the shard's log entries and checkpoints.
-const formatVersion = 1
+const formatVersion = 2
 
 // Open restores a shard from a checkpoint. The zero checkpoint is an empty shard.
 func Open(dir storage.FS, cp storage.Checkpoint, cfg Config) (*Shard, error) {
@@ -95,5 +95,5 @@ func (s *Shard) full() bool {
 
 // Describe fills in the shard's part of a report.
 func (s *Shard) Describe(report *health.Report) {
-	report.Shard = &health.Shard{Coins: s.set.Len(), Held: s.held.Len(), SetBytes: s.set.Bytes(), Full: s.full()}
+	report.Shard = &health.Shard{Coins: s.set.Len() - s.held.surplus, Held: s.held.Len(), SetBytes: s.set.Bytes(), Full: s.full()}
 }

@@ -7,25 +7,49 @@ import (
 
 // A heldSet is the hashes that are locked or staged. It need not say by whom:
 // a share is freed only by its own batch, and only while it holds its hashes.
-type heldSet struct{ hot.Map[struct{}] }
+type heldSet struct {
+	hot.Map[struct{}]
+	surplus int64 // of outputs over inputs
+}
 
 func (s *heldSet) has(h *protocol.Hash) bool {
 	_, held := s.Get(hot.KeyOf(h[:]))
 	return held
 }
 
-// take holds a share's hashes, and reports whether each was new.
+// take holds a share's hashes, unless one is held already or is there twice.
 func (s *heldSet) take(share *protocol.Share) bool {
-	before := s.Len()
-	for h := range share.Hashes {
-		s.Put(hot.KeyOf(h[:]), struct{}{})
+	if !s.put(share.Inputs) {
+		return false
 	}
-	return s.Len() == before+share.Len()
+	if !s.put(share.Outputs) {
+		s.drop(share.Inputs)
+		return false
+	}
+	s.surplus += int64(len(share.Outputs) - len(share.Inputs))
+	return true
 }
 
 func (s *heldSet) free(share *protocol.Share) {
-	for h := range share.Hashes {
-		s.Delete(hot.KeyOf(h[:]))
+	s.drop(share.Inputs)
+	s.drop(share.Outputs)
+	s.surplus -= int64(len(share.Outputs) - len(share.Inputs))
+}
+
+// put adds all of the hashes or none.
+func (s *heldSet) put(hashes []protocol.Hash) bool {
+	for i := range hashes {
+		if !s.Put(hot.KeyOf(hashes[i][:]), struct{}{}) {
+			s.drop(hashes[:i])
+			return false
+		}
+	}
+	return true
+}
+
+func (s *heldSet) drop(hashes []protocol.Hash) {
+	for i := range hashes {
+		s.Delete(hot.KeyOf(hashes[i][:]))
 	}
 }
 

@@ -4,7 +4,9 @@
 // Its invariants:
 //
 //   - A hash is held by at most one attempt, and only that attempt frees it.
-//   - The set changes only when a share that was voted yes is resolved as a swap.
+//   - Nobody learns whether a held hash is in the set. So a share can be swapped
+//     when it is voted yes, which spares a second search for each hash, and is
+//     swapped back if its attempt does not confirm.
 //   - A batch gets the same votes however often it is prepared, until a horizon
 //     closes it. From then on it gets none.
 //
@@ -27,7 +29,7 @@ import (
 type Shard struct {
 	Config
 	set    *coinset.Set
-	held   heldSet  // inputs locked and outputs staged
+	held   heldSet  // inputs locked, which have left the set, and outputs staged, which are in it
 	groups []group  // by coordinator
 	number uint64   // of the newest audit whose marker has been passed
 	view   *view    // nil unless that audit can be served from here
@@ -87,19 +89,59 @@ func (s *Shard) prepare(g *group, m *protocol.Prepare) protocol.Receipt {
 
 func (s *Shard) voteOn(m *protocol.Prepare) *batch {
 	b := &batch{Prepare: *m, votes: make([]protocol.Vote, len(m.Shares)), number: s.number}
-	for i, share := range s.prefetched(len(b.Shares), func(i int) *protocol.Share { return &b.Shares[i] }) {
-		if b.votes[i] = s.vote(share); b.votes[i] == protocol.Yes {
+	for i, share := range s.prefetched(len(b.Shares), func(i int) *protocol.Share { return &b.Shares[i] }, s.warmAll) {
+		if s.hold(share) {
+			s.leaveOutOfView(share.Inputs, share.Outputs)
+			b.votes[i] = protocol.Yes
 			b.holding++
 		} else {
-			*share = protocol.Share{}
+			b.votes[i], *share = s.objection(share), protocol.Share{}
 		}
 	}
 	return b
 }
 
-// vote decides one share, and on yes holds its hashes. Absent outranks busy,
-// because waiting cannot help a payment that has lost an input.
-func (s *Shard) vote(share *protocol.Share) protocol.Vote {
+// hold holds a share's hashes and swaps them, or else changes nothing.
+func (s *Shard) hold(share *protocol.Share) bool {
+	if !s.held.take(share) {
+		return false
+	}
+	if !s.swap(share.Inputs, share.Outputs) {
+		s.held.free(share)
+		return false
+	}
+	return true
+}
+
+// swap replaces some hashes of the set with others, or else changes nothing.
+func (s *Shard) swap(old, fresh []protocol.Hash) bool {
+	for i := range old {
+		if !s.set.Remove(&old[i]) {
+			s.swapBack(old[:i], nil)
+			return false
+		}
+	}
+	for i := range fresh {
+		if !s.set.Add(&fresh[i]) {
+			s.swapBack(old, fresh[:i])
+			return false
+		}
+	}
+	return true
+}
+
+func (s *Shard) swapBack(old, fresh []protocol.Hash) {
+	for i := range fresh {
+		s.require(s.set.Remove(&fresh[i]), "a staged output has left the set")
+	}
+	for i := range old {
+		s.require(s.set.Add(&old[i]), "a locked input is back in the set")
+	}
+}
+
+// objection says why a share could not be held. Absent outranks busy, because
+// waiting cannot help a payment that has lost an input.
+func (s *Shard) objection(share *protocol.Share) protocol.Vote {
 	busy := false
 	for i := range share.Inputs {
 		if h := &share.Inputs[i]; s.held.has(h) {
@@ -115,12 +157,8 @@ func (s *Shard) vote(share *protocol.Share) protocol.Vote {
 	if busy {
 		return protocol.Busy
 	}
-	if distinct := s.held.take(share); !distinct {
-		// A validator should have refused this. The second copy of a coin does not exist.
-		s.held.free(share)
-		return protocol.Absent
-	}
-	return protocol.Yes
+	// A validator should have refused this. The second copy of a coin does not exist.
+	return protocol.Absent
 }
 
 // resolve ends shares. A coordinator resolves only what it has seen votes for,
@@ -131,11 +169,13 @@ func (s *Shard) resolve(g *group, m *protocol.Resolve) (protocol.Receipt, bool) 
 		return protocol.Receipt{Batch: m.Batch, Closed: true}, g.horizon.Closes(m.Batch)
 	}
 	b := g.batches[at]
-	for i, share := range s.prefetched(len(m.Resolutions), func(i int) *protocol.Share { return b.heldShare(m.Resolutions[i].Share) }) {
+	shareAt := func(i int) *protocol.Share { return b.heldShare(m.Resolutions[i].Share) }
+	for i, share := range s.prefetched(len(m.Resolutions), shareAt, s.held.warm) {
 		if resolution := &m.Resolutions[i]; resolution.Swap {
-			s.swap(share, resolution.Number)
+			s.confirm(b, share, resolution.Number)
+		} else {
+			s.abandon(b, share)
 		}
-		s.release(b, share)
 	}
 	return protocol.Receipt{Batch: m.Batch, Holding: b.holding}, true
 }
@@ -148,17 +188,28 @@ func (b *batch) heldShare(i uint32) *protocol.Share {
 	return &b.Shares[i]
 }
 
-func (s *Shard) swap(share *protocol.Share, number uint64) {
+// confirm lets a share's swap stand.
+func (s *Shard) confirm(b *batch, share *protocol.Share, number uint64) {
 	// Another shard passed a marker before voting on this payment, so the
 	// payment is outside that cut here as well.
 	s.mark(protocol.Marker{Number: number})
-	s.leaveOutOfView(share, number)
-	for i := range share.Inputs {
-		s.require(s.set.Remove(&share.Inputs[i]), "a locked input has left the set")
+	switch {
+	case s.view == nil || !s.beforeMarker(b):
+	case number < s.number:
+		s.Log.Debug("swap inside the cut after the marker")
+	default:
+		s.leaveOutOfView(share.Inputs, share.Outputs)
 	}
-	for i := range share.Outputs {
-		s.require(s.set.Add(&share.Outputs[i]), "a staged output was already in the set")
+	s.release(b, share)
+}
+
+// abandon swaps a share back.
+func (s *Shard) abandon(b *batch, share *protocol.Share) {
+	s.swapBack(share.Inputs, share.Outputs)
+	if !s.beforeMarker(b) {
+		s.leaveOutOfView(share.Outputs, share.Inputs)
 	}
+	s.release(b, share)
 }
 
 func (s *Shard) release(b *batch, share *protocol.Share) {
@@ -180,7 +231,7 @@ func (s *Shard) close(g *group, horizon protocol.Horizon) {
 		}
 		for i := uint32(0); b.holding > 0; i++ {
 			if share := b.heldShare(i); share != nil {
-				s.release(b, share)
+				s.abandon(b, share)
 			}
 		}
 		return true
@@ -189,11 +240,12 @@ func (s *Shard) close(g *group, horizon protocol.Horizon) {
 
 // prefetched yields those of n shares that are not nil. It has the memory of the
 // next few fetched together, where using them would wait for each in turn.
-func (s *Shard) prefetched(n int, shareAt func(int) *protocol.Share) iter.Seq2[int, *protocol.Share] {
+func (s *Shard) prefetched(n int, shareAt func(int) *protocol.Share, warm func([]protocol.Hash)) iter.Seq2[int, *protocol.Share] {
 	return func(yield func(int, *protocol.Share) bool) {
 		for i, fetched := 0, 0; i < n; i++ {
 			if i == fetched {
-				fetched = s.prefetch(i, n, shareAt)
+				fetched = s.gather(i, n, shareAt)
+				warm(s.scratch)
 			}
 			if share := shareAt(i); share != nil && !yield(i, share) {
 				return
@@ -202,17 +254,20 @@ func (s *Shard) prefetched(n int, shareAt func(int) *protocol.Share) iter.Seq2[i
 	}
 }
 
-// prefetch fetches for some shares from next on, and returns the first that it left.
-func (s *Shard) prefetch(next, n int, shareAt func(int) *protocol.Share) int {
+// gather puts in scratch the hashes of some shares from next on, and returns the first that it left.
+func (s *Shard) gather(next, n int, shareAt func(int) *protocol.Share) int {
 	s.scratch = s.scratch[:0]
 	for ; next < n && len(s.scratch) < hot.Stride; next++ {
 		if share := shareAt(next); share != nil {
 			s.scratch = append(append(s.scratch, share.Inputs...), share.Outputs...)
 		}
 	}
-	s.held.warm(s.scratch)
-	s.set.Prefetch(s.scratch)
 	return next
+}
+
+func (s *Shard) warmAll(hashes []protocol.Hash) {
+	s.held.warm(hashes)
+	s.set.Prefetch(hashes)
 }
 
 func (s *Shard) require(invariant bool, otherwise string) {

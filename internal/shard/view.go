@@ -24,25 +24,25 @@ func (s *Shard) mark(m protocol.Marker) {
 	}
 }
 
-// leaveOutOfView remembers how to undo a swap, unless it belongs to the cut.
-func (s *Shard) leaveOutOfView(share *protocol.Share, number uint64) {
+// beforeMarker reports whether a batch was voted on before the newest marker.
+// Only then may its swaps belong to the cut.
+func (s *Shard) beforeMarker(b *batch) bool { return b.number < s.number }
+
+// leaveOutOfView remembers how to undo a change to the set.
+func (s *Shard) leaveOutOfView(removed, added []protocol.Hash) {
 	v := s.view
 	if v == nil {
 		return
 	}
-	if number < s.number {
-		s.Log.Debug("swap inside the cut after the marker")
-		return
+	for i := range removed {
+		u := &v.undo[removed[i].Part(s.Layout.PartBits)]
+		u.removed = append(u.removed, removed[i][:]...)
 	}
-	for i := range share.Inputs {
-		u := &v.undo[share.Inputs[i].Part(s.Layout.PartBits)]
-		u.removed = append(u.removed, share.Inputs[i][:]...)
+	for i := range added {
+		u := &v.undo[added[i].Part(s.Layout.PartBits)]
+		u.added = append(u.added, added[i][:]...)
 	}
-	for i := range share.Outputs {
-		u := &v.undo[share.Outputs[i].Part(s.Layout.PartBits)]
-		u.added = append(u.added, share.Outputs[i][:]...)
-	}
-	if v.hashes += share.Len(); v.hashes > s.Limits.ViewHashes {
+	if v.hashes += len(removed) + len(added); v.hashes > s.Limits.ViewHashes {
 		s.Log.Warn("audit view dropped: the audit is too slow for this rate of payments")
 		s.view = nil
 	}
@@ -52,7 +52,7 @@ func (s *Shard) leaveOutOfView(share *protocol.Share, number uint64) {
 func (s *Shard) cutSettled() bool {
 	for _, g := range s.groups {
 		for _, b := range g.batches {
-			if b.number < s.number && b.holding > 0 {
+			if s.beforeMarker(b) && b.holding > 0 {
 				return false
 			}
 		}

@@ -66,6 +66,27 @@ func TestViewWaitsForAttemptsPreparedBeforeItsMarker(t *testing.T) {
 	s.expectView(right, out)
 }
 
+func TestViewIsNotChangedByAttemptsThatFail(t *testing.T) {
+	s := newStage(t)
+	early, late := s.coinAt(left), s.coinAt(right)
+	a := s.open(early, late)
+	other := s.elect(1)
+	s.settle(a, other)
+	other.submit(other.payment(coins{early, s.coinAt(third)}, coins{s.coinAt(left)}))
+	other.talk(left)
+
+	a.beginAudit()
+	a.talk(left, right)
+	other.submit(other.payment(coins{late, s.coinAt(third)}, coins{s.coinAt(right)}))
+	other.talk(right)
+	s.expectView(right, late) // the swap is made, and outside the cut
+
+	s.settle(other)
+	s.expectView(left, early)
+	s.expectView(right, late)
+	s.expectCoins(early, late)
+}
+
 func TestTrap10ResolveActsAsTheMarker(t *testing.T) {
 	s := newStage(t)
 	in, out := s.coinAt(left), s.coinAt(right)

@@ -26,6 +26,20 @@ func TestPaymentConfirmsInOneRound(t *testing.T) {
 	a.expectOutcome(p, protocol.Confirmed)
 }
 
+func TestShareThatFailsHalfwayChangesNothing(t *testing.T) {
+	s := newStage(t)
+	in, present := s.coinAt(left), s.coinAt(left)
+	a := s.open(in, present)
+
+	a.submit(
+		a.payment(coins{in, s.coinAt(left)}, nil),
+		a.payment(coins{in}, coins{s.coinAt(left), present}),
+		a.payment(coins{in}, coins{in}),
+	)
+	a.talk(left)
+	s.expectCoins(in, present)
+}
+
 func TestTrap1RepeatedInputIsNotWorthTwice(t *testing.T) {
 	s := newStage(t)
 	in := s.coinAt(left)
