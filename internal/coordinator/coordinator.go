@@ -45,7 +45,7 @@ type Limits struct {
 	VolumeBuckets    int64         // at most, bound into one file
 	VolumeBytes      int64         // at which such a file is full
 	RetentionSeconds int64         // after its expiry, for which an outcome is kept; by default for ever
-	Pace             time.Duration // between batches under load
+	Pace             time.Duration // between batches under load; see [leader.beat]
 	BatchBytes       int           // of swaps in one batch, give or take a swap
 	Payments         int           // at work at once; then "overloaded"
 	LargeBytes       int           // of large swaps at work at once; then those are "overloaded"

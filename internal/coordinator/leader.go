@@ -15,6 +15,9 @@ const (
 	// In a large cluster, batches and replies are paced by how many get them.
 	beatPerShard     = 2 * time.Millisecond
 	beatPerValidator = 400 * time.Microsecond
+	// A batch of any size wakes the replicas of every shard and syncs their disks, so a
+	// busy leader sends fewer. Between distant sites, that is from about 35,000 payments a second.
+	beatPerFlight = 2 * time.Microsecond
 )
 
 // A leader drives payments to their outcomes. None of its state is durable.
@@ -91,7 +94,7 @@ func (l *leader) step(clock machine.Clock) time.Duration {
 	}
 	wake := l.tickPace.Next()
 	if l.hasWork() {
-		if l.pace.Due(l.now, machine.Beat(l.Limits.Pace, len(l.links), beatPerShard)) {
+		if l.pace.Due(l.now, l.beat()) {
 			l.flush()
 		} else {
 			wake = min(wake, l.pace.Next())
@@ -106,6 +109,11 @@ func (l *leader) step(clock machine.Clock) time.Duration {
 		}
 	}
 	return wake
+}
+
+// beat returns the time between batches.
+func (l *leader) beat() time.Duration {
+	return max(machine.Beat(l.Limits.Pace, len(l.links), beatPerShard), machine.Beat(l.Limits.Pace, l.flights.Len(), beatPerFlight))
 }
 
 func (l *leader) hasWork() bool {

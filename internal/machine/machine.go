@@ -73,9 +73,9 @@ func (p *Pace) Next() time.Duration { return p.next }
 // longestBeat bounds what [Beat] adds to a payment's wait.
 const longestBeat = 25 * time.Millisecond
 
-// Beat returns the interval for something that costs a message for each of some
-// peers. Every group deals with every other, so at a fixed interval messages
-// would grow as the square of the cluster.
-func Beat(least time.Duration, peers int, each time.Duration) time.Duration {
-	return max(least, min(time.Duration(peers)*each, longestBeat))
+// Beat returns an interval that lengthens by each for every one of n. Where n
+// counts peers, it keeps messages from growing as the square of the cluster.
+// Where it counts work in hand, it trades a little waiting for CPU when that is scarce.
+func Beat(least time.Duration, n int, each time.Duration) time.Duration {
+	return max(least, min(time.Duration(n)*each, longestBeat))
 }

@@ -95,3 +95,25 @@ func TestLongStallRefusesNothingWhileOutcomesAreFew(t *testing.T) {
 	s.run([]int{left, right}, a)
 	s.expect(p, protocol.InputAbsent)
 }
+
+func TestManyPaymentsAtWorkLengthenTheBeatOnlySoFar(t *testing.T) {
+	for atWork, wantTicks := range map[int]int{1: 1, 4000: 1, 9000: 2, 40_000: 3} {
+		s := newStage(t)
+		a := s.open()
+		s.settle(a)
+		stuck := make([]protocol.Swap, atWork)
+		for i := range stuck {
+			stuck[i] = a.payment(coins{s.coinAt(third)}, nil)
+		}
+		a.submit(stuck...)
+		a.intercept(left)
+
+		ticks := 1
+		for a.submit(a.payment(coins{s.coinAt(left)}, nil)); len(a.outbox[left]) == 0; ticks++ {
+			a.step()
+		}
+		if ticks != wantTicks {
+			t.Errorf("with %d payments at work, another was sent after %d ticks, want %d", atWork, ticks, wantTicks)
+		}
+	}
+}
