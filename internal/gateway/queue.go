@@ -20,7 +20,14 @@ const (
 // gatherTime is how long a job waits for others to share its batch.
 const gatherTime = 10 * time.Millisecond
 
-// gatherPerCoordinator lengthens that in a large cluster, where each batch is
+// A validator that has gathered busyBytes by then, which takes about 20,000 purchases
+// a second, waits until busyGatherTime. Twice the batch is a tenth cheaper to verify.
+const (
+	busyBytes      = 64 << 10
+	busyGatherTime = 20 * time.Millisecond
+)
+
+// gatherPerCoordinator lengthens the wait in a large cluster, where each batch is
 // cut into a message for every coordinator.
 const gatherPerCoordinator = 2 * time.Millisecond
 
@@ -108,9 +115,12 @@ func (q *queue) untilDue(now time.Time) time.Duration {
 	if q.bytes >= batchBytes {
 		return 0
 	}
-	wait := time.Hour
+	gather, wait := machine.Beat(gatherTime, q.coordinators, gatherPerCoordinator), time.Hour
+	if q.bytes >= busyBytes {
+		gather = max(gather, busyGatherTime)
+	}
 	for _, l := range q.lines {
-		wait = min(wait, machine.Beat(gatherTime, q.coordinators, gatherPerCoordinator)-l.waited(now))
+		wait = min(wait, gather-l.waited(now))
 	}
 	return wait
 }

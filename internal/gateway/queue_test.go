@@ -69,6 +69,15 @@ func (m *model) run(d time.Duration) {
 	}
 }
 
+func TestOnlyABusyValidatorGathersForLonger(t *testing.T) {
+	for perSecond, want := range map[int]time.Duration{100: gatherTime, 500: busyGatherTime} {
+		s := &sender{perSecond: perSecond}
+		if newModel(s).run(time.Second); s.longestWait != want {
+			t.Errorf("at %d jobs a second, one waited %v, want %v", perSecond, s.longestWait, want)
+		}
+	}
+}
+
 func TestOverloadKeepsGoodputAndShortWaitsThenEnds(t *testing.T) {
 	for _, offered := range []int{1100, 2000, 10000} {
 		s := &sender{perSecond: offered}
