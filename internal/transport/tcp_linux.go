@@ -3,6 +3,7 @@ package transport
 import (
 	"cmp"
 	"net"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -17,7 +18,22 @@ const (
 	// maxUnacknowledgedBytes keeps a stripe within the kernel's send buffer. A
 	// write that blocked there would keep the link from using its other stripes.
 	maxUnacknowledgedBytes = 1 << 20
+	// lossPatience is how much longer than a round trip the kernel waits before it
+	// sends a packet again. Its default of 200 ms is more than a whole payment takes.
+	lossPatience = 40 * time.Millisecond
+	// ackDelay is how long an acknowledgement may be held back, well within that.
+	ackDelay = 20 * time.Millisecond
 )
+
+// tuneListener opens each connection's window in full from the start. Left alone,
+// it opens only with use, over several round trips, and a new leader's links are unused.
+// A system that allows less grants what it can, and links make do with more stripes.
+func tuneListener(l net.Listener) {
+	if tcp, ok := l.(*net.TCPListener); ok {
+		setOption(tcp, unix.SOL_SOCKET, unix.SO_RCVBUF, maxUnacknowledgedBytes)
+		setOption(tcp, unix.IPPROTO_TCP, unix.TCP_DELACK_MAX_US, int(ackDelay.Microseconds())) // from Linux 6.15
+	}
+}
 
 // tune makes the kernel notice a peer that has vanished, even while the
 // connection is idle if probe is set.
@@ -26,11 +42,10 @@ func tune(c net.Conn, probe bool) error {
 	if !ok {
 		return nil
 	}
+	setOption(tcp, unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(lossPatience.Microseconds())) // from Linux 6.15
 	return cmp.Or(
 		tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: probe, Idle: time.Second, Interval: time.Second}),
-		control(tcp, func(fd int) error {
-			return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(silenceLimit.Milliseconds()))
-		}),
+		setOption(tcp, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(silenceLimit.Milliseconds())),
 	)
 }
 
@@ -78,8 +93,12 @@ func tcpInfo(tcp *net.TCPConn) (info *unix.TCPInfo, err error) {
 	return info, err
 }
 
-func control(tcp *net.TCPConn, use func(fd int) error) error {
-	raw, err := tcp.SyscallConn()
+func setOption(socket syscall.Conn, level, option, value int) error {
+	return control(socket, func(fd int) error { return unix.SetsockoptInt(fd, level, option, value) })
+}
+
+func control(socket syscall.Conn, use func(fd int) error) error {
+	raw, err := socket.SyscallConn()
 	if err != nil {
 		return err
 	}

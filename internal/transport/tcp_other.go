@@ -10,3 +10,5 @@ import "net"
 func tune(net.Conn, bool) error { return nil }
 
 func kernelGauge(net.Conn) func() int { return nil }
+
+func tuneListener(net.Listener) {}

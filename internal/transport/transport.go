@@ -82,6 +82,7 @@ func Open(config Config) (*Transport, error) {
 	if err != nil {
 		return nil, err
 	}
+	tuneListener(listener)
 	t := newTransport(config)
 	t.start(listener)
 	return t, nil
