@@ -47,6 +47,28 @@ func TestAFailoverWaitsForNoHandshake(t *testing.T) {
 	to.expect(coordinatorA, numbered(protocol.KindOrders, 1, 1000))
 }
 
+func TestAFarPeersLooseLaneIsKeptOpen(t *testing.T) {
+	b := newTestbed(t)
+	longPaths := func(t *Transport) {
+		t.gauge = func(net.Conn) func() int { return func() int { return maxPieceBytes } }
+	}
+	from, to := b.start(coordinatorA, dialsAhead(shardB), longPaths), b.start(shardB)
+	from.awaitLink(shardB, protocol.Loose, true)
+	looseEnd := func() *receiver {
+		to.mu.RLock()
+		defer to.mu.RUnlock()
+		return to.receivers[route{coordinatorA, protocol.Loose}]
+	}
+
+	broken := looseEnd()
+	broken.close()
+	for deadline := time.Now().Add(10 * time.Second); looseEnd() == broken; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the link was not opened again")
+		}
+	}
+}
+
 func TestAStuckLaneIsBoundedAndHoldsUpNoOther(t *testing.T) {
 	kinds := []protocol.Kind{protocol.KindRaftUrgent, protocol.KindRaftLog, protocol.KindRelay, protocol.KindRaftBulk}
 	for _, stuck := range kinds {
@@ -63,7 +85,7 @@ func TestAStuckLaneIsBoundedAndHoldsUpNoOther(t *testing.T) {
 			}
 		})
 		for _, kind := range kinds {
-			from.sender(route{shardB, kind.Lane()}, true)
+			from.sender(route{shardB, kind.Lane()}).stand()
 			from.awaitLink(shardB, kind.Lane(), true)
 		}
 		for frame, n := numbered(stuck, 0, 512<<10), 0; n < 256; n++ {

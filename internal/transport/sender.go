@@ -3,9 +3,8 @@ package transport
 import (
 	"context"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
-
-	"kestrel.example/kestrel/internal/protocol"
 )
 
 // The pause before dialling again doubles from the first of these to the second.
@@ -18,14 +17,20 @@ const (
 type sender struct {
 	transport *Transport
 	route
-	standing bool // the link is wanted even when there is nothing to send
+	standing atomic.Bool // the link is wanted even when there is nothing to send
 	queue    *queue
 	peerSeen chan struct{} // holds a token when the peer has dialled us, and so is up
 	failure  string        // the last one logged
 }
 
-func newSender(t *Transport, r route, standing bool) *sender {
-	return &sender{transport: t, route: r, standing: standing, queue: newQueue(), peerSeen: make(chan struct{}, 1)}
+func newSender(t *Transport, r route) *sender {
+	return &sender{transport: t, route: r, queue: newQueue(), peerSeen: make(chan struct{}, 1)}
+}
+
+// stand keeps the link open from now on.
+func (s *sender) stand() {
+	s.standing.Store(true)
+	s.queue.signal()
 }
 
 func (s *sender) run() {
@@ -34,9 +39,8 @@ func (s *sender) run() {
 		link, err := openLink(s.transport, s.route)
 		if err == nil {
 			pause, s.failure = minRedialPause, ""
-			if s.standing && s.lane == protocol.Urgent && link.long() && s.peer.Role != s.transport.config.Self.Role {
-				// Far away, a handshake after a failover would cost a quarter of a second.
-				s.transport.sender(route{s.peer, protocol.Loose}, false).queue.signal()
+			if link.long() {
+				s.transport.foundFar(s.peer)
 			}
 			err = s.drain(link)
 		}
@@ -51,7 +55,7 @@ func (s *sender) run() {
 
 // awaitNeed waits for a reason to dial, and returns false if the transport closes first.
 func (s *sender) awaitNeed(ctx context.Context) bool {
-	if !s.queue.hasFresh() && !s.standing {
+	if !s.queue.hasFresh() && !s.standing.Load() {
 		select {
 		case <-s.queue.ready:
 		case <-ctx.Done():

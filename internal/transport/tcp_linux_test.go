@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"net"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -21,5 +22,24 @@ func TestRoomIsTheSmallestWindow(t *testing.T) {
 		if got := room(&test.info); got >= test.want || got < test.want-50 {
 			t.Errorf("%s: room for %d bytes, want just under %d", what, got, test.want)
 		}
+	}
+}
+
+func TestAnUnusedConnectionHasAWideWindow(t *testing.T) {
+	bufferBytes := func(tune func(net.Listener)) (size int) {
+		listener := must(net.Listen("tcp", "127.0.0.1:0"))
+		defer listener.Close()
+		tune(listener)
+		defer must(net.Dial("tcp", listener.Addr().String())).Close()
+		accepted := must(listener.Accept())
+		defer accepted.Close()
+		control(accepted.(*net.TCPConn), func(fd int) error {
+			size = must(unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF))
+			return nil
+		})
+		return size
+	}
+	if plain, tuned := bufferBytes(func(net.Listener) {}), bufferBytes(tuneListener); tuned <= plain && tuned < maxUnacknowledgedBytes {
+		t.Errorf("it starts with a buffer of %d bytes, and had %d untuned", tuned, plain)
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -106,11 +107,19 @@ func (t *Transport) start(listener net.Listener) {
 	t.running.Go(func() { t.accept(listener) })
 	for _, peer := range t.config.Peers {
 		if peer != t.config.Self {
-			t.sender(route{peer, protocol.Urgent}, true)
+			t.sender(route{peer, protocol.Urgent}).stand()
 		}
 		if protocol.KindRaftLog.Allowed(t.config.Self, peer) {
-			t.sender(route{peer, protocol.Ordered}, true)
+			t.sender(route{peer, protocol.Ordered}).stand()
 		}
+	}
+}
+
+// foundFar keeps the loose lane open to a peer that payments may come to need.
+// Far away, a handshake after a failover would cost a quarter of a second.
+func (t *Transport) foundFar(peer protocol.Node) {
+	if peer.Role != t.config.Self.Role && slices.Contains(t.config.Peers, peer) {
+		t.sender(route{peer, protocol.Loose}).stand()
 	}
 }
 
@@ -122,12 +131,12 @@ func (t *Transport) Send(to protocol.Node, frame []byte) {
 		t.complain("dropped a frame that its receiver would refuse", "to", to, "kind", kind, "bytes", len(frame))
 		return
 	}
-	s := t.sender(route{to, kind.Lane()}, false)
+	s := t.sender(route{to, kind.Lane()})
 	// An idle peer costs one connection. After a failover the first loose
 	// frames borrow it, so that they wait for no handshake.
 	if kind.Lane() == protocol.Loose && !s.queue.isDraining() {
 		s.queue.signal()
-		if urgent := t.sender(route{to, protocol.Urgent}, false).queue; urgent.isDraining() && urgent.push(frame, borrowBytes) {
+		if urgent := t.sender(route{to, protocol.Urgent}).queue; urgent.isDraining() && urgent.push(frame, borrowBytes) {
 			return
 		}
 	}
@@ -137,7 +146,7 @@ func (t *Transport) Send(to protocol.Node, frame []byte) {
 }
 
 // sender returns a route's sender, starting it if need be.
-func (t *Transport) sender(r route, standing bool) *sender {
+func (t *Transport) sender(r route) *sender {
 	t.mu.RLock()
 	s := t.senders[r]
 	t.mu.RUnlock()
@@ -147,7 +156,7 @@ func (t *Transport) sender(r route, standing bool) *sender {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.senders[r] == nil {
-		t.senders[r] = newSender(t, r, standing)
+		t.senders[r] = newSender(t, r)
 		if t.ctx.Err() == nil {
 			t.running.Go(t.senders[r].run)
 		}

@@ -126,7 +126,7 @@ func (p *peer) expectLog(text string) {
 // awaitLink waits until a lane's link is open, or is not.
 func (p *peer) awaitLink(to protocol.Node, lane protocol.Lane, open bool) {
 	p.t.Helper()
-	queue := p.sender(route{to, lane}, false).queue
+	queue := p.sender(route{to, lane}).queue
 	for deadline := time.Now().Add(patience); queue.isDraining() != open; time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
 			p.t.Fatalf("the link to %s in lane %d never had open = %t", to, lane, open)
