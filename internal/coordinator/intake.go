@@ -29,7 +29,7 @@ type flight struct {
 	waiters   []waiter
 	first     [1]waiter // backs waiters in the usual case
 	confirmed bool      // and told so, though its Decide is not yet in the log
-	tries     int
+	tries     int       // that met rivals
 	restUntil time.Duration
 }
 
@@ -182,13 +182,19 @@ func (l *leader) turnAway(f *flight) {
 // retries. A wave is one batch, which every shard takes in the same order, so
 // rivals within it cannot each get half. Waves come at random, to miss those of
 // other coordinators; the tag that starts one stands in for a random number.
-func (l *leader) rest(f *flight) {
-	kind := min(f.tries, len(restBounds)-1)
+//
+// A payment that met no rival only awaits its coin, and always gets the first rest.
+func (l *leader) rest(f *flight, rivals bool) {
+	kind := 0
+	if rivals {
+		kind = min(f.tries, len(restBounds)-1)
+		f.tries++
+	}
 	if l.waves[kind] <= l.now {
 		luck := machine.Digest(binary.LittleEndian.Uint64(f.swap.Tag[8:]), uint64(f.tries), l.term) >> 32
 		l.waves[kind] = l.now + time.Duration(luck)%restBounds[kind]
 	}
-	f.tries, f.restUntil = f.tries+1, l.waves[kind]
+	f.restUntil = l.waves[kind]
 	l.resting = append(l.resting, f)
 	l.retries++
 }

@@ -24,6 +24,7 @@ type attempt struct {
 	missing int32 // votes
 	absent  bool
 	busy    bool
+	rivals  bool // it was busy for another reason than coming early
 }
 
 // doomed reports whether the attempt is known never to confirm.
@@ -128,8 +129,9 @@ func (l *leader) count(r *run, g *leg, receipt *protocol.Receipt) {
 			g.unresolved = append(g.unresolved, uint32(share))
 		case protocol.Absent:
 			a.absent = true
-		case protocol.Busy:
+		case protocol.Busy, protocol.Early:
 			a.busy = true
+			a.rivals = a.rivals || vote == protocol.Busy
 		}
 		l.judge(r, g.attemptOf[share])
 	}
@@ -149,7 +151,7 @@ func (l *leader) judge(r *run, i uint32) {
 		return
 	case a.busy:
 		a.verdict = retried
-		l.rest(a.flight)
+		l.rest(a.flight, a.rivals)
 	default:
 		a.verdict = confirmed
 		l.confirm(a.flight)

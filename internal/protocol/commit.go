@@ -185,6 +185,7 @@ const (
 	Yes    Vote = iota // inputs locked and outputs staged, in this attempt's name
 	Absent             // an input is neither in the set nor staged
 	Busy               // another attempt holds one of the hashes, or an output is already there
+	Early              // as Busy, but only because an input is still staged by the payment that makes it
 )
 
 // Votes is a shard's reply to [Orders], sent once they are committed and carried out.
@@ -218,6 +219,6 @@ func (m *Votes) read(r *wire.Reader) {
 	m.Receipts = wire.List(r, 6, func(receipt *Receipt, r *wire.Reader) {
 		receipt.Batch.Read(r)
 		receipt.Closed, receipt.Holding = r.Bool(), r.UpTo(MaxBatchAttempts)
-		receipt.Number, receipt.Votes = r.Uint(), ReadCodes(r, Busy)
+		receipt.Number, receipt.Votes = r.Uint(), ReadCodes(r, Early)
 	})
 }

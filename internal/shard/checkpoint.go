@@ -68,7 +68,7 @@ func (s *Shard) readState(r *wire.Reader) {
 func (s *Shard) readBatch(r *wire.Reader) *batch {
 	b := new(batch)
 	b.Prepare.Read(r)
-	b.votes, b.number = protocol.ReadCodes(r, protocol.Busy), r.Uint()
+	b.votes, b.number = protocol.ReadCodes(r, protocol.Early), r.Uint()
 	r.Require(len(b.votes) == len(b.Shares))
 	for i := range b.Shares {
 		if share := b.heldShare(uint32(i)); share != nil {

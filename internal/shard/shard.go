@@ -142,11 +142,14 @@ func (s *Shard) swapBack(old, fresh []protocol.Hash) {
 // objection says why a share could not be held. Absent outranks busy, because
 // waiting cannot help a payment that has lost an input.
 func (s *Shard) objection(share *protocol.Share) protocol.Vote {
-	busy := false
+	busy, early := false, false
 	for i := range share.Inputs {
-		if h := &share.Inputs[i]; s.held.has(h) {
+		switch held, present := s.held.has(&share.Inputs[i]), s.set.Has(&share.Inputs[i]); {
+		case held && present:
+			early = true
+		case held:
 			busy = true
-		} else if !s.set.Has(h) {
+		case !present:
 			return protocol.Absent
 		}
 	}
@@ -156,6 +159,9 @@ func (s *Shard) objection(share *protocol.Share) protocol.Vote {
 	}
 	if busy {
 		return protocol.Busy
+	}
+	if early {
+		return protocol.Early
 	}
 	// A validator should have refused this. The second copy of a coin does not exist.
 	return protocol.Absent

@@ -40,6 +40,21 @@ func TestShareThatFailsHalfwayChangesNothing(t *testing.T) {
 	s.expectCoins(in, present)
 }
 
+func TestPaymentThatAwaitsItsCoinDoesNotBackOff(t *testing.T) {
+	s := newStage(t)
+	in, change := s.coinAt(left), s.coinAt(right)
+	a, b := s.open(in), s.elect(1)
+	a.submit(a.payment(coins{in}, coins{change}))
+	a.talk(left, right) // the change stays staged for as long as a is left alone
+
+	b.submit(b.payment(coins{change}, coins{s.coinAt(right)}))
+	s.run([]int{right}, b)
+
+	if tries := describe(b).Coordinator.Retries; tries < 40 {
+		t.Errorf("only %d tries in five seconds: it rests as if it had rivals", tries)
+	}
+}
+
 func TestTrap1RepeatedInputIsNotWorthTwice(t *testing.T) {
 	s := newStage(t)
 	in := s.coinAt(left)
