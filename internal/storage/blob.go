@@ -3,7 +3,6 @@ package storage
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"strings"
 	"syscall"
@@ -75,7 +74,7 @@ func WriteFile(dir FS, name string, chunks ...[]byte) error {
 		return err
 	}
 	defer file.Close()
-	w := io.NewOffsetWriter(file, 0)
+	w := &syncingWriter{file: file}
 	for _, chunk := range chunks {
 		if _, err := w.Write(chunk); err != nil {
 			return err

@@ -1,6 +1,7 @@
 package storage_test
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
@@ -76,6 +77,42 @@ func FuzzManifest(f *testing.F) {
 			t.Errorf("after a flipped bit: %v", err)
 		}
 	})
+}
+
+// A syncCounter notes the most that any of its files has had unsynced.
+type syncCounter struct {
+	storage.FS
+	unsynced, most int
+}
+
+type countedFile struct {
+	storage.File
+	*syncCounter
+}
+
+func (c *syncCounter) Create(name string) (storage.File, error) {
+	file, err := c.FS.Create(name)
+	return countedFile{file, c}, err
+}
+
+func (f countedFile) WriteAt(b []byte, offset int64) (int, error) {
+	f.unsynced += len(b)
+	f.most = max(f.most, f.unsynced)
+	return f.File.WriteAt(b, offset)
+}
+
+func (f countedFile) Sync() error {
+	f.unsynced = 0
+	return f.File.Sync()
+}
+
+func TestALargeBlobReachesTheDeviceALittleAtATime(t *testing.T) {
+	dir := &syncCounter{FS: world.NewDisk(1).FS()}
+	blob := must(storage.WriteBlob(dir, "x", []byte("odd"), bytes.Repeat([]byte("content"), 1<<19)))
+	check(t, storage.VerifyBlob(dir, blob))
+	if dir.most > 1<<20 || dir.unsynced > 0 {
+		t.Errorf("%d bytes were unsynced at once, and %d at the end", dir.most, dir.unsynced)
+	}
 }
 
 func TestABlobArrivesInPieces(t *testing.T) {

@@ -9,9 +9,9 @@ import (
 
 const (
 	streamBufferBytes = 32 << 10
-	// streamSyncBytes bounds what a stream leaves unsynced, and so how long a
-	// sync of the log can wait behind it.
-	streamSyncBytes = 4 << 20
+	// maxUnsyncedBytes bounds what a file other than the log leaves unsynced, and so
+	// how long a sync of the log can wait behind it.
+	maxUnsyncedBytes = 1 << 20
 )
 
 // StreamBlob is [WriteBlob] for content too large to hold in memory.
@@ -34,7 +34,7 @@ func StreamBlob(dir FS, label string, write func(io.Writer) error) (Blob, error)
 // stream writes to a file from an offset on, and to its checksum. It syncs the
 // file, and returns the offset that it has reached.
 func stream(file File, offset int64, sum *xxhash.Digest, write func(io.Writer) error) (int64, error) {
-	out := &syncingWriter{file: file, written: offset, synced: offset}
+	out := &syncingWriter{file: file, written: offset}
 	buffered := bufio.NewWriterSize(io.MultiWriter(out, sum), streamBufferBytes)
 	if err := write(buffered); err != nil {
 		return 0, err
@@ -45,15 +45,21 @@ func stream(file File, offset int64, sum *xxhash.Digest, write func(io.Writer) e
 	return out.written, file.Sync()
 }
 
+// A syncingWriter appends to a file, and syncs it at every multiple of [maxUnsyncedBytes].
 type syncingWriter struct {
-	file            File
-	written, synced int64
+	file    File
+	written int64
 }
 
-func (w *syncingWriter) Write(b []byte) (int, error) {
-	n, err := w.file.WriteAt(b, w.written)
-	if w.written += int64(n); err == nil && w.written-w.synced >= streamSyncBytes {
-		w.synced, err = w.written, w.file.Sync()
+func (w *syncingWriter) Write(b []byte) (n int, err error) {
+	for n < len(b) && err == nil {
+		room := int(maxUnsyncedBytes - w.written%maxUnsyncedBytes)
+		var piece int
+		piece, err = w.file.WriteAt(b[n:min(len(b), n+room)], w.written)
+		n, w.written = n+piece, w.written+int64(piece)
+		if err == nil && piece == room {
+			err = w.file.Sync()
+		}
 	}
 	return n, err
 }
