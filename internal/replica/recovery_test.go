@@ -125,6 +125,7 @@ func TestTheNewestLogKeepsRestarting(t *testing.T) {
 	g := newGroup(t)
 	g.drop(func(_, _ *node, m message) bool { return isEntries(m) })
 	g.Run(300 * time.Millisecond)
+	g.await(10*time.Millisecond, "a to sync its log", func() bool { return g.a.writer.durableIndex == g.a.tail.lastIndex() })
 	newest := g.a.tail.last()
 	g.crash(g.nodes...)
 	g.drop(func(from, _ *node, m message) bool { // a pulse with no echo would take a out of the polls for a moment
