@@ -35,7 +35,8 @@ type download struct {
 	refused bool // the source lacks a blob, or sent a bad one
 
 	paidUntil time.Duration // the pieces asked for so far use up the rate until then
-	heardAt   time.Duration
+	pieceAt   time.Duration // when the last arrived
+	heardAt   time.Duration // the same, or when the blobs were set
 	wait      time.Duration
 	answered  time.Duration // when the latest request to be answered was made
 }
@@ -236,7 +237,8 @@ func (m *piece) deliver(r *Replica, p *peer) {
 	d, answers := &r.download, wantPiece{m.blob, m.offset, int64(len(m.data))}
 	for _, q := range d.window {
 		if q.wantPiece == answers && q.answer == nil && p.site == d.source {
-			q.answer, d.heardAt, d.wait, d.answered = m, r.env.Now(), minPieceWait, max(d.answered, q.askedAt)
+			d.pieceAt, d.heardAt = r.env.Now(), r.env.Now()
+			q.answer, d.wait, d.answered = m, minPieceWait, max(d.answered, q.askedAt)
 		}
 	}
 }

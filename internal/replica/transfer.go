@@ -32,7 +32,8 @@ const (
 // and fetches only what that adds, so the rounds get shorter.
 type transfer struct {
 	atLeast    uint64        // the index that the checkpoint must reach
-	progressAt time.Duration // when the source was chosen, or last kept us busy
+	progressAt time.Duration // when the source was chosen, made its first offer, or last kept us busy
+	offered    bool          // by this source, whose further offers are no progress
 	stake      time.Duration
 	changes    int // of source
 	askAt      time.Duration
@@ -85,6 +86,9 @@ func (m *offer) deliver(r *Replica, p *peer) {
 	if r.manifest.dropped && t.current == nil && p.site == r.download.source && m.at.Index >= r.manifest.at.Index {
 		r.raiseTerm(m.term)
 		t.next = m
+		if !t.offered {
+			t.offered, t.progressAt = true, r.env.Now()
+		}
 	}
 }
 
@@ -133,7 +137,7 @@ func (r *Replica) keepSource(now time.Duration) bool {
 	case d.writing:
 		t.progressAt = now
 	default:
-		t.progressAt = max(t.progressAt, d.heardAt)
+		t.progressAt = max(t.progressAt, d.pieceAt)
 	}
 	had, after := d.source != r.cfg.Self.Site, d.source
 	if !had {
@@ -148,7 +152,7 @@ func (r *Replica) keepSource(now time.Duration) bool {
 	if had {
 		t.changes++
 	}
-	d.source, d.paused = source.site, true
+	d.source, d.paused, t.offered = source.site, true, false
 	t.progressAt, t.stake, t.current, t.next, t.askAt = now, 0, nil, nil, now
 	r.cfg.Log.Info("fetching a checkpoint", "from", d.source.String())
 	return true
@@ -201,6 +205,7 @@ func (r *Replica) beginRound(now time.Duration) {
 		for _, blob := range blobs {
 			t.checked[blob] = true
 		}
+		t.progressAt += r.env.Now() - t.begunAt // the wait was for our own disk
 		d.want(missing, r.env.Now())
 	})
 }

@@ -126,6 +126,22 @@ func TestASmallTransferSoonLeavesASourceThatSendsNothing(t *testing.T) {
 	g.awaitHealth(3*time.Second, g.e)
 }
 
+func TestOffersAloneDoNotKeepASource(t *testing.T) {
+	g := newGroup(t)
+	g.wipe(g.e)
+	g.await(time.Second, "e to choose a source", func() bool { return g.e.hasSaid("fetching") })
+	mute := g.nodes[g.e.download.source]
+	g.drop(func(from, _ *node, m message) bool {
+		_, isPiece := m.(*piece)
+		return isPiece && from == mute
+	})
+	for range 20 {
+		g.Run(100 * time.Millisecond)
+		mute.host.Do(mute.SaveSoon) // which ends each round, and leads to another offer
+	}
+	g.require(g.e.download.source != mute.host.Node.Site, "e still waits for %s", mute)
+}
+
 func TestATransferOutlastsHeavyLoss(t *testing.T) {
 	g := newGroup(t)
 	g.Run(2 * pastTheLog)
