@@ -94,11 +94,14 @@ func (r *Replica) save(next manifest, save storage.Save) {
 	})
 }
 
-// sweep removes the blobs and the log that the checkpoint has made needless.
+// sweep removes the blobs and the log that the checkpoint has made needless. The log is
+// long only while a peer lags or is away: what is removed within seconds of being written
+// need never leave a virtual disk's cache.
 func (r *Replica) sweep() {
-	log, through, keepBytes := r.log, r.manifest.at.Index, int64(r.cfg.Limits.LogBytes)
-	keep := slices.Clip(r.manifest.blobs)
+	log, limits, saved := r.log, r.cfg.Limits, r.manifest.at.Index
+	keep, appliedByAll := slices.Clip(r.manifest.blobs), saved
 	for p := range r.others {
+		appliedByAll = min(appliedByAll, p.applied)
 		if r.env.Now() < p.offered.until {
 			keep = append(keep, p.offered.head)
 		}
@@ -107,12 +110,16 @@ func (r *Replica) sweep() {
 		if err := storage.SweepBlobs(r.dir, keep); err != nil {
 			return err
 		}
-		if log.Bytes() > keepBytes/2 {
+		if log.Bytes() > int64(limits.LogBytes/2) {
 			if err := removeDamaged(r.dir); err != nil {
 				return err
 			}
 		}
-		return log.Compact(through, keepBytes)
+		// What is left still reaches the others' checkpoints, which a new replica will fetch.
+		if err := log.Compact(appliedByAll, int64(limits.CheckpointBytes)); err != nil {
+			return err
+		}
+		return log.Compact(saved, int64(limits.LogBytes))
 	}, func() {
 		r.logBase, _ = log.Bounds()
 		// Giving up an identity leaves the group one short, so it is not done for damage that is gone.

@@ -43,7 +43,7 @@ type Config struct {
 // Limits bound what a replica uses. Zero means the default, which suits production.
 type Limits struct {
 	TailBytes              int // of applied entries kept in memory
-	LogBytes               int // of log kept on disk for followers that lag
+	LogBytes               int // of log kept on disk while a peer lags
 	SegmentBytes           int // in one file of the log
 	CheckpointBytes        int // of entries applied between checkpoints
 	ChunkBytes             int // in one frame of a transfer, or of entries

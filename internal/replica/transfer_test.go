@@ -55,6 +55,30 @@ func TestMemoryAndDiskStayBounded(t *testing.T) {
 	}
 }
 
+func TestTheLogIsLongOnlyWhileAPeerNeedsIt(t *testing.T) {
+	g := newGroup(t)
+	limits := g.limits.orDefaults()
+	requireShort := func() {
+		t.Helper()
+		for _, n := range g.nodes {
+			g.require(n.bytesIn(".wal") < limits.LogBytes/2, "%s has %d bytes of log", n, n.bytesIn(".wal"))
+		}
+	}
+	g.Run(pastTheLog)
+	requireShort()
+
+	g.crash(g.e)
+	g.Run(5 * time.Second)
+	g.crash(g.a) // its successor was a follower when e left
+	g.start(g.e)
+	g.awaitHealth(3*time.Second, g.e)
+	g.require(!g.e.hasSaid("fetching"), "e fetched a checkpoint")
+
+	g.start(g.a)
+	g.Run(5 * time.Second)
+	requireShort()
+}
+
 func TestALaggingFollowerIsServedFromTheLog(t *testing.T) {
 	g := newGroup(t)
 	heal := g.isolate(g.e)
