@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/storage"
 )
 
@@ -12,6 +13,12 @@ type saver struct {
 	busy         bool
 	wanted       bool
 	unsavedBytes int
+}
+
+// newSaver gives each site a turn of its own. Replicas count the same entries, and
+// would otherwise all have their disks busy with a checkpoint at once.
+func newSaver(cfg Config) saver {
+	return saver{unsavedBytes: cfg.Limits.CheckpointBytes / protocol.Sites * int(cfg.Self.Site)}
 }
 
 // SaveSoon asks for a checkpoint, however few entries there have been since the last.
@@ -69,7 +76,8 @@ func (r *Replica) tendCheckpoint() {
 		r.manifest.original = false // until the write ends, a restart may find either
 		r.spawnSaver(func() error { return next.write(r.dir) }, func() { r.manifest = next })
 	case r.machine != nil && (s.wanted || s.unsavedBytes >= r.cfg.Limits.CheckpointBytes):
-		s.wanted, s.unsavedBytes = false, 0
+		s.wanted = false
+		s.unsavedBytes %= r.cfg.Limits.CheckpointBytes // which keeps our turn
 		next.at, next.members = r.applied, r.members
 		r.save(next, r.machine.Save())
 	}

@@ -24,6 +24,7 @@ func (r *Replica) start(d *disk) {
 		election: election{opensAt: now},
 		transfer: transfer{atLeast: max(r.transfer.atLeast, d.manifest.at.Index), stake: r.transfer.stake, progressAt: now, lastRound: never},
 		download: download{source: d.manifest.source},
+		saver:    newSaver(r.cfg),
 		scrub:    scrub{dueAt: now + r.cfg.Limits.ScrubRest},
 	}
 	r.logBase, _ = d.log.Bounds()

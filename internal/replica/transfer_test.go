@@ -79,6 +79,19 @@ func TestTheLogIsLongOnlyWhileAPeerNeedsIt(t *testing.T) {
 	requireShort()
 }
 
+func TestReplicasSaveInTurn(t *testing.T) {
+	g := newGroup(t)
+	for range 3 {
+		for _, n := range g.nodes {
+			n.host.Do(n.SaveSoon) // as when a bucket is sealed
+		}
+		g.Run(2 * time.Second)
+		for i, n := range g.nodes[1:] {
+			g.require(n.manifest.at != g.nodes[i].manifest.at, "%s and %s saved together", n, g.nodes[i])
+		}
+	}
+}
+
 func TestALaggingFollowerIsServedFromTheLog(t *testing.T) {
 	g := newGroup(t)
 	heal := g.isolate(g.e)
