@@ -124,6 +124,8 @@ On one shared 32-core machine (load average about 100, so these are upper bounds
 | 110 nodes behind the shaper, from nothing to ready | 6.1 s |
 | the same, idle, with Raft's heartbeats and the routers' probes | about 5,000 connections; 1.3 cores for all nodes and 0.5 for the shaper |
 
+Receive windows and the wait before a resend were [changed later](failover.md), and the figures above are from before.
+
 ## Weak points
 
 - A link that starts cold at full rate is slow while its windows and stripes grow: the worst frame of the first 3 s typically took
