@@ -9,7 +9,7 @@ payments it holds. Each moment spent gathering one is added to every payment's w
 
 | rule | a coordinator's leader sends what it has |
 |---|---|
-| **beat** (today) | at once after a quiet spell, and otherwise every 10 ms |
+| **beat** (today) | at once after a quiet spell, and otherwise every 10 ms ([now up to 25](cpu.md#longer-beats-when-busy)) |
 | **one-in-flight** | whenever its last entry has committed, so that the network sets the pace |
 | **four-in-flight** | whenever fewer than four of its entries are uncommitted |
 | **by-size** | at 512 payments, or when the work has waited 20 ms |

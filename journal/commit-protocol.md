@@ -38,8 +38,7 @@ releases what it holds at once and is decided when all its votes are in.
 Trap 7 asks that an attempt free only its own locks. A batch keeps the shares for which it voted yes
 and empties each as it is resolved, so the set of held hashes needs no owner: nobody else has the
 share with which to free it. One set serves for locked inputs and staged outputs, since both mean
-"busy". It also finds trap 1 at no cost: if holding a share adds fewer hashes than it has, one is
-repeated.
+"busy". It also finds trap 1 at no cost: a share that names a hash twice cannot be held.
 
 ## One message to a shard
 

@@ -1,8 +1,8 @@
 # Server CPU for each payment
 
 The aim was 40 µs on `retail` and 60 µs on `pairs`, at 170,000 payments a second on one machine. **Both are missed:**
-`retail` went from 104 to about 67, and `pairs` from 116 to 92 (79 and 80 in cheaper set-ups than the one that we kept).
-[What limits it](#what-limits-it) is at the end. One [stall](#longer-runs-and-a-stall-that-is-not-explained) is not explained.
+`retail` went from 104 to 67 and then to about 56, and `pairs` from 116 to 88 and then to 76.
+[The last step](#from-67-to-56) and [what limits it](#what-limits-it) are at the end.
 
 Unless a line says otherwise, a figure is from an otherwise idle 32-core AMD EPYC virtual machine, in runs of 10 to
 15 s of
@@ -94,7 +94,7 @@ one coordinator had a p99 of 339 to 373 ms, and with one thread 445; we did not 
 
 The stretched beat is a real gain of 5 µs, and does not reach the aim either. It adds 10 ms to the median, and the longest
 rival of `conflict` took 1,018 and 1,606 ms against 1,213 and 959. `TestTrap6RejectionIsLoggedBeforeItIsTold` failed with
-it, for want of an answer, and we did not find out why. So it was never committed to main.
+it, for want of an answer, and we did not find out why. So it was left out until [later](#longer-beats-when-busy).
 
 These were judged from the profile and never built. AES in place of HMAC for a coin's name could save at most the 1.3 µs
 that naming takes. Followers that took votes from the log could save 2 to 3 µs, but a leader does not know its votes
@@ -109,21 +109,86 @@ swap could save about 1 µs.
 - That overlapping a prefetch's waits with its arithmetic must be faster.
 - That the cheapest layout was the best. We had recommended it before we tried it with two sites lost.
 
+## From 67 to 56
+
+Three changes, timed together against 4f811d8. The two builds took turns on one machine, with no run to warm it.
+
+| | µs a payment | validator, coordinator, shard (the median run) | p50, ms | p99, ms |
+|---|---|---|---|---|
+| `retail`, 4f811d8 | 74.8 cold, 67.0, 66.3 | 31.0, 13.9, 22.1 | 154, 146, 145 | 232, 214, 229 |
+| `retail`, a3e2ab6 | 58.1, 56.6, 54.0 | 29.6, 11.5, 15.5 | 166, 166, 162 | 224, 232, 224 |
+| `pairs`, 4f811d8 | 88.0, 87.5, 84.4 | 51.3, 14.1, 22.1 | 158, 158, 156 | 221, 235, 234 |
+| `pairs`, a3e2ab6 | 78.1, 76.2, 73.5 | 49.3, 11.5, 15.4 | 182, 182, 179 | 246, 243, 248 |
+
+**The price is 20 to 25 ms at the median**, at this rate, and about 12 ms at the p99 of `pairs`.
+
+### A shard swaps when it votes (3cb4727)
+
+A shard searched its set for each hash twice, to vote and then to swap. A round trip lies between the two, so both
+searches waited for memory. But nobody may learn whether a held hash is in the set: votes on it are *busy*, and look-ups
+wait. So the shard now swaps as it votes yes. A Resolve only frees the hashes, or swaps them back if the attempt failed.
+
+`BenchmarkApply` went from 846, 691 and 666 ns a hash to 562, 505 and 525, in turns on a busy machine. Followers still
+check every vote against their own sets, which they would not if they took votes from the log.
+
+There are three costs. A failed attempt changes the set twice, where before it changed nothing. An audit's view must
+remember those changes too; a story and a planted bug cover that. And a checkpoint now holds the swaps in flight, so the
+shard's format is 2, and this version does not read the last one's data. Four planted bugs were written again to fit,
+and the same stories catch them.
+
+### Longer beats when busy
+
+A coordinator's beat is now 2 µs for each payment at work, from 10 ms up to 25 (8d30332). Between distant sites it starts
+to lengthen at about 35,000 payments a second. A validator that has 64 KiB waiting gathers for 20 ms, not 10 (a3e2ab6).
+Quieter nodes wait as long as they did. A large cluster's beats were nearly this long already, so it will gain little
+from this; we did not measure one.
+
+`TestTrap6` had failed for a dull reason. A story's tick is exactly one beat of 10 ms. The first design lengthened the
+beat from the very first payment, by 1.2 µs, so the Decide was proposed one tick later than the story commits it. No answer
+was wrong or lost. The new rule leaves a quiet leader's beat alone, and the story is unchanged.
+
+These runs chose the numbers. They were on 24 cores of a busy machine with the data in memory, so they are rough.
+
+| coordinator's beat, shard's, validator's gathering, client's (ms) | µs a payment | p50, ms |
+|---|---|---|
+| 10, 5, 10, 5 | 73.5 | 143 |
+| 25, 5, 10, 5 | 66.8, 60.1 | 158, 157 |
+| 25, 15, 10, 5, and replies every 10 ms | 63.5 | 168 |
+| 25, 5, 10, 10 | 59.7 | 165 |
+| **25, 5, 20, 5** | 59.2 | 169 |
+| 25, 5, 20, 10 | 55.8, 51.4 | 174, 170 |
+
+### Tried on top of that, and left out
+
+In turns on an idle machine, `retail`:
+
+| option | µs a payment | p50, ms | p99, ms |
+|---|---|---|---|
+| none (a3e2ab6) | 61.3 cold, 54.0, 55.3 | 168, 162, 163 | 256, 221, 229 |
+| profile-guided optimisation, from a profile of all 25 nodes | 55.4, 53.5, 54.8 | 165, 162, 164 | 219, 219, 235 |
+| huge pages for `hot.Map` (the table already has them) | 56.3, 52.8, 55.8 | 164, 162, 165 | 224, 221, 240 |
+| a shard's beat of 15 ms, and a client's of 10 | 55.2, 51.2, 52.5 | 178, 175, 176 | 240, 237, 243 |
+
+The first two are within the noise. The third saves 2 to 3 µs for 13 ms more, and the wait matters more than the CPU.
+
+We also went through the signatures again, and found nothing wasted. The profile shows the library's AVX2 code and
+Pippenger's method, no tables for keys, and each point decompressed once. We know of no newer release of it. A cache of
+decompressed keys could save 4.3 µs on a hit, but among 40 million wallets only a benchmark would hit often, so it was not built.
+
 ## What limits it
 
-One profile, in µs a payment, with one coordinator, two shards and a 20 ms beat (59.8 in all by the kernel's count):
+One profile, in µs a payment (52.6 in all), of the last row of the rough runs above:
 
 | | µs |
 |---|---|
-| signatures: 12.0 to decompress and hash, 10.5 for the batch's equation | 22.6 |
-| a validator's decoding and hashing | 2.8 |
-| the rest of a validator: HTTP/2, TLS, routing, the runtime | 5.2 |
-| applying the log at five shard replicas: about 20 hashes, each looked up twice | 12.9 |
-| applying the log at five coordinator replicas | 4.3 |
-| the rest of the replicas: TLS, Raft, disks, leading, the runtime | 10.2 |
+| signatures: 9.7 to decompress and hash, 9.1 for the batch's equation | 18.9 |
+| a validator's decoding and hashing | 3.2 |
+| the rest of a validator: HTTP/2, TLS, routing, the runtime | 6.1 |
+| applying the log at five shard replicas | 8.1 |
+| applying the log at five coordinator replicas | 4.2 |
+| the rest of the replicas: TLS, Raft, disks, leading, the runtime | 12.1 |
 
-A signature costs 22.6 µs here, not the 15 to 18 that the aim assumed. The same code took 15 to 16 on another machine of
-the same kind; we suspect cores shared between threads, but have not shown it. The first two rows and the applying of
-logs come to 42.6 before a byte is sent or synced. `pairs` has two signatures, and its validators alone take 49 of its
-60. The rest is spread thinly, so the aim needs cheaper curve arithmetic, which we will not write
-ourselves, or followers that do less than their leader.
+The signatures took 25.4 µs in another profile, with half the batch and a busier machine; we suspect cores shared between
+threads, but have not shown it. The first two rows and the applying of logs come to 34.4 before a byte is sent or synced,
+which leaves 5.6 for what takes 18. `pairs` has two signatures, and its validators alone take 49 of its 60. Nothing else
+that we can name would save more than about 1 µs. The aims need cheaper curve arithmetic, which we will not write ourselves.

@@ -121,6 +121,7 @@ one moved from 21 to 421 between the two runs. Chaos was not tried.
 | [staged-input-is-absent](../internal/lab/planted/bugs/staged-input-is-absent.bug) | yes | – | 2 | yes, –, 2 |
 | [sum-overflows](../internal/lab/planted/bugs/sum-overflows.bug) | – | yes | 15 | –, yes, – |
 | [view-does-not-wait](../internal/lab/planted/bugs/view-does-not-wait.bug) | yes | – | 1 | yes, –, 1 |
+| [view-keeps-an-abandoned-swap](../internal/lab/planted/bugs/view-keeps-an-abandoned-swap.bug) | yes | not tried | not tried | planted later |
 | [vote-not-saved](../internal/lab/planted/bugs/vote-not-saved.bug) | yes | – | – | –, –, – |
 | [witness-ignored](../internal/lab/planted/bugs/witness-ignored.bug) | yes | – | – | planted later |
 

@@ -29,7 +29,8 @@ average 95 to 120.
 | 10 ms | 26.9, 26.0, 27.6 | 139, 143, 140 |
 | 25 ms | 21.5, 25.6, 25.7 | 143, 166, 178 |
 
-I kept 10 ms. 25 saves perhaps 2 µs more, for about 25 ms of a wait that may be 300.
+I kept 10 ms. 25 saves perhaps 2 µs more, for about 25 ms of a wait that may be 300. A busy validator
+[now waits 20](cpu.md#longer-beats-when-busy).
 
 ## When to refuse
 

@@ -123,7 +123,7 @@ type Resolve struct {
 	Resolutions []Resolution
 }
 
-// A Resolution swaps one share's hashes, or releases them.
+// A Resolution frees one share's hashes, either swapped or as they were.
 type Resolution struct {
 	Share  uint32 // its place in the Prepare
 	Swap   bool
