@@ -35,15 +35,19 @@ const (
 )
 
 // A backlog paces the retries of the payments that were refused for one reason.
+// Each reason has its own, so that a stalled shard holds up nothing else.
 //
 // Back-off alone cannot serve both a failover and a long outage: a million
 // payments that each retry twice a second are a storm. So the whole backlog is
 // retried once in each round, which lasts a quarter as long as the trouble has.
-// Each reason has its own, so that a stalled shard holds up nothing else.
+//
+// Overload has no rounds, since retries feed it. They are earned by answers.
 type backlog struct {
+	overload      bool
 	waiting       queue
 	began, latest time.Duration // the first and last refusals of this episode
 	peak          int           // sets the pace, so that the backlog drains at an even rate
+	earned        float64       // retries, not yet used
 }
 
 func (b *backlog) refused(now time.Duration) {
@@ -53,16 +57,53 @@ func (b *backlog) refused(now time.Duration) {
 	b.latest = now
 }
 
+func (b *backlog) brief() bool { return b.latest-b.began <= briefTrouble }
+
+// A retry that settles earns between so many more, so that an overload's backlog
+// speeds up while the cluster has room, and slows down when it has none.
+const leastEarned, mostEarned = 0.75, 1.5
+
+// earn counts a final answer. While the overload may still be a failover's, any
+// payment that leaves makes room for a retry.
+func (b *backlog) earn(own bool, spare float64) {
+	if own {
+		b.earned += leastEarned + spare*(mostEarned-leastEarned)
+	} else if b.brief() {
+		b.earned++
+	}
+}
+
 // allowance returns how many retries may be sent for the time that has elapsed.
 // spare, from 0 to 1, slows a backlog whose payments are late whatever we do.
 func (b *backlog) allowance(elapsed time.Duration, spare float64) int {
+	least := 1 + int(minRetriesPerSecond*elapsed.Seconds())
+	if b.overload {
+		earned := int(b.earned)
+		b.earned -= float64(earned)
+		return least + earned
+	}
 	b.peak = max(b.peak, len(b.waiting))
 	round := min(max((b.latest-b.began)/4, minBackOff), maxRound)
 	perSecond := float64(b.peak) / round.Seconds()
-	if b.latest-b.began > briefTrouble {
+	if !b.brief() {
 		perSecond *= max(spare, minSpare)
 	}
-	return 1 + int(max(perSecond, minRetriesPerSecond)*elapsed.Seconds())
+	return max(least, 1+int(perSecond*elapsed.Seconds()))
+}
+
+// release offers n payments to send, and keeps those that it leaves. In a lasting
+// overload not all can settle, so the newest go first: otherwise every one would
+// wait almost until its deadline.
+func (b *backlog) release(n int, send func(q *queue, limit int)) {
+	if !b.overload || b.brief() {
+		send(&b.waiting, n)
+		return
+	}
+	b.waiting.peek() // drops the oldest, whose deadlines have passed
+	older := max(len(b.waiting)-n, 0)
+	newest := b.waiting[older:]
+	send(&newest, n)
+	b.waiting = append(b.waiting[:older], newest...)
 }
 
 // The cluster has room for all retries while payments take under easyWait, and
@@ -73,9 +114,9 @@ const (
 	fullWait = 500 * time.Millisecond
 	// gaugeAnswers is about how many answers the mean wait is taken over.
 	gaugeAnswers = 256
-	// overloadMemory is how long an answer of "overloaded" limits the room to overloadSpare.
+	// overloadMemory is how long there is no room after a retry is refused as "overloaded".
+	// A first try that is refused says only that home is busy.
 	overloadMemory = 50 * time.Millisecond
-	overloadSpare  = 0.25
 )
 
 // A gauge judges from the answers how much room the cluster has for retries.
@@ -84,20 +125,19 @@ type gauge struct {
 	overloadedUntil time.Duration
 }
 
-func (g *gauge) observe(now, wait time.Duration, result Result) {
+func (g *gauge) observe(now, wait time.Duration, result Result, retry bool) {
 	switch {
-	case result.Reason == api.Reason_REASON_OVERLOADED:
+	case result.Reason == api.Reason_REASON_OVERLOADED && retry:
 		g.overloadedUntil = now + overloadMemory
 	case result.Confirmed(), result.Reason == api.Reason_REASON_UNAVAILABLE: // other answers may skip the queues
 		g.meanWait += (wait - g.meanWait) / gaugeAnswers
 	}
 }
 
-// spare returns the room for the backlog of one reason, from 0 to 1.
-func (g *gauge) spare(now time.Duration, reason api.Reason) float64 {
-	spare := min(max(float64(fullWait-g.meanWait)/float64(fullWait-easyWait), 0), 1)
-	if now < g.overloadedUntil && reason != api.Reason_REASON_OVERLOADED {
-		return min(spare, overloadSpare)
+// spare returns the room for retries, from 0 to 1.
+func (g *gauge) spare(now time.Duration) float64 {
+	if now < g.overloadedUntil {
+		return 0
 	}
-	return spare
+	return min(max(float64(fullWait-g.meanWait)/float64(fullWait-easyWait), 0), 1)
 }

@@ -89,7 +89,7 @@ func (d *dispatcher) answered(s *stream, number uint64, result Result) {
 	if p == nil {
 		return
 	}
-	d.gauge.observe(d.now, d.now-f.sent, result)
+	d.gauge.observe(d.now, d.now-f.sent, result, p.refused())
 	if p.observe != nil {
 		p.observe(result)
 	}
@@ -98,6 +98,9 @@ func (d *dispatcher) answered(s *stream, number uint64, result Result) {
 			p.left.bypassed = d.now
 		}
 		s.bypassed = 0
+		if b := d.backlogs[api.Reason_REASON_OVERLOADED]; b != nil {
+			b.earn(p.latest.Reason == api.Reason_REASON_OVERLOADED, d.gauge.spare(d.now))
+		}
 		d.finish(p, result)
 		return
 	}
@@ -112,7 +115,7 @@ func (d *dispatcher) answered(s *stream, number uint64, result Result) {
 func (d *dispatcher) backlogFor(reason api.Reason) *backlog {
 	b := d.backlogs[reason]
 	if b == nil {
-		b = &backlog{began: d.now}
+		b = &backlog{overload: reason == api.Reason_REASON_OVERLOADED, began: d.now}
 		d.backlogs[reason] = b
 	}
 	return b
@@ -185,8 +188,8 @@ func (d *dispatcher) evacuate(s *stream) {
 // retry sends each backlog's share of a tick. Retries go to any site, as the
 // trouble may be at home.
 func (d *dispatcher) retry(elapsed time.Duration) {
-	for reason, b := range d.backlogs {
-		d.send(&b.waiting, b.allowance(elapsed, d.gauge.spare(d.now, reason)), d.anywhere)
+	for _, b := range d.backlogs {
+		b.release(b.allowance(elapsed, d.gauge.spare(d.now)), func(q *queue, limit int) { d.send(q, limit, d.anywhere) })
 	}
 }
 

@@ -93,8 +93,11 @@ func (m *model) serve(s *modelSite) {
 	}
 	response := new(api.SubmitStreamResponse)
 	s.held = slices.DeleteFunc(s.held, func(c modelCopy) bool {
+		if m.clock-c.checked < roundTrip {
+			return false
+		}
 		reason := m.judge(s.site, c.raw)
-		if reason == 0 || m.clock-c.checked < roundTrip {
+		if reason == 0 {
 			return false
 		}
 		response.Numbers, response.Reasons = append(response.Numbers, c.number), append(response.Reasons, reason)
@@ -308,5 +311,79 @@ func TestTooOldToSayIsNotRetried(t *testing.T) {
 	m.run(time.Second, 0)
 	if got := m.results[0]; len(got) != 1 || got[0].Final() || m.counters.copies.Load() != 1 {
 		t.Errorf("got %+v after %d copies", got, m.counters.copies.Load())
+	}
+}
+
+// limit lets each group of sites settle so many payments a second between them,
+// and has them refuse the rest at once.
+func (m *model) limit(perSecond int, groupOf func(site string) string) {
+	const burst = 80 * time.Millisecond // as a validator allows
+	busyUntil := map[string]time.Duration{}
+	m.judge = func(site string, _ []byte) api.Reason {
+		until := max(busyUntil[groupOf(site)], m.clock) + time.Second/time.Duration(perSecond)
+		if until > m.clock+burst {
+			return api.Reason_REASON_OVERLOADED
+		}
+		busyUntil[groupOf(site)] = until
+		return settled
+	}
+}
+
+func eachSite(site string) string { return site }
+func allSites(string) string      { return "" }
+
+// lateShare returns the part of the confirmed payments of one sort that waited over a time.
+func (m *model) lateShare(raw []byte, over time.Duration) float64 {
+	late := 0
+	for _, r := range m.results[raw[0]] {
+		if r.wait > over {
+			late++
+		}
+	}
+	return float64(late) / float64(len(m.results[raw[0]]))
+}
+
+func TestOverloadIsNotFedByRetriesAndSparesLaterPayments(t *testing.T) {
+	const capacity = 10_000
+	m := newModel()
+	m.limit(capacity, allSites)
+	m.run(3*time.Second, 2*capacity, unlucky)
+	before := m.counters.copies.Load()
+	m.run(7*time.Second, 2*capacity, unlucky)
+	retries := (m.counters.copies.Load()-before)/7 - 2*capacity
+	m.run(25*time.Second, capacity*2/5, ordinary)
+	m.run(time.Second, 0)
+	m.worst(t, unlucky)
+	late := m.lateShare(ordinary, time.Second/2)
+	t.Logf("%d retries a second; afterwards %.3f of payments were late", retries, late)
+	if retries > capacity/2 || late > 0.01 {
+		t.Errorf("%d retries a second; afterwards %.3f of payments were late", retries, late)
+	}
+}
+
+func TestOverloadAtHomeSpillsToOtherSites(t *testing.T) {
+	const capacity = 10_000
+	m := newModel()
+	m.limit(capacity, eachSite)
+	m.run(10*time.Second, 3*capacity, ordinary)
+	m.run(time.Second, 0)
+	wait, _ := m.worst(t, ordinary)
+	t.Logf("longest wait %v", wait)
+	if wait > 2*time.Second {
+		t.Errorf("a payment waited %v", wait)
+	}
+}
+
+func TestOverloadDuringAFailoverCostsLittleMoreThanItsLength(t *testing.T) {
+	m := newModel()
+	m.judge = func(string, []byte) api.Reason { return api.Reason_REASON_OVERLOADED }
+	m.run(time.Second, 20_000, ordinary)
+	m.limit(50_000, allSites)
+	m.run(2*time.Second, 20_000, ordinary)
+	m.run(time.Second, 0)
+	wait, _ := m.worst(t, ordinary)
+	t.Logf("longest wait %v", wait)
+	if wait > 1800*time.Millisecond {
+		t.Errorf("a payment waited %v", wait)
 	}
 }

@@ -35,6 +35,9 @@ type payment struct {
 
 func (p *payment) bytes() int64 { return int64(len(p.raw)) + paymentOverheadBytes }
 
+// refused reports whether any site has said to try again.
+func (p *payment) refused() bool { return p.latest.Site != "" }
+
 // alarms is a heap of every unfinished payment, the soonest alarm first.
 type alarms []*payment
 
