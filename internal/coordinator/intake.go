@@ -139,7 +139,7 @@ func (l *leader) refusal(swap *protocol.Swap) protocol.Answer {
 	switch {
 	case swap.Expiry > l.proposedTime+l.Limits.WindowSeconds:
 		return protocol.TooEarly
-	case l.flights.Len() >= l.Limits.Payments || !l.gate.admits(l.now, l.flights.Len()):
+	case l.flights.Len() >= l.Limits.Payments:
 		return protocol.Overloaded
 	case l.Layout.Touches(swap, l.stalled):
 		return protocol.ShardStalled
@@ -222,8 +222,8 @@ func (l *leader) reply(w waiter, tag protocol.Tag, answer protocol.Answer) {
 
 func (l *leader) sendReplies() {
 	for w, replies := range l.replies {
-		if len(replies) > 0 {
-			l.out.Post(waiter(w).node(), &protocol.Answers{Replies: replies, Stalled: l.stalled})
+		if len(replies) > 0 || l.gate.shedPercent > 0 {
+			l.out.Post(waiter(w).node(), &protocol.Answers{Replies: replies, Stalled: l.stalled, ShedPercent: l.gate.shedPercent})
 			l.replies[w] = make([]protocol.Reply, 0, len(replies))
 		}
 	}

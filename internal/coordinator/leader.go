@@ -62,7 +62,7 @@ func newLeader(c *Coordinator, term uint64) *leader {
 		last:         protocol.BatchID{Term: term},
 		links:        make([]link, c.Layout.Shards),
 		serial:       1,
-		gate:         gate{roundAt: c.now, easyAt: c.now},
+		gate:         gate{mostRoom: c.Limits.Payments * 2 / 3, watchedAt: c.now},
 		proposedTime: c.time,
 		replies:      make([][]protocol.Reply, c.Layout.Validators*protocol.Sites),
 		auditing:     auditing{marker: protocol.Marker{Number: c.audits, Over: true}},
@@ -90,6 +90,7 @@ func (l *leader) step(clock machine.Clock) time.Duration {
 		l.watchSealing()
 		l.watchShards()
 		l.gate.watch(l.now, l.flights.Len(), len(l.stalled) > 0)
+		l.replying = l.replying || l.gate.shedPercent > 0 // validators must hear of it even if nothing settles
 		l.watchAudits()
 	}
 	wake := l.tickPace.Next()

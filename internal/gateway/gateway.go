@@ -56,6 +56,8 @@ type Core interface {
 	Audit(reply func(audit.Result, error))
 	// Stalled is a hint that the swap touches a shard that is not voting.
 	Stalled(*protocol.Swap) bool
+	// Shed is the part of its payments, from 0 to 1, that a coordinator group has no room for.
+	Shed(group uint16) float64
 }
 
 // Config is what a gateway is made from.
@@ -75,12 +77,11 @@ type Gateway struct {
 	network money.Network
 	issuer  money.Owner
 
-	callers  *callers
-	queue    queue
-	throttle *throttle
-	repeats  repeats
-	auditor  *auditor
-	meter    meter
+	callers *callers
+	queue   queue
+	repeats repeats
+	auditor *auditor
+	meter   meter
 }
 
 // New returns a gateway, unless the list of providers cannot be read.
@@ -91,14 +92,13 @@ func New(config Config) (*Gateway, error) {
 	}
 	layout := config.Cluster.Layout()
 	return &Gateway{
-		config:   config,
-		layout:   layout,
-		network:  config.Cluster.Genesis.Network,
-		issuer:   config.Cluster.Genesis.Issuer(),
-		callers:  callers,
-		queue:    queue{coordinators: layout.Coordinators, pushed: make(chan struct{}, 1)},
-		throttle: newThrottle(layout.Coordinators),
-		auditor:  &auditor{core: config.Core, log: config.Log},
+		config:  config,
+		layout:  layout,
+		network: config.Cluster.Genesis.Network,
+		issuer:  config.Cluster.Genesis.Issuer(),
+		callers: callers,
+		queue:   queue{coordinators: layout.Coordinators, pushed: make(chan struct{}, 1)},
+		auditor: &auditor{core: config.Core, log: config.Log},
 	}, nil
 }
 

@@ -142,6 +142,22 @@ func TestStalledShardIsRefusedBeforeSignatures(t *testing.T) {
 	}
 }
 
+func TestOverloadedCoordinatorIsSparedBeforeSignatures(t *testing.T) {
+	r := newRig(t)
+	r.core.shedPercent[0].Store(100)
+	var payments [][]byte
+	var want []api.Reason
+	for range 100 {
+		p := r.payment()
+		tag := r.config.Keys.NewHasher().Tag(p.ID())
+		reason := [...]api.Reason{api.Reason_REASON_OVERLOADED, api.Reason_REASON_SETTLED}[r.layout.HomeOf(&tag)]
+		payments, want = append(payments, p.Encode()), append(want, reason)
+	}
+	if got := r.streamAll(payments); !slices.Equal(got, want) || r.Report().Signatures != uint64(r.core.count()) {
+		t.Errorf("after %d signatures, got %v\nwant %v", r.Report().Signatures, got, want)
+	}
+}
+
 func TestEachRoleIsRefusedOthersCalls(t *testing.T) {
 	r := newRig(t)
 	clients := map[protocol.Role]*http.Client{

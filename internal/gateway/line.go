@@ -4,15 +4,15 @@ import (
 	"cmp"
 	"math"
 	"time"
+
+	"kestrel.example/kestrel/internal/overload"
 )
 
 const (
 	// A line may be backlogWait long while it is being worked off, as after a
-	// failover. Once it has failed to shrink for a whole trialTime it is
-	// overloaded, and held to overloadWait until trialTime after the last refusal.
+	// failover. Under overload it is held to overloadWait.
 	backlogWait  = time.Second
 	overloadWait = 80 * time.Millisecond
-	trialTime    = 700 * time.Millisecond
 
 	// usageHalfLife is how soon past use stops counting.
 	usageHalfLife = 200 * time.Millisecond
@@ -31,6 +31,9 @@ const (
 	minGroupSize   = 4 // below this, signatures are cheaper singly
 )
 
+// epoch is the time from which lines' judges count.
+var epoch = time.Now()
+
 // A line is where the jobs of one stream wait, or those of all of a provider's
 // other calls. The queue's lock guards it.
 type line struct {
@@ -39,10 +42,7 @@ type line struct {
 
 	jobs  []job
 	bytes int
-
-	trialEnds       time.Time // zero unless the line is longer than overloadWait
-	trialBytes      int       // at the trial's start; 0 in the first, while a backlog is still arriving
-	overloadedUntil time.Time
+	judge overload.Judge
 }
 
 func (l *line) empty() bool { return len(l.jobs) == 0 }
@@ -72,29 +72,12 @@ func (l *line) waited(now time.Time) time.Duration {
 	return now.Sub(l.jobs[0].arrived)
 }
 
-// giveUpOldest reports whether the oldest job is to be refused, which prolongs an overload.
-func (l *line) giveUpOldest(now time.Time) bool {
-	if now.Before(l.overloadedUntil) && l.waited(now) > overloadWait {
-		l.overloadedUntil = now.Add(trialTime)
-		return true
+// longestWait returns the age beyond which jobs are to be refused now.
+func (l *line) longestWait(now time.Time) time.Duration {
+	if l.judge.Overloaded(now.Sub(epoch), l.waited(now) > overloadWait, l.bytes) {
+		return overloadWait
 	}
-	return l.waited(now) > backlogWait
-}
-
-// judge tells a backlog, which shrinks, from an overload, which does not.
-// Refusing a backlog would only bring it back a moment later.
-func (l *line) judge(now time.Time) {
-	switch {
-	case l.waited(now) <= overloadWait:
-		l.trialEnds = time.Time{}
-	case l.trialEnds.IsZero():
-		l.trialEnds, l.trialBytes = now.Add(trialTime), 0
-	case now.After(l.trialEnds):
-		if l.trialBytes > 0 && l.bytes > l.trialBytes*19/20 {
-			l.overloadedUntil = now.Add(trialTime)
-		}
-		l.trialEnds, l.trialBytes = now.Add(trialTime), l.bytes
-	}
+	return backlogWait
 }
 
 // A record is how a provider, or one of its lines, has behaved of late.

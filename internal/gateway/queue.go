@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -38,9 +39,14 @@ type job struct {
 	bytes    int
 	arrived  time.Time
 	line     *line
-	// heavy is set, when the job is taken, if its provider is among the busiest.
-	heavy bool
+	// share is its provider's usage over that of the busiest, when the job is taken.
+	share float64
 }
+
+// turnsAway draws whether to refuse one of the job's payments for a coordinator that
+// asks to be spared a part of them. The busiest provider loses that part, and
+// any other only what it sends beyond what the busiest keeps.
+func (j *job) turnsAway(part float64) bool { return part > 0 && rand.Float64()*j.share >= 1-part }
 
 // A queue holds jobs until a worker is free, and chooses which go next: those
 // of the provider that has been served least of late. So a provider that asks
@@ -134,8 +140,7 @@ func (q *queue) take(now time.Time) (next batch, late []job) {
 		for _, r := range l.records() {
 			r.age(now)
 		}
-		l.judge(now)
-		for l.giveUpOldest(now) {
+		for limit := l.longestWait(now); l.waited(now) > limit; {
 			late = append(late, q.pop(l))
 		}
 	}
@@ -160,7 +165,7 @@ func (q *queue) fill(waiting []*line) (b batch) {
 			r.usage += float64(j.bytes)
 		}
 		q.busiest.usage = max(q.busiest.usage, j.line.account.record.usage)
-		j.heavy = j.line.account.record.usage >= q.busiest.usage/2
+		j.share = j.line.account.record.usage / q.busiest.usage
 		b.jobs, bytes = append(b.jobs, j), bytes+j.bytes
 	}
 	return b

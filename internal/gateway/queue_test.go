@@ -13,6 +13,7 @@ type model struct {
 	queue
 	now, busyUntil time.Time
 	senders        []*sender
+	shed           float64 // what the coordinator asks
 }
 
 const (
@@ -61,6 +62,10 @@ func (m *model) run(d time.Duration) {
 		}
 		for _, j := range next.jobs {
 			s := owners[j.line]
+			if j.turnsAway(m.shed) {
+				s.refused++
+				continue
+			}
 			s.served, s.longestWait = s.served+1, max(s.longestWait, m.now.Sub(j.arrived))
 			if s.forges {
 				m.verified(&j, j.to, j.to)
@@ -119,6 +124,17 @@ func TestFloodDoesNotCrowdOutAModestProvider(t *testing.T) {
 	m.run(5 * time.Second)
 	if modest.refused > 0 || modest.longestWait > 2*overloadWait {
 		t.Errorf("refused %d, waiting up to %v", modest.refused, modest.longestWait)
+	}
+}
+
+func TestCoordinatorsOverloadFallsOnTheBusiestProvider(t *testing.T) {
+	modest, flood := &sender{perSecond: 200}, &sender{perSecond: 700}
+	m := newModel(flood, modest)
+	m.run(time.Second)
+	m.shed = 0.5
+	m.run(5 * time.Second)
+	if modest.refused > 0 || flood.refused < flood.served*3/4 || flood.served < flood.refused*3/4 {
+		t.Errorf("the modest had %d refused; the flood %d, and %d served", modest.refused, flood.refused, flood.served)
 	}
 }
 
@@ -183,31 +199,5 @@ func TestProvidersQueuedBytesAreBounded(t *testing.T) {
 	j := job{bytes: maxQueuedBytes / 2, line: newAccount().callsLine}
 	if got := []bool{q.push(j), q.push(j), q.push(j)}; !slices.Equal(got, []bool{true, true, false}) {
 		t.Errorf("got %v", got)
-	}
-}
-
-func TestThrottleFindsACoordinatorsCapacityAndReopens(t *testing.T) {
-	const capacity, offered, rounds = 1000, 3000, 100
-	throttle, now := newThrottle(2), time.Now()
-	var passed, accepted, late int
-	for round := -20; round < rounds; round++ {
-		now = now.Add(throttleRound + time.Millisecond)
-		passes := throttle.appendPasses(nil, now)
-		for i := range late { // answers take a round to come back
-			throttle.answered(0, i >= capacity)
-			throttle.answered(1, false)
-		}
-		if late = int(offered * passes[0]); round >= 0 {
-			passed, accepted = passed+late, accepted+min(late, capacity)
-		}
-		if passes[1] != 1 {
-			t.Fatalf("a sound group was throttled to %v", passes[1])
-		}
-	}
-	if accepted < rounds*capacity*95/100 || passed > accepted*5/4 {
-		t.Errorf("verified %d to have %d accepted, of a possible %d", passed, accepted, rounds*capacity)
-	}
-	if passes := throttle.appendPasses(nil, now.Add(3*time.Second)); passes[0] != 1 {
-		t.Errorf("three seconds later, %v passes", passes[0])
 	}
 }

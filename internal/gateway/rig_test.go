@@ -23,8 +23,9 @@ import (
 
 // A fakeCore confirms every swap, and remembers what it has seen.
 type fakeCore struct {
-	stalled atomic.Bool
-	audits  chan audit.Result // an audit fails if this is empty
+	stalled     atomic.Bool
+	shedPercent [2]atomic.Uint32  // by coordinator
+	audits      chan audit.Result // an audit fails if this is empty
 
 	mu      sync.Mutex
 	settled map[protocol.Ref]bool
@@ -66,6 +67,8 @@ func (c *fakeCore) Audit(reply func(audit.Result, error)) {
 }
 
 func (c *fakeCore) Stalled(*protocol.Swap) bool { return c.stalled.Load() }
+
+func (c *fakeCore) Shed(group uint16) float64 { return float64(c.shedPercent[group].Load()) / 100 }
 
 func (c *fakeCore) count() int {
 	c.mu.Lock()

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"math/rand/v2"
 	"runtime"
 	"sync"
 	"time"
@@ -110,8 +109,7 @@ type worker struct {
 	checker *validator.Checker
 	hasher  *coinkey.Hasher
 
-	passes  []float64 // the throttle, as of this batch
-	tickets []ticket  // one for each payment in the checker
+	tickets []ticket // one for each payment in the checker
 }
 
 // A ticket leads back from a swap to the caller who is waiting for it.
@@ -133,7 +131,6 @@ func (g *Gateway) newWorker() *worker {
 }
 
 func (w *worker) run(b batch) {
-	w.passes = w.throttle.appendPasses(w.passes[:0], time.Now())
 	for i := range b.jobs {
 		b.jobs[i].request.start(w, &b.jobs[i])
 	}
@@ -166,7 +163,6 @@ func (w *worker) sift(passed []bool) []ticket {
 }
 
 func (g *Gateway) settled(t ticket, tag *protocol.Tag, a protocol.Answer) {
-	g.throttle.answered(g.layout.HomeOf(tag), a == protocol.Overloaded)
 	if a.Final() {
 		g.queue.fine(t.job, g.repeats.answered(tag))
 	}
@@ -234,7 +230,7 @@ func (w *worker) screen(j *job, swap *protocol.Swap) api.Reason {
 	if w.config.Core.Stalled(swap) {
 		return api.Reason_REASON_SHARD_STALLED
 	}
-	if j.heavy && rand.Float64() >= w.passes[w.layout.HomeOf(&swap.Tag)] {
+	if j.turnsAway(w.config.Core.Shed(w.layout.HomeOf(&swap.Tag))) {
 		j.line.account.shed.Add(1)
 		return api.Reason_REASON_OVERLOADED
 	}

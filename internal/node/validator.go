@@ -91,3 +91,5 @@ func (c core) Lookup(hashes []protocol.Hash, reply func(int, protocol.CoinState)
 func (c core) Audit(reply func(audit.Result, error)) { c.loop.do(func() { c.router.Audit(reply) }) }
 
 func (c core) Stalled(swap *protocol.Swap) bool { return c.router.Stalled(swap) }
+
+func (c core) Shed(group uint16) float64 { return c.router.Shed(group) }

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"sync/atomic"
 	"time"
 
 	"kestrel.example/kestrel/internal/hot"
@@ -30,6 +31,9 @@ type home struct {
 	ask     protocol.Ask
 	size    int
 	waiting int
+
+	shedPercent atomic.Uint32
+	shedUntil   time.Duration
 }
 
 // Submit settles swaps, which it keeps until each has had its reply.
@@ -113,10 +117,6 @@ func (r *Router) takeAnswers(m *protocol.Answers) {
 		if reply.Answer != protocol.Undecided { // that answers only a question
 			r.settle(&r.submitting, reply.Tag, reply.Answer)
 		}
-	}
-	if len(m.Stalled) > 0 {
-		r.stalled.Store(&m.Stalled)
-		r.stalledUntil = r.env.Now() + stallMemory
 	}
 }
 
