@@ -98,7 +98,6 @@ func (l *leader) board(swap protocol.Swap) *flight {
 func (l *leader) land(f *flight) {
 	l.flights.Delete(f.swap.Tag.Key())
 	l.largeBytes -= bytesIfLarge(&f.swap)
-	l.gate.left++
 }
 
 func bytesIfLarge(swap *protocol.Swap) int {
@@ -222,8 +221,8 @@ func (l *leader) reply(w waiter, tag protocol.Tag, answer protocol.Answer) {
 
 func (l *leader) sendReplies() {
 	for w, replies := range l.replies {
-		if len(replies) > 0 || l.gate.shedPercent > 0 {
-			l.out.Post(waiter(w).node(), &protocol.Answers{Replies: replies, Stalled: l.stalled, ShedPercent: l.gate.shedPercent})
+		if len(replies) > 0 {
+			l.out.Post(waiter(w).node(), &protocol.Answers{Replies: replies, Stalled: l.stalled})
 			l.replies[w] = make([]protocol.Reply, 0, len(replies))
 		}
 	}

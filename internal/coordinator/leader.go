@@ -33,7 +33,6 @@ type leader struct {
 	serial  uint64 // counts changes to the horizon and the audit marker
 
 	anyShardFull bool
-	gate         gate
 	waves        [len(restBounds)]time.Duration // when the resting next try again
 
 	largeBytes int  // of the large swaps among the flights
@@ -62,7 +61,6 @@ func newLeader(c *Coordinator, term uint64) *leader {
 		last:         protocol.BatchID{Term: term},
 		links:        make([]link, c.Layout.Shards),
 		serial:       1,
-		gate:         gate{mostRoom: c.Limits.Payments * 2 / 3, watchedAt: c.now},
 		proposedTime: c.time,
 		replies:      make([][]protocol.Reply, c.Layout.Validators*protocol.Sites),
 		auditing:     auditing{marker: protocol.Marker{Number: c.audits, Over: true}},
@@ -89,8 +87,6 @@ func (l *leader) step(clock machine.Clock) time.Duration {
 		l.keepTime(clock.Agreed)
 		l.watchSealing()
 		l.watchShards()
-		l.gate.watch(l.now, l.flights.Len(), len(l.stalled) > 0)
-		l.replying = l.replying || l.gate.shedPercent > 0 // validators must hear of it even if nothing settles
 		l.watchAudits()
 	}
 	wake := l.tickPace.Next()

@@ -43,8 +43,8 @@ type job struct {
 	share float64
 }
 
-// turnsAway draws whether to refuse one of the job's payments for a coordinator that
-// asks to be spared a part of them. The busiest provider loses that part, and
+// turnsAway draws whether to refuse one of the job's payments, when its coordinator
+// has no room for a part of them. The busiest provider loses that part, and
 // any other only what it sends beyond what the busiest keeps.
 func (j *job) turnsAway(part float64) bool { return part > 0 && rand.Float64()*j.share >= 1-part }
 

@@ -13,7 +13,7 @@ type model struct {
 	queue
 	now, busyUntil time.Time
 	senders        []*sender
-	shed           float64 // what the coordinator asks
+	shed           float64 // the part for which the coordinator has no room
 }
 
 const (

@@ -23,9 +23,6 @@ func (m *Ask) read(r *wire.Reader)    { m.Refs = wire.List(r, len(Tag{}), (*Ref)
 type Answers struct {
 	Replies []Reply
 	Stalled []uint16 // shards whose payments the coordinator is refusing for now
-	// ShedPercent is the part of its payments that an overloaded coordinator asks
-	// validators to refuse for it.
-	ShedPercent uint8
 }
 
 // A Reply is the answer for one payment.
@@ -41,8 +38,7 @@ func (m *Answers) append(b []byte) []byte {
 	b = wire.AppendList(b, m.Replies, func(reply *Reply, b []byte) []byte {
 		return append(append(b, reply.Tag[:]...), byte(reply.Answer))
 	})
-	b = wire.AppendList(b, m.Stalled, func(shard *uint16, b []byte) []byte { return wire.AppendUint(b, *shard) })
-	return wire.AppendUint(b, m.ShedPercent)
+	return wire.AppendList(b, m.Stalled, func(shard *uint16, b []byte) []byte { return wire.AppendUint(b, *shard) })
 }
 
 func (m *Answers) read(r *wire.Reader) {
@@ -52,7 +48,6 @@ func (m *Answers) read(r *wire.Reader) {
 		r.Require(reply.Answer != 0)
 	})
 	m.Stalled = wire.List(r, 1, func(shard *uint16, r *wire.Reader) { *shard = readGroup(r) })
-	m.ShedPercent = uint8(r.UpTo(100))
 }
 
 // Lookup asks a shard whether it holds some coins.

@@ -14,7 +14,7 @@ var samples = []Message{
 	&Leading{Site: 3, Term: 9},
 	&Submit{Swaps: []Swap{{Ref: Ref{Tag{1}, 2}, Inputs: []Hash{{3}, {4}}, Outputs: []Hash{{5}}, Minted: 6, Redeemed: 7}}},
 	&Ask{Refs: []Ref{{Tag{1}, 2}}},
-	&Answers{Replies: []Reply{{Tag{1}, Expired}}, Stalled: []uint16{700}, ShedPercent: 40},
+	&Answers{Replies: []Reply{{Tag{1}, Expired}}, Stalled: []uint16{700}},
 	&Orders{
 		Serial: 1, Audit: Marker{2, true}, Horizon: Horizon{BatchID{3, 9}, []BatchID{{2, 8}, {3, 1}}},
 		Resolves: []Resolve{{BatchID{2, 8}, []Resolution{{4, true, 5}}}},

@@ -1,7 +1,6 @@
 package router
 
 import (
-	"sync/atomic"
 	"time"
 
 	"kestrel.example/kestrel/internal/hot"
@@ -31,9 +30,7 @@ type home struct {
 	ask     protocol.Ask
 	size    int
 	waiting int
-
-	shedPercent atomic.Uint32
-	shedUntil   time.Duration
+	gate    gate
 }
 
 // Submit settles swaps, which it keeps until each has had its reply.
@@ -118,6 +115,10 @@ func (r *Router) takeAnswers(m *protocol.Answers) {
 			r.settle(&r.submitting, reply.Tag, reply.Answer)
 		}
 	}
+	if len(m.Stalled) > 0 {
+		r.stalled.Store(&m.Stalled)
+		r.stalledUntil = r.env.Now() + stallMemory
+	}
 }
 
 // settle gives an answer to all of a payment's waiters of one kind.
@@ -127,9 +128,11 @@ func (r *Router) settle(waiting *hot.Map[waiter], tag protocol.Tag, answer proto
 		return
 	}
 	waiting.Delete(tag.Key())
+	h := &r.homes[r.layout.HomeOf(&tag)]
 	for w := &first; w != nil; w = w.next {
 		w.call.answered[w.index], w.call.left = true, w.call.left-1
-		r.homes[r.layout.HomeOf(&tag)].waiting--
+		h.waiting--
+		h.gate.count(answer)
 		w.call.reply(w.index, answer)
 	}
 }
@@ -173,7 +176,9 @@ func (r *Router) watchPayments(now time.Duration) {
 	clear(r.calls[len(open):])
 	r.calls = open
 	for group := range uint16(len(r.homes)) {
-		waiting := r.homes[group].waiting > 0 || r.auditor.Busy() || !r.coordinators.Known(group)
+		h := &r.homes[group]
+		h.gate.watch(now, h.waiting, r.layout.Validators*protocol.Sites, r.stalled.Load() != nil)
+		waiting := h.waiting > 0 || r.auditor.Busy() || !r.coordinators.Known(group)
 		r.coordinators.Watch(now, group, waiting, r.send)
 	}
 }

@@ -27,8 +27,6 @@ const (
 	giveUpAfter = 3 * time.Second
 	// stallMemory is how long a coordinator's word that a shard is stalled holds.
 	stallMemory = 200 * time.Millisecond
-	// shedMemory is how long its word that it is overloaded holds, if it falls silent.
-	shedMemory = 500 * time.Millisecond
 	// maxWaiting bounds the payments, and also the coins, that await answers.
 	maxWaiting = 1 << 19
 	// fullFrameBytes is the size at which a frame leaves without waiting for more.
@@ -100,31 +98,6 @@ func (r *Router) Stalled(swap *protocol.Swap) bool {
 	return stalled != nil && r.layout.Touches(swap, *stalled)
 }
 
-// Shed returns the part of a coordinator group's payments, from 0 to 1, that it
-// has just asked validators to refuse. Any goroutine may call it.
-func (r *Router) Shed(group uint16) float64 { return float64(r.homes[group].shedPercent.Load()) / 100 }
-
-func (r *Router) takeHints(group uint16, m *protocol.Answers) {
-	r.homes[group].shedPercent.Store(uint32(m.ShedPercent))
-	r.homes[group].shedUntil = r.env.Now() + shedMemory
-	if len(m.Stalled) > 0 {
-		r.stalled.Store(&m.Stalled)
-		r.stalledUntil = r.env.Now() + stallMemory
-	}
-}
-
-// forgetHints lets payments through again, whose answers bring fresh hints.
-func (r *Router) forgetHints(now time.Duration) {
-	if now > r.stalledUntil {
-		r.stalled.Store(nil)
-	}
-	for group := range r.homes {
-		if h := &r.homes[group]; now > h.shedUntil {
-			h.shedPercent.Store(0)
-		}
-	}
-}
-
 // Receive implements [env.Process].
 func (r *Router) Receive(from protocol.Node, frame []byte) error {
 	if err := r.layout.Admit(from, r.self, frame); err != nil {
@@ -139,8 +112,8 @@ func (r *Router) Receive(from protocol.Node, frame []byte) error {
 		r.learn(from, m)
 	case *protocol.Answers:
 		r.coordinators.Heard(r.env.Now(), from)
+		r.homes[from.Group].gate.heardAt = r.env.Now()
 		r.takeAnswers(m)
-		r.takeHints(from.Group, m)
 	case *protocol.Coins:
 		r.shards.Heard(r.env.Now(), from)
 		return r.takeCoins(m)
@@ -171,7 +144,9 @@ func (r *Router) Step() time.Duration {
 	if r.watchPace.Due(now, route.WatchInterval) {
 		r.watchPayments(now)
 		r.watchLookups(now)
-		r.forgetHints(now)
+		if now > r.stalledUntil {
+			r.stalled.Store(nil)
+		}
 	}
 	for group := range r.homes {
 		r.flush(uint16(group))

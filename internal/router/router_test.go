@@ -1,6 +1,7 @@
 package router_test
 
 import (
+	"encoding/binary"
 	"runtime"
 	"slices"
 	"testing"
@@ -28,18 +29,28 @@ func start(t *testing.T, coordinators int) (w *world.World, host *world.Host, r 
 	return w, host, r
 }
 
-func TestWordOfOverloadHoldsForOneGroupAndLapses(t *testing.T) {
+func TestOnlyTheGroupThatFallsBehindIsSpared(t *testing.T) {
+	const each, step = 1000, 50 * time.Millisecond
 	w, host, r := start(t, 2)
-	host.Do(func() {
-		if err := r.Receive(protocol.Node{Role: protocol.Coordinator, Group: 1}, protocol.Encode(&protocol.Answers{ShedPercent: 50})); err != nil {
+	offer := func(group uint16, answered int) {
+		swaps, answers := make([]protocol.Swap, each), new(protocol.Answers)
+		for i := range swaps {
+			swaps[i].Tag[0] = byte(group) << 7
+			binary.LittleEndian.PutUint64(swaps[i].Tag[4:], w.Rand.Uint64())
+			answers.Replies = append(answers.Replies, protocol.Reply{Tag: swaps[i].Tag, Answer: protocol.Confirmed})
+		}
+		r.Submit(swaps, func(int, protocol.Answer) {})
+		answers.Replies = answers.Replies[:answered]
+		if err := r.Receive(protocol.Node{Role: protocol.Coordinator, Group: group}, protocol.Encode(answers)); err != nil {
 			t.Error(err)
 		}
-	})
-	if r.Shed(0) != 0 || r.Shed(1) != 0.5 {
-		t.Errorf("the groups are spared %v and %v", r.Shed(0), r.Shed(1))
 	}
-	if w.Run(time.Second); r.Shed(1) != 0 {
-		t.Errorf("a silent group is still spared %v", r.Shed(1))
+	for range 50 {
+		host.Do(func() { offer(0, each); offer(1, each/2) })
+		w.Run(step)
+	}
+	if r.Shed(0) != 0 || r.Shed(1) < 0.5 {
+		t.Errorf("the groups are spared %v and %v", r.Shed(0), r.Shed(1))
 	}
 }
 
