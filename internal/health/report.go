@@ -13,7 +13,7 @@ import (
 // A Report is one node's account of itself. Counters start from zero with the process.
 type Report struct {
 	Node          protocol.Node `json:"node"`
-	Ready         bool          `json:"ready"` // a replica votes and knows of no damage; a validator has, since it started, found every coordinator's leader
+	Ready         bool          `json:"ready"` // a replica votes, is not filling and knows of no damage; a validator has, since it started, found every coordinator's leader
 	Clock         time.Time     `json:"clock"`
 	ResidentBytes int64         `json:"resident_bytes"`
 	CPUSeconds    float64       `json:"cpu_seconds"`
@@ -79,7 +79,10 @@ type Replica struct {
 	// Damaged says that it has found damage on its disk, and not yet durably mended it.
 	// It still votes, from memory, but would not after a restart.
 	Damaged bool `json:"damaged"`
-	// BytesToFetch is what is left of a checkpoint in transfer.
+	// Filling says that it lost its disk, and has yet to fetch all of the old outcomes.
+	// It may vote already, but is no copy of them.
+	Filling bool `json:"filling"`
+	// BytesToFetch is what is left of a checkpoint in transfer, and then of the old outcomes.
 	BytesToFetch int64 `json:"bytes_to_fetch"`
 }
 

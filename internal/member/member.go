@@ -15,6 +15,7 @@ import (
 	"kestrel.example/kestrel/internal/env"
 	"kestrel.example/kestrel/internal/health"
 	"kestrel.example/kestrel/internal/machine"
+	"kestrel.example/kestrel/internal/outcome"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/replica"
 	"kestrel.example/kestrel/internal/route"
@@ -85,7 +86,7 @@ func Open(e env.Env, dir storage.FS, cfg Config) (*Member, error) {
 	var err error
 	m.replica, err = replica.Open(e, dir, replica.Config{
 		Self: cfg.Self, Genesis: cfg.Genesis, Ranking: cfg.Ranking, Log: cfg.Log, Limits: cfg.Replica,
-		Load: m.load, Loaded: m.loaded,
+		Load: m.load, Loaded: m.loaded, Archived: outcome.IsVolume,
 	})
 	if err != nil {
 		return nil, err
@@ -249,7 +250,8 @@ func (m *Member) watchShards() {
 // Report says how the member is.
 func (m *Member) Report() health.Report {
 	standing := m.replica.Report()
-	report := health.Report{Node: m.Self, Ready: m.ready() && !standing.Damaged, Clock: m.env.Wall(), Replica: &standing}
+	whole := !standing.Damaged && !standing.Filling
+	report := health.Report{Node: m.Self, Ready: m.ready() && whole, Clock: m.env.Wall(), Replica: &standing}
 	if m.machine != nil {
 		m.machine.Describe(&report)
 	}

@@ -13,7 +13,8 @@ import (
 )
 
 // Open restores a store, which is empty if the checkpoint is. It reads and checks
-// the live outcomes, but of a sealed file only its size. Damage is
+// the live outcomes, but of a sealed bucket only its size. It does not look for the
+// volumes, which may arrive later: only [Store.Read] needs them. Damage is
 // [storage.ErrDamaged].
 func Open(dir storage.FS, cp storage.Checkpoint, options Options) (*Store, error) {
 	if options.BucketSeconds < 1 {
@@ -82,11 +83,14 @@ func (s *Store) restoreSealed(blob storage.Blob) error {
 	if n := len(s.sealed); !ok || last >= s.savingBefore || n > 0 && first <= s.sealed[n-1].last {
 		return damaged("%s is not the next sealed bucket", blob.Name())
 	}
+	s.sealed, s.sealedBytes = append(s.sealed, sealedBlob{blob, first, last}), s.sealedBytes+blob.Size
+	if IsVolume(blob) {
+		return nil
+	}
 	file, err := storage.OpenBlob(s.dir, blob)
 	if err != nil {
 		return err
 	}
-	s.sealed, s.sealedBytes = append(s.sealed, sealedBlob{blob, first, last}), s.sealedBytes+blob.Size
 	return file.Close()
 }
 

@@ -34,16 +34,22 @@ func (r *Replica) spawnSaver(work func() error, done func()) {
 
 // load builds the machine from the checkpoint.
 func (r *Replica) load() {
-	cp := r.manifest.checkpoint
+	m := r.manifest
+	var owed []storage.Blob
 	var err error
 	r.spawnSaver(func() error {
-		err = r.loadUnclaimed(cp)
+		if owed, err = findOwed(r.dir, m, r.cfg.Archived); err == nil {
+			err = r.loadUnclaimed(m.checkpoint)
+		}
 		return unless(err, storage.ErrDamaged)
 	}, func() {
 		if err != nil {
 			r.rebuild(err.Error())
 		} else if r.reopening == nil {
-			r.machine, r.news = *r.unclaimed.Swap(nil), true
+			r.machine, r.news, r.fill.owed = *r.unclaimed.Swap(nil), true, owed
+			if len(owed) > 0 {
+				r.cfg.Log.Info("filling the archive", "files", len(owed), "bytes", r.owedBytes())
+			}
 			r.cfg.Loaded(r.machine)
 		}
 	})
@@ -75,10 +81,10 @@ func (r *Replica) tendCheckpoint() {
 	case next.original != r.manifest.original: // so that a bar outlives a restart, and no longer than recovery
 		r.manifest.original = false // until the write ends, a restart may find either
 		r.spawnSaver(func() error { return next.write(r.dir) }, func() { r.manifest = next })
-	case r.machine != nil && (s.wanted || s.unsavedBytes >= r.cfg.Limits.CheckpointBytes):
+	case r.machine != nil && (s.wanted || r.filled() || s.unsavedBytes >= r.cfg.Limits.CheckpointBytes):
 		s.wanted = false
 		s.unsavedBytes %= r.cfg.Limits.CheckpointBytes // which keeps our turn
-		next.at, next.members = r.applied, r.members
+		next.at, next.members, next.filling = r.applied, r.members, len(r.fill.owed) > 0
 		r.save(next, r.machine.Save())
 	}
 }
@@ -94,7 +100,11 @@ func (r *Replica) save(next manifest, save storage.Save) {
 		}
 		return next.write(r.dir)
 	}, func() {
+		if r.manifest.filling && !next.filling {
+			r.cfg.Log.Info("the archive is complete")
+		}
 		r.manifest = next
+		r.fill.forgive(next.blobs)
 		if r.machine != nil && save.Done != nil {
 			save.Done()
 		}

@@ -36,8 +36,11 @@ type Config struct {
 	Load func(storage.Checkpoint) (Machine, error)
 	// Loaded announces the machine that Load built, or nil once it is closed.
 	Loaded func(Machine)
-	Log    *slog.Logger
-	Limits Limits
+	// Archived picks the blobs that Load and Apply do without. Each must be the same
+	// on every replica, and stay in its checkpoints until all of them drop it.
+	Archived func(storage.Blob) bool
+	Log      *slog.Logger
+	Limits   Limits
 }
 
 // Limits bound what a replica uses. Zero means the default, which suits production.

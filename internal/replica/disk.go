@@ -45,6 +45,7 @@ type manifest struct {
 	id    id
 	checkpoint
 	dropped  bool          // the checkpoint's blobs have made way for a peer's
+	filling  bool          // archived blobs may be missing; see [fill]
 	source   protocol.Site // of the last transfer; our own if there was none
 	original bool          // see [storage.Manifest]
 }
@@ -57,7 +58,7 @@ func (m *manifest) code(c *codec) {
 	c.text(&m.owner)
 	number(c, &m.id)
 	m.checkpoint.code(c)
-	c.flags(&m.dropped)
+	c.flags(&m.dropped, &m.filling)
 	c.site(&m.source)
 	c.require(m.id.belongsAt(m.id.site()) && (m.dropped || m.loadable()))
 }
@@ -134,7 +135,7 @@ func removeDamaged(dir storage.FS) error {
 
 // formatAsNew keeps the blobs: those that are sound may not need fetching again.
 func formatAsNew(dir storage.FS, cfg Config, fresh id) error {
-	return format(dir, manifest{owner: ownerOf(cfg.Self, cfg.Genesis), id: fresh, dropped: true})
+	return format(dir, manifest{owner: ownerOf(cfg.Self, cfg.Genesis), id: fresh, dropped: true, filling: true})
 }
 
 // A disk is what a replica finds when it opens its directory.

@@ -154,7 +154,12 @@ func (r *Replica) writePieces() {
 			*p, d.refused = part{blob: p.blob}, true
 			r.send(d.source, &badBlob{p.blob})
 		}
-		d.parts = slices.DeleteFunc(d.parts, func(p *part) bool { return p.begun && slices.Contains(finished, p) })
+		for _, p := range finished {
+			if p.begun { // and so not bad
+				d.parts = slices.DeleteFunc(d.parts, func(other *part) bool { return other == p })
+				r.fill.strike(p.blob)
+			}
+		}
 	})
 }
 

@@ -41,7 +41,7 @@ type fitness uint8
 
 const (
 	unable    fitness = iota
-	reluctant         // its disk is slow or damaged
+	reluctant         // its disk is slow, damaged or filling
 	willing
 )
 
@@ -75,7 +75,7 @@ func (r *Replica) fitness(now time.Duration) fitness {
 	switch {
 	case r.leaving || r.machine == nil || !r.isVoter() || r.recovery.barred:
 		return unable
-	case r.writer.slow(now) || r.repair.hopeless(now):
+	case r.writer.slow(now) || r.repair.hopeless(now) || r.manifest.filling:
 		return reluctant
 	}
 	return willing

@@ -35,6 +35,8 @@ type group struct {
 	nodes         []*node
 	a, b, c, d, e *node
 	idle          bool // nothing is proposed
+	archiveBytes  int  // of the archived blob that goes with each sealed one, if any
+	pruned        int  // how many of the oldest of those a checkpoint leaves out
 	trusting      bool // a peer lies, so only a panic is a failure
 
 	history []mark
@@ -95,8 +97,10 @@ func (n *node) boot(e env.Env, dir storage.FS) (env.Process, error) {
 		Ranking: [protocol.Sites]protocol.Site{0, 1, 2, 3, 4},
 		Load:    func(cp storage.Checkpoint) (Machine, error) { return loadToy(n, dir, cp) },
 		Loaded:  func(m Machine) { n.toy, _ = m.(*toy) },
-		Log:     slog.New(narrator{n}),
-		Limits:  n.group.limits,
+
+		Archived: isArchived,
+		Log:      slog.New(narrator{n}),
+		Limits:   n.group.limits,
 	})
 	if err != nil {
 		return nil, err

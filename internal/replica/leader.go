@@ -215,7 +215,7 @@ func (r *Replica) watchFollowers(o *office, now time.Duration) {
 
 // considerHeirs hands the leadership to the best-ranked replica that should have it.
 func (r *Replica) considerHeirs(o *office, now time.Duration) {
-	ailing := now-o.diskKeptUpAt > diskLagTimeout || r.repair.hopeless(now)
+	ailing := now-o.diskKeptUpAt > diskLagTimeout || r.repair.hopeless(now) || r.manifest.filling
 	for _, site := range r.cfg.Ranking {
 		p := &r.peers[site]
 		if site == r.cfg.Self.Site || !r.members.voters.has(p.id) || !r.keepsUp(p, now) {
@@ -224,10 +224,10 @@ func (r *Replica) considerHeirs(o *office, now time.Duration) {
 		recent := p.handOvers.recent(now)
 		steady := now-o.followers[site].steadySince >= steadyTime<<min(recent, maxSteadyDoublings)
 		switch {
-		case r.leaving && p.fitness != unable:
+		case r.leaving && p.fitness != unable && (!p.filling || r.wholeFollowers(now) == 0):
 			r.nameHeir(o, p, "told to stop")
 		case ailing && p.fitness == willing:
-			r.nameHeir(o, p, "this disk is slow or damaged")
+			r.nameHeir(o, p, "this disk is slow, damaged or filling")
 		case steady && r.rank(site) < r.rank(r.cfg.Self.Site):
 			p.handOvers = handOvers{recent + 1, now}
 			r.nameHeir(o, p, "it is better ranked")

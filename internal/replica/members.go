@@ -155,7 +155,7 @@ func (r *Replica) nextChange() (change, bool) {
 			return change{dropLearner, learner}, true
 		case learner == 0 && r.members.voters[p.site] != p.id:
 			return change{addLearner, p.id}, true
-		case learner == p.id && r.keepsUp(p, now):
+		case learner == p.id && r.maySeat(p, now):
 			return change{beginSwap, learner}, true
 		}
 	}

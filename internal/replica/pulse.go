@@ -49,6 +49,7 @@ type pulse struct {
 	voter      bool // as far as it knows
 	answers    bool // may be counted in a poll
 	serves     bool // has a checkpoint, and knows of no damage
+	filling    bool // may lack some of the archive
 	loading    bool
 	fitness    fitness
 	reach      int // peers that it hears
@@ -83,7 +84,7 @@ func (p *pulse) code(c *codec, sender protocol.Site) {
 	c.position(&p.last)
 	c.position(&p.commit)
 	c.position(&p.logBase)
-	c.flags(&p.leads, &p.stands, &p.hasLeader, &p.recovering, &p.backs, &p.votes, &p.voter, &p.answers, &p.serves, &p.loading)
+	c.flags(&p.leads, &p.stands, &p.hasLeader, &p.recovering, &p.backs, &p.votes, &p.voter, &p.answers, &p.serves, &p.filling, &p.loading)
 	number(c, &p.fitness)
 	number(c, &p.reach)
 	number(c, &p.heir)
@@ -206,6 +207,7 @@ func (r *Replica) ownPulse(now time.Duration) pulse {
 		voter:      r.isVoter(),
 		answers:    !r.recovery.barred && !r.writer.busyFor(now, stuckWrite),
 		serves:     !r.manifest.dropped && !r.repair.knowsDamage(),
+		filling:    r.manifest.filling,
 		loading:    r.machine == nil && !r.manifest.dropped,
 		fitness:    r.fitness(now),
 		reach:      r.reach(now),

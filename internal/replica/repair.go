@@ -39,9 +39,10 @@ func (rp *repair) next() {
 	rp.suspects, rp.confirmed, rp.failures = rp.suspects[1:], false, 0
 }
 
-// Refetch checks a blob of the checkpoint, and replaces it if it is damaged.
+// Refetch checks a blob of the checkpoint, and replaces it if it is damaged. One
+// that has yet to arrive is fetched ahead of the rest.
 func (r *Replica) Refetch(blob storage.Blob) {
-	if slices.Contains(r.manifest.blobs, blob) && !slices.Contains(r.repair.suspects, blob) {
+	if !r.fill.hasten(blob) && slices.Contains(r.manifest.blobs, blob) && !slices.Contains(r.repair.suspects, blob) {
 		r.repair.suspects = append(r.repair.suspects, blob)
 	}
 }
@@ -96,18 +97,23 @@ func (r *Replica) verifySuspect() {
 // askNextPeer starts the blob afresh, so that a bad copy is blamed on the right peer.
 func (r *Replica) askNextPeer(now time.Duration) {
 	d := &r.download
-	if d.source = (d.source + 1) % protocol.Sites; d.source == r.cfg.Self.Site {
-		d.source = (d.source + 1) % protocol.Sites
-	}
+	r.nextSource()
 	d.want(nil, now)
 	d.want(r.repair.suspects[:1], now)
 	r.repair.retryAt = now + offerTimeout
 }
 
-// canBeSpared reports whether three sound voters would be left, with a leader.
+func (r *Replica) nextSource() {
+	d := &r.download
+	if d.source = (d.source + 1) % protocol.Sites; d.source == r.cfg.Self.Site {
+		d.source = (d.source + 1) % protocol.Sites
+	}
+}
+
+// canBeSpared reports whether three whole voters would be left, with a leader.
 func (r *Replica) canBeSpared(now time.Duration) bool {
 	return r.term.office == nil && r.hasLeader(now, leaseTimeout) && r.members.hasQuorum(func(i id) bool {
 		p := &r.peers[i.site()]
-		return p.id == i && p.heardWithin(now, touchTimeout) && p.serves && !p.recovering
+		return p.id == i && p.heardWithin(now, touchTimeout) && p.whole() && !p.recovering
 	})
 }

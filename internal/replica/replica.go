@@ -14,7 +14,7 @@
 // each decides when to stand (election.go) and when to give way (leader.go). The
 // library sends a follower only entries that are still in memory. One that needs
 // more pulls it from the leader's disk (catchup.go), or fetches a checkpoint from
-// any peer (transfer.go).
+// any peer (transfer.go). A new identity leaves the archive until later (fill.go).
 //
 // A Replica is part of an [env.Process]: one goroutine calls it, and it does its
 // disk work through [env.Env.Go].
@@ -95,6 +95,7 @@ type opened struct {
 	transfer transfer
 	download download
 	repair   repair
+	fill     fill
 	scrub    scrub
 	reads    int // of pieces, for peers
 }
@@ -155,6 +156,7 @@ func (r *Replica) Step() time.Duration {
 		r.tendCheckpoint()
 		r.tendTransfer(now)
 		r.tendRepair(now)
+		r.tendFill(now)
 		r.tendScrub(now)
 		next = min(next, r.tendDownload(now))
 	}
@@ -198,6 +200,9 @@ func (r *Replica) Report() health.Replica {
 		Applied:   r.applied.Index,
 		Diverged:  r.diverged,
 		Damaged:   r.repair.knowsDamage(),
+
+		Filling:      r.manifest.filling,
+		BytesToFetch: r.owedBytes(),
 	}
 	switch {
 	case r.manifest.dropped:

@@ -21,7 +21,7 @@ type scrub struct {
 
 func (r *Replica) tendScrub(now time.Duration) {
 	s := &r.scrub
-	if now < s.dueAt || r.machine == nil {
+	if now < s.dueAt || r.machine == nil || r.manifest.filling {
 		return
 	}
 	if len(s.blobs) == 0 {

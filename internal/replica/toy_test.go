@@ -2,8 +2,12 @@ package replica
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
 
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/storage"
@@ -15,6 +19,8 @@ type mark struct{ Term, Number uint32 }
 const (
 	markBytes   = 8
 	sealedMarks = 64
+	// archiveBlobs is where an archive stops growing.
+	archiveBlobs = 16
 )
 
 // A toy is a machine that keeps every mark, and holds each against the group's
@@ -71,6 +77,7 @@ func (m *toy) propose(paddingBytes int) {
 
 func (m *toy) Save() storage.Save {
 	marks, sealed, site := slices.Clip(m.marks), slices.Clip(m.sealed), m.node.host.Node.Site
+	g, archived := m.node.group, len(sealed)
 	write := func(dir storage.FS) (storage.Checkpoint, error) {
 		for len(marks)/sealedMarks > len(sealed) {
 			blob, err := writeMarks(dir, "sealed", marks[len(sealed)*sealedMarks:][:sealedMarks])
@@ -80,10 +87,26 @@ func (m *toy) Save() storage.Save {
 			sealed = append(sealed, blob)
 		}
 		rolling, err := writeMarks(dir, rollingLabel(site), marks[len(sealed)*sealedMarks:])
-		return storage.Checkpoint{Head: fmt.Append(nil, len(marks)), Blobs: append(slices.Clip(sealed), rolling)}, err
+		archive, archiveErr := g.archive(dir, archived, len(sealed))
+		blobs := slices.Concat(archive, sealed, []storage.Blob{rolling})
+		return storage.Checkpoint{Head: fmt.Append(nil, len(marks)), Blobs: blobs}, errors.Join(err, archiveErr)
 	}
 	return storage.Save{Write: write, Done: func() { m.sealed = sealed }}
 }
+
+// archive lists the archived blobs before number end, and writes those from number firstNew on.
+func (g *group) archive(dir storage.FS, firstNew, end int) (blobs []storage.Blob, err error) {
+	for i := g.pruned; i < min(end, archiveBlobs) && g.archiveBytes > 0 && err == nil; i++ {
+		content := make([]byte, g.archiveBytes)
+		blob := storage.Blob{Label: fmt.Sprint("archive-", i), Size: int64(len(content)), Sum: xxhash.Sum64(content)}
+		if blobs = append(blobs, blob); i >= firstNew {
+			_, err = storage.WriteBlob(dir, blob.Label, content)
+		}
+	}
+	return blobs, err
+}
+
+func isArchived(blob storage.Blob) bool { return strings.HasPrefix(blob.Label, "archive-") }
 
 func rollingLabel(site protocol.Site) string { return "rolling-" + site.String() }
 
@@ -95,6 +118,9 @@ func writeMarks(dir storage.FS, label string, marks []mark) (storage.Blob, error
 func loadToy(n *node, dir storage.FS, cp storage.Checkpoint) (Machine, error) {
 	m := &toy{node: n}
 	for _, blob := range cp.Blobs {
+		if isArchived(blob) {
+			continue
+		}
 		data, err := storage.ReadBlob(dir, blob, nil)
 		if err != nil {
 			return nil, err

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -100,6 +101,7 @@ func (r *Replica) needCheckpoint(atLeast uint64) {
 		r.cfg.Log.Info("too far behind for the leader's log: fetching a checkpoint", "applied", r.applied.Index, "log_from", atLeast)
 		r.transfer.stake = r.stakeIn(r.manifest.blobs)
 		next := r.manifest
+		next.filling = next.filling && !r.isVoter() // what it would lack now, three may not hold
 		next.dropped, next.blobs = true, nil
 		r.replaceManifest(next)
 	}
@@ -134,6 +136,7 @@ func (r *Replica) keepSource(now time.Duration) bool {
 	t, d := &r.transfer, &r.download
 	switch {
 	case !r.peers[d.source].serves: // whatever it sends, some of it is damaged
+	case r.hasBetterSource(now):
 	case d.writing:
 		t.progressAt = now
 	default:
@@ -158,6 +161,12 @@ func (r *Replica) keepSource(now time.Duration) bool {
 	return true
 }
 
+// hasBetterSource reports whether the source may lack blobs that we need, and another does not.
+func (r *Replica) hasBetterSource(now time.Duration) bool {
+	return !r.manifest.filling && r.peers[r.download.source].filling &&
+		r.count(func(p *peer) bool { return p.whole() && p.inTouch(now) }) > 0
+}
+
 // patience is how long the source may send nothing.
 func (t *transfer) patience(alive bool) time.Duration {
 	if !alive {
@@ -167,12 +176,14 @@ func (t *transfer) patience(alive bool) time.Duration {
 }
 
 // sourceAfter takes the peers that could serve in turn, so that two bad ones are
-// soon passed. The first choice spares the leader, if it can.
+// soon passed. The first choice spares the leader, if it can. One that is filling comes last.
 func (r *Replica) sourceAfter(site protocol.Site, now time.Duration) (source *peer) {
 	for range protocol.Sites {
 		site = (site + 1) % protocol.Sites
 		switch p := &r.peers[site]; {
 		case site == r.cfg.Self.Site || !p.serves || p.applied < r.transfer.atLeast || !p.inTouch(now):
+		case p.filling:
+			source = cmp.Or(source, p)
 		case p.id == r.term.leader && r.download.source == r.cfg.Self.Site:
 			source = p
 		default:
@@ -206,6 +217,9 @@ func (r *Replica) beginRound(now time.Duration) {
 			t.checked[blob] = true
 		}
 		t.progressAt += r.env.Now() - t.begunAt // the wait was for our own disk
+		if next.filling {
+			missing = slices.DeleteFunc(missing, r.cfg.Archived)
+		}
 		d.want(missing, r.env.Now())
 	})
 }
@@ -260,5 +274,6 @@ func (r *Replica) endRound(now time.Duration) {
 	r.cfg.Log.Info("fetched a checkpoint", "index", cp.at.Index)
 	next := r.manifest
 	next.checkpoint, next.dropped = cp, false
+	next.filling = next.filling && slices.ContainsFunc(cp.blobs, r.cfg.Archived)
 	r.replaceManifest(next)
 }

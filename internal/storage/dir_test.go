@@ -55,7 +55,7 @@ func TestOnlyTheManifestThatWasWrittenIsOriginal(t *testing.T) {
 }
 
 func TestAnUnknownVersionIsNotDamage(t *testing.T) {
-	dir, future := world.NewDisk(1).FS(), []byte{2, 0}
+	dir, future := world.NewDisk(1).FS(), []byte{255, 0}
 	future = binary.LittleEndian.AppendUint32(future, crc32.Checksum(future, crc32.MakeTable(crc32.Castagnoli)))
 	check(t, storage.WriteFile(dir, storage.ManifestName, future))
 	if _, err := storage.ReadManifest(dir); err == nil || errors.Is(err, storage.ErrDamaged) {

@@ -13,7 +13,7 @@ const ManifestName = "manifest"
 
 // Every version of the manifest begins with its number and ends with a checksum.
 // This one has the file's own identity, a zero byte and the body in between.
-const manifestVersion = 1
+const manifestVersion = 2
 
 // A Manifest is the root of a replica's directory.
 type Manifest struct {

@@ -1,0 +1,179 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/internal/storage"
+)
+
+const (
+	// blobTime is how long one archived blob takes to fetch.
+	blobTime = 2 * time.Second
+	// fillTime is enough for all of them.
+	fillTime = 2 * archiveBlobs * blobTime
+)
+
+// archiving returns a group that writes its archive in the next two spells of pastTheLog.
+func archiving(t *testing.T) *group {
+	limits := smallLimits
+	limits.TransferBytesPerSecond = 20_000
+	g := foundGroup(t, 1, limits)
+	g.archiveBytes = limits.TransferBytesPerSecond * int(blobTime.Seconds())
+	g.start(g.nodes...)
+	return g
+}
+
+func longHistory(t *testing.T) *group {
+	g := archiving(t)
+	g.Run(2 * pastTheLog)
+	return g
+}
+
+func (n *node) fills() bool { return n.Report().Filling }
+
+// wipeAndSeat wipes the nodes, and waits until they vote without their archive.
+func (g *group) wipeAndSeat(nodes ...*node) {
+	g.t.Helper()
+	for _, n := range nodes {
+		g.wipe(n)
+	}
+	g.awaitHealth(blobTime, nodes...)
+	for _, n := range nodes {
+		g.require(n.fills() && n.Report().BytesToFetch > int64(10*g.archiveBytes), "%s reports %+v", n, n.Report())
+	}
+}
+
+func (g *group) awaitFill(limit time.Duration, n *node) {
+	g.t.Helper()
+	g.await(limit, "the fill to end", func() bool { return !n.fills() })
+	g.require(!slices.ContainsFunc(n.manifest.blobs, func(b storage.Blob) bool { return !n.sound(b) }), "%s lacks a blob", n)
+}
+
+func TestAWipedReplicaVotesAndThenFillsNewestFirst(t *testing.T) {
+	g := longHistory(t)
+	g.wipeAndSeat(g.e)
+	identity, owed := g.e.manifest.id, slices.Clone(g.e.fill.owed)
+	oldest := g.e.manifest.blobs[0]
+	g.crash(g.c, g.d)
+	g.awaitProgress(time.Second) // with e's vote
+
+	g.Run(3 * blobTime)
+	g.require(g.e.sound(owed[0]) && !g.e.sound(owed[4]) && !g.e.sound(oldest), "e has %v", g.e.files("archive"))
+	left, fetched := g.e.Report().BytesToFetch, g.countPieces(g.e)
+	g.restart(g.e)
+	g.awaitFill(fillTime, g.e)
+	g.require(*fetched < int(left)+2*g.archiveBytes, "e fetched %d bytes when %d were left", *fetched, left)
+	g.require(g.e.manifest.id == identity && !g.e.hasSaid("a blob is damaged"), "e took what it lacked for damage")
+}
+
+func TestAnOwedBlobThatIsAskedForComesFirst(t *testing.T) {
+	g := longHistory(t)
+	g.wipeAndSeat(g.e)
+	oldest := g.e.manifest.blobs[0]
+	g.e.host.Do(func() { g.e.Refetch(oldest) })
+	g.await(blobTime+time.Second, "the oldest blob", func() bool { return g.e.sound(oldest) })
+}
+
+func TestDamageIsMendedDuringAFill(t *testing.T) {
+	g := longHistory(t)
+	g.wipeAndSeat(g.e)
+	blob := g.e.manifest.blobs[slices.IndexFunc(g.e.manifest.blobs, func(b storage.Blob) bool { return !isArchived(b) })]
+	g.e.host.Disk.Corrupt(blob.Name(), 9)
+	g.e.host.Do(func() { g.e.Refetch(blob) })
+	g.await(2*time.Second, "the repair", func() bool { return g.e.sound(blob) })
+	g.awaitFill(fillTime, g.e)
+}
+
+func TestPruningShortensAFill(t *testing.T) {
+	g := longHistory(t)
+	g.wipeAndSeat(g.e)
+	g.idle = true
+	g.Run(time.Second)
+	g.pruned = len(g.a.toy.sealed)
+	for _, n := range g.nodes[:4] { // e has no cause of its own to save
+		n.host.Do(n.SaveSoon)
+	}
+	g.awaitFill(fillTime/4, g.e)
+}
+
+func TestABlobThatNoPeerSuppliesStaysOwedAndHoldsUpNoOther(t *testing.T) {
+	g := longHistory(t)
+	g.wipeAndSeat(g.e)
+	withheld := g.e.fill.owed[1]
+	g.drop(func(_, _ *node, m message) bool {
+		p, isPiece := m.(*piece)
+		return isPiece && p.blob == withheld
+	})
+	g.Run(fillTime)
+	g.require(g.e.fills() && slices.Equal(g.e.fill.owed, []storage.Blob{withheld}), "e is owed %v", g.e.fill.owed)
+	g.Filter = nil
+	g.awaitFill(fillTime/4, g.e)
+}
+
+func TestAFillingReplicaIsTheLastChoiceOfLeader(t *testing.T) {
+	g := longHistory(t)
+	g.wipeAndSeat(g.b)
+	g.a.host.Do(g.a.HandOver)
+	g.await(time.Second, "c to inherit", g.c.leads)
+	g.crash(g.a, g.c)
+	g.await(2*time.Second, "d to be elected", g.d.leads)
+	g.Run(2 * steadyTime)
+	g.require(!g.b.hasSaid("leading"), "b led while it was filling")
+}
+
+func TestAFillingReplicaLeadsWhenNoOtherCanAndThenMakesWay(t *testing.T) {
+	g := longHistory(t)
+	g.wipeAndSeat(g.d, g.e)
+	g.crash(g.c)
+	g.Run(pastTheLog)
+	g.crash(g.a, g.b)
+	g.start(g.c) // and has only d and e to fetch from
+	g.awaitProgress(5 * time.Second)
+	g.require(g.d.hasSaid("leading") && g.d.fills(), "d did not lead while it was filling")
+	g.await(time.Second, "c to take over", g.c.leads)
+}
+
+// Were c to vote first, what it had dropped might be left at only two sites, with no disk lost.
+func TestAReplicaThatWasOnlyAwayFetchesTheArchiveBeforeItVotes(t *testing.T) {
+	g := archiving(t)
+	g.Run(time.Second)
+	g.crash(g.c)
+	g.Run(2 * pastTheLog)
+	g.start(g.c)
+	g.awaitHealth(fillTime, g.c)
+	g.awaitFill(0, g.c)
+}
+
+func TestAFillingVoterThatFallsFarBehindFetchesTheRestBeforeItVotes(t *testing.T) {
+	g := longHistory(t)
+	g.wipeAndSeat(g.e)
+	g.crash(g.e)
+	g.Run(pastTheLog)
+	g.start(g.e)
+	g.awaitHealth(fillTime, g.e)
+	g.awaitFill(0, g.e)
+}
+
+func TestWipingEachSiteAsSoonAsTheLastVotesLosesNothing(t *testing.T) {
+	g := longHistory(t)
+	for _, n := range g.nodes {
+		g.wipe(n)
+		g.awaitHealth(fillTime, n)
+	}
+	for _, n := range g.nodes {
+		g.awaitFill(fillTime, n)
+	}
+}
+
+func TestAMissingBlobIsDamageOnceTheFillHasEnded(t *testing.T) {
+	g := longHistory(t)
+	g.wipeAndSeat(g.e)
+	g.awaitFill(fillTime, g.e)
+	identity := g.e.manifest.id
+	g.crash(g.e)
+	g.require(g.e.host.Disk.FS().Remove(g.e.manifest.blobs[0].Name()) == nil, "e had no such blob")
+	g.start(g.e)
+	g.await(time.Second, "e to start over", func() bool { return g.e.manifest.id != identity })
+}
