@@ -2,10 +2,11 @@
 groups:
   - name: kestrel-rollups
     rules:
+      # A replica that is filling votes, though it is not ready.
       # The second half counts 0 for a group whose every replica has vanished.
       - record: group:kestrel_voters:sum
         expr: |
-          sum by (group) (kestrel_ready{role!="validator"})
+          sum by (group) (kestrel_replica_filling == 1 or kestrel_ready{role!="validator"})
             or 0 * count by (group) (max_over_time(kestrel_ready{role!="validator"}[6h]))
       - record: cluster:kestrel_answers:rate30s
         expr: sum by (answer) (rate(kestrel_answers_total[30s]))

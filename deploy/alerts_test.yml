@@ -67,6 +67,16 @@ tests:
           - exp_labels: {group: shard-0, severity: page}
             exp_annotations: {summary: "shard-0 has no majority."}
 
+  - name: a replica that is filling makes up a majority
+    interval: 10s
+    input_series:
+      - {series: 'kestrel_ready{role="coordinator", group="coordinator-0", site="a"}', values: '1x9'}
+      - {series: 'kestrel_ready{role="coordinator", group="coordinator-0", site="b"}', values: '1x9'}
+      - {series: 'kestrel_ready{role="coordinator", group="coordinator-0", site="c"}', values: '0x9'}
+      - {series: 'kestrel_replica_filling{role="coordinator", group="coordinator-0", site="c"}', values: '1x9'}
+    alert_rule_test:
+      - {alertname: KestrelNoMajority, eval_time: 80s, exp_alerts: []}
+
   - name: a short election is no alarm, and a long one is
     interval: 10s
     input_series:

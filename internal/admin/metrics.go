@@ -130,7 +130,9 @@ var Metrics = []Metric{
 		func(r *health.Replica) float64 { return float64(r.Applied) }),
 	replica.gauge("replica_diverged", "1 if the replica's state has been seen to differ from a peer's.",
 		func(r *health.Replica) float64 { return truth(r.Diverged) }),
-	replica.gauge("replica_fetch_remaining_bytes", "What is left of a checkpoint that the replica is fetching.",
+	replica.gauge("replica_filling", "1 if the replica votes, but is not ready because it is still fetching old outcomes.",
+		func(r *health.Replica) float64 { return truth(r.Votes() && r.Filling) }),
+	replica.gauge("replica_fetch_remaining_bytes", "What is left of a checkpoint that the replica is fetching, and then of the old outcomes.",
 		func(r *health.Replica) float64 { return float64(r.BytesToFetch) }),
 
 	coordinator.gauge("coordinator_in_doubt", "Payments admitted and not yet decided.",

@@ -61,6 +61,7 @@ const (
 	stateLagging = "lagging"
 	stateDeposed = "deposed"
 	stateDamaged = "damaged"
+	stateFilling = "filling"
 	stateServing = "serving"
 	stateWaiting = "waiting"
 )
@@ -122,6 +123,8 @@ func (g *Group) stateOf(r *Report) string {
 		return stateLagging
 	case r.Replica.Votes() && r.Replica.Damaged:
 		return stateDamaged
+	case r.Replica.Votes() && r.Replica.Filling:
+		return stateFilling
 	}
 	return r.Replica.State
 }
@@ -134,9 +137,11 @@ func (g *Group) sound(site protocol.Site) bool {
 	return r != nil && r.Ready && state != stateLagging && state != stateDeposed
 }
 
-// voters counts damaged members too, which vote for as long as they run.
+// voters counts damaged members too, which vote for as long as they run, and those that are filling.
 func (g *Group) voters() int {
-	return len(sitesWhere(func(site protocol.Site) bool { return g.sound(site) || g.States[site] == stateDamaged }))
+	return len(sitesWhere(func(site protocol.Site) bool {
+		return g.sound(site) || g.States[site] == stateDamaged || g.States[site] == stateFilling
+	}))
 }
 
 func sitesWhere(test func(protocol.Site) bool) []protocol.Site {

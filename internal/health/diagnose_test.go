@@ -46,6 +46,10 @@ func (s scene) lose(parts ...string) {
 
 func (s scene) damage(name string) { s[name].Ready, s[name].Replica.Damaged = false, true }
 
+func (s scene) fill(name string) {
+	s[name].Ready, s[name].Replica.Filling, s[name].Replica.BytesToFetch = false, true, 5e9
+}
+
 func (s scene) diagnose() Status {
 	var reports []Report
 	for _, r := range s {
@@ -75,6 +79,8 @@ func TestDiagnosis(t *testing.T) {
 			Degraded, 1, "Not voting yet: shard-0-d (joining)."},
 		{"a replica is damaged", func(s scene) { s.damage("shard-0-d") }, Degraded, 1, "Damage on the disk of shard-0-d."},
 		{"a damaged replica makes up the majority", func(s scene) { s.lose("-a", "-e"); s.damage("shard-0-b") }, Degraded, 0, "No answer from site a and site e."},
+		{"a replica is filling", func(s scene) { s.fill("coordinator-0-d") }, Degraded, 1, "Voting, but still fetching old outcomes: coordinator-0-d (5000 MB left)."},
+		{"a filling replica makes up the majority", func(s scene) { s.lose("-a", "-e"); s.fill("coordinator-0-d") }, Degraded, 0, "No answer from site a and site e."},
 		{"a replica is cut off", func(s scene) { s["shard-0-d"].Replica.Committed = 1 }, Degraded, 1, "Not voting yet: shard-0-d (lagging)."},
 		{"an old leader wakes", func(s scene) { *s["shard-0-a"].Replica = Replica{State: "leading", Term: 1} }, Degraded, 1, "Not voting yet: shard-0-a (deposed)."},
 		{"a mismatch outranks a lost site", func(s scene) { s.lose("-e"); s["validator-0-c"].Validator.AuditMismatches = 1 },

@@ -2,6 +2,7 @@ package health
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -117,12 +118,14 @@ func (s *Status) findSilence() {
 }
 
 func (s *Status) findUnsoundNodes() {
-	var damaged, replicas, validators []string
+	var damaged, filling, replicas, validators []string
 	for _, g := range s.Groups {
 		for _, site := range sitesWhere(func(site protocol.Site) bool { return g.members[site] != nil && !g.sound(site) }) {
 			switch name := g.first.At(site).String(); {
 			case g.States[site] == stateDamaged:
 				damaged = append(damaged, name)
+			case g.States[site] == stateFilling:
+				filling = append(filling, fmt.Sprintf("%s (%.0f MB left)", name, math.Ceil(float64(g.members[site].Replica.BytesToFetch)/1e6)))
 			case g.replicated():
 				replicas = append(replicas, name+" ("+g.States[site]+")")
 			default:
@@ -132,6 +135,8 @@ func (s *Status) findUnsoundNodes() {
 	}
 	s.note(Degraded, damaged, "Damage on the disk of %s.",
 		"A replica mends or rebuilds itself once the others can spare it. Do not restart it meanwhile.")
+	s.note(Degraded, filling, "Voting, but still fetching old outcomes: %s.",
+		"Count its site as lost until it has them all, and wipe no other disk meanwhile.")
 	s.note(Degraded, replicas, "Not voting yet: %s.", "A replica catches up by itself. If it does not, check its disk and links.")
 	if len(s.servingSites()) > 0 {
 		s.note(Degraded, validators, "Not in touch with every coordinator: %s.", "Check the validator's links to the other sites.")
