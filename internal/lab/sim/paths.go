@@ -42,11 +42,13 @@ var rarePaths = []string{
 	// Replicas.
 	"cut off a torn tail of the log",
 	"fetched a checkpoint",
+	"filling the archive",
 	"handing over",
 	"members changed",
 	"rebuilding this replica under a new identity",
 	"replaced a damaged blob",
 	"stepping down",
+	"the archive is complete",
 	"the data directory is a copy, or is known to be old: this replica will vote only once three others are up",
 	"the data directory is damaged: joining under a new identity",
 	"the data directory is empty: joining under a new identity",

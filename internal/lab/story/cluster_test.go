@@ -30,6 +30,11 @@ type realm struct {
 
 // newRealm starts a cluster. Any replica named is founded without its last coin.
 func newRealm(t *testing.T, shortOfACoin ...protocol.Node) *realm {
+	return newRealmWith(t, member.Config{}, shortOfACoin...)
+}
+
+// newRealmWith is newRealm with the limits of a config.
+func newRealmWith(t *testing.T, limits member.Config, shortOfACoin ...protocol.Node) *realm {
 	keys, err := coinkey.Generate(rand.NewChaCha8([32]byte{}))
 	if err != nil {
 		t.Fatal(err)
@@ -51,7 +56,9 @@ func newRealm(t *testing.T, shortOfACoin ...protocol.Node) *realm {
 			slices.Reverse(ranking[:])
 		}
 		host := r.Add(node, func(e env.Env, dir storage.FS) (env.Process, error) {
-			return member.Open(e, dir, member.Config{Self: node, Layout: layout, Ranking: ranking, Log: quiet})
+			cfg := limits
+			cfg.Self, cfg.Layout, cfg.Ranking, cfg.Log = node, layout, ranking, quiet
+			return member.Open(e, dir, cfg)
 		})
 		own := slices.DeleteFunc(slices.Clone(r.coins), func(h protocol.Hash) bool { return layout.ShardOf(&h) != node.Group })
 		if slices.Contains(shortOfACoin, node) {
