@@ -120,7 +120,7 @@ func TestAFillingReplicaIsTheLastChoiceOfLeader(t *testing.T) {
 	g.crash(g.a, g.c)
 	g.await(2*time.Second, "d to be elected", g.d.leads)
 	g.Run(2 * steadyTime)
-	g.require(!g.b.hasSaid("leading"), "b led while it was filling")
+	g.require(!g.b.hasSaid("leading") && !g.b.hasSaid("handing over"), "b was elected while it was filling")
 }
 
 func TestAFillingReplicaLeadsWhenNoOtherCanAndThenMakesWay(t *testing.T) {
