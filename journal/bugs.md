@@ -27,6 +27,7 @@ Those not listed only added cases, moved code or tightened a condition. No limit
 | eae3674, stranded decisions spare the healed sites | Yes, within the promise. Before the healing nothing changes. After it, the old fault kept every vote from the three healed coordinators while their time counted as having a majority: in seed 2023718 for 7.2 s of the 11.0. Seeds 1 to 300 meet the fault in 66 runs, and a supply that waits in 130, with the change and without. |
 | fb1aa77, a replica is not ready while its bar is being written | As for bb2acde: the model counts its disk as bad for the length of one more write. The model trusts a replica's own report, so `TestAReplicaIsNotWellWhileItsBarIsBeingWritten` holds that report to account. |
 | 55a0774, `TestSilenceIsNoticedOnBusyAndIdleLinks` moves behind the tag `privileged` | As strict where it runs: the test and its helper are the same line for line, and `.ci/run privileged` passed as root, under the race detector. But **`go test ./...` no longer runs it**. It had only ever run as root, and Linux 6.18 refused its socket filter to an ordinary user. Without CAP_NET_ADMIN the step prints `NOT RUN` **and still passes**, so CI must keep that capability, which root in a container often lacks. |
+| 491ec21, `TestTheNewestLogKeepsRestarting` waits for a's sync before the power cut | **Not yet read by another.** The test demanded a's last entry in memory, which a power cut may rightly take; a change of timing made it do so (entry 71, with 70 synced). It still demands the whole of a's log, within the same limit and on the same seed. |
 
 ## Bugs
 
@@ -66,3 +67,4 @@ Those not listed only added cases, moved code or tightened a condition. No limit
 | Once round trips passed a second, fixed timeouts unseated every leader, so a slow cluster all but stopped. Payments stayed open for up to 50 s. | the independent check, run 3 | replica: stretch the election timeouts while round trips are long |
 | A rolled-back replica recovered while its bar was still on the way to a slow disk, and reported itself ready. It was stopped before it could lift the bar, and two more disks were wiped on the strength of that report. The stop that followed is a stated limit; the report was the bug. With the fix the seed's run is the same until that stop, which the fault model then forbids. | simulator, seed 2025571 | replica: do not report a replica ready while its bar is being written |
 | A bug in the simulator: a fault aimed at a site that had been given up dropped every vote for the three healed coordinators too, for 7.2 s that were counted as time with a majority. The payments settled 2 s after it ended, at the next resend, and so after 11.0 s in all. Without the stray drops the seed's longest doubt is 2.5 s. | simulator, seed 2023718 | sim: do not strand the decisions of the healed sites |
+| A source that sent no pieces was kept for as long as it made new checkpoints, because each offer counted as progress. | `TestASmallTransferSoonLeavesASourceThatSendsNothing`, once sites saved in turn | replica: leave a source that makes offers and sends nothing |

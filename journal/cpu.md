@@ -61,7 +61,8 @@ machine, so we suspect its host, giving it memory or disk for the first time. We
 changes above, nor that two shards recover worse than four.
 
 [Five-minute runs](../docs/performance.md#five-minutes-with-50-million-coins) later showed that guess to be at best half
-right: the stalls are waits for the disk, and recur on a machine that is not fresh.
+right: the stalls are waits for the disk, and recur on a machine that is not fresh. [The cause](disk-stalls.md) was found
+later still.
 
 A replica with 50 million coins (`--coins 100000000`, two shards, 15 s) held 40.1 resident bytes a coin. One with 25
 million held 43.0.

@@ -33,7 +33,7 @@ bytes are pinned by `TestSealedFileDependsOnlyOnItsOutcomes`, which also passes 
 Our wrong guess was that the format would decide the CPU. Comparison sorting was most of it in both. Dealing the keys
 into bins first (7f89fcf) saved more than the change of format did.
 
-Sealing runs beside the loop, sorts one part at a time (a few megabytes), and syncs every 4 MiB so
+Sealing runs beside the loop, sorts one part at a time (a few megabytes), and syncs every MiB (at first every 4) so
 that the log's syncs do not wait behind it. A read opens its file and closes it again; there is no cache to bound.
 
 ## Years of buckets
