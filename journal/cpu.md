@@ -159,6 +159,22 @@ These runs chose the numbers. They were on 24 cores of a busy machine with the d
 | **25, 5, 20, 5** | 59.2 | 169 |
 | 25, 5, 20, 10 | 55.8, 51.4 | 174, 170 |
 
+### Rivals and lost sites
+
+The same two builds in turns, at 170,000 a second for 12 s. This machine's host was short of CPU, more so in the old
+build's runs, so they show that nothing broke and not how much was gained. Every answer was right.
+
+| | 4f811d8 | a3e2ab6 |
+|---|---|---|
+| `conflict`: others' p99, ms | 12,032 cold, 499, 422 | 306, 322, 302 |
+| `conflict`: longest rival, ms | 11,770 cold, 1,946, 1,485 | 1,137, 1,291, 1,338 |
+| `conflict`: µs a payment | 130, 98, 96 | 84, 83, 80 |
+| `payday --lose-sites 2`: longest wait, ms | 1,521, **2,280**, 1,914 | 1,588, **2,247**, 1,406 |
+
+Both builds missed the 2 s once, by 7 payments and by 3. On 24 cores of a busier machine, `conflict` at this rate
+overloaded both (p99 9,933 and 5,325 ms). At 90,000 a second there, its p99 was 448 and 379 before, and 454 and 451 after.
+One failover there, with the new build, took 1,874 ms.
+
 ### Tried on top of that, and left out
 
 In turns on an idle machine, `retail`:
