@@ -66,14 +66,15 @@ func workerCount() int { return max(runtime.GOMAXPROCS(0)*4/5, 1) }
 // dispatch hands batches to workers until ctx ends. Only it gathers, so idle
 // workers never split between them what could have been one large batch.
 func (g *Gateway) dispatch(ctx context.Context) {
-	var busy sync.WaitGroup
-	defer busy.Wait()
-	idle := make(chan *worker, workerCount())
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	idle, batches := make(chan struct{}, workerCount()), make(chan batch)
+	defer close(batches)
 	for range cap(idle) {
-		idle <- g.newWorker()
+		workers.Go(func() { g.newWorker().serve(batches, idle) })
 	}
 	for {
-		w := <-idle
+		<-idle
 		if !g.awaitBatch(ctx) {
 			return
 		}
@@ -81,10 +82,7 @@ func (g *Gateway) dispatch(ctx context.Context) {
 		for i := range late {
 			late[i].shed()
 		}
-		busy.Go(func() {
-			w.run(next)
-			idle <- w
-		})
+		batches <- next
 	}
 }
 
@@ -127,6 +125,20 @@ func (g *Gateway) newWorker() *worker {
 		Gateway: g,
 		checker: validator.NewChecker(g.network, g.issuer, g.config.Keys),
 		hasher:  g.config.Keys.NewHasher(),
+	}
+}
+
+// serve runs batches, and says when it is ready for each.
+//
+// It gives way to all else on the machine. Payments that it has not read can be
+// refused for nothing, but a replica that falls behind holds up those already
+// paid for, and a leader that does is deposed.
+func (w *worker) serve(batches <-chan batch, idle chan<- struct{}) {
+	giveWay()
+	idle <- struct{}{}
+	for b := range batches {
+		w.run(b)
+		idle <- struct{}{}
 	}
 }
 
