@@ -18,7 +18,7 @@ const module = "kestrel.example/kestrel/"
 // layers lists the product's packages. Each may import only those before it.
 var layers = []string{
 	"money", "api", "api/apiconnect", "client", "wallet",
-	"internal/sleep", "internal/wire", "internal/hot", "internal/overload", "internal/protocol", "internal/env", "internal/health", "internal/storage", "internal/machine",
+	"internal/sleep", "internal/wire", "internal/hot", "internal/pace", "internal/overload", "internal/protocol", "internal/env", "internal/health", "internal/storage", "internal/machine",
 	"internal/table", "internal/coinset", "internal/outcome", "internal/shard", "internal/coordinator",
 	"internal/replica", "internal/route", "internal/member", "internal/audit", "internal/router",
 	"internal/coinkey", "internal/validator", "internal/pki", "internal/cluster", "internal/transport",
@@ -28,7 +28,7 @@ var layers = []string{
 // simulated lists the packages that must give the same run from the same seed.
 var simulated = []string{
 	"internal/shard", "internal/coordinator", "internal/replica", "internal/route",
-	"internal/member", "internal/audit", "internal/router", "internal/machine", "internal/overload",
+	"internal/member", "internal/audit", "internal/router", "internal/machine", "internal/overload", "internal/pace",
 }
 
 // sources calls visit with each file that is not a test, and its package's directory.

@@ -6,6 +6,7 @@ import (
 
 	"kestrel.example/kestrel/internal/hot"
 	"kestrel.example/kestrel/internal/machine"
+	"kestrel.example/kestrel/internal/pace"
 	"kestrel.example/kestrel/internal/protocol"
 )
 
@@ -43,14 +44,14 @@ type leader struct {
 	committed    int
 	proposedTime int64
 
-	replies   [][]protocol.Reply // by validator
-	replying  bool
-	reads     []read
-	reading   bool
-	auditing  auditing
-	pace      machine.Pace
-	replyPace machine.Pace
-	tickPace  machine.Pace
+	replies    [][]protocol.Reply // by validator
+	replying   bool
+	reads      []read
+	reading    bool
+	auditing   auditing
+	batchTimer pace.Timer
+	replyTimer pace.Timer
+	tickTimer  pace.Timer
 }
 
 // newLeader resumes every open batch and every payment between attempts. Its
@@ -83,26 +84,26 @@ func newLeader(c *Coordinator, term uint64) *leader {
 
 // step does what is due, and returns when to step again.
 func (l *leader) step(clock machine.Clock) time.Duration {
-	if l.tickPace.Due(l.now, tickInterval) {
+	if l.tickTimer.Due(l.now, tickInterval) {
 		l.keepTime(clock.Agreed)
 		l.watchSealing()
 		l.watchShards()
 		l.watchAudits()
 	}
-	wake := l.tickPace.Next()
+	wake := l.tickTimer.Next()
 	if l.hasWork() {
-		if l.pace.Due(l.now, l.beat()) {
+		if l.batchTimer.Due(l.now, l.beat()) {
 			l.flush()
 		} else {
-			wake = min(wake, l.pace.Next())
+			wake = min(wake, l.batchTimer.Next())
 		}
 	}
 	l.startReads()
 	if l.replying {
-		if l.replyPace.Due(l.now, machine.Beat(l.Limits.Pace/2, len(l.replies), beatPerValidator)) {
+		if l.replyTimer.Due(l.now, pace.Beat(l.Limits.Pace/2, len(l.replies), beatPerValidator)) {
 			l.sendReplies()
 		} else {
-			wake = min(wake, l.replyPace.Next())
+			wake = min(wake, l.replyTimer.Next())
 		}
 	}
 	return wake
@@ -110,7 +111,7 @@ func (l *leader) step(clock machine.Clock) time.Duration {
 
 // beat returns the time between batches.
 func (l *leader) beat() time.Duration {
-	return max(machine.Beat(l.Limits.Pace, len(l.links), beatPerShard), machine.Beat(l.Limits.Pace, l.flights.Len(), beatPerFlight))
+	return max(pace.Beat(l.Limits.Pace, len(l.links), beatPerShard), pace.Beat(l.Limits.Pace, l.flights.Len(), beatPerFlight))
 }
 
 func (l *leader) hasWork() bool {

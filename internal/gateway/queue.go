@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"kestrel.example/kestrel/internal/machine"
+	"kestrel.example/kestrel/internal/pace"
 )
 
 // Work is weighed in bytes of payment, which bound both the memory that it
@@ -121,7 +121,7 @@ func (q *queue) untilDue(now time.Time) time.Duration {
 	if q.bytes >= batchBytes {
 		return 0
 	}
-	gather, wait := machine.Beat(gatherTime, q.coordinators, gatherPerCoordinator), time.Hour
+	gather, wait := pace.Beat(gatherTime, q.coordinators, gatherPerCoordinator), time.Hour
 	if q.bytes >= busyBytes {
 		gather = max(gather, busyGatherTime)
 	}

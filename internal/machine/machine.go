@@ -53,29 +53,3 @@ func (e *Effects) Take(wake time.Duration) Effects {
 	taken.Wake, *e = wake, Effects{}
 	return taken
 }
-
-// A Pace lets something happen at once after a quiet spell, and under load once
-// in an interval, so that work gathers into batches only when there is enough.
-type Pace struct{ next time.Duration }
-
-// Due reports whether it is time, and if so starts another interval.
-func (p *Pace) Due(now, interval time.Duration) bool {
-	if now < p.next {
-		return false
-	}
-	p.next = now + interval
-	return true
-}
-
-// Next returns the first moment at which Due will be true.
-func (p *Pace) Next() time.Duration { return p.next }
-
-// longestBeat bounds what [Beat] adds to a payment's wait.
-const longestBeat = 25 * time.Millisecond
-
-// Beat returns an interval that lengthens by each for every one of n. Where n
-// counts peers, it keeps messages from growing as the square of the cluster.
-// Where it counts work in hand, it trades a little waiting for CPU when that is scarce.
-func Beat(least time.Duration, n int, each time.Duration) time.Duration {
-	return max(least, min(time.Duration(n)*each, longestBeat))
-}

@@ -16,6 +16,7 @@ import (
 	"kestrel.example/kestrel/internal/health"
 	"kestrel.example/kestrel/internal/machine"
 	"kestrel.example/kestrel/internal/outcome"
+	"kestrel.example/kestrel/internal/pace"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/replica"
 	"kestrel.example/kestrel/internal/route"
@@ -52,9 +53,9 @@ type Member struct {
 	machine stateMachine // nil while a checkpoint is being loaded or fetched
 	term    uint64       // in which this replica leads, or zero
 
-	detours   map[protocol.Node]protocol.Site // the follower by way of which an outsider is reached
-	shards    *route.Table                    // a coordinator's ways to the shards
-	watchPace machine.Pace
+	detours    map[protocol.Node]protocol.Site // the follower by way of which an outsider is reached
+	shards     *route.Table                    // a coordinator's ways to the shards
+	watchTimer pace.Timer
 }
 
 // Found makes dir the disk of a founding replica. A shard starts with those of
@@ -239,7 +240,7 @@ func (m *Member) sendDirect(to protocol.Node, message protocol.Message) {
 // watchShards looks for a way to each shard that owes the leader an answer.
 func (m *Member) watchShards() {
 	c, ok := m.machine.(*coordinator.Coordinator)
-	if !ok || !m.watchPace.Due(m.env.Now(), route.WatchInterval) {
+	if !ok || !m.watchTimer.Due(m.env.Now(), route.WatchInterval) {
 		return
 	}
 	for group := range uint16(m.Layout.Shards) {

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/env"
-	"kestrel.example/kestrel/internal/machine"
+	"kestrel.example/kestrel/internal/pace"
 	"kestrel.example/kestrel/internal/protocol"
 )
 
@@ -32,7 +32,7 @@ type loop struct {
 	fail   func(error)
 	ended  chan struct{}
 
-	refusalPace machine.Pace
+	refusalTimer pace.Timer
 }
 
 // An event is a frame, or else a function to run.
@@ -117,7 +117,7 @@ func (l *loop) run(ctx context.Context, p env.Process) {
 func (l *loop) take(p env.Process, e event) {
 	if e.do != nil {
 		e.do()
-	} else if err := p.Receive(e.from, e.frame); err != nil && l.refusalPace.Due(l.Now(), refusalLogInterval) {
+	} else if err := p.Receive(e.from, e.frame); err != nil && l.refusalTimer.Due(l.Now(), refusalLogInterval) {
 		l.log.Warn("frame refused", slog.Any("from", e.from), slog.Any("error", err))
 	}
 }

@@ -14,7 +14,7 @@ import (
 	"kestrel.example/kestrel/internal/audit"
 	"kestrel.example/kestrel/internal/env"
 	"kestrel.example/kestrel/internal/hot"
-	"kestrel.example/kestrel/internal/machine"
+	"kestrel.example/kestrel/internal/pace"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/route"
 )
@@ -44,7 +44,7 @@ type Router struct {
 	auditor *audit.Auditor
 
 	coordinators, shards *route.Table
-	watchPace            machine.Pace
+	watchTimer           pace.Timer
 
 	calls []*call // oldest first
 	// Kept apart, so that every answer ends a whole list of waiters, however long.
@@ -141,7 +141,7 @@ func (r *Router) learn(from protocol.Node, m *protocol.Leading) {
 // Step implements [env.Process].
 func (r *Router) Step() time.Duration {
 	now := r.env.Now()
-	if r.watchPace.Due(now, route.WatchInterval) {
+	if r.watchTimer.Due(now, route.WatchInterval) {
 		r.watchPayments(now)
 		r.watchLookups(now)
 		if now > r.stalledUntil {
@@ -151,7 +151,7 @@ func (r *Router) Step() time.Duration {
 	for group := range r.homes {
 		r.flush(uint16(group))
 	}
-	return min(r.watchPace.Next(), r.auditor.Step())
+	return min(r.watchTimer.Next(), r.auditor.Step())
 }
 
 func (r *Router) send(to protocol.Node, m protocol.Message) { r.env.Send(to, protocol.Encode(m)) }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/machine"
+	"kestrel.example/kestrel/internal/pace"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/wire"
 )
@@ -20,13 +21,13 @@ const (
 
 // leading is what only the leader keeps. Losing it costs a resend.
 type leading struct {
-	entry    []byte // orders gathered for the next proposal
-	pace     machine.Pace
-	inFlight []int // the size of each entry proposed and not yet applied
-	backlog  int   // their sum
-	applied  int   // entries in this term
-	lookups  []*lookup
-	looking  int // hashes in lookups
+	entry      []byte // orders gathered for the next proposal
+	entryTimer pace.Timer
+	inFlight   []int // the size of each entry proposed and not yet applied
+	backlog    int   // their sum
+	applied    int   // entries in this term
+	lookups    []*lookup
+	looking    int // hashes in lookups
 
 	preparing map[batchName]bool // proposed and not yet applied
 }
@@ -149,8 +150,8 @@ func (s *Shard) Step(clock machine.Clock) machine.Effects {
 	}
 	lookupNeedsEntry := len(l.lookups) > 0 && l.lookups[len(l.lookups)-1].after > l.applied+len(l.inFlight)
 	if len(l.entry) > 0 || lookupNeedsEntry {
-		if !l.pace.Due(clock.Now, machine.Beat(s.Limits.Pace, len(s.groups), beatPerCoordinator)) {
-			return s.out.Take(l.pace.Next())
+		if !l.entryTimer.Due(clock.Now, pace.Beat(s.Limits.Pace, len(s.groups), beatPerCoordinator)) {
+			return s.out.Take(l.entryTimer.Next())
 		}
 		s.propose()
 	}

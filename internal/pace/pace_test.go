@@ -1,0 +1,44 @@
+package pace
+
+import (
+	"testing"
+	"time"
+)
+
+const ms = time.Millisecond
+
+func TestABeatGrowsBetweenItsBounds(t *testing.T) {
+	for _, c := range []struct {
+		least time.Duration
+		n     int
+		want  time.Duration
+	}{
+		{10 * ms, 1, 10 * ms},
+		{10 * ms, 8, 16 * ms},
+		{10 * ms, 1000, maxBeat},
+		{2 * maxBeat, 1000, 2 * maxBeat},
+	} {
+		if got := Beat(c.least, c.n, 2*ms); got != c.want {
+			t.Errorf("Beat(%v, %d, 2ms) = %v, want %v", c.least, c.n, got, c.want)
+		}
+	}
+}
+
+func TestATimerIsDueOnceInAnIntervalAndSavesNothingUp(t *testing.T) {
+	var timer Timer
+	for _, c := range []struct {
+		now  time.Duration
+		due  bool
+		next time.Duration
+	}{
+		{0, true, 10 * ms},
+		{9 * ms, false, 10 * ms},
+		{10 * ms, true, 20 * ms},
+		{95 * ms, true, 105 * ms},
+		{96 * ms, false, 105 * ms},
+	} {
+		if due := timer.Due(c.now, 10*ms); due != c.due || timer.Next() != c.next {
+			t.Errorf("at %v: due is %t and next %v, want %t and %v", c.now, due, timer.Next(), c.due, c.next)
+		}
+	}
+}
