@@ -77,6 +77,9 @@ func (d *download) want(blobs []storage.Blob, now time.Duration) {
 	d.paused, d.refused, d.heardAt, d.wait = false, false, now, minPieceWait
 }
 
+// begunArriving reports whether a piece has come since the blobs were set.
+func (d *download) begunArriving() bool { return d.pieceAt == d.heardAt }
+
 func (d *download) missingBytes() (total int64) {
 	for _, p := range d.parts {
 		total += p.blob.Size - p.written

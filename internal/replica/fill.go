@@ -18,7 +18,7 @@ import (
 type fill struct {
 	owed     []storage.Blob // first those that were asked for, and then the newest
 	asked    int            // how many were
-	failures int            // of peers to supply the first
+	failures int            // of peers in a row to supply the first
 	retryAt  time.Duration
 }
 
@@ -111,10 +111,17 @@ func (r *Replica) tendFill(now time.Duration) {
 }
 
 // fillElsewhere turns to the next peer. A blob that none will supply goes to the back,
-// but is never given up: its last holder may only be away.
+// but is never given up: its last holder may only be away. That loses what has arrived of
+// it, so silence is not held against one that has begun, or a large one might never end.
 func (r *Replica) fillElsewhere(now time.Duration) {
-	f := &r.fill
-	if f.failures++; f.failures >= protocol.Sites-1 {
+	f, d := &r.fill, &r.download
+	switch {
+	case d.refused || d.parts[0].written == 0:
+		f.failures++
+	case d.begunArriving():
+		f.failures = 0
+	}
+	if f.failures >= protocol.Sites-1 {
 		blob := f.owed[0]
 		r.cfg.Log.Warn("no peer has supplied a file of the archive", "blob", blob.Name())
 		f.strike(blob)
@@ -122,7 +129,7 @@ func (r *Replica) fillElsewhere(now time.Duration) {
 		r.SaveSoon() // the peers may have pruned it, and then so will our next checkpoint
 	}
 	r.nextSource()
-	r.download.want(f.owed[:1], now)
+	d.want(f.owed[:1], now)
 	f.retryAt = now + offerTimeout
 }
 

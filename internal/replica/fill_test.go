@@ -33,6 +33,10 @@ func longHistory(t *testing.T) *group {
 
 func (n *node) fills() bool { return n.Report().Filling }
 
+func (n *node) lacksABlob() bool {
+	return n.fills() || slices.ContainsFunc(n.manifest.blobs, func(b storage.Blob) bool { return !n.sound(b) })
+}
+
 // wipeAndSeat wipes the nodes, and waits until they vote without their archive.
 func (g *group) wipeAndSeat(nodes ...*node) {
 	g.t.Helper()
@@ -48,7 +52,13 @@ func (g *group) wipeAndSeat(nodes ...*node) {
 func (g *group) awaitFill(limit time.Duration, n *node) {
 	g.t.Helper()
 	g.await(limit, "the fill to end", func() bool { return !n.fills() })
-	g.require(!slices.ContainsFunc(n.manifest.blobs, func(b storage.Blob) bool { return !n.sound(b) }), "%s lacks a blob", n)
+	g.require(!n.lacksABlob(), "%s lacks a blob", n)
+}
+
+func (g *group) awaitOwedBlob(limit time.Duration, n *node) {
+	g.t.Helper()
+	owed := len(n.fill.owed)
+	g.await(limit, "a blob to arrive", func() bool { return len(n.fill.owed) < owed })
 }
 
 func TestAWipedReplicaVotesAndThenFillsNewestFirst(t *testing.T) {
@@ -176,4 +186,43 @@ func TestAMissingBlobIsDamageOnceTheFillHasEnded(t *testing.T) {
 	g.require(g.e.host.Disk.FS().Remove(g.e.manifest.blobs[0].Name()) == nil, "e had no such blob")
 	g.start(g.e)
 	g.await(time.Second, "e to start over", func() bool { return g.e.manifest.id != identity })
+}
+
+// Each silence sends e to another peer, but no peer has failed to supply the blob.
+func TestAFillOutlastsALinkThatKeepsStalling(t *testing.T) {
+	const silence, spell = 2 * time.Second, blobTime / 8
+	g := longHistory(t)
+	g.wipeAndSeat(g.e)
+	g.drop(func(_, _ *node, m message) bool {
+		_, isPiece := m.(*piece)
+		return isPiece && g.Now()%(silence+spell) < silence
+	})
+	g.awaitOwedBlob(time.Minute, g.e)
+}
+
+func TestAFillOutlastsRefusalsBetweenItsPieces(t *testing.T) {
+	const piecesInATurn = 4
+	g := longHistory(t)
+	g.wipeAndSeat(g.d, g.e)
+	sent := 0
+	g.drop(func(from, to *node, m message) bool {
+		_, isPiece := m.(*piece)
+		if g.e.download.source != g.a.host.Node.Site {
+			sent = 0
+		} else if isPiece && from == g.a && to == g.e {
+			sent++
+			return sent > piecesInATurn
+		}
+		return isPiece // so d refuses, and b and c are silent
+	})
+	g.awaitOwedBlob(2*time.Minute, g.e)
+}
+
+func TestAFillEndsThoughItsRateAllowsOnePieceInSeconds(t *testing.T) {
+	g := longHistory(t)
+	g.limits.ChunkBytes = g.archiveBytes / 8
+	g.limits.TransferBytesPerSecond = g.limits.ChunkBytes / 2
+	g.wipe(g.e)
+	g.await(time.Minute, "e to load", func() bool { return len(g.e.fill.owed) > 0 })
+	g.awaitOwedBlob(time.Minute, g.e)
 }

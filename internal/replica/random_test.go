@@ -12,8 +12,8 @@ import (
 )
 
 var (
-	firstSeed = flag.Uint64("first-seed", 0, "of TestRandomFaults")
-	seedCount = flag.Uint64("seeds", 24, "that TestRandomFaults runs")
+	firstSeed = flag.Uint64("first-seed", 0, "of the random tests")
+	seedCount = flag.Uint64("seeds", 24, "that each of them runs")
 )
 
 var onceFailed = []uint64{34, 85, 262, 395, 549, 598, 860, 2047}
@@ -29,6 +29,24 @@ func TestRandomFaults(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			runStorm(t, seed)
+		})
+	}
+}
+
+// TestRandomFaultsDuringFills does the same with an archive that takes seconds to fetch,
+// and requires that every replica ends with all of it.
+func TestRandomFaultsDuringFills(t *testing.T) {
+	limits := smallLimits
+	limits.TransferBytesPerSecond, limits.ScrubRest = 40_000, time.Second
+	for i := range *seedCount {
+		t.Run(fmt.Sprint(*firstSeed+i), func(t *testing.T) {
+			t.Parallel()
+			g := foundGroup(t, *firstSeed+i, limits)
+			g.archiveBytes = limits.TransferBytesPerSecond / 2
+			g.storm((*firstSeed+i)%2 == 0)
+			for deadline := g.Now() + 2*time.Minute; slices.ContainsFunc(g.nodes, (*node).lacksABlob); g.Run(time.Second) {
+				g.require(g.Now() < deadline, "a replica still lacks a blob") // damage to the archive is found only by a scrub
+			}
 		})
 	}
 }
@@ -51,7 +69,13 @@ type storm struct {
 }
 
 func runStorm(t *testing.T, seed uint64) (trace uint64) {
-	s := &storm{group: foundGroup(t, seed, smallLimits), confined: seed%2 == 0}
+	g := foundGroup(t, seed, smallLimits)
+	g.storm(seed%2 == 0)
+	return g.TraceHash()
+}
+
+func (g *group) storm(confined bool) {
+	s := &storm{group: g, confined: confined}
 	s.limits.LogBytes = 16 << 10 << s.Rand.IntN(5)
 	s.Weather = world.Weather{
 		Loss: s.Rand.Float64() * 0.05, Duplication: s.Rand.Float64() * 0.1, Jitter: s.Between(0, 20*time.Millisecond),
@@ -59,7 +83,7 @@ func runStorm(t *testing.T, seed uint64) (trace uint64) {
 	}
 	s.start(s.nodes...)
 	gap := s.Between(200*time.Millisecond, 4*time.Second)
-	for s.Now() < 30*time.Second && !t.Failed() {
+	for s.Now() < 30*time.Second && !s.t.Failed() {
 		s.Run(s.Between(0, gap))
 		s.idle = s.Chance(0.1)
 		s.strike(s.nodes[s.Rand.IntN(protocol.Sites)])
@@ -69,7 +93,6 @@ func runStorm(t *testing.T, seed uint64) (trace uint64) {
 	s.idle, s.Weather = false, world.Weather{}
 	s.awaitProgress(10 * time.Second)
 	s.awaitHealth(30*time.Second, s.nodes...)
-	return s.TraceHash()
 }
 
 const maxFault = 6 * time.Second
@@ -82,7 +105,7 @@ func (s *storm) strike(n *node) {
 	s.images[site] = append(s.images[site], n.host.Disk.Image())
 	others := 0
 	for i, other := range s.nodes {
-		s.lost[i] = s.lost[i] && (s.faulty[i] > 0 || !other.votes())
+		s.lost[i] = s.lost[i] && (s.faulty[i] > 0 || !other.votes() || other.fills())
 		if other != n && (s.lost[i] || s.confined && s.faulty[i] > 0) {
 			others++
 		}
