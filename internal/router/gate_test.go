@@ -52,6 +52,28 @@ func TestGateKeepsAGroupBusyAndItsQueueShort(t *testing.T) {
 	}
 }
 
+func TestGateRefusesOverloadButNotABacklog(t *testing.T) {
+	const (
+		perSecond   = crowdCapacity * stepsPerSecond
+		longestStay = 580 * time.Millisecond // half a second at the coordinator, and the round trip from the farthest site
+	)
+	c := crowd{perStep: crowdCapacity}
+	c.offer(crowdCapacity/2, 5*time.Second)
+	c.waiting += perSecond * 8 / 10 // as after a failover
+	if refused, _, _ := c.offer(crowdCapacity/2, 5*time.Second); refused > 0 {
+		t.Fatalf("%d payments were refused behind a backlog", refused)
+	}
+	c.offer(2*crowdCapacity, 10*time.Second)
+	if stay := time.Duration(c.waiting) * time.Second / time.Duration(perSecond); stay > longestStay || c.waiting < crowdCapacity {
+		t.Fatalf("under overload a payment stays for %v", stay)
+	}
+	c.offer(crowdCapacity/2, 2*time.Second)
+	c.perStep, c.stalled = crowdCapacity/4, true
+	if refused, _, _ := c.offer(crowdCapacity/2, 10*time.Second); refused > 0 {
+		t.Fatalf("%d payments were refused because of a stalled shard", refused)
+	}
+}
+
 func TestGateTakesNoOtherTroubleForOverload(t *testing.T) {
 	const usual = crowdCapacity * 3 / 4
 	for name, trouble := range map[string]struct {
