@@ -164,7 +164,11 @@ func (r *Replica) keepSource(now time.Duration) bool {
 // hasBetterSource reports whether the source may lack blobs that we need, and another does not.
 func (r *Replica) hasBetterSource(now time.Duration) bool {
 	return !r.manifest.filling && r.peers[r.download.source].filling &&
-		r.count(func(p *peer) bool { return p.whole() && p.inTouch(now) }) > 0
+		r.count(func(p *peer) bool { return r.couldServe(p, now) && !p.filling }) > 0
+}
+
+func (r *Replica) couldServe(p *peer, now time.Duration) bool {
+	return p.serves && p.applied >= r.transfer.atLeast && p.inTouch(now)
 }
 
 // patience is how long the source may send nothing.
@@ -181,7 +185,7 @@ func (r *Replica) sourceAfter(site protocol.Site, now time.Duration) (source *pe
 	for range protocol.Sites {
 		site = (site + 1) % protocol.Sites
 		switch p := &r.peers[site]; {
-		case site == r.cfg.Self.Site || !p.serves || p.applied < r.transfer.atLeast || !p.inTouch(now):
+		case site == r.cfg.Self.Site || !r.couldServe(p, now):
 		case p.filling:
 			source = cmp.Or(source, p)
 		case p.id == r.term.leader && r.download.source == r.cfg.Self.Site:
