@@ -40,6 +40,18 @@ func TestShareThatFailsHalfwayChangesNothing(t *testing.T) {
 	s.expectCoins(in, present)
 }
 
+func TestSwapInDoubtIsNotCountedAmongTheCoins(t *testing.T) {
+	s := newStage(t)
+	in := s.coinAt(left)
+	a := s.open(in)
+
+	a.submit(a.payment(coins{in}, coins{s.coinAt(left), s.coinAt(left), s.coinAt(right)}))
+	a.tell(left)
+	if report := describe(s.shards[left]).Shard; report.Coins != 1 || report.Held != 3 {
+		t.Errorf("the shard reports %+v", report)
+	}
+}
+
 func TestPaymentThatAwaitsItsCoinDoesNotBackOff(t *testing.T) {
 	s := newStage(t)
 	in, change := s.coinAt(left), s.coinAt(right)
@@ -181,6 +193,17 @@ func TestTrap4OutputAlreadyInTheSetIsBusy(t *testing.T) {
 	a.commit()
 	a.talk(left, right)
 	s.expect(p) // a swap would take the input, and add nothing
+}
+
+func TestOutputAlreadyInTheSetIsNoReasonToReject(t *testing.T) {
+	s := newStage(t)
+	in, out := s.coinAt(left), s.coinAt(right)
+	a := s.open(in, out)
+	p := a.payment(coins{in}, coins{out})
+
+	a.submit(p)
+	s.run([]int{left, right}, a)
+	s.expect(p)
 }
 
 func TestTrap5RefusalIsNotAVote(t *testing.T) {
