@@ -2,7 +2,7 @@
 
 ## Fault tests that were changed
 
-Every change to an existing fault test or to the checker, up to 569358c, was read by someone who did not make it.
+Every change to an existing fault test or to the checker, up to f8a1857, was read by someone who did not make it.
 Those not listed only added cases, moved code or tightened a condition. No limit was loosened.
 
 | change | as strict as before? |
@@ -28,6 +28,12 @@ Those not listed only added cases, moved code or tightened a condition. No limit
 | fb1aa77, a replica is not ready while its bar is being written | As for bb2acde: the model counts its disk as bad for the length of one more write. The model trusts a replica's own report, so `TestAReplicaIsNotWellWhileItsBarIsBeingWritten` holds that report to account. |
 | 55a0774, `TestSilenceIsNoticedOnBusyAndIdleLinks` moves behind the tag `privileged` | As strict where it runs: the test and its helper are the same line for line, and `.ci/run privileged` passed as root, under the race detector. But **`go test ./...` no longer runs it**. It had only ever run as root, and Linux 6.18 refused its socket filter to an ordinary user. Without CAP_NET_ADMIN the step prints `NOT RUN` **and still passes**, so CI must keep that capability, which root in a container often lacks. |
 | 491ec21, `TestTheNewestLogKeepsRestarting` waits for a's sync before the power cut | **Not yet read by another.** The test demanded a's last entry in memory, which a power cut may rightly take; a change of timing made it do so (entry 71, with 70 synced). It still demands the whole of a's log, within the same limit and on the same seed. |
+| 491ec21, `TestTheNewestLogKeepsRestarting` waits for a's sync | Yes. The old test demanded an entry that was on no disk when the power went. The wait is at most 10 ms, the limits and the last demand are the same, and the test still fails when no log is passed on; we ran that. |
+| 3cb4727 and 8de3246, four planted bugs follow the shard's swap at the vote | Yes. Each does the harm that it did, and the same tests catch it. But the reason for a vote now has code of its own, and **no trap's story noticed** an output in the set being called absent, nor any story a wrong count of coins in doubt. `TestOutputAlreadyInTheSetIsNoReasonToReject` and `TestSwapInDoubtIsNotCountedAmongTheCoins` now do. |
+| 06e1a94, `TestAStuckLaneIsBoundedAndHoldsUpNoOther` and `awaitLink` call a renamed function | Yes. The same lanes are opened before the same load. |
+| 6b44397, the client's model asks its judge only after a round trip | Yes. The older judges keep no state, and an earlier answer was thrown away. |
+| acd1ee1 and 12fd4f2, the tests of the coordinator's gate and the gateway's throttle make way for the router's | **No.** A backlog was drained at twice the capacity, a stall lasted 5 s and not 10, and under twice the load a payment could stay 0.9 s and not 0.5. `TestGateRefusesOverloadButNotABacklog` is back with its old loads and times. Its bound is 0.58 s, because the stay now includes a round trip of up to 80 ms; the gate holds it to 0.57. The throttle's demands are all still made: the group stays busy, no other is refused, nothing refused is verified, and refusals end within 3 s. |
+| 3c048f7, `TestAnUnknownVersionIsNotDamage` uses version 255, and the toy machine may keep an archive | Yes. Version 2 is now the present one. The older tests have no archive, and save the same blobs as before. |
 
 ## Bugs
 
@@ -68,3 +74,4 @@ Those not listed only added cases, moved code or tightened a condition. No limit
 | A rolled-back replica recovered while its bar was still on the way to a slow disk, and reported itself ready. It was stopped before it could lift the bar, and two more disks were wiped on the strength of that report. The stop that followed is a stated limit; the report was the bug. With the fix the seed's run is the same until that stop, which the fault model then forbids. | simulator, seed 2025571 | replica: do not report a replica ready while its bar is being written |
 | A bug in the simulator: a fault aimed at a site that had been given up dropped every vote for the three healed coordinators too, for 7.2 s that were counted as time with a majority. The payments settled 2 s after it ended, at the next resend, and so after 11.0 s in all. Without the stray drops the seed's longest doubt is 2.5 s. | simulator, seed 2023718 | sim: do not strand the decisions of the healed sites |
 | A source that sent no pieces was kept for as long as it made new checkpoints, because each offer counted as progress. | `TestASmallTransferSoonLeavesASourceThatSendsNothing`, once sites saved in turn | replica: leave a source that makes offers and sends nothing |
+| A filling replica counted every pause of 1.5 s as a peer's failure, and after four began another volume from nothing. Over a link that kept stalling, or at a transfer rate under a piece in 1.5 s, it never finished one, and its site stayed lost for good. | review, then a replica test | replica: do not begin a volume again because its source paused |

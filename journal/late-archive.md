@@ -56,9 +56,11 @@ group for good. A volume that no peer has is sought for ever, and its payments g
   rate was 150 kB/s. The leader was killed and wiped. It voted 4.9 s after it started, owing 19 volumes of 3.9 MB. Two other
   replicas were killed, and payments went on with its vote. It was killed again, and carried on with 13 volumes owed. It
   was whole 37 s after the wipe. No promise was broken in 338,770 confirmed payments. Nothing of real size was measured.
+- `TestRandomFaultsDuringFills` throws the replica's random faults at an archive that takes eight seconds to fetch.
+  Seeds 0 to 1,999 pass. It missed [a fill that never ended](bugs.md), which a review found.
 
 ## Limits
 
-- A volume that is half fetched begins again after a restart, a repair, or a question about another.
+- A volume that is half fetched begins again after a restart, a repair, a question about another, or four refusals in a row.
 - A replica with a damaged disk still reads all the volumes that it has before it votes, to see which it can keep.
 - The manifest and the pulse each gained a flag. The manifest's format is now 2, and a directory of format 1 is refused.
