@@ -190,6 +190,7 @@ func TestAMissingBlobIsDamageOnceTheFillHasEnded(t *testing.T) {
 
 // Each silence sends e to another peer, but no peer has failed to supply the blob.
 func TestAFillOutlastsALinkThatKeepsStalling(t *testing.T) {
+	t.Parallel()
 	const silence, spell = 2 * time.Second, blobTime / 8
 	g := longHistory(t)
 	g.wipeAndSeat(g.e)
@@ -198,6 +199,7 @@ func TestAFillOutlastsALinkThatKeepsStalling(t *testing.T) {
 		return isPiece && g.Now()%(silence+spell) < silence
 	})
 	g.awaitOwedBlob(time.Minute, g.e)
+	g.awaitFill(20*fillTime, g.e)
 }
 
 func TestAFillOutlastsRefusalsBetweenItsPieces(t *testing.T) {
@@ -219,10 +221,11 @@ func TestAFillOutlastsRefusalsBetweenItsPieces(t *testing.T) {
 }
 
 func TestAFillEndsThoughItsRateAllowsOnePieceInSeconds(t *testing.T) {
+	t.Parallel()
 	g := longHistory(t)
 	g.limits.ChunkBytes = g.archiveBytes / 8
 	g.limits.TransferBytesPerSecond = g.limits.ChunkBytes / 2
 	g.wipe(g.e)
 	g.await(time.Minute, "e to load", func() bool { return len(g.e.fill.owed) > 0 })
-	g.awaitOwedBlob(time.Minute, g.e)
+	g.awaitFill(10*fillTime, g.e)
 }
