@@ -2,8 +2,8 @@
 
 ## Fault tests that were changed
 
-Every change to an existing fault test or to the checker, up to f8a1857, was read by someone who did not make it.
-Those not listed only added cases, moved code or tightened a condition. No limit was loosened.
+Every change to an existing fault test or to the checker, up to 83b1ef4, was read by someone who did not make it.
+Those not listed only added cases, moved code or tightened a condition. One limit was loosened, the gate's, by 80 ms.
 
 | change | as strict as before? |
 |---|---|
