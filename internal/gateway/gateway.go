@@ -9,6 +9,10 @@
 // Workers take batches of jobs, fairly between providers (queue.go), verify
 // them together and hand them to the core (worker.go), whose replies go back to
 // each caller as they come (stream.go, calls.go).
+//
+// Overload is met in two places. If the workers cannot keep up, a line refuses
+// the jobs that have waited too long. If a coordinator group cannot, the core
+// says what part of that group's payments to refuse, and workers screen them out.
 package gateway
 
 import (
@@ -56,7 +60,7 @@ type Core interface {
 	Audit(reply func(audit.Result, error))
 	// Stalled is a hint that the swap touches a shard that is not voting.
 	Stalled(*protocol.Swap) bool
-	// Shed is the part of its payments, from 0 to 1, that a coordinator group has no room for.
+	// Shed returns the fraction of new payments that a coordinator group has no room for.
 	Shed(group uint16) float64
 }
 

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// A line may be backlogWait long while it is being worked off, as after a
-	// failover. Under overload it is held to overloadWait.
+	// A job may wait for backlogWait while its line is being worked off, as after a
+	// failover, but only for overloadWait once the line is judged to be overloaded.
 	backlogWait  = time.Second
 	overloadWait = 80 * time.Millisecond
 
@@ -23,7 +23,8 @@ const (
 	fineHalfLife = 2 * time.Second
 )
 
-// How a record of bad signatures sets the size of its groups.
+// Signatures are verified in groups, which one bad signature spoils. So a line's
+// record of bad ones sets the size of its groups.
 const (
 	recordPayments = 8192        // the length of the record
 	suspectRate    = 1.0 / 65536 // above this, its payments are kept out of others' batches
@@ -31,7 +32,7 @@ const (
 	minGroupSize   = 4 // below this, signatures are cheaper singly
 )
 
-// epoch is the time from which lines' judges count.
+// epoch turns a time into the monotonic duration that an [overload.Judge] takes.
 var epoch = time.Now()
 
 // A line is where the jobs of one stream wait, or those of all of a provider's

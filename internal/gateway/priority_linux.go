@@ -6,12 +6,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// workerNiceness gives a worker about a ninth of the claim of another thread.
+// workerNiceness gives a worker about a ninth as much of a contested core as an ordinary thread.
 const workerNiceness = 10
 
-// giveWay lowers the priority of the calling goroutine, for the rest of its life.
+// lowerPriority adds workerNiceness to the calling goroutine, for the rest of its life.
 // If the system declines, overload costs more but every answer is the same.
-func giveWay() {
+func lowerPriority() {
 	runtime.LockOSThread()      // on Linux, priority belongs to a thread
 	const self, rawZero = 0, 20 // the system call returns 20 less the niceness
 	if raw, err := unix.Getpriority(unix.PRIO_PROCESS, self); err == nil {

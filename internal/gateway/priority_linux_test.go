@@ -14,7 +14,7 @@ func TestOnlyWorkersGiveWay(t *testing.T) {
 	priority := func() int { return must(unix.Getpriority(unix.PRIO_PROCESS, 0)) }
 	usual, lowered := priority(), make(chan int)
 	go func() {
-		giveWay()
+		lowerPriority()
 		lowered <- priority()
 	}()
 	if got := <-lowered; got != max(usual-workerNiceness, lowest) || priority() != usual {

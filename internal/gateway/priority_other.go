@@ -2,5 +2,5 @@
 
 package gateway
 
-// giveWay does nothing on this system.
-func giveWay() {}
+// lowerPriority does nothing on this system.
+func lowerPriority() {}

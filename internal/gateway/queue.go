@@ -21,8 +21,9 @@ const (
 // gatherTime is how long a job waits for others to share its batch.
 const gatherTime = 10 * time.Millisecond
 
-// A validator that has gathered busyBytes by then, which takes about 20,000 purchases
-// a second, waits until busyGatherTime. Twice the batch is a tenth cheaper to verify.
+// A validator that gathers busyBytes within gatherTime, as it does at about 20,000
+// purchases a second, waits until busyGatherTime: in a batch of twice the size,
+// each signature is a tenth cheaper to verify.
 const (
 	busyBytes      = 64 << 10
 	busyGatherTime = 20 * time.Millisecond
@@ -32,21 +33,23 @@ const (
 // cut into a message for every coordinator.
 const gatherPerCoordinator = 2 * time.Millisecond
 
-// A job is items from up to to of a request.
+// A job is the items [from, to) of a request.
 type job struct {
 	request  request
 	from, to int
 	bytes    int
 	arrived  time.Time
 	line     *line
-	// share is its provider's usage over that of the busiest, when the job is taken.
+	// share is its provider's usage divided by the busiest provider's, when the job is taken.
 	share float64
 }
 
-// turnsAway draws whether to refuse one of the job's payments, when its coordinator
-// has no room for a part of them. The busiest provider loses that part, and
-// any other only what it sends beyond what the busiest keeps.
-func (j *job) turnsAway(part float64) bool { return part > 0 && rand.Float64()*j.share >= 1-part }
+// turnsAway draws whether to refuse one of the job's payments, given the fraction
+// that its coordinator has no room for. The busiest provider loses that fraction.
+// Any other is cut to the same rate, and so loses nothing if it sends less.
+func (j *job) turnsAway(excess float64) bool {
+	return excess > 0 && rand.Float64()*j.share >= 1-excess
+}
 
 // A queue holds jobs until a worker is free, and chooses which go next: those
 // of the provider that has been served least of late. So a provider that asks

@@ -128,13 +128,13 @@ func (g *Gateway) newWorker() *worker {
 	}
 }
 
-// serve runs batches, and says when it is ready for each.
+// serve runs batches, and signals on idle whenever it is ready for one.
 //
-// It gives way to all else on the machine. Payments that it has not read can be
-// refused for nothing, but a replica that falls behind holds up those already
-// paid for, and a leader that does is deposed.
+// It runs at a low priority. When cores are short, payments that are not yet
+// verified can be refused at little cost. A replica that falls behind holds up
+// those already verified, and a leader that does is deposed.
 func (w *worker) serve(batches <-chan batch, idle chan<- struct{}) {
-	giveWay()
+	lowerPriority()
 	idle <- struct{}{}
 	for b := range batches {
 		w.run(b)
