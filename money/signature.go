@@ -24,10 +24,10 @@ func (s *Signature) Verify(id ID) bool {
 // coefficients from the operating system, but they decide no result: a good
 // signature passes under all of them, and a bad one under one in 2^128.
 type Verifier struct {
-	batch  ed25519.BatchVerifier
-	owners []int // for each signature, the position of its payment
-	valid  []bool
-	added  int
+	batch     ed25519.BatchVerifier
+	paymentOf []int // for each signature, the position of its payment
+	valid     []bool
+	added     int
 
 	// The library's arguments escape. Copying them here saves an allocation each.
 	id        ID
@@ -40,13 +40,13 @@ func (v *Verifier) Add(id ID, signatures []Signature) {
 	v.id = id
 	for _, v.signature = range signatures {
 		v.batch.AddWithOptions(v.signature.Key[:], v.id[:], v.signature.Bytes[:], zip215)
-		v.owners = append(v.owners, v.added)
+		v.paymentOf = append(v.paymentOf, v.added)
 	}
 	v.added++
 }
 
 // Len returns the number of signatures queued.
-func (v *Verifier) Len() int { return len(v.owners) }
+func (v *Verifier) Len() int { return len(v.paymentOf) }
 
 // Verify reports for each payment, in the order added, whether all of its
 // signatures are good, and empties the queue. The next Verify overwrites the
@@ -59,10 +59,10 @@ func (v *Verifier) Verify() []bool {
 	_, each := v.batch.Verify(nil)
 	for i, good := range each {
 		if !good {
-			v.valid[v.owners[i]] = false
+			v.valid[v.paymentOf[i]] = false
 		}
 	}
 	v.batch.Reset()
-	v.owners, v.added = v.owners[:0], 0
+	v.paymentOf, v.added = v.paymentOf[:0], 0
 	return v.valid
 }
