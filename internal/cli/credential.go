@@ -41,7 +41,7 @@ func issueCommand() *cobra.Command {
 		id, err := c.Issue(authority, role, args[1], path)
 		done := fmt.Sprintf("Issued serial %s to %s. Hand over %s and %s.", id.Serial, id, path, c.CAPath())
 		if role == protocol.Provider {
-			done += spreadProviders(c)
+			done += reminderToCopy(c)
 		}
 		return done, err
 	})
@@ -52,7 +52,7 @@ func revokeCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "revoke PROVIDER", Short: "Revoke a provider's credentials", Args: takes(1)}
 	cmd.Flags().StringVar(&serial, "serial", "", "revoke only the credential with this serial")
 	return changeCallers(cmd, func(c *cluster.Cluster, args []string) (string, error) {
-		return "Revoked." + spreadProviders(c), c.Revoke(args[0], serial)
+		return "Revoked." + reminderToCopy(c), c.Revoke(args[0], serial)
 	})
 }
 
@@ -67,7 +67,7 @@ func limitCommand() *cobra.Command {
 		if err != nil {
 			return "", fmt.Errorf("%q is not a rate: write a whole number of payments a second", args[1])
 		}
-		return "Limit set." + spreadProviders(c), c.Limit(args[0], rate)
+		return "Limit set." + reminderToCopy(c), c.Limit(args[0], rate)
 	})
 }
 
@@ -89,6 +89,6 @@ func changeCallers(cmd *cobra.Command, change func(c *cluster.Cluster, args []st
 	return cmd
 }
 
-func spreadProviders(c *cluster.Cluster) string {
+func reminderToCopy(c *cluster.Cluster) string {
 	return fmt.Sprintf("\nCopy %s to every validator's host. It takes effect without a restart.", c.ProvidersPath())
 }

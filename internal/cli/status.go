@@ -26,7 +26,8 @@ func statusCommand() *cobra.Command {
 		Use:   "status",
 		Short: "Say what is wrong with the cluster, and how many more sites can be lost",
 		Long: `Status asks every node for its own report, so it works without a majority.
-It exits with 1 if some payments cannot settle, or the money is in question.`,
+It exits with 1 if some payments cannot settle, or the money is in question.
+docs/reference/status.md explains the nodes' states and the fields of --json.`,
 		Args: cobra.NoArgs,
 	}
 	out := addPrinter(cmd)

@@ -1,4 +1,5 @@
-// Reference writes docs/reference from the commands and metrics themselves.
+// Reference writes cli.md and metrics.md in docs/reference, from the commands and
+// metrics themselves. Its test holds the other pages there to the code.
 package main
 
 //go:generate go run . ../../docs/reference
