@@ -8,6 +8,9 @@ groups:
         expr: |
           sum by (group) (kestrel_replica_filling == 1 or kestrel_ready{role!="validator"})
             or 0 * count by (group) (max_over_time(kestrel_ready{role!="validator"}[6h]))
+      # As in `kestrel status`, one that is filling is no site to spare: it is no copy of the old outcomes.
+      - record: group:kestrel_sites_to_spare:sum
+        expr: (sum by (group) (kestrel_ready{role!="validator"}) or group:kestrel_voters:sum) - 3
       - record: cluster:kestrel_answers:rate30s
         expr: sum by (answer) (rate(kestrel_answers_total[30s]))
 

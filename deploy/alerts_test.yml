@@ -77,6 +77,20 @@ tests:
     alert_rule_test:
       - {alertname: KestrelNoMajority, eval_time: 80s, exp_alerts: []}
 
+  - name: a replica that is filling is no site to spare
+    interval: 10s
+    input_series:
+      - {series: 'kestrel_ready{role="coordinator", group="coordinator-0", site="a"}', values: '1x9'}
+      - {series: 'kestrel_ready{role="coordinator", group="coordinator-0", site="b"}', values: '1x9'}
+      - {series: 'kestrel_ready{role="coordinator", group="coordinator-0", site="c"}', values: '1x9'}
+      - {series: 'kestrel_ready{role="coordinator", group="coordinator-0", site="d"}', values: '1x9'}
+      - {series: 'kestrel_ready{role="coordinator", group="coordinator-0", site="e"}', values: '0x9'}
+      - {series: 'kestrel_replica_filling{role="coordinator", group="coordinator-0", site="e"}', values: '1x9'}
+    promql_expr_test:
+      - expr: min(group:kestrel_sites_to_spare:sum)
+        eval_time: 80s
+        exp_samples: [{labels: '{}', value: 1}]
+
   - name: a short election is no alarm, and a long one is
     interval: 10s
     input_series:

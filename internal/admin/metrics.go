@@ -81,7 +81,7 @@ func (pick section[T]) counter(name, help string, value func(*T) uint64) Metric 
 // Metrics lists everything that nodes export, besides the usual go_ and process_
 // series. Each also has the labels role, group and site.
 var Metrics = []Metric{
-	node.gauge("ready", "1 if a replica votes and knows of no damage, or a validator has found every coordinator's leader since it started.",
+	node.gauge("ready", "1 if a replica votes, is not filling and knows of no damage, or a validator has found every coordinator's leader since it started.",
 		func(r *health.Report) float64 { return truth(r.Ready) }),
 	node.gauge("clock_seconds", "The node's own clock, in Unix time.",
 		func(r *health.Report) float64 { return seconds(r.Clock.UnixMilli()) }),
@@ -105,7 +105,7 @@ var Metrics = []Metric{
 				s.put(float64(p.Received), name)
 			}
 		}),
-	validator.family("counter", "provider_refused_total", "Those refused unread, because of the provider's rate_limit or of overload.",
+	validator.family("counter", "provider_refused_total", "Those refused before any signature was checked, because of the provider's rate_limit or of overload.",
 		[]string{"provider", "cause"}, func(v *health.Validator, s sink) {
 			for name, p := range v.Providers {
 				s.put(float64(p.Limited), name, "rate_limit")

@@ -45,7 +45,7 @@ type Validator struct {
 type Provider struct {
 	Received uint64 `json:"received"`
 	Limited  uint64 `json:"limited"` // refused for exceeding the provider's rate
-	Shed     uint64 `json:"shed"`    // refused because the validator was overloaded
+	Shed     uint64 `json:"shed"`    // refused because the validator or the payment's coordinator group was overloaded
 }
 
 // Audit is a finished audit. Its sums are decimal, since they may pass 64 bits.
