@@ -43,6 +43,12 @@ A wait runs from when the payment was due. One that is never answered waits for 
 which is printed as 1000000000 ms. The exit code is 0 unless an answer was wrong or
 the run could not be made.
 
+The workloads:
+  retail    purchases from merchants and between wallets, and merchants' sweeps
+  payday    retail, with payrolls of up to 500 outputs, mints and redeems
+  conflict  retail, but one payment in a hundred is ten rivals for the same coins
+  pairs     two coins in, two coins out, and two signatures
+
 To load a cluster from several machines, give every generator its own --site and
 --out and the same --start-at, give all but one --follow, and then run "merge".
 Generators claim their coins from the cluster, so they never collide.`,
@@ -74,14 +80,14 @@ func (f *benchFlags) addLoadFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&f.rate, "rate", 1000, "payments a second")
 	flags.DurationVar(&f.duration, "duration", 10*time.Second, "how long to offer them, in whole seconds")
 	flags.StringArrayVar(&f.then, "then", nil, "a further phase, as WORKLOAD:RATE:DURATION")
-	flags.Uint64Var(&o.Seed, "seed", 0, "of the traffic (default fresh)")
+	flags.Uint64Var(&o.Seed, "seed", 0, "the seed of the traffic (default: a fresh one)")
 	flags.BoolVar(&f.json, "json", false, "end standard output with one line of JSON")
 	flags.StringVar(&f.out, "out", "", "save the whole record to this file, for merge and plot")
 	flags.StringSliceVar(&f.sites, "site", []string{"a", "b", "c", "d", "e"}, "the sites at which the providers are")
 	flags.DurationVar(&o.Patience, "patience", 45*time.Second, "give a payment up this long after it was due")
 	flags.IntVar(&o.MaxInFlight, "max-in-flight", 3_000_000, "payments that come due beyond this many go unanswered")
 	flags.DurationVar(&o.AuditEvery, "audit-every", 0, "also audit under load, with this pause between audits")
-	flags.StringVar((*string)(&o.Side), "side", "", "side traffic: resubmit, status or bad-signature")
+	flags.StringVar((*string)(&o.Side), "side", "", "also send traffic that settles nothing: resubmit, status or bad-signature")
 	flags.IntVar(&o.SideRate, "side-rate", 0, "side requests a second")
 	flags.IntVar(&o.SplitShard, "split-shard", -1, "split the figures by whether a payment touches this shard")
 }

@@ -21,6 +21,9 @@ import (
 // simExamples is how many failed seeds are described in full.
 const simExamples = 10
 
+// simGCPercent spares the collector, which by default would never rest: runs are small and short-lived.
+const simGCPercent = 800
+
 type simOptions struct {
 	seeds               int
 	seed                uint64
@@ -58,8 +61,7 @@ func (o simOptions) run(ctx context.Context, out, progress io.Writer) error {
 	if o.seeds < 1 {
 		return fmt.Errorf("--seeds is %d: give 1 or more", o.seeds)
 	}
-	// Runs are small and short-lived, so by default the collector would never rest.
-	debug.SetGCPercent(800)
+	debug.SetGCPercent(simGCPercent)
 	fmt.Fprintf(progress, "running %d seeds from %d\n", o.seeds, o.seed)
 	if o.trace || o.frames {
 		sim.Run(o.seed, progress, o.frames)
