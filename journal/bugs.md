@@ -75,3 +75,4 @@ Those not listed only added cases, moved code or tightened a condition. One limi
 | A bug in the simulator: a fault aimed at a site that had been given up dropped every vote for the three healed coordinators too, for 7.2 s that were counted as time with a majority. The payments settled 2 s after it ended, at the next resend, and so after 11.0 s in all. Without the stray drops the seed's longest doubt is 2.5 s. | simulator, seed 2023718 | sim: do not strand the decisions of the healed sites |
 | A source that sent no pieces was kept for as long as it made new checkpoints, because each offer counted as progress. | `TestASmallTransferSoonLeavesASourceThatSendsNothing`, once sites saved in turn | replica: leave a source that makes offers and sends nothing |
 | A filling replica counted every pause of 1.5 s as a peer's failure, and after four began another volume from nothing. Over a link that kept stalling, or at a transfer rate under a piece in 1.5 s, it never finished one, and its site stayed lost for good. | review, then a replica test | replica: do not begin a volume again because its source paused |
+| The dashboard counted a replica that was filling as a site to spare, so it showed two while `kestrel status` said to wipe no other disk. | review, then a test of the rules | deploy: a replica that is filling is no site to spare on the dashboard |
