@@ -14,8 +14,8 @@
 //
 // The ledger (ledger.go) follows from the log and is the same on every replica.
 // The rest is the leader's, and a successor rebuilds it from the ledger: how
-// payments come in (intake.go), how batches are run (run.go), and how shards are
-// kept informed (link.go).
+// payments come in (intake.go), how batches are run (run.go), when a payment tries
+// again (retry.go), and how shards are kept informed (link.go).
 package coordinator
 
 import (
@@ -45,7 +45,7 @@ type Limits struct {
 	VolumeBuckets    int64         // at most, bound into one file
 	VolumeBytes      int64         // at which such a file is full
 	RetentionSeconds int64         // after its expiry, for which an outcome is kept; by default for ever
-	Pace             time.Duration // between batches under load; see [leader.beat]
+	Pace             time.Duration // the least time between batches; see [leader.beat]
 	BatchBytes       int           // of swaps in one batch, give or take a swap
 	Payments         int           // at work at once; then "overloaded"
 	LargeBytes       int           // of large swaps at work at once; then those are "overloaded"

@@ -48,7 +48,7 @@ const (
 	undecided verdict = iota
 	confirmed
 	rejected // an input is absent
-	retried  // a hash was busy, and the payment gets another attempt
+	retried  // a vote was Busy or Early, and the payment gets another attempt
 	refused  // by its own Admit
 )
 

@@ -1,22 +1,13 @@
 package coordinator
 
 import (
-	"encoding/binary"
 	"errors"
-	"log/slog"
 	"slices"
 	"time"
 
-	"kestrel.example/kestrel/internal/machine"
 	"kestrel.example/kestrel/internal/outcome"
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/internal/storage"
 )
-
-// restBounds bounds a payment's first rest after a busy attempt, and its later
-// ones. The first is short, because the coin has most often been won by another.
-// If not, rivals block each other, and only a rest of several rounds parts them.
-var restBounds = [...]time.Duration{40 * time.Millisecond, 480 * time.Millisecond}
 
 // largeSwapBytes is the size above which swaps are bounded by their bytes, and
 // not only by their number. The largest is 128 times this.
@@ -29,7 +20,7 @@ type flight struct {
 	waiters   []waiter
 	first     [1]waiter // backs waiters in the usual case
 	confirmed bool      // and told so, though its Decide is not yet in the log
-	tries     int       // that met rivals
+	clashes   int       // attempts that met a rival
 	restUntil time.Duration
 }
 
@@ -87,6 +78,7 @@ func (l *leader) ask(from protocol.Node, refs []protocol.Ref) error {
 	return nil
 }
 
+// board begins a payment's flight.
 func (l *leader) board(swap protocol.Swap) *flight {
 	f := &flight{swap: swap}
 	f.waiters = f.first[:0]
@@ -95,6 +87,7 @@ func (l *leader) board(swap protocol.Swap) *flight {
 	return f
 }
 
+// land ends a flight.
 func (l *leader) land(f *flight) {
 	l.flights.Delete(f.swap.Tag.Key())
 	l.largeBytes -= bytesIfLarge(&f.swap)
@@ -107,6 +100,7 @@ func bytesIfLarge(swap *protocol.Swap) int {
 	return swap.Bytes()
 }
 
+// join has a validator share a flight's answer.
 func (l *leader) join(f *flight, w waiter) {
 	if f.confirmed {
 		l.reply(w, f.swap.Tag, protocol.Confirmed)
@@ -177,37 +171,6 @@ func (l *leader) turnAway(f *flight) {
 	}
 }
 
-// rest holds back a payment that found a hash busy, until the next wave of
-// retries. A wave is one batch, which every shard takes in the same order, so
-// rivals within it cannot each get half. Waves come at random, to miss those of
-// other coordinators; the tag that starts one stands in for a random number.
-//
-// A payment that met no rival only awaits its coin, and always gets the first rest.
-func (l *leader) rest(f *flight, rivals bool) {
-	kind := 0
-	if rivals {
-		kind = min(f.tries, len(restBounds)-1)
-		f.tries++
-	}
-	if l.waves[kind] <= l.now {
-		luck := machine.Digest(binary.LittleEndian.Uint64(f.swap.Tag[8:]), uint64(f.tries), l.term) >> 32
-		l.waves[kind] = l.now + time.Duration(luck)%restBounds[kind]
-	}
-	f.restUntil = l.waves[kind]
-	l.resting = append(l.resting, f)
-	l.retries++
-}
-
-func (l *leader) wakeRested() {
-	l.resting = slices.DeleteFunc(l.resting, func(f *flight) bool {
-		if f.restUntil > l.now || l.Layout.Touches(&f.swap, l.stalled) {
-			return false
-		}
-		l.queue = append(l.queue, f)
-		return true
-	})
-}
-
 func (l *leader) tell(f *flight, answer protocol.Answer) {
 	for _, w := range f.waiters {
 		l.reply(w, f.swap.Tag, answer)
@@ -227,64 +190,4 @@ func (l *leader) sendReplies() {
 		}
 	}
 	l.replying = false
-}
-
-// A read is a question about a payment whose bucket is sealed.
-type read struct {
-	tag    protocol.Tag
-	waiter waiter
-	do     func() (protocol.Answer, storage.Blob, error)
-
-	answer protocol.Answer
-	blob   storage.Blob
-	err    error
-}
-
-func (l *leader) readSealed(ref protocol.Ref, w waiter) {
-	if len(l.reads) >= l.Limits.DiskReads {
-		l.reply(w, ref.Tag, protocol.Overloaded)
-		return
-	}
-	l.reads = append(l.reads, read{tag: ref.Tag, waiter: w, do: l.outcomes.Read(ref)})
-}
-
-// startReads hands the queued reads to one job, so that a flood of old
-// questions can take no more than one core.
-func (l *leader) startReads() {
-	if l.reading || len(l.reads) == 0 {
-		return
-	}
-	reads := l.reads
-	l.reads, l.reading = nil, true
-	l.out.Work = append(l.out.Work, machine.Work{
-		Run: func() {
-			for i := range reads {
-				reads[i].answer, reads[i].blob, reads[i].err = reads[i].do()
-			}
-		},
-		Done: func() {
-			l.reading = false
-			for _, r := range reads {
-				l.reply(r.waiter, r.tag, l.answerFrom(r))
-			}
-		},
-	})
-}
-
-func (l *leader) answerFrom(r read) protocol.Answer {
-	switch {
-	case r.err != nil:
-		if !slices.Contains(l.out.Refetch, r.blob) {
-			l.Log.Error("sealed outcomes are unreadable; fetching them from a peer", slog.Any("error", r.err))
-			l.out.Refetch = append(l.out.Refetch, r.blob)
-		}
-		return protocol.Unavailable
-	case r.answer == 0:
-		return protocol.Expired
-	}
-	if outcome.IsVolume(r.blob) {
-		l.Log.Debug("answered from a volume")
-	}
-	l.Log.Debug("answered from sealed outcomes")
-	return r.answer
 }

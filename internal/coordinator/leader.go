@@ -17,7 +17,8 @@ const (
 	beatPerShard     = 2 * time.Millisecond
 	beatPerValidator = 400 * time.Microsecond
 	// A batch of any size wakes the replicas of every shard and syncs their disks, so a
-	// busy leader sends fewer. Between distant sites, that is from about 35,000 payments a second.
+	// busy leader sends fewer. Between distant sites, this lengthens the beat from
+	// about 35,000 payments a second on.
 	beatPerFlight = 2 * time.Microsecond
 )
 
@@ -34,15 +35,15 @@ type leader struct {
 	serial  uint64 // counts changes to the horizon and the audit marker
 
 	anyShardFull bool
-	waves        [len(restBounds)]time.Duration // when the resting next try again
+	waves        [len(maxRest)]time.Duration // by kind of rest: when the resting next try again
 
 	largeBytes int  // of the large swaps among the flights
-	cannotSeal bool // and has no room for more outcomes meanwhile
+	cannotSeal bool // sealing is held up, and memory has no room for more outcomes
 
 	next         entry // gathers for the next proposal
 	proposed     int   // entries in this term
-	committed    int
-	proposedTime int64
+	committed    int   // of those
+	proposedTime int64 // the latest log time that has been proposed
 
 	replies    [][]protocol.Reply // by validator
 	replying   bool
@@ -111,7 +112,9 @@ func (l *leader) step(clock machine.Clock) time.Duration {
 
 // beat returns the time between batches.
 func (l *leader) beat() time.Duration {
-	return max(pace.Beat(l.Limits.Pace, len(l.links), beatPerShard), pace.Beat(l.Limits.Pace, l.flights.Len(), beatPerFlight))
+	forShards := pace.Beat(l.Limits.Pace, len(l.links), beatPerShard)
+	forLoad := pace.Beat(l.Limits.Pace, l.flights.Len(), beatPerFlight)
+	return max(forShards, forLoad)
 }
 
 func (l *leader) hasWork() bool {

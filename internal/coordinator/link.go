@@ -12,8 +12,9 @@ import (
 
 const (
 	// resendAfter is how long an order goes unanswered before it is repeated. It
-	// doubles twice. A shard's new leader is not kept waiting for this.
-	resendAfter = 500 * time.Millisecond
+	// doubles with each repeat. A shard's new leader is not kept waiting for this.
+	resendAfter        = 500 * time.Millisecond
+	maxResendDoublings = 2
 	// remindAfter is the time between horizons to a shard that gets no other orders.
 	remindAfter = 250 * time.Millisecond
 	// fullOrdersBytes is the size at which orders leave without waiting for more.
@@ -23,13 +24,13 @@ const (
 // A link is the leader's dealings with one shard.
 type link struct {
 	orders     protocol.Orders // gathering
-	size       int
+	size       int             // of those, in bytes
 	sentAt     time.Duration
 	serial     uint64        // the newest that the shard has echoed
 	awaited    int           // shares without votes
 	quietSince time.Duration // since a vote came, or one was first awaited
-	unanswered bool          // some order has been, as of the last tick
-	full       bool
+	unanswered bool          // some order had no answer at the last tick
+	full       bool          // the shard said that it is near its memory limit
 }
 
 func (k *link) await(now time.Duration, shares int) {
@@ -97,7 +98,7 @@ func (l *leader) send(r *run, g *leg) {
 func (l *leader) orderResolve(shard uint16, m protocol.Resolve) {
 	k := &l.links[shard]
 	k.orders.Resolves = append(k.orders.Resolves, m)
-	k.size += 5 * len(m.Resolutions)
+	k.size += protocol.ResolutionBytes * len(m.Resolutions)
 }
 
 func (l *leader) resend(shard uint16) {
@@ -131,7 +132,7 @@ func (l *leader) watchShards() {
 	l.stalled = stalled
 	l.resendIf(func(g *leg) bool {
 		l.links[g.shard].unanswered = true
-		if l.now-g.sentAt < resendAfter<<min(g.resends, 2) {
+		if l.now-g.sentAt < resendAfter<<min(g.resends, maxResendDoublings) {
 			return false
 		}
 		g.resends++

@@ -20,11 +20,11 @@ type run struct {
 
 type attempt struct {
 	fate
-	flight  *flight
-	missing int32 // votes
-	absent  bool
-	busy    bool
-	rivals  bool // it was busy for another reason than coming early
+	flight   *flight
+	missing  int32 // votes yet to come
+	absent   bool  // some shard voted Absent
+	busy     bool  // some shard voted Busy or Early
+	metRival bool  // some shard voted Busy
 }
 
 // doomed reports whether the attempt is known never to confirm.
@@ -131,7 +131,7 @@ func (l *leader) count(r *run, g *leg, receipt *protocol.Receipt) {
 			a.absent = true
 		case protocol.Busy, protocol.Early:
 			a.busy = true
-			a.rivals = a.rivals || vote == protocol.Busy
+			a.metRival = a.metRival || vote == protocol.Busy
 		}
 		l.judge(r, g.attemptOf[share])
 	}
@@ -151,7 +151,7 @@ func (l *leader) judge(r *run, i uint32) {
 		return
 	case a.busy:
 		a.verdict = retried
-		l.rest(a.flight, a.rivals)
+		l.rest(a.flight, a.metRival)
 	default:
 		a.verdict = confirmed
 		l.confirm(a.flight)
@@ -200,7 +200,7 @@ func (l *leader) resolve(r *run, g *leg) {
 		if a.verdict != confirmed && !a.doomed() {
 			return false
 		}
-		g.resolved = append(g.resolved, protocol.Resolution{Share: share, Swap: a.verdict == confirmed, Number: a.number})
+		g.resolved = append(g.resolved, protocol.Resolution{Share: share, Keep: a.verdict == confirmed, Number: a.number})
 		return true
 	})
 	if news := g.resolved[sent:]; len(news) > 0 {
@@ -215,57 +215,4 @@ func (l *leader) run(id protocol.BatchID) *run {
 		return nil
 	}
 	return l.runs[at]
-}
-
-// split returns a leg for each shard that a batch touches. It depends on
-// nothing but the Admit, so every leader sends a shard the same Prepare.
-func split(layout protocol.Layout, swaps []protocol.Swap) []*leg {
-	counts := make([]int, layout.Shards)
-	for i := range swaps {
-		for _, hashes := range [2][]protocol.Hash{swaps[i].Inputs, swaps[i].Outputs} {
-			for j := range hashes {
-				counts[layout.ShardOf(&hashes[j])]++
-			}
-		}
-	}
-	var legs []*leg
-	cutters := make([]cutter, layout.Shards)
-	for shard, n := range counts {
-		if n > 0 {
-			most := min(n, len(swaps))
-			g := &leg{shard: uint16(shard), shares: make([]protocol.Share, 0, most), attemptOf: make([]uint32, 0, most)}
-			legs, cutters[shard] = append(legs, g), cutter{g, make([]protocol.Hash, 0, n)}
-		}
-	}
-	for i := range swaps {
-		for j := range swaps[i].Inputs {
-			c := &cutters[layout.ShardOf(&swaps[i].Inputs[j])]
-			c.add(&c.share(uint32(i)).Inputs, &swaps[i].Inputs[j])
-		}
-		for j := range swaps[i].Outputs {
-			c := &cutters[layout.ShardOf(&swaps[i].Outputs[j])]
-			c.add(&c.share(uint32(i)).Outputs, &swaps[i].Outputs[j])
-		}
-	}
-	return legs
-}
-
-// A cutter fills a leg's shares from one allocation.
-type cutter struct {
-	*leg
-	hashes []protocol.Hash
-}
-
-// share returns an attempt's share, which is the last or a new one.
-func (c *cutter) share(attempt uint32) *protocol.Share {
-	if n := len(c.shares); n == 0 || c.attemptOf[n-1] != attempt {
-		c.shares, c.attemptOf = append(c.shares, protocol.Share{}), append(c.attemptOf, attempt)
-	}
-	return &c.shares[len(c.shares)-1]
-}
-
-// add extends the list that ends the allocation.
-func (c *cutter) add(list *[]protocol.Hash, h *protocol.Hash) {
-	c.hashes = append(c.hashes, *h)
-	*list = c.hashes[len(c.hashes)-len(*list)-1:]
 }

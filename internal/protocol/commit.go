@@ -123,23 +123,26 @@ type Resolve struct {
 	Resolutions []Resolution
 }
 
-// A Resolution frees one share's hashes, either swapped or as they were.
+// A Resolution frees one share's hashes, and says whether their swap stands.
 type Resolution struct {
 	Share  uint32 // its place in the Prepare
-	Swap   bool
-	Number uint64 // of a swap: the largest audit number among the attempt's votes
+	Keep   bool   // the attempt is confirmed; otherwise the shard undoes the swap
+	Number uint64 // if kept: the largest audit number among the attempt's votes
 }
+
+// ResolutionBytes is about the size of a [Resolution]'s encoding.
+const ResolutionBytes = 5
 
 func (m *Resolve) append(b []byte) []byte {
 	return wire.AppendList(m.Batch.Append(b), m.Resolutions, func(res *Resolution, b []byte) []byte {
-		return wire.AppendUint(wire.AppendBool(wire.AppendUint(b, res.Share), res.Swap), res.Number)
+		return wire.AppendUint(wire.AppendBool(wire.AppendUint(b, res.Share), res.Keep), res.Number)
 	})
 }
 
 func (m *Resolve) read(r *wire.Reader) {
 	m.Batch.Read(r)
 	m.Resolutions = wire.List(r, 3, func(res *Resolution, r *wire.Reader) {
-		res.Share, res.Swap, res.Number = uint32(r.UpTo(MaxBatchAttempts)), r.Bool(), r.Uint()
+		res.Share, res.Keep, res.Number = uint32(r.UpTo(MaxBatchAttempts)), r.Bool(), r.Uint()
 	})
 }
 
@@ -151,7 +154,7 @@ func (m *Orders) read(r *wire.Reader)    { m.Read(r) }
 func (m *Orders) Bytes() int {
 	n := 32 + 6*len(m.Horizon.Open)
 	for _, resolve := range m.Resolves {
-		n += 8 + 5*len(resolve.Resolutions)
+		n += 8 + ResolutionBytes*len(resolve.Resolutions)
 	}
 	for _, prepare := range m.Prepares {
 		n += 8

@@ -2,7 +2,8 @@
 // between them.
 //
 // Any message may be lost, late, repeated or reordered, and is harmless when it
-// is. Each kind of message is accepted from one role only; see [Kind.Allowed].
+// is. Each kind of message is accepted only from the roles that have reason to
+// send it; see [Kind.Allowed].
 package protocol
 
 import (

@@ -26,7 +26,7 @@ func BenchmarkApply(b *testing.B) {
 	}
 	swapAll := make([]protocol.Resolution, batchShares)
 	for i := range swapAll {
-		swapAll[i] = protocol.Resolution{Share: uint32(i), Swap: true}
+		swapAll[i] = protocol.Resolution{Share: uint32(i), Keep: true}
 	}
 	entry := func(n uint64) []byte {
 		prepare := protocol.Prepare{Batch: protocol.BatchID{Term: 1, Sequence: n}}

@@ -14,7 +14,7 @@ var fuzzConfig = Config{Layout: protocol.Layout{Coordinators: 1, Shards: 1}, Log
 
 var sampleOrders = &protocol.Orders{
 	Audit:    protocol.Marker{Number: 1},
-	Resolves: []protocol.Resolve{{Batch: protocol.BatchID{Term: 1}, Resolutions: []protocol.Resolution{{Swap: true, Number: 2}}}},
+	Resolves: []protocol.Resolve{{Batch: protocol.BatchID{Term: 1}, Resolutions: []protocol.Resolution{{Keep: true, Number: 2}}}},
 	Prepares: []protocol.Prepare{{Batch: protocol.BatchID{Term: 1}, Shares: []protocol.Share{{Outputs: []protocol.Hash{{1}}}}}},
 }
 

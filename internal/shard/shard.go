@@ -177,7 +177,7 @@ func (s *Shard) resolve(g *group, m *protocol.Resolve) (protocol.Receipt, bool) 
 	b := g.batches[at]
 	shareAt := func(i int) *protocol.Share { return b.heldShare(m.Resolutions[i].Share) }
 	for i, share := range s.prefetched(len(m.Resolutions), shareAt, s.held.warm) {
-		if resolution := &m.Resolutions[i]; resolution.Swap {
+		if resolution := &m.Resolutions[i]; resolution.Keep {
 			s.confirm(b, share, resolution.Number)
 		} else {
 			s.abandon(b, share)

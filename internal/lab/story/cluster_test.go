@@ -130,7 +130,7 @@ func (r *realm) tamper(share protocol.Share) {
 	batch := protocol.BatchID{Term: 1 << 40}
 	for _, orders := range []*protocol.Orders{
 		{Prepares: []protocol.Prepare{{Batch: batch, Shares: []protocol.Share{share}}}},
-		{Resolves: []protocol.Resolve{{Batch: batch, Resolutions: []protocol.Resolution{{Swap: true}}}}},
+		{Resolves: []protocol.Resolve{{Batch: batch, Resolutions: []protocol.Resolution{{Keep: true}}}}},
 	} {
 		r.Deliver(protocol.Node{Role: protocol.Coordinator}, protocol.Node{Role: protocol.Shard, Group: group}, protocol.Encode(orders))
 		r.World.Run(time.Second)

@@ -1,0 +1,56 @@
+package coordinator
+
+import "kestrel.example/kestrel/internal/protocol"
+
+// split returns a leg for each shard that a batch touches. It depends on
+// nothing but the Admit, so every leader sends a shard the same Prepare.
+func split(layout protocol.Layout, swaps []protocol.Swap) []*leg {
+	counts := make([]int, layout.Shards)
+	for i := range swaps {
+		for _, hashes := range [2][]protocol.Hash{swaps[i].Inputs, swaps[i].Outputs} {
+			for j := range hashes {
+				counts[layout.ShardOf(&hashes[j])]++
+			}
+		}
+	}
+	var legs []*leg
+	cutters := make([]cutter, layout.Shards)
+	for shard, n := range counts {
+		if n > 0 {
+			most := min(n, len(swaps))
+			g := &leg{shard: uint16(shard), shares: make([]protocol.Share, 0, most), attemptOf: make([]uint32, 0, most)}
+			legs, cutters[shard] = append(legs, g), cutter{g, make([]protocol.Hash, 0, n)}
+		}
+	}
+	for i := range swaps {
+		for j := range swaps[i].Inputs {
+			c := &cutters[layout.ShardOf(&swaps[i].Inputs[j])]
+			c.add(&c.share(uint32(i)).Inputs, &swaps[i].Inputs[j])
+		}
+		for j := range swaps[i].Outputs {
+			c := &cutters[layout.ShardOf(&swaps[i].Outputs[j])]
+			c.add(&c.share(uint32(i)).Outputs, &swaps[i].Outputs[j])
+		}
+	}
+	return legs
+}
+
+// A cutter fills a leg's shares from one allocation.
+type cutter struct {
+	*leg
+	hashes []protocol.Hash
+}
+
+// share returns an attempt's share, which is the last or a new one.
+func (c *cutter) share(attempt uint32) *protocol.Share {
+	if n := len(c.shares); n == 0 || c.attemptOf[n-1] != attempt {
+		c.shares, c.attemptOf = append(c.shares, protocol.Share{}), append(c.attemptOf, attempt)
+	}
+	return &c.shares[len(c.shares)-1]
+}
+
+// add extends the list that ends the allocation.
+func (c *cutter) add(list *[]protocol.Hash, h *protocol.Hash) {
+	c.hashes = append(c.hashes, *h)
+	*list = c.hashes[len(c.hashes)-len(*list)-1:]
+}
