@@ -25,7 +25,7 @@ type Limits struct {
 	// refused. By default there is none.
 	SetBytes              int64
 	JournalAllowanceBytes int64         // on disk, beyond what is in proportion to the set
-	Pace                  time.Duration // between proposals under load
+	Pace                  time.Duration // the least time between proposals
 	BacklogBytes          int           // proposed and not applied; further orders are dropped
 	LookupHashes          int           // awaiting an answer; further look-ups are dropped
 	ViewHashes            int           // swapped since an audit's marker; then its view is dropped

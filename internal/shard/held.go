@@ -9,7 +9,7 @@ import (
 // a share is freed only by its own batch, and only while it holds its hashes.
 type heldSet struct {
 	hot.Map[struct{}]
-	surplus int64 // of outputs over inputs
+	surplus int64 // staged outputs less locked inputs, by which the set's size is provisional
 }
 
 func (s *heldSet) has(h *protocol.Hash) bool {

@@ -1,5 +1,9 @@
 // Package shard is the state machine of a shard: the hashes of some of the
-// unspent coins, and the attempts that have locked or staged them.
+// unspent coins, and the attempts that hold them.
+//
+// From a vote of yes until its Resolve, an attempt holds the hashes of its share.
+// Its inputs are locked: they have left the set, but may come back. Its outputs are
+// staged: they are in the set, but may go again.
 //
 // Its invariants:
 //
@@ -15,12 +19,10 @@ package shard
 
 import (
 	"fmt"
-	"iter"
 	"log/slog"
 	"slices"
 
 	"kestrel.example/kestrel/internal/coinset"
-	"kestrel.example/kestrel/internal/hot"
 	"kestrel.example/kestrel/internal/machine"
 	"kestrel.example/kestrel/internal/protocol"
 )
@@ -29,14 +31,14 @@ import (
 type Shard struct {
 	Config
 	set    *coinset.Set
-	held   heldSet  // inputs locked, which have left the set, and outputs staged, which are in it
+	held   heldSet  // the locked inputs and staged outputs
 	groups []group  // by coordinator
 	number uint64   // of the newest audit whose marker has been passed
 	view   *view    // nil unless that audit can be served from here
 	leader *leading // nil on a follower
 	out    machine.Effects
 
-	scratch []protocol.Hash
+	scratch []protocol.Hash // of [Shard.prefetched]
 }
 
 // A group is what the shard remembers of one coordinator group.
@@ -130,6 +132,7 @@ func (s *Shard) swap(old, fresh []protocol.Hash) bool {
 	return true
 }
 
+// swapBack is the inverse of [Shard.swap].
 func (s *Shard) swapBack(old, fresh []protocol.Hash) {
 	for i := range fresh {
 		s.require(s.set.Remove(&fresh[i]), "a staged output has left the set")
@@ -145,9 +148,9 @@ func (s *Shard) objection(share *protocol.Share) protocol.Vote {
 	busy, early := false, false
 	for i := range share.Inputs {
 		switch held, present := s.held.has(&share.Inputs[i]), s.set.Has(&share.Inputs[i]); {
-		case held && present:
+		case held && present: // staged by the payment that makes it
 			early = true
-		case held:
+		case held: // locked by a rival
 			busy = true
 		case !present:
 			return protocol.Absent
@@ -194,17 +197,19 @@ func (b *batch) heldShare(i uint32) *protocol.Share {
 	return &b.Shares[i]
 }
 
-// confirm lets a share's swap stand.
+// confirm lets a share's swap stand. number is the largest audit number among its
+// attempt's votes.
 func (s *Shard) confirm(b *batch, share *protocol.Share, number uint64) {
-	// Another shard passed a marker before voting on this payment, so the
+	// If another shard passed a marker before voting on this payment, the
 	// payment is outside that cut here as well.
 	s.mark(protocol.Marker{Number: number})
-	switch {
-	case s.view == nil || !s.beforeMarker(b):
-	case number < s.number:
-		s.Log.Debug("swap inside the cut after the marker")
-	default:
-		s.leaveOutOfView(share.Inputs, share.Outputs)
+	// A swap that was voted on after the marker was left out of the view then.
+	if s.view != nil && s.beforeMarker(b) {
+		if inCut := number < s.number; inCut {
+			s.Log.Debug("swap inside the cut after the marker")
+		} else {
+			s.leaveOutOfView(share.Inputs, share.Outputs)
+		}
 	}
 	s.release(b, share)
 }
@@ -212,7 +217,7 @@ func (s *Shard) confirm(b *batch, share *protocol.Share, number uint64) {
 // abandon swaps a share back.
 func (s *Shard) abandon(b *batch, share *protocol.Share) {
 	s.swapBack(share.Inputs, share.Outputs)
-	if !s.beforeMarker(b) {
+	if !s.beforeMarker(b) { // the view undoes the swap, and so must undo this too
 		s.leaveOutOfView(share.Outputs, share.Inputs)
 	}
 	s.release(b, share)
@@ -242,38 +247,6 @@ func (s *Shard) close(g *group, horizon protocol.Horizon) {
 		}
 		return true
 	})
-}
-
-// prefetched yields those of n shares that are not nil. It has the memory of the
-// next few fetched together, where using them would wait for each in turn.
-func (s *Shard) prefetched(n int, shareAt func(int) *protocol.Share, warm func([]protocol.Hash)) iter.Seq2[int, *protocol.Share] {
-	return func(yield func(int, *protocol.Share) bool) {
-		for i, fetched := 0, 0; i < n; i++ {
-			if i == fetched {
-				fetched = s.gather(i, n, shareAt)
-				warm(s.scratch)
-			}
-			if share := shareAt(i); share != nil && !yield(i, share) {
-				return
-			}
-		}
-	}
-}
-
-// gather puts in scratch the hashes of some shares from next on, and returns the first that it left.
-func (s *Shard) gather(next, n int, shareAt func(int) *protocol.Share) int {
-	s.scratch = s.scratch[:0]
-	for ; next < n && len(s.scratch) < hot.Stride; next++ {
-		if share := shareAt(next); share != nil {
-			s.scratch = append(append(s.scratch, share.Inputs...), share.Outputs...)
-		}
-	}
-	return next
-}
-
-func (s *Shard) warmAll(hashes []protocol.Hash) {
-	s.held.warm(hashes)
-	s.set.Prefetch(hashes)
 }
 
 func (s *Shard) require(invariant bool, otherwise string) {
