@@ -87,11 +87,7 @@ func (s *Store) restoreSealed(blob storage.Blob) error {
 	if IsVolume(blob) {
 		return nil
 	}
-	file, err := storage.OpenBlob(s.dir, blob)
-	if err != nil {
-		return err
-	}
-	return file.Close()
+	return storage.FindBlob(s.dir, blob)
 }
 
 // parseLabel returns the buckets that a sealed file spans.

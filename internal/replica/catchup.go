@@ -154,13 +154,3 @@ func (r *Replica) sendPulled(p *peer, run storage.Run) {
 		r.send(p.site, &entries{leader: r.manifest.id, term: r.hard.Term, commit: r.hard.Commit, endsPull: last, run: chunk})
 	}
 }
-
-// unless returns err, or nil if it is one that the caller expects.
-func unless(err error, expected ...error) error {
-	for _, target := range expected {
-		if errors.Is(err, target) {
-			return nil
-		}
-	}
-	return err
-}

@@ -11,8 +11,8 @@ import (
 // A saver has at most one job under way that changes the manifest or removes blobs.
 type saver struct {
 	busy         bool
-	wanted       bool
-	unsavedBytes int
+	wanted       bool // a checkpoint has been asked for
+	unsavedBytes int  // of entries applied since this site's last turn
 }
 
 // newSaver gives each site a turn of its own. Replicas count the same entries, and
@@ -73,6 +73,8 @@ func (r *Replica) loadUnclaimed(cp checkpoint) error {
 	return nil
 }
 
+// tendCheckpoint records any change in whether we are barred from polls, and otherwise
+// saves a checkpoint if one is due.
 func (r *Replica) tendCheckpoint() {
 	s, next := &r.saver, r.manifest
 	next.original = !r.recovery.barred
@@ -81,9 +83,9 @@ func (r *Replica) tendCheckpoint() {
 	case next.original != r.manifest.original: // so that a bar outlives a restart, and no longer than recovery
 		r.manifest.original = false // until the write ends, a restart may find either
 		r.spawnSaver(func() error { return next.write(r.dir) }, func() { r.manifest = next })
-	case r.machine != nil && (s.wanted || r.filled() || s.unsavedBytes >= r.cfg.Limits.CheckpointBytes):
+	case r.machine != nil && (s.wanted || r.fillJustEnded() || s.unsavedBytes >= r.cfg.Limits.CheckpointBytes):
 		s.wanted = false
-		s.unsavedBytes %= r.cfg.Limits.CheckpointBytes // which keeps our turn
+		s.unsavedBytes %= r.cfg.Limits.CheckpointBytes // not zero, so that the sites' turns stay apart
 		next.at, next.members, next.filling = r.applied, r.members, len(r.fill.owed) > 0
 		r.save(next, r.machine.Save())
 	}
@@ -104,7 +106,7 @@ func (r *Replica) save(next manifest, save storage.Save) {
 			r.cfg.Log.Info("the archive is complete")
 		}
 		r.manifest = next
-		r.fill.forgive(next.blobs)
+		r.fill.keepOnly(next.blobs)
 		if r.machine != nil && save.Done != nil {
 			save.Done()
 		}
@@ -112,9 +114,7 @@ func (r *Replica) save(next manifest, save storage.Save) {
 	})
 }
 
-// sweep removes the blobs and the log that the checkpoint has made needless. The log is
-// long only while a peer lags or is away: what is removed within seconds of being written
-// need never leave a virtual disk's cache.
+// sweep removes the blobs and the log that the checkpoint has made needless.
 func (r *Replica) sweep() {
 	log, limits, saved := r.log, r.cfg.Limits, r.manifest.at.Index
 	keep, appliedByAll := slices.Clip(r.manifest.blobs), saved
@@ -128,19 +128,26 @@ func (r *Replica) sweep() {
 		if err := storage.SweepBlobs(r.dir, keep); err != nil {
 			return err
 		}
-		if log.Bytes() > int64(limits.LogBytes/2) {
+		if log.Bytes() > int64(limits.LogBytes/2) { // the new log needs the room
 			if err := removeDamaged(r.dir); err != nil {
 				return err
 			}
 		}
-		// What is left still reaches the others' checkpoints, which a new replica will fetch.
-		if err := log.Compact(appliedByAll, int64(limits.CheckpointBytes)); err != nil {
-			return err
-		}
-		return log.Compact(saved, int64(limits.LogBytes))
+		return compactLog(log, limits, saved, appliedByAll)
 	}, func() {
 		r.logBase, _ = log.Bounds()
 		// Giving up an identity leaves the group one short, so it is not done for damage that is gone.
 		r.repair.logDamaged = r.repair.logDamaged && log.Damaged()
 	})
+}
+
+// compactLog keeps the log long only while a peer lags or is away. A short log spares
+// the device: what is removed within seconds need never leave a virtual disk's cache.
+// Even that one reaches back to the other sites' checkpoints, since a new replica may
+// fetch any of them.
+func compactLog(log *storage.Log, limits Limits, saved, appliedByAll uint64) error {
+	if err := log.Compact(appliedByAll, int64(limits.CheckpointBytes)); err != nil {
+		return err
+	}
+	return log.Compact(saved, int64(limits.LogBytes))
 }

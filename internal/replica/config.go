@@ -36,8 +36,9 @@ type Config struct {
 	Load func(storage.Checkpoint) (Machine, error)
 	// Loaded announces the machine that Load built, or nil once it is closed.
 	Loaded func(Machine)
-	// Archived picks the blobs that Load and Apply do without. Each must be the same
-	// on every replica, and stay in its checkpoints until all of them drop it.
+	// Archived reports whether a blob is of the archive, which Load and Apply do without.
+	// Such a blob must be the same on every replica, and stay in each one's checkpoints
+	// until all of them drop it.
 	Archived func(storage.Blob) bool
 	Log      *slog.Logger
 	Limits   Limits
@@ -58,12 +59,11 @@ type Limits struct {
 func (l Limits) orDefaults() Limits {
 	logBytes := cmp.Or(l.LogBytes, 512<<20)
 	eighth := max(logBytes/8, 1)
-	share := min(16<<20, eighth)
 	return Limits{
-		TailBytes:              cmp.Or(l.TailBytes, share),
+		TailBytes:              cmp.Or(l.TailBytes, min(16<<20, eighth)),
 		LogBytes:               logBytes,
-		SegmentBytes:           cmp.Or(l.SegmentBytes, share),
-		CheckpointBytes:        cmp.Or(l.CheckpointBytes, min(32<<20, eighth)), // each repeats all that is in flight
+		SegmentBytes:           cmp.Or(l.SegmentBytes, min(16<<20, eighth)),
+		CheckpointBytes:        cmp.Or(l.CheckpointBytes, min(32<<20, eighth)), // rarer, as each writes again all that is in flight
 		ChunkBytes:             cmp.Or(l.ChunkBytes, 512<<10),
 		TransferBytesPerSecond: cmp.Or(l.TransferBytesPerSecond, 60<<20),
 		ScrubRest:              cmp.Or(l.ScrubRest, time.Minute),

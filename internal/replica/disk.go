@@ -133,7 +133,8 @@ func removeDamaged(dir storage.FS) error {
 	return storage.RemoveFiles(dir, func(name string) bool { return strings.HasSuffix(name, damagedSuffix) })
 }
 
-// formatAsNew keeps the blobs: those that are sound may not need fetching again.
+// formatAsNew gives dir a fresh identity. It keeps the blobs:
+// those that are sound may not need fetching again.
 func formatAsNew(dir storage.FS, cfg Config, fresh id) error {
 	return format(dir, manifest{owner: ownerOf(cfg.Self, cfg.Genesis), id: fresh, dropped: true, filling: true})
 }

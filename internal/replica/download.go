@@ -19,13 +19,15 @@ const (
 	maxPieceBytes = 4 << 20
 	// A request is repeated when one that was made overtakenBy later is answered
 	// first, or after a silence, which doubles until something arrives.
-	overtakenBy    = 500 * time.Millisecond
-	minPieceWait   = 500 * time.Millisecond
-	maxPieceWait   = 4 * time.Second
+	overtakenBy  = 500 * time.Millisecond
+	minPieceWait = 500 * time.Millisecond
+	maxPieceWait = 4 * time.Second
+	// piecesPerFsync keeps a large blob from reaching the device all at once.
 	piecesPerFsync = 16
 )
 
-// A download fetches blobs from one peer, a window of pieces at a time.
+// A download fetches blobs from one peer, a window of pieces at a time. A replica has
+// just one, which serves a transfer, or else a repair, or else the fill.
 type download struct {
 	source  protocol.Site
 	parts   []*part // the blobs that are not yet whole, most urgent first
@@ -37,7 +39,7 @@ type download struct {
 	paidUntil time.Duration // the pieces asked for so far use up the rate until then
 	pieceAt   time.Duration // when the last arrived
 	heardAt   time.Duration // the same, or when the blobs were set
-	wait      time.Duration
+	wait      time.Duration // the silence after which requests are repeated
 	answered  time.Duration // when the latest request to be answered was made
 }
 
@@ -85,6 +87,14 @@ func (d *download) missingBytes() (total int64) {
 		total += p.blob.Size - p.written
 	}
 	return total
+}
+
+// nextSource turns the download to the next peer.
+func (r *Replica) nextSource() {
+	d := &r.download
+	if d.source = (d.source + 1) % protocol.Sites; d.source == r.cfg.Self.Site {
+		d.source = (d.source + 1) % protocol.Sites
+	}
 }
 
 func (r *Replica) tendDownload(now time.Duration) time.Duration {
@@ -160,7 +170,7 @@ func (r *Replica) writePieces() {
 		for _, p := range finished {
 			if p.begun { // and so not bad
 				d.parts = slices.DeleteFunc(d.parts, func(other *part) bool { return other == p })
-				r.fill.strike(p.blob)
+				r.fill.remove(p.blob)
 			}
 		}
 	})

@@ -41,7 +41,7 @@ type fitness uint8
 
 const (
 	unable    fitness = iota
-	reluctant         // its disk is slow, damaged or filling
+	reluctant         // its disk is slow or damaged, or it is filling
 	willing
 )
 
@@ -219,7 +219,7 @@ func (r *Replica) turn(now time.Duration) int {
 	own, ahead, grace := r.ownPulse(now), 0, 0
 	field := []*pulse{&own}
 	for p := range r.others {
-		if p.heardWithin(now, r.stretched(aliveTimeout)) && r.converses(p, now) && p.voter && p.answers {
+		if p.heardWithin(now, r.stretched(aliveTimeout)) && r.inStretchedTouch(p, now) && p.voter && p.answers {
 			field = append(field, &p.pulse)
 		}
 	}

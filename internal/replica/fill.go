@@ -11,29 +11,26 @@ import (
 
 // A fill fetches the archive (see [Config.Archived]) while the replica follows and votes.
 //
-// Of the three that commit an entry, each must hold all that came before it or be known
-// to have lost its disk, or the loss of two disks could take the last copy of something.
-// So only a new identity may be filling, and until it has finished it counts as lost for
-// all but its vote. A replica that was merely away fetches everything first.
+// A group must survive the loss of two disks. So each of the three replicas that commit
+// an entry must hold all that came before it, unless its disk is one of those lost.
+// That is why only a new identity may be filling. Until it has finished, it votes but
+// counts as a lost disk in every other way. A replica that was merely away fetches
+// everything before it follows again.
 type fill struct {
-	owed     []storage.Blob // first those that were asked for, and then the newest
-	asked    int            // how many were
-	failures int            // of peers in a row to supply the first
+	owed     []storage.Blob // yet to arrive: the urgent ones, and then the rest, newest first
+	urgent   int            // how many of those a reader has asked for
+	failures int            // peers in a row that have failed to supply the first
 	retryAt  time.Duration
 }
 
-// findOwed returns the archived blobs that are not on the disk, newest first. Unless the
-// replica is filling, one of those is damage.
+// findOwed returns the archived blobs that are not on the disk, newest first. If the
+// replica is not filling, a missing one is [storage.ErrDamaged].
 func findOwed(dir storage.FS, m manifest, archived func(storage.Blob) bool) (owed []storage.Blob, err error) {
 	for _, blob := range slices.Backward(m.blobs) {
 		if !archived(blob) {
 			continue
 		}
-		file, err := storage.OpenBlob(dir, blob)
-		if err == nil {
-			err = file.Close()
-		}
-		if m.filling && errors.Is(err, storage.ErrDamaged) {
+		if err := storage.FindBlob(dir, blob); m.filling && errors.Is(err, storage.ErrDamaged) {
 			owed = append(owed, blob)
 		} else if err != nil {
 			return nil, err
@@ -42,28 +39,28 @@ func findOwed(dir storage.FS, m manifest, archived func(storage.Blob) bool) (owe
 	return owed, nil
 }
 
-// hasten puts a blob ahead of those that nobody has asked for, and reports whether it is owed.
+// hasten makes an owed blob urgent, and reports whether the blob is owed.
 func (f *fill) hasten(blob storage.Blob) bool {
 	i := slices.Index(f.owed, blob)
-	if i >= f.asked {
-		f.owed = slices.Insert(slices.Delete(f.owed, i, i+1), f.asked, blob)
-		f.asked++
+	if i >= f.urgent {
+		f.owed = slices.Insert(slices.Delete(f.owed, i, i+1), f.urgent, blob)
+		f.urgent++
 	}
 	return i >= 0
 }
 
-// strike takes a blob off the list, if it is there.
-func (f *fill) strike(blob storage.Blob) {
+// remove takes a blob off the list, if it is there.
+func (f *fill) remove(blob storage.Blob) {
 	if i := slices.Index(f.owed, blob); i >= 0 {
 		f.owed, f.failures = slices.Delete(f.owed, i, i+1), 0
-		if i < f.asked {
-			f.asked--
+		if i < f.urgent {
+			f.urgent--
 		}
 	}
 }
 
-// forgive strikes the blobs that a new checkpoint no longer lists.
-func (f *fill) forgive(listed []storage.Blob) {
+// keepOnly removes the blobs that a new checkpoint no longer lists.
+func (f *fill) keepOnly(listed []storage.Blob) {
 	if len(f.owed) == 0 {
 		return
 	}
@@ -73,7 +70,7 @@ func (f *fill) forgive(listed []storage.Blob) {
 	}
 	for _, blob := range slices.Clone(f.owed) {
 		if !kept[blob] {
-			f.strike(blob)
+			f.remove(blob)
 		}
 	}
 }
@@ -91,8 +88,8 @@ func (r *Replica) owedBytes() (total int64) {
 	return total
 }
 
-// filled reports whether the fill has ended, and the manifest is yet to say so.
-func (r *Replica) filled() bool { return r.manifest.filling && len(r.fill.owed) == 0 }
+// fillJustEnded reports whether the fill has ended, and the manifest is yet to say so.
+func (r *Replica) fillJustEnded() bool { return r.manifest.filling && len(r.fill.owed) == 0 }
 
 // tendFill fetches one blob at a time, whenever no transfer or repair needs the download.
 func (r *Replica) tendFill(now time.Duration) {
@@ -100,7 +97,7 @@ func (r *Replica) tendFill(now time.Duration) {
 	switch {
 	case r.machine == nil || len(r.repair.suspects) > 0 || d.writing:
 	case len(f.owed) == 0:
-		if len(d.parts) > 0 { // it was forgiven on its way
+		if len(d.parts) > 0 { // a checkpoint dropped the last blob while it was on its way
 			d.want(nil, now)
 		}
 	case len(d.parts) == 0 || d.parts[0].blob != f.owed[0]:
@@ -111,8 +108,10 @@ func (r *Replica) tendFill(now time.Duration) {
 }
 
 // fillElsewhere turns to the next peer. A blob that none will supply goes to the back,
-// but is never given up: its last holder may only be away. That loses what has arrived of
-// it, so silence is not held against one that has begun, or a large one might never end.
+// but is never given up: its last holder may only be away.
+//
+// Going to the back loses what has arrived of the blob. So once some has, a peer's silence
+// is not counted as a failure, or a large blob might never cross a link that stalls.
 func (r *Replica) fillElsewhere(now time.Duration) {
 	f, d := &r.fill, &r.download
 	switch {
@@ -124,7 +123,7 @@ func (r *Replica) fillElsewhere(now time.Duration) {
 	if f.failures >= protocol.Sites-1 {
 		blob := f.owed[0]
 		r.cfg.Log.Warn("no peer has supplied a file of the archive", "blob", blob.Name())
-		f.strike(blob)
+		f.remove(blob)
 		f.owed = append(f.owed, blob)
 		r.SaveSoon() // the peers may have pruned it, and then so will our next checkpoint
 	}
@@ -133,9 +132,6 @@ func (r *Replica) fillElsewhere(now time.Duration) {
 	f.retryAt = now + offerTimeout
 }
 
-// whole reports whether a replica has the whole of a checkpoint, sound as far as it knows.
-func (p *pulse) whole() bool { return p.serves && !p.filling }
-
 // wholeFollowers counts the voters that keep up with this leader, and lack nothing.
 func (r *Replica) wholeFollowers(now time.Duration) int {
 	return r.count(func(p *peer) bool {
@@ -143,8 +139,9 @@ func (r *Replica) wholeFollowers(now time.Duration) int {
 	})
 }
 
-// maySeat reports whether a learner may vote. If it is filling, three voters must hold
-// what it lacks, so that wiping each site as soon as the last one votes loses nothing.
+// maySeat reports whether a learner may become a voter. If it is filling, three voters must
+// hold what it lacks. Otherwise an operator who wiped one site after another, each as soon
+// as the last was voting again, could wipe the last copy of the archive.
 func (r *Replica) maySeat(learner *peer, now time.Duration) bool {
 	holders := r.wholeFollowers(now)
 	if own := r.ownPulse(now); own.whole() {

@@ -190,7 +190,7 @@ func (r *Replica) hasFollowing(now time.Duration) bool {
 	return r.members.hasQuorum(func(i id) bool {
 		p := &r.peers[i.site()]
 		// Its own word will do when its pulses wait so long in our queue that their echoes are old.
-		hearsUs := r.converses(p, now) || p.heardWithin(now, electionTimeout) && p.hasLeader && p.term == r.hard.Term
+		hearsUs := r.inStretchedTouch(p, now) || p.heardWithin(now, electionTimeout) && p.hasLeader && p.term == r.hard.Term
 		return i == r.manifest.id || p.id == i && hearsUs && (!p.recovering || p.backs)
 	})
 }

@@ -196,6 +196,7 @@ func (r *Replica) applyChange(data []byte) {
 	}
 }
 
+// tendSeat notes when this identity has taken its seat for good; see [opened.seated].
 func (r *Replica) tendSeat() {
 	saved := r.writer.durable.Commit >= r.writer.commitDue
 	r.seated = r.isVoter() && !r.members.outgoing.replaces(r.manifest.id) && (r.seated || saved)

@@ -36,8 +36,8 @@ type pulse struct {
 	last    storage.Position // even if not yet durable
 	commit  storage.Position
 	applied uint64
-	acked   uint64 // of this term's leader's log, durably
-	durable uint64 // term
+	acked   uint64 // how far it durably holds the log of this term's leader
+	durable uint64 // the term that is on its disk
 	check   check
 
 	leads      bool
@@ -50,7 +50,7 @@ type pulse struct {
 	answers    bool // may be counted in a poll
 	serves     bool // has a checkpoint, and knows of no damage
 	filling    bool // may lack some of the archive
-	loading    bool
+	loading    bool // is building its machine from a checkpoint
 	fitness    fitness
 	reach      int // peers that it hears
 
@@ -59,6 +59,9 @@ type pulse struct {
 	tailBase uint64           // and sends those after this unasked
 	heir     id               // should stand as soon as it holds the whole log
 }
+
+// whole reports whether a replica has the whole of a checkpoint, sound as far as it knows.
+func (p *pulse) whole() bool { return p.serves && !p.filling }
 
 // A stamp is a moment in one life of a replica.
 type stamp struct {
@@ -110,6 +113,7 @@ type peer struct {
 
 func (p *peer) heardWithin(now, d time.Duration) bool { return now-p.heardAt < d }
 
+// inTouch reports whether the link to the peer has lately worked both ways.
 func (p *peer) inTouch(now time.Duration) bool { return now-p.answeredAt < touchTimeout }
 
 // others yields the four peers.
@@ -129,6 +133,14 @@ func (r *Replica) count(meets func(*peer) bool) (n int) {
 		}
 	}
 	return n
+}
+
+// othersMakeQuorum reports whether the peers that meet a condition are a quorum without us.
+func (r *Replica) othersMakeQuorum(meets func(*peer) bool) bool {
+	return r.members.hasQuorum(func(i id) bool {
+		p := &r.peers[i.site()]
+		return p.id == i && meets(p)
+	})
 }
 
 func (m *pulse) deliver(r *Replica, p *peer) {

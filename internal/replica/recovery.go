@@ -133,10 +133,7 @@ func (r *Replica) pollComplete(now time.Duration) bool {
 // Three of them are not always enough: during a swap the old members must agree too.
 func (r *Replica) pollNeeded(now time.Duration) bool {
 	led := r.count(func(p *peer) bool { return p.inTouch(now) && p.hasLeader })
-	return led == 0 && !r.members.hasQuorum(func(i id) bool {
-		p := &r.peers[i.site()]
-		return p.id == i && p.inTouch(now) && p.answers && !p.recovering
-	})
+	return led == 0 && !r.othersMakeQuorum(func(p *peer) bool { return p.inTouch(now) && p.answers && !p.recovering })
 }
 
 func (r *Replica) tendRecovery(now time.Duration) {

@@ -31,6 +31,7 @@ type repair struct {
 
 func (rp *repair) knowsDamage() bool { return rp.confirmed || rp.logDamaged }
 
+// hopeless reports whether there is damage that only rebuilding the replica can mend.
 func (rp *repair) hopeless(now time.Duration) bool {
 	return rp.logDamaged || rp.confirmed && rp.failures >= protocol.Sites-1 && now-rp.since > repairTimeout
 }
@@ -103,17 +104,8 @@ func (r *Replica) askNextPeer(now time.Duration) {
 	r.repair.retryAt = now + offerTimeout
 }
 
-func (r *Replica) nextSource() {
-	d := &r.download
-	if d.source = (d.source + 1) % protocol.Sites; d.source == r.cfg.Self.Site {
-		d.source = (d.source + 1) % protocol.Sites
-	}
-}
-
 // canBeSpared reports whether three whole voters would be left, with a leader.
 func (r *Replica) canBeSpared(now time.Duration) bool {
-	return r.term.office == nil && r.hasLeader(now, leaseTimeout) && r.members.hasQuorum(func(i id) bool {
-		p := &r.peers[i.site()]
-		return p.id == i && p.heardWithin(now, touchTimeout) && p.whole() && !p.recovering
-	})
+	sound := func(p *peer) bool { return p.heardWithin(now, touchTimeout) && p.whole() && !p.recovering }
+	return r.term.office == nil && r.hasLeader(now, leaseTimeout) && r.othersMakeQuorum(sound)
 }

@@ -14,13 +14,19 @@
 // each decides when to stand (election.go) and when to give way (leader.go). The
 // library sends a follower only entries that are still in memory. One that needs
 // more pulls it from the leader's disk (catchup.go), or fetches a checkpoint from
-// any peer (transfer.go). A new identity leaves the archive until later (fill.go).
+// any peer (transfer.go).
+//
+// A checkpoint's archive is those of its blobs that applying the log never reads. A new
+// identity votes without them, and is said to be filling until it has fetched them (fill.go).
 //
 // A Replica is part of an [env.Process]: one goroutine calls it, and it does its
-// disk work through [env.Env.Go].
+// disk work through [env.Env.Go]. It sets no timers. [Replica.Step] calls the methods
+// named tend..., each of which looks at one concern and does what is due. Those named
+// heed... act on a peer's pulse.
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"math"
@@ -58,8 +64,8 @@ type Replica struct {
 	tickAt   time.Duration
 	ticks    int
 	news     bool // the peers should not wait for the next tick to hear from us
-	leaving  bool
-	diverged bool
+	leaving  bool // it has been told to hand over, and never to lead again
+	diverged bool // its digest has differed from a peer's
 
 	jobs      int  // pieces of disk work under way
 	stopped   bool // closed, or failed
@@ -123,7 +129,7 @@ func Open(e env.Env, dir storage.FS, cfg Config) (*Replica, error) {
 		return nil, err
 	}
 	r := &Replica{env: e, dir: dir, cfg: cfg, tickAt: e.Now()}
-	r.transfer.stake = maxStake // of a transfer that is resumed, until the source makes an offer
+	r.transfer.stake = maxStake // a transfer that is resumed has an unknown amount to lose, until an offer comes
 	r.start(d)
 	return r, nil
 }
@@ -249,4 +255,15 @@ func (r *Replica) spawn(work func() error, done func()) {
 
 func (r *Replica) send(to protocol.Site, m message) {
 	r.env.Send(r.cfg.Self.At(to), encode(m))
+}
+
+// unless returns err, or nil if it is one that the caller expects. Work uses it to keep
+// such an error from stopping the process; see [Replica.spawn].
+func unless(err error, expected ...error) error {
+	for _, target := range expected {
+		if errors.Is(err, target) {
+			return nil
+		}
+	}
+	return err
 }

@@ -63,7 +63,7 @@ func (r *Replica) adjustSlack(now time.Duration) {
 // stretched returns a timeout with the slack that the links now call for.
 func (r *Replica) stretched(timeout time.Duration) time.Duration { return timeout + r.slack }
 
-// converses is [peer.inTouch] with slack.
-func (r *Replica) converses(p *peer, now time.Duration) bool {
+// inStretchedTouch is [peer.inTouch] with slack.
+func (r *Replica) inStretchedTouch(p *peer, now time.Duration) bool {
 	return now-p.answeredAt < r.stretched(touchTimeout)
 }

@@ -32,16 +32,16 @@ const (
 // longest. When one is gone, the next round takes the source's newer checkpoint
 // and fetches only what that adds, so the rounds get shorter.
 type transfer struct {
-	atLeast    uint64        // the index that the checkpoint must reach
-	progressAt time.Duration // when the source was chosen, made its first offer, or last kept us busy
-	offered    bool          // by this source, whose further offers are no progress
-	stake      time.Duration
-	changes    int // of source
-	askAt      time.Duration
-	next       *offer // has arrived
-	current    *offer // is being fetched
-	begunAt    time.Duration
-	lastRound  time.Duration
+	atLeast    uint64                // the index that the checkpoint must reach
+	progressAt time.Duration         // when the source was chosen, made its first offer, or last kept us busy
+	offered    bool                  // this source has made an offer; further ones are no progress
+	stake      time.Duration         // the fetching that a change of source could waste
+	changes    int                   // of source
+	askAt      time.Duration         // for an offer
+	next       *offer                // has arrived
+	current    *offer                // is being fetched
+	begunAt    time.Duration         // of this round
+	lastRound  time.Duration         // how long that took
 	checked    map[storage.Blob]bool // sound, if they are on the disk at all
 }
 
@@ -101,7 +101,9 @@ func (r *Replica) needCheckpoint(atLeast uint64) {
 		r.cfg.Log.Info("too far behind for the leader's log: fetching a checkpoint", "applied", r.applied.Index, "log_from", atLeast)
 		r.transfer.stake = r.stakeIn(r.manifest.blobs)
 		next := r.manifest
-		next.filling = next.filling && !r.isVoter() // what it would lack now, three may not hold
+		// A voter that was away fetches the archive too: it may have missed newer files,
+		// which fewer than three others hold.
+		next.filling = next.filling && !r.isVoter()
 		next.dropped, next.blobs = true, nil
 		r.replaceManifest(next)
 	}
@@ -134,14 +136,7 @@ func (r *Replica) tendTransfer(now time.Duration) {
 // reports whether there is one now.
 func (r *Replica) keepSource(now time.Duration) bool {
 	t, d := &r.transfer, &r.download
-	switch {
-	case !r.peers[d.source].serves: // whatever it sends, some of it is damaged
-	case r.hasBetterSource(now):
-	case d.writing:
-		t.progressAt = now
-	default:
-		t.progressAt = max(t.progressAt, d.pieceAt)
-	}
+	r.creditSource(now)
 	had, after := d.source != r.cfg.Self.Site, d.source
 	if !had {
 		after = protocol.Site(r.env.Random() % protocol.Sites)
@@ -159,6 +154,19 @@ func (r *Replica) keepSource(now time.Duration) bool {
 	t.progressAt, t.stake, t.current, t.next, t.askAt = now, 0, nil, nil, now
 	r.cfg.Log.Info("fetching a checkpoint", "from", d.source.String())
 	return true
+}
+
+// creditSource notes the source's progress. One that we should leave gets no credit,
+// whatever it sends, so our patience with it runs out.
+func (r *Replica) creditSource(now time.Duration) {
+	t, d := &r.transfer, &r.download
+	switch {
+	case !r.peers[d.source].serves || r.hasBetterSource(now):
+	case d.writing: // the wait is for our own disk
+		t.progressAt = now
+	default:
+		t.progressAt = max(t.progressAt, d.pieceAt)
+	}
 }
 
 // hasBetterSource reports whether the source may lack blobs that we need, and another does not.
@@ -179,8 +187,9 @@ func (t *transfer) patience(alive bool) time.Duration {
 	return t.stake + sourceTimeout<<min(t.changes, maxSourceDoublings)
 }
 
-// sourceAfter takes the peers that could serve in turn, so that two bad ones are
-// soon passed. The first choice spares the leader, if it can. One that is filling comes last.
+// sourceAfter returns the next peer that could serve, or nil. Taking them in turn soon
+// passes two bad ones. A transfer's first source is the leader only if need be, and a
+// peer that is filling is always the last resort.
 func (r *Replica) sourceAfter(site protocol.Site, now time.Duration) (source *peer) {
 	for range protocol.Sites {
 		site = (site + 1) % protocol.Sites
@@ -228,6 +237,7 @@ func (r *Replica) beginRound(now time.Duration) {
 	})
 }
 
+// stakeIn returns how long the blobs take to fetch, up to maxStake.
 func (r *Replica) stakeIn(blobs []storage.Blob) time.Duration {
 	var seconds float64
 	for _, blob := range blobs {

@@ -107,6 +107,15 @@ func ReadBlob(dir FS, blob Blob, buf []byte) ([]byte, error) {
 	return buf, nil
 }
 
+// FindBlob returns [ErrDamaged] if a blob is missing or of the wrong size. It reads none of it.
+func FindBlob(dir FS, blob Blob) error {
+	file, err := OpenBlob(dir, blob)
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}
+
 // OpenBlob opens a blob and checks its size, but not its content.
 func OpenBlob(dir FS, blob Blob) (File, error) {
 	file, err := dir.Open(blob.Name())
