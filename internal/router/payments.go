@@ -28,8 +28,8 @@ type waiter struct {
 type home struct {
 	submit  protocol.Submit
 	ask     protocol.Ask
-	size    int
-	waiting int
+	size    int // of submit and ask, in bytes
+	waiting int // payments sent or to be sent, and not yet answered
 	gate    gate
 }
 

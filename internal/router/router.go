@@ -3,7 +3,8 @@
 // back the answers; it does the same for coin look-ups, and hosts the auditor.
 //
 // It keeps nothing that matters. Every request gets exactly one reply: what a
-// group said, or "try again" if no group did in time.
+// group said, or "try again" if no group did in time. From how long the answers
+// take, it also judges when a group is overloaded (gate.go).
 package router
 
 import (
