@@ -13,6 +13,7 @@ import (
 
 	"kestrel.example/kestrel/internal/pki"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/wire"
 )
 
 const (
@@ -45,11 +46,7 @@ const helloBytes = 2 + 32 + 1 + 8 + 1
 func (h hello) encode() []byte {
 	b := binary.BigEndian.AppendUint16(make([]byte, 0, helloBytes), h.version)
 	b = append(append(b, h.genesis[:]...), byte(h.lane))
-	b = binary.BigEndian.AppendUint64(b, h.link)
-	if h.joins {
-		return append(b, 1)
-	}
-	return append(b, 0)
+	return wire.AppendBool(binary.BigEndian.AppendUint64(b, h.link), h.joins)
 }
 
 // readHello reads a hello, and refuses it unless it is of our version and genesis.

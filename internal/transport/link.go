@@ -14,8 +14,8 @@ import (
 // the rest are for the worst case: 1% loss, 1,500-byte packets and no BBR.
 var maxStripes = [protocol.Lanes]int{protocol.Urgent: 1, protocol.Ordered: 48, protocol.Loose: 8, protocol.Bulk: 16}
 
-// readyStripes are opened ahead of need on a long path. A new leader has a
-// second's backlog to send at once, and each doubling costs three round trips.
+// readyStripes are opened ahead of need on a long path. A new leader has a second's
+// backlog to send at once, and each doubling of the stripes costs three round trips.
 var readyStripes = [protocol.Lanes]int{protocol.Ordered: 6, protocol.Loose: 2}
 
 const (

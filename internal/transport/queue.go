@@ -68,9 +68,12 @@ func (q *queue) take(written [][]byte) [][]byte {
 	return frames
 }
 
-func (q *queue) signal() {
+func (q *queue) signal() { nudge(q.ready) }
+
+// nudge leaves a token in a channel, unless one is there already.
+func nudge(c chan<- struct{}) {
 	select {
-	case q.ready <- struct{}{}:
+	case c <- struct{}{}:
 	default:
 	}
 }

@@ -40,7 +40,7 @@ func (s *sender) run() {
 		if err == nil {
 			pause, s.failure = minRedialPause, ""
 			if link.long() {
-				s.transport.foundFar(s.peer)
+				s.transport.readyLooseLane(s.peer)
 			}
 			err = s.drain(link)
 		}
@@ -106,9 +106,4 @@ func (s *sender) report(err error) {
 }
 
 // hurry ends the pause before the next dial.
-func (s *sender) hurry() {
-	select {
-	case s.peerSeen <- struct{}{}:
-	default:
-	}
-}
+func (s *sender) hurry() { nudge(s.peerSeen) }

@@ -21,13 +21,15 @@ const (
 	// lossPatience is how much longer than a round trip the kernel waits before it
 	// sends a packet again. Its default of 200 ms is more than a whole payment takes.
 	lossPatience = 40 * time.Millisecond
-	// ackDelay is how long an acknowledgement may be held back, well within that.
+	// ackDelay is how long an acknowledgement may be held back. It is well within
+	// lossPatience, or the peer would take the delay for a loss.
 	ackDelay = 20 * time.Millisecond
 )
 
-// tuneListener opens each connection's window in full from the start. Left alone,
-// it opens only with use, over several round trips, and a new leader's links are unused.
-// A system that allows less grants what it can, and links make do with more stripes.
+// tuneListener gives each connection its full receive window from the start, and
+// quick acknowledgements. Left alone, a window opens only with use, over several round
+// trips, and a new leader's links have had no use. A system that allows less grants
+// what it can, and links make do with more stripes.
 func tuneListener(l net.Listener) {
 	if tcp, ok := l.(*net.TCPListener); ok {
 		setOption(tcp, unix.SOL_SOCKET, unix.SO_RCVBUF, maxUnacknowledgedBytes)
@@ -35,8 +37,8 @@ func tuneListener(l net.Listener) {
 	}
 }
 
-// tune makes the kernel notice a peer that has vanished, even while the
-// connection is idle if probe is set.
+// tune makes the kernel resend a lost packet soon, and notice a peer that has
+// vanished. If probe is set, it notices even while the connection is idle.
 func tune(c net.Conn, probe bool) error {
 	tcp, ok := c.(*net.TCPConn)
 	if !ok {

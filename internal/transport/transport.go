@@ -115,9 +115,10 @@ func (t *Transport) start(listener net.Listener) {
 	}
 }
 
-// foundFar keeps the loose lane open to a peer that payments may come to need.
-// Far away, a handshake after a failover would cost a quarter of a second.
-func (t *Transport) foundFar(peer protocol.Node) {
+// readyLooseLane is told of a distant peer, and keeps the loose lane to it open if payments
+// may come to need that. Over a long path, a handshake after a failover would cost a
+// quarter of a second.
+func (t *Transport) readyLooseLane(peer protocol.Node) {
 	if peer.Role != t.config.Self.Role && slices.Contains(t.config.Peers, peer) {
 		t.sender(route{peer, protocol.Loose}).stand()
 	}
