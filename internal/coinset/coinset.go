@@ -17,8 +17,8 @@ import (
 	"kestrel.example/kestrel/internal/table"
 )
 
-// DefaultJournalAllowanceBytes is the allowance when [Options] give none.
-const DefaultJournalAllowanceBytes = 512 << 20
+// defaultJournalAllowanceBytes is the allowance when [Options] give none.
+const defaultJournalAllowanceBytes = 512 << 20
 
 // Options shape a set.
 type Options struct {
@@ -37,7 +37,7 @@ func (o Options) check() error {
 }
 
 func (o Options) allowanceBytes() int64 {
-	return cmp.Or(o.JournalAllowanceBytes, DefaultJournalAllowanceBytes)
+	return cmp.Or(o.JournalAllowanceBytes, defaultJournalAllowanceBytes)
 }
 
 // table grows indexes in small steps, because coins fill most of a machine.

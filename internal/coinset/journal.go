@@ -17,7 +17,7 @@ const (
 )
 
 const (
-	hashBytes = len(protocol.Hash{})
+	hashBytes = protocol.HashBytes
 
 	// chunkBytes is the unit in which the journal takes and reuses memory.
 	chunkBytes = 256 << 10

@@ -175,7 +175,8 @@ func (m *Member) ready() bool {
 	return m.machine != nil && (m.term != 0 || m.replica.Report().Votes())
 }
 
-// Step implements [env.Process].
+// Step implements [env.Process]. It goes round again whenever the machine has given
+// the replica more to do.
 func (m *Member) Step() time.Duration {
 	for {
 		wake := m.replica.Step()
@@ -251,6 +252,7 @@ func (m *Member) watchShards() {
 // Report says how the member is.
 func (m *Member) Report() health.Report {
 	standing := m.replica.Report()
+	// A replica that lacks files may vote, but an operator should not stop another yet.
 	whole := !standing.Damaged && !standing.Filling
 	report := health.Report{Node: m.Self, Ready: m.ready() && whole, Clock: m.env.Wall(), Replica: &standing}
 	if m.machine != nil {

@@ -29,7 +29,7 @@ func shareMemory(limitBytes int64) shardMemory {
 
 // limits give an audit's view half of the reserve.
 func (m shardMemory) limits() shard.Limits {
-	return shard.Limits{SetBytes: m.setBytes, ViewHashes: int(m.reserveBytes / 2 / int64(len(protocol.Hash{})))}
+	return shard.Limits{SetBytes: m.setBytes, ViewHashes: int(m.reserveBytes / 2 / int64(protocol.HashBytes))}
 }
 
 // boundHeap keeps garbage within the reserve, less an eighth for what the runtime

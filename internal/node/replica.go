@@ -21,6 +21,8 @@ import (
 const (
 	// handOverPatience is how long a stopping leader waits for a successor.
 	handOverPatience = 2 * time.Second
+	// handOverPoll is how often it looks meanwhile.
+	handOverPoll = 20 * time.Millisecond
 	// lingerTime lets a former leader's vote and last frames reach its successor.
 	lingerTime = 300 * time.Millisecond
 )
@@ -95,7 +97,7 @@ func (r replicaRole) serve(ctx context.Context) error {
 	led := r.report().Leads()
 	r.loop.do(r.HandOver)
 	for deadline := time.Now().Add(handOverPatience); r.report().Leads() && time.Now().Before(deadline); {
-		time.Sleep(20 * time.Millisecond)
+		time.Sleep(handOverPoll)
 	}
 	if led {
 		time.Sleep(lingerTime)
