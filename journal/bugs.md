@@ -2,7 +2,7 @@
 
 ## Fault tests that were changed
 
-Every change to an existing fault test or to the checker, up to 83b1ef4, was read by someone who did not make it.
+Every change to an existing fault test or to the checker, up to 9a9e4ec, was read by someone who did not make it.
 Those not listed only added cases, moved code or tightened a condition. One limit was loosened, the gate's, by 80 ms.
 
 | change | as strict as before? |
