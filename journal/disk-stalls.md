@@ -68,9 +68,12 @@ Quiet virtual machines of 32 cores. Waits are in ms. Every audit balanced. The b
 | 4f811d8 and the three changes | 150 s | first | 143 | 203 | 262 | 322 | 0 |
 | 931e53c | `--lose-sites 2` | first | 178 | **333** | 1,421 | 1,748 | 0 |
 | 931e53c | five minutes | second | 162 | 214 | 270 | 320 | 0 |
+| c9218ae | five minutes | first | 169 | 232 | 322 | 357 | 0 |
+| c9218ae | `--lose-sites 2` | second | 183 | **339** | 1,427 | 1,690 | 0 |
 
-931e53c also has longer beats, which add about 20 ms. With two sites lost, each second's p99 was about 215 before the
-loss and 310 after it, when every commit needs all three survivors. The disk was not the reason: a flush took 0.1 ms.
+The last four also have longer beats, which add about 20 ms. With two sites lost, a second's p99 was about 220 before the
+loss and 310 to 330 after it, when every commit needs all three survivors. The disk was not the reason: a flush took
+0.1 ms. In both runs the 12th second after the loss had a p99 of about 680, also with an idle disk; we have not looked into it.
 
 While two sites are away the others' logs are long again, but twelve replicas write only 240 MB/s. With one site away
 sixteen would write 320, about what this disk sustains. We have not run that.
