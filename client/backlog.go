@@ -32,6 +32,9 @@ const (
 	briefTrouble = 2 * time.Second
 	// episodeGap is the quiet time after which refusals count as new trouble.
 	episodeGap = time.Second
+	// lastChance is how long before its deadline a payment is last retried in an
+	// overload. A later copy would take room, and be answered too late.
+	lastChance = time.Second
 )
 
 // A backlog paces the retries of the payments that were refused for one reason.
@@ -43,15 +46,15 @@ const (
 //
 // Overload has no rounds, since retries feed it. They are earned by answers.
 type backlog struct {
-	overload      bool
-	waiting       queue
-	began, latest time.Duration // the first and last refusals of this episode
-	peak          int           // sets the pace, so that the backlog drains at an even rate
-	earned        float64       // retries, not yet used
+	overload       bool
+	front, waiting queue
+	began, latest  time.Duration // the first and last refusals of this episode
+	peak           int           // sets the pace, so that the backlog drains at an even rate
+	earned         float64       // retries, not yet used
 }
 
 func (b *backlog) refused(now time.Duration) {
-	if now-b.latest > episodeGap && len(b.waiting) == 0 {
+	if now-b.latest > episodeGap && len(b.front)+len(b.waiting) == 0 {
 		b.began, b.peak = now, 0
 	}
 	b.latest = now
@@ -59,17 +62,24 @@ func (b *backlog) refused(now time.Duration) {
 
 func (b *backlog) brief() bool { return b.latest-b.began <= briefTrouble }
 
-// A retry that settles earns between so many more, so that an overload's backlog
-// speeds up while the cluster has room, and slows down when it has none.
-const leastEarned, mostEarned = 0.75, 1.5
+// What a final answer earns an overload's backlog, in retries.
+const (
+	// Any payment's earns a little, so that old payments keep a share of a full cluster.
+	anyEarns = 0.25
+	// While the overload may still be a failover's, any payment makes room for one.
+	anyEarnsAtFirst = 1
+	// A retry's earns more than itself while the cluster has room, so the backlog speeds up.
+	retryEarnsLeast, retryEarnsMost = 0.75, 1.5
+)
 
-// earn counts a final answer. While the overload may still be a failover's, any
-// payment that leaves makes room for a retry.
-func (b *backlog) earn(own bool, spare float64) {
-	if own {
-		b.earned += leastEarned + spare*(mostEarned-leastEarned)
-	} else if b.brief() {
-		b.earned++
+func (b *backlog) earn(retry bool, spare float64) {
+	switch {
+	case retry:
+		b.earned += retryEarnsLeast + spare*(retryEarnsMost-retryEarnsLeast)
+	case b.brief():
+		b.earned += anyEarnsAtFirst
+	default:
+		b.earned += anyEarns
 	}
 }
 
@@ -91,19 +101,33 @@ func (b *backlog) allowance(elapsed time.Duration, spare float64) int {
 	return max(least, 1+int(perSecond*elapsed.Seconds()))
 }
 
-// release offers n payments to send, and keeps those that it leaves. In a lasting
-// overload not all can settle, so the newest go first: otherwise every one would
-// wait almost until its deadline.
-func (b *backlog) release(n int, send func(q *queue, limit int)) {
-	if !b.overload || b.brief() {
-		send(&b.waiting, n)
-		return
+// add queues a payment whose back-off has ended. In an overload one that has been
+// refused before keeps its place in front, or bad luck could starve it.
+func (b *backlog) add(p *payment) {
+	if b.overload && p.refusals > 1 {
+		b.front = append(b.front, p)
+	} else {
+		b.waiting = append(b.waiting, p)
 	}
-	b.waiting.peek() // drops the oldest, whose deadlines have passed
-	older := max(len(b.waiting)-n, 0)
-	newest := b.waiting[older:]
-	send(&newest, n)
-	b.waiting = append(b.waiting[:older], newest...)
+}
+
+// release offers up to n payments to send, which returns how many more it would take.
+//
+// In a lasting overload not all can settle. The newest get a quarter of the room,
+// so that they need not wait for the whole backlog, and the oldest the rest,
+// so that none waits for ever.
+func (b *backlog) release(now time.Duration, n int, send func(q *queue, limit int) int) {
+	n = send(&b.front, n)
+	if b.overload && !b.brief() {
+		for p := b.waiting.peek(); p != nil && p.deadline < now+lastChance; p = b.waiting.peek() {
+			b.waiting.drop() // its alarm will end it
+		}
+		older := max(len(b.waiting)-n/4, 0)
+		newest := b.waiting[older:]
+		n = send(&newest, n)
+		b.waiting = append(b.waiting[:older], newest...)
+	}
+	send(&b.waiting, n)
 }
 
 // The cluster has room for all retries while payments take under easyWait, and

@@ -89,7 +89,7 @@ func (d *dispatcher) answered(s *stream, number uint64, result Result) {
 	if p == nil {
 		return
 	}
-	d.gauge.observe(d.now, d.now-f.sent, result, p.refused())
+	d.gauge.observe(d.now, d.now-f.sent, result, p.refusals > 0)
 	if p.observe != nil {
 		p.observe(result)
 	}
@@ -106,7 +106,7 @@ func (d *dispatcher) answered(s *stream, number uint64, result Result) {
 	}
 	d.counters.tryAgains.Add(1)
 	if s.carries(p, number) {
-		p.stream, p.latest = nil, result
+		p.stream, p.latest, p.refusals = nil, result, p.refusals+1
 		d.backlogFor(result.Reason).refused(d.now)
 		d.alarms.set(p, d.now+backOff(d.now-p.born))
 	}
@@ -145,8 +145,7 @@ func (d *dispatcher) expire(until time.Duration) {
 			continue
 		}
 		d.alarms.set(p, never)
-		b := d.backlogFor(p.latest.Reason)
-		b.waiting = append(b.waiting, p)
+		d.backlogFor(p.latest.Reason).add(p)
 	}
 }
 
@@ -189,19 +188,21 @@ func (d *dispatcher) evacuate(s *stream) {
 // trouble may be at home.
 func (d *dispatcher) retry(elapsed time.Duration) {
 	for _, b := range d.backlogs {
-		b.release(b.allowance(elapsed, d.gauge.spare(d.now)), func(q *queue, limit int) { d.send(q, limit, d.anywhere) })
+		b.release(d.now, b.allowance(elapsed, d.gauge.spare(d.now)), func(q *queue, limit int) int { return d.send(q, limit, d.anywhere) })
 	}
 }
 
 // send sends up to limit payments from q, as far as the streams have room.
-func (d *dispatcher) send(q *queue, limit int, rankOf func(*stream) rank) {
+// It returns what is left of the limit.
+func (d *dispatcher) send(q *queue, limit int, rankOf func(*stream) rank) int {
 	for limit > 0 && q.peek() != nil {
 		s := d.pick(rankOf)
 		if s == nil {
-			return
+			break
 		}
 		limit -= d.sendBatch(s, q, min(limit, maxBatchPayments))
 	}
+	return limit
 }
 
 func (d *dispatcher) sendBatch(s *stream, q *queue, limit int) int {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -25,6 +26,7 @@ type model struct {
 	results map[byte][]modelResult // by the payment's one byte
 	// Every copy, at any site, waits its turn for workTime of one shared worker.
 	workTime, busyUntil time.Duration
+	patience            time.Duration // of the payments that run offers; zero for ever
 }
 
 type modelSite struct {
@@ -65,12 +67,19 @@ func (m *model) pay(raw []byte, deadline time.Duration) {
 	m.accept([]*payment{p})
 }
 
+func (m *model) deadline() time.Duration {
+	if m.patience == 0 {
+		return never
+	}
+	return m.clock + m.patience
+}
+
 // run offers each of the payments so many times a second.
 func (m *model) run(d time.Duration, perSecond int, payments ...[]byte) {
 	for end := m.clock + d; m.clock < end; m.clock += batchInterval {
 		for range perSecond / int(time.Second/batchInterval) {
 			for _, raw := range payments {
-				m.pay(raw, never)
+				m.pay(raw, m.deadline())
 			}
 		}
 		for _, s := range m.sites {
@@ -321,7 +330,7 @@ func (m *model) limit(perSecond int, groupOf func(site string) string) {
 	busyUntil := map[string]time.Duration{}
 	m.judge = func(site string, _ []byte) api.Reason {
 		until := max(busyUntil[groupOf(site)], m.clock) + time.Second/time.Duration(perSecond)
-		if until > m.clock+burst {
+		if until > m.clock+burst+rand.N(burst) { // by chance, or the first site served would take all
 			return api.Reason_REASON_OVERLOADED
 		}
 		busyUntil[groupOf(site)] = until
@@ -385,5 +394,36 @@ func TestOverloadDuringAFailoverCostsLittleMoreThanItsLength(t *testing.T) {
 	t.Logf("longest wait %v", wait)
 	if wait > 1800*time.Millisecond {
 		t.Errorf("a payment waited %v", wait)
+	}
+}
+
+func TestOldestPaymentsAreNotStarvedWhileTheClusterStaysFull(t *testing.T) {
+	const capacity = 10_000
+	m := newModel()
+	m.limit(capacity, allSites)
+	m.run(3*time.Second, 2*capacity, unlucky)
+	m.run(20*time.Second, capacity, ordinary)
+	if settled := len(m.results[unlucky[0]]); settled != 3*2*capacity {
+		t.Errorf("only %d of the oldest payments have settled", settled)
+	}
+}
+
+func TestOverloadSpendsNoWorkOnPaymentsAboutToBeGivenUp(t *testing.T) {
+	const capacity, seconds = 2000, 12
+	m := newModel()
+	m.limit(capacity, eachSite)
+	m.patience = 3 * time.Second
+	judge, served := m.judge, 0
+	m.judge = func(site string, raw []byte) api.Reason {
+		reason := judge(site, raw)
+		if reason == settled {
+			served++
+		}
+		return reason
+	}
+	m.run(seconds*time.Second, 8*capacity, ordinary)
+	confirmed := slices.DeleteFunc(m.results[ordinary[0]], func(r modelResult) bool { return !r.Confirmed() })
+	if len(confirmed) < served*99/100 {
+		t.Errorf("of %d payments that settled, %d did so in time", served, len(confirmed))
 	}
 }

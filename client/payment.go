@@ -21,6 +21,7 @@ type payment struct {
 	done, observe  func(Result)
 	born, deadline time.Duration
 	latest         Result
+	refusals       int
 
 	// The copy in flight. Earlier copies may still be answered.
 	stream *stream
@@ -34,9 +35,6 @@ type payment struct {
 }
 
 func (p *payment) bytes() int64 { return int64(len(p.raw)) + paymentOverheadBytes }
-
-// refused reports whether any site has said to try again.
-func (p *payment) refused() bool { return p.latest.Site != "" }
 
 // alarms is a heap of every unfinished payment, the soonest alarm first.
 type alarms []*payment
