@@ -26,9 +26,11 @@ const (
 	maxRound = 6 * time.Second
 	// minRetriesPerSecond spares a small backlog from waiting for its round.
 	minRetriesPerSecond = 1000
-	// minSpare lets a backlog of any size go round in 24 s even while the cluster is slow.
+	// minSpare is the least part of its pace that a backlog keeps while the cluster
+	// is slow, so that one of any size still goes round in 24 s.
 	minSpare = 0.25
-	// briefTrouble is as long as a failover, whose payments can still be on time.
+	// briefTrouble is how long refusals may last and still be taken for a failover's.
+	// Its payments can yet be on time, so they are retried at full pace.
 	briefTrouble = 2 * time.Second
 	// episodeGap is the quiet time after which refusals count as new trouble.
 	episodeGap = time.Second
@@ -44,31 +46,34 @@ const (
 // payments that each retry twice a second are a storm. So the whole backlog is
 // retried once in each round, which lasts a quarter as long as the trouble has.
 //
-// Overload has no rounds, since retries feed it. They are earned by answers.
+// Retries would feed an overload, so the backlog for that reason has no rounds.
+// Instead it earns retries from final answers, which show that there is room.
 type backlog struct {
-	overload       bool
-	front, waiting queue
+	overload       bool          // its reason is "overloaded"
+	front, waiting queue         // those in front go first; only an overload has any
 	began, latest  time.Duration // the first and last refusals of this episode
 	peak           int           // sets the pace, so that the backlog drains at an even rate
 	earned         float64       // retries, not yet used
 }
 
-func (b *backlog) refused(now time.Duration) {
+func (b *backlog) noteRefusal(now time.Duration) {
 	if now-b.latest > episodeGap && len(b.front)+len(b.waiting) == 0 {
 		b.began, b.peak = now, 0
 	}
 	b.latest = now
 }
 
+// brief reports whether this episode is still short enough to be a failover.
 func (b *backlog) brief() bool { return b.latest-b.began <= briefTrouble }
 
 // What a final answer earns an overload's backlog, in retries.
 const (
-	// Any payment's earns a little, so that old payments keep a share of a full cluster.
+	// The answer to any payment earns a little, so that old payments keep a share of a full cluster.
 	anyEarns = 0.25
 	// While the overload may still be a failover's, any payment makes room for one.
 	anyEarnsAtFirst = 1
-	// A retry's earns more than itself while the cluster has room, so the backlog speeds up.
+	// The answer to a retry earns more than one while the cluster has room, so the
+	// backlog speeds up, and less than one when it has none.
 	retryEarnsLeast, retryEarnsMost = 0.75, 1.5
 )
 
@@ -84,7 +89,8 @@ func (b *backlog) earn(retry bool, spare float64) {
 }
 
 // allowance returns how many retries may be sent for the time that has elapsed.
-// spare, from 0 to 1, slows a backlog whose payments are late whatever we do.
+// Once the trouble is no longer brief its payments are late anyway, so they get
+// only the cluster's spare room, which is from 0 to 1.
 func (b *backlog) allowance(elapsed time.Duration, spare float64) int {
 	least := 1 + int(minRetriesPerSecond*elapsed.Seconds())
 	if b.overload {
@@ -101,8 +107,8 @@ func (b *backlog) allowance(elapsed time.Duration, spare float64) int {
 	return max(least, 1+int(perSecond*elapsed.Seconds()))
 }
 
-// add queues a payment whose back-off has ended. In an overload one that has been
-// refused before keeps its place in front, or bad luck could starve it.
+// add queues a payment whose back-off has ended. In an overload, one whose retry
+// was refused too goes to the front, or bad luck could starve it.
 func (b *backlog) add(p *payment) {
 	if b.overload && p.refusals > 1 {
 		b.front = append(b.front, p)
@@ -111,7 +117,7 @@ func (b *backlog) add(p *payment) {
 	}
 }
 
-// release offers up to n payments to send, which returns how many more it would take.
+// release passes up to n payments to send, which returns what is left of its limit.
 //
 // In a lasting overload not all can settle. The newest get a quarter of the room,
 // so that they need not wait for the whole backlog, and the oldest the rest,
@@ -139,7 +145,7 @@ const (
 	// gaugeAnswers is about how many answers the mean wait is taken over.
 	gaugeAnswers = 256
 	// overloadMemory is how long there is no room after a retry is refused as "overloaded".
-	// A first try that is refused says only that home is busy.
+	// Only retries count: they go to any site, and a first try only to the home site.
 	overloadMemory = 50 * time.Millisecond
 )
 

@@ -94,21 +94,27 @@ func (d *dispatcher) answered(s *stream, number uint64, result Result) {
 		p.observe(result)
 	}
 	if !result.worthRetrying() {
-		if p.left != nil && p.left.bypassed == 0 {
-			p.left.bypassed = d.now
-		}
-		s.bypassed = 0
-		if b := d.backlogs[api.Reason_REASON_OVERLOADED]; b != nil {
-			b.earn(p.latest.Reason == api.Reason_REASON_OVERLOADED, d.gauge.spare(d.now))
-		}
+		d.noteProgress(s, p)
 		d.finish(p, result)
 		return
 	}
 	d.counters.tryAgains.Add(1)
 	if s.carries(p, number) {
 		p.stream, p.latest, p.refusals = nil, result, p.refusals+1
-		d.backlogFor(result.Reason).refused(d.now)
+		d.backlogFor(result.Reason).noteRefusal(d.now)
 		d.alarms.set(p, d.now+backOff(d.now-p.born))
+	}
+}
+
+// noteProgress learns from a final answer that its stream works, that the stream
+// on which the payment was late may not, and that the cluster has room for another.
+func (d *dispatcher) noteProgress(s *stream, p *payment) {
+	if p.left != nil && p.left.bypassed == 0 {
+		p.left.bypassed = d.now
+	}
+	s.bypassed = 0
+	if b := d.backlogs[api.Reason_REASON_OVERLOADED]; b != nil {
+		b.earn(p.latest.Reason == api.Reason_REASON_OVERLOADED, d.gauge.spare(d.now))
 	}
 }
 
