@@ -109,12 +109,19 @@ func (b *backlog) allowance(elapsed time.Duration, spare float64) int {
 
 // add queues a payment whose back-off has ended. In an overload, one whose retry
 // was refused too goes to the front, or bad luck could starve it.
-func (b *backlog) add(p *payment) {
-	if b.overload && p.refusals > 1 {
+func (b *backlog) add(now time.Duration, p *payment) {
+	switch {
+	case b.tooLate(now, p):
+	case b.overload && p.refusals > 1:
 		b.front = append(b.front, p)
-	} else {
+	default:
 		b.waiting = append(b.waiting, p)
 	}
+}
+
+// tooLate reports whether a payment is best left for its alarm to end.
+func (b *backlog) tooLate(now time.Duration, p *payment) bool {
+	return b.overload && !b.brief() && p.deadline < now+lastChance
 }
 
 // release passes up to n payments to send, which returns what is left of its limit.
@@ -124,10 +131,10 @@ func (b *backlog) add(p *payment) {
 // so that none waits for ever.
 func (b *backlog) release(now time.Duration, n int, send func(q *queue, limit int) int) {
 	n = send(&b.front, n)
+	for p := b.waiting.peek(); p != nil && b.tooLate(now, p); p = b.waiting.peek() {
+		b.waiting.drop()
+	}
 	if b.overload && !b.brief() {
-		for p := b.waiting.peek(); p != nil && p.deadline < now+lastChance; p = b.waiting.peek() {
-			b.waiting.drop() // its alarm will end it
-		}
 		older := max(len(b.waiting)-n/4, 0)
 		newest := b.waiting[older:]
 		n = send(&newest, n)

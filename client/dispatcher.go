@@ -151,7 +151,7 @@ func (d *dispatcher) expire(until time.Duration) {
 			continue
 		}
 		d.alarms.set(p, never)
-		d.backlogFor(p.latest.Reason).add(p)
+		d.backlogFor(p.latest.Reason).add(d.now, p)
 	}
 }
 
