@@ -76,3 +76,4 @@ Those not listed only added cases, moved code or tightened a condition. One limi
 | A source that sent no pieces was kept for as long as it made new checkpoints, because each offer counted as progress. | `TestASmallTransferSoonLeavesASourceThatSendsNothing`, once sites saved in turn | replica: leave a source that makes offers and sends nothing |
 | A filling replica counted every pause of 1.5 s as a peer's failure, and after four began another volume from nothing. Over a link that kept stalling, or at a transfer rate under a piece in 1.5 s, it never finished one, and its site stayed lost for good. | review, then a replica test | replica: do not begin a volume again because its source paused |
 | The dashboard counted a replica that was filling as a site to spare, so it showed two while `kestrel status` said to wipe no other disk. | review, then a test of the rules | deploy: a replica that is filling is no site to spare on the dashboard |
+| The client retried an overload's newest payments first, so while the cluster stayed full the oldest waited over 30 s. | chaos, seed 21, on too few cores | client: an overload's oldest payments get most of the retries, and cannot starve |

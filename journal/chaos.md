@@ -54,6 +54,24 @@ On five machines in five sites (3077440 with the changes in [failover.md](failov
 dropped. There was no violation in 857,804 confirmed payments, and the longest doubt was 8.0 s.
 [The independent check](independent-check.md) repeated this on the final code.
 
+## After the changes for overload
+
+These runs of seed 21 shared their cores with other work, and most could not carry the 14,000 a second that they asked for.
+
+| code | cores | confirmed a second | violations | longest doubt |
+|---|---|---|---|---|
+| 12fd4f2, asking for 4,000 | 8 | 4,051 | 0 | 5.6 s |
+| before [those changes](overload.md) | 8 | 5,399 | 0 | 14.2 s |
+| 83b1ef4, which retried the newest first | 8 | 5,905 | **15,451** | 43.3 s |
+| strictly oldest first | 8 | 5,020 | 0 | no majority lost in the time |
+| 328a261 | 8 | 14,318 | 0 | 10.3 s |
+| 328a261 | 5 | 6,588 | 0 | 11.2 s |
+| 581e3b8 | 5 | 8,863 | 0 | 18.6 s |
+
+**The mark of 10 s is still missed, and these runs show no gain.** With processors to spare, doubt ended 3 to 6 s after a
+majority's return. Without, some 120,000 payments were waiting by the time that the cluster confirmed again, and they
+share it with new ones. We believe that only holding back the new ones would drain them much sooner.
+
 ## What went wrong
 
 **The client opened a connection for every question.** After an outage the cluster stayed at about 50 payments a second,

@@ -67,6 +67,8 @@ The first row's logs were not kept, so it is not known how much of that collapse
 The price: with little spare capacity the backlog takes longer than 10 s, and other payments still wait longer than
 usual while it drains.
 
+Payments that are refused as "overloaded" have no rounds. Their retries are [earned by answers](overload.md).
+
 ## Cost
 
 `go test -bench Send ./client` puts 350-byte payments through one client, real TLS and a validator that does nothing:

@@ -10,18 +10,15 @@ a second, and touched 335,000. Offered 650,000, it confirmed 189,000 a second, a
 A coordinator refused work only at 131,072 payments, which was well over a second's worth. At that age validators send
 a payment again, the leader repeats its Prepares, and clients try other sites, so a long queue made its own load.
 
-## Options
+## The first two designs, on those machines
 
 | design | offered a second | confirmed a second | of the 300,000 that it holds |
 |---|---|---|---|
 | a bound on the number of payments alone | 650,000 for 15 s | 189,000 | 63% |
-| also a bound on their stay (`gate.go`, kept) | 650,000 for 20 s | 247,000; 263,000 once the gate had closed | 82%; 88% |
+| also a bound on their stay, at the coordinator (2d5e33b) | 650,000 for 20 s | 247,000; 263,000 once the gate had closed | 82%; 88% |
 
 One run each, with `--patience 5s`, so a payment that confirmed later than that counts as lost. Both were back to
 normal waits 8 to 9 s after the overload ended, 5 s of which is the clients' retrying. No answer was wrong.
-
-The gate divides the payments at work by the rate at which they leave. When that stay has been over 450 ms for two
-seconds, it holds the number to what 450 ms allows. The two seconds let a failover's backlog be worked off.
 
 A fixed, smaller bound was ruled out by a run for [the CPU](cpu.md): a bound that a failover's backlog passes sends
 payments over 2 s.
@@ -30,9 +27,83 @@ Two earlier changes came from runs on a starved machine, where goodput fell to n
 Prepare without its hashes, so that falling behind does not give it more to write. And [timeouts stretch](elections.md)
 when round trips do.
 
-## The aim is missed
+## Where the rest went
 
-What is left, we believe, is the cost of saying no. Under that load clients got 850,000 answers of "try again" a second,
-each for a payment that had been received and, mostly, decoded and hashed, on the same four cores as the leaders.
-Validators on machines of their own should not have this problem; we did not measure that. Nor did we try running
-verification at a lower priority, or a limit in the client on payments in flight.
+Clients got 850,000 answers of "try again" a second, and we believed that the loss was the cost of saying no. That was
+only part of it. In a profile of an overloaded validator, signatures took 65%, decoding and hashing 11%, and receiving
+4%. So a refusal costs at most about a fifth of a payment, if it comes before the signatures. We saw or inferred three other losses.
+
+- The coordinator refused payments that had been verified. The validators' throttle learnt only from those refusals.
+- Clients retried the oldest payment first, so a retry that settled often did so after its deadline.
+- Validators took processor time from the leaders on their own machine, to verify payments that those could not take.
+
+## The design now
+
+1. **One rule** tells a backlog from an overload (`internal/overload`): a backlog shrinks. A stream's line and a
+   coordinator group's queue both use it. The coordinator's gate and the gateway's throttle are gone.
+2. **Each validator judges each group** (`router/gate.go`), by Little's law, from the payments that it awaits. Under
+   overload it lets through (450 ms / their stay)³ of new payments, and refuses the rest before their signatures. The
+   busiest provider loses first. This needs no help from clients.
+3. **Signatures are checked at a low priority.** Where a validator shares a machine with a leader, its own line grows
+   and is refused unread, and the retries go to other validators.
+4. **The client earns its retries** with final answers. The oldest payments get three quarters of them and the newest a
+   quarter. None is retried in the last second before its deadline.
+
+## Measured on one machine
+
+Each site's four processes were pinned to two cores, with one coordinator group, two shards and the files in memory.
+The overload lasted 14 s, with `--patience 5s`. The machine was shared and its speed varied by a third between runs, so
+only large differences mean anything. Rates are in thousands a second, and every run is here.
+
+| design | offered | confirmed | "try again", in millions | held in a run just before or after |
+|---|---|---|---|---|
+| before | 270 | 72 | 7.1 | |
+| 1, 2 and earned retries, newest first (12fd4f2) | 270, 270, 300 | 98, 93, 92 | 2.9, 3.4, 3.5 | about 125 |
+| and the whole validator at niceness 10 | 270 | 153 | 2.8 | |
+| only its workers, at 5 | 300 | 122, 119 | 3.4, 3.5 | |
+| only its workers, at 10 (83b1ef4) | 300 | 143, 131 | 3.2, 3.3 | about 140 |
+| oldest first | 300 | 128, 127 | 3.6, 3.7 | |
+| oldest and newest (328a261) | 300, 280, 280, 320 | 123, 133, 165, 130 | 3.7, 3.4, 3.2, 4.0 | 160 |
+| **and no late retry from any queue** (581e3b8) | 320, 330, 330 | 131, 167, 178 | 4.0, 3.9, 3.7 | 190, twice |
+
+The last two runs had the quietest machine, and confirmed 88% and 94% of 190,000. But they were offered only 1.7 times
+that, and the true peak may be higher, so **this does not show that the aim is met**. Waits were normal 6 s after the
+overload ended. The five validators together peaked at 1.0 GB. In the last three rows the median payment confirms after more than
+3 s or never, since the oldest go first.
+
+With two sites lost at 170,000 a second, on 24 cores, the longest waits in ms were:
+
+| | |
+|---|---|
+| before | 2,968, 6,106 |
+| 12fd4f2; the first three beside those above, on a starved machine | 2,502, 2,380, 2,227, 1,933 |
+| workers at niceness 5; at 10 | 1,599; 2,002 |
+| 328a261 | 2,126 |
+| 581e3b8, on a quiet machine and with other changes | 1,692, 1,621 |
+
+At a steady 170,000 the low priority made no difference that we could see: a p99 of 413, 419 and 464 with it, and of 454,
+448 and 366 without. With two cores a site and near their limit it may cost something: at 130,000 the p99 was 2,317 and
+1,178 with it, and 960 without. The providers whose home leads then wait for their retries.
+
+## What failed
+
+**The coordinator as judge** (acd1ee1). It put the part to refuse into its answers, which is the same for every site. But
+it cannot see what waits in front of its loop. With the loop slowed by a sleep, its payments came in waves, and it
+confirmed from 1,000 to 10,000 in a second. Judged at the validator, that was 5,000 to 9,000. The mean was no better.
+
+**Newest first** (6b44397). It keeps waits short, and spends nothing on payments near their deadline. But while the cluster
+stays full the oldest never get a turn. `chaos --rate 14000 --duration 100s --seed 21`, on cores that could carry 6,000,
+had 15,451 payments wait over 30 s. Strictly oldest first, in the client's model, made 4% of the payments after an
+overload late. Hence the split.
+
+**Earned retries for every reason**, to drain an outage's backlog sooner. In the model it drained in 0.8 s and not 5.5,
+but where room was short other payments waited 2.7 s and not 0.5.
+
+## What is still weak
+
+- The verdict takes 1.4 s, so that a failover is never mistaken for an overload. A small cluster that is offered four
+  times what it can take has queued several seconds by then. With all its replicas on one core, it confirmed almost nothing
+  for ten seconds or more, with the old design and with early forms of this one.
+- A shard so slow that it counts as stalled opens every gate.
+- Priorities count only within one scheduling group, and only on Linux.
+- We ran no overload with patient clients. A backlog of 45 s takes up the spare room for longer than 10 s.

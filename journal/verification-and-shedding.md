@@ -39,9 +39,8 @@ grows to the limit. A bound on length or age cannot tell the two apart, but thei
 line may be a second long until it has failed to shrink for 0.7 s, and is then held to 80 ms. Jobs are refused as they
 leave the line, unread. Refusing them as they arrive would let the line run empty, which looks like recovery.
 
-When a coordinator is the bottleneck, its refusals come after the signatures are paid for. A throttle for each
-coordinator group moves them in front. It ignores timeouts, since those of one stalled shard would slow every payment.
-It has been tested only against a model.
+When a coordinator is the bottleneck, its refusals would come after the signatures are paid for. A throttle that learnt
+from them came first. Now [each validator judges each group](overload.md), by the same rule as a line.
 
 ## Who is refused
 
