@@ -41,7 +41,7 @@ type fitness uint8
 
 const (
 	unable    fitness = iota
-	reluctant         // its disk is slow or damaged, or it is filling
+	reluctant         // its disk is slow or damaged, it is filling, or it has lately limped
 	willing
 )
 
@@ -75,7 +75,7 @@ func (r *Replica) fitness(now time.Duration) fitness {
 	switch {
 	case r.leaving || r.machine == nil || !r.isVoter() || r.recovery.barred:
 		return unable
-	case r.writer.slow(now) || r.repair.hopeless(now) || r.manifest.filling:
+	case r.writer.slow(now) || r.repair.hopeless(now) || r.manifest.filling || now < r.gait.poorUntil:
 		return reluctant
 	}
 	return willing

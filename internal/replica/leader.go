@@ -228,6 +228,8 @@ func (r *Replica) considerHeirs(o *office, now time.Duration) {
 			r.nameHeir(o, p, "told to stop")
 		case ailing && p.fitness == willing:
 			r.nameHeir(o, p, "this disk is slow, damaged or filling")
+		case r.gait.limps() && r.outpacedBy(p, now):
+			r.nameHeir(o, p, "this machine is far slower than its peers")
 		case steady && r.rank(site) < r.rank(r.cfg.Self.Site):
 			p.handOvers = handOvers{recent + 1, now}
 			r.nameHeir(o, p, "it is better ranked")

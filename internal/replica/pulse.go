@@ -52,7 +52,8 @@ type pulse struct {
 	filling    bool // may lack some of the archive
 	loading    bool // is building its machine from a checkpoint
 	fitness    fitness
-	reach      int // peers that it hears
+	reach      int           // peers that it hears
+	applyCost  time.Duration // of a KiB of entries, lately; 0 if unknown
 
 	// From the leader only.
 	logBase  storage.Position // it can send the entries after this
@@ -90,6 +91,7 @@ func (p *pulse) code(c *codec, sender protocol.Site) {
 	c.flags(&p.leads, &p.stands, &p.hasLeader, &p.recovering, &p.backs, &p.votes, &p.voter, &p.answers, &p.serves, &p.filling, &p.loading)
 	number(c, &p.fitness)
 	number(c, &p.reach)
+	number(c, &p.applyCost)
 	number(c, &p.heir)
 }
 
@@ -223,6 +225,7 @@ func (r *Replica) ownPulse(now time.Duration) pulse {
 		loading:    r.machine == nil && !r.manifest.dropped,
 		fitness:    r.fitness(now),
 		reach:      r.reach(now),
+		applyCost:  r.gait.cost,
 	}
 	if o := r.term.office; o != nil {
 		own.leads, own.heir, own.logBase, own.tailBase = true, o.heir, r.oldestServed(o, now), r.tail.base.Index

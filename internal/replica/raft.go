@@ -182,7 +182,7 @@ func (r *Replica) apply() {
 	if r.machine == nil || len(r.committed) == 0 {
 		return
 	}
-	batches := r.committed
+	batches, began := r.committed, r.env.Now()
 	r.committed = nil
 	for _, batch := range batches {
 		for _, entry := range batch.Entries {
@@ -192,12 +192,15 @@ func (r *Replica) apply() {
 			r.step(done)
 		}
 	}
+	r.gait.busy += r.env.Now() - began
 	r.tail.trim(r.applied.Index, r.cfg.Limits.TailBytes)
 }
 
 func (r *Replica) applyEntry(entry *pb.Entry) {
 	r.applied = storage.Position{Index: entry.GetIndex(), Term: entry.GetTerm()}
-	r.saver.unsavedBytes += entryOverheadBytes + len(entry.Data)
+	size := entryOverheadBytes + len(entry.Data)
+	r.saver.unsavedBytes += size
+	r.gait.bytes += size
 	o := r.term.office
 	if o != nil && r.applied.Term != r.hard.Term {
 		o = nil

@@ -61,6 +61,7 @@ type Replica struct {
 	recovery recovery
 	peers    [protocol.Sites]peer // our own is unused
 	slack    time.Duration        // added to timeouts while the links are slow
+	gait     gait
 	tickAt   time.Duration
 	ticks    int
 	news     bool // the peers should not wait for the next tick to hear from us
@@ -168,6 +169,7 @@ func (r *Replica) Step() time.Duration {
 	}
 	r.write()
 	r.tendSeat()
+	r.tendGait(now)
 	r.tendPulses(now)
 	if r.reopening != nil || r.machine != nil && len(r.committed) > 0 {
 		return now
