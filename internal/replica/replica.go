@@ -11,8 +11,8 @@
 //
 // The library decides what is appended, committed and elected. It is never ticked.
 // Instead the replicas tell one another how they are, in pulses, and from those
-// each decides when to stand (election.go) and when to give way (leader.go). The
-// library sends a follower only entries that are still in memory. One that needs
+// each decides when to stand (election.go) and when to give way (leader.go, limp.go).
+// The library sends a follower only entries that are still in memory. One that needs
 // more pulls it from the leader's disk (catchup.go), or fetches a checkpoint from
 // any peer (transfer.go).
 //
