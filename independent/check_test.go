@@ -56,7 +56,12 @@ func honest() *Record {
 	r.Answers = append(r.Answers,
 		Answer{winner, 'b', false, settled, 201 * second, 202 * second},
 		Answer{loser, 'c', true, inputAbsent, 201 * second, 202 * second})
-	r.Faults = []Fault{{"crash", majorityKept, 20 * second, 30 * second}, {"outage", majorityLost, 40 * second, 60 * second}}
+	r.Faults = []Fault{
+		{"lone shard", oneGroupLost, 5 * second, 10 * second},
+		{"crash", majorityKept, 20 * second, 30 * second},
+		{"outage", majorityLost, 40 * second, 60 * second},
+	}
+	r.Healths = []Health{{2, nil, 12 * second, 13 * second}, {0, []string{"silent"}, 32 * second, 33 * second}, {2, nil, 70 * second, 71 * second}}
 	r.Audits = []Audit{
 		{true, "5", "5", "", "2", 0, second / 2},
 		{true, "95", "105", "10", "8", 21 * second, 22 * second},
@@ -119,11 +124,15 @@ func TestDoctoredRecordBreaksItsPromise(t *testing.T) {
 		{"a confirmation later expires", 7, answer(duringOutage+1, expired)},
 		{"a rejection is later confirmed", 7, answer(duringOutage+2, settled)},
 		{"a payment is confirmed with no majority", 8, func(r *Record) { r.Answers[duringOutage].At = 50 * second }},
+		{"an audit finishes without a shard", 8, func(r *Record) { r.Audits[1].Asked, r.Audits[1].At = 7*second, 8*second }},
 		{"doubt lasts 31 seconds", 9, func(r *Record) { r.Answers[duringOutage].At = 91 * second }},
 		{"a coin stays locked", 9, func(r *Record) { r.Reads[2].At = 91 * second }},
 		{"a payment is never answered", 9, answer(duringOutage, "UNAVAILABLE")},
 		{"nothing settles with two sites down", 10, func(r *Record) { r.Answers[duringCrash].At = 31 * second }},
 		{"a replica never votes again", 10, func(r *Record) { r.Recoveries = []Recovery{{Failed: "not healthy"}} }},
+		{"one shard stalls every payment", 10, func(r *Record) { r.Answers[copied].At = 11 * second }},
+		{"a watched site never comes back", 10, func(r *Record) { r.Healths[2].SitesToSpare = 1 }},
+		{"a watched site comes back late", 10, func(r *Record) { r.Healths[2].At = 181 * second }},
 		{"a node crashes", 10, func(r *Record) { r.Mishaps = []string{"shard-0-a ended"} }},
 	} {
 		r := honest()
@@ -141,6 +150,11 @@ func TestWhatWasNotExercisedDoesNotPass(t *testing.T) {
 		if needsFault := slices.Contains([]int{1, 6, 7, 8, 9, 10}, i+1); needsFault != (v.result() == "NOT EXERCISED") {
 			t.Errorf("with no faults, %q is %s", v.promise, v.result())
 		}
+	}
+	unwatched, noLoneShard := honest(), honest()
+	unwatched.Healths, noLoneShard.Faults = nil, noLoneShard.Faults[1:]
+	if report(io.Discard, unwatched) == nil || report(io.Discard, noLoneShard) == nil {
+		t.Error("a record with no recovery, or no lone shard's outage, passed")
 	}
 	if report(io.Discard, r) == nil || report(io.Discard, &Record{}) == nil {
 		t.Error("a record that shows nothing passed")

@@ -26,6 +26,11 @@ func (l *ledger) within(f Fault) (sent int, decided []int) {
 func (l *ledger) neverGuessed(v *verdict) {
 	total := 0
 	for _, f := range l.Faults {
+		for _, a := range l.Audits {
+			if f.Effect != majorityKept && a.Asked > f.From+clockSlack && a.At < f.To-clockSlack {
+				v.violate("an audit was begun at %v and finished at %v, during %q", a.Asked, a.At, f.Name)
+			}
+		}
 		if f.Effect != majorityLost {
 			continue
 		}
@@ -100,7 +105,7 @@ func (l *ledger) doubtEnds(v *verdict) {
 }
 
 func (l *ledger) goesOn(v *verdict) {
-	survivable := 0
+	survivable, loneGroups := 0, 0
 	for _, f := range l.Faults {
 		if f.Effect == majorityLost {
 			continue
@@ -109,7 +114,9 @@ func (l *ledger) goesOn(v *verdict) {
 		if sent == 0 {
 			continue
 		}
-		survivable++
+		if survivable++; f.Effect == oneGroupLost {
+			loneGroups++
+		}
 		confirmed, slowest := 0, Moment(0)
 		for _, n := range decided {
 			if l.fates[n].reason == settled {
@@ -127,13 +134,15 @@ func (l *ledger) goesOn(v *verdict) {
 		v.note("%s: %d sent, %d confirmed meanwhile, slowest %v s", f.Name, sent, confirmed, slowest)
 	}
 	v.need(survivable, "faults under which payments should go on")
+	v.need(loneGroups, "of them the outage of one group alone")
+	recoveries := slices.Concat(l.Recoveries, l.watchedRecoveries(v))
 	var slowest time.Duration
-	for _, r := range l.Recoveries {
+	for _, r := range recoveries {
 		if slowest = max(slowest, r.Took); r.Failed != "" {
 			v.violate("%v after %q: %s", r.Took, r.Fault, r.Failed)
 		}
 	}
-	v.note("%d recoveries to five voting sites watched, the slowest in %v", len(l.Recoveries), slowest.Round(time.Millisecond))
+	v.need(len(recoveries), "recoveries to five voting sites watched, the slowest in "+slowest.Round(time.Millisecond).String())
 	for _, mishap := range l.Mishaps {
 		v.violate("%s", mishap)
 	}

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -16,16 +15,14 @@ import (
 	"time"
 )
 
-const recoveryLimit = 2 * time.Minute
-
 // A local is a cluster of real processes on loopback.
 type local struct {
 	*clusterFile
 	options
 	links
-	record        *recorder
-	program, file string
-	processes     map[string]*process
+	record    *recorder
+	file      string
+	processes map[string]*process
 }
 
 type process struct {
@@ -166,22 +163,7 @@ func (l *local) close() {
 	os.Remove(l.program)
 }
 
-type status struct {
-	Summary      string
-	SitesToSpare int `json:"sites_to_spare"`
-	Groups       []struct {
-		Name   string
-		States []string
-	}
-}
-
-func (l *local) status() (s status) {
-	text, _ := exec.CommandContext(l.ctx, l.program, "status", "--cluster", l.file, "--json").Output()
-	if err := json.Unmarshal(text, &s); err != nil {
-		s.Summary = "no status: " + err.Error()
-	}
-	return s
-}
+func (l *local) status() status { return askStatus(l.ctx, l.program, l.file) }
 
 func (l *local) awaitHealth() error {
 	for deadline := time.Now().Add(recoveryLimit); ; {

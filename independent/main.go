@@ -23,6 +23,7 @@ const patience = 10 * time.Minute
 
 type options struct {
 	cluster, out string
+	program      string // the kestrel command
 	rate         int
 	duration     time.Duration
 	seed         uint64
@@ -71,6 +72,7 @@ func run(args []string) error {
 	var o options
 	flags := flag.NewFlagSet("independent", flag.ExitOnError)
 	flags.StringVar(&o.cluster, "cluster", "", "only load and check this running trial cluster; you inject the faults")
+	flags.StringVar(&o.program, "kestrel", "kestrel", "with --cluster, the program whose status command watches recoveries")
 	flags.StringVar(&o.out, "out", "", "keep the record and logs in this directory (default: a temporary one, kept on failure)")
 	flags.IntVar(&o.rate, "rate", min(100*runtime.NumCPU(), 2000), "payments a second")
 	flags.DurationVar(&o.duration, "duration", 3*time.Minute, "how long the load lasts; locally, recoveries come on top")
@@ -119,6 +121,12 @@ func exercise(o options, record *recorder) error {
 		}
 		defer local.close()
 		o.cluster, faults = local.file, local.injectFaults
+	} else {
+		endWatch, err := watchHealth(ctx, o, record)
+		if err != nil {
+			return err
+		}
+		defer endWatch()
 	}
 	cluster, err := readClusterFile(o.cluster)
 	if err != nil {

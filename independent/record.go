@@ -130,6 +130,13 @@ type Recovery struct {
 	Failed string
 }
 
+// A Health is one answer of `kestrel status`, with the states that any node was in.
+type Health struct {
+	SitesToSpare int
+	States       []string
+	Asked, At    Moment
+}
+
 // A Pulse tells how the tester itself fared in one second.
 type Pulse struct {
 	At      Moment
@@ -145,6 +152,7 @@ type Record struct {
 	Audits     []Audit
 	Faults     []Fault
 	Recoveries []Recovery
+	Healths    []Health
 	Pulses     []Pulse
 	Mishaps    []string // nodes that ended unbidden, and replies that break the protocol
 	FinalFrom  Moment   // when the load had drained and the final reads began
@@ -234,6 +242,7 @@ func readRecord(path string) (*Record, error) {
 		if err := decoder.Decode(&part); err == io.EOF {
 			slices.SortFunc(r.Payments, func(a, b Payment) int { return cmp.Compare(a.Number, b.Number) })
 			slices.SortFunc(r.Audits, func(a, b Audit) int { return cmp.Compare(a.Asked, b.Asked) })
+			slices.SortFunc(r.Healths, func(a, b Health) int { return cmp.Compare(a.Asked, b.Asked) })
 			return &r, nil
 		} else if err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
@@ -244,6 +253,7 @@ func readRecord(path string) (*Record, error) {
 		r.Audits = append(r.Audits, part.Audits...)
 		r.Faults = append(r.Faults, part.Faults...)
 		r.Recoveries = append(r.Recoveries, part.Recoveries...)
+		r.Healths = append(r.Healths, part.Healths...)
 		r.Pulses = append(r.Pulses, part.Pulses...)
 		r.Mishaps = append(r.Mishaps, part.Mishaps...)
 		r.FinalFrom = max(r.FinalFrom, part.FinalFrom)

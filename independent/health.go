@@ -1,0 +1,111 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os/exec"
+	"slices"
+	"strings"
+	"time"
+)
+
+// recoveryLimit is how soon after a fault two sites must be to spare again.
+const recoveryLimit = 2 * time.Minute
+
+// A status is what `kestrel status --json` prints.
+type status struct {
+	Summary      string
+	SitesToSpare int `json:"sites_to_spare"`
+	Groups       []struct {
+		Name   string
+		States []string
+	}
+}
+
+func askStatus(ctx context.Context, program, clusterFile string) (s status) {
+	text, _ := exec.CommandContext(ctx, program, "status", "--cluster", clusterFile, "--json").Output()
+	if err := json.Unmarshal(text, &s); err != nil {
+		s.Summary = "no status: " + err.Error()
+	}
+	return s
+}
+
+// watchHealth records the status of somebody else's cluster twice a second. The function that it returns
+// ends the watch, once two sites are to spare or recoveryLimit has passed.
+func watchHealth(ctx context.Context, o options, record *recorder) (end func(), err error) {
+	if s := askStatus(ctx, o.program, o.cluster); s.SitesToSpare != 2 {
+		return nil, fmt.Errorf("%s status does not find two sites to spare: %s", o.program, s.Summary)
+	}
+	look := func() bool {
+		asked := now()
+		s := askStatus(ctx, o.program, o.cluster)
+		h := Health{Asked: asked, At: now(), SitesToSpare: s.SitesToSpare}
+		for _, g := range s.Groups {
+			h.States = append(h.States, g.States...)
+		}
+		slices.Sort(h.States)
+		h.States = slices.Compact(h.States)
+		record.add(func(r *Record) { r.Healths = append(r.Healths, h) })
+		return h.SitesToSpare == 2
+	}
+	watching, stop := context.WithCancel(ctx)
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		for sleep(watching, 500*time.Millisecond) {
+			look()
+		}
+	}()
+	return func() {
+		stop()
+		<-stopped
+		for deadline := now() + Moment(recoveryLimit); !look() && now() < deadline; {
+			if !sleep(ctx, 500*time.Millisecond) {
+				return
+			}
+		}
+	}, nil
+}
+
+// watchedRecoveries finds when two sites were to spare again after each fault that was injected from outside.
+// A fault that runs into the next has no recovery of its own, but the limit holds for it all the same.
+func (l *ledger) watchedRecoveries(v *verdict) (recoveries []Recovery) {
+	if len(l.Healths) == 0 {
+		return nil
+	}
+	for _, f := range l.Faults {
+		healthy, unnoticed := never, 0
+		var states []string
+		for _, h := range l.Healths {
+			if h.SitesToSpare == 2 && h.Asked > f.From+clockSlack && h.At < f.To {
+				unnoticed++
+			}
+			if h.Asked < f.To {
+				continue
+			}
+			if h.SitesToSpare == 2 {
+				healthy = h.At
+				break
+			}
+			states = append(states, h.States...)
+		}
+		if unnoticed > 0 {
+			v.note("%s: status found two sites to spare %d times meanwhile", f.Name, unnoticed)
+		}
+		r := Recovery{Fault: f.Name, Took: time.Duration(min(healthy, l.Healths[len(l.Healths)-1].At) - f.To)}
+		switch {
+		case healthy == never || r.Took > recoveryLimit:
+			r.Failed = "two sites were not to spare"
+		case slices.ContainsFunc(l.Faults, func(next Fault) bool { return next.To > f.To && next.From < healthy }):
+			v.note("%s: ran into the next fault", f.Name)
+			continue
+		default:
+			slices.Sort(states)
+			v.note("%s: two sites to spare %v s after it; states on the way: %s",
+				f.Name, healthy-f.To, strings.Join(slices.Compact(states), " "))
+		}
+		recoveries = append(recoveries, r)
+	}
+	return recoveries
+}
