@@ -34,7 +34,8 @@ func TestRandomFaults(t *testing.T) {
 }
 
 // TestRandomFaultsDuringFills does the same with an archive that takes seconds to fetch,
-// and requires that every replica ends with all of it.
+// and requires that every replica ends with all of it. Only a blob that the storm
+// corrupted may be unsound once the fills have ended, since that takes a scrub to find.
 func TestRandomFaultsDuringFills(t *testing.T) {
 	limits := smallLimits
 	limits.TransferBytesPerSecond, limits.ScrubRest = 40_000, time.Second
@@ -43,9 +44,15 @@ func TestRandomFaultsDuringFills(t *testing.T) {
 			t.Parallel()
 			g := foundGroup(t, *firstSeed+i, limits)
 			g.archiveBytes = limits.TransferBytesPerSecond / 2
-			g.storm((*firstSeed+i)%2 == 0)
+			corrupted := g.storm((*firstSeed+i)%2 == 0)
+			g.await(30*time.Second, "the fills to end", func() bool { return !slices.ContainsFunc(g.nodes, (*node).fills) })
+			for _, n := range g.nodes {
+				for _, blob := range n.manifest.blobs {
+					g.require(n.sound(blob) || corrupted[file{n, blob.Name()}], "%s lacks %s", n, blob.Name())
+				}
+			}
 			for deadline := g.Now() + 2*time.Minute; slices.ContainsFunc(g.nodes, (*node).lacksABlob); g.Run(time.Second) {
-				g.require(g.Now() < deadline, "a replica still lacks a blob") // damage to the archive is found only by a scrub
+				g.require(g.Now() < deadline, "a replica still lacks a blob")
 			}
 		})
 	}
@@ -62,10 +69,16 @@ func TestSameSeedSameRun(t *testing.T) {
 // two sites are faulty in any way, though the others may still restart.
 type storm struct {
 	*group
-	confined bool
-	faulty   [protocol.Sites]int // faults under way
-	lost     [protocol.Sites]bool
-	images   [protocol.Sites][]world.Image
+	confined  bool
+	faulty    [protocol.Sites]int // faults under way
+	lost      [protocol.Sites]bool
+	images    [protocol.Sites][]world.Image
+	corrupted map[file]bool
+}
+
+type file struct {
+	node *node
+	name string
 }
 
 func runStorm(t *testing.T, seed uint64) (trace uint64) {
@@ -74,8 +87,8 @@ func runStorm(t *testing.T, seed uint64) (trace uint64) {
 	return g.TraceHash()
 }
 
-func (g *group) storm(confined bool) {
-	s := &storm{group: g, confined: confined}
+func (g *group) storm(confined bool) (corrupted map[file]bool) {
+	s := &storm{group: g, confined: confined, corrupted: map[file]bool{}}
 	s.limits.LogBytes = 16 << 10 << s.Rand.IntN(5)
 	s.Weather = world.Weather{
 		Loss: s.Rand.Float64() * 0.05, Duplication: s.Rand.Float64() * 0.1, Jitter: s.Between(0, 20*time.Millisecond),
@@ -93,6 +106,7 @@ func (g *group) storm(confined bool) {
 	s.idle, s.Weather = false, world.Weather{}
 	s.awaitProgress(10 * time.Second)
 	s.awaitHealth(30*time.Second, s.nodes...)
+	return s.corrupted
 }
 
 const maxFault = 6 * time.Second
@@ -164,6 +178,7 @@ func (s *storm) spoilDisk(n *node, image world.Image) (undo func()) {
 		names := append(n.files(".blob"), n.files("manifest")...)
 		if name := names[s.Rand.IntN(len(names))]; disk.Size(name) > 0 {
 			disk.Corrupt(name, s.Rand.IntN(disk.Size(name)))
+			s.corrupted[file{n, name}] = true
 		}
 	}
 	return func() {}
