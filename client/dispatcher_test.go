@@ -27,6 +27,9 @@ type model struct {
 	// Every copy, at any site, waits its turn for workTime of one shared worker.
 	workTime, busyUntil time.Duration
 	patience            time.Duration // of the payments that run offers; zero for ever
+	// luck is the most that chance adds to the burst that limit allows. With none, the
+	// first site to be served takes all the room that the sites share.
+	luck time.Duration
 }
 
 type modelSite struct {
@@ -330,7 +333,7 @@ func (m *model) limit(perSecond int, groupOf func(site string) string) {
 	busyUntil := map[string]time.Duration{}
 	m.judge = func(site string, _ []byte) api.Reason {
 		until := max(busyUntil[groupOf(site)], m.clock) + time.Second/time.Duration(perSecond)
-		if until > m.clock+burst+rand.N(burst) { // by chance, or the first site served would take all
+		if until > m.clock+burst+rand.N(m.luck+1) {
 			return api.Reason_REASON_OVERLOADED
 		}
 		busyUntil[groupOf(site)] = until
@@ -401,6 +404,7 @@ func TestOldestPaymentsAreNotStarvedWhileTheClusterStaysFull(t *testing.T) {
 	const capacity = 10_000
 	m := newModel()
 	m.limit(capacity, allSites)
+	m.luck = 80 * time.Millisecond
 	m.run(3*time.Second, 2*capacity, unlucky)
 	m.run(20*time.Second, capacity, ordinary)
 	if settled := len(m.results[unlucky[0]]); settled != 3*2*capacity {
