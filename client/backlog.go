@@ -37,6 +37,9 @@ const (
 	// lastChance is how long before its deadline a payment is last retried in an
 	// overload. A later copy would take room, and be answered too late.
 	lastChance = time.Second
+	// keptRetries is how many of a tick's retries the front of a backlog leaves for the
+	// rest. Its payments may be refused for as long as a shard is away.
+	keptRetries = 4
 )
 
 // A backlog paces the retries of the payments that were refused for one reason.
@@ -130,7 +133,8 @@ func (b *backlog) tooLate(now time.Duration, p *payment) bool {
 // so that they need not wait for the whole backlog, and the oldest the rest,
 // so that none waits for ever.
 func (b *backlog) release(now time.Duration, n int, send func(q *queue, limit int) int) {
-	n = send(&b.front, n)
+	kept := min(keptRetries, n/2, len(b.waiting))
+	n = kept + send(&b.front, n-kept)
 	for p := b.waiting.peek(); p != nil && b.tooLate(now, p); p = b.waiting.peek() {
 		b.waiting.drop()
 	}

@@ -431,3 +431,24 @@ func TestOverloadSpendsNoWorkOnPaymentsAboutToBeGivenUp(t *testing.T) {
 		t.Errorf("of %d payments that settled, %d did so in time", served, len(confirmed))
 	}
 }
+
+// A group says "overloaded" to some payments for as long as a shard is away.
+func TestPaymentsThatAreAlwaysRefusedDoNotTakeEveryRetry(t *testing.T) {
+	m := newModel()
+	refuseUnlucky := func(_ string, raw []byte) api.Reason {
+		if raw[0] == unlucky[0] {
+			return api.Reason_REASON_OVERLOADED
+		}
+		return settled
+	}
+	m.judge = refuseUnlucky
+	m.run(time.Second, 5000, unlucky)
+	m.run(10*time.Second, 0)
+	m.judge = func(string, []byte) api.Reason { return api.Reason_REASON_OVERLOADED }
+	m.run(200*time.Millisecond, 1000, ordinary)
+	m.judge = refuseUnlucky
+	m.run(2*time.Second, 0)
+	if settled := len(m.results[ordinary[0]]); settled != 200 {
+		t.Errorf("of 200 payments that met a moment's overload, %d have settled", settled)
+	}
+}
