@@ -2,8 +2,8 @@
 
 ## Fault tests that were changed
 
-Every change to an existing fault test or to the checker, up to 9a9e4ec, was read by someone who did not make it.
-Those not listed only added cases, moved code or tightened a condition. One limit was loosened, the gate's, by 80 ms.
+Every change to an existing fault test or to the checker, up to 9b0704a, was read by someone who did not make it.
+Those not listed only added cases, moved code or tightened a condition. One limit was loosened, the gate's, by 80 ms, and the gate does not meet the old one.
 
 | change | as strict as before? |
 |---|---|
@@ -27,13 +27,18 @@ Those not listed only added cases, moved code or tightened a condition. One limi
 | eae3674, stranded decisions spare the healed sites | Yes, within the promise. Before the healing nothing changes. After it, the old fault kept every vote from the three healed coordinators while their time counted as having a majority: in seed 2023718 for 7.2 s of the 11.0. Seeds 1 to 300 meet the fault in 66 runs, and a supply that waits in 130, with the change and without. |
 | fb1aa77, a replica is not ready while its bar is being written | As for bb2acde: the model counts its disk as bad for the length of one more write. The model trusts a replica's own report, so `TestAReplicaIsNotWellWhileItsBarIsBeingWritten` holds that report to account. |
 | 55a0774, `TestSilenceIsNoticedOnBusyAndIdleLinks` moves behind the tag `privileged` | As strict where it runs: the test and its helper are the same line for line, and `.ci/run privileged` passed as root, under the race detector. But **`go test ./...` no longer runs it**. It had only ever run as root, and Linux 6.18 refused its socket filter to an ordinary user. Without CAP_NET_ADMIN the step prints `NOT RUN` **and still passes**, so CI must keep that capability, which root in a container often lacks. |
-| 491ec21, `TestTheNewestLogKeepsRestarting` waits for a's sync before the power cut | **Not yet read by another.** The test demanded a's last entry in memory, which a power cut may rightly take; a change of timing made it do so (entry 71, with 70 synced). It still demands the whole of a's log, within the same limit and on the same seed. |
-| 491ec21, `TestTheNewestLogKeepsRestarting` waits for a's sync | Yes. The old test demanded an entry that was on no disk when the power went. The wait is at most 10 ms, the limits and the last demand are the same, and the test still fails when no log is passed on; we ran that. |
+| 491ec21, `TestTheNewestLogKeepsRestarting` waits for a's sync before the power cut | Yes. The old test demanded an entry that was on no disk when the power went. The wait is at most 10 ms, the limits and the last demand are the same, and the test still fails when no log is passed on; we ran that. |
 | 3cb4727 and 8de3246, four planted bugs follow the shard's swap at the vote | Yes. Each does the harm that it did, and the same tests catch it. But the reason for a vote now has code of its own, and **no trap's story noticed** an output in the set being called absent, nor any story a wrong count of coins in doubt. `TestOutputAlreadyInTheSetIsNoReasonToReject` and `TestSwapInDoubtIsNotCountedAmongTheCoins` now do. |
 | 06e1a94, `TestAStuckLaneIsBoundedAndHoldsUpNoOther` and `awaitLink` call a renamed function | Yes. The same lanes are opened before the same load. |
 | 6b44397, the client's model asks its judge only after a round trip | Yes. The older judges keep no state, and an earlier answer was thrown away. |
 | acd1ee1 and 12fd4f2, the tests of the coordinator's gate and the gateway's throttle make way for the router's | **No.** A backlog was drained at twice the capacity, a stall lasted 5 s and not 10, and under twice the load a payment could stay 0.9 s and not 0.5. `TestGateRefusesOverloadButNotABacklog` is back with its old loads and times. Its bound is 0.58 s, because the stay now includes a round trip of up to 80 ms; the gate holds it to 0.57. The throttle's demands are all still made: the group stays busy, no other is refused, nothing refused is verified, and refusals end within 3 s. |
 | 3c048f7, `TestAnUnknownVersionIsNotDamage` uses version 255, and the toy machine may keep an archive | Yes. Version 2 is now the present one. The older tests have no archive, and save the same blobs as before. |
+| 9b60d16, that return of the gate's test, read by a third person | The same loads and times, but **the bound is weaker, and the gate fails the old one**: a payment stays 567 ms, against 500. The stay is now measured at the validator, so it does include a round trip. But the gate allows a near site as long as a far one, so the round trip does not account for it. The bound stays at 580 ms. |
+| 83b548c, `runStorm` is split, and a filling replica counts as lost | Yes. The faults, limits and seeds are the same. `TestRandomFaults` has no archive, and 108 seeds give the same traces with the new condition and without. With an archive the condition is the promise's own, and seeds 0 to 299 pass without it too. |
+| 83b548c and 4d896cf, `awaitFill` and the hindered fills | `awaitFill` makes the same demands. Two new tests now wait for the whole fill. One of them gave up its minute for the first blob in exchange. |
+| `TestRandomFaultsDuringFills`, changed after it failed, before its first commit | The original is not in the history. To demand sound blobs as soon as the fills end is wrong: 16 of 300 seeds fail that, and a corrupted volume is found only by a scrub. But **the two minutes allowed for a scrub covered everything**, a slow fill or a missing blob too. Now fills must end in 30 s, and only a blob that the storm corrupted may then be unsound. Seeds 0 to 399 pass. |
+| 328a261, the client's model lets in a burst by chance | **No.** It raised the burst from 80 ms to as much as 160 for three older tests. They pass with the exact limit, and have it again. The new `TestOldestPaymentsAreNotStarvedWhileTheClusterStaysFull` keeps the chance, and **fails without it**: if new payments fill the cluster and always win, only 30,750 of 60,000 old ones settle. |
+| 581e3b8 and 9b0704a | Neither changes an existing test. |
 
 ## Bugs
 
@@ -76,4 +81,5 @@ Those not listed only added cases, moved code or tightened a condition. One limi
 | A source that sent no pieces was kept for as long as it made new checkpoints, because each offer counted as progress. | `TestASmallTransferSoonLeavesASourceThatSendsNothing`, once sites saved in turn | replica: leave a source that makes offers and sends nothing |
 | A filling replica counted every pause of 1.5 s as a peer's failure, and after four began another volume from nothing. Over a link that kept stalling, or at a transfer rate under a piece in 1.5 s, it never finished one, and its site stayed lost for good. | review, then a replica test | replica: do not begin a volume again because its source paused |
 | The dashboard counted a replica that was filling as a site to spare, so it showed two while `kestrel status` said to wipe no other disk. | review, then a test of the rules | deploy: a replica that is filling is no site to spare on the dashboard |
-| The client retried an overload's newest payments first, so while the cluster stayed full the oldest waited over 30 s. | chaos, seed 21, on too few cores | client: an overload's oldest payments get most of the retries, and cannot starve |
+| The client retried an overload's newest payments first, so while the cluster stayed full the oldest waited over 30 s. | chaos on 83b1ef4, seed 21, on too few cores: [15,451 payments](overload.md) | client: an overload's oldest payments get most of the retries, and cannot starve |
+| After that fix, a thousand payments that were always refused as overloaded took every retry. Another that had been refused once waited for as long as their trouble lasted, which can be a shard's whole outage. | review, then the client's model | client: payments that are always refused do not take every retry |

@@ -47,7 +47,8 @@ only part of it. In a profile of an overloaded validator, signatures took 65%, d
 3. **Signatures are checked at a low priority.** Where a validator shares a machine with a leader, its own line grows
    and is refused unread, and the retries go to other validators.
 4. **The client earns its retries** with final answers. The oldest payments get three quarters of them and the newest a
-   quarter. None is retried in the last second before its deadline.
+   quarter. None is retried in the last second before its deadline. One whose retry was refused goes in front,
+   but [not for every retry](bugs.md); that last rule came after all the runs below.
 
 ## Measured on one machine
 
