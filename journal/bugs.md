@@ -35,7 +35,7 @@ Those not listed only added cases, moved code or tightened a condition. One limi
 | 3c048f7, `TestAnUnknownVersionIsNotDamage` uses version 255, and the toy machine may keep an archive | Yes. Version 2 is now the present one. The older tests have no archive, and save the same blobs as before. |
 | 9b60d16, that return of the gate's test, read by a third person | The same loads and times, but **the bound is weaker, and the gate fails the old one**: a payment stays 567 ms, against 500. The stay is now measured at the validator, so it does include a round trip. But the gate allows a near site as long as a far one, so the round trip does not account for it. The bound stays at 580 ms. |
 | 83b548c, `runStorm` is split, and a filling replica counts as lost | Yes. The faults, limits and seeds are the same. `TestRandomFaults` has no archive, and 108 seeds give the same traces with the new condition and without. With an archive the condition is the promise's own, and seeds 0 to 299 pass without it too. |
-| 83b548c and 4d896cf, `awaitFill` and the hindered fills | `awaitFill` makes the same demands. Two new tests now wait for the whole fill. One of them gave up its minute for the first blob in exchange. |
+| 83b548c and 4d896cf, `awaitFill` and the hindered fills | `awaitFill` makes the same demands. Two new tests now wait for the whole fill. One of them **dropped its limit of a minute** for the first blob; that is back. |
 | `TestRandomFaultsDuringFills`, changed after it failed, before its first commit | The original is not in the history. To demand sound blobs as soon as the fills end is wrong: 16 of 300 seeds fail that, and a corrupted volume is found only by a scrub. But **the two minutes allowed for a scrub covered everything**, a slow fill or a missing blob too. Now fills must end in 30 s, and only a blob that the storm corrupted may then be unsound. Seeds 0 to 399 pass. |
 | 328a261, the client's model lets in a burst by chance | **No.** It raised the burst from 80 ms to as much as 160 for three older tests. They pass with the exact limit, and have it again. The new `TestOldestPaymentsAreNotStarvedWhileTheClusterStaysFull` keeps the chance, and **fails without it**: if new payments fill the cluster and always win, only 30,750 of 60,000 old ones settle. |
 | 581e3b8 and 9b0704a | Neither changes an existing test. |

@@ -227,5 +227,7 @@ func TestAFillEndsThoughItsRateAllowsOnePieceInSeconds(t *testing.T) {
 	g.limits.TransferBytesPerSecond = g.limits.ChunkBytes / 2
 	g.wipe(g.e)
 	g.await(time.Minute, "e to load", func() bool { return len(g.e.fill.owed) > 0 })
-	g.awaitFill(10*fillTime, g.e)
+	deadline := g.Now() + 10*fillTime
+	g.awaitOwedBlob(time.Minute, g.e)
+	g.awaitFill(deadline-g.Now(), g.e)
 }
