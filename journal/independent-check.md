@@ -1,28 +1,43 @@
 # The independent check
 
 [`independent/`](../independent) was written from the brief, the README, `docs/` and the programs' output, without
-reading the implementation or its checker. This is what those promise, and what the check found. After the last fixes,
-at 55a0774, a second outsider compared the list with the documents again and repeated the check, unchanged.
+reading the implementation or its checker. This is what those promise, and what the check found. Other outsiders
+compared the list with the documents again and repeated the check, at 55a0774 and, after the last fixes, at **40cc2e3**.
 
 ## The promises
 
-Numbers are those that the check prints. The verdicts are those on the final code. Of the earlier runs, one
-[broke promise 9](#failures-seen).
+Numbers are those that the check prints. The verdicts are those at 40cc2e3. Of the earlier runs, one
+[broke promise 9](#failures-seen), and one found a slow leader that did not hand over.
 
-| | promise | made in | how it is judged | run 5, on one machine | run 6, on twenty |
+| | promise | made in | how it is judged | run 11, on one machine | run 10, on five |
 |---|---|---|---|---|---|
-| 1 | A confirmed payment survives the loss of two sites or their disks, and a power cut at all five. Its inputs are gone and its outputs can be spent at once. | brief, README, guarantees 1 | Every coin that should be unspent is read at the end, with a sample of the spent. The last audit's count of coins must be exact. | kept: 406,959 confirmed; 41,392 unspent and 312,457 spent coins read | kept: 3,042,163 confirmed, 1,808,171 before all five sites lost power; 166,148 unspent and 401,866 spent coins read |
-| 2 | A coin is consumed at most once. Rivals lose, and a replayed mint is a double spend. | brief, README, guarantees 2 | No coin is in two confirmed payments, and none that was never made is in one. | kept: 1,180 winners, 10,620 losers; 628 sent ten times at once; 395 replayed mints | kept: 3,630 winners, 32,670 losers; 1,761 sent ten times at once; 300 replayed mints |
-| 3 | Nobody is rejected for losing a lock, so a race has a winner. "Expired" is never said early. | guarantees 2 and 4, protocol | Each rejection needs a confirmed rival already sent, a coin never made, or a passed expiry. | kept: 12,675 rejections | kept: 39,269 rejections |
-| 4 | No invalid or stale payment is confirmed, and no valid one called invalid. A forged copy does not harm the true one. | protocol, guarantees 4 | Forged, stolen, unbalanced and repeated inputs, and mints without the issuer. | kept: 808 invalid, 198 stale | kept: 2,411 invalid, 596 stale |
-| 5 | A payment takes effect at one instant before its confirmation, or never. Look-ups are linearizable. | brief, guarantees 3, protocol | Every read narrows the instant of the payments that made and spent its coin. | kept: 523,492 reads, 9,075 of them in mid-payment | kept: 889,392 reads, 26,934 in mid-payment |
-| 6 | Every audit finds minted less redeemed, and counts every order confirmed before it. | brief, README, guarantees 3 | The totals must also be those of the issuer's own orders. | kept: 105 audits, 42 in faults | kept: 69 audits, 12 in faults |
-| 7 | Confirmations and rejections are final, at any site and any later time. | brief, README, guarantees 4 | All final answers to one payment agree. | kept: 275,725 repeats, 85,218 over a minute after expiry | kept: 350,514 repeats, 27,358 over a minute after expiry |
-| 8 | Without a majority nothing is guessed. | brief, README, guarantees 5 | Nothing first sent in an outage is decided in it. | kept: 25,477 sent, none decided | kept: 137,743 sent, none decided |
-| 9 | Doubt ends within 30 seconds of a majority's return, whether or not the client still asks. | brief, guarantees 5 | Every payment, even a refused one, is final within 30 unbroken seconds of majority. Abandoned payments' coins must be readable too. | kept: 46,297 open at a return, 713 abandoned; the last took 17.5 s | kept: 219,732 open at a return, 1,354 abandoned; the last took 5.8 s |
-| 10 | Payments go on with three sites, and past a stalled shard. Wiped and old replicas rebuild themselves. A stream answers each payment once. | guarantees, operating, protocol | Confirmations during each fault; two sites to spare again within two minutes; no node ends unbidden. | kept: 9 faults, 12 recoveries, the slowest in 2.2 s | kept **in part**: payments went on in 2 faults; no recovery was watched |
+| 1 | A confirmed payment survives the loss of two sites or their disks, and a power cut at all five. Its inputs are gone and its outputs can be spent at once. | brief, README, guarantees 1 | Every coin that should be unspent is read at the end, with a sample of the spent. The last audit's count of coins must be exact. | kept: 399,765 confirmed; 41,421 unspent and 306,815 spent coins read | kept: 5,154,730 confirmed, about 4.6 million before all five sites lost power; 176,935 unspent and 526,193 spent coins read |
+| 2 | A coin is consumed at most once. Rivals lose, and a replayed mint is a double spend. | brief, README, guarantees 2 | No coin is in two confirmed payments, and none that was never made is in one. | kept: 1,157 winners, 10,413 losers; 620 sent ten times at once; 431 replayed mints | kept: 6,118 winners, 55,062 losers; 2,978 sent ten times at once; 530 replayed mints |
+| 3 | Nobody is rejected for losing a lock, so a race has a winner. "Expired" is never said early. | guarantees 2 and 4, protocol | Each rejection needs a confirmed rival already sent, a coin never made, or a passed expiry. | kept: 12,403 rejections | kept: 65,042 rejections |
+| 4 | No invalid or stale payment is confirmed, and no valid one called invalid. A forged copy does not harm the true one. | protocol, guarantees 4 | Forged, stolen, unbalanced and repeated inputs, and mints without the issuer. | kept: 792 invalid, 195 stale | kept: 4,068 invalid, 1,061 stale |
+| 5 | A payment takes effect at one instant before its confirmation, or never. Look-ups are linearizable. | brief, guarantees 3, protocol | Every read narrows the instant of the payments that made and spent its coin. | kept: 515,070 reads, 8,640 of them in mid-payment | kept: 1,231,863 reads, 47,379 in mid-payment |
+| 6 | Every audit finds minted less redeemed, and counts every order confirmed before it. | brief, README, guarantees 3 | The totals must also be those of the issuer's own orders. | kept: 111 audits, 43 in faults | kept: 159 audits, 46 in faults |
+| 7 | Confirmations and rejections are final, at any site and any later time. | brief, README, guarantees 4 | All final answers to one payment agree. | kept: 270,993 repeats, 82,327 over a minute after expiry | kept: 480,639 repeats, 188,734 over a minute after expiry |
+| 8 | Without a majority nothing is guessed. | brief, README, guarantees 5 | Nothing first sent in an outage is decided in it. No audit finishes while a group lacks a majority. | kept: 25,406 sent, none decided | kept: 133,013 sent, none decided |
+| 9 | Doubt ends within 30 seconds of a majority's return, whether or not the client still asks. | brief, guarantees 5 | Every payment, even a refused one, is final within 30 unbroken seconds of majority. Abandoned payments' coins must be readable too. | kept: 45,914 open at a return, 703 abandoned; the last took 17.4 s | kept: 340,112 open at a return, 2,136 abandoned; the last took 10.4 s |
+| 10 | Payments go on with three sites, and past a stalled shard. Wiped and old replicas rebuild themselves. A stream answers each payment once. | guarantees, operating, protocol | Confirmations during each fault; two sites to spare again within two minutes; no node ends unbidden. | kept: 9 faults, 12 recoveries, the slowest in 1.9 s | kept: 7 faults, 8 recoveries, the slowest in 5.2 s |
 
-`TestDoctoredRecordBreaksItsPromise` tells 33 lies, at least one against each promise, and each is caught.
+`TestDoctoredRecordBreaksItsPromise` tells 37 lies, at least one against each promise, and each is caught.
+
+### Newer and lesser promises
+
+The check has no rule for these. They were judged by hand, from its output, `kestrel status` and the nodes' logs.
+
+| promise | made in | verdict |
+|---|---|---|
+| Payments go on when a leader's machine is far slower than its peers'. | guarantees | kept in run 9: the slowest took 0.5 s |
+| Under load that leader hands over in about two seconds, and logs why. | guarantees, operating | **not met** in run 9: 2.4, 3.0 and 5.2 s, and one of the four not in 20 s |
+| A rolling restart keeps every payment under two seconds. | guarantees | kept in run 9, which had no link delay: the slowest took 0.11 s |
+| `status` works without a majority. It then says `critical`, and exits with 1. | operating, status | kept in run 9, with one shard lost and with three sites |
+| A node notices a disk that is a copy, or has gone back in time. | guarantees | kept in run 10: each was logged four times, for four replicas of each kind |
+| A wiped coordinator votes while it is filling, but only while three others hold every volume. Meanwhile it is not ready, counts as lost, leads only if no other can, and says "try again" for what it lacks. It fetches 225 GB an hour, and carries on after a restart. | guarantees, operating, architecture | **not shown**. Wiped coordinators came back and old answers held. But they had minutes of history, and in run 10 `filling` was never seen. |
+| Under overload a validator refuses a fraction of new payments, the busiest provider's first. A backlog is left to drain. Signatures do not starve the replicas. | operating, architecture | **not shown**. No run set out to overload, and each had one provider. Backlogs of up to 340,000 payments, over two or three outages, did drain. |
+| The flags, fields, defaults and metrics are as the reference pages say. | reference | **not shown**, except for what the check uses of `init`, `node`, `status` and `[nodes]` |
 
 ### Promised, but not shown by these runs
 
@@ -31,22 +46,24 @@ Numbers are those that the check prints. The verdicts are those on the final cod
   target, where the brief demands it.
 - **A leader that dies with 50,000 payments half committed** (brief). The check cannot see how many were.
 - That a group keeps a leader with round trips of up to four seconds, and refuses new payments once a stall has left it
-  67 million outcomes (guarantees 5). A shard that is slow, and not gone (brief).
+  67 million outcomes (guarantees 5). A shard whose replicas are all slow, and not gone (brief).
 - That a disk restored from a copy does not vote until three others are up. That an audit exposes money made with a
   stolen credential, or a replica that differs. That a locked coin's look-up ends in about three seconds (guarantees).
 - Safety with wrong clocks, failed fsyncs, full or damaged disks, and repeated or reordered packets. That a group
-  with three disks gone stays stopped. That a rolling restart keeps every payment under two seconds (guarantees).
+  with three disks gone stays stopped (guarantees).
 - Outcomes kept for ever (tried for minutes), "too old to say", `TOO_EARLY`, `SHARD_FULL`, the size limits, most of the
   reasons for "invalid", unary `Submit`, gRPC, and the 100 ms heartbeat (protocol).
 - Roles, revocation, rate limits, fair shares, scheduled audits, alerts and the sizing table (operating).
-- What `/readyz` means, that `status` works without a majority, that only sealed outcomes grow without bound, that each
+- What `/readyz` means, that only sealed outcomes grow without bound, that each
   link is mutual TLS, and that a node refuses a bad file or an exposed secret (operating).
 - What the Go client, the wallet and the issuer's commands promise. The check uses none of them.
 - That shards learn neither owners nor amounts, and that the demo works (README).
 
 ## The runs
 
-Runs 1 to 5 were on loopback, on one 32-core machine that other work kept at a load average of 40 to 130.
+Runs 1 to 5 were on loopback, on one 32-core machine that other work kept at a load average of 40 to 130. Runs 7 to 9
+and 11 were on such a machine at 5 to 40. The system at 14cf886 is that of b81eb9b. Run 11 was made because more fixes
+had landed since.
 
 | run | commit | arguments | payments | result | seconds in which the tester ran over 100 ms late |
 |---|---|---|---|---|---|
@@ -56,6 +73,11 @@ Runs 1 to 5 were on loopback, on one 32-core machine that other work kept at a l
 | 4 | fd85f35 | `--cluster --rate 5000 --duration 110s --seed 4`, then `check --faults` | 404,259 | all kept | 42 of 106 |
 | 5 | 55a0774 | `--rate 2000 --seed 3`, as run 3 | 420,442 | all kept | 6 of 194 |
 | 6 | 55a0774 | `--cluster --rate 20000 --duration 175s`, seed 318933611, then `check --faults` | 3,083,843 | all kept, 10 in part | 3 of 174 |
+| 7 | 14cf886 | `--rate 2000 --seed 3` | 409,315 | all kept | 0 of 189 |
+| 8 | 14cf886 | `--rate 20000`, seed 693861873 | 3,863,317 | all kept | 10 of 190 |
+| 9 | 14cf886 | `--cluster --rate 20000 --duration 135s --seed 9`, then `check --faults` | 2,684,974 | all kept; **a slow leader stayed** | 3 of 134 |
+| 10 | 40cc2e3 | `--cluster --rate 20000 --duration 290s --seed 7`, then `check --faults` | 5,223,824 | all kept | 19 of 286 |
+| 11 | 40cc2e3 | `--rate 2000 --seed 3` | 412,960 | all kept | 1 of 191 |
 
 Run 4 came before run 3. It had no link delay; two sites were killed for 15 s, and later three were paused for 35 s.
 It skipped 151,232 payments for want of a free coin, as the load does in a long outage.
@@ -86,11 +108,80 @@ The check printed that every promise was exercised. That holds for 1 to 9, with 
 
 - **Promise 10 was half tried.** Nothing saw c rebuild itself or relied on it, and no shard stalled alone. Those, and
   pauses and rollbacks, were tried only on one machine.
-- This is the only run that can show a missing fsync, and it has one cut of all five sites, spread over two seconds.
+- This was the first run that could show a missing fsync, and it has one cut of all five sites, spread over two seconds.
 - The outages' backlogs were lighter than the rate implies: 454,080 payments, 13% of those due, were skipped for want of
   a free coin.
 
+### The evidence of runs 5 and 6
+
+| promise | run 5, on one machine | run 6, on twenty |
+|---|---|---|
+| 1 | kept: 406,959 confirmed; 41,392 unspent and 312,457 spent coins read | kept: 3,042,163 confirmed, 1,808,171 before all five sites lost power; 166,148 unspent and 401,866 spent coins read |
+| 2 | kept: 1,180 winners, 10,620 losers; 628 sent ten times at once; 395 replayed mints | kept: 3,630 winners, 32,670 losers; 1,761 sent ten times at once; 300 replayed mints |
+| 3 | kept: 12,675 rejections | kept: 39,269 rejections |
+| 4 | kept: 808 invalid, 198 stale | kept: 2,411 invalid, 596 stale |
+| 5 | kept: 523,492 reads, 9,075 of them in mid-payment | kept: 889,392 reads, 26,934 in mid-payment |
+| 6 | kept: 105 audits, 42 in faults | kept: 69 audits, 12 in faults |
+| 7 | kept: 275,725 repeats, 85,218 over a minute after expiry | kept: 350,514 repeats, 27,358 over a minute after expiry |
+| 8 | kept: 25,477 sent, none decided | kept: 137,743 sent, none decided |
+| 9 | kept: 46,297 open at a return, 713 abandoned; the last took 17.5 s | kept: 219,732 open at a return, 1,354 abandoned; the last took 5.8 s |
+| 10 | kept: 9 faults, 12 recoveries, the slowest in 2.2 s | kept **in part**: payments went on in 2 faults; no recovery was watched |
+
+### Runs 7 to 9 and 11, on one machine
+
+The check was made stricter first, in 14cf886. With `--cluster` it now watches `kestrel status`. Promise 10 needs a
+recovery and a lone group's outage, and promise 8 forbids an audit in an outage. A trial of that change, for 25 s at 1,000
+a second, broke no rule. It was too short to exercise promises 7 and 8.
+
+| | run 7 | run 8 | run 11 |
+|---|---|---|---|
+| median wait of ordinary payments that met no lost majority | 136 ms | 137 ms | 132 ms |
+| how many of those waited over two seconds | **2,923** (0.9%) | **2,499** (0.07%) | **2,841** (0.8%) |
+| the slowest of them | 3.6 s | 3.8 s | 4.1 s |
+| the slowest with two sites killed at peak, or the leaders killed or paused | 1.0 s | 1.0 s | 0.9 s |
+| the slowest with two sites cut off from the others, but not from the client | **3.4 s** | **3.7 s** | **4.1 s** |
+| the longest doubt with a majority | 17.3 s | 14.6 s | 17.4 s |
+
+The check's client still sends a few payments to a site that is cut off, and pauses for up to 4.5 s between retries. So
+part of these waits is its own. The check cannot say how much.
+
+Run 8 peaked at 34,000 a second. That is about all that the tester carries: it ran up to 4.2 s late, and skipped 297,551
+payments for want of a free coin.
+
+Run 9 had no link delay, 2 coordinator groups and 2 shards. Site b's replicas were slowed, each site was restarted in
+turn, one shard lost its majority, and then three sites were killed.
+
+### Run 10, on separate machines
+
+Five eight-core virtual machines, one a site, ran 2 coordinator groups and 2 shards, with the reference latencies and
+0.1% loss. The cluster began with no money. The check had a sixth machine. The outsider wrote the plan beforehand. A
+maintainer ran it once and gave the times of the faults. The outsider judged the output, and did not see the record.
+
+| seconds | fault | confirmed meanwhile | the slowest | two sites to spare after |
+|---|---|---|---|---|
+| 10 to 22 | b and c paused | 192,595 | 1.3 s | 2.9 s |
+| 33 to 48 | one shard killed at b, c and d | 19,251 of 107,546 | 21.9 s, with the outage | 2.4 s |
+| 84 to 93 | b reverted in place, c restored from a copy | 122,077 | 0.3 s | 3.5 s |
+| 113 to 125 | d and e lose power, leaving a and those two | 184,728 | 1.4 s | 3.2 s |
+| 138 to 149 | b and c lose power and are wiped | 170,778 | 1.5 s | 5.2 s |
+| 175 to 187 | a and d lose power, leaving e and those two | 189,821 | 1.3 s | 2.9 s |
+| 201 to 213 | a partition in three | none of 89,262 | | 1.8 s |
+| 250 to 262 | all five lose power | none of 43,751 | | |
+| 264 to 280 | only a, d and e are back | 226,959 | 24.4 s, with the outage | 4.0 s |
+
+This fills run 6's gap in promise 10. Of 4,759,440 ordinary payments that met no lost majority, the median waited 167 ms
+and 99% under 0.81 s. **3,265 waited over two seconds**, and the slowest 6.9 s. The longest doubt with a majority was 12.1 s.
+
+- The rebuilt replicas held under 200,000 coins. Their times say nothing of a large cluster's.
+- The five power cuts were spread over 2.6 s. With run 6, that makes two such cuts in all.
+- 640,166 payments, 11% of those due, were skipped for want of a free coin.
+- The check cannot see a node end on another machine. The maintainer saw none, and no error in the logs.
+
 ## Failures seen
+
+**In run 9 a slow leader did not hand over.** Site b led all four groups. Its replicas were stopped for 45 ms in every
+50, for 20 s, at 20,000 payments a second. Three handed over, after 2.4, 3.0 and 5.2 s. One coordinator still led at the
+end. Guarantees said "in about two seconds". No payment came to harm, and the run was not repeated.
 
 **Run 3 broke promise 9.** 4,325 payments stayed open for over 30 s, and one for 50.2 s, with a majority of processes
 running. This was in the last fault: two sites are rolled back, and then two others killed. No safety rule was broken,
@@ -127,11 +218,11 @@ the fixed code passes, and not that it would survive run 3's stalls. For that, t
 ## The documents
 
 The client was written from `docs/protocol.md` and worked at the first attempt. Nothing was plainly wrong. The
-trial keys, the keeping of the authority coin and a stream's JSON have since been documented. Left at 55a0774:
+trial keys, the keeping of the authority coin, a stream's JSON, the fields of `kestrel status --json` and the form of
+`[nodes]` have since been documented. Left at the last reading:
 
-- `docs/performance.md` and the README's figures were written after the last run, and this check has not read them.
-  The README's "about a sixth of a second" agrees with runs 2 and 5.
 - Guarantees 5 is narrower than the brief. It adds the time to load data to the 30 seconds, assumes round trips of
   under a second, and exempts a starved cluster without saying how to recognise one.
-- The fields of `kestrel status --json` are not documented, nor is the form of `[nodes]` in `cluster.toml`.
 - The check's relays depend on nodes accepting copies of `cluster.toml` whose ports differ, which no document promises.
+- The figures in `docs/performance.md` and the README were read, not measured again. The README's "about a sixth of a
+  second" agrees with runs 7, 8, 10 and 11.
