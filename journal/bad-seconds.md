@@ -34,7 +34,7 @@ machine's tunnel or its host, and we could not see which. It is one event, so th
 Most payments need any one shard's leader. When that machine is mute for a second, far more than 1% of that second's
 payments wait, and no election over these distances is quick enough to help. Only a protocol without leaders would
 hide it, and we will not write our own consensus. So the 600 ms holds exactly as often as the leading machines keep their
-network. [Performance](../docs/performance.md) says how often that was. No payment waited 2 s in any such event.
+network. [Performance](../docs/performance.md) says how often that was. No payment waited 2 s in any event of this kind.
 
 ## A machine that limps
 
@@ -80,5 +80,7 @@ a limp near the threshold is cheaper to bear than to cure, and the cure is parti
 We looked for false alarms in 20 s runs, before and after: 170,000 a second on 32 cores and on 16, and five clusters side by side
 on 2, 4, 6, 8 and 10 cores, offered about 1.5 to 3 times what they confirmed. No run had a hand-over.
 
-It has not met a real thieving host. It does not see a machine whose network is slow, nor one so lightly loaded that applying takes
+An outsider then stopped a site's replicas for 45 ms in every 50, at only 20,000 a second. Three groups handed over after 2.4 to
+5.2 s and the fourth never did; no payment took over 0.5 s. On real thieving hosts the rule moved five leaders in two runs at
+[a million a second](scale.md). It does not see a machine whose network is slow, nor one so lightly loaded that applying takes
 under a fifth of its time. With two sites down there are too few peers to compare with, and the leader stays.

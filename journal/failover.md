@@ -51,7 +51,8 @@ Twenty 8-core machines, four groups of each kind, sites b and c cut off silently
 |---|---|---|
 | before | 1,414, 1,279 | 1,924, 1,549 |
 | wide windows and quicker resending | 1,094, 1,299 | 1,602, 1,630 |
-| and the vote *early* | see [Performance](../docs/performance.md) | |
+| and the vote *early*, with other changes, on ten machines | 1,139, 1,203 | 1,252, 1,506 |
+| the same on fifteen, with 800 million coins: three clusters | 1,274, 1,203, 1,261 | 1,454, 1,448, 1,523 |
 
 We also thought of counting only quick attempts towards the long rest, which needs no new vote. Under overload every
 attempt is slow, and rivals would never be parted, so it was not built. Padding would warm a window on any kernel,

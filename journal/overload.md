@@ -108,3 +108,8 @@ but where room was short other payments waited 2.7 s and not 0.5.
 - A shard so slow that it counts as stalled opens every gate.
 - Priorities count only within one scheduling group, and only on Linux.
 - We ran no overload with patient clients. A backlog of 45 s takes up the spare room for longer than 10 s.
+
+## On separate machines
+
+The final design, on three clusters of 40 cores that were offered 650,000 a second for a minute, confirmed 106%, 94% and 98% of
+their peaks, against 82% before. [Performance](../docs/performance.md#overload) has the runs.

@@ -44,3 +44,33 @@ Three things grow. A payment with four coins touches 1.9 of two shards but 3.4 o
 logs, votes and resolves a share. A validator's batch of signatures is smaller, since the rate for each machine falls. And
 the mesh is thinned, not removed. We did not measure how the loss divides among them. Fewer, larger machines would ease
 the last two.
+
+## Larger machines
+
+So we tried machines of eight cores, each with one validator and one or two replicas of each kind. Steps were 7 or 8 s.
+
+| commit | cores | groups of each kind | highest step with a p99 under 500 ms | for each core |
+|---|---|---|---|---|
+| 931e53c | 40 | 2 | 300,000 | 7,500 |
+| 931e53c | 160 | 8 | 1,000,000 | 6,250, or 83% |
+| 931e53c, and an earlier build | 160 | 4 | 900,000 twice; one run stumbled on reaching 800,000 | 5,625, or 75% |
+| dd73b2a | 40 | 2 | 300,000, 200,000, 275,000 in three clusters | 5,000 to 7,500 |
+| dd73b2a | 200 | 10 | 600,000 | 3,000 |
+| b81eb9b, on new machines | 200 | 10 | none, when begun at 600,000; 600,000, when begun at half that | 3,000 |
+| 931e53c, on those same machines | 200 | 10 | 600,000 | 3,000 |
+| 40cc2e3 | 360 | 9 | 1,000,000 for two minutes; no more was offered | |
+
+One pair reached 83%, for 7 s. We do not count that as meeting the aim, since an hour later larger clusters did far worse.
+We feared that our own changes had done it, but the older code gave out at the same step. Under more it fell to 190,000 a
+second, where the newer kept 600,000 to 840,000.
+
+Two things limit a core's work, and neither is the cores: the leading machines were a quarter to a third idle.
+
+- **What a leading machine can send.** It sends every log four times. The one thread of its tunnel was at 75 to 90% whenever
+  a cluster was near its limit, at any size.
+- **The slowest leading machine.** Nearly every payment needs several leaders, so a cluster runs at the pace of its worst. The
+  hosts took up to 20% of a leading machine's time in the later runs, and a larger cluster is likelier to have such a machine.
+  Handing over [when a machine limps](bad-seconds.md) moved three groups in one such run, which did not save it.
+
+Followers could pass the log on to each other, which would halve what a leader sends. That puts a second machine in the way of
+every commit that a failure leaves to the far sites, and was not built.
