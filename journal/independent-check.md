@@ -31,7 +31,8 @@ The check has no rule for these. They were judged by hand, from its output, `kes
 | promise | made in | verdict |
 |---|---|---|
 | Payments go on when a leader's machine is far slower than its peers'. | guarantees | kept in run 9: the slowest took 0.5 s |
-| Under load that leader hands over in about two seconds, and logs why. | guarantees, operating | **not met** in run 9: 2.4, 3.0 and 5.2 s, and one of the four not in 20 s |
+| Under load that leader hands over in about two seconds, and logs why. | guarantees, until b267ee1 | **not met** in run 9: 2.4, 3.0 and 5.2 s, and one of the four not in 20 s |
+| Under heavy load it usually hands over within a few seconds. Under light load it may stay. | guarantees, since | agrees with run 9, but "heavy" is not defined |
 | A rolling restart keeps every payment under two seconds. | guarantees | kept in run 9, which had no link delay: the slowest took 0.11 s |
 | `status` works without a majority. It then says `critical`, and exits with 1. | operating, status | kept in run 9, with one shard lost and with three sites |
 | A node notices a disk that is a copy, or has gone back in time. | guarantees | kept in run 10: each was logged four times, for four replicas of each kind |
@@ -181,7 +182,8 @@ and 99% under 0.81 s. **3,265 waited over two seconds**, and the slowest 6.9 s. 
 
 **In run 9 a slow leader did not hand over.** Site b led all four groups. Its replicas were stopped for 45 ms in every
 50, for 20 s, at 20,000 payments a second. Three handed over, after 2.4, 3.0 and 5.2 s. One coordinator still led at the
-end. Guarantees said "in about two seconds". No payment came to harm, and the run was not repeated.
+end. Guarantees said "in about two seconds". No payment came to harm, and the run was not repeated. The claim was
+then weakened; the system was not changed.
 
 **Run 3 broke promise 9.** 4,325 payments stayed open for over 30 s, and one for 50.2 s, with a majority of processes
 running. This was in the last fault: two sites are rolled back, and then two others killed. No safety rule was broken,
@@ -226,3 +228,15 @@ trial keys, the keeping of the authority coin, a stream's JSON, the fields of `k
 - The check's relays depend on nodes accepting copies of `cluster.toml` whose ports differ, which no document promises.
 - The figures in `docs/performance.md` and the README were read, not measured again. The README's "about a sixth of a
   second" agrees with runs 7, 8, 10 and 11.
+
+At b267ee1 the summaries said more than the evidence beside them in these places:
+
+- A wiped site's rebuild in five minutes is called met. It was measured on older code, with minutes of history. A day's
+  history takes far longer to fill, and the site counts as lost until then.
+- The README gives a million a second, but not that two of the four tries fell 30 to 39% short.
+- Overload is called met, with waits normal in 5 s. But the clients gave up after 5 s, which the summary leaves out.
+- A shard's outage is called met for "others unharmed", though their p99 rose by up to 1.6 times.
+- The README does not say that packets could be 60,000 bytes. The page has one run of 20 s with ordinary ones.
+- The page gives no run for the audit in 33 s, or for a hand-over that shortens a slow spell.
+- Losing two sites "takes about 1.5 s" if they vanish. Sites that were cut off but still answered clients cost this
+  check's client 3.4 to 4.1 s, and the page measures no such case.
