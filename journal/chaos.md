@@ -67,8 +67,9 @@ These runs of seed 21 shared their cores with other work, and most could not car
 | 328a261 | 8 | 14,318 | 0 | 10.3 s |
 | 328a261 | 5 | 6,588 | 0 | 11.2 s |
 | 581e3b8 | 5 | 8,863 | 0 | 18.6 s |
+| 40cc2e3, with the cores to itself | 8 | 14,006 | 0 | 9.8 s |
 
-**The mark of 10 s is still missed, and these runs show no gain.** With processors to spare, doubt ended 3 to 6 s after a
+**The mark of 10 s is still missed on a starved machine, and these runs show no gain.** With processors to spare, doubt ended 3 to 6 s after a
 majority's return. Without, some 120,000 payments were waiting by the time that the cluster confirmed again, and they
 share it with new ones. We believe that only holding back the new ones would drain them much sooner.
 

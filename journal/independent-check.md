@@ -240,3 +240,5 @@ At b267ee1 the summaries said more than the evidence beside them in these places
 - The page gives no run for the audit in 33 s, or for a hand-over that shortens a slow spell.
 - Losing two sites "takes about 1.5 s" if they vanish. Sites that were cut off but still answered clients cost this
   check's client 3.4 to 4.1 s, and the page measures no such case.
+
+The maintainers then added each of these qualifications to the README, the guarantees or the performance page.

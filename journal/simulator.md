@@ -76,9 +76,10 @@ Then three runs of fresh seeds, 2,000 on each of 55 machines, about 80 s each:
 | fd85f35 | 110,000 from 1,000,000 | 4 | 5,968,814 | 1,381,135 | 654,286 | never resolved |
 | 6d9aeba | 110,000 from 2,000,000 | 2 | 5,983,615 | 1,387,699 | 658,127 | never resolved |
 | 55a0774 | 110,000 from 4,000,000 | **0** | 5,998,632 | 1,390,355 | 661,048 | 9.3 s |
+| 40cc2e3, later and on one machine | 60,000 from 26,318,117,333,764 | **0** | 3,249,554 | 760,324 | 346,072 | 9.4 s |
 
 Every failure was a group that stopped or was slow; none was a wrong answer. Each is in [the list of bugs](bugs.md).
-Over its 55 machines the last run reached 74 rare paths, the rarest 152 times. A rate of failure that went from four to
+Over its 55 machines the third run reached 74 rare paths, the rarest 152 times. A rate of failure that went from four to
 two to none suggests that there are more to find, at about one in 100,000 seeds.
 
 ## Not covered
