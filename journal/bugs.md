@@ -39,6 +39,8 @@ Those not listed only added cases, moved code or tightened a condition. One limi
 | `TestRandomFaultsDuringFills`, changed after it failed, before its first commit | The original is not in the history. To demand sound blobs as soon as the fills end is wrong: 16 of 300 seeds fail that, and a corrupted volume is found only by a scrub. But **the two minutes allowed for a scrub covered everything**, a slow fill or a missing blob too. Now fills must end in 30 s, and only a blob that the storm corrupted may then be unsound. Seeds 0 to 399 pass. |
 | 328a261, the client's model lets in a burst by chance | **No.** It raised the burst from 80 ms to as much as 160 for three older tests. They pass with the exact limit, and have it again. The new `TestOldestPaymentsAreNotStarvedWhileTheClusterStaysFull` keeps the chance, and **fails without it**: if new payments fill the cluster and always win, only 30,750 of 60,000 old ones settle. |
 | 581e3b8 and 9b0704a | Neither changes an existing test. |
+| 9dd9639, 72a6845 and 40cc2e3, which tightened three of the tests above | Yes, but that 9dd9639 began its two minutes up to 30 s later. They now begin when the storm ends, as this reader prescribed. |
+| 14cf886, the independent check judges recoveries on separate machines | Stricter. It relaxes nothing. |
 
 ## Bugs
 

@@ -45,13 +45,14 @@ func TestRandomFaultsDuringFills(t *testing.T) {
 			g := foundGroup(t, *firstSeed+i, limits)
 			g.archiveBytes = limits.TransferBytesPerSecond / 2
 			corrupted := g.storm((*firstSeed+i)%2 == 0)
+			deadline := g.Now() + 2*time.Minute
 			g.await(30*time.Second, "the fills to end", func() bool { return !slices.ContainsFunc(g.nodes, (*node).fills) })
 			for _, n := range g.nodes {
 				for _, blob := range n.manifest.blobs {
 					g.require(n.sound(blob) || corrupted[file{n, blob.Name()}], "%s lacks %s", n, blob.Name())
 				}
 			}
-			for deadline := g.Now() + 2*time.Minute; slices.ContainsFunc(g.nodes, (*node).lacksABlob); g.Run(time.Second) {
+			for ; slices.ContainsFunc(g.nodes, (*node).lacksABlob); g.Run(time.Second) {
 				g.require(g.Now() < deadline, "a replica still lacks a blob")
 			}
 		})
