@@ -133,6 +133,16 @@ func (m *model) worst(t *testing.T, raw []byte) (wait, at time.Duration) {
 	return wait, at
 }
 
+// expectWithin checks that every payment of one sort is confirmed within a limit.
+func (m *model) expectWithin(t *testing.T, raw []byte, limit time.Duration) {
+	t.Helper()
+	wait, _ := m.worst(t, raw)
+	t.Logf("longest wait %v", wait)
+	if wait > limit {
+		t.Errorf("a payment waited %v, and the limit is %v", wait, limit)
+	}
+}
+
 func (m *model) copiesPerPayment() float64 {
 	payments := 0
 	for _, results := range m.results {
@@ -166,9 +176,7 @@ func TestSilentSitesAreLeftAndReturnedTo(t *testing.T) {
 	m.sites[0].silent, m.sites[1].silent = false, false
 	m.run(shunFor+time.Second, 10_000, ordinary)
 	m.run(time.Second, 0)
-	if wait, _ := m.worst(t, ordinary); wait > silentAfter+3*roundTrip {
-		t.Errorf("a payment waited %v", wait)
-	}
+	m.expectWithin(t, ordinary, silentAfter+3*roundTrip)
 	results := m.results[0]
 	if len(results) != 70_000 || results[len(results)-1].Site != "a" {
 		t.Errorf("got %d results of 70000, the last from site %s", len(results), results[len(results)-1].Site)
@@ -216,11 +224,7 @@ func TestLiveValidatorThatIsCutOffIsLeft(t *testing.T) {
 	}
 	m.run(8*time.Second, 5000, ordinary)
 	m.run(2*time.Second, 0)
-	wait, _ := m.worst(t, ordinary)
-	t.Logf("longest wait %v", wait)
-	if wait > 1500*time.Millisecond {
-		t.Errorf("a payment waited %v", wait)
-	}
+	m.expectWithin(t, ordinary, 1500*time.Millisecond)
 }
 
 // stall refuses the unlucky payments for a time, and returns when it ends.
@@ -279,11 +283,7 @@ func TestBacklogTakesOnlySpareCapacity(t *testing.T) {
 	m.workTime = time.Second / capacity
 	m.run(14*time.Second, perSecond, ordinary, unlucky)
 	m.run(time.Second, 0)
-	wait, _ := m.worst(t, ordinary)
-	t.Logf("other payments waited up to %v", wait)
-	if wait > 800*time.Millisecond {
-		t.Errorf("other payments waited %v", wait)
-	}
+	m.expectWithin(t, ordinary, 800*time.Millisecond)
 }
 
 func TestDeadlineEndsAPaymentWhereverItIs(t *testing.T) {
@@ -379,11 +379,7 @@ func TestOverloadAtHomeSpillsToOtherSites(t *testing.T) {
 	m.limit(capacity, eachSite)
 	m.run(10*time.Second, 3*capacity, ordinary)
 	m.run(time.Second, 0)
-	wait, _ := m.worst(t, ordinary)
-	t.Logf("longest wait %v", wait)
-	if wait > 2*time.Second {
-		t.Errorf("a payment waited %v", wait)
-	}
+	m.expectWithin(t, ordinary, 2*time.Second)
 }
 
 func TestOverloadDuringAFailoverCostsLittleMoreThanItsLength(t *testing.T) {
@@ -393,11 +389,7 @@ func TestOverloadDuringAFailoverCostsLittleMoreThanItsLength(t *testing.T) {
 	m.limit(50_000, allSites)
 	m.run(2*time.Second, 20_000, ordinary)
 	m.run(time.Second, 0)
-	wait, _ := m.worst(t, ordinary)
-	t.Logf("longest wait %v", wait)
-	if wait > 1800*time.Millisecond {
-		t.Errorf("a payment waited %v", wait)
-	}
+	m.expectWithin(t, ordinary, 1800*time.Millisecond)
 }
 
 func TestOldestPaymentsAreNotStarvedWhileTheClusterStaysFull(t *testing.T) {

@@ -203,16 +203,22 @@ func TestRefetchReplacesABlobInPlace(t *testing.T) {
 	g.require(g.a.leads() && len(g.terms) == 1 && g.b.manifest.id == foundingID(1), "the repair disturbed the group")
 }
 
+// beginRepair returns an idle group in which c has just been told of a damaged blob.
+func beginRepair(t *testing.T, seed uint64) (*group, storage.Blob) {
+	g := foundGroup(t, seed, smallLimits)
+	g.start(g.nodes...)
+	g.Run(4 * time.Second)
+	g.idle = true
+	g.Run(time.Second)
+	blob := g.c.manifest.blobs[0]
+	g.c.host.Disk.Corrupt(blob.Name(), 9)
+	g.c.host.Do(func() { g.c.Refetch(blob) })
+	return g, blob
+}
+
 func TestAReplacedBlobOutlivesAPowerCut(t *testing.T) {
 	for seed := range uint64(8) {
-		g := foundGroup(t, seed, smallLimits)
-		g.start(g.nodes...)
-		g.Run(4 * time.Second)
-		g.idle = true
-		g.Run(time.Second)
-		blob := g.c.manifest.blobs[0]
-		g.c.host.Disk.Corrupt(blob.Name(), 9)
-		g.c.host.Do(func() { g.c.Refetch(blob) })
+		g, blob := beginRepair(t, seed)
 		g.await(2*time.Second, "the repair", func() bool { return g.c.said["replaced a damaged blob"] > 0 })
 		g.c.host.Crash()
 		g.require(g.c.sound(blob), "the damage came back")
@@ -222,14 +228,7 @@ func TestAReplacedBlobOutlivesAPowerCut(t *testing.T) {
 // Whoever takes the replica at its word may cut the power at once.
 func TestDamageIsReportedUntilItsRepairIsDurable(t *testing.T) {
 	for seed := range uint64(8) {
-		g := foundGroup(t, seed, smallLimits)
-		g.start(g.nodes...)
-		g.Run(4 * time.Second)
-		g.idle = true
-		g.Run(time.Second)
-		blob := g.c.manifest.blobs[0]
-		g.c.host.Disk.Corrupt(blob.Name(), 9)
-		g.c.host.Do(func() { g.c.Refetch(blob) })
+		g, blob := beginRepair(t, seed)
 		g.await(2*time.Second, "c to look well", func() bool { return g.c.sound(blob) && !g.c.Report().Damaged })
 		g.c.host.Crash()
 		g.require(g.c.sound(blob), "the damage came back")
