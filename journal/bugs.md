@@ -41,6 +41,8 @@ Those not listed only added cases, moved code or tightened a condition. One limi
 | 581e3b8 and 9b0704a | Neither changes an existing test. |
 | 9dd9639, 72a6845 and 40cc2e3, which tightened three of the tests above | Yes, but that 9dd9639 began its two minutes up to 30 s later. They now begin when the storm ends, as this reader prescribed. |
 | 14cf886, the independent check judges recoveries on separate machines | Stricter. It relaxes nothing. |
+| bd7cc3c, and the sharing of `beginRepair` and `expectWithin` among tests | Yes. The first is stricter; the others keep every load, seed and limit. |
+| eae3674, read by a second person | Weaker after the healing, and rightly: the old fault struck sites that the checker counted as a healthy majority. Before the healing it is unchanged. |
 
 ## Bugs
 
