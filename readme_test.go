@@ -13,7 +13,7 @@ import (
 	"syscall"
 	"testing"
 
-	"kestrel.example/kestrel/internal/cluster"
+	"kestrel.example/kestrel/internal/ops/cluster"
 )
 
 // The README has two commands. One is running this test, which runs the other

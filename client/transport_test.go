@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"kestrel.example/kestrel/client"
-	"kestrel.example/kestrel/internal/pki"
+	"kestrel.example/kestrel/internal/ops/pki"
 	"kestrel.example/kestrel/internal/protocol"
 )
 

@@ -42,7 +42,7 @@ files when traffic is light. `TestDiskStaysBoundedAsTheSetGrowsChurnsAndShrinks`
 
 ## Restart
 
-`go test ./internal/coinset -run - -bench Open -benchtime 1x -coins 100000000`, with a full round of journal, two
+`go test ./internal/shard/coinset -run - -bench Open -benchtime 1x -coins 100000000`, with a full round of journal, two
 processors and the files in memory. A cold start must also read about 5 GB from its disk.
 
 | | create | open | most resident, bytes a coin |

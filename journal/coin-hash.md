@@ -21,7 +21,7 @@ the other eight would then leave the total unchanged while the coin could no lon
 
 ## Measured
 
-`go test -bench . ./internal/coinkey ./internal/validator`, on a shared 32-core AMD EPYC with a load average of 7.
+`go test -bench . ./internal/validator/coinkey ./internal/validator/verify`, on a shared 32-core AMD EPYC with a load average of 7.
 
 | | |
 |---|---|

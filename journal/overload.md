@@ -39,7 +39,7 @@ only part of it. In a profile of an overloaded validator, signatures took 65%, d
 
 ## The design now
 
-1. **One rule** tells a backlog from an overload (`internal/overload`): a backlog shrinks. A stream's line and a
+1. **One rule** tells a backlog from an overload (`internal/validator/overload`): a backlog shrinks. A stream's line and a
    coordinator group's queue both use it. The coordinator's gate and the gateway's throttle are gone.
 2. **Each validator judges each group** (`router/gate.go`), by Little's law, from the payments that it awaits. Under
    overload it lets through (450 ms / their stay)³ of new payments, and refuses the rest before their signatures. The

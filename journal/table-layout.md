@@ -48,7 +48,7 @@ it. Batches of 16 were 15-30% slower than batches of 64, and batches of 256 abou
 
 ## Age and size
 
-`go test ./internal/coinset -run - -bench Swap -benchtime 1000000000x -coins 50000000` makes a billion swaps (a removal,
+`go test ./internal/shard/coinset -run - -bench Swap -benchtime 1000000000x -coins 50000000` makes a billion swaps (a removal,
 an addition, and their share of journal and images):
 
 | swaps | ns a swap, in each tenth of the run | table, bytes a coin | process, bytes a coin | worst batch of 250 |

@@ -5,7 +5,7 @@ is from a 32-core AMD EPYC that others were using heavily; the load average is g
 
 ## How many signatures at once
 
-`go test -bench GroupSizes ./internal/validator`: µs for each payment of one signature, everything included. One run,
+`go test -bench GroupSizes ./internal/validator/verify`: µs for each payment of one signature, everything included. One run,
 load average 7.
 
 | badly signed | singly | groups of 12 | 128 | 1,024 |

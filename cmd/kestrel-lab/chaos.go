@@ -11,9 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrel.example/kestrel/internal/cluster"
 	"kestrel.example/kestrel/internal/lab/chaos"
 	"kestrel.example/kestrel/internal/lab/check"
+	"kestrel.example/kestrel/internal/ops/cluster"
 )
 
 // chaosGCPercent trades memory for fewer collections. The network between the

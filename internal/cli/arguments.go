@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrel.example/kestrel/internal/cluster"
+	"kestrel.example/kestrel/internal/ops/cluster"
 )
 
 func addClusterFlag(cmd *cobra.Command) *string {

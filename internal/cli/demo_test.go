@@ -14,8 +14,8 @@ import (
 	"sync"
 	"testing"
 
-	"kestrel.example/kestrel/internal/cluster"
 	"kestrel.example/kestrel/internal/lab/local"
+	"kestrel.example/kestrel/internal/ops/cluster"
 )
 
 func TestMain(m *testing.M) {

@@ -9,8 +9,8 @@ import (
 
 	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/client"
-	"kestrel.example/kestrel/internal/cluster"
 	"kestrel.example/kestrel/internal/lab/local"
+	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/money"
 )

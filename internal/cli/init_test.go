@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"kestrel.example/kestrel/internal/cluster"
+	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/money"
 )

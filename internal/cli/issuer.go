@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrel.example/kestrel/internal/pki"
+	"kestrel.example/kestrel/internal/ops/pki"
 	"kestrel.example/kestrel/money"
 	"kestrel.example/kestrel/wallet"
 )

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"kestrel.example/kestrel/internal/cluster"
-	"kestrel.example/kestrel/internal/health"
+	"kestrel.example/kestrel/internal/ops/cluster"
+	"kestrel.example/kestrel/internal/ops/health"
 )
 
 func TestStatusOfAClusterThatIsNotRunning(t *testing.T) {

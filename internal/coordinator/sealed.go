@@ -4,10 +4,10 @@ import (
 	"log/slog"
 	"slices"
 
-	"kestrel.example/kestrel/internal/machine"
-	"kestrel.example/kestrel/internal/outcome"
+	"kestrel.example/kestrel/internal/coordinator/outcome"
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/internal/storage"
+	"kestrel.example/kestrel/internal/replica/statemachine"
+	"kestrel.example/kestrel/internal/replica/storage"
 )
 
 // A read is a question about a payment whose bucket is sealed.
@@ -37,7 +37,7 @@ func (l *leader) startReads() {
 	}
 	reads := l.reads
 	l.reads, l.reading = nil, true
-	l.out.Work = append(l.out.Work, machine.Work{
+	l.out.Work = append(l.out.Work, statemachine.Work{
 		Run: func() {
 			for i := range reads {
 				reads[i].answer, reads[i].blob, reads[i].err = reads[i].do()

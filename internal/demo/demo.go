@@ -16,10 +16,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kestrel.example/kestrel/client"
-	"kestrel.example/kestrel/internal/cluster"
-	"kestrel.example/kestrel/internal/console"
 	"kestrel.example/kestrel/internal/lab/local"
 	"kestrel.example/kestrel/internal/lab/wan"
+	"kestrel.example/kestrel/internal/ops/cluster"
+	"kestrel.example/kestrel/internal/ops/console"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/money"
 	"kestrel.example/kestrel/wallet"

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"text/template"
 
-	"kestrel.example/kestrel/internal/cluster"
+	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol"
 )
 

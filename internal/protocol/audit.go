@@ -1,6 +1,6 @@
 package protocol
 
-import "kestrel.example/kestrel/internal/wire"
+import "kestrel.example/kestrel/internal/protocol/wire"
 
 // This file holds the messages of an audit, in the order of their use.
 

@@ -2,8 +2,8 @@ package replica
 
 import (
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/internal/storage"
-	"kestrel.example/kestrel/internal/wire"
+	"kestrel.example/kestrel/internal/protocol/wire"
+	"kestrel.example/kestrel/internal/replica/storage"
 )
 
 // A codec writes or reads a sequence of fields, so that each layout is described once.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/internal/storage"
+	"kestrel.example/kestrel/internal/replica/storage"
 )
 
 // A fill fetches the archive (see [Config.Archived]) while the replica follows and votes.

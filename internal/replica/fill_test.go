@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"kestrel.example/kestrel/internal/storage"
+	"kestrel.example/kestrel/internal/replica/storage"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"kestrel.example/kestrel/internal/env"
+	"kestrel.example/kestrel/internal/base/env"
 )
 
 // An entry comes about every 20 ms, so these take a twentieth and a half of a replica's time.

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"kestrel.example/kestrel/internal/storage"
+	"kestrel.example/kestrel/internal/replica/storage"
 )
 
 func (g *group) wipe(nodes ...*node) {

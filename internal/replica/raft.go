@@ -8,7 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"kestrel.example/kestrel/internal/storage"
+	"kestrel.example/kestrel/internal/replica/storage"
 )
 
 // Kinds of entry beside Raft's own. The library carries them as it does any other.

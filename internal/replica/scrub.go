@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"kestrel.example/kestrel/internal/storage"
+	"kestrel.example/kestrel/internal/replica/storage"
 )
 
 // scrubInterval is the least time between pieces. With the default [Limits.ChunkBytes]

@@ -6,7 +6,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"kestrel.example/kestrel/internal/storage"
+	"kestrel.example/kestrel/internal/replica/storage"
 )
 
 // entryOverheadBytes is about what an entry takes in memory beside its data.

@@ -4,10 +4,10 @@ import (
 	"log/slog"
 	"testing"
 
-	"kestrel.example/kestrel/internal/machine"
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/internal/storage"
-	"kestrel.example/kestrel/internal/wire"
+	"kestrel.example/kestrel/internal/protocol/wire"
+	"kestrel.example/kestrel/internal/replica/statemachine"
+	"kestrel.example/kestrel/internal/replica/storage"
 )
 
 var fuzzConfig = Config{Layout: protocol.Layout{Coordinators: 1, Shards: 1}, Log: slog.New(slog.DiscardHandler)}
@@ -32,7 +32,7 @@ func FuzzOrders(f *testing.F) {
 			if m, err := protocol.Decode(frame); err == nil {
 				s.Receive(0, protocol.Node{Role: protocol.Coordinator}, m)
 			}
-			for _, entry := range s.Step(machine.Clock{Now: s.Limits.Pace << i}).Propose {
+			for _, entry := range s.Step(statemachine.Clock{Now: s.Limits.Pace << i}).Propose {
 				s.Apply(entry)
 			}
 		}

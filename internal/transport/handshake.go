@@ -11,9 +11,9 @@ import (
 	"net"
 	"time"
 
-	"kestrel.example/kestrel/internal/pki"
+	"kestrel.example/kestrel/internal/ops/pki"
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/internal/wire"
+	"kestrel.example/kestrel/internal/protocol/wire"
 )
 
 const (

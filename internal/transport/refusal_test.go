@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"kestrel.example/kestrel/internal/pki"
+	"kestrel.example/kestrel/internal/ops/pki"
 	"kestrel.example/kestrel/internal/protocol"
 )
 

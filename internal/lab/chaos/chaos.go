@@ -21,10 +21,10 @@ import (
 	"path/filepath"
 	"time"
 
-	"kestrel.example/kestrel/internal/cluster"
 	"kestrel.example/kestrel/internal/lab/check"
 	"kestrel.example/kestrel/internal/lab/local"
 	"kestrel.example/kestrel/internal/lab/wan"
+	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol"
 )
 

@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
+	"kestrel.example/kestrel/internal/base/sleep"
 	"kestrel.example/kestrel/internal/lab/wan"
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/internal/sleep"
 )
 
 // A target is some nodes of one site.

@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"time"
 
-	"kestrel.example/kestrel/internal/admin"
-	"kestrel.example/kestrel/internal/cluster"
-	"kestrel.example/kestrel/internal/health"
+	"kestrel.example/kestrel/internal/base/sleep"
 	"kestrel.example/kestrel/internal/lab/check"
+	"kestrel.example/kestrel/internal/ops/admin"
+	"kestrel.example/kestrel/internal/ops/cluster"
+	"kestrel.example/kestrel/internal/ops/health"
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/internal/sleep"
 )
 
 const (

@@ -7,11 +7,11 @@ import (
 	"slices"
 	"time"
 
-	"kestrel.example/kestrel/internal/health"
+	"kestrel.example/kestrel/internal/base/sleep"
 	"kestrel.example/kestrel/internal/lab/check"
 	"kestrel.example/kestrel/internal/lab/local"
+	"kestrel.example/kestrel/internal/ops/health"
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/internal/sleep"
 )
 
 const (

@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/kestrel/internal/base/sleep"
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/internal/sleep"
 )
 
 func TestRollingRestartKeepsEveryPaymentUnderTwoSeconds(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"kestrel.example/kestrel/internal/sleep"
+	"kestrel.example/kestrel/internal/base/sleep"
 )
 
 // A stage bounds the scenes that compute at once. A scene is on it except while it waits.

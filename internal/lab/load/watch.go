@@ -6,8 +6,8 @@ import (
 	"syscall"
 	"time"
 
+	"kestrel.example/kestrel/internal/base/sleep"
 	"kestrel.example/kestrel/internal/lab/load/figures"
-	"kestrel.example/kestrel/internal/sleep"
 )
 
 // watch prints a line at the end of each second.

@@ -16,9 +16,9 @@ import (
 	"sync"
 	"syscall"
 
-	"kestrel.example/kestrel/internal/admin"
-	"kestrel.example/kestrel/internal/cluster"
 	"kestrel.example/kestrel/internal/lab/wan"
+	"kestrel.example/kestrel/internal/ops/admin"
+	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol"
 )
 

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"kestrel.example/kestrel/internal/health"
+	"kestrel.example/kestrel/internal/base/sleep"
+	"kestrel.example/kestrel/internal/ops/health"
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/internal/sleep"
 )
 
 const (

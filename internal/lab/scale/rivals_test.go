@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"kestrel.example/kestrel/internal/cluster"
 	"kestrel.example/kestrel/internal/lab/world"
+	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/internal/router"
+	"kestrel.example/kestrel/internal/validator/dispatch"
 )
 
 const (
@@ -60,7 +60,7 @@ func (c *contest) begin(size int) {
 	for i := range size {
 		swap := c.spend([]protocol.Hash{coins[i%ringCoins], coins[(i+1)%ringCoins]})
 		host := c.Host(validators[(first+i)%len(validators)])
-		host.Do(func() { host.Process().(*router.Router).Submit([]protocol.Swap{swap}, answered) })
+		host.Do(func() { host.Process().(*dispatch.Dispatcher).Submit([]protocol.Swap{swap}, answered) })
 	}
 }
 

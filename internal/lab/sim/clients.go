@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"kestrel.example/kestrel/internal/audit"
 	"kestrel.example/kestrel/internal/lab/check"
 	"kestrel.example/kestrel/internal/lab/world"
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/internal/router"
+	"kestrel.example/kestrel/internal/validator/audit"
+	"kestrel.example/kestrel/internal/validator/dispatch"
 )
 
 const (
@@ -130,10 +130,10 @@ func (c *clients) inquire(p *payment) {
 
 // call makes a request of a validator, which must reply at most once to each
 // of its items. Some replies never reach the client.
-func call[T any](c *clients, v *world.Host, items int, request func(*router.Router, func(int, T)), hear func(int, T)) {
+func call[T any](c *clients, v *world.Host, items int, request func(*dispatch.Dispatcher, func(int, T)), hear func(int, T)) {
 	replied := make([]bool, items)
 	v.Do(func() {
-		request(v.Process().(*router.Router), func(i int, reply T) {
+		request(v.Process().(*dispatch.Dispatcher), func(i int, reply T) {
 			if replied[i] {
 				c.violate("%s replied twice to one request", v.Node)
 			}
@@ -152,7 +152,9 @@ func (c *clients) submit(p *payment, v *world.Host) {
 	}
 	c.tracef("payment %d goes to %s", p.id, v.Node)
 	call(c, v, 1,
-		func(r *router.Router, reply func(int, protocol.Answer)) { r.Submit([]protocol.Swap{*p.swap}, reply) },
+		func(r *dispatch.Dispatcher, reply func(int, protocol.Answer)) {
+			r.Submit([]protocol.Swap{*p.swap}, reply)
+		},
 		func(_ int, a protocol.Answer) { c.hear(p, c.translate(p, v, a), c.history.Answered) })
 }
 
@@ -161,7 +163,9 @@ func (c *clients) ask(p *payment, v *world.Host) {
 		return
 	}
 	call(c, v, 1,
-		func(r *router.Router, reply func(int, protocol.Answer)) { r.Ask([]protocol.Ref{p.swap.Ref}, reply) },
+		func(r *dispatch.Dispatcher, reply func(int, protocol.Answer)) {
+			r.Ask([]protocol.Ref{p.swap.Ref}, reply)
+		},
 		func(_ int, a protocol.Answer) { c.hear(p, c.translate(p, v, a), c.history.Told) })
 }
 
@@ -209,7 +213,7 @@ func (c *clients) look(coins []*coin, v *world.Host) {
 		hashes[i] = x.hash
 	}
 	call(c, v, len(coins),
-		func(r *router.Router, reply func(int, protocol.CoinState)) { r.Lookup(hashes, reply) },
+		func(r *dispatch.Dispatcher, reply func(int, protocol.CoinState)) { r.Lookup(hashes, reply) },
 		func(i int, s protocol.CoinState) {
 			x := coins[i]
 			c.history.Looked(began, x.name, states[s])
@@ -231,7 +235,7 @@ func (c *clients) audit(v *world.Host, then func()) {
 	began := c.history.Begin()
 	c.tracef("an audit is asked of %s", v.Node)
 	call(c, v, 1,
-		func(r *router.Router, reply func(int, outcome)) {
+		func(r *dispatch.Dispatcher, reply func(int, outcome)) {
 			r.Audit(func(result audit.Result, err error) { reply(0, outcome{result, err}) })
 		},
 		func(_ int, o outcome) {

@@ -8,7 +8,7 @@ import (
 
 	"kestrel.example/kestrel/internal/lab/world"
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/internal/storage"
+	"kestrel.example/kestrel/internal/replica/storage"
 )
 
 // A fault is one kind of harm.

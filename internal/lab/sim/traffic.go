@@ -7,10 +7,10 @@ import (
 	"sync"
 	"time"
 
-	"kestrel.example/kestrel/internal/coinkey"
 	"kestrel.example/kestrel/internal/lab/check"
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/internal/validator"
+	"kestrel.example/kestrel/internal/validator/coinkey"
+	"kestrel.example/kestrel/internal/validator/verify"
 	"kestrel.example/kestrel/money"
 )
 
@@ -78,7 +78,7 @@ type traffic struct {
 	network   money.Network
 	keys      *coinkey.Keys
 	hasher    *coinkey.Hasher
-	validator *validator.Checker
+	validator *verify.Checker
 
 	coins       []*coin // genesis first
 	purse       []*coin // unspent, as far as the clients know, and not on their way
@@ -94,7 +94,7 @@ func newTraffic(r *run) *traffic {
 		panic(err)
 	}
 	t := &traffic{run: r, people: everyone(), network: seed, keys: keys, hasher: keys.NewHasher()}
-	t.validator = validator.NewChecker(t.network, t.issuer, keys)
+	t.validator = verify.NewChecker(t.network, t.issuer, keys)
 
 	const genesis check.ID = 1
 	t.authorities = []*coin{t.newCoin(money.GenesisAuthority(t.network, t.issuer), check.Coin{Payment: genesis})}

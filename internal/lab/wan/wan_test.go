@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"kestrel.example/kestrel/internal/cluster"
+	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol"
 )
 

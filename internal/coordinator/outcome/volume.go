@@ -1,0 +1,97 @@
+package outcome
+
+import (
+	"encoding/binary"
+	"fmt"
+	"strings"
+
+	"kestrel.example/kestrel/internal/protocol/wire"
+	"kestrel.example/kestrel/internal/replica/storage"
+)
+
+// A volume is the files of some sealed buckets, unchanged, behind an index:
+//
+//	volume = version (1) ‖ length of the index (4) ‖ index ‖ checksum (8) ‖ buckets
+//	index  = for each bucket, its distance from the one before and its size, as varints
+//
+// The checksum covers all before it, and is seeded like that of a block number -1.
+const (
+	// With 10-second buckets a volume spans up to 11 hours, and its index takes one read.
+	defaultVolumeBuckets = 4096
+	// defaultVolumeBytes bounds the disk that binding needs, and what one repair fetches.
+	defaultVolumeBytes = 4 << 30
+
+	indexOffset = 5
+	indexBlock  = -1
+)
+
+// IsVolume reports whether a sealed file is a volume, rather than one bucket.
+func IsVolume(blob storage.Blob) bool { return strings.HasPrefix(blob.Label, volumePrefix) }
+
+// volumeFront returns all that comes before the buckets in their volume.
+func volumeFront(buckets []sealedBlob) []byte {
+	front := make([]byte, indexOffset)
+	previous := buckets[0].first
+	for _, b := range buckets {
+		front, previous = wire.AppendUint(wire.AppendUint(front, b.first-previous), b.Size), b.first
+	}
+	front[0] = sealedVersion
+	binary.BigEndian.PutUint32(front[1:], uint32(len(front)-indexOffset))
+	return binary.BigEndian.AppendUint64(front, checksum(buckets[0].first, indexBlock, front))
+}
+
+// locate finds a bucket in a volume. The size is 0 after an error, or if the
+// bucket had no outcomes.
+func (s sealedBlob) locate(file storage.File, bucket int64) (offset, size int64, err error) {
+	index, err := s.readIndex(file)
+	if err != nil {
+		return 0, 0, err
+	}
+	r := wire.NewReader(index)
+	end := int64(indexOffset + len(index) + checksumBytes)
+	for number := s.first; r.More(); {
+		number += int64(r.Uint())
+		n := int64(r.Uint())
+		r.Require(n > 0 && n <= s.Size-end)
+		if number == bucket {
+			offset, size = end, n
+		}
+		end += n
+	}
+	if r.End() != nil || end != s.Size {
+		return 0, 0, damaged("the index of %s is malformed", s.Name())
+	}
+	return offset, size, nil
+}
+
+func (s sealedBlob) readIndex(file storage.File) ([]byte, error) {
+	front, err := s.readFront(file, indexOffset)
+	if err != nil {
+		return nil, err
+	}
+	end := indexOffset + int64(binary.BigEndian.Uint32(front[1:]))
+	if uint64(end-indexOffset-1)/(2*binary.MaxVarintLen64) > uint64(s.last-s.first) {
+		return nil, damaged("the index of %s has an impossible length", s.Name())
+	}
+	if front, err = s.readFront(file, end+checksumBytes); err != nil {
+		return nil, err
+	}
+	if checksum(s.first, indexBlock, front[:end]) != binary.BigEndian.Uint64(front[end:]) {
+		return nil, damaged("the index of %s fails its checksum", s.Name())
+	}
+	if front[0] != sealedVersion {
+		return nil, unknownFormat(s.Blob, front[0])
+	}
+	return front[indexOffset:end], nil
+}
+
+func (s sealedBlob) readFront(file storage.File, size int64) ([]byte, error) {
+	if size > s.Size {
+		return nil, damaged("%s ends within its index", s.Name())
+	}
+	front := make([]byte, size)
+	if n, err := file.ReadAt(front, 0); n < len(front) {
+		return nil, fmt.Errorf("reading %s: %w", s.Name(), err)
+	}
+	return front, nil
+}

@@ -1,0 +1,149 @@
+package cluster
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"kestrel.example/kestrel/internal/ops/pki"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/validator/coinkey"
+	"kestrel.example/kestrel/money"
+)
+
+// The defaults of a [Plan].
+const (
+	DefaultAdmissionWindowSeconds = 300
+	DefaultOutcomeBucketSeconds   = 10
+	DefaultIssuerThreshold        = 2
+	DefaultTrialIssuerKeys        = 3
+)
+
+// A Plan describes a cluster to create. Layout and Nodes are required, and the
+// other fields have defaults.
+type Plan struct {
+	Layout protocol.Layout
+	Nodes  map[protocol.Node]Endpoint // see [Place]
+
+	IssuerThreshold int
+	// IssuerKeys were made elsewhere, each by its holder. Without them,
+	// TrialIssuerKeys keys are generated here, which suits only a trial.
+	IssuerKeys      []money.PublicKey
+	TrialIssuerKeys int
+
+	AdmissionWindowSeconds int64
+	OutcomeBucketSeconds   int64
+	Leaders                Leaders
+	Tunables               Tunables
+	Shaper                 string
+}
+
+// Create founds a cluster with no money in it, in a directory that is empty or
+// missing. The cluster file is written last, so it shows that all else is there.
+func Create(dir string, plan Plan) (*Cluster, error) {
+	entries, err := os.ReadDir(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	if len(entries) > 0 {
+		return nil, fmt.Errorf("%s is not empty, and may hold another cluster's keys: choose a new directory", dir)
+	}
+	var trialKeys []money.PrivateKey
+	if len(plan.IssuerKeys) == 0 {
+		for range min(cmp.Or(plan.TrialIssuerKeys, DefaultTrialIssuerKeys), money.MaxOwnerKeys+1) {
+			key := money.GenerateKey()
+			trialKeys, plan.IssuerKeys = append(trialKeys, key), append(plan.IssuerKeys, key.Public())
+		}
+	}
+	coinKeys, err := coinkey.Generate(rand.Reader)
+	if err != nil {
+		return nil, err
+	}
+	c, err := plan.cluster(coinKeys)
+	if err != nil {
+		return nil, err
+	}
+	c.path = filepath.Join(dir, FileName)
+	if err := c.writeSecrets(coinKeys, trialKeys); err != nil {
+		return nil, err
+	}
+	return c, c.Save()
+}
+
+func (p Plan) cluster(coinKeys *coinkey.Keys) (*Cluster, error) {
+	genesis, err := p.genesis(coinKeys)
+	if err != nil {
+		return nil, err
+	}
+	c := &Cluster{Version: Version, Shaper: p.Shaper, Genesis: genesis, Leaders: p.Leaders, Tunables: p.Tunables, Nodes: p.Nodes}
+	c.Leaders.Placement = cmp.Or(c.Leaders.Placement, Gathered)
+	if c.Leaders.Ranking == nil {
+		c.Leaders.Ranking = DefaultRanking
+	}
+	return c, c.check()
+}
+
+func (p Plan) genesis(coinKeys *coinkey.Keys) (Genesis, error) {
+	g := Genesis{
+		LayoutVersion:          protocol.LayoutVersion,
+		Coordinators:           p.Layout.Coordinators,
+		Shards:                 p.Layout.Shards,
+		PartBits:               p.Layout.PartBits,
+		IssuerThreshold:        cmp.Or(p.IssuerThreshold, DefaultIssuerThreshold),
+		IssuerKeys:             p.IssuerKeys,
+		CoinKeyFingerprint:     coinKeys.Fingerprint(),
+		AdmissionWindowSeconds: cmp.Or(p.AdmissionWindowSeconds, DefaultAdmissionWindowSeconds),
+		OutcomeBucketSeconds:   cmp.Or(p.OutcomeBucketSeconds, DefaultOutcomeBucketSeconds),
+	}
+	if err := g.checkIssuer(); err != nil {
+		return g, err
+	}
+	rand.Read(g.Network[:])
+	coin := money.GenesisAuthority(g.Network, g.Issuer())
+	hash, err := coinKeys.NewHasher().Hash(&coin)
+	g.AuthorityHash = Bytes32(hash)
+	return g, err
+}
+
+func (c *Cluster) writeSecrets(coinKeys *coinkey.Keys, trialKeys []money.PrivateKey) error {
+	authority, err := pki.NewAuthority(fmt.Sprintf("Kestrel network %.16s", c.Genesis.Network))
+	if err != nil {
+		return err
+	}
+	errs := []error{
+		authority.Save(c.AuthorityPath()),
+		replaceFile(c.CAPath(), authority.CertificatePEM()),
+		(&Providers{Version: Version}).save(c.ProvidersPath()),
+	}
+	for i, key := range trialKeys {
+		errs = append(errs, pki.WriteSigningKey(c.TrialIssuerKeyPath(i), key))
+	}
+	for _, role := range []protocol.Role{protocol.Provider, protocol.Auditor, protocol.Operator} {
+		_, err := c.Issue(authority, role, DefaultName, c.CredentialPath(role, DefaultName))
+		errs = append(errs, err)
+	}
+	for _, node := range c.AllNodes() {
+		errs = append(errs, c.writeNode(node, authority, coinKeys))
+	}
+	return cmp.Or(errs...)
+}
+
+// writeNode gives a node what its role needs, and no more.
+func (c *Cluster) writeNode(node protocol.Node, authority *pki.Authority, coinKeys *coinkey.Keys) error {
+	credential, err := authority.Issue(node.Role, node.String(), c.Nodes[node].Host)
+	if err != nil {
+		return err
+	}
+	if err := credential.Save(c.nodeCredentialPath(node)); err != nil {
+		return err
+	}
+	if node.Role == protocol.Validator {
+		return pki.WriteSecret(c.coinKeyPath(node), coinKeys.Marshal())
+	}
+	const warning = "This replica founds its group when it first starts. Never copy this file to a cluster that has run.\n"
+	return pki.WriteSecret(filepath.Join(c.DataDir(node), FoundingMarker), []byte(warning))
+}

@@ -1,0 +1,124 @@
+package cluster
+
+import (
+	"fmt"
+	"path/filepath"
+
+	"kestrel.example/kestrel/internal/ops/pki"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/validator/coinkey"
+	"kestrel.example/kestrel/money"
+)
+
+// FoundingMarker is a file in a data directory that has never been used. It is
+// the only licence to start as an empty voter, so a node removes it for good.
+const FoundingMarker = "founding"
+
+// DefaultName is the name of the provider, auditor and operator that a cluster starts with.
+const DefaultName = "default"
+
+// Path returns the path of the cluster file.
+func (c *Cluster) Path() string { return c.path }
+
+// Dir returns the directory of the cluster file.
+func (c *Cluster) Dir() string { return filepath.Dir(c.path) }
+
+// CAPath returns the path of the authority's public certificate.
+func (c *Cluster) CAPath() string { return filepath.Join(c.Dir(), "ca.pem") }
+
+// AuthorityPath returns where [Create] leaves the authority's key.
+func (c *Cluster) AuthorityPath() string { return filepath.Join(c.Dir(), "offline", "authority.pem") }
+
+// ProvidersPath returns the path of the list of providers.
+func (c *Cluster) ProvidersPath() string { return filepath.Join(c.Dir(), "providers.toml") }
+
+// CredentialPath returns where a provider's, auditor's or operator's credential is issued to.
+func (c *Cluster) CredentialPath(role protocol.Role, name string) string {
+	return filepath.Join(c.Dir(), "credentials", fmt.Sprintf("%s-%s.pem", role, name))
+}
+
+// TrialIssuerKeyPath returns the path of the i'th generated issuer key, counting from 0.
+func (c *Cluster) TrialIssuerKeyPath(i int) string {
+	return filepath.Join(c.Dir(), "offline", fmt.Sprintf("issuer-%d.key", i+1))
+}
+
+// IssuerWalletPath returns where a trial keeps the wallet that knows the latest authority coin.
+func (c *Cluster) IssuerWalletPath() string {
+	return filepath.Join(c.Dir(), "offline", "issuer.wallet")
+}
+
+// DataDir returns the default place for a replica's log and checkpoints.
+func (c *Cluster) DataDir(node protocol.Node) string { return c.nodeFile(node, "data") }
+
+func (c *Cluster) nodeFile(node protocol.Node, name string) string {
+	return filepath.Join(c.Dir(), "nodes", node.String(), name)
+}
+
+func (c *Cluster) nodeCredentialPath(node protocol.Node) string {
+	return c.nodeFile(node, "credential.pem")
+}
+
+func (c *Cluster) coinKeyPath(node protocol.Node) string { return c.nodeFile(node, "coin.key") }
+
+// NodeCredential reads a node's own credential.
+func (c *Cluster) NodeCredential(node protocol.Node) (*pki.Credential, error) {
+	if _, ok := c.Nodes[node]; !ok {
+		return nil, fmt.Errorf("%s: nodes: has no %s: use one of the names listed there", c.path, node)
+	}
+	path := c.nodeCredentialPath(node)
+	credential, err := pki.LoadCredential(path, c.CAPath())
+	if err != nil {
+		return nil, err
+	}
+	if holder, err := credential.Node(); err != nil || holder != node {
+		return nil, fmt.Errorf("%s belongs to %s: replace it with the credential of %s", path, credential.Identity, node)
+	}
+	return credential, nil
+}
+
+// Credential reads a caller's credential, and checks that it has the role. An
+// empty path means the one that the cluster started with.
+func (c *Cluster) Credential(role protocol.Role, path string) (*pki.Credential, error) {
+	if path == "" {
+		path = c.CredentialPath(role, DefaultName)
+	}
+	credential, err := pki.LoadCredential(path, c.CAPath())
+	if err != nil {
+		return nil, err
+	}
+	if credential.Role != role {
+		return nil, fmt.Errorf("%s belongs to %s: use a credential with the role of %s", path, credential.Identity, role)
+	}
+	return credential, nil
+}
+
+// CoinKeys reads a validator's copy of the coin keys. It refuses any but those
+// of genesis, with which the validator would reject good payments for ever.
+func (c *Cluster) CoinKeys(validator protocol.Node) (*coinkey.Keys, error) {
+	const remedy = "copy the file from another validator of this cluster"
+	path := c.coinKeyPath(validator)
+	text, err := pki.ReadSecret(path)
+	if err != nil {
+		return nil, err
+	}
+	keys, err := coinkey.Parse(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w: %s", path, err, remedy)
+	}
+	if keys.Fingerprint() != c.Genesis.CoinKeyFingerprint {
+		return nil, fmt.Errorf("%s does not match genesis.coin_key_fingerprint in %s: %s", path, c.path, remedy)
+	}
+	return keys, nil
+}
+
+// TrialIssuerKeys reads the issuer's private keys, if [Create] generated them.
+func (c *Cluster) TrialIssuerKeys() ([]money.PrivateKey, error) {
+	keys := make([]money.PrivateKey, len(c.Genesis.IssuerKeys))
+	for i := range keys {
+		var err error
+		if keys[i], err = pki.ReadSigningKey(c.TrialIssuerKeyPath(i)); err != nil {
+			return nil, err
+		}
+	}
+	return keys, nil
+}

@@ -1,0 +1,158 @@
+// Package console serves a page that shows how a cluster is.
+//
+// The page is built into the program and loads nothing from elsewhere. It is
+// drawn from the nodes' own reports, so it works when there is no majority. It
+// has no login: whoever can reach its port can read it, and no other web site
+// that their browser visits can read it or press its buttons.
+package console
+
+import (
+	"context"
+	"embed"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"sync"
+	"time"
+
+	"kestrel.example/kestrel/internal/ops/health"
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+const (
+	pollInterval   = time.Second
+	pollTimeout    = 900 * time.Millisecond
+	requestTimeout = 10 * time.Second
+)
+
+//go:embed page
+var files embed.FS
+
+// A Source gathers the reports of the nodes that answer before ctx ends.
+type Source interface {
+	Gather(ctx context.Context) []health.Report
+}
+
+// Controls take a site down and bring it back. Only the demo has them.
+type Controls interface {
+	StopSite(protocol.Site) error
+	StartSite(protocol.Site) error
+}
+
+// A Console watches one cluster.
+type Console struct {
+	layout   protocol.Layout
+	source   Source
+	controls Controls
+
+	controlling sync.Mutex // so that Controls need not be safe for concurrent use
+
+	mu    sync.Mutex
+	state state
+}
+
+// state is all that the page draws.
+type state struct {
+	Status   health.Status `json:"status"`
+	History  []sample      `json:"history"`
+	Controls bool          `json:"controls"`
+}
+
+// New returns a console, which has buttons only if controls is not nil.
+func New(layout protocol.Layout, source Source, controls Controls) *Console {
+	return &Console{layout: layout, source: source, controls: controls}
+}
+
+// Serve watches the cluster and serves the page until ctx ends.
+func (c *Console) Serve(ctx context.Context, l net.Listener) error {
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+
+	past := new(history)
+	c.poll(ctx, past)
+	watching.Go(func() { c.watch(ctx, past) })
+
+	server := &http.Server{Handler: guard(c.routes()), ReadTimeout: requestTimeout}
+	context.AfterFunc(ctx, func() { server.Close() })
+	if err := server.Serve(l); !errors.Is(err, http.ErrServerClosed) {
+		return fmt.Errorf("serving the console: %w", err)
+	}
+	return nil
+}
+
+func (c *Console) watch(ctx context.Context, past *history) {
+	for tick := time.Tick(pollInterval); ; {
+		select {
+		case <-tick:
+			c.poll(ctx, past)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (c *Console) poll(ctx context.Context, past *history) {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	now, reports := time.Now(), c.source.Gather(ctx)
+	next := state{health.Diagnose(c.layout, reports), past.add(now, reports), c.controls != nil}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.state = next
+}
+
+func (c *Console) routes() http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, r *http.Request) { http.ServeFileFS(w, r, files, "page/index.html") })
+	mux.Handle("GET /page/{file}", http.FileServerFS(files))
+	mux.HandleFunc("GET /state", c.serveState)
+	if c.controls != nil {
+		mux.Handle("POST /sites/{site}/stop", c.control(c.controls.StopSite))
+		mux.Handle("POST /sites/{site}/start", c.control(c.controls.StartSite))
+	}
+	return mux
+}
+
+func (c *Console) serveState(w http.ResponseWriter, _ *http.Request) {
+	c.mu.Lock()
+	current := c.state
+	c.mu.Unlock()
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(current) // fails only if the browser has gone
+}
+
+func (c *Console) control(act func(protocol.Site) error) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		site, err := protocol.ParseSite(r.PathValue("site"))
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusNotFound)
+			return
+		}
+		c.controlling.Lock()
+		defer c.controlling.Unlock()
+		if err := act(site); err != nil {
+			http.Error(w, err.Error(), http.StatusConflict)
+		}
+	}
+}
+
+// guard keeps other web sites out. A site can point its own name at this
+// address and so pass for the same origin, which is why names are refused.
+func guard(next http.Handler) http.HandlerFunc {
+	next = http.NewCrossOriginProtection().Handler(next)
+	return func(w http.ResponseWriter, r *http.Request) {
+		if host := (&url.URL{Host: r.Host}).Hostname(); host != "localhost" && net.ParseIP(host) == nil {
+			http.Error(w, "open the console by its IP address, or as localhost", http.StatusForbidden)
+			return
+		}
+		w.Header().Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'")
+		w.Header().Set("X-Content-Type-Options", "nosniff")
+		w.Header().Set("Cache-Control", "no-store")
+		next.ServeHTTP(w, r)
+	}
+}

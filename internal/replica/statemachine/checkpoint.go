@@ -1,0 +1,51 @@
+package statemachine
+
+import (
+	"fmt"
+
+	"kestrel.example/kestrel/internal/protocol/wire"
+	"kestrel.example/kestrel/internal/replica/storage"
+)
+
+// Each machine is one large table, which saves itself, and a little state of
+// its own, which goes in front of the table's head.
+
+// Wrap adds a machine's own state to its table's checkpoint.
+func Wrap(table storage.Checkpoint, version byte, state []byte) storage.Checkpoint {
+	table.Head = append(wire.AppendBytes([]byte{version}, table.Head), state...)
+	return table
+}
+
+// WrapSave is [Wrap] for a checkpoint that is yet to be written.
+func WrapSave(table storage.Save, version byte, state []byte) storage.Save {
+	return storage.Save{Done: table.Done, Write: func(dir storage.FS) (storage.Checkpoint, error) {
+		cp, err := table.Write(dir)
+		return Wrap(cp, version, state), err
+	}}
+}
+
+// Unwrap is the inverse of [Wrap]. It leaves the zero checkpoint as it is.
+func Unwrap(cp storage.Checkpoint, version byte, readState func(*wire.Reader)) (table storage.Checkpoint, err error) {
+	if len(cp.Head) == 0 {
+		return cp, nil
+	}
+	if cp.Head[0] != version {
+		return cp, fmt.Errorf("format %d is not this program's %d; run the version that wrote it", cp.Head[0], version)
+	}
+	r := wire.NewReader(cp.Head[1:])
+	cp.Head = r.Bytes()
+	readState(r)
+	if err := r.End(); err != nil {
+		return cp, fmt.Errorf("%w: %w", storage.ErrDamaged, err)
+	}
+	return cp, nil
+}
+
+// Digest folds numbers into one that changes with any of them. It guards
+// against accidents, not attackers.
+func Digest(numbers ...uint64) (digest uint64) {
+	for _, n := range numbers {
+		digest = (digest ^ n) * 0x9e3779b97f4a7c15
+	}
+	return digest
+}

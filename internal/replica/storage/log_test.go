@@ -1,0 +1,208 @@
+package storage_test
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+
+	"kestrel.example/kestrel/internal/lab/world"
+	"kestrel.example/kestrel/internal/replica/storage"
+)
+
+const segmentBytes = 500
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func check(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// A model is what a log should hold if nothing had been compacted.
+type model struct {
+	state storage.HardState
+	run   storage.Run
+}
+
+// matches reports whether the log holds the model, from an index no later than keepAfter.
+func (m model) matches(log *storage.Log, keepAfter uint64) bool {
+	base, last := log.Bounds()
+	if log.State() != m.state || last != m.run.Last() || base.Index < m.run.After.Index || base.Index > keepAfter {
+		return false
+	}
+	_, want := m.run.Cut(int(base.Index - m.run.After.Index))
+	got, err := log.Read(base.Index, last.Index, math.MaxInt64)
+	return base == last || err == nil && reflect.DeepEqual(got, want)
+}
+
+// change makes one random change to a log, and returns the model that it was meant to give.
+func (m model) change(log *storage.Log, rng *rand.Rand) (model, error) {
+	last := m.run.Last()
+	switch rng.IntN(20) {
+	case 0:
+		m.state.Term++
+		m.run = storage.Run{After: storage.Position{Index: m.state.Commit + rng.Uint64N(9), Term: m.state.Term}}
+		m.state.Commit = m.run.After.Index
+		return m, log.Restart(m.state, m.run.After)
+	case 1, 2:
+		return m, log.Compact(m.state.Commit, rng.Int64N(4*segmentBytes))
+	case 3:
+		m.state.Vote = rng.Uint64()
+		return m, log.Append(m.state, storage.Run{After: last})
+	case 4, 5: // a new leader replaces what is not committed
+		m.state.Term++
+		m.run, _ = m.run.Cut(int(m.state.Commit + rng.Uint64N(last.Index-m.state.Commit+1) - m.run.After.Index))
+	}
+	added := storage.Run{After: m.run.Last()}
+	for range 1 + rng.IntN(3) {
+		added.Entries = append(added.Entries, storage.Entry{Term: m.state.Term, Kind: uint8(rng.Uint32()), Data: fmt.Append(nil, rng.Uint64())})
+	}
+	m.run.Entries = append(slices.Clip(m.run.Entries), added.Entries...)
+	m.state.Commit += rng.Uint64N(m.run.Last().Index-m.state.Commit+1) / 2
+	return m, log.Append(m.state, added)
+}
+
+func TestAPowerCutLosesAtMostTheWriteUnderWay(t *testing.T) {
+	for seed := range uint64(300) {
+		disk, rng := world.NewDisk(seed), rand.New(rand.NewPCG(seed, 0))
+		check(t, storage.CreateLog(disk.FS(), storage.Position{}))
+		var saved, meant model
+		for range 10 {
+			log, err := storage.OpenLog(disk.FS(), segmentBytes)
+			if err != nil {
+				t.Fatalf("seed %d: %v", seed, err)
+			}
+			if meant.matches(log, meant.state.Commit) {
+				saved = meant
+			} else if !saved.matches(log, saved.state.Commit) {
+				t.Fatalf("seed %d: the log is neither as before the cut write nor as after it", seed)
+			}
+			for disk.CrashAfter(rng.IntN(60)); err == nil; {
+				if meant, err = saved.change(log, rng); err == nil {
+					saved = meant
+				}
+			}
+		}
+	}
+}
+
+func TestAFailedSyncFailsTheAppend(t *testing.T) {
+	disk := world.NewDisk(1)
+	check(t, storage.CreateLog(disk.FS(), storage.Position{}))
+	log := must(storage.OpenLog(disk.FS(), segmentBytes))
+	disk.FailSyncs = true
+	if err := log.Append(storage.HardState{Term: 1}, storage.Run{}); !errors.Is(err, world.ErrSyncFailed) {
+		t.Errorf("got %v", err)
+	}
+}
+
+// fullLog returns a disk with twenty records of one entry, and its segments.
+func fullLog(t testing.TB) (*world.Disk, []string) {
+	disk := world.NewDisk(1)
+	check(t, storage.CreateLog(disk.FS(), storage.Position{}))
+	log := must(storage.OpenLog(disk.FS(), segmentBytes))
+	for i := range uint64(20) {
+		run := storage.Run{After: storage.Position{Index: i, Term: 1}, Entries: []storage.Entry{{Term: 1, Data: []byte("entry")}}}
+		check(t, log.Append(storage.HardState{Term: 1}, run))
+	}
+	return disk, disk.Files()
+}
+
+func readAll(disk *world.Disk) (storage.Run, error) {
+	log, err := storage.OpenLog(disk.FS(), segmentBytes)
+	if err != nil {
+		return storage.Run{}, err
+	}
+	base, last := log.Bounds()
+	return log.Read(base.Index, last.Index, math.MaxInt64)
+}
+
+func TestAFlippedBitIsDamageExceptInTheLastRecord(t *testing.T) {
+	const recordBytes = 86 // a header, and a run of one entry
+	disk, names := fullLog(t)
+	image := disk.Image()
+	for i, name := range names {
+		for offset, size := 0, disk.Size(name); offset < size; offset++ {
+			disk.Corrupt(name, offset)
+			run, err := readAll(disk)
+			switch {
+			case i == len(names)-2 && offset >= size-recordBytes:
+				if err != nil || len(run.Entries) != 19 {
+					t.Fatalf("byte %d of the last record: %d entries, %v", offset, len(run.Entries), err)
+				}
+			case err == nil && len(run.Entries) == 20 && i == 0 && offset < recordBytes: // a run of no entries is never read
+			case !errors.Is(err, storage.ErrDamaged):
+				t.Fatalf("byte %d of %s: %d entries, %v", offset, name, len(run.Entries), err)
+			}
+			disk.RollBack(image)
+		}
+	}
+}
+
+func TestAMissingSegmentIsDamage(t *testing.T) {
+	_, names := fullLog(t)
+	for _, name := range names[1:] { // the first may have been compacted
+		disk, _ := fullLog(t)
+		check(t, disk.FS().Remove(name))
+		if _, err := readAll(disk); !errors.Is(err, storage.ErrDamaged) {
+			t.Errorf("without %s: %v", name, err)
+		}
+	}
+}
+
+func TestReadStopsAtItsBounds(t *testing.T) {
+	disk, _ := fullLog(t)
+	log := must(storage.OpenLog(disk.FS(), segmentBytes))
+	if run := must(log.Read(3, 7, math.MaxInt64)); run.After.Index != 3 || run.Last().Index != 7 {
+		t.Errorf("read from %v to %v", run.After, run.Last())
+	}
+	if run := must(log.Read(3, 20, 1)); len(run.Entries) != 1 {
+		t.Errorf("read %d entries with room for none", len(run.Entries))
+	}
+	check(t, log.Compact(15, 0))
+	if _, err := log.Read(3, 20, 1); !errors.Is(err, storage.ErrCompacted) {
+		t.Errorf("reading what was compacted: %v", err)
+	}
+}
+
+func FuzzSegment(f *testing.F) {
+	disk, names := fullLog(f)
+	for i, name := range names {
+		data := make([]byte, disk.Size(name))
+		must(disk.FS().Open(name)).ReadAt(data, 0)
+		f.Add(uint8(i), data)
+	}
+	f.Fuzz(func(t *testing.T, which uint8, data []byte) {
+		disk, names := fullLog(t)
+		check(t, storage.WriteFile(disk.FS(), names[int(which)%len(names)], data))
+		run, err := readAll(disk)
+		for _, entry := range run.Entries {
+			if string(entry.Data) != "entry" {
+				t.Fatalf("read %q", entry.Data)
+			}
+		}
+		if err != nil && !errors.Is(err, storage.ErrDamaged) && !errors.Is(err, storage.ErrCompacted) {
+			t.Fatal(err)
+		}
+	})
+}
+
+func FuzzParseRun(f *testing.F) {
+	f.Add(storage.AppendRun(nil, storage.Run{Entries: []storage.Entry{{Term: 1, Kind: 2, Data: []byte("x")}, {Term: 300}}}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if run, err := storage.ParseRun(data); err == nil && !reflect.DeepEqual(run, must(storage.ParseRun(storage.AppendRun(nil, run)))) {
+			t.Errorf("%+v does not survive encoding", run)
+		}
+	})
+}

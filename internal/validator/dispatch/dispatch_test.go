@@ -1,0 +1,88 @@
+package dispatch_test
+
+import (
+	"encoding/binary"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/internal/base/env"
+	"kestrel.example/kestrel/internal/lab/world"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/replica/storage"
+	"kestrel.example/kestrel/internal/validator/dispatch"
+)
+
+// start runs a router whose coordinators never answer by themselves.
+func start(t *testing.T, coordinators int) (w *world.World, host *world.Host, r *dispatch.Dispatcher) {
+	w = world.New(1)
+	t.Cleanup(w.Close)
+	config := dispatch.Config{Self: protocol.Node{Role: protocol.Validator}, Layout: protocol.Layout{Validators: 1, Coordinators: coordinators, Shards: 1}}
+	host = w.Add(config.Self, func(e env.Env, _ storage.FS) (env.Process, error) {
+		r = dispatch.New(e, config)
+		return r, nil
+	})
+	if err := host.Start(); err != nil {
+		t.Fatal(err)
+	}
+	return w, host, r
+}
+
+func TestOnlyTheGroupThatFallsBehindIsSpared(t *testing.T) {
+	const each, step = 1000, 50 * time.Millisecond
+	w, host, r := start(t, 2)
+	offer := func(group uint16, answered int) {
+		swaps, answers := make([]protocol.Swap, each), new(protocol.Answers)
+		for i := range swaps {
+			swaps[i].Tag[0] = byte(group) << 7
+			binary.LittleEndian.PutUint64(swaps[i].Tag[4:], w.Rand.Uint64())
+			answers.Replies = append(answers.Replies, protocol.Reply{Tag: swaps[i].Tag, Answer: protocol.Confirmed})
+		}
+		r.Submit(swaps, func(int, protocol.Answer) {})
+		answers.Replies = answers.Replies[:answered]
+		if err := r.Receive(protocol.Node{Role: protocol.Coordinator, Group: group}, protocol.Encode(answers)); err != nil {
+			t.Error(err)
+		}
+	}
+	for range 50 {
+		host.Do(func() { offer(0, each); offer(1, each/2) })
+		w.Run(step)
+	}
+	if r.Shed(0) != 0 || r.Shed(1) < 0.5 {
+		t.Errorf("the groups are spared %v and %v", r.Shed(0), r.Shed(1))
+	}
+}
+
+// One provider could otherwise stop a validator's loop, by sending one payment
+// and one question about it many times over.
+func TestCopiesOfOnePaymentCostNoMoreThanOthers(t *testing.T) {
+	const copies, allocationsEach = 2000, 10
+	_, host, r := start(t, 1)
+	swap := protocol.Swap{Ref: protocol.Ref{Tag: protocol.Tag{1}}, Inputs: []protocol.Hash{{2}}}
+	heard := map[protocol.Answer]int{}
+	hear := func(_ int, a protocol.Answer) { heard[a]++ }
+	answer := func(a protocol.Answer) {
+		frame := protocol.Encode(&protocol.Answers{Replies: slices.Repeat([]protocol.Reply{{Tag: swap.Tag, Answer: a}}, copies)})
+		if err := r.Receive(protocol.Node{Role: protocol.Coordinator}, frame); err != nil {
+			t.Error(err)
+		}
+	}
+
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	host.Do(func() {
+		r.Submit(slices.Repeat([]protocol.Swap{swap}, copies), hear)
+		r.Ask(slices.Repeat([]protocol.Ref{swap.Ref}, copies), hear)
+		answer(protocol.Undecided)
+		answer(protocol.Confirmed)
+	})
+	runtime.ReadMemStats(&after)
+
+	if heard[protocol.Undecided] != copies || heard[protocol.Confirmed] != copies {
+		t.Errorf("the answers were %v", heard)
+	}
+	if n := after.Mallocs - before.Mallocs; n > copies*allocationsEach {
+		t.Errorf("%d copies took %d allocations", copies, n)
+	}
+}

@@ -1,0 +1,110 @@
+package gateway
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"kestrel.example/kestrel/internal/validator/overload"
+)
+
+const (
+	// A job may wait for backlogWait while its line is being worked off, as after a
+	// failover, but only for overloadWait once the line is judged to be overloaded.
+	backlogWait  = time.Second
+	overloadWait = 80 * time.Millisecond
+
+	// usageHalfLife is how soon past use stops counting.
+	usageHalfLife = 200 * time.Millisecond
+	// wasteFine multiplies the weight of a payment that is badly signed or already
+	// answered, so that a flood of them gets a small share when others are waiting.
+	// Fines last longer than use, or each would be forgotten before it was paid.
+	wasteFine    = 16
+	fineHalfLife = 2 * time.Second
+)
+
+// Signatures are verified in groups, which one bad signature spoils. So a line's
+// record of bad ones sets the size of its groups.
+const (
+	recordPayments = 8192        // the length of the record
+	suspectRate    = 1.0 / 65536 // above this, its payments are kept out of others' batches
+	maxGroupSize   = 4096
+	minGroupSize   = 4 // below this, signatures are cheaper singly
+)
+
+// epoch turns a time into the monotonic duration that an [overload.Judge] takes.
+var epoch = time.Now()
+
+// A line is where the jobs of one stream wait, or those of all of a provider's
+// other calls. The queue's lock guards it.
+type line struct {
+	account *account
+	record  record // the account has one too, of all its lines together
+
+	jobs  []job
+	bytes int
+	judge overload.Judge
+}
+
+func (l *line) empty() bool { return len(l.jobs) == 0 }
+
+// compare puts first the provider that has been served least, and then its
+// stream that has. Opening more streams gains a provider nothing.
+func (l *line) compare(other *line) int {
+	return cmp.Or(cmp.Compare(l.account.record.debt(), other.account.record.debt()), cmp.Compare(l.record.debt(), other.record.debt()))
+}
+
+// mayShareBatch keeps a bad signature from tripling the cost of others' good ones.
+func (l *line) mayShareBatch(other *line) bool {
+	if l.account != other.account {
+		return !l.account.record.suspect() && !other.account.record.suspect()
+	}
+	return l == other || !l.record.suspect() && !other.record.suspect()
+}
+
+// records returns the records against which the line's work counts.
+func (l *line) records() [2]*record { return [...]*record{&l.record, &l.account.record} }
+
+// waited returns the age of the oldest job, or 0.
+func (l *line) waited(now time.Time) time.Duration {
+	if l.empty() {
+		return 0
+	}
+	return now.Sub(l.jobs[0].arrived)
+}
+
+// longestWait returns the age beyond which jobs are to be refused now.
+func (l *line) longestWait(now time.Time) time.Duration {
+	if l.judge.Overloaded(now.Sub(epoch), l.waited(now) > overloadWait, l.bytes) {
+		return overloadWait
+	}
+	return backlogWait
+}
+
+// A record is how a provider, or one of its lines, has behaved of late.
+type record struct {
+	usage, fines float64 // in bytes
+	aged         time.Time
+	badRate      float64 // the fraction of payments that were badly signed
+}
+
+func (r *record) age(now time.Time) {
+	elapsed := float64(now.Sub(r.aged))
+	r.usage *= math.Exp2(-elapsed / float64(usageHalfLife))
+	r.fines *= math.Exp2(-elapsed / float64(fineHalfLife))
+	r.aged = now
+}
+
+func (r *record) debt() float64 { return r.usage + r.fines }
+
+func (r *record) suspect() bool { return r.badRate > suspectRate }
+
+// groupSize is such that about one group in eight holds a bad signature, which
+// is where what large groups save and what spoiled groups cost are in balance.
+func (r *record) groupSize() int {
+	size := int(min(1/(8*r.badRate), maxGroupSize))
+	if size < minGroupSize {
+		return 1
+	}
+	return size
+}

@@ -1,0 +1,161 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	"kestrel.example/kestrel/api"
+	"kestrel.example/kestrel/api/apiconnect"
+	"kestrel.example/kestrel/internal/ops/cluster"
+	"kestrel.example/kestrel/internal/ops/pki"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/validator/audit"
+	"kestrel.example/kestrel/money"
+)
+
+// A fakeCore confirms every swap, and remembers what it has seen.
+type fakeCore struct {
+	stalled     atomic.Bool
+	shedPercent [2]atomic.Uint32  // by coordinator
+	audits      chan audit.Result // an audit fails if this is empty
+
+	mu      sync.Mutex
+	settled map[protocol.Ref]bool
+	unspent map[protocol.Hash]bool
+}
+
+func (c *fakeCore) Submit(swaps []protocol.Swap, reply func(int, protocol.Answer)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for i := len(swaps) - 1; i >= 0; i-- { // replies need not be in order
+		c.settled[swaps[i].Ref], c.unspent[swaps[i].Outputs[0]] = true, true
+		reply(i, protocol.Confirmed)
+	}
+}
+
+func (c *fakeCore) Ask(refs []protocol.Ref, reply func(int, protocol.Answer)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for i, ref := range refs {
+		reply(i, map[bool]protocol.Answer{true: protocol.Confirmed, false: protocol.Undecided}[c.settled[ref]])
+	}
+}
+
+func (c *fakeCore) Lookup(hashes []protocol.Hash, reply func(int, protocol.CoinState)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for i, hash := range hashes {
+		reply(i, map[bool]protocol.CoinState{true: protocol.CoinUnspent, false: protocol.CoinAbsent}[c.unspent[hash]])
+	}
+}
+
+func (c *fakeCore) Audit(reply func(audit.Result, error)) {
+	select {
+	case result := <-c.audits:
+		reply(result, nil)
+	default:
+		reply(audit.Result{}, errors.New("no majority"))
+	}
+}
+
+func (c *fakeCore) Stalled(*protocol.Swap) bool { return c.stalled.Load() }
+
+func (c *fakeCore) Shed(group uint16) float64 { return float64(c.shedPercent[group].Load()) / 100 }
+
+func (c *fakeCore) count() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.settled)
+}
+
+// A rig is a real gateway, on a real socket, in front of a fake core.
+type rig struct {
+	testing.TB
+	*Gateway
+	cluster *cluster.Cluster
+	core    *fakeCore
+	url     string
+	nonce   atomic.Uint64
+}
+
+var (
+	self  = protocol.Node{Role: protocol.Validator}
+	payer = money.GenerateKey()
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func newRig(t testing.TB) *rig {
+	layout := protocol.Layout{Validators: 1, Coordinators: 2, Shards: 2, PartBits: 4}
+	var hosts []cluster.Host
+	for site := range protocol.Site(protocol.Sites) {
+		hosts = append(hosts, cluster.Host{Site: site, Name: "127.0.0.1"})
+	}
+	c := must(cluster.Create(t.TempDir(), cluster.Plan{Layout: layout, Nodes: must(cluster.Place(layout, hosts, 7000))}))
+	core := &fakeCore{audits: make(chan audit.Result, 1), settled: map[protocol.Ref]bool{}, unspent: map[protocol.Hash]bool{}}
+	g := must(New(Config{
+		Cluster: c, Self: self, Credential: must(c.NodeCredential(self)), Keys: must(c.CoinKeys(self)),
+		Core: core, Log: slog.New(slog.DiscardHandler),
+	}))
+	l, served := must(net.Listen("tcp", "127.0.0.1:0")), make(chan error)
+	go func() { served <- g.Serve(t.Context(), l) }()
+	t.Cleanup(func() {
+		if err := <-served; err != nil {
+			t.Error(err)
+		}
+	})
+	return &rig{TB: t, Gateway: g, cluster: c, core: core, url: "https://" + l.Addr().String()}
+}
+
+func (r *rig) httpClient(credential *pki.Credential) *http.Client {
+	return &http.Client{Transport: &http.Transport{
+		TLSClientConfig:   credential.ClientConfig(),
+		ForceAttemptHTTP2: true,
+		HTTP2:             &http.HTTP2Config{MaxReceiveBufferPerStream: 64 << 10}, // so that a slow reader soon blocks the server
+	}}
+}
+
+func (r *rig) as(role protocol.Role) *http.Client {
+	return r.httpClient(must(r.cluster.Credential(role, "")))
+}
+
+func (r *rig) provider() apiconnect.ProviderServiceClient {
+	return apiconnect.NewProviderServiceClient(r.as(protocol.Provider), r.url, connect.WithGRPC())
+}
+
+// payment returns a new, valid payment.
+func (r *rig) payment() *money.Payment {
+	output := money.Output{Owner: payer.Owner(), Value: 5}
+	p := &money.Payment{
+		Network: r.network, Expiry: 1000, Nonce: r.nonce.Add(1),
+		Inputs: []money.Coin{{Output: output}}, Outputs: []money.Output{output},
+	}
+	p.Sign(payer)
+	return p
+}
+
+func forged(p *money.Payment) []byte {
+	p.Signatures[0] = payer.Sign(money.ID{1})
+	return p.Encode()
+}
+
+func submit(ctx context.Context, c apiconnect.ProviderServiceClient, raw []byte) (*api.SubmitResponse, error) {
+	response, err := c.Submit(ctx, connect.NewRequest(&api.SubmitRequest{Payment: raw}))
+	if err != nil {
+		return nil, err
+	}
+	return response.Msg, nil
+}
