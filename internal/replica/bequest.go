@@ -7,6 +7,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/wire"
 	"kestrel.example/kestrel/internal/replica/storage"
 )
 
@@ -20,7 +21,7 @@ type bequest struct{ run storage.Run }
 
 func (*bequest) tag() tag { return tagBequest }
 
-func (b *bequest) code(c *codec, _ protocol.Site) { c.run(&b.run) }
+func (b *bequest) code(c *wire.Codec, _ protocol.Site) { b.run.Code(c) }
 
 // bequeath answers the pulse of a peer that would vote, were it not for our log.
 func (r *Replica) bequeath(p *peer, now time.Duration) {

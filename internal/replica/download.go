@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/wire"
 	"kestrel.example/kestrel/internal/replica/storage"
 )
 
@@ -205,11 +206,11 @@ type wantPiece struct {
 
 func (*wantPiece) tag() tag { return tagWantPiece }
 
-func (m *wantPiece) code(c *codec, _ protocol.Site) {
-	c.blob(&m.blob)
-	number(c, &m.offset)
-	number(c, &m.size)
-	c.require(m.offset >= 0 && m.size >= 0 && m.size <= maxPieceBytes && m.offset <= m.blob.Size-m.size)
+func (m *wantPiece) code(c *wire.Codec, _ protocol.Site) {
+	m.blob.Code(c)
+	wire.Number(c, &m.offset)
+	wire.Number(c, &m.size)
+	c.Require(m.offset >= 0 && m.size >= 0 && m.size <= maxPieceBytes && m.offset <= m.blob.Size-m.size)
 }
 
 // deliver reads the piece straight into the frame that will carry it.
@@ -245,10 +246,10 @@ type piece struct {
 
 func (*piece) tag() tag { return tagPiece }
 
-func (m *piece) code(c *codec, _ protocol.Site) {
-	c.blob(&m.blob)
-	number(c, &m.offset)
-	c.rest(&m.data)
+func (m *piece) code(c *wire.Codec, _ protocol.Site) {
+	m.blob.Code(c)
+	wire.Number(c, &m.offset)
+	c.Rest(&m.data)
 }
 
 func (m *piece) deliver(r *Replica, p *peer) {
@@ -266,7 +267,7 @@ type noBlob struct{ blob storage.Blob }
 
 func (*noBlob) tag() tag { return tagNoBlob }
 
-func (m *noBlob) code(c *codec, _ protocol.Site) { c.blob(&m.blob) }
+func (m *noBlob) code(c *wire.Codec, _ protocol.Site) { m.blob.Code(c) }
 
 func (m *noBlob) deliver(r *Replica, p *peer) {
 	d := &r.download
@@ -280,6 +281,6 @@ type badBlob struct{ blob storage.Blob }
 
 func (*badBlob) tag() tag { return tagBadBlob }
 
-func (m *badBlob) code(c *codec, _ protocol.Site) { c.blob(&m.blob) }
+func (m *badBlob) code(c *wire.Codec, _ protocol.Site) { m.blob.Code(c) }
 
 func (m *badBlob) deliver(r *Replica, _ *peer) { r.Refetch(m.blob) }

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/wire"
 )
 
 // An id is a replica's identity in Raft. It lasts as long as its disk does. The low
@@ -78,17 +79,17 @@ func (m members) confState() *pb.ConfState {
 	return &pb.ConfState{Voters: m.voters.ids(), Learners: m.learners.ids(), VotersOutgoing: m.outgoing.ids(), AutoLeave: new(false)}
 }
 
-func (m *members) code(c *codec) {
+func (m *members) code(c *wire.Codec) {
 	for site := range protocol.Site(protocol.Sites) {
 		voter, learner, outgoing := &m.voters[site], &m.learners[site], &m.outgoing[site]
 		for _, i := range []*id{voter, learner, outgoing} {
-			number(c, i)
-			c.require(*i == 0 || i.belongsAt(site))
+			wire.Number(c, i)
+			c.Require(*i == 0 || i.belongsAt(site))
 		}
-		c.require(*learner == 0 || *learner != *voter && *learner != *outgoing)
+		c.Require(*learner == 0 || *learner != *voter && *learner != *outgoing)
 	}
-	c.require(*m == members{} || !slices.Contains(m.voters[:], 0))
-	c.require(!m.joint() || !slices.Contains(m.outgoing[:], 0))
+	c.Require(*m == members{} || !slices.Contains(m.voters[:], 0))
+	c.Require(!m.joint() || !slices.Contains(m.outgoing[:], 0))
 }
 
 // A change is one step from a site's old identity to its new one.
@@ -106,10 +107,10 @@ const (
 	endSwap
 )
 
-func (ch *change) code(c *codec) {
-	number(c, &ch.step)
-	number(c, &ch.id)
-	c.require(ch.id.belongsAt(ch.id.site()))
+func (ch *change) code(c *wire.Codec) {
+	wire.Number(c, &ch.step)
+	wire.Number(c, &ch.id)
+	c.Require(ch.id.belongsAt(ch.id.site()))
 }
 
 // after returns the members after a change, and the change in Raft's terms, which
@@ -172,7 +173,7 @@ func (r *Replica) tendMembers(o *office) {
 		return
 	}
 	_, cc := r.members.after(ch)
-	cc.Context = marshal(nil, ch.code)
+	cc.Context = wire.Marshal(nil, ch.code)
 	_, data, err := pb.MarshalConfChange(cc)
 	if err != nil {
 		panic(err)
@@ -185,7 +186,7 @@ func (r *Replica) tendMembers(o *office) {
 func (r *Replica) applyChange(data []byte) {
 	var proposed pb.ConfChangeV2
 	var ch change
-	if proto.Unmarshal(data, &proposed) != nil || unmarshal(proposed.Context, ch.code) != nil {
+	if proto.Unmarshal(data, &proposed) != nil || wire.Unmarshal(proposed.Context, ch.code) != nil {
 		return
 	}
 	if next, cc := r.members.after(ch); cc != nil {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/wire"
 	"kestrel.example/kestrel/internal/replica/storage"
 )
 
@@ -55,7 +56,7 @@ type wantOffer struct{ atLeast uint64 }
 
 func (*wantOffer) tag() tag { return tagWantOffer }
 
-func (m *wantOffer) code(c *codec, _ protocol.Site) { c.counters(&m.atLeast) }
+func (m *wantOffer) code(c *wire.Codec, _ protocol.Site) { storage.CodeCounters(c, &m.atLeast) }
 
 func (m *wantOffer) deliver(r *Replica, p *peer) {
 	switch {
@@ -76,10 +77,10 @@ type offer struct {
 
 func (*offer) tag() tag { return tagOffer }
 
-func (m *offer) code(c *codec, _ protocol.Site) {
-	c.counters(&m.term)
+func (m *offer) code(c *wire.Codec, _ protocol.Site) {
+	storage.CodeCounters(c, &m.term)
 	m.checkpoint.code(c)
-	c.require(m.loadable() && m.at.Term <= m.term)
+	c.Require(m.loadable() && m.at.Term <= m.term)
 }
 
 func (m *offer) deliver(r *Replica, p *peer) {
