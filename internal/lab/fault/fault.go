@@ -1,0 +1,132 @@
+// Package fault names the faults under which Kestrel is tested, and says how
+// severe each one is. The benchmark, the chaos test, the simulator and the
+// documents all use these names.
+//
+// The package only describes faults. Package inject makes them happen to real
+// processes, and the simulator makes them happen to simulated ones.
+package fault
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+// A Kind is the name of one kind of fault.
+type Kind string
+
+// Every payment must settle in under two seconds through each of these faults and
+// through its end. "The leader" is the machine that leads most groups. On one
+// machine it is the replicas of the site that leads most.
+const (
+	TwoSites      Kind = "two-sites"      // The two sites that lead most vanish silently, and later return with their disks.
+	Wipe          Kind = "wipe"           // One site loses its disks, and rebuilds.
+	CutOff        Kind = "cut-off"        // The site that leads most cannot reach the others, but providers still reach it.
+	Late          Kind = "late"           // All that the leader sends takes 300 ms longer.
+	Thin          Kind = "thin"           // The leader can send a quarter of what it needs to.
+	Mute          Kind = "mute"           // The leader sends nothing for 1.3 s in every 5.
+	BlackHole     Kind = "black-hole"     // The leader's large packets vanish, and its small ones arrive.
+	Stutter       Kind = "stutter"        // The leader is stopped for 90 ms in every 100.
+	SlowValidator Kind = "slow-validator" // One validator is stopped for 90 ms in every 100.
+	Starved       Kind = "starved"        // The leader shares its cores with eight busy loops a core.
+	SlowDisk      Kind = "slow-disk"      // The leader's disk does 20 operations a second.
+	Leaky         Kind = "leaky"          // The leader loses 5% of its packets.
+)
+
+// These faults test that answers stay right. Their victim is any node or any site.
+const (
+	Kill             Kind = "kill"              // The victim is killed, and its peers see its connections close.
+	Vanish           Kind = "vanish"            // The victim is killed, and its peers see nothing.
+	Stop             Kind = "stop"              // The victim is asked to hand over and exit.
+	Pause            Kind = "pause"             // The victim is frozen.
+	Isolate          Kind = "isolate"           // Nothing reaches the victim or leaves it, not even for providers.
+	DropSent         Kind = "drop-sent"         // Nothing leaves the victim.
+	DropReceived     Kind = "drop-received"     // Nothing reaches the victim.
+	CutLink          Kind = "cut-link"          // What the victim sends to one other site is lost.
+	Flap             Kind = "flap"              // The victim is isolated and healed about as fast as a failure is detected.
+	LoseReplies      Kind = "lose-replies"      // Payments reach the victim's site, and its answers are destroyed.
+	BreakConnections Kind = "break-connections" // The victim's connections are reset again and again.
+	Damage           Kind = "damage"            // A file on the victim's disk is changed, cut short or removed.
+	RestoreBackup    Kind = "restore-backup"    // The victim's files are replaced with older copies.
+	RollBack         Kind = "roll-back"         // The victim's disk returns to an earlier state without a trace.
+)
+
+// OnOneMachine lists the timed faults that need no separate machines.
+var OnOneMachine = []Kind{TwoSites, Wipe, CutOff, Late, Thin, Mute, BlackHole, Stutter, SlowValidator}
+
+// Timed lists the twelve faults through which the two seconds are promised.
+var Timed = slices.Concat(OnOneMachine, []Kind{Starved, SlowDisk, Leaky})
+
+// Sites returns how many sites a fault of this kind affects.
+func (k Kind) Sites() int {
+	if k == TwoSites {
+		return 2
+	}
+	return 1
+}
+
+// LargePacketBytes is the size above which [BlackHole] loses a packet.
+const LargePacketBytes = 1400
+
+// A Fault is a kind of fault at some severity.
+type Fault struct {
+	Kind Kind
+	// Severity is above 0 and at most 1. At 1 the fault is as its kind describes
+	// it. Kinds that have no figure, such as [Wipe], ignore it.
+	Severity float64
+}
+
+// Full returns a fault at full severity.
+func Full(kind Kind) Fault { return Fault{kind, 1} }
+
+func (f Fault) String() string {
+	if f.Severity == 1 {
+		return string(f.Kind)
+	}
+	return fmt.Sprintf("%s (severity %.2f)", f.Kind, f.Severity)
+}
+
+// Delay returns how much longer everything takes under [Late].
+func (f Fault) Delay() time.Duration { return f.scale(300 * time.Millisecond) }
+
+// Capacity returns the share of what it needs to send that the leader can send under [Thin].
+func (f Fault) Capacity() float64 { return 1 - 0.75*f.Severity }
+
+// Cycle returns for how long in each period the victim is silent under [Mute], or
+// stopped under [Stutter] and [SlowValidator].
+func (f Fault) Cycle() (out, period time.Duration) {
+	if f.Kind == Mute {
+		return f.scale(1300 * time.Millisecond), 5 * time.Second
+	}
+	return f.scale(90 * time.Millisecond), 100 * time.Millisecond
+}
+
+// BusyLoops returns how many busy loops share each core under [Starved].
+func (f Fault) BusyLoops() float64 { return 8 * f.Severity }
+
+// DiskOperation returns how long each operation takes under [SlowDisk].
+func (f Fault) DiskOperation() time.Duration { return f.scale(time.Second / 20) }
+
+// Loss returns the share of packets that is lost under [Leaky].
+func (f Fault) Loss() float64 { return 0.05 * f.Severity }
+
+func (f Fault) scale(full time.Duration) time.Duration {
+	return time.Duration(float64(full) * f.Severity)
+}
+
+// Random returns a source of faults of the given kinds. It deals them in shuffled
+// rounds, each of which has every kind once at full severity and once at a random one.
+func Random(rng *rand.Rand, kinds []Kind) (next func() Fault) {
+	var round []Fault
+	return func() (f Fault) {
+		if len(round) == 0 {
+			for _, kind := range kinds {
+				round = append(round, Full(kind), Fault{kind, 1 - rng.Float64()})
+			}
+			rng.Shuffle(len(round), func(i, j int) { round[i], round[j] = round[j], round[i] })
+		}
+		f, round = round[0], round[1:]
+		return f
+	}
+}
