@@ -229,7 +229,7 @@ const (
 	CoinState_COIN_STATE_UNSPENT     CoinState = 1
 	// Spent, or never made.
 	CoinState_COIN_STATE_ABSENT CoinState = 2
-	// The coin's shard did not answer in time.
+	// The coin's shard did not answer in time, or this validator lacks its key version.
 	CoinState_COIN_STATE_TRY_AGAIN CoinState = 3
 )
 

@@ -87,3 +87,8 @@ Those not listed only added cases, moved code or tightened a condition. One limi
 | The dashboard counted a replica that was filling as a site to spare, so it showed two while `kestrel status` said to wipe no other disk. | review, then a test of the rules | deploy: a replica that is filling is no site to spare on the dashboard |
 | The client retried an overload's newest payments first, so while the cluster stayed full the oldest waited over 30 s. | chaos on 83b1ef4, seed 21, on too few cores: [15,451 payments](overload.md) | client: an overload's oldest payments get most of the retries, and cannot starve |
 | After that fix, a thousand payments that were always refused as overloaded took every retry. Another that had been refused once waited for as long as their trouble lasted, which can be a shard's whole outage. | review, then the client's model | client: payments that are always refused do not take every retry |
+| A wallet took the change of its own pending payment as a payment from someone else, and then counted it twice. The tests only offered it receipts that an honest payer had made. | `TestWalletDoesNotTakeItsOwnChangeAsAPayment` | wallet: count each coin once, and report no settled order as rejected |
+| A wallet opened through a symbolic link took a second lock and replaced the link with a file of its own. The tests used one path for each wallet. | `TestSymlinkDoesNotForkAWallet` | the same |
+| Once an order's outcome was pruned, submitting it again sent a later copy, and reported that copy's rejection. Pruning was tested for transfers, but not for orders. | `TestSettledOrderIsNotReportedRejectedAfterRetention` | the same |
+| If the last step of a save failed, `Pay` reported a plain error though the payment was in the file, and the next `Resume` sent it. The only failed save in the tests failed at its first step. | review, then `TestPaymentReportedAsFailedIsNeverSent` | the same |
+| A validator said "absent" of a coin whose key version it lacked, on which a wallet gives the coin up. A test demanded that answer, since there was only one version. | review | the same |

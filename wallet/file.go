@@ -77,12 +77,21 @@ func (w *Wallet) update(change func(*state)) error {
 	next := w.state
 	next.Coins, next.Payments = slices.Clone(next.Coins), slices.Clone(next.Payments)
 	change(&next)
-	if err := writeJSON(w.path, next); err != nil {
+	err := writeJSON(w.path, next)
+	if err == nil || errors.Is(err, errUnsynced) {
+		w.state = next
+	}
+	if err != nil {
 		return fmt.Errorf("saving the wallet: %w", err)
 	}
-	w.state = next
 	return nil
 }
+
+// errUnsynced means that a new file is in place, though a power cut may yet undo that.
+var errUnsynced = errors.New("the directory was not synced")
+
+// syncDir is replaced by tests.
+var syncDir = (*os.File).Sync
 
 // writeJSON leaves either the old file or the new, whenever the power fails.
 func writeJSON(path string, value any) error {
@@ -107,5 +116,8 @@ func writeJSON(path string, value any) error {
 	if err := os.Rename(temp.Name(), path); err != nil {
 		return err
 	}
-	return dir.Sync()
+	if err := syncDir(dir); err != nil {
+		return fmt.Errorf("%w: %w", errUnsynced, err)
+	}
+	return nil
 }

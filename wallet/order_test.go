@@ -53,6 +53,21 @@ func TestSettledOrderIsNeverReportedRejected(t *testing.T) {
 	}
 }
 
+func TestOrderIsNotReportedRejectedOnceItsOutcomeIsPruned(t *testing.T) {
+	l, ctx, first := newLedger(), t.Context(), create(t)
+	order := signed(must(first.PrepareMint(ctx, l, first.Address(), 500, time.Hour)))
+	must(first.Submit(ctx, l, order))
+	l.elapsed, l.pruned = 20*time.Minute, true
+	if p := must(create(t).Submit(ctx, l, order)); !p.Result.Confirmed() {
+		t.Errorf("while its coins exist: got %v", p.Result)
+	}
+	must(first.Submit(ctx, l, signed(must(first.PrepareMint(ctx, l, issuer, 1, 0)))))
+	must(first.Pay(ctx, l, issuer, 500))
+	if p := must(create(t).Submit(ctx, l, order)); p.Result.Final() {
+		t.Errorf("once its coins are spent: got %v", p.Result)
+	}
+}
+
 func TestOrderInDoubtIsNotReportedExpired(t *testing.T) {
 	l, ctx, treasury := newLedger(), t.Context(), create(t)
 	order := signed(must(treasury.PrepareMint(ctx, l, treasury.Address(), 500, 10*time.Minute)))

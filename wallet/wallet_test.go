@@ -133,6 +133,19 @@ func TestNothingIsSentUnlessItIsSaved(t *testing.T) {
 	wantBalance(t, l, w, 100)
 }
 
+func TestPaymentReportedAsFailedIsNeverSent(t *testing.T) {
+	l := newLedger()
+	w := funded(t, l, 100)
+	*wallet.SyncDir = func(*os.File) error { return errLost }
+	_, err := w.Pay(t.Context(), l, issuer, 30)
+	*wallet.SyncDir = (*os.File).Sync
+	survivor := w.image(t)
+	check(survivor.Resume(t.Context(), l))
+	if sent := survivor.Balance().Spendable == 70; sent && !errors.Is(err, wallet.ErrPending) {
+		t.Errorf("the payment was sent after the error %v", err)
+	}
+}
+
 func TestStaleCopyDropsOnlyTheCoinsThatAreGone(t *testing.T) {
 	l := newLedger()
 	w := funded(t, l, 100)

@@ -161,7 +161,9 @@ func (q coinQuestions) start(w *worker, j *job) {
 		if hash, err := w.hasher.Hash(&q.coins[i]); err == nil {
 			hashes, asked = append(hashes, hash), append(asked, i)
 		} else {
-			q.answers.put(i, api.CoinState_COIN_STATE_ABSENT) // no validator could have made it
+			// This validator lacks the coin's key version. Another may have it, and
+			// an owner who was told "absent" would give the coin up.
+			q.answers.put(i, api.CoinState_COIN_STATE_TRY_AGAIN)
 		}
 	}
 	w.config.Core.Lookup(hashes, func(i int, state protocol.CoinState) { q.answers.put(asked[i], coinStates[state]) })
