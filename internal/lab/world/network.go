@@ -20,7 +20,8 @@ type Network struct {
 	// Refused, if set, hears of each frame that its receiver refused.
 	Refused func(from, to protocol.Node, frame []byte, err error)
 
-	cuts []*func(from, to protocol.Node) bool
+	impairments []*impairment
+	bottlenecks []*Bottleneck
 }
 
 // Weather is what chance does to frames. In the zero Weather every link
@@ -30,39 +31,6 @@ type Weather struct {
 	Jitter            time.Duration // each frame is delayed by up to this much
 	Straggling        float64       // the share of frames delayed by up to StraggleBy as well
 	StraggleBy        time.Duration
-}
-
-// Cut loses the frames sent over every link for which severs holds, until heal
-// is called. Links are one-way.
-func (n *Network) Cut(severs func(from, to protocol.Node) bool) (heal func()) {
-	cut := &severs
-	n.cuts = append(n.cuts, cut)
-	return func() {
-		for i, c := range n.cuts {
-			if c == cut {
-				n.cuts = append(n.cuts[:i], n.cuts[i+1:]...)
-				return
-			}
-		}
-	}
-}
-
-// Isolate cuts the nodes off from all others, both ways, until heal is called.
-func (n *Network) Isolate(nodes ...protocol.Node) (heal func()) {
-	inside := map[protocol.Node]bool{}
-	for _, node := range nodes {
-		inside[node] = true
-	}
-	return n.Cut(func(from, to protocol.Node) bool { return inside[from] != inside[to] })
-}
-
-func (n *Network) severed(from, to protocol.Node) bool {
-	for _, severs := range n.cuts {
-		if (*severs)(from, to) {
-			return true
-		}
-	}
-	return false
 }
 
 // Deliver makes a frame arrive as the next event, past every cut and filter.
@@ -79,21 +47,62 @@ func (w *World) send(from *Host, name protocol.Node, frame []byte) {
 		return
 	}
 	w.Mix(xxhash.Sum64(frame) + uint64(from.number<<16|to.number))
-	if w.Filter != nil && !w.Filter(from.Node, name, frame) || w.severed(from.Node, name) || w.Chance(w.Weather.Loss) {
+	if w.Filter != nil && !w.Filter(from.Node, name, frame) {
 		return
 	}
-	w.carry(from, to, frame)
-	if w.Chance(w.Weather.Duplication) {
-		w.carry(from, to, frame)
+	t := transit{sender: from.life, to: to, frame: frame}
+	for _, i := range w.impairments {
+		if i.links(from.Node, name) {
+			if len(frame) > i.maxBytes {
+				return
+			}
+			t.delay += i.delay
+		}
+	}
+	for _, b := range w.bottlenecks {
+		if b.links(from.Node, name) {
+			t.ahead = append(t.ahead, b)
+		}
+	}
+	w.forward(t, 0)
+}
+
+// A transit is a frame that has yet to leave its sender's site.
+type transit struct {
+	sender *life
+	to     *Host
+	frame  []byte
+	delay  time.Duration // that impairments add
+	ahead  []*Bottleneck // that it has yet to pass
+}
+
+// forward takes a frame, once wait has passed, to its next bottleneck or else to its receiver.
+func (w *World) forward(t transit, wait time.Duration) {
+	if len(t.ahead) > 0 {
+		w.enqueueAfter(t, wait)
+	} else if !w.Chance(w.Weather.Loss) {
+		w.carry(t, wait)
+		if w.Chance(w.Weather.Duplication) {
+			w.carry(t, wait)
+		}
 	}
 }
 
-func (w *World) carry(from, to *Host, frame []byte) {
-	delay := w.Latency(from.Node, to.Node) + w.Between(0, w.Weather.Jitter)
+func (w *World) enqueueAfter(t transit, wait time.Duration) {
+	if wait == 0 {
+		t.ahead[0].enqueue(t)
+	} else {
+		w.After(wait, func() { t.ahead[0].enqueue(t) })
+	}
+}
+
+func (w *World) carry(t transit, wait time.Duration) {
+	from := t.sender.host
+	delay := wait + t.delay + w.Latency(from.Node, t.to.Node) + w.Between(0, w.Weather.Jitter)
 	if w.Chance(w.Weather.Straggling) {
 		delay += w.Between(0, w.Weather.StraggleBy)
 	}
-	w.queue.push(w.now+delay, action{from: from, to: to, frame: frame})
+	w.queue.push(w.now+delay, action{from: from, to: t.to, frame: t.frame})
 }
 
 // arrive hands a frame to whichever life its host is now living.

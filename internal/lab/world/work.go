@@ -75,7 +75,15 @@ func (l *life) advance(k *worker) {
 func (l *life) awaitDisk() {
 	if k := l.current; k != nil && !l.dead() {
 		syncTime := l.host.Disk.SyncTime
-		l.after(l.host.world.Between(syncTime/4, syncTime), func() { l.advance(k) })
+		l.after(l.host.world.Between(syncTime/4, syncTime), func() { l.endSync(k) })
 		k.yield(false)
+	}
+}
+
+func (l *life) endSync(k *worker) {
+	if l.host.hangs > 0 {
+		l.stuck = append(l.stuck, k)
+	} else {
+		l.advance(k)
 	}
 }
