@@ -36,9 +36,9 @@ func FuzzOrders(f *testing.F) {
 				s.Apply(entry)
 			}
 		}
-		restored, r := empty(fuzzConfig), wire.NewReader(s.appendState(nil))
-		if restored.readState(r); r.End() != nil || restored.held.Len() != s.held.Len() {
-			t.Fatalf("%d held hashes came back as %d: %v", s.held.Len(), restored.held.Len(), r.End())
+		restored := empty(fuzzConfig)
+		if err := wire.Unmarshal(wire.Marshal(nil, s.code), restored.code); err != nil || restored.held.Len() != s.held.Len() {
+			t.Fatalf("%d held hashes came back as %d: %v", s.held.Len(), restored.held.Len(), err)
 		}
 	})
 }
@@ -46,6 +46,6 @@ func FuzzOrders(f *testing.F) {
 func FuzzCheckpoint(f *testing.F) {
 	s := empty(fuzzConfig)
 	s.groups[0].batches = []*batch{{Prepare: sampleOrders.Prepares[0], votes: []protocol.Vote{protocol.Yes}}}
-	f.Add(s.appendState(nil))
-	f.Fuzz(func(t *testing.T, b []byte) { empty(fuzzConfig).readState(wire.NewReader(b)) })
+	f.Add(wire.Marshal(nil, s.code))
+	f.Fuzz(func(t *testing.T, b []byte) { _ = wire.Unmarshal(b, empty(fuzzConfig).code) })
 }

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"time"
 
@@ -34,39 +34,46 @@ func isRefusal(err error) bool {
 // A hello is what the dialler says once TLS is up, and the listener repeats with
 // its own version and genesis. Those two come first in every version.
 type hello struct {
-	version uint16
+	version uint8
 	genesis [32]byte
 	lane    protocol.Lane
 	link    uint64
 	joins   bool // the stripe is not its link's first
 }
 
-const helloBytes = 2 + 32 + 1 + 8 + 1
+func (h *hello) code(c *wire.Codec) {
+	c.Version(h.version)
+	c.Fixed(h.genesis[:])
+	wire.UpTo(c, &h.lane, protocol.Lanes-1)
+	wire.Number(c, &h.link)
+	c.Bools(&h.joins)
+}
 
+// encode returns a length, of one byte, and then the hello.
 func (h hello) encode() []byte {
-	b := binary.BigEndian.AppendUint16(make([]byte, 0, helloBytes), h.version)
-	b = append(append(b, h.genesis[:]...), byte(h.lane))
-	return wire.AppendBool(binary.BigEndian.AppendUint64(b, h.link), h.joins)
+	b := wire.Marshal([]byte{0}, h.code)
+	b[0] = byte(len(b) - 1)
+	return b
 }
 
 // readHello reads a hello, and refuses it unless it is of our version and genesis.
-func readHello(r io.Reader, genesis [32]byte) (hello, error) {
-	var b [helloBytes]byte
-	if _, err := io.ReadFull(r, b[:2]); err != nil {
-		return hello{}, err
+func readHello(r io.Reader, genesis [32]byte) (h hello, err error) {
+	var b [1 + math.MaxUint8]byte
+	if _, err := io.ReadFull(r, b[:1]); err != nil {
+		return h, err
 	}
-	if version := binary.BigEndian.Uint16(b[:]); version != protocol.Version {
-		return hello{}, refusal{fmt.Errorf("it speaks version %d, and this node %d: run the same release on both", version, protocol.Version)}
+	body := b[1:][:b[0]]
+	if _, err := io.ReadFull(r, body); err != nil {
+		return h, err
 	}
-	if _, err := io.ReadFull(r, b[2:]); err != nil {
-		return hello{}, err
+	h.version = protocol.Version
+	if err := wire.Unmarshal(body, h.code); errors.Is(err, wire.ErrVersion) {
+		return h, refusal{fmt.Errorf("it speaks version %d, and this node %d: run the same release on both", body[0], protocol.Version)}
+	} else if err != nil {
+		return h, refusal{errors.New("its greeting is malformed")}
 	}
-	h := hello{protocol.Version, [32]byte(b[2:]), protocol.Lane(b[34]), binary.BigEndian.Uint64(b[35:]), b[43] == 1}
 	if h.genesis != genesis {
-		return hello{}, refusal{errors.New("its genesis differs from this node's: give both the same cluster file")}
-	}
-	if h.lane >= protocol.Lanes || b[43] > 1 {
-		return hello{}, refusal{errors.New("its greeting is malformed")}
+		return h, refusal{errors.New("its genesis differs from this node's: give both the same cluster file")}
 	}
 	return h, nil
 }

@@ -30,11 +30,12 @@ func IsVolume(blob storage.Blob) bool { return strings.HasPrefix(blob.Label, vol
 
 // volumeFront returns all that comes before the buckets in their volume.
 func volumeFront(buckets []sealedBlob) []byte {
-	front := make([]byte, indexOffset)
-	previous := buckets[0].first
-	for _, b := range buckets {
-		front, previous = wire.AppendUint(wire.AppendUint(front, b.first-previous), b.Size), b.first
-	}
+	front := wire.Marshal(make([]byte, indexOffset), func(c *wire.Codec) {
+		for i, b := range buckets {
+			step := b.first - buckets[max(i-1, 0)].first
+			wire.Numbers(c, &step, &b.Size)
+		}
+	})
 	front[0] = sealedVersion
 	binary.BigEndian.PutUint32(front[1:], uint32(len(front)-indexOffset))
 	return binary.BigEndian.AppendUint64(front, checksum(buckets[0].first, indexBlock, front))
@@ -47,18 +48,20 @@ func (s sealedBlob) locate(file storage.File, bucket int64) (offset, size int64,
 	if err != nil {
 		return 0, 0, err
 	}
-	r := wire.NewReader(index)
 	end := int64(indexOffset + len(index) + checksumBytes)
-	for number := s.first; r.More(); {
-		number += int64(r.Uint())
-		n := int64(r.Uint())
-		r.Require(n > 0 && n <= s.Size-end)
-		if number == bucket {
-			offset, size = end, n
+	err = wire.Unmarshal(index, func(c *wire.Codec) {
+		for number := s.first; c.More(); {
+			var step, n int64
+			wire.Numbers(c, &step, &n)
+			number += step
+			c.Require(n > 0 && n <= s.Size-end)
+			if number == bucket {
+				offset, size = end, n
+			}
+			end += n
 		}
-		end += n
-	}
-	if r.End() != nil || end != s.Size {
+	})
+	if err != nil || end != s.Size {
 		return 0, 0, damaged("the index of %s is malformed", s.Name())
 	}
 	return offset, size, nil

@@ -1,125 +1,269 @@
-// Package wire reads and writes the small binary formats of frames, log entries
-// and checkpoints.
+// Package wire reads and writes the binary formats of frames, log entries and
+// checkpoints. Bad bytes are an error, never a panic.
 //
-// Bad bytes are an error, never a panic.
+// A type describes its layout once, in a method that takes a [Codec], so its
+// encoder and its decoder cannot disagree. Fields have no names or tags in the
+// encoding, and are known by their order.
+//
+// # Changing a format
+//
+// A record is all that one call of [Marshal] or [Codec.Record] writes. To give a
+// record a field that an older release may safely ignore, put it last, inside
+// [Codec.Added]:
+//
+//	func (m *Leading) Code(c *wire.Codec) {
+//		wire.Number(c, &m.Term)
+//		c.Added(func(c *wire.Codec) { wire.Number(c, &m.Since) })
+//	}
+//
+// An older reader skips the field, and a newer reader of old bytes leaves it zero.
+// The items of a list are not records, so that they cost nothing extra. To give
+// each of them a field, add a second list to the record that holds them.
+//
+// Any other change needs a new [Codec.Version], which an older reader refuses.
+// That includes every field that changes the effect of a log entry, since a
+// replica that skipped it would come to differ from its peers.
 package wire
 
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 )
 
-// ErrMalformed is the error of a [Reader] whose input was not what its caller expected.
-var ErrMalformed = errors.New("truncated or malformed")
+var (
+	// ErrMalformed means that the bytes do not fit the layout.
+	ErrMalformed = errors.New("truncated or malformed")
+	// ErrVersion means that the bytes are of another release's format. They are not damaged.
+	ErrVersion = errors.New("unknown format version")
+)
 
-// AppendUint appends n in as few bytes as it needs.
-func AppendUint[N ~int | ~int64 | ~uint8 | ~uint16 | ~uint32 | ~uint64](b []byte, n N) []byte {
-	return binary.AppendUvarint(b, uint64(n))
+// A Codec writes or reads a sequence of fields. After a failure it reads only
+// zeros, so a layout need not check for errors as it goes.
+type Codec struct {
+	data     []byte // what has been written, or what is left to read
+	reading  bool
+	err      error
+	addedEnd int // while writing: where the record's last added fields end, or 0
 }
 
-// AppendBool appends one byte.
-func AppendBool(b []byte, v bool) []byte {
-	if v {
-		return append(b, 1)
+// Marshal appends to dst the record that code describes.
+func Marshal(dst []byte, code func(*Codec)) []byte {
+	c := Codec{data: dst}
+	code(&c)
+	c.requireAddedLast()
+	return c.data
+}
+
+// Unmarshal fills in the record that code describes, which must be all of data.
+// Fields that are bytes alias data.
+func Unmarshal(data []byte, code func(*Codec)) error {
+	c := Codec{data: data, reading: true}
+	code(&c)
+	for c.More() { // skip what later releases added
+		c.Require(len(c.takeRecord()) > 0)
 	}
-	return append(b, 0)
+	return c.err
 }
 
-// AppendBytes appends a length and then v.
-func AppendBytes(b, v []byte) []byte { return append(AppendUint(b, len(v)), v...) }
+// Reading reports whether the codec fills fields in, and does not write them out.
+func (c *Codec) Reading() bool { return c.reading }
 
-// AppendList appends a length and then each item.
-func AppendList[T any](b []byte, items []T, appendItem func(*T, []byte) []byte) []byte {
-	b = AppendUint(b, len(items))
-	for i := range items {
-		b = appendItem(&items[i], b)
-	}
-	return b
-}
+// More reports whether there are bytes left to read.
+func (c *Codec) More() bool { return c.reading && len(c.data) > 0 }
 
-// A Reader consumes bytes. After its first failure it returns only zeros, so a
-// decoder need check just once, with [Reader.End].
-type Reader struct {
-	rest   []byte
-	failed bool
-}
-
-// NewReader returns a reader whose results alias b.
-func NewReader(b []byte) *Reader { return &Reader{rest: b} }
-
-// Require fails the reader unless ok.
-func (r *Reader) Require(ok bool) {
+// Require rejects what is being read unless ok.
+func (c *Codec) Require(ok bool) {
 	if !ok {
-		r.rest, r.failed = nil, true
+		c.fail(ErrMalformed)
 	}
 }
 
-// More reports whether any bytes are left.
-func (r *Reader) More() bool { return len(r.rest) > 0 }
-
-// End returns an error if a read failed or bytes are left.
-func (r *Reader) End() error {
-	if r.failed || r.More() {
-		return ErrMalformed
+func (c *Codec) fail(err error) {
+	if c.reading && c.err == nil {
+		c.data, c.err = nil, err
 	}
-	return nil
 }
 
-// Uint reads what [AppendUint] wrote.
-func (r *Reader) Uint() uint64 {
-	if b := r.rest; len(b) > 0 && b[0] < 0x80 { // as most are
-		r.rest = b[1:]
-		return uint64(b[0])
+// Version codes the version of a format, and fails with [ErrVersion] on reading any other.
+func (c *Codec) Version(ours uint8) {
+	found := ours
+	if Number(c, &found); found != ours {
+		c.fail(fmt.Errorf("%w %d, where this program reads %d: run the release that wrote it", ErrVersion, found, ours))
 	}
-	n, size := binary.Uvarint(r.rest)
-	if size <= 0 {
-		r.Require(false)
-		return 0
-	}
-	r.rest = r.rest[size:]
-	return n
 }
 
-// UpTo reads a number that may not exceed limit.
-func (r *Reader) UpTo(limit int) int {
-	n := r.Uint()
-	if n > uint64(limit) {
-		r.Require(false)
-		return 0
+const recordLengthBytes = 4
+
+// Record codes a length and then a record, which can therefore gain fields
+// although others follow it.
+func (c *Codec) Record(code func(*Codec)) {
+	if c.reading {
+		if err := Unmarshal(c.takeRecord(), code); err != nil {
+			c.fail(err)
+		}
+		return
 	}
-	return int(n)
+	start := len(c.data) + recordLengthBytes
+	c.data = Marshal(binary.BigEndian.AppendUint32(c.data, 0), code)
+	binary.BigEndian.PutUint32(c.data[start-recordLengthBytes:], uint32(len(c.data)-start))
 }
 
-// Bool reads what [AppendBool] wrote.
-func (r *Reader) Bool() bool { return r.UpTo(1) == 1 }
+func (c *Codec) takeRecord() []byte {
+	var length [recordLengthBytes]byte
+	c.Fixed(length[:])
+	return c.take(int(binary.BigEndian.Uint32(length[:])))
+}
 
-// Take reads exactly n bytes, or returns nil.
-func (r *Reader) Take(n int) []byte {
-	if n < 0 || n > len(r.rest) {
-		r.Require(false)
+// Added codes one or more fields that a record gained in some release. Only
+// other calls of Added, for later releases, may follow it in the record.
+func (c *Codec) Added(code func(*Codec)) {
+	if !c.reading {
+		c.requireAddedLast()
+		c.Record(code)
+		c.addedEnd = len(c.data)
+	} else if c.More() {
+		c.Record(code)
+	}
+}
+
+func (c *Codec) requireAddedLast() {
+	if c.addedEnd != 0 && c.addedEnd != len(c.data) {
+		panic("wire: added fields must come last in their record")
+	}
+}
+
+// take reads exactly n bytes, or fails.
+func (c *Codec) take(n int) []byte {
+	if n < 0 || n > len(c.data) {
+		c.fail(ErrMalformed)
 		return nil
 	}
-	taken := r.rest[:n:n]
-	r.rest = r.rest[n:]
+	taken := c.data[:n:n]
+	c.data = c.data[n:]
 	return taken
 }
 
-// Rest reads all that is left.
-func (r *Reader) Rest() []byte { return r.Take(len(r.rest)) }
+// An Integer is a type that [Number] can code. A negative one takes ten bytes.
+type Integer interface {
+	~uint8 | ~uint16 | ~uint32 | ~int | ~int64 | ~uint64
+}
 
-// Bytes reads what [AppendBytes] wrote.
-func (r *Reader) Bytes() []byte { return r.Take(r.UpTo(len(r.rest))) }
+// Number codes an integer in as few bytes as it needs.
+func Number[T Integer](c *Codec, v *T) { UpTo(c, v, ^T(0)) }
 
-// List reads what [AppendList] wrote. Each item takes at least minBytes, which
+// UpTo is [Number] for an integer from 0 to limit.
+func UpTo[T Integer](c *Codec, v *T, limit T) {
+	if !c.reading {
+		c.put(uint64(*v))
+		return
+	}
+	if b := c.data; len(b) > 0 && b[0] < 0x80 && uint64(b[0]) <= uint64(limit) { // as most are
+		*v, c.data = T(b[0]), b[1:]
+		return
+	}
+	value, size := binary.Uvarint(c.data)
+	if size <= 0 || value > uint64(limit) {
+		value, size = 0, 0
+		c.fail(ErrMalformed)
+	}
+	*v, c.data = T(value), c.data[size:]
+}
+
+func (c *Codec) put(n uint64) {
+	for ; n >= 0x80; n >>= 7 {
+		c.data = append(c.data, byte(n)|0x80)
+	}
+	c.data = append(c.data, byte(n))
+}
+
+// Numbers is [Number] for each of several integers.
+func Numbers[T Integer](c *Codec, values ...*T) {
+	for _, v := range values {
+		Number(c, v)
+	}
+}
+
+// Bools codes each flag as one byte.
+func (c *Codec) Bools(flags ...*bool) {
+	for _, flag := range flags {
+		var b uint8
+		if *flag {
+			b = 1
+		}
+		if UpTo(c, &b, 1); c.reading {
+			*flag = b == 1
+		}
+	}
+}
+
+// Fixed codes bytes whose number both sides know, such as those of an array.
+func (c *Codec) Fixed(b []byte) {
+	if c.reading {
+		copy(b, c.take(len(b)))
+	} else {
+		c.data = append(c.data, b...)
+	}
+}
+
+// Bytes codes a length and then that many bytes.
+func (c *Codec) Bytes(b *[]byte) { c.Packed(b, 1) }
+
+// Packed is [Codec.Bytes] for items of one size. The length counts items.
+func (c *Codec) Packed(b *[]byte, itemBytes int) {
+	if c.reading {
+		var n int
+		UpTo(c, &n, len(c.data))
+		*b = c.take(n * itemBytes)
+	} else {
+		c.put(uint64(len(*b) / itemBytes))
+		c.data = append(c.data, *b...)
+	}
+}
+
+// Text is [Codec.Bytes] for a string.
+func (c *Codec) Text(s *string) {
+	b := []byte(*s)
+	if c.Bytes(&b); c.reading {
+		*s = string(b)
+	}
+}
+
+// Rest codes a last field that runs to the end of its record, which can then gain no other.
+func (c *Codec) Rest(data *[]byte) {
+	if c.reading {
+		*data = c.take(len(c.data))
+	} else {
+		c.Fixed(*data)
+	}
+}
+
+// Last is [Codec.Rest] for a value that has its own encoder and decoder.
+func Last[T any](c *Codec, v *T, appendTo func([]byte, T) []byte, parse func([]byte) (T, error)) {
+	if !c.reading {
+		c.data = appendTo(c.data, *v)
+		return
+	}
+	var err error
+	*v, err = parse(c.take(len(c.data)))
+	c.Require(err == nil)
+}
+
+// Slice codes a length and then each item. An item takes at least minBytes, which
 // keeps a false length from claiming much more memory than the input has.
-func List[T any](r *Reader, minBytes int, readItem func(*T, *Reader)) []T {
-	n := r.UpTo(len(r.rest) / minBytes)
-	if n == 0 {
-		return nil
+func Slice[T any](c *Codec, items *[]T, minBytes int, code func(*T, *Codec)) {
+	n := len(*items)
+	if UpTo(c, &n, len(c.data)/minBytes); c.reading {
+		if *items = nil; n > 0 {
+			*items = make([]T, n)
+		}
 	}
-	items := make([]T, n)
-	for i := range items {
-		readItem(&items[i], r)
+	for i := range *items {
+		code(&(*items)[i], c)
 	}
-	return items
+}
+
+// Enums codes a list of integers from 0 to limit.
+func Enums[T Integer](c *Codec, items *[]T, limit T) {
+	Slice(c, items, 1, func(item *T, c *Codec) { UpTo(c, item, limit) })
 }

@@ -1,6 +1,7 @@
 package statemachine
 
 import (
+	"errors"
 	"fmt"
 
 	"kestrel.example/kestrel/internal/protocol/wire"
@@ -12,7 +13,11 @@ import (
 
 // Wrap adds a machine's own state to its table's checkpoint.
 func Wrap(table storage.Checkpoint, version byte, state []byte) storage.Checkpoint {
-	table.Head = append(wire.AppendBytes([]byte{version}, table.Head), state...)
+	table.Head = wire.Marshal(nil, func(c *wire.Codec) {
+		c.Version(version)
+		c.Bytes(&table.Head)
+		c.Rest(&state)
+	})
 	return table
 }
 
@@ -25,20 +30,19 @@ func WrapSave(table storage.Save, version byte, state []byte) storage.Save {
 }
 
 // Unwrap is the inverse of [Wrap]. It leaves the zero checkpoint as it is.
-func Unwrap(cp storage.Checkpoint, version byte, readState func(*wire.Reader)) (table storage.Checkpoint, err error) {
+func Unwrap(cp storage.Checkpoint, version byte, codeState func(*wire.Codec)) (table storage.Checkpoint, err error) {
 	if len(cp.Head) == 0 {
 		return cp, nil
 	}
-	if cp.Head[0] != version {
-		return cp, fmt.Errorf("format %d is not this program's %d; run the version that wrote it", cp.Head[0], version)
+	err = wire.Unmarshal(cp.Head, func(c *wire.Codec) {
+		c.Version(version)
+		c.Bytes(&cp.Head)
+		codeState(c)
+	})
+	if errors.Is(err, wire.ErrMalformed) {
+		err = fmt.Errorf("%w: %w", storage.ErrDamaged, err)
 	}
-	r := wire.NewReader(cp.Head[1:])
-	cp.Head = r.Bytes()
-	readState(r)
-	if err := r.End(); err != nil {
-		return cp, fmt.Errorf("%w: %w", storage.ErrDamaged, err)
-	}
-	return cp, nil
+	return cp, err
 }
 
 // Digest folds numbers into one that changes with any of them. It guards

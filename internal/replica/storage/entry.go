@@ -2,7 +2,6 @@ package storage
 
 import (
 	"encoding/binary"
-	"math"
 	"slices"
 
 	"kestrel.example/kestrel/internal/protocol/wire"
@@ -54,24 +53,29 @@ func AppendRun(dst []byte, run Run) []byte {
 	for _, entry := range run.Entries {
 		size += 3*binary.MaxVarintLen64 + len(entry.Data)
 	}
-	dst = slices.Grow(dst, size)
-	dst = wire.AppendUint(wire.AppendUint(dst, run.After.Index), run.After.Term)
-	for _, entry := range run.Entries {
-		dst = wire.AppendUint(wire.AppendUint(dst, entry.Term), entry.Kind)
-		dst = wire.AppendBytes(dst, entry.Data)
-	}
-	return dst
+	return wire.Marshal(slices.Grow(dst, size), func(c *wire.Codec) {
+		run.After.Code(c)
+		for i := range run.Entries {
+			run.Entries[i].code(c)
+		}
+	})
+}
+
+func (e *Entry) code(c *wire.Codec) {
+	CodeCounters(c, &e.Term)
+	wire.Number(c, &e.Kind)
+	c.Bytes(&e.Data)
 }
 
 // ParseRun is the inverse of [AppendRun]. The entries share data's memory.
-func ParseRun(data []byte) (Run, error) {
-	r := wire.NewReader(data)
-	run := Run{After: Position{r.Uint(), r.Uint()}}
-	for r.More() {
-		entry := Entry{Term: r.Uint(), Kind: uint8(r.UpTo(math.MaxUint8)), Data: r.Bytes()}
-		r.Require(entry.Term >= run.Last().Term)
-		run.Entries = append(run.Entries, entry)
-	}
-	r.Require(run.After.Index <= MaxPosition && run.Last().Term <= MaxPosition)
-	return run, r.End()
+func ParseRun(data []byte) (run Run, err error) {
+	err = wire.Unmarshal(data, func(c *wire.Codec) {
+		for run.After.Code(c); c.More(); {
+			var entry Entry
+			entry.code(c)
+			c.Require(entry.Term >= run.Last().Term)
+			run.Entries = append(run.Entries, entry)
+		}
+	})
+	return run, err
 }
