@@ -92,3 +92,4 @@ Those not listed only added cases, moved code or tightened a condition. One limi
 | Once an order's outcome was pruned, submitting it again sent a later copy, and reported that copy's rejection. Pruning was tested for transfers, but not for orders. | `TestSettledOrderIsNotReportedRejectedAfterRetention` | the same |
 | If the last step of a save failed, `Pay` reported a plain error though the payment was in the file, and the next `Resume` sent it. The only failed save in the tests failed at its first step. | review, then `TestPaymentReportedAsFailedIsNeverSent` | the same |
 | A validator said "absent" of a coin whose key version it lacked, on which a wallet gives the coin up. A test demanded that answer, since there was only one version. | review | the same |
+| A replica skipped a log entry of a kind that it did not know, and so would have come to differ from a newer release without a word. No test mixed releases. | review | replica: stop at a log entry of an unknown kind or version |

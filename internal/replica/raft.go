@@ -219,5 +219,7 @@ func (r *Replica) applyEntry(entry *pb.Entry) {
 		r.applyNonce(entry.Data)
 	case entryCheck:
 		r.applyCheck()
+	default: // skipping it would leave this replica different from those that know it
+		panic(fmt.Sprintf("log entry %d is of unknown kind %d: run the release that wrote it", entry.GetIndex(), entry.GetType()))
 	}
 }

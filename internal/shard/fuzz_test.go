@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"errors"
 	"log/slog"
 	"testing"
 
@@ -48,4 +49,13 @@ func FuzzCheckpoint(f *testing.F) {
 	s.groups[0].batches = []*batch{{Prepare: sampleOrders.Prepares[0], votes: []protocol.Vote{protocol.Yes}}}
 	f.Add(wire.Marshal(nil, s.code))
 	f.Fuzz(func(t *testing.T, b []byte) { _ = wire.Unmarshal(b, empty(fuzzConfig).code) })
+}
+
+func TestEntryOfAnotherVersionStopsTheShard(t *testing.T) {
+	defer func() {
+		if err, _ := recover().(error); !errors.Is(err, wire.ErrVersion) {
+			t.Errorf("the shard stopped with %v", err)
+		}
+	}()
+	empty(fuzzConfig).Apply([]byte{formatVersion + 1, 0})
 }
