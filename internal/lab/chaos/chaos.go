@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/lab/check"
+	"kestrel.example/kestrel/internal/lab/inject"
 	"kestrel.example/kestrel/internal/lab/local"
 	"kestrel.example/kestrel/internal/lab/wan"
 	"kestrel.example/kestrel/internal/ops/cluster"
@@ -98,6 +99,7 @@ func runLocal(ctx context.Context, o Options, faults func(*nemesis)) (Result, er
 	defer c.Close()
 
 	n := &nemesis{Cluster: c, ctx: ctx, rng: rng, say: o.say}
+	n.injector = &inject.Injector{Cluster: c, Random: rng, Fail: n.fail}
 	r := &run{Options: o, config: c.Config, doubtLimit: doubtLimit, clockSlack: 10 * time.Millisecond, patience: time.Minute}
 	r.meanwhile = func(_ context.Context, l *load) {
 		n.load = l

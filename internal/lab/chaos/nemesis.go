@@ -9,6 +9,8 @@ import (
 
 	"kestrel.example/kestrel/internal/base/sleep"
 	"kestrel.example/kestrel/internal/lab/check"
+	"kestrel.example/kestrel/internal/lab/fault"
+	"kestrel.example/kestrel/internal/lab/inject"
 	"kestrel.example/kestrel/internal/lab/local"
 	"kestrel.example/kestrel/internal/ops/health"
 	"kestrel.example/kestrel/internal/protocol"
@@ -21,6 +23,15 @@ const (
 	rejoinLimit = time.Minute
 )
 
+// outages stop a victim and leave its disk alone, so any number of sites may suffer them.
+var outages = []fault.Kind{fault.Kill, fault.Vanish, fault.Pause, fault.Isolate}
+
+// faults befall two sites at most.
+var faults = append([]fault.Kind{
+	fault.Stop, fault.DropSent, fault.DropReceived, fault.CutLink, fault.Flap, fault.LoseReplies,
+	fault.BreakConnections, fault.Wipe, fault.Damage, fault.RestoreBackup, fault.RollBack,
+}, outages...)
+
 // A nemesis injects faults in episodes. Each starts from a cluster in which every
 // replica votes, so that no more than two sites ever have a bad disk at once.
 //
@@ -28,10 +39,11 @@ const (
 // are answered. A cluster that only recovers once it is healed therefore fails.
 type nemesis struct {
 	*local.Cluster
-	ctx  context.Context
-	rng  *rand.Rand
-	load *load
-	say  func(format string, args ...any)
+	ctx      context.Context
+	rng      *rand.Rand
+	injector *inject.Injector
+	load     *load
+	say      func(format string, args ...any)
 	// incidents are failures that no client could see.
 	incidents []string
 }
@@ -63,12 +75,12 @@ func (n *nemesis) rage(d time.Duration) {
 
 // minority strikes one site or two. The second victim is chosen after the first
 // has fallen, and so is often its successor in the middle of taking over.
-func (n *nemesis) minority(f fault) {
+func (n *nemesis) minority(kind fault.Kind) {
 	first := n.aim()
-	repairs := []func(){n.strike(f, first)}
+	repairs := []func(){n.strike(kind, first)}
 	if n.rng.IntN(4) > 0 {
 		sleep.For(n.ctx, time.Duration(n.rng.IntN(3))*500*time.Millisecond)
-		repairs = append(repairs, n.strike(pick(n.rng, faults), n.aim(first.site)))
+		repairs = append(repairs, n.strike(pick(n.rng, faults), n.aim(first.Site)))
 	}
 	n.endure()
 	for _, i := range n.rng.Perm(len(repairs)) {
@@ -85,16 +97,16 @@ func (n *nemesis) thirdRestarts() {
 	repairs := n.strikeAll(outages, sites[:2])
 	n.endure()
 	n.load.history.Majority(check.Uncertain)
-	n.majorityReturns(n.strikeAll([]fault{kill, stop}, sites[2:3]))
+	n.majorityReturns(n.strikeAll([]fault.Kind{fault.Kill, fault.Stop}, sites[2:3]))
 	repairAll(repairs)
 }
 
 // oneGroupStalls takes three replicas from one coordinator or shard.
 func (n *nemesis) oneGroupStalls() {
 	group := pick(n.rng, n.Config.Layout().Nodes(protocol.Coordinator, protocol.Shard))
-	var replicas []target
+	var replicas []inject.Target
 	for _, site := range n.sites()[:protocol.Majority] {
-		replicas = append(replicas, nodeTarget(group.At(site.site)))
+		replicas = append(replicas, inject.Node(group.At(site.Site)))
 	}
 	n.load.history.Majority(check.Uncertain)
 	repairs := n.strikeAll(outages, replicas)
@@ -108,9 +120,9 @@ func (n *nemesis) oneGroupStalls() {
 func (n *nemesis) majorityLost() { n.loseMajority(outages, protocol.Majority) }
 
 // blackout kills all five sites, and brings three back.
-func (n *nemesis) blackout() { n.loseMajority([]fault{vanish}, protocol.Sites) }
+func (n *nemesis) blackout() { n.loseMajority([]fault.Kind{fault.Vanish}, protocol.Sites) }
 
-func (n *nemesis) loseMajority(kinds []fault, sites int) {
+func (n *nemesis) loseMajority(kinds []fault.Kind, sites int) {
 	const spare = protocol.Sites - protocol.Majority
 	n.load.history.Majority(check.Uncertain)
 	repairs := n.strikeAll(kinds, n.sites()[:sites])
@@ -132,18 +144,18 @@ func (n *nemesis) majorityReturns(repairs []func()) {
 	n.catchUp()
 }
 
-func (n *nemesis) strike(f fault, t target) (repair func()) {
-	note := f.name + " " + t.name
+func (n *nemesis) strike(kind fault.Kind, t inject.Target) (repair func()) {
+	note := string(kind) + " " + t.Name
 	n.say("%s", note)
 	n.load.history.Fault(note)
-	undo := f.strike(n, t)
+	undo := n.injector.Start(n.ctx, fault.Full(kind), t)
 	return func() {
 		n.say("undo: %s", note)
 		undo()
 	}
 }
 
-func (n *nemesis) strikeAll(kinds []fault, targets []target) (repairs []func()) {
+func (n *nemesis) strikeAll(kinds []fault.Kind, targets []inject.Target) (repairs []func()) {
 	for _, t := range targets {
 		repairs = append(repairs, n.strike(pick(n.rng, kinds), t))
 	}
@@ -230,8 +242,8 @@ func leftovers(reports []health.Report, nodes int) error {
 }
 
 // aim picks a leader, a leader's whole site or any site, away from some sites.
-func (n *nemesis) aim(spared ...protocol.Site) target {
-	sites := slices.DeleteFunc(n.sites(), func(t target) bool { return slices.Contains(spared, t.site) })
+func (n *nemesis) aim(spared ...protocol.Site) inject.Target {
+	sites := slices.DeleteFunc(n.sites(), func(t inject.Target) bool { return slices.Contains(spared, t.Site) })
 	leaders := slices.DeleteFunc(n.leaders(), func(l protocol.Node) bool { return slices.Contains(spared, l.Site) })
 	// Both are drawn whoever leads, so that the seed alone decides the faults to come.
 	choice, draw := n.rng.IntN(4), n.rng.Uint32()
@@ -239,9 +251,9 @@ func (n *nemesis) aim(spared ...protocol.Site) target {
 	case choice == 0 || len(leaders) == 0:
 		return sites[draw%uint32(len(sites))]
 	case choice == 1:
-		return n.siteTarget(leaders[draw%uint32(len(leaders))].Site)
+		return n.injector.Site(leaders[draw%uint32(len(leaders))].Site)
 	}
-	return nodeTarget(leaders[draw%uint32(len(leaders))])
+	return inject.Node(leaders[draw%uint32(len(leaders))])
 }
 
 // leaders does not wait for a paused node to report.
@@ -252,19 +264,11 @@ func (n *nemesis) leaders() []protocol.Node {
 }
 
 // sites returns all five sites in a random order.
-func (n *nemesis) sites() (sites []target) {
+func (n *nemesis) sites() (sites []inject.Target) {
 	for _, site := range n.rng.Perm(protocol.Sites) {
-		sites = append(sites, n.siteTarget(protocol.Site(site)))
+		sites = append(sites, n.injector.Site(protocol.Site(site)))
 	}
 	return sites
-}
-
-func (n *nemesis) siteTarget(site protocol.Site) target {
-	return target{"site " + site.String(), site, n.At(site)}
-}
-
-func nodeTarget(node protocol.Node) target {
-	return target{node.String(), node.Site, []protocol.Node{node}}
 }
 
 func pick[T any](rng *rand.Rand, from []T) T { return from[rng.IntN(len(from))] }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/base/sleep"
+	"kestrel.example/kestrel/internal/lab/fault"
 	"kestrel.example/kestrel/internal/protocol"
 )
 
@@ -20,7 +21,7 @@ func TestRollingRestartKeepsEveryPaymentUnderTwoSeconds(t *testing.T) {
 		result, err := runLocal(t.Context(), o, func(n *nemesis) {
 			for site := range protocol.Site(protocol.Sites) {
 				sleep.For(n.ctx, time.Second/2)
-				n.strike(stop, n.siteTarget(site))()
+				n.strike(fault.Stop, n.injector.Site(site))()
 				n.awaitHealth()
 			}
 		})

@@ -84,6 +84,10 @@ type Config struct {
 	// MaxInFlight bounds memory. A payment that comes due beyond it is never answered.
 	MaxInFlight int
 
+	// Prolong, if set, is asked at the end of the last phase whether to add another
+	// second to it. It must not block.
+	Prolong func() bool
+
 	Side     SideKind
 	SideRate int // requests a second
 	// AuditEvery is the pause between audits under load, or zero for none.
@@ -156,6 +160,7 @@ type Generator struct {
 
 	mu     sync.Mutex
 	record *figures.Record
+	ended  bool // the last phase will not be prolonged again
 }
 
 // Prepare connects to a cluster and gets the coins that the load will spend.
@@ -164,7 +169,7 @@ func Prepare(ctx context.Context, target Target, config Config) (*Generator, err
 		return nil, err
 	}
 	g := &Generator{Config: config, target: target}
-	g.record = &figures.Record{Version: figures.Version, Seed: g.Seed, Phases: g.Phases}
+	g.record = &figures.Record{Version: figures.Version, Seed: g.Seed, Phases: slices.Clone(g.Phases)}
 	if err := g.populate(); err != nil {
 		return nil, err
 	}
@@ -276,7 +281,29 @@ func (g *Generator) Finish(ctx context.Context) (*figures.Record, error) {
 // now is the time since the start of the load.
 func (g *Generator) now() time.Duration { return time.Since(g.start) }
 
-func (g *Generator) length() time.Duration { return time.Duration(g.record.Seconds()) * time.Second }
+func (g *Generator) length() time.Duration {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return time.Duration(g.record.Seconds()) * time.Second
+}
+
+// phaseAt returns the phase of a second, or false if the load has ended by then.
+func (g *Generator) phaseAt(second int) (figures.Phase, bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	phases := g.record.Phases
+	if second == g.record.Seconds() && !g.ended {
+		if g.ended = g.Prolong == nil || !g.Prolong(); !g.ended {
+			phases[len(phases)-1].Seconds++
+		}
+	}
+	for _, phase := range phases {
+		if second -= phase.Seconds; second < 0 {
+			return phase, true
+		}
+	}
+	return figures.Phase{}, false
+}
 
 func (g *Generator) note(change func(*figures.Record)) {
 	g.mu.Lock()

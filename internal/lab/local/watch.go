@@ -25,10 +25,10 @@ func (c *Cluster) Reports(ctx context.Context) []health.Report {
 }
 
 // Leaders returns the leader of each group that has one, coordinators first.
-func (c *Cluster) Leaders(ctx context.Context) []protocol.Node { return leaders(c.Reports(ctx)) }
+func (c *Cluster) Leaders(ctx context.Context) []protocol.Node { return LeadersIn(c.Reports(ctx)) }
 
-// leaders leaves out a leader that has yet to hear of its successor.
-func leaders(reports []health.Report) []protocol.Node {
+// LeadersIn returns the leaders among some reports. It leaves out a leader that has yet to hear of its successor.
+func LeadersIn(reports []health.Report) []protocol.Node {
 	var nodes []protocol.Node
 	for _, r := range reports {
 		deposes := func(other health.Report) bool {
@@ -69,8 +69,33 @@ func (c *Cluster) lack(reports []health.Report) string {
 			return node.String() + " is not ready"
 		}
 	}
-	if led, groups := len(leaders(reports)), c.Config.Genesis.Coordinators+c.Config.Genesis.Shards; led < groups {
+	if led, groups := len(LeadersIn(reports)), c.Config.Genesis.Coordinators+c.Config.Genesis.Shards; led < groups {
 		return fmt.Sprintf("only %d of %d groups have a leader", led, groups)
 	}
 	return ""
+}
+
+// Whole reports whether every node at the given sites has caught up and takes its
+// full part. With no sites it asks that of all five, so that any two can be lost.
+func (c *Cluster) Whole(ctx context.Context, sites ...protocol.Site) bool {
+	reports := c.Reports(ctx)
+	status := health.Diagnose(c.Config.Layout(), reports)
+	if len(sites) == 0 && status.SitesToSpare < protocol.Sites-protocol.Majority {
+		return false
+	}
+	for _, node := range c.Config.AllNodes() {
+		current := func(r health.Report) bool { return r.Node == node && r.Ready && !lags(r, reports) }
+		if (len(sites) == 0 || slices.Contains(sites, node.Site)) && !slices.ContainsFunc(reports, current) {
+			return false
+		}
+	}
+	return true
+}
+
+// lags reports whether a replica has applied much less than another of its group.
+func lags(r health.Report, reports []health.Report) bool {
+	const mostEntries = 200 // about a second of a busy log
+	return r.Replica != nil && slices.ContainsFunc(reports, func(peer health.Report) bool {
+		return peer.Replica != nil && peer.Node.At(r.Node.Site) == r.Node && peer.Replica.Applied > r.Replica.Applied+mostEntries
+	})
 }

@@ -30,3 +30,8 @@ func Callers(n protocol.Node) bool { return n == caller(n.Site) }
 
 // Others is the party of all nodes and callers that are not in p.
 func (p Party) Others() Party { return func(n protocol.Node) bool { return !p(n) } }
+
+// Elsewhere is the party of the nodes and callers at every site but one.
+func Elsewhere(site protocol.Site) Party {
+	return func(n protocol.Node) bool { return n.Site != site }
+}

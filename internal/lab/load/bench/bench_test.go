@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"os"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/cli"
+	"kestrel.example/kestrel/internal/lab/fault"
 	"kestrel.example/kestrel/internal/lab/load"
 	"kestrel.example/kestrel/internal/lab/load/figures"
 	"kestrel.example/kestrel/internal/lab/local"
@@ -54,8 +56,20 @@ func TestAFundedClusterSettlesEveryWorkloadAndLosesTwoSites(t *testing.T) {
 	if s.CPUMicros == 0 || s.ShardBytesPerCoin < 32 || s.Parts["on_shard"].Payments == 0 || s.Parts["off_shard"].Payments == 0 {
 		t.Errorf("figures are missing: %+v, %+v", s.ServerCost, s.Parts)
 	}
-	if got := s.Marks[0].Label; !strings.HasPrefix(got, "lost sites") {
-		t.Errorf("the first mark is %q", got)
+	if !strings.Contains(fmt.Sprint(s.Marks), "lost sites") {
+		t.Errorf("the marks are %v", s.Marks)
+	}
+}
+
+func TestTheLoadGoesOnUntilAFaultIsOver(t *testing.T) {
+	options := optionsOf("retail", "retail", "retail")
+	record, err := Local{WAN: "reference", Coins: 20_000, Fault: fault.TwoSites, SiteMbit: 100}.Run(t.Context(), options)
+	s := wantAllConfirmed(t, record, err)
+	if !s.WholeAtEnd || s.Faults != 1 || s.Elections == 0 || s.BusiestSiteBytes < 32 || s.BytesBetweenSites <= s.BusiestSiteBytes {
+		t.Errorf("got %+v and %+v", s.Recovery, s.ServerCost)
+	}
+	if float64(record.Seconds()) < 2+s.WholeAfterS-0.1 {
+		t.Errorf("the load ended after %d s, before the cluster was whole: %v", record.Seconds(), s.Marks)
 	}
 }
 

@@ -2,29 +2,43 @@ package bench
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"os"
+	"slices"
+	"sync"
 	"time"
 
 	"kestrel.example/kestrel/internal/base/sleep"
 	"kestrel.example/kestrel/internal/lab/load/figures"
 	"kestrel.example/kestrel/internal/lab/local"
+	"kestrel.example/kestrel/internal/lab/wan"
+	"kestrel.example/kestrel/internal/ops/health"
 	"kestrel.example/kestrel/internal/protocol"
 )
 
-const megabyte = 1e6
+const megabyte, bytesPerMbit = 1e6, 1e6 / 8
 
 var roles = []protocol.Role{protocol.Validator, protocol.Coordinator, protocol.Shard}
 
 // A meter measures a local cluster's nodes from when it is made, as the kernel sees them.
 type meter struct {
-	cluster *local.Cluster
-	before  map[protocol.Role]local.Usage
-	rows    []figures.Row
+	cluster    *local.Cluster
+	before     map[protocol.Role]local.Usage
+	sentBefore []int64
+	mark       func(label string)
+	rows       []figures.Row
+
+	mu        sync.Mutex
+	terms     map[protocol.Node]uint64 // the highest of each group, by its replica at the first site
+	elections int64
+	leaders   string
 }
 
-func newMeter(c *local.Cluster) *meter {
-	m := &meter{cluster: c, before: map[protocol.Role]local.Usage{}}
+func newMeter(ctx context.Context, c *local.Cluster, mark func(string)) *meter {
+	m := &meter{cluster: c, mark: mark, before: map[protocol.Role]local.Usage{}, terms: map[protocol.Node]uint64{}}
+	m.sentBefore = m.sent()
+	m.countElections(c.Reports(ctx))
 	for _, role := range roles {
 		m.before[role] = m.usage(role)
 	}
@@ -35,11 +49,52 @@ func (m *meter) usage(role protocol.Role) local.Usage {
 	return m.cluster.Usage(m.cluster.Config.Layout().Nodes(role)...)
 }
 
+// sent returns the bytes that each site's servers have sent to other sites.
+func (m *meter) sent() (bytes []int64) {
+	for site := range protocol.Site(protocol.Sites) {
+		bytes = append(bytes, m.cluster.WAN.Sent(wan.Sites(site), wan.Elsewhere(site)))
+	}
+	return bytes
+}
+
+func minus(a, b []int64) (difference []int64) {
+	for i := range a {
+		difference = append(difference, a[i]-b[i])
+	}
+	return difference
+}
+
+// countElections returns how many terms have begun so far, and marks a change of leaders.
+func (m *meter) countElections(reports []health.Report) int64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, r := range reports {
+		if before, known := m.terms[r.Node.At(0)]; r.Replica != nil && r.Replica.Term > before {
+			m.terms[r.Node.At(0)] = r.Replica.Term
+			if known {
+				m.elections += int64(r.Replica.Term - before)
+			}
+		}
+	}
+	if leaders := fmt.Sprint("leaders ", local.LeadersIn(reports)); leaders != m.leaders {
+		if m.leaders != "" {
+			m.mark(leaders)
+		}
+		m.leaders = leaders
+	}
+	return m.elections
+}
+
 // sample adds a row at the end of each second: each role's sums over all five sites.
 func (m *meter) sample(ctx context.Context, start time.Time) {
-	last := maps.Clone(m.before)
+	last, lastSent, lastElections := maps.Clone(m.before), m.sentBefore, int64(0)
+	stalls := watchStalls(ctx, m.cluster.Config.Dir())
 	for sleep.Until(ctx, start.Add(time.Duration(len(m.rows)+1)*time.Second)) {
-		row := figures.Row{}
+		sent := m.sent()
+		row := figures.Row{
+			"busiest_site_mbit":        figures.Round(float64(slices.Max(minus(sent, lastSent))) / bytesPerMbit),
+			figures.MachineStallColumn: float64(stalls.take().Milliseconds()),
+		}
 		for _, role := range roles {
 			usage := m.usage(role)
 			row[role.String()+"_cores"] = figures.Round((usage.CPU - last[role].CPU).Seconds())
@@ -49,6 +104,11 @@ func (m *meter) sample(ctx context.Context, start time.Time) {
 			}
 			last[role] = usage
 		}
+		brief, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second/2)
+		elections := m.countElections(m.cluster.Reports(brief))
+		cancel()
+		row["elections"] = float64(elections - lastElections)
+		lastSent, lastElections = sent, elections
 		m.rows = append(m.rows, row)
 	}
 }
@@ -68,13 +128,14 @@ func (m *meter) diskBytes(role protocol.Role) (total int64) {
 
 // servers returns what has been used so far. Its bytes for each coin are the worst replica's.
 func (m *meter) servers(ctx context.Context) *figures.Servers {
-	s := &figures.Servers{CPUSeconds: map[string]float64{}}
+	reports := m.cluster.Reports(ctx)
+	s := &figures.Servers{CPUSeconds: map[string]float64{}, SiteBytes: minus(m.sent(), m.sentBefore), Elections: m.countElections(reports)}
 	for _, role := range roles {
 		usage := m.usage(role)
 		s.CPUSeconds[role.String()] = (usage.CPU - m.before[role].CPU).Seconds()
 		s.WrittenBytes += usage.WrittenBytes - m.before[role].WrittenBytes
 	}
-	for _, report := range m.cluster.Reports(ctx) {
+	for _, report := range reports {
 		if report.Shard != nil && report.Shard.Coins > 0 {
 			resident := m.cluster.Usage(report.Node).ResidentBytes
 			s.ShardBytesPerCoin = max(s.ShardBytesPerCoin, float64(resident)/float64(report.Shard.Coins))

@@ -42,11 +42,12 @@ type Record struct {
 	Rivals   Series `json:"rivals,omitempty"` // winners and losers
 	Side     Side   `json:"side"`
 
-	Audits       []Audit  `json:"audits,omitempty"`
-	Marks        []Mark   `json:"marks,omitempty"`
-	GeneratorCPU float64  `json:"generator_cpu_seconds"`
-	Servers      *Servers `json:"servers,omitempty"`
-	Resources    []Row    `json:"resources,omitempty"` // of a local cluster, by second
+	Audits       []Audit   `json:"audits,omitempty"`
+	Marks        []Mark    `json:"marks,omitempty"`
+	GeneratorCPU float64   `json:"generator_cpu_seconds"`
+	Servers      *Servers  `json:"servers,omitempty"`
+	Recovery     *Recovery `json:"recovery,omitempty"`
+	Resources    []Row     `json:"resources,omitempty"` // of a local cluster, by second
 }
 
 // A Phase is a stretch of one workload at one rate.
@@ -109,6 +110,17 @@ type Servers struct {
 	CPUSeconds        map[string]float64 `json:"cpu_seconds"` // by role
 	WrittenBytes      int64              `json:"written_bytes"`
 	ShardBytesPerCoin float64            `json:"shard_bytes_per_coin"`
+	SiteBytes         []int64            `json:"site_bytes"` // sent to other sites, by site
+	Elections         int64              `json:"elections"`
+}
+
+// Recovery says how a local cluster came out of the faults of a run.
+type Recovery struct {
+	// WholeAtEnd says that any two sites could be lost again when the load ended.
+	WholeAtEnd bool `json:"whole_at_end"`
+	// WholeAfterS is the longest time from the end of a fault until its sites were whole.
+	WholeAfterS float64 `json:"whole_after_s"`
+	Faults      int     `json:"faults"`
 }
 
 // Part returns the series with a name.

@@ -1,8 +1,12 @@
 package figures
 
 import (
+	"fmt"
+	"io"
 	"maps"
 	"slices"
+	"strings"
+	"text/tabwriter"
 )
 
 // A Summary is the result of a run. Scripts depend on its JSON names.
@@ -16,6 +20,7 @@ type Summary struct {
 	TryAgainReasons map[string]int64 `json:"try_again_reasons,omitempty"`
 
 	*ServerCost
+	*Recovery
 	Phases    []PhaseSummary     `json:"phases,omitempty"`
 	Parts     map[string]Latency `json:"parts,omitempty"`
 	Rivals    *Latency           `json:"rivals,omitempty"`
@@ -55,20 +60,25 @@ type ServerCost struct {
 	CPUMicrosByRole   map[string]float64 `json:"server_cpu_us_by_role"`
 	WrittenBytes      float64            `json:"disk_bytes_per_payment"`
 	ShardBytesPerCoin float64            `json:"shard_bytes_per_coin"`
+	BytesBetweenSites float64            `json:"bytes_between_sites_per_payment"`
+	BusiestSiteBytes  float64            `json:"busiest_site_bytes_per_payment"`
+	// Elections is how many Raft terms began, over all groups. A hand-over begins one too.
+	Elections int64 `json:"elections"`
 }
 
 // Generator shows whether the figures describe the cluster or the generator.
 type Generator struct {
-	Cores     float64 `json:"cores"` // with --local, the link shaper's too
-	LateP99MS float64 `json:"late_p99_ms"`
-	LateMaxMS float64 `json:"late_max_ms"`
-	Unsent    int64   `json:"unsent"`
+	Cores          float64 `json:"cores"`                      // with --local, the link shaper's too
+	MachineStallMS float64 `json:"machine_stall_ms,omitempty"` // with --local: the most in any one second
+	LateP99MS      float64 `json:"late_p99_ms"`
+	LateMaxMS      float64 `json:"late_max_ms"`
+	Unsent         int64   `json:"unsent"`
 }
 
 // Summary reduces the record to its figures.
 func (r *Record) Summary() Summary {
 	s := Summary{
-		Seed: r.Seed, Stretch: r.stretch(0, r.Seconds()),
+		Seed: r.Seed, Recovery: r.Recovery, Stretch: r.stretch(0, r.Seconds()),
 		WrongAnswers: r.Wrong, WrongExamples: r.WrongExamples, AuditBalanced: r.balanced(),
 		TryAgainReasons: r.TryAgains, Side: r.Side, Audits: r.Audits, Marks: slices.Clone(r.Marks), Parts: map[string]Latency{},
 		Generator: Generator{
@@ -78,6 +88,9 @@ func (r *Record) Summary() Summary {
 	}
 	for _, arrivals := range r.Arrivals {
 		s.TryAgains += arrivals.TryAgains
+	}
+	for _, row := range r.Resources {
+		s.Generator.MachineStallMS = max(s.Generator.MachineStallMS, row[MachineStallColumn])
 	}
 	for name, series := range r.Parts {
 		s.Parts[name] = series.latency()
@@ -147,8 +160,14 @@ func (s Series) latency() Latency {
 func (s *Servers) cost(confirmed int64) *ServerCost {
 	cost := &ServerCost{
 		CPUMicrosByRole: map[string]float64{}, WrittenBytes: per(float64(s.WrittenBytes), confirmed),
-		ShardBytesPerCoin: Round(s.ShardBytesPerCoin),
+		ShardBytesPerCoin: Round(s.ShardBytesPerCoin), Elections: s.Elections,
 	}
+	var between int64
+	for _, bytes := range s.SiteBytes {
+		between += bytes
+		cost.BusiestSiteBytes = max(cost.BusiestSiteBytes, per(float64(bytes), confirmed))
+	}
+	cost.BytesBetweenSites = per(float64(between), confirmed)
 	var total float64
 	for role, seconds := range s.CPUSeconds {
 		cost.CPUMicrosByRole[role] = per(seconds*1e6, confirmed)
@@ -185,4 +204,46 @@ func (row Row) describe(prefix string, w *Waits) {
 	row[prefix+"p50_ms"] = w.QuantileMS(0.5)
 	row[prefix+"p99_ms"] = w.QuantileMS(0.99)
 	row[prefix+"max_ms"] = w.QuantileMS(1)
+}
+
+// MachineStallColumn is the column of [Record.Resources] that says for how many
+// milliseconds of each second the machine itself kept its programs waiting.
+const MachineStallColumn = "machine_stall_ms"
+
+// LateSeconds lists the seconds in which a payment came due that waited longer than
+// [Promised], after the time for which the whole machine stalled meanwhile is taken off.
+func (r *Record) LateSeconds() (late []int) {
+	for second := range r.All {
+		waitMS := r.All[second].QuantileMS(1)
+		for _, row := range window(r.Resources, second, second+2+int(waitMS/1000)) {
+			waitMS -= row[MachineStallColumn]
+		}
+		if waitMS > milliseconds(Promised) {
+			late = append(late, second)
+		}
+	}
+	return late
+}
+
+// PrintSeries prints the run as a table with a line for each second. Waits belong
+// to the second in which their payments were due.
+func (r *Record) PrintSeries(out io.Writer) {
+	columns := []string{"second", "confirmed", "try_agains", "p50_ms", "p99_ms", "max_ms"}
+	if r.Servers != nil {
+		columns = append(columns, "busiest_site_mbit", "elections", MachineStallColumn)
+	}
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', tabwriter.AlignRight)
+	defer table.Flush()
+	fmt.Fprintln(table, strings.Join(columns, "\t")+"\t")
+	for second, row := range r.Rows() {
+		for _, column := range columns {
+			fmt.Fprintf(table, "%.0f\t", row[column])
+		}
+		for _, mark := range r.Marks {
+			if int(mark.Second) == second {
+				fmt.Fprintf(table, "  %s;", mark.Label)
+			}
+		}
+		fmt.Fprintln(table)
+	}
 }

@@ -1,0 +1,162 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kestrel.example/kestrel/internal/base/sleep"
+	"kestrel.example/kestrel/internal/lab/fault"
+	"kestrel.example/kestrel/internal/lab/inject"
+	"kestrel.example/kestrel/internal/lab/load/figures"
+	"kestrel.example/kestrel/internal/lab/local"
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+// RandomFaults stands for faults of random kind and severity throughout a run.
+const RandomFaults fault.Kind = "random"
+
+const (
+	// wholeLimit is how long after the end of a fault its sites must be whole again.
+	wholeLimit = 2 * time.Minute
+	wholePoll  = 250 * time.Millisecond
+
+	// Random faults start at least leastGap apart, and last up to longestFault.
+	leastGap, longestFault = 5 * time.Second, 30 * time.Second
+	mostFaultySites        = protocol.Sites - protocol.Majority
+)
+
+// A script makes the faults of one run against a local cluster.
+type script struct {
+	*run
+	local    *local.Cluster
+	injector *inject.Injector
+	over     atomic.Bool // every fault has ended, and its sites are whole or past wholeLimit
+
+	mu       sync.Mutex
+	faulty   []protocol.Site // from the start of a fault until the site is whole
+	marks    []figures.Mark
+	recovery figures.Recovery
+	err      error
+}
+
+func newScript(c *local.Cluster, r *run) *script {
+	s := &script{run: r, local: c}
+	s.injector = &inject.Injector{Cluster: c, Random: rand.New(rand.NewPCG(r.Seed, 1<<32)), Fail: func(err error) {
+		s.locked(func() { s.err = errors.Join(s.err, err) })
+	}}
+	return s
+}
+
+func (s *script) locked(do func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	do()
+}
+
+func (s *script) prolong() bool { return !s.over.Load() }
+
+func (s *script) mark(label string) {
+	s.locked(func() {
+		s.marks = append(s.marks, figures.Mark{Second: figures.Round(time.Since(s.StartAt).Seconds()), Label: label})
+	})
+	fmt.Fprintln(s.Progress, label)
+}
+
+func (s *script) play(ctx context.Context, l *Local) {
+	defer s.over.Store(true)
+	length := time.Duration(figures.Seconds(s.Phases)) * time.Second
+	switch {
+	case l.Fault == RandomFaults:
+		s.playRandom(ctx, s.StartAt.Add(length))
+	case l.Fault != "":
+		start := s.StartAt.Add(length / 3)
+		if l.Fault == fault.Thin {
+			start = start.Add(-inject.MeasureTime)
+		}
+		if sleep.Until(ctx, start) {
+			s.begin(ctx, fault.Full(l.Fault), s.mostLeading(ctx))(s.StartAt.Add(2 * length / 3))
+		}
+	case l.LoseSites > 0 && sleep.Until(ctx, s.StartAt.Add(length/2)):
+		sites := s.mostLeading(ctx)[:l.LoseSites]
+		s.mark(fmt.Sprint("lost sites ", sites))
+		s.injector.Start(ctx, fault.Full(fault.Vanish), inject.Target{Nodes: s.local.At(sites...)})
+	}
+}
+
+// playRandom starts faults until a time. Two in three are at the sound sites that
+// lead most, and the rest at any sound site.
+func (s *script) playRandom(ctx context.Context, until time.Time) {
+	var lasting sync.WaitGroup
+	defer lasting.Wait()
+	random := s.injector.Random
+	draw := func(longest time.Duration) time.Duration { return time.Duration(random.Int64N(int64(longest))) }
+	next := fault.Random(random, fault.OnOneMachine)
+	for sleep.For(ctx, leastGap+draw(leastGap)) {
+		f, order, aimed := next(), random.Perm(protocol.Sites), random.IntN(3) > 0
+		faulty := s.faultySites()
+		for len(faulty)+f.Kind.Sites() > mostFaultySites && time.Now().Before(until) && sleep.For(ctx, wholePoll) {
+			faulty = s.faultySites()
+		}
+		if ctx.Err() != nil || !time.Now().Before(until) {
+			return
+		}
+		sites := slices.DeleteFunc(s.mostLeading(ctx), func(site protocol.Site) bool { return slices.Contains(faulty, site) })
+		if !aimed {
+			slices.SortFunc(sites, func(a, b protocol.Site) int { return order[a] - order[b] })
+		}
+		finish := s.begin(ctx, f, sites)
+		end := time.Now().Add(min(time.Second+draw(longestFault-time.Second), time.Until(until)))
+		lasting.Go(func() { finish(end) })
+	}
+}
+
+func (s *script) faultySites() (sites []protocol.Site) {
+	s.locked(func() { sites = slices.Clone(s.faulty) })
+	return sites
+}
+
+// begin starts a fault at the first of some sites. It returns a function that ends
+// the fault at a given time, and then waits until the sites are whole.
+func (s *script) begin(ctx context.Context, f fault.Fault, sites []protocol.Site) (finish func(time.Time)) {
+	sites = sites[:f.Kind.Sites()]
+	s.locked(func() { s.faulty, s.recovery.Faults = append(s.faulty, sites...), s.recovery.Faults+1 })
+	target := s.injector.Victim(f.Kind, sites...)
+	end := s.injector.Start(ctx, f, target)
+	s.mark(fmt.Sprint(f, " begins at ", target.Name))
+	return func(at time.Time) {
+		sleep.Until(ctx, at)
+		end()
+		s.mark(fmt.Sprint(f.Kind, " ends at ", target.Name))
+		ended, whole := time.Now(), false
+		for !whole && time.Since(ended) < wholeLimit && sleep.For(ctx, wholePoll) {
+			whole = s.local.Whole(ctx, sites...)
+		}
+		s.locked(func() {
+			s.recovery.WholeAfterS = max(s.recovery.WholeAfterS, figures.Round(time.Since(ended).Seconds()))
+		})
+		if whole {
+			s.mark(fmt.Sprint("whole again: ", sites))
+			s.locked(func() {
+				s.faulty = slices.DeleteFunc(s.faulty, func(site protocol.Site) bool { return slices.Contains(sites, site) })
+			})
+		}
+	}
+}
+
+// mostLeading orders the sites by how many groups they lead. Among equals the next
+// in line to lead comes first, because its loss hurts most.
+func (s *script) mostLeading(ctx context.Context) []protocol.Site {
+	var count [protocol.Sites]int
+	for _, leader := range s.local.Leaders(ctx) {
+		count[leader.Site]++
+	}
+	sites := s.cluster.Ranking(protocol.Node{Role: protocol.Coordinator})
+	slices.SortStableFunc(sites[:], func(a, b protocol.Site) int { return count[b] - count[a] })
+	return sites[:]
+}
