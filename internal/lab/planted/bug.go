@@ -13,6 +13,10 @@
 //
 // A bug counts as caught only if every test that it names passes without it and
 // fails with it. A build that fails, or a test that hangs, proves nothing.
+//
+// The line "caught by the simulator" demands the same of several among the
+// simulator's first thousand seeds. Any change to the code changes what each seed
+// does, so a bug that only one seed caught would soon be missed.
 package planted
 
 import (
@@ -35,7 +39,9 @@ type Bug struct {
 	Name     string
 	Breaks   string
 	CaughtBy []Test
-	edits    []edit
+	// Simulated says that the simulator must catch it.
+	Simulated bool
+	edits     []edit
 }
 
 // A Test is one test function.
@@ -74,6 +80,10 @@ func parse(name, text string) (Bug, error) {
 	}
 	bug := Bug{Name: name, Breaks: strings.ReplaceAll(paragraphs[0], "\n", " ")}
 	for line := range strings.Lines(paragraphs[1]) {
+		if strings.TrimSpace(line) == "caught by the simulator" {
+			bug.Simulated = true
+			continue
+		}
 		var test Test
 		if _, err := fmt.Sscanf(line, "caught by %s %s", &test.Package, &test.Name); err != nil {
 			return Bug{}, fmt.Errorf("%q should read: caught by PACKAGE TEST", line)

@@ -60,6 +60,23 @@ func TestHashAndTagAreAsDocumented(t *testing.T) {
 	}
 }
 
+func TestEveryKeyOfAnOwnerChangesTheHash(t *testing.T) {
+	h, seen := keysFrom(1).NewHasher(), map[protocol.Hash]bool{}
+	for altered := range money.MaxOwnerKeys {
+		keys := make([]money.PublicKey, money.MaxOwnerKeys)
+		for i := range keys {
+			keys[i][0] = byte(i)
+		}
+		keys[altered][len(keys[0])-1] = 1
+		c := coin
+		c.Owner, _ = money.NewOwner(1, keys...)
+		seen[hashOf(t, h, c)] = true
+	}
+	if len(seen) != money.MaxOwnerKeys {
+		t.Errorf("%d owners gave %d hashes", money.MaxOwnerKeys, len(seen))
+	}
+}
+
 func TestTallyReadsValuesPast64BitsAndAcrossVersions(t *testing.T) {
 	k := keysFrom(1)
 	k.versions = append(k.versions, secret{9})

@@ -1,0 +1,28 @@
+package wallet_test
+
+import (
+	"context"
+	"slices"
+	"testing"
+
+	"kestrel.example/kestrel/api"
+	"kestrel.example/kestrel/money"
+)
+
+// silentShards is a ledger that answers no look-up.
+type silentShards struct{ *ledger }
+
+func (silentShards) Coins(_ context.Context, coins ...money.Coin) ([]api.CoinState, error) {
+	return slices.Repeat([]api.CoinState{api.CoinState_COIN_STATE_TRY_AGAIN}, len(coins)), nil
+}
+
+func TestCoinIsKeptWhileItsShardDoesNotAnswer(t *testing.T) {
+	l := newLedger()
+	w := funded(t, l, 100)
+	must(w.Pay(t.Context(), l, w.Address(), 70))
+	backup := w.image(t)
+	must(w.Pay(t.Context(), l, issuer, 70))
+	backup.Pay(t.Context(), silentShards{l}, issuer, 90) // rejected, since one of its two coins is gone
+	check(backup.Resume(t.Context(), l))
+	wantBalance(t, l, backup, 30)
+}
