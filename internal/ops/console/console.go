@@ -10,14 +10,13 @@ import (
 	"context"
 	"embed"
 	"encoding/json"
-	"errors"
-	"fmt"
 	"net"
 	"net/http"
 	"net/url"
 	"sync"
 	"time"
 
+	"kestrel.example/kestrel/internal/base/listen"
 	"kestrel.example/kestrel/internal/ops/health"
 	"kestrel.example/kestrel/internal/protocol"
 )
@@ -26,7 +25,12 @@ const (
 	pollInterval   = time.Second
 	pollTimeout    = 900 * time.Millisecond
 	requestTimeout = 10 * time.Second
+	// responseTimeout allows for stopping or starting a site of the demo.
+	responseTimeout = time.Minute
 )
+
+// portLimits leave room for a few dozen browsers.
+var portLimits = listen.Limits{Strangers: 128, Admitted: 256}
 
 //go:embed page
 var files embed.FS
@@ -77,12 +81,8 @@ func (c *Console) Serve(ctx context.Context, l net.Listener) error {
 	c.poll(ctx, past)
 	watching.Go(func() { c.watch(ctx, past) })
 
-	server := &http.Server{Handler: guard(c.routes()), ReadTimeout: requestTimeout}
-	context.AfterFunc(ctx, func() { server.Close() })
-	if err := server.Serve(l); !errors.Is(err, http.ErrServerClosed) {
-		return fmt.Errorf("serving the console: %w", err)
-	}
-	return nil
+	server := &http.Server{Handler: guard(c.routes()), ReadTimeout: requestTimeout, WriteTimeout: responseTimeout}
+	return listen.ServeHTTP(ctx, server, l, portLimits)
 }
 
 func (c *Console) watch(ctx context.Context, past *history) {
@@ -150,6 +150,8 @@ func guard(next http.Handler) http.HandlerFunc {
 			http.Error(w, "open the console by its IP address, or as localhost", http.StatusForbidden)
 			return
 		}
+		conn := listen.ConnOf(r)
+		conn.Admit(conn.Source(), nil) // there is no login, so an address is all that tells callers apart
 		w.Header().Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Cache-Control", "no-store")

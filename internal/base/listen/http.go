@@ -1,0 +1,45 @@
+package listen
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"time"
+)
+
+const (
+	maxHeaderBytes = 16 << 10
+	headerTimeout  = 15 * time.Second
+	idleTimeout    = 5 * time.Minute
+)
+
+type connKey struct{}
+
+// ServeHTTP runs a server on a bounded port until ctx ends, and then closes every
+// connection at once. It uses TLS if the server has a configuration for it. The
+// server's handler must admit the callers that it knows; see [ConnOf].
+func ServeHTTP(ctx context.Context, server *http.Server, l net.Listener, limits Limits) (err error) {
+	server.MaxHeaderBytes, server.ReadHeaderTimeout, server.IdleTimeout = maxHeaderBytes, headerTimeout, idleTimeout
+	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
+		if secure, ok := conn.(*tls.Conn); ok {
+			conn = secure.NetConn()
+		}
+		return context.WithValue(ctx, connKey{}, conn)
+	}
+	defer context.AfterFunc(ctx, func() { server.Close() })()
+	if server.TLSConfig == nil {
+		err = server.Serve(Bound(l, limits))
+	} else {
+		err = server.ServeTLS(Bound(l, limits), "", "")
+	}
+	if errors.Is(err, http.ErrServerClosed) {
+		return nil
+	}
+	return fmt.Errorf("serving %s: %w", l.Addr(), err)
+}
+
+// ConnOf returns the connection on which [ServeHTTP] received a request.
+func ConnOf(r *http.Request) *Conn { return r.Context().Value(connKey{}).(*Conn) }
