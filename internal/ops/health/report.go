@@ -107,7 +107,7 @@ type Coordinator struct {
 // Shard is the content of one shard replica.
 type Shard struct {
 	Coins    int64 `json:"coins"`
-	Held     int   `json:"held"` // hashes locked or staged
+	Held     int   `json:"held"` // hashes locked, staged or reserved
 	SetBytes int64 `json:"set_bytes"`
 	Full     bool  `json:"full"` // near its memory limit, and refusing payments that add coins
 }
