@@ -22,19 +22,19 @@ const (
 // They sit right beside every validator, so that no delay blurs the record.
 type clients struct {
 	*traffic
-	habits    []func(*clients)
-	payments  []*payment // all that were sent
-	unsettled int
-	stopped   bool
+	behaviours []func(*clients)
+	payments   []*payment // all that were sent
+	unsettled  int
+	stopped    bool
 }
 
 func newClients(r *run, t *traffic) *clients {
 	r.history.Declare(check.Payment{Kind: check.Existing, Outputs: len(t.coins)})
-	return &clients{traffic: t, habits: drawMix(r.Rand, habits...)}
+	return &clients{traffic: t, behaviours: drawMix(r.Rand, behaviours...)}
 }
 
 func (c *clients) start() {
-	c.every(c.plan.turmoil/time.Duration(c.plan.actions), func() bool {
+	c.every(c.plan.faultTime/time.Duration(c.plan.actions), func() bool {
 		c.act(1)
 		return !c.stopped
 	})
@@ -43,7 +43,7 @@ func (c *clients) start() {
 // act has the clients do n things, soon.
 func (c *clients) act(n int) {
 	for range n {
-		c.soon(func() { pick(c.Rand, c.habits...)(c) })
+		c.soon(func() { pick(c.Rand, c.behaviours...)(c) })
 	}
 }
 

@@ -109,7 +109,7 @@ func freeze(v *node) func() {
 }
 
 func stopInOrder(v *node) func() {
-	v.Do(func() { v.member().HandOver() })
+	v.Do(func() { v.server().HandOver() })
 	return func() {
 		v.Kill()
 		v.revive()
@@ -156,7 +156,7 @@ func (n *node) liveSegmentBytes(name string) int {
 // live segment that leaves out two records, since a power cut may yet take the last.
 func (n *node) settledBytes(name string) int {
 	switch {
-	case strings.HasSuffix(name, storage.DraftSuffix): // its wound would be lost in the renaming
+	case strings.HasSuffix(name, storage.DraftSuffix): // its damage would be forgotten in the renaming
 		return 0
 	case n.liveSegmentBytes(name) == 0:
 		return n.Disk.Size(name)
@@ -176,7 +176,7 @@ func (n *node) files() []string {
 }
 
 // corrupting makes a fault that flips a bit within the first so many bytes of a
-// file. Half the time the process is not restarted, and the damage lies in wait.
+// file. Half the time the process is not restarted, and the damage is found later, if at all.
 func corrupting(reach func(v *node, name string) int) func(*nemesis, []*node) func() {
 	return each(func(v *node) func() {
 		r, files := v.cluster.Rand, slices.DeleteFunc(v.files(), func(name string) bool { return reach(v, name) == 0 })
@@ -186,7 +186,7 @@ func corrupting(reach func(v *node, name string) int) func(*nemesis, []*node) fu
 			v.cluster.tracef("corrupting byte %d of %d in %s at %s", offset, v.Disk.Size(name), name, v)
 			v.Disk.Corrupt(name, offset)
 			identity, _ := v.Disk.FS().Identity(name)
-			v.wounds = append(v.wounds, wound{name, identity})
+			v.damage = append(v.damage, damagedFile{name, identity})
 		}
 		if r.IntN(2) == 0 {
 			return func() {}
@@ -250,10 +250,10 @@ func cutFromGroup(n *nemesis, victims []*node) func() {
 // keeps the votes from its successor, while audits ask that one for the supply.
 // That harms the successor too, so it spares one that has been healed for good.
 func strandDecisions(n *nemesis, victims []*node) func() {
-	old, prey := victims[0].Node, among(n.prey)
+	old, targets := victims[0].Node, among(n.targets)
 	heal := cutFromGroup(n, victims)
 	release := n.cluster.intercept(func(_, to protocol.Node, frame []byte) bool {
-		return protocol.KindOf(frame) == protocol.KindVotes && to != old && to.At(old.Site) == old && prey(to)
+		return protocol.KindOf(frame) == protocol.KindVotes && to != old && to.At(old.Site) == old && targets(to)
 	})
 	n.After(n.Between(0, time.Second), func() { n.clients.soon(n.clients.auditOnce) })
 	return func() { heal(); release() }

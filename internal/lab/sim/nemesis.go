@@ -13,12 +13,12 @@ type nemesis struct {
 	*run
 	faults []fault
 	aims   []aim
-	// prey are the nodes that may be struck: at first all, and after the healing
+	// targets are the nodes that may be struck: at first all, and after the healing
 	// those of the sites that were left out.
-	prey    []*node
+	targets []*node
 	repairs []func() // of the faults so far; each is harmless when repeated
-	// ambush, if set, is told of what nodes do: a kind of frame sent, or 0 for a line logged.
-	ambush func(*node, protocol.Kind)
+	// watcher, if set, is told of what nodes do: a kind of frame sent, or 0 for a line logged.
+	watcher func(*node, protocol.Kind)
 }
 
 // An aim chooses the victims of a fault, now or later, and calls strike with them.
@@ -30,12 +30,12 @@ var aims = []aim{
 }
 
 func newNemesis(r *run) *nemesis {
-	return &nemesis{run: r, faults: drawMix(r.Rand, faults...), aims: drawMix(r.Rand, aims...), prey: r.cluster.nodes}
+	return &nemesis{run: r, faults: drawMix(r.Rand, faults...), aims: drawMix(r.Rand, aims...), targets: r.cluster.nodes}
 }
 
 func (n *nemesis) start() {
 	n.history.Majority(check.Uncertain)
-	n.every(n.plan.turmoil/time.Duration(n.plan.faults), func() bool {
+	n.every(n.plan.faultTime/time.Duration(n.plan.faults), func() bool {
 		f, aim := pick(n.Rand, n.faults...), pick(n.Rand, n.aims...)
 		if f.aim != nil {
 			aim = f.aim
@@ -45,7 +45,7 @@ func (n *nemesis) start() {
 		n.After(n.Between(0, 150*time.Millisecond), func() {
 			aim(n, func(victims ...*node) { n.strike(f, victims, n.duration()) })
 		})
-		return len(n.prey) > 0
+		return len(n.targets) > 0
 	})
 }
 
@@ -82,7 +82,7 @@ func (n *nemesis) atMostSites(strike func(...*node)) {
 
 // atSender strikes the next node to send one of the frames on which outcomes turn.
 func (n *nemesis) atSender(strike func(...*node)) {
-	n.lieInWait(strike, pick(n.Rand, protocol.KindOrders, protocol.KindOrders, protocol.KindVotes, protocol.KindAnswers,
+	n.strikeUpon(strike, pick(n.Rand, protocol.KindOrders, protocol.KindOrders, protocol.KindVotes, protocol.KindAnswers,
 		protocol.KindRaftBulk, protocol.KindAuditBegun, protocol.KindView))
 }
 
@@ -92,7 +92,7 @@ func (n *nemesis) atIssuingLeader(strike func(...*node)) {
 	for range n.plan.layout.Coordinators {
 		n.clients.soon(n.clients.redeemSome)
 	}
-	n.lieInWait(func(...*node) {
+	n.strikeUpon(func(...*node) {
 		leads := func(v *node) bool { return v.Node.Role == protocol.Coordinator && v.leads() }
 		nodes := shuffled(n.Rand, n.cluster.nodes)
 		if i := slices.IndexFunc(nodes, leads); i >= 0 {
@@ -103,12 +103,12 @@ func (n *nemesis) atIssuingLeader(strike func(...*node)) {
 
 // atLogger strikes the next node that has something to say, which it has when it
 // takes a rare path.
-func (n *nemesis) atLogger(strike func(...*node)) { n.lieInWait(strike, 0) }
+func (n *nemesis) atLogger(strike func(...*node)) { n.strikeUpon(strike, 0) }
 
-func (n *nemesis) lieInWait(strike func(...*node), trigger protocol.Kind) {
-	n.ambush = func(victim *node, kind protocol.Kind) {
+func (n *nemesis) strikeUpon(strike func(...*node), trigger protocol.Kind) {
+	n.watcher = func(victim *node, kind protocol.Kind) {
 		if kind == trigger {
-			n.ambush = nil
+			n.watcher = nil
 			n.After(n.Between(0, pick(n.Rand, 0, 5*time.Millisecond, 80*time.Millisecond)), func() { strike(victim) })
 		}
 	}
@@ -117,7 +117,7 @@ func (n *nemesis) lieInWait(strike func(...*node), trigger protocol.Kind) {
 // strike injects a fault if the model allows it, and repairs it after a time.
 func (n *nemesis) strike(f fault, victims []*node, lasts time.Duration) {
 	victims = slices.DeleteFunc(slices.Clone(victims), func(v *node) bool {
-		return !slices.Contains(n.prey, v) || f.disk && v.Node.Role == protocol.Validator
+		return !slices.Contains(n.targets, v) || f.disk && v.Node.Role == protocol.Validator
 	})
 	if f.forgets != intact {
 		victims = shuffled(n.Rand, victims)
@@ -162,27 +162,27 @@ func (n *nemesis) healMajority() {
 		repair()
 	}
 	n.cluster.start()
-	n.prey = n.forsakable()
+	n.targets = n.dispensable()
 	n.Weather.Loss = min(n.Weather.Loss, healedLoss)
 	n.Weather.Straggling = min(n.Weather.Straggling, healedLoss)
 	n.history.Majority(check.Held)
-	if len(n.prey) == 0 {
+	if len(n.targets) == 0 {
 		return
 	}
 	n.reach("only three sites healed")
-	for _, v := range n.prey {
-		v.forsaken = true
+	for _, v := range n.targets {
+		v.leftFaulty = true
 	}
 	if n.Chance(0.7) {
-		n.strike(pick(n.Rand, powerCut, pause, isolation), n.prey, time.Hour)
+		n.strike(pick(n.Rand, powerCut, pause, isolation), n.targets, time.Hour)
 	}
 }
 
 // healedLoss is the most that a healed network loses: as much as the lossy one.
 const healedLoss = 0.01
 
-// forsakable draws two sites that the cluster must be able to do without, or none.
-func (n *nemesis) forsakable() []*node {
+// dispensable draws two sites that the cluster must be able to do without, or none.
+func (n *nemesis) dispensable() []*node {
 	sites := n.Rand.Perm(protocol.Sites)
 	lost, kept := n.cluster.at(sites[:maxFaulty]), n.cluster.at(sites[maxFaulty:])
 	forgetful := func(v *node) bool { return v.forgotten() != intact }

@@ -27,12 +27,12 @@ type plan struct {
 	coordinator coordinator.Limits
 	shard       shard.Limits
 	window      time.Duration // the coordinator's, in which a payment is admitted
-	crampedSite int           // where shards are at their memory limit; often no site
+	fullSite    int           // where shards are at their memory limit; often no site
 
-	warmUp, turmoil, afterglow time.Duration // before faults, with them, and from the healing until traffic stops
-	actions, faults            int           // on average, in the turmoil
-	longestFault               time.Duration
-	wrongClocks                []int // the sites whose clocks may go wrong
+	warmUp, faultTime, coolDown time.Duration // before faults, with them, and from the healing until traffic stops
+	actions, faults             int           // on average, while there are faults
+	longestFault                time.Duration
+	wrongClocks                 []int // the sites whose clocks may go wrong
 }
 
 func drawPlan(w *world.World) plan {
@@ -52,13 +52,13 @@ func drawPlan(w *world.World) plan {
 			Straggling:  pick(r, 0, 0, 0.003, 0.03),
 			StraggleBy:  spread(r, 50*time.Millisecond, 5*time.Second),
 		},
-		syncTime:    spread(r, 200*time.Microsecond, 20*time.Millisecond),
-		window:      time.Duration(3+r.IntN(3)) * time.Second,
-		crampedSite: r.IntN(10 * protocol.Sites),
+		syncTime: spread(r, 200*time.Microsecond, 20*time.Millisecond),
+		window:   time.Duration(3+r.IntN(3)) * time.Second,
+		fullSite: r.IntN(10 * protocol.Sites),
 
 		warmUp:       pick(r, 0, time.Second, time.Second),
-		turmoil:      w.Between(2*time.Second, 10*time.Second),
-		afterglow:    w.Between(0, time.Second),
+		faultTime:    w.Between(2*time.Second, 10*time.Second),
+		coolDown:     w.Between(0, time.Second),
 		actions:      spread(r, 10, 100),
 		faults:       spread(r, 2, 40),
 		longestFault: spread(r, 500*time.Millisecond, 8*time.Second),

@@ -68,12 +68,12 @@ func TestStrandedDecisionsSpareOnlyTheHealedSites(t *testing.T) {
 		group = append(group, &node{Host: r.Add(protocol.Node{Role: protocol.Coordinator, Site: site}, nil)})
 	}
 	votes := protocol.Encode(&protocol.Votes{})
-	for _, prey := range [][]*node{group, group[:maxFaulty]} {
-		undo := strandDecisions(&nemesis{run: r, prey: prey}, prey[:1])
+	for _, targets := range [][]*node{group, group[:maxFaulty]} {
+		undo := strandDecisions(&nemesis{run: r, targets: targets}, targets[:1])
 		catches := *r.cluster.interceptors[0]
 		for _, successor := range group[1:] {
-			if lost := catches(protocol.Node{Role: protocol.Shard}, successor.Node, votes); lost != slices.Contains(prey, successor) {
-				t.Errorf("with %v open to faults, votes for %s lost: %t", prey, successor, lost)
+			if lost := catches(protocol.Node{Role: protocol.Shard}, successor.Node, votes); lost != slices.Contains(targets, successor) {
+				t.Errorf("with %v open to faults, votes for %s lost: %t", targets, successor, lost)
 			}
 		}
 		undo()

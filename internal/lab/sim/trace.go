@@ -31,8 +31,8 @@ func (l *listener) Handle(_ context.Context, record slog.Record) error {
 	if !strings.HasPrefix(record.Message, "WARN:") { // the Raft library's are not constant
 		c.reach(record.Message)
 	}
-	if c.nemesis.ambush != nil {
-		c.nemesis.ambush(l.node, 0)
+	if c.nemesis.watcher != nil {
+		c.nemesis.watcher(l.node, 0)
 	}
 	if c.trace != nil {
 		attrs := slices.Clone(l.attrs)

@@ -22,7 +22,7 @@ type worker struct {
 	stop       func()
 }
 
-func (w *World) hire() *worker {
+func (w *World) freeWorker() *worker {
 	if n := len(w.idle); n > 0 {
 		k := w.idle[n-1]
 		w.idle = w.idle[:n-1]
@@ -49,7 +49,7 @@ func (k *worker) serve(yield func(bool) bool) {
 func (l *life) Go(work, done func()) {
 	w := l.host.world
 	l.after(w.Between(0, workDelay), func() {
-		k := w.hire()
+		k := w.freeWorker()
 		k.work, k.done = work, done
 		l.working = append(l.working, k)
 		l.advance(k)

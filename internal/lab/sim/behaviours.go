@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// habits are the things that clients do. Each run draws its own mix of them.
-var habits = []func(*clients){
+// behaviours are the things that clients do. Each run draws its own mix of them.
+var behaviours = []func(*clients){
 	(*clients).pay, (*clients).pay, (*clients).payInBurst, (*clients).payInChain, (*clients).payTooSoon,
 	(*clients).payEverywhere, (*clients).payAndWalkAway, (*clients).payNearExpiry, (*clients).payEarly,
 	(*clients).race, (*clients).raceOverSeveral, (*clients).spendAnyCoin, (*clients).payBadly,
