@@ -78,7 +78,7 @@ func (o *initOptions) addFlags(cmd *cobra.Command) {
 	flags.StringVar((*string)(&plan.Leaders.Placement), "leaders", string(cluster.Gathered), "where leaders should be: gathered or spread")
 	flags.StringSliceVar(&plan.Leaders.Ranking, "ranking", cluster.DefaultRanking, "the sites in the order in which they should lead")
 	flags.Int32Var(&o.shardMemoryGiB, "shard-memory-gib", 8, "memory for each shard replica; 0 for no limit")
-	flags.Int64Var(&plan.Tunables.AuditEverySeconds, "audit-every-seconds", 0, "audit on a schedule; 0 for only on demand")
+	flags.Int64Var(&plan.Tunables.AuditEverySeconds, "audit-every-seconds", cluster.DefaultAuditEverySeconds, "the time between scheduled audits; -1 for only on demand")
 	flags.BoolVar(&o.systemd, "systemd", false, "also write each host's systemd units, into systemd/HOST")
 	flags.StringVar(&o.installDir, "install-dir", "/var/lib/kestrel", "where the units expect the cluster's files")
 	flags.StringVar(&o.installProgram, "install-program", "/usr/local/bin/kestrel", "where the units expect this program")

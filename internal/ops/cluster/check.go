@@ -42,6 +42,7 @@ func (g *Genesis) check() error {
 	return errors.Join(
 		present("genesis.network", g.Network),
 		present("genesis.coin_key_fingerprint", g.CoinKeyFingerprint),
+		present("genesis.tag_key_fingerprint", g.TagKeyFingerprint),
 		present("genesis.authority_hash", g.AuthorityHash),
 		within("genesis.coordinators", g.Coordinators, 1, maxGroups),
 		within("genesis.shards", g.Shards, 1, maxGroups),
@@ -74,7 +75,7 @@ func (t Tunables) check() error {
 	return errors.Join(
 		within("tunables.shard_memory_limit_bytes", t.ShardMemoryLimitBytes, 0, math.MaxInt64),
 		within("tunables.outcome_retention_seconds", t.OutcomeRetentionSeconds, 0, maxPeriodSeconds),
-		within("tunables.audit_every_seconds", t.AuditEverySeconds, 0, maxPeriodSeconds),
+		within("tunables.audit_every_seconds", t.AuditEverySeconds, NoScheduledAudits, maxPeriodSeconds),
 		within("tunables.log_kept_bytes", t.LogKeptBytes, 0, math.MaxInt64),
 		within("tunables.transfer_bytes_per_second", t.TransferBytesPerSecond, 0, math.MaxInt64),
 	)

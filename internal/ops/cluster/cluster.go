@@ -7,12 +7,13 @@
 //
 //	cluster.toml, ca.pem      public
 //	providers.toml            public; who may call the validators
-//	nodes/NAME/               one node's credential and data; a validator's coin key
+//	nodes/NAME/               one node's credential and data; a validator's coin key, a coordinator's tag key
 //	credentials/              of providers, auditors and operators
 //	offline/                  the certificate authority, and any trial issuer keys
 package cluster
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
@@ -20,6 +21,7 @@ import (
 	"net"
 	"slices"
 	"strconv"
+	"time"
 
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/money"
@@ -67,6 +69,7 @@ type Genesis struct {
 	IssuerThreshold    int               `toml:"issuer_threshold"`
 	IssuerKeys         []money.PublicKey `toml:"issuer_keys"`
 	CoinKeyFingerprint Bytes32           `toml:"coin_key_fingerprint"`
+	TagKeyFingerprint  Bytes32           `toml:"tag_key_fingerprint"`
 	// AuthorityHash is the hash of the first authority coin. Shards start with
 	// it, and could not work it out, as they lack the coin key.
 	AuthorityHash Bytes32 `toml:"authority_hash"`
@@ -86,7 +89,7 @@ func (g *Genesis) Digest() [32]byte {
 	} {
 		text = binary.BigEndian.AppendUint64(text, uint64(n))
 	}
-	text = slices.Concat(text, g.Network[:], g.CoinKeyFingerprint[:], g.AuthorityHash[:])
+	text = slices.Concat(text, g.Network[:], g.CoinKeyFingerprint[:], g.TagKeyFingerprint[:], g.AuthorityHash[:])
 	return sha256.Sum256(g.Issuer().Append(text))
 }
 
@@ -149,9 +152,21 @@ func (c *Cluster) Ranking(replica protocol.Node) (ranking [protocol.Sites]protoc
 type Tunables struct {
 	ShardMemoryLimitBytes   int64 `toml:"shard_memory_limit_bytes"`  // 0: none
 	OutcomeRetentionSeconds int64 `toml:"outcome_retention_seconds"` // 0: for ever
-	AuditEverySeconds       int64 `toml:"audit_every_seconds"`       // 0: only on demand
+	AuditEverySeconds       int64 `toml:"audit_every_seconds"`       // 0: the default; [NoScheduledAudits]: only on demand
 	LogKeptBytes            int64 `toml:"log_kept_bytes"`            // 0: the replica's default
 	TransferBytesPerSecond  int64 `toml:"transfer_bytes_per_second"` // 0: the replica's default
+}
+
+const (
+	// DefaultAuditEverySeconds bounds how long money that the issuer never minted can go unnoticed.
+	DefaultAuditEverySeconds = 600
+	// NoScheduledAudits, as the time between audits, leaves them to auditors.
+	NoScheduledAudits = -1
+)
+
+// AuditEvery returns the time between scheduled audits, which is negative if there are none.
+func (t Tunables) AuditEvery() time.Duration {
+	return time.Duration(cmp.Or(t.AuditEverySeconds, DefaultAuditEverySeconds)) * time.Second
 }
 
 // An Endpoint is where a node can be reached.

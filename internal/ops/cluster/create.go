@@ -96,6 +96,7 @@ func (p Plan) genesis(coinKeys *coinkey.Keys) (Genesis, error) {
 		IssuerThreshold:        cmp.Or(p.IssuerThreshold, DefaultIssuerThreshold),
 		IssuerKeys:             p.IssuerKeys,
 		CoinKeyFingerprint:     coinKeys.Fingerprint(),
+		TagKeyFingerprint:      coinKeys.TagKey().Fingerprint(),
 		AdmissionWindowSeconds: cmp.Or(p.AdmissionWindowSeconds, DefaultAdmissionWindowSeconds),
 		OutcomeBucketSeconds:   cmp.Or(p.OutcomeBucketSeconds, DefaultOutcomeBucketSeconds),
 	}
@@ -143,6 +144,11 @@ func (c *Cluster) writeNode(node protocol.Node, authority *pki.Authority, coinKe
 	}
 	if node.Role == protocol.Validator {
 		return pki.WriteSecret(c.coinKeyPath(node), coinKeys.Marshal())
+	}
+	if node.Role == protocol.Coordinator {
+		if err := pki.WriteSecret(c.tagKeyPath(node), coinKeys.TagKey().Marshal()); err != nil {
+			return err
+		}
 	}
 	const warning = "This replica founds its group when it first starts. Never copy this file to a cluster that has run.\n"
 	return pki.WriteSecret(filepath.Join(c.DataDir(node), FoundingMarker), []byte(warning))

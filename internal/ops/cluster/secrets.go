@@ -60,6 +60,8 @@ func (c *Cluster) nodeCredentialPath(node protocol.Node) string {
 
 func (c *Cluster) coinKeyPath(node protocol.Node) string { return c.nodeFile(node, "coin.key") }
 
+func (c *Cluster) tagKeyPath(node protocol.Node) string { return c.nodeFile(node, "tag.key") }
+
 // NodeCredential reads a node's own credential.
 func (c *Cluster) NodeCredential(node protocol.Node) (*pki.Credential, error) {
 	if _, ok := c.Nodes[node]; !ok {
@@ -109,6 +111,24 @@ func (c *Cluster) CoinKeys(validator protocol.Node) (*coinkey.Keys, error) {
 		return nil, fmt.Errorf("%s does not match genesis.coin_key_fingerprint in %s: %s", path, c.path, remedy)
 	}
 	return keys, nil
+}
+
+// TagKey reads a coordinator's copy of the tag key, and refuses any but that of genesis.
+func (c *Cluster) TagKey(coordinator protocol.Node) (coinkey.TagKey, error) {
+	const remedy = "copy the file from another coordinator of this cluster"
+	path := c.tagKeyPath(coordinator)
+	text, err := pki.ReadSecret(path)
+	if err != nil {
+		return coinkey.TagKey{}, err
+	}
+	key, err := coinkey.ParseTagKey(text)
+	if err != nil {
+		return key, fmt.Errorf("%s: %w: %s", path, err, remedy)
+	}
+	if key.Fingerprint() != c.Genesis.TagKeyFingerprint {
+		return key, fmt.Errorf("%s does not match genesis.tag_key_fingerprint in %s: %s", path, c.path, remedy)
+	}
+	return key, nil
 }
 
 // TrialIssuerKeys reads the issuer's private keys, if [Create] generated them.

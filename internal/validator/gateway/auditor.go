@@ -93,7 +93,7 @@ func (a *auditor) record(r audit.Result) *api.Audit {
 
 // keepSchedule runs this validator's share of the scheduled audits until ctx ends.
 func (a *auditor) keepSchedule(ctx context.Context, self protocol.Node, every time.Duration) {
-	if every == 0 || self.Group != 0 {
+	if every < 0 || self.Group != 0 {
 		return
 	}
 	for sleep.Until(ctx, nextTurn(time.Now(), self.Site, every)) {

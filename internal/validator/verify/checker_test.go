@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"bytes"
 	"crypto/rand"
 	"fmt"
 	"reflect"
@@ -62,8 +63,8 @@ func TestMintedCoinIsTheOneThatARedeemSpends(t *testing.T) {
 	if minted.Outputs[1] != redeemed.Inputs[0] || minted.Outputs[0] == minted.Inputs[0] {
 		t.Errorf("the hashes do not chain: %x, %x", minted, redeemed)
 	}
-	if minted.Minted != 50 || minted.Redeemed != 0 || redeemed.Minted != 0 || redeemed.Redeemed != 50 {
-		t.Errorf("the amounts are wrong: %v, %v", minted, redeemed)
+	if !bytes.Equal(minted.Order, mint.Encode()) || !bytes.Equal(redeemed.Order, redeem.Encode()) {
+		t.Errorf("the orders are wrong: %v, %v", minted, redeemed)
 	}
 	if asked := newChecker().Question(mint.Ref()); asked != minted.Ref || asked.Expiry != 7 {
 		t.Errorf("a question about %v is about %v", minted.Ref, asked)
@@ -155,7 +156,10 @@ func FuzzOnlyValidPaymentsBecomeSwaps(f *testing.F) {
 		swaps, _ := c.Verify(64)
 		for _, s := range swaps {
 			var p money.Payment
-			if _, err := p.Decode(raw); err != nil || p.Verify(network, issuer.Owner()) != nil || worth(s.Inputs, s.Minted) != worth(s.Outputs, s.Redeemed) {
+			_, err := p.Decode(raw)
+			amounts := map[money.Kind]uint64{p.Kind: p.Amount}
+			if err != nil || p.Verify(network, issuer.Owner()) != nil || s.Issuing() != (p.Kind != money.Transfer) ||
+				worth(s.Inputs, amounts[money.Mint]) != worth(s.Outputs, amounts[money.Redeem]) {
 				t.Fatalf("%x became %v", raw, s)
 			}
 		}

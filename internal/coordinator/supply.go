@@ -1,0 +1,96 @@
+package coordinator
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/money"
+)
+
+// supplyNumbers is how many audit numbers the supply is kept apart for.
+const supplyNumbers = 16
+
+// An Issuer is what it takes to check an order, which is a mint or a redeem.
+// It must be the same on every replica.
+type Issuer struct {
+	Network money.Network
+	Owner   money.Owner
+	Tag     func(money.ID) protocol.Tag
+}
+
+var (
+	errNoOrder       = errors.New("a swap carries an order that is no mint or redeem of this network")
+	errOrderReplayed = errors.New("a mint or redeem came under another payment's tag, expiry or home")
+	errOrderUnsigned = errors.New("a mint or redeem lacks the issuer's signatures")
+)
+
+// checkOrder returns what a swap's order adds to the supply, or takes from it.
+//
+// The signatures cover the payment's id, and so its amount and expiry. The id
+// fixes the tag, the tag fixes the home group, and a group confirms one tag and
+// expiry at most once. So an order is counted once, whoever replays it and where.
+//
+// The swap's hashes are not checked, since that takes the coin key. If they are
+// worth more or less than the order says, the next audit does not balance.
+func (c *Config) checkOrder(swap *protocol.Swap) (change protocol.Supply, err error) {
+	var p money.Payment
+	ref, err := p.Decode(swap.Order)
+	if err != nil || p.Network != c.Issuer.Network || p.Kind != money.Mint && p.Kind != money.Redeem {
+		return change, errNoOrder
+	}
+	id := ref.ID(p.Network)
+	if swap.Tag != c.Issuer.Tag(id) || swap.Expiry != p.Expiry || c.Layout.HomeOf(&swap.Tag) != c.Self.Group {
+		return change, errOrderReplayed
+	}
+	if !c.Issuer.signed(id, p.Signatures) {
+		return change, errOrderUnsigned
+	}
+	if p.Kind == money.Mint {
+		change.Minted.Lo = p.Amount
+	} else {
+		change.Redeemed.Lo = p.Amount
+	}
+	return change, nil
+}
+
+// signed reports whether enough of the issuer's keys have signed an id. Each key counts once.
+func (i *Issuer) signed(id money.ID, signatures []money.Signature) bool {
+	signers := 0
+	for _, key := range i.Owner.Keys() {
+		at := slices.IndexFunc(signatures, func(s money.Signature) bool { return s.Key == key })
+		if at >= 0 && signatures[at].Verify(id) {
+			signers++
+		}
+	}
+	return signers >= i.Owner.Threshold()
+}
+
+// A supply is what confirmed payments minted and redeemed, by their audit
+// numbers, ascending. The first element also holds everything older.
+type supply []protocol.Supply
+
+func (s *supply) record(change protocol.Supply, number uint64) {
+	at, found := slices.BinarySearchFunc(*s, number, func(e protocol.Supply, n uint64) int { return cmp.Compare(e.Number, n) })
+	if !found {
+		*s = slices.Insert(*s, at, protocol.Supply{Number: number})
+	}
+	(*s)[at].Add(change)
+	if len(*s) > supplyNumbers {
+		(*s)[1].Add((*s)[0])
+		*s = slices.Delete(*s, 0, 1)
+	}
+}
+
+// cut returns the totals of the payments numbered below n, unless that audit is
+// too long past to tell.
+func (s supply) cut(n uint64) (total *protocol.Supply, known bool) {
+	total = &protocol.Supply{Number: n}
+	for _, e := range s {
+		if e.Number < n {
+			total.Add(e)
+		}
+	}
+	return total, len(s) < supplyNumbers || s[0].Number < n
+}
