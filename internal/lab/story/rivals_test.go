@@ -92,35 +92,45 @@ func TestRivalsThatStayInStepHaveAWinnerAtOnce(t *testing.T) {
 	}
 }
 
+// lock holds a coin in the name of a batch that no leader knows, until unlock is called.
+func (s *stage) lock(coin protocol.Hash) (unlock func()) {
+	shard, from, batch := int(layout.ShardOf(&coin)), protocol.Node{Role: protocol.Coordinator}, protocol.BatchID{Term: 1 << 40}
+	s.toShard(shard, from, &protocol.Orders{Prepares: []protocol.Prepare{{Batch: batch, Shares: []protocol.Share{{Inputs: coins{coin}}}}}})
+	return func() {
+		s.toShard(shard, from, &protocol.Orders{Resolves: []protocol.Resolve{{Batch: batch, Resolutions: []protocol.Resolution{{}}}}})
+	}
+}
+
 func TestOlderRivalWinsEvenAfterAFailover(t *testing.T) {
-	for name, until := range map[string]func(*leader) bool{
-		"during an attempt": func(a *leader) bool { return describe(a).Coordinator.Retries > 2 },
-		"during a rest":     func(a *leader) bool { return describe(a).Coordinator.OpenBatches == 0 },
-	} {
-		for skip := range 8 { // different tags, which decide between rivals of one age
+	for name, resting := range map[string]bool{"during an attempt": false, "during a rest": true} {
+		for skip := range 8 { // different tags, which decide only between rivals of one age
 			t.Run(name, func(t *testing.T) {
 				s := newStage(t)
 				s.drawn = 100 * skip
-				both := coins{s.coinAt(left), s.coinAt(right)}
-				a, orphan := s.open(both...), s.elect(1)
-				orphan.submit(orphan.payment(both, nil))
-				orphan.tell(left, right)
-				older := a.payment(both, nil)
+				in := s.coinAt(left)
+				a, b := s.open(in), s.elect(1)
+				unlock := s.lock(in)
+				older := a.payment(coins{in}, nil)
 				a.submit(older)
-				for a.round(); !until(a); {
+				a.round()
+				s.age(a, b)
+				younger := b.payment(coins{in}, nil)
+				b.submit(younger)
+				b.round()
+				s.age(a, b)
+				for resting && describe(a).Coordinator.OpenBatches > 0 {
 					a.round()
 				}
 
-				a, b := a.successor(), orphan.successor()
-				lostHorizons := b.outbox // so the orphan keeps its locks a little longer
-				b.outbox = [3][]protocol.Message{}
-				s.age(a, b)
-				younger := b.payment(both, nil)
-				b.submit(younger)
-				b.deliver(left, lostHorizons[left])
-				b.deliver(right, lostHorizons[right])
-				for range 2 * turnRounds {
-					collide(a, b)
+				a = a.successor()
+				for range turnRounds {
+					b.round()
+					a.round()
+				}
+				unlock()
+				for range turnRounds {
+					b.round() // the younger comes first to the free coin
+					a.round()
 				}
 				s.expect(younger, protocol.InputAbsent)
 				a.expectOutcome(older, protocol.Confirmed)
@@ -160,7 +170,7 @@ func TestLineOfOverlappingRivalsEndsInFewRounds(t *testing.T) {
 	s := newStage(t)
 	var own coins
 	for i := range links + 1 {
-		own = append(own, s.coinAt(uint16(i%3)))
+		own = append(own, s.coinAt(uint16(i%2)))
 	}
 	a := s.open(own...)
 	var line []protocol.Swap
@@ -185,7 +195,7 @@ func (l *leader) reserve(p protocol.Swap) (other *leader) {
 	other.tell(left)
 	l.submit(p)
 	l.round()
-	l.talk(left)
+	l.talk(left, left)              // the second attempt, and whatever follows its vote
 	l.now += 300 * time.Millisecond // so that the successor sends its horizon at once
 	other = other.successor()
 	other.talk(left)
@@ -248,9 +258,8 @@ func TestValidatorLearnsHowOftenAPaymentWasRetried(t *testing.T) {
 func TestPaymentBehindALockInDoubtIsRetriedSparingly(t *testing.T) {
 	s := newStage(t)
 	in := s.coinAt(left)
-	a, other := s.open(in), s.elect(1)
-	other.submit(other.payment(coins{in}, nil))
-	other.tell(left)
+	a := s.open(in)
+	s.lock(in)
 	a.submit(a.payment(coins{in}, nil))
 	for range 6 {
 		s.run([]int{left}, a)
