@@ -5,4 +5,6 @@
 //
 // Frames and bytes are exact. CPU is that of the nodes' logic and the simulator
 // together, and leaves out signatures, TLS, system calls and wake-ups.
+//
+// Its tests attack such clusters with payments that want the same coins.
 package scale

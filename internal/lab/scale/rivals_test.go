@@ -34,7 +34,7 @@ func BenchmarkRivals(b *testing.B) {
 					c.Run(time.Duration(size) * rivalEvery)
 				}
 				c.RunUntil(time.Minute, func() bool { return len(c.waits) == rivalsInAll })
-				c.report()
+				c.report(b)
 			})
 		}
 	}
@@ -52,7 +52,7 @@ func (c *contest) begin(size int) {
 	answered := func(_ int, answer protocol.Answer) {
 		c.waits = append(c.waits, c.Now()-began)
 		if answer == protocol.Confirmed && won {
-			c.b.Error("two rivals were confirmed")
+			c.tb.Error("two rivals were confirmed")
 		}
 		won = won || answer == protocol.Confirmed
 	}
@@ -64,11 +64,11 @@ func (c *contest) begin(size int) {
 	}
 }
 
-func (c *contest) report() {
+func (c *contest) report(b *testing.B) {
 	slices.Sort(c.waits)
 	for unit, quantile := range map[string]float64{"p50-ms": 0.5, "p99-ms": 0.99, "p99.9-ms": 0.999, "max-ms": 1} {
-		c.b.ReportMetric(float64(c.waits[int(quantile*float64(len(c.waits)-1))].Milliseconds()), unit)
+		b.ReportMetric(float64(c.waits[int(quantile*float64(len(c.waits)-1))].Milliseconds()), unit)
 	}
 	inTime, _ := slices.BinarySearch(c.waits, 2*time.Second)
-	c.b.ReportMetric(float64(rivalsInAll-inTime), "over-2s")
+	b.ReportMetric(float64(rivalsInAll-inTime), "over-2s")
 }
