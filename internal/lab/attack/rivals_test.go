@@ -106,5 +106,7 @@ func TestDoomedPaymentsKeepNoValidOneInDoubt(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		show()
 	}
-	r.audit("after")
+	if audit, err := r.connect(protocol.Auditor, "", 1).Audit(t.Context()); !audit.GetBalanced() {
+		t.Errorf("the audit did not balance: %v, %v", audit, err)
+	}
 }
