@@ -29,7 +29,7 @@ Of the first 51, four got past every story and unit test, and three more past th
 | bug | why it got through | test added |
 |---|---|---|
 | only the first signature is checked (all layers) | Every forgery happened to be of the key that sorts first. | `TestEverySignatureOfAPaymentIsChecked` |
-| trap 4, an output already in the set (all layers) | The story covered only a staged output. | `TestTrap4OutputAlreadyInTheSetIsBusy` |
+| trap 4, an output already in the set (all layers) | The story covered only a staged output. | `TestTrap4OutputAlreadyInTheSetIsNotStaged` |
 | a vote is not saved (all layers) | Nothing looked at the disk when a vote left. | `TestAVoteIsSyncedBeforeItIsSent` |
 | trap 9 | Its story never left a payment between attempts: after a short rest the next Admit shares an entry with the decision to retry. | `TestTrap9PaymentInNoOpenBatchIsResumed` |
 | acknowledging before fsync | It needs a power cut within milliseconds, at several sites. | `TestEntriesAreSyncedBeforeTheyAreAcknowledged` |

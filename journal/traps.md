@@ -12,7 +12,7 @@ go test ./internal/lab/story ./internal/replica -run 'Trap7[A-Z]' -v
 | 1 | A payment names one coin twice, and balances at twice its value. | Inputs are distinct. Validator and shard both check. |
 | 2 | A confirmed payment later reads as expired. | A bucket is sealed only once all in it is decided. A file that cannot be read means "try again". |
 | 3 | A payment is called expired, and then confirmed. | Expiry is judged by committed log time, at the Admit's own position. |
-| 4 | One coin is made twice. | An output that is staged or present is busy. |
+| 4 | One coin is made twice. | An output that is staged is busy, and one that is present is refused. |
 | 5 | An old leader releases one shard while its successor confirms at another. | A refusal, or silence, is not a vote. |
 | 6 | One attempt is rejected and the next confirmed. | Every end but a confirmation is logged before it is told. |
 | 7 | A loser frees the winner's lock. | An attempt releases only what it holds. |

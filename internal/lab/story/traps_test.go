@@ -183,7 +183,7 @@ func TestTrap4OutputStagedByALostAttemptIsBusy(t *testing.T) {
 	s.expectCoins(out)
 }
 
-func TestTrap4OutputAlreadyInTheSetIsBusy(t *testing.T) {
+func TestTrap4OutputAlreadyInTheSetIsNotStaged(t *testing.T) {
 	s := newStage(t)
 	in, out := s.coinAt(left), s.coinAt(right)
 	a := s.open(in, out)
@@ -195,15 +195,39 @@ func TestTrap4OutputAlreadyInTheSetIsBusy(t *testing.T) {
 	s.expect(p) // a swap would take the input, and add nothing
 }
 
-func TestOutputAlreadyInTheSetIsNoReasonToReject(t *testing.T) {
+// A payment that waited for such an output to go would hold up sealing, and in the end
+// stop its group. Only a forger can have one admitted.
+func TestOutputAlreadyInTheSetKeepsNoPaymentInDoubt(t *testing.T) {
 	s := newStage(t)
 	in, out := s.coinAt(left), s.coinAt(right)
 	a := s.open(in, out)
 	p := a.payment(coins{in}, coins{out})
 
 	a.submit(p)
-	s.run([]int{left, right}, a)
+	s.settle(a)
+	s.expect(p, protocol.InputAbsent)
+	s.expectCoins(in, out)
+}
+
+// An honest payment meets its own output only in an attempt that no Admit accepts.
+func TestOutputAlreadyInTheSetIsNoReasonToReject(t *testing.T) {
+	s := newStage(t)
+	in, out := s.coinAt(left), s.coinAt(right)
+	a := s.open(in)
+	p := a.payment(coins{in}, coins{out})
+	b := a.successor()
+	b.submit(p)
+	b.run([]int{left, right}, b)
+	s.expect(p, protocol.Confirmed)
+
+	a.submit(p)
+	for range 100 {
+		a.talk(left, right)
+		a.step()
+	}
 	s.expect(p)
+	b.expectOutcome(p, protocol.Confirmed)
+	s.expectCoins(out)
 }
 
 func TestTrap5RefusalIsNotAVote(t *testing.T) {
