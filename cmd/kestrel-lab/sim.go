@@ -25,9 +25,10 @@ const simExamples = 10
 const simGCPercent = 800
 
 type simOptions struct {
-	seeds               int
-	seed                uint64
-	json, trace, frames bool
+	sim.Options
+	seeds       int
+	seed        uint64
+	json, trace bool
 }
 
 func simCommand() *cobra.Command {
@@ -53,7 +54,8 @@ With --seeds alone the first seed is fresh. With both flags it is --seed.`,
 	flags.Uint64Var(&o.seed, "seed", 0, "the first seed (default: a fresh one)")
 	flags.BoolVar(&o.json, "json", false, "print the result as one JSON object")
 	flags.BoolVar(&o.trace, "trace", false, "print the first seed's faults, requests, answers and logs")
-	flags.BoolVar(&o.frames, "frames", false, "like --trace, with every frame as well")
+	flags.BoolVar(&o.Frames, "frames", false, "like --trace, with every frame as well")
+	flags.BoolVar(&o.Strict, "strict", false, "add the faults that the replica does not yet survive")
 	return cmd
 }
 
@@ -63,10 +65,12 @@ func (o simOptions) run(ctx context.Context, out, progress io.Writer) error {
 	}
 	debug.SetGCPercent(simGCPercent)
 	fmt.Fprintf(progress, "running %d seeds from %d\n", o.seeds, o.seed)
-	if o.trace || o.frames {
-		sim.Run(o.seed, progress, o.frames)
+	if o.trace || o.Frames {
+		traced := o.Options
+		traced.Trace = progress
+		sim.Run(o.seed, traced)
 	}
-	summary := sim.RunMany(ctx, o.seed, o.seeds, runtime.GOMAXPROCS(0), o.reporter(progress))
+	summary := sim.RunMany(ctx, o.Options, o.seed, o.seeds, runtime.GOMAXPROCS(0), o.reporter(progress))
 	if o.json {
 		if err := json.NewEncoder(out).Encode(summary); err != nil {
 			return err

@@ -47,7 +47,7 @@ func (s *Summary) add(r Result) {
 
 // RunMany simulates count seeds from first on, workers at a time, or as many as
 // it can before ctx ends. It calls ended after each, from one goroutine at a time.
-func RunMany(ctx context.Context, first uint64, count, workers int, ended func(Result, *Summary)) Summary {
+func RunMany(ctx context.Context, o Options, first uint64, count, workers int, ended func(Result, *Summary)) Summary {
 	summary := Summary{FirstSeed: first, Paths: Paths{}}
 	var (
 		started atomic.Int64
@@ -57,7 +57,7 @@ func RunMany(ctx context.Context, first uint64, count, workers int, ended func(R
 	for range workers {
 		wg.Go(func() {
 			for n := started.Add(1); n <= int64(count) && ctx.Err() == nil; n = started.Add(1) {
-				result := Run(first+uint64(n-1), nil, false)
+				result := Run(first+uint64(n-1), o)
 				mu.Lock()
 				summary.add(result)
 				ended(result, &summary)

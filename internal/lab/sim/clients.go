@@ -220,7 +220,7 @@ func (c *clients) look(coins []*coin, v *world.Host) {
 			if s != protocol.CoinUnknown {
 				x.readFrom = max(x.readFrom, began)
 			}
-			if c.trace != nil {
+			if c.Trace != nil {
 				c.tracef("%v is in state %d (event %d), says %s", x.name, s, c.history.Begin(), v.Node)
 			}
 		})

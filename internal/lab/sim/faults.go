@@ -6,56 +6,75 @@ import (
 	"strings"
 	"time"
 
+	"kestrel.example/kestrel/internal/lab/fault"
 	"kestrel.example/kestrel/internal/lab/world"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/replica/storage"
 )
 
-// A fault is one kind of harm.
-type fault struct {
-	name    string
+// An injection is how the simulator makes one kind of fault.
+type injection struct {
+	kind    fault.Kind
 	disk    bool // it means nothing to a validator, which has none
 	forgets forgetting
 	aim     aim // if it has one of its own
 	inject  func(n *nemesis, victims []*node) (undo func())
 }
 
+// These are also parts of other faults, or left in place for good.
 var (
-	powerCut     = fault{name: "power cut", inject: each(downAfter((*node).Crash))}
-	pause        = fault{name: "pause", inject: each(freeze)}
-	isolation    = fault{name: "isolation", inject: cutting(func(out, in bool) bool { return out != in })}
-	wipedDisk    = fault{name: "wiped disk", disk: true, forgets: evident, inject: each(downAfter(func(v *node) { v.Disk.Wipe() }))}
-	restoredDisk = fault{name: "restored disk", disk: true, forgets: evident, inject: each(downAfter(restore))}
+	powerCut     = injection{kind: fault.Vanish, inject: each(downAfter((*node).Crash))}
+	pause        = injection{kind: fault.Pause, inject: each(freeze)}
+	isolation    = injection{kind: fault.Isolate, inject: cutting(world.Links.BothWays)}
+	wipedDisk    = injection{kind: fault.Wipe, disk: true, forgets: evident, inject: each(downAfter(func(v *node) { v.Disk.Wipe() }))}
+	restoredDisk = injection{kind: fault.RestoreBackup, disk: true, forgets: evident, inject: each(downAfter(restore))}
 )
 
-// faults lists them all. Each run draws its own mix.
-var faults = []fault{
+// partialFaults leave their victims running, and in touch with some or part of the time.
+// A site may be left with one of them for good.
+var partialFaults = []injection{
+	{kind: fault.DropSent, inject: cutting(func(out world.Links) world.Links { return out })},
+	{kind: fault.DropReceived, inject: cutting(world.Links.Reversed)},
+	{kind: fault.CutLink, inject: cutSomeLinks},
+	{kind: fault.Flap, inject: flap},
+	{kind: fault.BlackHole, inject: dropLarge},
+	{kind: fault.Late, inject: delay},
+	{kind: fault.Thin, inject: narrow},
+	{kind: fault.Mute, inject: mute},
+	{kind: fault.Leaky, inject: leak},
+	{kind: fault.Stutter, inject: each(stutter)},
+	{kind: "cut-off-from-group", inject: cutFromGroup},
+	{kind: "lose-one-kind-of-frame", inject: loseOneKind},
+	{kind: "keep-restarting", inject: each(keepRestarting)},
+	{kind: fault.SlowDisk, disk: true, inject: each(slowDisk)},
+	{kind: "hung-disk", disk: true, inject: each((*node).HangDisk)},
+	{kind: "failed-sync", disk: true, inject: each(func(v *node) func() { return raise(&v.Disk.FailSyncs) })},
+	{kind: "full-disk", disk: true, inject: each(func(v *node) func() { return raise(&v.Disk.Full) })},
+}
+
+// injections lists all faults. Each run draws its own mix.
+var injections = append([]injection{
 	powerCut, pause, isolation, wipedDisk, restoredDisk,
-	{name: "blackout", aim: (*nemesis).atMostSites, inject: powerCut.inject},
-	{name: "kill", inject: each(downAfter((*node).Kill))},
-	{name: "orderly stop", disk: true, inject: each(stopInOrder)},
-	{name: "power cut at a write", disk: true, inject: each(crashAtWrite)},
-	{name: "power cut during a restart", disk: true, inject: each(crashInRestart)},
+	{kind: "blackout", aim: (*nemesis).atMostSites, inject: powerCut.inject},
+	{kind: fault.Kill, inject: each(downAfter((*node).Kill))},
+	{kind: fault.Stop, disk: true, inject: each(stopInOrder)},
+	{kind: "power-cut-at-a-write", disk: true, inject: each(crashAtWrite)},
+	{kind: "power-cut-in-a-restart", disk: true, inject: each(crashInRestart)},
 
-	{name: "deafness", inject: cutting(func(out, in bool) bool { return in && !out })},
-	{name: "muteness", inject: cutting(func(out, in bool) bool { return out && !in })},
-	{name: "cut off from its group", inject: cutFromGroup},
-	{name: "leader cut off from its group", aim: (*nemesis).atLeader, inject: cutFromGroup},
-	{name: "decisions stranded", aim: (*nemesis).atIssuingLeader, inject: strandDecisions},
-	{name: "some links cut", inject: cutSomeLinks},
-	{name: "flapping", inject: flap},
-	{name: "one kind of frame lost", inject: loseOneKind},
-	{name: "frames held back", inject: holdBack},
-	{name: "wrong clocks", aim: (*nemesis).atWrongClocks, inject: setClocksWrong},
-	{name: "majority shifted", aim: (*nemesis).atGroup, inject: shiftMajority},
+	{kind: "leader-cut-off-from-group", aim: (*nemesis).atLeader, inject: cutFromGroup},
+	{kind: "strand-decisions", aim: (*nemesis).atIssuingLeader, inject: strandDecisions},
+	{kind: "hold-frames-back", inject: holdBack},
+	{kind: "wrong-clocks", aim: (*nemesis).atWrongClocks, inject: setClocksWrong},
+	{kind: "shift-majority", aim: (*nemesis).atGroup, inject: shiftMajority},
 
-	{name: "slow disk", disk: true, inject: each(slowDisk)},
-	{name: "failed sync", disk: true, inject: each(func(v *node) func() { return raise(&v.Disk.FailSyncs) })},
-	{name: "full disk", disk: true, inject: each(func(v *node) func() { return raise(&v.Disk.Full) })},
+	{kind: fault.RollBack, disk: true, forgets: traceless, inject: each(downAfter(rollBack))},
+	{kind: fault.Damage, disk: true, forgets: evident, inject: damaging((*world.Disk).Corrupt, (*node).settledBytes)},
+	{kind: "damage-end-of-log", disk: true, forgets: traceless, inject: damaging((*world.Disk).Corrupt, (*node).liveSegmentBytes)},
+}, partialFaults...)
 
-	{name: "rolled-back disk", disk: true, forgets: traceless, inject: each(downAfter(rollBack))},
-	{name: "corrupt file", disk: true, forgets: evident, inject: corrupting((*node).settledBytes)},
-	{name: "corrupt end of the log", disk: true, forgets: traceless, inject: corrupting((*node).liveSegmentBytes)},
+var strictInjections = []injection{
+	{kind: "read-error", disk: true, inject: each(failReads)},
+	{kind: "bad-sector", disk: true, forgets: evident, inject: damaging((*world.Disk).BreakSector, (*node).namedBytes)},
 }
 
 // each makes a fault of something that is done to one node at a time.
@@ -76,7 +95,6 @@ func each(inject func(*node) (undo func())) func(*nemesis, []*node) func() {
 // downAfter makes a fault of a harm that ends the process, which stays down until the repair.
 func downAfter(harm func(*node)) func(*node) func() {
 	return func(v *node) func() {
-		v.inspect()
 		v.heldDown++
 		harm(v)
 		v.cluster.noteOutage()
@@ -131,6 +149,31 @@ func crashInRestart(v *node) func() {
 	return undo
 }
 
+func keepRestarting(v *node) func() {
+	c, ended := v.cluster, false
+	end := pick(c.Rand, v.Kill, v.Crash)
+	c.every(spread(c.Rand, 100*time.Millisecond, 5*time.Second), func() bool {
+		if !ended {
+			end()
+			v.revive()
+		}
+		return !ended
+	})
+	return func() { ended = true }
+}
+
+func stutter(v *node) func() { return v.Stutter(v.cluster.nemesis.draw(fault.Stutter).Cycle()) }
+
+// failReads fails a few reads, often those of a restart.
+func failReads(v *node) func() {
+	v.misread, v.Disk.FailReads = true, spread(v.cluster.Rand, 1, 5)
+	if v.cluster.Chance(0.5) {
+		v.Kill()
+		v.revive()
+	}
+	return func() { v.Disk.FailReads = 0 }
+}
+
 func raise(flag *bool) (lower func()) {
 	*flag = true
 	return func() { *flag = false }
@@ -152,14 +195,19 @@ func (n *node) liveSegmentBytes(name string) int {
 	return n.Disk.Size(name)
 }
 
+// namedBytes is all of any file but a draft, of whose damage the model would lose track in the renaming.
+func (n *node) namedBytes(name string) int {
+	if strings.HasSuffix(name, storage.DraftSuffix) {
+		return 0
+	}
+	return n.Disk.Size(name)
+}
+
 // settledBytes is how much of a file cannot be damaged without a trace. In the
 // live segment that leaves out two records, since a power cut may yet take the last.
 func (n *node) settledBytes(name string) int {
-	switch {
-	case strings.HasSuffix(name, storage.DraftSuffix): // its damage would be forgotten in the renaming
-		return 0
-	case n.liveSegmentBytes(name) == 0:
-		return n.Disk.Size(name)
+	if n.liveSegmentBytes(name) == 0 {
+		return n.namedBytes(name)
 	}
 	content := n.Disk.Content(name)
 	for range 2 {
@@ -175,16 +223,16 @@ func (n *node) files() []string {
 	return slices.DeleteFunc(n.Disk.Files(), func(name string) bool { return n.Disk.Size(name) == 0 })
 }
 
-// corrupting makes a fault that flips a bit within the first so many bytes of a
+// damaging makes a fault that harms a byte within the first so many bytes of a
 // file. Half the time the process is not restarted, and the damage is found later, if at all.
-func corrupting(reach func(v *node, name string) int) func(*nemesis, []*node) func() {
+func damaging(harm func(d *world.Disk, name string, offset int), reach func(v *node, name string) int) func(*nemesis, []*node) func() {
 	return each(func(v *node) func() {
 		r, files := v.cluster.Rand, slices.DeleteFunc(v.files(), func(name string) bool { return reach(v, name) == 0 })
 		if len(files) > 0 {
 			name := pick(r, files...)
 			offset := r.IntN(reach(v, name))
-			v.cluster.tracef("corrupting byte %d of %d in %s at %s", offset, v.Disk.Size(name), name, v)
-			v.Disk.Corrupt(name, offset)
+			v.cluster.tracef("damaging byte %d of %d in %s at %s", offset, v.Disk.Size(name), name, v)
+			harm(v.Disk, name, offset)
 			identity, _ := v.Disk.FS().Identity(name)
 			v.damage = append(v.damage, damagedFile{name, identity})
 		}
@@ -220,87 +268,4 @@ func shiftMajority(n *nemesis, victims []*node) func() {
 		n.strike(pick(n.Rand, powerCut, wipedDisk, restoredDisk), witness, 10*time.Millisecond)
 	})
 	return func() {}
-}
-
-func among(victims []*node) func(protocol.Node) bool {
-	set := map[protocol.Node]bool{}
-	for _, v := range victims {
-		set[v.Node] = true
-	}
-	return func(name protocol.Node) bool { return set[name] }
-}
-
-// cutting makes a fault that cuts links by whether they lead out of a victim and into one.
-func cutting(severs func(out, in bool) bool) func(*nemesis, []*node) func() {
-	return func(n *nemesis, victims []*node) func() {
-		victim := among(victims)
-		return n.Cut(func(from, to protocol.Node) bool { return severs(victim(from), victim(to)) })
-	}
-}
-
-// cutFromGroup leaves a leader in touch with all who give it work or take its orders.
-func cutFromGroup(n *nemesis, victims []*node) func() {
-	victim, bothWays := among(victims), n.Chance(0.5)
-	return n.Cut(func(from, to protocol.Node) bool {
-		return from.At(to.Site) == to && victim(from) != victim(to) && (bothWays || victim(to))
-	})
-}
-
-// strandDecisions lets a coordinator's leader resolve what it can no longer log, and
-// keeps the votes from its successor, while audits ask that one for the supply.
-// That harms the successor too, so it spares one that has been healed for good.
-func strandDecisions(n *nemesis, victims []*node) func() {
-	old, targets := victims[0].Node, among(n.targets)
-	heal := cutFromGroup(n, victims)
-	release := n.cluster.intercept(func(_, to protocol.Node, frame []byte) bool {
-		return protocol.KindOf(frame) == protocol.KindVotes && to != old && to.At(old.Site) == old && targets(to)
-	})
-	n.After(n.Between(0, time.Second), func() { n.clients.soon(n.clients.auditOnce) })
-	return func() { heal(); release() }
-}
-
-// cutSomeLinks cuts the victims off from some sites, in each direction apart.
-func cutSomeLinks(n *nemesis, victims []*node) func() {
-	victim, outward, inward := among(victims), n.Rand.Uint32(), n.Rand.Uint32()
-	if n.Chance(0.5) {
-		inward = outward
-	}
-	return n.Cut(func(from, to protocol.Node) bool {
-		return victim(from) && outward>>to.Site&1 == 1 || victim(to) && inward>>from.Site&1 == 1
-	})
-}
-
-func flap(n *nemesis, victims []*node) func() {
-	victim, period := among(victims), spread(n.Rand, 20*time.Millisecond, time.Second)
-	return n.Cut(func(from, to protocol.Node) bool { return n.Now()/period%2 == 0 && victim(from) != victim(to) })
-}
-
-func loseOneKind(n *nemesis, victims []*node) func() {
-	victim := among(victims)
-	kind := pick(n.Rand, protocol.KindRaftLog, protocol.KindRaftLog, protocol.KindRaftBulk, protocol.KindOrders,
-		protocol.KindVotes, protocol.KindAnswers, protocol.KindLeading, protocol.KindAuditEnd)
-	return n.cluster.intercept(func(from, to protocol.Node, frame []byte) bool {
-		return protocol.KindOf(frame) == kind && (victim(from) || victim(to))
-	})
-}
-
-// holdBack keeps what the victims send, or copies of it, and delivers that long afterwards.
-func holdBack(n *nemesis, victims []*node) func() {
-	const maxHeld = 300
-	victim, copies := among(victims), n.Chance(0.5)
-	var held []func()
-	release := n.cluster.intercept(func(from, to protocol.Node, frame []byte) bool {
-		if !victim(from) || len(held) == maxHeld {
-			return false
-		}
-		held = append(held, func() { n.Deliver(from, to, frame) })
-		return !copies
-	})
-	return func() {
-		release()
-		within := n.duration()
-		for _, deliver := range held {
-			n.After(n.Between(0, within), deliver)
-		}
-	}
 }

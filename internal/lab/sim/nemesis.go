@@ -5,17 +5,19 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/lab/check"
+	"kestrel.example/kestrel/internal/lab/fault"
 	"kestrel.example/kestrel/internal/protocol"
 )
 
 // A nemesis injects faults, and at last heals a majority.
 type nemesis struct {
 	*run
-	faults []fault
+	faults []injection
 	aims   []aim
 	// targets are the nodes that may be struck: at first all, and after the healing
 	// those of the sites that were left out.
 	targets []*node
+	partial bool     // the sites that were left out have partial faults for good
 	repairs []func() // of the faults so far; each is harmless when repeated
 	// watcher, if set, is told of what nodes do: a kind of frame sent, or 0 for a line logged.
 	watcher func(*node, protocol.Kind)
@@ -30,6 +32,10 @@ var aims = []aim{
 }
 
 func newNemesis(r *run) *nemesis {
+	faults := injections
+	if r.Strict {
+		faults = slices.Concat(faults, strictInjections)
+	}
 	return &nemesis{run: r, faults: drawMix(r.Rand, faults...), aims: drawMix(r.Rand, aims...), targets: r.cluster.nodes}
 }
 
@@ -47,6 +53,11 @@ func (n *nemesis) start() {
 		})
 		return len(n.targets) > 0
 	})
+}
+
+// draw gives a fault its severity, which is full half of the time.
+func (n *nemesis) draw(kind fault.Kind) fault.Fault {
+	return fault.Fault{Kind: kind, Severity: pick(n.Rand, 1, 1-n.Rand.Float64())}
 }
 
 func (n *nemesis) duration() time.Duration {
@@ -115,7 +126,7 @@ func (n *nemesis) strikeUpon(strike func(...*node), trigger protocol.Kind) {
 }
 
 // strike injects a fault if the model allows it, and repairs it after a time.
-func (n *nemesis) strike(f fault, victims []*node, lasts time.Duration) {
+func (n *nemesis) strike(f injection, victims []*node, lasts time.Duration) {
 	victims = slices.DeleteFunc(slices.Clone(victims), func(v *node) bool {
 		return !slices.Contains(n.targets, v) || f.disk && v.Node.Role == protocol.Validator
 	})
@@ -128,15 +139,15 @@ func (n *nemesis) strike(f fault, victims []*node, lasts time.Duration) {
 	if len(victims) == 0 || !n.cluster.allows(victims, f.forgets) {
 		return
 	}
-	n.history.Fault(f.name)
-	n.reach(f.name)
-	n.tracef("FAULT %s for %v: %v", f.name, lasts, victims)
+	n.history.Fault(string(f.kind))
+	n.reach(string(f.kind))
+	n.tracef("FAULT %s for %v: %v", f.kind, lasts, victims)
 	for _, v := range victims {
 		if f.forgets == intact && n.Chance(0.3) {
 			v.backUp()
 		}
 		v.faults++
-		v.forgot = max(v.forgot, f.forgets)
+		v.forget(f.forgets)
 	}
 	undo, repaired := f.inject(n, victims), false
 	repair := func() {
@@ -144,7 +155,7 @@ func (n *nemesis) strike(f fault, victims []*node, lasts time.Duration) {
 			return
 		}
 		repaired = true
-		n.tracef("REPAIR %s: %v", f.name, victims)
+		n.tracef("REPAIR %s: %v", f.kind, victims)
 		for _, v := range victims {
 			v.faults--
 		}
@@ -173,9 +184,45 @@ func (n *nemesis) healMajority() {
 	for _, v := range n.targets {
 		v.leftFaulty = true
 	}
-	if n.Chance(0.7) {
-		n.strike(pick(n.Rand, powerCut, pause, isolation), n.targets, time.Hour)
+	switch {
+	case n.Chance(0.2):
+	case n.Chance(0.3) || !n.Strict:
+		n.strike(pick(n.Rand, powerCut, pause, isolation), n.targets, forGood)
+	default:
+		n.strikePartially()
 	}
+}
+
+// forGood is longer than any run.
+const forGood = time.Hour
+
+// strikePartially leaves each of the two sites with a fault of its own. Some of the
+// other three then restart, which must not wait for those two either.
+func (n *nemesis) strikePartially() {
+	n.partial = true
+	n.reach("two sites stayed partly faulty")
+	for site := range protocol.Sites {
+		for range pick(n.Rand, 1, 1, 2) {
+			n.strike(pick(n.Rand, pick(n.Rand, partialFaults...), pick(n.Rand, partialFaults[:5]...), pick(n.Rand, powerCut, pick(n.Rand, partialFaults...))), n.cluster.at([]int{site}), forGood)
+		}
+	}
+	restarting := pick(n.Rand, 0, 0.3)
+	for _, v := range n.cluster.nodes {
+		if !v.leftFaulty && n.Chance(restarting) && n.cluster.allows([]*node{v}, intact) {
+			v.Crash()
+			v.revive()
+		}
+	}
+}
+
+// giveUpOnFaultySites returns the test of whether the cluster has come to rest. It first
+// switches off sites that are partly faulty. One of them may lead well enough to settle
+// every payment, and yet not reach a healthy replica, which then cannot catch up.
+func (n *nemesis) giveUpOnFaultySites() (atRest func() bool) {
+	if n.partial {
+		n.strike(powerCut, n.targets, forGood)
+	}
+	return n.cluster.atRest
 }
 
 // healedLoss is the most that a healed network loses: as much as the lossy one.
@@ -184,6 +231,9 @@ const healedLoss = 0.01
 // dispensable draws two sites that the cluster must be able to do without, or none.
 func (n *nemesis) dispensable() []*node {
 	sites := n.Rand.Perm(protocol.Sites)
+	if i := slices.IndexFunc(sites, n.cluster.leadsAt); i >= 0 && n.Chance(0.5) {
+		sites[0], sites[i] = sites[i], sites[0]
+	}
 	lost, kept := n.cluster.at(sites[:maxFaulty]), n.cluster.at(sites[maxFaulty:])
 	forgetful := func(v *node) bool { return v.forgotten() != intact }
 	if n.Chance(0.3) || slices.ContainsFunc(kept, forgetful) || !n.cluster.allows(lost, intact) {

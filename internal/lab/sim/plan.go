@@ -15,11 +15,13 @@ const soundClockError = 200 * time.Millisecond
 
 // A plan is what a seed decides before its run begins.
 type plan struct {
-	layout   protocol.Layout
-	coins    int                                           // in genesis
-	oneWay   [protocol.Sites][protocol.Sites]time.Duration // between sites
-	weather  world.Weather
-	syncTime time.Duration
+	layout             protocol.Layout
+	coins              int                                           // in genesis
+	oneWay             [protocol.Sites][protocol.Sites]time.Duration // between sites
+	weather            world.Weather
+	siteBytesPerSecond int // that each site can send to the others; zero if there is no limit
+	syncTime           time.Duration
+	linuxCache         bool // see [world.Disk.CachesFailedWrites]
 
 	// The limits are far below production's, so that a few seconds hold
 	// checkpoints, transfers, sealing, stalls and overload.
@@ -52,9 +54,11 @@ func drawPlan(w *world.World) plan {
 			Straggling:  pick(r, 0, 0, 0.003, 0.03),
 			StraggleBy:  spread(r, 50*time.Millisecond, 5*time.Second),
 		},
-		syncTime: spread(r, 200*time.Microsecond, 20*time.Millisecond),
-		window:   time.Duration(3+r.IntN(3)) * time.Second,
-		fullSite: r.IntN(10 * protocol.Sites),
+		siteBytesPerSecond: pick(r, 0, spread(r, 1<<20, 20<<20)),
+		linuxCache:         w.Chance(0.5),
+		syncTime:           spread(r, 200*time.Microsecond, 20*time.Millisecond),
+		window:             time.Duration(3+r.IntN(3)) * time.Second,
+		fullSite:           r.IntN(10 * protocol.Sites),
 
 		warmUp:       pick(r, 0, time.Second, time.Second),
 		faultTime:    w.Between(2*time.Second, 10*time.Second),

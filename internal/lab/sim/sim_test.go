@@ -21,14 +21,14 @@ func requirePass(t *testing.T, r Result) {
 
 func TestFreshSeedsPass(t *testing.T) {
 	first, workers := rand.Uint64N(1<<48), runtime.GOMAXPROCS(0)
-	summary := RunMany(t.Context(), first, 4*workers, workers, func(r Result, _ *Summary) { requirePass(t, r) })
+	summary := RunMany(t.Context(), Options{}, first, 4*workers, workers, func(r Result, _ *Summary) { requirePass(t, r) })
 	t.Logf("%d seeds from %d: %d confirmed, %d faults", summary.Seeds, first, summary.Confirmed, summary.Faults)
 }
 
 func TestTheSameSeedGivesTheSameRun(t *testing.T) {
 	seen := map[uint64]bool{}
 	for seed := range uint64(4) {
-		plain, traced := Run(seed, nil, false), Run(seed, io.Discard, seed == 0)
+		plain, traced := Run(seed, Options{}), Run(seed, Options{Trace: io.Discard, Frames: seed == 0})
 		if plain.TraceHash != traced.TraceHash || seen[plain.TraceHash] {
 			t.Errorf("seed %d gave trace %d and then %d; earlier seeds gave %v", seed, plain.TraceHash, traced.TraceHash, seen)
 		}
@@ -55,7 +55,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		t.Run(bug, func(t *testing.T) {
 			t.Parallel()
 			for _, seed := range seeds {
-				requirePass(t, Run(seed, nil, false))
+				requirePass(t, Run(seed, Options{}))
 			}
 		})
 	}
@@ -85,9 +85,9 @@ func TestAPathThatIsNeverReachedIsMissed(t *testing.T) {
 	for _, path := range paths.Missed() {
 		paths[path]++
 	}
-	delete(paths, "wiped disk")
+	delete(paths, "wipe")
 	delete(paths, "prepare repeated")
-	if got := paths.Missed(); !slices.Equal(got, []string{"prepare repeated", "wiped disk"}) {
+	if got := paths.Missed(); !slices.Equal(got, []string{"prepare repeated", "wipe"}) {
 		t.Errorf("missed %q", got)
 	}
 }

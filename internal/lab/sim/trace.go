@@ -31,10 +31,13 @@ func (l *listener) Handle(_ context.Context, record slog.Record) error {
 	if !strings.HasPrefix(record.Message, "WARN:") { // the Raft library's are not constant
 		c.reach(record.Message)
 	}
+	if n := l.node; record.Level >= slog.LevelError && n.forgot == intact && !n.misread {
+		c.violate("%s logged an error, though its disk is sound: %s", n, record.Message)
+	}
 	if c.nemesis.watcher != nil {
 		c.nemesis.watcher(l.node, 0)
 	}
-	if c.trace != nil {
+	if c.Trace != nil {
 		attrs := slices.Clone(l.attrs)
 		for attr := range record.Attrs {
 			attrs = append(attrs, attr)

@@ -318,7 +318,7 @@ func (t *traffic) issue(d *money.Payment, inputs []*coin) *payment {
 	for i := range d.Outputs {
 		p.outputs = append(p.outputs, t.newCoin(d.Coin(id, i), check.Coin{Payment: p.id, Index: uint32(i)}))
 	}
-	if t.trace != nil && p.swap != nil {
+	if t.Trace != nil && p.swap != nil {
 		t.tracef("payment %d is %v %+v, tag %x at coordinator %d", p.id, d.Kind, declared, p.swap.Tag[:4], t.plan.layout.HomeOf(&p.swap.Tag))
 	}
 	return p

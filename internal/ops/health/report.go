@@ -71,6 +71,8 @@ const (
 
 // Replica is a coordinator's or shard's standing in its group.
 type Replica struct {
+	// Identity is its number in the group, which it keeps until it rebuilds.
+	Identity  uint64 `json:"identity,string"`
 	State     string `json:"state"`
 	Term      uint64 `json:"term"`
 	Committed uint64 `json:"committed"`

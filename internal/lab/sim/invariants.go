@@ -1,0 +1,172 @@
+package sim
+
+import (
+	"math/bits"
+
+	"github.com/cespare/xxhash/v2"
+
+	"kestrel.example/kestrel/internal/ops/health"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/replica/storage"
+)
+
+// Clients see a broken rule of replication only if further faults follow at just the
+// right moment. So these rules are checked after every event, from what each disk has
+// synced and from what each replica reports of itself:
+//
+//   - A committed entry is on three disks, and stays on them.
+//   - Logs agree. An index and a term name one entry with one predecessor, and
+//     no log calls another entry committed than the one that was.
+//   - A term has one leader.
+//   - A replica whose disk is sound keeps its identity, finds no damage and logs no error.
+//   - A replica whose disk has forgotten does not vote until it has caught up.
+//   - Replicas that have applied the same entries have the same state.
+//
+// A disk that a fault has made forget an entry still counts as holding it, and so
+// does one that has put the entry into a checkpoint.
+
+// A groupLog is all that the disks of one group have ever synced.
+type groupLog struct {
+	entries   map[storage.Position]*logEntry
+	committed []*logEntry // by index; nil where the group was founded
+	leaders   map[uint64]*node
+}
+
+type logEntry struct {
+	storage.Position
+	previous storage.Position
+	hash     uint64
+	holders  uint8 // a bit for each site
+}
+
+func newGroupLog() *groupLog {
+	return &groupLog{entries: map[storage.Position]*logEntry{}, leaders: map[uint64]*node{}}
+}
+
+func (e *logEntry) disks() int { return bits.OnesCount8(e.holders) }
+
+func (g *groupLog) isCommitted(e *logEntry) bool {
+	return e.Index < uint64(len(g.committed)) && g.committed[e.Index] == e
+}
+
+// A replicaLog is what has been seen of one replica.
+type replicaLog struct {
+	group    *groupLog
+	synced   []*logEntry // by index; nil where unknown, or in a checkpoint
+	compared int         // how many of those have been compared with the committed ones
+	owed     int         // how many entries were committed when the process started
+	identity uint64
+}
+
+// saved takes in the bytes of a file that have just become durable.
+func (n *node) saved(name string, content []byte, offset int) {
+	for record := range storage.Records(name, content, offset) {
+		if len(n.log.group.committed) == 0 { // the founding record
+			n.log.group.committed = make([]*logEntry, record.Run.After.Index+1)
+		}
+		n.replaceEntries(record)
+		n.compareCommitted(int(record.State.Commit))
+	}
+}
+
+func (n *node) replaceEntries(record storage.Record) {
+	l, bit, at := &n.log, uint8(1)<<n.Node.Site, record.Run.After
+	kept := int(at.Index) + 1
+	for len(l.synced) < kept {
+		l.synced = append(l.synced, nil)
+	}
+	var replaced []*logEntry
+	for _, e := range l.synced[kept:] {
+		if e != nil && n.forgot == intact {
+			e.holders &^= bit
+			replaced = append(replaced, e)
+		}
+	}
+	if l.synced, l.compared = l.synced[:kept], min(l.compared, kept); record.Restart {
+		clear(l.synced)
+	}
+	for _, entry := range record.Run.Entries {
+		next := logEntry{storage.Position{Index: at.Index + 1, Term: entry.Term}, at, xxhash.Sum64(entry.Data) + uint64(entry.Kind), 0}
+		e := l.group.entries[next.Position]
+		if e == nil {
+			e = new(next)
+			l.group.entries[e.Position] = e
+		} else if e.hash != next.hash || e.previous != at {
+			n.cluster.violate("%s saved an entry at %v that differs from a peer's, or follows another", n, e.Position)
+		}
+		e.holders |= bit
+		l.synced, at = append(l.synced, e), e.Position
+	}
+	for _, e := range replaced {
+		if l.group.isCommitted(e) && e.disks() < protocol.Majority {
+			n.cluster.violate("%s dropped the committed entry %v, which leaves it on %d disks", n, e.Position, e.disks())
+		}
+	}
+}
+
+func (n *node) compareCommitted(commit int) {
+	l := &n.log
+	for ; l.compared <= commit && l.compared < min(len(l.synced), len(l.group.committed)); l.compared++ {
+		if e := l.synced[l.compared]; e != nil && !l.group.isCommitted(e) {
+			n.cluster.violate("%s has saved %v as committed, but another entry was committed at that index", n, e.Position)
+		}
+	}
+}
+
+// forget notes that a fault has made the node's disk unsound.
+func (n *node) forget(how forgetting) {
+	if how != intact {
+		n.forgot, n.log.synced, n.log.compared = max(n.forgot, how), nil, 0
+	}
+}
+
+// observe runs whenever the node's process has done something.
+func (n *node) observe() {
+	c, l, r := n.cluster, &n.log, n.server().Standing()
+	l.group.commit(n, r)
+	if r.State == health.Leading {
+		if other := l.group.leaders[r.Term]; other == nil {
+			l.group.leaders[r.Term] = n
+		} else if other != n {
+			c.violate("%s and %s have both led term %d", other, n, r.Term)
+		}
+	}
+	switch {
+	case r.Identity == 0:
+		c.violate("%s reports no identity", n)
+	case r.Diverged:
+		c.violate("%s differs from a peer", n)
+	case n.forgot != intact:
+		if has := max(len(l.synced), int(r.Committed)+1); r.Votes() && len(n.damage) == 0 && has < l.owed {
+			c.violate("%s votes with a log that ends at %d, though %d was committed before it started", n, has-1, l.owed-1)
+		}
+		n.forgotten()
+	case l.identity != 0 && r.Identity != l.identity:
+		c.violate("%s gave up its identity, though its disk is sound", n)
+	case r.Damaged && !n.misread:
+		c.violate("%s found damage, though its disk is sound", n)
+	}
+	l.identity = r.Identity
+}
+
+// commit takes in a replica's commit index. Whoever reports an index first has counted
+// the acknowledgements of its own term, so the entry there must be of that term.
+func (g *groupLog) commit(n *node, r health.Replica) {
+	known := uint64(len(g.committed))
+	for uint64(len(g.committed)) <= r.Committed {
+		g.committed = append(g.committed, nil)
+	}
+	for at := (storage.Position{Index: r.Committed, Term: r.Term}); at.Index >= known; {
+		e := g.entries[at]
+		if e == nil {
+			e = &logEntry{Position: at}
+		}
+		if e.disks() < protocol.Majority {
+			n.cluster.violate("%s has committed %v, which is on %d disks", n, at, e.disks())
+			return
+		}
+		if g.committed[at.Index], at = e, e.previous; at.Index < known && g.committed[at.Index] != nil && g.committed[at.Index].Position != at {
+			n.cluster.violate("%s has committed %v, which does not follow what was committed before", n, e.Position)
+		}
+	}
+}

@@ -1,0 +1,127 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/kestrel/internal/lab/fault"
+	"kestrel.example/kestrel/internal/lab/world"
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+func names(victims []*node) (names []protocol.Node) {
+	for _, v := range victims {
+		names = append(names, v.Node)
+	}
+	return names
+}
+
+func among(victims []*node) func(protocol.Node) bool {
+	set := names(victims)
+	return func(name protocol.Node) bool { return slices.Contains(set, name) }
+}
+
+// outOf is the links from the victims to all others.
+func outOf(victims []*node) world.Links { return world.From(names(victims)...) }
+
+// cutting makes a fault that cuts some links, given those out of the victims.
+func cutting(links func(out world.Links) world.Links) func(*nemesis, []*node) func() {
+	return func(n *nemesis, victims []*node) func() { return n.Cut(links(outOf(victims))) }
+}
+
+// anyWay returns the links, their reverses or both.
+func (n *nemesis) anyWay(links world.Links) world.Links {
+	return pick(n.Rand, links, links, links.Reversed(), links.BothWays())
+}
+
+// dropLarge often takes a lower size than a real black hole would, since frames are small here.
+func dropLarge(n *nemesis, victims []*node) func() {
+	return n.DropLarge(n.anyWay(outOf(victims)), spread(n.Rand, 200, fault.LargePacketBytes))
+}
+
+func delay(n *nemesis, victims []*node) func() {
+	return n.Delay(n.anyWay(outOf(victims)), n.draw(fault.Late).Delay()*pick[time.Duration](n.Rand, 1, 1, 5))
+}
+
+func narrow(n *nemesis, victims []*node) func() {
+	return n.Limit(n.anyWay(outOf(victims)), len(victims)*spread(n.Rand, 2000, 50_000)).Remove
+}
+
+func mute(n *nemesis, victims []*node) func() {
+	out, period := n.draw(fault.Mute).Cycle()
+	return n.Cut(n.Periodically(outOf(victims), out, period))
+}
+
+// leak loses packets, not frames. TCP sends each again after a little more than a round trip.
+func leak(n *nemesis, victims []*node) func() {
+	const resendTime = 75 * time.Millisecond
+	out, loss := outOf(victims), n.draw(fault.Leaky).Loss()
+	return n.Delay(func(from, to protocol.Node) bool { return out(from, to) && n.Chance(loss) }, resendTime)
+}
+
+// cutFromGroup leaves a leader in touch with all who give it work or take its orders.
+func cutFromGroup(n *nemesis, victims []*node) func() {
+	victim, bothWays := among(victims), n.Chance(0.5)
+	return n.Cut(func(from, to protocol.Node) bool {
+		return from.At(to.Site) == to && victim(from) != victim(to) && (bothWays || victim(to))
+	})
+}
+
+// strandDecisions lets a coordinator's leader resolve what it can no longer log, and
+// keeps the votes from its successor, while audits ask that one for the supply.
+// That harms the successor too, so it spares one that has been healed for good.
+func strandDecisions(n *nemesis, victims []*node) func() {
+	old, targets := victims[0].Node, among(n.targets)
+	heal := cutFromGroup(n, victims)
+	release := n.cluster.intercept(func(_, to protocol.Node, frame []byte) bool {
+		return protocol.KindOf(frame) == protocol.KindVotes && to != old && to.At(old.Site) == old && targets(to)
+	})
+	n.After(n.Between(0, time.Second), func() { n.clients.soon(n.clients.auditOnce) })
+	return func() { heal(); release() }
+}
+
+// cutSomeLinks cuts the victims off from some sites, in each direction apart.
+func cutSomeLinks(n *nemesis, victims []*node) func() {
+	victim, outward, inward := among(victims), n.Rand.Uint32(), n.Rand.Uint32()
+	if n.Chance(0.5) {
+		inward = outward
+	}
+	return n.Cut(func(from, to protocol.Node) bool {
+		return victim(from) && outward>>to.Site&1 == 1 || victim(to) && inward>>from.Site&1 == 1
+	})
+}
+
+func flap(n *nemesis, victims []*node) func() {
+	down := spread(n.Rand, 20*time.Millisecond, time.Second)
+	return n.Cut(n.Periodically(outOf(victims).BothWays(), down, 2*down))
+}
+
+func loseOneKind(n *nemesis, victims []*node) func() {
+	victim := among(victims)
+	kind := pick(n.Rand, protocol.KindRaftLog, protocol.KindRaftLog, protocol.KindRaftBulk, protocol.KindOrders,
+		protocol.KindVotes, protocol.KindAnswers, protocol.KindLeading, protocol.KindAuditEnd)
+	return n.cluster.intercept(func(from, to protocol.Node, frame []byte) bool {
+		return protocol.KindOf(frame) == kind && (victim(from) || victim(to))
+	})
+}
+
+// holdBack keeps what the victims send, or copies of it, and delivers that long afterwards.
+func holdBack(n *nemesis, victims []*node) func() {
+	const maxHeld = 300
+	victim, copies := among(victims), n.Chance(0.5)
+	var held []func()
+	release := n.cluster.intercept(func(from, to protocol.Node, frame []byte) bool {
+		if !victim(from) || len(held) == maxHeld {
+			return false
+		}
+		held = append(held, func() { n.Deliver(from, to, frame) })
+		return !copies
+	})
+	return func() {
+		release()
+		within := n.duration()
+		for _, deliver := range held {
+			n.After(n.Between(0, within), deliver)
+		}
+	}
+}
