@@ -94,7 +94,7 @@ func TestRivalsThatStayInStepHaveAWinnerAtOnce(t *testing.T) {
 
 // lock holds a coin in the name of a batch that no leader knows, until unlock is called.
 func (s *stage) lock(coin protocol.Hash) (unlock func()) {
-	shard, from, batch := int(layout.ShardOf(&coin)), protocol.Node{Role: protocol.Coordinator}, protocol.BatchID{Term: 1 << 40}
+	shard, from, batch := int(layout.ShardOf(&coin)), protocol.Node{Role: protocol.Coordinator, Group: 2}, protocol.BatchID{Term: 1}
 	s.toShard(shard, from, &protocol.Orders{Prepares: []protocol.Prepare{{Batch: batch, Shares: []protocol.Share{{Inputs: coins{coin}}}}}})
 	return func() {
 		s.toShard(shard, from, &protocol.Orders{Resolves: []protocol.Resolve{{Batch: batch, Resolutions: []protocol.Resolution{{}}}}})
