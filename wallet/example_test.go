@@ -10,28 +10,30 @@ import (
 	"kestrel.example/kestrel/wallet"
 )
 
-// The issuer mints, a shop is paid, and the shop checks its receipt.
+// The issuer mints, a shop asks to be paid, and the shop checks its receipt.
 func Example() {
 	ctx, cluster := context.Background(), newLedger() // in earnest, a *client.Client
 	dir := must(os.MkdirTemp("", "wallets"))
 	defer os.RemoveAll(dir)
-	treasury := must(wallet.Create(filepath.Join(dir, "treasury.wallet"), network, issuer))
-	defer treasury.Close()
-	shop := must(wallet.Create(filepath.Join(dir, "shop.wallet"), network, issuer))
-	defer shop.Close()
+	options := wallet.Options{Passphrase: "a long secret", Mirror: filepath.Join(dir, "bank.mirror")}
+	store := must(wallet.Create(filepath.Join(dir, "bank.wallet"), wallet.NewPhrase(), network, issuer, options))
+	defer store.Close()
+	treasury, shop := must(store.AddWallet("treasury")), must(store.AddWallet("shop"))
 
 	order := must(treasury.PrepareMint(ctx, cluster, treasury.Address(), 1000, time.Hour))
 	check(order.Sign(holders[0])) // each on its own machine, through Order.Save and ReadOrder
 	check(order.Sign(holders[1]))
 	fmt.Println("mint:", must(treasury.Submit(ctx, cluster, order)).Result)
 
-	payment := must(treasury.Pay(ctx, cluster, shop.Address(), 250))
+	uri := must(shop.NewRequest("order-17", 250, time.Now().Add(time.Hour))).URI()
+	payment := must(treasury.PayRequest(ctx, cluster, must(wallet.ParseRequest(uri))))
 	fmt.Println("payment:", payment.Result)
 	receipt, _ := payment.Receipt()
-	check(shop.Receive(ctx, cluster, receipt))
-	fmt.Println("balances:", treasury.Balance().Spendable, shop.Balance().Spendable)
+	fmt.Println("paid:", must(shop.Receive(ctx, cluster, receipt)).Reference)
+	fmt.Println("balances:", must(treasury.Balance()).Spendable, must(shop.Balance()).Spendable)
 	// Output:
 	// mint: confirmed
 	// payment: confirmed
+	// paid: order-17
 	// balances: 750 250
 }

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/client"
 	"kestrel.example/kestrel/money"
+	"kestrel.example/kestrel/wallet"
 )
 
 const window = 5 * time.Minute
@@ -22,6 +24,7 @@ var (
 
 // A ledger is a cluster in memory, with the real one's rules.
 type ledger struct {
+	mu       sync.Mutex // guards the two maps, and excuse
 	unspent  map[money.Coin]bool
 	outcomes map[money.Ref]api.Reason
 	elapsed  time.Duration
@@ -55,13 +58,16 @@ func (l *ledger) Submit(_ context.Context, raw []byte) (client.Result, error) {
 	if time.Unix(p.Expiry, 0).After(time.Now().Add(l.elapsed + window)) {
 		return client.Result{}, errors.New("too early")
 	}
+	l.mu.Lock()
 	if l.outcome(ref) == api.Reason_REASON_UNDECIDED {
 		l.outcomes[ref] = l.swap(&p)
 	}
+	reason := l.outcome(ref)
+	l.mu.Unlock()
 	if err := run(l.after); err != nil {
 		return client.Result{}, err
 	}
-	return client.Result{Reason: l.outcome(ref)}, nil
+	return client.Result{Reason: reason}, nil
 }
 
 func run(hook func() error) error {
@@ -100,6 +106,8 @@ func (l *ledger) outcome(ref money.Ref) api.Reason {
 }
 
 func (l *ledger) Outcomes(_ context.Context, refs ...money.Ref) (results []client.Result, _ error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	for _, ref := range refs {
 		results = append(results, client.Result{Reason: cmp.Or(l.excuse, l.outcome(ref))})
 	}
@@ -108,6 +116,8 @@ func (l *ledger) Outcomes(_ context.Context, refs ...money.Ref) (results []clien
 }
 
 func (l *ledger) Coins(_ context.Context, coins ...money.Coin) (states []api.CoinState, _ error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	for _, coin := range coins {
 		state := api.CoinState_COIN_STATE_ABSENT
 		if l.unspent[coin] {
@@ -123,4 +133,17 @@ func (l *ledger) supply() (sum uint64) {
 		sum += coin.Value
 	}
 	return sum
+}
+
+// give makes coins from nothing, and returns their receipts.
+func (l *ledger) give(to money.Owner, coins int, value uint64) (receipts []wallet.Receipt) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for range coins {
+		ref := money.Ref{Expiry: l.Info().Expiry(), Digest: money.Digest(money.GenerateKey().Public())}
+		coin := money.Coin{Payment: ref.ID(network), Output: money.Output{Owner: to, Value: value}}
+		l.unspent[coin] = true
+		receipts = append(receipts, wallet.Receipt{Ref: ref, Coin: coin})
+	}
+	return receipts
 }

@@ -5,11 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
 	"kestrel.example/kestrel/money"
+	"kestrel.example/kestrel/wallet/internal/kv"
 )
+
+// orderVersion is the version of order files.
+const orderVersion = 1
 
 // maxOrderCopies bounds an order's file and the work of signing it. With the
 // default admission window it allows for over two weeks.
@@ -61,8 +66,8 @@ func parseOrder(text []byte) (*Order, error) {
 }
 
 func newOrder(file orderFile) (*Order, error) {
-	if file.Version != fileVersion {
-		return nil, fmt.Errorf("its version is %d and this program reads %d", file.Version, fileVersion)
+	if file.Version != orderVersion {
+		return nil, fmt.Errorf("its version is %d and this program reads %d", file.Version, orderVersion)
 	}
 	if file.Copies < 1 || file.Copies > maxOrderCopies || file.StepSeconds == 0 {
 		return nil, fmt.Errorf("an order can last from 1 to %d steps, and this has %d of %d seconds", maxOrderCopies, file.Copies, file.StepSeconds)
@@ -99,8 +104,23 @@ func (o *Order) verifySignatures() error {
 	return nil
 }
 
-// Save writes the order to a file, in place of any that is there.
-func (o *Order) Save(path string) error { return writeJSON(path, o.file) }
+// Save writes the order to a file, in place of any that is there. It leaves
+// either the old file or the new, whenever the power fails.
+func (o *Order) Save(path string) error {
+	temp, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.tmp")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(temp.Name())
+	_, err = temp.Write(append(must(json.MarshalIndent(o.file, "", "  ")), '\n'))
+	if err := errors.Join(err, temp.Sync(), temp.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(temp.Name(), path); err != nil {
+		return err
+	}
+	return kv.SyncDir(filepath.Dir(path))
+}
 
 // Payment returns what a key holder agrees to by signing, but for the expiry.
 func (o *Order) Payment() money.Payment { return o.payment }

@@ -68,6 +68,30 @@ func TestOrderIsNotReportedRejectedOnceItsOutcomeIsPruned(t *testing.T) {
 	}
 }
 
+// One wallet's copy is lost on the way, and another wallet settles a later one.
+func TestResumedOrderIsNotReportedRejected(t *testing.T) {
+	l, ctx, first := newLedger(), t.Context(), create(t)
+	order := signed(must(first.PrepareMint(ctx, l, first.Address(), 500, time.Hour)))
+	l.before = func() error { return errLost }
+	first.Submit(ctx, l, order)
+	l.before, l.elapsed = nil, 10*time.Minute
+	settled := must(create(t).Submit(ctx, l, order))
+	check(first.Resume(ctx, l))
+	if all := must(first.Payments()); len(all) != 1 || !all[0].Result.Confirmed() || all[0].ID() != settled.ID() {
+		t.Errorf("its payments are %+v", all)
+	}
+	wantBalance(t, l, first, 500)
+}
+
+func TestMintIsCountedOnceByReceiptAndByOrder(t *testing.T) {
+	l, ctx, treasury, payee := newLedger(), t.Context(), create(t), create(t)
+	order := signed(must(treasury.PrepareMint(ctx, l, payee.Address(), 500, time.Hour)))
+	must(payee.Receive(ctx, l, receiptOf(must(treasury.Submit(ctx, l, order)))))
+	must(payee.Pay(ctx, l, issuer, 200))
+	must(payee.Submit(ctx, l, order))
+	wantBalance(t, l, payee, 300)
+}
+
 func TestOrderInDoubtIsNotReportedExpired(t *testing.T) {
 	l, ctx, treasury := newLedger(), t.Context(), create(t)
 	order := signed(must(treasury.PrepareMint(ctx, l, treasury.Address(), 500, 10*time.Minute)))
@@ -115,7 +139,7 @@ func TestAuthorityIsRecoveredFromTheLastOrder(t *testing.T) {
 func TestRedeemKeepsTheChange(t *testing.T) {
 	l := newLedger()
 	w := funded(t, l, 100)
-	must(w.Submit(t.Context(), l, signed(must(w.PrepareRedeem(l, 60, time.Minute)))))
+	must(w.Submit(t.Context(), l, signed(must(w.PrepareRedeem(t.Context(), l, 60, time.Minute)))))
 	if l.supply() != 40 {
 		t.Errorf("the supply is %d", l.supply())
 	}

@@ -7,6 +7,7 @@ import (
 
 	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/money"
+	"kestrel.example/kestrel/wallet"
 )
 
 // silentShards is a ledger that answers no look-up.
@@ -23,6 +24,6 @@ func TestCoinIsKeptWhileItsShardDoesNotAnswer(t *testing.T) {
 	backup := w.image(t)
 	must(w.Pay(t.Context(), l, issuer, 70))
 	backup.Pay(t.Context(), silentShards{l}, issuer, 90) // rejected, since one of its two coins is gone
-	check(backup.Resume(t.Context(), l))
+	wantErrorIs(t, backup.Resume(t.Context(), l), wallet.ErrStale)
 	wantBalance(t, l, backup, 30)
 }

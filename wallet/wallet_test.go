@@ -1,17 +1,22 @@
 package wallet_test
 
 import (
+	"context"
 	"errors"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
+
+	bolt "go.etcd.io/bbolt"
+	"golang.org/x/sync/errgroup"
 
 	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/money"
 	"kestrel.example/kestrel/wallet"
+	"kestrel.example/kestrel/wallet/internal/kv"
 )
 
 // must returns a call's value, and panics at its error.
@@ -33,25 +38,61 @@ func wantError(t *testing.T, err error, words string) {
 	}
 }
 
-type testWallet struct {
-	*wallet.Wallet
-	path string
+func errorOf[T any](_ T, err error) error { return err }
+
+func wantErrorIs(t *testing.T, err, want error) {
+	t.Helper()
+	if !errors.Is(err, want) {
+		t.Errorf("got %v, want %v", err, want)
+	}
 }
 
-func create(t testing.TB) testWallet {
+var phrase = wallet.NewPhrase()
+
+// A testWallet is the default wallet of a store.
+type testWallet struct {
+	*wallet.Wallet
+	store *wallet.Store
+	path  string
+}
+
+func adopt(t testing.TB, path string, s *wallet.Store) testWallet {
+	t.Cleanup(func() { s.Close() })
+	return testWallet{must(s.Wallet(wallet.DefaultOwner)), s, path}
+}
+
+func create(t testing.TB) testWallet { return createWith(t, wallet.NewPhrase(), wallet.Options{}) }
+
+func createWith(t testing.TB, phrase string, options wallet.Options) testWallet {
 	path := filepath.Join(t.TempDir(), "test.wallet")
-	w := must(wallet.Create(path, network, issuer))
-	t.Cleanup(func() { w.Close() })
-	return testWallet{w, path}
+	return adopt(t, path, must(wallet.Create(path, phrase, network, issuer, options)))
+}
+
+func open(t testing.TB, path string) testWallet {
+	return adopt(t, path, must(wallet.Open(path, wallet.Options{})))
+}
+
+func copyOf(t *testing.T, path string) string {
+	to := filepath.Join(t.TempDir(), "copy")
+	check(os.WriteFile(to, must(os.ReadFile(path)), 0o600))
+	return to
 }
 
 // image returns the wallet as another process would find it, if this one died now.
-func (w testWallet) image(t *testing.T) testWallet {
-	path := filepath.Join(t.TempDir(), "image.wallet")
-	check(os.WriteFile(path, must(os.ReadFile(w.path)), 0o600))
-	image := must(wallet.Open(path))
-	t.Cleanup(func() { image.Close() })
-	return testWallet{image, path}
+func (w testWallet) image(t *testing.T) testWallet { return open(t, copyOf(t, w.path)) }
+
+// receiveAll takes many receipts at once.
+func (w testWallet) receiveAll(t *testing.T, l *ledger, receipts []wallet.Receipt) {
+	inParallel(len(receipts), func(i int) { must(w.Receive(t.Context(), l, receipts[i])) })
+}
+
+func inParallel(n int, do func(i int)) {
+	var group errgroup.Group
+	group.SetLimit(500)
+	for i := range n {
+		group.Go(func() error { do(i); return nil })
+	}
+	group.Wait()
 }
 
 func signed(o *wallet.Order) *wallet.Order {
@@ -73,7 +114,7 @@ func receiptOf(p wallet.Payment) wallet.Receipt {
 // wantBalance also spends the balance, to show that it is real.
 func wantBalance(t *testing.T, l *ledger, w testWallet, want uint64) {
 	t.Helper()
-	if b := w.Balance(); b.Spendable != want || b.Reserved != 0 || b.Pending != 0 {
+	if b := must(w.Balance()); b.Spendable != want || b.Reserved != 0 || b.Change != 0 || b.Pending != 0 {
 		t.Fatalf("the balance is %+v, want %d", b, want)
 	}
 	if want > 0 && !must(w.Pay(t.Context(), l, w.Address(), want)).Result.Confirmed() {
@@ -110,7 +151,7 @@ func TestCrashInMidPaymentLosesNoCoin(t *testing.T) {
 			_, err := survivor.Pay(t.Context(), l, payee.Address(), 1)
 			wantError(t, err, "100 more is reserved")
 			check(survivor.Resume(t.Context(), l))
-			err = payee.Receive(t.Context(), l, receiptOf(survivor.Payments()[1]))
+			_, err = payee.Receive(t.Context(), l, receiptOf(must(survivor.Payments())[1]))
 			if (err == nil) != (test.paid > 0) {
 				t.Errorf("receiving: %v", err)
 			}
@@ -120,42 +161,81 @@ func TestCrashInMidPaymentLosesNoCoin(t *testing.T) {
 	}
 }
 
-func TestNothingIsSentUnlessItIsSaved(t *testing.T) {
-	l := newLedger()
-	w := funded(t, l, 100)
-	l.before = func() error { t.Error("the payment was sent"); return nil }
-	dir := filepath.Dir(w.path)
-	check(os.Rename(dir, dir+".away"))
-	_, err := w.Pay(t.Context(), l, issuer, 30)
-	wantError(t, err, "saving the wallet")
-	check(os.Rename(dir+".away", dir))
-	l.before = nil
-	wantBalance(t, l, w, 100)
-}
+// A payment makes four commits: to the mirror and to the file, before it is sent
+// and after. Each fails in two ways: it is lost, or it lands and is reported lost.
+func TestFailedWriteNeverHidesOrSendsAnUnsavedPayment(t *testing.T) {
+	defer func() { kv.Commit = (*bolt.Tx).Commit }()
+	for failing := range 4 {
+		for _, lands := range []bool{false, true} {
+			l, w := newLedger(), mirrored(t)
+			w.receiveAll(t, l, l.give(w.Address(), 1, 100))
+			commits := 0
+			kv.Commit = func(tx *bolt.Tx) error {
+				if commits++; commits <= failing {
+					return tx.Commit()
+				} else if lands {
+					check(tx.Commit())
+				}
+				return errLost
+			}
+			l.before = func() error {
+				if failing < 2 {
+					t.Error("the payment was sent before it was saved twice")
+				}
+				return nil
+			}
+			wantErrorIs(t, errorOf(w.Pay(t.Context(), l, issuer, 30)), wallet.ErrPending)
+			kv.Commit = (*bolt.Tx).Commit
+			if _, err := w.Pay(t.Context(), l, issuer, 5); err == nil || errors.Is(err, wallet.ErrPending) {
+				t.Errorf("paying after a failed write: got %v", err)
+			}
 
-func TestPaymentReportedAsFailedIsNeverSent(t *testing.T) {
-	l := newLedger()
-	w := funded(t, l, 100)
-	*wallet.SyncDir = func(*os.File) error { return errLost }
-	_, err := w.Pay(t.Context(), l, issuer, 30)
-	*wallet.SyncDir = (*os.File).Sync
-	survivor := w.image(t)
-	check(survivor.Resume(t.Context(), l))
-	if sent := survivor.Balance().Spendable == 70; sent && !errors.Is(err, wallet.ErrPending) {
-		t.Errorf("the payment was sent after the error %v", err)
+			l.before = nil
+			check(w.Close())
+			w = open(t, w.path)
+			check(w.Resume(t.Context(), l))
+			if failing == 0 && !lands {
+				wantBalance(t, l, w, 100)
+			} else {
+				wantBalance(t, l, w, 70)
+			}
+		}
 	}
 }
 
-func TestStaleCopyDropsOnlyTheCoinsThatAreGone(t *testing.T) {
-	l := newLedger()
+func TestStaleCopySaysSoAndKeepsEveryRecord(t *testing.T) {
+	l, ctx := newLedger(), t.Context()
 	w := funded(t, l, 100)
-	must(w.Pay(t.Context(), l, w.Address(), 70))
-	backup := w.image(t)
-	must(w.Pay(t.Context(), l, issuer, 70))
-	if p := must(backup.Pay(t.Context(), l, issuer, 90)); p.Result.Reason != api.Reason_REASON_INPUT_ABSENT {
-		t.Fatalf("got %v", p.Result)
+	spent := receiptOf(must(w.Pay(ctx, l, w.Address(), 70)))
+	payer, checker := w.image(t), w.image(t)
+	must(w.Pay(ctx, l, issuer, 70))
+
+	p, err := payer.Pay(ctx, l, issuer, 90)
+	if wantErrorIs(t, err, wallet.ErrStale); p.Result.Reason != api.Reason_REASON_INPUT_ABSENT {
+		t.Errorf("got %v", p.Result)
 	}
-	wantBalance(t, l, backup, 30)
+	wantErrorIs(t, checker.Check(ctx, l), wallet.ErrStale)
+	for _, stale := range []testWallet{payer, checker} {
+		if b := must(stale.Balance()); b.Spendable != 30 || b.Missing != 70 {
+			t.Errorf("the balance is %+v", b)
+		}
+	}
+	l.unspent[spent.Coin] = true // as if "absent" had been a mistake
+	check(payer.Check(ctx, l))
+	wantBalance(t, l, payer, 100)
+}
+
+func TestOwnChangeIsNoPayment(t *testing.T) {
+	l, ctx := newLedger(), t.Context()
+	w := funded(t, l, 1000)
+	l.after = func() error { return errLost }
+	p, _ := w.Pay(ctx, l, issuer, 10)
+	l.after = nil
+	change := wallet.Receipt{Ref: p.Ref(), Coin: p.Coin(p.ID(), 1)}
+	wantError(t, errorOf(w.Receive(ctx, l, change)), "made itself")
+	check(w.Resume(ctx, l))
+	wantErrorIs(t, errorOf(w.Receive(ctx, l, change)), wallet.ErrReceived)
+	wantBalance(t, l, w, 990)
 }
 
 func TestReceiptIsGoodOnceAndOnlyAsWritten(t *testing.T) {
@@ -166,34 +246,89 @@ func TestReceiptIsGoodOnceAndOnlyAsWritten(t *testing.T) {
 	inflated, redated := receipt, receipt
 	inflated.Coin.Value++
 	redated.Ref.Expiry++
-	wantError(t, shop.Receive(ctx, l, inflated), "not one that its payment made")
-	wantError(t, shop.Receive(ctx, l, redated), "altered")
-	wantError(t, payer.Receive(ctx, l, receipt), "the receipt is for")
+	wantError(t, errorOf(shop.Receive(ctx, l, inflated)), "not one that its payment made")
+	wantError(t, errorOf(shop.Receive(ctx, l, redated)), "altered")
+	wantError(t, errorOf(payer.Receive(ctx, l, receipt)), "the receipt is for")
 
-	check(shop.Receive(ctx, l, receipt))
-	wantError(t, shop.Receive(ctx, l, receipt), "received already")
+	before := shop.image(t)
+	must(shop.Receive(ctx, l, receipt))
+	wantError(t, errorOf(shop.Receive(ctx, l, receipt)), "received already")
 	wantBalance(t, l, shop, 30)
-	wantError(t, shop.Receive(ctx, l, receipt), "spent already")
-}
-
-func TestFileIsGuarded(t *testing.T) {
-	w := create(t)
-	_, err := wallet.Open(w.path)
-	wantError(t, err, "another command is using")
-	w.Close()
-	if _, err := wallet.Create(w.path, network, issuer); !errors.Is(err, fs.ErrExist) {
-		t.Errorf("creating over a wallet: got %v", err)
-	}
-	check(must(wallet.Open(w.path)).Close())
-	check(os.Chmod(w.path, 0o640))
-	_, err = wallet.Open(w.path)
-	wantError(t, err, "chmod 600")
+	wantError(t, errorOf(shop.Receive(ctx, l, receipt)), "received already")
+	wantError(t, errorOf(before.Receive(ctx, l, receipt)), "spent already")
 }
 
 func TestWalletKeepsToItsNetwork(t *testing.T) {
-	w := must(wallet.Create(filepath.Join(t.TempDir(), "w"), money.Network{4}, issuer))
+	w := must(wallet.OpenOrCreate(filepath.Join(t.TempDir(), "w"), money.Network{4}, issuer))
 	defer w.Close()
 	wantError(t, w.Resume(t.Context(), newLedger()), "holds money of network")
+}
+
+func TestPaymentsAtOnceDoNotRaceForCoins(t *testing.T) {
+	const payments = 200
+	l := newLedger()
+	w := funded(t, l, payments*10) // one coin, and not a unit to spare
+	var mu sync.Mutex
+	inFlight, most := 0, 0
+	count := func(step int) { mu.Lock(); inFlight += step; most = max(most, inFlight); mu.Unlock() }
+	l.before = func() error { count(1); time.Sleep(50 * time.Millisecond); count(-1); return nil }
+	inParallel(payments, func(int) {
+		if p, err := w.Pay(t.Context(), l, issuer, 10); err != nil || !p.Result.Confirmed() {
+			t.Errorf("got %v, %v", p.Result, err)
+		}
+	})
+	if most < 16 {
+		t.Errorf("at most %d payments were in flight at once", most)
+	}
+	wantBalance(t, l, w, 0)
+}
+
+func TestAnyAffordableAmountIsPaid(t *testing.T) {
+	l, w := newLedger(), create(t)
+	w.receiveAll(t, l, l.give(w.Address(), 6000, 10))
+	for _, amount := range []uint64{10_250, 49_749} {
+		if p := must(w.Pay(t.Context(), l, issuer, amount)); !p.Result.Confirmed() || receiptOf(p).Coin.Value != amount {
+			t.Errorf("paying %d: %v", amount, p.Result)
+		}
+	}
+	wantError(t, errorOf(w.Pay(t.Context(), l, issuer, 2)), "cannot spend 2")
+	wantBalance(t, l, w, 1)
+}
+
+func TestFailedMergeIsNotReportedAsAPendingPayment(t *testing.T) {
+	l, w := newLedger(), create(t)
+	w.receiveAll(t, l, l.give(w.Address(), 1100, 1))
+	l.after = func() error { return errLost }
+	if _, err := w.Pay(t.Context(), l, issuer, 1100); err == nil || errors.Is(err, wallet.ErrPending) {
+		t.Errorf("got %v", err)
+	}
+	l.after = nil
+	check(w.Resume(t.Context(), l))
+	wantBalance(t, l, w, 1100)
+}
+
+func TestMaintainMergesAndFinishesForEveryOwner(t *testing.T) {
+	l, w := newLedger(), create(t)
+	w.receiveAll(t, l, l.give(w.Address(), 1, 100))
+	l.after = func() error { return errLost }
+	w.Pay(t.Context(), l, issuer, 30)
+	l.after = nil
+
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	var maintaining sync.WaitGroup
+	maintaining.Go(func() { w.store.Maintain(ctx, l, func(err error) { t.Error(err) }) })
+	late := testWallet{Wallet: must(w.store.AddWallet("late"))}
+	late.receiveAll(t, l, l.give(late.Address(), 3000, 2))
+	for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+		if b := must(late.Balance()); b.Coins <= 256 && b.Pending+must(w.Balance()).Pending == 0 {
+			break
+		}
+	}
+	check(ctx.Err())
+	stop()
+	maintaining.Wait()
+	wantBalance(t, l, w, 70)
+	wantBalance(t, l, late, 6000)
 }
 
 func FuzzParseReceipt(f *testing.F) {
@@ -202,19 +337,6 @@ func FuzzParseReceipt(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text string) {
 		if r, err := wallet.ParseReceipt(text); err == nil && (r.String() != text || r.Coin.Value > money.MaxValue) {
 			t.Fatalf("accepted %+v", r)
-		}
-	})
-}
-
-func FuzzOpen(f *testing.F) {
-	f.Add(must(os.ReadFile(funded(f, newLedger(), 5).path)))
-	f.Fuzz(func(t *testing.T, text []byte) {
-		path := filepath.Join(t.TempDir(), "w")
-		check(os.WriteFile(path, text, 0o600))
-		if w, err := wallet.Open(path); err == nil {
-			defer w.Close()
-			w.Balance()
-			w.Resume(t.Context(), newLedger()) // any error will do, but no panic
 		}
 	})
 }

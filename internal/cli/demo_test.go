@@ -130,7 +130,9 @@ func TestDemoTwiceOnOneDirectory(t *testing.T) {
 	for _, command := range commands {
 		d.run(command)
 	}
+	d.t.Setenv(passphraseVariable, "open sesame")
 	d.useWallets()
+	d.runAStall()
 	d.holdCeremony()
 	before := d.expect("audit"+atDemo, "balanced", true)
 	if before["minted"] != 1_005_700.0 || before["redeemed"] != 200.0 || before["unspent_value"] != 1_005_500.0 {
@@ -176,6 +178,37 @@ func (d *runningDemo) useWallets() {
 	d.refuse("wallet receive"+asNew+paid["receipt"].(string), "received already")
 	d.expect("wallet balance --wallet @new.wallet", "spendable", 120.0)
 	d.refuse("audit"+atDemo+" --credential @credentials/provider-default.pem", "role of auditor")
+}
+
+// runAStall is a merchant who takes a payment, loses its wallet file, and gets it back.
+func (d *runningDemo) runAStall() {
+	const file, asStall = " --wallet @market.wallet ", atDemo + " --wallet @market.wallet --owner stall "
+	phrase := d.run("wallet create --mirror @market.mirror" + atDemo + file)["phrase"].(string)
+	d.run("wallet add stall" + file)
+	uri := d.expect("wallet request order-1 75 --qr @order-1.png --owner stall"+file, "paid", false)["uri"].(string)
+	paid := d.expect("wallet pay"+atDemo+" --wallet @alice.wallet "+uri, "answer", "confirmed")
+	d.expect("wallet pay"+atDemo+" --wallet @alice.wallet "+uri, "id", paid["id"])
+	d.expect("wallet receive"+asStall+paid["receipt"].(string), "reference", "order-1")
+
+	if err := os.Remove(d.path("market.wallet")); err != nil {
+		d.t.Fatal(err)
+	}
+	if _, err := d.try(phrase, "wallet restore --mirror @market.mirror"+file); err != nil {
+		d.t.Fatal(err)
+	}
+	d.run("wallet mirror @second.mirror" + file)
+	d.expect("wallet request order-1 --owner stall"+file, "paid", true)
+	d.expect("wallet check"+asStall, "spendable", 75.0)
+	d.expect("wallet merge"+asStall, "coins", 1.0)
+	d.refuse("wallet import old @cluster.toml"+file, "not a wallet of the first release")
+	if owners := d.run("wallet owners" + file)["owners"].(map[string]any); len(owners) != 2 {
+		d.t.Errorf("the owners are %v", owners)
+	}
+	d.t.Setenv(passphraseVariable, "open barley")
+	d.refuse("wallet balance"+file, "passphrase is wrong")
+	d.t.Setenv(passphraseVariable, "")
+	d.refuse("wallet create --wallet @bare.wallet"+atDemo, "--no-passphrase")
+	d.t.Setenv(passphraseVariable, "open sesame")
 }
 
 // holdCeremony mints 700 with a file for each holder, and redeems 200 with one file for both.

@@ -50,8 +50,8 @@ func mintCommand() *cobra.Command {
 
 func redeemCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "redeem AMOUNT", Short: "Prepare an order to destroy some of a wallet's money"}
-	return withOrder(cmd, func(_ context.Context, p payer, amount uint64, validFor time.Duration) (*wallet.Order, error) {
-		return p.wallet.PrepareRedeem(p.cluster, amount, validFor)
+	return withOrder(cmd, func(ctx context.Context, p payer, amount uint64, validFor time.Duration) (*wallet.Order, error) {
+		return p.wallet.PrepareRedeem(ctx, p.cluster, amount, validFor)
 	})
 }
 

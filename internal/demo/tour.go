@@ -79,20 +79,28 @@ func (d *demo) tour(ctx context.Context) (err error) {
 
 // provide mints and hands out money, but only as far as earlier runs have not.
 func (d *demo) provide(ctx context.Context, issuer, alice, traffic person) error {
-	if issuer.Balance().Spendable < 2*wageAmount {
+	held, err := issuer.Balance()
+	if err != nil {
+		return err
+	}
+	if held.Spendable < 2*wageAmount {
 		if err := d.mint(ctx, issuer); err != nil {
 			return err
 		}
 	}
 	for _, p := range []person{alice, traffic} {
-		if p.Balance().Spendable < priceAmount+cheatAmount+tipAmount {
-			if err := d.payAndReceive(ctx, issuer, p, wageAmount); err != nil {
-				return err
-			}
+		held, err := p.Balance()
+		if err == nil && held.Spendable < priceAmount+cheatAmount+tipAmount {
+			err = d.payAndReceive(ctx, issuer, p, wageAmount)
+		}
+		if err != nil {
+			return err
 		}
 	}
-	d.say("  The issuer holds %d, and Alice %d.", issuer.Balance().Spendable, alice.Balance().Spendable)
-	return nil
+	its, err1 := issuer.Balance()
+	hers, err2 := alice.Balance()
+	d.say("  The issuer holds %d, and Alice %d.", its.Spendable, hers.Spendable)
+	return errors.Join(err1, err2)
 }
 
 func (d *demo) mint(ctx context.Context, issuer person) error {
@@ -140,7 +148,8 @@ func (d *demo) payAndReceive(ctx context.Context, from, to person, amount uint64
 	if err != nil {
 		return err
 	}
-	return to.Receive(ctx, d.far, receipt)
+	_, err = to.Receive(ctx, d.far, receipt)
+	return err
 }
 
 func (d *demo) leaveTip(ctx context.Context, alice, bob person) (err error) {
@@ -178,7 +187,7 @@ func (d *demo) doubleSpend(ctx context.Context, alice, bob person) error {
 	for _, r := range rivals {
 		d.say("    to %s, through site %s: %s.", r.payee.name, r.result.Site, r.result)
 		if r.result.Confirmed() {
-			err = errors.Join(err, r.payee.Receive(ctx, d.near, r.receipt))
+			_, err = r.payee.Receive(ctx, d.near, r.receipt)
 		}
 	}
 	if rivals[0].result.Confirmed() == rivals[1].result.Confirmed() {

@@ -69,7 +69,8 @@ func (d *demo) circulate(ctx context.Context, stop <-chan struct{}) error {
 		return err
 	}
 	receipt, _ := wallet.Payment{Payment: repayment}.Receipt()
-	return w.Receive(ctx, d.near, receipt)
+	_, err = w.Receive(ctx, d.near, receipt)
+	return err
 }
 
 func keepSpending(ctx context.Context, stop <-chan struct{}, c *client.Client, key money.PrivateKey, coin *money.Coin) error {

@@ -124,8 +124,12 @@ func (r *run) asIssuer(l *load, act func() error) error {
 	if err != nil {
 		return err
 	}
+	authority, err := w.Authority()
+	if err != nil {
+		return errors.Join(err, w.Close())
+	}
 	existing := l.history.Declare(check.Payment{Kind: check.Existing, Outputs: 1})
-	l.authority = coin{w.Authority(), check.Coin{Payment: existing}, l.issuer}
+	l.authority = coin{authority, check.Coin{Payment: existing}, l.issuer}
 	err = act()
 	return errors.Join(err, w.SetAuthority(l.authority.Coin), w.Close())
 }

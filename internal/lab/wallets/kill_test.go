@@ -1,0 +1,277 @@
+package wallets
+
+import (
+	"bufio"
+	"context"
+	crypto "crypto/rand"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrel.example/kestrel/client"
+	"kestrel.example/kestrel/internal/lab/wan"
+	"kestrel.example/kestrel/internal/ops/cluster"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/money"
+	"kestrel.example/kestrel/wallet"
+)
+
+var kills = flag.Int("kills", 100, "how many times to kill a wallet's process")
+
+const (
+	victimVariable = "KESTREL_WALLET_VICTIM"
+	killsPerStore  = 25
+	longestLife    = 200 * time.Millisecond
+)
+
+var owners = []string{"ann", "bob", "shop"}
+
+// Three owners in one store pay each other, in a process that is killed again and
+// again. So the store must end with exactly the money that it began with.
+//
+// Every other store has a mirror. Between kills, such a store's file is now and
+// then lost, or replaced with an old copy.
+func TestKilledWalletLosesNoCoinAndCountsNoneTwice(t *testing.T) {
+	r := start(t, wan.None)
+	var seen tally
+	var stores errgroup.Group
+	stores.SetLimit(4)
+	for i := range max(*kills/killsPerStore, 1) {
+		stores.Go(func() error {
+			dir := must(os.MkdirTemp("", "victim"))
+			defer os.RemoveAll(dir)
+			v := victim{rig: r, seen: &seen, path: filepath.Join(dir, "wallet"), phrase: wallet.NewPhrase(), said: map[string]bool{}}
+			if i%2 == 0 {
+				v.mirror = filepath.Join(dir, "mirror")
+			}
+			if err := v.run(t.Context()); err != nil {
+				t.Errorf("store %d: %v", i, err)
+			}
+			return nil
+		})
+	}
+	stores.Wait()
+	t.Logf("%d kills, of which %d left a payment pending; %d files lost or put back; %d payments confirmed, %d of them merges",
+		seen.kills.Load(), seen.leftPending.Load(), seen.filesHarmed.Load(), seen.confirmed.Load(), seen.merges.Load())
+	if seen.leftPending.Load() < seen.kills.Load()/4 || seen.confirmed.Load() < seen.kills.Load() || seen.merges.Load() == 0 {
+		t.Error("the wallets did too little for the kills to show anything")
+	}
+}
+
+type tally struct{ kills, leftPending, filesHarmed, confirmed, merges atomic.Int64 }
+
+type victim struct {
+	*rig
+	seen                 *tally
+	path, mirror, phrase string
+	said                 map[string]bool // every line that the process has printed, in any life
+}
+
+func (v victim) run(ctx context.Context) error {
+	s := must(wallet.Create(v.path, v.phrase, v.c.Info().Network, v.c.Info().Issuer, wallet.Options{Mirror: v.mirror}))
+	var funded uint64
+	for _, name := range owners {
+		funded += v.fund(must(s.AddWallet(name)), 400, 1000) // enough coins to be merged
+	}
+	check(s.Close())
+
+	backup := must(os.ReadFile(v.path))
+	for range killsPerStore {
+		if err := v.liveAndDie(); err != nil {
+			return err
+		}
+		switch harm := rand.N(10); {
+		case harm == 0:
+			backup = must(os.ReadFile(v.path))
+		case harm == 1 && v.mirror != "":
+			check(os.WriteFile(v.path, backup, 0o600))
+			v.seen.filesHarmed.Add(1)
+		case harm == 2 && v.mirror != "":
+			check(os.Remove(v.path))
+			check(must(wallet.Restore(v.path, v.phrase, wallet.Options{Mirror: v.mirror})).Close())
+			v.seen.filesHarmed.Add(1)
+		}
+	}
+	return v.judge(ctx, funded)
+}
+
+// liveAndDie runs the process until a random instant: usually while it works, and sometimes while it starts.
+func (v victim) liveAndDie() error {
+	cmd := exec.Command(os.Args[0], v.path, v.Config.Path(), v.Config.CredentialPath(protocol.Provider, cluster.DefaultName))
+	var complaints strings.Builder
+	cmd.Env, cmd.Stderr = append(os.Environ(), victimVariable+"=1", "GOMAXPROCS=2"), &complaints
+	must(cmd.StdinPipe()) // the process ends when this closes, should the test die first
+	lines := bufio.NewScanner(must(cmd.StdoutPipe()))
+	check(cmd.Start())
+	life := rand.N(longestLife / 10)
+	if rand.N(10) > 0 && lines.Scan() { // it is ready
+		life = rand.N(longestLife)
+	}
+	time.AfterFunc(life, func() { cmd.Process.Kill() })
+	var err error
+	for lines.Scan() {
+		switch line := lines.Text(); {
+		case line == "ready":
+		case line == "found a payment pending":
+			v.seen.leftPending.Add(1)
+		case v.said[line]:
+			err = fmt.Errorf("twice it %s", line)
+		default:
+			v.said[line] = true
+		}
+	}
+	if cmd.Wait(); cmd.ProcessState.Exited() {
+		return fmt.Errorf("the process ended by itself:\n%s", &complaints)
+	}
+	v.seen.kills.Add(1)
+	return err
+}
+
+func (v victim) judge(ctx context.Context, funded uint64) error {
+	s := must(wallet.Open(v.path, wallet.Options{}))
+	defer s.Close()
+	m := newMarket(s, v.c, func(line string) {
+		if v.said[line] {
+			panic("twice it " + line)
+		}
+	})
+	if err := m.recover(ctx); err != nil {
+		return err
+	}
+	var total uint64
+	for name, w := range m.wallets {
+		for _, p := range must(w.Payments()) {
+			if !p.Result.Confirmed() {
+				return fmt.Errorf("a payment of %s was %s", name, p.Result)
+			}
+			if v.seen.confirmed.Add(1); len(p.Inputs) > 100 {
+				v.seen.merges.Add(1)
+			}
+			delete(v.said, "paid "+p.ID().String())
+		}
+		// Spending it all shows that the balance is real.
+		b := must(w.Balance())
+		if p, err := w.Pay(ctx, v.c, money.GenerateKey().Owner(), b.Spendable); err != nil || !p.Result.Confirmed() || must(w.Balance()) != (wallet.Balance{}) {
+			return fmt.Errorf("%s has %+v, and spending it was %s: %v", name, b, p.Result, err)
+		}
+		total += b.Spendable
+	}
+	for line := range v.said {
+		reference, matched := strings.CutPrefix(line, "matched ")
+		if strings.HasPrefix(line, "paid ") || matched && !must(m.wallets["shop"].Request(reference)).Paid() {
+			return fmt.Errorf("it has forgotten that it %s", line)
+		}
+	}
+	if total != funded {
+		return fmt.Errorf("the owners began with %d, and have %d", funded, total)
+	}
+	return nil
+}
+
+// beVictim is the process that gets killed. It connects as a provider's program would.
+func beVictim(path, clusterPath, credentialPath string) {
+	go func() { io.Copy(io.Discard, os.Stdin); os.Exit(1) }()
+	ctx, s := context.Background(), must(wallet.Open(path, wallet.Options{}))
+	c := must(client.Dial(ctx, must(client.LoadConfig(clusterPath, credentialPath))))
+	m := newMarket(s, c, func(line string) { fmt.Println(line) })
+	m.say("ready")
+	for _, w := range m.wallets {
+		if must(w.Balance()).Pending > 0 {
+			m.say("found a payment pending")
+			break
+		}
+	}
+	go s.Maintain(ctx, c, func(err error) { panic(err) })
+	go func() { check(m.recover(ctx)) }()
+	for range 6 {
+		go func() {
+			for {
+				check(m.trade(ctx))
+			}
+		}()
+	}
+	select {}
+}
+
+// A market is the owners of one store. It says each thing that must happen only once.
+type market struct {
+	wallets map[string]*wallet.Wallet
+	c       *client.Client
+	say     func(line string)
+}
+
+func newMarket(s *wallet.Store, c *client.Client, say func(string)) market {
+	m := market{map[string]*wallet.Wallet{}, c, say}
+	for _, name := range owners {
+		m.wallets[name] = must(s.Wallet(name))
+	}
+	return m
+}
+
+// trade has one owner pay another, or pay a request of the shop's.
+func (m market) trade(ctx context.Context) (err error) {
+	order, amount := rand.Perm(len(owners)), 1+rand.N[uint64](500)
+	payer, payee := m.wallets[owners[order[0]]], m.wallets[owners[order[1]]]
+	var p wallet.Payment
+	if payee == m.wallets["shop"] {
+		p, err = payer.PayRequest(ctx, m.c, must(payee.NewRequest(crypto.Text(), amount, time.Now().Add(time.Hour))))
+	} else {
+		p, err = payer.Pay(ctx, m.c, payee.Address(), amount)
+	}
+	if err != nil && strings.Contains(err.Error(), "cannot spend") { // an earlier life's merge holds its coins
+		time.Sleep(time.Millisecond)
+		return nil
+	} else if err != nil || !p.Result.Confirmed() {
+		return fmt.Errorf("a payment was %s: %v", p.Result, err)
+	}
+	m.say("paid " + p.ID().String())
+	return m.deliver(ctx, p)
+}
+
+// recover finishes what earlier lives began, and shows every receipt again.
+func (m market) recover(ctx context.Context) error {
+	var group errgroup.Group
+	group.SetLimit(16)
+	for _, w := range m.wallets {
+		if err := w.Resume(ctx, m.c); err != nil {
+			return err
+		}
+		for _, p := range must(w.Payments()) {
+			if p.Result.Confirmed() {
+				group.Go(func() error { return m.deliver(ctx, p) })
+			}
+		}
+	}
+	return group.Wait()
+}
+
+func (m market) deliver(ctx context.Context, p wallet.Payment) error {
+	receipt, _ := p.Receipt()
+	payee := m.wallets["shop"]
+	for _, w := range m.wallets {
+		if w.Address() == receipt.Coin.Owner {
+			payee = w
+		}
+	}
+	request, err := payee.Receive(ctx, m.c, receipt)
+	if errors.Is(err, wallet.ErrReceived) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if m.say("received " + p.ID().String()); request.Paid() {
+		m.say("matched " + request.Reference)
+	}
+	return nil
+}

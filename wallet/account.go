@@ -1,0 +1,213 @@
+package wallet
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"iter"
+	"slices"
+
+	"kestrel.example/kestrel/money"
+	"kestrel.example/kestrel/wallet/internal/kv"
+)
+
+// The tables of a store. A key is the table, then the owner's name and a zero
+// byte, then what is listed here. Coins are in their canonical bytes, and other values in JSON.
+const (
+	genesisTable  = 'g' // of the whole store: genesis
+	importedTable = 'i' // of the whole store: address → the owner that has this imported key
+
+	ownerTable   = 'o' // → owner
+	balanceTable = 'b' // → Balance
+	// A coin enters coinTable once and stays. It is also in spendableTable, or in
+	// missingTable, or an input of a pending payment, or else it has been spent.
+	coinTable      = 'c' // payment id, index → coin
+	spendableTable = 's' // value, payment id, index → coin
+	missingTable   = 'm' // value, payment id, index → coin
+
+	paymentTable = 'p' // expiry, digest → saved
+	pendingTable = 'q' // digest, expiry → its ref, while the outcome is unknown
+
+	requestTable = 'r' // address → a Request that this wallet has made
+	paidTable    = 'a' // address, amount, reference → the ref of the latest payment of someone else's request
+)
+
+// An account is one owner's part of the tables, within a transaction. Its
+// methods keep the balance equal to the sums of the tables.
+type account struct {
+	tx   *kv.Tx
+	name string
+}
+
+// An owner is what seldom changes of an account.
+type owner struct {
+	// ImportedKey, if set, replaces the derived key. It is encrypted under the seed.
+	ImportedKey []byte `json:"imported_key,omitempty"`
+	// Authority is the latest of the issuer's authority coins that this wallet knows of, if any.
+	Authority *money.Coin `json:"authority,omitempty"`
+}
+
+func (a account) key(table byte, rest ...[]byte) []byte {
+	return slices.Concat([]byte{table}, []byte(a.name), []byte{0}, slices.Concat(rest...))
+}
+
+func bigEndian(n uint64) []byte { return binary.BigEndian.AppendUint64(nil, n) }
+
+func coinName(c money.Coin) []byte { return binary.BigEndian.AppendUint16(c.Payment[:], c.Index) }
+
+func save(tx *kv.Tx, key []byte, value any) { tx.Set(key, must(json.Marshal(value))) }
+
+func load(tx *kv.Tx, key []byte, value any) (found bool) {
+	text := tx.Get(key)
+	if text != nil {
+		must(0, json.Unmarshal(text, value))
+	}
+	return text != nil
+}
+
+func (a account) owner() (o owner, found bool) {
+	found = load(a.tx, a.key(ownerTable), &o)
+	return o, found
+}
+
+func (a account) setOwner(o owner) { save(a.tx, a.key(ownerTable), o) }
+
+func (a account) setAuthority(coin money.Coin) {
+	o, _ := a.owner()
+	o.Authority = &coin
+	a.setOwner(o)
+}
+
+func (a account) balance() (b Balance) {
+	load(a.tx, a.key(balanceTable), &b)
+	return b
+}
+
+func (a account) adjust(change func(*Balance)) {
+	b := a.balance()
+	change(&b)
+	save(a.tx, a.key(balanceTable), b)
+}
+
+// knows reports whether the account has ever held a coin.
+func (a account) knows(c money.Coin) bool { return a.tx.Get(a.key(coinTable, coinName(c))) != nil }
+
+// gain makes a coin spendable, unless the account has held it before. It is the only way in.
+func (a account) gain(c money.Coin) bool {
+	if a.knows(c) {
+		return false
+	}
+	a.tx.Set(a.key(coinTable, coinName(c)), c.Append(nil))
+	a.put(spendableTable, c)
+	return true
+}
+
+func (a account) byValue(table byte, c money.Coin) []byte {
+	return a.key(table, bigEndian(c.Value), coinName(c))
+}
+
+// put adds coins to spendableTable or missingTable.
+func (a account) put(table byte, coins ...money.Coin) {
+	for _, c := range coins {
+		a.tx.Set(a.byValue(table, c), c.Append(nil))
+	}
+	a.count(table, len(coins), valueOf(coins))
+}
+
+// take removes coins from spendableTable or missingTable, if they are all there.
+func (a account) take(table byte, coins ...money.Coin) bool {
+	for _, c := range coins {
+		if !slices.Equal(a.tx.Get(a.byValue(table, c)), c.Append(nil)) {
+			return false
+		}
+	}
+	for _, c := range coins {
+		a.tx.Set(a.byValue(table, c), nil)
+	}
+	a.count(table, -len(coins), -valueOf(coins))
+	return true
+}
+
+func (a account) count(table byte, coins int, value uint64) {
+	a.adjust(func(b *Balance) {
+		if table == missingTable {
+			b.Missing += value
+		} else {
+			b.Spendable, b.Coins = b.Spendable+value, b.Coins+coins
+		}
+	})
+}
+
+// smallest yields a table's coins that are worth at least some value, the smallest first.
+func (a account) smallest(table byte, least uint64) iter.Seq[money.Coin] {
+	return decodeCoins(a.tx.Ascend(a.key(table), bigEndian(least)))
+}
+
+// largest yields the spendable coins, the largest first.
+func (a account) largest() iter.Seq[money.Coin] {
+	return decodeCoins(a.tx.Descend(a.key(spendableTable), bigEndian(money.MaxValue+1)))
+}
+
+func decodeCoins(pairs iter.Seq2[[]byte, []byte]) iter.Seq[money.Coin] {
+	return func(yield func(money.Coin) bool) {
+		for _, raw := range pairs {
+			if !yield(must(money.DecodeCoin(raw))) {
+				return
+			}
+		}
+	}
+}
+
+func (a account) paymentKey(r money.Ref) []byte {
+	return a.key(paymentTable, bigEndian(uint64(r.Expiry)), r.Digest[:])
+}
+
+func (a account) payment(r money.Ref) (s saved, found bool) {
+	found = load(a.tx, a.paymentKey(r), &s)
+	return s, found
+}
+
+// setPayment saves a new payment, or what became of one.
+func (a account) setPayment(s saved) {
+	save(a.tx, a.paymentKey(s.Ref), s)
+	pendingKey := a.key(pendingTable, s.Ref.Digest[:], bigEndian(uint64(s.Ref.Expiry)))
+	switch wasPending := a.tx.Get(pendingKey) != nil; {
+	case s.pending() && !wasPending:
+		save(a.tx, pendingKey, s.Ref)
+		a.adjust(func(b *Balance) {
+			b.Pending, b.Reserved, b.Change = b.Pending+1, b.Reserved+s.Reserved, b.Change+s.Change
+		})
+	case !s.pending() && wasPending:
+		a.tx.Set(pendingKey, nil)
+		a.adjust(func(b *Balance) {
+			b.Pending, b.Reserved, b.Change = b.Pending-1, b.Reserved-s.Reserved, b.Change-s.Change
+		})
+	}
+}
+
+// pending returns the pending payments whose digests begin with a prefix.
+func (a account) pending(prefix []byte) []money.Ref {
+	return decodeAll[money.Ref](a.tx.Ascend(a.key(pendingTable, prefix), nil))
+}
+
+func decodeAll[T any](pairs iter.Seq2[[]byte, []byte]) (all []T) {
+	for _, text := range pairs {
+		var value T
+		must(0, json.Unmarshal(text, &value))
+		all = append(all, value)
+	}
+	return all
+}
+
+func (a account) request(to money.Owner) (r Request, found bool) {
+	found = load(a.tx, a.key(requestTable, to.Append(nil)), &r)
+	return r, found
+}
+
+func (a account) setRequest(r Request) { save(a.tx, a.key(requestTable, r.To.Append(nil)), r) }
+
+func valueOf(coins []money.Coin) (sum uint64) {
+	for _, coin := range coins {
+		sum += coin.Value
+	}
+	return sum
+}

@@ -1,0 +1,104 @@
+package wallet
+
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	"kestrel.example/kestrel/money"
+)
+
+// activity is what a store's goroutines are doing at the moment. None of it is saved.
+type activity struct {
+	mu      sync.Mutex
+	paying  map[string]int      // for each owner, the calls of Pay that are under way
+	sending map[string]*sending // for each owner that has payments in flight
+	touched map[string]bool     // the owners that [Store.Maintain] has yet to look at; nil unless it runs
+}
+
+type sending struct {
+	calls map[money.Ref]int
+	ended chan struct{} // closed and replaced whenever a call ends
+}
+
+// pay notes a call of Pay, until done is called.
+func (a *activity) pay(owner string) (done func()) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.paying[owner]++
+	return func() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		decrement(a.paying, owner)
+	}
+}
+
+// send notes that a payment is in flight, until done is called.
+func (a *activity) send(owner string, ref money.Ref) (done func()) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	s := a.sending[owner]
+	if s == nil {
+		s = &sending{make(map[money.Ref]int), make(chan struct{})}
+		a.sending[owner] = s
+	}
+	s.calls[ref]++
+	return func() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		if a.touched != nil { // the call may have left its payment pending
+			a.touched[owner] = true
+		}
+		close(s.ended)
+		s.ended = make(chan struct{})
+		if decrement(s.calls, ref); len(s.calls) == 0 {
+			delete(a.sending, owner)
+		}
+	}
+}
+
+func decrement[K comparable](counts map[K]int, key K) {
+	if counts[key]--; counts[key] == 0 {
+		delete(counts, key)
+	}
+}
+
+func (a *activity) isSending(owner string, ref money.Ref) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.sending[owner] != nil && a.sending[owner].calls[ref] > 0
+}
+
+// nextEnd returns a channel that is closed when one of an owner's payments stops
+// being in flight, or nil if none is.
+func (a *activity) nextEnd(owner string) <-chan struct{} {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if s := a.sending[owner]; s != nil {
+		return s.ended
+	}
+	return nil
+}
+
+func (a *activity) payers(owner string) int {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.paying[owner]
+}
+
+func (a *activity) touch(owner string) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.touched != nil {
+		a.touched[owner] = true
+	}
+}
+
+// takeTouched returns the owners whose wallets have changed since its last call.
+func (a *activity) takeTouched() []string {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	owners := slices.Collect(maps.Keys(a.touched))
+	a.touched = make(map[string]bool)
+	return owners
+}

@@ -1,0 +1,104 @@
+package wallet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"kestrel.example/kestrel/money"
+)
+
+const (
+	// A wallet with more than mergeAboveCoins merges its smallest, down to
+	// keptCoins. Those let as many payments be in flight at once.
+	mergeAboveCoins = 256
+	keptCoins       = 128
+
+	maintainInterval = 200 * time.Millisecond
+	// maintainTimeout keeps a wallet whose payment is stuck from holding up the rest for long.
+	maintainTimeout = 10 * time.Second
+)
+
+var errNothingToMerge = errors.New("there is nothing to merge")
+
+// Merge turns up to 1,024 of the smallest coins into one, if the wallet has more
+// than a few hundred. It reports whether it did.
+func (w *Wallet) Merge(ctx context.Context, c Cluster) (merged bool, _ error) {
+	return w.merge(ctx, c, func(a account) []money.Coin {
+		coins := a.balance().Coins
+		if coins <= mergeAboveCoins {
+			return nil
+		}
+		return gather(a.smallest(spendableTable, 0), min(coins-keptCoins+1, money.MaxInputs), money.MaxValue)
+	})
+}
+
+func (w *Wallet) merge(ctx context.Context, c Cluster, choose func(account) []money.Coin) (merged bool, _ error) {
+	p, err := w.send(ctx, c, func(a account) (saved, error) {
+		p := w.draft(c.Info())
+		p.Inputs = choose(a)
+		for value := valueOf(p.Inputs); value > 0; value -= min(value, money.MaxValue) {
+			p.Outputs = append(p.Outputs, money.Output{KeyVersion: c.Info().KeyVersion, Owner: w.Address(), Value: min(value, money.MaxValue)})
+		}
+		if len(p.Outputs) >= len(p.Inputs) {
+			return saved{}, errNothingToMerge
+		}
+		s, _ := w.reserve(a, p)
+		return s, nil
+	})
+	if errors.Is(err, errNothingToMerge) {
+		return false, nil
+	}
+	if err == nil && !p.Result.Confirmed() {
+		err = fmt.Errorf("a merge of small coins was %s", p.Result)
+	}
+	return err == nil, err
+}
+
+// Maintain works in the background of a long-lived program, until ctx ends. For
+// every wallet in the store, it finishes pending payments and merges small coins.
+// It passes each failure to report, and tries again later. Run one for each store.
+func (s *Store) Maintain(ctx context.Context, c Cluster, report func(error)) {
+	s.activity.takeTouched()
+	owners, err := s.Owners()
+	for ctx.Err() == nil {
+		if err != nil {
+			report(err)
+		}
+		var busy atomic.Bool
+		err = forEach(owners, func(name string) error {
+			merged, err := s.maintain(ctx, c, name)
+			if err != nil {
+				s.activity.touch(name)
+				return fmt.Errorf("owner %q: %w", name, err)
+			}
+			busy.CompareAndSwap(false, merged)
+			return nil
+		})
+		if !busy.Load() {
+			select {
+			case <-time.After(maintainInterval):
+			case <-ctx.Done():
+			}
+		}
+		owners = s.activity.takeTouched()
+	}
+}
+
+func (s *Store) maintain(ctx context.Context, c Cluster, name string) (merged bool, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, maintainTimeout)
+	defer cancel()
+	w, err := s.Wallet(name)
+	if err != nil {
+		return false, err
+	}
+	if err := w.Resume(ctx, c); err != nil {
+		return false, err
+	}
+	if b, err := w.Balance(); err != nil || b.Coins <= mergeAboveCoins {
+		return false, err
+	}
+	return w.Merge(ctx, c)
+}

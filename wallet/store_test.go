@@ -1,0 +1,258 @@
+package wallet_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cosmos/go-bip39"
+
+	"kestrel.example/kestrel/api"
+	"kestrel.example/kestrel/money"
+	"kestrel.example/kestrel/wallet"
+)
+
+func mirrored(t *testing.T) testWallet {
+	return createWith(t, phrase, wallet.Options{Mirror: filepath.Join(t.TempDir(), "mirror")})
+}
+
+func restore(t *testing.T, mirror string) testWallet {
+	path := filepath.Join(t.TempDir(), "restored.wallet")
+	return adopt(t, path, must(wallet.Restore(path, phrase, wallet.Options{Mirror: mirror})))
+}
+
+func TestFileIsGuarded(t *testing.T) {
+	w := create(t)
+	check(os.Symlink(w.path, w.path+".soft"))
+	check(os.Link(w.path, w.path+".hard"))
+	names := []string{w.path, w.path + ".soft", w.path + ".hard"}
+	inParallel(len(names), func(i int) {
+		wantError(t, errorOf(wallet.Open(names[i], wallet.Options{})), "another command is using")
+	})
+	w.Close()
+	wantErrorIs(t, errorOf(wallet.Create(w.path, phrase, network, issuer, wallet.Options{})), fs.ErrExist)
+	check(open(t, w.path).Close())
+	check(os.Chmod(w.path, 0o640))
+	wantError(t, errorOf(wallet.Open(w.path, wallet.Options{})), "chmod 600")
+}
+
+// If these addresses change, phrases that people have written down no longer find their money.
+func TestKeysFollowFromThePhrase(t *testing.T) {
+	w := createWith(t, " Abandon\n"+strings.Repeat("abandon ", 22)+"art\n", wallet.Options{})
+	for want, got := range map[string]money.Owner{
+		"kes1aembo6ha74uymemd6q47f5pea3pdxijym2ysxu3hftrh3h4ww53p5k3cmx6a": w.Address(),
+		"kes1ahaadfvjvvwg4laqydo5nlgoiihx6vduuwri75dw3jv367ombj6l4acq7gya": must(w.store.AddWallet("bob")).Address(),
+		"kes1aeje2d4g2mbvbu6tn3pwzo7ks7hbzdv2rdxi3pojlx6oxbvagq3e2pooz2hq": must(w.NewRequest("order-1", 5, time.Now())).To,
+	} {
+		if got.String() != want {
+			t.Errorf("got %s, want %s", got, want)
+		}
+	}
+	_, err := wallet.Create(filepath.Join(t.TempDir(), "w"), strings.Repeat("abandon ", 24), network, issuer, wallet.Options{})
+	wantError(t, err, "not a recovery phrase")
+}
+
+// The library reads a phrase as one large number, in which leading zeros are easy to lose.
+func TestPhraseMayBeginWithZeros(t *testing.T) {
+	for zeros := range 33 {
+		entropy := append(make([]byte, zeros), bytes.Repeat([]byte{0x9d}, 32-zeros)...)
+		createWith(t, must(bip39.NewMnemonic(entropy)), wallet.Options{})
+	}
+}
+
+func TestNoKeyIsInTheFileAndNothingInTheMirrorCanBeRead(t *testing.T) {
+	l, options := newLedger(), wallet.Options{Passphrase: "open sesame", Mirror: filepath.Join(t.TempDir(), "mirror")}
+	w, key := createWith(t, phrase, options), money.GenerateKey()
+	receipts := l.give(key.Owner(), 1, 5)
+	must(w.store.Import("grandmother", writeOld(t, key, receipts)))
+	check(w.Close())
+
+	file, mirror, imported := must(os.ReadFile(w.path)), must(os.ReadFile(options.Mirror)), key.Seed()
+	for _, secret := range [][]byte{[]byte(phrase), bip39.NewSeed(phrase, ""), imported[:]} {
+		inJSON := must(json.Marshal(secret))
+		for _, form := range [][]byte{secret, inJSON[1:40], must(money.Seed(secret[:32]).MarshalText())} {
+			if bytes.Contains(file, form) || bytes.Contains(mirror, form) {
+				t.Errorf("%q is there to read", form)
+			}
+		}
+	}
+	for _, private := range [][]byte{receipts[0].Coin.Payment[:], []byte("grandmother")} {
+		if !bytes.Contains(file, private) || bytes.Contains(mirror, private) {
+			t.Errorf("%q should be in the file, and hidden in the mirror", private)
+		}
+	}
+	for _, guess := range []string{"", "open barley"} {
+		wantErrorIs(t, errorOf(wallet.Open(w.path, wallet.Options{Passphrase: guess})), wallet.ErrPassphrase)
+	}
+	check(must(wallet.Open(w.path, options)).Close())
+}
+
+func TestOwnersAreKeptApart(t *testing.T) {
+	l, w := newLedger(), create(t)
+	ann, anna := testWallet{Wallet: must(w.store.AddWallet("ann"))}, testWallet{Wallet: must(w.store.AddWallet("anna"))}
+	anna.receiveAll(t, l, l.give(anna.Address(), 3, 10))
+	wantError(t, errorOf(ann.Pay(t.Context(), l, issuer, 1)), "cannot spend")
+	must(ann.Receive(t.Context(), l, receiptOf(must(anna.Pay(t.Context(), l, ann.Address(), 12)))))
+	wantBalance(t, l, ann, 12)
+	wantBalance(t, l, anna, 18)
+	wantError(t, errorOf(w.store.AddWallet("ann")), "already")
+	wantError(t, errorOf(w.store.AddWallet("a\x00b")), "printable")
+	wantError(t, errorOf(w.store.Wallet("an")), "no owner")
+}
+
+func TestPhraseAndMirrorRestoreEverything(t *testing.T) {
+	l, ctx, w, payer := newLedger(), t.Context(), createWith(t, phrase, wallet.Options{}), create(t)
+	w.receiveAll(t, l, l.give(w.Address(), 5000, 1)) // more than one record, before there is a mirror
+	check(w.Close())
+	mirror := filepath.Join(t.TempDir(), "mirror")
+	w = adopt(t, w.path, must(wallet.Open(w.path, wallet.Options{Mirror: mirror})))
+
+	key := money.GenerateKey()
+	must(w.store.Import("old", writeOld(t, key, l.give(key.Owner(), 2, 4))))
+	payer.receiveAll(t, l, l.give(payer.Address(), 1, 50))
+	receipt := receiptOf(must(payer.PayRequest(ctx, l, must(w.NewRequest("order-1", 50, time.Now().Add(time.Hour))))))
+	must(w.Receive(ctx, l, receipt))
+	var left string // the mirror at the instant that a payment settles
+	l.after = func() error { left = copyOf(t, mirror); return errLost }
+	w.Pay(ctx, l, issuer, 30)
+	l.after = nil
+
+	wrong := filepath.Join(t.TempDir(), "wrong")
+	wantError(t, errorOf(wallet.Restore(wrong, wallet.NewPhrase(), wallet.Options{Mirror: left})), "recovery phrase is wrong")
+	wantErrorIs(t, errorOf(os.Stat(wrong)), fs.ErrNotExist)
+
+	w = restore(t, left)
+	check(w.Resume(ctx, l))
+	if !must(w.Request("order-1")).Paid() {
+		t.Error("the request is unpaid again")
+	}
+	wantErrorIs(t, errorOf(w.Receive(ctx, l, receipt)), wallet.ErrReceived)
+	wantBalance(t, l, w, 5020)
+	wantBalance(t, l, testWallet{Wallet: must(w.store.Wallet("old"))}, 8)
+}
+
+func TestOldCopyCatchesUpFromTheMirror(t *testing.T) {
+	l, w := newLedger(), mirrored(t)
+	w.receiveAll(t, l, l.give(w.Address(), 1, 1_000_000))
+	backups := []string{copyOf(t, w.path), copyOf(t, w.path)}
+	must(w.Pay(t.Context(), l, issuer, 1))
+	wantError(t, errorOf(wallet.Open(backups[0], wallet.Options{})), "another command is using")
+	check(w.Close())
+
+	for i, options := range []wallet.Options{{}, {Mirror: filepath.Join(t.TempDir(), "new")}} {
+		w = adopt(t, backups[i], must(wallet.Open(backups[i], options)))
+		if w.store.CaughtUp() < 2 {
+			t.Errorf("it lacked %d records", w.store.CaughtUp())
+		}
+		wantBalance(t, l, w, 999_999)
+		check(w.Close())
+	}
+}
+
+func TestWalletRefusesAMirrorThatIsNotItsHistory(t *testing.T) {
+	l, w := newLedger(), mirrored(t)
+	mirror, oldFile := w.store.Mirror(), copyOf(t, w.path)
+	oldMirror := copyOf(t, mirror)
+	w.receiveAll(t, l, l.give(w.Address(), 1, 7))
+	check(w.Close())
+
+	check(os.Rename(mirror, mirror+".moved"))
+	_, err := wallet.OpenOrCreate(w.path, network, issuer)
+	wantError(t, err, "without its mirror")
+	check(os.Rename(oldMirror, mirror))
+	wantError(t, errorOf(wallet.Open(w.path, wallet.Options{})), "old copy")
+
+	fork := open(t, oldFile) // it makes the old mirror as long as the true one
+	fork.receiveAll(t, l, l.give(fork.Address(), 1, 9))
+	check(fork.Close())
+	wantError(t, errorOf(wallet.Open(w.path, wallet.Options{})), "old copy")
+
+	check(os.Remove(mirror))
+	wantError(t, errorOf(wallet.Open(w.path, wallet.Options{Mirror: oldFile})), "not this wallet's mirror")
+	wantBalance(t, l, adopt(t, w.path, must(wallet.Open(w.path, wallet.Options{Mirror: mirror + ".moved"}))), 7)
+}
+
+func TestDamagedFileIsAnError(t *testing.T) {
+	l, w := newLedger(), create(t)
+	w.receiveAll(t, l, l.give(w.Address(), 200, 1))
+	sound, page, failures := must(os.ReadFile(w.path)), os.Getpagesize(), 0
+	random := rand.NewChaCha8([32]byte{})
+	for at := 2 * page; at < len(sound); at += page {
+		damaged := bytes.Clone(sound)
+		random.Read(damaged[at : at+page])
+		path := filepath.Join(t.TempDir(), "damaged")
+		check(os.WriteFile(path, damaged, 0o600))
+		w, err := wallet.OpenOrCreate(path, network, issuer)
+		if err == nil {
+			err = w.Check(t.Context(), l)
+			w.Close()
+		}
+		if err != nil {
+			failures++
+		}
+	}
+	if failures == 0 {
+		t.Error("no damage was noticed")
+	}
+}
+
+// writeOld writes a wallet of the first release.
+func writeOld(t testing.TB, key money.PrivateKey, receipts []wallet.Receipt, pending ...money.Payment) string {
+	var coins []money.Coin
+	for _, r := range receipts {
+		coins = append(coins, r.Coin)
+	}
+	var payments []any
+	for _, p := range pending {
+		payments = append(payments, map[string]any{"bytes": p.Encode(), "reason": api.Reason_REASON_UNDECIDED})
+	}
+	path := filepath.Join(t.TempDir(), "old.wallet")
+	check(os.WriteFile(path, must(json.Marshal(map[string]any{
+		"version": 1, "network": network, "private_key": key.Seed(), "coins": coins, "payments": payments,
+		"authority": money.GenesisAuthority(network, issuer),
+	})), 0o600))
+	return path
+}
+
+func TestOldFileIsImportedOnce(t *testing.T) {
+	l, w, key := newLedger(), create(t), money.GenerateKey()
+	receipts := l.give(key.Owner(), 3, 100)
+	pending := money.Payment{
+		Network: network, Expiry: l.Info().Expiry(), Inputs: []money.Coin{receipts[0].Coin},
+		Outputs: []money.Output{{Owner: issuer, Value: 30}, {Owner: key.Owner(), Value: 70}},
+	}
+	pending.Sign(key)
+	path := writeOld(t, key, append(receipts, receipts[1]), pending) // the first release could list a coin twice
+	wantError(t, errorOf(wallet.Open(path, wallet.Options{})), "import this one")
+
+	old := testWallet{Wallet: must(w.store.Import("old", path))}
+	wantErrorIs(t, errorOf(os.Stat(path)), fs.ErrNotExist)
+	wantError(t, errorOf(w.store.Import("twin", path+".imported")), "imported already")
+	wantError(t, errorOf(w.store.Wallet("twin")), "no owner")
+	check(old.Resume(t.Context(), l))
+	wantBalance(t, l, old, 270)
+}
+
+func FuzzImport(f *testing.F) {
+	key := money.GenerateKey()
+	receipts := newLedger().give(key.Owner(), 2, 5)
+	pending := money.Payment{Network: network, Inputs: []money.Coin{receipts[0].Coin}, Outputs: []money.Output{receipts[0].Coin.Output}}
+	f.Add(must(os.ReadFile(writeOld(f, key, receipts, pending))))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		if !json.Valid(text) {
+			return // not worth a store
+		}
+		path := filepath.Join(t.TempDir(), "w")
+		check(os.WriteFile(path, text, 0o600))
+		if w, err := create(t).store.Import("old", path); err == nil {
+			must(w.Balance())
+			w.Resume(t.Context(), newLedger()) // any error will do, but no panic
+		}
+	})
+}
