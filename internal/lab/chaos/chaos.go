@@ -100,11 +100,8 @@ func runLocal(ctx context.Context, o Options, faults func(*nemesis)) (Result, er
 
 	n := &nemesis{Cluster: c, ctx: ctx, rng: rng, say: o.say}
 	n.injector = &inject.Injector{Cluster: c, Random: rng, Fail: n.fail}
-	r := &run{Options: o, config: c.Config, doubtLimit: doubtLimit, clockSlack: 10 * time.Millisecond, patience: time.Minute}
-	r.meanwhile = func(_ context.Context, l *load) {
-		n.load = l
-		faults(n)
-	}
+	r := &recording{Options: o, config: c.Config, doubtLimit: doubtLimit, clockSlack: 10 * time.Millisecond, patience: time.Minute}
+	n.load, r.meanwhile = r, func() { faults(n) }
 	result, err := r.record(ctx)
 	if len(n.incidents) == 0 {
 		n.awaitHealth()
@@ -146,11 +143,11 @@ func Existing(ctx context.Context, o Options, c *cluster.Cluster) (Result, error
 	}
 	defer lookout.admin.Close()
 
-	r := &run{Options: o, config: c, doubtLimit: math.MaxInt64, clockSlack: time.Second, patience: 5 * time.Minute}
-	r.meanwhile = func(ctx context.Context, l *load) {
+	r := &recording{Options: o, config: c, doubtLimit: math.MaxInt64, clockSlack: time.Second, patience: 5 * time.Minute}
+	r.meanwhile = func() {
 		ctx, cancel := context.WithTimeout(ctx, o.Duration)
 		defer cancel()
-		lookout.watch(ctx, l.history)
+		lookout.watch(ctx, r.history)
 	}
 	return r.record(ctx)
 }

@@ -17,8 +17,6 @@ import (
 )
 
 const (
-	// settleTime is how long a signal or a cut is given to take hold.
-	settleTime = 100 * time.Millisecond
 	// rejoinLimit is how long a repaired replica may take to vote again.
 	rejoinLimit = time.Minute
 )
@@ -42,7 +40,7 @@ type nemesis struct {
 	ctx      context.Context
 	rng      *rand.Rand
 	injector *inject.Injector
-	load     *load
+	load     *recording
 	say      func(format string, args ...any)
 	// incidents are failures that no client could see.
 	incidents []string
@@ -110,8 +108,8 @@ func (n *nemesis) oneGroupStalls() {
 	}
 	n.load.history.Majority(check.Uncertain)
 	repairs := n.strikeAll(outages, replicas)
-	n.linger()
-	n.linger()
+	n.injector.Linger(n.ctx)
+	n.injector.Linger(n.ctx)
 	n.majorityReturns(repairs[:1])
 	repairAll(repairs[1:])
 }
@@ -126,10 +124,10 @@ func (n *nemesis) loseMajority(kinds []fault.Kind, sites int) {
 	const spare = protocol.Sites - protocol.Majority
 	n.load.history.Majority(check.Uncertain)
 	repairs := n.strikeAll(kinds, n.sites()[:sites])
-	sleep.For(n.ctx, settleTime)
+	sleep.For(n.ctx, inject.SignalTime)
 	n.load.history.Majority(check.Lost)
-	n.linger()
-	n.linger()
+	n.injector.Linger(n.ctx)
+	n.injector.Linger(n.ctx)
 	n.load.history.Majority(check.Uncertain)
 	n.rng.Shuffle(sites, func(i, j int) { repairs[i], repairs[j] = repairs[j], repairs[i] })
 	n.majorityReturns(repairs[spare:])
@@ -168,13 +166,8 @@ func repairAll(repairs []func()) {
 	}
 }
 
-// linger waits for a time that may be shorter or longer than a failover.
-func (n *nemesis) linger() {
-	sleep.For(n.ctx, 200*time.Millisecond+time.Duration(n.rng.Int64N(int64(2*time.Second))))
-}
-
 func (n *nemesis) endure() {
-	n.linger()
+	n.injector.Linger(n.ctx)
 	n.catchUp()
 }
 
@@ -184,7 +177,7 @@ func (n *nemesis) catchUp() {
 	ctx, cancel := context.WithTimeout(n.ctx, doubtLimit+time.Second)
 	defer cancel()
 	start := time.Now()
-	n.load.tally.catchUp(ctx)
+	n.load.loop.awaitAnswers(ctx)
 	n.sayIfSlow("the answers", start)
 }
 
@@ -258,7 +251,7 @@ func (n *nemesis) aim(spared ...protocol.Site) inject.Target {
 
 // leaders does not wait for a paused node to report.
 func (n *nemesis) leaders() []protocol.Node {
-	ctx, cancel := context.WithTimeout(n.ctx, settleTime)
+	ctx, cancel := context.WithTimeout(n.ctx, inject.SignalTime)
 	defer cancel()
 	return n.Leaders(ctx)
 }

@@ -6,20 +6,43 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"kestrel.example/kestrel/client"
 	"kestrel.example/kestrel/internal/base/sleep"
 	"kestrel.example/kestrel/internal/lab/check"
+	"kestrel.example/kestrel/internal/lab/clients"
+	"kestrel.example/kestrel/internal/lab/fund"
+	"kestrel.example/kestrel/internal/lab/workload"
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/wallet"
 )
 
-const progressEvery = 5 * time.Second
+const (
+	payees = 256
+	// coinSeconds is how long the load can go on sending while nothing is answered.
+	coinSeconds = 5
+	// maxActions bounds the actions under way, as the ledger does those that take coins.
+	maxActions = 200_000
+	// startsAtOnce bounds the actions started between two polls, so that on a machine
+	// that cannot keep up, those under way go ahead of new ones.
+	startsAtOnce = 500
+	// oldPayments are kept to be tried again. They are a fair sample, so one may be
+	// of any age: still in memory, being sealed, or long on disk.
+	oldPayments = 4096
 
-// A run is one recording of the load against a cluster.
-type run struct {
+	paceEvery     = time.Millisecond
+	auditEvery    = 250 * time.Millisecond
+	progressEvery = 5 * time.Second
+	// pollEvery paces every wait for something that cannot announce itself.
+	pollEvery = 50 * time.Millisecond
+)
+
+// A recording is one run of the chaos workload against a cluster.
+type recording struct {
 	Options
 	config *cluster.Cluster
 
@@ -28,18 +51,17 @@ type run struct {
 	// outstanding at the end, and to answer the final reads.
 	patience time.Duration
 	// meanwhile runs beside the load, which stops when it returns.
-	meanwhile func(context.Context, *load)
+	meanwhile func()
 	played    time.Duration // how long that took
+
+	history   *check.Recorder
+	loop      *countingLoop
+	generator *workload.Generator
 }
 
 // record plays the load, makes the final reads, and judges the history that it wrote.
-func (r *run) record(ctx context.Context) (Result, error) {
-	file, err := os.Create(r.historyPath())
-	if err != nil {
-		return Result{}, err
-	}
-	defer file.Close()
-	if err := r.writeHistory(ctx, file); err != nil {
+func (r *recording) record(ctx context.Context) (Result, error) {
+	if err := r.writeHistory(ctx); err != nil {
 		return Result{}, err
 	}
 	r.say("checking the history")
@@ -47,131 +69,198 @@ func (r *run) record(ctx context.Context) (Result, error) {
 	return Result{Report: report, Seed: r.Seed, ConfirmedPerSecond: int(float64(report.Confirmed) / r.played.Seconds())}, err
 }
 
-func (r *run) writeHistory(ctx context.Context, file *os.File) (err error) {
-	l, err := r.newLoad()
-	if err != nil {
-		return err
-	}
-	var out *check.Writer
-	defer func() {
-		// Late answers are recorded until the clients are closed.
-		for _, t := range l.tellers {
-			if t != nil {
-				t.close()
+func (r *recording) writeHistory(ctx context.Context) error {
+	var providers, auditors [protocol.Sites]*client.Client
+	var connected []*client.Client
+	closeClients := sync.OnceFunc(func() {
+		for _, c := range connected {
+			c.Close()
+		}
+	})
+	defer closeClients()
+	opening, cancel := context.WithTimeout(ctx, r.patience)
+	defer cancel()
+	for role, bySite := range map[protocol.Role]*[protocol.Sites]*client.Client{protocol.Provider: &providers, protocol.Auditor: &auditors} {
+		for site := range protocol.Site(protocol.Sites) {
+			c, err := r.config.Connect(opening, role, "", site)
+			if err != nil {
+				return err
 			}
+			bySite[site], connected = c, append(connected, c)
 		}
-		if out != nil {
-			err = errors.Join(err, out.Close())
-		}
-	}()
-	header, err := r.open(ctx, l)
+	}
+	issuer, err := clients.OpenIssuer(opening, r.config, providers[0])
 	if err != nil {
 		return err
 	}
-	out = check.NewWriter(file, header)
-	l.history = check.NewRecorder(header, time.Now, out)
-	for _, t := range l.tellers {
-		t.history, t.tally, t.stage = l.history, l.tally, l.stage
-	}
-	return r.asIssuer(l, func() error { return r.act(ctx, l) })
-}
-
-func (r *run) newLoad() (*load, error) {
-	genesis := &r.config.Genesis
-	keys, err := r.config.TrialIssuerKeys()
+	audit, err := clients.Insist(opening, r.patience, auditors[0].Audit)
 	if err != nil {
-		return nil, fmt.Errorf("the load mints its own coins, so it needs the issuer's keys beside the cluster file: %w", err)
+		return fmt.Errorf("taking the opening audit: %w", err)
 	}
-	l := &load{
-		network:  genesis.Network,
-		lifetime: time.Duration(genesis.AdmissionWindowSeconds) * time.Second * 3 / 4,
-		rate:     r.Rate,
-		rng:      rand.New(rand.NewPCG(r.Seed, 0)),
-		issuer:   &holder{genesis.Issuer(), keys[:genesis.IssuerThreshold]},
-		stage:    newStage(),
-		tally:    &tally{waiting: map[int]int{}},
+	header := check.Header{Start: time.Now(), DoubtLimit: r.doubtLimit, ClockSlack: r.clockSlack}
+	if header.Opening, err = clients.Totals(audit); err != nil {
+		return err
 	}
-	l.holders, err = newHolders(l.rng, holderCount)
-	return l, err
-}
-
-// open connects the tellers, and takes the audit from which the history counts.
-func (r *run) open(ctx context.Context, l *load) (header check.Header, err error) {
-	ctx, cancel := context.WithTimeout(ctx, r.patience)
-	defer cancel()
-	for site := range protocol.Site(protocol.Sites) {
-		if l.tellers[site], err = connect(ctx, r.config, site); err != nil {
-			return header, err
-		}
-	}
-	for {
-		audit, err := l.tellers[0].auditor.Audit(ctx)
-		if err == nil {
-			header = check.Header{Start: time.Now(), DoubtLimit: r.doubtLimit, ClockSlack: r.clockSlack}
-			header.Opening, err = totalsOf(audit)
-			return header, err
-		}
-		if !sleep.For(ctx, pollEvery) {
-			return header, fmt.Errorf("taking the opening audit: %w", err)
-		}
-	}
-}
-
-// asIssuer lends the load the authority coin from the issuer's wallet, and puts
-// the latest one back, so that others can mint afterwards.
-func (r *run) asIssuer(l *load, act func() error) error {
-	w, err := wallet.OpenOrCreate(r.config.IssuerWalletPath(), l.network, l.issuer.owner)
+	file, err := os.Create(r.historyPath())
 	if err != nil {
 		return err
 	}
-	authority, err := w.Authority()
-	if err != nil {
-		return errors.Join(err, w.Close())
-	}
-	existing := l.history.Declare(check.Payment{Kind: check.Existing, Outputs: 1})
-	l.authority = coin{authority, check.Coin{Payment: existing}, l.issuer}
-	err = act()
-	return errors.Join(err, w.SetAuthority(l.authority.Coin), w.Close())
+	out := check.NewWriter(file, header)
+	r.history = check.NewRecorder(header, time.Now, out)
+	r.loop = &countingLoop{waiting: map[int]int{}, Loop: &clients.Loop{
+		Context: ctx, Issuer: issuer,
+		Provider: func(c workload.Caller) clients.Provider { return providers[c%protocol.Sites] },
+		Auditor:  func(c workload.Caller) *client.Client { return auditors[c%protocol.Sites] },
+	}}
+	err = errors.Join(r.play(ctx, issuer), issuer.Close(ctx))
+	closeClients() // late answers are recorded until then
+	r.history.Close()
+	return errors.Join(err, out.Close(), file.Close())
 }
 
-func (r *run) act(ctx context.Context, l *load) error {
+func (r *recording) newGenerator(issuer *clients.Issuer) (*workload.Generator, error) {
+	population, err := fund.NewPopulation(fund.Plan{Seed: r.Seed, Coins: fund.MinCoins})
+	if err != nil {
+		return nil, err
+	}
+	lifetime := time.Duration(r.config.Genesis.AdmissionWindowSeconds) * time.Second * 3 / 4
+	config := workload.Config{
+		Cluster: r.loop, Random: rand.New(rand.NewPCG(r.Seed, 0)), Network: r.config.Genesis.Network,
+		Expiry: func() int64 { return time.Now().Add(lifetime).Unix() },
+		Signer: population.NewSigner(r.Seed), Payees: slices.Collect(population.Holders(0, payees)),
+		Issuer: issuer.Owner, IssuerKeys: issuer.Keys, History: r.history, Remembered: oldPayments,
+	}
+	for i := 0; i < payees; i += 16 {
+		config.Payees[i] = workload.TwoOfThree
+	}
+	g := workload.New(config)
+	g.AddAuthority(issuer.Authority)
+	return g, nil
+}
+
+func (r *recording) play(ctx context.Context, issuer *clients.Issuer) (err error) {
+	if r.generator, err = r.newGenerator(issuer); err != nil {
+		return err
+	}
 	r.say("minting")
-	funding, cancel := context.WithTimeout(ctx, r.patience)
-	defer cancel()
-	var err error
-	if l.stage.play(func() { err = l.fund(funding) }); err != nil {
-		return err
+	for wanted, had := 1000+2*coinSeconds*r.Rate, 0; had < wanted; had = len(r.generator.Wallets()) {
+		if err := r.finish(ctx, workload.MintCoins(wanted-had)); err != nil || len(r.generator.Wallets()) == had {
+			return errors.Join(errors.New("the first mint failed: nobody else may mint while this starts"), err)
+		}
 	}
 
 	r.say("paying")
-	scenes, abandon := context.WithCancel(ctx)
-	defer abandon()
 	playing, stop := context.WithCancel(ctx)
-	var running sync.WaitGroup
-	running.Go(func() { l.play(scenes, playing.Done()) })
-	running.Go(func() { r.showProgress(playing, l) })
-	for _, at := range l.tellers {
-		running.Go(func() { l.watchSupply(playing, at) })
+	var beside sync.WaitGroup
+	beside.Go(func() { r.showProgress(playing) })
+	beside.Go(func() {
+		defer stop()
+		start := time.Now()
+		r.meanwhile()
+		r.played = time.Since(start)
+	})
+	for site := range workload.Caller(protocol.Sites) {
+		r.keepAuditing(playing, site)
 	}
-	start := time.Now()
-	r.meanwhile(ctx, l)
-	r.played = time.Since(start)
-	stop()
-	running.Wait()
-	defer time.AfterFunc(r.patience, abandon).Stop()
-	l.scenes.Wait()
+	r.pace(playing)
+	beside.Wait()
 
+	// If either wait runs out, the checker reports what is missing.
+	_ = r.finish(ctx, func(*workload.Action) {})
 	r.say("making the final reads")
-	reading, cancel := context.WithTimeout(ctx, r.patience)
-	defer cancel()
-	l.stage.play(func() { l.finalReads(reading) })
+	_ = r.finish(ctx, workload.FinalReads(oldPayments))
 	return ctx.Err()
 }
 
-func (r *run) showProgress(ctx context.Context, l *load) {
-	for last := l.tally.confirmed.Load(); sleep.For(ctx, progressEvery); {
-		confirmed := l.tally.confirmed.Load()
-		r.say("%.0f confirmations a second, %d waiting", float64(confirmed-last)/progressEvery.Seconds(), l.tally.unanswered())
+// finish starts one more action, and waits for all to end.
+func (r *recording) finish(ctx context.Context, b workload.Behaviour) error {
+	ctx, cancel := context.WithTimeout(ctx, r.patience)
+	defer cancel()
+	r.generator.Start(b, time.Time{}, nil)
+	return r.loop.Drain(ctx, r.generator)
+}
+
+// pace starts actions at the run's rate, whatever becomes of them, until ctx ends.
+// Those that come due while it is busy start late, up to maxActions of them.
+func (r *recording) pace(ctx context.Context) {
+	start, started := time.Now(), 0
+	for ; ctx.Err() == nil; r.loop.Poll() {
+		due := int(time.Since(start).Seconds() * float64(r.Rate))
+		if started = max(started, due-maxActions); started >= due {
+			time.Sleep(paceEvery)
+		}
+		for until := min(due, started+startsAtOnce); started < until; {
+			behaviour, confirms := workload.Chaos.Draw(r.generator.Random)
+			if started += confirms; r.generator.Active() < maxActions {
+				r.generator.Start(behaviour, time.Time{}, nil)
+			}
+		}
+	}
+}
+
+// keepAuditing audits from one site again and again, until ctx ends.
+func (r *recording) keepAuditing(ctx context.Context, from workload.Caller) {
+	r.loop.After(auditEvery, func() {
+		if ctx.Err() == nil {
+			r.generator.Start(workload.Audit(from), time.Time{}, func(*workload.Action) { r.keepAuditing(ctx, from) })
+		}
+	})
+}
+
+func (r *recording) showProgress(ctx context.Context) {
+	for last := r.loop.confirmed.Load(); sleep.For(ctx, progressEvery); {
+		confirmed := r.loop.confirmed.Load()
+		r.say("%.0f confirmations a second, %d waiting", float64(confirmed-last)/progressEvery.Seconds(), r.loop.waitingUpTo(1<<30))
 		last = confirmed
+	}
+}
+
+// A countingLoop knows which submissions are still waiting for an answer.
+type countingLoop struct {
+	*clients.Loop
+	confirmed atomic.Int64 // answers, so a payment may count more than once
+
+	mu      sync.Mutex
+	batch   int         // that new submissions belong to
+	waiting map[int]int // unanswered submissions, by batch
+}
+
+func (l *countingLoop) Submit(from workload.Caller, p *workload.Payment, deadline time.Time, heard, done func(check.Answer)) {
+	l.mu.Lock()
+	batch := l.batch
+	l.waiting[batch]++
+	l.mu.Unlock()
+	l.Loop.Submit(from, p, deadline, heard, func(answer check.Answer) {
+		l.mu.Lock()
+		if l.waiting[batch]--; l.waiting[batch] == 0 {
+			delete(l.waiting, batch)
+		}
+		l.mu.Unlock()
+		if answer == check.Confirmed {
+			l.confirmed.Add(1)
+		}
+		done(answer)
+	})
+}
+
+// waitingUpTo counts the unanswered submissions of a batch and all before it.
+func (l *countingLoop) waitingUpTo(last int) (n int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for batch, waiting := range l.waiting {
+		if batch <= last {
+			n += waiting
+		}
+	}
+	return n
+}
+
+// awaitAnswers waits until every submission made so far is answered, or ctx ends.
+func (l *countingLoop) awaitAnswers(ctx context.Context) {
+	l.mu.Lock()
+	last := l.batch
+	l.batch++
+	l.mu.Unlock()
+	for l.waitingUpTo(last) > 0 && sleep.For(ctx, pollEvery) {
 	}
 }

@@ -92,8 +92,12 @@ func (c *Checker) checkDoubt(id ID) {
 func (c *Checker) checkSpends() {
 	for id := ID(1); int(id) < len(c.payments); id++ {
 		p := &c.payments[id]
-		if p.sent != never && p.outcome == TryAgain {
+		if unanswered := p.sent != never && p.outcome == TryAgain; unanswered && !c.header.Partial {
 			c.report.violate(DoubtEnds, "payment %d, sent at %d ms, never got a final answer", id, p.sentMS)
+		} else if unanswered {
+			for _, in := range c.inputsOf(p) {
+				c.coin(in).doubted = true
+			}
 		}
 		if p.outcome != Confirmed {
 			continue
@@ -125,7 +129,7 @@ func (c *Checker) checkRejections() {
 		}
 		excused, contested := false, false
 		for _, in := range c.inputsOf(p) {
-			excused = excused || c.mayBeUnmade(in, p.sent) || c.mayBeSpent(in, p.settled)
+			excused = excused || c.mayBeUnmade(in, p.sent) || c.mayBeSpent(in, p.settled) || c.coin(in).doubted
 			contested = contested || c.coin(in).claims > 1
 		}
 		switch {

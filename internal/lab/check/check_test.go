@@ -212,6 +212,25 @@ func judge(lie string) (Report, map[string]Rule) {
 	return checker.Finish(), s.lies
 }
 
+func TestAPartOfAHistoryNeedsNoEndButMustAgree(t *testing.T) {
+	for _, rivalInDoubt := range []bool{true, false} {
+		header := Header{Start: time.Now(), DoubtLimit: time.Hour, Partial: true}
+		checker := New(header)
+		r := NewRecorder(header, time.Now, checker)
+		spend := Payment{Inputs: []Coin{{Payment: r.Declare(Payment{Kind: Existing, Outputs: 1})}}, Outputs: 1}
+		rival, loser := r.Declare(spend), r.Declare(spend)
+		r.Sent(rival)
+		r.Sent(loser)
+		r.Answered(loser, InputAbsent)
+		if !rivalInDoubt {
+			r.Answered(rival, InputAbsent)
+		}
+		if report := checker.Finish(); (report.Violations == 0) != rivalInDoubt {
+			t.Errorf("with the rival in doubt: %t, got %v", rivalInDoubt, report)
+		}
+	}
+}
+
 func TestHonestHistoryPasses(t *testing.T) {
 	report, _ := judge("")
 	if report.Violations != 0 || report.Confirmed != 9 || report.Faults != 1 || report.LongestDoubtMS != 9000 {

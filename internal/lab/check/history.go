@@ -28,6 +28,9 @@ type Header struct {
 	// Opening is what an audit finds at the start, the coins of any [Existing]
 	// payment included.
 	Opening Totals
+	// Partial says that this is one piece of a longer run, whose coins it takes as
+	// [Existing]. It needs no final reads, and a payment may be left without an answer.
+	Partial bool
 }
 
 // Totals are the figures of an audit.

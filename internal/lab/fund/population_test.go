@@ -41,7 +41,7 @@ func TestCoinsAreDistinctAndAddUpToThePlan(t *testing.T) {
 
 func TestSignaturesAreOrdinaryEd25519(t *testing.T) {
 	p := populate(t, MaxCoins)
-	signer, commitments := p.NewSigner(), map[[32]byte]bool{}
+	signer, commitments := p.NewSigner(1), map[[32]byte]bool{}
 	for holder := range p.Holders(p.Wallets-300, p.Wallets+300) {
 		id := money.ID{byte(holder.Number)}
 		signature := signer.Sign(&holder, id)
@@ -69,7 +69,7 @@ func BenchmarkKey(b *testing.B) {
 
 func BenchmarkSign(b *testing.B) {
 	b.Run("progression", func(b *testing.B) {
-		signer := populate(b, MaxCoins).NewSigner()
+		signer := populate(b, MaxCoins).NewSigner(1)
 		for b.Loop() {
 			signer.Sign(&Holder{}, money.ID{})
 		}

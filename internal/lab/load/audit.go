@@ -3,136 +3,91 @@ package load
 import (
 	"context"
 	"fmt"
-	"math/big"
 	"time"
 
-	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/internal/base/sleep"
+	"kestrel.example/kestrel/internal/lab/check"
+	"kestrel.example/kestrel/internal/lab/clients"
 	"kestrel.example/kestrel/internal/lab/load/figures"
-	"kestrel.example/kestrel/money"
 )
 
 // auditPatience is several times what the largest cluster should need.
 const auditPatience = 5 * time.Minute
 
-// auditOpening notes the totals before the load, if the ledger will know how they change.
-func (g *Generator) auditOpening(ctx context.Context) (err error) {
-	if g.target.Audit == nil || !g.target.Private && (g.target.Issuer == nil || !g.has("payday")) {
+// auditOpening notes the totals before the load, if the books will know how they change.
+func (l *Load) auditOpening(ctx context.Context) error {
+	if l.target.Audit == nil || !l.target.Private && (l.target.Issuer == nil || !l.has("payday")) {
 		return nil
 	}
-	fmt.Fprintln(g.Progress, "auditing before the load")
-	if g.opening, err = g.insistOnAudit(ctx); err != nil {
-		return fmt.Errorf("auditing before the load: %w", err)
+	fmt.Fprintln(l.Progress, "auditing before the load")
+	audit, err := clients.Insist(ctx, auditPatience, l.target.Audit)
+	if err == nil {
+		l.opening = new(check.Totals)
+		*l.opening, err = clients.Totals(audit)
 	}
-	return nil
+	return explain("auditing before the load", err)
 }
 
 // auditUnderLoad starts audits while the load lasts, and sees the last one to its end.
-func (g *Generator) auditUnderLoad(ctx context.Context) {
-	if g.target.Audit == nil || g.AuditEvery == 0 {
-		return
-	}
-	for g.now()+g.AuditEvery < g.length() && sleep.For(ctx, g.AuditEvery) {
-		_, _ = g.audit(ctx, false) // a failure is in the record
+func (l *Load) auditUnderLoad(ctx context.Context) {
+	for l.target.Audit != nil && l.AuditEvery > 0 && l.now()+l.AuditEvery < l.length() && sleep.For(ctx, l.AuditEvery) {
+		_, _ = l.audit(ctx, false) // a failure is in the record
 	}
 }
 
-func (g *Generator) auditClosing(ctx context.Context) error {
-	if g.target.Audit == nil {
+func (l *Load) auditClosing(ctx context.Context) error {
+	if l.target.Audit == nil {
 		return nil
 	}
-	fmt.Fprintln(g.Progress, "auditing after the load")
-	closing, err := g.audit(ctx, true)
-	if err != nil {
-		return fmt.Errorf("auditing after the load: %w", err)
+	fmt.Fprintln(l.Progress, "auditing after the load")
+	closing, err := l.audit(ctx, true)
+	if err == nil && l.opening != nil {
+		l.compareBooks(closing)
 	}
-	if g.opening != nil {
-		g.compareBooks(closing)
-	}
-	return nil
+	return explain("auditing after the load", err)
 }
 
-func (g *Generator) audit(ctx context.Context, final bool) (*api.Audit, error) {
-	began := g.now()
-	audit, err := g.insistOnAudit(ctx)
-	entry := figures.Audit{
-		Second: figures.Round(began.Seconds()), TookMS: float64((g.now() - began).Milliseconds()),
-		Coins: audit.GetCoins(), Final: final,
-	}
+// audit does the sum again, and takes the cluster's word only for the worse.
+func (l *Load) audit(ctx context.Context, final bool) (totals check.Totals, err error) {
+	began := l.now()
+	audit, err := clients.Insist(ctx, auditPatience, l.target.Audit)
+	entry := figures.Audit{Second: figures.Round(began.Seconds()), TookMS: float64((l.now() - began).Milliseconds()), Coins: audit.GetCoins(), Final: final}
 	if err != nil {
 		entry.Failure = err.Error()
-	} else if entry.Balanced = balanced(audit); !entry.Balanced {
-		g.wrong("an audit does not balance: %v", audit)
-	}
-	g.note(func(r *figures.Record) { r.Audits = append(r.Audits, entry) })
-	return audit, err
-}
-
-func (g *Generator) insistOnAudit(ctx context.Context) (*api.Audit, error) {
-	ctx, cancel := context.WithTimeout(ctx, auditPatience)
-	defer cancel()
-	for {
-		audit, err := g.target.Audit(ctx)
-		if err == nil || !sleep.For(ctx, retryPause) {
-			return audit, err
+	} else {
+		var unreadable error
+		totals, unreadable = clients.Totals(audit)
+		entry.Balanced = audit.Balanced && unreadable == nil && totals.Redeemed <= totals.Minted && totals.Minted-totals.Redeemed == totals.Unspent
+		if !entry.Balanced {
+			l.wrong("an audit does not balance: %v", audit)
 		}
 	}
+	l.note(func(r *figures.Record) { r.Audits = append(r.Audits, entry) })
+	return totals, err
 }
 
-// balanced does the sum again, and takes the cluster's word only for the worse.
-func balanced(a *api.Audit) bool {
-	return a.Balanced && difference(a.Minted, a.Redeemed) == a.UnspentValue
-}
-
-// difference subtracts decimal numbers.
-func difference(a, b string) string {
-	x, xOK := new(big.Int).SetString(a, 10)
-	y, yOK := new(big.Int).SetString(b, 10)
-	if !xOK || !yOK {
-		return "unreadable"
-	}
-	return x.Sub(x, y).String()
-}
-
-func (g *Generator) compareBooks(closing *api.Audit) {
+func (l *Load) compareBooks(closing check.Totals) {
 	var sum books
-	for _, l := range g.lanes {
-		sum.minted += l.books.minted
-		sum.redeemed += l.books.redeemed
-		sum.coins += l.books.coins
-		sum.coinsInDoubt = sum.coinsInDoubt || l.books.coinsInDoubt
-		sum.supplyInDoubt = sum.supplyInDoubt || l.books.supplyInDoubt
+	for _, w := range l.workers {
+		sum.minted += w.books.minted
+		sum.redeemed += w.books.redeemed
+		sum.coins += w.books.coins
+		sum.coinsInDoubt = sum.coinsInDoubt || w.books.coinsInDoubt
+		sum.supplyInDoubt = sum.supplyInDoubt || w.books.supplyInDoubt
 	}
-	minted, redeemed := difference(closing.Minted, g.opening.Minted), difference(closing.Redeemed, g.opening.Redeemed)
-	if !sum.supplyInDoubt && (minted != fmt.Sprint(sum.minted) || redeemed != fmt.Sprint(sum.redeemed)) {
-		g.wrong("the audits show %s minted and %s redeemed, and the ledger %d and %d", minted, redeemed, sum.minted, sum.redeemed)
+	minted, redeemed := closing.Minted-l.opening.Minted, closing.Redeemed-l.opening.Redeemed
+	if !sum.supplyInDoubt && (minted != sum.minted || redeemed != sum.redeemed) {
+		l.wrong("the audits show %d minted and %d redeemed, and the ledger %d and %d", minted, redeemed, sum.minted, sum.redeemed)
 	}
-	if coins := closing.Coins - g.opening.Coins; g.target.Private && !sum.coinsInDoubt && coins != sum.coins {
-		g.wrong("the audits show %+d coins, and the ledger %+d", coins, sum.coins)
+	if coins := closing.Coins - l.opening.Coins; l.target.Private && !sum.coinsInDoubt && coins != sum.coins {
+		l.wrong("the audits show %+d coins, and the ledger %+d", coins, sum.coins)
 	}
 }
 
-// checkCoins looks up some of the coins that each lane last spent and last received.
-// No later payment has vouched for those.
-func (g *Generator) checkCoins(ctx context.Context) error {
-	var coins []money.Coin
-	var want []bool
-	for _, l := range g.lanes {
-		for _, coin := range l.spent[:min(l.settled, sampledCoins)] {
-			coins, want = append(coins, coin), append(want, false)
-		}
-		for _, p := range l.ledger.idle[max(len(l.ledger.idle)-sampledCoins, 0):] {
-			coins, want = append(coins, p.coins[p.count-1].coin(&p.holder)), append(want, true)
-		}
-	}
-	unspent, err := lookUp(ctx, g.providers[0], coins)
+// explain says what was being done when an error, if there is one, happened.
+func explain(doing string, err error) error {
 	if err != nil {
-		return fmt.Errorf("looking up coins after the load: %w", err)
-	}
-	for i, coin := range coins {
-		if unspent[i] != want[i] {
-			g.wrong("coin %d of payment %s reads as unspent=%t, against a confirmation", coin.Index, coin.Payment, unspent[i])
-		}
+		return fmt.Errorf("%s: %w", doing, err)
 	}
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 
 	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/client"
+	"kestrel.example/kestrel/internal/lab/clients"
 	"kestrel.example/kestrel/internal/lab/fund"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/money"
@@ -51,8 +52,8 @@ func newBank(coins int64) *bank {
 
 func (b *bank) target() Target {
 	return Target{
-		Network: testNetwork, Audit: b.audit, Issuer: b, Funding: b.plan, Private: true,
-		Connect: func(protocol.Site, bool) (Provider, error) { return b, nil },
+		Network: testNetwork, Audit: b.audit, Issuer: &clients.Issuer{Owner: b.issuer.Owner(), Keys: []money.PrivateKey{b.issuer}, Authority: b.authority}, Funding: b.plan, Private: true,
+		Connect: func(protocol.Site, bool) (clients.Provider, error) { return b, nil },
 	}
 }
 
@@ -150,16 +151,4 @@ func (b *bank) audit(context.Context) (*api.Audit, error) {
 		Balanced: true, Coins: int64(len(b.coins)),
 		UnspentValue: fmt.Sprint(unspent), Minted: fmt.Sprint(b.minted), Redeemed: fmt.Sprint(b.redeemed),
 	}, nil
-}
-
-func (b *bank) Sign(p *money.Payment) { p.Sign(b.issuer) }
-
-func (b *bank) Mint(_ context.Context, to money.Owner, amount uint64) (money.ID, client.Result, error) {
-	p := &money.Payment{
-		Network: testNetwork, Kind: money.Mint, Amount: amount,
-		Inputs: []money.Coin{b.authority}, Outputs: []money.Output{b.authority.Output, {Owner: to, Value: amount}},
-	}
-	id := p.Sign(b.issuer)
-	b.authority = p.Coin(id, 0)
-	return id, client.Result{Reason: b.settle(p.Encode())}, nil
 }

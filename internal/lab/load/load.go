@@ -2,69 +2,48 @@
 //
 // The load is open loop: a payment comes due whatever became of those before it,
 // and its wait runs from then, so a stall anywhere, the generator included, shows
-// in the figures. The generator spends only coins that it knows to be unspent and
-// its own. So it knows the right answer to everything that it sends: a payment
-// must be confirmed, and of a set of rivals exactly one.
+// in the figures. Package workload makes the payments, and has package check judge
+// their answers as the run goes on.
 //
-// The work is split into lanes, which share little but the record. Each has a
+// The work is split among workers, which share little but the record. Each has a
 // goroutine, a client at one site, and a ledger of bounded size.
 package load
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"kestrel.example/kestrel/api"
-	"kestrel.example/kestrel/client"
 	"kestrel.example/kestrel/internal/base/sleep"
+	"kestrel.example/kestrel/internal/lab/check"
+	"kestrel.example/kestrel/internal/lab/clients"
 	"kestrel.example/kestrel/internal/lab/fund"
 	"kestrel.example/kestrel/internal/lab/load/figures"
+	"kestrel.example/kestrel/internal/lab/workload"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/money"
 )
 
-// laneRate is the most payments a second that one lane is given. It could manage
+// workerRate is the most payments a second that one worker is given. It could manage
 // several times as many, and needs that to catch up after a pause.
-const laneRate = 40_000
-
-// A Provider is what the generator uses of a [client.Client].
-type Provider interface {
-	Info() client.Info
-	Send(client.Request) error
-	Outcomes(context.Context, ...money.Ref) ([]client.Result, error)
-	Coins(context.Context, ...money.Coin) ([]api.CoinState, error)
-}
-
-// send sees that Done is called exactly once, also if the client has no room for the payment.
-func send(provider Provider, request client.Request) {
-	if provider.Send(request) != nil {
-		request.Done(client.Result{Reason: api.Reason_REASON_OVERLOADED})
-	}
-}
-
-// An Issuer mints and redeems.
-type Issuer interface {
-	// Mint submits a mint of one coin, which follows the authority coin.
-	// After an error it may or may not have settled.
-	Mint(ctx context.Context, to money.Owner, amount uint64) (money.ID, client.Result, error)
-	// Sign adds the issuer's signatures to a redemption.
-	Sign(*money.Payment)
-}
+const workerRate = 40_000
 
 // A Target is the cluster to load.
 type Target struct {
 	Network money.Network
-	// Connect returns a new client at a site. Side traffic may use another credential.
-	Connect func(site protocol.Site, side bool) (Provider, error)
+	// Connect returns a new client at a site. Extra traffic may use another credential.
+	Connect func(site protocol.Site, extra bool) (clients.Provider, error)
 	// Audit is nil if audits are left to another generator.
 	Audit func(context.Context) (*api.Audit, error)
 	// Issuer is nil if another generator mints and redeems.
-	Issuer Issuer
+	Issuer *clients.Issuer
 	// Funding is nil if the cluster started empty.
 	Funding *fund.Plan
 	// Private says that nobody else uses the cluster, so even its count of coins is known.
@@ -88,11 +67,12 @@ type Config struct {
 	// second to it. It must not block.
 	Prolong func() bool
 
-	Side     SideKind
-	SideRate int // requests a second
+	// Extra names one of [workload.Extra], of which ExtraRate requests are sent a second.
+	Extra     string
+	ExtraRate int
 	// AuditEvery is the pause between audits under load, or zero for none.
 	AuditEvery time.Duration
-	// NewSplitter, if set, is called for each lane. It returns a function that
+	// NewSplitter, if set, is called for each worker. It returns a function that
 	// names the part of the figures to which a payment belongs.
 	NewSplitter func() func(*money.Payment) string
 	Progress    io.Writer
@@ -101,7 +81,7 @@ type Config struct {
 // Check refuses a load that cannot be made.
 func (c *Config) Check() error {
 	for _, phase := range c.Phases {
-		if _, ok := workloads[phase.Workload]; !ok {
+		if workload.Named[phase.Workload] == nil {
 			return fmt.Errorf("%q is not a workload: use retail, payday, conflict or pairs", phase.Workload)
 		}
 		if phase.Rate < 1 || phase.Seconds < 1 {
@@ -115,8 +95,8 @@ func (c *Config) Check() error {
 		return errors.New("the share of the coins must be above 0 and at most 1")
 	case c.Patience <= 0 || c.MaxInFlight < 1:
 		return errors.New("patience, and the most payments in flight, must be above zero")
-	case c.SideRate < 0 || c.SideRate > 0 && !slices.Contains(sideKinds, c.Side):
-		return fmt.Errorf("side traffic needs a rate above zero and one of the kinds %s", sideKinds)
+	case c.ExtraRate < 0 || c.ExtraRate > 0 && workload.Extra[c.Extra] == nil:
+		return errors.New("extra traffic needs a rate above zero and one of the kinds resubmit, status and bad-signature")
 	}
 	return nil
 }
@@ -138,25 +118,25 @@ func (c *Config) payments() int {
 	return total
 }
 
-func (c *Config) has(workload string) bool {
-	return slices.ContainsFunc(c.Phases, func(p figures.Phase) bool { return p.Workload == workload })
+func (c *Config) has(name string) bool {
+	return slices.ContainsFunc(c.Phases, func(p figures.Phase) bool { return p.Workload == name })
 }
 
-// A Generator makes one run: [Prepare], then Drive, then Finish.
-type Generator struct {
+// A Load makes one run: [Prepare], then Drive, then Finish.
+type Load struct {
 	Config
 	target     Target
 	population *fund.Population
 	merchants  []fund.Holder
 	supply     *supply
-	recent     *recent // nil without side traffic
-	opening    *api.Audit
+	authority  money.Coin // that the first mint of the load will spend
+	opening    *check.Totals
 	start      time.Time
 
-	providers []Provider // one for each lane
-	rivals    []Provider
-	sides     []Provider
-	lanes     []*lane
+	providers  []clients.Provider // one for each worker
+	rivals     []clients.Provider
+	bystanders []clients.Provider
+	workers    []*worker
 
 	mu     sync.Mutex
 	record *figures.Record
@@ -164,136 +144,136 @@ type Generator struct {
 }
 
 // Prepare connects to a cluster and gets the coins that the load will spend.
-func Prepare(ctx context.Context, target Target, config Config) (*Generator, error) {
+func Prepare(ctx context.Context, target Target, config Config) (*Load, error) {
 	if err := config.Check(); err != nil {
 		return nil, err
 	}
-	g := &Generator{Config: config, target: target}
-	g.record = &figures.Record{Version: figures.Version, Seed: g.Seed, Phases: slices.Clone(g.Phases)}
-	if err := g.populate(); err != nil {
+	l := &Load{Config: config, target: target}
+	l.record = &figures.Record{Version: figures.Version, Seed: l.Seed, Phases: slices.Clone(l.Phases)}
+	if err := l.populate(); err != nil {
 		return nil, err
 	}
-	if err := g.connect(ctx); err != nil {
+	if err := l.connect(ctx); err != nil {
 		return nil, fmt.Errorf("reaching the cluster: %w", err)
 	}
-	if lifetime := time.Until(time.Unix(g.providers[0].Info().Expiry(), 0)); g.Patience > lifetime {
+	if lifetime := time.Until(time.Unix(l.providers[0].Info().Expiry(), 0)); l.Patience > lifetime {
 		return nil, fmt.Errorf("this cluster's payments expire after %s: be less patient than that", lifetime.Truncate(time.Second))
 	}
-	if err := g.stock(ctx); err != nil {
+	if err := l.stock(ctx); err != nil {
 		return nil, fmt.Errorf("getting coins to spend: %w", err)
 	}
-	for i, provider := range g.providers {
-		g.lanes = append(g.lanes, newLane(g, i, provider))
+	for i := range l.providers {
+		l.workers = append(l.workers, newWorker(ctx, l, i))
 	}
-	return g, g.auditOpening(ctx)
+	return l, l.auditOpening(ctx)
 }
 
-func (g *Generator) populate() (err error) {
+func (l *Load) populate() (err error) {
 	// A cluster that started empty has no population, so one is made up for it.
 	const unfundedCoins = 4_000_000
-	plan := fund.Plan{Seed: g.Seed, Coins: unfundedCoins}
-	if g.target.Funding != nil {
-		plan = *g.target.Funding
+	plan := fund.Plan{Seed: l.Seed, Coins: unfundedCoins}
+	if l.target.Funding != nil {
+		plan = *l.target.Funding
 	}
-	if g.population, err = fund.NewPopulation(plan); err != nil {
+	if l.population, err = fund.NewPopulation(plan); err != nil {
 		return err
 	}
-	first := g.population.Wallets
-	g.merchants = slices.Collect(g.population.Holders(first, first+g.population.Merchants))
+	first := l.population.Wallets
+	l.merchants = slices.Collect(l.population.Holders(first, first+l.population.Merchants))
 	return nil
 }
 
-func (g *Generator) connect(ctx context.Context) (err error) {
-	lanesAtSite := (g.PeakRate()-1)/(len(g.Sites)*laneRate) + 1
-	if g.providers, err = g.connectAt(ctx, slices.Repeat(g.Sites, lanesAtSite), false); err != nil {
+func (l *Load) connect(ctx context.Context) (err error) {
+	workersAtSite := (l.PeakRate()-1)/(len(l.Sites)*workerRate) + 1
+	if l.providers, err = l.connectAt(ctx, slices.Repeat(l.Sites, workersAtSite), false); err != nil {
 		return err
 	}
-	if g.has("conflict") {
-		sites := make([]protocol.Site, rivalsInSet)
+	if l.has("conflict") {
+		sites := make([]protocol.Site, workload.Callers)
 		for i := range sites {
 			sites[i] = protocol.Site(i % protocol.Sites)
 		}
-		if g.rivals, err = g.connectAt(ctx, sites, false); err != nil {
+		if l.rivals, err = l.connectAt(ctx, sites, false); err != nil {
 			return err
 		}
 	}
-	if g.SideRate > 0 {
-		g.recent = new(recent)
-		g.sides, err = g.connectAt(ctx, g.Sites, true)
+	if l.ExtraRate > 0 {
+		l.bystanders, err = l.connectAt(ctx, l.Sites, true)
 	}
 	return err
 }
 
 // connectAt also asks each client a question, so that the run times no handshake.
-func (g *Generator) connectAt(ctx context.Context, sites []protocol.Site, side bool) ([]Provider, error) {
-	providers, errs := make([]Provider, len(sites)), make([]error, len(sites))
-	anyCoin := []money.Coin{g.population.Coin(&g.merchants[0], 0)}
+func (l *Load) connectAt(ctx context.Context, sites []protocol.Site, extra bool) ([]clients.Provider, error) {
+	providers, errs := make([]clients.Provider, len(sites)), make([]error, len(sites))
+	anyCoin := l.population.Coin(&l.merchants[0], 0)
 	var wg sync.WaitGroup
 	for i, site := range sites {
-		if providers[i], errs[i] = g.target.Connect(site, side); errs[i] == nil {
-			wg.Go(func() { _, errs[i] = lookUp(ctx, providers[i], anyCoin) })
+		if providers[i], errs[i] = l.target.Connect(site, extra); errs[i] == nil {
+			wg.Go(func() { _, errs[i] = clients.Unspent(ctx, providers[i], anyCoin) })
 		}
 	}
 	wg.Wait()
-	for _, err := range errs {
-		if err != nil {
-			return nil, err
-		}
-	}
-	return providers, nil
+	return providers, cmp.Or(errs...)
 }
 
 // Drive offers the load from a start time, and returns once every payment has
 // been answered or given up.
-func (g *Generator) Drive(ctx context.Context, start time.Time) error {
+func (l *Load) Drive(ctx context.Context, start time.Time) error {
 	wait := time.Until(start)
 	if wait < 0 {
 		return fmt.Errorf("the start time passed %s ago, during preparation: choose a later one", -wait.Round(time.Millisecond))
 	}
-	g.start, g.record.Start = time.Now().Add(wait), start // by the monotonic clock
+	l.start, l.record.Start = time.Now().Add(wait), start // by the monotonic clock
 	if !sleep.For(ctx, wait) {
 		return ctx.Err()
 	}
 	cpuBefore := processCPU()
 	watching, stopWatching := context.WithCancel(ctx)
 	var work, watcher sync.WaitGroup
-	for _, lane := range g.lanes {
-		work.Go(func() { lane.run(ctx) })
+	for _, worker := range l.workers {
+		work.Go(func() { worker.run(ctx) })
 	}
-	for _, provider := range g.sides {
-		work.Go(func() { g.sendSide(ctx, provider) })
-	}
-	work.Go(func() { g.auditUnderLoad(ctx) })
-	watcher.Go(func() { g.watch(watching) })
+	work.Go(func() { l.auditUnderLoad(ctx) })
+	watcher.Go(func() { l.watch(watching) })
 	work.Wait()
 	stopWatching()
 	watcher.Wait()
-	g.record.GeneratorCPU = (processCPU() - cpuBefore).Seconds()
+	l.record.GeneratorCPU = (processCPU() - cpuBefore).Seconds()
 	return ctx.Err()
 }
 
 // Finish compares the cluster with the ledger, and returns the run's record.
-func (g *Generator) Finish(ctx context.Context) (*figures.Record, error) {
-	g.record.All.At(g.length() - 1) // a slow load may leave the last second empty
-	return g.record, errors.Join(g.checkCoins(ctx), g.auditClosing(ctx))
+func (l *Load) Finish(ctx context.Context) (*figures.Record, error) {
+	l.record.All.At(l.length() - 1) // a slow load may leave the last second empty
+	reading, cancel := context.WithTimeout(ctx, setupPatience)
+	defer cancel()
+	var err error
+	for _, w := range l.workers {
+		w.generator.Start(workload.SampleReads(sampledCoins), time.Time{}, nil)
+	}
+	for _, w := range l.workers {
+		err = cmp.Or(err, w.loop.Drain(reading, w.generator))
+	}
+	return l.record, errors.Join(explain("looking up coins after the load", err), l.auditClosing(ctx))
 }
 
 // now is the time since the start of the load.
-func (g *Generator) now() time.Duration { return time.Since(g.start) }
+func (l *Load) now() time.Duration { return time.Since(l.start) }
 
-func (g *Generator) length() time.Duration {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return time.Duration(g.record.Seconds()) * time.Second
+func (l *Load) length() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return time.Duration(l.record.Seconds()) * time.Second
 }
 
 // phaseAt returns the phase of a second, or false if the load has ended by then.
-func (g *Generator) phaseAt(second int) (figures.Phase, bool) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	phases := g.record.Phases
-	if second == g.record.Seconds() && !g.ended {
-		if g.ended = g.Prolong == nil || !g.Prolong(); !g.ended {
+func (l *Load) phaseAt(second int) (figures.Phase, bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	phases := l.record.Phases
+	if second == l.record.Seconds() && !l.ended {
+		if l.ended = l.Prolong == nil || !l.Prolong(); !l.ended {
 			phases[len(phases)-1].Seconds++
 		}
 	}
@@ -305,12 +285,34 @@ func (g *Generator) phaseAt(second int) (figures.Phase, bool) {
 	return figures.Phase{}, false
 }
 
-func (g *Generator) note(change func(*figures.Record)) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	change(g.record)
+func (l *Load) note(change func(*figures.Record)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	change(l.record)
 }
 
-func (g *Generator) wrong(format string, args ...any) {
-	g.note(func(r *figures.Record) { r.NoteWrong(format, args...) })
+func (l *Load) wrong(format string, args ...any) {
+	l.note(func(r *figures.Record) { r.NoteWrong(format, args...) })
+}
+
+// watch prints a line at the end of each second. It gives the waits of the second
+// before, more of whose answers are in.
+func (l *Load) watch(ctx context.Context) {
+	for second := 0; sleep.For(ctx, time.Duration(second+1)*time.Second-l.now()); second++ {
+		var line string
+		l.note(func(r *figures.Record) {
+			arrivals := r.ArrivalsAt(time.Duration(second) * time.Second)
+			line = fmt.Sprintf("%4d/%ds  confirmed %7d/s  try again %d  wrong %d", second+1, r.Seconds(), arrivals.Confirmed, arrivals.TryAgains, r.Wrong)
+			if before := max(second-1, 0); before < len(r.All) && r.All[before].Count() > 0 {
+				line += fmt.Sprintf("  p50 %.0f ms  p99 %.0f ms", r.All[before].QuantileMS(0.5), r.All[before].QuantileMS(0.99))
+			}
+		})
+		fmt.Fprintln(l.Progress, line)
+	}
+}
+
+func processCPU() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only on a bad argument
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

@@ -9,8 +9,10 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/api"
+	"kestrel.example/kestrel/internal/lab/check"
 	"kestrel.example/kestrel/internal/lab/fund"
 	"kestrel.example/kestrel/internal/lab/load/figures"
+	"kestrel.example/kestrel/internal/lab/workload"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/money"
 )
@@ -25,7 +27,7 @@ func configOf(workload string, rate, seconds int) Config {
 }
 
 // run calls misbehave, if it is set, once the generator is prepared.
-func run(t *testing.T, target Target, config Config, misbehave func(*Generator)) figures.Summary {
+func run(t *testing.T, target Target, config Config, misbehave func(*Load)) figures.Summary {
 	g, err := Prepare(t.Context(), target, config)
 	if err != nil {
 		t.Error(err)
@@ -59,10 +61,10 @@ func inBubble(t *testing.T, name string, test func(*testing.T)) {
 }
 
 func TestEveryWorkloadSettlesOnAnHonestCluster(t *testing.T) {
-	for workload := range workloads {
+	for kind := range workload.Named {
 		for name, coins := range map[string]int64{"funded": fund.MinCoins, "empty": 0} {
-			inBubble(t, workload+"/"+name, func(t *testing.T) {
-				s := run(t, newBank(coins).target(), configOf(workload, 300, 3), nil)
+			inBubble(t, kind+"/"+name, func(t *testing.T) {
+				s := run(t, newBank(coins).target(), configOf(kind, 300, 3), nil)
 				wantClean(t, s, 900)
 				if !s.AuditBalanced {
 					t.Error("the audit did not balance")
@@ -76,17 +78,18 @@ func TestEveryWorkloadSettlesOnAnHonestCluster(t *testing.T) {
 func TestPaydayNeverRunsDryAndKeepsItsCoinsLevel(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newBank(fund.MinCoins)
+		const swept = 500 // coins, by the busiest merchants
 		config := configOf("payday", 50, 300)
 		config.Share = 0.1
 		wantClean(t, run(t, b.target(), config, nil), 15_000)
 
 		// What merchants have yet to sweep is the most that the count should grow by.
-		if grown := len(b.coins) - fund.MinCoins; grown < -500 || grown > 3*mostSwept+500 {
+		if grown := len(b.coins) - fund.MinCoins; grown < -500 || grown > 3*swept+500 {
 			t.Errorf("the number of coins changed by %d", grown)
 		}
 		var sweeps, payrolls int
 		for _, p := range b.confirmed {
-			if len(p.Inputs) == mostSwept {
+			if len(p.Inputs) == swept {
 				sweeps++
 			} else if len(p.Outputs) > 2 {
 				payrolls++
@@ -135,21 +138,21 @@ func TestWrongAnswersAreCaught(t *testing.T) {
 	}
 	for _, c := range []struct {
 		name, workload string
-		side           SideKind
+		extra          string
 		lie            lie
 		want           string
 	}{
-		{"a good payment is rejected", "retail", "", always(absent), "valid and uncontested"},
-		{"two rivals win", "conflict", "", always(settled), "both confirmed"},
-		{"a copy is rejected", "conflict", "", repeats(absent), "rival"},
-		{"a resubmission is rejected", "retail", Resubmissions, repeats(absent), "side traffic"},
-		{"a forgery is confirmed", "retail", BadSignatures, always(settled), "side traffic"},
-		{"an outcome is forgotten", "retail", StatusChecks, quietly(func(b *bank, p *money.Payment) {
+		{"a good payment is rejected", "retail", "", always(absent), string(check.GoodAccepted)},
+		{"two rivals win", "conflict", "", always(settled), string(check.SpentOnce)},
+		{"a copy is rejected", "conflict", "", repeats(absent), string(check.Final)},
+		{"a resubmission is rejected", "retail", "resubmit", repeats(absent), string(check.Final)},
+		{"a forgery is confirmed", "retail", "bad-signature", always(settled), string(check.BadRefused)},
+		{"an outcome is forgotten", "retail", "status", quietly(func(b *bank, p *money.Payment) {
 			b.outcomes[p.ID()] = api.Reason_REASON_EXPIRED
-		}), "side traffic"},
+		}), string(check.Final)},
 		{"an input comes back", "pairs", "", quietly(func(b *bank, p *money.Payment) {
 			b.coins[p.Inputs[0]] = true
-		}), "against a confirmation"},
+		}), string(check.Saved)},
 		{"money appears", "retail", "", quietly(func(b *bank, _ *money.Payment) {
 			b.coins[money.Coin{Output: money.Output{Value: 1}}] = true
 		}), "does not balance"},
@@ -162,13 +165,13 @@ func TestWrongAnswersAreCaught(t *testing.T) {
 	} {
 		inBubble(t, c.name, func(t *testing.T) {
 			b, config := newBank(fund.MinCoins), configOf(c.workload, 400, 2)
-			if c.side != "" {
-				config.Side, config.SideRate = c.side, 100
+			if c.extra != "" {
+				config.Extra, config.ExtraRate = c.extra, 100
 			}
-			s := run(t, b.target(), config, func(*Generator) {
+			s := run(t, b.target(), config, func(*Load) {
 				b.lie = func(p *money.Payment, truth api.Reason) api.Reason { return c.lie(b, p, truth) }
 			})
-			if s.WrongAnswers == 0 || !strings.Contains(s.WrongExamples[0], c.want) {
+			if s.WrongAnswers == 0 || !strings.Contains(strings.Join(s.WrongExamples, "\n"), c.want) {
 				t.Errorf("want a wrong answer like %q, got %q", c.want, s.WrongExamples)
 			}
 		})
@@ -178,35 +181,35 @@ func TestWrongAnswersAreCaught(t *testing.T) {
 func TestRivalsWithNoWinnerAreWrong(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newBank(fund.MinCoins)
-		s := run(t, b.target(), configOf("conflict", 400, 2), func(g *Generator) {
+		s := run(t, b.target(), configOf("conflict", 400, 2), func(g *Load) {
 			refuser := newBank(0) // holds none of the coins
 			for i := range g.rivals {
 				g.rivals[i] = refuser
 			}
 		})
-		if sets := s.Parts[contestedPart]; sets.Unanswered != sets.Payments || !strings.Contains(strings.Join(s.WrongExamples, ""), "neither") {
+		if sets := s.Parts[contestedPart]; sets.Unanswered != sets.Payments || !strings.Contains(strings.Join(s.WrongExamples, ""), string(check.OneWinner)) {
 			t.Errorf("got %+v", s)
 		}
 	})
 }
 
-func TestHonestSideTrafficIsAnsweredAndNotCounted(t *testing.T) {
-	for _, kind := range sideKinds {
-		inBubble(t, string(kind), func(t *testing.T) {
+func TestHonestExtraTrafficIsAnsweredAndNotCounted(t *testing.T) {
+	for kind := range workload.Extra {
+		inBubble(t, kind, func(t *testing.T) {
 			config := configOf("retail", 200, 2)
-			config.Side, config.SideRate = kind, 300
+			config.Extra, config.ExtraRate = kind, 300
 			s := run(t, newBank(fund.MinCoins).target(), config, nil)
 			wantClean(t, s, 400)
-			if s.Side.Sent < 580 || s.Side.Answered != s.Side.Sent {
-				t.Errorf("side traffic: %+v", s.Side)
+			if s.Extra.Sent < 580 || s.Extra.Answered != s.Extra.Sent {
+				t.Errorf("extra traffic: %+v", s.Extra)
 			}
 		})
 	}
 }
 
 // stall holds every answer back from the start of one second until another.
-func stall(b *bank, from, to time.Duration) func(*Generator) {
-	return func(g *Generator) {
+func stall(b *bank, from, to time.Duration) func(*Load) {
+	return func(g *Load) {
 		b.delay = func() time.Duration {
 			if now := g.now(); now >= from*time.Second && now < to*time.Second {
 				return to*time.Second - now
@@ -228,12 +231,12 @@ func TestAStallTooShortForTheP99ShowsInTheWorstSecond(t *testing.T) {
 
 func TestAWaitRunsFromWhenThePaymentWasDue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		config := configOf("retail", 100, 5)
-		config.NewSplitter = func() func(*money.Payment) string {
-			pause := sync.OnceFunc(func() { time.Sleep(3 * time.Second) }) // the generator's own fault
-			return func(*money.Payment) string { pause(); return "" }
-		}
-		s := run(t, newBank(fund.MinCoins).target(), config, nil)
+		b, config := newBank(fund.MinCoins), configOf("retail", 100, 5)
+		config.Sites = config.Sites[:1]
+		s := run(t, b.target(), config, func(*Load) {
+			pause := sync.OnceFunc(func() { time.Sleep(3 * time.Second) }) // holds up the generator itself
+			b.delay = func() time.Duration { pause(); return 0 }
+		})
 		if s.Payments != 500 || s.MaxMS < 3000 || s.Over2S < 100 || s.Generator.LateMaxMS < 2900 {
 			t.Errorf("got %+v and %+v", s.Latency, s.Generator)
 		}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/client"
+	"kestrel.example/kestrel/internal/lab/clients"
 	"kestrel.example/kestrel/internal/lab/fund"
 	"kestrel.example/kestrel/internal/lab/load"
 	"kestrel.example/kestrel/internal/lab/load/figures"
@@ -35,8 +36,8 @@ type Options struct {
 	StartAt time.Time
 	// Leads is set for one of a run's generators, which mints, redeems and audits.
 	Leads bool
-	// SideCredential is the provider credential of side traffic, if not the usual one.
-	SideCredential string
+	// ExtraCredential is the provider credential of extra traffic, if not the usual one.
+	ExtraCredential string
 	// SplitShard, unless negative, splits the figures by whether a payment touches it.
 	SplitShard int
 }
@@ -45,21 +46,22 @@ type Options struct {
 // returns the record as well as the error.
 func Run(ctx context.Context, c *cluster.Cluster, options Options) (*figures.Record, error) {
 	r := &run{Options: options, cluster: c}
-	defer r.close()
+	defer r.close(ctx)
 	if err := r.prepare(ctx, false); err != nil {
 		return nil, err
 	}
-	if err := r.generator.Drive(ctx, r.StartAt); err != nil {
+	if err := r.load.Drive(ctx, r.StartAt); err != nil {
 		return nil, err
 	}
-	return r.generator.Finish(ctx)
+	return r.load.Finish(ctx)
 }
 
 type run struct {
 	Options
 	cluster   *cluster.Cluster
-	clients   []*client.Client
-	generator *load.Generator
+	issuer    *clients.Issuer
+	connected []*client.Client
+	load      *load.Load
 }
 
 func (r *run) prepare(ctx context.Context, private bool) error {
@@ -73,7 +75,7 @@ func (r *run) prepare(ctx context.Context, private bool) error {
 			return err
 		}
 	}
-	r.generator, err = load.Prepare(ctx, target, r.Config)
+	r.load, err = load.Prepare(ctx, target, r.Config)
 	if r.StartAt.IsZero() {
 		r.StartAt = time.Now().Add(leadTime)
 	}
@@ -82,9 +84,9 @@ func (r *run) prepare(ctx context.Context, private bool) error {
 
 func (r *run) target(ctx context.Context) (load.Target, error) {
 	target := load.Target{Network: r.cluster.Genesis.Network}
-	target.Connect = func(site protocol.Site, side bool) (load.Provider, error) {
-		if side {
-			return r.connect(ctx, protocol.Provider, r.SideCredential, site)
+	target.Connect = func(site protocol.Site, extra bool) (clients.Provider, error) {
+		if extra {
+			return r.connect(ctx, protocol.Provider, r.ExtraCredential, site)
 		}
 		return r.connect(ctx, protocol.Provider, "", site)
 	}
@@ -101,14 +103,15 @@ func (r *run) target(ctx context.Context) (load.Target, error) {
 		return target, err
 	}
 	target.Audit = auditor.Audit
-	keys, err := r.cluster.TrialIssuerKeys()
-	if err != nil {
-		fmt.Fprintf(r.Progress, "minting and redeeming nothing, for want of the issuer's keys: %v\n", err)
-		return target, nil
-	}
 	provider, err := r.connect(ctx, protocol.Provider, "", r.Sites[0])
-	target.Issuer = &issuer{walletPath: r.cluster.IssuerWalletPath(), keys: keys[:r.cluster.Genesis.IssuerThreshold], client: provider}
-	return target, err
+	if err != nil {
+		return target, err
+	}
+	if r.issuer, err = clients.OpenIssuer(ctx, r.cluster, provider); err != nil {
+		fmt.Fprintf(r.Progress, "minting and redeeming nothing: %v\n", err)
+	}
+	target.Issuer = r.issuer
+	return target, nil
 }
 
 func (r *run) connect(ctx context.Context, role protocol.Role, credential string, site protocol.Site) (*client.Client, error) {
@@ -116,13 +119,18 @@ func (r *run) connect(ctx context.Context, role protocol.Role, credential string
 	defer cancel()
 	c, err := r.cluster.Connect(ctx, role, credential, site)
 	if err == nil {
-		r.clients = append(r.clients, c)
+		r.connected = append(r.connected, c)
 	}
 	return c, err
 }
 
-func (r *run) close() {
-	for _, c := range r.clients {
+func (r *run) close(ctx context.Context) {
+	if r.issuer != nil {
+		if err := r.issuer.Close(ctx); err != nil {
+			fmt.Fprintf(r.Progress, "the authority coin is not yet back in the issuer's wallet; the next run puts it there: %v\n", err)
+		}
+	}
+	for _, c := range r.connected {
 		c.Close()
 	}
 }

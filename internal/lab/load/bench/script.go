@@ -25,6 +25,8 @@ const (
 	// wholeLimit is how long after the end of a fault its sites must be whole again.
 	wholeLimit = 2 * time.Minute
 	wholePoll  = 250 * time.Millisecond
+	// watchedAfterWhole keeps the load going while leaders move back to a site that has returned.
+	watchedAfterWhole = 5 * time.Second
 
 	// Random faults start at least leastGap apart, and last up to longestFault.
 	leastGap, longestFault = 5 * time.Second, 30 * time.Second
@@ -87,6 +89,22 @@ func (s *script) play(ctx context.Context, l *Local) {
 		s.mark(fmt.Sprint("lost sites ", sites))
 		s.injector.Start(ctx, fault.Full(fault.Vanish), inject.Target{Nodes: s.local.At(sites...)})
 	}
+	sleep.For(ctx, watchedAfterWhole)
+}
+
+// wholeAtEnd reports whether every faulty site became whole under load, and all five are now.
+func (s *script) wholeAtEnd(ctx context.Context) bool {
+	const handOverTime = 3 * time.Second // during which a group may be without a leader
+	return len(s.faultySites()) == 0 && s.awaitWhole(ctx, handOverTime)
+}
+
+func (s *script) awaitWhole(ctx context.Context, limit time.Duration, sites ...protocol.Site) bool {
+	for end := time.Now().Add(limit); sleep.For(ctx, wholePoll) && time.Now().Before(end); {
+		if s.local.Whole(ctx, sites...) {
+			return true
+		}
+	}
+	return false
 }
 
 // playRandom starts faults until a time. Two in three are at the sound sites that
@@ -133,10 +151,8 @@ func (s *script) begin(ctx context.Context, f fault.Fault, sites []protocol.Site
 		sleep.Until(ctx, at)
 		end()
 		s.mark(fmt.Sprint(f.Kind, " ends at ", target.Name))
-		ended, whole := time.Now(), false
-		for !whole && time.Since(ended) < wholeLimit && sleep.For(ctx, wholePoll) {
-			whole = s.local.Whole(ctx, sites...)
-		}
+		ended := time.Now()
+		whole := s.awaitWhole(ctx, wholeLimit, sites...)
 		s.locked(func() {
 			s.recovery.WholeAfterS = max(s.recovery.WholeAfterS, figures.Round(time.Since(ended).Seconds()))
 		})

@@ -40,7 +40,7 @@ type Record struct {
 	Unsent   int64  `json:"unsent"`           // unanswered payments that the generator had no room or no coin for
 	Lateness Waits  `json:"lateness"`         // of the generator itself, once for each time that it woke
 	Rivals   Series `json:"rivals,omitempty"` // winners and losers
-	Side     Side   `json:"side"`
+	Extra    Extra  `json:"extra"`
 
 	Audits       []Audit   `json:"audits,omitempty"`
 	Marks        []Mark    `json:"marks,omitempty"`
@@ -83,8 +83,8 @@ type Arrivals struct {
 	TryAgains int64 `json:"try_agains"`
 }
 
-// Side counts the requests sent beside the payments.
-type Side struct {
+// Extra counts the requests sent beside the payments.
+type Extra struct {
 	Sent     int64 `json:"sent"`
 	Answered int64 `json:"answered"` // the rest got "try again" or nothing
 }
@@ -193,8 +193,8 @@ func (r *Record) Merge(other *Record) error {
 	r.Unsent += other.Unsent
 	r.Lateness.Add(&other.Lateness)
 	r.Rivals.add(other.Rivals)
-	r.Side.Sent += other.Side.Sent
-	r.Side.Answered += other.Side.Answered
+	r.Extra.Sent += other.Extra.Sent
+	r.Extra.Answered += other.Extra.Answered
 	r.Audits = append(r.Audits, other.Audits...)
 	r.Marks = append(r.Marks, other.Marks...)
 	r.GeneratorCPU += other.GeneratorCPU

@@ -24,7 +24,7 @@ type Summary struct {
 	Phases    []PhaseSummary     `json:"phases,omitempty"`
 	Parts     map[string]Latency `json:"parts,omitempty"`
 	Rivals    *Latency           `json:"rivals,omitempty"`
-	Side      Side               `json:"side,omitzero"`
+	Extra     Extra              `json:"extra,omitzero"`
 	Audits    []Audit            `json:"audits,omitempty"`
 	Marks     []Mark             `json:"marks,omitempty"`
 	Generator Generator          `json:"generator"`
@@ -80,7 +80,7 @@ func (r *Record) Summary() Summary {
 	s := Summary{
 		Seed: r.Seed, Recovery: r.Recovery, Stretch: r.stretch(0, r.Seconds()),
 		WrongAnswers: r.Wrong, WrongExamples: r.WrongExamples, AuditBalanced: r.balanced(),
-		TryAgainReasons: r.TryAgains, Side: r.Side, Audits: r.Audits, Marks: slices.Clone(r.Marks), Parts: map[string]Latency{},
+		TryAgainReasons: r.TryAgains, Extra: r.Extra, Audits: r.Audits, Marks: slices.Clone(r.Marks), Parts: map[string]Latency{},
 		Generator: Generator{
 			Cores:     per(r.GeneratorCPU, int64(r.Seconds())),
 			LateP99MS: r.Lateness.QuantileMS(0.99), LateMaxMS: r.Lateness.QuantileMS(1), Unsent: r.Unsent,

@@ -1,0 +1,261 @@
+package load
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"kestrel.example/kestrel/client"
+	"kestrel.example/kestrel/internal/lab/check"
+	"kestrel.example/kestrel/internal/lab/clients"
+	"kestrel.example/kestrel/internal/lab/load/figures"
+	"kestrel.example/kestrel/internal/lab/workload"
+	"kestrel.example/kestrel/money"
+)
+
+const (
+	// A worker sleeps between these bounds. The time that a payment is due before its
+	// worker wakes counts towards its wait.
+	shortestSleep, longestSleep = time.Millisecond, 10 * time.Millisecond
+
+	// A ledger's idle wallets, in seconds of its worker's traffic. The least makes it
+	// unlikely that a wallet shops while it is being paid; the most rides out a stall.
+	leastIdleSeconds, mostIdleSeconds = 2, 20
+
+	// sampledCoins is how many of a worker's spent coins, and of its unspent ones, are
+	// looked up after the run.
+	sampledCoins = 200
+	// extraPayments is from how many recent payments extra traffic is made.
+	extraPayments = 1 << 18
+)
+
+// The parts into which the conflict workload splits the figures.
+const contestedPart, uncontestedPart = "contested", "uncontested"
+
+// books are what a worker's payments have done to the totals that an audit finds.
+type books struct {
+	minted, redeemed uint64
+	coins            int64
+	coinsInDoubt     bool // a payment was given up, and may or may not have settled
+	supplyInDoubt    bool // the same, of a mint or redemption
+}
+
+// A worker is one goroutine that sends every n'th payment, with a generator of its own.
+type worker struct {
+	*Load
+	number    int
+	loop      *clients.Loop
+	generator *workload.Generator
+	split     func(*money.Payment) string
+	books     books
+
+	inFlight  int
+	extraDone int                     // requests of extra traffic that have come due
+	notes     []func(*figures.Record) // not yet in the record
+}
+
+// newGenerator returns a generator that pays through the i'th provider.
+func (l *Load) newGenerator(ctx context.Context, i int, config workload.Config) (*clients.Loop, *workload.Generator) {
+	loop := &clients.Loop{Context: ctx, Issuer: l.target.Issuer, Provider: func(caller workload.Caller) clients.Provider {
+		switch {
+		case caller == workload.Bystander:
+			return l.bystanders[i%len(l.bystanders)]
+		case caller == workload.Home || l.rivals == nil:
+			return l.providers[i]
+		}
+		return l.rivals[caller]
+	}}
+	config.Cluster, config.Network, config.Expiry = loop, l.target.Network, l.providers[i].Info().Expiry
+	config.Signer = l.population.NewSigner(rand.Uint64())
+	config.Wrong = func(report check.Report) {
+		l.note(func(r *figures.Record) {
+			for _, v := range report.Examples {
+				r.NoteWrong("%s: %s", v.Rule, v.Detail)
+			}
+			r.Wrong += int64(report.Violations - len(report.Examples))
+		})
+	}
+	if issuer := l.target.Issuer; issuer != nil {
+		config.Issuer, config.IssuerKeys = issuer.Owner, issuer.Keys
+	}
+	return loop, workload.New(config)
+}
+
+func newWorker(ctx context.Context, l *Load, number int) *worker {
+	w, workers := &worker{Load: l, number: number}, len(l.providers)
+	rate, wallets := l.PeakRate()/workers+1, l.supply.wallets/workers
+	config := workload.Config{
+		Random: rand.New(rand.NewPCG(l.Seed, uint64(number))), Remembered: sampledCoins,
+		Supply: &workload.Supply{
+			Draw: l.supply.draw, Share: float64(l.supply.wallets) / float64(supplyForEachPayment*l.payments()),
+			LeastIdle: min(leastIdleSeconds*rate, wallets/2), MostIdle: min(mostIdleSeconds*rate, 2*wallets) + 500,
+		},
+	}
+	// Workers take the merchants in turn, so that each one's takings are in one ledger.
+	for i := number % len(l.merchants); i < len(l.merchants); i += workers {
+		config.Merchants = append(config.Merchants, l.merchants[i])
+	}
+	if l.ExtraRate > 0 {
+		config.Remembered = extraPayments / workers
+	}
+	w.loop, w.generator = l.newGenerator(ctx, number, config)
+	w.loop.Observe = w.countTryAgain
+	if l.target.Issuer != nil && number == 0 {
+		w.generator.AddAuthority(l.authority)
+	}
+	if l.NewSplitter != nil {
+		w.split = l.NewSplitter()
+	}
+	return w
+}
+
+func (w *worker) run(ctx context.Context) {
+	cleared := time.Duration(-1)
+	for second := 0; ctx.Err() == nil; second++ {
+		phase, ok := w.phaseAt(second)
+		if !ok {
+			break
+		}
+		for n := (w.number + second) % len(w.providers); n < phase.Rate; n += len(w.providers) {
+			due := time.Duration(second)*time.Second + time.Duration(n)*time.Second/time.Duration(phase.Rate)
+			if due > cleared {
+				cleared = w.waitUntil(due)
+			}
+			w.offer(phase.Workload, due)
+		}
+		w.generator.CheckAnswers()
+	}
+	for w.takeAnswers(); w.generator.Active() > 0 && ctx.Err() == nil; w.takeAnswers() {
+		time.Sleep(longestSleep)
+	}
+}
+
+// waitUntil takes answers until a payment is due, and returns the time up to which
+// payments are now to be sent. A worker that is far behind catches up in steps, so
+// that it goes on taking answers.
+func (w *worker) waitUntil(due time.Duration) time.Duration {
+	for {
+		if early := due - w.now(); early > 0 {
+			time.Sleep(min(max(early, shortestSleep), longestSleep))
+		}
+		w.takeAnswers()
+		w.sendExtra()
+		if now := w.now(); now >= due {
+			w.notes = append(w.notes, func(r *figures.Record) { r.Lateness.Observe(now - due) })
+			return min(now, due+longestSleep)
+		}
+	}
+}
+
+func (w *worker) takeAnswers() {
+	w.loop.Poll()
+	w.note(func(r *figures.Record) {
+		for _, note := range w.notes {
+			note(r)
+		}
+	})
+	clear(w.notes)
+	w.notes = w.notes[:0]
+}
+
+func (w *worker) offer(name string, due time.Duration) {
+	behaviour := workload.Named[name]
+	if w.inFlight*len(w.providers) >= w.MaxInFlight {
+		behaviour = func(*workload.Action) {}
+	}
+	w.inFlight++
+	w.generator.Start(behaviour, w.start.Add(due+w.Patience), func(a *workload.Action) {
+		w.inFlight--
+		w.enterInBooks(a.Payments)
+		part, replies := w.partOf(name, a), a.Replies
+		w.notes = append(w.notes, func(r *figures.Record) { w.count(r, due, part, replies) })
+	})
+}
+
+func (w *worker) partOf(name string, a *workload.Action) string {
+	switch {
+	case w.split != nil && len(a.Payments) > 0:
+		var p money.Payment
+		_, _ = p.Decode(a.Payments[0].Raw) // the generator encoded it
+		return w.split(&p)
+	case name != "conflict":
+		return ""
+	case len(a.Replies) > 1:
+		return contestedPart
+	}
+	return uncontestedPart
+}
+
+// count records an action as one payment. The wait of a set of rivals is the winner's.
+func (w *worker) count(r *figures.Record, due time.Duration, part string, replies []workload.Reply) {
+	observe := func(series *figures.Series, reply workload.Reply) {
+		if reply.Answer == check.TryAgain {
+			series.At(due).Unanswered++
+		} else {
+			series.At(due).Observe(reply.At.Sub(w.start) - due)
+		}
+	}
+	var winner workload.Reply
+	if i := slices.IndexFunc(replies, func(reply workload.Reply) bool { return reply.Answer == check.Confirmed }); i >= 0 {
+		winner = replies[i]
+		r.ArrivalsAt(winner.At.Sub(w.start)).Confirmed++
+	}
+	observe(&r.All, winner)
+	if part != "" {
+		observe(r.Part(part), winner)
+	}
+	switch {
+	case len(replies) == 0:
+		r.Unsent++
+	case len(replies) > 1:
+		for _, reply := range replies {
+			observe(&r.Rivals, reply)
+		}
+	}
+}
+
+func (w *worker) enterInBooks(payments []*workload.Payment) {
+	for _, p := range payments {
+		switch {
+		case p.Outcome == check.TryAgain:
+			w.books.coinsInDoubt = true
+			w.books.supplyInDoubt = w.books.supplyInDoubt || p.Kind != money.Transfer
+			continue
+		case p.Outcome != check.Confirmed:
+			continue
+		case p.Kind == money.Mint:
+			w.books.minted += p.Amount
+		case p.Kind == money.Redeem:
+			w.books.redeemed += p.Amount
+		}
+		w.books.coins += int64(p.CoinsAdded())
+	}
+}
+
+func (w *worker) countTryAgain(result client.Result) {
+	if !result.Final() {
+		w.loop.After(0, func() {
+			w.notes = append(w.notes, func(r *figures.Record) {
+				r.ArrivalsAt(w.now()).TryAgains++
+				r.NoteTryAgains(strings.ToLower(strings.TrimPrefix(result.Reason.String(), "REASON_")), 1)
+			})
+		})
+	}
+}
+
+// sendExtra sends the extra traffic that has come due. Its short deadline bounds what is in flight.
+func (w *worker) sendExtra() {
+	for due := int(w.now().Seconds() * float64(w.ExtraRate) / float64(len(w.providers))); w.extraDone < due; w.extraDone++ {
+		w.generator.Start(workload.Extra[w.Extra], time.Now().Add(figures.Promised), func(a *workload.Action) {
+			for _, reply := range a.Replies {
+				w.notes = append(w.notes, func(r *figures.Record) {
+					if r.Extra.Sent++; reply.Answer != check.TryAgain {
+						r.Extra.Answered++
+					}
+				})
+			}
+		})
+	}
+}

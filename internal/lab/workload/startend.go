@@ -1,0 +1,103 @@
+package workload
+
+import (
+	"slices"
+
+	"kestrel.example/kestrel/internal/lab/check"
+	"kestrel.example/kestrel/internal/lab/fund"
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+// The behaviours in this file begin and end a run.
+
+const (
+	fanOut       = 500 // outputs of one payment, while coins are minted
+	splitsAtOnce = 64
+	coinsPerRead = 500
+)
+
+// inBatches runs f on the items, a batch at a time, each when the last has ended.
+func inBatches[T any](a *Action, items []T, batch int, f func(T)) {
+	for some := range slices.Chunk(items, batch) {
+		a.then(func() {
+			for _, item := range some {
+				f(item)
+			}
+		})
+	}
+}
+
+// MintCoins gives the payees about n new coins, but at most 250,000. It mints large
+// coins, and splits each.
+func MintCoins(n int) Behaviour {
+	return func(a *Action) {
+		large := min(n/fanOut+1, fanOut)
+		p := a.mint(a.g.lastAuthority(), uint64(large)*fanOut*fund.MeanValue)
+		a.settle(a.share(p, p.Amount, large), func(outputs []*coin) {
+			inBatches(a, outputs[1:], splitsAtOnce, func(c *coin) { a.settle(a.transfer(fanOut, c), nil) })
+		})
+	}
+}
+
+// Probe pays until a payment is confirmed. It adds no coin, so even a full shard takes it.
+func Probe(a *Action) {
+	if coins := a.take(1); coins != nil {
+		p := a.sign(a.transfer(1, coins...))
+		a.send(a.anyone(), p, func() {
+			if p.Outcome != check.Confirmed {
+				Probe(a)
+			}
+		})
+	}
+}
+
+// FinalReads ends a whole history, and needs every other action to have ended. It
+// repeats up to n old payments, looks up their coins and every coin that should be
+// unspent, and takes the closing audit.
+func FinalReads(n int) Behaviour {
+	return func(a *Action) {
+		old := slices.Clone(a.g.old)
+		a.g.Random.Shuffle(len(old), func(i, j int) { old[i], old[j] = old[j], old[i] })
+		inBatches(a, old[:min(n, len(old))], 2*coinsPerRead, func(p *Payment) {
+			if !p.abandoned {
+				a.send(a.anyone(), p, nil)
+			}
+			a.ask(a.anyone(), p, nil)
+		})
+		coins := slices.Clone(a.g.authorities)
+		for holder, stored := range a.g.ledger.all() {
+			coins = append(coins, a.restore(holder, stored)...)
+		}
+		for _, p := range old {
+			coins = append(append(coins, p.inputs...), p.outputs...)
+		}
+		seen := map[check.Coin]bool{}
+		a.readAll(slices.DeleteFunc(coins, func(c *coin) (again bool) {
+			again, seen[c.name] = seen[c.name], true
+			return again
+		}))
+		a.then(func() { a.insist(func(again func()) { a.audit(a.anyone(), again) }) })
+	}
+}
+
+// SampleReads ends a history that was cut into parts. It looks up n of the coins
+// that were last spent and last received, for which no later payment has vouched.
+func SampleReads(n int) Behaviour {
+	return func(a *Action) {
+		var coins []*coin
+		for holder, stored := range a.g.ledger.all() {
+			if len(coins) >= n {
+				break
+			}
+			coins = append(coins, a.restore(holder, stored)...)
+		}
+		for _, old := range a.g.old[:min(n, len(a.g.old))] {
+			coins = append(coins, a.recall(old).inputs[0])
+		}
+		a.readAll(coins)
+	}
+}
+
+func (a *Action) readAll(coins []*coin) {
+	inBatches(a, slices.Collect(slices.Chunk(coins, coinsPerRead)), protocol.Sites, a.read)
+}
