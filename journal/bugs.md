@@ -93,3 +93,6 @@ Those not listed only added cases, moved code or tightened a condition. One limi
 | If the last step of a save failed, `Pay` reported a plain error though the payment was in the file, and the next `Resume` sent it. The only failed save in the tests failed at its first step. | review, then `TestPaymentReportedAsFailedIsNeverSent` | the same |
 | A validator said "absent" of a coin whose key version it lacked, on which a wallet gives the coin up. A test demanded that answer, since there was only one version. | review | the same |
 | A replica skipped a log entry of a kind that it did not know, and so would have come to differ from a newer release without a word. No test mixed releases. | review | replica: stop at a log entry of an unknown kind or version |
+| A validator's credential could mint, and the audit balanced. The tests gave coordinators only amounts from honest validators. | an attack | coordinator: count only the mints and redeems that the issuer signed, and audit by default |
+| One forged horizon, audit marker, batch, vote or output [stopped a group or all audits for good](stolen-credentials.md). The tests checked who may send a frame, but never what its numbers could do. | an attack, review and stories | coordinator, shard: get past forged horizons, batches and audit markers |
+| One heartbeat with the largest term left a group no term for an election. The fuzzers checked that such a frame causes no panic, but not that the group goes on. | a story | replica: let one frame raise the term by a bounded step |
