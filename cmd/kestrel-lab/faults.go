@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"kestrel.example/kestrel/internal/lab/bench/figures"
 	"kestrel.example/kestrel/internal/lab/fault"
-	"kestrel.example/kestrel/internal/lab/load/figures"
 )
 
 // headroom is each site's cap, as a multiple of what the busiest site sends in calm.

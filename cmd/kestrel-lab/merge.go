@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrel.example/kestrel/internal/lab/load/figures"
+	"kestrel.example/kestrel/internal/lab/bench/figures"
 )
 
 func mergeCommand() *cobra.Command {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrel.example/kestrel/internal/lab/load/figures"
-	"kestrel.example/kestrel/internal/lab/load/plot"
+	"kestrel.example/kestrel/internal/lab/bench/figures"
+	"kestrel.example/kestrel/internal/lab/bench/plot"
 )
 
 func plotCommand() *cobra.Command {

@@ -87,10 +87,10 @@ func (r Result) String() string {
 // Local starts a cluster on this machine, and injects faults under load. The
 // program must have called [local.Main].
 func Local(ctx context.Context, o Options) (Result, error) {
-	return runLocal(ctx, o, func(n *nemesis) { n.rage(o.Duration) })
+	return runLocal(ctx, o, func(s *script) { s.play(o.Duration) })
 }
 
-func runLocal(ctx context.Context, o Options, faults func(*nemesis)) (Result, error) {
+func runLocal(ctx context.Context, o Options, faults func(*script)) (Result, error) {
 	rng := rand.New(rand.NewPCG(o.Seed, 1))
 	c, err := startLocal(ctx, o, pick(rng, []cluster.Placement{cluster.Gathered, cluster.Spread}))
 	if err != nil {
@@ -98,17 +98,17 @@ func runLocal(ctx context.Context, o Options, faults func(*nemesis)) (Result, er
 	}
 	defer c.Close()
 
-	n := &nemesis{Cluster: c, ctx: ctx, rng: rng, say: o.say}
-	n.injector = &inject.Injector{Cluster: c, Random: rng, Fail: n.fail}
+	s := &script{Cluster: c, ctx: ctx, rng: rng, say: o.say}
+	s.injector = &inject.Injector{Cluster: c, Random: rng, Fail: s.fail}
 	r := &recording{Options: o, config: c.Config, doubtLimit: doubtLimit, clockSlack: 10 * time.Millisecond, patience: time.Minute}
-	n.load, r.meanwhile = r, func() { faults(n) }
+	s.load, r.meanwhile = r, func() { faults(s) }
 	result, err := r.record(ctx)
-	if len(n.incidents) == 0 {
-		n.awaitHealth()
-		n.inspect()
+	if len(s.incidents) == 0 {
+		s.awaitHealth()
+		s.inspect()
 	}
-	result.Incidents = n.incidents
-	result.Violations += len(n.incidents)
+	result.Incidents = s.incidents
+	result.Violations += len(s.incidents)
 	return result, err
 }
 
@@ -137,17 +137,17 @@ func startLocal(ctx context.Context, o Options, placement cluster.Placement) (*l
 // reports the longest doubt by that measure, but does not judge it.
 func Existing(ctx context.Context, o Options, c *cluster.Cluster) (Result, error) {
 	o.say("seed %d: recording in %s", o.Seed, o.Dir)
-	lookout, err := newLookout(c, o.say)
+	observer, err := newObserver(c, o.say)
 	if err != nil {
 		return Result{}, err
 	}
-	defer lookout.admin.Close()
+	defer observer.admin.Close()
 
 	r := &recording{Options: o, config: c, doubtLimit: math.MaxInt64, clockSlack: time.Second, patience: 5 * time.Minute}
 	r.meanwhile = func() {
 		ctx, cancel := context.WithTimeout(ctx, o.Duration)
 		defer cancel()
-		lookout.watch(ctx, r.history)
+		observer.watch(ctx, r.history)
 	}
 	return r.record(ctx)
 }

@@ -18,11 +18,11 @@ import (
 
 func TestRollingRestartKeepsEveryPaymentUnderTwoSeconds(t *testing.T) {
 	mustPass(t, func(o Options) (Result, error) {
-		result, err := runLocal(t.Context(), o, func(n *nemesis) {
+		result, err := runLocal(t.Context(), o, func(s *script) {
 			for site := range protocol.Site(protocol.Sites) {
-				sleep.For(n.ctx, time.Second/2)
-				n.strike(fault.Stop, n.injector.Site(site))()
-				n.awaitHealth()
+				sleep.For(s.ctx, time.Second/2)
+				s.begin(fault.Stop, s.injector.Site(site))()
+				s.awaitHealth()
 			}
 		})
 		if wait := time.Duration(result.LongestWaitMS) * time.Millisecond; wait >= settledWithin {

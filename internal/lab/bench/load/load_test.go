@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/api"
+	"kestrel.example/kestrel/internal/lab/bench/figures"
 	"kestrel.example/kestrel/internal/lab/check"
 	"kestrel.example/kestrel/internal/lab/fund"
-	"kestrel.example/kestrel/internal/lab/load/figures"
 	"kestrel.example/kestrel/internal/lab/workload"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/money"

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/base/sleep"
+	"kestrel.example/kestrel/internal/lab/bench/figures"
 	"kestrel.example/kestrel/internal/lab/check"
 	"kestrel.example/kestrel/internal/lab/clients"
-	"kestrel.example/kestrel/internal/lab/load/figures"
 )
 
 // auditPatience is several times what the largest cluster should need.

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/cli"
+	"kestrel.example/kestrel/internal/lab/bench/figures"
+	"kestrel.example/kestrel/internal/lab/bench/load"
 	"kestrel.example/kestrel/internal/lab/fault"
-	"kestrel.example/kestrel/internal/lab/load"
-	"kestrel.example/kestrel/internal/lab/load/figures"
 	"kestrel.example/kestrel/internal/lab/local"
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol"

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/base/sleep"
-	"kestrel.example/kestrel/internal/lab/load/figures"
+	"kestrel.example/kestrel/internal/lab/bench/figures"
 	"kestrel.example/kestrel/internal/lab/local"
 	"kestrel.example/kestrel/internal/lab/wan"
 	"kestrel.example/kestrel/internal/ops/health"

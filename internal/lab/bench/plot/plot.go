@@ -12,7 +12,7 @@ import (
 	"slices"
 	"strconv"
 
-	"kestrel.example/kestrel/internal/lab/load/figures"
+	"kestrel.example/kestrel/internal/lab/bench/figures"
 )
 
 // The page and the area inside the axes, in pixels.

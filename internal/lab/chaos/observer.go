@@ -14,50 +14,50 @@ import (
 )
 
 const (
-	lookoutEvery   = 200 * time.Millisecond
-	lookoutTimeout = 800 * time.Millisecond
+	observerEvery   = 200 * time.Millisecond
+	observerTimeout = 800 * time.Millisecond
 )
 
-// A lookout records faults that others inject, as far as they silence a node.
-type lookout struct {
+// An observer records faults that others inject, as far as they silence a node.
+type observer struct {
 	admin  *admin.Client
 	layout protocol.Layout
 	say    func(format string, args ...any)
 }
 
-func newLookout(c *cluster.Cluster, say func(string, ...any)) (*lookout, error) {
+func newObserver(c *cluster.Cluster, say func(string, ...any)) (*observer, error) {
 	operator, err := c.Credential(protocol.Operator, "")
 	if err != nil {
 		return nil, err
 	}
-	return &lookout{admin.NewClient(c, operator), c.Layout(), say}, nil
+	return &observer{admin.NewClient(c, operator), c.Layout(), say}, nil
 }
 
 // watch asks every node for its report again and again, until ctx ends.
-func (l *lookout) watch(ctx context.Context, history *check.Recorder) {
-	nodes := len(l.layout.AllNodes())
-	for answering := nodes; sleep.For(ctx, lookoutEvery); {
-		brief, cancel := context.WithTimeout(context.WithoutCancel(ctx), lookoutTimeout)
-		reports := l.admin.Gather(brief)
+func (o *observer) watch(ctx context.Context, history *check.Recorder) {
+	nodes := len(o.layout.AllNodes())
+	for answering := nodes; sleep.For(ctx, observerEvery); {
+		brief, cancel := context.WithTimeout(context.WithoutCancel(ctx), observerTimeout)
+		reports := o.admin.Gather(brief)
 		cancel()
 		if len(reports) != answering {
 			note := fmt.Sprintf("%d of %d nodes answer", len(reports), nodes)
-			l.say("%s", note)
+			o.say("%s", note)
 			if len(reports) < answering {
 				history.Fault(note)
 			}
 			answering = len(reports)
 		}
-		history.Majority(l.majority(reports))
+		history.Majority(o.majority(reports))
 	}
 }
 
-func (l *lookout) majority(reports []health.Report) check.Majority {
+func (o *observer) majority(reports []health.Report) check.Majority {
 	answering := map[protocol.Node]int{} // by the group's replica at the first site
 	for _, r := range reports {
 		answering[r.Node.At(0)]++
 	}
-	for _, node := range l.layout.Nodes(protocol.Coordinator, protocol.Shard) {
+	for _, node := range o.layout.Nodes(protocol.Coordinator, protocol.Shard) {
 		if answering[node.At(0)] < protocol.Majority {
 			return check.Uncertain
 		}

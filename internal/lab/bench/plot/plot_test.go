@@ -4,7 +4,7 @@ import (
 	"encoding/xml"
 	"testing"
 
-	"kestrel.example/kestrel/internal/lab/load/figures"
+	"kestrel.example/kestrel/internal/lab/bench/figures"
 )
 
 func TestChartPlacesItsPoints(t *testing.T) {
