@@ -22,10 +22,10 @@ func (l *leader) skipPast(id protocol.BatchID) {
 	l.next.termsSkipped = max(l.next.termsSkipped, term-l.term)
 }
 
-// dispute notes that a shard will never vote on a leg.
-func (l *leader) dispute(g *leg) {
-	if !g.voted && g.forgedAfter == 0 {
-		g.forgedAfter = l.proposed + 1
+// dispute notes that a shard will never vote on its Prepare.
+func (l *leader) dispute(p *participant) {
+	if !p.voted && p.forgedAfter == 0 {
+		p.forgedAfter = l.proposed + 1
 		l.skipPast(l.last)
 	}
 }
@@ -39,9 +39,9 @@ func (l *leader) skipLogged() {
 		l.serial++
 	}
 	for _, r := range l.runs {
-		for _, g := range r.legs {
-			if !g.voted && g.forgedAfter != 0 && g.forgedAfter <= l.committed {
-				l.takeReceipt(r, g, &protocol.Receipt{Votes: slices.Repeat([]protocol.Vote{protocol.Busy}, len(g.Shares))})
+		for _, p := range r.participants {
+			if !p.voted && p.forgedAfter != 0 && p.forgedAfter <= l.committed {
+				l.takeReceipt(r, p, &protocol.Receipt{Votes: slices.Repeat([]protocol.Vote{protocol.Busy}, len(p.Shares))})
 			}
 		}
 	}
