@@ -17,31 +17,31 @@ import (
 // term, and if that entry commits, there was no successor when the sign came.
 
 // skipPast proposes to name batches after a later term than that of id.
-func (l *leader) skipPast(id protocol.BatchID) {
-	term := max(l.last.Term, protocol.Towards(l.last.Term, id.Term)) + 1
-	l.next.termsSkipped = max(l.next.termsSkipped, term-l.term)
+func (rn *runner) skipPast(id protocol.BatchID) {
+	term := max(rn.last.Term, protocol.Towards(rn.last.Term, id.Term)) + 1
+	rn.proposer.next.termsSkipped = max(rn.proposer.next.termsSkipped, term-rn.term)
 }
 
 // dispute notes that a shard will never vote on its Prepare.
-func (l *leader) dispute(p *participant) {
+func (rn *runner) dispute(p *participant) {
 	if !p.voted && p.forgedAfter == 0 {
-		p.forgedAfter = l.proposed + 1
-		l.skipPast(l.last)
+		p.forgedAfter = rn.proposer.proposed + 1
+		rn.skipPast(rn.last)
 	}
 }
 
 // skipLogged goes on under the new term, whose first horizon closes whatever was
 // forged. Each attempt on which a shard will never vote fails, and is tried again.
-func (l *leader) skipLogged() {
-	if term := l.term + l.termsSkipped; term > l.last.Term {
-		l.Log.Error("a shard has had orders that no leader of this group sent: a node's credential may be stolen", slog.Uint64("term", term))
-		l.last = protocol.BatchID{Term: term}
-		l.serial++
+func (rn *runner) skipLogged() {
+	if term := rn.term + rn.ledger.termsSkipped; term > rn.last.Term {
+		rn.Log.Error("a shard has had orders that no leader of this group sent: a node's credential may be stolen", slog.Uint64("term", term))
+		rn.last = protocol.BatchID{Term: term}
+		rn.links.serial++
 	}
-	for _, r := range l.runs {
+	for _, r := range rn.runs {
 		for _, p := range r.participants {
-			if !p.voted && p.forgedAfter != 0 && p.forgedAfter <= l.committed {
-				l.takeReceipt(r, p, &protocol.Receipt{Votes: slices.Repeat([]protocol.Vote{protocol.Busy}, len(p.Shares))})
+			if !p.voted && p.forgedAfter != 0 && p.forgedAfter <= rn.proposer.committed {
+				rn.takeReceipt(r, p, &protocol.Receipt{Votes: slices.Repeat([]protocol.Vote{protocol.Busy}, len(p.Shares))})
 			}
 		}
 	}

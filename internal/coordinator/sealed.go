@@ -21,32 +21,32 @@ type read struct {
 	err    error
 }
 
-func (l *leader) readSealed(ref protocol.Ref, w waiter) {
-	if len(l.reads) >= l.Limits.DiskReads {
-		l.reply(w, ref.Tag, protocol.Overloaded)
+func (in *intake) readSealed(ref protocol.Ref, w waiter) {
+	if len(in.reads) >= in.Limits.DiskReads {
+		in.reply(w, ref.Tag, protocol.Overloaded)
 		return
 	}
-	l.reads = append(l.reads, read{tag: ref.Tag, waiter: w, do: l.outcomes.Read(ref)})
+	in.reads = append(in.reads, read{tag: ref.Tag, waiter: w, do: in.ledger.outcomes.Read(ref)})
 }
 
 // startReads hands the queued reads to one job, so that a flood of old
 // questions can take no more than one core.
-func (l *leader) startReads() {
-	if l.reading || len(l.reads) == 0 {
+func (in *intake) startReads() {
+	if in.reading || len(in.reads) == 0 {
 		return
 	}
-	reads := l.reads
-	l.reads, l.reading = nil, true
-	l.out.Work = append(l.out.Work, statemachine.Work{
+	reads := in.reads
+	in.reads, in.reading = nil, true
+	in.out.Work = append(in.out.Work, statemachine.Work{
 		Run: func() {
 			for i := range reads {
 				reads[i].answer, reads[i].blob, reads[i].err = reads[i].do()
 			}
 		},
 		Done: func() {
-			l.reading = false
+			in.reading = false
 			for _, r := range reads {
-				l.reply(r.waiter, r.tag, l.answerFrom(r))
+				in.reply(r.waiter, r.tag, in.answerFrom(r))
 			}
 		},
 	})
@@ -54,20 +54,20 @@ func (l *leader) startReads() {
 
 // answerFrom turns a finished read into an answer. A sealed bucket gets no more
 // outcomes, so a payment that is not in it expired without one.
-func (l *leader) answerFrom(r read) protocol.Answer {
+func (in *intake) answerFrom(r read) protocol.Answer {
 	switch {
 	case r.err != nil:
-		if !slices.Contains(l.out.Refetch, r.blob) {
-			l.Log.Error("sealed outcomes are unreadable; fetching them from a peer", slog.Any("error", r.err))
-			l.out.Refetch = append(l.out.Refetch, r.blob)
+		if !slices.Contains(in.out.Refetch, r.blob) {
+			in.Log.Error("sealed outcomes are unreadable; fetching them from a peer", slog.Any("error", r.err))
+			in.out.Refetch = append(in.out.Refetch, r.blob)
 		}
 		return protocol.Unavailable
 	case r.answer == 0:
 		return protocol.Expired
 	}
 	if outcome.IsVolume(r.blob) {
-		l.Log.Debug("answered from a volume")
+		in.Log.Debug("answered from a volume")
 	}
-	l.Log.Debug("answered from sealed outcomes")
+	in.Log.Debug("answered from sealed outcomes")
 	return r.answer
 }
