@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"io"
@@ -22,22 +23,23 @@ var buffers = sync.Pool{New: func() any { return new([]byte) }}
 // to itself, TLS makes a call, and so a packet, for every 16 KiB.
 type conn struct {
 	*tls.Conn
-	socket *socket
+	socket  *socket
+	dialled time.Time // when we began to open it, if we did
 }
 
 func newConn(raw net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) *conn {
 	config.DynamicRecordSizingDisabled = true
 	s := &socket{Conn: raw}
-	return &conn{side(s, config), s}
+	return &conn{Conn: side(s, config), socket: s}
 }
 
 // handshake runs TLS's handshake, and leaves a deadline set for the hellos.
-func (c *conn) handshake() error {
+func (c *conn) handshake(ctx context.Context) error {
 	if err := c.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return err
 	}
-	err := c.Handshake()
-	if _, network := errors.AsType[net.Error](err); err == nil || network || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+	err := c.HandshakeContext(ctx)
+	if _, network := errors.AsType[net.Error](err); err == nil || network || ctx.Err() != nil || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		return err
 	}
 	return refusal{err}

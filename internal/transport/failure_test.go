@@ -28,45 +28,151 @@ func TestAPeerThatRestartsIsDialledUnasked(t *testing.T) {
 
 func TestAFailoverWaitsForNoHandshake(t *testing.T) {
 	b := newTestbed(t)
-	var dials atomic.Int32
-	onlyOneDial := func(t *Transport) {
+	var noDials atomic.Bool
+	adjust := func(t *Transport) {
+		t.idleAfter = time.Second
 		dial := t.dial
 		t.dial = func(ctx context.Context, network, address string) (net.Conn, error) {
-			if dials.Add(1) > 1 {
+			if noDials.Load() {
 				return nil, net.ErrClosed
 			}
 			return dial(ctx, network, address)
 		}
 	}
-	from, to := b.start(coordinatorA, dialsAhead(shardB), onlyOneDial), b.start(shardB)
-	from.awaitLink(shardB, protocol.Urgent, true)
-	if dials.Load() != 1 {
-		t.Fatalf("an idle peer cost %d connections, want 1", dials.Load())
+	from, leader, follower := b.start(coordinatorA, adjust), b.start(shardA, adjust), b.start(shardB, adjust)
+	pay := func() {
+		from.Send(shardA, numbered(protocol.KindOrders, 1, 1000))
+		leader.expect(coordinatorA, numbered(protocol.KindOrders, 1, 1000))
 	}
-	from.Send(shardB, numbered(protocol.KindOrders, 1, 1000))
-	to.expect(coordinatorA, numbered(protocol.KindOrders, 1, 1000))
+	eventually(t, "the follower stood by", func() bool { pay(); return follower.connections() == 1 })
+
+	follower.mu.RLock()
+	broken := follower.receivers[route{coordinatorA, protocol.Loose}]
+	follower.mu.RUnlock()
+	broken.close()
+	eventually(t, "a broken link was opened again", func() bool {
+		pay()
+		follower.mu.RLock()
+		defer follower.mu.RUnlock()
+		return follower.receivers[route{coordinatorA, protocol.Loose}] != broken
+	})
+
+	noDials.Store(true)
+	for start := time.Now(); time.Since(start) < 5*from.idleAfter/2; time.Sleep(10 * time.Millisecond) {
+		pay()
+	}
+	follower.Send(coordinatorA, numbered(protocol.KindLeading, 2, 10))
+	from.expect(shardB, numbered(protocol.KindLeading, 2, 10))
+	from.Send(shardB, numbered(protocol.KindOrders, 3, 1000))
+	follower.expect(coordinatorA, numbered(protocol.KindOrders, 3, 1000))
+	if n := follower.connections(); n != 1 {
+		t.Errorf("standing by cost %d connections, want 1", n)
+	}
+	eventually(t, "idle nodes had no connections", func() bool { return from.connections()+leader.connections()+follower.connections() == 0 })
 }
 
-func TestAFarPeersLooseLaneIsKeptOpen(t *testing.T) {
-	b := newTestbed(t)
-	longPaths := func(t *Transport) {
-		t.gauge = func(net.Conn) func() int { return func() int { return maxPieceBytes } }
-	}
-	from, to := b.start(coordinatorA, dialsAhead(shardB), longPaths), b.start(shardB)
-	from.awaitLink(shardB, protocol.Loose, true)
-	looseEnd := func() *receiver {
-		to.mu.RLock()
-		defer to.mu.RUnlock()
-		return to.receivers[route{coordinatorA, protocol.Loose}]
-	}
+// A stallable connection can be made to keep what is written to it, as if its packets were lost.
+type stallable struct {
+	net.Conn
+	stalled atomic.Bool
+}
 
-	broken := looseEnd()
-	broken.close()
-	for deadline := time.Now().Add(10 * time.Second); looseEnd() == broken; time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("the link was not opened again")
+func (c *stallable) Write(b []byte) (int, error) {
+	if c.stalled.Load() {
+		return len(b), nil
+	}
+	return c.Conn.Write(b)
+}
+
+// stall stalls the first connection of a link to shardB, and returns the link.
+func (p *peer) stall(lane protocol.Lane) (*link, *stallable) {
+	l := p.sender(route{shardB, lane}).link.Load()
+	c := l.openStripes()[0].socket.Conn.(*stallable)
+	c.stalled.Store(true)
+	return l, c
+}
+
+// farPath makes connections stallable. They are stuck while stalled, if tellsStuck is set.
+func farPath(tellsStuck bool, dialled func() error) func(*Transport) {
+	return func(t *Transport) {
+		dial := t.dial
+		t.dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+			if err := dialled(); err != nil {
+				return nil, err
+			}
+			c, err := dial(ctx, network, address)
+			return &stallable{Conn: c}, err
+		}
+		t.gauge = func(c net.Conn) reading {
+			stuck := tellsStuck && c.(*stallable).stalled.Load()
+			return reading{roomBytes: maxPieceBytes, unackBytes: 1, roundTrip: longPath, stuck: stuck}
 		}
 	}
+}
+
+func TestAStuckLinkIsReplacedOnlyByOneThatWorksSooner(t *testing.T) {
+	b := newTestbed(t)
+	var cut atomic.Bool
+	var failedDials atomic.Int32
+	from, to := b.start(shardA, farPath(true, func() error {
+		if cut.Load() {
+			failedDials.Add(1)
+			return net.ErrClosed
+		}
+		return nil
+	})), b.start(shardB)
+	from.Send(shardB, numbered(protocol.KindRaftLog, 0, 100))
+	to.expect(shardA, numbered(protocol.KindRaftLog, 0, 100))
+
+	cut.Store(true)
+	old, c := from.stall(protocol.Ordered)
+	eventually(t, "a replacement was dialled again and again", func() bool { return failedDials.Load() > 3 })
+	c.stalled.Store(false)
+	cut.Store(false)
+	time.Sleep(3 * watchInterval)
+	if old.ctx.Err() != nil {
+		t.Fatalf("a link that came unstuck by itself ended: %v", context.Cause(old.ctx))
+	}
+
+	from.stall(protocol.Ordered)
+	eventually(t, "the link was replaced", func() bool { return context.Cause(old.ctx) == errStuck && old.link.Load() != old })
+	from.Send(shardB, numbered(protocol.KindRaftLog, 1, 100))
+	to.expect(shardA, numbered(protocol.KindRaftLog, 1, 100))
+}
+
+func TestUrgentFramesPassALostPacketOnceEachAndInOrder(t *testing.T) {
+	b := newTestbed(t)
+	from, to := b.start(shardA, dialsAhead(shardB), farPath(false, func() error { return nil })), b.start(shardB)
+	from.awaitLink(shardB, protocol.Urgent, true)
+	l := from.sender(route{shardB, protocol.Urgent}).link.Load()
+	eventually(t, "the link had two stripes", func() bool { return len(l.openStripes()) == 2 })
+	const frames = 20
+	for n := range frames + 1 {
+		if n == frames/2 {
+			from.stall(protocol.Urgent)
+		}
+		from.Send(shardB, numbered(protocol.KindRaftUrgent, n, 10))
+		eventually(t, "the frame was taken", func() bool { return l.queue.waitingBytes() == 0 })
+	}
+	for n := range frames {
+		to.expect(shardA, numbered(protocol.KindRaftUrgent, n, 10))
+	}
+}
+
+func TestAPeerThatReturnsIsNotSentWhatPiledUp(t *testing.T) {
+	b := newTestbed(t)
+	var back atomic.Bool
+	from, to := b.start(shardA, farPath(false, func() error {
+		if !back.Load() {
+			return net.ErrClosed
+		}
+		return nil
+	})), b.start(shardB)
+	from.Send(shardB, numbered(protocol.KindRaftLog, 0, 100))
+	time.Sleep(4 * keptBeforeDial)
+	back.Store(true)
+	from.Send(shardB, numbered(protocol.KindRaftLog, 1, 100))
+	to.expect(shardA, numbered(protocol.KindRaftLog, 1, 100))
 }
 
 func TestAStuckLaneIsBoundedAndHoldsUpNoOther(t *testing.T) {
@@ -85,7 +191,7 @@ func TestAStuckLaneIsBoundedAndHoldsUpNoOther(t *testing.T) {
 			}
 		})
 		for _, kind := range kinds {
-			from.sender(route{shardB, kind.Lane()}).stand()
+			from.sender(route{shardB, kind.Lane()}).queue.push(standingBy, time.Now())
 			from.awaitLink(shardB, kind.Lane(), true)
 		}
 		for frame, n := numbered(stuck, 0, 512<<10), 0; n < 256; n++ {
@@ -101,21 +207,19 @@ func TestAStuckLaneIsBoundedAndHoldsUpNoOther(t *testing.T) {
 	}
 }
 
-func TestFramesGoStaleOnlyWhileThereIsNoLink(t *testing.T) {
+func TestAQueueIsBoundedInTimeAndInBytes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q := newQueue()
-		q.push([]byte("stale"), 1000)
-		time.Sleep(staleAfter + 1)
-		q.push([]byte("fresh"), 1000)
-		time.Sleep(staleAfter)
-		q.setDraining(true)
-		time.Sleep(time.Hour)
-		q.push([]byte("later"), 1000)
-		if frames := q.take(nil); len(frames) != 2 || string(frames[0]) != "fresh" {
-			t.Errorf("took %q, want the fresh frame and the later one", frames)
+		q := newQueue(2*(5+frameCostBytes), time.Second)
+		q.push([]byte("stale"), time.Now())
+		time.Sleep(time.Second / 2)
+		q.push([]byte("fresh"), time.Now())
+		if q.push([]byte("x"), time.Now()) {
+			t.Error("a full queue took a frame")
 		}
-		if q.push([]byte("x"), 2*(5+frameCostBytes)) {
-			t.Error("frames that are being written do not count towards the bound")
+		time.Sleep(time.Second/2 + 1)
+		q.push([]byte("later"), time.Now())
+		if frames := q.take(nil); len(frames) != 2 || string(frames[0].frame) != "fresh" {
+			t.Errorf("took %v, want the fresh frame and the later one", frames)
 		}
 	})
 }

@@ -11,13 +11,14 @@ import (
 	"net"
 	"time"
 
+	"kestrel.example/kestrel/internal/base/listen"
 	"kestrel.example/kestrel/internal/ops/pki"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/wire"
 )
 
 const (
-	// connectTimeout is short, so that a site's return is not met by TCP's own back-off.
+	// connectTimeout is the longest round trip over which a connection can be opened.
 	connectTimeout = time.Second
 	// handshakeTimeout allows for a peer that is busy with hundreds of others.
 	handshakeTimeout = 5 * time.Second
@@ -83,44 +84,29 @@ func (t *Transport) sayHello(c *conn, h hello) error {
 	return c.writeAtOnce(h.encode())
 }
 
-// connect opens a connection to a peer, which is closed when ctx ends.
-func (t *Transport) connect(ctx context.Context, peer protocol.Node, h hello) (*conn, error) {
-	dialCtx, cancel := context.WithTimeout(ctx, connectTimeout)
+func (t *Transport) dialPeer(ctx context.Context, peer protocol.Node) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	endpoint := t.config.Cluster.Nodes[peer]
-	raw, err := t.dial(dialCtx, "tcp", endpoint.Address(endpoint.PeerPort))
-	if err != nil {
-		return nil, err
-	}
-	forget := context.AfterFunc(ctx, func() { raw.Close() })
+	return t.dial(ctx, "tcp", endpoint.Address(endpoint.PeerPort))
+}
+
+// secure is the dialler's half of TLS's handshake. It closes raw if that fails.
+func (t *Transport) secure(ctx context.Context, raw net.Conn, peer protocol.Node, dialled time.Time) (*conn, error) {
+	tune(raw)
 	c := newConn(raw, tls.Client, t.config.Credential.ClientConfigFor(peer))
-	if err := t.greet(c, h); err != nil {
-		forget()
-		raw.Close()
+	c.dialled = dialled
+	if err := cmp.Or(c.handshake(ctx), c.SetDeadline(time.Time{})); err != nil {
+		c.abort()
 		return nil, err
 	}
 	return c, nil
 }
 
-// greet is the dialler's half of the handshake.
-func (t *Transport) greet(c *conn, h hello) error {
-	// Only a link's first stripe probes. Lost probes on any of many would often break it.
-	if err := cmp.Or(tune(c.socket.Conn, !h.joins), c.handshake()); err != nil {
-		return err
-	}
-	if err := t.sayHello(c, h); err != nil {
-		return err
-	}
-	if _, err := readHello(c, t.genesis); err != nil {
-		return err
-	}
-	return c.SetDeadline(time.Time{})
-}
-
 // welcome is the listener's half of the handshake.
-func (t *Transport) welcome(raw net.Conn) (*conn, *receiver, error) {
+func (t *Transport) welcome(raw *listen.Conn) (*conn, *receiver, error) {
 	c := newConn(raw, tls.Server, t.config.Credential.ServerConfig())
-	if err := c.handshake(); err != nil {
+	if err := c.handshake(t.ctx); err != nil {
 		return nil, nil, err
 	}
 	from, err := t.identify(c)
@@ -132,6 +118,7 @@ func (t *Transport) welcome(raw net.Conn) (*conn, *receiver, error) {
 		// Our own version and genesis let the dialler explain the mismatch too.
 		return nil, nil, errors.Join(fmt.Errorf("%s: %w", from, err), t.sayHello(c, hello{}))
 	}
+	raw.Admit(from.String(), nil)
 	r, err := t.attach(from, h, raw)
 	if err != nil {
 		return nil, nil, err

@@ -1,108 +1,107 @@
 package transport
 
 import (
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
-
-	"kestrel.example/kestrel/internal/protocol"
 )
 
-// queueBytes bounds what waits in each lane to one peer.
-var queueBytes = [protocol.Lanes]int{
-	protocol.Urgent:  1 << 20,
-	protocol.Ordered: 2 * protocol.MaxFrameBytes,
-	protocol.Loose:   2 * protocol.MaxFrameBytes,
-	protocol.Bulk:    2 * protocol.MaxFrameBytes,
-}
+// frameCostBytes is charged for each frame besides its length, so that the
+// bounds hold for tiny frames too.
+const frameCostBytes = 64
 
-const (
-	// frameCostBytes is charged for each frame besides its length, so that the
-	// bounds hold for tiny frames too.
-	frameCostBytes = 64
-	// staleAfter is how long frames wait for a link to open. By then their
-	// senders have sent them again or given up.
-	staleAfter = time.Second
-)
-
-// A queue holds one lane's frames until its sender has written them.
+// A queue holds one lane's frames until its sender takes them. It is bounded in
+// bytes and in time: a frame that has waited too long is dropped, since whoever
+// sent it has by then sent it again or given up.
 type queue struct {
-	ready    chan struct{} // holds a token when the sender should look
-	draining atomic.Bool   // a link is open; written with mu held
+	limitBytes int
+	limitWait  time.Duration
+	ready      chan struct{} // holds a token when the sender should look
 
-	mu         sync.Mutex
-	frames     [][]byte
-	bytes      int       // of frames
-	takenBytes int       // of the frames being written
-	oldest     time.Time // when frames[0] came, unless draining
+	mu     sync.Mutex
+	frames []queued // oldest first, from head
+	head   int
+	bytes  int
 }
 
-func newQueue() *queue { return &queue{ready: make(chan struct{}, 1)} }
+type queued struct {
+	frame []byte
+	since time.Time
+}
 
-// push adds a frame, unless the queue would then hold more than limitBytes.
-func (q *queue) push(frame []byte, limitBytes int) bool {
+func newQueue(limitBytes int, limitWait time.Duration) *queue {
+	return &queue{limitBytes: limitBytes, limitWait: limitWait, ready: make(chan struct{}, 1)}
+}
+
+// push adds a frame, unless the queue is full.
+func (q *queue) push(frame []byte, now time.Time) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.dropStale()
+	q.expire(now.Add(-q.limitWait))
 	cost := len(frame) + frameCostBytes
-	if q.takenBytes+q.bytes+cost > limitBytes {
+	if q.bytes+cost > q.limitBytes {
 		return false
 	}
-	if len(q.frames) == 0 {
-		if !q.isDraining() {
-			q.oldest = time.Now()
-		}
-		q.signal()
+	if q.head > len(q.frames)/2 {
+		kept := copy(q.frames, q.frames[q.head:])
+		clear(q.frames[kept:])
+		q.frames, q.head = q.frames[:kept], 0
 	}
-	q.frames, q.bytes = append(q.frames, frame), q.bytes+cost
+	q.frames, q.bytes = append(q.frames, queued{frame, now}), q.bytes+cost
+	nudge(q.ready)
 	return true
 }
 
-// take returns all that is queued, in exchange for the result of the last take.
-func (q *queue) take(written [][]byte) [][]byte {
-	clear(written)
+// take moves frames to dst, oldest first, until it has about one write's worth.
+func (q *queue) take(dst []queued) []queued {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	frames := q.frames
-	q.frames, q.bytes, q.takenBytes = written[:0], 0, q.bytes
-	return frames
+	q.expire(time.Now().Add(-q.limitWait))
+	for before := q.bytes; q.bytes > 0 && before-q.bytes < maxPieceBytes; {
+		dst = append(dst, q.pop())
+	}
+	if q.bytes > 0 {
+		nudge(q.ready)
+	}
+	return dst
 }
 
-func (q *queue) signal() { nudge(q.ready) }
+// waitingBytes returns how much is queued and not yet stale.
+func (q *queue) waitingBytes() int { return q.dropBefore(time.Now().Add(-q.limitWait)) }
+
+// holds reports whether any frame that is not yet stale passes a test.
+func (q *queue) holds(test func(frame []byte) bool) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.expire(time.Now().Add(-q.limitWait))
+	return slices.ContainsFunc(q.frames[q.head:], func(f queued) bool { return test(f.frame) })
+}
+
+// dropBefore drops the frames that came before a time, and returns the bytes left.
+func (q *queue) dropBefore(t time.Time) int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.expire(t)
+	return q.bytes
+}
+
+func (q *queue) expire(before time.Time) {
+	for q.bytes > 0 && q.frames[q.head].since.Before(before) {
+		q.pop()
+	}
+}
+
+func (q *queue) pop() queued {
+	oldest := q.frames[q.head]
+	q.frames[q.head] = queued{}
+	q.head, q.bytes = q.head+1, q.bytes-len(oldest.frame)-frameCostBytes
+	return oldest
+}
 
 // nudge leaves a token in a channel, unless one is there already.
 func nudge(c chan<- struct{}) {
 	select {
 	case c <- struct{}{}:
 	default:
-	}
-}
-
-func (q *queue) isDraining() bool { return q.draining.Load() }
-
-// setDraining records that a link has opened or broken. What was queued behind
-// a broken one has already waited too long.
-func (q *queue) setDraining(draining bool) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if draining {
-		q.dropStale()
-	} else {
-		q.frames, q.bytes, q.takenBytes = nil, 0, 0
-	}
-	q.draining.Store(draining)
-}
-
-// hasFresh reports whether any frame is worth opening a link for.
-func (q *queue) hasFresh() bool {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	q.dropStale()
-	return len(q.frames) > 0
-}
-
-func (q *queue) dropStale() {
-	if !q.isDraining() && len(q.frames) > 0 && time.Since(q.oldest) > staleAfter {
-		q.frames, q.bytes = nil, 0
 	}
 }

@@ -121,6 +121,35 @@ func TestStrangersAreRefused(t *testing.T) {
 	shard.expect(coordinatorA, []byte{byte(protocol.KindOrders)})
 }
 
+func TestStrangersCannotCrowdOutPeers(t *testing.T) {
+	b := newTestbed(t)
+	from, to := b.start(shardA, dialsAhead(shardB)), b.start(shardB)
+	from.Send(shardB, numbered(protocol.KindRaftLog, 0, 100))
+	to.expect(shardA, numbered(protocol.KindRaftLog, 0, 100))
+	open := from.sender(route{shardB, protocol.Ordered}).link.Load()
+
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	const strangers = 2 * maxStrangers
+	for range strangers {
+		c := must(net.Dial("tcp", b.listeners[shardB].Addr().String()))
+		defer c.Close()
+		c.Write([]byte{22, 3, 1, 0, 4, 1, 0, 0xff, 0xff}) // the start of a ClientHello of 64 KiB
+	}
+	start := time.Now()
+	from.Send(shardB, numbered(protocol.KindRaftBulk, 1, 100))
+	to.expect(shardA, numbered(protocol.KindRaftBulk, 1, 100))
+	if took := time.Since(start); took >= handshakeTimeout/2 {
+		t.Errorf("a new link waited %v behind strangers", took)
+	}
+	if open.ctx.Err() != nil {
+		t.Error("strangers ended an open link")
+	}
+	if runtime.ReadMemStats(&after); after.TotalAlloc-before.TotalAlloc > strangers*(16<<10) {
+		t.Errorf("each stranger cost %d bytes", (after.TotalAlloc-before.TotalAlloc)/strangers)
+	}
+}
+
 func TestBadHellosAreRefused(t *testing.T) {
 	b := newTestbed(t)
 	shard := b.start(shardA)
@@ -193,7 +222,10 @@ func FuzzHello(f *testing.F) {
 	f.Add([]byte{0, 2})
 	f.Fuzz(func(t *testing.T, data []byte) {
 		h, err := readHello(bytes.NewReader(data), [32]byte{})
-		if err == nil && (!bytes.HasPrefix(data, h.encode()) || h.lane >= protocol.Lanes) {
+		if err != nil {
+			return
+		}
+		if again, err := readHello(bytes.NewReader(h.encode()), [32]byte{}); err != nil || again != h || h.lane >= protocol.Lanes {
 			t.Fatalf("%x was read as %+v", data, h)
 		}
 	})

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"kestrel.example/kestrel/internal/base/listen"
 	"kestrel.example/kestrel/internal/protocol"
 )
 
@@ -23,7 +24,7 @@ func (p *peer) deafen() {
 	for _, r := range p.receivers {
 		r.mu.Lock()
 		for _, stripe := range r.stripes {
-			err := control(stripe.(*net.TCPConn), func(fd int) error {
+			err := control(stripe.(*listen.Conn).Conn.(*net.TCPConn), func(fd int) error {
 				return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, dropAll)
 			})
 			if err != nil {

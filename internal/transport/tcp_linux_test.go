@@ -14,7 +14,9 @@ func TestRoomIsTheSmallestWindow(t *testing.T) {
 	}{
 		"idle":                  {unix.TCPInfo{Snd_cwnd: 10, Snd_mss: 1000, Snd_wnd: 1 << 20}, 10_000},
 		"recovering":            {unix.TCPInfo{Snd_cwnd: 10, Snd_mss: 1000, Unacked: 12, Sacked: 4, Lost: 1, Retrans: 1}, 2000},
-		"waiting to be paced":   {unix.TCPInfo{Snd_cwnd: 10, Snd_mss: 1000, Notsent_bytes: 7000}, 3000},
+		"waiting to be paced":   {unix.TCPInfo{Snd_cwnd: 10, Snd_mss: 1000, Snd_wnd: 1 << 20, Notsent_bytes: 7000}, 3000},
+		"on a short path":       {unix.TCPInfo{Snd_cwnd: 2, Snd_mss: 1000, Snd_wnd: 1 << 20, Unacked: 2, Rtt: 1000}, 8000},
+		"not being read":        {unix.TCPInfo{Snd_cwnd: 10, Snd_mss: 1000, Notsent_bytes: 10}, 0},
 		"held by the receiver":  {unix.TCPInfo{Snd_cwnd: 10, Snd_mss: 1000, Snd_wnd: 5000, Bytes_sent: 9000, Bytes_retrans: 1000, Bytes_acked: 7000}, 4000},
 		"near its send buffer":  {unix.TCPInfo{Snd_cwnd: 100, Snd_mss: 60_000, Snd_wnd: 8 << 20, Bytes_sent: maxUnacknowledgedBytes - 500}, 500},
 		"with its SYN answered": {unix.TCPInfo{Snd_cwnd: 10, Snd_mss: 1000, Snd_wnd: 5000, Bytes_acked: 1}, 5001},

@@ -7,8 +7,8 @@ import "net"
 // Other systems serve for trials on one machine, where no peer vanishes without
 // a reset and one connection is enough.
 
-func tune(net.Conn, bool) error { return nil }
-
-func kernelGauge(net.Conn) func() int { return nil }
-
+func tune(net.Conn)             {}
 func tuneListener(net.Listener) {}
+func probeWhileIdle(net.Conn)   {}
+
+func kernelGauge(net.Conn) reading { return reading{roomBytes: maxPieceBytes} }

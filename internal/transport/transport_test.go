@@ -8,6 +8,7 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -126,12 +127,34 @@ func (p *peer) expectLog(text string) {
 // awaitLink waits until a lane's link is open, or is not.
 func (p *peer) awaitLink(to protocol.Node, lane protocol.Lane, open bool) {
 	p.t.Helper()
-	queue := p.sender(route{to, lane}).queue
-	for deadline := time.Now().Add(patience); queue.isDraining() != open; time.Sleep(time.Millisecond) {
+	s := p.sender(route{to, lane})
+	for deadline := time.Now().Add(patience); (s.link.Load() != nil) != open; time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
 			p.t.Fatalf("the link to %s in lane %d never had open = %t", to, lane, open)
 		}
 	}
+}
+
+// eventually waits until a condition holds.
+func eventually(t testing.TB, what string, holds func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(patience); !holds(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("it never happened that %s", what)
+		}
+	}
+}
+
+// connections counts those that the peer has opened and still holds.
+func (p *peer) connections() (n int) {
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	for _, s := range p.senders {
+		if l := s.link.Load(); l != nil {
+			n += len(l.openStripes())
+		}
+	}
+	return n
 }
 
 // numbered returns a frame whose every byte depends on n.
@@ -161,14 +184,12 @@ func TestStripesAreAddedAndKeepOrder(t *testing.T) {
 	b := newTestbed(t)
 	var used sync.Map
 	fickleWindows := func(t *Transport) {
-		t.gauge = func(c net.Conn) func() int {
-			return func() int {
-				if rand.N(4) > 0 {
-					return 0
-				}
-				used.Store(c, true)
-				return minWriteBytes + rand.N(20<<10)
+		t.gauge = func(c net.Conn) reading {
+			if rand.N(4) > 0 {
+				return reading{awaitingAck: true}
 			}
+			used.Store(c, true)
+			return reading{roomBytes: minWriteBytes + rand.N(20<<10)}
 		}
 	}
 	from, to := b.start(shardA, dialsAhead(shardB), fickleWindows), b.start(shardB)
@@ -184,7 +205,95 @@ func TestStripesAreAddedAndKeepOrder(t *testing.T) {
 	for range used.Range {
 		stripes++
 	}
-	if stripes < 4 || stripes > maxStripes[protocol.Ordered] {
-		t.Errorf("%d stripes were used, want 4 to %d", stripes, maxStripes[protocol.Ordered])
+	if stripes < 4 || stripes > lanes[protocol.Ordered].maxStripes {
+		t.Errorf("%d stripes were used, want 4 to %d", stripes, lanes[protocol.Ordered].maxStripes)
+	}
+}
+
+func TestConnectionsFollowThePathAndTheTraffic(t *testing.T) {
+	b := newTestbed(t)
+	var long atomic.Bool
+	var sentAt sync.Map
+	path := func(t *Transport) {
+		t.idleAfter = 300 * time.Millisecond
+		t.gauge = func(c net.Conn) reading {
+			if !long.Load() {
+				return reading{roomBytes: maxPieceBytes}
+			}
+			// Each connection can send 16 kB in a round trip of 50 ms.
+			if at, ok := sentAt.Load(c); ok && time.Since(at.(time.Time)) < 50*time.Millisecond {
+				return reading{awaitingAck: true}
+			}
+			sentAt.Store(c, time.Now())
+			return reading{roomBytes: 16 << 10}
+		}
+	}
+	from, to := b.start(shardA, path), b.start(shardB)
+	burst := func() (most int) {
+		for n := range 20 {
+			from.Send(shardB, numbered(protocol.KindRaftLog, n, 50_000))
+		}
+		for n := range 20 {
+			to.expect(shardA, numbered(protocol.KindRaftLog, n, 50_000))
+			most = max(most, from.connections())
+		}
+		return most
+	}
+	if n := burst(); n > 1 {
+		t.Errorf("a short path got %d connections", n)
+	}
+	long.Store(true)
+	if n := burst(); n < 4 {
+		t.Errorf("a path that became long got %d connections", n)
+	}
+	long.Store(false)
+	id, n := from.sender(route{shardB, protocol.Ordered}).link.Load().id, 0
+	eventually(t, "a path that became short again had one connection", func() bool {
+		n++
+		from.Send(shardB, numbered(protocol.KindRaftLog, n, 100))
+		to.expect(shardA, numbered(protocol.KindRaftLog, n, 100))
+		return from.connections() == 1
+	})
+	burst()
+	if from.sender(route{shardB, protocol.Ordered}).link.Load().id != id {
+		t.Error("closing stripes ended the link")
+	}
+	eventually(t, "an idle link closed", func() bool { return from.connections() == 0 })
+	burst()
+}
+
+func TestAPeerThatDoesNotReadGetsNoMoreStripes(t *testing.T) {
+	b := newTestbed(t)
+	var looks atomic.Int32
+	from := b.start(shardA, func(t *Transport) {
+		t.gauge = func(net.Conn) reading { looks.Add(1); return reading{} }
+	})
+	b.start(shardB)
+	from.Send(shardB, numbered(protocol.KindRaftLog, 0, 4<<20))
+	eventually(t, "the link waited", func() bool { return looks.Load() > 100 })
+	if n := from.connections(); n != 1 {
+		t.Errorf("it has %d connections", n)
+	}
+}
+
+// The path is a queue in front of a link of 10 MB/s, of which other traffic takes a share.
+func TestBulkTakesWhatIsLeftAndKeepsTheQueueShort(t *testing.T) {
+	const capacity = 10e6
+	var y yielder
+	now, roundTrip := time.Now(), 60*time.Millisecond
+	for _, phase := range []struct {
+		base   time.Duration
+		others float64
+	}{{60 * time.Millisecond, 0}, {60 * time.Millisecond, 7e6}, {360 * time.Millisecond, 2e6}, {60 * time.Millisecond, 0}} {
+		var rate float64
+		for end := now.Add(90 * time.Second); now.Before(end); now = now.Add(roundTrip) {
+			window := y.allow(now, reading{roundTrip: roundTrip})
+			y.allow(now, reading{roundTrip: roundTrip, unackBytes: window})
+			roundTrip = max(phase.base, time.Duration(float64(window)/(capacity-phase.others)*float64(time.Second)))
+			rate = float64(window) / roundTrip.Seconds()
+		}
+		if rate < 0.9*(capacity-phase.others) || roundTrip > phase.base*5/4 {
+			t.Errorf("%+v: bulk took %.1f MB/s, and made the round trip %v", phase, rate/1e6, roundTrip)
+		}
 	}
 }
