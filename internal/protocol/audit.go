@@ -10,8 +10,8 @@ const AuditGroup = 0
 // maxParts is the most parts that any layout gives a shard.
 const maxParts = 1 << 16
 
-// AuditBegin asks for a new audit's number. Repeating it keeps the audit, or
-// its place in the queue, alive.
+// AuditBegin asks for the next audit's number, which everyone who waits will share.
+// Repeating it keeps the request alive.
 type AuditBegin struct{ Nonce uint64 }
 
 func (*AuditBegin) Kind() Kind           { return KindAuditBegin }
@@ -24,18 +24,24 @@ func (*AuditBegun) Kind() Kind { return KindAuditBegun }
 
 func (m *AuditBegun) Code(c *wire.Codec) { wire.Numbers(c, &m.Nonce, &m.Number) }
 
-// TallyAsk asks the validator nearest a shard to add up that shard's view.
+// TallyAsk asks a validator to add up some parts of a shard's view, as read from the
+// replica at one site. Repeating it keeps the work alive.
 type TallyAsk struct {
-	Number uint64
-	Shard  uint16
+	ViewAsk
+	Shard uint16
+	Site  Site
 }
 
 func (*TallyAsk) Kind() Kind { return KindTallyAsk }
 
 func (m *TallyAsk) Code(c *wire.Codec) {
-	wire.Number(c, &m.Number)
+	c.Record(m.ViewAsk.Code)
 	wire.Number(c, &m.Shard)
+	wire.UpTo(c, &m.Site, Sites-1)
 }
+
+// Replica returns the replica that is to be read.
+func (m *TallyAsk) Replica() Node { return Node{Shard, m.Shard, m.Site} }
 
 // ViewAsk asks any replica of a shard for parts From up to To of an audit's view.
 type ViewAsk struct {
@@ -73,7 +79,8 @@ func (m *View) Code(c *wire.Codec) {
 // Tallied replies to [TallyAsk] with the tally of the parts read so far.
 type Tallied struct {
 	TallyAsk
-	Parts int
+	Next  int  // the first part that is not in the tally
+	Gone  bool // the replica will never have the view
 	Tally Tally
 }
 
@@ -81,7 +88,8 @@ func (*Tallied) Kind() Kind { return KindTallied }
 
 func (m *Tallied) Code(c *wire.Codec) {
 	c.Record(m.TallyAsk.Code)
-	wire.UpTo(c, &m.Parts, maxParts)
+	wire.UpTo(c, &m.Next, m.To)
+	c.Bools(&m.Gone)
 	wire.Numbers(c, &m.Tally.Value.Hi, &m.Tally.Value.Lo)
 	wire.Numbers(c, &m.Tally.Coins, &m.Tally.Worthless, &m.Tally.Unreadable)
 }
@@ -109,7 +117,7 @@ func (m *Supply) Add(other Supply) {
 	m.Minted, m.Redeemed = m.Minted.Plus(other.Minted), m.Redeemed.Plus(other.Redeemed)
 }
 
-// AuditEnd lets the next audit begin.
+// AuditEnd withdraws a request. The next audit begins once all that shared this one are withdrawn.
 type AuditEnd struct{ Nonce uint64 }
 
 func (*AuditEnd) Kind() Kind           { return KindAuditEnd }

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"kestrel.example/kestrel/internal/protocol"
@@ -9,131 +10,91 @@ import (
 )
 
 const (
-	// cursors is how many stretches of a view are read side by side.
-	cursors = 4
-	// viewBytesPerSecond leaves a shard's replica time for payments. At this
-	// rate 100 million coins take 25 s.
-	viewBytesPerSecond = 128 << 20
+	// viewBytesPerSecond bounds what a validator reads of one shard, which leaves
+	// the replica time for payments. Four sites then read 100 million coins in 8 s.
+	viewBytesPerSecond = 100 << 20
 	// notReadyPause is the wait before asking again for a view that was not there.
 	notReadyPause = 40 * time.Millisecond
-	// replicaPatience is how long one replica may give nothing before another is tried.
-	replicaPatience = time.Second
-	// jobLease is how long a job outlives the last word from its auditor.
-	jobLease = 3 * time.Second
+	// jobLease is how long a job outlives the last word from any auditor.
+	jobLease = time.Second
+	// maxJobs bounds the jobs for one shard. Further requests go unanswered.
+	maxJobs = 4 * stretchesPerShard
 )
 
-// A job tallies one shard's view. Every replica has the same view, so the job
-// can move between them and carry on.
-type job struct {
-	protocol.Tallied
-	auditor    protocol.Node
-	site       protocol.Site // of the replica being read
-	cursors    [cursors]cursor
-	heardAt    time.Duration // from the auditor
-	progressAt time.Duration
-	allowedAt  time.Duration // by the rate limit
+// A tallier reads shards' views and adds them up, for any validator that asks.
+// Those that share an audit ask for the same stretches, and so share the work.
+type tallier struct {
+	jobs      [][]*job        // by shard
+	allowedAt []time.Duration // by shard: when the rate limit lets the next read begin
 }
 
-type cursor struct {
-	from, to int
-	askAt    time.Duration // machine.Never while a reply is being tallied, and at the end
+// A job tallies one stretch of a view, from one replica.
+type job struct {
+	protocol.Tallied
+	auditor protocol.Node // the last to ask, which is told as soon as the job ends
+	heardAt time.Duration // from any auditor
+	askAt   time.Duration // of the replica; never while a reply is being tallied, nor at the end
 }
 
 func (a *Auditor) tallyAsked(from protocol.Node, m *protocol.TallyAsk) error {
-	if int(m.Shard) >= len(a.jobs) {
-		return fmt.Errorf("there is no shard %d", m.Shard)
+	if int(m.Shard) >= a.Layout.Shards || m.To > a.parts() {
+		return fmt.Errorf("there is no part %d of shard %d", m.To, m.Shard)
 	}
-	j, now := a.jobs[m.Shard], a.env.Now()
-	if j == nil || j.Number < m.Number {
-		j = &job{Tallied: protocol.Tallied{TallyAsk: *m}, site: a.Self.Site, progressAt: now}
-		for i := range j.cursors {
-			j.cursors[i] = cursor{from: a.parts() * i / cursors, to: a.parts() * (i + 1) / cursors}
+	jobs := a.jobs[m.Shard]
+	at := slices.IndexFunc(jobs, func(j *job) bool { return j.TallyAsk == *m })
+	if at < 0 {
+		if at = len(jobs); at == maxJobs {
+			return nil
 		}
-		a.jobs[m.Shard] = j
+		a.jobs[m.Shard] = append(jobs, &job{Tallied: protocol.Tallied{TallyAsk: *m, Next: m.From}})
 	}
-	if j.Number == m.Number {
-		j.auditor, j.heardAt = from, now
-		a.send(from, &j.Tallied)
-	}
+	j := a.jobs[m.Shard][at]
+	j.auditor, j.heardAt = from, a.env.Now()
+	a.send(from, &j.Tallied)
 	return nil
 }
 
 func (a *Auditor) stepJobs(now time.Duration) time.Duration {
 	wake := statemachine.Never
-	for shard, j := range a.jobs {
-		if j != nil && now-j.heardAt > jobLease {
-			a.jobs[shard] = nil
-		} else if j != nil && j.Parts < a.parts() {
-			wake = min(wake, a.stepJob(j, now))
+	for shard := range a.jobs {
+		a.jobs[shard] = slices.DeleteFunc(a.jobs[shard], func(j *job) bool { return now-j.heardAt > jobLease })
+		for _, j := range a.jobs[shard] {
+			if now >= j.askAt {
+				j.askAt = now + readerPatience/2
+				a.send(j.Replica(), &protocol.ViewAsk{Number: j.Number, From: j.Next, To: j.To})
+			}
+			wake = min(wake, j.askAt)
 		}
 	}
 	return wake
-}
-
-func (a *Auditor) stepJob(j *job, now time.Duration) time.Duration {
-	if now-j.progressAt >= replicaPatience {
-		j.moveOn(now)
-	}
-	wake := j.progressAt + replicaPatience
-	for i := range j.cursors {
-		c := &j.cursors[i]
-		if c.from == c.to {
-			continue
-		}
-		if now >= c.askAt {
-			c.askAt = now + replicaPatience/2
-			replica := protocol.Node{Role: protocol.Shard, Group: j.Shard, Site: j.site}
-			a.send(replica, &protocol.ViewAsk{Number: j.Number, From: c.from, To: c.to})
-		}
-		wake = min(wake, c.askAt)
-	}
-	return wake
-}
-
-func (j *job) moveOn(now time.Duration) {
-	j.site, j.progressAt = (j.site+1)%protocol.Sites, now
-	for i := range j.cursors {
-		if c := &j.cursors[i]; c.askAt != statemachine.Never {
-			c.askAt = now + notReadyPause
-		}
-	}
 }
 
 func (a *Auditor) takeView(from protocol.Node, m *protocol.View) {
-	j, now := a.jobs[from.Group], a.env.Now()
-	if j == nil || j.Number != m.Number {
-		return
-	}
-	c := j.awaiting(m)
-	switch {
-	case c == nil:
-	case m.Gone && from.Site == j.site:
-		j.moveOn(now)
-	case m.To == m.From:
-		c.askAt = now + notReadyPause
-	default:
-		c.from, c.askAt, j.progressAt = m.To, statemachine.Never, now
-		j.allowedAt = max(j.allowedAt, now-notReadyPause) + time.Duration(len(m.Plus))*time.Second/viewBytesPerSecond
-		a.add(j, c, m)
-	}
-}
-
-// awaiting returns the cursor that a reply continues, if any.
-func (j *job) awaiting(m *protocol.View) *cursor {
-	for i := range j.cursors {
-		if c := &j.cursors[i]; c.from == m.From && c.from < c.to && m.To <= c.to && c.askAt != statemachine.Never {
-			return c
+	now := a.env.Now()
+	for _, j := range a.jobs[from.Group] {
+		switch {
+		case from != j.Replica() || m.Number != j.Number || m.From != j.Next || m.To > j.To || j.askAt == statemachine.Never:
+		case m.Gone:
+			j.Gone, j.askAt = true, statemachine.Never
+			a.send(j.auditor, &j.Tallied)
+		case m.To == m.From:
+			j.askAt = now + notReadyPause
+		default:
+			allowedAt := &a.allowedAt[j.Shard]
+			*allowedAt = max(*allowedAt, now-notReadyPause) + time.Duration(m.Bytes())*time.Second/viewBytesPerSecond
+			a.add(j, m, *allowedAt)
 		}
 	}
-	return nil
 }
 
-func (a *Auditor) add(j *job, c *cursor, m *protocol.View) {
+// add tallies a reply, off the validator's own goroutine.
+func (a *Auditor) add(j *job, m *protocol.View, nextAskAt time.Duration) {
 	var tally protocol.Tally
-	askAt := j.allowedAt
+	j.askAt = statemachine.Never
 	a.env.Go(func() { tally = a.Tally(m.Plus).Minus(a.Tally(m.Minus)) }, func() {
-		c.askAt, j.Parts, j.Tally = askAt, j.Parts+m.To-m.From, j.Tally.Plus(tally)
-		if j.Parts == a.parts() {
+		if j.Next, j.Tally = m.To, j.Tally.Plus(tally); j.Next < j.To {
+			j.askAt = nextAskAt
+		} else {
 			a.send(j.auditor, &j.Tallied)
 		}
 	})

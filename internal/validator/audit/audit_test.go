@@ -1,0 +1,180 @@
+package audit
+
+import (
+	"flag"
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/internal/base/env"
+	"kestrel.example/kestrel/internal/lab/world"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/replica/storage"
+)
+
+var coinsFlag = flag.Int("coins", 70_000_000, "in the simulated shards")
+
+var (
+	layout = protocol.Layout{Validators: 2, Coordinators: 1, Shards: 6, PartBits: 10}
+	caller = protocol.Node{Role: protocol.Validator}
+)
+
+// A rig is real auditors in a simulated network, with stand-ins for the groups.
+// Sites are 40 to 80 ms apart, and a round trip within one takes 2 ms.
+type rig struct {
+	*testing.T
+	*world.World
+	part        []byte        // every part of every view
+	readyAt     time.Duration // no view is ready sooner
+	bytesAt     [protocol.Sites]int
+	bytesAcross int // of views, between sites
+}
+
+// process makes an [env.Process] of two functions.
+type process struct {
+	receive func(protocol.Node, protocol.Message) error
+	step    func() time.Duration
+}
+
+func (p process) Step() time.Duration { return p.step() }
+
+func (p process) Receive(from protocol.Node, frame []byte) error {
+	m, err := protocol.Decode(frame)
+	if err != nil {
+		return err
+	}
+	return p.receive(from, m)
+}
+
+type validator struct {
+	process
+	*Auditor
+}
+
+func (v validator) Step() time.Duration                        { return v.process.Step() }
+func (v validator) Receive(from protocol.Node, b []byte) error { return v.process.Receive(from, b) }
+
+func newRig(t *testing.T) *rig {
+	r := &rig{T: t, World: world.New(1), part: make([]byte, *coinsFlag/layout.Shards>>layout.PartBits*protocol.HashBytes)}
+	t.Cleanup(r.Close)
+	r.Latency = func(from, to protocol.Node) time.Duration {
+		if from.Site == to.Site {
+			return time.Millisecond
+		}
+		return time.Duration(17+3*(from.Site+to.Site)) * time.Millisecond
+	}
+	for _, node := range layout.AllNodes() {
+		host := r.Add(node, func(e env.Env, _ storage.FS) (env.Process, error) {
+			if node.Role != protocol.Validator {
+				return process{r.standIn(e, node), func() time.Duration { return e.Now() + time.Hour }}, nil
+			}
+			count := func(hashes []byte) protocol.Tally {
+				return protocol.Tally{Coins: int64(len(hashes) / protocol.HashBytes)}
+			}
+			a := New(e, Config{Self: node, Layout: layout, Tally: count}, func(uint16) protocol.Node { return protocol.Node{Role: protocol.Coordinator} })
+			return validator{process{a.Receive, a.Step}, a}, nil
+		})
+		if err := host.Start(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return r
+}
+
+// standIn answers as a coordinator or a shard would. Every audit has the number 4, which leaves out site e.
+func (r *rig) standIn(e env.Env, self protocol.Node) func(protocol.Node, protocol.Message) error {
+	return func(from protocol.Node, message protocol.Message) error {
+		switch m := message.(type) {
+		case *protocol.AuditBegin:
+			e.Send(from, protocol.Encode(&protocol.AuditBegun{Nonce: m.Nonce, Number: 4}))
+		case *protocol.SupplyAsk:
+			e.Send(from, protocol.Encode(&protocol.Supply{Number: m.Number}))
+		case *protocol.ViewAsk:
+			view := &protocol.View{ViewAsk: protocol.ViewAsk{Number: m.Number, From: m.From, To: m.From}}
+			if r.Now() >= r.readyAt {
+				view.To, view.Plus = m.From+1, r.part
+			}
+			if r.bytesAt[self.Site] += len(view.Plus); from.Site != self.Site {
+				r.bytesAcross += len(view.Plus)
+			}
+			e.Send(from, protocol.Encode(view))
+		}
+		return nil
+	}
+}
+
+func (r *rig) viewBytes() int { return layout.Shards << layout.PartBits * len(r.part) }
+
+// audit has some validators audit at once. It checks that each counts every coin once, and returns how long that took.
+func (r *rig) audit(callers ...protocol.Node) time.Duration {
+	began, left := r.Now(), len(callers)
+	for _, node := range callers {
+		host := r.Host(node)
+		host.Do(func() {
+			host.Process().(validator).Request(func(result Result, err error) {
+				if left--; err != nil || result.Unspent.Coins != int64(r.viewBytes()/protocol.HashBytes) {
+					r.Errorf("%s found %+v, %v", node, result, err)
+				}
+			})
+		})
+	}
+	if !r.RunUntil(10*time.Minute, func() bool { return left == 0 }) {
+		r.Fatal("no reply")
+	}
+	r.Logf("took %v; MB read at each site: %v; between sites: %d", r.Now()-began, megabytes(r.bytesAt), r.bytesAcross/1e6)
+	return r.Now() - began
+}
+
+func megabytes(bytes [protocol.Sites]int) [protocol.Sites]int {
+	for i := range bytes {
+		bytes[i] /= 1e6
+	}
+	return bytes
+}
+
+func (r *rig) kill(lost func(protocol.Node) bool) {
+	for _, host := range r.Hosts() {
+		if lost(host.Node) {
+			host.Kill()
+		}
+	}
+}
+
+func TestSharedAuditIsReadOnceAndEvenlyAtFourSites(t *testing.T) {
+	r := newRig(t)
+	r.audit(layout.Nodes(protocol.Validator)...)
+	if quarter := r.viewBytes() / 4; r.bytesAt != [...]int{quarter, quarter, quarter, quarter, 0} {
+		t.Errorf("the sites read %v bytes, of %d", r.bytesAt, r.viewBytes())
+	}
+}
+
+func TestDelayCostsAnAuditLittleMoreThanItLasts(t *testing.T) {
+	calm := newRig(t).audit(caller)
+	const delay = 1500 * time.Millisecond
+	for name, harm := range map[string]func(*rig){
+		"the cut settles late": func(r *rig) { r.readyAt = delay },
+		"a replica pauses": func(r *rig) {
+			host := r.Host(protocol.Node{Role: protocol.Shard})
+			r.After(300*time.Millisecond, host.Pause)
+			r.After(300*time.Millisecond+delay, host.Resume)
+		},
+		"a reader dies":      func(r *rig) { r.After(500*time.Millisecond, r.Host(caller.At(1)).Kill) },
+		"two sites are lost": func(r *rig) { r.kill(func(n protocol.Node) bool { return n.Site == 1 || n.Site == 2 }) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			harm(r)
+			if took := r.audit(caller); took > 2*calm+2*delay || r.bytesAcross > 0 {
+				t.Errorf("it took %v, against %v in calm, and %d bytes went between sites", took, calm, r.bytesAcross)
+			}
+		})
+	}
+}
+
+func TestViewsAreReadFromAfarWhenNoSiteHasBothAReplicaAndAValidator(t *testing.T) {
+	r := newRig(t)
+	r.part = r.part[:protocol.HashBytes*(len(r.part)>>10)]
+	r.kill(func(n protocol.Node) bool {
+		return n.Role == protocol.Shard && n.Site < 2 || n.Role == protocol.Validator && n.Site >= 2
+	})
+	r.audit(caller)
+}
