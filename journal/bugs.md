@@ -97,3 +97,5 @@ Those not listed only added cases, moved code or tightened a condition. One limi
 | One forged horizon, audit marker, batch, vote or output [stopped a group or all audits for good](stolen-credentials.md). The tests checked who may send a frame, but never what its numbers could do. | an attack, review and stories | coordinator, shard: get past forged horizons, batches and audit markers |
 | One heartbeat with the largest term left a group no term for an election. The fuzzers checked that such a frame causes no panic, but not that the group goes on. | a story | replica: let one frame raise the term by a bounded step |
 | After a delay of a second, an audit [read the rest of a shard from another site](audits.md), four times as slowly. Callers each waited for an audit of their own. The simulator has too few coins for either to show. | trials under load, then a model | audit: share audits among callers, and read views within four sites |
+| A client could keep its own valid payments in doubt for ever, by keeping their coins locked with doomed ones. That held up all sealing, and could shut out every large payment. Each test of rivals sent a fixed set of them, so chance always found a gap in the end. | `TestDoomedPaymentsKeepNoValidOneInDoubt` | coordinator, shard: give the oldest payment its turn at a contested hash |
+| A chain of payments that each spent the last one's unconfirmed output took a round for each link. The tests' chains were short, or waited for each confirmation. | review, then `TestChainOfUnconfirmedSpendsEndsInFewRounds` | the same |

@@ -1,5 +1,8 @@
 # How rivals are ordered on retry
 
+Today they take turns by rank: see [the second part](#second-part-ranks-and-reservations). The first part is about
+the random rests that came before.
+
 ## The problem
 
 A payment that finds a coin locked is never rejected for it: it releases what it holds and tries
@@ -15,7 +18,7 @@ hashes, so nobody knows who the rivals are. Each must have its answer within 2 s
 | **by tag**: a rest of up to 320 ms in proportion to the payment's tag, the same each time, so that the lowest comes first | `757e94a`, `trial=by-tag` |
 | **doubling**: a random rest, whose bound doubles from 40 to 640 ms. The first version. | `757e94a` and `59d96ad`, as they are |
 | **wide**: random, with bounds of 40, 320, 320, 320 and 640 ms | `8ce1244` |
-| **waves**: a coordinator retries its resting payments together, at a random moment within 40 ms, and on later tries within 480 | `e31ad2b`, and today |
+| **waves**: a coordinator retries its resting payments together, at a random moment within 40 ms, and on later tries within 480 | `e31ad2b` |
 
 ## On real processes
 
@@ -81,3 +84,93 @@ A payment that only awaits its coin has no rival, and [no longer takes the long 
 
 It is still chance, not a bound. With spread leaders the tail touches 2 s, and a longer run would
 probably exceed it. With more coordinators than rivals, waves are no better than separate rests.
+
+# Second part: ranks and reservations
+
+## The problem
+
+Chance assumes that rivals stop coming. A wallet with 14 coins sent 560 doomed payments a second, each naming one
+real coin and one that did not exist. Each locked its real coin for a round before it was rejected. The wallet's valid
+payments wanted all 14 coins, never found them free together, and were retried for as long as the attack lasted. That
+held up the sealing of every outcome. With 1,100 large payments it also filled the room for large payments: from the
+fourth second on, none of 50 honest ones a second got in, and the retries sent 2 to 2.8 GB a second between the sites.
+
+## The options
+
+Only the one that we chose was built. The others were set aside on paper.
+
+| option | why not |
+|---|---|
+| Wound-wait: an older attempt aborts the holder | A vote of yes is part of a confirmation that a shard cannot see, so it can never be taken back. |
+| Wait-die: the shard delays an older attempt's vote until the hash is free | Votes would no longer come a batch at a time, and a vote's audit number would be fixed later than its place in the log. |
+| Give up after some attempts, and answer "try again" | It bounds doubt, but gives nobody a turn, and valid rivals could all lose. |
+| Reservations with a lease | A rejected payment would block its rivals until the lease ran out. |
+| Reservations that last until their batch closes | A batch stays open for any other payment's stalled shard. |
+| **Reservations that a Resolve ends, like locks** (`772d786`) | Chosen. Horizons, successors and checkpoints already deal with whatever needs a Resolve. |
+
+[The architecture](../docs/architecture.md#when-payments-want-the-same-coin) gives the rule. It made the waves and the
+vote *early* unnecessary. Three details came from attacking it:
+
+- **Strict order of arrival is too slow.** A client can send 2,000 payments of which each shares a coin with the one
+  before. By arrival they finish one after another, and the line grows faster than it moves. So age counts only in
+  periods of four seconds, and a keyed hash orders the payments within one. The 2,000 then finish within 20 rounds.
+  The four seconds were reasoned, not tuned: a period must outlast the longest line that it can hold.
+- **A reservation also bars the payment that would make the coin.** In a chain of unconfirmed spends, each payment stages
+  the next one's input again with every attempt, so the chain took a round for each link. Now a child of earlier rank keeps its
+  parent away for a round, finds its input absent and is rejected, as the guarantees always allowed.
+- **The Resolve and the next Prepare share one message.** If a retry let go at its first vote of busy, a newcomer would
+  take the coin before the next attempt.
+
+Each has a story, and a planted bug that the story catches.
+
+## Under attack
+
+`go test -v ./internal/lab/scale`, in the simulated world. Every honest payment, small or large, was confirmed within
+the second in which it was sent.
+
+| attack | longest doubt |
+|---|---|
+| doomed payments on 14 coins, and 40 valid ones | 0.4 s; before, for as long as the attack lasted |
+| the same with 1,100 large ones; with 132,000 small ones | 0.3 s; 0.3 s |
+| 1,000 a second with spread leaders, each sharing a coin with the next | 1.1 s |
+| the same with a doomed rival for each new coin | 1.5 s |
+| each sharing coins with the next twenty | 2.1 s |
+| each spending the last one's output | 1.2 s |
+
+## Without an attacker
+
+`BenchmarkRivals`, as in the first part. Waits are in ms.
+
+| leaders, rivals in a set | waves: p99 | longest | over 2 s | ranks: p99 | longest | over 2 s |
+|---|---|---|---|---|---|---|
+| gathered, 2 | 412 | 848 | 0 | 375 | 454 | 0 |
+| gathered, 10 | 455 | 1023 | 0 | 339 | 613 | 0 |
+| gathered, 50 | 827 | 1038 | 0 | 522 | 614 | 0 |
+| spread, 2 | 812 | 1072 | 0 | 572 | 733 | 0 |
+| spread, 10 | 1265 | 2226 | 6 | 917 | 1132 | 0 |
+| spread, 50 | 1489 | 2164 | 45 | 930 | 1091 | 0 |
+
+Real processes ran the `conflict` workload at 10,000 a second for 10 s, on eight cores of a busy machine. Each cell is
+the range of six runs, which alternated. The peak rate was not measured again.
+
+| | rivals' p99 | longest rival | others' p99 | bytes between sites for each payment |
+|---|---|---|---|---|
+| gathered, waves | 288 to 355 | 683 to 897 | 170 to 214 | 1,445 to 1,467 |
+| gathered, ranks | 269 to 296 | 349 to 501 | 167 to 210 | 1,466 to 1,484 |
+| spread, waves | 864 to 1030 | 1261 to 1417 | 245 to 285 | 1,625 to 1,645 |
+| spread, ranks | 714 to 787 | 839 to 975 | 243 to 328 | 1,648 to 1,678 |
+
+In the first six pairs the others' p99 was worse with ranks in five, and we suspected a cost. With the order of each
+pair reversed it was worse in two of six, so we put it down to the machine. Retries come sooner and carry their ranks,
+which costs this workload 1 to 2% more bytes.
+
+Uncontested payments cost what they did: 1,342 bytes between sites before and after (`BenchmarkLeaders`), and 311, 329
+and 320 ns for each hash at a shard before, against 318, 298 and 274 after (`BenchmarkApply`).
+
+## What is left
+
+- The bound for a payment that is not the oldest rests on random order, and has no proof for every pattern.
+- A payment whose output is already in the set while its inputs exist is retried for ever (trap 4). No client can make
+  one, but a validator that lies can.
+- A validator waits three seconds for an answer, so it does not hear of the retries of a payment that takes longer.
+  The count also starts again under a new leader.
