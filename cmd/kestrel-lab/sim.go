@@ -15,6 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"kestrel.example/kestrel/internal/lab/fault"
 	"kestrel.example/kestrel/internal/lab/sim"
 )
 
@@ -39,8 +40,11 @@ func simCommand() *cobra.Command {
 		Long: `Each seed draws a topology, traffic and faults, runs the production code through
 them, heals a majority and checks every promise. The same seed gives the same run.
 
+With --fault, a steady load meets one named fault on the reference network, with
+limited links. Every payment must then take under two seconds, the fault's end included.
+
 With --seeds alone the first seed is fresh. With both flags it is --seed.`,
-		Example: "  kestrel-lab sim --seeds 1000\n  kestrel-lab sim --seed 42 --trace",
+		Example: "  kestrel-lab sim --seeds 1000\n  kestrel-lab sim --seed 42 --trace\n  kestrel-lab sim --fault each --seeds 12",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if !cmd.Flags().Changed("seed") {
@@ -52,6 +56,7 @@ With --seeds alone the first seed is fresh. With both flags it is --seed.`,
 	flags := cmd.Flags()
 	flags.IntVar(&o.seeds, "seeds", 1, "how many seeds to run")
 	flags.Uint64Var(&o.seed, "seed", 0, "the first seed (default: a fresh one)")
+	flags.StringVar((*string)(&o.Fault), "fault", "", "time the payments through this one fault, or through each in turn if it is \"each\"")
 	flags.BoolVar(&o.json, "json", false, "print the result as one JSON object")
 	flags.BoolVar(&o.trace, "trace", false, "print the first seed's faults, requests, answers and logs")
 	flags.BoolVar(&o.Frames, "frames", false, "like --trace, with every frame as well")
@@ -62,6 +67,9 @@ With --seeds alone the first seed is fresh. With both flags it is --seed.`,
 func (o simOptions) run(ctx context.Context, out, progress io.Writer) error {
 	if o.seeds < 1 {
 		return fmt.Errorf("--seeds is %d: give 1 or more", o.seeds)
+	}
+	if o.Fault != "" && o.Fault != sim.EachFault && !slices.Contains(fault.Timed, o.Fault) {
+		return fmt.Errorf("--fault is %q: give %q, or one of %v", o.Fault, sim.EachFault, fault.Timed)
 	}
 	debug.SetGCPercent(simGCPercent)
 	fmt.Fprintf(progress, "running %d seeds from %d\n", o.seeds, o.seed)
@@ -83,7 +91,7 @@ func (o simOptions) run(ctx context.Context, out, progress io.Writer) error {
 		return fmt.Errorf("%d seeds failed; replay one with --seed %d --trace", len(summary.FailedSeeds), summary.FailedSeeds[0])
 	case summary.Seeds < o.seeds:
 		return ctx.Err()
-	case summary.Seeds >= sim.LongRun && len(missed) > 0:
+	case o.Fault == "" && summary.Seeds >= sim.LongRun && len(missed) > 0:
 		return fmt.Errorf("%d seeds never reached these paths, so they are untested: %q", summary.Seeds, missed)
 	}
 	return nil
@@ -110,6 +118,9 @@ func printSimSummary(out io.Writer, s sim.Summary) {
 	fmt.Fprintln(out, "  seeds  that reached")
 	for _, path := range slices.Sorted(maps.Keys(s.Paths)) {
 		fmt.Fprintf(out, "%7d  %s\n", s.Paths[path], path)
+	}
+	for _, kind := range slices.Sorted(maps.Keys(s.LongestWaitMS)) {
+		fmt.Fprintf(out, "longest wait %5d ms through %s\n", s.LongestWaitMS[kind], kind)
 	}
 	fmt.Fprintf(out, "%d violations in %d seeds from %d: %d payments confirmed, %d faults, %d audits, %.0f s simulated\n",
 		s.Violations, s.Seeds, s.FirstSeed, s.Confirmed, s.Faults, s.Audits, s.SimulatedSeconds)

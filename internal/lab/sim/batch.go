@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"kestrel.example/kestrel/internal/lab/fault"
 )
 
 // A Summary adds up the results of many seeds.
@@ -17,11 +19,13 @@ type Summary struct {
 	// TraceHash is the sum of the seeds' own, so the order in which they end does not matter.
 	TraceHash uint64 `json:"trace_hash,string"`
 
-	Audits           int      `json:"audits"`
-	LongestDoubtMS   int64    `json:"longest_doubt_ms"`
-	LongestDoubtSeed uint64   `json:"longest_doubt_seed"`
-	SimulatedSeconds float64  `json:"simulated_seconds"`
-	FailedSeeds      []uint64 `json:"failed_seeds,omitempty"`
+	Audits           int    `json:"audits"`
+	LongestDoubtMS   int64  `json:"longest_doubt_ms"`
+	LongestDoubtSeed uint64 `json:"longest_doubt_seed"`
+	// LongestWaitMS is that of the timed runs, by their fault.
+	LongestWaitMS    map[fault.Kind]int64 `json:"longest_wait_ms,omitempty"`
+	SimulatedSeconds float64              `json:"simulated_seconds"`
+	FailedSeeds      []uint64             `json:"failed_seeds,omitempty"`
 	// Paths counts the seeds that reached each path.
 	Paths Paths `json:"paths"`
 }
@@ -36,6 +40,9 @@ func (s *Summary) add(r Result) {
 	if r.Report.LongestDoubtMS > s.LongestDoubtMS {
 		s.LongestDoubtMS, s.LongestDoubtSeed = r.Report.LongestDoubtMS, r.Seed
 	}
+	if r.Fault != "" {
+		s.LongestWaitMS[r.Fault] = max(s.LongestWaitMS[r.Fault], r.Report.LongestWaitMS)
+	}
 	s.SimulatedSeconds += r.Simulated.Round(time.Second).Seconds()
 	if len(r.Violations) > 0 {
 		s.FailedSeeds = append(s.FailedSeeds, r.Seed)
@@ -48,7 +55,7 @@ func (s *Summary) add(r Result) {
 // RunMany simulates count seeds from first on, workers at a time, or as many as
 // it can before ctx ends. It calls ended after each, from one goroutine at a time.
 func RunMany(ctx context.Context, o Options, first uint64, count, workers int, ended func(Result, *Summary)) Summary {
-	summary := Summary{FirstSeed: first, Paths: Paths{}}
+	summary := Summary{FirstSeed: first, Paths: Paths{}, LongestWaitMS: map[fault.Kind]int64{}}
 	var (
 		started atomic.Int64
 		mu      sync.Mutex

@@ -180,8 +180,12 @@ func raise(flag *bool) (lower func()) {
 }
 
 func slowDisk(v *node) func() {
-	v.Disk.SyncTime = spread(v.cluster.Rand, 20*time.Millisecond, 2*time.Second)
-	return func() { v.Disk.SyncTime = v.cluster.plan.syncTime }
+	return v.slowDown(spread(v.cluster.Rand, 20*time.Millisecond, 2*time.Second))
+}
+
+func (n *node) slowDown(syncTime time.Duration) func() {
+	n.Disk.SyncTime = syncTime
+	return func() { n.Disk.SyncTime = n.cluster.plan.syncTime }
 }
 
 // liveSegmentBytes is all of the file of the log that is being written, and

@@ -47,16 +47,21 @@ func narrow(n *nemesis, victims []*node) func() {
 	return n.Limit(n.anyWay(outOf(victims)), len(victims)*spread(n.Rand, 2000, 50_000)).Remove
 }
 
-func mute(n *nemesis, victims []*node) func() {
-	out, period := n.draw(fault.Mute).Cycle()
-	return n.Cut(n.Periodically(outOf(victims), out, period))
+func mute(n *nemesis, victims []*node) func() { return n.mute(outOf(victims), n.draw(fault.Mute)) }
+
+func (n *nemesis) mute(links world.Links, f fault.Fault) func() {
+	out, period := f.Cycle()
+	return n.Cut(n.Periodically(links, out, period))
 }
 
-// leak loses packets, not frames. TCP sends each again after a little more than a round trip.
-func leak(n *nemesis, victims []*node) func() {
-	const resendTime = 75 * time.Millisecond
-	out, loss := outOf(victims), n.draw(fault.Leaky).Loss()
-	return n.Delay(func(from, to protocol.Node) bool { return out(from, to) && n.Chance(loss) }, resendTime)
+func leak(n *nemesis, victims []*node) func() { return n.leak(outOf(victims), n.draw(fault.Leaky)) }
+
+// resendTime is how long TCP takes to send a lost packet again: a little more than a round trip.
+const resendTime = 75 * time.Millisecond
+
+// leak loses packets, not frames, so it shows as delay.
+func (n *nemesis) leak(links world.Links, f fault.Fault) func() {
+	return n.Delay(func(from, to protocol.Node) bool { return links(from, to) && n.Chance(f.Loss()) }, resendTime)
 }
 
 // cutFromGroup leaves a leader in touch with all who give it work or take its orders.
@@ -76,7 +81,7 @@ func strandDecisions(n *nemesis, victims []*node) func() {
 	release := n.cluster.intercept(func(_, to protocol.Node, frame []byte) bool {
 		return protocol.KindOf(frame) == protocol.KindVotes && to != old && to.At(old.Site) == old && targets(to)
 	})
-	n.After(n.Between(0, time.Second), func() { n.clients.soon(n.clients.auditOnce) })
+	n.After(n.Between(0, time.Second), func() { n.traffic.soon(n.traffic.audit) })
 	return func() { heal(); release() }
 }
 

@@ -47,7 +47,7 @@ func (n *nemesis) start() {
 			aim = f.aim
 		}
 		// A fault does most harm when there is work under way.
-		n.clients.act(pick(n.Rand, 0, 2, 6))
+		n.traffic.act(pick(n.Rand, 0, 2, 6))
 		n.After(n.Between(0, 150*time.Millisecond), func() {
 			aim(n, func(victims ...*node) { n.strike(f, victims, n.duration()) })
 		})
@@ -101,7 +101,7 @@ func (n *nemesis) atSender(strike func(...*node)) {
 // the first votes leave a shard.
 func (n *nemesis) atIssuingLeader(strike func(...*node)) {
 	for range n.plan.layout.Coordinators {
-		n.clients.soon(n.clients.redeemSome)
+		n.traffic.soon(n.traffic.redeem)
 	}
 	n.strikeUpon(func(...*node) {
 		leads := func(v *node) bool { return v.Node.Role == protocol.Coordinator && v.leads() }
@@ -231,7 +231,7 @@ const healedLoss = 0.01
 // dispensable draws two sites that the cluster must be able to do without, or none.
 func (n *nemesis) dispensable() []*node {
 	sites := n.Rand.Perm(protocol.Sites)
-	if i := slices.IndexFunc(sites, n.cluster.leadsAt); i >= 0 && n.Chance(0.5) {
+	if i := slices.IndexFunc(sites, func(site int) bool { return n.cluster.leadersAt(site) > 0 }); i >= 0 && n.Chance(0.5) {
 		sites[0], sites[i] = sites[i], sites[0]
 	}
 	lost, kept := n.cluster.at(sites[:maxFaulty]), n.cluster.at(sites[maxFaulty:])

@@ -16,6 +16,7 @@ const soundClockError = 200 * time.Millisecond
 // A plan is what a seed decides before its run begins.
 type plan struct {
 	layout             protocol.Layout
+	gathered           bool                                          // all groups prefer the same sites as leaders
 	coins              int                                           // in genesis
 	oneWay             [protocol.Sites][protocol.Sites]time.Duration // between sites
 	weather            world.Weather
@@ -25,14 +26,16 @@ type plan struct {
 
 	// The limits are far below production's, so that a few seconds hold
 	// checkpoints, transfers, sealing, stalls and overload.
-	replica     replica.Limits
-	coordinator coordinator.Limits
-	shard       shard.Limits
-	window      time.Duration // the coordinator's, in which a payment is admitted
-	fullSite    int           // where shards are at their memory limit; often no site
+	replica        replica.Limits
+	coordinator    coordinator.Limits
+	shard          shard.Limits
+	window         time.Duration // the coordinator's, in which a payment is admitted
+	shortestExpiry time.Duration
+	fullSite       int // where shards are at their memory limit; often no site
 
 	warmUp, faultTime, coolDown time.Duration // before faults, with them, and from the healing until traffic stops
 	actions, faults             int           // on average, while there are faults
+	bursts, largestBurst        int           // of plain payments
 	longestFault                time.Duration
 	wrongClocks                 []int // the sites whose clocks may go wrong
 }
@@ -46,7 +49,8 @@ func drawPlan(w *world.World) plan {
 			Shards:       pick(r, 1, 2, 2, 2, 3, 4),
 			PartBits:     r.IntN(4),
 		},
-		coins: spread(r, 4, 200),
+		coins:    spread(r, 10, 2000),
+		gathered: w.Chance(0.3),
 		weather: world.Weather{
 			Loss:        pick(r, 0, 0, 0.001, 0.01, 0.03, 0.1),
 			Duplication: pick(r, 0, 0, 0.01, 0.1),
@@ -58,12 +62,15 @@ func drawPlan(w *world.World) plan {
 		linuxCache:         w.Chance(0.5),
 		syncTime:           spread(r, 200*time.Microsecond, 20*time.Millisecond),
 		window:             time.Duration(3+r.IntN(3)) * time.Second,
+		shortestExpiry:     2 * time.Second,
 		fullSite:           r.IntN(10 * protocol.Sites),
 
 		warmUp:       pick(r, 0, time.Second, time.Second),
 		faultTime:    w.Between(2*time.Second, 10*time.Second),
 		coolDown:     w.Between(0, time.Second),
 		actions:      spread(r, 10, 100),
+		bursts:       spread(r, 10, 150),
+		largestBurst: spread(r, 4, 60),
 		faults:       spread(r, 2, 40),
 		longestFault: spread(r, 500*time.Millisecond, 8*time.Second),
 		wrongClocks:  r.Perm(protocol.Sites)[:maxFaulty],

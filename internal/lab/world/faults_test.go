@@ -101,6 +101,19 @@ func TestImpairmentsHitOnlyTheirLinks(t *testing.T) {
 	}
 }
 
+func TestOnlyTheOrderedLaneWaitsForADelayedFrame(t *testing.T) {
+	w, la, _, lb := listeners(t)
+	w.Weather.InOrder = true
+	heal := w.Delay(From(a), time.Second)
+	la.send(b, protocol.KindRaftLog, 1)
+	heal()
+	la.send(b, protocol.KindRaftLog, 2)
+	la.send(b, protocol.KindRaftUrgent, 3)
+	w.Run(time.Second)
+	requireArrival(t, lb, 2, time.Second, time.Second)
+	requireArrival(t, lb, 3, 0, 0)
+}
+
 func TestMuteAndStutterRepeat(t *testing.T) {
 	w, pa, pb := pair(t, 1)
 	heal := w.Cut(w.Periodically(From(a), 300*time.Millisecond, time.Second))

@@ -31,6 +31,9 @@ type Weather struct {
 	Jitter            time.Duration // each frame is delayed by up to this much
 	Straggling        float64       // the share of frames delayed by up to StraggleBy as well
 	StraggleBy        time.Duration
+	// InOrder keeps frames of the lane [protocol.Ordered] from overtaking one another, as
+	// one TCP connection does. A frame that is delayed then holds up those behind it.
+	InOrder bool
 }
 
 // Deliver makes a frame arrive as the next event, past every cut and filter.
@@ -101,6 +104,10 @@ func (w *World) carry(t transit, wait time.Duration) {
 	delay := wait + t.delay + w.Latency(from.Node, t.to.Node) + w.Between(0, w.Weather.Jitter)
 	if w.Chance(w.Weather.Straggling) {
 		delay += w.Between(0, w.Weather.StraggleBy)
+	}
+	if w.Weather.InOrder && protocol.KindOf(t.frame).Lane() == protocol.Ordered {
+		delay = max(delay, from.lastOrdered[t.to]-w.now)
+		from.lastOrdered[t.to] = w.now + delay
 	}
 	w.queue.push(w.now+delay, action{from: from, to: t.to, frame: t.frame})
 }

@@ -1,0 +1,198 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/kestrel/internal/lab/check"
+	"kestrel.example/kestrel/internal/lab/workload"
+	"kestrel.example/kestrel/internal/lab/world"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/validator/audit"
+	"kestrel.example/kestrel/internal/validator/dispatch"
+	"kestrel.example/kestrel/internal/validator/verify"
+	"kestrel.example/kestrel/money"
+)
+
+const (
+	// resendAfter is how long a provider waits before it tries the next site, or gives up a question.
+	resendAfter = 600 * time.Millisecond
+	// auditTimeout is how long it waits for an audit. A later result is still recorded.
+	auditTimeout = 2 * time.Second
+)
+
+// A provider is the [workload.Cluster] of a run. It stands in for the client and the
+// gateway. It sits right beside every validator, so that no delay blurs the history.
+// All runs on one goroutine, so it can pass on even the answers that come after a timeout.
+type provider struct {
+	*run
+	checker *verify.Checker
+	swaps   map[*workload.Payment]*protocol.Swap // nil if the bytes are invalid
+}
+
+func newProvider(r *run) *provider {
+	g := r.genesis
+	return &provider{r, verify.NewChecker(g.network, g.issuer, g.keys), map[*workload.Payment]*protocol.Swap{}}
+}
+
+func (p *provider) Now() time.Time { return p.wall() }
+
+// validator returns one at the caller's site. The callers that have no site of their own use any.
+func (p *provider) validator(from workload.Caller) *world.Host {
+	v := pick(p.Rand, p.cluster.validators...)
+	if from >= 0 {
+		v = p.Host(v.Node.At(protocol.Site(from % protocol.Sites)))
+	}
+	return v
+}
+
+// swapOf does what any validator would with a payment's bytes. The result depends on
+// nothing else, so once is enough for all of its copies.
+func (p *provider) swapOf(payment *workload.Payment) *protocol.Swap {
+	swap, known := p.swaps[payment]
+	if known {
+		return swap
+	}
+	if _, err := p.checker.Add(payment.Raw, nil); err == nil {
+		if swaps, _ := p.checker.Verify(1); len(swaps) > 0 {
+			swap = &swaps[0]
+			if p.Trace != nil {
+				p.tracef("payment %d is a %v, with tag %x at coordinator %d", payment.ID, payment.Kind, swap.Tag[:4], p.plan.layout.HomeOf(&swap.Tag))
+			}
+		}
+	}
+	p.swaps[payment] = swap
+	return swap
+}
+
+// call makes a request of a validator, which must reply at most once to each of its
+// items. Some replies never reach the provider. It calls done, unless that is nil, once
+// all have, or the time is up.
+func call[T any](p *provider, v *world.Host, items int, timeout time.Duration, done func(), request func(*dispatch.Dispatcher, func(int, T)), hear func(int, T)) {
+	replied, heard := make([]bool, items), 0
+	end := func() {
+		if f := done; f != nil {
+			done = nil
+			f()
+		}
+	}
+	if done != nil {
+		p.After(timeout, end)
+	}
+	v.Do(func() {
+		request(v.Process().(*dispatch.Dispatcher), func(i int, reply T) {
+			if replied[i] {
+				p.violate("%s replied twice to one request", v.Node)
+			}
+			if replied[i] = true; p.Chance(p.Weather.Loss) {
+				return
+			}
+			hear(i, reply)
+			if heard++; heard == items {
+				end()
+			}
+		})
+	})
+}
+
+func (p *provider) Submit(from workload.Caller, payment *workload.Payment, deadline time.Time, heard, done func(check.Answer)) {
+	ended := false
+	end := func(a check.Answer) {
+		if !ended {
+			ended = true
+			done(a)
+		}
+	}
+	swap := p.swapOf(payment)
+	if swap == nil {
+		heard(check.Invalid)
+		end(check.Invalid)
+		return
+	}
+	var try func(*world.Host)
+	try = func(v *world.Host) {
+		p.tracef("payment %d goes to %s", payment.ID, v.Node)
+		call(p, v, 1, 0, nil,
+			func(d *dispatch.Dispatcher, reply func(int, protocol.Answer)) {
+				d.Submit([]protocol.Swap{*swap}, reply)
+			},
+			func(_ int, a protocol.Answer) {
+				answer := p.translate(payment, v, a)
+				if heard(answer); answer != check.TryAgain {
+					end(answer)
+				}
+			})
+		p.After(resendAfter, func() {
+			if !ended {
+				try(p.Host(v.Node.At((v.Node.Site + 1) % protocol.Sites)))
+			}
+		})
+	}
+	try(p.validator(from))
+	if !deadline.IsZero() {
+		p.After(max(deadline.Sub(p.wall()), 0), func() { end(check.TryAgain) })
+	}
+}
+
+func (p *provider) Ask(from workload.Caller, payment *workload.Payment, heard func(check.Answer), done func()) {
+	v := p.validator(from)
+	ref := protocol.Ref{Tag: p.genesis.hasher.Tag(payment.Ref.ID(p.genesis.network)), Expiry: payment.Ref.Expiry}
+	call(p, v, 1, resendAfter, done,
+		func(d *dispatch.Dispatcher, reply func(int, protocol.Answer)) { d.Ask([]protocol.Ref{ref}, reply) },
+		func(_ int, a protocol.Answer) { heard(p.translate(payment, v, a)) })
+}
+
+var answerNames = [...]string{
+	protocol.Confirmed: "confirmed", protocol.InputAbsent: "input absent", protocol.Expired: "expired",
+	protocol.Pruned: "pruned", protocol.Undecided: "undecided", protocol.TooEarly: "too early",
+	protocol.Overloaded: "overloaded", protocol.Unavailable: "unavailable",
+	protocol.ShardStalled: "shard stalled", protocol.ShardFull: "shard full",
+}
+
+func (p *provider) translate(payment *workload.Payment, v *world.Host, a protocol.Answer) check.Answer {
+	p.tracef("payment %d is %s, says %s", payment.ID, answerNames[a], v.Node)
+	p.reach(answerNames[a])
+	p.Mix(uint64(payment.ID)<<8 | uint64(a))
+	if !a.Final() {
+		return check.TryAgain
+	}
+	return [...]check.Answer{protocol.Confirmed: check.Confirmed, protocol.InputAbsent: check.InputAbsent, protocol.Expired: check.Expired}[a]
+}
+
+func (p *provider) LookUp(from workload.Caller, coins []money.Coin, heard func(int, check.CoinState), done func()) {
+	states := [...]check.CoinState{protocol.CoinUnspent: check.Unspent, protocol.CoinAbsent: check.Absent}
+	v, hashes := p.validator(from), make([]protocol.Hash, len(coins))
+	for i, coin := range coins {
+		hashes[i] = p.genesis.hash(coin)
+	}
+	call(p, v, len(coins), resendAfter, done,
+		func(d *dispatch.Dispatcher, reply func(int, protocol.CoinState)) {
+			d.Lookup(slices.Clone(hashes), reply)
+		},
+		func(i int, s protocol.CoinState) {
+			if heard(i, states[s]); p.Trace != nil {
+				p.tracef("coin %x is in state %d (event %d), says %s", hashes[i][:4], s, p.history.Begin(), v.Node)
+			}
+		})
+}
+
+func (p *provider) Audit(from workload.Caller, heard func(check.Totals, bool), done func()) {
+	type outcome struct {
+		audit.Result
+		err error
+	}
+	v := p.validator(from)
+	p.tracef("an audit is asked of %s", v.Node)
+	call(p, v, 1, auditTimeout, done,
+		func(d *dispatch.Dispatcher, reply func(int, outcome)) {
+			d.Audit(func(result audit.Result, err error) { reply(0, outcome{result, err}) })
+		},
+		func(_ int, o outcome) {
+			p.tracef("the audit at %s gave %+v, %v (event %d)", v.Node, o.Result, o.err, p.history.Begin()+1)
+			if o.err != nil {
+				p.reach("audit failed")
+				return
+			}
+			heard(check.Totals{Unspent: o.Unspent.Value.Lo, Minted: o.Minted.Lo, Redeemed: o.Redeemed.Lo, Coins: o.Unspent.Coins}, o.Balanced())
+		})
+}
