@@ -57,7 +57,8 @@ func (in *intake) startReads() {
 func (in *intake) answerFrom(r read) protocol.Answer {
 	switch {
 	case r.err != nil:
-		if !slices.Contains(in.out.Refetch, r.blob) {
+		// A save may have bound the file into a volume and removed it, which is no damage.
+		if in.ledger.outcomes.Holds(r.blob) && !slices.Contains(in.out.Refetch, r.blob) {
 			in.Log.Error("sealed outcomes are unreadable; fetching them from a peer", slog.Any("error", r.err))
 			in.out.Refetch = append(in.out.Refetch, r.blob)
 		}
