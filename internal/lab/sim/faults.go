@@ -26,6 +26,7 @@ var (
 	powerCut     = injection{kind: fault.Vanish, inject: each(downAfter((*node).Crash))}
 	pause        = injection{kind: fault.Pause, inject: each(freeze)}
 	isolation    = injection{kind: fault.Isolate, inject: cutting(world.Links.BothWays)}
+	slowSyncs    = injection{kind: fault.SlowDisk, disk: true, inject: each(slowDisk)}
 	wipedDisk    = injection{kind: fault.Wipe, disk: true, forgets: evident, inject: each(downAfter(func(v *node) { v.Disk.Wipe() }))}
 	restoredDisk = injection{kind: fault.RestoreBackup, disk: true, forgets: evident, inject: each(downAfter(restore))}
 )
@@ -46,7 +47,7 @@ var partialFaults = []injection{
 	{kind: "cut-off-from-group", inject: cutFromGroup},
 	{kind: "lose-one-kind-of-frame", inject: loseOneKind},
 	{kind: "keep-restarting", inject: each(keepRestarting)},
-	{kind: fault.SlowDisk, disk: true, inject: each(slowDisk)},
+	slowSyncs,
 	{kind: "hung-disk", disk: true, inject: each((*node).HangDisk)},
 	{kind: "failed-sync", disk: true, inject: each(func(v *node) func() { return raise(&v.Disk.FailSyncs) })},
 	{kind: "full-disk", disk: true, inject: each(func(v *node) func() { return raise(&v.Disk.Full) })},
@@ -65,6 +66,7 @@ var injections = append([]injection{
 	{kind: "strand-decisions", aim: (*nemesis).atIssuingLeader, inject: strandDecisions},
 	{kind: "hold-frames-back", inject: holdBack},
 	{kind: "wrong-clocks", aim: (*nemesis).atWrongClocks, inject: setClocksWrong},
+	{kind: "fork-log", aim: (*nemesis).atLeader, inject: forkLog},
 	{kind: "shift-majority", aim: (*nemesis).atGroup, inject: shiftMajority},
 
 	{kind: fault.RollBack, disk: true, forgets: traceless, inject: each(downAfter(rollBack))},
@@ -270,6 +272,35 @@ func shiftMajority(n *nemesis, victims []*node) func() {
 	n.After(lag, func() {
 		n.strike(powerCut, ahead, n.Between(2*time.Second, 5*time.Second))
 		n.strike(pick(n.Rand, powerCut, wipedDisk, restoredDisk), witness, 10*time.Millisecond)
+	})
+	return func() {}
+}
+
+// forkLog leaves a leader with at most one follower and plenty of work, so that they log
+// entries which never commit. They return when the others' log is about as long, which is
+// when an index alone says least. Slow disks keep writes under way from one term to the next.
+func forkLog(n *nemesis, victims []*node) func() {
+	const longest = 5 * time.Second
+	old := victims[0]
+	followers := shuffled(n.Rand, n.cluster.groups[slices.IndexFunc(n.cluster.groups, func(g []*node) bool { return slices.Contains(g, old) })])
+	followers = slices.DeleteFunc(followers, func(v *node) bool { return v == old })
+	for _, v := range followers {
+		if n.Chance(0.4) {
+			n.strike(slowSyncs, []*node{v}, longest)
+		}
+	}
+	repair := n.strike(injection{kind: "cut-off-from-group", inject: cutFromGroup}, append(followers[:n.Rand.IntN(2)], old), longest)
+	began, fork, share := n.Now(), len(old.log.group.committed), 1.2*n.Rand.Float64()
+	n.every(10*time.Millisecond, func() bool {
+		if n.Now() < began+time.Second {
+			n.traffic.soon(n.traffic.pay)
+		}
+		grown := len(old.log.group.committed) - fork
+		if old.leads() || float64(grown) <= share*float64(len(old.log.synced)-fork) {
+			return n.Now() < began+longest
+		}
+		repair()
+		return false
 	})
 	return func() {}
 }

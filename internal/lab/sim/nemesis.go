@@ -125,8 +125,8 @@ func (n *nemesis) strikeUpon(strike func(...*node), trigger protocol.Kind) {
 	}
 }
 
-// strike injects a fault if the model allows it, and repairs it after a time.
-func (n *nemesis) strike(f injection, victims []*node, lasts time.Duration) {
+// strike injects a fault if the model allows it, and repairs it after a time, or when repair is called.
+func (n *nemesis) strike(f injection, victims []*node, lasts time.Duration) (repair func()) {
 	victims = slices.DeleteFunc(slices.Clone(victims), func(v *node) bool {
 		return !slices.Contains(n.targets, v) || f.disk && v.Node.Role == protocol.Validator
 	})
@@ -137,7 +137,7 @@ func (n *nemesis) strike(f injection, victims []*node, lasts time.Duration) {
 		}
 	}
 	if len(victims) == 0 || !n.cluster.allows(victims, f.forgets) {
-		return
+		return func() {}
 	}
 	n.history.Fault(string(f.kind))
 	n.reach(string(f.kind))
@@ -150,7 +150,7 @@ func (n *nemesis) strike(f injection, victims []*node, lasts time.Duration) {
 		v.forget(f.forgets)
 	}
 	undo, repaired := f.inject(n, victims), false
-	repair := func() {
+	repair = func() {
 		if repaired {
 			return
 		}
@@ -162,7 +162,14 @@ func (n *nemesis) strike(f injection, victims []*node, lasts time.Duration) {
 		undo()
 	}
 	n.repairs = append(n.repairs, repair)
-	n.After(lasts, repair)
+	n.After(lasts, func() {
+		// An operator's first remedy, at the moment when the victims are in their oddest state.
+		if !repaired && lasts > 0 && n.Fault == "" && n.Chance(0.2) {
+			n.strike(powerCut, victims, 0)
+		}
+		repair()
+	})
+	return repair
 }
 
 // healMajority ends every fault. Sometimes it then gives two sites up, for good

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -14,12 +15,8 @@ import (
 	"kestrel.example/kestrel/money"
 )
 
-const (
-	// resendAfter is how long a provider waits before it tries the next site, or gives up a question.
-	resendAfter = 600 * time.Millisecond
-	// auditTimeout is how long it waits for an audit. A later result is still recorded.
-	auditTimeout = 2 * time.Second
-)
+// resendAfter is how long a provider waits before it tries the next site.
+const resendAfter = 600 * time.Millisecond
 
 // A provider is the [workload.Cluster] of a run. It stands in for the client and the
 // gateway. It sits right beside every validator, so that no delay blurs the history.
@@ -65,81 +62,76 @@ func (p *provider) swapOf(payment *workload.Payment) *protocol.Swap {
 	return swap
 }
 
-// call makes a request of a validator, which must reply at most once to each of its
-// items. Some replies never reach the provider. It calls done, unless that is nil, once
-// all have, or the time is up.
-func call[T any](p *provider, v *world.Host, items int, timeout time.Duration, done func(), request func(*dispatch.Dispatcher, func(int, T)), hear func(int, T)) {
-	replied, heard := make([]bool, items), 0
-	end := func() {
-		if f := done; f != nil {
-			done = nil
-			f()
+// inTurn tries one site after another, until try calls end or the sites have had so many turns.
+func (p *provider) inTurn(from workload.Caller, turns int, done func(), try func(v *world.Host, end func())) (end func()) {
+	ended := false
+	end = func() {
+		if !ended {
+			ended = true
+			done()
 		}
 	}
-	if done != nil {
-		p.After(timeout, end)
+	var next func(*world.Host)
+	next = func(v *world.Host) {
+		if turns--; turns < 0 {
+			end()
+		} else if !ended {
+			try(v, end)
+			p.After(resendAfter, func() { next(p.Host(v.Node.At((v.Node.Site + 1) % protocol.Sites))) })
+		}
 	}
+	next(p.validator(from))
+	return end
+}
+
+// call makes a request of a validator, which must reply at most once to each of its
+// items. Some replies never reach the provider.
+func call[T any](p *provider, v *world.Host, items int, request func(*dispatch.Dispatcher, func(int, T)), hear func(int, T)) {
+	replied := make([]bool, items)
 	v.Do(func() {
 		request(v.Process().(*dispatch.Dispatcher), func(i int, reply T) {
 			if replied[i] {
 				p.violate("%s replied twice to one request", v.Node)
 			}
-			if replied[i] = true; p.Chance(p.Weather.Loss) {
-				return
-			}
-			hear(i, reply)
-			if heard++; heard == items {
-				end()
+			if replied[i] = true; !p.Chance(p.Weather.Loss) {
+				hear(i, reply)
 			}
 		})
 	})
 }
 
 func (p *provider) Submit(from workload.Caller, payment *workload.Payment, deadline time.Time, heard, done func(check.Answer)) {
-	ended := false
-	end := func(a check.Answer) {
-		if !ended {
-			ended = true
-			done(a)
-		}
-	}
-	swap := p.swapOf(payment)
+	swap, outcome := p.swapOf(payment), check.TryAgain
 	if swap == nil {
 		heard(check.Invalid)
-		end(check.Invalid)
+		done(check.Invalid)
 		return
 	}
-	var try func(*world.Host)
-	try = func(v *world.Host) {
+	giveUp := p.inTurn(from, math.MaxInt, func() { done(outcome) }, func(v *world.Host, end func()) {
 		p.tracef("payment %d goes to %s", payment.ID, v.Node)
-		call(p, v, 1, 0, nil,
+		call(p, v, 1,
 			func(d *dispatch.Dispatcher, reply func(int, protocol.Answer)) {
 				d.Submit([]protocol.Swap{*swap}, reply)
 			},
 			func(_ int, a protocol.Answer) {
-				answer := p.translate(payment, v, a)
-				if heard(answer); answer != check.TryAgain {
-					end(answer)
+				outcome = p.translate(payment, v, a)
+				if heard(outcome); outcome != check.TryAgain {
+					end()
 				}
 			})
-		p.After(resendAfter, func() {
-			if !ended {
-				try(p.Host(v.Node.At((v.Node.Site + 1) % protocol.Sites)))
-			}
-		})
-	}
-	try(p.validator(from))
+	})
 	if !deadline.IsZero() {
-		p.After(max(deadline.Sub(p.wall()), 0), func() { end(check.TryAgain) })
+		p.After(max(deadline.Sub(p.wall()), 0), giveUp)
 	}
 }
 
 func (p *provider) Ask(from workload.Caller, payment *workload.Payment, heard func(check.Answer), done func()) {
-	v := p.validator(from)
 	ref := protocol.Ref{Tag: p.genesis.hasher.Tag(payment.Ref.ID(p.genesis.network)), Expiry: payment.Ref.Expiry}
-	call(p, v, 1, resendAfter, done,
-		func(d *dispatch.Dispatcher, reply func(int, protocol.Answer)) { d.Ask([]protocol.Ref{ref}, reply) },
-		func(_ int, a protocol.Answer) { heard(p.translate(payment, v, a)) })
+	p.inTurn(from, protocol.Sites, done, func(v *world.Host, end func()) {
+		call(p, v, 1,
+			func(d *dispatch.Dispatcher, reply func(int, protocol.Answer)) { d.Ask([]protocol.Ref{ref}, reply) },
+			func(_ int, a protocol.Answer) { heard(p.translate(payment, v, a)); end() })
+	})
 }
 
 var answerNames = [...]string{
@@ -161,19 +153,28 @@ func (p *provider) translate(payment *workload.Payment, v *world.Host, a protoco
 
 func (p *provider) LookUp(from workload.Caller, coins []money.Coin, heard func(int, check.CoinState), done func()) {
 	states := [...]check.CoinState{protocol.CoinUnspent: check.Unspent, protocol.CoinAbsent: check.Absent}
-	v, hashes := p.validator(from), make([]protocol.Hash, len(coins))
+	hashes := make([]protocol.Hash, len(coins))
 	for i, coin := range coins {
 		hashes[i] = p.genesis.hash(coin)
 	}
-	call(p, v, len(coins), resendAfter, done,
-		func(d *dispatch.Dispatcher, reply func(int, protocol.CoinState)) {
-			d.Lookup(slices.Clone(hashes), reply)
-		},
-		func(i int, s protocol.CoinState) {
-			if heard(i, states[s]); p.Trace != nil {
-				p.tracef("coin %x is in state %d (event %d), says %s", hashes[i][:4], s, p.history.Begin(), v.Node)
-			}
-		})
+	answered, left := make([]bool, len(coins)), len(coins)
+	p.inTurn(from, protocol.Sites, done, func(v *world.Host, end func()) {
+		call(p, v, len(coins),
+			func(d *dispatch.Dispatcher, reply func(int, protocol.CoinState)) {
+				d.Lookup(slices.Clone(hashes), reply)
+			},
+			func(i int, s protocol.CoinState) {
+				if heard(i, states[s]); p.Trace != nil {
+					p.tracef("coin %x is in state %d (event %d), says %s", hashes[i][:4], s, p.history.Begin(), v.Node)
+				}
+				if !answered[i] {
+					answered[i], left = true, left-1
+				}
+				if left == 0 {
+					end()
+				}
+			})
+	})
 }
 
 func (p *provider) Audit(from workload.Caller, heard func(check.Totals, bool), done func()) {
@@ -181,18 +182,20 @@ func (p *provider) Audit(from workload.Caller, heard func(check.Totals, bool), d
 		audit.Result
 		err error
 	}
-	v := p.validator(from)
-	p.tracef("an audit is asked of %s", v.Node)
-	call(p, v, 1, auditTimeout, done,
-		func(d *dispatch.Dispatcher, reply func(int, outcome)) {
-			d.Audit(func(result audit.Result, err error) { reply(0, outcome{result, err}) })
-		},
-		func(_ int, o outcome) {
-			p.tracef("the audit at %s gave %+v, %v (event %d)", v.Node, o.Result, o.err, p.history.Begin()+1)
-			if o.err != nil {
-				p.reach("audit failed")
-				return
-			}
-			heard(check.Totals{Unspent: o.Unspent.Value.Lo, Minted: o.Minted.Lo, Redeemed: o.Redeemed.Lo, Coins: o.Unspent.Coins}, o.Balanced())
-		})
+	p.inTurn(from, 2*protocol.Sites, done, func(v *world.Host, end func()) {
+		p.tracef("an audit is asked of %s", v.Node)
+		call(p, v, 1,
+			func(d *dispatch.Dispatcher, reply func(int, outcome)) {
+				d.Audit(func(result audit.Result, err error) { reply(0, outcome{result, err}) })
+			},
+			func(_ int, o outcome) {
+				p.tracef("the audit at %s gave %+v, %v (event %d)", v.Node, o.Result, o.err, p.history.Begin()+1)
+				if o.err != nil {
+					p.reach("audit failed")
+				} else {
+					heard(check.Totals{Unspent: o.Unspent.Value.Lo, Minted: o.Minted.Lo, Redeemed: o.Redeemed.Lo, Coins: o.Unspent.Coins}, o.Balanced())
+				}
+				end()
+			})
+	})
 }
