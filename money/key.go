@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"fmt"
 
+	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
 
@@ -18,6 +19,17 @@ func (k PublicKey) MarshalText() ([]byte, error) { return []byte(k.String()), ni
 
 // UnmarshalText is the inverse of [PublicKey.MarshalText].
 func (k *PublicKey) UnmarshalText(text []byte) error { return unhex(k[:], text, "public key") }
+
+// Check returns an error unless k could have come from a private key. Anyone can sign
+// for a key of small order, such as the one of all zeros, and nobody for one off the curve.
+func (k PublicKey) Check() error {
+	var point curve.EdwardsPoint
+	compressed := curve.CompressedEdwardsY(k)
+	if _, err := point.SetCompressedY(&compressed); err != nil || point.IsSmallOrder() || !point.IsTorsionFree() {
+		return fmt.Errorf("%s is not the public half of any Ed25519 key", k)
+	}
+	return nil
+}
 
 // A Seed is the secret from which a private key is derived.
 type Seed [ed25519.SeedSize]byte

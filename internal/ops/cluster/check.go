@@ -58,6 +58,11 @@ func (g *Genesis) checkIssuer() error {
 	if _, err := money.NewOwner(g.IssuerThreshold, g.IssuerKeys...); err != nil {
 		return fmt.Errorf("genesis.issuer_keys: %w: list 1 to %d different keys, and no fewer than issuer_threshold", err, money.MaxOwnerKeys)
 	}
+	for _, key := range g.IssuerKeys {
+		if err := key.Check(); err != nil {
+			return fmt.Errorf("genesis.issuer_keys: %w: use the key that `kestrel issuer keygen` printed", err)
+		}
+	}
 	return nil
 }
 
