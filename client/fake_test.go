@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"net"
-	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
 	"time"
@@ -14,6 +13,8 @@ import (
 	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/api/apiconnect"
 	"kestrel.example/kestrel/client"
+	"kestrel.example/kestrel/internal/ops/pki"
+	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/money"
 )
 
@@ -31,9 +32,15 @@ type fakeSite struct {
 
 type fakeCluster []*fakeSite
 
-func startFakeCluster() (fakeCluster, client.Config) {
+func startFakeCluster() (fakeCluster, client.Config) { return startFakeClusterAs(protocol.Validator) }
+
+// startFakeClusterAs gives the sites the certificates of some role.
+func startFakeClusterAs(role protocol.Role) (fakeCluster, client.Config) {
 	var sites fakeCluster
-	config := client.Config{Network: network}
+	authority, _ := pki.NewAuthority("test") // these fail only if the system has no randomness
+	node, _ := authority.Issue(role, protocol.Node{Role: role}.String(), "127.0.0.1")
+	provider, _ := authority.Issue(protocol.Provider, "first-bank")
+	config := client.Config{Network: network, TLS: provider.ClientConfig()}
 	byAddress := make(map[string]*fakeSite)
 	for _, name := range []string{"a", "b", "c", "d", "e"} {
 		site := new(fakeSite)
@@ -43,12 +50,12 @@ func startFakeCluster() (fakeCluster, client.Config) {
 		site.server = httptest.NewUnstartedServer(handler)
 		site.server.EnableHTTP2 = true
 		site.server.Config.ErrorLog = slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)
+		site.server.TLS = node.ServerConfig()
 		site.server.StartTLS()
 		address := site.server.Listener.Addr().String()
 		sites, byAddress[address] = append(sites, site), site
 		config.Sites = append(config.Sites, client.Site{Name: name, Validators: []string{address}})
 	}
-	config.TLS = sites[0].server.Client().Transport.(*http.Transport).TLSClientConfig
 	config.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := new(net.Dialer).DialContext(ctx, network, address)
 		if err != nil {

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -39,10 +40,26 @@ func LoadTLS(credentialPath, authorityPath string) (*tls.Config, error) {
 	return &tls.Config{Certificates: []tls.Certificate{credential}, RootCAs: roots, MinVersion: tls.VersionTLS13}, nil
 }
 
+// validatorsOnly adds a check of the server's role. Every node on a validator's host has
+// a certificate for that host, so checking the host alone would let a shard's answer.
+func validatorsOnly(given *tls.Config) *tls.Config {
+	config := given.Clone()
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if subject := state.PeerCertificates[0].Subject; !slices.Equal(subject.OrganizationalUnit, []string{"validator"}) {
+			return fmt.Errorf("the server's certificate (%s) is not a validator's: check the address", subject)
+		}
+		if given.VerifyConnection != nil {
+			return given.VerifyConnection(state)
+		}
+		return nil
+	}
+	return config
+}
+
 func newTransport(config Config) *http.Transport {
 	t := &http.Transport{
 		DialContext:         config.Dial,
-		TLSClientConfig:     config.TLS.Clone(),
+		TLSClientConfig:     validatorsOnly(config.TLS),
 		TLSHandshakeTimeout: connectTimeout,
 		DisableCompression:  true,
 		Protocols:           new(http.Protocols),

@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"kestrel.example/kestrel/client"
@@ -38,4 +39,20 @@ func TestLoadTLSReadsTheFilesThatAnOperatorHandsOver(t *testing.T) {
 	go func() { greeted <- tls.Server(far, validator.ServerConfig()).Handshake() }()
 	check(tls.Client(near, config).Handshake())
 	check(<-greeted)
+}
+
+func TestNoOtherNodePassesForAValidator(t *testing.T) {
+	for _, role := range []protocol.Role{protocol.Validator, protocol.Coordinator, protocol.Shard} {
+		sites, config := startFakeClusterAs(role)
+		c, err := client.Dial(t.Context(), config)
+		if err == nil {
+			c.Close()
+		}
+		if refused := err != nil && strings.Contains(err.Error(), "not a validator's"); refused == (role == protocol.Validator) {
+			t.Errorf("with the certificate of a %s: %v", role, err)
+		}
+		for _, site := range sites {
+			site.server.Close()
+		}
+	}
 }

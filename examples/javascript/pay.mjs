@@ -2,6 +2,7 @@
 import { randomBytes } from "node:crypto";
 import { existsSync, readFileSync, writeFileSync } from "node:fs";
 import { request } from "node:https";
+import { checkServerIdentity } from "node:tls";
 import { json } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 import { coinOfReceipt, keyFromSeed, signPayment, writeReceipt } from "./kestrel.mjs";
@@ -19,8 +20,13 @@ if (!dir) {
 }
 
 const credential = readFileSync(`${dir}/credentials/provider-default.pem`);
-const tls = { ca: readFileSync(`${dir}/ca.pem`), cert: credential, key: credential };
+const tls = { ca: readFileSync(`${dir}/ca.pem`), cert: credential, key: credential, checkServerIdentity: isValidator };
 const validators = [...readFileSync(`${dir}/cluster.toml`, "utf8").matchAll(/host = "(.+?)".*api_port = (\d+)/g)];
+
+// Every node on a host has a certificate for that host, so check the role as well.
+function isValidator(host, certificate) {
+  return certificate.subject.OU === "validator" ? checkServerIdentity(host, certificate) : new Error(`${host} is not a validator`);
+}
 
 function post([, host, port], method, message) {
   const path = `/kestrel.v1.ProviderService/${method}`;
