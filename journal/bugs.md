@@ -99,3 +99,8 @@ Those not listed only added cases, moved code or tightened a condition. One limi
 | After a delay of a second, an audit [read the rest of a shard from another site](audits.md), four times as slowly. Callers each waited for an audit of their own. The simulator has too few coins for either to show. | trials under load, then a model | audit: share audits among callers, and read views within four sites |
 | A client could keep its own valid payments in doubt for ever, by keeping their coins locked with doomed ones. That held up all sealing, and could shut out every large payment. Each test of rivals sent a fixed set of them, so chance always found a gap in the end. | `TestDoomedPaymentsKeepNoValidOneInDoubt` | coordinator, shard: give the oldest payment its turn at a contested hash |
 | A chain of payments that each spent the last one's unconfirmed output took a round for each link. The tests' chains were short, or waited for each confirmation. | review, then `TestChainOfUnconfirmedSpendsEndsInFewRounds` | the same |
+| Idle connections to the admin port used up a replica's file descriptors, and it stopped; 8,300 of them shut a validator's API. No test opened a connection without a credential and kept it. | `TestStrangersCannotUseUpAReplicasDescriptors`, `TestStrangersCannotShutTheAPI` | gateway: bound the API's connections, and have providers pay for what they cost |
+| A revoked provider that never read its refusals held a goroutine for each, and a limited one could fill the cores with decoding. The tests' callers were all well-behaved HTTP clients, and the bounds applied only after the checks that these attacks never passed. | `TestRevokedProviderCannotFillMemory`, `TestLimitedProviderCannotFillTheCores` | the same |
+| Limits counted payments, so 1,024 outputs cost as much as one, and dust could fill the shards. The tests of limits used only purchases. | `TestDustCannotFillTheShards` | the same |
+| The client took any node's certificate for a validator's, if it named the right host. Its tests used a certificate with no role. | review, then `TestNoOtherNodePassesForAValidator` | client: accept only a validator's certificate |
+| `init` accepted issuer keys for which anyone can sign. Every test generated its keys properly. | `TestWeakIssuerKeysAreRefused` | cluster: refuse issuer keys that no private key could have made |

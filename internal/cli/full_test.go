@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -40,7 +41,7 @@ func startCramped(t *testing.T) *cramped {
 		Plan: cluster.Plan{Layout: protocol.Layout{Validators: 1, Coordinators: 1, Shards: 1, PartBits: 2}},
 		Prepare: func(c *cluster.Cluster) error {
 			c.Tunables.ShardMemoryLimitBytes = crampedBytes
-			return c.Save()
+			return errors.Join(c.LimitDust(cluster.DefaultName, 100*notes*noteValue), c.Save()) // so that dust can fill the shard
 		},
 	})
 	c := &cramped{Cluster: running, t: t, ctx: ctx, key: money.GenerateKey()}

@@ -14,6 +14,8 @@ const (
 	maxHeaderBytes = 16 << 10
 	headerTimeout  = 15 * time.Second
 	idleTimeout    = 5 * time.Minute
+	// maxTurnedAway is how many requests of a stranger's connection are told why they fail.
+	maxTurnedAway = 16
 )
 
 type connKey struct{}
@@ -43,3 +45,12 @@ func ServeHTTP(ctx context.Context, server *http.Server, l net.Listener, limits 
 
 // ConnOf returns the connection on which [ServeHTTP] received a request.
 func ConnOf(r *http.Request) *Conn { return r.Context().Value(connKey{}).(*Conn) }
+
+// TurnAway makes a response the last on a connection whose caller was not admitted.
+// In HTTP/2 others may have begun already, and if they are many it closes the connection at once.
+func (c *Conn) TurnAway(w http.ResponseWriter) {
+	w.Header().Set("Connection", "close")
+	if c.turnedAway.Add(1) > maxTurnedAway {
+		c.Close()
+	}
+}

@@ -82,6 +82,18 @@ func TestAFloodDisplacesOnlyItself(t *testing.T) {
 	})
 }
 
+func TestAHandshakeOutlastsSilentConnections(t *testing.T) {
+	withPort(t, Limits{Strangers: 3, Admitted: 3}, func(t *testing.T, p *port) {
+		first, silent := p.dial(t, "10.0.0.1"), []*Conn{p.dial(t, "10.0.0.1"), p.dial(t, "10.0.0.1")}
+		first.Read(make([]byte, 1))
+		p.dial(t, "10.0.0.1")
+		p.dial(t, "10.0.0.1")
+		if a, b := countOpen(first), countOpen(silent...); a != 1 || b != 0 {
+			t.Errorf("open: %d that has begun, and %d silent", a, b)
+		}
+	})
+}
+
 func TestAStrangerGetsLittleTimeAndFewBytes(t *testing.T) {
 	withPort(t, Limits{Strangers: 4, Admitted: 4}, func(t *testing.T, p *port) {
 		c := p.dial(t, "10.0.0.1")

@@ -25,6 +25,9 @@ type Providers struct {
 type Provider struct {
 	// PaymentsPerSecond is its limit at each validator. 0 means none.
 	PaymentsPerSecond int `toml:"payments_per_second"`
+	// DustCoinsPerDay is how many coins of very small value it may add through each
+	// validator. 0 means a default, which follows from the shards' memory.
+	DustCoinsPerDay int `toml:"dust_coins_per_day"`
 	// Serials are those of its credentials that have not been revoked.
 	Serials []string `toml:"serials"`
 }
@@ -57,16 +60,15 @@ func parseProviders(text []byte) (*Providers, error) {
 func (p *Providers) check() error {
 	var errs []error
 	for name, provider := range p.ByName {
-		errs = append(errs, within("providers."+name+".payments_per_second", provider.PaymentsPerSecond, 0, math.MaxInt32))
+		errs = append(errs, within("providers."+name+".payments_per_second", provider.PaymentsPerSecond, 0, math.MaxInt32),
+			within("providers."+name+".dust_coins_per_day", provider.DustCoinsPerDay, 0, math.MaxInt))
 	}
 	return errors.Join(errs...)
 }
 
-// Admit returns the provider that holds a certificate, unless it is not a
-// provider's or has been revoked.
-func (p *Providers) Admit(id pki.Identity) (Provider, bool) {
-	provider := p.ByName[id.Name]
-	return provider, id.Role == protocol.Provider && slices.Contains(provider.Serials, id.Serial)
+// Admits reports whether a certificate is a provider's and has not been revoked.
+func (p *Providers) Admits(id pki.Identity) bool {
+	return id.Role == protocol.Provider && slices.Contains(p.ByName[id.Name].Serials, id.Serial)
 }
 
 func (p *Providers) save(path string) error {
@@ -125,11 +127,20 @@ func (c *Cluster) Revoke(name, serial string) error {
 
 // Limit sets how many payments a second a provider may send to each validator. 0 lifts the limit.
 func (c *Cluster) Limit(name string, paymentsPerSecond int) error {
+	return c.changeKnownProvider(name, func(provider *Provider) { provider.PaymentsPerSecond = paymentsPerSecond })
+}
+
+// LimitDust sets how many coins of dust a provider may add in a day through each validator. 0 restores the default.
+func (c *Cluster) LimitDust(name string, coinsPerDay int) error {
+	return c.changeKnownProvider(name, func(provider *Provider) { provider.DustCoinsPerDay = coinsPerDay })
+}
+
+func (c *Cluster) changeKnownProvider(name string, change func(*Provider)) error {
 	return c.changeProvider(name, func(provider *Provider, known bool) error {
 		if !known {
 			return fmt.Errorf("%s has no provider %q: issue it a credential first", c.ProvidersPath(), name)
 		}
-		provider.PaymentsPerSecond = paymentsPerSecond
+		change(provider)
 		return nil
 	})
 }

@@ -136,9 +136,12 @@ func (q outcomeQuestions) refuse(i int, reason api.Reason) { q.answers.put(i, re
 
 func (q outcomeQuestions) start(w *worker, j *job) {
 	refs := make([]protocol.Ref, j.to-j.from)
+	extra := 0.0
 	for i := range refs {
 		refs[i] = w.checker.Question(q.refs[j.from+i])
+		extra += ageSurcharge(refs[i], j.arrived)
 	}
+	w.chargeExtra(j, extra)
 	w.config.Core.Ask(refs, func(i int, a protocol.Answer) { q.answers.put(j.from+i, reasons[a]) })
 }
 

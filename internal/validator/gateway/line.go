@@ -16,11 +16,9 @@ const (
 
 	// usageHalfLife is how soon past use stops counting.
 	usageHalfLife = 200 * time.Millisecond
-	// wasteFine multiplies the weight of a payment that is badly signed or already
-	// answered, so that a flood of them gets a small share when others are waiting.
-	// Fines last longer than use, or each would be forgotten before it was paid.
-	wasteFine    = 16
-	fineHalfLife = 2 * time.Second
+	// surchargeHalfLife is longer, so that a flood of payments that move no money gets
+	// a small share when others are waiting.
+	surchargeHalfLife = 2 * time.Second
 )
 
 // Signatures are verified in groups, which one bad signature spoils. So a line's
@@ -31,9 +29,6 @@ const (
 	maxGroupSize   = 4096
 	minGroupSize   = 4 // below this, signatures are cheaper singly
 )
-
-// epoch turns a time into the monotonic duration that an [overload.Judge] takes.
-var epoch = time.Now()
 
 // A line is where the jobs of one stream wait, or those of all of a provider's
 // other calls. The queue's lock guards it.
@@ -74,28 +69,32 @@ func (l *line) waited(now time.Time) time.Duration {
 }
 
 // longestWait returns the age beyond which jobs are to be refused now.
-func (l *line) longestWait(now time.Time) time.Duration {
-	if l.judge.Overloaded(now.Sub(epoch), l.waited(now) > overloadWait, l.bytes) {
+func (l *line) longestWait(started, now time.Time) time.Duration {
+	if l.judge.Overloaded(now.Sub(started), l.waited(now) > overloadWait, l.bytes) {
 		return overloadWait
 	}
 	return backlogWait
 }
 
-// A record is how a provider, or one of its lines, has behaved of late.
+// A record is what a provider, or one of its lines, has cost of late. Its fair share
+// follows from that: the line with the least debt is served first.
 type record struct {
-	usage, fines float64 // in bytes
-	aged         time.Time
-	badRate      float64 // the fraction of payments that were badly signed
+	usage, surcharges float64 // in ordinary payments; see cost.go
+	aged              time.Time
+	badRate           float64 // the fraction of payments that were badly signed
 }
 
 func (r *record) age(now time.Time) {
 	elapsed := float64(now.Sub(r.aged))
+	if elapsed <= 0 {
+		return
+	}
 	r.usage *= math.Exp2(-elapsed / float64(usageHalfLife))
-	r.fines *= math.Exp2(-elapsed / float64(fineHalfLife))
+	r.surcharges *= math.Exp2(-elapsed / float64(surchargeHalfLife))
 	r.aged = now
 }
 
-func (r *record) debt() float64 { return r.usage + r.fines }
+func (r *record) debt() float64 { return r.usage + r.surcharges }
 
 func (r *record) suspect() bool { return r.badRate > suspectRate }
 

@@ -36,7 +36,7 @@ func newModel(senders ...*sender) *model {
 	for _, s := range senders {
 		s.account = cmp.Or(s.account, newAccount())
 	}
-	return &model{queue: queue{pushed: make(chan struct{}, 1)}, now: time.Now(), senders: senders}
+	return &model{queue: queue{started: time.Now(), pushed: make(chan struct{}, 1)}, now: time.Now(), senders: senders}
 }
 
 func (m *model) run(d time.Duration) {
@@ -47,7 +47,7 @@ func (m *model) run(d time.Duration) {
 	for end := m.now.Add(d); m.now.Before(end); m.now = m.now.Add(time.Millisecond) {
 		for _, s := range m.senders {
 			for s.owed += s.perSecond; s.owed >= 1000; s.owed -= 1000 {
-				if !m.push(job{to: 64, bytes: modelJobBytes, arrived: m.now, line: &s.line}) {
+				if !m.push(job{to: 64, bytes: modelJobBytes, price: 64, arrived: m.now, line: &s.line}) {
 					s.refused++
 				}
 			}
@@ -69,6 +69,7 @@ func (m *model) run(d time.Duration) {
 			s.served, s.longestWait = s.served+1, max(s.longestWait, m.now.Sub(j.arrived))
 			if s.forges {
 				m.verified(&j, j.to, j.to)
+				m.surcharge(j.line, wasteSurcharge*j.price, m.now)
 			}
 		}
 	}

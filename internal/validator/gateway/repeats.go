@@ -13,7 +13,7 @@ const (
 )
 
 // repeats notices payments to which this validator has already given a final
-// answer. It is forgetful, and affects only a provider's share of the workers,
+// answer. It is forgetful, and affects only what a provider is charged,
 // never an answer.
 type repeats [repeatSlots]atomic.Uint64
 

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -21,21 +22,30 @@ import (
 	"kestrel.example/kestrel/money"
 )
 
-// A fakeCore confirms every swap, and remembers what it has seen.
+// A fakeCore confirms every swap unless it is told to reject, and remembers what it has seen.
 type fakeCore struct {
 	stalled     atomic.Bool
 	shedPercent [2]atomic.Uint32  // by coordinator
 	audits      chan audit.Result // an audit fails if this is empty
 
 	mu      sync.Mutex
+	rejects bool
+	retries int
 	settled map[protocol.Ref]bool
 	unspent map[protocol.Hash]bool
 }
 
-func (c *fakeCore) Submit(swaps []protocol.Swap, reply func(int, protocol.Answer)) {
+func (c *fakeCore) Submit(swaps []protocol.Swap, reply func(int, protocol.Answer), retried func(i, retries int)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for i := len(swaps) - 1; i >= 0; i-- { // replies need not be in order
+		if c.retries > 0 {
+			retried(i, c.retries)
+		}
+		if c.rejects {
+			reply(i, protocol.InputAbsent)
+			continue
+		}
 		c.settled[swaps[i].Ref], c.unspent[swaps[i].Outputs[0]] = true, true
 		reply(i, protocol.Confirmed)
 	}
@@ -136,11 +146,18 @@ func (r *rig) provider() apiconnect.ProviderServiceClient {
 	return apiconnect.NewProviderServiceClient(r.as(protocol.Provider), r.url, connect.WithGRPC())
 }
 
+// limit sets the default provider's limits, with effect at once.
+func (r *rig) limit(perSecond, dustPerDay int) {
+	if err := errors.Join(r.cluster.Limit(cluster.DefaultName, perSecond), r.cluster.LimitDust(cluster.DefaultName, dustPerDay), r.callers.reload()); err != nil {
+		r.Fatal(err)
+	}
+}
+
 // payment returns a new, valid payment.
 func (r *rig) payment() *money.Payment {
 	output := money.Output{Owner: payer.Owner(), Value: 5}
 	p := &money.Payment{
-		Network: r.network, Expiry: 1000, Nonce: r.nonce.Add(1),
+		Network: r.network, Expiry: time.Now().Unix() + 100, Nonce: r.nonce.Add(1),
 		Inputs: []money.Coin{{Output: output}}, Outputs: []money.Output{output},
 	}
 	p.Sign(payer)

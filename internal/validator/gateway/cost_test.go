@@ -1,0 +1,157 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"math"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"kestrel.example/kestrel/api"
+	"kestrel.example/kestrel/internal/ops/cluster"
+	"kestrel.example/kestrel/internal/ops/pki"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/money"
+)
+
+// split returns a payment that turns one coin into n coins of some value.
+func (r *rig) split(n int, value uint64) *money.Payment {
+	p := r.payment()
+	p.Inputs[0].Value, p.Signatures = uint64(n)*value, nil
+	p.Outputs = slices.Repeat([]money.Output{{Owner: payer.Owner(), Value: value}}, n)
+	p.Sign(payer)
+	return p
+}
+
+// account returns that of the default provider, once it has called.
+func (r *rig) account() *account {
+	r.callers.mu.Lock()
+	defer r.callers.mu.Unlock()
+	return r.callers.accounts[pki.Identity{Role: protocol.Provider, Name: cluster.DefaultName}]
+}
+
+func TestAProviderPaysForWhatItCosts(t *testing.T) {
+	pay := func(r *rig, raw []byte) { must(submit(r.Context(), r.provider(), raw)) }
+	ask := func(r *rig, expiry int64) {
+		must(r.provider().Outcomes(r.Context(), connect.NewRequest(&api.OutcomesRequest{Refs: []*api.Ref{api.NewRef(money.Ref{Expiry: expiry})}})))
+	}
+	for name, c := range map[string]struct {
+		price float64
+		do    func(*rig)
+	}{
+		"a purchase":      {1, func(r *rig) { pay(r, r.payment().Encode()) }},
+		"1,024 new coins": {84, func(r *rig) { pay(r, r.split(1024, 100).Encode()) }},
+		"a bad signature": {3, func(r *rig) { pay(r, forged(r.payment())) }},
+		"a rejection":     {3, func(r *rig) { r.core.rejects = true; pay(r, r.payment().Encode()) }},
+		"seven retries":   {8, func(r *rig) { r.core.retries = 7; pay(r, r.payment().Encode()) }},
+		"a new outcome":   {1, func(r *rig) { ask(r, time.Now().Unix()+100) }},
+		"an old outcome":  {5, func(r *rig) { ask(r, 1000) }},
+		"an old payment": {5, func(r *rig) {
+			p := r.payment()
+			p.Expiry, p.Signatures = 1000, nil
+			p.Sign(payer)
+			pay(r, p.Encode())
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.limit(1000, 0)
+			must(r.provider().Info(t.Context(), connect.NewRequest(&api.InfoRequest{})))
+			a, future := r.account(), time.Now().Add(time.Hour)
+			a.allowance.set(1000, 0, future) // nothing is refilled or forgotten before then
+			r.queue.use(a, 0, future)
+			c.do(r)
+			a.allowance.mu.Lock()
+			defer a.allowance.mu.Unlock()
+			r.queue.mu.Lock()
+			defer r.queue.mu.Unlock()
+			work, traffic := a.allowance.work.spent, a.allowance.traffic.spent
+			if math.Floor(work) != c.price || traffic <= connectionPrice || math.Abs(a.record.debt()-work-traffic) > 0.01 {
+				t.Errorf("its limit paid %.2f for work and %.2f for traffic, and its share %.2f; want %v for work", work, traffic, a.record.debt(), c.price)
+			}
+		})
+	}
+}
+
+func TestALargePaymentGetsThroughALowLimitAndLeavesADebt(t *testing.T) {
+	r := newRig(t)
+	r.limit(2, 0)
+	got := r.streamAll([][]byte{r.split(1024, 100).Encode(), r.payment().Encode()})
+	if !slices.Equal(got, []api.Reason{api.Reason_REASON_SETTLED, api.Reason_REASON_RATE_LIMITED}) {
+		t.Errorf("got %v", got)
+	}
+}
+
+func TestDustIsRationedAndOnlyWhatIsMadeCounts(t *testing.T) {
+	r := newRig(t)
+	r.limit(0, 1000)
+	const settled, limited = api.Reason_REASON_SETTLED, api.Reason_REASON_RATE_LIMITED
+	for i, step := range []struct {
+		payment []byte
+		want    api.Reason
+	}{
+		{forged(r.split(400, 1)), api.Reason_REASON_BAD_SIGNATURE},
+		{r.split(400, 1).Encode(), api.Reason_REASON_INPUT_ABSENT},
+		{r.split(400, 1).Encode(), settled},
+		{r.split(400, dustBelow-1).Encode(), limited},
+		{r.split(400, dustBelow).Encode(), settled},
+		{r.split(2, 7).Encode(), settled},
+	} {
+		r.core.mu.Lock()
+		r.core.rejects = step.want == api.Reason_REASON_INPUT_ABSENT
+		r.core.mu.Unlock()
+		if got := r.streamAll([][]byte{step.payment})[0]; got != step.want {
+			t.Errorf("payment %d got %v, want %v", i, got, step.want)
+		}
+	}
+	if got := r.Report().Providers[cluster.DefaultName].Dust; got != 402 {
+		t.Errorf("the report shows %d coins of dust", got)
+	}
+}
+
+func TestItemsAreCountedBeforeTheyAreDecoded(t *testing.T) {
+	for name, bomb := range map[string][]byte{
+		"proto": bytes.Repeat([]byte{0x0a, 0}, 1<<19),
+		"json":  []byte(`{"coins":[` + strings.Repeat("{},", 300_000) + "{}]}"),
+	} {
+		var message api.CoinsRequest
+		if err := (codec{name, new(sync.Mutex)}).Unmarshal(bomb, &message); err == nil || len(message.Coins) > 0 {
+			t.Errorf("%s: decoded %d items, with error %v", name, len(message.Coins), err)
+		}
+	}
+}
+
+func TestTheLargestRequestsAreDecoded(t *testing.T) {
+	coin := api.NewCoin(money.Coin{Index: 1, Output: money.Output{KeyVersion: 1, Owner: payer.Owner(), Value: 1}})
+	largest := &api.CoinsRequest{Coins: slices.Repeat([]*api.Coin{coin}, api.MaxRequestItems)}
+	for _, name := range []string{"proto", "json"} {
+		c := codec{name, new(sync.Mutex)}
+		if err := c.Unmarshal(must(c.Marshal(largest)), new(api.CoinsRequest)); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestALimitedProviderIsReadNoFasterThanItPays(t *testing.T) {
+	r := newRig(t)
+	r.limit(1, 0)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	for client, read := r.provider(), 0; ; read++ {
+		if _, err := submit(ctx, client, make([]byte, api.MaxRequestBytes-10)); err != nil {
+			break
+		} else if read == 2 {
+			t.Fatal("three requests of the largest size were read")
+		}
+	}
+	a := r.account()
+	a.allowance.chargeTraffic(trafficBurst, time.Now()) // in case this machine was too slow to spend it
+	if _, err := submit(t.Context(), r.provider(), nil); connect.CodeOf(err) != connect.CodeResourceExhausted {
+		t.Errorf("a new connection got %v", err)
+	}
+}
