@@ -127,8 +127,19 @@ func (p *peer) expectLog(text string) {
 // awaitLink waits until a lane's link is open, or is not.
 func (p *peer) awaitLink(to protocol.Node, lane protocol.Lane, open bool) {
 	p.t.Helper()
-	s := p.sender(route{to, lane})
-	for deadline := time.Now().Add(patience); (s.link.Load() != nil) != open; time.Sleep(time.Millisecond) {
+	isOpen := func() bool {
+		l := p.sender(route{to, lane}).link.Load()
+		if l == nil {
+			return false
+		}
+		select {
+		case <-l.accepted:
+			return true
+		default:
+			return !open // neither open nor closed yet
+		}
+	}
+	for deadline := time.Now().Add(patience); isOpen() != open; time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
 			p.t.Fatalf("the link to %s in lane %d never had open = %t", to, lane, open)
 		}
@@ -186,7 +197,7 @@ func TestStripesAreAddedAndKeepOrder(t *testing.T) {
 	fickleWindows := func(t *Transport) {
 		t.gauge = func(c net.Conn) reading {
 			if rand.N(4) > 0 {
-				return reading{awaitingAck: true}
+				return reading{awaitingAck: true, roundTrip: 50 * time.Millisecond}
 			}
 			used.Store(c, true)
 			return reading{roomBytes: minWriteBytes + rand.N(20<<10)}
@@ -222,7 +233,7 @@ func TestConnectionsFollowThePathAndTheTraffic(t *testing.T) {
 			}
 			// Each connection can send 16 kB in a round trip of 50 ms.
 			if at, ok := sentAt.Load(c); ok && time.Since(at.(time.Time)) < 50*time.Millisecond {
-				return reading{awaitingAck: true}
+				return reading{awaitingAck: true, roundTrip: 50 * time.Millisecond}
 			}
 			sentAt.Store(c, time.Now())
 			return reading{roomBytes: 16 << 10}
@@ -266,7 +277,7 @@ func TestAPeerThatDoesNotReadGetsNoMoreStripes(t *testing.T) {
 	b := newTestbed(t)
 	var looks atomic.Int32
 	from := b.start(shardA, func(t *Transport) {
-		t.gauge = func(net.Conn) reading { looks.Add(1); return reading{} }
+		t.gauge = func(net.Conn) reading { looks.Add(1); return reading{roundTrip: time.Second} }
 	})
 	b.start(shardB)
 	from.Send(shardB, numbered(protocol.KindRaftLog, 0, 4<<20))
