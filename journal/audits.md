@@ -40,3 +40,17 @@ validators that share one ask the same readers, and the view is read once.
 
 Our first plan moved a lost site's two stretches one and two sites on. With two neighbours lost, one site then had five
 eighths of the work, and 800 million coins took 25.4 s. They now go opposite ways.
+
+## On real processes
+
+`bench --local --coins 40000000 --shards 2 --rate 3000 --audit-every 2s`, three runs of each, on a 32-core machine that
+other work kept at a load of 40 to 160. Every audit balanced.
+
+| | an audit took | payments' p99 in each run |
+|---|---|---|
+| before | 5.0 to 6.7 s | 177, 213, 222 ms |
+| after | 1.8 to 3.6 s | 318, 218, 390 ms |
+
+The waits were worse in two runs. All five sites shared that starved machine, where an audit now takes its processor
+time three times as fast, so these runs cannot say whether payments suffer on separate machines. There, each replica is
+read more slowly than before. If they do suffer, lower `viewBytesPerSecond`: the time of an audit is in inverse proportion.
