@@ -11,7 +11,7 @@ import (
 )
 
 // FoundingMarker is a file in a data directory that has never been used. It is
-// the only licence to start as an empty voter, so a node removes it for good.
+// the only permission to start as an empty voter, so a node removes it for good.
 const FoundingMarker = "founding"
 
 // DefaultName is the name of the provider, auditor and operator that a cluster starts with.
