@@ -1,0 +1,97 @@
+package pace
+
+import (
+	"slices"
+	"time"
+)
+
+// Background traffic, such as a replica's catching up, should take only what live traffic
+// leaves. As in LEDBAT (RFC 6817), the sign that it takes more is that a queue forms. Whoever
+// fetches times small messages on the path, turns those round trips into queueing delays
+// with a [Path], and gives the delays to a [Rate]. The timed messages must not travel on a
+// connection that carries the background traffic: its own backlog there harms nobody.
+//
+// All that share a link see the same queue, so together they keep to one target. Each cuts
+// its rate by a fraction, so the queue empties now and then, and one that started while it
+// was standing soon learns the path's true round trip.
+
+const (
+	// The delay that background traffic may cause. If a majority waits for it, the limit
+	// only keeps heartbeats on time, and is long enough for the link never to fall idle.
+	targetDelay       = 10 * time.Millisecond
+	urgentTargetDelay = 150 * time.Millisecond
+	// A rate starts at firstBytesPerSecond. It never falls below leastBytesPerSecond, so
+	// that the work ends even if the queue is all of live traffic's making.
+	firstBytesPerSecond = 2 << 20
+	leastBytesPerSecond = 256 << 10
+	// A rate that is in use grows by a factor of e in growthTime. It is multiplied by
+	// cutFactor at most once in cutInterval, which is how long a cut takes to show.
+	growthTime  = 800 * time.Millisecond
+	cutFactor   = 0.75
+	cutInterval = 150 * time.Millisecond
+	// burstTime is how much of its rate a sender may use at once.
+	burstTime = 5 * time.Millisecond
+	// baseMemory is how long a path's shortest round trip is believed, since routes change.
+	baseMemory = 30 * time.Second
+)
+
+// A Path tells how much of a round trip was spent in queues. The zero Path is ready for use.
+type Path struct {
+	recent   [3]time.Duration // the least of these counts, so that one stall is no queue
+	shortest [2]time.Duration // in this half of baseMemory and in the last
+	until    time.Duration    // when this half ends
+}
+
+// Queueing takes a round trip that has just ended, and returns the delay in queues.
+func (p *Path) Queueing(now, roundTrip time.Duration) time.Duration {
+	switch {
+	case p.until == 0 || now > p.until+baseMemory/2:
+		*p = Path{shortest: [2]time.Duration{roundTrip, roundTrip}, until: now + baseMemory/2}
+	case now > p.until:
+		p.shortest, p.until = [2]time.Duration{roundTrip, p.shortest[0]}, now+baseMemory/2
+	}
+	p.shortest[0] = min(p.shortest[0], roundTrip)
+	p.recent = [3]time.Duration{roundTrip, p.recent[0], p.recent[1]}
+	return max(slices.Min(p.recent[:])-slices.Min(p.shortest[:]), 0)
+}
+
+// A Rate says when more background traffic may be sent or asked for.
+type Rate struct {
+	bytesPerSecond, most float64
+	paidUntil            time.Duration // the bytes so far use up the rate until then
+	observedAt, cutAt    time.Duration
+}
+
+// NewRate returns a rate that never exceeds maxBytesPerSecond.
+func NewRate(maxBytesPerSecond int) Rate {
+	most := float64(maxBytesPerSecond)
+	return Rate{bytesPerSecond: min(firstBytesPerSecond, most), most: most}
+}
+
+// Observe adjusts the rate to a delay from [Path.Queueing]. It should be called
+// every 25 ms or so. The traffic is urgent if a majority is waiting for it.
+func (r *Rate) Observe(now, queueing time.Duration, urgent bool) {
+	target, growth := targetDelay, float64(min(now-r.observedAt, cutInterval))/float64(growthTime)
+	if urgent {
+		target, growth = urgentTargetDelay, 2*growth
+	}
+	switch {
+	case queueing > target && now >= r.cutAt+cutInterval:
+		r.bytesPerSecond, r.cutAt = max(r.bytesPerSecond*cutFactor, leastBytesPerSecond), now
+	case queueing <= target && r.paidUntil > r.observedAt: // a rate that lies unused has not been tested
+		r.bytesPerSecond *= 1 + growth
+	}
+	r.bytesPerSecond, r.observedAt = min(r.bytesPerSecond, r.most), now
+}
+
+// Next returns the first moment at which more may be sent.
+func (r *Rate) Next() time.Duration { return r.paidUntil }
+
+// BurstBytes returns how much may be sent at once without forming a queue.
+func (r *Rate) BurstBytes() int { return int(r.bytesPerSecond * burstTime.Seconds()) }
+
+// Spend accounts for bytes that have been sent or asked for.
+func (r *Rate) Spend(now time.Duration, bytes int) {
+	cost := time.Duration(float64(bytes) / r.bytesPerSecond * float64(time.Second))
+	r.paidUntil = max(r.paidUntil, now-burstTime) + cost
+}
