@@ -41,7 +41,7 @@ func (b *bequest) deliver(r *Replica, _ *peer) {
 		return
 	}
 	r.cfg.Log.Info("taking entries from a peer that cannot stand", "after", b.run.After.Index, "entries", len(b.run.Entries))
-	own := entries{leader: r.manifest.id, term: r.hard.Term, run: b.run}
+	own := entries{leader: r.id, term: r.hard.Term, run: b.run}
 	r.step(own.raftMessage())
 	r.step(&pb.Message{Type: pb.MsgForgetLeader.Enum()})
 	r.news = true

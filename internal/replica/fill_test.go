@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/replica/storage"
 )
 
@@ -33,8 +34,19 @@ func longHistory(t *testing.T) *group {
 
 func (n *node) fills() bool { return n.Report().Filling }
 
+// absentArchive lists the archived blobs that are not on the disk, newest first.
+func (n *node) absentArchive() (absent []storage.Blob) {
+	names := n.host.Disk.Files()
+	for _, blob := range slices.Backward(n.blobs()) {
+		if isArchived(blob) && !slices.Contains(names, blob.Name()) {
+			absent = append(absent, blob)
+		}
+	}
+	return absent
+}
+
 func (n *node) lacksABlob() bool {
-	return n.fills() || slices.ContainsFunc(n.manifest.blobs, func(b storage.Blob) bool { return !n.sound(b) })
+	return n.fills() || slices.ContainsFunc(n.blobs(), func(b storage.Blob) bool { return !n.sound(b) })
 }
 
 // wipeAndSeat wipes the nodes, and waits until they vote without their archive.
@@ -57,15 +69,15 @@ func (g *group) awaitFill(limit time.Duration, n *node) {
 
 func (g *group) awaitOwedBlob(limit time.Duration, n *node) {
 	g.t.Helper()
-	owed := len(n.fill.owed)
-	g.await(limit, "a blob to arrive", func() bool { return len(n.fill.owed) < owed })
+	owed := len(n.absentArchive())
+	g.await(limit, "a blob to arrive", func() bool { return len(n.absentArchive()) < owed })
 }
 
 func TestAWipedReplicaVotesAndThenFillsNewestFirst(t *testing.T) {
 	g := longHistory(t)
 	g.wipeAndSeat(g.e)
-	identity, owed := g.e.manifest.id, slices.Clone(g.e.fill.owed)
-	oldest := g.e.manifest.blobs[0]
+	identity, owed := g.e.id, slices.Clone(g.e.absentArchive())
+	oldest := g.e.blobs()[0]
 	g.crash(g.c, g.d)
 	g.awaitProgress(time.Second) // with e's vote
 
@@ -75,13 +87,13 @@ func TestAWipedReplicaVotesAndThenFillsNewestFirst(t *testing.T) {
 	g.restart(g.e)
 	g.awaitFill(fillTime, g.e)
 	g.require(*fetched < int(left)+2*g.archiveBytes, "e fetched %d bytes when %d were left", *fetched, left)
-	g.require(g.e.manifest.id == identity && !g.e.hasSaid("a blob is damaged"), "e took what it lacked for damage")
+	g.require(g.e.id == identity && !g.e.hasSaid("a file is missing or damaged"), "e took what it lacked for damage")
 }
 
 func TestAnOwedBlobThatIsAskedForComesFirst(t *testing.T) {
 	g := longHistory(t)
 	g.wipeAndSeat(g.e)
-	oldest := g.e.manifest.blobs[0]
+	oldest := g.e.blobs()[0]
 	g.e.host.Do(func() { g.e.Refetch(oldest) })
 	g.await(blobTime+time.Second, "the oldest blob", func() bool { return g.e.sound(oldest) })
 }
@@ -89,7 +101,7 @@ func TestAnOwedBlobThatIsAskedForComesFirst(t *testing.T) {
 func TestDamageIsMendedDuringAFill(t *testing.T) {
 	g := longHistory(t)
 	g.wipeAndSeat(g.e)
-	blob := g.e.manifest.blobs[slices.IndexFunc(g.e.manifest.blobs, func(b storage.Blob) bool { return !isArchived(b) })]
+	blob := g.e.blobs()[slices.IndexFunc(g.e.blobs(), func(b storage.Blob) bool { return !isArchived(b) })]
 	g.e.host.Disk.Corrupt(blob.Name(), 9)
 	g.e.host.Do(func() { g.e.Refetch(blob) })
 	g.await(2*time.Second, "the repair", func() bool { return g.e.sound(blob) })
@@ -111,13 +123,13 @@ func TestPruningShortensAFill(t *testing.T) {
 func TestABlobThatNoPeerSuppliesStaysOwedAndHoldsUpNoOther(t *testing.T) {
 	g := longHistory(t)
 	g.wipeAndSeat(g.e)
-	withheld := g.e.fill.owed[1]
+	withheld := g.e.absentArchive()[1]
 	g.drop(func(_, _ *node, m message) bool {
-		p, isPiece := m.(*piece)
-		return isPiece && p.blob == withheld
+		p, isPiece := asPiece(m)
+		return isPiece && p.Blob == withheld
 	})
 	g.Run(fillTime)
-	g.require(g.e.fills() && slices.Equal(g.e.fill.owed, []storage.Blob{withheld}), "e is owed %v", g.e.fill.owed)
+	g.require(g.e.fills() && slices.Equal(g.e.absentArchive(), []storage.Blob{withheld}), "e is owed %v", g.e.absentArchive())
 	g.Filter = nil
 	g.awaitFill(fillTime/4, g.e)
 }
@@ -181,11 +193,13 @@ func TestAMissingBlobIsDamageOnceTheFillHasEnded(t *testing.T) {
 	g := longHistory(t)
 	g.wipeAndSeat(g.e)
 	g.awaitFill(fillTime, g.e)
-	identity := g.e.manifest.id
+	identity := g.e.id
 	g.crash(g.e)
-	g.require(g.e.host.Disk.FS().Remove(g.e.manifest.blobs[0].Name()) == nil, "e had no such blob")
+	g.require(g.e.host.Disk.FS().Remove(g.e.blobs()[0].Name()) == nil, "e had no such blob")
 	g.start(g.e)
-	g.await(time.Second, "e to start over", func() bool { return g.e.manifest.id != identity })
+	g.await(time.Second, "e to report the damage", func() bool { return g.e.Report().Damaged })
+	g.await(2*blobTime, "the blob to arrive", func() bool { return !g.e.Report().Damaged })
+	g.require(g.e.id == identity && !g.e.lacksABlob(), "e has lost its identity, or still lacks the blob")
 }
 
 // Each silence sends e to another peer, but no peer has failed to supply the blob.
@@ -195,7 +209,7 @@ func TestAFillOutlastsALinkThatKeepsStalling(t *testing.T) {
 	g := longHistory(t)
 	g.wipeAndSeat(g.e)
 	g.drop(func(_, _ *node, m message) bool {
-		_, isPiece := m.(*piece)
+		_, isPiece := asPiece(m)
 		return isPiece && g.Now()%(silence+spell) < silence
 	})
 	g.awaitOwedBlob(time.Minute, g.e)
@@ -208,9 +222,9 @@ func TestAFillOutlastsRefusalsBetweenItsPieces(t *testing.T) {
 	g.wipeAndSeat(g.d, g.e)
 	sent := 0
 	g.drop(func(from, to *node, m message) bool {
-		_, isPiece := m.(*piece)
-		if g.e.download.source != g.a.host.Node.Site {
-			sent = 0
+		_, isPiece := asPiece(m)
+		if frame, _ := m.(fileFrame); from == g.e && to != g.a && protocol.KindOf(frame) == protocol.KindRaftBulk {
+			sent = 0 // e has turned to another peer
 		} else if isPiece && from == g.a && to == g.e {
 			sent++
 			return sent > piecesInATurn
@@ -226,7 +240,7 @@ func TestAFillEndsThoughItsRateAllowsOnePieceInSeconds(t *testing.T) {
 	g.limits.ChunkBytes = g.archiveBytes / 8
 	g.limits.TransferBytesPerSecond = g.limits.ChunkBytes / 2
 	g.wipe(g.e)
-	g.await(time.Minute, "e to load", func() bool { return len(g.e.fill.owed) > 0 })
+	g.await(time.Minute, "e to load", func() bool { return g.e.toy != nil })
 	deadline := g.Now() + 10*fillTime
 	g.awaitOwedBlob(time.Minute, g.e)
 	g.awaitFill(deadline-g.Now(), g.e)

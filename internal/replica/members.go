@@ -146,7 +146,7 @@ func (m members) after(ch change) (members, *pb.ConfChangeV2) {
 // that the leader hears from.
 func (r *Replica) nextChange() (change, bool) {
 	if r.members.joint() {
-		return change{endSwap, r.manifest.id}, true
+		return change{endSwap, r.id}, true
 	}
 	now := r.env.Now()
 	for p := range r.others {
@@ -200,7 +200,7 @@ func (r *Replica) applyChange(data []byte) {
 // tendSeat notes when this identity has taken its seat for good; see [opened.seated].
 func (r *Replica) tendSeat() {
 	saved := r.writer.durable.Commit >= r.writer.commitDue
-	r.seated = r.isVoter() && !r.members.outgoing.replaces(r.manifest.id) && (r.seated || saved)
+	r.seated = r.isVoter() && !r.members.outgoing.replaces(r.id) && (r.seated || saved)
 }
 
-func (r *Replica) isVoter() bool { return r.members.voters.has(r.manifest.id) }
+func (r *Replica) isVoter() bool { return r.members.voters.has(r.id) }

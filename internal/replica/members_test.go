@@ -3,8 +3,6 @@ package replica
 import (
 	"testing"
 	"time"
-
-	"kestrel.example/kestrel/internal/replica/storage"
 )
 
 func (g *group) wipe(nodes ...*node) {
@@ -22,7 +20,7 @@ func (g *group) requireSeated(spare ...*node) {
 	g.Run(300 * time.Millisecond)
 	var want members
 	for site, n := range g.nodes {
-		want.voters[site] = n.manifest.id
+		want.voters[site] = n.id
 	}
 	g.require(g.a.members == want, "the members are %v, not %v", g.a.members, want)
 	g.crash(spare...)
@@ -33,7 +31,7 @@ func (g *group) requireSeated(spare ...*node) {
 func TestTwoWipedSitesTakeNewIdentities(t *testing.T) {
 	g := newGroup(t)
 	g.wipe(g.a, g.b)
-	g.require(g.a.manifest.id != foundingID(0) && g.a.is("joining"), "a came back as its old self")
+	g.require(g.a.id != foundingID(0) && g.a.is("joining"), "a came back as its old self")
 	g.requireSeated(g.c, g.d)
 }
 
@@ -48,7 +46,7 @@ func TestAnEmptyDiskDoesNotVote(t *testing.T) {
 func TestWipedAgainAtEachStepOfJoining(t *testing.T) {
 	g := newGroup(t)
 	g.wipe(g.e)
-	g.await(time.Second, "e to be a learner", func() bool { return g.a.members.learners.has(g.e.manifest.id) })
+	g.await(time.Second, "e to be a learner", func() bool { return g.a.members.learners.has(g.e.id) })
 	g.wipe(g.e)
 	g.await(2*time.Second, "the swap to begin", func() bool { return g.a.members.joint() })
 	g.wipe(g.e)
@@ -109,47 +107,4 @@ func TestTheDiskOfAReplacedIdentityComesBack(t *testing.T) {
 	g.start(g.e)
 	g.Run(time.Second)
 	g.requireSeated(g.a, g.b)
-}
-
-func TestADamagedDiskTakesANewIdentity(t *testing.T) {
-	for _, part := range []string{"manifest", "log", "head", "sealed"} {
-		t.Run(part, func(t *testing.T) {
-			g := newGroup(t)
-			g.Run(2 * time.Second)
-			g.crash(g.c)
-			names := map[string]string{
-				"manifest": storage.ManifestName, "log": g.c.files(storage.SegmentSuffix)[0],
-				"head": g.c.manifest.head().Name(), "sealed": g.c.manifest.blobs[0].Name(),
-			}
-			g.c.host.Disk.Corrupt(names[part], 1)
-			g.start(g.c)
-			g.Run(100 * time.Millisecond)
-			g.require(g.c.manifest.id != foundingID(2), "c kept its identity")
-			g.require(len(g.c.files(damagedSuffix)) > 0, "the damaged files were not kept")
-			g.requireSeated(g.a, g.b)
-
-			g.Run(10 * time.Second)
-			g.require(len(g.c.files(damagedSuffix)) == 0, "the damaged files still take room")
-		})
-	}
-}
-
-func TestADivergedReplicaRebuildsItself(t *testing.T) {
-	g := newGroup(t)
-	g.require(!g.a.Report().Diverged, "a false alarm")
-	wrong := g.a.toy
-	wrong.digest++
-	g.await(checkInterval+500*time.Millisecond, "a to stop answering", func() bool { return wrong.closed })
-	g.require(g.a.Report().Diverged && g.b.Report().Diverged, "no alarm")
-	g.require(wrong.next.Term == 0, "the machine was closed while it led")
-	g.requireSeated(g.b, g.c)
-	g.require(g.d.manifest.id == foundingID(3), "a sound replica was rebuilt too")
-}
-
-func TestTwoAgainstOneIsOnlyAnAlarm(t *testing.T) {
-	g := newGroup(t)
-	g.crash(g.d, g.e)
-	g.c.toy.digest++
-	g.Run(3 * checkInterval)
-	g.require(g.c.Report().Diverged && g.c.votes(), "c should raise the alarm and carry on")
 }

@@ -157,7 +157,7 @@ func (r *Replica) push(m *pb.Message, shared *sharedFrame) {
 	}
 	if shared.frame == nil || shared.after != m.GetIndex() || shared.count != len(m.Entries) {
 		run := runOf(storage.Position{Index: m.GetIndex(), Term: m.GetLogTerm()}, m.Entries)
-		frame := encode(&entries{leader: r.manifest.id, term: m.GetTerm(), commit: m.GetCommit(), run: run})
+		frame := encode(&entries{leader: r.id, term: m.GetTerm(), commit: m.GetCommit(), run: run})
 		*shared = sharedFrame{m.GetIndex(), len(m.Entries), frame}
 	}
 	r.env.Send(r.cfg.Self.At(p.site), shared.frame)
@@ -199,7 +199,7 @@ func (r *Replica) apply() {
 func (r *Replica) applyEntry(entry *pb.Entry) {
 	r.applied = storage.Position{Index: entry.GetIndex(), Term: entry.GetTerm()}
 	size := entryOverheadBytes + len(entry.Data)
-	r.saver.unsavedBytes += size
+	r.files.Applied(size)
 	r.gait.bytes += size
 	o := r.term.office
 	if o != nil && r.applied.Term != r.hard.Term {
@@ -208,7 +208,7 @@ func (r *Replica) applyEntry(entry *pb.Entry) {
 	switch entry.GetType() {
 	case pb.EntryNormal:
 		if len(entry.Data) > 0 {
-			r.checks.due = true
+			r.checkDue = true
 			r.machine.Apply(entry.Data)
 		} else if o != nil {
 			r.announceOffice(o) // the library begins each term with an empty entry
@@ -218,7 +218,8 @@ func (r *Replica) applyEntry(entry *pb.Entry) {
 	case entryNonce:
 		r.applyNonce(entry.Data)
 	case entryCheck:
-		r.applyCheck()
+		r.checkDue = false
+		r.files.Check(r.applied.Index)
 	default: // skipping it would leave this replica different from those that know it
 		panic(fmt.Sprintf("log entry %d is of unknown kind %d: run the release that wrote it", entry.GetIndex(), entry.GetType()))
 	}

@@ -48,7 +48,7 @@ func TestRandomFaultsDuringFills(t *testing.T) {
 			deadline := g.Now() + 2*time.Minute
 			g.await(30*time.Second, "the fills to end", func() bool { return !slices.ContainsFunc(g.nodes, (*node).fills) })
 			for _, n := range g.nodes {
-				for _, blob := range n.manifest.blobs {
+				for _, blob := range n.blobs() {
 					g.require(n.sound(blob) || corrupted[file{n, blob.Name()}], "%s lacks %s", n, blob.Name())
 				}
 			}

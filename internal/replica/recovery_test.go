@@ -63,7 +63,7 @@ func TestTrap12TornTailsAreNotDamage(t *testing.T) {
 	}
 	g.start(g.c, g.d, g.e) // and only three return
 	t.Log("progress after", g.awaitProgress(3*time.Second))
-	g.require(g.e.hasSaid("cut off a torn tail") && g.e.manifest.id == foundingID(4), "e has changed its identity")
+	g.require(g.e.hasSaid("cut off a torn tail") && g.e.id == foundingID(4), "e has changed its identity")
 }
 
 func TestTrap13CatchingUpIsNotAcknowledging(t *testing.T) {
@@ -100,7 +100,7 @@ func TestTrap14AnOldPollElectsNoStaleLog(t *testing.T) {
 
 	g.start(g.a)
 	g.Run(300 * time.Millisecond)
-	g.drop(func(from, _ *node, m message) bool { return isElection(m) && from == g.a })
+	g.drop(func(from, _ *node, m message) bool { return (isElection(m) || m.tag() == tagBequest) && from == g.a })
 	g.requireStall(3 * time.Second) // c, d and e would be a majority
 
 	g.Filter = nil

@@ -17,8 +17,6 @@ func (l *termLimit) admits(own uint64, m message) bool {
 		term = m.term
 	case *entries:
 		term = m.term
-	case *offer:
-		term = m.term
 	}
 	allowed := protocol.Towards(max(own, l.reached), term)
 	if allowed < term {

@@ -31,7 +31,8 @@ type toy struct {
 	marks  []mark
 	sealed []storage.Blob
 	digest uint64
-	next   mark // to propose; Term is 0 unless it leads
+	skew   uint64 // a fault of memory, which shows in the digest and is saved in checkpoints
+	next   mark   // to propose; Term is 0 unless it leads
 	closed bool
 }
 
@@ -64,7 +65,7 @@ func (m *toy) Lead(term uint64) {
 }
 
 func (m *toy) Follow()        { m.next = mark{} }
-func (m *toy) Digest() uint64 { return m.digest }
+func (m *toy) Digest() uint64 { return m.digest + m.skew }
 func (m *toy) Close()         { m.closed = true }
 
 func (m *toy) propose(paddingBytes int) {
@@ -77,7 +78,7 @@ func (m *toy) propose(paddingBytes int) {
 
 func (m *toy) Save() storage.Save {
 	marks, sealed, site := slices.Clip(m.marks), slices.Clip(m.sealed), m.node.host.Node.Site
-	g, archived := m.node.group, len(sealed)
+	g, archived, head := m.node.group, len(sealed), fmt.Append(nil, len(marks), m.skew)
 	write := func(dir storage.FS) (storage.Checkpoint, error) {
 		for len(marks)/sealedMarks > len(sealed) {
 			blob, err := writeMarks(dir, "sealed", marks[len(sealed)*sealedMarks:][:sealedMarks])
@@ -89,7 +90,7 @@ func (m *toy) Save() storage.Save {
 		rolling, err := writeMarks(dir, rollingLabel(site), marks[len(sealed)*sealedMarks:])
 		archive, archiveErr := g.archive(dir, archived, len(sealed))
 		blobs := slices.Concat(archive, sealed, []storage.Blob{rolling})
-		return storage.Checkpoint{Head: fmt.Append(nil, len(marks)), Blobs: blobs}, errors.Join(err, archiveErr)
+		return storage.Checkpoint{Head: head, Blobs: blobs}, errors.Join(err, archiveErr)
 	}
 	return storage.Save{Write: write, Done: func() { m.sealed = sealed }}
 }
@@ -132,7 +133,8 @@ func loadToy(n *node, dir storage.FS, cp storage.Checkpoint) (Machine, error) {
 			m.sealed = append(m.sealed, blob)
 		}
 	}
-	if string(cp.Head) != fmt.Sprint(len(m.marks)) {
+	count := -1
+	if fmt.Sscan(string(cp.Head), &count, &m.skew); count != len(m.marks) {
 		n.group.failf("%s loaded %d marks under the head %q", n, len(m.marks), cp.Head)
 	}
 	return m, nil

@@ -1,23 +1,48 @@
 package replica
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
 
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/wire"
 	"kestrel.example/kestrel/internal/replica/storage"
+	"kestrel.example/kestrel/internal/replica/transfer"
 )
 
 // pastTheLog is more traffic than the log of smallLimits holds.
 const pastTheLog = 15 * time.Second
 
+// A fileFrame is a frame between two directories, as [group.drop] shows it.
+type fileFrame []byte
+
+func (fileFrame) tag() tag                        { return math.MaxUint8 }
+func (fileFrame) code(*wire.Codec, protocol.Site) {}
+func (fileFrame) deliver(*Replica, *peer)         {}
+
+func asPiece(m message) (*transfer.Message, bool) {
+	frame, _ := m.(fileFrame)
+	piece, err := transfer.Decode(frame)
+	return piece, err == nil && piece.Type == transfer.Piece
+}
+
+func isOffer(m message) bool {
+	frame, _ := m.(fileFrame)
+	return protocol.KindOf(frame) == protocol.KindRaftOffer
+}
+
+func (n *node) blobs() []storage.Blob { return n.Replica.files.Blobs() }
+
+func (n *node) head() storage.Blob { return n.blobs()[len(n.blobs())-1] }
+
 // countPieces counts the bytes of blobs that are sent to a node.
 func (g *group) countPieces(n *node) *int {
 	var total int
 	g.drop(func(_, to *node, m message) bool {
-		if p, ok := m.(*piece); ok && to == n {
-			total += len(p.data)
+		if p, ok := asPiece(m); ok && to == n {
+			total += len(p.Data)
 		}
 		return false
 	})
@@ -87,7 +112,7 @@ func TestReplicasSaveInTurn(t *testing.T) {
 		}
 		g.Run(2 * time.Second)
 		for i, n := range g.nodes[1:] {
-			g.require(n.manifest.at != g.nodes[i].manifest.at, "%s and %s saved together", n, g.nodes[i])
+			g.require(n.head() != g.nodes[i].head(), "%s and %s saved together", n, g.nodes[i])
 		}
 	}
 }
@@ -117,7 +142,7 @@ func TestAReplicaFarBehindIsNeededForTheQuorum(t *testing.T) {
 	g.await(4*time.Second, "c to make room", func() bool { return len(g.c.files(rollingLabel(2))) == 0 })
 	g.require(len(g.c.files("rolling")) == 0, "c held two checkpoints at once")
 	g.awaitProgress(2 * time.Second)
-	g.require(g.c.manifest.id == foundingID(2), "c lost its identity")
+	g.require(g.c.id == foundingID(2), "c lost its identity")
 	g.require(*fetched <= g.c.bytesIn(".blob")-had, "c fetched %d bytes, among them blobs that it had", *fetched)
 }
 
@@ -139,11 +164,11 @@ func TestATransferResumesAfterARestartAndALostSource(t *testing.T) {
 	fetched := g.countPieces(g.e)
 	g.wipe(g.e)
 	g.Run(2 * time.Second)
-	source := g.nodes[g.e.download.source]
+	source := g.nodes[g.e.source]
 	g.e.host.Kill()
 	g.start(g.e)
 	g.Run(2 * time.Second)
-	g.require(g.e.download.source == source.host.Node.Site, "e left a living source")
+	g.require(g.e.source == source.host.Node.Site, "e left a living source")
 	g.crash(source)
 	g.awaitHealth(15*time.Second, g.e)
 	g.require(*fetched < size*3/2, "e fetched %d bytes of a checkpoint of %d", *fetched, size)
@@ -153,7 +178,7 @@ func TestASmallTransferSoonLeavesASourceThatSendsNothing(t *testing.T) {
 	g := newGroup(t)
 	var mute *node
 	g.drop(func(from, _ *node, m message) bool {
-		_, isPiece := m.(*piece)
+		_, isPiece := asPiece(m)
 		if isPiece && mute == nil {
 			mute = from
 		}
@@ -167,16 +192,16 @@ func TestOffersAloneDoNotKeepASource(t *testing.T) {
 	g := newGroup(t)
 	g.wipe(g.e)
 	g.await(time.Second, "e to choose a source", func() bool { return g.e.hasSaid("fetching") })
-	mute := g.nodes[g.e.download.source]
+	mute := g.nodes[g.e.source]
 	g.drop(func(from, _ *node, m message) bool {
-		_, isPiece := m.(*piece)
+		_, isPiece := asPiece(m)
 		return isPiece && from == mute
 	})
 	for range 20 {
 		g.Run(100 * time.Millisecond)
 		mute.host.Do(mute.SaveSoon) // which ends each round, and leads to another offer
 	}
-	g.require(g.e.download.source != mute.host.Node.Site, "e still waits for %s", mute)
+	g.require(g.e.source != mute.host.Node.Site, "e still waits for %s", mute)
 }
 
 func TestATransferOutlastsHeavyLoss(t *testing.T) {
@@ -194,13 +219,13 @@ func (n *node) sound(blob storage.Blob) bool {
 func TestRefetchReplacesABlobInPlace(t *testing.T) {
 	g := newGroup(t)
 	g.Run(3 * time.Second)
-	blob := g.a.manifest.blobs[0]
+	blob := g.a.blobs()[0]
 	g.a.host.Disk.Corrupt(blob.Name(), 9)
 	g.b.host.Disk.Corrupt(blob.Name(), 99) // the first that a asks
 	g.a.host.Do(func() { g.a.Refetch(blob) })
 	g.await(2*time.Second, "both to be repaired", func() bool { return g.a.sound(blob) && g.b.sound(blob) })
-	g.Run(2 * repairTimeout)
-	g.require(g.a.leads() && len(g.terms) == 1 && g.b.manifest.id == foundingID(1), "the repair disturbed the group")
+	g.Run(10 * time.Second)
+	g.require(g.a.leads() && len(g.terms) == 1 && g.b.id == foundingID(1), "the repair disturbed the group")
 }
 
 // beginRepair returns an idle group in which c has just been told of a damaged blob.
@@ -210,7 +235,7 @@ func beginRepair(t *testing.T, seed uint64) (*group, storage.Blob) {
 	g.Run(4 * time.Second)
 	g.idle = true
 	g.Run(time.Second)
-	blob := g.c.manifest.blobs[0]
+	blob := g.c.blobs()[0]
 	g.c.host.Disk.Corrupt(blob.Name(), 9)
 	g.c.host.Do(func() { g.c.Refetch(blob) })
 	return g, blob
@@ -219,7 +244,7 @@ func beginRepair(t *testing.T, seed uint64) (*group, storage.Blob) {
 func TestAReplacedBlobOutlivesAPowerCut(t *testing.T) {
 	for seed := range uint64(8) {
 		g, blob := beginRepair(t, seed)
-		g.await(2*time.Second, "the repair", func() bool { return g.c.said["replaced a damaged blob"] > 0 })
+		g.await(2*time.Second, "the repair", func() bool { return g.c.hasSaid("a file is missing or damaged") && !g.c.Report().Damaged })
 		g.c.host.Crash()
 		g.require(g.c.sound(blob), "the damage came back")
 	}
@@ -242,7 +267,7 @@ func TestScrubMendsBlobsThatNobodyAsksFor(t *testing.T) {
 	g.start(g.nodes...)
 	g.Run(4 * time.Second)
 	g.idle = true
-	blob := g.a.manifest.blobs[0]
+	blob := g.a.blobs()[0]
 	g.require(blob.Label == "sealed" && blob.Size > 300, "the first blob is %v", blob)
 	// Every copy is lost in turn, so only scrubbing keeps one sound.
 	for i, n := range g.nodes {
@@ -254,7 +279,7 @@ func TestScrubMendsBlobsThatNobodyAsksFor(t *testing.T) {
 		g.await(2*limits.ScrubRest, "the blob to be mended", func() bool { return n.sound(blob) })
 	}
 	for site, n := range g.nodes {
-		g.require(n.manifest.id == foundingID(protocol.Site(site)), "%s rebuilt itself", n)
+		g.require(n.id == foundingID(protocol.Site(site)), "%s rebuilt itself", n)
 	}
 }
 
@@ -263,18 +288,19 @@ func TestASourceWithDamageOfItsOwnHealsItself(t *testing.T) {
 	g.Run(3 * time.Second)
 	g.idle = true
 	g.Run(2 * time.Second)
-	g.drop(func(_, _ *node, m message) bool { return m.tag() == tagWantOffer })
+	g.drop(func(_, _ *node, m message) bool { return isOffer(m) })
 	g.wipe(g.e)
 	g.Run(time.Second)
-	source := g.nodes[g.e.download.source]
-	old := source.manifest.id
+	source := g.nodes[g.e.source]
+	old := source.id
 	source.host.Do(source.SaveSoon) // so that no checkpoint is due, which would drop the blob
 	g.Run(100 * time.Millisecond)
 	source.host.Disk.Corrupt(source.files("rolling")[0], 0) // no peer has a copy
 	g.Filter = nil
-	g.awaitHealth(2*sourceTimeout, g.e)
-	g.await(2*repairTimeout, "the source to start over", func() bool { return source.manifest.id != old })
+	g.awaitHealth(3*time.Second, g.e)
+	g.await(10*time.Second, "the source to replace its checkpoint", func() bool { return source.hasSaid("fetched a checkpoint") })
 	g.awaitHealth(2*time.Second, g.nodes...)
+	g.require(source.id == old && !source.lacksABlob(), "the source has lost its identity, or is still damaged")
 }
 
 func (n *node) corruptOldSegments() {
@@ -283,17 +309,28 @@ func (n *node) corruptOldSegments() {
 	}
 }
 
-func TestALeaderWithADamagedLogMakesWay(t *testing.T) {
+// requireMended requires that a, whose log was damaged, is soon sound enough to be one of just three.
+func (g *group) requireMended(limit time.Duration) {
+	g.t.Helper()
+	g.await(limit, "a to mend itself", func() bool { return !g.a.Report().Damaged })
+	g.awaitHealth(2*time.Second, g.nodes...)
+	g.crash(g.nodes...)
+	g.start(g.a, g.d, g.e)
+	g.awaitProgress(5 * time.Second)
+	g.require(g.a.id == foundingID(0), "a gave up its identity")
+}
+
+func TestALeaderWithADamagedLogSavesPastTheDamage(t *testing.T) {
 	g := newGroup(t)
 	heal := g.isolate(g.e)
 	g.Run(5 * time.Second)
 	g.a.corruptOldSegments()
 	heal()
-	g.await(2*time.Second, "a to start over", func() bool { return g.a.manifest.id != foundingID(0) })
-	g.awaitHealth(2*time.Second, g.nodes...)
+	g.await(time.Second, "a to find the damage", func() bool { return g.a.hasSaid("the log is damaged") })
+	g.requireMended(time.Second)
 }
 
-// Nobody keeps up, so the leader has no heir, and nobody can until it has made way.
+// Nobody keeps up, so no other can lead.
 func TestALeaderWithADamagedLogAndNoHeirSendsFollowersToACheckpoint(t *testing.T) {
 	g := newGroup(t)
 	heal := g.isolate(g.d, g.e)
@@ -303,8 +340,7 @@ func TestALeaderWithADamagedLogAndNoHeirSendsFollowersToACheckpoint(t *testing.T
 	g.restart(g.b, g.c) // they can recover only once d and e acknowledge
 	g.await(time.Second, "a to find the damage", func() bool { return g.a.hasSaid("the log is damaged") })
 	g.awaitProgress(3 * time.Second)
-	g.await(3*time.Second, "a to start over", func() bool { return g.a.manifest.id != foundingID(0) })
-	g.awaitHealth(2*time.Second, g.nodes...)
+	g.requireMended(3 * time.Second)
 }
 
 func TestDamageThatIsCompactedAwayCostsNoIdentity(t *testing.T) {
@@ -313,11 +349,11 @@ func TestDamageThatIsCompactedAwayCostsNoIdentity(t *testing.T) {
 	g.Run(5 * time.Second)
 	oldest := g.a.files(".wal")[0]
 	g.a.host.Disk.Corrupt(oldest, g.a.host.Disk.Size(oldest)-1)
-	g.a.host.Do(func() { g.a.readForPull(&g.a.peers[4], g.a.logBase.Index, 1<<20) })
+	g.a.host.Do(func() { g.a.readForPull(&g.a.peers[4], g.a.Replica.files.LogBase().Index, 1<<20) })
 	g.await(time.Second, "a to find the damage", func() bool { return g.a.hasSaid("the log is damaged") })
 	g.Run(pastTheLog)
 	g.start(g.d, g.e)
 	g.awaitHealth(5*time.Second, g.nodes...)
 	g.Run(time.Second)
-	g.require(g.a.manifest.id == foundingID(0), "a gave up a sound identity")
+	g.require(g.a.id == foundingID(0), "a gave up a sound identity")
 }

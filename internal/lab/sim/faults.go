@@ -203,7 +203,7 @@ func (n *node) liveSegmentBytes(name string) int {
 
 // namedBytes is all of any file but a draft, of whose damage the model would lose track in the renaming.
 func (n *node) namedBytes(name string) int {
-	if strings.HasSuffix(name, storage.DraftSuffix) {
+	if strings.HasSuffix(name, storage.DraftSuffix) || name == storage.MarkName { // which is written over in place
 		return 0
 	}
 	return n.Disk.Size(name)

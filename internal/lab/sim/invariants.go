@@ -132,6 +132,8 @@ func (n *node) observe() {
 		}
 	}
 	switch {
+	case r.Identity == 0 && r.Damaged && (n.forgot != intact || n.misread): // it cannot read its identity yet
+		return
 	case r.Identity == 0:
 		c.violate("%s reports no identity", n)
 	case r.Diverged:

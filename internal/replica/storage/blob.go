@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io/fs"
 	"strings"
-	"syscall"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -132,16 +131,5 @@ func OpenBlob(dir FS, blob Blob) (File, error) {
 		file.Close()
 		return nil, err
 	}
-	return blobFile{file}, nil
-}
-
-// A blobFile takes a bad sector for damage, which a peer's copy can mend.
-type blobFile struct{ File }
-
-func (f blobFile) ReadAt(b []byte, offset int64) (int, error) {
-	n, err := f.File.ReadAt(b, offset)
-	if errors.Is(err, syscall.EIO) {
-		err = fmt.Errorf("%w: %w", err, ErrDamaged)
-	}
-	return n, err
+	return patientFile{file}, nil
 }

@@ -73,6 +73,10 @@ func FuzzManifest(f *testing.F) {
 		}
 		check(t, storage.WriteManifest(disk.FS(), storage.Manifest{Body: data}))
 		disk.Corrupt(storage.ManifestName, len(data))
+		if m, err := storage.ReadManifest(disk.FS()); err != nil || m.Damage == nil || !bytes.Equal(m.Body, data) {
+			t.Errorf("after a flipped bit in one copy: %+v, %v", m, err)
+		}
+		disk.Corrupt(storage.ManifestName, disk.Size(storage.ManifestName)/2+len(data))
 		if _, err := storage.ReadManifest(disk.FS()); !errors.Is(err, storage.ErrDamaged) {
 			t.Errorf("after a flipped bit: %v", err)
 		}

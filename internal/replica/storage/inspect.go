@@ -21,8 +21,8 @@ func Records(name string, content []byte, offset int) iter.Seq[Record] {
 	return func(yield func(Record) bool) {
 		segment, err := strconv.ParseUint(strings.TrimSuffix(name, SegmentSuffix), 16, 64)
 		for at := (place{segment, int64(offset)}); err == nil && at.offset < int64(len(content)); {
-			h, run, ok := parseRecord(content[at.offset:], at)
-			if !ok || !yield(Record{h.State, run, h.Restart != 0}) {
+			h, run, err := parseRecord(content[at.offset:], at)
+			if err != nil || !yield(Record{h.State, run, h.Restart != 0}) {
 				return
 			}
 			at.offset += h.recordBytes()

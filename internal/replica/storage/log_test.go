@@ -1,8 +1,11 @@
 package storage_test
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"math"
 	"math/rand/v2"
 	"reflect"
@@ -10,6 +13,7 @@ import (
 	"testing"
 
 	"kestrel.example/kestrel/internal/lab/world"
+	"kestrel.example/kestrel/internal/protocol/wire"
 	"kestrel.example/kestrel/internal/replica/storage"
 )
 
@@ -83,6 +87,7 @@ func TestAPowerCutLosesAtMostTheWriteUnderWay(t *testing.T) {
 			if err != nil {
 				t.Fatalf("seed %d: %v", seed, err)
 			}
+			check(t, log.TakeDamage())
 			if meant.matches(log, meant.state.Commit) {
 				saved = meant
 			} else if !saved.matches(log, saved.state.Commit) {
@@ -116,7 +121,7 @@ func fullLog(t testing.TB) (*world.Disk, []string) {
 		run := storage.Run{After: storage.Position{Index: i, Term: 1}, Entries: []storage.Entry{{Term: 1, Data: []byte("entry")}}}
 		check(t, log.Append(storage.HardState{Term: 1}, run))
 	}
-	return disk, disk.Files()
+	return disk, slices.DeleteFunc(disk.Files(), func(name string) bool { return name == storage.MarkName })
 }
 
 func readAll(disk *world.Disk) (storage.Run, error) {
@@ -125,12 +130,16 @@ func readAll(disk *world.Disk) (storage.Run, error) {
 		return storage.Run{}, err
 	}
 	base, last := log.Bounds()
+	if err := log.TakeDamage(); err != nil {
+		return storage.Run{}, err
+	}
 	return log.Read(base.Index, last.Index, math.MaxInt64)
 }
 
 func TestAFlippedBitIsDamageExceptInTheLastRecord(t *testing.T) {
 	const recordBytes = 86 // a header, and a run of one entry
 	disk, names := fullLog(t)
+	check(t, disk.FS().Remove(storage.MarkName)) // as after a power cut
 	image := disk.Image()
 	for i, name := range names {
 		for offset, size := 0, disk.Size(name); offset < size; offset++ {
@@ -146,6 +155,86 @@ func TestAFlippedBitIsDamageExceptInTheLastRecord(t *testing.T) {
 				t.Fatalf("byte %d of %s: %d entries, %v", offset, name, len(run.Entries), err)
 			}
 			disk.RollBack(image)
+		}
+	}
+}
+
+func TestTheLogBeginsAfterDamageAndKeepsItsPromises(t *testing.T) {
+	disk, names := fullLog(t)
+	image := disk.Image()
+	for _, name := range names[:len(names)-2] {
+		for _, damage := range []func(){
+			func() { disk.Corrupt(name, disk.Size(name)-1) }, func() { disk.Corrupt(name, 5) }, func() { disk.BreakSector(name, 0) },
+		} {
+			damage()
+			log := must(storage.OpenLog(disk.FS(), segmentBytes))
+			_, _ = log.Read(0, 20, math.MaxInt64) // which finds what opening does not read
+			base, last := log.Bounds()
+			if run, err := log.Read(base.Index, 20, math.MaxInt64); err != nil || run.Last() != last || last.Index != 20 || log.State().Term != 1 || log.TakeDamage() == nil {
+				t.Errorf("with %s damaged, the log runs from %v to %v, and reading it gives %v", name, base, last, err)
+			}
+			disk.RollBack(image)
+		}
+	}
+}
+
+func TestLosingAnyOfTheEndIsDamageAndChangesNothing(t *testing.T) {
+	disk, names := fullLog(t)
+	name, image := names[len(names)-2], disk.Image()
+	for offset := range disk.Size(name) {
+		for _, zeroes := range []int{0, disk.Size(name) - offset} {
+			file := must(disk.FS().Open(name))
+			check(t, file.Truncate(int64(offset)))
+			must(file.WriteAt(make([]byte, zeroes), int64(offset)))
+			if _, err := storage.OpenLog(disk.FS(), segmentBytes); !errors.Is(err, storage.ErrDamaged) || disk.Size(name) != offset+zeroes {
+				t.Fatalf("with %d zeroes from byte %d: %v", zeroes, offset, err)
+			}
+			disk.RollBack(image)
+		}
+	}
+}
+
+// The mark is gone, as after a power cut. A header that is left still shows that more was written.
+func TestZeroesBeyondARecordAreNoTornWrite(t *testing.T) {
+	disk, names := fullLog(t)
+	name := names[len(names)-2]
+	check(t, disk.FS().Remove(storage.MarkName))
+	must(must(disk.FS().Open(name)).WriteAt(make([]byte, 90), int64(disk.Size(name)-90)))
+	if _, err := storage.OpenLog(disk.FS(), segmentBytes); !errors.Is(err, storage.ErrDamaged) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestARecordOfANewerFormatIsNeitherDamagedNorTorn(t *testing.T) {
+	disk, names := fullLog(t)
+	name := names[len(names)-2]
+	check(t, disk.FS().Remove(storage.MarkName))
+	data := disk.Content(name)
+	at := bytes.LastIndex(data, []byte("KLG\x01"))
+	data[at+3] = 2
+	sum := crc32.Update(uint32(len(names)-1)<<26^uint32(at), crc32.MakeTable(crc32.Castagnoli), data[at:at+72])
+	binary.LittleEndian.PutUint32(data[at+72:], sum)
+	check(t, storage.WriteFile(disk.FS(), name, data))
+	if _, err := readAll(disk); !errors.Is(err, wire.ErrVersion) || errors.Is(err, storage.ErrDamaged) || disk.Size(name) != len(data) {
+		t.Errorf("got %v, and %d of %d bytes are left", err, disk.Size(name), len(data))
+	}
+}
+
+func TestNothingIsBuiltOnARecordWhoseSyncFailed(t *testing.T) {
+	for seed := range uint64(50) {
+		disk := world.NewDisk(seed)
+		check(t, storage.CreateLog(disk.FS(), storage.Position{}))
+		disk.CachesFailedWrites = true
+		for term := range uint64(4) {
+			log := must(storage.OpenLog(disk.FS(), 1<<20))
+			_, last := log.Bounds()
+			disk.FailSyncs = term == 1
+			_ = log.Append(storage.HardState{Term: term}, storage.Run{After: last, Entries: []storage.Entry{{Term: term}}})
+			disk.FailSyncs = false
+		}
+		disk.Crash()
+		if run, err := readAll(disk); err != nil || run.Last().Term != 3 {
+			t.Fatalf("seed %d: %v, %v", seed, run, err)
 		}
 	}
 }

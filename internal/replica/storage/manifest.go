@@ -2,18 +2,27 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
+
+	"kestrel.example/kestrel/internal/protocol/wire"
 )
 
 // ManifestName is the file that says whose directory this is, and which
 // checkpoint it holds.
 const ManifestName = "manifest"
 
-// Every version of the manifest begins with its number and ends with a checksum.
-// This one has the file's own identity, a zero byte and the body in between.
-const manifestVersion = 2
+// The file holds the manifest twice, in halves that share no page, since a replica that
+// cannot read it has lost its identity. In every version, the file or each half begins with
+// the version's number and ends with a checksum. In this one, a half has in between the
+// file's own identity, the body, and zeros up to the end of a page.
+const (
+	manifestVersion = 3
+	pageBytes       = 4096
+)
 
 // A Manifest is the root of a replica's directory.
 type Manifest struct {
@@ -22,6 +31,16 @@ type Manifest struct {
 	// writer vouched for the directory. A copy is never original, even if it was
 	// written over a later manifest, because each manifest is a new file.
 	Original bool
+	// Damage is what is wrong with one of the two copies, if anything. Writing ignores it.
+	Damage error
+}
+
+func (m *Manifest) code(c *wire.Codec, identity *string) {
+	var padding []byte
+	c.Version(manifestVersion)
+	c.Text(identity)
+	c.Bytes(&m.Body)
+	c.Rest(&padding)
 }
 
 // WriteManifest durably replaces the manifest, once the names of all files made
@@ -39,9 +58,10 @@ func WriteManifest(dir FS, m Manifest) error {
 			return err
 		}
 	}
-	data := fmt.Appendf([]byte{manifestVersion}, "%s\x00%s", identity, m.Body)
-	data = binary.LittleEndian.AppendUint32(data, crc32.Checksum(data, castagnoli))
-	if _, err := file.WriteAt(data, 0); err != nil {
+	half := wire.Marshal(nil, func(c *wire.Codec) { m.code(c, &identity) })
+	half = append(half, make([]byte, pageBytes-(len(half)+crc32.Size)%pageBytes)...)
+	half = binary.LittleEndian.AppendUint32(half, crc32.Checksum(half, castagnoli))
+	if _, err := file.WriteAt(bytes.Repeat(half, 2), 0); err != nil {
 		return err
 	}
 	if err := file.Sync(); err != nil {
@@ -57,7 +77,7 @@ func WriteManifest(dir FS, m Manifest) error {
 }
 
 // ReadManifest returns [io/fs.ErrNotExist] if there is no manifest, and
-// [ErrDamaged] if it has been altered.
+// [ErrDamaged] if both copies have been altered.
 func ReadManifest(dir FS) (Manifest, error) {
 	file, err := dir.Open(ManifestName)
 	if err != nil {
@@ -68,18 +88,29 @@ func ReadManifest(dir FS) (Manifest, error) {
 	if err != nil {
 		return Manifest{}, err
 	}
-	data, err := readUpTo(file, 0, size)
-	if err != nil {
-		return Manifest{}, err
+	var m Manifest
+	var sound []byte
+	for i, part := range [][2]int64{{0, size / 2}, {size / 2, size / 2}, {0, size}} {
+		if i == 2 && sound != nil {
+			break
+		}
+		switch data, err := readUpTo(file, part[0], part[1]); {
+		case err != nil && !errors.Is(err, ErrDamaged):
+			return Manifest{}, err
+		case err == nil && endsInItsChecksum(data):
+			sound = data
+		default:
+			m.Damage = fmt.Errorf("reading the manifest: %w", cmp.Or(err, ErrDamaged))
+		}
 	}
-	end := len(data) - crc32.Size
-	if end < 1 || crc32.Checksum(data[:end], castagnoli) != binary.LittleEndian.Uint32(data[end:]) {
-		return Manifest{}, fmt.Errorf("the manifest fails its checksum: %w", ErrDamaged)
+	if sound == nil {
+		return Manifest{}, m.Damage
 	}
-	if data[0] != manifestVersion {
-		return Manifest{}, fmt.Errorf("the data directory has format %d, and this program reads %d: run the version that wrote it", data[0], manifestVersion)
+	var written string
+	if err := wire.Unmarshal(sound, func(c *wire.Codec) { m.code(c, &written) }); err != nil {
+		return Manifest{}, fmt.Errorf("reading the manifest: %w", err)
 	}
-	written, body, _ := bytes.Cut(data[1:end], []byte{0})
 	identity, err := dir.Identity(ManifestName)
-	return Manifest{Body: body, Original: identity == string(written)}, err
+	m.Original = identity == written
+	return m, err
 }

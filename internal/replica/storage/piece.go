@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 )
 
 // PartialSuffix marks a blob that is arriving in pieces.
@@ -27,10 +26,7 @@ func ReadPiece(dir FS, blob Blob, offset int64, piece []byte) error {
 // WritePiece stores part of a blob. Pieces may come in any order. Syncing now and
 // then keeps a large blob from reaching the device all at once, ahead of the log.
 func WritePiece(dir FS, blob Blob, offset int64, piece []byte, sync bool) error {
-	file, err := dir.Open(blob.Name() + PartialSuffix)
-	if errors.Is(err, fs.ErrNotExist) {
-		file, err = dir.Create(blob.Name() + PartialSuffix)
-	}
+	file, err := openOrCreate(dir, blob.Name()+PartialSuffix)
 	if err != nil {
 		return err
 	}
@@ -50,7 +46,7 @@ func FinishBlob(dir FS, blob Blob) error {
 		return err
 	}
 	defer file.Close()
-	if err := verify(io.Discard, file, blob); err != nil {
+	if err := verify(io.Discard, patientFile{file}, blob); err != nil {
 		return errors.Join(err, dir.Remove(partial))
 	}
 	if err := file.Sync(); err != nil {

@@ -1,5 +1,3 @@
-//go:build findings
-
 package story
 
 import (
@@ -15,7 +13,7 @@ import (
 // One replica's memory is wrong (it lacks a coin) while two sites are away. The alarm is up
 // and it is outvoted two to one, yet the two that return may fetch its checkpoint. Then it has a
 // majority, and the two sound replicas erase themselves.
-func TestAdvADivergedReplicaIsNoSource(t *testing.T) {
+func TestADivergedReplicaIsNoSource(t *testing.T) {
 	defer func() { realmSeed, startsLate = 1, func(protocol.Node) bool { return false } }()
 	odd := protocol.Node{Role: protocol.Shard, Group: left, Site: 2}
 	away := []protocol.Node{odd.At(0), odd.At(1)}

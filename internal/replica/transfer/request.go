@@ -1,0 +1,186 @@
+package transfer
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/kestrel/internal/base/pace"
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+const (
+	// What is asked for and not yet written is at most maxRequests pieces, and at
+	// most windowPieces times [Config.PieceBytes].
+	maxRequests  = 64
+	windowPieces = 16
+	// minPieceBytes is the smallest piece that a low rate leads to.
+	minPieceBytes = 16 << 10
+	// A request is repeated when its peer has answered one that was made overtakenBy later, or after
+	// a silence. A second silence is a failure. The silence doubles with each of a file's first few
+	// rounds, in case it is our own link that is slow.
+	overtakenBy  = 500 * time.Millisecond
+	firstSilence = 600 * time.Millisecond
+	// avoidTime is how long a peer that fell silent is asked only after the others.
+	avoidTime = 10 * time.Second
+	// probeInterval is the time between measurements of the round trip to a source.
+	probeInterval = 25 * time.Millisecond
+)
+
+// A peer is what we know of another replica as a source.
+type peer struct {
+	path       pace.Path
+	pieceAt    time.Duration // when its last piece came
+	answeredTo time.Duration // when the latest request that it has answered was made
+	avoidUntil time.Duration
+	refusals   int
+}
+
+// A request is for one piece of a file.
+type request struct {
+	span
+	file     *file
+	to       protocol.Site
+	askedAt  time.Duration
+	timedOut bool
+	answer   *Message
+}
+
+func (q *request) answered() bool { return q.answer != nil }
+
+// request asks for as much as the window and the rate allow, and returns when it may ask for more.
+func (f *Fetcher) request(now time.Duration, sources []protocol.Site) (next time.Duration) {
+	room := int64(windowPieces * f.cfg.PieceBytes)
+	for _, q := range f.window {
+		room -= q.size
+	}
+	next = never
+	for i := 0; i < len(f.files); {
+		file := f.files[i]
+		source, found := f.sourceFor(file, sources, now)
+		switch {
+		case now < file.restUntil:
+			next = min(next, file.restUntil)
+		case file.recheck:
+			if !f.checking {
+				f.check(file)
+			}
+		case len(file.unasked) == 0 || len(sources) == 0:
+		case !found:
+			f.endRound(i, now)
+			continue
+		case room <= 0 || len(f.window) >= maxRequests:
+			return next
+		case now < f.rate.Next():
+			return min(next, f.rate.Next())
+		default:
+			q := &request{span: file.take(min(max(f.rate.BurstBytes(), minPieceBytes), f.cfg.PieceBytes, maxPieceBytes)), file: file, to: source}
+			f.window, room = append(f.window, q), room-q.size
+			f.ask(q, now)
+			continue
+		}
+		i++
+	}
+	return next
+}
+
+// take returns the next piece to ask for.
+func (file *file) take(maxBytes int) span {
+	rest := &file.unasked[0]
+	piece := span{rest.offset, min(rest.size, int64(maxBytes))}
+	if *rest = (span{rest.offset + piece.size, rest.size - piece.size}); rest.size == 0 {
+		file.unasked = file.unasked[1:]
+	}
+	return piece
+}
+
+func (f *Fetcher) sourceFor(file *file, sources []protocol.Site, now time.Duration) (source protocol.Site, found bool) {
+	for _, site := range sources {
+		switch {
+		case file.failed[site]:
+		case now >= f.peers[site].avoidUntil:
+			return site, true
+		case !found:
+			source, found = site, true
+		}
+	}
+	return source, found
+}
+
+func (f *Fetcher) ask(q *request, now time.Duration) {
+	q.askedAt = now
+	f.rate.Spend(now, int(q.size))
+	f.send(q.to, &Message{Type: Want, Blob: q.file.blob, Offset: q.offset, Size: q.size})
+}
+
+func (f *Fetcher) repeatRequests(now time.Duration) {
+	var failed []*request
+	for _, q := range f.window {
+		p := &f.peers[q.to]
+		switch timedOut := now-max(p.pieceAt, q.askedAt) > firstSilence<<min(q.file.rounds, maxDoublings); {
+		case q.answered():
+		case timedOut && q.timedOut:
+			p.avoidUntil, failed = now+avoidTime, append(failed, q)
+		case timedOut || p.answeredTo-q.askedAt > overtakenBy:
+			q.timedOut = timedOut
+			f.ask(q, now)
+		}
+	}
+	for _, q := range failed {
+		f.fail(q.file, q.to)
+	}
+}
+
+// Avoid turns to others for all that a peer has yet to send.
+func (f *Fetcher) Avoid(site protocol.Site) {
+	f.peers[site].avoidUntil = f.env.Now() + avoidTime
+	for _, q := range slices.Clone(f.window) {
+		if q.to == site && !q.answered() {
+			f.fail(q.file, site)
+		}
+	}
+}
+
+// fail withdraws all that a peer has been asked of a file, so that the next is asked for it.
+func (f *Fetcher) fail(file *file, site protocol.Site) {
+	file.failed[site] = true
+	f.window = slices.DeleteFunc(f.window, func(q *request) bool {
+		withdrawn := q.file == file && q.to == site && !q.answered()
+		if withdrawn {
+			file.unasked = slices.Insert(file.unasked, 0, q.span)
+		}
+		return withdrawn
+	})
+}
+
+// takeAnswer takes a piece, or word that a peer lacks a file.
+func (f *Fetcher) takeAnswer(from protocol.Site, m *Message) {
+	p, now := &f.peers[from], f.env.Now()
+	for _, q := range f.window {
+		switch {
+		case q.file.blob != m.Blob || q.answered():
+		case m.Type == Absent && q.to == from:
+			p.refusals++
+			f.fail(q.file, from)
+			return
+		case m.Type == Piece && q.span == span{m.Offset, int64(len(m.Data))}:
+			p.pieceAt, p.answeredTo, p.avoidUntil = now, max(p.answeredTo, q.askedAt), 0
+			q.answer, q.file.senders[from], f.pieceAt = m, true, now
+		}
+	}
+}
+
+// probe times the round trip to each peer that is sending us pieces.
+func (f *Fetcher) probe(now time.Duration) time.Duration {
+	if len(f.window) == 0 {
+		return never
+	}
+	if now >= f.probeAt {
+		f.probeAt = now + probeInterval
+		for site := range protocol.Site(protocol.Sites) {
+			if slices.ContainsFunc(f.window, func(q *request) bool { return q.to == site }) {
+				f.send(site, &Message{Type: Ping, SentAt: now})
+			}
+		}
+	}
+	return f.probeAt
+}
