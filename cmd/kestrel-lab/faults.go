@@ -31,14 +31,10 @@ than two seconds. Time for which the machine itself stalled is measured, and is 
 counted in a wait. A run that fails is printed second by second.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			kinds := fault.OnOneMachine
 			if len(only) > 0 {
-				kinds = nil
-				for _, name := range only {
-					kinds = append(kinds, fault.Kind(name))
-				}
+				return f.runFaults(cmd, kindsOf(only))
 			}
-			return f.runFaults(cmd, kinds)
+			return f.runFaults(cmd, fault.OnOneMachine)
 		},
 	}
 	flags := cmd.Flags()
@@ -88,4 +84,11 @@ func (f *benchFlags) runFaults(cmd *cobra.Command, kinds []fault.Kind) error {
 		return fmt.Errorf("these failed: %s", failed)
 	}
 	return nil
+}
+
+func kindsOf(names []string) (kinds []fault.Kind) {
+	for _, name := range names {
+		kinds = append(kinds, fault.Kind(name))
+	}
+	return kinds
 }

@@ -24,10 +24,11 @@ const (
 // outages stop a victim and leave its disk alone, so any number of sites may suffer them.
 var outages = []fault.Kind{fault.Kill, fault.Vanish, fault.Pause, fault.Isolate}
 
-// faults befall two sites at most.
-var faults = append([]fault.Kind{
+// minorityFaults happen at two sites at most. [Options.Also] adds to them.
+var minorityFaults = append([]fault.Kind{
 	fault.Stop, fault.DropSent, fault.DropReceived, fault.CutLink, fault.Flap, fault.LoseReplies,
 	fault.BreakConnections, fault.Wipe, fault.Damage, fault.RestoreBackup, fault.RollBack,
+	fault.CutOff, fault.Late, fault.Mute, fault.Stutter,
 }, outages...)
 
 // A script injects faults in episodes. Each starts from a cluster in which every
@@ -39,6 +40,7 @@ type script struct {
 	*local.Cluster
 	ctx      context.Context
 	rng      *rand.Rand
+	kinds    []fault.Kind
 	injector *inject.Injector
 	load     *recording
 	say      func(format string, args ...any)
@@ -57,7 +59,7 @@ func (s *script) fail(err error) {
 // shuffled rounds, so that a run of two minutes or so meets every kind.
 func (s *script) play(d time.Duration) {
 	round := []func(){s.thirdRestarts, s.oneGroupStalls, s.majorityLost, s.majorityLost, s.blackout}
-	for _, f := range faults {
+	for _, f := range s.kinds {
 		round = append(round, func() { s.minority(f) })
 	}
 	for end := time.Now().Add(d); ; {
@@ -78,7 +80,7 @@ func (s *script) minority(kind fault.Kind) {
 	repairs := []func(){s.begin(kind, first)}
 	if s.rng.IntN(4) > 0 {
 		sleep.For(s.ctx, time.Duration(s.rng.IntN(3))*500*time.Millisecond)
-		repairs = append(repairs, s.begin(pick(s.rng, faults), s.chooseTarget(first.Site)))
+		repairs = append(repairs, s.begin(pick(s.rng, s.kinds), s.chooseTarget(first.Site)))
 	}
 	s.holdFaults()
 	for _, i := range s.rng.Perm(len(repairs)) {

@@ -27,6 +27,10 @@ type Action struct {
 	steps    []func() // each waits until nothing is pending
 	closing  bool
 	ended    func(*Action)
+
+	// Room for the usual one of each, which spares the garbage collector.
+	paymentRoom [1]*Payment
+	replyRoom   [1]Reply
 }
 
 // A Reply is how one request ended, and when.

@@ -71,6 +71,10 @@ type Payment struct {
 	inputs, outputs []*coin
 	bad             bool // it breaks a rule
 	sent, abandoned bool
+
+	// Room for the usual two outputs, which spares the garbage collector.
+	firstOutputs [2]coin
+	outputRoom   [2]*coin
 }
 
 // CoinsAdded returns by how much the payment changes the number of coins if it settles.
@@ -92,11 +96,20 @@ func (p *Payment) spendInputs() {
 
 // draft begins a payment that has inputs, and no outputs so far.
 func (a *Action) draft(inputs ...*coin) *Payment {
-	return &Payment{inputs: inputs, expiry: a.g.Expiry()}
+	p := &Payment{inputs: inputs, expiry: a.g.Expiry()}
+	p.outputs = p.outputRoom[:0]
+	return p
 }
 
 func (a *Action) pay(p *Payment, to *fund.Holder, value uint64, where place) {
-	p.outputs = append(p.outputs, &coin{Coin: money.Coin{Output: a.g.output(to, value)}, holder: *to, place: where})
+	var c *coin
+	if len(p.outputs) < len(p.firstOutputs) {
+		c = &p.firstOutputs[len(p.outputs)]
+	} else {
+		c = new(coin)
+	}
+	*c = coin{Coin: money.Coin{Output: a.g.output(to, value)}, holder: *to, place: where}
+	p.outputs = append(p.outputs, c)
 }
 
 // share pays out a value in up to n coins. They are about equal, or a long run would
@@ -183,10 +196,11 @@ func (a *Action) describe(p *Payment) *Payment {
 	if p.bad {
 		kind = check.Bad
 	}
-	names := make([]check.Coin, len(p.inputs))
-	for i, c := range p.inputs {
-		names[i] = c.name
+	names := a.g.names[:0]
+	for _, c := range p.inputs {
+		names = append(names, c.name)
 	}
+	a.g.names = names
 	p.ID = a.history.Declare(check.Payment{Kind: kind, Expiry: p.expiry, Amount: p.Amount, Inputs: names, Outputs: len(p.outputs)})
 	for i, c := range p.outputs {
 		c.name = check.Coin{Payment: p.ID, Index: uint32(i)}
