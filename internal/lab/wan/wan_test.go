@@ -267,8 +267,11 @@ func FuzzOpening(f *testing.F) {
 	})
 }
 
+// BenchmarkRelay sends frames of a leader's usual size through a cap that is never reached.
 func BenchmarkRelay(b *testing.B) {
-	near, far := newTestbed(b, Network{RoundTripMS: referenceMS}).connect(protocol.Site(3))
+	bed := newTestbed(b, Network{RoundTripMS: referenceMS})
+	bed.Cap(Callers, Sites(4), 1e10)
+	near, far := bed.connect(protocol.Site(3))
 	frame := make([]byte, 50_000)
 	b.SetBytes(int64(len(frame)))
 	go io.Copy(io.Discard, far)
