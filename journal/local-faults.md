@@ -1,0 +1,75 @@
+# Faults on one machine
+
+The two seconds were missed on separate machines under faults that no local run could make: sites that return over full
+links, a leader that is late, a path that loses large packets. Each trial needed fifteen machines. `kestrel-lab bench
+--local --fault NAME --site-mbit N` now makes nine such faults on one machine, and `kestrel-lab faults` judges all nine.
+
+## How the shaper models them
+
+The shaper is the program that relays every connection between the local sites.
+
+- **A capped link is one first-in, first-out queue of 50 ms**, shared by all its connections. A connection whose bytes do
+  not fit is not read, so its sender blocks, and busy connections take equal turns. A token bucket for each connection
+  would be simpler, but a catch-up would then delay nobody else, and that delay is the effect under study.
+- **The kernel's buffers are cut to 128 KiB** on both ends of the hop to the shaper. Loopback would otherwise hold
+  megabytes, which is many seconds of a scaled-down link.
+- **A cut stops reading at the sender's end.** Lost bytes then use none of the cap, and bytes that are sent again do.
+  Nobody sees a reset while the cut lasts, unless it has held a connection's bytes for a minute.
+- **A black hole** holds a connection from its first write of over 1,400 bytes, which includes every TLS handshake.
+- It cost 1.2 seconds of CPU for a gigabyte (`BenchmarkRelay`, both ends included). At 170,000 payments a second, 230 MB
+  cross between sites each second. A whole run at that rate with a cap was not made here.
+
+It is not faithful in three ways. It never drops a packet when its queue is full, so no window shrinks. Nodes see a
+loopback round trip, so each link keeps one connection where a real one opens up to 48, and a catch-up gets a smaller
+share than it would. Random loss is still drawn as if packets had 60,000 bytes.
+
+## Before the changes to leadership and catching up
+
+These are single runs of `payday` at 0a0734d, on a machine that others were using. Each site was capped at 1.5 times what
+the busiest sent in calm. The first table is `kestrel-lab faults --rate 10000 --duration 45s`, with a cap of 148 Mbit/s.
+
+| fault | longest wait (ms) | over 2 s | terms begun | whole after (s) |
+|---|---|---|---|---|
+| none | 271 | 0 | 0 | |
+| `two-sites` | 1,163 | 0 | 6 | **not in 120** |
+| `wipe` | 1,080 | 0 | 3 | **not in 120** |
+| `cut-off` | 1,261 | 0 | 5 | 13.4 |
+| `late` | 854 | 0 | 0 | 0.3 |
+| `thin` | **25,963** | **183,618** | 0 | 0.3 |
+| `mute` | 1,126 | 0 | 3 | **not in 120** |
+| `black-hole` | **30,740** | **233,601** | 2 | 0.3 |
+| `stutter` | 765 | 0 | 0 | 0.3 |
+| `slow-validator` | 663 | 0 | 0 | 0.3 |
+
+| fault | rate, length, cap | longest wait (ms) | over 2 s | whole after (s) | load average |
+|---|---|---|---|---|---|
+| `late` | 60,000, 36 s, 850 | **16,829** | **701,199** | at once | 40 to 110 |
+| `cut-off` | 60,000, 36 s, 850 | 1,448 | 0 | 15.4 | about 100 |
+| `two-sites` | 40,000, 90 s, 590 | **4,641** | **29,882** | **not in 120** | 90 to 150 |
+
+Compared with the separate machines:
+
+- **The black hole, the thin link and the late leader collapse here too.** Nobody hands over. `late` needs a high rate:
+  at 60,000 the cluster fell to about 35,000 a second, answering "overloaded", and on separate machines to 37,000.
+- **Returning sites fill the leader's link for good**, and double the median. The waits are far milder than the 36 s on
+  separate machines, probably for want of those further connections. The waits over 2 s at 40,000 came on a starved
+  machine, and may be its doing.
+- **A follower that was behind for one second may never catch up.** This was not known. Under `mute` the new leader logged
+  "dropped a frame because its lane is full" for that one follower every five seconds, and `status` said that all was
+  well. Our guess is that Raft sends a whole batch again for each answer to a heartbeat while it probes.
+- **Losing two sites and `cut-off` stay under 2 s here**, at 1.2 to 1.4 s, where separate machines at 170,000 a second
+  gave 2.2 and 2.7 s. Under `cut-off` the worst p99 of a second was 1.2 s. A pass at a low rate therefore does not show
+  that those two are mended: compare the longest waits.
+
+## Judging on a busy machine
+
+All five sites share one machine, so its own stall looks like the cluster's. A probe sleeps for 20 ms again and again,
+and syncs a byte to the same disk every fifth time. Whatever a round takes beyond 70 ms is counted as a stall, and
+`faults` takes the stalls that overlap a wait off that wait. The benchmark's own figures are never adjusted. This excuses
+a machine that stops, but not one that is too slow for the rate all along, so CI asks for only 250 payments a second a core.
+
+## A wrong first version
+
+`whole_at_end` was at first one look at the cluster as the load ended. It failed a `cut-off` that had healed, because the
+look fell within a hand-over. It now allows three seconds for that, but still demands that every faulty site became whole
+while the load lasted. The load also goes on for five more seconds, so that leaders move back under it.
