@@ -220,7 +220,7 @@ func Revisit(a *Action) {
 		case choice == 1:
 			a.ask(a.anyone(), old, nil)
 		default:
-			a.look([]*coin{old.inputs[0], a.anyCoinOf(old)}, nil)
+			a.look(append([]*coin{old.inputs[0], a.anyCoinOf(old)}, old.outputs[:min(len(old.outputs), 1)]...), nil)
 		}
 	})
 }
