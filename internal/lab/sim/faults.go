@@ -27,6 +27,9 @@ var (
 	pause        = injection{kind: fault.Pause, inject: each(freeze)}
 	isolation    = injection{kind: fault.Isolate, inject: cutting(world.Links.BothWays)}
 	slowSyncs    = injection{kind: fault.SlowDisk, disk: true, inject: each(slowDisk)}
+	groupCut     = injection{kind: "cut-off-from-group", inject: cutFromGroup}
+	hungDisk     = injection{kind: "hung-disk", disk: true, inject: each((*node).HangDisk)}
+	forkedLog    = injection{kind: "fork-log", aim: (*nemesis).atLeader, inject: forkLog}
 	wipedDisk    = injection{kind: fault.Wipe, disk: true, forgets: evident, inject: each(downAfter(func(v *node) { v.Disk.Wipe() }))}
 	restoredDisk = injection{kind: fault.RestoreBackup, disk: true, forgets: evident, inject: each(downAfter(restore))}
 )
@@ -44,11 +47,11 @@ var partialFaults = []injection{
 	{kind: fault.Mute, inject: mute},
 	{kind: fault.Leaky, inject: leak},
 	{kind: fault.Stutter, inject: each(stutter)},
-	{kind: "cut-off-from-group", inject: cutFromGroup},
+	groupCut,
 	{kind: "lose-one-kind-of-frame", inject: loseOneKind},
 	{kind: "keep-restarting", inject: each(keepRestarting)},
 	slowSyncs,
-	{kind: "hung-disk", disk: true, inject: each((*node).HangDisk)},
+	hungDisk,
 	{kind: "failed-sync", disk: true, inject: each(func(v *node) func() { return raise(&v.Disk.FailSyncs) })},
 	{kind: "full-disk", disk: true, inject: each(func(v *node) func() { return raise(&v.Disk.Full) })},
 }
@@ -66,7 +69,7 @@ var injections = append([]injection{
 	{kind: "strand-decisions", aim: (*nemesis).atIssuingLeader, inject: strandDecisions},
 	{kind: "hold-frames-back", inject: holdBack},
 	{kind: "wrong-clocks", aim: (*nemesis).atWrongClocks, inject: setClocksWrong},
-	{kind: "fork-log", aim: (*nemesis).atLeader, inject: forkLog},
+	forkedLog,
 	{kind: "shift-majority", aim: (*nemesis).atGroup, inject: shiftMajority},
 
 	{kind: fault.RollBack, disk: true, forgets: traceless, inject: each(downAfter(rollBack))},
@@ -187,7 +190,7 @@ func slowDisk(v *node) func() {
 
 func (n *node) slowDown(syncTime time.Duration) func() {
 	n.Disk.SyncTime = syncTime
-	return func() { n.Disk.SyncTime = n.cluster.plan.syncTime }
+	return func() { n.Disk.SyncTime = n.cluster.syncTime }
 }
 
 // liveSegmentBytes is all of the file of the log that is being written, and
@@ -281,26 +284,22 @@ func shiftMajority(n *nemesis, victims []*node) func() {
 // when an index alone says least. Slow disks keep writes under way from one term to the next.
 func forkLog(n *nemesis, victims []*node) func() {
 	const longest = 5 * time.Second
-	old := victims[0]
-	followers := shuffled(n.Rand, n.cluster.groups[slices.IndexFunc(n.cluster.groups, func(g []*node) bool { return slices.Contains(g, old) })])
-	followers = slices.DeleteFunc(followers, func(v *node) bool { return v == old })
-	for _, v := range followers {
-		if n.Chance(0.4) {
-			n.strike(slowSyncs, []*node{v}, longest)
-		}
-	}
-	repair := n.strike(injection{kind: "cut-off-from-group", inject: cutFromGroup}, append(followers[:n.Rand.IntN(2)], old), longest)
-	began, fork, share := n.Now(), len(old.log.group.committed), 1.2*n.Rand.Float64()
+	old, group := victims[0], victims[0].log.group
+	followers := slices.DeleteFunc(shuffled(n.Rand, n.cluster.nodes), func(v *node) bool { return v == old || v.log.group != group })
+	minority := append(slices.Clone(followers[:n.Rand.IntN(2)]), old)
+	release := n.strike(hungDisk, minority[:len(minority)-1], longest)
+	reunite := n.strike(groupCut, minority, longest)
+	began, fork, share := n.Now(), len(group.committed), n.Rand.Float64()
 	n.every(10*time.Millisecond, func() bool {
-		if n.Now() < began+time.Second {
+		if old.leads() {
 			n.traffic.soon(n.traffic.pay)
+		} else if grown := len(group.committed) - fork; float64(grown) > max(2, share*float64(len(old.log.synced)-fork)) {
+			reunite()
+			n.After(n.Between(0, 300*time.Millisecond), release)
+			n.strike(slowSyncs, slices.DeleteFunc(append(followers, old), func(v *node) bool { return v.leads() || n.Chance(0.2) }), n.duration())
+			return false
 		}
-		grown := len(old.log.group.committed) - fork
-		if old.leads() || float64(grown) <= share*float64(len(old.log.synced)-fork) {
-			return n.Now() < began+longest
-		}
-		repair()
-		return false
+		return n.Now() < began+longest
 	})
 	return func() {}
 }

@@ -41,6 +41,13 @@ func newNemesis(r *run) *nemesis {
 
 func (n *nemesis) start() {
 	n.history.Majority(check.Uncertain)
+	if n.Chance(0.25) { // with no better leader to turn to, the cluster works on at a crawl
+		n.reach("every disk was slow")
+		n.cluster.setSyncTime(spread(n.Rand, 50*time.Millisecond, 300*time.Millisecond))
+	}
+	if n.Chance(0.25) { // few other faults leave logs that disagree at length
+		n.faults = append(n.faults, slices.Repeat([]injection{forkedLog}, len(n.faults))...)
+	}
 	n.every(n.plan.faultTime/time.Duration(n.plan.faults), func() bool {
 		f, aim := pick(n.Rand, n.faults...), pick(n.Rand, n.aims...)
 		if f.aim != nil {
@@ -179,6 +186,7 @@ func (n *nemesis) healMajority() {
 	for _, repair := range n.repairs {
 		repair()
 	}
+	n.cluster.setSyncTime(n.plan.syncTime)
 	n.cluster.start()
 	n.targets = n.dispensable()
 	n.Weather.Loss = min(n.Weather.Loss, healedLoss)

@@ -93,11 +93,12 @@ func (p *plan) drawDistances(w *world.World) {
 
 func (p *plan) drawLimits(w *world.World) {
 	r := w.Rand
+	most := pick(r, 2000, 20_000, 50_000) // a short log makes even a brief absence need a checkpoint
 	p.replica = replica.Limits{
-		TailBytes:              spread(r, 200, 20_000),
-		LogBytes:               spread(r, 1000, 50_000),
-		SegmentBytes:           spread(r, 1000, 20_000),
-		CheckpointBytes:        spread(r, 1000, 50_000),
+		TailBytes:              spread(r, 200, min(most, 20_000)),
+		LogBytes:               spread(r, 1000, most),
+		SegmentBytes:           spread(r, 1000, min(most, 20_000)),
+		CheckpointBytes:        spread(r, 1000, most),
 		ChunkBytes:             spread(r, 1000, 50_000),
 		TransferBytesPerSecond: spread(r, 100_000, 10_000_000),
 		ScrubRest:              2 * p.longestFault,
