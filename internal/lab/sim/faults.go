@@ -75,12 +75,9 @@ var injections = append([]injection{
 	{kind: fault.RollBack, disk: true, forgets: traceless, inject: each(downAfter(rollBack))},
 	{kind: fault.Damage, disk: true, forgets: evident, inject: damaging((*world.Disk).Corrupt, (*node).settledBytes)},
 	{kind: "damage-end-of-log", disk: true, forgets: traceless, inject: damaging((*world.Disk).Corrupt, (*node).liveSegmentBytes)},
-}, partialFaults...)
-
-var strictInjections = []injection{
 	{kind: "read-error", disk: true, inject: each(failReads)},
 	{kind: "bad-sector", disk: true, forgets: evident, inject: damaging((*world.Disk).BreakSector, (*node).namedBytes)},
-}
+}, partialFaults...)
 
 // each makes a fault of something that is done to one node at a time.
 func each(inject func(*node) (undo func())) func(*nemesis, []*node) func() {

@@ -32,11 +32,7 @@ var aims = []aim{
 }
 
 func newNemesis(r *run) *nemesis {
-	faults := injections
-	if r.Strict {
-		faults = slices.Concat(faults, strictInjections)
-	}
-	return &nemesis{run: r, faults: drawMix(r.Rand, faults...), aims: drawMix(r.Rand, aims...), targets: r.cluster.nodes}
+	return &nemesis{run: r, faults: drawMix(r.Rand, injections...), aims: drawMix(r.Rand, aims...), targets: r.cluster.nodes}
 }
 
 func (n *nemesis) start() {
