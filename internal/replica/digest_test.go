@@ -3,6 +3,8 @@ package replica
 import (
 	"testing"
 	"time"
+
+	"kestrel.example/kestrel/internal/replica/peers"
 )
 
 // isRight reports whether the node's state is what its entries should have made it.
@@ -17,8 +19,8 @@ func TestADivergedReplicaRebuildsItself(t *testing.T) {
 	g.require(g.a.Report().Diverged && g.b.Report().Diverged, "no alarm")
 	g.require(wrong.next.Term == 0, "the machine was closed while it led")
 	g.requireSeated(g.b, g.c)
-	g.require(g.a.isRight() && g.a.id == foundingID(0), "a is still wrong, or has lost its identity")
-	g.require(g.d.id == foundingID(3) && !g.d.hasSaid("fetching"), "a sound replica was rebuilt too")
+	g.require(g.a.isRight() && g.a.id() == peers.FoundingID(0), "a is still wrong, or has lost its identity")
+	g.require(g.d.id() == peers.FoundingID(3) && !g.d.hasSaid("fetching"), "a sound replica was rebuilt too")
 }
 
 func TestTwoAgainstOneIsOnlyAnAlarm(t *testing.T) {

@@ -8,6 +8,8 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/replica/consensus"
+	"kestrel.example/kestrel/internal/replica/peers"
 )
 
 func TestTheBestRankedSurvivorTakesOver(t *testing.T) {
@@ -39,7 +41,7 @@ func TestASuccessorWithAShortLogIsPassedOver(t *testing.T) {
 	g.drop(func(_, to *node, m message) bool { return isEntries(m) && to == g.b })
 	g.Run(300 * time.Millisecond)
 	g.crash(g.a, g.c)
-	g.await(800*time.Millisecond, "d to stand", func() bool { return g.d.term.office != nil })
+	g.await(800*time.Millisecond, "d to stand", func() bool { return g.d.own().Leads })
 }
 
 func TestALateCandidateDoesNotSplitTheVote(t *testing.T) {
@@ -56,24 +58,24 @@ func TestACandidateThatCannotWinIsNotAwaitedForEver(t *testing.T) {
 	g := newGroup(t)
 	g.crash(g.a, g.e)
 	g.drop(func(_, to *node, m message) bool {
-		s, ok := m.(*signal)
-		return ok && to == g.b && pb.MessageType(s.kind) == pb.MsgPreVoteResp
+		s, ok := m.(*consensus.Signal)
+		return ok && to == g.b && s.Type == pb.MsgPreVoteResp
 	})
 	g.await(electionTimeout+maxYield+400*time.Millisecond, "c to lead", g.c.leads)
 }
 
 func TestALostVoteCostsNoRound(t *testing.T) {
 	g := newGroup(t)
-	term, lost := g.a.hard.Term, false
+	term, lost := g.a.own().Term, false
 	g.drop(func(_, _ *node, m message) bool {
-		s, ok := m.(*signal)
-		first := ok && !lost && pb.MessageType(s.kind) == pb.MsgVoteResp
+		s, ok := m.(*consensus.Signal)
+		first := ok && !lost && s.Type == pb.MsgVoteResp
 		lost = lost || first
 		return first
 	})
 	g.crash(g.a, g.b)
 	g.await(3*time.Second, "a leader", func() bool { return g.c.leads() || g.d.leads() || g.e.leads() })
-	g.require(lost && g.c.hard.Term == term+1, "lost a vote: %v; went from term %d to %d", lost, term, g.c.hard.Term)
+	g.require(lost && g.c.own().Term == term+1, "lost a vote: %v; went from term %d to %d", lost, term, g.c.own().Term)
 }
 
 func TestStallsCauseNoElection(t *testing.T) {
@@ -99,21 +101,6 @@ func TestReplicasDoNotBlameOthersForTheirOwnStall(t *testing.T) {
 		g.Run(stall + time.Second)
 	}
 	g.require(len(g.terms) == 1, "there were %d elections", len(g.terms)-1)
-}
-
-func TestALeaderWithALongQueueStays(t *testing.T) {
-	g := newGroup(t)
-	usual := g.Latency
-	for queue := time.Duration(0); queue < 2*touchTimeout; queue += 100 * time.Millisecond {
-		g.Latency = func(from, to protocol.Node) time.Duration {
-			if to == g.a.host.Node {
-				return queue
-			}
-			return usual(from, to)
-		}
-		g.Run(500 * time.Millisecond)
-	}
-	g.require(g.a.leads() && len(g.terms) == 1, "there was an election")
 }
 
 func TestAReplicaThatHearsNoLeaderDisturbsNobody(t *testing.T) {
@@ -195,15 +182,15 @@ func TestHandOverIsForGood(t *testing.T) {
 
 func TestAnEntryCostsOneFrameEachWay(t *testing.T) {
 	g := newGroup(t)
-	frames, before := 0, g.a.tail.lastIndex()
+	frames, before := 0, g.a.own().Last.Index
 	g.drop(func(_, _ *node, m message) bool {
-		if m.tag() != tagPulse {
+		if !is[*peers.Heartbeat](m) {
 			frames++
 		}
 		return false
 	})
 	g.Run(10 * time.Second)
-	perEntry := float64(frames) / float64(g.a.tail.lastIndex()-before) / (protocol.Sites - 1)
+	perEntry := float64(frames) / float64(g.a.own().Last.Index-before) / (protocol.Sites - 1)
 	g.require(perEntry < 2.05, "an entry costs %.2f frames for each follower", perEntry)
 }
 

@@ -76,7 +76,7 @@ func (g *group) awaitOwedBlob(limit time.Duration, n *node) {
 func TestAWipedReplicaVotesAndThenFillsNewestFirst(t *testing.T) {
 	g := longHistory(t)
 	g.wipeAndSeat(g.e)
-	identity, owed := g.e.id, slices.Clone(g.e.absentArchive())
+	identity, owed := g.e.id(), slices.Clone(g.e.absentArchive())
 	oldest := g.e.blobs()[0]
 	g.crash(g.c, g.d)
 	g.awaitProgress(time.Second) // with e's vote
@@ -87,7 +87,7 @@ func TestAWipedReplicaVotesAndThenFillsNewestFirst(t *testing.T) {
 	g.restart(g.e)
 	g.awaitFill(fillTime, g.e)
 	g.require(*fetched < int(left)+2*g.archiveBytes, "e fetched %d bytes when %d were left", *fetched, left)
-	g.require(g.e.id == identity && !g.e.hasSaid("a file is missing or damaged"), "e took what it lacked for damage")
+	g.require(g.e.id() == identity && !g.e.hasSaid("a file is missing or damaged"), "e took what it lacked for damage")
 }
 
 func TestAnOwedBlobThatIsAskedForComesFirst(t *testing.T) {
@@ -193,13 +193,13 @@ func TestAMissingBlobIsDamageOnceTheFillHasEnded(t *testing.T) {
 	g := longHistory(t)
 	g.wipeAndSeat(g.e)
 	g.awaitFill(fillTime, g.e)
-	identity := g.e.id
+	identity := g.e.id()
 	g.crash(g.e)
 	g.require(g.e.host.Disk.FS().Remove(g.e.blobs()[0].Name()) == nil, "e had no such blob")
 	g.start(g.e)
 	g.await(time.Second, "e to report the damage", func() bool { return g.e.Report().Damaged })
 	g.await(2*blobTime, "the blob to arrive", func() bool { return !g.e.Report().Damaged })
-	g.require(g.e.id == identity && !g.e.lacksABlob(), "e has lost its identity, or still lacks the blob")
+	g.require(g.e.id() == identity && !g.e.lacksABlob(), "e has lost its identity, or still lacks the blob")
 }
 
 // Each silence sends e to another peer, but no peer has failed to supply the blob.

@@ -3,6 +3,9 @@ package replica
 import (
 	"testing"
 	"time"
+
+	"kestrel.example/kestrel/internal/replica/consensus"
+	"kestrel.example/kestrel/internal/replica/peers"
 )
 
 func (g *group) wipe(nodes ...*node) {
@@ -18,11 +21,11 @@ func (g *group) requireSeated(spare ...*node) {
 	g.t.Helper()
 	g.awaitHealth(3*time.Second, g.nodes...)
 	g.Run(300 * time.Millisecond)
-	var want members
+	var want peers.Members
 	for site, n := range g.nodes {
-		want.voters[site] = n.id
+		want.Voters[site] = n.id()
 	}
-	g.require(g.a.members == want, "the members are %v, not %v", g.a.members, want)
+	g.require(g.a.members() == want, "the members are %v, not %v", g.a.members(), want)
 	g.crash(spare...)
 	g.Run(200 * time.Millisecond)
 	g.awaitProgress(time.Second)
@@ -31,7 +34,7 @@ func (g *group) requireSeated(spare ...*node) {
 func TestTwoWipedSitesTakeNewIdentities(t *testing.T) {
 	g := newGroup(t)
 	g.wipe(g.a, g.b)
-	g.require(g.a.id != foundingID(0) && g.a.is("joining"), "a came back as its old self")
+	g.require(g.a.id() != peers.FoundingID(0) && g.a.is("joining"), "a came back as its old self")
 	g.requireSeated(g.c, g.d)
 }
 
@@ -46,9 +49,9 @@ func TestAnEmptyDiskDoesNotVote(t *testing.T) {
 func TestWipedAgainAtEachStepOfJoining(t *testing.T) {
 	g := newGroup(t)
 	g.wipe(g.e)
-	g.await(time.Second, "e to be a learner", func() bool { return g.a.members.learners.has(g.e.id) })
+	g.await(time.Second, "e to be a learner", func() bool { return g.a.members().Learners.Has(g.e.id()) })
 	g.wipe(g.e)
-	g.await(2*time.Second, "the swap to begin", func() bool { return g.a.members.joint() })
+	g.await(2*time.Second, "the swap to begin", func() bool { return g.a.members().Joint() })
 	g.wipe(g.e)
 	g.requireSeated(g.a, g.b)
 }
@@ -56,7 +59,7 @@ func TestWipedAgainAtEachStepOfJoining(t *testing.T) {
 func TestTheLeaderDiesInMidSwap(t *testing.T) {
 	g := newGroup(t)
 	g.wipe(g.e)
-	g.await(2*time.Second, "the swap to begin", func() bool { return g.e.members.joint() })
+	g.await(2*time.Second, "the swap to begin", func() bool { return g.e.members().Joint() })
 	g.restart(g.a)
 	g.requireSeated(g.b, g.c)
 }
@@ -67,11 +70,11 @@ func TestASwapNeedsThePollOfARestartedLeader(t *testing.T) {
 	g.crash(g.d)
 	g.wipe(g.e)
 	g.drop(func(from, _ *node, m message) bool {
-		_, isEntries := m.(*entries)
-		return isEntries && from.members.joint()
+		_, isEntries := m.(*consensus.Entries)
+		return isEntries && from.members().Joint()
 	})
 	g.await(2*time.Second, "the swap to begin", func() bool {
-		return g.b.members.joint() && g.c.members.joint() && g.e.members.joint()
+		return g.b.members().Joint() && g.c.members().Joint() && g.e.members().Joint()
 	})
 	g.restart(g.a)
 	g.Filter = nil
@@ -83,12 +86,12 @@ func TestOnlyOneSurvivorKnowsThatTheSwapIsComplete(t *testing.T) {
 	g.idle = true
 	g.Run(2 * time.Second)
 	g.wipe(g.e)
-	g.await(2*time.Second, "the swap to begin", func() bool { return g.a.members.joint() })
+	g.await(2*time.Second, "the swap to begin", func() bool { return g.a.members().Joint() })
 	g.drop(func(from, to *node, _ message) bool {
-		return from == g.a && !g.a.members.joint() && (to == g.c || to == g.d)
+		return from == g.a && !g.a.members().Joint() && (to == g.c || to == g.d)
 	})
 	g.awaitHealth(time.Second, g.e)
-	g.require(g.c.members.joint() && g.d.members.joint(), "c and d should not know")
+	g.require(g.c.members().Joint() && g.d.members().Joint(), "c and d should not know")
 
 	// Without a and b, the old members have no majority, and e does not stand.
 	g.crash(g.a, g.b)

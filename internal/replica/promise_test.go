@@ -5,11 +5,15 @@ import (
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"kestrel.example/kestrel/internal/replica/consensus"
+	"kestrel.example/kestrel/internal/replica/peers"
+	"kestrel.example/kestrel/internal/replica/storage"
 )
 
 // signalIn returns m if it is a signal of the given kind, and not a refusal.
-func signalIn(m message, kind pb.MessageType) *signal {
-	if s, ok := m.(*signal); ok && pb.MessageType(s.kind) == kind && !s.reject {
+func signalIn(m message, kind pb.MessageType) *consensus.Signal {
+	if s, ok := m.(*consensus.Signal); ok && s.Type == kind && !s.Reject {
 		return s
 	}
 	return nil
@@ -20,8 +24,8 @@ func TestEntriesAreSyncedBeforeTheyAreAcknowledged(t *testing.T) {
 	g.drop(func(from, _ *node, m message) bool {
 		if s := signalIn(m, pb.MsgAppResp); s != nil {
 			acks++
-			if _, synced := from.log.Bounds(); s.at.Index > synced.Index {
-				g.failf("%s acknowledged entry %d with %d on its disk", from, s.at.Index, synced.Index)
+			if _, synced := from.raft.Log().Bounds(); s.At.Index > synced.Index {
+				g.failf("%s acknowledged entry %d with %d on its disk", from, s.At.Index, synced.Index)
 			}
 		}
 		return false
@@ -41,8 +45,8 @@ func TestAVoteIsSyncedBeforeItIsSent(t *testing.T) {
 		}
 		if s := signalIn(m, pb.MsgVoteResp); s != nil {
 			votes++
-			if synced := from.log.State(); synced.Term != s.term || id(synced.Vote) != s.to {
-				g.failf("%s voted for %s in term %d with %+v on its disk", from, to, s.term, synced)
+			if synced := from.raft.Log().State(); synced.Term != s.Term || peers.ID(synced.Vote) != s.To {
+				g.failf("%s voted for %s in term %d with %+v on its disk", from, to, s.Term, synced)
 			}
 		}
 		return false
@@ -64,4 +68,33 @@ func TestASuccessorAppliesWhatWasCommittedBeforeItLeads(t *testing.T) {
 
 	g.await(2*time.Second, "b to lead", g.b.leads)
 	g.require(len(g.b.toy.marks) == len(g.history), "b leads without the last entry that a applied")
+}
+
+// A heartbeat must not acknowledge what is not synced.
+func TestAHeartbeatAcknowledgesOnlyWhatIsSynced(t *testing.T) {
+	g := newGroup(t)
+	for _, n := range g.nodes[1:] {
+		n.host.Disk.SyncTime = 1500 * time.Millisecond
+	}
+	g.Run(3 * time.Second)
+	g.crash(g.nodes...)
+	for _, n := range g.nodes {
+		n.host.Disk.SyncTime = time.Millisecond
+	}
+	g.start(g.nodes[1:]...)
+	g.awaitProgress(10 * time.Second)
+}
+
+// A write that ends after the term has changed acknowledges nothing to the new leader.
+func TestAnOldTermsWriteAcknowledgesNothing(t *testing.T) {
+	g := newGroup(t)
+	g.c.host.Disk.SyncTime = 3 * time.Second
+	g.drop(func(from, to *node, m message) bool { return isEntries(m) && (from == g.a) != (to == g.c) })
+	g.Run(time.Second) // only c gets a's entries, and later none of its successor's
+	g.crash(g.a)
+	g.Run(8 * time.Second)
+	g.require(g.b.leads(), "b should lead")
+	acked := g.c.own().Acked
+	conflicts := g.c.own().Last.Term < g.b.own().Term && !g.b.raft.Holds(storage.Position{Index: acked, Term: g.c.own().Last.Term})
+	g.require(acked <= g.c.own().Commit.Index || !conflicts, "c acknowledges %d to b, but holds other entries there", acked)
 }

@@ -30,7 +30,7 @@ func TestASlowGroupKeepsItsLeaderAndLaterFailsOverAsFastAsEver(t *testing.T) {
 	g.require(len(g.terms) == terms, "there were %d more elections", len(g.terms)-terms)
 
 	restore()
-	g.Run(maxSlack/slackFactor*forgetSeconds + 5*time.Second)
+	g.Run(35 * time.Second)
 	g.require(g.a.leads(), "the best ranked does not lead")
 	g.crash(g.a, g.b)
 	g.await(800*time.Millisecond, "c to lead", g.c.leads)
@@ -40,8 +40,8 @@ func TestTwoSlowSitesGiveTheOthersNoSlack(t *testing.T) {
 	g := newGroup(t)
 	g.delay(g.d, g.e)
 	g.Run(10 * time.Second)
-	g.require(g.d.slack > 0, "d has not noticed")
-	g.require(g.a.slack+g.b.slack+g.c.slack == 0, "the quick majority has slack")
+	g.require(g.d.view.Own.Slack > 0, "d has not noticed")
+	g.require(g.a.view.Own.Slack == 0 && g.b.view.Own.Slack == 0 && g.c.view.Own.Slack == 0, "the quick majority has slack")
 }
 
 func TestACutLinkIsNotASlowOne(t *testing.T) {
@@ -52,7 +52,7 @@ func TestACutLinkIsNotASlowOne(t *testing.T) {
 		heal()
 		g.Run(2 * time.Second)
 		for _, n := range g.nodes {
-			g.require(n.slack == 0, "%s has a slack of %v", n, n.slack)
+			g.require(n.view.Own.Slack == 0, "%s has a slack of %v", n, n.view.Own.Slack)
 		}
 	}
 }

@@ -1,6 +1,10 @@
 package replica
 
-import "kestrel.example/kestrel/internal/protocol"
+import (
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/replica/consensus"
+	"kestrel.example/kestrel/internal/replica/peers"
+)
 
 // A termLimit keeps one forged frame from raising the term to where no election can
 // follow it; see [protocol.MaxStep]. A frame whose term is too far ahead is dropped,
@@ -11,12 +15,12 @@ type termLimit struct{ reached uint64 }
 func (l *termLimit) admits(own uint64, m message) bool {
 	var term uint64
 	switch m := m.(type) {
-	case *pulse:
-		term = m.term
-	case *signal:
-		term = m.term
-	case *entries:
-		term = m.term
+	case *peers.Heartbeat:
+		term = m.Term
+	case *consensus.Signal:
+		term = m.Term
+	case *consensus.Entries:
+		term = m.Term
 	}
 	allowed := protocol.Towards(max(own, l.reached), term)
 	if allowed < term {

@@ -1,13 +1,14 @@
 package replica
 
 import (
-	"math"
 	"slices"
 	"testing"
 	"time"
 
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/wire"
+	"kestrel.example/kestrel/internal/replica/consensus"
+	"kestrel.example/kestrel/internal/replica/peers"
 	"kestrel.example/kestrel/internal/replica/storage"
 	"kestrel.example/kestrel/internal/replica/transfer"
 )
@@ -18,9 +19,7 @@ const pastTheLog = 15 * time.Second
 // A fileFrame is a frame between two directories, as [group.drop] shows it.
 type fileFrame []byte
 
-func (fileFrame) tag() tag                        { return math.MaxUint8 }
-func (fileFrame) code(*wire.Codec, protocol.Site) {}
-func (fileFrame) deliver(*Replica, *peer)         {}
+func (fileFrame) Code(*wire.Codec, protocol.Site) {}
 
 func asPiece(m message) (*transfer.Message, bool) {
 	frame, _ := m.(fileFrame)
@@ -74,7 +73,7 @@ func TestMemoryAndDiskStayBounded(t *testing.T) {
 		g.Run(time.Second)
 		for _, n := range g.nodes {
 			g.require(n.bytesIn(".wal") <= limits.LogBytes+2*limits.SegmentBytes, "%s has %d bytes of log", n, n.bytesIn(".wal"))
-			g.require(n.tail.bytes(n.tail.base.Index, n.applied.Index) <= limits.TailBytes, "%s's tail is too long", n)
+			g.require(n.raft.AppliedInMemory() <= limits.TailBytes, "%s's tail is too long", n)
 			g.require(len(n.files("rolling")) <= 2 && len(n.files("head")) <= 2, "%s keeps old blobs: %v", n, n.files(".blob"))
 		}
 	}
@@ -121,13 +120,13 @@ func TestALaggingFollowerIsServedFromTheLog(t *testing.T) {
 	g := newGroup(t)
 	heal := g.isolate(g.e)
 	g.Run(5 * time.Second)
-	g.require(g.e.tail.lastIndex() < g.a.tail.base.Index, "e should be behind the tail")
+	g.require(!g.a.raft.Holds(g.e.own().Last), "e should be behind the tail")
 	heal()
 	g.awaitHealth(time.Second, g.e)
 	g.require(!g.e.hasSaid("fetching"), "e fetched a checkpoint")
 
 	g.Run(time.Second) // and the leader sends to it unasked again
-	g.require(g.a.applied.Index-g.e.applied.Index < 10, "e still trails by %d", g.a.applied.Index-g.e.applied.Index)
+	g.require(g.a.own().Applied-g.e.own().Applied < 10, "e still trails by %d", g.a.own().Applied-g.e.own().Applied)
 }
 
 func TestAReplicaFarBehindIsNeededForTheQuorum(t *testing.T) {
@@ -142,7 +141,7 @@ func TestAReplicaFarBehindIsNeededForTheQuorum(t *testing.T) {
 	g.await(4*time.Second, "c to make room", func() bool { return len(g.c.files(rollingLabel(2))) == 0 })
 	g.require(len(g.c.files("rolling")) == 0, "c held two checkpoints at once")
 	g.awaitProgress(2 * time.Second)
-	g.require(g.c.id == foundingID(2), "c lost its identity")
+	g.require(g.c.id() == peers.FoundingID(2), "c lost its identity")
 	g.require(*fetched <= g.c.bytesIn(".blob")-had, "c fetched %d bytes, among them blobs that it had", *fetched)
 }
 
@@ -225,7 +224,7 @@ func TestRefetchReplacesABlobInPlace(t *testing.T) {
 	g.a.host.Do(func() { g.a.Refetch(blob) })
 	g.await(2*time.Second, "both to be repaired", func() bool { return g.a.sound(blob) && g.b.sound(blob) })
 	g.Run(10 * time.Second)
-	g.require(g.a.leads() && len(g.terms) == 1 && g.b.id == foundingID(1), "the repair disturbed the group")
+	g.require(g.a.leads() && len(g.terms) == 1 && g.b.id() == peers.FoundingID(1), "the repair disturbed the group")
 }
 
 // beginRepair returns an idle group in which c has just been told of a damaged blob.
@@ -279,7 +278,7 @@ func TestScrubMendsBlobsThatNobodyAsksFor(t *testing.T) {
 		g.await(2*limits.ScrubRest, "the blob to be mended", func() bool { return n.sound(blob) })
 	}
 	for site, n := range g.nodes {
-		g.require(n.id == foundingID(protocol.Site(site)), "%s rebuilt itself", n)
+		g.require(n.id() == peers.FoundingID(protocol.Site(site)), "%s rebuilt itself", n)
 	}
 }
 
@@ -292,7 +291,7 @@ func TestASourceWithDamageOfItsOwnHealsItself(t *testing.T) {
 	g.wipe(g.e)
 	g.Run(time.Second)
 	source := g.nodes[g.e.source]
-	old := source.id
+	old := source.id()
 	source.host.Do(source.SaveSoon) // so that no checkpoint is due, which would drop the blob
 	g.Run(100 * time.Millisecond)
 	source.host.Disk.Corrupt(source.files("rolling")[0], 0) // no peer has a copy
@@ -300,7 +299,7 @@ func TestASourceWithDamageOfItsOwnHealsItself(t *testing.T) {
 	g.awaitHealth(3*time.Second, g.e)
 	g.await(10*time.Second, "the source to replace its checkpoint", func() bool { return source.hasSaid("fetched a checkpoint") })
 	g.awaitHealth(2*time.Second, g.nodes...)
-	g.require(source.id == old && !source.lacksABlob(), "the source has lost its identity, or is still damaged")
+	g.require(source.id() == old && !source.lacksABlob(), "the source has lost its identity, or is still damaged")
 }
 
 func (n *node) corruptOldSegments() {
@@ -317,7 +316,7 @@ func (g *group) requireMended(limit time.Duration) {
 	g.crash(g.nodes...)
 	g.start(g.a, g.d, g.e)
 	g.awaitProgress(5 * time.Second)
-	g.require(g.a.id == foundingID(0), "a gave up its identity")
+	g.require(g.a.id() == peers.FoundingID(0), "a gave up its identity")
 }
 
 func TestALeaderWithADamagedLogSavesPastTheDamage(t *testing.T) {
@@ -349,11 +348,11 @@ func TestDamageThatIsCompactedAwayCostsNoIdentity(t *testing.T) {
 	g.Run(5 * time.Second)
 	oldest := g.a.files(".wal")[0]
 	g.a.host.Disk.Corrupt(oldest, g.a.host.Disk.Size(oldest)-1)
-	g.a.host.Do(func() { g.a.readForPull(&g.a.peers[4], g.a.Replica.files.LogBase().Index, 1<<20) })
+	g.Deliver(g.e.host.Node, g.a.host.Node, encode(&consensus.Pull{Term: g.a.own().Term, After: g.a.own().Base.Index, MaxBytes: 1 << 20}))
 	g.await(time.Second, "a to find the damage", func() bool { return g.a.hasSaid("the log is damaged") })
 	g.Run(pastTheLog)
 	g.start(g.d, g.e)
 	g.awaitHealth(5*time.Second, g.nodes...)
 	g.Run(time.Second)
-	g.require(g.a.id == foundingID(0), "a gave up a sound identity")
+	g.require(g.a.id() == peers.FoundingID(0), "a gave up a sound identity")
 }

@@ -87,8 +87,11 @@ func (r *Rate) Observe(now, queueing time.Duration, urgent bool) {
 // Next returns the first moment at which more may be sent.
 func (r *Rate) Next() time.Duration { return r.paidUntil }
 
+// BytesIn returns how much may be sent in a span of time.
+func (r *Rate) BytesIn(span time.Duration) int { return int(r.bytesPerSecond * span.Seconds()) }
+
 // BurstBytes returns how much may be sent at once without forming a queue.
-func (r *Rate) BurstBytes() int { return int(r.bytesPerSecond * burstTime.Seconds()) }
+func (r *Rate) BurstBytes() int { return r.BytesIn(burstTime) }
 
 // Spend accounts for bytes that have been sent or asked for.
 func (r *Rate) Spend(now time.Duration, bytes int) {

@@ -56,6 +56,7 @@ type replicaLog struct {
 	compared int         // how many of those have been compared with the committed ones
 	owed     int         // how many entries were committed when the process started
 	identity uint64
+	term     uint64 // as last observed
 }
 
 // saved takes in the bytes of a file that have just become durable.
@@ -152,13 +153,18 @@ func (n *node) observe() {
 }
 
 // commit takes in a replica's commit index. Whoever reports an index first has counted
-// the acknowledgements of its own term, so the entry there must be of that term.
+// the acknowledgements of its own term, so the entry there must be of that term. It may
+// have moved on to another term in the same event.
 func (g *groupLog) commit(n *node, r health.Replica) {
 	known := uint64(len(g.committed))
+	if r.Committed >= known && r.CommittedTerm != r.Term && r.CommittedTerm != n.log.term {
+		n.cluster.violate("%s has committed index %d of term %d by counting in term %d", n, r.Committed, r.CommittedTerm, r.Term)
+	}
+	n.log.term = r.Term
 	for uint64(len(g.committed)) <= r.Committed {
 		g.committed = append(g.committed, nil)
 	}
-	for at := (storage.Position{Index: r.Committed, Term: r.Term}); at.Index >= known; {
+	for at := (storage.Position{Index: r.Committed, Term: r.CommittedTerm}); at.Index >= known; {
 		e := g.entries[at]
 		if e == nil {
 			e = &logEntry{Position: at}

@@ -77,8 +77,10 @@ type Replica struct {
 	State     string `json:"state"`
 	Term      uint64 `json:"term"`
 	Committed uint64 `json:"committed"`
-	Applied   uint64 `json:"applied"`
-	Diverged  bool   `json:"diverged"` // its state has been seen to differ from a peer's
+	// CommittedTerm is the term in which the last committed entry was made.
+	CommittedTerm uint64 `json:"committed_term"`
+	Applied       uint64 `json:"applied"`
+	Diverged      bool   `json:"diverged"` // its state has been seen to differ from a peer's
 	// Damaged says that it has found damage on its disk, and not yet durably mended it.
 	// It still votes, from memory, but would not after a restart.
 	Damaged bool `json:"damaged"`

@@ -1,0 +1,45 @@
+package consensus
+
+import "time"
+
+// waits remembers when the log reached each of a rising series of indexes.
+type waits struct{ marks []mark }
+
+type mark struct {
+	index uint64
+	at    time.Duration
+}
+
+func (w *waits) add(index uint64, now time.Duration) {
+	if len(w.marks) == 0 || index > w.marks[len(w.marks)-1].index {
+		w.marks = append(w.marks, mark{index, now})
+	}
+}
+
+// longest forgets the indexes up to done. It returns the longest wait among those, and
+// the longest among the rest.
+func (w *waits) longest(done uint64, now time.Duration) (finished, waiting time.Duration) {
+	for ; len(w.marks) > 0 && w.marks[0].index <= done; w.marks = w.marks[1:] {
+		finished = max(finished, now-w.marks[0].at)
+	}
+	if len(w.marks) > 0 {
+		waiting = now - w.marks[0].at
+	}
+	return finished, waiting
+}
+
+// A peak is the longest of some recent times. It fades, and is gone within four seconds.
+type peak struct{ height, since time.Duration }
+
+const (
+	maxPeak    = 500 * time.Millisecond
+	fadeFactor = 8
+)
+
+func (p *peak) at(now time.Duration) time.Duration { return max(p.height-(now-p.since)/fadeFactor, 0) }
+
+func (p *peak) add(took, now time.Duration) {
+	if took > p.at(now) {
+		*p = peak{min(took, maxPeak), now}
+	}
+}

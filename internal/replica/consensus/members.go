@@ -1,0 +1,147 @@
+package consensus
+
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/wire"
+	"kestrel.example/kestrel/internal/replica/peers"
+)
+
+// membership is the group's configuration as of the last entry applied.
+type membership struct {
+	peers.Members
+	settled bool // see [Node.Settled]
+}
+
+func confState(m peers.Members) *pb.ConfState {
+	return &pb.ConfState{Voters: m.Voters.IDs(), Learners: m.Learners.IDs(), VotersOutgoing: m.Outgoing.IDs(), AutoLeave: new(false)}
+}
+
+// A change is one step from a site's old identity to its new one.
+type change struct {
+	step changeStep
+	id   peers.ID
+}
+
+type changeStep uint8
+
+const (
+	addLearner changeStep = iota + 1
+	dropLearner
+	beginSwap
+	endSwap
+)
+
+func (ch *change) code(c *wire.Codec) {
+	wire.Number(c, &ch.step)
+	wire.Number(c, &ch.id)
+	c.Require(ch.id.BelongsAt(ch.id.Site()))
+}
+
+// apply returns the members after the change, and the change in Raft's terms, which
+// is nil if it cannot be made.
+func (ch change) apply(m peers.Members) (peers.Members, *pb.ConfChangeV2) {
+	single := func(kind pb.ConfChangeType, i peers.ID) *pb.ConfChangeSingle {
+		return &pb.ConfChangeSingle{Type: &kind, NodeId: new(uint64(i))}
+	}
+	site, cc := ch.id.Site(), new(pb.ConfChangeV2)
+	switch {
+	case m.Joint() != (ch.step == endSwap):
+		return m, nil
+	case ch.step == endSwap:
+		m.Outgoing = peers.Roster{}
+	case ch.step == addLearner && m.Learners[site] == 0 && m.Voters[site] != ch.id:
+		cc.Changes = append(cc.Changes, single(pb.ConfChangeAddLearnerNode, ch.id))
+		m.Learners[site] = ch.id
+	case ch.step == dropLearner && m.Learners[site] == ch.id:
+		cc.Changes = append(cc.Changes, single(pb.ConfChangeRemoveNode, ch.id))
+		m.Learners[site] = 0
+	case ch.step == beginSwap && m.Learners[site] == ch.id:
+		cc.Transition = pb.ConfChangeTransitionJointExplicit.Enum()
+		cc.Changes = append(cc.Changes, single(pb.ConfChangeAddNode, ch.id), single(pb.ConfChangeRemoveNode, m.Voters[site]))
+		m.Outgoing = m.Voters
+		m.Voters[site], m.Learners[site] = ch.id, 0
+	default:
+		return m, nil
+	}
+	return m, cc
+}
+
+// nextChange returns the step that brings the members closer to the identities
+// that the leader hears from.
+func nextChange(v *peers.View) (change, bool) {
+	if v.Members.Joint() {
+		return change{endSwap, v.Own.ID}, true
+	}
+	for p := range v.Others {
+		switch learner := v.Members.Learners[p.Site]; {
+		case !v.InTouch(p):
+		case learner != 0 && learner != p.ID:
+			return change{dropLearner, learner}, true
+		case learner == 0 && v.Members.Voters[p.Site] != p.ID:
+			return change{addLearner, p.ID}, true
+		case learner == p.ID && mayPromote(v, p):
+			return change{beginSwap, learner}, true
+		}
+	}
+	return change{}, false
+}
+
+// mayPromote reports whether a learner may become a voter. If it is filling, three voters
+// must hold what it lacks. Otherwise an operator who wiped one site after another, each
+// as soon as the last was voting again, could wipe the last copy of the archive.
+func mayPromote(v *peers.View, learner *peers.Peer) bool {
+	holders := v.Count(func(p *peers.Peer) bool {
+		return v.Members.Voters.Has(p.ID) && v.KeepsUp(p) && p.Whole && p.Fitness != peers.Unable
+	})
+	if v.Own.Whole {
+		holders++
+	}
+	return v.KeepsUp(learner) && (!learner.Filling || holders >= protocol.Majority)
+}
+
+// UpdateMembers is for a leader that has applied an entry of its term. It proposes one
+// change at a time.
+func (n *Node) UpdateMembers() {
+	if n.applied.Index < n.term.replication.changeIndex {
+		return
+	}
+	ch, ok := nextChange(n.View)
+	if !ok {
+		return
+	}
+	_, cc := ch.apply(n.members.Members)
+	cc.Context = wire.Marshal(nil, ch.code)
+	_, data, err := pb.MarshalConfChange(cc)
+	if err != nil {
+		panic(err)
+	}
+	n.term.replication.changeIndex = n.Propose(pb.EntryConfChangeV2, data)
+}
+
+// applyChange reads only our own account of the change, and translates it again,
+// because the library panics at a change that makes no sense.
+func (n *Node) applyChange(data []byte) {
+	var proposed pb.ConfChangeV2
+	var ch change
+	if proto.Unmarshal(data, &proposed) != nil || wire.Unmarshal(proposed.Context, ch.code) != nil {
+		return
+	}
+	if next, cc := ch.apply(n.members.Members); cc != nil {
+		n.members.Members, n.writer.commitDue = next, n.applied.Index
+		n.raft.ApplyConfChange(cc)
+		n.drain()
+		n.Logger.Info("members changed", "voters", next.Voters.IDs(), "learners", next.Learners.IDs(), "swapping", next.Joint())
+	}
+}
+
+// Settled reports whether this identity is a voter, the one that it replaced is gone,
+// and our disk says so.
+func (n *Node) Settled() bool {
+	m, replaced := &n.members, n.members.Outgoing[n.id.Site()]
+	saved := n.writer.durable.Commit >= n.writer.commitDue
+	m.settled = m.Voters.Has(n.id) && (replaced == 0 || replaced == n.id) && (m.settled || saved)
+	return m.settled
+}
