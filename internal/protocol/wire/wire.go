@@ -211,13 +211,17 @@ func (c *Codec) Bytes(b *[]byte) { c.Packed(b, 1) }
 
 // Packed is [Codec.Bytes] for items of one size. The length counts items.
 func (c *Codec) Packed(b *[]byte, itemBytes int) {
+	n := len(*b) / itemBytes
+	UpTo(c, &n, len(c.data))
+	c.Sized(b, n*itemBytes)
+}
+
+// Sized is [Codec.Bytes] for n bytes, whose length has been coded already.
+func (c *Codec) Sized(b *[]byte, n int) {
 	if c.reading {
-		var n int
-		UpTo(c, &n, len(c.data))
-		*b = c.take(n * itemBytes)
+		*b = c.take(n)
 	} else {
-		c.put(uint64(len(*b) / itemBytes))
-		c.data = append(c.data, *b...)
+		c.Fixed(*b)
 	}
 }
 
@@ -230,13 +234,7 @@ func (c *Codec) Text(s *string) {
 }
 
 // Rest codes a last field that runs to the end of its record, which can then gain no other.
-func (c *Codec) Rest(data *[]byte) {
-	if c.reading {
-		*data = c.take(len(c.data))
-	} else {
-		c.Fixed(*data)
-	}
-}
+func (c *Codec) Rest(data *[]byte) { c.Sized(data, len(c.data)) }
 
 // Last is [Codec.Rest] for a value that has its own encoder and decoder.
 func Last[T any](c *Codec, v *T, appendTo func([]byte, T) []byte, parse func([]byte) (T, error)) {
