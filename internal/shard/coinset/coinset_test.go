@@ -7,6 +7,7 @@ import (
 
 	"kestrel.example/kestrel/internal/lab/world"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/wire"
 	"kestrel.example/kestrel/internal/replica/storage"
 )
 
@@ -160,6 +161,17 @@ func TestAnotherVersionOrShapeIsNotDamage(t *testing.T) {
 }
 
 // FuzzOpen gives the blob a good checksum, so that the decoder sees it.
+func TestAFileOfAnUnknownFormatIsNotDamage(t *testing.T) {
+	options, dir := Options{PartBits: 1}, world.NewDisk(1).FS()
+	cp := finish(t, dir, empty(t, options).Save())
+	blob, err := storage.WriteBlob(dir, "newer", []byte{formatVersion + 1})
+	check(t, err)
+	cp.Blobs = append(cp.Blobs, blob)
+	if _, err := Open(dir, cp, options); !errors.Is(err, wire.ErrVersion) || errors.Is(err, storage.ErrDamaged) {
+		t.Errorf("got %v", err)
+	}
+}
+
 func FuzzOpen(f *testing.F) {
 	options := Options{PartBits: 1, JournalAllowanceBytes: 1000}
 	for _, changes := range []uint64{3, 90} {
