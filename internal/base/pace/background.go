@@ -22,12 +22,12 @@ const (
 	urgentTargetDelay = 150 * time.Millisecond
 	// A rate starts at firstBytesPerSecond. It never falls below leastBytesPerSecond, so
 	// that the work ends even if the queue is all of live traffic's making.
-	firstBytesPerSecond = 2 << 20
-	leastBytesPerSecond = 256 << 10
-	// A rate that is in use grows by a factor of e in growthTime. It is multiplied by
-	// cutFactor at most once in cutInterval, which is how long a cut takes to show.
+	firstBytesPerSecond = 512 << 10
+	leastBytesPerSecond = 128 << 10
+	// A rate that is in use grows by a factor of e in growthTime, or three times as fast if it
+	// is urgent. It is cut at most once in cutInterval, which is how long a cut takes to show:
+	// by a quarter if the delay is just over the target, and by up to half.
 	growthTime  = 800 * time.Millisecond
-	cutFactor   = 0.75
 	cutInterval = 150 * time.Millisecond
 	// burstTime is how much of its rate a sender may use at once.
 	burstTime = 5 * time.Millisecond
@@ -73,11 +73,12 @@ func NewRate(maxBytesPerSecond int) Rate {
 func (r *Rate) Observe(now, queueing time.Duration, urgent bool) {
 	target, growth := targetDelay, float64(min(now-r.observedAt, cutInterval))/float64(growthTime)
 	if urgent {
-		target, growth = urgentTargetDelay, 2*growth
+		target, growth = urgentTargetDelay, 3*growth
 	}
 	switch {
 	case queueing > target && now >= r.cutAt+cutInterval:
-		r.bytesPerSecond, r.cutAt = max(r.bytesPerSecond*cutFactor, leastBytesPerSecond), now
+		kept := 0.5 + 0.25*float64(target)/float64(queueing)
+		r.bytesPerSecond, r.cutAt = max(r.bytesPerSecond*kept, leastBytesPerSecond), now
 	case queueing <= target && r.paidUntil > r.observedAt: // a rate that lies unused has not been tested
 		r.bytesPerSecond *= 1 + growth
 	}
@@ -95,6 +96,9 @@ func (r *Rate) BurstBytes() int { return r.BytesIn(burstTime) }
 
 // Spend accounts for bytes that have been sent or asked for.
 func (r *Rate) Spend(now time.Duration, bytes int) {
+	if now > r.paidUntil+baseMemory { // what was spare then says nothing now
+		r.bytesPerSecond = min(firstBytesPerSecond, r.most)
+	}
 	cost := time.Duration(float64(bytes) / r.bytesPerSecond * float64(time.Second))
 	r.paidUntil = max(r.paidUntil, now-burstTime) + cost
 }
