@@ -145,6 +145,22 @@ func TestAReplicaFarBehindIsNeededForTheQuorum(t *testing.T) {
 	g.require(*fetched <= g.c.bytesIn(".blob")-had, "c fetched %d bytes, among them blobs that it had", *fetched)
 }
 
+func TestTheLeaderServesNoFilesWhileAFollowerCan(t *testing.T) {
+	g := newGroup(t)
+	g.Run(3 * time.Second)
+	g.drop(func(from, to *node, m message) bool {
+		if _, isPiece := asPiece(m); isPiece && from.leads() {
+			g.failf("%s fetches from the leader", to)
+		}
+		return false
+	})
+	for _, n := range g.nodes[1:] { // b is the leader's nearest
+		g.wipe(n)
+		g.awaitHealth(3*time.Second, n)
+		g.Run(time.Second)
+	}
+}
+
 func TestATransferKeepsToItsRateAndCatchesAMovingSource(t *testing.T) {
 	g := slowTransfers(t)
 	size := g.a.bytesIn(".blob")

@@ -1,0 +1,101 @@
+package directory
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"kestrel.example/kestrel/internal/lab/world"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/wire"
+	"kestrel.example/kestrel/internal/replica/storage"
+)
+
+// Most of this package is tested from package replica, in groups of five under faults.
+
+// A vote is a peer's digest at the one check, and the origin of its state. Ours is 0, from site 0.
+type vote struct {
+	digest uint64
+	origin protocol.Site
+}
+
+func TestVerdicts(t *testing.T) {
+	for name, c := range map[string]struct {
+		peers []vote // of sites 1, 2 and so on
+		want  verdict
+	}{
+		"all agree":                       {[]vote{{0, 1}, {0, 2}}, sound},
+		"one to one":                      {[]vote{{7, 1}}, disputed},
+		"all differ":                      {[]vote{{7, 1}, {8, 2}, {9, 3}}, disputed},
+		"two to one for us":               {[]vote{{7, 1}, {0, 2}}, sound},
+		"two to one against us":           {[]vote{{7, 1}, {7, 2}}, outvoted},
+		"three to one against us":         {[]vote{{7, 1}, {7, 2}, {7, 3}}, wrong},
+		"two to two":                      {[]vote{{7, 1}, {7, 2}, {0, 3}}, disputed},
+		"one state and its three copies":  {[]vote{{7, 1}, {7, 1}, {7, 1}, {7, 1}}, disputed},
+		"our copies do not bear us out":   {[]vote{{0, 0}, {0, 0}, {7, 3}, {7, 4}}, wrong},
+		"two right ones and three of one": {[]vote{{7, 1}, {7, 1}, {7, 1}, {0, 4}}, sound},
+	} {
+		var g digests
+		g.add(check{index: 1})
+		for i, v := range c.peers {
+			g.compare(protocol.Site(i+1), check{1, v.digest}, v.origin)
+		}
+		if g.verdict != c.want {
+			t.Errorf("%s: the verdict is %d, not %d", name, g.verdict, c.want)
+		}
+	}
+}
+
+func TestAVerdictDoesNotWaverWhileTheNextOpinionsComeIn(t *testing.T) {
+	var g digests
+	for index := range uint64(3 * keptChecks) {
+		g.add(check{index: index})
+		if g.compare(1, check{index, 7}, 1); index > 0 && g.verdict != sound {
+			t.Fatalf("at check %d the wrong peer spoke first, and the verdict became %d", index, g.verdict)
+		}
+		g.compare(2, check{index: index}, 2)
+	}
+}
+
+func TestAnEarlierAgreementDoesNotSettleALaterTie(t *testing.T) {
+	var g digests
+	g.add(check{index: 1})
+	for site := protocol.Site(1); site < protocol.Sites; site++ {
+		g.compare(site, check{index: 1}, site)
+	}
+	g.add(check{index: 2})
+	if g.compare(1, check{2, 7}, 1); g.verdict != disputed {
+		t.Errorf("the verdict is %d", g.verdict)
+	}
+	if g.forget(1); g.verdict != sound {
+		t.Errorf("once the peer has been wiped, the verdict is %d", g.verdict)
+	}
+}
+
+func TestAnOfferOfNothingIsRefused(t *testing.T) {
+	if wire.Unmarshal(wire.Marshal(nil, new(offer).code), new(offer).code) == nil {
+		t.Error("it was accepted")
+	}
+}
+
+func TestAManifestThatIsSoundButUnknownIsLeftAlone(t *testing.T) {
+	disk := world.NewDisk(1)
+	if err := storage.WriteManifest(disk.FS(), storage.Manifest{Body: []byte("of a later release")}); err != nil {
+		t.Fatal(err)
+	}
+	_, err := open(disk.FS(), Config{}, 9, true)
+	if !errors.Is(err, wire.ErrVersion) || !slices.Equal(disk.Files(), []string{storage.ManifestName}) {
+		t.Errorf("got %v, and the files %v", err, disk.Files())
+	}
+}
+
+func FuzzOffer(f *testing.F) {
+	valid := offer{term: 3, checkpoint: checkpoint{storage.Position{Index: 2, Term: 3}, []byte{1}, []storage.Blob{{Label: "head"}}, 4}}
+	f.Add(wire.Marshal(nil, valid.code))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var m offer
+		if wire.Unmarshal(data, m.code) == nil && !m.wanted && (!m.head().Valid() || m.origin >= protocol.Sites) {
+			t.Errorf("%+v was accepted", m)
+		}
+	})
+}
