@@ -104,3 +104,9 @@ Those not listed only added cases, moved code or tightened a condition. One limi
 | Limits counted payments, so 1,024 outputs cost as much as one, and dust could fill the shards. The tests of limits used only purchases. | `TestDustCannotFillTheShards` | the same |
 | The client took any node's certificate for a validator's, if it named the right host. Its tests used a certificate with no role. | review, then `TestNoOtherNodePassesForAValidator` | client: accept only a validator's certificate |
 | `init` accepted issuer keys for which anyone can sign. Every test generated its keys properly. | `TestWeakIssuerKeysAreRefused` | cluster: refuse issuer keys that no private key could have made |
+| Any damage found at a start cost a replica its identity, so a missing file or one passing read error at each of three sites stopped the group for good. The tests damaged at most two disks, and no read ever failed. | `TestThreeSitesThatEachLackAnOldFileGoOn`, `TestOnePassingReadErrorAtThreeSitesStopsNothing` | replica: keep the last good copy, and fetch every file in one way |
+| A replica with a wrong state served its checkpoint to two others, and the two sound ones then erased themselves. The tests of a difference had no replica that needed a checkpoint. | `TestADivergedReplicaIsNoSource` | the same |
+| A record of a newer format was cut off as a torn tail, and so was a zeroed page of many records. The tests flipped one bit at a time, and knew one format. | `TestANewerLogFormatIsRefused`, `TestAZeroedPageOfManyRecordsIsDamage` | the same |
+| After a failed fsync, the next process read the lost record from the kernel's cache and built on it. The simulated disk dropped such a write from its cache, which Linux does not. | `TestAFailedFsyncIsAsACrash`, `TestNothingIsBuiltOnARecordWhoseSyncFailed` | the same |
+| A bad sector in the log stopped the node at every start. Only reads of checkpoints had been made to fail. | `TestABadSectorInTheLogDoesNotPreventAStart` | the same |
+| A wiped replica fetched from the leader whenever it heard the leader first. No test looked at who served. | review, then `TestTheLeaderServesNoFilesWhileAFollowerCan` | directory: wait for a follower to fetch from |

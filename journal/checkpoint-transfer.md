@@ -3,7 +3,9 @@
 **Problem.** A checkpoint may be thousands of blobs and 5 GB, on a disk with room for one and a half. Its source makes
 a new one every few seconds, so the one that a transfer begins with is gone long before it ends.
 
-## As built
+## As first built
+
+[Damage and wrong states](damage.md) says what has changed since: when a checkpoint is dropped, what damage costs, and the rate.
 
 - The receiver does everything; the source only answers, and pins nothing but the head of its last offer. Pinning a
   whole checkpoint would break the source's own bound on disk.

@@ -45,5 +45,7 @@ each byte, so the lever is how often leaders propose.
 
 ## Limit
 
+This has since been narrowed, and damage before the last record no longer costs the identity; see [damage](damage.md).
+
 Damage to the very last record looks like a torn tail, even if that record had been acknowledged. It counts as a disk
 rolled back without a trace, which [the restart rules](restart-rules.md) cover.

@@ -134,7 +134,7 @@ func (s *Status) findUnsoundNodes() {
 		}
 	}
 	s.note(Degraded, damaged, "Damage on the disk of %s.",
-		"A replica mends or rebuilds itself once the others can spare it. Do not restart it meanwhile.")
+		"A replica fetches again what it cannot read. Do not restart it meanwhile.")
 	s.note(Degraded, filling, "Voting, but still fetching old outcomes: %s.",
 		"Count its site as lost until it has them all, and wipe no other disk meanwhile.")
 	s.note(Degraded, replicas, "Not voting yet: %s.", "A replica catches up by itself. If it does not, check its disk and links.")

@@ -82,7 +82,7 @@ type Replica struct {
 	Applied       uint64 `json:"applied"`
 	Diverged      bool   `json:"diverged"` // its state has been seen to differ from a peer's
 	// Damaged says that it has found damage on its disk, and not yet durably mended it.
-	// It still votes, from memory, but would not after a restart.
+	// One that is running goes on from memory. One that has restarted may first have to fetch what it lacks.
 	Damaged bool `json:"damaged"`
 	// Filling says that it lost its disk, and has yet to fetch all of the old outcomes.
 	// It may vote already, but is no copy of them.

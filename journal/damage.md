@@ -1,0 +1,82 @@
+# Damage, wrong states, and the pace of fetching
+
+**Problem.** The first version had one answer to any trouble with its disk: take a new identity and start from nothing.
+That is safe for two sites at a time. Trials showed three ways in which it destroyed good data or stopped for good:
+
+- Three sites that each lacked a different old file, or each had one passing read error, all gave up their identities.
+- A replica with wrong memory served its checkpoint to two others. The three then outvoted the two sound replicas,
+  which erased themselves. A coin was lost in 22 of 40 seeds.
+- The log cut off a newer release's records, and a zeroed page of 28 records, as torn tails.
+
+Files were also fetched in three ways, each with its own retries, at a fixed 60 MiB/s whatever else used the link.
+
+## What damage costs
+
+We asked what a replica must know in order to vote: its identity, its term, its vote, and where its log ends. All else is
+committed, so a peer's copy is as good as its own. Alagappan and others make the same point in "Protocol-Aware Recovery
+for Consensus-Based Storage" (FAST 2018). Every record of our log already held all of those promises.
+
+So the log now simply begins after its last damage, and the replica needs a checkpoint that reaches that far: from its own
+memory if it is running, and otherwise from a peer. That removed the rules by which a leader with a damaged log handed
+over and rebuilt itself. The manifest is written twice in one file, which costs no further sync. What is left is a replica
+that cannot read the end of its log or either copy of its manifest. It waits, and is the only one to take a new identity.
+
+We reasoned about these, and built none of them:
+
+- **Fetching just the damaged entries**, as that paper does. It would also mend uncommitted entries, and holes at all
+  three running sites. But it needs a protocol of its own, and the fetching of checkpoints was already there.
+- **Cutting the log at the damage and treating the disk as old.** Three passing errors would then bar three voters.
+- **Writing a new checkpoint from memory when one of its files is damaged.** A shard would need room for two.
+
+## Telling a torn tail from a lost one
+
+A tail of zeros can be one torn write or many lost ones. Two things now tell them apart. If the first bad record's header
+is sound and the file goes on beyond that record, the record had been synced. And after each sync the log writes its
+length to a small file, `log-end`, without syncing that. The first rule alone misses damage that begins in a header, which
+with small records is about half of all cases. Syncing the mark would close the gap that
+[the guarantees](../docs/guarantees.md#the-case-that-is-left) describe, for a second sync in every commit. Starting each
+record on a page of its own would not, since a lost page would then always look like a torn write.
+
+After a failed fsync, Linux keeps the lost pages in its cache as clean. Our first idea was to write the last record again
+at each start, but a power cut during that write could tear a record that had been acknowledged. Instead the process cuts
+the record off before it stops, and a new process drops the log from the cache before it reads it. No test covers that
+second step, since it needs a failing device.
+
+## Wrong states
+
+Refusing to serve while in dispute is not enough, because a state can be copied in the second before the next comparison.
+Serving only checkpoints that a second replica has vouched for would stop a group in which two of the three running
+replicas need one. So the comparison counts origins instead of replicas: a copy shares its source's origin until it has
+agreed with a state of another origin. Two sound replicas then outvote one wrong one and both its copies.
+
+## The pace
+
+The obvious signal is the round trip of the pieces themselves. But on a lossy path that is mostly the wait in TCP's own
+send buffer, which harms nobody. So the fetcher sends a small probe every 25 ms the way that heartbeats go, and aims for
+10 ms of queueing, or 150 ms if a majority waits for it.
+
+Simulated, with a 50 ms round trip and a 50 ms buffer (`TestFetchingTakesOnlyWhatLiveTrafficLeaves`). Each cell is the
+share of the spare capacity that was used, and the median and 99th percentile of what live traffic waited, in ms.
+
+| link, share that is live, groups that fetch | start at 2 MiB/s, cut by a quarter | start at 0.5 MiB/s, cut by up to half (kept) |
+|---|---|---|
+| 12 MB/s, 66%, one | 93%, 5, 34 | 81%, 2, 32 |
+| 12 MB/s, 66%, six | 88%, 15, **489** | 80%, 4, 32 |
+| 120 MB/s, 20%, one | 90%, 2, 38 | 86%, 1, 34 |
+| 120 MB/s, 66%, six | 94%, 5, 32 | 82%, 1, 31 |
+| 40 MB/s, 50%, six, starting 2 s apart | 93%, 4, 50 | 79%, 1, 35 |
+
+Our first guess forgot that six groups start at once. When a majority waits, two groups used all of a 40 MB/s link, and live
+traffic waited 52 ms, the whole buffer.
+
+Two runs with real processes on a shared machine, with `bench --local --wan lossy --fault wipe` at 3,000 payments a
+second. One shard of 1.6 GB was fetched in 26.8 s, and the site was whole 36 s after it started; no payment took over
+0.81 s. At that rate 5 GB would take 85 s, which is arithmetic. Two shards of 320 MB took 7.1 s side by side, most of it
+while the rate was rising. Nothing was measured on separate machines, with real 1,500-byte packets, or at the peak load.
+
+## Limits
+
+- A replica that cannot be spared needs room for two checkpoints, and stops if its disk fills.
+- If the only three sites that run all have holes in their logs after their checkpoints, none can serve the others.
+- A source whose own loop is slow looks like a queue, and is kept, at as little as 128 KiB/s.
+- A file that is half fetched at a restart is fetched again from its start.
