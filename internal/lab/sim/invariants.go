@@ -118,6 +118,9 @@ func (n *node) compareCommitted(commit int) {
 func (n *node) forget(how forgetting) {
 	if how != intact {
 		n.forgot, n.log.synced, n.log.compared = max(n.forgot, how), nil, 0
+		if n.ready() { // this process has caught up already, and only the next can have forgotten
+			n.log.owed = 0
+		}
 	}
 }
 
