@@ -69,9 +69,10 @@ share of the spare capacity that was used, and the median and 99th percentile of
 Our first guess forgot that six groups start at once. When a majority waits, two groups used all of a 40 MB/s link, and live
 traffic waited 52 ms, the whole buffer.
 
-Two runs with real processes on a shared machine, with `bench --local --wan lossy --fault wipe` at 3,000 payments a
+Three runs with real processes on a shared machine, with `bench --local --wan lossy --fault wipe` at 3,000 payments a
 second. One shard of 1.6 GB was fetched in 26.8 s, and the site was whole 36 s after it started; no payment took over
-0.81 s. At that rate 5 GB would take 85 s, which is arithmetic. Two shards of 320 MB took 7.1 s side by side, most of it
+0.81 s. Once the transport had learnt to yield too, and on a busier machine, the same took 29.1 s, 42 s and 0.82 s.
+At those rates 5 GB would take about 90 s, which is arithmetic. Two shards of 320 MB took 7.1 s side by side, most of it
 while the rate was rising. Nothing was measured on separate machines, with real 1,500-byte packets, or at the peak load.
 
 ## Limits
