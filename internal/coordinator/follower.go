@@ -1,0 +1,106 @@
+package coordinator
+
+import (
+	"slices"
+
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+// maxUnmatchedReceipts bounds the votes that a follower keeps for Admits which it has yet to apply.
+const maxUnmatchedReceipts = 1 << 10
+
+// A follower tells its own site's validators "confirmed", sooner than a distant leader can.
+// It goes by the same facts: an Admit that it has applied and that accepted the attempt,
+// and the votes that this site's shard replicas have applied. It says nothing else. The
+// leader answers too, so a follower may forget anything at any time.
+type follower struct {
+	*common
+	tallies   []*tally       // in log order
+	unmatched []shardReceipt // oldest first
+}
+
+type shardReceipt struct {
+	shard uint16
+	*protocol.Receipt
+}
+
+// A tally counts the votes on a batch that has payments from this site.
+type tally struct {
+	*batch
+	uncounted []*participant
+	missing   []int32 // for each attempt, the votes of yes that it lacks
+}
+
+// applied follows up an entry that the ledger has just applied.
+func (f *follower) applied(e *entry) {
+	f.tallies = slices.DeleteFunc(f.tallies, func(t *tally) bool { return t.open == 0 })
+	if len(e.admit.swaps) == 0 {
+		return
+	}
+	if e.admit.sites().Has(f.Self.Site) {
+		f.tallies, f.out.Hurry = append(f.tallies, f.newTally(f.ledger.batch(e.admit.batch))), true
+	}
+	f.unmatched = slices.DeleteFunc(f.unmatched, func(r shardReceipt) bool {
+		return f.count(r) || r.Batch.Compare(e.admit.batch) <= 0
+	})
+}
+
+func (f *follower) newTally(b *batch) *tally {
+	t := &tally{batch: b, uncounted: split(f.Layout, b.admit), missing: make([]int32, len(b.fates))}
+	for _, p := range t.uncounted {
+		for _, i := range p.attemptOf {
+			t.missing[i]++
+		}
+	}
+	return t
+}
+
+func (f *follower) receiveVotes(shard uint16, m *protocol.LocalVotes) {
+	for i := range m.Receipts {
+		if r := (shardReceipt{shard, &m.Receipts[i]}); !f.count(r) {
+			f.unmatched = append(f.unmatched[max(len(f.unmatched)+1-maxUnmatchedReceipts, 0):], r)
+		}
+	}
+}
+
+// count takes one shard's votes, and reports whether their batch has a tally.
+func (f *follower) count(r shardReceipt) (known bool) {
+	at := slices.IndexFunc(f.tallies, func(t *tally) bool { return t.admit.batch == r.Batch })
+	if at < 0 {
+		return false
+	}
+	t := f.tallies[at]
+	at = slices.IndexFunc(t.uncounted, func(p *participant) bool { return p.shard == r.shard && len(p.attemptOf) == len(r.Votes) })
+	if at < 0 {
+		return true
+	}
+	attemptOf := t.uncounted[at].attemptOf
+	t.uncounted = slices.Delete(t.uncounted, at, at+1)
+	var complete []uint32
+	for share, i := range attemptOf {
+		if r.Votes[share] != protocol.Yes {
+			continue
+		}
+		if t.missing[i]--; t.missing[i] == 0 && t.fates[i].verdict == undecided {
+			complete = append(complete, i)
+		}
+	}
+	f.confirm(t.batch, complete)
+	return true
+}
+
+// confirm answers for those of some attempts, in ascending order, that came from this site.
+func (f *follower) confirm(b *batch, attempts []uint32) {
+	for _, o := range b.origins {
+		from, _ := slices.BinarySearch(attempts, o.first)
+		to, _ := slices.BinarySearch(attempts, o.first+o.count)
+		if validator := o.waiter.node(); validator.Site == f.Self.Site && f.Layout.Has(validator) && from < to {
+			replies := make([]protocol.Reply, to-from)
+			for j, i := range attempts[from:to] {
+				replies[j] = protocol.Reply{Tag: b.swaps[i].Tag, Answer: protocol.Confirmed}
+			}
+			f.Log.Debug("confirmed by a follower")
+			f.out.PostLocal(validator, &protocol.Answers{Replies: replies})
+		}
+	}
+}

@@ -1,0 +1,122 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/replica/peers"
+)
+
+// A follower usually learns of a commit from the leader, a round trip after the entry
+// reached it. If two other voters tell it what their disks hold, it can apply Raft's rule
+// itself: an entry of this term that a majority holds is committed. That is an early commit.
+//
+// It costs frames, so a follower asks only while somebody at its site is waiting for its
+// entries, and then asks only the leader and the one follower whose word will reach it first.
+
+const (
+	// hurryTime is how long one call of [Node.Hurry] lasts.
+	hurryTime = 5 * time.Second
+	// carryInterval is the most time between a leader's writes at which its next entries
+	// bring the news of each write in time. The second follower's word takes that much longer.
+	carryInterval = 15 * time.Millisecond
+	// tripDrift is how much one heartbeat can lengthen our estimate of a round trip.
+	tripDrift = time.Millisecond
+	// switchMargin is by how much another follower's round trips must be shorter, for us to ask it instead.
+	switchMargin = 4 * time.Millisecond
+)
+
+// earlyCommit is a replica's part in early commits, as the one who asks or who tells.
+type earlyCommit struct {
+	node       *Node
+	hurryUntil time.Duration
+	trips      [protocol.Sites]time.Duration // the shortest round trips of late
+	syncedAt   time.Duration                 // when our disk last took more of the log
+}
+
+// Hurry says that somebody at this site is waiting for the entries that we apply.
+func (n *Node) Hurry() { n.earlyCommit.hurryUntil = n.View.Now + hurryTime }
+
+func (c *earlyCommit) hear(p *peers.Peer) {
+	if trip := &c.trips[p.Site]; *trip == 0 {
+		*trip = p.RoundTrip
+	} else if p.RoundTrip > 0 {
+		*trip = min(*trip+tripDrift, p.RoundTrip)
+	}
+}
+
+// wanted returns the sites from which we want an [Ack] for each write.
+func (c *earlyCommit) wanted() (sites protocol.SiteSet) {
+	n, v := c.node, c.node.View
+	if v.Now >= c.hurryUntil || n.term.leader == 0 || n.leads() {
+		return 0
+	}
+	leader, quickest := n.term.leader.Site(), peers.Never
+	for p := range v.Others {
+		acks := p.Term == n.hard.Term && p.HasLeader && !p.Leads && p.Voter && !p.Recovering && !p.CatchingUp
+		way := p.LeaderTrip + c.trips[p.Site]
+		if !v.Own.WantsAcks.Has(p.Site) {
+			way += switchMargin
+		}
+		if acks && v.InTouch(p) && way < quickest {
+			sites, quickest = protocol.SetOf(leader, p.Site), way
+		}
+	}
+	return sites
+}
+
+// synced notes that our disk holds the log of this term's leader up to an index, and
+// tells the followers that want to know. A recovering replica must not call it.
+func (c *earlyCommit) synced(index uint64) {
+	n, v := c.node, c.node.View
+	ack := &Ack{From: n.id, Term: n.hard.Term, Index: index}
+	carried := n.leads() && v.Now-c.syncedAt <= carryInterval
+	c.syncedAt = v.Now
+	for p := range v.Others {
+		if !carried && p.WantsAcks.Has(n.id.Site()) && v.Heard(p, peers.TouchTimeout) {
+			n.Send(p.Site, ack)
+		}
+	}
+	c.record(*ack)
+}
+
+// record keeps a site's furthest acknowledgement in our term.
+func (c *earlyCommit) record(ack Ack) {
+	n := c.node
+	if known := &n.term.acks[ack.From.Site()]; ack.Term == n.hard.Term && (ack.From != known.From || ack.Index > known.Index) {
+		*known = ack
+	}
+}
+
+// commit moves a follower's commit index up to what the acknowledgements prove.
+func (c *earlyCommit) commit() {
+	n, t := c.node, &c.node.term
+	if t.leader == 0 || n.role != raft.StateFollower || t.matched <= n.hard.Commit {
+		return
+	}
+	// Only as far as our log is known to be the leader's do the others' indexes name our entries.
+	var held [protocol.Sites]uint64
+	for site, ack := range t.acks {
+		if n.members.Voters.Has(ack.From) {
+			held[site] = min(ack.Index, t.matched)
+		}
+	}
+	slices.Sort(held[:])
+	index := held[protocol.Sites-protocol.Majority]
+	// An entry of an earlier term can be replaced even when a majority holds it (figure 8 of the Raft paper).
+	if index > n.hard.Commit && n.tail.at(index).Term == n.hard.Term && c.votersStand(index) {
+		n.Logger.Debug("committed early")
+		n.commitTo(index, t.leader)
+	}
+}
+
+// votersStand reports whether the voters that we know are the ones who decide every entry up to an index.
+func (c *earlyCommit) votersStand(through uint64) bool {
+	n := c.node
+	unapplied := n.tail.between(n.applied.Index, through)
+	return !n.members.Joint() && !slices.ContainsFunc(unapplied, func(e *pb.Entry) bool { return e.GetType() == pb.EntryConfChangeV2 })
+}
