@@ -10,6 +10,14 @@ import (
 	"kestrel.example/kestrel/internal/replica/storage"
 )
 
+const (
+	// maxReaders bounds the cores that a flood of old questions can take. Each reads
+	// about 100,000 outcomes a second from files that are cached.
+	maxReaders = 3
+	// readsPerJob lets answers flow while a long queue is worked off.
+	readsPerJob = 1024
+)
+
 // A read is a question about a payment whose bucket is sealed.
 type read struct {
 	tag    protocol.Tag
@@ -29,14 +37,16 @@ func (in *intake) readSealed(ref protocol.Ref, w waiter) {
 	in.reads = append(in.reads, read{tag: ref.Tag, waiter: w, do: in.ledger.outcomes.Read(ref)})
 }
 
-// startReads hands the queued reads to one job, so that a flood of old
-// questions can take no more than one core.
+// startReads hands the oldest reads to jobs.
 func (in *intake) startReads() {
-	if in.reading || len(in.reads) == 0 {
-		return
+	for ; in.readers < maxReaders && len(in.reads) > 0; in.readers++ {
+		n := min(len(in.reads), readsPerJob)
+		in.startReader(in.reads[:n])
+		in.reads = in.reads[n:]
 	}
-	reads := in.reads
-	in.reads, in.reading = nil, true
+}
+
+func (in *intake) startReader(reads []read) {
 	in.out.Work = append(in.out.Work, statemachine.Work{
 		Run: func() {
 			for i := range reads {
@@ -44,7 +54,7 @@ func (in *intake) startReads() {
 			}
 		},
 		Done: func() {
-			in.reading = false
+			in.readers--
 			for _, r := range reads {
 				in.reply(r.waiter, r.tag, in.answerFrom(r))
 			}
