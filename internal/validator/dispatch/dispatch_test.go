@@ -2,6 +2,7 @@ package dispatch_test
 
 import (
 	"encoding/binary"
+	"math"
 	"runtime"
 	"slices"
 	"testing"
@@ -32,15 +33,17 @@ func start(t *testing.T, coordinators int) (w *world.World, host *world.Host, r 
 func TestOnlyTheGroupThatFallsBehindIsSpared(t *testing.T) {
 	const each, step = 1000, 50 * time.Millisecond
 	w, host, r := start(t, 2)
+	var owed [2][]protocol.Reply
 	offer := func(group uint16, answered int) {
-		swaps, answers := make([]protocol.Swap, each), new(protocol.Answers)
+		swaps := make([]protocol.Swap, each)
 		for i := range swaps {
-			swaps[i].Tag[0] = byte(group) << 7
+			swaps[i].Tag[0], swaps[i].Expiry = byte(group)<<7, math.MaxInt64
 			binary.LittleEndian.PutUint64(swaps[i].Tag[4:], w.Rand.Uint64())
-			answers.Replies = append(answers.Replies, protocol.Reply{Tag: swaps[i].Tag, Answer: protocol.Confirmed})
+			owed[group] = append(owed[group], protocol.Reply{Tag: swaps[i].Tag, Answer: protocol.Confirmed})
 		}
 		r.Submit(swaps, func(int, protocol.Answer) {})
-		answers.Replies = answers.Replies[:answered]
+		answers := &protocol.Answers{Replies: owed[group][:answered]}
+		owed[group] = owed[group][answered:]
 		if err := r.Receive(protocol.Node{Role: protocol.Coordinator, Group: group}, protocol.Encode(answers)); err != nil {
 			t.Error(err)
 		}

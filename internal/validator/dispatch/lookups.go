@@ -22,12 +22,6 @@ type lookup struct {
 // Lookup finds whether coins are unspent. Each answer was true at some moment
 // between the call and its reply.
 func (r *Dispatcher) Lookup(hashes []protocol.Hash, reply func(i int, s protocol.CoinState)) {
-	if r.looking >= maxWaiting {
-		for i := range hashes {
-			reply(i, protocol.CoinUnknown)
-		}
-		return
-	}
 	first := len(r.lookups)
 	filling := make([]*lookup, r.layout.Shards)
 	for i := range hashes {
@@ -40,7 +34,6 @@ func (r *Dispatcher) Lookup(hashes []protocol.Hash, reply func(i int, s protocol
 		}
 		q.Hashes, q.indexes, q.left = append(q.Hashes, hashes[i]), append(q.indexes, i), q.left+1
 	}
-	r.looking += len(hashes)
 	for _, q := range r.lookups[first:] {
 		r.sendLookup(q)
 	}
@@ -70,7 +63,7 @@ func (r *Dispatcher) takeCoins(m *protocol.Coins) error {
 
 func (r *Dispatcher) tell(q *lookup, i int, state protocol.CoinState) {
 	if index := q.indexes[i]; index >= 0 {
-		q.indexes[i], q.left, r.looking = -1, q.left-1, r.looking-1
+		q.indexes[i], q.left = -1, q.left-1
 		q.reply(index, state)
 	}
 }

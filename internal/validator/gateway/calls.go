@@ -142,7 +142,11 @@ func (q outcomeQuestions) start(w *worker, j *job) {
 		extra += ageSurcharge(refs[i], j.arrived)
 	}
 	w.chargeExtra(j, extra)
-	w.config.Core.Ask(refs, func(i int, a protocol.Answer) { q.answers.put(j.from+i, reasons[a]) })
+	w.countAwaited(j, len(refs))
+	w.config.Core.Ask(refs, func(i int, a protocol.Answer) {
+		w.countAwaited(j, -1)
+		q.answers.put(j.from+i, reasons[a])
+	})
 }
 
 // coinQuestions is a request to look up coins.
@@ -169,7 +173,11 @@ func (q coinQuestions) start(w *worker, j *job) {
 			q.answers.put(i, api.CoinState_COIN_STATE_TRY_AGAIN)
 		}
 	}
-	w.config.Core.Lookup(hashes, func(i int, state protocol.CoinState) { q.answers.put(asked[i], coinStates[state]) })
+	w.countAwaited(j, len(hashes))
+	w.config.Core.Lookup(hashes, func(i int, state protocol.CoinState) {
+		w.countAwaited(j, -1)
+		q.answers.put(asked[i], coinStates[state])
+	})
 }
 
 var coinStates = [...]api.CoinState{

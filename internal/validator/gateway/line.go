@@ -9,10 +9,8 @@ import (
 )
 
 const (
-	// A job may wait for backlogWait while its line is being worked off, as after a
-	// failover, but only for overloadWait once the line is judged to be overloaded.
-	backlogWait  = time.Second
-	overloadWait = 80 * time.Millisecond
+	// shortWait is a wait in a line that is not worth shortening by refusals.
+	shortWait = 40 * time.Millisecond
 
 	// usageHalfLife is how soon past use stops counting.
 	usageHalfLife = 200 * time.Millisecond
@@ -38,7 +36,7 @@ type line struct {
 
 	jobs  []job
 	bytes int
-	judge overload.Judge
+	limit overload.Limit
 }
 
 func (l *line) empty() bool { return len(l.jobs) == 0 }
@@ -70,10 +68,9 @@ func (l *line) waited(now time.Time) time.Duration {
 
 // longestWait returns the age beyond which jobs are to be refused now.
 func (l *line) longestWait(started, now time.Time) time.Duration {
-	if l.judge.Overloaded(now.Sub(started), l.waited(now) > overloadWait, l.bytes) {
-		return overloadWait
-	}
-	return backlogWait
+	l.limit.Watch(now.Sub(started), l.bytes, shortWait)
+	limit, _ := l.limit.Wait()
+	return limit
 }
 
 // A record is what a provider, or one of its lines, has cost of late. Its fair share

@@ -18,7 +18,8 @@ type model struct {
 
 const (
 	modelJobBytes = batchBytes / 16
-	modelCapacity = 1000 // jobs a second
+	modelCapacity = 1000                  // jobs a second
+	overloadWait  = 80 * time.Millisecond // the most that a job may wait in a lasting overload
 )
 
 type sender struct {

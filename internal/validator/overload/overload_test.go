@@ -5,53 +5,59 @@ import (
 	"time"
 )
 
-const step = 50 * time.Millisecond
+const (
+	step  = 50 * time.Millisecond
+	short = 100 * time.Millisecond
+)
 
-// A queue shows a judge its size at every step. It is long unless it is empty.
 type queue struct {
-	Judge
+	Limit
 	now time.Duration
 }
 
-// run starts from a size that grows by so much a step. It returns how long the
-// judge took to find an overload, if it did.
-func (q *queue) run(span time.Duration, size, growth int) (after time.Duration, overloaded bool) {
-	for ; after < span; after, size = after+step, size+growth {
-		if q.now += step; q.Overloaded(q.now, size > 0, size) {
-			return after, true
-		}
+// run shows the limit a wait and a size that each change by so much in a step.
+// It reports whether the queue was ever taken to be overloaded.
+func (q *queue) run(span, wait, longer time.Duration, size, larger int) (ever bool) {
+	for end := q.now + span; q.now < end; wait, size = wait+longer, size+larger {
+		q.now += step
+		q.Departed(wait)
+		q.Watch(q.now, size, short)
+		_, overloaded := q.Wait()
+		ever = ever || overloaded
 	}
-	return 0, false
+	return ever
 }
 
-func TestABacklogMayGrowForOneTrialIfItThenShrinks(t *testing.T) {
-	var q queue
-	_, arriving := q.run(trialTime, 1000, 1000)
-	_, draining := q.run(10*time.Second, 15000, -100)
-	if arriving || draining {
-		t.Errorf("overloaded while it arrived: %t; while it drained: %t", arriving, draining)
-	}
-}
-
-func TestAQueueThatHardlyShrinksIsAnOverloadAfterTwoTrials(t *testing.T) {
-	for _, growth := range []int{-1, 0, 100} {
+func TestQueueIsFullOnlyIfWaitAndSizeBothKeepRising(t *testing.T) {
+	for name, c := range map[string]struct {
+		wait, longer time.Duration
+		size, larger int
+		full         bool
+	}{
+		"an overload":                 {short, step / 2, 1000, 100, true},
+		"a slight overload":           {short, step / 20, 1000, 10, true},
+		"a queue that is always late": {3 * time.Second, 0, 1000, 0, true},
+		"a longer path":               {1500 * time.Millisecond, 0, 1000, 100, false},
+		"a failover's backlog":        {1500 * time.Millisecond, -step / 4, 9000, -100, false},
+		"a burst that is worked off":  {short, step / 2, 9000, -100, false},
+		"a wait that is not yet long": {0, step / 30, 1000, 100, false},
+	} {
 		var q queue
-		after, overloaded := q.run(10*time.Second, 1000, growth)
-		if !overloaded || after < 2*trialTime || after >= 3*trialTime {
-			t.Errorf("growing by %d a step: overloaded is %t, after %v", growth, overloaded, after)
+		q.run(time.Second, short, 0, 1000, 0)
+		if full := q.run(3*time.Second, c.wait, c.longer, c.size, c.larger); full != c.full {
+			t.Errorf("%s: full is %t", name, full)
 		}
 	}
 }
 
-func TestAnOverloadOutlastsALullButNotACalm(t *testing.T) {
-	for pause, remembered := range map[time.Duration]bool{calmTime / 2: true, calmTime: false} {
+func TestLimitIsLiftedWhenItIsNotInUseOrDoesNoGood(t *testing.T) {
+	for wait, within := range map[time.Duration]time.Duration{short / 2: 3 * time.Second, time.Second: 12 * time.Second} {
 		var q queue
-		q.run(10*time.Second, 1000, 0)
-		if _, overloaded := q.run(pause, 0, 0); overloaded {
-			t.Error("an empty queue is overloaded")
+		if !q.run(time.Second+period, short, step, 1000, 100) {
+			t.Fatal("there was no overload")
 		}
-		if _, overloaded := q.run(step, 1000, 0); overloaded != remembered {
-			t.Errorf("long again after %v: overloaded is %t", pause, overloaded)
+		if q.run(within, wait, 0, 1000, 0); q.run(step, wait, 0, 1000, 0) {
+			t.Errorf("with waits of %v, there is still a limit after %v", wait, within)
 		}
 	}
 }
