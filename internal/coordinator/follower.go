@@ -27,14 +27,14 @@ type shardReceipt struct {
 // A tally counts the votes on a batch that has payments from this site.
 type tally struct {
 	*batch
-	uncounted []*participant
+	uncounted []part
 	missing   []int32 // for each attempt, the votes of yes that it lacks
 }
 
 // applied follows up an entry that the ledger has just applied.
 func (f *follower) applied(e *entry) {
 	f.tallies = slices.DeleteFunc(f.tallies, func(t *tally) bool { return t.open == 0 })
-	if len(e.admit.swaps) == 0 {
+	if len(e.admit.refs) == 0 {
 		return
 	}
 	if e.admit.sites().Has(f.Self.Site) {
@@ -46,9 +46,9 @@ func (f *follower) applied(e *entry) {
 }
 
 func (f *follower) newTally(b *batch) *tally {
-	t := &tally{batch: b, uncounted: split(f.Layout, b.admit), missing: make([]int32, len(b.fates))}
+	t := &tally{batch: b, uncounted: slices.Clone(b.parts), missing: make([]int32, len(b.fates))}
 	for _, p := range t.uncounted {
-		for _, i := range p.attemptOf {
+		for _, i := range p.attempts {
 			t.missing[i]++
 		}
 	}
@@ -70,11 +70,11 @@ func (f *follower) count(r shardReceipt) (known bool) {
 		return false
 	}
 	t := f.tallies[at]
-	at = slices.IndexFunc(t.uncounted, func(p *participant) bool { return p.shard == r.shard && len(p.attemptOf) == len(r.Votes) })
+	at = slices.IndexFunc(t.uncounted, func(p part) bool { return p.shard == r.shard && len(p.attempts) == len(r.Votes) })
 	if at < 0 {
 		return true
 	}
-	attemptOf := t.uncounted[at].attemptOf
+	attemptOf := t.uncounted[at].attempts
 	t.uncounted = slices.Delete(t.uncounted, at, at+1)
 	var complete []uint32
 	for share, i := range attemptOf {
@@ -97,7 +97,7 @@ func (f *follower) confirm(b *batch, attempts []uint32) {
 		if validator := o.waiter.node(); validator.Site == f.Self.Site && f.Layout.Has(validator) && from < to {
 			replies := make([]protocol.Reply, to-from)
 			for j, i := range attempts[from:to] {
-				replies[j] = protocol.Reply{Tag: b.swaps[i].Tag, Answer: protocol.Confirmed}
+				replies[j] = protocol.Reply{Tag: b.refs[i].Tag, Answer: protocol.Confirmed}
 			}
 			f.Log.Debug("confirmed by a follower")
 			f.out.PostLocal(validator, &protocol.Answers{Replies: replies})

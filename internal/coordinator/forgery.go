@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"log/slog"
-	"slices"
 
 	"kestrel.example/kestrel/internal/protocol"
 )
@@ -41,7 +40,7 @@ func (rn *runner) skipLogged() {
 	for _, r := range rn.runs {
 		for _, p := range r.participants {
 			if !p.voted && p.forgedAfter != 0 && p.forgedAfter <= rn.proposer.committed {
-				rn.takeReceipt(r, p, &protocol.Receipt{Votes: slices.Repeat([]protocol.Vote{protocol.Busy}, len(p.Shares))})
+				rn.takeReceipt(r, p, &protocol.Receipt{Votes: p.allBusy()})
 			}
 		}
 	}

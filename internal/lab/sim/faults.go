@@ -67,6 +67,7 @@ var injections = append([]injection{
 
 	{kind: "leader-cut-off-from-group", aim: (*nemesis).atLeader, inject: cutFromGroup},
 	{kind: "strand-decisions", aim: (*nemesis).atIssuingLeader, inject: strandDecisions},
+	{kind: "strand-prepares", aim: (*nemesis).atCoordinatorLeader, inject: strandPrepares},
 	{kind: "hold-frames-back", inject: holdBack},
 	{kind: "wrong-clocks", aim: (*nemesis).atWrongClocks, inject: setClocksWrong},
 	forkedLog,

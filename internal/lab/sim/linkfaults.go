@@ -85,6 +85,24 @@ func strandDecisions(n *nemesis, victims []*node) func() {
 	return func() { heal(); release() }
 }
 
+// strandPrepares lets a coordinator's leader log Admits whose Prepares are held up on the way to
+// some shards, and then cuts it off from its group. The Prepares race its successor's inquiries.
+func strandPrepares(n *nemesis, victims []*node) func() {
+	old, shards := victims[0].Node, n.Rand.Uint64()|1<<n.Rand.IntN(n.plan.layout.Shards)
+	heal, repaired := func() {}, false
+	deliver := n.hold(func(from, to protocol.Node, frame []byte) bool {
+		return from == old && protocol.KindOf(frame) == protocol.KindOrders && shards>>to.Group&1 == 1
+	}, false)
+	n.traffic.act(6)
+	n.After(n.Between(50*time.Millisecond, 300*time.Millisecond), func() {
+		if !repaired {
+			heal = n.Cut(func(from, to protocol.Node) bool { return from == old && to.At(old.Site) == old })
+			n.After(n.Between(300*time.Millisecond, time.Second), func() { deliver(100 * time.Millisecond) })
+		}
+	})
+	return func() { repaired = true; heal(); deliver(100 * time.Millisecond) }
+}
+
 // cutSomeLinks cuts the victims off from some sites, in each direction apart.
 func cutSomeLinks(n *nemesis, victims []*node) func() {
 	victim, outward, inward := among(victims), n.Rand.Uint32(), n.Rand.Uint32()
@@ -112,21 +130,27 @@ func loseOneKind(n *nemesis, victims []*node) func() {
 
 // holdBack keeps what the victims send, or copies of it, and delivers that long afterwards.
 func holdBack(n *nemesis, victims []*node) func() {
+	victim := among(victims)
+	deliver := n.hold(func(from, _ protocol.Node, _ []byte) bool { return victim(from) }, n.Chance(0.5))
+	return func() { deliver(n.duration()) }
+}
+
+// hold keeps the frames that it catches, or copies of them, until deliver is called.
+func (n *nemesis) hold(catches interceptor, copies bool) (deliver func(within time.Duration)) {
 	const maxHeld = 300
-	victim, copies := among(victims), n.Chance(0.5)
 	var held []func()
 	release := n.cluster.intercept(func(from, to protocol.Node, frame []byte) bool {
-		if !victim(from) || len(held) == maxHeld {
+		if len(held) == maxHeld || !catches(from, to, frame) {
 			return false
 		}
 		held = append(held, func() { n.Deliver(from, to, frame) })
 		return !copies
 	})
-	return func() {
+	return func(within time.Duration) {
 		release()
-		within := n.duration()
 		for _, deliver := range held {
 			n.After(n.Between(0, within), deliver)
 		}
+		held = nil
 	}
 }

@@ -106,13 +106,15 @@ func (n *nemesis) atIssuingLeader(strike func(...*node)) {
 	for range n.plan.layout.Coordinators {
 		n.traffic.soon(n.traffic.redeem)
 	}
-	n.strikeUpon(func(...*node) {
-		leads := func(v *node) bool { return v.Node.Role == protocol.Coordinator && v.leads() }
-		nodes := shuffled(n.Rand, n.cluster.nodes)
-		if i := slices.IndexFunc(nodes, leads); i >= 0 {
-			strike(nodes[i])
-		}
-	}, protocol.KindVotes)
+	n.strikeUpon(func(...*node) { n.atCoordinatorLeader(strike) }, protocol.KindVotes)
+}
+
+func (n *nemesis) atCoordinatorLeader(strike func(...*node)) {
+	leads := func(v *node) bool { return v.Node.Role == protocol.Coordinator && v.leads() }
+	nodes := shuffled(n.Rand, n.cluster.nodes)
+	if i := slices.IndexFunc(nodes, leads); i >= 0 {
+		strike(nodes[i])
+	}
 }
 
 // atLogger strikes the next node that has something to say, which it has when it

@@ -114,6 +114,7 @@ func (p *plan) drawLimits(w *world.World) {
 		Payments:       pick(r, 0, 0, 0, 20),
 		SharesPerShard: pick(r, 0, 0, 0, 10),
 		StallAfter:     pick(r, 0, 400*time.Millisecond),
+		AwaitCopy:      pick(r, 0, 0, time.Millisecond, 20*time.Millisecond, 300*time.Millisecond),
 		DiskReads:      pick(r, 0, 0, 2),
 	}
 	p.shard = shard.Limits{

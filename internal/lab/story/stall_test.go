@@ -18,6 +18,7 @@ func TestSuccessorRepeatsALostResolveWhileAnotherShardIsStalled(t *testing.T) {
 	a.submit(stuck, free)
 	a.commit()
 	a.talk(left, third, left) // one of the two is confirmed, and swapped on the left
+	a.tell(right)
 
 	b := a.successor()
 	b.talk(left, right)

@@ -241,7 +241,8 @@ func TestTrap5RefusalIsNotAVote(t *testing.T) {
 
 	// The deposed leader hears that the right shard will not deal with it.
 	b := a.successor()
-	batch := a.intercept(right)[0].(*protocol.Orders).Horizon.Last
+	batch := a.outbox[right][0].(*protocol.Orders).Horizon.Last
+	a.tell(right) // its vote of yes is there for the successor to find
 	batch.Sequence = 1
 	a.take(protocol.Node{Role: protocol.Shard, Group: right}, &protocol.Votes{Receipts: []protocol.Receipt{{Batch: batch, Closed: true}}})
 	b.talk(left)
