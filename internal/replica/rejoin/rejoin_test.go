@@ -1,0 +1,139 @@
+package rejoin
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/replica/peers"
+	"kestrel.example/kestrel/internal/replica/storage"
+)
+
+const ownLife = 77
+
+var (
+	older = storage.Position{Index: 10, Term: 2}
+	newer = storage.Position{Index: 12, Term: 2}
+)
+
+// A restart is the replica at site 0, just started, and what its peers say. A peer
+// with no heartbeat is silent.
+type restart struct {
+	*State
+	view peers.View
+	says [protocol.Sites]*peers.Heartbeat
+}
+
+func newRestart(isCopy bool, answering ...protocol.Site) *restart {
+	r := &restart{view: peers.NewView(peers.FoundingID(0), ownLife)}
+	r.view.Members, r.view.Own.Log = peers.FoundingMembers(), peers.Log{Term: 2, Last: older}
+	r.State = New(&r.view, isCopy, slog.New(slog.DiscardHandler))
+	for _, site := range answering {
+		r.says[site] = &peers.Heartbeat{ID: peers.FoundingID(site), Log: peers.Log{Term: 2, Last: older}}
+	}
+	return r
+}
+
+// run lets time pass. Everyone follows our term at once.
+func (r *restart) run(d time.Duration) {
+	v := &r.view
+	for end := v.Now + d; v.Now < end; v.Now += peers.HeartbeatInterval {
+		for _, h := range r.says {
+			if h != nil {
+				h.Stamp, h.Echo, h.Term = peers.Stamp{Life: 1, At: v.Now}, peers.Stamp{Life: ownLife, At: v.Now}, max(h.Term, v.Own.Term)
+				r.Hear(v.Hear(h))
+			}
+		}
+		r.Step(false)
+		v.Own.Term = max(v.Own.Term, r.Fence())
+	}
+}
+
+func (r *restart) backs(last storage.Position) bool {
+	return r.MayPreVote(peers.FoundingID(1), r.view.Own.Term+1, last)
+}
+
+func TestOnlyOurOwnNonceEndsRecovery(t *testing.T) {
+	r := newRestart(true)
+	if r.ApplyNonce(ownLife + 2); !r.Recovering() {
+		t.Error("another life's nonce was enough")
+	}
+	if r.ApplyNonce(ownLife); r.Recovering() || r.Barred() {
+		t.Error("our own nonce was not enough")
+	}
+}
+
+func TestAPollNeedsTwoAnswersAndWaitsForTheRest(t *testing.T) {
+	alone, three := newRestart(false, 1), newRestart(false, 1, 2)
+	if three.run(pollTime - peers.HeartbeatInterval); three.backs(older) {
+		t.Error("the poll did not wait")
+	}
+	if three.run(4 * peers.HeartbeatInterval); !three.backs(older) {
+		t.Error("two answers were not enough")
+	}
+	if alone.run(time.Minute); alone.backs(older) {
+		t.Error("one answer was enough")
+	}
+}
+
+func TestThereIsNoPollWhileAPeerHasALeader(t *testing.T) {
+	r := newRestart(false, 1, 2)
+	r.says[1].HasLeader = true
+	if r.run(time.Minute); r.Fence() != 0 {
+		t.Error("the term was raised")
+	}
+}
+
+func TestThreePeersGetTimeToElectAndThenArePolled(t *testing.T) {
+	r := newRestart(false, 1, 2, 3, 4)
+	if r.run(pollTime - peers.HeartbeatInterval); r.Fence() != 0 {
+		t.Error("the others' election was disturbed")
+	}
+	if r.run(4 * peers.HeartbeatInterval); !r.backs(older) {
+		t.Error("we still wait for peers that cannot elect")
+	}
+}
+
+func TestANewerLogObjectsUntilItsHolderHasHadTimeToDeliverIt(t *testing.T) {
+	r := newRestart(false, 1, 2)
+	r.says[2].Last = newer
+	if r.run(pollTime + deliveryTime - peers.HeartbeatInterval); r.backs(older) || !r.backs(newer) {
+		t.Error("the newest log was not required")
+	}
+	if r.run(4 * peers.HeartbeatInterval); !r.backs(older) {
+		t.Error("a peer that cannot deliver its log holds the group up")
+	}
+}
+
+func TestWhatAPeerKnewToBeCommittedIsNeverPassedOver(t *testing.T) {
+	r := newRestart(false, 1, 2, 3)
+	r.says[3].Last, r.says[3].Commit = newer, newer
+	r.run(peers.HeartbeatInterval)
+	r.says[3] = nil
+	if r.run(time.Minute); r.backs(older) || !r.backs(newer) {
+		t.Error("a committed entry was forgotten")
+	}
+}
+
+func TestAVoteNeedsARecentPreVoteForTheSameCandidateAndTerm(t *testing.T) {
+	r := newRestart(false, 1, 2)
+	r.run(2 * pollTime)
+	candidate, term := peers.FoundingID(1), r.view.Own.Term+1
+	if r.MayVote(candidate, term) || !r.backs(older) || r.MayVote(peers.FoundingID(2), term) || r.MayVote(candidate, term+1) || !r.MayVote(candidate, term) {
+		t.Error("the vote did not follow the pre-vote")
+	}
+	if r.run(pollTime); r.MayVote(candidate, term) {
+		t.Error("an old pre-vote was enough")
+	}
+}
+
+func TestEvidenceOfAnOldDiskBarsAPoll(t *testing.T) {
+	copied, seen := newRestart(true, 1, 2), newRestart(false, 1, 2)
+	seen.says[1].Furthest = peers.Progress{ID: peers.FoundingID(0), Life: ownLife - 2, Term: 2, Index: newer.Index}
+	for name, r := range map[string]*restart{"a copy": copied, "seen further along": seen} {
+		if r.run(time.Minute); !r.Barred() || r.backs(newer) {
+			t.Errorf("%s: it polls", name)
+		}
+	}
+}
