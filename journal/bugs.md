@@ -110,3 +110,11 @@ Those not listed only added cases, moved code or tightened a condition. One limi
 | After a failed fsync, the next process read the lost record from the kernel's cache and built on it. The simulated disk dropped such a write from its cache, which Linux does not. | `TestAFailedFsyncIsAsACrash`, `TestNothingIsBuiltOnARecordWhoseSyncFailed` | the same |
 | A bad sector in the log stopped the node at every start. Only reads of checkpoints had been made to fail. | `TestABadSectorInTheLogDoesNotPreventAStart` | the same |
 | A wiped replica fetched from the leader whenever it heard the leader first. No test looked at who served. | review, then `TestTheLeaderServesNoFilesWhileAFollowerCan` | directory: wait for a follower to fetch from |
+| A restarted replica that heard three peers took them for a quorum that did not need it, and never polled, though they could not reach one another. Every test healed all links before it asked for progress. | `TestARestartBesideAHalfCutSiteDoesNotStopTheGroup` | replica: split into consensus, leadership and rejoin, and judge a leader by its progress |
+| A half-cut site with the newest log held up every poll, because it counted whom it heard and not who heard it. The same gap in the tests. | `TestThreeSoundSitesGoOnWhileTwoStayFaulty` | the same |
+| A leader whose entries were lost, or whose majority included a hung disk, stayed for ever, because its heartbeats arrived. No test lost one kind of message for good. | `TestALeaderWhoseEntriesAreLostIsReplaced`, `TestAHungFollowerDoesNotPropUpALeader` | the same |
+| A late heartbeat from a replica's earlier life took a valid answer out of its poll, and a committed entry was lost with two faulty sites. Late frames were random, and never coincided with a rollback. | `TestALateHeartbeatDoesNotTakeAHolderOutOfThePoll` | the same |
+| A poll ignored a holder that was a copy or had a slow disk. That was a choice, made for progress, and no test put the only good log there. | `TestAPollCountsAHolderThatIsACopy` | the same |
+| A new identity reported that it was leading, and so ready, before its swap was complete. An operator could then lose two more sites and stop the group. It rarely led so soon. | `TestThreeSoundSitesGoOnWhileTwoStayFaulty`, seed 815 | the same |
+| Under a capped link a follower that fell behind never caught up, because the leader sent a whole chunk again for each heartbeat. No test limited a link. | `kestrel-lab bench --fault mute --site-mbit` | the same |
+| A block-level clone in a partition makes a second leader. It cannot be detected, and the guarantees now say so. | `TestLimitABlockLevelCloneInAPartitionMakesASecondLeader` | not fixed |

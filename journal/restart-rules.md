@@ -62,3 +62,18 @@ corrupts replicas of a toy machine. It found three failures to recover (see [bug
 - The newest log is passed on only to a replica whose own log is a prefix of it, and reaches its last checkpoint. If no
   steady replica's does, one that keeps restarting still holds up elections, until it stays up or down for 2 s.
 - Peers remember one another's progress only in memory.
+
+## Second version
+
+Trials of the above found that it could stop for good beside a half-cut site, and lose an entry with only two faulty
+sites ([the bugs](bugs.md)). The rules now live in `internal/replica/rejoin`, and changed in four ways.
+
+- **A poll begins when nothing commits,** and not only when too few peers are heard.
+- **Every peer's answer counts,** also a learner's, a copy's and one with a hung disk. Leaving those out was the wrong
+  cure for point 2 above. Instead all replicas pass their logs on during a poll, and a newer log may replace entries that
+  conflict with it. A peer that neither wins nor delivers its log in three seconds counts as faulty.
+- **What any peer has said was committed is never passed over.** This is stricter than before and costs no progress,
+  since one of any three replicas with their data holds every committed entry.
+- **The poll keeps its own answers,** and a heartbeat from an earlier life cannot displace the present one's.
+
+We looked for a way to detect a block-level clone, and there is none: see [the guarantees](../docs/guarantees.md).
