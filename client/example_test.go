@@ -20,6 +20,7 @@ func spend(info client.Info, index uint16) []byte {
 		Inputs:  []money.Coin{{Index: index, Output: money.Output{Owner: alice.Owner(), Value: 250}}},
 		Outputs: []money.Output{{KeyVersion: info.KeyVersion, Owner: shop.Owner(), Value: 250}},
 	}
+	info.Steer(&p)
 	p.Sign(alice)
 	return p.Encode()
 }

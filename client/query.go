@@ -22,6 +22,17 @@ type Info struct {
 	AdmissionWindow time.Duration
 	// ClockOffset is how far the cluster's clock is ahead of ours, to a second or two.
 	ClockOffset time.Duration
+	// Home is the name of the client's home site.
+	Home string
+}
+
+// Steer changes a payment's nonce so that it settles soonest at the home site, and returns its
+// ref. Call it last before signing. A payment that is not steered settles too, a little later.
+func (i Info) Steer(p *money.Payment) money.Ref {
+	if len(i.Home) != 1 || i.Home[0] < 'a' || i.Home[0] >= 'a'+money.Sites {
+		return p.Ref()
+	}
+	return p.Steer(int(i.Home[0] - 'a'))
 }
 
 // Expiry returns an expiry for a payment that is to be sent now. It is in the
@@ -47,6 +58,7 @@ func (c *Client) fetchInfo(ctx context.Context, v validator) (Info, error) {
 	return Info{
 		Network:         c.config.Network,
 		Issuer:          issuer,
+		Home:            c.config.Sites[0].Name,
 		KeyVersion:      uint8(m.KeyVersion),
 		AdmissionWindow: time.Duration(m.AdmissionWindowSeconds) * time.Second,
 		ClockOffset:     time.Until(time.Unix(m.ServerTime, 0)),

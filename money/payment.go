@@ -18,6 +18,9 @@ const (
 	MaxPaymentBytes = 256 << 10 // enough for the three limits above, with owners of one key
 )
 
+// usualBodyBytes is room for the body of most payments.
+const usualBodyBytes = 512
+
 // Each hash begins with its purpose, and no purpose is a prefix of another.
 const (
 	bodyDomain    = "kestrel/1/body"
@@ -51,7 +54,7 @@ type Payment struct {
 	Network Network
 	// Expiry, in Unix seconds, ends the window in which the cluster admits the payment.
 	Expiry int64
-	// Nonce tells apart payments that are otherwise the same.
+	// Nonce tells apart payments that are otherwise the same; see also [Payment.Steer].
 	Nonce uint64
 	Kind  Kind
 	// Amount is what is minted or redeemed, and zero in a transfer.
@@ -79,7 +82,6 @@ func (r Ref) ID(network Network) ID {
 
 // Ref encodes and hashes the payment.
 func (p *Payment) Ref() Ref {
-	const usualBodyBytes = 512
 	return Ref{p.Expiry, hashOf(bodyDomain, p.appendBody(make([]byte, 0, usualBodyBytes)))}
 }
 

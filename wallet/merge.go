@@ -45,6 +45,7 @@ func (w *Wallet) merge(ctx context.Context, c Cluster, choose func(account) []mo
 		if len(p.Outputs) >= len(p.Inputs) {
 			return saved{}, errNothingToMerge
 		}
+		c.Info().Steer(&p)
 		s, _ := w.reserve(a, p)
 		return s, nil
 	})

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrel.example/kestrel/internal/ops/cluster"
+	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/money"
 )
 
@@ -67,7 +68,7 @@ func (o *initOptions) addFlags(cmd *cobra.Command) {
 	flags.StringArrayVar(&o.sites, "site", nil, "a site's hosts, as SITE=HOST[/ROLE+ROLE],HOST...; give each of the sites a to e")
 	flags.IntVar(&o.basePort, "base-port", cluster.DefaultBasePort, "the first port on each host")
 	flags.IntVar(&plan.Layout.Validators, "validators", 2, "validators at each site")
-	flags.IntVar(&plan.Layout.Coordinators, "coordinators", 4, "coordinator groups (fixed for ever)")
+	flags.IntVar(&plan.Layout.Coordinators, "coordinators", protocol.Sites, "coordinator groups, best one or a multiple of five (fixed for ever)")
 	flags.IntVar(&plan.Layout.Shards, "shards", 8, "shard groups (fixed for ever)")
 	flags.IntVar(&plan.Layout.PartBits, "part-bits", 10, "a shard keeps its coins in 2^N parts (fixed for ever)")
 	flags.StringArrayVar(&o.issuerKeys, "issuer-key", nil, "one of the issuer's public keys, in hexadecimal; give one for each holder")
@@ -75,7 +76,7 @@ func (o *initOptions) addFlags(cmd *cobra.Command) {
 	flags.IntVar(&plan.IssuerThreshold, "issuer-threshold", cluster.DefaultIssuerThreshold, "how many of the issuer's keys must sign")
 	flags.Int64Var(&plan.AdmissionWindowSeconds, "admission-window-seconds", cluster.DefaultAdmissionWindowSeconds, "how long before its expiry a payment may be admitted")
 	flags.Int64Var(&plan.OutcomeBucketSeconds, "outcome-bucket-seconds", cluster.DefaultOutcomeBucketSeconds, "the span of expiries whose outcomes are sealed together")
-	flags.StringVar((*string)(&plan.Leaders.Placement), "leaders", string(cluster.Gathered), "where leaders should be: gathered or spread")
+	flags.StringVar((*string)(&plan.Leaders.Placement), "leaders", string(cluster.DefaultPlacement), "where leaders should be: gathered, split or spread")
 	flags.StringSliceVar(&plan.Leaders.Ranking, "ranking", cluster.DefaultRanking, "the sites in the order in which they should lead")
 	flags.Int32Var(&o.shardMemoryGiB, "shard-memory-gib", 8, "memory for each shard replica; 0 for no limit")
 	flags.Int64Var(&plan.Tunables.AuditEverySeconds, "audit-every-seconds", cluster.DefaultAuditEverySeconds, "the time between scheduled audits; -1 for only on demand")

@@ -141,7 +141,7 @@ func (g *Generator) lastAuthority() *coin { return g.authorities[len(g.authoriti
 // sign completes a valid draft, and declares it in the history.
 func (a *Action) sign(p *Payment) *Payment {
 	m := a.g.unsigned(p)
-	p.Ref = m.Ref()
+	p.Ref = a.g.Steer(m)
 	id := p.Ref.ID(m.Network)
 	for i, c := range p.inputs {
 		if !slices.ContainsFunc(p.inputs[:i], func(earlier *coin) bool { return earlier.holder.Number == c.holder.Number }) {

@@ -67,8 +67,8 @@ func (g *Genesis) checkIssuer() error {
 }
 
 func (l Leaders) check() error {
-	if l.Placement != Gathered && l.Placement != Spread {
-		return fmt.Errorf("leaders.placement: is %q: use %q or %q", l.Placement, Gathered, Spread)
+	if !slices.Contains(Placements, l.Placement) {
+		return fmt.Errorf("leaders.placement: is %q: use one of %q", l.Placement, Placements)
 	}
 	if !slices.Equal(slices.Sorted(slices.Values(l.Ranking)), slices.Sorted(slices.Values(DefaultRanking))) {
 		return fmt.Errorf("leaders.ranking: is %q: name each of the sites a to e once", l.Ranking)

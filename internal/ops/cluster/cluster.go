@@ -114,39 +114,6 @@ func (b *Bytes32) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// A Placement is a way to share out the groups' leaders among the sites.
-type Placement string
-
-// The placements.
-const (
-	Gathered Placement = "gathered" // every group prefers the first site of the ranking
-	Spread   Placement = "spread"   // each group starts the ranking one site further on
-)
-
-// DefaultRanking prefers the sites nearest to a majority on the reference network.
-var DefaultRanking = []string{"b", "c", "d", "a", "e"}
-
-// Leaders says where the groups' leaders should be.
-type Leaders struct {
-	Placement Placement `toml:"placement"`
-	Ranking   []string  `toml:"ranking"` // every site once, the most preferred first
-}
-
-// Ranking returns the sites in the order in which they should lead a replica's group.
-func (c *Cluster) Ranking(replica protocol.Node) (ranking [protocol.Sites]protocol.Site) {
-	first := 0
-	if c.Leaders.Placement == Spread {
-		first = int(replica.Group)
-		if replica.Role == protocol.Shard {
-			first += c.Genesis.Coordinators
-		}
-	}
-	for i := range ranking {
-		ranking[i], _ = protocol.ParseSite(c.Leaders.Ranking[(first+i)%protocol.Sites]) // checked on loading
-	}
-	return ranking
-}
-
 // Tunables are limits that an operator may change. The template of the cluster
 // file explains each one.
 type Tunables struct {

@@ -80,7 +80,7 @@ func (p Plan) cluster(coinKeys *coinkey.Keys) (*Cluster, error) {
 		return nil, err
 	}
 	c := &Cluster{Version: Version, Shaper: p.Shaper, Genesis: genesis, Leaders: p.Leaders, Tunables: p.Tunables, Nodes: p.Nodes}
-	c.Leaders.Placement = cmp.Or(c.Leaders.Placement, Gathered)
+	c.Leaders.Placement = cmp.Or(c.Leaders.Placement, DefaultPlacement)
 	if c.Leaders.Ranking == nil {
 		c.Leaders.Ranking = DefaultRanking
 	}

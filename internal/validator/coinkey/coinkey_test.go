@@ -55,8 +55,26 @@ func TestHashAndTagAreAsDocumented(t *testing.T) {
 		t.Errorf("the hash is %x, want %x", got, want)
 	}
 	id := sha256.Sum256(nil)
-	if got, want := k.NewHasher().Tag(id), cbcMAC(keyed(k.tag[:], []byte("kestrel/1/tag")), id[:]); !bytes.Equal(got[:], want) {
+	want, site := cbcMAC(keyed(k.tag[:], []byte("kestrel/1/tag")), id[:]), (uint64(id[0])<<8+uint64(id[1]))%5
+	binary.BigEndian.PutUint32(want, uint32((site<<32+uint64(binary.BigEndian.Uint32(want)))/5))
+	if got := k.NewHasher().Tag(id); !bytes.Equal(got[:], want) {
 		t.Errorf("the tag is %x, want %x", got, want)
+	}
+}
+
+func TestAnIDChoosesTheSiteOfItsHomeAndTheKeyChoosesTheGroup(t *testing.T) {
+	hasher, layout := keysFrom(1).NewHasher(), protocol.Layout{Coordinators: 10}
+	var payments [10]int
+	for i := range 10_000 {
+		id := money.ID(sha256.Sum256(binary.BigEndian.AppendUint32(nil, uint32(i))))
+		tag := hasher.Tag(id)
+		home := layout.HomeOf(&tag)
+		if payments[home]++; int(layout.SiteOf(home)) != id.Site() {
+			t.Fatalf("a payment of site %d has its home at site %s", id.Site(), layout.SiteOf(home))
+		}
+	}
+	if slices.Min(payments[:]) < 900 {
+		t.Errorf("the groups got %v", payments)
 	}
 }
 

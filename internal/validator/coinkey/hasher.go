@@ -77,10 +77,12 @@ func (h *Hasher) Hash(c *money.Coin) (sum protocol.Hash, err error) {
 	return sum, nil
 }
 
-// Tag shortens a payment's id.
+// Tag shortens a payment's id. It depends on nothing else, so every copy has the same home.
 func (h *Hasher) Tag(id money.ID) protocol.Tag {
 	h.mac(h.tag, (*[32]byte)(&id), ^uint64(0))
-	return h.block
+	tag := protocol.Tag(h.block)
+	tag.Steer(protocol.Site(id.Site()))
+	return tag
 }
 
 // Tally reads the values out of hashes that are laid end to end.
