@@ -4,7 +4,9 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"iter"
+	"math/bits"
 	"slices"
+	"time"
 
 	"kestrel.example/kestrel/money"
 	"kestrel.example/kestrel/wallet/internal/kv"
@@ -20,9 +22,11 @@ const (
 	balanceTable = 'b' // → Balance
 	// A coin enters coinTable once and stays. It is also in spendableTable, or in
 	// missingTable, or an input of a pending payment, or else it has been spent.
-	coinTable      = 'c' // payment id, index → coin
-	spendableTable = 's' // value, payment id, index → coin
-	missingTable   = 'm' // value, payment id, index → coin
+	// All three are in order of time, so that a commit writes the same few pages
+	// however many coins there are. A coin's class is the number of bits in its value.
+	coinTable      = 'c' // its payment's expiry or 0 if it was imported, payment id, index → coin
+	spendableTable = 's' // class, time of entry, payment id, index → coin
+	missingTable   = 'm' // likewise
 
 	paymentTable = 'p' // expiry, digest → saved
 	pendingTable = 'q' // digest, expiry → its ref, while the outcome is unknown
@@ -88,43 +92,66 @@ func (a account) adjust(change func(*Balance)) {
 	save(a.tx, a.key(balanceTable), b)
 }
 
-// knows reports whether the account has ever held a coin.
-func (a account) knows(c money.Coin) bool { return a.tx.Get(a.key(coinTable, coinName(c))) != nil }
+// knows reports whether the account has ever held a coin. The coin's payment id
+// is a hash of the expiry, so a coin cannot come again under another.
+func (a account) knows(c money.Coin, expiry int64) bool {
+	return a.tx.Get(a.coinKey(c, expiry)) != nil || a.tx.Get(a.coinKey(c, 0)) != nil
+}
+
+func (a account) coinKey(c money.Coin, expiry int64) []byte {
+	return a.key(coinTable, bigEndian(uint64(expiry)), coinName(c))
+}
 
 // gain makes a coin spendable, unless the account has held it before. It is the only way in.
-func (a account) gain(c money.Coin) bool {
-	if a.knows(c) {
+func (a account) gain(c money.Coin, expiry int64) bool {
+	if a.knows(c, expiry) {
 		return false
 	}
-	a.tx.Set(a.key(coinTable, coinName(c)), c.Append(nil))
+	a.tx.Set(a.coinKey(c, expiry), c.Append(nil))
 	a.put(spendableTable, c)
 	return true
 }
 
-func (a account) byValue(table byte, c money.Coin) []byte {
-	return a.key(table, bigEndian(c.Value), coinName(c))
-}
+const largestClass = 56
+
+func classOf(value uint64) byte { return byte(bits.Len64(value)) }
 
 // put adds coins to spendableTable or missingTable.
 func (a account) put(table byte, coins ...money.Coin) {
+	now := bigEndian(uint64(time.Now().UnixNano()))
 	for _, c := range coins {
-		a.tx.Set(a.byValue(table, c), c.Append(nil))
+		a.tx.Set(a.key(table, []byte{classOf(c.Value)}, now, coinName(c)), c.Append(nil))
 	}
 	a.count(table, len(coins), valueOf(coins))
 }
 
-// take removes coins from spendableTable or missingTable, if they are all there.
-func (a account) take(table byte, coins ...money.Coin) bool {
+// take removes coins from spendableTable or missingTable, and returns those that
+// were there. It is quick for the oldest of each class, which payments choose.
+func (a account) take(table byte, coins ...money.Coin) (taken []money.Coin) {
+	wanted := make(map[byte]map[string]money.Coin)
 	for _, c := range coins {
-		if !slices.Equal(a.tx.Get(a.byValue(table, c)), c.Append(nil)) {
-			return false
+		class := classOf(c.Value)
+		if wanted[class] == nil {
+			wanted[class] = make(map[string]money.Coin)
+		}
+		wanted[class][string(c.Append(nil))] = c
+	}
+	var keys [][]byte
+	for class, left := range wanted {
+		for key, raw := range a.tx.Ascend(a.key(table, []byte{class}), nil) {
+			if c, ok := left[string(raw)]; ok {
+				keys, taken = append(keys, key), append(taken, c)
+				if delete(left, string(raw)); len(left) == 0 {
+					break
+				}
+			}
 		}
 	}
-	for _, c := range coins {
-		a.tx.Set(a.byValue(table, c), nil)
+	for _, key := range keys {
+		a.tx.Set(key, nil)
 	}
-	a.count(table, -len(coins), -valueOf(coins))
-	return true
+	a.count(table, -len(taken), -valueOf(taken))
+	return taken
 }
 
 func (a account) count(table byte, coins int, value uint64) {
@@ -137,19 +164,21 @@ func (a account) count(table byte, coins int, value uint64) {
 	})
 }
 
-// smallest yields a table's coins that are worth at least some value, the smallest first.
-func (a account) smallest(table byte, least uint64) iter.Seq[money.Coin] {
-	return decodeCoins(a.tx.Ascend(a.key(table), bigEndian(least)))
-}
-
-// largest yields the spendable coins, the largest first.
-func (a account) largest() iter.Seq[money.Coin] {
-	return decodeCoins(a.tx.Descend(a.key(spendableTable), bigEndian(money.MaxValue+1)))
-}
-
-func decodeCoins(pairs iter.Seq2[[]byte, []byte]) iter.Seq[money.Coin] {
+// smallest yields a table's coins from some class upwards, the oldest of each class first.
+func (a account) smallest(table, class byte) iter.Seq[money.Coin] {
 	return func(yield func(money.Coin) bool) {
-		for _, raw := range pairs {
+		for _, raw := range a.tx.Ascend(a.key(table), []byte{class}) {
+			if !yield(must(money.DecodeCoin(raw))) {
+				return
+			}
+		}
+	}
+}
+
+// largest yields the spendable coins from the largest class downwards, the oldest of each class first.
+func (a account) largest(yield func(money.Coin) bool) {
+	for class := byte(largestClass); class > 0; class-- {
+		for _, raw := range a.tx.Ascend(a.key(spendableTable, []byte{class}), nil) {
 			if !yield(must(money.DecodeCoin(raw))) {
 				return
 			}

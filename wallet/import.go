@@ -78,7 +78,7 @@ func (old oldFile) copyTo(a account, w *Wallet) error {
 		if coin.Owner != w.Address() || coin.Value == 0 || coin.Value > money.MaxValue {
 			return errors.New("it lists a coin that it cannot spend")
 		}
-		a.gain(coin)
+		a.gain(coin, 0)
 	}
 	now := time.Now()
 	for i, entry := range old.Payments {

@@ -59,7 +59,7 @@ type header struct {
 	Seed    []byte `json:"seed"`
 }
 
-const storeVersion = 2 // version 1 was a file of JSON
+const storeVersion = 3
 
 func lock(s seed, passphrase string) []byte {
 	h := header{Version: storeVersion, Salt: []byte(rand.Text())}

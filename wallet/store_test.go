@@ -235,6 +235,7 @@ func TestOldFileIsImportedOnce(t *testing.T) {
 	wantErrorIs(t, errorOf(os.Stat(path)), fs.ErrNotExist)
 	wantError(t, errorOf(w.store.Import("twin", path+".imported")), "imported already")
 	wantError(t, errorOf(w.store.Wallet("twin")), "no owner")
+	wantErrorIs(t, errorOf(old.Receive(t.Context(), l, receipts[2])), wallet.ErrReceived)
 	check(old.Resume(t.Context(), l))
 	wantBalance(t, l, old, 270)
 }

@@ -60,7 +60,10 @@ func BenchmarkMerchant(b *testing.B) {
 		if balance := must(m.Balance()); balance.Spendable != m.owed {
 			b.Errorf("the merchant has %+v, and should have %d", balance, m.owed)
 		}
-		fmt.Printf("its file has %d MiB, and its mirror %d\n", must(os.Stat(m.path)).Size()>>20, must(os.Stat(m.store.Mirror())).Size()>>20)
+		began, coins := time.Now(), must(m.Balance()).Coins
+		m.pay(m.owed, began)
+		fmt.Printf("paying out all %d coins took %.1f s; ", coins, time.Since(began).Seconds())
+		fmt.Printf("the file has %d MiB, and its mirror %d\n", must(os.Stat(m.path)).Size()>>20, must(os.Stat(m.store.Mirror())).Size()>>20)
 	}
 }
 

@@ -94,7 +94,7 @@ func (r *rig) mint(to money.Owner, coins int, limit uint64) (receipts []wallet.R
 func (r *rig) fund(w *wallet.Wallet, coins int, limit uint64) uint64 {
 	receipts, total := r.mint(w.Address(), coins, limit)
 	var group errgroup.Group
-	group.SetLimit(2000)
+	group.SetLimit(4000)
 	for _, receipt := range receipts {
 		group.Go(func() (err error) {
 			for range 100 { // the cluster may say "try again"

@@ -69,23 +69,3 @@ func (t *Tx) Ascend(prefix, from []byte) iter.Seq2[[]byte, []byte] {
 		}
 	}
 }
-
-// Descend yields the keys with a prefix, from below prefix+below downwards. Do not write meanwhile.
-func (t *Tx) Descend(prefix, below []byte) iter.Seq2[[]byte, []byte] {
-	return func(yield func(key, value []byte) bool) {
-		c := t.data.Cursor()
-		first, _ := c.First()
-		above, _ := c.Seek(slices.Concat(prefix, below))
-		if first == nil || bytes.Equal(above, first) {
-			return
-		}
-		start := c.Prev
-		if above == nil {
-			start = c.Last
-		}
-		// Prev also returns nil at a page that this transaction has emptied, so nil is not the end.
-		for k, v := start(); k == nil || bytes.HasPrefix(k, prefix) && yield(k, v) && !bytes.Equal(k, first); {
-			k, v = c.Prev()
-		}
-	}
-}
