@@ -124,7 +124,7 @@ func (m *merchant) pay(amount uint64, due time.Time) {
 	m.note("pay", due, -amount)
 }
 
-// idle sells and pays the same amount in turn, so that the number of coins stays as it is.
+// idle sells and pays in turn, a hundred times. Change adds a few dozen coins.
 func (m *merchant) idle() waits {
 	m.waits = waits{}
 	receipts, _ := m.rig.mint(m.customer.Owner(), 100, largestPrice)

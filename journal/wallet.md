@@ -1,0 +1,85 @@
+# A wallet that can serve a merchant
+
+## The problem
+
+The first wallet was one JSON file, rewritten at each change. With 100,000 coins it took 0.5 s to receive and 0.9 s to
+pay. Holding a million in coins of 10, it could not pay 10,250. A copy that was one payment old showed 1,000,000, and
+then 0. Its key was in the clear, and it did not compile for Windows. [The guide](../docs/wallet.md) says what it does now.
+
+All timings here are from a 32-core machine that other work kept at a load of 30 to 100, so they are rough.
+
+## The database
+
+We timed a trial program for each candidate, once: a table of coins with an index by value, and synced commits of 20 random coins.
+
+| | commit when empty, p50 | with a million coins, p50 / p99 | first build | program |
+|---|---|---|---|---|
+| SQLite (modernc.org/sqlite, with WAL) | 1.3 ms | 3.4 / 31 ms | 30 s | 9.9 MB |
+| **bbolt** | 1.8 ms | 9.9 / 46 ms | 1.6 s | 3.5 MB |
+
+SQLite was the faster, and would let two processes share a file. But `kestrel` holds the wallet's commands, so the
+README's first command would compile it. And with a map of bytes, a mirror needs to know nothing of wallets. We chose
+bbolt before taking these figures, and did not build the wallet on SQLite.
+
+## The mirror
+
+The mirror records the keys and values that each commit wrote, not events such as "coin received". Restoring is then a
+replay with no rules of its own that could drift from the wallet's, and adding a mirror later is a dump of the map. It is
+written first, so the same replay mends a crash between the two writes, an old copy, and a lost file. The mirror is a
+bbolt file too. That costs a second sync, and saves writing a lock for each system and a rule for torn records.
+
+A failed write may still have landed. So it makes a payment *pending*, never failed, and the store takes no more changes
+until it is opened again.
+
+## Requests
+
+| how a receipt names its request | |
+|---|---|
+| A reference in the receipt | Whoever sees a receipt can show it for an order of their own. |
+| A hash of the request in the payment's nonce | To check it, the payee needs the whole payment, with the payer's inputs and change. |
+| **An address for each request** | The coin names the request, and any wallet can pay it. A merge needs a signature for each coin. |
+
+## A wrong guess: that a B-tree's size would not matter
+
+The first layout (e93f564) kept coins by id, with an index by value. With a million coins, each sale then wrote a leaf and
+a branch page of its own in both. Its second run of the benchmark failed: to receive took 2.3 times as long as with few
+coins, and to pay 2.6 times. Both tables are now in order of time, and the index only sorts coins into powers of two. A
+payment no longer finds the best-fitting coin, which costs a little more change.
+
+That also removed the one backward scan. bbolt's `Prev` returns nil at a page that the same transaction has emptied,
+which would have hidden coins from the second of two merges in one commit.
+
+Requests are still kept by address, which is random, so their cost does grow with a merchant's history. The benchmark's
+million coins came without requests, and it makes 80,000.
+
+## The benchmark
+
+`go test -v -timeout 1h ./internal/lab/wallets -run '^$' -bench Merchant -wan NAME`. Twenty real processes; a passphrase and a
+mirror, on the cluster's disk. Each spell is 20 s of 2,000 sales a second, in which the merchant also makes 20 payments a
+second. The small merchant starts with ten coins, and merges, which leaves it a few hundred. Medians in ms, as receive / pay:
+
+| layout | network | one call at a time: few coins | a million | selling: few coins | a million | a million, merging |
+|---|---|---|---|---|---|---|
+| first | none (10 s spells) | 16 / 24 | 18 / 27 | 23 / 42 | 28 / 49 | 36 / 59 |
+| first | reference | 100 / 109 | 99 / 109 | 109 / 127 | **253 / 330** | 174 / 234 |
+| present | none | 15 / 22 | 16 / 24 | 21 / 41 | 21 / 40 | 28 / 49 |
+| present | reference | 106 / 122 | 106 / 121 | 106 / 121 | 112 / 131 | 123 / 150 |
+| present | none | 16 / 26 | 15 / 24 | 22 / 41 | 22 / 41 | 38 / 67 |
+
+Every spell kept up with the rate. The benchmark judges medians. At p99 the present layout was within 1.3 times when not
+merging, but while it merged a million coins down at full speed, to receive took 1.2 to 2.3 times as long, and to pay 1.3 to 2.0.
+Paying out a whole balance of 780,000 to 960,000 coins took 41 s with no delay between the sites, and 112 s on `reference`.
+
+## Killing it
+
+`go test -v -timeout 1h ./internal/lab/wallets -kills 5000`; CI does 100. Three owners in one store pay each other through a
+real cluster, with merges in the background, in a process that gets SIGKILL at a random instant. Every receipt is shown
+again in each life. After 25 kills the balances must add up to what was funded, and must be spendable.
+
+| layout | kills | left a payment pending | files lost or put back | payments | merges | coins lost or counted twice |
+|---|---|---|---|---|---|---|
+| first | 5,000 | 3,821 | 489 | 41,272 | 600 | 0 |
+| present | 5,000 | 3,760 | 513 | 52,190 | 609 | 0 |
+
+The test catches the planted bug `wallet-sent-before-saved`. A killed process leaves its unsynced writes in the kernel,
+so for power cuts we rely on bbolt's commit.
