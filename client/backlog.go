@@ -21,21 +21,18 @@ func backOff(age time.Duration) time.Duration {
 }
 
 const (
-	// maxRound is the longest that a backlog takes to go round once, and so to
-	// drain after an outage.
-	maxRound = 6 * time.Second
-	// minRetriesPerSecond spares a small backlog from waiting for its round.
+	// minRetriesPerSecond are sent even when none is earned, to find out when the trouble ends.
 	minRetriesPerSecond = 1000
-	// minSpare is the least part of its pace that a backlog keeps while the cluster
-	// is slow, so that one of any size still goes round in 24 s.
-	minSpare = 0.25
 	// briefTrouble is how long refusals may last and still be taken for a failover's.
-	// Its payments can yet be on time, so they are retried at full pace.
+	// Its payments can yet be on time, so they do not wait for spare room.
 	briefTrouble = 2 * time.Second
+	// drainTime is the least time in which a lasting backlog is worked off. Its payments
+	// are late already, and every provider has one.
+	drainTime = 5 * time.Second
 	// episodeGap is the quiet time after which refusals count as new trouble.
 	episodeGap = time.Second
-	// lastChance is how long before its deadline a payment is last retried in an
-	// overload. A later copy would take room, and be answered too late.
+	// lastChance is how long before its deadline a payment is last retried from a
+	// lasting backlog. A later copy would take room, and be answered too late.
 	lastChance = time.Second
 	// keptRetries is how many of a tick's retries the front of a backlog leaves for the
 	// rest. Its payments may be refused for as long as a shard is away.
@@ -46,17 +43,14 @@ const (
 // Each reason has its own, so that a stalled shard holds up nothing else.
 //
 // Back-off alone cannot serve both a failover and a long outage: a million
-// payments that each retry twice a second are a storm. So the whole backlog is
-// retried once in each round, which lasts a quarter as long as the trouble has.
-//
-// Retries would feed an overload, so the backlog for that reason has no rounds.
-// Instead it earns retries from final answers, which show that there is room.
+// payments that each retry twice a second are a storm. So retries are earned by
+// final answers, which show that there is room. A retry that is refused earns nothing.
 type backlog struct {
-	overload       bool          // its reason is "overloaded"
-	front, waiting queue         // those in front go first; only an overload has any
+	reason         api.Reason
+	front, waiting queue         // those in front go first
 	began, latest  time.Duration // the first and last refusals of this episode
-	peak           int           // sets the pace, so that the backlog drains at an even rate
 	earned         float64       // retries, not yet used
+	peak, added    int           // its greatest size in this episode, and what has come since the last tick
 }
 
 func (b *backlog) noteRefusal(now time.Duration) {
@@ -69,67 +63,61 @@ func (b *backlog) noteRefusal(now time.Duration) {
 // brief reports whether this episode is still short enough to be a failover.
 func (b *backlog) brief() bool { return b.latest-b.began <= briefTrouble }
 
-// What a final answer earns an overload's backlog, in retries.
+// What a final answer earns a backlog, in retries.
 const (
-	// The answer to any payment earns a little, so that old payments keep a share of a full cluster.
+	// Any answer earns a little, so that old payments keep a share of a full cluster.
 	anyEarns = 0.25
-	// While the overload may still be a failover's, any payment makes room for one.
-	anyEarnsAtFirst = 1
-	// The answer to a retry earns more than one while the cluster has room, so the
-	// backlog speeds up, and less than one when it has none.
-	retryEarnsLeast, retryEarnsMost = 0.75, 1.5
+	// The answer to a retry earns more than one while the cluster has room, so the backlog speeds up.
+	retryEarnsMost = 1.5
+	// In brief trouble any answer earns at least one. If the cluster is not overloaded it
+	// earns this, which sends the backlog faster than any cluster could take it.
+	earnsAfterFailover = 4
 )
 
-func (b *backlog) earn(retry bool, spare float64) {
-	switch {
-	case retry:
-		b.earned += retryEarnsLeast + spare*(retryEarnsMost-retryEarnsLeast)
-	case b.brief():
-		b.earned += anyEarnsAtFirst
-	default:
-		b.earned += anyEarns
+func (b *backlog) earn(now time.Duration, retry bool, g *gauge) {
+	earns := anyEarns
+	if retry {
+		earns += g.spare(now) * (retryEarnsMost - anyEarns)
 	}
+	switch {
+	case b.brief() && now > g.overloadedUntil+episodeGap:
+		earns = earnsAfterFailover
+	case b.brief():
+		earns = max(earns, 1)
+	}
+	b.earned += earns
 }
 
 // allowance returns how many retries may be sent for the time that has elapsed.
-// Once the trouble is no longer brief its payments are late anyway, so they get
-// only the cluster's spare room, which is from 0 to 1.
-func (b *backlog) allowance(elapsed time.Duration, spare float64) int {
-	least := 1 + int(minRetriesPerSecond*elapsed.Seconds())
-	if b.overload {
-		earned := int(b.earned)
-		b.earned -= float64(earned)
-		return least + earned
+func (b *backlog) allowance(elapsed time.Duration) int {
+	if b.peak = max(b.peak, len(b.front)+len(b.waiting)); !b.brief() {
+		b.earned = min(b.earned, float64(b.added)+float64(b.peak)*elapsed.Seconds()/drainTime.Seconds())
 	}
-	b.peak = max(b.peak, len(b.waiting))
-	round := min(max((b.latest-b.began)/4, minBackOff), maxRound)
-	perSecond := float64(b.peak) / round.Seconds()
-	if !b.brief() {
-		perSecond *= max(spare, minSpare)
-	}
-	return max(least, 1+int(perSecond*elapsed.Seconds()))
+	earned := int(b.earned)
+	b.earned, b.added = b.earned-float64(earned), 0
+	return 1 + int(minRetriesPerSecond*elapsed.Seconds()) + earned
 }
 
-// add queues a payment whose back-off has ended. In an overload, one whose retry
-// was refused too goes to the front, or bad luck could starve it.
+// add queues a payment whose back-off has ended. One whose retry was refused
+// too goes to the front, or bad luck could starve it.
 func (b *backlog) add(now time.Duration, p *payment) {
-	switch {
+	switch b.added++; {
 	case b.tooLate(now, p):
-	case b.overload && p.refusals > 1:
+	case p.refusals > 1:
 		b.front = append(b.front, p)
 	default:
 		b.waiting = append(b.waiting, p)
 	}
 }
 
-// tooLate reports whether a payment is best left for its alarm to end.
+// tooLate reports whether a payment is best left for its alarm to end, so that another has its turn.
 func (b *backlog) tooLate(now time.Duration, p *payment) bool {
-	return b.overload && !b.brief() && p.deadline < now+lastChance
+	return len(b.waiting) > 1 && !b.brief() && p.deadline < now+lastChance
 }
 
 // release passes up to n payments to send, which returns what is left of its limit.
 //
-// In a lasting overload not all can settle. The newest get a quarter of the room,
+// In lasting trouble not all can settle. The newest get a quarter of the room,
 // so that they need not wait for the whole backlog, and the oldest the rest,
 // so that none waits for ever.
 func (b *backlog) release(now time.Duration, n int, send func(q *queue, limit int) int) {
@@ -138,7 +126,7 @@ func (b *backlog) release(now time.Duration, n int, send func(q *queue, limit in
 	for p := b.waiting.peek(); p != nil && b.tooLate(now, p); p = b.waiting.peek() {
 		b.waiting.drop()
 	}
-	if b.overload && !b.brief() {
+	if !b.brief() {
 		older := max(len(b.waiting)-n/4, 0)
 		newest := b.waiting[older:]
 		n = send(&newest, n)
@@ -147,12 +135,12 @@ func (b *backlog) release(now time.Duration, n int, send func(q *queue, limit in
 	send(&b.waiting, n)
 }
 
-// The cluster has room for all retries while payments take under easyWait, and
-// for none once they take fullWait. It queues for a second before it refuses, so
-// waiting for "overloaded" would let a backlog delay every other payment that long.
 const (
-	easyWait = 250 * time.Millisecond
-	fullWait = 500 * time.Millisecond
+	// fullQueue is how much longer than their shortest the waits may grow before there is no
+	// room for retries. Waiting for "overloaded" would let a backlog delay every other payment.
+	fullQueue = 300 * time.Millisecond
+	// pathMemory is about how long it takes for a longer wait to be put down to a longer path.
+	pathMemory = 15 * time.Second
 	// gaugeAnswers is about how many answers the mean wait is taken over.
 	gaugeAnswers = 256
 	// overloadMemory is how long there is no room after a retry is refused as "overloaded".
@@ -162,16 +150,24 @@ const (
 
 // A gauge judges from the answers how much room the cluster has for retries.
 type gauge struct {
-	meanWait        time.Duration
-	overloadedUntil time.Duration
+	meanWait, shortest time.Duration // shortest is the least mean of late
+	answers            int           // how many are in the mean
+	observedAt         time.Duration
+	overloadedUntil    time.Duration
 }
 
 func (g *gauge) observe(now, wait time.Duration, result Result, retry bool) {
 	switch {
 	case result.Reason == api.Reason_REASON_OVERLOADED && retry:
 		g.overloadedUntil = now + overloadMemory
-	case result.Confirmed(), result.Reason == api.Reason_REASON_UNAVAILABLE: // other answers may skip the queues
-		g.meanWait += (wait - g.meanWait) / gaugeAnswers
+	case result.Confirmed(): // other answers may skip the queues
+		g.answers = min(g.answers+1, gaugeAnswers)
+		g.meanWait += (wait - g.meanWait) / time.Duration(g.answers)
+		forgotten := min(float64(now-g.observedAt)/float64(pathMemory), 1)
+		g.shortest += time.Duration(forgotten * float64(g.meanWait-g.shortest))
+		if g.observedAt = now; g.meanWait < g.shortest || g.answers < gaugeAnswers {
+			g.shortest = g.meanWait
+		}
 	}
 }
 
@@ -180,5 +176,5 @@ func (g *gauge) spare(now time.Duration) float64 {
 	if now < g.overloadedUntil {
 		return 0
 	}
-	return min(max(float64(fullWait-g.meanWait)/float64(fullWait-easyWait), 0), 1)
+	return max(1-float64(g.meanWait-g.shortest)/float64(fullQueue), 0)
 }

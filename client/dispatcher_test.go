@@ -286,6 +286,20 @@ func TestBacklogTakesOnlySpareCapacity(t *testing.T) {
 	m.expectWithin(t, ordinary, 800*time.Millisecond)
 }
 
+func TestLongPathIsNotTakenForALackOfRoom(t *testing.T) {
+	var g gauge
+	var now time.Duration
+	answer := func(span, wait time.Duration) float64 {
+		for end := now + span; now < end; now += time.Millisecond {
+			g.observe(now, wait, Result{Reason: settled}, false)
+		}
+		return g.spare(now)
+	}
+	if long, queued := answer(time.Second, 1500*time.Millisecond), answer(time.Second, 1900*time.Millisecond); long < 1 || queued > 0 {
+		t.Errorf("on a long path %.2f is spare, and behind a queue %.2f", long, queued)
+	}
+}
+
 func TestDeadlineEndsAPaymentWhereverItIs(t *testing.T) {
 	for name, test := range map[string]struct {
 		answer, want api.Reason
