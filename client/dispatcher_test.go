@@ -54,16 +54,16 @@ func newModel() *model {
 	m := &model{dispatcher: newDispatcher(new(counters)), clock: time.Minute, results: make(map[byte][]modelResult)}
 	m.judge = func(string, []byte) api.Reason { return settled }
 	for _, name := range []string{"a", "b", "c", "d", "e"} {
-		s := &stream{site: name, home: name == "a", batches: make(chan [][]byte, maxQueuedBatches), hangUp: func() {}}
+		s := &stream{site: name, record: &record{home: name == "a"}, batches: make(chan [][]byte, maxQueuedBatches), hangUp: func() {}}
 		m.sites = append(m.sites, &modelSite{stream: s})
-		m.handle(m.clock, event{from: s, response: &api.SubmitStreamResponse{}})
+		m.handle(m.clock, event{opened: s})
 	}
 	return m
 }
 
 func (m *model) pay(raw []byte, deadline time.Duration) {
 	born := m.clock
-	p := &payment{raw: raw, born: born, deadline: deadline, latest: Result{Reason: unavailable}, alarmIndex: noAlarm}
+	p := &payment{raw: raw, born: born, deadline: deadline, settledAt: never, latest: Result{Reason: unavailable}, alarmIndex: noAlarm}
 	p.done = func(r Result) { m.results[raw[0]] = append(m.results[raw[0]], modelResult{r, m.clock, m.clock - born}) }
 	m.counters.pending.Add(1)
 	m.counters.pendingBytes.Add(p.bytes())
@@ -174,7 +174,7 @@ func TestSilentSitesAreLeftAndReturnedTo(t *testing.T) {
 		}
 	}
 	m.sites[0].silent, m.sites[1].silent = false, false
-	m.run(shunFor+time.Second, 10_000, ordinary)
+	m.run(4*time.Second, 10_000, ordinary)
 	m.run(time.Second, 0)
 	m.expectWithin(t, ordinary, silentAfter+3*roundTrip)
 	results := m.results[0]
