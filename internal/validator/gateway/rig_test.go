@@ -76,7 +76,12 @@ func (c *fakeCore) Audit(reply func(audit.Result, error)) {
 	}
 }
 
-func (c *fakeCore) Stalled(*protocol.Swap) bool { return c.stalled.Load() }
+func (c *fakeCore) Hopeless(*protocol.Swap) protocol.Answer {
+	if c.stalled.Load() {
+		return protocol.ShardStalled
+	}
+	return 0
+}
 
 func (c *fakeCore) Shed(group uint16) float64 { return float64(c.shedPercent[group].Load()) / 100 }
 
