@@ -51,6 +51,15 @@ func (c *conn) writeAtOnce(b []byte) error {
 	return errors.Join(err, c.socket.release())
 }
 
+// abort closes a connection and discards what it has not yet sent, which the
+// kernel would otherwise go on trying to deliver.
+func (c *conn) abort() {
+	if tcp, ok := c.socket.Conn.(*net.TCPConn); ok {
+		tcp.SetLinger(0)
+	}
+	c.socket.Close()
+}
+
 // A socket buffers the bytes beneath TLS.
 type socket struct {
 	net.Conn

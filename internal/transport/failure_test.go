@@ -248,3 +248,24 @@ func TestEarlyPiecesAreBounded(t *testing.T) {
 		}
 	})
 }
+
+func TestAPeerThatHangsUpIsDialledSlowlyWhileNoFrameWaits(t *testing.T) {
+	b := newTestbed(t)
+	go func() {
+		for {
+			c, err := b.listeners[shardB].Accept()
+			if err != nil {
+				return
+			}
+			c.Close()
+		}
+	}()
+	var dials atomic.Int64
+	start := time.Now()
+	b.start(shardA, dialsAhead(shardB), farPath(false, func() error { dials.Add(1); return nil }))
+	time.Sleep(slowDialInterval)
+	const standingLinks = 2
+	if n := dials.Load(); n > standingLinks*int64(1+time.Since(start)/(slowDialInterval/2)) {
+		t.Errorf("it was dialled %d times in %v", n, time.Since(start))
+	}
+}

@@ -308,3 +308,18 @@ func TestBulkTakesWhatIsLeftAndKeepsTheQueueShort(t *testing.T) {
 		}
 	}
 }
+
+func TestANoticeIsNotCutInTwo(t *testing.T) {
+	b := newTestbed(t)
+	from, to := b.start(shardA, func(t *Transport) {
+		t.gauge = func(net.Conn) reading { return reading{roomBytes: minWriteBytes} }
+	}), b.start(shardB)
+	// These leave room in the first write for one byte of the notice.
+	frame := numbered(protocol.KindRelay, 0, minWriteBytes-2*pieceHeaderBytes-1)
+	q := from.sender(route{shardB, protocol.Loose}).queue
+	for _, f := range [][]byte{frame, standingBy, frame} {
+		q.push(f, time.Now())
+	}
+	to.expect(shardA, frame)
+	to.expect(shardA, frame)
+}

@@ -1,0 +1,60 @@
+package transport
+
+import (
+	"context"
+	"slices"
+	"time"
+)
+
+// watch starts to dial a replacement when the link is stuck, and stops if it comes
+// unstuck first. So a path that is only slow loses nothing, and one that heals is
+// used at once, and not when TCP next tries it.
+func (l *link) watch() {
+	switch stuck := l.stuck(); {
+	case !stuck && l.stopReplacing != nil:
+		l.stopReplacing()
+		l.stopReplacing = nil
+	case stuck && l.stopReplacing == nil:
+		var ctx context.Context
+		ctx, l.stopReplacing = context.WithCancel(l.ctx)
+		l.transport.running.Go(func() { l.replace(ctx) })
+	}
+}
+
+func (l *link) stuck() bool {
+	return slices.ContainsFunc(l.openStripes(), func(s *stripe) bool {
+		if !s.watched.Swap(false) {
+			return false
+		}
+		r := l.transport.gauge(s.socket.Conn)
+		if r.unackBytes > 0 {
+			s.watched.Store(true)
+		}
+		return r.stuck
+	})
+}
+
+func (l *link) replace(ctx context.Context) {
+	for ctx.Err() == nil {
+		c, err := l.reach(ctx, func() time.Duration { return quickDialInterval })
+		if err != nil {
+			continue
+		}
+		stuck := slices.ContainsFunc(l.openStripes(), func(s *stripe) bool { return l.transport.gauge(s.socket.Conn).stuck })
+		l.mu.Lock()
+		if stuck && ctx.Err() == nil {
+			l.successor = c
+			l.end(errStuck)
+		} else {
+			c.abort()
+		}
+		l.mu.Unlock()
+	}
+}
+
+// replacement returns the connection, if any, that takes the place of a link that has ended.
+func (l *link) replacement() *conn {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.successor
+}
