@@ -118,3 +118,6 @@ Those not listed only added cases, moved code or tightened a condition. One limi
 | A new identity reported that it was leading, and so ready, before its swap was complete. An operator could then lose two more sites and stop the group. It rarely led so soon. | `TestThreeSoundSitesGoOnWhileTwoStayFaulty`, seed 815 | the same |
 | Under a capped link a follower that fell behind never caught up, because the leader sent a whole chunk again for each heartbeat. No test limited a link. | `kestrel-lab bench --fault mute --site-mbit` | the same |
 | A block-level clone in a partition makes a second leader. It cannot be detected, and the guarantees now say so. | `TestLimitABlockLevelCloneInAPartitionMakesASecondLeader` | not fixed |
+| A link judged once that its path was short, and then carried a fraction of the log when the path became long. On one machine every path looks short to the kernel. | separate machines, then `TestConnectionsFollowThePathAndTheTraffic` | transport: let connections follow the traffic and the path |
+| Strangers who held 1,024 handshakes open shut peers out of a node. No test opened more than a few. | review, then `TestStrangersCannotCrowdOutPeers` | the same |
+| A notice that was cut in two at the end of a window was refused, which ended its link. The tests sent notices only into empty windows. | review, then `TestANoticeIsNotCutInTwo` | transport: never cut a notice in two, and dial slowly a peer that hangs up |

@@ -2,6 +2,7 @@
 
 **Chosen:** TCP, one link for each lane. A link adds connections (stripes) only when its windows are full, gives each piece
 to the first stripe that can send it at once, and asks for BBR. Nothing is sent twice.
+[Later changes](connections.md) replaced the rules for opening, adding and closing connections.
 
 ## The problem
 

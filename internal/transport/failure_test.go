@@ -75,10 +75,11 @@ func TestAFailoverWaitsForNoHandshake(t *testing.T) {
 type stallable struct {
 	net.Conn
 	stalled atomic.Bool
+	wroteAt atomic.Pointer[time.Time]
 }
 
 func (c *stallable) Write(b []byte) (int, error) {
-	if c.stalled.Load() {
+	if c.wroteAt.Store(new(time.Now())); c.stalled.Load() {
 		return len(b), nil
 	}
 	return c.Conn.Write(b)

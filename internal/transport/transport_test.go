@@ -224,18 +224,17 @@ func TestStripesAreAddedAndKeepOrder(t *testing.T) {
 func TestConnectionsFollowThePathAndTheTraffic(t *testing.T) {
 	b := newTestbed(t)
 	var long atomic.Bool
-	var sentAt sync.Map
 	path := func(t *Transport) {
+		farPath(false, func() error { return nil })(t)
 		t.idleAfter = 300 * time.Millisecond
 		t.gauge = func(c net.Conn) reading {
 			if !long.Load() {
 				return reading{roomBytes: maxPieceBytes}
 			}
 			// Each connection can send 16 kB in a round trip of 50 ms.
-			if at, ok := sentAt.Load(c); ok && time.Since(at.(time.Time)) < 50*time.Millisecond {
+			if time.Since(*c.(*stallable).wroteAt.Load()) < 50*time.Millisecond {
 				return reading{awaitingAck: true, roundTrip: 50 * time.Millisecond}
 			}
-			sentAt.Store(c, time.Now())
 			return reading{roomBytes: 16 << 10}
 		}
 	}
@@ -321,5 +320,29 @@ func TestANoticeIsNotCutInTwo(t *testing.T) {
 		q.push(f, time.Now())
 	}
 	to.expect(shardA, frame)
+	to.expect(shardA, frame)
+}
+
+func TestTheLogToAPeerThatReturnsYieldsUntilItHasCaughtUp(t *testing.T) {
+	b := newTestbed(t)
+	var inFlight atomic.Int64
+	from, to := b.start(shardA, func(t *Transport) {
+		t.gauge = func(net.Conn) reading {
+			return reading{roomBytes: maxPieceBytes, unackBytes: int(inFlight.Load()), roundTrip: time.Hour}
+		}
+	}), b.start(shardB)
+	frame := numbered(protocol.KindRaftLog, 0, 100)
+	inFlight.Store(minYieldBytes)
+	from.Send(shardB, frame)
+	from.awaitLink(shardB, protocol.Ordered, true)
+	if time.Sleep(100 * time.Millisecond); len(to.received) > 0 {
+		t.Error("a new link sent more than its share")
+	}
+	inFlight.Store(0)
+	to.expect(shardA, frame)
+
+	time.Sleep(lanes[protocol.Ordered].yieldsFor)
+	inFlight.Store(100 * minYieldBytes)
+	from.Send(shardB, frame)
 	to.expect(shardA, frame)
 }
