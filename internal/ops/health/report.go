@@ -107,6 +107,8 @@ type Coordinator struct {
 	SealedBytes   int64    `json:"sealed_bytes"`
 	Retries       uint64   `json:"retries"`
 	StalledShards []uint16 `json:"stalled_shards,omitempty"`
+	// Progress is reported by a leader only.
+	Progress protocol.Progress `json:"progress,omitzero"`
 }
 
 // Shard is the content of one shard replica.
