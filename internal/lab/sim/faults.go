@@ -34,27 +34,31 @@ var (
 	restoredDisk = injection{kind: fault.RestoreBackup, disk: true, forgets: evident, inject: each(downAfter(restore))}
 )
 
-// partialFaults leave their victims running, and in touch with some or part of the time.
-// A site may be left with one of them for good.
-var partialFaults = []injection{
+// brokenLinks are the partial faults that lose frames.
+var brokenLinks = []injection{
 	{kind: fault.DropSent, inject: cutting(func(out world.Links) world.Links { return out })},
 	{kind: fault.DropReceived, inject: cutting(world.Links.Reversed)},
 	{kind: fault.CutLink, inject: cutSomeLinks},
 	{kind: fault.Flap, inject: flap},
 	{kind: fault.BlackHole, inject: dropLarge},
+}
+
+// partialFaults leave their victims running, and in touch with some or part of the time.
+// A site may be left with one of them for good.
+var partialFaults = append([]injection{
 	{kind: fault.Late, inject: delay},
 	{kind: fault.Thin, inject: narrow},
 	{kind: fault.Mute, inject: mute},
 	{kind: fault.Leaky, inject: leak},
 	{kind: fault.Stutter, inject: each(stutter)},
 	groupCut,
-	{kind: "lose-one-kind-of-frame", inject: loseOneKind},
+	{kind: "lose-one-lane", inject: loseOneLane},
 	{kind: "keep-restarting", inject: each(keepRestarting)},
 	slowSyncs,
 	hungDisk,
 	{kind: "failed-sync", disk: true, inject: each(func(v *node) func() { return raise(&v.Disk.FailSyncs) })},
 	{kind: "full-disk", disk: true, inject: each(func(v *node) func() { return raise(&v.Disk.Full) })},
-}
+}, brokenLinks...)
 
 // injections lists all faults. Each run draws its own mix.
 var injections = append([]injection{
@@ -68,6 +72,7 @@ var injections = append([]injection{
 	{kind: "leader-cut-off-from-group", aim: (*nemesis).atLeader, inject: cutFromGroup},
 	{kind: "strand-decisions", aim: (*nemesis).atIssuingLeader, inject: strandDecisions},
 	{kind: "strand-prepares", aim: (*nemesis).atCoordinatorLeader, inject: strandPrepares},
+	{kind: "lose-one-kind-of-frame", inject: loseOneKind},
 	{kind: "hold-frames-back", inject: holdBack},
 	{kind: "wrong-clocks", aim: (*nemesis).atWrongClocks, inject: setClocksWrong},
 	forkedLog,

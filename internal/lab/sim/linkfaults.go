@@ -119,6 +119,14 @@ func flap(n *nemesis, victims []*node) func() {
 	return n.Cut(n.Periodically(outOf(victims).BothWays(), down, 2*down))
 }
 
+// loseOneLane is a stuck connection for entries or for files.
+func loseOneLane(n *nemesis, victims []*node) func() {
+	links, lane := n.anyWay(outOf(victims)), pick(n.Rand, protocol.Ordered, protocol.Bulk)
+	return n.cluster.intercept(func(from, to protocol.Node, frame []byte) bool {
+		return protocol.KindOf(frame).Lane() == lane && links(from, to)
+	})
+}
+
 func loseOneKind(n *nemesis, victims []*node) func() {
 	victim := among(victims)
 	kind := pick(n.Rand, protocol.KindRaftLog, protocol.KindRaftLog, protocol.KindRaftBulk, protocol.KindOrders,

@@ -216,7 +216,8 @@ func (n *nemesis) strikePartially() {
 	n.reach("two sites stayed partly faulty")
 	for site := range protocol.Sites {
 		for range pick(n.Rand, 1, 1, 2) {
-			n.strike(pick(n.Rand, pick(n.Rand, partialFaults...), pick(n.Rand, partialFaults[:5]...), pick(n.Rand, powerCut, pick(n.Rand, partialFaults...))), n.cluster.at([]int{site}), forGood)
+			f := pick(n.Rand, pick(n.Rand, []injection{powerCut}, brokenLinks, brokenLinks, partialFaults, partialFaults, partialFaults)...)
+			n.strike(f, n.cluster.at([]int{site}), forGood)
 		}
 	}
 	restarting := pick(n.Rand, 0, 0.3)
@@ -228,14 +229,13 @@ func (n *nemesis) strikePartially() {
 	}
 }
 
-// giveUpOnFaultySites returns the test of whether the cluster has come to rest. It first
-// switches off sites that are partly faulty. One of them may lead well enough to settle
-// every payment, and yet not reach a healthy replica, which then cannot catch up.
-func (n *nemesis) giveUpOnFaultySites() (atRest func() bool) {
+// giveUpOnFaultySites switches off the sites that are partly faulty, once the payments have
+// been judged. Nothing more is promised beside them: one may slow an audit, or lead well
+// enough to settle every payment and yet not reach a healthy replica that is behind.
+func (n *nemesis) giveUpOnFaultySites() {
 	if n.partial {
 		n.strike(powerCut, n.targets, forGood)
 	}
-	return n.cluster.atRest
 }
 
 // healedLoss is the most that a healed network loses: as much as the lossy one.

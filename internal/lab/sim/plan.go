@@ -77,6 +77,9 @@ func drawPlan(w *world.World) plan {
 	}
 	p.drawDistances(w)
 	p.drawLimits(w)
+	if p.shard.BacklogBytes > 0 { // then a shard settles only some 250 payments a second
+		p.largestBurst = min(p.largestBurst, 10)
+	}
 	return p
 }
 
