@@ -121,3 +121,6 @@ Those not listed only added cases, moved code or tightened a condition. One limi
 | A link judged once that its path was short, and then carried a fraction of the log when the path became long. On one machine every path looks short to the kernel. | separate machines, then `TestConnectionsFollowThePathAndTheTraffic` | transport: let connections follow the traffic and the path |
 | Strangers who held 1,024 handshakes open shut peers out of a node. No test opened more than a few. | review, then `TestStrangersCannotCrowdOutPeers` | the same |
 | A notice that was cut in two at the end of a window was refused, which ended its link. The tests sent notices only into empty windows. | review, then `TestANoticeIsNotCutInTwo` | transport: never cut a notice in two, and dial slowly a peer that hangs up |
+| A coordinator called a sealed file damaged that a save had just bound into a volume. Nothing checked that a sound disk raises no alarm. | the simulator's invariants, 3 of 2,000 seeds | coordinator: raise no alarm for a sealed file that a save has just bound into a volume |
+| One coordinator's retries filled a shard's backlog, and shut out the orders of another that would have released their coins. The simulator had too few payments to fill a backlog. | the simulator, 1 of 2,000 seeds | shard: give each coordinator its own share of the backlog |
+| A named successor spun for ever when the Raft library refused to start its election. Only hand-overs at rare moments reach it, and it has no test of its own. | the simulator hung, once hand-overs became common | replica: do not spin when the library refuses a successor's election |
