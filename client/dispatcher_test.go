@@ -35,6 +35,7 @@ type model struct {
 type modelSite struct {
 	*stream
 	silent   bool
+	delay    time.Duration // added to each answer
 	received uint64
 	held     []modelCopy
 }
@@ -54,11 +55,16 @@ func newModel() *model {
 	m := &model{dispatcher: newDispatcher(new(counters)), clock: time.Minute, results: make(map[byte][]modelResult)}
 	m.judge = func(string, []byte) api.Reason { return settled }
 	for _, name := range []string{"a", "b", "c", "d", "e"} {
-		s := &stream{site: name, record: &record{home: name == "a"}, batches: make(chan [][]byte, maxQueuedBatches), hangUp: func() {}}
-		m.sites = append(m.sites, &modelSite{stream: s})
-		m.handle(m.clock, event{opened: s})
+		m.addValidator(name)
 	}
 	return m
+}
+
+func (m *model) addValidator(site string) *modelSite {
+	s := &modelSite{stream: &stream{site: site, record: &record{home: site == "a"}, batches: make(chan [][]byte, maxQueuedBatches), hangUp: func() {}}}
+	m.sites = append(m.sites, s)
+	m.handle(m.clock, event{opened: s.stream})
+	return s
 }
 
 func (m *model) pay(raw []byte, deadline time.Duration) {
@@ -105,7 +111,7 @@ func (m *model) serve(s *modelSite) {
 	}
 	response := new(api.SubmitStreamResponse)
 	s.held = slices.DeleteFunc(s.held, func(c modelCopy) bool {
-		if m.clock-c.checked < roundTrip {
+		if m.clock-c.checked < roundTrip+s.delay {
 			return false
 		}
 		reason := m.judge(s.site, c.raw)
