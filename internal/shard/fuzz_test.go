@@ -33,7 +33,7 @@ func FuzzOrders(f *testing.F) {
 			if m, err := protocol.Decode(frame); err == nil {
 				s.Receive(0, protocol.Node{Role: protocol.Coordinator}, m)
 			}
-			for _, entry := range s.Step(statemachine.Clock{Now: s.Limits.Pace << i}).Propose {
+			for _, entry := range s.Step(statemachine.Clock{Now: lookupInterval << i}).Propose {
 				s.Apply(entry)
 			}
 		}

@@ -97,8 +97,8 @@ func TestLongStallRefusesNothingWhileOutcomesAreFew(t *testing.T) {
 	s.expect(p, protocol.InputAbsent)
 }
 
-func TestManyPaymentsAtWorkLengthenTheBeatOnlySoFar(t *testing.T) {
-	for atWork, wantTicks := range map[int]int{1: 1, 4000: 1, 9000: 2, 40_000: 3} {
+func TestABusyLeaderWaitsOnlySoLongForAValidatorThatHasStopped(t *testing.T) {
+	for atWork, wantTicks := range map[int]int{1: 1, 60: 2, 4000: 3, 40_000: 3} {
 		s := newStage(t)
 		a := s.open()
 		s.settle(a)
@@ -110,7 +110,8 @@ func TestManyPaymentsAtWorkLengthenTheBeatOnlySoFar(t *testing.T) {
 		a.intercept(left)
 
 		ticks := 1
-		for a.submit(a.payment(coins{s.coinAt(left)}, nil)); len(a.outbox[left]) == 0; ticks++ {
+		another := &protocol.Submit{Swaps: []protocol.Swap{a.payment(coins{s.coinAt(left)}, nil)}}
+		for a.take(validator.At(farSite), another); len(a.outbox[left]) == 0; ticks++ {
 			a.step()
 		}
 		if ticks != wantTicks {

@@ -47,6 +47,9 @@ func (l *line) compare(other *line) int {
 	return cmp.Or(cmp.Compare(l.account.record.debt(), other.account.record.debt()), cmp.Compare(l.record.debt(), other.record.debt()))
 }
 
+// suspect reports whether the line, or another of its provider's, has lately had bad signatures.
+func (l *line) suspect() bool { return l.record.suspect() || l.account.record.suspect() }
+
 // mayShareBatch keeps a bad signature from tripling the cost of others' good ones.
 func (l *line) mayShareBatch(other *line) bool {
 	if l.account != other.account {

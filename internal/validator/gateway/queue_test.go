@@ -18,6 +18,7 @@ type model struct {
 
 const (
 	modelJobBytes = batchBytes / 16
+	modelInterval = 20 * time.Millisecond
 	modelCapacity = 1000                  // jobs a second
 	overloadWait  = 80 * time.Millisecond // the most that a job may wait in a lasting overload
 )
@@ -37,7 +38,7 @@ func newModel(senders ...*sender) *model {
 	for _, s := range senders {
 		s.account = cmp.Or(s.account, newAccount())
 	}
-	return &model{queue: queue{started: time.Now(), pushed: make(chan struct{}, 1)}, now: time.Now(), senders: senders}
+	return &model{queue: queue{interval: modelInterval, started: time.Now(), pushed: make(chan struct{}, 1)}, now: time.Now(), senders: senders}
 }
 
 func (m *model) run(d time.Duration) {
@@ -76,12 +77,62 @@ func (m *model) run(d time.Duration) {
 	}
 }
 
-func TestOnlyABusyValidatorGathersForLonger(t *testing.T) {
-	for perSecond, want := range map[int]time.Duration{100: gatherTime, 500: busyGatherTime} {
-		s := &sender{perSecond: perSecond}
-		if newModel(s).run(time.Second); s.longestWait != want {
-			t.Errorf("at %d jobs a second, one waited %v, want %v", perSecond, s.longestWait, want)
+// closings pushes a job every millisecond for a while, and returns when batches were closed.
+func closings(q *queue, l *line, bytes int, from time.Time, ms int) (at []int, parts int) {
+	for i := range ms {
+		now := from.Add(time.Duration(i) * time.Millisecond)
+		q.push(job{to: 1, bytes: bytes, price: 1, arrived: now, line: l})
+		if q.untilDue(now) > 0 {
+			continue
 		}
+		if next, _ := q.take(now); next.last {
+			at = append(at, i)
+		}
+		parts++
+	}
+	return at, parts
+}
+
+func TestABatchClosesAtOnceAfterAQuietSpellAndThenOnceAnInterval(t *testing.T) {
+	for _, c := range []struct {
+		bytes, parts int
+		want         []int
+	}{
+		{300, 3, []int{0, 20, 40}},
+		{jobBytes / 2, 25, []int{0, 20, 40}},     // begun in parts, while it gathers
+		{jobBytes, 50, []int{0, 12, 24, 36, 48}}, // full
+	} {
+		at, parts := closings(&queue{interval: modelInterval}, newAccount().callsLine, c.bytes, time.Now(), 50)
+		if !slices.Equal(at, c.want) || parts != c.parts {
+			t.Errorf("jobs of %d bytes: batches closed at %v ms in %d parts, want %v and %d", c.bytes, at, parts, c.want, c.parts)
+		}
+	}
+}
+
+func TestAPostponementMovesEveryLaterBatch(t *testing.T) {
+	q, l, now := &queue{interval: modelInterval}, newAccount().callsLine, time.Now()
+	closings(q, l, 300, now, 1)
+	q.postpone(3 * time.Millisecond)
+	if at, _ := closings(q, l, 300, now, 50); !slices.Equal(at, []int{23, 43}) {
+		t.Errorf("batches closed at %v ms", at)
+	}
+}
+
+func TestASuspectDoesNotJoinABatchThatHasBegun(t *testing.T) {
+	q, honest, forger, now := &queue{interval: modelInterval}, newAccount().callsLine, newAccount().callsLine, time.Now()
+	q.verified(&job{line: forger}, 1000, 1000)
+	closings(q, honest, jobBytes, now, 3)
+	q.push(job{to: 1, bytes: jobBytes, arrived: now, line: forger})
+	if q.untilDue(now) != modelInterval {
+		t.Error("a suspect cut the batch short")
+	}
+	now = now.Add(modelInterval)
+	if next, _ := q.take(now); !next.last || len(next.jobs) > 0 {
+		t.Errorf("the batch ended with %+v", next)
+	}
+	due := q.untilDue(now) <= 0
+	if next, _ := q.take(now); !due || !next.last || len(next.jobs) != 1 || next.groupSize != 1 {
+		t.Errorf("the suspect's batch: due %t, %+v", due, next)
 	}
 }
 
@@ -97,7 +148,7 @@ func TestOverloadKeepsGoodputAndShortWaitsThenEnds(t *testing.T) {
 		s.perSecond = 800
 		m.run(500 * time.Millisecond)
 		m.run(time.Second)
-		if s.refused > 0 || s.longestWait > 2*gatherTime {
+		if s.refused > 0 || s.longestWait > modelInterval {
 			t.Errorf("after %d/s: refused %d, waiting up to %v", offered, s.refused, s.longestWait)
 		}
 	}

@@ -83,6 +83,8 @@ func (c *fakeCore) Hopeless(*protocol.Swap) protocol.Answer {
 	return 0
 }
 
+func (c *fakeCore) Postponement() time.Duration { return 0 }
+
 func (c *fakeCore) Shed(group uint16) float64 { return float64(c.shedPercent[group].Load()) / 100 }
 
 func (c *fakeCore) count() int {

@@ -94,6 +94,9 @@ func TestFateDoesNotDependOnNeighboursOrGrouping(t *testing.T) {
 			if wanted && i%7 != round {
 				wantSwaps = append(wantSwaps, swapOf(t, p))
 			}
+			if i%5 == 4 { // parts of a batch may have different sizes of group
+				c.Begin([]int{groupSize, 64, 1}[i%3])
+			}
 		}
 		swaps, passed := c.Verify(groupSize)
 		if keptSwaps = append(keptSwaps, swaps...); !slices.Equal(passed, wantPassed) {
