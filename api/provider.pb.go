@@ -126,7 +126,7 @@ const (
 	Reason_REASON_OVERLOADED Reason = 402
 	// The provider is over its own rate limit. Back off.
 	Reason_REASON_RATE_LIMITED Reason = 403
-	// A group that the payment needs did not answer in time.
+	// A group that the payment needs did not answer in time, or this validator cannot reach it.
 	Reason_REASON_UNAVAILABLE Reason = 404
 	// A shard that the payment touches has no majority.
 	Reason_REASON_SHARD_STALLED Reason = 405
