@@ -127,3 +127,21 @@ func TestQuickestSiteDoesNotDrawEveryPayment(t *testing.T) {
 		t.Errorf("it got %d of 25000 payments, and each was sent %.3f times", got, copies)
 	}
 }
+
+func TestProbeThatStraddlesALeadersDeathMovesNothing(t *testing.T) {
+	m := newModel()
+	m.sites[0].delay = 40 * time.Millisecond
+	m.probeUntil = m.clock + time.Hour
+	m.run(time.Second, 10_000, ordinary)
+	for !slices.ContainsFunc(m.sites[0].record.probes, func(p *payment) bool { return p.settledAt != never }) {
+		m.run(batchInterval, 10_000, ordinary)
+	}
+	working := m.judge
+	m.judge = func(string, []byte) api.Reason { return 0 }
+	m.run(800*time.Millisecond, 10_000, ordinary)
+	m.judge = working
+	m.run(time.Second, 10_000, ordinary)
+	if moved := m.counters.moved.Load(); moved > 0 {
+		t.Errorf("%d payments were sent twice", moved)
+	}
+}
