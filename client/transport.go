@@ -93,12 +93,12 @@ func newValidator(transport http.RoundTripper, site, address string) validator {
 	}
 }
 
-// A line is the one connection that all questions to a validator share.
+// A sharedConn is the one connection that all questions to a validator share.
 //
 // Left to itself, an [http.Transport] dials once for each request that finds no
 // connection. After an outage that is thousands of handshakes at once, just when
 // the validators can least afford them.
-type line struct {
+type sharedConn struct {
 	client  *Client
 	address string
 
@@ -114,7 +114,7 @@ type dialling struct {
 }
 
 // RoundTrip implements [http.RoundTripper].
-func (l *line) RoundTrip(request *http.Request) (*http.Response, error) {
+func (l *sharedConn) RoundTrip(request *http.Request) (*http.Response, error) {
 	d := l.dial()
 	select {
 	case <-d.done:
@@ -128,7 +128,7 @@ func (l *line) RoundTrip(request *http.Request) (*http.Response, error) {
 }
 
 // dial returns the attempt to connect that is under way or still good, or starts one.
-func (l *line) dial() *dialling {
+func (l *sharedConn) dial() *dialling {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.latest != nil && !l.latest.stale() {

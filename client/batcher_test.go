@@ -32,7 +32,7 @@ func (e *echo) ask(ctx context.Context, numbers []int) ([]int, error) {
 }
 
 // askMany has each of n callers ask about two numbers, counting up from first.
-func askMany(ctx context.Context, c *crowd[int, int], first, n int) (wrong int64) {
+func askMany(ctx context.Context, c *batcher[int, int], first, n int) (wrong int64) {
 	var callers sync.WaitGroup
 	var failed atomic.Int64
 	for i := first; i < first+n; i++ {
@@ -46,10 +46,10 @@ func askMany(ctx context.Context, c *crowd[int, int], first, n int) (wrong int64
 	return failed.Load()
 }
 
-func TestCrowdSharesRequestsAndEachGetsItsOwnAnswers(t *testing.T) {
+func TestBatcherSharesRequestsAndEachGetsItsOwnAnswers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var e echo
-		wrong := askMany(t.Context(), newCrowd(e.ask), 0, 5000)
+		wrong := askMany(t.Context(), newBatcher(e.ask), 0, 5000)
 		if most := int64(maxAlone + 1 + 2*5000/itemsPerQuestion); wrong > 0 || e.requests.Load() > most {
 			t.Fatalf("%d wrong answers from %d requests; want none from at most %d", wrong, e.requests.Load(), most)
 		}
@@ -58,7 +58,7 @@ func TestCrowdSharesRequestsAndEachGetsItsOwnAnswers(t *testing.T) {
 
 func TestBadQuestionFailsOnlyItsOwnCaller(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		if wrong := askMany(t.Context(), newCrowd(new(echo).ask), -50, 200); wrong != 50 {
+		if wrong := askMany(t.Context(), newBatcher(new(echo).ask), -50, 200); wrong != 50 {
 			t.Fatalf("%d callers failed, want 50", wrong)
 		}
 	})
@@ -69,7 +69,7 @@ func TestSharedRequestEndsWithItsLastCaller(t *testing.T) {
 		var e echo
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second/2)
 		defer cancel()
-		askMany(ctx, newCrowd(e.ask), 0, 200)
+		askMany(ctx, newBatcher(e.ask), 0, 200)
 		if synctest.Wait(); e.open.Load() > 0 {
 			t.Fatalf("%d requests go on that nobody waits for", e.open.Load())
 		}
