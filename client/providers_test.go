@@ -1,0 +1,133 @@
+package client
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/api"
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+// A peak is a provider at each site, and validators that they share, on the reference
+// network. Each validator verifies one payment at a time, and refuses none.
+type peak struct {
+	now, leadsFrom time.Duration
+	leader         protocol.Site
+	providers      [protocol.Sites]*dispatcher
+	validators     []*peakValidator
+	verified       int
+	waits          map[int][]time.Duration // by the second in which the payment was made
+}
+
+type peakValidator struct {
+	site                protocol.Site
+	lost                bool
+	workTime, busyUntil time.Duration
+	streams             [protocol.Sites]*modelSite // by provider; checked is when the leader gets a copy
+}
+
+const (
+	peakPerTick   = 15 // payments from each provider
+	peakPerSecond = peakPerTick * protocol.Sites * int(time.Second/batchInterval)
+)
+
+var referenceRoundTripsMS = [protocol.Sites][protocol.Sites]time.Duration{
+	{0, 40, 50, 60, 80}, {40, 0, 40, 55, 70}, {50, 40, 0, 45, 60}, {60, 55, 45, 0, 40}, {80, 70, 60, 40, 0},
+}
+
+func oneWay(a, b protocol.Site) time.Duration {
+	return referenceRoundTripsMS[a][b] * time.Millisecond / 2
+}
+
+// newPeak makes validators that are so busy in calm, from 0 to 1.
+func newPeak(perSite int, busy float64) *peak {
+	p := &peak{leader: 2, waits: map[int][]time.Duration{}}
+	for provider := range p.providers {
+		p.providers[provider] = newDispatcher(new(counters))
+	}
+	for i := range perSite * protocol.Sites {
+		v := &peakValidator{site: protocol.Site(i / perSite)}
+		v.workTime = time.Duration(busy * float64(perSite*protocol.Sites) * float64(time.Second) / float64(peakPerSecond))
+		for provider, d := range p.providers {
+			s := &stream{record: &record{home: provider == int(v.site)}, batches: make(chan [][]byte, maxQueuedBatches), hangUp: func() {}}
+			v.streams[provider] = &modelSite{stream: s}
+			d.handle(0, event{opened: s})
+		}
+		p.validators = append(p.validators, v)
+	}
+	return p
+}
+
+func (p *peak) run(length time.Duration, perTick int) {
+	for end := p.now + length; p.now < end; p.now += batchInterval {
+		for provider, d := range p.providers {
+			for range perTick {
+				born := p.now
+				d.accept([]*payment{{raw: ordinary, born: born, deadline: never, settledAt: never, alarmIndex: noAlarm, done: func(Result) {
+					p.waits[int(born/time.Second)] = append(p.waits[int(born/time.Second)], p.now-born)
+				}}})
+			}
+			for _, v := range p.validators {
+				if !v.lost {
+					p.serve(v, protocol.Site(provider))
+				}
+			}
+			d.tick(p.now)
+		}
+	}
+}
+
+func (p *peak) serve(v *peakValidator, provider protocol.Site) {
+	const consensus = 100 * time.Millisecond
+	s, response := v.streams[provider], new(api.SubmitStreamResponse)
+	s.heard.Store(int64(p.now))
+	for len(s.batches) > 0 {
+		for range <-s.batches {
+			v.busyUntil = max(v.busyUntil, p.now) + v.workTime
+			s.held = append(s.held, modelCopy{number: s.received, checked: v.busyUntil + oneWay(provider, v.site) + oneWay(v.site, p.leader)})
+			s.received, p.verified = s.received+1, p.verified+1
+		}
+	}
+	back := consensus + oneWay(p.leader, v.site) + oneWay(v.site, provider)
+	for ; len(s.held) > 0 && max(s.held[0].checked, p.leadsFrom)+back <= p.now; s.held = s.held[1:] {
+		response.Numbers, response.Reasons = append(response.Numbers, s.held[0].number), append(response.Reasons, settled)
+	}
+	p.providers[provider].handle(p.now, event{from: s.stream, response: response})
+}
+
+func TestProvidersShareTheSurvivingValidators(t *testing.T) {
+	for _, perSite := range []int{1, 3} {
+		for _, busy := range []float64{0.4, 0.52} { // the survivors are then 67% and 87% busy
+			t.Run(fmt.Sprint(perSite, " a site, ", busy, " busy"), func(t *testing.T) {
+				p := newPeak(perSite, busy)
+				p.run(2*time.Second, peakPerTick)
+				lose := func(lost bool) {
+					for _, v := range p.validators {
+						v.lost = lost && (v.site == 1 || v.site == 2)
+					}
+				}
+				lose(true)
+				p.leader, p.leadsFrom = 3, p.now+500*time.Millisecond
+				p.run(10*time.Second, peakPerTick)
+				p.run(2*time.Second, 0)
+
+				var tails []time.Duration
+				var longest time.Duration
+				for second := range 12 {
+					waits := p.waits[second]
+					if slices.Sort(waits); len(waits) != peakPerSecond {
+						t.Fatalf("in second %d, %d payments settled", second, len(waits))
+					}
+					tails, longest = append(tails, waits[len(waits)*99/100]), max(longest, waits[len(waits)-1])
+				}
+				work := float64(p.verified) / float64(12*peakPerSecond)
+				t.Logf("longest %v, %.3f checks a payment, each second's p99 %v", longest, work, tails)
+				if longest > 1200*time.Millisecond || slices.Max(tails[5:]) > 300*time.Millisecond || work > 1.03 {
+					t.Error("the survivors were overloaded")
+				}
+			})
+		}
+	}
+}
