@@ -124,3 +124,5 @@ Those not listed only added cases, moved code or tightened a condition. One limi
 | A coordinator called a sealed file damaged that a save had just bound into a volume. Nothing checked that a sound disk raises no alarm. | the simulator's invariants, 3 of 2,000 seeds | coordinator: raise no alarm for a sealed file that a save has just bound into a volume |
 | One coordinator's retries filled a shard's backlog, and shut out the orders of another that would have released their coins. The simulator had too few payments to fill a backlog. | the simulator, 1 of 2,000 seeds | shard: give each coordinator its own share of the backlog |
 | A named successor spun for ever when the Raft library refused to start its election. Only hand-overs at rare moments reach it, and it has no test of its own. | the simulator hung, once hand-overs became common | replica: do not spin when the library refuses a successor's election |
+| A validator sent its backlog to a new leader, and then again when each payment was a second old, while the leader was still working it off. No test counted the copies. | reading | route: send the backlog to a candidate, and refuse at once what cannot reach a majority |
+| If a leader died between the copies of a probe, the client took the farther validators for slow, and resent all their payments. The tests began each outage with no probe in flight. | review, then `TestProbeThatStraddlesALeadersDeathMovesNothing` | client: do not leave a validator because a leader died between a probe's copies |
