@@ -126,3 +126,4 @@ Those not listed only added cases, moved code or tightened a condition. One limi
 | A named successor spun for ever when the Raft library refused to start its election. Only hand-overs at rare moments reach it, and it has no test of its own. | the simulator hung, once hand-overs became common | replica: do not spin when the library refuses a successor's election |
 | A validator sent its backlog to a new leader, and then again when each payment was a second old, while the leader was still working it off. No test counted the copies. | reading | route: send the backlog to a candidate, and refuse at once what cannot reach a majority |
 | If a leader died between the copies of a probe, the client took the farther validators for slow, and resent all their payments. The tests began each outage with no probe in flight. | review, then `TestProbeThatStraddlesALeadersDeathMovesNothing` | client: do not leave a validator because a leader died between a probe's copies |
+| With hundreds of batches open, horizons filled a shard's backlog, and the orders that it dropped kept payments in doubt for up to 16 s. It takes a plan with batches of one payment and a tiny backlog. | the simulator, 2 of 5,000 seeds | protocol: write a horizon's open batches as sets |

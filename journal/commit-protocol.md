@@ -25,7 +25,8 @@ attempts that advance one by one, that makes a Prepare's content depend on who s
 Resolve's indexes with it. Instead a Prepare is a pure function of its Admit, a successor sends all
 of them, and the stored votes say what is left to resolve. Recovery is then the ordinary path
 (`resume` is ten lines). It costs one more round before a decided attempt's outputs can be spent,
-once for each failover.
+once for each failover. Since then, the Admit of a first attempt has [lost its hashes](hashless-admit.md), and a
+successor sends an inquiry in place of such a Prepare.
 
 ## Absent rejects at once; busy waits for the other votes
 
