@@ -87,6 +87,9 @@ The waits do not differ, so the cure lay in the replica or in the lighter load: 
 because it ends the bursts of loss. The waits at 40,000 a second were lost when the load generator's run timed out, and the case of the
 nearly full machine was not run again.
 
+We removed that rule after the first run at the peak. On machines whose hosts took their processors away, noise looked like a queue,
+and a link that yields would then hold back a live log. Catching up is paced once, in the replica.
+
 ## Lost packets and small frames
 
 Sending every urgent frame twice would double the system calls of the commonest frame. Instead two connections take turns,

@@ -322,27 +322,3 @@ func TestANoticeIsNotCutInTwo(t *testing.T) {
 	to.expect(shardA, frame)
 	to.expect(shardA, frame)
 }
-
-func TestTheLogToAPeerThatReturnsYieldsUntilItHasCaughtUp(t *testing.T) {
-	b := newTestbed(t)
-	var inFlight atomic.Int64
-	from, to := b.start(shardA, func(t *Transport) {
-		t.gauge = func(net.Conn) reading {
-			return reading{roomBytes: maxPieceBytes, unackBytes: int(inFlight.Load()), roundTrip: time.Hour}
-		}
-	}), b.start(shardB)
-	frame := numbered(protocol.KindRaftLog, 0, 100)
-	inFlight.Store(minYieldBytes)
-	from.Send(shardB, frame)
-	from.awaitLink(shardB, protocol.Ordered, true)
-	if time.Sleep(100 * time.Millisecond); len(to.received) > 0 {
-		t.Error("a new link sent more than its share")
-	}
-	inFlight.Store(0)
-	to.expect(shardA, frame)
-
-	time.Sleep(lanes[protocol.Ordered].yieldsFor)
-	inFlight.Store(100 * minYieldBytes)
-	from.Send(shardB, frame)
-	to.expect(shardA, frame)
-}

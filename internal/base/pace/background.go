@@ -85,6 +85,11 @@ func (r *Rate) Observe(now, queueing time.Duration, urgent bool) {
 	r.bytesPerSecond, r.observedAt = min(r.bytesPerSecond, r.most), now
 }
 
+// AtLeast raises the rate, if it is lower.
+func (r *Rate) AtLeast(bytesPerSecond int) {
+	r.bytesPerSecond = min(max(r.bytesPerSecond, float64(bytesPerSecond)), r.most)
+}
+
 // Next returns the first moment at which more may be sent.
 func (r *Rate) Next() time.Duration { return r.paidUntil }
 

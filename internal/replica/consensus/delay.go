@@ -1,6 +1,9 @@
 package consensus
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // waits remembers when the log reached each of a rising series of indexes.
 type waits struct{ marks []mark }
@@ -43,3 +46,17 @@ func (p *peak) add(took, now time.Duration) {
 		*p = peak{min(took, maxPeak), now}
 	}
 }
+
+// A meter measures a flow of bytes, giving most weight to the last meterSpan.
+type meter struct {
+	bytes float64 // each has faded since it was added
+	at    time.Duration
+}
+
+const meterSpan = 300 * time.Millisecond
+
+func (m *meter) add(bytes int, now time.Duration) {
+	m.bytes, m.at = m.bytes*math.Exp(-float64(now-m.at)/float64(meterSpan))+float64(bytes), now
+}
+
+func (m *meter) bytesPerSecond() int { return int(m.bytes / meterSpan.Seconds()) }
