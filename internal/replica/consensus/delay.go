@@ -35,8 +35,8 @@ func (w *waits) longest(done uint64, now time.Duration) (finished, waiting time.
 type peak struct{ height, since time.Duration }
 
 const (
-	maxPeak    = 500 * time.Millisecond
-	fadeFactor = 8
+	maxPeak    = 800 * time.Millisecond
+	fadeFactor = 5
 )
 
 func (p *peak) at(now time.Duration) time.Duration { return max(p.height-(now-p.since)/fadeFactor, 0) }
