@@ -145,3 +145,18 @@ func TestProbeThatStraddlesALeadersDeathMovesNothing(t *testing.T) {
 		t.Errorf("%d payments were sent twice", moved)
 	}
 }
+
+func TestPaymentsThatAreNearlyOutOfTimeMoveSooner(t *testing.T) {
+	m := newModel()
+	m.sites[0].delay = time.Hour
+	recovered := m.clock + 1200*time.Millisecond
+	m.judge = func(string, []byte) api.Reason {
+		if m.clock < recovered {
+			return 0
+		}
+		return settled
+	}
+	m.run(3*time.Second, 5000, ordinary)
+	m.run(time.Second, 0)
+	m.expectWithin(t, ordinary, 1500*time.Millisecond)
+}

@@ -27,10 +27,15 @@ and every provider would move to them. A validator's share falls gradually with 
 providers whose surviving validators are 87% busy, the loss of two sites costs under 2% more signature checks over 12 s, and the p99
 is back at 235 ms three seconds later (`TestProvidersShareTheSurvivingValidators`).
 
+A validator that shares a faulty machine with a leader shows no lag until that leader is replaced, since until then no probe
+settles anywhere. Waiting for 250 ms of lag after that cost too much, so a payment that is a second old moves at 50 ms. With the
+fault widened to take in one validator, at 15,000 a second on a busy machine, the longest wait under `thin` fell from 1,790, 1,869
+and 1,905 ms to 1,549, 1,728 and 1,734, and under `black-hole` from 1,442 and 1,466 to 1,233 and 1,244. Most of the rest is the eviction.
+
 Probes are sent only after a payment has waited 250 ms, or while a validator at home is avoided. So a validator that is slow by less
 than that is not noticed, and a provider whose home validator is down probes until it returns: ten payments a second at each validator.
 
-The client did not get smaller. Its routing grew by about 130 lines, and has eight constants where it had four.
+The client did not get smaller. Its routing grew by about 130 lines, and has nine constants where it had four.
 
 ## The validator
 
