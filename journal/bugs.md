@@ -127,3 +127,6 @@ Those not listed only added cases, moved code or tightened a condition. One limi
 | A validator sent its backlog to a new leader, and then again when each payment was a second old, while the leader was still working it off. No test counted the copies. | reading | route: send the backlog to a candidate, and refuse at once what cannot reach a majority |
 | If a leader died between the copies of a probe, the client took the farther validators for slow, and resent all their payments. The tests began each outage with no probe in flight. | review, then `TestProbeThatStraddlesALeadersDeathMovesNothing` | client: do not leave a validator because a leader died between a probe's copies |
 | With hundreds of batches open, horizons filled a shard's backlog, and the orders that it dropped kept payments in doubt for up to 16 s. It takes a plan with batches of one payment and a tiny backlog. | the simulator, 2 of 5,000 seeds | protocol: write a horizon's open batches as sets |
+| A leader that lost only large packets kept its place while its own entries were small, though requests or answers could not pass. Every earlier test of that fault had large entries, or healed it. | the simulator, with two sites faulty for good; `TestALeaderThatLosesLargePacketsIsReplaced` | replica: judge links by full packets, and fill each gap once |
+| Each successor of a slow leader was evicted while it worked off the backlog, and payments waited for over 20 s. The replica's tests had no backlog on a limited link. | `sim --fault thin`; `TestALeaderThatDrainsABacklogStays` | leadership: tell a busy leader from a slow one |
+| After one lost message a leader sent its whole window again for each refusal, 1,114 messages for 200 entries, and a follower threw away any resend that began before its commit index. No test counted messages after a loss. | `sim --fault thin`; `TestOneLostMessageIsMadeGoodOnce` | replica: judge links by full packets, and fill each gap once |

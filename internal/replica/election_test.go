@@ -7,6 +7,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"kestrel.example/kestrel/internal/lab/world"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/replica/consensus"
 	"kestrel.example/kestrel/internal/replica/peers"
@@ -128,6 +129,19 @@ func TestALeaderWithAStuckDiskHandsOver(t *testing.T) {
 	t.Log("b led after", g.await(time.Second, "b to lead", g.b.leads))
 	g.Run(3 * steadyTime)
 	g.require(g.b.leads() && len(g.terms) == 2, "the leadership went back to the stuck disk")
+}
+
+// Its own entries are small, so it commits on time. The requests that it cannot get are not.
+func TestALeaderThatLosesLargePacketsIsReplaced(t *testing.T) {
+	for _, links := range []func(...protocol.Node) world.Links{world.From, world.To} {
+		g := foundGroup(t, 1, Limits{})
+		g.start(g.nodes...)
+		g.Run(2 * time.Second)
+		g.DropLarge(links(g.a.host.Node), 1400)
+		g.await(2*time.Second, "another leader", g.ledWithout(g.a))
+		g.Run(time.Minute)
+		g.require(len(g.terms) == 2, "the terms were %v", g.terms)
+	}
 }
 
 func TestSlowDisksEverywhereStillElect(t *testing.T) {
