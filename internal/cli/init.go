@@ -70,7 +70,7 @@ func (o *initOptions) addFlags(cmd *cobra.Command) {
 	flags.IntVar(&plan.Layout.Validators, "validators", 2, "validators at each site")
 	flags.IntVar(&plan.Layout.Coordinators, "coordinators", protocol.Sites, "coordinator groups, best one or a multiple of five (fixed for ever)")
 	flags.IntVar(&plan.Layout.Shards, "shards", 8, "shard groups (fixed for ever)")
-	flags.IntVar(&plan.Layout.PartBits, "part-bits", 10, "a shard keeps its coins in 2^N parts (fixed for ever)")
+	flags.IntVar(&plan.Layout.PartBits, "part-bits", 14, "coins are cut into 2^N ranges, which shards share out and can hand on (fixed for ever)")
 	flags.StringArrayVar(&o.issuerKeys, "issuer-key", nil, "one of the issuer's public keys, in hexadecimal; give one for each holder")
 	flags.IntVar(&plan.TrialIssuerKeys, "trial-issuer-keys", 0, "generate this many issuer keys here instead")
 	flags.IntVar(&plan.IssuerThreshold, "issuer-threshold", cluster.DefaultIssuerThreshold, "how many of the issuer's keys must sign")

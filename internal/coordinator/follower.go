@@ -94,7 +94,7 @@ func (f *follower) confirm(b *batch, attempts []uint32) {
 	for _, o := range b.origins {
 		from, _ := slices.BinarySearch(attempts, o.first)
 		to, _ := slices.BinarySearch(attempts, o.first+o.count)
-		if validator := o.waiter.node(); validator.Site == f.Self.Site && f.Layout.Has(validator) && from < to {
+		if validator := o.waiter.node(); validator.Site == f.Self.Site && f.topology.Has(validator) && from < to {
 			replies := make([]protocol.Reply, to-from)
 			for j, i := range attempts[from:to] {
 				replies[j] = protocol.Reply{Tag: b.refs[i].Tag, Answer: protocol.Confirmed}

@@ -7,6 +7,7 @@ type proposer struct {
 	proposed  int   // entries in this term
 	committed int   // of those
 	time      int64 // the latest log time that has been proposed
+	changedAt int   // the count of proposed entries that includes the latest change
 }
 
 // keepTime moves log time up to what three replicas' clocks have reached.
@@ -19,6 +20,17 @@ func (p *proposer) keepTime(agreed int64) {
 		p.next.pruneBefore = max(0, agreed-p.Limits.RetentionSeconds)
 	}
 }
+
+// change returns the next entry's change to the arrangement, which the caller must fill in.
+func (p *proposer) change() *change {
+	if p.next.change == nil {
+		p.next.change, p.changedAt = new(change), p.proposed+1
+	}
+	return p.next.change
+}
+
+// changing reports whether a change is on its way through the log, so that the ledger is out of date.
+func (p *proposer) changing() bool { return p.changedAt > p.committed }
 
 func (p *proposer) propose() {
 	p.out.Propose = append(p.out.Propose, p.next.encode())

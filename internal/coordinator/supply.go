@@ -29,22 +29,22 @@ var (
 // checkOrder returns what a swap's order adds to the supply, or takes from it.
 //
 // The signatures cover the payment's id, and so its amount and expiry. The id
-// fixes the tag, the tag fixes the home group, and a group confirms one tag and
+// fixes the tag, the tag and expiry fix the home, and a group confirms one tag and
 // expiry at most once. So an order is counted once, whoever replays it and where.
 //
 // The swap's hashes are not checked, since that takes the coin key. If they are
 // worth more or less than the order says, the next audit does not balance.
-func (c *Config) checkOrder(swap *protocol.Swap) (change protocol.Supply, err error) {
+func (l *ledger) checkOrder(issuer *Issuer, swap *protocol.Swap) (change protocol.Supply, err error) {
 	var p money.Payment
 	ref, err := p.Decode(swap.Order)
-	if err != nil || p.Network != c.Issuer.Network || p.Kind != money.Mint && p.Kind != money.Redeem {
+	if err != nil || p.Network != issuer.Network || p.Kind != money.Mint && p.Kind != money.Redeem {
 		return change, errNoOrder
 	}
 	id := ref.ID(p.Network)
-	if swap.Tag != c.Issuer.Tag(id) || swap.Expiry != p.Expiry || c.Layout.HomeOf(&swap.Tag) != c.Self.Group {
+	if swap.Tag != issuer.Tag(id) || swap.Expiry != p.Expiry || !l.isHome(&swap.Ref) {
 		return change, errOrderReplayed
 	}
-	if !c.Issuer.signed(id, p.Signatures) {
+	if !issuer.signed(id, p.Signatures) {
 		return change, errOrderUnsigned
 	}
 	if p.Kind == money.Mint {

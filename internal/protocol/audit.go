@@ -1,10 +1,14 @@
 package protocol
 
-import "kestrel.example/kestrel/internal/protocol/wire"
+import (
+	"math"
+
+	"kestrel.example/kestrel/internal/protocol/wire"
+)
 
 // This file holds the messages of an audit, in the order of their use.
 
-// AuditGroup is the coordinator group that numbers audits.
+// AuditGroup is the coordinator group that numbers audits, and moves of ranges too.
 const AuditGroup = 0
 
 // maxParts is the most parts that any layout gives a shard.
@@ -18,11 +22,17 @@ func (*AuditBegin) Kind() Kind           { return KindAuditBegin }
 func (m *AuditBegin) Code(c *wire.Codec) { wire.Number(c, &m.Nonce) }
 
 // AuditBegun replies to [AuditBegin]. Number is zero while the audit is queued.
-type AuditBegun struct{ Nonce, Number uint64 }
+type AuditBegun struct {
+	Nonce, Number uint64
+	Shards        []uint16 // that own ranges at this audit's cut
+}
 
 func (*AuditBegun) Kind() Kind { return KindAuditBegun }
 
-func (m *AuditBegun) Code(c *wire.Codec) { wire.Numbers(c, &m.Nonce, &m.Number) }
+func (m *AuditBegun) Code(c *wire.Codec) {
+	wire.Numbers(c, &m.Nonce, &m.Number)
+	wire.Enums(c, &m.Shards, math.MaxUint16)
+}
 
 // TallyAsk asks a validator to add up some parts of a shard's view, as read from the
 // replica at one site. Repeating it keeps the work alive.
@@ -105,11 +115,13 @@ func (m *SupplyAsk) Code(c *wire.Codec) { wire.Number(c, &m.Number) }
 type Supply struct {
 	Number           uint64
 	Minted, Redeemed Sum
+	Homes            int // how many coordinator groups the sender's log knows to be homes, all of which must be asked
 }
 
 func (*Supply) Kind() Kind { return KindSupply }
 func (m *Supply) Code(c *wire.Codec) {
 	wire.Numbers(c, &m.Number, &m.Minted.Hi, &m.Minted.Lo, &m.Redeemed.Hi, &m.Redeemed.Lo)
+	wire.UpTo(c, &m.Homes, math.MaxUint16)
 }
 
 // Add adds another supply's amounts to m's.

@@ -1,6 +1,13 @@
 package protocol
 
-import "slices"
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"kestrel.example/kestrel/internal/protocol/wire"
+)
 
 // A Topology is the part of the cluster's map that validators, coordinators and shards act on.
 // A node's copy may be many versions old. Nobody changes one that has been handed over.
@@ -23,11 +30,27 @@ type Goal struct {
 	Coordinators int      `json:"coordinators"` // that should be home to equal shares of new payments
 }
 
+// Code writes or reads the goal.
+func (g *Goal) Code(c *wire.Codec) {
+	wire.Number(c, &g.Number)
+	wire.Enums(c, &g.Shards, math.MaxUint16)
+	wire.UpTo(c, &g.Coordinators, math.MaxUint16)
+}
+
 // Hints say who owned what when the map last heard. The zero value is the layout of genesis.
-type Hints struct{}
+type Hints struct {
+	Owners    Owners    `json:"owners,omitzero"`
+	Handovers Handovers `json:"handovers,omitempty"`
+}
 
 // Merged returns what the two know together, and changes neither.
-func (h Hints) Merged(other Hints) Hints { return h }
+func (h Hints) Merged(other Hints) Hints {
+	if other.Owners.Move > h.Owners.Move {
+		h.Owners = other.Owners
+	}
+	h.Handovers = h.Handovers.With(other.Handovers)
+	return h
+}
 
 // Progress is what a coordinator's leader reports of the way to a [Goal]. The goal has been
 // reached when every coordinator reports its number, and nothing left.
@@ -66,7 +89,34 @@ func (t *Topology) Groups(role Role) []uint16 {
 	return nil
 }
 
+// Nodes lists the nodes that have one of the roles.
+func (t *Topology) Nodes(roles ...Role) (nodes []Node) {
+	for _, role := range roles {
+		for _, group := range t.Groups(role) {
+			for site := range Site(Sites) {
+				nodes = append(nodes, Node{role, group, site})
+			}
+		}
+	}
+	return nodes
+}
+
 // Has reports whether a node's group is in the topology.
 func (t *Topology) Has(n Node) bool {
 	return n.Site < Sites && slices.Contains(t.Groups(n.Role), n.Group)
+}
+
+// ErrNotInMap refuses a frame from a group that is new, or has been removed. It is no sign of ill will.
+var ErrNotInMap = errors.New("its group is not in this node's map of the cluster")
+
+// Admit returns an error unless the one node may send the frame to the other, and is of a group
+// in the topology. The replicas of a new group may talk to each other before it is listed.
+func (t *Topology) Admit(from, to Node, frame []byte) error {
+	if kind := KindOf(frame); from.Site >= Sites || !kind.Allowed(from, to) {
+		return fmt.Errorf("%s may not send a frame of kind %d to %s", from, kind, to)
+	}
+	if !t.Has(from) && from.At(to.Site) != to {
+		return fmt.Errorf("%s: %w", from, ErrNotInMap)
+	}
+	return nil
 }

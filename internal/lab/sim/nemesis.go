@@ -97,7 +97,8 @@ func (n *nemesis) atMostSites(strike func(...*node)) {
 // atSender strikes the next node to send one of the frames on which outcomes turn.
 func (n *nemesis) atSender(strike func(...*node)) {
 	n.strikeUpon(strike, pick(n.Rand, protocol.KindOrders, protocol.KindOrders, protocol.KindVotes, protocol.KindAnswers,
-		protocol.KindRaftBulk, protocol.KindAuditBegun, protocol.KindView))
+		protocol.KindRaftBulk, protocol.KindAuditBegun, protocol.KindView,
+		protocol.KindMoveOrder, protocol.KindMoveReport, protocol.KindChunk, protocol.KindChunkAck, protocol.KindHandedOver))
 }
 
 // atIssuingLeader has some coins redeemed, and strikes a coordinator's leader as

@@ -33,11 +33,13 @@ type plan struct {
 	shortestExpiry time.Duration
 	fullSite       int // where shards are at their memory limit; often no site
 
-	warmUp, faultTime, coolDown time.Duration // before faults, with them, and from the healing until traffic stops
-	actions, faults             int           // on average, while there are faults
-	bursts, largestBurst        int           // of plain payments
-	longestFault                time.Duration
-	wrongClocks                 []int // the sites whose clocks may go wrong
+	warmUp, faultTime, coolDown    time.Duration // before faults, with them, and from the healing until traffic stops
+	actions, faults                int           // on average, while there are faults
+	bursts, largestBurst           int           // of plain payments
+	longestFault                   time.Duration
+	changes                        int   // new goals for the cluster, on average, while there are faults
+	spareShards, spareCoordinators int   // groups that those may add
+	wrongClocks                    []int // the sites whose clocks may go wrong
 }
 
 func drawPlan(w *world.World) plan {
@@ -47,7 +49,7 @@ func drawPlan(w *world.World) plan {
 			Validators:   pick(r, 1, 1, 1, 2),
 			Coordinators: pick(r, 1, 1, 1, 2, 2, 3),
 			Shards:       pick(r, 1, 2, 2, 2, 3, 4),
-			PartBits:     r.IntN(4),
+			PartBits:     2 + r.IntN(3),
 		},
 		coins:    spread(r, 10, 2000),
 		gathered: w.Chance(0.3),
@@ -74,6 +76,9 @@ func drawPlan(w *world.World) plan {
 		faults:       spread(r, 2, 40),
 		longestFault: spread(r, 500*time.Millisecond, 8*time.Second),
 		wrongClocks:  r.Perm(protocol.Sites)[:maxFaulty],
+	}
+	if w.Chance(0.5) {
+		p.changes, p.spareShards, p.spareCoordinators = spread(r, 2, 12), pick(r, 0, 1, 1, 2), pick(r, 0, 1, 1, 2)
 	}
 	p.drawDistances(w)
 	p.drawLimits(w)
@@ -119,6 +124,8 @@ func (p *plan) drawLimits(w *world.World) {
 		StallAfter:     pick(r, 0, 400*time.Millisecond),
 		AwaitCopy:      pick(r, 0, 0, time.Millisecond, 20*time.Millisecond, 300*time.Millisecond),
 		DiskReads:      pick(r, 0, 0, 2),
+		RoundDivisor:   pick(r, 0, 1, 1, 4),
+		NoticeSeconds:  1,
 	}
 	p.shard = shard.Limits{
 		JournalAllowanceBytes: spread[int64](r, 1, 10_000),
@@ -127,5 +134,8 @@ func (p *plan) drawLimits(w *world.World) {
 		LookupHashes:          pick(r, 0, 0, 0, 50),
 		ViewHashes:            pick(r, 0, 0, 0, 5),
 		ViewChunkBytes:        pick(r, 0, 1),
+		CopyBytesPerSecond:    pick(r, 0, 100_000),
+		ChunkHashes:           pick(r, 0, p.coins/100+1, p.coins/10+1),
+		PausePatience:         pick(r, 0, 0, 400*time.Millisecond),
 	}
 }

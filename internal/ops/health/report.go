@@ -113,6 +113,7 @@ type Coordinator struct {
 
 // Shard is the content of one shard replica.
 type Shard struct {
+	Ranges   int   `json:"ranges"` // that it owns
 	Coins    int64 `json:"coins"`
 	Held     int   `json:"held"` // hashes locked, staged or reserved
 	SetBytes int64 `json:"set_bytes"`

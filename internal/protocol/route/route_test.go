@@ -23,7 +23,7 @@ type probe struct {
 }
 
 func newRig(answers map[protocol.Site]protocol.Leading) *rig {
-	r := &rig{Table: route.NewTable(protocol.Coordinator, 1, 0), roundTrip: 80 * time.Millisecond, answers: answers}
+	r := &rig{Table: route.NewTable(protocol.Coordinator, 0), roundTrip: 80 * time.Millisecond, answers: answers}
 	r.hear(1, protocol.Leading{Site: 1, Term: 5})
 	r.changes = 0
 	return r

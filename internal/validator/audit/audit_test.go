@@ -85,7 +85,7 @@ func (r *rig) standIn(e env.Env, self protocol.Node) func(protocol.Node, protoco
 	return func(from protocol.Node, message protocol.Message) error {
 		switch m := message.(type) {
 		case *protocol.AuditBegin:
-			e.Send(from, protocol.Encode(&protocol.AuditBegun{Nonce: m.Nonce, Number: 4}))
+			e.Send(from, protocol.Encode(&protocol.AuditBegun{Nonce: m.Nonce, Number: 4, Shards: layout.Topology().Shards}))
 		case *protocol.SupplyAsk:
 			e.Send(from, protocol.Encode(&protocol.Supply{Number: m.Number}))
 		case *protocol.ViewAsk:

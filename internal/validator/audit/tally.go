@@ -37,8 +37,14 @@ type job struct {
 }
 
 func (a *Auditor) tallyAsked(from protocol.Node, m *protocol.TallyAsk) error {
-	if int(m.Shard) >= a.Layout.Shards || m.To > a.parts() {
+	if m.To > a.parts() {
 		return fmt.Errorf("there is no part %d of shard %d", m.To, m.Shard)
+	}
+	if !a.topology.Has(m.Replica()) {
+		return nil // this validator's map is stale, and the auditor will turn to another
+	}
+	for int(m.Shard) >= len(a.jobs) {
+		a.jobs, a.allowedAt = append(a.jobs, nil), append(a.allowedAt, 0)
 	}
 	jobs := a.jobs[m.Shard]
 	at := slices.IndexFunc(jobs, func(j *job) bool { return j.TallyAsk == *m })
@@ -70,6 +76,9 @@ func (a *Auditor) stepJobs(now time.Duration) time.Duration {
 }
 
 func (a *Auditor) takeView(from protocol.Node, m *protocol.View) {
+	if int(from.Group) >= len(a.jobs) {
+		return
+	}
 	now := a.env.Now()
 	for _, j := range a.jobs[from.Group] {
 		switch {

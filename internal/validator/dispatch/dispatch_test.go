@@ -52,8 +52,8 @@ func TestOnlyTheGroupThatFallsBehindIsSpared(t *testing.T) {
 		host.Do(func() { offer(0, each); offer(1, each/2) })
 		w.Run(step)
 	}
-	if r.Shed(0) != 0 || r.Shed(1) < 0.5 {
-		t.Errorf("the groups are spared %v and %v", r.Shed(0), r.Shed(1))
+	if first, second := r.Shed(&protocol.Ref{}), r.Shed(&protocol.Ref{Tag: protocol.Tag{1 << 7}}); first != 0 || second < 0.5 {
+		t.Errorf("the groups are spared %v and %v", first, second)
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 type lookup struct {
 	protocol.Lookup
 	shard          uint16
-	indexes        []int // in the call; -1 once answered
+	indexes        []int // in the call; -1 once answered or redirected
 	left           int
 	reply          func(int, protocol.CoinState)
 	madeAt, sentAt time.Duration
@@ -22,20 +22,44 @@ type lookup struct {
 // Lookup finds whether coins are unspent. Each answer was true at some moment
 // between the call and its reply.
 func (r *Dispatcher) Lookup(hashes []protocol.Hash, reply func(i int, s protocol.CoinState)) {
+	indexes := make([]int, len(hashes))
+	for i := range indexes {
+		indexes[i] = i
+	}
+	r.startLookups(hashes, indexes, reply, r.env.Now())
+}
+
+// startLookups asks each shard about those of some hashes that it is thought to own.
+func (r *Dispatcher) startLookups(hashes []protocol.Hash, indexes []int, reply func(int, protocol.CoinState), madeAt time.Duration) {
 	first := len(r.lookups)
-	filling := make([]*lookup, r.layout.Shards)
+	filling := map[uint16]*lookup{}
 	for i := range hashes {
-		shard := r.layout.ShardOf(&hashes[i])
+		shard := r.locator.ShardOf(&hashes[i])
 		q := filling[shard]
 		if q == nil || len(q.Hashes) == protocol.MaxHashes {
 			r.nextLookup++
-			q = &lookup{Lookup: protocol.Lookup{ID: r.nextLookup}, shard: shard, reply: reply, madeAt: r.env.Now()}
+			q = &lookup{Lookup: protocol.Lookup{ID: r.nextLookup}, shard: shard, reply: reply, madeAt: madeAt}
 			filling[shard], r.lookups = q, append(r.lookups, q)
 		}
-		q.Hashes, q.indexes, q.left = append(q.Hashes, hashes[i]), append(q.indexes, i), q.left+1
+		q.Hashes, q.indexes, q.left = append(q.Hashes, hashes[i]), append(q.indexes, indexes[i]), q.left+1
 	}
 	for _, q := range r.lookups[first:] {
 		r.sendLookup(q)
+	}
+}
+
+// redirectLookups asks again for the unanswered coins that are now thought to be elsewhere.
+func (r *Dispatcher) redirectLookups() {
+	for _, q := range r.lookups {
+		var hashes []protocol.Hash
+		var indexes []int
+		for i, index := range q.indexes {
+			if index >= 0 && r.locator.ShardOf(&q.Hashes[i]) != q.shard {
+				hashes, indexes = append(hashes, q.Hashes[i]), append(indexes, index)
+				q.indexes[i], q.left = -1, q.left-1
+			}
+		}
+		r.startLookups(hashes, indexes, q.reply, q.madeAt)
 	}
 }
 
@@ -44,7 +68,10 @@ func (r *Dispatcher) sendLookup(q *lookup) {
 	r.send(r.shards.To(q.shard), &q.Lookup)
 }
 
-func (r *Dispatcher) takeCoins(m *protocol.Coins) error {
+func (r *Dispatcher) takeCoins(shard uint16, m *protocol.Coins) error {
+	if r.locator.Learn(r.env.Now(), shard, m.Forwards, r.known.Load().Shards) {
+		defer r.relocate()
+	}
 	at, found := slices.BinarySearchFunc(r.lookups, m.ID, func(q *lookup, id uint64) int { return cmp.Compare(q.ID, id) })
 	if !found {
 		return nil
@@ -77,7 +104,7 @@ func (r *Dispatcher) resendLookups(shard uint16) {
 }
 
 func (r *Dispatcher) watchLookups(now time.Duration) {
-	waiting := make([]bool, r.layout.Shards)
+	waiting := map[uint16]bool{}
 	r.lookups = slices.DeleteFunc(r.lookups, func(q *lookup) bool {
 		if now-q.madeAt >= giveUpAfter {
 			for i := range q.indexes {
@@ -90,7 +117,7 @@ func (r *Dispatcher) watchLookups(now time.Duration) {
 		waiting[q.shard] = waiting[q.shard] || q.left > 0
 		return q.left == 0
 	})
-	for shard := range waiting {
-		r.shards.Watch(now, uint16(shard), waiting[shard], r.send)
+	for _, shard := range r.known.Load().Shards {
+		r.shards.Watch(now, shard, waiting[shard], r.send)
 	}
 }

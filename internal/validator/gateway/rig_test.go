@@ -85,7 +85,11 @@ func (c *fakeCore) Hopeless(*protocol.Swap) protocol.Answer {
 
 func (c *fakeCore) Postponement() time.Duration { return 0 }
 
-func (c *fakeCore) Shed(group uint16) float64 { return float64(c.shedPercent[group].Load()) / 100 }
+func (c *fakeCore) Shed(ref *protocol.Ref) float64 {
+	return float64(c.shedPercent[layout.HomeOf(&ref.Tag)].Load()) / 100
+}
+
+var layout = protocol.Layout{Validators: 1, Coordinators: 2, Shards: 2, PartBits: 4}
 
 func (c *fakeCore) count() int {
 	c.mu.Lock()
@@ -116,7 +120,6 @@ func must[T any](value T, err error) T {
 }
 
 func newRig(t testing.TB) *rig {
-	layout := protocol.Layout{Validators: 1, Coordinators: 2, Shards: 2, PartBits: 4}
 	var hosts []cluster.Host
 	for site := range protocol.Site(protocol.Sites) {
 		hosts = append(hosts, cluster.Host{Site: site, Name: "127.0.0.1"})

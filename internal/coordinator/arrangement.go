@@ -1,0 +1,150 @@
+package coordinator
+
+import (
+	"slices"
+
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/wire"
+	"kestrel.example/kestrel/internal/replica/statemachine"
+)
+
+// An arrangement is what the log says of who does what in the cluster. It is part of the ledger.
+type arrangement struct {
+	goal  protocol.Goal // the newest that a leader has seen
+	homes protocol.Homes
+	// owners is exact in the group that moves ranges, apart from the moves under way. The other
+	// groups log a copy now and then, so that no successor goes back to a shard that was drained.
+	owners protocol.Owners
+	moves  []protocol.Move // under way, all with the number that follows that of owners
+}
+
+// A change is the part of a log entry that alters the arrangement. Zero fields alter nothing.
+type change struct {
+	goal      protocol.Goal
+	owners    protocol.Owners
+	begun     []protocol.Move
+	ended     []ending
+	handovers protocol.Handovers // that other groups have made
+	handOver  protocol.Handovers // that this group makes here, if their expiries are far enough off
+}
+
+// An ending says how a move has ended, at both of its shards.
+type ending struct {
+	source uint16
+	done   bool // or else it was called off
+}
+
+func newArrangement(genesis protocol.Layout) arrangement {
+	return arrangement{goal: genesis.Topology().Goal, homes: protocol.Homes{Founders: genesis.Coordinators}, owners: genesis.Owners()}
+}
+
+// apply takes a change at a position of the log up to which no expiry beyond latestExpiry was admissible.
+func (a *arrangement) apply(c *change, latestExpiry int64) {
+	if c.goal.Number > a.goal.Number {
+		a.goal = c.goal
+	}
+	if c.owners.Move > a.owners.Move {
+		a.owners = c.owners
+	}
+	a.moves = append(a.moves, c.begun...)
+	for _, e := range c.ended {
+		a.end(e)
+	}
+	a.homes.Handovers = a.homes.Handovers.With(c.handovers)
+	for _, h := range c.handOver {
+		if h.Expiry > latestExpiry {
+			a.homes.Handovers = a.homes.Handovers.With(protocol.Handovers{h})
+		}
+	}
+}
+
+func (a *arrangement) end(e ending) {
+	at := slices.IndexFunc(a.moves, func(m protocol.Move) bool { return m.From == e.source })
+	require(at >= 0, "the log ends a move that it has not begun")
+	m := a.moves[at]
+	if e.done {
+		a.owners.Shards = slices.Clone(a.owners.Shards)
+		for _, r := range m.Ranges {
+			a.owners.Shards[r] = m.To
+		}
+	}
+	if a.moves = slices.Delete(a.moves, at, at+1); len(a.moves) == 0 {
+		a.owners.Move = m.Number
+	}
+}
+
+// shards lists those that own ranges.
+func (a *arrangement) shards() (shards []uint16) {
+	for shard, ranges := range a.owners.Counts() {
+		if ranges > 0 {
+			shards = append(shards, uint16(shard))
+		}
+	}
+	return shards
+}
+
+func (a *arrangement) digest() uint64 {
+	return statemachine.Digest(a.goal.Number, a.owners.Move, uint64(len(a.moves)), uint64(len(a.homes.Handovers)))
+}
+
+func (a *arrangement) code(c *wire.Codec) {
+	a.goal.Code(c)
+	a.homes.Handovers.Code(c)
+	a.owners.Code(c)
+	wire.Slice(c, &a.moves, 4, (*protocol.Move).Code)
+}
+
+func (ch *change) code(c *wire.Codec) {
+	ch.goal.Code(c)
+	ch.owners.Code(c)
+	wire.Slice(c, &ch.begun, 4, (*protocol.Move).Code)
+	wire.Slice(c, &ch.ended, 2, func(e *ending, c *wire.Codec) {
+		wire.Number(c, &e.source)
+		c.Bools(&e.done)
+	})
+	ch.handovers.Code(c)
+	ch.handOver.Code(c)
+}
+
+// followMap proposes to log whatever the cluster's map knows that the log does not.
+func (l *leader) followMap() {
+	t, logged := l.topology, &l.ledger.arrangement
+	if l.proposer.changing() {
+		return
+	}
+	if t.Goal.Number > logged.goal.Number && len(t.Goal.Shards) > 0 {
+		l.proposer.change().goal = t.Goal
+	}
+	if o := t.Hints.Owners; l.Self.Group != protocol.AuditGroup && o.Move > logged.owners.Move && len(o.Shards) == l.Layout.Ranges() {
+		l.proposer.change().owners = o
+	}
+	l.rehoming.learn(t.Hints.Handovers)
+}
+
+// progress reports what is left of the work for the latest goal.
+//
+// A drained shard is removed once every group has none left. From then on a batch that named it could
+// never finish. So that takes a table in the log that has reached the goal, by which every leader
+// splits its batches from there on, and the end of all earlier batches that name another shard.
+func (l *leader) progress() protocol.Progress {
+	logged := &l.ledger.arrangement
+	p := protocol.Progress{Goal: logged.goal.Number, Left: l.rehoming.left(), Hints: protocol.Hints{Handovers: logged.homes.Handovers}}
+	if l.Self.Group == protocol.AuditGroup && logged.owners.Move > l.topology.Hints.Owners.Move {
+		p.Hints.Owners = logged.owners
+	}
+	if logged.owners.Goal < logged.goal.Number {
+		p.Left += max(1, l.rebalancing.left())
+	}
+	drained := func(shard uint16) bool { return !slices.Contains(logged.goal.Shards, shard) }
+	for _, b := range l.ledger.batches {
+		if slices.ContainsFunc(b.parts, func(p part) bool { return drained(p.shard) }) {
+			p.Left++
+		}
+	}
+	for _, r := range l.runner.runs {
+		if r.logged == nil && slices.ContainsFunc(r.participants, func(p *participant) bool { return drained(p.shard) }) {
+			p.Left++
+		}
+	}
+	return p
+}

@@ -1,0 +1,112 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+// How a coordinator is added, and why that is safe
+//
+// No outcome ever moves. A payment's home follows from its tag and its signed expiry, by way of
+// the handovers ([protocol.Homes.Of]), and only payments of the future get new homes.
+//
+//  1. A group hands over a slice in its own log, once. The entry counts only if the handover's expiry is
+//     beyond log time plus the window at that very position. So the group has admitted no payment that it
+//     gives away, and has called none of them expired, whichever leader answered and however late.
+//  2. A group answers for a payment, and an Admit accepts one, only if the handovers in its log lead to
+//     itself. That is checked before "expired" is said. Those handovers are all true, and it knows all of its
+//     own. So if it has yet to hear of some, it may turn away a payment of its own, but takes nobody else's.
+//  3. Every answer about the supply says how many homes its log knows. A new home has confirmed a mint only if
+//     an older home committed a handover first, so an auditor that begins with the founders finds them all.
+//
+// A group tells the others of its handovers itself, so the new homes do not depend on the cluster's map.
+
+// retellAfter is the time between messages to a group that has yet to log this one's handovers.
+const retellAfter = 200 * time.Millisecond
+
+// rehoming is the leader's part in handovers.
+type rehoming struct {
+	*common
+	proposer *proposer
+
+	logged map[uint16]int // by other group: how many of this one's handovers it has logged
+	tellAt time.Duration
+	via    protocol.Site // of the replicas that were last told
+}
+
+// due returns the handovers that the goal asks of this group.
+func (h *rehoming) due() (due protocol.Handovers) {
+	homes, into := &h.ledger.homes, uint16(h.ledger.goal.Coordinators)
+	expiry := h.proposer.time + h.Limits.WindowSeconds + h.Limits.NoticeSeconds
+	cuts := []uint16{uint16(homes.Founders)}
+	for _, made := range homes.Handovers {
+		cuts = append(cuts, made.Into)
+	}
+	for _, of := range cuts {
+		if _, made := homes.Handovers.Find(h.Self.Group, of); !made && h.Self.Group < of && of < into {
+			due = due.With(protocol.Handovers{{Group: h.Self.Group, Of: of, Into: into, Expiry: expiry}})
+		}
+	}
+	return due
+}
+
+// untold returns the groups that have yet to log all of this one's handovers.
+func (h *rehoming) untold() (groups []uint16) {
+	own := len(h.ledger.homes.Handovers.By(h.Self.Group))
+	for group := range uint16(max(h.ledger.goal.Coordinators, h.ledger.homes.Groups())) {
+		if group != h.Self.Group && h.logged[group] < own {
+			groups = append(groups, group)
+		}
+	}
+	return groups
+}
+
+func (h *rehoming) left() int { return len(h.due()) + len(h.untold()) }
+
+// watch makes the handovers that are due, and tells the other groups.
+func (h *rehoming) watch() {
+	if due := h.due(); len(due) > 0 && !h.proposer.changing() && h.proposer.time > 0 {
+		h.proposer.change().handOver = due
+	}
+	if h.now < h.tellAt {
+		return
+	}
+	h.tellAt, h.via = h.now+retellAfter, (h.via+1)%protocol.Sites
+	for _, group := range h.untold() {
+		h.tellHandovers(protocol.Node{Role: protocol.Coordinator, Group: group, Site: h.via})
+	}
+}
+
+// tellHandovers sends a node the handovers that this group has committed.
+func (c *common) tellHandovers(to protocol.Node) {
+	if own := c.ledger.homes.Handovers.By(c.Self.Group); len(own) > 0 {
+		c.out.Post(to, &protocol.HandedOver{Handovers: own})
+	}
+}
+
+// told takes another group's word on its own handovers. It will ask again until they are logged.
+func (h *rehoming) told(from protocol.Node, m *protocol.HandedOver) {
+	h.learn(m.Handovers.By(from.Group))
+	h.out.Post(from, &protocol.HandoverAck{Logged: len(h.ledger.homes.Handovers.By(from.Group))})
+}
+
+func (h *rehoming) acknowledged(from protocol.Node, m *protocol.HandoverAck) {
+	h.logged[from.Group] = max(h.logged[from.Group], m.Logged)
+}
+
+// learn proposes to log other groups' handovers, if they are new and their homes are in the map.
+func (h *rehoming) learn(handovers protocol.Handovers) {
+	news := slices.DeleteFunc(slices.Clone(handovers), func(told protocol.Handover) bool {
+		_, known := h.ledger.homes.Handovers.Find(told.Group, told.Of)
+		return known || told.Group == h.Self.Group || int(told.Into) > len(h.topology.Coordinators)
+	})
+	if len(news) > 0 {
+		c := h.proposer.change()
+		c.handovers = c.handovers.With(news)
+	}
+}
+
+// isHome reports whether a payment is this group's.
+func (l *ledger) isHome(ref *protocol.Ref) bool { return l.homes.Of(ref) == l.group }

@@ -1,0 +1,173 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+// changePatience is how long a healed cluster may take to finish a change. It moves
+// up to 16 ranges, and in some runs only one in each round.
+const changePatience = 60 * time.Second
+
+// A changer stands in for an operator and the cluster's map. It sets goals at random, copies what
+// the coordinators report into the map, and gives each node the map late. Package clustermap has
+// its own tests: all that the other groups see of it is a [protocol.Topology].
+type changer struct {
+	*run
+	latest  *protocol.Topology
+	spares  protocol.Layout // the numbers of groups that run, listed or not
+	unused  uint16          // the first shard that has never been listed
+	working bool            // the latest goal has not been seen to be reached
+	stopped bool            // there will be no more goals
+	frozen  bool            // the map has lost its majority for good
+	done    map[uint16]bool // the coordinator groups that have said that nothing is left of the latest goal
+}
+
+func newChanger(r *run) *changer {
+	return &changer{run: r, latest: new(r.plan.layout.Topology()), spares: r.plan.withSpares(), unused: uint16(r.plan.layout.Shards)}
+}
+
+// withSpares is the layout of genesis and the groups that may be added to it.
+func (p *plan) withSpares() protocol.Layout {
+	all := p.layout
+	all.Shards, all.Coordinators = all.Shards+p.spareShards, all.Coordinators+p.spareCoordinators
+	return all
+}
+
+func (c *changer) start() {
+	if c.plan.changes == 0 {
+		return
+	}
+	for _, n := range c.cluster.nodes {
+		lag := pick(c.Rand, 20*time.Millisecond, 20*time.Millisecond, 200*time.Millisecond, 3*time.Second)
+		c.After(0, func() { c.follow(n, lag) })
+	}
+	c.every(c.plan.faultTime/time.Duration(c.plan.changes), func() bool {
+		if !c.stopped {
+			c.setGoal()
+		}
+		return !c.stopped
+	})
+	c.every(200*time.Millisecond, func() bool {
+		c.watch()
+		return !c.frozen
+	})
+}
+
+// follow has a node fetch the map now and then.
+func (c *changer) follow(n *node, lag time.Duration) {
+	if n.topology != c.latest {
+		n.topology = c.latest
+		n.Do(func() { n.Process().(mapUser).SetTopology(n.topology) })
+	}
+	c.After(c.Between(lag/2, lag)+50*time.Millisecond, func() { c.follow(n, lag) })
+}
+
+type mapUser interface{ SetTopology(*protocol.Topology) }
+
+// setGoal begins a change, or replaces the one under way, as calling it off does.
+func (c *changer) setGoal() {
+	t := *c.latest
+	goal := &t.Goal
+	switch pick(c.Rand, "add shards", "add shards", "drain", "drain", "add coordinators") {
+	case "add shards":
+		for range min(1+c.Rand.IntN(2), c.spares.Shards-int(c.unused)) {
+			t.Shards, c.unused = append(slices.Clip(t.Shards), c.unused), c.unused+1
+		}
+		goal.Shards = t.Shards
+	case "drain":
+		goal.Shards = slices.Sorted(slices.Values(shuffled(c.Rand, t.Shards)[:max(len(t.Shards)-1, 1)]))
+	case "add coordinators":
+		if c.working { // a new group must begin with a map that has the last change's hints
+			return
+		}
+		for range min(1+c.Rand.IntN(2), c.spares.Coordinators-len(t.Coordinators)) {
+			t.Coordinators = append(slices.Clip(t.Coordinators), uint16(len(t.Coordinators)))
+		}
+		goal.Coordinators = len(t.Coordinators)
+	}
+	if slices.Equal(goal.Shards, c.latest.Goal.Shards) && goal.Coordinators == c.latest.Goal.Coordinators {
+		return
+	}
+	goal.Number++
+	c.tracef("GOAL %+v", *goal)
+	c.latest, c.working, c.done = &t, true, map[uint16]bool{}
+	c.traffic.act(pick(c.Rand, 0, 4))
+}
+
+// watch takes the reports of whoever believes that it leads, and ends the change when they say so.
+func (c *changer) watch() {
+	if !c.working || c.frozen {
+		return
+	}
+	t := *c.latest
+	for _, n := range c.cluster.nodes {
+		if n.Node.Role == protocol.Coordinator && t.Has(n.Node) && n.leads() {
+			report := n.inspect().Coordinator.Progress
+			t.Hints = t.Hints.Merged(report.Hints)
+			if report.Goal == t.Goal.Number && report.Left == 0 {
+				c.done[n.Node.Group] = true
+			}
+		}
+	}
+	unfinished := func(group uint16) bool { return !c.done[group] }
+	if c.working = slices.ContainsFunc(t.Coordinators, unfinished); !c.working {
+		c.reach("a change was finished")
+		c.tracef("GOAL %d is reached", t.Goal.Number)
+		for _, shard := range t.Shards {
+			if !slices.Contains(t.Goal.Shards, shard) {
+				c.remove(shard)
+			}
+		}
+		t.Shards = t.Goal.Shards
+	} else if t.Hints.Owners.Move == c.latest.Hints.Owners.Move && len(t.Hints.Handovers) == len(c.latest.Hints.Handovers) {
+		return
+	}
+	c.latest = &t
+}
+
+// remove switches off a drained shard for good.
+func (c *changer) remove(shard uint16) {
+	c.reach("a shard was removed")
+	gone := func(n *node) bool { return n.Node.Role == protocol.Shard && n.Node.Group == shard }
+	for _, n := range c.cluster.nodes {
+		if gone(n) {
+			n.heldDown++
+			n.Crash()
+		}
+	}
+	c.cluster.nodes = slices.DeleteFunc(slices.Clone(c.cluster.nodes), gone)
+	c.nemesis.targets = slices.DeleteFunc(slices.Clone(c.nemesis.targets), gone)
+	c.cluster.groups = slices.DeleteFunc(c.cluster.groups, func(group []*node) bool { return gone(group[0]) })
+}
+
+// stop ends the setting of goals. Sometimes the map then stands still for good.
+func (c *changer) stop() {
+	if c.stopped = true; c.working && c.Chance(0.25) {
+		c.reach("the map stood still in the middle of a change")
+		c.frozen = true
+	}
+}
+
+// finished reports whether the last change is over, and the shards hold equal shares of the ranges.
+func (c *changer) finished() bool {
+	if c.working && !c.frozen {
+		return false
+	}
+	goal, ranges, total := c.latest.Goal.Shards, c.plan.layout.Ranges(), 0
+	for _, group := range c.cluster.groups {
+		at := slices.IndexFunc(group, func(n *node) bool { return !n.leftFaulty && n.ready() })
+		if name := group[0].Node; name.Role == protocol.Shard && slices.Contains(goal, name.Group) {
+			if at < 0 {
+				return false
+			}
+			owned := group[at].inspect().Shard.Ranges
+			if total += owned; owned < ranges/len(goal) || owned > ranges/len(goal)+1 {
+				return false
+			}
+		}
+	}
+	return total == ranges
+}
