@@ -3,7 +3,7 @@
 ## Fault tests that were changed
 
 Every change to an existing fault test or to the checker, up to 9b0704a, was read by someone who did not make it.
-Those not listed only added cases, moved code or tightened a condition. One limit was loosened, the gate's, by 80 ms, and the gate does not meet the old one.
+Those not listed only added cases, moved code or tightened a condition. One limit was loosened, the gate's, by 80 ms. It has since been restored, and [the new rule](admission.md) meets it.
 
 | change | as strict as before? |
 |---|---|
@@ -130,3 +130,5 @@ Those not listed only added cases, moved code or tightened a condition. One limi
 | A leader that lost only large packets kept its place while its own entries were small, though requests or answers could not pass. Every earlier test of that fault had large entries, or healed it. | the simulator, with two sites faulty for good; `TestALeaderThatLosesLargePacketsIsReplaced` | replica: judge links by full packets, and fill each gap once |
 | Each successor of a slow leader was evicted while it worked off the backlog, and payments waited for over 20 s. The replica's tests had no backlog on a limited link. | `sim --fault thin`; `TestALeaderThatDrainsABacklogStays` | leadership: tell a busy leader from a slow one |
 | After one lost message a leader sent its whole window again for each refusal, 1,114 messages for 200 entries, and a follower threw away any resend that began before its commit index. No test counted messages after a loss. | `sim --fault thin`; `TestOneLostMessageIsMadeGoodOnce` | replica: judge links by full packets, and fill each gap once |
+| A path of over 450 ms was taken for an overload, and the cluster refused half its load with idle machines. The gate's model had no path, only a queue. | `late` on separate machines, then `TestGateRefusesNothingOnALongPath` | overload: refuse only when the wait and the queue both keep rising |
+| The first form of that rule forgot its verdict at each election or stall, which an overload itself causes. No model has elections. | an overload of replicas that shared one core | overload: let a verdict outlast a stall, an election and a lull |

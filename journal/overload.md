@@ -1,5 +1,7 @@
 # Twice what the cluster can take
 
+The rule and the client's pacing have [since been replaced](admission.md), because they took a long path for an overload.
+
 ## The problem
 
 The aim is that 90% of the peak still confirms. Validators [shed by delay](verification-and-shedding.md), and that
