@@ -58,3 +58,18 @@ simulator, on the reference network, with the longest wait in calm at 118 ms (`s
 
 What is left of a hand-over is the payment's own first wait, half a round trip to name the successor, one for the votes, one for the
 successor's first entry, and then an ordinary consensus round. The open batches are recovered within that same round.
+
+## On real processes
+
+These are `payday` at 40,000 a second on one busy machine, with one validator at each site. Nothing was measured at the peak.
+
+| | longest wait (ms) | each later second's p99 (ms) |
+|---|---|---|
+| the coordinator's leader is stopped with SIGTERM, three runs | 334, 310, 328 | |
+| a shard's leader, likewise | 241, 249, 258 | |
+| `cut-off` | 856 | |
+| `two-sites` | 870 | |
+| `slow-validator` | 500 | 286 to 358 |
+
+An earlier hand-over of the coordinator at 50,000 a second took 482 ms, in a run whose calm seconds reached 284. Under `slow-validator`
+we aimed for a p99 of 300 ms. Our guess is that the validator, once relieved, lags so little that it wins back some of its load.
