@@ -39,8 +39,8 @@ model of an economy, and the other a list of attacks.
 ## Is the chaos test as strict?
 
 Its behaviours, their weights, its limits and its checks are as they were. It gained seven ways to break a rule, and the
-faults `cut-off`, `late`, `mute` and `stutter`. `thin` and `black-hole` need `--also`, because the cluster did not survive
-them when this was written. We ran the command before and after with [planted bugs](planted-bugs.md), for a few seconds each:
+faults `cut-off`, `late`, `mute` and `stutter`. `thin` and `black-hole` were added later, once the cluster survived
+them. We ran the command before and after with [planted bugs](planted-bugs.md), for a few seconds each:
 
 | bug | runs that caught it, before | after |
 |---|---|---|

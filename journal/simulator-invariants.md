@@ -40,8 +40,6 @@ logs that disagree at length (`fork-log`), every disk slow at once, very short l
 
 ## Limits
 
-- Two sites stay partly faulty for good only with `--strict`, because the system fails a few such seeds in 1,000. Most
-  often a leader that loses large packets still commits its small entries, while its requests or answers vanish.
 - `--fault black-hole` misses the two seconds, so the timed runs are not yet in CI.
 - Sites that are partly faulty are switched off once the payments have been judged. Beside one that was 1.5 s late, an
   audit took over 20 s.

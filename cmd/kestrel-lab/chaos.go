@@ -25,7 +25,6 @@ func chaosCommand() *cobra.Command {
 		options     chaos.Options
 		clusterFile string
 		asJSON      bool
-		also        []string
 	)
 	cmd := &cobra.Command{
 		Use:   "chaos",
@@ -45,7 +44,6 @@ else may pay meanwhile.`,
 			if !cmd.Flags().Changed("seed") {
 				options.Seed = uint64(rand.Uint32())
 			}
-			options.Also = kindsOf(also)
 			debug.SetGCPercent(chaosGCPercent)
 			options.Progress = cmd.ErrOrStderr()
 			result, err := runChaos(cmd, options, clusterFile)
@@ -59,7 +57,6 @@ else may pay meanwhile.`,
 	flags.IntVar(&options.Rate, "rate", 2000, "payments a second to confirm; rivals, duplicates and junk come on top")
 	flags.DurationVar(&options.Duration, "duration", 2*time.Minute, "how long to start new faults for")
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the faults and the load (default: a fresh one)")
-	flags.StringSliceVar(&also, "also", nil, "further kinds of fault to draw from, such as thin and black-hole")
 	flags.StringVar(&options.Dir, "dir", "", "new directory for the history and logs (default: a temporary one, kept only on failure)")
 	flags.StringVar(&clusterFile, "cluster", "", "cluster file of a running cluster, instead of starting one")
 	flags.BoolVar(&asJSON, "json", false, "print the verdict as one JSON object")

@@ -60,7 +60,6 @@ With --seeds alone the first seed is fresh. With both flags it is --seed.`,
 	flags.BoolVar(&o.json, "json", false, "print the result as one JSON object")
 	flags.BoolVar(&o.trace, "trace", false, "print the first seed's faults, requests, answers and logs")
 	flags.BoolVar(&o.Frames, "frames", false, "like --trace, with every frame as well")
-	flags.BoolVar(&o.Strict, "strict", false, "also leave two sites partly faulty for good")
 	return cmd
 }
 

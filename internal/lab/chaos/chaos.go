@@ -19,11 +19,9 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"kestrel.example/kestrel/internal/lab/check"
-	"kestrel.example/kestrel/internal/lab/fault"
 	"kestrel.example/kestrel/internal/lab/inject"
 	"kestrel.example/kestrel/internal/lab/local"
 	"kestrel.example/kestrel/internal/lab/wan"
@@ -54,8 +52,6 @@ type Options struct {
 	Rate     int
 	Duration time.Duration
 	Seed     uint64
-	// Also lists further kinds of fault for a local cluster.
-	Also []fault.Kind
 	// Dir gets the history, and a local cluster's files and logs.
 	Dir      string
 	Progress io.Writer
@@ -102,7 +98,7 @@ func runLocal(ctx context.Context, o Options, faults func(*script)) (Result, err
 	}
 	defer c.Close()
 
-	s := &script{Cluster: c, ctx: ctx, rng: rng, say: o.say, kinds: slices.Concat(minorityFaults, o.Also)}
+	s := &script{Cluster: c, ctx: ctx, rng: rng, say: o.say, kinds: minorityFaults}
 	s.injector = &inject.Injector{Cluster: c, Random: rng, Fail: s.fail}
 	r := &recording{Options: o, config: c.Config, doubtLimit: doubtLimit, clockSlack: 10 * time.Millisecond, patience: time.Minute}
 	s.load, r.meanwhile = r, func() { faults(s) }

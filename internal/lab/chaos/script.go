@@ -24,11 +24,11 @@ const (
 // outages stop a victim and leave its disk alone, so any number of sites may suffer them.
 var outages = []fault.Kind{fault.Kill, fault.Vanish, fault.Pause, fault.Isolate}
 
-// minorityFaults happen at two sites at most. [Options.Also] adds to them.
+// minorityFaults happen at two sites at most.
 var minorityFaults = append([]fault.Kind{
 	fault.Stop, fault.DropSent, fault.DropReceived, fault.CutLink, fault.Flap, fault.LoseReplies,
 	fault.BreakConnections, fault.Wipe, fault.Damage, fault.RestoreBackup, fault.RollBack,
-	fault.CutOff, fault.Late, fault.Mute, fault.Stutter,
+	fault.CutOff, fault.Late, fault.Thin, fault.Mute, fault.BlackHole, fault.Stutter,
 }, outages...)
 
 // A script injects faults in episodes. Each starts from a cluster in which every

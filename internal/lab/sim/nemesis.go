@@ -200,7 +200,7 @@ func (n *nemesis) healMajority() {
 	}
 	switch {
 	case n.Chance(0.2):
-	case n.Chance(0.3) || !n.Strict:
+	case n.Chance(0.3):
 		n.strike(pick(n.Rand, powerCut, pause, isolation), n.targets, forGood)
 	default:
 		n.strikePartially()
