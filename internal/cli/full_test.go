@@ -2,7 +2,7 @@ package cli
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -41,12 +41,15 @@ func startCramped(t *testing.T) *cramped {
 		Plan: cluster.Plan{Layout: protocol.Layout{Validators: 1, Coordinators: 1, Shards: 1, PartBits: 2}},
 		Prepare: func(c *cluster.Cluster) error {
 			c.Tunables.ShardMemoryLimitBytes = crampedBytes
-			return errors.Join(c.LimitDust(cluster.DefaultName, 100*notes*noteValue), c.Save()) // so that dust can fill the shard
+			return c.Save()
 		},
 	})
 	c := &cramped{Cluster: running, t: t, ctx: ctx, key: money.GenerateKey()}
 	c.check(err)
 	t.Cleanup(c.Close)
+	_, err = c.Kestrel(ctx, "credential", "limit", "--dust", cluster.DefaultName, fmt.Sprint(100*notes*noteValue)) // so that dust can fill the shard
+	c.check(err)
+	c.check(c.AwaitMap(ctx))
 	c.client, err = c.Config.Connect(ctx, protocol.Provider, "", 0)
 	c.check(err)
 	t.Cleanup(c.client.Close)

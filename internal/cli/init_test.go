@@ -11,7 +11,7 @@ import (
 	"kestrel.example/kestrel/money"
 )
 
-func TestInitFoundsAClusterThatTakesProviders(t *testing.T) {
+func TestInitFoundsACluster(t *testing.T) {
 	t.Chdir(t.TempDir())
 	kestrel := func(line string) error {
 		root := Root()
@@ -29,10 +29,6 @@ func TestInitFoundsAClusterThatTakesProviders(t *testing.T) {
 		{found + " --trial-issuer-keys 3 --leaders near", "leaders.placement"},
 		{found + " --issuer-threshold 1 --systemd --issuer-key " + issuer.String(), ""},
 		{found + " --trial-issuer-keys 3", "is not empty"},
-		{"credential issue provider bank", ""},
-		{"credential issue provider bank", "somewhere else"},
-		{"credential limit bank 500", ""},
-		{"credential revoke default", ""},
 	} {
 		if err := kestrel(step.line); (err == nil) != (step.complaint == "") || err != nil && !strings.Contains(err.Error(), step.complaint) {
 			t.Fatalf("kestrel %s: got %v, want %q", step.line, err, step.complaint)
@@ -45,10 +41,6 @@ func TestInitFoundsAClusterThatTakesProviders(t *testing.T) {
 	}
 	if c.Genesis.Issuer() != issuer.Owner() || c.Nodes[protocol.Node{Role: protocol.Shard}].Host != "a2" {
 		t.Errorf("the cluster is %+v", c)
-	}
-	providers, err := cluster.LoadProviders(c.ProvidersPath())
-	if err != nil || providers.ByName["bank"].PaymentsPerSecond != 500 || len(providers.ByName["default"].Serials) != 0 {
-		t.Errorf("the providers are %+v, with error %v", providers, err)
 	}
 	unit, err := os.ReadFile("systemd/a2/kestrel-shard-0-a.service")
 	if want := `ExecStart="/usr/local/bin/kestrel" node --cluster "/var/lib/kestrel/cluster.toml" --name shard-0-a`; !strings.Contains(string(unit), want) {

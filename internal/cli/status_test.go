@@ -34,7 +34,7 @@ func TestStatusOfAClusterThatIsNotRunning(t *testing.T) {
 	}
 	text, _ = kestrel("status", "--cluster", file, "--json")
 	var status health.Status
-	if err := json.Unmarshal([]byte(text), &status); err != nil || status.Level != health.Critical || len(status.Groups) != 3 {
+	if err := json.Unmarshal([]byte(text), &status); err != nil || status.Level != health.Critical || len(status.Groups) != 4 {
 		t.Errorf("got %v and %s", err, text)
 	}
 }

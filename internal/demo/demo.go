@@ -28,6 +28,9 @@ import (
 // openingTimeout bounds starting the cluster and the tour, on a slow machine.
 const openingTimeout = 3 * time.Minute
 
+// maxShards bounds what the console's button can add.
+const maxShards = 6
+
 // plan has the fewest nodes with which a payment can span shards.
 var plan = cluster.Plan{
 	Layout:   protocol.Layout{Validators: 1, Coordinators: 1, Shards: 2, PartBits: 4},
@@ -132,7 +135,7 @@ func (d *demo) stayUp(ctx context.Context) error {
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		return console.New(d.sites.Config.Layout(), d.sites.Admin, &controls{sites: d.sites}).Serve(ctx, listener)
+		return console.New(d.sites.Admin, &controls{ctx: ctx, sites: d.sites}).Serve(ctx, listener)
 	})
 	group.Go(func() error { return d.runTraffic(ctx) })
 	return errors.Join(group.Wait(), errors.Join(d.sites.Crashes()...))
@@ -140,6 +143,7 @@ func (d *demo) stayUp(ctx context.Context) error {
 
 // controls are the console's buttons.
 type controls struct {
+	ctx   context.Context
 	sites *local.Cluster
 	heal  [protocol.Sites]func()
 }
@@ -151,6 +155,15 @@ func (c *controls) StopSite(site protocol.Site) error {
 	}
 	c.sites.Kill(c.sites.At(site)...)
 	return nil
+}
+
+// AddShard begins the job. The page shows its progress.
+func (c *controls) AddShard() error {
+	if len(c.sites.Config.NodesOf(protocol.Shard)) >= maxShards*protocol.Sites {
+		return fmt.Errorf("the demo stops at %d shards, since each is five more processes", maxShards)
+	}
+	_, err := c.sites.Begin(c.ctx, "add-shard")
+	return err
 }
 
 func (c *controls) StartSite(site protocol.Site) error {

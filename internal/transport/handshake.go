@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/base/listen"
+	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/ops/pki"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/wire"
@@ -87,7 +88,10 @@ func (t *Transport) sayHello(c *conn, h hello) error {
 func (t *Transport) dialPeer(ctx context.Context, peer protocol.Node) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	endpoint := t.config.Cluster.Nodes[peer]
+	endpoint := t.config.Cluster.Endpoint(peer)
+	if endpoint == (cluster.Endpoint{}) {
+		return nil, errMoved
+	}
 	return t.dial(ctx, "tcp", endpoint.Address(endpoint.PeerPort))
 }
 
@@ -134,8 +138,8 @@ func (t *Transport) identify(c *conn) (protocol.Node, error) {
 		return protocol.Node{}, err
 	}
 	node, err := id.Node()
-	if _, known := t.config.Cluster.Nodes[node]; err == nil && !known {
-		err = fmt.Errorf("%s is not in this node's cluster file: give both the same one", node)
+	if err == nil && (!t.knows(node) || t.config.Cluster.Endpoint(node).Generation != id.Generation) {
+		err = fmt.Errorf("%s, generation %d, is not in this node's copy of the map", node, id.Generation)
 	}
 	return node, err
 }

@@ -44,7 +44,7 @@ func newTestbed(t testing.TB) *testbed {
 	layout := protocol.Layout{Validators: 1, Coordinators: 1, Shards: 2}
 	b := &testbed{TB: t, listeners: map[protocol.Node]net.Listener{}}
 	nodes := map[protocol.Node]cluster.Endpoint{}
-	for i, node := range layout.AllNodes() {
+	for i, node := range cluster.FirstNodes(layout) {
 		listener := must(net.Listen("tcp", "127.0.0.1:0"))
 		t.Cleanup(func() { listener.Close() })
 		endpoint := cluster.Endpoint{Host: "127.0.0.1", PeerPort: listener.Addr().(*net.TCPAddr).Port, AdminPort: 1 + i}

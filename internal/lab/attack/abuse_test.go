@@ -137,7 +137,7 @@ func TestAbusiveProviderDoesNotStopAnother(t *testing.T) {
 		name := fmt.Sprint("hostile-", i)
 		hostile := &http.Client{Transport: hangUpAfter(ctx, r.http(r.provider(name, max(limit, 0))))}
 		if limit < 0 {
-			ok(r.Config.Revoke(name, ""))
+			must(r.Kestrel(t.Context(), "credential", "revoke", name))
 			time.Sleep(time.Second)
 		}
 		r.post(hostile, "Info", "application/json", []byte("{}")) // opens the connection that its calls share

@@ -19,7 +19,7 @@ import (
 
 const megabyte, bytesPerMbit = 1e6, 1e6 / 8
 
-var roles = []protocol.Role{protocol.Validator, protocol.Coordinator, protocol.Shard}
+var roles = []protocol.Role{protocol.Validator, protocol.Coordinator, protocol.Shard, protocol.Map}
 
 // A meter measures a local cluster's nodes from when it is made, as the kernel sees them.
 type meter struct {
@@ -46,7 +46,7 @@ func newMeter(ctx context.Context, c *local.Cluster, mark func(string)) *meter {
 }
 
 func (m *meter) usage(role protocol.Role) local.Usage {
-	return m.cluster.Usage(m.cluster.Config.Layout().Nodes(role)...)
+	return m.cluster.Usage(slices.DeleteFunc(m.cluster.EveryNode(), func(n protocol.Node) bool { return n.Role != role })...)
 }
 
 // sent returns the bytes that each site's servers have sent to other sites.
@@ -69,7 +69,7 @@ func (m *meter) countElections(reports []health.Report) int64 {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, r := range reports {
-		if before, known := m.terms[r.Node.At(0)]; r.Replica != nil && r.Replica.Term > before {
+		if before, known := m.terms[r.Node.At(0)]; r.Replica != nil && r.Node.Role != protocol.Map && r.Replica.Term > before {
 			m.terms[r.Node.At(0)] = r.Replica.Term
 			if known {
 				m.elections += int64(r.Replica.Term - before)
@@ -115,7 +115,7 @@ func (m *meter) sample(ctx context.Context, start time.Time) {
 
 // diskBytes leaves out any file that is removed while it looks.
 func (m *meter) diskBytes(role protocol.Role) (total int64) {
-	for _, node := range m.cluster.Config.Layout().Nodes(role) {
+	for _, node := range m.cluster.Config.NodesOf(role) {
 		entries, _ := os.ReadDir(m.cluster.Config.DataDir(node))
 		for _, entry := range entries {
 			if info, err := entry.Info(); err == nil {

@@ -20,9 +20,9 @@ const (
 
 // An observer records faults that others inject, as far as they silence a node.
 type observer struct {
-	admin  *admin.Client
-	layout protocol.Layout
-	say    func(format string, args ...any)
+	admin   *admin.Client
+	cluster *cluster.Cluster
+	say     func(format string, args ...any)
 }
 
 func newObserver(c *cluster.Cluster, say func(string, ...any)) (*observer, error) {
@@ -30,18 +30,15 @@ func newObserver(c *cluster.Cluster, say func(string, ...any)) (*observer, error
 	if err != nil {
 		return nil, err
 	}
-	return &observer{admin.NewClient(c, operator), c.Layout(), say}, nil
+	return &observer{admin.NewClient(c, operator), c, say}, nil
 }
 
 // watch asks every node for its report again and again, until ctx ends.
 func (o *observer) watch(ctx context.Context, history *check.Recorder) {
-	nodes := len(o.layout.AllNodes())
-	for answering := nodes; sleep.For(ctx, observerEvery); {
-		brief, cancel := context.WithTimeout(context.WithoutCancel(ctx), observerTimeout)
-		reports := o.admin.Gather(brief)
-		cancel()
+	for answering := len(o.cluster.AllNodes()); sleep.For(ctx, observerEvery); {
+		m, reports := o.admin.Survey(context.WithoutCancel(ctx), observerTimeout)
 		if len(reports) != answering {
-			note := fmt.Sprintf("%d of %d nodes answer", len(reports), nodes)
+			note := fmt.Sprintf("%d of %d nodes answer", len(reports), len(m.Nodes))
 			o.say("%s", note)
 			if len(reports) < answering {
 				history.Fault(note)
@@ -57,8 +54,8 @@ func (o *observer) majority(reports []health.Report) check.Majority {
 	for _, r := range reports {
 		answering[r.Node.At(0)]++
 	}
-	for _, node := range o.layout.Nodes(protocol.Coordinator, protocol.Shard) {
-		if answering[node.At(0)] < protocol.Majority {
+	for _, node := range o.cluster.Map().InService() {
+		if (node.Role == protocol.Coordinator || node.Role == protocol.Shard) && answering[node.At(0)] < protocol.Majority {
 			return check.Uncertain
 		}
 	}

@@ -103,7 +103,7 @@ func (s *script) thirdRestarts() {
 
 // oneGroupStalls takes three replicas from one coordinator or shard.
 func (s *script) oneGroupStalls() {
-	group := pick(s.rng, s.Config.Layout().Nodes(protocol.Coordinator, protocol.Shard))
+	group := pick(s.rng, s.Config.NodesOf(protocol.Coordinator, protocol.Shard))
 	var replicas []inject.Target
 	for _, site := range s.sites()[:protocol.Majority] {
 		replicas = append(replicas, inject.Node(group.At(site.Site)))

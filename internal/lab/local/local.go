@@ -11,8 +11,10 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 
@@ -46,11 +48,12 @@ type Cluster struct {
 	Admin  *admin.Client // it goes round the shaper, and so sees both sides of a cut
 	Fresh  bool          // the cluster was created by this Start
 
-	env  []string
-	held []io.Closer // the directory's lock and the ports' reservations
+	env           []string
+	stopFollowing func()      // the map
+	held          []io.Closer // the directory's lock and the ports' reservations
 
 	mu      sync.Mutex
-	lives   map[protocol.Node][]*process // each node's processes, the latest last
+	lives   map[protocol.Node][]*process // each node's processes; one that is moving has two running
 	crashes []error
 	// oldCrashes is how many of them came before the last Restart.
 	oldCrashes int
@@ -87,12 +90,22 @@ func (c *Cluster) setUp(options Options) error {
 		return err
 	}
 	plan, path := options.Plan, filepath.Join(dir, cluster.FileName)
+	nodes := map[protocol.Node]cluster.Endpoint{}
 	if c.Config, err = cluster.Load(path); err == nil {
-		plan.Layout = c.Config.Layout()
-	} else if c.Fresh = errors.Is(err, fs.ErrNotExist); !c.Fresh {
+		for _, node := range c.Config.FileNodes() {
+			if m, err := c.Config.ReadMap(node); err == nil {
+				c.Config.Adopt(m)
+			}
+		}
+		nodes = c.Config.Map().Nodes
+	} else if c.Fresh = errors.Is(err, fs.ErrNotExist); c.Fresh {
+		for _, node := range cluster.FirstNodes(plan.Layout) {
+			nodes[node] = cluster.Endpoint{}
+		}
+	} else {
 		return err
 	}
-	shaper, err := c.reservePorts(&plan)
+	shaper, err := c.reservePorts(&plan, nodes)
 	if err != nil {
 		return err
 	}
@@ -110,6 +123,9 @@ func (c *Cluster) setUp(options Options) error {
 	}
 	c.Admin = admin.NewClient(c.Config, operator)
 	c.WAN = wan.Serve(shaper, c.Config, options.Network)
+	var following context.Context
+	following, c.stopFollowing = context.WithCancel(context.Background())
+	go c.followMap(following)
 	return os.MkdirAll(filepath.Join(dir, "logs"), 0o700)
 }
 
@@ -161,13 +177,21 @@ func (c *Cluster) Close() {
 	c.closed = true
 	c.mu.Unlock()
 	if c.WAN != nil {
-		c.Kill(c.Config.AllNodes()...)
+		c.stopFollowing()
+		c.Kill(c.EveryNode()...)
 		c.WAN.Close()
 		c.Admin.Close()
 	}
 	for _, closer := range c.held {
 		closer.Close()
 	}
+}
+
+// EveryNode lists the nodes that have ever run, also those that have been removed.
+func (c *Cluster) EveryNode() []protocol.Node {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.SortedFunc(maps.Keys(c.lives), protocol.Node.Compare)
 }
 
 // At lists the nodes at some sites.

@@ -144,8 +144,8 @@ func TestNoNodeOutlivesAKilledParent(t *testing.T) {
 		}
 		return strings.Count(string(list), "node --cluster "+dir)
 	}
-	if got := nodes(); got != 15 {
-		t.Fatalf("%d nodes are running, want 15", got)
+	if got := nodes(); got != 20 {
+		t.Fatalf("%d nodes are running, want 20", got)
 	}
 	parent.Process.Kill()
 	parent.Wait()

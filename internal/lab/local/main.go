@@ -10,8 +10,8 @@ const childVariable = "KESTREL_LOCAL_NODE"
 
 var mainCalled bool
 
-// Main returns at once, unless [Start] ran this program to be a node. Then its
-// arguments are those of `kestrel node`, and Main hands it over to kestrel,
+// Main returns at once, unless [Start] ran this program to be a node or an operator's
+// command. Then its arguments are those of `kestrel`, and Main hands it over to kestrel,
 // which is the product's own main function, and never returns.
 func Main(kestrel func()) {
 	mainCalled = true

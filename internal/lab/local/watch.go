@@ -24,7 +24,7 @@ func (c *Cluster) Reports(ctx context.Context) []health.Report {
 	return c.Admin.Gather(ctx)
 }
 
-// Leaders returns the leader of each group that has one, coordinators first.
+// Leaders returns the leader of each coordinator and shard that has one, coordinators first.
 func (c *Cluster) Leaders(ctx context.Context) []protocol.Node { return LeadersIn(c.Reports(ctx)) }
 
 // LeadersIn returns the leaders among some reports. It leaves out a leader that has yet to hear of its successor.
@@ -34,7 +34,7 @@ func LeadersIn(reports []health.Report) []protocol.Node {
 		deposes := func(other health.Report) bool {
 			return other.Leads() && other.Node.At(r.Node.Site) == r.Node && other.Replica.Term > r.Replica.Term
 		}
-		if r.Leads() && !slices.ContainsFunc(reports, deposes) {
+		if r.Leads() && r.Node.Role != protocol.Map && !slices.ContainsFunc(reports, deposes) {
 			nodes = append(nodes, r.Node)
 		}
 	}
@@ -69,7 +69,7 @@ func (c *Cluster) lack(reports []health.Report) string {
 			return node.String() + " is not ready"
 		}
 	}
-	if led, groups := len(LeadersIn(reports)), c.Config.Genesis.Coordinators+c.Config.Genesis.Shards; led < groups {
+	if led, groups := len(LeadersIn(reports)), len(c.Config.NodesOf(protocol.Coordinator, protocol.Shard))/protocol.Sites; led < groups {
 		return fmt.Sprintf("only %d of %d groups have a leader", led, groups)
 	}
 	return ""
@@ -79,7 +79,7 @@ func (c *Cluster) lack(reports []health.Report) string {
 // full part. With no sites it asks that of all five, so that any two can be lost.
 func (c *Cluster) Whole(ctx context.Context, sites ...protocol.Site) bool {
 	reports := c.Reports(ctx)
-	status := health.Diagnose(c.Config.Layout(), reports)
+	status := c.Config.Map().Diagnose(reports)
 	if len(sites) == 0 && status.SitesToSpare < protocol.Sites-protocol.Majority {
 		return false
 	}

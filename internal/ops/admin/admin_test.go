@@ -43,7 +43,8 @@ func serve(t *testing.T, ready bool) string {
 	report.Validator.Waits.Add(90*time.Millisecond, 2)
 	l := must(net.Listen("tcp", "127.0.0.1:0"))
 	credential := must(authority.Issue(self.Role, self.String()))
-	go Serve(t.Context(), l, credential, func() health.Report { return report }, slog.New(slog.DiscardHandler))
+	port := Port{Cluster: new(cluster.Cluster), Credential: credential, Report: func() health.Report { return report }, Log: slog.New(slog.DiscardHandler)}
+	go port.Serve(t.Context(), l)
 	return l.Addr().String()
 }
 

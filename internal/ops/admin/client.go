@@ -1,76 +1,132 @@
 package admin
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
+	"net"
 	"net/http"
 	"slices"
 	"sync"
+	"time"
 
+	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/ops/health"
 	"kestrel.example/kestrel/internal/ops/pki"
 	"kestrel.example/kestrel/internal/protocol"
 )
 
-const maxReportBytes = 4 << 20
+const (
+	// dialTimeout ends a dial to a host that has vanished, which would hold up those after its return.
+	dialTimeout = 2 * time.Second
+	// idleTimeout closes the connections that were needed only during a fault or a job.
+	idleTimeout = 30 * time.Second
+)
 
-// A Client asks nodes for their reports. It is safe for concurrent use.
+// A Client calls the nodes' admin ports, wherever its cluster's map has them. It is safe for concurrent use.
 type Client struct {
-	nodes []protocol.Node
-	ports map[protocol.Node]port
+	cluster    *cluster.Cluster
+	credential *pki.Credential
+	home       protocol.Site // whose replica of the map is asked first
+	dial       cluster.DialFunc
+
+	mu         sync.Mutex
+	transports map[protocol.Node]*http.Transport
 }
 
-type port struct {
-	url       string
-	transport *http.Transport
-}
-
-// NewClient returns a client for every node of a cluster.
-func NewClient(of *cluster.Cluster, operator *pki.Credential) *Client {
-	c := &Client{nodes: of.AllNodes(), ports: map[protocol.Node]port{}}
-	for _, n := range c.nodes {
-		c.ports[n] = port{of.Nodes[n].AdminURL() + "/status", &http.Transport{
-			TLSClientConfig:     operator.ClientConfigFor(n),
-			TLSHandshakeTimeout: requestTimeout,
-			MaxConnsPerHost:     2, // or every poll of a paused node would leave a connection waiting
-		}}
+// NewClient returns a client for an operator, or for a node.
+func NewClient(of *cluster.Cluster, credential *pki.Credential) *Client {
+	c := &Client{cluster: of, credential: credential, dial: new(net.Dialer).DialContext, transports: map[protocol.Node]*http.Transport{}}
+	if self, err := credential.Node(); err == nil {
+		c.home, c.dial = self.Site, of.Dialer(self)
 	}
 	return c
 }
 
-// Report asks one node.
-func (c *Client) Report(ctx context.Context, n protocol.Node) (report health.Report, err error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.ports[n].url, nil)
-	if err != nil {
-		return report, err
+func (c *Client) transport(n protocol.Node) *http.Transport {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.transports[n] == nil {
+		c.transports[n] = &http.Transport{
+			DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+				ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+				defer cancel()
+				return c.dial(ctx, network, address)
+			},
+			TLSClientConfig:     c.credential.ClientConfigFor(n),
+			TLSHandshakeTimeout: requestTimeout,
+			IdleConnTimeout:     idleTimeout,
+			MaxConnsPerHost:     2, // or every poll of a paused node would leave a connection waiting
+		}
 	}
-	response, err := (&http.Client{Transport: c.ports[n].transport}).Do(request)
-	if err != nil {
-		return report, fmt.Errorf("asking %s: %w", n, err)
-	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(io.LimitReader(response.Body, maxReportBytes))
-	if err != nil {
-		return report, fmt.Errorf("asking %s: %w", n, err)
-	}
-	if response.StatusCode != http.StatusOK {
-		return report, fmt.Errorf("%s refused: %s", n, body)
-	}
-	err = json.Unmarshal(body, &report)
-	return report, err
+	return c.transports[n]
 }
 
-// Gather asks all nodes at once, and returns the reports of those that answer
-// before ctx ends, in the layout's order.
+// A call is one request to one node.
+type call struct {
+	node   protocol.Node
+	at     cluster.Endpoint // by default, where the map has the node
+	method string           // by default GET
+	path   string
+	header http.Header
+	body   []byte
+}
+
+// A refusal is a node's answer that it will not do what was asked.
+type refusal struct {
+	node   protocol.Node
+	status int
+	reason []byte
+}
+
+func (r refusal) Error() string {
+	return fmt.Sprintf("%s refused: %s", r.node, bytes.TrimSpace(r.reason))
+}
+
+func (c *Client) do(ctx context.Context, r call) (body []byte, header http.Header, err error) {
+	at := c.cluster.Endpoint(r.node)
+	if r.at != (cluster.Endpoint{}) {
+		at = c.cluster.Resolve(r.node, r.at)
+	}
+	request, err := http.NewRequestWithContext(ctx, r.method, at.AdminURL()+r.path, bytes.NewReader(r.body))
+	if err != nil {
+		return nil, nil, err
+	}
+	maps.Copy(request.Header, r.header)
+	response, err := c.transport(r.node).RoundTrip(request)
+	if err != nil {
+		return nil, nil, fmt.Errorf("asking %s: %w", r.node, err)
+	}
+	defer response.Body.Close()
+	if body, err = io.ReadAll(io.LimitReader(response.Body, clustermap.MaxBytes)); err != nil {
+		return nil, nil, fmt.Errorf("asking %s: %w", r.node, err)
+	}
+	if response.StatusCode >= http.StatusMultipleChoices {
+		return nil, nil, refusal{r.node, response.StatusCode, body}
+	}
+	return body, response.Header, nil
+}
+
+// Gather asks all nodes of the map at once, and returns the reports of those that
+// answer before ctx ends, in the map's order.
 func (c *Client) Gather(ctx context.Context) []health.Report {
-	reports := make([]health.Report, len(c.nodes))
+	return c.GatherAt(ctx, c.cluster.Map().Nodes)
+}
+
+// GatherAt is [Client.Gather] for some nodes at given endpoints.
+func (c *Client) GatherAt(ctx context.Context, endpoints map[protocol.Node]cluster.Endpoint) []health.Report {
+	nodes := slices.SortedFunc(maps.Keys(endpoints), protocol.Node.Compare)
+	reports := make([]health.Report, len(nodes))
 	var asking sync.WaitGroup
-	for i, n := range c.nodes {
+	for i, n := range nodes {
 		asking.Go(func() {
-			if report, err := c.Report(ctx, n); err == nil {
+			var report health.Report
+			body, _, err := c.do(ctx, call{node: n, at: endpoints[n], path: "/status"})
+			if err == nil && json.Unmarshal(body, &report) == nil && report.Node == n {
 				reports[i] = report
 			}
 		})
@@ -79,9 +135,22 @@ func (c *Client) Gather(ctx context.Context) []health.Report {
 	return slices.DeleteFunc(reports, func(r health.Report) bool { return r.Node == protocol.Node{} })
 }
 
+// Survey spends up to half of the time on learning the newest map, and returns that with its nodes' reports.
+func (c *Client) Survey(ctx context.Context, timeout time.Duration) (*clustermap.Map, []health.Report) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	learning, stop := context.WithTimeout(ctx, timeout/2)
+	defer stop()
+	m, _ := c.Latest(learning)
+	c.cluster.Adopt(m)
+	return m, c.GatherAt(ctx, m.Nodes)
+}
+
 // Close releases the client's connections.
 func (c *Client) Close() {
-	for _, p := range c.ports {
-		p.transport.CloseIdleConnections()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, transport := range c.transports {
+		transport.CloseIdleConnections()
 	}
 }

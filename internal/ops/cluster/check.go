@@ -5,17 +5,15 @@ import (
 	"fmt"
 	"math"
 	"net"
-	"regexp"
 	"slices"
 
+	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/money"
 )
 
 const (
-	maxGroups   = 4096
 	maxPartBits = 16
-	maxPort     = 65535
 	// maxWindowSeconds bounds the outcomes that a coordinator holds in memory.
 	maxWindowSeconds = 3600
 	// maxPeriodSeconds keeps a period well within a [time.Duration].
@@ -31,7 +29,7 @@ func (c *Cluster) check() error {
 	if _, _, err := net.SplitHostPort(c.Shaper); c.Shaper != "" && err != nil {
 		shaperErr = fmt.Errorf("shaper: %q is not an address: write host:port, or remove the field", c.Shaper)
 	}
-	return errors.Join(shaperErr, c.Leaders.check(), c.Tunables.check(), c.checkNodes())
+	return errors.Join(shaperErr, c.Leaders.check(), c.Tunables.check(), clustermap.CheckNodes(c.Nodes))
 }
 
 func (g *Genesis) check() error {
@@ -44,8 +42,8 @@ func (g *Genesis) check() error {
 		present("genesis.coin_key_fingerprint", g.CoinKeyFingerprint),
 		present("genesis.tag_key_fingerprint", g.TagKeyFingerprint),
 		present("genesis.authority_hash", g.AuthorityHash),
-		within("genesis.coordinators", g.Coordinators, 1, maxGroups),
-		within("genesis.shards", g.Shards, 1, maxGroups),
+		within("genesis.coordinators", g.Coordinators, 1, clustermap.MaxGroups),
+		within("genesis.shards", g.Shards, 1, clustermap.MaxGroups),
 		within("genesis.part_bits", g.PartBits, 0, maxPartBits),
 		within("genesis.minted", g.Minted, 0, math.MaxInt64),
 		within("genesis.admission_window_seconds", g.AdmissionWindowSeconds, 1, maxWindowSeconds),
@@ -84,51 +82,6 @@ func (t Tunables) check() error {
 		within("tunables.log_kept_bytes", t.LogKeptBytes, 0, math.MaxInt64),
 		within("tunables.transfer_bytes_per_second", t.TransferBytesPerSecond, 0, math.MaxInt64),
 	)
-}
-
-// checkNodes requires exactly the nodes of the layout, each on ports of its own.
-func (c *Cluster) checkNodes() error {
-	layout := c.Layout()
-	layout.Validators = max(layout.Validators, 1)
-	for node := range c.Nodes {
-		if !layout.Has(node) {
-			return fmt.Errorf("nodes.%s: genesis has only %d %s groups: remove the line", node, layout.Groups(node.Role), node.Role)
-		}
-	}
-	users := map[string]protocol.Node{}
-	for _, node := range layout.AllNodes() {
-		endpoint, ok := c.Nodes[node]
-		if !ok {
-			return fmt.Errorf("nodes.%s: is missing: every site has the same nodes, so add a line for it", node)
-		}
-		if err := endpoint.check(node); err != nil {
-			return err
-		}
-		for _, port := range endpoint.ports() {
-			address := endpoint.Address(port)
-			if other, taken := users[address]; taken {
-				return fmt.Errorf("nodes.%s: %s is also used by %s: choose another port", node, address, other)
-			}
-			users[address] = node
-		}
-	}
-	return nil
-}
-
-var hostName = regexp.MustCompile(`^[A-Za-z0-9]([A-Za-z0-9._-]*[A-Za-z0-9])?$`)
-
-func (e Endpoint) check(node protocol.Node) error {
-	field := "nodes." + node.String()
-	if net.ParseIP(e.Host) == nil && !hostName.MatchString(e.Host) {
-		return fmt.Errorf("%s.host: is %q: write a host name or an IP address, without a port", field, e.Host)
-	}
-	var apiErr error
-	if node.Role == protocol.Validator {
-		apiErr = within(field+".api_port", e.APIPort, 1, maxPort)
-	} else if e.APIPort != 0 {
-		apiErr = fmt.Errorf("%s.api_port: only validators serve providers: remove the field", field)
-	}
-	return errors.Join(within(field+".peer_port", e.PeerPort, 1, maxPort), within(field+".admin_port", e.AdminPort, 1, maxPort), apiErr)
 }
 
 func within[N int | int64 | uint64](field string, value, least, most N) error {

@@ -3,13 +3,14 @@
 // Every node and caller holds a copy of one cluster.toml. Its genesis never
 // changes: nodes compare [Genesis.Digest] with each other and with their disks,
 // and refuse a mismatch. The rest may be edited, and takes effect at a restart.
-// The file holds no secret. Those lie beside it, and each host gets only its own:
+// Its nodes are only the way to find the map (package clustermap), which says what
+// the cluster is now. The file holds no secret. Those lie beside it, and each host
+// gets only its own:
 //
 //	cluster.toml, ca.pem      public
-//	providers.toml            public; who may call the validators
-//	nodes/NAME/               one node's credential and data; a validator's coin key, a coordinator's tag key
+//	nodes/NAME/               one node's credential, copy of the map and data; a validator's coin key, a coordinator's tag key
 //	credentials/              of providers, auditors and operators
-//	offline/                  the certificate authority, and any trial issuer keys
+//	offline/                  the certificate authority, the coin key, and any trial issuer keys
 package cluster
 
 import (
@@ -18,19 +19,19 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
-	"net"
 	"slices"
-	"strconv"
+	"sync/atomic"
 	"time"
 
+	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/money"
 )
 
-// Version is the version of cluster.toml and providers.toml.
-const Version = 1
+// Version is the version of cluster.toml.
+const Version = 2
 
-// A Cluster is the content of cluster.toml.
+// A Cluster is the content of cluster.toml, and the newest map that its holder has seen.
 type Cluster struct {
 	Version int `toml:"version"`
 	// Shaper is the address of a stand-in for the network between sites. Only
@@ -41,10 +42,12 @@ type Cluster struct {
 	Tunables Tunables                   `toml:"tunables"`
 	Nodes    map[protocol.Node]Endpoint `toml:"nodes"`
 
-	path string
+	path        string
+	newest      atomic.Pointer[clustermap.Map]
+	generations map[protocol.Node]uint64 // see RunAs
 }
 
-// Layout returns the shape of the cluster.
+// Layout returns the shape that the cluster had at genesis, with the validators of the file.
 func (c *Cluster) Layout() protocol.Layout {
 	layout := protocol.Layout{Coordinators: c.Genesis.Coordinators, Shards: c.Genesis.Shards, PartBits: c.Genesis.PartBits}
 	for node := range c.Nodes {
@@ -54,9 +57,6 @@ func (c *Cluster) Layout() protocol.Layout {
 	}
 	return layout
 }
-
-// AllNodes lists the validators, then the coordinators, then the shards.
-func (c *Cluster) AllNodes() []protocol.Node { return c.Layout().AllNodes() }
 
 // Genesis is all that nodes must agree on for ever.
 type Genesis struct {
@@ -134,42 +134,4 @@ const (
 // AuditEvery returns the time between scheduled audits, which is negative if there are none.
 func (t Tunables) AuditEvery() time.Duration {
 	return time.Duration(cmp.Or(t.AuditEverySeconds, DefaultAuditEverySeconds)) * time.Second
-}
-
-// An Endpoint is where a node can be reached.
-type Endpoint struct {
-	Host      string `toml:"host"`
-	PeerPort  int    `toml:"peer_port"`  // for other nodes
-	AdminPort int    `toml:"admin_port"` // HTTPS, for operators
-	APIPort   int    `toml:"api_port"`   // HTTPS, for providers; validators only
-}
-
-// Address returns the address at which others reach one of the node's ports.
-func (e Endpoint) Address(port int) string { return net.JoinHostPort(e.Host, strconv.Itoa(port)) }
-
-// Listen opens one of the node's ports. It takes every interface, because the
-// host's public address may not be its own, unless the host is loopback.
-func (e Endpoint) Listen(port int) (net.Listener, error) {
-	if e.Host != "localhost" && !net.ParseIP(e.Host).IsLoopback() {
-		e.Host = ""
-	}
-	listener, err := net.Listen("tcp", e.Address(port))
-	if err != nil {
-		return nil, fmt.Errorf("%w: stop whatever holds the port, or give the node another in the cluster file", err)
-	}
-	return listener, nil
-}
-
-// AdminURL returns the base of the node's status and metrics pages.
-func (e Endpoint) AdminURL() string { return "https://" + e.Address(e.AdminPort) }
-
-// APIURL returns the base of a validator's provider API.
-func (e Endpoint) APIURL() string { return "https://" + e.Address(e.APIPort) }
-
-// ports lists the ports that the node uses.
-func (e Endpoint) ports() []int {
-	if e.APIPort == 0 {
-		return []int{e.PeerPort, e.AdminPort}
-	}
-	return []int{e.PeerPort, e.AdminPort, e.APIPort}
 }

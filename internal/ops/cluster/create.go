@@ -84,6 +84,9 @@ func (p Plan) cluster(coinKeys *coinkey.Keys) (*Cluster, error) {
 	if c.Leaders.Ranking == nil {
 		c.Leaders.Ranking = DefaultRanking
 	}
+	if len(c.Nodes) != len(FirstNodes(p.Layout)) {
+		return nil, errors.New("the plan's nodes are not those of its layout")
+	}
 	return c, c.check()
 }
 
@@ -117,39 +120,25 @@ func (c *Cluster) writeSecrets(coinKeys *coinkey.Keys, trialKeys []money.Private
 	}
 	errs := []error{
 		authority.Save(c.AuthorityPath()),
-		replaceFile(c.CAPath(), authority.CertificatePEM()),
-		(&Providers{Version: Version}).save(c.ProvidersPath()),
+		pki.WriteSecret(filepath.Join(c.OfflineDir(), coinKeyName), coinKeys.Marshal()),
+		replaceFile(c.CAPath(), authority.CertificatePEM(), 0o644),
 	}
 	for i, key := range trialKeys {
 		errs = append(errs, pki.WriteSigningKey(c.TrialIssuerKeyPath(i), key))
 	}
+	first := c.Map().Next()
 	for _, role := range []protocol.Role{protocol.Provider, protocol.Auditor, protocol.Operator} {
-		_, err := c.Issue(authority, role, DefaultName, c.CredentialPath(role, DefaultName))
-		errs = append(errs, err)
-	}
-	for _, node := range c.AllNodes() {
-		errs = append(errs, c.writeNode(node, authority, coinKeys))
-	}
-	return cmp.Or(errs...)
-}
-
-// writeNode gives a node what its role needs, and no more.
-func (c *Cluster) writeNode(node protocol.Node, authority *pki.Authority, coinKeys *coinkey.Keys) error {
-	credential, err := authority.Issue(node.Role, node.String(), c.Nodes[node].Host)
-	if err != nil {
-		return err
-	}
-	if err := credential.Save(c.nodeCredentialPath(node)); err != nil {
-		return err
-	}
-	if node.Role == protocol.Validator {
-		return pki.WriteSecret(c.coinKeyPath(node), coinKeys.Marshal())
-	}
-	if node.Role == protocol.Coordinator {
-		if err := pki.WriteSecret(c.tagKeyPath(node), coinKeys.TagKey().Marshal()); err != nil {
-			return err
+		id, err := c.Issue(authority, role, DefaultName, c.CredentialPath(role, DefaultName))
+		if errs = append(errs, err); role == protocol.Provider {
+			first.Accept(id.Name, id.Serial)
 		}
 	}
+	c.Adopt(first)
 	const warning = "This replica founds its group when it first starts. Never copy this file to a cluster that has run.\n"
-	return pki.WriteSecret(filepath.Join(c.DataDir(node), FoundingMarker), []byte(warning))
+	for node, endpoint := range c.Nodes {
+		if errs = append(errs, c.writeNode(node, endpoint, authority, coinKeys)); node.Role != protocol.Validator {
+			errs = append(errs, pki.WriteSecret(filepath.Join(c.DataDir(node), FoundingMarker), []byte(warning)))
+		}
+	}
+	return cmp.Or(errs...)
 }

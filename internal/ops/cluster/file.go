@@ -5,12 +5,16 @@ import (
 	_ "embed" // for the file's template
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"text/template"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"kestrel.example/kestrel/internal/protocol"
 )
 
 // FileName is what [Create] calls the cluster file.
@@ -52,7 +56,12 @@ func (c *Cluster) Save() error {
 	if err := fileTemplate.Execute(&text, c); err != nil {
 		return err
 	}
-	return replaceFile(c.path, text.Bytes())
+	return replaceFile(c.path, text.Bytes(), 0o644)
+}
+
+// FileNodes lists the nodes of the cluster file, in order.
+func (c *Cluster) FileNodes() []protocol.Node {
+	return slices.SortedFunc(maps.Keys(c.Nodes), protocol.Node.Compare)
 }
 
 // decode fills in v from a versioned TOML file, and refuses fields that v lacks:
@@ -90,16 +99,23 @@ func position(err *toml.DecodeError) string {
 	return fmt.Sprintf("line %d: %s", line, strings.Join(err.Key(), "."))
 }
 
-// replaceFile writes a public file so that a reader sees all of it or none.
-func replaceFile(path string, content []byte) error {
+// replaceFile writes a file durably, so that a reader sees all of it or none.
+func replaceFile(path string, content []byte, mode os.FileMode) error {
 	file, err := os.CreateTemp(filepath.Dir(path), ".new-*")
 	if err != nil {
 		return err
 	}
 	defer os.Remove(file.Name())
 	_, err = file.Write(content)
-	if err := errors.Join(err, file.Chmod(0o644), file.Sync(), file.Close()); err != nil {
+	if err := errors.Join(err, file.Chmod(mode), file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	return os.Rename(file.Name(), path)
+	if err := os.Rename(file.Name(), path); err != nil {
+		return err
+	}
+	dir, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
 }

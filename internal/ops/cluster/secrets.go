@@ -26,11 +26,16 @@ func (c *Cluster) Dir() string { return filepath.Dir(c.path) }
 // CAPath returns the path of the authority's public certificate.
 func (c *Cluster) CAPath() string { return filepath.Join(c.Dir(), "ca.pem") }
 
-// AuthorityPath returns where [Create] leaves the authority's key.
-func (c *Cluster) AuthorityPath() string { return filepath.Join(c.Dir(), "offline", "authority.pem") }
+const (
+	authorityName = "authority.pem"
+	coinKeyName   = "coin.key"
+)
 
-// ProvidersPath returns the path of the list of providers.
-func (c *Cluster) ProvidersPath() string { return filepath.Join(c.Dir(), "providers.toml") }
+// OfflineDir returns where [Create] leaves the keys that no running node needs.
+func (c *Cluster) OfflineDir() string { return filepath.Join(c.Dir(), "offline") }
+
+// AuthorityPath returns where [Create] leaves the authority's key.
+func (c *Cluster) AuthorityPath() string { return filepath.Join(c.OfflineDir(), authorityName) }
 
 // CredentialPath returns where a provider's, auditor's or operator's credential is issued to.
 func (c *Cluster) CredentialPath(role protocol.Role, name string) string {
@@ -39,38 +44,31 @@ func (c *Cluster) CredentialPath(role protocol.Role, name string) string {
 
 // TrialIssuerKeyPath returns the path of the i'th generated issuer key, counting from 0.
 func (c *Cluster) TrialIssuerKeyPath(i int) string {
-	return filepath.Join(c.Dir(), "offline", fmt.Sprintf("issuer-%d.key", i+1))
+	return filepath.Join(c.OfflineDir(), fmt.Sprintf("issuer-%d.key", i+1))
 }
 
 // IssuerWalletPath returns where a trial keeps the wallet that knows the latest authority coin.
 func (c *Cluster) IssuerWalletPath() string {
-	return filepath.Join(c.Dir(), "offline", "issuer.wallet")
+	return filepath.Join(c.OfflineDir(), "issuer.wallet")
 }
 
 // DataDir returns the default place for a replica's log and checkpoints.
 func (c *Cluster) DataDir(node protocol.Node) string { return c.nodeFile(node, "data") }
 
-func (c *Cluster) nodeFile(node protocol.Node, name string) string {
-	return filepath.Join(c.Dir(), "nodes", node.String(), name)
-}
-
 func (c *Cluster) nodeCredentialPath(node protocol.Node) string {
 	return c.nodeFile(node, "credential.pem")
 }
 
-func (c *Cluster) coinKeyPath(node protocol.Node) string { return c.nodeFile(node, "coin.key") }
+func (c *Cluster) coinKeyPath(node protocol.Node) string { return c.nodeFile(node, coinKeyName) }
 
 func (c *Cluster) tagKeyPath(node protocol.Node) string { return c.nodeFile(node, "tag.key") }
 
 // NodeCredential reads a node's own credential.
 func (c *Cluster) NodeCredential(node protocol.Node) (*pki.Credential, error) {
-	if _, ok := c.Nodes[node]; !ok {
-		return nil, fmt.Errorf("%s: nodes: has no %s: use one of the names listed there", c.path, node)
-	}
 	path := c.nodeCredentialPath(node)
 	credential, err := pki.LoadCredential(path, c.CAPath())
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w: check the node's name, and that this host has its bundle", err)
 	}
 	if holder, err := credential.Node(); err != nil || holder != node {
 		return nil, fmt.Errorf("%s belongs to %s: replace it with the credential of %s", path, credential.Identity, node)
@@ -97,8 +95,11 @@ func (c *Cluster) Credential(role protocol.Role, path string) (*pki.Credential, 
 // CoinKeys reads a validator's copy of the coin keys. It refuses any but those
 // of genesis, with which the validator would reject good payments for ever.
 func (c *Cluster) CoinKeys(validator protocol.Node) (*coinkey.Keys, error) {
+	return c.readCoinKeys(c.coinKeyPath(validator))
+}
+
+func (c *Cluster) readCoinKeys(path string) (*coinkey.Keys, error) {
 	const remedy = "copy the file from another validator of this cluster"
-	path := c.coinKeyPath(validator)
 	text, err := pki.ReadSecret(path)
 	if err != nil {
 		return nil, err

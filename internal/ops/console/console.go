@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/base/listen"
+	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/ops/health"
 	"kestrel.example/kestrel/internal/protocol"
 )
@@ -35,20 +36,20 @@ var portLimits = listen.Limits{Strangers: 128, Admitted: 256}
 //go:embed page
 var files embed.FS
 
-// A Source gathers the reports of the nodes that answer before ctx ends.
+// A Source finds the cluster's map, and the reports of the nodes that answer in time.
 type Source interface {
-	Gather(ctx context.Context) []health.Report
+	Survey(ctx context.Context, timeout time.Duration) (*clustermap.Map, []health.Report)
 }
 
-// Controls take a site down and bring it back. Only the demo has them.
+// Controls take a site down, bring it back, and add a shard. Only the demo has them.
 type Controls interface {
 	StopSite(protocol.Site) error
 	StartSite(protocol.Site) error
+	AddShard() error
 }
 
 // A Console watches one cluster.
 type Console struct {
-	layout   protocol.Layout
 	source   Source
 	controls Controls
 
@@ -66,8 +67,8 @@ type state struct {
 }
 
 // New returns a console, which has buttons only if controls is not nil.
-func New(layout protocol.Layout, source Source, controls Controls) *Console {
-	return &Console{layout: layout, source: source, controls: controls}
+func New(source Source, controls Controls) *Console {
+	return &Console{source: source, controls: controls}
 }
 
 // Serve watches the cluster and serves the page until ctx ends.
@@ -97,10 +98,9 @@ func (c *Console) watch(ctx context.Context, past *history) {
 }
 
 func (c *Console) poll(ctx context.Context, past *history) {
-	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
-	defer cancel()
-	now, reports := time.Now(), c.source.Gather(ctx)
-	next := state{health.Diagnose(c.layout, reports), past.add(now, reports), c.controls != nil}
+	now := time.Now()
+	m, reports := c.source.Survey(ctx, pollTimeout)
+	next := state{m.Diagnose(reports), past.add(now, reports), c.controls != nil}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.state = next
@@ -114,6 +114,7 @@ func (c *Console) routes() http.Handler {
 	if c.controls != nil {
 		mux.Handle("POST /sites/{site}/stop", c.control(c.controls.StopSite))
 		mux.Handle("POST /sites/{site}/start", c.control(c.controls.StartSite))
+		mux.HandleFunc("POST /shards", func(w http.ResponseWriter, _ *http.Request) { c.act(w, c.controls.AddShard) })
 	}
 	return mux
 }
@@ -133,11 +134,15 @@ func (c *Console) control(act func(protocol.Site) error) http.HandlerFunc {
 			http.Error(w, err.Error(), http.StatusNotFound)
 			return
 		}
-		c.controlling.Lock()
-		defer c.controlling.Unlock()
-		if err := act(site); err != nil {
-			http.Error(w, err.Error(), http.StatusConflict)
-		}
+		c.act(w, func() error { return act(site) })
+	}
+}
+
+func (c *Console) act(w http.ResponseWriter, act func() error) {
+	c.controlling.Lock()
+	defer c.controlling.Unlock()
+	if err := act(); err != nil {
+		http.Error(w, err.Error(), http.StatusConflict)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/ops/health"
 	"kestrel.example/kestrel/internal/protocol"
 )
@@ -22,10 +23,29 @@ type fakeCluster struct {
 	down      [protocol.Sites]bool
 	clock     time.Time
 	validator health.Validator
+	jobs      []*clustermap.Job
 }
 
 func (f *fakeCluster) StopSite(site protocol.Site) error  { return f.set(site, true) }
 func (f *fakeCluster) StartSite(site protocol.Site) error { return f.set(site, false) }
+
+func (f *fakeCluster) AddShard() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.jobs = append(f.jobs, &clustermap.Job{Number: 7, What: "add shard-2", Step: clustermap.Spreading, Progress: "5 steps are left"})
+	return nil
+}
+
+func (f *fakeCluster) Survey(ctx context.Context, _ time.Duration) (*clustermap.Map, []health.Report) {
+	reports, m := f.Gather(ctx), clustermap.New(layout, map[protocol.Node]clustermap.Endpoint{})
+	for _, n := range layout.AllNodes() {
+		m.Nodes[n] = clustermap.Endpoint{}
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	m.Jobs = f.jobs
+	return m, reports
+}
 
 func (f *fakeCluster) set(site protocol.Site, down bool) error {
 	f.mu.Lock()
@@ -67,7 +87,7 @@ func serve(t *testing.T, source Source, controls Controls) string {
 	if err != nil {
 		t.Fatal(err)
 	}
-	go New(layout, source, controls).Serve(t.Context(), l)
+	go New(source, controls).Serve(t.Context(), l)
 	return "http://" + l.Addr().String()
 }
 

@@ -26,6 +26,8 @@ type Status struct {
 	// SitesToSpare is how many more sites can be lost, whichever they are, with payments still settling.
 	SitesToSpare int       `json:"sites_to_spare"`
 	Problems     []Problem `json:"problems"` // worst first
+	MapVersion   uint64    `json:"map_version"`
+	Jobs         []Job     `json:"jobs"` // the changes under way
 
 	Groups        []Group `json:"groups"`
 	Coins         int64   `json:"coins"`
@@ -39,6 +41,26 @@ type Problem struct {
 	Level  Level  `json:"level"`
 	What   string `json:"what"`
 	Remedy string `json:"remedy"`
+}
+
+// A Job is a change to the cluster that takes time.
+type Job struct {
+	Number    uint64 `json:"number"`
+	What      string `json:"what"`
+	Step      string `json:"step"`
+	Progress  string `json:"progress"` // what the step is waiting for
+	CalledOff bool   `json:"called_off"`
+}
+
+func (j Job) String() string {
+	text := fmt.Sprintf("Job %d (%s)", j.Number, j.What)
+	if j.CalledOff {
+		text += ", called off"
+	}
+	if text += ": " + j.Step; j.Progress != "" {
+		text += "; " + j.Progress
+	}
+	return text + "."
 }
 
 // A Group is the nodes of one role and number, one in each site.
@@ -71,8 +93,8 @@ const (
 const maxLagEntries = 2000
 
 // Diagnose judges a cluster by the reports of those of its nodes that answered.
-func Diagnose(layout protocol.Layout, reports []Report) Status {
-	s := Status{Groups: arrange(layout, reports), Problems: []Problem{}}
+func Diagnose(nodes []protocol.Node, reports []Report) Status {
+	s := Status{Groups: arrange(nodes, reports), Problems: []Problem{}, Jobs: []Job{}}
 	s.addUp(reports)
 	s.countSpareSites()
 	s.findProblems(reports)
@@ -80,13 +102,13 @@ func Diagnose(layout protocol.Layout, reports []Report) Status {
 	return s
 }
 
-func arrange(layout protocol.Layout, reports []Report) []Group {
+func arrange(nodes []protocol.Node, reports []Report) []Group {
 	byNode := make(map[protocol.Node]*Report, len(reports))
 	for i := range reports {
 		byNode[reports[i].Node] = &reports[i]
 	}
 	var groups []Group
-	for _, n := range layout.AllNodes() {
+	for _, n := range nodes {
 		if n.Site == 0 {
 			groups = append(groups, newGroup(n, byNode))
 		}
@@ -130,6 +152,16 @@ func (g *Group) stateOf(r *Report) string {
 }
 
 func (g *Group) replicated() bool { return g.first.Role != protocol.Validator }
+
+// settles reports whether payments need the group's majority. They do without the map's.
+func (g *Group) settles() bool { return g.replicated() && g.first.Role != protocol.Map }
+
+// SoundSites lists the sites at which a node's group has a member that it can count on.
+func (s Status) SoundSites(n protocol.Node) []protocol.Site {
+	return sitesWhere(func(site protocol.Site) bool {
+		return slices.ContainsFunc(s.Groups, func(g Group) bool { return g.first == n.At(0) && g.sound(site) })
+	})
+}
 
 // sound reports whether the group can count on its member at a site.
 func (g *Group) sound(site protocol.Site) bool {
@@ -200,7 +232,7 @@ func (s *Status) countSpareSites() {
 	spare := len(s.servingSites()) - 1
 	s.Settling = spare >= 0
 	for _, g := range s.Groups {
-		if g.replicated() {
+		if g.settles() {
 			spare = min(spare, len(sitesWhere(g.sound))-protocol.Majority)
 			s.Settling = s.Settling && g.leader != nil && g.voters() >= protocol.Majority
 		}

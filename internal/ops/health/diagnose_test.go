@@ -55,7 +55,7 @@ func (s scene) diagnose() Status {
 	for _, r := range s {
 		reports = append(reports, *r)
 	}
-	return Diagnose(layout, reports)
+	return Diagnose(layout.AllNodes(), reports)
 }
 
 func TestDiagnosis(t *testing.T) {

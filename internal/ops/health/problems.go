@@ -21,6 +21,8 @@ func (s *Status) findProblems(reports []Report) {
 	s.findWrongMoney(reports)
 	s.findStoppedGroups()
 	s.findStuckPayments(reports)
+	s.note(Degraded, s.groupsWhere(func(g *Group) bool { return g.first.Role == protocol.Map && g.voters() < protocol.Majority }),
+		"No majority in %s.", "Payments go on, but the cluster cannot be changed, nor a provider revoked. Bring back three of its replicas.")
 	s.findSilence()
 	s.findUnsoundNodes()
 	s.findWrongClocks(reports)
@@ -74,11 +76,11 @@ func (s *Status) findWrongMoney(reports []Report) {
 }
 
 func (s *Status) findStoppedGroups() {
-	s.note(Critical, s.groupsWhere(func(g *Group) bool { return g.replicated() && g.voters() < protocol.Majority }),
+	s.note(Critical, s.groupsWhere(func(g *Group) bool { return g.settles() && g.voters() < protocol.Majority }),
 		"No majority in %s.",
 		"Bring back three sites with their disks. Never start a group afresh.")
 	s.note(Critical, s.groupsWhere(func(g *Group) bool {
-		return g.replicated() && g.voters() >= protocol.Majority && g.leader == nil
+		return g.settles() && g.voters() >= protocol.Majority && g.leader == nil
 	}), "No leader in %s.", "An election takes about a second. If this lasts, check the links between the sites.")
 	if len(s.servingSites()) == 0 {
 		s.note(Critical, []string{"validator"}, "No %s is ready.", "A validator is ready once it has heard from every coordinator's leader.")
@@ -97,7 +99,7 @@ func (s *Status) findStuckPayments(reports []Report) {
 	}), "Votes are not coming from %s.", "Payments that touch a stalled shard are refused meanwhile. Check its leader's disk and links.")
 	s.note(Degraded, nodesWhere(reports, func(r Report) bool { return r.Shard != nil && r.Shard.Full }),
 		"Memory is nearly full on %s.",
-		"Payments that add coins are refused. Raise the limit, or have merchants sweep their coins.")
+		"Payments that add coins are refused. Add a shard, raise the limit, or have merchants sweep their coins.")
 }
 
 // findSilence names whole sites where it can, and single nodes otherwise.

@@ -17,11 +17,19 @@ type Report struct {
 	Clock         time.Time     `json:"clock"`
 	ResidentBytes int64         `json:"resident_bytes"`
 	CPUSeconds    float64       `json:"cpu_seconds"`
+	MapVersion    uint64        `json:"map_version"` // of the node's own copy
 
 	Validator   *Validator   `json:"validator,omitempty"`
 	Replica     *Replica     `json:"replica,omitempty"`
 	Coordinator *Coordinator `json:"coordinator,omitempty"`
 	Shard       *Shard       `json:"shard,omitempty"`
+	Copy        *Copy        `json:"copy,omitempty"`
+}
+
+// Copy is all that a node reports at its new host, until it takes over from the old one.
+type Copy struct {
+	Bytes    int64 `json:"bytes"` // copied so far
+	Complete bool  `json:"complete"`
 }
 
 // Validator is what one validator has told its callers.
@@ -113,9 +121,10 @@ type Coordinator struct {
 
 // Shard is the content of one shard replica.
 type Shard struct {
-	Ranges   int   `json:"ranges"` // that it owns
-	Coins    int64 `json:"coins"`
-	Held     int   `json:"held"` // hashes locked, staged or reserved
-	SetBytes int64 `json:"set_bytes"`
-	Full     bool  `json:"full"` // near its memory limit, and refusing payments that add coins
+	Ranges     int   `json:"ranges"` // that it owns
+	Coins      int64 `json:"coins"`
+	Held       int   `json:"held"` // hashes locked, staged or reserved
+	SetBytes   int64 `json:"set_bytes"`
+	LimitBytes int64 `json:"limit_bytes"` // of the set; 0 if it has none
+	Full       bool  `json:"full"`        // near its memory limit, and refusing payments that add coins
 }

@@ -61,10 +61,22 @@ func (a *Authority) CertificatePEM() []byte { return certificatePEM(a.pair) }
 // Issue makes a credential with a fresh key. Only a node's can serve, and then
 // under the node's name and under hosts.
 func (a *Authority) Issue(role protocol.Role, name string, hosts ...string) (*Credential, error) {
+	return a.issue(role, name, 0, hosts)
+}
+
+// IssueNode is [Authority.Issue] for one generation of a node.
+func (a *Authority) IssueNode(node protocol.Node, generation uint64, host string) (*Credential, error) {
+	return a.issue(node.Role, node.String(), generation, []string{host})
+}
+
+func (a *Authority) issue(role protocol.Role, name string, generation uint64, hosts []string) (*Credential, error) {
 	template := &x509.Certificate{
 		Subject:     pkix.Name{OrganizationalUnit: []string{role.String()}, CommonName: name},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	}
+	if generation > 0 {
+		template.Subject.SerialNumber = fmt.Sprint(generation)
 	}
 	if role.IsNode() {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)

@@ -53,7 +53,7 @@ func TestEachEndLearnsTheOthersRoleAndName(t *testing.T) {
 		config := bank.ClientConfig()
 		config.ServerName = host
 		id, err := handshake(t, validator, config)
-		if certified != (err == nil) || certified && id != (Identity{protocol.Provider, "bank", bank.Serial}) {
+		if certified != (err == nil) || certified && id != (Identity{Role: protocol.Provider, Name: "bank", Serial: bank.Serial}) {
 			t.Errorf("at %s the server saw %v, and the client got %v", host, id, err)
 		}
 	}

@@ -15,6 +15,7 @@ import (
 
 	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/api/apiconnect"
+	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/ops/pki"
 	"kestrel.example/kestrel/internal/protocol"
@@ -126,10 +127,10 @@ func newRig(t testing.TB) *rig {
 	}
 	c := must(cluster.Create(t.TempDir(), cluster.Plan{Layout: layout, Nodes: must(cluster.Place(layout, hosts, 7000))}))
 	core := &fakeCore{audits: make(chan audit.Result, 1), settled: map[protocol.Ref]bool{}, unspent: map[protocol.Hash]bool{}}
-	g := must(New(Config{
+	g := New(Config{
 		Cluster: c, Self: self, Credential: must(c.NodeCredential(self)), Keys: must(c.CoinKeys(self)),
 		Core: core, Log: slog.New(slog.DiscardHandler),
-	}))
+	})
 	l, served := must(net.Listen("tcp", "127.0.0.1:0")), make(chan error)
 	go func() { served <- g.Serve(t.Context(), l) }()
 	t.Cleanup(func() {
@@ -158,7 +159,24 @@ func (r *rig) provider() apiconnect.ProviderServiceClient {
 
 // limit sets the default provider's limits, with effect at once.
 func (r *rig) limit(perSecond, dustPerDay int) {
-	if err := errors.Join(r.cluster.Limit(cluster.DefaultName, perSecond), r.cluster.LimitDust(cluster.DefaultName, dustPerDay), r.callers.reload()); err != nil {
+	r.changeMap(func(m *clustermap.Map) error {
+		return errors.Join(m.Limit(cluster.DefaultName, perSecond), m.LimitDust(cluster.DefaultName, dustPerDay))
+	})
+	r.callers.reload()
+}
+
+// issue gives a provider a credential that the map accepts.
+func (r *rig) issue(name, path string) pki.Identity {
+	id := must(r.cluster.Issue(must(pki.LoadAuthority(r.cluster.AuthorityPath())), protocol.Provider, name, path))
+	r.changeMap(func(m *clustermap.Map) error { m.Accept(name, id.Serial); return nil })
+	return id
+}
+
+// changeMap does what the node does when it learns of a new version.
+func (r *rig) changeMap(edit func(*clustermap.Map) error) {
+	next := r.cluster.Map().Next()
+	defer r.cluster.Adopt(next)
+	if err := edit(next); err != nil {
 		r.Fatal(err)
 	}
 }

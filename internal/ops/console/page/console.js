@@ -58,17 +58,29 @@ function drawAudit(audit) {
   );
 }
 
+async function press(button, path) {
+  button.disabled = true;
+  const response = await fetch(path, { method: "POST" }).catch(() => null);
+  button.nextElementSibling.textContent = response ? await response.text() : "The console did not answer.";
+  button.disabled = false;
+}
+
+function drawJobs({ status, controls }) {
+  const drawJob = (job) => {
+    const title = `Job ${job.number}: ${job.what}${job.called_off ? " (called off)" : ""}.`;
+    return element("li", "", element("strong", "", title), ` Now ${job.step}${job.progress ? `: ${job.progress}` : ""}.`);
+  };
+  byId("jobs").replaceChildren(...status.jobs.map(drawJob));
+  byId("add-shard").hidden = !controls;
+  byId("work").hidden = !controls && status.jobs.length === 0;
+}
+
 function addSite(name) {
   const card = byId("site").content.firstElementChild.cloneNode(true);
   const button = card.querySelector("button");
   card.id = `site-${name}`;
   card.querySelector("h2").textContent = `Site ${name}`;
-  button.addEventListener("click", async () => {
-    button.disabled = true;
-    const response = await fetch(`sites/${name}/${button.value}`, { method: "POST" }).catch(() => null);
-    card.querySelector("small").textContent = response ? await response.text() : "The console did not answer.";
-    button.disabled = false;
-  });
+  button.addEventListener("click", () => press(button, `sites/${name}/${button.value}`));
   byId("sites").append(card);
 }
 
@@ -104,6 +116,7 @@ function draw(state) {
   drawVerdict(status.level, status.level, status.summary);
   drawFigures(state);
   drawAudit(status.last_audit);
+  drawJobs(state);
   siteNames.forEach((_, site) => drawSite(state, site));
   byId("problems").replaceChildren(
     ...status.problems.map((problem) => element("li", problem.level, element("strong", "", problem.what), " ", problem.remedy)),
@@ -123,4 +136,5 @@ async function refresh() {
 }
 
 siteNames.forEach(addSite);
+byId("add-shard").addEventListener("click", (event) => press(event.target, "shards"));
 refresh();

@@ -1,0 +1,289 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"kestrel.example/kestrel/internal/base/sleep"
+	"kestrel.example/kestrel/internal/clustermap"
+	"kestrel.example/kestrel/internal/ops/cluster"
+	"kestrel.example/kestrel/internal/ops/health"
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+// watchInterval is the time between looks at a job's progress.
+const watchInterval = 500 * time.Millisecond
+
+func changeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "change",
+		Short: "Grow, shrink or rearrange the cluster while it settles payments",
+		Long: `Each change is a job in the cluster's map. The cluster carries it on by itself, so
+interrupting a command ends only the watching. docs/changing.md has the procedures.`,
+	}
+	cmd.AddCommand(
+		addGroupsCommand(protocol.Shard, "Add shards, and spread the coins over them"),
+		addGroupsCommand(protocol.Coordinator, "Add coordinators, and give them their share of new payments"),
+		addGroupsCommand(protocol.Validator, "Add validators at every site"),
+		removeCommand("drain-shard", "Move a shard's coins to the others, and remove it", (*clustermap.Map).DrainShard),
+		removeCommand("remove-validator", "Remove the validator with this number from every site", (*clustermap.Map).RemoveValidator),
+		moveReplicaCommand(), moveSiteCommand(), callOffCommand(), watchCommand(),
+	)
+	return cmd
+}
+
+// A beginner changes the next version of the map, given the nodes' reports, and returns the job concerned.
+type beginner func(c *cluster.Cluster, next *clustermap.Map, reports []health.Report, args []string) (*clustermap.Job, error)
+
+// placement is the flags that say where new processes go.
+type placement struct {
+	hostFlags
+	basePort int
+}
+
+func addPlacement(cmd *cobra.Command) *placement {
+	p := new(placement)
+	p.hostFlags.add(cmd)
+	p.addBasePort(cmd)
+	return p
+}
+
+func (p *placement) addBasePort(cmd *cobra.Command) {
+	cmd.Flags().IntVar(&p.basePort, "base-port", 0, "the first port to use on each host (default: after those that its nodes use)")
+}
+
+func (p *placement) place(c *cluster.Cluster, m *clustermap.Map, nodes []protocol.Node) (map[protocol.Node]cluster.Endpoint, error) {
+	hosts, err := p.read()
+	if err != nil {
+		return nil, err
+	}
+	return c.PlaceMore(m, nodes, hosts, p.basePort)
+}
+
+func addGroupsCommand(role protocol.Role, short string) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "add-" + role.String(),
+		Short: short,
+		Long:  short + ".\nWithout --hosts or --site, the new nodes go to the hosts that already run this role.",
+		Args:  cobra.NoArgs,
+	}
+	count, where := cmd.Flags().Int("count", 1, "how many to add"), addPlacement(cmd)
+	return asJob(cmd, func(c *cluster.Cluster, next *clustermap.Map, _ []health.Report, _ []string) (*clustermap.Job, error) {
+		nodes, err := next.NewNodes(role, *count)
+		if err != nil {
+			return nil, err
+		}
+		if ranges := c.Layout().Ranges(); role == protocol.Shard && len(next.Topology.Goal.Shards)+*count > ranges {
+			return nil, fmt.Errorf("genesis cut the coins into %d ranges, so there is no use for more shards than that", ranges)
+		}
+		endpoints, err := where.place(c, next, nodes)
+		if err != nil {
+			return nil, err
+		}
+		return next.Add(endpoints)
+	})
+}
+
+func removeCommand(name, short string, remove func(*clustermap.Map, uint16, []health.Report) (*clustermap.Job, error)) *cobra.Command {
+	cmd := &cobra.Command{Use: name + " NUMBER", Short: short, Args: takes(1)}
+	return asJob(cmd, func(_ *cluster.Cluster, next *clustermap.Map, reports []health.Report, args []string) (*clustermap.Job, error) {
+		group, err := strconv.ParseUint(args[0], 10, 16)
+		if err != nil {
+			return nil, fmt.Errorf("%q is not a number: write 3 for the group whose name ends in -3", args[0])
+		}
+		return remove(next, uint16(group), reports)
+	})
+}
+
+func moveReplicaCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "move-replica NODE HOST",
+		Short:   "Move a replica or a validator to another host of its site",
+		Example: "  kestrel change move-replica shard-3-b b4.example",
+		Args:    takes(2),
+	}
+	var where placement
+	where.addBasePort(cmd)
+	return asJob(cmd, func(c *cluster.Cluster, next *clustermap.Map, reports []health.Report, args []string) (*clustermap.Job, error) {
+		node, err := protocol.ParseNode(args[0])
+		if err != nil {
+			return nil, err
+		}
+		to, err := c.PlaceMore(next, []protocol.Node{node}, []cluster.Host{{Site: node.Site, Name: args[1]}}, where.basePort)
+		if err != nil {
+			return nil, err
+		}
+		return next.Move(to, reports)
+	})
+}
+
+func moveSiteCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "move-site SITE",
+		Short:   "Move every node of a site to new hosts, whether or not the old ones still answer",
+		Example: "  kestrel change move-site e --site e=new1.example,new2.example,new3.example",
+		Args:    takes(1),
+	}
+	where := addPlacement(cmd)
+	cmd.MarkFlagsOneRequired("hosts", "site")
+	return asJob(cmd, func(c *cluster.Cluster, next *clustermap.Map, reports []health.Report, args []string) (*clustermap.Job, error) {
+		site, err := protocol.ParseSite(args[0])
+		if err != nil {
+			return nil, err
+		}
+		to, err := where.place(c, next, slices.DeleteFunc(next.AllNodes(), func(n protocol.Node) bool { return n.Site != site }))
+		if err != nil {
+			return nil, err
+		}
+		return next.Move(to, reports)
+	})
+}
+
+func callOffCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "call-off JOB", Short: "Call a job off. Coins that have moved go back, and nodes that have moved stay", Args: takes(1)}
+	return asJob(cmd, func(_ *cluster.Cluster, next *clustermap.Map, reports []health.Report, args []string) (*clustermap.Job, error) {
+		number, err := parseJob(args[0])
+		if err != nil {
+			return nil, err
+		}
+		return next.CallOff(number, reports)
+	})
+}
+
+func watchCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "watch JOB", Short: "Show a job's progress until it is done", Args: takes(1)}
+	out := addPrinter(cmd)
+	return asOperator(cmd, func(o operator, args []string) error {
+		number, err := parseJob(args[0])
+		if err != nil {
+			return err
+		}
+		job, err := o.watch(cmd, number)
+		if err != nil {
+			return err
+		}
+		return out.print(job, "%s", job)
+	})
+}
+
+func parseJob(text string) (uint64, error) {
+	number, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		return 0, fmt.Errorf("%q is not the number of a job: `kestrel status` lists those under way", text)
+	}
+	return number, nil
+}
+
+// A plan is a job, and the processes that the operator must start for it.
+type plan struct {
+	health.Job
+	DryRun bool                               `json:"dry_run"`
+	Start  map[protocol.Node]cluster.Endpoint `json:"start"`
+}
+
+func planOf(m *clustermap.Map, job *clustermap.Job, dryRun bool) plan {
+	p := plan{job.Summary(), dryRun, m.Arriving()}
+	maps.DeleteFunc(p.Start, func(n protocol.Node, _ cluster.Endpoint) bool { return m.JobOf(n) != job })
+	return p
+}
+
+func (p plan) String() string {
+	var text strings.Builder
+	if text.WriteString(p.Job.String()); p.DryRun {
+		text.WriteString(" This is a dry run, and nothing has changed.")
+	}
+	if len(p.Start) > 0 {
+		text.WriteString("\nFor each of these hosts, run `kestrel bundle --host HOST`, take the bundle there, and start its nodes:")
+	}
+	for _, node := range slices.SortedFunc(maps.Keys(p.Start), protocol.Node.Compare) {
+		fmt.Fprintf(&text, "\n  %-20s on %s, ports %v", node, p.Start[node].Host, p.Start[node].Ports())
+	}
+	return text.String()
+}
+
+// asJob makes cmd begin a job, show its plan, and watch it.
+func asJob(cmd *cobra.Command, begin beginner) *cobra.Command {
+	out, dryRun := addPrinter(cmd), addDryRun(cmd)
+	noWait := cmd.Flags().Bool("no-wait", false, "return once the job has begun")
+	return asOperator(cmd, func(o operator, args []string) error {
+		_, reports := o.nodes.Survey(cmd.Context(), surveyTimeout)
+		var p plan
+		err := o.change(cmd.Context(), *dryRun, func(next *clustermap.Map) error {
+			job, err := begin(o.cluster, next, reports, args)
+			if err == nil {
+				p = planOf(next, job, *dryRun)
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		if *dryRun || *noWait {
+			return out.print(p, "%s", p)
+		}
+		cmd.PrintErrln(p)
+		if p.Job, err = o.watch(cmd, p.Number); err != nil {
+			return err
+		}
+		return out.print(p, "%s", p.Job)
+	})
+}
+
+// watch shows a job's progress on standard error until it is done.
+func (o operator) watch(cmd *cobra.Command, number uint64) (health.Job, error) {
+	ctx := cmd.Context()
+	for shown := ""; ; {
+		m, stale := o.nodes.Latest(ctx)
+		o.cluster.Adopt(m)
+		job, err := m.Job(number)
+		if err != nil && stale == nil {
+			return health.Job{}, err
+		}
+		if err == nil && job.Step == clustermap.Done {
+			return job.Summary(), nil
+		}
+		progress := fmt.Sprintf("Waiting: %v.", stale)
+		if stale == nil {
+			progress = job.Summary().String()
+		}
+		if progress != shown && ctx.Err() == nil {
+			shown = progress
+			cmd.PrintErrln(progress)
+		}
+		if !sleep.For(ctx, watchInterval) {
+			return health.Job{}, fmt.Errorf("job %d goes on: see it again with `kestrel change watch %[1]d`", number)
+		}
+	}
+}
+
+func addDryRun(cmd *cobra.Command) *bool {
+	return cmd.Flags().Bool("dry-run", false, "show what would be done, and change nothing")
+}
+
+// change makes one change to the map, or in a dry run only checks that it could.
+func (o operator) change(ctx context.Context, dryRun bool, edit func(next *clustermap.Map) error) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, changeTimeout, fmt.Errorf("gave up after %s", changeTimeout))
+	defer cancel()
+	errDryRun := errors.New("a dry run")
+	_, err := o.nodes.Change(ctx, func(next *clustermap.Map) error {
+		if err := edit(next); err != nil {
+			return err
+		}
+		if err := next.Check(); err != nil || !dryRun {
+			return err
+		}
+		return errDryRun
+	})
+	if errors.Is(err, errDryRun) {
+		return nil
+	}
+	return err
+}

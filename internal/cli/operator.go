@@ -1,0 +1,63 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"kestrel.example/kestrel/internal/ops/admin"
+	"kestrel.example/kestrel/internal/ops/cluster"
+	"kestrel.example/kestrel/internal/ops/pki"
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+const (
+	// surveyTimeout is how long a change waits for the nodes' reports before it judges its plan.
+	surveyTimeout = 3 * time.Second
+	// changeTimeout is how long it then waits for the map to have a majority.
+	changeTimeout = 30 * time.Second
+)
+
+// An operator is a cluster, and the way to its admin ports.
+type operator struct {
+	cluster *cluster.Cluster
+	id      pki.Identity
+	nodes   *admin.Client
+}
+
+// asOperator makes cmd run as an operator of the cluster that --cluster names.
+func asOperator(cmd *cobra.Command, run func(o operator, args []string) error) *cobra.Command {
+	path := addClusterFlag(cmd)
+	credentialPath := cmd.Flags().String("credential", "", "an operator's credential (default credentials/operator-default.pem beside the cluster file)")
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		c, err := cluster.Load(*path)
+		if err != nil {
+			return err
+		}
+		credential, err := c.Credential(protocol.Operator, *credentialPath)
+		if err != nil {
+			return err
+		}
+		nodes := admin.NewClient(c, credential)
+		defer nodes.Close()
+		return run(operator{c, credential.Identity, nodes}, args)
+	}
+	return cmd
+}
+
+func mapCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "map", Short: "Print the cluster's map as JSON: its nodes, providers and jobs", Args: cobra.NoArgs}
+	return asOperator(cmd, func(o operator, _ []string) error {
+		m, err := o.nodes.Latest(cmd.Context())
+		if m.Version == 0 {
+			return err
+		} else if err != nil {
+			cmd.PrintErrf("This may not be the newest version: %v.\n", err)
+		}
+		text, _ := json.MarshalIndent(m, "", "  ")
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s\n", text)
+		return err
+	})
+}

@@ -1,0 +1,107 @@
+package clustermap
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"regexp"
+	"strconv"
+
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+const maxPort = 65535
+
+// An Endpoint is where a node can be reached.
+type Endpoint struct {
+	Host      string `toml:"host" json:"host"`
+	PeerPort  int    `toml:"peer_port" json:"peer_port"`         // for other nodes
+	AdminPort int    `toml:"admin_port" json:"admin_port"`       // HTTPS, for operators
+	APIPort   int    `toml:"api_port" json:"api_port,omitempty"` // HTTPS, for providers; validators only
+	// Generation is the number of the job that added the node or last moved it, or else 0.
+	// A node's certificate names one generation, and its peers accept only the map's.
+	Generation uint64 `toml:"generation" json:"generation,omitempty"`
+}
+
+// Address returns the address at which others reach one of the node's ports.
+func (e Endpoint) Address(port int) string { return net.JoinHostPort(e.Host, strconv.Itoa(port)) }
+
+// Listen opens one of the node's ports. It takes every interface, because the
+// host's public address may not be its own, unless the host is loopback.
+func (e Endpoint) Listen(port int) (net.Listener, error) {
+	if e.Host != "localhost" && !net.ParseIP(e.Host).IsLoopback() {
+		e.Host = ""
+	}
+	listener, err := net.Listen("tcp", e.Address(port))
+	if err != nil {
+		return nil, fmt.Errorf("%w: stop whatever holds the port, or give the node another in the cluster file", err)
+	}
+	return listener, nil
+}
+
+// AdminURL returns the base of the node's status and metrics pages.
+func (e Endpoint) AdminURL() string { return "https://" + e.Address(e.AdminPort) }
+
+// APIURL returns the base of a validator's provider API.
+func (e Endpoint) APIURL() string { return "https://" + e.Address(e.APIPort) }
+
+// Ports lists the ports that the node uses.
+func (e Endpoint) Ports() []int {
+	if e.APIPort == 0 {
+		return []int{e.PeerPort, e.AdminPort}
+	}
+	return []int{e.PeerPort, e.AdminPort, e.APIPort}
+}
+
+// CheckNodes requires a group of each role, a node of each group at every site, and ports of its own for each node.
+func CheckNodes(nodes map[protocol.Node]Endpoint) error {
+	users, roles := map[string]protocol.Node{}, map[protocol.Role]bool{}
+	for _, node := range sorted(nodes) {
+		for site := range protocol.Site(protocol.Sites) {
+			if _, ok := nodes[node.At(site)]; !ok {
+				return fmt.Errorf("nodes.%s: is missing: every site has the same nodes, so add a line for it", node.At(site))
+			}
+		}
+		endpoint := nodes[node]
+		if err := endpoint.check(node); err != nil {
+			return err
+		}
+		for _, port := range endpoint.Ports() {
+			address := endpoint.Address(port)
+			if other, taken := users[address]; taken {
+				return fmt.Errorf("nodes.%s: %s is also used by %s: choose another port", node, address, other)
+			}
+			users[address] = node
+		}
+		roles[node.Role] = true
+	}
+	for role := protocol.Validator; role.IsNode(); role++ {
+		if !roles[role] {
+			return fmt.Errorf("nodes: there is no %s: add a line for one at each site", role)
+		}
+	}
+	return nil
+}
+
+var hostName = regexp.MustCompile(`^[A-Za-z0-9]([A-Za-z0-9._-]*[A-Za-z0-9])?$`)
+
+func (e Endpoint) check(node protocol.Node) error {
+	field := "nodes." + node.String()
+	if net.ParseIP(e.Host) == nil && !hostName.MatchString(e.Host) {
+		return fmt.Errorf("%s.host: is %q: write a host name or an IP address, without a port", field, e.Host)
+	}
+	var apiErr error
+	if node.Role == protocol.Validator {
+		apiErr = checkPort(field+".api_port", e.APIPort)
+	} else if e.APIPort != 0 {
+		apiErr = fmt.Errorf("%s.api_port: only validators serve providers: remove the field", field)
+	}
+	return errors.Join(checkPort(field+".peer_port", e.PeerPort), checkPort(field+".admin_port", e.AdminPort), apiErr)
+}
+
+func checkPort(field string, port int) error {
+	if port < 1 || port > maxPort {
+		return fmt.Errorf("%s: is %d: use a number from 1 to %d", field, port, maxPort)
+	}
+	return nil
+}

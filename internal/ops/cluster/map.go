@@ -1,0 +1,81 @@
+package cluster
+
+import (
+	"fmt"
+	"os"
+	"slices"
+
+	"kestrel.example/kestrel/internal/clustermap"
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+// An Endpoint is where a node can be reached.
+type Endpoint = clustermap.Endpoint
+
+// Map returns the newest map that c has been given. Until it has one, that is
+// a version 0 with the nodes of the cluster file.
+func (c *Cluster) Map() *clustermap.Map {
+	if m := c.newest.Load(); m != nil {
+		return m
+	}
+	return clustermap.New(c.Layout(), c.Nodes)
+}
+
+// Adopt takes a map if it is newer than the one that c has, and reports whether it was.
+func (c *Cluster) Adopt(m *clustermap.Map) bool {
+	for {
+		old := c.newest.Load()
+		if old != nil && m.Version <= old.Version {
+			return false
+		}
+		if c.newest.CompareAndSwap(old, m) {
+			return true
+		}
+	}
+}
+
+// AllNodes lists the nodes of the map: validators, coordinators, shards, and its own replicas.
+func (c *Cluster) AllNodes() []protocol.Node { return c.Map().AllNodes() }
+
+// NodesOf lists the nodes of the map that have one of the roles.
+func (c *Cluster) NodesOf(roles ...protocol.Role) []protocol.Node {
+	return slices.DeleteFunc(c.AllNodes(), func(n protocol.Node) bool { return !slices.Contains(roles, n.Role) })
+}
+
+// Endpoint returns where a node is now, or the zero value if the map has no such node.
+func (c *Cluster) Endpoint(node protocol.Node) Endpoint {
+	if m := c.newest.Load(); m != nil {
+		return c.Resolve(node, m.Nodes[node])
+	}
+	return c.Nodes[node]
+}
+
+// Resolve lets the cluster file correct an address in the map. Only a move changes an address
+// there, and a move makes a new generation. So where the two differ about one generation, an
+// operator has edited the file, which is how to renumber hosts while the cluster is stopped.
+func (c *Cluster) Resolve(node protocol.Node, inMap Endpoint) Endpoint {
+	if inFile, ok := c.Nodes[node]; ok && inMap != (Endpoint{}) && inFile.Generation == inMap.Generation {
+		return inFile
+	}
+	return inMap
+}
+
+// ReadMap returns a node's last copy of the map.
+func (c *Cluster) ReadMap(node protocol.Node) (*clustermap.Map, error) {
+	text, err := os.ReadFile(c.mapPath(node))
+	if err != nil {
+		return nil, err
+	}
+	m, err := clustermap.Decode(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", c.mapPath(node), err)
+	}
+	return m, nil
+}
+
+// WriteMap durably replaces a node's copy of the map.
+func (c *Cluster) WriteMap(node protocol.Node, m *clustermap.Map) error {
+	return replaceFile(c.mapPath(node), m.Encode(), 0o600)
+}
+
+func (c *Cluster) mapPath(node protocol.Node) string { return c.nodeFile(node, "map.json") }
