@@ -44,9 +44,12 @@ func (c *changer) start() {
 		lag := pick(c.Rand, 20*time.Millisecond, 20*time.Millisecond, 200*time.Millisecond, 3*time.Second)
 		c.After(0, func() { c.follow(n, lag) })
 	}
+	if c.Chance(0.5) { // early, because a new home gets its first payment only seconds later
+		c.setGoal("add coordinators")
+	}
 	c.every(c.plan.faultTime/time.Duration(c.plan.changes), func() bool {
 		if !c.stopped {
-			c.setGoal()
+			c.setGoal(pick(c.Rand, "add shards", "add shards", "drain", "drain", "add coordinators"))
 		}
 		return !c.stopped
 	})
@@ -68,10 +71,10 @@ func (c *changer) follow(n *node, lag time.Duration) {
 type mapUser interface{ SetTopology(*protocol.Topology) }
 
 // setGoal begins a change, or replaces the one under way, as calling it off does.
-func (c *changer) setGoal() {
+func (c *changer) setGoal(change string) {
 	t := *c.latest
 	goal := &t.Goal
-	switch pick(c.Rand, "add shards", "add shards", "drain", "drain", "add coordinators") {
+	switch change {
 	case "add shards":
 		for range min(1+c.Rand.IntN(2), c.spares.Shards-int(c.unused)) {
 			t.Shards, c.unused = append(slices.Clip(t.Shards), c.unused), c.unused+1
