@@ -109,6 +109,13 @@ func (m *model) Remove(t *rapid.T) {
 	check(t, m.set.Maintain())
 }
 
+func (m *model) Clear(t *rapid.T) {
+	part := rapid.IntRange(0, 1<<m.options.PartBits-1).Draw(t, "part")
+	m.set.Clear(part)
+	maps.DeleteFunc(m.want, func(h protocol.Hash, _ bool) bool { return h.Part(m.options.PartBits) == part })
+	check(t, m.set.Maintain())
+}
+
 // BeginSave gives up any save that is under way.
 func (m *model) BeginSave(*rapid.T) { m.save, m.saving = new(m.set.Save()), maps.Clone(m.want) }
 
