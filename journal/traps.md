@@ -23,3 +23,10 @@ go test ./internal/lab/story ./internal/replica -run 'Trap7[A-Z]' -v
 | 12 | One power cut leaves too few voters. | A torn tail is not damage. |
 | 13 | A replica with an old disk counts for entries that it has lost. | It acknowledges nothing while it catches up, and commits only what it has matched itself. |
 | 14 | An old poll elects a stale log, or nobody ever. | The poll is taken afresh for each election. |
+| 18 | A good payment is rejected after its coin's range has moved. | A shard says "moved" of a range that it does not own, and never "absent". |
+| 19 | A successor undoes half of a confirmed payment. | "Moved" is a stored vote, for outputs too, and a stored vote is repeated whoever owns the range. |
+| 20 | A range goes away and back, and a late step makes two owners. | Every step names its move, a log ignores older ones, and a release is never undone. |
+| 21 | A successor's horizon never reaches a new shard. | Horizons go to every shard in the map, whatever it is thought to own. |
+| 22 | A batch waits for ever for a shard that was removed. | A shard goes only once every coordinator has logged the new owners and finished the batches that name it. |
+| 23 | An audit counts a range twice, or not at all. | Ranges switch owners only between audits, and a switch ends older views. |
+| 24 | A payment has two homes, of which one confirms and the other rejects. | A handover counts only beyond the window, and is checked before "expired" is said. |
