@@ -80,5 +80,8 @@ Three readers with a queue of 65,536 drew none.
   Each successor then has over 60,000 payments in doubt. In every such run several terms began, and little was confirmed for up to ten seconds.
   With eviction switched off, one run had no election, and confirmed 55,000 a second throughout.
   Sparing a leader whose log is unusually busy (c20280d) did not mend this.
+  We also tried a separate queue for new payments in the node's loop, which gave up one frame in each turn. Two runs at 110,000 a
+  second then had no election, but one at 150,000 had five. It probably also hides a leader that is short of CPU from its followers:
+  in one pair of runs of `stutter`, on a very busy machine, 195,000 payments went unanswered with it and none without. We did not keep it.
 - On a path of 700 ms that is also overloaded, the model confirms 70 to 85% of its capacity, since each cut leaves it idle for a moment.
 - If the path grows to 1.5 s just as an overload ends, refusals go on for up to 15 s.
