@@ -2,12 +2,22 @@ package coordinator
 
 import (
 	"slices"
+	"time"
 
+	"kestrel.example/kestrel/internal/base/pace"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/replica/statemachine"
 )
 
 // maxUnmatchedReceipts bounds the votes that a follower keeps for Admits which it has yet to apply.
 const maxUnmatchedReceipts = 1 << 10
+
+// If a batch has more than two shards, its answers wait a little for the votes of the
+// rest. Otherwise each shard's votes would cost a frame to every validator.
+const (
+	answerWaitPerShard = time.Millisecond
+	maxAnswerWait      = 10 * time.Millisecond
+)
 
 // A follower tells its own site's validators "confirmed", sooner than a distant leader can.
 // It goes by the same facts: an Admit that it has applied and that accepted the attempt,
@@ -29,6 +39,9 @@ type tally struct {
 	*batch
 	uncounted []part
 	missing   []int32 // for each attempt, the votes of yes that it lacks
+
+	complete []uint32      // attempts that lack none, and have not been answered
+	answerAt time.Duration // for those
 }
 
 // applied follows up an entry that the ledger has just applied.
@@ -76,17 +89,35 @@ func (f *follower) count(r shardReceipt) (known bool) {
 	}
 	attemptOf := t.uncounted[at].attempts
 	t.uncounted = slices.Delete(t.uncounted, at, at+1)
-	var complete []uint32
+	if len(t.complete) == 0 {
+		t.answerAt = f.now + pace.Scale(len(t.parts)-2, answerWaitPerShard, 0, maxAnswerWait)
+	}
 	for share, i := range attemptOf {
 		if r.Votes[share] != protocol.Yes {
 			continue
 		}
 		if t.missing[i]--; t.missing[i] == 0 && t.fates[i].verdict == undecided {
-			complete = append(complete, i)
+			t.complete = append(t.complete, i)
 		}
 	}
-	f.confirm(t.batch, complete)
 	return true
+}
+
+// step sends the answers that are due, and returns when more will be.
+func (f *follower) step() time.Duration {
+	wake := statemachine.Never
+	for _, t := range f.tallies {
+		switch {
+		case len(t.complete) == 0:
+		case len(t.uncounted) > 0 && f.now < t.answerAt:
+			wake = min(wake, t.answerAt)
+		default:
+			slices.Sort(t.complete)
+			f.confirm(t.batch, t.complete)
+			t.complete = t.complete[:0]
+		}
+	}
+	return wake
 }
 
 // confirm answers for those of some attempts, in ascending order, that came from this site.
