@@ -32,6 +32,13 @@ func (p *proposer) change() *change {
 // changing reports whether a change is on its way through the log, so that the ledger is out of date.
 func (p *proposer) changing() bool { return p.changedAt > p.committed }
 
+// onlyKeepsTime reports whether the next entry would do no more than move log time.
+func (p *proposer) onlyKeepsTime() bool {
+	rest := p.next
+	rest.time, rest.pruneBefore = 0, 0
+	return rest.empty()
+}
+
 func (p *proposer) propose() {
 	p.out.Propose = append(p.out.Propose, p.next.encode())
 	p.next, p.proposed = entry{}, p.proposed+1

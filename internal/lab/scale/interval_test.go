@@ -39,3 +39,14 @@ func TestValidatorsComeToShareEachBatchWithoutWaiting(t *testing.T) {
 		t.Errorf("%d batches in a second, want %d; a Submit waited up to %v", batches, want, longestWait)
 	}
 }
+
+func TestAnIdleClusterSendsLittleAndWakesAtOnce(t *testing.T) {
+	const groups, rate, mostFrames = 5, 1000, 60 // a busy group's heartbeats alone are 190 a second
+	c := newTrial(t, protocol.Layout{Validators: 1, Coordinators: 2, Shards: 3}, cluster.Gathered, coinsFor(rate))
+	if frames := c.measureIdle().allFrames() / groups / int(idleTime.Seconds()); frames > mostFrames {
+		t.Errorf("each group sends %d frames a second", frames)
+	}
+	if c.measureLoad(rate); c.wait(0.999) > 170*time.Millisecond {
+		t.Errorf("a payment waited %v", c.wait(0.999))
+	}
+}

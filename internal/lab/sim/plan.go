@@ -110,6 +110,7 @@ func (p *plan) drawLimits(w *world.World) {
 		ChunkBytes:             spread(r, 1000, 50_000),
 		TransferBytesPerSecond: spread(r, 100_000, 10_000_000),
 		ScrubRest:              2 * p.longestFault,
+		IdleAfter:              p.longestFault / 20,
 	}
 	// Zero is production's limit, which leaves the others room to be reached.
 	p.coordinator = coordinator.Limits{

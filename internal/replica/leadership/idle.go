@@ -1,0 +1,54 @@
+package leadership
+
+import (
+	"time"
+
+	"kestrel.example/kestrel/internal/replica/peers"
+)
+
+// A group is idle when its leader has had no work for [Config.IdleAfter], and all four
+// followers have been well for as long. Every replica then says in its heartbeats that
+// the next will come later, and the timeouts that wait for it are longer by that pause.
+// The first work, or any trouble, ends this at once.
+
+// Work notes that the leader has proposed an entry for which somebody is waiting.
+func (s *State) Work() {
+	if s.leading != nil {
+		s.leading.busyAt = s.view.Now
+	}
+}
+
+func (s *State) idle() bool {
+	v := s.view
+	if l := s.leading; l != nil {
+		return s.IdleAfter > 0 && l.successor == 0 && v.Now-l.busyAt >= s.IdleAfter
+	}
+	return s.leaderPause() > 0 && !s.worried() && !v.Own.Recovering && !v.Own.CatchingUp
+}
+
+// isContent reports whether a follower needs nothing of us, its leader.
+func (s *State) isContent(p *peers.Peer) bool {
+	return s.view.KeepsUp(p) && p.Voter && !p.Worried && p.Fitness == peers.Willing
+}
+
+// leaderPause returns the pause that our leader has announced.
+func (s *State) leaderPause() time.Duration {
+	v := s.view
+	if p := &v.Peers[v.Leader.Site()]; v.Leader != 0 && p.Leads && p.Term == v.Own.Term {
+		return p.Pause()
+	}
+	return 0
+}
+
+// nextTick returns when to take the next sample. In an idle group a follower takes it
+// just when it would begin to worry.
+func (s *State) nextTick() time.Duration {
+	switch v := s.view; {
+	case !s.idle():
+		return v.Now + peers.HeartbeatInterval
+	case s.leading != nil:
+		return v.Now + peers.CalmInterval
+	default:
+		return v.LeaderHeardAt + s.leaderPause() + worryTime
+	}
+}
