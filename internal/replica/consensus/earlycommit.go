@@ -21,9 +21,9 @@ import (
 const (
 	// hurryTime is how long one call of [Node.Hurry] lasts.
 	hurryTime = 5 * time.Second
-	// carryInterval is the most time between a leader's writes at which its next entries
-	// bring the news of each write in time. The second follower's word takes that much longer.
-	carryInterval = 15 * time.Millisecond
+	// ackDelay is how long a leader holds back the news of a write, which its next entries or
+	// its next write may bring as well. The second follower's word takes longer still.
+	ackDelay = 12 * time.Millisecond
 	// tripDrift is how much one heartbeat can lengthen our estimate of a round trip.
 	tripDrift = time.Millisecond
 	// switchMargin is by how much another follower's round trips must be shorter, for us to ask it instead.
@@ -35,7 +35,7 @@ type earlyCommit struct {
 	node       *Node
 	hurryUntil time.Duration
 	trips      [protocol.Sites]time.Duration // the shortest round trips of late
-	syncedAt   time.Duration                 // when our disk last took more of the log
+	tellAt     time.Duration                 // when a leader is to tell of its last write, or 0
 }
 
 // Hurry says that somebody at this site is waiting for the entries that we apply.
@@ -69,19 +69,46 @@ func (c *earlyCommit) wanted() (sites protocol.SiteSet) {
 	return sites
 }
 
-// synced notes that our disk holds the log of this term's leader up to an index, and
-// tells the followers that want to know. A recovering replica must not call it.
+// synced notes that our disk holds the log of this term's leader up to an index. A
+// recovering replica must not call it.
 func (c *earlyCommit) synced(index uint64) {
+	n := c.node
+	if n.leads() && (c.tellAt == 0 || c.carried()) {
+		c.tellAt = n.View.Now + ackDelay
+	}
+	if c.record(Ack{From: n.id, Term: n.hard.Term, Index: index}); !n.leads() {
+		c.tell()
+	}
+}
+
+// carried reports whether the leader's last entries told of all that its disk holds.
+func (c *earlyCommit) carried() bool {
+	n := c.node
+	return n.term.replication.last != nil && n.term.replication.last.Synced == n.term.acks[n.id.Site()].Index
+}
+
+// tell sends our furthest acknowledgement to the followers that want it.
+func (c *earlyCommit) tell() {
 	n, v := c.node, c.node.View
-	ack := &Ack{From: n.id, Term: n.hard.Term, Index: index}
-	carried := n.leads() && v.Now-c.syncedAt <= carryInterval
-	c.syncedAt = v.Now
+	ack := n.term.acks[n.id.Site()]
 	for p := range v.Others {
-		if !carried && p.WantsAcks.Has(n.id.Site()) && v.Heard(p, peers.TouchTimeout) {
-			n.Send(p.Site, ack)
+		if ack.Index > 0 && p.WantsAcks.Has(n.id.Site()) && v.Heard(p, peers.TouchTimeout) {
+			n.Send(p.Site, &ack)
 		}
 	}
-	c.record(*ack)
+}
+
+// step sends an acknowledgement that was held back, and returns when to step again.
+func (c *earlyCommit) step() time.Duration {
+	n := c.node
+	if c.tellAt > n.View.Now {
+		return c.tellAt
+	}
+	if c.tellAt > 0 && n.leads() && !c.carried() {
+		c.tell()
+	}
+	c.tellAt = 0
+	return peers.Never
 }
 
 // record keeps a site's furthest acknowledgement in our term.
