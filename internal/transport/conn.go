@@ -8,6 +8,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"kestrel.example/kestrel/internal/base/rawio"
 )
 
 // A socket's read buffer grows from the first of these to the second while reads fill it.
@@ -29,7 +31,7 @@ type conn struct {
 
 func newConn(raw net.Conn, side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) *conn {
 	config.DynamicRecordSizingDisabled = true
-	s := &socket{Conn: raw}
+	s := &socket{Conn: raw, raw: rawio.Of(raw)}
 	return &conn{Conn: side(s, config), socket: s}
 }
 
@@ -63,6 +65,7 @@ func (c *conn) abort() {
 // A socket buffers the bytes beneath TLS.
 type socket struct {
 	net.Conn
+	raw io.ReadWriter
 
 	readBuffer []byte
 	unread     []byte
@@ -77,7 +80,7 @@ func (s *socket) Read(b []byte) (int, error) {
 		if size := len(s.readBuffer); size == 0 || s.filled && size < maxReadBytes {
 			s.readBuffer = make([]byte, max(2*size, minReadBytes))
 		}
-		n, err := s.Conn.Read(s.readBuffer)
+		n, err := s.raw.Read(s.readBuffer)
 		if n == 0 {
 			return 0, err
 		}
@@ -92,7 +95,7 @@ func (s *socket) Write(b []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.held == nil {
-		return s.Conn.Write(b)
+		return s.raw.Write(b)
 	}
 	*s.held = append(*s.held, b...)
 	return len(b), nil
@@ -108,7 +111,7 @@ func (s *socket) hold() {
 func (s *socket) release() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	_, err := s.Conn.Write(*s.held)
+	_, err := s.raw.Write(*s.held)
 	buffers.Put(s.held)
 	s.held = nil
 	return err

@@ -1,0 +1,10 @@
+//go:build !linux
+
+package rawio
+
+import (
+	"io"
+	"net"
+)
+
+func of(c *net.TCPConn) io.ReadWriter { return c }
