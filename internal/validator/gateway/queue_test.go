@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"kestrel.example/kestrel/internal/protocol"
 )
 
 // A model runs the queue in simulated time, in front of one worker that takes
@@ -23,6 +25,8 @@ const (
 	overloadWait  = 80 * time.Millisecond // the most that a job may wait in a lasting overload
 )
 
+var fixedInterval = interval{short: modelInterval, long: modelInterval}
+
 type sender struct {
 	line
 	perSecond int
@@ -38,7 +42,7 @@ func newModel(senders ...*sender) *model {
 	for _, s := range senders {
 		s.account = cmp.Or(s.account, newAccount())
 	}
-	return &model{queue: queue{interval: modelInterval, started: time.Now(), pushed: make(chan struct{}, 1)}, now: time.Now(), senders: senders}
+	return &model{queue: queue{interval: fixedInterval, started: time.Now(), pushed: make(chan struct{}, 1)}, now: time.Now(), senders: senders}
 }
 
 func (m *model) run(d time.Duration) {
@@ -102,15 +106,30 @@ func TestABatchClosesAtOnceAfterAQuietSpellAndThenOnceAnInterval(t *testing.T) {
 		{jobBytes / 2, 25, []int{0, 20, 40}},     // begun in parts, while it gathers
 		{jobBytes, 50, []int{0, 12, 24, 36, 48}}, // full
 	} {
-		at, parts := closings(&queue{interval: modelInterval}, newAccount().callsLine, c.bytes, time.Now(), 50)
+		at, parts := closings(&queue{interval: fixedInterval}, newAccount().callsLine, c.bytes, time.Now(), 50)
 		if !slices.Equal(at, c.want) || parts != c.parts {
 			t.Errorf("jobs of %d bytes: batches closed at %v ms in %d parts, want %v and %d", c.bytes, at, parts, c.want, c.parts)
 		}
 	}
 }
 
+func TestTheIntervalIsShortOnlyUnderLoad(t *testing.T) {
+	q, l, now := &queue{interval: newInterval(protocol.Layout{Validators: 1, Shards: 2})}, newAccount().callsLine, time.Now()
+	const share = busyBytesPerSecond / protocol.Sites / 1000 // for each millisecond
+	for _, c := range []struct {
+		percent int
+		want    time.Duration
+	}{{85, q.interval.long}, {110, q.interval.short}, {85, q.interval.short}, {65, q.interval.long}} {
+		at, _ := closings(q, l, share*c.percent/100, now, 1000)
+		if got := time.Duration(at[len(at)-1]-at[len(at)-2]) * time.Millisecond; got != c.want {
+			t.Errorf("at %d%% of a busy load the interval is %v, want %v", c.percent, got, c.want)
+		}
+		now = now.Add(time.Second)
+	}
+}
+
 func TestAPostponementMovesEveryLaterBatch(t *testing.T) {
-	q, l, now := &queue{interval: modelInterval}, newAccount().callsLine, time.Now()
+	q, l, now := &queue{interval: fixedInterval}, newAccount().callsLine, time.Now()
 	closings(q, l, 300, now, 1)
 	q.postpone(3 * time.Millisecond)
 	if at, _ := closings(q, l, 300, now, 50); !slices.Equal(at, []int{23, 43}) {
@@ -119,7 +138,7 @@ func TestAPostponementMovesEveryLaterBatch(t *testing.T) {
 }
 
 func TestASuspectDoesNotJoinABatchThatHasBegun(t *testing.T) {
-	q, honest, forger, now := &queue{interval: modelInterval}, newAccount().callsLine, newAccount().callsLine, time.Now()
+	q, honest, forger, now := &queue{interval: fixedInterval}, newAccount().callsLine, newAccount().callsLine, time.Now()
 	q.verified(&job{line: forger}, 1000, 1000)
 	closings(q, honest, jobBytes, now, 3)
 	q.push(job{to: 1, bytes: jobBytes, arrived: now, line: forger})
