@@ -1,3 +1,7 @@
+// The race detector learns from the ordinary calls that a write comes before its read.
+
+//go:build !race
+
 package rawio
 
 import (
