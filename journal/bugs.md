@@ -135,3 +135,4 @@ Those not listed only added cases, moved code or tightened a condition. One limi
 | After three leaders in a row had failed, followers complained of nobody for 30 s. A leader behind a choked link then kept its place by heartbeats that had queued for 13 s. No test made a leader slow while the group was patient. | the simulator, 1 of 1,500 seeds; `TestPatienceDoesNotKeepALeaderWhoseLinkIsChoked` | leadership: excuse no leader that takes as long as the commit timeout |
 | A leader on a thin link was judged by heartbeats that had waited in the same link, and kept its place for up to 1.2 s. The replica's tests allowed 1.5 s, and had no backlog to work off afterwards. | `sim --fault thin`, which CI now runs | leadership: allow for the age of a leader's heartbeat, and for a backlog that comes late |
 | A replica offered a peer one chunk from the peer's commit index. If their logs parted beyond that chunk, it offered the same one for ever, and a poll then passed over a sound holder of the newest log. No test had more than a chunk of shared entries that were not known to be committed. | [review](protocol-review.md), then a unit test | consensus: offer a log up to where the peer's ends |
+| After a peer had been silent for a second, a late heartbeat of its own replaced its newer answer to a poll, which then expired up to a second early. The test of late heartbeats had only peers that kept answering. | [review](protocol-review.md), then a unit test | rejoin: keep the newest answer in the poll |

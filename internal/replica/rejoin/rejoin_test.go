@@ -137,3 +137,16 @@ func TestEvidenceOfAnOldDiskBarsAPoll(t *testing.T) {
 		}
 	}
 }
+
+func TestALateHeartbeatDoesNotShortenAnAnswersTimeInThePoll(t *testing.T) {
+	r := newRestart(false, 1, 2, 3)
+	r.says[3].Last = newer
+	r.run(peers.HeartbeatInterval)
+	late := *r.says[3]
+	r.run(pollTime + 4*peers.HeartbeatInterval)
+	r.says[3] = nil
+	r.run(peers.TouchTimeout)
+	if r.Hear(r.view.Hear(&late)); r.backs(older) || !r.backs(newer) {
+		t.Error("an answer left the poll early")
+	}
+}
