@@ -295,3 +295,18 @@ func FuzzParseRun(f *testing.F) {
 		}
 	})
 }
+
+// A checkpoint that was begun before the error does not cover the entries that the log has forgotten.
+func TestCompactingAfterAPassingReadErrorRemovesNoLaterEntry(t *testing.T) {
+	disk, _ := fullLog(t)
+	log := must(storage.OpenLog(disk.FS(), segmentBytes))
+	disk.FailReads = 100
+	if _, err := log.Read(14, 15, math.MaxInt64); !errors.Is(err, storage.ErrDamaged) {
+		t.Fatalf("the read gave %v", err)
+	}
+	disk.FailReads = 0
+	check(t, log.Compact(2, 0))
+	if run := must(readAll(disk)); run.After.Index > 2 {
+		t.Errorf("after a restart the log begins after entry %d", run.After.Index)
+	}
+}
