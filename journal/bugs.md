@@ -137,3 +137,4 @@ Those not listed only added cases, moved code or tightened a condition. One limi
 | A replica offered a peer one chunk from the peer's commit index. If their logs parted beyond that chunk, it offered the same one for ever, and a poll then passed over a sound holder of the newest log. No test had more than a chunk of shared entries that were not known to be committed. | [review](protocol-review.md), then a unit test | consensus: offer a log up to where the peer's ends |
 | After a peer had been silent for a second, a late heartbeat of its own replaced its newer answer to a poll, which then expired up to a second early. The test of late heartbeats had only peers that kept answering. | [review](protocol-review.md), then a unit test | rejoin: keep the newest answer in the poll |
 | If a read of the log failed while a checkpoint was being saved, the compaction that followed removed sound segments beyond that checkpoint. The tests of damage never compacted in between. | [review](protocol-review.md), then a unit test | storage: compact no entry that a read error made the log forget |
+| A forged log could have a confirmed mint counted again, by calling it the retry of a payment with another expiry. Only the leader compared the expiries, and the tests forged a log only by copying or damaging it. | [review](protocol-review.md), then a unit test | coordinator: count an order only if it has no outcome yet |
