@@ -328,7 +328,13 @@ type InfoResponse struct {
 	// The validator's clock, in Unix seconds.
 	ServerTime int64 `protobuf:"varint,7,opt,name=server_time,json=serverTime,proto3" json:"server_time,omitempty"`
 	// The validator that answered, such as validator-0-a.
-	Node          string `protobuf:"bytes,8,opt,name=node,proto3" json:"node,omitempty"`
+	Node string `protobuf:"bytes,8,opt,name=node,proto3" json:"node,omitempty"`
+	// That validator's own address, as host:port.
+	Address string `protobuf:"bytes,9,opt,name=address,proto3" json:"address,omitempty"`
+	// The validators that providers should use now. Ask again every few seconds.
+	Validators []*ValidatorAddress `protobuf:"bytes,10,rep,name=validators,proto3" json:"validators,omitempty"`
+	// Of two lists of validators, the one with the higher version is the newer.
+	MapVersion    uint64 `protobuf:"varint,11,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -419,6 +425,82 @@ func (x *InfoResponse) GetNode() string {
 	return ""
 }
 
+func (x *InfoResponse) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *InfoResponse) GetValidators() []*ValidatorAddress {
+	if x != nil {
+		return x.Validators
+	}
+	return nil
+}
+
+func (x *InfoResponse) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
+	}
+	return 0
+}
+
+// ValidatorAddress says where one validator is.
+type ValidatorAddress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A letter from a to e.
+	Site string `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	// As host:port.
+	Address       string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ValidatorAddress) Reset() {
+	*x = ValidatorAddress{}
+	mi := &file_kestrel_v1_provider_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ValidatorAddress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ValidatorAddress) ProtoMessage() {}
+
+func (x *ValidatorAddress) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_provider_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ValidatorAddress.ProtoReflect.Descriptor instead.
+func (*ValidatorAddress) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ValidatorAddress) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *ValidatorAddress) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
 // Limits bounds payments and requests.
 type Limits struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -438,7 +520,7 @@ type Limits struct {
 
 func (x *Limits) Reset() {
 	*x = Limits{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[2]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -450,7 +532,7 @@ func (x *Limits) String() string {
 func (*Limits) ProtoMessage() {}
 
 func (x *Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[2]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -463,7 +545,7 @@ func (x *Limits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Limits.ProtoReflect.Descriptor instead.
 func (*Limits) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{2}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Limits) GetMaxInputs() uint32 {
@@ -532,7 +614,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[3]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +626,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[3]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +639,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{3}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SubmitRequest) GetPayment() []byte {
@@ -581,7 +663,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[4]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -593,7 +675,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[4]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -606,7 +688,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{4}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SubmitResponse) GetAnswer() Answer {
@@ -647,7 +729,7 @@ type SubmitStreamRequest struct {
 
 func (x *SubmitStreamRequest) Reset() {
 	*x = SubmitStreamRequest{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[5]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +741,7 @@ func (x *SubmitStreamRequest) String() string {
 func (*SubmitStreamRequest) ProtoMessage() {}
 
 func (x *SubmitStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[5]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +754,7 @@ func (x *SubmitStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitStreamRequest.ProtoReflect.Descriptor instead.
 func (*SubmitStreamRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{5}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SubmitStreamRequest) GetPayments() [][]byte {
@@ -694,7 +776,7 @@ type SubmitStreamResponse struct {
 
 func (x *SubmitStreamResponse) Reset() {
 	*x = SubmitStreamResponse{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[6]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +788,7 @@ func (x *SubmitStreamResponse) String() string {
 func (*SubmitStreamResponse) ProtoMessage() {}
 
 func (x *SubmitStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[6]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +801,7 @@ func (x *SubmitStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitStreamResponse.ProtoReflect.Descriptor instead.
 func (*SubmitStreamResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{6}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SubmitStreamResponse) GetNumbers() []uint64 {
@@ -749,7 +831,7 @@ type Ref struct {
 
 func (x *Ref) Reset() {
 	*x = Ref{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[7]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +843,7 @@ func (x *Ref) String() string {
 func (*Ref) ProtoMessage() {}
 
 func (x *Ref) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[7]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +856,7 @@ func (x *Ref) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ref.ProtoReflect.Descriptor instead.
 func (*Ref) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{7}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Ref) GetExpiry() int64 {
@@ -800,7 +882,7 @@ type OutcomesRequest struct {
 
 func (x *OutcomesRequest) Reset() {
 	*x = OutcomesRequest{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[8]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -812,7 +894,7 @@ func (x *OutcomesRequest) String() string {
 func (*OutcomesRequest) ProtoMessage() {}
 
 func (x *OutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[8]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -825,7 +907,7 @@ func (x *OutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomesRequest.ProtoReflect.Descriptor instead.
 func (*OutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{8}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *OutcomesRequest) GetRefs() []*Ref {
@@ -845,7 +927,7 @@ type OutcomesResponse struct {
 
 func (x *OutcomesResponse) Reset() {
 	*x = OutcomesResponse{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[9]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -857,7 +939,7 @@ func (x *OutcomesResponse) String() string {
 func (*OutcomesResponse) ProtoMessage() {}
 
 func (x *OutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[9]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -870,7 +952,7 @@ func (x *OutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomesResponse.ProtoReflect.Descriptor instead.
 func (*OutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{9}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *OutcomesResponse) GetOutcomes() []*Outcome {
@@ -890,7 +972,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[10]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -902,7 +984,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[10]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -915,7 +997,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{10}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Outcome) GetAnswer() Answer {
@@ -948,7 +1030,7 @@ type Coin struct {
 
 func (x *Coin) Reset() {
 	*x = Coin{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[11]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +1042,7 @@ func (x *Coin) String() string {
 func (*Coin) ProtoMessage() {}
 
 func (x *Coin) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[11]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,7 +1055,7 @@ func (x *Coin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coin.ProtoReflect.Descriptor instead.
 func (*Coin) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{11}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Coin) GetPayment() string {
@@ -1020,7 +1102,7 @@ type CoinsRequest struct {
 
 func (x *CoinsRequest) Reset() {
 	*x = CoinsRequest{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[12]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1114,7 @@ func (x *CoinsRequest) String() string {
 func (*CoinsRequest) ProtoMessage() {}
 
 func (x *CoinsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[12]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1127,7 @@ func (x *CoinsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoinsRequest.ProtoReflect.Descriptor instead.
 func (*CoinsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{12}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CoinsRequest) GetCoins() []*Coin {
@@ -1065,7 +1147,7 @@ type CoinsResponse struct {
 
 func (x *CoinsResponse) Reset() {
 	*x = CoinsResponse{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[13]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1159,7 @@ func (x *CoinsResponse) String() string {
 func (*CoinsResponse) ProtoMessage() {}
 
 func (x *CoinsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[13]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1172,7 @@ func (x *CoinsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoinsResponse.ProtoReflect.Descriptor instead.
 func (*CoinsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{13}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CoinsResponse) GetStates() []CoinState {
@@ -1106,7 +1188,7 @@ const file_kestrel_v1_provider_proto_rawDesc = "" +
 	"\n" +
 	"\x19kestrel/v1/provider.proto\x12\n" +
 	"kestrel.v1\"\r\n" +
-	"\vInfoRequest\"\xa7\x02\n" +
+	"\vInfoRequest\"\xa0\x03\n" +
 	"\fInfoResponse\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\tR\anetwork\x12)\n" +
 	"\x10protocol_version\x18\x02 \x01(\rR\x0fprotocolVersion\x12\x1f\n" +
@@ -1117,7 +1199,17 @@ const file_kestrel_v1_provider_proto_rawDesc = "" +
 	"\x18admission_window_seconds\x18\x06 \x01(\rR\x16admissionWindowSeconds\x12\x1f\n" +
 	"\vserver_time\x18\a \x01(\x03R\n" +
 	"serverTime\x12\x12\n" +
-	"\x04node\x18\b \x01(\tR\x04node\"\xb6\x02\n" +
+	"\x04node\x18\b \x01(\tR\x04node\x12\x18\n" +
+	"\aaddress\x18\t \x01(\tR\aaddress\x12<\n" +
+	"\n" +
+	"validators\x18\n" +
+	" \x03(\v2\x1c.kestrel.v1.ValidatorAddressR\n" +
+	"validators\x12\x1f\n" +
+	"\vmap_version\x18\v \x01(\x04R\n" +
+	"mapVersion\"@\n" +
+	"\x10ValidatorAddress\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xb6\x02\n" +
 	"\x06Limits\x12\x1d\n" +
 	"\n" +
 	"max_inputs\x18\x01 \x01(\rR\tmaxInputs\x12\x1f\n" +
@@ -1219,52 +1311,54 @@ func file_kestrel_v1_provider_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_provider_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_kestrel_v1_provider_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_kestrel_v1_provider_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_kestrel_v1_provider_proto_goTypes = []any{
 	(Answer)(0),                  // 0: kestrel.v1.Answer
 	(Reason)(0),                  // 1: kestrel.v1.Reason
 	(CoinState)(0),               // 2: kestrel.v1.CoinState
 	(*InfoRequest)(nil),          // 3: kestrel.v1.InfoRequest
 	(*InfoResponse)(nil),         // 4: kestrel.v1.InfoResponse
-	(*Limits)(nil),               // 5: kestrel.v1.Limits
-	(*SubmitRequest)(nil),        // 6: kestrel.v1.SubmitRequest
-	(*SubmitResponse)(nil),       // 7: kestrel.v1.SubmitResponse
-	(*SubmitStreamRequest)(nil),  // 8: kestrel.v1.SubmitStreamRequest
-	(*SubmitStreamResponse)(nil), // 9: kestrel.v1.SubmitStreamResponse
-	(*Ref)(nil),                  // 10: kestrel.v1.Ref
-	(*OutcomesRequest)(nil),      // 11: kestrel.v1.OutcomesRequest
-	(*OutcomesResponse)(nil),     // 12: kestrel.v1.OutcomesResponse
-	(*Outcome)(nil),              // 13: kestrel.v1.Outcome
-	(*Coin)(nil),                 // 14: kestrel.v1.Coin
-	(*CoinsRequest)(nil),         // 15: kestrel.v1.CoinsRequest
-	(*CoinsResponse)(nil),        // 16: kestrel.v1.CoinsResponse
+	(*ValidatorAddress)(nil),     // 5: kestrel.v1.ValidatorAddress
+	(*Limits)(nil),               // 6: kestrel.v1.Limits
+	(*SubmitRequest)(nil),        // 7: kestrel.v1.SubmitRequest
+	(*SubmitResponse)(nil),       // 8: kestrel.v1.SubmitResponse
+	(*SubmitStreamRequest)(nil),  // 9: kestrel.v1.SubmitStreamRequest
+	(*SubmitStreamResponse)(nil), // 10: kestrel.v1.SubmitStreamResponse
+	(*Ref)(nil),                  // 11: kestrel.v1.Ref
+	(*OutcomesRequest)(nil),      // 12: kestrel.v1.OutcomesRequest
+	(*OutcomesResponse)(nil),     // 13: kestrel.v1.OutcomesResponse
+	(*Outcome)(nil),              // 14: kestrel.v1.Outcome
+	(*Coin)(nil),                 // 15: kestrel.v1.Coin
+	(*CoinsRequest)(nil),         // 16: kestrel.v1.CoinsRequest
+	(*CoinsResponse)(nil),        // 17: kestrel.v1.CoinsResponse
 }
 var file_kestrel_v1_provider_proto_depIdxs = []int32{
-	5,  // 0: kestrel.v1.InfoResponse.limits:type_name -> kestrel.v1.Limits
-	0,  // 1: kestrel.v1.SubmitResponse.answer:type_name -> kestrel.v1.Answer
-	1,  // 2: kestrel.v1.SubmitResponse.reason:type_name -> kestrel.v1.Reason
-	1,  // 3: kestrel.v1.SubmitStreamResponse.reasons:type_name -> kestrel.v1.Reason
-	10, // 4: kestrel.v1.OutcomesRequest.refs:type_name -> kestrel.v1.Ref
-	13, // 5: kestrel.v1.OutcomesResponse.outcomes:type_name -> kestrel.v1.Outcome
-	0,  // 6: kestrel.v1.Outcome.answer:type_name -> kestrel.v1.Answer
-	1,  // 7: kestrel.v1.Outcome.reason:type_name -> kestrel.v1.Reason
-	14, // 8: kestrel.v1.CoinsRequest.coins:type_name -> kestrel.v1.Coin
-	2,  // 9: kestrel.v1.CoinsResponse.states:type_name -> kestrel.v1.CoinState
-	3,  // 10: kestrel.v1.ProviderService.Info:input_type -> kestrel.v1.InfoRequest
-	6,  // 11: kestrel.v1.ProviderService.Submit:input_type -> kestrel.v1.SubmitRequest
-	8,  // 12: kestrel.v1.ProviderService.SubmitStream:input_type -> kestrel.v1.SubmitStreamRequest
-	11, // 13: kestrel.v1.ProviderService.Outcomes:input_type -> kestrel.v1.OutcomesRequest
-	15, // 14: kestrel.v1.ProviderService.Coins:input_type -> kestrel.v1.CoinsRequest
-	4,  // 15: kestrel.v1.ProviderService.Info:output_type -> kestrel.v1.InfoResponse
-	7,  // 16: kestrel.v1.ProviderService.Submit:output_type -> kestrel.v1.SubmitResponse
-	9,  // 17: kestrel.v1.ProviderService.SubmitStream:output_type -> kestrel.v1.SubmitStreamResponse
-	12, // 18: kestrel.v1.ProviderService.Outcomes:output_type -> kestrel.v1.OutcomesResponse
-	16, // 19: kestrel.v1.ProviderService.Coins:output_type -> kestrel.v1.CoinsResponse
-	15, // [15:20] is the sub-list for method output_type
-	10, // [10:15] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	6,  // 0: kestrel.v1.InfoResponse.limits:type_name -> kestrel.v1.Limits
+	5,  // 1: kestrel.v1.InfoResponse.validators:type_name -> kestrel.v1.ValidatorAddress
+	0,  // 2: kestrel.v1.SubmitResponse.answer:type_name -> kestrel.v1.Answer
+	1,  // 3: kestrel.v1.SubmitResponse.reason:type_name -> kestrel.v1.Reason
+	1,  // 4: kestrel.v1.SubmitStreamResponse.reasons:type_name -> kestrel.v1.Reason
+	11, // 5: kestrel.v1.OutcomesRequest.refs:type_name -> kestrel.v1.Ref
+	14, // 6: kestrel.v1.OutcomesResponse.outcomes:type_name -> kestrel.v1.Outcome
+	0,  // 7: kestrel.v1.Outcome.answer:type_name -> kestrel.v1.Answer
+	1,  // 8: kestrel.v1.Outcome.reason:type_name -> kestrel.v1.Reason
+	15, // 9: kestrel.v1.CoinsRequest.coins:type_name -> kestrel.v1.Coin
+	2,  // 10: kestrel.v1.CoinsResponse.states:type_name -> kestrel.v1.CoinState
+	3,  // 11: kestrel.v1.ProviderService.Info:input_type -> kestrel.v1.InfoRequest
+	7,  // 12: kestrel.v1.ProviderService.Submit:input_type -> kestrel.v1.SubmitRequest
+	9,  // 13: kestrel.v1.ProviderService.SubmitStream:input_type -> kestrel.v1.SubmitStreamRequest
+	12, // 14: kestrel.v1.ProviderService.Outcomes:input_type -> kestrel.v1.OutcomesRequest
+	16, // 15: kestrel.v1.ProviderService.Coins:input_type -> kestrel.v1.CoinsRequest
+	4,  // 16: kestrel.v1.ProviderService.Info:output_type -> kestrel.v1.InfoResponse
+	8,  // 17: kestrel.v1.ProviderService.Submit:output_type -> kestrel.v1.SubmitResponse
+	10, // 18: kestrel.v1.ProviderService.SubmitStream:output_type -> kestrel.v1.SubmitStreamResponse
+	13, // 19: kestrel.v1.ProviderService.Outcomes:output_type -> kestrel.v1.OutcomesResponse
+	17, // 20: kestrel.v1.ProviderService.Coins:output_type -> kestrel.v1.CoinsResponse
+	16, // [16:21] is the sub-list for method output_type
+	11, // [11:16] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_provider_proto_init() }
@@ -1278,7 +1372,7 @@ func file_kestrel_v1_provider_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_provider_proto_rawDesc), len(file_kestrel_v1_provider_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

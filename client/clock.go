@@ -20,8 +20,9 @@ func (c *Client) checkClock(ctx context.Context, told time.Duration) time.Durati
 	}
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	readings := make(chan []time.Duration, len(c.validators))
-	for _, site := range c.validators {
+	sites := c.validators()
+	readings := make(chan []time.Duration, len(sites))
+	for _, site := range sites {
 		go func() {
 			if info, err := c.fetchInfo(ctx, site[rand.N(len(site))]); err == nil {
 				readings <- []time.Duration{info.ClockOffset}
@@ -31,8 +32,8 @@ func (c *Client) checkClock(ctx context.Context, told time.Duration) time.Durati
 		}()
 	}
 	var offsets []time.Duration
-	for range c.validators {
-		if offsets = append(offsets, <-readings...); agreeing(offsets) > len(c.validators)/2 {
+	for range sites {
+		if offsets = append(offsets, <-readings...); agreeing(offsets) > len(sites)/2 {
 			break
 		}
 	}

@@ -77,6 +77,9 @@ type validator struct {
 	site, address string
 	provider      apiconnect.ProviderServiceClient
 	audit         apiconnect.AuditServiceClient
+
+	life   context.Context // of its links
+	retire context.CancelFunc
 }
 
 func newValidator(transport http.RoundTripper, site, address string) validator {

@@ -65,6 +65,7 @@ func startChanging(t *testing.T, layout protocol.Layout) changing {
 		if result, err := c.client.Submit(ctx, c.first.Encode()); !result.Confirmed() {
 			t.Errorf("the first payment is now %s, %v", result, err)
 		}
+		c.run("bundle --host none --out " + c.Config.Dir()) // for a cluster file with today's validators
 		if text := c.run("audit --json"); !strings.Contains(text, `"balanced":true`) || len(c.Crashes()) > 0 {
 			t.Errorf("the audit says %s; crashes: %v", text, c.Crashes())
 		}
@@ -317,4 +318,12 @@ func TestANewReplicaFoundsItsGroupOnlyOnce(t *testing.T) {
 	}
 	c.check(c.StartArriving())
 	c.check(c.Await(c.ctx, job.Number))
+}
+
+func TestAClientOutlivesEveryValidatorThatItWasToldOf(t *testing.T) {
+	c := startChanging(t, smallest)
+	c.refused("change remove-validator 0", "would have no validator")
+	c.check(c.Change(c.ctx, "add-validator"))
+	c.check(c.Change(c.ctx, "remove-validator", "0"))
+	c.await("the old validators end", func() bool { return !slices.ContainsFunc(smallest.Nodes(protocol.Validator), c.Running) })
 }

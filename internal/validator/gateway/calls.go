@@ -16,6 +16,17 @@ import (
 type providerService struct{ *Gateway }
 
 func (s providerService) Info(context.Context, *connect.Request[api.InfoRequest]) (*connect.Response[api.InfoResponse], error) {
+	c, m := s.config.Cluster, s.config.Cluster.Map()
+	addressOf := func(n protocol.Node) string {
+		endpoint := c.Resolve(n, m.Nodes[n])
+		return endpoint.Address(endpoint.APIPort)
+	}
+	var validators []*api.ValidatorAddress
+	for _, n := range m.InService() {
+		if n.Role == protocol.Validator {
+			validators = append(validators, &api.ValidatorAddress{Site: n.Site.String(), Address: addressOf(n)})
+		}
+	}
 	return connect.NewResponse(&api.InfoResponse{
 		Network:                s.network.String(),
 		ProtocolVersion:        money.Version,
@@ -25,6 +36,9 @@ func (s providerService) Info(context.Context, *connect.Request[api.InfoRequest]
 		AdmissionWindowSeconds: uint32(s.config.Cluster.Genesis.AdmissionWindowSeconds),
 		ServerTime:             time.Now().Unix(),
 		Node:                   s.config.Self.String(),
+		Address:                addressOf(s.config.Self),
+		Validators:             validators,
+		MapVersion:             m.Version,
 	}), nil
 }
 
