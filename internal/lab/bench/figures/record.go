@@ -47,6 +47,7 @@ type Record struct {
 	GeneratorCPU float64   `json:"generator_cpu_seconds"`
 	Servers      *Servers  `json:"servers,omitempty"`
 	Recovery     *Recovery `json:"recovery,omitempty"`
+	Change       *Change   `json:"change,omitempty"`
 	Resources    []Row     `json:"resources,omitempty"` // of a local cluster, by second
 }
 
@@ -121,6 +122,12 @@ type Recovery struct {
 	// WholeAfterS is the longest time from the end of a fault until its sites were whole.
 	WholeAfterS float64 `json:"whole_after_s"`
 	Faults      int     `json:"faults"`
+}
+
+// Change says how a change to a local cluster went.
+type Change struct {
+	Done  bool    `json:"change_done"`
+	TookS float64 `json:"change_took_s"`
 }
 
 // Part returns the series with a name.

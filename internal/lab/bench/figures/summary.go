@@ -21,6 +21,7 @@ type Summary struct {
 
 	*ServerCost
 	*Recovery
+	*Change
 	Phases    []PhaseSummary     `json:"phases,omitempty"`
 	Parts     map[string]Latency `json:"parts,omitempty"`
 	Rivals    *Latency           `json:"rivals,omitempty"`
@@ -78,7 +79,7 @@ type Generator struct {
 // Summary reduces the record to its figures.
 func (r *Record) Summary() Summary {
 	s := Summary{
-		Seed: r.Seed, Recovery: r.Recovery, Stretch: r.stretch(0, r.Seconds()),
+		Seed: r.Seed, Recovery: r.Recovery, Change: r.Change, Stretch: r.stretch(0, r.Seconds()),
 		WrongAnswers: r.Wrong, WrongExamples: r.WrongExamples, AuditBalanced: r.balanced(),
 		TryAgainReasons: r.TryAgains, Extra: r.Extra, Audits: r.Audits, Marks: slices.Clone(r.Marks), Parts: map[string]Latency{},
 		Generator: Generator{

@@ -1,0 +1,54 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"kestrel.example/kestrel/internal/base/sleep"
+	"kestrel.example/kestrel/internal/lab/bench/figures"
+	"kestrel.example/kestrel/internal/lab/local"
+	"kestrel.example/kestrel/internal/ops/health"
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+// Changes lists the changes that a run can make to a local cluster.
+var Changes = []string{"add-shard", "drain-shard", "add-coordinator", "add-validator", "move-replica"}
+
+// changeLimit is how long a change is waited for.
+const changeLimit = 5 * time.Minute
+
+// makeChange runs the operator's commands. It drains the last shard, and moves the first shard's leader.
+func (s *script) makeChange(ctx context.Context, change string, at time.Time) {
+	if !sleep.Until(ctx, at) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, changeLimit)
+	defer cancel()
+	args := []string{change}
+	switch change {
+	case "drain-shard":
+		args = append(args, fmt.Sprint(s.cluster.Genesis.Shards-1))
+	case "move-replica":
+		first := protocol.Node{Role: protocol.Shard}
+		args = append(args, first.At(s.cluster.Ranking(first)[0]).String(), local.Host)
+	}
+	s.mark(fmt.Sprint(args, " begins"))
+	if err := s.local.Change(ctx, args...); err != nil {
+		s.mark(fmt.Sprint(change, " is not done: ", err))
+		return
+	}
+	for change == "add-coordinator" && !slices.ContainsFunc(s.local.Reports(ctx), s.isNewHome) {
+		if !sleep.For(ctx, wholePoll) {
+			return
+		}
+	}
+	s.mark(change + " is done")
+	s.locked(func() { s.change = figures.Change{Done: true, TookS: figures.Round(time.Since(at).Seconds())} })
+}
+
+// isNewHome reports whether a node is of an added coordinator that has settled payments.
+func (s *script) isNewHome(r health.Report) bool {
+	return r.Coordinator != nil && int(r.Node.Group) >= s.cluster.Genesis.Coordinators && r.Coordinator.LiveOutcomes > 0
+}
