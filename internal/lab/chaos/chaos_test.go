@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"flag"
 	"math/rand/v2"
 	"os"
 	"runtime"
@@ -54,3 +55,16 @@ func TestExistingClusterSurvivesFaultsFromOutside(t *testing.T) {
 		t.Fatal("the two dead sites went unnoticed")
 	}
 }
+
+func TestPromisesHoldWhileTheClusterChanges(t *testing.T) {
+	mustPass(t, func(o Options) (Result, error) {
+		return runLocal(t.Context(), o, func(s *script) {
+			for i := 0; i < *changes && len(s.incidents) == 0; i++ {
+				s.changeAmidFaults()
+				s.awaitHealth()
+			}
+		})
+	})
+}
+
+var changes = flag.Int("changes", 2, "how many changes TestPromisesHoldWhileTheClusterChanges makes")

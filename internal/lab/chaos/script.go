@@ -19,6 +19,8 @@ import (
 const (
 	// rejoinLimit is how long a repaired replica may take to vote again.
 	rejoinLimit = time.Minute
+	// changesInRound is how many of a round's episodes change the cluster.
+	changesInRound = 4
 )
 
 // outages stop a victim and leave its disk alone, so any number of sites may suffer them.
@@ -59,6 +61,9 @@ func (s *script) fail(err error) {
 // shuffled rounds, so that a run of two minutes or so meets every kind.
 func (s *script) play(d time.Duration) {
 	round := []func(){s.thirdRestarts, s.oneGroupStalls, s.majorityLost, s.majorityLost, s.blackout}
+	for range changesInRound {
+		round = append(round, s.changeAmidFaults)
+	}
 	for _, f := range s.kinds {
 		round = append(round, func() { s.minority(f) })
 	}

@@ -14,12 +14,14 @@ import (
 	"kestrel.example/kestrel/internal/ops/health"
 )
 
-// mapPoll is how often the cluster's own copy of the map is brought up to date.
+// mapPoll is how often the cluster's own copy of the map is brought up to date during a job.
 const mapPoll = 250 * time.Millisecond
 
 func (c *Cluster) followMap(ctx context.Context) {
 	for sleep.For(ctx, mapPoll) {
-		c.learnMap(ctx)
+		if len(c.Config.Map().UnderWay()) > 0 {
+			c.learnMap(ctx)
+		}
 	}
 }
 
