@@ -195,6 +195,7 @@ func TestAReplicaMovesWithItsFilesAndItsOldHostIsShutOut(t *testing.T) {
 	var job health.Job
 	c.check(json.Unmarshal([]byte(c.run("change move-replica shard-0-c localhost --no-wait --json")), &job))
 	c.refused("change move-replica shard-0-a localhost", "is in the way")
+	c.check(c.AwaitMap(c.ctx))
 	c.await("the status shows the job", func() bool {
 		text, _ := c.Kestrel(c.ctx, "status") // which fails while the leadership is being handed over
 		return bytes.Contains(text, []byte("has yet to be started on localhost"))

@@ -3,6 +3,7 @@ package cli
 import (
 	"io"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -45,5 +46,32 @@ func TestInitFoundsACluster(t *testing.T) {
 	unit, err := os.ReadFile("systemd/a2/kestrel-shard-0-a.service")
 	if want := `ExecStart="/usr/local/bin/kestrel" node --cluster "/var/lib/kestrel/cluster.toml" --name shard-0-a`; !strings.Contains(string(unit), want) {
 		t.Errorf("the unit is %q, with error %v; want it to have %s", unit, err, want)
+	}
+}
+
+func TestInitWritesEachHostABundleWithOnlyItsOwnNodes(t *testing.T) {
+	t.Chdir(t.TempDir())
+	const hosts = "# two hosts at a\na = a1/validator\na = a2/coordinator+shard\nb=b1\nc=c1\nd=d1\ne=e1\n"
+	if err := os.WriteFile("hosts.txt", []byte(hosts), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	line := "init --dir c --hosts hosts.txt --systemd --validators 1 --coordinators 1 --shards 1 --trial-issuer-keys 2"
+	if err := execute(t.Context(), "", io.Discard, strings.Fields(line)...); err != nil {
+		t.Fatal(err)
+	}
+	for pattern, want := range map[string]string{
+		"c/*":                       "bundles ca.pem cluster.toml credentials offline",
+		"c/bundles/a2/*":            "ca.pem cluster.toml nodes systemd",
+		"c/bundles/a2/nodes/*":      "coordinator-0-a map-0-a shard-0-a",
+		"c/bundles/a1/nodes/*/*":    "coin.key credential.pem map.json",
+		"c/bundles/a1/systemd/a1/*": "kestrel-validator-0-a.service",
+	} {
+		names, _ := filepath.Glob(pattern)
+		for i := range names {
+			names[i] = filepath.Base(names[i])
+		}
+		if got := strings.Join(names, " "); got != want {
+			t.Errorf("%s is %s, want %s", pattern, got, want)
+		}
 	}
 }

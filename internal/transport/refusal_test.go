@@ -246,3 +246,23 @@ func FuzzPieces(f *testing.F) {
 		r.read(bytes.NewReader(data))
 	})
 }
+
+func TestAMovedNodesOldCertificateIsRefused(t *testing.T) {
+	b := newTestbed(t)
+	shard, old, entry := b.start(shardA), b.configOf(shardB, shardA), whole(byte(protocol.KindRaftLog))
+	open := b.intrude(old, shardA, b.hello().encode(), entry)
+	shard.expect(shardB, []byte{byte(protocol.KindRaftLog)})
+
+	next := b.cluster.Map().Next()
+	moved := next.Nodes[shardB]
+	moved.Generation = next.Version
+	next.Nodes[shardB] = moved
+	b.cluster.Adopt(next)
+	shard.FollowMap()
+	shard.expectRefusal(open, "the old host's open connection")
+	shard.expectRefusal(b.intrude(old, shardA, b.hello().encode(), entry), "the old host")
+
+	credential := must(must(pki.LoadAuthority(b.cluster.AuthorityPath())).IssueNode(shardB, moved.Generation, moved.Host))
+	b.intrude(credential.ClientConfigFor(shardA), shardA, b.hello().encode(), entry)
+	shard.expect(shardB, []byte{byte(protocol.KindRaftLog)})
+}

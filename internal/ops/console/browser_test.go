@@ -136,6 +136,14 @@ func TestPageFollowsTheLossAndReturnOfAMajority(t *testing.T) {
 	b.await("#summary", "the loss of one more site")
 }
 
+func TestPageAddsAShardAndShowsTheJob(t *testing.T) {
+	b, cluster := newBrowser(t), new(fakeCluster)
+	b.open(serve(t, cluster, cluster))
+	b.await("#add-shard:enabled", "Add a shard")
+	b.evaluate(`document.querySelector("#add-shard").click()`)
+	b.await("#jobs", "Job 7: add shard-2. Now spreading: 5 steps are left.")
+}
+
 func TestPageOutsideTheDemoHasNoButtons(t *testing.T) {
 	b := newBrowser(t)
 	b.open(serve(t, new(fakeCluster), nil))
