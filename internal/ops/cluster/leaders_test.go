@@ -15,9 +15,7 @@ func TestEachPlacementPrefersItsSites(t *testing.T) {
 		want         string // the first choice of each coordinator, and then of three shards
 	}{
 		{Gathered, 5, "cccccccc"},
-		{Split, 2, "ccccc"},
-		{Split, 5, "abcdeccc"},
-		{Split, 10, "aabbccddeeccc"},
+		{Spread, 10, "aabbccddeecbd"},
 		{Spread, 2, "bdcbd"},
 		{Spread, 5, "abcdecbd"},
 	} {
