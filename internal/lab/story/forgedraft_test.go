@@ -1,6 +1,7 @@
 package story
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -20,6 +21,13 @@ func numberAt(frame []byte, i int) int {
 		at += max(size, 1)
 	}
 	return at
+}
+
+// withinPadding reports whether a byte is one of a heartbeat's padding, other than the first. Nobody reads those.
+func withinPadding(frame []byte, at int) bool {
+	const paddingBytes = 1500
+	begins := bytes.Index(frame, make([]byte, paddingBytes))
+	return begins >= 0 && at > begins && at < begins+paddingBytes
 }
 
 // A follower's real frames to its peers are sent again, with one number at a time made extreme.
@@ -43,6 +51,9 @@ func TestNoReplicasFrameWithAnExtremeNumberStopsItsGroup(t *testing.T) {
 			continue
 		}
 		for field := 0; numberAt(samples[name], field) < len(samples[name]); field++ {
+			if withinPadding(samples[name], numberAt(samples[name], field)) {
+				continue
+			}
 			for _, n := range []uint64{protocol.MaxStep, storage.MaxPosition} {
 				t.Run(fmt.Sprintf("%s field %d is %#x", name, field, n), func(t *testing.T) {
 					t.Parallel()
