@@ -105,6 +105,22 @@ func TestStrandedPaymentIsRetriedAsSoonAsACopyComes(t *testing.T) {
 	}
 }
 
+func TestPaymentBetweenAttemptsKeepsItsBucketOpenThroughACheckpoint(t *testing.T) {
+	s := newStage(t)
+	in, out := s.coinAt(left), s.coinAt(right)
+	a := s.open(in)
+	p := a.payment(coins{in}, coins{out})
+	b := a.strand(p)
+	b.round()
+	b = b.successor()
+	s.agreed += windowSeconds
+	s.age(b)
+	b.submit(p)
+	s.settle(b)
+	s.expect(p, protocol.Confirmed)
+	s.expectCoins(out)
+}
+
 func TestStrandedPaymentFreesItsCoinsWithoutWaitingForACopy(t *testing.T) {
 	s := newStage(t)
 	in, out := s.coinAt(left), s.coinAt(third)

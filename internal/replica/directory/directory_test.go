@@ -99,3 +99,28 @@ func FuzzOffer(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlyCommittedEntriesMayBeLostFromTheLog(t *testing.T) {
+	for commit, mayGoOn := range map[uint64]bool{1: false, 2: true} {
+		disk, at := world.NewDisk(1), storage.Position{Index: 1, Term: 1}
+		if err := storage.CreateLog(disk.FS(), at); err != nil {
+			t.Fatal(err)
+		}
+		log, err := storage.OpenLog(disk.FS(), 1) // a segment for each record
+		if err != nil {
+			t.Fatal(err)
+		}
+		for index := range uint64(2) {
+			run := storage.Run{After: storage.Position{Index: 1 + index, Term: 1}, Entries: []storage.Entry{{Term: 1}}}
+			if err := log.Append(storage.HardState{Term: 1, Commit: commit}, run); err != nil {
+				t.Fatal(err)
+			}
+		}
+		second := slices.DeleteFunc(disk.Files(), func(name string) bool { return !isSegment(name) })[1] // which holds entry 2
+		disk.Corrupt(second, disk.Size(second)-1)
+		c := Contents{Log: log, Hard: log.State(), manifest: manifest{checkpoint: checkpoint{at: at}}}
+		if err := c.readTail(); mayGoOn && (err != nil || c.Tail.After.Index != 2) || !mayGoOn && !errors.Is(err, storage.ErrDamaged) {
+			t.Errorf("with entry 2 lost and entry %d committed, the log begins after %v: %v", commit, c.Tail.After, err)
+		}
+	}
+}

@@ -150,3 +150,33 @@ func TestALateHeartbeatDoesNotShortenAnAnswersTimeInThePoll(t *testing.T) {
 		t.Error("an answer left the poll early")
 	}
 }
+
+func TestAPollEndsRecoveryOnlyWithTheLeadersLogOnDisk(t *testing.T) {
+	r := newRestart(false, 1, 2)
+	r.run(2 * pollTime)
+	v, candidate := &r.view, peers.FoundingID(1)
+	if !r.backs(older) || !r.MayVote(candidate, v.Own.Term+1) {
+		t.Fatal("the poll allowed no vote")
+	}
+	v.Own.Term, v.Vote, v.Leader = v.Own.Term+1, candidate, candidate
+	if r.Step(false); !r.Recovering() {
+		t.Error("the vote alone was enough")
+	}
+	if r.Step(true); r.Recovering() {
+		t.Error("the leader's log was not enough")
+	}
+}
+
+func TestAPeerThatIsAheadAgainHasTimeToDeliverAgain(t *testing.T) {
+	r, newest := newRestart(false, 1, 2), storage.Position{Index: 14, Term: 2}
+	r.says[2].Last = newer
+	r.run(pollTime + time.Second)
+	r.view.Own.Last = newer // it has delivered
+	if r.run(deliveryTime); r.backs(older) {
+		t.Error("a peer that has delivered its log was passed over")
+	}
+	r.says[2].Last = newest
+	if r.run(time.Second); r.backs(newer) || !r.backs(newest) {
+		t.Error("the newest log was not required")
+	}
+}
