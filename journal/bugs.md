@@ -138,3 +138,4 @@ Those not listed only added cases, moved code or tightened a condition. One limi
 | After a peer had been silent for a second, a late heartbeat of its own replaced its newer answer to a poll, which then expired up to a second early. The test of late heartbeats had only peers that kept answering. | [review](protocol-review.md), then a unit test | rejoin: keep the newest answer in the poll |
 | If a read of the log failed while a checkpoint was being saved, the compaction that followed removed sound segments beyond that checkpoint. The tests of damage never compacted in between. | [review](protocol-review.md), then a unit test | storage: compact no entry that a read error made the log forget |
 | A forged log could have a confirmed mint counted again, by calling it the retry of a payment with another expiry. Only the leader compared the expiries, and the tests forged a log only by copying or damaging it. | [review](protocol-review.md), then a unit test | coordinator: count an order only if it has no outcome yet |
+| A running replica that opened its log again to fetch a checkpoint could cut off a damaged last record as torn, and keep its vote without recovering. The tests damaged the end of a log only while its process was down. | [review](protocol-review.md), then a test of a group | replica: begin a new life if the reopened log has gone back |

@@ -28,6 +28,10 @@ Each has a test that failed before its fix, a planted bug, and a row in [the bug
 4. **A forged log could count a mint twice.** A retry's Admit does not look for an earlier outcome, and only the leader
    compared a copy's expiry. A thief posing as the leader could therefore raise the supply that audits expect, without the
    issuer. Every replica now counts an order only if it has no outcome yet, whatever led to the decision.
+5. **A running replica could forget a promise and keep its vote.** To fetch a checkpoint it opens its log again, without
+   restarting. If its last record and the note of its last sync were both damaged, it cut that record off as torn, and went on
+   as if it had never acknowledged it. The rules for disks that forget applied only to a restart. A log that comes back with
+   less than it had now begins a new life, which has to recover like any other.
 
 ## Does promise 5 still keep the brief?
 
