@@ -20,8 +20,8 @@ import (
 	"kestrel.example/kestrel/internal/lab/local"
 	"kestrel.example/kestrel/internal/ops/admin"
 	"kestrel.example/kestrel/internal/ops/cluster"
-	"kestrel.example/kestrel/internal/ops/health"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/health"
 	"kestrel.example/kestrel/internal/replica/peers"
 	"kestrel.example/kestrel/money"
 )

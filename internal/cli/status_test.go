@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"kestrel.example/kestrel/internal/ops/cluster"
-	"kestrel.example/kestrel/internal/ops/health"
+	"kestrel.example/kestrel/internal/protocol/health"
 )
 
 func TestStatusOfAClusterThatIsNotRunning(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strings"
 
-	"kestrel.example/kestrel/internal/ops/health"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/health"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"kestrel.example/kestrel/internal/ops/health"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/health"
 )
 
 // A Job is a change that takes time. A group is in one job at a time.

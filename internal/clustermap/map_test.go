@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"kestrel.example/kestrel/internal/ops/health"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/health"
 )
 
 func must[T any](value T, err error) T {

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/base/sleep"
-	"kestrel.example/kestrel/internal/ops/health"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/health"
 	"kestrel.example/kestrel/internal/replica"
 	"kestrel.example/kestrel/internal/replica/storage"
 )

@@ -6,7 +6,7 @@ import (
 	"syscall"
 	"time"
 
-	"kestrel.example/kestrel/internal/ops/health"
+	"kestrel.example/kestrel/internal/protocol/health"
 )
 
 // withUsage adds what the process has used. Resident memory is known only on Linux.

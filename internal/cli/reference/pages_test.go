@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"kestrel.example/kestrel/internal/ops/cluster"
-	"kestrel.example/kestrel/internal/ops/health"
+	"kestrel.example/kestrel/internal/protocol/health"
 )
 
 func TestHandWrittenPagesExplainEveryField(t *testing.T) {

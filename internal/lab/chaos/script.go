@@ -12,8 +12,8 @@ import (
 	"kestrel.example/kestrel/internal/lab/fault"
 	"kestrel.example/kestrel/internal/lab/inject"
 	"kestrel.example/kestrel/internal/lab/local"
-	"kestrel.example/kestrel/internal/ops/health"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/health"
 )
 
 const (

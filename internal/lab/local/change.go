@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/base/sleep"
-	"kestrel.example/kestrel/internal/ops/health"
+	"kestrel.example/kestrel/internal/protocol/health"
 )
 
 // mapPoll is how often the cluster's own copy of the map is brought up to date during a job.

@@ -8,8 +8,8 @@ import (
 
 	"kestrel.example/kestrel/internal/lab/check"
 	"kestrel.example/kestrel/internal/lab/fund"
+	"kestrel.example/kestrel/internal/ops/coinkey"
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/internal/validator/coinkey"
 	"kestrel.example/kestrel/money"
 )
 

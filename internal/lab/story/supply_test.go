@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"kestrel.example/kestrel/internal/coordinator"
+	"kestrel.example/kestrel/internal/ops/coinkey"
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/internal/validator/coinkey"
 	"kestrel.example/kestrel/money"
 )
 

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"kestrel.example/kestrel/internal/base/env"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/env"
 	"kestrel.example/kestrel/internal/replica/storage"
 )
 

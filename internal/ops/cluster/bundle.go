@@ -10,9 +10,9 @@ import (
 	"strconv"
 	"strings"
 
+	"kestrel.example/kestrel/internal/ops/coinkey"
 	"kestrel.example/kestrel/internal/ops/pki"
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/internal/validator/coinkey"
 )
 
 // A bundle is a directory with all that one host needs, and no other host's secret: the

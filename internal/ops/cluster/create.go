@@ -9,9 +9,9 @@ import (
 	"os"
 	"path/filepath"
 
+	"kestrel.example/kestrel/internal/ops/coinkey"
 	"kestrel.example/kestrel/internal/ops/pki"
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/internal/validator/coinkey"
 	"kestrel.example/kestrel/money"
 )
 

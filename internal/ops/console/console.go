@@ -18,8 +18,8 @@ import (
 
 	"kestrel.example/kestrel/internal/base/listen"
 	"kestrel.example/kestrel/internal/clustermap"
-	"kestrel.example/kestrel/internal/ops/health"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/health"
 )
 
 const (

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/clustermap"
-	"kestrel.example/kestrel/internal/ops/health"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/health"
 )
 
 var layout = protocol.Layout{Validators: 1, Coordinators: 1, Shards: 2}

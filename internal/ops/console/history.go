@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"kestrel.example/kestrel/internal/ops/health"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/health"
 )
 
 // maxSamples is two minutes of polls, the width of the page's plots.

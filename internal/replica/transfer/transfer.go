@@ -22,9 +22,9 @@ import (
 	"slices"
 	"time"
 
-	"kestrel.example/kestrel/internal/base/env"
 	"kestrel.example/kestrel/internal/base/pace"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/env"
 	"kestrel.example/kestrel/internal/replica/storage"
 )
 

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"kestrel.example/kestrel/internal/base/env"
 	"kestrel.example/kestrel/internal/lab/world"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/env"
 	"kestrel.example/kestrel/internal/replica/storage"
 	"kestrel.example/kestrel/internal/validator/dispatch"
 )

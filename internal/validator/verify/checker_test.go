@@ -8,8 +8,8 @@ import (
 	"slices"
 	"testing"
 
+	"kestrel.example/kestrel/internal/ops/coinkey"
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/internal/validator/coinkey"
 	"kestrel.example/kestrel/money"
 )
 
