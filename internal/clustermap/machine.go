@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/env"
 	"kestrel.example/kestrel/internal/protocol/health"
 	"kestrel.example/kestrel/internal/protocol/wire"
 	"kestrel.example/kestrel/internal/replica/statemachine"
@@ -74,5 +75,5 @@ func (*Machine) Receive(time.Duration, protocol.Node, protocol.Message) error {
 }
 
 func (*Machine) Step(statemachine.Clock) statemachine.Effects {
-	return statemachine.Effects{Wake: statemachine.Never}
+	return statemachine.Effects{Wake: env.Never}
 }

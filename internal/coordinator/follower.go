@@ -6,7 +6,7 @@ import (
 
 	"kestrel.example/kestrel/internal/base/pace"
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/internal/replica/statemachine"
+	"kestrel.example/kestrel/internal/protocol/env"
 )
 
 // maxUnmatchedReceipts bounds the votes that a follower keeps for Admits which it has yet to apply.
@@ -105,7 +105,7 @@ func (f *follower) count(r shardReceipt) (known bool) {
 
 // step sends the answers that are due, and returns when more will be.
 func (f *follower) step() time.Duration {
-	wake := statemachine.Never
+	wake := env.Never
 	for _, t := range f.tallies {
 		switch {
 		case len(t.complete) == 0:

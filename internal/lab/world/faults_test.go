@@ -17,7 +17,7 @@ type listener struct {
 	arrivals map[int][]time.Duration
 }
 
-func (l *listener) Step() time.Duration { return never }
+func (l *listener) Step() time.Duration { return env.Never }
 
 func (l *listener) Receive(_ protocol.Node, frame []byte) error {
 	l.arrivals[len(frame)] = append(l.arrivals[len(frame)], l.Now())

@@ -6,6 +6,7 @@ import (
 
 	"kestrel.example/kestrel/internal/base/pace"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/env"
 )
 
 const (
@@ -53,7 +54,7 @@ func (f *Fetcher) request(now time.Duration, sources []protocol.Site) (next time
 	for _, q := range f.window {
 		room -= q.size
 	}
-	next = never
+	next = env.Never
 	for i := 0; i < len(f.files); {
 		file := f.files[i]
 		source, found := f.sourceFor(file, sources, now)
@@ -172,7 +173,7 @@ func (f *Fetcher) takeAnswer(from protocol.Site, m *Message) {
 // probe times the round trip to each peer that is sending us pieces.
 func (f *Fetcher) probe(now time.Duration) time.Duration {
 	if len(f.window) == 0 {
-		return never
+		return env.Never
 	}
 	if now >= f.probeAt {
 		f.probeAt = now + probeInterval

@@ -18,7 +18,6 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
-	"math"
 	"slices"
 	"time"
 
@@ -35,8 +34,6 @@ const (
 	// syncBytes is how much of a file is written between syncs, so that it never
 	// reaches the device all at once, ahead of the log.
 	syncBytes = 4 << 20
-
-	never time.Duration = math.MaxInt64 / 2
 )
 
 // A Config says whose files are fetched, and how.
@@ -186,7 +183,7 @@ func (f *Fetcher) Refusals(site protocol.Site) int { return f.peers[site].refusa
 // be asked, the best first, and whether a majority is waiting for the files.
 func (f *Fetcher) Step(sources func() (sites []protocol.Site, urgent bool)) time.Duration {
 	if len(f.files) == 0 {
-		return never
+		return env.Never
 	}
 	var sites []protocol.Site
 	sites, f.urgent = sources()

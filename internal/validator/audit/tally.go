@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/internal/replica/statemachine"
+	"kestrel.example/kestrel/internal/protocol/env"
 )
 
 const (
@@ -61,7 +61,7 @@ func (a *Auditor) tallyAsked(from protocol.Node, m *protocol.TallyAsk) error {
 }
 
 func (a *Auditor) stepJobs(now time.Duration) time.Duration {
-	wake := statemachine.Never
+	wake := env.Never
 	for shard := range a.jobs {
 		a.jobs[shard] = slices.DeleteFunc(a.jobs[shard], func(j *job) bool { return now-j.heardAt > jobLease })
 		for _, j := range a.jobs[shard] {
@@ -82,9 +82,9 @@ func (a *Auditor) takeView(from protocol.Node, m *protocol.View) {
 	now := a.env.Now()
 	for _, j := range a.jobs[from.Group] {
 		switch {
-		case from != j.Replica() || m.Number != j.Number || m.From != j.Next || m.To > j.To || j.askAt == statemachine.Never:
+		case from != j.Replica() || m.Number != j.Number || m.From != j.Next || m.To > j.To || j.askAt == env.Never:
 		case m.Gone:
-			j.Gone, j.askAt = true, statemachine.Never
+			j.Gone, j.askAt = true, env.Never
 			a.send(j.auditor, &j.Tallied)
 		case m.To == m.From:
 			j.askAt = now + notReadyPause
@@ -99,7 +99,7 @@ func (a *Auditor) takeView(from protocol.Node, m *protocol.View) {
 // add tallies a reply, off the validator's own goroutine.
 func (a *Auditor) add(j *job, m *protocol.View, nextAskAt time.Duration) {
 	var tally protocol.Tally
-	j.askAt = statemachine.Never
+	j.askAt = env.Never
 	a.env.Go(func() { tally = a.Tally(m.Plus).Minus(a.Tally(m.Minus)) }, func() {
 		if j.Next, j.Tally = m.To, j.Tally.Plus(tally); j.Next < j.To {
 			j.askAt = nextAskAt
