@@ -73,3 +73,34 @@ One sentence was untrue, and is corrected. A client that only *asks* gets no fin
 - A recovering replica believes a heartbeat's commit position for the rest of its life. A forged one can keep it from voting in
   polls until it restarts. A replica's credential can already stop its group, as [the guarantees](../docs/guarantees.md) say.
 - A replica that fetches a checkpoint believes its source about the supply, as about everything else in it.
+
+## Ten planted bugs
+
+The reviewer chose them from the code alone, and tried them against the tests as they were at `e83c4a1`, with
+`kestrel-lab planted NAME --survey 60`. Two slow stories were left out of that survey: `TestADivergedReplicaIsNoSource` and
+`TestNoReplicasFrameWithAnExtremeNumberStopsItsGroup`. We read the report of each failing seed, and it names the planted fault's harm.
+
+| bug | first seed | story or unit test | test added |
+|---|---|---|---|
+| `recovering-heartbeat-acknowledges` | none | `TestTrap13CatchingUpIsNotAcknowledging` | |
+| `horizon-leaves-reservations` | none | the shard's model, and two stories | |
+| `commit-learnt-by-index-alone` | 4 | `TestRandomFaults` | `TestAPeersCommitIsTakenOnlyForTheSameEntry` |
+| `poll-recovers-before-the-log` | 5 | one, about something else | `TestAPollEndsRecoveryOnlyWithTheLeadersLogOnDisk` |
+| `acks-outlive-their-term` | 5 | none | `TestTrap15AcknowledgementsEndWithTheirTerm` |
+| `lost-entries-count-as-applied` | 4 | none | `TestOnlyCommittedEntriesMayBeLostFromTheLog` |
+| `follower-mixes-up-shards` | 16 | none | `TestFollowerCreditsVotesToTheirOwnShardsAttempts` |
+| `poll-clock-never-restarts` | **none** | **none** | `TestAPeerThatIsAheadAgainHasTimeToDeliverAgain` |
+| `restored-payment-holds-no-bucket` | **none** | **none** | `TestPaymentBetweenAttemptsKeepsItsBucketOpenThroughACheckpoint` |
+| `resolve-moves-the-audit-number-freely` | **none** | **none** | `TestForgedResolveMovesTheAuditNumberByABoundedStep` |
+
+So seven were caught, three of them by the simulator alone, and three were missed. Sixty seeds are few, and more might have
+caught some of those. All ten are now in the planted set, each with a test of its own. The three got through for these reasons:
+
+- No test had a peer deliver its log and then get ahead again in the same poll.
+- The stories restored a payment between attempts from a checkpoint, or let it expire, but never both while it was still admitted.
+- The forged Resolve of the story with extreme numbers names a batch that no shard holds, so its number was never read.
+
+## A slow test
+
+Two other changes met in a test. Heartbeats gained 1,500 bytes of padding, and the story that forges each number of a frame took each
+of those bytes for a number. The stories took 351 s on four busy cores. That story now skips the padding, and takes 6.5 s.
