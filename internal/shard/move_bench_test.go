@@ -1,0 +1,92 @@
+package shard
+
+import (
+	"encoding/binary"
+	"log/slog"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/replica/statemachine"
+	"kestrel.example/kestrel/internal/replica/storage"
+)
+
+// BenchmarkMove moves a third of a shard in ranges and rounds of the size that 800 million coins
+// have. It reports the longest that a leader's loop is kept from payments, and what memory is left.
+func BenchmarkMove(b *testing.B) {
+	const rangeCoins, roundRanges, rounds = 49_000, 21, 8
+	layout := protocol.Layout{Coordinators: 1, Shards: 1, PartBits: 9}
+	for b.Loop() {
+		b.StopTimer()
+		var shards [2]*Shard
+		for i := range shards {
+			s, err := Open(nil, storage.Checkpoint{}, Config{Self: protocol.Node{Role: protocol.Shard, Group: uint16(i)}, Layout: layout, Log: slog.New(slog.DiscardHandler)})
+			if err != nil {
+				b.Fatal(err)
+			}
+			s.Lead(1)
+			shards[i] = s
+		}
+		fill(shards[0], rangeCoins*layout.Ranges())
+		before, pair := shards[0].set.Bytes(), movePair{shards: shards}
+		b.StartTimer()
+		for round := range uint16(rounds) {
+			m := protocol.Move{Number: uint64(round) + 1, To: 1}
+			for r := range uint16(roundRanges) {
+				m.Ranges = append(m.Ranges, round*roundRanges+r)
+			}
+			pair.move(b, m)
+		}
+		b.ReportMetric(float64(b.Elapsed())/float64(shards[1].set.Len()), "ns/coin")
+		b.ReportMetric(pair.longest[0].Seconds()*1000, "source-longest-ms")
+		b.ReportMetric(pair.longest[1].Seconds()*1000, "destination-longest-ms")
+		b.ReportMetric(float64(shards[0].set.Bytes())/float64(before), "memory-kept")
+		shards[0].Close()
+		shards[1].Close()
+	}
+}
+
+func fill(s *Shard, coins int) {
+	for range coins {
+		var h protocol.Hash
+		for i := 0; i < len(h); i += 8 {
+			binary.LittleEndian.PutUint64(h[i:], rand.Uint64())
+		}
+		s.set.Add(&h)
+	}
+}
+
+// A movePair is a source and a destination whose logs commit at once.
+type movePair struct {
+	shards  [2]*Shard
+	now     time.Duration
+	longest [2]time.Duration
+}
+
+func (p *movePair) move(b *testing.B, m protocol.Move) {
+	coordinator := protocol.Node{Role: protocol.Coordinator}
+	for p.shards[0].ranges.move.Number < m.Number || p.shards[0].ranges.stage != protocol.Done {
+		p.now += 10 * time.Millisecond
+		order := &protocol.MoveOrder{Move: m, Stage: protocol.Copying}
+		if p.shards[0].ranges.move.Number == m.Number {
+			order.Stage = protocol.Paused
+		}
+		for _, i := range []int{1, 0} {
+			s, began := p.shards[i], time.Now()
+			if err := s.Receive(p.now, coordinator, order); err != nil {
+				b.Fatal(err)
+			}
+			effects := s.Step(statemachine.Clock{Now: p.now})
+			for _, entry := range effects.Propose {
+				s.Apply(entry)
+			}
+			p.longest[i] = max(p.longest[i], time.Since(began))
+			for _, e := range effects.Send {
+				if e.To.Role == protocol.Shard {
+					_ = p.shards[1-i].Receive(p.now, s.Self, e.Message)
+				}
+			}
+		}
+	}
+}
