@@ -13,18 +13,19 @@ import (
 
 func bundleCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "bundle --host HOST",
+		Use:   "bundle [--host HOST]",
 		Short: "Write what a host needs to run the nodes that a change has given it",
 		Long: `Write the cluster file as it is now, the authority's certificate, and a directory for each
 node that a job awaits on the host. Print those nodes' names, one on each line. Unpack the
-bundle over the host's own cluster directory, if it has one. It replaces no node's files.`,
+bundle over the host's own cluster directory, if it has one. It replaces no node's files.
+With no --host, it writes only the two public files, which is what a provider needs.`,
 		Args: cobra.NoArgs,
 	}
 	host := cmd.Flags().String("host", "", "the host, as the change named it")
 	dir := cmd.Flags().String("out", "", "the directory to write to (default bundles/HOST beside the cluster file)")
 	offline := cmd.Flags().String("offline", "", "the directory with the authority's key and the coin key (default offline beside the cluster file)")
 	units := addUnitFlags(cmd)
-	cmd.MarkFlagRequired("host")
+	cmd.MarkFlagsOneRequired("host", "out")
 	return asOperator(cmd, func(o operator, _ []string) error {
 		c := o.cluster
 		m, err := o.nodes.Latest(cmd.Context())

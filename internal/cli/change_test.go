@@ -37,7 +37,7 @@ type changing struct {
 func startChanging(t *testing.T, layout protocol.Layout) changing {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(t.Context()), 2*time.Minute)
 	t.Cleanup(cancel)
-	running, err := local.Start(ctx, local.Options{Dir: t.TempDir(), Plan: cluster.Plan{Layout: layout}})
+	running, err := local.Start(ctx, local.Options{Dir: t.TempDir(), Plan: cluster.Plan{Layout: layout, Tunables: cluster.Tunables{AuditEverySeconds: 1}}})
 	c := changing{cramped: &cramped{Cluster: running, t: t, ctx: ctx, key: money.GenerateKey()}}
 	c.check(err)
 	t.Cleanup(c.Close)
@@ -65,7 +65,7 @@ func startChanging(t *testing.T, layout protocol.Layout) changing {
 		if result, err := c.client.Submit(ctx, c.first.Encode()); !result.Confirmed() {
 			t.Errorf("the first payment is now %s, %v", result, err)
 		}
-		c.run("bundle --host none --out " + c.Config.Dir()) // for a cluster file with today's validators
+		c.run("bundle --out " + c.Config.Dir()) // for a cluster file with today's validators
 		if text := c.run("audit --json"); !strings.Contains(text, `"balanced":true`) || len(c.Crashes()) > 0 {
 			t.Errorf("the audit says %s; crashes: %v", text, c.Crashes())
 		}
@@ -327,4 +327,5 @@ func TestAClientOutlivesEveryValidatorThatItWasToldOf(t *testing.T) {
 	c.check(c.Change(c.ctx, "add-validator"))
 	c.check(c.Change(c.ctx, "remove-validator", "0"))
 	c.await("the old validators end", func() bool { return !slices.ContainsFunc(smallest.Nodes(protocol.Validator), c.Running) })
+	c.await("a new validator runs a scheduled audit", func() bool { return c.status().LastAudit != nil })
 }

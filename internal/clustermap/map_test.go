@@ -211,6 +211,8 @@ func TestAReplicaIsSwappedOnlyWhenItsCopyIsMadeAndItsGroupIsWhole(t *testing.T) 
 	r.expect(Copying, "has yet to be started")
 	r.expect(Copying, "has copied 5 MB", health.Report{Node: node, Copy: &health.Copy{Bytes: 5e6}})
 
+	r.expect(Copying, "cannot copy", health.Report{Node: node, Copy: &health.Copy{Failure: "a firewall"}})
+
 	complete := health.Report{Node: node, Copy: &health.Copy{Complete: true}}
 	r.silent = []protocol.Node{node.At(3)}
 	if r.expect(Copying, "cannot spare", complete); r.Nodes[node] != old {

@@ -39,13 +39,9 @@ func (c *Cluster) SplitIntoBundles() (bundles map[string]*Cluster, err error) {
 }
 
 // WriteBundle writes into dir what a host needs to run the nodes that the map's jobs await there.
-// It returns the bundle, and those nodes. It needs the keys in offline, and keeps any node's
+// It returns the bundle, and those nodes. For new ones it needs the keys in offline. It keeps any node's
 // directory that dir already has, so dir may be the one from which the host's nodes run.
 func (c *Cluster) WriteBundle(host, dir, offline string) (*Cluster, []protocol.Node, error) {
-	authority, keys, err := c.readOffline(offline)
-	if err != nil {
-		return nil, nil, err
-	}
 	bundle, err := c.startBundle(dir)
 	if err != nil {
 		return nil, nil, err
@@ -59,6 +55,10 @@ func (c *Cluster) WriteBundle(host, dir, offline string) (*Cluster, []protocol.N
 		}
 		bundle.RunAs(node, endpoint.Generation)
 		if _, err := os.Stat(bundle.mapPath(node)); errors.Is(err, fs.ErrNotExist) { // the map is written last
+			authority, keys, err := c.readOffline(offline)
+			if err != nil {
+				return nil, nil, err
+			}
 			if err := errors.Join(os.RemoveAll(bundle.nodeFile(node, "")), bundle.writeNode(node, endpoint, authority, keys)); err != nil {
 				return nil, nil, err
 			}

@@ -10,6 +10,7 @@ import (
 
 	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/internal/base/sleep"
+	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/health"
 	"kestrel.example/kestrel/internal/validator/audit"
@@ -92,11 +93,15 @@ func (a *auditor) record(r audit.Result) *api.Audit {
 }
 
 // keepSchedule runs this validator's share of the scheduled audits until ctx ends.
-func (a *auditor) keepSchedule(ctx context.Context, self protocol.Node, every time.Duration) {
-	if every < 0 || self.Group != 0 {
+// A site's turns fall to the validator with the lowest number that the map has at the time.
+func (a *auditor) keepSchedule(ctx context.Context, c *cluster.Cluster, self protocol.Node, every time.Duration) {
+	if every < 0 {
 		return
 	}
 	for sleep.Until(ctx, nextTurn(time.Now(), self.Site, every)) {
+		if c.Map().InService()[0].At(self.Site) != self {
+			continue
+		}
 		turn, endTurn := context.WithTimeout(ctx, every)
 		a.runUntilDone(turn)
 		endTurn()

@@ -66,9 +66,9 @@ const (
 )
 
 func defaultDustPerDay(c *cluster.Cluster) float64 {
-	layout := c.Layout()
-	room := float64(layout.Shards) * float64(cmp.Or(c.Tunables.ShardMemoryLimitBytes, assumedShardBytes)) / bytesPerCoin
-	return room / dustShare / float64(layout.Validators*protocol.Sites)
+	t := &c.Map().Topology
+	room := float64(len(t.Goal.Shards)) * float64(cmp.Or(c.Tunables.ShardMemoryLimitBytes, assumedShardBytes)) / bytesPerCoin
+	return room / dustShare / float64(len(t.Validators)*protocol.Sites)
 }
 
 // dustAdded returns how many more coins of dust a payment makes than it spends. One
