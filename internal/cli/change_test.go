@@ -65,7 +65,6 @@ func startChanging(t *testing.T, layout protocol.Layout) changing {
 		if result, err := c.client.Submit(ctx, c.first.Encode()); !result.Confirmed() {
 			t.Errorf("the first payment is now %s, %v", result, err)
 		}
-		c.run("bundle --out " + c.Config.Dir()) // for a cluster file with today's validators
 		if text := c.run("audit --json"); !strings.Contains(text, `"balanced":true`) || len(c.Crashes()) > 0 {
 			t.Errorf("the audit says %s; crashes: %v", text, c.Crashes())
 		}
@@ -328,4 +327,5 @@ func TestAClientOutlivesEveryValidatorThatItWasToldOf(t *testing.T) {
 	c.check(c.Change(c.ctx, "remove-validator", "0"))
 	c.await("the old validators end", func() bool { return !slices.ContainsFunc(smallest.Nodes(protocol.Validator), c.Running) })
 	c.await("a new validator runs a scheduled audit", func() bool { return c.status().LastAudit != nil })
+	c.run("bundle --out " + c.Config.Dir()) // for a cluster file with today's validators
 }
