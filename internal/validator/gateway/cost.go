@@ -56,6 +56,8 @@ func ageSurcharge(ref protocol.Ref, arrived time.Time) float64 {
 // Each takes memory in a shard until it is spent, so dust is rationed by the day.
 const (
 	dustBelow = 10 // minor units
+	// bulkDustBelow applies to a payment that adds mostly such coins, as no purchase or payroll does.
+	bulkDustBelow = 1000
 	// dustShare is the part of the shards' room that a provider may by default fill
 	// with dust in a day, at all validators together.
 	dustShare = 16
@@ -73,17 +75,24 @@ func defaultDustPerDay(c *cluster.Cluster) float64 {
 
 // dustAdded returns how many more coins of dust a payment makes than it spends. One
 // that makes fewer earns no credit, since a replay of it would earn that again.
-func dustAdded(p *money.Payment) (coins int) {
+func dustAdded(p *money.Payment) int {
 	if p.Kind == money.Mint {
 		return 0 // the issuer chose these coins, not the provider
 	}
+	added := len(p.Outputs) - len(p.Inputs)
+	inBulk := min(addedBelow(p, bulkDustBelow), added) - added/2 - 1
+	return max(addedBelow(p, dustBelow), inBulk)
+}
+
+// addedBelow returns how many more coins worth less than a value a payment makes than it spends, or 0.
+func addedBelow(p *money.Payment, value uint64) (coins int) {
 	for i := range p.Outputs {
-		if p.Outputs[i].Value < dustBelow {
+		if p.Outputs[i].Value < value {
 			coins++
 		}
 	}
 	for i := 0; i < len(p.Inputs) && coins > 0; i++ {
-		if p.Inputs[i].Value < dustBelow {
+		if p.Inputs[i].Value < value {
 			coins--
 		}
 	}

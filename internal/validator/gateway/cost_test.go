@@ -99,7 +99,9 @@ func TestDustIsRationedAndOnlyWhatIsMadeCounts(t *testing.T) {
 		{r.split(400, 1).Encode(), api.Reason_REASON_INPUT_ABSENT},
 		{r.split(400, 1).Encode(), settled},
 		{r.split(400, dustBelow-1).Encode(), limited},
-		{r.split(400, dustBelow).Encode(), settled},
+		{r.split(1000, bulkDustBelow-1).Encode(), limited},
+		{r.split(1000, bulkDustBelow).Encode(), settled},
+		{r.split(3, dustBelow).Encode(), settled},
 		{r.split(2, 7).Encode(), settled},
 	} {
 		r.core.mu.Lock()
