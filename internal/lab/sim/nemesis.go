@@ -17,7 +17,6 @@ type nemesis struct {
 	// targets are the nodes that may be struck: at first all, and after the healing
 	// those of the sites that were left out.
 	targets []*node
-	partial bool     // the sites that were left out have partial faults for good
 	repairs []func() // of the faults so far; each is harmless when repeated
 	// watcher, if set, is told of what nodes do: a kind of frame sent, or 0 for a line logged.
 	watcher func(*node, protocol.Kind)
@@ -213,7 +212,6 @@ const forGood = time.Hour
 // strikePartially leaves each of the two sites with a fault of its own. Some of the
 // other three then restart, which must not wait for those two either.
 func (n *nemesis) strikePartially() {
-	n.partial = true
 	n.reach("two sites stayed partly faulty")
 	for site := range protocol.Sites {
 		for range pick(n.Rand, 1, 1, 2) {
@@ -227,15 +225,6 @@ func (n *nemesis) strikePartially() {
 			v.Crash()
 			v.revive()
 		}
-	}
-}
-
-// giveUpOnFaultySites switches off the sites that are partly faulty, once the payments have
-// been judged. Nothing more is promised beside them: one may slow an audit, or lead well
-// enough to settle every payment and yet not reach a healthy replica that is behind.
-func (n *nemesis) giveUpOnFaultySites() {
-	if n.partial {
-		n.strike(powerCut, n.targets, forGood)
 	}
 }
 

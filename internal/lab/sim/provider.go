@@ -182,7 +182,11 @@ func (p *provider) Audit(from workload.Caller, heard func(check.Totals, bool), d
 		audit.Result
 		err error
 	}
-	p.inTurn(from, 2*protocol.Sites, done, func(v *world.Host, end func()) {
+	turns := 2 * protocol.Sites
+	if p.traffic.stopped { // the last audit has all the time that the final reads have
+		turns = math.MaxInt
+	}
+	p.inTurn(from, turns, done, func(v *world.Host, end func()) {
 		p.tracef("an audit is asked of %s", v.Node)
 		call(p, v, 1,
 			func(d *dispatch.Dispatcher, reply func(int, outcome)) {
