@@ -139,3 +139,6 @@ Those not listed only added cases, moved code or tightened a condition. One limi
 | If a read of the log failed while a checkpoint was being saved, the compaction that followed removed sound segments beyond that checkpoint. The tests of damage never compacted in between. | [review](protocol-review.md), then a unit test | storage: compact no entry that a read error made the log forget |
 | A forged log could have a confirmed mint counted again, by calling it the retry of a payment with another expiry. Only the leader compared the expiries, and the tests forged a log only by copying or damaging it. | [review](protocol-review.md), then a unit test | coordinator: count an order only if it has no outcome yet |
 | A running replica that opened its log again to fetch a checkpoint could cut off a damaged last record as torn, and keep its vote without recovering. The tests damaged the end of a log only while its process was down. | [review](protocol-review.md), then a test of a group | replica: begin a new life if the reopened log has gone back |
+| A site whose links went up and down several times a second kept the leadership, and lost half of its orders and votes. It was never silent or late for long. The replica's tests judged only commits. | the simulator, 5 of 2,500 seeds; `TestALeaderWhoseLinksKeepDroppingIsReplaced` | replica, coordinator: do not rely on a link that keeps losing frames |
+| A replica fetched a checkpoint from such a site for 10 s, since each piece that arrived counted as progress. The tests of fetching had sources that were dead or slow, and none that was lossy beside a good one. | the simulator; `TestASourceWhoseLinkKeepsDroppingIsGivenUp` | the same |
+| Lost orders were repeated as rarely as every 3.5 s, though the shard was answering. Stories check that orders are repeated, and not when. | the simulator; `TestLostPrepareIsRepeatedWithoutBackingOffWhileTheShardAnswers` | the same |

@@ -40,8 +40,5 @@ logs that disagree at length (`fork-log`), every disk slow at once, very short l
 
 ## Limits
 
-- `--fault black-hole` misses the two seconds, so the timed runs are not yet in CI.
-- Sites that are partly faulty are switched off once the payments have been judged. Beside one that was 1.5 s late, an
-  audit took over 20 s.
 - The client and the gateway are not simulated. The stand-in tries the next site every 600 ms.
 - Plans with a shard backlog of 5,000 bytes get smaller bursts, since such a shard settles only some 250 payments a second.

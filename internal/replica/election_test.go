@@ -144,6 +144,29 @@ func TestALeaderThatLosesLargePacketsIsReplaced(t *testing.T) {
 	}
 }
 
+// It is never silent or late for long, but it loses half of its requests and answers.
+func TestALeaderWhoseLinksKeepDroppingIsReplaced(t *testing.T) {
+	for _, down := range []time.Duration{35 * time.Millisecond, 60 * time.Millisecond, 110 * time.Millisecond} {
+		g := newGroup(t)
+		g.Cut(g.Periodically(world.From(g.a.host.Node).BothWays(), down, 2*down))
+		g.await(4*time.Second, "another leader", g.ledWithout(g.a))
+		g.Run(time.Minute)
+		g.require(g.a.said["leading"] == 1, "the leadership went back to a")
+	}
+}
+
+func TestASourceWhoseLinkKeepsDroppingIsGivenUp(t *testing.T) {
+	g := newGroup(t)
+	g.crash(g.e)
+	g.Run(20 * time.Second)
+	g.start(g.e)
+	g.await(time.Second, "e to choose a source", func() bool { return g.e.said["fetching a checkpoint"] > 0 })
+	source := g.nodes[g.e.source].host.Node
+	g.Cut(g.Periodically(world.From(source).Towards(g.e.host.Node.Site), 110*time.Millisecond, 220*time.Millisecond))
+	g.Limit(world.From(source).Towards(g.e.host.Node.Site), 20_000)
+	g.await(3*time.Second, "e to catch up", g.e.votes)
+}
+
 func TestSlowDisksEverywhereStillElect(t *testing.T) {
 	g := newGroup(t)
 	g.crash(g.a, g.b)

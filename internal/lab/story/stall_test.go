@@ -1,7 +1,9 @@
 package story
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"kestrel.example/kestrel/internal/protocol"
 )
@@ -29,6 +31,30 @@ func TestSuccessorRepeatsALostResolveWhileAnotherShardIsStalled(t *testing.T) {
 		t.Fatalf("a confirmed payment's input has state %d while another shard is stalled", state)
 	}
 	s.settle(b)
+}
+
+// The shard answers all but the Prepare, as when its backlog is full or its link drops frames.
+func TestLostPrepareIsRepeatedWithoutBackingOffWhileTheShardAnswers(t *testing.T) {
+	s := newStage(t)
+	in := s.coinAt(left)
+	a := s.open(in)
+	swap := a.payment(coins{in}, coins{s.coinAt(left)})
+	a.submit(swap)
+	lost := 0
+	for until := s.now + 5*time.Second; s.now < until; {
+		a.commit()
+		a.outbox[left] = slices.DeleteFunc(a.outbox[left], func(m protocol.Message) bool {
+			prepares := len(m.(*protocol.Orders).Prepares)
+			lost += prepares
+			return prepares > 0
+		})
+		a.talk(left)
+	}
+	if lost < 8 {
+		t.Errorf("the Prepare was sent only %d times in five seconds", lost)
+	}
+	s.settle(a)
+	s.expect(swap, protocol.Confirmed)
 }
 
 func TestLargePaymentsInFlightAreBoundedInBytes(t *testing.T) {
