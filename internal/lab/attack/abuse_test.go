@@ -108,7 +108,7 @@ func (r *rig) abuses() []abuse {
 	spaced := `{"unknown":"` + strings.Repeat(`\u0041`, 170_000) + `"}`
 
 	return []abuse{
-		{"slow bodies", 500, func(ctx context.Context, c *http.Client) {
+		{"slow bodies", 2000, func(ctx context.Context, c *http.Client) {
 			send(ctx, c, "Coins", &endless{ctx: ctx, bytes: []byte{' '}, pause: time.Second}, "Content-Type", "application/json")
 		}},
 		{"compression bombs", 16, func(ctx context.Context, c *http.Client) {
@@ -126,11 +126,16 @@ func (r *rig) abuses() []abuse {
 	}
 }
 
+// Two honest callers must have every payment confirmed at the first try. One shares the
+// attacker's address and is connected already. The other connects in the midst of each attack.
+//
 // Set LIMIT=0 to give the provider no limit, or LIMIT=-1 to revoke it.
 func TestAbusiveProviderDoesNotStopAnother(t *testing.T) {
 	r, limit := start(t, cluster.Plan{Layout: small}, wan.None), knob("LIMIT", 100)
 	key := money.GenerateKey()
-	coins, honest := r.mint(key.Owner(), 1000, 100), r.http("")
+	coins := r.mint(key.Owner(), 1000, 100)
+	neighbour := &http.Client{Timeout: 20 * time.Second, Transport: hangUpAfter(t.Context(), r.http(""))}
+	r.post(neighbour, "Info", "application/json", []byte("{}"))
 	for i, abuse := range r.abuses() {
 		ctx, stop := context.WithCancel(t.Context())
 		t.Cleanup(stop)
@@ -152,15 +157,14 @@ func TestAbusiveProviderDoesNotStopAnother(t *testing.T) {
 		}
 		var slowest time.Duration
 		var peak int64
-		for _, coin := range coins[30*i:][:30] {
+		honest := []*http.Client{neighbour, r.http("")}
+		for n, coin := range coins[30*i:][:30] {
 			time.Sleep(100 * time.Millisecond)
 			p := r.payment([]money.Coin{coin}, coin.Output)
 			p.Sign(key)
 			sent, body := time.Now(), must(json.Marshal(map[string][]byte{"payment": p.Encode()}))
-			for answer := ""; !strings.Contains(answer, "CONFIRMED"); answer = r.post(honest, "Submit", "application/json", body) {
-				if time.Since(sent) > 10*time.Second { // the attacker may be sharing two cores with the cluster
-					t.Fatalf("during %s, another provider got %s", abuse.name, answer)
-				}
+			if answer := r.post(honest[n%2], "Submit", "application/json", body); !strings.Contains(answer, "CONFIRMED") {
+				t.Fatalf("during %s, another provider got %s", abuse.name, answer)
 			}
 			slowest, peak = max(slowest, time.Since(sent)), max(peak, r.Usage(validatorB).ResidentBytes)
 		}

@@ -24,8 +24,8 @@ const longestDoubt = 5 * time.Second
 func TestDoomedPaymentsKeepNoValidOneInDoubt(t *testing.T) {
 	for name, c := range map[string]struct{ coordinators, valid, perSecond, outputs, seconds int }{
 		"a few":                          {4, 40, 40, 1, 40},
-		"enough to fill the large queue": {1, 1100, 500, 1024, 6},
-		"enough to fill the whole queue": {1, 132_000, 66_000, 1, 6},
+		"enough to fill the large queue": {1, 4400, 2000, 1024, 6},
+		"enough to fill the whole queue": {1, 528_000, 264_000, 1, 6},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

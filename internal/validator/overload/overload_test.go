@@ -61,3 +61,14 @@ func TestLimitIsLiftedWhenItIsNotInUseOrDoesNoGood(t *testing.T) {
 		}
 	}
 }
+
+func TestAVerdictOutlastsALullButNotACalm(t *testing.T) {
+	for pause, remembered := range map[time.Duration]bool{time.Second: true, 3 * time.Second: false} {
+		var q queue
+		q.run(time.Second+period, short, step, 1000, 100)
+		q.run(pause, short/2, 0, 1000, 0)
+		if _, overloaded := q.Wait(); overloaded != remembered {
+			t.Errorf("after short waits for %v, overloaded is %t", pause, overloaded)
+		}
+	}
+}
