@@ -142,3 +142,4 @@ Those not listed only added cases, moved code or tightened a condition. One limi
 | A site whose links went up and down several times a second kept the leadership, and lost half of its orders and votes. It was never silent or late for long. The replica's tests judged only commits. | the simulator, 5 of 2,500 seeds; `TestALeaderWhoseLinksKeepDroppingIsReplaced` | replica, coordinator: do not rely on a link that keeps losing frames |
 | A replica fetched a checkpoint from such a site for 10 s, since each piece that arrived counted as progress. The tests of fetching had sources that were dead or slow, and none that was lossy beside a good one. | the simulator; `TestASourceWhoseLinkKeepsDroppingIsGivenUp` | the same |
 | Lost orders were repeated as rarely as every 3.5 s, though the shard was answering. Stories check that orders are repeated, and not when. | the simulator; `TestLostPrepareIsRepeatedWithoutBackingOffWhileTheShardAnswers` | the same |
+| `kestrel bundle` read the map from a follower, missed the job that had just begun, and wrote no credential for the new host. It was new code, and needs the two commands to be milliseconds apart. | one run in three of `TestAReplicaMovesWithItsFilesAndItsOldHostIsShutOut` | clustermap: keep the nodes, providers and jobs in a replicated map that every node follows |
