@@ -43,7 +43,7 @@ const (
 // Each reason has its own, so that a stalled shard holds up nothing else.
 //
 // Back-off alone cannot serve both a failover and a long outage: a million
-// payments that each retry twice a second are a storm. So retries are earned by
+// payments that each retry twice a second are a retry storm. So retries are earned by
 // final answers, which show that there is room. A retry that is refused earns nothing.
 type backlog struct {
 	reason         api.Reason

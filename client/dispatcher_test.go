@@ -257,7 +257,7 @@ func TestBriefRefusalsCostLittleMoreThanTheirLength(t *testing.T) {
 	}
 }
 
-func TestLongOutageIsNoStormAndDrainsInTime(t *testing.T) {
+func TestLongOutageCausesNoRetryStormAndDrainsInTime(t *testing.T) {
 	const perSecond = 2000
 	m := newModel()
 	end := m.stall(20 * time.Second)

@@ -14,8 +14,8 @@ const (
 	// followInterval is how often the client asks which validators there are. One that is
 	// being removed runs on for ten seconds after it has left the list.
 	followInterval = 3 * time.Second
-	// followPatience is how long one site is given to say before another is asked.
-	followPatience = time.Second
+	// followTimeout is how long one site is given to say before another is asked.
+	followTimeout = time.Second
 )
 
 // followValidators keeps the client's validators the same as the cluster's, until Close.
@@ -23,7 +23,7 @@ func (c *Client) followValidators() {
 	var version uint64
 	for {
 		ctx, cancel := context.WithTimeout(c.ctx, followInterval)
-		m, _ := ask(ctx, c, followPatience, func(ctx context.Context, v validator) (*api.InfoResponse, error) {
+		m, _ := ask(ctx, c, followTimeout, func(ctx context.Context, v validator) (*api.InfoResponse, error) {
 			response, err := v.provider.Info(ctx, connect.NewRequest(&api.InfoRequest{}))
 			// If we know it by another address, then a proxy stands between us, and the list is of no use.
 			if err != nil || response.Msg.Address != v.address || response.Msg.Network != c.config.Network.String() {

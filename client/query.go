@@ -130,7 +130,7 @@ func askEach[Item, Message, Answer any](ctx context.Context, c *Client, items []
 // an error it is safe to try again.
 func (c *Client) Audit(ctx context.Context) (*api.Audit, error) {
 	// An audit can take a minute, so lateness says nothing. Find a live validator, and ask only it.
-	live, err := ask(ctx, c, infoPatience, func(ctx context.Context, v validator) (validator, error) {
+	live, err := ask(ctx, c, infoTimeout, func(ctx context.Context, v validator) (validator, error) {
 		_, err := c.fetchInfo(ctx, v)
 		return v, err
 	})

@@ -51,7 +51,7 @@ func (f *follower) applied(e *entry) {
 		return
 	}
 	if e.admit.sites().Has(f.Self.Site) {
-		f.tallies, f.out.Hurry = append(f.tallies, f.newTally(f.ledger.batch(e.admit.batch))), true
+		f.tallies, f.out.WantEarlyCommits = append(f.tallies, f.newTally(f.ledger.batch(e.admit.batch))), true
 	}
 	f.unmatched = slices.DeleteFunc(f.unmatched, func(r shardReceipt) bool {
 		return f.count(r) || r.Batch.Compare(e.admit.batch) <= 0

@@ -18,7 +18,7 @@ func TestADivergedReplicaRebuildsItself(t *testing.T) {
 	g.await(checkInterval+500*time.Millisecond, "a to stop answering", func() bool { return wrong.closed })
 	g.require(g.a.Report().Diverged && g.b.Report().Diverged, "no alarm")
 	g.require(wrong.next.Term == 0, "the machine was closed while it led")
-	g.requireSeated(g.b, g.c)
+	g.requireVoting(g.b, g.c)
 	g.require(g.a.isRight() && g.a.id() == peers.FoundingID(0), "a is still wrong, or has lost its identity")
 	g.require(g.d.id() == peers.FoundingID(3) && !g.d.hasSaid("fetching"), "a sound replica was rebuilt too")
 }

@@ -10,14 +10,14 @@ import (
 	"kestrel.example/kestrel/internal/replica/peers"
 )
 
-// keepHurrying makes some nodes ask for early commits from now on.
-func (g *group) keepHurrying(nodes ...*node) {
+// keepWantingEarlyCommits makes some nodes ask for early commits from now on.
+func (g *group) keepWantingEarlyCommits(nodes ...*node) {
 	for _, n := range nodes {
 		if n.host.Up() && !n.host.Paused() && n.toy != nil {
-			n.host.Do(n.Hurry)
+			n.host.Do(n.WantEarlyCommits)
 		}
 	}
-	g.After(200*time.Millisecond, func() { g.keepHurrying(nodes...) })
+	g.After(200*time.Millisecond, func() { g.keepWantingEarlyCommits(nodes...) })
 }
 
 // timeToApply has a propose one entry, and returns how long it takes until a node applies it.
@@ -29,9 +29,9 @@ func (g *group) timeToApply(n *node) time.Duration {
 	return g.await(time.Second, "the entry", func() bool { return len(n.toy.marks) > before })
 }
 
-func TestAFollowerInAHurryLearnsOfACommitFromThePeerOnItsWay(t *testing.T) {
+func TestAFollowerThatWantsEarlyCommitsLearnsOfACommitFromThePeerOnItsWay(t *testing.T) {
 	g := newGroup(t)
-	g.keepHurrying(g.e)
+	g.keepWantingEarlyCommits(g.e)
 	// From a, the entry reaches d in 30 ms, and d's word reaches e 20 ms later. The leader's would take 90 ms.
 	took := g.timeToApply(g.e)
 	g.require(took < 54*time.Millisecond, "it took %v", took)
@@ -45,7 +45,7 @@ func TestEarlyCommitsCostOneFrameForEachFollowerOfABusyLeader(t *testing.T) {
 	for interval, want := range map[time.Duration]float64{10 * time.Millisecond: 3, 40 * time.Millisecond: 4} {
 		g := newGroup(t)
 		g.idle = true
-		g.keepHurrying(g.nodes...)
+		g.keepWantingEarlyCommits(g.nodes...)
 		g.Run(time.Second)
 		frames, before := 0, g.a.own().Last.Index
 		g.drop(func(_, _ *node, m message) bool {
@@ -65,7 +65,7 @@ func TestEarlyCommitsCostOneFrameForEachFollowerOfABusyLeader(t *testing.T) {
 
 func TestTrap16ALeaderCountsOnlyOnceItHasSynced(t *testing.T) {
 	g, claims := newGroup(t), 0
-	g.keepHurrying(g.nodes...)
+	g.keepWantingEarlyCommits(g.nodes...)
 	g.a.host.Disk.SyncTime = 30 * time.Millisecond
 	g.drop(func(from, _ *node, m message) bool {
 		var claimed uint64
@@ -91,8 +91,8 @@ func TestRandomFaultsWithEarlyCommits(t *testing.T) {
 		t.Run(fmt.Sprint(*firstSeed+i), func(t *testing.T) {
 			t.Parallel()
 			g := foundGroup(t, *firstSeed+i, smallLimits)
-			g.keepHurrying(g.nodes...)
-			g.storm(i%2 == 0)
+			g.keepWantingEarlyCommits(g.nodes...)
+			g.injectRandomFaults(i%2 == 0)
 		})
 	}
 }

@@ -49,8 +49,8 @@ func (n *node) lacksABlob() bool {
 	return n.fills() || slices.ContainsFunc(n.blobs(), func(b storage.Blob) bool { return !n.sound(b) })
 }
 
-// wipeAndSeat wipes the nodes, and waits until they vote without their archive.
-func (g *group) wipeAndSeat(nodes ...*node) {
+// wipeAndRejoin wipes the nodes, and waits until they vote without their archive.
+func (g *group) wipeAndRejoin(nodes ...*node) {
 	g.t.Helper()
 	for _, n := range nodes {
 		g.wipe(n)
@@ -69,20 +69,20 @@ func (g *group) awaitFill(limit time.Duration, n *node) {
 
 func (g *group) awaitOwedBlob(limit time.Duration, n *node) {
 	g.t.Helper()
-	owed := len(n.absentArchive())
-	g.await(limit, "a blob to arrive", func() bool { return len(n.absentArchive()) < owed })
+	absent := len(n.absentArchive())
+	g.await(limit, "a blob to arrive", func() bool { return len(n.absentArchive()) < absent })
 }
 
 func TestAWipedReplicaVotesAndThenFillsNewestFirst(t *testing.T) {
 	g := longHistory(t)
-	g.wipeAndSeat(g.e)
-	identity, owed := g.e.id(), slices.Clone(g.e.absentArchive())
+	g.wipeAndRejoin(g.e)
+	identity, absent := g.e.id(), slices.Clone(g.e.absentArchive())
 	oldest := g.e.blobs()[0]
 	g.crash(g.c, g.d)
 	g.awaitProgress(time.Second) // with e's vote
 
 	g.Run(3 * blobTime)
-	g.require(g.e.sound(owed[0]) && !g.e.sound(owed[4]) && !g.e.sound(oldest), "e has %v", g.e.files("archive"))
+	g.require(g.e.sound(absent[0]) && !g.e.sound(absent[4]) && !g.e.sound(oldest), "e has %v", g.e.files("archive"))
 	left, fetched := g.e.Report().BytesToFetch, g.countPieces(g.e)
 	g.restart(g.e)
 	g.awaitFill(fillTime, g.e)
@@ -92,7 +92,7 @@ func TestAWipedReplicaVotesAndThenFillsNewestFirst(t *testing.T) {
 
 func TestAnOwedBlobThatIsAskedForComesFirst(t *testing.T) {
 	g := longHistory(t)
-	g.wipeAndSeat(g.e)
+	g.wipeAndRejoin(g.e)
 	oldest := g.e.blobs()[0]
 	g.e.host.Do(func() { g.e.Refetch(oldest) })
 	g.await(blobTime+time.Second, "the oldest blob", func() bool { return g.e.sound(oldest) })
@@ -100,7 +100,7 @@ func TestAnOwedBlobThatIsAskedForComesFirst(t *testing.T) {
 
 func TestDamageIsMendedDuringAFill(t *testing.T) {
 	g := longHistory(t)
-	g.wipeAndSeat(g.e)
+	g.wipeAndRejoin(g.e)
 	blob := g.e.blobs()[slices.IndexFunc(g.e.blobs(), func(b storage.Blob) bool { return !isArchived(b) })]
 	g.e.host.Disk.Corrupt(blob.Name(), 9)
 	g.e.host.Do(func() { g.e.Refetch(blob) })
@@ -110,7 +110,7 @@ func TestDamageIsMendedDuringAFill(t *testing.T) {
 
 func TestPruningShortensAFill(t *testing.T) {
 	g := longHistory(t)
-	g.wipeAndSeat(g.e)
+	g.wipeAndRejoin(g.e)
 	g.idle = true
 	g.Run(time.Second)
 	g.pruned = len(g.a.toy.sealed)
@@ -122,21 +122,21 @@ func TestPruningShortensAFill(t *testing.T) {
 
 func TestABlobThatNoPeerSuppliesStaysOwedAndHoldsUpNoOther(t *testing.T) {
 	g := longHistory(t)
-	g.wipeAndSeat(g.e)
+	g.wipeAndRejoin(g.e)
 	withheld := g.e.absentArchive()[1]
 	g.drop(func(_, _ *node, m message) bool {
 		p, isPiece := asPiece(m)
 		return isPiece && p.Blob == withheld
 	})
 	g.Run(fillTime)
-	g.require(g.e.fills() && slices.Equal(g.e.absentArchive(), []storage.Blob{withheld}), "e is owed %v", g.e.absentArchive())
+	g.require(g.e.fills() && slices.Equal(g.e.absentArchive(), []storage.Blob{withheld}), "e lacks %v", g.e.absentArchive())
 	g.Filter = nil
 	g.awaitFill(fillTime/4, g.e)
 }
 
 func TestAFillingReplicaIsTheLastChoiceOfLeader(t *testing.T) {
 	g := longHistory(t)
-	g.wipeAndSeat(g.b)
+	g.wipeAndRejoin(g.b)
 	g.a.host.Do(g.a.HandOver)
 	g.await(time.Second, "c to inherit", g.c.leads)
 	g.crash(g.a, g.c)
@@ -147,7 +147,7 @@ func TestAFillingReplicaIsTheLastChoiceOfLeader(t *testing.T) {
 
 func TestAFillingReplicaLeadsWhenNoOtherCanAndThenMakesWay(t *testing.T) {
 	g := longHistory(t)
-	g.wipeAndSeat(g.d, g.e)
+	g.wipeAndRejoin(g.d, g.e)
 	g.crash(g.c)
 	g.Run(pastTheLog)
 	g.crash(g.a, g.b)
@@ -170,7 +170,7 @@ func TestAReplicaThatWasOnlyAwayFetchesTheArchiveBeforeItVotes(t *testing.T) {
 
 func TestAFillingVoterThatFallsFarBehindFetchesTheRestBeforeItVotes(t *testing.T) {
 	g := longHistory(t)
-	g.wipeAndSeat(g.e)
+	g.wipeAndRejoin(g.e)
 	g.crash(g.e)
 	g.Run(pastTheLog)
 	g.start(g.e)
@@ -191,7 +191,7 @@ func TestWipingEachSiteAsSoonAsTheLastVotesLosesNothing(t *testing.T) {
 
 func TestAMissingBlobIsDamageOnceTheFillHasEnded(t *testing.T) {
 	g := longHistory(t)
-	g.wipeAndSeat(g.e)
+	g.wipeAndRejoin(g.e)
 	g.awaitFill(fillTime, g.e)
 	identity := g.e.id()
 	g.crash(g.e)
@@ -207,7 +207,7 @@ func TestAFillOutlastsALinkThatKeepsStalling(t *testing.T) {
 	t.Parallel()
 	const silence, spell = 2 * time.Second, blobTime / 8
 	g := longHistory(t)
-	g.wipeAndSeat(g.e)
+	g.wipeAndRejoin(g.e)
 	g.drop(func(_, _ *node, m message) bool {
 		_, isPiece := asPiece(m)
 		return isPiece && g.Now()%(silence+spell) < silence
@@ -219,7 +219,7 @@ func TestAFillOutlastsALinkThatKeepsStalling(t *testing.T) {
 func TestAFillOutlastsRefusalsBetweenItsPieces(t *testing.T) {
 	const piecesInATurn = 4
 	g := longHistory(t)
-	g.wipeAndSeat(g.d, g.e)
+	g.wipeAndRejoin(g.d, g.e)
 	sent := 0
 	g.drop(func(from, to *node, m message) bool {
 		_, isPiece := asPiece(m)

@@ -16,8 +16,8 @@ func (g *group) wipe(nodes ...*node) {
 	g.start(nodes...)
 }
 
-// requireSeated requires that the group is whole again, and can do without the spare nodes.
-func (g *group) requireSeated(spare ...*node) {
+// requireVoting requires that the group is whole again, and can do without the spare nodes.
+func (g *group) requireVoting(spare ...*node) {
 	g.t.Helper()
 	g.awaitHealth(3*time.Second, g.nodes...)
 	g.Run(300 * time.Millisecond)
@@ -35,7 +35,7 @@ func TestTwoWipedSitesTakeNewIdentities(t *testing.T) {
 	g := newGroup(t)
 	g.wipe(g.a, g.b)
 	g.require(g.a.id() != peers.FoundingID(0) && g.a.is("joining"), "a came back as its old self")
-	g.requireSeated(g.c, g.d)
+	g.requireVoting(g.c, g.d)
 }
 
 func TestAnEmptyDiskDoesNotVote(t *testing.T) {
@@ -53,7 +53,7 @@ func TestWipedAgainAtEachStepOfJoining(t *testing.T) {
 	g.wipe(g.e)
 	g.await(2*time.Second, "the swap to begin", func() bool { return g.a.members().Joint() })
 	g.wipe(g.e)
-	g.requireSeated(g.a, g.b)
+	g.requireVoting(g.a, g.b)
 }
 
 func TestTheLeaderDiesInMidSwap(t *testing.T) {
@@ -61,10 +61,10 @@ func TestTheLeaderDiesInMidSwap(t *testing.T) {
 	g.wipe(g.e)
 	g.await(2*time.Second, "the swap to begin", func() bool { return g.e.members().Joint() })
 	g.restart(g.a)
-	g.requireSeated(g.b, g.c)
+	g.requireVoting(g.b, g.c)
 }
 
-// Three replicas have recovered, but one of them has no seat among the old members.
+// Three replicas have recovered, but one of them is no voter among the old members.
 func TestASwapNeedsThePollOfARestartedLeader(t *testing.T) {
 	g := newGroup(t)
 	g.crash(g.d)
@@ -109,5 +109,5 @@ func TestTheDiskOfAReplacedIdentityComesBack(t *testing.T) {
 	g.e.host.Disk.Restore(image)
 	g.start(g.e)
 	g.Run(time.Second)
-	g.requireSeated(g.a, g.b)
+	g.requireVoting(g.a, g.b)
 }

@@ -28,13 +28,13 @@ func TestRandomFaults(t *testing.T) {
 	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			runStorm(t, seed)
+			runRandomFaults(t, seed)
 		})
 	}
 }
 
 // TestRandomFaultsDuringFills does the same with an archive that takes seconds to fetch,
-// and requires that every replica ends with all of it. Only a blob that the storm
+// and requires that every replica ends with all of it. Only a blob that the run
 // corrupted may be unsound once the fills have ended, since that takes a scrub to find.
 func TestRandomFaultsDuringFills(t *testing.T) {
 	limits := smallLimits
@@ -44,7 +44,7 @@ func TestRandomFaultsDuringFills(t *testing.T) {
 			t.Parallel()
 			g := foundGroup(t, *firstSeed+i, limits)
 			g.archiveBytes = limits.TransferBytesPerSecond / 2
-			corrupted := g.storm((*firstSeed+i)%2 == 0)
+			corrupted := g.injectRandomFaults((*firstSeed+i)%2 == 0)
 			deadline := g.Now() + 2*time.Minute
 			g.await(30*time.Second, "the fills to end", func() bool { return !slices.ContainsFunc(g.nodes, (*node).fills) })
 			for _, n := range g.nodes {
@@ -60,15 +60,15 @@ func TestRandomFaultsDuringFills(t *testing.T) {
 }
 
 func TestSameSeedSameRun(t *testing.T) {
-	if first, second := runStorm(t, 7), runStorm(t, 7); first != second {
+	if first, second := runRandomFaults(t, 7), runRandomFaults(t, 7); first != second {
 		t.Errorf("two runs of one seed had the traces %x and %x", first, second)
 	}
 }
 
-// A storm keeps to what Kestrel promises to survive. At most two disks are lost at
-// a time. Disks forget without a trace only in a confined storm, where no more than
+// A faultRun keeps to what Kestrel promises to survive. At most two disks are lost at
+// a time. Disks forget without a trace only in a confined run, where no more than
 // two sites are faulty in any way, though the others may still restart.
-type storm struct {
+type faultRun struct {
 	*group
 	confined  bool
 	faulty    [protocol.Sites]int // faults under way
@@ -82,16 +82,16 @@ type file struct {
 	name string
 }
 
-func runStorm(t *testing.T, seed uint64) (trace uint64) {
+func runRandomFaults(t *testing.T, seed uint64) (trace uint64) {
 	g := foundGroup(t, seed, smallLimits)
-	g.storm(seed%2 == 0)
+	g.injectRandomFaults(seed%2 == 0)
 	return g.TraceHash()
 }
 
-func (g *group) storm(confined bool) (corrupted map[file]bool) {
-	s := &storm{group: g, confined: confined, corrupted: map[file]bool{}}
+func (g *group) injectRandomFaults(confined bool) (corrupted map[file]bool) {
+	s := &faultRun{group: g, confined: confined, corrupted: map[file]bool{}}
 	s.limits.LogBytes = 16 << 10 << s.Rand.IntN(5)
-	s.Weather = world.Weather{
+	s.Conditions = world.Conditions{
 		Loss: s.Rand.Float64() * 0.05, Duplication: s.Rand.Float64() * 0.1, Jitter: s.Between(0, 20*time.Millisecond),
 		Straggling: s.Rand.Float64() * 0.02, StraggleBy: s.Between(0, 5*time.Second),
 	}
@@ -104,7 +104,7 @@ func (g *group) storm(confined bool) (corrupted map[file]bool) {
 	}
 	s.Run(maxFault)
 	s.narrate("all is healed")
-	s.idle, s.Weather = false, world.Weather{}
+	s.idle, s.Conditions = false, world.Conditions{}
 	s.awaitProgress(10 * time.Second)
 	s.awaitHealth(30*time.Second, s.nodes...)
 	return s.corrupted
@@ -112,7 +112,7 @@ func (g *group) storm(confined bool) (corrupted map[file]bool) {
 
 const maxFault = 6 * time.Second
 
-func (s *storm) strike(n *node) {
+func (s *faultRun) strike(n *node) {
 	if i := slices.IndexFunc(s.nodes, (*node).leads); i >= 0 && s.Chance(0.4) {
 		n = s.nodes[i]
 	}
@@ -144,7 +144,7 @@ func (s *storm) strike(n *node) {
 }
 
 // lasting undoes a fault after a while.
-func (s *storm) lasting(n *node, undo func()) {
+func (s *faultRun) lasting(n *node, undo func()) {
 	s.faulty[n.host.Node.Site]++
 	s.After(s.Between(0, maxFault), func() {
 		s.narrate("%s is let be", n)
@@ -154,12 +154,12 @@ func (s *storm) lasting(n *node, undo func()) {
 	})
 }
 
-func (s *storm) cutPower(n *node) (undo func()) {
+func (s *faultRun) cutPower(n *node) (undo func()) {
 	s.crash(n)
 	return func() {}
 }
 
-func (s *storm) spoilDisk(n *node, image world.Image) (undo func()) {
+func (s *faultRun) spoilDisk(n *node, image world.Image) (undo func()) {
 	disk, kinds := n.host.Disk, 2
 	if s.confined {
 		kinds = 4
@@ -185,7 +185,7 @@ func (s *storm) spoilDisk(n *node, image world.Image) (undo func()) {
 	return func() {}
 }
 
-func (s *storm) hinder(n *node) (undo func()) {
+func (s *faultRun) hinder(n *node) (undo func()) {
 	disk, self := n.host.Disk, n.host.Node
 	kind := s.Rand.IntN(9)
 	s.narrate("%s %s", n, []string{"loses power", "is killed", "will lose power in a write", "is paused", "is cut off",

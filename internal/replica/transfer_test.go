@@ -222,7 +222,7 @@ func TestOffersAloneDoNotKeepASource(t *testing.T) {
 func TestATransferOutlastsHeavyLoss(t *testing.T) {
 	g := newGroup(t)
 	g.Run(2 * pastTheLog)
-	g.Weather.Loss, g.Weather.Jitter = 0.1, 30*time.Millisecond
+	g.Conditions.Loss, g.Conditions.Jitter = 0.1, 30*time.Millisecond
 	g.wipe(g.e)
 	g.awaitHealth(20*time.Second, g.e)
 }
@@ -346,7 +346,7 @@ func TestALeaderWithADamagedLogSavesPastTheDamage(t *testing.T) {
 }
 
 // Nobody keeps up, so no other can lead.
-func TestALeaderWithADamagedLogAndNoHeirSendsFollowersToACheckpoint(t *testing.T) {
+func TestALeaderWithADamagedLogAndNoSuccessorSendsFollowersToACheckpoint(t *testing.T) {
 	g := newGroup(t)
 	heal := g.isolate(g.d, g.e)
 	g.Run(5 * time.Second)

@@ -74,7 +74,7 @@ func TestTheLoadGoesOnUntilAFaultIsOver(t *testing.T) {
 }
 
 func TestAnEmptyClusterCanBeLoadedTwice(t *testing.T) {
-	ctx, cancel := context.WithTimeout(t.Context(), startPatience)
+	ctx, cancel := context.WithTimeout(t.Context(), startTimeout)
 	defer cancel()
 	layout := protocol.Layout{Validators: 1, Coordinators: 1, Shards: 1}
 	c, err := local.Start(ctx, local.Options{Dir: t.TempDir(), Plan: cluster.Plan{Layout: layout}})

@@ -85,8 +85,8 @@ func (s *story) race(prize Coin) []Coin {
 		s.look(Coin{loser, 0}, either(s.lying("a loser's output exists", AllOrNothing), Unspent, Absent))
 	}
 
-	heir := s.send(0, Coin{loser, 0})
-	s.Answered(heir, either(s.lying("a loser's output is spent", AllOrNothing), Confirmed, InputAbsent))
+	spender := s.send(0, Coin{loser, 0})
+	s.Answered(spender, either(s.lying("a loser's output is spent", AllOrNothing), Confirmed, InputAbsent))
 
 	// A rival that is sent only afterwards is no excuse for a rejection.
 	if s.lying("a payment loses to a rival from the future", OneWinner) {

@@ -81,7 +81,7 @@ type attack struct {
 
 func newAttack(t *testing.T, coordinators int, placement cluster.Placement, coins int) *attack {
 	a := &attack{trial: newTrial(t, protocol.Layout{Validators: 1, Coordinators: coordinators, Shards: 8}, placement, coins)}
-	a.Weather = world.Weather{Jitter: 10 * time.Millisecond, Straggling: 0.001, StraggleBy: 100 * time.Millisecond}
+	a.Conditions = world.Conditions{Jitter: 10 * time.Millisecond, Straggling: 0.001, StraggleBy: 100 * time.Millisecond}
 	return a
 }
 

@@ -28,7 +28,7 @@ func BenchmarkRivals(b *testing.B) {
 			b.Run(fmt.Sprintf("%s/%d", placement, size), func(b *testing.B) {
 				sets := rivalsInAll / size
 				c := contest{trial: newTrial(b, protocol.Layout{Validators: 1, Coordinators: 4, Shards: 8}, placement, sets*ringCoins)}
-				c.Weather = world.Weather{Jitter: 10 * time.Millisecond, Straggling: 0.001, StraggleBy: 100 * time.Millisecond}
+				c.Conditions = world.Conditions{Jitter: 10 * time.Millisecond, Straggling: 0.001, StraggleBy: 100 * time.Millisecond}
 				for range sets {
 					c.begin(size)
 					c.Run(time.Duration(size) * rivalEvery)

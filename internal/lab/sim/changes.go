@@ -7,9 +7,9 @@ import (
 	"kestrel.example/kestrel/internal/protocol"
 )
 
-// changePatience is how long a healed cluster may take to finish a change. It moves
+// changeTimeout is how long a healed cluster may take to finish a change. It moves
 // up to 16 ranges, and in some runs only one in each round.
-const changePatience = 60 * time.Second
+const changeTimeout = 60 * time.Second
 
 // A changer stands in for an operator and the cluster's map. It sets goals at random, copies what
 // the coordinators report into the map, and gives each node the map late. Package clustermap has
@@ -142,7 +142,7 @@ func (c *changer) remove(shard uint16) {
 		}
 	}
 	c.cluster.nodes = slices.DeleteFunc(slices.Clone(c.cluster.nodes), gone)
-	c.nemesis.targets = slices.DeleteFunc(slices.Clone(c.nemesis.targets), gone)
+	c.injector.targets = slices.DeleteFunc(slices.Clone(c.injector.targets), gone)
 	c.cluster.groups = slices.DeleteFunc(c.cluster.groups, func(group []*node) bool { return gone(group[0]) })
 }
 

@@ -18,7 +18,7 @@ type injection struct {
 	disk    bool // it means nothing to a validator, which has none
 	forgets forgetting
 	aim     aim // if it has one of its own
-	inject  func(n *nemesis, victims []*node) (undo func())
+	inject  func(n *injector, victims []*node) (undo func())
 }
 
 // These are also parts of other faults, or left in place for good.
@@ -29,7 +29,7 @@ var (
 	slowSyncs    = injection{kind: fault.SlowDisk, disk: true, inject: each(slowDisk)}
 	groupCut     = injection{kind: "cut-off-from-group", inject: cutFromGroup}
 	hungDisk     = injection{kind: "hung-disk", disk: true, inject: each((*node).HangDisk)}
-	forkedLog    = injection{kind: "fork-log", aim: (*nemesis).atLeader, inject: forkLog}
+	forkedLog    = injection{kind: "fork-log", aim: (*injector).atLeader, inject: forkLog}
 	wipedDisk    = injection{kind: fault.Wipe, disk: true, forgets: evident, inject: each(downAfter(func(v *node) { v.Disk.Wipe() }))}
 	restoredDisk = injection{kind: fault.RestoreBackup, disk: true, forgets: evident, inject: each(downAfter(restore))}
 )
@@ -63,20 +63,20 @@ var partialFaults = append([]injection{
 // injections lists all faults. Each run draws its own mix.
 var injections = append([]injection{
 	powerCut, pause, isolation, wipedDisk, restoredDisk,
-	{kind: "blackout", aim: (*nemesis).atMostSites, inject: powerCut.inject},
+	{kind: "blackout", aim: (*injector).atMostSites, inject: powerCut.inject},
 	{kind: fault.Kill, inject: each(downAfter((*node).Kill))},
 	{kind: fault.Stop, disk: true, inject: each(stopInOrder)},
 	{kind: "power-cut-at-a-write", disk: true, inject: each(crashAtWrite)},
 	{kind: "power-cut-in-a-restart", disk: true, inject: each(crashInRestart)},
 
-	{kind: "leader-cut-off-from-group", aim: (*nemesis).atLeader, inject: cutFromGroup},
-	{kind: "strand-decisions", aim: (*nemesis).atIssuingLeader, inject: strandDecisions},
-	{kind: "strand-prepares", aim: (*nemesis).atCoordinatorLeader, inject: strandPrepares},
+	{kind: "leader-cut-off-from-group", aim: (*injector).atLeader, inject: cutFromGroup},
+	{kind: "strand-decisions", aim: (*injector).atIssuingLeader, inject: strandDecisions},
+	{kind: "strand-prepares", aim: (*injector).atCoordinatorLeader, inject: strandPrepares},
 	{kind: "lose-one-kind-of-frame", inject: loseOneKind},
 	{kind: "hold-frames-back", inject: holdBack},
-	{kind: "wrong-clocks", aim: (*nemesis).atWrongClocks, inject: setClocksWrong},
+	{kind: "wrong-clocks", aim: (*injector).atWrongClocks, inject: setClocksWrong},
 	forkedLog,
-	{kind: "shift-majority", aim: (*nemesis).atGroup, inject: shiftMajority},
+	{kind: "shift-majority", aim: (*injector).atGroup, inject: shiftMajority},
 
 	{kind: fault.RollBack, disk: true, forgets: traceless, inject: each(downAfter(rollBack))},
 	{kind: fault.Damage, disk: true, forgets: evident, inject: damaging((*world.Disk).Corrupt, (*node).settledBytes)},
@@ -86,8 +86,8 @@ var injections = append([]injection{
 }, partialFaults...)
 
 // each makes a fault of something that is done to one node at a time.
-func each(inject func(*node) (undo func())) func(*nemesis, []*node) func() {
-	return func(_ *nemesis, victims []*node) func() {
+func each(inject func(*node) (undo func())) func(*injector, []*node) func() {
+	return func(_ *injector, victims []*node) func() {
 		var undos []func()
 		for _, v := range victims {
 			undos = append(undos, inject(v))
@@ -170,7 +170,7 @@ func keepRestarting(v *node) func() {
 	return func() { ended = true }
 }
 
-func stutter(v *node) func() { return v.Stutter(v.cluster.nemesis.draw(fault.Stutter).Cycle()) }
+func stutter(v *node) func() { return v.Stutter(v.cluster.injector.draw(fault.Stutter).Cycle()) }
 
 // failReads fails a few reads, often those of a restart.
 func failReads(v *node) func() {
@@ -237,7 +237,7 @@ func (n *node) files() []string {
 
 // damaging makes a fault that harms a byte within the first so many bytes of a
 // file. Half the time the process is not restarted, and the damage is found later, if at all.
-func damaging(harm func(d *world.Disk, name string, offset int), reach func(v *node, name string) int) func(*nemesis, []*node) func() {
+func damaging(harm func(d *world.Disk, name string, offset int), reach func(v *node, name string) int) func(*injector, []*node) func() {
 	return each(func(v *node) func() {
 		r, files := v.cluster.Rand, slices.DeleteFunc(v.files(), func(name string) bool { return reach(v, name) == 0 })
 		if len(files) > 0 {
@@ -256,7 +256,7 @@ func damaging(harm func(d *world.Disk, name string, offset int), reach func(v *n
 }
 
 // setClocksWrong makes the victims agree on a wrong time, which is the harder case.
-func setClocksWrong(n *nemesis, victims []*node) func() {
+func setClocksWrong(n *injector, victims []*node) func() {
 	by := pick[time.Duration](n.Rand, -1, 1) * spread(n.Rand, time.Second, 100*time.Hour)
 	return each(func(v *node) func() {
 		v.ClockError = by
@@ -266,7 +266,7 @@ func setClocksWrong(n *nemesis, victims []*node) func() {
 
 // shiftMajority lets two replicas of a group fall behind, and then leaves them
 // with just one of the three that went on, whose disk may forget meanwhile.
-func shiftMajority(n *nemesis, victims []*node) func() {
+func shiftMajority(n *injector, victims []*node) func() {
 	victims = shuffled(n.Rand, victims)
 	if len(victims) < protocol.Sites {
 		return func() {}
@@ -285,7 +285,7 @@ func shiftMajority(n *nemesis, victims []*node) func() {
 // forkLog leaves a leader with at most one follower and plenty of work, so that they log
 // entries which never commit. They return when the others' log is about as long, which is
 // when an index alone says least. Slow disks keep writes under way from one term to the next.
-func forkLog(n *nemesis, victims []*node) func() {
+func forkLog(n *injector, victims []*node) func() {
 	const longest = 5 * time.Second
 	old, group := victims[0], victims[0].log.group
 	followers := slices.DeleteFunc(shuffled(n.Rand, n.cluster.nodes), func(v *node) bool { return v == old || v.log.group != group })

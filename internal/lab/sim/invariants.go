@@ -54,7 +54,7 @@ type replicaLog struct {
 	group    *groupLog
 	synced   []*logEntry // by index; nil where unknown, or in a checkpoint
 	compared int         // how many of those have been compared with the committed ones
-	owed     int         // how many entries were committed when the process started
+	mustHold int         // how many entries were committed when the process started
 	identity uint64
 	term     uint64 // as last observed
 }
@@ -119,14 +119,14 @@ func (n *node) forget(how forgetting) {
 	if how != intact {
 		n.forgot, n.log.synced, n.log.compared = max(n.forgot, how), nil, 0
 		if n.ready() { // this process has caught up already, and only the next can have forgotten
-			n.log.owed = 0
+			n.log.mustHold = 0
 		}
 	}
 }
 
 // observe runs whenever the node's process has done something.
 func (n *node) observe() {
-	c, l, r := n.cluster, &n.log, n.server().Standing()
+	c, l, r := n.cluster, &n.log, n.server().ReplicaReport()
 	l.group.commit(n, r)
 	if r.State == health.Leading {
 		if other := l.group.leaders[r.Term]; other == nil {
@@ -143,8 +143,8 @@ func (n *node) observe() {
 	case r.Diverged:
 		c.violate("%s differs from a peer", n)
 	case n.forgot != intact:
-		if has := max(len(l.synced), int(r.Committed)+1); r.Votes() && len(n.damage) == 0 && has < l.owed {
-			c.violate("%s votes with a log that ends at %d, though %d was committed before it started", n, has-1, l.owed-1)
+		if has := max(len(l.synced), int(r.Committed)+1); r.Votes() && len(n.damage) == 0 && has < l.mustHold {
+			c.violate("%s votes with a log that ends at %d, though %d was committed before it started", n, has-1, l.mustHold-1)
 		}
 		n.forgotten()
 	case l.identity != 0 && r.Identity != l.identity:

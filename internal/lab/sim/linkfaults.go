@@ -25,47 +25,47 @@ func among(victims []*node) func(protocol.Node) bool {
 func outOf(victims []*node) world.Links { return world.From(names(victims)...) }
 
 // cutting makes a fault that cuts some links, given those out of the victims.
-func cutting(links func(out world.Links) world.Links) func(*nemesis, []*node) func() {
-	return func(n *nemesis, victims []*node) func() { return n.Cut(links(outOf(victims))) }
+func cutting(links func(out world.Links) world.Links) func(*injector, []*node) func() {
+	return func(n *injector, victims []*node) func() { return n.Cut(links(outOf(victims))) }
 }
 
 // anyWay returns the links, their reverses or both.
-func (n *nemesis) anyWay(links world.Links) world.Links {
+func (n *injector) anyWay(links world.Links) world.Links {
 	return pick(n.Rand, links, links, links.Reversed(), links.BothWays())
 }
 
 // dropLarge often takes a lower size than a real black hole would, since frames are small here.
-func dropLarge(n *nemesis, victims []*node) func() {
+func dropLarge(n *injector, victims []*node) func() {
 	return n.DropLarge(n.anyWay(outOf(victims)), spread(n.Rand, 200, fault.LargePacketBytes))
 }
 
-func delay(n *nemesis, victims []*node) func() {
+func delay(n *injector, victims []*node) func() {
 	return n.Delay(n.anyWay(outOf(victims)), n.draw(fault.Late).Delay()*pick[time.Duration](n.Rand, 1, 1, 5))
 }
 
-func narrow(n *nemesis, victims []*node) func() {
+func narrow(n *injector, victims []*node) func() {
 	return n.Limit(n.anyWay(outOf(victims)), len(victims)*spread(n.Rand, 2000, 50_000)).Remove
 }
 
-func mute(n *nemesis, victims []*node) func() { return n.mute(outOf(victims), n.draw(fault.Mute)) }
+func mute(n *injector, victims []*node) func() { return n.mute(outOf(victims), n.draw(fault.Mute)) }
 
-func (n *nemesis) mute(links world.Links, f fault.Fault) func() {
+func (n *injector) mute(links world.Links, f fault.Fault) func() {
 	out, period := f.Cycle()
 	return n.Cut(n.Periodically(links, out, period))
 }
 
-func leak(n *nemesis, victims []*node) func() { return n.leak(outOf(victims), n.draw(fault.Leaky)) }
+func leak(n *injector, victims []*node) func() { return n.leak(outOf(victims), n.draw(fault.Leaky)) }
 
 // resendTime is how long TCP takes to send a lost packet again: a little more than a round trip.
 const resendTime = 75 * time.Millisecond
 
 // leak loses packets, not frames, so it shows as delay.
-func (n *nemesis) leak(links world.Links, f fault.Fault) func() {
+func (n *injector) leak(links world.Links, f fault.Fault) func() {
 	return n.Delay(func(from, to protocol.Node) bool { return links(from, to) && n.Chance(f.Loss()) }, resendTime)
 }
 
 // cutFromGroup leaves a leader in touch with all who give it work or take its orders.
-func cutFromGroup(n *nemesis, victims []*node) func() {
+func cutFromGroup(n *injector, victims []*node) func() {
 	victim, bothWays := among(victims), n.Chance(0.5)
 	return n.Cut(func(from, to protocol.Node) bool {
 		return from.At(to.Site) == to && victim(from) != victim(to) && (bothWays || victim(to))
@@ -75,7 +75,7 @@ func cutFromGroup(n *nemesis, victims []*node) func() {
 // strandDecisions lets a coordinator's leader resolve what it can no longer log, and
 // keeps the votes from its successor, while audits ask that one for the supply.
 // That harms the successor too, so it spares one that has been healed for good.
-func strandDecisions(n *nemesis, victims []*node) func() {
+func strandDecisions(n *injector, victims []*node) func() {
 	old, targets := victims[0].Node, among(n.targets)
 	heal := cutFromGroup(n, victims)
 	release := n.cluster.intercept(func(_, to protocol.Node, frame []byte) bool {
@@ -87,7 +87,7 @@ func strandDecisions(n *nemesis, victims []*node) func() {
 
 // strandPrepares lets a coordinator's leader log Admits whose Prepares are held up on the way to
 // some shards, and then cuts it off from its group. The Prepares race its successor's inquiries.
-func strandPrepares(n *nemesis, victims []*node) func() {
+func strandPrepares(n *injector, victims []*node) func() {
 	old, shards := victims[0].Node, n.Rand.Uint64()|1<<n.Rand.IntN(n.plan.layout.Shards)
 	heal, repaired := func() {}, false
 	deliver := n.hold(func(from, to protocol.Node, frame []byte) bool {
@@ -104,7 +104,7 @@ func strandPrepares(n *nemesis, victims []*node) func() {
 }
 
 // cutSomeLinks cuts the victims off from some sites, in each direction apart.
-func cutSomeLinks(n *nemesis, victims []*node) func() {
+func cutSomeLinks(n *injector, victims []*node) func() {
 	victim, outward, inward := among(victims), n.Rand.Uint32(), n.Rand.Uint32()
 	if n.Chance(0.5) {
 		inward = outward
@@ -114,20 +114,20 @@ func cutSomeLinks(n *nemesis, victims []*node) func() {
 	})
 }
 
-func flap(n *nemesis, victims []*node) func() {
+func flap(n *injector, victims []*node) func() {
 	down := spread(n.Rand, 20*time.Millisecond, time.Second)
 	return n.Cut(n.Periodically(outOf(victims).BothWays(), down, 2*down))
 }
 
 // loseOneLane is a stuck connection for entries or for files.
-func loseOneLane(n *nemesis, victims []*node) func() {
+func loseOneLane(n *injector, victims []*node) func() {
 	links, lane := n.anyWay(outOf(victims)), pick(n.Rand, protocol.Ordered, protocol.Bulk)
 	return n.cluster.intercept(func(from, to protocol.Node, frame []byte) bool {
 		return protocol.KindOf(frame).Lane() == lane && links(from, to)
 	})
 }
 
-func loseOneKind(n *nemesis, victims []*node) func() {
+func loseOneKind(n *injector, victims []*node) func() {
 	victim := among(victims)
 	kind := pick(n.Rand, protocol.KindRaftLog, protocol.KindRaftLog, protocol.KindRaftBulk, protocol.KindOrders,
 		protocol.KindVotes, protocol.KindAnswers, protocol.KindLeading, protocol.KindAuditEnd)
@@ -137,14 +137,14 @@ func loseOneKind(n *nemesis, victims []*node) func() {
 }
 
 // holdBack keeps what the victims send, or copies of it, and delivers that long afterwards.
-func holdBack(n *nemesis, victims []*node) func() {
+func holdBack(n *injector, victims []*node) func() {
 	victim := among(victims)
 	deliver := n.hold(func(from, _ protocol.Node, _ []byte) bool { return victim(from) }, n.Chance(0.5))
 	return func() { deliver(n.duration()) }
 }
 
 // hold keeps the frames that it catches, or copies of them, until deliver is called.
-func (n *nemesis) hold(catches interceptor, copies bool) (deliver func(within time.Duration)) {
+func (n *injector) hold(catches interceptor, copies bool) (deliver func(within time.Duration)) {
 	const maxHeld = 300
 	var held []func()
 	release := n.cluster.intercept(func(from, to protocol.Node, frame []byte) bool {

@@ -19,7 +19,7 @@ type plan struct {
 	gathered           bool                                          // all groups prefer the same sites as leaders
 	coins              int                                           // in genesis
 	oneWay             [protocol.Sites][protocol.Sites]time.Duration // between sites
-	weather            world.Weather
+	conditions         world.Conditions
 	siteBytesPerSecond int // that each site can send to the others; zero if there is no limit
 	syncTime           time.Duration
 	linuxCache         bool // see [world.Disk.CachesFailedWrites]
@@ -53,7 +53,7 @@ func drawPlan(w *world.World) plan {
 		},
 		coins:    spread(r, 10, 2000),
 		gathered: w.Chance(0.3),
-		weather: world.Weather{
+		conditions: world.Conditions{
 			Loss:        pick(r, 0, 0, 0.001, 0.01, 0.03, 0.1),
 			Duplication: pick(r, 0, 0, 0.01, 0.1),
 			Jitter:      pick(r, 0, 0, time.Millisecond, 20*time.Millisecond),
@@ -137,6 +137,6 @@ func (p *plan) drawLimits(w *world.World) {
 		ViewChunkBytes:        pick(r, 0, 1),
 		CopyBytesPerSecond:    pick(r, 0, 100_000),
 		ChunkHashes:           pick(r, 0, p.coins/100+1, p.coins/10+1),
-		PausePatience:         pick(r, 0, 0, 400*time.Millisecond),
+		PauseTimeout:          pick(r, 0, 0, 400*time.Millisecond),
 	}
 }

@@ -93,7 +93,7 @@ func call[T any](p *provider, v *world.Host, items int, request func(*dispatch.D
 			if replied[i] {
 				p.violate("%s replied twice to one request", v.Node)
 			}
-			if replied[i] = true; !p.Chance(p.Weather.Loss) {
+			if replied[i] = true; !p.Chance(p.Conditions.Loss) {
 				hear(i, reply)
 			}
 		})

@@ -41,7 +41,7 @@ func TestTheSameSeedGivesTheSameRun(t *testing.T) {
 func TestSeedsThatOnceFailed(t *testing.T) {
 	for bug, seeds := range map[string][]uint64{
 		"nobody polled during a swap":          {245, 764, 2179, 2460, 2697, 2827, 2958},
-		"a seat was lost in a restart":         {5917},
+		"a membership was lost in a restart":   {5917},
 		"a lost vote cost a round":             {12435},
 		"a transfer waited for a dead source":  {20626, 22893, 558343121},
 		"a repair was not synced":              {17279},
@@ -69,7 +69,7 @@ func TestStrandedDecisionsSpareOnlyTheHealedSites(t *testing.T) {
 	}
 	votes := protocol.Encode(&protocol.Votes{})
 	for _, targets := range [][]*node{group, group[:maxFaulty]} {
-		undo := strandDecisions(&nemesis{run: r, targets: targets}, targets[:1])
+		undo := strandDecisions(&injector{run: r, targets: targets}, targets[:1])
 		catches := *r.cluster.interceptors[0]
 		for _, successor := range group[1:] {
 			if lost := catches(protocol.Node{Role: protocol.Shard}, successor.Node, votes); lost != slices.Contains(targets, successor) {

@@ -11,7 +11,7 @@ import (
 )
 
 func TestOutcomeThatHasNotArrivedIsNeverExpired(t *testing.T) {
-	r := newRealmWith(t, server.Config{Coordinator: coordinator.Limits{BucketSeconds: 1, VolumeBuckets: 2}})
+	r := newClusterWith(t, server.Config{Coordinator: coordinator.Limits{BucketSeconds: 1, VolumeBuckets: 2}})
 	old := r.swap(r.coins[1:2], coins{r.coin(100)})
 	r.expect(old, protocol.Confirmed)
 	home := protocol.Node{Role: protocol.Coordinator, Group: layout.HomeOf(&old.Tag)}
@@ -49,7 +49,7 @@ func TestOutcomeThatHasNotArrivedIsNeverExpired(t *testing.T) {
 }
 
 // swapAt returns a payment for a coordinator group, of a coin that does not exist.
-func (r *realm) swapAt(home protocol.Node) protocol.Swap {
+func (r *cluster) swapAt(home protocol.Node) protocol.Swap {
 	for {
 		if swap := r.swap(coins{r.coin(100)}, coins{r.coin(100)}); layout.HomeOf(&swap.Tag) == home.Group {
 			return swap
@@ -57,7 +57,7 @@ func (r *realm) swapAt(home protocol.Node) protocol.Swap {
 	}
 }
 
-func (r *realm) expect(swap protocol.Swap, want protocol.Answer) {
+func (r *cluster) expect(swap protocol.Swap, want protocol.Answer) {
 	r.Helper()
 	if got := r.submit(swap); got != want {
 		r.Fatalf("the answer was %d, not %d", got, want)

@@ -14,13 +14,13 @@ import (
 // and it is outvoted two to one, yet the two that return may fetch its checkpoint. Then it has a
 // majority, and the two sound replicas erase themselves.
 func TestADivergedReplicaIsNoSource(t *testing.T) {
-	defer func() { realmSeed, startsLate = 1, func(protocol.Node) bool { return false } }()
+	defer func() { clusterSeed, startsLate = 1, func(protocol.Node) bool { return false } }()
 	odd := protocol.Node{Role: protocol.Shard, Group: left, Site: 2}
 	away := []protocol.Node{odd.At(0), odd.At(1)}
 	startsLate = func(n protocol.Node) bool { return slices.Contains(away, n) }
 	lost, runs := 0, 40
-	for realmSeed = 1; realmSeed <= uint64(runs); realmSeed++ {
-		r := newRealmWith(t, server.Config{Replica: replica.Limits{LogBytes: 4000}}, odd)
+	for clusterSeed = 1; clusterSeed <= uint64(runs); clusterSeed++ {
+		r := newClusterWith(t, server.Config{Replica: replica.Limits{LogBytes: 4000}}, odd)
 		own := slices.DeleteFunc(slices.Clone(r.coins), func(h protocol.Hash) bool { return layout.ShardOf(&h) != left })
 		victim, coin := own[len(own)-1], r.coins[1]
 		if coin == victim {
@@ -53,7 +53,7 @@ func TestADivergedReplicaIsNoSource(t *testing.T) {
 		if answer := r.pay(coins{victim}, coins{r.coin(100)}); answer != protocol.Confirmed {
 			if lost++; lost == 1 {
 				t.Logf("seed %d: a good coin is answered %d (InputAbsent is %d); audit balanced: %v; coins at the five sites: %v",
-					realmSeed, answer, protocol.InputAbsent, balanced, held)
+					clusterSeed, answer, protocol.InputAbsent, balanced, held)
 			}
 		}
 		r.Close()

@@ -33,7 +33,7 @@ func withinPadding(frame []byte, at int) bool {
 // A follower's real frames to its peers are sent again, with one number at a time made extreme.
 func TestNoReplicasFrameWithAnExtremeNumberStopsItsGroup(t *testing.T) {
 	thief := protocol.Node{Role: protocol.Coordinator, Site: thiefSite}
-	record := func(r *realm) map[string][]byte {
+	record := func(r *cluster) map[string][]byte {
 		frames := map[string][]byte{} // the last of each kind
 		r.Filter = func(from, to protocol.Node, frame []byte) bool {
 			if from == thief && protocol.KindOf(frame).IsRaft() {
@@ -45,7 +45,7 @@ func TestNoReplicasFrameWithAnExtremeNumberStopsItsGroup(t *testing.T) {
 		r.Filter = nil
 		return frames
 	}
-	samples := record(newRealm(t))
+	samples := record(newCluster(t))
 	for _, name := range slices.Sorted(maps.Keys(samples)) {
 		if name[len(name)-1] > 'b' { // the leader and one follower will do
 			continue
@@ -57,7 +57,7 @@ func TestNoReplicasFrameWithAnExtremeNumberStopsItsGroup(t *testing.T) {
 			for _, n := range []uint64{protocol.MaxStep, storage.MaxPosition} {
 				t.Run(fmt.Sprintf("%s field %d is %#x", name, field, n), func(t *testing.T) {
 					t.Parallel()
-					r := newRealm(t)
+					r := newCluster(t)
 					frame := record(r)[name]
 					forged := slices.Concat(frame[:numberAt(frame, field)], binary.AppendUvarint(nil, n), frame[numberAt(frame, field+1):])
 					host := r.Host(thief.At(protocol.Site(name[len(name)-1] - 'a')))

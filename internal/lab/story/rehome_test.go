@@ -111,7 +111,7 @@ func TestAnAuditorWithAStaleMapAsksEveryHome(t *testing.T) {
 	answer := s.supplies()[0]
 
 	// The third group is in the validator's map, but nothing there says that it is a home.
-	r := newRealm(t)
+	r := newCluster(t)
 	host, asked, finished := r.Host(validator), false, false
 	for site := range protocol.Site(protocol.Sites) {
 		r.Add(protocol.Node{Role: protocol.Coordinator, Group: 2, Site: site}, nil) // and is never started

@@ -22,8 +22,8 @@ type steadyLoad struct {
 	refused [protocol.Sites]int
 }
 
-func newLoadedRealm(t *testing.T) (*realm, *steadyLoad) {
-	r := newRealmWith(t, server.Config{Ranking: [protocol.Sites]protocol.Site{leadingSite, 1, 3, 0, 4}})
+func newLoadedCluster(t *testing.T) (*cluster, *steadyLoad) {
+	r := newClusterWith(t, server.Config{Ranking: [protocol.Sites]protocol.Site{leadingSite, 1, 3, 0, 4}})
 	var unspent coins
 	for _, in := range r.coins[1:] {
 		for range 1000 {
@@ -71,7 +71,7 @@ func TestPlannedHandOverDelaysNoPaymentByMuch(t *testing.T) {
 		"both":         {protocol.Coordinator, protocol.Shard},
 	} {
 		t.Run(name, func(t *testing.T) {
-			r, load := newLoadedRealm(t)
+			r, load := newLoadedCluster(t)
 			for _, node := range layout.Nodes(roles...) {
 				if node.Site == leadingSite {
 					r.Host(node).Do(r.member(node).HandOver)
@@ -90,7 +90,7 @@ func TestOnlyAValidatorThatIsCutOffSaysTryAgain(t *testing.T) {
 		"two sites together": {[]protocol.Site{leadingSite, 1}, []protocol.Site{0, 3, 4}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			r, load := newLoadedRealm(t)
+			r, load := newLoadedCluster(t)
 			inside := func(n protocol.Node) bool {
 				return n.Site == test.cutOff[0] || n.Site == test.cutOff[len(test.cutOff)-1]
 			}

@@ -12,12 +12,12 @@ import (
 
 func TestSlowClusterIsSlowNotStopped(t *testing.T) {
 	const promised = 30 * time.Second
-	for name, slowDown := range map[string]func(*realm){
-		"every frame is late": (*realm).delayLinks,
-		"all links freeze":    (*realm).freezeLinks,
+	for name, slowDown := range map[string]func(*cluster){
+		"every frame is late": (*cluster).delayLinks,
+		"all links freeze":    (*cluster).freezeLinks,
 	} {
 		t.Run(name, func(t *testing.T) {
-			r := newRealm(t)
+			r := newCluster(t)
 			slowDown(r)
 			for _, host := range r.Hosts() {
 				if site := host.Node.Site; site == 3 || site == 4 { // the shards' leaders and their successors
@@ -40,13 +40,13 @@ func TestSlowClusterIsSlowNotStopped(t *testing.T) {
 }
 
 // delayLinks makes every frame take from one to two seconds.
-func (r *realm) delayLinks() {
+func (r *cluster) delayLinks() {
 	r.Latency = func(_, _ protocol.Node) time.Duration { return time.Second }
-	r.Weather.Jitter = time.Second
+	r.Conditions.Jitter = time.Second
 }
 
 // freezeLinks holds all frames for one to two seconds at a time, as a starved relay does.
-func (r *realm) freezeLinks() {
+func (r *cluster) freezeLinks() {
 	usual, thawAt := r.Latency, time.Duration(0)
 	r.Latency = func(from, to protocol.Node) time.Duration {
 		if r.Now() > thawAt+200*time.Millisecond {
@@ -57,7 +57,7 @@ func (r *realm) freezeLinks() {
 }
 
 // keepStalling pauses a process every few seconds, for up to one and a half.
-func (r *realm) keepStalling(host *world.Host) {
+func (r *cluster) keepStalling(host *world.Host) {
 	r.After(r.Between(2*time.Second, 8*time.Second), func() {
 		host.Pause()
 		r.After(r.Between(0, 1500*time.Millisecond), func() {
@@ -68,7 +68,7 @@ func (r *realm) keepStalling(host *world.Host) {
 }
 
 // insist sends one payment again and again, until it is confirmed or the time is up.
-func (r *realm) insist(inputs, outputs coins, limit time.Duration) (answer protocol.Answer, took time.Duration) {
+func (r *cluster) insist(inputs, outputs coins, limit time.Duration) (answer protocol.Answer, took time.Duration) {
 	began, swap := r.Now(), r.swap(inputs, outputs)
 	for answer = r.submit(swap); answer != protocol.Confirmed && r.Now()-began < limit; answer = r.submit(swap) {
 		r.World.Run(100 * time.Millisecond)

@@ -103,7 +103,7 @@ func TestImpairmentsHitOnlyTheirLinks(t *testing.T) {
 
 func TestOnlyTheOrderedLaneWaitsForADelayedFrame(t *testing.T) {
 	w, la, _, lb := listeners(t)
-	w.Weather.InOrder = true
+	w.Conditions.InOrder = true
 	heal := w.Delay(From(a), time.Second)
 	la.send(b, protocol.KindRaftLog, 1)
 	heal()

@@ -12,8 +12,8 @@ import (
 // A Network says how frames travel. Its fields may be changed at any time.
 type Network struct {
 	// Latency is the one-way delay of a link.
-	Latency func(from, to protocol.Node) time.Duration
-	Weather Weather
+	Latency    func(from, to protocol.Node) time.Duration
+	Conditions Conditions
 	// Filter, if set, sees each frame as it is sent, and loses it by returning
 	// false. A story may keep the frame for [World.Deliver].
 	Filter func(from, to protocol.Node, frame []byte) bool
@@ -24,9 +24,9 @@ type Network struct {
 	bottlenecks []*Bottleneck
 }
 
-// Weather is what chance does to frames. In the zero Weather every link
+// Conditions say what chance does to frames. In the zero value every link
 // delivers all its frames, once and in order.
-type Weather struct {
+type Conditions struct {
 	Loss, Duplication float64       // the share of frames lost, and sent twice
 	Jitter            time.Duration // each frame is delayed by up to this much
 	Straggling        float64       // the share of frames delayed by up to StraggleBy as well
@@ -83,9 +83,9 @@ type transit struct {
 func (w *World) forward(t transit, wait time.Duration) {
 	if len(t.ahead) > 0 {
 		w.enqueueAfter(t, wait)
-	} else if !w.Chance(w.Weather.Loss) {
+	} else if !w.Chance(w.Conditions.Loss) {
 		w.carry(t, wait)
-		if w.Chance(w.Weather.Duplication) {
+		if w.Chance(w.Conditions.Duplication) {
 			w.carry(t, wait)
 		}
 	}
@@ -101,11 +101,11 @@ func (w *World) enqueueAfter(t transit, wait time.Duration) {
 
 func (w *World) carry(t transit, wait time.Duration) {
 	from := t.sender.host
-	delay := wait + t.delay + w.Latency(from.Node, t.to.Node) + w.Between(0, w.Weather.Jitter)
-	if w.Chance(w.Weather.Straggling) {
-		delay += w.Between(0, w.Weather.StraggleBy)
+	delay := wait + t.delay + w.Latency(from.Node, t.to.Node) + w.Between(0, w.Conditions.Jitter)
+	if w.Chance(w.Conditions.Straggling) {
+		delay += w.Between(0, w.Conditions.StraggleBy)
 	}
-	if w.Weather.InOrder && protocol.KindOf(t.frame).Lane() == protocol.Ordered {
+	if w.Conditions.InOrder && protocol.KindOf(t.frame).Lane() == protocol.Ordered {
 		delay = max(delay, from.lastOrdered[t.to]-w.now)
 		from.lastOrdered[t.to] = w.now + delay
 	}

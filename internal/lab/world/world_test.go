@@ -64,7 +64,7 @@ func content(dir storage.FS, name string) string {
 func TestTheSeedDecidesTheTrace(t *testing.T) {
 	trace := func(seed uint64) uint64 {
 		w, _, _ := pair(t, seed)
-		w.Weather = Weather{Loss: 0.1, Duplication: 0.1, Jitter: 30 * time.Millisecond}
+		w.Conditions = Conditions{Loss: 0.1, Duplication: 0.1, Jitter: 30 * time.Millisecond}
 		w.Run(time.Second)
 		return w.TraceHash()
 	}

@@ -19,8 +19,8 @@ import (
 // entries, and then asks only the leader and the one follower whose word will reach it first.
 
 const (
-	// hurryTime is how long one call of [Node.Hurry] lasts.
-	hurryTime = 5 * time.Second
+	// wantedFor is how long one call of [Node.WantEarlyCommits] lasts.
+	wantedFor = 5 * time.Second
 	// ackDelay is how long a leader holds back the news of a write, which its next entries or
 	// its next write may bring as well. The second follower's word takes longer still.
 	ackDelay = 12 * time.Millisecond
@@ -32,14 +32,14 @@ const (
 
 // earlyCommit is a replica's part in early commits, as the one who asks or who tells.
 type earlyCommit struct {
-	node       *Node
-	hurryUntil time.Duration
-	trips      [protocol.Sites]time.Duration // the shortest round trips of late
-	tellAt     time.Duration                 // when a leader is to tell of its last write, or 0
+	node        *Node
+	wantedUntil time.Duration
+	trips       [protocol.Sites]time.Duration // the shortest round trips of late
+	tellAt      time.Duration                 // when a leader is to tell of its last write, or 0
 }
 
-// Hurry says that somebody at this site is waiting for the entries that we apply.
-func (n *Node) Hurry() { n.earlyCommit.hurryUntil = n.View.Now + hurryTime }
+// WantEarlyCommits says that somebody at this site is waiting for the entries that we apply.
+func (n *Node) WantEarlyCommits() { n.earlyCommit.wantedUntil = n.View.Now + wantedFor }
 
 func (c *earlyCommit) hear(p *peers.Peer) {
 	if trip := &c.trips[p.Site]; *trip == 0 {
@@ -52,7 +52,7 @@ func (c *earlyCommit) hear(p *peers.Peer) {
 // wanted returns the sites from which we want an [Ack] for each write.
 func (c *earlyCommit) wanted() (sites protocol.SiteSet) {
 	n, v := c.node, c.node.View
-	if v.Now >= c.hurryUntil || n.term.leader == 0 || n.leads() {
+	if v.Now >= c.wantedUntil || n.term.leader == 0 || n.leads() {
 		return 0
 	}
 	leader, quickest := n.term.leader.Site(), peers.Never

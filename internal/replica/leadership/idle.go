@@ -23,12 +23,12 @@ func (s *State) idle() bool {
 	if l := s.leading; l != nil {
 		return s.IdleAfter > 0 && l.successor == 0 && v.Now-l.busyAt >= s.IdleAfter
 	}
-	return s.leaderPause() > 0 && !s.worried() && !v.Own.Recovering && !v.Own.CatchingUp
+	return s.leaderPause() > 0 && !s.suspectsLeader() && !v.Own.Recovering && !v.Own.CatchingUp
 }
 
 // isContent reports whether a follower needs nothing of us, its leader.
 func (s *State) isContent(p *peers.Peer) bool {
-	return s.view.KeepsUp(p) && p.Voter && !p.Worried && p.Fitness == peers.Willing
+	return s.view.KeepsUp(p) && p.Voter && !p.WantsHeartbeats && p.Fitness == peers.Willing
 }
 
 // leaderPause returns the pause that our leader has announced.
@@ -41,7 +41,7 @@ func (s *State) leaderPause() time.Duration {
 }
 
 // nextTick returns when to take the next sample. In an idle group a follower takes it
-// just when it would begin to worry.
+// just when it would begin to suspect the leader.
 func (s *State) nextTick() time.Duration {
 	switch v := s.view; {
 	case !s.idle():
@@ -49,6 +49,6 @@ func (s *State) nextTick() time.Duration {
 	case s.leading != nil:
 		return v.Now + peers.CalmInterval
 	default:
-		return v.LeaderHeardAt + s.leaderPause() + worryTime
+		return v.LeaderHeardAt + s.leaderPause() + suspectAfter
 	}
 }

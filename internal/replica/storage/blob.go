@@ -28,7 +28,8 @@ type Save struct {
 	Done func()
 }
 
-// A Blob is a file that never changes, named by its content.
+// A Blob is a file of a checkpoint. It never changes, and is named by its content. Logs and
+// reports call it a file, since that is what an operator sees.
 type Blob struct {
 	Label string // lower-case letters, digits and dashes, chosen by the state machine
 	Size  int64
@@ -131,5 +132,5 @@ func OpenBlob(dir FS, blob Blob) (File, error) {
 		file.Close()
 		return nil, err
 	}
-	return patientFile{file}, nil
+	return retryingFile{file}, nil
 }

@@ -46,7 +46,7 @@ func FinishBlob(dir FS, blob Blob) error {
 		return err
 	}
 	defer file.Close()
-	if err := verify(io.Discard, patientFile{file}, blob); err != nil {
+	if err := verify(io.Discard, retryingFile{file}, blob); err != nil {
 		return errors.Join(err, dir.Remove(partial))
 	}
 	if err := file.Sync(); err != nil {

@@ -21,9 +21,9 @@ type Type uint8
 
 // The types of message.
 const (
-	Want    Type = iota // asks for Size bytes of a file, from Offset
+	Want    Type = iota // asks for Size bytes of a blob, from Offset
 	Piece               // answers with Data
-	Absent              // answers that the sender cannot read the file
+	Absent              // answers that the sender cannot read the blob
 	BadCopy             // tells a source that what it sent failed its checksum
 	Ping                // asks for SentAt to be sent back at once
 	Pong                // sends it back

@@ -17,7 +17,7 @@ const (
 	// minPieceBytes is the smallest piece that a low rate leads to.
 	minPieceBytes = 16 << 10
 	// A request is repeated when its peer has answered one that was made overtakenBy later, or after
-	// a silence. A second silence is a failure. The silence doubles with each of a file's first few
+	// a silence. A second silence is a failure. The silence doubles with each of a blob's first few
 	// rounds, in case it is our own link that is slow.
 	overtakenBy  = 500 * time.Millisecond
 	firstSilence = 600 * time.Millisecond
@@ -36,10 +36,10 @@ type peer struct {
 	refusals   int
 }
 
-// A request is for one piece of a file.
+// A request is for one piece of a blob.
 type request struct {
 	span
-	file     *file
+	download *download
 	to       protocol.Site
 	askedAt  time.Duration
 	timedOut bool
@@ -55,17 +55,17 @@ func (f *Fetcher) request(now time.Duration, sources []protocol.Site) (next time
 		room -= q.size
 	}
 	next = env.Never
-	for i := 0; i < len(f.files); {
-		file := f.files[i]
-		source, found := f.sourceFor(file, sources, now)
+	for i := 0; i < len(f.downloads); {
+		download := f.downloads[i]
+		source, found := f.sourceFor(download, sources, now)
 		switch {
-		case now < file.restUntil:
-			next = min(next, file.restUntil)
-		case file.recheck:
+		case now < download.restUntil:
+			next = min(next, download.restUntil)
+		case download.recheck:
 			if !f.checking {
-				f.check(file)
+				f.check(download)
 			}
-		case len(file.unasked) == 0 || len(sources) == 0:
+		case len(download.unasked) == 0 || len(sources) == 0:
 		case !found:
 			f.endRound(i, now)
 			continue
@@ -74,7 +74,7 @@ func (f *Fetcher) request(now time.Duration, sources []protocol.Site) (next time
 		case now < f.rate.Next():
 			return min(next, f.rate.Next())
 		default:
-			q := &request{span: file.take(min(max(f.rate.BurstBytes(), minPieceBytes), f.cfg.PieceBytes, maxPieceBytes)), file: file, to: source}
+			q := &request{span: download.take(min(max(f.rate.BurstBytes(), minPieceBytes), f.cfg.PieceBytes, maxPieceBytes)), download: download, to: source}
 			f.window, room = append(f.window, q), room-q.size
 			f.ask(q, now)
 			continue
@@ -85,19 +85,19 @@ func (f *Fetcher) request(now time.Duration, sources []protocol.Site) (next time
 }
 
 // take returns the next piece to ask for.
-func (file *file) take(maxBytes int) span {
-	rest := &file.unasked[0]
+func (download *download) take(maxBytes int) span {
+	rest := &download.unasked[0]
 	piece := span{rest.offset, min(rest.size, int64(maxBytes))}
 	if *rest = (span{rest.offset + piece.size, rest.size - piece.size}); rest.size == 0 {
-		file.unasked = file.unasked[1:]
+		download.unasked = download.unasked[1:]
 	}
 	return piece
 }
 
-func (f *Fetcher) sourceFor(file *file, sources []protocol.Site, now time.Duration) (source protocol.Site, found bool) {
+func (f *Fetcher) sourceFor(download *download, sources []protocol.Site, now time.Duration) (source protocol.Site, found bool) {
 	for _, site := range sources {
 		switch {
-		case file.failed[site]:
+		case download.failed[site]:
 		case now >= f.peers[site].avoidUntil:
 			return site, true
 		case !found:
@@ -110,14 +110,14 @@ func (f *Fetcher) sourceFor(file *file, sources []protocol.Site, now time.Durati
 func (f *Fetcher) ask(q *request, now time.Duration) {
 	q.askedAt = now
 	f.rate.Spend(now, int(q.size))
-	f.send(q.to, &Message{Type: Want, Blob: q.file.blob, Offset: q.offset, Size: q.size})
+	f.send(q.to, &Message{Type: Want, Blob: q.download.blob, Offset: q.offset, Size: q.size})
 }
 
 func (f *Fetcher) repeatRequests(now time.Duration) {
 	var failed []*request
 	for _, q := range f.window {
 		p := &f.peers[q.to]
-		switch timedOut := now-max(p.pieceAt, q.askedAt) > firstSilence<<min(q.file.rounds, maxDoublings); {
+		switch timedOut := now-max(p.pieceAt, q.askedAt) > firstSilence<<min(q.download.rounds, maxDoublings); {
 		case q.answered():
 		case timedOut && q.timedOut:
 			p.avoidUntil, failed = now+avoidTime, append(failed, q)
@@ -127,7 +127,7 @@ func (f *Fetcher) repeatRequests(now time.Duration) {
 		}
 	}
 	for _, q := range failed {
-		f.fail(q.file, q.to)
+		f.fail(q.download, q.to)
 	}
 }
 
@@ -136,36 +136,36 @@ func (f *Fetcher) Avoid(site protocol.Site) {
 	f.peers[site].avoidUntil = f.env.Now() + avoidTime
 	for _, q := range slices.Clone(f.window) {
 		if q.to == site && !q.answered() {
-			f.fail(q.file, site)
+			f.fail(q.download, site)
 		}
 	}
 }
 
-// fail withdraws all that a peer has been asked of a file, so that the next is asked for it.
-func (f *Fetcher) fail(file *file, site protocol.Site) {
-	file.failed[site] = true
+// fail withdraws all that a peer has been asked of a blob, so that the next is asked for it.
+func (f *Fetcher) fail(download *download, site protocol.Site) {
+	download.failed[site] = true
 	f.window = slices.DeleteFunc(f.window, func(q *request) bool {
-		withdrawn := q.file == file && q.to == site && !q.answered()
+		withdrawn := q.download == download && q.to == site && !q.answered()
 		if withdrawn {
-			file.unasked = slices.Insert(file.unasked, 0, q.span)
+			download.unasked = slices.Insert(download.unasked, 0, q.span)
 		}
 		return withdrawn
 	})
 }
 
-// takeAnswer takes a piece, or word that a peer lacks a file.
+// takeAnswer takes a piece, or word that a peer lacks a blob.
 func (f *Fetcher) takeAnswer(from protocol.Site, m *Message) {
 	p, now := &f.peers[from], f.env.Now()
 	for _, q := range f.window {
 		switch {
-		case q.file.blob != m.Blob || q.answered():
+		case q.download.blob != m.Blob || q.answered():
 		case m.Type == Absent && q.to == from:
 			p.refusals++
-			f.fail(q.file, from)
+			f.fail(q.download, from)
 			return
 		case m.Type == Piece && q.span == span{m.Offset, int64(len(m.Data))}:
 			p.pieceAt, p.answeredTo, p.avoidUntil = now, max(p.answeredTo, q.askedAt), 0
-			q.answer, q.file.senders[from], f.pieceAt = m, true, now
+			q.answer, q.download.senders[from], f.pieceAt = m, true, now
 		}
 	}
 }

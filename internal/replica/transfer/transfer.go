@@ -1,15 +1,15 @@
-// Package transfer is the one way in which a replica gets a file from its peers, whether the
-// file is part of a peer's checkpoint, of the archive, or has been found damaged.
+// Package transfer is the one way in which a replica gets a blob from its peers, whether the
+// blob is part of a peer's checkpoint, of the archive, or has been found damaged.
 //
-// Files are [storage.Blob]s, which are named by their content. So any peer's copy will do, and
-// a file is in place only once it has passed its checksum and is durable.
+// A [storage.Blob] is a file that is named by its content. So any peer's copy will do, and
+// a blob is in place only once it has passed its checksum and is durable.
 //
-// There is one rule for retrying. A file is asked of the best peer that has not yet failed
-// it. A peer fails a file by not having it, by sending a bad copy, or by falling silent. When
-// all have failed, a round has ended, and the next begins. If nothing of the file came in that
+// There is one rule for retrying. A blob is asked of the best peer that has not yet failed
+// it. A peer fails a blob by not having it, by sending a bad copy, or by falling silent. When
+// all have failed, a round has ended, and the next begins. If nothing of the blob came in that
 // round, it first goes to the back of the line and rests, and is looked for on our own disk.
 // What has arrived of it is kept.
-// No file is ever given up, since its last holder may only be away.
+// No blob is ever given up, since its last holder may only be away.
 //
 // Fetching takes only what live traffic leaves of the network; see [pace.Rate].
 package transfer
@@ -28,15 +28,15 @@ import (
 )
 
 const (
-	// A file rests for firstRest after its first round, and twice as long after each of the next few.
+	// A blob rests for firstRest after its first round, and twice as long after each of the next few.
 	firstRest    = 500 * time.Millisecond
 	maxDoublings = 3
-	// syncBytes is how much of a file is written between syncs, so that it never
+	// syncBytes is how much of a blob is written between syncs, so that it never
 	// reaches the device all at once, ahead of the log.
 	syncBytes = 4 << 20
 )
 
-// A Config says whose files are fetched, and how.
+// A Config says whose blobs are fetched, and how.
 type Config struct {
 	Self protocol.Node
 	Log  *slog.Logger
@@ -46,35 +46,35 @@ type Config struct {
 	MaxBytesPerSecond int
 	// Changed is called when [Fetcher.Missing] would yield something else.
 	Changed func()
-	// Suspect is called with a file that a peer wanted, and that we could not supply.
+	// Suspect is called with a blob that a peer wanted, and that we could not supply.
 	Suspect func(storage.Blob)
 }
 
-// A Fetcher fetches files from the other replicas of its group, and serves them theirs.
+// A Fetcher fetches blobs from the other replicas of its group, and serves them theirs.
 type Fetcher struct {
 	cfg  Config
 	env  env.Env
 	dir  storage.FS
 	jobs storage.Jobs
 
-	files   []*file    // in the order of fetching
-	window  []*request // asked for, and not yet written
-	peers   [protocol.Sites]peer
-	rate    pace.Rate
-	urgent  bool
-	pieceAt time.Duration // when the last piece came
-	probeAt time.Duration
+	downloads []*download // in the order of fetching
+	window    []*request  // asked for, and not yet written
+	peers     [protocol.Sites]peer
+	rate      pace.Rate
+	urgent    bool
+	pieceAt   time.Duration // when the last piece came
+	probeAt   time.Duration
 
 	checking, writing bool
 	reads             int // for peers
 }
 
-// A file is one that is wanted.
-type file struct {
+// A download is a blob that is wanted.
+type download struct {
 	blob          storage.Blob
 	missing       bool   // for certain; otherwise it is only suspect
 	recheck       bool   // our own disk is to be tried next
-	hastened      bool   // it has been moved ahead of the rest
+	prioritized   bool   // it has been moved ahead of the rest
 	unasked       []span // what is yet to be requested
 	written       int64
 	writtenBefore int64 // this round began
@@ -86,69 +86,71 @@ type file struct {
 
 type span struct{ offset, size int64 }
 
-func newFile(blob storage.Blob) *file { return &file{blob: blob, unasked: []span{{0, blob.Size}}} }
+func newDownload(blob storage.Blob) *download {
+	return &download{blob: blob, unasked: []span{{0, blob.Size}}}
+}
 
 // New returns a Fetcher that wants nothing.
 func New(e env.Env, dir storage.FS, cfg Config) *Fetcher {
 	return &Fetcher{cfg: cfg, env: e, dir: dir, jobs: storage.Jobs{Env: e}, rate: pace.NewRate(cfg.MaxBytesPerSecond)}
 }
 
-// Fetch puts files that are known to be missing at the end of the line, unless they are in it.
+// Fetch puts blobs that are known to be missing at the end of the line, unless they are in it.
 func (f *Fetcher) Fetch(blobs []storage.Blob) {
-	known := make(map[storage.Blob]*file, len(f.files))
-	for _, file := range f.files {
-		known[file.blob] = file
+	known := make(map[storage.Blob]*download, len(f.downloads))
+	for _, download := range f.downloads {
+		known[download.blob] = download
 	}
 	for _, blob := range blobs {
 		if known[blob] == nil {
-			known[blob] = newFile(blob)
-			f.files = append(f.files, known[blob])
+			known[blob] = newDownload(blob)
+			f.downloads = append(f.downloads, known[blob])
 		}
 		known[blob].missing = true
 	}
 	f.cfg.Changed()
 }
 
-// Check reads a file through, and fetches it if it is missing or damaged. It goes ahead of
-// the files given to [Fetcher.Fetch], also if it is one of them.
+// Check reads a blob through, and fetches it if it is missing or damaged. It goes ahead of
+// the blobs given to [Fetcher.Fetch], also if it is one of them.
 func (f *Fetcher) Check(blob storage.Blob) {
-	wanted := newFile(blob)
+	wanted := newDownload(blob)
 	wanted.recheck = true
-	if i := slices.IndexFunc(f.files, func(other *file) bool { return other.blob == blob }); i >= 0 {
-		if wanted = f.files[i]; wanted.hastened {
+	if i := slices.IndexFunc(f.downloads, func(other *download) bool { return other.blob == blob }); i >= 0 {
+		if wanted = f.downloads[i]; wanted.prioritized {
 			return
 		}
-		f.files = slices.Delete(f.files, i, i+1)
+		f.downloads = slices.Delete(f.downloads, i, i+1)
 	}
 	ahead := 0
-	for ahead < len(f.files) && f.files[ahead].hastened {
+	for ahead < len(f.downloads) && f.downloads[ahead].prioritized {
 		ahead++
 	}
-	wanted.hastened, f.files = true, slices.Insert(f.files, ahead, wanted)
+	wanted.prioritized, f.downloads = true, slices.Insert(f.downloads, ahead, wanted)
 }
 
-// KeepOnly stops fetching the files that are not listed.
+// KeepOnly stops fetching the blobs that are not listed.
 func (f *Fetcher) KeepOnly(listed []storage.Blob) {
-	if len(f.files) == 0 {
+	if len(f.downloads) == 0 {
 		return
 	}
 	kept := make(map[storage.Blob]bool, len(listed))
 	for _, blob := range listed {
 		kept[blob] = true
 	}
-	f.remove(func(file *file) bool { return !kept[file.blob] })
+	f.remove(func(download *download) bool { return !kept[download.blob] })
 }
 
-func (f *Fetcher) remove(unwanted func(*file) bool) {
-	f.files = slices.DeleteFunc(f.files, unwanted)
-	f.window = slices.DeleteFunc(f.window, func(q *request) bool { return unwanted(q.file) })
+func (f *Fetcher) remove(unwanted func(*download) bool) {
+	f.downloads = slices.DeleteFunc(f.downloads, unwanted)
+	f.window = slices.DeleteFunc(f.window, func(q *request) bool { return unwanted(q.download) })
 	f.cfg.Changed()
 }
 
-// Missing yields each file that is known to be missing, and the rounds in which no peer supplied it.
+// Missing yields each blob that is known to be missing, and the rounds in which no peer supplied it.
 func (f *Fetcher) Missing(yield func(blob storage.Blob, rounds int) bool) {
-	for _, file := range f.files {
-		if file.missing && !yield(file.blob, file.rounds) {
+	for _, download := range f.downloads {
+		if download.missing && !yield(download.blob, download.rounds) {
 			return
 		}
 	}
@@ -156,9 +158,9 @@ func (f *Fetcher) Missing(yield func(blob storage.Blob, rounds int) bool) {
 
 // MissingBytes returns what is left to fetch.
 func (f *Fetcher) MissingBytes() (total int64) {
-	for _, file := range f.files {
-		if file.missing {
-			total += file.blob.Size - file.written
+	for _, download := range f.downloads {
+		if download.missing {
+			total += download.blob.Size - download.written
 		}
 	}
 	return total
@@ -176,13 +178,13 @@ func (f *Fetcher) ProgressAt(site protocol.Site) time.Duration {
 	return f.pieceAt
 }
 
-// Refusals counts the times that a peer has not had a file, or has sent a bad copy.
+// Refusals counts the times that a peer has not had a blob, or has sent a bad copy.
 func (f *Fetcher) Refusals(site protocol.Site) int { return f.peers[site].refusals }
 
 // Step does what is due, and returns when to call it next. sources returns the peers that may
-// be asked, the best first, and whether a majority is waiting for the files.
+// be asked, the best first, and whether a majority is waiting for the blobs.
 func (f *Fetcher) Step(sources func() (sites []protocol.Site, urgent bool)) time.Duration {
-	if len(f.files) == 0 {
+	if len(f.downloads) == 0 {
 		return env.Never
 	}
 	var sites []protocol.Site
@@ -193,24 +195,24 @@ func (f *Fetcher) Step(sources func() (sites []protocol.Site, urgent bool)) time
 	return min(f.request(now, sites), f.probe(now))
 }
 
-// endRound deals with a file that every peer has failed.
+// endRound deals with a blob that every peer has failed.
 func (f *Fetcher) endRound(i int, now time.Duration) {
-	file := f.files[i]
-	fruitful := file.written > file.writtenBefore
-	if file.failed, file.writtenBefore = [protocol.Sites]bool{}, file.written; fruitful {
+	download := f.downloads[i]
+	fruitful := download.written > download.writtenBefore
+	if download.failed, download.writtenBefore = [protocol.Sites]bool{}, download.written; fruitful {
 		return
 	}
-	if file.rounds == maxDoublings {
-		f.cfg.Log.Warn("no peer has supplied a file: still asking", "file", file.blob.Name())
+	if download.rounds == maxDoublings {
+		f.cfg.Log.Warn("no peer has supplied a file: still asking", "file", download.blob.Name())
 	}
-	file.restUntil = now + firstRest<<min(file.rounds, maxDoublings)
-	file.rounds, file.recheck, file.hastened = file.rounds+1, true, false
-	f.files = append(slices.Delete(f.files, i, i+1), file)
+	download.restUntil = now + firstRest<<min(download.rounds, maxDoublings)
+	download.rounds, download.recheck, download.prioritized = download.rounds+1, true, false
+	f.downloads = append(slices.Delete(f.downloads, i, i+1), download)
 	f.cfg.Changed()
 }
 
-// check looks for a file on our own disk, where an error may have passed.
-func (f *Fetcher) check(wanted *file) {
+// check looks for a blob on our own disk, where an error may have passed.
+func (f *Fetcher) check(wanted *download) {
 	var err error
 	f.checking = true
 	f.jobs.Go(func() error {
@@ -222,8 +224,8 @@ func (f *Fetcher) check(wanted *file) {
 		f.checking, wanted.recheck = false, false
 		switch {
 		case err == nil:
-			f.remove(func(other *file) bool { return other == wanted })
-		case !wanted.missing && slices.Contains(f.files, wanted):
+			f.remove(func(other *download) bool { return other == wanted })
+		case !wanted.missing && slices.Contains(f.downloads, wanted):
 			f.cfg.Log.Error("a file is missing or damaged: asking the peers for it", "damage", err)
 			wanted.missing = true
 			f.cfg.Changed()
@@ -231,16 +233,16 @@ func (f *Fetcher) check(wanted *file) {
 	})
 }
 
-// write stores all the pieces that have come, and checks each file that they complete.
+// write stores all the pieces that have come, and checks each blob that they complete.
 func (f *Fetcher) write() {
 	if f.writing || !slices.ContainsFunc(f.window, (*request).answered) {
 		return
 	}
 	batch := slices.DeleteFunc(slices.Clone(f.window), func(q *request) bool { return !q.answered() })
-	var whole, bad []*file
+	var whole, bad []*download
 	for _, q := range batch {
-		if q.file.written += q.size; q.file.written == q.file.blob.Size {
-			whole = append(whole, q.file)
+		if q.download.written += q.size; q.download.written == q.download.blob.Size {
+			whole = append(whole, q.download)
 		}
 	}
 	f.writing = true
@@ -250,27 +252,29 @@ func (f *Fetcher) write() {
 	}, func() {
 		f.writing, f.pieceAt = false, f.env.Now()
 		f.window = slices.DeleteFunc(f.window, func(q *request) bool { return slices.Contains(batch, q) })
-		for _, file := range bad {
-			f.reject(file)
+		for _, download := range bad {
+			f.reject(download)
 		}
 		if len(whole) > len(bad) {
-			f.remove(func(file *file) bool { return slices.Contains(whole, file) && !slices.Contains(bad, file) })
+			f.remove(func(download *download) bool {
+				return slices.Contains(whole, download) && !slices.Contains(bad, download)
+			})
 		}
 	})
 }
 
-// store runs off the node's goroutine. It returns those of the whole files that fail their checksums.
-func store(dir storage.FS, batch []*request, whole []*file) (bad []*file, err error) {
+// store runs off the node's goroutine. It returns those of the whole blobs that fail their checksums.
+func store(dir storage.FS, batch []*request, whole []*download) (bad []*download, err error) {
 	for _, q := range batch {
 		sync := q.offset/syncBytes != (q.offset+q.size)/syncBytes
-		if err := storage.WritePiece(dir, q.file.blob, q.offset, q.answer.Data, sync); err != nil {
+		if err := storage.WritePiece(dir, q.download.blob, q.offset, q.answer.Data, sync); err != nil {
 			return nil, err
 		}
 	}
-	for _, file := range whole {
-		// The pieces may have been swept away, if the file is no longer wanted.
-		if err := storage.FinishBlob(dir, file.blob); errors.Is(err, storage.ErrDamaged) || errors.Is(err, fs.ErrNotExist) {
-			bad = append(bad, file)
+	for _, download := range whole {
+		// The pieces may have been swept away, if the blob is no longer wanted.
+		if err := storage.FinishBlob(dir, download.blob); errors.Is(err, storage.ErrDamaged) || errors.Is(err, fs.ErrNotExist) {
+			bad = append(bad, download)
 		} else if err != nil {
 			return nil, err
 		}
@@ -281,14 +285,14 @@ func store(dir storage.FS, batch []*request, whole []*file) (bad []*file, err er
 	return bad, dir.Sync() // or a power cut could bring back the damaged copy
 }
 
-// reject starts a file again, and tells those who sent it to check their own copies.
-func (f *Fetcher) reject(file *file) {
-	for site, sent := range file.senders {
+// reject starts a blob again, and tells those who sent it to check their own copies.
+func (f *Fetcher) reject(download *download) {
+	for site, sent := range download.senders {
 		if sent {
-			file.failed[site] = true
+			download.failed[site] = true
 			f.peers[site].refusals++
-			f.send(protocol.Site(site), &Message{Type: BadCopy, Blob: file.blob})
+			f.send(protocol.Site(site), &Message{Type: BadCopy, Blob: download.blob})
 		}
 	}
-	file.unasked, file.written, file.senders = []span{{0, file.blob.Size}}, 0, [protocol.Sites]bool{}
+	download.unasked, download.written, download.senders = []span{{0, download.blob.Size}}, 0, [protocol.Sites]bool{}
 }

@@ -111,7 +111,7 @@ var (
 
 func TestFilesArriveThroughLossAndReordering(t *testing.T) {
 	r := newRig(t)
-	r.Weather = world.Weather{Loss: 0.2, Duplication: 0.1, Jitter: 100 * time.Millisecond}
+	r.Conditions = world.Conditions{Loss: 0.2, Duplication: 0.1, Jitter: 100 * time.Millisecond}
 	r.add(0, 1, 100, large, small, empty)
 	n := r.add(0, 0, 100)
 	n.fetch(everyone[:1], large, small, empty)

@@ -66,7 +66,7 @@ func (a *Auditor) stepJobs(now time.Duration) time.Duration {
 		a.jobs[shard] = slices.DeleteFunc(a.jobs[shard], func(j *job) bool { return now-j.heardAt > jobLease })
 		for _, j := range a.jobs[shard] {
 			if now >= j.askAt {
-				j.askAt = now + readerPatience/2
+				j.askAt = now + readerTimeout/2
 				a.send(j.Replica(), &protocol.ViewAsk{Number: j.Number, From: j.Next, To: j.To})
 			}
 			wake = min(wake, j.askAt)

@@ -15,36 +15,36 @@ import (
 	"kestrel.example/kestrel/internal/validator/dispatch"
 )
 
-// start runs a router whose coordinators never answer by themselves.
-func start(t *testing.T, coordinators int) (w *world.World, host *world.Host, r *dispatch.Dispatcher) {
+// start runs a dispatcher whose coordinators never answer by themselves.
+func start(t *testing.T, coordinators int) (w *world.World, host *world.Host, d *dispatch.Dispatcher) {
 	w = world.New(1)
 	t.Cleanup(w.Close)
 	config := dispatch.Config{Self: protocol.Node{Role: protocol.Validator}, Layout: protocol.Layout{Validators: 1, Coordinators: coordinators, Shards: 1}}
 	host = w.Add(config.Self, func(e env.Env, _ storage.FS) (env.Process, error) {
-		r = dispatch.New(e, config)
-		return r, nil
+		d = dispatch.New(e, config)
+		return d, nil
 	})
 	if err := host.Start(); err != nil {
 		t.Fatal(err)
 	}
-	return w, host, r
+	return w, host, d
 }
 
 func TestOnlyTheGroupThatFallsBehindIsSpared(t *testing.T) {
 	const each, step = 1000, 50 * time.Millisecond
-	w, host, r := start(t, 2)
-	var owed [2][]protocol.Reply
+	w, host, d := start(t, 2)
+	var unsent [2][]protocol.Reply
 	offer := func(group uint16, answered int) {
 		swaps := make([]protocol.Swap, each)
 		for i := range swaps {
 			swaps[i].Tag[0], swaps[i].Expiry = byte(group)<<7, math.MaxInt64
 			binary.LittleEndian.PutUint64(swaps[i].Tag[4:], w.Rand.Uint64())
-			owed[group] = append(owed[group], protocol.Reply{Tag: swaps[i].Tag, Answer: protocol.Confirmed})
+			unsent[group] = append(unsent[group], protocol.Reply{Tag: swaps[i].Tag, Answer: protocol.Confirmed})
 		}
-		r.Submit(swaps, func(int, protocol.Answer) {})
-		answers := &protocol.Answers{Replies: owed[group][:answered]}
-		owed[group] = owed[group][answered:]
-		if err := r.Receive(protocol.Node{Role: protocol.Coordinator, Group: group}, protocol.Encode(answers)); err != nil {
+		d.Submit(swaps, func(int, protocol.Answer) {})
+		answers := &protocol.Answers{Replies: unsent[group][:answered]}
+		unsent[group] = unsent[group][answered:]
+		if err := d.Receive(protocol.Node{Role: protocol.Coordinator, Group: group}, protocol.Encode(answers)); err != nil {
 			t.Error(err)
 		}
 	}
@@ -52,7 +52,7 @@ func TestOnlyTheGroupThatFallsBehindIsSpared(t *testing.T) {
 		host.Do(func() { offer(0, each); offer(1, each/2) })
 		w.Run(step)
 	}
-	if first, second := r.Shed(&protocol.Ref{}), r.Shed(&protocol.Ref{Tag: protocol.Tag{1 << 7}}); first != 0 || second < 0.5 {
+	if first, second := d.Shed(&protocol.Ref{}), d.Shed(&protocol.Ref{Tag: protocol.Tag{1 << 7}}); first != 0 || second < 0.5 {
 		t.Errorf("the groups are spared %v and %v", first, second)
 	}
 }
@@ -61,13 +61,13 @@ func TestOnlyTheGroupThatFallsBehindIsSpared(t *testing.T) {
 // and one question about it many times over.
 func TestCopiesOfOnePaymentCostNoMoreThanOthers(t *testing.T) {
 	const copies, allocationsEach = 2000, 10
-	_, host, r := start(t, 1)
+	_, host, d := start(t, 1)
 	swap := protocol.Swap{Ref: protocol.Ref{Tag: protocol.Tag{1}}, Inputs: []protocol.Hash{{2}}}
 	heard := map[protocol.Answer]int{}
 	hear := func(_ int, a protocol.Answer) { heard[a]++ }
 	answer := func(a protocol.Answer) {
 		frame := protocol.Encode(&protocol.Answers{Replies: slices.Repeat([]protocol.Reply{{Tag: swap.Tag, Answer: a}}, copies)})
-		if err := r.Receive(protocol.Node{Role: protocol.Coordinator}, frame); err != nil {
+		if err := d.Receive(protocol.Node{Role: protocol.Coordinator}, frame); err != nil {
 			t.Error(err)
 		}
 	}
@@ -75,8 +75,8 @@ func TestCopiesOfOnePaymentCostNoMoreThanOthers(t *testing.T) {
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	host.Do(func() {
-		r.Submit(slices.Repeat([]protocol.Swap{swap}, copies), hear)
-		r.Ask(slices.Repeat([]protocol.Ref{swap.Ref}, copies), hear)
+		d.Submit(slices.Repeat([]protocol.Swap{swap}, copies), hear)
+		d.Ask(slices.Repeat([]protocol.Ref{swap.Ref}, copies), hear)
 		answer(protocol.Undecided)
 		answer(protocol.Confirmed)
 	})

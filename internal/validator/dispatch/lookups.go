@@ -21,103 +21,103 @@ type lookup struct {
 
 // Lookup finds whether coins are unspent. Each answer was true at some moment
 // between the call and its reply.
-func (r *Dispatcher) Lookup(hashes []protocol.Hash, reply func(i int, s protocol.CoinState)) {
+func (d *Dispatcher) Lookup(hashes []protocol.Hash, reply func(i int, s protocol.CoinState)) {
 	indexes := make([]int, len(hashes))
 	for i := range indexes {
 		indexes[i] = i
 	}
-	r.startLookups(hashes, indexes, reply, r.env.Now())
+	d.startLookups(hashes, indexes, reply, d.env.Now())
 }
 
 // startLookups asks each shard about those of some hashes that it is thought to own.
-func (r *Dispatcher) startLookups(hashes []protocol.Hash, indexes []int, reply func(int, protocol.CoinState), madeAt time.Duration) {
-	first := len(r.lookups)
+func (d *Dispatcher) startLookups(hashes []protocol.Hash, indexes []int, reply func(int, protocol.CoinState), madeAt time.Duration) {
+	first := len(d.lookups)
 	filling := map[uint16]*lookup{}
 	for i := range hashes {
-		shard := r.locator.ShardOf(&hashes[i])
+		shard := d.locator.ShardOf(&hashes[i])
 		q := filling[shard]
 		if q == nil || len(q.Hashes) == protocol.MaxHashes {
-			r.nextLookup++
-			q = &lookup{Lookup: protocol.Lookup{ID: r.nextLookup}, shard: shard, reply: reply, madeAt: madeAt}
-			filling[shard], r.lookups = q, append(r.lookups, q)
+			d.nextLookup++
+			q = &lookup{Lookup: protocol.Lookup{ID: d.nextLookup}, shard: shard, reply: reply, madeAt: madeAt}
+			filling[shard], d.lookups = q, append(d.lookups, q)
 		}
 		q.Hashes, q.indexes, q.left = append(q.Hashes, hashes[i]), append(q.indexes, indexes[i]), q.left+1
 	}
-	for _, q := range r.lookups[first:] {
-		r.sendLookup(q)
+	for _, q := range d.lookups[first:] {
+		d.sendLookup(q)
 	}
 }
 
 // redirectLookups asks again for the unanswered coins that are now thought to be elsewhere.
-func (r *Dispatcher) redirectLookups() {
-	for _, q := range r.lookups {
+func (d *Dispatcher) redirectLookups() {
+	for _, q := range d.lookups {
 		var hashes []protocol.Hash
 		var indexes []int
 		for i, index := range q.indexes {
-			if index >= 0 && r.locator.ShardOf(&q.Hashes[i]) != q.shard {
+			if index >= 0 && d.locator.ShardOf(&q.Hashes[i]) != q.shard {
 				hashes, indexes = append(hashes, q.Hashes[i]), append(indexes, index)
 				q.indexes[i], q.left = -1, q.left-1
 			}
 		}
-		r.startLookups(hashes, indexes, q.reply, q.madeAt)
+		d.startLookups(hashes, indexes, q.reply, q.madeAt)
 	}
 }
 
-func (r *Dispatcher) sendLookup(q *lookup) {
-	q.sentAt = r.env.Now()
-	r.send(r.shards.To(q.shard), &q.Lookup)
+func (d *Dispatcher) sendLookup(q *lookup) {
+	q.sentAt = d.env.Now()
+	d.send(d.shards.To(q.shard), &q.Lookup)
 }
 
-func (r *Dispatcher) takeCoins(shard uint16, m *protocol.Coins) error {
-	if r.locator.Learn(r.env.Now(), shard, m.Forwards, r.known.Load().Shards) {
-		defer r.relocate()
+func (d *Dispatcher) takeCoins(shard uint16, m *protocol.Coins) error {
+	if d.locator.Learn(d.env.Now(), shard, m.Forwards, d.known.Load().Shards) {
+		defer d.relocate()
 	}
-	at, found := slices.BinarySearchFunc(r.lookups, m.ID, func(q *lookup, id uint64) int { return cmp.Compare(q.ID, id) })
+	at, found := slices.BinarySearchFunc(d.lookups, m.ID, func(q *lookup, id uint64) int { return cmp.Compare(q.ID, id) })
 	if !found {
 		return nil
 	}
-	q := r.lookups[at]
+	q := d.lookups[at]
 	if len(m.States) != len(q.Hashes) {
 		return errors.New("the answer to a look-up does not fit the question")
 	}
 	for i, state := range m.States {
 		if state != protocol.CoinUnknown {
-			r.tell(q, i, state)
+			d.tell(q, i, state)
 		}
 	}
 	return nil
 }
 
-func (r *Dispatcher) tell(q *lookup, i int, state protocol.CoinState) {
+func (d *Dispatcher) tell(q *lookup, i int, state protocol.CoinState) {
 	if index := q.indexes[i]; index >= 0 {
 		q.indexes[i], q.left = -1, q.left-1
 		q.reply(index, state)
 	}
 }
 
-func (r *Dispatcher) resendLookups(shard uint16) {
-	for _, q := range r.lookups {
+func (d *Dispatcher) resendLookups(shard uint16) {
+	for _, q := range d.lookups {
 		if q.shard == shard && q.left > 0 {
-			r.sendLookup(q)
+			d.sendLookup(q)
 		}
 	}
 }
 
-func (r *Dispatcher) watchLookups(now time.Duration) {
+func (d *Dispatcher) watchLookups(now time.Duration) {
 	waiting := map[uint16]bool{}
-	r.lookups = slices.DeleteFunc(r.lookups, func(q *lookup) bool {
+	d.lookups = slices.DeleteFunc(d.lookups, func(q *lookup) bool {
 		if now-q.madeAt >= giveUpAfter {
 			for i := range q.indexes {
-				r.tell(q, i, protocol.CoinUnknown)
+				d.tell(q, i, protocol.CoinUnknown)
 			}
 		}
 		if q.left > 0 && now-q.sentAt >= resendAfter {
-			r.sendLookup(q)
+			d.sendLookup(q)
 		}
 		waiting[q.shard] = waiting[q.shard] || q.left > 0
 		return q.left == 0
 	})
-	for _, shard := range r.known.Load().Shards {
-		r.shards.Watch(now, shard, waiting[shard], r.send)
+	for _, shard := range d.known.Load().Shards {
+		d.shards.Watch(now, shard, waiting[shard], d.send)
 	}
 }

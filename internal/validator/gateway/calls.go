@@ -128,7 +128,7 @@ func (a *answers[T]) put(i int, answer T) {
 // await admits a request and waits for all of its answers.
 func await[T any](ctx context.Context, g *Gateway, r request, a *answers[T]) ([]T, error) {
 	call := callOf(ctx)
-	if err := g.admit(call, call.callsLine, r, len(a.list)); err != nil {
+	if err := g.admit(call, call.callsFlow, r, len(a.list)); err != nil {
 		return nil, err
 	}
 	select {

@@ -218,7 +218,7 @@ func (g *Gateway) chargeTraffic(a *account, price float64) time.Duration {
 func (g *Gateway) chargeExtra(j *job, price float64) {
 	if price > 0 {
 		now := time.Now()
-		g.queue.surcharge(j.line, price, now)
-		j.line.account.allowance.chargeWork(price, now)
+		g.queue.surcharge(j.flow, price, now)
+		j.flow.account.allowance.chargeWork(price, now)
 	}
 }

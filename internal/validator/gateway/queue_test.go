@@ -28,10 +28,10 @@ const (
 var fixedInterval = interval{short: modelInterval, long: modelInterval}
 
 type sender struct {
-	line
+	flow
 	perSecond int
 	forges    bool
-	owed      int // thousandths of a job
+	due       int // thousandths of a job
 
 	// Since the last run began.
 	served, refused int
@@ -46,14 +46,14 @@ func newModel(senders ...*sender) *model {
 }
 
 func (m *model) run(d time.Duration) {
-	owners := map[*line]*sender{}
+	owners := map[*flow]*sender{}
 	for _, s := range m.senders {
-		owners[&s.line], s.served, s.refused, s.longestWait = s, 0, 0, 0
+		owners[&s.flow], s.served, s.refused, s.longestWait = s, 0, 0, 0
 	}
 	for end := m.now.Add(d); m.now.Before(end); m.now = m.now.Add(time.Millisecond) {
 		for _, s := range m.senders {
-			for s.owed += s.perSecond; s.owed >= 1000; s.owed -= 1000 {
-				if !m.push(job{to: 64, bytes: modelJobBytes, price: 64, arrived: m.now, line: &s.line}) {
+			for s.due += s.perSecond; s.due >= 1000; s.due -= 1000 {
+				if !m.push(job{to: 64, bytes: modelJobBytes, price: 64, arrived: m.now, flow: &s.flow}) {
 					s.refused++
 				}
 			}
@@ -64,10 +64,10 @@ func (m *model) run(d time.Duration) {
 		next, late := m.take(m.now)
 		m.busyUntil = m.now.Add(time.Duration(len(next.jobs)) * time.Second / modelCapacity)
 		for _, j := range late {
-			owners[j.line].refused++
+			owners[j.flow].refused++
 		}
 		for _, j := range next.jobs {
-			s := owners[j.line]
+			s := owners[j.flow]
 			if j.turnsAway(m.shed) {
 				s.refused++
 				continue
@@ -75,17 +75,17 @@ func (m *model) run(d time.Duration) {
 			s.served, s.longestWait = s.served+1, max(s.longestWait, m.now.Sub(j.arrived))
 			if s.forges {
 				m.verified(&j, j.to, j.to)
-				m.surcharge(j.line, wasteSurcharge*j.price, m.now)
+				m.surcharge(j.flow, wasteSurcharge*j.price, m.now)
 			}
 		}
 	}
 }
 
 // closings pushes a job every millisecond for a while, and returns when batches were closed.
-func closings(q *queue, l *line, bytes int, from time.Time, ms int) (at []int, parts int) {
+func closings(q *queue, l *flow, bytes int, from time.Time, ms int) (at []int, parts int) {
 	for i := range ms {
 		now := from.Add(time.Duration(i) * time.Millisecond)
-		q.push(job{to: 1, bytes: bytes, price: 1, arrived: now, line: l})
+		q.push(job{to: 1, bytes: bytes, price: 1, arrived: now, flow: l})
 		if q.untilDue(now) > 0 {
 			continue
 		}
@@ -106,7 +106,7 @@ func TestABatchClosesAtOnceAfterAQuietSpellAndThenOnceAnInterval(t *testing.T) {
 		{jobBytes / 2, 25, []int{0, 20, 40}},     // begun in parts, while it gathers
 		{jobBytes, 50, []int{0, 12, 24, 36, 48}}, // full
 	} {
-		at, parts := closings(&queue{interval: fixedInterval}, newAccount().callsLine, c.bytes, time.Now(), 50)
+		at, parts := closings(&queue{interval: fixedInterval}, newAccount().callsFlow, c.bytes, time.Now(), 50)
 		if !slices.Equal(at, c.want) || parts != c.parts {
 			t.Errorf("jobs of %d bytes: batches closed at %v ms in %d parts, want %v and %d", c.bytes, at, parts, c.want, c.parts)
 		}
@@ -114,7 +114,7 @@ func TestABatchClosesAtOnceAfterAQuietSpellAndThenOnceAnInterval(t *testing.T) {
 }
 
 func TestTheIntervalIsShortOnlyUnderLoad(t *testing.T) {
-	q, l, now := &queue{interval: newInterval(protocol.Layout{Validators: 1, Shards: 2})}, newAccount().callsLine, time.Now()
+	q, l, now := &queue{interval: newInterval(protocol.Layout{Validators: 1, Shards: 2})}, newAccount().callsFlow, time.Now()
 	const share = busyBytesPerSecond / protocol.Sites / 1000 // for each millisecond
 	for _, c := range []struct {
 		percent int
@@ -129,7 +129,7 @@ func TestTheIntervalIsShortOnlyUnderLoad(t *testing.T) {
 }
 
 func TestAPostponementMovesEveryLaterBatch(t *testing.T) {
-	q, l, now := &queue{interval: fixedInterval}, newAccount().callsLine, time.Now()
+	q, l, now := &queue{interval: fixedInterval}, newAccount().callsFlow, time.Now()
 	closings(q, l, 300, now, 1)
 	q.postpone(3 * time.Millisecond)
 	if at, _ := closings(q, l, 300, now, 50); !slices.Equal(at, []int{23, 43}) {
@@ -138,10 +138,10 @@ func TestAPostponementMovesEveryLaterBatch(t *testing.T) {
 }
 
 func TestASuspectDoesNotJoinABatchThatHasBegun(t *testing.T) {
-	q, honest, forger, now := &queue{interval: fixedInterval}, newAccount().callsLine, newAccount().callsLine, time.Now()
-	q.verified(&job{line: forger}, 1000, 1000)
+	q, honest, forger, now := &queue{interval: fixedInterval}, newAccount().callsFlow, newAccount().callsFlow, time.Now()
+	q.verified(&job{flow: forger}, 1000, 1000)
 	closings(q, honest, jobBytes, now, 3)
-	q.push(job{to: 1, bytes: jobBytes, arrived: now, line: forger})
+	q.push(job{to: 1, bytes: jobBytes, arrived: now, flow: forger})
 	if q.untilDue(now) != modelInterval {
 		t.Error("a suspect cut the batch short")
 	}
@@ -220,18 +220,18 @@ func TestForgeriesGetOnlyWhatOthersLeave(t *testing.T) {
 }
 
 func TestOneBadStreamSparesItsProvidersOthers(t *testing.T) {
-	provider := line{account: newAccount()}
-	honest, forger := &sender{line: provider, perSecond: 900}, &sender{line: provider, perSecond: 2000, forges: true}
+	provider := flow{account: newAccount()}
+	honest, forger := &sender{flow: provider, perSecond: 900}, &sender{flow: provider, perSecond: 2000, forges: true}
 	newModel(forger, honest).run(10 * time.Second)
-	if honest.refused > 0 || honest.record.groupSize() != maxGroupSize || honest.mayShareBatch(&forger.line) {
+	if honest.refused > 0 || honest.record.groupSize() != maxGroupSize || honest.mayShareBatch(&forger.flow) {
 		t.Errorf("refused %d, in groups of %d", honest.refused, honest.record.groupSize())
 	}
 }
 
 func TestMoreStreamsGainAProviderNothing(t *testing.T) {
-	senders, greedy := []*sender{{perSecond: 450}}, line{account: newAccount()}
+	senders, greedy := []*sender{{perSecond: 450}}, flow{account: newAccount()}
 	for range 10 {
-		senders = append(senders, &sender{line: greedy, perSecond: 400})
+		senders = append(senders, &sender{flow: greedy, perSecond: 400})
 	}
 	newModel(senders...).run(10 * time.Second)
 	if refused := senders[0].refused; refused > 0 {
@@ -241,11 +241,11 @@ func TestMoreStreamsGainAProviderNothing(t *testing.T) {
 
 func TestSuspectIsBatchedAloneUntilItsRecordIsClean(t *testing.T) {
 	var q queue
-	lines := []*line{newAccount().callsLine, newAccount().callsLine, newAccount().callsLine}
+	flows := []*flow{newAccount().callsFlow, newAccount().callsFlow, newAccount().callsFlow}
 	now := time.Now()
 	batchSizes := func() (sizes []int, smallestGroup int) {
-		for _, l := range lines {
-			q.push(job{to: 1, bytes: 300, arrived: now, line: l})
+		for _, l := range flows {
+			q.push(job{to: 1, bytes: 300, arrived: now, flow: l})
 		}
 		for smallestGroup = maxGroupSize; q.len() > 0; {
 			b, _ := q.take(now)
@@ -253,7 +253,7 @@ func TestSuspectIsBatchedAloneUntilItsRecordIsClean(t *testing.T) {
 		}
 		return slices.Sorted(slices.Values(sizes)), smallestGroup
 	}
-	suspect := &job{to: 1000, line: lines[1]}
+	suspect := &job{to: 1000, flow: flows[1]}
 	q.verified(suspect, 1000, 1000)
 	if sizes, group := batchSizes(); !slices.Equal(sizes, []int{1, 2}) || group != 1 {
 		t.Errorf("with a suspect: batches of %v, groups of %d", sizes, group)
@@ -268,7 +268,7 @@ func TestSuspectIsBatchedAloneUntilItsRecordIsClean(t *testing.T) {
 
 func TestProvidersQueuedBytesAreBounded(t *testing.T) {
 	var q queue
-	j := job{bytes: maxQueuedBytes / 2, line: newAccount().callsLine}
+	j := job{bytes: maxQueuedBytes / 2, flow: newAccount().callsFlow}
 	if got := []bool{q.push(j), q.push(j), q.push(j)}; !slices.Equal(got, []bool{true, true, false}) {
 		t.Errorf("got %v", got)
 	}

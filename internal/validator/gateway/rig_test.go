@@ -77,7 +77,7 @@ func (c *fakeCore) Audit(reply func(audit.Result, error)) {
 	}
 }
 
-func (c *fakeCore) Hopeless(*protocol.Swap) protocol.Answer {
+func (c *fakeCore) EarlyRefusal(*protocol.Swap) protocol.Answer {
 	if c.stalled.Load() {
 		return protocol.ShardStalled
 	}

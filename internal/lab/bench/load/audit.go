@@ -11,8 +11,8 @@ import (
 	"kestrel.example/kestrel/internal/lab/clients"
 )
 
-// auditPatience is several times what the largest cluster should need.
-const auditPatience = 5 * time.Minute
+// auditTimeout is several times what the largest cluster should need.
+const auditTimeout = 5 * time.Minute
 
 // auditOpening notes the totals before the load, if the books will know how they change.
 func (l *Load) auditOpening(ctx context.Context) error {
@@ -20,7 +20,7 @@ func (l *Load) auditOpening(ctx context.Context) error {
 		return nil
 	}
 	fmt.Fprintln(l.Progress, "auditing before the load")
-	audit, err := clients.Insist(ctx, auditPatience, l.target.Audit)
+	audit, err := clients.Insist(ctx, auditTimeout, l.target.Audit)
 	if err == nil {
 		l.opening = new(check.Totals)
 		*l.opening, err = clients.Totals(audit)
@@ -57,7 +57,7 @@ func (l *Load) auditClosing(ctx context.Context) error {
 // audit does the sum again, and takes the cluster's word only for the worse.
 func (l *Load) audit(ctx context.Context, final bool) (totals check.Totals, err error) {
 	began := l.now()
-	audit, err := clients.Insist(ctx, auditPatience, l.target.Audit)
+	audit, err := clients.Insist(ctx, auditTimeout, l.target.Audit)
 	entry := figures.Audit{Second: figures.Round(began.Seconds()), TookMS: float64((l.now() - began).Milliseconds()), Coins: audit.GetCoins(), Final: final}
 	if err != nil {
 		entry.Failure = err.Error()

@@ -25,9 +25,9 @@ const (
 	// of what it has, and keeps the rest for stalls.
 	supplyForEachPayment = 2
 
-	drawnWallets  = 256 // at a time, from one lot
-	maxRanges     = 256 // into which the holders are divided
-	setupPatience = 45 * time.Second
+	drawnWallets = 256 // at a time, from one lot
+	maxRanges    = 256 // into which the holders are divided
+	setupTimeout = 45 * time.Second
 )
 
 // walletSizes is how a holder's genesis coins fall into wallets.
@@ -193,7 +193,7 @@ func (l *Load) mintSupply(ctx context.Context, wallets int) error {
 	})
 	generator.AddAuthority(l.authority)
 	for had := 0; had < wallets; had = len(generator.Wallets()) {
-		generator.Start(workload.MintCoins(wallets-had), time.Now().Add(setupPatience), nil)
+		generator.Start(workload.MintCoins(wallets-had), time.Now().Add(setupTimeout), nil)
 		if err := loop.Drain(ctx, generator); err != nil || len(generator.Wallets()) == had {
 			return errors.Join(errors.New("a mint failed: see `kestrel status`, and that nobody else is minting"), err)
 		}
@@ -214,7 +214,7 @@ func (l *Load) spendAll(ctx context.Context, claims []claim) ([]bool, error) {
 		}
 		p.AddSignature(signer.Sign(&c.holder, p.ID()))
 		answers[i] = make(chan client.Result, 1)
-		request := client.Request{Payment: p.Encode(), Deadline: time.Now().Add(setupPatience), Done: func(r client.Result) { answers[i] <- r }}
+		request := client.Request{Payment: p.Encode(), Deadline: time.Now().Add(setupTimeout), Done: func(r client.Result) { answers[i] <- r }}
 		if err := l.providers[i%len(l.providers)].Send(request); err != nil {
 			return nil, err
 		}

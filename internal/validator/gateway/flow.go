@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// shortWait is a wait in a line that is not worth shortening by refusals.
+	// shortWait is a wait in a flow that is not worth shortening by refusals.
 	shortWait = 40 * time.Millisecond
 
 	// usageHalfLife is how soon past use stops counting.
@@ -19,7 +19,7 @@ const (
 	surchargeHalfLife = 2 * time.Second
 )
 
-// Signatures are verified in groups, which one bad signature spoils. So a line's
+// Signatures are verified in groups, which one bad signature spoils. So a flow's
 // record of bad ones sets the size of its groups.
 const (
 	recordPayments = 8192        // the length of the record
@@ -28,56 +28,56 @@ const (
 	minGroupSize   = 4 // below this, signatures are cheaper singly
 )
 
-// A line is where the jobs of one stream wait, or those of all of a provider's
-// other calls. The queue's lock guards it.
-type line struct {
+// A flow is the unit of fair queueing. It holds the waiting jobs of one stream, or those of
+// all of a provider's other calls. The queue's lock guards it.
+type flow struct {
 	account *account
-	record  record // the account has one too, of all its lines together
+	record  record // the account has one too, of all its flows together
 
 	jobs  []job
 	bytes int
 	limit overload.Limit
 }
 
-func (l *line) empty() bool { return len(l.jobs) == 0 }
+func (f *flow) empty() bool { return len(f.jobs) == 0 }
 
 // compare puts first the provider that has been served least, and then its
 // stream that has. Opening more streams gains a provider nothing.
-func (l *line) compare(other *line) int {
-	return cmp.Or(cmp.Compare(l.account.record.debt(), other.account.record.debt()), cmp.Compare(l.record.debt(), other.record.debt()))
+func (f *flow) compare(other *flow) int {
+	return cmp.Or(cmp.Compare(f.account.record.debt(), other.account.record.debt()), cmp.Compare(f.record.debt(), other.record.debt()))
 }
 
-// suspect reports whether the line, or another of its provider's, has lately had bad signatures.
-func (l *line) suspect() bool { return l.record.suspect() || l.account.record.suspect() }
+// suspect reports whether the flow, or another of its provider's, has lately had bad signatures.
+func (f *flow) suspect() bool { return f.record.suspect() || f.account.record.suspect() }
 
 // mayShareBatch keeps a bad signature from tripling the cost of others' good ones.
-func (l *line) mayShareBatch(other *line) bool {
-	if l.account != other.account {
-		return !l.account.record.suspect() && !other.account.record.suspect()
+func (f *flow) mayShareBatch(other *flow) bool {
+	if f.account != other.account {
+		return !f.account.record.suspect() && !other.account.record.suspect()
 	}
-	return l == other || !l.record.suspect() && !other.record.suspect()
+	return f == other || !f.record.suspect() && !other.record.suspect()
 }
 
-// records returns the records against which the line's work counts.
-func (l *line) records() [2]*record { return [...]*record{&l.record, &l.account.record} }
+// records returns the records against which the flow's work counts.
+func (f *flow) records() [2]*record { return [...]*record{&f.record, &f.account.record} }
 
 // waited returns the age of the oldest job, or 0.
-func (l *line) waited(now time.Time) time.Duration {
-	if l.empty() {
+func (f *flow) waited(now time.Time) time.Duration {
+	if f.empty() {
 		return 0
 	}
-	return now.Sub(l.jobs[0].arrived)
+	return now.Sub(f.jobs[0].arrived)
 }
 
 // longestWait returns the age beyond which jobs are to be refused now.
-func (l *line) longestWait(started, now time.Time) time.Duration {
-	l.limit.Watch(now.Sub(started), l.bytes, shortWait)
-	limit, _ := l.limit.Wait()
+func (f *flow) longestWait(started, now time.Time) time.Duration {
+	f.limit.Watch(now.Sub(started), f.bytes, shortWait)
+	limit, _ := f.limit.Wait()
 	return limit
 }
 
-// A record is what a provider, or one of its lines, has cost of late. Its fair share
-// follows from that: the line with the least debt is served first.
+// A record is what a provider, or one of its flows, has cost of late. Its fair share
+// follows from that: the flow with the least debt is served first.
 type record struct {
 	usage, surcharges float64 // in ordinary payments; see cost.go
 	aged              time.Time
