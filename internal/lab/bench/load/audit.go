@@ -29,16 +29,9 @@ func (l *Load) auditOpening(ctx context.Context) error {
 }
 
 // auditUnderLoad starts audits while the load lasts, and sees the last one to its end.
-func (l *Load) auditUnderLoad(ctx context.Context) {
-	if l.target.Audit == nil || l.AuditEvery == 0 {
-		return
-	}
-	// The load may be lengthened at any time, so its end is looked up afresh.
-	for due := l.now() + l.AuditEvery; l.now() < l.length() && sleep.For(ctx, min(due, l.length())-l.now()); {
-		if now := l.now(); now >= due && now < l.length() {
-			_, _ = l.audit(ctx, false) // a failure is in the record
-			due = l.now() + l.AuditEvery
-		}
+func (l *Load) auditUnderLoad(ctx, loading context.Context) {
+	for l.target.Audit != nil && l.AuditEvery > 0 && sleep.For(loading, l.AuditEvery) {
+		_, _ = l.audit(ctx, false) // a failure is in the record
 	}
 }
 
