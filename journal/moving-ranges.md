@@ -1,0 +1,67 @@
+# Moving ranges, and adding coordinators
+
+The numbers of shards and coordinators were fixed in genesis. The aim is to take 800 million coins from six shards to nine
+in 20 minutes at 170,000 payments a second, with p99 under 300 ms. That is 8.6 GB, or 7.2 MB a second, through the
+destinations' logs. The arguments for safety are at the top of `shard/move.go` and `coordinator/rehome.go`.
+
+## Choices
+
+**A range is a part.** A hash used to choose its shard by four bytes and its part by two others. Now the part is all, and a
+table names each part's owner. A shard can then copy and drop a range without searching for it. `part_bits` counts the whole
+cluster's ranges, so its default rose from 10 to 14, which gives 49,000 coins to a range at 800 million.
+
+**Copy first, and pause afterwards.** The design paused a range, released it, and then sent it. We did not build that, because
+arithmetic rules it out. A range of 1.5 MB would be out of reach for about 0.8 s, and three destinations that took one
+each at a time would move about 4 MB a second. Taking more at once lengthens the pause. So the source's leader streams the
+ranges while they are in use, notes the hashes that change, and after the release sends only those. The pause is then a few
+round trips, whatever the ranges' size. The price is `sender.go`, and a new copy when that leader fails.
+
+**Only the switch takes turns with audits.** A copy is in no view, so it may overlap an audit. If whole moves took turns with
+audits that never rest, the change above would take about 25 minutes.
+
+**One vote for "paused" and "moved".** The coordinator does the same for both. What names the new owner travels beside the
+votes, and only guides the next attempt.
+
+**No version of the map in the Admit.** The Admit lists its shards, so a successor needs no map to finish a batch. Horizons go to
+every shard in the map. A coordinator logs the table of owners only so that no successor goes back to a drained shard.
+
+**Handovers cut all tags afresh.** Every old home hands over its whole slice, to the homes of the larger cluster. The result
+is the layout that genesis would have had with that many groups, so payments are still steered to their providers' sites.
+
+**Memory goes back by whole regions.** The table moves the pages of its last 32 MiB region into free ones, and unmaps it.
+Giving back single pages would have split the huge pages on which its speed depends.
+
+## Measurements
+
+All are single runs of `kestrel-lab bench --local --change` on the `reference` network, on one machine of 32 cores whose load
+average was between 50 and 100 from other work. The waits are therefore upper bounds. No run had a wrong answer, a "try
+again", a payment over 2 s or an audit that did not balance.
+
+| change | coins | payments a second | took | p99 | longest | audits |
+|---|---|---|---|---|---|---|
+| two shards to three | 6.4 million | 3,000 | 32 s | 208 ms | 362 ms | 2 s apart, in the first 18 s |
+| one shard to two | 20 million | 2,000 | 141 s | 130 ms | 346 ms | 5 s apart, in the first 18 s |
+| the same, with the save below | 20 million | 2,000 | 157 s | 206 ms | 589 ms | 5 s apart, in the first 50 s |
+| three shards to two, losing two sites | 3 million | 3,000 | 30 s | 370 ms | 932 ms | 2 s apart, in the first 24 s |
+| three shards to two | 12.8 million | 5,000 | 80 s | 371 ms | 756 ms | back to back, 0.8 to 2.0 s each |
+| one coordinator to two | | 2,000 | 63 s | 174 ms | 278 ms | 2 s apart |
+
+These clusters have at most 256 ranges, so a round moves one, and a pair of shards moves only about 2.3 MB a second. With
+16,384 ranges a round has 21 for each of three pairs, and should come near the limit of 4 MiB a second for each. That would be
+13 minutes for the aim above, or 17 with audits that never rest. These two figures are estimates.
+
+`BenchmarkMove` has ranges and rounds of that size. A coin costs 700 to 870 ns at the two leaders together. The longest step
+of a leader was 42 and 49 ms at the source, and 28 and 19 ms at the destination, on the same busy machine.
+
+## What went wrong
+
+The first run that watched a source's memory found that it stayed at 785 MB while half of its coins left. The table had
+shrunk. But dropping ranges brings on fresh images of the others, and those waited in memory for a checkpoint that the
+source's short log did not ask for. With a save after such drops, the replica went from 754 to 545 MB, for a table of about 370 MB.
+
+## Limits
+
+- A source's new leader copies a released round again from the start: up to 33 MB at 800 million coins, or about 4 s in
+  which 21 ranges are out of reach. That needs a failure in the 0.1 s between a release and its last chunk.
+- The pace of a copy is fixed. It slows down only when the destination's commits do.
+- Moves trust their orders. Unlike terms and audit numbers, a forged move number is never skipped.
