@@ -267,9 +267,14 @@ func TestShardsAreAddedThroughTheLossOfTwoSitesAndDrained(t *testing.T) {
 	c.check(c.Restart(lost...))
 	c.await("the cluster is whole", func() bool { return c.Whole(c.ctx) })
 
-	job, err = c.Begin(c.ctx, "drain-shard", "1")
-	c.check(err)
-	c.check(c.Change(c.ctx, "call-off", fmt.Sprint(job.Number)))
+	// The coordinator is paused so that the drain cannot end before it is called off.
+	coordinator := c.Config.NodesOf(protocol.Coordinator)
+	c.check(json.Unmarshal([]byte(c.run("change drain-shard 1 --no-wait --json")), &job))
+	c.await("a range has moved", func() bool { return slices.Max(append(c.rangesOwned(), 0)) > 8 })
+	c.Pause(coordinator...)
+	c.run(fmt.Sprint("change call-off --no-wait ", job.Number))
+	c.Resume(coordinator...)
+	c.check(c.Await(c.ctx, job.Number))
 	if owned := c.rangesOwned(); !slices.Equal(owned, []int{8, 8}) {
 		t.Fatalf("after the drain was called off, the shards own %v ranges", owned)
 	}
