@@ -144,3 +144,4 @@ Those not listed only added cases, moved code or tightened a condition. One limi
 | Lost orders were repeated as rarely as every 3.5 s, though the shard was answering. Stories check that orders are repeated, and not when. | the simulator; `TestLostPrepareIsRepeatedWithoutBackingOffWhileTheShardAnswers` | the same |
 | `kestrel bundle` read the map from a follower, missed the job that had just begun, and wrote no credential for the new host. It was new code, and needs the two commands to be milliseconds apart. | one run in three of `TestAReplicaMovesWithItsFilesAndItsOldHostIsShutOut` | clustermap: keep the nodes, providers and jobs in a replicated map that every node follows |
 | A shard that had given half of its ranges away kept their memory, as images that waited for a checkpoint. The table's test saw only the table, and simulated shards are too small. | the resident memory of a real replica during `--change add-shard` | shard: save soon after dropping ranges, so that their memory and disk come back |
+| Removing `validator-0` ended the scheduled audits, which only it ran. No test had removed a validator and then waited for one. | reading the gateway for uses of a node's number; `TestAClientOutlivesEveryValidatorThatItWasToldOf` | clustermap: never replace a sound replica without a copy, and keep auditing when the first validator goes |
