@@ -68,15 +68,15 @@ func (a *Action) soon(f func()) {
 	if a.g.Stagger == 0 {
 		f()
 	} else {
-		a.after(a.upTo(pick(a.g.Random, 1, a.g.Stagger/10, a.g.Stagger)), f)
+		a.after(a.g.upTo(pick(a.g.Random, 1, a.g.Stagger/10, a.g.Stagger)), f)
 	}
 }
 
-func (a *Action) upTo(d time.Duration) time.Duration {
-	return time.Duration(a.g.Random.Int64N(int64(d)))
+func (g *Generator) upTo(d time.Duration) time.Duration {
+	return time.Duration(g.Random.Int64N(int64(d)))
 }
 
-func (a *Action) anyone() Caller { return Caller(a.g.Random.IntN(Callers)) }
+func (g *Generator) anyone() Caller { return Caller(g.Random.IntN(Callers)) }
 
 // release notes that a request or timer has ended, and moves on if it was the last.
 func (a *Action) release() {
@@ -154,7 +154,7 @@ func (a *Action) submit(from Caller, p *Payment, deadline time.Time, next func()
 				history.Answered(p.ID, answer)
 			}
 			if own {
-				a.learn(p, answer)
+				a.g.learn(p, answer)
 			}
 			if next != nil {
 				next()
@@ -165,7 +165,7 @@ func (a *Action) submit(from Caller, p *Payment, deadline time.Time, next func()
 }
 
 // learn notes a payment's first final answer.
-func (a *Action) learn(p *Payment, answer check.Answer) {
+func (g *Generator) learn(p *Payment, answer check.Answer) {
 	if p.Outcome != check.TryAgain {
 		return
 	}
@@ -174,10 +174,10 @@ func (a *Action) learn(p *Payment, answer check.Answer) {
 	}
 	p.spendInputs()
 	if p.Kind == money.Mint {
-		a.g.authorities = append(a.g.authorities, p.outputs[0])
+		g.authorities = append(g.authorities, p.outputs[0])
 	}
-	if a.g.History == nil {
-		a.g.remember(p)
+	if g.History == nil {
+		g.remember(p)
 	}
 }
 
@@ -214,7 +214,7 @@ func (a *Action) look(coins []*coin, next func(unknown []*coin)) {
 		a.history.Looked(began, coins[i].name, state)
 		answered[i] = state != check.Unknown
 	}
-	a.g.Cluster.LookUp(a.anyone(), question, heard, a.await(func() {
+	a.g.Cluster.LookUp(a.g.anyone(), question, heard, a.await(func() {
 		var unknown []*coin
 		for i, c := range coins {
 			if !answered[i] {

@@ -9,7 +9,7 @@ import (
 
 // Forge sends a damaged copy of a payment first, which must leave no record against the good one.
 var Forge = with(1, func(a *Action, coins []*coin) {
-	good, random := a.sign(a.transfer(1, coins...)), a.g.Random
+	good, random := a.sign(a.g.transfer(1, coins...)), a.g.Random
 	raw := slices.Clone(good.Raw)
 	if random.IntN(4) == 0 {
 		raw = raw[:len(raw)-1-random.IntN(len(raw)/2)]
@@ -17,20 +17,20 @@ var Forge = with(1, func(a *Action, coins []*coin) {
 		raw[len(raw)-1-random.IntN(64)] ^= 1 // within the last signature
 	}
 	damaged := a.declare(&Payment{Raw: raw, expiry: good.expiry, bad: true})
-	a.send(a.anyone(), damaged, func() { a.send(a.anyone(), good, nil) })
+	a.send(a.g.anyone(), damaged, func() { a.send(a.g.anyone(), good, nil) })
 })
 
 // Cheat sends a payment that breaks one rule, and would otherwise be confirmed.
 var Cheat = with(1, func(a *Action, coins []*coin) {
 	const mostOutputsRead = 3
-	p := a.transfer(1, coins...)
+	p := a.g.transfer(1, coins...)
 	c := &cheat{a.g.unsigned(p), a.g, coins[0].holder}
 	pick(a.g.Random, cheats...)(c)
 	p.Ref, p.Raw, p.bad, p.outputs = c.Ref(), c.Encode(), true, nil
 	for i := range min(len(c.Outputs), mostOutputsRead) {
 		p.outputs = append(p.outputs, &coin{Coin: c.Coin(c.ID(), i)})
 	}
-	a.send(a.anyone(), a.declare(p), nil)
+	a.send(a.g.anyone(), a.declare(p), nil)
 })
 
 // A cheat is a valid, unsigned transfer of one coin, which is about to be spoiled.

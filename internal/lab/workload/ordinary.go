@@ -51,8 +51,8 @@ var Extra = map[string]Behaviour{
 
 func (a *Action) sweepOrPurchase(personalShare float64) {
 	if coins := a.takeSweep(); coins != nil {
-		p := a.draft(coins...)
-		a.pay(p, &coins[0].holder, valueOf(coins), inTakings)
+		p := a.g.draft(coins...)
+		a.g.pay(p, &coins[0].holder, valueOf(coins), inTakings)
 		a.send(Home, a.sign(p), nil)
 	} else if coins := a.takeWallet(); coins != nil {
 		a.send(Home, a.purchase(coins, personalShare), nil)
@@ -60,30 +60,30 @@ func (a *Action) sweepOrPurchase(personalShare float64) {
 }
 
 func (a *Action) purchase(coins []*coin, personalShare float64) *Payment {
-	p, payer, random := a.draft(coins...), &coins[0].holder, a.g.Random
+	p, payer, random := a.g.draft(coins...), &coins[0].holder, a.g.Random
 	price := min(1+random.Uint64N(highestPrice), valueOf(coins))
 	if random.Float64() < personalShare {
-		a.paySomeWallet(p, payer, price)
+		a.g.paySomeWallet(p, payer, price)
 	} else {
-		a.pay(p, a.g.someMerchant(), price, inTakings)
+		a.g.pay(p, a.g.someMerchant(), price, inTakings)
 	}
 	if change := valueOf(coins) - price; change > 0 {
 		where := inNewWallet
 		if random.Float64() < eagerShare {
 			where = inEagerWallet
 		}
-		a.pay(p, payer, change, where)
+		a.g.pay(p, payer, change, where)
 	}
 	return a.sign(p)
 }
 
 // paySomeWallet pays a wallet that the ledger knows, or else the given holder.
-func (a *Action) paySomeWallet(p *Payment, otherwise *fund.Holder, value uint64) {
-	if idle := a.g.ledger.idle; len(idle) > 0 {
-		slot := a.g.Random.IntN(len(idle))
-		a.pay(p, &idle[slot].Holder, value, place(slot))
+func (g *Generator) paySomeWallet(p *Payment, otherwise *fund.Holder, value uint64) {
+	if idle := g.ledger.idle; len(idle) > 0 {
+		slot := g.Random.IntN(len(idle))
+		g.pay(p, &idle[slot].Holder, value, place(slot))
 	} else {
-		a.pay(p, otherwise, value, inNewWallet)
+		g.pay(p, otherwise, value, inNewWallet)
 	}
 }
 
@@ -102,9 +102,9 @@ func pairs(a *Action) {
 
 // exchange spends a coin of each of two wallets, and gives each a new one.
 func (a *Action) exchange(x, y *coin) *Payment {
-	p, total := a.draft(x, y), x.Value+y.Value
-	a.pay(p, &x.holder, total/2, inNewWallet)
-	a.pay(p, &y.holder, total-total/2, inNewWallet)
+	p, total := a.g.draft(x, y), x.Value+y.Value
+	a.g.pay(p, &x.holder, total/2, inNewWallet)
+	a.g.pay(p, &y.holder, total-total/2, inNewWallet)
 	return a.sign(p)
 }
 
@@ -114,7 +114,7 @@ func payday(a *Action) {
 		// Each mint spends the authority coin of the last, so one that is given up is the last.
 		g.minting, g.nextMint = true, g.Cluster.Now().Add(mintInterval)
 		p := a.mint(g.lastAuthority(), fund.MeanValue)
-		a.paySomeWallet(p, &g.Merchants[0], p.Amount)
+		a.g.paySomeWallet(p, &g.Merchants[0], p.Amount)
 		a.send(Home, a.sign(p), func() { g.minting = p.Outcome != check.Confirmed })
 		return
 	}
@@ -128,9 +128,9 @@ func payday(a *Action) {
 	case valueOf(coins) >= richWallet && draw < payrollShare:
 		a.send(Home, a.payroll(coins), nil)
 	case valueOf(coins) >= richWallet && g.IssuerKeys != nil:
-		p := a.draft(coins...)
+		p := a.g.draft(coins...)
 		p.Kind, p.Amount = money.Redeem, 1+g.Random.Uint64N(highestWage)
-		a.pay(p, &coins[0].holder, valueOf(coins)-p.Amount, inNewWallet)
+		a.g.pay(p, &coins[0].holder, valueOf(coins)-p.Amount, inNewWallet)
 		a.send(Home, a.sign(p), nil)
 	default:
 		a.send(Home, a.purchase(coins, paydayPersonalShare), nil)
@@ -138,13 +138,13 @@ func payday(a *Action) {
 }
 
 func (a *Action) payroll(coins []*coin) *Payment {
-	p, employer, left := a.draft(coins...), &coins[0].holder, valueOf(coins)
+	p, employer, left := a.g.draft(coins...), &coins[0].holder, valueOf(coins)
 	for range 1 + a.g.Random.IntN(mostEmployees) {
 		wage := 1 + a.g.Random.Uint64N(highestWage)
-		a.paySomeWallet(p, employer, wage)
+		a.g.paySomeWallet(p, employer, wage)
 		left -= wage
 	}
-	a.pay(p, employer, left, inNewWallet)
+	a.g.pay(p, employer, left, inNewWallet)
 	return a.sign(p)
 }
 
@@ -170,7 +170,7 @@ func conflict(a *Action) {
 // race has n callers, at one site after another, each send a payment. Sending waits
 // until all are signed, and starts anywhere, to give each a chance.
 func (a *Action) race(n int, payment func(i int) *Payment) {
-	payments, first := make([]*Payment, n), a.anyone()
+	payments, first := make([]*Payment, n), a.g.anyone()
 	for i := range payments {
 		payments[i] = payment(i)
 	}

@@ -95,44 +95,44 @@ func (p *Payment) spendInputs() {
 }
 
 // draft begins a payment that has inputs, and no outputs so far.
-func (a *Action) draft(inputs ...*coin) *Payment {
-	p := &Payment{inputs: inputs, expiry: a.g.Expiry()}
+func (g *Generator) draft(inputs ...*coin) *Payment {
+	p := &Payment{inputs: inputs, expiry: g.Expiry()}
 	p.outputs = p.outputRoom[:0]
 	return p
 }
 
-func (a *Action) pay(p *Payment, to *fund.Holder, value uint64, where place) {
+func (g *Generator) pay(p *Payment, to *fund.Holder, value uint64, where place) {
 	var c *coin
 	if len(p.outputs) < len(p.firstOutputs) {
 		c = &p.firstOutputs[len(p.outputs)]
 	} else {
 		c = new(coin)
 	}
-	*c = coin{Coin: money.Coin{Output: a.g.output(to, value)}, holder: *to, place: where}
+	*c = coin{Coin: money.Coin{Output: g.output(to, value)}, holder: *to, place: where}
 	p.outputs = append(p.outputs, c)
 }
 
 // share pays out a value in up to n coins. They are about equal, or a long run would
 // grind most coins down to one unit.
-func (a *Action) share(p *Payment, value uint64, n int) *Payment {
+func (g *Generator) share(p *Payment, value uint64, n int) *Payment {
 	for left := min(uint64(n), value); left > 0; left-- {
 		part := value / left
-		a.pay(p, &a.g.Payees[a.g.Random.IntN(len(a.g.Payees))], part, inNewWallet)
+		g.pay(p, &g.Payees[g.Random.IntN(len(g.Payees))], part, inNewWallet)
 		value -= part
 	}
 	return p
 }
 
 // transfer drafts a payment of the inputs' whole value into n coins.
-func (a *Action) transfer(n int, inputs ...*coin) *Payment {
-	return a.share(a.draft(inputs...), valueOf(inputs), n)
+func (g *Generator) transfer(n int, inputs ...*coin) *Payment {
+	return g.share(g.draft(inputs...), valueOf(inputs), n)
 }
 
 // mint drafts a mint whose only output so far is the next authority coin.
 func (a *Action) mint(authority *coin, amount uint64) *Payment {
-	p := a.draft(a.borrow(authority))
+	p := a.g.draft(a.borrow(authority))
 	p.Kind, p.Amount = money.Mint, amount
-	a.pay(p, &issuer, 0, notKept)
+	a.g.pay(p, &issuer, 0, notKept)
 	return p
 }
 

@@ -33,8 +33,8 @@ func MintCoins(n int) Behaviour {
 	return func(a *Action) {
 		large := min(n/fanOut+1, fanOut)
 		p := a.mint(a.g.lastAuthority(), uint64(large)*fanOut*fund.MeanValue)
-		a.settle(a.share(p, p.Amount, large), func(outputs []*coin) {
-			inBatches(a, outputs[1:], splitsAtOnce, func(c *coin) { a.settle(a.transfer(fanOut, c), nil) })
+		a.settle(a.g.share(p, p.Amount, large), func(outputs []*coin) {
+			inBatches(a, outputs[1:], splitsAtOnce, func(c *coin) { a.settle(a.g.transfer(fanOut, c), nil) })
 		})
 	}
 }
@@ -42,8 +42,8 @@ func MintCoins(n int) Behaviour {
 // Probe pays until a payment is confirmed. It adds no coin, so even a full shard takes it.
 func Probe(a *Action) {
 	if coins := a.take(1); coins != nil {
-		p := a.sign(a.transfer(1, coins...))
-		a.send(a.anyone(), p, func() {
+		p := a.sign(a.g.transfer(1, coins...))
+		a.send(a.g.anyone(), p, func() {
 			if p.Outcome != check.Confirmed {
 				Probe(a)
 			}
@@ -60,9 +60,9 @@ func FinalReads(n int) Behaviour {
 		a.g.Random.Shuffle(len(old), func(i, j int) { old[i], old[j] = old[j], old[i] })
 		inBatches(a, old[:min(n, len(old))], 2*coinsPerRead, func(p *Payment) {
 			if !p.abandoned {
-				a.send(a.anyone(), p, nil)
+				a.send(a.g.anyone(), p, nil)
 			}
-			a.ask(a.anyone(), p, nil)
+			a.ask(a.g.anyone(), p, nil)
 		})
 		coins := slices.Clone(a.g.authorities)
 		for holder, stored := range a.g.ledger.all() {
@@ -76,7 +76,7 @@ func FinalReads(n int) Behaviour {
 			again, seen[c.name] = seen[c.name], true
 			return again
 		}))
-		a.then(func() { a.insist(func(again func()) { a.audit(a.anyone(), again) }) })
+		a.then(func() { a.insist(func(again func()) { a.audit(a.g.anyone(), again) }) })
 	}
 }
 

@@ -68,7 +68,7 @@ func with(n int, b func(*Action, []*coin)) Behaviour {
 
 // settle signs a draft and sends it from any site. If it is confirmed, next, unless nil, gets its outputs.
 func (a *Action) settle(p *Payment, next func(outputs []*coin)) {
-	a.send(a.anyone(), a.sign(p), func() {
+	a.send(a.g.anyone(), a.sign(p), func() {
 		if p.Outcome == check.Confirmed && next != nil {
 			next(p.outputs)
 		}
@@ -77,7 +77,7 @@ func (a *Action) settle(p *Payment, next func(outputs []*coin)) {
 
 // Pay is a plain payment with so many inputs and outputs.
 func Pay(inputs, outputs int) Behaviour {
-	return with(inputs, func(a *Action, coins []*coin) { a.settle(a.transfer(outputs, coins...), nil) })
+	return with(inputs, func(a *Action, coins []*coin) { a.settle(a.g.transfer(outputs, coins...), nil) })
 }
 
 // Chain spends each output the moment that it is confirmed, which may be before its shard has heard so.
@@ -85,21 +85,21 @@ var Chain = with(1, func(a *Action, coins []*coin) { a.chain(coins, chainLinks) 
 
 func (a *Action) chain(coins []*coin, links int) {
 	if links > 0 {
-		a.settle(a.transfer(2-links%2, coins...), func(outputs []*coin) { a.chain(outputs, links-1) })
+		a.settle(a.g.transfer(2-links%2, coins...), func(outputs []*coin) { a.chain(outputs, links-1) })
 	}
 }
 
 // PayTooSoon spends an output without waiting to hear that it exists.
 var PayTooSoon = with(1, func(a *Action, coins []*coin) {
-	parent := a.transfer(1, coins...)
+	parent := a.g.transfer(1, coins...)
 	a.settle(parent, nil)
-	a.after(a.upTo(max(100*time.Millisecond, a.g.Stagger)), func() { a.settle(a.transfer(1, parent.outputs...), nil) })
+	a.after(a.g.upTo(max(100*time.Millisecond, a.g.Stagger)), func() { a.settle(a.g.transfer(1, parent.outputs...), nil) })
 })
 
 // MergeAndSplit merges n coins and splits them again, which touches every shard.
 func MergeAndSplit(n int) Behaviour {
 	return with(n, func(a *Action, coins []*coin) {
-		a.settle(a.transfer(1, coins...), func(merged []*coin) { a.settle(a.transfer(n, merged...), nil) })
+		a.settle(a.g.transfer(1, coins...), func(merged []*coin) { a.settle(a.g.transfer(n, merged...), nil) })
 	})
 }
 
@@ -109,27 +109,27 @@ func Race(rivals, n int) Behaviour {
 	return with(n, func(a *Action, coins []*coin) {
 		a.race(rivals, func(i int) *Payment {
 			inputs := slices.Compact([]*coin{coins[i%n], coins[(i+1)%n]})
-			return a.sign(a.transfer(len(inputs), inputs...))
+			return a.sign(a.g.transfer(len(inputs), inputs...))
 		})
 	})
 }
 
 // PayEverywhere sends the same bytes from every site.
-var PayEverywhere = with(2, func(a *Action, coins []*coin) { a.sendEverywhere(a.sign(a.transfer(2, coins...))) })
+var PayEverywhere = with(2, func(a *Action, coins []*coin) { a.sendEverywhere(a.sign(a.g.transfer(2, coins...))) })
 
 func (a *Action) sendEverywhere(p *Payment) { a.race(protocol.Sites, func(int) *Payment { return p }) }
 
 // Watch asks about a payment and its coins while it settles, and right after.
-var Watch = with(2, func(a *Action, coins []*coin) { a.sendWatched(a.sign(a.transfer(2, coins...))) })
+var Watch = with(2, func(a *Action, coins []*coin) { a.sendWatched(a.sign(a.g.transfer(2, coins...))) })
 
 func (a *Action) sendWatched(p *Payment) {
 	const questions = 4 // from each watcher; more would flood a stalled cluster
 	coins := slices.Concat(p.inputs, p.outputs)
-	a.send(a.anyone(), p, func() { a.look(coins, nil) })
+	a.send(a.g.anyone(), p, func() { a.look(coins, nil) })
 	var ask, look func(n int)
 	ask = func(n int) {
 		if n < questions {
-			a.ask(a.anyone(), p, func(check.Answer) { ask(n + 1) })
+			a.ask(a.g.anyone(), p, func(check.Answer) { ask(n + 1) })
 		}
 	}
 	look = func(n int) {
@@ -145,21 +145,21 @@ func (a *Action) sendWatched(p *Payment) {
 
 // LoseReply hangs up before the answer can come, and starts again at any site.
 var LoseReply = with(1, func(a *Action, coins []*coin) {
-	p := a.sign(a.transfer(1, coins...))
-	a.submit(a.anyone(), p, a.g.Cluster.Now().Add(a.upTo(80*time.Millisecond)), func() { a.send(a.anyone(), p, nil) })
+	p := a.sign(a.g.transfer(1, coins...))
+	a.submit(a.g.anyone(), p, a.g.Cluster.Now().Add(a.g.upTo(80*time.Millisecond)), func() { a.send(a.g.anyone(), p, nil) })
 })
 
 // WalkAway sends a payment once, so that only the cluster can finish it, and asks
 // about it when it has expired.
 var WalkAway = with(1, func(a *Action, coins []*coin) {
-	p := a.sign(a.transfer(1, coins...))
-	a.submit(a.anyone(), p, a.g.Cluster.Now(), nil)
+	p := a.sign(a.g.transfer(1, coins...))
+	a.submit(a.g.anyone(), p, a.g.Cluster.Now(), nil)
 	a.history.GaveUp(p.ID)
 	p.abandoned = true
-	a.after(a.until(p.expiry), func() {
+	a.after(a.g.until(p.expiry), func() {
 		a.insist(func(again func()) {
-			a.ask(a.anyone(), p, func(answer check.Answer) {
-				if a.learn(p, answer); p.Outcome == check.TryAgain {
+			a.ask(a.g.anyone(), p, func(answer check.Answer) {
+				if a.g.learn(p, answer); p.Outcome == check.TryAgain {
 					again()
 				}
 			})
@@ -167,24 +167,24 @@ var WalkAway = with(1, func(a *Action, coins []*coin) {
 	})
 })
 
-func (a *Action) until(unix int64) time.Duration {
-	return max(time.Unix(unix, 0).Sub(a.g.Cluster.Now()), 0)
+func (g *Generator) until(unix int64) time.Duration {
+	return max(time.Unix(unix, 0).Sub(g.Cluster.Now()), 0)
 }
 
 // PayNearExpiry sends a payment just as its time runs out, when one copy might be
 // admitted while another is called expired.
 var PayNearExpiry = with(1, func(a *Action, coins []*coin) {
-	p := a.transfer(1, coins...)
+	p := a.g.transfer(1, coins...)
 	p.expiry = a.g.Cluster.Now().Unix() + 1
 	a.sign(p)
-	wait := max(a.until(p.expiry)+a.upTo(2*time.Second)-time.Second/2, 0)
+	wait := max(a.g.until(p.expiry)+a.g.upTo(2*time.Second)-time.Second/2, 0)
 	a.after(wait, func() { pick(a.g.Random, a.sendEverywhere, a.sendWatched)(p) })
 })
 
 // PayEarly sends a payment up to two seconds before it can be admitted.
 var PayEarly = with(1, func(a *Action, coins []*coin) {
-	p := a.transfer(1, coins...)
-	p.expiry = a.g.Cluster.Now().Add(a.g.AdmissionWindow + a.upTo(2*time.Second)).Unix()
+	p := a.g.transfer(1, coins...)
+	p.expiry = a.g.Cluster.Now().Add(a.g.AdmissionWindow + a.g.upTo(2*time.Second)).Unix()
 	a.settle(p, nil)
 })
 
@@ -193,7 +193,7 @@ var PayEarly = with(1, func(a *Action, coins []*coin) {
 var SpendAgain = with(1, func(a *Action, coins []*coin) {
 	a.withOld(func(old *Payment) {
 		if old.Outcome == check.Confirmed && old.inputs[0].Value > 0 && old.inputs[0].name != coins[0].name {
-			a.settle(a.transfer(1, coins[0], a.borrow(old.inputs[0])), nil)
+			a.settle(a.g.transfer(1, coins[0], a.borrow(old.inputs[0])), nil)
 		}
 	})
 })
@@ -201,14 +201,14 @@ var SpendAgain = with(1, func(a *Action, coins []*coin) {
 // SpendAnyCoin pairs a good coin with one that may be unspent, spent, on its way or never made.
 var SpendAnyCoin = with(1, func(a *Action, coins []*coin) {
 	a.withOld(func(old *Payment) {
-		if c := a.anyCoinOf(old); !old.bad && c.Value > 0 && c.name != coins[0].name {
-			a.settle(a.transfer(2, coins[0], a.borrow(c)), func([]*coin) { a.g.stolen[c.name] = true })
+		if c := a.g.anyCoinOf(old); !old.bad && c.Value > 0 && c.name != coins[0].name {
+			a.settle(a.g.transfer(2, coins[0], a.borrow(c)), func([]*coin) { a.g.stolen[c.name] = true })
 		}
 	})
 })
 
-func (a *Action) anyCoinOf(p *Payment) *coin {
-	return pick(a.g.Random, slices.Concat(p.inputs, p.outputs)...)
+func (g *Generator) anyCoinOf(p *Payment) *coin {
+	return pick(g.Random, slices.Concat(p.inputs, p.outputs)...)
 }
 
 // Revisit sends a payment of any age again, asks about it, or looks up its coins.
@@ -216,18 +216,18 @@ func Revisit(a *Action) {
 	a.withOld(func(old *Payment) {
 		switch choice := a.g.Random.IntN(3); {
 		case choice == 0 && !old.abandoned:
-			a.send(a.anyone(), old, nil)
+			a.send(a.g.anyone(), old, nil)
 		case choice == 1:
-			a.ask(a.anyone(), old, nil)
+			a.ask(a.g.anyone(), old, nil)
 		default:
-			a.look(append([]*coin{old.inputs[0], a.anyCoinOf(old)}, old.outputs[:min(len(old.outputs), 1)]...), nil)
+			a.look(append([]*coin{old.inputs[0], a.g.anyCoinOf(old)}, old.outputs[:min(len(old.outputs), 1)]...), nil)
 		}
 	})
 }
 
 func (a *Action) mintOn(authority *coin, outputs int) *Payment {
 	p := a.mint(authority, 1+a.g.Random.Uint64N(fund.MeanValue))
-	return a.share(p, p.Amount, outputs)
+	return a.g.share(p, p.Amount, outputs)
 }
 
 // Mint mints, whether or not another mint is under way.
@@ -251,7 +251,7 @@ func RaceMints(a *Action) {
 	a.then(func() {
 		for _, p := range mints {
 			if p.Outcome == check.Confirmed {
-				a.settle(a.transfer(1, append(a.take(1), p.outputs[1])...), nil)
+				a.settle(a.g.transfer(1, append(a.take(1), p.outputs[1])...), nil)
 			}
 		}
 	})
@@ -269,11 +269,11 @@ func Redeem(n int) Behaviour {
 }
 
 func (a *Action) redeem(coins []*coin, amount uint64) {
-	p := a.draft(coins...)
+	p := a.g.draft(coins...)
 	if amount > 0 {
 		p.Kind, p.Amount = money.Redeem, amount
 	}
-	a.settle(a.share(p, valueOf(coins)-amount, len(coins)), nil)
+	a.settle(a.g.share(p, valueOf(coins)-amount, len(coins)), nil)
 }
 
 // Audit asks once for an audit.
@@ -281,7 +281,7 @@ func Audit(from Caller) Behaviour { return func(a *Action) { a.audit(from, nil) 
 
 // AuditAmidIssuing puts payments that change the supply on both sides of an audit's cut.
 func AuditAmidIssuing(a *Action) {
-	for _, b := range []Behaviour{Audit(a.anyone()), Mint, Redeem(1), Redeem(2)} {
+	for _, b := range []Behaviour{Audit(a.g.anyone()), Mint, Redeem(1), Redeem(2)} {
 		a.soon(func() { b(a) })
 	}
 }
