@@ -27,9 +27,9 @@ var (
 	pause        = injection{kind: fault.Pause, inject: each(freeze)}
 	isolation    = injection{kind: fault.Isolate, inject: cutting(world.Links.BothWays)}
 	slowSyncs    = injection{kind: fault.SlowDisk, disk: true, inject: each(slowDisk)}
-	groupCut     = injection{kind: "cut-off-from-group", inject: cutFromGroup}
+	groupCut     = injection{kind: "cut-off-from-group", inject: onNetwork(cutFromGroup)}
 	hungDisk     = injection{kind: "hung-disk", disk: true, inject: each((*node).HangDisk)}
-	forkedLog    = injection{kind: "fork-log", aim: (*injector).atLeader, inject: forkLog}
+	forkedLog    = injection{kind: "fork-log", aim: (*selector).atLeader, inject: forkLog}
 	wipedDisk    = injection{kind: fault.Wipe, disk: true, forgets: evident, inject: each(downAfter(func(v *node) { v.Disk.Wipe() }))}
 	restoredDisk = injection{kind: fault.RestoreBackup, disk: true, forgets: evident, inject: each(downAfter(restore))}
 )
@@ -38,21 +38,21 @@ var (
 var brokenLinks = []injection{
 	{kind: fault.DropSent, inject: cutting(func(out world.Links) world.Links { return out })},
 	{kind: fault.DropReceived, inject: cutting(world.Links.Reversed)},
-	{kind: fault.CutLink, inject: cutSomeLinks},
-	{kind: fault.Flap, inject: flap},
-	{kind: fault.BlackHole, inject: dropLarge},
+	{kind: fault.CutLink, inject: onNetwork(cutSomeLinks)},
+	{kind: fault.Flap, inject: onNetwork(flap)},
+	{kind: fault.BlackHole, inject: onNetwork(dropLarge)},
 }
 
 // partialFaults leave their victims running, and in touch with some or part of the time.
 // A site may be left with one of them for good.
 var partialFaults = append([]injection{
-	{kind: fault.Late, inject: delay},
-	{kind: fault.Thin, inject: narrow},
-	{kind: fault.Mute, inject: mute},
-	{kind: fault.Leaky, inject: leak},
+	{kind: fault.Late, inject: onNetwork(delay)},
+	{kind: fault.Thin, inject: onNetwork(narrow)},
+	{kind: fault.Mute, inject: onNetwork(mute)},
+	{kind: fault.Leaky, inject: onNetwork(leak)},
 	{kind: fault.Stutter, inject: each(stutter)},
 	groupCut,
-	{kind: "lose-one-lane", inject: loseOneLane},
+	{kind: "lose-one-lane", inject: onNetwork(loseOneLane)},
 	{kind: "keep-restarting", inject: each(keepRestarting)},
 	slowSyncs,
 	hungDisk,
@@ -63,20 +63,20 @@ var partialFaults = append([]injection{
 // injections lists all faults. Each run draws its own mix.
 var injections = append([]injection{
 	powerCut, pause, isolation, wipedDisk, restoredDisk,
-	{kind: "blackout", aim: (*injector).atMostSites, inject: powerCut.inject},
+	{kind: "blackout", aim: (*selector).atMostSites, inject: powerCut.inject},
 	{kind: fault.Kill, inject: each(downAfter((*node).Kill))},
 	{kind: fault.Stop, disk: true, inject: each(stopInOrder)},
 	{kind: "power-cut-at-a-write", disk: true, inject: each(crashAtWrite)},
 	{kind: "power-cut-in-a-restart", disk: true, inject: each(crashInRestart)},
 
-	{kind: "leader-cut-off-from-group", aim: (*injector).atLeader, inject: cutFromGroup},
-	{kind: "strand-decisions", aim: (*injector).atIssuingLeader, inject: strandDecisions},
-	{kind: "strand-prepares", aim: (*injector).atCoordinatorLeader, inject: strandPrepares},
-	{kind: "lose-one-kind-of-frame", inject: loseOneKind},
-	{kind: "hold-frames-back", inject: holdBack},
-	{kind: "wrong-clocks", aim: (*injector).atWrongClocks, inject: setClocksWrong},
+	{kind: "leader-cut-off-from-group", aim: (*selector).atLeader, inject: onNetwork(cutFromGroup)},
+	{kind: "strand-decisions", aim: (*selector).atIssuingLeader, inject: onNetwork(strandDecisions)},
+	{kind: "strand-prepares", aim: (*selector).atCoordinatorLeader, inject: onNetwork(strandPrepares)},
+	{kind: "lose-one-kind-of-frame", inject: onNetwork(loseOneKind)},
+	{kind: "hold-frames-back", inject: onNetwork(holdBack)},
+	{kind: "wrong-clocks", aim: (*selector).atWrongClocks, inject: setClocksWrong},
 	forkedLog,
-	{kind: "shift-majority", aim: (*injector).atGroup, inject: shiftMajority},
+	{kind: "shift-majority", aim: (*selector).atGroup, inject: shiftMajority},
 
 	{kind: fault.RollBack, disk: true, forgets: traceless, inject: each(downAfter(rollBack))},
 	{kind: fault.Damage, disk: true, forgets: evident, inject: damaging((*world.Disk).Corrupt, (*node).settledBytes)},

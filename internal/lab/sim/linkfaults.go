@@ -9,6 +9,14 @@ import (
 	"kestrel.example/kestrel/internal/protocol"
 )
 
+// A network is a run as the faults in this file see it. They harm only links and frames.
+type network struct{ *run }
+
+// onNetwork makes a fault of one of those.
+func onNetwork(inject func(network, []*node) (undo func())) func(*injector, []*node) func() {
+	return func(n *injector, victims []*node) func() { return inject(network{n.run}, victims) }
+}
+
 func names(victims []*node) (names []protocol.Node) {
 	for _, v := range victims {
 		names = append(names, v.Node)
@@ -30,42 +38,46 @@ func cutting(links func(out world.Links) world.Links) func(*injector, []*node) f
 }
 
 // anyWay returns the links, their reverses or both.
-func (n *injector) anyWay(links world.Links) world.Links {
+func (n network) anyWay(links world.Links) world.Links {
 	return pick(n.Rand, links, links, links.Reversed(), links.BothWays())
 }
 
 // dropLarge often takes a lower size than a real black hole would, since frames are small here.
-func dropLarge(n *injector, victims []*node) func() {
+func dropLarge(n network, victims []*node) func() {
 	return n.DropLarge(n.anyWay(outOf(victims)), spread(n.Rand, 200, fault.LargePacketBytes))
 }
 
-func delay(n *injector, victims []*node) func() {
-	return n.Delay(n.anyWay(outOf(victims)), n.draw(fault.Late).Delay()*pick[time.Duration](n.Rand, 1, 1, 5))
+func delay(n network, victims []*node) func() {
+	return n.Delay(n.anyWay(outOf(victims)), n.injector.draw(fault.Late).Delay()*pick[time.Duration](n.Rand, 1, 1, 5))
 }
 
-func narrow(n *injector, victims []*node) func() {
+func narrow(n network, victims []*node) func() {
 	return n.Limit(n.anyWay(outOf(victims)), len(victims)*spread(n.Rand, 2000, 50_000)).Remove
 }
 
-func mute(n *injector, victims []*node) func() { return n.mute(outOf(victims), n.draw(fault.Mute)) }
+func mute(n network, victims []*node) func() {
+	return n.mute(outOf(victims), n.injector.draw(fault.Mute))
+}
 
-func (n *injector) mute(links world.Links, f fault.Fault) func() {
+func (n network) mute(links world.Links, f fault.Fault) func() {
 	out, period := f.Cycle()
 	return n.Cut(n.Periodically(links, out, period))
 }
 
-func leak(n *injector, victims []*node) func() { return n.leak(outOf(victims), n.draw(fault.Leaky)) }
+func leak(n network, victims []*node) func() {
+	return n.leak(outOf(victims), n.injector.draw(fault.Leaky))
+}
 
 // resendTime is how long TCP takes to send a lost packet again: a little more than a round trip.
 const resendTime = 75 * time.Millisecond
 
 // leak loses packets, not frames, so it shows as delay.
-func (n *injector) leak(links world.Links, f fault.Fault) func() {
+func (n network) leak(links world.Links, f fault.Fault) func() {
 	return n.Delay(func(from, to protocol.Node) bool { return links(from, to) && n.Chance(f.Loss()) }, resendTime)
 }
 
 // cutFromGroup leaves a leader in touch with all who give it work or take its orders.
-func cutFromGroup(n *injector, victims []*node) func() {
+func cutFromGroup(n network, victims []*node) func() {
 	victim, bothWays := among(victims), n.Chance(0.5)
 	return n.Cut(func(from, to protocol.Node) bool {
 		return from.At(to.Site) == to && victim(from) != victim(to) && (bothWays || victim(to))
@@ -75,8 +87,8 @@ func cutFromGroup(n *injector, victims []*node) func() {
 // strandDecisions lets a coordinator's leader resolve what it can no longer log, and
 // keeps the votes from its successor, while audits ask that one for the supply.
 // That harms the successor too, so it spares one that has been healed for good.
-func strandDecisions(n *injector, victims []*node) func() {
-	old, targets := victims[0].Node, among(n.targets)
+func strandDecisions(n network, victims []*node) func() {
+	old, targets := victims[0].Node, among(n.injector.targets)
 	heal := cutFromGroup(n, victims)
 	release := n.cluster.intercept(func(_, to protocol.Node, frame []byte) bool {
 		return protocol.KindOf(frame) == protocol.KindVotes && to != old && to.At(old.Site) == old && targets(to)
@@ -87,7 +99,7 @@ func strandDecisions(n *injector, victims []*node) func() {
 
 // strandPrepares lets a coordinator's leader log Admits whose Prepares are held up on the way to
 // some shards, and then cuts it off from its group. The Prepares race its successor's inquiries.
-func strandPrepares(n *injector, victims []*node) func() {
+func strandPrepares(n network, victims []*node) func() {
 	old, shards := victims[0].Node, n.Rand.Uint64()|1<<n.Rand.IntN(n.plan.layout.Shards)
 	heal, repaired := func() {}, false
 	deliver := n.hold(func(from, to protocol.Node, frame []byte) bool {
@@ -104,7 +116,7 @@ func strandPrepares(n *injector, victims []*node) func() {
 }
 
 // cutSomeLinks cuts the victims off from some sites, in each direction apart.
-func cutSomeLinks(n *injector, victims []*node) func() {
+func cutSomeLinks(n network, victims []*node) func() {
 	victim, outward, inward := among(victims), n.Rand.Uint32(), n.Rand.Uint32()
 	if n.Chance(0.5) {
 		inward = outward
@@ -114,20 +126,20 @@ func cutSomeLinks(n *injector, victims []*node) func() {
 	})
 }
 
-func flap(n *injector, victims []*node) func() {
+func flap(n network, victims []*node) func() {
 	down := spread(n.Rand, 20*time.Millisecond, time.Second)
 	return n.Cut(n.Periodically(outOf(victims).BothWays(), down, 2*down))
 }
 
 // loseOneLane is a stuck connection for entries or for files.
-func loseOneLane(n *injector, victims []*node) func() {
+func loseOneLane(n network, victims []*node) func() {
 	links, lane := n.anyWay(outOf(victims)), pick(n.Rand, protocol.Ordered, protocol.Bulk)
 	return n.cluster.intercept(func(from, to protocol.Node, frame []byte) bool {
 		return protocol.KindOf(frame).Lane() == lane && links(from, to)
 	})
 }
 
-func loseOneKind(n *injector, victims []*node) func() {
+func loseOneKind(n network, victims []*node) func() {
 	victim := among(victims)
 	kind := pick(n.Rand, protocol.KindRaftLog, protocol.KindRaftLog, protocol.KindRaftBulk, protocol.KindOrders,
 		protocol.KindVotes, protocol.KindAnswers, protocol.KindLeading, protocol.KindAuditEnd)
@@ -137,14 +149,14 @@ func loseOneKind(n *injector, victims []*node) func() {
 }
 
 // holdBack keeps what the victims send, or copies of it, and delivers that long afterwards.
-func holdBack(n *injector, victims []*node) func() {
+func holdBack(n network, victims []*node) func() {
 	victim := among(victims)
 	deliver := n.hold(func(from, _ protocol.Node, _ []byte) bool { return victim(from) }, n.Chance(0.5))
-	return func() { deliver(n.duration()) }
+	return func() { deliver(n.injector.duration()) }
 }
 
 // hold keeps the frames that it catches, or copies of them, until deliver is called.
-func (n *injector) hold(catches interceptor, copies bool) (deliver func(within time.Duration)) {
+func (n network) hold(catches interceptor, copies bool) (deliver func(within time.Duration)) {
 	const maxHeld = 300
 	var held []func()
 	release := n.cluster.intercept(func(from, to protocol.Node, frame []byte) bool {

@@ -69,7 +69,8 @@ func TestStrandedDecisionsSpareOnlyTheHealedSites(t *testing.T) {
 	}
 	votes := protocol.Encode(&protocol.Votes{})
 	for _, targets := range [][]*node{group, group[:maxFaulty]} {
-		undo := strandDecisions(&injector{run: r, targets: targets}, targets[:1])
+		r.injector = &injector{run: r, targets: targets}
+		undo := strandDecisions(network{r}, targets[:1])
 		catches := *r.cluster.interceptors[0]
 		for _, successor := range group[1:] {
 			if lost := catches(protocol.Node{Role: protocol.Shard}, successor.Node, votes); lost != slices.Contains(targets, successor) {

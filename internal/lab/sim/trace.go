@@ -34,8 +34,8 @@ func (l *listener) Handle(_ context.Context, record slog.Record) error {
 	if n := l.node; record.Level >= slog.LevelError && n.forgot == intact && !n.misread {
 		c.violate("%s logged an error, though its disk is sound: %s", n, record.Message)
 	}
-	if c.injector.watcher != nil {
-		c.injector.watcher(l.node, 0)
+	if c.injector.selector.watcher != nil {
+		c.injector.selector.watcher(l.node, 0)
 	}
 	if c.Trace != nil {
 		attrs := slices.Clone(l.attrs)

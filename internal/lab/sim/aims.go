@@ -1,0 +1,87 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+// A selector chooses the victims of faults. Each of its ways to do so is an [aim].
+type selector struct {
+	*run
+	// watcher, if set, is told of what nodes do: a kind of frame sent, or 0 for a line logged.
+	watcher func(*node, protocol.Kind)
+}
+
+// An aim chooses the victims of a fault, now or later, and calls strike with them.
+type aim func(s *selector, strike func(...*node))
+
+var aims = []aim{
+	(*selector).atAnyNode, (*selector).atLeader, (*selector).atLeader, (*selector).atPartOfGroup,
+	(*selector).atSites, (*selector).atSender, (*selector).atLogger,
+}
+
+func (s *selector) atAnyNode(strike func(...*node)) { strike(pick(s.Rand, s.cluster.nodes...)) }
+
+func (s *selector) atLeader(strike func(...*node)) {
+	group := pick(s.Rand, s.cluster.groups...)
+	if i := slices.IndexFunc(group, (*node).leads); i >= 0 {
+		strike(group[i])
+	}
+}
+
+func (s *selector) atGroup(strike func(...*node)) { strike(pick(s.Rand, s.cluster.groups...)...) }
+
+func (s *selector) atWrongClocks(strike func(...*node)) {
+	strike(s.cluster.at(s.plan.wrongClocks[s.Rand.IntN(maxFaulty):])...)
+}
+
+func (s *selector) atPartOfGroup(strike func(...*node)) {
+	strike(shuffled(s.Rand, pick(s.Rand, s.cluster.groups...))[:1+s.Rand.IntN(protocol.Sites)]...)
+}
+
+func (s *selector) atSites(strike func(...*node)) {
+	strike(s.cluster.at(s.Rand.Perm(protocol.Sites)[:pick(s.Rand, 1, 1, 2, 2, 2, 3, 5)])...)
+}
+
+func (s *selector) atMostSites(strike func(...*node)) {
+	strike(s.cluster.at(s.Rand.Perm(protocol.Sites)[:pick(s.Rand, 3, 4, 5, 5)])...)
+}
+
+// atSender strikes the next node to send one of the frames on which outcomes turn.
+func (s *selector) atSender(strike func(...*node)) {
+	s.strikeUpon(strike, pick(s.Rand, protocol.KindOrders, protocol.KindOrders, protocol.KindVotes, protocol.KindAnswers,
+		protocol.KindRaftBulk, protocol.KindAuditBegun, protocol.KindView,
+		protocol.KindMoveOrder, protocol.KindMoveReport, protocol.KindChunk, protocol.KindChunkAck, protocol.KindHandedOver))
+}
+
+// atIssuingLeader has some coins redeemed, and strikes a coordinator's leader as
+// the first votes leave a shard.
+func (s *selector) atIssuingLeader(strike func(...*node)) {
+	for range s.plan.layout.Coordinators {
+		s.traffic.soon(s.traffic.redeem)
+	}
+	s.strikeUpon(func(...*node) { s.atCoordinatorLeader(strike) }, protocol.KindVotes)
+}
+
+func (s *selector) atCoordinatorLeader(strike func(...*node)) {
+	leads := func(v *node) bool { return v.Node.Role == protocol.Coordinator && v.leads() }
+	nodes := shuffled(s.Rand, s.cluster.nodes)
+	if i := slices.IndexFunc(nodes, leads); i >= 0 {
+		strike(nodes[i])
+	}
+}
+
+// atLogger strikes the next node that has something to say, which it has when it
+// takes a rare path.
+func (s *selector) atLogger(strike func(...*node)) { s.strikeUpon(strike, 0) }
+
+func (s *selector) strikeUpon(strike func(...*node), trigger protocol.Kind) {
+	s.watcher = func(victim *node, kind protocol.Kind) {
+		if kind == trigger {
+			s.watcher = nil
+			s.After(s.Between(0, pick(s.Rand, 0, 5*time.Millisecond, 80*time.Millisecond)), func() { strike(victim) })
+		}
+	}
+}
