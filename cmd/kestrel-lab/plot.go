@@ -9,11 +9,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrel.example/kestrel/internal/lab/bench/figures"
-	"kestrel.example/kestrel/internal/lab/bench/plot"
 )
 
 func plotCommand() *cobra.Command {
-	var chart plot.Chart
+	var chart figures.Chart
 	var marks map[string]int
 	cmd := &cobra.Command{
 		Use:   "plot SERIES",
@@ -42,7 +41,7 @@ SERIES is a file from "merge --series", or any other of the form
 }
 
 // drawSeries draws a series file, with the given marks as well as its own.
-func drawSeries(out io.Writer, path string, chart plot.Chart, marks map[string]int) error {
+func drawSeries(out io.Writer, path string, chart figures.Chart, marks map[string]int) error {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return err

@@ -1,5 +1,5 @@
 // Package figures records what a run of the load generator saw, and reduces it
-// to the figures that the project reports.
+// to the figures and charts that the project reports.
 //
 // Every payment that came due is counted exactly once, in the second in which it
 // was due, and one that got no answer waited for ever. A [Record] holds whole

@@ -1,7 +1,4 @@
-// Package plot draws line charts as SVG.
-//
-// Both axes start at zero, so a chart never makes a small change look large.
-package plot
+package figures
 
 import (
 	"bytes"
@@ -11,8 +8,6 @@ import (
 	"math"
 	"slices"
 	"strconv"
-
-	"kestrel.example/kestrel/internal/lab/bench/figures"
 )
 
 // The page and the area inside the axes, in pixels.
@@ -28,20 +23,21 @@ const maxDottedPoints = 16
 // colours can be told apart with the common kinds of colour blindness.
 var colours = []string{"#0072b2", "#d55e00", "#009e73", "#cc79a7", "#e69f00", "#56b4e9"}
 
-// A Chart draws some columns of a table against another.
+// A Chart draws some columns of a table against another, as lines. Both axes start at zero,
+// so it never makes a small change look large.
 type Chart struct {
 	Title, XLabel, YLabel string
 	X                     string
 	Y                     []string
 	YMax                  float64 // zero to fit the data; higher points are drawn at the top
-	Rows                  []figures.Row
-	Marks                 []figures.Mark
+	Rows                  []Row
+	Marks                 []Mark
 }
 
 // SVG draws the chart.
 func (c Chart) SVG() ([]byte, error) {
 	for _, column := range append([]string{c.X}, c.Y...) {
-		if !slices.ContainsFunc(c.Rows, func(row figures.Row) bool { _, ok := row[column]; return ok }) {
+		if !slices.ContainsFunc(c.Rows, func(row Row) bool { _, ok := row[column]; return ok }) {
 			return nil, fmt.Errorf("no row has a column %q: use the names in the file's series", column)
 		}
 	}
@@ -71,14 +67,14 @@ func (c Chart) SVG() ([]byte, error) {
 	return p.Bytes(), nil
 }
 
-func bySecond(a, b figures.Mark) int { return cmp.Compare(a.Second, b.Second) }
+func bySecond(a, b Mark) int { return cmp.Compare(a.Second, b.Second) }
 
 // largest leaves out the waits of unanswered payments, which no axis can hold.
 func (c Chart) largest(columns ...string) float64 {
 	var largest float64
 	for _, row := range c.Rows {
 		for _, column := range columns {
-			if row[column] != figures.ForeverMS {
+			if row[column] != ForeverMS {
 				largest = max(largest, row[column])
 			}
 		}
@@ -156,7 +152,7 @@ func (p *page) drawAxes(xLabel, yLabel string) {
 	p.text(-(top+bottom)/2, 18, `text-anchor="middle" transform="rotate(-90)"`, yLabel)
 }
 
-func (p *page) drawColumn(rows []figures.Row, xColumn, yColumn, colour string) {
+func (p *page) drawColumn(rows []Row, xColumn, yColumn, colour string) {
 	var points []byte
 	for _, row := range rows {
 		value, ok := row[yColumn]

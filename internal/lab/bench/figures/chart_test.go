@@ -1,16 +1,14 @@
-package plot
+package figures
 
 import (
 	"encoding/xml"
 	"testing"
-
-	"kestrel.example/kestrel/internal/lab/bench/figures"
 )
 
 func TestChartPlacesItsPoints(t *testing.T) {
 	chart := Chart{
 		Title: "wait < 2 s", X: "second", Y: []string{"p99_ms"},
-		Rows: []figures.Row{{"second": 0, "p99_ms": 0}, {"second": 5, "p99_ms": figures.ForeverMS}, {"second": 10, "p99_ms": 250}},
+		Rows: []Row{{"second": 0, "p99_ms": 0}, {"second": 5, "p99_ms": ForeverMS}, {"second": 10, "p99_ms": 250}},
 	}
 	svg, err := chart.SVG()
 	if err != nil {
