@@ -37,8 +37,6 @@ type Options struct {
 	// Prepare, if set, runs once between a cluster's creation and its first start.
 	Prepare func(*cluster.Cluster) error
 	Network wan.Network
-	// Env is added to each node's environment.
-	Env []string
 }
 
 // A Cluster is a running cluster. It is safe for concurrent use.
@@ -48,7 +46,6 @@ type Cluster struct {
 	Admin  *admin.Client // it goes round the shaper, and so sees both sides of a cut
 	Fresh  bool          // the cluster was created by this Start
 
-	env           []string
 	stopFollowing func()      // the map
 	held          []io.Closer // the directory's lock and the ports' reservations
 
@@ -66,7 +63,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	if !mainCalled {
 		return nil, errors.New("this program cannot be run as a node: call local.Main first in main or TestMain")
 	}
-	c := &Cluster{env: options.Env, lives: map[protocol.Node][]*process{}}
+	c := &Cluster{lives: map[protocol.Node][]*process{}}
 	err := c.setUp(options)
 	if err == nil {
 		err = c.Restart(c.Config.AllNodes()...)

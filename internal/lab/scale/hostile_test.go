@@ -96,7 +96,8 @@ func (a *attack) pay(inputs []protocol.Hash, outputs int, reply func(protocol.An
 			if reply != nil {
 				reply(answer)
 			}
-		})
+		}, nil)
+
 	})
 	return swap.Outputs
 }

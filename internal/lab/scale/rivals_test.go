@@ -60,7 +60,7 @@ func (c *contest) begin(size int) {
 	for i := range size {
 		swap := c.spend([]protocol.Hash{coins[i%ringCoins], coins[(i+1)%ringCoins]})
 		host := c.Host(validators[(first+i)%len(validators)])
-		host.Do(func() { host.Process().(*dispatch.Dispatcher).Submit([]protocol.Swap{swap}, answered) })
+		host.Do(func() { host.Process().(*dispatch.Dispatcher).Submit([]protocol.Swap{swap}, answered, nil) })
 	}
 }
 

@@ -111,7 +111,7 @@ func (p *provider) Submit(from workload.Caller, payment *workload.Payment, deadl
 		p.tracef("payment %d goes to %s", payment.ID, v.Node)
 		call(p, v, 1,
 			func(d *dispatch.Dispatcher, reply func(int, protocol.Answer)) {
-				d.Submit([]protocol.Swap{*swap}, reply)
+				d.Submit([]protocol.Swap{*swap}, reply, nil)
 			},
 			func(_ int, a protocol.Answer) {
 				outcome = p.translate(payment, v, a)

@@ -43,7 +43,8 @@ func newLoadedCluster(t *testing.T) (*cluster, *steadyLoad) {
 					if load.longest[site] = max(load.longest[site], r.Now()-sent); a != protocol.Confirmed {
 						load.refused[site]++
 					}
-				})
+				}, nil)
+
 			})
 		}
 		r.After(5*time.Millisecond, pay)

@@ -21,15 +21,12 @@ func (c *Cluster) Map() *clustermap.Map {
 	return clustermap.New(c.Layout(), c.Nodes)
 }
 
-// Adopt takes a map if it is newer than the one that c has, and reports whether it was.
-func (c *Cluster) Adopt(m *clustermap.Map) bool {
+// Adopt takes a map if it is newer than the one that c has.
+func (c *Cluster) Adopt(m *clustermap.Map) {
 	for {
 		old := c.newest.Load()
-		if old != nil && m.Version <= old.Version {
-			return false
-		}
-		if c.newest.CompareAndSwap(old, m) {
-			return true
+		if old != nil && m.Version <= old.Version || c.newest.CompareAndSwap(old, m) {
+			return
 		}
 	}
 }

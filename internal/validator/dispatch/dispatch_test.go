@@ -41,7 +41,7 @@ func TestOnlyTheGroupThatFallsBehindIsSpared(t *testing.T) {
 			binary.LittleEndian.PutUint64(swaps[i].Tag[4:], w.Rand.Uint64())
 			unsent[group] = append(unsent[group], protocol.Reply{Tag: swaps[i].Tag, Answer: protocol.Confirmed})
 		}
-		d.Submit(swaps, func(int, protocol.Answer) {})
+		d.Submit(swaps, func(int, protocol.Answer) {}, nil)
 		answers := &protocol.Answers{Replies: unsent[group][:answered]}
 		unsent[group] = unsent[group][answered:]
 		if err := d.Receive(protocol.Node{Role: protocol.Coordinator, Group: group}, protocol.Encode(answers)); err != nil {
@@ -75,7 +75,7 @@ func TestCopiesOfOnePaymentCostNoMoreThanOthers(t *testing.T) {
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	host.Do(func() {
-		d.Submit(slices.Repeat([]protocol.Swap{swap}, copies), hear)
+		d.Submit(slices.Repeat([]protocol.Swap{swap}, copies), hear, nil)
 		d.Ask(slices.Repeat([]protocol.Ref{swap.Ref}, copies), hear)
 		answer(protocol.Undecided)
 		answer(protocol.Confirmed)
