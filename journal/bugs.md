@@ -2,6 +2,8 @@
 
 ## Fault tests that were changed
 
+### Up to 9b0704a
+
 Every change to an existing fault test or to the checker, up to 9b0704a, was read by someone who did not make it.
 Those not listed only added cases, moved code or tightened a condition. One limit was loosened, the gate's, by 80 ms. It has since been restored, and [the new rule](admission.md) meets it.
 
@@ -43,6 +45,45 @@ Those not listed only added cases, moved code or tightened a condition. One limi
 | 14cf886, the independent check judges recoveries on separate machines | Stricter. It relaxes nothing. |
 | bd7cc3c, and the sharing of `beginRepair` and `expectWithin` among tests | Yes. The first is stricter; the others keep every load, seed and limit. |
 | eae3674, read by a second person | Weaker after the healing, and rightly: the old fault struck sites that the checker counted as a healthy majority. Before the healing it is unchanged. |
+
+### From d15d0f1 on
+
+Someone who wrote none of these changes compared each test with its old form, and each reproduction of a defect of d15d0f1
+with what it became. Those not listed were renamed, ported to new types or tightened, with the same faults, limits and seeds.
+"Restored" means that the stricter form is back, and passes.
+
+| change | verdict | was the old test wrong? |
+|---|---|---|
+| `TestAbusiveProviderDoesNotStopAnother` was eased after it failed | **Weaker; restored.** It has 2,000 slow bodies again, and every honest payment must be confirmed at the first try. One honest caller shares the attacker's address, and another connects during each attack. | Only where a caller at the attacker's own address opened a new connection. Until its handshake ends, nothing tells it from the flood. |
+| The default ranking began with site c, not b | **Weaker, unnoticed; restored.** The flood of idle connections and the forged orders had come to hit a follower. They now ask who leads. | No. |
+| The coordinator's bounds grew fourfold | **Weaker, unnoticed; restored.** The attacks in `TestDoomedPaymentsKeepNoValidOneInDoubt` no longer sent enough to fill its queues. They are four times as large. | No. |
+| The tests of a slow leader accepted any successor, any number of elections, and a return within a minute | **Weaker; restored:** the second-ranked site, one election, and 41 s. | No. |
+| Their slow processor takes 40 ms for an entry, not 10, and its site may lead again after 10 s of health, not 30 | Weaker, and rightly. Five other kinds of slowness were added. | It held a rule that is gone. A leader that commits on time is no longer replaced. |
+| `TestAnOverloadOutlastsALullButNotACalm` went with the old rule, though the new one also remembers | **Weaker; restored** as `TestAVerdictOutlastsALullButNotACalm`. | No. |
+| The simulator ignored frames from nodes that a map lacks | **Weaker; restored** for the runs in which the cluster does not change. | For the others, yes: maps arrive late. |
+| The planted bug `any-nonce-vouches` fired one entry sooner | **Easier to catch; restored.** The three tests written for such bugs still fail with them, and the bugs now name them. | No. |
+| `TestALateHeartbeatDoesNotTakeAHolderOutOfThePoll` | As strict. Three rules now each save its entry, and it fails with all three broken; a planted bug does that. | No. |
+| `TestALeaderWithALongQueueStays` | Reversed, and rightly. Queues that grow everywhere must still unseat nobody. | Yes. It demanded that a leader two seconds behind keep its place. |
+| The test of a cloned machine | Weaker, and rightly. It now records a limit, beside two clones that are refused. | Yes. The clone's side sees exactly what three survivors would, and they must go on. |
+| The tests that demanded a new identity after damage now demand the old one | As strict. The limits are the same or shorter, and two also need the mended replica to be one of just three. | Yes. They demanded the step that destroyed the last good copy. |
+| The test of two sites that stay faulty, the gate's tests, the flipped bit and the manifest's fuzzer | Stricter: 10 s and not 31; 500 ms and not 580; the last record and the second copy too. | No. |
+| Trap 13 leaves one follower deaf to the others, trap 14 also drops offered logs, and trap 5 and the lost Resolve deliver one more Prepare | As strict. Each still fails with its bug planted; we ran that. | Their scenes could no longer arise as written. |
+| `TestBatchLeftInDoubt` | Weaker in 7 of 48 cases, where a payment that nobody waits for is now undone, as promise 5 allows. Stricter by 48 cases with a waiting validator, which must all confirm. | It held a design that is gone. |
+| An output that is already a coin draws "absent", in a story and in the shard's model | Weaker in just that case. A new story shows that an honest payment's late copy is never rejected. | Yes. It demanded a doubt without end. |
+| `tamper` and `lock` in the stories, and misrouted requests | As strict. The same harms must unbalance the audit, and a misrouted request must have no effect. | The old forgeries are now refused, and stale maps are ordinary. |
+| `TestOnlyTheGroupThatFallsBehindIsSpared` | Another scene, with the same bound. **The old scene fails**: nothing is refused. | Yes. Half of its payments were answered at once and half never, which is a stalled shard. Refusing the other half would not help. |
+| The transport's standing links, and frames that wait for ever | Weaker for idle peers, and rightly. A failover under load must still need no new connection. Frames now have a bound in time too. | Yes. They demanded a full mesh, and a queue with no bound in time. |
+| The attack with a limited provider, and the benchmark of doomed payments | Stricter. The first could never pass and the second never fail. Its 900 s became 40, which is eight times its bound. | Yes. |
+| Weak issuer keys; the wallet's own change; an unknown key version | As strict or stricter. Each weak key is now tried alone. | Two needed the defect for their set-up, and the third demanded it. |
+| The wallet's failed saves and stale copies | Stricter: four commits, each lost or landed. **Its fuzzer is weaker**, since it now covers only the old format. The database's pages get random damage in one test. | The format is gone. |
+| The theft by a stolen validator, and a stolen shard's votes | Reversed, to record a limit. The forged mint is stricter: status must show it. | No. The defects remain. |
+| `TestCallerWhoNeverReadsIsCutOff` has a higher rate limit, and the forger of numbers skips a heartbeat's padding | As strict. The first attacker is only faster, and nothing reads the padding. | No, only slow. |
+| The chaos test and the simulator moved to one workload | As strict: the same checker and limits, and more faults. Old seeds mean other runs. The simulator's bound on frames doubled, as heartbeats did. | No. |
+| The benchmark's wrong answers may come in any order, and a forgery may be called invalid for any reason | Slightly weaker, and rightly. The checker finds two broken rules in one of the lies, and the gateway's tests hold the reason. | No. |
+| The simulator's model of damage: a file counts until its removal is durable, a running replica forgets nothing, and a replica may be unable to read its identity | As strict. Each applies only to a disk that a fault has harmed. | Yes. They were false alarms. |
+| The simulator switched off faulty sites before the final reads | **Weaker; restored** ([how](liveness.md)). | Only in that its auditor gave up after 6 s. |
+| The simulator no longer loses one kind of frame for good | **Weaker**, with cause. With every lasting fault of that sort, 3 of 300 seeds miss the 10 s, because a leader whose orders or answers are lost stays. | No network can do it, since kinds share encrypted connections. A fault in a node could. |
+| A shard with a backlog of 5,000 bytes gets small bursts | Weaker, with cause. | Yes. It offered more than that limit can settle in 10 s. |
 
 ## Bugs
 
@@ -90,9 +131,9 @@ Those not listed only added cases, moved code or tightened a condition. One limi
 | A wallet took the change of its own pending payment as a payment from someone else, and then counted it twice. The tests only offered it receipts that an honest payer had made. | `TestWalletDoesNotTakeItsOwnChangeAsAPayment` | wallet: count each coin once, and report no settled order as rejected |
 | A wallet opened through a symbolic link took a second lock and replaced the link with a file of its own. The tests used one path for each wallet. | `TestSymlinkDoesNotForkAWallet` | the same |
 | Once an order's outcome was pruned, submitting it again sent a later copy, and reported that copy's rejection. Pruning was tested for transfers, but not for orders. | `TestSettledOrderIsNotReportedRejectedAfterRetention` | the same |
-| If the last step of a save failed, `Pay` reported a plain error though the payment was in the file, and the next `Resume` sent it. The only failed save in the tests failed at its first step. | review, then `TestPaymentReportedAsFailedIsNeverSent` | the same |
+| If the last step of a save failed, `Pay` reported a plain error though the payment was in the file, and the next `Resume` sent it. The only failed save in the tests failed at its first step. | review, then `TestFailedWriteNeverHidesOrSendsAnUnsavedPayment` | the same |
 | A validator said "absent" of a coin whose key version it lacked, on which a wallet gives the coin up. A test demanded that answer, since there was only one version. | review | the same |
-| A replica skipped a log entry of a kind that it did not know, and so would have come to differ from a newer release without a word. No test mixed releases. | review | replica: stop at a log entry of an unknown kind or version |
+| A replica skipped a log entry of a kind that it did not know, and so would have come to differ from a newer release without a word. No test mixed releases. | review, then `TestAnEntryOfAnUnknownKindStopsTheProcess` | replica: stop at a log entry of an unknown kind or version |
 | A validator's credential could mint, and the audit balanced. The tests gave coordinators only amounts from honest validators. | an attack | coordinator: count only the mints and redeems that the issuer signed, and audit by default |
 | One forged horizon, audit marker, batch, vote or output [stopped a group or all audits for good](stolen-credentials.md). The tests checked who may send a frame, but never what its numbers could do. | an attack, review and stories | coordinator, shard: get past forged horizons, batches and audit markers |
 | One heartbeat with the largest term left a group no term for an election. The fuzzers checked that such a frame causes no panic, but not that the group goes on. | a story | replica: let one frame raise the term by a bounded step |
@@ -117,7 +158,7 @@ Those not listed only added cases, moved code or tightened a condition. One limi
 | A poll ignored a holder that was a copy or had a slow disk. That was a choice, made for progress, and no test put the only good log there. | `TestAPollCountsAHolderThatIsACopy` | the same |
 | A new identity reported that it was leading, and so ready, before its swap was complete. An operator could then lose two more sites and stop the group. It rarely led so soon. | `TestThreeSoundSitesGoOnWhileTwoStayFaulty`, seed 815 | the same |
 | Under a capped link a follower that fell behind never caught up, because the leader sent a whole chunk again for each heartbeat. No test limited a link. | `kestrel-lab bench --fault mute --site-mbit` | the same |
-| A block-level clone in a partition makes a second leader. It cannot be detected, and the guarantees now say so. | `TestLimitABlockLevelCloneInAPartitionMakesASecondLeader` | not fixed |
+| A block-level clone in a partition makes a second leader. It cannot be detected, and the guarantees now say so. No test ran two processes from one disk. | `TestLimitABlockLevelCloneInAPartitionMakesASecondLeader` | not fixed |
 | A link judged once that its path was short, and then carried a fraction of the log when the path became long. On one machine every path looks short to the kernel. | separate machines, then `TestConnectionsFollowThePathAndTheTraffic` | transport: let connections follow the traffic and the path |
 | Strangers who held 1,024 handshakes open shut peers out of a node. No test opened more than a few. | review, then `TestStrangersCannotCrowdOutPeers` | the same |
 | A notice that was cut in two at the end of a window was refused, which ended its link. The tests sent notices only into empty windows. | review, then `TestANoticeIsNotCutInTwo` | transport: never cut a notice in two, and dial slowly a peer that hangs up |
@@ -145,3 +186,7 @@ Those not listed only added cases, moved code or tightened a condition. One limi
 | `kestrel bundle` read the map from a follower, missed the job that had just begun, and wrote no credential for the new host. It was new code, and needs the two commands to be milliseconds apart. | one run in three of `TestAReplicaMovesWithItsFilesAndItsOldHostIsShutOut` | clustermap: keep the nodes, providers and jobs in a replicated map that every node follows |
 | A shard that had given half of its ranges away kept their memory, as images that waited for a checkpoint. The table's test saw only the table, and simulated shards are too small. | the resident memory of a real replica during `--change add-shard` | shard: save soon after dropping ranges, so that their memory and disk come back |
 | Removing `validator-0` ended the scheduled audits, which only it ran. No test had removed a validator and then waited for one. | reading the gateway for uses of a node's number; `TestAClientOutlivesEveryValidatorThatItWasToldOf` | clustermap: never replace a sound replica without a copy, and keep auditing when the first validator goes |
+| A copy of a wallet that was one payment old showed its old balance, and then dropped the coins that were gone without a word. The only test of such a copy demanded just that. | an attack, then `TestStaleCopySaysSoAndKeepsEveryRecord` | wallet: keep many owners in an embedded database, with a recovery phrase and a mirror |
+| A validator's credential can take every coin while the audit balances, a shard's can forge votes, and neither can be revoked. No test had a node that lied. | the two `TestKnownLimit` attacks | not fixed; the guarantees say so |
+| Eleven planted bugs passed the tests, the simulator or both. One acknowledged entries before syncing them. The simulator judged only what clients saw, which changes only if further faults follow at just the right moment. | planting bugs | sim: check the rules of replication after every event, and use the named faults |
+| Dust was rationed, but coins of 10 units filled the shards in the same way. The attack's test made only coins of 1. | review, then `TestDustCannotFillTheShards` | gateway: document and attack the ration of small coins made in bulk |

@@ -29,6 +29,10 @@ These options were weighed on paper, and only the last of each was built.
   that some other provider's merchants sweep. Credit for merging coins can be replayed, since a validator cannot tell a first
   confirmation from a repeat. So only coins under 10 units count, with no credit. A threshold of 100 would make filling the
   shards ten times as dear, but 2% of the workload's prices are below it, which at the peak is four times the default allowance.
+- **Small coins in bulk.** With that rule alone, 450 payments that each made 1,024 coins of 10 filled the shards of the attack's test.
+  Counting every coin under 1,000 in a large payment would stop payrolls, in which a twentieth of the wages are that small. So
+  they count only beyond half of the coins that a payment adds. Filling the shards in bulk now ties up fifty times as much money.
+  Nothing bounds a provider's total, since that would need a shard to know who made each coin.
 
 ## Attacking the result
 
