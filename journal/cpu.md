@@ -60,7 +60,7 @@ changed, and all was normal by the 27th. Of the third we kept only the totals. B
 machine, so we suspect its host, giving it memory or disk for the first time. We have not shown that, nor ruled out the
 changes above, nor that two shards recover worse than four.
 
-[Five-minute runs](../docs/performance.md#five-minutes-with-50-million-coins) later showed that guess to be at best half
+[Five-minute runs](first-version-runs.md#five-minutes-with-50-million-coins) later showed that guess to be at best half
 right: the stalls are waits for the disk, and recur on a machine that is not fresh. [The cause](disk-stalls.md) was found
 later still.
 
