@@ -41,17 +41,24 @@ a checkpoint, while it lost half of all frames. Heartbeats are now numbered. A r
 peers is reluctant to lead, and a source whose heartbeats go missing is given up for a steady one. A coordinator also stops
 backing off once a shard has answered later orders, since the earlier ones must then be lost.
 
+## A leader that cannot reach a sound replica
+
+Such a leader commits well, while that replica never catches up, so the group has no site to spare. A leader now hands over
+to a follower that has been in touch with more peers for ten seconds.
+
 ## Checks that had been narrowed
 
 | check | verdict |
 |---|---|
-| Faulty sites were switched off before the final reads. | The wider form is fair, and is back. The simulated auditor gave up after 6 s and began again, so it never saw an audit that took 14 s. It now waits for the 30 s that the check allows. |
+| Faulty sites were switched off before the final reads. | The wider form is fair, and is back. The simulated auditor began again after 6 s, or at one site's error, so it never saw an audit that took 14 s. It now waits for the 30 s that the check allows. |
 | Losing one kind of frame is not left in place for good. | Stays. Kinds share encrypted connections, so a network can tell frames apart only by size or by lane. |
 | A shard with a backlog of 5,000 bytes gets small bursts. | Stays. The wider form can offer more payments than that limit can settle in 10 s, whatever the design. |
 | A file counts as damaged until its removal is durable. | Stays. The damaged file really came back after a power cut, so the model was wrong. |
 
 ## Limits
 
-- An audit that a faulty site's validator runs slowly holds up the next one. We saw waits of 14 s.
+- An audit that a faulty site's validator runs slowly holds up the next one. We saw waits of 19 s.
+- A site with a slow disk can still be chosen as the source of a checkpoint, or be elected for having the newest log. With a
+  log of about a kilobyte, that took one seed in some 2,000 to 11.8 s.
 - A leader whose log flows while all of its requests and answers are lost for good, as behind a firewall between roles, is not
   replaced. The simulator does not leave that fault in place.

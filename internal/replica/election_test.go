@@ -165,6 +165,15 @@ func TestASourceWhoseLinkKeepsDroppingIsGivenUp(t *testing.T) {
 	g.Cut(g.Periodically(world.From(source).Towards(g.e.host.Node.Site), 110*time.Millisecond, 220*time.Millisecond))
 	g.Limit(world.From(source).Towards(g.e.host.Node.Site), 20_000)
 	g.await(3*time.Second, "e to catch up", g.e.votes)
+	g.require(g.nodes[g.e.source].host.Node != source, "e kept to its source")
+}
+
+func TestALeaderThatCannotReachAFollowerMakesWayForOneThatCan(t *testing.T) {
+	g := newGroup(t)
+	g.Cut(world.From(g.a.host.Node).Towards(g.e.host.Node.Site))
+	g.await(steadyTime+3*time.Second, "another leader", g.ledWithout(g.a))
+	g.Run(time.Minute)
+	g.require(len(g.terms) == 2 && len(g.e.toy.marks) > len(g.history)-10, "the terms were %v, and e has %d entries", g.terms, len(g.e.toy.marks))
 }
 
 func TestSlowDisksEverywhereStillElect(t *testing.T) {

@@ -199,7 +199,9 @@ func (p *provider) Audit(from workload.Caller, heard func(check.Totals, bool), d
 				} else {
 					heard(check.Totals{Unspent: o.Unspent.Value.Lo, Minted: o.Minted.Lo, Redeemed: o.Redeemed.Lo, Coins: o.Unspent.Coins}, o.Balanced())
 				}
-				end()
+				if o.err == nil || turns != math.MaxInt { // another site may yet answer
+					end()
+				}
 			})
 	})
 }
