@@ -173,7 +173,7 @@ with what it became. Those not listed were renamed, ported to new types or tight
 | After one lost message a leader sent its whole window again for each refusal, 1,114 messages for 200 entries, and a follower threw away any resend that began before its commit index. No test counted messages after a loss. | `sim --fault thin`; `TestOneLostMessageIsMadeGoodOnce` | replica: judge links by full packets, and fill each gap once |
 | A path of over 450 ms was taken for an overload, and the cluster refused half its load with idle machines. The gate's model had no path, only a queue. | `late` on separate machines, then `TestGateRefusesNothingOnALongPath` | overload: refuse only when the wait and the queue both keep rising |
 | The first form of that rule forgot its verdict at each election or stall, which an overload itself causes. No model has elections. | an overload of replicas that shared one core | overload: let a verdict outlast a stall, an election and a lull |
-| After three leaders in a row had failed, followers complained of nobody for 30 s. A leader behind a choked link then kept its place by heartbeats that had queued for 13 s. No test made a leader slow while the group was patient. | the simulator, 1 of 1,500 seeds; `TestPatienceDoesNotKeepALeaderWhoseLinkIsChoked` | leadership: excuse no leader that takes as long as the commit timeout |
+| After three leaders in a row had failed, followers complained of nobody for 30 s. A leader behind a choked link then kept its place by heartbeats that had queued for 13 s. No test made a leader slow while the group was patient. | the simulator, 1 of 1,500 seeds; `TestBackingOffDoesNotKeepALeaderWhoseLinkIsChoked` | leadership: excuse no leader that takes as long as the commit timeout |
 | A leader on a thin link was judged by heartbeats that had waited in the same link, and kept its place for up to 1.2 s. The replica's tests allowed 1.5 s, and had no backlog to work off afterwards. | `sim --fault thin`, which CI now runs | leadership: allow for the age of a leader's heartbeat, and for a backlog that comes late |
 | A replica offered a peer one chunk from the peer's commit index. If their logs parted beyond that chunk, it offered the same one for ever, and a poll then passed over a sound holder of the newest log. No test had more than a chunk of shared entries that were not known to be committed. | [review](protocol-review.md), then a unit test | consensus: offer a log up to where the peer's ends |
 | After a peer had been silent for a second, a late heartbeat of its own replaced its newer answer to a poll, which then expired up to a second early. The test of late heartbeats had only peers that kept answering. | [review](protocol-review.md), then a unit test | rejoin: keep the newest answer in the poll |
