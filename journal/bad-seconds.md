@@ -34,7 +34,7 @@ machine's tunnel or its host, and we could not see which. It is one event, so th
 Most payments need any one shard's leader. When that machine is mute for a second, far more than 1% of that second's
 payments wait, and no election over these distances is quick enough to help. Only a protocol without leaders would
 hide it, and we will not write our own consensus. So the 600 ms holds exactly as often as the leading machines keep their
-network. [Performance](first-version-runs.md) says how often that was. No payment waited 2 s in any event of this kind.
+network. [The record of runs](first-version-runs.md) says how often that was. No payment waited 2 s in any event of this kind.
 
 ## A machine that limps
 

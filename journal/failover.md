@@ -27,7 +27,7 @@ backlog took up to 1.0 s more to settle, with processors to spare.
 | before, again | 2,014 | 147 |
 | all three changes | 1,595 | 0 |
 
-They were timed together, so we do not know what each is worth. [Performance](first-version-runs.md) has the runs at
+They were timed together, so we do not know what each is worth. [The record of runs](first-version-runs.md) has the runs at
 170,000 a second.
 
 ## At the peak it was not enough

@@ -114,4 +114,4 @@ but where room was short other payments waited 2.7 s and not 0.5.
 ## On separate machines
 
 The final design, on three clusters of 40 cores that were offered 650,000 a second for a minute, confirmed 106%, 94% and 98% of
-their peaks, against 82% before. [Performance](first-version-runs.md#overload) has the runs.
+their peaks, against 82% before. [The record of runs](first-version-runs.md#overload) has the runs.
