@@ -14,4 +14,5 @@ trials that came before it. None is kept here, but the design's [numbered traps]
 | memory and disk | [the coin table](table-layout.md), [saving it](checkpoint-scheme.md), [the log](log-format.md), [damage and wrong states](damage.md), [stalls on one disk](disk-stalls.md), [sealed outcomes](sealed-outcomes.md), [a shard near its limit](memory-limit.md) |
 | running and measuring | [moving ranges and adding coordinators](moving-ranges.md), [the cluster's files](cluster-files.md), [the map and its jobs](cluster-map.md), [the load generator](load-generator.md), [faults on one machine](local-faults.md) |
 | speed | [the baseline](baseline.md), [CPU](cpu.md), [slow audits](audits.md), [losing two sites](failover.md), [the rare bad second](bad-seconds.md), [overload](overload.md), [slow is not full](admission.md), [a million a second](scale.md), [hundreds of groups](many-groups.md) |
+| the code | [the layout of the tree, its words and its size](tree.md) |
 | testing | [the simulator](simulator.md), [its invariants and lasting faults](simulator-invariants.md), [real processes under faults](chaos.md), [one workload for all tests](one-workload.md), [checking a history](checking-histories.md), [planted bugs](planted-bugs.md), [the independent check](independent-check.md), [a review of the protocol](protocol-review.md), [bugs found](bugs.md) |

@@ -1,0 +1,110 @@
+# The layout of the tree
+
+At d15d0f1 `internal/` had 33 packages side by side, and nothing in its listing showed the system. A validator was six
+of them, and the one named `validator` had 159 lines. `replica` was 138 methods on one struct. Several things had coined
+names, and some had two.
+
+We set out to make the tree show the system and to make it smaller. It now shows the system. **It is not smaller: the
+code outside tests grew from 39,328 lines to 54,181.**
+
+## The layout
+
+Each folder may import only those below it in this table, and the packages inside a folder have an order too.
+`imports_test.go` lists both, and fails on a package that it does not list.
+
+| folder in `internal/` | job |
+|---|---|
+| `cli`, `demo` | the commands, and five sites on one machine |
+| `lab` | one workload, one set of faults and one checker, on real processes or simulated |
+| `node` | the only wiring: goroutines, clocks, sockets and disks meet the logic here |
+| `validator` | checks payments, and takes them to their coordinators |
+| `transport` | carries frames between nodes |
+| `ops` | the cluster's files and keys, the admin port and the console |
+| `clustermap`, `coordinator`, `shard` | the three state machines |
+| `replica` | runs any of those on Raft, out of parts that each own their state |
+| `protocol` | what all nodes share: names, messages, health reports, and the interface to clock and network |
+| `base` | tables, pacing and sockets, which know nothing of Kestrel |
+
+We grouped by role because a newcomer's first question is where a validator or a shard is. Our first grouping put three
+packages in the wrong place, so that folders imported one another in both directions although no two packages did.
+`env` needs the names of nodes, so it moved from `base` to `protocol`. Every state machine fills in a report, so `health`
+moved from `ops` to `protocol`. The cluster's files include the coin key, so `coinkey` moved from `validator` to `ops`.
+
+`base/sleep` has 19 lines and stays a package, because ten others use it. `validator/overload` and `validator/verify`
+each have two users.
+
+## Showing that a move changed nothing
+
+The simulator's trace hash covers every frame that the nodes send, and its time. The first regrouping (ce3d5ed and
+86775bd) kept the hash 5309383316609650090 on seeds 1 to 1,000. The later moves and renames were compared on seeds 1 to
+200, a series of commits at a time, and each commit's message has the hash. The simulator does not run the gateway, the
+transport or the client, so for renames there the evidence is the compiler and their own tests.
+
+## Methods
+
+`size_test.go` allows a type 50 methods. It counts those of embedded types, and the functions of the type's package that
+take it as their first argument. It does not look at types in test files. Four types failed it when it was written.
+
+| type | had | remedy |
+|---|---|---|
+| the simulator's fault injector | 72 | choosing victims and harming links became types of their own |
+| `workload.Action` | 59 | ten methods that used only the generator moved there |
+| `shard.mover`, `shard.sender` | 54, 52 | they embedded the whole shard, and now refer to it by a field, which does not narrow what they can reach |
+
+The largest are now `workload.Action` with 49, and `cluster.Cluster` and `sim.network` with 48. The longest file that is
+not generated has 486 lines.
+
+## Words
+
+| was | is |
+|---|---|
+| pulse | heartbeat |
+| `router`, `member`, `machine` | `validator/dispatch`, `node/server`, `replica/statemachine` |
+| reign, heir, seat | a leader's term, successor, voter |
+| worried, patient, hurry | suspects the leader, backing off, wants early commits |
+| patience | timeout, except in the lab, in tests and in `independent/` |
+| the gateway's line | flow, as in fair queueing |
+| nemesis, saboteur, storm, weather, realm | fault injector, run of random faults, network conditions, cluster |
+| blob and file, mixed | a blob is a file of a checkpoint; logs and reports say "file", which is what an operator sees |
+
+## Size
+
+These are lines of Go, with comments, outside tests and generated files, at d15d0f1 and at bea827c. Old packages are
+counted under the folder that holds them now.
+
+| folder | before | after | what the growth bought |
+|---|---:|---:|---|
+| `internal/lab` | 10,975 | 13,202 | [named faults on real processes](local-faults.md), [invariants after every event](simulator-invariants.md), changes of the cluster under load |
+| `internal/replica` | 5,465 | 7,678 | [evicting a slow leader](leadership.md), [going on beside two faulty sites](liveness.md), [early commits](followers-answer.md), paced catching up, [keeping the last good copy](damage.md) |
+| `wallet` | 850 | 2,622 | [a database with a mirror, many owners, payment requests](wallet.md) |
+| `internal/coordinator` | 2,771 | 4,189 | [an Admit without hashes](hashless-admit.md), [fair turns for rivals](rivals.md), followers' answers, moving ranges, [checks on a stolen node](stolen-credentials.md) |
+| `internal/clustermap` | 0 | 951 | [adding, moving and removing nodes while payments go on](cluster-map.md) |
+| `internal/protocol` | 1,885 | 2,813 | the messages for all of that, and [an encoding that can gain fields](encoding.md) |
+| `internal/shard` | 1,321 | 2,230 | [moving ranges](moving-ranges.md), reservations |
+| `internal/validator` | 2,638 | 3,433 | [prices](costs.md), [one rule for overload](admission.md), following the map |
+| `internal/cli` | 1,220 | 1,996 | `kestrel change`, bundles, the wallet's commands |
+| `internal/ops` | 2,192 | 2,882 | serving the map, bundles, copying a replica's files |
+| `internal/base` | 1,047 | 1,647 | bounds on a port's connections, pacing of background traffic |
+| `internal/node` | 909 | 1,384 | following the map, moving to another host |
+| `internal/transport` | 1,182 | 1,617 | [connections that follow the traffic](connections.md) |
+| `client` | 1,664 | 2,011 | [routing by results](routing.md), learning of new validators |
+| `cmd`, `examples`, `money`, `api`, `internal/demo` | 2,301 | 2,618 | the `faults` command, an example shop |
+| `independent` | 2,908 | 2,908 | |
+| all | 39,328 | 54,181 | |
+
+Some things that had been written several times are now written once: the [workload](one-workload.md) (three times), the
+style of encoding (twice), fetching a file from a peer (three times) and the rule for overload (twice). The features
+outweigh what that saved.
+
+We expected a last pass to find dead code and repeats after so much change, and were wrong. `deadcode`, `unparam`, a
+search for fields that nobody sets and a search for repeated runs of four lines found one method, one option, one unused
+result, one wrapper and two copies of a constant. With the chart package folded into `figures`, that is some 25 lines,
+and splitting the fault injector added as many. A much smaller tree would need fewer features.
+
+## Seen and left
+
+- `transport/yield.go` and `base/pace/background.go` both slow background traffic when round trips lengthen, one by a
+  window and one by a rate. Merging them changes behaviour on thin links, so it needs runs on separate machines.
+- `client/backlog.go` has one way to earn retries, but still asks in four methods whether the trouble is brief.
+- `base/hot` and `base/table` each have a few lines of assembly to prefetch memory, with different arguments.
+- Several packages export a method only for another package's tests, such as `consensus.Node.AppliedInMemory`.
