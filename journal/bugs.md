@@ -191,3 +191,4 @@ with what it became. Those not listed were renamed, ported to new types or tight
 | Eleven planted bugs passed the tests, the simulator or both. One acknowledged entries before syncing them. The simulator judged only what clients saw, which changes only if further faults follow at just the right moment. | planting bugs | sim: check the rules of replication after every event, and use the named faults |
 | Dust was rationed, but coins of 10 units filled the shards in the same way. The attack's test made only coins of 1. | review, then `TestDustCannotFillTheShards` | gateway: document and attack the ration of small coins made in bulk |
 | A leader that could not reach one sound replica kept its place, and that replica never recovered. The simulator switched faulty sites off before it waited for the others to come to rest. | the simulator, 2 of 2,100 seeds; `TestALeaderThatCannotReachAFollowerMakesWayForOneThatCan` | leadership: make way for a follower that is in touch with more replicas |
+| A move never finished beside a site that lost large packets. Each repeat went to that site, and each acknowledgement of a small chunk turned the sender back to the site before it. Stories had no sites, and 5,500 earlier seeds never lined it up. | the simulator, seed 255120437034465; `TestACopyThatMakesNoProgressTriesEverySite` | shard: try every site while a copy makes no progress |

@@ -44,11 +44,13 @@ again", a payment over 2 s or an audit that did not balance.
 | the same, with the save below | 20 million | 2,000 | 157 s | 206 ms | 589 ms | 5 s apart, in the first 50 s |
 | three shards to two, losing two sites | 3 million | 3,000 | 30 s | 370 ms | 932 ms | 2 s apart, in the first 24 s |
 | three shards to two | 12.8 million | 5,000 | 80 s | 371 ms | 756 ms | back to back, 0.8 to 2.0 s each |
+| one shard to two, in rounds of 31 MB | 20 million | 3,000 | 96 s | 306 ms | 606 ms | 5 s apart |
 | one coordinator to two | | 2,000 | 63 s | 174 ms | 278 ms | 2 s apart |
 
-These clusters have at most 256 ranges, so a round moves one, and a pair of shards moves only about 2.3 MB a second. With
-16,384 ranges a round has 21 for each of three pairs, and should come near the limit of 4 MiB a second for each. That would be
-13 minutes for the aim above, or 17 with audits that never rest. These two figures are estimates.
+Most of these clusters have at most 256 ranges, so a round moves one, and a pair of shards moves only about 2.3 MB a second.
+At 800 million coins a round has 33 MB for each of three pairs. The run with such rounds, which was a build with 512 ranges
+and a round of a twentieth, moved 3.4 MB a second. Three pairs would then meet the aim in 14 minutes, or in about 18 with
+audits that never rest. Those two figures are estimates.
 
 `BenchmarkMove` has ranges and rounds of that size. A coin costs 700 to 870 ns at the two leaders together. The longest step
 of a leader was 42 and 49 ms at the source, and 28 and 19 ms at the destination, on the same busy machine.

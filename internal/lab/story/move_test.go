@@ -15,6 +15,7 @@ var numberer = protocol.Node{Role: protocol.Coordinator, Group: protocol.AuditGr
 // A parcel is a message from one shard to another.
 type parcel struct {
 	from, to int
+	site     protocol.Site
 	message  protocol.Message
 }
 
@@ -245,6 +246,28 @@ func TestACopyThatDiffersFromItsSourceIsNotOwned(t *testing.T) {
 	s.parcels[0].message.(*protocol.Chunk).Present[0][31]++
 	s.move(m)
 	s.expectOnlyAt(right, in)
+}
+
+// A link that loses large packets still carries acknowledgements, which then show no progress.
+func TestACopyThatMakesNoProgressTriesEverySite(t *testing.T) {
+	s := newStage(t)
+	in := s.coinAt(left)
+	s.open(in)
+	m := moveOf(1, in, left, right)
+	s.orderMove(right, m, protocol.Copying)
+	var tried protocol.SiteSet
+	for until := s.now + 5*time.Second; s.now < until; {
+		s.orderMove(left, m, protocol.Copying)
+		for _, p := range s.parcels {
+			tried |= protocol.SetOf(p.site)
+			ack := &protocol.ChunkAck{Move: m.Number, Stream: p.message.(*protocol.Chunk).Stream}
+			s.toShard(left, protocol.Node{Role: protocol.Shard, Group: right, Site: p.site}, ack)
+		}
+		s.parcels = nil
+	}
+	if tried != protocol.SetOf(0, 1, 2, 3, 4) {
+		t.Errorf("the chunk went only to the sites %05b", tried)
+	}
 }
 
 func TestTrap20ALateStepCannotRepeatAMove(t *testing.T) {
