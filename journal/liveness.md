@@ -62,3 +62,6 @@ to a follower that has been in touch with more peers for ten seconds.
   log of about a kilobyte, that took one seed in some 2,000 to 11.8 s.
 - A leader whose log flows while all of its requests and answers are lost for good, as behind a firewall between roles, is not
   replaced. The simulator does not leave that fault in place.
+- `TestThreeSoundSitesGoOnWhileTwoStayFaulty` stalled in one of 10,000 seeds (7577). Two of the three sound sites had just
+  restarted, so only one replica could complain. A leader with a hung disk, and then one whose entries were lost, each took
+  the full 3.5 s to step down.
