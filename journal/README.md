@@ -9,7 +9,7 @@ trials that came before it. None is kept here, but the design's [numbered traps]
 | about | files |
 |---|---|
 | money | [a payment's bytes](payment-bytes.md), [the coin hash](coin-hash.md), [minting with keys that never meet](issuer-orders.md), [the wallet](wallet.md), [stolen credentials](stolen-credentials.md) |
-| settling a payment | [the commit protocol](commit-protocol.md), [one round or two](rounds.md), [an Admit without hashes](hashless-admit.md), [the size of batches](batches.md), [rivals](rivals.md), [verifying and refusing work](verification-and-shedding.md), [what callers pay for](costs.md), [the client's retries](client-retries.md), [routing by results](routing.md) |
+| settling a payment | [the commit protocol](commit-protocol.md), [one round or two](rounds.md), [an Admit without hashes](hashless-admit.md), [the size of batches](batches.md), [one batch interval](batch-interval.md), [rivals](rivals.md), [verifying and refusing work](verification-and-shedding.md), [what callers pay for](costs.md), [the client's retries](client-retries.md), [routing by results](routing.md) |
 | replication | [elections](elections.md), [judging a leader by its progress](leadership.md), [going on beside two faulty sites](liveness.md), [where leaders sit](leaders.md), [followers that answer](followers-answer.md), [restarts](restart-rules.md), [fetching a checkpoint](checkpoint-transfer.md), [voting before the archive](late-archive.md), [the link between sites](links.md), [connections that follow the traffic](connections.md), [one style of encoding](encoding.md) |
 | memory and disk | [the coin table](table-layout.md), [saving it](checkpoint-scheme.md), [the log](log-format.md), [damage and wrong states](damage.md), [stalls on one disk](disk-stalls.md), [sealed outcomes](sealed-outcomes.md), [a shard near its limit](memory-limit.md) |
 | running and measuring | [moving ranges and adding coordinators](moving-ranges.md), [the cluster's files](cluster-files.md), [the map and its jobs](cluster-map.md), [the load generator](load-generator.md), [faults on one machine](local-faults.md) |

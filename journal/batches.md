@@ -1,5 +1,7 @@
 # How batches are sized
 
+[One batch interval](batch-interval.md) has since replaced the rule that was chosen here.
+
 ## The problem
 
 Each batch costs the same fsyncs, frames and wake-ups on every replica that it touches, however few

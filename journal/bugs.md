@@ -192,3 +192,5 @@ with what it became. Those not listed were renamed, ported to new types or tight
 | Dust was rationed, but coins of 10 units filled the shards in the same way. The attack's test made only coins of 1. | review, then `TestDustCannotFillTheShards` | gateway: document and attack the ration of small coins made in bulk |
 | A leader that could not reach one sound replica kept its place, and that replica never recovered. The simulator switched faulty sites off before it waited for the others to come to rest. | the simulator, 2 of 2,100 seeds; `TestALeaderThatCannotReachAFollowerMakesWayForOneThatCan` | leadership: make way for a follower that is in touch with more replicas |
 | A move never finished beside a site that lost large packets. Each repeat went to that site, and each acknowledgement of a small chunk turned the sender back to the site before it. Stories had no sites, and 5,500 earlier seeds never lined it up. | the simulator, seed 255120437034465; `TestACopyThatMakesNoProgressTriesEverySite` | shard: try every site while a copy makes no progress |
+| A leader whose last two writes were close together did not tell followers of the second, so their answers came late. Every test wrote at an even pace. | `TestVotesComeFromTheCoordinatorsOwnSiteFirst`, once shards logged orders as they came | consensus: tell followers of a leader's write within 12 ms, whatever follows it |
+| Once ranges were parts, the clusters of package `scale` had one range, so one shard held every coin. No test there looked at where the coins went. | `BenchmarkGroups`, whose frames fell by half | scale: give every shard some ranges |

@@ -37,7 +37,7 @@ second of each, with gathered leaders and two shards. The rows were made by edit
 | every replica tells every follower of each write | 73 / 84 | 12,198 | 79 / 97 | 10,901 |
 | each follower hears from the leader and one other | 73 / 84 | 9,814 | 79 / 97 | 9,035 |
 | the same, but the leader's word rides on its next entries | 73 / 84 | 8,606 | 81 / 104 | 8,061 |
-| **the same, unless its writes are over 15 ms apart** | 73 / 84 | 8,606 | 79 / 97 | 8,422 |
+| **the same, unless its writes are over 15 ms apart** ([since changed](batch-interval.md#smaller-choices)) | 73 / 84 | 8,606 | 79 / 97 | 8,422 |
 
 The last row was kept. The full mesh is better when packets are lost: with 2% of frames held up, its median at 170,000 a
 second was 84 ms against 87. That is not worth a third more frames. A follower asks only while its own site has payments
