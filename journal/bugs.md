@@ -195,3 +195,4 @@ with what it became. Those not listed were renamed, ported to new types or tight
 | A leader whose last two writes were close together did not tell followers of the second, so their answers came late. Every test wrote at an even pace. | `TestVotesComeFromTheCoordinatorsOwnSiteFirst`, once shards logged orders as they came | consensus: tell followers of a leader's write within 12 ms, whatever follows it |
 | Once ranges were parts, the clusters of package `scale` had one range, so one shard held every coin. No test there looked at where the coins went. | `BenchmarkGroups`, whose frames fell by half | scale: give every shard some ranges |
 | With leaders spread, a replica that restarted after a coordinator was added ranked the sites differently from its peers, and a bare majority then elected nobody for up to 26 s. That is within the chaos test's 30 s, so it passed. | reading the longest wait of a passing chaos run; `TestAddingCoordinatorsChangesNoGroupsRanking` | cluster: give a group's replicas one ranking, whenever each started |
+| Two sites whose entries were lost led in turn for up to 14 s while a third polled, because each forgot its failure when it restarted, and its newer log held the others back. The replica's random test gives each faulty site only one lasting fault. | the simulator, 1 of 300 seeds with another mix; `TestTwoSitesWhoseEntriesAreLostDoNotLeadInTurn` | leadership: do not let two sites that cannot deliver entries lead in turn during a poll |
