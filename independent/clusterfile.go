@@ -6,18 +6,34 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"regexp"
 	"strconv"
 )
 
-// A node is one line of the cluster file's [nodes].
+// A node is one line of the cluster file's [nodes], or one entry of the map's.
 type node struct {
-	name, group       string
-	site              byte
-	host              string
-	peerPort, apiPort string
+	name, group string
+	site        byte
+	Host        string
+	PeerPort    int `json:"peer_port"`
+	AdminPort   int `json:"admin_port"`
+	APIPort     int `json:"api_port"`
+	Generation  int
+}
+
+func (n node) named(name string) node {
+	n.name, n.group, n.site = name, name[:len(name)-2], name[len(name)-1]
+	return n
+}
+
+func (n node) address(port int) string { return net.JoinHostPort(n.Host, strconv.Itoa(port)) }
+
+func (n node) line() string {
+	return fmt.Sprintf("%s = { host = %q, peer_port = %d, admin_port = %d, api_port = %d, generation = %d }\n",
+		n.name, n.Host, n.PeerPort, n.AdminPort, n.APIPort, n.Generation)
 }
 
 // A clusterFile is what a tester needs of cluster.toml, as `kestrel init` writes it.
@@ -27,7 +43,7 @@ type clusterFile struct {
 	issuerThreshold int
 }
 
-var nodeLine = regexp.MustCompile(`(?m)^(\w+-\d+)-([a-e]) *= *\{.*\}`)
+var nodeLine = regexp.MustCompile(`(?m)^(\w+-\d+-[a-e]) *= *\{.*\}`)
 
 func setting(text, key string) string {
 	if m := regexp.MustCompile(`\b` + key + ` *= *"?([^", }\n]+)`).FindStringSubmatch(text); m != nil {
@@ -43,10 +59,14 @@ func readClusterFile(path string) (*clusterFile, error) {
 	}
 	c := &clusterFile{dir: filepath.Dir(path), text: string(text)}
 	for _, m := range nodeLine.FindAllStringSubmatch(c.text, -1) {
+		number := func(key string) int {
+			n, _ := strconv.Atoi(setting(m[0], key)) // a field that is left out is 0
+			return n
+		}
 		c.nodes = append(c.nodes, node{
-			name: m[1] + "-" + m[2], group: m[1], site: m[2][0],
-			host: setting(m[0], "host"), peerPort: setting(m[0], "peer_port"), apiPort: setting(m[0], "api_port"),
-		})
+			Host: setting(m[0], "host"), PeerPort: number("peer_port"), AdminPort: number("admin_port"),
+			APIPort: number("api_port"), Generation: number("generation"),
+		}.named(m[1]))
 	}
 	c.issuerThreshold, err = strconv.Atoi(setting(c.text, "issuer_threshold"))
 	if err != nil || len(c.nodes) == 0 {

@@ -3,8 +3,8 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
-	"os/exec"
 	"slices"
 	"strings"
 	"time"
@@ -17,18 +17,42 @@ const recoveryLimit = 2 * time.Minute
 type status struct {
 	Summary      string
 	SitesToSpare int `json:"sites_to_spare"`
+	MapVersion   int `json:"map_version"`
+	Jobs         []jobStatus
 	Groups       []struct {
 		Name   string
 		States []string
 	}
+	asked Moment
 }
 
-func askStatus(ctx context.Context, program, clusterFile string) (s status) {
-	text, _ := exec.CommandContext(ctx, program, "status", "--cluster", clusterFile, "--json").Output()
+type jobStatus struct {
+	Number         int
+	Step, Progress string
+}
+
+func askStatus(ctx context.Context, program, clusterFile string) status {
+	s := status{asked: now()}
+	text, commandErr := command(ctx, program, "status", "--cluster", clusterFile, "--json")
 	if err := json.Unmarshal(text, &s); err != nil {
-		s.Summary = "no status: " + err.Error()
+		s.Summary = fmt.Sprint("no status: ", errors.Join(commandErr, err))
 	}
 	return s
+}
+
+func (s *status) state(n node) string {
+	for _, g := range s.Groups {
+		if g.Name == n.group {
+			return g.States[n.site-'a']
+		}
+	}
+	return ""
+}
+
+func (s *status) ready(members []*member) bool {
+	return !slices.ContainsFunc(members, func(m *member) bool {
+		return !slices.Contains([]string{"leading", "following", "serving"}, s.state(m.node))
+	})
 }
 
 // watchHealth records the status of somebody else's cluster twice a second. The function that it returns

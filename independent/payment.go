@@ -77,6 +77,7 @@ type draft struct {
 	amount  uint64
 	inputs  []coin
 	outputs []output
+	site    byte // where alone it is to be sent, if anywhere; this is not encoded
 }
 
 // signed is a payment ready to send.

@@ -36,6 +36,7 @@ type stream struct {
 	*validator
 	record    *recorder
 	queue     chan sending
+	close     func()
 	lastHeard atomic.Int64
 	lastFinal atomic.Int64  // when it last gave a final answer
 	anyFinal  *atomic.Int64 // when any stream did

@@ -26,6 +26,7 @@ func (t turn) play() bool {
 		{3, 1, t.race}, {3, 3, t.race}, {3, 1, t.sendTenCopies},
 		{3, 1, t.respend}, {2, 1, t.spendPhantom}, {1, 1, t.sendStale}, {4, 1, t.sendInvalid},
 		{30, 2, t.abandon}, {30, 2, t.payWatched}, {20, 1, t.resubmit},
+		{20, 2, t.payAtOneSite}, {10, 2, t.payAtEverySite},
 	}
 	// The rates above hold from 300 to 5,000 turns a second, and scale beyond.
 	draw := t.rng.IntN(min(max(t.rate, 300), 5000))
@@ -60,6 +61,18 @@ func (t turn) pay(coins []coin) {
 	if t.rng.Float64()*float64(t.rate)*t.duration.Seconds() < keptOrdinary {
 		t.keep(p)
 	}
+}
+
+func (t turn) payAtOneSite(coins []coin) {
+	d := t.transfer(t.rng, coins, len(coins))
+	d.site = sites[t.rng.IntN(len(sites))]
+	p := t.prepare(oneSite, t.due, d)
+	t.conclude(p, t.insist(p, func(s *stream) bool { return s.site == d.site }))
+}
+
+func (t turn) payAtEverySite(coins []coin) {
+	p := t.prepare(everySite, t.due, t.transfer(t.rng, coins, len(coins)))
+	t.conclude(p, t.insist(p, func(*stream) bool { return true }))
 }
 
 func (t turn) shortLived(class string, coins []coin) *payment {
