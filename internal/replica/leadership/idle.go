@@ -26,8 +26,8 @@ func (s *State) idle() bool {
 	return s.leaderPause() > 0 && !s.suspectsLeader() && !v.Own.Recovering && !v.Own.CatchingUp
 }
 
-// isContent reports whether a follower needs nothing of us, its leader.
-func (s *State) isContent(p *peers.Peer) bool {
+// needsNothing reports whether a follower needs nothing of us, its leader.
+func (s *State) needsNothing(p *peers.Peer) bool {
 	return s.view.KeepsUp(p) && p.Voter && !p.WantsHeartbeats && p.Fitness == peers.Willing
 }
 
