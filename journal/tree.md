@@ -101,6 +101,38 @@ search for fields that nobody sets and a search for repeated runs of four lines 
 result, one wrapper and two copies of a constant. With the chart package folded into `figures`, that is some 25 lines,
 and splitting the fault injector added as many. A much smaller tree would need fewer features.
 
+## A new reader's trial
+
+At afa6469 an engineer who knew Raft and databases, and had not seen Kestrel, was given only the README and the source, and
+asked to find four things without searching. The reader listed the folders and files of `internal/`, and chose files by name.
+
+| question | files opened, in order | what got in the way |
+|---|---|---|
+| Where are the shards' votes on a payment counted? | `coordinator/votes.go` (found: `count`, `judge`), `coordinator.go` | The file opened with constants about resending. The package comment used attempt, Admit, batch and share undefined. |
+| Where is a Raft vote counted? | `replica/replica.go`, `consensus/consensus.go` (found: in the library), `leadership/election.go` | `election.go` looks like the place, and even counts "backers", but only to predict a result. Nothing said where in the library to look. |
+| Where is a slow leader replaced? | `replica/replica.go`, `leadership/leadership.go` (found: `evictionAgreed`), `lateness.go` | The package comment put eviction in `lateness.go`, which only complains. |
+| Where may a restarted replica vote? | `replica/replica.go`, `rejoin/rejoin.go` (found: `MayVote`), the rest of `replica.go` | There were both `mayVote` and `MayVote`. Nothing in `rejoin` said who enforces them, and that was called `admits`, like a payment's Admit. |
+
+The names of folders and files led to all four, and `election.go` was the only wrong guess. It was one reader, who opened
+several files at a time. The trouble came in reading `leadership` and `rejoin` whole, and then the README and the architecture.
+
+| kind | found | mended by |
+|---|---|---|
+| undefined terms in the code | life, faulty, sound, fence, answer, tick, round, settled, well, in touch, ranking; poll, inside `leadership` | defining each where it is first used |
+| undefined terms in the documents | node, in the README; expiry, issuer, mint, redeem, "a fair part" and "outvoted", in the architecture | the same |
+| comments that did not match the code | The package comment gave two of the three reasons to hand over, and one of the two to step down. "We do not complain" while backing off left out `farTooSlow`. A complaint was "the last term" found late, but is withdrawn. `leaseTimeout` had a third use. An evicted leader was "left out" of the election, but only stands last. | correcting them |
+| documents that did not match the code | A leader was said to hand over to any site that is ranked higher, but does so only to the first. The 3.5 s lacked "while entries wait". A poll was said to begin when the others cannot commit, but begins only when they have no leader. | correcting them |
+| riddles | "Its own word will do when its heartbeats wait so long in our queue that their echoes are old." "The vote itself cannot be judged by a later poll, which has the candidate's term in it." The comments on `stuckYield`, `stallWeight` and `busyPercent`. | rewriting them |
+| names that misled | `pollComplete`, which is true before a poll begins; `commitTimeout`, both a constant and a method; `record`, `objects` and `returns`, which read as other parts of speech; `outranked`, unrelated to the ranking; `calmRoundTrip`, unrelated to `CalmInterval`; `mayVote`, `admits`, `prospect`, `isContent`, `narrowFor` | `heardEnough`, `currentCommitTimeout`, `fitnessByHistory`, `anyAnswer`, `handBacks`, `ruledOut`, `normalRoundTrip`, `readyToVote`, `votingRulesAllow`, `electable`, `needsNothing`, `lessReachFor` |
+
+The trace hash on seeds 1 to 40 was 1249910886854912449 before and after. Some things still confuse:
+
+- `lateness.sample` and `State.observe` each pack several rules into long conditions, which comments help only so far.
+- "Rank" is both a site's place in the operator's ranking and a payment's place among its rivals. "Sound" has other meanings
+  in `Replica.Sound` and in `directory`. In the Raft library, `poll` is the function that counts votes.
+- `State.inTouch` and `View.InTouch` have different timeouts, and `leadership` uses both without saying why.
+- `slack` is in `lateness.go`, though it is about timeouts.
+
 ## Seen and left
 
 - `transport/yield.go` and `base/pace/background.go` both slow background traffic when round trips lengthen, one by a

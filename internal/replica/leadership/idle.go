@@ -7,7 +7,7 @@ import (
 )
 
 // A group is idle when its leader has had no work for [Config.IdleAfter], and all four
-// followers have been well for as long. Every replica then says in its heartbeats that
+// followers have needed nothing of it for as long. Every replica then says in its heartbeats that
 // the next will come later, and the timeouts that wait for it are longer by that pause.
 // The first work, or any trouble, ends this at once.
 
