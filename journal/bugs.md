@@ -197,3 +197,4 @@ with what it became. Those not listed were renamed, ported to new types or tight
 | With leaders spread, a replica that restarted after a coordinator was added ranked the sites differently from its peers, and a bare majority then elected nobody for up to 26 s. That is within the chaos test's 30 s, so it passed. | reading the longest wait of a passing chaos run; `TestAddingCoordinatorsChangesNoGroupsRanking` | cluster: give a group's replicas one ranking, whenever each started |
 | Two sites whose entries were lost led in turn for up to 14 s while a third polled, because each forgot its failure when it restarted, and its newer log held the others back. The replica's random test gives each faulty site only one lasting fault. | the simulator, 1 of 300 seeds with another mix; `TestTwoSitesWhoseEntriesAreLostDoNotLeadInTurn` | leadership: do not let two sites that cannot deliver entries lead in turn during a poll |
 | A site that was wiped five times a second raised the term in each of its lives, so no election finished. A replica that knew no members yet found them too few, and polled at once. It needs the other four to answer and have no leader, which few of the random test's seeds arrange. | `TestThreeSoundSitesGoOnWhileTwoStayFaulty`, 1 of 4,000 seeds; `TestASiteThatIsWipedAgainAndAgainSpoilsNoElection` | rejoin: do not let a new identity poll at once |
+| A coordinator's leader that reached its own group but no shard kept its place for good, because its log committed. Lasting cuts were between whole sites, never between roles. | review, then `TestCoordinatorThatReachesNoShardMakesWay` | server: have a coordinator that reaches no shard hand over |

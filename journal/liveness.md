@@ -60,8 +60,9 @@ to a follower that has been in touch with more peers for ten seconds.
 - An audit that a faulty site's validator runs slowly holds up the next one. We saw waits of 19 s.
 - A site with a slow disk can still be chosen as the source of a checkpoint, or be elected for having the newest log. With a
   log of about a kilobyte, that took one seed in some 2,000 to 11.8 s.
-- A leader whose log flows while all of its requests and answers are lost for good, as behind a firewall between roles, is not
-  replaced. The simulator does not leave that fault in place.
+- A coordinator's leader that reaches no shard at all, as behind a firewall between roles, hands over after two seconds. One that
+  reaches some shards stays, because it cannot tell the others from shards that have stopped. So does a leader whose probes
+  pass while its requests or answers are lost for good. The simulator leaves neither fault in place.
 - `TestThreeSoundSitesGoOnWhileTwoStayFaulty` stalled in one of 10,000 seeds (7577). Two of the three sound sites had just
   restarted, so only one replica could complain. A leader with a hung disk, and then one whose entries were lost, each took
   the full 3.5 s to step down.

@@ -112,3 +112,21 @@ func TestOnlyAValidatorThatIsCutOffSaysTryAgain(t *testing.T) {
 		})
 	}
 }
+
+// Two faulty sites: their coordinators reach their own group and the validators, but no shard.
+func TestCoordinatorThatReachesNoShardMakesWay(t *testing.T) {
+	r := newClusterWith(t, server.Config{Ranking: [protocol.Sites]protocol.Site{leadingSite, 1, 3, 0, 4}})
+	r.Cut(func(from, to protocol.Node) bool {
+		return from.Role == protocol.Coordinator && to.Role == protocol.Shard && (from.Site == leadingSite || from.Site == 1)
+	})
+	for i, limit := range []time.Duration{10 * time.Second, time.Second} {
+		began, swap := r.Now(), r.swap(r.coins[i:i+1], coins{r.coin(1)})
+		for r.submit(swap) != protocol.Confirmed && r.Now()-began < limit {
+			r.World.Run(100 * time.Millisecond)
+		}
+		if took := r.Now() - began; took >= limit {
+			t.Fatalf("payment %d took %v or more", i, took)
+		}
+		r.World.Run(time.Minute) // in which the preferred sites must not be handed the leadership again
+	}
+}
