@@ -198,3 +198,4 @@ with what it became. Those not listed were renamed, ported to new types or tight
 | Two sites whose entries were lost led in turn for up to 14 s while a third polled, because each forgot its failure when it restarted, and its newer log held the others back. The replica's random test gives each faulty site only one lasting fault. | the simulator, 1 of 300 seeds with another mix; `TestTwoSitesWhoseEntriesAreLostDoNotLeadInTurn` | leadership: do not let two sites that cannot deliver entries lead in turn during a poll |
 | A site that was wiped five times a second raised the term in each of its lives, so no election finished. A replica that knew no members yet found them too few, and polled at once. It needs the other four to answer and have no leader, which few of the random test's seeds arrange. | `TestThreeSoundSitesGoOnWhileTwoStayFaulty`, 1 of 4,000 seeds; `TestASiteThatIsWipedAgainAndAgainSpoilsNoElection` | rejoin: do not let a new identity poll at once |
 | A coordinator's leader that reached its own group but no shard kept its place for good, because its log committed. Lasting cuts were between whole sites, never between roles. | review, then `TestCoordinatorThatReachesNoShardMakesWay` | server: have a coordinator that reaches no shard hand over |
+| A validator panicked if a step came exactly 750 ms after the last, since rounding left its rate of departures below zero. The unit tests stepped every 50 ms. | the simulator, 3 of 32,000 seeds; `TestAPeriodInWhichNothingLeftIsNotJudged` | overload: do not divide by zero after a period in which nothing left |

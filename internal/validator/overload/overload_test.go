@@ -72,3 +72,20 @@ func TestAVerdictOutlastsALullButNotACalm(t *testing.T) {
 		}
 	}
 }
+
+// After exactly rateMemory, rounding can leave the rate just below zero.
+func TestAPeriodInWhichNothingLeftIsNotJudged(t *testing.T) {
+	for departures := range 200 {
+		var l Limit
+		for range departures {
+			l.Departed(short)
+		}
+		l.Watch(step, 1, short)
+		for i := range time.Duration(4) {
+			l.Watch(2*step+i*rateMemory, 1, short)
+		}
+		if _, overloaded := l.Wait(); overloaded {
+			t.Fatalf("%d departures were an overload", departures)
+		}
+	}
+}
