@@ -199,3 +199,4 @@ with what it became. Those not listed were renamed, ported to new types or tight
 | A site that was wiped five times a second raised the term in each of its lives, so no election finished. A replica that knew no members yet found them too few, and polled at once. It needs the other four to answer and have no leader, which few of the random test's seeds arrange. | `TestThreeSoundSitesGoOnWhileTwoStayFaulty`, 1 of 4,000 seeds; `TestASiteThatIsWipedAgainAndAgainSpoilsNoElection` | rejoin: do not let a new identity poll at once |
 | A coordinator's leader that reached its own group but no shard kept its place for good, because its log committed. Lasting cuts were between whole sites, never between roles. | review, then `TestCoordinatorThatReachesNoShardMakesWay` | server: have a coordinator that reaches no shard hand over |
 | A validator panicked if a step came exactly 750 ms after the last, since rounding left its rate of departures below zero. The unit tests stepped every 50 ms. | the simulator, 3 of 32,000 seeds; `TestAPeriodInWhichNothingLeftIsNotJudged` | overload: do not divide by zero after a period in which nothing left |
+| A restarted replica that won an election by the others' votes counted as recovered while the end of its log was only in memory. No entry was lost. It takes a slow write just after entries from a peer. | the simulator, 1 of 31,000 seeds; `TestALeaderRecoversOnlyOnceItsLogIsOnItsDisk` | rejoin: let a new leader recover only once its log is on its disk |

@@ -180,3 +180,17 @@ func TestAPeerThatIsAheadAgainHasTimeToDeliverAgain(t *testing.T) {
 		t.Error("the newest log was not required")
 	}
 }
+
+func TestALeaderRecoversOnlyOnceItsLogIsOnItsDisk(t *testing.T) {
+	r := newRestart(false, 1, 2, 3, 4)
+	r.run(time.Second)
+	own := &r.view.Own
+	own.DurableTerm, own.Term, own.Last, own.Leads = own.Term, own.Term+1, newer, true
+	if r.Step(false); !r.Recovering() {
+		t.Error("the others' votes were enough")
+	}
+	own.DurableTerm = own.Term
+	if r.Step(false); r.Recovering() {
+		t.Error("its own disk was not enough")
+	}
+}
