@@ -200,3 +200,4 @@ with what it became. Those not listed were renamed, ported to new types or tight
 | A coordinator's leader that reached its own group but no shard kept its place for good, because its log committed. Lasting cuts were between whole sites, never between roles. | review, then `TestCoordinatorThatReachesNoShardMakesWay` | server: have a coordinator that reaches no shard hand over |
 | A validator panicked if a step came exactly 750 ms after the last, since rounding left its rate of departures below zero. The unit tests stepped every 50 ms. | the simulator, 3 of 32,000 seeds; `TestAPeriodInWhichNothingLeftIsNotJudged` | overload: do not divide by zero after a period in which nothing left |
 | A restarted replica that won an election by the others' votes counted as recovered while the end of its log was only in memory. No entry was lost. It takes a slow write just after entries from a peer. | the simulator, 1 of 31,000 seeds; `TestALeaderRecoversOnlyOnceItsLogIsOnItsDisk` | rejoin: let a new leader recover only once its log is on its disk |
+| An auditor at a flapping site made just enough progress to hold up all other audits for over 30 s. Tests had auditors that finished or died. | the simulator, 2 of 63,000 seeds; `TestASlowAuditorHoldsUpOthersForOneTurn` | coordinator: cut short an audit that keeps the next one waiting |
