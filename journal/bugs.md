@@ -201,3 +201,11 @@ with what it became. Those not listed were renamed, ported to new types or tight
 | A validator panicked if a step came exactly 750 ms after the last, since rounding left its rate of departures below zero. The unit tests stepped every 50 ms. | the simulator, 3 of 32,000 seeds; `TestAPeriodInWhichNothingLeftIsNotJudged` | overload: do not divide by zero after a period in which nothing left |
 | A restarted replica that won an election by the others' votes counted as recovered while the end of its log was only in memory. No entry was lost. It takes a slow write just after entries from a peer. | the simulator, 1 of 31,000 seeds; `TestALeaderRecoversOnlyOnceItsLogIsOnItsDisk` | rejoin: let a new leader recover only once its log is on its disk |
 | An auditor at a flapping site made just enough progress to hold up all other audits for over 30 s. Tests had auditors that finished or died. | the simulator, 2 of 63,000 seeds; `TestASlowAuditorHoldsUpOthersForOneTurn` | coordinator: cut short an audit that keeps the next one waiting |
+| Followers that were polling could not complain, so a leader whose entries were lost kept its place for 3.5 s, and could be elected again. One such leader is within the bound. | the simulator, seed 7108300971; `TestFollowersThatPollEvictALeaderWhoseEntriesAreLost` | replica: wait less for leaders, sources and relays at faulty sites |
+| A replica with a hung disk stood before sound ones that had once been evicted. No test evicted three leaders first. | the simulator, seed 7108500143; `TestAHungDiskStandsAfterThoseThatHaveFailedAsTheLeader` | replica: wait less for leaders, sources and relays at faulty sites |
+| A flapping leader did not count as lossy if two of its peers were silent. Tests gave a site one fault. | the simulator, seed 7108301318; `TestAFlappingLeaderThatHearsOnlyTwoPeersMakesWay` | replica: wait less for leaders, sources and relays at faulty sites |
+| A leader that could not reach a sound replica stayed, because only its own frequent heartbeats kept it in touch with a flapping one. The test had no second fault. | the simulator, seed 7108501759; `TestAFlappingPeerDoesNotHideOneThatTheLeaderCannotReach` | replica: wait less for leaders, sources and relays at faulty sites |
+| A follower that the group needed pulled for 5.5 s from a hung disk before it fetched a checkpoint. That alone is within the bound. | the simulator, seeds 7108502042 and 7108602960; `TestANeededFollowerSoonStopsPullingFromAHungDisk` | replica: wait less for leaders, sources and relays at faulty sites |
+| A checkpoint was fetched from a slow disk, or from a replica that kept restarting, and after an outage a silent source was given 6 s. Tests had sources that were well or silent from the start. | the simulator, seeds 129004498582456, 7383000354 and 7108300865; `TestACheckpointIsNotFetchedFromASlowDisk`, `TestASourceThatKeepsRestartingIsGivenUp`, `TestAnOutageDoesNotLengthenTheWaitForASilentSource` | replica: wait less for leaders, sources and relays at faulty sites |
+| A coordinator that was cut off from a shard's leader kept relaying through a follower that lost large packets, since probes got through. It takes two particular faults. | the simulator, seed 7387003501; `TestAFollowerThatLosesLargePacketsIsNoWayToTheLeader` | replica: wait less for leaders, sources and relays at faulty sites |
+| A candidate that had yielded for a second to one rival no longer yielded to a better one, and the vote was split when a poll let all stand at once. The old timing happened to avoid it. | `TestTwoSitesWhoseEntriesAreLostDoNotLeadInTurn`, once evictions came sooner | replica: wait less for leaders, sources and relays at faulty sites |

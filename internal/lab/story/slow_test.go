@@ -75,3 +75,24 @@ func (r *cluster) insist(inputs, outputs coins, limit time.Duration) (answer pro
 	}
 	return answer, r.Now() - began
 }
+
+// The coordinators lead at a and the shards at e, and they are cut off from each other.
+// The nearest way round is by the shards' followers at a, which lose their large packets.
+func TestAFollowerThatLosesLargePacketsIsNoWayToTheLeader(t *testing.T) {
+	r := newCluster(t)
+	r.Cut(func(from, to protocol.Node) bool {
+		return from.Role == protocol.Coordinator && from.Site == 0 && to.Role == protocol.Shard && to.Site == 4
+	})
+	r.DropLarge(func(from, to protocol.Node) bool {
+		return from.Role == protocol.Shard && from.Site == 0 && to.Site != 0
+	}, 300)
+	r.World.Run(5 * time.Second)
+	var outputs coins
+	for range 50 {
+		outputs = append(outputs, r.coin(2))
+	}
+	began := r.Now()
+	if answer := r.pay(r.coins[1:2], outputs); answer != protocol.Confirmed || r.Now()-began > 2*time.Second {
+		t.Errorf("the answer was %v, after %v", answer, r.Now()-began)
+	}
+}
