@@ -212,3 +212,4 @@ with what it became. Those not listed were renamed, ported to new types or tight
 | A polling replica that ignored a stuck leader's pre-vote could not vote for it when others let it stand, and so could not help it to commit. That repeated for 23 s. It takes a flapping site that polls too. | the simulator, 1 of 22,000 seeds; `TestAPollApprovesACandidateWhosePreVoteIsIgnored` | replica: let a poll judge a candidate whose pre-vote is ignored |
 | After an eviction, the preferred replica and one with a slightly newer log both stood, neither yielded, and the split vote took a payment past two seconds. Only about one timed run in 200 showed it. | the simulator, `--fault late --seed 9100012`; `TestTheFirstCandidateYieldsToOneAsFitWithANewerLog` | leadership: yield to a candidate as fit as we are whose log is newer |
 | Ranges were paused with hundreds of chunks of changes left to send, and payments on them waited for ten seconds. It takes a burst just before the pause, and chunks of one hash. | the simulator, 1 of 13,000 seeds; `TestRangesAreNotReadyToPauseWhileManyChangesWait` | shard: pause ranges only when few of their changes are left to send |
+| Two candidates that could not hear each other stood at the same moment in every round, and split the vote for 16 s. It takes a third site down, and each voter nearer to a different one. | the simulator, seed 7685000086; `TestCandidatesThatCannotHearEachOtherDoNotSplitEveryVote` | leadership: stagger candidates by rank after two split votes |
