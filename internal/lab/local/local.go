@@ -37,6 +37,8 @@ type Options struct {
 	// Prepare, if set, runs once between a cluster's creation and its first start.
 	Prepare func(*cluster.Cluster) error
 	Network wan.Network
+	// ReplicaThreads, if positive, is how many cores each replica may use at once.
+	ReplicaThreads int
 }
 
 // A Cluster is a running cluster. It is safe for concurrent use.
@@ -46,8 +48,9 @@ type Cluster struct {
 	Admin  *admin.Client // it goes round the shaper, and so sees both sides of a cut
 	Fresh  bool          // the cluster was created by this Start
 
-	stopFollowing func()      // the map
-	held          []io.Closer // the directory's lock and the ports' reservations
+	replicaThreads int
+	stopFollowing  func()      // the map
+	held           []io.Closer // the directory's lock and the ports' reservations
 
 	mu      sync.Mutex
 	lives   map[protocol.Node][]*process // each node's processes; one that is moving has two running
@@ -63,7 +66,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	if !mainCalled {
 		return nil, errors.New("this program cannot be run as a node: call local.Main first in main or TestMain")
 	}
-	c := &Cluster{lives: map[protocol.Node][]*process{}}
+	c := &Cluster{replicaThreads: options.ReplicaThreads, lives: map[protocol.Node][]*process{}}
 	err := c.setUp(options)
 	if err == nil {
 		err = c.Restart(c.Config.AllNodes()...)
