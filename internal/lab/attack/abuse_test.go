@@ -16,7 +16,7 @@ import (
 	"testing"
 	"time"
 
-	"kestrel.example/kestrel/internal/lab/wan"
+	"kestrel.example/kestrel/internal/lab/local"
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/money"
 )
@@ -131,7 +131,7 @@ func (r *rig) abuses() []abuse {
 //
 // Set LIMIT=0 to give the provider no limit, or LIMIT=-1 to revoke it.
 func TestAbusiveProviderDoesNotStopAnother(t *testing.T) {
-	r, limit := start(t, cluster.Plan{Layout: small}, wan.None), knob("LIMIT", 100)
+	r, limit := startWith(t, local.Options{Plan: cluster.Plan{Layout: small}, Prepare: withoutShaper}), knob("LIMIT", 100)
 	key := money.GenerateKey()
 	coins := r.mint(key.Owner(), 1000, 100)
 	neighbour := &http.Client{Timeout: 20 * time.Second, Transport: hangUpAfter(t.Context(), r.http(""))}
