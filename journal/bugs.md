@@ -54,7 +54,7 @@ with what it became. Those not listed were renamed, ported to new types or tight
 
 | change | verdict | was the old test wrong? |
 |---|---|---|
-| `TestAbusiveProviderDoesNotStopAnother` was eased after it failed | **Weaker; restored.** It has 2,000 slow bodies again, and every honest payment must be confirmed at the first try. One honest caller shares the attacker's address, and another connects during each attack. | Only where a caller at the attacker's own address opened a new connection. Until its handshake ends, nothing tells it from the flood. |
+| `TestAbusiveProviderDoesNotStopAnother` was eased after it failed | **Weaker; restored.** It has 2,000 slow bodies again, and every honest payment must be confirmed at the first try. One honest caller shares the attacker's address, and another connects during each attack. | Its rig was. The attacker shared a process with the relay between sites, and on two cores starved every link. The nodes now dial one another directly, and it passes on two cores under the race detector. Nor can a *new* connection from the attacker's own address be told from the flood. |
 | The default ranking began with site c, not b | **Weaker, unnoticed; restored.** The flood of idle connections and the forged orders had come to hit a follower. They now ask who leads. | No. |
 | The coordinator's bounds grew fourfold | **Weaker, unnoticed; restored.** The attacks in `TestDoomedPaymentsKeepNoValidOneInDoubt` no longer sent enough to fill its queues. They are four times as large. | No. |
 | The tests of a slow leader accepted any successor, any number of elections, and a return within a minute | **Weaker; restored:** the second-ranked site, one election, and 41 s. | No. |
@@ -84,6 +84,10 @@ with what it became. Those not listed were renamed, ported to new types or tight
 | The simulator switched off faulty sites before the final reads | **Weaker; restored** ([how](liveness.md)). | Only in that its auditor gave up after 6 s. |
 | The simulator no longer loses one kind of frame for good | **Weaker**, with cause. With every lasting fault of that sort, 3 of 300 seeds miss the 10 s, because a leader whose orders or answers are lost stays. | No network can do it, since kinds share encrypted connections. A fault in a node could. |
 | A shard with a backlog of 5,000 bytes gets small bursts | Weaker, with cause. | Yes. It offered more than that limit can settle in 10 s. |
+| The simulator's last audit waits for other sites when one fails | As strict. It must still be answered within 30 s. | Its auditor gave up sooner than the check does. |
+| Package `scale` had one range for a while, and so one busy shard | **Weaker, unnoticed; restored** by its finder. The attacks pass with eight shards. | No. |
+| The test of a drain that is called off pauses the coordinator meanwhile | Stricter. A range has now moved, and must come back. | Yes. The drain could end first. |
+| The independent check | As strict for rules 1 to 10. A new rule reports a wait of over two seconds under a fault, but **does not fail the run**. | No. |
 
 ## Bugs
 
