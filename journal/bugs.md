@@ -218,3 +218,4 @@ with what it became. Those not listed were renamed, ported to new types or tight
 | Ranges were paused with hundreds of chunks of changes left to send, and payments on them waited for ten seconds. It takes a burst just before the pause, and chunks of one hash. | the simulator, 1 of 13,000 seeds; `TestRangesAreNotReadyToPauseWhileManyChangesWait` | shard: pause ranges only when few of their changes are left to send |
 | Two candidates that could not hear each other stood at the same moment in every round, and split the vote for 16 s. It takes a third site down, and each voter nearer to a different one. | the simulator, seed 7685000086; `TestCandidatesThatCannotHearEachOtherDoNotSplitEveryVote` | leadership: stagger candidates by rank after two split votes |
 | A replica that learned of a commit during its pre-vote became a follower and forgot the answers, which cost an election up to 600 ms. It usually asked again after 50 ms, so only a slow old leader showed it. | the simulator, `--fault each --seed 9000382`; `TestNewsOfACommitDoesNotEndAPreVote` | consensus: do not let news of a commit end a pre-vote |
+| A shard panicked on a checkpoint that listed fewer votes than shares, where it should have reported damage. The conversion to one style of encoding went on reading after a failed check. | `FuzzCheckpoint` | shard: refuse a checkpoint with fewer votes than shares |
