@@ -2,7 +2,8 @@
 
 The aim was 40 µs on `retail` and 60 µs on `pairs`, at 170,000 payments a second on one machine. **Both are missed:**
 `retail` went from 104 to 67 and then to about 56, and `pairs` from 116 to 88 and then to 76.
-[The last step](#from-67-to-56) and [what limits it](#what-limits-it) are at the end.
+[The last step](#from-67-to-56) and [what limits it](#what-limits-it) come further down, and then
+[a second profile](#a-second-profile-after-the-path-was-shortened), taken after later work had raised the cost again.
 
 Unless a line says otherwise, a figure is from an otherwise idle 32-core AMD EPYC virtual machine, in runs of 10 to
 15 s of
@@ -209,3 +210,69 @@ The signatures took 25.4 µs in another profile, with half the batch and a busie
 threads, but have not shown it. The first two rows and the applying of logs come to 34.4 before a byte is sent or synced,
 which leaves 5.6 for what takes 18. `pairs` has two signatures, and its validators alone take 49 of its 60. Nothing else
 that we can name would save more than about 1 µs. The aims need cheaper curve arithmetic, which we will not write ourselves.
+
+## A second profile, after the path was shortened
+
+Followers' answers, [the batch interval](batch-interval.md) and the map took 48 ms off the median, and added about 6 µs at
+the peak. The aims were now 50 µs on `retail` at 170,000 a second, and 120 on `pairs` at 20,000. **Both are missed, and this
+work changed no node's code.** We found no waste that was both large enough to measure and plainly safe to remove.
+
+These are four seconds of every node at afa6469, from `perf record -e cpu-clock -g`, in µs a payment.
+
+| | `retail`, 170,000 | `pairs`, 20,000 |
+|---|---|---|
+| signatures: decompressing and hashing | 11.4 | 17.6 |
+| signatures: the batch's equation | 8.8 | 18.8 |
+| a validator's decoding and hashing | 2.7 | 3.0 |
+| applying the log, at shards | 7.6 | 4.9 |
+| applying the log, at coordinators | 5.2 | 2.8 |
+| replicas' writing and syncing of logs | 2.5 | 3.4 |
+| replicas' sending and receiving | 3.1 | 5.7 |
+| the scheduler's looking for work and sleeping, in all three roles | 3.8 | 13.1 |
+| all else | 8.1 | 15.1 |
+| all that was sampled | 53.2 | 84.4 |
+| the kernel's count for the whole run, with the map | 61.6 | 132.7 |
+
+The samples miss a seventh of the cost at the peak, and over a third at 20,000. We suspect the cost of waking a virtual
+processor, but have not shown it. The collector takes 0.2 µs in validators and 0.9 in coordinators. Another 1.3 µs of a
+coordinator's is the kernel clearing fresh pages, as the store of outcomes grows.
+
+### Options
+
+In turns, in runs of 5 to 7 s. This machine's host was short of CPU, so every figure is high. By default a replica on 32 cores
+has four threads (`GOMAXPROCS`), and a validator has six.
+
+| | `retail`, µs | its p99, ms | `pairs`, µs |
+|---|---|---|---|
+| no change | 68.5, 68.9, 66.6 | 230, 200, 194 | 156, 156, 158 |
+| a frame is handled by the goroutine that reads it, if the loop is idle | 66.7, 67.9, 64.9 | 200, 202, 192 | 152, 154, 152 |
+| two threads for a replica, and four for a validator | 66.1, 66.8, 64.2 | 230, 203, 188 | |
+| one thread for a replica | 64.4, 64.8, 61.5 | 267, 251, 190 | 142, 143, 143 |
+
+In single runs on a quieter machine, `GOGC=400` took 64.9 µs against 60.0 on `retail`. Four threads for a validator took 56.9,
+but the replicas were cheaper in that run too. Two threads for a validator took 124.6 against 122.2 on `pairs`.
+
+**Handling a frame where it is read** saves 1 to 2 µs at the peak, and 2 to 7 at 20,000. We had expected much more. Most frames
+cause a send or a write, which presumably wakes another thread anyway. It needs a lock around the process, and `Env.Fail` would then
+end a connection's goroutine with that lock held. The sketch that we timed did not deal with that, so it was never committed.
+
+**Fewer threads** is the only large gain, so `bench --local` now has `--replica-threads`. These are in turns on a quiet
+machine, with `retail` for 20 s and `pairs` for 10. Every answer was right, and none took 2 s.
+
+| `retail`, 170,000 a second | µs a payment | p50, ms | p99, ms |
+|---|---|---|---|
+| d15d0f1 | 53.4, 55.1, 49.9 | 164, 165, 161 | 214, 214, 210 |
+| 66bb578 | 60.8, 61.7, 55.9 | 116, 117, 114 | 175, 178, 172 |
+| with `--replica-threads 2` | 59.4, 59.5, 54.7 | 116, 117, 114 | 181, 178, 166 |
+| with `--replica-threads 1` | 56.3, 55.2, 51.8 | 120, 120, 118 | 178, 178, 176 |
+
+| `pairs`, 20,000 a second | µs a payment | p50, ms | p99, ms |
+|---|---|---|---|
+| d15d0f1 | 167, 174, 155 | 118, 118, 118 | 155, 158, 160 |
+| 66bb578 | 133, 133, 121 | 106, 106, 105 | 146, 142, 144 |
+| with `--replica-threads 1` | 124, 101, 109 | 109, 105, 106 | 146, 145, 142 |
+
+The default is unchanged, for three reasons. With one thread, a checkpoint or an audit takes turns with the loop, and we did not try
+that with many coins. The fault tests start their nodes in the same way, and their conditions should not move for a figure's
+sake; one run with two sites lost had a longest wait of 1,609 ms, which is too little to go on. And d15d0f1 would probably gain
+from one thread too, so the last rows do not show that today's code is as cheap as it was.
