@@ -49,3 +49,10 @@ This has since been narrowed, and damage before the last record no longer costs 
 
 Damage to the very last record looks like a torn tail, even if that record had been acknowledged. It counts as a disk
 rolled back without a trace, which [the restart rules](restart-rules.md) cover.
+
+## The place in the checksum
+
+At first a record's place was the checksum's starting value. `FuzzSegment` then forged a valid header in two seconds, which should take
+2³² tries. A CRC folds its starting value into the first four bytes, so a record moved to another segment passed once its version byte was
+changed to match, and was taken for a newer format instead of for damage. Segments 64 apart also shared a starting value. We first thought
+that the test should accept the error; it was right. The place is now checksummed as sixteen bytes before the header.

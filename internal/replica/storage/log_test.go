@@ -212,7 +212,8 @@ func TestARecordOfANewerFormatIsNeitherDamagedNorTorn(t *testing.T) {
 	data := disk.Content(name)
 	at := bytes.LastIndex(data, []byte("KLG\x01"))
 	data[at+3] = 2
-	sum := crc32.Update(uint32(len(names)-1)<<26^uint32(at), crc32.MakeTable(crc32.Castagnoli), data[at:at+72])
+	place := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, uint64(len(names)-1)), uint64(at))
+	sum := crc32.Checksum(append(place, data[at:at+72]...), crc32.MakeTable(crc32.Castagnoli))
 	binary.LittleEndian.PutUint32(data[at+72:], sum)
 	check(t, storage.WriteFile(disk.FS(), name, data))
 	if _, err := readAll(disk); !errors.Is(err, wire.ErrVersion) || errors.Is(err, storage.ErrDamaged) || disk.Size(name) != len(data) {
