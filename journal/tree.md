@@ -140,3 +140,8 @@ The trace hash on seeds 1 to 40 was 1249910886854912449 before and after. Some t
 - `client/backlog.go` has one way to earn retries, but still asks in four methods whether the trouble is brief.
 - `base/hot` and `base/table` each have a few lines of assembly to prefetch memory, with different arguments.
 - Several packages export a method only for another package's tests, such as `consensus.Node.AppliedInMemory`.
+
+## That the moves changed no behaviour
+
+The simulator's trace hashes for seeds 1 to 1,000 were equal before and after each of these regrouping commits: ce3d5ed, 86775bd,
+313874f, d635bbf, 2f03a81, 233d172, bce5829, ae243e6, bea827c and 072fbda.
