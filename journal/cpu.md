@@ -276,3 +276,15 @@ The default is unchanged, for three reasons. With one thread, a checkpoint or an
 that with many coins. The fault tests start their nodes in the same way, and their conditions should not move for a figure's
 sake; one run with two sites lost had a longest wait of 1,609 ms, which is too little to go on. And d15d0f1 would probably gain
 from one thread too, so the last rows do not show that today's code is as cheap as it was.
+
+### Where it stands
+
+On another machine, in turns, with every default. The host kept 5ab3a84's second round waiting for 26 s, and the other rounds
+for under 3 s. A first run of `retail`, to warm the machine, is left out: its p99 was 240 ms at d15d0f1 and 272 at 5ab3a84.
+
+| | µs a payment | p50, ms | p99, ms |
+|---|---|---|---|
+| `retail`, 170,000 a second: d15d0f1 | 54.2, 55.0, 55.9 | 164, 167, 167 | 213, 218, 218 |
+| 5ab3a84 | 59.1, 62.7, 61.4 | 118, 120, 118 | 174, 180, 186 |
+| `pairs`, 20,000 a second: d15d0f1 | 168, 175, 178 | 118, 119, 119 | 166, 158, 157 |
+| 5ab3a84 | 128, 141, 132 | 106, 107, 106 | 147, 146, 146 |
