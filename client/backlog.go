@@ -26,14 +26,8 @@ const (
 	// briefTrouble is how long refusals may last and still be taken for a failover's.
 	// Its payments can yet be on time, so they do not wait for spare room.
 	briefTrouble = 2 * time.Second
-	// drainTime is the least time in which a lasting backlog is worked off. Its payments
-	// are late already, and every provider has one.
-	drainTime = 5 * time.Second
 	// episodeGap is the quiet time after which refusals count as new trouble.
 	episodeGap = time.Second
-	// lastChance is how long before its deadline a payment is last retried from a
-	// lasting backlog. A later copy would take room, and be answered too late.
-	lastChance = time.Second
 	// keptRetries is how many of a tick's retries the front of a backlog leaves for the
 	// rest. Its payments may be refused for as long as a shard is away.
 	keptRetries = 4
@@ -60,8 +54,13 @@ func (b *backlog) noteRefusal(now time.Duration) {
 	b.latest = now
 }
 
-// brief reports whether this episode is still short enough to be a failover.
-func (b *backlog) brief() bool { return b.latest-b.began <= briefTrouble }
+// policy returns the rules for this episode, which is taken for a failover until it has lasted too long.
+func (b *backlog) policy() retryPolicy {
+	if b.latest-b.began <= briefTrouble {
+		return failover{}
+	}
+	return outage{}
+}
 
 // What a final answer earns a backlog, in retries.
 const (
@@ -69,9 +68,6 @@ const (
 	anyEarns = 0.25
 	// The answer to a retry earns more than one while the cluster has room, so the backlog speeds up.
 	retryEarnsMost = 1.5
-	// In brief trouble any answer earns at least one. If the cluster is not overloaded it
-	// earns this, which sends the backlog faster than any cluster could take it.
-	earnsAfterFailover = 4
 )
 
 func (b *backlog) earn(now time.Duration, retry bool, g *gauge) {
@@ -79,20 +75,13 @@ func (b *backlog) earn(now time.Duration, retry bool, g *gauge) {
 	if retry {
 		earns += g.spare(now) * (retryEarnsMost - anyEarns)
 	}
-	switch {
-	case b.brief() && now > g.overloadedUntil+episodeGap:
-		earns = earnsAfterFailover
-	case b.brief():
-		earns = max(earns, 1)
-	}
-	b.earned += earns
+	b.earned += max(earns, b.policy().leastEarned(now <= g.overloadedUntil+episodeGap))
 }
 
 // allowance returns how many retries may be sent for the time that has elapsed.
 func (b *backlog) allowance(elapsed time.Duration) int {
-	if b.peak = max(b.peak, len(b.front)+len(b.waiting)); !b.brief() {
-		b.earned = min(b.earned, float64(b.added)+float64(b.peak)*elapsed.Seconds()/drainTime.Seconds())
-	}
+	b.peak = max(b.peak, len(b.front)+len(b.waiting))
+	b.earned = min(b.earned, b.policy().mostSent(b.added, b.peak, elapsed))
 	earned := int(b.earned)
 	b.earned, b.added = b.earned-float64(earned), 0
 	return 1 + int(minRetriesPerSecond*elapsed.Seconds()) + earned
@@ -112,26 +101,20 @@ func (b *backlog) add(now time.Duration, p *payment) {
 
 // tooLate reports whether a payment is best left for its alarm to end, so that another has its turn.
 func (b *backlog) tooLate(now time.Duration, p *payment) bool {
-	return len(b.waiting) > 1 && !b.brief() && p.deadline < now+lastChance
+	return len(b.waiting) > 1 && b.policy().givesUp(p.deadline-now)
 }
 
 // release passes up to n payments to send, which returns what is left of its limit.
-//
-// In lasting trouble not all can settle. The newest get a quarter of the room,
-// so that they need not wait for the whole backlog, and the oldest the rest,
-// so that none waits for ever.
 func (b *backlog) release(now time.Duration, n int, send func(q *queue, limit int) int) {
 	kept := min(keptRetries, n/2, len(b.waiting))
 	n = kept + send(&b.front, n-kept)
 	for p := b.waiting.peek(); p != nil && b.tooLate(now, p); p = b.waiting.peek() {
 		b.waiting.drop()
 	}
-	if !b.brief() {
-		older := max(len(b.waiting)-n/4, 0)
-		newest := b.waiting[older:]
-		n = send(&newest, n)
-		b.waiting = append(b.waiting[:older], newest...)
-	}
+	older := max(len(b.waiting)-b.policy().newestFirst(n), 0)
+	newest := b.waiting[older:]
+	n = send(&newest, n)
+	b.waiting = append(b.waiting[:older], newest...)
 	send(&b.waiting, n)
 }
 

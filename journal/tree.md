@@ -36,8 +36,10 @@ each have two users.
 ## Showing that a move changed nothing
 
 The simulator's trace hash covers every frame that the nodes send, and its time. The first regrouping (ce3d5ed and
-86775bd) kept the hash 5309383316609650090 on seeds 1 to 1,000. The later moves and renames were compared on seeds 1 to
-200, a series of commits at a time, and each commit's message has the hash. The simulator does not run the gateway, the
+86775bd) kept the hash 5309383316609650090 on seeds 1 to 1,000. The later moves and renames were first compared on fewer
+seeds, and each commit's message has that hash. We then compared 313874f, d635bbf, 2f03a81, 233d172, bce5829, ae243e6, bea827c and 072fbda
+with their parents on seeds 1 to 1,000, and each pair was equal. Four small ones (fea3f9b, d5b1483, e54d9c6 and 86ae917) had only 200 seeds.
+The simulator does not run the gateway, the
 transport or the client, so for renames there the evidence is the compiler and their own tests.
 
 ## Methods
@@ -137,11 +139,5 @@ The trace hash on seeds 1 to 40 was 1249910886854912449 before and after. Some t
 
 - `transport/yield.go` and `base/pace/background.go` both slow background traffic when round trips lengthen, one by a
   window and one by a rate. Merging them changes behaviour on thin links, so it needs runs on separate machines.
-- `client/backlog.go` has one way to earn retries, but still asks in four methods whether the trouble is brief.
 - `base/hot` and `base/table` each have a few lines of assembly to prefetch memory, with different arguments.
 - Several packages export a method only for another package's tests, such as `consensus.Node.AppliedInMemory`.
-
-## That the moves changed no behaviour
-
-The simulator's trace hashes for seeds 1 to 1,000 were equal before and after each of these regrouping commits: ce3d5ed, 86775bd,
-313874f, d635bbf, 2f03a81, 233d172, bce5829, ae243e6, bea827c and 072fbda.
