@@ -99,6 +99,7 @@ func TestDustIsRationedAndOnlyWhatIsMadeCounts(t *testing.T) {
 		{r.split(400, 1).Encode(), api.Reason_REASON_INPUT_ABSENT},
 		{r.split(400, 1).Encode(), settled},
 		{r.split(400, dustBelow-1).Encode(), limited},
+		{r.split(400, dustBelow).Encode(), settled}, // in bulk, so 199 of them count
 		{r.split(1000, bulkDustBelow-1).Encode(), limited},
 		{r.split(1000, bulkDustBelow).Encode(), settled},
 		{r.split(3, dustBelow).Encode(), settled},
@@ -111,7 +112,7 @@ func TestDustIsRationedAndOnlyWhatIsMadeCounts(t *testing.T) {
 			t.Errorf("payment %d got %v, want %v", i, got, step.want)
 		}
 	}
-	if got := r.Report().Providers[cluster.DefaultName].Dust; got != 402 {
+	if got := r.Report().Providers[cluster.DefaultName].Dust; got != 400+199+2 {
 		t.Errorf("the report shows %d coins of dust", got)
 	}
 }
