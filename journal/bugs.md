@@ -89,6 +89,21 @@ with what it became. Those not listed were renamed, ported to new types or tight
 | The test of a drain that is called off pauses the coordinator meanwhile | Stricter. A range has now moved, and must come back. | Yes. The drain could end first. |
 | The independent check | As strict for rules 1 to 10. A new rule reports a wait of over two seconds under a fault, but **does not fail the run**. | No. |
 
+### The last changes, and that reader's own
+
+A second reader, who wrote no other change of this round, judged the changes below. The late fixes to elections, polls,
+audits and moves only added tests, and the benchmark's choice of threads leaves the default as it was.
+
+| change | verdict |
+|---|---|
+| b1995d8, which restored the stricter forms, and e4e74a5, which attacks with coins of 10 and 999 | Stricter. Each bound is the same or tighter, each attack the same or larger, and the other cases are new. |
+| fdb8c5c, `TestAbusiveProviderDoesNotStopAnother` runs without the relay between sites, after it failed | As strict on the system, since that relay was set to add no delay or fault. The rig was wrong: during the slow bodies, one byte took 0.2 to 1 s to cross a socket and return inside the test's process, where the relay runs. On three shared cores, that attack failed the test in 9 of 14 runs with the relay, and in none of 12 without. |
+| In that test, the caller who connects during an attack has another address than the attacker | **Weaker than its first form, and not restored.** From the attacker's address, the new connection was closed in our one run. The guarantees state that limit. |
+| 15517f3, `TestDustIsRationedAndOnlyWhatIsMadeCounts` replaced a step with three | **Weaker; restored.** Nothing showed any longer that a payment of 400 coins of 10 may settle, so the test passed when nearly all coins in bulk counted, and not half. It now fails then. It also fails when the threshold of dust moves by one, either way. |
+| afa6469, the independent check gave up on an audit after 10 s, not 5 minutes | **Weaker; restored** for every plan but `lasting`, whose last faults are never repaired. An audit that waits through an outage can take longer, and its answer would not have been judged. The default plan then kept rules 1 to 11, at 300 payments a second with seed 1, and missed two seconds once, after the power cut. |
+| afa6469 and ed05bb0, the rest of the independent check | Stricter. The nine faults last as long as before, two are added, and a recovery now needs every node to be ready. Only the new plans can excuse doubt for want of three sound sites. They count a site as unsound if any one of its nodes is down, so they excuse some time in which every group had a majority. |
+| 3a0d5f3, two tests that forge a record of a newer format compute its checksum in the new way | As strict. Their demands are unchanged, and so is `FuzzSegment`, which found the bug. |
+
 ## Bugs
 
 | what was wrong | found by | fixed by |
