@@ -102,7 +102,7 @@ audits and moves only added tests, and the benchmark's choice of threads leaves 
 | 15517f3, `TestDustIsRationedAndOnlyWhatIsMadeCounts` replaced a step with three | **Weaker; restored.** Nothing showed any longer that a payment of 400 coins of 10 may settle, so the test passed when nearly all coins in bulk counted, and not half. It now fails then. It also fails when the threshold of dust moves by one, either way. |
 | afa6469, the independent check gave up on an audit after 10 s, not 5 minutes | **Weaker; restored** for every plan but `lasting`, whose last faults are never repaired. An audit that waits through an outage can take longer, and its answer would not have been judged. The default plan then kept rules 1 to 11, at 300 payments a second with seed 1, and missed two seconds once, after the power cut. |
 | afa6469 and ed05bb0, the rest of the independent check | Stricter. The nine faults last as long as before, two are added, and a recovery now needs every node to be ready. Only the new plans can excuse doubt for want of three sound sites. They count a site as unsound if any one of its nodes is down, so they excuse some time in which every group had a majority. |
-| 3a0d5f3, two tests that forge a record of a newer format compute its checksum in the new way | As strict. Their demands are unchanged, and so is `FuzzSegment`, which found the bug. |
+| 3a0d5f3, two tests that forge a record of a newer format compute its checksum in the new way | As strict. Their demands are unchanged, and so is `FuzzSegment`, which found the bug. But `TestANewerLogFormatIsRefused` also passed with a wrong checksum, so it now demands that all five replicas refuse the version, and fails then. |
 
 ## Bugs
 
