@@ -8,7 +8,8 @@ from the simulator, and are the longest wait in a run. [The bugs](bugs.md) list 
 
 A coordinator's entries are small, so its leader committed on time while its orders vanished. One heartbeat in five is now
 padded to a full packet, and all of them are while the peer misses those. The path then falls silent, and the usual
-election follows. That costs about 6 KB a second on each of a leader's links.
+election follows. That costs about 6 KB a second on each of a leader's links. It later became one in three, and
+10 KB: of the same 250 timed runs, the longest wait fell from 2,024 ms to 1,712 ms.
 
 | option | result |
 |---|---|
@@ -46,6 +47,27 @@ backing off once a shard has answered later orders, since the earlier ones must 
 Such a leader commits well, while that replica never catches up, so the group has no site to spare. A leader now hands over
 to a follower that has been in touch with more peers for ten seconds.
 
+## What 32,000 seeds found
+
+Twelve of 32,000 seeds failed at 6141929. Three were one panic, and the other nine were slow. None of those had a single
+cause. Each added up two or three waits of about 3.5 s that were harmless alone, so we shortened the waits that served no
+purpose, and changed no threshold by which a working leader is judged. [The bugs](bugs.md) have each with its test.
+
+- **Whoever could vote may complain.** That takes in a restarted replica once it polls. We first let every restarted replica
+  complain. That evicted the leader in `TestTrap13CatchingUpIsNotAcknowledging`, where no successor could have done better.
+  A follower with no state machine no longer counts as quick, since any leader would have to wait for it.
+- **A peer that is known to be slow is asked last,** for votes, for entries and for a checkpoint.
+- **Of two candidates, one always gives way.** Either it yields to the other's fitness, rank or newer log, or, if they
+  cannot hear each other, their turns are moved apart by rank after two split votes.
+- **An audit that keeps others waiting is cut short** after ten seconds, and the limit doubles each time. The price is that
+  the first long audits under a new leader may be started again, if callers overlap.
+
+We did not shorten the 3.5 s after which a leader steps down. It also covers a follower that is fetching a checkpoint.
+It is still part of most of the failures that remain. One wrong guess: a route that gave up a follower who carried only probes changed
+nothing, because short answers got through as well. The follower now declines to carry anything.
+
+A change to the code changes a seed's whole run, so a failed seed that then passes proves little. Each fix has a test that fails without it.
+
 ## Checks that had been narrowed
 
 | check | verdict |
@@ -57,12 +79,13 @@ to a follower that has been in touch with more peers for ten seconds.
 
 ## Limits
 
-- An audit that a faulty site's validator runs slowly holds up the next one. We saw waits of 19 s.
-- A site with a slow disk can still be chosen as the source of a checkpoint, or be elected for having the newest log. With a
-  log of about a kilobyte, that took one seed in some 2,000 to 11.8 s.
 - A coordinator's leader that reaches no shard at all, as behind a firewall between roles, hands over after two seconds. One that
   reaches some shards stays, because it cannot tell the others from shards that have stopped. So does a leader whose probes
   pass while its requests or answers are lost for good. The simulator leaves neither fault in place.
-- `TestThreeSoundSitesGoOnWhileTwoStayFaulty` stalled in one of 10,000 seeds (7577). Two of the three sound sites had just
-  restarted, so only one replica could complain. A leader with a hung disk, and then one whose entries were lost, each took
-  the full 3.5 s to step down.
+- About one seed in 11,000 still misses the 10 s, [mostly by under two seconds and once by 15](simulator-invariants.md#100000-fresh-seeds).
+  Six of those nine had a flapping site. Such a site seems to be a third replica for long enough to keep the others from acting.
+- `TestThreeSoundSitesGoOnWhileTwoStayFaulty` stalled in one of 10,000 seeds (3300) at 2d3091f, and in none a few commits earlier.
+  A leader whose entries were lost left the newest log behind, and a site that restarted every second took a copy of it.
+  The one sound replica that was polling then elected nobody for five seconds.
+- `thin` passes two seconds in about one timed run in 150, by up to 0.1 s. The eviction takes 0.85 s there, and the backlog the rest.
+  Evicting sooner would risk elections in a healthy cluster.

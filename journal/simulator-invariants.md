@@ -38,6 +38,42 @@ A planted bug that says "caught by the simulator" must fail three of the first 1
 We guessed that invariants and traffic would do. The last four also needed states that independent faults seldom make:
 logs that disagree at length (`fork-log`), every disk slow at once, very short logs, and a power cut at the end of another fault.
 
+## 100,000 fresh seeds
+
+**Ten of 100,000 seeds failed at 2d3091f,** so the goal of none is not met. Nine missed the 10 s for settling a payment, each
+beside two sites that stayed faulty. None lost or doubled money, or broke a rule of replication.
+
+The runs were 9,000 seeds from each of 7980000000, 7981000000 and 7984000000 to 7987000000 in steps of a million, and 4,500,
+6,500, 11,000, 13,500, 500, 2,000, 4,000 and 4,000 seeds from 8080000000 to 8087000000 in the same steps.
+The causes below are read from the traces. None has been confirmed by a fix.
+
+| seed | wait | what the trace shows |
+|---|---|---|
+| 8083007803 | 25.4 s | A shard's leader at a flapping site kept its place until it found its links lossy. |
+| 7980007709 | 11.7 s | A follower that the group needed stayed for 9 s with a checkpoint's source behind a thin link. |
+| 8083009175 | 11.7 s | A shard's leader behind a thin link was never evicted, while ranges were moving. |
+| 7986003605 | 11.1 s | Two leaders in a row committed nothing, beside a flapping site and a half-cut one. |
+| 8087001512 | 10.4 s | Two leaders in a row each committed nothing for 3.5 s, beside a flapping site and a black hole. |
+| 8083006798 | 10.4 s | One leader committed nothing, a flapping site led, and then a hung disk was elected. |
+| 8083004247 | 10.2 s | Two leaders committed nothing, and the third was lost at once, beside a flapping site and a black hole. |
+| 8083010612 | 10.1 s | A site that loses one lane was elected twice in a row. |
+| 8081001477 | 10.0 s | A follower that the group needed fetched one checkpoint after another, first from a site that loses one lane. |
+| 8082001429 | | "Found damage, though its disk is sound." The disk was not: a bad sector had been put into a blob's `.part` file. The simulator follows damage by file name, and lost it at the renaming. That check is not yet mended. |
+
+These runs came before it. All but the first were stopped when the next fixes were ready, which [liveness](liveness.md) describes.
+
+| code | seeds | failed |
+|---|---|---|
+| 6141929 | 32,000 | 12: three panics, and nine too slow |
+| six builds on the way, in order | 13,019; 31,383; 22,375; 15,456; 8,447; 16,339 | 4; 4; 1; 0; 1; 0 |
+| the last build but one | 1,801 | 2, of 10.0 and 12.8 s, for which nothing was changed |
+
+One of the second build's four broke a rule of replication: a new leader counted as recovered before its log was on its disk.
+[The bugs](bugs.md) have it.
+
+With `--fault each`, 960 fresh seeds of 2d3091f all kept the two seconds: 120 from each of 9380000 to 9387000 in steps of 1,000.
+But `--fault thin` failed 2 of 300 seeds from 9100000 just before that commit, with 2,093 ms at worst.
+
 ## Limits
 
 - The client and the gateway are not simulated. The stand-in tries the next site every 600 ms.
