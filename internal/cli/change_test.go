@@ -249,6 +249,20 @@ func (c changing) rangesOwned() (owned []int) {
 	return owned
 }
 
+// mapFollowers returns three replicas of the map. The leader, which has the latest version, is not among them.
+func (c changing) mapFollowers() (nodes []protocol.Node) {
+	c.await("the map has three followers", func() bool {
+		nodes = nil
+		for _, r := range c.Reports(c.ctx) {
+			if r.Node.Role == protocol.Map && !r.Leads() {
+				nodes = append(nodes, r.Node)
+			}
+		}
+		return len(nodes) >= 3
+	})
+	return nodes[:3]
+}
+
 func TestShardsAreAddedThroughTheLossOfTwoSitesAndDrained(t *testing.T) {
 	c := startChanging(t, smallest)
 	c.refused("change drain-shard 0", "no shard would be left")
@@ -267,11 +281,17 @@ func TestShardsAreAddedThroughTheLossOfTwoSitesAndDrained(t *testing.T) {
 	c.check(c.Restart(lost...))
 	c.await("the cluster is whole", func() bool { return c.Whole(c.ctx) })
 
-	// The coordinator is paused so that the drain cannot end before it is called off.
+	// The drain must not end before it is called off. It cannot while the map has no majority,
+	// nor while the coordinator, whose word the map needs, is paused.
 	coordinator := c.Config.NodesOf(protocol.Coordinator)
 	c.check(json.Unmarshal([]byte(c.run("change drain-shard 1 --no-wait --json")), &job))
-	c.await("a range has moved", func() bool { return slices.Max(append(c.rangesOwned(), 0)) > 8 })
+	mapMajority := c.mapFollowers()
+	c.Kill(mapMajority...)
+	c.await("a range has moved", func() bool {
+		return slices.ContainsFunc(c.Reports(c.ctx), func(r health.Report) bool { return r.Shard != nil && r.Leads() && r.Shard.Ranges > 8 })
+	})
 	c.Pause(coordinator...)
+	c.check(c.Restart(mapMajority...))
 	c.run(fmt.Sprint("change call-off --no-wait ", job.Number))
 	c.Resume(coordinator...)
 	c.check(c.Await(c.ctx, job.Number))
