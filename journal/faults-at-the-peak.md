@@ -76,6 +76,22 @@ was **637 ms**, and 16 seconds of 1,800 were over 500. We did not trace those. S
 so twice there were three faulty sites. Those two spells held 4 million payments, for up to 28 and 18 s. Apart from them, the longest
 waits were **2.4 s** during a `two-sites` and **3.0 s** at the start of a `cut-off`. No answer was wrong. The run needs repeating.
 
+## One more run, after the last changes to elections
+
+Commit `43cf7a3` ran on the same machines with 800 million coins, for seven minutes at 170,000 a second. It had six faults of 30 s,
+some only 7 s apart. No answer was wrong, the audit balanced, and **237 of 71.4 million payments took over two seconds**, all at the start of `late`.
+
+| fault | longest wait, ms | worst p99 from 3 s in, ms |
+|---|---|---|
+| `late` | **2,178** | 426 |
+| `thin` | 1,620 | 408 |
+| `black-hole` | 1,469 | 480 |
+| `stutter` | 1,334 | **518** |
+| `cut-off` | 1,737 | **502** |
+| `two-sites` | 1,722 | **678** |
+
+It is one run, so it does not show that `thin` is mended.
+
 ## Growing
 
 With 800 million coins, on the code of a little before `6141929`, six shards became nine in 807 s. In the 840 s of load that held
