@@ -234,3 +234,11 @@ audits and moves only added tests, and the benchmark's choice of threads leaves 
 | Two candidates that could not hear each other stood at the same moment in every round, and split the vote for 16 s. It takes a third site down, and each voter nearer to a different one. | the simulator, seed 7685000086; `TestCandidatesThatCannotHearEachOtherDoNotSplitEveryVote` | leadership: stagger candidates by rank after two split votes |
 | A replica that learned of a commit during its pre-vote became a follower and forgot the answers, which cost an election up to 600 ms. It usually asked again after 50 ms, so only a slow old leader showed it. | the simulator, `--fault each --seed 9000382`; `TestNewsOfACommitDoesNotEndAPreVote` | consensus: do not let news of a commit end a pre-vote |
 | A shard panicked on a checkpoint that listed fewer votes than shares, where it should have reported damage. The conversion to one style of encoding went on reading after a failed check. | `FuzzCheckpoint` | shard: refuse a checkpoint with fewer votes than shares |
+
+### A test that raced with a drain
+
+`TestShardsAreAddedThroughTheLossOfTwoSitesAndDrained` failed once on a busy machine with "nothing left to call off". The test was wrong:
+it paused the coordinator only after seeing a range move, and a drain of so few coins ends within a second. Under the race detector the
+command that begins the drain takes about as long to exit. Our first repair killed a majority of the map after that command, which only
+narrowed the race, and failed in one of six runs. Now the coordinator is paused before the drain begins, and resumed only once the map has no
+leader. The assertions and the time limit are unchanged.

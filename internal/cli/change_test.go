@@ -281,12 +281,18 @@ func TestShardsAreAddedThroughTheLossOfTwoSitesAndDrained(t *testing.T) {
 	c.check(c.Restart(lost...))
 	c.await("the cluster is whole", func() bool { return c.Whole(c.ctx) })
 
-	// The drain must not end before it is called off. It cannot while the map has no majority,
-	// nor while the coordinator, whose word the map needs, is paused.
+	// The drain must not end before it is called off. To end, it needs a leader of the map to
+	// hear from the coordinator, so one or the other is away throughout.
 	coordinator := c.Config.NodesOf(protocol.Coordinator)
+	c.Pause(coordinator...)
 	c.check(json.Unmarshal([]byte(c.run("change drain-shard 1 --no-wait --json")), &job))
 	mapMajority := c.mapFollowers()
 	c.Kill(mapMajority...)
+	c.await("the map's leader steps down", func() bool {
+		survivors := slices.DeleteFunc(c.Reports(c.ctx), func(r health.Report) bool { return r.Node.Role != protocol.Map })
+		return len(survivors) == 2 && !survivors[0].Leads() && !survivors[1].Leads()
+	})
+	c.Resume(coordinator...)
 	c.await("a range has moved", func() bool {
 		return slices.ContainsFunc(c.Reports(c.ctx), func(r health.Report) bool { return r.Shard != nil && r.Leads() && r.Shard.Ranges > 8 })
 	})
