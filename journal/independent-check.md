@@ -1,8 +1,117 @@
 # The independent check
 
 [`independent/`](../independent) was written from the brief, the README, `docs/` and the programs' output, without
-reading the implementation or its checker. This is what those promise, and what the check found. Other outsiders
-compared the list with the documents again and repeated the check, at 55a0774 and, after the last fixes, at **40cc2e3**.
+reading the implementation or its checker. This is what those promise, and what the check found.
+
+The latest check, at **5ab3a84**, comes first. The sections from [The promises](#the-promises) onward are the earlier checks,
+at 55a0774 and 40cc2e3, and say how promises 1 to 10 are judged.
+
+## The check at 5ab3a84
+
+Another outsider listed the promises again, and added rules 11 to 14 and five [plans of faults](../independent/README.md).
+All six plans were run once at 5ab3a84, on real processes on one shared 32-core machine, at 400 payments a second.
+**No guarantee was broken. The brief's two seconds were missed.** A change to the log's checksum landed afterwards, so the
+`damage`, `rehearsed` and `random` plans were run again at 3e80709. They too broke no guarantee, and 44 payments waited over two seconds.
+
+| | promise | made in | verdict at 5ab3a84 | evidence, over the six plans |
+|---|---|---|---|---|
+| 1 | A confirmed payment is saved. | brief, guarantees 1 | kept | 579,291 were confirmed. 254,349 unspent and 877,549 spent coins were read at the end. |
+| 2 | A coin is consumed at most once. | brief, guarantees 2 | kept | Races had 8,660 winners and 77,940 losers. 3,387 replayed mints were rejected. |
+| 3 | No payment is rejected without cause. | guarantees 2 and 4 | kept | All 93,678 rejections had one. |
+| 4 | Invalid payments are refused, and only those. | protocol | kept | 5,780 were invalid, and 1,496 stale. |
+| 5 | A payment takes effect at one instant, or never. | brief, guarantees 3 | kept | 2,637,080 coin reads agree, 63,630 of them in mid-payment. |
+| 6 | Every audit balances. | brief, guarantees 3 | kept | There were 687 audits, 244 of them in faults and 122 in jobs. |
+| 7 | Confirmations and rejections are final. | brief, guarantees 4 | kept | 1,288,722 were given again, 445,533 of them over a minute after expiry. |
+| 8 | Without a majority nothing is guessed. | brief, guarantees 5 | kept | None of the 19,798 payments sent in an outage was decided in it. |
+| 9 | Doubt ends within 30 seconds of a majority's return. | brief, guarantees 5 | kept | 55,827 were open at a return, and 4,133 of them were never sent again. The last took 17.2 s, which includes waiting to expire. |
+| 10 | Payments go on, and replicas come back. | guarantees, operating | kept | The slowest of 53 recoveries took 4.6 s. No node ended by itself unless it had been removed. |
+| 11 | Three sound sites settle a payment within 10 s, whatever the other two do. | guarantees | kept | 202,880 were sent under a fault, 7,790 of them to one sound site alone. The slowest took 4.6 s. One run drained, was read and was audited with two sites still faulty. |
+| 12 | A payment settles within two seconds. | brief; a target in guarantees | **missed** | 40 of 393,799 waited longer, up to 3.2 s, all under overlapping faults. None did with no fault, under a single rehearsed fault that left a majority, in a rolling restart, or while the map had no majority. |
+| 13 | Damaged files are fetched again, and only the fourth row of the table of damage costs a vote. | guarantees | kept | Checkpoint files were damaged at three sites and removed at four, a copy of the manifest was overwritten at five, and committed entries were damaged at three. Two sites lost their logs or manifests. Payments resumed within 2.1 s, and every replica was mended within 4.6 s. |
+| 14 | Shards can be added and drained, coordinators and validators added, and nodes moved, while payments go on. Jobs outlast faults, can be called off, and keep the first answers. Removed nodes exit with 0. | changing, guarantees | kept | All 12 jobs ended, 10 of them with faults in the middle, and the longest took 71 s. 1,012,527 comparisons of an answer before a job with one after it agree. |
+
+The new rules are judged as follows. `TestDoctoredRecordBreaksItsPromise` has 15 new lies, at least three against each, and all are caught.
+
+- The check records every time in which a site, or a link between two, was not sound. From those it works out when three
+  sites were. Rule 11 applies to each payment that is sent in such a time, even just after a power cut. A site counts as
+  unsound while its disk is being mended, and while one of its nodes is being moved.
+- Rule 12 times a payment from when it was due. It leaves out those that met a lost majority, or were due within five seconds of one.
+- The check's client is simpler than the Go client, so part of a long wait is its own. Ten payments a second or so are therefore
+  sent to every validator at once, which no client could better. At 5ab3a84 none of those broke rule 12.
+- Rule 13 cannot see an identity. But a group in which three replicas had lost their votes would stay stopped, and none did.
+
+### Every run
+
+*Short logs* is `--log-kept-bytes 100000`, and *spread* is `--spread`. The last three columns are the machine's own worst stalls.
+
+| commit | plan | seed | rate | payments | faults | longest doubt, s | slowest with three sound sites, s | over two seconds | timer late, ms | fsync, ms | load average |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 23d108f | changes | 101 | 400 | 116,700 | 28 | 16.0 | 7.6 | 314, to 3.4 s | 43 | 63 | 210 |
+| 23d108f | random | 102 | 400 | 112,857 | 57 | 15.3 | 5.2 | 61, to 3.5 s | 198 | 48 | 210 |
+| 23d108f | moves | 103 | 300 | 60,000 | 15 | 11.7 | 4.5 | 0 | 85 | 48 | 210 |
+| 23d108f | damage | 104 | 400 | 103,898 | 16 | 11.8 | 1.9 | 0 | 439 | 50 | 174 |
+| 23d108f | lasting | 105 | 400 | 124,932 | 16 | 16.8 | 4.2 | 89, to 4.2 s | 44 | 40 | 174 |
+| 23d108f | rehearsed | 106 | 400 | 113,559 | 15 | 17.6 | 3.4 | 0 | 50 | 49 | 174 |
+| 8a4ae31 | changes | 201 | 400 | 126,030 | 35 | 12.9 | 4.9 | 0 | 121 | 26 | 99 |
+| 8a4ae31 | lasting | 202 | 400 | 123,672 | 16 | 12.7 | 2.1 | 0 | 32 | 32 | 99 |
+| 8a4ae31 | moves | 203 | 300 | 78,859 | 22 | 11.8 | 1.6 | 0 | 20 | 49 | 90 |
+| 8a4ae31 | changes | 204 | 400 | 132,963 | 36 | 14.3 | 8.4 | 3, to 2.2 s | 53 | 30 | 123 |
+| 8a4ae31 | random | 205 | 400 | 113,937 | 61 | 17.3 | 2.4 | 0 | 70 | 27 | 123 |
+| 8a4ae31 | moves | 206 | 300 | 78,363 | 29 | 11.8 | 3.8 | 0 | 46 | 25 | 123 |
+| ae3329a | changes, short logs | 301 | 600 | 185,723 | 38 | 12.9 | 3.8 | 3, to 2.6 s | 56 | 45 | 102 |
+| ae3329a | random, short logs | 302 | 1000 | 260,573 | 62 | 13.8 | 6.2 | 2,076, to 6.2 s | 165 | 22 | 102 |
+| ae3329a | lasting, spread | 303 | 300 | 98,050 | 16 | 18.4 | 1.8 | 0 | 134 | 41 | 107 |
+| ae3329a | changes, spread | 304 | 400 | 148,161 | 38 | 15.3 | 3.4 | 10, to 2.4 s | 229 | 544 | 115 |
+| ae3329a | damage, short logs | 305 | 1000 | 243,546 | 16 | 11.6 | 1.4 | 0 | 101 | 537 | 95 |
+| ae3329a | moves, short logs | 306 | 400 | 94,915 | 24 | 12.1 | 2.8 | 1, to 2.1 s | 27 | 58 | 90 |
+| ae3329a | random, spread | 307 | 400 | 110,048 | 58 | 16.4 | 3.8 | 6, to 2.4 s | 107 | 66 | 154 |
+| ae3329a | lasting | 308 | 400 | 124,256 | 16 | 16.5 | 2.4 | 1, to 2.4 s | 240 | 50 | 128 |
+| **5ab3a84** | changes | 972001 | 400 | 128,690 | 36 | 13.4 | 4.6 | 0 | 42 | 69 | 108 |
+| **5ab3a84** | moves | 972002 | 400 | 96,455 | 22 | 12.0 | 3.8 | 18, to 2.5 s | 89 | 35 | 142 |
+| **5ab3a84** | lasting | 972003 | 400 | 126,021 | 16 | 15.5 | 2.6 | 3, to 2.6 s | 97 | 67 | 108 |
+| **5ab3a84** | damage | 972004 | 400 | 103,739 | 16 | 11.4 | 1.5 | 0 | 55 | 34 | 142 |
+| **5ab3a84** | rehearsed | 972005 | 400 | 112,706 | 15 | 17.2 | 3.0 | 0 | 28 | 39 | 75 |
+| **5ab3a84** | random | 972006 | 400 | 111,137 | 56 | 13.6 | 4.4 | 19, to 3.2 s | 32 | 89 | 142 |
+| 3e80709 | damage | 973001 | 400 | 102,235 | 16 | 11.7 | 1.4 | 0 | 29 | 43 | 111 |
+| 3e80709 | rehearsed | 973002 | 400 | 113,227 | 15 | 16.9 | 3.1 | 0 | 40 | 41 | 111 |
+| 3e80709 | random | 973003 | 400 | 109,916 | 61 | 12.5 | 3.2 | 44, to 3.2 s | 142 | 44 | 111 |
+
+### Failures seen on the way
+
+No run broke rules 1 to 11, 13 or 14. No run was discarded, and no limit was changed. These are the misses and surprises.
+
+- **Two seconds were missed by the system itself, and not only by this client.** In each of these, payments sent to every validator
+  were late too, and the machine's timer was at most 53 ms late.
+  - With seed 105, one write in twenty from site b broke its connection, and site d was mute for 1.3 s in every 5. The other three
+    were sound. Payments waited 4.1 s, and the shard that b led was not seen to change its leader in the 22 seconds.
+  - With seed 302, sites b and c were being cut off and restarted. Such payments waited 2.9 s, and ordinary ones 6.2 s.
+    Elsewhere in that run they waited 3.0 s.
+  - With seed 101, during a drain, site c had just restarted, a was cut off and b could not receive. They waited 2.8 s.
+- The nearest to the 10 s was 8.4 s, with seed 204. That was just after a power cut, with one site wiped and another damaged. A payment sent to
+  every validator took 5.7 s then.
+- With seed 305, rule 13 was not fully exercised, because no log was long enough to damage in the middle. That run exited with 1.
+- `kestrel change call-off` was refused in three runs, for a few seconds, because a shard that would take coins back could not lose two sites.
+
+### Where the documents say more than was found
+
+- Guarantees says that followers replace a slow leader "within a second if it is far slower". The leader with seed 105 stayed. The same
+  page does admit, further down, that breaking connections can cost several seconds.
+- Its table gives 10 s for two sites that are faulty "in any way", but the text below it names two exceptions. This check
+  did not meet the first, and cannot make the second, because its faults strike whole links between sites.
+- It says of two seconds that "among random faults we have seen 3.0 s". This check saw 4.1 s, and 6.2 s with its own client's retries.
+- Changing does not say that a call-off can be refused until the shards are healthy.
+- The reference gives 60 MiB a second as the default of `transfer_bytes_per_second`. The file that `kestrel init` writes says 256 MiB.
+
+### Not exercised
+
+- The brief's rates and sizes. No run offered more than 1,000 payments a second, or held more than about 50,000 coins. So the times of jobs and repairs say
+  nothing of a large cluster's.
+- Separate machines. A killed process keeps its unsynced writes, so a "power cut" here cannot show a missing fsync. The relays hold
+  bytes back, and lose no packets.
+- Wrong clocks, hung or full disks, failed fsyncs, damage under a running replica, unknown formats, wrong memory, and the loss of three disks.
+- A fault between two nodes alone, or of one kind of message. A coordinator with enough history to be seen `filling`.
+- Two jobs at once, `--dry-run`, a bundle unpacked twice, the equal shares and the memory given back after a move, and the ten seconds for which a removed validator runs.
+- Overload, prices, dust, revocation, strangers and stolen credentials. The Go client, the wallet, the issuer's commands and the demo.
 
 ## The promises
 
