@@ -61,8 +61,9 @@ The causes below are read from the traces. None has been confirmed by a fix.
 | 8082001429 | | "Found damage, though its disk is sound." The disk was not: a bad sector had been put into a blob's `.part` file. The simulator follows damage by file name, and lost it at the renaming. That check is not yet mended. |
 
 One more failed afterwards, among the 320 fresh seeds of `.ci/run sim` at e214baa, and is not mended. In seed 2713069323 a coordinator's
-leader stayed behind a thin link and a second site stayed down. A follower at a healthy site was still over 100 entries behind after 50 s,
-so the cluster did not come to rest. We have not found why it did not catch up from the other followers.
+leader stayed at a site with a thin link and a cut one, and a second site stayed down. A follower at a healthy site was still over 100 entries behind after 50 s,
+so the cluster did not come to rest. It fails at 2d3091f too. The likely cause, from reading the code, is that a follower pulls only while it
+hears the leader's heartbeats, and a leader that commits without it stays in place.
 
 These runs came before it. All but the first were stopped when the next fixes were ready, which [liveness](liveness.md) describes.
 
