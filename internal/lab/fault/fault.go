@@ -34,6 +34,16 @@ const (
 	Leaky         Kind = "leaky"          // The leader loses 5% of its packets.
 )
 
+// These faults test whether the cluster recovers by itself. Under them, one payment in ten
+// waits for another's confirmation, and clients keep every payment until it expires.
+const (
+	Burst      Kind = "burst"       // Nothing fails. For one second, seven times the usual load comes due.
+	Noisy      Kind = "noisy"       // Every node is stopped for 50 to 250 ms, at random, about once in 1.5 s.
+	OnePort    Kind = "one-port"    // The leader cannot reach one shard, which everyone else can.
+	Outage     Kind = "outage"      // Three sites are frozen, and then wake. Each provider's link carries 2.5 times its usual traffic.
+	LateReturn Kind = "late-return" // Two sites lose power. A minute later a third does, and five seconds after that the two start again.
+)
+
 // These faults test that answers stay right. Their victim is any node or any site.
 const (
 	Kill             Kind = "kill"              // The victim is killed, and its peers see its connections close.
@@ -58,12 +68,44 @@ var OnOneMachine = []Kind{TwoSites, Wipe, CutOff, Late, Thin, Mute, BlackHole, S
 // Timed lists the twelve faults through which the two seconds are promised.
 var Timed = slices.Concat(OnOneMachine, []Kind{Starved, SlowDisk, Leaky})
 
-// Sites returns how many sites a fault of this kind affects.
+// Recovery lists the five faults that test whether the cluster recovers by itself.
+var Recovery = []Kind{Burst, Noisy, OnePort, Outage, LateReturn}
+
+// Sites returns how many sites a fault of this kind is aimed at.
 func (k Kind) Sites() int {
-	if k == TwoSites {
+	switch k {
+	case TwoSites:
 		return 2
+	case Outage, LateReturn:
+		return 3
 	}
 	return 1
+}
+
+// The figures of the faults in [Recovery].
+const (
+	// DependentShare is the share of payments that wait for another's confirmation.
+	DependentShare = 0.1
+
+	// A [Burst] brings BurstFactor times the usual load, for BurstLength.
+	BurstFactor, BurstLength = 7, time.Second
+
+	// OutageLinkFactor is what a provider's link can carry under [Outage] and after it,
+	// as a multiple of its usual traffic.
+	OutageLinkFactor = 2.5
+
+	// Under [LateReturn] the third site loses power ThirdSiteAfter the first two,
+	// which start again ReturnAfter that. The third stays away until the fault ends.
+	ThirdSiteAfter, ReturnAfter = time.Minute, 5 * time.Second
+)
+
+// Noise draws for how long a node runs under [Noisy], and for how long it is then stopped.
+// Each node draws its own. It always runs for a while, so that two stops never join.
+func (f Fault) Noise(rng *rand.Rand) (running, stopped time.Duration) {
+	between := func(least, most time.Duration) time.Duration {
+		return least + time.Duration(rng.Int64N(int64(most-least)))
+	}
+	return between(350*time.Millisecond, 2350*time.Millisecond), f.scale(between(50*time.Millisecond, 250*time.Millisecond))
 }
 
 // LargePacketBytes is the size above which [BlackHole] loses a packet.
