@@ -53,6 +53,7 @@ func (f *benchFlags) runFaults(cmd *cobra.Command, kinds []fault.Kind) error {
 	if err := f.complete(cmd); err != nil {
 		return err
 	}
+	f.chooseNetwork(cmd)
 	f.options.Progress = io.Discard
 	out := cmd.OutOrStdout()
 	fmt.Fprintf(out, "seed %d\n%-15s %9s %12s %8s %10s %14s %10s\n", f.options.Seed, "fault", "max_ms", "worst_p99_ms", "over_2s", "elections", "whole_after_s", "stall_ms")

@@ -37,6 +37,8 @@ type Options struct {
 	// Prepare, if set, runs once between a cluster's creation and its first start.
 	Prepare func(*cluster.Cluster) error
 	Network wan.Network
+	// DelayLine has the network work on real packets. The program must have called [wan.EnterPrivateNetwork].
+	DelayLine bool
 	// ReplicaThreads, if positive, is how many cores each replica may use at once.
 	ReplicaThreads int
 }
@@ -105,7 +107,10 @@ func (c *Cluster) setUp(options Options) error {
 	} else {
 		return err
 	}
-	shaper, err := c.reservePorts(&plan, nodes)
+	if err := c.reservePorts(&plan, nodes); err != nil {
+		return err
+	}
+	serve, err := c.reserveShaper(&plan, options)
 	if err != nil {
 		return err
 	}
@@ -121,8 +126,10 @@ func (c *Cluster) setUp(options Options) error {
 	if err != nil {
 		return err
 	}
+	if c.WAN, err = serve(); err != nil {
+		return err
+	}
 	c.Admin = admin.NewClient(c.Config, operator)
-	c.WAN = wan.Serve(shaper, c.Config, options.Network)
 	var following context.Context
 	following, c.stopFollowing = context.WithCancel(context.Background())
 	go c.followMap(following)

@@ -30,6 +30,13 @@ func (l *link) enqueue(now time.Time, bytes int) time.Time {
 	return l.free
 }
 
+// queued returns how long the bytes in the queue will take to leave.
+func (l *link) queued(now time.Time) time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.free.Sub(now)
+}
+
 // turnBytes is how much one connection may queue in its turn: a millisecond's
 // worth, but at least one packet.
 func (l *link) turnBytes() int { return max(int(l.bytesPerSecond/1000), leastReadBytes) }

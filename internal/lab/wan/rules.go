@@ -84,6 +84,13 @@ func (set *ruleSet) blocks(p path, bytes int) bool {
 	})
 }
 
+// overflows reports whether a link on a path has no room for another packet.
+func (set *ruleSet) overflows(p path, now time.Time) bool {
+	return slices.ContainsFunc(set.rules, func(r *rule) bool {
+		return r.link != nil && r.applies(p.from, p.to) && r.link.queued(now) > routerQueue
+	})
+}
+
 // send queues bytes on the path's links. It returns when they will have left the
 // last of them, the delay that rules add after that, and the most bytes to send next.
 func (set *ruleSet) send(p path, now time.Time, bytes int) (leaves time.Time, delay time.Duration, turnBytes int) {

@@ -1,0 +1,15 @@
+//go:build !linux
+
+package wan
+
+import (
+	"errors"
+	"os"
+)
+
+var errNotLinux = errors.New("the delay line needs Linux")
+
+// EnterPrivateNetwork says why there can be no delay line.
+func EnterPrivateNetwork() error { return errNotLinux }
+
+func openDevice() ([]*os.File, error) { return nil, errNotLinux }
