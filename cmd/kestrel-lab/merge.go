@@ -2,9 +2,11 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -12,8 +14,10 @@ import (
 )
 
 func mergeCommand() *cobra.Command {
-	var asJSON bool
+	var asJSON, table bool
 	var seriesPath string
+	var logs []string
+	var trouble []float64
 	cmd := &cobra.Command{
 		Use:     "merge RECORD...",
 		Short:   "Combine the records that \"bench --out\" saved into one run's figures",
@@ -23,6 +27,12 @@ func mergeCommand() *cobra.Command {
 			record, err := readRecords(paths)
 			if err != nil {
 				return err
+			}
+			if err := addFromOutside(record, logs, trouble); err != nil {
+				return err
+			}
+			if table {
+				record.PrintSeries(cmd.ErrOrStderr())
 			}
 			if seriesPath != "" {
 				if err := writeSeries(seriesPath, record); err != nil {
@@ -34,7 +44,25 @@ func mergeCommand() *cobra.Command {
 	}
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print one line of JSON, as bench does")
 	cmd.Flags().StringVar(&seriesPath, "series", "", "also write the figures and a row for each second to this file, for plot")
+	cmd.Flags().BoolVar(&table, "table", false, "print a table with a line for each second to standard error")
+	cmd.Flags().StringSliceVar(&logs, "logs", nil, "the replicas' logs, from which to count elections and evictions")
+	cmd.Flags().Float64SliceVar(&trouble, "trouble", nil, "when a fault began and when it ended, in Unix seconds; for an outage, when the majority was lost and when it returned")
 	return cmd
+}
+
+// addFromOutside adds to a record what the generators could not see.
+func addFromOutside(record *figures.Record, logs []string, trouble []float64) error {
+	since := func(unix float64) time.Duration { return time.UnixMilli(int64(unix * 1000)).Sub(record.Start) }
+	switch {
+	case len(trouble) == 2 && since(trouble[0]) >= 0 && trouble[0] <= trouble[1]:
+		record.Trouble = &figures.Trouble{Began: since(trouble[0]), Ended: since(trouble[1])}
+	case len(trouble) > 0:
+		return errors.New("--trouble takes two times, in order, that are after the start of the load")
+	}
+	if len(logs) == 0 {
+		return nil
+	}
+	return record.ReadLogs(logs...)
 }
 
 func readRecords(paths []string) (merged *figures.Record, _ error) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"kestrel.example/kestrel/internal/base/sleep"
@@ -20,7 +21,10 @@ var Changes = []string{"add-shard", "drain-shard", "add-coordinator", "add-valid
 const changeLimit = 5 * time.Minute
 
 // makeChange runs the operator's commands. It drains the last shard, and moves the first shard's leader.
-func (s *script) makeChange(ctx context.Context, change string, at time.Time) {
+// It closes begun once the cluster has accepted or refused the change.
+func (s *script) makeChange(ctx context.Context, change string, at time.Time, begun chan<- struct{}) {
+	noteBegun := sync.OnceFunc(func() { close(begun) })
+	defer noteBegun()
 	if !sleep.Until(ctx, at) {
 		return
 	}
@@ -35,7 +39,13 @@ func (s *script) makeChange(ctx context.Context, change string, at time.Time) {
 		args = append(args, first.At(s.cluster.Ranking(first)[0]).String(), local.Host)
 	}
 	s.mark(fmt.Sprint(args, " begins"))
-	if err := s.local.Change(ctx, args...); err != nil {
+	job, err := s.local.Begin(ctx, args...)
+	noteBegun()
+	if err != nil {
+		s.injector.Fail(fmt.Errorf("%s did not begin: %w", change, err))
+		return
+	}
+	if err := s.local.Await(ctx, job.Number); err != nil {
 		s.mark(fmt.Sprint(change, " is not done: ", err))
 		return
 	}

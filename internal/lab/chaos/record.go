@@ -16,6 +16,7 @@ import (
 	"kestrel.example/kestrel/internal/lab/check"
 	"kestrel.example/kestrel/internal/lab/clients"
 	"kestrel.example/kestrel/internal/lab/fund"
+	"kestrel.example/kestrel/internal/lab/inject"
 	"kestrel.example/kestrel/internal/lab/workload"
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol"
@@ -53,6 +54,9 @@ type recording struct {
 	// meanwhile runs beside the load, which stops when it returns.
 	meanwhile func()
 	played    time.Duration // how long that took
+
+	// surge is how many actions have come due beyond the rate, in bursts.
+	surge atomic.Int64
 
 	history   *check.Recorder
 	loop      *countingLoop
@@ -172,6 +176,19 @@ func (r *recording) play(ctx context.Context, issuer *clients.Issuer) (err error
 	return ctx.Err()
 }
 
+func (r *recording) noteFault(note string) {
+	r.say("%s", note)
+	r.history.Fault(note)
+}
+
+// withoutMajority waits for some time, during which the history knows that nothing can settle.
+func (r *recording) withoutMajority(ctx context.Context, d time.Duration) {
+	sleep.For(ctx, inject.SignalTime)
+	r.history.Majority(check.Lost)
+	sleep.For(ctx, d)
+	r.history.Majority(check.Uncertain)
+}
+
 // finish starts one more action, and waits for all to end.
 func (r *recording) finish(ctx context.Context, b workload.Behaviour) error {
 	ctx, cancel := context.WithTimeout(ctx, r.patience)
@@ -185,7 +202,7 @@ func (r *recording) finish(ctx context.Context, b workload.Behaviour) error {
 func (r *recording) pace(ctx context.Context) {
 	start, started := time.Now(), 0
 	for ; ctx.Err() == nil; r.loop.Poll() {
-		due := int(time.Since(start).Seconds() * float64(r.Rate))
+		due := int(time.Since(start).Seconds()*float64(r.Rate)) + int(r.surge.Load())
 		if started = max(started, due-maxActions); started >= due {
 			time.Sleep(paceEvery)
 		}

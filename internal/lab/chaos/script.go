@@ -58,9 +58,10 @@ func (s *script) fail(err error) {
 }
 
 // play plays episodes for a time, or until the first incident. It takes them in
-// shuffled rounds, so that a run of two minutes or so meets every kind.
+// shuffled rounds, so that a run of three minutes or so meets every kind.
 func (s *script) play(d time.Duration) {
 	round := []func(){s.thirdRestarts, s.oneGroupStalls, s.majorityLost, s.majorityLost, s.blackout}
+	round = append(round, s.recoveries()...)
 	for range changesInRound {
 		round = append(round, s.changeAmidFaults)
 	}
@@ -151,8 +152,7 @@ func (s *script) majorityReturns(repairs []func()) {
 
 func (s *script) begin(kind fault.Kind, t inject.Target) (repair func()) {
 	note := string(kind) + " " + t.Name
-	s.say("%s", note)
-	s.load.history.Fault(note)
+	s.load.noteFault(note)
 	undo := s.injector.Start(s.ctx, fault.Full(kind), t)
 	return func() {
 		s.say("undo: %s", note)

@@ -49,6 +49,19 @@ var Extra = map[string]Behaviour{
 	},
 }
 
+// Parent is b, but the coin that its payment makes last, which is usually the change, is the
+// next that the ledger hands out. So an action that starts as this one ends spends that coin.
+func Parent(b Behaviour) Behaviour {
+	return func(a *Action) {
+		b(a)
+		for _, p := range a.Payments {
+			if len(p.outputs) > 0 {
+				p.outputs[len(p.outputs)-1].place = inEagerWallet
+			}
+		}
+	}
+}
+
 func (a *Action) sweepOrPurchase(personalShare float64) {
 	if coins := a.takeSweep(); coins != nil {
 		p := a.g.draft(coins...)

@@ -42,13 +42,15 @@ type Record struct {
 	Rivals   Series `json:"rivals,omitempty"` // winners and losers
 	Extra    Extra  `json:"extra"`
 
-	Audits       []Audit   `json:"audits,omitempty"`
-	Marks        []Mark    `json:"marks,omitempty"`
-	GeneratorCPU float64   `json:"generator_cpu_seconds"`
-	Servers      *Servers  `json:"servers,omitempty"`
-	Recovery     *Recovery `json:"recovery,omitempty"`
-	Change       *Change   `json:"change,omitempty"`
-	Resources    []Row     `json:"resources,omitempty"` // of a local cluster, by second
+	Audits       []Audit     `json:"audits,omitempty"`
+	Marks        []Mark      `json:"marks,omitempty"`
+	GeneratorCPU float64     `json:"generator_cpu_seconds"`
+	Servers      *Servers    `json:"servers,omitempty"`
+	Recovery     *Recovery   `json:"recovery,omitempty"`
+	Trouble      *Trouble    `json:"trouble,omitempty"`
+	Leadership   *Leadership `json:"leadership,omitempty"`
+	Change       *Change     `json:"change,omitempty"`
+	Resources    []Row       `json:"resources,omitempty"` // of a local cluster, by second
 }
 
 // A Phase is a stretch of one workload at one rate.
@@ -203,7 +205,11 @@ func (r *Record) Merge(other *Record) error {
 	r.Extra.Sent += other.Extra.Sent
 	r.Extra.Answered += other.Extra.Answered
 	r.Audits = append(r.Audits, other.Audits...)
-	r.Marks = append(r.Marks, other.Marks...)
+	for _, mark := range other.Marks {
+		if !slices.Contains(r.Marks, mark) {
+			r.Marks = append(r.Marks, mark)
+		}
+	}
 	r.GeneratorCPU += other.GeneratorCPU
 	return nil
 }

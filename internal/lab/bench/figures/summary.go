@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
+	"time"
 )
 
 // A Summary is the result of a run. Scripts depend on its JSON names.
@@ -20,6 +21,8 @@ type Summary struct {
 	TryAgainReasons map[string]int64 `json:"try_again_reasons,omitempty"`
 
 	*ServerCost
+	*LeaderChanges
+	*Aftermath
 	*Recovery
 	*Change
 	Phases    []PhaseSummary     `json:"phases,omitempty"`
@@ -63,8 +66,6 @@ type ServerCost struct {
 	ShardBytesPerCoin float64            `json:"shard_bytes_per_coin"`
 	BytesBetweenSites float64            `json:"bytes_between_sites_per_payment"`
 	BusiestSiteBytes  float64            `json:"busiest_site_bytes_per_payment"`
-	// Elections is how many Raft terms began, over all groups. A hand-over begins one too.
-	Elections int64 `json:"elections"`
 }
 
 // Generator shows whether the figures describe the cluster or the generator.
@@ -101,6 +102,10 @@ func (r *Record) Summary() Summary {
 	}
 	if r.Servers != nil {
 		s.ServerCost = r.Servers.cost(s.Payments - s.Unanswered)
+	}
+	s.LeaderChanges = r.leaderChanges()
+	if r.Trouble != nil {
+		s.Aftermath = r.aftermath()
 	}
 	if len(r.Phases) > 1 {
 		s.addPhases(r)
@@ -161,7 +166,7 @@ func (s Series) latency() Latency {
 func (s *Servers) cost(confirmed int64) *ServerCost {
 	cost := &ServerCost{
 		CPUMicrosByRole: map[string]float64{}, WrittenBytes: per(float64(s.WrittenBytes), confirmed),
-		ShardBytesPerCoin: Round(s.ShardBytesPerCoin), Elections: s.Elections,
+		ShardBytesPerCoin: Round(s.ShardBytesPerCoin),
 	}
 	var between int64
 	for _, bytes := range s.SiteBytes {
@@ -187,7 +192,12 @@ func (r *Record) Rows() []Row {
 	for second := range rows {
 		arrivals := at(&r.Arrivals, second)
 		row := Row{"second": float64(second), "confirmed": float64(arrivals.Confirmed), "try_agains": float64(arrivals.TryAgains)}
+		row[UnixColumn] = float64(r.Start.Unix() + int64(second))
 		row.describe("", &r.All[second])
+		if r.Leadership != nil {
+			row["evictions"] = float64(countBetween(r.Leadership.Evictions, second, second+1))
+			row["elections"] = float64(countBetween(r.Leadership.Elections, second, second+1))
+		}
 		for name, series := range r.Parts {
 			row.describe(name+"_", at((*[]Waits)(series), second))
 		}
@@ -202,10 +212,14 @@ func (r *Record) Rows() []Row {
 func (row Row) describe(prefix string, w *Waits) {
 	row[prefix+"offered"] = float64(w.Count())
 	row[prefix+"unanswered"] = float64(w.Unanswered)
+	row[prefix+"over_2s"] = float64(w.Late + w.Unanswered)
 	row[prefix+"p50_ms"] = w.QuantileMS(0.5)
 	row[prefix+"p99_ms"] = w.QuantileMS(0.99)
 	row[prefix+"max_ms"] = w.QuantileMS(1)
 }
+
+// UnixColumn is the column that gives the time of day at which each second began, in Unix seconds.
+const UnixColumn = "unix"
 
 // MachineStallColumn is the column of [Record.Resources] that says for how many
 // milliseconds of each second the machine itself kept its programs waiting.
@@ -231,15 +245,22 @@ func (r *Record) LateSeconds() (late []int) {
 func (r *Record) PrintSeries(out io.Writer) {
 	columns := []string{"second", "confirmed", "try_agains", "p50_ms", "p99_ms", "max_ms"}
 	if r.Servers != nil {
-		columns = append(columns, "busiest_site_mbit", "elections", MachineStallColumn)
+		columns = append(columns, "busiest_site_mbit")
+	}
+	if r.Servers != nil || r.Leadership != nil {
+		columns = append(columns, "elections", "evictions")
+	}
+	if r.Servers != nil {
+		columns = append(columns, MachineStallColumn)
 	}
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', tabwriter.AlignRight)
 	defer table.Flush()
-	fmt.Fprintln(table, strings.Join(columns, "\t")+"\t")
+	fmt.Fprintln(table, strings.Join(columns, "\t")+"\ttime\t")
 	for second, row := range r.Rows() {
 		for _, column := range columns {
 			fmt.Fprintf(table, "%.0f\t", row[column])
 		}
+		fmt.Fprintf(table, "%s\t", time.Unix(int64(row[UnixColumn]), 0).Format(time.TimeOnly))
 		for _, mark := range r.Marks {
 			if int(mark.Second) == second {
 				fmt.Fprintf(table, "  %s;", mark.Label)

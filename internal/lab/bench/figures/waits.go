@@ -27,6 +27,8 @@ type Waits struct {
 	Longest    time.Duration `json:"longest_ns,omitzero"`
 	Late       int64         `json:"late,omitzero"` // answered, but after more than [Promised]
 	Unanswered int64         `json:"unanswered,omitzero"`
+	// LastAnswer is when the last of them was answered, from the start of the load.
+	LastAnswer time.Duration `json:"last_answer_ns,omitzero"`
 }
 
 // Observe counts an answer that took so long.
@@ -45,6 +47,7 @@ func (w *Waits) Add(other *Waits) {
 		w.Answered.made().Merge(other.Answered.h)
 	}
 	w.Longest = max(w.Longest, other.Longest)
+	w.LastAnswer = max(w.LastAnswer, other.LastAnswer)
 	w.Late += other.Late
 	w.Unanswered += other.Unanswered
 }

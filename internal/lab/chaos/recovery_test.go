@@ -1,0 +1,16 @@
+//go:build long
+
+package chaos
+
+import "testing"
+
+func TestTheClusterRecoversByItself(t *testing.T) {
+	mustPass(t, func(o Options) (Result, error) {
+		return runLocal(t.Context(), o, func(s *script) {
+			for _, episode := range s.recoveries() {
+				episode()
+				s.awaitHealth()
+			}
+		})
+	})
+}
