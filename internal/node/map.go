@@ -11,12 +11,15 @@ import (
 	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/ops/admin"
 	"kestrel.example/kestrel/internal/ops/cluster"
+	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/wire"
 )
 
 const (
 	// mapPollInterval is the time between a node's questions to its own site's replica of the map.
 	mapPollInterval = 500 * time.Millisecond
+	// pollsPerComplaint keeps a map that is offered again and again from filling the log.
+	pollsPerComplaint = 120
 	// jobInterval is the time between the looks that the map's leader takes at the jobs under way.
 	jobInterval = 500 * time.Millisecond
 	// reportTimeout is how long it then waits for the nodes' reports.
@@ -58,7 +61,7 @@ func (n *node) saveMap(m *clustermap.Map) error {
 // followMap learns of each new version, until ctx ends. It calls removed if the map has no more use for this process.
 func (n *node) followMap(ctx context.Context, removed func()) {
 	for seen := n.Cluster.Map().Version; ; {
-		if m, _ := n.admin.Latest(ctx); m.Version > seen {
+		if m, _ := n.admin.Latest(ctx); m.Version > seen && !n.wouldAbandonCoins(m) {
 			if err := n.saveMap(m); err != nil {
 				n.Log.Error("cannot save the map", "error", err)
 			}
@@ -78,6 +81,22 @@ func (n *node) followMap(ctx context.Context, removed func()) {
 			return
 		}
 	}
+}
+
+// wouldAbandonCoins reports whether a map has removed this node's shard, while the replica may still own
+// ranges. Such a map is not adopted, so the replica runs on, and starts again after a restart.
+func (n *node) wouldAbandonCoins(m *clustermap.Map) bool {
+	if n.Self.Role != protocol.Shard || m.Topology.Has(n.Self) || !n.Cluster.Map().Topology.Has(n.Self) {
+		return false
+	}
+	shard := n.report().Shard
+	if shard != nil && shard.Ranges == 0 {
+		return false
+	}
+	n.complaints.Do(func() {
+		n.Log.Error("the map has removed this shard, but this replica may still own ranges, so it runs on: keep its directory, and see `kestrel status`")
+	})
+	return true
 }
 
 // endpoint returns the ports of this process, which is the node in service or the one that is to replace it.
