@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"fmt"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -37,7 +39,7 @@ const (
 func (ch *change) code(c *wire.Codec) {
 	wire.Number(c, &ch.step)
 	wire.Number(c, &ch.id)
-	c.Require(ch.id.BelongsAt(ch.id.Site()))
+	c.Require(ch.step >= addLearner && ch.step <= endSwap && ch.id.BelongsAt(ch.id.Site()))
 }
 
 // apply returns the members after the change, and the change in Raft's terms, which
@@ -127,7 +129,8 @@ func (n *Node) applyChange(data []byte) {
 	var proposed pb.ConfChangeV2
 	var ch change
 	if proto.Unmarshal(data, &proposed) != nil || wire.Unmarshal(proposed.Context, ch.code) != nil {
-		return
+		// Skipping it would leave this replica counting votes among other members than its peers do.
+		panic(fmt.Sprintf("log entry %d is an unknown change of members: run the release that wrote it", n.applied.Index))
 	}
 	if next, cc := ch.apply(n.members.Members); cc != nil {
 		n.members.Members, n.writer.commitDue = next, n.applied.Index
