@@ -234,6 +234,10 @@ audits and moves only added tests, and the benchmark's choice of threads leaves 
 | Two candidates that could not hear each other stood at the same moment in every round, and split the vote for 16 s. It takes a third site down, and each voter nearer to a different one. | the simulator, seed 7685000086; `TestCandidatesThatCannotHearEachOtherDoNotSplitEveryVote` | leadership: stagger candidates by rank after two split votes |
 | A replica that learned of a commit during its pre-vote became a follower and forgot the answers, which cost an election up to 600 ms. It usually asked again after 50 ms, so only a slow old leader showed it. | the simulator, `--fault each --seed 9000382`; `TestNewsOfACommitDoesNotEndAPreVote` | consensus: do not let news of a commit end a pre-vote |
 | A shard panicked on a checkpoint that listed fewer votes than shares, where it should have reported damage. The conversion to one style of encoding went on reading after a failed check. | `FuzzCheckpoint` | shard: refuse a checkpoint with fewer votes than shares |
+| An offer of log carried no commit index. A replica could hold a whole swap of identities and stand under the members from before it, so two entries were committed at one index. No test ran two hosts for one replica. | outside trials, finding 26; `TestAReplacedIdentityCommitsNothing` | consensus: send the commit index with an offered log |
+| A change of members with an unknown step was skipped in silence. The test of unknown entries tried only an unknown kind. The trials' test stops at the leader, since the Raft library turns its proposal into an empty entry, which is now caught too. `TestAFollowerStopsAtAnUnknownChangeOfMembers` reaches the follower. | outside trials, finding 31; `TestAnUnknownChangeOfMembersStopsTheProcess` | the same |
+| Deleting the log's empty last segment at three sites stopped a group for good. A unit test demanded that this count as damage, and no test did it at three sites. | outside trials, finding 31; `TestAnyOneFileHarmedAtThreeSites` | storage: make a missing empty segment again, and wait for descriptors |
+| A replica with no free file descriptor exited, and blamed its disk. The tests only tried to use up descriptors from outside, which fails. | outside trials, finding 31; `TestShortageOfDescriptorsStopsNoReplica` | the same |
 
 ### A test that raced with a drain
 

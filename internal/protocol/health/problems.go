@@ -100,6 +100,9 @@ func (s *Status) findStuckPayments(reports []Report) {
 	s.note(Degraded, nodesWhere(reports, func(r Report) bool { return r.Shard != nil && r.Shard.Full }),
 		"Memory is nearly full on %s.",
 		"Payments that add coins are refused. Add a shard, raise the limit, or have merchants sweep their coins.")
+	s.note(Degraded, nodesWhere(reports, func(r Report) bool { return r.AwaitsDescriptor }),
+		"No file descriptor is free on %s.",
+		"Its work on the disk waits meanwhile. Raise the process's limit on open files.")
 }
 
 // findSilence names whole sites where it can, and single nodes otherwise.

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -180,5 +181,23 @@ func TestACheckpointThatWasWrittenSurvivesAPowerCut(t *testing.T) {
 		if _, err := storage.ReadBlob(disk.FS(), blob, nil); err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
+	}
+}
+
+func TestAShortageOfDescriptorsIsWaitedOutAndReported(t *testing.T) {
+	dir := must(storage.OpenDir(t.TempDir()))
+	defer dir.Close()
+	var usual syscall.Rlimit
+	check(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &usual))
+	check(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Max: usual.Max}))
+	written := make(chan error, 1)
+	go func() { written <- storage.WriteFile(dir, "file") }()
+	for !dir.AwaitsDescriptor() && len(written) == 0 {
+		runtime.Gosched()
+	}
+	reported := dir.AwaitsDescriptor()
+	check(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &usual))
+	if err := <-written; err != nil || !reported || dir.AwaitsDescriptor() {
+		t.Errorf("the write ended with %v; the wait was reported: %v, and still is: %v", err, reported, dir.AwaitsDescriptor())
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
 	"kestrel.example/kestrel/internal/lab/world"
@@ -242,11 +243,41 @@ func TestNothingIsBuiltOnARecordWhoseSyncFailed(t *testing.T) {
 
 func TestAMissingSegmentIsDamage(t *testing.T) {
 	_, names := fullLog(t)
-	for _, name := range names[1:] { // the first may have been compacted
+	for _, name := range names[1 : len(names)-1] { // the first may have been compacted, and the last is empty
 		disk, _ := fullLog(t)
 		check(t, disk.FS().Remove(name))
 		if _, err := readAll(disk); !errors.Is(err, storage.ErrDamaged) {
 			t.Errorf("without %s: %v", name, err)
+		}
+	}
+}
+
+// The log is tried at every length, so that its newest segment is sometimes full, and sometimes just begun.
+func TestOnlyTheEmptySegmentMayBeMissingAtTheEnd(t *testing.T) {
+	for records := uint64(1); records <= 20; records++ {
+		for _, lost := range []int{1, 2} {
+			disk := world.NewDisk(1)
+			check(t, storage.CreateLog(disk.FS(), storage.Position{}))
+			log := must(storage.OpenLog(disk.FS(), segmentBytes))
+			for range records {
+				_, last := log.Bounds()
+				check(t, log.Append(storage.HardState{Term: 1}, storage.Run{After: last, Entries: []storage.Entry{{Term: 1, Data: make([]byte, 50)}}}))
+			}
+			before := disk.Files()
+			segments := slices.DeleteFunc(slices.Clone(before), func(name string) bool { return !strings.HasSuffix(name, storage.SegmentSuffix) })
+			for _, name := range segments[len(segments)-lost:] {
+				check(t, disk.FS().Remove(name))
+			}
+			if lost == 2 {
+				must(disk.FS().Create(storage.MarkName)) // as after a power cut, it says nothing
+			}
+			log, err := storage.OpenLog(disk.FS(), segmentBytes)
+			switch {
+			case lost == 2 && !errors.Is(err, storage.ErrDamaged):
+				t.Errorf("%d records, without the newest two segments: %v", records, err)
+			case lost == 1 && (err != nil || log.State().Term != 1 || !slices.Equal(disk.Files(), before)):
+				t.Errorf("%d records, without the empty segment: %v, and the files are %v", records, err, disk.Files())
+			}
 		}
 	}
 }
