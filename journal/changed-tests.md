@@ -11,3 +11,4 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestAFailedFsyncIsAsACrash`, `TestAHungFollowerDoesNotPropUpALeader`, `TestALeaderWhoseEntriesAreLostIsReplaced`, `TestARestartBesideAHalfCutSiteDoesNotStopTheGroup`, `TestOnePassingReadErrorAtThreeSitesStopsNothing`, `TestThreeSitesThatEachLackAnOldFileGoOn` | progress within 1 to 10 minutes | within 10 s | The guarantee is 10 s. Written by the outside trials. | Stricter: the same faults and seeds, and a shorter limit. |
 | `TestEveryTrapIsPlantedForItsOwnStory` | 14 traps | 24 | Ten traps were not checked. Written by the outside trials. | Stricter. |
 | `timedPlan` | fetches at 60 MiB/s | 256 MiB/s | That is the rate in production. Written by the outside trials. | As strict: a faster fetch competes harder with payments. |
+| `TestAMissingSegmentIsDamage` | the loss of any segment but the first is damage | the same but for the empty last one, with `TestOnlyTheEmptySegmentMayBeMissingAtTheEnd` beside it | Finding 31: deleting the empty file at three sites stopped a group for good. | As strict: the one case it drops, the empty last segment, is what finding 31 requires to be harmless, and the new test demands damage at every length when a segment with records goes with it, also after a power cut. |

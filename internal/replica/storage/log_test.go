@@ -253,23 +253,27 @@ func TestAMissingSegmentIsDamage(t *testing.T) {
 }
 
 // The log is tried at every length, so that its newest segment is sometimes full, and sometimes just begun.
+// The first try loses only the empty segment. The others lose the newest too, with the mark emptied or after a power cut.
 func TestOnlyTheEmptySegmentMayBeMissingAtTheEnd(t *testing.T) {
 	for records := uint64(1); records <= 20; records++ {
-		for _, lost := range []int{1, 2} {
-			disk := world.NewDisk(1)
+		for try := range uint64(10) {
+			disk, lost := world.NewDisk(try), min(int(try)+1, 2)
 			check(t, storage.CreateLog(disk.FS(), storage.Position{}))
 			log := must(storage.OpenLog(disk.FS(), segmentBytes))
 			for range records {
 				_, last := log.Bounds()
 				check(t, log.Append(storage.HardState{Term: 1}, storage.Run{After: last, Entries: []storage.Entry{{Term: 1, Data: make([]byte, 50)}}}))
 			}
+			if try > 1 {
+				disk.Crash()
+			}
 			before := disk.Files()
 			segments := slices.DeleteFunc(slices.Clone(before), func(name string) bool { return !strings.HasSuffix(name, storage.SegmentSuffix) })
 			for _, name := range segments[len(segments)-lost:] {
 				check(t, disk.FS().Remove(name))
 			}
-			if lost == 2 {
-				must(disk.FS().Create(storage.MarkName)) // as after a power cut, it says nothing
+			if try == 1 {
+				must(disk.FS().Create(storage.MarkName)) // so that it says nothing
 			}
 			log, err := storage.OpenLog(disk.FS(), segmentBytes)
 			switch {

@@ -10,7 +10,8 @@ import (
 //
 // The mark is written after each sync of the log, and is not synced itself, which would
 // double the cost of an append. So it is never ahead of the log, but after a power cut it
-// may be as old as the kernel lets unsynced data get: about half a minute on Linux.
+// may be as old as the kernel lets unsynced data get: about half a minute on Linux. It is
+// synced before a segment is begun, though, so it always names the newest.
 const MarkName = "log-end"
 
 const markBytes = 20
