@@ -71,6 +71,9 @@ func (r *Record) backlogGone() (second int, found bool) {
 		if start >= r.Trouble.Ended && lastAnswer <= start+time.Second && !slices.ContainsFunc(r.All[second:second+calmSeconds], isSlow) {
 			return second, true
 		}
+		if r.All[second].Unanswered > 0 {
+			break
+		}
 		lastAnswer = max(lastAnswer, r.All[second].LastAnswer)
 	}
 	return 0, false

@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+
+	"kestrel.example/kestrel/internal/replica"
 )
 
 // outageOf has one payment due in each second, with these waits in tenths of a second.
@@ -34,7 +36,7 @@ func TestAftermath(t *testing.T) {
 		"the newest went first":      {outageOf(1, 1, 70, 20, 1, 1, 1, 1, 1, 1, 1, 1, 1), Aftermath{5000, 4, 0, 0, 5}},
 		"slow again, and then late":  {outageOf(1, 1, 30, 20, 10, 1, 1, 1, 1, 1, 6, 25), Aftermath{1000, 1, 1, 2, 7}},
 		"never calm":                 {outageOf(1, 1, 30, 20, 10, 10, 10, 10, 10, 10), Aftermath{1000, neverS, 0, 0, 0}},
-		"an old payment is lost":     {unanswered, Aftermath{ForeverMS, 0, 0, 0, 5}},
+		"an old payment is lost":     {unanswered, Aftermath{ForeverMS, neverS, 0, 0, 0}},
 		"an eviction when it's over": {evicted, Aftermath{1000, 1, 1, 0, 5}},
 	} {
 		if got := *test.record.Summary().Aftermath; got != test.want {
@@ -50,13 +52,13 @@ func TestEachChangeOfLeaderUnderLoadCountsOnce(t *testing.T) {
 	add := func(unix int64, message, node string, term int) {
 		log += fmt.Sprintf(`{"time":%q,"msg":%q,"node":%q,"term":%d}`+"\n", time.Unix(unix, 0).Format(time.RFC3339), message, node, term)
 	}
-	add(99, leadingMessage, "shard-0-c", 1)
-	add(102, evictingMessage, "shard-0-a", 1)
-	add(101, evictingMessage, "shard-0-b", 1)
-	add(102, evictingMessage, "shard-1-b", 1)
-	add(102, evictingMessage, "map-0-b", 1)
-	add(103, leadingMessage, "shard-0-b", 2)
-	add(200, leadingMessage, "shard-0-c", 3)
+	add(99, replica.LeadingMessage, "shard-0-c", 1)
+	add(102, replica.EvictingMessage, "shard-0-a", 1)
+	add(101, replica.EvictingMessage, "shard-0-b", 1)
+	add(102, replica.EvictingMessage, "shard-1-b", 1)
+	add(102, replica.EvictingMessage, "map-0-b", 1)
+	add(103, replica.LeadingMessage, "shard-0-b", 2)
+	add(200, replica.LeadingMessage, "shard-0-c", 3)
 	path := filepath.Join(t.TempDir(), "log")
 	if err := os.WriteFile(path, []byte(log), 0o600); err != nil {
 		t.Fatal(err)

@@ -9,10 +9,8 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/replica"
 )
-
-// What a replica logs when it takes part in an eviction, and when it begins to lead.
-const evictingMessage, leadingMessage = "evicting the leader", "leading"
 
 // Leadership is when the leaders of coordinators and shards changed, from the start of the load.
 type Leadership struct {
@@ -36,7 +34,7 @@ func (r *Record) ReadLogs(paths ...string) error {
 		group protocol.Node
 		term  uint64
 	}
-	times := map[string]map[groupTerm]time.Duration{evictingMessage: {}, leadingMessage: {}}
+	times := map[string]map[groupTerm]time.Duration{replica.EvictingMessage: {}, replica.LeadingMessage: {}}
 	for _, path := range paths {
 		text, err := os.ReadFile(path)
 		if err != nil {
@@ -62,7 +60,7 @@ func (r *Record) ReadLogs(paths ...string) error {
 		end := max(time.Duration(r.Seconds())*time.Second, r.All.sum().LastAnswer)
 		return slices.DeleteFunc(slices.Sorted(maps.Values(times[message])), func(at time.Duration) bool { return at < 0 || at > end })
 	}
-	r.Leadership = &Leadership{Evictions: underLoad(evictingMessage), Elections: underLoad(leadingMessage)}
+	r.Leadership = &Leadership{Evictions: underLoad(replica.EvictingMessage), Elections: underLoad(replica.LeadingMessage)}
 	return nil
 }
 
