@@ -5,7 +5,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrel.example/kestrel/internal/cli"
-	"kestrel.example/kestrel/internal/lab/local"
+	"kestrel.example/kestrel/internal/local"
 )
 
 func main() {

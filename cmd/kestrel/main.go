@@ -4,7 +4,7 @@ package main
 
 import (
 	"kestrel.example/kestrel/internal/cli"
-	"kestrel.example/kestrel/internal/lab/local"
+	"kestrel.example/kestrel/internal/local"
 )
 
 func main() {

@@ -17,7 +17,7 @@ import (
 	"kestrel.example/kestrel/api/apiconnect"
 	"kestrel.example/kestrel/internal/base/sleep"
 	"kestrel.example/kestrel/internal/clustermap"
-	"kestrel.example/kestrel/internal/lab/local"
+	"kestrel.example/kestrel/internal/local"
 	"kestrel.example/kestrel/internal/ops/admin"
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol"

@@ -14,7 +14,7 @@ import (
 	"sync"
 	"testing"
 
-	"kestrel.example/kestrel/internal/lab/local"
+	"kestrel.example/kestrel/internal/local"
 	"kestrel.example/kestrel/internal/ops/cluster"
 )
 

@@ -10,7 +10,7 @@ import (
 
 	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/client"
-	"kestrel.example/kestrel/internal/lab/local"
+	"kestrel.example/kestrel/internal/local"
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/money"

@@ -16,8 +16,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kestrel.example/kestrel/client"
-	"kestrel.example/kestrel/internal/lab/local"
-	"kestrel.example/kestrel/internal/lab/wan"
+	"kestrel.example/kestrel/internal/local"
+	"kestrel.example/kestrel/internal/local/wan"
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/ops/console"
 	"kestrel.example/kestrel/internal/protocol"

@@ -16,7 +16,7 @@ import (
 	"testing"
 	"time"
 
-	"kestrel.example/kestrel/internal/lab/local"
+	"kestrel.example/kestrel/internal/local"
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/money"
 )

@@ -13,7 +13,7 @@ import (
 	"kestrel.example/kestrel/internal/lab/bench/figures"
 	"kestrel.example/kestrel/internal/lab/bench/load"
 	"kestrel.example/kestrel/internal/lab/fault"
-	"kestrel.example/kestrel/internal/lab/local"
+	"kestrel.example/kestrel/internal/local"
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol"
 )

@@ -7,7 +7,7 @@ import (
 
 	"kestrel.example/kestrel/internal/base/sleep"
 	"kestrel.example/kestrel/internal/lab/inject"
-	"kestrel.example/kestrel/internal/lab/local"
+	"kestrel.example/kestrel/internal/local"
 	"kestrel.example/kestrel/internal/protocol"
 )
 

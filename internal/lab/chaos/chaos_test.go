@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/cli"
-	"kestrel.example/kestrel/internal/lab/local"
+	"kestrel.example/kestrel/internal/local"
 )
 
 func TestMain(m *testing.M) {

@@ -11,7 +11,7 @@ import (
 	"kestrel.example/kestrel/internal/lab/check"
 	"kestrel.example/kestrel/internal/lab/fault"
 	"kestrel.example/kestrel/internal/lab/inject"
-	"kestrel.example/kestrel/internal/lab/local"
+	"kestrel.example/kestrel/internal/local"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/health"
 )

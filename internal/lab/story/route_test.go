@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"kestrel.example/kestrel/internal/lab/wan"
 	"kestrel.example/kestrel/internal/lab/world"
+	"kestrel.example/kestrel/internal/local/wan"
 	"kestrel.example/kestrel/internal/node/server"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/validator/dispatch"

@@ -20,7 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kestrel.example/kestrel/client"
-	"kestrel.example/kestrel/internal/lab/wan"
+	"kestrel.example/kestrel/internal/local/wan"
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/money"

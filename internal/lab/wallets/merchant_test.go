@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"kestrel.example/kestrel/internal/lab/wan"
+	"kestrel.example/kestrel/internal/local/wan"
 	"kestrel.example/kestrel/money"
 	"kestrel.example/kestrel/wallet"
 )

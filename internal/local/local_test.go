@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/cli"
-	"kestrel.example/kestrel/internal/lab/local"
-	"kestrel.example/kestrel/internal/lab/wan"
+	"kestrel.example/kestrel/internal/local"
+	"kestrel.example/kestrel/internal/local/wan"
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol"
 )

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strconv"
 
-	"kestrel.example/kestrel/internal/lab/wan"
+	"kestrel.example/kestrel/internal/local/wan"
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol"
 )
