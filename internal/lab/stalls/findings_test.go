@@ -1,0 +1,6 @@
+//go:build findings
+
+package stalls
+
+// With the tag "findings", every script runs.
+var stillFailing []string

@@ -1,0 +1,15 @@
+//go:build stalls && !findings
+
+package stalls
+
+// stillFailing lists the scripts whose defects are open. Take a script off as soon as it passes.
+var stillFailing = []string{
+	"burst.sh",
+	"empty-file",
+	"jumbo-black-hole",
+	"late-and-half-cut",
+	"one-shard-out-of-reach",
+	"restart-beside-a-late-site",
+	"thin-source",
+	"thin-uplink.sh",
+}
