@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -30,6 +31,7 @@ type simOptions struct {
 	seeds       int
 	seed        uint64
 	json, trace bool
+	timeline    bool
 }
 
 func simCommand() *cobra.Command {
@@ -43,9 +45,13 @@ them, heals a majority and checks every promise. The same seed gives the same ru
 With --fault, a steady load meets one named fault on the reference network, with
 limited links. Every payment must then take under two seconds, the fault's end included.
 
+The faults burst, noisy, one-port, outage and late-return have bounds of their own, and
+the cluster must recover from them without a relapse. The seed draws their size and the load.
+
 With --seeds alone the first seed is fresh. With both flags it is --seed.`,
-		Example: "  kestrel-lab sim --seeds 1000\n  kestrel-lab sim --seed 42 --trace\n  kestrel-lab sim --fault each --seeds 12",
-		Args:    cobra.NoArgs,
+		Example: "  kestrel-lab sim --seeds 1000\n  kestrel-lab sim --seed 42 --trace\n  kestrel-lab sim --fault each --seeds 12\n" +
+			"  kestrel-lab sim --fault burst --size 1 --load 0.4 --timeline",
+		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if !cmd.Flags().Changed("seed") {
 				o.seed = rand.Uint64N(1 << 48) // exact in any reader of JSON
@@ -56,7 +62,11 @@ With --seeds alone the first seed is fresh. With both flags it is --seed.`,
 	flags := cmd.Flags()
 	flags.IntVar(&o.seeds, "seeds", 1, "how many seeds to run")
 	flags.Uint64Var(&o.seed, "seed", 0, "the first seed (default: a fresh one)")
-	flags.StringVar((*string)(&o.Fault), "fault", "", "time the payments through this one fault, or through each in turn if it is \"each\"")
+	flags.StringVar((*string)(&o.Fault), "fault", "", "time the payments through this one fault; \"each\" takes the twelve in turn, and \"recovery\" the other five")
+	flags.Float64Var(&o.Size, "size", 0, "the size of a burst or outage, as a multiple of the named one (default: drawn, up to 2)")
+	flags.Float64Var(&o.Load, "load", 0, "the load under those five faults, as a share of capacity (default: drawn, from 0.1 to 0.8)")
+	flags.DurationVar(&o.Watch, "watch", 0, "how long to look for a relapse after them (default: 40s)")
+	flags.BoolVar(&o.timeline, "timeline", false, "print one line for each second of them: waits, leaders and evictions")
 	flags.BoolVar(&o.json, "json", false, "print the result as one JSON object")
 	flags.BoolVar(&o.trace, "trace", false, "print the first seed's faults, requests, answers and logs")
 	flags.BoolVar(&o.Frames, "frames", false, "like --trace, with every frame as well")
@@ -67,8 +77,17 @@ func (o simOptions) run(ctx context.Context, out, progress io.Writer) error {
 	if o.seeds < 1 {
 		return fmt.Errorf("--seeds is %d: give 1 or more", o.seeds)
 	}
-	if o.Fault != "" && o.Fault != sim.EachFault && !slices.Contains(fault.Timed, o.Fault) {
-		return fmt.Errorf("--fault is %q: give %q, or one of %v", o.Fault, sim.EachFault, fault.Timed)
+	if known := slices.Concat(slices.Sorted(maps.Keys(sim.FaultLists)), fault.Timed, fault.Recovery); o.Fault != "" && !slices.Contains(known, o.Fault) {
+		return fmt.Errorf("--fault is %q: give one of %v", o.Fault, known)
+	}
+	if o.Size < 0 || o.Load < 0 || o.Load >= 1 {
+		return fmt.Errorf("--size is %v and --load is %v: give a size above 0, and a load between 0 and 1", o.Size, o.Load)
+	}
+	if o.timeline {
+		if o.seeds > 1 {
+			return errors.New("--timeline shows one run: leave out --seeds")
+		}
+		o.Timeline = progress
 	}
 	debug.SetGCPercent(simGCPercent)
 	fmt.Fprintf(progress, "running %d seeds from %d\n", o.seeds, o.seed)
@@ -99,6 +118,9 @@ func (o simOptions) run(ctx context.Context, out, progress io.Writer) error {
 func (o simOptions) reporter(progress io.Writer) func(sim.Result, *sim.Summary) {
 	last := time.Now()
 	return func(r sim.Result, s *sim.Summary) {
+		if r.Recovery != nil {
+			fmt.Fprintf(progress, "seed %d: %s\n", r.Seed, r.Recovery)
+		}
 		if len(r.Violations) > 0 {
 			text := strings.Join(r.Violations, "\n")
 			if len(s.FailedSeeds) > simExamples {
@@ -114,9 +136,11 @@ func (o simOptions) reporter(progress io.Writer) func(sim.Result, *sim.Summary) 
 }
 
 func printSimSummary(out io.Writer, s sim.Summary) {
-	fmt.Fprintln(out, "  seeds  that reached")
-	for _, path := range slices.Sorted(maps.Keys(s.Paths)) {
-		fmt.Fprintf(out, "%7d  %s\n", s.Paths[path], path)
+	if len(s.LongestWaitMS) == 0 {
+		fmt.Fprintln(out, "  seeds  that reached")
+		for _, path := range slices.Sorted(maps.Keys(s.Paths)) {
+			fmt.Fprintf(out, "%7d  %s\n", s.Paths[path], path)
+		}
 	}
 	for _, kind := range slices.Sorted(maps.Keys(s.LongestWaitMS)) {
 		fmt.Fprintf(out, "longest wait %5d ms through %s\n", s.LongestWaitMS[kind], kind)

@@ -40,7 +40,9 @@ func (s *Summary) add(r Result) {
 	if r.Report.LongestDoubtMS > s.LongestDoubtMS {
 		s.LongestDoubtMS, s.LongestDoubtSeed = r.Report.LongestDoubtMS, r.Seed
 	}
-	if r.Fault != "" {
+	if r.Recovery != nil {
+		s.LongestWaitMS[r.Fault] = max(s.LongestWaitMS[r.Fault], r.Recovery.LongestWait.Milliseconds())
+	} else if r.Fault != "" {
 		s.LongestWaitMS[r.Fault] = max(s.LongestWaitMS[r.Fault], r.Report.LongestWaitMS)
 	}
 	s.SimulatedSeconds += r.Simulated.Round(time.Second).Seconds()

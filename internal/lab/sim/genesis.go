@@ -56,7 +56,7 @@ func newGenesis(random *rand.Rand, coins int) *genesis {
 	g.hasher = g.keys.NewHasher()
 	g.hashes = append(g.hashes, g.hash(g.authority()))
 	for i := range coins {
-		coin := money.Coin{Index: uint16(i), Output: money.Output{KeyVersion: money.FirstKeyVersion, Owner: g.holderOf(i).Key.Owner(), Value: genesisValue}}
+		coin := money.Coin{Payment: money.ID{byte(i >> 16)}, Index: uint16(i), Output: money.Output{KeyVersion: money.FirstKeyVersion, Owner: g.holderOf(i).Key.Owner(), Value: genesisValue}}
 		g.coins, g.hashes = append(g.coins, coin), append(g.hashes, g.hash(coin))
 	}
 	return g

@@ -30,6 +30,7 @@ type groupLog struct {
 	entries   map[storage.Position]*logEntry
 	committed []*logEntry // by index; nil where the group was founded
 	leaders   map[uint64]*node
+	evicted   map[uint64]bool // the terms whose leader was found too slow
 }
 
 type logEntry struct {
@@ -40,7 +41,7 @@ type logEntry struct {
 }
 
 func newGroupLog() *groupLog {
-	return &groupLog{entries: map[storage.Position]*logEntry{}, leaders: map[uint64]*node{}}
+	return &groupLog{entries: map[storage.Position]*logEntry{}, leaders: map[uint64]*node{}, evicted: map[uint64]bool{}}
 }
 
 func (e *logEntry) disks() int { return bits.OnesCount8(e.holders) }

@@ -22,7 +22,11 @@ type plan struct {
 	conditions         world.Conditions
 	siteBytesPerSecond int // that each site can send to the others; zero if there is no limit
 	syncTime           time.Duration
-	linuxCache         bool // see [world.Disk.CachesFailedWrites]
+	processor          world.Processor // of each replica
+	linuxCache         bool            // see [world.Disk.CachesFailedWrites]
+
+	// ratedRate is the payments a second for which the cluster is sized, or zero for production's.
+	ratedRate int
 
 	// The limits are far below production's, so that a few seconds hold
 	// checkpoints, transfers, sealing, stalls and overload.

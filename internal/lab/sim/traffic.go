@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -20,10 +19,12 @@ type traffic struct {
 	stopped   bool
 }
 
-func newTraffic(r *run) *traffic {
+// newTraffic returns clients that reach the cluster by the given way, and that
+// remember so many of their payments to ask about later.
+func newTraffic(r *run, cluster workload.Cluster, remembered int) *traffic {
 	g := r.genesis
 	t := &traffic{run: r, generator: workload.New(workload.Config{
-		Cluster: newProvider(r), Random: r.Rand, Network: g.network,
+		Cluster: cluster, Random: r.Rand, Network: g.network,
 		Expiry:          func() int64 { return r.wall().Add(r.Between(r.plan.shortestExpiry, r.plan.window)).Unix() },
 		AdmissionWindow: r.plan.window,
 
@@ -31,7 +32,7 @@ func newTraffic(r *run) *traffic {
 		Payees: append(slices.Clone(g.holders), workload.TwoOfThree), Merchants: g.merchants,
 		Issuer: g.issuer, IssuerKeys: g.issuerKeys,
 
-		History: r.history, Remembered: math.MaxInt, Stagger: 200 * time.Millisecond,
+		History: r.history, Remembered: remembered, Stagger: 200 * time.Millisecond,
 	})}
 	t.generator.AddAuthority(g.authority())
 	for i, coin := range g.coins[1:] { // the first is kept for the probe

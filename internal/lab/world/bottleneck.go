@@ -17,6 +17,11 @@ const (
 	maxFlowBytes = 2 * protocol.MaxFrameBytes
 )
 
+// staleAfter is how long the transport lets a frame of each lane wait.
+var staleAfter = [protocol.Lanes]time.Duration{
+	protocol.Urgent: time.Second, protocol.Ordered: 3 * time.Second, protocol.Loose: time.Second, protocol.Bulk: 20 * time.Second,
+}
+
 // A Bottleneck is a wire of limited bandwidth that some links share, such as all those
 // out of one machine or one site.
 //
@@ -27,6 +32,8 @@ const (
 type Bottleneck struct {
 	// BytesPerSecond may be changed at any time.
 	BytesPerSecond int
+	// DropsStale loses the frames that have waited too long, as the transport does.
+	DropsStale bool
 	// Carried counts the bytes that have passed.
 	Carried int
 
@@ -62,6 +69,7 @@ func (b *Bottleneck) Remove() {
 
 func (b *Bottleneck) enqueue(t transit) {
 	lane := protocol.KindOf(t.frame).Lane()
+	t.queued = b.world.now
 	i := slices.IndexFunc(b.flows, func(f *flow) bool {
 		return f.lane == lane && f.waiting[0].sender == t.sender && f.waiting[0].to == t.to
 	})
@@ -102,6 +110,10 @@ func (b *Bottleneck) serve(f *flow) {
 	allowed := max(1, b.BytesPerSecond/int(time.Second/turnTime))
 	for allowed > 0 && len(f.waiting) > 0 {
 		t := f.waiting[0]
+		if b.DropsStale && f.begun == 0 && b.world.now-t.queued > staleAfter[f.lane] {
+			f.waiting, f.bytes = f.waiting[1:], f.bytes-len(t.frame)
+			continue
+		}
 		bytes := min(allowed, len(t.frame)-f.begun)
 		allowed, f.bytes, f.begun, b.Carried = allowed-bytes, f.bytes-bytes, f.begun+bytes, b.Carried+bytes
 		b.drained += max(1, time.Duration(bytes)*time.Second/time.Duration(b.BytesPerSecond))

@@ -41,7 +41,8 @@ func (w *World) Deliver(from, to protocol.Node, frame []byte) {
 	w.queue.push(w.now, action{from: w.byName[from], to: w.byName[to], frame: frame})
 }
 
-func (w *World) send(from *Host, name protocol.Node, frame []byte) {
+// send puts a frame on the network once wait has passed.
+func (w *World) send(from *Host, name protocol.Node, frame []byte, wait time.Duration) {
 	if len(frame) > protocol.MaxFrameBytes {
 		panic(fmt.Sprintf("%s sent a frame of %d bytes, which no link carries", from.Node, len(frame)))
 	}
@@ -67,7 +68,7 @@ func (w *World) send(from *Host, name protocol.Node, frame []byte) {
 			t.ahead = append(t.ahead, b)
 		}
 	}
-	w.forward(t, 0)
+	w.forward(t, wait)
 }
 
 // A transit is a frame that has yet to leave its sender's site.
@@ -77,6 +78,7 @@ type transit struct {
 	frame  []byte
 	delay  time.Duration // that impairments add
 	ahead  []*Bottleneck // that it has yet to pass
+	queued time.Duration // when it came to the first of those
 }
 
 // forward takes a frame, once wait has passed, to its next bottleneck or else to its receiver.

@@ -48,7 +48,7 @@ func (k *worker) serve(yield func(bool) bool) {
 
 func (l *life) Go(work, done func()) {
 	w := l.host.world
-	l.after(w.Between(0, workDelay), func() {
+	l.aside(w.Between(0, workDelay), func() {
 		k := w.freeWorker()
 		k.work, k.done = work, done
 		l.working = append(l.working, k)
@@ -75,7 +75,7 @@ func (l *life) advance(k *worker) {
 func (l *life) awaitDisk() {
 	if k := l.current; k != nil && !l.dead() {
 		syncTime := l.host.Disk.SyncTime
-		l.after(l.host.world.Between(syncTime/4, syncTime), func() { l.endSync(k) })
+		l.aside(l.host.world.Between(syncTime/4, syncTime), func() { l.endSync(k) })
 		k.yield(false)
 	}
 }

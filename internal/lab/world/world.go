@@ -76,8 +76,9 @@ func (w *World) RunUntil(limit time.Duration, done func() bool) bool {
 
 // An action is what an event does: one of three things.
 type action struct {
-	run  func()
-	life *life // if set, run is part of this life and dies with it
+	run   func()
+	life  *life // if set, run is part of this life and dies with it
+	aside bool  // it runs beside the life's process, however busy that is
 
 	from, to *Host // if set, the frame arrives
 	frame    []byte

@@ -1,0 +1,116 @@
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+const (
+	// realCapacity is the payments a second that a real cluster, sized for the payday peak, can take.
+	// A simulated one shrinks its limits on bytes and payments as much as its capacity is less.
+	realCapacity, realPeak = 250_000, 170_000
+	// frameTime is what a frame costs a processor. Frames are as many as in a real cluster, so it does not shrink.
+	frameTime = 10 * time.Microsecond
+	// spareFactor is by how much a resource that is not the scarce one exceeds the capacity.
+	spareFactor = 2
+	// backlogFrames is more than come while a noisy host is stopped. Real sockets hold those too.
+	backlogFrames = 2048
+)
+
+// A capacity is the rate of payments at which a cluster's links, or its replicas' processors, are full.
+type capacity struct {
+	rate       float64
+	layout     protocol.Layout
+	processors bool // are scarce, and the links are not
+}
+
+func drawCapacity(r *rand.Rand, rate float64) capacity {
+	layout := protocol.Layout{Validators: 1, Coordinators: pick(r, 1, 2), Shards: pick(r, 2, 2, 3), PartBits: 6}
+	return capacity{rate, layout, r.IntN(3) == 0}
+}
+
+func (c capacity) scarce() string {
+	resource := "links"
+	if c.processors {
+		resource = "processors"
+	}
+	return fmt.Sprintf("%s (%d coordinators, %d shards)", resource, c.layout.Coordinators, c.layout.Shards)
+}
+
+// plan returns that of a timed run, with production's limits shrunk to this capacity.
+func (c capacity) plan() plan {
+	shrunk := func(limit int) int { return int(float64(limit) * c.rate / realCapacity) }
+	p := timedPlan()
+	p.layout, p.ratedRate = c.layout, shrunk(realPeak)
+	p.processor.PerFrame = frameTime
+	p.window, p.shortestExpiry = 295*time.Second, 290*time.Second
+	p.replica.LogBytes, p.replica.ChunkBytes, p.replica.TransferBytesPerSecond = shrunk(512<<20), shrunk(512<<10), shrunk(256<<20)
+	p.coordinator.BatchBytes, p.coordinator.Payments = shrunk(512<<10), shrunk(1<<19)
+	p.shard.BacklogBytes = shrunk(64 << 20)
+	return p
+}
+
+// A demand is what the busiest site sends in a second, and what the busiest replica of each role does.
+type demand struct {
+	siteBytes int
+	bytes     map[protocol.Role]int
+	busy      map[protocol.Role]time.Duration // with frames, whatever their size
+}
+
+// rehearse measures the demand of a cluster that has no limits, at the rate of the capacity.
+// So the capacity stays true when the protocol changes.
+func (c capacity) rehearse() demand {
+	r, p := newRun(0, Options{Fault: "rehearsal"}), c.plan()
+	defer r.Close()
+	p.coins = coinsPerPayment * int(c.rate)
+	r.found(p, p.window)
+	r.cluster.start()
+	r.Run(p.warmUp)
+	newLoad(r, c.rate).start(c.rate)
+	r.Run(1500 * time.Millisecond)
+	for _, uplink := range r.cluster.uplinks {
+		uplink.Carried = 0
+	}
+	for _, n := range r.cluster.nodes {
+		n.Processor.Bytes, n.Processor.Busy = 0, 0
+	}
+	r.Run(time.Second)
+	d := demand{bytes: map[protocol.Role]int{}, busy: map[protocol.Role]time.Duration{}}
+	for _, uplink := range r.cluster.uplinks {
+		d.siteBytes = max(d.siteBytes, uplink.Carried)
+	}
+	for _, n := range r.cluster.nodes {
+		role := n.Node.Role
+		d.bytes[role], d.busy[role] = max(d.bytes[role], n.Processor.Bytes), max(d.busy[role], n.Processor.Busy)
+	}
+	return d
+}
+
+// impose limits a cluster's links and processors.
+func (c capacity) impose(cluster *cluster) {
+	d, links, processors := c.rehearse(), 1, spareFactor
+	if c.processors {
+		links, processors = processors, links
+	}
+	for _, uplink := range cluster.uplinks {
+		uplink.BytesPerSecond, uplink.DropsStale = links*d.siteBytes, true
+	}
+	for _, n := range cluster.nodes {
+		n.BacklogFrames = backlogFrames
+		if role := n.Node.Role; role != protocol.Validator {
+			n.Processor.BytesPerSecond = int(float64(processors*d.bytes[role]) / (time.Second - d.busy[role]).Seconds())
+		}
+	}
+}
+
+func (c capacity) lift(cluster *cluster) {
+	for _, uplink := range cluster.uplinks {
+		uplink.Remove()
+	}
+	for _, n := range cluster.nodes {
+		n.Processor.BytesPerSecond = 0
+	}
+}

@@ -1,0 +1,72 @@
+package world
+
+import (
+	"time"
+
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+const (
+	// longestRun is how long a busy process takes frames before it is stepped, as in the real loop.
+	longestRun = 2 * time.Millisecond
+	// A byte that is sent is only encoded, and one of a file is only copied. Each
+	// counts for a quarter of one that is received, saved and applied.
+	cheapDivisor = 4
+)
+
+// A Processor says how long a host's process takes over its work. While the process is
+// busy, its frames, timers and finished background work wait in one queue, and what it sends
+// leaves only when the work that made it is done. In the zero value work takes no time.
+//
+// The cost follows the frames, since all that a node does is to take some and send others.
+type Processor struct {
+	// PerFrame is the time for each frame received or sent.
+	PerFrame time.Duration
+	// BytesPerSecond is how fast the frames' contents are worked through, or zero if that
+	// takes no time. Heartbeats are mostly padding, so their bytes are free.
+	BytesPerSecond int
+
+	// Bytes and Busy add up the contents so far, and the time that all the work took.
+	Bytes int
+	Busy  time.Duration
+}
+
+// charge makes the process busy with a frame, and returns how long it now is until it is free.
+func (l *life) charge(frame []byte, sent bool) time.Duration {
+	p, now, bytes := &l.host.Processor, l.host.world.now, len(frame)
+	switch lane := protocol.KindOf(frame).Lane(); {
+	case lane == protocol.Urgent:
+		bytes = 0
+	case lane == protocol.Bulk || sent:
+		bytes /= cheapDivisor
+	}
+	cost := p.PerFrame
+	if p.BytesPerSecond > 0 {
+		cost += time.Duration(bytes) * time.Second / time.Duration(p.BytesPerSecond)
+	}
+	p.Bytes, p.Busy = p.Bytes+bytes, p.Busy+cost
+	l.freeAt = max(l.freeAt, now) + cost
+	return l.freeAt - now
+}
+
+func (l *life) busy() bool { return len(l.queued) > 0 || l.host.world.now < l.freeAt }
+
+// enqueue keeps an action until the process has done all that came before it.
+func (l *life) enqueue(a action) {
+	if len(l.queued) == 0 {
+		l.aside(l.freeAt-l.host.world.now, l.dequeue)
+	}
+	if a.to == nil || len(l.queued) < l.host.BacklogFrames {
+		l.queued = append(l.queued, a)
+	}
+}
+
+func (l *life) dequeue() {
+	a := l.queued[0]
+	l.queued[0], l.queued = action{}, l.queued[1:]
+	more := len(l.queued) > 0
+	l.run(a)
+	if more {
+		l.aside(max(l.freeAt-l.host.world.now, 0), l.dequeue)
+	}
+}
