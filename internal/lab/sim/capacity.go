@@ -25,11 +25,17 @@ type capacity struct {
 	rate       float64
 	layout     protocol.Layout
 	processors bool // are scarce, and the links are not
+	// validators is the rate at which they can verify. Quick ones pass a burst on whole.
+	validators float64
 }
 
 func drawCapacity(r *rand.Rand, rate float64) capacity {
 	layout := protocol.Layout{Validators: 1, Coordinators: pick(r, 1, 2), Shards: pick(r, 2, 2, 3), PartBits: 6}
-	return capacity{rate, layout, r.IntN(3) == 0}
+	c := capacity{rate, layout, r.IntN(3) == 0, spareFactor * rate}
+	if !c.processors && r.IntN(3) > 0 {
+		c.validators *= 4
+	}
+	return c
 }
 
 func (c capacity) scarce() string {
@@ -69,7 +75,7 @@ func (c capacity) rehearse() demand {
 	r.found(p, p.window)
 	r.cluster.start()
 	r.Run(p.warmUp)
-	newLoad(r, c.rate).start(c.rate)
+	newLoad(r, c.validators).start(c.rate)
 	r.Run(1500 * time.Millisecond)
 	for _, uplink := range r.cluster.uplinks {
 		uplink.Carried = 0

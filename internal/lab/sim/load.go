@@ -45,13 +45,13 @@ type wait struct {
 	children int
 }
 
-// newLoad makes the traffic of a run. The capacity is in payments a second.
-func newLoad(r *run, capacity float64) *load {
+// newLoad makes the traffic of a run. Its validators together can verify so many payments a second.
+func newLoad(r *run, verified float64) *load {
 	l := &load{provider: newProvider(r)}
 	r.traffic = newTraffic(r, l, rememberedPayments)
 	var gateways []*gateway
 	for _, v := range r.cluster.validators {
-		gateways = append(gateways, newGateway(r, v, spareFactor*capacity/float64(len(r.cluster.validators))))
+		gateways = append(gateways, newGateway(r, v, verified/float64(len(r.cluster.validators))))
 	}
 	for site := range protocol.Site(protocol.Sites) {
 		l.clients = append(l.clients, newClient(r, site, gateways))

@@ -78,7 +78,7 @@ func newRecovery(r *run) *recovery {
 	p.coins = coinsPerPayment * c.mostWaiting()
 	r.found(p, p.window)
 	c.capacity.impose(r.cluster)
-	c.load = newLoad(r, c.capacity.rate)
+	c.load = newLoad(r, c.capacity.validators)
 	c.timeline = newTimeline(r, c.load)
 	return c
 }
@@ -109,7 +109,7 @@ func (c *recovery) play() {
 	c.figures.Evictions, c.figures.Elections = c.timeline.changes()
 	c.figures.LongestWait = c.load.longestWait()
 	if c.load.unconfirmed > 0 {
-		r.violate("%d payments expired or were rejected", c.load.unconfirmed)
+		r.miss("%d payments expired or were rejected", c.load.unconfirmed)
 	}
 	c.timeline.stop()
 	c.load.stop()
@@ -130,7 +130,7 @@ func (c *recovery) burst() {
 	r.Run(length)
 	c.recover(c.backlogLimit(burstBacklogLimit, (fault.BurstFactor-1)*fault.BurstLength, times(length, factor-1), c.figures.Load), nil)
 	if evictions, _ := c.timeline.changes(); evictions > 0 {
-		r.violate("a burst caused %d evictions, though nothing failed", evictions)
+		r.miss("a burst caused %d evictions, though nothing failed", evictions)
 	}
 }
 
@@ -155,7 +155,7 @@ func (c *recovery) noisy() {
 	r.Run(namedLength)
 	c.recover(burstBacklogLimit, nil)
 	if _, elections := c.timeline.changes(); elections > 0 {
-		r.violate("stops of a quarter of a second caused %d elections", elections)
+		r.miss("stops of a quarter of a second caused %d elections", elections)
 	}
 	c.limitWait(waitLimit)
 }
@@ -244,7 +244,7 @@ func (c *recovery) awaitAnswers(dueBefore, limit time.Duration) {
 	})
 	r.After(limit, func() {
 		if c.load.oldestDue() < dueBefore {
-			r.violate("payments sent before the majority was lost have no answer %v after its return", limit)
+			r.miss("payments sent before the majority was lost have no answer %v after its return", limit)
 		}
 	})
 }
@@ -265,7 +265,7 @@ func (c *recovery) recover(limit time.Duration, lastRepair func()) {
 	for !t.calmSince(began) {
 		r.Run(t.untilNext())
 		if c.figures.Backlog = r.Now() - began; c.load.exhausted || c.figures.Backlog > limit {
-			r.violate("the backlog is not gone %v after the fault's end, and %d payments wait (the limit is %v)", c.figures.Backlog.Round(time.Second), c.load.waiting, limit)
+			r.miss("the backlog is not gone %v after the fault's end, and %d payments wait (the limit is %v)", c.figures.Backlog.Round(time.Second), c.load.waiting, limit)
 			return
 		}
 	}
@@ -277,11 +277,11 @@ func (c *recovery) recover(limit time.Duration, lastRepair func()) {
 	for wholeBy := r.Now() + max(wholeLimit, limit); r.Now() < watchUntil || !r.cluster.whole(); {
 		r.Run(t.untilNext())
 		if s := t.latest; s.evictions > 0 || s.longest > waitLimit {
-			r.violate("a relapse, after the backlog was gone: %d evictions, and a wait of %v", s.evictions, s.longest.Round(time.Millisecond))
+			r.miss("a relapse, after the backlog was gone: %d evictions, and a wait of %v", s.evictions, s.longest.Round(time.Millisecond))
 			return
 		}
 		if r.Now() > max(wholeBy, watchUntil) {
-			r.violate("the cluster did not become whole:\n%s", r.cluster)
+			r.miss("the cluster did not become whole:\n%s", r.cluster)
 			return
 		}
 	}
@@ -289,7 +289,7 @@ func (c *recovery) recover(limit time.Duration, lastRepair func()) {
 
 func (c *recovery) limitWait(limit time.Duration) {
 	if wait := c.load.longestWait(); wait > limit {
-		c.run.violate("a payment waited %v, and the limit is %v", wait.Round(time.Millisecond), limit)
+		c.run.miss("a payment waited %v, and the limit is %v", wait.Round(time.Millisecond), limit)
 	}
 }
 

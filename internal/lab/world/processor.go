@@ -9,8 +9,8 @@ import (
 const (
 	// longestRun is how long a busy process takes frames before it is stepped, as in the real loop.
 	longestRun = 2 * time.Millisecond
-	// A byte that is sent is only encoded, and one of a file is only copied. Each
-	// counts for a quarter of one that is received, saved and applied.
+	// Most work is in saving and applying the log. So a byte of the log counts in full at a follower,
+	// and a quarter for each of the four copies that a leader sends. Any other byte counts a quarter.
 	cheapDivisor = 4
 )
 
@@ -37,7 +37,7 @@ func (l *life) charge(frame []byte, sent bool) time.Duration {
 	switch lane := protocol.KindOf(frame).Lane(); {
 	case lane == protocol.Urgent:
 		bytes = 0
-	case lane == protocol.Bulk || sent:
+	case lane != protocol.Ordered || sent:
 		bytes /= cheapDivisor
 	}
 	cost := p.PerFrame
