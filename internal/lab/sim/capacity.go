@@ -75,7 +75,7 @@ func (c capacity) rehearse() demand {
 	r.found(p, p.window)
 	r.cluster.start()
 	r.Run(p.warmUp)
-	newLoad(r, c.validators).start(c.rate)
+	newLoad(newProvider(r), c.validators).start(c.rate)
 	r.Run(1500 * time.Millisecond)
 	for _, uplink := range r.cluster.uplinks {
 		uplink.Carried = 0

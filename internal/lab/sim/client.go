@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/kestrel/internal/lab/world"
 	"kestrel.example/kestrel/internal/protocol"
 )
 
@@ -21,7 +22,8 @@ const (
 // A client stands in for a provider's. It sends new payments to its home site at once. It sends
 // those that were refused to any site, oldest first, and only as final answers show that there is room.
 type client struct {
-	run        *run
+	world      *world.World
+	oneWay     [protocol.Sites]time.Duration // to each site
 	home       protocol.Site
 	gateways   []*gateway
 	uplinkRate float64 // payments that its link carries in a second, or zero if there is no limit
@@ -45,19 +47,19 @@ type sending struct {
 	settled  bool
 }
 
-func newClient(r *run, home protocol.Site, gateways []*gateway) *client {
-	c := &client{run: r, home: home, gateways: gateways, inFlight: make([][]*sending, len(gateways))}
-	r.After(r.Between(0, clientTick), c.tick)
+func newClient(w *world.World, home protocol.Site, oneWay [protocol.Sites]time.Duration, gateways []*gateway) *client {
+	c := &client{world: w, oneWay: oneWay, home: home, gateways: gateways, inFlight: make([][]*sending, len(gateways))}
+	w.After(w.Between(0, clientTick), c.tick)
 	return c
 }
 
 func (c *client) send(swap *protocol.Swap, heard func(*gateway, protocol.Answer)) {
-	c.ready = append(c.ready, &sending{swap: swap, heard: heard, born: c.run.Now()})
+	c.ready = append(c.ready, &sending{swap: swap, heard: heard, born: c.world.Now()})
 }
 
 func (c *client) tick() {
-	now := c.run.Now()
-	c.run.After(clientTick, c.tick)
+	now := c.world.Now()
+	c.world.After(clientTick, c.tick)
 	var live, homes []int
 	for i, g := range c.gateways {
 		silent := now-g.heardAt > silentAfter
@@ -86,26 +88,26 @@ func (c *client) tick() {
 			return
 		}
 		if s.copies == 0 && len(homes) > 0 {
-			c.transmit(s, pick(c.run.Rand, homes...))
+			c.transmit(s, pick(c.world.Rand, homes...))
 		} else if !s.settled {
-			c.transmit(s, pick(c.run.Rand, live...))
+			c.transmit(s, pick(c.world.Rand, live...))
 		}
 	}
 }
 
 func (c *client) transmit(s *sending, to int) {
-	r, g, sentAt := c.run, c.gateways[to], c.run.Now()
+	w, g, sentAt := c.world, c.gateways[to], c.world.Now()
 	c.freeAt = max(c.freeAt, sentAt)
 	if c.uplinkRate > 0 {
 		c.freeAt += time.Duration(float64(time.Second) / c.uplinkRate)
 	}
 	s.relied, s.copies, c.copies, c.inFlight[to] = g, s.copies+1, c.copies+1, append(c.inFlight[to], s)
-	number, oneWay := s.copies, r.plan.oneWay[c.home][g.host.Node.Site]
-	r.After(c.freeAt-sentAt+oneWay, func() {
+	number, oneWay := s.copies, c.oneWay[g.host.Node.Site]
+	w.After(c.freeAt-sentAt+oneWay, func() {
 		g.push(s.swap, func(a protocol.Answer) {
-			r.After(oneWay, func() {
+			w.After(oneWay, func() {
 				s.heard(g, a)
-				c.answered(s, a, s.relied == g && s.copies == number, r.Now()-sentAt)
+				c.answered(s, a, s.relied == g && s.copies == number, w.Now()-sentAt)
 			})
 		})
 	})

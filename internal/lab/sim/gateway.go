@@ -14,7 +14,8 @@ import (
 // A gateway stands in for a validator's. It gathers payments into batches, takes time to
 // verify them, and refuses those that the dispatcher has no room for or that have waited too long.
 type gateway struct {
-	run     *run
+	world   *world.World
+	shards  int
 	host    *world.Host
 	rate    float64       // payments that it can verify in a second
 	process env.Process   // whose queue this is
@@ -28,25 +29,25 @@ type job struct {
 	answer  func(protocol.Answer)
 }
 
-func newGateway(r *run, host *world.Host, rate float64) *gateway {
-	g := &gateway{run: r, host: host, rate: rate}
-	r.After(0, g.work)
+func newGateway(w *world.World, host *world.Host, layout protocol.Layout, rate float64) *gateway {
+	g := &gateway{world: w, shards: layout.Shards, host: host, rate: rate}
+	w.After(0, g.work)
 	return g
 }
 
 func (g *gateway) push(swap *protocol.Swap, answer func(protocol.Answer)) {
-	g.queue = append(g.queue, job{swap, g.run.Now(), answer})
+	g.queue = append(g.queue, job{swap, g.world.Now(), answer})
 }
 
 // work closes one batch, and comes back for the next.
 func (g *gateway) work() {
-	now := g.run.Now()
-	interval, _ := pace.BatchIntervals(g.run.plan.layout.Shards)
+	now := g.world.Now()
+	interval, _ := pace.BatchIntervals(g.shards)
 	if g.process != g.host.Process() || !g.host.Up() {
 		g.process, g.queue = g.host.Process(), nil
 	}
 	if !g.host.Up() || g.host.Paused() {
-		g.run.After(time.Millisecond, g.work)
+		g.world.After(time.Millisecond, g.work)
 		return
 	}
 	g.heardAt = now
@@ -57,7 +58,7 @@ func (g *gateway) work() {
 		j := g.queue[0]
 		if refusal := d.EarlyRefusal(j.swap); refusal != 0 {
 			j.answer(refusal)
-		} else if now-j.arrived > overload.LongestWait || g.run.Chance(d.Shed(&j.swap.Ref)) {
+		} else if now-j.arrived > overload.LongestWait || g.world.Chance(d.Shed(&j.swap.Ref)) {
 			j.answer(protocol.Overloaded)
 		} else {
 			swaps, jobs = append(swaps, *j.swap), append(jobs, j)
@@ -66,5 +67,5 @@ func (g *gateway) work() {
 	if len(jobs) > 0 {
 		g.host.Do(func() { d.Submit(swaps, func(i int, a protocol.Answer) { jobs[i].answer(a) }, nil) })
 	}
-	g.run.After(interval+d.Postponement(), g.work)
+	g.world.After(interval+d.Postponement(), g.work)
 }

@@ -23,10 +23,12 @@ const (
 // Each site has one provider, whose client keeps every payment until it has a final answer.
 // It is the [workload.Cluster] of its run, and leaves all other requests to a [provider].
 type load struct {
-	*provider
-	rate    float64 // payments a second
-	clients []*client
-	stopped bool
+	workload.Cluster
+	run      *run
+	provider *provider
+	rate     float64 // payments a second
+	clients  []*client
+	stopped  bool
 
 	open        []*wait // in the order in which they came due; the first has not ended
 	parent      *wait   // the latest payment that waited for no other
@@ -46,15 +48,16 @@ type wait struct {
 }
 
 // newLoad makes the traffic of a run. Its validators together can verify so many payments a second.
-func newLoad(r *run, verified float64) *load {
-	l := &load{provider: newProvider(r)}
+func newLoad(p *provider, verified float64) *load {
+	r := p.run
+	l := &load{Cluster: p, run: r, provider: p}
 	r.traffic = newTraffic(r, l, rememberedPayments)
 	var gateways []*gateway
 	for _, v := range r.cluster.validators {
-		gateways = append(gateways, newGateway(r, v, verified/float64(len(r.cluster.validators))))
+		gateways = append(gateways, newGateway(r.World, v, r.plan.layout, verified/float64(len(r.cluster.validators))))
 	}
 	for site := range protocol.Site(protocol.Sites) {
-		l.clients = append(l.clients, newClient(r, site, gateways))
+		l.clients = append(l.clients, newClient(r.World, site, r.plan.oneWay[site], gateways))
 	}
 	return l
 }
@@ -71,20 +74,20 @@ func (l *load) arrive() {
 		return
 	}
 	switch {
-	case !l.Chance(fault.DependentShare):
+	case !l.run.Chance(fault.DependentShare):
 		l.parent = l.pay()
 	case l.parent != nil && !l.parent.ended:
 		l.parent.children++
 	default:
 		l.pay()
 	}
-	l.After(time.Duration(l.Rand.ExpFloat64()/l.rate*float64(time.Second)), l.arrive)
+	l.run.After(time.Duration(l.run.Rand.ExpFloat64()/l.rate*float64(time.Second)), l.arrive)
 }
 
 func (l *load) pay() *wait {
 	w := &wait{due: l.run.Now()}
 	l.open, l.waiting = append(l.open, w), l.waiting+1
-	l.traffic.generator.Start(workload.Named["pairs"], time.Time{}, func(a *workload.Action) {
+	l.run.traffic.generator.Start(workload.Named["pairs"], time.Time{}, func(a *workload.Action) {
 		if len(a.Payments) == 0 {
 			l.exhausted = true
 		} else if a.Payments[0].Outcome != check.Confirmed {
@@ -137,8 +140,8 @@ func (l *load) Submit(from workload.Caller, p *workload.Payment, deadline time.T
 		return false
 	})
 	ended := false
-	pick(l.Rand, l.clients...).send(&swap, func(g *gateway, a protocol.Answer) {
-		answer := l.translate(p, g.host, a)
+	pick(l.run.Rand, l.clients...).send(&swap, func(g *gateway, a protocol.Answer) {
+		answer := l.provider.translate(p, g.host, a)
 		heard(answer)
 		if answer != check.TryAgain && !ended {
 			ended = true

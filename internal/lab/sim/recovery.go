@@ -45,6 +45,8 @@ type Recovery struct {
 	Doubt time.Duration
 	// Backlog is how long after the fault's end the backlog was gone.
 	Backlog time.Duration
+	// Missed lists the bounds that were missed. Unlike other violations, they let the run go on to check the other promises.
+	Missed []string
 }
 
 func (r *Recovery) setting() string {
@@ -78,8 +80,8 @@ func newRecovery(r *run) *recovery {
 	p.coins = coinsPerPayment * c.mostWaiting()
 	r.found(p, p.window)
 	c.capacity.impose(r.cluster)
-	c.load = newLoad(r, c.capacity.validators)
-	c.timeline = newTimeline(r, c.load)
+	c.load = newLoad(newProvider(r), c.capacity.validators)
+	c.timeline = newTimeline(c.load)
 	return c
 }
 
@@ -109,7 +111,7 @@ func (c *recovery) play() {
 	c.figures.Evictions, c.figures.Elections = c.timeline.changes()
 	c.figures.LongestWait = c.load.longestWait()
 	if c.load.unconfirmed > 0 {
-		r.miss("%d payments expired or were rejected", c.load.unconfirmed)
+		c.miss("%d payments expired or were rejected", c.load.unconfirmed)
 	}
 	c.timeline.stop()
 	c.load.stop()
@@ -128,9 +130,9 @@ func (c *recovery) burst() {
 		return func() { c.load.rate = timedRate }
 	})
 	r.Run(length)
-	c.recover(c.backlogLimit(burstBacklogLimit, (fault.BurstFactor-1)*fault.BurstLength, times(length, factor-1), c.figures.Load), nil)
+	c.awaitCalm(c.backlogLimit(burstBacklogLimit, (fault.BurstFactor-1)*fault.BurstLength, times(length, factor-1), c.figures.Load), nil)
 	if evictions, _ := c.timeline.changes(); evictions > 0 {
-		r.miss("a burst caused %d evictions, though nothing failed", evictions)
+		c.miss("a burst caused %d evictions, though nothing failed", evictions)
 	}
 }
 
@@ -153,9 +155,9 @@ func (c *recovery) noisy() {
 		return func() { ended = true }
 	})
 	r.Run(namedLength)
-	c.recover(burstBacklogLimit, nil)
+	c.awaitCalm(burstBacklogLimit, nil)
 	if _, elections := c.timeline.changes(); elections > 0 {
-		r.miss("stops of a quarter of a second caused %d elections", elections)
+		c.miss("stops of a quarter of a second caused %d elections", elections)
 	}
 	c.limitWait(waitLimit)
 }
@@ -174,7 +176,7 @@ func (c *recovery) onePort() {
 		})
 	})
 	r.Run(namedLength)
-	c.recover(burstBacklogLimit, nil)
+	c.awaitCalm(burstBacklogLimit, nil)
 	c.limitWait(doubtLimit)
 }
 
@@ -186,7 +188,7 @@ func (c *recovery) outage() {
 	c.strike(frozen, length, func() func() { return pause.inject(r.injector, frozen) })
 	r.Run(length)
 	c.awaitAnswers(lostAt, patience)
-	c.recover(c.backlogLimit(outageBacklogLimit, namedLength, length, max(c.figures.Load, 1/fault.OutageLinkFactor)), nil)
+	c.awaitCalm(c.backlogLimit(outageBacklogLimit, namedLength, length, max(c.figures.Load, 1/fault.OutageLinkFactor)), nil)
 }
 
 func (c *recovery) lateReturn() {
@@ -207,7 +209,7 @@ func (c *recovery) lateReturn() {
 	catchUp := times(away, c.figures.Load/2)
 	doubt := max(patience, doubtLimit+times(catchUp, 1.5))
 	c.awaitAnswers(lostAt, doubt)
-	c.recover(c.backlogLimit(outageBacklogLimit, patience, doubt, c.figures.Load), restoreThird)
+	c.awaitCalm(c.backlogLimit(outageBacklogLimit, patience, doubt, c.figures.Load), restoreThird)
 }
 
 // strike begins the run's fault or a part of it, and ends that after a time or when repair is called.
@@ -244,7 +246,7 @@ func (c *recovery) awaitAnswers(dueBefore, limit time.Duration) {
 	})
 	r.After(limit, func() {
 		if c.load.oldestDue() < dueBefore {
-			r.miss("payments sent before the majority was lost have no answer %v after its return", limit)
+			c.miss("payments sent before the majority was lost have no answer %v after its return", limit)
 		}
 	})
 }
@@ -257,15 +259,15 @@ func (c *recovery) backlogLimit(namedLimit, namedBacklog, backlog time.Duration,
 	return (namedLimit + 2*max(drain(backlog, load)-drain(namedBacklog, namedLoad), 0)).Round(time.Second)
 }
 
-// recover demands that the backlog goes within a limit, and that no relapse follows.
+// awaitCalm demands that the backlog goes within a limit, and that no relapse follows.
 // The last repair, if there is one, is made once the backlog is gone.
-func (c *recovery) recover(limit time.Duration, lastRepair func()) {
+func (c *recovery) awaitCalm(limit time.Duration, lastRepair func()) {
 	r, t, began := c.run, c.timeline, c.run.Now()
 	r.history.Majority(check.Held)
 	for !t.calmSince(began) {
 		r.Run(t.untilNext())
 		if c.figures.Backlog = r.Now() - began; c.load.exhausted || c.figures.Backlog > limit {
-			r.miss("the backlog is not gone %v after the fault's end, and %d payments wait (the limit is %v)", c.figures.Backlog.Round(time.Second), c.load.waiting, limit)
+			c.miss("the backlog is not gone %v after the fault's end, and %d payments wait (the limit is %v)", c.figures.Backlog.Round(time.Second), c.load.waiting, limit)
 			return
 		}
 	}
@@ -277,11 +279,11 @@ func (c *recovery) recover(limit time.Duration, lastRepair func()) {
 	for wholeBy := r.Now() + max(wholeLimit, limit); r.Now() < watchUntil || !r.cluster.whole(); {
 		r.Run(t.untilNext())
 		if s := t.latest; s.evictions > 0 || s.longest > waitLimit {
-			r.miss("a relapse, after the backlog was gone: %d evictions, and a wait of %v", s.evictions, s.longest.Round(time.Millisecond))
+			c.miss("a relapse, after the backlog was gone: %d evictions, and a wait of %v", s.evictions, s.longest.Round(time.Millisecond))
 			return
 		}
 		if r.Now() > max(wholeBy, watchUntil) {
-			r.miss("the cluster did not become whole:\n%s", r.cluster)
+			c.miss("the cluster did not become whole:\n%s", r.cluster)
 			return
 		}
 	}
@@ -289,8 +291,12 @@ func (c *recovery) recover(limit time.Duration, lastRepair func()) {
 
 func (c *recovery) limitWait(limit time.Duration) {
 	if wait := c.load.longestWait(); wait > limit {
-		c.run.miss("a payment waited %v, and the limit is %v", wait.Round(time.Millisecond), limit)
+		c.miss("a payment waited %v, and the limit is %v", wait.Round(time.Millisecond), limit)
 	}
+}
+
+func (c *recovery) miss(format string, args ...any) {
+	c.figures.Missed = append(c.figures.Missed, fmt.Sprintf("at %v ", c.run.Now().Round(time.Millisecond))+fmt.Sprintf(format, args...))
 }
 
 func times(d time.Duration, factor float64) time.Duration { return time.Duration(float64(d) * factor) }

@@ -31,7 +31,7 @@ type totals struct {
 	busy                         []time.Duration // by node
 }
 
-func newTimeline(r *run, l *load) *timeline { return &timeline{run: r, load: l} }
+func newTimeline(l *load) *timeline { return &timeline{run: l.run, load: l} }
 
 func (t *timeline) start() {
 	t.printf("%s\nWaits are in ms. Leaders are by group, coordinators first. Link and cpu are the busiest's, in percent.", t.run.result.Recovery.setting())
