@@ -18,7 +18,10 @@ the five in turn. `--timeline` prints each second's waits, leaders and evictions
 
 The bounds are those of the named faults at a load of 0.4. If a larger fault or load leaves a backlog that must take longer to drain, the
 bound grows by twice that difference. The bound on doubt grows in the same way with the bytes that the returning sites have missed.
-No eviction in a burst, no election under noise, and no relapse are demanded at every size.
+It allows 10 s, and one and a half times what both would need to fetch from one survivor, which is about three times the least that the links allow.
+At every size, a burst or noise may cause no change of leader at all, and there may be no relapse. A leader that steps down counts as a relapse too.
+Once the limit for the backlog has passed, every second's p99 must be under 500 ms, except just after a planned hand-over.
+One seed in eight looks for a relapse for five minutes, and the others for 40 s.
 
 **On the code of b6a3db1**, at the named size and a load of 0.4:
 

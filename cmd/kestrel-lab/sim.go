@@ -65,7 +65,7 @@ With --seeds alone the first seed is fresh. With both flags it is --seed.`,
 	flags.StringVar((*string)(&o.Fault), "fault", "", "time the payments through this one fault; \"each\" takes the twelve in turn, and \"recovery\" the other five")
 	flags.Float64Var(&o.Size, "size", 0, "the size of a burst or outage, as a multiple of the named one (default: drawn, up to 2)")
 	flags.Float64Var(&o.Load, "load", 0, "the load under those five faults, as a share of capacity (default: drawn, from 0.1 to 0.8)")
-	flags.DurationVar(&o.Watch, "watch", 0, "how long to look for a relapse after them (default: 40s)")
+	flags.DurationVar(&o.Watch, "watch", 0, "how long to look for a relapse after them (default: 40s, or 5m for one seed in eight)")
 	flags.BoolVar(&o.timeline, "timeline", false, "print one line for each second of them: waits, leaders and evictions")
 	flags.BoolVar(&o.json, "json", false, "print the result as one JSON object")
 	flags.BoolVar(&o.trace, "trace", false, "print the first seed's faults, requests, answers and logs")

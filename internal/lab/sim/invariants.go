@@ -30,7 +30,8 @@ type groupLog struct {
 	entries   map[storage.Position]*logEntry
 	committed []*logEntry // by index; nil where the group was founded
 	leaders   map[uint64]*node
-	evicted   map[uint64]bool // the terms whose leader was found too slow
+	// endedTerms has the terms that were ended on purpose, by the message that was logged.
+	endedTerms map[string]map[uint64]bool
 }
 
 type logEntry struct {
@@ -41,7 +42,10 @@ type logEntry struct {
 }
 
 func newGroupLog() *groupLog {
-	return &groupLog{entries: map[storage.Position]*logEntry{}, leaders: map[uint64]*node{}, evicted: map[uint64]bool{}}
+	return &groupLog{
+		entries: map[storage.Position]*logEntry{}, leaders: map[uint64]*node{},
+		endedTerms: map[string]map[uint64]bool{evictionMessage: {}, stepDownMessage: {}, handOverMessage: {}},
+	}
 }
 
 func (e *logEntry) disks() int { return bits.OnesCount8(e.holders) }

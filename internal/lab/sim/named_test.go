@@ -8,13 +8,16 @@ import (
 	"kestrel.example/kestrel/internal/lab/fault"
 )
 
-// Seed 1 limits the links, and seed 2 the processors.
 func TestTheClusterRecoversFromEachNamedFault(t *testing.T) {
 	for _, kind := range fault.Recovery {
 		t.Run(string(kind), func(t *testing.T) {
 			t.Parallel()
+			load := namedLoad
+			if kind == fault.Noisy || kind == fault.OnePort {
+				load = peakLoad
+			}
 			for seed := uint64(1); seed <= 2; seed++ {
-				requirePass(t, Run(seed, Options{Fault: kind, Size: 1, Load: namedLoad}))
+				requirePass(t, Run(seed, Options{Fault: kind, Size: 1, Load: load}))
 			}
 		})
 	}

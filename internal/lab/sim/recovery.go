@@ -19,6 +19,7 @@ import (
 const (
 	// namedLoad is 100,000 payments a second, in a cluster that could take 2.5 times that.
 	namedLoad           = 0.4
+	peakLoad            = float64(realPeak) / realCapacity
 	leastLoad, mostLoad = 0.1, 0.8
 	mostSize            = 2.0
 
@@ -28,8 +29,8 @@ const (
 	burstBacklogLimit, outageBacklogLimit = 15 * time.Second, 90 * time.Second
 	// calmWait is the p99 of a cluster that has no backlog.
 	calmWait = 500 * time.Millisecond
-	// usualWatch is how long a run looks for a relapse. A site that has failed is given the lead again sooner.
-	usualWatch = 40 * time.Second
+	// One run in eight looks for a relapse for fullWatch, as the real trials do. The others are quicker.
+	fullWatch, shortWatch = 5 * time.Minute, 40 * time.Second
 )
 
 // Recovery holds the figures of a recovery run.
@@ -70,7 +71,7 @@ func newRecovery(r *run) *recovery {
 	f := &Recovery{Fault: r.result.Fault}
 	// Both are drawn even if they are given, so that giving the drawn values repeats the run.
 	f.Size = cmp.Or(r.Size, pick(r.Rand, 1, mostSize, mostSize*(1-r.Rand.Float64())))
-	f.Load = cmp.Or(r.Load, pick(r.Rand, namedLoad, mostLoad, leastLoad, leastLoad+(mostLoad-leastLoad)*r.Rand.Float64()))
+	f.Load = cmp.Or(r.Load, pick(r.Rand, namedLoad, peakLoad, mostLoad, leastLoad, leastLoad+(mostLoad-leastLoad)*r.Rand.Float64()))
 	if f.Fault == fault.Noisy || f.Fault == fault.OnePort { // these have one size
 		f.Size = 1
 	}
@@ -131,8 +132,8 @@ func (c *recovery) burst() {
 	})
 	r.Run(length)
 	c.awaitCalm(c.backlogLimit(burstBacklogLimit, (fault.BurstFactor-1)*fault.BurstLength, times(length, factor-1), c.figures.Load), nil)
-	if evictions, _ := c.timeline.changes(); evictions > 0 {
-		c.miss("a burst caused %d evictions, though nothing failed", evictions)
+	if evictions, elections := c.timeline.changes(); evictions+elections > 0 {
+		c.miss("a burst caused %d evictions and %d elections, though nothing failed", evictions, elections)
 	}
 }
 
@@ -200,12 +201,16 @@ func (c *recovery) lateReturn() {
 	}
 	cutPower(first, away)
 	r.Run(away - fault.ReturnAfter)
+	if c.figures.Load <= peakLoad {
+		c.limitWait(waitLimit)
+	}
 	others := slices.DeleteFunc(pick(r.Rand, r.injector.sitesByLeaders(), r.Rand.Perm(protocol.Sites)), func(site int) bool { return slices.Contains(first, site) })
 	lostAt := r.Now()
 	restoreThird := cutPower(others[:1], forGood)
 	r.Run(fault.ReturnAfter)
 
 	// A link's capacity is for four followers, and two of them must now fetch all that they missed.
+	// This has both fetch from one site, though two have survived, and the bound adds half again.
 	catchUp := times(away, c.figures.Load/2)
 	doubt := max(patience, doubtLimit+times(catchUp, 1.5))
 	c.awaitAnswers(lostAt, doubt)
@@ -275,12 +280,24 @@ func (c *recovery) awaitCalm(limit time.Duration, lastRepair func()) {
 	if lastRepair != nil {
 		lastRepair()
 	}
-	watchUntil := r.Now() + cmp.Or(r.Watch, usualWatch)
+	watch := shortWatch
+	if r.Chance(1.0 / 8) {
+		watch = fullWatch
+	}
+	watchUntil := r.Now() + cmp.Or(r.Watch, watch)
 	for wholeBy := r.Now() + max(wholeLimit, limit); r.Now() < watchUntil || !r.cluster.whole(); {
 		r.Run(t.untilNext())
-		if s := t.latest; s.evictions > 0 || s.longest > waitLimit {
-			c.miss("a relapse, after the backlog was gone: %d evictions, and a wait of %v", s.evictions, s.longest.Round(time.Millisecond))
+		s := t.latest
+		if s.evictions+s.stepDowns > 0 || s.longest > waitLimit {
+			c.miss("a relapse, after the backlog was gone: %d leaders were evicted, %d stepped down, and a payment waited %v",
+				s.evictions, s.stepDowns, s.longest.Round(time.Millisecond))
 			return
+		}
+		if s.p99 >= calmWait && s.end > s.handedOverAt+time.Second { // a planned hand-over may cost its second and the next
+			if c.figures.Backlog = s.end - began; c.figures.Backlog > limit {
+				c.miss("the p99 is %v again, %v after the fault's end (the limit is %v)", s.p99.Round(time.Millisecond), c.figures.Backlog.Round(time.Second), limit)
+				return
+			}
 		}
 		if r.Now() > max(wholeBy, watchUntil) {
 			c.miss("the cluster did not become whole:\n%s", r.cluster)

@@ -9,7 +9,7 @@ import (
 	"kestrel.example/kestrel/internal/lab/fault"
 )
 
-// The burst is within the capacity. Printing the timeline must not change the run.
+// Printing the timeline must not change the run.
 func TestASmallBurstPassesAndRepeats(t *testing.T) {
 	o := Options{Fault: fault.Burst, Size: 0.25, Load: 0.4, Watch: time.Second}
 	plain := Run(1, o)

@@ -19,16 +19,18 @@ type timeline struct {
 
 // A second's waits are those that ended in it, and those still going on at its end.
 type second struct {
-	end               time.Duration
-	p50, p99, longest time.Duration
-	evictions         int
+	end                  time.Duration
+	p50, p99, longest    time.Duration
+	evictions, stepDowns int
+	handedOverAt         time.Duration // the end of the latest second in which a leader handed over
 }
 
 // totals count from the start of a run.
 type totals struct {
-	evictions, elections, copies int
-	siteBytes                    []int
-	busy                         []time.Duration // by node
+	evictions, stepDowns, handOvers int
+	elections, copies               int
+	siteBytes                       []int
+	busy                            []time.Duration // by node
 }
 
 func newTimeline(l *load) *timeline { return &timeline{run: l.run, load: l} }
@@ -47,7 +49,8 @@ func (t *timeline) totals() (all totals) {
 	c := t.run.cluster
 	for _, group := range c.groups {
 		log := group[0].log.group
-		all.evictions, all.elections = all.evictions+len(log.evicted), all.elections+len(log.leaders)
+		all.evictions, all.elections = all.evictions+len(log.endedTerms[evictionMessage]), all.elections+len(log.leaders)
+		all.stepDowns, all.handOvers = all.stepDowns+len(log.endedTerms[stepDownMessage]), all.handOvers+len(log.endedTerms[handOverMessage])
 	}
 	for _, client := range t.load.clients {
 		all.copies += client.copies
@@ -82,7 +85,13 @@ func (t *timeline) endSecond() {
 	waits = append(waits, 0) // so that there is one
 	slices.Sort(waits)
 	l.ended, t.counted = waits[:0], t.totals()
-	s := second{now, waits[len(waits)/2], waits[len(waits)*99/100], waits[len(waits)-1], t.counted.evictions - before.evictions}
+	s := second{
+		end: now, p50: waits[len(waits)/2], p99: waits[len(waits)*99/100], longest: waits[len(waits)-1],
+		evictions: t.counted.evictions - before.evictions, stepDowns: t.counted.stepDowns - before.stepDowns, handedOverAt: t.latest.handedOverAt,
+	}
+	if t.counted.handOvers > before.handOvers {
+		s.handedOverAt = now
+	}
 	t.latest = s
 	if t.run.Timeline == nil {
 		return
@@ -94,9 +103,9 @@ func (t *timeline) endSecond() {
 	for i := range before.busy {
 		busy = max(busy, t.counted.busy[i]-before.busy[i])
 	}
-	t.printf("%6.0f %7d %7d %7d %6d %6d %7d %4d %3d %s%s%s", now.Seconds(), t.counted.copies-before.copies, settled, l.waiting,
+	t.printf("%6.0f %7d %7d %7d %6d %6d %7d %4d %3d %s%s%s%s", now.Seconds(), t.counted.copies-before.copies, settled, l.waiting,
 		s.p50.Milliseconds(), s.p99.Milliseconds(), s.longest.Milliseconds(), link, 100*busy/time.Second, t.leaders(),
-		strings.Repeat(" elected", t.counted.elections-before.elections), strings.Repeat(" EVICTED", s.evictions))
+		strings.Repeat(" elected", t.counted.elections-before.elections), strings.Repeat(" EVICTED", s.evictions), strings.Repeat(" STEPPED-DOWN", s.stepDowns))
 }
 
 // leaders names the site of each group's newest leader, or has a dash if none leads.

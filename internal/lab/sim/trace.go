@@ -10,9 +10,12 @@ import (
 	"kestrel.example/kestrel/internal/protocol"
 )
 
-// evictionMessage is what a replica logs as it ends the term of a leader that is too slow.
-// It is among the rare paths, so a long run fails if the words change.
-const evictionMessage = "evicting the leader"
+// A replica logs one of these as it ends a term. They are among the rare paths, so a long run fails if the words change.
+const (
+	evictionMessage = "evicting the leader"
+	stepDownMessage = "stepping down"
+	handOverMessage = "handing over"
+)
 
 // A listener is a node's log. Each message is a path that the node has reached.
 type listener struct {
@@ -38,8 +41,8 @@ func (l *listener) Handle(_ context.Context, record slog.Record) error {
 	if n := l.node; record.Level >= slog.LevelError && n.forgot == intact && !n.misread {
 		c.violate("%s logged an error, though its disk is sound: %s", n, record.Message)
 	}
-	if record.Message == evictionMessage {
-		l.node.log.group.evicted[l.node.log.term] = true
+	if ended := l.node.log.group.endedTerms[record.Message]; ended != nil {
+		ended[l.node.log.term] = true
 	}
 	if c.injector.selector.watcher != nil {
 		c.injector.selector.watcher(l.node, 0)
