@@ -15,3 +15,4 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | the chaos test's round of episodes | 30 episodes | the same, and those for recovery, so a seed gives another order | Issue 23. The episode for `one-port` failed in its first run, and is outside the round, behind the `findings` tag, until finding 39 is fixed. | As strict for a whole round: every old episode and limit is kept and four are added, though a run of fixed length now meets about an eighth fewer of the old ones. |
 | `timedPlan` | fetches at 60 MiB/s | 256 MiB/s | That is the rate in production. Written by the outside trials. | As strict: a faster fetch competes harder with payments. |
 | `TestAMissingSegmentIsDamage` | the loss of any segment but the first is damage | the same but for the empty last one, with `TestOnlyTheEmptySegmentMayBeMissingAtTheEnd` beside it | Finding 31: deleting the empty file at three sites stopped a group for good. | As strict: the one case it drops, the empty last segment, is what finding 31 requires to be harmless, and the new test demands damage at every length when a segment with records goes with it, also after a power cut. |
+| `TestImportsPointOneWay` | only the lab may import `lab/fund` | only the lab may import any of the lab | Issue 24. | Stricter: it forbade one lab package outside the lab, and now forbids them all. |
