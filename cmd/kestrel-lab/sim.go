@@ -31,6 +31,7 @@ type simOptions struct {
 	seeds       int
 	seed        uint64
 	json, trace bool
+	with        []string
 	timeline    bool
 }
 
@@ -63,6 +64,7 @@ With --seeds alone the first seed is fresh. With both flags it is --seed.`,
 	flags.IntVar(&o.seeds, "seeds", 1, "how many seeds to run")
 	flags.Uint64Var(&o.seed, "seed", 0, "the first seed (default: a fresh one)")
 	flags.StringVar((*string)(&o.Fault), "fault", "", "time the payments through this one fault; \"each\" takes the twelve in turn, and \"recovery\" the other five")
+	flags.StringSliceVar(&o.with, "with", nil, "have these of the random faults often, even if they are not in the usual mix")
 	flags.Float64Var(&o.Size, "size", 0, "the size of a burst or outage, as a multiple of the named one (default: drawn, up to 2)")
 	flags.Float64Var(&o.Load, "load", 0, "the load under those five faults, as a share of capacity (default: drawn, from 0.1 to 0.8)")
 	flags.DurationVar(&o.Watch, "watch", 0, "how long to look for a relapse after them (default: 40s)")
@@ -79,6 +81,12 @@ func (o simOptions) run(ctx context.Context, out, progress io.Writer) error {
 	}
 	if known := slices.Concat(slices.Sorted(maps.Keys(sim.FaultLists)), fault.Timed, fault.Recovery); o.Fault != "" && !slices.Contains(known, o.Fault) {
 		return fmt.Errorf("--fault is %q: give one of %v", o.Fault, known)
+	}
+	for _, name := range o.with {
+		if !slices.Contains(sim.Faults(), fault.Kind(name)) {
+			return fmt.Errorf("--with has %q: give any of %v", name, sim.Faults())
+		}
+		o.With = append(o.With, fault.Kind(name))
 	}
 	if o.Size < 0 || o.Load < 0 || o.Load >= 1 {
 		return fmt.Errorf("--size is %v and --load is %v: give a size above 0, and a load between 0 and 1", o.Size, o.Load)

@@ -31,6 +31,17 @@ func (s *selector) atLeader(strike func(...*node)) {
 	}
 }
 
+func (s *selector) atShard(strike func(...*node))       { s.atReplicaOf(protocol.Shard, strike) }
+func (s *selector) atCoordinator(strike func(...*node)) { s.atReplicaOf(protocol.Coordinator, strike) }
+
+// atReplicaOf strikes a leader half of the time.
+func (s *selector) atReplicaOf(role protocol.Role, strike func(...*node)) {
+	nodes, leader := shuffled(s.Rand, s.cluster.nodes), s.Chance(0.5)
+	if i := slices.IndexFunc(nodes, func(v *node) bool { return v.Node.Role == role && v.leads() == leader }); i >= 0 {
+		strike(nodes[i])
+	}
+}
+
 func (s *selector) atGroup(strike func(...*node)) { strike(pick(s.Rand, s.cluster.groups...)...) }
 
 func (s *selector) atWrongClocks(strike func(...*node)) {

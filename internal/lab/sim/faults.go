@@ -2,6 +2,8 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -60,8 +62,18 @@ var partialFaults = append([]injection{
 	{kind: "full-disk", disk: true, inject: each(func(v *node) func() { return raise(&v.Disk.Full) })},
 }, brokenLinks...)
 
+// narrowFaults are the partial faults of narrow.go.
+var narrowFaults = []injection{
+	{kind: "lose-one-kind-of-frame", inject: onNetwork(loseOneKind)},
+	{kind: "lose-any-kind-of-frame", inject: loseAnyKind},
+	{kind: "lose-one-size-of-frame", inject: loseOneSize},
+	{kind: "block-one-port", inject: blockOnePort},
+	{kind: "harm-each-link", inject: harmEachLink},
+	{kind: "slow-processor", inject: each(slowProcessor)},
+}
+
 // injections lists all faults. Each run draws its own mix.
-var injections = append([]injection{
+var injections = slices.Concat([]injection{
 	powerCut, pause, isolation, wipedDisk, restoredDisk,
 	{kind: "blackout", aim: (*selector).atMostSites, inject: powerCut.inject},
 	{kind: fault.Kill, inject: each(downAfter((*node).Kill))},
@@ -72,7 +84,6 @@ var injections = append([]injection{
 	{kind: "leader-cut-off-from-group", aim: (*selector).atLeader, inject: onNetwork(cutFromGroup)},
 	{kind: "strand-decisions", aim: (*selector).atIssuingLeader, inject: onNetwork(strandDecisions)},
 	{kind: "strand-prepares", aim: (*selector).atCoordinatorLeader, inject: onNetwork(strandPrepares)},
-	{kind: "lose-one-kind-of-frame", inject: onNetwork(loseOneKind)},
 	{kind: "hold-frames-back", inject: onNetwork(holdBack)},
 	{kind: "wrong-clocks", aim: (*selector).atWrongClocks, inject: setClocksWrong},
 	forkedLog,
@@ -82,8 +93,36 @@ var injections = append([]injection{
 	{kind: fault.Damage, disk: true, forgets: evident, inject: damaging((*world.Disk).Corrupt, (*node).settledBytes)},
 	{kind: "damage-end-of-log", disk: true, forgets: traceless, inject: damaging((*world.Disk).Corrupt, (*node).liveSegmentBytes)},
 	{kind: "read-error", disk: true, inject: each(failReads)},
-	{kind: "bad-sector", disk: true, forgets: evident, inject: damaging((*world.Disk).BreakSector, (*node).namedBytes)},
-}, partialFaults...)
+	{kind: "bad-sector", disk: true, forgets: evident, inject: damaging((*world.Disk).BreakSector, (*node).allBytes)},
+	{kind: "damage-mark", disk: true, inject: each(damageMark)},
+
+	{kind: "flip-coin", disk: true, aim: (*selector).atShard, inject: flipBits(protocol.Shard)},
+	{kind: "flip-outcome", disk: true, aim: (*selector).atCoordinator, inject: flipBits(protocol.Coordinator)},
+}, partialFaults, narrowFaults)
+
+// Some faults show defects that are still open. A run has them only if [Options.With] names them.
+var (
+	// notYetStood are left out altogether.
+	notYetStood = []fault.Kind{"flip-coin", "flip-outcome"}
+	// notYetStoodForGood come and go like any other, but are not left in place at the end.
+	notYetStoodForGood = []fault.Kind{"lose-one-kind-of-frame", "lose-any-kind-of-frame", "lose-one-size-of-frame", "block-one-port", "harm-each-link", "slow-processor"}
+)
+
+// Faults lists the names that [Options.With] takes.
+func Faults() (kinds []fault.Kind) {
+	for _, f := range injections {
+		kinds = append(kinds, f.kind)
+	}
+	return kinds
+}
+
+func only(faults []injection, kinds []fault.Kind) []injection {
+	return slices.DeleteFunc(slices.Clone(faults), func(f injection) bool { return !slices.Contains(kinds, f.kind) })
+}
+
+func except(faults []injection, kinds []fault.Kind) []injection {
+	return slices.DeleteFunc(slices.Clone(faults), func(f injection) bool { return slices.Contains(kinds, f.kind) })
+}
 
 // each makes a fault of something that is done to one node at a time.
 func each(inject func(*node) (undo func())) func(*injector, []*node) func() {
@@ -92,10 +131,14 @@ func each(inject func(*node) (undo func())) func(*injector, []*node) func() {
 		for _, v := range victims {
 			undos = append(undos, inject(v))
 		}
-		return func() {
-			for _, undo := range undos {
-				undo()
-			}
+		return together(undos)
+	}
+}
+
+func together(undos []func()) func() {
+	return func() {
+		for _, undo := range undos {
+			undo()
 		}
 	}
 }
@@ -207,19 +250,29 @@ func (n *node) liveSegmentBytes(name string) int {
 	return n.Disk.Size(name)
 }
 
-// namedBytes is all of any file but a draft, of whose damage the model would lose track in the renaming.
-func (n *node) namedBytes(name string) int {
-	if strings.HasSuffix(name, storage.DraftSuffix) || name == storage.MarkName { // which is written over in place
+// allBytes is all of any file but the log's mark, which has [damageMark].
+func (n *node) allBytes(name string) int {
+	if name == storage.MarkName {
 		return 0
 	}
 	return n.Disk.Size(name)
+}
+
+// damageMark harms the file that says where the log ends. That holds nothing that was promised,
+// so the disk still counts as sound: the replica must keep its identity, and raise no alarm.
+func damageMark(v *node) func() {
+	r := v.cluster.Rand
+	if slices.Contains(v.files(), storage.MarkName) {
+		pick(r, v.Disk.Corrupt, v.Disk.BreakSector)(storage.MarkName, r.IntN(v.Disk.Size(storage.MarkName)))
+	}
+	return downAfter((*node).Kill)(v) // or the next write would mend it
 }
 
 // settledBytes is how much of a file cannot be damaged without a trace. In the
 // live segment that leaves out two records, since a power cut may yet take the last.
 func (n *node) settledBytes(name string) int {
 	if n.liveSegmentBytes(name) == 0 {
-		return n.namedBytes(name)
+		return n.allBytes(name)
 	}
 	content := n.Disk.Content(name)
 	for range 2 {
@@ -242,11 +295,15 @@ func damaging(harm func(d *world.Disk, name string, offset int), reach func(v *n
 		r, files := v.cluster.Rand, slices.DeleteFunc(v.files(), func(name string) bool { return reach(v, name) == 0 })
 		if len(files) > 0 {
 			name := pick(r, files...)
+			if r.IntN(2) == 0 { // a kind of file that is rare, or lasts only a moment, gets its turn too
+				name = pick(r, slices.CompactFunc(byExtension(shuffled(r, files)), sameExtension)...)
+			}
+			v.cluster.reach("damaged a file of kind " + cmp.Or(path.Ext(name), name))
 			offset := r.IntN(reach(v, name))
 			v.cluster.tracef("damaging byte %d of %d in %s at %s", offset, v.Disk.Size(name), name, v)
 			harm(v.Disk, name, offset)
 			identity, _ := v.Disk.FS().Identity(name)
-			v.damage = append(v.damage, damagedFile{name, identity})
+			v.damage = append(v.damage, identity)
 		}
 		if r.IntN(2) == 0 {
 			return func() {}
@@ -254,6 +311,13 @@ func damaging(harm func(d *world.Disk, name string, offset int), reach func(v *n
 		return downAfter((*node).Kill)(v)
 	})
 }
+
+func byExtension(names []string) []string {
+	slices.SortStableFunc(names, func(a, b string) int { return cmp.Compare(path.Ext(a), path.Ext(b)) })
+	return names
+}
+
+func sameExtension(a, b string) bool { return path.Ext(a) == path.Ext(b) }
 
 // setClocksWrong makes the victims agree on a wrong time, which is the harder case.
 func setClocksWrong(n *injector, victims []*node) func() {

@@ -20,7 +20,7 @@ import (
 //   - A term has one leader.
 //   - A replica whose disk is sound keeps its identity, finds no damage and logs no error.
 //   - A replica whose disk has forgotten does not vote until it has caught up.
-//   - Replicas that have applied the same entries have the same state.
+//   - Replicas that have applied the same entries have the same state, unless one has bad memory.
 //
 // A disk that a fault has made forget an entry still counts as holding it, and so
 // does one that has put the entry into a checkpoint.
@@ -30,6 +30,7 @@ type groupLog struct {
 	entries   map[storage.Position]*logEntry
 	committed []*logEntry // by index; nil where the group was founded
 	leaders   map[uint64]*node
+	badMemory *node           // the one replica that may have it, or nil
 	evicted   map[uint64]bool // the terms whose leader was found too slow
 }
 
@@ -141,7 +142,7 @@ func (n *node) observe() {
 		return
 	case r.Identity == 0:
 		c.violate("%s reports no identity", n)
-	case r.Diverged:
+	case r.Diverged && l.group.badMemory == nil:
 		c.violate("%s differs from a peer", n)
 	case n.forgot != intact:
 		if has := max(len(l.synced), int(r.Committed)+1); r.Votes() && len(n.damage) == 0 && has < l.mustHold {

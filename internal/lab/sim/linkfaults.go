@@ -139,15 +139,6 @@ func loseOneLane(n network, victims []*node) func() {
 	})
 }
 
-func loseOneKind(n network, victims []*node) func() {
-	victim := among(victims)
-	kind := pick(n.Rand, protocol.KindRaftLog, protocol.KindRaftLog, protocol.KindRaftBulk, protocol.KindOrders,
-		protocol.KindVotes, protocol.KindAnswers, protocol.KindLeading, protocol.KindAuditEnd)
-	return n.cluster.intercept(func(from, to protocol.Node, frame []byte) bool {
-		return protocol.KindOf(frame) == kind && (victim(from) || victim(to))
-	})
-}
-
 // holdBack keeps what the victims send, or copies of it, and delivers that long afterwards.
 func holdBack(n network, victims []*node) func() {
 	victim := among(victims)

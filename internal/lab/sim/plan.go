@@ -86,8 +86,8 @@ func drawPlan(w *world.World) plan {
 	}
 	p.drawDistances(w)
 	p.drawLimits(w)
-	if p.shard.BacklogBytes > 0 { // then a shard settles only some 250 payments a second
-		p.largestBurst = min(p.largestBurst, 10)
+	if w.Chance(0.3) {
+		p.processor = world.Processor{PerFrame: spread(r, 2*time.Microsecond, 100*time.Microsecond), BytesPerSecond: spread(r, 1<<20, 100<<20)}
 	}
 	return p
 }
@@ -135,7 +135,7 @@ func (p *plan) drawLimits(w *world.World) {
 	p.shard = shard.Limits{
 		JournalAllowanceBytes: spread[int64](r, 1, 10_000),
 		Pace:                  pick(r, 0, 0, 30*time.Millisecond),
-		BacklogBytes:          pick(r, 0, 0, 0, 5000),
+		BacklogBytes:          pick(r, 0, 0, 0, 500*max(p.largestBurst, 10)), // 5,000 lets a shard settle some 250 payments a second
 		LookupHashes:          pick(r, 0, 0, 0, 50),
 		ViewHashes:            pick(r, 0, 0, 0, 5),
 		ViewChunkBytes:        pick(r, 0, 1),

@@ -107,7 +107,18 @@ func (p *provider) Submit(from workload.Caller, payment *workload.Payment, deadl
 		done(check.Invalid)
 		return
 	}
-	giveUp := p.inTurn(from, math.MaxInt, func() { done(outcome) }, func(v *world.Host, end func()) {
+	for _, m := range p.cluster.badMemories {
+		m.beforeUse(swap.Inputs)
+	}
+	ended := func() {
+		for _, m := range p.cluster.badMemories {
+			if outcome != check.TryAgain {
+				m.afterOutcome(p, payment, swap.Tag)
+			}
+		}
+		done(outcome)
+	}
+	giveUp := p.inTurn(from, math.MaxInt, ended, func(v *world.Host, end func()) {
 		p.tracef("payment %d goes to %s", payment.ID, v.Node)
 		call(p, v, 1,
 			func(d *dispatch.Dispatcher, reply func(int, protocol.Answer)) {
@@ -156,6 +167,9 @@ func (p *provider) LookUp(from workload.Caller, coins []money.Coin, heard func(i
 	hashes := make([]protocol.Hash, len(coins))
 	for i, coin := range coins {
 		hashes[i] = p.genesis.hash(coin)
+	}
+	for _, m := range p.cluster.badMemories {
+		m.beforeUse(hashes)
 	}
 	answered, left := make([]bool, len(coins)), len(coins)
 	p.inTurn(from, protocol.Sites, done, func(v *world.Host, end func()) {

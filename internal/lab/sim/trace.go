@@ -35,7 +35,7 @@ func (l *listener) Handle(_ context.Context, record slog.Record) error {
 	if !strings.HasPrefix(record.Message, "WARN:") { // the Raft library's are not constant
 		c.reach(record.Message)
 	}
-	if n := l.node; record.Level >= slog.LevelError && n.forgot == intact && !n.misread {
+	if n := l.node; record.Level >= slog.LevelError && n.forgot == intact && !n.misread && len(c.badMemories) == 0 {
 		c.violate("%s logged an error, though its disk is sound: %s", n, record.Message)
 	}
 	if record.Message == evictionMessage {
