@@ -1,0 +1,23 @@
+# Narrow faults and bad memory in the simulator
+
+2027-01-05, measured at 601575b. Current. It adds to [the simulator's invariants and lasting faults](simulator-invariants.md).
+
+**The problem.** Outside trials of b6a3db1 lost a confirmed payment to one flipped bit, and stalled payments without bound with one blocked
+port. The simulator had neither fault. Three of its other faults had been eased after seeds failed.
+
+**What it does now.**
+
+- `flip-coin` and `flip-outcome` flip up to eight bits in one replica of a group. A random bit is hardly ever read in a run of ten seconds, so
+  most flips are in a coin that is about to be spent or looked up, or in an outcome that is then asked for again. That replica may stop or panic,
+  and is restarted. No other may. The tables are found by reflection, so the product needs no way in for tests.
+- Damage reaches every kind of file. The model follows a damaged file through its renamings, so drafts and partial copies need no exemption.
+  Losing track of a `.part` file was the simulator's own mistake in seed 8082001429. Damage to the log's mark must pass without an alarm.
+- Six *narrow* faults spare most of what a victim sends: one port, frames above one size, one kind of frame (from a list, or any that
+  is seen), several faults on each link, and a slow processor. A site can be left with them for good.
+- Three seeds in ten give the replicas' work a cost; see [overload in the simulator](simulated-overload.md).
+
+`kestrel-lab sim --with NAME` makes a fault frequent, and leaves it in place if it can. A fault that the system cannot yet stand is listed in
+`sim/faults.go`, in `notYetStood` or `notYetStoodForGood`. It is kept whole, and runs only when it is named.
+
+**Not covered.** Flips in a table's index, in a replica's log in memory, or in a validator. A group has bad memory at one replica only,
+and never at one of just three that are left.
