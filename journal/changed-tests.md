@@ -15,5 +15,5 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | the chaos test's round of episodes | 30 episodes | the same, and those for recovery, so a seed gives another order | Issue 23. The episode for `one-port` failed in its first run, and is outside the round, behind the `findings` tag, until finding 39 is fixed. | As strict for a whole round: every old episode and limit is kept and four are added, though a run of fixed length now meets about an eighth fewer of the old ones. |
 | `timedPlan` | fetches at 60 MiB/s | 256 MiB/s | That is the rate in production. Written by the outside trials. | As strict: a faster fetch competes harder with payments. |
 | `TestAMissingSegmentIsDamage` | the loss of any segment but the first is damage | the same but for the empty last one, with `TestOnlyTheEmptySegmentMayBeMissingAtTheEnd` beside it | Finding 31: deleting the empty file at three sites stopped a group for good. | As strict: the one case it drops, the empty last segment, is what finding 31 requires to be harmless, and the new test demands damage at every length when a segment with records goes with it, also after a power cut. |
-| the simulator's `drawPlan` and `drawLimits` | with a shard's backlog limited to 5,000 bytes, bursts of at most 10; work takes no time | bursts of up to 60, and a limit of 500 bytes for each payment of the largest burst, at least 5,000; in three seeds of ten, work takes time | The bursts had been cut after seeds failed. The limit is scaled instead. | PENDING |
-| the simulator's faults: `namedBytes`, now `allBytes`, and `strikePartially` | no damage to drafts or to the log's mark; `lose-one-kind-of-frame` never lasts | drafts, partial copies and the mark are damaged too; five more narrow faults; all six can last, but do so only when named until the system stands them | These had been eased. | PENDING |
+| the simulator's `drawPlan` and `drawLimits` | with a shard's backlog limited to 5,000 bytes, bursts of at most 10; work takes no time | bursts of up to 60, and a limit of 500 bytes for each payment of the largest burst, at least 5,000; in three seeds of ten, work takes time | The bursts had been cut after seeds failed. The limit is scaled instead. | Stricter: the bursts of 60 are back with the limit scaled to them, the old pairing of 5,000 bytes with small bursts is still drawn, and the cost of work only adds to the faults. |
+| the simulator's faults: `namedBytes`, now `allBytes`, and `strikePartially` | no damage to drafts or to the log's mark; `lose-one-kind-of-frame` never lasts | drafts, partial copies and the mark are damaged too; five more narrow faults; all six can last, but do so only when named until the system stands them | These had been eased. | Stricter: every old fault and limit is kept and more files and faults are covered; but the lasting loss of one kind of frame is restored only once it leaves notYetStoodForGood. |

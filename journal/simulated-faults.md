@@ -20,4 +20,4 @@ port. The simulator had neither fault. Three of its other faults had been eased 
 `sim/faults.go`, in `notYetStood` or `notYetStoodForGood`. It is kept whole, and runs only when it is named.
 
 **Not covered.** Flips in a table's index, in a replica's log in memory, or in a validator. A group has bad memory at one replica only,
-and never at one of just three that are left.
+and at one of just three that are left only if the other two have caught up.
