@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"errors"
 	"slices"
 
 	"kestrel.example/kestrel/internal/protocol"
@@ -39,7 +40,10 @@ func newArrangement(genesis protocol.Layout) arrangement {
 }
 
 // apply takes a change at a position of the log up to which no expiry beyond latestExpiry was admissible.
-func (a *arrangement) apply(c *change, latestExpiry int64) {
+func (a *arrangement) apply(c *change, latestExpiry int64) error {
+	if err := a.check(c); err != nil {
+		return err
+	}
 	if c.goal.Number > a.goal.Number {
 		a.goal = c.goal
 	}
@@ -56,11 +60,31 @@ func (a *arrangement) apply(c *change, latestExpiry int64) {
 			a.homes.Handovers = a.homes.Handovers.With(protocol.Handovers{h})
 		}
 	}
+	return nil
+}
+
+// check returns an error if a change does not fit the arrangement.
+func (a *arrangement) check(c *change) error {
+	ranges := len(a.owners.Shards)
+	if c.goal.Number != 0 && len(c.goal.Shards) == 0 || c.owners.Move != 0 && len(c.owners.Shards) != ranges {
+		return errors.New("it leaves some ranges without a shard")
+	}
+	moves := slices.Concat(a.moves, c.begun)
+	if slices.ContainsFunc(moves, func(m protocol.Move) bool { return len(m.Ranges) > 0 && int(slices.Max(m.Ranges)) >= ranges }) {
+		return errors.New("it moves a range that does not exist")
+	}
+	for _, e := range c.ended {
+		at := slices.IndexFunc(moves, func(m protocol.Move) bool { return m.From == e.source })
+		if at < 0 {
+			return errors.New("it ends a move that has not begun")
+		}
+		moves = slices.Delete(moves, at, at+1)
+	}
+	return nil
 }
 
 func (a *arrangement) end(e ending) {
 	at := slices.IndexFunc(a.moves, func(m protocol.Move) bool { return m.From == e.source })
-	require(at >= 0, "the log ends a move that it has not begun")
 	m := a.moves[at]
 	if e.done {
 		a.owners.Shards = slices.Clone(a.owners.Shards)

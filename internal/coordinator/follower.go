@@ -22,7 +22,8 @@ const (
 // A follower tells its own site's validators "confirmed", sooner than a distant leader can.
 // It goes by the same facts: an Admit that it has applied and that accepted the attempt,
 // and the votes that this site's shard replicas have applied. It says nothing else. The
-// leader answers too, so a follower may forget anything at any time.
+// leader answers too, so a follower may forget anything at any time. The leader does the
+// same for its own site when the shards are led from elsewhere.
 type follower struct {
 	*common
 	tallies   []*tally       // in log order
@@ -47,11 +48,12 @@ type tally struct {
 // applied follows up an entry that the ledger has just applied.
 func (f *follower) applied(e *entry) {
 	f.tallies = slices.DeleteFunc(f.tallies, func(t *tally) bool { return t.open == 0 })
-	if len(e.admit.refs) == 0 {
+	b := f.ledger.batch(e.admit.batch)
+	if len(e.admit.refs) == 0 || b == nil {
 		return
 	}
 	if e.admit.sites().Has(f.Self.Site) {
-		f.tallies, f.out.WantEarlyCommits = append(f.tallies, f.newTally(f.ledger.batch(e.admit.batch))), true
+		f.tallies, f.out.WantEarlyCommits = append(f.tallies, f.newTally(b)), true
 	}
 	f.unmatched = slices.DeleteFunc(f.unmatched, func(r shardReceipt) bool {
 		return f.count(r) || r.Batch.Compare(e.admit.batch) <= 0

@@ -1,0 +1,270 @@
+// Package witness keeps one replica's wrong memory from deciding anything for its group.
+//
+// Raft makes the replicas agree on a log, but not on what follows from it. A replica with a
+// flipped bit applies the same entry and comes to another result, such as another vote.
+// So every replica adds its results to a record, which is a running digest, and a leader
+// acts on an entry's results only once a follower has told it of the same record at that entry.
+// That follower is the entry's witness, and what it says is a testimony.
+//
+// Its invariants:
+//
+//   - The record follows from the log, and is part of the state. Two records that have differed
+//     once differ for good, so one testimony also covers all earlier entries.
+//   - Nothing that waits for a witness happens until a replica at another site has the leader's
+//     record. A replica whose state is in doubt sends no testimony; see [statemachine.Effects.Local].
+//
+// Which followers are asked is only a matter of cost. Each entry names them. It usually names the
+// one that was quickest when all were last asked. If that one is late or disagrees, all are asked again.
+package witness
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/env"
+	"kestrel.example/kestrel/internal/protocol/health"
+	"kestrel.example/kestrel/internal/protocol/wire"
+	"kestrel.example/kestrel/internal/replica/statemachine"
+)
+
+const (
+	// askAllEveryEntries is how often a leader asks all followers, to find out whether another has become the quickest.
+	askAllEveryEntries = 64
+	// maxQuestionEntries bounds the applied entries on which a leader awaits a testimony. The oldest is then forgotten.
+	maxQuestionEntries = 1 << 10
+)
+
+// A Request is the part of a log entry that asks for testimonies on it.
+type Request struct {
+	Leader    protocol.Site
+	Witnesses protocol.SiteSet
+}
+
+// Code writes or reads the request.
+func (r *Request) Code(c *wire.Codec) {
+	wire.UpTo(c, &r.Leader, protocol.Sites-1)
+	r.Witnesses.Code(c)
+}
+
+// A Record is one replica's digest of the results of all its entries, and its part in comparing that.
+type Record struct {
+	self protocol.Node
+	log  *slog.Logger
+	out  *statemachine.Effects
+
+	state   protocol.Testimony // follows from the log
+	refused int                // entries or parts of them, since the state was loaded
+	scratch []byte
+
+	leader *leader // nil on a follower
+}
+
+// leader is what only the leader keeps.
+type leader struct {
+	waited    time.Duration    // by the oldest action, at the last step
+	proposed  uint64           // the count of entries, once all that have been proposed are applied
+	quickest  protocol.SiteSet // the follower to ask, or none if all are to be asked
+	askedAll  uint64           // the last entry that asked them all
+	questions []question       // in log order
+	actions   []action         // in log order
+}
+
+// A question is an entry that asks for testimonies, and has had none that agrees.
+type question struct {
+	entry      uint64
+	asksAll    bool
+	proposedAt time.Duration
+	lateAt     time.Duration // zero until the first step after the entry was applied
+	heard      protocol.SiteSet
+	digests    [protocol.Sites]uint64 // of the sites that have been heard, which include ours once the entry is applied
+}
+
+// An action waits for a testimony on an entry, or on a later one.
+type action struct {
+	entry uint64
+	since time.Duration // zero until the next step
+	do    func()
+}
+
+// NewRecord returns the record of an empty log. It adds what it wants done to out.
+func NewRecord(self protocol.Node, log *slog.Logger, out *statemachine.Effects) Record {
+	return Record{self: self, log: log, out: out}
+}
+
+// Code writes or reads the part of the record that belongs in a checkpoint.
+func (r *Record) Code(c *wire.Codec) { r.state.Code(c) }
+
+// Digest is the same on every replica that has had the same results from the same entries.
+func (r *Record) Digest() uint64 { return r.state.Digest }
+
+// Note adds a result of the entry that is being applied.
+func (r *Record) Note(result func(*wire.Codec)) {
+	r.scratch = wire.Marshal(r.scratch[:0], result)
+	r.state.Digest = statemachine.Digest(r.state.Digest, xxhash.Sum64(r.scratch))
+}
+
+// Refuse raises the alarm for an entry, or a part of one, that fails its check and so has no effect.
+// Every sound replica refuses the same. An entry of another format stops the process instead,
+// because a replica that runs another release would carry it out.
+func (r *Record) Refuse(cause error) {
+	if errors.Is(cause, wire.ErrVersion) {
+		panic(fmt.Errorf("%s: cannot apply a log entry: %w", r.self, cause))
+	}
+	r.log.Error("refusing a committed entry that fails its check: the leader that wrote it may have faulty memory", slog.Any("error", cause))
+	r.refused++
+	r.Note(r.state.Code)
+}
+
+// Applied ends an entry, after all its results have been noted.
+func (r *Record) Applied(request Request) {
+	r.state.Entries++
+	if r.leader != nil {
+		r.Hear(r.self.Site, r.state)
+	} else if request.Witnesses.Has(r.self.Site) && request.Leader != r.self.Site {
+		r.out.PostLocal(r.self.At(request.Leader), new(r.state))
+		r.out.WantEarlyCommits = r.out.WantEarlyCommits || request.Witnesses.Len() == 1
+	}
+}
+
+// Lead begins a term in which this replica leads. It has applied all earlier entries.
+func (r *Record) Lead() { r.leader = &leader{proposed: r.state.Entries} }
+
+// Follow ends what Lead began. Whatever was waiting for a witness never happens.
+func (r *Record) Follow() { r.leader = nil }
+
+// Propose returns the request for the leader's next entry, given whether the results of that entry will be acted on.
+func (r *Record) Propose(now time.Duration, matters bool) Request {
+	l := r.leader
+	l.proposed++
+	if !matters && len(l.actions) == 0 {
+		return Request{}
+	}
+	request := Request{Leader: r.self.Site, Witnesses: l.quickest}
+	asksAll := l.quickest == 0 || l.proposed >= l.askedAll+askAllEveryEntries
+	if asksAll {
+		l.askedAll, request.Witnesses = l.proposed, 1<<protocol.Sites-1
+	}
+	l.questions = append(l.questions, question{entry: l.proposed, asksAll: asksAll, proposedAt: now})
+	return request
+}
+
+// Await has the leader do something once a witness agrees with all results so far, including
+// those of the entry that is being applied. Actions are done in the order in which they were given.
+func (r *Record) Await(do func()) {
+	l := r.leader
+	l.actions = append(l.actions, action{entry: r.state.Entries + 1, do: do})
+}
+
+// Awaited returns how many actions are waiting for a witness.
+func (r *Record) Awaited() int { return len(r.leader.actions) }
+
+// Hear takes a testimony. It may come before the leader has applied the entry itself.
+func (r *Record) Hear(site protocol.Site, testimony protocol.Testimony) {
+	l := r.leader
+	if l == nil {
+		return
+	}
+	at := slices.IndexFunc(l.questions, func(q question) bool { return q.entry == testimony.Entries })
+	if at < 0 {
+		return
+	}
+	q := &l.questions[at]
+	q.heard, q.digests[site] = q.heard|protocol.SetOf(site), testimony.Digest
+	if q.heard.Has(r.self.Site) {
+		r.compare(at)
+	}
+}
+
+// compare goes by the testimonies so far on a question whose entry the leader has applied.
+func (r *Record) compare(at int) {
+	l := r.leader
+	q := l.questions[at]
+	own := protocol.SetOf(r.self.Site)
+	allies := q.sitesWith(q.digests[r.self.Site]) &^ own
+	switch {
+	case allies != 0:
+		if q.asksAll {
+			l.quickest = allies & -allies // one of them
+		}
+		l.questions = slices.Delete(l.questions, 0, at+1)
+		for len(l.actions) > 0 && l.actions[0].entry <= q.entry {
+			do := l.actions[0].do
+			l.actions[0], l.actions = action{}, l.actions[1:]
+			do()
+		}
+	case q.twoAgree():
+		r.out.Wrong = errors.New("two followers agree on other results of the log than this leader's")
+	case q.heard != own:
+		l.quickest = 0
+	case at >= maxQuestionEntries:
+		l.questions = slices.Delete(l.questions, 0, 1)
+	}
+}
+
+// sitesWith returns the sites that have given a digest.
+func (q *question) sitesWith(digest uint64) (sites protocol.SiteSet) {
+	for site, given := range q.digests {
+		if given == digest {
+			sites |= protocol.SetOf(protocol.Site(site))
+		}
+	}
+	return sites & q.heard
+}
+
+func (q *question) twoAgree() bool {
+	return slices.ContainsFunc(q.digests[:], func(digest uint64) bool { return q.sitesWith(digest).Len() > 1 })
+}
+
+// Step looks out for a witness that is late, and returns when to step again. A sound witness needs
+// at most one more round trip after the commit. So it is late once it has taken as long again as the commit did.
+func (r *Record) Step(now time.Duration) (wake time.Duration) {
+	l := r.leader
+	for i := len(l.actions) - 1; i >= 0 && l.actions[i].since == 0; i-- {
+		l.actions[i].since = now
+	}
+	l.waited, wake = 0, env.Never
+	if len(l.actions) > 0 {
+		l.waited = now - l.actions[0].since
+	}
+	for i := 0; i < len(l.questions) && l.questions[i].entry <= r.state.Entries && l.quickest != 0; i++ {
+		q := &l.questions[i]
+		if q.lateAt == 0 {
+			q.lateAt = now + (now - q.proposedAt)
+		}
+		if now >= q.lateAt {
+			r.log.Debug("a witness is late")
+			l.quickest = 0
+			return env.Never
+		}
+		wake = min(wake, q.lateAt)
+	}
+	return wake
+}
+
+// NeedsEntry reports whether the leader should propose an entry, even an empty one, to ask for testimonies.
+// If those are lost too, the next entry that it has another reason to propose asks again.
+func (r *Record) NeedsEntry() bool {
+	l := r.leader
+	if len(l.actions) == 0 {
+		return false
+	}
+	newest := l.actions[len(l.actions)-1].entry
+	if l.quickest == 0 {
+		return l.askedAll < newest
+	}
+	return len(l.questions) == 0 || l.questions[len(l.questions)-1].entry < newest
+}
+
+// Describe fills in the record's part of a report.
+func (r *Record) Describe(report *health.Report) {
+	report.RefusedEntries = r.refused
+	if r.leader != nil {
+		report.UnwitnessedMS = r.leader.waited.Milliseconds()
+	}
+}
