@@ -45,19 +45,41 @@ type tally struct {
 	answerAt time.Duration // for those
 }
 
-// applied follows up an entry that the ledger has just applied.
-func (f *follower) applied(e *entry) {
+// admitted follows up an entry that the ledger has applied, given the batch that it admits, if any.
+func (f *follower) admitted(id protocol.BatchID) {
 	f.tallies = slices.DeleteFunc(f.tallies, func(t *tally) bool { return t.open == 0 })
-	b := f.ledger.batch(e.admit.batch)
-	if len(e.admit.refs) == 0 || b == nil {
+	b := f.ledger.batch(id)
+	if b == nil || f.tally(id) != nil {
 		return
 	}
-	if e.admit.sites().Has(f.Self.Site) {
+	if b.sites().Has(f.Self.Site) {
 		f.tallies, f.out.WantEarlyCommits = append(f.tallies, f.newTally(b)), true
 	}
 	f.unmatched = slices.DeleteFunc(f.unmatched, func(r shardReceipt) bool {
-		return f.count(r) || r.Batch.Compare(e.admit.batch) <= 0
+		return f.count(r) || r.Batch.Compare(id) <= 0
 	})
+}
+
+// inherit goes on counting for this site when this replica stops leading. The payments whose votes
+// are already on their way then need not wait until a successor has asked for those again.
+func (f *follower) inherit(runs []*run) {
+	for _, r := range runs {
+		f.admitted(r.id)
+		for _, p := range r.participants {
+			if p.receipt != nil {
+				f.receiveVotes(p.shard, []protocol.Receipt{*p.receipt})
+			}
+		}
+	}
+}
+
+// tally returns a batch's tally, or nil.
+func (f *follower) tally(id protocol.BatchID) *tally {
+	at := slices.IndexFunc(f.tallies, func(t *tally) bool { return t.admit.batch == id })
+	if at < 0 {
+		return nil
+	}
+	return f.tallies[at]
 }
 
 func (f *follower) newTally(b *batch) *tally {
@@ -70,9 +92,9 @@ func (f *follower) newTally(b *batch) *tally {
 	return t
 }
 
-func (f *follower) receiveVotes(shard uint16, m *protocol.LocalVotes) {
-	for i := range m.Receipts {
-		if r := (shardReceipt{shard, &m.Receipts[i]}); !f.count(r) {
+func (f *follower) receiveVotes(shard uint16, receipts []protocol.Receipt) {
+	for i := range receipts {
+		if r := (shardReceipt{shard, &receipts[i]}); !f.count(r) {
 			f.unmatched = append(f.unmatched[max(len(f.unmatched)+1-maxUnmatchedReceipts, 0):], r)
 		}
 	}
@@ -80,12 +102,11 @@ func (f *follower) receiveVotes(shard uint16, m *protocol.LocalVotes) {
 
 // count takes one shard's votes, and reports whether their batch has a tally.
 func (f *follower) count(r shardReceipt) (known bool) {
-	at := slices.IndexFunc(f.tallies, func(t *tally) bool { return t.admit.batch == r.Batch })
-	if at < 0 {
+	t := f.tally(r.Batch)
+	if t == nil {
 		return false
 	}
-	t := f.tallies[at]
-	at = slices.IndexFunc(t.uncounted, func(p part) bool { return p.shard == r.shard && len(p.attempts) == len(r.Votes) })
+	at := slices.IndexFunc(t.uncounted, func(p part) bool { return p.shard == r.shard && len(p.attempts) == len(r.Votes) })
 	if at < 0 {
 		return true
 	}

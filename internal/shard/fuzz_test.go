@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/health"
 	"kestrel.example/kestrel/internal/protocol/wire"
 	"kestrel.example/kestrel/internal/replica/statemachine"
 	"kestrel.example/kestrel/internal/replica/storage"
@@ -58,4 +59,28 @@ func TestEntryOfAnotherVersionStopsTheShard(t *testing.T) {
 		}
 	}()
 	empty(fuzzConfig).Apply([]byte{formatVersion + 1, 0})
+}
+
+func TestTrap33EntryThatFailsItsCheckStopsNoShard(t *testing.T) {
+	from := protocol.Node{Role: protocol.Coordinator}
+	sound := wire.Marshal(nil, (&entry{orders: []logged{{from, sampleOrders}}}).code)
+	emptyShare := &protocol.Orders{Prepares: []protocol.Prepare{{Batch: protocol.BatchID{Term: 2}, Shares: make([]protocol.Share, 1)}}}
+	noSuchRange := &protocol.MoveOrder{Move: protocol.Move{Number: 1, To: 1, Ranges: []uint16{99}}, Stage: protocol.Copying}
+	for name, bad := range map[string][]byte{
+		"malformed":     sound[:len(sound)/2],
+		"empty share":   wire.Marshal(nil, (&entry{orders: []logged{{from, emptyShare}}}).code),
+		"no such range": wire.Marshal(nil, (&entry{steps: []step{{from: from, order: noSuchRange}}}).code),
+	} {
+		s, err := Open(nil, storage.Checkpoint{}, fuzzConfig)
+		if err != nil {
+			t.Fatal(err)
+		}
+		s.Apply(bad)
+		s.Apply(sound)
+		var report health.Report
+		if s.Describe(&report); report.RefusedEntries != 1 || report.Shard.Held != 1 {
+			t.Errorf("%s: %d refusals, and %d hashes held", name, report.RefusedEntries, report.Shard.Held)
+		}
+		s.Close()
+	}
 }
