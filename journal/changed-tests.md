@@ -16,3 +16,8 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `timedPlan` | fetches at 60 MiB/s | 256 MiB/s | That is the rate in production. Written by the outside trials. | As strict: a faster fetch competes harder with payments. |
 | `TestAMissingSegmentIsDamage` | the loss of any segment but the first is damage | the same but for the empty last one, with `TestOnlyTheEmptySegmentMayBeMissingAtTheEnd` beside it | Finding 31: deleting the empty file at three sites stopped a group for good. | As strict: the one case it drops, the empty last segment, is what finding 31 requires to be harmless, and the new test demands damage at every length when a segment with records goes with it, also after a power cut. |
 | `TestImportsPointOneWay` | only the lab may import `lab/fund` | only the lab may import any of the lab | Issue 24. | Stricter: it forbade one lab package outside the lab, and now forbids them all. |
+| the stories' `stage` | one replica of each group | a leader and two followers; a leader whose memory the story has harmed is replaced | Votes need a second replica. | As strict: every story keeps its steps and assertions and now also needs a follower to agree, and a refused entry or a wrong leader still fails any story that did not harm memory. |
+| `follower.expectConfirmed` | fails on any message but an answer | passes over testimonies | Followers now send them. | As strict: it passes over testimonies only, and still fails on any other message. |
+| `TestShuffle` | | delivers testimonies, and fails on a wrong leader or a refused entry | The same. | Stricter: the same faults, and it also fails if replicas disagree or refuse an entry. |
+| `TestEveryMessageSurvivesTheWireAndNoPartOfOneDoes`, `TestEachRoleMaySendOnlyItsOwnMessages`, `TestNoFrameWithExtremeNumbersStopsPaymentsOrAudits` | | with testimonies | The same. | Stricter: they only gain the new kind of frame. |
+| the tests of `wrongmemory_test.go` and `bitflip_test.go` | tagged `findings` | untagged, or tagged `long` | They pass. | Unchanged: only their files and build tags moved. |

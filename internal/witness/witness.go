@@ -40,6 +40,8 @@ const (
 	maxQuestionEntries = 1 << 10
 )
 
+var errOutvoted = errors.New("two followers agree on other results of the log than this leader's")
+
 // A Request is the part of a log entry that asks for testimonies on it.
 type Request struct {
 	Leader    protocol.Site
@@ -101,7 +103,7 @@ func NewRecord(self protocol.Node, log *slog.Logger, out *statemachine.Effects) 
 func (r *Record) Code(c *wire.Codec) { r.state.Code(c) }
 
 // Digest is the same on every replica that has had the same results from the same entries.
-func (r *Record) Digest() uint64 { return r.state.Digest }
+func (r *Record) Digest() uint64 { return statemachine.Digest(r.state.Entries, r.state.Digest) }
 
 // Note adds a result of the entry that is being applied.
 func (r *Record) Note(result func(*wire.Codec)) {
@@ -199,7 +201,8 @@ func (r *Record) compare(at int) {
 			do()
 		}
 	case q.twoAgree():
-		r.out.Wrong = errors.New("two followers agree on other results of the log than this leader's")
+		r.log.Error(errOutvoted.Error())
+		r.out.Wrong = errOutvoted
 	case q.heard != own:
 		l.quickest = 0
 	case at >= maxQuestionEntries:

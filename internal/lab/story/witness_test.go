@@ -2,6 +2,7 @@ package story
 
 import (
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 	"testing"
@@ -16,17 +17,20 @@ import (
 
 // coinTable returns the memory in which the group's leader keeps its coins.
 func (g *shardGroup) coinTable() *table.Table[protocol.Hash] {
+	g.stage.alarms.harmed = true
 	return field(field(reflect.ValueOf(g.Shard), "set"), "coins").Interface().(*table.Table[protocol.Hash])
 }
 
 // storedVotes returns the memory in which the group's leader keeps its votes on the first coordinator's oldest batch.
 func (g *shardGroup) storedVotes() []protocol.Vote {
+	g.stage.alarms.harmed = true
 	batches := field(field(reflect.ValueOf(g.Shard), "groups").Index(0).Addr(), "batches")
 	return field(batches.Index(0), "votes").Interface().([]protocol.Vote)
 }
 
 // loseOutcome flips a bit of the tag of the only payment in the leader's oldest bucket of outcomes.
 func (l *leader) loseOutcome(p protocol.Swap) {
+	l.alarms.harmed = true
 	outcomes := field(field(reflect.ValueOf(l.Coordinator), "ledger").Addr(), "outcomes")
 	tags := field(field(outcomes, "live").Index(0), "tags").Interface().(*table.Table[protocol.Tag])
 	for _, run := range tags.Runs(tags.PartOf(&p.Tag)) {
@@ -147,4 +151,22 @@ func TestPaymentsDoNotWaitLongForAWitnessThatHasFailed(t *testing.T) {
 			load.expect(t, 350*time.Millisecond, 0, 1, 2, 3, 4)
 		})
 	}
+}
+
+// Time and again, the follower that a leader has last heard from stops giving testimonies.
+func TestLeaderAsksTheOthersWhenItsWitnessIsLate(t *testing.T) {
+	r, load := newLoadedCluster(t)
+	last, silent := map[protocol.Node]protocol.Node{}, map[protocol.Node]protocol.Node{} // by leader
+	r.Filter = func(from, to protocol.Node, frame []byte) bool {
+		if protocol.KindOf(frame) != protocol.KindTestimony {
+			return true
+		}
+		last[to] = from
+		return from != silent[to]
+	}
+	for range 8 {
+		r.World.Run(600 * time.Millisecond)
+		silent = maps.Clone(last)
+	}
+	load.expect(t, 250*time.Millisecond, 0, 1, 2, 3, 4)
 }

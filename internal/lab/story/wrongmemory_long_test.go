@@ -9,9 +9,8 @@ import (
 	"kestrel.example/kestrel/internal/protocol"
 )
 
-// The leader votes absent, and its followers vote yes. Their sites confirm, the coordinator logs
-// a rejection, and its horizon swaps the coin back. That makes the digests equal again, so unless a
-// comparison falls within those few milliseconds there is no alarm, and the coin can be spent again.
+// The leader votes absent, and its followers vote yes, so their sites confirm. If the coordinator logged
+// a rejection, its horizon would swap the coin back, and the coin could be spent again.
 func TestFlippedBitAtAShardsLeaderConfirmsNothingThatIsUndone(t *testing.T) {
 	defer func() { clusterSeed = 1 }()
 	const seeds, tries = 20, 10
