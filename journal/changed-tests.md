@@ -18,3 +18,8 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | the simulator's `drawPlan` and `drawLimits` | with a shard's backlog limited to 5,000 bytes, bursts of at most 10; work takes no time | bursts of up to 60, and a limit of 500 bytes for each payment of the largest burst, at least 5,000; in three seeds of ten, work takes time | The bursts had been cut after seeds failed. The limit is scaled instead. | Stricter: the bursts of 60 are back with the limit scaled to them, the old pairing of 5,000 bytes with small bursts is still drawn, and the cost of work only adds to the faults. |
 | the simulator's faults: `namedBytes`, now `allBytes`, and `strikePartially` | no damage to drafts or to the log's mark; `lose-one-kind-of-frame` never lasts | drafts, partial copies and the mark are damaged too; five more narrow faults; all six can last, but do so only when named until the system stands them | These had been eased. | Stricter: every old fault and limit is kept and more files and faults are covered; but the lasting loss of one kind of frame is restored only once it leaves notYetStoodForGood. |
 | `TestImportsPointOneWay` | only the lab may import `lab/fund` | only the lab may import any of the lab | Issue 24. | Stricter: it forbade one lab package outside the lab, and now forbids them all. |
+| the stories' `stage` | one replica of each group | a leader and two followers; a leader whose memory the story has harmed is replaced | Votes need a second replica. | As strict: every story keeps its steps and assertions and now also needs a follower to agree, and a refused entry or a wrong leader still fails any story that did not harm memory. |
+| `follower.expectConfirmed` | fails on any message but an answer | passes over testimonies | Followers now send them. | As strict: it passes over testimonies only, and still fails on any other message. |
+| `TestShuffle` | | delivers testimonies, and fails on a wrong leader or a refused entry | The same. | Stricter: the same faults, and it also fails if replicas disagree or refuse an entry. |
+| `TestEveryMessageSurvivesTheWireAndNoPartOfOneDoes`, `TestEachRoleMaySendOnlyItsOwnMessages`, `TestNoFrameWithExtremeNumbersStopsPaymentsOrAudits` | | with testimonies | The same. | Stricter: they only gain the new kind of frame. |
+| the tests of `wrongmemory_test.go` and `bitflip_test.go` | tagged `findings` | untagged, or tagged `long` | They pass. | Unchanged: only their files and build tags moved. |
