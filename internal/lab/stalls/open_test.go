@@ -5,7 +5,6 @@ package stalls
 // stillFailing lists the scripts whose defects are open. Take a script off as soon as it passes.
 var stillFailing = []string{
 	"burst.sh",
-	"empty-file",
 	"jumbo-black-hole",
 	"late-and-half-cut",
 	"one-shard-out-of-reach",
