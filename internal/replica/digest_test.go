@@ -1,9 +1,12 @@
 package replica
 
 import (
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
+	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/replica/peers"
 )
 
@@ -78,4 +81,114 @@ func TestCopiesOfAWrongStateDoNotOutvoteTheRightOne(t *testing.T) {
 		return g.c.isRight() && g.d.isRight() && g.e.isRight()
 	})
 	g.requireIdentitiesKept(2 * time.Second)
+}
+
+// outvoteC leaves a, b and c up, and c outvoted.
+func outvoteC(t *testing.T) *group {
+	g := newGroup(t)
+	g.crash(g.d, g.e)
+	g.c.toy.skew++
+	g.await(2*checkInterval, "c to be outvoted", func() bool { return g.c.Report().Outvoted })
+	g.Run(100 * time.Millisecond)
+	return g
+}
+
+func TestAVerdictOutlivesEqualDigestsAndARestart(t *testing.T) {
+	g := outvoteC(t)
+	g.c.toy.skew-- // the damage no longer shows
+	g.Run(2 * keptChecks * checkInterval)
+	g.require(g.c.votes() && !g.c.Sound(), "equal digests have cleared c, or it does not vote")
+	g.restart(g.c)
+	g.awaitHealth(10*time.Second, g.c)
+	g.Run(2 * checkInterval)
+	g.require(!g.c.Sound() && g.a.Sound() && g.b.Sound(), "a and b should be the witnesses")
+
+	g.start(g.d, g.e)
+	g.await(10*time.Second, "c's state to be replaced", func() bool {
+		g.require(g.d.source != 2 && g.e.source != 2, "c is a source")
+		return g.c.Sound()
+	})
+	g.require(g.c.hasSaid("fetched"), "c was cleared with the same state")
+	g.restart(g.c)
+	g.await(2*time.Second, "c to be a witness again", g.c.Sound)
+}
+
+const keptChecks = 8
+
+func TestAReplicaThatCondemnsItselfStopsLeadingAtOnceAndIsRepaired(t *testing.T) {
+	g := newGroup(t)
+	g.a.host.Do(func() { g.a.Condemn(errors.New("a sum is wrong")) })
+	g.require(!g.a.leads() && !g.a.Sound(), "a still leads, or is a witness")
+	g.awaitProgress(500 * time.Millisecond)
+	g.await(5*time.Second, "a to be repaired", g.a.Sound)
+	g.require(g.a.hasSaid("fetched"), "a was cleared with the same state")
+}
+
+// Only c has the newest entries, far more than it keeps in memory.
+func TestAnOutvotedReplicaPassesOnItsLogAndNeverLeads(t *testing.T) {
+	g := newGroup(t)
+	heal := g.isolate(g.d, g.e)
+	g.c.host.Do(func() { g.c.Condemn(errors.New("a sum is wrong")) })
+	g.Run(5 * time.Second)
+	g.crash(g.a, g.b)
+	heal()
+	before := len(g.history)
+	g.await(5*time.Second, "progress", func() bool {
+		g.require(!g.c.leads() && g.c.Candidacy() == 0, "c's machine leads, or c says that it will")
+		return len(g.history) > before+20
+	})
+}
+
+// Each of the three right replicas may hear the two wrong ones first.
+func TestTwoReplicasThatGoWrongAlikeOutvoteNobodyForGood(t *testing.T) {
+	for first := range protocol.Sites {
+		for second := range first {
+			g := newGroup(t)
+			g.nodes[first].toy.skew++
+			g.nodes[second].toy.skew++
+			g.await(15*time.Second, "five right witnesses", func() bool {
+				return !slices.ContainsFunc(g.nodes, func(n *node) bool { return !n.isRight() || !n.Sound() })
+			})
+		}
+	}
+}
+
+// Two sites return beside the only replica that has a state, whenever the other two may have failed.
+// If that state went wrong at the last moment, the copies are still right.
+func TestCopiesOfTheLastStateAreWitnesses(t *testing.T) {
+	for i := range *seedCount {
+		g := foundGroup(t, *firstSeed+i, Limits{LogBytes: 8 << 10, ChunkBytes: 1 << 10})
+		g.start(g.nodes...)
+		g.Run(2 * time.Second)
+		g.crash(g.d, g.e)
+		g.Run(g.Between(5*time.Second, 6*time.Second))
+		g.crash(g.a, g.b)
+		g.c.toy.skew += i % 2
+		g.c.host.Do(g.c.Replica.SaveSoon)
+		g.Run(100 * time.Millisecond)
+		if g.Chance(0.5) {
+			g.restart(g.c)
+		}
+		g.start(g.d, g.e)
+		g.await(10*time.Second, "two witnesses and a leader", func() bool {
+			return g.d.Sound() && g.e.Sound() && slices.ContainsFunc(g.nodes, (*node).leads)
+		})
+		g.require(g.d.hasSaid("fetched") && g.d.isRight() && g.e.isRight(), "d and e should have copied c's last confirmed checkpoint")
+	}
+}
+
+func TestAnUnconfirmedCopyIsNoWitness(t *testing.T) {
+	g := newGroup(t)
+	g.crash(g.d, g.e)
+	g.Run(pastTheLog)
+	g.crash(g.a, g.b)
+	g.c.host.Do(g.c.SaveSoon) // which does not wait to be confirmed
+	g.start(g.d)
+	g.start(g.e)
+	g.awaitHealth(10*time.Second, g.d, g.e)
+	g.restart(g.d)
+	g.require(!g.RunUntil(20*time.Second, func() bool { return g.d.Sound() || g.e.Sound() }), "one state counts as two")
+	g.idle = true
+	g.start(g.a)
+	g.await(5*time.Second, "a to confirm the copies", func() bool { return g.d.Sound() && g.e.Sound() })
 }

@@ -24,7 +24,7 @@ func Mirror(dir, source storage.FS, id uint64) error {
 	if err != nil {
 		return err
 	}
-	if m.dropped || m.filling {
+	if m.dropped || m.filling || m.verdict != sound {
 		return errors.New("the replica has no whole checkpoint")
 	}
 	for _, blob := range m.blobs {

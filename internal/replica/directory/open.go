@@ -35,6 +35,7 @@ type Contents struct {
 
 // A reopening starts the replica from its disk again, as after a crash, once all work has ended.
 type reopening struct {
+	from     state
 	next     *manifest // to write first, if any
 	failures int
 	dueAt    time.Duration
@@ -60,7 +61,8 @@ func (d *Directory) reopen(next *manifest) {
 		d.unclaimed.Store(&machine)
 		d.cfg.Loaded(nil)
 	}
-	d.reopening = &reopening{next: next}
+	d.reopening = reopening{from: d.state, next: next}
+	d.enter(opening)
 }
 
 func (d *Directory) stepReopening(now time.Duration) {
@@ -90,15 +92,22 @@ func (d *Directory) resume(contents Contents, damage error) {
 		if d.reopening.failures == 0 {
 			d.cfg.Log.Error("this replica cannot read what it has promised: it waits for the error to pass, or for three others to do without it", "damage", damage)
 		}
-		d.reopening = &reopening{failures: d.reopening.failures + 1, dueAt: now + retryOpen}
+		d.reopening = reopening{failures: d.reopening.failures + 1, dueAt: now + retryOpen}
 		return
 	}
-	d.reopening, d.opened = nil, opened{
+	switch {
+	case m.dropped:
+		d.enter(fetching)
+	case contents.Tail.After.Index > m.at.Index:
+		d.enter(unusable)
+	default:
+		d.enter(loading)
+	}
+	d.opened = opened{
 		openedAt: now,
 		manifest: m,
 		log:      contents.Log,
-		unusable: !m.dropped && contents.Tail.After.Index > m.at.Index,
-		digests:  digests{self: self, origin: m.origin},
+		digests:  digests{self: self, verdict: m.verdict, origin: m.origin},
 		// Replicas count the same entries, and would otherwise all have their disks busy with a checkpoint at once.
 		unsavedBytes: d.cfg.CheckpointBytes / protocol.Sites * int(self),
 	}

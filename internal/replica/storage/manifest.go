@@ -20,7 +20,7 @@ const ManifestName = "manifest"
 // the version's number and ends with a checksum. In this one, a half has in between the
 // file's own identity, the body, and zeros up to the end of a page.
 const (
-	manifestVersion = 3
+	manifestVersion = 4
 	pageBytes       = 4096
 )
 
