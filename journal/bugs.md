@@ -238,6 +238,7 @@ audits and moves only added tests, and the benchmark's choice of threads leaves 
 | A change of members with an unknown step was skipped in silence. The test of unknown entries tried only an unknown kind. The trials' test stops at the leader, since the Raft library turns its proposal into an empty entry, which is now caught too. `TestAFollowerStopsAtAnUnknownChangeOfMembers` reaches the follower. | outside trials, finding 31; `TestAnUnknownChangeOfMembersStopsTheProcess` | the same |
 | Deleting the log's empty last segment at three sites stopped a group for good. A unit test demanded that this count as damage, and no test did it at three sites. | outside trials, finding 31; `TestAnyOneFileHarmedAtThreeSites` | storage: make a missing empty segment again, and wait for descriptors |
 | A replica with no free file descriptor exited, and blamed its disk. The tests only tried to use up descriptors from outside, which fails. | outside trials, finding 31; `TestShortageOfDescriptorsStopsNoReplica` | the same |
+| An outvoted replica forgot the verdict at a restart or at the next equal digest, and served its state again. Every test of a wrong state kept that replica running, with a digest that stayed wrong. | outside trials, finding 25; `TestOneWrongStateNeverReplacesAllTheRightOnes` | directory: keep a verdict until the state is replaced, and install only confirmed checkpoints |
 
 ### A test that raced with a drain
 

@@ -188,7 +188,10 @@ func TestAnUnconfirmedCopyIsNoWitness(t *testing.T) {
 	g.awaitHealth(10*time.Second, g.d, g.e)
 	g.restart(g.d)
 	g.require(!g.RunUntil(20*time.Second, func() bool { return g.d.Sound() || g.e.Sound() }), "one state counts as two")
+
 	g.idle = true
-	g.start(g.a)
-	g.await(5*time.Second, "a to confirm the copies", func() bool { return g.d.Sound() && g.e.Sound() })
+	g.wipe(g.a)
+	g.require(!g.RunUntil(5*time.Second, g.d.Sound), "b may yet return with a state of its own")
+	g.wipe(g.b)
+	g.await(5*time.Second, "the only state to stand", func() bool { return g.d.Sound() && g.e.Sound() })
 }

@@ -157,6 +157,7 @@ func TestALeaderWhoseLinksKeepDroppingIsReplaced(t *testing.T) {
 
 func TestASourceWhoseLinkKeepsDroppingIsGivenUp(t *testing.T) {
 	g := newGroup(t)
+	g.archiveBytes = 4 << 10 // or the whole checkpoint may slip through before the link's losses can be known
 	g.crash(g.e)
 	g.Run(20 * time.Second)
 	g.start(g.e)
