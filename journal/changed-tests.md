@@ -15,3 +15,6 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | the chaos test's round of episodes | 30 episodes | the same, and those for recovery, so a seed gives another order | Issue 23. The episode for `one-port` failed in its first run, and is outside the round, behind the `findings` tag, until finding 39 is fixed. | As strict for a whole round: every old episode and limit is kept and four are added, though a run of fixed length now meets about an eighth fewer of the old ones. |
 | `timedPlan` | fetches at 60 MiB/s | 256 MiB/s | That is the rate in production. Written by the outside trials. | As strict: a faster fetch competes harder with payments. |
 | `TestAMissingSegmentIsDamage` | the loss of any segment but the first is damage | the same but for the empty last one, with `TestOnlyTheEmptySegmentMayBeMissingAtTheEnd` beside it | Finding 31: deleting the empty file at three sites stopped a group for good. | As strict: the one case it drops, the empty last segment, is what finding 31 requires to be harmless, and the new test demands damage at every length when a segment with records goes with it, also after a power cut. |
+| `TestAReplicaThatReopensAShorterLogRecoversAsAfterARestart` | whoever won after a power cut led | the damaged replica does not lead | If it led, its hand-over added a record, and the scene never happened. | As strict: the damage, the limits and the assertions are the same; keeping c from leading only makes sure that the damaged record is its last, which the test always needed. |
+| `TestASourceWhoseLinkKeepsDroppingIsGivenUp` | a checkpoint of about 8 KB | 64 KB more | The whole checkpoint could arrive within a second, before any loss was known, and the test then complained that the source had been kept. | Stricter: the same fault and the same 3 s with a larger checkpoint, so the source cannot be kept by finishing early. |
+| the tests of `replica` that call `SaveSoon` | the replica's method | a helper of that name, which does not wait for the checkpoint to be confirmed | The method now waits, so a wrong state would never reach the disk. | As strict: the tests still get a checkpoint onto the disk at once, wrong or not, which is now the harder case; the waiting path has its own tests. |

@@ -24,6 +24,13 @@ A checkpoint does not wait if the present one is damaged or incomplete, if a pee
 to confirm it. The older rule, which counts origins and not replicas, covers those. If all five replicas are copies of one state, that
 state stands, since otherwise replacing two lost sites would never end the wait.
 
+`TestOneWrongStateNeverReplacesAllTheRightOnes` passes 400 of 400 seeds. If the wrong replica's checkpoint is made not to wait, 1 of 400 fails:
+the right replicas fall behind and copy it, one after another, before any comparison can commit. So a replica prefers a source that
+need not save a checkpoint for it.
+
+An outvoted replica keeps its confirmed checkpoint for as long as its log has room. If none of the five has a state to give, it loads that
+checkpoint again, so that a bug which condemns all five does not stop the group for good.
+
 An outvoted replica may win an election, because it may be the only one with the newest log, and only a leader can bring a replica up from far
 behind. Its machine is not told to lead, and it hands over as soon as a follower keeps up.
 

@@ -124,6 +124,21 @@ func TestAReplicaThatCondemnsItselfStopsLeadingAtOnceAndIsRepaired(t *testing.T)
 	g.require(g.a.hasSaid("fetched"), "a was cleared with the same state")
 }
 
+// A bug could do this.
+func TestAGroupInWhichAllAreCondemnedGoesBackToAConfirmedCheckpoint(t *testing.T) {
+	g := newGroup(t)
+	g.Run(5 * time.Second)
+	for _, n := range g.nodes {
+		n.toy.skew++
+		n.host.Do(func() { n.Condemn(errors.New("a sum is wrong")) })
+		n.host.Do(n.Replica.SaveSoon)
+	}
+	g.await(10*time.Second, "five right witnesses", func() bool {
+		return !slices.ContainsFunc(g.nodes, func(n *node) bool { return !n.isRight() || !n.Sound() })
+	})
+	g.awaitProgress(time.Second)
+}
+
 // Only c has the newest entries, far more than it keeps in memory.
 func TestAnOutvotedReplicaPassesOnItsLogAndNeverLeads(t *testing.T) {
 	g := newGroup(t)
@@ -188,6 +203,7 @@ func TestAnUnconfirmedCopyIsNoWitness(t *testing.T) {
 	g.awaitHealth(10*time.Second, g.d, g.e)
 	g.restart(g.d)
 	g.require(!g.RunUntil(20*time.Second, func() bool { return g.d.Sound() || g.e.Sound() }), "one state counts as two")
+	g.require(g.c.leads(), "a copy leads, though the original could")
 
 	g.idle = true
 	g.wipe(g.a)
