@@ -18,3 +18,4 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestAReplicaThatReopensAShorterLogRecoversAsAfterARestart` | whoever won after a power cut led | the damaged replica does not lead | If it led, its hand-over added a record, and the scene never happened. | As strict: the damage, the limits and the assertions are the same; keeping c from leading only makes sure that the damaged record is its last, which the test always needed. |
 | `TestASourceWhoseLinkKeepsDroppingIsGivenUp` | a checkpoint of about 8 KB | 64 KB more | The whole checkpoint could arrive within a second, before any loss was known, and the test then complained that the source had been kept. | Stricter: the same fault and the same 3 s with a larger checkpoint, so the source cannot be kept by finishing early. |
 | the tests of `replica` that call `SaveSoon` | the replica's method | a helper of that name, which does not wait for the checkpoint to be confirmed | The method now waits, so a wrong state would never reach the disk. | As strict: the tests still get a checkpoint onto the disk at once, wrong or not, which is now the harder case; the waiting path has its own tests. |
+| `TestImportsPointOneWay` | only the lab may import `lab/fund` | only the lab may import any of the lab | Issue 24. | Stricter: it forbade one lab package outside the lab, and now forbids them all. |
