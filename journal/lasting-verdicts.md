@@ -25,7 +25,7 @@ to confirm it. The older rule, which counts origins and not replicas, covers tho
 state stands, since otherwise replacing two lost sites would never end the wait.
 
 `TestOneWrongStateNeverReplacesAllTheRightOnes` passes 400 of 400 seeds. If the wrong replica's checkpoint is made not to wait, 1 of 400 fails:
-the right replicas fall behind and copy it, one after another, before any comparison can commit. So a replica prefers a source that
+the right replicas fall behind and copy it, one after another, before any comparison can commit. So while nothing commits, a replica prefers a source that
 need not save a checkpoint for it.
 
 An outvoted replica keeps its confirmed checkpoint for as long as its log has room. If none of the five has a state to give, it loads that
