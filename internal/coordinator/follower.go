@@ -22,7 +22,8 @@ const (
 // A follower tells its own site's validators "confirmed", sooner than a distant leader can.
 // It goes by the same facts: an Admit that it has applied and that accepted the attempt,
 // and the votes that this site's shard replicas have applied. It says nothing else. The
-// leader answers too, so a follower may forget anything at any time.
+// leader answers too, so a follower may forget anything at any time. The leader does the
+// same for its own site when the shards are led from elsewhere.
 type follower struct {
 	*common
 	tallies   []*tally       // in log order
@@ -44,18 +45,41 @@ type tally struct {
 	answerAt time.Duration // for those
 }
 
-// applied follows up an entry that the ledger has just applied.
-func (f *follower) applied(e *entry) {
+// admitted follows up an entry that the ledger has applied, given the batch that it admits, if any.
+func (f *follower) admitted(id protocol.BatchID) {
 	f.tallies = slices.DeleteFunc(f.tallies, func(t *tally) bool { return t.open == 0 })
-	if len(e.admit.refs) == 0 {
+	b := f.ledger.batch(id)
+	if b == nil || f.tally(id) != nil {
 		return
 	}
-	if e.admit.sites().Has(f.Self.Site) {
-		f.tallies, f.out.WantEarlyCommits = append(f.tallies, f.newTally(f.ledger.batch(e.admit.batch))), true
+	if b.sites().Has(f.Self.Site) {
+		f.tallies, f.out.WantEarlyCommits = append(f.tallies, f.newTally(b)), true
 	}
 	f.unmatched = slices.DeleteFunc(f.unmatched, func(r shardReceipt) bool {
-		return f.count(r) || r.Batch.Compare(e.admit.batch) <= 0
+		return f.count(r) || r.Batch.Compare(id) <= 0
 	})
+}
+
+// inherit goes on counting for this site when this replica stops leading. The payments whose votes
+// are already on their way then need not wait until a successor has asked for those again.
+func (f *follower) inherit(runs []*run) {
+	for _, r := range runs {
+		f.admitted(r.id)
+		for _, p := range r.participants {
+			if p.receipt != nil {
+				f.receiveVotes(p.shard, []protocol.Receipt{*p.receipt})
+			}
+		}
+	}
+}
+
+// tally returns a batch's tally, or nil.
+func (f *follower) tally(id protocol.BatchID) *tally {
+	at := slices.IndexFunc(f.tallies, func(t *tally) bool { return t.admit.batch == id })
+	if at < 0 {
+		return nil
+	}
+	return f.tallies[at]
 }
 
 func (f *follower) newTally(b *batch) *tally {
@@ -68,9 +92,9 @@ func (f *follower) newTally(b *batch) *tally {
 	return t
 }
 
-func (f *follower) receiveVotes(shard uint16, m *protocol.LocalVotes) {
-	for i := range m.Receipts {
-		if r := (shardReceipt{shard, &m.Receipts[i]}); !f.count(r) {
+func (f *follower) receiveVotes(shard uint16, receipts []protocol.Receipt) {
+	for i := range receipts {
+		if r := (shardReceipt{shard, &receipts[i]}); !f.count(r) {
 			f.unmatched = append(f.unmatched[max(len(f.unmatched)+1-maxUnmatchedReceipts, 0):], r)
 		}
 	}
@@ -78,12 +102,11 @@ func (f *follower) receiveVotes(shard uint16, m *protocol.LocalVotes) {
 
 // count takes one shard's votes, and reports whether their batch has a tally.
 func (f *follower) count(r shardReceipt) (known bool) {
-	at := slices.IndexFunc(f.tallies, func(t *tally) bool { return t.admit.batch == r.Batch })
-	if at < 0 {
+	t := f.tally(r.Batch)
+	if t == nil {
 		return false
 	}
-	t := f.tallies[at]
-	at = slices.IndexFunc(t.uncounted, func(p part) bool { return p.shard == r.shard && len(p.attempts) == len(r.Votes) })
+	at := slices.IndexFunc(t.uncounted, func(p part) bool { return p.shard == r.shard && len(p.attempts) == len(r.Votes) })
 	if at < 0 {
 		return true
 	}
