@@ -14,9 +14,9 @@ import (
 
 // The tables of a store. A key is the table, then the owner's name and a zero
 // byte, then what is listed here. Coins are in their canonical bytes, and other values in JSON.
+// Package kv seals the values. The keys are in the clear.
 const (
-	genesisTable  = 'g' // of the whole store: genesis
-	importedTable = 'i' // of the whole store: address → the owner that has this imported key
+	genesisTable = 'g' // of the whole store: genesis
 
 	ownerTable   = 'o' // → owner
 	balanceTable = 'b' // → Balance
@@ -24,15 +24,17 @@ const (
 	// missingTable, or an input of a pending payment, or else it has been spent.
 	// All three are in order of time, so that a commit writes the same few pages
 	// however many coins there are. A coin's class is the number of bits in its value.
-	coinTable      = 'c' // its payment's expiry or 0 if it was imported, payment id, index → coin
+	coinTable      = 'c' // its payment's expiry or 0 if a salvage could not find that, payment id, index → entry
 	spendableTable = 's' // class, time of entry, payment id, index → coin
 	missingTable   = 'm' // likewise
+	heldTable      = 'h' // the expiry of an order, payment id, index → a coin that the order will redeem
 
 	paymentTable = 'p' // expiry, digest → saved
 	pendingTable = 'q' // digest, expiry → its ref, while the outcome is unknown
 
 	requestTable = 'r' // address → a Request that this wallet has made
 	paidTable    = 'a' // address, amount, reference → the ref of the latest payment of someone else's request
+	refundTable  = 'w' // payment id, index → owed, for a coin that did not pay its request
 )
 
 // An account is one owner's part of the tables, within a transaction. Its
@@ -44,8 +46,6 @@ type account struct {
 
 // An owner is what seldom changes of an account.
 type owner struct {
-	// ImportedKey, if set, replaces the derived key. It is encrypted under the seed.
-	ImportedKey []byte `json:"imported_key,omitempty"`
 	// Authority is the latest of the issuer's authority coins that this wallet knows of, if any.
 	Authority *money.Coin `json:"authority,omitempty"`
 }
@@ -102,15 +102,37 @@ func (a account) coinKey(c money.Coin, expiry int64) []byte {
 	return a.key(coinTable, bigEndian(uint64(expiry)), coinName(c))
 }
 
+// An entry says how a coin came to the account.
+type entry struct {
+	Coin []byte `json:"coin"`
+	// Received is when its receipt was shown, in Unix nanoseconds. It is 0 for the wallet's own outputs.
+	Received  int64  `json:"received,omitempty"`
+	Reference string `json:"reference,omitempty"` // of the request to whose address it was sent
+	Mismatch  string `json:"mismatch,omitempty"`  // why it did not pay that request
+}
+
 // gain makes a coin spendable, unless the account has held it before. It is the only way in.
-func (a account) gain(c money.Coin, expiry int64) bool {
+func (a account) gain(c money.Coin, expiry int64, e entry) bool {
 	if a.knows(c, expiry) {
 		return false
 	}
-	a.tx.Set(a.coinKey(c, expiry), c.Append(nil))
+	e.Coin = c.Append(nil)
+	save(a.tx, a.coinKey(c, expiry), e)
 	a.put(spendableTable, c)
 	return true
 }
+
+// held returns the coins that orders which are still valid will redeem.
+func (a account) held(now time.Time) map[money.Coin]bool {
+	coins := make(map[money.Coin]bool)
+	for _, raw := range a.tx.Ascend(a.key(heldTable), bigEndian(uint64(now.Unix()))) {
+		coins[must(money.DecodeCoin(raw))] = true
+	}
+	return coins
+}
+
+// mayPay fails while the wallet knows that it is stale.
+func (a account) mayPay() error { return a.balance().Err() }
 
 const largestClass = 56
 
@@ -155,11 +177,20 @@ func (a account) take(table byte, coins ...money.Coin) (taken []money.Coin) {
 }
 
 func (a account) count(table byte, coins int, value uint64) {
+	if coins == 0 {
+		return
+	}
 	a.adjust(func(b *Balance) {
-		if table == missingTable {
-			b.Missing += value
-		} else {
+		if table == spendableTable {
 			b.Spendable, b.Coins = b.Spendable+value, b.Coins+coins
+			return
+		}
+		b.Missing += value
+		switch {
+		case coins > 0 && b.Stale == NotStale:
+			b.Stale = CoinsMissing
+		case b.Missing == 0 && b.Stale == CoinsMissing:
+			b.Stale = NotStale
 		}
 	})
 }
@@ -216,6 +247,12 @@ func (a account) setPayment(s saved) {
 // pending returns the pending payments whose digests begin with a prefix.
 func (a account) pending(prefix []byte) []money.Ref {
 	return decodeAll[money.Ref](a.tx.Ascend(a.key(pendingTable, prefix), nil))
+}
+
+// isPending reports whether a payment, or another copy of the same order, is pending.
+func (a account) isPending(r money.Ref) bool {
+	s, found := a.payment(r) // unlike a scan, this fails if the row has been removed
+	return found && s.pending() || len(a.pending(r.Digest[:])) > 0
 }
 
 func decodeAll[T any](pairs iter.Seq2[[]byte, []byte]) (all []T) {

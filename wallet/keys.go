@@ -8,36 +8,23 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
+	"slices"
 	"strings"
 
-	"github.com/cosmos/go-bip39"
 	"golang.org/x/crypto/argon2"
 	"golang.org/x/crypto/chacha20poly1305"
+	"golang.org/x/text/unicode/norm"
 
 	"kestrel.example/kestrel/money"
 	"kestrel.example/kestrel/wallet/internal/kv"
 )
 
-// ErrPassphrase means that a wallet file is encrypted under another passphrase.
+// ErrPassphrase means that a wallet file is encrypted under another passphrase, or under none.
 var ErrPassphrase = errors.New("the passphrase is wrong")
-
-// NewPhrase returns a new recovery phrase: 24 random words, as in BIP 39.
-func NewPhrase() string {
-	entropy := make([]byte, 32)
-	rand.Read(entropy)
-	return must(bip39.NewMnemonic(entropy))
-}
 
 // A seed is the secret that a recovery phrase stands for. Every key comes from it.
 type seed []byte
-
-func seedOf(phrase string) (seed, error) {
-	s, err := bip39.NewSeedWithErrorChecking(strings.Join(strings.Fields(strings.ToLower(phrase)), " "), "")
-	if err != nil { // whose text would quote a word of the secret
-		return nil, errors.New("that is not a recovery phrase: check each word, and their order")
-	}
-	return s, nil
-}
 
 // derive gives each purpose a secret of its own. No part but the last may hold a zero byte.
 func (s seed) derive(purpose ...string) []byte {
@@ -52,42 +39,53 @@ func (s seed) cipher(purpose string) cipher.AEAD {
 	return must(chacha20poly1305.NewX(s.derive(purpose)))
 }
 
-// A header is the part of a wallet file that its mirror lacks: the seed, encrypted under the passphrase.
-type header struct {
-	Version int    `json:"version"`
-	Salt    []byte `json:"salt"`
-	Seed    []byte `json:"seed"`
+func (s seed) fileKeys() kv.Keys {
+	return kv.Keys{Rows: s.cipher("rows"), State: s.cipher("state"), Mirror: s.cipher("mirror"), Digest: s.derive("digest")}
 }
 
-const storeVersion = 3
+// A header is the part of a wallet file that its mirror lacks: the seed, encrypted under the passphrase.
+type header struct {
+	Version int    `json:"version"` // which also fixes the cost of Argon2id
+	Salt    []byte `json:"salt"`
+	Seed    []byte `json:"seed"`
+	// Checksum keeps damage from being reported as a wrong passphrase.
+	Checksum uint32 `json:"checksum"`
+}
+
+const storeVersion = 4
 
 func lock(s seed, passphrase string) []byte {
 	h := header{Version: storeVersion, Salt: []byte(rand.Text())}
 	h.Seed = kv.Seal(h.cipher(passphrase), s, nil)
+	h.Checksum = h.checksum()
 	return must(json.Marshal(h))
 }
 
 func unlock(text []byte, passphrase string) (seed, error) {
 	var h header
-	if err := json.Unmarshal(text, &h); err != nil {
-		return nil, fmt.Errorf("its header is damaged: %w", err)
-	}
-	if h.Version != storeVersion {
-		return nil, fmt.Errorf("its version is %d and this program reads %d", h.Version, storeVersion)
+	err := json.Unmarshal(text, &h)
+	if err != nil || h.Version != storeVersion || h.Checksum != h.checksum() {
+		return nil, fmt.Errorf("its header %w, or is not of version %d: keep the file, and restore the wallet to a new one", ErrDamaged, storeVersion)
 	}
 	s, err := kv.Unseal(h.cipher(passphrase), h.Seed, nil)
-	if err != nil {
-		return nil, ErrPassphrase
+	if err == nil {
+		return s, nil
 	}
-	return s, nil
+	if _, err := kv.Unseal(h.cipher(""), h.Seed, nil); err == nil {
+		return nil, fmt.Errorf("%w: one was given, and the file has none; if it should have one, someone has put another file in its place", ErrPassphrase)
+	}
+	return nil, ErrPassphrase
 }
 
+func (h header) checksum() uint32 { return crc32.ChecksumIEEE(slices.Concat(h.Salt, h.Seed)) }
+
 // cipher makes each guess at a passphrase costly, with the second setting of Argon2id in RFC 9106.
+// It normalises the passphrase, since keyboards differ in how they encode a letter with an accent.
 func (h header) cipher(passphrase string) cipher.AEAD {
 	const passes, memoryKiB, lanes = 3, 64 << 10, 4
 	key := make([]byte, chacha20poly1305.KeySize) // without a passphrase there is nothing to guess
 	if passphrase != "" {
-		key = argon2.IDKey([]byte(passphrase), h.Salt, passes, memoryKiB, lanes, chacha20poly1305.KeySize)
+		key = argon2.IDKey([]byte(norm.NFKD.String(passphrase)), h.Salt, passes, memoryKiB, lanes, chacha20poly1305.KeySize)
 	}
 	return must(chacha20poly1305.NewX(key))
 }

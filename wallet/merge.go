@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"kestrel.example/kestrel/client"
 	"kestrel.example/kestrel/money"
 )
 
@@ -19,35 +20,31 @@ const (
 	maintainInterval = 200 * time.Millisecond
 	// maintainTimeout keeps a wallet whose payment is stuck from holding up the rest for long.
 	maintainTimeout = 10 * time.Second
+	// verifyInterval is the longest that damage to a part of a file which is not in use goes unnoticed.
+	verifyInterval = time.Hour
 )
 
 var errNothingToMerge = errors.New("there is nothing to merge")
 
 // Merge turns up to 1,024 of the smallest coins into one, if the wallet has more
-// than a few hundred. It reports whether it did.
+// than a few hundred. It leaves those of a prepared order. It reports whether it merged any.
 func (w *Wallet) Merge(ctx context.Context, c Cluster) (merged bool, _ error) {
 	return w.merge(ctx, c, func(a account) []money.Coin {
 		coins := a.balance().Coins
 		if coins <= mergeAboveCoins {
 			return nil
 		}
-		return gather(a.smallest(spendableTable, 0), min(coins-keptCoins+1, money.MaxInputs), money.MaxValue)
+		return gather(without(a.held(clusterTime(c.Info())), a.smallest(spendableTable, 0)), min(coins-keptCoins+1, money.MaxInputs), money.MaxValue)
 	})
 }
 
 func (w *Wallet) merge(ctx context.Context, c Cluster, choose func(account) []money.Coin) (merged bool, _ error) {
 	p, err := w.send(ctx, c, func(a account) (saved, error) {
-		p := w.draft(c.Info())
-		p.Inputs = choose(a)
-		for value := valueOf(p.Inputs); value > 0; value -= min(value, money.MaxValue) {
-			p.Outputs = append(p.Outputs, money.Output{KeyVersion: c.Info().KeyVersion, Owner: w.Address(), Value: min(value, money.MaxValue)})
-		}
+		p := w.toSelf(c.Info(), choose(a))
 		if len(p.Outputs) >= len(p.Inputs) {
 			return saved{}, errNothingToMerge
 		}
-		c.Info().Steer(&p)
-		s, _ := w.reserve(a, p)
-		return s, nil
+		return w.reserve(a, p)
 	})
 	if errors.Is(err, errNothingToMerge) {
 		return false, nil
@@ -58,13 +55,33 @@ func (w *Wallet) merge(ctx context.Context, c Cluster, choose func(account) []mo
 	return err == nil, err
 }
 
+// toSelf returns a payment of some coins to the wallet's own address.
+func (w *Wallet) toSelf(info client.Info, inputs []money.Coin) money.Payment {
+	p := w.draft(info)
+	p.Inputs = inputs
+	for value := valueOf(inputs); value > 0; value -= min(value, money.MaxValue) {
+		p.Outputs = append(p.Outputs, money.Output{KeyVersion: info.KeyVersion, Owner: w.Address(), Value: min(value, money.MaxValue)})
+	}
+	if len(inputs) > 0 {
+		info.Steer(&p)
+	}
+	return p
+}
+
 // Maintain works in the background of a long-lived program, until ctx ends. For
-// every wallet in the store, it finishes pending payments and merges small coins.
-// It passes each failure to report, and tries again later. Run one for each store.
+// every wallet in the store, it finishes pending payments and merges small coins. Once
+// an hour it calls [Store.Verify]. It passes each failure to report, and tries again later. Run one for each store.
 func (s *Store) Maintain(ctx context.Context, c Cluster, report func(error)) {
 	s.activity.takeTouched()
 	owners, err := s.Owners()
+	verify := time.NewTicker(verifyInterval)
+	defer verify.Stop()
 	for ctx.Err() == nil {
+		select {
+		case <-verify.C:
+			err = errors.Join(err, s.Verify())
+		default:
+		}
 		if err != nil {
 			report(err)
 		}
@@ -98,7 +115,7 @@ func (s *Store) maintain(ctx context.Context, c Cluster, name string) (merged bo
 	if err := w.Resume(ctx, c); err != nil {
 		return false, err
 	}
-	if b, err := w.Balance(); err != nil || b.Coins <= mergeAboveCoins {
+	if b, err := w.Balance(); err != nil || b.Coins <= mergeAboveCoins || b.Stale != NotStale {
 		return false, err
 	}
 	return w.Merge(ctx, c)

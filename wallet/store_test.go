@@ -2,6 +2,8 @@ package wallet_test
 
 import (
 	"bytes"
+	"crypto/pbkdf2"
+	"crypto/sha512"
 	"encoding/json"
 	"io/fs"
 	"math/rand/v2"
@@ -11,9 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cosmos/go-bip39"
-
-	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/money"
 	"kestrel.example/kestrel/wallet"
 )
@@ -58,23 +57,16 @@ func TestKeysFollowFromThePhrase(t *testing.T) {
 	wantError(t, err, "not a recovery phrase")
 }
 
-// The library reads a phrase as one large number, in which leading zeros are easy to lose.
-func TestPhraseMayBeginWithZeros(t *testing.T) {
-	for zeros := range 33 {
-		entropy := append(make([]byte, zeros), bytes.Repeat([]byte{0x9d}, 32-zeros)...)
-		createWith(t, must(bip39.NewMnemonic(entropy)), wallet.Options{})
-	}
-}
-
 func TestNoKeyIsInTheFileAndNothingInTheMirrorCanBeRead(t *testing.T) {
 	l, options := newLedger(), wallet.Options{Passphrase: "open sesame", Mirror: filepath.Join(t.TempDir(), "mirror")}
-	w, key := createWith(t, phrase, options), money.GenerateKey()
-	receipts := l.give(key.Owner(), 1, 5)
-	must(w.store.Import("grandmother", writeOld(t, key, receipts)))
+	w := createWith(t, phrase, options)
+	grandmother := must(w.store.AddWallet("grandmother"))
+	receipts := l.give(grandmother.Address(), 1, 5)
+	must(grandmother.Receive(t.Context(), l, receipts[0]))
 	check(w.Close())
 
-	file, mirror, imported := must(os.ReadFile(w.path)), must(os.ReadFile(options.Mirror)), key.Seed()
-	for _, secret := range [][]byte{[]byte(phrase), bip39.NewSeed(phrase, ""), imported[:]} {
+	file, mirror := must(os.ReadFile(w.path)), must(os.ReadFile(options.Mirror))
+	for _, secret := range [][]byte{[]byte(phrase), must(pbkdf2.Key(sha512.New, phrase, []byte("mnemonic"), 2048, 64))} {
 		inJSON := must(json.Marshal(secret))
 		for _, form := range [][]byte{secret, inJSON[1:40], must(money.Seed(secret[:32]).MarshalText())} {
 			if bytes.Contains(file, form) || bytes.Contains(mirror, form) {
@@ -113,8 +105,8 @@ func TestPhraseAndMirrorRestoreEverything(t *testing.T) {
 	mirror := filepath.Join(t.TempDir(), "mirror")
 	w = adopt(t, w.path, must(wallet.Open(w.path, wallet.Options{Mirror: mirror})))
 
-	key := money.GenerateKey()
-	must(w.store.Import("old", writeOld(t, key, l.give(key.Owner(), 2, 4))))
+	old := testWallet{Wallet: must(w.store.AddWallet("old"))}
+	old.receiveAll(t, l, l.give(old.Address(), 2, 4))
 	payer.receiveAll(t, l, l.give(payer.Address(), 1, 50))
 	receipt := receiptOf(must(payer.PayRequest(ctx, l, must(w.NewRequest("order-1", 50, time.Now().Add(time.Hour))))))
 	must(w.Receive(ctx, l, receipt))
@@ -200,60 +192,4 @@ func TestDamagedFileIsAnError(t *testing.T) {
 	if failures == 0 {
 		t.Error("no damage was noticed")
 	}
-}
-
-// writeOld writes a wallet of the first release.
-func writeOld(t testing.TB, key money.PrivateKey, receipts []wallet.Receipt, pending ...money.Payment) string {
-	var coins []money.Coin
-	for _, r := range receipts {
-		coins = append(coins, r.Coin)
-	}
-	var payments []any
-	for _, p := range pending {
-		payments = append(payments, map[string]any{"bytes": p.Encode(), "reason": api.Reason_REASON_UNDECIDED})
-	}
-	path := filepath.Join(t.TempDir(), "old.wallet")
-	check(os.WriteFile(path, must(json.Marshal(map[string]any{
-		"version": 1, "network": network, "private_key": key.Seed(), "coins": coins, "payments": payments,
-		"authority": money.GenesisAuthority(network, issuer),
-	})), 0o600))
-	return path
-}
-
-func TestOldFileIsImportedOnce(t *testing.T) {
-	l, w, key := newLedger(), create(t), money.GenerateKey()
-	receipts := l.give(key.Owner(), 3, 100)
-	pending := money.Payment{
-		Network: network, Expiry: l.Info().Expiry(), Inputs: []money.Coin{receipts[0].Coin},
-		Outputs: []money.Output{{Owner: issuer, Value: 30}, {Owner: key.Owner(), Value: 70}},
-	}
-	pending.Sign(key)
-	path := writeOld(t, key, append(receipts, receipts[1]), pending) // the first release could list a coin twice
-	wantError(t, errorOf(wallet.Open(path, wallet.Options{})), "import this one")
-
-	old := testWallet{Wallet: must(w.store.Import("old", path))}
-	wantErrorIs(t, errorOf(os.Stat(path)), fs.ErrNotExist)
-	wantError(t, errorOf(w.store.Import("twin", path+".imported")), "imported already")
-	wantError(t, errorOf(w.store.Wallet("twin")), "no owner")
-	wantErrorIs(t, errorOf(old.Receive(t.Context(), l, receipts[2])), wallet.ErrReceived)
-	check(old.Resume(t.Context(), l))
-	wantBalance(t, l, old, 270)
-}
-
-func FuzzImport(f *testing.F) {
-	key := money.GenerateKey()
-	receipts := newLedger().give(key.Owner(), 2, 5)
-	pending := money.Payment{Network: network, Inputs: []money.Coin{receipts[0].Coin}, Outputs: []money.Output{receipts[0].Coin.Output}}
-	f.Add(must(os.ReadFile(writeOld(f, key, receipts, pending))))
-	f.Fuzz(func(t *testing.T, text []byte) {
-		if !json.Valid(text) {
-			return // not worth a store
-		}
-		path := filepath.Join(t.TempDir(), "w")
-		check(os.WriteFile(path, text, 0o600))
-		if w, err := create(t).store.Import("old", path); err == nil {
-			must(w.Balance())
-			w.Resume(t.Context(), newLedger()) // any error will do, but no panic
-		}
-	})
 }

@@ -25,5 +25,6 @@ func TestCoinIsKeptWhileItsShardDoesNotAnswer(t *testing.T) {
 	must(w.Pay(t.Context(), l, issuer, 70))
 	backup.Pay(t.Context(), silentShards{l}, issuer, 90) // rejected, since one of its two coins is gone
 	wantErrorIs(t, backup.Resume(t.Context(), l), wallet.ErrStale)
+	check(backup.Accept())
 	wantBalance(t, l, backup, 30)
 }

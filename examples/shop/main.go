@@ -54,6 +54,11 @@ func run(ctx context.Context, dir, address string) error {
 	}
 	defer store.Close()
 	go store.Maintain(ctx, cluster, func(err error) { log.Print(err) })
+	go func() { // so that the "kestrel wallet" commands work while the shop has the file open
+		if err := store.Serve(ctx, cluster); err != nil {
+			log.Print(err)
+		}
+	}()
 	till, err := store.Wallet(wallet.DefaultOwner)
 	if err != nil {
 		return err

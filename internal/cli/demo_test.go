@@ -78,9 +78,16 @@ func (d *runningDemo) suggested(program string) (rests []string) {
 	return rests
 }
 
+// The demo's own wallets have no passphrase, so they are refused if one is given.
+var demosOwnWallet = regexp.MustCompile(`@(alice|bob|offline/issuer)\.wallet`)
+
 // try runs a command with --json, in which each @ stands for the demo's directory.
 func (d *runningDemo) try(in, command string) (map[string]any, error) {
 	var out strings.Builder
+	if demosOwnWallet.MatchString(command) {
+		defer d.t.Setenv(passphraseVariable, os.Getenv(passphraseVariable))
+		d.t.Setenv(passphraseVariable, "")
+	}
 	args := strings.Fields(strings.ReplaceAll(command, "@", d.dir+"/") + " --json")
 	if err := execute(d.t.Context(), in, &out, args...); err != nil {
 		return nil, err
@@ -133,6 +140,7 @@ func TestDemoTwiceOnOneDirectory(t *testing.T) {
 	d.t.Setenv(passphraseVariable, "open sesame")
 	d.useWallets()
 	d.runAStall()
+	d.createsNoWalletUnseen()
 	d.holdCeremony()
 	before := d.expect("audit"+atDemo, "balanced", true)
 	if before["minted"] != 1_005_700.0 || before["redeemed"] != 200.0 || before["unspent_value"] != 1_005_500.0 {
@@ -200,10 +208,11 @@ func (d *runningDemo) runAStall() {
 	d.expect("wallet request order-1 --owner stall"+file, "paid", true)
 	d.expect("wallet check"+asStall, "spendable", 75.0)
 	d.expect("wallet merge"+asStall, "coins", 1.0)
-	d.refuse("wallet import old @cluster.toml"+file, "not a wallet of the first release")
 	if owners := d.run("wallet owners" + file)["owners"].(map[string]any); len(owners) != 2 {
 		d.t.Errorf("the owners are %v", owners)
 	}
+	d.keepBooks(phrase)
+	d.refuse("wallet balance --wallet @./alice.wallet", "the file has none")
 	d.t.Setenv(passphraseVariable, "open barley")
 	d.refuse("wallet balance"+file, "passphrase is wrong")
 	d.t.Setenv(passphraseVariable, "")

@@ -37,7 +37,7 @@ func issuerCommand() *cobra.Command {
 func mintCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "mint AMOUNT", Short: "Prepare an order to create money"}
 	address := cmd.Flags().String("to", "", "the address that gets the money (default the wallet's own)")
-	return withOrder(cmd, func(ctx context.Context, p payer, amount uint64, validFor time.Duration) (_ *wallet.Order, err error) {
+	return withOrder(cmd, func(ctx context.Context, p treasurer, amount uint64, validFor time.Duration) (_ *wallet.Order, err error) {
 		to := p.wallet.Address()
 		if *address != "" {
 			if to, err = money.ParseAddress(*address); err != nil {
@@ -50,20 +50,20 @@ func mintCommand() *cobra.Command {
 
 func redeemCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "redeem AMOUNT", Short: "Prepare an order to destroy some of a wallet's money"}
-	return withOrder(cmd, func(ctx context.Context, p payer, amount uint64, validFor time.Duration) (*wallet.Order, error) {
+	return withOrder(cmd, func(ctx context.Context, p treasurer, amount uint64, validFor time.Duration) (*wallet.Order, error) {
 		return p.wallet.PrepareRedeem(ctx, p.cluster, amount, validFor)
 	})
 }
 
 // withOrder makes cmd prepare an order, and either save it or, in a trial, sign and submit it.
-func withOrder(cmd *cobra.Command, prepare func(context.Context, payer, uint64, time.Duration) (*wallet.Order, error)) *cobra.Command {
+func withOrder(cmd *cobra.Command, prepare func(context.Context, treasurer, uint64, time.Duration) (*wallet.Order, error)) *cobra.Command {
 	cmd.Long, cmd.Args = cmd.Short+".\n\n"+ceremonyHelp, takes(1)
 	path := cmd.Flags().String("order", "", "a new file for the order")
 	validFor := cmd.Flags().Duration("valid-for", 24*time.Hour, "how long the key holders have to sign and submit the order")
 	trialKeys := cmd.Flags().StringArray("trial-key", nil, "sign with this key file and submit at once, which only a trial should do; give one for each holder")
 	cmd.MarkFlagsOneRequired("order", "trial-key")
 	cmd.MarkFlagsMutuallyExclusive("order", "trial-key")
-	return withPayer(cmd, func(ctx context.Context, p payer, args []string) error {
+	return withTreasurer(cmd, func(ctx context.Context, p treasurer, args []string) error {
 		amount, err := parseAmount(args[0])
 		if err != nil {
 			return err
@@ -153,7 +153,7 @@ func signCommand() *cobra.Command {
 			return err
 		}
 		cmd.PrintErr(describeOrder(order))
-		if !*yes && !agrees(cmd) {
+		if !*yes && !agrees(cmd, "sign") {
 			return errors.New("nothing was signed")
 		}
 		if err := signOrder(order, *keyPath); err != nil {
@@ -195,8 +195,8 @@ func describeOutput(o money.Output, preposition string) string {
 	return fmt.Sprintf("%d %s %s", o.Value, preposition, o.Owner)
 }
 
-func agrees(cmd *cobra.Command) bool {
-	cmd.PrintErr("Type yes to sign: ")
+func agrees(cmd *cobra.Command, action string) bool {
+	cmd.PrintErrf("Type yes to %s: ", action)
 	answers := bufio.NewScanner(cmd.InOrStdin())
 	agreed := make(chan bool, 1)
 	go func() { agreed <- answers.Scan() && strings.TrimSpace(answers.Text()) == "yes" }()
@@ -214,7 +214,7 @@ func submitCommand() *cobra.Command {
 		Short: "Settle an order, with the signatures from each of its files",
 		Args:  cobra.MinimumNArgs(1),
 	}
-	return withPayer(cmd, func(ctx context.Context, p payer, paths []string) error {
+	return withTreasurer(cmd, func(ctx context.Context, p treasurer, paths []string) error {
 		order, err := wallet.ReadOrder(paths[0])
 		if err != nil {
 			return err

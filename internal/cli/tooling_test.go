@@ -66,8 +66,14 @@ func TestShopSellsOneCoffeeForEachPayment(t *testing.T) {
 			t.Fatalf("%v: want %q once in:\n%s", err, words, out)
 		}
 	}
+	const asShop = " --wallet @shop.wallet "
+	d.expect("wallet balance"+asShop, "spendable", 350.0)
+	d.expect("wallet pay"+asShop+d.address("bob")+" 100", "answer", "confirmed")
+	if receipts := d.run("wallet receipts" + asShop)["receipts"].([]any); len(receipts) != 1 {
+		t.Errorf("the running shop lists %v", receipts)
+	}
 	if err := errors.Join(shop.Process.Signal(os.Interrupt), shop.Wait()); err != nil {
 		t.Fatal(err)
 	}
-	d.expect("wallet balance --wallet @shop.wallet", "spendable", 350.0)
+	d.expect("wallet balance --wallet @shop.wallet", "spendable", 250.0)
 }

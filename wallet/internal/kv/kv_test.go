@@ -8,6 +8,7 @@ import (
 	"slices"
 	"testing"
 
+	"golang.org/x/crypto/chacha20poly1305"
 	"pgregory.net/rapid"
 )
 
@@ -16,7 +17,8 @@ func TestWritesAndScansAgreeWithAMap(t *testing.T) {
 	const keys = 300
 	key := func(i int) []byte { return fmt.Appendf(nil, "k%03d", i) }
 	value, errRefused := make([]byte, 200), errors.New("refused")
-	db, err := Create(filepath.Join(t.TempDir(), "db"), []byte("header"), func(*Tx) {})
+	c := must(chacha20poly1305.NewX(make([]byte, chacha20poly1305.KeySize)))
+	db, err := Create(filepath.Join(t.TempDir(), "db"), []byte("header"), Keys{c, c, c, nil}, func(*Tx) {})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -51,6 +53,9 @@ func TestWritesAndScansAgreeWithAMap(t *testing.T) {
 		want := slices.DeleteFunc(slices.Sorted(maps.Keys(model)), func(k string) bool { return k < string(pivot) })
 		if (err != nil) != refuse || !slices.Equal(got, want) {
 			t.Fatalf("%v: got %v, want %v", err, got, want)
+		}
+		if err := db.Verify(); err != nil {
+			t.Fatal(err)
 		}
 	})
 }

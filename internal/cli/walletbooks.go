@@ -1,0 +1,160 @@
+package cli
+
+import (
+	"context"
+	"encoding/csv"
+	"fmt"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"kestrel.example/kestrel/money"
+	"kestrel.example/kestrel/wallet"
+)
+
+// A book is a table that can be printed as text, JSON or CSV.
+type book struct {
+	columns []string
+	rows    [][]any
+}
+
+// withBook makes cmd print a table. With --json, the rows are under the command's name.
+func withBook(cmd *cobra.Command, read func(wallet.Handle) (book, error)) *cobra.Command {
+	cmd.Args = cobra.NoArgs
+	asCSV := cmd.Flags().Bool("csv", false, "print comma-separated values, after a row of headings")
+	withWallet(cmd, func(w wallet.Handle, out *printer, _ []string) error {
+		b, err := read(w)
+		switch {
+		case err != nil:
+			return err
+		case out.json:
+			return out.print(map[string]any{cmd.Name(): b.objects()}, "")
+		case *asCSV:
+			return csv.NewWriter(cmd.OutOrStdout()).WriteAll(b.cells(defuseFormula))
+		}
+		table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+		for _, row := range b.cells(strings.TrimSpace) {
+			fmt.Fprintln(table, strings.Join(row, "\t"))
+		}
+		return table.Flush()
+	})
+	cmd.MarkFlagsMutuallyExclusive("csv", "json")
+	return cmd
+}
+
+func (b book) objects() []map[string]any {
+	objects := make([]map[string]any, len(b.rows))
+	for i, row := range b.rows {
+		objects[i] = make(map[string]any)
+		for j, column := range b.columns {
+			objects[i][column] = row[j]
+		}
+	}
+	return objects
+}
+
+func (b book) cells(tidy func(string) string) [][]string {
+	lines := [][]string{b.columns}
+	for _, row := range b.rows {
+		line := make([]string, len(row))
+		for i, value := range row {
+			line[i] = tidy(fmt.Sprint(value))
+		}
+		lines = append(lines, line)
+	}
+	return lines
+}
+
+// defuseFormula keeps a spreadsheet from running a reference that a customer chose.
+func defuseFormula(cell string) string {
+	if strings.IndexAny(strings.TrimSpace(cell), "=+-@") == 0 {
+		return "'" + cell
+	}
+	return cell
+}
+
+func stateOf(r wallet.Request) string {
+	switch {
+	case r.Paid():
+		return "paid"
+	case time.Now().Unix() > r.Expiry:
+		return "expired"
+	}
+	return "unpaid"
+}
+
+func requestsCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "requests", Short: "List the wallet's payment requests, and which are paid"}
+	return withBook(cmd, func(w wallet.Handle) (book, error) {
+		requests, err := w.Requests()
+		b := book{columns: []string{"reference", "amount", "state", "expiry", "paid_by"}}
+		for _, r := range requests {
+			paidBy := ""
+			if r.Paid() {
+				paidBy = r.PaidBy.String()
+			}
+			b.rows = append(b.rows, []any{r.Reference, r.Amount, stateOf(r), time.Unix(r.Expiry, 0).UTC().Format(time.RFC3339), paidBy})
+		}
+		return b, err
+	})
+}
+
+// nameOf names a coin by its payment and its place among that payment's outputs.
+func nameOf(c money.Coin) string { return fmt.Sprintf("%s:%d", c.Payment, c.Index) }
+
+func receiptsCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "receipts", Short: "List the receipts that the wallet has taken"}
+	return withBook(cmd, func(w wallet.Handle) (book, error) {
+		receipts, err := w.Receipts()
+		b := book{columns: []string{"time", "amount", "reference", "coin", "mismatch"}}
+		for _, r := range receipts {
+			b.rows = append(b.rows, []any{r.Time.Format(time.RFC3339), r.Coin.Value, r.Reference, nameOf(r.Coin), r.Mismatch})
+		}
+		return b, err
+	})
+}
+
+func refundsCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "refunds", Short: "List the coins that did not pay their requests, and which are still owed back"}
+	return withBook(cmd, func(w wallet.Handle) (book, error) {
+		refunds, err := w.Refunds()
+		b := book{columns: []string{"time", "amount", "reference", "state", "coin", "refunded_by", "mismatch"}}
+		for _, r := range refunds {
+			state, by := "owed", ""
+			if r.Payment != nil {
+				state, by = "refunded", r.Payment.ID().String()
+				if r.Payment.Pending() {
+					state = "pending"
+				}
+			}
+			b.rows = append(b.rows, []any{r.Time.Format(time.RFC3339), r.Coin.Value, r.Reference, state, nameOf(r.Coin), by, r.Mismatch})
+		}
+		return b, err
+	})
+}
+
+func refundCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "refund COIN ADDRESS",
+		Short: `Pay back a coin that "refunds" lists, at most once, to an address that its payer has given`,
+		Args:  takes(2),
+	}
+	return withPayer(cmd, func(ctx context.Context, p payer, args []string) error {
+		to, err := money.ParseAddress(args[1])
+		if err != nil {
+			return err
+		}
+		refunds, err := p.wallet.Refunds()
+		if err != nil {
+			return err
+		}
+		i := slices.IndexFunc(refunds, func(r wallet.Refund) bool { return nameOf(r.Coin) == args[0] })
+		if i < 0 {
+			return fmt.Errorf("this wallet owes no refund for %q: copy the coin from kestrel wallet refunds", args[0])
+		}
+		return p.report(p.wallet.PayRefund(ctx, p.cluster, refunds[i].Coin, to))
+	})
+}

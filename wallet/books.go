@@ -1,0 +1,98 @@
+package wallet
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"kestrel.example/kestrel/money"
+)
+
+// Requests returns every request that the wallet has made, in order of expiry.
+func (w *Wallet) Requests() ([]Request, error) {
+	return read(w, func(a account) []Request {
+		requests := decodeAll[Request](a.tx.Ascend(a.key(requestTable), nil))
+		slices.SortFunc(requests, func(a, b Request) int {
+			return cmp.Or(cmp.Compare(a.Expiry, b.Expiry), cmp.Compare(a.Reference, b.Reference))
+		})
+		return requests
+	})
+}
+
+// Received is the wallet's record of a receipt that it has taken.
+type Received struct {
+	Time time.Time  `json:"time"`
+	Coin money.Coin `json:"coin"`
+	// Reference names the request to whose address the coin was sent, if any.
+	Reference string `json:"reference,omitempty"`
+	// Mismatch says why the coin did not pay that request. It is empty if it did.
+	Mismatch string `json:"mismatch,omitempty"`
+}
+
+// received must be called within a transaction.
+func (e entry) received() Received {
+	return Received{time.Unix(0, e.Received).UTC(), must(money.DecodeCoin(e.Coin)), e.Reference, e.Mismatch}
+}
+
+// Receipts returns every receipt that the wallet has taken, the oldest first.
+func (w *Wallet) Receipts() ([]Received, error) {
+	return read(w, func(a account) (all []Received) {
+		for _, e := range decodeAll[entry](a.tx.Ascend(a.key(coinTable), nil)) {
+			if e.Received != 0 {
+				all = append(all, e.received())
+			}
+		}
+		slices.SortStableFunc(all, func(a, b Received) int { return a.Time.Compare(b.Time) })
+		return all
+	})
+}
+
+// A Refund is the debt for a coin that did not pay its request.
+type Refund struct {
+	Received
+	// Payment is the one that pays it back, if that is confirmed or pending.
+	Payment *Payment `json:"payment,omitempty"`
+}
+
+// owed is a refund in the store.
+type owed struct {
+	Entry entry     `json:"entry"`
+	Ref   money.Ref `json:"ref,omitzero"` // of the latest payment of it
+}
+
+// Refunds returns every refund that the wallet owes or has paid, the oldest first.
+func (w *Wallet) Refunds() ([]Refund, error) {
+	return read(w, func(a account) (refunds []Refund) {
+		for _, o := range decodeAll[owed](a.tx.Ascend(a.key(refundTable), nil)) {
+			r := Refund{Received: o.Entry.received()}
+			if s, found := a.payment(o.Ref); found && s.mayHavePaid() {
+				r.Payment = new(s.decode())
+			}
+			refunds = append(refunds, r)
+		}
+		slices.SortStableFunc(refunds, func(a, b Refund) int { return a.Time.Compare(b.Time) })
+		return refunds
+	})
+}
+
+// PayRefund is [Wallet.Pay] for one of [Wallet.Refunds], which it pays at most once. A
+// coin does not say who sent it, so ask the payer for an address.
+func (w *Wallet) PayRefund(ctx context.Context, c Cluster, coin money.Coin, to money.Owner) (Payment, error) {
+	return w.pay(ctx, c, coin.Value, func(a account) (saved, error) {
+		var o owed
+		key := a.key(refundTable, coinName(coin))
+		if !load(a.tx, key, &o) || o.Entry.received().Coin != coin {
+			return saved{}, fmt.Errorf("this wallet owes no refund for that coin of payment %s", coin.Payment)
+		}
+		if s, found := a.payment(o.Ref); found && s.mayHavePaid() {
+			return s, nil
+		}
+		s, err := w.planTransfer(a, c.Info(), to, coin.Value, math.MaxInt64)
+		o.Ref = s.Ref
+		save(a.tx, key, o)
+		return s, err
+	})
+}

@@ -1,0 +1,176 @@
+package kv
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"runtime/debug"
+	"time"
+
+	bolt "go.etcd.io/bbolt"
+	bolterrors "go.etcd.io/bbolt/errors"
+)
+
+// ErrDamaged means that a file does not hold what was written to it.
+var ErrDamaged = errors.New("is damaged or has been altered")
+
+// Commit is replaced by tests, to make a write fail.
+var Commit = (*bolt.Tx).Commit
+
+const lockTimeout = time.Second
+
+// A file is a bbolt database that this process has locked: a store or a mirror.
+type file struct {
+	*bolt.DB
+	path      string
+	raw       *os.File // which bbolt owns
+	pageBytes int
+	commits   uint64 // bbolt's number for the last commit that we found or made
+	remedy    string // what its owner should do if it is damaged
+}
+
+// createFile fails with [os.ErrExist] rather than replace anything.
+func createFile(path, remedy string) (*file, error) {
+	f := &file{path: path, remedy: remedy}
+	err := f.lock(os.O_CREATE|os.O_EXCL, false)
+	if errors.Is(err, os.ErrExist) {
+		return nil, fmt.Errorf("%s: %w, and may hold money: choose another name", path, os.ErrExist)
+	} else if err != nil {
+		return nil, err
+	}
+	return f, f.prepare()
+}
+
+// openFile checks a file's pages before it lets bbolt read them.
+func openFile(path, remedy string) (*file, error) {
+	f := &file{path: path, remedy: remedy}
+	if info, err := os.Stat(path); err == nil && info.Size() == 0 {
+		return nil, f.damage("it is empty")
+	}
+	if err := f.lock(0, true); err != nil {
+		return nil, err
+	}
+	pages, err := f.pages()
+	if err == nil {
+		err = f.checkPages(pages)
+	}
+	if err := errors.Join(err, f.Close()); err != nil {
+		return nil, err
+	}
+	if err := f.lock(0, false); err != nil {
+		return nil, err
+	}
+	return f, f.prepare()
+}
+
+// lock locks the file itself, so that no other name for it gets round the lock.
+func (f *file) lock(create int, readOnly bool) (err error) {
+	defer f.catchDamage(&err)()
+	f.DB, err = bolt.Open(f.path, 0o600, &bolt.Options{
+		Timeout:      lockTimeout,
+		ReadOnly:     readOnly,
+		FreelistType: bolt.FreelistMapType,
+		OpenFile: func(name string, flag int, mode os.FileMode) (_ *os.File, err error) {
+			f.raw, err = os.OpenFile(name, flag&^os.O_CREATE|create, mode)
+			return f.raw, err
+		},
+	})
+	switch {
+	case errors.Is(err, bolterrors.ErrTimeout):
+		return fmt.Errorf("another command is using %s: wait until it ends", f.path)
+	case err != nil && f.raw != nil && readOnly:
+		return f.damage(err)
+	case err != nil:
+		return fmt.Errorf("opening %s: %w", f.path, err)
+	}
+	f.pageBytes = f.Info().PageSize
+	return nil
+}
+
+// prepare readies a locked file for use, or else closes it.
+func (f *file) prepare() error {
+	pages, err := f.pages()
+	f.commits = pages.commits
+	// A process that was killed may have left a commit that can be read but is not yet safe.
+	err = errors.Join(err, f.Sync(), checkPrivate(f.path), SyncDir(filepath.Dir(f.path)))
+	if err != nil {
+		f.Close()
+	}
+	return err
+}
+
+func checkPrivate(path string) error {
+	info, err := os.Stat(path)
+	if err == nil && info.Mode().Perm()&0o077 != 0 && runtime.GOOS != "windows" {
+		return fmt.Errorf("others can read %s: run chmod 600 on it", path)
+	}
+	return err
+}
+
+// SyncDir makes the names in a directory survive a power cut.
+func SyncDir(path string) error {
+	if runtime.GOOS == "windows" {
+		return nil // it cannot sync a directory
+	}
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+func (f *file) damage(cause any) error {
+	return fmt.Errorf("%s %w (%v): %s", f.path, ErrDamaged, cause, f.remedy)
+}
+
+// catchDamage turns a panic into an error, since that is how bbolt reports a
+// damaged page. Use it as: defer f.catchDamage(&err)().
+func (f *file) catchDamage(err *error) func() {
+	before := debug.SetPanicOnFault(true)
+	return func() {
+		debug.SetPanicOnFault(before)
+		cause := recover()
+		if cause != nil {
+			*err = f.damage(cause)
+		}
+	}
+}
+
+func (f *file) isAt(path string) bool {
+	ours, err1 := f.raw.Stat()
+	named, err2 := os.Stat(path)
+	return err1 == nil && err2 == nil && os.SameFile(ours, named)
+}
+
+// checkUnreplaced fails if another program has put a file in this one's place, or
+// has copied one over it. Our writes would then not reach the file that has its name.
+func (f *file) checkUnreplaced() error {
+	pages, err := f.pages()
+	if err == nil && (!f.isAt(f.path) || pages.commits != f.commits) {
+		return fmt.Errorf("%s has been moved, replaced or overwritten while in use: stop whatever did that, and open the wallet again", f.path)
+	}
+	return err
+}
+
+func (f *file) view(read func(*bolt.Tx) error) (err error) {
+	defer f.catchDamage(&err)()
+	if _, err := f.pages(); err != nil {
+		return err // bbolt would panic with its locks held
+	}
+	return f.View(read)
+}
+
+func (f *file) commit(tx *bolt.Tx) error {
+	f.commits++
+	return Commit(tx)
+}
+
+// commitAgain makes an empty commit. If the page that names bbolt's last commit is
+// damaged, bbolt goes back to the commit before it without a word. After this, that loses nothing.
+func (f *file) commitAgain() (err error) {
+	defer f.catchDamage(&err)()
+	f.commits++
+	return f.Update(func(*bolt.Tx) error { return nil })
+}

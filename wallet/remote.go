@@ -1,0 +1,177 @@
+package wallet
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"kestrel.example/kestrel/money"
+)
+
+// A Remote is a store that another process has open, and serves with [Store.Serve].
+type Remote struct {
+	socket string
+	seed   seed
+}
+
+// Connect reaches the program that serves a store. It fails with [ErrNotServed] and with [ErrPassphrase].
+func Connect(path, passphrase string) (*Remote, error) {
+	socket, _ := socketOf(path)
+	conn, header, err := dial(socket)
+	if err != nil {
+		return nil, err
+	}
+	conn.Close()
+	seed, err := unlock(header, passphrase)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return &Remote{socket, seed}, nil
+}
+
+func dial(socket string) (_ net.Conn, header []byte, _ error) {
+	conn, err := net.Dial("unix", socket)
+	if err != nil {
+		return nil, nil, fmt.Errorf("%w (%v)", ErrNotServed, err)
+	}
+	header, err = bufio.NewReader(conn).ReadSlice('\n') // the other end sends no more until we speak
+	if err != nil {
+		return nil, nil, errors.Join(fmt.Errorf("reading %s: %w", socket, err), conn.Close())
+	}
+	return conn, bytes.TrimSpace(header), nil
+}
+
+// errNoReply means that a call may or may not have been carried out.
+var errNoReply = errors.New("the program that has the wallet open did not reply")
+
+func ask[T any](ctx context.Context, r *Remote, k call) (value T, _ error) {
+	conn, _, err := dial(r.socket)
+	if err != nil {
+		return value, err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	secure := tls.Client(conn, r.seed.tlsConfig())
+	if err := secure.Handshake(); err != nil {
+		return value, err
+	}
+	k.Deadline, _ = ctx.Deadline()
+	if err := json.NewEncoder(secure).Encode(k); err != nil {
+		return value, fmt.Errorf("%w: %w", errNoReply, err)
+	}
+	answer := reply{Value: &value}
+	if err := json.NewDecoder(secure).Decode(&answer); err != nil {
+		return value, fmt.Errorf("%w: %w", errNoReply, errors.Join(err, context.Cause(ctx)))
+	}
+	if answer.Error != nil {
+		return value, answer.Error
+	}
+	return value, nil
+}
+
+// Owners is [Store.Owners].
+func (r *Remote) Owners() ([]string, error) {
+	return ask[[]string](context.Background(), r, call{Method: "Owners"})
+}
+
+// AddWallet is [Store.AddWallet].
+func (r *Remote) AddWallet(name string) (Handle, error) {
+	_, err := ask[any](context.Background(), r, call{Method: "AddWallet", Owner: name})
+	return remoteWallet{r, name}, err
+}
+
+// Wallet is [Store.Wallet].
+func (r *Remote) Wallet(name string) (Handle, error) {
+	w := remoteWallet{r, name}
+	_, err := w.Balance()
+	return w, err
+}
+
+type remoteWallet struct {
+	remote *Remote
+	name   string
+}
+
+func askWallet[T any](ctx context.Context, w remoteWallet, method string, k call) (T, error) {
+	k.Method, k.Owner = method, w.name
+	return ask[T](ctx, w.remote, k)
+}
+
+func (w remoteWallet) do(ctx context.Context, method string) error {
+	_, err := askWallet[any](ctx, w, method, call{})
+	return err
+}
+
+func (w remoteWallet) pay(ctx context.Context, method string, k call) (Payment, error) {
+	p, err := askWallet[Payment](ctx, w, method, k)
+	if errors.Is(err, errNoReply) {
+		err = fmt.Errorf("%w: %w", ErrPending, err)
+	}
+	return p, err
+}
+
+func (w remoteWallet) Address() money.Owner { return w.remote.seed.key("owner", w.name).Owner() }
+
+func (w remoteWallet) Balance() (Balance, error) {
+	return askWallet[Balance](context.Background(), w, "Balance", call{})
+}
+
+func (w remoteWallet) Payments() ([]Payment, error) {
+	return askWallet[[]Payment](context.Background(), w, "Payments", call{})
+}
+
+func (w remoteWallet) Requests() ([]Request, error) {
+	return askWallet[[]Request](context.Background(), w, "Requests", call{})
+}
+
+func (w remoteWallet) Receipts() ([]Received, error) {
+	return askWallet[[]Received](context.Background(), w, "Receipts", call{})
+}
+
+func (w remoteWallet) Refunds() ([]Refund, error) {
+	return askWallet[[]Refund](context.Background(), w, "Refunds", call{})
+}
+
+func (w remoteWallet) Request(reference string) (Request, error) {
+	return askWallet[Request](context.Background(), w, "Request", call{Reference: reference})
+}
+
+func (w remoteWallet) NewRequest(reference string, amount uint64, expires time.Time) (Request, error) {
+	return askWallet[Request](context.Background(), w, "NewRequest", call{Reference: reference, Amount: amount, Expires: expires})
+}
+
+func (w remoteWallet) Accept() error { return w.do(context.Background(), "Accept") }
+
+func (w remoteWallet) Pay(ctx context.Context, _ Cluster, to money.Owner, amount uint64) (Payment, error) {
+	return w.pay(ctx, "Pay", call{To: to, Amount: amount})
+}
+
+func (w remoteWallet) PayRequest(ctx context.Context, _ Cluster, r Request) (Payment, error) {
+	return w.pay(ctx, "PayRequest", call{Request: r})
+}
+
+func (w remoteWallet) PayRefund(ctx context.Context, _ Cluster, coin money.Coin, to money.Owner) (Payment, error) {
+	return w.pay(ctx, "PayRefund", call{Coin: coin, To: to})
+}
+
+func (w remoteWallet) Cancel(ctx context.Context, _ Cluster, id money.ID) (Payment, error) {
+	return w.pay(ctx, "Cancel", call{ID: id})
+}
+
+func (w remoteWallet) Receive(ctx context.Context, _ Cluster, r Receipt) (Request, error) {
+	return askWallet[Request](ctx, w, "Receive", call{Receipt: r})
+}
+
+func (w remoteWallet) Resume(ctx context.Context, _ Cluster) error { return w.do(ctx, "Resume") }
+
+func (w remoteWallet) Merge(ctx context.Context, _ Cluster) (bool, error) {
+	return askWallet[bool](ctx, w, "Merge", call{})
+}
+
+func (w remoteWallet) Check(ctx context.Context, _ Cluster) error { return w.do(ctx, "Check") }

@@ -1,0 +1,217 @@
+package wallet
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"kestrel.example/kestrel/money"
+)
+
+// A Handle is a wallet that is open in this process or, through [Remote], in another.
+// The other process uses its own connection to the cluster, so a Cluster may then be nil.
+type Handle interface {
+	Address() money.Owner
+	Balance() (Balance, error)
+	Payments() ([]Payment, error)
+	Requests() ([]Request, error)
+	Receipts() ([]Received, error)
+	Refunds() ([]Refund, error)
+	Request(reference string) (Request, error)
+	NewRequest(reference string, amount uint64, expires time.Time) (Request, error)
+	Accept() error
+
+	Pay(ctx context.Context, c Cluster, to money.Owner, amount uint64) (Payment, error)
+	PayRequest(ctx context.Context, c Cluster, r Request) (Payment, error)
+	PayRefund(ctx context.Context, c Cluster, coin money.Coin, to money.Owner) (Payment, error)
+	Cancel(ctx context.Context, c Cluster, id money.ID) (Payment, error)
+	Receive(ctx context.Context, c Cluster, r Receipt) (Request, error)
+	Resume(ctx context.Context, c Cluster) error
+	Merge(ctx context.Context, c Cluster) (merged bool, _ error)
+	Check(ctx context.Context, c Cluster) error
+}
+
+// ErrNotServed means that no running program serves a store.
+var ErrNotServed = errors.New("no program is serving the wallet file")
+
+// A call names a method, and has whichever arguments that takes.
+type call struct {
+	Method, Owner string
+	Deadline      time.Time   `json:",omitzero"`
+	To            money.Owner `json:",omitzero"`
+	Amount        uint64      `json:",omitzero"`
+	Reference     string      `json:",omitzero"`
+	Expires       time.Time   `json:",omitzero"`
+	Request       Request     `json:",omitzero"`
+	Receipt       Receipt     `json:",omitzero"`
+	Coin          money.Coin  `json:",omitzero"`
+	ID            money.ID    `json:",omitzero"`
+}
+
+type reply struct {
+	Value any
+	Error *remoteError
+}
+
+// A remoteError is an error's text, and those of the package's errors that it is.
+type remoteError struct {
+	Text  string
+	Kinds []string
+}
+
+func (e *remoteError) Error() string        { return e.Text }
+func (e *remoteError) Is(target error) bool { return slices.Contains(e.Kinds, target.Error()) }
+
+func replyOf(value any, err error) reply {
+	if err == nil {
+		return reply{Value: value}
+	}
+	e := &remoteError{Text: err.Error()}
+	for _, kind := range []error{ErrPending, ErrStale, ErrDamaged, ErrReceived, ErrMismatch} {
+		if errors.Is(err, kind) {
+			e.Kinds = append(e.Kinds, kind.Error())
+		}
+	}
+	if p, _ := value.(Payment); p.Inputs == nil { // only a payment means anything beside an error
+		value = nil
+	}
+	return reply{value, e}
+}
+
+// socketOf returns the name of a store's socket, which is beside the file.
+func socketOf(path string) (string, error) {
+	path, err := filepath.EvalSymlinks(path)
+	return path + ".sock", err
+}
+
+// tlsConfig makes each end prove that it has the store's seed.
+func (s seed) tlsConfig() *tls.Config {
+	key := ed25519.NewKeyFromSeed(s.derive("socket"))
+	certificate := must(x509.CreateCertificate(rand.Reader, &x509.Certificate{}, &x509.Certificate{}, key.Public(), key))
+	return &tls.Config{
+		MinVersion:             tls.VersionTLS13,
+		Certificates:           []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}},
+		ClientAuth:             tls.RequireAnyClientCert,
+		SessionTicketsDisabled: true,
+		InsecureSkipVerify:     true, // there is no authority: the next field demands our own key
+		VerifyConnection: func(c tls.ConnectionState) error {
+			if !key.Public().(ed25519.PublicKey).Equal(c.PeerCertificates[0].PublicKey) {
+				return errors.New("the other end of the socket does not have this wallet's keys")
+			}
+			return nil
+		},
+	}
+}
+
+// Serve lets the "kestrel wallet" commands and [Connect] use the store while this process has it
+// open, until ctx ends. It listens on a Unix socket, whose name is the store's with ".sock" added.
+// A caller must be able to open that socket, and must know the passphrase.
+func (s *Store) Serve(ctx context.Context, c Cluster) error {
+	socket, err := socketOf(s.path)
+	if err != nil {
+		return err
+	}
+	if info, err := os.Lstat(socket); err == nil && info.Mode().Type() == os.ModeSocket {
+		os.Remove(socket) // its program has ended, since we have the store's lock
+	}
+	listener, err := net.Listen("unix", socket)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	if err := os.Chmod(socket, 0o600); err != nil {
+		return err
+	}
+	defer context.AfterFunc(ctx, func() { listener.Close() })()
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	config := s.seed.tlsConfig()
+	for {
+		conn, err := listener.Accept()
+		if ctx.Err() != nil {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		calls.Go(func() { s.serveCall(ctx, c, conn, config) })
+	}
+}
+
+// serveCall sends the store's header on one line, so that the caller can unlock the seed.
+// Then, within TLS, it reads one call and writes its reply.
+func (s *Store) serveCall(ctx context.Context, c Cluster, conn net.Conn, config *tls.Config) {
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	conn.Write(slices.Concat(s.db.Header(), []byte{'\n'}))
+	secure := tls.Server(conn, config)
+	var k call
+	if json.NewDecoder(secure).Decode(&k) != nil {
+		return
+	}
+	if !k.Deadline.IsZero() {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, k.Deadline)
+		defer cancel()
+	}
+	json.NewEncoder(secure).Encode(replyOf(s.run(ctx, c, k)))
+}
+
+func (s *Store) run(ctx context.Context, c Cluster, k call) (any, error) {
+	switch k.Method {
+	case "Owners":
+		return s.Owners()
+	case "AddWallet":
+		_, err := s.AddWallet(k.Owner)
+		return nil, err
+	}
+	w, err := s.Wallet(k.Owner)
+	if err != nil {
+		return nil, err
+	}
+	switch k.Method {
+	case "Balance":
+		return w.Balance()
+	case "Payments":
+		return w.Payments()
+	case "Requests":
+		return w.Requests()
+	case "Receipts":
+		return w.Receipts()
+	case "Refunds":
+		return w.Refunds()
+	case "Request":
+		return w.Request(k.Reference)
+	case "NewRequest":
+		return w.NewRequest(k.Reference, k.Amount, k.Expires)
+	case "Accept":
+		return nil, w.Accept()
+	case "Pay":
+		return w.Pay(ctx, c, k.To, k.Amount)
+	case "PayRequest":
+		return w.PayRequest(ctx, c, k.Request)
+	case "PayRefund":
+		return w.PayRefund(ctx, c, k.Coin, k.To)
+	case "Cancel":
+		return w.Cancel(ctx, c, k.ID)
+	case "Receive":
+		return w.Receive(ctx, c, k.Receipt)
+	case "Resume":
+		return nil, w.Resume(ctx, c)
+	case "Merge":
+		return w.Merge(ctx, c)
+	case "Check":
+		return nil, w.Check(ctx, c)
+	}
+	return nil, fmt.Errorf("the program that has the wallet open does not know %q: upgrade it", k.Method)
+}
