@@ -10,6 +10,13 @@ import (
 	"kestrel.example/kestrel/internal/protocol"
 )
 
+// A replica logs one of these as it ends a term. They are among the rare paths, so a long run fails if the words change.
+const (
+	evictionMessage = "evicting the leader"
+	stepDownMessage = "stepping down"
+	handOverMessage = "handing over"
+)
+
 // A listener is a node's log. Each message is a path that the node has reached.
 type listener struct {
 	node  *node
@@ -33,6 +40,9 @@ func (l *listener) Handle(_ context.Context, record slog.Record) error {
 	}
 	if n := l.node; record.Level >= slog.LevelError && n.forgot == intact && !n.misread {
 		c.violate("%s logged an error, though its disk is sound: %s", n, record.Message)
+	}
+	if ended := l.node.log.group.endedTerms[record.Message]; ended != nil {
+		ended[l.node.log.term] = true
 	}
 	if c.injector.selector.watcher != nil {
 		c.injector.selector.watcher(l.node, 0)
