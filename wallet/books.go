@@ -13,7 +13,7 @@ import (
 
 // Requests returns every request that the wallet has made, in order of expiry.
 func (w *Wallet) Requests() ([]Request, error) {
-	return read(w, func(a account) []Request {
+	return list(w, func(a account) []Request {
 		requests := decodeAll[Request](a.tx.Ascend(a.key(requestTable), nil))
 		slices.SortFunc(requests, func(a, b Request) int {
 			return cmp.Or(cmp.Compare(a.Expiry, b.Expiry), cmp.Compare(a.Reference, b.Reference))
@@ -39,7 +39,7 @@ func (e entry) received() Received {
 
 // Receipts returns every receipt that the wallet has taken, the oldest first.
 func (w *Wallet) Receipts() ([]Received, error) {
-	return read(w, func(a account) (all []Received) {
+	return list(w, func(a account) (all []Received) {
 		for _, e := range decodeAll[entry](a.tx.Ascend(a.key(coinTable), nil)) {
 			if e.Received != 0 {
 				all = append(all, e.received())
@@ -65,7 +65,7 @@ type owed struct {
 
 // Refunds returns every refund that the wallet owes or has paid, the oldest first.
 func (w *Wallet) Refunds() ([]Refund, error) {
-	return read(w, func(a account) (refunds []Refund) {
+	return list(w, func(a account) (refunds []Refund) {
 		for _, o := range decodeAll[owed](a.tx.Ascend(a.key(refundTable), nil)) {
 			r := Refund{Received: o.Entry.received()}
 			if s, found := a.payment(o.Ref); found && s.mayHavePaid() {

@@ -156,6 +156,9 @@ func (h *history) judge(t *testing.T, target string, harm harm) (noticed bool) {
 	}
 	restore := func() bool { return whole(wallet.Restore(fresh, phrase, wallet.Options{Mirror: h.mirror})) }
 	if target == h.mirror {
+		if whole(wallet.Open(h.path, wallet.Options{})) { // which has written to the mirror
+			check(os.WriteFile(h.mirror, harm.apply(h.files[h.mirror], h.older[h.mirror]), 0o600))
+		}
 		return !restore()
 	}
 	noticed = !whole(wallet.Open(h.path, wallet.Options{}))

@@ -61,7 +61,6 @@ func ask[T any](ctx context.Context, r *Remote, k call) (value T, _ error) {
 	if err := secure.Handshake(); err != nil {
 		return value, err
 	}
-	k.Deadline, _ = ctx.Deadline()
 	if err := json.NewEncoder(secure).Encode(k); err != nil {
 		return value, fmt.Errorf("%w: %w", errNoReply, err)
 	}

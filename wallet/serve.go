@@ -9,10 +9,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -48,7 +50,6 @@ var ErrNotServed = errors.New("no program is serving the wallet file")
 // A call names a method, and has whichever arguments that takes.
 type call struct {
 	Method, Owner string
-	Deadline      time.Time   `json:",omitzero"`
 	To            money.Owner `json:",omitzero"`
 	Amount        uint64      `json:",omitzero"`
 	Reference     string      `json:",omitzero"`
@@ -122,17 +123,12 @@ func (s *Store) Serve(ctx context.Context, c Cluster) error {
 	if err != nil {
 		return err
 	}
-	if info, err := os.Lstat(socket); err == nil && info.Mode().Type() == os.ModeSocket {
-		os.Remove(socket) // its program has ended, since we have the store's lock
-	}
-	listener, err := net.Listen("unix", socket)
+	listener, err := listenPrivately(socket)
 	if err != nil {
 		return err
 	}
+	defer os.Remove(socket)
 	defer listener.Close()
-	if err := os.Chmod(socket, 0o600); err != nil {
-		return err
-	}
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	var calls sync.WaitGroup
 	defer calls.Wait()
@@ -148,6 +144,30 @@ func (s *Store) Serve(ctx context.Context, c Cluster) error {
 	}
 }
 
+// listenPrivately makes a socket that only its owner has ever been able to open. It takes
+// the place of any that is there, whose program has ended, since we have the store's lock.
+func listenPrivately(socket string) (net.Listener, error) {
+	dir := strings.TrimSuffix(socket, "sock") + "d"
+	made := filepath.Join(dir, "s")
+	tidy := func() {
+		os.Remove(made)
+		os.Remove(dir)
+	}
+	tidy()
+	if err := os.Mkdir(dir, 0o700); err != nil {
+		return nil, err
+	}
+	defer tidy()
+	listener, err := net.Listen("unix", made)
+	if err != nil {
+		return nil, fmt.Errorf("%w: a socket's path can have about 100 bytes at most", err)
+	}
+	if err := errors.Join(os.Chmod(made, 0o600), os.Rename(made, socket)); err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
+	return listener, nil
+}
+
 // serveCall sends the store's header on one line, so that the caller can unlock the seed.
 // Then, within TLS, it reads one call and writes its reply.
 func (s *Store) serveCall(ctx context.Context, c Cluster, conn net.Conn, config *tls.Config) {
@@ -159,12 +179,14 @@ func (s *Store) serveCall(ctx context.Context, c Cluster, conn net.Conn, config 
 	if json.NewDecoder(secure).Decode(&k) != nil {
 		return
 	}
-	if !k.Deadline.IsZero() {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithDeadline(ctx, k.Deadline)
-		defer cancel()
-	}
-	json.NewEncoder(secure).Encode(replyOf(s.run(ctx, c, k)))
+	// A caller that has gone will look for its payment, and pay again if it finds none. So none may begin later.
+	callCtx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		io.Copy(io.Discard, secure)
+		cancel()
+	}()
+	json.NewEncoder(secure).Encode(replyOf(s.run(callCtx, c, k)))
 }
 
 func (s *Store) run(ctx context.Context, c Cluster, k call) (any, error) {

@@ -106,6 +106,9 @@ func routes(till *wallet.Wallet, cluster *client.Client) http.Handler {
 		if err != nil {
 			return nil, err
 		}
+		if b, err := till.Balance(); err != nil || b.Err() != nil { // a stale wallet may have forgotten a sale
+			return nil, errors.New("the shop is closed")
+		}
 		request, err := till.Receive(r.Context(), cluster, receipt)
 		if err == nil && !request.Paid() {
 			err = errors.New("thank you for the tip, but that pays no order")

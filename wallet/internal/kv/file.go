@@ -31,9 +31,16 @@ type file struct {
 	remedy    string // what its owner should do if it is damaged
 }
 
+func newFile(path, remedy string) *file {
+	if absolute, err := filepath.Abs(path); err == nil {
+		path = absolute // the program may change its directory later
+	}
+	return &file{path: path, remedy: remedy}
+}
+
 // createFile fails with [os.ErrExist] rather than replace anything.
 func createFile(path, remedy string) (*file, error) {
-	f := &file{path: path, remedy: remedy}
+	f := newFile(path, remedy)
 	err := f.lock(os.O_CREATE|os.O_EXCL, false)
 	if errors.Is(err, os.ErrExist) {
 		return nil, fmt.Errorf("%s: %w, and may hold money: choose another name", path, os.ErrExist)
@@ -45,9 +52,9 @@ func createFile(path, remedy string) (*file, error) {
 
 // openFile checks a file's pages before it lets bbolt read them.
 func openFile(path, remedy string) (*file, error) {
-	f := &file{path: path, remedy: remedy}
+	f := newFile(path, remedy)
 	if info, err := os.Stat(path); err == nil && info.Size() == 0 {
-		return nil, f.damage("it is empty")
+		return nil, f.damage("it is empty; if its creation was cut short, just remove it")
 	}
 	if err := f.lock(0, true); err != nil {
 		return nil, err

@@ -21,12 +21,9 @@ type Tx struct {
 	writes  []write
 }
 
-// A pair with an empty value stands for a key that is absent.
-type pair struct{ Key, Value []byte }
-
 type write struct {
-	pair
-	replaced []byte // sealed, or nil
+	key, value []byte
+	replaced   []byte // sealed, or nil
 }
 
 // Get returns a key's value, or nil.
@@ -52,7 +49,7 @@ func (t *Tx) Set(key, value []byte) {
 	if len(value) > 0 {
 		sealed = t.keys.sealRow(key, value, t.version)
 	}
-	t.writes = append(t.writes, write{pair{key, value}, t.put(key, sealed)})
+	t.writes = append(t.writes, write{key, value, t.put(key, sealed)})
 }
 
 func (t *Tx) put(key, sealed []byte) (replaced []byte) {
@@ -69,7 +66,7 @@ func (t *Tx) put(key, sealed []byte) (replaced []byte) {
 
 func (t *Tx) rollBackTo(writes int) {
 	for _, w := range slices.Backward(t.writes[writes:]) {
-		t.put(w.Key, w.replaced)
+		t.put(w.key, w.replaced)
 	}
 	t.writes = t.writes[:writes]
 }
@@ -78,10 +75,10 @@ func (t *Tx) rollBackTo(writes int) {
 func (t *Tx) written(yield func(key, value []byte) bool) {
 	seen := make(map[string]bool, len(t.writes))
 	for _, w := range slices.Backward(t.writes) {
-		if !seen[string(w.Key)] && !yield(w.Key, w.Value) {
+		if !seen[string(w.key)] && !yield(w.key, w.value) {
 			return
 		}
-		seen[string(w.Key)] = true
+		seen[string(w.key)] = true
 	}
 }
 
