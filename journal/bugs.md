@@ -238,6 +238,9 @@ audits and moves only added tests, and the benchmark's choice of threads leaves 
 | A change of members with an unknown step was skipped in silence. The test of unknown entries tried only an unknown kind. The trials' test stops at the leader, since the Raft library turns its proposal into an empty entry, which is now caught too. `TestAFollowerStopsAtAnUnknownChangeOfMembers` reaches the follower. | outside trials, finding 31; `TestAnUnknownChangeOfMembersStopsTheProcess` | the same |
 | Deleting the log's empty last segment at three sites stopped a group for good. A unit test demanded that this count as damage, and no test did it at three sites. | outside trials, finding 31; `TestAnyOneFileHarmedAtThreeSites` | storage: make a missing empty segment again, and wait for descriptors |
 | A replica with no free file descriptor exited, and blamed its disk. The tests only tried to use up descriptors from outside, which fails. | outside trials, finding 31; `TestShortageOfDescriptorsStopsNoReplica` | the same |
+| A wallet signed and mirrored whatever its store said, so two rows written into the file took all its money, and one flipped bit destroyed it. No test changed a row. | outside trials, findings 33 and 34; `wallet/harm_test.go` | wallet: seal every row, verify both files, and keep a merchant's books |
+| Nothing read a wallet's mirror until it was needed, and a restore could stop short in silence. The tests restored only sound mirrors. | outside trials, finding 34; `TestRestoreNeverStopsShortInSilence` | the same |
+| A wallet that knew it was stale paid a request again, and took a validator's "invalid" for the outcome of a payment that had settled. The test of stale copies stopped at the first error. | outside trials, finding 35; `TestStaleCopyDoesNotPayARequestAgain` | the same |
 
 ### A test that raced with a drain
 

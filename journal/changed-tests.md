@@ -16,3 +16,11 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `timedPlan` | fetches at 60 MiB/s | 256 MiB/s | That is the rate in production. Written by the outside trials. | As strict: a faster fetch competes harder with payments. |
 | `TestAMissingSegmentIsDamage` | the loss of any segment but the first is damage | the same but for the empty last one, with `TestOnlyTheEmptySegmentMayBeMissingAtTheEnd` beside it | Finding 31: deleting the empty file at three sites stopped a group for good. | As strict: the one case it drops, the empty last segment, is what finding 31 requires to be harmless, and the new test demands damage at every length when a segment with records goes with it, also after a power cut. |
 | `TestImportsPointOneWay` | only the lab may import `lab/fund` | only the lab may import any of the lab | Issue 24. | Stricter: it forbade one lab package outside the lab, and now forbids them all. |
+| `TestWalletSignsNoPaymentThatWasWrittenIntoItsFile` | read the coins from the file | takes them from receipts | Rows are now encrypted. | As strict: it plants the same two rows, and takes the coins from receipts because the rows can no longer be read. |
+| `TestDamageInTheStoreDoesNotSpreadToTheMirror`, `TestDamagedPendingPaymentIsNotSigned` | flipped a bit of a plain row, and the store had to open | flip it in the sealed row, and the store may refuse to open | Rows are now sealed. | As strict: the same bit is changed through the cipher, a refusal must be ErrDamaged, and the same money must remain. |
+| `TestRestoreNeverStopsShortInSilence` | flipped a bit of bbolt's counter | flips one of the mirror's head | The count of records has moved. | Stricter: it damages the count where that is now kept, and also removes the last record. |
+| `TestImportLeavesNoMoneyUnderAKeyThatIsInTheClear`, `TestOldFileIsImportedOnce`, `FuzzImport`, and one line of `TestDemoTwiceOnOneDirectory` | imported a file of the first version | deleted | The import is deleted. | Rightly deleted with the import, as issue 22 demands. |
+| `TestNoKeyIsInTheFileAndNothingInTheMirrorCanBeRead`, `TestPhraseAndMirrorRestoreEverything` | had an imported owner | have an ordinary one | The same. | As strict: an ordinary second owner replaces the imported one, and the imported key no longer exists. |
+| `TestPhraseMayBeginWithZeros` | used `go-bip39` | uses our own encoder | That library is dropped. | As strict: the same 33 phrases, on our own decoder. |
+| `TestCoinIsKeptWhileItsShardDoesNotAnswer` | paid from a stale wallet | calls `Accept` first | A stale wallet pays nothing until then. | As strict: the same balance is required, after the Accept that a stale wallet now needs. |
+| `TestDemoTwiceOnOneDirectory`, `TestShopSellsOneCoffeeForEachPayment`, `TestWritesAndScansAgreeWithAMap` | | use the new commands, and give no passphrase for a file that has none | New commands. | Stricter: every old assertion stands, and the new commands and Verify are added. |
