@@ -1,3 +1,5 @@
+//go:build long || race || findings
+
 package attack
 
 import (

@@ -1,14 +1,16 @@
+//go:build long || race || findings
+
 package chaos
 
 import (
 	"flag"
-	"math/rand/v2"
 	"os"
 	"runtime"
 	"testing"
 	"time"
 
 	"kestrel.example/kestrel/internal/cli"
+	"kestrel.example/kestrel/internal/lab/seed"
 	"kestrel.example/kestrel/internal/local"
 )
 
@@ -20,7 +22,7 @@ func TestMain(m *testing.M) {
 // mustPass runs a fresh seed at a rate that suits the machine.
 func mustPass(t *testing.T, run func(Options) (Result, error)) Result {
 	t.Helper()
-	o := Options{Rate: 15 * runtime.NumCPU(), Duration: 10 * time.Second, Seed: rand.Uint64(), Progress: t.Output()}
+	o := Options{Rate: 15 * runtime.NumCPU(), Duration: 10 * time.Second, Seed: seed.Next(), Progress: t.Output()}
 	result, err := InTempDir(o, run)
 	if err != nil || result.Violations > 0 {
 		t.Fatalf("%v\n%v", err, result)

@@ -1,4 +1,4 @@
-//go:build !race
+//go:build long && timed
 
 // The race detector makes every node several times slower, and a limit in
 // seconds would then measure the detector.

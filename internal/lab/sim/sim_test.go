@@ -2,12 +2,12 @@ package sim
 
 import (
 	"io"
-	"math/rand/v2"
 	"runtime"
 	"slices"
 	"strings"
 	"testing"
 
+	"kestrel.example/kestrel/internal/lab/seed"
 	"kestrel.example/kestrel/internal/lab/world"
 	"kestrel.example/kestrel/internal/protocol"
 )
@@ -20,7 +20,7 @@ func requirePass(t *testing.T, r Result) {
 }
 
 func TestFreshSeedsPass(t *testing.T) {
-	first, workers := rand.Uint64N(1<<48), runtime.GOMAXPROCS(0)
+	first, workers := seed.Next(), runtime.GOMAXPROCS(0)
 	summary := RunMany(t.Context(), Options{}, first, 4*workers, workers, func(r Result, _ *Summary) { requirePass(t, r) })
 	t.Logf("%d seeds from %d: %d confirmed, %d faults", summary.Seeds, first, summary.Confirmed, summary.Faults)
 }

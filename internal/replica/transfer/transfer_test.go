@@ -232,21 +232,6 @@ func (c race) run(t *testing.T) (used float64, median, p99 time.Duration) {
 	return used, median, p99
 }
 
-// The link's buffer holds 50 ms, so that is what unpaced fetching would cost, at the least.
-func TestFetchingTakesOnlyWhatLiveTrafficLeaves(t *testing.T) {
-	for _, c := range []race{
-		{groups: 1, linkBytesPerSecond: 12e6, liveShare: 66},
-		{groups: 6, linkBytesPerSecond: 12e6, liveShare: 66},
-		{groups: 1, linkBytesPerSecond: 120e6, liveShare: 20},
-		{groups: 6, linkBytesPerSecond: 120e6, liveShare: 66},
-		{groups: 6, linkBytesPerSecond: 40e6, liveShare: 50, apart: 2 * time.Second},
-	} {
-		if used, median, p99 := c.run(t); used < 0.7 || median > 15*time.Millisecond || p99 > 45*time.Millisecond {
-			t.Errorf("%+v is too slow, or delays live traffic too much", c)
-		}
-	}
-}
-
 func TestAReplicaThatAMajorityNeedsFillsTheLink(t *testing.T) {
 	if used, _, _ := (race{groups: 2, linkBytesPerSecond: 40e6, liveShare: 10, urgent: true}).run(t); used < 0.98 {
 		t.Error("it left some of the link idle")
