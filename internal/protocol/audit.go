@@ -51,7 +51,7 @@ func (m *TallyAsk) Code(c *wire.Codec) {
 }
 
 // Replica returns the replica that is to be read.
-func (m *TallyAsk) Replica() Node { return Node{Shard, m.Shard, m.Site} }
+func (m *TallyAsk) Replica() Node { return Node{Role: Shard, Group: m.Shard, Site: m.Site} }
 
 // ViewAsk asks any replica of a shard for parts From up to To of an audit's view.
 type ViewAsk struct {

@@ -94,7 +94,7 @@ func (t *Topology) Nodes(roles ...Role) (nodes []Node) {
 	for _, role := range roles {
 		for _, group := range t.Groups(role) {
 			for site := range Site(Sites) {
-				nodes = append(nodes, Node{role, group, site})
+				nodes = append(nodes, Node{Role: role, Group: group, Site: site})
 			}
 		}
 	}

@@ -34,7 +34,7 @@ const (
 type earlyCommit struct {
 	node        *Node
 	wantedUntil time.Duration
-	trips       [protocol.Sites]time.Duration // the shortest round trips of late
+	trips       [protocol.Hosts]time.Duration // the shortest round trips of late
 	tellAt      time.Duration                 // when a leader is to tell of its last write, or 0
 }
 
@@ -42,7 +42,7 @@ type earlyCommit struct {
 func (n *Node) WantEarlyCommits() { n.earlyCommit.wantedUntil = n.View.Now + wantedFor }
 
 func (c *earlyCommit) hear(p *peers.Peer) {
-	if trip := &c.trips[p.Site]; *trip == 0 {
+	if trip := &c.trips[p.Host]; *trip == 0 {
 		*trip = p.RoundTrip
 	} else if p.RoundTrip > 0 {
 		*trip = min(*trip+tripDrift, p.RoundTrip)
@@ -93,7 +93,7 @@ func (c *earlyCommit) tell() {
 	ack := n.term.acks[n.id.Site()]
 	for p := range v.Others {
 		if ack.Index > 0 && p.WantsAcks.Has(n.id.Site()) && v.Heard(p, peers.TouchTimeout) {
-			n.Send(p.Site, &ack)
+			n.Send(p.Host, &ack)
 		}
 	}
 }

@@ -78,6 +78,12 @@ func nextChange(v *peers.View) (change, bool) {
 		return change{endSwap, v.Own.ID}, true
 	}
 	for p := range v.Others {
+		// A replica's new host is made a voter only once the map says that its move cannot be called off.
+		if other := v.OtherHost(p.Site); v.InTouch(other) && (other.Moving || v.Members.Voters.Has(other.ID)) {
+			p = other
+		} else if p.Moving {
+			continue
+		}
 		switch learner := v.Members.Learners[p.Site]; {
 		case !v.InTouch(p):
 		case learner != 0 && learner != p.ID:

@@ -113,7 +113,7 @@ func (d *Directory) resume(contents Contents, damage error) {
 	}
 	d.logBase, _ = d.log.Bounds()
 	if !m.dropped {
-		d.copy = copying{source: self, tried: d.copy.tried}
+		d.copy = copying{source: noSource, tried: d.copy.tried}
 		d.fetcher.KeepOnly(slices.DeleteFunc(slices.Clone(m.blobs), func(b storage.Blob) bool { return !d.cfg.Archived(b) })) // loading tests the rest
 	}
 	d.host.Resume(contents)
@@ -133,7 +133,7 @@ func open(dir storage.FS, cfg Config, fresh uint64, giveUp bool) (Contents, erro
 	} else {
 		return contents, err
 	}
-	if err := format(dir, manifest{owner: ownerOf(cfg.Self, cfg.Genesis), id: fresh, dropped: true, filling: true, source: cfg.Self.Site}); err != nil {
+	if err := format(dir, manifest{owner: ownerOf(cfg.Self, cfg.Genesis), id: fresh, dropped: true, filling: true, source: noSource}); err != nil {
 		return Contents{}, err
 	}
 	return read(dir, cfg)

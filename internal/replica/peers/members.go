@@ -57,6 +57,7 @@ func (r Roster) hasMajority(counts func(ID) bool) bool {
 // A new identity first becomes a learner, which receives the log and has no vote. It
 // is then swapped for the old one in a joint configuration, in which a decision needs
 // a majority of the old voters and of the new. So a majority is never under three sites.
+// When a replica moves, both of its hosts vote until the swap is complete, so any three sites are a majority throughout.
 type Members struct {
 	Voters   Roster
 	Learners Roster
@@ -73,6 +74,9 @@ func FoundingMembers() (m Members) {
 
 // Joint reports whether a swap is under way.
 func (m Members) Joint() bool { return m.Outgoing != Roster{} }
+
+// Votes reports whether an identity has a vote, if only until a swap is complete.
+func (m Members) Votes(i ID) bool { return m.Voters.Has(i) || m.Outgoing.Has(i) }
 
 // HasQuorum reports whether the identities that count are enough to decide.
 func (m Members) HasQuorum(counts func(ID) bool) bool {

@@ -74,10 +74,10 @@ func Decode(frame []byte) (*Message, error) {
 	return m, nil
 }
 
-func (f *Fetcher) send(to protocol.Site, m *Message) { f.env.Send(f.cfg.Self.At(to), Encode(m)) }
+func (f *Fetcher) send(to protocol.Host, m *Message) { f.env.Send(f.cfg.Self.AtHost(to), Encode(m)) }
 
 // Receive takes a peer's frame of [protocol.KindRaftBulk] or [protocol.KindRaftProbe].
-func (f *Fetcher) Receive(from protocol.Site, frame []byte) error {
+func (f *Fetcher) Receive(from protocol.Host, frame []byte) error {
 	m, err := Decode(frame)
 	if err != nil {
 		return err
@@ -101,7 +101,7 @@ func (f *Fetcher) Receive(from protocol.Site, frame []byte) error {
 
 // serve reads a piece straight into the frame that will carry it. It needs no leave from the
 // replica, however damaged or wrong that is: the peer knows the checksum of what it wants.
-func (f *Fetcher) serve(to protocol.Site, m *Message) {
+func (f *Fetcher) serve(to protocol.Host, m *Message) {
 	if f.reads >= maxReads {
 		return
 	}
@@ -117,6 +117,6 @@ func (f *Fetcher) serve(to protocol.Site, m *Message) {
 			f.cfg.Suspect(m.Blob)
 			frame = Encode(&Message{Type: Absent, Blob: m.Blob})
 		}
-		f.env.Send(f.cfg.Self.At(to), frame)
+		f.env.Send(f.cfg.Self.AtHost(to), frame)
 	})
 }

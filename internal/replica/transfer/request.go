@@ -40,7 +40,7 @@ type peer struct {
 type request struct {
 	span
 	download *download
-	to       protocol.Site
+	to       protocol.Host
 	askedAt  time.Duration
 	timedOut bool
 	answer   *Message
@@ -49,7 +49,7 @@ type request struct {
 func (q *request) answered() bool { return q.answer != nil }
 
 // request asks for as much as the window and the rate allow, and returns when it may ask for more.
-func (f *Fetcher) request(now time.Duration, sources []protocol.Site) (next time.Duration) {
+func (f *Fetcher) request(now time.Duration, sources []protocol.Host) (next time.Duration) {
 	room := int64(windowPieces * f.cfg.PieceBytes)
 	for _, q := range f.window {
 		room -= q.size
@@ -94,14 +94,14 @@ func (download *download) take(maxBytes int) span {
 	return piece
 }
 
-func (f *Fetcher) sourceFor(download *download, sources []protocol.Site, now time.Duration) (source protocol.Site, found bool) {
-	for _, site := range sources {
+func (f *Fetcher) sourceFor(download *download, sources []protocol.Host, now time.Duration) (source protocol.Host, found bool) {
+	for _, host := range sources {
 		switch {
-		case download.failed[site]:
-		case now >= f.peers[site].avoidUntil:
-			return site, true
+		case download.failed[host]:
+		case now >= f.peers[host].avoidUntil:
+			return host, true
 		case !found:
-			source, found = site, true
+			source, found = host, true
 		}
 	}
 	return source, found
@@ -132,20 +132,20 @@ func (f *Fetcher) repeatRequests(now time.Duration) {
 }
 
 // Avoid turns to others for all that a peer has yet to send.
-func (f *Fetcher) Avoid(site protocol.Site) {
-	f.peers[site].avoidUntil = f.env.Now() + avoidTime
+func (f *Fetcher) Avoid(host protocol.Host) {
+	f.peers[host].avoidUntil = f.env.Now() + avoidTime
 	for _, q := range slices.Clone(f.window) {
-		if q.to == site && !q.answered() {
-			f.fail(q.download, site)
+		if q.to == host && !q.answered() {
+			f.fail(q.download, host)
 		}
 	}
 }
 
 // fail withdraws all that a peer has been asked of a blob, so that the next is asked for it.
-func (f *Fetcher) fail(download *download, site protocol.Site) {
-	download.failed[site] = true
+func (f *Fetcher) fail(download *download, host protocol.Host) {
+	download.failed[host] = true
 	f.window = slices.DeleteFunc(f.window, func(q *request) bool {
-		withdrawn := q.download == download && q.to == site && !q.answered()
+		withdrawn := q.download == download && q.to == host && !q.answered()
 		if withdrawn {
 			download.unasked = slices.Insert(download.unasked, 0, q.span)
 		}
@@ -154,7 +154,7 @@ func (f *Fetcher) fail(download *download, site protocol.Site) {
 }
 
 // takeAnswer takes a piece, or word that a peer lacks a blob.
-func (f *Fetcher) takeAnswer(from protocol.Site, m *Message) {
+func (f *Fetcher) takeAnswer(from protocol.Host, m *Message) {
 	p, now := &f.peers[from], f.env.Now()
 	for _, q := range f.window {
 		switch {
@@ -177,9 +177,9 @@ func (f *Fetcher) probe(now time.Duration) time.Duration {
 	}
 	if now >= f.probeAt {
 		f.probeAt = now + probeInterval
-		for site := range protocol.Site(protocol.Sites) {
-			if slices.ContainsFunc(f.window, func(q *request) bool { return q.to == site }) {
-				f.send(site, &Message{Type: Ping, SentAt: now})
+		for host := range protocol.Host(protocol.Hosts) {
+			if slices.ContainsFunc(f.window, func(q *request) bool { return q.to == host }) {
+				f.send(host, &Message{Type: Ping, SentAt: now})
 			}
 		}
 	}

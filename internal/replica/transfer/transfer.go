@@ -59,7 +59,7 @@ type Fetcher struct {
 
 	downloads []*download // in the order of fetching
 	window    []*request  // asked for, and not yet written
-	peers     [protocol.Sites]peer
+	peers     [protocol.Hosts]peer
 	rate      pace.Rate
 	urgent    bool
 	pieceAt   time.Duration // when the last piece came
@@ -79,7 +79,7 @@ type download struct {
 	written       int64
 	writtenBefore int64 // this round began
 
-	senders, failed [protocol.Sites]bool // who has sent part of it, and who has failed it in this round
+	senders, failed [protocol.Hosts]bool // who has sent part of it, and who has failed it in this round
 	rounds          int                  // in which nothing came
 	restUntil       time.Duration
 }
@@ -168,8 +168,8 @@ func (f *Fetcher) MissingBytes() (total int64) {
 
 // ProgressAt returns when a piece last came from any peer, or the present while the wait is for
 // our own disk. For a peer that has fallen silent, only its own pieces count.
-func (f *Fetcher) ProgressAt(site protocol.Site) time.Duration {
-	switch p, now := &f.peers[site], f.env.Now(); {
+func (f *Fetcher) ProgressAt(host protocol.Host) time.Duration {
+	switch p, now := &f.peers[host], f.env.Now(); {
 	case now < p.avoidUntil:
 		return p.pieceAt
 	case f.writing:
@@ -179,27 +179,27 @@ func (f *Fetcher) ProgressAt(site protocol.Site) time.Duration {
 }
 
 // Refusals counts the times that a peer has not had a blob, or has sent a bad copy.
-func (f *Fetcher) Refusals(site protocol.Site) int { return f.peers[site].refusals }
+func (f *Fetcher) Refusals(host protocol.Host) int { return f.peers[host].refusals }
 
 // Step does what is due, and returns when to call it next. sources returns the peers that may
 // be asked, the best first, and whether a majority is waiting for the blobs.
-func (f *Fetcher) Step(sources func() (sites []protocol.Site, urgent bool)) time.Duration {
+func (f *Fetcher) Step(sources func() (hosts []protocol.Host, urgent bool)) time.Duration {
 	if len(f.downloads) == 0 {
 		return env.Never
 	}
-	var sites []protocol.Site
-	sites, f.urgent = sources()
+	var hosts []protocol.Host
+	hosts, f.urgent = sources()
 	now := f.env.Now()
 	f.write()
 	f.repeatRequests(now)
-	return min(f.request(now, sites), f.probe(now))
+	return min(f.request(now, hosts), f.probe(now))
 }
 
 // endRound deals with a blob that every peer has failed.
 func (f *Fetcher) endRound(i int, now time.Duration) {
 	download := f.downloads[i]
 	fruitful := download.written > download.writtenBefore
-	if download.failed, download.writtenBefore = [protocol.Sites]bool{}, download.written; fruitful {
+	if download.failed, download.writtenBefore = [protocol.Hosts]bool{}, download.written; fruitful {
 		return
 	}
 	if download.rounds == maxDoublings {
@@ -287,12 +287,12 @@ func store(dir storage.FS, batch []*request, whole []*download) (bad []*download
 
 // reject starts a blob again, and tells those who sent it to check their own copies.
 func (f *Fetcher) reject(download *download) {
-	for site, sent := range download.senders {
+	for host, sent := range download.senders {
 		if sent {
-			download.failed[site] = true
-			f.peers[site].refusals++
-			f.send(protocol.Site(site), &Message{Type: BadCopy, Blob: download.blob})
+			download.failed[host] = true
+			f.peers[host].refusals++
+			f.send(protocol.Host(host), &Message{Type: BadCopy, Blob: download.blob})
 		}
 	}
-	download.unasked, download.written, download.senders = []span{{0, download.blob.Size}}, 0, [protocol.Sites]bool{}
+	download.unasked, download.written, download.senders = []span{{0, download.blob.Size}}, 0, [protocol.Hosts]bool{}
 }

@@ -31,17 +31,17 @@ type rig struct {
 type node struct {
 	*transfer.Fetcher
 	host     *world.Host
-	sources  []protocol.Site
+	sources  []protocol.Host
 	urgent   bool
 	suspects []storage.Blob
 }
 
 func (n *node) Receive(from protocol.Node, frame []byte) error {
-	return n.Fetcher.Receive(from.Site, frame)
+	return n.Fetcher.Receive(n.host.Node.HostOf(from), frame)
 }
 
 func (n *node) Step() time.Duration {
-	return n.Fetcher.Step(func() ([]protocol.Site, bool) { return n.sources, n.urgent })
+	return n.Fetcher.Step(func() ([]protocol.Host, bool) { return n.sources, n.urgent })
 }
 
 func newRig(t *testing.T) *rig {
@@ -76,7 +76,7 @@ func blobOf(content []byte) storage.Blob {
 	return storage.Blob{Label: "file", Size: int64(len(content)), Sum: xxhash.Sum64(content)}
 }
 
-func (n *node) fetch(sources []protocol.Site, contents ...[]byte) {
+func (n *node) fetch(sources []protocol.Host, contents ...[]byte) {
 	n.sources = sources
 	for _, content := range contents {
 		n.host.Do(func() { n.Fetch([]storage.Blob{blobOf(content)}) })
@@ -106,7 +106,7 @@ func (r *rig) awaitFiles(limit time.Duration, n *node, contents ...[]byte) {
 
 var (
 	large, small, empty = bytes.Repeat([]byte("0123456789"), 1000), []byte("small"), []byte{}
-	everyone            = []protocol.Site{1, 2, 3, 4}
+	everyone            = []protocol.Host{1, 2, 3, 4}
 )
 
 func TestFilesArriveThroughLossAndReordering(t *testing.T) {

@@ -1,0 +1,197 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/env"
+)
+
+// A stage is how far a move has come, according to one copy of the map.
+type stage int
+
+const (
+	copying stage = iota
+	swapping
+	inService
+)
+
+// A move gives a replica a second host, and plays the map's part. Each host learns of each stage up to half a second late.
+type move struct {
+	g        *group
+	from, to *node
+	name     protocol.Node
+	stage    stage
+	knows    map[*node]stage
+}
+
+// mover is the environment of a host that reaches the moving replica's hosts by the names that its own map gives them.
+type mover struct {
+	env.Env
+	*Replica
+	move *move
+	node *node
+}
+
+func (e mover) Send(to protocol.Node, frame []byte) {
+	for _, n := range e.move.g.nodes {
+		if name, known := e.move.nameOf(n, e.node); known && name == to {
+			e.Env.Send(n.host.Node, frame)
+		}
+	}
+}
+
+func (e mover) Receive(from protocol.Node, frame []byte) error {
+	i := slices.IndexFunc(e.move.g.nodes, func(n *node) bool { return n.host.Node == from })
+	if name, known := e.move.nameOf(e.move.g.nodes[i], e.node); known {
+		return e.Replica.Receive(name, frame)
+	}
+	return nil
+}
+
+func (e mover) Step() time.Duration {
+	m, stage := e.move, e.move.knows[e.node]
+	if e.node == m.from || e.node == m.to {
+		e.SetMoving(stage == swapping)
+		e.SetArriving(e.node == m.to && stage < inService)
+	}
+	return e.Replica.Step()
+}
+
+func (m *move) nameOf(n, observer *node) (name protocol.Node, known bool) {
+	if n != m.from && n != m.to {
+		return n.host.Node, true
+	}
+	name = m.name
+	if m.knows[observer] == inService {
+		return name, n == m.to && observer != m.from && observer != m.to
+	}
+	name.OtherHost = n == m.to || observer == m.to
+	return name, n != observer
+}
+
+// newMove returns a running group, in which a site's replica is about to move.
+func newMove(t *testing.T, seed uint64, site protocol.Site) *move {
+	g := foundGroup(t, seed, smallLimits)
+	m := &move{g: g, from: g.nodes[site], to: &node{group: g, said: map[string]int{}}, knows: map[*node]stage{}}
+	m.name = m.from.host.Node
+	m.to.host = g.Add(protocol.Node{Role: m.name.Role, Site: site, OtherHost: true}, m.to.boot)
+	g.wrap = func(n *node, e env.Env, open func(env.Env) (*Replica, error)) (env.Process, error) {
+		r, err := open(mover{e, nil, m, n})
+		return mover{e, r, m, n}, err
+	}
+	g.start(g.nodes...)
+	g.Run(3 * time.Second)
+	return m
+}
+
+func (m *move) follow() {
+	switch {
+	case !m.to.host.Up() || m.to.Replica == nil:
+	case m.stage == copying && m.to.CaughtUp(), m.stage == swapping && m.to.votes():
+		m.stage++
+		m.g.narrate("the move reaches stage %d", m.stage)
+		for _, n := range m.g.nodes {
+			m.learn(n, m.stage)
+		}
+	}
+	m.g.After(100*time.Millisecond, m.follow)
+}
+
+func (m *move) learn(n *node, s stage) {
+	m.g.After(m.g.Between(0, 500*time.Millisecond), func() {
+		m.knows[n] = max(m.knows[n], s)
+		if n == m.from && s == inService {
+			m.g.crash(n)
+		}
+	})
+}
+
+// begin starts the new host, and reports whether the map has put it in service.
+func (m *move) begin() (done func() bool) {
+	m.g.nodes = append(m.g.nodes, m.to)
+	m.g.start(m.to)
+	m.follow()
+	return func() bool { return m.stage == inService && !m.from.host.Up() }
+}
+
+func TestAReplicaMovesByWayOfItsOwnSite(t *testing.T) {
+	for site := range protocol.Site(protocol.Sites) {
+		m := newMove(t, 1, site)
+		g := m.g
+		g.await(5*time.Second, "the move", m.begin())
+		g.require(m.to.source == site && m.to.said["fetching a checkpoint"] == 1, "the new host did not copy the old one")
+		g.Run(time.Second)
+		g.require(m.to.Sound() && m.to.id() != m.from.id(), "the new host is no witness, or has the old identity")
+		g.crash(g.nodes[(site+1)%protocol.Sites], g.nodes[(site+2)%protocol.Sites])
+		g.awaitProgress(2 * time.Second)
+	}
+}
+
+// Until the map says that the swap may begin, the move can be called off at no cost.
+func TestANewHostGetsNoVoteWhileItOnlyCopies(t *testing.T) {
+	m := newMove(t, 1, 2)
+	g := m.g
+	g.nodes = append(g.nodes, m.to)
+	g.start(m.to)
+	g.await(3*time.Second, "the copy", m.to.CaughtUp)
+	g.Run(3 * time.Second)
+	g.crash(m.to, g.a, g.b)
+	g.awaitProgress(2 * time.Second)
+}
+
+// Two other sites are lost for good at any moment of a move, of the leader or of a follower.
+// In every other run, one of the replica's hosts restarts too.
+func TestTrap38AnyTwoSitesCanBeLostAtEveryMomentOfAMove(t *testing.T) {
+	for i := range 4 * *seedCount {
+		t.Run(fmt.Sprint(*firstSeed+i), func(t *testing.T) {
+			t.Parallel()
+			m := newMove(t, *firstSeed+i, protocol.Site(i%protocol.Sites))
+			g, limit := m.g, 2*time.Second
+			others := slices.DeleteFunc(slices.Clone(g.nodes), func(n *node) bool { return n == m.from })
+			g.Rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+			done := m.begin()
+			moments := []func() bool{
+				func() bool { return m.stage == swapping },
+				func() bool { return others[0].members().Joint() },
+				func() bool { return m.from.members().Joint() },
+				m.to.votes,
+				func() bool { return m.stage == inService },
+			}
+			g.await(5*time.Second, "the moment", func() bool { return moments[i/protocol.Sites%5]() || done() })
+			g.Run(time.Duration(g.Rand.IntN(2)) * g.Between(0, 400*time.Millisecond))
+			g.crash(others[:2]...)
+			if host := []*node{m.from, m.to}[g.Rand.IntN(2)]; i%2 == 1 && host.host.Up() {
+				g.restart(host)
+				limit = 10 * time.Second
+			}
+			g.Run(100 * time.Millisecond)
+			g.awaitProgress(limit)
+			g.await(15*time.Second, "the move to end", done)
+			g.Run(time.Second)
+			g.awaitProgress(2 * time.Second)
+		})
+	}
+}
+
+// The new host is lost for good at any moment, with one other site. The move is then given up.
+func TestTheOldHostVotesAgainIfTheNewOneIsLost(t *testing.T) {
+	for i := range *seedCount {
+		m := newMove(t, *firstSeed+i, 2)
+		g := m.g
+		m.begin()
+		g.await(5*time.Second, "the swap", func() bool { return m.stage == swapping })
+		g.RunUntil(g.Between(0, time.Second), m.to.votes)
+		g.crash(m.to, g.a)
+		g.Run(time.Second)
+		g.awaitProgress(2 * time.Second)
+		clear(m.knows)
+		g.awaitHealth(5*time.Second, m.from)
+		g.Run(time.Second)
+		g.crash(g.b)
+		g.awaitProgress(2 * time.Second)
+	}
+}
