@@ -32,7 +32,6 @@ With no --host, it writes only the two public files, which is what a provider ne
 		if m.Version == 0 {
 			return fmt.Errorf("cannot read the map: %w", err)
 		}
-		c.Adopt(m)
 		bundle, nodes, err := c.WriteBundle(*host, cmp.Or(*dir, c.BundleDir(*host)), cmp.Or(*offline, c.OfflineDir()))
 		if err != nil {
 			return err

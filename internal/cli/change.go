@@ -1,26 +1,23 @@
 package cli
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"kestrel.example/kestrel/internal/base/sleep"
 	"kestrel.example/kestrel/internal/clustermap"
+	"kestrel.example/kestrel/internal/ops/admin"
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/health"
 )
-
-// watchInterval is the time between looks at a job's progress.
-const watchInterval = 500 * time.Millisecond
 
 func changeCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -33,15 +30,15 @@ interrupting a command ends only the watching. docs/changing.md has the procedur
 		addGroupsCommand(protocol.Shard, "Add shards, and spread the coins over them"),
 		addGroupsCommand(protocol.Coordinator, "Add coordinators, and give them their share of new payments"),
 		addGroupsCommand(protocol.Validator, "Add validators at every site"),
-		removeCommand("drain-shard", "Move a shard's coins to the others, and remove it", (*clustermap.Map).DrainShard),
-		removeCommand("remove-validator", "Remove the validator with this number from every site", (*clustermap.Map).RemoveValidator),
-		moveReplicaCommand(), moveSiteCommand(), callOffCommand(), watchCommand(),
+		removeCommand("drain-shard", "Move a shard's coins to the others, and remove it", protocol.Shard),
+		removeCommand("remove-validator", "Remove the validator with this number from every site", protocol.Validator),
+		moveReplicaCommand(), moveSiteCommand(), callOffCommand(), watchCommand(), refoundCommand(),
 	)
 	return cmd
 }
 
-// A beginner changes the next version of the map, given the nodes' reports, and returns the job concerned.
-type beginner func(c *cluster.Cluster, next *clustermap.Map, reports []health.Report, args []string) (*clustermap.Job, error)
+// A beginner writes the command that begins a job, or calls one off, given the latest map.
+type beginner func(c *cluster.Cluster, m *clustermap.Map, args []string) (clustermap.Command, error)
 
 // placement is the flags that say where new processes go.
 type placement struct {
@@ -76,30 +73,24 @@ func addGroupsCommand(role protocol.Role, short string) *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	count, where := cmd.Flags().Int("count", 1, "how many to add"), addPlacement(cmd)
-	return asJob(cmd, func(c *cluster.Cluster, next *clustermap.Map, _ []health.Report, _ []string) (*clustermap.Job, error) {
-		nodes, err := next.NewNodes(role, *count)
+	return asJob(cmd, func(c *cluster.Cluster, m *clustermap.Map, _ []string) (clustermap.Command, error) {
+		nodes, err := m.NewNodes(role, *count)
 		if err != nil {
-			return nil, err
+			return clustermap.Command{}, err
 		}
-		if ranges := c.Layout().Ranges(); role == protocol.Shard && len(next.Topology.Goal.Shards)+*count > ranges {
-			return nil, fmt.Errorf("genesis cut the coins into %d ranges, so there is no use for more shards than that", ranges)
-		}
-		endpoints, err := where.place(c, next, nodes)
-		if err != nil {
-			return nil, err
-		}
-		return next.Add(endpoints)
+		endpoints, err := where.place(c, m, nodes)
+		return clustermap.Command{Verb: clustermap.Add, Endpoints: endpoints}, err
 	})
 }
 
-func removeCommand(name, short string, remove func(*clustermap.Map, uint16, []health.Report) (*clustermap.Job, error)) *cobra.Command {
+func removeCommand(name, short string, role protocol.Role) *cobra.Command {
 	cmd := &cobra.Command{Use: name + " NUMBER", Short: short, Args: takes(1)}
-	return asJob(cmd, func(_ *cluster.Cluster, next *clustermap.Map, reports []health.Report, args []string) (*clustermap.Job, error) {
+	return asJob(cmd, func(_ *cluster.Cluster, _ *clustermap.Map, args []string) (clustermap.Command, error) {
 		group, err := strconv.ParseUint(args[0], 10, 16)
 		if err != nil {
-			return nil, fmt.Errorf("%q is not a number: write 3 for the group whose name ends in -3", args[0])
+			return clustermap.Command{}, fmt.Errorf("%q is not a number: write 3 for the group whose name ends in -3", args[0])
 		}
-		return remove(next, uint16(group), reports)
+		return clustermap.Command{Verb: clustermap.Remove, Role: role, Group: uint16(group)}, nil
 	})
 }
 
@@ -112,16 +103,13 @@ func moveReplicaCommand() *cobra.Command {
 	}
 	var where placement
 	where.addBasePort(cmd)
-	return asJob(cmd, func(c *cluster.Cluster, next *clustermap.Map, reports []health.Report, args []string) (*clustermap.Job, error) {
+	return asJob(cmd, func(c *cluster.Cluster, m *clustermap.Map, args []string) (clustermap.Command, error) {
 		node, err := protocol.ParseNode(args[0])
 		if err != nil {
-			return nil, err
+			return clustermap.Command{}, err
 		}
-		to, err := c.PlaceMore(next, []protocol.Node{node}, []cluster.Host{{Site: node.Site, Name: args[1]}}, where.basePort)
-		if err != nil {
-			return nil, err
-		}
-		return next.Move(to, reports)
+		to, err := c.PlaceMore(m, []protocol.Node{node}, []cluster.Host{{Site: node.Site, Name: args[1]}}, where.basePort)
+		return clustermap.Command{Verb: clustermap.Move, Endpoints: to}, err
 	})
 }
 
@@ -134,27 +122,21 @@ func moveSiteCommand() *cobra.Command {
 	}
 	where := addPlacement(cmd)
 	cmd.MarkFlagsOneRequired("hosts", "site")
-	return asJob(cmd, func(c *cluster.Cluster, next *clustermap.Map, reports []health.Report, args []string) (*clustermap.Job, error) {
+	return asJob(cmd, func(c *cluster.Cluster, m *clustermap.Map, args []string) (clustermap.Command, error) {
 		site, err := protocol.ParseSite(args[0])
 		if err != nil {
-			return nil, err
+			return clustermap.Command{}, err
 		}
-		to, err := where.place(c, next, slices.DeleteFunc(next.AllNodes(), func(n protocol.Node) bool { return n.Site != site }))
-		if err != nil {
-			return nil, err
-		}
-		return next.Move(to, reports)
+		to, err := where.place(c, m, slices.DeleteFunc(m.AllNodes(), func(n protocol.Node) bool { return n.Site != site }))
+		return clustermap.Command{Verb: clustermap.Move, Endpoints: to}, err
 	})
 }
 
 func callOffCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "call-off JOB", Short: "Call a job off. Coins that have moved go back, and nodes that have moved stay", Args: takes(1)}
-	return asJob(cmd, func(_ *cluster.Cluster, next *clustermap.Map, reports []health.Report, args []string) (*clustermap.Job, error) {
+	return asJob(cmd, func(_ *cluster.Cluster, _ *clustermap.Map, args []string) (clustermap.Command, error) {
 		number, err := parseJob(args[0])
-		if err != nil {
-			return nil, err
-		}
-		return next.CallOff(number, reports)
+		return clustermap.Command{Verb: clustermap.CallOff, Job: number}, err
 	})
 }
 
@@ -203,8 +185,13 @@ func (p plan) String() string {
 	if len(p.Start) > 0 {
 		text.WriteString("\nFor each of these hosts, run `kestrel bundle --host HOST`, take the bundle there, and start its nodes:")
 	}
-	for _, node := range slices.SortedFunc(maps.Keys(p.Start), protocol.Node.Compare) {
-		fmt.Fprintf(&text, "\n  %-20s on %s, ports %v", node, p.Start[node].Host, p.Start[node].Ports())
+	return text.String() + listEndpoints(p.Start)
+}
+
+func listEndpoints(endpoints map[protocol.Node]cluster.Endpoint) string {
+	var text strings.Builder
+	for _, node := range slices.SortedFunc(maps.Keys(endpoints), protocol.Node.Compare) {
+		fmt.Fprintf(&text, "\n  %-20s on %s, ports %v", node, endpoints[node].Host, endpoints[node].Ports())
 	}
 	return text.String()
 }
@@ -214,18 +201,23 @@ func asJob(cmd *cobra.Command, begin beginner) *cobra.Command {
 	out, dryRun := addPrinter(cmd), addDryRun(cmd)
 	noWait := cmd.Flags().Bool("no-wait", false, "return once the job has begun")
 	return asOperator(cmd, func(o operator, args []string) error {
-		_, reports := o.nodes.Survey(cmd.Context(), surveyTimeout)
-		var p plan
-		err := o.change(cmd.Context(), *dryRun, func(next *clustermap.Map) error {
-			job, err := begin(o.cluster, next, reports, args)
-			if err == nil {
-				p = planOf(next, job, *dryRun)
-			}
-			return err
-		})
+		m, err := o.latest(cmd.Context())
 		if err != nil {
 			return err
 		}
+		command, err := begin(o.cluster, m, args)
+		if err != nil {
+			return err
+		}
+		m, version, err := o.change(cmd.Context(), *dryRun, command)
+		if err != nil {
+			return err
+		}
+		job, err := m.Job(cmp.Or(command.Job, version))
+		if err != nil {
+			return err
+		}
+		p := planOf(m, job, *dryRun)
 		if *dryRun || *noWait {
 			return out.print(p, "%s", p)
 		}
@@ -242,7 +234,6 @@ func (o operator) watch(cmd *cobra.Command, number uint64) (health.Job, error) {
 	ctx := cmd.Context()
 	for shown := ""; ; {
 		m, stale := o.nodes.Latest(ctx)
-		o.cluster.Adopt(m)
 		job, err := m.Job(number)
 		if err != nil && stale == nil {
 			return health.Job{}, err
@@ -258,7 +249,7 @@ func (o operator) watch(cmd *cobra.Command, number uint64) (health.Job, error) {
 			shown = progress
 			cmd.PrintErrln(progress)
 		}
-		if !sleep.For(ctx, watchInterval) {
+		if !sleep.For(ctx, admin.PollInterval) {
 			return health.Job{}, fmt.Errorf("job %d goes on: see it again with `kestrel change watch %[1]d`", number)
 		}
 	}
@@ -268,22 +259,33 @@ func addDryRun(cmd *cobra.Command) *bool {
 	return cmd.Flags().Bool("dry-run", false, "show what would be done, and change nothing")
 }
 
-// change makes one change to the map, or in a dry run only checks that it could.
-func (o operator) change(ctx context.Context, dryRun bool, edit func(next *clustermap.Map) error) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, changeTimeout, fmt.Errorf("gave up after %s", changeTimeout))
+// latest waits for a replica of the map to vouch for a version.
+func (o operator) latest(ctx context.Context) (*clustermap.Map, error) {
+	ctx, cancel := withChangeTimeout(ctx)
 	defer cancel()
-	errDryRun := errors.New("a dry run")
-	_, err := o.nodes.Change(ctx, func(next *clustermap.Map) error {
-		if err := edit(next); err != nil {
-			return err
+	for {
+		m, err := o.nodes.Latest(ctx)
+		if err == nil || admin.IsFinal(err) || !sleep.For(ctx, admin.PollInterval) {
+			return m, err
 		}
-		if err := next.Check(); err != nil || !dryRun {
-			return err
-		}
-		return errDryRun
-	})
-	if errors.Is(err, errDryRun) {
-		return nil
 	}
-	return err
+}
+
+// change has the map carry out a command, and returns the version that it made, with a map that is at least as new.
+// A dry run judges the command here, by the same rules, and sends nothing.
+func (o operator) change(ctx context.Context, dryRun bool, command clustermap.Command) (m *clustermap.Map, version uint64, err error) {
+	ctx, cancel := withChangeTimeout(ctx)
+	defer cancel()
+	if !dryRun {
+		version, err = o.nodes.Change(ctx, command)
+		return o.cluster.Map(), version, err
+	}
+	m, command.Facts.Reports = o.nodes.Survey(ctx, surveyTimeout)
+	command.Token, command.Caller = "dry run", clustermap.Caller{Role: o.id.Role, Name: o.id.Name, Serial: o.id.Serial}
+	next, err := m.Apply(command)
+	return next, m.Version + 1, err
+}
+
+func withChangeTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeoutCause(ctx, changeTimeout, fmt.Errorf("gave up after %s", changeTimeout))
 }

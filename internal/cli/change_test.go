@@ -168,7 +168,7 @@ func TestOnlyAnOperatorWhoIsNotRevokedChangesTheMap(t *testing.T) {
 	for _, name := range []string{"validator-0-a", "map-0-a"} {
 		credential, err := c.Config.NodeCredential(nodeNamed(name))
 		c.check(err)
-		_, err = admin.NewClient(c.Config, credential).Change(c.ctx, func(next *clustermap.Map) error { return next.Revoke(cluster.DefaultName, "") })
+		_, err = admin.NewClient(c.Config, credential).Change(c.ctx, clustermap.Command{Verb: clustermap.Revoke, Provider: cluster.DefaultName})
 		if err == nil || !strings.Contains(err.Error(), "for operators") {
 			t.Errorf("%s tried to change the map, and got %v", name, err)
 		}

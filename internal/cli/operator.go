@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// surveyTimeout is how long a change waits for the nodes' reports before it judges its plan.
+	// surveyTimeout is how long a dry run waits for the nodes' reports before it judges its plan.
 	surveyTimeout = 3 * time.Second
-	// changeTimeout is how long it then waits for the map to have a majority.
+	// changeTimeout is how long a change waits for the map to have a majority.
 	changeTimeout = 30 * time.Second
 )
 

@@ -25,8 +25,13 @@ func (m *Map) NewNodes(role protocol.Role, groups int) ([]protocol.Node, error) 
 	first := map[protocol.Role]int{
 		protocol.Validator: int(m.NextValidator), protocol.Coordinator: len(m.Topology.Coordinators), protocol.Shard: int(m.NextShard),
 	}[role]
-	if groups < 1 || first+groups > MaxGroups {
-		return nil, fmt.Errorf("cannot add %d groups: use a number from 1 to %d", groups, MaxGroups-first)
+	for node := range m.Nodes {
+		if node.Role == role {
+			first = max(first, int(node.Group)+1)
+		}
+	}
+	if most := min(maxGroupsInAJob, MaxGroups-first); groups < 1 || groups > most {
+		return nil, fmt.Errorf("cannot add %d groups: use a number from 1 to %d", groups, most)
 	}
 	var nodes []protocol.Node
 	for group := first; group < first+groups; group++ {
@@ -52,11 +57,8 @@ func (m *Map) Add(nodes map[protocol.Node]Endpoint) (*Job, error) {
 		endpoint.Generation = job.Number // shuts out any earlier group of this number
 		m.Nodes[node] = endpoint
 	}
-	switch next := slices.Max(job.groups()) + 1; job.role() {
-	case protocol.Shard:
-		m.NextShard = next
-	case protocol.Validator: // it is ready only once the coordinators answer it
-		m.NextValidator, m.Topology.Validators = next, with(m.Topology.Validators, job.groups())
+	if job.role() == protocol.Validator { // it is ready only once the coordinators answer it
+		m.Topology.Validators = with(m.Topology.Validators, job.groups())
 	}
 	return job, nil
 }
@@ -96,7 +98,7 @@ func (m *Map) shrinkGoal(going []uint16, reports []health.Report) error {
 		return fmt.Errorf("each remaining shard would hold %d MB, over %d%% of its room of %d MB: add a shard first, or raise the memory limit",
 			each/1e6, fullestPercent, limitBytes/1e6)
 	}
-	m.Topology.Goal.Number++
+	m.Topology.Goal.Number = max(m.Topology.Goal.Number+1, m.Version)
 	m.Topology.Goal.Shards = staying
 	return nil
 }
@@ -169,6 +171,9 @@ func maySwap(node protocol.Node, status health.Status) error {
 func (m *Map) begin(verb string, step Step, nodes []protocol.Node) (*Job, error) {
 	if len(nodes) == 0 {
 		return nil, fmt.Errorf("there is no node to %s", verb)
+	}
+	if underWay := m.UnderWay(); len(underWay) >= maxJobsUnderWay {
+		return nil, busy(underWay[0])
 	}
 	// A new coordinator must begin with the hints of the last change of owners, so it is added alone.
 	setsGoal := func(j *Job) bool {

@@ -55,23 +55,15 @@ func (e Endpoint) Ports() []int {
 
 // CheckNodes requires a group of each role, a node of each group at every site, and ports of its own for each node.
 func CheckNodes(nodes map[protocol.Node]Endpoint) error {
-	users, roles := map[string]protocol.Node{}, map[protocol.Role]bool{}
+	users, roles := addresses{}, map[protocol.Role]bool{}
 	for _, node := range sorted(nodes) {
 		for site := range protocol.Site(protocol.Sites) {
 			if _, ok := nodes[node.At(site)]; !ok {
 				return fmt.Errorf("nodes.%s: is missing: every site has the same nodes, so add a line for it", node.At(site))
 			}
 		}
-		endpoint := nodes[node]
-		if err := endpoint.check(node); err != nil {
+		if err := users.take(node, nodes[node]); err != nil {
 			return err
-		}
-		for _, port := range endpoint.Ports() {
-			address := endpoint.Address(port)
-			if other, taken := users[address]; taken {
-				return fmt.Errorf("nodes.%s: %s is also used by %s: choose another port", node, address, other)
-			}
-			users[address] = node
 		}
 		roles[node.Role] = true
 	}
@@ -83,7 +75,25 @@ func CheckNodes(nodes map[protocol.Node]Endpoint) error {
 	return nil
 }
 
-var hostName = regexp.MustCompile(`^[A-Za-z0-9]([A-Za-z0-9._-]*[A-Za-z0-9])?$`)
+// addresses says which node uses each host's port.
+type addresses map[string]protocol.Node
+
+// take gives a node the addresses of an endpoint, if that is well formed and they are free.
+func (users addresses) take(node protocol.Node, endpoint Endpoint) error {
+	if err := endpoint.check(node); err != nil {
+		return err
+	}
+	for _, port := range endpoint.Ports() {
+		address := endpoint.Address(port)
+		if other, taken := users[address]; taken {
+			return fmt.Errorf("nodes.%s: %s is also used by %s: choose another port", node, address, other)
+		}
+		users[address] = node
+	}
+	return nil
+}
+
+var hostName = regexp.MustCompile(`^[A-Za-z0-9]([A-Za-z0-9._-]{0,251}[A-Za-z0-9])?$`)
 
 func (e Endpoint) check(node protocol.Node) error {
 	field := "nodes." + node.String()

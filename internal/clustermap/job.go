@@ -111,9 +111,9 @@ func (m *Map) Founder(node protocol.Node) string {
 	return ""
 }
 
-// ClaimFounding gives the right to found a replica to the first process that asks. A process
-// keeps its token only in memory. So no restart, lost disk or copied bundle can found the
-// replica again: it joins as a learner, like any replica with an empty disk.
+// ClaimFounding gives the right to found a replica to the first token that asks. The token is in
+// the replica's data directory, and is gone for good before the replica first votes. So no lost
+// disk or copied bundle can found it again: it joins as a learner, like any replica with an empty disk.
 func (m *Map) ClaimFounding(node protocol.Node, token string) {
 	if !m.AwaitsFounder(node) {
 		return

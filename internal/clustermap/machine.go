@@ -13,9 +13,7 @@ import (
 	"kestrel.example/kestrel/internal/replica/storage"
 )
 
-// A Machine is the map's state machine. Each entry of its log is a whole map, and takes
-// effect only if its version is the next. So of two changes to one version, one is lost,
-// and its author makes it again.
+// A Machine is the map's state machine. Each entry of its log is a [Command].
 type Machine struct{ current *Map }
 
 // A Standing says how new a replica's map is.
@@ -40,13 +38,16 @@ func Open(cp storage.Checkpoint) (*Machine, error) {
 // Map returns the latest version that has been applied.
 func (m *Machine) Map() *Map { return m.current }
 
-// Apply takes a committed entry. Every replica ignores alike one that makes no sense.
+// Apply takes a committed entry. Every replica ignores alike a command that makes no sense, or is refused.
 func (m *Machine) Apply(entry []byte) {
-	next, err := Decode(entry)
+	command, err := DecodeCommand(entry)
 	if errors.Is(err, wire.ErrVersion) {
 		panic(err)
 	}
-	if err == nil && next.Version == m.current.Version+1 {
+	if err != nil {
+		return
+	}
+	if next, err := m.current.Apply(command); err == nil {
 		m.current = next
 	}
 }

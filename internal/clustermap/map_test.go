@@ -97,22 +97,6 @@ func refused(t *testing.T, reason string) func(*Job, error) {
 	}
 }
 
-func TestOfTwoChangesToOneVersionOnlyTheFirstIsMade(t *testing.T) {
-	start := newRig(t).Map
-	start.Accept("bank", "1")
-	machine := must(Open(start.Checkpoint()))
-	revoking, limiting := start.Next(), start.Next()
-	revoking.Revoke("bank", "")
-	limiting.Limit("bank", 5)
-	for _, entry := range [][]byte{revoking.Encode(), limiting.Encode(), []byte("{"), start.Encode()} {
-		machine.Apply(entry)
-	}
-	saved := must(Open(must(machine.Save().Write(nil))))
-	if !bytes.Equal(saved.Map().Encode(), revoking.Encode()) || saved.Digest() != machine.Digest() {
-		t.Errorf("the map is %s", saved.Map().Encode())
-	}
-}
-
 func TestOnlyListedProvidersAndUnrevokedCallersAreAdmitted(t *testing.T) {
 	m := newRig(t).Map
 	m.Accept("bank", "1")

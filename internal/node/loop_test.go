@@ -8,6 +8,7 @@ import (
 
 	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/ops/cluster"
+	"kestrel.example/kestrel/internal/ops/pki"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/env"
 	"kestrel.example/kestrel/internal/protocol/health"
@@ -33,14 +34,47 @@ type reporting struct {
 
 func (r reporting) report() health.Report { return health.Report{Shard: r.shard} }
 
+// testNode returns shard-1-a, with a copy of the map that has it, and a next version that does not.
+func testNode(state *health.Shard) (_ *node, without *clustermap.Map) {
+	self := protocol.Node{Role: protocol.Shard, Group: 1}
+	n := &node{
+		Options:    Options{Cluster: new(cluster.Cluster), Self: self, Log: slog.New(slog.DiscardHandler)},
+		credential: new(pki.Credential), mapChanged: make(chan struct{}, 1), unsaved: make(chan struct{}, 1),
+	}
+	n.Cluster.Adopt(clustermap.New(protocol.Layout{Shards: 2}, map[protocol.Node]clustermap.Endpoint{self: {Host: "host"}}).Next())
+	n.role.Store(new(role(reporting{shard: state})))
+	without = n.Cluster.Map().Next()
+	delete(without.Nodes, self)
+	return n, without
+}
+
 func TestTrap36AShardThatOwnsARangeTakesNoMapThatRemovesIt(t *testing.T) {
-	with, without := clustermap.New(protocol.Layout{Shards: 2}, nil), clustermap.New(protocol.Layout{Shards: 1}, nil)
-	for shard, stays := range map[*health.Shard]bool{nil: true, {Ranges: 1}: true, {Ranges: 0}: false} {
-		n := &node{Options: Options{Cluster: new(cluster.Cluster), Self: protocol.Node{Role: protocol.Shard, Group: 1}, Log: slog.New(slog.DiscardHandler)}}
-		n.Cluster.Adopt(with)
-		n.role.Store(new(role(reporting{shard: shard})))
-		if n.wouldAbandonCoins(without) != stays || n.wouldAbandonCoins(with) {
-			t.Errorf("with the state %+v, it should stay: %t", shard, stays)
+	for state, stays := range map[*health.Shard]bool{nil: true, {Ranges: 1}: true, {Coins: 1}: true, {}: false} {
+		n, without := testNode(state)
+		n.adopt(without)
+		if _, wanted := n.endpoint(); wanted != stays {
+			t.Errorf("with the state %+v, it should stay: %t", state, stays)
 		}
+	}
+}
+
+func TestANodeWhoseDiskHangsAdoptsEachVersion(t *testing.T) {
+	n, _ := testNode(nil)
+	n.saving.Lock() // as a write that never returns would
+	go n.keepMap(t.Context(), func() {})
+	adopted := make(chan uint64)
+	go func() {
+		for range 3 {
+			n.adopt(n.Cluster.Map().Next())
+		}
+		adopted <- n.Cluster.Map().Version
+	}()
+	select {
+	case version := <-adopted:
+		if version != 4 {
+			t.Errorf("it has version %d", version)
+		}
+	case <-time.After(10 * time.Second):
+		t.Error("it waits for its disk")
 	}
 }

@@ -4,38 +4,22 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"sync"
-	"time"
 
-	"kestrel.example/kestrel/internal/base/sleep"
 	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/ops/admin"
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/health"
 	"kestrel.example/kestrel/internal/protocol/wire"
 )
 
-const (
-	// mapPollInterval is the time between a node's questions to its own site's replica of the map.
-	mapPollInterval = 500 * time.Millisecond
-	// pollsPerComplaint keeps a map that is offered again and again from filling the log.
-	pollsPerComplaint = 120
-	// jobInterval is the time between the looks that the map's leader takes at the jobs under way.
-	jobInterval = 500 * time.Millisecond
-	// reportTimeout is how long it then waits for the nodes' reports.
-	reportTimeout = 2 * time.Second
-	// commitTimeout is how long a proposed version of the map is waited for, and commitPoll how often it is looked for.
-	commitTimeout = 2 * time.Second
-	commitPoll    = 10 * time.Millisecond
-)
-
-// readMap takes up the node's last copy of the map. A node that has lost it works from
+// readMap takes up the node's last copy of the map. A node whose copy is lost or damaged works from
 // the cluster file, and admits no provider, until it has learned the map again.
 func (n *node) readMap() error {
 	m, err := n.Cluster.ReadMap(n.Self)
 	switch {
 	case err == nil:
-		if n.Cluster.Adopt(m); m.Version == 1 {
+		if n.Cluster.Adopt(m); m.IsFirst() {
 			n.firstMap = m
 		}
 	case errors.Is(err, wire.ErrVersion), errors.Is(err, fs.ErrPermission):
@@ -46,56 +30,65 @@ func (n *node) readMap() error {
 	return nil
 }
 
-// saveMap puts a version on the disk before the node acts on it, so that a restart takes nothing
-// back. A disk that fails must not keep a revocation from taking effect, so it adopts it anyway.
-func (n *node) saveMap(m *clustermap.Map) error {
-	n.saving.Lock()
-	defer n.saving.Unlock()
-	defer n.Cluster.Adopt(m)
-	if newest := n.Cluster.Map(); newest.Version > m.Version {
-		m = newest
+// adopt makes a version whose signatures are good the node's own. It takes effect at once, and is
+// saved afterwards, so that a disk that hangs or fails cannot keep a revocation from taking effect.
+func (n *node) adopt(m *clustermap.Map) {
+	// A node that has lost its copy may be offered one from before the job that made it, which would have no use for it.
+	if m.Version <= n.Cluster.Map().Version || m.Version < n.credential.Generation || n.wouldAbandonCoins(m) || !n.Cluster.Adopt(m) {
+		return
 	}
-	return n.Cluster.WriteMap(n.Self, m)
+	n.Log.Debug("learned the map", "version", m.Version)
+	for _, waiting := range []chan struct{}{n.mapChanged, n.unsaved} {
+		select {
+		case waiting <- struct{}{}:
+		default:
+		}
+	}
 }
 
-// followMap learns of each new version, until ctx ends. It calls removed if the map has no more use for this process.
-func (n *node) followMap(ctx context.Context, removed func()) {
-	for seen := n.Cluster.Map().Version; ; {
-		if m, _ := n.admin.Latest(ctx); m.Version > seen && !n.wouldAbandonCoins(m) {
-			if err := n.saveMap(m); err != nil {
-				n.Log.Error("cannot save the map", "error", err)
-			}
-			seen = m.Version
-			n.Log.Debug("learned the map", "version", m.Version)
-			select {
-			case n.mapChanged <- struct{}{}:
-			default:
-			}
+// saveMap puts the node's copy on its disk.
+func (n *node) saveMap() error {
+	n.saving.Lock()
+	defer n.saving.Unlock()
+	return n.Cluster.WriteMap(n.Self, n.Cluster.Map())
+}
+
+// keepMap saves each version that the node adopts, until ctx ends. It calls removed if the map has no more use for this process.
+func (n *node) keepMap(ctx context.Context, removed func()) {
+	for {
+		select {
+		case <-n.unsaved:
+		case <-ctx.Done():
+			return
 		}
-		if _, wanted := n.endpoint(); !wanted {
+		_, wanted := n.endpoint()
+		if err := n.saveMap(); err != nil {
+			n.Log.Error("cannot save the map", "error", err)
+		}
+		if !wanted {
 			n.Log.Info("the map no longer has this node here")
 			removed()
 			return
 		}
-		if !sleep.For(ctx, mapPollInterval) {
-			return
-		}
 	}
 }
 
-// wouldAbandonCoins reports whether a map has removed this node's shard, while the replica may still own
-// ranges. Such a map is not adopted, so the replica runs on, and starts again after a restart.
+// complain logs a trouble with the map, which would recur at every poll, now and then.
+func (n *node) complain(err error) {
+	n.complaints.Do(func() { n.Log.Error("cannot follow the map", "error", err) })
+}
+
+// wouldAbandonCoins reports whether a map has removed this node's shard, while the replica may still hold
+// coins. Such a map is not adopted, so the replica runs on, and starts again after a restart.
 func (n *node) wouldAbandonCoins(m *clustermap.Map) bool {
-	if n.Self.Role != protocol.Shard || m.Topology.Has(n.Self) || !n.Cluster.Map().Topology.Has(n.Self) {
+	if _, listed := m.Nodes[n.Self]; listed || n.Self.Role != protocol.Shard {
 		return false
 	}
-	shard := n.report().Shard
-	if shard != nil && shard.Ranges == 0 {
+	job := n.Cluster.Map().JobOf(n.Self)
+	if job != nil && job.Step == clustermap.Starting && n.role.Load() == nil || n.report().Shard.Empty() {
 		return false
 	}
-	n.complaints.Do(func() {
-		n.Log.Error("the map has removed this shard, but this replica may still own ranges, so it runs on: keep its directory, and see `kestrel status`")
-	})
+	n.complain(errors.New("it has removed this shard, but this replica may still hold coins, so it runs on: keep its directory, and see docs/changing.md"))
 	return true
 }
 
@@ -110,10 +103,16 @@ func (n *node) endpoint() (_ cluster.Endpoint, wanted bool) {
 	return cluster.Endpoint{}, false
 }
 
-// A mapRole is a replica of the map, which also carries the jobs on while it leads.
+// A mapRole is a replica of the map.
 type mapRole struct {
 	replicaRole
-	admin *admin.Client
+	keeper *admin.Keeper
+}
+
+func newMapRole(replica replicaRole, client *admin.Client) mapRole {
+	r := mapRole{replica, &admin.Keeper{Client: client}}
+	r.keeper.Replica = r
+	return r
 }
 
 func (r mapRole) Map() (*clustermap.Map, clustermap.Standing) {
@@ -128,41 +127,17 @@ func (r mapRole) Map() (*clustermap.Map, clustermap.Standing) {
 	return got.m, got.standing
 }
 
-func (r mapRole) Propose(ctx context.Context, next *clustermap.Map) (*clustermap.Map, error) {
-	entry := next.Encode()
-	if !ask(r.loop, func() bool { return r.ProposeMap(entry) }) {
-		return nil, errors.New("it does not lead")
-	}
-	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
-	defer cancel()
-	for sleep.For(ctx, commitPoll) {
-		if m, _ := r.Map(); m != nil && m.Version >= next.Version {
-			return m, nil
-		}
-	}
-	return nil, errors.New("the map has no majority")
+func (r mapRole) Propose(entry []byte) bool {
+	return ask(r.loop, func() bool { return r.ProposeMap(entry) })
+}
+
+func (r mapRole) report() health.Report {
+	report := r.replicaRole.report()
+	report.MapGoneBack = r.keeper.GoneBack()
+	return report
 }
 
 func (r mapRole) serve(ctx context.Context) error {
-	for sleep.For(ctx, jobInterval) {
-		if m, standing := r.Map(); standing == clustermap.Leads && len(m.UnderWay()) > 0 {
-			r.advance(ctx, m)
-		}
-	}
+	r.keeper.Run(ctx)
 	return r.replicaRole.serve(ctx)
-}
-
-// advance proposes what the nodes' reports allow. If that fails, the next look or the next leader does it.
-func (r mapRole) advance(ctx context.Context, m *clustermap.Map) {
-	asking, cancel := context.WithTimeout(ctx, reportTimeout)
-	defer cancel()
-	var facts clustermap.Facts
-	var gathering sync.WaitGroup
-	gathering.Go(func() { facts.Copies = r.admin.GatherAt(asking, m.Arriving()) })
-	facts.Reports = r.admin.GatherAt(asking, m.Nodes)
-	gathering.Wait()
-	facts.Now = time.Now()
-	if next := m.Advance(facts); next != nil {
-		r.Propose(ctx, next)
-	}
 }

@@ -100,7 +100,11 @@ func (t *Transport) secure(ctx context.Context, raw net.Conn, peer protocol.Node
 	tune(raw)
 	c := newConn(raw, tls.Client, t.config.Credential.ClientConfigFor(peer))
 	c.dialled = dialled
-	if err := cmp.Or(c.handshake(ctx), c.SetDeadline(time.Time{})); err != nil {
+	err := cmp.Or(c.handshake(ctx), c.SetDeadline(time.Time{}))
+	if err == nil {
+		_, err = t.identify(c)
+	}
+	if err != nil {
 		c.abort()
 		return nil, err
 	}
@@ -136,6 +140,9 @@ func (t *Transport) identify(c *conn) (protocol.Node, error) {
 	id, err := pki.Peer(&state)
 	if err != nil {
 		return protocol.Node{}, err
+	}
+	if !t.config.Cluster.Map().Admits(id.Role, id.Name, id.Serial) && id.Role.IsNode() {
+		return protocol.Node{}, fmt.Errorf("the credential of %s has been revoked", id)
 	}
 	node, err := id.Node()
 	if err == nil && (!t.knows(node) || t.config.Cluster.Endpoint(node).Generation != id.Generation) {

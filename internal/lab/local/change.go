@@ -26,8 +26,7 @@ func (c *Cluster) followMap(ctx context.Context) {
 }
 
 func (c *Cluster) learnMap(ctx context.Context) {
-	m, _ := c.Admin.Latest(ctx) // an old map only delays what depends on it
-	c.Config.Adopt(m)
+	c.Admin.Latest(ctx) // an old map only delays what depends on it
 }
 
 // Kestrel runs one of the operator's commands on the cluster, in a process of its own, and returns its output.

@@ -29,9 +29,12 @@ const (
 
 // A Client calls the nodes' admin ports, wherever its cluster's map has them. It is safe for concurrent use.
 type Client struct {
+	// Adopt is offered each copy of the map whose signatures are good. By default the cluster adopts it.
+	Adopt func(*clustermap.Map)
+
 	cluster    *cluster.Cluster
 	credential *pki.Credential
-	home       protocol.Site // whose replica of the map is asked first
+	notary     cluster.Notary
 	dial       cluster.DialFunc
 
 	mu         sync.Mutex
@@ -40,9 +43,13 @@ type Client struct {
 
 // NewClient returns a client for an operator, or for a node.
 func NewClient(of *cluster.Cluster, credential *pki.Credential) *Client {
-	c := &Client{cluster: of, credential: credential, dial: new(net.Dialer).DialContext, transports: map[protocol.Node]*http.Transport{}}
+	c := &Client{
+		Adopt: func(m *clustermap.Map) { of.Adopt(m) }, cluster: of, credential: credential,
+		notary: cluster.Notary{Network: of.Genesis.Network, Trust: credential.Trust},
+		dial:   new(net.Dialer).DialContext, transports: map[protocol.Node]*http.Transport{},
+	}
 	if self, err := credential.Node(); err == nil {
-		c.home, c.dial = self.Site, of.Dialer(self)
+		c.dial = of.Dialer(self)
 	}
 	return c
 }
@@ -76,6 +83,17 @@ type call struct {
 	body   []byte
 }
 
+func (r call) to(node protocol.Node) call {
+	r.node = node
+	return r
+}
+
+// once closes the connection afterwards, for a node that will not be called again soon.
+func (r call) once() call {
+	r.header = http.Header{"Connection": {"close"}}
+	return r
+}
+
 // A refusal is a node's answer that it will not do what was asked.
 type refusal struct {
 	node   protocol.Node
@@ -84,7 +102,7 @@ type refusal struct {
 }
 
 func (r refusal) Error() string {
-	return fmt.Sprintf("%s refused: %s", r.node, bytes.TrimSpace(r.reason))
+	return fmt.Sprintf("%s refused: %.500s", r.node, bytes.TrimSpace(r.reason))
 }
 
 func (c *Client) do(ctx context.Context, r call) (body []byte, header http.Header, err error) {
@@ -102,6 +120,11 @@ func (c *Client) do(ctx context.Context, r call) (body []byte, header http.Heade
 		return nil, nil, fmt.Errorf("asking %s: %w", r.node, err)
 	}
 	defer response.Body.Close()
+	// This is checked for each answer, so a revocation also holds for a connection that is open.
+	id, err := pki.Peer(response.TLS)
+	if err != nil || id.Generation != at.Generation || !c.cluster.Map().Admits(id.Role, id.Name, id.Serial) {
+		return nil, nil, fmt.Errorf("%s answered with a credential that has been replaced or revoked", r.node)
+	}
 	if body, err = io.ReadAll(io.LimitReader(response.Body, clustermap.MaxBytes)); err != nil {
 		return nil, nil, fmt.Errorf("asking %s: %w", r.node, err)
 	}
@@ -142,7 +165,6 @@ func (c *Client) Survey(ctx context.Context, timeout time.Duration) (*clustermap
 	learning, stop := context.WithTimeout(ctx, timeout/2)
 	defer stop()
 	m, _ := c.Latest(learning)
-	c.cluster.Adopt(m)
 	return m, c.GatherAt(ctx, m.Nodes)
 }
 

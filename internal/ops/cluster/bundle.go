@@ -6,11 +6,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
-	"kestrel.example/kestrel/internal/ops/coinkey"
+	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/ops/pki"
 	"kestrel.example/kestrel/internal/protocol"
 )
@@ -55,11 +55,11 @@ func (c *Cluster) WriteBundle(host, dir, offline string) (*Cluster, []protocol.N
 		}
 		bundle.RunAs(node, endpoint.Generation)
 		if _, err := os.Stat(bundle.mapPath(node)); errors.Is(err, fs.ErrNotExist) { // the map is written last
-			authority, keys, err := c.readOffline(offline)
+			keys, err := ReadOffline(offline, c)
 			if err != nil {
 				return nil, nil, err
 			}
-			if err := errors.Join(os.RemoveAll(bundle.nodeFile(node, "")), bundle.writeNode(node, endpoint, authority, keys)); err != nil {
+			if err := errors.Join(os.RemoveAll(bundle.nodeFile(node, "")), keys.writeNode(bundle, node, endpoint)); err != nil {
 				return nil, nil, err
 			}
 		}
@@ -86,37 +86,7 @@ func (c *Cluster) startBundle(dir string) (*Cluster, error) {
 	if err := os.MkdirAll(filepath.Join(dir, "nodes"), 0o700); err != nil {
 		return nil, err
 	}
-	return bundle, errors.Join(replaceFile(bundle.CAPath(), certificate, 0o644), bundle.Save())
-}
-
-func (c *Cluster) readOffline(dir string) (*pki.Authority, *coinkey.Keys, error) {
-	authority, err := pki.LoadAuthority(filepath.Join(dir, authorityName))
-	if err != nil {
-		return nil, nil, err
-	}
-	keys, err := c.readCoinKeys(filepath.Join(dir, coinKeyName))
-	return authority, keys, err
-}
-
-// writeNode gives a node what its role needs, and no more.
-func (c *Cluster) writeNode(node protocol.Node, at Endpoint, authority *pki.Authority, coinKeys *coinkey.Keys) error {
-	credential, err := authority.IssueNode(node, at.Generation, at.Host)
-	if err != nil {
-		return err
-	}
-	if err := credential.Save(c.nodeCredentialPath(node)); err != nil {
-		return err
-	}
-	switch node.Role {
-	case protocol.Validator:
-		err = pki.WriteSecret(c.coinKeyPath(node), coinKeys.Marshal())
-	case protocol.Coordinator:
-		err = pki.WriteSecret(c.tagKeyPath(node), coinKeys.TagKey().Marshal())
-	}
-	if err != nil {
-		return err
-	}
-	return c.WriteMap(node, c.Map())
+	return bundle, errors.Join(ReplaceFile(bundle.CAPath(), certificate, 0o644), bundle.Save())
 }
 
 // RunAs makes c use the files of one generation of a node, whichever the map has. Call it before sharing c.
@@ -127,16 +97,28 @@ func (c *Cluster) RunAs(node protocol.Node, generation uint64) {
 	c.generations[node] = generation
 }
 
-// LatestGeneration returns the latest generation of a node that has a directory beside the cluster file.
-func (c *Cluster) LatestGeneration(node protocol.Node) (latest uint64) {
+// RunAsWanted is [Cluster.RunAs] for the latest of a node's directories beside the cluster file that has a use, going by
+// the newest copy of the map in any of them. A move within one host that was called off leaves a later one that has none.
+func (c *Cluster) RunAsWanted(node protocol.Node) {
+	generations, newest := []uint64{0}, c.Map()
 	entries, _ := os.ReadDir(filepath.Join(c.Dir(), "nodes")) // reading the credential will say what is missing
 	for _, entry := range entries {
-		if suffix, ok := strings.CutPrefix(entry.Name(), node.String()+"."); ok {
-			generation, _ := strconv.ParseUint(suffix, 10, 64)
-			latest = max(latest, generation)
+		name, suffix, _ := strings.Cut(entry.Name(), ".")
+		if name != node.String() {
+			continue
+		}
+		generation, _ := strconv.ParseUint(suffix, 10, 64)
+		generations = append(generations, generation)
+		c.RunAs(node, generation)
+		if m, err := c.ReadMap(node); err == nil && m.Version > newest.Version {
+			newest = m
 		}
 	}
-	return latest
+	wanted := slices.DeleteFunc(slices.Clone(generations), func(g uint64) bool { return !newest.Knows(node, g) })
+	if len(wanted) == 0 {
+		wanted = generations
+	}
+	c.RunAs(node, slices.Max(wanted))
 }
 
 // nodeFile returns a path in a node's directory, which is nodes/NAME or nodes/NAME.GENERATION.
@@ -145,15 +127,15 @@ func (c *Cluster) nodeFile(node protocol.Node, name string) string {
 	if !chosen {
 		generation = c.Endpoint(node).Generation
 	}
-	dir := node.String()
-	if generation > 0 {
-		dir = fmt.Sprint(dir, ".", generation)
-	}
-	return filepath.Join(c.Dir(), "nodes", dir, name)
+	return filepath.Join(c.Dir(), "nodes", nodeDir(node, generation), name)
 }
 
-// callerName is safe in a file name and in a metric's label.
-var callerName = regexp.MustCompile(`^[a-z0-9][a-z0-9-]{0,62}$`)
+func nodeDir(node protocol.Node, generation uint64) string {
+	if generation == 0 {
+		return node.String()
+	}
+	return fmt.Sprint(node, ".", generation)
+}
 
 // Issue writes a new credential for a provider, auditor or operator to path. A
 // provider's works only once the map accepts it.
@@ -161,7 +143,7 @@ func (c *Cluster) Issue(authority *pki.Authority, role protocol.Role, name, path
 	if role.IsNode() {
 		return pki.Identity{}, fmt.Errorf("a %s is a node, and gets its credential in its host's bundle: use provider, auditor or operator", role)
 	}
-	if !callerName.MatchString(name) {
+	if !clustermap.CallerName.MatchString(name) {
 		return pki.Identity{}, fmt.Errorf("%q is not a name: use up to 63 lower-case letters, digits and hyphens", name)
 	}
 	credential, err := authority.Issue(role, name)

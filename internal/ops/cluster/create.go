@@ -121,7 +121,7 @@ func (c *Cluster) writeSecrets(coinKeys *coinkey.Keys, trialKeys []money.Private
 	errs := []error{
 		authority.Save(c.AuthorityPath()),
 		pki.WriteSecret(filepath.Join(c.OfflineDir(), coinKeyName), coinKeys.Marshal()),
-		replaceFile(c.CAPath(), authority.CertificatePEM(), 0o644),
+		ReplaceFile(c.CAPath(), authority.CertificatePEM(), 0o644),
 	}
 	for i, key := range trialKeys {
 		errs = append(errs, pki.WriteSigningKey(c.TrialIssuerKeyPath(i), key))
@@ -133,12 +133,11 @@ func (c *Cluster) writeSecrets(coinKeys *coinkey.Keys, trialKeys []money.Private
 			first.Accept(id.Name, id.Serial)
 		}
 	}
+	offline := Offline{authority, coinKeys}
+	errs = append(errs, offline.SignFirst(c, first))
 	c.Adopt(first)
-	const warning = "This replica founds its group when it first starts. Never copy this file to a cluster that has run.\n"
-	for node, endpoint := range c.Nodes {
-		if errs = append(errs, c.writeNode(node, endpoint, authority, coinKeys)); node.Role != protocol.Validator {
-			errs = append(errs, pki.WriteSecret(filepath.Join(c.DataDir(node), FoundingMarker), []byte(warning)))
-		}
+	for node := range c.Nodes {
+		errs = append(errs, offline.writeFounder(c, node))
 	}
 	return cmp.Or(errs...)
 }

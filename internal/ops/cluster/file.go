@@ -56,7 +56,7 @@ func (c *Cluster) Save() error {
 	if err := fileTemplate.Execute(&text, c); err != nil {
 		return err
 	}
-	return replaceFile(c.path, text.Bytes(), 0o644)
+	return ReplaceFile(c.path, text.Bytes(), 0o644)
 }
 
 // FileNodes lists the nodes of the cluster file, in order.
@@ -99,8 +99,8 @@ func position(err *toml.DecodeError) string {
 	return fmt.Sprintf("line %d: %s", line, strings.Join(err.Key(), "."))
 }
 
-// replaceFile writes a file durably, so that a reader sees all of it or none.
-func replaceFile(path string, content []byte, mode os.FileMode) error {
+// ReplaceFile writes a file durably, so that a reader sees all of it or none.
+func ReplaceFile(path string, content []byte, mode os.FileMode) error {
 	file, err := os.CreateTemp(filepath.Dir(path), ".new-*")
 	if err != nil {
 		return err

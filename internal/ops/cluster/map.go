@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"kestrel.example/kestrel/internal/clustermap"
+	"kestrel.example/kestrel/internal/ops/pki"
 	"kestrel.example/kestrel/internal/protocol"
 )
 
@@ -21,12 +22,15 @@ func (c *Cluster) Map() *clustermap.Map {
 	return clustermap.New(c.Layout(), c.Nodes)
 }
 
-// Adopt takes a map if it is newer than the one that c has.
-func (c *Cluster) Adopt(m *clustermap.Map) {
+// Adopt takes a map if it is newer than the one that c has, and follows from it. It does not check signatures; a [Notary] does.
+func (c *Cluster) Adopt(m *clustermap.Map) (adopted bool) {
 	for {
 		old := c.newest.Load()
-		if old != nil && m.Version <= old.Version || c.newest.CompareAndSwap(old, m) {
-			return
+		if old != nil && (m.Version <= old.Version || !m.Extends(old)) {
+			return false
+		}
+		if c.newest.CompareAndSwap(old, m) {
+			return true
 		}
 	}
 }
@@ -57,13 +61,17 @@ func (c *Cluster) Resolve(node protocol.Node, inMap Endpoint) Endpoint {
 	return inMap
 }
 
-// ReadMap returns a node's last copy of the map.
+// ReadMap returns a node's last copy of the map, if its signatures are good.
 func (c *Cluster) ReadMap(node protocol.Node) (*clustermap.Map, error) {
 	text, err := os.ReadFile(c.mapPath(node))
 	if err != nil {
 		return nil, err
 	}
-	m, err := clustermap.Decode(text)
+	trust, err := pki.LoadTrust(c.CAPath())
+	if err != nil {
+		return nil, err
+	}
+	m, err := Notary{c.Genesis.Network, trust}.DecodeCopy(text, nil)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", c.mapPath(node), err)
 	}
@@ -72,7 +80,7 @@ func (c *Cluster) ReadMap(node protocol.Node) (*clustermap.Map, error) {
 
 // WriteMap durably replaces a node's copy of the map.
 func (c *Cluster) WriteMap(node protocol.Node, m *clustermap.Map) error {
-	return replaceFile(c.mapPath(node), m.Encode(), 0o600)
+	return ReplaceFile(c.mapPath(node), EncodeCopy(m), 0o600)
 }
 
 func (c *Cluster) mapPath(node protocol.Node) string { return c.nodeFile(node, "map.json") }

@@ -9,6 +9,7 @@ import (
 	"crypto/x509/pkix"
 	"encoding/pem"
 	"fmt"
+	"math/big"
 	"net"
 	"slices"
 	"time"
@@ -75,6 +76,9 @@ func (a *Authority) issue(role protocol.Role, name string, generation uint64, ho
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
+	if node, err := protocol.ParseNode(name); err == nil && node.Role == role {
+		template.SerialNumber, _ = new(big.Int).SetString(node.Serial(generation), 16)
+	}
 	if generation > 0 {
 		template.Subject.SerialNumber = fmt.Sprint(generation)
 	}
@@ -93,7 +97,11 @@ func (a *Authority) issue(role protocol.Role, name string, generation uint64, ho
 	if err != nil {
 		return nil, fmt.Errorf("issuing a certificate to %s: %w", name, err)
 	}
-	return newCredential(pair, a.CertificatePEM())
+	trust, err := newTrust(a.CertificatePEM())
+	if err != nil {
+		return nil, err
+	}
+	return newCredential(pair, trust)
 }
 
 // newPair makes a key and a certificate for it, which signs itself if signer is nil.

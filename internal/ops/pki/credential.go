@@ -3,9 +3,7 @@ package pki
 import (
 	"crypto/tls"
 	"crypto/x509"
-	"errors"
 	"fmt"
-	"os"
 
 	"kestrel.example/kestrel/internal/protocol"
 )
@@ -13,8 +11,8 @@ import (
 // A Credential is a certificate, its key, and the authority that it trusts.
 type Credential struct {
 	Identity
-	pair  tls.Certificate
-	roots *x509.CertPool
+	Trust
+	pair tls.Certificate
 }
 
 // LoadCredential reads what [Credential.Save] wrote, and refuses it unless the
@@ -24,31 +22,27 @@ func LoadCredential(path, authorityPath string) (*Credential, error) {
 	if err != nil {
 		return nil, err
 	}
-	authorityPEM, err := os.ReadFile(authorityPath)
+	trust, err := LoadTrust(authorityPath)
 	if err != nil {
-		return nil, fmt.Errorf("%w: copy the authority's certificate from where `kestrel init` wrote it", err)
+		return nil, err
 	}
-	credential, err := newCredential(pair, authorityPEM)
+	credential, err := newCredential(pair, trust)
 	if err != nil {
 		return nil, fmt.Errorf("%s does not go with %s (%w): take both from the same cluster", path, authorityPath, err)
 	}
 	return credential, nil
 }
 
-func newCredential(pair tls.Certificate, authorityPEM []byte) (*Credential, error) {
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(authorityPEM) {
-		return nil, errors.New("the authority's file holds no certificate")
-	}
+func newCredential(pair tls.Certificate, trust Trust) (*Credential, error) {
 	usages := []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
-	if _, err := pair.Leaf.Verify(x509.VerifyOptions{Roots: roots, KeyUsages: usages}); err != nil {
+	if _, err := pair.Leaf.Verify(x509.VerifyOptions{Roots: trust.roots, KeyUsages: usages}); err != nil {
 		return nil, err
 	}
 	id, err := identityOf(pair.Leaf)
 	if err != nil {
 		return nil, err
 	}
-	return &Credential{id, pair, roots}, nil
+	return &Credential{id, trust, pair}, nil
 }
 
 // Save writes the certificate and its key to one new secret file.

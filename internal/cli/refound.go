@@ -1,0 +1,69 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"kestrel.example/kestrel/internal/ops/cluster"
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+func refoundCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "refound-map",
+		Short: "Found the map again, when it has lost its majority for good or has gone back",
+		Long: `Take the newest copy of the map that any node has, give it five new replicas, and hand it to every
+node. Any old replica that still runs then stops. Write a bundle for each new replica's host, to be
+unpacked there once, and print the replicas. Payments go on throughout. This needs the offline keys.
+Without --hosts or --site, the new replicas go to the hosts of the old ones.`,
+		Args: cobra.NoArgs,
+	}
+	where, units, out := addPlacement(cmd), addUnitFlags(cmd), addPrinter(cmd)
+	dir := cmd.Flags().String("out", "", "one directory to write all five replicas to (default bundles/HOST beside the cluster file)")
+	offline := cmd.Flags().String("offline", "", "the directory with the authority's key and the coin key (default offline beside the cluster file)")
+	return asOperator(cmd, func(o operator, _ []string) error {
+		c := o.cluster
+		keys, err := cluster.ReadOffline(cmp.Or(*offline, c.OfflineDir()), c)
+		if err := errors.Join(err, units.check()); err != nil {
+			return err
+		}
+		if sites := o.nodes.LatestOfAll(cmd.Context()).Len(); sites < protocol.Majority || c.Map().Version == 0 {
+			return fmt.Errorf("nodes answer at %d sites, so the newest copy of the map may be out of reach: bring back three sites first", sites)
+		}
+		newest, replicas := c.Map(), c.NodesOf(protocol.Map)
+		endpoints, err := where.place(c, newest, replicas)
+		if err != nil {
+			return err
+		}
+		first, err := newest.Refound(endpoints, time.Now())
+		if err != nil {
+			return err
+		}
+		if err := keys.SignFirst(c, first); err != nil {
+			return err
+		}
+		// The nodes come before the bundles. A second attempt then begins another epoch, and never a rival of this one.
+		c.Adopt(first)
+		if sites := o.nodes.Spread(cmd.Context()).Len(); sites < protocol.Majority {
+			return fmt.Errorf("nodes at only %d sites took the new map: check that these are this cluster's offline keys, and run the command again", sites)
+		}
+		start := map[protocol.Node]cluster.Endpoint{}
+		for _, node := range replicas {
+			start[node] = first.Nodes[node]
+			bundle, err := keys.WriteFounder(c, node, cmp.Or(*dir, c.BundleDir(start[node].Host)))
+			if err == nil {
+				err = units.write(bundle, node, start[node].Host)
+			}
+			if err != nil {
+				return fmt.Errorf("%w: mend that, and run the command again", err)
+			}
+		}
+		return out.print(map[string]any{"from_version": newest.Version, "map_version": first.Version, "start": start},
+			"The map is founded again from version %d, as version %d. Move each bundle to its host, keep no copy, and start:%s",
+			newest.Version, first.Version, listEndpoints(start))
+	})
+}

@@ -1,0 +1,107 @@
+package clustermap
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+const (
+	// epochVersions is how many version numbers each epoch has. An epoch is the life of one founding
+	// of the map. So a later epoch has higher versions, and with them higher generations and goals.
+	epochVersions = 1_000_000_000
+	// maxAncestors is how many of its predecessors a version names.
+	maxAncestors = 64
+)
+
+// An Ancestor is an earlier version.
+type Ancestor struct {
+	Hash   []byte    `json:"hash"`
+	MadeAt time.Time `json:"made_at"`
+}
+
+// A Signature is one replica's word that it has applied a version. Package cluster makes and checks them.
+type Signature struct {
+	Certificate []byte `json:"certificate"`
+	Value       []byte `json:"value"`
+}
+
+// Epoch counts how often the map has been founded again.
+func (m *Map) Epoch() uint64 { return m.Version / epochVersions }
+
+// IsFirst reports whether this is the version with which the replicas of its epoch are founded.
+func (m *Map) IsFirst() bool { return m.Version%epochVersions == 1 }
+
+// HashOf returns the hash of this version or of one of its ancestors, or nil for any other.
+func (m *Map) HashOf(version uint64) []byte {
+	if version == m.Version {
+		hash := sha256.Sum256(m.Encode())
+		return hash[:]
+	}
+	return m.ancestor(version).Hash
+}
+
+func (m *Map) ancestor(version uint64) Ancestor {
+	if version >= m.Version || m.Version-version > uint64(len(m.Ancestors)) {
+		return Ancestor{}
+	}
+	return m.Ancestors[len(m.Ancestors)-int(m.Version-version)]
+}
+
+// Extends reports whether m is old, or follows from it. If old is too far back to be
+// named, m must at least have taken nothing back. A later epoch replaces any earlier one.
+func (m *Map) Extends(old *Map) bool {
+	if old.Version == 0 || m.Epoch() > old.Epoch() {
+		return true
+	}
+	if hash := m.HashOf(old.Version); hash != nil {
+		return bytes.Equal(hash, old.HashOf(old.Version))
+	}
+	return m.Version > old.Version && m.keeps(old) == nil
+}
+
+// keeps returns an error if m lacks a revocation of an older version, or has an earlier generation or goal.
+func (m *Map) keeps(old *Map) error {
+	if len(m.Revoked) < len(old.Revoked) || !slices.Equal(m.Revoked[:len(old.Revoked)], old.Revoked) || m.Topology.Goal.Number < old.Topology.Goal.Number {
+		return fmt.Errorf("version %d takes back a revocation or a goal", m.Version)
+	}
+	for _, node := range m.AllNodes() {
+		if m.Nodes[node].Generation < old.Nodes[node].Generation {
+			return fmt.Errorf("version %d brings back an earlier generation of %s", m.Version, node)
+		}
+	}
+	return nil
+}
+
+// Knows reports whether one generation of a node is good, as far as this version can tell. It must not be revoked.
+// It must be in service, be awaited by a job, or come from a job that began after this version.
+func (m *Map) Knows(node protocol.Node, generation uint64) bool {
+	is := func(e Endpoint) bool { return e != (Endpoint{}) && e.Generation == generation }
+	return !slices.Contains(m.Revoked, node.Serial(generation)) && (is(m.Nodes[node]) || generation > m.Version || is(m.Arriving()[node]))
+}
+
+// MaySign reports whether a replica's signature counts on m, for a node whose own copy is held. A generation
+// of a later epoch exists only if the offline authority has issued it, so nobody else can begin an epoch.
+func MaySign(signer protocol.Node, generation uint64, m, held *Map) bool {
+	return signer.Role == protocol.Map && generation/epochVersions == m.Epoch() && m.Knows(signer, generation) && held.Knows(signer, generation)
+}
+
+// Refound returns the first version of the next epoch, which has five new replicas of the map. All else stays as it is in m.
+func (m *Map) Refound(replicas map[protocol.Node]Endpoint, now time.Time) (*Map, error) {
+	next := m.Next()
+	next.Version, next.Ancestors, next.MadeAt = (m.Epoch()+1)*epochVersions+1, nil, now.UTC()
+	for _, job := range next.UnderWay() {
+		maps.DeleteFunc(job.To, func(n protocol.Node, _ Endpoint) bool { return n.Role == protocol.Map })
+	}
+	for _, node := range groupOf(protocol.Map, 0) {
+		endpoint := replicas[node]
+		endpoint.Generation = next.Version
+		next.Nodes[node] = endpoint
+	}
+	return next, next.Check()
+}

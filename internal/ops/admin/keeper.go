@@ -1,0 +1,238 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+
+	"kestrel.example/kestrel/internal/base/sleep"
+	"kestrel.example/kestrel/internal/clustermap"
+	"kestrel.example/kestrel/internal/ops/cluster"
+	"kestrel.example/kestrel/internal/ops/pki"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/health"
+)
+
+const (
+	// commitPoll is the time between looks for a version that is about to be applied.
+	commitPoll = PollInterval / 50
+	// maxCommandBytes bounds what a caller sends, and maxFactsBytes the reports that go into the log with it.
+	maxCommandBytes = 256 << 10
+	maxFactsBytes   = 8 << 20
+)
+
+// A MapReplica is one of the five replicas of the map. Any goroutine may call it.
+type MapReplica interface {
+	// Map returns the latest version that it has applied, if any, and its own standing.
+	Map() (*clustermap.Map, clustermap.Standing)
+	// Propose offers an entry to the log, and reports whether the replica leads.
+	Propose(entry []byte) bool
+}
+
+// A Keeper does the work of a replica of the map that lies outside its state machine. It signs the versions
+// that the replica has applied, and collects the others' signatures, which makes a version the node's own
+// copy. While the replica leads, it gathers the facts for each command, and carries the jobs on.
+type Keeper struct {
+	Replica MapReplica
+	Client  *Client // with the replica's credential
+}
+
+var (
+	errNotLeading = errors.New("it does not lead")
+	errUnsettled  = errors.New("the map has no majority")
+	errGoneBack   = errors.New("the nodes have a signed version of the map that its leader lacks. If that lasts, " +
+		"the map's replicas have gone back to old disks: run `kestrel change refound-map`")
+)
+
+// Run works until ctx ends.
+func (k *Keeper) Run(ctx context.Context) {
+	self, _ := k.Client.credential.Node()
+	var working sync.WaitGroup
+	defer working.Wait()
+	working.Go(func() {
+		for sleep.For(ctx, PollInterval) {
+			k.certify(ctx)
+		}
+	})
+	for sleep.For(ctx, PollInterval) {
+		if m, err := k.leading(); err == nil && len(m.UnderWay()) > 0 {
+			// If this fails, the next look or the next leader does it.
+			k.execute(ctx, clustermap.Command{Verb: clustermap.Advance, After: m.Version, Caller: clustermap.NodeCaller(self, k.Client.credential.Generation)})
+		}
+	}
+}
+
+// leading returns the replica's version if it may take commands.
+func (k *Keeper) leading() (*clustermap.Map, error) {
+	held := k.Client.cluster.Map() // first, since a leader has applied whatever was signed before
+	m, standing := k.Replica.Map()
+	switch {
+	case standing != clustermap.Leads:
+		return nil, errNotLeading
+	case !m.Extends(held):
+		return nil, errGoneBack
+	}
+	return m, nil
+}
+
+// GoneBack reports whether the replica leads, and lacks a version that three sites have signed.
+func (k *Keeper) GoneBack() bool {
+	_, err := k.leading()
+	return errors.Is(err, errGoneBack)
+}
+
+// execute commits a command, and tries to make the resulting version the node's own copy.
+func (k *Keeper) execute(ctx context.Context, c clustermap.Command) error {
+	m, err := k.leading()
+	if err != nil {
+		return err
+	}
+	if _, made := m.Made(c.Token); !made {
+		c.Facts = k.gather(ctx, m, c.NeedsReports())
+		if err := k.commit(ctx, c); err != nil {
+			return err
+		}
+	}
+	k.certify(ctx)
+	return nil
+}
+
+// commit proposes a command that the latest version does not refuse, and waits until the machine has carried it out, or now would refuse it.
+func (k *Keeper) commit(ctx context.Context, c clustermap.Command) error {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	var judged *clustermap.Map
+	for {
+		m, err := k.leading()
+		if err != nil {
+			return err
+		}
+		if _, made := m.Made(c.Token); made || c.Verb == clustermap.Advance && judged != nil && m.Version > c.After {
+			return nil
+		}
+		if m != judged {
+			if _, err := m.Apply(c); err != nil {
+				return err
+			}
+		}
+		if judged == nil && !k.Replica.Propose(c.Encode()) {
+			return errNotLeading
+		}
+		if judged = m; !sleep.For(ctx, commitPoll) {
+			return errUnsettled
+		}
+	}
+}
+
+func (k *Keeper) gather(ctx context.Context, m *clustermap.Map, withReports bool) (facts clustermap.Facts) {
+	if withReports {
+		ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+		defer cancel()
+		arriving := m.Arriving()
+		eachBytes := maxFactsBytes / (len(m.Nodes) + len(arriving))
+		var gathering sync.WaitGroup
+		gathering.Go(func() { facts.Copies = trim(k.Client.GatherAt(ctx, arriving), eachBytes) })
+		facts.Reports = trim(k.Client.GatherAt(ctx, m.Nodes), eachBytes)
+		gathering.Wait()
+	}
+	facts.Now = time.Now()
+	return facts
+}
+
+// trim leaves out the validators' counters, which no command needs, and any report that is still too long.
+func trim(reports []health.Report, eachBytes int) (kept []health.Report) {
+	for _, r := range reports {
+		r.Validator = nil
+		if text, err := json.Marshal(r); err == nil && len(text) <= eachBytes {
+			kept = append(kept, r)
+		}
+	}
+	return kept
+}
+
+// certify collects three sites' signatures on the replica's latest version, unless the node's copy is as new.
+func (k *Keeper) certify(ctx context.Context) {
+	c := k.Client
+	m, _ := k.Replica.Map()
+	held := c.cluster.Map()
+	if m == nil || m.Version <= held.Version {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	answers := make(chan clustermap.Signature, protocol.Sites)
+	for _, node := range m.Topology.Nodes(protocol.Map) {
+		go func() {
+			var signature clustermap.Signature
+			body, _, _ := c.do(ctx, call{node: node, at: m.Nodes[node], path: fmt.Sprint("/map/signature?version=", m.Version)})
+			_ = json.Unmarshal(body, &signature) // one that is missing or malformed does not count
+			answers <- signature
+		}()
+	}
+	signed := *m
+	var sites protocol.SiteSet
+	for range protocol.Sites {
+		signature := <-answers
+		if at := c.notary.SignedAt(m, held, signature); at&^sites != 0 {
+			sites, signed.Signatures = sites|at, append(signed.Signatures, signature)
+		}
+		if sites.Len() == protocol.Majority {
+			c.Adopt(&signed)
+			return
+		}
+	}
+}
+
+// serveSignature signs a version once the replica has applied it. A replica whose own state does not
+// follow from the node's copy signs nothing, so one that has gone back cannot begin another line of versions.
+func (k *Keeper) serveSignature(w http.ResponseWriter, r *http.Request) {
+	version, _ := strconv.ParseUint(r.FormValue("version"), 10, 64)
+	ctx, cancel := context.WithTimeout(r.Context(), attemptTimeout)
+	defer cancel()
+	for {
+		m, _ := k.Replica.Map()
+		if m != nil && m.HashOf(version) != nil && m.Extends(k.Client.cluster.Map()) {
+			signature, err := k.Client.notary.Sign(k.Client.credential, m.HashOf(version))
+			if err == nil {
+				_ = json.NewEncoder(w).Encode(signature) // fails only if the caller has gone
+				return
+			}
+		}
+		if !sleep.For(ctx, commitPoll) {
+			http.Error(w, "it has not applied that version", http.StatusServiceUnavailable)
+			return
+		}
+	}
+}
+
+// serveCommand answers with the node's copy of the map, from which the caller can see that its command was carried out.
+func (k *Keeper) serveCommand(w http.ResponseWriter, r *http.Request) {
+	text, readErr := io.ReadAll(http.MaxBytesReader(w, r.Body, maxCommandBytes))
+	c, err := clustermap.DecodeCommand(text)
+	if err = errors.Join(readErr, err); err == nil {
+		id, _ := pki.Peer(r.TLS)
+		if id.Role != protocol.Operator {
+			c = clustermap.Command{Verb: clustermap.Claim, Token: c.Token}
+		}
+		c.Caller = clustermap.Caller{Role: id.Role, Name: id.Name, Serial: id.Serial}
+		err = k.execute(r.Context(), c)
+	}
+	held := k.Client.cluster.Map()
+	_, made := held.Made(c.Token)
+	switch {
+	case made:
+		w.Write(cluster.EncodeCopy(held))
+	case err == nil:
+		http.Error(w, "three sites have yet to sign the change", http.StatusServiceUnavailable)
+	case errors.Is(err, errNotLeading) || errors.Is(err, errUnsettled):
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+	default:
+		http.Error(w, err.Error(), http.StatusConflict)
+	}
+}

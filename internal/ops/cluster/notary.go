@@ -1,0 +1,91 @@
+package cluster
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+
+	"kestrel.example/kestrel/internal/clustermap"
+	"kestrel.example/kestrel/internal/ops/pki"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/money"
+)
+
+// A Notary makes and checks the signatures on copies of one cluster's map. A copy that replicas at three
+// sites have signed proves itself, whichever disk or node it came from. It does not prove that it is the newest.
+type Notary struct {
+	Network money.Network // drawn at random for the cluster's genesis
+	Trust   pki.Trust
+}
+
+// A signedCopy is a version of the map as it is stored and sent.
+type signedCopy struct {
+	Map        json.RawMessage        `json:"map"`
+	Signatures []clustermap.Signature `json:"signatures"`
+}
+
+// EncodeCopy returns a version of the map with its signatures.
+func EncodeCopy(m *clustermap.Map) []byte {
+	text, err := json.Marshal(signedCopy{m.Encode(), m.Signatures})
+	if err != nil {
+		panic(err)
+	}
+	return text
+}
+
+// statement is what a replica signs. The hash covers the version's number, and the hashes of its ancestors.
+func (n Notary) statement(hash []byte) []byte {
+	return fmt.Appendf(nil, "kestrel map 1\nnetwork %s\nhash %x\n", n.Network, hash)
+}
+
+// Sign returns a replica's signature of the version with a hash.
+func (n Notary) Sign(replica *pki.Credential, hash []byte) (s clustermap.Signature, err error) {
+	s.Certificate, s.Value, err = replica.Sign(n.statement(hash))
+	return s, err
+}
+
+// signers returns who made those of some signatures that are genuine.
+func (n Notary) signers(hash []byte, signatures []clustermap.Signature) (signers []pki.Identity) {
+	for _, s := range signatures[:min(len(signatures), protocol.Sites)] {
+		if id, err := n.Trust.Signer(n.statement(hash), s.Certificate, s.Value); err == nil {
+			signers = append(signers, id)
+		}
+	}
+	return signers
+}
+
+// SignedAt returns the sites whose signatures count on m, for a node whose own copy is held.
+func (n Notary) SignedAt(m, held *clustermap.Map, signatures ...clustermap.Signature) (sites protocol.SiteSet) {
+	for _, id := range n.signers(m.HashOf(m.Version), signatures) {
+		if node, err := id.Node(); err == nil && clustermap.MaySign(node, id.Generation, m, held) {
+			sites |= protocol.SetOf(node.Site)
+		}
+	}
+	return sites
+}
+
+// DecodeCopy is the inverse of [EncodeCopy]. It refuses a copy that three sites have not signed.
+// The signers must be good by the copy itself, and by the copy that the reader holds, if that is not nil.
+func (n Notary) DecodeCopy(text []byte, held *clustermap.Map) (*clustermap.Map, error) {
+	var signed signedCopy
+	if err := json.Unmarshal(text, &signed); err != nil {
+		return nil, fmt.Errorf("the copy of the map is damaged: %w", err)
+	}
+	// Nothing is read from the map yet, or damage could pass for the format of a later release.
+	hash := sha256.Sum256(signed.Map)
+	if len(n.signers(hash[:], signed.Signatures)) < protocol.Majority {
+		return nil, fmt.Errorf("the copy of the map is damaged, or of another cluster: it lacks %d good signatures", protocol.Majority)
+	}
+	m, err := clustermap.Decode(signed.Map)
+	if err != nil {
+		return nil, err
+	}
+	if held == nil {
+		held = m
+	}
+	if sites := n.SignedAt(m, held, signed.Signatures...); sites.Len() < protocol.Majority {
+		return nil, fmt.Errorf("version %d of the map is signed by replicas in service at only %d sites", m.Version, sites.Len())
+	}
+	m.Signatures = signed.Signatures
+	return m, nil
+}

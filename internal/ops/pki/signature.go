@@ -1,0 +1,55 @@
+package pki
+
+import (
+	"crypto"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"os"
+)
+
+// A Trust is the public half of a cluster's authority.
+type Trust struct{ roots *x509.CertPool }
+
+// LoadTrust reads the authority's certificate.
+func LoadTrust(path string) (Trust, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return Trust{}, fmt.Errorf("%w: copy the authority's certificate from where `kestrel init` wrote it", err)
+	}
+	return newTrust(text)
+}
+
+func newTrust(authorityPEM []byte) (Trust, error) {
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(authorityPEM) {
+		return Trust{}, errors.New("the authority's file holds no certificate")
+	}
+	return Trust{roots}, nil
+}
+
+// Sign returns the holder's certificate, and its signature of a text. The text must begin by
+// naming its purpose, so that it cannot be taken for anything that TLS has the same key sign.
+func (c *Credential) Sign(text []byte) (certificate, signature []byte, err error) {
+	digest := sha256.Sum256(text)
+	signature, err = c.pair.PrivateKey.(crypto.Signer).Sign(rand.Reader, digest[:], crypto.SHA256)
+	return c.pair.Leaf.Raw, signature, err
+}
+
+// Signer returns who signed a text. It does not read the clock, since a signature stays good when its certificate has expired.
+func (t Trust) Signer(text, certificate, signature []byte) (Identity, error) {
+	leaf, err := x509.ParseCertificate(certificate)
+	if err != nil {
+		return Identity{}, err
+	}
+	usages := []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
+	if _, err := leaf.Verify(x509.VerifyOptions{Roots: t.roots, KeyUsages: usages, CurrentTime: leaf.NotBefore}); err != nil {
+		return Identity{}, err
+	}
+	if err := leaf.CheckSignature(x509.ECDSAWithSHA256, text, signature); err != nil {
+		return Identity{}, err
+	}
+	return identityOf(leaf)
+}
