@@ -1,7 +1,6 @@
 package clustermap
 
 import (
-	"bytes"
 	"slices"
 	"strings"
 	"testing"
