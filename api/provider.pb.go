@@ -331,7 +331,7 @@ type InfoResponse struct {
 	Node string `protobuf:"bytes,8,opt,name=node,proto3" json:"node,omitempty"`
 	// That validator's own address, as host:port.
 	Address string `protobuf:"bytes,9,opt,name=address,proto3" json:"address,omitempty"`
-	// The validators that providers should use now. Ask again every few seconds.
+	// The validators that providers should use now. Ask again every few seconds, and take a list only when three sites give the same.
 	Validators []*ValidatorAddress `protobuf:"bytes,10,rep,name=validators,proto3" json:"validators,omitempty"`
 	// Of two lists of validators, the one with the higher version is the newer.
 	MapVersion    uint64 `protobuf:"varint,11,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
@@ -452,7 +452,9 @@ type ValidatorAddress struct {
 	// A letter from a to e.
 	Site string `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
 	// As host:port.
-	Address       string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	// The serial of its certificate, in lower-case hexadecimal. Refuse a validator whose certificate is not on the list.
+	Serial        string `protobuf:"bytes,3,opt,name=serial,proto3" json:"serial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -497,6 +499,13 @@ func (x *ValidatorAddress) GetSite() string {
 func (x *ValidatorAddress) GetAddress() string {
 	if x != nil {
 		return x.Address
+	}
+	return ""
+}
+
+func (x *ValidatorAddress) GetSerial() string {
+	if x != nil {
+		return x.Serial
 	}
 	return ""
 }
@@ -1206,10 +1215,11 @@ const file_kestrel_v1_provider_proto_rawDesc = "" +
 	" \x03(\v2\x1c.kestrel.v1.ValidatorAddressR\n" +
 	"validators\x12\x1f\n" +
 	"\vmap_version\x18\v \x01(\x04R\n" +
-	"mapVersion\"@\n" +
+	"mapVersion\"X\n" +
 	"\x10ValidatorAddress\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xb6\x02\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
+	"\x06serial\x18\x03 \x01(\tR\x06serial\"\xb6\x02\n" +
 	"\x06Limits\x12\x1d\n" +
 	"\n" +
 	"max_inputs\x18\x01 \x01(\rR\tmaxInputs\x12\x1f\n" +

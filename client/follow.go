@@ -2,51 +2,207 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
 	"slices"
+	"strconv"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"kestrel.example/kestrel/api"
 )
 
-const (
-	// followInterval is how often the client asks which validators there are. One that is
-	// being removed runs on for ten seconds after it has left the list.
-	followInterval = 3 * time.Second
-	// followTimeout is how long one site is given to say before another is asked.
-	followTimeout = time.Second
-)
+// The client follows the cluster's list of validators, which gives each one's address and the serial of its
+// certificate. A thief may hold a validator's credential, so a list counts only when a majority of the sites
+// give the same one. The client then uses those addresses, and refuses a validator that is not on the list.
+
+// followInterval is how often the client asks which validators there are. One that is
+// being removed runs on for ten seconds after it has left the list.
+const followInterval = 3 * time.Second
+
+// A listing is a list of validators, and the answers of the sites that gave it.
+type listing struct {
+	validators []*api.ValidatorAddress
+	versions   []uint64 // of the map, at each site
+	direct     int      // how many know themselves by the address that we dialled
+}
+
+// version is one that a single site cannot have made up.
+func (l *listing) version() uint64 {
+	return slices.Sorted(slices.Values(l.versions))[(len(l.versions)-1)/2]
+}
+
+// admits reports whether a certificate is on the list, or is of a later generation than the list could have.
+func (l *listing) admits(certificate *x509.Certificate) bool {
+	generation, _ := strconv.ParseUint(certificate.Subject.SerialNumber, 10, 64) // absent for 0
+	serial := certificate.SerialNumber.Text(16)
+	return l == nil || generation > l.version() || slices.ContainsFunc(l.validators, func(v *api.ValidatorAddress) bool { return v.Serial == serial })
+}
 
 // followValidators keeps the client's validators the same as the cluster's, until Close.
 func (c *Client) followValidators() {
-	var version uint64
+	ticker := time.NewTicker(followInterval)
+	defer ticker.Stop()
 	for {
-		ctx, cancel := context.WithTimeout(c.ctx, followInterval)
-		m, _ := ask(ctx, c, followTimeout, func(ctx context.Context, v validator) (*api.InfoResponse, error) {
-			response, err := v.provider.Info(ctx, connect.NewRequest(&api.InfoRequest{}))
-			// If we know it by another address, then a proxy stands between us, and the list is of no use.
-			if err != nil || response.Msg.Address != v.address || response.Msg.Network != c.config.Network.String() {
-				return nil, err
-			}
-			return response.Msg, nil
-		})
-		if m.GetMapVersion() > version {
-			version = m.MapVersion
-			c.useValidators(func(site Site) (addresses []string) {
-				for _, v := range m.Validators {
-					if v.Site == site.Name {
-						addresses = append(addresses, v.Address)
-					}
-				}
-				return addresses
-			})
-		}
-		<-ctx.Done()
-		if cancel(); c.ctx.Err() != nil {
+		select {
+		case <-ticker.C:
+			c.learnValidators(c.ctx)
+		case <-c.ctx.Done():
 			return
 		}
 	}
+}
+
+// learnValidators asks every site for the list. A client that has none yet makes do with two sites if
+// no more agree, since it would otherwise trust a revoked validator for as long as two sites are lost.
+func (c *Client) learnValidators(ctx context.Context) {
+	needed, held := len(c.config.Sites)/2+1, c.roster.held()
+	agreed := c.mostAgreed(ctx, needed)
+	if held == nil {
+		needed = min(needed, 2)
+	}
+	if len(agreed.versions) < needed || len(agreed.validators) == 0 || held != nil && agreed.version() <= held.version() {
+		return
+	}
+	// If we know the validators by other addresses, then proxies stand between us, and those of the list are of no use.
+	if 2*agreed.direct > len(agreed.versions) {
+		c.useValidators(func(site Site) (addresses []string) {
+			for _, v := range agreed.validators {
+				if v.Site == site.Name {
+					addresses = append(addresses, v.Address)
+				}
+			}
+			return addresses
+		})
+	}
+	c.roster.hold(agreed)
+}
+
+// mostAgreed returns the list that most sites give. It waits until enough have, or all have answered, or the time is up.
+func (c *Client) mostAgreed(ctx context.Context, enough int) *listing {
+	ctx, cancel := context.WithTimeout(ctx, followInterval)
+	defer cancel()
+	sites := c.validators()
+	answers := make(chan *listing, len(sites))
+	for _, site := range sites {
+		go func() { answers <- c.askSite(ctx, site) }()
+	}
+	var all []*listing
+	best := new(listing)
+	for asked := 0; asked < len(sites) && len(best.versions) < enough; asked++ {
+		l := <-answers
+		if l == nil {
+			continue
+		}
+		same := slices.IndexFunc(all, func(other *listing) bool {
+			return slices.EqualFunc(l.validators, other.validators, func(a, b *api.ValidatorAddress) bool { return proto.Equal(a, b) })
+		})
+		if same < 0 {
+			all = append(all, l)
+		} else {
+			all[same].versions, all[same].direct = append(all[same].versions, l.versions...), all[same].direct+l.direct
+		}
+		best = slices.MaxFunc(all, func(a, b *listing) int { return len(a.versions) - len(b.versions) })
+	}
+	return best
+}
+
+// askSite returns the list of the first of a site's validators to answer, trying them in a random order, or nil.
+func (c *Client) askSite(ctx context.Context, site []validator) *listing {
+	for _, i := range rand.Perm(len(site)) {
+		response, err := site[i].provider.Info(ctx, connect.NewRequest(&api.InfoRequest{}))
+		if err != nil || response.Msg.Network != c.config.Network.String() {
+			continue
+		}
+		l := &listing{validators: response.Msg.Validators, versions: []uint64{response.Msg.MapVersion}}
+		if response.Msg.Address == site[i].address {
+			l.direct = 1
+		}
+		return l
+	}
+	return nil
+}
+
+// A roster holds the list in force, and the open connections, so that it can end those that a new list does not admit.
+type roster struct {
+	mu    sync.Mutex
+	list  *listing // nil until the sites have agreed on one
+	conns map[*rosterConn]*x509.Certificate
+}
+
+func (r *roster) held() *listing {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.list
+}
+
+func (r *roster) hold(list *listing) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.list = list
+	for conn, certificate := range r.conns {
+		if !list.admits(certificate) {
+			conn.Conn.Close()
+			delete(r.conns, conn)
+		}
+	}
+}
+
+// guard has a transport make its TLS connections by way of the roster.
+func (r *roster) guard(t *http.Transport) {
+	r.conns = map[*rosterConn]*x509.Certificate{}
+	t.DialTLSContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		raw, err := t.DialContext(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		ctx, cancel := context.WithTimeout(ctx, t.TLSHandshakeTimeout)
+		defer cancel()
+		config, conn := t.TLSClientConfig.Clone(), &rosterConn{raw, r}
+		if config.ServerName == "" {
+			config.ServerName, _, _ = net.SplitHostPort(address)
+		}
+		secure := tls.Client(conn, config)
+		err = secure.HandshakeContext(ctx)
+		if err == nil {
+			err = r.enter(conn, secure.ConnectionState().PeerCertificates[0])
+		}
+		if err != nil {
+			raw.Close()
+			return nil, err
+		}
+		return secure, nil
+	}
+}
+
+func (r *roster) enter(conn *rosterConn, certificate *x509.Certificate) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.list.admits(certificate) {
+		return fmt.Errorf("the certificate of %s has been revoked or replaced", certificate.Subject.CommonName)
+	}
+	r.conns[conn] = certificate
+	return nil
+}
+
+// A rosterConn leaves the roster when it is closed.
+type rosterConn struct {
+	net.Conn
+	roster *roster
+}
+
+func (c *rosterConn) Close() error {
+	c.roster.mu.Lock()
+	delete(c.roster.conns, c)
+	c.roster.mu.Unlock()
+	return c.Conn.Close()
 }
 
 // useValidators replaces each site's validators, unless that would leave it none. Payments

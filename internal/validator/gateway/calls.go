@@ -23,8 +23,8 @@ func (s providerService) Info(context.Context, *connect.Request[api.InfoRequest]
 	}
 	var validators []*api.ValidatorAddress
 	for _, n := range m.InService() {
-		if n.Role == protocol.Validator {
-			validators = append(validators, &api.ValidatorAddress{Site: n.Site.String(), Address: addressOf(n)})
+		if generation := m.Nodes[n].Generation; n.Role == protocol.Validator && m.Knows(n, generation) {
+			validators = append(validators, &api.ValidatorAddress{Site: n.Site.String(), Address: addressOf(n), Serial: n.Serial(generation)})
 		}
 	}
 	return connect.NewResponse(&api.InfoResponse{

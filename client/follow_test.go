@@ -1,0 +1,122 @@
+package client_test
+
+import (
+	"context"
+	"log/slog"
+	"math"
+	"net/http/httptest"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"kestrel.example/kestrel/api"
+	"kestrel.example/kestrel/api/apiconnect"
+	"kestrel.example/kestrel/client"
+	"kestrel.example/kestrel/internal/ops/pki"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/money"
+)
+
+// A listingSite is a fakeSite that gives a list of validators, and counts the look-ups that reach it.
+type listingSite struct {
+	fakeSite
+	entry   *api.ValidatorAddress
+	list    atomic.Pointer[api.InfoResponse]
+	lookups atomic.Int32
+}
+
+func (s *listingSite) Info(ctx context.Context, r *connect.Request[api.InfoRequest]) (*connect.Response[api.InfoResponse], error) {
+	response, err := s.fakeSite.Info(ctx, r)
+	list := s.list.Load()
+	response.Msg.Address, response.Msg.Validators, response.Msg.MapVersion = s.entry.Address, list.Validators, list.MapVersion
+	return response, err
+}
+
+func (s *listingSite) Coins(ctx context.Context, r *connect.Request[api.CoinsRequest]) (*connect.Response[api.CoinsResponse], error) {
+	s.lookups.Add(1)
+	return s.fakeSite.Coins(ctx, r)
+}
+
+// startWithThief starts five sites. The client's home says that it is every site's only validator, in the largest version.
+func startWithThief(t *testing.T) (sites []*listingSite, config client.Config) {
+	authority, _ := pki.NewAuthority("test") // these fail only if the system has no randomness
+	provider, _ := authority.Issue(protocol.Provider, "first-bank")
+	config = client.Config{Network: network, TLS: provider.ClientConfig()}
+	lie := &api.InfoResponse{MapVersion: math.MaxUint64}
+	for at := range protocol.Site(protocol.Sites) {
+		credential, _ := authority.IssueNode(protocol.Node{Role: protocol.Validator, Site: at}, 1, "127.0.0.1")
+		site := new(listingSite)
+		site.version.Store(money.Version)
+		_, handler := apiconnect.NewProviderServiceHandler(site)
+		site.server = httptest.NewUnstartedServer(handler)
+		site.server.EnableHTTP2, site.server.TLS = true, credential.ServerConfig()
+		site.server.Config.ErrorLog = slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)
+		site.server.StartTLS()
+		t.Cleanup(site.server.Close)
+		site.entry = &api.ValidatorAddress{Site: at.String(), Address: site.server.Listener.Addr().String(), Serial: credential.Serial}
+		sites, config.Sites = append(sites, site), append(config.Sites, client.Site{Name: at.String(), Validators: []string{site.entry.Address}})
+		lie.Validators = append(lie.Validators, &api.ValidatorAddress{Site: at.String(), Address: sites[0].entry.Address, Serial: sites[0].entry.Serial})
+	}
+	sites[0].list.Store(lie)
+	return sites, config
+}
+
+// publish has all but the thief list some of the sites.
+func publish(sites []*listingSite, version uint64, listed []*listingSite) {
+	list := &api.InfoResponse{MapVersion: version}
+	for _, site := range listed {
+		list.Validators = append(list.Validators, site.entry)
+	}
+	for _, site := range sites[1:] {
+		site.list.Store(list)
+	}
+}
+
+// asksThief reports whether a look-up reaches the home site.
+func asksThief(t *testing.T, c *client.Client, thief *listingSite) bool {
+	before := thief.lookups.Load()
+	if states, err := c.Coins(t.Context(), money.Coin{}); err != nil || !slices.Equal(states, []api.CoinState{api.CoinState_COIN_STATE_UNSPENT}) {
+		t.Fatalf("a look-up got %v, %v", states, err)
+	}
+	return thief.lookups.Load() > before
+}
+
+func TestAStartingClientAsksNoRevokedValidator(t *testing.T) {
+	for _, lost := range []int{0, 2} {
+		sites, config := startWithThief(t)
+		publish(sites, 2, sites[1:])
+		for _, site := range sites[len(sites)-lost:] {
+			site.server.Close()
+		}
+		c, err := client.Dial(t.Context(), config)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if asksThief(t, c, sites[0]) {
+			t.Errorf("with %d sites lost, the client asked the thief", lost)
+		}
+		c.Close()
+	}
+}
+
+func TestARunningClientLeavesAValidatorOnceItIsRevoked(t *testing.T) {
+	sites, config := startWithThief(t)
+	publish(sites, 2, sites)
+	c, err := client.Dial(t.Context(), config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	publish(sites, 3, sites[1:])
+	for deadline := time.Now().Add(10 * time.Second); ; time.Sleep(100 * time.Millisecond) {
+		if !asksThief(t, c, sites[0]) {
+			return
+		}
+		if time.Now().After(deadline) {
+			t.Fatal("the client still asks the thief")
+		}
+	}
+}
