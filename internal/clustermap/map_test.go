@@ -32,7 +32,9 @@ type rig struct {
 func newRig(t *testing.T) *rig {
 	layout := protocol.Layout{Validators: 1, Coordinators: 2, Shards: 2}
 	r := &rig{T: t, now: time.Unix(1e9, 0), change: func(*health.Report) {}}
-	r.Map = New(layout, r.place(layout.Nodes(protocol.Validator, protocol.Coordinator, protocol.Shard, protocol.Map)...)).Next()
+	r.Map = New(layout, r.place(layout.Nodes(protocol.Validator, protocol.Coordinator, protocol.Shard, protocol.Map)...))
+	r.Ranges = 0 // its shards report none
+	r.Map = r.Next()
 	return r
 }
 

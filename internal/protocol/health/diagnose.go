@@ -21,7 +21,7 @@ const (
 type Status struct {
 	Level   Level  `json:"level"`
 	Summary string `json:"summary"`
-	// Settling is true when every group has a leader and a majority, and some validator is ready.
+	// Settling is true when every group has a leader and a majority, some validator is ready, and nothing shows that payments are stopped.
 	Settling bool `json:"settling"`
 	// SitesToSpare is how many more sites can be lost, whichever they are, with payments still settling.
 	SitesToSpare int       `json:"sites_to_spare"`
@@ -34,6 +34,8 @@ type Status struct {
 	InDoubt       int     `json:"in_doubt"`
 	OldestDoubtMS int64   `json:"oldest_doubt_ms"`
 	LastAudit     *Audit  `json:"last_audit,omitempty"`
+
+	hindered bool // some payments are refused, though others settle
 }
 
 // A Problem is something wrong, and what to do about it.
@@ -92,12 +94,22 @@ const (
 // on: about ten seconds of a busy log, far more than the skew between reports.
 const maxLagEntries = 2000
 
-// Diagnose judges a cluster by the reports of those of its nodes that answered.
-func Diagnose(nodes []protocol.Node, reports []Report) Status {
-	s := Status{Groups: arrange(nodes, reports), Problems: []Problem{}, Jobs: []Job{}}
+// A Cluster is what the map says that the nodes' reports should show.
+type Cluster struct {
+	Nodes []protocol.Node // in service
+	// Ranges is how many the shards should own in all. It is 0 while ranges are moving, when reports of different moments need not add up.
+	Ranges int
+	// LacksMap and OtherMap name the nodes that have had time to learn a newer map and have not, and those whose copy is of another line of versions.
+	LacksMap, OtherMap []string
+	Revoked            []string // the nodes that are shut out, and so are silent
+}
+
+// Diagnose judges the cluster by the reports of those of its nodes that answered.
+func (c Cluster) Diagnose(reports []Report) Status {
+	s := Status{Groups: arrange(c.Nodes, reports), Problems: []Problem{}, Jobs: []Job{}}
 	s.addUp(reports)
 	s.countSpareSites()
-	s.findProblems(reports)
+	s.findProblems(c, reports)
 	s.conclude()
 	return s
 }
@@ -250,6 +262,8 @@ func (s *Status) conclude() {
 	switch {
 	case !s.Settling:
 		s.Summary = `Some or all payments cannot settle, and are told "try again".`
+	case s.hindered:
+		s.Summary = "Some payments are being refused."
 	case s.SitesToSpare == 0:
 		s.Summary = "Payments are settling, but the loss of one more site could stop them."
 	case s.SitesToSpare == 1:

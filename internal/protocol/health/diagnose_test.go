@@ -1,6 +1,7 @@
 package health
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -28,7 +29,7 @@ func healthyScene() scene {
 		case protocol.Coordinator:
 			r.Coordinator = &Coordinator{InDoubt: 3}
 		case protocol.Shard:
-			r.Shard = &Shard{Coins: 10}
+			r.Shard = &Shard{Coins: 10, Ranges: 8}
 		}
 		s[n.String()] = r
 	}
@@ -52,10 +53,10 @@ func (s scene) fill(name string) {
 
 func (s scene) diagnose() Status {
 	var reports []Report
-	for _, r := range s {
-		reports = append(reports, *r)
+	for _, name := range slices.Sorted(maps.Keys(s)) {
+		reports = append(reports, *s[name])
 	}
-	return Diagnose(layout.AllNodes(), reports)
+	return Cluster{Nodes: layout.AllNodes(), Ranges: 16}.Diagnose(reports)
 }
 
 func TestDiagnosis(t *testing.T) {
@@ -87,8 +88,15 @@ func TestDiagnosis(t *testing.T) {
 			Critical, 1, "An audit run by validator-0-c did not balance."},
 		{"replicas differ", func(s scene) { s["shard-1-a"].Replica.Diverged = true }, Critical, 2, "The state of shard-1-a differs from that of another replica."},
 		{"long doubt", func(s scene) { s["coordinator-0-b"].Coordinator.OldestDoubtMS = 11000 },
-			Critical, 2, "Payments have been in doubt for over 10s at coordinator-0."},
-		{"stalled shard", func(s scene) { s["coordinator-0-b"].Coordinator.StalledShards = []uint16{1} }, Degraded, 2, "Votes are not coming from shard-1."},
+			Critical, stopped, "Payments have been in doubt for over 10s at coordinator-0."},
+		{"stalled shard", func(s scene) { s["coordinator-0-b"].Coordinator.StalledShards = []uint16{1} }, Critical, stopped, "Votes are not coming from shard-1."},
+		{"ranges have no owner", func(s scene) { s["shard-1-b"].Shard.Ranges = 0 }, Critical, stopped, "The shards in the map own 8 of 16 ranges of coins."},
+		{"ranges are too large", func(s scene) { s["shard-1-b"].Shard.Coins = 8e6 }, Degraded, 2, "The ranges of shard-1 are too large for audits and moves."},
+		{"one site refuses", func(s scene) { s["validator-0-a"].Validator.RefusingMS = 3000 }, Degraded, 2, "Payments are not being confirmed at validator-0-a."},
+		{"two sites refuse", func(s scene) {
+			s.lose("validator-0-c")
+			s["validator-0-a"].Validator.RefusingMS, s["validator-0-b"].Validator.RefusingMS = 3000, 3000
+		}, Critical, stopped, "Payments are not being confirmed at validator-0-a and validator-0-b."},
 		{"full shard", func(s scene) { s["shard-0-b"].Shard.Full = true }, Degraded, 2, "Memory is nearly full on shard-0-b."},
 		{"wrong clock", func(s scene) { s["shard-0-c"].Clock = time.Now() }, Degraded, 2, "The clock of shard-0-c is more than 10s from most others."},
 	} {
@@ -100,6 +108,9 @@ func TestDiagnosis(t *testing.T) {
 		}
 		if got.Level != test.level || got.Settling != (test.spare != stopped) || got.SitesToSpare != max(test.spare, 0) || worst != test.worst {
 			t.Errorf("%s: %s, settling %v, %d to spare, %v", test.name, got.Level, got.Settling, got.SitesToSpare, got.Problems)
+		}
+		if refused := strings.Contains(worst, "not being confirmed") || !got.Settling; refused && strings.Contains(got.Summary, "are settling") {
+			t.Errorf("%s: %s", test.name, got.Summary)
 		}
 	}
 }
@@ -120,5 +131,24 @@ func TestQuantiles(t *testing.T) {
 	w.Add(time.Minute, 2)
 	if median, slowest := w.QuantileMS(0.49), w.QuantileMS(0.99); median != 87.5 || slowest != 4000 {
 		t.Errorf("got %v and %v", median, slowest)
+	}
+}
+
+func TestARunOfRefusalsLastsUntilPaymentsAreConfirmedAgain(t *testing.T) {
+	var r Refusals
+	now := time.Minute
+	clock := func() time.Duration { return now }
+	for range 30 { // one shard of several does not vote
+		now += 100 * time.Millisecond
+		r.Note(protocol.ShardStalled, now, clock)
+		r.Note(protocol.Confirmed, now, clock)
+	}
+	if during, after := r.Lasted(now), r.Lasted(now+time.Second); during <= promisedWait || after != 0 {
+		t.Errorf("the run lasted %v, and a second after it %v", during, after)
+	}
+	now += time.Minute
+	r.Note(protocol.Unavailable, now-3*time.Second, clock) // the only payment is given up
+	if soon, later := r.Lasted(now+5*time.Second), r.Lasted(now+time.Minute); soon != 3*time.Second || later != 0 {
+		t.Errorf("with nothing confirmed the run lasted %v, and a minute later %v", soon, later)
 	}
 }

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -14,18 +15,23 @@ const (
 	maxDoubt     = 10 * time.Second // with a majority, everything in doubt should be resolved by then
 	maxClockSkew = 10 * time.Second // well above the time that gathering reports takes
 	maxNamed     = 6                // a longer list of names is cut short
+	// maxCoinsInARange leaves a fifth to spare of the one frame in which a range is sent.
+	maxCoinsInARange = protocol.MaxFrameBytes / int64(len(protocol.Hash{})) * 4 / 5
 )
 
 // findProblems lists what is wrong, worst first.
-func (s *Status) findProblems(reports []Report) {
+func (s *Status) findProblems(c Cluster, reports []Report) {
 	s.findWrongMoney(reports)
 	s.findStoppedGroups()
+	s.findLostRanges(c.Ranges)
 	s.findStuckPayments(reports)
+	s.findMapTrouble(c, reports)
 	s.note(Degraded, s.groupsWhere(func(g *Group) bool { return g.first.Role == protocol.Map && g.voters() < protocol.Majority }),
 		"No majority in %s.", "Payments go on, but the cluster cannot be changed, nor a provider revoked. Bring back three of its replicas.")
 	s.findSilence()
 	s.findUnsoundNodes()
 	s.findWrongClocks(reports)
+	slices.SortStableFunc(s.Problems, func(a, b Problem) int { return cmp.Compare(a.Level, b.Level) }) // "critical" sorts before "degraded"
 }
 
 // note adds a problem about some names, if there are any. what has one %s for them.
@@ -33,6 +39,20 @@ func (s *Status) note(level Level, names []string, what, remedy string) {
 	if len(names) > 0 {
 		s.Problems = append(s.Problems, Problem{level, fmt.Sprintf(what, list(names)), remedy})
 	}
+}
+
+// stop is note for a problem that keeps payments from settling.
+func (s *Status) stop(names []string, what, remedy string) {
+	s.note(Critical, names, what, remedy)
+	if len(names) > 0 {
+		s.Settling, s.SitesToSpare = false, 0
+	}
+}
+
+// hinder is note for a problem that has some payments refused, while others settle.
+func (s *Status) hinder(names []string, what, remedy string) {
+	s.note(Degraded, names, what, remedy)
+	s.hindered = s.hindered || len(names) > 0
 }
 
 func list(names []string) string {
@@ -87,17 +107,59 @@ func (s *Status) findStoppedGroups() {
 	}
 }
 
+// findLostRanges adds up the ranges that the shards' leaders own.
+func (s *Status) findLostRanges(expected int) {
+	owned := 0
+	for _, g := range s.Groups {
+		switch {
+		case g.first.Role != protocol.Shard:
+		case g.leader == nil || g.leader.Shard == nil:
+			return // which is reported already
+		default:
+			owned += g.leader.Shard.Ranges
+		}
+	}
+	if expected > 0 && owned != expected {
+		s.stop([]string{fmt.Sprint(owned, " of ", expected)}, "The shards in the map own %s ranges of coins.",
+			"Keep every data directory, also those of shards that were removed, and follow docs/changing.md.")
+	}
+	s.note(Degraded, s.groupsWhere(func(g *Group) bool {
+		return g.leader != nil && g.leader.Shard != nil && g.leader.Shard.Ranges > 0 && g.leader.Shard.Coins/int64(g.leader.Shard.Ranges) > maxCoinsInARange
+	}), "The ranges of %s are too large for audits and moves.", "Have merchants sweep their coins. The number of ranges is fixed at genesis, by --part-bits.")
+}
+
+func (s *Status) findMapTrouble(c Cluster, reports []Report) {
+	s.note(Degraded, nodesWhere(reports, func(r Report) bool { return r.MapGoneBack }),
+		"The map has gone back: its leader, %s, lacks a version that the nodes have.", "Nothing can be changed or revoked. Run `kestrel change refound-map`.")
+	s.note(Degraded, c.OtherMap, "A map that the others never had is on %s.", "Such a node takes no later version. Run `kestrel change refound-map`.")
+	s.note(Degraded, c.LacksMap, "The map is out of date on %s.", "Such a node may still admit a revoked credential. Read its log, and check its links to the other nodes' admin ports.")
+	s.note(Degraded, c.Revoked, "The credential of %s is revoked.", "Give it a new one with `kestrel change move-replica`.")
+}
+
 func (s *Status) findStuckPayments(reports []Report) {
-	s.note(Critical, s.groupsWhere(func(g *Group) bool {
+	var refusingSites protocol.SiteSet
+	refusing := nodesWhere(reports, func(r Report) bool {
+		refuses := r.Validator != nil && r.Validator.RefusingMS > promisedWait.Milliseconds()
+		if refuses {
+			refusingSites |= protocol.SetOf(r.Node.Site)
+		}
+		return refuses
+	})
+	noteRefusals := s.hinder // clients go round one site
+	if refusingSites.Len() > 1 {
+		noteRefusals = s.stop
+	}
+	noteRefusals(refusing, "Payments are not being confirmed at %s.", "A group that they need does not answer there. Check the links to its leader.")
+	s.stop(s.groupsWhere(func(g *Group) bool {
 		return g.leader != nil && g.leader.Coordinator != nil && g.leader.Coordinator.OldestDoubtMS > maxDoubt.Milliseconds()
 	}), "Payments have been in doubt for over "+maxDoubt.String()+" at %s.",
 		"They resolve by themselves once every shard that they touch has a majority.")
-	s.note(Degraded, s.groupsWhere(func(g *Group) bool {
+	s.stop(s.groupsWhere(func(g *Group) bool {
 		return g.first.Role == protocol.Shard && slices.ContainsFunc(reports, func(r Report) bool {
 			return r.Leads() && r.Coordinator != nil && slices.Contains(r.Coordinator.StalledShards, g.first.Group)
 		})
 	}), "Votes are not coming from %s.", "Payments that touch a stalled shard are refused meanwhile. Check its leader's disk and links.")
-	s.note(Degraded, nodesWhere(reports, func(r Report) bool { return r.Shard != nil && r.Shard.Full }),
+	s.hinder(nodesWhere(reports, func(r Report) bool { return r.Shard != nil && r.Shard.Full }),
 		"Memory is nearly full on %s.",
 		"Payments that add coins are refused. Add a shard, raise the limit, or have merchants sweep their coins.")
 	s.note(Degraded, nodesWhere(reports, func(r Report) bool { return r.AwaitsDescriptor }),
