@@ -20,7 +20,7 @@ import (
 //   - A term has one leader.
 //   - A replica whose disk is sound keeps its identity, finds no damage and logs no error.
 //   - A replica whose disk has forgotten does not vote until it has caught up.
-//   - Replicas that have applied the same entries have the same state.
+//   - Replicas that have applied the same entries have the same state, unless one has bad memory.
 //
 // A disk that a fault has made forget an entry still counts as holding it, and so
 // does one that has put the entry into a checkpoint.
@@ -32,6 +32,7 @@ type groupLog struct {
 	leaders   map[uint64]*node
 	// endedTerms has the terms that were ended on purpose, by the message that was logged.
 	endedTerms map[string]map[uint64]bool
+	badMemory  *node // the one replica that may have it, or nil
 }
 
 type logEntry struct {
@@ -145,7 +146,7 @@ func (n *node) observe() {
 		return
 	case r.Identity == 0:
 		c.violate("%s reports no identity", n)
-	case r.Diverged:
+	case r.Diverged && l.group.badMemory == nil:
 		c.violate("%s differs from a peer", n)
 	case n.forgot != intact:
 		if has := max(len(l.synced), int(r.Committed)+1); r.Votes() && len(n.damage) == 0 && has < l.mustHold {
