@@ -238,6 +238,13 @@ audits and moves only added tests, and the benchmark's choice of threads leaves 
 | A change of members with an unknown step was skipped in silence. The test of unknown entries tried only an unknown kind. The trials' test stops at the leader, since the Raft library turns its proposal into an empty entry, which is now caught too. `TestAFollowerStopsAtAnUnknownChangeOfMembers` reaches the follower. | outside trials, finding 31; `TestAnUnknownChangeOfMembersStopsTheProcess` | the same |
 | Deleting the log's empty last segment at three sites stopped a group for good. A unit test demanded that this count as damage, and no test did it at three sites. | outside trials, finding 31; `TestAnyOneFileHarmedAtThreeSites` | storage: make a missing empty segment again, and wait for descriptors |
 | A replica with no free file descriptor exited, and blamed its disk. The tests only tried to use up descriptors from outside, which fails. | outside trials, finding 31; `TestShortageOfDescriptorsStopsNoReplica` | the same |
+| A panic on a node's loop raced with the end of the process, which usually exited with 0 and printed nothing. No test looked at a failed node's exit status. | finding 31 | map: remove a shard only when it says that it owns nothing, and exit with an error after a panic |
+| A drain removed a shard on the coordinators' word, and the shard's replicas then exited with its coins. The tests' coordinators always told the truth, and no test damaged `map.json`. | finding 27 | the same |
+| The map took any document from an operator, and nodes took any version from one replica. The tests sent only what the commands send. | findings 28 and 29 | map: take checked commands, and sign each version at three sites |
+| A power cut just after the grant lost the right to found a group. The test of founding cut the power only after the replica had been founded. | finding 30 | the same |
+| After a move within one host was called off, the node chose the abandoned directory. The lab always names the generation, and so never ran the choice. | the trials of b6a3db1 | the same |
+| A client took its list of validators from any one of them, and accepted a revoked one. No test had a validator lie. | finding 29 | client: take a list of validators only from three sites, and refuse a validator that is not on it |
+| The status said HEALTHY with half of the ranges unowned, and "settling" beside a stalled shard. Its test expected the second. | findings 27 and 39 | status: check the ranges, the nodes' maps, and that payments are being confirmed |
 
 ### A test that raced with a drain
 

@@ -1,5 +1,7 @@
 # The map, and jobs that change the cluster
 
+What this says of whole documents, unsigned copies and tokens in memory is replaced by [commands and signed copies](signed-map.md).
+
 ## The problem
 
 The cluster file named every node for ever, and `providers.toml` had to be copied to each validator by hand. A bank had

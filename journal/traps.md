@@ -30,4 +30,7 @@ go test ./internal/lab/story ./internal/replica -run 'Trap7[A-Z]' -v
 | 22 | A batch waits for ever for a shard that was removed. | A shard goes only once every coordinator has logged the new owners and finished the batches that name it. |
 | 23 | An audit counts a range twice, or not at all. | Ranges switch owners only between audits, and a switch ends older views. |
 | 24 | A payment has two homes, of which one confirms and the other rejects. | A handover counts only beyond the window, and is checked before "expired" is said. |
+| 34 | A revoked operator undoes its revocation. | The map takes commands, and its state machine checks each caller against the present version. |
+| 35 | One answer with the largest version ends revocation for good. | A version counts only when three sites have signed it, and only if it extends the node's own. |
+| 36 | A shard is removed, or stops, with its coins. | It is removed only when its own replicas say that it is empty, and one that holds coins takes no map that removes it. |
 | 39 | A replica holds a whole swap, and stands under the members from before it. | Whoever passes on entries passes on their commit index. |

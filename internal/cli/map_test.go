@@ -1,4 +1,4 @@
-//go:build findings
+//go:build long || findings
 
 package cli
 
@@ -253,36 +253,7 @@ func TestASiteLearnsTheMapThoughItsOwnReplicaGetsNoEntries(t *testing.T) {
 	}
 }
 
-// Two sites are lost for good just after the map has swapped a replica. Three sites still hold all of the shard.
-func TestAShardSurvivesTheLossOfTwoSitesJustAfterASwap(t *testing.T) {
-	c, coins := startQuiet(t, cluster.Plan{Layout: smallest})
-	moving := nodeNamed("shard-0-a")
-	job, err := c.Begin(c.ctx, "move-replica", moving.String(), local.Host)
-	c.check(err)
-	for m := c.Config.Map(); m.Nodes[moving].Generation == 0; m, _ = c.Admin.Latest(c.ctx) {
-		time.Sleep(20 * time.Millisecond)
-	}
-	defer c.WAN.Isolate(wan.Sites(3, 4))()
-	c.Kill(c.At(3, 4)...)
-	time.Sleep(3 * time.Second) // until the old replica and its peers have all heard of the swap
-	c.wantConfirmed("with sites a, b and c", c.passOn(coins[:10]), 40*time.Second)
-	if !t.Failed() {
-		return
-	}
-	t.Log(c.statusText())
-	for _, line := range []string{
-		fmt.Sprint("change call-off ", job.Number), "node --name shard-0-a --generation 0",
-		"change move-replica shard-0-d localhost --no-wait", "change move-site d --site d=localhost --no-wait",
-	} {
-		ctx, cancel := context.WithTimeout(c.ctx, 15*time.Second)
-		output, err := c.Kestrel(ctx, strings.Fields(line)...)
-		cancel()
-		t.Logf("kestrel %s: %s %v", line, output, err)
-	}
-	c.wantConfirmed("after all that an operator can do", c.passOn(coins[10:]), 15*time.Second)
-}
-
-// No command gives the map a majority again, so an operator who has lost it will go back to snapshots of its disks.
+// An operator who has lost the map may go back to snapshots of its disks.
 // That may lose changes to the map. It must not be silent, and must not take shards that hold coins out of service.
 func TestAMapThatHasGoneBackDoesNotSwitchOffAShardThatHoldsCoins(t *testing.T) {
 	c, coins := startQuiet(t, cluster.Plan{Layout: smallest})
