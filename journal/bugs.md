@@ -246,6 +246,7 @@ audits and moves only added tests, and the benchmark's choice of threads leaves 
 | After a move within one host was called off, the node chose the abandoned directory. The lab always names the generation, and so never ran the choice. | the trials of b6a3db1 | the same |
 | A client took its list of validators from any one of them, and accepted a revoked one. No test had a validator lie. | finding 29 | client: take a list of validators only from three sites, and refuse a validator that is not on it |
 | The status said HEALTHY with half of the ranges unowned, and "settling" beside a stalled shard. Its test expected the second. | findings 27 and 39 | status: check the ranges, the nodes' maps, and that payments are being confirmed |
+| Two sites lost just after the map had swapped a moving replica stopped its group for good. The chaos test counted a moving replica as a lost site, and so never tried it. | outside trials, finding 30; `TestAShardSurvivesTheLossOfTwoSitesJustAfterASwap` | replica: let both hosts of a moving replica vote until their swap is complete |
 
 ### A test that raced with a drain
 

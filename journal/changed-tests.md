@@ -17,7 +17,7 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestAMissingSegmentIsDamage` | the loss of any segment but the first is damage | the same but for the empty last one, with `TestOnlyTheEmptySegmentMayBeMissingAtTheEnd` beside it | Finding 31: deleting the empty file at three sites stopped a group for good. | As strict: the one case it drops, the empty last segment, is what finding 31 requires to be harmless, and the new test demands damage at every length when a segment with records goes with it, also after a power cut. |
 | `TestAReplicaThatReopensAShorterLogRecoversAsAfterARestart` | whoever won after a power cut led | the damaged replica does not lead | If it led, its hand-over added a record, and the scene never happened. | As strict: the damage, the limits and the assertions are the same; keeping c from leading only makes sure that the damaged record is its last, which the test always needed. |
 | `TestASourceWhoseLinkKeepsDroppingIsGivenUp` | a checkpoint of about 8 KB | 64 KB more | The whole checkpoint could arrive within a second, before any loss was known, and the test then complained that the source had been kept. | Stricter: the same fault and the same 3 s with a larger checkpoint, so the source cannot be kept by finishing early. |
-| the tests of `replica` that call `SaveSoon` | the replica's method | a helper of that name, which does not wait for the checkpoint to be confirmed | The method now waits, so a wrong state would never reach the disk. | As strict: the tests still get a checkpoint onto the disk at once, wrong or not, which is now the harder case; the waiting path has its own tests. |
+| the tests of `replica` that call `SaveSoon` | the replica's method | a helper of that name, which does not wait for the checkpoint to be confirmed | The method now waits, so a wrong state would never reach the disk. | As strict: the tests still get a checkpoint onto the disk at once, wrong or not, which is now the harder case; the waiting path has its own tests; `TestOneWrongStateNeverReplacesAllTheRightOnes` is unchanged and calls the real `SaveSoon`. |
 | the simulator's `drawPlan` and `drawLimits` | with a shard's backlog limited to 5,000 bytes, bursts of at most 10; work takes no time | bursts of up to 60, and a limit of 500 bytes for each payment of the largest burst, at least 5,000; in three seeds of ten, work takes time | The bursts had been cut after seeds failed. The limit is scaled instead. | Stricter: the bursts of 60 are back with the limit scaled to them, the old pairing of 5,000 bytes with small bursts is still drawn, and the cost of work only adds to the faults. |
 | the simulator's faults: `namedBytes`, now `allBytes`, and `strikePartially` | no damage to drafts or to the log's mark; `lose-one-kind-of-frame` never lasts | drafts, partial copies and the mark are damaged too; five more narrow faults; all six can last, but do so only when named until the system stands them | These had been eased. | Stricter: every old fault and limit is kept and more files and faults are covered; but the lasting loss of one kind of frame is restored only once it leaves notYetStoodForGood. |
 | `TestImportsPointOneWay` | only the lab may import `lab/fund` | only the lab may import any of the lab | Issue 24. | Stricter: it forbade one lab package outside the lab, and now forbids them all. |

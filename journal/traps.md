@@ -34,3 +34,4 @@ go test ./internal/lab/story ./internal/replica -run 'Trap7[A-Z]' -v
 | 35 | One answer with the largest version ends revocation for good. | A version counts only when three sites have signed it, and only if it extends the node's own. |
 | 36 | A shard is removed, or stops, with its coins. | It is removed only when its own replicas say that it is empty, and one that holds coins takes no map that removes it. |
 | 39 | A replica holds a whole swap, and stands under the members from before it. | Whoever passes on entries passes on their commit index. |
+| 38 | Two sites are lost between the old replica's last vote and the new one's first. | Both hosts vote until their joint swap has committed, and the map retires the old host last. |

@@ -205,7 +205,7 @@ func TestAReplicaMovesWithItsFilesAndItsOldHostIsShutOut(t *testing.T) {
 	if identity() == before || c.Config.Endpoint(moving) == oldEndpoint || c.status().SitesToSpare != 2 {
 		t.Fatalf("after the move: identity %d (was %d), endpoint %v, status %+v", identity(), before, c.Config.Endpoint(moving), c.status())
 	}
-	if log, _ := os.ReadFile(c.LogPath(moving)); bytes.Contains(log, []byte("directory is empty")) || bytes.Contains(log, []byte("fetching")) {
+	if log, _ := os.ReadFile(c.LogPath(moving)); bytes.Count(log, []byte("fetching a checkpoint")) != 1 || !bytes.Contains(log, []byte(`"from":"c"`)) {
 		t.Errorf("the new replica did not start from the old one's files:\n%s", log)
 	}
 	// The old process has gone by itself, and will not start again.

@@ -153,8 +153,8 @@ func (m *Map) Move(to map[protocol.Node]Endpoint, reports []health.Report) (*Job
 	return job, nil
 }
 
-// maySwap returns an error unless a replica's group can do without it while its successor
-// starts. One that is sound needs all four others. One that is lost needs only a majority,
+// maySwap returns an error unless a replica's group could bear the failure of either host in the
+// middle of the swap, and of one more site. One that is sound needs all four others. One that is lost needs only a majority,
 // since replacing it takes nothing away.
 func maySwap(node protocol.Node, status health.Status) error {
 	sound := status.SoundSites(node)
@@ -177,7 +177,7 @@ func (m *Map) begin(verb string, step Step, nodes []protocol.Node) (*Job, error)
 	}
 	// A new coordinator must begin with the hints of the last change of owners, so it is added alone.
 	setsGoal := func(j *Job) bool {
-		return (j.role() == protocol.Coordinator || j.role() == protocol.Shard) && j.Step != Copying && j.Step != Joining
+		return (j.role() == protocol.Coordinator || j.role() == protocol.Shard) && !j.moves()
 	}
 	job := &Job{Number: m.Version, Nodes: nodes, Step: step}
 	for _, other := range m.UnderWay() {
@@ -210,7 +210,8 @@ func busy(job *Job) error {
 }
 
 // CallOff turns a job round. Coins that have moved go back, but nodes that have moved stay.
-func (m *Map) CallOff(number uint64, reports []health.Report) (*Job, error) {
+// copies are the reports of moving nodes' new hosts.
+func (m *Map) CallOff(number uint64, reports []health.Report, copies ...health.Report) (*Job, error) {
 	job, err := m.Job(number)
 	if err != nil {
 		return nil, err
@@ -220,7 +221,9 @@ func (m *Map) CallOff(number uint64, reports []health.Report) (*Job, error) {
 		return nil, fmt.Errorf("job %d has nothing left to call off", number)
 	case job.Step == Starting:
 		m.remove(job)
-	case job.Step == Leaving || job.Step == Copying || job.Step == Joining:
+	case job.Step == Swapping && slices.ContainsFunc(sorted(job.To), func(n protocol.Node) bool { return copyOf(n, copies) != nil }):
+		return nil, fmt.Errorf("job %d is too far on to be called off, since a new host may already have its replica's vote: wait for it", number)
+	case job.Step == Leaving || job.moves():
 		job.To = nil
 		job.goOn(Done)
 	case job.Step == Draining:

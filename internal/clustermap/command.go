@@ -190,7 +190,7 @@ func (c Command) carryOut(m *Map) (err error) {
 			_, err = m.Move(c.Endpoints, reports)
 		}
 	case CallOff:
-		_, err = m.CallOff(c.Job, reports)
+		_, err = m.CallOff(c.Job, reports, c.Facts.Copies...)
 	case Accept, Revoke:
 		err = c.changeCredentials(m)
 	case Limit:

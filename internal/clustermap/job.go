@@ -31,14 +31,15 @@ type Job struct {
 type Step string
 
 // New groups are Starting and then, unless they are validators, Announcing and Spreading. A shard that is to
-// go is Draining, and a validator Leaving. Nodes that move are Copying, and then Joining.
+// go is Draining, and a validator Leaving. Nodes that move are Copying, Swapping, and then Joining.
 const (
 	Starting   Step = "starting"   // until all five nodes of each new group are ready
 	Announcing Step = "announcing" // until every node that answers knows of them
 	Spreading  Step = "spreading"  // until the groups have reached the goal
 	Draining   Step = "draining"   // likewise, and then the shard is removed
 	Leaving    Step = "leaving"    // until providers have had time to learn of it
-	Copying    Step = "copying"    // until each new process has the old one's files, and takes its place
+	Copying    Step = "copying"    // until each new process has caught up with its group
+	Swapping   Step = "swapping"   // until each has taken the old one's vote, and then its place in the map
 	Joining    Step = "joining"    // until each is ready
 	Done       Step = "done"
 )
@@ -47,6 +48,8 @@ const (
 func (j *Job) Summary() health.Job {
 	return health.Job{Number: j.Number, What: j.What, Step: string(j.Step), Progress: j.Progress, CalledOff: j.CalledOff}
 }
+
+func (j *Job) moves() bool { return j.Step == Copying || j.Step == Swapping || j.Step == Joining }
 
 func (j *Job) role() protocol.Role { return j.Nodes[0].Role }
 

@@ -194,9 +194,8 @@ func TestAReplicaIsSwappedOnlyWhenItsCopyIsMadeAndItsGroupIsWhole(t *testing.T) 
 	old := r.Nodes[node]
 	must(r.Move(r.place(node), r.reports()))
 	r.expect(Copying, "has yet to be started")
-	r.expect(Copying, "has copied 5 MB", health.Report{Node: node, Copy: &health.Copy{Bytes: 5e6}})
-
-	r.expect(Copying, "cannot copy", health.Report{Node: node, Copy: &health.Copy{Failure: "a firewall"}})
+	r.expect(Copying, "5 MB to fetch", health.Report{Node: node, Copy: &health.Copy{BytesToFetch: 5e6}})
+	must(r.Next().CallOff(r.Jobs[0].Number, r.reports(), health.Report{Node: node, Copy: &health.Copy{}}))
 
 	complete := health.Report{Node: node, Copy: &health.Copy{Complete: true}}
 	r.silent = []protocol.Node{node.At(3)}
@@ -204,6 +203,13 @@ func TestAReplicaIsSwappedOnlyWhenItsCopyIsMadeAndItsGroupIsWhole(t *testing.T) 
 		t.Fatal("it was swapped")
 	}
 	r.silent = nil
+	complete.Replica = &health.Replica{State: health.Joining}
+	if r.expect(Swapping, "yet to be given its vote", complete); r.Nodes[node] != old {
+		t.Fatal("the old host was retired before the new one voted")
+	}
+	refused(t, "too far on")(r.Next().CallOff(r.Jobs[0].Number, r.reports(), complete))
+	must(r.Next().CallOff(r.Jobs[0].Number, r.reports())) // the new host is lost
+	complete.Replica.State = health.Following
 	if r.expect(Done, "", complete); r.Nodes[node].Generation == old.Generation {
 		t.Error("the old host's certificate is still good")
 	}

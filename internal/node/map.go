@@ -94,13 +94,8 @@ func (n *node) wouldAbandonCoins(m *clustermap.Map) bool {
 
 // endpoint returns the ports of this process, which is the node in service or the one that is to replace it.
 func (n *node) endpoint() (_ cluster.Endpoint, wanted bool) {
-	m := n.Cluster.Map()
-	for _, endpoint := range []cluster.Endpoint{m.Nodes[n.Self], m.Arriving()[n.Self]} {
-		if endpoint != (cluster.Endpoint{}) && endpoint.Generation == n.credential.Generation {
-			return n.Cluster.Resolve(n.Self, endpoint), true
-		}
-	}
-	return cluster.Endpoint{}, false
+	endpoint := n.Cluster.HostOf(n.Self, n.credential.Generation)
+	return endpoint, endpoint != cluster.Endpoint{}
 }
 
 // A mapRole is a replica of the map.

@@ -88,10 +88,12 @@ func newMove(t *testing.T, seed uint64, site protocol.Site) *move {
 	return m
 }
 
+func (m *move) copied() bool { return m.to.Copy() != nil && m.to.Copy().Complete }
+
 func (m *move) follow() {
 	switch {
 	case !m.to.host.Up() || m.to.Replica == nil:
-	case m.stage == copying && m.to.CaughtUp(), m.stage == swapping && m.to.votes():
+	case m.stage == copying && m.copied(), m.stage == swapping && m.to.votes():
 		m.stage++
 		m.g.narrate("the move reaches stage %d", m.stage)
 		for _, n := range m.g.nodes {
@@ -137,7 +139,7 @@ func TestANewHostGetsNoVoteWhileItOnlyCopies(t *testing.T) {
 	g := m.g
 	g.nodes = append(g.nodes, m.to)
 	g.start(m.to)
-	g.await(3*time.Second, "the copy", m.to.CaughtUp)
+	g.await(3*time.Second, "the copy", m.copied)
 	g.Run(3 * time.Second)
 	g.crash(m.to, g.a, g.b)
 	g.awaitProgress(2 * time.Second)

@@ -88,7 +88,7 @@ func (t *Transport) sayHello(c *conn, h hello) error {
 func (t *Transport) dialPeer(ctx context.Context, peer protocol.Node) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	endpoint := t.config.Cluster.Endpoint(peer)
+	endpoint := t.endpoint(t.config.Cluster.Map(), peer)
 	if endpoint == (cluster.Endpoint{}) {
 		return nil, errMoved
 	}
@@ -98,7 +98,7 @@ func (t *Transport) dialPeer(ctx context.Context, peer protocol.Node) (net.Conn,
 // secure is the dialler's half of TLS's handshake. It closes raw if that fails.
 func (t *Transport) secure(ctx context.Context, raw net.Conn, peer protocol.Node, dialled time.Time) (*conn, error) {
 	tune(raw)
-	c := newConn(raw, tls.Client, t.config.Credential.ClientConfigFor(peer))
+	c := newConn(raw, tls.Client, t.config.Credential.ClientConfigFor(peer.At(peer.Site)))
 	c.dialled = dialled
 	err := cmp.Or(c.handshake(ctx), c.SetDeadline(time.Time{}))
 	if err == nil {
@@ -145,8 +145,15 @@ func (t *Transport) identify(c *conn) (protocol.Node, error) {
 		return protocol.Node{}, fmt.Errorf("the credential of %s has been revoked", id)
 	}
 	node, err := id.Node()
-	if err == nil && (!t.knows(node) || t.config.Cluster.Endpoint(node).Generation != id.Generation) {
-		err = fmt.Errorf("%s, generation %d, is not in this node's copy of the map", node, id.Generation)
+	if err != nil {
+		return node, err
 	}
-	return node, err
+	other := node
+	other.OtherHost = true
+	for _, name := range []protocol.Node{other, node} {
+		if at := t.endpoint(t.config.Cluster.Map(), name); at != (cluster.Endpoint{}) && at.Generation == id.Generation {
+			return name, nil
+		}
+	}
+	return node, fmt.Errorf("%s, generation %d, is not in this node's copy of the map", node, id.Generation)
 }

@@ -8,7 +8,6 @@ import (
 	"kestrel.example/kestrel/internal/base/sleep"
 	"kestrel.example/kestrel/internal/lab/inject"
 	"kestrel.example/kestrel/internal/local"
-	"kestrel.example/kestrel/internal/protocol"
 )
 
 const (
@@ -21,7 +20,7 @@ const (
 // changeAmidFaults changes the cluster by the operator's commands, makes faults while
 // that is under way, and then waits for it to finish by itself.
 func (s *script) changeAmidFaults() {
-	args, moved := s.chooseChange()
+	args := s.chooseChange()
 	s.say("change %v", args)
 	ctx, cancel := context.WithTimeout(s.ctx, rejoinLimit)
 	defer cancel()
@@ -34,19 +33,12 @@ func (s *script) changeAmidFaults() {
 		return
 	}
 	s.injector.Linger(s.ctx)
-	if moved != nil {
-		// A replica that is being swapped counts as a lost site, which leaves one for a fault.
-		repair := s.begin(pick(s.rng, outages), s.chooseTarget(moved.Site))
+	twoSites := func() {
+		repairs := s.beginAll(outages, s.sites()[:2])
 		s.holdFaults()
-		repair()
-	} else {
-		twoSites := func() {
-			repairs := s.beginAll(outages, s.sites()[:2])
-			s.holdFaults()
-			repairAll(repairs)
-		}
-		pick(s.rng, []func(){twoSites, twoSites, s.thirdRestarts, s.oneGroupStalls, s.majorityLost, s.blackout})()
+		repairAll(repairs)
 	}
+	pick(s.rng, []func(){twoSites, twoSites, s.thirdRestarts, s.oneGroupStalls, s.majorityLost, s.blackout})()
 	if s.rng.IntN(4) == 0 {
 		sleep.For(s.ctx, inject.SignalTime)
 		_, err := s.Begin(s.ctx, "call-off", fmt.Sprint(job.Number)) // which may be too late
@@ -58,25 +50,24 @@ func (s *script) changeAmidFaults() {
 	s.say("job %d is done", job.Number)
 }
 
-// chooseChange returns the arguments of `kestrel change`, and the node that it moves, if any.
-func (s *script) chooseChange() (args []string, moved *protocol.Node) {
+// chooseChange returns the arguments of `kestrel change`.
+func (s *script) chooseChange() (args []string) {
 	topology := s.Config.Map().Topology
 	// Each is drawn whatever the cluster has, so that the seed alone decides the faults to come.
 	choice, draw := s.rng.IntN(6), s.rng.IntN(1<<30)
 	one := func(groups []uint16) string { return fmt.Sprint(groups[draw%len(groups)]) }
 	switch {
 	case choice == 0 && len(topology.Shards) < mostGroups || choice == 1 && len(topology.Shards) == 1:
-		return []string{"add-shard"}, nil
+		return []string{"add-shard"}
 	case choice <= 1:
-		return []string{"drain-shard", one(topology.Shards)}, nil
+		return []string{"drain-shard", one(topology.Shards)}
 	case choice == 2 && len(topology.Coordinators) < mostGroups:
-		return []string{"add-coordinator"}, nil
+		return []string{"add-coordinator"}
 	case choice == 3 && len(topology.Validators) == 1:
-		return []string{"add-validator"}, nil
+		return []string{"add-validator"}
 	case choice == 3:
-		return []string{"remove-validator", one(topology.Validators)}, nil
+		return []string{"remove-validator", one(topology.Validators)}
 	}
 	nodes := s.Config.AllNodes()
-	moved = &nodes[draw%len(nodes)]
-	return []string{"move-replica", moved.String(), local.Host}, moved
+	return []string{"move-replica", nodes[draw%len(nodes)].String(), local.Host}
 }

@@ -51,6 +51,18 @@ func (c *Cluster) Endpoint(node protocol.Node) Endpoint {
 	return c.Nodes[node]
 }
 
+// HostOf returns where one generation of a node runs, whether that is in service or is yet to be.
+// It returns the zero value if the map has no use for that generation.
+func (c *Cluster) HostOf(node protocol.Node, generation uint64) Endpoint {
+	m := c.Map()
+	for _, endpoint := range []Endpoint{m.Nodes[node], m.Arriving()[node]} {
+		if endpoint != (Endpoint{}) && endpoint.Generation == generation {
+			return c.Resolve(node, endpoint)
+		}
+	}
+	return Endpoint{}
+}
+
 // Resolve lets the cluster file correct an address in the map. Only a move changes an address
 // there, and a move makes a new generation. So where the two differ about one generation, an
 // operator has edited the file, which is how to renumber hosts while the cluster is stopped.
