@@ -24,6 +24,10 @@ groups:
         expr: kestrel_replica_diverged == 1
         labels: {severity: page}
         annotations: {summary: "Replicas of {{ $labels.group }} differ, as seen at site {{ $labels.site }}."}
+      - alert: KestrelEntryRefused
+        expr: max by (group) (kestrel_refused_entries_total) > 0
+        labels: {severity: page}
+        annotations: {summary: "An entry in the log of {{ $labels.group }} failed its check."}
       - alert: KestrelAuditOverdue
         expr: time() - (max(max_over_time(kestrel_audit_timestamp_seconds[1h])) or vector(0)) > 3600
         for: 1h

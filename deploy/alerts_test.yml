@@ -28,6 +28,18 @@ tests:
           - exp_labels: {role: shard, group: shard-0, site: b, severity: page}
             exp_annotations: {summary: "Replicas of shard-0 differ, as seen at site b."}
 
+  - name: an entry fails its check
+    interval: 10s
+    input_series:
+      - {series: 'kestrel_refused_entries_total{role="shard", group="shard-0", site="b"}', values: '0x5 1x5'}
+    alert_rule_test:
+      - {alertname: KestrelEntryRefused, eval_time: 50s, exp_alerts: []}
+      - alertname: KestrelEntryRefused
+        eval_time: 70s
+        exp_alerts:
+          - exp_labels: {group: shard-0, severity: page}
+            exp_annotations: {summary: "An entry in the log of shard-0 failed its check."}
+
   - name: audits stop after an hour
     interval: 1m
     input_series:

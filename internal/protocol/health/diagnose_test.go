@@ -90,6 +90,8 @@ func TestDiagnosis(t *testing.T) {
 		{"long doubt", func(s scene) { s["coordinator-0-b"].Coordinator.OldestDoubtMS = 11000 },
 			Critical, stopped, "Payments have been in doubt for over 10s at coordinator-0."},
 		{"stalled shard", func(s scene) { s["coordinator-0-b"].Coordinator.StalledShards = []uint16{1} }, Critical, stopped, "Votes are not coming from shard-1."},
+		{"no second witness", func(s scene) { s["coordinator-0-b"].UnwitnessedMS = 3000 }, Critical, stopped, "Fewer than two sound states agree in coordinator-0."},
+		{"an entry is refused", func(s scene) { s["shard-0-a"].RefusedEntries = 1 }, Critical, 2, "An entry in the log of shard-0-a failed its check, and was refused."},
 		{"ranges have no owner", func(s scene) { s["shard-1-b"].Shard.Ranges = 0 }, Critical, stopped, "The shards in the map own 8 of 16 ranges of coins."},
 		{"ranges are too large", func(s scene) { s["shard-1-b"].Shard.Coins = 8e6 }, Degraded, 2, "The ranges of shard-1 are too large for audits and moves."},
 		{"one site refuses", func(s scene) { s["validator-0-a"].Validator.RefusingMS = 3000 }, Degraded, 2, "Payments are not being confirmed at validator-0-a."},

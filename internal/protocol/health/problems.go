@@ -93,6 +93,9 @@ func (s *Status) findWrongMoney(reports []Report) {
 	s.note(Critical, nodesWhere(reports, func(r Report) bool { return r.Replica != nil && r.Replica.Diverged }),
 		"The state of %s differs from that of another replica.",
 		"Run an audit, keep a copy of the group's data directories, and follow docs/operating.md.")
+	s.note(Critical, nodesWhere(reports, func(r Report) bool { return r.RefusedEntries > 0 }),
+		"An entry in the log of %s failed its check, and was refused.",
+		"A leader has had a fault, or its credential is stolen. Run an audit, keep the group's logs, and follow docs/operating.md.")
 }
 
 func (s *Status) findStoppedGroups() {
@@ -102,6 +105,9 @@ func (s *Status) findStoppedGroups() {
 	s.note(Critical, s.groupsWhere(func(g *Group) bool {
 		return g.settles() && g.voters() >= protocol.Majority && g.leader == nil
 	}), "No leader in %s.", "An election takes about a second. If this lasts, check the links between the sites.")
+	s.stop(s.groupsWhere(func(g *Group) bool {
+		return g.settles() && g.leader != nil && g.leader.UnwitnessedMS > promisedWait.Milliseconds()
+	}), "Fewer than two sound states agree in %s.", "Its payments wait for a second replica. Bring back those that are away, and keep every data directory.")
 	if len(s.servingSites()) == 0 {
 		s.note(Critical, []string{"validator"}, "No %s is ready.", "A validator is ready once it has heard from every coordinator's leader.")
 	}
