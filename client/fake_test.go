@@ -38,11 +38,11 @@ func startFakeCluster() (fakeCluster, client.Config) { return startFakeClusterAs
 func startFakeClusterAs(role protocol.Role) (fakeCluster, client.Config) {
 	var sites fakeCluster
 	authority, _ := pki.NewAuthority("test") // these fail only if the system has no randomness
-	node, _ := authority.Issue(role, protocol.Node{Role: role}.String(), "127.0.0.1")
 	provider, _ := authority.Issue(protocol.Provider, "first-bank")
 	config := client.Config{Network: network, TLS: provider.ClientConfig()}
 	byAddress := make(map[string]*fakeSite)
-	for _, name := range []string{"a", "b", "c", "d", "e"} {
+	for at, name := range []string{"a", "b", "c", "d", "e"} {
+		node, _ := authority.Issue(role, protocol.Node{Role: role, Site: protocol.Site(at)}.String(), "127.0.0.1")
 		site := new(fakeSite)
 		site.version.Store(money.Version)
 		site.reason.Store(int32(api.Reason_REASON_SETTLED))

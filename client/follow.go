@@ -5,11 +5,13 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -27,23 +29,23 @@ import (
 // being removed runs on for ten seconds after it has left the list.
 const followInterval = 3 * time.Second
 
-// A listing is a list of validators, and the answers of the sites that gave it.
+// A listing is what some sites agree on: the list of validators, and the cluster's terms.
 type listing struct {
-	validators []*api.ValidatorAddress
-	versions   []uint64 // of the map, at each site
-	direct     int      // how many know themselves by the address that we dialled
+	*api.InfoResponse                   // without the fields that differ from one validator to the next
+	versions          map[string]uint64 // of the map, by the site that each certificate names
+	direct            int               // how many know themselves by the address that we dialled
 }
 
 // version is one that a single site cannot have made up.
 func (l *listing) version() uint64 {
-	return slices.Sorted(slices.Values(l.versions))[(len(l.versions)-1)/2]
+	return slices.Sorted(maps.Values(l.versions))[(len(l.versions)-1)/2]
 }
 
 // admits reports whether a certificate is on the list, or is of a later generation than the list could have.
 func (l *listing) admits(certificate *x509.Certificate) bool {
 	generation, _ := strconv.ParseUint(certificate.Subject.SerialNumber, 10, 64) // absent for 0
 	serial := certificate.SerialNumber.Text(16)
-	return l == nil || generation > l.version() || slices.ContainsFunc(l.validators, func(v *api.ValidatorAddress) bool { return v.Serial == serial })
+	return l == nil || generation > l.version() || slices.ContainsFunc(l.Validators, func(v *api.ValidatorAddress) bool { return v.Serial == serial })
 }
 
 // followValidators keeps the client's validators the same as the cluster's, until Close.
@@ -60,21 +62,24 @@ func (c *Client) followValidators() {
 	}
 }
 
-// learnValidators asks every site for the list. A client that has none yet makes do with two sites if
-// no more agree, since it would otherwise trust a revoked validator for as long as two sites are lost.
-func (c *Client) learnValidators(ctx context.Context) {
+// learnValidators asks every site for the list, and returns what enough of them said, or nil. A client that has no list yet
+// makes do with two sites if no more agree, since it would otherwise trust a revoked validator for as long as two sites are lost.
+func (c *Client) learnValidators(ctx context.Context) *api.InfoResponse {
 	needed, held := len(c.config.Sites)/2+1, c.roster.held()
 	agreed := c.mostAgreed(ctx, needed)
 	if held == nil {
 		needed = min(needed, 2)
 	}
-	if len(agreed.versions) < needed || len(agreed.validators) == 0 || held != nil && agreed.version() <= held.version() {
-		return
+	if len(agreed.versions) < needed {
+		return nil
+	}
+	if len(agreed.Validators) == 0 || held != nil && agreed.version() <= held.version() {
+		return agreed.InfoResponse
 	}
 	// If we know the validators by other addresses, then proxies stand between us, and those of the list are of no use.
 	if 2*agreed.direct > len(agreed.versions) {
 		c.useValidators(func(site Site) (addresses []string) {
-			for _, v := range agreed.validators {
+			for _, v := range agreed.Validators {
 				if v.Site == site.Name {
 					addresses = append(addresses, v.Address)
 				}
@@ -83,48 +88,88 @@ func (c *Client) learnValidators(ctx context.Context) {
 		})
 	}
 	c.roster.hold(agreed)
+	return agreed.InfoResponse
 }
 
 // mostAgreed returns the list that most sites give. It waits until enough have, or all have answered, or the time is up.
+// If a list shows that a site has moved, it asks there too, so one address that works is enough to find the others.
 func (c *Client) mostAgreed(ctx context.Context, enough int) *listing {
 	ctx, cancel := context.WithTimeout(ctx, followInterval)
 	defer cancel()
 	sites := c.validators()
-	answers := make(chan *listing, len(sites))
+	answers, awaited := make(chan *listing, len(sites)*(len(sites)+1)), len(sites)
 	for _, site := range sites {
 		go func() { answers <- c.askSite(ctx, site) }()
 	}
 	var all []*listing
 	best := new(listing)
-	for asked := 0; asked < len(sites) && len(best.versions) < enough; asked++ {
+	for ; awaited > 0 && len(best.versions) < enough; awaited-- {
 		l := <-answers
 		if l == nil {
 			continue
 		}
-		same := slices.IndexFunc(all, func(other *listing) bool {
-			return slices.EqualFunc(l.validators, other.validators, func(a, b *api.ValidatorAddress) bool { return proto.Equal(a, b) })
-		})
-		if same < 0 {
+		same := slices.IndexFunc(all, func(other *listing) bool { return proto.Equal(l.InfoResponse, other.InfoResponse) })
+		if same >= 0 {
+			all[same].add(l)
+		} else if len(all) < len(sites) {
 			all = append(all, l)
-		} else {
-			all[same].versions, all[same].direct = append(all[same].versions, l.versions...), all[same].direct+l.direct
+			for _, address := range l.movedFrom(sites) {
+				awaited++
+				go func() { answers <- c.askStranger(ctx, address) }()
+			}
 		}
 		best = slices.MaxFunc(all, func(a, b *listing) int { return len(a.versions) - len(b.versions) })
 	}
 	return best
 }
 
-// askSite returns the list of the first of a site's validators to answer, trying them in a random order, or nil.
+// add counts one more answer, unless its site has been counted.
+func (l *listing) add(answer *listing) {
+	for site, version := range answer.versions {
+		if _, counted := l.versions[site]; !counted {
+			l.versions[site], l.direct = version, l.direct+answer.direct
+		}
+	}
+}
+
+// movedFrom returns one listed address for each site at which none of the validators in use is listed.
+func (l *listing) movedFrom(sites [][]validator) (addresses []string) {
+	for _, site := range sites {
+		there := slices.DeleteFunc(slices.Clone(l.Validators), func(v *api.ValidatorAddress) bool { return v.Site != site[0].site })
+		inUse := func(listed *api.ValidatorAddress) bool {
+			return slices.ContainsFunc(site, func(v validator) bool { return v.address == listed.Address })
+		}
+		if l.direct > 0 && len(there) > 0 && !slices.ContainsFunc(there, inUse) {
+			addresses = append(addresses, there[rand.N(len(there))].Address)
+		}
+	}
+	return addresses
+}
+
+// askStranger is askSite for an address that is not in use.
+func (c *Client) askStranger(ctx context.Context, address string) *listing {
+	conn, err := c.transport.NewClientConn(ctx, "https", address)
+	if err != nil {
+		return nil
+	}
+	defer conn.Close()
+	return c.askSite(ctx, []validator{newValidator(conn, "", address)})
+}
+
+// askSite returns the answer of the first of a site's validators to give one, trying them in a random order, or nil.
 func (c *Client) askSite(ctx context.Context, site []validator) *listing {
 	for _, i := range rand.Perm(len(site)) {
 		response, err := site[i].provider.Info(ctx, connect.NewRequest(&api.InfoRequest{}))
-		if err != nil || response.Msg.Network != c.config.Network.String() {
+		certified := c.roster.siteAt(site[i].address)
+		if err != nil || certified == "" || response.Msg.Network != c.config.Network.String() {
 			continue
 		}
-		l := &listing{validators: response.Msg.Validators, versions: []uint64{response.Msg.MapVersion}}
-		if response.Msg.Address == site[i].address {
+		m := response.Msg
+		l := &listing{InfoResponse: m, versions: map[string]uint64{certified: m.MapVersion}}
+		if m.Address == site[i].address {
 			l.direct = 1
 		}
+		m.Node, m.Address, m.ServerTime, m.MapVersion, m.Limits = "", "", 0, 0, nil
 		return l
 	}
 	return nil
@@ -141,6 +186,18 @@ func (r *roster) held() *listing {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.list
+}
+
+// siteAt returns the site that the certificate at an address names, or "" if no connection to it is open.
+func (r *roster) siteAt(address string) string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for conn, certificate := range r.conns {
+		if name := certificate.Subject.CommonName; conn.address == address { // ROLE-NUMBER-SITE
+			return name[strings.LastIndex(name, "-")+1:]
+		}
+	}
+	return ""
 }
 
 func (r *roster) hold(list *listing) {
@@ -165,7 +222,7 @@ func (r *roster) guard(t *http.Transport) {
 		}
 		ctx, cancel := context.WithTimeout(ctx, t.TLSHandshakeTimeout)
 		defer cancel()
-		config, conn := t.TLSClientConfig.Clone(), &rosterConn{raw, r}
+		config, conn := t.TLSClientConfig.Clone(), &rosterConn{raw, address, r}
 		if config.ServerName == "" {
 			config.ServerName, _, _ = net.SplitHostPort(address)
 		}
@@ -195,7 +252,8 @@ func (r *roster) enter(conn *rosterConn, certificate *x509.Certificate) error {
 // A rosterConn leaves the roster when it is closed.
 type rosterConn struct {
 	net.Conn
-	roster *roster
+	address string
+	roster  *roster
 }
 
 func (c *rosterConn) Close() error {

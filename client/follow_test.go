@@ -32,6 +32,7 @@ func (s *listingSite) Info(ctx context.Context, r *connect.Request[api.InfoReque
 	response, err := s.fakeSite.Info(ctx, r)
 	list := s.list.Load()
 	response.Msg.Address, response.Msg.Validators, response.Msg.MapVersion = s.entry.Address, list.Validators, list.MapVersion
+	response.Msg.KeyVersion = list.KeyVersion
 	return response, err
 }
 
@@ -45,7 +46,7 @@ func startWithThief(t *testing.T) (sites []*listingSite, config client.Config) {
 	authority, _ := pki.NewAuthority("test") // these fail only if the system has no randomness
 	provider, _ := authority.Issue(protocol.Provider, "first-bank")
 	config = client.Config{Network: network, TLS: provider.ClientConfig()}
-	lie := &api.InfoResponse{MapVersion: math.MaxUint64}
+	lie := &api.InfoResponse{MapVersion: math.MaxUint64, KeyVersion: 9}
 	for at := range protocol.Site(protocol.Sites) {
 		credential, _ := authority.IssueNode(protocol.Node{Role: protocol.Validator, Site: at}, 1, "127.0.0.1")
 		site := new(listingSite)
@@ -110,6 +111,9 @@ func TestARunningClientLeavesAValidatorOnceItIsRevoked(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer c.Close()
+	if version := c.Info().KeyVersion; version != 0 {
+		t.Errorf("the client took key version %d from the thief", version)
+	}
 	publish(sites, 3, sites[1:])
 	for deadline := time.Now().Add(10 * time.Second); ; time.Sleep(100 * time.Millisecond) {
 		if !asksThief(t, c, sites[0]) {
@@ -118,5 +122,23 @@ func TestARunningClientLeavesAValidatorOnceItIsRevoked(t *testing.T) {
 		if time.Now().After(deadline) {
 			t.Fatal("the client still asks the thief")
 		}
+	}
+}
+
+func TestOneAddressThatWorksIsEnoughToFindTheOthers(t *testing.T) {
+	sites, config := startWithThief(t)
+	publish(sites, 2, sites[1:])
+	for i := 2; i < len(sites); i++ {
+		config.Sites[i].Validators = []string{"127.0.0.1:1"}
+	}
+	c, err := client.Dial(t.Context(), config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	sites[1].server.CloseClientConnections()
+	sites[1].server.Close()
+	if asksThief(t, c, sites[0]) {
+		t.Error("the client asked the thief")
 	}
 }

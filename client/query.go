@@ -54,15 +54,15 @@ func (c *Client) fetchInfo(ctx context.Context, v validator) (Info, error) {
 	if m.Network != c.config.Network.String() {
 		return Info{}, fmt.Errorf("%w: %s serves network %s, not %s: check the addresses and the network id", ErrWrongCluster, v.address, m.Network, c.config.Network)
 	}
-	issuer, err := money.ParseAddress(m.Issuer)
-	return Info{
-		Network:         c.config.Network,
-		Issuer:          issuer,
-		Home:            c.config.Sites[0].Name,
-		KeyVersion:      uint8(m.KeyVersion),
-		AdmissionWindow: time.Duration(m.AdmissionWindowSeconds) * time.Second,
-		ClockOffset:     time.Until(time.Unix(m.ServerTime, 0)),
-	}, err
+	info := Info{Network: c.config.Network, Home: c.config.Sites[0].Name, ClockOffset: time.Until(time.Unix(m.ServerTime, 0))}
+	err = info.takeTerms(m)
+	return info, err
+}
+
+func (i *Info) takeTerms(m *api.InfoResponse) (err error) {
+	i.KeyVersion, i.AdmissionWindow = uint8(m.KeyVersion), time.Duration(m.AdmissionWindowSeconds)*time.Second
+	i.Issuer, err = money.ParseAddress(m.Issuer)
+	return err
 }
 
 // Outcomes returns what became of each payment, and changes nothing. Any result

@@ -23,3 +23,9 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestShuffle` | | delivers testimonies, and fails on a wrong leader or a refused entry | The same. | Stricter: the same faults, and it also fails if replicas disagree or refuse an entry. |
 | `TestEveryMessageSurvivesTheWireAndNoPartOfOneDoes`, `TestEachRoleMaySendOnlyItsOwnMessages`, `TestNoFrameWithExtremeNumbersStopsPaymentsOrAudits` | | with testimonies | The same. | Stricter: they only gain the new kind of frame. |
 | the tests of `wrongmemory_test.go` and `bitflip_test.go` | tagged `findings` | untagged, or tagged `long` | They pass. | Unchanged: only their files and build tags moved. |
+| `TestARevokedOperatorCannotTakeItsRevocationBack`, `TestNoMapTurnsAConfirmationIntoARejection`, `TestPaymentsGoOnOnceAStolenOperatorIsRevokedAndItsChangeUndone`, `TestStolenOperatorCannotTurnAConfirmationIntoARejection`, `TestNoMapStopsACoordinatorForGood`, `TestNoMapStopsTheMapForGood` | the thief puts a whole map, which is put back afterwards | it sends a forged copy to every node, and gives the nearest command and false facts; its jobs are called off afterwards | The map no longer takes documents. | As strict against the interface that now exists: the same document is forged and sent to every node, the nearest command and false facts are tried too, and the same outcomes and limits are required; the false handovers are no longer sent, which is sound only because an unsigned document is refused whole. |
+| `TestOneAnswerFromAMapFollowerDoesNotEndRevocationForGood`, `TestOnlyAnOperatorChangesTheMap`, and the lying validator of two other tests | an unsigned copy, list or document | the thief's own signatures, its serial, and a command | Copies are signed, and lists have serials. | Stricter: the forgery now carries the thief's real signatures or serial, and three more paths are tried. |
+| `TestAChangeWhoseAnswerIsLostIsMadeOnce` | one port, which takes a document | five ports, which take a command and sign | A change counts once three sites have signed it. | As strict: the same lost answer and the same count, now through five real ports. |
+| `TestOfTwoChangesToOneVersionOnlyTheFirstIsMade` | of two documents for one version, the second is dropped | `TestOfTwoCommandsForOneVersionNeitherUndoesTheOther` and `TestAJobGoesOnOnlyByFactsThatWereGatheredForThatVersion` | The log holds commands. | As strict: a concurrent limit must still not undo a revocation, documents are ignored, and stale facts are refused as well. |
+| `TestOnlyAnOperatorWhoIsNotRevokedChangesTheMap` | two nodes send a document | they send a command | The same. | As strict: the same revocation by the same two nodes, as a command. |
+| `TestDiagnosis` | a long doubt and a stalled shard count as settling | both are critical, and not settling | The status must not say "settling" while payments are not. | Stricter: both cases must now also be reported as not settling, and four cases are added. |

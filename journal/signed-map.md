@@ -31,6 +31,9 @@ has its own quota of entries, so the room to revoke it is always there.
 - Signatures alone do not mend finding 29. A thief at a node's own site can say "nothing new" for ever, and keep its own revocation from that
   site, or refuse the command that revokes it. So a node asks a second site in every round, and a refusal counts only after the other replicas have answered.
 - A valid copy can still do harm: a node that has lost its own may be given one from before it was added. It now ignores versions older than its generation.
+- The reviewer broke the first version twice. A thief that waited between TLS's handshake and its greeting outlived its revocation, so the peer
+  port now checks when it attaches a link. And six commands sent at once were all judged by reports from before the first, which left no
+  validator. So the machine now drops the reports of any node that the present version has revoked or replaced.
 - The first guard for shards counted only ranges. A reviewer pointed out that the destination of a move holds coins that it does not yet own.
 
 ## What is left

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/health"
 	"kestrel.example/kestrel/internal/protocol/wire"
 )
 
@@ -126,6 +127,11 @@ func (m *Map) Apply(c Command) (*Map, error) {
 	if err := c.authorize(m); err != nil {
 		return nil, err
 	}
+	// The reports may be from before commands that came first, so a node that is now revoked or replaced counts as silent.
+	c.Facts.Reports = slices.DeleteFunc(slices.Clone(c.Facts.Reports), func(r health.Report) bool {
+		generation := m.Nodes[r.Node].Generation
+		return !m.Knows(r.Node, generation) || r.Serial != "" && r.Serial != r.Node.Serial(generation)
+	})
 	next := m.Next()
 	unchanged := next.Encode()
 	if err := c.carryOut(next); err != nil {
@@ -173,9 +179,10 @@ func (c Command) authorize(m *Map) error {
 func (c Command) carryOut(m *Map) (err error) {
 	switch reports := c.Facts.Reports; c.Verb {
 	case Add:
-		if err = cmp.Or(c.checkNew(m), c.checkFree(m)); err == nil {
-			_, err = m.Add(c.Endpoints)
+		if err := cmp.Or(c.checkNew(m), c.checkFree(m)); err != nil {
+			return err
 		}
+		_, err = m.Add(c.Endpoints)
 	case Remove:
 		switch c.Role {
 		case protocol.Shard:
@@ -186,9 +193,10 @@ func (c Command) carryOut(m *Map) (err error) {
 			err = errors.New("only shards and validators can be removed")
 		}
 	case Move:
-		if err = c.checkFree(m); err == nil {
-			_, err = m.Move(c.Endpoints, reports)
+		if err := c.checkFree(m); err != nil {
+			return err
 		}
+		_, err = m.Move(c.Endpoints, reports)
 	case CallOff:
 		_, err = m.CallOff(c.Job, reports)
 	case Accept, Revoke:

@@ -219,3 +219,17 @@ func TestTheStatusSaysWhichNodesDoNotAgreeOnTheMap(t *testing.T) {
 		}
 	}
 }
+
+// A thief sends six commands at once, so all are judged by reports from before the first.
+func TestCommandsThatShareTheirReportsLeaveAValidator(t *testing.T) {
+	r := newRig(t)
+	must(r.add(protocol.Validator))
+	r.expect(Done, "")
+	for _, node := range groupOf(protocol.Validator, 0) {
+		r.give(thief, Command{Verb: Revoke, Serial: node.Serial(0)})
+	}
+	r.give(thief, Command{Verb: Remove, Role: protocol.Validator, Group: 1})
+	if !slices.ContainsFunc(r.InService(), func(n protocol.Node) bool { return n.Role == protocol.Validator && r.Knows(n, r.Nodes[n].Generation) }) {
+		t.Error("every validator is revoked or leaving")
+	}
+}

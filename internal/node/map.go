@@ -3,7 +3,9 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
+	"time"
 
 	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/ops/admin"
@@ -38,11 +40,15 @@ func (n *node) adopt(m *clustermap.Map) {
 		return
 	}
 	n.Log.Debug("learned the map", "version", m.Version)
-	for _, waiting := range []chan struct{}{n.mapChanged, n.unsaved} {
-		select {
-		case waiting <- struct{}{}:
-		default:
-		}
+	nudge(n.mapChanged)
+	nudge(n.unsaved)
+}
+
+// nudge leaves a token in a channel, unless one is there.
+func nudge(waiting chan struct{}) {
+	select {
+	case waiting <- struct{}{}:
+	default:
 	}
 }
 
@@ -63,7 +69,8 @@ func (n *node) keepMap(ctx context.Context, removed func()) {
 		}
 		_, wanted := n.endpoint()
 		if err := n.saveMap(); err != nil {
-			n.Log.Error("cannot save the map", "error", err)
+			n.complain(fmt.Errorf("saving it: %w", err))
+			time.AfterFunc(admin.PollInterval, func() { nudge(n.unsaved) })
 		}
 		if !wanted {
 			n.Log.Info("the map no longer has this node here")

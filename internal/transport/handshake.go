@@ -127,7 +127,7 @@ func (t *Transport) welcome(raw *listen.Conn) (*conn, *receiver, error) {
 		return nil, nil, errors.Join(fmt.Errorf("%s: %w", from, err), t.sayHello(c, hello{}))
 	}
 	raw.Admit(from.String(), nil)
-	r, err := t.attach(from, h, raw)
+	r, err := t.attach(from, h, c, raw)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -286,3 +286,17 @@ func TestARevokedNodeIsRefusedAtBothEndsOfALink(t *testing.T) {
 		t.Error("a node dialled the revoked one")
 	}
 }
+
+// A thief keeps a connection waiting between TLS's handshake and its greeting.
+func TestANodeThatIsRevokedBeforeItsGreetingIsRefused(t *testing.T) {
+	b := newTestbed(t)
+	shard := b.start(shardA)
+	waiting := b.intrude(b.configOf(shardB, shardA), shardA)
+	time.Sleep(200 * time.Millisecond) // until the listener has looked at the certificate
+	next := b.cluster.Map().Next()
+	next.Revoked = []string{shardB.Serial(0)}
+	b.cluster.Adopt(next)
+	shard.FollowMap()
+	waiting.Write(append(b.hello().encode(), whole(byte(protocol.KindRaftLog))...))
+	shard.expectRefusal(waiting, "the revoked node")
+}

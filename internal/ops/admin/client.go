@@ -150,6 +150,7 @@ func (c *Client) GatherAt(ctx context.Context, endpoints map[protocol.Node]clust
 			var report health.Report
 			body, _, err := c.do(ctx, call{node: n, at: endpoints[n], path: "/status"})
 			if err == nil && json.Unmarshal(body, &report) == nil && report.Node == n {
+				report.Serial = n.Serial(endpoints[n].Generation)
 				reports[i] = report
 			}
 		})

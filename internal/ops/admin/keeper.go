@@ -124,7 +124,8 @@ func (k *Keeper) commit(ctx context.Context, c clustermap.Command) error {
 		if judged == nil && !k.Replica.Propose(c.Encode()) {
 			return errNotLeading
 		}
-		if judged = m; !sleep.For(ctx, commitPoll) {
+		judged = m
+		if !sleep.For(ctx, commitPoll) {
 			return errUnsettled
 		}
 	}
@@ -228,9 +229,9 @@ func (k *Keeper) serveCommand(w http.ResponseWriter, r *http.Request) {
 	switch {
 	case made:
 		w.Write(cluster.EncodeCopy(held))
-	case err == nil:
-		http.Error(w, "three sites have yet to sign the change", http.StatusServiceUnavailable)
-	case errors.Is(err, errNotLeading) || errors.Is(err, errUnsettled):
+	case err == nil || errors.Is(err, errUnsettled):
+		http.Error(w, "three sites have yet to commit and sign the change", http.StatusGatewayTimeout)
+	case errors.Is(err, errNotLeading):
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 	default:
 		http.Error(w, err.Error(), http.StatusConflict)

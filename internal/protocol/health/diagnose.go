@@ -97,8 +97,8 @@ const maxLagEntries = 2000
 // A Cluster is what the map says that the nodes' reports should show.
 type Cluster struct {
 	Nodes []protocol.Node // in service
-	// Ranges is how many the shards should own in all. It is 0 while ranges are moving, when reports of different moments need not add up.
-	Ranges int
+	// Ranges is how many the shards should own in all. While some are moving, reports of different moments may be off by RangesInFlight.
+	Ranges, RangesInFlight int
 	// LacksMap and OtherMap name the nodes that have had time to learn a newer map and have not, and those whose copy is of another line of versions.
 	LacksMap, OtherMap []string
 	Revoked            []string // the nodes that are shut out, and so are silent

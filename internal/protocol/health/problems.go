@@ -23,7 +23,7 @@ const (
 func (s *Status) findProblems(c Cluster, reports []Report) {
 	s.findWrongMoney(reports)
 	s.findStoppedGroups()
-	s.findLostRanges(c.Ranges)
+	s.findLostRanges(c.Ranges, c.RangesInFlight)
 	s.findStuckPayments(reports)
 	s.findMapTrouble(c, reports)
 	s.note(Degraded, s.groupsWhere(func(g *Group) bool { return g.first.Role == protocol.Map && g.voters() < protocol.Majority }),
@@ -114,7 +114,7 @@ func (s *Status) findStoppedGroups() {
 }
 
 // findLostRanges adds up the ranges that the shards' leaders own.
-func (s *Status) findLostRanges(expected int) {
+func (s *Status) findLostRanges(expected, inFlight int) {
 	owned := 0
 	for _, g := range s.Groups {
 		switch {
@@ -125,7 +125,7 @@ func (s *Status) findLostRanges(expected int) {
 			owned += g.leader.Shard.Ranges
 		}
 	}
-	if expected > 0 && owned != expected {
+	if owned < expected-inFlight || owned > expected+inFlight {
 		s.stop([]string{fmt.Sprint(owned, " of ", expected)}, "The shards in the map own %s ranges of coins.",
 			"Keep every data directory, also those of shards that were removed, and follow docs/changing.md.")
 	}
