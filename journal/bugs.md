@@ -245,6 +245,7 @@ audits and moves only added tests, and the benchmark's choice of threads leaves 
 | After a move within one host was called off, the node chose the abandoned directory. The lab always names the generation, and so never ran the choice. | the trials of b6a3db1 | the same |
 | A client took its list of validators from any one of them, and accepted a revoked one. No test had a validator lie. | finding 29 | client: take a list of validators only from three sites, and refuse a validator that is not on it |
 | The status said HEALTHY with half of the ranges unowned, and "settling" beside a stalled shard. Its test expected the second. | findings 27 and 39 | status: check the ranges, the nodes' maps, and that payments are being confirmed |
+| An outvoted replica forgot the verdict at a restart or at the next equal digest, and served its state again. Every test of a wrong state kept that replica running, with a digest that stayed wrong. | outside trials, finding 25; `TestOneWrongStateNeverReplacesAllTheRightOnes` | directory: keep a verdict until the state is replaced, and install only confirmed checkpoints |
 
 ### A test that raced with a drain
 
