@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -19,6 +18,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrel.example/kestrel/api"
+	"kestrel.example/kestrel/money"
 )
 
 // The client follows the cluster's list of validators, which gives each one's address and the serial of its
@@ -31,14 +31,15 @@ const followInterval = 3 * time.Second
 
 // A listing is what some sites agree on: the list of validators, and the cluster's terms.
 type listing struct {
-	*api.InfoResponse                   // without the fields that differ from one validator to the next
-	versions          map[string]uint64 // of the map, by the site that each certificate names
-	direct            int               // how many know themselves by the address that we dialled
+	*api.InfoResponse          // without the fields that differ from one validator to the next
+	site              string   // of the first to give it, as its certificate says
+	versions          []uint64 // of the map, at each site
+	direct            int      // how many know themselves by the address that we dialled
 }
 
 // version is one that a single site cannot have made up.
 func (l *listing) version() uint64 {
-	return slices.Sorted(maps.Values(l.versions))[(len(l.versions)-1)/2]
+	return slices.Sorted(slices.Values(l.versions))[(len(l.versions)-1)/2]
 }
 
 // admits reports whether a certificate is on the list, or is of a later generation than the list could have.
@@ -97,21 +98,22 @@ func (c *Client) mostAgreed(ctx context.Context, enough int) *listing {
 	ctx, cancel := context.WithTimeout(ctx, followInterval)
 	defer cancel()
 	sites := c.validators()
-	answers, awaited := make(chan *listing, len(sites)*(len(sites)+1)), len(sites)
+	answers, awaited := make(chan *listing, len(sites)*(money.Sites+1)), len(sites)
 	for _, site := range sites {
 		go func() { answers <- c.askSite(ctx, site) }()
 	}
 	var all []*listing
-	best := new(listing)
+	best, heard := new(listing), map[string]bool{}
 	for ; awaited > 0 && len(best.versions) < enough; awaited-- {
 		l := <-answers
-		if l == nil {
+		if l == nil || heard[l.site] { // one answer for each site, however many addresses a thief answers at
 			continue
 		}
+		heard[l.site] = true
 		same := slices.IndexFunc(all, func(other *listing) bool { return proto.Equal(l.InfoResponse, other.InfoResponse) })
 		if same >= 0 {
-			all[same].add(l)
-		} else if len(all) < len(sites) {
+			all[same].versions, all[same].direct = append(all[same].versions, l.versions...), all[same].direct+l.direct
+		} else {
 			all = append(all, l)
 			for _, address := range l.movedFrom(sites) {
 				awaited++
@@ -121,15 +123,6 @@ func (c *Client) mostAgreed(ctx context.Context, enough int) *listing {
 		best = slices.MaxFunc(all, func(a, b *listing) int { return len(a.versions) - len(b.versions) })
 	}
 	return best
-}
-
-// add counts one more answer, unless its site has been counted.
-func (l *listing) add(answer *listing) {
-	for site, version := range answer.versions {
-		if _, counted := l.versions[site]; !counted {
-			l.versions[site], l.direct = version, l.direct+answer.direct
-		}
-	}
 }
 
 // movedFrom returns one listed address for each site at which none of the validators in use is listed.
@@ -165,7 +158,7 @@ func (c *Client) askSite(ctx context.Context, site []validator) *listing {
 			continue
 		}
 		m := response.Msg
-		l := &listing{InfoResponse: m, versions: map[string]uint64{certified: m.MapVersion}}
+		l := &listing{InfoResponse: m, site: certified, versions: []uint64{m.MapVersion}}
 		if m.Address == site[i].address {
 			l.direct = 1
 		}

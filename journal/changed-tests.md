@@ -32,3 +32,4 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestOfTwoChangesToOneVersionOnlyTheFirstIsMade` | of two documents for one version, the second is dropped | `TestOfTwoCommandsForOneVersionNeitherUndoesTheOther` and `TestAJobGoesOnOnlyByFactsThatWereGatheredForThatVersion` | The log holds commands. | As strict: a concurrent limit must still not undo a revocation, documents are ignored, and stale facts are refused as well. |
 | `TestOnlyAnOperatorWhoIsNotRevokedChangesTheMap` | two nodes send a document | they send a command | The same. | As strict: the same revocation by the same two nodes, as a command. |
 | `TestDiagnosis` | a long doubt and a stalled shard count as settling | both are critical, and not settling | The status must not say "settling" while payments are not. | Stricter: both cases must now also be reported as not settling, and four cases are added. |
+| the client's fake cluster | one certificate for all five sites | each site has its own | The client counts sites by their certificates. | As strict: the same five fake sites, each now with its own site's certificate, as in a real cluster. |
