@@ -246,6 +246,9 @@ audits and moves only added tests, and the benchmark's choice of threads leaves 
 | A client took its list of validators from any one of them, and accepted a revoked one. No test had a validator lie. | finding 29 | client: take a list of validators only from three sites, and refuse a validator that is not on it |
 | The status said HEALTHY with half of the ranges unowned, and "settling" beside a stalled shard. Its test expected the second. | findings 27 and 39 | status: check the ranges, the nodes' maps, and that payments are being confirmed |
 | An outvoted replica forgot the verdict at a restart or at the next equal digest, and served its state again. Every test of a wrong state kept that replica running, with a digest that stayed wrong. | outside trials, finding 25; `TestOneWrongStateNeverReplacesAllTheRightOnes` | directory: keep a verdict until the state is replaced, and install only confirmed checkpoints |
+| A wallet signed and mirrored whatever its store said, so two rows written into the file took all its money, and one flipped bit destroyed it. No test changed a row. | outside trials, findings 33 and 34; `wallet/harm_test.go` | wallet: seal every row, verify both files, and keep a merchant's books |
+| Nothing read a wallet's mirror until it was needed, and a restore could stop short in silence. The tests restored only sound mirrors. | outside trials, finding 34; `TestRestoreNeverStopsShortInSilence` | the same |
+| A wallet that knew it was stale paid a request again, and took a validator's "invalid" for the outcome of a payment that had settled. The test of stale copies stopped at the first error. | outside trials, finding 35; `TestStaleCopyDoesNotPayARequestAgain` | the same |
 
 ### A test that raced with a drain
 

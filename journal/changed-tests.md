@@ -21,6 +21,14 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | the simulator's `drawPlan` and `drawLimits` | with a shard's backlog limited to 5,000 bytes, bursts of at most 10; work takes no time | bursts of up to 60, and a limit of 500 bytes for each payment of the largest burst, at least 5,000; in three seeds of ten, work takes time | The bursts had been cut after seeds failed. The limit is scaled instead. | Stricter: the bursts of 60 are back with the limit scaled to them, the old pairing of 5,000 bytes with small bursts is still drawn, and the cost of work only adds to the faults. |
 | the simulator's faults: `namedBytes`, now `allBytes`, and `strikePartially` | no damage to drafts or to the log's mark; `lose-one-kind-of-frame` never lasts | drafts, partial copies and the mark are damaged too; five more narrow faults; all six can last, but do so only when named until the system stands them | These had been eased. | Stricter: every old fault and limit is kept and more files and faults are covered; but the lasting loss of one kind of frame is restored only once it leaves notYetStoodForGood. |
 | `TestImportsPointOneWay` | only the lab may import `lab/fund` | only the lab may import any of the lab | Issue 24. | Stricter: it forbade one lab package outside the lab, and now forbids them all. |
+| `TestWalletSignsNoPaymentThatWasWrittenIntoItsFile` | read the coins from the file | takes them from receipts | Rows are now encrypted. | As strict: it plants the same two rows, and takes the coins from receipts because the rows can no longer be read. |
+| `TestDamageInTheStoreDoesNotSpreadToTheMirror`, `TestDamagedPendingPaymentIsNotSigned` | flipped a bit of a plain row, and the store had to open | flip it in the sealed row, and the store may refuse to open | Rows are now sealed. | As strict: the same bit is changed through the cipher, a refusal must be ErrDamaged, and the same money must remain. |
+| `TestRestoreNeverStopsShortInSilence` | flipped a bit of bbolt's counter | flips one of the mirror's head | The count of records has moved. | Stricter: it damages the count where that is now kept, and also removes the last record. |
+| `TestImportLeavesNoMoneyUnderAKeyThatIsInTheClear`, `TestOldFileIsImportedOnce`, `FuzzImport`, and one line of `TestDemoTwiceOnOneDirectory` | imported a file of the first version | deleted | The import is deleted. | Rightly deleted with the import, as issue 22 demands. |
+| `TestNoKeyIsInTheFileAndNothingInTheMirrorCanBeRead`, `TestPhraseAndMirrorRestoreEverything` | had an imported owner | have an ordinary one | The same. | As strict: an ordinary second owner replaces the imported one, and the imported key no longer exists. |
+| `TestPhraseMayBeginWithZeros` | used `go-bip39` | uses our own encoder | That library is dropped. | As strict: the same 33 phrases, on our own decoder. |
+| `TestCoinIsKeptWhileItsShardDoesNotAnswer` | paid from a stale wallet | calls `Accept` first | A stale wallet pays nothing until then. | As strict: the same balance is required, after the Accept that a stale wallet now needs. |
+| `TestDemoTwiceOnOneDirectory`, `TestShopSellsOneCoffeeForEachPayment`, `TestWritesAndScansAgreeWithAMap` | | use the new commands, and give no passphrase for a file that has none | New commands. | Stricter: every old assertion stands, and the new commands and Verify are added. |
 | the stories' `stage` | one replica of each group | a leader and two followers; a leader whose memory the story has harmed is replaced | Votes need a second replica. | As strict: every story keeps its steps and assertions and now also needs a follower to agree, and a refused entry or a wrong leader still fails any story that did not harm memory. |
 | `follower.expectConfirmed` | fails on any message but an answer | passes over testimonies | Followers now send them. | As strict: it passes over testimonies only, and still fails on any other message. |
 | `TestShuffle` | | delivers testimonies, and fails on a wrong leader or a refused entry | The same. | Stricter: the same faults, and it also fails if replicas disagree or refuse an entry. |
