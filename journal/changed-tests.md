@@ -41,3 +41,9 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestOnlyAnOperatorWhoIsNotRevokedChangesTheMap` | two nodes send a document | they send a command | The same. | As strict: the same revocation by the same two nodes, as a command. |
 | `TestDiagnosis` | a long doubt and a stalled shard count as settling | both are critical, and not settling | The status must not say "settling" while payments are not. | Stricter: both cases must now also be reported as not settling, and four cases are added. |
 | the client's fake cluster | one certificate for all five sites | each site has its own | The client counts sites by their certificates. | As strict: the same five fake sites, each now with its own site's certificate, as in a real cluster. |
+| `moveCInAPartition`, the scene of `TestAReplacedIdentityCommitsNothing` and `TestAReplacedIdentityCostsNoAppliedEntry` | the new host starts from a copy of the old one's files | it starts empty | That way of copying is gone. | As strict: the partition, delays and assertions are the same, the new host now starts as it does in production, and the planted bug of trap 39 is still caught. |
+| `TestAReplicaMovesWithItsFilesAndItsOldHostIsShutOut` | the new host fetches no checkpoint | it fetches one, from its own site | The same. | As strict: it still demands that the state comes from the old host and from nowhere else, by the one way of fetching that is left. |
+| `TestAReplicaIsSwappedOnlyWhenItsCopyIsMadeAndItsGroupIsWhole` | a case for a copy that fails | none, and cases for the swap and for calling it off | A new host that cannot copy the old one now fetches from other sites. | Stricter: a sound replica is still never replaced without a complete copy, and it now also demands that the old host stays until the new one votes. |
+| `changeAmidFaults`, in the chaos test | one outage during a move | the faults of any other change | Finding 30. | Stricter: a move now meets two lost sites, a lost majority and blackouts, though a fault is no longer always aimed at the moving site. |
+| the planted bug `moved-replica-keeps-its-identity` | | deleted | The code is deleted. | Sound: the code that it patched is gone, and a new host now gets its identity by the path that empty-disk-keeps-its-identity covers. |
+| `boot`, in the tests of `replica` | one function | two | So that a test can rename hosts. | Unchanged in effect. |

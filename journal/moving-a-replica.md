@@ -30,6 +30,10 @@ in that step, and the job can then be called off only if that host is silent.
 
 The copy over the admin port is deleted, with its own pacing and its own way of reading a log that is in use.
 
+## A wrong guess
+
+The new host first waited only 300 ms to hear its peers. The old host often learns of the move later than that, and the state then came from another site.
+
 ## What is left
 
 When a node's map puts the new host in service, its connections to that host are opened again under the other name. If two sites are down just

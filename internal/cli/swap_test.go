@@ -5,6 +5,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"kestrel.example/kestrel/internal/local"
 	"kestrel.example/kestrel/internal/local/wan"
 	"kestrel.example/kestrel/internal/ops/cluster"
+	"kestrel.example/kestrel/internal/protocol/health"
 )
 
 // Two sites are lost for good just after the map has swapped a replica. Three sites still hold all of the shard.
@@ -41,4 +43,19 @@ func TestAShardSurvivesTheLossOfTwoSitesJustAfterASwap(t *testing.T) {
 		t.Logf("kestrel %s: %s %v", line, output, err)
 	}
 	c.wantConfirmed("after all that an operator can do", c.passOn(coins[10:]), 15*time.Second)
+}
+
+// The version that retires the old host must be signed at three sites, one of which is the moving replica's.
+func TestTheMapSurvivesTheLossOfTwoSitesInTheSwapOfItsOwnReplica(t *testing.T) {
+	c, _ := startQuiet(t, cluster.Plan{Layout: smallest})
+	moving := nodeNamed("map-0-c")
+	job, err := c.Begin(c.ctx, "move-replica", moving.String(), local.Host)
+	c.check(err)
+	arriving := c.Config.Map().Arriving()
+	for votes := len(arriving) == 0; !votes && c.ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
+		votes = slices.ContainsFunc(c.Admin.GatherAt(c.ctx, arriving), func(r health.Report) bool { return r.Replica != nil && r.Replica.Votes() })
+	}
+	c.Kill(c.At(3, 4)...)
+	c.check(c.Await(c.ctx, job.Number))
+	c.run("credential limit default 0")
 }

@@ -221,7 +221,7 @@ func (m *Map) CallOff(number uint64, reports []health.Report, copies ...health.R
 		return nil, fmt.Errorf("job %d has nothing left to call off", number)
 	case job.Step == Starting:
 		m.remove(job)
-	case job.Step == Swapping && slices.ContainsFunc(sorted(job.To), func(n protocol.Node) bool { return copyOf(n, copies) != nil }):
+	case job.Step == Swapping && mayHaveTheVote(job, m.Diagnose(reports), copies):
 		return nil, fmt.Errorf("job %d is too far on to be called off, since a new host may already have its replica's vote: wait for it", number)
 	case job.Step == Leaving || job.moves():
 		job.To = nil
@@ -236,6 +236,15 @@ func (m *Map) CallOff(number uint64, reports []health.Report, copies ...health.R
 	}
 	job.CalledOff = true
 	return job, err
+}
+
+// mayHaveTheVote reports whether stopping a job's new hosts might take away a voter that a group needs. One that does not
+// answer may still vote, so the old host must be sound, or else three other sites, which can give it the vote back.
+func mayHaveTheVote(job *Job, status health.Status, copies []health.Report) bool {
+	return slices.ContainsFunc(sorted(job.To), func(node protocol.Node) bool {
+		sound := status.SoundSites(node)
+		return copyOf(node, copies) != nil || !slices.Contains(sound, node.Site) && len(sound) < protocol.Majority
+	})
 }
 
 func with(groups, more []uint16) []uint16 {

@@ -209,6 +209,9 @@ func TestAReplicaIsSwappedOnlyWhenItsCopyIsMadeAndItsGroupIsWhole(t *testing.T) 
 	}
 	refused(t, "too far on")(r.Next().CallOff(r.Jobs[0].Number, r.reports(), complete))
 	must(r.Next().CallOff(r.Jobs[0].Number, r.reports())) // the new host is lost
+	r.silent = []protocol.Node{node, node.At(3), node.At(4)}
+	refused(t, "too far on")(r.Next().CallOff(r.Jobs[0].Number, r.reports())) // it may be one of just three voters
+	r.silent = nil
 	complete.Replica.State = health.Following
 	if r.expect(Done, "", complete); r.Nodes[node].Generation == old.Generation {
 		t.Error("the old host's certificate is still good")

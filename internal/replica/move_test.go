@@ -124,6 +124,7 @@ func TestAReplicaMovesByWayOfItsOwnSite(t *testing.T) {
 	for site := range protocol.Site(protocol.Sites) {
 		m := newMove(t, 1, site)
 		g := m.g
+		g.After(time.Second, g.Cut(func(from, to protocol.Node) bool { return from.Site == to.Site })) // as while the old host's map is behind
 		g.await(5*time.Second, "the move", m.begin())
 		g.require(m.to.source == site && m.to.said["fetching a checkpoint"] == 1, "the new host did not copy the old one")
 		g.Run(time.Second)
@@ -155,6 +156,12 @@ func TestTrap38AnyTwoSitesCanBeLostAtEveryMomentOfAMove(t *testing.T) {
 			g, limit := m.g, 2*time.Second
 			others := slices.DeleteFunc(slices.Clone(g.nodes), func(n *node) bool { return n == m.from })
 			g.Rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+			if i%3 == 2 { // one of those that will be left falls behind
+				heal := g.isolate(others[2])
+				g.Run(3 * time.Second)
+				g.After(g.Between(time.Second, 2*time.Second), heal)
+				limit = 10 * time.Second
+			}
 			done := m.begin()
 			moments := []func() bool{
 				func() bool { return m.stage == swapping },
@@ -176,6 +183,19 @@ func TestTrap38AnyTwoSitesCanBeLostAtEveryMomentOfAMove(t *testing.T) {
 			g.Run(time.Second)
 			g.awaitProgress(2 * time.Second)
 		})
+	}
+}
+
+func TestTheMovingSiteAndOneOtherCanBeLostAtEveryMomentOfAMove(t *testing.T) {
+	for i := range *seedCount {
+		m := newMove(t, *firstSeed+i, protocol.Site(i%2))
+		g := m.g
+		m.begin()
+		g.await(5*time.Second, "the swap", func() bool { return m.stage == swapping })
+		g.Run(g.Between(0, time.Second))
+		g.crash(m.from, m.to, g.c)
+		g.Run(100 * time.Millisecond)
+		g.awaitProgress(2 * time.Second)
 	}
 }
 
