@@ -88,7 +88,7 @@ func (t *Transport) sayHello(c *conn, h hello) error {
 func (t *Transport) dialPeer(ctx context.Context, peer protocol.Node) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	endpoint := t.config.Cluster.Endpoint(peer)
+	endpoint := t.endpoint(t.config.Cluster.Map(), peer)
 	if endpoint == (cluster.Endpoint{}) {
 		return nil, errMoved
 	}
@@ -98,9 +98,13 @@ func (t *Transport) dialPeer(ctx context.Context, peer protocol.Node) (net.Conn,
 // secure is the dialler's half of TLS's handshake. It closes raw if that fails.
 func (t *Transport) secure(ctx context.Context, raw net.Conn, peer protocol.Node, dialled time.Time) (*conn, error) {
 	tune(raw)
-	c := newConn(raw, tls.Client, t.config.Credential.ClientConfigFor(peer))
+	c := newConn(raw, tls.Client, t.config.Credential.ClientConfigFor(peer.At(peer.Site)))
 	c.dialled = dialled
-	if err := cmp.Or(c.handshake(ctx), c.SetDeadline(time.Time{})); err != nil {
+	err := cmp.Or(c.handshake(ctx), c.SetDeadline(time.Time{}))
+	if err == nil {
+		_, err = t.identify(c)
+	}
+	if err != nil {
 		c.abort()
 		return nil, err
 	}
@@ -123,7 +127,7 @@ func (t *Transport) welcome(raw *listen.Conn) (*conn, *receiver, error) {
 		return nil, nil, errors.Join(fmt.Errorf("%s: %w", from, err), t.sayHello(c, hello{}))
 	}
 	raw.Admit(from.String(), nil)
-	r, err := t.attach(from, h, raw)
+	r, err := t.attach(from, h, c, raw)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -137,9 +141,19 @@ func (t *Transport) identify(c *conn) (protocol.Node, error) {
 	if err != nil {
 		return protocol.Node{}, err
 	}
-	node, err := id.Node()
-	if err == nil && (!t.knows(node) || t.config.Cluster.Endpoint(node).Generation != id.Generation) {
-		err = fmt.Errorf("%s, generation %d, is not in this node's copy of the map", node, id.Generation)
+	if !t.config.Cluster.Map().Admits(id.Role, id.Name, id.Serial) && id.Role.IsNode() {
+		return protocol.Node{}, fmt.Errorf("the credential of %s has been revoked", id)
 	}
-	return node, err
+	node, err := id.Node()
+	if err != nil {
+		return node, err
+	}
+	other := node
+	other.OtherHost = true
+	for _, name := range []protocol.Node{other, node} {
+		if at := t.endpoint(t.config.Cluster.Map(), name); at != (cluster.Endpoint{}) && at.Generation == id.Generation {
+			return name, nil
+		}
+	}
+	return node, fmt.Errorf("%s, generation %d, is not in this node's copy of the map", node, id.Generation)
 }

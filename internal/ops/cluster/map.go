@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"kestrel.example/kestrel/internal/clustermap"
+	"kestrel.example/kestrel/internal/ops/pki"
 	"kestrel.example/kestrel/internal/protocol"
 )
 
@@ -21,12 +22,15 @@ func (c *Cluster) Map() *clustermap.Map {
 	return clustermap.New(c.Layout(), c.Nodes)
 }
 
-// Adopt takes a map if it is newer than the one that c has.
-func (c *Cluster) Adopt(m *clustermap.Map) {
+// Adopt takes a map if it is newer than the one that c has, and follows from it. It does not check signatures; a [Notary] does.
+func (c *Cluster) Adopt(m *clustermap.Map) (adopted bool) {
 	for {
 		old := c.newest.Load()
-		if old != nil && m.Version <= old.Version || c.newest.CompareAndSwap(old, m) {
-			return
+		if old != nil && (m.Version <= old.Version || !m.Extends(old)) {
+			return false
+		}
+		if c.newest.CompareAndSwap(old, m) {
+			return true
 		}
 	}
 }
@@ -47,6 +51,18 @@ func (c *Cluster) Endpoint(node protocol.Node) Endpoint {
 	return c.Nodes[node]
 }
 
+// HostOf returns where one generation of a node runs, whether that is in service or is yet to be.
+// It returns the zero value if the map has no use for that generation.
+func (c *Cluster) HostOf(node protocol.Node, generation uint64) Endpoint {
+	m := c.Map()
+	for _, endpoint := range []Endpoint{m.Nodes[node], m.Arriving()[node]} {
+		if endpoint != (Endpoint{}) && endpoint.Generation == generation {
+			return c.Resolve(node, endpoint)
+		}
+	}
+	return Endpoint{}
+}
+
 // Resolve lets the cluster file correct an address in the map. Only a move changes an address
 // there, and a move makes a new generation. So where the two differ about one generation, an
 // operator has edited the file, which is how to renumber hosts while the cluster is stopped.
@@ -57,13 +73,17 @@ func (c *Cluster) Resolve(node protocol.Node, inMap Endpoint) Endpoint {
 	return inMap
 }
 
-// ReadMap returns a node's last copy of the map.
+// ReadMap returns a node's last copy of the map, if its signatures are good.
 func (c *Cluster) ReadMap(node protocol.Node) (*clustermap.Map, error) {
 	text, err := os.ReadFile(c.mapPath(node))
 	if err != nil {
 		return nil, err
 	}
-	m, err := clustermap.Decode(text)
+	trust, err := pki.LoadTrust(c.CAPath())
+	if err != nil {
+		return nil, err
+	}
+	m, err := Notary{c.Genesis.Network, trust}.DecodeCopy(text, nil)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", c.mapPath(node), err)
 	}
@@ -72,7 +92,7 @@ func (c *Cluster) ReadMap(node protocol.Node) (*clustermap.Map, error) {
 
 // WriteMap durably replaces a node's copy of the map.
 func (c *Cluster) WriteMap(node protocol.Node, m *clustermap.Map) error {
-	return replaceFile(c.mapPath(node), m.Encode(), 0o600)
+	return ReplaceFile(c.mapPath(node), EncodeCopy(m), 0o600)
 }
 
 func (c *Cluster) mapPath(node protocol.Node) string { return c.nodeFile(node, "map.json") }
