@@ -17,4 +17,4 @@ are kept as the [numbered traps](traps.md).
 | running and measuring | [moving ranges and adding coordinators](moving-ranges.md), [the cluster's files](cluster-files.md), [the map and its jobs](cluster-map.md), [the load generator](load-generator.md), [faults on one machine](local-faults.md), [real packets on one machine](delay-line.md), [commands and signed copies of the map](signed-map.md) |
 | speed | [the baseline](baseline.md), [every run of the first version](first-version-runs.md), [CPU](cpu.md), [slow audits](audits.md), [losing two sites](failover.md), [rare slow seconds](bad-seconds.md), [overload](overload.md), [telling overload from slowness](admission.md), [a million a second](scale.md), [hundreds of groups](many-groups.md) |
 | the code | [the layout of the tree, its words and its size](tree.md) |
-| testing | [the simulator](simulator.md), [its invariants and lasting faults](simulator-invariants.md), [overload in the simulator](simulated-overload.md), [its narrow faults and bad memory](simulated-faults.md), [real processes under faults](chaos.md), [one workload for all tests](one-workload.md), [checking a history](checking-histories.md), [planted bugs](planted-bugs.md), [the independent check](independent-check.md), [a review of the protocol](protocol-review.md), [bugs found](bugs.md) |
+| testing | [the simulator](simulator.md), [its invariants and lasting faults](simulator-invariants.md), [overload in the simulator](simulated-overload.md), [its narrow faults and bad memory](simulated-faults.md), [real processes under faults](chaos.md), [one workload for all tests](one-workload.md), [checking a history](checking-histories.md), [planted bugs](planted-bugs.md), [the independent check](independent-check.md), [a review of the protocol](protocol-review.md), [quick tests and CI](ci.md), [bugs found](bugs.md) |

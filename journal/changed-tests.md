@@ -15,6 +15,7 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | the chaos test's round of episodes | 30 episodes | the same, and those for recovery, so a seed gives another order | Issue 23. The episode for `one-port` failed in its first run, and is outside the round, behind the `findings` tag, until finding 39 is fixed. | As strict for a whole round: every old episode and limit is kept and four are added, though a run of fixed length now meets about an eighth fewer of the old ones. |
 | `TestFreshSeedsPass`, and the chaos tests' `mustPass` | a fresh seed | the same, unless `KESTREL_SEED` is set, as CI does from the hash of the tree | Issue 24. | PENDING |
 | the tests of `lab/attack`, `lab/chaos`, `cli/change_test.go` and `scale/hostile_test.go`; `TestDemoTwiceOnOneDirectory`, `TestTheLoadGoesOnUntilAFaultIsOver`, `TestAnEmptyClusterCanBeLoadedTwice`, `TestShuffle`, `TestNoReplicasFrameWithAnExtremeNumberStopsItsGroup`, `TestNoFrameWithExtremeNumbersStopsPaymentsOrAudits`, `TestTornCommitsLoseNoCoin`, `TestADivergedReplicaIsNoSource`, `TestFetchingTakesOnlyWhatLiveTrafficLeaves`, `TestSwapAtTheVoteAgainstAModel` | run by `go test ./...` | unchanged, behind the tag `long`, and run by CI with the race detector where they were before | `go test ./...` took 13 minutes on two busy cores, and 16 GB. | PENDING |
+| the chaos test's `outage` | providers' links carry 2.5 times what they sent in one second | 2.5 times their mean over ten seconds | It failed with seed 2218501193 at 90 payments a second: 20 payments waited 30.8 s. At that rate a site's providers send 11 to 54 kB in a second, and 27 on average. So the cap was anywhere from 1 to 5 times the usual traffic, where the fault is defined as 2.5. | PENDING |
 | `timedPlan` | fetches at 60 MiB/s | 256 MiB/s | That is the rate in production. Written by the outside trials. | As strict: a faster fetch competes harder with payments. |
 | `TestAMissingSegmentIsDamage` | the loss of any segment but the first is damage | the same but for the empty last one, with `TestOnlyTheEmptySegmentMayBeMissingAtTheEnd` beside it | Finding 31: deleting the empty file at three sites stopped a group for good. | As strict: the one case it drops, the empty last segment, is what finding 31 requires to be harmless, and the new test demands damage at every length when a segment with records goes with it, also after a power cut. |
 | `TestAReplicaThatReopensAShorterLogRecoversAsAfterARestart` | whoever won after a power cut led | the damaged replica does not lead | If it led, its hand-over added a record, and the scene never happened. | As strict: the damage, the limits and the assertions are the same; keeping c from leading only makes sure that the damaged record is its last, which the test always needed. |
