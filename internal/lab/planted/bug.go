@@ -16,7 +16,8 @@
 //
 // The line "caught by the simulator" demands the same of several among the
 // simulator's first thousand seeds. Any change to the code changes what each seed
-// does, so a bug that only one seed caught would soon be missed.
+// does, so a bug that only one seed caught would soon be missed. The line may go on
+// "with" some flags of "kestrel-lab sim", such as "with --fault burst".
 package planted
 
 import (
@@ -39,9 +40,10 @@ type Bug struct {
 	Name     string
 	Breaks   string
 	CaughtBy []Test
-	// Simulated says that the simulator must catch it.
-	Simulated bool
-	edits     []edit
+	// Simulated says that the simulator must catch it, when run with SimulatorFlags.
+	Simulated      bool
+	SimulatorFlags []string
+	edits          []edit
 }
 
 // A Test is one test function.
@@ -80,8 +82,8 @@ func parse(name, text string) (Bug, error) {
 	}
 	bug := Bug{Name: name, Breaks: strings.ReplaceAll(paragraphs[0], "\n", " ")}
 	for line := range strings.Lines(paragraphs[1]) {
-		if strings.TrimSpace(line) == "caught by the simulator" {
-			bug.Simulated = true
+		if catcher, flags, _ := strings.Cut(strings.TrimSpace(line), " with "); catcher == "caught by the simulator" {
+			bug.Simulated, bug.SimulatorFlags = true, strings.Fields(flags)
 			continue
 		}
 		var test Test

@@ -84,6 +84,20 @@ func (s *selector) atCoordinatorLeader(strike func(...*node)) {
 	}
 }
 
+// atFetcher strikes the next replica that is found with part of a file from a peer.
+func (s *selector) atFetcher(strike func(...*node)) {
+	until := s.Now() + s.plan.faultTime
+	s.every(20*time.Millisecond, func() bool {
+		i := slices.IndexFunc(s.cluster.nodes, func(v *node) bool {
+			return slices.ContainsFunc(v.files(), func(name string) bool { return v.partialBytes(name) > 0 })
+		})
+		if i >= 0 {
+			strike(s.cluster.nodes[i])
+		}
+		return i < 0 && s.Now() < until
+	})
+}
+
 // atLogger strikes the next node that has something to say, which it has when it
 // takes a rare path.
 func (s *selector) atLogger(strike func(...*node)) { s.strikeUpon(strike, 0) }

@@ -94,6 +94,7 @@ var injections = slices.Concat([]injection{
 	{kind: "damage-end-of-log", disk: true, forgets: traceless, inject: damaging((*world.Disk).Corrupt, (*node).liveSegmentBytes)},
 	{kind: "read-error", disk: true, inject: each(failReads)},
 	{kind: "bad-sector", disk: true, forgets: evident, inject: damaging((*world.Disk).BreakSector, (*node).allBytes)},
+	{kind: "damage-partial-copy", disk: true, forgets: evident, aim: (*selector).atFetcher, inject: damaging((*world.Disk).Corrupt, (*node).partialBytes)},
 	{kind: "damage-mark", disk: true, inject: each(damageMark)},
 
 	{kind: "flip-coin", disk: true, aim: (*selector).atShard, inject: flipBits(protocol.Shard)},
@@ -253,6 +254,14 @@ func (n *node) liveSegmentBytes(name string) int {
 // allBytes is all of any file but the log's mark, which has [damageMark].
 func (n *node) allBytes(name string) int {
 	if name == storage.MarkName {
+		return 0
+	}
+	return n.Disk.Size(name)
+}
+
+// partialBytes is all of a file that is being fetched, and nothing of any other.
+func (n *node) partialBytes(name string) int {
+	if !strings.HasSuffix(name, storage.PartialSuffix) {
 		return 0
 	}
 	return n.Disk.Size(name)
