@@ -21,6 +21,7 @@ import (
 //   - A replica whose disk is sound keeps its identity, finds no damage and logs no error.
 //   - A replica whose disk has forgotten does not vote until it has caught up.
 //   - Replicas that have applied the same entries have the same state, unless one has bad memory.
+//     Only that one is ever outvoted.
 //
 // A disk that a fault has made forget an entry still counts as holding it, and so
 // does one that has put the entry into a checkpoint.
@@ -148,6 +149,8 @@ func (n *node) observe() {
 		c.violate("%s reports no identity", n)
 	case r.Diverged && l.group.badMemory == nil:
 		c.violate("%s differs from a peer", n)
+	case r.Outvoted && l.group.badMemory != n:
+		c.violate("%s is outvoted, though its memory is sound", n)
 	case n.forgot != intact:
 		if has := max(len(l.synced), int(r.Committed)+1); r.Votes() && len(n.damage) == 0 && has < l.mustHold {
 			c.violate("%s votes with a log that ends at %d, though %d was committed before it started", n, has-1, l.mustHold-1)
