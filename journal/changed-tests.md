@@ -26,4 +26,4 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestShuffle` | | delivers testimonies, and fails on a wrong leader or a refused entry | The same. | Stricter: the same faults, and it also fails if replicas disagree or refuse an entry. |
 | `TestEveryMessageSurvivesTheWireAndNoPartOfOneDoes`, `TestEachRoleMaySendOnlyItsOwnMessages`, `TestNoFrameWithExtremeNumbersStopsPaymentsOrAudits` | | with testimonies | The same. | Stricter: they only gain the new kind of frame. |
 | the tests of `wrongmemory_test.go` and `bitflip_test.go` | tagged `findings` | untagged, or tagged `long` | They pass. | Unchanged: only their files and build tags moved. |
-| `TestSeedsThatOnceFailed`, and the simulator's `atRest` | 20 seeds; every healed replica is ready at the end | 31 seeds; none may be outvoted either, but one with bad memory is not waited for while two sites are given up | The eleven seeds that failed at b6a3db1 were in no test. A replica is repaired only when its group can spare it. | PENDING |
+| `TestSeedsThatOnceFailed`, and the simulator's `atRest` | 20 seeds; every healed replica is ready at the end | 31 seeds; none may be outvoted either, but one with bad memory is not waited for while two sites are given up | The eleven seeds that failed at b6a3db1 were in no test. A replica is repaired only when its group can spare it. | Stricter: it only adds seeds and demands that no replica stays outvoted; the one replica that is excused has bad memory, which no earlier run had. |
