@@ -24,3 +24,6 @@ so a run that failed could not be repeated from its commit.
 - **Steps that only compute run at the lowest priority** beside the real clusters. Giving each kind half of the cores would leave
   the clusters' half mostly idle.
 - **The seed is the start of the tree's hash,** and not the commit's, so that rewording a commit cannot buy another seed.
+
+The scripts in `internal/lab/stalls` each reproduce a stall that the outside trials found. Those whose defect is still open are
+listed in [open_test.go](../internal/lab/stalls/open_test.go). CI skips them, and says how many it skipped.

@@ -40,7 +40,9 @@ func (s *script) noisy() {
 func (s *script) outage() {
 	// A few large payments make much of this load's traffic, so one second says little of what is usual.
 	const measured = 10 * time.Second
-	defer s.injector.CapProviders(s.ctx, measured)()
+	uncap, caps := s.injector.CapProviders(s.ctx, measured)
+	defer uncap()
+	s.say("each site's providers can send %v bytes a second", caps)
 	s.load.history.Majority(check.Uncertain)
 	repairs := s.beginAll([]fault.Kind{fault.Outage}, s.sites()[:fault.Outage.Sites()])
 	s.load.withoutMajority(s.ctx, longAbsence)
