@@ -441,3 +441,20 @@ func TestARevokedNodeIsShutOutUntilItIsMoved(t *testing.T) {
 	}
 	c.await("the cluster is whole", func() bool { return c.Whole(c.ctx) })
 }
+
+// Every group keeps its leader and all five replicas here. Only the way from the coordinator to the shard is cut.
+func TestTheStatusDoesNotSaySettlingWhilePaymentsAreNot(t *testing.T) {
+	c, coins := startQuiet(t, cluster.Plan{Layout: smallest})
+	healthy := func() bool { return strings.HasPrefix(c.statusText(), "HEALTHY") }
+	c.await("the status is healthy", healthy)
+	heal := c.WAN.Cut(wan.Nodes(c.Config.NodesOf(protocol.Coordinator)...), wan.Nodes(c.Config.NodesOf(protocol.Shard)...))
+	if got := c.outcomes(c.passOn(coins[:10]), 7*time.Second); got["confirmed"] > 0 {
+		t.Fatalf("payments got through: %v", got)
+	}
+	if text := c.statusText(); !strings.HasPrefix(text, "CRITICAL") || strings.Contains(text, "are settling") || !strings.Contains(text, "not being confirmed") {
+		t.Errorf("the status is:\n%s", text)
+	}
+	heal()
+	c.wantConfirmed("afterwards", c.passOn(coins[10:]), 30*time.Second)
+	c.await("the status is healthy again", healthy)
+}

@@ -54,7 +54,7 @@ func (r *rig) place(nodes ...protocol.Node) map[protocol.Node]Endpoint {
 // reports has every group led from site a, and every shard 40% full.
 func (r *rig) reports() (reports []health.Report) {
 	for _, node := range r.AllNodes() {
-		report := health.Report{Node: node, Ready: true, MapVersion: r.Version, Replica: &health.Replica{State: health.Following}}
+		report := health.Report{Node: node, Ready: true, MapVersion: r.Version, Replica: &health.Replica{State: health.Following, Witness: true}}
 		if node.Site == 0 {
 			report.Replica.State = health.Leading
 		}

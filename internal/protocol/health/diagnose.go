@@ -81,13 +81,15 @@ func GroupName(n protocol.Node) string { return fmt.Sprintf("%s-%d", n.Role, n.G
 
 // States that only a view of the whole cluster can tell, and a validator's two.
 const (
-	stateSilent  = "silent"
-	stateLagging = "lagging"
-	stateDeposed = "deposed"
-	stateDamaged = "damaged"
-	stateFilling = "filling"
-	stateServing = "serving"
-	stateWaiting = "waiting"
+	stateSilent      = "silent"
+	stateLagging     = "lagging"
+	stateDeposed     = "deposed"
+	stateDamaged     = "damaged"
+	stateFilling     = "filling"
+	stateUnconfirmed = "unconfirmed"
+	stateOutvoted    = "outvoted"
+	stateServing     = "serving"
+	stateWaiting     = "waiting"
 )
 
 // maxLagEntries is how far a follower may trail its leader and still be counted
@@ -155,10 +157,14 @@ func (g *Group) stateOf(r *Report) string {
 		return stateDeposed
 	case r.Replica.Votes() && g.leader != nil && r.Replica.Committed+maxLagEntries < g.leader.Replica.Committed:
 		return stateLagging
+	case r.Replica.Votes() && r.Replica.Outvoted:
+		return stateOutvoted
 	case r.Replica.Votes() && r.Replica.Damaged:
 		return stateDamaged
 	case r.Replica.Votes() && r.Replica.Filling:
 		return stateFilling
+	case r.Replica.Votes() && !r.Replica.Witness:
+		return stateUnconfirmed
 	}
 	return r.Replica.State
 }
@@ -178,13 +184,21 @@ func (s Status) SoundSites(n protocol.Node) []protocol.Site {
 // sound reports whether the group can count on its member at a site.
 func (g *Group) sound(site protocol.Site) bool {
 	r, state := g.members[site], g.States[site]
-	return r != nil && r.Ready && state != stateLagging && state != stateDeposed
+	return r != nil && r.Ready && state != stateLagging && state != stateDeposed && state != stateOutvoted
 }
 
-// voters counts damaged members too, which vote for as long as they run, and those that are filling.
+// voters counts damaged members too, which vote for as long as they run, and those that are filling or are no witnesses.
 func (g *Group) voters() int {
 	return len(sitesWhere(func(site protocol.Site) bool {
-		return g.sound(site) || g.States[site] == stateDamaged || g.States[site] == stateFilling
+		return g.sound(site) || slices.Contains([]string{stateDamaged, stateFilling, stateOutvoted, stateUnconfirmed}, g.States[site])
+	}))
+}
+
+// witnesses counts the members whose word counts towards the two that an outcome needs.
+func (g *Group) witnesses() int {
+	return len(sitesWhere(func(site protocol.Site) bool {
+		r := g.members[site]
+		return r != nil && r.Replica != nil && r.Replica.Witness
 	}))
 }
 

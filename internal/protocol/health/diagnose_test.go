@@ -19,7 +19,7 @@ type scene map[string]*Report
 func healthyScene() scene {
 	s := scene{}
 	for _, n := range layout.AllNodes() {
-		r := &Report{Node: n, Ready: true, Replica: &Replica{State: "following", Term: 2, Committed: 9000}}
+		r := &Report{Node: n, Ready: true, Replica: &Replica{State: "following", Term: 2, Committed: 9000, Witness: true}}
 		if n.Site == 1 {
 			r.Replica.State = "leading"
 		}
@@ -91,6 +91,13 @@ func TestDiagnosis(t *testing.T) {
 			Critical, stopped, "Payments have been in doubt for over 10s at coordinator-0."},
 		{"stalled shard", func(s scene) { s["coordinator-0-b"].Coordinator.StalledShards = []uint16{1} }, Critical, stopped, "Votes are not coming from shard-1."},
 		{"no second witness", func(s scene) { s["coordinator-0-b"].UnwitnessedMS = 3000 }, Critical, stopped, "Fewer than two sound states agree in coordinator-0."},
+		{"one sound state", func(s scene) {
+			s.lose("-a", "-e")
+			s["shard-0-c"].Replica.Witness, s["shard-0-d"].Replica.Witness = false, false
+		}, Critical, stopped, "Fewer than two sound states agree in shard-0."},
+		{"a replica is outvoted", func(s scene) { s["shard-0-d"].Replica.Outvoted = true }, Degraded, 1, "The state of shard-0-d is wrong, and has been outvoted."},
+		{"a state is unconfirmed", func(s scene) { s["shard-0-d"].Ready, s["shard-0-d"].Replica.Witness = false, false },
+			Degraded, 1, "No other site has yet confirmed the state of shard-0-d."},
 		{"an entry is refused", func(s scene) { s["shard-0-a"].RefusedEntries = 1 }, Critical, 2, "An entry in the log of shard-0-a failed its check, and was refused."},
 		{"ranges have no owner", func(s scene) { s["shard-1-b"].Shard.Ranges = 0 }, Critical, stopped, "The shards in the map own 8 of 16 ranges of coins."},
 		{"ranges are too large", func(s scene) { s["shard-1-b"].Shard.Coins = 8e6 }, Degraded, 2, "The ranges of shard-1 are too large for audits and moves."},

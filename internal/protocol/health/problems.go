@@ -106,7 +106,7 @@ func (s *Status) findStoppedGroups() {
 		return g.settles() && g.voters() >= protocol.Majority && g.leader == nil
 	}), "No leader in %s.", "An election takes about a second. If this lasts, check the links between the sites.")
 	s.stop(s.groupsWhere(func(g *Group) bool {
-		return g.settles() && g.leader != nil && g.leader.UnwitnessedMS > promisedWait.Milliseconds()
+		return g.settles() && g.leader != nil && (g.witnesses() < 2 || g.leader.UnwitnessedMS > promisedWait.Milliseconds())
 	}), "Fewer than two sound states agree in %s.", "Its payments wait for a second replica. Bring back those that are away, and keep every data directory.")
 	if len(s.servingSites()) == 0 {
 		s.note(Critical, []string{"validator"}, "No %s is ready.", "A validator is ready once it has heard from every coordinator's leader.")
@@ -191,12 +191,16 @@ func (s *Status) findSilence() {
 }
 
 func (s *Status) findUnsoundNodes() {
-	var damaged, filling, replicas, validators []string
+	var damaged, outvoted, unconfirmed, filling, replicas, validators []string
 	for _, g := range s.Groups {
 		for _, site := range sitesWhere(func(site protocol.Site) bool { return g.members[site] != nil && !g.sound(site) }) {
 			switch name := g.first.At(site).String(); {
 			case g.States[site] == stateDamaged:
 				damaged = append(damaged, name)
+			case g.States[site] == stateOutvoted:
+				outvoted = append(outvoted, name)
+			case g.States[site] == stateUnconfirmed:
+				unconfirmed = append(unconfirmed, name)
 			case g.States[site] == stateFilling:
 				filling = append(filling, fmt.Sprintf("%s (%.0f MB left)", name, math.Ceil(float64(g.members[site].Replica.BytesToFetch)/1e6)))
 			case g.replicated():
@@ -208,6 +212,9 @@ func (s *Status) findUnsoundNodes() {
 	}
 	s.note(Degraded, damaged, "Damage on the disk of %s.",
 		"A replica fetches again what it cannot read. Do not restart it meanwhile.")
+	s.note(Degraded, outvoted, "The state of %s is wrong, and has been outvoted.",
+		"It replaces its state once its group can spare it. Have its memory tested.")
+	s.note(Degraded, unconfirmed, "No other site has yet confirmed the state of %s.", "That takes about a second. Count its site as lost meanwhile.")
 	s.note(Degraded, filling, "Voting, but still fetching old outcomes: %s.",
 		"Count its site as lost until it has them all, and wipe no other disk meanwhile.")
 	s.note(Degraded, replicas, "Not voting yet: %s.", "A replica catches up by itself. If it does not, check its disk and links.")
