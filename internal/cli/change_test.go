@@ -241,11 +241,15 @@ func TestALostSiteIsReplacedThroughAPowerCut(t *testing.T) {
 // rangesOwned returns how many ranges each shard's leader owns, in order.
 func (c changing) rangesOwned() (owned []int) {
 	c.check(c.WaitReady(c.ctx))
-	for _, r := range c.Reports(c.ctx) {
-		if r.Shard != nil && r.Leads() {
-			owned = append(owned, r.Shard.Ranges)
+	c.await("every shard has one leader", func() bool { // one may have begun to hand over since the cluster was ready
+		owned = nil
+		for _, r := range c.Reports(c.ctx) {
+			if r.Shard != nil && r.Leads() {
+				owned = append(owned, r.Shard.Ranges)
+			}
 		}
-	}
+		return len(owned) == len(c.Config.Map().Topology.Shards)
+	})
 	return owned
 }
 
