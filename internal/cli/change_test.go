@@ -242,13 +242,14 @@ func TestALostSiteIsReplacedThroughAPowerCut(t *testing.T) {
 func (c changing) rangesOwned() (owned []int) {
 	c.check(c.WaitReady(c.ctx))
 	c.await("every shard has one leader", func() bool { // one may have begun to hand over since the cluster was ready
+		var led []uint16
 		owned = nil
 		for _, r := range c.Reports(c.ctx) {
 			if r.Shard != nil && r.Leads() {
-				owned = append(owned, r.Shard.Ranges)
+				led, owned = append(led, r.Node.Group), append(owned, r.Shard.Ranges)
 			}
 		}
-		return len(owned) == len(c.Config.Map().Topology.Shards)
+		return slices.Equal(led, c.Config.Map().Topology.Shards)
 	})
 	return owned
 }

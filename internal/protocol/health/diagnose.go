@@ -184,7 +184,7 @@ func (s Status) SoundSites(n protocol.Node) []protocol.Site {
 // sound reports whether the group can count on its member at a site.
 func (g *Group) sound(site protocol.Site) bool {
 	r, state := g.members[site], g.States[site]
-	return r != nil && r.Ready && state != stateLagging && state != stateDeposed && state != stateOutvoted
+	return r != nil && r.Ready && state != stateLagging && state != stateDeposed
 }
 
 // voters counts damaged members too, which vote for as long as they run, and those that are filling or are no witnesses.

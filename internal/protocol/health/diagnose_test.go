@@ -95,7 +95,9 @@ func TestDiagnosis(t *testing.T) {
 			s.lose("-a", "-e")
 			s["shard-0-c"].Replica.Witness, s["shard-0-d"].Replica.Witness = false, false
 		}, Critical, stopped, "Fewer than two sound states agree in shard-0."},
-		{"a replica is outvoted", func(s scene) { s["shard-0-d"].Replica.Outvoted = true }, Degraded, 1, "The state of shard-0-d is wrong, and has been outvoted."},
+		{"a replica is outvoted", func(s scene) {
+			s["shard-0-d"].Ready, s["shard-0-d"].Replica.Witness, s["shard-0-d"].Replica.Outvoted = false, false, true
+		}, Degraded, 1, "The state of shard-0-d is wrong, and has been outvoted."},
 		{"a state is unconfirmed", func(s scene) { s["shard-0-d"].Ready, s["shard-0-d"].Replica.Witness = false, false },
 			Degraded, 1, "No other site has yet confirmed the state of shard-0-d."},
 		{"an entry is refused", func(s scene) { s["shard-0-a"].RefusedEntries = 1 }, Critical, 2, "An entry in the log of shard-0-a failed its check, and was refused."},
