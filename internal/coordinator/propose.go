@@ -40,7 +40,7 @@ func (p *proposer) onlyKeepsTime() bool {
 }
 
 func (p *proposer) propose() {
-	p.next.request = p.ledger.record.Propose(p.now, len(p.next.admit.refs) > 0)
+	p.next.request = p.ledger.record.Propose(p.now, len(p.next.admit.refs)+len(p.next.asked) > 0)
 	p.out.Propose = append(p.out.Propose, p.next.encode())
 	p.next, p.proposed = entry{}, p.proposed+1
 }

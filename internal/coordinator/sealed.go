@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"errors"
 	"log/slog"
 	"slices"
 
@@ -18,7 +19,8 @@ const (
 	readsPerJob = 1024
 )
 
-// A read is a question about a payment whose bucket is sealed.
+// A read is a question about a payment whose bucket is complete, and has usually been sealed into a file.
+// Its answer needs no witness, because all that it reads is checked against a sum.
 type read struct {
 	tag    protocol.Tag
 	waiter waiter
@@ -66,6 +68,9 @@ func (in *intake) startReader(reads []read) {
 // outcomes, so a payment that is not in it expired without one.
 func (in *intake) answerFrom(r read) protocol.Answer {
 	switch {
+	case errors.Is(r.err, outcome.ErrChanged):
+		in.out.Wrong = r.err
+		return protocol.Unavailable
 	case r.err != nil:
 		// A save may have bound the file into a volume and removed it, which is no damage.
 		if in.ledger.outcomes.Holds(r.blob) && !slices.Contains(in.out.Refetch, r.blob) {

@@ -1,0 +1,163 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/kestrel/internal/coordinator/outcome"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/wire"
+)
+
+// This file answers for payments that the leader is not working on, and answers Asks.
+//
+// Damage to memory can lose an outcome, but cannot make up a confirmation. So the leader says "confirmed"
+// on its own word. For any other answer it lists the payment in its next entry. Every replica then looks
+// the payment up at that position of the log, and the leader answers once a witness has found the same.
+// A payment whose bucket is complete is checked against that bucket's sums instead (sealed.go).
+//
+// "Undecided" means that no site had confirmed the payment when the question came. The entry proves that
+// this leader had no successor then. But a follower may confirm a first attempt before the leader has
+// its votes, so a question about such an attempt waits until the leader has judged it.
+
+// A question is a validator's wish to know a payment's outcome.
+type question struct {
+	protocol.Ref
+	waiter  waiter
+	serial  uint64 // of its Ask; zero for a copy of the payment
+	askedAt time.Duration
+}
+
+// questions is the part of the intake that holds the questions which cannot be answered at once.
+type questions struct {
+	unlogged  []question // in the order of the entries that list them
+	open      int        // those, and the ones whose entries wait for a witness
+	inDoubt   []question // about attempts that another site may have confirmed
+	undecided []question // to be told so
+}
+
+func (in *intake) ask(from protocol.Node, m *protocol.Ask) {
+	w := in.waiterFor(from)
+	for _, ref := range m.Refs {
+		q := question{Ref: ref, waiter: w, serial: m.Serial, askedAt: in.now}
+		req, _ := in.pending.Get(ref.Tag.Key())
+		if req != nil && req.confirmed {
+			in.reply(w, ref.Tag, protocol.Confirmed)
+		} else if req != nil || !in.answerFromLedger(q) {
+			in.putToWitness(q)
+		}
+	}
+}
+
+// answerFromLedger answers for a payment that is not pending, if the ledger already settles it.
+// Of another group's payment it says nothing, and sends the validator its handovers instead.
+func (in *intake) answerFromLedger(q question) (answered bool) {
+	if !in.ledger.isHome(&q.Ref) {
+		if !slices.Contains(in.strays, q.waiter) {
+			in.Log.Debug("payment came to another group than its home")
+			in.strays, in.replying = append(in.strays, q.waiter), true
+		}
+		return true
+	}
+	switch answer, where := in.ledger.outcomes.Get(q.Ref); {
+	case answer == protocol.Confirmed:
+		in.reply(q.waiter, q.Tag, answer)
+	case where == outcome.Pruned:
+		in.reply(q.waiter, q.Tag, protocol.Pruned)
+	case in.ledger.outcomes.Complete(q.Ref):
+		in.readSealed(q.Ref, q.waiter)
+	case where == outcome.Found, q.Expiry < in.ledger.time:
+		in.putToWitness(q)
+	default:
+		return false
+	}
+	return true
+}
+
+// putToWitness lists a question's payment in the next entry.
+func (in *intake) putToWitness(q question) {
+	qs := &in.questions
+	if qs.open+len(qs.inDoubt) >= in.Limits.Questions {
+		in.reply(q.waiter, q.Tag, protocol.Overloaded)
+		return
+	}
+	qs.unlogged, qs.open = append(qs.unlogged, q), qs.open+1
+	in.proposer.next.asked = append(in.proposer.next.asked, q.Ref)
+}
+
+// lookUp returns what the log says of the payments that an entry lists, and adds that to the record.
+// It gives zero for a payment whose bucket is complete, since replicas may keep those in different places.
+func (l *ledger) lookUp(refs []protocol.Ref) []protocol.Answer {
+	answers := make([]protocol.Answer, len(refs))
+	for i := range prefetched(l.outcomes, &l.admitted, len(refs), func(i int) *protocol.Ref { return &refs[i] }) {
+		_, admitted := l.admitted.Get(refs[i].Tag.Key())
+		switch answer, where := l.outcomes.Get(refs[i]); {
+		case admitted:
+			answers[i] = protocol.Undecided
+		case where == outcome.Pruned || l.outcomes.Complete(refs[i]) || !l.isHome(&refs[i]):
+		case where == outcome.Found:
+			answers[i] = answer
+		case refs[i].Expiry < l.time:
+			answers[i] = protocol.Expired
+		default:
+			answers[i] = protocol.Undecided
+		}
+	}
+	l.record.Note(func(c *wire.Codec) { wire.Enums(c, &answers, protocol.Undecided) })
+	return answers
+}
+
+// questionsLogged answers the oldest questions, once a witness has found the same for them.
+func (in *intake) questionsLogged(answers []protocol.Answer) {
+	qs := &in.questions
+	logged := qs.unlogged[:len(answers)]
+	qs.unlogged = qs.unlogged[len(answers):]
+	in.ledger.record.Await(func() {
+		qs.open -= len(logged)
+		for i, q := range logged {
+			if answers[i].Final() {
+				in.reply(q.waiter, q.Tag, answers[i])
+			} else if !in.tryToAnswer(q) {
+				qs.inDoubt = append(qs.inDoubt, q)
+			}
+		}
+	})
+}
+
+// tryToAnswer answers a question whose entry has had its witness, unless another site may have confirmed the payment.
+func (in *intake) tryToAnswer(q question) (answered bool) {
+	switch req, _ := in.pending.Get(q.Tag.Key()); {
+	case req == nil && in.answerFromLedger(q):
+	case req != nil && req.confirmed:
+		in.reply(q.waiter, q.Tag, protocol.Confirmed)
+	case req != nil && req.retries == 0:
+		return false
+	default:
+		in.questions.undecided, in.replying = append(in.questions.undecided, q), true
+	}
+	return true
+}
+
+// watchQuestions answers those whose attempts have been judged, and drops those on which the validators have given up.
+func (in *intake) watchQuestions() {
+	waiting := in.questions.inDoubt
+	in.questions.inDoubt = nil
+	for _, q := range waiting {
+		if in.now-q.askedAt < in.Limits.AwaitCopy && !in.tryToAnswer(q) {
+			in.questions.inDoubt = append(in.questions.inDoubt, q)
+		}
+	}
+}
+
+// sendUndecided sends a frame for each Ask, because "undecided" is no answer to a later one.
+func (in *intake) sendUndecided() {
+	var m *protocol.Answers
+	for i, q := range in.questions.undecided {
+		if i == 0 || q.waiter != in.questions.undecided[i-1].waiter || q.serial != m.Serial {
+			m = &protocol.Answers{Serial: q.serial}
+			in.out.Post(q.waiter.node(), m)
+		}
+		m.Replies = append(m.Replies, protocol.Reply{Tag: q.Tag, Answer: protocol.Undecided})
+	}
+	in.questions.undecided = nil
+}

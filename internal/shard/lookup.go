@@ -1,0 +1,122 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/wire"
+)
+
+// maxSoughtHashes bounds the hashes that one entry has every replica look for, give or take a look-up.
+const maxSoughtHashes = fullEntryBytes / protocol.HashBytes
+
+// A lookup is linearizable because it is answered only after an entry that was
+// proposed after it arrived has been applied.
+//
+// Damage to memory can lose a coin, so "absent" needs a witness. An entry lists the coins that
+// seem absent to the leader, and every replica looks for them at that position of the log.
+type lookup struct {
+	protocol.Lookup
+	from       protocol.Node
+	after      int  // the value of applied that shows that it is linearizable
+	needsEntry bool // for that, or to list a coin that has since gone
+	deadline   time.Duration
+	states     []protocol.CoinState
+	soughtAt   []int // for each hash: the value of applied at the last entry that lists it
+	forwarded  bool
+}
+
+func (s *Shard) receiveLookup(now time.Duration, from protocol.Node, m *protocol.Lookup) error {
+	if l := s.leader; l != nil && l.looking < s.Limits.LookupHashes {
+		l.looking += len(m.Hashes)
+		l.lookups = append(l.lookups, &lookup{
+			Lookup:     *m,
+			from:       from,
+			after:      l.applied + len(l.inFlight) + 1,
+			needsEntry: true,
+			deadline:   now + lookupTimeout,
+			states:     make([]protocol.CoinState, len(m.Hashes)),
+			soughtAt:   make([]int, len(m.Hashes)),
+		})
+		l.lookupsNeedEntry = true
+	}
+	return nil
+}
+
+// listSought adds the coins that seem absent to the entry that is about to be proposed.
+func (s *Shard) listSought() {
+	l := s.leader
+	for _, q := range l.lookups {
+		if !q.needsEntry {
+			continue
+		}
+		if len(l.entry.sought) >= maxSoughtHashes {
+			return
+		}
+		q.needsEntry = false
+		for i := range q.Hashes {
+			if h := &q.Hashes[i]; q.states[i] == protocol.CoinUnknown && !s.set.Has(h) {
+				l.entry.sought, q.soughtAt[i] = append(l.entry.sought, *h), l.applied+len(l.inFlight)+1
+			}
+		}
+	}
+	l.lookupsNeedEntry = false
+}
+
+// seek adds to the record what this replica knows of the coins that an entry lists.
+func (s *Shard) seek(hashes []protocol.Hash) {
+	s.set.Prefetch(hashes)
+	s.record.Note(func(c *wire.Codec) {
+		for i := range hashes {
+			wire.Number(c, new(s.stateOf(&hashes[i])))
+		}
+	})
+}
+
+// stateOf returns a coin's state, which is unknown while it is held or if it is another shard's.
+func (s *Shard) stateOf(h *protocol.Hash) protocol.CoinState {
+	switch {
+	case !s.ranges.owns(s.ranges.rangeOf(h)), s.held.has(h):
+		return protocol.CoinUnknown
+	case s.set.Has(h):
+		return protocol.CoinUnspent
+	}
+	return protocol.CoinAbsent
+}
+
+// answer tells a look-up what has newly become known, and reports whether that is everything.
+func (s *Shard) answer(q *lookup) (done bool) {
+	l := s.leader
+	if q.after > l.applied {
+		return false
+	}
+	news, done := false, true
+	for i := range q.Hashes {
+		if q.states[i] != protocol.CoinUnknown {
+			continue
+		}
+		r := s.ranges.rangeOf(&q.Hashes[i])
+		switch state := s.stateOf(&q.Hashes[i]); {
+		case state == protocol.CoinUnknown:
+			done = done && !s.ranges.owns(r) && !s.ranges.expects(r)
+		case state == protocol.CoinUnspent || q.soughtAt[i] == l.applied:
+			q.states[i], news = state, true
+		case q.soughtAt[i] > l.applied:
+			done = false
+		default:
+			done, q.needsEntry, l.lookupsNeedEntry = false, true, true
+		}
+	}
+	var forwards []protocol.Forward
+	if done || !q.forwarded {
+		forwards, q.forwarded = distinct(s.ranges.appendForwards(nil, q.Hashes)), true
+	}
+	if news || len(forwards) > 0 {
+		s.reply(q.from, slices.Contains(q.states, protocol.CoinAbsent), &protocol.Coins{ID: q.ID, States: slices.Clone(q.states), Forwards: forwards})
+	}
+	if done {
+		l.looking -= len(q.Hashes)
+	}
+	return done
+}
