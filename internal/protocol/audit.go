@@ -57,7 +57,14 @@ func (m *TallyAsk) Replica() Node { return Node{Shard, m.Shard, m.Site} }
 type ViewAsk struct {
 	Number   uint64
 	From, To int
+	Piece    int // at which to begin in part From
 }
+
+// Pieces is how many pieces a part has. They let a part that is too large for one frame be read in several.
+const Pieces = 256
+
+// Piece returns the piece of its part in which a coin is.
+func (h *Hash) Piece() int { return int(h[6]) }
 
 func (*ViewAsk) Kind() Kind { return KindViewAsk }
 
@@ -65,6 +72,7 @@ func (m *ViewAsk) Code(c *wire.Codec) {
 	wire.Number(c, &m.Number)
 	wire.UpTo(c, &m.From, maxParts)
 	wire.UpTo(c, &m.To, maxParts)
+	wire.UpTo(c, &m.Piece, Pieces-1)
 	c.Require(m.From <= m.To)
 }
 
@@ -72,6 +80,7 @@ func (m *ViewAsk) Code(c *wire.Codec) {
 // the view is not ready. They hold the hashes in Plus without those in Minus.
 type View struct {
 	ViewAsk
+	NextPiece   int  // the first of part To that it does not hold
 	Gone        bool // this replica will never have the view
 	Plus, Minus []byte
 }
@@ -81,6 +90,7 @@ func (m *View) Bytes() int { return len(m.Plus) + len(m.Minus) }
 
 func (m *View) Code(c *wire.Codec) {
 	c.Record(m.ViewAsk.Code)
+	wire.UpTo(c, &m.NextPiece, Pieces-1)
 	c.Bools(&m.Gone)
 	c.Packed(&m.Plus, HashBytes)
 	c.Packed(&m.Minus, HashBytes)
@@ -89,9 +99,10 @@ func (m *View) Code(c *wire.Codec) {
 // Tallied replies to [TallyAsk] with the tally of the parts read so far.
 type Tallied struct {
 	TallyAsk
-	Next  int  // the first part that is not in the tally
-	Gone  bool // the replica will never have the view
-	Tally Tally
+	Next      int  // the first part that is not in the tally
+	NextPiece int  // how far that part has been read, which only shows progress
+	Gone      bool // the replica will never have the view
+	Tally     Tally
 }
 
 func (*Tallied) Kind() Kind { return KindTallied }
@@ -99,6 +110,7 @@ func (*Tallied) Kind() Kind { return KindTallied }
 func (m *Tallied) Code(c *wire.Codec) {
 	c.Record(m.TallyAsk.Code)
 	wire.UpTo(c, &m.Next, m.To)
+	wire.UpTo(c, &m.NextPiece, Pieces-1)
 	c.Bools(&m.Gone)
 	wire.Numbers(c, &m.Tally.Value.Hi, &m.Tally.Value.Lo)
 	wire.Numbers(c, &m.Tally.Coins, &m.Tally.Worthless, &m.Tally.Unreadable)

@@ -78,6 +78,29 @@ func (p *probe) first(s slots) (b *bucket, slot int) {
 	return p.buckets[bit/bucketSlots%2], int(bit % bucketSlots)
 }
 
+// has reports whether a slot with the probe's tag holds a position.
+func (p *probe) has(position uint32) bool {
+	for s := p.tagged; s != 0; s &= s - 1 {
+		if b, slot := p.first(s); b.get(slot) == p.tag|position {
+			return true
+		}
+	}
+	return false
+}
+
+// entries counts the slots that are in use.
+func (x *index) entries(pool *pool) (used int) {
+	p := probe{tagMask: x.tagMask()}
+	p.tag = p.tagMask
+	for n := uint32(0); n < uint32(len(x.pages)*pageBuckets); n += 2 {
+		p.numbers = [2]uint32{n, n + 1}
+		x.locate(&p, pool)
+		compare(&p)
+		used += bits.OnesCount32(^uint32(p.free))
+	}
+	return used
+}
+
 // choose sets a probe's tag and bucket numbers.
 func (x *index) choose(p *probe, key uint64) {
 	p.tagMask = x.tagMask()

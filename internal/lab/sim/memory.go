@@ -85,11 +85,12 @@ func (m *badMemory) flipOutcome(tag *protocol.Tag) (flipped bool) {
 		}
 		flipped = true
 		words := &open(owner.FieldByName("rejected")).Interface().([][]uint64)[tags.PartOf(tag)]
-		if int(position/64) >= len(*words) || m.victim.cluster.Chance(0.5) {
+		bit := 2*position + uint32(m.victim.cluster.Rand.IntN(2)) // each position has two
+		if int(bit/64) >= len(*words) || m.victim.cluster.Chance(0.5) {
 			flipRecord(m, tags, tag)
 			return
 		}
-		(*words)[position/64] ^= 1 << (position % 64)
+		(*words)[bit/64] ^= 1 << (bit % 64)
 		m.flipped("an outcome was inverted in memory", tag[:])
 	})
 	return flipped

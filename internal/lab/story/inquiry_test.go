@@ -92,7 +92,8 @@ func TestStrandedPaymentIsRetriedAsSoonAsACopyComes(t *testing.T) {
 			s.agreed += elapsed
 			s.age(b)
 			b.checkpoint()
-			b.take(validator, &protocol.Ask{Refs: []protocol.Ref{p.Ref}})
+			b.ask(p)
+			b.commit()
 			s.expect(p, protocol.Undecided)
 
 			b.submit(p)
@@ -162,9 +163,12 @@ func TestPaymentIsNotExpiredUntilItsWithdrawalIsLogged(t *testing.T) {
 	b := a.strand(p)
 	s.agreed += windowSeconds
 	s.age(b)
-	b.proposeWithdrawal()
-	b.take(validator, &protocol.Ask{Refs: []protocol.Ref{p.Ref}})
+	b.ask(p)
+	b.commit()
 	s.expect(p, protocol.Undecided)
+	b.proposeWithdrawal()
+	b.ask(p)
+	s.expect(p)
 
 	c := b.successor()
 	c.submit(p)

@@ -11,6 +11,8 @@ import (
 	"kestrel.example/kestrel/internal/base/table"
 	"kestrel.example/kestrel/internal/node/server"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/shard"
+	"kestrel.example/kestrel/internal/validator/dispatch"
 )
 
 // The stories in this file are about the second replica that must agree before a leader acts.
@@ -169,4 +171,192 @@ func TestLeaderAsksTheOthersWhenItsWitnessIsLate(t *testing.T) {
 		silent = maps.Clone(last)
 	}
 	load.expect(t, 250*time.Millisecond, 0, 1, 2, 3, 4)
+}
+
+func TestLeaderThatHasLostAnOutcomeNeverCallsItExpiredOrUndecided(t *testing.T) {
+	for name, test := range map[string]struct{ bucketSeconds, elapsed int64 }{
+		"in time": {1, 0}, "expired in a live bucket": {3600, windowSeconds}, "expired in a complete bucket": {1, windowSeconds},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t)
+			s.coordinatorLimits.BucketSeconds = test.bucketSeconds
+			in := s.coinAt(left)
+			a := s.open(in)
+			p := a.payment(coins{in}, coins{s.coinAt(right)})
+			a.submit(p)
+			s.settle(a)
+			s.expect(p, protocol.Confirmed)
+			s.agreed += test.elapsed
+			s.settle(a)
+
+			a.loseOutcome(p)
+			a.ask(p)
+			s.settle(a) // in which it is replaced
+			s.expect(p)
+			a.expectOutcome(p, protocol.Confirmed)
+		})
+	}
+}
+
+func TestNoFlippedBitTurnsOneOutcomeIntoTheOther(t *testing.T) {
+	for bit := range 4 {
+		s := newStage(t)
+		in := s.coinAt(left)
+		a := s.open(in)
+		good, bad := a.payment(coins{in}, nil), a.payment(coins{s.coinAt(left)}, nil)
+		bad.Tag[4] = good.Tag[4] // so that they share a part
+		a.submit(good, bad)
+		s.settle(a)
+		s.expect(good, protocol.Confirmed)
+		s.expect(bad, protocol.InputAbsent)
+
+		s.alarms.harmed = true
+		bucket := field(field(field(reflect.ValueOf(a.Coordinator), "ledger").Addr(), "outcomes"), "live").Index(0)
+		slices.MaxFunc(field(bucket, "rejected").Interface().([][]uint64), slices.Compare)[0] ^= 1 << bit
+		for range 2 {
+			a.submit(good, bad)
+			s.settle(a)
+		}
+		for p, want := range map[*protocol.Swap]protocol.Answer{&good: protocol.Confirmed, &bad: protocol.InputAbsent} {
+			if got := slices.Compact(s.answers[p.Tag]); !slices.Equal(got, []protocol.Answer{want}) {
+				t.Errorf("with bit %d flipped the answers were %v, want %v", bit, got, want)
+			}
+		}
+	}
+}
+
+func TestCoinThatOnlyTheLeaderHasLostIsNotCalledAbsent(t *testing.T) {
+	s := newStage(t)
+	coin := s.coinAt(left)
+	s.open(coin)
+	if state := s.lookUp(s.coinAt(left)); state != protocol.CoinAbsent {
+		t.Fatalf("a coin that was never made has state %d", state)
+	}
+	s.shards[left].coinTable().Remove(&coin)
+	if state := s.lookUp(coin); state != protocol.CoinUnknown {
+		t.Fatalf("the coin has state %d", state)
+	}
+	s.shards[left].dropLeader()
+	s.expectOnlyAt(left, coin)
+}
+
+func TestCoinThatGoesMissingDuringALookUpIsNotCalledAbsent(t *testing.T) {
+	s := newStage(t)
+	coin := s.coinAt(left)
+	s.open(coin)
+	g := s.shards[left]
+	s.must(g.Receive(s.now, validator, &protocol.Lookup{Hashes: coins{coin}}))
+	proposed := g.Step(s.tick()).Propose // which do not list the coin
+	g.coinTable().Remove(&coin)
+	for range 5 {
+		for _, entry := range proposed {
+			g.Apply(entry)
+		}
+		effects := g.Step(s.tick())
+		if proposed = effects.Propose; len(effects.Send) > 0 {
+			t.Fatalf("the leader said %+v", effects.Send[0].Message)
+		}
+	}
+}
+
+// The far site confirms before the leader has the votes.
+func TestPaymentThatAnotherSiteHasConfirmedIsNotCalledUndecided(t *testing.T) {
+	for _, asked := range []string{"leader", "successor", "deposed leader"} {
+		t.Run(asked, func(t *testing.T) {
+			s := newStage(t)
+			in := s.coinAt(left)
+			a, f := s.open(in), s.follower()
+			l, p := a, a.payment(coins{in}, nil)
+			if asked == "deposed leader" {
+				l = a.successor()
+			}
+			l.submitFromAfar(p)
+			l.commit()
+			f.catchUp()
+			f.hear(left, l.votesOf(left))
+			f.expectConfirmed(p)
+
+			if asked == "successor" {
+				a = a.successor()
+				l = a
+			}
+			a.ask(p)
+			s.run(nil, l)
+			a.step()
+			s.expect(p)
+
+			l.ask(p)
+			s.settle(l)
+			if got := slices.Compact(s.answers[p.Tag]); !slices.Equal(got, []protocol.Answer{protocol.Confirmed}) {
+				t.Errorf("the answers were %v", got)
+			}
+		})
+	}
+}
+
+func TestDamageThatNobodyTouchesIsFoundAndRepaired(t *testing.T) {
+	for site := range protocol.Site(2) { // a coordinator's leader and a follower
+		r := newCluster(t)
+		coin, swap := r.coins[1], r.spend(r.coins[2], false)
+		swap.Expiry += 200
+		r.expect(swap, protocol.Confirmed)
+		r.World.Run(time.Second)
+		shard := protocol.Node{Role: protocol.Shard, Group: layout.ShardOf(&coin), Site: 4 - site}
+		coordinator := protocol.Node{Role: protocol.Coordinator, Group: layout.HomeOf(&swap.Tag), Site: site}
+		tags := func() *table.Table[protocol.Tag] {
+			machine := field(reflect.ValueOf(r.member(coordinator)), "machine").Elem()
+			return field(field(field(field(machine, "ledger").Addr(), "outcomes"), "live").Index(0), "tags").Interface().(*table.Table[protocol.Tag])
+		}
+		r.flipBit(shard, coin)
+		for _, run := range tags().Runs(tags().PartOf(&swap.Tag)) {
+			run[0][12] ^= 1
+		}
+		r.World.Run(time.Minute)
+		_, hasCoin := r.tableOf(shard).Find(&coin)
+		_, hasTag := tags().Find(&swap.Tag)
+		if !hasCoin || !hasTag || !r.member(shard).Report().Ready || !r.member(coordinator).Report().Ready {
+			t.Errorf("a minute later the coin is back: %v, and the outcome is: %v", hasCoin, hasTag)
+		}
+	}
+}
+
+func TestAuditDoesNotCountAFlippedBit(t *testing.T) {
+	for site := range protocol.Site(protocol.Sites) {
+		r := newCluster(t)
+		coins := r.tableOf(protocol.Node{Role: protocol.Shard, Group: layout.ShardOf(&r.coins[1]), Site: site})
+		for _, run := range coins.Runs(coins.PartOf(&r.coins[1])) {
+			run[0][31] ^= 1 // of its value
+		}
+		if !r.balanced() {
+			t.Errorf("with damage at site %s the audit did not balance", site)
+		}
+	}
+}
+
+func TestAuditReadsARangeThatIsTooLargeForOneFrame(t *testing.T) {
+	const partBytes = 8 * protocol.HashBytes
+	r := newClusterWith(t, server.Config{Shard: shard.Limits{ViewPartBytes: partBytes, ViewChunkBytes: 1}})
+	var change coins
+	for range 1000 {
+		change = append(change, r.coin(1))
+	}
+	r.pay(r.coins[1:], change)
+	r.Latency = func(_, _ protocol.Node) time.Duration { return 50 * time.Millisecond } // so that a range takes seconds
+	r.Filter = func(_, _ protocol.Node, frame []byte) bool {
+		return protocol.KindOf(frame) != protocol.KindView || len(frame) < 4*partBytes
+	}
+	var pay func()
+	pay = func() {
+		host, swap := r.Host(validator), r.swap(change[:1], coins{r.coin(1)})
+		host.Do(func() {
+			host.Process().(*dispatch.Dispatcher).Submit([]protocol.Swap{swap}, func(int, protocol.Answer) {}, nil)
+		})
+		if change = change[1:]; len(change) > 0 {
+			r.After(20*time.Millisecond, pay)
+		}
+	}
+	pay()
+	if !r.balanced() {
+		t.Error("the audit did not balance")
+	}
 }

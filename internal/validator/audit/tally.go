@@ -31,9 +31,10 @@ type tallier struct {
 // A job tallies one stretch of a view, from one replica.
 type job struct {
 	protocol.Tallied
-	auditor protocol.Node // the last to ask, which is told as soon as the job ends
-	heardAt time.Duration // from any auditor
-	askAt   time.Duration // of the replica; never while a reply is being tallied, nor at the end
+	pieces  protocol.Tally // of those that have been read of the next part
+	auditor protocol.Node  // the last to ask, which is told as soon as the job ends
+	heardAt time.Duration  // from any auditor
+	askAt   time.Duration  // of the replica; never while a reply is being tallied, nor at the end
 }
 
 func (a *Auditor) tallyAsked(from protocol.Node, m *protocol.TallyAsk) error {
@@ -67,7 +68,7 @@ func (a *Auditor) stepJobs(now time.Duration) time.Duration {
 		for _, j := range a.jobs[shard] {
 			if now >= j.askAt {
 				j.askAt = now + readerTimeout/2
-				a.send(j.Replica(), &protocol.ViewAsk{Number: j.Number, From: j.Next, To: j.To})
+				a.send(j.Replica(), &protocol.ViewAsk{Number: j.Number, From: j.Next, To: j.To, Piece: j.NextPiece})
 			}
 			wake = min(wake, j.askAt)
 		}
@@ -82,11 +83,11 @@ func (a *Auditor) takeView(from protocol.Node, m *protocol.View) {
 	now := a.env.Now()
 	for _, j := range a.jobs[from.Group] {
 		switch {
-		case from != j.Replica() || m.Number != j.Number || m.From != j.Next || m.To > j.To || j.askAt == env.Never:
+		case from != j.Replica() || m.Number != j.Number || m.From != j.Next || m.Piece != j.NextPiece || m.To > j.To || j.askAt == env.Never:
 		case m.Gone:
 			j.Gone, j.askAt = true, env.Never
 			a.send(j.auditor, &j.Tallied)
-		case m.To == m.From:
+		case m.To == m.From && m.NextPiece <= m.Piece:
 			j.askAt = now + notReadyPause
 		default:
 			allowedAt := &a.allowedAt[j.Shard]
@@ -101,7 +102,11 @@ func (a *Auditor) add(j *job, m *protocol.View, nextAskAt time.Duration) {
 	var tally protocol.Tally
 	j.askAt = env.Never
 	a.env.Go(func() { tally = a.Tally(m.Plus).Minus(a.Tally(m.Minus)) }, func() {
-		if j.Next, j.Tally = m.To, j.Tally.Plus(tally); j.Next < j.To {
+		j.Next, j.NextPiece, j.pieces = m.To, m.NextPiece, j.pieces.Plus(tally)
+		if j.NextPiece == 0 {
+			j.Tally, j.pieces = j.Tally.Plus(j.pieces), protocol.Tally{}
+		}
+		if j.Next < j.To {
 			j.askAt = nextAskAt
 		} else {
 			a.send(j.auditor, &j.Tallied)

@@ -24,6 +24,7 @@ func start(t *testing.T, coordinators int) (w *world.World, host *world.Host, d 
 		d = dispatch.New(e, config)
 		return d, nil
 	})
+	w.Add(protocol.Node{Role: protocol.Coordinator}, nil) // never started
 	if err := host.Start(); err != nil {
 		t.Fatal(err)
 	}
@@ -61,12 +62,13 @@ func TestOnlyTheGroupThatFallsBehindIsSpared(t *testing.T) {
 // and one question about it many times over.
 func TestCopiesOfOnePaymentCostNoMoreThanOthers(t *testing.T) {
 	const copies, allocationsEach = 2000, 10
-	_, host, d := start(t, 1)
+	w, host, d := start(t, 1)
+	serial := watchAsks(w)
 	swap := protocol.Swap{Ref: protocol.Ref{Tag: protocol.Tag{1}}, Inputs: []protocol.Hash{{2}}}
 	heard := map[protocol.Answer]int{}
 	hear := func(_ int, a protocol.Answer) { heard[a]++ }
 	answer := func(a protocol.Answer) {
-		frame := protocol.Encode(&protocol.Answers{Replies: slices.Repeat([]protocol.Reply{{Tag: swap.Tag, Answer: a}}, copies)})
+		frame := protocol.Encode(&protocol.Answers{Replies: slices.Repeat([]protocol.Reply{{Tag: swap.Tag, Answer: a}}, copies), Serial: *serial})
 		if err := d.Receive(protocol.Node{Role: protocol.Coordinator}, frame); err != nil {
 			t.Error(err)
 		}
@@ -77,6 +79,7 @@ func TestCopiesOfOnePaymentCostNoMoreThanOthers(t *testing.T) {
 	host.Do(func() {
 		d.Submit(slices.Repeat([]protocol.Swap{swap}, copies), hear, nil)
 		d.Ask(slices.Repeat([]protocol.Ref{swap.Ref}, copies), hear)
+		d.Step()
 		answer(protocol.Undecided)
 		answer(protocol.Confirmed)
 	})
@@ -87,5 +90,39 @@ func TestCopiesOfOnePaymentCostNoMoreThanOthers(t *testing.T) {
 	}
 	if n := after.Mallocs - before.Mallocs; n > copies*allocationsEach {
 		t.Errorf("%d copies took %d allocations", copies, n)
+	}
+}
+
+// watchAsks keeps the serial of the last Ask that was sent.
+func watchAsks(w *world.World) *uint64 {
+	var serial uint64
+	w.Filter = func(_, _ protocol.Node, frame []byte) bool {
+		if m, err := protocol.Decode(frame); err == nil && m.Kind() == protocol.KindAsk {
+			serial = m.(*protocol.Ask).Serial
+		}
+		return true
+	}
+	return &serial
+}
+
+func TestUndecidedAnswersNoLaterQuestion(t *testing.T) {
+	w, host, d := start(t, 1)
+	serial := watchAsks(w)
+	var heard [3]protocol.Answer
+	var serials [3]uint64
+	for i := range heard {
+		host.Do(func() { d.Ask([]protocol.Ref{{}}, func(_ int, a protocol.Answer) { heard[i] = a }) })
+		w.Run(time.Millisecond)
+		serials[i] = *serial
+	}
+	for _, m := range []*protocol.Answers{
+		{Replies: []protocol.Reply{{Answer: protocol.Undecided}}, Serial: serials[1]},
+		{Replies: []protocol.Reply{{Answer: protocol.Confirmed}}},
+	} {
+		w.Deliver(protocol.Node{Role: protocol.Coordinator}, host.Node, protocol.Encode(m))
+		w.Run(50 * time.Millisecond)
+	}
+	if heard != [...]protocol.Answer{protocol.Undecided, protocol.Undecided, protocol.Confirmed} {
+		t.Errorf("the answers were %v", heard)
 	}
 }
