@@ -27,10 +27,18 @@ type lookup struct {
 	forwarded  bool
 }
 
-func (s *Shard) receiveLookup(now time.Duration, from protocol.Node, m *protocol.Lookup) error {
-	if l := s.leader; l != nil && l.looking < s.Limits.LookupHashes {
-		l.looking += len(m.Hashes)
-		l.lookups = append(l.lookups, &lookup{
+// lookups is the leader's part in look-ups.
+type lookups struct {
+	shard     *Shard
+	waiting   []*lookup // oldest first
+	hashes    int       // in those
+	needEntry bool      // some of them do
+}
+
+func (ls *lookups) receive(now time.Duration, from protocol.Node, m *protocol.Lookup) {
+	if l := ls.shard.leader; ls.hashes < ls.shard.Limits.LookupHashes {
+		ls.hashes += len(m.Hashes)
+		ls.waiting = append(ls.waiting, &lookup{
 			Lookup:     *m,
 			from:       from,
 			after:      l.applied + len(l.inFlight) + 1,
@@ -39,15 +47,24 @@ func (s *Shard) receiveLookup(now time.Duration, from protocol.Node, m *protocol
 			states:     make([]protocol.CoinState, len(m.Hashes)),
 			soughtAt:   make([]int, len(m.Hashes)),
 		})
-		l.lookupsNeedEntry = true
+		ls.needEntry = true
 	}
-	return nil
 }
 
+// expire drops the look-ups that have waited too long.
+func (ls *lookups) expire(now time.Duration) {
+	for len(ls.waiting) > 0 && ls.waiting[0].deadline < now {
+		ls.hashes, ls.waiting = ls.hashes-len(ls.waiting[0].Hashes), ls.waiting[1:]
+	}
+}
+
+// applied follows up an entry.
+func (ls *lookups) applied() { ls.waiting = slices.DeleteFunc(ls.waiting, ls.answer) }
+
 // listSought adds the coins that seem absent to the entry that is about to be proposed.
-func (s *Shard) listSought() {
-	l := s.leader
-	for _, q := range l.lookups {
+func (ls *lookups) listSought() {
+	s, l := ls.shard, ls.shard.leader
+	for _, q := range ls.waiting {
 		if !q.needsEntry {
 			continue
 		}
@@ -61,7 +78,7 @@ func (s *Shard) listSought() {
 			}
 		}
 	}
-	l.lookupsNeedEntry = false
+	ls.needEntry = false
 }
 
 // seek adds to the record what this replica knows of the coins that an entry lists.
@@ -86,8 +103,8 @@ func (s *Shard) stateOf(h *protocol.Hash) protocol.CoinState {
 }
 
 // answer tells a look-up what has newly become known, and reports whether that is everything.
-func (s *Shard) answer(q *lookup) (done bool) {
-	l := s.leader
+func (ls *lookups) answer(q *lookup) (done bool) {
+	s, l := ls.shard, ls.shard.leader
 	if q.after > l.applied {
 		return false
 	}
@@ -105,7 +122,7 @@ func (s *Shard) answer(q *lookup) (done bool) {
 		case q.soughtAt[i] > l.applied:
 			done = false
 		default:
-			done, q.needsEntry, l.lookupsNeedEntry = false, true, true
+			done, q.needsEntry, ls.needEntry = false, true, true
 		}
 	}
 	var forwards []protocol.Forward
@@ -116,7 +133,7 @@ func (s *Shard) answer(q *lookup) (done bool) {
 		s.reply(q.from, slices.Contains(q.states, protocol.CoinAbsent), &protocol.Coins{ID: q.ID, States: slices.Clone(q.states), Forwards: forwards})
 	}
 	if done {
-		l.looking -= len(q.Hashes)
+		ls.hashes -= len(q.Hashes)
 	}
 	return done
 }

@@ -46,12 +46,14 @@ var errOutvoted = errors.New("two followers agree on other results of the log th
 type Request struct {
 	Leader    protocol.Site
 	Witnesses protocol.SiteSet
+	Agreed    protocol.Testimony // the latest that has agreed with the leader, so that every follower can check itself
 }
 
 // Code writes or reads the request.
 func (r *Request) Code(c *wire.Codec) {
 	wire.UpTo(c, &r.Leader, protocol.Sites-1)
 	r.Witnesses.Code(c)
+	r.Agreed.Code(c)
 }
 
 // A Record is one replica's digest of the results of all its entries, and its part in comparing that.
@@ -60,9 +62,11 @@ type Record struct {
 	log  *slog.Logger
 	out  *statemachine.Effects
 
-	state   protocol.Testimony // follows from the log
-	refused int                // entries or parts of them, since the state was loaded
-	scratch []byte
+	state    protocol.Testimony   // follows from the log
+	recent   []protocol.Testimony // what that was after each entry that asked for testimonies, and is not yet borne out
+	borneOut uint64
+	refused  int // entries or parts of them, since the state was loaded
+	scratch  []byte
 
 	leader *leader // nil on a follower
 }
@@ -73,8 +77,9 @@ type leader struct {
 	proposed  uint64           // the count of entries, once all that have been proposed are applied
 	quickest  protocol.SiteSet // the follower to ask, or none if all are to be asked
 	askedAll  uint64           // the last entry that asked them all
-	questions []question       // in log order
-	actions   []action         // in log order
+	agreed    protocol.Testimony
+	questions []question // in log order
+	actions   []action   // in log order
 }
 
 // A question is an entry that asks for testimonies, and has had none that agrees.
@@ -105,6 +110,12 @@ func (r *Record) Code(c *wire.Codec) { r.state.Code(c) }
 // Digest is the same on every replica that has had the same results from the same entries.
 func (r *Record) Digest() uint64 { return statemachine.Digest(r.state.Entries, r.state.Digest) }
 
+// Entries returns how many entries have been applied.
+func (r *Record) Entries() uint64 { return r.state.Entries }
+
+// BorneOut returns the number of entries up to which this replica is known to have had the same results as a leader and its witness.
+func (r *Record) BorneOut() uint64 { return r.borneOut }
+
 // Note adds a result of the entry that is being applied.
 func (r *Record) Note(result func(*wire.Codec)) {
 	r.scratch = wire.Marshal(r.scratch[:0], result)
@@ -126,6 +137,13 @@ func (r *Record) Refuse(cause error) {
 // Applied ends an entry, after all its results have been noted.
 func (r *Record) Applied(request Request) {
 	r.state.Entries++
+	// A difference proves nothing here, since the request comes from one replica's memory.
+	if at := slices.Index(r.recent, request.Agreed); at >= 0 {
+		r.borneOut, r.recent = request.Agreed.Entries, r.recent[at+1:]
+	}
+	if request.Witnesses != 0 {
+		r.recent = append(r.recent[max(len(r.recent)+1-maxQuestionEntries, 0):], r.state)
+	}
 	if r.leader != nil {
 		r.Hear(r.self.Site, r.state)
 	} else if request.Witnesses.Has(r.self.Site) && request.Leader != r.self.Site {
@@ -145,9 +163,9 @@ func (r *Record) Propose(now time.Duration, matters bool) Request {
 	l := r.leader
 	l.proposed++
 	if !matters && len(l.actions) == 0 {
-		return Request{}
+		return Request{Agreed: l.agreed}
 	}
-	request := Request{Leader: r.self.Site, Witnesses: l.quickest}
+	request := Request{Leader: r.self.Site, Witnesses: l.quickest, Agreed: l.agreed}
 	asksAll := l.quickest == 0 || l.proposed >= l.askedAll+askAllEveryEntries
 	if asksAll {
 		l.askedAll, request.Witnesses = l.proposed, 1<<protocol.Sites-1
@@ -194,7 +212,7 @@ func (r *Record) compare(at int) {
 		if q.asksAll {
 			l.quickest = allies & -allies // one of them
 		}
-		l.questions = slices.Delete(l.questions, 0, at+1)
+		l.questions, l.agreed = slices.Delete(l.questions, 0, at+1), protocol.Testimony{Entries: q.entry, Digest: q.digests[r.self.Site]}
 		for len(l.actions) > 0 && l.actions[0].entry <= q.entry {
 			do := l.actions[0].do
 			l.actions[0], l.actions = action{}, l.actions[1:]

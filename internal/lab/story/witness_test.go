@@ -360,3 +360,74 @@ func TestAuditReadsARangeThatIsTooLargeForOneFrame(t *testing.T) {
 		t.Error("the audit did not balance")
 	}
 }
+
+// The follower leaves the first payment's other input free, and so votes yes for a rival. That makes
+// it vote busy on a third payment, whose other input it leaves free for a fourth.
+func TestFollowerThatHasLostACoinPassesOnNoWrongYes(t *testing.T) {
+	s := newStage(t)
+	lost, second, third, fourth, apart := s.coinAt(left), s.coinAt(left), s.coinAt(left), s.coinAt(left), s.coinAt(left)
+	a := s.open(lost, second, third, fourth, apart)
+	s.settle(a)
+	odd := s.shards[left].followers[0]
+	s.shards[left].followers = s.shards[left].followers[1:]
+	(&shardGroup{Shard: odd.machine.(*shard.Shard), stage: s}).coinTable().Remove(&lost)
+
+	var swaps []protocol.Swap
+	for _, inputs := range []coins{{lost, second}, {second, third}, {third, fourth}, {fourth}, {apart}} {
+		swaps = append(swaps, a.payment(inputs, nil))
+	}
+	a.take(validator.At(odd.site), &protocol.Submit{Swaps: swaps})
+	orders := a.intercept(left)
+	s.must(s.shards[left].Receive(s.now, a.Self, orders[len(orders)-1]))
+	for _, entry := range s.shards[left].Step(s.tick()).Propose {
+		odd.Apply(entry)
+	}
+	var votes []protocol.Vote
+	for _, envelope := range odd.Step(s.tick()).Local {
+		if m, ok := envelope.Message.(*protocol.LocalVotes); ok {
+			votes = m.Receipts[0].Votes
+		}
+	}
+	if slices.Index(votes, protocol.Yes) != len(swaps)-1 {
+		t.Errorf("it passed on the votes %v, of which only the last should be yes", votes)
+	}
+}
+
+// The follower's other ranges match their sums, but lack the payment's output.
+func TestFollowerThatHasVotedWronglyServesNoView(t *testing.T) {
+	s := newStage(t)
+	lost := s.coinAt(left)
+	out := s.draw(func(h *protocol.Hash) bool {
+		return layout.ShardOf(h) == left && h.Part(layout.PartBits) != lost.Part(layout.PartBits)
+	})
+	a := s.open(lost)
+	odd := s.shards[left].followers[1]
+	(&shardGroup{Shard: odd.machine.(*shard.Shard), stage: s}).coinTable().Remove(&lost)
+	a.submit(a.payment(coins{lost}, coins{out}))
+	s.settle(a)
+	a.beginAudit()
+	a.talk(left)
+	s.expectView(left, out)
+
+	part := out.Part(layout.PartBits)
+	s.must(odd.Receive(s.now, validator, &protocol.ViewAsk{Number: 1, From: part, To: part + 1}))
+	if view := odd.Step(s.tick()).Send[0].Message.(*protocol.View); view.To > part {
+		t.Errorf("it served a view with %d bytes of coins", len(view.Plus))
+	}
+}
+
+func TestAuditEndsThoughTheLeaderThatRejectedTheLastPaymentHasGone(t *testing.T) {
+	s := newStage(t)
+	coin := s.coinAt(left)
+	a := s.open(coin)
+	other := s.elect(1)
+	other.submit(other.payment(coins{s.coinAt(left)}, nil))
+	other.tell(left)
+	s.shards[left].dropLeader()
+	a.beginAudit()
+	for range 5 {
+		a.talk(left)
+		s.view(left)
+	}
+	s.expectView(left, coin)
+}

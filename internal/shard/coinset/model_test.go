@@ -1,7 +1,6 @@
 package coinset
 
 import (
-	"bytes"
 	"encoding/binary"
 	"maps"
 	"math/rand/v2"
@@ -138,10 +137,8 @@ func (m *model) Read(t *rapid.T) {
 	got, fresh := coins{}, empty(t, m.options)
 	defer fresh.Close()
 	for part := range 1 << m.options.PartBits {
-		content, kept := bytes.CutPrefix(m.set.AppendPart([]byte("kept"), part), []byte("kept"))
-		for b := range slices.Chunk(content, hashBytes) {
-			h := protocol.Hash(b)
-			if !kept || got[h] || h.Part(m.options.PartBits) != part || !m.set.Has(&h) {
+		for _, h := range m.set.Part(part) {
+			if got[h] || h.Part(m.options.PartBits) != part || !m.set.Has(&h) {
 				t.Fatalf("part %d wrongly lists %x", part, h)
 			}
 			got[h] = fresh.Add(&h)
