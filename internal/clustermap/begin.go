@@ -25,8 +25,13 @@ func (m *Map) NewNodes(role protocol.Role, groups int) ([]protocol.Node, error) 
 	first := map[protocol.Role]int{
 		protocol.Validator: int(m.NextValidator), protocol.Coordinator: len(m.Topology.Coordinators), protocol.Shard: int(m.NextShard),
 	}[role]
-	if groups < 1 || first+groups > MaxGroups {
-		return nil, fmt.Errorf("cannot add %d groups: use a number from 1 to %d", groups, MaxGroups-first)
+	for node := range m.Nodes {
+		if node.Role == role {
+			first = max(first, int(node.Group)+1)
+		}
+	}
+	if most := min(maxGroupsInAJob, MaxGroups-first); groups < 1 || groups > most {
+		return nil, fmt.Errorf("cannot add %d groups: use a number from 1 to %d", groups, most)
 	}
 	var nodes []protocol.Node
 	for group := first; group < first+groups; group++ {
@@ -52,11 +57,8 @@ func (m *Map) Add(nodes map[protocol.Node]Endpoint) (*Job, error) {
 		endpoint.Generation = job.Number // shuts out any earlier group of this number
 		m.Nodes[node] = endpoint
 	}
-	switch next := slices.Max(job.groups()) + 1; job.role() {
-	case protocol.Shard:
-		m.NextShard = next
-	case protocol.Validator: // it is ready only once the coordinators answer it
-		m.NextValidator, m.Topology.Validators = next, with(m.Topology.Validators, job.groups())
+	if job.role() == protocol.Validator { // it is ready only once the coordinators answer it
+		m.Topology.Validators = with(m.Topology.Validators, job.groups())
 	}
 	return job, nil
 }
@@ -96,7 +98,7 @@ func (m *Map) shrinkGoal(going []uint16, reports []health.Report) error {
 		return fmt.Errorf("each remaining shard would hold %d MB, over %d%% of its room of %d MB: add a shard first, or raise the memory limit",
 			each/1e6, fullestPercent, limitBytes/1e6)
 	}
-	m.Topology.Goal.Number++
+	m.Topology.Goal.Number = max(m.Topology.Goal.Number+1, m.Version)
 	m.Topology.Goal.Shards = staying
 	return nil
 }
@@ -151,8 +153,8 @@ func (m *Map) Move(to map[protocol.Node]Endpoint, reports []health.Report) (*Job
 	return job, nil
 }
 
-// maySwap returns an error unless a replica's group can do without it while its successor
-// starts. One that is sound needs all four others. One that is lost needs only a majority,
+// maySwap returns an error unless a replica's group could bear the failure of either host in the
+// middle of the swap, and of one more site. One that is sound needs all four others. One that is lost needs only a majority,
 // since replacing it takes nothing away.
 func maySwap(node protocol.Node, status health.Status) error {
 	sound := status.SoundSites(node)
@@ -170,9 +172,12 @@ func (m *Map) begin(verb string, step Step, nodes []protocol.Node) (*Job, error)
 	if len(nodes) == 0 {
 		return nil, fmt.Errorf("there is no node to %s", verb)
 	}
+	if underWay := m.UnderWay(); len(underWay) >= maxJobsUnderWay {
+		return nil, busy(underWay[0])
+	}
 	// A new coordinator must begin with the hints of the last change of owners, so it is added alone.
 	setsGoal := func(j *Job) bool {
-		return (j.role() == protocol.Coordinator || j.role() == protocol.Shard) && j.Step != Copying && j.Step != Joining
+		return (j.role() == protocol.Coordinator || j.role() == protocol.Shard) && !j.moves()
 	}
 	job := &Job{Number: m.Version, Nodes: nodes, Step: step}
 	for _, other := range m.UnderWay() {
@@ -205,7 +210,8 @@ func busy(job *Job) error {
 }
 
 // CallOff turns a job round. Coins that have moved go back, but nodes that have moved stay.
-func (m *Map) CallOff(number uint64, reports []health.Report) (*Job, error) {
+// copies are the reports of moving nodes' new hosts.
+func (m *Map) CallOff(number uint64, reports []health.Report, copies ...health.Report) (*Job, error) {
 	job, err := m.Job(number)
 	if err != nil {
 		return nil, err
@@ -215,7 +221,9 @@ func (m *Map) CallOff(number uint64, reports []health.Report) (*Job, error) {
 		return nil, fmt.Errorf("job %d has nothing left to call off", number)
 	case job.Step == Starting:
 		m.remove(job)
-	case job.Step == Leaving || job.Step == Copying || job.Step == Joining:
+	case job.Step == Swapping && mayHaveTheVote(job, m.Diagnose(reports), copies):
+		return nil, fmt.Errorf("job %d is too far on to be called off, since a new host may already have its replica's vote: wait for it", number)
+	case job.Step == Leaving || job.moves():
 		job.To = nil
 		job.goOn(Done)
 	case job.Step == Draining:
@@ -228,6 +236,15 @@ func (m *Map) CallOff(number uint64, reports []health.Report) (*Job, error) {
 	}
 	job.CalledOff = true
 	return job, err
+}
+
+// mayHaveTheVote reports whether stopping a job's new hosts might take away a voter that a group needs. One that does not
+// answer may still vote, so the old host must be sound, or else three other sites, which can give it the vote back.
+func mayHaveTheVote(job *Job, status health.Status, copies []health.Report) bool {
+	return slices.ContainsFunc(sorted(job.To), func(node protocol.Node) bool {
+		sound := status.SoundSites(node)
+		return copyOf(node, copies) != nil || !slices.Contains(sound, node.Site) && len(sound) < protocol.Majority
+	})
 }
 
 func with(groups, more []uint16) []uint16 {
