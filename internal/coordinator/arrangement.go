@@ -6,7 +6,6 @@ import (
 
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/wire"
-	"kestrel.example/kestrel/internal/replica/statemachine"
 )
 
 // An arrangement is what the log says of who does what in the cluster. It is part of the ledger.
@@ -105,10 +104,6 @@ func (a *arrangement) shards() (shards []uint16) {
 		}
 	}
 	return shards
-}
-
-func (a *arrangement) digest() uint64 {
-	return statemachine.Digest(a.goal.Number, a.owners.Move, uint64(len(a.moves)), uint64(len(a.homes.Handovers)))
 }
 
 func (a *arrangement) code(c *wire.Codec) {

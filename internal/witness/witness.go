@@ -107,9 +107,6 @@ func NewRecord(self protocol.Node, log *slog.Logger, out *statemachine.Effects) 
 // Code writes or reads the part of the record that belongs in a checkpoint.
 func (r *Record) Code(c *wire.Codec) { r.state.Code(c) }
 
-// Digest is the same on every replica that has had the same results from the same entries.
-func (r *Record) Digest() uint64 { return statemachine.Digest(r.state.Entries, r.state.Digest) }
-
 // Entries returns how many entries have been applied.
 func (r *Record) Entries() uint64 { return r.state.Entries }
 
