@@ -47,3 +47,11 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `changeAmidFaults`, in the chaos test | one outage during a move | the faults of any other change | Finding 30. | Stricter: a move now meets two lost sites, a lost majority and blackouts, though a fault is no longer always aimed at the moving site. |
 | the planted bug `moved-replica-keeps-its-identity` | | deleted | The code is deleted. | Sound: the code that it patched is gone, and a new host now gets its identity by the path that empty-disk-keeps-its-identity covers. |
 | `boot`, in the tests of `replica` | one function | two | So that a test can rename hosts. | Unchanged in effect. |
+| `expectOutcome` in the stories | an answer at once | commits one entry first, unless the answer is "confirmed" | Those answers need a witness. | As strict, it demands the same answers and only commits the entry that a witness needs. |
+| `TestStrandedPaymentIsRetriedAsSoonAsACopyComes` | "undecided" at once | after one commit | The same. | As strict, same demands. |
+| `TestPaymentIsNotExpiredUntilItsWithdrawalIsLogged` | "undecided" while the withdrawal is uncommitted | "undecided" before it is proposed, and no answer while it is uncommitted | The same. | As strict, still never "expired" before the withdrawal commits; silence replaces "undecided". |
+| `TestCopiesOfOnePaymentCostNoMoreThanOthers` | | its answer echoes the question's serial | "Undecided" answers no later question. | As strict, same bound, only echoes the serial. |
+| the model test of `coinset` | reads with `AppendPart` | with `Part` | The first was deleted. | As strict, same checks through `Part`; only the prefix check of the deleted function went. |
+| the simulator's `flip-outcome` | flips the bit of a rejection | flips one of its two bits | The layout changed. | As strict, still flips one bit of the stored outcome. |
+| `TestEveryMessageSurvivesTheWireAndNoPartOfOneDoes` | | its samples have the new fields | | Stricter. |
+| `TestFlippedBitIsNoticedAtTheNextComparison` | tagged `findings` | untagged | It passes. | Unchanged, only untagged. |

@@ -20,6 +20,10 @@ import (
 // this leader had no successor then. But a follower may confirm a first attempt before the leader has
 // its votes, so a question about such an attempt waits until the leader has judged it.
 
+// maxListedQuestions bounds the questions in entries that are not yet applied, to about 256 KiB. A flood
+// of questions then waits in front of the log, and does not slow its commits.
+const maxListedQuestions = 1 << 14
+
 // A question is a validator's wish to know a payment's outcome.
 type question struct {
 	protocol.Ref
@@ -31,6 +35,7 @@ type question struct {
 // questions is the part of the intake that holds the questions which cannot be answered at once.
 type questions struct {
 	unlogged  []question // in the order of the entries that list them
+	listed    int        // of those, the first ones, which entries list already
 	open      int        // those, and the ones whose entries wait for a witness
 	inDoubt   []question // about attempts that another site may have confirmed
 	undecided []question // to be told so
@@ -64,7 +69,7 @@ func (in *intake) answerFromLedger(q question) (answered bool) {
 		in.reply(q.waiter, q.Tag, answer)
 	case where == outcome.Pruned:
 		in.reply(q.waiter, q.Tag, protocol.Pruned)
-	case in.ledger.outcomes.Complete(q.Ref):
+	case in.ledger.outcomes.Complete(q.Ref) && q.Expiry < in.ledger.time:
 		in.readSealed(q.Ref, q.waiter)
 	case where == outcome.Found, q.Expiry < in.ledger.time:
 		in.putToWitness(q)
@@ -82,7 +87,14 @@ func (in *intake) putToWitness(q question) {
 		return
 	}
 	qs.unlogged, qs.open = append(qs.unlogged, q), qs.open+1
-	in.proposer.next.asked = append(in.proposer.next.asked, q.Ref)
+	in.listQuestions()
+}
+
+// listQuestions adds to the next entry as many questions as the log has room for.
+func (in *intake) listQuestions() {
+	for qs := &in.questions; qs.listed < min(len(qs.unlogged), maxListedQuestions); qs.listed++ {
+		in.proposer.next.asked = append(in.proposer.next.asked, qs.unlogged[qs.listed].Ref)
+	}
 }
 
 // lookUp returns what the log says of the payments that an entry lists, and adds that to the record.
@@ -111,7 +123,8 @@ func (l *ledger) lookUp(refs []protocol.Ref) []protocol.Answer {
 func (in *intake) questionsLogged(answers []protocol.Answer) {
 	qs := &in.questions
 	logged := qs.unlogged[:len(answers)]
-	qs.unlogged = qs.unlogged[len(answers):]
+	qs.unlogged, qs.listed = qs.unlogged[len(answers):], qs.listed-len(answers)
+	in.listQuestions()
 	in.ledger.record.Await(func() {
 		qs.open -= len(logged)
 		for i, q := range logged {

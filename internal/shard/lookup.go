@@ -8,8 +8,9 @@ import (
 	"kestrel.example/kestrel/internal/protocol/wire"
 )
 
-// maxSoughtHashes bounds the hashes that one entry has every replica look for, give or take a look-up.
-const maxSoughtHashes = fullEntryBytes / protocol.HashBytes
+// maxSoughtHashes bounds the hashes that entries list and that are not yet applied, give or take
+// a look-up. A flood of look-ups then waits in front of the log, and does not slow its commits.
+const maxSoughtHashes = 256 << 10 / protocol.HashBytes
 
 // A lookup is linearizable because it is answered only after an entry that was
 // proposed after it arrived has been applied.
@@ -64,12 +65,13 @@ func (ls *lookups) applied() { ls.waiting = slices.DeleteFunc(ls.waiting, ls.ans
 // listSought adds the coins that seem absent to the entry that is about to be proposed.
 func (ls *lookups) listSought() {
 	s, l := ls.shard, ls.shard.leader
+	room := maxSoughtHashes
+	for i := range l.inFlight {
+		room -= len(l.inFlight[i].sought)
+	}
 	for _, q := range ls.waiting {
-		if !q.needsEntry {
+		if !q.needsEntry || len(l.entry.sought) >= room { // the next entry to be applied asks again for those left out
 			continue
-		}
-		if len(l.entry.sought) >= maxSoughtHashes {
-			return
 		}
 		q.needsEntry = false
 		for i := range q.Hashes {

@@ -431,3 +431,33 @@ func TestAuditEndsThoughTheLeaderThatRejectedTheLastPaymentHasGone(t *testing.T)
 	}
 	s.expectView(left, coin)
 }
+
+func TestFloodOfQuestionsWaitsInFrontOfTheLogs(t *testing.T) {
+	const calls, each, mostBytes = 40, 1000, 320 << 10
+	s := newStage(t)
+	a := s.open()
+	s.settle(a)
+	g, p, coin := s.shards[left], a.payment(nil, nil), s.coinAt(left)
+	for range calls {
+		s.must(a.Receive(s.now, validator, &protocol.Ask{Refs: slices.Repeat([]protocol.Ref{p.Ref}, each), Serial: 1}))
+		s.must(g.Receive(s.now, validator, &protocol.Lookup{Hashes: slices.Repeat(coins{coin}, each)}))
+	}
+	var proposed [][]byte
+	lookups := 0
+	for range 20 {
+		for range 3 {
+			a.step()
+			effects := g.Step(s.tick())
+			proposed, lookups = append(proposed, effects.Propose...), lookups+len(effects.Send)
+		}
+		if asked, sought := len(slices.Concat(a.proposed...)), len(slices.Concat(proposed...)); max(asked, sought) > mostBytes {
+			t.Fatalf("the logs have %d and %d bytes in flight", asked, sought)
+		}
+		for a.commit(); len(proposed) > 0; proposed = proposed[1:] {
+			g.Apply(proposed[0])
+		}
+	}
+	if len(s.answers[p.Tag]) != calls*each || lookups != calls {
+		t.Errorf("%d questions and %d look-ups were answered", len(s.answers[p.Tag]), lookups)
+	}
+}
