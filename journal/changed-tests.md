@@ -34,6 +34,7 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestShuffle` | | delivers testimonies, and fails on a wrong leader or a refused entry | The same. | Stricter: the same faults, and it also fails if replicas disagree or refuse an entry. |
 | `TestEveryMessageSurvivesTheWireAndNoPartOfOneDoes`, `TestEachRoleMaySendOnlyItsOwnMessages`, `TestNoFrameWithExtremeNumbersStopsPaymentsOrAudits` | | with testimonies | The same. | Stricter: they only gain the new kind of frame. |
 | the tests of `wrongmemory_test.go` and `bitflip_test.go` | tagged `findings` | untagged, or tagged `long` | They pass. | Unchanged: only their files and build tags moved. |
+| `TestSeedsThatOnceFailed`, and the simulator's `atRest` | 20 seeds; every healed replica is ready at the end | 31 seeds; none may be outvoted either, but one with bad memory is not waited for while two sites are given up | The eleven seeds that failed at b6a3db1 were in no test. A replica is repaired only when its group can spare it. | Stricter: it only adds seeds and demands that no replica stays outvoted; the one replica that is excused has bad memory, which no earlier run had. |
 | `TestARevokedOperatorCannotTakeItsRevocationBack`, `TestNoMapTurnsAConfirmationIntoARejection`, `TestPaymentsGoOnOnceAStolenOperatorIsRevokedAndItsChangeUndone`, `TestStolenOperatorCannotTurnAConfirmationIntoARejection`, `TestNoMapStopsACoordinatorForGood`, `TestNoMapStopsTheMapForGood` | the thief puts a whole map, which is put back afterwards | it sends a forged copy to every node, and gives the nearest command and false facts; its jobs are called off afterwards | The map no longer takes documents. | As strict against the interface that now exists: the same document is forged and sent to every node, the nearest command and false facts are tried too, and the same outcomes and limits are required; the false handovers are no longer sent, which is sound only because an unsigned document is refused whole. |
 | `TestOneAnswerFromAMapFollowerDoesNotEndRevocationForGood`, `TestOnlyAnOperatorChangesTheMap`, and the lying validator of two other tests | an unsigned copy, list or document | the thief's own signatures, its serial, and a command | Copies are signed, and lists have serials. | Stricter: the forgery now carries the thief's real signatures or serial, and three more paths are tried. |
 | `TestAChangeWhoseAnswerIsLostIsMadeOnce` | one port, which takes a document | five ports, which take a command and sign | A change counts once three sites have signed it. | As strict: the same lost answer and the same count, now through five real ports. |
