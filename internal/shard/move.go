@@ -13,21 +13,24 @@ import (
 // Which ranges a shard owns is a fact in its own log. Whatever anyone else believes, it votes and
 // answers look-ups only on ranges that it owns at that position. To the rest it says "moved".
 //
-//	source:       Copying -> Paused -> Released -> Done        or, before Released: CalledOff
-//	destination:  Copying ----------------------> Done         or, once the source has: CalledOff
+//	source:       Copying -> Paused ------------> Released --------> Done     or, before Released: CalledOff
+//	destination:  Copying ------------> Paused -------------> Done            or, once the source has: CalledOff
 //
 // While Copying, the source serves the ranges as ever, and its leader streams their hashes, and then their
 // changes, through the destination's log (sender.go). Nobody can see that copy. While Paused, no new attempt
-// may hold one of their hashes. After the first entry that leaves none held, the source has Released them.
-// Its leader sends the last changes, and the chunk that completes the stream makes the destination the owner.
+// may hold one of their hashes. Once none is held, the leader sends the last changes and a digest. When the
+// destination has committed those, its copy is whole, and only then does the source log that it has Released
+// the ranges. That step cannot be undone, so all that follows it is one small message, which any leader
+// of the source can send, and which makes the destination the owner.
 //
-//  1. A range never has two owners. The destination takes it only at the end of a stream, which a
-//     source's leader sends only once it has applied the release. A release is never undone: it
+//  1. A range never has two owners. The destination takes it only on word of the release, which a
+//     source's leader sends only once it and a witness have applied that. A release is never undone: it
 //     and a calling off are decided in the source's log alone, and the first excludes the other.
 //     Every step names its move, and a log ignores all but its latest, so no late step can repeat one.
-//  2. No coin is lost or made. At the release no hash of the ranges is held, so the source's set is
-//     final, and no Resolve can need it. The destination's copy must match its digest, is in the
-//     destination's log before the entry that owns it, and is owned before the source drops its own.
+//  2. No coin is lost or made. When the stream ends no hash of the ranges is held, so the source's set is
+//     final, and no Resolve can need it. Every replica of the source checks the digest of the destination's
+//     copy before it releases. A whole copy is dropped only if the source has called the move off,
+//     and is owned before the source drops its own.
 //  3. An attempt's outcome stands. A share with any input or output in a range that is paused or
 //     not owned is voted Moved, which is stored like any vote, and holds nothing. A stored vote is
 //     repeated whoever owns the range by then. The payment's next attempt is split afresh.
@@ -37,7 +40,7 @@ import (
 //     the owners as the shards to read. So all views that can be read agree about who owns what.
 //
 // The coordinator only says when to begin and when to pause. The shards finish a released move by
-// themselves, and a source whose pause lasts too long calls it off.
+// themselves. A source calls it off if its pause lasts too long, or if it changes leader during the pause.
 
 // maxChunksAhead bounds how far a chunk may overtake one that is missing.
 const maxChunksAhead = 1 << 10
@@ -55,11 +58,11 @@ type ownership struct {
 
 // incoming is how much of a stream has been applied.
 type incoming struct {
-	stream        protocol.Stream
-	next          uint32   // every chunk before this one
-	ahead         []uint32 // and these, ascending
-	end           uint32   // the number of chunks, once the last has come
-	digest, audit uint64   // from the last chunk
+	stream protocol.Stream
+	next   uint32   // every chunk before this one
+	ahead  []uint32 // and these, ascending
+	end    uint32   // the number of chunks, once the last has come
+	digest uint64   // from the last chunk
 }
 
 func newOwnership(s *Shard) ownership {
@@ -94,7 +97,7 @@ func (o *ownership) moves(r uint16) bool {
 
 // expects reports whether a range is being copied to this shard.
 func (o *ownership) expects(r uint16) bool {
-	return o.stage == protocol.Copying && !o.isSource() && o.moves(r)
+	return o.stage <= protocol.Paused && !o.isSource() && o.moves(r)
 }
 
 // admits reports whether every hash of a share is in an open range.
@@ -129,6 +132,8 @@ func (o *ownership) advances(m *protocol.MoveOrder) bool {
 	switch m.Stage {
 	case protocol.Paused:
 		return o.stage == protocol.Copying && o.isSource()
+	case protocol.Released:
+		return o.frozen() && m.Digest == o.digestOfRanges()
 	case protocol.Done:
 		return o.stage == protocol.Released
 	case protocol.CalledOff:
@@ -150,6 +155,9 @@ func (o *ownership) obey(m *protocol.MoveOrder) {
 	switch m.Stage {
 	case protocol.Paused:
 		o.endViews(m.Audit)
+	case protocol.Released:
+		o.transfer(protocol.Released)
+		return
 	case protocol.Done:
 		o.shard.Log.Debug("dropped ranges that have moved")
 	case protocol.CalledOff:
@@ -200,28 +208,31 @@ func (o *ownership) endViews(audit uint64) {
 	s.mark(protocol.Marker{Number: max(s.number, protocol.Towards(s.number, audit)), Over: true})
 }
 
-// releaseIfFree follows every entry. It releases the paused ranges, unless an attempt still holds one of their hashes.
-func (o *ownership) releaseIfFree() {
-	if o.stage != protocol.Paused {
-		return
+// frozen reports whether this shard has paused its ranges, and no attempt holds one of their hashes any more.
+func (o *ownership) frozen() bool {
+	if o.stage != protocol.Paused || !o.isSource() {
+		return false
 	}
 	for _, g := range o.shard.groups {
 		for _, b := range g.batches {
 			for i := 0; i < len(b.Shares) && b.holding > 0; i++ {
 				if b.votes[i] == protocol.Yes && !o.admits(&b.Shares[i]) {
 					o.shard.Log.Debug("a paused range waits for a held hash")
-					return
+					return false
 				}
 			}
 		}
 	}
-	o.transfer(protocol.Released)
+	return true
 }
 
 // wants reports whether a chunk is of the move that this shard awaits, and is new.
 func (o *ownership) wants(m *protocol.Chunk) bool {
-	if m.Move != o.move.Number || o.stage != protocol.Copying || o.isSource() {
+	if m.Move != o.move.Number || o.isSource() {
 		return false
+	}
+	if m.Released || o.stage != protocol.Copying {
+		return m.Released && o.stage == protocol.Paused
 	}
 	if order := m.Stream.Compare(o.copy.stream); order != 0 {
 		return order > 0 && m.Index < maxChunksAhead
@@ -232,6 +243,11 @@ func (o *ownership) wants(m *protocol.Chunk) bool {
 // take applies a chunk. Those that are in flight together may be applied in any order; see [sender].
 func (o *ownership) take(m *protocol.Chunk) {
 	if !o.wants(m) {
+		return
+	}
+	if m.Released {
+		o.endViews(m.Audit)
+		o.transfer(protocol.Done)
 		return
 	}
 	in, set := &o.copy, o.shard.set
@@ -250,14 +266,14 @@ func (o *ownership) take(m *protocol.Chunk) {
 		}
 	}
 	if m.Last {
-		in.end, in.digest, in.audit = m.Index+1, m.Digest, m.Audit
+		in.end, in.digest = m.Index+1, m.Digest
 	}
 	in.ahead = append(in.ahead, m.Index)
 	for slices.Sort(in.ahead); len(in.ahead) > 0 && in.ahead[0] == in.next; in.next++ {
 		in.ahead = in.ahead[1:]
 	}
 	if in.end != 0 && in.next >= in.end {
-		o.own()
+		o.endStream()
 	}
 }
 
@@ -269,15 +285,14 @@ func (o *ownership) restart(stream protocol.Stream) {
 	o.copy = incoming{stream: stream}
 }
 
-// own takes over the ranges at the end of a stream, unless the copy is not what the source released.
-func (o *ownership) own() {
+// endStream keeps the copy for good, unless it is not what the source has.
+func (o *ownership) endStream() {
 	if in := o.copy; in.digest != o.digestOfRanges() {
 		o.shard.Log.Error("the copy of some ranges differs from their source: asking for it again", slog.Uint64("move", o.move.Number))
 		o.restart(protocol.Stream{Term: in.stream.Term, Sequence: in.stream.Sequence + 1})
 		return
 	}
-	o.endViews(o.copy.audit)
-	o.transfer(protocol.Done)
+	o.enter(protocol.Paused)
 }
 
 func (o *ownership) digestOfRanges() (digest uint64) {
@@ -285,6 +300,12 @@ func (o *ownership) digestOfRanges() (digest uint64) {
 		digest += o.shard.set.PartDigest(int(r))
 	}
 	return digest
+}
+
+// codeStage writes how far the latest move has come.
+func (o *ownership) codeStage(c *wire.Codec) {
+	wire.Number(c, &o.move.Number)
+	wire.Number(c, &o.stage)
 }
 
 // code writes or reads all that differs from genesis.
@@ -296,7 +317,7 @@ func (o *ownership) code(c *wire.Codec) {
 	o.copy.stream.Code(c)
 	wire.Numbers(c, &o.copy.next, &o.copy.end)
 	wire.Enums(c, &o.copy.ahead, ^uint32(0))
-	wire.Numbers(c, &o.copy.digest, &o.copy.audit)
+	wire.Number(c, &o.copy.digest)
 	fits := o.fits(o.move) && !slices.ContainsFunc(moved, func(f protocol.Forward) bool { return int(f.Range) >= len(o.places) })
 	if c.Require(fits); !fits || !c.Reading() {
 		return

@@ -47,6 +47,18 @@ func (s *stage) carry() (carried []parcel) {
 	return carried
 }
 
+// carryUntilReleased delivers what the shards send each other, until a source announces a release. That is left undelivered.
+func (s *stage) carryUntilReleased() (released bool) {
+	for ; len(s.parcels) > 0; s.parcels = s.parcels[1:] {
+		p := s.parcels[0]
+		if chunk, ok := p.message.(*protocol.Chunk); ok && chunk.Released {
+			return true
+		}
+		s.toShard(p.to, protocol.Node{Role: protocol.Shard, Group: uint16(p.from)}, p.message)
+	}
+	return false
+}
+
 // copyRanges takes a move as far as its pause.
 func (s *stage) copyRanges(m protocol.Move) []parcel {
 	s.orderMove(m.To, m, protocol.Copying)
@@ -227,8 +239,8 @@ func TestChangesDuringTheCopyReachTheNewOwner(t *testing.T) {
 	s.expect(p, protocol.Confirmed)
 
 	s.orderMove(left, m, protocol.Paused)
-	if carried := s.carry(); len(carried) != 2 {
-		t.Errorf("the switch took %d messages, and not one chunk and its acknowledgement", len(carried))
+	if carried := s.carry(); len(carried) != 2+2*protocol.Sites {
+		t.Errorf("the switch took %d messages, and not one chunk, the release to each site, and their acknowledgements", len(carried))
 	}
 	s.expectOnlyAt(right, out)
 	if coins := describe(s.shards[right]).Shard.Coins; coins != 1 {
@@ -298,13 +310,73 @@ func TestTrap20AReleaseIsNeverUndone(t *testing.T) {
 	m := moveOf(1, in, left, right)
 	s.copyRanges(m)
 	s.orderMove(left, m, protocol.Paused)
-	s.parcels = nil // the last chunk is lost, and then the source's leader is
+	s.carryUntilReleased()
+	s.parcels = nil // the word of the release is lost, and then the source's leader is
 	s.restart(left)
 	s.orderMove(left, m, protocol.CalledOff)
 	s.expectStage(m, protocol.Released)
 	s.carry()
 	s.expectStage(m, protocol.Done)
 	s.expectOnlyAt(right, in)
+}
+
+func TestARangeIsReleasedOnlyWhenItsDestinationHasAllOfIt(t *testing.T) {
+	s := newStage(t)
+	in := s.coinAt(left)
+	s.open(in)
+	m := moveOf(1, in, left, right)
+	s.copyRanges(m)
+	s.orderMove(left, m, protocol.Paused)
+	s.expectStage(m, protocol.Paused)
+	late := s.parcels
+
+	s.parcels = nil
+	s.restart(left) // a new leader does not make payments wait for another copy
+	s.orderMove(left, m, protocol.Copying)
+	s.expectStage(m, protocol.CalledOff)
+	s.parcels = late
+	s.carry()
+	s.expectOnlyAt(left, in)
+}
+
+func TestAfterTheReleaseNewLeadersSendNoHashes(t *testing.T) {
+	s := newStage(t)
+	in := s.coinAt(left)
+	s.open(in)
+	m := moveOf(1, in, left, right)
+	early := s.copyRanges(m)
+	s.orderMove(left, m, protocol.Paused)
+	s.carryUntilReleased()
+	s.restart(left)
+	s.restart(right)
+
+	// Neither another stream nor another move takes the whole copy away.
+	stream := *early[0].message.(*protocol.Chunk)
+	stream.Stream.Term, stream.Present = stream.Stream.Term+100, nil
+	s.parcels = []parcel{{from: left, to: right, message: &stream}}
+	s.orderMove(right, moveOf(2, s.coinAt(third), third, right), protocol.Copying)
+	s.expectStage(m, protocol.Released)
+	for _, p := range s.carry() {
+		if chunk, ok := p.message.(*protocol.Chunk); ok && len(chunk.Present) > 0 {
+			t.Error("the range was copied again")
+		}
+	}
+	s.expectOnlyAt(right, in)
+}
+
+// Its stream matches its own sums, so only its followers can tell.
+func TestALeaderThatHasMissedACoinReleasesNothing(t *testing.T) {
+	s := newStage(t)
+	in := s.coinAt(left)
+	s.open(in)
+	s.shards[left].coinTable().Remove(&in)
+	m := moveOf(1, in, left, right)
+	s.copyRanges(m)
+	s.orderMove(left, m, protocol.Paused)
+	s.carry()
+	s.shards[left].dropLeader()
+	s.toShard(left, validator, &protocol.Lookup{})
+	s.expectOnlyAt(left, in)
 }
 
 func TestASourceCallsOffAPauseThatLasts(t *testing.T) {
@@ -441,13 +513,13 @@ func TestTrap23ASuccessorBeginsNoAuditWhileARangeMayBeOnItsWay(t *testing.T) {
 	all := s.everyRange()
 	a := s.open(all...)
 	a.aim(1, protocol.Hints{}, left, right)
-	for owned := describe(s.shards[third]).Shard.Ranges; describe(s.shards[third]).Shard.Ranges == owned; a.talk(left, right, third) {
-		s.carry()
+	for !s.carryUntilReleased() {
 		a.commit()
+		a.talk(left, right, third)
 	}
 
 	b := a.successor()
-	for range 50 { // the last chunk is slow
+	for range 50 { // the word of the release is slow
 		b.take(validator, &protocol.AuditBegin{Nonce: 1})
 		b.commit()
 		b.talk(left, right, third)
