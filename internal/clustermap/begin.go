@@ -175,7 +175,7 @@ func (m *Map) begin(verb string, step Step, nodes []protocol.Node) (*Job, error)
 	if underWay := m.UnderWay(); len(underWay) >= maxJobsUnderWay {
 		return nil, busy(underWay[0])
 	}
-	// A new coordinator must begin with the hints of the last change of owners, so it is added alone.
+	// A coordinator is added alone, so that it can learn a table of owners that is not changing.
 	setsGoal := func(j *Job) bool {
 		return (j.role() == protocol.Coordinator || j.role() == protocol.Shard) && !j.moves()
 	}

@@ -12,8 +12,7 @@ import (
 type arrangement struct {
 	goal  protocol.Goal // the newest that a leader has seen
 	homes protocol.Homes
-	// owners is exact in the group that moves ranges, apart from the moves under way. The other
-	// groups log a copy now and then, so that no successor goes back to a shard that was drained.
+	// owners is exact in the group that moves ranges, apart from the moves under way. The others log a copy (owners.go).
 	owners protocol.Owners
 	moves  []protocol.Move // under way, all with the number that follows that of owners
 }
@@ -46,7 +45,7 @@ func (a *arrangement) apply(c *change, latestExpiry int64) error {
 	if c.goal.Number > a.goal.Number {
 		a.goal = c.goal
 	}
-	if c.owners.Move > a.owners.Move {
+	if len(c.owners.Shards) > 0 {
 		a.owners = c.owners
 	}
 	a.moves = append(a.moves, c.begun...)
@@ -65,7 +64,7 @@ func (a *arrangement) apply(c *change, latestExpiry int64) error {
 // check returns an error if a change does not fit the arrangement.
 func (a *arrangement) check(c *change) error {
 	ranges := len(a.owners.Shards)
-	if c.goal.Number != 0 && len(c.goal.Shards) == 0 || c.owners.Move != 0 && len(c.owners.Shards) != ranges {
+	if c.goal.Number != 0 && len(c.goal.Shards) == 0 || len(c.owners.Shards) > 0 && len(c.owners.Shards) != ranges {
 		return errors.New("it leaves some ranges without a shard")
 	}
 	moves := slices.Concat(a.moves, c.begun)
@@ -125,19 +124,12 @@ func (ch *change) code(c *wire.Codec) {
 	ch.handOver.Code(c)
 }
 
-// followMap proposes to log whatever the cluster's map knows that the log does not.
+// followMap proposes to log a new goal. That is all that a coordinator takes from the cluster's map
+// into its log, and a goal decides nothing: ranges and payments go only to groups that answer.
 func (l *leader) followMap() {
-	t, logged := l.topology, &l.ledger.arrangement
-	if l.proposer.changing() {
-		return
-	}
-	if t.Goal.Number > logged.goal.Number && len(t.Goal.Shards) > 0 {
+	if t := l.topology; t.Goal.Number > l.ledger.goal.Number && t.GoalFits() && !l.proposer.changing() {
 		l.proposer.change().goal = t.Goal
 	}
-	if o := t.Hints.Owners; l.Self.Group != protocol.AuditGroup && o.Move > logged.owners.Move && len(o.Shards) == l.Layout.Ranges() {
-		l.proposer.change().owners = o
-	}
-	l.rehoming.learn(t.Hints.Handovers)
 }
 
 // progress reports what is left of the work for the latest goal.
@@ -147,10 +139,7 @@ func (l *leader) followMap() {
 // splits its batches from there on, and the end of all earlier batches that name another shard.
 func (l *leader) progress() protocol.Progress {
 	logged := &l.ledger.arrangement
-	p := protocol.Progress{Goal: logged.goal.Number, Left: l.rehoming.left(), Hints: protocol.Hints{Handovers: logged.homes.Handovers}}
-	if l.Self.Group == protocol.AuditGroup && logged.owners.Move > l.topology.Hints.Owners.Move {
-		p.Hints.Owners = logged.owners
-	}
+	p := protocol.Progress{Goal: logged.goal.Number, Left: l.rehoming.left(), Rounds: logged.owners.Move}
 	if logged.owners.Goal < logged.goal.Number {
 		p.Left += max(1, l.rebalancing.left())
 	}

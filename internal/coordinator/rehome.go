@@ -21,7 +21,8 @@ import (
 //  3. Every answer about the supply says how many homes its log knows. A new home has confirmed a mint only if
 //     an older home committed a handover first, so an auditor that begins with the founders finds them all.
 //
-// A group tells the others of its handovers itself, so the new homes do not depend on the cluster's map.
+// A group learns a handover only from the group that made it, and never from the cluster's map. A handover
+// is never taken back, so a group makes one only once the leader of each new home has answered it.
 
 // retellAfter is the time between messages to a group that has yet to log this one's handovers.
 const retellAfter = 200 * time.Millisecond
@@ -31,7 +32,7 @@ type rehoming struct {
 	*common
 	proposer *proposer
 
-	logged map[uint16]int // by other group: how many of this one's handovers it has logged
+	logged map[uint16]int // by other group that has answered: how many of this one's handovers it has logged
 	tellAt time.Duration
 	via    protocol.Site // of the replicas that were last told
 }
@@ -52,37 +53,40 @@ func (h *rehoming) due() (due protocol.Handovers) {
 	return due
 }
 
-// untold returns the groups that have yet to log all of this one's handovers.
+// untold returns the groups that have yet to log all of this one's handovers, or to answer before it makes another.
 func (h *rehoming) untold() (groups []uint16) {
-	own := len(h.ledger.homes.Handovers.By(h.Self.Group))
+	own, due := len(h.ledger.homes.Handovers.By(h.Self.Group)), h.due()
 	for group := range uint16(max(h.ledger.goal.Coordinators, h.ledger.homes.Groups())) {
-		if group != h.Self.Group && h.logged[group] < own {
+		if group != h.Self.Group && (h.logged[group] < own || h.awaits(group, due)) {
 			groups = append(groups, group)
 		}
 	}
 	return groups
 }
 
+// awaits reports whether some handovers would make a new home of a group that has not answered.
+func (h *rehoming) awaits(group uint16, due protocol.Handovers) bool {
+	_, answered := h.logged[group]
+	return !answered && len(due) > 0 && group >= due[0].Of
+}
+
 func (h *rehoming) left() int { return len(h.due()) + len(h.untold()) }
 
 // watch makes the handovers that are due, and tells the other groups.
 func (h *rehoming) watch() {
-	if due := h.due(); len(due) > 0 && !h.proposer.changing() && h.proposer.time > 0 {
+	due, untold := h.due(), h.untold()
+	answered := !slices.ContainsFunc(untold, func(group uint16) bool { return h.awaits(group, due) })
+	if len(due) > 0 && answered && !h.proposer.changing() && h.proposer.time > 0 {
 		h.proposer.change().handOver = due
 	}
 	if h.now < h.tellAt {
 		return
 	}
 	h.tellAt, h.via = h.now+retellAfter, (h.via+1)%protocol.Sites
-	for _, group := range h.untold() {
-		h.tellHandovers(protocol.Node{Role: protocol.Coordinator, Group: group, Site: h.via})
-	}
-}
-
-// tellHandovers sends a node the handovers that this group has committed.
-func (c *common) tellHandovers(to protocol.Node) {
-	if own := c.ledger.homes.Handovers.By(c.Self.Group); len(own) > 0 {
-		c.out.Post(to, &protocol.HandedOver{Handovers: own})
+	for _, group := range untold {
+		if to := (protocol.Node{Role: protocol.Coordinator, Group: group, Site: h.via}); h.topology.Has(to) {
+			h.out.Post(to, &protocol.HandedOver{Handovers: h.ledger.homes.Handovers.By(h.Self.Group)})
+		}
 	}
 }
 

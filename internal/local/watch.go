@@ -27,6 +27,16 @@ func (c *Cluster) Reports(ctx context.Context) []health.Report {
 // Leaders returns the leader of each coordinator and shard that has one, coordinators first.
 func (c *Cluster) Leaders(ctx context.Context) []protocol.Node { return LeadersIn(c.Reports(ctx)) }
 
+// Rounds returns how many rounds of moves the cluster has made, or zero if no coordinator has a leader.
+func (c *Cluster) Rounds(ctx context.Context) (rounds uint64) {
+	for _, report := range c.Reports(ctx) {
+		if report.Coordinator != nil {
+			rounds = max(rounds, report.Coordinator.Progress.Rounds)
+		}
+	}
+	return rounds
+}
+
 // LeadersIn returns the leaders among some reports. It leaves out a leader that has yet to hear of its successor.
 func LeadersIn(reports []health.Report) []protocol.Node {
 	var nodes []protocol.Node

@@ -14,10 +14,10 @@ import (
 // tags when they are cut into Of slices. For payments of that slice whose expiry is Expiry or
 // later, the tags are cut into Into slices instead, and the slice's number names the home.
 type Handover struct {
-	Group  uint16 `json:"group"`
-	Of     uint16 `json:"of"`
-	Into   uint16 `json:"into"` // more than Of
-	Expiry int64  `json:"expiry"`
+	Group  uint16
+	Of     uint16
+	Into   uint16 // more than Of
+	Expiry int64
 }
 
 func (h Handover) compare(other Handover) int {
@@ -93,7 +93,7 @@ func (h *Homes) Groups() int {
 }
 
 // HandedOver lists all of its sender's own handovers. A coordinator sends it to the other groups until
-// they have logged them, and to a validator that has sent it a payment whose home it is not.
+// they have logged them. It also sends it, even if it is empty, to a new group before it hands anything over to that.
 type HandedOver struct{ Handovers Handovers }
 
 func (*HandedOver) Kind() Kind           { return KindHandedOver }
@@ -106,3 +106,28 @@ type HandoverAck struct {
 
 func (*HandoverAck) Kind() Kind           { return KindHandoverAck }
 func (m *HandoverAck) Code(c *wire.Codec) { wire.UpTo(c, &m.Logged, math.MaxUint16) }
+
+// PlacementAsk asks a coordinator where payments and coins belong. It describes the table of owners that the asker has.
+type PlacementAsk struct{ Move, Digest uint64 }
+
+// AskPlacement returns the question of one who has a table.
+func AskPlacement(o *Owners) *PlacementAsk { return &PlacementAsk{Move: o.Move, Digest: o.Digest()} }
+
+func (*PlacementAsk) Kind() Kind           { return KindPlacementAsk }
+func (m *PlacementAsk) Code(c *wire.Codec) { wire.Numbers(c, &m.Move, &m.Digest) }
+
+// Placement replies to [PlacementAsk], and to a payment that has come to another group than its home.
+// It only says where to send requests. No coordinator logs a handover because of it.
+type Placement struct {
+	Asked     bool      // it replies to a [PlacementAsk]
+	Handovers Handovers // all that the sender has logged
+	Owners    Owners    // the zero value, unless the sender has a better table than the asker
+}
+
+func (*Placement) Kind() Kind { return KindPlacement }
+
+func (m *Placement) Code(c *wire.Codec) {
+	c.Bools(&m.Asked)
+	m.Handovers.Code(c)
+	m.Owners.Code(c)
+}

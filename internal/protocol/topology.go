@@ -18,8 +18,7 @@ type Topology struct {
 	Coordinators []uint16 `json:"coordinators"`
 	Shards       []uint16 `json:"shards"`
 
-	Goal  Goal  `json:"goal"`
-	Hints Hints `json:"hints"`
+	Goal Goal `json:"goal"`
 }
 
 // A Goal says which groups should share the work. The groups get there by themselves.
@@ -37,27 +36,12 @@ func (g *Goal) Code(c *wire.Codec) {
 	wire.UpTo(c, &g.Coordinators, math.MaxUint16)
 }
 
-// Hints say who owned what when the map last heard. The zero value is the layout of genesis.
-type Hints struct {
-	Owners    Owners    `json:"owners,omitzero"`
-	Handovers Handovers `json:"handovers,omitempty"`
-}
-
-// Merged returns what the two know together, and changes neither.
-func (h Hints) Merged(other Hints) Hints {
-	if other.Owners.Move > h.Owners.Move {
-		h.Owners = other.Owners
-	}
-	h.Handovers = h.Handovers.With(other.Handovers)
-	return h
-}
-
 // Progress is what a coordinator's leader reports of the way to a [Goal]. The goal has been
 // reached when every coordinator reports its number, and nothing left.
 type Progress struct {
-	Goal  uint64 `json:"goal"`
-	Left  int    `json:"left"` // ranges to move, slices of ids to hand over, and batches that name a drained shard
-	Hints Hints  `json:"hints"`
+	Goal   uint64 `json:"goal"`
+	Left   int    `json:"left"`   // ranges to move, slices of ids to hand over, and batches that name a drained shard
+	Rounds uint64 `json:"rounds"` // of moves that the group's table of owners holds, since genesis
 }
 
 // Topology returns the topology of a cluster that has never changed.
@@ -87,6 +71,12 @@ func (t *Topology) Groups(role Role) []uint16 {
 		return []uint16{0}
 	}
 	return nil
+}
+
+// GoalFits reports whether the goal names only groups of the topology, and each shard once.
+func (t *Topology) GoalFits() bool {
+	named := slices.DeleteFunc(slices.Clone(t.Shards), func(shard uint16) bool { return !slices.Contains(t.Goal.Shards, shard) })
+	return len(named) > 0 && len(named) == len(t.Goal.Shards) && t.Goal.Coordinators <= len(t.Coordinators)
 }
 
 // Nodes lists the nodes that have one of the roles.

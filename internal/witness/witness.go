@@ -142,6 +142,7 @@ func (r *Record) Applied(request Request) {
 		r.recent = append(r.recent[max(len(r.recent)+1-maxQuestionEntries, 0):], r.state)
 	}
 	if r.leader != nil {
+		r.out.Resign = r.out.Resign || request.Witnesses != 0 && r.leader.find(r.state.Entries) < 0 // it has miscounted, and would wait for ever
 		r.Hear(r.self.Site, r.state)
 	} else if request.Witnesses.Has(r.self.Site) && request.Leader != r.self.Site {
 		r.out.PostLocal(r.self.At(request.Leader), new(r.state))
@@ -187,7 +188,7 @@ func (r *Record) Hear(site protocol.Site, testimony protocol.Testimony) {
 	if l == nil {
 		return
 	}
-	at := slices.IndexFunc(l.questions, func(q question) bool { return q.entry == testimony.Entries })
+	at := l.find(testimony.Entries)
 	if at < 0 {
 		return
 	}
@@ -196,6 +197,11 @@ func (r *Record) Hear(site protocol.Site, testimony protocol.Testimony) {
 	if q.heard.Has(r.self.Site) {
 		r.compare(at)
 	}
+}
+
+// find returns the place of the question on an entry, or -1.
+func (l *leader) find(entry uint64) int {
+	return slices.IndexFunc(l.questions, func(q question) bool { return q.entry == entry })
 }
 
 // compare goes by the testimonies so far on a question whose entry the leader has applied.

@@ -83,7 +83,7 @@ func (c *changer) setGoal(change string) {
 	case "drain":
 		goal.Shards = slices.Sorted(slices.Values(shuffled(c.Rand, t.Shards)[:max(len(t.Shards)-1, 1)]))
 	case "add coordinators":
-		if c.working { // a new group must begin with a map that has the last change's hints
+		if c.working { // the map adds coordinators only while no other change is under way
 			return
 		}
 		for range min(1+c.Rand.IntN(2), c.spares.Coordinators-len(t.Coordinators)) {
@@ -109,7 +109,6 @@ func (c *changer) watch() {
 	for _, n := range c.cluster.nodes {
 		if n.Node.Role == protocol.Coordinator && t.Has(n.Node) && n.leads() {
 			report := n.inspect().Coordinator.Progress
-			t.Hints = t.Hints.Merged(report.Hints)
 			if report.Goal == t.Goal.Number && report.Left == 0 {
 				c.done[n.Node.Group] = true
 			}
@@ -125,10 +124,8 @@ func (c *changer) watch() {
 			}
 		}
 		t.Shards = t.Goal.Shards
-	} else if t.Hints.Owners.Move == c.latest.Hints.Owners.Move && len(t.Hints.Handovers) == len(c.latest.Hints.Handovers) {
-		return
+		c.latest = &t
 	}
-	c.latest = &t
 }
 
 // remove switches off a drained shard for good.

@@ -101,9 +101,9 @@ func (s *stage) expectOnlyAt(owner int, h protocol.Hash) {
 }
 
 // aim gives a leader a map whose goal is some shards.
-func (l *leader) aim(number uint64, hints protocol.Hints, shards ...uint16) {
+func (l *leader) aim(number uint64, shards ...uint16) {
 	t := layout.Topology()
-	t.Goal.Number, t.Goal.Shards, t.Hints = number, shards, hints
+	t.Goal.Number, t.Goal.Shards = number, shards
 	l.SetTopology(&t)
 }
 
@@ -121,11 +121,19 @@ func (l *leader) work(done func() bool) {
 	}
 }
 
-// reach lets l work until it has reached a goal, and returns its hints.
-func (l *leader) reach(goal uint64) protocol.Hints {
+// reach lets l work until it has reached a goal.
+func (l *leader) reach(goal uint64) {
 	l.Helper()
 	l.work(func() bool { return l.progress().Goal == goal && l.progress().Left == 0 })
-	return l.progress().Hints
+}
+
+// placement asks l what its log says of owners and handovers.
+func (l *leader) placement() *protocol.Placement {
+	l.must(l.Receive(l.now, validator, new(protocol.PlacementAsk)))
+	heard := len(l.heard)
+	l.step()
+	at := slices.IndexFunc(l.heard[heard:], func(m protocol.Message) bool { return m.Kind() == protocol.KindPlacement })
+	return l.heard[heard+at].(*protocol.Placement)
 }
 
 func TestTrap18AShardSaysMovedAndNeverAbsent(t *testing.T) {
@@ -406,10 +414,13 @@ func TestTrap21ASuccessorsHorizonReachesAShardThatItThinksEmpty(t *testing.T) {
 	in := s.coinAt(third)
 	a := s.open(in)
 	other := s.elect(1)
-	a.aim(1, protocol.Hints{}, left, right)
-	other.aim(1, a.reach(1), left, right)
+	a.aim(1, left, right)
+	a.reach(1)
+	other.aim(1, left, right)
+	s.settle(other)
+	other.take(a.Self, a.placement())
 	other.reach(1)
-	a.aim(2, protocol.Hints{}, third)
+	a.aim(2, third)
 	a.reach(2)
 
 	// The other group's leader learns of the new owner from a vote, and its Admit is then lost.
@@ -428,17 +439,17 @@ func TestTrap22ADrainedShardIsNeededUntilItsBatchesHaveFinished(t *testing.T) {
 	in, later := s.coinAt(third), s.coinAt(third)
 	a := s.open(in, later)
 	other := s.elect(1)
-	a.aim(1, protocol.Hints{}, left, right)
-	hints := a.reach(1)
+	a.aim(1, left, right)
+	a.reach(1)
 
-	other.aim(1, protocol.Hints{}, left, right)
+	other.aim(1, left, right)
 	s.settle(other)
 	if other.progress().Left == 0 {
 		t.Fatal("a group that still goes by the old owners has nothing left to do")
 	}
 	p := other.payment(coins{in}, nil)
 	other.submit(p)
-	other.aim(1, hints, left, right)
+	other.take(a.Self, a.placement())
 	s.run([]int{left, right}, other)
 	if other.progress().Left == 0 {
 		t.Fatal("a group that awaits the drained shard's vote has nothing left to do")
@@ -489,7 +500,7 @@ func TestTrap23AuditsAndMovesTakeTurns(t *testing.T) {
 	s := newStage(t)
 	all := s.everyRange()
 	a := s.open(all...)
-	a.aim(1, protocol.Hints{}, left)
+	a.aim(1, left)
 	// An audit is always under way, with another waiting. Each lasts long enough for a copy.
 	a.take(validator, &protocol.AuditBegin{Nonce: 0})
 	for nonce := uint64(0); a.progress().Goal == 0 || a.progress().Left > 0; nonce++ {
@@ -512,7 +523,7 @@ func TestTrap23ASuccessorBeginsNoAuditWhileARangeMayBeOnItsWay(t *testing.T) {
 	s := newStage(t)
 	all := s.everyRange()
 	a := s.open(all...)
-	a.aim(1, protocol.Hints{}, left, right)
+	a.aim(1, left, right)
 	for !s.carryUntilReleased() {
 		a.commit()
 		a.talk(left, right, third)

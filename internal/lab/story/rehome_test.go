@@ -1,6 +1,7 @@
 package story
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -18,12 +19,13 @@ func threeCoordinators() *protocol.Topology {
 	return &t
 }
 
-// proposeHandover lets l log the goal, and then propose its handover.
+// proposeHandover lets l log the goal, hear from the new group, and then propose its handover.
 func (l *leader) proposeHandover() {
 	l.SetTopology(threeCoordinators())
-	for l.progress().Hints.Owners.Goal == 0 {
+	for l.progress().Rounds == 0 {
 		l.commit()
 	}
+	l.take(protocol.Node{Role: protocol.Coordinator, Group: 2}, new(protocol.HandoverAck))
 	for range 10 {
 		l.step()
 	}
@@ -49,7 +51,7 @@ func TestTrap24AnOldHomeSaysNothingOfAPaymentThatItHasHandedOver(t *testing.T) {
 	s.settle(old, next)
 	old.proposeHandover()
 	old.commit()
-	handovers := old.progress().Hints.Handovers
+	handovers := old.placement().Handovers
 	next.SetTopology(threeCoordinators())
 	next.take(old.Self, &protocol.HandedOver{Handovers: handovers})
 	s.passTime(windowSeconds, old, next)
@@ -79,7 +81,7 @@ func TestTrap24AHandoverCountsOnlyIfItsExpiryIsBeyondTheWindow(t *testing.T) {
 	s.settle(old)
 	old.proposeHandover()
 	old.commit()
-	if handovers := old.progress().Hints.Handovers; len(handovers) > 0 {
+	if handovers := old.placement().Handovers; len(handovers) > 0 {
 		t.Fatalf("at log time %d the group gave away %+v, which it may have admitted", s.agreed, handovers)
 	}
 }
@@ -136,5 +138,106 @@ func TestAnAuditorWithAStaleMapAsksEveryHome(t *testing.T) {
 	})
 	if r.World.Run(5 * time.Second); finished || !asked {
 		t.Errorf("the audit finished: %t; the new home was asked: %t", finished, asked)
+	}
+}
+
+func TestTrap37AGroupHandsOverOnlyToOneThatHasAnswered(t *testing.T) {
+	s := newStage(t)
+	in := s.coinAt(left)
+	old := s.open(in)
+	old.SetTopology(threeCoordinators())
+	s.settle(old)
+	s.passTime(10*windowSeconds, old)
+	p := old.rehomed(in, s.agreed+1)
+	old.submit(p)
+	s.settle(old)
+	s.expect(p, protocol.Confirmed)
+	if old.progress().Left == 0 || !slices.ContainsFunc(s.heard, func(m protocol.Message) bool { return m.Kind() == protocol.KindHandedOver }) {
+		t.Error("it is not waiting for the new group")
+	}
+}
+
+// With the false handover, the second group would take a payment that the first has confirmed, and reject it.
+func TestTrap37AGroupLearnsAHandoverOnlyFromItsMaker(t *testing.T) {
+	s := newStage(t)
+	in := s.coinAt(left)
+	home, other := s.open(in), s.elect(1)
+	other.SetTopology(threeCoordinators())
+	p := home.rehomed(in, s.agreed+1)
+	home.submit(p)
+	s.settle(home, other)
+	s.expect(p, protocol.Confirmed)
+
+	handovers := protocol.Handovers{{Group: 0, Of: 2, Into: 3}}
+	other.take(protocol.Node{Role: protocol.Coordinator, Group: 2}, &protocol.HandedOver{Handovers: handovers})
+	other.take(protocol.Node{Role: protocol.Coordinator, Group: 2}, &protocol.Placement{Handovers: handovers})
+	s.settle(home, other)
+	other.submit(p)
+	s.settle(home, other)
+	s.expect(p)
+}
+
+func TestNoGoalThatNamesAMissingGroupIsFollowed(t *testing.T) {
+	for _, goal := range []protocol.Goal{{Shards: []uint16{9}, Coordinators: 2}, {Shards: []uint16{0}, Coordinators: 60000}, {Shards: []uint16{0, 0}, Coordinators: 2}, {}} {
+		s := newStage(t)
+		a, topology := s.open(), layout.Topology()
+		goal.Number = 1
+		topology.Goal = goal
+		a.SetTopology(&topology)
+		if s.settle(a); a.progress().Goal != 0 {
+			t.Errorf("it follows %+v", goal)
+		}
+	}
+}
+
+func TestAnOldTableOfOwnersBringsNoDrainedShardBack(t *testing.T) {
+	s := newStage(t)
+	in := s.coinAt(third)
+	a, other := s.open(in), s.elect(1)
+	late := a.placement()
+	for _, l := range []*leader{a, other} {
+		l.aim(1, left, right)
+	}
+	a.reach(1)
+	s.settle(other)
+	other.take(a.Self, a.placement())
+	other.reach(1)
+
+	other.take(a.Self, late)
+	other.commit()
+	p := other.payment(coins{in}, nil)
+	other.submit(p)
+	s.run([]int{left, right}, other)
+	s.expect(p, protocol.Confirmed)
+}
+
+func TestValidatorThatRestartsAfterADrainFindsTheCoins(t *testing.T) {
+	r := newCluster(t)
+	topology := layout.Topology()
+	topology.Goal.Number, topology.Goal.Shards = 1, []uint16{left}
+	for _, node := range layout.Nodes(protocol.Coordinator) {
+		r.Host(node).Do(func() { r.member(node).SetTopology(&topology) })
+	}
+	r.World.Run(time.Minute)
+	for _, node := range layout.Nodes(protocol.Coordinator, protocol.Shard) {
+		if node.Role == protocol.Shard && node.Group != left || node.Role == protocol.Coordinator && node.Group == protocol.AuditGroup {
+			r.Host(node).Crash() // the other coordinator has the table too
+		}
+	}
+	drained, unspent, left := topology, 0, len(r.coins)
+	drained.Shards = topology.Goal.Shards
+	r.call(func(v *dispatch.Dispatcher, done func()) {
+		v.SetTopology(&drained)
+		v.Lookup(r.coins, func(_ int, state protocol.CoinState) {
+			if state == protocol.CoinUnspent {
+				unspent++
+			}
+			if left--; left == 0 {
+				done()
+			}
+		})
+	})
+	if unspent != len(r.coins) {
+		t.Errorf("it found %d of %d coins", unspent, len(r.coins))
 	}
 }

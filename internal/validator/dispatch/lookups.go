@@ -106,7 +106,8 @@ func (d *Dispatcher) resendLookups(shard uint16) {
 func (d *Dispatcher) watchLookups(now time.Duration) {
 	waiting := map[uint16]bool{}
 	d.lookups = slices.DeleteFunc(d.lookups, func(q *lookup) bool {
-		if now-q.madeAt >= giveUpAfter {
+		if now-q.madeAt >= giveUpAfter && q.left > 0 {
+			d.doubtPlacement()
 			for i := range q.indexes {
 				d.tell(q, i, protocol.CoinUnknown)
 			}

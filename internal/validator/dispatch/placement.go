@@ -2,12 +2,13 @@ package dispatch
 
 import (
 	"slices"
+	"time"
 
 	"kestrel.example/kestrel/internal/protocol"
 )
 
 // A placement is where a validator believes that payments and coins belong. It comes from the
-// cluster's map, and from the groups that turn requests away. If it is stale, that costs a resend.
+// coordinators, and from the shards that turn requests away. If it is stale, that costs a resend.
 // The gateway's goroutines read it too, so it is replaced and never changed.
 type placement struct {
 	*protocol.Topology
@@ -21,14 +22,48 @@ func (p *placement) home(ref *protocol.Ref) *home { return p.groups[p.homes.Of(r
 // SetTopology takes a newer version of the cluster's map.
 func (d *Dispatcher) SetTopology(t *protocol.Topology) {
 	p := *d.known.Load()
+	newGoal := p.Topology != nil && t.Goal.Number != p.Goal.Number
 	for p.Topology = t; len(p.groups) < len(t.Coordinators); {
 		p.groups = append(slices.Clip(p.groups), &home{group: uint16(len(p.groups))})
 	}
 	d.known.Store(&p)
 	d.auditor.SetTopology(t)
-	d.locator.Adopt(t.Hints.Owners)
 	d.relocate()
-	d.rehome(t.Hints.Handovers.With(p.homes.Handovers))
+	d.rehome()
+	if newGoal {
+		d.doubtPlacement()
+	}
+}
+
+// doubtPlacement has every coordinator asked again. A request that got no answer may have gone by a forged placement.
+func (d *Dispatcher) doubtPlacement() {
+	for _, h := range d.known.Load().groups {
+		h.doubted = true
+	}
+}
+
+// watchPlacement asks the coordinators whose word is wanted. While ranges are moving, that includes the one which moves them.
+func (d *Dispatcher) watchPlacement(now time.Duration) {
+	known := d.known.Load()
+	for _, h := range known.groups {
+		moving := h.group == protocol.AuditGroup && d.locator.Goal < known.Goal.Number
+		if (h.doubted || moving) && now >= h.askAt {
+			h.askAt = now + resendAfter
+			d.send(d.coordinators.To(h.group), protocol.AskPlacement(new(d.locator.Table())))
+		}
+	}
+}
+
+// takePlacement takes one coordinator's word, in place of all that it said before.
+func (d *Dispatcher) takePlacement(group uint16, m *protocol.Placement) {
+	h := d.known.Load().groups[group]
+	h.handovers = m.Handovers
+	h.doubted = h.doubted && !m.Asked
+	if len(m.Owners.Shards) > 0 && (group == protocol.AuditGroup || m.Owners.Move > d.locator.Move) {
+		d.locator.Adopt(m.Owners)
+		d.relocate()
+	}
+	d.rehome()
 }
 
 // relocate follows a change of the locator's guesses.
@@ -39,11 +74,15 @@ func (d *Dispatcher) relocate() {
 	d.redirectLookups()
 }
 
-// rehome goes by other handovers from now on, and sends the payments that wait to their new homes.
-// It passes over handovers to groups that are not in its map, for it could not reach them.
-func (d *Dispatcher) rehome(handovers protocol.Handovers) {
+// rehome goes by the handovers that the groups have told of, and sends the payments that wait to their new homes. A group's
+// word on its own handovers prevails. It passes over handovers to groups that are not in its map, for it could not reach them.
+func (d *Dispatcher) rehome() {
 	old := d.known.Load()
 	p := *old
+	var handovers protocol.Handovers
+	for _, h := range p.groups {
+		handovers = h.handovers.By(h.group).With(handovers).With(h.handovers)
+	}
 	p.homes.Handovers = slices.DeleteFunc(slices.Clone(handovers), func(h protocol.Handover) bool { return int(h.Into) > len(p.groups) })
 	if slices.Equal(p.homes.Handovers, old.homes.Handovers) {
 		return

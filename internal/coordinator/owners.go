@@ -1,0 +1,55 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+// The group that numbers audits moves the ranges, so its log has the exact table of owners. Every other
+// group asks it for the table and logs a copy, so that no successor goes back to a shard that was drained.
+// A wrong copy costs retries and nothing else, because a shard votes only on the ranges that it owns.
+
+// copying is the leader's part in keeping that copy.
+type copying struct {
+	*common
+	links    *links
+	proposer *proposer
+
+	askAt time.Duration
+	via   protocol.Site // of the replica that was last asked
+}
+
+// watch asks for the table while ranges are moving, and whenever the shards show that the copy is wrong.
+func (c *copying) watch() {
+	logged := &c.ledger.arrangement
+	doubtful := logged.owners.Goal < logged.goal.Number || c.links.misplaced || slices.ContainsFunc(c.links.byShard, func(k link) bool { return k.missing })
+	if c.Self.Group == protocol.AuditGroup || !doubtful || c.now < c.askAt {
+		return
+	}
+	c.askAt, c.via = c.now+retellAfter, (c.via+1)%protocol.Sites
+	c.out.Post(protocol.Node{Role: protocol.Coordinator, Group: protocol.AuditGroup, Site: c.via}, protocol.AskPlacement(&logged.owners))
+}
+
+// told proposes to log a table. One from a replaced leader may be older than the copy. But it is not
+// taken if it is from before the last goal that the copy has reached, whose drained shards may be gone.
+func (c *copying) told(from protocol.Node, m *protocol.Placement) {
+	logged, table := &c.ledger.arrangement, m.Owners
+	if from.Group != protocol.AuditGroup || c.proposer.changing() {
+		return
+	}
+	c.links.misplaced, table.Goal = false, min(table.Goal, logged.goal.Number)
+	if len(table.Shards) == c.Layout.Ranges() && table.Goal >= logged.owners.Goal && table.Digest() != logged.owners.Digest() {
+		c.proposer.change().owners = table
+	}
+}
+
+// tellPlacement answers a validator or another group with what this group's log says.
+func (c *common) tellPlacement(to protocol.Node, ask *protocol.PlacementAsk) {
+	m, owners := &protocol.Placement{Asked: true, Handovers: c.ledger.homes.Handovers}, c.ledger.owners
+	if (c.Self.Group == protocol.AuditGroup || owners.Move > ask.Move) && owners.Digest() != ask.Digest {
+		m.Owners = owners
+	}
+	c.out.Post(to, m)
+}
