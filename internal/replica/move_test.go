@@ -134,6 +134,21 @@ func TestAReplicaMovesByWayOfItsOwnSite(t *testing.T) {
 	}
 }
 
+func TestAMoveOutlastsAPowerCutAtAnyWriteOfTheNewHost(t *testing.T) {
+	for writes := range 40 {
+		m := newMove(t, 1, 2)
+		g := m.g
+		g.nodes = append(g.nodes, m.to)
+		m.to.host.Disk.CrashAfter(writes)
+		m.to.host.Start() // which may fail
+		g.Run(time.Second)
+		m.to.host.Disk.Spare()
+		m.to.host.Kill()
+		g.nodes = g.nodes[:protocol.Sites]
+		g.await(10*time.Second, fmt.Sprint("the move, after a power cut at write ", writes), m.begin())
+	}
+}
+
 // Until the map says that the swap may begin, the move can be called off at no cost.
 func TestANewHostGetsNoVoteWhileItOnlyCopies(t *testing.T) {
 	m := newMove(t, 1, 2)

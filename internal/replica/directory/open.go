@@ -71,7 +71,8 @@ func (d *Directory) stepReopening(now time.Duration) {
 	}
 	d.closeUnused()
 	next, fresh := d.reopening.next, d.cfg.NewID()
-	giveUp := d.reopening.failures >= openTries-1 && d.canBeSpared(now)
+	// A new host hears from nobody until it has an identity with which to introduce itself.
+	giveUp := d.reopening.failures >= openTries-1 && (d.canBeSpared(now) || d.cfg.Arriving())
 	var contents Contents
 	var err error
 	d.jobs.Go(func() error {
