@@ -251,6 +251,14 @@ audits and moves only added tests, and the benchmark's choice of threads leaves 
 | Nothing read a wallet's mirror until it was needed, and a restore could stop short in silence. The tests restored only sound mirrors. | outside trials, finding 34; `TestRestoreNeverStopsShortInSilence` | the same |
 | A wallet that knew it was stale paid a request again, and took a validator's "invalid" for the outcome of a payment that had settled. The test of stale copies stopped at the first error. | outside trials, finding 35; `TestStaleCopyDoesNotPayARequestAgain` | the same |
 | A new host that was killed while it formatted its directory waited for ever for three others to do without it, since none knew of it. The tests of a move restarted the new host only after it had its copy. | `TestPromisesHoldWhileSitesNeverStopMoving`, seed 11929532266673216407; `TestAMoveOutlastsAPowerCutAtAnyWriteOfTheNewHost` | directory: let a new host give up an unreadable identity |
+| One flipped bit at a shard's leader undid a confirmed payment, and no digest showed it. Every test of a wrong state changed it through the table's own operations, which the digest follows. | outside trials, finding 23 | coordinator, shard: act on results only when a second replica has had the same |
+| One flipped bit at a coordinator's leader made it commit an entry that stopped all its followers for good. Tests applied only entries that a sound leader had written. | outside trials, finding 24 | the same |
+| A follower that had lost one input of a payment confirmed a rival for the other input at its site. The stories of lost coins had one input and no rival. | the simulator, seed 22 with `flip-coin` | shard: pass on no vote, and serve no view, that a lost coin may have changed |
+| The digests left out the table of owners, the goal and other small values, so a flipped bit there stopped payments with no alarm. Tests damaged only coins and outcomes. | a reviewer; `TestNoFlippedBitInASmallValueChangesAnOutcomeOrStopsPayments` | shard, coordinator: let the digest cover all that a checkpoint holds |
+| A payment was called undecided after another site had confirmed it. The checkers took "undecided" for "try again", which is always allowed. | outside trials, finding 43 | coordinator, shard: have a witness for rejections, absent coins and undecided payments |
+| Two sites lost just after a release cost up to 8.5 s. The tests' ranges were so small that copying them again took no time. | outside trials, finding 41 | shard: release a range only once its destination has committed all of it |
+| Coordinators logged the map's hints as facts, and handed payments over to groups that did not exist. The tests' maps were stale at worst, and never wrong. | outside trials, finding 28 | coordinator, validator: learn owners and handovers from the groups, and never from the map |
+| No audit finished if a range was larger than a frame. No test had a large range together with an audit. | outside trials | shard, coordinator: check memory against its sums in the background, and read a large range in pieces |
 
 ### A test that raced with a drain
 

@@ -1,5 +1,7 @@
 # Followers answer their own site
 
+Partly replaced by [two-witnesses.md](two-witnesses.md): a leader no longer logs its own site's votes.
+
 ## The problem
 
 A confirmation went from the leader to the followers, back to the leader, and out again to the validator. Yet the

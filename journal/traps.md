@@ -30,6 +30,9 @@ go test ./internal/lab/story ./internal/replica -run 'Trap7[A-Z]' -v
 | 22 | A batch waits for ever for a shard that was removed. | A shard goes only once every coordinator has logged the new owners and finished the batches that name it. |
 | 23 | An audit counts a range twice, or not at all. | Ranges switch owners only between audits, and a switch ends older views. |
 | 24 | A payment has two homes, of which one confirms and the other rejects. | A handover counts only beyond the window, and is checked before "expired" is said. |
+| 32 | A follower confirms what its leader's flipped bit then undoes. | A shard's votes count only once replicas at two sites have cast the same, also when they are repeated. |
+| 33 | One leader's error stops four followers for ever. | A committed entry that fails its check is refused alike by every sound replica. |
+| 37 | A payment has two homes, or none. | A group learns a handover only from its maker, and hands over only to a group that has answered. |
 | 34 | A revoked operator undoes its revocation. | The map takes commands, and its state machine checks each caller against the present version. |
 | 35 | One answer with the largest version ends revocation for good. | A version counts only when three sites have signed it, and only if it extends the node's own. |
 | 36 | A shard is removed, or stops, with its coins. | It is removed only when its own replicas say that it is empty, and one that holds coins takes no map that removes it. |
