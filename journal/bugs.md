@@ -248,6 +248,7 @@ audits and moves only added tests, and the benchmark's choice of threads leaves 
 | The status said HEALTHY with half of the ranges unowned, and "settling" beside a stalled shard. Its test expected the second. | findings 27 and 39 | status: check the ranges, the nodes' maps, and that payments are being confirmed |
 | Two sites lost just after the map had swapped a moving replica stopped its group for good. The chaos test counted a moving replica as a lost site, and so never tried it. | outside trials, finding 30; `TestAShardSurvivesTheLossOfTwoSitesJustAfterASwap` | replica: let both hosts of a moving replica vote until their swap is complete |
 | A wallet signed and mirrored whatever its store said, so two rows written into the file took all its money, and one flipped bit destroyed it. No test changed a row. | outside trials, findings 33 and 34; `wallet/harm_test.go` | wallet: seal every row, verify both files, and keep a merchant's books |
+| A wallet opened a file in which a branch page's key had been made lower. Searches still worked, but bbolt's next write listed one page twice. Our check of pages asked only that keys be in order. | `FuzzChangedFilesCauseNoWrongPaymentAndNoSilentLoss`, after 18,600 inputs; `TestBranchKeyThatIsTooLowIsAnError` | wallet: require each page to begin with the key that its parent gives |
 | Nothing read a wallet's mirror until it was needed, and a restore could stop short in silence. The tests restored only sound mirrors. | outside trials, finding 34; `TestRestoreNeverStopsShortInSilence` | the same |
 | A wallet that knew it was stale paid a request again, and took a validator's "invalid" for the outcome of a payment that had settled. The test of stale copies stopped at the first error. | outside trials, finding 35; `TestStaleCopyDoesNotPayARequestAgain` | the same |
 

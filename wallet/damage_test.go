@@ -3,6 +3,7 @@ package wallet_test
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
@@ -224,6 +225,20 @@ func TestPageThatIsItsOwnChildIsAnError(t *testing.T) {
 	db.View(func(tx *bolt.Tx) error { root = uint64(tx.Bucket([]byte("data")).Root()); return nil })
 	check(db.Close())
 	if !h.judge(t, h.path, harm{kind: 1, page: uint16(root), offset: 24, bytes: []byte{byte(root)}}) {
+		t.Error("it was not noticed")
+	}
+}
+
+// Searches still work if a branch's first key is made lower, but bbolt's next write to that child would list it twice.
+func TestBranchKeyThatIsTooLowIsAnError(t *testing.T) {
+	h := newHistory(t, false)
+	var root int
+	db := must(bolt.Open(h.path, 0o600, nil))
+	db.View(func(tx *bolt.Tx) error { root = int(tx.Bucket([]byte("data")).Root()); return nil })
+	check(db.Close())
+	const firstElement = 16
+	firstKey := firstElement + binary.NativeEndian.Uint32(h.files[h.path][root*os.Getpagesize()+firstElement:])
+	if !h.judge(t, h.path, harm{kind: 1, page: uint16(root), offset: uint16(firstKey), bytes: []byte("0")}) {
 		t.Error("it was not noticed")
 	}
 }

@@ -105,7 +105,7 @@ func (w walk) read(number uint64) []byte {
 	return page[:len(page):len(page)]
 }
 
-// tree checks a page and all below it, whose keys must be from low up to high. A nil bound is no bound.
+// tree checks a page and all below it, whose keys must begin at low and stay below high. A nil bound is no bound.
 func (w walk) tree(page, low, high []byte) {
 	kind, count := native.Uint16(page[8:]), int(native.Uint16(page[10:]))
 	require(kind == leafPage || kind == branchPage && count > 0, "a page is of the wrong kind")
@@ -124,9 +124,11 @@ func (w walk) tree(page, low, high []byte) {
 				w.bucket(value)
 			}
 		}
-		require(len(keys[i]) > 0 && bytes.Compare(low, keys[i]) <= 0, "its keys are out of order")
+		require(len(keys[i]) > 0, "a key is empty")
 		require(keys[i+1] == nil || bytes.Compare(keys[i], keys[i+1]) < 0, "its keys are out of order")
 	}
+	// A lower key would serve for searches, but bbolt finds a page in its parent by this key when it writes it.
+	require(low == nil || count > 0 && bytes.Equal(low, keys[0]), "a page does not begin with the key that its parent gives")
 }
 
 func (w walk) bucket(value []byte) {
