@@ -39,6 +39,9 @@ Two wrong guesses. We first skipped a coin whose request was lost, since its key
 that way, so a coin's entry now makes its request again. And we kept records of up to 8,192 rows, so a mirror that was started late had all its rows in one: the reviewer
 salvaged 10 of 2,010 after one bad bit. Records are now about 3 KiB.
 
+That test then failed about one run in three, by the luck of the layout: both records of a payment lay in one page of the mirror, and its change was lost with them. A receipt
+can be shown again, but nobody else knows the change. So the mirror now keeps a second copy of each payment, in other pages.
+
 ## Commands while the shop runs
 
 bbolt lets one process have a file. Handing the lock back and forth would stop the shop for each payout, and for the reading of both files afterwards. So the

@@ -29,8 +29,9 @@ const (
 	missingTable   = 'm' // likewise
 	heldTable      = 'h' // the expiry of an order, payment id, index → a coin that the order will redeem
 
-	paymentTable = 'p' // expiry, digest → saved
-	pendingTable = 'q' // digest, expiry → its ref, while the outcome is unknown
+	// Nobody else has the details of a payment's change, whereas a receipt can be shown again.
+	paymentTable = kv.Precious // expiry, digest → saved
+	pendingTable = 'q'         // digest, expiry → its ref, while the outcome is unknown
 
 	requestTable = 'r' // address → a Request that this wallet has made
 	paidTable    = 'a' // address, amount, reference → the ref of the latest payment of someone else's request

@@ -399,7 +399,7 @@ func TestSalvageTakesWhatFollowsABadRecord(t *testing.T) {
 	check(w.Close())
 	db := must(bolt.Open(copyOf(t, mirror), 0o600, nil))
 	db.View(func(tx *bolt.Tx) error {
-		for _, number := range []byte{1, 2, 30, 52} { // its network, a coin that is spent, one that is not, and the payment's saving
+		for _, number := range []byte{1, 2, 30, 52} { // its network, a coin that is spent, one that is not, and the payment's saving, which has a spare
 			record := tx.Bucket([]byte("log")).Get([]byte{7: number})
 			overwrite(mirror, record, make([]byte, len(record)))
 		}
@@ -412,7 +412,7 @@ func TestSalvageTakesWhatFollowsABadRecord(t *testing.T) {
 
 	s, lost, err := wallet.Salvage(path, phrase, mirror, network, issuer, wallet.Options{Mirror: mirror + ".new"})
 	w = adopt(t, path, must(s, err))
-	if b := must(w.Balance()); lost != 4 || b.Spendable != 465 || b.Stale != wallet.Salvaged {
+	if b := must(w.Balance()); lost != 3 || b.Spendable != 465 || b.Stale != wallet.Salvaged {
 		t.Errorf("%d records are lost, and it has %+v", lost, b)
 	}
 	for _, r := range receipts {

@@ -63,6 +63,7 @@ func TestNoKeyIsInTheFileAndNothingInTheMirrorCanBeRead(t *testing.T) {
 	grandmother := must(w.store.AddWallet("grandmother"))
 	receipts := l.give(grandmother.Address(), 1, 5)
 	must(grandmother.Receive(t.Context(), l, receipts[0]))
+	must(grandmother.Pay(t.Context(), l, issuer, 1))
 	check(w.Close())
 
 	file, mirror := must(os.ReadFile(w.path)), must(os.ReadFile(options.Mirror))
