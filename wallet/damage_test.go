@@ -389,6 +389,11 @@ func TestSalvageAndTheReceiptsRecoverEverythingAfterOneLostPage(t *testing.T) {
 }
 
 func TestSalvageTakesWhatFollowsABadRecord(t *testing.T) {
+	salvageAfterBadRecords(t, false, 3)
+	salvageAfterBadRecords(t, true, 4)
+}
+
+func salvageAfterBadRecords(t *testing.T, spareToo bool, wantLost uint64) {
 	l, w := newLedger(), mirrored(t)
 	receipts := l.give(w.Address(), 50, 10)
 	for _, r := range receipts {
@@ -403,6 +408,9 @@ func TestSalvageTakesWhatFollowsABadRecord(t *testing.T) {
 			record := tx.Bucket([]byte("log")).Get([]byte{7: number})
 			overwrite(mirror, record, make([]byte, len(record)))
 		}
+		if spare := tx.Bucket([]byte("spare")).Get([]byte{7: 52, 8: 0}); spareToo {
+			overwrite(mirror, spare, make([]byte, len(spare)))
+		}
 		return nil
 	})
 	check(db.Close())
@@ -412,7 +420,7 @@ func TestSalvageTakesWhatFollowsABadRecord(t *testing.T) {
 
 	s, lost, err := wallet.Salvage(path, phrase, mirror, network, issuer, wallet.Options{Mirror: mirror + ".new"})
 	w = adopt(t, path, must(s, err))
-	if b := must(w.Balance()); lost != 3 || b.Spendable != 465 || b.Stale != wallet.Salvaged {
+	if b := must(w.Balance()); lost != wantLost || b.Spendable != 465 || b.Stale != wallet.Salvaged {
 		t.Errorf("%d records are lost, and it has %+v", lost, b)
 	}
 	for _, r := range receipts {
