@@ -56,3 +56,11 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | the three tests of `chaos/longmove_test.go` | tag `findings` | tag `long` | Issue 21. | Unchanged but for its build tag, now that it passes. |
 | `TestSalvageTakesWhatFollowsABadRecord` | four records lost | three, and four in a second case | A payment's record has a spare. | As strict: the same four records are destroyed and the same balance is demanded; the count falls to 3 only because one now has a spare, and the old case remains with the spare destroyed too. |
 | `TestNoKeyIsInTheFileAndNothingInTheMirrorCanBeRead` | received a coin | also pays | The same. | Stricter: the same searches, now also over a payment's record and its spare. |
+| `expectOutcome` in the stories | an answer at once | commits one entry first, unless the answer is "confirmed" | Those answers need a witness. | As strict, it demands the same answers and only commits the entry that a witness needs. |
+| `TestStrandedPaymentIsRetriedAsSoonAsACopyComes` | "undecided" at once | after one commit | The same. | As strict, same demands. |
+| `TestPaymentIsNotExpiredUntilItsWithdrawalIsLogged` | "undecided" while the withdrawal is uncommitted | "undecided" before it is proposed, and no answer while it is uncommitted | The same. | As strict, still never "expired" before the withdrawal commits; silence replaces "undecided". |
+| `TestCopiesOfOnePaymentCostNoMoreThanOthers` | | its answer echoes the question's serial | "Undecided" answers no later question. | As strict, same bound, only echoes the serial. |
+| the model test of `coinset` | reads with `AppendPart` | with `Part` | The first was deleted. | As strict, same checks through `Part`; only the prefix check of the deleted function went. |
+| the simulator's `flip-outcome` | flips the bit of a rejection | flips one of its two bits | The layout changed. | As strict, still flips one bit of the stored outcome. |
+| `TestEveryMessageSurvivesTheWireAndNoPartOfOneDoes` | | its samples have the new fields | | Stricter. |
+| `TestFlippedBitIsNoticedAtTheNextComparison` | tagged `findings` | untagged | It passes. | Unchanged, only untagged. |
