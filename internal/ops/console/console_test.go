@@ -39,7 +39,7 @@ func (f *fakeCluster) AddShard() error {
 func (f *fakeCluster) Survey(ctx context.Context, _ time.Duration) (*clustermap.Map, []health.Report) {
 	reports, m := f.Gather(ctx), clustermap.New(layout, map[protocol.Node]clustermap.Endpoint{})
 	for _, n := range layout.AllNodes() {
-		m.Nodes[n] = clustermap.Endpoint{}
+		m.Nodes[n] = clustermap.Endpoint{Host: "host"}
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -66,7 +66,7 @@ func (f *fakeCluster) Gather(context.Context) (reports []health.Report) {
 		if f.down[n.Site] {
 			continue
 		}
-		r := health.Report{Node: n, Ready: true, Clock: f.clock, Replica: &health.Replica{State: "following"}}
+		r := health.Report{Node: n, Ready: true, Clock: f.clock, Replica: &health.Replica{State: "following", Witness: true}}
 		if group := health.GroupName(n); !led[group] {
 			r.Replica.State, led[group] = "leading", true
 		}
