@@ -64,3 +64,4 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | the simulator's `flip-outcome` | flips the bit of a rejection | flips one of its two bits | The layout changed. | As strict, still flips one bit of the stored outcome. |
 | `TestEveryMessageSurvivesTheWireAndNoPartOfOneDoes` | | its samples have the new fields | | Stricter. |
 | `TestFlippedBitIsNoticedAtTheNextComparison` | tagged `findings` | untagged | It passes. | Unchanged, only untagged. |
+| the console's fake cluster | nodes have no address, and report no `Witness` | they have both | The status now reads them. | As strict: the console's fake nodes now have a host and report Witness, as real healthy ones do; no assertion changed. |
