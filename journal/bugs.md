@@ -248,6 +248,7 @@ audits and moves only added tests, and the benchmark's choice of threads leaves 
 | The status said HEALTHY with half of the ranges unowned, and "settling" beside a stalled shard. Its test expected the second. | findings 27 and 39 | status: check the ranges, the nodes' maps, and that payments are being confirmed |
 | Two sites lost just after the map had swapped a moving replica stopped its group for good. The chaos test counted a moving replica as a lost site, and so never tried it. | outside trials, finding 30; `TestAShardSurvivesTheLossOfTwoSitesJustAfterASwap` | replica: let both hosts of a moving replica vote until their swap is complete |
 | A wallet signed and mirrored whatever its store said, so two rows written into the file took all its money, and one flipped bit destroyed it. No test changed a row. | outside trials, findings 33 and 34; `wallet/harm_test.go` | wallet: seal every row, verify both files, and keep a merchant's books |
+| A wallet opened a file in which a branch page's key had been made lower. Searches still worked, but bbolt's next write listed one page twice. Our check of pages asked only that keys be in order. | `FuzzChangedFilesCauseNoWrongPaymentAndNoSilentLoss`, after 18,600 inputs; `TestBranchKeyThatIsTooLowIsAnError` | wallet: require each page to begin with the key that its parent gives |
 | Nothing read a wallet's mirror until it was needed, and a restore could stop short in silence. The tests restored only sound mirrors. | outside trials, finding 34; `TestRestoreNeverStopsShortInSilence` | the same |
 | A wallet that knew it was stale paid a request again, and took a validator's "invalid" for the outcome of a payment that had settled. The test of stale copies stopped at the first error. | outside trials, finding 35; `TestStaleCopyDoesNotPayARequestAgain` | the same |
 | A new host that was killed while it formatted its directory waited for ever for three others to do without it, since none knew of it. The tests of a move restarted the new host only after it had its copy. | `TestPromisesHoldWhileSitesNeverStopMoving`, seed 11929532266673216407; `TestAMoveOutlastsAPowerCutAtAnyWriteOfTheNewHost` | directory: let a new host give up an unreadable identity |
@@ -259,6 +260,7 @@ audits and moves only added tests, and the benchmark's choice of threads leaves 
 | Two sites lost just after a release cost up to 8.5 s. The tests' ranges were so small that copying them again took no time. | outside trials, finding 41 | shard: release a range only once its destination has committed all of it |
 | Coordinators logged the map's hints as facts, and handed payments over to groups that did not exist. The tests' maps were stale at worst, and never wrong. | outside trials, finding 28 | coordinator, validator: learn owners and handovers from the groups, and never from the map |
 | No audit finished if a range was larger than a frame. No test had a large range together with an audit. | outside trials | shard, coordinator: check memory against its sums in the background, and read a large range in pieces |
+| The benchmark chose its start before it had asked every node for a report, and on a busy machine then refused to start late. | `TestTheLoadGoesOnUntilAFaultIsOver`, on a very busy machine. On a quiet one the reports take less than the 100 ms allowed. | bench: choose the start once all preparation is done |
 
 ### A test that raced with a drain
 

@@ -39,6 +39,9 @@ Two wrong guesses. We first skipped a coin whose request was lost, since its key
 that way, so a coin's entry now makes its request again. And we kept records of up to 8,192 rows, so a mirror that was started late had all its rows in one: the reviewer
 salvaged 10 of 2,010 after one bad bit. Records are now about 3 KiB.
 
+That test then failed about one run in three, by the luck of the layout: both records of a payment lay in one page of the mirror, and its change was lost with them. A receipt
+can be shown again, but nobody else knows the change. So the mirror now keeps a second copy of each payment, in other pages.
+
 ## Commands while the shop runs
 
 bbolt lets one process have a file. Handing the lock back and forth would stop the shop for each payout, and for the reading of both files afterwards. So the
@@ -52,3 +55,7 @@ The same benchmark as before, on a machine that seven other jobs were using. Med
 |---|---|---|---|---|---|
 | 8 shared cores at a load of 45 to 68, `reference`, 20 s spells | 1,000,000 | 156 / 126 | 169 / 145 | **487 / 781** | **Failed:** while merging, it may take twice as long. |
 | 8 cores of its own, no delay, 8 s spells | 300,000 | 50 / 69 | 59 / 93 | 60 / 91 | Passed. |
+| 8 cores of its own, no delay, 6 s spells | 1,000,000 | 47 / 64 | 51 / 68 | 68 / 107 | Within every limit on time. Our turn on those cores ended during the last payout, which is not judged. |
+
+The failed run's cores were shared with about twice as many busy threads as the machine has cores, and the two merchants are timed minutes apart.
+It has not been repeated on `reference` with cores of its own, for which it takes too long.
