@@ -65,3 +65,12 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestEveryMessageSurvivesTheWireAndNoPartOfOneDoes` | | its samples have the new fields | | Stricter. |
 | `TestFlippedBitIsNoticedAtTheNextComparison` | tagged `findings` | untagged | It passes. | Unchanged, only untagged. |
 | the console's fake cluster | nodes have no address, and report no `Witness` | they have both | The status now reads them. | As strict: the console's fake nodes now have a host and report Witness, as real healthy ones do; no assertion changed. |
+| `TestChangesDuringTheCopyReachTheNewOwner` | a switch takes 2 messages | exactly 12 | The release follows the last chunk, and goes to five sites. | As strict, still an exact count, of the new protocol's messages. |
+| `TestTrap20AReleaseIsNeverUndone`, `TestALateAcknowledgementDoesNotEndTheNextMove`, `TestTrap23ASuccessorBeginsNoAuditWhileARangeMayBeOnItsWay` | the last chunk is lost or late | the word of the release is | The last chunk now comes before the release. | As strict, the fault still hits the one message between release and ownership, with the same assertions; the loss of the last chunk has a new test. |
+| `TestTrap21ASuccessorsHorizonReachesAShardThatItThinksEmpty`, `TestTrap22ADrainedShardIsNeededUntilItsBatchesHaveFinished` | the table of owners comes in the map | it comes from the other group | The map has no hints. | As strict, same stale and fresh tables at the same moments, by another route. |
+| `proposeHandover` and the stories that use it, `TestCoordinatorsThatAreAddedLaterGetTheirShareToo` | | the new group answers first, and handovers are read from the group | Trap 37. | As strict, same assertions after the answer that is now required. |
+| `TestNoFrameWithExtremeNumbersStopsPaymentsOrAudits` and the tests of `protocol` | | with the messages of placement and release | | Stricter, more kinds and fields. |
+| the simulator's changes | pass on hints | pass on none | The map has no hints. | Stricter, the groups get no hints. |
+| `TestTwoSitesThatAreLostForGoodInAMoveAreReplaced`, and the logs of two other tests of moves | count rounds in the map | count them in the coordinators' reports | The same. | Unchanged in effect, the same count from another source. |
+| `TestTwoSecondsHoldInTheMiddleOfAMove` | tagged `findings` | tagged `long && timed` | It passes. | Unchanged, and now run by CI. |
+| `TestRangesAreNotReadyToPauseWhileManyChangesWait` | | sets the same field in another way | | Unchanged in effect. |

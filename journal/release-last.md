@@ -14,7 +14,17 @@ We changed three things in it.
 - A leader that takes over during a pause calls the move off at once. It cannot finish in time, so waiting 0.8 s for that gains nothing.
 - The word of the release goes to all five of the destination's replicas. Trying one site at a time could cost 0.8 s when two are lost.
 
-RESULTS
+`TestTwoSecondsHoldInTheMiddleOfAMove`, on eight cores, gave these longest waits in seconds. Each figure is one run.
+
+| fault | no move | while copying | just after the release |
+|---|---|---|---|
+| two sites vanish | 0.89 | 0.97 | 1.24, 1.28 |
+| the source's leader is killed | 0.69 | 0.90 | 1.05 |
+| it is stopped gracefully | 0.33 | 0.69 | HANDOVER |
+| every process is killed and restarted | POWER |
+
+Our first version had a witness only for the release. The reviewer showed that one flipped bit at the source's leader could then report a
+released move as called off, and the only whole copy would be dropped. Now every stage from the release on is told only with a witness.
 
 ## Hints
 

@@ -125,7 +125,7 @@ func (ch *change) code(c *wire.Codec) {
 }
 
 // followMap proposes to log a new goal. That is all that a coordinator takes from the cluster's map
-// into its log, and a goal decides nothing: ranges and payments go only to groups that answer.
+// into its log, and no goal changes an outcome: ranges and payments go only to groups that answer.
 func (l *leader) followMap() {
 	if t := l.topology; t.Goal.Number > l.ledger.goal.Number && t.GoalFits() && !l.proposer.changing() {
 		l.proposer.change().goal = t.Goal

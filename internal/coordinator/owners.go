@@ -18,25 +18,33 @@ type copying struct {
 	proposer *proposer
 
 	askAt time.Duration
-	via   protocol.Site // of the replica that was last asked
+	asked int // how often
 }
 
 // watch asks for the table while ranges are moving, and whenever the shards show that the copy is wrong.
 func (c *copying) watch() {
 	logged := &c.ledger.arrangement
-	doubtful := logged.owners.Goal < logged.goal.Number || c.links.misplaced || slices.ContainsFunc(c.links.byShard, func(k link) bool { return k.missing })
+	missing := slices.ContainsFunc(c.links.byShard, func(k link) bool { return k.missing })
+	doubtful := logged.owners.Goal < logged.goal.Number || c.links.misplaced || missing
 	if c.Self.Group == protocol.AuditGroup || !doubtful || c.now < c.askAt {
 		return
 	}
-	c.askAt, c.via = c.now+retellAfter, (c.via+1)%protocol.Sites
-	c.out.Post(protocol.Node{Role: protocol.Coordinator, Group: protocol.AuditGroup, Site: c.via}, protocol.AskPlacement(&logged.owners))
+	c.askAt, c.asked = c.now+retellAfter, c.asked+1
+	for _, group := range c.topology.Coordinators {
+		// A new group starts from the table of genesis. If that names a shard that is gone, any other group's copy will do.
+		if group == protocol.AuditGroup || missing && group != c.Self.Group {
+			to := protocol.Node{Role: protocol.Coordinator, Group: group, Site: protocol.Site(c.asked % protocol.Sites)}
+			c.out.Post(to, protocol.AskPlacement(&logged.owners))
+		}
+	}
 }
 
 // told proposes to log a table. One from a replaced leader may be older than the copy. But it is not
 // taken if it is from before the last goal that the copy has reached, whose drained shards may be gone.
 func (c *copying) told(from protocol.Node, m *protocol.Placement) {
 	logged, table := &c.ledger.arrangement, m.Owners
-	if from.Group != protocol.AuditGroup || c.proposer.changing() {
+	better := from.Group == protocol.AuditGroup || table.Move > logged.owners.Move
+	if c.Self.Group == protocol.AuditGroup || !better || c.proposer.changing() {
 		return
 	}
 	c.links.misplaced, table.Goal = false, min(table.Goal, logged.goal.Number)

@@ -30,7 +30,7 @@ import (
 //  2. No coin is lost or made. When the stream ends no hash of the ranges is held, so the source's set is
 //     final, and no Resolve can need it. Every replica of the source checks the digest of the destination's
 //     copy before it releases. A whole copy is dropped only if the source has called the move off,
-//     and is owned before the source drops its own.
+//     and is owned before the source drops its own. A leader tells of either only with a witness.
 //  3. An attempt's outcome stands. A share with any input or output in a range that is paused or
 //     not owned is voted Moved, which is stored like any vote, and holds nothing. A stored vote is
 //     repeated whoever owns the range by then. The payment's next attempt is split afresh.

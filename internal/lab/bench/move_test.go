@@ -89,7 +89,7 @@ func faultInAMove(t *testing.T, phase string, strike func(*testing.T, *local.Clu
 	}
 	options := optionsOf("pairs")
 	options.Phases, options.Share = []figures.Phase{{Workload: "pairs", Rate: 500, Seconds: 25}}, 0.02
-	options.Leads = false
+	options.Leads = false // so the run has no audits
 	var over atomic.Bool
 	options.Prolong = func() bool { return !over.Load() }
 	r := &run{Options: options, cluster: c.Config}

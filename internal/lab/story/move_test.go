@@ -1,6 +1,7 @@
 package story
 
 import (
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -385,6 +386,27 @@ func TestALeaderThatHasMissedACoinReleasesNothing(t *testing.T) {
 	s.shards[left].dropLeader()
 	s.toShard(left, validator, &protocol.Lookup{})
 	s.expectOnlyAt(left, in)
+}
+
+func TestALeaderThatHasForgottenItsReleaseCallsNothingOff(t *testing.T) {
+	s := newStage(t)
+	in := s.coinAt(left)
+	s.open(in)
+	m := moveOf(1, in, left, right)
+	s.copyRanges(m)
+	s.orderMove(left, m, protocol.Paused)
+	s.carryUntilReleased()
+	s.parcels, s.alarms.harmed = nil, true
+	field(field(reflect.ValueOf(s.shards[left].Shard), "ranges").Addr(), "stage").SetUint(uint64(protocol.Released ^ 1))
+	for range 3 {
+		if s.orderMove(left, m, protocol.CalledOff) == protocol.CalledOff {
+			t.Fatal("it said that the move was called off")
+		}
+	}
+	s.shards[left].dropLeader()
+	s.expectStage(m, protocol.Released)
+	s.carry()
+	s.expectOnlyAt(right, in)
 }
 
 func TestASourceCallsOffAPauseThatLasts(t *testing.T) {

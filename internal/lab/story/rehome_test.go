@@ -211,7 +211,7 @@ func TestAnOldTableOfOwnersBringsNoDrainedShardBack(t *testing.T) {
 	s.expect(p, protocol.Confirmed)
 }
 
-func TestValidatorThatRestartsAfterADrainFindsTheCoins(t *testing.T) {
+func TestValidatorThatFirstHearsOfADrainWhenItIsOverFindsTheCoins(t *testing.T) {
 	r := newCluster(t)
 	topology := layout.Topology()
 	topology.Goal.Number, topology.Goal.Shards = 1, []uint16{left}
