@@ -607,7 +607,9 @@ func (x *Limits) GetMaxRequestBytes() uint32 {
 type SubmitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The canonical bytes of a signed payment.
-	Payment       []byte `protobuf:"bytes,1,opt,name=payment,proto3" json:"payment,omitempty"`
+	Payment []byte `protobuf:"bytes,1,opt,name=payment,proto3" json:"payment,omitempty"`
+	// As ages_ms in SubmitStreamRequest.
+	AgeMs         uint32 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -647,6 +649,13 @@ func (x *SubmitRequest) GetPayment() []byte {
 		return x.Payment
 	}
 	return nil
+}
+
+func (x *SubmitRequest) GetAgeMs() uint32 {
+	if x != nil {
+		return x.AgeMs
+	}
+	return 0
 }
 
 type SubmitResponse struct {
@@ -722,7 +731,14 @@ func (x *SubmitResponse) GetId() string {
 type SubmitStreamRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Canonical bytes. A stream's payments are numbered from 0, in the order sent.
-	Payments      [][]byte `protobuf:"bytes,1,rep,name=payments,proto3" json:"payments,omitempty"`
+	Payments [][]byte `protobuf:"bytes,1,rep,name=payments,proto3" json:"payments,omitempty"`
+	// For each payment, how many milliseconds it has waited since its provider first had it.
+	// The oldest are settled first, but an age counts for one second at most. Leave the
+	// list empty if all are new.
+	AgesMs []uint32 `protobuf:"varint,2,rep,packed,name=ages_ms,json=agesMs,proto3" json:"ages_ms,omitempty"`
+	// Ignored. A provider may send some on a spare connection, so that TCP has
+	// learnt the path's capacity before the connection is needed.
+	Padding       []byte `protobuf:"bytes,3,opt,name=padding,proto3" json:"padding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -764,12 +780,28 @@ func (x *SubmitStreamRequest) GetPayments() [][]byte {
 	return nil
 }
 
+func (x *SubmitStreamRequest) GetAgesMs() []uint32 {
+	if x != nil {
+		return x.AgesMs
+	}
+	return nil
+}
+
+func (x *SubmitStreamRequest) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
+	}
+	return nil
+}
+
 // The two lists have the same length. They are packed, so an answer takes about five bytes.
 type SubmitStreamResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The numbers of the payments answered, in any order.
-	Numbers       []uint64 `protobuf:"varint,1,rep,packed,name=numbers,proto3" json:"numbers,omitempty"`
-	Reasons       []Reason `protobuf:"varint,2,rep,packed,name=reasons,proto3,enum=kestrel.v1.Reason" json:"reasons,omitempty"`
+	Numbers []uint64 `protobuf:"varint,1,rep,packed,name=numbers,proto3" json:"numbers,omitempty"`
+	Reasons []Reason `protobuf:"varint,2,rep,packed,name=reasons,proto3,enum=kestrel.v1.Reason" json:"reasons,omitempty"`
+	// How many of the stream's payments the validator has read so far. The rest are still on their way.
+	Received      uint64 `protobuf:"varint,3,opt,name=received,proto3" json:"received,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -816,6 +848,13 @@ func (x *SubmitStreamResponse) GetReasons() []Reason {
 		return x.Reasons
 	}
 	return nil
+}
+
+func (x *SubmitStreamResponse) GetReceived() uint64 {
+	if x != nil {
+		return x.Received
+	}
+	return 0
 }
 
 // Ref names a payment. The server derives the id from it.
@@ -1220,19 +1259,23 @@ const file_kestrel_v1_provider_proto_rawDesc = "" +
 	"\x11max_payment_bytes\x18\x05 \x01(\rR\x0fmaxPaymentBytes\x12\x1b\n" +
 	"\tmax_value\x18\x06 \x01(\x04R\bmaxValue\x12*\n" +
 	"\x11max_request_items\x18\a \x01(\rR\x0fmaxRequestItems\x12*\n" +
-	"\x11max_request_bytes\x18\b \x01(\rR\x0fmaxRequestBytes\")\n" +
+	"\x11max_request_bytes\x18\b \x01(\rR\x0fmaxRequestBytes\"@\n" +
 	"\rSubmitRequest\x12\x18\n" +
-	"\apayment\x18\x01 \x01(\fR\apayment\"\x90\x01\n" +
+	"\apayment\x18\x01 \x01(\fR\apayment\x12\x15\n" +
+	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\"\x90\x01\n" +
 	"\x0eSubmitResponse\x12*\n" +
 	"\x06answer\x18\x01 \x01(\x0e2\x12.kestrel.v1.AnswerR\x06answer\x12*\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x12.kestrel.v1.ReasonR\x06reason\x12\x16\n" +
 	"\x06detail\x18\x03 \x01(\tR\x06detail\x12\x0e\n" +
-	"\x02id\x18\x04 \x01(\tR\x02id\"1\n" +
+	"\x02id\x18\x04 \x01(\tR\x02id\"d\n" +
 	"\x13SubmitStreamRequest\x12\x1a\n" +
-	"\bpayments\x18\x01 \x03(\fR\bpayments\"^\n" +
+	"\bpayments\x18\x01 \x03(\fR\bpayments\x12\x17\n" +
+	"\aages_ms\x18\x02 \x03(\rR\x06agesMs\x12\x18\n" +
+	"\apadding\x18\x03 \x01(\fR\apadding\"z\n" +
 	"\x14SubmitStreamResponse\x12\x18\n" +
 	"\anumbers\x18\x01 \x03(\x04R\anumbers\x12,\n" +
-	"\areasons\x18\x02 \x03(\x0e2\x12.kestrel.v1.ReasonR\areasons\"5\n" +
+	"\areasons\x18\x02 \x03(\x0e2\x12.kestrel.v1.ReasonR\areasons\x12\x1a\n" +
+	"\breceived\x18\x03 \x01(\x04R\breceived\"5\n" +
 	"\x03Ref\x12\x16\n" +
 	"\x06expiry\x18\x01 \x01(\x03R\x06expiry\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\tR\x06digest\"6\n" +

@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"kestrel.example/kestrel/api"
+	"kestrel.example/kestrel/internal/sender"
 	"kestrel.example/kestrel/money"
 )
 
@@ -79,7 +80,7 @@ func (c *Client) askOutcomes(ctx context.Context, refs []money.Ref) ([]Result, e
 		}
 		results := make([]Result, len(response.Msg.Outcomes))
 		for i, outcome := range response.Msg.Outcomes {
-			results[i] = Result{outcome.Reason, v.site}
+			results[i] = Result{Reason: outcome.Reason, Site: v.site}
 		}
 		return results, nil
 	})
@@ -114,7 +115,7 @@ func askEach[Item, Message, Answer any](ctx context.Context, c *Client, items []
 		for i, item := range chunk {
 			messages[i] = encode(item)
 		}
-		answers, err := ask(ctx, c, silentAfter, func(ctx context.Context, v validator) ([]Answer, error) { return call(ctx, v, messages) })
+		answers, err := ask(ctx, c, sender.SilentAfter, func(ctx context.Context, v validator) ([]Answer, error) { return call(ctx, v, messages) })
 		if err != nil {
 			return nil, err
 		}

@@ -56,17 +56,32 @@ func validatorsOnly(given *tls.Config) *tls.Config {
 	return config
 }
 
+// distant is the key of a context's value that says whether a connection is a spare one to another site.
+type distant struct{}
+
+type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
+
+func dialer(dial dialFunc) dialFunc {
+	if dial == nil {
+		dial = (&net.Dialer{Timeout: connectTimeout}).DialContext
+	}
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		if tcp, ok := conn.(*net.TCPConn); ok && ctx.Value(distant{}) == true {
+			keepWarm(tcp)
+		}
+		return conn, err
+	}
+}
+
 func newTransport(config Config) *http.Transport {
 	t := &http.Transport{
-		DialContext:         config.Dial,
+		DialContext:         dialer(config.Dial),
 		TLSClientConfig:     validatorsOnly(config.TLS),
 		TLSHandshakeTimeout: connectTimeout,
 		DisableCompression:  true,
 		Protocols:           new(http.Protocols),
 		HTTP2:               &http.HTTP2Config{SendPingTimeout: connectTimeout, PingTimeout: connectTimeout},
-	}
-	if t.DialContext == nil {
-		t.DialContext = (&net.Dialer{Timeout: connectTimeout}).DialContext
 	}
 	t.Protocols.SetHTTP2(true)
 	return t

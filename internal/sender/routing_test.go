@@ -1,4 +1,4 @@
-package client
+package sender
 
 import (
 	"fmt"
@@ -94,7 +94,7 @@ func TestSitesThatCannotReachALeaderGetOnlyProbes(t *testing.T) {
 func TestLonePaymentLeavesAValidatorThatNeverAnswersIt(t *testing.T) {
 	m := newModel()
 	m.sites[0].delay = time.Hour
-	m.pay(ordinary, never)
+	m.pay(ordinary, Never)
 	m.run(time.Second, 0)
 	m.expectWithin(t, ordinary, lateAfter+2*roundTrip)
 }
@@ -133,15 +133,15 @@ func TestProbeThatStraddlesALeadersDeathMovesNothing(t *testing.T) {
 	m.sites[0].delay = 40 * time.Millisecond
 	m.probeUntil = m.clock + time.Hour
 	m.run(time.Second, 10_000, ordinary)
-	for !slices.ContainsFunc(m.sites[0].record.probes, func(p *payment) bool { return p.settledAt != never }) {
-		m.run(batchInterval, 10_000, ordinary)
+	for !slices.ContainsFunc(m.sites[0].record.probes, func(p *Payment) bool { return p.settledAt != Never }) {
+		m.run(TickInterval, 10_000, ordinary)
 	}
 	working := m.judge
 	m.judge = func(string, []byte) api.Reason { return 0 }
 	m.run(800*time.Millisecond, 10_000, ordinary)
 	m.judge = working
 	m.run(time.Second, 10_000, ordinary)
-	if moved := m.counters.moved.Load(); moved > 0 {
+	if moved := m.counters.Moved.Load(); moved > 0 {
 		t.Errorf("%d payments were sent twice", moved)
 	}
 }

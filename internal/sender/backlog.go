@@ -1,7 +1,6 @@
-package client
+package sender
 
 import (
-	"math/rand/v2"
 	"time"
 
 	"kestrel.example/kestrel/api"
@@ -15,14 +14,12 @@ const (
 	maxBackOff = 500 * time.Millisecond
 )
 
-func backOff(age time.Duration) time.Duration {
+func backOff(random Random, age time.Duration) time.Duration {
 	mean := min(max(age/8, minBackOff), maxBackOff)
-	return mean/2 + rand.N(mean)
+	return mean/2 + upTo(random, mean)
 }
 
 const (
-	// minRetriesPerSecond are sent even when none is earned, to find out when the trouble ends.
-	minRetriesPerSecond = 1000
 	// briefTrouble is how long refusals may last and still be taken for a failover's.
 	// Its payments can yet be on time, so they do not wait for spare room.
 	briefTrouble = 2 * time.Second
@@ -33,12 +30,8 @@ const (
 	keptRetries = 4
 )
 
-// A backlog paces the retries of the payments that were refused for one reason.
-// Each reason has its own, so that a stalled shard holds up nothing else.
-//
-// Back-off alone cannot serve both a failover and a long outage: a million
-// payments that each retry twice a second are a retry storm. So retries are earned by
-// final answers, which show that there is room. A retry that is refused earns nothing.
+// A backlog holds the payments that are to be sent again for one reason, and its part of
+// the [budget]. Each reason has its own, so that a stalled shard holds up nothing else.
 type backlog struct {
 	reason         api.Reason
 	front, waiting queue         // those in front go first
@@ -47,8 +40,13 @@ type backlog struct {
 	peak, added    int           // its greatest size in this episode, and what has come since the last tick
 }
 
+func (b *backlog) size() int { return len(b.front) + len(b.waiting) }
+
+// inUse reports whether any payment is in the backlog, or is backing off before it joins.
+func (b *backlog) inUse(now time.Duration) bool { return b.size() > 0 || now-b.latest <= episodeGap }
+
 func (b *backlog) noteRefusal(now time.Duration) {
-	if now-b.latest > episodeGap && len(b.front)+len(b.waiting) == 0 {
+	if !b.inUse(now) {
 		b.began, b.peak = now, 0
 	}
 	b.latest = now
@@ -62,35 +60,30 @@ func (b *backlog) policy() retryPolicy {
 	return outage{}
 }
 
-// What a final answer earns a backlog, in retries.
-const (
-	// Any answer earns a little, so that old payments keep a share of a full cluster.
-	anyEarns = 0.25
-	// The answer to a retry earns more than one while the cluster has room, so the backlog speeds up.
-	retryEarnsMost = 1.5
-)
-
-func (b *backlog) earn(now time.Duration, retry bool, g *gauge) {
+// earn adds a share of what a final answer is worth, if the answer is to one of its own retries or to a first try.
+func (b *backlog) earn(now time.Duration, share float64, retry bool, g *gauge) {
 	earns := anyEarns
 	if retry {
 		earns += g.spare(now) * (retryEarnsMost - anyEarns)
 	}
-	b.earned += max(earns, b.policy().leastEarned(now <= g.overloadedUntil+episodeGap))
+	b.earned += share * max(earns, b.policy().leastEarned(now <= g.overloadedUntil+episodeGap))
 }
 
-// allowance returns how many retries may be sent for the time that has elapsed.
+// allowance returns how many earned retries may be sent for the time that has elapsed.
 func (b *backlog) allowance(elapsed time.Duration) int {
-	b.peak = max(b.peak, len(b.front)+len(b.waiting))
+	b.peak = max(b.peak, b.size())
 	b.earned = min(b.earned, b.policy().mostSent(b.added, b.peak, elapsed))
 	earned := int(b.earned)
 	b.earned, b.added = b.earned-float64(earned), 0
-	return 1 + int(minRetriesPerSecond*elapsed.Seconds()) + earned
+	return earned
 }
 
 // add queues a payment whose back-off has ended. One whose retry was refused
 // too goes to the front, or bad luck could starve it.
-func (b *backlog) add(now time.Duration, p *payment) {
-	switch b.added++; {
+func (b *backlog) add(now time.Duration, p *Payment) {
+	b.added++
+	p.backlog = b
+	switch {
 	case b.tooLate(now, p):
 	case p.refusals > 1:
 		b.front = append(b.front, p)
@@ -100,7 +93,7 @@ func (b *backlog) add(now time.Duration, p *payment) {
 }
 
 // tooLate reports whether a payment is best left for its alarm to end, so that another has its turn.
-func (b *backlog) tooLate(now time.Duration, p *payment) bool {
+func (b *backlog) tooLate(now time.Duration, p *Payment) bool {
 	return len(b.waiting) > 1 && b.policy().givesUp(p.deadline-now)
 }
 
@@ -139,7 +132,7 @@ type gauge struct {
 	overloadedUntil    time.Duration
 }
 
-func (g *gauge) observe(now, wait time.Duration, result Result, retry bool) {
+func (g *gauge) observe(now, wait time.Duration, result api.Result, retry bool) {
 	switch {
 	case result.Reason == api.Reason_REASON_OVERLOADED && retry:
 		g.overloadedUntil = now + overloadMemory
@@ -148,7 +141,8 @@ func (g *gauge) observe(now, wait time.Duration, result Result, retry bool) {
 		g.meanWait += (wait - g.meanWait) / time.Duration(g.answers)
 		forgotten := min(float64(now-g.observedAt)/float64(pathMemory), 1)
 		g.shortest += time.Duration(forgotten * float64(g.meanWait-g.shortest))
-		if g.observedAt = now; g.meanWait < g.shortest || g.answers < gaugeAnswers {
+		g.observedAt = now
+		if g.meanWait < g.shortest || g.answers < gaugeAnswers {
 			g.shortest = g.meanWait
 		}
 	}

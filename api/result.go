@@ -1,27 +1,23 @@
-package client
+package api
 
-import (
-	"strings"
-
-	"kestrel.example/kestrel/api"
-)
+import "strings"
 
 // A Result is what the cluster says of a payment.
 type Result struct {
-	Reason api.Reason
+	Reason Reason
 	// Site is where the answer came from. It is empty if none came.
 	Site string
 }
 
 // Answer returns confirmed, rejected, invalid or try again.
-func (r Result) Answer() api.Answer { return r.Reason.Answer() }
+func (r Result) Answer() Answer { return r.Reason.Answer() }
 
 // Confirmed reports whether the payment has settled.
-func (r Result) Confirmed() bool { return r.Answer() == api.Answer_ANSWER_CONFIRMED }
+func (r Result) Confirmed() bool { return r.Answer() == Answer_ANSWER_CONFIRMED }
 
 // Final reports whether the same bytes will always get the same answer.
 func (r Result) Final() bool {
-	return r.Answer() >= api.Answer_ANSWER_CONFIRMED && r.Answer() <= api.Answer_ANSWER_INVALID
+	return r.Answer() >= Answer_ANSWER_CONFIRMED && r.Answer() <= Answer_ANSWER_INVALID
 }
 
 // Words returns the answer and the reason in plain words, such as "rejected" and "input absent".
@@ -38,9 +34,9 @@ func (r Result) String() string {
 	return answer + " (" + reason + ")"
 }
 
-// worthRetrying reports whether sending the payment again may get a better answer.
-func (r Result) worthRetrying() bool {
-	return !r.Final() && r.Reason != api.Reason_REASON_TOO_OLD_TO_SAY
+// WorthRetrying reports whether sending the payment again may get a better answer.
+func (r Result) WorthRetrying() bool {
+	return !r.Final() && r.Reason != Reason_REASON_TOO_OLD_TO_SAY
 }
 
 func plainWords(name, prefix string) string {

@@ -1,4 +1,4 @@
-package client
+package sender
 
 import (
 	"testing"
@@ -17,10 +17,10 @@ func TestEachPaymentGetsItsOwnAnswerThoughQueuesFill(t *testing.T) {
 			return [...]api.Reason{settled, api.Reason_REASON_INPUT_ABSENT}[raw[0]]
 		}
 		m.sites[0].delay = 2 * lateAfter
-		m.run(time.Second+time.Duration(ticks)*batchInterval, 200, good, doomed)
-		for range maxQueuedBatches * maxBatchPayments * len(m.sites) / 2 {
-			m.pay(good, never)
-			m.pay(doomed, never)
+		m.run(time.Second+time.Duration(ticks)*TickInterval, 200, good, doomed)
+		for range maxQueuedBatches * DefaultLimits.BatchPayments * len(m.sites) / 2 {
+			m.pay(good, Never)
+			m.pay(doomed, Never)
 		}
 		m.run(time.Second, 200, good, doomed)
 		m.run(time.Second, 0)

@@ -1,7 +1,6 @@
-package client
+package sender
 
 import (
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -16,51 +15,61 @@ import (
 // no payment is verified twice because of it. Lags are compared with their median, so at
 // least half of the validators are always in use, and providers cannot all crowd onto one.
 const (
-	// lateAfter is the wait for an answer that makes the client probe, until probeFor
-	// after the last such wait. It also probes while it avoids a validator at home.
+	// lateAfter is the wait that makes the sender probe. It is also how far beyond the median a lag may
+	// go before the validator's late payments are sent elsewhere. It outlasts a packet that is lost and resent.
 	lateAfter = 250 * time.Millisecond
-	probeFor  = time.Second
-	// probeInterval is the time between probes. It is longer if there are many validators.
-	probeInterval = 100 * time.Millisecond
-	// maxProbeBytes keeps a payment with many signatures from being verified everywhere.
-	maxProbeBytes = 1 << 10
-	// lagProbes is about how many probes a lag is averaged over.
-	lagProbes = 4
-
 	// tolerance is the lag that is never held against a validator. As its lag exceeds
 	// both this and the median by as much again, its share of new payments falls to nothing.
 	tolerance = 50 * time.Millisecond
-	// abandonLag is how far beyond the median a lag may go before the validator's late
-	// payments are sent elsewhere. It outlasts a packet that is lost and resent.
-	abandonLag = 250 * time.Millisecond
-	// urgentAfter is the wait beyond which a payment leaves any validator that gets no new ones.
-	// An election is over sooner, and the two seconds leave no time to be thrifty.
-	urgentAfter = 750 * time.Millisecond
-	// probation is how long a validator that has failed is used only if the others are
-	// queueing. Trouble that comes and goes then costs one delay, and not one each time.
-	probation = 4 * time.Second
+	// Probation is how long a validator that has failed is used only if the others are queueing. Trouble
+	// that comes and goes then costs one delay, and not one each time. A stream that is silent for so long is replaced.
+	Probation = 4 * time.Second
+	// overdueAfter is how long a stream may leave a payment unanswered before it is replaced. No doubt may last longer.
+	overdueAfter = 30 * time.Second
+	// lagProbes is about how many probes a lag is averaged over.
+	lagProbes = 4
+	// maxProbeBytes keeps a payment with many signatures from being verified everywhere.
+	maxProbeBytes = 1 << 10
 )
 
-// A record is what the client knows of one validator's results.
-type record struct {
+// These follow from those above, and from how often a validator must be heard.
+const (
+	// SilentAfter is how long a stream may go without a heartbeat before its site is taken for lost.
+	SilentAfter = api.HeartbeatInterval + lateAfter
+	// probeInterval is the time between probes, which go on for probeFor after the last late
+	// payment, and while a validator at home is avoided. It is longer if there are many validators.
+	probeInterval = api.HeartbeatInterval
+	probeFor      = lagProbes * lateAfter
+	// urgentAfter is the wait beyond which a payment leaves any validator that gets no new ones.
+	// An election is over sooner, and the two seconds leave no time to be thrifty.
+	urgentAfter = 3 * lateAfter
+	// stallAfter is the gap between ticks which shows that we, not the sites, were away.
+	stallAfter = api.HeartbeatInterval
+)
+
+// A Validator is what the sender knows of one validator's results.
+type Validator struct {
 	home         bool
 	average      time.Duration // of its lags
-	probes       []*payment    // that it has yet to answer
+	probes       []*Payment    // that it has yet to answer
 	trustedAfter time.Duration // the end of its probation
 
 	// These two are renewed at each tick.
-	stream *stream // one that can take a batch, or nil
+	stream *Stream // one that can take a batch, or nil
 	lag    time.Duration
 }
 
+// NewValidator returns the record of a validator, which is at the provider's home site or not.
+func NewValidator(home bool) *Validator { return &Validator{home: home} }
+
 // fail notes that the validator fell silent, broke a connection, or said that it cannot
 // reach a leader. Only probes that settle there bring its lag down again.
-func (r *record) fail(now time.Duration) {
-	r.average, r.trustedAfter = max(r.average, 2*abandonLag), now+probation
+func (r *Validator) fail(now time.Duration) {
+	r.average, r.trustedAfter = max(r.average, 2*lateAfter), now+Probation
 }
 
 // answered takes the validator's answer to any payment.
-func (r *record) answered(now time.Duration, p *payment, result Result) {
+func (r *Validator) answered(now time.Duration, p *Payment, result api.Result) {
 	if result.Reason == api.Reason_REASON_UNAVAILABLE {
 		r.fail(now)
 	}
@@ -70,14 +79,14 @@ func (r *record) answered(now time.Duration, p *payment, result Result) {
 	if i := slices.Index(r.probes, p); i >= 0 {
 		r.probes = slices.Delete(r.probes, i, i+1)
 		if result.Final() {
-			r.average += (min(now-min(p.settledAt, now), 2*abandonLag) - r.average) / lagProbes
+			r.average += (min(now-min(p.settledAt, now), 2*lateAfter) - r.average) / lagProbes
 		}
 	}
 }
 
 // measure sets the lag: the average, or more if a probe is overdue now. One repeat is not
 // enough for that, because a leader may have died between its copies.
-func (r *record) measure(now time.Duration) {
+func (r *Validator) measure(now time.Duration) {
 	r.lag = r.average
 	for i, p := range r.probes {
 		if i > 0 || !p.repeat {
@@ -91,17 +100,18 @@ func (r *record) measure(now time.Duration) {
 
 // A router keeps the records, and chooses the stream for each batch.
 type router struct {
+	random  Random
 	now     time.Duration // of the tick or event in hand
-	streams []*stream
-	records []*record     // of every validator that has had a stream
-	homes   []*record     // those of them at the home site
+	streams []*Stream
+	records []*Validator  // of every validator that has had a stream
+	homes   []*Validator  // those of them at the home site
 	usual   time.Duration // the median lag, or tolerance if that is more
 	turn    int
 
 	probeUntil, nextProbe time.Duration
 }
 
-func (r *router) add(s *stream) {
+func (r *router) add(s *Stream) {
 	r.streams = append(r.streams, s)
 	if !slices.Contains(r.records, s.record) {
 		r.records = append(r.records, s.record)
@@ -111,21 +121,22 @@ func (r *router) add(s *stream) {
 	}
 }
 
-func (r *router) remove(s *stream) {
-	r.streams = slices.DeleteFunc(r.streams, func(other *stream) bool { return other == s })
+func (r *router) remove(s *Stream) {
+	r.streams = slices.DeleteFunc(r.streams, func(other *Stream) bool { return other == s })
 	s.record.fail(r.now)
 	s.record.probes = nil
 }
 
-func (r *router) forget(gone *record) {
-	isGone := func(v *record) bool { return v == gone }
+func (r *router) forget(gone *Validator) {
+	isGone := func(v *Validator) bool { return v == gone }
 	r.records, r.homes = slices.DeleteFunc(r.records, isGone), slices.DeleteFunc(r.homes, isGone)
 }
 
 // measure renews the lags, and decides whether probes are needed.
 func (r *router) measure() {
 	for _, v := range r.records {
-		if v.stream = nil; r.now > r.probeUntil && !v.home {
+		v.stream = nil
+		if r.now > r.probeUntil && !v.home {
 			v.average = 0 // it is out of date, and must not narrow the choice when home fails
 		}
 		v.measure(r.now)
@@ -144,7 +155,8 @@ func (r *router) measure() {
 		}
 		troubled = troubled || v.home && v.lag > tolerance
 	}
-	if r.usual = tolerance; len(lags) > 0 {
+	r.usual = tolerance
+	if len(lags) > 0 {
 		slices.Sort(lags)
 		r.usual = max(lags[(len(lags)-1)/2], tolerance)
 	}
@@ -154,15 +166,16 @@ func (r *router) measure() {
 }
 
 // excess returns how far a stream lags beyond what is usual.
-func (r *router) excess(s *stream) time.Duration {
+func (r *router) excess(s *Stream) time.Duration {
 	return max(s.record.lag, s.silence(r.now)-api.HeartbeatInterval) - r.usual
 }
 
 // homeFirst picks the stream for new payments. The validators at home take turns, and the
 // turn of one that lags goes to any other, so that its neighbours do not get all of its load.
-func (r *router) homeFirst() *stream {
-	slack := rand.N(tolerance)
-	if r.turn++; len(r.homes) > 0 {
+func (r *router) homeFirst() *Stream {
+	slack := r.slack()
+	r.turn++
+	if len(r.homes) > 0 {
 		if s := r.homes[r.turn%len(r.homes)].stream; s != nil && r.excess(s) <= slack {
 			if s := r.pick(slack, true); s != nil {
 				return s
@@ -173,12 +186,18 @@ func (r *router) homeFirst() *stream {
 }
 
 // anywhere picks the stream for payments that have been sent before.
-func (r *router) anywhere() *stream { return r.pick(rand.N(tolerance), false) }
+func (r *router) anywhere() *Stream { return r.pick(r.slack(), false) }
+
+func (r *router) slack() time.Duration { return upTo(r.random, tolerance) }
+
+func upTo(random Random, d time.Duration) time.Duration {
+	return time.Duration(random.Int64N(int64(d)))
+}
 
 // pick returns the least busy stream of those that have room for a batch, and lag by no
 // more than slack beyond what is usual. If there is none it returns nil.
-func (r *router) pick(slack time.Duration, onlyHome bool) (best *stream) {
-	first := rand.N(len(r.streams) + 1) // breaks ties
+func (r *router) pick(slack time.Duration, onlyHome bool) (best *Stream) {
+	first := int(r.random.Int64N(int64(len(r.streams) + 1))) // breaks ties
 	for i := range r.streams {
 		s := r.streams[(first+i)%len(r.streams)]
 		if (s.record.home || !onlyHome) && s.canSend(r.now) && r.excess(s) <= slack && (best == nil || s.unanswered < best.unanswered) {
@@ -190,15 +209,15 @@ func (r *router) pick(slack time.Duration, onlyHome bool) (best *stream) {
 
 // probe sends a payment to every validator that does not have it in flight, and returns
 // the number of copies. None of them is relied on.
-func (r *router) probe(p *payment) (copies int) {
-	p.probe, r.nextProbe = true, r.now+max(probeInterval, time.Duration(len(r.records))*batchInterval)
+func (r *router) probe(p *Payment) (copies int) {
+	p.probe, r.nextProbe = true, r.now+max(probeInterval, time.Duration(len(r.records))*TickInterval)
 	for _, v := range r.records {
 		if p.stream == nil || v != p.stream.record {
 			if v.stream == nil || !v.stream.canSend(r.now) {
 				continue
 			}
 			v.stream.noteSent(r.now, p)
-			v.stream.batches <- [][]byte{p.raw}
+			v.stream.send(r.now, &api.SubmitStreamRequest{Payments: [][]byte{p.raw}})
 			copies++
 		}
 		v.probes = append(v.probes, p)

@@ -1,4 +1,4 @@
-package client
+package sender
 
 import (
 	"math/rand/v2"
@@ -16,9 +16,9 @@ const (
 	roundTrip   = 100 * time.Millisecond
 )
 
-// A model runs a dispatcher on a simulated clock, against one validator at each of five sites.
+// A model runs a sender on a simulated clock, against one validator at each of five sites.
 type model struct {
-	*dispatcher
+	*Sender
 	clock time.Duration
 	sites []*modelSite
 	// judge says how a site answers a payment now, or 0 to keep it waiting.
@@ -29,15 +29,33 @@ type model struct {
 	patience            time.Duration // of the payments that run offers; zero for ever
 	// luck is the most that chance adds to the burst that limit allows. With none, the
 	// first site to be served takes all the room that the sites share.
-	luck time.Duration
+	luck   time.Duration
+	uplink *uplink // or nil, for one without a limit
 }
 
 type modelSite struct {
-	*stream
+	*Stream
+	batches  modelLink
+	socket   []*api.SubmitStreamRequest // behind an uplink
+	buffered int
 	silent   bool
 	delay    time.Duration // added to each answer
 	received uint64
 	held     []modelCopy
+}
+
+const maxQueuedBatches = 32
+
+// A modelLink holds the batches that a site has yet to read.
+type modelLink chan *api.SubmitStreamRequest
+
+func (l modelLink) HasRoom() bool                   { return len(l) < cap(l) }
+func (l modelLink) Send(r *api.SubmitStreamRequest) { l <- r }
+func (l modelLink) HangUp()                         {}
+
+func newModelSite(site string, home bool) *modelSite {
+	batches := make(modelLink, maxQueuedBatches)
+	return &modelSite{Stream: NewStream(batches, site, NewValidator(home)), batches: batches}
 }
 
 type modelCopy struct {
@@ -47,12 +65,12 @@ type modelCopy struct {
 }
 
 type modelResult struct {
-	Result
+	api.Result
 	at, wait time.Duration
 }
 
 func newModel() *model {
-	m := &model{dispatcher: newDispatcher(new(counters)), clock: time.Minute, results: make(map[byte][]modelResult)}
+	m := &model{Sender: New(DefaultLimits, new(Counters), rand.New(rand.NewPCG(rand.Uint64(), 0))), clock: time.Minute, results: make(map[byte][]modelResult)}
 	m.judge = func(string, []byte) api.Reason { return settled }
 	for _, name := range []string{"a", "b", "c", "d", "e"} {
 		m.addValidator(name)
@@ -61,55 +79,60 @@ func newModel() *model {
 }
 
 func (m *model) addValidator(site string) *modelSite {
-	s := &modelSite{stream: &stream{site: site, record: &record{home: site == "a"}, batches: make(chan [][]byte, maxQueuedBatches), hangUp: func() {}}}
+	s := newModelSite(site, site == "a")
 	m.sites = append(m.sites, s)
-	m.handle(m.clock, event{opened: s.stream})
+	m.Handle(m.clock, Event{Opened: s.Stream})
 	return s
 }
 
 func (m *model) pay(raw []byte, deadline time.Duration) {
 	born := m.clock
-	p := &payment{raw: raw, born: born, deadline: deadline, settledAt: never, latest: Result{Reason: unavailable}, alarmIndex: noAlarm}
-	p.done = func(r Result) { m.results[raw[0]] = append(m.results[raw[0]], modelResult{r, m.clock, m.clock - born}) }
-	m.counters.pending.Add(1)
-	m.counters.pendingBytes.Add(p.bytes())
-	m.accept([]*payment{p})
+	p := &Payment{raw: raw, born: born, deadline: deadline, settledAt: Never, latest: api.Result{Reason: unavailable}, alarmIndex: noAlarm}
+	p.done = func(r api.Result) {
+		m.results[raw[0]] = append(m.results[raw[0]], modelResult{r, m.clock, m.clock - born})
+	}
+	m.counters.Pending.Add(1)
+	m.counters.PendingBytes.Add(p.Bytes())
+	m.Accept([]*Payment{p})
 }
 
 func (m *model) deadline() time.Duration {
 	if m.patience == 0 {
-		return never
+		return Never
 	}
 	return m.clock + m.patience
 }
 
 // run offers each of the payments so many times a second.
 func (m *model) run(d time.Duration, perSecond int, payments ...[]byte) {
-	for end := m.clock + d; m.clock < end; m.clock += batchInterval {
-		for range perSecond / int(time.Second/batchInterval) {
+	for end := m.clock + d; m.clock < end; m.clock += TickInterval {
+		for range perSecond / int(time.Second/TickInterval) {
 			for _, raw := range payments {
 				m.pay(raw, m.deadline())
 			}
+		}
+		if m.uplink != nil {
+			m.uplink.share(m.sites)
 		}
 		for _, s := range m.sites {
 			if !s.silent {
 				m.serve(s)
 			}
 		}
-		m.tick(m.clock)
+		m.Tick(m.clock)
 	}
 }
 
 func (m *model) serve(s *modelSite) {
 	s.heard.Store(int64(m.clock))
-	for len(s.batches) > 0 {
-		for _, raw := range <-s.batches {
+	for batch := m.read(s); batch != nil; batch = m.read(s) {
+		for _, raw := range batch.Payments {
 			m.busyUntil = max(m.busyUntil, m.clock) + m.workTime
 			s.held = append(s.held, modelCopy{s.received, raw, m.busyUntil})
 			s.received++
 		}
 	}
-	response := new(api.SubmitStreamResponse)
+	response := &api.SubmitStreamResponse{Received: s.received}
 	s.held = slices.DeleteFunc(s.held, func(c modelCopy) bool {
 		if m.clock-c.checked < roundTrip+s.delay {
 			return false
@@ -121,13 +144,13 @@ func (m *model) serve(s *modelSite) {
 		response.Numbers, response.Reasons = append(response.Numbers, c.number), append(response.Reasons, reason)
 		return true
 	})
-	m.handle(m.clock, event{from: s.stream, response: response})
+	m.Handle(m.clock, Event{From: s.Stream, Response: response})
 }
 
 // worst checks that every payment is confirmed, and returns the longest wait and the last finish of one sort.
 func (m *model) worst(t *testing.T, raw []byte) (wait, at time.Duration) {
 	t.Helper()
-	if pending, bytes := m.counters.pending.Load(), m.counters.pendingBytes.Load(); pending != 0 || bytes != 0 || len(m.alarms) != 0 {
+	if pending, bytes := m.counters.Pending.Load(), m.counters.PendingBytes.Load(); pending != 0 || bytes != 0 || len(m.alarms) != 0 {
 		t.Fatalf("%d payments, %d bytes and %d alarms are left", pending, bytes, len(m.alarms))
 	}
 	for _, r := range m.results[raw[0]] {
@@ -154,7 +177,7 @@ func (m *model) copiesPerPayment() float64 {
 	for _, results := range m.results {
 		payments += len(results)
 	}
-	return float64(m.counters.copies.Load()) / float64(payments)
+	return float64(m.counters.Copies.Load()) / float64(payments)
 }
 
 var ordinary, unlucky = []byte{0}, []byte{1}
@@ -164,7 +187,7 @@ func TestHealthyTrafficStaysAtHomeAndIsSentOnce(t *testing.T) {
 	m.run(2*time.Second, 10_000, ordinary)
 	m.run(time.Second, 0)
 	m.worst(t, ordinary)
-	if home, all := m.sites[0].received, m.counters.copies.Load(); home != 20_000 || all != 20_000 {
+	if home, all := m.sites[0].received, m.counters.Copies.Load(); home != 20_000 || all != 20_000 {
 		t.Errorf("home got %d of %d copies of 20000 payments", home, all)
 	}
 }
@@ -182,7 +205,7 @@ func TestSilentSitesAreLeftAndReturnedTo(t *testing.T) {
 	m.sites[0].silent, m.sites[1].silent = false, false
 	m.run(4*time.Second, 10_000, ordinary)
 	m.run(time.Second, 0)
-	m.expectWithin(t, ordinary, silentAfter+3*roundTrip)
+	m.expectWithin(t, ordinary, SilentAfter+3*roundTrip)
 	results := m.results[0]
 	if len(results) != 70_000 || results[len(results)-1].Site != "a" {
 		t.Errorf("got %d results of 70000, the last from site %s", len(results), results[len(results)-1].Site)
@@ -191,12 +214,12 @@ func TestSilentSitesAreLeftAndReturnedTo(t *testing.T) {
 
 func TestSlowClientStillLeavesASilentSite(t *testing.T) {
 	m := newModel()
-	m.pay(ordinary, never)
-	m.run(batchInterval, 0)
+	m.pay(ordinary, Never)
+	m.run(TickInterval, 0)
 	m.sites[0].silent = true
 	for range 10 {
 		m.clock += 2 * stallAfter
-		m.run(batchInterval, 0)
+		m.run(TickInterval, 0)
 	}
 	m.worst(t, ordinary)
 }
@@ -263,9 +286,9 @@ func TestLongOutageCausesNoRetryStormAndDrainsInTime(t *testing.T) {
 	end := m.stall(20 * time.Second)
 	var busiest uint64
 	for range 30 {
-		before := m.counters.copies.Load()
+		before := m.counters.Copies.Load()
 		m.run(time.Second, perSecond, ordinary, unlucky)
-		busiest = max(busiest, m.counters.copies.Load()-before)
+		busiest = max(busiest, m.counters.Copies.Load()-before)
 	}
 	m.run(time.Second, 0)
 	wait, _ := m.worst(t, ordinary)
@@ -276,7 +299,7 @@ func TestLongOutageCausesNoRetryStormAndDrainsInTime(t *testing.T) {
 		}
 	}
 	t.Logf("busiest second: %d copies for %d offered; drained in %v", busiest, 2*perSecond, drained)
-	if busiest > 4*2*perSecond || drained > 7*time.Second || wait > roundTrip+2*batchInterval {
+	if busiest > 4*2*perSecond || drained > 7*time.Second || wait > roundTrip+2*TickInterval {
 		t.Errorf("the busiest second had %d copies, the backlog took %v to drain, and other payments waited %v", busiest, drained, wait)
 	}
 }
@@ -297,7 +320,7 @@ func TestLongPathIsNotTakenForALackOfRoom(t *testing.T) {
 	var now time.Duration
 	answer := func(span, wait time.Duration) float64 {
 		for end := now + span; now < end; now += time.Millisecond {
-			g.observe(now, wait, Result{Reason: settled}, false)
+			g.observe(now, wait, api.Result{Reason: settled}, false)
 		}
 		return g.spare(now)
 	}
@@ -323,13 +346,13 @@ func TestDeadlineEndsAPaymentWhereverItIs(t *testing.T) {
 			}
 			m.pay(ordinary, m.clock+time.Second)
 			m.run(1100*time.Millisecond, 0)
-			copies := m.counters.copies.Load()
+			copies := m.counters.Copies.Load()
 			m.judge = func(string, []byte) api.Reason { return settled }
 			m.run(2*time.Second, 0)
 			if got := m.results[0]; len(got) != 1 || got[0].Reason != test.want || got[0].wait != time.Second {
 				t.Errorf("got %+v, want %v after a second", got, test.want)
 			}
-			if m.counters.copies.Load() != copies {
+			if m.counters.Copies.Load() != copies {
 				t.Error("the payment was sent after its deadline")
 			}
 		})
@@ -339,10 +362,10 @@ func TestDeadlineEndsAPaymentWhereverItIs(t *testing.T) {
 func TestTooOldToSayIsNotRetried(t *testing.T) {
 	m := newModel()
 	m.judge = func(string, []byte) api.Reason { return api.Reason_REASON_TOO_OLD_TO_SAY }
-	m.pay(ordinary, never)
+	m.pay(ordinary, Never)
 	m.run(time.Second, 0)
-	if got := m.results[0]; len(got) != 1 || got[0].Final() || m.counters.copies.Load() != 1 {
-		t.Errorf("got %+v after %d copies", got, m.counters.copies.Load())
+	if got := m.results[0]; len(got) != 1 || got[0].Final() || m.counters.Copies.Load() != 1 {
+		t.Errorf("got %+v after %d copies", got, m.counters.Copies.Load())
 	}
 }
 
@@ -380,9 +403,9 @@ func TestOverloadIsNotFedByRetriesAndSparesLaterPayments(t *testing.T) {
 	m := newModel()
 	m.limit(capacity, allSites)
 	m.run(3*time.Second, 2*capacity, unlucky)
-	before := m.counters.copies.Load()
+	before := m.counters.Copies.Load()
 	m.run(7*time.Second, 2*capacity, unlucky)
-	retries := (m.counters.copies.Load()-before)/7 - 2*capacity
+	retries := (m.counters.Copies.Load()-before)/7 - 2*capacity
 	m.run(25*time.Second, capacity*2/5, ordinary)
 	m.run(time.Second, 0)
 	m.worst(t, unlucky)

@@ -1,47 +1,60 @@
-package client
+package sender
 
 import (
 	"container/heap"
 	"math"
 	"time"
+
+	"kestrel.example/kestrel/api"
 )
 
 const (
-	never   = time.Duration(math.MaxInt64)
+	// Never is the deadline of a payment that has none.
+	Never   = time.Duration(math.MaxInt64)
 	noAlarm = -1
 
 	// paymentOverheadBytes is about what a pending payment costs beside its bytes.
 	paymentOverheadBytes = 192
 )
 
-// A payment is a request on its way. Until it is finished, it has an alarm and
+// A Payment is a request on its way. Until it is finished, it has an alarm and
 // is in exactly one place: ready to send, in flight, backing off, or in a backlog.
-type payment struct {
+type Payment struct {
 	raw            []byte
-	done, observe  func(Result)
+	done, observe  func(api.Result)
 	born, deadline time.Duration
-	latest         Result
+	latest         api.Result
 	refusals       int
+	backlog        *backlog // from which it is to be sent again, or last was
 
 	// The copy in flight. Earlier copies may still be answered.
-	stream *stream
+	stream *Stream
 	number uint64
 
 	probe     bool          // it has been sent to every validator
 	repeat    bool          // it is only a probe: the copy of a payment that is confirmed
-	settledAt time.Duration // when the first final answer came, or never
+	settledAt time.Duration // when the first final answer came, or Never
 
 	alarm      time.Duration // the deadline, or the end of a back-off if that is sooner
 	alarmIndex int
 	finished   bool
 }
 
-func (p *payment) bytes() int64 { return int64(len(p.raw)) + paymentOverheadBytes }
+// NewPayment returns a payment that was handed over at a time. It calls done once, and observe, if set, with every answer.
+func NewPayment(raw []byte, born, deadline time.Duration, done, observe func(api.Result)) *Payment {
+	return &Payment{
+		raw: raw, done: done, observe: observe, born: born, deadline: deadline,
+		latest: api.Result{Reason: api.Reason_REASON_UNAVAILABLE}, settledAt: Never, alarmIndex: noAlarm,
+	}
+}
+
+// Bytes returns about how much memory the payment takes until it is finished.
+func (p *Payment) Bytes() int64 { return int64(len(p.raw)) + paymentOverheadBytes }
 
 // alarms is a heap of every unfinished payment, the soonest alarm first.
-type alarms []*payment
+type alarms []*Payment
 
-func (a *alarms) set(p *payment, at time.Duration) {
+func (a *alarms) set(p *Payment, at time.Duration) {
 	p.alarm = min(at, p.deadline)
 	if p.alarmIndex == noAlarm {
 		heap.Push(a, p)
@@ -50,7 +63,7 @@ func (a *alarms) set(p *payment, at time.Duration) {
 	}
 }
 
-func (a *alarms) remove(p *payment) {
+func (a *alarms) remove(p *Payment) {
 	if p.alarmIndex != noAlarm {
 		heap.Remove(a, p.alarmIndex)
 	}
@@ -65,7 +78,7 @@ func (a alarms) Swap(i, j int) {
 }
 
 func (a *alarms) Push(x any) {
-	p := x.(*payment)
+	p := x.(*Payment)
 	p.alarmIndex = len(*a)
 	*a = append(*a, p)
 }
@@ -78,10 +91,10 @@ func (a *alarms) Pop() any {
 }
 
 // A queue is payments in the order in which they are to be sent.
-type queue []*payment
+type queue []*Payment
 
 // peek returns the first unfinished payment, or nil, and drops those before it.
-func (q *queue) peek() *payment {
+func (q *queue) peek() *Payment {
 	for len(*q) > 0 {
 		if p := (*q)[0]; !p.finished {
 			return p

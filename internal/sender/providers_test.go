@@ -1,7 +1,8 @@
-package client
+package sender
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -15,7 +16,7 @@ import (
 type peak struct {
 	now, leadsFrom time.Duration
 	leader         protocol.Site
-	providers      [protocol.Sites]*dispatcher
+	providers      [protocol.Sites]*Sender
 	validators     []*peakValidator
 	verified       int
 	waits          map[int][]time.Duration // by the second in which the payment was made
@@ -30,7 +31,7 @@ type peakValidator struct {
 
 const (
 	peakPerTick   = 15 // payments from each provider
-	peakPerSecond = peakPerTick * protocol.Sites * int(time.Second/batchInterval)
+	peakPerSecond = peakPerTick * protocol.Sites * int(time.Second/TickInterval)
 )
 
 var referenceRoundTripsMS = [protocol.Sites][protocol.Sites]time.Duration{
@@ -45,15 +46,14 @@ func oneWay(a, b protocol.Site) time.Duration {
 func newPeak(perSite int, busy float64) *peak {
 	p := &peak{leader: 2, waits: map[int][]time.Duration{}}
 	for provider := range p.providers {
-		p.providers[provider] = newDispatcher(new(counters))
+		p.providers[provider] = New(DefaultLimits, new(Counters), rand.New(rand.NewPCG(rand.Uint64(), 0)))
 	}
 	for i := range perSite * protocol.Sites {
 		v := &peakValidator{site: protocol.Site(i / perSite)}
 		v.workTime = time.Duration(busy * float64(perSite*protocol.Sites) * float64(time.Second) / float64(peakPerSecond))
 		for provider, d := range p.providers {
-			s := &stream{record: &record{home: provider == int(v.site)}, batches: make(chan [][]byte, maxQueuedBatches), hangUp: func() {}}
-			v.streams[provider] = &modelSite{stream: s}
-			d.handle(0, event{opened: s})
+			v.streams[provider] = newModelSite("", provider == int(v.site))
+			d.Handle(0, Event{Opened: v.streams[provider].Stream})
 		}
 		p.validators = append(p.validators, v)
 	}
@@ -61,11 +61,11 @@ func newPeak(perSite int, busy float64) *peak {
 }
 
 func (p *peak) run(length time.Duration, perTick int) {
-	for end := p.now + length; p.now < end; p.now += batchInterval {
+	for end := p.now + length; p.now < end; p.now += TickInterval {
 		for provider, d := range p.providers {
 			for range perTick {
 				born := p.now
-				d.accept([]*payment{{raw: ordinary, born: born, deadline: never, settledAt: never, alarmIndex: noAlarm, done: func(Result) {
+				d.Accept([]*Payment{{raw: ordinary, born: born, deadline: Never, settledAt: Never, alarmIndex: noAlarm, done: func(api.Result) {
 					p.waits[int(born/time.Second)] = append(p.waits[int(born/time.Second)], p.now-born)
 				}}})
 			}
@@ -74,7 +74,7 @@ func (p *peak) run(length time.Duration, perTick int) {
 					p.serve(v, protocol.Site(provider))
 				}
 			}
-			d.tick(p.now)
+			d.Tick(p.now)
 		}
 	}
 }
@@ -84,17 +84,18 @@ func (p *peak) serve(v *peakValidator, provider protocol.Site) {
 	s, response := v.streams[provider], new(api.SubmitStreamResponse)
 	s.heard.Store(int64(p.now))
 	for len(s.batches) > 0 {
-		for range <-s.batches {
+		for range (<-s.batches).Payments {
 			v.busyUntil = max(v.busyUntil, p.now) + v.workTime
 			s.held = append(s.held, modelCopy{number: s.received, checked: v.busyUntil + oneWay(provider, v.site) + oneWay(v.site, p.leader)})
 			s.received, p.verified = s.received+1, p.verified+1
 		}
 	}
+	response.Received = s.received
 	back := consensus + oneWay(p.leader, v.site) + oneWay(v.site, provider)
 	for ; len(s.held) > 0 && max(s.held[0].checked, p.leadsFrom)+back <= p.now; s.held = s.held[1:] {
 		response.Numbers, response.Reasons = append(response.Numbers, s.held[0].number), append(response.Reasons, settled)
 	}
-	p.providers[provider].handle(p.now, event{from: s.stream, response: response})
+	p.providers[provider].Handle(p.now, Event{From: s.Stream, Response: response})
 }
 
 func TestProvidersShareTheSurvivingValidators(t *testing.T) {

@@ -1,0 +1,96 @@
+package sender
+
+import (
+	"math"
+	"time"
+
+	"kestrel.example/kestrel/api"
+)
+
+// What a final answer earns, in resends.
+const (
+	// Any answer earns a little, so that old payments keep a share of a full cluster.
+	anyEarns = 0.25
+	// The answer to a retry earns more than one while the cluster has room, so the backlog speeds up.
+	retryEarnsMost = 1.5
+)
+
+// A budget bounds all the copies that are sent after a payment's first, probes apart.
+//
+// Back-off alone cannot serve both a failover and a long outage: a million payments
+// that each retry twice a second are a retry storm. So resends are earned by final
+// answers, which show that there is room. A resend that is refused earns nothing.
+//
+// The payments that were at a lost validator cannot wait for that, since no answer comes until
+// they have moved. They borrow, up to what was offered in the last [briefTrouble], and later answers repay it.
+type budget struct {
+	minPerSecond float64
+	backlogs     []*backlog // one for each reason
+	gauge        gauge
+
+	offered  float64 // payments accepted, forgotten over briefTrouble
+	borrowed float64
+	trickle  float64 // what minPerSecond has given and is not yet dealt out
+	turn     int
+}
+
+func (u *budget) backlogFor(now time.Duration, reason api.Reason) *backlog {
+	for _, b := range u.backlogs {
+		if b.reason == reason {
+			return b
+		}
+	}
+	u.backlogs = append(u.backlogs, &backlog{reason: reason, began: now})
+	return u.backlogs[len(u.backlogs)-1]
+}
+
+func (u *budget) mayBorrow() bool {
+	return u.borrowed < max(u.offered, u.minPerSecond*briefTrouble.Seconds())
+}
+
+// earn takes a payment's final answer. If the payment came from a backlog, it earns for that one. Otherwise
+// the backlogs that are in use share what it earns, and if there are none it repays what was borrowed.
+func (u *budget) earn(now time.Duration, p *Payment) {
+	if p.backlog != nil {
+		p.backlog.earn(now, 1, true, &u.gauge)
+		return
+	}
+	inUse := 0
+	for _, b := range u.backlogs {
+		if b.inUse(now) {
+			inUse++
+		}
+	}
+	for _, b := range u.backlogs {
+		if b.inUse(now) {
+			b.earn(now, 1/float64(inUse), false, &u.gauge)
+		}
+	}
+	if inUse == 0 {
+		u.repay(anyEarns)
+	}
+}
+
+func (u *budget) repay(resends float64) { u.borrowed = max(u.borrowed-resends, 0) }
+
+// release passes each backlog's share of a tick to send. What they cannot use repays what was borrowed.
+func (u *budget) release(now, elapsed time.Duration, send func(q *queue, limit int) int) {
+	u.offered *= math.Exp(-elapsed.Seconds() / briefTrouble.Seconds())
+	u.trickle += u.minPerSecond * elapsed.Seconds()
+	left := int(u.trickle)
+	u.trickle -= float64(left)
+	waiting := 0
+	for _, b := range u.backlogs {
+		waiting += min(b.size(), 1)
+	}
+	u.turn++
+	for i := range u.backlogs {
+		b, share := u.backlogs[(u.turn+i)%len(u.backlogs)], 0
+		if b.size() > 0 {
+			share = (left + waiting - 1) / waiting
+			left, waiting = left-share, waiting-1
+		}
+		b.release(now, share+b.allowance(elapsed), send)
+	}
+	u.repay(float64(left))
+}

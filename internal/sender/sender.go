@@ -1,0 +1,311 @@
+// Package sender decides where and when a provider's client sends each payment.
+//
+// It only ever repeats the bytes that it was given, and finishes each payment exactly
+// once. It starts no goroutine and reads no clock, so the simulator can run it too. Three
+// rules keep it from adding to any trouble:
+//
+//   - Validators are chosen by how soon they answer the same payment (routing.go).
+//   - No more is on its way than the provider's own link delivers promptly, so a payment's
+//     wait is timed from about when it left (window.go). The rest wait here, oldest first.
+//   - Every copy after a payment's first comes out of one budget, which final answers fill (budget.go).
+package sender
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"kestrel.example/kestrel/api"
+	"kestrel.example/kestrel/money"
+)
+
+// TickInterval is how long payments gather before they are sent. It is also the precision of deadlines.
+const TickInterval = 5 * time.Millisecond
+
+// Limits are the only amounts that do not follow from the traffic. A simulation at a lower rate scales them.
+type Limits struct {
+	// A batch ends at whichever of these comes first. One batch may always be on its way.
+	BatchPayments, BatchBytes int
+	// MinResendsPerSecond are sent even when none is earned, to find out when the trouble ends.
+	MinResendsPerSecond float64
+}
+
+// DefaultLimits are those of a real client.
+var DefaultLimits = Limits{BatchPayments: 512, BatchBytes: 256 << 10, MinResendsPerSecond: 1000}
+
+// Counters may be read by any goroutine. Whoever hands over a payment adds it to the first two.
+type Counters struct {
+	Pending, PendingBytes    atomic.Int64
+	Copies, TryAgains, Moved atomic.Uint64
+}
+
+// Random is a source such as a *rand.Rand.
+type Random interface{ Int64N(n int64) int64 }
+
+// A Sender is for one goroutine at a time. Its times are from any fixed start.
+type Sender struct {
+	router
+	limits   Limits
+	counters *Counters
+	lastTick time.Duration
+	excused  bool // the streams were not watched in the last tick
+
+	alarms alarms
+	moved  queue // taken off a stream, so older than any in fresh
+	fresh  queue
+	budget budget
+	window window
+
+	confirmed []byte // a payment for the next probe
+}
+
+// New returns a sender that has no stream yet.
+func New(limits Limits, counters *Counters, random Random) *Sender {
+	return &Sender{router: router{random: random}, limits: limits, counters: counters, budget: budget{minPerSecond: limits.MinResendsPerSecond}}
+}
+
+// Accept takes new payments, to be sent at the next tick.
+func (d *Sender) Accept(payments []*Payment) {
+	d.budget.offered += float64(len(payments))
+	for _, p := range payments {
+		switch {
+		case p.finished: // abandoned while in the inbox
+		case len(p.raw) > money.MaxPaymentBytes: // it could break the stream for the others
+			d.finish(p, api.Result{Reason: api.Reason_REASON_TOO_LARGE})
+		default:
+			d.alarms.set(p, Never)
+			d.fresh = append(d.fresh, p)
+		}
+	}
+}
+
+func (d *Sender) finish(p *Payment, result api.Result) {
+	if p.finished {
+		return
+	}
+	d.counters.PendingBytes.Add(-p.Bytes())
+	d.counters.Pending.Add(-1)
+	d.alarms.remove(p)
+	done := p.done
+	p.finished, p.raw, p.done, p.stream = true, nil, nil, nil
+	done(result)
+}
+
+// An Event is news for a sender. One of its first five fields is set.
+type Event struct {
+	Abandoned *Payment // by its caller
+	Opened    *Stream  // once it has been heard
+	Ended     *Stream
+	Retired   *Validator // which the cluster no longer lists, once its streams have ended
+	From      *Stream
+	Response  *api.SubmitStreamResponse // with as many reasons as numbers
+}
+
+// Handle takes an event.
+func (d *Sender) Handle(now time.Duration, e Event) {
+	d.now = now
+	switch {
+	case e.Abandoned != nil:
+		d.finish(e.Abandoned, e.Abandoned.latest)
+	case e.Ended != nil:
+		for p := e.Ended.older(Never); p != nil; p = e.Ended.older(Never) {
+			d.move(p)
+		}
+		d.remove(e.Ended)
+	case e.Retired != nil:
+		d.forget(e.Retired)
+	case e.Opened != nil:
+		d.add(e.Opened)
+	default:
+		received := e.Response.Received
+		for i, number := range e.Response.Numbers {
+			d.answered(e.From, number, api.Result{Reason: e.Response.Reasons[i], Site: e.From.site})
+			received = max(received, number+1)
+		}
+		d.window.delivered += float64(e.From.transit.arrived(now, received))
+	}
+}
+
+// Close finishes every payment with the latest that is known of it.
+func (d *Sender) Close() { d.expire(Never) }
+
+func (d *Sender) answered(s *Stream, number uint64, result api.Result) {
+	f := s.noteAnswered(number)
+	p := f.payment
+	if p == nil {
+		return
+	}
+	if !p.probe {
+		d.budget.gauge.observe(d.now, d.now-f.sent, result, p.refusals > 0)
+	}
+	if result.Confirmed() && d.now <= d.probeUntil && !p.finished && len(p.raw) <= maxProbeBytes {
+		d.confirmed = p.raw
+	}
+	if p.observe != nil {
+		p.observe(result)
+	}
+	s.record.answered(d.now, p, result)
+	if !result.WorthRetrying() {
+		p.settledAt = min(p.settledAt, d.now)
+		if !p.finished {
+			d.budget.earn(d.now, p)
+		}
+		d.finish(p, result)
+		return
+	}
+	d.counters.TryAgains.Add(1)
+	if !s.carries(p, number) {
+		return
+	}
+	p.stream, p.latest, p.refusals = nil, result, p.refusals+1
+	// The first time, the trouble may be that validator's alone.
+	if result.Reason == api.Reason_REASON_UNAVAILABLE && p.refusals == 1 && d.budget.mayBorrow() {
+		d.move(p)
+		return
+	}
+	d.budget.backlogFor(d.now, result.Reason).noteRefusal(d.now)
+	d.alarms.set(p, d.now+backOff(d.random, d.now-p.born))
+}
+
+// Tick sends what is due. Call it every [TickInterval].
+func (d *Sender) Tick(now time.Duration) {
+	elapsed := now - d.lastTick
+	d.now, d.lastTick = now, now
+	d.expire(now)
+	d.measure()
+	// After a stall, the readers get one tick in which to catch up.
+	d.excused = elapsed >= stallAfter && !d.excused
+	if !d.excused {
+		for _, s := range d.streams {
+			d.watch(s)
+		}
+	}
+	elapsed = min(elapsed, stallAfter)
+	d.window.measure(&d.router, elapsed, d.limits.BatchBytes)
+	slices.SortStableFunc(d.moved, func(a, b *Payment) int { return cmp.Compare(a.born, b.born) })
+	d.send(&d.moved, math.MaxInt, d.homeFirst)
+	// Retries go to any site, as the trouble may be at home.
+	d.budget.release(now, elapsed, func(q *queue, limit int) int { return d.send(q, limit, d.anywhere) })
+	d.send(&d.fresh, math.MaxInt, d.homeFirst)
+	d.window.warm(&d.router, d.limits.BatchBytes)
+	if d.now > d.probeUntil {
+		d.confirmed = nil
+	} else if d.now >= d.nextProbe {
+		d.sendProbe()
+	}
+}
+
+// expire handles the alarms up to a time: deadlines, and the ends of back-offs.
+func (d *Sender) expire(until time.Duration) {
+	for len(d.alarms) > 0 && d.alarms[0].alarm <= until {
+		p := d.alarms[0]
+		if p.deadline <= until {
+			d.finish(p, p.latest)
+			continue
+		}
+		d.alarms.set(p, Never)
+		d.budget.backlogFor(d.now, p.latest.Reason).add(d.now, p)
+	}
+}
+
+// watch takes the late payments off a stream that has fallen silent or far behind the others.
+func (d *Sender) watch(s *Stream) {
+	if s.dead(d.now) {
+		s.link.HangUp()
+	}
+	silent := s.silence(d.now) > SilentAfter
+	if silent {
+		s.record.fail(d.now)
+	}
+	switch excess := d.excess(s); {
+	case !silent && d.window.room <= 0: // the lag may be that of our own link, and a copy would only wait behind the rest
+		if excess > tolerance {
+			d.evacuate(s, Probation, silent)
+		}
+	case silent || excess > lateAfter:
+		d.evacuate(s, lateAfter, silent)
+	case excess > tolerance:
+		d.evacuate(s, urgentAfter, silent)
+	}
+}
+
+// evacuate moves the payments that have waited so long on a stream, if another can take them.
+// Once nothing more can be borrowed, those on a stream that is only slow are left to be answered there.
+func (d *Sender) evacuate(s *Stream, wait time.Duration, silent bool) {
+	if s.older(d.now-wait) == nil || d.anywhere() == nil {
+		return
+	}
+	for p := s.older(d.now - wait); p != nil && (silent || d.budget.mayBorrow()); p = s.older(d.now - wait) {
+		d.move(p)
+	}
+}
+
+// move gives up a payment's copy. Another is sent at once if the budget can lend it, and otherwise when it is earned.
+func (d *Sender) move(p *Payment) {
+	p.stream = nil
+	d.counters.Moved.Add(1)
+	if d.budget.mayBorrow() {
+		d.budget.borrowed++
+		d.moved = append(d.moved, p)
+		return
+	}
+	b := d.budget.backlogFor(d.now, api.Reason_REASON_UNAVAILABLE)
+	b.noteRefusal(d.now)
+	b.add(d.now, p)
+}
+
+// sendProbe probes with a payment that has just been confirmed, or failing that a late one.
+// The first is the better measure. Its copies wait for nothing but their validators, whereas
+// a slow copy of an open payment can catch up while the others wait for consensus.
+func (d *Sender) sendProbe() {
+	var p *Payment
+	if d.confirmed != nil {
+		p, d.confirmed = &Payment{raw: d.confirmed, repeat: true, finished: true, settledAt: Never}, nil
+	}
+	for _, s := range d.streams {
+		if late := s.older(d.now - lateAfter); p == nil && late != nil && !late.probe {
+			p = late
+		}
+	}
+	if p != nil {
+		d.counters.Copies.Add(uint64(d.probe(p)))
+	}
+}
+
+// send sends up to limit payments from q, as far as the window and the streams have room.
+// It returns what is left of the limit.
+func (d *Sender) send(q *queue, limit int, pick func() *Stream) int {
+	for limit > 0 && d.window.room > 0 && q.peek() != nil {
+		s := pick()
+		if s == nil {
+			break
+		}
+		limit -= d.sendBatch(s, q, min(limit, d.limits.BatchPayments))
+	}
+	return limit
+}
+
+func (d *Sender) sendBatch(s *Stream, q *queue, limit int) int {
+	batch := &api.SubmitStreamRequest{Payments: make([][]byte, 0, min(limit, len(*q)))}
+	for size := 0; len(batch.Payments) < limit && size < d.limits.BatchBytes; q.drop() {
+		p := q.peek()
+		if p == nil {
+			break
+		}
+		p.stream, p.number = s, s.noteSent(d.now, p)
+		age := d.now - p.born
+		if age > tolerance { // any before it in the batch whose ages were left out are new
+			batch.AgesMs = append(batch.AgesMs, make([]uint32, len(batch.Payments)-len(batch.AgesMs))...)
+		}
+		if age > tolerance || len(batch.AgesMs) > 0 {
+			batch.AgesMs = append(batch.AgesMs, uint32(min(age.Milliseconds(), math.MaxUint32)))
+		}
+		batch.Payments = append(batch.Payments, p.raw)
+		size += len(p.raw)
+	}
+	d.window.room -= s.send(d.now, batch)
+	d.counters.Copies.Add(uint64(len(batch.Payments)))
+	return len(batch.Payments)
+}

@@ -1,0 +1,105 @@
+package sender
+
+import (
+	"sync/atomic"
+	"time"
+
+	"kestrel.example/kestrel/api"
+)
+
+// A Link is the sending half of one open SubmitStream call. No method may block.
+type Link interface {
+	// HasRoom reports whether Send may be called.
+	HasRoom() bool
+	Send(*api.SubmitStreamRequest)
+	// HangUp ends the call, after which the sender is told that the stream has ended.
+	HangUp()
+}
+
+// A Stream is the sender's view of one open SubmitStream call.
+type Stream struct {
+	link   Link
+	site   string
+	record *Validator   // shared by all streams to its validator
+	heard  atomic.Int64 // when the last response came
+
+	transit transit
+	padded  int // the most padding that has been sent on it at once
+
+	copies     []sentCopy // from the oldest unanswered copy on
+	first      uint64     // the number of copies[0]
+	searched   uint64     // no copy before this number is still relied on
+	unanswered int
+}
+
+// NewStream returns a stream to a validator at a site.
+func NewStream(link Link, site string, v *Validator) *Stream {
+	return &Stream{link: link, site: site, record: v}
+}
+
+// Heard notes a response. Whatever reads the call should call it at once, from
+// any goroutine, so that a busy sender does not take the validator for silent.
+func (s *Stream) Heard(now time.Duration) { s.heard.Store(int64(now)) }
+
+// A sentCopy is one copy of a payment. Its payment is nil once it is answered.
+type sentCopy struct {
+	payment *Payment
+	sent    time.Duration
+}
+
+func (s *Stream) silence(now time.Duration) time.Duration { return now - time.Duration(s.heard.Load()) }
+
+func (s *Stream) canSend(now time.Duration) bool {
+	return s.silence(now) <= SilentAfter && s.link.HasRoom()
+}
+
+// noteSent notes that a copy of p is being sent, and returns its number.
+func (s *Stream) noteSent(now time.Duration, p *Payment) uint64 {
+	s.copies = append(s.copies, sentCopy{p, now})
+	s.unanswered++
+	return s.first + uint64(len(s.copies)) - 1
+}
+
+// send hands the link the copies that have been noted since the last call.
+func (s *Stream) send(now time.Duration, batch *api.SubmitStreamRequest) (bytes int) {
+	for _, raw := range batch.Payments {
+		bytes += len(raw)
+	}
+	s.transit.add(now, s.first+uint64(len(s.copies)), bytes)
+	s.link.Send(batch)
+	return bytes
+}
+
+// noteAnswered returns the copy that an answer is for, which is empty if there is none.
+func (s *Stream) noteAnswered(number uint64) sentCopy {
+	i := number - s.first
+	if i >= uint64(len(s.copies)) || s.copies[i].payment == nil {
+		return sentCopy{}
+	}
+	f := s.copies[i]
+	s.copies[i].payment = nil
+	s.unanswered--
+	for len(s.copies) > 0 && s.copies[0].payment == nil {
+		s.copies, s.first = s.copies[1:], s.first+1
+	}
+	return f
+}
+
+// carries reports whether this copy of p is the one that is relied on.
+func (s *Stream) carries(p *Payment, number uint64) bool { return p.stream == s && p.number == number }
+
+// older returns the oldest payment that relies on this stream if it was sent before a time, or else nil.
+func (s *Stream) older(than time.Duration) *Payment {
+	for s.searched = max(s.searched, s.first); s.searched < s.first+uint64(len(s.copies)); s.searched++ {
+		if f := s.copies[s.searched-s.first]; f.sent >= than {
+			break
+		} else if f.payment != nil && s.carries(f.payment, s.searched) {
+			return f.payment
+		}
+	}
+	return nil
+}
+
+func (s *Stream) dead(now time.Duration) bool {
+	return s.silence(now) > Probation || len(s.copies) > 0 && now-s.copies[0].sent > overdueAfter
+}

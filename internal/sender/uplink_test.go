@@ -1,0 +1,174 @@
+package sender
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/api"
+)
+
+// An uplink carries all of a provider's streams, and gives each that has anything to send an equal share.
+type uplink struct {
+	bytesPerSecond int
+	credit         map[*modelSite]int
+	carried, turn  int
+}
+
+// thinModel has three validators at each site, behind an uplink.
+func thinModel(bytesPerSecond int) *model {
+	m := newModel()
+	for i := range 10 {
+		m.addValidator(m.sites[i%5].site)
+	}
+	m.uplink = &uplink{bytesPerSecond: bytesPerSecond, credit: map[*modelSite]int{}}
+	return m
+}
+
+// share deals out one tick's bytes.
+func (u *uplink) share(sites []*modelSite) {
+	const packet = 1500
+	for left, busy := u.bytesPerSecond/int(time.Second/TickInterval), true; left > 0 && busy; {
+		busy = false
+		for range sites {
+			u.turn++
+			s := sites[u.turn%len(sites)]
+			if left == 0 {
+				u.turn--
+				return
+			}
+			if u.credit[s] < s.backedUp() {
+				n := min(packet, left, s.backedUp()-u.credit[s])
+				u.credit[s], u.carried, left, busy = u.credit[s]+n, u.carried+n, left-n, true
+			}
+		}
+	}
+}
+
+func sizeOf(batch *api.SubmitStreamRequest) int {
+	size := len(batch.Padding)
+	for _, raw := range batch.Payments {
+		size += len(raw)
+	}
+	return size
+}
+
+// backedUp moves batches to a socket's buffer, and returns how many bytes that holds.
+func (s *modelSite) backedUp() int {
+	const bufferBytes = 4 << 20
+	for s.buffered < bufferBytes && len(s.batches) > 0 {
+		batch := <-s.batches
+		s.socket, s.buffered = append(s.socket, batch), s.buffered+sizeOf(batch)
+	}
+	return s.buffered
+}
+
+// read returns the next batch that has reached a site, or nil.
+func (m *model) read(s *modelSite) *api.SubmitStreamRequest {
+	if m.uplink == nil && len(s.batches) > 0 {
+		return <-s.batches
+	}
+	if len(s.socket) == 0 || m.uplink.credit[s] < sizeOf(s.socket[0]) {
+		return nil
+	}
+	batch := s.socket[0]
+	s.socket, s.buffered = s.socket[1:], s.buffered-sizeOf(batch)
+	m.uplink.credit[s] -= sizeOf(batch)
+	return batch
+}
+
+var purchase = make([]byte, 400)
+
+// Trap 42: a provider's own full link looks like five slow sites.
+func TestTrap42ThinUplinkRecoversFromAnOutage(t *testing.T) {
+	const perSecond = 2000
+	for _, refusal := range []api.Reason{unavailable, stalled, 0} {
+		t.Run(fmt.Sprint(refusal), func(t *testing.T) {
+			m := thinModel(perSecond * len(purchase) * 24 / 10)
+			m.run(5*time.Second, perSecond, purchase)
+			working := m.judge
+			m.judge = func(string, []byte) api.Reason { return refusal }
+			m.run(25*time.Second, perSecond, purchase)
+			m.judge = working
+			m.run(55*time.Second, perSecond, purchase)
+			before, from := m.uplink.carried, m.clock
+			m.run(5*time.Second, perSecond, purchase)
+			load := float64(m.uplink.carried-before) / float64(5*perSecond*len(purchase))
+			m.run(time.Second, 0)
+			wait, _ := m.worst(t, purchase)
+			t.Logf("longest wait %v, %.2f copies a payment, and in the end %.2f times the usual load", wait, m.copiesPerPayment(), load)
+			if m.expectPromptFrom(t, from, from+5*time.Second); load > 1.05 || wait > 55*time.Second {
+				t.Error("it did not recover")
+			}
+		})
+	}
+}
+
+func TestBurstThatFillsTheUplinkIsSentOnceAndOldestFirst(t *testing.T) {
+	const perSecond = 5000 // that the link can carry
+	m := thinModel(perSecond * len(purchase))
+	m.run(time.Second, 10*perSecond, purchase)
+	m.run(11*time.Second, 0)
+	m.expectWithin(t, purchase, 10*time.Second)
+	if copies := m.copiesPerPayment(); copies > 1.05 {
+		t.Errorf("sent %.2f copies of each payment", copies)
+	}
+	results := m.results[0]
+	if late := slices.IndexFunc(results[len(results)/2:], func(r modelResult) bool { return r.at-r.wait < time.Minute+250*time.Millisecond }); late >= 0 {
+		t.Error("one of the first quarter of the payments was in the last half to settle")
+	}
+}
+
+// Each validator in turn breaks its connection before it answers.
+func TestBrokenConnectionsDoNotMultiplyTheLoad(t *testing.T) {
+	m := newModel()
+	m.judge = func(string, []byte) api.Reason { return 0 }
+	for i := range 100 {
+		m.run(100*time.Millisecond, 5000, ordinary)
+		broken := m.sites[0]
+		m.sites = m.sites[1:]
+		m.Handle(m.clock, Event{Ended: broken.Stream})
+		m.Handle(m.clock, Event{Retired: broken.record})
+		m.addValidator(string(rune('a' + i%5)))
+	}
+	if copies := m.counters.Copies.Load(); copies > 50_000*3/2 {
+		t.Errorf("sent %d copies of 50000 payments", copies)
+	}
+}
+
+func TestMovedPaymentsCarryTheirAgesOldestFirst(t *testing.T) {
+	m := newModel()
+	m.run(time.Second, 1000, ordinary)
+	m.sites[0].silent = true
+	var ages []uint32
+	for end := m.clock + time.Second; len(ages) < 50 && m.clock < end; {
+		m.run(TickInterval, 1000, ordinary)
+		for _, s := range m.sites[1:] {
+			for len(s.batches) > 0 {
+				if batch := <-s.batches; len(batch.AgesMs) == len(batch.Payments) {
+					ages = append(ages, batch.AgesMs...)
+				}
+			}
+		}
+	}
+	if len(ages) < 50 || ages[0] < uint32(SilentAfter.Milliseconds()) || ages[0] != slices.Max(ages) {
+		t.Errorf("the ages are %v", ages)
+	}
+}
+
+func TestOnlyABusyProviderWarmsItsSpareStreamsAndOnlyOnce(t *testing.T) {
+	for perSecond, want := range map[int]bool{200: false, 20_000: true} {
+		m := thinModel(100 << 20)
+		m.run(10*time.Second, perSecond, purchase)
+		for _, s := range m.sites {
+			if warmed := s.padded > 0; warmed != (want && s.site != "a") {
+				t.Errorf("at %d a second, a stream to site %s got %d bytes of padding", perSecond, s.site, s.padded)
+			}
+		}
+		before := m.uplink.carried
+		if m.run(5*time.Second, perSecond, purchase); m.uplink.carried-before != 5*perSecond*len(purchase) {
+			t.Errorf("at %d a second, it is still sending padding", perSecond)
+		}
+	}
+}

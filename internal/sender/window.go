@@ -1,0 +1,88 @@
+package sender
+
+import (
+	"math"
+	"time"
+
+	"kestrel.example/kestrel/api"
+)
+
+// A transit holds the batches that one stream has sent and its validator has not yet read.
+type transit struct {
+	batches   []sentBatch
+	bytes     int
+	roundTrip time.Duration // the least time in which it has learnt that a batch was read, or 0
+}
+
+type sentBatch struct {
+	end   uint64 // the number after its last copy's
+	bytes int
+	sent  time.Duration
+}
+
+func (t *transit) add(now time.Duration, end uint64, bytes int) {
+	t.batches, t.bytes = append(t.batches, sentBatch{end, bytes, now}), t.bytes+bytes
+}
+
+// arrived notes that the validator has read so many copies, and returns the bytes that this is news of.
+func (t *transit) arrived(now time.Duration, copies uint64) (bytes int) {
+	for ; len(t.batches) > 0 && t.batches[0].end <= copies; t.batches = t.batches[1:] {
+		bytes += t.batches[0].bytes
+		took := now - t.batches[0].sent
+		if t.roundTrip == 0 || took < t.roundTrip {
+			t.roundTrip = took
+		}
+	}
+	t.bytes -= bytes
+	return bytes
+}
+
+// A window bounds the bytes that are on their way to all validators together.
+//
+// The provider's own link is in every path. If more were put on it than it can carry, every
+// validator would look slow, and payments would be sent again over the same full link. So the
+// window is the most that has lately been delivered in a round trip plus [lateAfter]. While the link
+// has room, that grows much as TCP's does. Once it is full, nothing waits on it long enough to be moved.
+type window struct {
+	delivered float64 // bytes, forgotten over that time
+	size      float64 // the peak of delivered, forgotten over pathMemory
+	room      int     // for the rest of this tick
+	nextWarm  time.Duration
+}
+
+// measure renews the room. What waits at a validator that is being avoided is that validator's trouble, and does not count.
+func (w *window) measure(r *router, elapsed time.Duration, least int) {
+	var roundTrip time.Duration
+	onTheirWay := 0
+	for _, s := range r.streams {
+		if s.transit.bytes > 0 && r.excess(s) <= tolerance {
+			onTheirWay, roundTrip = onTheirWay+s.transit.bytes, max(roundTrip, s.transit.roundTrip)
+		}
+	}
+	w.size = max(w.size*math.Exp(-elapsed.Seconds()/pathMemory.Seconds()), w.delivered)
+	w.delivered *= math.Exp(-elapsed.Seconds() / (roundTrip + lateAfter).Seconds())
+	w.room = max(int(w.size), least) - onTheirWay
+}
+
+// warm sends padding on one spare stream, if its share of the window has outgrown what it has
+// carried. A new connection takes several round trips to reach its speed, which a failover cannot spare.
+func (w *window) warm(r *router, batchBytes int) {
+	if r.now < w.nextWarm || r.now <= r.probeUntil || w.size < float64(batchBytes) {
+		return
+	}
+	w.nextWarm = r.now + lateAfter
+	spare := 0
+	for _, s := range r.streams {
+		if !s.record.home {
+			spare++
+		}
+	}
+	for _, s := range r.streams {
+		share := min(int(w.size)/max(spare, 1), batchBytes)
+		if !s.record.home && s.canSend(r.now) && share > 2*s.padded && share <= w.room {
+			s.padded = share
+			s.link.Send(&api.SubmitStreamRequest{Padding: make([]byte, share)})
+			return
+		}
+	}
+}
