@@ -52,3 +52,7 @@ The same benchmark as before, on a machine that seven other jobs were using. Med
 |---|---|---|---|---|---|
 | 8 shared cores at a load of 45 to 68, `reference`, 20 s spells | 1,000,000 | 156 / 126 | 169 / 145 | **487 / 781** | **Failed:** while merging, it may take twice as long. |
 | 8 cores of its own, no delay, 8 s spells | 300,000 | 50 / 69 | 59 / 93 | 60 / 91 | Passed. |
+| 8 cores of its own, no delay, 6 s spells | 1,000,000 | 47 / 64 | 51 / 68 | 68 / 107 | Within every limit on time. Our turn on those cores ended during the last payout, which is not judged. |
+
+The failed run's cores were shared with about twice as many busy threads as the machine has cores, and the two merchants are timed minutes apart.
+It has not been repeated on `reference` with cores of its own, for which it takes too long.

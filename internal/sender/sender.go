@@ -289,7 +289,7 @@ func (d *Sender) send(q *queue, limit int, pick func() *Stream) int {
 
 func (d *Sender) sendBatch(s *Stream, q *queue, limit int) int {
 	batch := &api.SubmitStreamRequest{Payments: make([][]byte, 0, min(limit, len(*q)))}
-	for size := 0; len(batch.Payments) < limit && size < d.limits.BatchBytes; q.drop() {
+	for size := 0; len(batch.Payments) < limit && size < d.window.batchBytes(d.limits.BatchBytes); q.drop() {
 		p := q.peek()
 		if p == nil {
 			break

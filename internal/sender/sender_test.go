@@ -39,6 +39,7 @@ type modelSite struct {
 	socket   []*api.SubmitStreamRequest // behind an uplink
 	buffered int
 	silent   bool
+	deaf     bool          // it reads nothing from an uplink, but is still heard
 	delay    time.Duration // added to each answer
 	received uint64
 	held     []modelCopy

@@ -69,7 +69,7 @@ func (m *model) read(s *modelSite) *api.SubmitStreamRequest {
 	if m.uplink == nil && len(s.batches) > 0 {
 		return <-s.batches
 	}
-	if len(s.socket) == 0 || m.uplink.credit[s] < sizeOf(s.socket[0]) {
+	if s.deaf || len(s.socket) == 0 || m.uplink.credit[s] < sizeOf(s.socket[0]) {
 		return nil
 	}
 	batch := s.socket[0]
@@ -169,6 +169,30 @@ func TestOnlyABusyProviderWarmsItsSpareStreamsAndOnlyOnce(t *testing.T) {
 		before := m.uplink.carried
 		if m.run(5*time.Second, perSecond, purchase); m.uplink.carried-before != 5*perSecond*len(purchase) {
 			t.Errorf("at %d a second, it is still sending padding", perSecond)
+		}
+	}
+}
+
+// The other tests' payments are one byte each, so the window never holds them back.
+func TestWindowDoesNotHoldPaymentsBackFromOtherSites(t *testing.T) {
+	for name, harm := range map[string]func(*modelSite){
+		"home is silent":     func(s *modelSite) { s.silent = true },
+		"home stops reading": func(s *modelSite) { s.deaf = true },
+	} {
+		for _, harmed := range []int{1, 3} {
+			t.Run(fmt.Sprint(name, " at ", harmed), func(t *testing.T) {
+				m := thinModel(100 << 20)
+				m.run(2*time.Second, 34_000, purchase)
+				m.expectPromptFrom(t, time.Minute, time.Minute+time.Second)
+				for i := range harmed {
+					harm(m.sites[5*i])
+				}
+				began := m.clock
+				m.run(3*time.Second, 34_000, purchase)
+				m.run(time.Second, 0)
+				m.expectWithin(t, purchase, 800*time.Millisecond)
+				m.expectPromptFrom(t, began+time.Second, began+3*time.Second)
+			})
 		}
 	}
 }

@@ -50,18 +50,25 @@ type window struct {
 	nextWarm  time.Duration
 }
 
-// measure renews the room. What waits at a validator that is being avoided is that validator's trouble, and does not count.
+// measure renews the room. If far less is being delivered than the link has shown that it can carry,
+// then what waits for a validator that lags is that validator's trouble, and does not count.
 func (w *window) measure(r *router, elapsed time.Duration, least int) {
 	var roundTrip time.Duration
-	onTheirWay := 0
+	onTheirWay, linkIsBusy := 0, w.delivered > w.size/2
 	for _, s := range r.streams {
-		if s.transit.bytes > 0 && r.excess(s) <= tolerance {
+		if s.transit.bytes > 0 && (r.excess(s) <= tolerance || linkIsBusy && s.canSend(r.now)) {
 			onTheirWay, roundTrip = onTheirWay+s.transit.bytes, max(roundTrip, s.transit.roundTrip)
 		}
 	}
 	w.size = max(w.size*math.Exp(-elapsed.Seconds()/pathMemory.Seconds()), w.delivered)
 	w.delivered *= math.Exp(-elapsed.Seconds() / (roundTrip + lateAfter).Seconds())
 	w.room = max(int(w.size), least) - onTheirWay
+}
+
+// batchBytes bounds a batch. None of a batch counts as delivered until all of it is, so a window must hold many.
+func (w *window) batchBytes(most int) int {
+	const batchesInWindow = 16
+	return min(most, max(int(w.size), most)/batchesInWindow)
 }
 
 // warm sends padding on one spare stream, if its share of the window has outgrown what it has

@@ -32,14 +32,16 @@ type fakeCore struct {
 	mu      sync.Mutex
 	rejects bool
 	retries int
+	ages    []time.Duration // of each swap, in the order submitted
 	settled map[protocol.Ref]bool
 	unspent map[protocol.Hash]bool
 }
 
-func (c *fakeCore) Submit(swaps []protocol.Swap, reply func(int, protocol.Answer), retried func(i, retries int)) {
+func (c *fakeCore) Submit(swaps []protocol.Swap, age time.Duration, reply func(int, protocol.Answer), retried func(i, retries int)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for i := len(swaps) - 1; i >= 0; i-- { // replies need not be in order
+		c.ages = append(c.ages, age)
 		if c.retries > 0 {
 			retried(i, c.retries)
 		}
