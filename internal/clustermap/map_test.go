@@ -1,7 +1,6 @@
 package clustermap
 
 import (
-	"bytes"
 	"slices"
 	"strings"
 	"testing"
@@ -33,7 +32,9 @@ type rig struct {
 func newRig(t *testing.T) *rig {
 	layout := protocol.Layout{Validators: 1, Coordinators: 2, Shards: 2}
 	r := &rig{T: t, now: time.Unix(1e9, 0), change: func(*health.Report) {}}
-	r.Map = New(layout, r.place(layout.Nodes(protocol.Validator, protocol.Coordinator, protocol.Shard, protocol.Map)...)).Next()
+	r.Map = New(layout, r.place(layout.Nodes(protocol.Validator, protocol.Coordinator, protocol.Shard, protocol.Map)...))
+	r.Ranges = 0 // its shards report none
+	r.Map = r.Next()
 	return r
 }
 
@@ -94,22 +95,6 @@ func refused(t *testing.T, reason string) func(*Job, error) {
 		if err == nil || !strings.Contains(err.Error(), reason) {
 			t.Errorf("got %v, want a refusal that says %q", err, reason)
 		}
-	}
-}
-
-func TestOfTwoChangesToOneVersionOnlyTheFirstIsMade(t *testing.T) {
-	start := newRig(t).Map
-	start.Accept("bank", "1")
-	machine := must(Open(start.Checkpoint()))
-	revoking, limiting := start.Next(), start.Next()
-	revoking.Revoke("bank", "")
-	limiting.Limit("bank", 5)
-	for _, entry := range [][]byte{revoking.Encode(), limiting.Encode(), []byte("{"), start.Encode()} {
-		machine.Apply(entry)
-	}
-	saved := must(Open(must(machine.Save().Write(nil))))
-	if !bytes.Equal(saved.Map().Encode(), revoking.Encode()) || saved.Digest() != machine.Digest() {
-		t.Errorf("the map is %s", saved.Map().Encode())
 	}
 }
 

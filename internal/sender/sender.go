@@ -271,6 +271,9 @@ func (d *Sender) sendProbe() {
 	}
 	if p != nil {
 		d.counters.Copies.Add(uint64(d.probe(p)))
+		if d.window.room <= 0 { // a probe takes longer than this to get through a full link, and takes payments' room
+			d.nextProbe = max(d.nextProbe, d.now+lateAfter)
+		}
 	}
 }
 
