@@ -8,6 +8,7 @@ package api
 //go:generate go -C ../tools tool buf generate ../proto --template ../proto/buf.gen.yaml
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"math"
 	"time"
@@ -23,6 +24,17 @@ const (
 
 // HeartbeatInterval is the longest that a live server leaves a stream silent.
 const HeartbeatInterval = 100 * time.Millisecond
+
+// TicketPrefix begins every ticket.
+const TicketPrefix = "kestrel-ticket-"
+
+// Ticket returns the name that a provider offers as one more application protocol (ALPN) in its TLS
+// handshake, given its certificate's serial in lower-case hexadecimal without leading zeros. With it, a validator can tell
+// the provider's first packet from a flood at the same address. It opens nothing: a thief can only crowd out its holder.
+func Ticket(serial string) string {
+	sum := sha256.Sum256([]byte(TicketPrefix + serial))
+	return fmt.Sprintf("%s%x", TicketPrefix, sum[:16])
+}
 
 // reasonsPerAnswer is the span of reason numbers that belongs to each answer.
 const reasonsPerAnswer = 100

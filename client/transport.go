@@ -56,6 +56,16 @@ func validatorsOnly(given *tls.Config) *tls.Config {
 	return config
 }
 
+// offerTicket adds the ticket of the caller's certificate to a handshake: see [api.Ticket].
+func offerTicket(config *tls.Config) {
+	for _, pair := range config.Certificates {
+		leaf, err := x509.ParseCertificate(slices.Concat(pair.Certificate[:min(len(pair.Certificate), 1)]...))
+		if err == nil {
+			config.NextProtos = []string{"h2", api.Ticket(leaf.SerialNumber.Text(16))}
+		}
+	}
+}
+
 // distant is the key of a context's value that says whether a connection is a spare one to another site.
 type distant struct{}
 
@@ -83,6 +93,7 @@ func newTransport(config Config) *http.Transport {
 		Protocols:           new(http.Protocols),
 		HTTP2:               &http.HTTP2Config{SendPingTimeout: connectTimeout, PingTimeout: connectTimeout},
 	}
+	offerTicket(t.TLSClientConfig)
 	t.Protocols.SetHTTP2(true)
 	return t
 }

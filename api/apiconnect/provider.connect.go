@@ -49,7 +49,7 @@ const (
 
 // ProviderServiceClient is a client for the kestrel.v1.ProviderService service.
 type ProviderServiceClient interface {
-	// Info describes the network. It needs no majority, and any role may call it.
+	// Info describes the network. It needs no majority, and an auditor may call it too.
 	Info(context.Context, *connect.Request[api.InfoRequest]) (*connect.Response[api.InfoResponse], error)
 	// Submit settles one payment. Sending it again, to any site, is always safe.
 	Submit(context.Context, *connect.Request[api.SubmitRequest]) (*connect.Response[api.SubmitResponse], error)
@@ -149,7 +149,7 @@ func (c *providerServiceClient) Coins(ctx context.Context, req *connect.Request[
 
 // ProviderServiceHandler is an implementation of the kestrel.v1.ProviderService service.
 type ProviderServiceHandler interface {
-	// Info describes the network. It needs no majority, and any role may call it.
+	// Info describes the network. It needs no majority, and an auditor may call it too.
 	Info(context.Context, *connect.Request[api.InfoRequest]) (*connect.Response[api.InfoResponse], error)
 	// Submit settles one payment. Sending it again, to any site, is always safe.
 	Submit(context.Context, *connect.Request[api.SubmitRequest]) (*connect.Response[api.SubmitResponse], error)

@@ -36,8 +36,7 @@ func (e *endless) Read(p []byte) (int, error) {
 	return n, e.ctx.Err()
 }
 
-// elsewhere is the hostile provider's address. Until its handshake is done, nothing
-// tells a caller from a flood that comes from the same address.
+// elsewhere is the hostile provider's address, which honest ones share.
 var elsewhere = &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
 
 // hangUpAfter returns a transport like a client's, whose sockets are closed when ctx ends.
@@ -126,8 +125,8 @@ func (r *rig) abuses() []abuse {
 	}
 }
 
-// Two honest callers must have every payment confirmed at the first try. One shares the
-// attacker's address and is connected already. The other connects in the midst of each attack.
+// Two honest callers must have every payment confirmed at the first try. Both share the
+// attacker's address. One is connected already. The other connects in the midst of each attack.
 //
 // Set LIMIT=0 to give the provider no limit, or LIMIT=-1 to revoke it.
 func TestAbusiveProviderDoesNotStopAnother(t *testing.T) {
@@ -157,7 +156,7 @@ func TestAbusiveProviderDoesNotStopAnother(t *testing.T) {
 		}
 		var slowest time.Duration
 		var peak int64
-		honest := []*http.Client{neighbour, r.http("")}
+		honest := []*http.Client{neighbour, {Timeout: 20 * time.Second, Transport: hangUpAfter(ctx, r.http(""))}}
 		for n, coin := range coins[30*i:][:30] {
 			time.Sleep(100 * time.Millisecond)
 			p := r.payment([]money.Coin{coin}, coin.Output)

@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"fmt"
 
+	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/internal/protocol"
 )
 
@@ -62,17 +63,21 @@ func (c *Credential) ServerConfig() *tls.Config {
 
 // ClientConfig accepts any node of the cluster that was certified for the host dialled.
 func (c *Credential) ClientConfig() *tls.Config {
-	return &tls.Config{
+	config := &tls.Config{
 		MinVersion:   tls.VersionTLS13,
 		Certificates: []tls.Certificate{c.pair},
 		RootCAs:      c.roots,
 	}
+	if c.Role == protocol.Provider {
+		config.NextProtos = []string{"http/1.1", api.Ticket(c.Serial)} // net/http adds "h2" if it will speak that
+	}
+	return config
 }
 
 // ClientConfigFor accepts one node only, at whatever address it is found.
 func (c *Credential) ClientConfigFor(want protocol.Node) *tls.Config {
 	config := c.ClientConfig()
-	config.ServerName = want.String()
+	config.ServerName, config.NextProtos = want.String(), nil
 	// A host could be named like a node, so the name check is not enough.
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		id, err := Peer(&state)

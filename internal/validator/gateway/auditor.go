@@ -30,7 +30,10 @@ type auditor struct {
 }
 
 func (a *auditor) RunAudit(ctx context.Context, _ *connect.Request[api.RunAuditRequest]) (*connect.Response[api.RunAuditResponse], error) {
+	call := callOf(ctx)
+	call.endBy(time.Time{}) // its body has been read, and an audit may rightly take minutes
 	result, err := a.run(ctx)
+	call.endBy(time.Now().Add(silenceTimeout))
 	if err != nil {
 		return nil, refusal(connect.CodeUnavailable, "the audit did not finish (%w): try again", err)
 	}

@@ -7,9 +7,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/api"
-	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/money"
 )
 
 // This file is the cost model. Whatever a provider makes the cluster do has a price,
@@ -52,53 +50,6 @@ func ageSurcharge(ref protocol.Ref, arrived time.Time) float64 {
 	return 0
 }
 
-// Dust is coins worth so little that making millions ties up no money to speak of.
-// Each takes memory in a shard until it is spent, so dust is rationed by the day.
-const (
-	dustBelow = 10 // minor units
-	// bulkDustBelow applies to a payment that adds mostly such coins, as no purchase or payroll does.
-	bulkDustBelow = 1000
-	// dustShare is the part of the shards' room that a provider may by default fill
-	// with dust in a day, at all validators together.
-	dustShare = 16
-	// bytesPerCoin is what a coin takes of a shard's memory limit, rounded well up.
-	bytesPerCoin = 64
-	// assumedShardBytes stands in for the memory limit of shards that have none.
-	assumedShardBytes = 8 << 30
-)
-
-func defaultDustPerDay(c *cluster.Cluster) float64 {
-	t := &c.Map().Topology
-	room := float64(len(t.Goal.Shards)) * float64(cmp.Or(c.Tunables.ShardMemoryLimitBytes, assumedShardBytes)) / bytesPerCoin
-	return room / dustShare / float64(len(t.Validators)*protocol.Sites)
-}
-
-// dustAdded returns how many more coins of dust a payment makes than it spends. One
-// that makes fewer earns no credit, since a replay of it would earn that again.
-func dustAdded(p *money.Payment) int {
-	if p.Kind == money.Mint {
-		return 0 // the issuer chose these coins, not the provider
-	}
-	added := len(p.Outputs) - len(p.Inputs)
-	inBulk := min(addedBelow(p, bulkDustBelow), added) - added/2 - 1
-	return max(addedBelow(p, dustBelow), inBulk)
-}
-
-// addedBelow returns how many more coins worth less than a value a payment makes than it spends, or 0.
-func addedBelow(p *money.Payment, value uint64) (coins int) {
-	for i := range p.Outputs {
-		if p.Outputs[i].Value < value {
-			coins++
-		}
-	}
-	for i := 0; i < len(p.Inputs) && coins > 0; i++ {
-		if p.Inputs[i].Value < value {
-			coins--
-		}
-	}
-	return coins
-}
-
 const (
 	// leastTraffic lets a provider with a very low limit still keep streams open and be refused.
 	leastTraffic = 64
@@ -119,18 +70,16 @@ type allowance struct {
 	limited bool
 	work    bucket // items and surcharges; when it is empty, items are refused
 	traffic bucket // when it is empty, the provider's connections are not read, and new ones are turned away
-	dust    bucket // in coins
 }
 
 // set applies a provider's limits. A rate of 0 is no limit.
-func (a *allowance) set(perSecond, dustPerDay float64, now time.Time) {
+func (a *allowance) set(perSecond float64, now time.Time) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.limited = perSecond > 0
 	a.work.set(perSecond, perSecond, now)
 	traffic := max(cmp.Or(perSecond, float64(runtime.GOMAXPROCS(0)*trafficPerCore)), leastTraffic)
 	a.traffic.set(traffic, traffic/4+trafficBurst, now)
-	a.dust.set(dustPerDay/(24*time.Hour).Seconds(), dustPerDay, now)
 }
 
 // takeItems pays for as many of n items as it can, and returns their number. An item
@@ -163,22 +112,6 @@ func (a *allowance) chargeTraffic(price float64, now time.Time) time.Duration {
 	a.traffic.spend(price, now)
 	seconds := max(-a.traffic.balance(now), 0) / a.traffic.perSecond
 	return min(time.Duration(seconds*float64(time.Second)), longestPause)
-}
-
-// takeDust reports whether a payment may add some dust; a negative number gives it
-// back. No payment gets more than half of what is left, so a wallet that makes dust
-// in bulk is stopped while its provider's other customers can still get small change.
-func (a *allowance) takeDust(coins int, now time.Time) bool {
-	if coins == 0 {
-		return true
-	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if coins > 0 && float64(coins) > a.dust.balance(now)/2 {
-		return false
-	}
-	a.dust.spend(float64(coins), now)
-	return true
 }
 
 // A bucket is a token bucket that can go into debt. The zero value is full.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"connectrpc.com/connect"
 
 	"kestrel.example/kestrel/api"
+	"kestrel.example/kestrel/api/apiconnect"
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/ops/pki"
 	"kestrel.example/kestrel/internal/protocol"
@@ -63,7 +65,7 @@ func TestAProviderPaysForWhatItCosts(t *testing.T) {
 			r.limit(1000, 0)
 			must(r.provider().Info(t.Context(), connect.NewRequest(&api.InfoRequest{})))
 			a, future := r.account(), time.Now().Add(time.Hour)
-			a.allowance.set(1000, 0, future) // nothing is refilled or forgotten before then
+			a.allowance.set(1000, future) // nothing is refilled or forgotten before then
 			r.queue.use(a, 0, future)
 			c.do(r)
 			a.allowance.mu.Lock()
@@ -91,18 +93,22 @@ func TestDustIsRationedAndOnlyWhatIsMadeCounts(t *testing.T) {
 	r := newRig(t)
 	r.limit(0, 1000)
 	const settled, limited = api.Reason_REASON_SETTLED, api.Reason_REASON_RATE_LIMITED
+	first := r.split(400, 1).Encode()
 	for i, step := range []struct {
 		payment []byte
 		want    api.Reason
 	}{
 		{forged(r.split(400, 1)), api.Reason_REASON_BAD_SIGNATURE},
 		{r.split(400, 1).Encode(), api.Reason_REASON_INPUT_ABSENT},
-		{r.split(400, 1).Encode(), settled},
-		{r.split(400, dustBelow-1).Encode(), limited},
-		{r.split(400, dustBelow).Encode(), settled}, // in bulk, so 199 of them count
-		{r.split(1000, bulkDustBelow-1).Encode(), limited},
-		{r.split(1000, bulkDustBelow).Encode(), settled},
-		{r.split(3, dustBelow).Encode(), settled},
+		{first, settled},
+		{first, settled}, // a copy adds nothing
+		{r.split(400, 9).Encode(), limited},
+		{r.split(400, 10).Encode(), limited},
+		{r.split(400, 1_000_000).Encode(), limited},
+		{r.split(202, 10).Encode(), settled},
+		{r.split(1000, 999).Encode(), limited},
+		{r.split(1000, 1000).Encode(), limited},
+		{r.split(3, 10).Encode(), settled},
 		{r.split(2, 7).Encode(), settled},
 	} {
 		r.core.mu.Lock()
@@ -112,8 +118,44 @@ func TestDustIsRationedAndOnlyWhatIsMadeCounts(t *testing.T) {
 			t.Errorf("payment %d got %v, want %v", i, got, step.want)
 		}
 	}
-	if got := r.Report().Providers[cluster.DefaultName].Dust; got != 400+199+2 {
+	if got := r.Report().Providers[cluster.DefaultName].Dust; got != 397+199 {
 		t.Errorf("the report shows %d coins of dust", got)
+	}
+}
+
+func TestPaymentThatIsToldToTryAgainIsChargedOnce(t *testing.T) {
+	r := newRig(t)
+	r.limit(0, 1000)
+	payroll := r.split(403, 50).Encode()
+	for _, answer := range []protocol.Answer{protocol.Unavailable, protocol.Overloaded, 0} {
+		r.core.mu.Lock()
+		r.core.tryAgain = answer
+		r.core.mu.Unlock()
+		for _, got := range r.streamAll([][]byte{payroll, payroll, payroll}) {
+			if got != reasons[cmp.Or(answer, protocol.Confirmed)] {
+				t.Errorf("got %v", got)
+			}
+		}
+	}
+	if got := r.streamAll([][]byte{r.split(303, 50).Encode()})[0]; got != api.Reason_REASON_SETTLED || r.account().ration.report() != 700 {
+		t.Errorf("half of the 600 that should be left got %v, and %d are counted", got, r.account().ration.report())
+	}
+}
+
+func TestOneProvidersDustLeavesAnothersPayrollAlone(t *testing.T) {
+	r := newRig(t)
+	r.limit(0, 1000)
+	for coins := 1024; coins > 0; coins /= 2 {
+		for r.streamAll([][]byte{r.split(coins, 5).Encode()})[0] == api.Reason_REASON_SETTLED && coins > 1+freeCoins {
+		}
+	}
+	path := r.cluster.CredentialPath(protocol.Provider, "bank")
+	r.issue("bank", path)
+	r.callers.reload()
+	bank := apiconnect.NewProviderServiceClient(r.httpClient(must(r.cluster.Credential(protocol.Provider, path))), r.url)
+	payroll, purchase := must(submit(t.Context(), bank, r.split(1024, 5).Encode())), must(submit(t.Context(), r.provider(), r.split(3, 1).Encode()))
+	if payroll.Reason != api.Reason_REASON_SETTLED || purchase.Reason != api.Reason_REASON_SETTLED || r.account().ration.report() > 1000 {
+		t.Errorf("another's payroll got %v, and its own purchase %v", payroll.Reason, purchase.Reason)
 	}
 }
 

@@ -29,12 +29,13 @@ type fakeCore struct {
 	shedPercent [2]atomic.Uint32  // by coordinator
 	audits      chan audit.Result // an audit fails if this is empty
 
-	mu      sync.Mutex
-	rejects bool
-	retries int
-	ages    []time.Duration // of each swap, in the order submitted
-	settled map[protocol.Ref]bool
-	unspent map[protocol.Hash]bool
+	mu       sync.Mutex
+	rejects  bool
+	tryAgain protocol.Answer // if set, the answer to every swap
+	retries  int
+	ages     []time.Duration // of each swap, in the order submitted
+	settled  map[protocol.Ref]bool
+	unspent  map[protocol.Hash]bool
 }
 
 func (c *fakeCore) Submit(swaps []protocol.Swap, age time.Duration, reply func(int, protocol.Answer), retried func(i, retries int)) {
@@ -44,6 +45,10 @@ func (c *fakeCore) Submit(swaps []protocol.Swap, age time.Duration, reply func(i
 		c.ages = append(c.ages, age)
 		if c.retries > 0 {
 			retried(i, c.retries)
+		}
+		if c.tryAgain != 0 {
+			reply(i, c.tryAgain)
+			continue
 		}
 		if c.rejects {
 			reply(i, protocol.InputAbsent)

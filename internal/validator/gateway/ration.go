@@ -1,0 +1,152 @@
+package gateway
+
+import (
+	"cmp"
+	"maps"
+	"sync"
+	"time"
+
+	"kestrel.example/kestrel/api"
+	"kestrel.example/kestrel/internal/ops/cluster"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/money"
+)
+
+// Each coin takes memory in a shard until it is spent, whatever it is worth. So the coins that a
+// provider adds in bulk, which the commands and metrics call dust, are rationed by the day.
+const (
+	// freeCoins is how many more coins than it spends any payment may make: enough for change and a fee.
+	freeCoins = 2
+	// dustShare is the part of the shards' room that a provider may by default fill
+	// with dust in a day, at all validators together.
+	dustShare = 16
+	// bytesPerCoin is what a coin takes of a shard's memory limit, rounded well up.
+	bytesPerCoin = 64
+	// assumedShardBytes stands in for the memory limit of shards that have none.
+	assumedShardBytes = 8 << 30
+
+	// maxOpenCharges bounds one provider's charged payments that have had no final answer here.
+	maxOpenCharges = 1 << 16
+	// askPatience is the longest that a payment waits to learn whether it is a copy of one that has settled.
+	// It outlasts a round of consensus. During an election the payment is better off waiting at the coordinator.
+	askPatience = 250 * time.Millisecond
+)
+
+func defaultDustPerDay(c *cluster.Cluster) float64 {
+	t := &c.Map().Topology
+	room := float64(len(t.Goal.Shards)) * float64(cmp.Or(c.Tunables.ShardMemoryLimitBytes, assumedShardBytes)) / bytesPerCoin
+	return room / dustShare / float64(len(t.Validators)*protocol.Sites)
+}
+
+// dustAdded returns how many coins a payment is charged for. A merge earns no credit: sent
+// to every validator at once, it would earn that at each.
+func dustAdded(p *money.Payment) int {
+	if p.Kind == money.Mint {
+		return 0 // the issuer chose these coins, not the provider
+	}
+	return max(len(p.Outputs)-len(p.Inputs)-freeCoins, 0)
+}
+
+// A ration is the dust that one provider may still add through this validator. A payment is
+// charged before it is submitted, and once however many of its copies are.
+type ration struct {
+	mu        sync.Mutex
+	coins     bucket
+	open      map[protocol.Tag]charge
+	swept     time.Time
+	confirmed uint64 // coins, for the report
+}
+
+type charge struct {
+	coins int
+	at    time.Time
+}
+
+func (r *ration) set(perDay float64, now time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.coins.set(perDay/(24*time.Hour).Seconds(), perDay, now)
+}
+
+// take reports whether a payment may add its dust. No payment gets more than half of what is left,
+// so a wallet that adds a thousand coins at a time is stopped while a small payroll still gets through.
+//
+// A charge that has had no final answer within the admission window is forgotten, and not given back.
+func (r *ration) take(tag protocol.Tag, coins int, now time.Time, window time.Duration) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if now.Sub(r.swept) > window {
+		maps.DeleteFunc(r.open, func(_ protocol.Tag, c charge) bool { return now.Sub(c.at) > window })
+		r.swept = now
+	}
+	if _, charged := r.open[tag]; charged {
+		return true
+	}
+	if float64(coins) > r.coins.balance(now)/2 || len(r.open) == maxOpenCharges {
+		return false
+	}
+	r.coins.spend(float64(coins), now)
+	r.open[tag] = charge{coins, now}
+	return true
+}
+
+// close ends a payment's charge, if it has one, with its final answer. A rejection gives the coins back.
+func (r *ration) close(tag protocol.Tag, answer protocol.Answer) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	c := r.open[tag]
+	delete(r.open, tag)
+	if answer == protocol.Confirmed {
+		r.confirmed += uint64(c.coins)
+	} else {
+		r.coins.spend(-float64(c.coins), c.at)
+	}
+}
+
+func (r *ration) report() uint64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.confirmed
+}
+
+// submitRationed submits payments that add dust. It first asks whether they have settled already, at any
+// validator, since a copy adds nothing. If copies were charged, one wallet could use up its provider's ration.
+func (g *Gateway) submitRationed(swaps []protocol.Swap, tickets []ticket) {
+	type outcome struct {
+		index  int
+		answer protocol.Answer
+	}
+	refs, outcomes := make([]protocol.Ref, len(swaps)), make(chan outcome, len(swaps))
+	for i := range swaps {
+		refs[i] = swaps[i].Ref
+	}
+	g.config.Core.Ask(refs, func(i int, a protocol.Answer) { outcomes <- outcome{i, a} })
+	known, patience := make([]protocol.Answer, len(swaps)), time.After(askPatience)
+gathering:
+	for range swaps {
+		select {
+		case o := <-outcomes:
+			known[o.index] = o.answer
+		case <-patience:
+			break gathering
+		}
+	}
+
+	now, window := time.Now(), time.Duration(g.config.Cluster.Genesis.AdmissionWindowSeconds)*time.Second
+	kept := 0
+	for i, t := range tickets {
+		account := t.job.flow.account
+		switch {
+		case known[i].Final() || known[i] == protocol.Pruned:
+			g.settled(t, refs[i], known[i])
+		case !account.ration.take(refs[i].Tag, t.dust, now, window):
+			g.countAwaited(t.job, -int(t.price()))
+			account.limited.Add(1)
+			t.answer(api.Reason_REASON_RATE_LIMITED)
+		default:
+			swaps[kept], tickets[kept] = swaps[i], t
+			kept++
+		}
+	}
+	g.submitByAge(swaps[:kept], tickets[:kept])
+}
