@@ -617,7 +617,7 @@ type SubmitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The canonical bytes of a signed payment.
 	Payment []byte `protobuf:"bytes,1,opt,name=payment,proto3" json:"payment,omitempty"`
-	// As ages_ms in SubmitStreamRequest.
+	// As in SubmitStreamRequest.
 	AgeMs         uint32 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -741,10 +741,9 @@ type SubmitStreamRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Canonical bytes. A stream's payments are numbered from 0, in the order sent.
 	Payments [][]byte `protobuf:"bytes,1,rep,name=payments,proto3" json:"payments,omitempty"`
-	// For each payment, how many milliseconds it has waited since its provider first had it.
-	// The oldest are settled first, but an age counts for one second at most. Leave the
-	// list empty if all are new.
-	AgesMs []uint32 `protobuf:"varint,2,rep,packed,name=ages_ms,json=agesMs,proto3" json:"ages_ms,omitempty"`
+	// How many milliseconds the oldest of them has waited since its provider first had it.
+	// The oldest are settled first, but an age counts for one second at most.
+	AgeMs uint32 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	// Ignored. A provider may send some on a spare connection, so that TCP has
 	// learnt the path's capacity before the connection is needed.
 	Padding       []byte `protobuf:"bytes,3,opt,name=padding,proto3" json:"padding,omitempty"`
@@ -789,11 +788,11 @@ func (x *SubmitStreamRequest) GetPayments() [][]byte {
 	return nil
 }
 
-func (x *SubmitStreamRequest) GetAgesMs() []uint32 {
+func (x *SubmitStreamRequest) GetAgeMs() uint32 {
 	if x != nil {
-		return x.AgesMs
+		return x.AgeMs
 	}
-	return nil
+	return 0
 }
 
 func (x *SubmitStreamRequest) GetPadding() []byte {
@@ -1277,10 +1276,10 @@ const file_kestrel_v1_provider_proto_rawDesc = "" +
 	"\x06answer\x18\x01 \x01(\x0e2\x12.kestrel.v1.AnswerR\x06answer\x12*\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x12.kestrel.v1.ReasonR\x06reason\x12\x16\n" +
 	"\x06detail\x18\x03 \x01(\tR\x06detail\x12\x0e\n" +
-	"\x02id\x18\x04 \x01(\tR\x02id\"d\n" +
+	"\x02id\x18\x04 \x01(\tR\x02id\"b\n" +
 	"\x13SubmitStreamRequest\x12\x1a\n" +
-	"\bpayments\x18\x01 \x03(\fR\bpayments\x12\x17\n" +
-	"\aages_ms\x18\x02 \x03(\rR\x06agesMs\x12\x18\n" +
+	"\bpayments\x18\x01 \x03(\fR\bpayments\x12\x15\n" +
+	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\x12\x18\n" +
 	"\apadding\x18\x03 \x01(\fR\apadding\"z\n" +
 	"\x14SubmitStreamResponse\x12\x18\n" +
 	"\anumbers\x18\x01 \x03(\x04R\anumbers\x12,\n" +

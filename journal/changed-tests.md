@@ -48,3 +48,5 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `changeAmidFaults`, in the chaos test | one outage during a move | the faults of any other change | Finding 30. | Stricter: a move now meets two lost sites, a lost majority and blackouts, though a fault is no longer always aimed at the moving site. |
 | the planted bug `moved-replica-keeps-its-identity` | | deleted | The code is deleted. | Sound: the code that it patched is gone, and a new host now gets its identity by the path that empty-disk-keeps-its-identity covers. |
 | `boot`, in the tests of `replica` | one function | two | So that a test can rename hosts. | Unchanged in effect. |
+| The client's model tests, from `TestHealthyTrafficStaysAtHomeAndIsSentOnce` to `TestProvidersShareTheSurvivingValidators` | in `client` | in `internal/sender` | The code has moved. | As strict: the same scenes, workloads and limits under new names, driven through the Link interface; the model validators also report how many copies they have read, as real ones now do. |
+| The gateway's `fakeCore`, and `imports_test.go` | | take an age; list `internal/sender` | The same. | As strict: they follow the new signature and the new package, and check the same things. |

@@ -14,12 +14,12 @@ validators look slow. It moved their payments, which no budget covered, onto the
   250 ms. The rest wait in the client, oldest first, where waiting makes nothing late.
 - **One budget.** Each reason for a refusal used to earn retries from every final answer, and had 1,000 a second besides. Now they share both. Moves used to be
   free. They now borrow, up to two seconds of traffic, since no answer can come until they have moved. Beyond that they wait their turn.
-- **Ages.** A payment that has waited says for how long. A validator believes one second at most, so a liar gets ahead only of payments that came in the second before.
+- **Ages.** A batch says how long its oldest payment has waited. We first sent a list of ages, which the reviewer showed could take 4 MiB to decode. A validator believes one second at most, so a liar gets ahead only of payments that came in the second before.
   We thought of charging an age against the provider's fair share, and did not: it would put an honest provider last just when its site had failed.
 - **Warm connections.** A busy client pads each spare connection once, with its share of the window, and asks for BBR on it.
 
 We kept the probes, and a queue for each reason with a quarter of a lasting backlog's room for its newest payments. With strictly the oldest first, payments for a stalled shard would take every
-retry. Routing has six constants, from which five more are derived. Before, it had those eleven and three more, each chosen by itself. The backlog's constants are as they were.
+retry. Routing has six constants, from which five more are derived. Before, it had those eleven and three more, each chosen by itself. One value changed: a silent stream is replaced after 4 s, and not 3. The backlog's constants are as they were.
 
 ## What failed
 

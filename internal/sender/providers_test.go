@@ -2,7 +2,6 @@ package sender
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -45,8 +44,9 @@ func oneWay(a, b protocol.Site) time.Duration {
 // newPeak makes validators that are so busy in calm, from 0 to 1.
 func newPeak(perSite int, busy float64) *peak {
 	p := &peak{leader: 2, waits: map[int][]time.Duration{}}
+	random := newRandom()
 	for provider := range p.providers {
-		p.providers[provider] = New(DefaultLimits, new(Counters), rand.New(rand.NewPCG(rand.Uint64(), 0)))
+		p.providers[provider] = New(DefaultLimits, new(Counters), random)
 	}
 	for i := range perSite * protocol.Sites {
 		v := &peakValidator{site: protocol.Site(i / perSite)}

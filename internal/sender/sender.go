@@ -54,6 +54,7 @@ type Sender struct {
 
 	alarms alarms
 	moved  queue // taken off a stream, so older than any in fresh
+	sorted int   // how many of those are known to be in order of age
 	fresh  queue
 	budget budget
 	window window
@@ -184,8 +185,11 @@ func (d *Sender) Tick(now time.Duration) {
 	}
 	elapsed = min(elapsed, stallAfter)
 	d.window.measure(&d.router, elapsed, d.limits.BatchBytes)
-	slices.SortStableFunc(d.moved, func(a, b *Payment) int { return cmp.Compare(a.born, b.born) })
+	if len(d.moved) > d.sorted {
+		slices.SortFunc(d.moved, func(a, b *Payment) int { return cmp.Compare(a.born, b.born) })
+	}
 	d.send(&d.moved, math.MaxInt, d.homeFirst)
+	d.sorted = len(d.moved)
 	// Retries go to any site, as the trouble may be at home.
 	d.budget.release(now, elapsed, func(q *queue, limit int) int { return d.send(q, limit, d.anywhere) })
 	d.send(&d.fresh, math.MaxInt, d.homeFirst)
@@ -298,13 +302,7 @@ func (d *Sender) sendBatch(s *Stream, q *queue, limit int) int {
 			break
 		}
 		p.stream, p.number = s, s.noteSent(d.now, p)
-		age := d.now - p.born
-		if age > tolerance { // any before it in the batch whose ages were left out are new
-			batch.AgesMs = append(batch.AgesMs, make([]uint32, len(batch.Payments)-len(batch.AgesMs))...)
-		}
-		if age > tolerance || len(batch.AgesMs) > 0 {
-			batch.AgesMs = append(batch.AgesMs, uint32(min(age.Milliseconds(), math.MaxUint32)))
-		}
+		batch.AgeMs = max(batch.AgeMs, uint32(min((d.now-p.born).Milliseconds(), math.MaxUint32)))
 		batch.Payments = append(batch.Payments, p.raw)
 		size += len(p.raw)
 	}

@@ -1,6 +1,8 @@
 package sender
 
 import (
+	"flag"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -70,8 +72,18 @@ type modelResult struct {
 	at, wait time.Duration
 }
 
+var seed = flag.Uint64("seed", rand.Uint64(), "the seed of the senders' choices")
+
+func newRandom() *rand.Rand { return rand.New(rand.NewPCG(*seed, 0)) }
+
+func TestMain(m *testing.M) {
+	if m.Run() != 0 {
+		fmt.Println("the senders' choices came from -seed", *seed)
+	}
+}
+
 func newModel() *model {
-	m := &model{Sender: New(DefaultLimits, new(Counters), rand.New(rand.NewPCG(rand.Uint64(), 0))), clock: time.Minute, results: make(map[byte][]modelResult)}
+	m := &model{Sender: New(DefaultLimits, new(Counters), newRandom()), clock: time.Minute, results: make(map[byte][]modelResult)}
 	m.judge = func(string, []byte) api.Reason { return settled }
 	for _, name := range []string{"a", "b", "c", "d", "e"} {
 		m.addValidator(name)

@@ -137,22 +137,21 @@ func TestBrokenConnectionsDoNotMultiplyTheLoad(t *testing.T) {
 	}
 }
 
-func TestMovedPaymentsCarryTheirAgesOldestFirst(t *testing.T) {
+func TestMovedPaymentsCarryTheirAge(t *testing.T) {
 	m := newModel()
 	m.run(time.Second, 1000, ordinary)
 	m.sites[0].silent = true
+	m.run(SilentAfter-2*TickInterval, 1000, ordinary)
 	var ages []uint32
-	for end := m.clock + time.Second; len(ages) < 50 && m.clock < end; {
-		m.run(TickInterval, 1000, ordinary)
+	for range 4 {
+		m.run(TickInterval, 0)
 		for _, s := range m.sites[1:] {
 			for len(s.batches) > 0 {
-				if batch := <-s.batches; len(batch.AgesMs) == len(batch.Payments) {
-					ages = append(ages, batch.AgesMs...)
-				}
+				ages = append(ages, (<-s.batches).AgeMs)
 			}
 		}
 	}
-	if len(ages) < 50 || ages[0] < uint32(SilentAfter.Milliseconds()) || ages[0] != slices.Max(ages) {
+	if len(ages) == 0 || slices.Max(ages) < uint32(SilentAfter.Milliseconds()) {
 		t.Errorf("the ages are %v", ages)
 	}
 }

@@ -25,6 +25,7 @@ func (t *transit) add(now time.Duration, end uint64, bytes int) {
 }
 
 // arrived notes that the validator has read so many copies, and returns the bytes that this is news of.
+// The count is not kept, so one that is too large says nothing of later batches.
 func (t *transit) arrived(now time.Duration, copies uint64) (bytes int) {
 	for ; len(t.batches) > 0 && t.batches[0].end <= copies; t.batches = t.batches[1:] {
 		bytes += t.batches[0].bytes

@@ -44,7 +44,7 @@ func (s providerService) Info(context.Context, *connect.Request[api.InfoRequest]
 
 func (s providerService) Submit(ctx context.Context, r *connect.Request[api.SubmitRequest]) (*connect.Response[api.SubmitResponse], error) {
 	response, answers := new(api.SubmitResponse), newAnswers[api.Reason](1)
-	payment := &submission{payments: [][]byte{r.Msg.Payment}, agesMS: []uint32{r.Msg.AgeMs}, counters: &s.counters, deliver: answers.put}
+	payment := &submission{payments: [][]byte{r.Msg.Payment}, age: believedAge(r.Msg.AgeMs), counters: &s.counters, deliver: answers.put}
 	payment.decoded = func(id money.ID, err error) {
 		if money.ReasonOf(err) != 0 {
 			response.Detail = err.Error()
