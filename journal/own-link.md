@@ -16,7 +16,7 @@ validators look slow. It moved their payments, which no budget covered, onto the
   free. They now borrow, up to two seconds of traffic, since no answer can come until they have moved. Beyond that they wait their turn.
 - **Ages.** A batch says how long its oldest payment has waited. We first sent a list of ages, which the reviewer showed could take 4 MiB to decode. A validator believes one second at most, so a liar gets ahead only of payments that came in the second before.
   We thought of charging an age against the provider's fair share, and did not: it would put an honest provider last just when its site had failed.
-- **Warm connections.** A busy client pads each spare connection once, with its share of the window, and asks for BBR on it.
+- **Warm connections.** A busy client pads each spare connection once, with 128 KiB, and asks for BBR on it.
 
 We kept the probes, and a queue for each reason with a quarter of a lasting backlog's room for its newest payments. With strictly the oldest first, payments for a stalled shard would take every
 retry. Routing has six constants, from which five more are derived. Before, it had those eleven and three more, each chosen by itself. One value changed: a silent stream is replaced after 4 s, and not 3. The backlog's constants are as they were.
@@ -39,3 +39,12 @@ We guessed that the leak was in leaving validators out. It was the size of batch
 
 `thin-uplink.sh` of the outside trials, with the figures above, one run on a shared machine. Its generator has five clients, which share the link and know nothing of one another.
 All 1,200,000 payments were confirmed. The link carried 25 Mbit/s before the outage, 42 during it, 58 for the 20 s after it, and 29 or less from 25 s after it. The longest wait was 40 s, of which 25 were the outage.
+
+**We could not measure whether padding helps.** The table has every run of `bench --local --workload payday --fault two-sites` on real packets, as the longest wait in ms. The
+machine's load was 60 to 180 on 32 cores, and its default was BBR already. The outside trials found that warm connections help only together with a quicker election, so we kept them.
+
+| payments a second | before this change | no window, no padding | window | window and a little padding | window and 256 KiB |
+|---|---|---|---|---|---|
+| 20,000 | | 1630, 1351, 1551, 6483 | 1464, 1519, 1880, 1441 | 1426, 1919, 1817, 1659 | |
+| 25,000 | | | 1654, 1995 | | 2102, 1591, 1688 |
+| 30,000 | 1605, 1668, 1602 | | | 2340, 1840, 12877 | |

@@ -24,7 +24,7 @@ type Stream struct {
 	heard  atomic.Int64 // when the last response came
 
 	transit transit
-	padded  int // the most padding that has been sent on it at once
+	padded  bool
 
 	copies     []sentCopy // from the oldest unanswered copy on
 	first      uint64     // the number of copies[0]

@@ -161,8 +161,8 @@ func TestOnlyABusyProviderWarmsItsSpareStreamsAndOnlyOnce(t *testing.T) {
 		m := thinModel(100 << 20)
 		m.run(10*time.Second, perSecond, purchase)
 		for _, s := range m.sites {
-			if warmed := s.padded > 0; warmed != (want && s.site != "a") {
-				t.Errorf("at %d a second, a stream to site %s got %d bytes of padding", perSecond, s.site, s.padded)
+			if s.padded != (want && s.site != "a") {
+				t.Errorf("at %d a second, a stream to site %s was padded: %t", perSecond, s.site, s.padded)
 			}
 		}
 		before := m.uplink.carried

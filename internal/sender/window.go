@@ -72,24 +72,18 @@ func (w *window) batchBytes(most int) int {
 	return min(most, max(int(w.size), most)/batchesInWindow)
 }
 
-// warm sends padding on one spare stream, if its share of the window has outgrown what it has
-// carried. A new connection takes several round trips to reach its speed, which a failover cannot spare.
+// warm sends padding on one spare stream that has had none, if the provider is busy and nothing is amiss.
+// A new connection takes several round trips to reach its speed, which a failover cannot spare.
 func (w *window) warm(r *router, batchBytes int) {
-	if r.now < w.nextWarm || r.now <= r.probeUntil || w.size < float64(batchBytes) {
+	padding := batchBytes / 2
+	if r.now < w.nextWarm || r.now <= r.probeUntil || w.size < float64(batchBytes) || w.room < padding {
 		return
 	}
 	w.nextWarm = r.now + lateAfter
-	spare := 0
 	for _, s := range r.streams {
-		if !s.record.home {
-			spare++
-		}
-	}
-	for _, s := range r.streams {
-		share := min(int(w.size)/max(spare, 1), batchBytes)
-		if !s.record.home && s.canSend(r.now) && share > 2*s.padded && share <= w.room {
-			s.padded = share
-			s.link.Send(&api.SubmitStreamRequest{Padding: make([]byte, share)})
+		if !s.record.home && !s.padded && s.canSend(r.now) {
+			s.padded = true
+			s.link.Send(&api.SubmitStreamRequest{Padding: make([]byte, padding)})
 			return
 		}
 	}

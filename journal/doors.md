@@ -1,0 +1,31 @@
+# Bounds on every caller
+
+2027-01-05, since b6a3db1. Current. It replaces what [what callers pay for](costs.md) says of dust, and of a flood from a provider's own address.
+
+## Memory and time
+
+Deadlines were set for the paths that we expected, so a call to any other could park 8 MiB on each of thousands of connections: 3 GB in 44 s. Now every call gets
+its deadline before its path is looked at, and only a stream and an audit put it off. A stream's writes must keep moving. Only providers and auditors are admitted.
+
+Bytes that no call has read belong to the HTTP/2 library, which does not count them for us. So they are bounded by connections times the window. At 8 MiB, 1 GiB would allow a
+provider 128 connections, and one client has up to five. So the window is 2 MiB, and the bound 512. The same attack then took 180 MB in 100 s.
+
+## A flood from the same address
+
+We had written that a new connection cannot be told from a flood at its own address, and eased a test. The outside trials showed that it can, with a ticket in the first packet. We built
+their design. The port leaves a connection with the kernel until its first bytes come, and counts it under the ticket's provider.
+
+## Rationing coins
+
+The old ration looked at values, and a payment that made 511 small coins beside 511 large ones got past it. A coin takes the same memory whatever it is worth, so now only the count matters.
+
+| question | chosen | not chosen |
+|---|---|---|
+| Which coins count? | Those that a payment adds beyond two. | All of them. Purchases add billions a day, which merchants merge through other providers, so no ration could tell them from an attack. |
+| Does a merge earn credit? | No. | One merge sent to all validators at once would earn it at each. |
+| How is a copy known? | The validator asks for the payment's outcome first, and waits up to 250 ms. It remembers each charge until the final answer. | A mark on the coordinator's answer would cost no wait, but every replica that answers would have to agree on which copy was first. |
+
+Copies that reach several validators before the payment settles are charged at each, once. About one payment in 2,000 of `payday` has dust, and waits one more round of consensus.
+That workload adds an eighth of a coin of dust for each payment, so a single provider at 170,000 a second uses up the default ration of six shards in about 40 minutes. A longer run must raise it.
+
+A real bound needs a sponsor in each coin, and so a new format of payment. [The guarantees](../docs/guarantees.md) say how long filling takes without one.
