@@ -255,6 +255,7 @@ audits and moves only added tests, and the benchmark's choice of threads leaves 
 | Any credential could fill a validator's memory with bodies that no handler read. Only the provider's own calls had a deadline, and only those paths were attacked. | outside trials, finding 32; `TestUnreadBodiesAreBoundedForEveryCaller` | gateway: bound every call, admit by ticket, and ration added coins whatever their value |
 | Small coins made among large ones were not rationed, and each copy of a payment was charged again. The tests made coins of one value, and sent each payment once. | outside trials, finding 32; `TestDustAmongLargeCoinsIsRationedToo` | the same |
 | A flood kept a provider at the same address from connecting. We had eased the test that showed it, believing that the two could not be told apart. | outside trials, finding 32; `TestAbusiveProviderDoesNotShutOutItsNeighbour` | the same |
+| A new host that was killed while it formatted its directory waited for ever for three others to do without it, since none knew of it. The tests of a move restarted the new host only after it had its copy. | `TestPromisesHoldWhileSitesNeverStopMoving`, seed 11929532266673216407; `TestAMoveOutlastsAPowerCutAtAnyWriteOfTheNewHost` | directory: let a new host give up an unreadable identity |
 
 ### A test that raced with a drain
 
