@@ -42,6 +42,11 @@ salvaged 10 of 2,010 after one bad bit. Records are now about 3 KiB.
 That test then failed about one run in three, by the luck of the layout: both records of a payment lay in one page of the mirror, and its change was lost with them. A receipt
 can be shown again, but nobody else knows the change. So the mirror now keeps a second copy of each payment, in other pages.
 
+## The fuzzer
+
+It changes, cuts, zeroes or misplaces bytes of a store or a mirror. Whatever then opens must show the same books and sign nothing new. After 18,600 inputs it found that we let
+a branch's key be lower than its child's first, which bbolt's next write turns into a page listed twice. With that mended it ran 149,786 inputs in ten minutes and found nothing.
+
 ## Commands while the shop runs
 
 bbolt lets one process have a file. Handing the lock back and forth would stop the shop for each payout, and for the reading of both files afterwards. So the

@@ -44,6 +44,7 @@ type modelSite struct {
 	deaf     bool          // it reads nothing from an uplink, but is still heard
 	delay    time.Duration // added to each answer
 	received uint64
+	receipts []uint64 // the counts of received that are on their way back, one for each tick
 	held     []modelCopy
 }
 
@@ -145,7 +146,9 @@ func (m *model) serve(s *modelSite) {
 			s.received++
 		}
 	}
-	response := &api.SubmitStreamResponse{Received: s.received}
+	s.receipts = append(s.receipts, s.received)
+	response := &api.SubmitStreamResponse{Received: s.receipts[0]}
+	s.receipts = s.receipts[1:]
 	s.held = slices.DeleteFunc(s.held, func(c modelCopy) bool {
 		if m.clock-c.checked < roundTrip+s.delay {
 			return false

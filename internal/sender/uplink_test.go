@@ -195,3 +195,27 @@ func TestWindowDoesNotHoldPaymentsBackFromOtherSites(t *testing.T) {
 		}
 	}
 }
+
+// During an election no answers come, and the other sites are a long way off.
+func TestWindowAddsLittleToTheLossOfHomeAndTheLeader(t *testing.T) {
+	const perSecond, farAway, election = 4000, 200 * time.Millisecond, 600 * time.Millisecond
+	m := thinModel(100 << 20)
+	for _, s := range m.sites {
+		if s.site != "a" {
+			s.receipts, s.transit.roundTrip = make([]uint64, farAway/TickInterval), farAway/4 // which it took once, for one packet
+		}
+	}
+	m.run(3*time.Second, perSecond, purchase)
+	for _, s := range m.sites {
+		s.silent = s.site == "a"
+	}
+	working := m.judge
+	m.judge = func(string, []byte) api.Reason { return 0 }
+	m.run(election, perSecond, purchase)
+	m.judge = working
+	began := m.clock
+	m.run(3*time.Second, perSecond, purchase)
+	m.run(time.Second, 0)
+	m.expectWithin(t, purchase, election+roundTrip+2*TickInterval)
+	m.expectPromptFrom(t, began, began+3*time.Second)
+}

@@ -10,5 +10,4 @@ var stillFailing = []string{
 	"one-shard-out-of-reach",
 	"restart-beside-a-late-site",
 	"thin-source",
-	"thin-uplink.sh",
 }
