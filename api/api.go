@@ -30,7 +30,7 @@ const TicketPrefix = "kestrel-ticket-"
 
 // Ticket returns the name that a provider offers as one more application protocol (ALPN) in its TLS
 // handshake, given its certificate's serial in lower-case hexadecimal without leading zeros. With it, a validator can tell
-// the provider's first packet from a flood at the same address. It opens nothing: a thief can only crowd out its holder.
+// the provider's first packet from a flood at the same address. It opens nothing: a thief can only crowd out its holder, and only from its holder's address.
 func Ticket(serial string) string {
 	sum := sha256.Sum256([]byte(TicketPrefix + serial))
 	return fmt.Sprintf("%s%x", TicketPrefix, sum[:16])

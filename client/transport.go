@@ -58,11 +58,11 @@ func validatorsOnly(given *tls.Config) *tls.Config {
 
 // offerTicket adds the ticket of the caller's certificate to a handshake: see [api.Ticket].
 func offerTicket(config *tls.Config) {
-	for _, pair := range config.Certificates {
-		leaf, err := x509.ParseCertificate(slices.Concat(pair.Certificate[:min(len(pair.Certificate), 1)]...))
-		if err == nil {
-			config.NextProtos = []string{"h2", api.Ticket(leaf.SerialNumber.Text(16))}
-		}
+	if len(config.Certificates) == 0 || len(config.Certificates[0].Certificate) == 0 {
+		return
+	}
+	if leaf, err := x509.ParseCertificate(config.Certificates[0].Certificate[0]); err == nil {
+		config.NextProtos = []string{"h2", api.Ticket(leaf.SerialNumber.Text(16))}
 	}
 }
 

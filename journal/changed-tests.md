@@ -66,3 +66,11 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | the simulator's `flip-outcome` | flips the bit of a rejection | flips one of its two bits | The layout changed. | As strict, still flips one bit of the stored outcome. |
 | `TestEveryMessageSurvivesTheWireAndNoPartOfOneDoes` | | its samples have the new fields | | Stricter. |
 | `TestFlippedBitIsNoticedAtTheNextComparison` | tagged `findings` | untagged | It passes. | Unchanged, only untagged. |
+| `TestOneCustomerCannotUseUpItsProvidersSmallChange` | sent its copies one at a time | side by side, after a first | It passed as it came, but now that all 12,500 copies are confirmed it took 514 s. | At least as strict: the same payments, copies, validators and limit; the copies now also race one another. |
+| `TestUnreadBodiesAreBoundedForEveryCaller` | two cases in turn | side by side; `TestUnreadBodiesWithinTheWindowAreBounded` is added | It passed as it came, in 292 s. | Unchanged in limits, but the smaller window turns its attack into a protocol error, so it shows the bound only together with the case that stays within the window. |
+| `TestAbusiveProviderDoesNotStopAnother` | one honest caller had another address | both share the attacker's | Tickets tell them apart. | Stricter: it restores the honest caller that connects from the attacker's own address, with the same limits. |
+| `TestDustIsRationedAndOnlyWhatIsMadeCounts` | rationed small coins | rations coins of any value | The rule has changed. | Stricter on the attacker, as issue 21 requires: forged and rejected payments still cost nothing, a copy is now checked to be free, and bulk coins of any value are refused; it drops the promise that a provider's own large payroll always passes, and TestOneProvidersDustLeavesAnothersPayrollAlone covers other providers'. |
+| The planted bug `dust-in-bulk-is-free` | patched the old rule | patches the new | The same. | Ported: it again exempts coins above a value, and the same test catches it. |
+| `TestEachRoleIsRefusedOthersCalls` | any role could call `Info` | only providers and auditors | Nobody else is admitted. | Stricter: every old refusal is kept, and operators and nodes are now refused Info and reflection too. |
+| `TestAProviderPaysForWhatItCosts`, `TestBucketRefillsAtItsRateUpToOneSecond` | | call `allowance.set` without a ration | The ration has its own type. | Unchanged in effect. |
+| `thin-uplink.sh` | listed as failing | not listed | It passes. | Unchanged, and now run by CI because it passes. |

@@ -45,6 +45,7 @@ machine's load was 60 to 180 on 32 cores, and its default was BBR already. The o
 
 | payments a second | before this change | no window, no padding | window | window and a little padding | window and 256 KiB |
 |---|---|---|---|---|---|
+| 20,000, in turn with the old client | 1477, 1466, 1495, 1679, 1752, 1462 | | | | 128 KiB: 1746, 1465, 1903, 1698, 1644, 1696 |
 | 20,000 | | 1630, 1351, 1551, 6483 | 1464, 1519, 1880, 1441 | 1426, 1919, 1817, 1659 | |
 | 25,000 | | | 1654, 1995, 5500, 10205, 2224 | | 2102, 1591, 1688, 1244, 1666 |
 | 30,000 | 1605, 1668, 1602 | | | 2340, 1840, 12877 | |

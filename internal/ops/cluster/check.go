@@ -81,6 +81,7 @@ func (t Tunables) check() error {
 		within("tunables.audit_every_seconds", t.AuditEverySeconds, NoScheduledAudits, maxPeriodSeconds),
 		within("tunables.log_kept_bytes", t.LogKeptBytes, 0, math.MaxInt64),
 		within("tunables.transfer_bytes_per_second", t.TransferBytesPerSecond, 0, math.MaxInt64),
+		within("tunables.dust_coins_per_day", t.DustCoinsPerDay, 0, math.MaxInt64),
 	)
 }
 

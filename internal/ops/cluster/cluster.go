@@ -122,6 +122,7 @@ type Tunables struct {
 	AuditEverySeconds       int64 `toml:"audit_every_seconds"`       // 0: the default; [NoScheduledAudits]: only on demand
 	LogKeptBytes            int64 `toml:"log_kept_bytes"`            // 0: the replica's default
 	TransferBytesPerSecond  int64 `toml:"transfer_bytes_per_second"` // 0: the replica's default
+	DustCoinsPerDay         int64 `toml:"dust_coins_per_day"`        // 0: it follows from the shards' memory
 }
 
 const (

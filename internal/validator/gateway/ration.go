@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"cmp"
-	"maps"
 	"sync"
 	"time"
 
@@ -33,6 +32,9 @@ const (
 )
 
 func defaultDustPerDay(c *cluster.Cluster) float64 {
+	if c.Tunables.DustCoinsPerDay > 0 {
+		return float64(c.Tunables.DustCoinsPerDay)
+	}
 	t := &c.Map().Topology
 	room := float64(len(t.Goal.Shards)) * float64(cmp.Or(c.Tunables.ShardMemoryLimitBytes, assumedShardBytes)) / bytesPerCoin
 	return room / dustShare / float64(len(t.Validators)*protocol.Sites)
@@ -52,14 +54,16 @@ func dustAdded(p *money.Payment) int {
 type ration struct {
 	mu        sync.Mutex
 	coins     bucket
-	open      map[protocol.Tag]charge
+	open      map[protocol.Ref]charge
 	swept     time.Time
 	confirmed uint64 // coins, for the report
 }
 
 type charge struct {
-	coins int
-	at    time.Time
+	coins  int
+	copies int // that await their answers here
+	// abandoned is when a copy last went without an answer, so that it may yet settle. It is zero if none has.
+	abandoned time.Time
 }
 
 func (r *ration) set(perDay float64, now time.Time) {
@@ -68,38 +72,75 @@ func (r *ration) set(perDay float64, now time.Time) {
 	r.coins.set(perDay/(24*time.Hour).Seconds(), perDay, now)
 }
 
-// take reports whether a payment may add its dust. No payment gets more than half of what is left,
-// so a wallet that adds a thousand coins at a time is stopped while a small payroll still gets through.
-//
-// A charge that has had no final answer within the admission window is forgotten, and not given back.
-func (r *ration) take(tag protocol.Tag, coins int, now time.Time, window time.Duration) bool {
+// take reports whether a copy of a payment may be submitted. No payment gets more than half of
+// what is left, so only a wallet that keeps trying with fewer coins can use up the whole ration.
+func (r *ration) take(ref protocol.Ref, coins int, now time.Time) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if now.Sub(r.swept) > window {
-		maps.DeleteFunc(r.open, func(_ protocol.Tag, c charge) bool { return now.Sub(c.at) > window })
-		r.swept = now
+	c, charged := r.open[ref]
+	if !charged {
+		if float64(coins) > r.coins.balance(now)/2 || len(r.open) == maxOpenCharges {
+			return false
+		}
+		r.coins.spend(float64(coins), now)
+		c.coins = coins
 	}
-	if _, charged := r.open[tag]; charged {
-		return true
-	}
-	if float64(coins) > r.coins.balance(now)/2 || len(r.open) == maxOpenCharges {
-		return false
-	}
-	r.coins.spend(float64(coins), now)
-	r.open[tag] = charge{coins, now}
+	c.copies++
+	r.open[ref] = c
 	return true
 }
 
-// close ends a payment's charge, if it has one, with its final answer. A rejection gives the coins back.
-func (r *ration) close(tag protocol.Tag, answer protocol.Answer) {
+// answered takes the answer to a copy. The charge ends with a final one, or when every copy has been refused.
+func (r *ration) answered(ref protocol.Ref, answer protocol.Answer, now time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	c := r.open[tag]
-	delete(r.open, tag)
+	c, charged := r.open[ref]
+	if !charged {
+		return
+	}
+	c.copies--
+	if answer == protocol.Unavailable {
+		c.abandoned = now
+	}
+	r.open[ref] = c
+	if answer.Final() || c.copies <= 0 && c.abandoned.IsZero() {
+		r.end(ref, answer)
+	}
+}
+
+// end gives back a charge's coins, unless the payment was confirmed. The caller holds the lock.
+func (r *ration) end(ref protocol.Ref, answer protocol.Answer) {
+	coins := r.open[ref].coins
+	delete(r.open, ref)
 	if answer == protocol.Confirmed {
-		r.confirmed += uint64(c.coins)
+		r.confirmed += uint64(coins)
 	} else {
-		r.coins.spend(-float64(c.coins), c.at)
+		r.coins.spend(-float64(coins), time.Time{})
+	}
+}
+
+// overdue returns the payments that were abandoned here over an admission window ago, once in each window.
+func (r *ration) overdue(now time.Time, window time.Duration) (refs []protocol.Ref) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if now.Sub(r.swept) <= window {
+		return nil
+	}
+	r.swept = now
+	for ref, c := range r.open {
+		if c.copies <= 0 && now.Sub(c.abandoned) > window {
+			refs = append(refs, ref)
+		}
+	}
+	return refs
+}
+
+// learn takes what became of an overdue payment.
+func (r *ration) learn(ref protocol.Ref, outcome protocol.Answer) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.open[ref].copies <= 0 && (outcome.Final() || outcome == protocol.Pruned || outcome == protocol.Undecided) {
+		r.end(ref, outcome)
 	}
 }
 
@@ -136,10 +177,14 @@ gathering:
 	kept := 0
 	for i, t := range tickets {
 		account := t.job.flow.account
+		if overdue := account.ration.overdue(now, window); overdue != nil {
+			g.config.Core.Ask(overdue, func(i int, a protocol.Answer) { account.ration.learn(overdue[i], a) })
+		}
 		switch {
 		case known[i].Final() || known[i] == protocol.Pruned:
+			t.dust = 0 // this copy was never charged
 			g.settled(t, refs[i], known[i])
-		case !account.ration.take(refs[i].Tag, t.dust, now, window):
+		case !account.ration.take(refs[i], t.dust, now):
 			g.countAwaited(t.job, -int(t.price()))
 			account.limited.Add(1)
 			t.answer(api.Reason_REASON_RATE_LIMITED)

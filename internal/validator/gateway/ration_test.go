@@ -1,0 +1,54 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/api"
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+// A wallet with no money signs splits of coins that do not exist, with expiries that are too far off.
+func TestPaymentsThatAddNothingLeaveTheRationAlone(t *testing.T) {
+	for _, answer := range []protocol.Answer{protocol.TooEarly, protocol.ShardFull} {
+		r := newRig(t)
+		r.limit(0, 1000)
+		answerAll := func(a protocol.Answer) {
+			r.core.mu.Lock()
+			defer r.core.mu.Unlock()
+			r.core.tryAgain = a
+		}
+		answerAll(answer)
+		for _, coins := range []int{500, 250, 125, 60, 30} {
+			r.streamAll([][]byte{r.split(coins, 1).Encode()})
+		}
+		answerAll(0)
+		if got := r.streamAll([][]byte{r.split(100, 5000).Encode()})[0]; got != api.Reason_REASON_SETTLED {
+			t.Errorf("after five payments that got %v, and with %d coins added, a payroll got %v", reasons[answer], r.account().ration.report(), got)
+		}
+	}
+}
+
+// Its provider has taken each payment to another validator, or has given it up.
+func TestAbandonedPaymentIsChargedOnlyIfItSettled(t *testing.T) {
+	const window = time.Minute
+	r, now := &newAccount().ration, time.Now()
+	r.set(1000, now)
+	outcomes := []protocol.Answer{protocol.Confirmed, protocol.Expired, protocol.Undecided, protocol.Unavailable}
+	for i := range outcomes {
+		ref := protocol.Ref{Expiry: int64(i)}
+		for _, answer := range []protocol.Answer{protocol.Unavailable, protocol.Overloaded} {
+			r.take(ref, 100, now)
+			r.answered(ref, answer, now)
+		}
+	}
+	if early := r.overdue(now.Add(window/2), window); early != nil || r.coins.balance(now) != 600 {
+		t.Fatalf("%v are overdue already, and %v is left", early, r.coins.balance(now))
+	}
+	for _, ref := range r.overdue(now.Add(2*window), window) {
+		r.learn(ref, outcomes[ref.Expiry])
+	}
+	if r.coins.balance(now) != 800 || r.report() != 100 || len(r.open) != 1 {
+		t.Errorf("%v is left, %d are counted and %d charges are open", r.coins.balance(now), r.report(), len(r.open))
+	}
+}
