@@ -74,3 +74,4 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestEachRoleIsRefusedOthersCalls` | any role could call `Info` | only providers and auditors | Nobody else is admitted. | Stricter: every old refusal is kept, and operators and nodes are now refused Info and reflection too. |
 | `TestAProviderPaysForWhatItCosts`, `TestBucketRefillsAtItsRateUpToOneSecond` | | call `allowance.set` without a ration | The ration has its own type. | Unchanged in effect. |
 | `thin-uplink.sh` | listed as failing | not listed | It passes. | Unchanged, and now run by CI because it passes. |
+| the console's fake cluster | nodes have no address, and report no `Witness` | they have both | The status now reads them. | As strict: the console's fake nodes now have a host and report Witness, as real healthy ones do; no assertion changed. |
