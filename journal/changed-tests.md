@@ -51,6 +51,8 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `changeAmidFaults`, in the chaos test | one outage during a move | the faults of any other change | Finding 30. | Stricter: a move now meets two lost sites, a lost majority and blackouts, though a fault is no longer always aimed at the moving site. |
 | the planted bug `moved-replica-keeps-its-identity` | | deleted | The code is deleted. | Sound: the code that it patched is gone, and a new host now gets its identity by the path that empty-disk-keeps-its-identity covers. |
 | `boot`, in the tests of `replica` | one function | two | So that a test can rename hosts. | Unchanged in effect. |
+| The client's model tests, from `TestHealthyTrafficStaysAtHomeAndIsSentOnce` to `TestProvidersShareTheSurvivingValidators` | in `client` | in `internal/sender` | The code has moved. | As strict: the same scenes, workloads and limits under new names, driven through the Link interface; the model validators also report how many copies they have read, as real ones now do. |
+| The gateway's `fakeCore`, and `imports_test.go` | | take an age; list `internal/sender` | The same. | As strict: they follow the new signature and the new package, and check the same things. |
 | `rangesOwned`, in `TestShardsAreAddedThroughTheLossOfTwoSitesAndDrained` | counts whichever leaders answer, just after the cluster was ready | waits for one gathering with one leader for each shard | It failed once on a very busy machine, with the ranges of only one shard. The logs were lost. We infer, and have not shown, that the other's leader was changing. | As strict about ownership: it compares the same counts, from one gathering in which each shard of the map has exactly one leader; it no longer fails merely because a leader was changing at that instant, which it never meant to check. |
 | the rigs of `TestDiagnosis` and of package `clustermap` | replicas report no `Witness` | healthy ones do | The status now reads that field. | As strict: their healthy replicas now report the new field as real healthy ones do, no expectation changed, and three cases were added for when it is false or the state is outvoted. |
 | the three tests of `chaos/longmove_test.go` | tag `findings` | tag `long` | Issue 21. | Unchanged but for its build tag, now that it passes. |
@@ -64,6 +66,14 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | the simulator's `flip-outcome` | flips the bit of a rejection | flips one of its two bits | The layout changed. | As strict, still flips one bit of the stored outcome. |
 | `TestEveryMessageSurvivesTheWireAndNoPartOfOneDoes` | | its samples have the new fields | | Stricter. |
 | `TestFlippedBitIsNoticedAtTheNextComparison` | tagged `findings` | untagged | It passes. | Unchanged, only untagged. |
+| `TestOneCustomerCannotUseUpItsProvidersSmallChange` | sent its copies one at a time | side by side, after a first | It passed as it came, but now that all 12,500 copies are confirmed it took 514 s. | At least as strict: the same payments, copies, validators and limit; the copies now also race one another. |
+| `TestUnreadBodiesAreBoundedForEveryCaller` | two cases in turn | side by side; `TestUnreadBodiesWithinTheWindowAreBounded` is added | It passed as it came, in 292 s. | Unchanged in limits, but the smaller window turns its attack into a protocol error, so it shows the bound only together with the case that stays within the window. |
+| `TestAbusiveProviderDoesNotStopAnother` | one honest caller had another address | both share the attacker's | Tickets tell them apart. | Stricter: it restores the honest caller that connects from the attacker's own address, with the same limits. |
+| `TestDustIsRationedAndOnlyWhatIsMadeCounts` | rationed small coins | rations coins of any value | The rule has changed. | Stricter on the attacker, as issue 21 requires: forged and rejected payments still cost nothing, a copy is now checked to be free, and bulk coins of any value are refused; it drops the promise that a provider's own large payroll always passes, and TestOneProvidersDustLeavesAnothersPayrollAlone covers other providers'. |
+| The planted bug `dust-in-bulk-is-free` | patched the old rule | patches the new | The same. | Ported: it again exempts coins above a value, and the same test catches it. |
+| `TestEachRoleIsRefusedOthersCalls` | any role could call `Info` | only providers and auditors | Nobody else is admitted. | Stricter: every old refusal is kept, and operators and nodes are now refused Info and reflection too. |
+| `TestAProviderPaysForWhatItCosts`, `TestBucketRefillsAtItsRateUpToOneSecond` | | call `allowance.set` without a ration | The ration has its own type. | Unchanged in effect. |
+| `thin-uplink.sh` | listed as failing | not listed | It passes. | Unchanged, and now run by CI because it passes. |
 | the console's fake cluster | nodes have no address, and report no `Witness` | they have both | The status now reads them. | As strict: the console's fake nodes now have a host and report Witness, as real healthy ones do; no assertion changed. |
 | `TestChangesDuringTheCopyReachTheNewOwner` | a switch takes 2 messages | exactly 12 | The release follows the last chunk, and goes to five sites. | As strict, still an exact count, of the new protocol's messages. |
 | `TestTrap20AReleaseIsNeverUndone`, `TestALateAcknowledgementDoesNotEndTheNextMove`, `TestTrap23ASuccessorBeginsNoAuditWhileARangeMayBeOnItsWay` | the last chunk is lost or late | the word of the release is | The last chunk now comes before the release. | As strict, the fault still hits the one message between release and ownership, with the same assertions; the loss of the last chunk has a new test. |
@@ -74,3 +84,4 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestTwoSitesThatAreLostForGoodInAMoveAreReplaced`, and the logs of two other tests of moves | count rounds in the map | count them in the coordinators' reports | The same. | Unchanged in effect, the same count from another source. |
 | `TestTwoSecondsHoldInTheMiddleOfAMove` | tagged `findings` | tagged `long && timed` | It passes. | Unchanged, and now run by CI. |
 | `TestRangesAreNotReadyToPauseWhileManyChangesWait` | | sets the same field in another way | | Unchanged in effect. |
+| The planted bug `dropped-probe` | patched `client` | patches `internal/sender` | The code has moved. | Ported: the same bug in the moved code, caught by the same test. |
