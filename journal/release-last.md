@@ -20,8 +20,8 @@ We changed three things in it.
 |---|---|---|---|
 | two sites vanish | 0.89 | 0.97 | 1.24, 1.28 |
 | the source's leader is killed | 0.69 | 0.90 | 1.05 |
-| it is stopped gracefully | 0.33 | 0.69 | HANDOVER |
-| every process is killed and restarted | POWER |
+| it is stopped gracefully | 0.33 | 0.69 | 0.82 |
+| every process is killed and restarted | 2.04 | 2.81 | 2.95 |
 
 Our first version had a witness only for the release. The reviewer showed that one flipped bit at the source's leader could then report a
 released move as called off, and the only whole copy would be dropped. Now every stage from the release on is told only with a witness.
