@@ -49,3 +49,13 @@ machine's load was 60 to 180 on 32 cores, and its default was BBR already. The o
 | 20,000 | | 1630, 1351, 1551, 6483 | 1464, 1519, 1880, 1441 | 1426, 1919, 1817, 1659 | |
 | 25,000 | | | 1654, 1995, 5500, 10205, 2224 | | 2102, 1591, 1688, 1244, 1666 |
 | 30,000 | 1605, 1668, 1602 | | | 2340, 1840, 12877 | |
+
+**When cores were short, the new client's longest wait was 100 to 200 ms worse at the median, and we have not found why.** We then ran the clients in turn again, six times each. Ages did not yet reach the coordinator.
+
+| | old client | new | new, without the window |
+|---|---|---|---|
+| 9,000 a second, all from the two sites that are lost; a load of about 20 | 1799, 1629, 1374, 1390, 1509, 1288 | 1572, 1311, 1422, 1328, 1137, 1285 | |
+| 20,000 a second from all sites; a load of 24 to 155 | 1466, 1675, 1746, 1604, 1992, 1750 | 1853, 1529, 2254, 1563, 3657, 1815 | 1708, 1452, 1733, 2397, 2058, 1855 |
+
+The first of the old client's runs at 20,000 may have used the new one by mistake. On the quiet machine the new client was the quicker. We suspected the window, which can make a payment wait for a receipt.
+But taking it out did not help, and in one traced run it was full for 33 ticks of all five clients together. This needs repeating on separate machines.
