@@ -57,5 +57,6 @@ machine's load was 60 to 180 on 32 cores, and its default was BBR already. The o
 | 9,000 a second, all from the two sites that are lost; a load of about 20 | 1799, 1629, 1374, 1390, 1509, 1288 | 1572, 1311, 1422, 1328, 1137, 1285 | |
 | 20,000 a second from all sites; a load of 24 to 155 | 1466, 1675, 1746, 1604, 1992, 1750 | 1853, 1529, 2254, 1563, 3657, 1815 | 1708, 1452, 1733, 2397, 2058, 1855 |
 
+At 20,000, **two of six runs passed two seconds with the new client,** with or without the window, and none of six with the old.
 The first of the old client's runs at 20,000 may have used the new one by mistake. On the quiet machine the new client was the quicker. We suspected the window, which can make a payment wait for a receipt.
 But taking it out did not help, and in one traced run it was full for 33 ticks of all five clients together. This needs repeating on separate machines.
