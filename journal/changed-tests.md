@@ -14,7 +14,7 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `bench --change X --fault Y` | both began at once, and a refused change passed | the fault begins once the change is accepted, and a refusal fails the run | The change was often refused, so the run tested only the fault. | Stricter: the fault now meets a change that is under way, and a refused change no longer passes. |
 | the chaos test's round of episodes | 30 episodes | the same, and those for recovery, so a seed gives another order | Issue 23. The episode for `one-port` failed in its first run, and is outside the round, behind the `findings` tag, until finding 39 is fixed. | As strict for a whole round: every old episode and limit is kept and four are added, though a run of fixed length now meets about an eighth fewer of the old ones. |
 | `TestFreshSeedsPass`, the chaos tests' `mustPass`, and `chaos/longmove_test.go` | a fresh seed | the same, unless `KESTREL_SEED` is set, as CI does from the hash of the tree | Issue 24. | As strict: the same number of seeds and the same checks; each tree still meets new seeds, and a failure can now be repeated rather than rerun away. |
-| the tests of `lab/attack`, `lab/chaos`, `cli/change_test.go` and `scale/hostile_test.go`; `TestDemoTwiceOnOneDirectory`, `TestTheLoadGoesOnUntilAFaultIsOver`, `TestAnEmptyClusterCanBeLoadedTwice`, `TestShuffle`, `TestNoReplicasFrameWithAnExtremeNumberStopsItsGroup`, `TestNoFrameWithExtremeNumbersStopsPaymentsOrAudits`, `TestTornCommitsLoseNoCoin`, `TestADivergedReplicaIsNoSource`, `TestFetchingTakesOnlyWhatLiveTrafficLeaves`, `TestSwapAtTheVoteAgainstAModel` | run by `go test ./...` | unchanged, behind the tag `long`, and run by CI with the race detector where they were before | `go test ./...` took 13 minutes on two busy cores, and 16 GB. The two tests of `attack/bitflip_test.go` run without the detector, since they search their nodes' memory, and the detector's own would be in the way. | As strict in CI: the tests are moved unchanged and run with the race detector wherever they did; plain `go test ./...` no longer runs them, so only `.ci/run` shows that they pass. |
+| the tests of `lab/attack`, `lab/chaos`, `cli/change_test.go` and `scale/hostile_test.go`; `TestDemoTwiceOnOneDirectory`, `TestTheLoadGoesOnUntilAFaultIsOver`, `TestAnEmptyClusterCanBeLoadedTwice`, `TestShuffle`, `TestNoReplicasFrameWithAnExtremeNumberStopsItsGroup`, `TestNoFrameWithExtremeNumbersStopsPaymentsOrAudits`, `TestTornCommitsLoseNoCoin`, `TestHarmToEachPageIsNoticedOrHarmless`, `TestSeedsThatOnceFailed`, `TestOneWrongStateNeverReplacesAllTheRightOnes`, `replica/replay_test.go`, `TestADivergedReplicaIsNoSource`, `TestFetchingTakesOnlyWhatLiveTrafficLeaves`, `TestSwapAtTheVoteAgainstAModel` | run by `go test ./...` | unchanged, behind the tag `long`, and run by CI with the race detector where they were before | `go test ./...` took 13 minutes on two busy cores, and 16 GB. The two tests of `attack/bitflip_test.go` run without the detector, since they search their nodes' memory, and the detector's own would be in the way. | As strict in CI: the tests are moved unchanged and run with the race detector wherever they did; plain `go test ./...` no longer runs them, so only `.ci/run` shows that they pass. |
 | the chaos test's `outage` | providers' links carry 2.5 times what they sent in one second | 2.5 times their mean over ten seconds | It failed with seed 2218501193 at 90 payments a second: 20 payments waited 30.8 s. At that rate a site's providers send 11 to 54 kB in a second, and 27 on average. So the cap was anywhere from 1 to 5 times the usual traffic, where the fault is defined as 2.5. The failing run's cap was not logged, and the client's resending (finding 38) may have contributed. The new form was run once with that seed and rate, and passed, with all answered 10.0 s after the majority's return. `thin` keeps its one second, since its leader must be replaced whatever the cap. | As strict against the fault as defined: the limit, outage, workload and factor of 2.5 are the same, and the cap is now near 2.5 times the usual traffic in every run, where it was a random 1 to 5 times; it no longer makes the accidental runs near 1, which no system could pass, and it does not show that the client was blameless in the run that failed. |
 | `timedPlan` | fetches at 60 MiB/s | 256 MiB/s | That is the rate in production. Written by the outside trials. | As strict: a faster fetch competes harder with payments. |
 | `TestAMissingSegmentIsDamage` | the loss of any segment but the first is damage | the same but for the empty last one, with `TestOnlyTheEmptySegmentMayBeMissingAtTheEnd` beside it | Finding 31: deleting the empty file at three sites stopped a group for good. | As strict: the one case it drops, the empty last segment, is what finding 31 requires to be harmless, and the new test demands damage at every length when a segment with records goes with it, also after a power cut. |

@@ -12,7 +12,7 @@ so a run that failed could not be repeated from its commit.
 | `lab/chaos` | 281 | All of it is long, and the rolling restart is timed. |
 | `lab/scale` | 162, and 16 GB | The two hostile loads are long. |
 | `cli` | 154 | The changes to a running cluster, and the second test of the demo, are long. |
-| `replica` | 105 | It stays, since it is made of many small tests. |
+| `replica` | 105 | Most of it stays, since it is made of many small tests. |
 | `lab/story`, `lab/bench`, `shard` | 86, 49, 25 | Their slowest tests are long. |
 | `replica/transfer` | 11, and 3 GB | One test is long. |
 

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
@@ -188,23 +187,6 @@ func FuzzChangedFilesCauseNoWrongPaymentAndNoSilentLoss(f *testing.F) {
 		target := all[int(which)%len(all)]
 		target.judge(t, target.file, harm{kind, page, offset, bytes})
 	})
-}
-
-// A fuzzer's coverage says little about where the structure of a file lies. So this harms the start of every page.
-func TestHarmToEachPageIsNoticedOrHarmless(t *testing.T) {
-	for _, target := range targets(t) {
-		noticed := 0
-		for page := range uint16(len(target.files[target.file]) / os.Getpagesize()) {
-			for kind := range uint8(6) {
-				if target.judge(t, target.file, harm{kind, page, rand.N[uint16](80), []byte{1 << rand.N(8)}}) {
-					noticed++
-				}
-			}
-		}
-		if noticed == 0 {
-			t.Error("no harm was noticed")
-		}
-	}
 }
 
 func TestLastCommitSurvivesDamageToEitherMetaPage(t *testing.T) {

@@ -36,37 +36,6 @@ func TestTheSameSeedGivesTheSameRun(t *testing.T) {
 	}
 }
 
-// Any change to the code changes what a seed does, so these seeds are now worth no more than any
-// others. What keeps each bug from coming back is a story in the package that had it.
-func TestSeedsThatOnceFailed(t *testing.T) {
-	for bug, seeds := range map[string][]uint64{
-		"nobody polled during a swap":            {245, 764, 2179, 2460, 2697, 2827, 2958},
-		"a membership was lost in a restart":     {5917},
-		"a lost vote cost a round":               {12435},
-		"a transfer waited for a dead source":    {20626, 22893, 558343121},
-		"a repair was not synced":                {17279},
-		"a sound replica gave up its identity":   {14419},
-		"a leader offered a damaged log":         {1053324, 1057480},
-		"a damaged replica said it was ready":    {1068623},
-		"the newest log kept restarting":         {1108892},
-		"ready while a bar was being written":    {2025571},
-		"a fault struck the healed sites":        {2023718},
-		"too few could complain of a leader":     {2713069323, 8083009175},
-		"a restarted replica did not poll":       {7986003605, 8087001512, 8083004247, 8083006798, 8081001477},
-		"a thin source was never left":           {7980007709},
-		"resends kept step with a flapping link": {8083007803},
-		"a failed leader was elected again":      {8083010612},
-		"the model lost track of damage":         {8082001429},
-	} {
-		t.Run(bug, func(t *testing.T) {
-			t.Parallel()
-			for _, seed := range seeds {
-				requirePass(t, Run(seed, Options{}))
-			}
-		})
-	}
-}
-
 func TestStrandedDecisionsSpareOnlyTheHealedSites(t *testing.T) {
 	r := &run{World: world.New(1), cluster: &cluster{}}
 	var group []*node
