@@ -27,3 +27,6 @@ so a run that failed could not be repeated from its commit.
 
 The scripts in `internal/lab/stalls` each reproduce a stall that the outside trials found. Those whose defect is still open are
 listed in [open_test.go](../internal/lab/stalls/open_test.go). CI skips them, and says how many it skipped.
+
+**Result.** With an empty build cache, on two cores that other programs were also using, `go test ./...` took 304 s. After four more
+tests had moved it took 319 s, on a much busier machine. No test process had over 1 GB. It has not been timed on two idle cores.
