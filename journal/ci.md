@@ -12,7 +12,7 @@ so a run that failed could not be repeated from its commit.
 | `lab/chaos` | 281 | All of it is long, and the rolling restart is timed. |
 | `lab/scale` | 162, and 16 GB | The two hostile loads are long. |
 | `cli` | 154 | The changes to a running cluster, and the second test of the demo, are long. |
-| `replica` | 105 | It stays, since it is made of many small tests. |
+| `replica` | 105 | Most of it stays, since it is made of many small tests. |
 | `lab/story`, `lab/bench`, `shard` | 86, 49, 25 | Their slowest tests are long. |
 | `replica/transfer` | 11, and 3 GB | One test is long. |
 
@@ -27,3 +27,6 @@ so a run that failed could not be repeated from its commit.
 
 The scripts in `internal/lab/stalls` each reproduce a stall that the outside trials found. Those whose defect is still open are
 listed in [open_test.go](../internal/lab/stalls/open_test.go). CI skips them, and says how many it skipped.
+
+**Result.** With an empty build cache, on two cores that other programs were also using, `go test ./...` took 304 s. After four more
+tests had moved it took 319 s, on a much busier machine. No test process had over 1 GB. It has not been timed on two idle cores.
