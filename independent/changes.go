@@ -59,6 +59,7 @@ type change struct {
 	args    []string
 	leaving []*member // the nodes that it removes or replaces
 	callOff bool      // it is called off after its faults, so its new nodes leave and the others stay
+	votes   bool      // it is a move whose site counts as sound throughout
 	faults  func()
 }
 
@@ -87,7 +88,7 @@ func (s *injector) followJob(c change, entry *Job) error {
 	if err := json.Unmarshal(text, &j); err != nil {
 		return err
 	}
-	if strings.HasPrefix(c.args[0], "move") { // the site has no vote for a while, and then a new identity
+	if strings.HasPrefix(c.args[0], "move") && !c.votes { // the site may be dead or faulty, and gets a new identity
 		defer s.cluster.record.harm(string(c.leaving[0].site))()
 		s.badDisks <- struct{}{}
 		defer func() { <-s.badDisks }()
@@ -224,6 +225,25 @@ func (s *injector) newHost() string {
 	return fmt.Sprint(s.cluster.subnet, 10+s.hosts)
 }
 
+func (s *injector) moveArgs(m *member) []string {
+	return []string{"move-replica", m.name, s.newHost(), "--base-port", fmt.Sprint(basePort)}
+}
+
+// moveWithTwoSitesLost kills two other sites at a random moment of a move, so that every majority needs the moving replica.
+func (s *injector) moveWithTwoSitesLost(role string) func() error {
+	return func() error {
+		order, after := shuffled(s.rng, s.ranked()[:3]), between(s.rng, 0, 3000)
+		replicas := s.cluster.of(role, order[:1])
+		m := replicas[s.rng.IntN(len(replicas))]
+		return s.runJob(change{args: s.moveArgs(m), leaving: []*member{m}, votes: true, faults: func() {
+			sleep(s.ctx, after)
+			defer s.cluster.killNow(s.cluster.at(order[1:]))()
+			name := fmt.Sprintf("sites %s killed %v into the move of %s", order[1:], after, m.name)
+			s.during(majorityKept, name, func() { sleep(s.ctx, time.Duration(soundLimit+2*second)) })
+		}})
+	}
+}
+
 // moveReplica moves a replica at the site that leads most, while that site and one other have faults.
 func (s *injector) moveReplica(role string) func() error {
 	return func() error {
@@ -231,7 +251,7 @@ func (s *injector) moveReplica(role string) func() error {
 		replicas := s.cluster.of(role, order[:1])
 		m := replicas[s.rng.IntN(len(replicas))]
 		return s.runJob(change{
-			args: []string{"move-replica", m.name, s.newHost(), "--base-port", fmt.Sprint(basePort)}, leaving: []*member{m},
+			args: s.moveArgs(m), leaving: []*member{m},
 			faults: s.midJob(2*time.Second, 10*time.Second, order[:2], s.rng.IntN(3) == 0),
 		})
 	}

@@ -75,15 +75,15 @@ func readClusterFile(path string) (*clusterFile, error) {
 	return c, nil
 }
 
-// credential returns the TLS settings of the default provider or auditor.
-func (c *clusterFile) credential(role string) (*tls.Config, error) {
+// credential returns the TLS settings of a provider, auditor or operator.
+func (c *clusterFile) credential(role, name string) (*tls.Config, error) {
 	authority, err := os.ReadFile(filepath.Join(c.dir, "ca.pem"))
 	if err != nil {
 		return nil, err
 	}
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(authority)
-	path := filepath.Join(c.dir, "credentials", role+"-default.pem")
+	path := filepath.Join(c.dir, "credentials", role+"-"+name+".pem")
 	pair, err := tls.LoadX509KeyPair(path, path)
 	return &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: roots, Certificates: []tls.Certificate{pair}}, err
 }

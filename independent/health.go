@@ -15,7 +15,9 @@ const recoveryLimit = 2 * time.Minute
 
 // A status is what `kestrel status --json` prints.
 type status struct {
+	Level        string
 	Summary      string
+	Settling     bool
 	SitesToSpare int `json:"sites_to_spare"`
 	MapVersion   int `json:"map_version"`
 	Jobs         []jobStatus

@@ -6,6 +6,7 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -63,4 +64,24 @@ func TestAConnectionIsTracedToItsProcess(t *testing.T) {
 		}
 		return 'a'
 	})
+}
+
+func TestAShutGateHoldsBytesUntilItOpens(t *testing.T) {
+	near, far := net.Pipe()
+	defer near.Close()
+	var shut atomic.Bool
+	shut.Store(true)
+	g := gated{near, t.Context(), &shut}
+	go func() { _, _ = g.Write([]byte{0}) }()
+	received := func(within time.Duration) bool {
+		_ = far.SetReadDeadline(time.Now().Add(within))
+		_, err := far.Read([]byte{0})
+		return err == nil
+	}
+	if received(300 * time.Millisecond) {
+		t.Error("a byte passed a shut gate")
+	}
+	if shut.Store(false); !received(time.Minute) {
+		t.Error("an open gate held a byte")
+	}
 }

@@ -1,0 +1,142 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// revocationLimit is twice the "about a second" within which a revocation takes effect at all five sites.
+const revocationLimit = 2 * time.Second
+
+// A holder has a credential of its own, and keeps its connections open.
+type holder struct {
+	role, file string
+	client     *http.Client
+}
+
+func (s *injector) probed(held bool, format string, args ...any) {
+	p := Probe{fmt.Sprintf(format, args...), held}
+	s.cluster.record.add(func(r *Record) { r.Probes = append(r.Probes, p) })
+}
+
+// served counts the ports of the members that are meant for the holder's role, and those at which it is served.
+func (h holder) served(ctx context.Context, members []*member) (ports, served int) {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	var count atomic.Int32
+	var all sync.WaitGroup
+	for _, m := range members {
+		method, url := http.MethodGet, "https://"+m.address(m.private().AdminPort)+"/status"
+		if h.role != "operator" {
+			if m.APIPort == 0 {
+				continue
+			}
+			method, url = http.MethodPost, "https://"+m.address(m.APIPort)+"/kestrel.v1.ProviderService/Info"
+		}
+		ports++
+		all.Go(func() {
+			request, _ := http.NewRequestWithContext(ctx, method, url, strings.NewReader("{}"))
+			request.Header.Set("Content-Type", "application/json")
+			if response, err := h.client.Do(request); err == nil {
+				_, _ = io.Copy(io.Discard, response.Body) // so that the connection stays open
+				if response.Body.Close(); response.StatusCode == http.StatusOK {
+					count.Add(1)
+				}
+			}
+		})
+	}
+	all.Wait()
+	return ports, int(count.Load())
+}
+
+// revokeCallers revokes a provider, an auditor and an operator while two sites are down. They must be refused on their
+// open connections, at the two sites once those are back, and everywhere after a power cut.
+func (s *injector) revokeCallers() error {
+	var holders []holder
+	var serials []string
+	for _, role := range []string{"provider", "auditor", "operator"} {
+		if _, err := s.operate("credential", "issue", role, "thief"); err != nil {
+			return err
+		}
+		config, err := s.cluster.credential(role, "thief")
+		if err != nil {
+			return err
+		}
+		holders = append(holders, holder{role, filepath.Join(s.cluster.dir, "credentials", role+"-thief.pem"), newHTTPClient(config)})
+		serials = append(serials, config.Certificates[0].Leaf.SerialNumber.Text(16))
+	}
+	expect := func(valid bool, at, when string) {
+		sleep(s.ctx, revocationLimit)
+		for _, h := range holders {
+			ports, served := h.served(s.ctx, s.cluster.at(at))
+			s.probed(valid && served == ports || !valid && served == 0, "the %s was served at %d of %d ports %s", h.role, served, ports, when)
+		}
+	}
+	expect(true, sites, "before its revocation")
+	order := s.ranked()
+	restart := s.cluster.killNow(s.cluster.at(order[:2]))
+	var err error
+	s.during(majorityKept, "sites "+order[:2]+" killed during revocations", func() {
+		for _, serial := range serials {
+			_, revokeErr := s.operate("credential", "revoke", "--serial", serial)
+			err = errors.Join(err, revokeErr)
+		}
+		expect(false, order[2:], "after it, on open connections")
+		_, refusal := command(s.ctx, s.cluster.program, "credential", "limit", "thief", "5",
+			"--cluster", s.cluster.file, "--credential", holders[2].file)
+		s.probed(refusal != nil, "the revoked operator's command ended with: %v", strings.TrimSpace(fmt.Sprint(refusal)))
+		sleep(s.ctx, s.hold/2)
+	})
+	restart()
+	if err := errors.Join(err, s.cluster.awaitHealth()); err != nil {
+		return err
+	}
+	expect(false, order[:2], "at the sites that had been down")
+
+	// The map stays down, so each node has only the copy that it saved.
+	defer s.cluster.killNow(s.cluster.of("map-", sites))()
+	s.last = "every node killed, and all but the map restarted"
+	s.during(drawn, s.last, func() { s.cluster.killNow(s.cluster.at(sites))() })
+	if err := s.cluster.await(recoveryLimit, func(st *status) bool { return st.SitesToSpare == 2 }); err != nil {
+		return err
+	}
+	expect(false, sites, "after a power cut, with the map down")
+	return nil
+}
+
+// revokeReplica revokes a shard's leader and leaves it running. Two other replicas are then killed. If the peer ports
+// refuse it, the shard has no majority, and promise 8 wants no audit to finish. A move then brings it back.
+func (s *injector) revokeReplica() error {
+	order := s.ranked()
+	shards := s.cluster.of("shard-", order[:1])
+	revoked := shards[s.rng.IntN(len(shards))]
+	defer s.cluster.record.harm(order[:1])()
+	s.markLeaving([]*member{revoked}, true)
+	if _, err := s.operate("credential", "revoke", revoked.name); err != nil {
+		return err
+	}
+	s.endure(majorityKept, "%s revoked", revoked.name)
+	_ = s.crash(s.cluster.of(revoked.group+"-", order[1:3]), oneGroupLost, "%s revoked, and its peers at %s killed", revoked.name, order[1:3])
+	s.cluster.kill([]*member{revoked})
+	sleep(s.ctx, s.hold)
+	return s.runJob(change{args: s.moveArgs(revoked), leaving: []*member{revoked}, faults: func() {}})
+}
+
+func (l *ledger) revocationsHold(v *verdict) {
+	for _, p := range l.Probes {
+		if p.Held {
+			v.note("%s", p.What)
+		} else {
+			v.violate("%s", p.What)
+		}
+	}
+	v.need(len(l.Probes), "probes")
+}
