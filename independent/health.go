@@ -18,6 +18,7 @@ type status struct {
 	Level        string
 	Summary      string
 	Settling     bool
+	Problems     []struct{ What string }
 	SitesToSpare int `json:"sites_to_spare"`
 	MapVersion   int `json:"map_version"`
 	Jobs         []jobStatus

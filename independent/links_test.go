@@ -6,7 +6,6 @@ import (
 	"os"
 	"runtime"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -69,7 +68,7 @@ func TestAConnectionIsTracedToItsProcess(t *testing.T) {
 func TestAShutGateHoldsBytesUntilItOpens(t *testing.T) {
 	near, far := net.Pipe()
 	defer near.Close()
-	var shut atomic.Bool
+	var shut gate
 	shut.Store(true)
 	g := gated{near, t.Context(), &shut}
 	go func() { _, _ = g.Write([]byte{0}) }()

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"syscall"
 	"unsafe"
@@ -118,6 +119,8 @@ func (s *injector) wrongMemory(place, down int) func() error {
 			}
 			sleep(s.ctx, s.hold)
 			restart()
+			// A replica that has stopped itself has broken promise 10. It is started again, so that the plan can go on.
+			s.cluster.killNow(slices.DeleteFunc(s.cluster.of("shard-", site), func(m *member) bool { return m.running() != nil }))()
 			err = errors.Join(err, s.recover())
 			mended()
 		})

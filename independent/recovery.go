@@ -59,12 +59,20 @@ func (s *injector) blockPort() (site, shard string, unblock func()) {
 	shards := s.cluster.of("shard-", "a")
 	site, shard = s.ranked()[:1], shards[s.rng.IntN(len(shards))].group
 	repairs := []func(){s.cluster.record.harm(site)}
+	var held int32
 	for _, m := range s.cluster.of(shard+"-", sites) {
 		blocked := &m.blocked[site[0]-'a']
 		blocked.Store(true)
-		repairs = append(repairs, func() { blocked.Store(false) })
+		repairs = append(repairs, func() {
+			blocked.Store(false)
+			held += blocked.held.Swap(0)
+		})
 	}
-	return site, shard, inTurn(repairs...)
+	return site, shard, inTurn(append(repairs, func() {
+		if held == 0 {
+			s.cluster.record.addMishap("the blocked ports of " + shard + " were not in use, so the fault tested nothing")
+		}
+	})...)
 }
 
 // onePort lasts for longer than three sound sites may take to settle a payment.

@@ -20,6 +20,7 @@ const revocationLimit = 2 * time.Second
 type holder struct {
 	role, file string
 	client     *http.Client
+	honest     *http.Client // with the default credential of the same role, which shows that a port is up
 }
 
 func (s *injector) probed(held bool, format string, args ...any) {
@@ -27,8 +28,8 @@ func (s *injector) probed(held bool, format string, args ...any) {
 	s.cluster.record.add(func(r *Record) { r.Probes = append(r.Probes, p) })
 }
 
-// served counts the ports of the members that are meant for the holder's role, and those at which it is served.
-func (h holder) served(ctx context.Context, members []*member) (ports, served int) {
+// served counts the ports of the members that are meant for the holder's role, and those at which the client is served.
+func (h holder) served(ctx context.Context, client *http.Client, members []*member) (ports, served int) {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
 	var count atomic.Int32
@@ -45,7 +46,7 @@ func (h holder) served(ctx context.Context, members []*member) (ports, served in
 		all.Go(func() {
 			request, _ := http.NewRequestWithContext(ctx, method, url, strings.NewReader("{}"))
 			request.Header.Set("Content-Type", "application/json")
-			if response, err := h.client.Do(request); err == nil {
+			if response, err := client.Do(request); err == nil {
 				_, _ = io.Copy(io.Discard, response.Body) // so that the connection stays open
 				if response.Body.Close(); response.StatusCode == http.StatusOK {
 					count.Add(1)
@@ -67,17 +68,22 @@ func (s *injector) revokeCallers() error {
 			return err
 		}
 		config, err := s.cluster.credential(role, "thief")
-		if err != nil {
+		honest, honestErr := s.cluster.credential(role, "default")
+		if err := errors.Join(err, honestErr); err != nil {
 			return err
 		}
-		holders = append(holders, holder{role, filepath.Join(s.cluster.dir, "credentials", role+"-thief.pem"), newHTTPClient(config)})
+		file := filepath.Join(s.cluster.dir, "credentials", role+"-thief.pem")
+		holders = append(holders, holder{role, file, newHTTPClient(config), newHTTPClient(honest)})
 		serials = append(serials, config.Certificates[0].Leaf.SerialNumber.Text(16))
 	}
 	expect := func(valid bool, at, when string) {
 		sleep(s.ctx, revocationLimit)
 		for _, h := range holders {
-			ports, served := h.served(s.ctx, s.cluster.at(at))
-			s.probed(valid && served == ports || !valid && served == 0, "the %s was served at %d of %d ports %s", h.role, served, ports, when)
+			ports, served := h.served(s.ctx, h.client, s.cluster.at(at))
+			_, up := h.served(s.ctx, h.honest, s.cluster.at(at))
+			h.honest.CloseIdleConnections()
+			s.probed(ports > 0 && up == ports && (valid && served == ports || !valid && served == 0),
+				"the %s was served at %d of %d ports %s, and an honest one at %d", h.role, served, ports, when, up)
 		}
 	}
 	expect(true, sites, "before its revocation")
@@ -92,7 +98,7 @@ func (s *injector) revokeCallers() error {
 		expect(false, order[2:], "after it, on open connections")
 		_, refusal := command(s.ctx, s.cluster.program, "credential", "limit", "thief", "5",
 			"--cluster", s.cluster.file, "--credential", holders[2].file)
-		s.probed(refusal != nil, "the revoked operator's command ended with: %v", strings.TrimSpace(fmt.Sprint(refusal)))
+		s.probed(refusal != nil && strings.Contains(refusal.Error(), "revoked"), "the revoked operator's command ended with: %v", strings.TrimSpace(fmt.Sprint(refusal)))
 		sleep(s.ctx, s.hold/2)
 	})
 	restart()
