@@ -80,6 +80,7 @@ func (t Tunables) check() error {
 		within("tunables.outcome_retention_seconds", t.OutcomeRetentionSeconds, 0, maxPeriodSeconds),
 		within("tunables.audit_every_seconds", t.AuditEverySeconds, NoScheduledAudits, maxPeriodSeconds),
 		within("tunables.log_kept_bytes", t.LogKeptBytes, 0, math.MaxInt64),
+		within("tunables.peak_payments_per_second", t.PeakPaymentsPerSecond, 0, math.MaxInt32),
 		within("tunables.transfer_bytes_per_second", t.TransferBytesPerSecond, 0, math.MaxInt64),
 	)
 }

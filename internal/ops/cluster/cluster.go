@@ -121,6 +121,7 @@ type Tunables struct {
 	OutcomeRetentionSeconds int64 `toml:"outcome_retention_seconds"` // 0: for ever
 	AuditEverySeconds       int64 `toml:"audit_every_seconds"`       // 0: the default; [NoScheduledAudits]: only on demand
 	LogKeptBytes            int64 `toml:"log_kept_bytes"`            // 0: the replica's default
+	PeakPaymentsPerSecond   int64 `toml:"peak_payments_per_second"`  // 0: not known
 	TransferBytesPerSecond  int64 `toml:"transfer_bytes_per_second"` // 0: the replica's default
 }
 

@@ -1,0 +1,231 @@
+// Package window decides when a coordinator's leader starts each payment, so that queues stand
+// in front of the logs and never inside them. A commit then takes about as long in a burst as in
+// calm, and load cannot make a sound leader look slow. The package reads no clock, and what it
+// decides is only advice: a mistake costs time, and never changes an outcome.
+//
+// A path is the coordinator's own log, or one shard. A payment takes the log's path and those of
+// its shards. Payments start oldest first, passing any that have to wait, in one of two ways:
+//
+//  1. The usual load never waits. So pauses at different shards do not add up, a longer round trip
+//     is no reason to hold back, and a leader that cannot carry the usual load does fall behind, for
+//     which its followers replace it. This ends when a path has a second of that load in flight.
+//  2. More than the usual load starts while all its paths have room in their windows (path.go).
+package window
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+	"time"
+)
+
+const (
+	// queueTime is how long work may queue inside a path. It is a third of the lateness
+	// that a leader is allowed, and the other times of this package follow from it.
+	queueTime = 50 * time.Millisecond
+	// An epoch is the unit in which a path remembers and forgets its measurements.
+	epoch = 10 * queueTime
+	// There is a backlog once the queue has not been empty for backlogTime. As much of the
+	// usual load may start at once, which covers the gaps between validators' batches.
+	backlogTime = 2 * queueTime
+	// mostAhead is how much of the usual load a path may have in flight beyond its window.
+	mostAhead = 2 * epoch
+	// usualMemory is about the time over which the usual load is averaged.
+	usualMemory = 4 * epoch
+)
+
+// Paths is a set of paths. Shards whose numbers are 63 apart count as one path.
+type Paths uint64
+
+// Log is the path through the coordinator's own log.
+const Log Paths = 1
+
+// Shard returns the path to a shard.
+func Shard(number uint16) Paths { return 2 << (number % 63) }
+
+// A Config sizes a [Queue].
+type Config struct {
+	LeastBytes     int // the size of a window that has measured nothing
+	RatedPerSecond int // bytes that count as usual however quiet it has been; may be 0
+}
+
+// A Queue holds the payments that have yet to start. They are of type T.
+type Queue[T any] struct {
+	config  Config
+	parcels []parcel[T] // oldest first
+	paths   []path      // by their bits in [Paths]
+
+	usual     float64 // bytes a second
+	mostUsual float64 // as it was before the present backlog, which is not usual
+	credit    float64 // bytes of the usual load that may start now
+
+	takenAt, emptyAt time.Duration
+	holding          bool
+}
+
+// A parcel is payments that were added together.
+type parcel[T any] struct {
+	since    time.Duration
+	payments []Payment[T]
+}
+
+// A Payment is what a [Queue] needs to know of one.
+type Payment[T any] struct {
+	Item  T
+	Bytes int
+	Paths Paths // of its shards
+}
+
+// New returns a new leader's queue, given what its predecessor's [Queue.Usual] was.
+func New[T any](cfg Config, now time.Duration, usual int) *Queue[T] {
+	return &Queue[T]{config: cfg, usual: float64(usual), mostUsual: float64(usual), takenAt: now, emptyAt: now}
+}
+
+// Usual returns the usual load, in bytes a second.
+func (q *Queue[T]) Usual() int { return int(q.usual) }
+
+// Empty reports whether no payment is in the queue.
+func (q *Queue[T]) Empty() bool { return len(q.parcels) == 0 }
+
+// Holding reports whether the last [Queue.Take] left payments waiting for room.
+func (q *Queue[T]) Holding() bool { return q.holding }
+
+// Add queues payments that have waited since the given time. It keeps the slice.
+func (q *Queue[T]) Add(since time.Duration, payments []Payment[T]) {
+	if len(payments) == 0 {
+		return
+	}
+	at := len(q.parcels)
+	for at > 0 && q.parcels[at-1].since > since {
+		at--
+	}
+	q.parcels = slices.Insert(q.parcels, at, parcel[T]{since, payments})
+}
+
+// Remove drops the payments for which unwanted holds.
+func (q *Queue[T]) Remove(unwanted func(T) bool) {
+	q.sweep(func() bool { return true }, func(p Payment[T]) bool { return unwanted(p.Item) })
+}
+
+// sweep offers payments to take, oldest first, for as long as more holds. It removes those that are taken.
+func (q *Queue[T]) sweep(more func() bool, take func(Payment[T]) bool) {
+	for i := 0; i < len(q.parcels) && more(); i++ {
+		q.parcels[i].payments = slices.DeleteFunc(q.parcels[i].payments, take)
+	}
+	q.parcels = slices.DeleteFunc(q.parcels, func(p parcel[T]) bool { return len(p.payments) == 0 })
+}
+
+// Take removes the payments that may start now. The caller must [Queue.Launch] them. Wall is the
+// time of day, by which the coordinators that share a link let it drain together; see [path.dips].
+func (q *Queue[T]) Take(now, wall time.Duration) (due []T) {
+	elapsed := now - q.takenAt
+	if !q.holding {
+		q.emptyAt = now
+	}
+	backlog := now-q.emptyAt > backlogTime
+	budget := math.MaxInt
+	if log := q.path(Log); backlog && log.dips(wall) {
+		budget = max(int(log.rate()*elapsed.Seconds()/3), 1)
+	} else {
+		q.credit = min(q.credit+q.usual*elapsed.Seconds(), q.usual*backlogTime.Seconds())
+	}
+	inWindow := q.rooms(func(p *path) int { return p.size(q.config.LeastBytes) })
+	inReach := q.rooms(func(*path) int { return int(q.usual * mostAhead.Seconds()) })
+
+	started := 0
+	more := func() bool { return started < budget && (inWindow.fits(Log) || q.credit > 0 && inReach.fits(Log)) }
+	q.sweep(more, func(p Payment[T]) bool {
+		switch paths := p.Paths | Log; {
+		case started >= budget:
+			return false
+		case q.credit > 0 && inReach.fits(paths):
+			q.credit -= float64(p.Bytes)
+		case !inWindow.fits(paths):
+			return false
+		}
+		inWindow.spend(p.Paths|Log, p.Bytes)
+		inReach.spend(p.Paths|Log, p.Bytes)
+		due, started = append(due, p.Item), started+p.Bytes
+		return true
+	})
+
+	q.takenAt, q.holding = now, !q.Empty()
+	for full := inWindow.full; q.holding && full != 0; full &= full - 1 {
+		q.path(full).held = true
+	}
+	q.learnUsual(started, elapsed, backlog)
+	return due
+}
+
+// learnUsual averages the load that has started. A backlog can only lower the average, so
+// a group that is rated too highly, or has become slower, soon expects what it can deliver.
+func (q *Queue[T]) learnUsual(bytes int, elapsed time.Duration, backlog bool) {
+	q.usual = q.usual*math.Exp(-float64(elapsed)/float64(usualMemory)) + float64(bytes)/usualMemory.Seconds()
+	if backlog {
+		q.usual = min(q.usual, q.mostUsual)
+		return
+	}
+	q.usual = max(q.usual, float64(q.config.RatedPerSecond))
+	q.mostUsual = q.usual
+}
+
+// path returns the lowest of a set of paths. One that is new expects the usual load.
+func (q *Queue[T]) path(of Paths) *path {
+	at := bits.TrailingZeros64(uint64(of))
+	for at >= len(q.paths) {
+		q.paths = append(q.paths, path{rates: [2]float64{q.usual}})
+	}
+	return &q.paths[at]
+}
+
+// rooms is how many more bytes each path may take, during one [Queue.Take].
+type rooms struct {
+	bytes [64]int
+	full  Paths
+}
+
+func (q *Queue[T]) rooms(limit func(*path) int) (r rooms) {
+	unused := limit(&path{rates: [2]float64{q.usual}})
+	for at := range r.bytes {
+		r.bytes[at] = unused
+	}
+	for at := range q.paths {
+		p := &q.paths[at]
+		r.bytes[at] = limit(p)
+		r.spend(1<<at, p.flying)
+	}
+	return r
+}
+
+func (r *rooms) fits(paths Paths) bool { return paths&r.full == 0 }
+
+func (r *rooms) spend(paths Paths, bytes int) {
+	for ; paths != 0; paths &= paths - 1 {
+		at := bits.TrailingZeros64(uint64(paths))
+		r.bytes[at] -= bytes
+		if r.bytes[at] <= 0 {
+			r.full |= 1 << at
+		}
+	}
+}
+
+// A Flight is one batch on one path. The zero value is none.
+type Flight struct {
+	path         Paths
+	at           time.Duration
+	bytes, ahead int // ahead is all that was then in flight on the path, itself included
+}
+
+// Launch notes that a batch with so many bytes of payments has set out on one path.
+func (q *Queue[T]) Launch(now time.Duration, on Paths, bytes int) Flight {
+	p := q.path(on)
+	p.flying += bytes
+	return Flight{on, now, bytes, p.flying}
+}
+
+// Land notes that a flight is over: the log has committed it, or the shard has voted on it.
+func (q *Queue[T]) Land(now time.Duration, f Flight) {
+	if f.bytes > 0 {
+		q.path(f.path).land(now, f)
+	}
+}
