@@ -1,0 +1,55 @@
+package leadership
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/replica/peers"
+)
+
+// The timeouts of this package suit round trips of up to a little over electionTimeout. With longer ones
+// every leader would be unseated before it had committed anything, so slack is added to them.
+// Slack is forgotten in forgetFactor times its own length.
+const forgetFactor = 5
+
+// slack is what is added to timeouts while the links are slow.
+type slack struct {
+	peak   time.Duration // the most that our own round trips have lately called for
+	peakAt time.Duration
+	known  bool          // we have measured the round trips to a majority
+	agreed time.Duration // the least that any replica calls for, since that one could lead promptly
+}
+
+// own returns the slack that our own round trips call for, or -1 if we do not know yet.
+func (s *slack) own(now time.Duration) time.Duration {
+	if !s.known {
+		return -1
+	}
+	return max(s.peak-(now-s.peakAt)/forgetFactor, 0)
+}
+
+// sample goes by our quickest majority, so that two slow sites delay no failover. It
+// leaves out round trips that span a stall of our own, and those so long that they were outages.
+func (s *slack) sample(v *peers.View, stalledAt time.Duration) {
+	trips := make([]time.Duration, 0, protocol.Sites)
+	for p := range v.Others {
+		if p.RoundTrip > 0 && p.RoundTrip < maxSlack && p.HeardAt > stalledAt+peers.HeartbeatInterval && v.Heard(p, peers.TouchTimeout) {
+			trips = append(trips, p.RoundTrip)
+		}
+	}
+	if len(trips) >= protocol.Majority-1 {
+		slices.Sort(trips)
+		// Twice the excess leaves room for a round trip that is worse than any so far.
+		if needed := min(2*(trips[protocol.Majority-2]-electionTimeout-suspectAfter), maxSlack); needed > s.own(v.Now) {
+			s.peak, s.peakAt = needed, v.Now
+		}
+		s.known = true
+	}
+	s.agreed = max(s.own(v.Now), 0)
+	for p := range v.Others {
+		if p.Slack >= 0 && v.Heard(p, peers.TouchTimeout) {
+			s.agreed = min(s.agreed, p.Slack)
+		}
+	}
+}
