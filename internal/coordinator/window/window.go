@@ -8,7 +8,8 @@
 //
 //  1. The usual load never waits. So pauses at different shards do not add up, a longer round trip
 //     is no reason to hold back, and a leader that cannot carry the usual load does fall behind, for
-//     which its followers replace it. This ends when a path has a second of that load in flight.
+//     which its followers replace it. This ends when a path has a second of that load in flight, and
+//     while a burst is arriving, since taking that in may leave any leader unable to carry the usual load.
 //  2. More than the usual load starts while all its paths have room in their windows (path.go).
 package window
 
@@ -58,6 +59,7 @@ type Queue[T any] struct {
 	usual     float64 // bytes a second
 	mostUsual float64 // as it was before the present backlog, which is not usual
 	credit    float64 // bytes of the usual load that may start now
+	excess    float64 // bytes that have lately arrived beyond twice the usual load
 
 	takenAt, emptyAt time.Duration
 	holding          bool
@@ -90,10 +92,21 @@ func (q *Queue[T]) Empty() bool { return len(q.parcels) == 0 }
 // Holding reports whether the last [Queue.Take] left payments waiting for room.
 func (q *Queue[T]) Holding() bool { return q.holding }
 
+// Backlog returns the age of the oldest payment, if the last [Queue.Take] left any waiting.
+func (q *Queue[T]) Backlog(now time.Duration) time.Duration {
+	if !q.holding || q.Empty() {
+		return 0
+	}
+	return now - q.parcels[0].since
+}
+
 // Add queues payments that have waited since the given time. It keeps the slice.
 func (q *Queue[T]) Add(since time.Duration, payments []Payment[T]) {
 	if len(payments) == 0 {
 		return
+	}
+	for _, p := range payments {
+		q.excess += float64(p.Bytes)
 	}
 	at := len(q.parcels)
 	for at > 0 && q.parcels[at-1].since > since {
@@ -123,11 +136,14 @@ func (q *Queue[T]) Take(now, wall time.Duration) (due []T) {
 		q.emptyAt = now
 	}
 	backlog := now-q.emptyAt > backlogTime
+	depth := q.usual * backlogTime.Seconds()
+	q.excess = min(max(q.excess-2*q.usual*elapsed.Seconds(), 0), 2*depth)
 	budget := math.MaxInt
-	if log := q.path(Log); backlog && log.dips(wall) {
+	switch log := q.path(Log); {
+	case backlog && log.dips(wall):
 		budget = max(int(log.rate()*elapsed.Seconds()/3), 1)
-	} else {
-		q.credit = min(q.credit+q.usual*elapsed.Seconds(), q.usual*backlogTime.Seconds())
+	case q.excess <= depth:
+		q.credit = min(q.credit+q.usual*elapsed.Seconds(), depth)
 	}
 	inWindow := q.rooms(func(p *path) int { return p.size(q.config.LeastBytes) })
 	inReach := q.rooms(func(*path) int { return int(q.usual * mostAhead.Seconds()) })

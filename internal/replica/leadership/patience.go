@@ -2,19 +2,23 @@ package leadership
 
 import "time"
 
-// A change of leader is an experiment, which has helped once the new leader has committed on time for
-// settlingTime. Patience counts the changes since one last helped.
+// A change of leader is an experiment, which has helped once the new leader has settled: it has committed on
+// time for settlingTime. Until then its allowance is doubled, since it starts with cold connections.
 //
-// After one change the allowance is doubled, since a new leader starts with cold connections. After two,
-// the leader is not the likely cause, since at most two sites are faulty. We then put up with any delay
-// in its log, and wait longer for its heartbeats, until it settles or demotionTime has passed.
+// If a leader fails, and so does its successor before it has settled, the cause is probably not in the leaders.
+// Besides, at most two sites are faulty, and those two now stand last. So we put up with any delay in the third
+// leader's log, and wait longer for its heartbeats, until it settles or demotionTime has passed.
 type patience struct {
-	changes           int
+	settled           bool
+	failures          int // of leaders, since one settled
 	changedAt, lateAt time.Duration
 }
 
-func (p *patience) changed(now time.Duration) {
-	p.changes, p.changedAt, p.lateAt = p.changes+1, now, now
+func (p *patience) changed(now time.Duration, failed bool) {
+	p.settled, p.changedAt, p.lateAt = false, now, now
+	if failed {
+		p.failures++
+	}
 }
 
 // sample is told how long the leader's oldest entry has waited.
@@ -23,22 +27,25 @@ func (p *patience) sample(now, delay time.Duration) {
 		p.lateAt = now
 	}
 	if now-p.lateAt > settlingTime || now-p.changedAt > demotionTime {
-		p.changes = 0
+		p.settled, p.failures = true, 0
 	}
 }
 
 // excuse returns what counts of the excess of a leader's latency over its allowance. It is also
 // told how much longer than a commit of ours the leader's heartbeats take.
 func (p patience) excuse(excess, heartbeats time.Duration) time.Duration {
-	if p.changes > 1 {
+	switch {
+	case p.failures > 1:
 		return heartbeats - longWait
+	case !p.settled:
+		return excess - allowance
 	}
-	return excess - time.Duration(p.changes)*allowance
+	return excess
 }
 
 // extraWait returns what to add to the timeouts that wait for heartbeats.
 func (p patience) extraWait() time.Duration {
-	if p.changes > 1 {
+	if p.failures > 1 {
 		return longWait
 	}
 	return 0

@@ -27,7 +27,7 @@ const (
 	// settlingTime is how long a new leader must commit on time to show that the change has helped.
 	settlingTime = 2 * longWait
 	// commitTimeout is how long a leader with entries waiting may make no progress.
-	commitTimeout = 3 * longWait
+	commitTimeout = 7 * longWait / 2
 	// maxSlack bounds what slow links add to a timeout, and so to a real failover; see slack.go.
 	maxSlack = 6 * longWait
 	// steadyTime is how long a better site must be well before it is handed the leadership.

@@ -22,7 +22,7 @@ func (p *placement) home(ref *protocol.Ref) *home { return p.groups[p.homes.Of(r
 func (d *Dispatcher) SetTopology(t *protocol.Topology) {
 	p := *d.known.Load()
 	for p.Topology = t; len(p.groups) < len(t.Coordinators); {
-		p.groups = append(slices.Clip(p.groups), &home{group: uint16(len(p.groups))})
+		p.groups = append(slices.Clip(p.groups), &home{group: uint16(len(p.groups)), outbox: outbox{credit: leastAhead}})
 	}
 	d.known.Store(&p)
 	d.auditor.SetTopology(t)

@@ -1,0 +1,93 @@
+package dispatch
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// sendAhead is how much of the usual traffic may leave for a coordinator at once.
+	sendAhead = resendAfter / 2
+	// leastAhead is the same in payments, for a validator that has been quiet.
+	leastAhead = 128
+)
+
+// An outbox paces the payments that go to one coordinator group, oldest first. The group's leader has one link
+// and one thread. If a backlog reached it all at once, as after a burst or at each change of leader, its
+// heartbeats and its log would wait behind that backlog, and it would be replaced in its turn.
+//
+// Each payment that is sent costs one credit. While the coordinator starts payments as they come, each answer
+// earns two, so the rate can double in a round trip. Otherwise credit comes a little faster than answers
+// lately have, which keeps the coordinator supplied, and leaves the rest of a backlog here.
+type outbox struct {
+	parcels []parcel // oldest first
+	credit  float64
+	earned  bool // by answers, since the last tick
+
+	backlogUntil time.Duration // the coordinator's word holds that payments are waiting there to start
+
+	perSecond float64 // a moving average of answers
+	answers   int     // since tickedAt
+	tickedAt  time.Duration
+}
+
+// A parcel is some payments of one call that wait in an outbox.
+type parcel struct {
+	call    *call
+	indexes []int
+}
+
+func (o *outbox) add(c *call, i int) {
+	at := len(o.parcels)
+	for at > 0 && o.parcels[at-1].call != c && o.parcels[at-1].call.since() > c.since() {
+		at--
+	}
+	if at == 0 || o.parcels[at-1].call != c {
+		o.parcels, at = slices.Insert(o.parcels, at, parcel{call: c}), at+1
+	}
+	o.parcels[at-1].indexes = append(o.parcels[at-1].indexes, i)
+}
+
+// release sends the payments for which there is credit.
+func (o *outbox) release(send func(c *call, i int)) {
+	emptied := 0
+	for ; emptied < len(o.parcels); emptied++ {
+		p := &o.parcels[emptied]
+		for ; len(p.indexes) > 0 && (o.credit > 0 || p.call.answered[p.indexes[0]]); p.indexes = p.indexes[1:] {
+			if i := p.indexes[0]; !p.call.answered[i] {
+				o.credit--
+				send(p.call, i)
+			}
+		}
+		if len(p.indexes) > 0 {
+			break
+		}
+	}
+	o.parcels = slices.Delete(o.parcels, 0, emptied)
+}
+
+// answered counts a payment that has its outcome.
+func (o *outbox) answered(now time.Duration) {
+	o.answers++
+	if now >= o.backlogUntil {
+		o.credit, o.earned = o.credit+2, true
+	}
+}
+
+// renew gives the credit for a new leader, which has been sent nothing.
+func (o *outbox) renew() { o.credit = o.ahead() }
+
+func (o *outbox) tick(now time.Duration) {
+	const memory = 4 * sendAhead
+	elapsed := now - o.tickedAt
+	o.perSecond = o.perSecond*math.Exp(-float64(elapsed)/float64(memory)) + float64(o.answers)/memory.Seconds()
+	if !o.earned {
+		o.credit += o.ahead() * float64(elapsed) / float64(sendAhead)
+	}
+	o.credit = min(o.credit, o.ahead()+2*float64(o.answers))
+	o.answers, o.earned, o.tickedAt = 0, false, now
+}
+
+// ahead returns how many payments may leave at once.
+func (o *outbox) ahead() float64 { return max(o.perSecond*sendAhead.Seconds()*5/4, leastAhead) }
