@@ -1,9 +1,6 @@
 package window
 
-import (
-	"cmp"
-	"time"
-)
+import "time"
 
 // A path's window bounds the bytes of payments in flight on it. The window is the rate that the
 // path has lately delivered, times its least round trip and [queueTime]. So a path that is kept
@@ -13,7 +10,7 @@ type path struct {
 	probe  int // a larger window, on offer while the latest flight met no queue
 
 	// Of this epoch and the last.
-	trips [2]time.Duration // the least round trip, or zero
+	trips [2]time.Duration // the least round trip
 	rates [2]float64       // the most bytes delivered in a second
 
 	epochAt time.Duration
@@ -23,25 +20,13 @@ type path struct {
 	countedAt time.Duration
 }
 
-// base returns the round trip of the path when it has no queue. A new leader guesses.
-func (p *path) base() time.Duration {
-	if p.trips[0] == 0 || p.trips[1] == 0 {
-		return cmp.Or(p.trips[0], p.trips[1], 2*queueTime)
-	}
-	return min(p.trips[0], p.trips[1])
-}
+// base returns the round trip of the path when it has no queue.
+func (p *path) base() time.Duration { return min(p.trips[0], p.trips[1]) }
 
 func (p *path) rate() float64 { return max(p.rates[0], p.rates[1]) }
 
 func (p *path) size(least int) int {
 	return max(int(p.rate()*(p.base()+queueTime).Seconds()), p.probe, least)
-}
-
-// dips reports whether it is the part of each epoch in which a backlog starts at only a third of
-// the rate. That empties our own queue, which would otherwise pass for part of the round trip, and so
-// grow without end. If it has grown all the same, the round trip is long, and so is the dip.
-func (p *path) dips(wall time.Duration) bool {
-	return wall%epoch < min(max(p.base()/3, 2*queueTime), epoch/2)
 }
 
 func (p *path) land(now time.Duration, f Flight) {
@@ -51,9 +36,9 @@ func (p *path) land(now time.Duration, f Flight) {
 		if p.held { // a window that held nothing back has not tried its path, and so forgets no rate
 			p.rates = [2]float64{0, p.rates[0]}
 		}
-		p.trips, p.epochAt, p.held = [2]time.Duration{0, p.trips[0]}, now, false
+		p.trips, p.epochAt, p.held = [2]time.Duration{trip, p.trips[0]}, now, false
 	}
-	p.trips[0] = min(cmp.Or(p.trips[0], trip), trip)
+	p.trips[0] = min(p.trips[0], trip)
 
 	// One flight overstates the rate of a link that it shares, so the rate is counted over several.
 	p.delivered += f.bytes

@@ -6,10 +6,10 @@
 // A path is the coordinator's own log, or one shard. A payment takes the log's path and those of
 // its shards. Payments start oldest first, passing any that have to wait, in one of two ways:
 //
-//  1. The usual load never waits. So pauses at different shards do not add up, a longer round trip
-//     is no reason to hold back, and a leader that cannot carry the usual load does fall behind, for
-//     which its followers replace it. This ends when a path has a second of that load in flight, and
-//     while a burst is arriving, since taking that in may leave any leader unable to carry the usual load.
+//  1. The usual load never waits, until a path has a second of it in flight. So pauses at different shards do
+//     not add up, a longer round trip is no reason to hold back, and a leader that cannot carry the usual load
+//     does fall behind, for which its followers replace it. Beside a long queue this holds for only half of
+//     the usual load, since taking in a burst or a predecessor's work may leave any leader short.
 //  2. More than the usual load starts while all its paths have room in their windows (path.go).
 package window
 
@@ -25,14 +25,16 @@ const (
 	// that a leader is allowed, and the other times of this package follow from it.
 	queueTime = 50 * time.Millisecond
 	// An epoch is the unit in which a path remembers and forgets its measurements.
-	epoch = 10 * queueTime
+	epoch = 20 * queueTime
 	// There is a backlog once the queue has not been empty for backlogTime. As much of the
 	// usual load may start at once, which covers the gaps between validators' batches.
 	backlogTime = 2 * queueTime
+	// A queue is long if it holds more than longQueue of the usual load, which is more than a pause leaves.
+	longQueue = 6 * queueTime
 	// mostAhead is how much of the usual load a path may have in flight beyond its window.
-	mostAhead = 2 * epoch
+	mostAhead = epoch
 	// usualMemory is about the time over which the usual load is averaged.
-	usualMemory = 4 * epoch
+	usualMemory = 2 * epoch
 )
 
 // Paths is a set of paths. Shards whose numbers are 63 apart count as one path.
@@ -54,12 +56,12 @@ type Config struct {
 type Queue[T any] struct {
 	config  Config
 	parcels []parcel[T] // oldest first
+	bytes   int         // in those
 	paths   []path      // by their bits in [Paths]
 
 	usual     float64 // bytes a second
 	mostUsual float64 // as it was before the present backlog, which is not usual
 	credit    float64 // bytes of the usual load that may start now
-	excess    float64 // bytes that have lately arrived beyond twice the usual load
 
 	takenAt, emptyAt time.Duration
 	holding          bool
@@ -106,7 +108,7 @@ func (q *Queue[T]) Add(since time.Duration, payments []Payment[T]) {
 		return
 	}
 	for _, p := range payments {
-		q.excess += float64(p.Bytes)
+		q.bytes += p.Bytes
 	}
 	at := len(q.parcels)
 	for at > 0 && q.parcels[at-1].since > since {
@@ -123,13 +125,19 @@ func (q *Queue[T]) Remove(unwanted func(T) bool) {
 // sweep offers payments to take, oldest first, for as long as more holds. It removes those that are taken.
 func (q *Queue[T]) sweep(more func() bool, take func(Payment[T]) bool) {
 	for i := 0; i < len(q.parcels) && more(); i++ {
-		q.parcels[i].payments = slices.DeleteFunc(q.parcels[i].payments, take)
+		q.parcels[i].payments = slices.DeleteFunc(q.parcels[i].payments, func(p Payment[T]) bool {
+			taken := take(p)
+			if taken {
+				q.bytes -= p.Bytes
+			}
+			return taken
+		})
 	}
 	q.parcels = slices.DeleteFunc(q.parcels, func(p parcel[T]) bool { return len(p.payments) == 0 })
 }
 
 // Take removes the payments that may start now. The caller must [Queue.Launch] them. Wall is the
-// time of day, by which the coordinators that share a link let it drain together; see [path.dips].
+// time of day, by which the coordinators that share a link let it drain together; see [Queue.dips].
 func (q *Queue[T]) Take(now, wall time.Duration) (due []T) {
 	elapsed := now - q.takenAt
 	if !q.holding {
@@ -137,12 +145,13 @@ func (q *Queue[T]) Take(now, wall time.Duration) (due []T) {
 	}
 	backlog := now-q.emptyAt > backlogTime
 	depth := q.usual * backlogTime.Seconds()
-	q.excess = min(max(q.excess-2*q.usual*elapsed.Seconds(), 0), 2*depth)
 	budget := math.MaxInt
-	switch log := q.path(Log); {
-	case backlog && log.dips(wall):
-		budget = max(int(log.rate()*elapsed.Seconds()/3), 1)
-	case q.excess <= depth:
+	switch {
+	case backlog && q.dips(wall):
+		budget = max(int(q.path(Log).rate()*elapsed.Seconds()/8), 1)
+	case float64(q.bytes) > q.usual*longQueue.Seconds():
+		q.credit = min(q.credit+q.usual/2*elapsed.Seconds(), depth)
+	default:
 		q.credit = min(q.credit+q.usual*elapsed.Seconds(), depth)
 	}
 	inWindow := q.rooms(func(p *path) int { return p.size(q.config.LeastBytes) })
@@ -173,6 +182,17 @@ func (q *Queue[T]) Take(now, wall time.Duration) (due []T) {
 	return due
 }
 
+// dips reports whether it is the part of each epoch in which a backlog starts at only a trickle. That empties
+// our own queues, which would otherwise pass for part of the round trips, and so grow without end.
+// It lasts for most of the time that a full window takes on the longest path, so the longer a queue has grown, the more of it goes.
+func (q *Queue[T]) dips(wall time.Duration) bool {
+	var longest time.Duration
+	for i := range q.paths {
+		longest = max(longest, q.paths[i].base())
+	}
+	return wall%epoch < min((longest+queueTime)*3/4, epoch/2)
+}
+
 // learnUsual averages the load that has started. A backlog can only lower the average, so
 // a group that is rated too highly, or has become slower, soon expects what it can deliver.
 func (q *Queue[T]) learnUsual(bytes int, elapsed time.Duration, backlog bool) {
@@ -185,13 +205,19 @@ func (q *Queue[T]) learnUsual(bytes int, elapsed time.Duration, backlog bool) {
 	q.mostUsual = q.usual
 }
 
-// path returns the lowest of a set of paths. One that is new expects the usual load.
+// path returns the lowest of a set of paths.
 func (q *Queue[T]) path(of Paths) *path {
 	at := bits.TrailingZeros64(uint64(of))
 	for at >= len(q.paths) {
-		q.paths = append(q.paths, path{rates: [2]float64{q.usual}})
+		q.paths = append(q.paths, q.newPath())
 	}
 	return &q.paths[at]
+}
+
+// newPath expects the usual load, and a round trip between three sites. A new leader's first flights are
+// held up by cold connections, so it would be wrong to go by those.
+func (q *Queue[T]) newPath() path {
+	return path{rates: [2]float64{q.usual}, trips: [2]time.Duration{3 * queueTime, 3 * queueTime}, epochAt: q.takenAt - epoch, countedAt: q.takenAt}
 }
 
 // rooms is how many more bytes each path may take, during one [Queue.Take].
@@ -201,7 +227,7 @@ type rooms struct {
 }
 
 func (q *Queue[T]) rooms(limit func(*path) int) (r rooms) {
-	unused := limit(&path{rates: [2]float64{q.usual}})
+	unused := limit(new(q.newPath()))
 	for at := range r.bytes {
 		r.bytes[at] = unused
 	}

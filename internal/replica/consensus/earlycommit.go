@@ -21,7 +21,7 @@ import (
 const (
 	// wantedFor is how long one call of [Node.WantEarlyCommits] lasts.
 	wantedFor = 5 * time.Second
-	// ackDelay is how long a leader holds back the news of a write, which its next entries or
+	// ackDelay is how long after a write began a leader holds back the news of it, which its next entries or
 	// its next write may bring as well. The second follower's word takes longer still.
 	ackDelay = 12 * time.Millisecond
 	// tripDrift is how much one heartbeat can lengthen our estimate of a round trip.
@@ -69,12 +69,12 @@ func (c *earlyCommit) wanted() (sites protocol.SiteSet) {
 	return sites
 }
 
-// synced notes that our disk holds the log of this term's leader up to an index. A
-// recovering replica must not call it.
-func (c *earlyCommit) synced(index uint64) {
+// synced notes that our disk holds the log of this term's leader up to an index, by a write that
+// was queued at the given time. A recovering replica must not call it.
+func (c *earlyCommit) synced(index uint64, queuedAt time.Duration) {
 	n := c.node
 	if n.leads() && (c.tellAt == 0 || c.carried()) {
-		c.tellAt = n.View.Now + ackDelay
+		c.tellAt = queuedAt + ackDelay
 	}
 	if c.record(Ack{From: n.id, Term: n.hard.Term, Index: index}); !n.leads() {
 		c.tell()

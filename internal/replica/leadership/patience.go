@@ -21,9 +21,9 @@ func (p *patience) changed(now time.Duration, failed bool) {
 	}
 }
 
-// sample is told how long the leader's oldest entry has waited.
-func (p *patience) sample(now, delay time.Duration) {
-	if delay > electionTimeout {
+// sample is told whether the leader is now taking longer than its plain allowance.
+func (p *patience) sample(now time.Duration, late bool) {
+	if late {
 		p.lateAt = now
 	}
 	if now-p.lateAt > settlingTime || now-p.changedAt > demotionTime {
