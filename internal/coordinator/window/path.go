@@ -7,7 +7,9 @@ import "time"
 // full has a queue of about queueTime. While a path shows no queue, its window doubles in each round trip.
 type path struct {
 	flying int
-	probe  int // a larger window, on offer while the latest flight met no queue
+
+	probe  int // a larger window, on offer while flights meet no queue
+	probedAt time.Duration
 
 	// Of this epoch and the last.
 	trips [2]time.Duration // the least round trip
@@ -47,8 +49,11 @@ func (p *path) land(now time.Duration, f Flight) {
 		p.delivered, p.countedAt = 0, now
 	}
 
-	p.probe = 0
+	// The best flight of a round trip counts, since a lost packet holds up some however short the queue.
+	if f.at > p.probedAt {
+		p.probe, p.probedAt = 0, now
+	}
 	if clear := 1 - float64(trip-p.base())/float64(queueTime); clear > 0 {
-		p.probe = int(float64(f.ahead) * (1 + clear))
+		p.probe = max(p.probe, int(float64(f.ahead)*(1+clear)))
 	}
 }

@@ -102,6 +102,9 @@ func (q *Queue[T]) Backlog(now time.Duration) time.Duration {
 	return now - q.parcels[0].since
 }
 
+// Supplied reports whether the queue holds enough to keep the windows full until more can be asked for.
+func (q *Queue[T]) Supplied() bool { return q.holding && q.bytes > 2*q.path(Log).size(q.config.LeastBytes) }
+
 // Add queues payments that have waited since the given time. It keeps the slice.
 func (q *Queue[T]) Add(since time.Duration, payments []Payment[T]) {
 	if len(payments) == 0 {

@@ -55,7 +55,7 @@ func (c capacity) plan() plan {
 	p.window, p.shortestExpiry = 295*time.Second, 290*time.Second
 	p.replica.LogBytes, p.replica.ChunkBytes, p.replica.TransferBytesPerSecond = shrunk(512<<20), shrunk(512<<10), shrunk(256<<20)
 	p.coordinator.BatchBytes, p.coordinator.Payments = shrunk(512<<10), shrunk(1<<19)
-	p.coordinator.LeastWindowBytes = shrunk(64 << 10)
+	p.coordinator.LeastWindowBytes = shrunk(128 << 10)
 	p.shard.BacklogBytes = shrunk(64 << 20)
 	return p
 }

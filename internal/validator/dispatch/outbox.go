@@ -17,15 +17,15 @@ const (
 // and one thread. If a backlog reached it all at once, as after a burst or at each change of leader, its
 // heartbeats and its log would wait behind that backlog, and it would be replaced in its turn.
 //
-// Each payment that is sent costs one credit. While the coordinator starts payments as they come, each answer
-// earns two, so the rate can double in a round trip. Otherwise credit comes a little faster than answers
-// lately have, which keeps the coordinator supplied, and leaves the rest of a backlog here.
+// Each payment that is sent costs one credit. Until the coordinator says that it has enough waiting, each answer
+// earns two, so the rate can double in a round trip. Otherwise credit comes as fast as answers lately
+// have, which leaves the rest of a backlog here.
 type outbox struct {
 	parcels []parcel // oldest first
 	credit  float64
 	earned  bool // by answers, since the last tick
 
-	backlogUntil time.Duration // the coordinator's word holds that payments are waiting there to start
+	suppliedUntil time.Duration // the coordinator's word holds that it has enough waiting
 
 	perSecond float64 // a moving average of answers
 	answers   int     // since tickedAt
@@ -70,7 +70,7 @@ func (o *outbox) release(send func(c *call, i int)) {
 // answered counts a payment that has its outcome.
 func (o *outbox) answered(now time.Duration) {
 	o.answers++
-	if now >= o.backlogUntil {
+	if now >= o.suppliedUntil {
 		o.credit, o.earned = o.credit+2, true
 	}
 }
@@ -82,7 +82,11 @@ func (o *outbox) tick(now time.Duration) {
 	const memory = 4 * sendAhead
 	elapsed := now - o.tickedAt
 	o.perSecond = o.perSecond*math.Exp(-float64(elapsed)/float64(memory)) + float64(o.answers)/memory.Seconds()
-	if !o.earned {
+	switch {
+	case o.earned:
+	case now < o.suppliedUntil+sendAhead:
+		o.credit += o.perSecond * elapsed.Seconds()
+	default: // no answers come, and what was sent may be lost
 		o.credit += o.ahead() * float64(elapsed) / float64(sendAhead)
 	}
 	o.credit = min(o.credit, o.ahead()+2*float64(o.answers))
