@@ -8,7 +8,7 @@ import "time"
 type path struct {
 	flying int
 
-	probe  int // a larger window, on offer while flights meet no queue
+	probe    int // a larger window, on offer while flights meet no queue
 	probedAt time.Duration
 
 	// Of this epoch and the last.
