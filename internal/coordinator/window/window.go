@@ -8,7 +8,7 @@
 //
 //  1. The usual load never waits, until a path has a second of it in flight. So pauses at different shards do
 //     not add up, a longer round trip is no reason to hold back, and a leader that cannot carry the usual load
-//     does fall behind, for which its followers replace it. Beside a long queue this holds for only half of
+//     does fall behind, for which its followers replace it. Beside a backlog this holds for only half of
 //     the usual load, since taking in a burst or a predecessor's work may leave any leader short.
 //  2. More than the usual load starts while all its paths have room in their windows (path.go).
 package window
@@ -26,10 +26,7 @@ const (
 	queueTime = 50 * time.Millisecond
 	// An epoch is the unit in which a path remembers and forgets its measurements.
 	epoch = 20 * queueTime
-	// There is a backlog once the queue has not been empty for backlogTime. As much of the
-	// usual load may start at once, which covers the gaps between validators' batches.
-	backlogTime = 2 * queueTime
-	// A queue is long if it holds more than longQueue of the usual load, which is more than a pause leaves.
+	// longQueue is a little more of the usual load than a pause of one node leaves waiting. More is a backlog.
 	longQueue = 6 * queueTime
 	// mostAhead is how much of the usual load a path may have in flight beyond its window.
 	mostAhead = epoch
@@ -63,8 +60,8 @@ type Queue[T any] struct {
 	mostUsual float64 // as it was before the present backlog, which is not usual
 	credit    float64 // bytes of the usual load that may start now
 
-	takenAt, emptyAt time.Duration
-	holding          bool
+	takenAt time.Duration
+	left    int // bytes that the last Take left waiting
 }
 
 // A parcel is payments that were added together.
@@ -82,7 +79,7 @@ type Payment[T any] struct {
 
 // New returns a new leader's queue, given what its predecessor's [Queue.Usual] was.
 func New[T any](cfg Config, now time.Duration, usual int) *Queue[T] {
-	return &Queue[T]{config: cfg, usual: float64(usual), mostUsual: float64(usual), takenAt: now, emptyAt: now}
+	return &Queue[T]{config: cfg, usual: float64(usual), mostUsual: float64(usual), takenAt: now}
 }
 
 // Usual returns the usual load, in bytes a second.
@@ -92,11 +89,11 @@ func (q *Queue[T]) Usual() int { return int(q.usual) }
 func (q *Queue[T]) Empty() bool { return len(q.parcels) == 0 }
 
 // Holding reports whether the last [Queue.Take] left payments waiting for room.
-func (q *Queue[T]) Holding() bool { return q.holding }
+func (q *Queue[T]) Holding() bool { return q.left > 0 }
 
 // Backlog returns the age of the oldest payment, if the last [Queue.Take] left any waiting.
 func (q *Queue[T]) Backlog(now time.Duration) time.Duration {
-	if !q.holding || q.Empty() {
+	if q.left == 0 || q.Empty() {
 		return 0
 	}
 	return now - q.parcels[0].since
@@ -104,7 +101,7 @@ func (q *Queue[T]) Backlog(now time.Duration) time.Duration {
 
 // Supplied reports whether the queue holds enough to keep the windows full until more can be asked for.
 func (q *Queue[T]) Supplied() bool {
-	return q.holding && q.bytes > 2*q.path(Log).size(q.config.LeastBytes)
+	return q.left > 2*q.path(Log).size(q.config.LeastBytes)
 }
 
 // Add queues payments that have waited since the given time. It keeps the slice.
@@ -120,6 +117,14 @@ func (q *Queue[T]) Add(since time.Duration, payments []Payment[T]) {
 		at--
 	}
 	q.parcels = slices.Insert(q.parcels, at, parcel[T]{since, payments})
+}
+
+// AddFirst queues payments ahead of all others.
+func (q *Queue[T]) AddFirst(now time.Duration, payments []Payment[T]) {
+	if !q.Empty() {
+		now = q.parcels[0].since - 1
+	}
+	q.Add(now, payments)
 }
 
 // Remove drops the payments for which unwanted holds.
@@ -145,20 +150,16 @@ func (q *Queue[T]) sweep(more func() bool, take func(Payment[T]) bool) {
 // time of day, by which the coordinators that share a link let it drain together; see [Queue.dips].
 func (q *Queue[T]) Take(now, wall time.Duration) (due []T) {
 	elapsed := now - q.takenAt
-	if !q.holding {
-		q.emptyAt = now
-	}
-	backlog := now-q.emptyAt > backlogTime
-	depth := q.usual * backlogTime.Seconds()
-	budget := math.MaxInt
+	backlog := float64(q.left) > q.usual*longQueue.Seconds()
+	budget, earned := math.MaxInt, q.usual*min(elapsed, longQueue).Seconds()
 	switch {
 	case backlog && q.dips(wall):
-		budget = max(int(q.path(Log).rate()*elapsed.Seconds()/8), 1)
-	case float64(q.bytes) > q.usual*longQueue.Seconds():
-		q.credit = min(q.credit+q.usual/2*elapsed.Seconds(), depth)
-	default:
-		q.credit = min(q.credit+q.usual*elapsed.Seconds(), depth)
+		budget, earned = max(int(q.path(Log).rate()*elapsed.Seconds()/8), 1), 0
+	case backlog:
+		earned /= 2
 	}
+	// What is not used is kept only for the gaps between validators' batches.
+	q.credit = min(q.credit, q.usual*2*queueTime.Seconds()) + earned
 	inWindow := q.rooms(func(p *path) int { return p.size(q.config.LeastBytes) })
 	inReach := q.rooms(func(*path) int { return int(q.usual * mostAhead.Seconds()) })
 
@@ -179,8 +180,8 @@ func (q *Queue[T]) Take(now, wall time.Duration) (due []T) {
 		return true
 	})
 
-	q.takenAt, q.holding = now, !q.Empty()
-	for full := inWindow.full; q.holding && full != 0; full &= full - 1 {
+	q.takenAt, q.left = now, q.bytes
+	for full := inWindow.full; q.left > 0 && full != 0; full &= full - 1 {
 		q.path(full).held = true
 	}
 	q.learnUsual(started, elapsed, backlog)

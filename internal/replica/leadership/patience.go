@@ -3,19 +3,18 @@ package leadership
 import "time"
 
 // A change of leader is an experiment, which has helped once the new leader has settled: it has committed on
-// time for settlingTime. Until then its allowance is doubled, since it starts with cold connections.
+// time for settlingTime. After a failure its allowance is doubled until then, since it starts with a backlog.
 //
 // If a leader fails, and so does its successor before it has settled, the cause is probably not in the leaders.
 // Besides, at most two sites are faulty, and those two now stand last. So we put up with any delay in the third
 // leader's log, and wait longer for its heartbeats, until it settles or demotionTime has passed.
 type patience struct {
-	settled           bool
 	failures          int // of leaders, since one settled
 	changedAt, lateAt time.Duration
 }
 
 func (p *patience) changed(now time.Duration, failed bool) {
-	p.settled, p.changedAt, p.lateAt = false, now, now
+	p.changedAt, p.lateAt = now, now
 	if failed {
 		p.failures++
 	}
@@ -27,20 +26,17 @@ func (p *patience) sample(now time.Duration, late bool) {
 		p.lateAt = now
 	}
 	if now-p.lateAt > settlingTime || now-p.changedAt > demotionTime {
-		p.settled, p.failures = true, 0
+		p.failures = 0
 	}
 }
 
 // excuse returns what counts of the excess of a leader's latency over its allowance. It is also
 // told how much longer than a commit of ours the leader's heartbeats take.
 func (p patience) excuse(excess, heartbeats time.Duration) time.Duration {
-	switch {
-	case p.failures > 1:
+	if p.failures > 1 {
 		return heartbeats - longWait
-	case !p.settled:
-		return excess - allowance
 	}
-	return excess
+	return excess - time.Duration(p.failures)*allowance
 }
 
 // extraWait returns what to add to the timeouts that wait for heartbeats.
