@@ -22,6 +22,7 @@ const (
 // have, which leaves the rest of a backlog here.
 type outbox struct {
 	parcels []parcel // oldest first
+	due     bool     // payments leave with a new batch or at a tick, and not in dribs after each answer
 	credit  float64
 	earned  bool // by answers, since the last tick
 
@@ -46,11 +47,15 @@ func (o *outbox) add(c *call, i int) {
 	if at == 0 || o.parcels[at-1].call != c {
 		o.parcels, at = slices.Insert(o.parcels, at, parcel{call: c}), at+1
 	}
+	o.due = true
 	o.parcels[at-1].indexes = append(o.parcels[at-1].indexes, i)
 }
 
 // release sends the payments for which there is credit.
 func (o *outbox) release(send func(c *call, i int)) {
+	if !o.due {
+		return
+	}
 	emptied := 0
 	for ; emptied < len(o.parcels); emptied++ {
 		p := &o.parcels[emptied]
@@ -64,7 +69,7 @@ func (o *outbox) release(send func(c *call, i int)) {
 			break
 		}
 	}
-	o.parcels = slices.Delete(o.parcels, 0, emptied)
+	o.parcels, o.due = slices.Delete(o.parcels, 0, emptied), false
 }
 
 // answered counts a payment that has its outcome.
@@ -76,7 +81,7 @@ func (o *outbox) answered(now time.Duration) {
 }
 
 // renew gives the credit for a new leader, which has been sent nothing.
-func (o *outbox) renew() { o.credit = o.ahead() }
+func (o *outbox) renew() { o.credit, o.due = o.ahead(), true }
 
 func (o *outbox) tick(now time.Duration) {
 	const memory = 4 * sendAhead
@@ -91,6 +96,7 @@ func (o *outbox) tick(now time.Duration) {
 	}
 	o.credit = min(o.credit, o.ahead()+2*float64(o.answers))
 	o.answers, o.earned, o.tickedAt = 0, false, now
+	o.due = true
 }
 
 // ahead returns how many payments may leave at once.
