@@ -168,7 +168,7 @@ func TestOnlyAnOperatorWhoIsNotRevokedChangesTheMap(t *testing.T) {
 	for _, name := range []string{"validator-0-a", "map-0-a"} {
 		credential, err := c.Config.NodeCredential(nodeNamed(name))
 		c.check(err)
-		_, err = admin.NewClient(c.Config, credential).Change(c.ctx, func(next *clustermap.Map) error { return next.Revoke(cluster.DefaultName, "") })
+		_, err = admin.NewClient(c.Config, credential).Change(c.ctx, clustermap.Command{Verb: clustermap.Revoke, Provider: cluster.DefaultName})
 		if err == nil || !strings.Contains(err.Error(), "for operators") {
 			t.Errorf("%s tried to change the map, and got %v", name, err)
 		}
@@ -205,7 +205,7 @@ func TestAReplicaMovesWithItsFilesAndItsOldHostIsShutOut(t *testing.T) {
 	if identity() == before || c.Config.Endpoint(moving) == oldEndpoint || c.status().SitesToSpare != 2 {
 		t.Fatalf("after the move: identity %d (was %d), endpoint %v, status %+v", identity(), before, c.Config.Endpoint(moving), c.status())
 	}
-	if log, _ := os.ReadFile(c.LogPath(moving)); bytes.Contains(log, []byte("directory is empty")) || bytes.Contains(log, []byte("fetching")) {
+	if log, _ := os.ReadFile(c.LogPath(moving)); bytes.Count(log, []byte("fetching a checkpoint")) != 1 || !bytes.Contains(log, []byte(`"from":"c"`)) {
 		t.Errorf("the new replica did not start from the old one's files:\n%s", log)
 	}
 	// The old process has gone by itself, and will not start again.
@@ -241,11 +241,16 @@ func TestALostSiteIsReplacedThroughAPowerCut(t *testing.T) {
 // rangesOwned returns how many ranges each shard's leader owns, in order.
 func (c changing) rangesOwned() (owned []int) {
 	c.check(c.WaitReady(c.ctx))
-	for _, r := range c.Reports(c.ctx) {
-		if r.Shard != nil && r.Leads() {
-			owned = append(owned, r.Shard.Ranges)
+	c.await("every shard has one leader", func() bool { // one may have begun to hand over since the cluster was ready
+		var led []uint16
+		owned = nil
+		for _, r := range c.Reports(c.ctx) {
+			if r.Shard != nil && r.Leads() {
+				led, owned = append(led, r.Node.Group), append(owned, r.Shard.Ranges)
+			}
 		}
-	}
+		return slices.Equal(led, c.Config.Map().Topology.Shards)
+	})
 	return owned
 }
 

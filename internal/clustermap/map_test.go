@@ -1,7 +1,6 @@
 package clustermap
 
 import (
-	"bytes"
 	"slices"
 	"strings"
 	"testing"
@@ -33,7 +32,9 @@ type rig struct {
 func newRig(t *testing.T) *rig {
 	layout := protocol.Layout{Validators: 1, Coordinators: 2, Shards: 2}
 	r := &rig{T: t, now: time.Unix(1e9, 0), change: func(*health.Report) {}}
-	r.Map = New(layout, r.place(layout.Nodes(protocol.Validator, protocol.Coordinator, protocol.Shard, protocol.Map)...)).Next()
+	r.Map = New(layout, r.place(layout.Nodes(protocol.Validator, protocol.Coordinator, protocol.Shard, protocol.Map)...))
+	r.Ranges = 0 // its shards report none
+	r.Map = r.Next()
 	return r
 }
 
@@ -53,7 +54,7 @@ func (r *rig) place(nodes ...protocol.Node) map[protocol.Node]Endpoint {
 // reports has every group led from site a, and every shard 40% full.
 func (r *rig) reports() (reports []health.Report) {
 	for _, node := range r.AllNodes() {
-		report := health.Report{Node: node, Ready: true, MapVersion: r.Version, Replica: &health.Replica{State: health.Following}}
+		report := health.Report{Node: node, Ready: true, MapVersion: r.Version, Replica: &health.Replica{State: health.Following, Witness: true}}
 		if node.Site == 0 {
 			report.Replica.State = health.Leading
 		}
@@ -94,22 +95,6 @@ func refused(t *testing.T, reason string) func(*Job, error) {
 		if err == nil || !strings.Contains(err.Error(), reason) {
 			t.Errorf("got %v, want a refusal that says %q", err, reason)
 		}
-	}
-}
-
-func TestOfTwoChangesToOneVersionOnlyTheFirstIsMade(t *testing.T) {
-	start := newRig(t).Map
-	start.Accept("bank", "1")
-	machine := must(Open(start.Checkpoint()))
-	revoking, limiting := start.Next(), start.Next()
-	revoking.Revoke("bank", "")
-	limiting.Limit("bank", 5)
-	for _, entry := range [][]byte{revoking.Encode(), limiting.Encode(), []byte("{"), start.Encode()} {
-		machine.Apply(entry)
-	}
-	saved := must(Open(must(machine.Save().Write(nil))))
-	if !bytes.Equal(saved.Map().Encode(), revoking.Encode()) || saved.Digest() != machine.Digest() {
-		t.Errorf("the map is %s", saved.Map().Encode())
 	}
 }
 
@@ -209,9 +194,8 @@ func TestAReplicaIsSwappedOnlyWhenItsCopyIsMadeAndItsGroupIsWhole(t *testing.T) 
 	old := r.Nodes[node]
 	must(r.Move(r.place(node), r.reports()))
 	r.expect(Copying, "has yet to be started")
-	r.expect(Copying, "has copied 5 MB", health.Report{Node: node, Copy: &health.Copy{Bytes: 5e6}})
-
-	r.expect(Copying, "cannot copy", health.Report{Node: node, Copy: &health.Copy{Failure: "a firewall"}})
+	r.expect(Copying, "5 MB to fetch", health.Report{Node: node, Copy: &health.Copy{BytesToFetch: 5e6}})
+	must(r.Next().CallOff(r.Jobs[0].Number, r.reports(), health.Report{Node: node, Copy: &health.Copy{}}))
 
 	complete := health.Report{Node: node, Copy: &health.Copy{Complete: true}}
 	r.silent = []protocol.Node{node.At(3)}
@@ -219,6 +203,16 @@ func TestAReplicaIsSwappedOnlyWhenItsCopyIsMadeAndItsGroupIsWhole(t *testing.T) 
 		t.Fatal("it was swapped")
 	}
 	r.silent = nil
+	complete.Replica = &health.Replica{State: health.Joining}
+	if r.expect(Swapping, "yet to be given its vote", complete); r.Nodes[node] != old {
+		t.Fatal("the old host was retired before the new one voted")
+	}
+	refused(t, "too far on")(r.Next().CallOff(r.Jobs[0].Number, r.reports(), complete))
+	must(r.Next().CallOff(r.Jobs[0].Number, r.reports())) // the new host is lost
+	r.silent = []protocol.Node{node, node.At(3), node.At(4)}
+	refused(t, "too far on")(r.Next().CallOff(r.Jobs[0].Number, r.reports())) // it may be one of just three voters
+	r.silent = nil
+	complete.Replica.State = health.Following
 	if r.expect(Done, "", complete); r.Nodes[node].Generation == old.Generation {
 		t.Error("the old host's certificate is still good")
 	}

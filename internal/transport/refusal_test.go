@@ -266,3 +266,37 @@ func TestAMovedNodesOldCertificateIsRefused(t *testing.T) {
 	b.intrude(credential.ClientConfigFor(shardA), shardA, b.hello().encode(), entry)
 	shard.expect(shardB, []byte{byte(protocol.KindRaftLog)})
 }
+
+func TestARevokedNodeIsRefusedAtBothEndsOfALink(t *testing.T) {
+	b := newTestbed(t)
+	shard, stolen, entry := b.start(shardA), b.configOf(shardB, shardA), whole(byte(protocol.KindRaftLog))
+	open := b.intrude(stolen, shardA, b.hello().encode(), entry)
+	shard.expect(shardB, []byte{byte(protocol.KindRaftLog)})
+
+	next := b.cluster.Map().Next()
+	next.Revoked = []string{shardB.Serial(0)}
+	b.cluster.Adopt(next)
+	shard.FollowMap()
+	shard.expectRefusal(open, "the revoked node's open connection")
+	shard.expectRefusal(b.intrude(stolen, shardA, b.hello().encode(), entry), "the revoked node")
+
+	b.start(shardB)
+	if c, err := shard.secure(t.Context(), must(shard.dialPeer(t.Context(), shardB)), shardB, time.Now()); err == nil {
+		c.abort()
+		t.Error("a node dialled the revoked one")
+	}
+}
+
+// A thief keeps a connection waiting between TLS's handshake and its greeting.
+func TestANodeThatIsRevokedBeforeItsGreetingIsRefused(t *testing.T) {
+	b := newTestbed(t)
+	shard := b.start(shardA)
+	waiting := b.intrude(b.configOf(shardB, shardA), shardA)
+	time.Sleep(200 * time.Millisecond) // until the listener has looked at the certificate
+	next := b.cluster.Map().Next()
+	next.Revoked = []string{shardB.Serial(0)}
+	b.cluster.Adopt(next)
+	shard.FollowMap()
+	waiting.Write(append(b.hello().encode(), whole(byte(protocol.KindRaftLog))...))
+	shard.expectRefusal(waiting, "the revoked node")
+}

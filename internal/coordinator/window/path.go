@@ -16,7 +16,7 @@ type path struct {
 	rates [2]float64       // the most bytes delivered in a second
 
 	epochAt time.Duration
-	held    bool // a payment has had to wait for this path in this epoch
+	heldAt  time.Duration // when a payment last had to wait for this path
 
 	delivered int // bytes, since countedAt
 	countedAt time.Duration
@@ -27,18 +27,27 @@ func (p *path) base() time.Duration { return min(p.trips[0], p.trips[1]) }
 
 func (p *path) rate() float64 { return max(p.rates[0], p.rates[1]) }
 
+func (p *path) held(now time.Duration) bool { return now-p.heldAt < epoch }
+
 func (p *path) size(least int) int {
 	return max(int(p.rate()*(p.base()+queueTime).Seconds()), p.probe, least)
+}
+
+// limit returns how many bytes may be in flight after a batch that follows the last by the given time. A window
+// is spread over a round trip. If it left in one lump, a flight just behind that would seem to show room for two.
+func (p *path) limit(least int, elapsed time.Duration) int {
+	size := p.size(least)
+	return min(size, p.flying+max(int(float64(size)*float64(elapsed)/float64(p.base())), least))
 }
 
 func (p *path) land(now time.Duration, f Flight) {
 	p.flying -= f.bytes
 	trip := max(now-f.at, 1)
 	if now-p.epochAt > max(epoch, 3*p.base()) {
-		if p.held { // a window that held nothing back has not tried its path, and so forgets no rate
+		if p.held(now) { // a window that held nothing back has not tried its path, and so forgets no rate
 			p.rates = [2]float64{0, p.rates[0]}
 		}
-		p.trips, p.epochAt, p.held = [2]time.Duration{trip, p.trips[0]}, now, false
+		p.trips, p.epochAt = [2]time.Duration{trip, p.trips[0]}, now
 	}
 	p.trips[0] = min(p.trips[0], trip)
 

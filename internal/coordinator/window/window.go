@@ -147,56 +147,60 @@ func (q *Queue[T]) sweep(more func() bool, take func(Payment[T]) bool) {
 }
 
 // Take removes the payments that may start now. The caller must [Queue.Launch] them. Wall is the
-// time of day, by which the coordinators that share a link let it drain together; see [Queue.dips].
+// time of day, by which the coordinators that share a link let it drain together; see [Queue.dipping].
 func (q *Queue[T]) Take(now, wall time.Duration) (due []T) {
 	elapsed := now - q.takenAt
 	backlog := float64(q.left) > q.usual*longQueue.Seconds()
-	budget, earned := math.MaxInt, q.usual*min(elapsed, longQueue).Seconds()
-	switch {
-	case backlog && q.dips(wall):
-		budget, earned = max(int(q.path(Log).rate()*elapsed.Seconds()/8), 1), 0
-	case backlog:
-		earned /= 2
+	earned, dipping := q.usual*min(elapsed, longQueue).Seconds(), Paths(0)
+	if backlog {
+		earned, dipping = earned/2, q.dipping(now, wall)
 	}
+	trickle := max(int(q.path(Log).rate()*elapsed.Seconds()/8), 1)
 	// What is not used is kept only for the gaps between validators' batches.
 	q.credit = min(q.credit, q.usual*2*queueTime.Seconds()) + earned
-	inWindow := q.rooms(func(p *path) int { return p.size(q.config.LeastBytes) })
+	inWindow := q.rooms(func(p *path) int { return p.limit(q.config.LeastBytes, elapsed) })
 	inReach := q.rooms(func(*path) int { return int(q.usual * mostAhead.Seconds()) })
 
 	started := 0
-	more := func() bool { return started < budget && (inWindow.fits(Log) || q.credit > 0 && inReach.fits(Log)) }
+	held := func(paths Paths) bool { return paths&dipping != 0 && trickle <= 0 }
+	more := func() bool { return !held(Log) && (inWindow.fits(Log) || q.credit > 0 && inReach.fits(Log)) }
 	q.sweep(more, func(p Payment[T]) bool {
-		switch paths := p.Paths | Log; {
-		case started >= budget:
+		paths := p.Paths | Log
+		switch {
+		case held(paths):
 			return false
 		case q.credit > 0 && inReach.fits(paths):
 			q.credit -= float64(p.Bytes)
 		case !inWindow.fits(paths):
 			return false
 		}
-		inWindow.spend(p.Paths|Log, p.Bytes)
-		inReach.spend(p.Paths|Log, p.Bytes)
+		if paths&dipping != 0 {
+			trickle -= p.Bytes
+		}
+		inWindow.spend(paths, p.Bytes)
+		inReach.spend(paths, p.Bytes)
 		due, started = append(due, p.Item), started+p.Bytes
 		return true
 	})
 
 	q.takenAt, q.left = now, q.bytes
 	for full := inWindow.full; q.left > 0 && full != 0; full &= full - 1 {
-		q.path(full).held = true
+		q.path(full).heldAt = now
 	}
 	q.learnUsual(started, elapsed, backlog)
 	return due
 }
 
-// dips reports whether it is the part of each epoch in which a backlog starts at only a trickle. That empties
-// our own queues, which would otherwise pass for part of the round trips, and so grow without end.
-// It lasts for most of the time that a full window takes on the longest path, so the longer a queue has grown, the more of it goes.
-func (q *Queue[T]) dips(wall time.Duration) bool {
-	var longest time.Duration
-	for i := range q.paths {
-		longest = max(longest, q.paths[i].base())
+// dipping returns the paths on which a backlog starts at only a trickle just now. A path that is kept full dips
+// at the start of each epoch. That empties our own queue, which would otherwise pass for part of the round trip,
+// and so grow without end. A dip lasts for most of a full window's round trip, so the longer a queue is, the more of it goes.
+func (q *Queue[T]) dipping(now, wall time.Duration) (paths Paths) {
+	for at := range q.paths {
+		if p := &q.paths[at]; p.held(now) && wall%epoch < min((p.base()+queueTime)*3/4, epoch/2) {
+			paths |= 1 << at
+		}
 	}
-	return wall%epoch < min((longest+queueTime)*3/4, epoch/2)
+	return paths
 }
 
 // learnUsual averages the load that has started. A backlog can only lower the average, so
@@ -223,7 +227,7 @@ func (q *Queue[T]) path(of Paths) *path {
 // newPath expects the usual load, and a round trip between three sites. A new leader's first flights are
 // held up by cold connections, so it would be wrong to go by those.
 func (q *Queue[T]) newPath() path {
-	return path{rates: [2]float64{q.usual}, trips: [2]time.Duration{3 * queueTime, 3 * queueTime}, epochAt: q.takenAt - epoch, countedAt: q.takenAt}
+	return path{rates: [2]float64{q.usual}, trips: [2]time.Duration{3 * queueTime, 3 * queueTime}, epochAt: q.takenAt - epoch, countedAt: q.takenAt, heldAt: q.takenAt - epoch}
 }
 
 // rooms is how many more bytes each path may take, during one [Queue.Take].

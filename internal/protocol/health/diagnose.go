@@ -21,7 +21,7 @@ const (
 type Status struct {
 	Level   Level  `json:"level"`
 	Summary string `json:"summary"`
-	// Settling is true when every group has a leader and a majority, and some validator is ready.
+	// Settling is true when every group has a leader and a majority, some validator is ready, and nothing shows that payments are stopped.
 	Settling bool `json:"settling"`
 	// SitesToSpare is how many more sites can be lost, whichever they are, with payments still settling.
 	SitesToSpare int       `json:"sites_to_spare"`
@@ -34,6 +34,8 @@ type Status struct {
 	InDoubt       int     `json:"in_doubt"`
 	OldestDoubtMS int64   `json:"oldest_doubt_ms"`
 	LastAudit     *Audit  `json:"last_audit,omitempty"`
+
+	hindered bool // some payments are refused, though others settle
 }
 
 // A Problem is something wrong, and what to do about it.
@@ -79,25 +81,37 @@ func GroupName(n protocol.Node) string { return fmt.Sprintf("%s-%d", n.Role, n.G
 
 // States that only a view of the whole cluster can tell, and a validator's two.
 const (
-	stateSilent  = "silent"
-	stateLagging = "lagging"
-	stateDeposed = "deposed"
-	stateDamaged = "damaged"
-	stateFilling = "filling"
-	stateServing = "serving"
-	stateWaiting = "waiting"
+	stateSilent      = "silent"
+	stateLagging     = "lagging"
+	stateDeposed     = "deposed"
+	stateDamaged     = "damaged"
+	stateFilling     = "filling"
+	stateUnconfirmed = "unconfirmed"
+	stateOutvoted    = "outvoted"
+	stateServing     = "serving"
+	stateWaiting     = "waiting"
 )
 
 // maxLagEntries is how far a follower may trail its leader and still be counted
 // on: about ten seconds of a busy log, far more than the skew between reports.
 const maxLagEntries = 2000
 
-// Diagnose judges a cluster by the reports of those of its nodes that answered.
-func Diagnose(nodes []protocol.Node, reports []Report) Status {
-	s := Status{Groups: arrange(nodes, reports), Problems: []Problem{}, Jobs: []Job{}}
+// A Cluster is what the map says that the nodes' reports should show.
+type Cluster struct {
+	Nodes []protocol.Node // in service
+	// Ranges is how many the shards should own in all. While some are moving, reports of different moments may be off by RangesInFlight.
+	Ranges, RangesInFlight int
+	// LacksMap and OtherMap name the nodes that have had time to learn a newer map and have not, and those whose copy is of another line of versions.
+	LacksMap, OtherMap []string
+	Revoked            []string // the nodes that are shut out, and so are silent
+}
+
+// Diagnose judges the cluster by the reports of those of its nodes that answered.
+func (c Cluster) Diagnose(reports []Report) Status {
+	s := Status{Groups: arrange(c.Nodes, reports), Problems: []Problem{}, Jobs: []Job{}}
 	s.addUp(reports)
 	s.countSpareSites()
-	s.findProblems(reports)
+	s.findProblems(c, reports)
 	s.conclude()
 	return s
 }
@@ -143,10 +157,14 @@ func (g *Group) stateOf(r *Report) string {
 		return stateDeposed
 	case r.Replica.Votes() && g.leader != nil && r.Replica.Committed+maxLagEntries < g.leader.Replica.Committed:
 		return stateLagging
+	case r.Replica.Votes() && r.Replica.Outvoted:
+		return stateOutvoted
 	case r.Replica.Votes() && r.Replica.Damaged:
 		return stateDamaged
 	case r.Replica.Votes() && r.Replica.Filling:
 		return stateFilling
+	case r.Replica.Votes() && !r.Replica.Witness:
+		return stateUnconfirmed
 	}
 	return r.Replica.State
 }
@@ -169,10 +187,18 @@ func (g *Group) sound(site protocol.Site) bool {
 	return r != nil && r.Ready && state != stateLagging && state != stateDeposed
 }
 
-// voters counts damaged members too, which vote for as long as they run, and those that are filling.
+// voters counts damaged members too, which vote for as long as they run, and those that are filling or are no witnesses.
 func (g *Group) voters() int {
 	return len(sitesWhere(func(site protocol.Site) bool {
-		return g.sound(site) || g.States[site] == stateDamaged || g.States[site] == stateFilling
+		return g.sound(site) || slices.Contains([]string{stateDamaged, stateFilling, stateOutvoted, stateUnconfirmed}, g.States[site])
+	}))
+}
+
+// witnesses counts the members whose word counts towards the two that an outcome needs.
+func (g *Group) witnesses() int {
+	return len(sitesWhere(func(site protocol.Site) bool {
+		r := g.members[site]
+		return r != nil && r.Replica != nil && r.Replica.Witness
 	}))
 }
 
@@ -250,6 +276,8 @@ func (s *Status) conclude() {
 	switch {
 	case !s.Settling:
 		s.Summary = `Some or all payments cannot settle, and are told "try again".`
+	case s.hindered:
+		s.Summary = "Some payments are being refused."
 	case s.SitesToSpare == 0:
 		s.Summary = "Payments are settling, but the loss of one more site could stop them."
 	case s.SitesToSpare == 1:

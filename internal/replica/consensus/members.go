@@ -78,6 +78,12 @@ func nextChange(v *peers.View) (change, bool) {
 		return change{endSwap, v.Own.ID}, true
 	}
 	for p := range v.Others {
+		// A replica's new host is made a voter only once the map says that its move cannot be called off.
+		if other := v.OtherHost(p.Site); v.InTouch(other) && (other.Moving || v.Members.Voters.Has(other.ID)) {
+			p = other
+		} else if p.Moving {
+			continue
+		}
 		switch learner := v.Members.Learners[p.Site]; {
 		case !v.InTouch(p):
 		case learner != 0 && learner != p.ID:
@@ -107,7 +113,7 @@ func mayPromote(v *peers.View, learner *peers.Peer) bool {
 // UpdateMembers is for a leader that has applied an entry of its term. It proposes one
 // change at a time.
 func (n *Node) UpdateMembers() {
-	if n.applied.Index < n.term.replication.changeIndex {
+	if n.reported < max(n.applied.Index, n.term.replication.changeIndex) { // the library would refuse another
 		return
 	}
 	ch, ok := nextChange(n.View)

@@ -72,8 +72,12 @@ func (o *outbox) release(send func(c *call, i int)) {
 	o.parcels, o.due = slices.Delete(o.parcels, 0, emptied), false
 }
 
-// answered counts a payment that has its outcome.
-func (o *outbox) answered(now time.Duration) {
+// answered counts a payment that was sent, and has its answer. A refusal took no work, and only returns its credit.
+func (o *outbox) answered(now time.Duration, final bool) {
+	if !final {
+		o.credit++
+		return
+	}
 	o.answers++
 	if now >= o.suppliedUntil {
 		o.credit, o.earned = o.credit+2, true
