@@ -29,6 +29,8 @@ type load struct {
 	rate     float64 // payments a second
 	clients  []*client
 	stopped  bool
+	// settled, if set, is told of each payment as it gets its final answer.
+	settled func(swap *protocol.Swap, wait time.Duration)
 
 	open        []*wait // in the order in which they came due; the first has not ended
 	parent      *wait   // the latest payment that waited for no other
@@ -139,12 +141,15 @@ func (l *load) Submit(from workload.Caller, p *workload.Payment, deadline time.T
 		swap = protocol.Swap{Ref: s.Ref, Inputs: slices.Clone(s.Inputs), Outputs: slices.Clone(s.Outputs)}
 		return false
 	})
-	ended := false
+	ended, sentAt := false, l.run.Now()
 	pick(l.run.Rand, l.clients...).send(&swap, func(g *gateway, a protocol.Answer) {
 		answer := l.provider.translate(p, g.host, a)
 		heard(answer)
 		if answer != check.TryAgain && !ended {
 			ended = true
+			if l.settled != nil {
+				l.settled(&swap, l.run.Now()-sentAt)
+			}
 			done(answer)
 		}
 	})
