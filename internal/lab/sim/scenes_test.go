@@ -107,8 +107,8 @@ func TestALeaderThatCarriesMoreThanUsualIsNotEvictedForItsQueue(t *testing.T) {
 func TestALeaderThatBecameThinWhileItWasQuietIsReplaced(t *testing.T) {
 	stage(t, setting{load: peakLoad, quiet: true}, func(s scene) {
 		site := s.injector.sitesByLeaders()[0]
-		uplink := s.cluster.uplinks[site]
-		uplink.BytesPerSecond = int(float64(uplink.BytesPerSecond) * peakLoad * fault.Full(fault.Thin).Capacity())
+		thin, victims := s.injector.timed(fault.Full(fault.Thin), peakLoad*float64(s.cluster.uplinks[site].BytesPerSecond))
+		thin.inject(s.injector, victims)
 		s.pass(5 * time.Second)
 		s.load.rate = timedRate
 		s.pass(10 * time.Second)
