@@ -107,9 +107,13 @@ func TestALeaderThatCarriesMoreThanUsualIsNotEvictedForItsQueue(t *testing.T) {
 func TestALeaderThatBecameThinWhileItWasQuietIsReplaced(t *testing.T) {
 	stage(t, setting{load: peakLoad, quiet: true}, func(s scene) {
 		site := s.injector.sitesByLeaders()[0]
-		thin, victims := s.injector.timed(fault.Full(fault.Thin), peakLoad*float64(s.cluster.uplinks[site].BytesPerSecond))
-		thin.inject(s.injector, victims)
+		uplink, thin := s.cluster.uplinks[site], fault.Full(fault.Thin)
+		// Heartbeats have not shrunk with the rest, so the link is given room for those besides.
+		quiet := float64(uplink.Carried) / s.Now().Seconds()
+		narrowing, victims := s.injector.timed(thin, peakLoad*float64(uplink.BytesPerSecond)+quiet/thin.Capacity())
+		narrowing.inject(s.injector, victims)
 		s.pass(5 * time.Second)
+		s.requireNoElection()
 		s.load.rate = timedRate
 		s.pass(10 * time.Second)
 		s.require(s.cluster.leadersAt(site) == 0, "the thin site still leads %d groups", s.cluster.leadersAt(site))
