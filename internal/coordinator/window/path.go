@@ -4,12 +4,13 @@ import "time"
 
 // A path's window bounds the bytes of payments in flight on it. The window is the rate that the
 // path has lately delivered, times its least round trip and [queueTime]. So a path that is kept
-// full has a queue of about queueTime. While a path shows no queue, its window doubles in each round trip.
+// full has a queue of about queueTime. Until a path is found full, its window grows up to threefold in each round trip.
 type path struct {
 	flying int
 
 	probe    int // a larger window, on offer while flights meet no queue
 	probedAt time.Duration
+	full     bool // it has a queue, and its rate has stopped rising, so there is nothing to probe for
 
 	// Of this epoch and the last.
 	trips [2]time.Duration // the least round trip
@@ -54,7 +55,13 @@ func (p *path) land(now time.Duration, f Flight) {
 	// One flight overstates the rate of a link that it shares, so the rate is counted over several.
 	p.delivered += f.bytes
 	if span := now - p.countedAt; span >= max(4*queueTime, trip) {
-		p.rates[0] = max(p.rates[0], float64(p.delivered)/span.Seconds())
+		rate := float64(p.delivered) / span.Seconds()
+		if rate > p.rate()*5/4 || !p.held(now) {
+			p.full = false
+		} else if trip > p.base()+queueTime/2 {
+			p.full = true
+		}
+		p.rates[0] = max(p.rates[0], rate)
 		p.delivered, p.countedAt = 0, now
 	}
 
@@ -62,7 +69,7 @@ func (p *path) land(now time.Duration, f Flight) {
 	if f.at > p.probedAt {
 		p.probe, p.probedAt = 0, now
 	}
-	if clear := 1 - float64(trip-p.base())/float64(queueTime); clear > 0 {
-		p.probe = max(p.probe, int(float64(f.ahead)*(1+clear)))
+	if clear := 1 - float64(trip-p.base())/float64(2*queueTime); clear > 0 && !p.full {
+		p.probe = max(p.probe, int(float64(f.ahead)*(1+2*clear)))
 	}
 }

@@ -60,8 +60,8 @@ type Queue[T any] struct {
 	mostUsual float64 // as it was before the present backlog, which is not usual
 	credit    float64 // bytes of the usual load that may start now
 
-	takenAt time.Duration
-	left    int // bytes that the last Take left waiting
+	takenAt, backlogAt, ratedUntil time.Duration
+	left                           int // bytes that the last Take left waiting
 }
 
 // A parcel is payments that were added together.
@@ -79,7 +79,7 @@ type Payment[T any] struct {
 
 // New returns a new leader's queue, given what its predecessor's [Queue.Usual] was.
 func New[T any](cfg Config, now time.Duration, usual int) *Queue[T] {
-	return &Queue[T]{config: cfg, usual: float64(usual), mostUsual: float64(usual), takenAt: now}
+	return &Queue[T]{config: cfg, usual: float64(usual), mostUsual: float64(usual), takenAt: now, backlogAt: now}
 }
 
 // Usual returns the usual load, in bytes a second.
@@ -150,16 +150,25 @@ func (q *Queue[T]) sweep(more func() bool, take func(Payment[T]) bool) {
 // time of day, by which the coordinators that share a link let it drain together; see [Queue.dipping].
 func (q *Queue[T]) Take(now, wall time.Duration) (due []T) {
 	elapsed := now - q.takenAt
-	backlog := float64(q.left) > q.usual*longQueue.Seconds()
-	earned, dipping := q.usual*min(elapsed, longQueue).Seconds(), Paths(0)
+	if q.left == 0 && now-q.backlogAt > usualMemory {
+		// A rating that is too high makes a backlog. It then lapses in a while, and a successor does not start with it.
+		q.ratedUntil = now + usualMemory
+	}
+	expected := q.usual
+	if now < q.ratedUntil {
+		expected = max(expected, float64(q.config.RatedPerSecond))
+	}
+	backlog := float64(q.left) > expected*longQueue.Seconds()
+	earned, dipping := expected*min(elapsed, longQueue).Seconds(), Paths(0)
 	if backlog {
 		earned, dipping = earned/2, q.dipping(now, wall)
+		q.backlogAt = now
 	}
 	trickle := max(int(q.path(Log).rate()*elapsed.Seconds()/8), 1)
 	// What is not used is kept only for the gaps between validators' batches.
-	q.credit = min(q.credit, q.usual*2*queueTime.Seconds()) + earned
+	q.credit = min(q.credit, expected*2*queueTime.Seconds()) + earned
 	inWindow := q.rooms(func(p *path) int { return p.limit(q.config.LeastBytes, elapsed) })
-	inReach := q.rooms(func(*path) int { return int(q.usual * mostAhead.Seconds()) })
+	inReach := q.rooms(func(*path) int { return int(expected * mostAhead.Seconds()) })
 
 	started := 0
 	held := func(paths Paths) bool { return paths&dipping != 0 && trickle <= 0 }
@@ -204,14 +213,13 @@ func (q *Queue[T]) dipping(now, wall time.Duration) (paths Paths) {
 }
 
 // learnUsual averages the load that has started. A backlog can only lower the average, so
-// a group that is rated too highly, or has become slower, soon expects what it can deliver.
+// a group that has become slower soon expects what it can deliver.
 func (q *Queue[T]) learnUsual(bytes int, elapsed time.Duration, backlog bool) {
 	q.usual = q.usual*math.Exp(-float64(elapsed)/float64(usualMemory)) + float64(bytes)/usualMemory.Seconds()
 	if backlog {
 		q.usual = min(q.usual, q.mostUsual)
 		return
 	}
-	q.usual = max(q.usual, float64(q.config.RatedPerSecond))
 	q.mostUsual = q.usual
 }
 

@@ -24,7 +24,7 @@ type outbox struct {
 	parcels []parcel // oldest first
 	due     bool     // payments leave with a new batch or at a tick, and not in dribs after each answer
 	credit  float64
-	earned  bool // by answers, since the last tick
+	earned  float64 // by answers, since the last tick
 
 	suppliedUntil time.Duration // the coordinator's word holds that it has enough waiting
 
@@ -80,7 +80,7 @@ func (o *outbox) answered(now time.Duration, final bool) {
 	}
 	o.answers++
 	if now >= o.suppliedUntil {
-		o.credit, o.earned = o.credit+2, true
+		o.credit, o.earned = o.credit+2, o.earned+2
 	}
 }
 
@@ -91,15 +91,13 @@ func (o *outbox) tick(now time.Duration) {
 	const memory = 4 * sendAhead
 	elapsed := now - o.tickedAt
 	o.perSecond = o.perSecond*math.Exp(-float64(elapsed)/float64(memory)) + float64(o.answers)/memory.Seconds()
-	switch {
-	case o.earned:
-	case now < o.suppliedUntil+sendAhead:
-		o.credit += o.perSecond * elapsed.Seconds()
-	default: // no answers come, and what was sent may be lost
-		o.credit += o.ahead() * float64(elapsed) / float64(sendAhead)
+	due := o.ahead() * float64(elapsed) / float64(sendAhead) // what was sent may be lost, or wait for one shard
+	if now < o.suppliedUntil+sendAhead {
+		due = o.perSecond * elapsed.Seconds()
 	}
+	o.credit += max(due-o.earned, 0)
 	o.credit = min(o.credit, o.ahead()+2*float64(o.answers))
-	o.answers, o.earned, o.tickedAt = 0, false, now
+	o.answers, o.earned, o.tickedAt = 0, 0, now
 	o.due = true
 }
 
