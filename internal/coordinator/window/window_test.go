@@ -20,8 +20,9 @@ type rig struct {
 	roundTrips [2]time.Duration // of each shard, beyond the link's queue
 	freeAt     time.Duration    // when the link's queue will be empty
 
-	longestQueue time.Duration
-	longestWait  [2]time.Duration // before a payment started, by its shard
+	longestQueue   time.Duration
+	debt, mostDebt time.Duration    // as a follower would add up the queue beyond its leader's allowance
+	longestWait    [2]time.Duration // before a payment started, by its shard
 }
 
 type sender struct {
@@ -67,6 +68,8 @@ func (r *rig) offer(perSecond int, d time.Duration) {
 			s.Add(r.now, due)
 			r.step(s)
 		}
+		r.debt = max(r.debt+(r.freeAt-r.now-150*ms)*2/5, 0)
+		r.mostDebt = max(r.mostDebt, r.debt)
 	}
 }
 
@@ -102,13 +105,13 @@ func TestASteadyLoadNeverWaits(t *testing.T) {
 	}
 }
 
-// A leader is late once its entries take 150 ms longer than they need to.
+// A leader is late once its debt reaches 800 ms. Finding out what the link carries may cost it an eighth of that.
 func TestABacklogLeavesAtTheSpeedOfTheLinkAndBuildsNoQueueThere(t *testing.T) {
 	for senders := 1; senders <= 3; senders++ {
 		r := warmRig(senders)
 		r.offer(610_000, time.Second) // 600,000 more than usual, which the link could clear in 39 s
-		if r.offer(10_000, 46*time.Second); r.waiting() || r.longestQueue > 150*ms {
-			t.Errorf("with %d coordinators the link's queue reached %v; payments still wait: %t", senders, r.longestQueue, r.waiting())
+		if r.offer(10_000, 46*time.Second); r.waiting() || r.mostDebt > 100*ms {
+			t.Errorf("with %d coordinators the debt reached %v; payments still wait: %t", senders, r.mostDebt, r.waiting())
 		}
 	}
 }
