@@ -37,7 +37,7 @@ func (p *path) size(least int) int {
 // limit returns how many bytes may be in flight after a batch that follows the last by the given time. A window
 // is spread over a round trip. If it left in one lump, a flight just behind that would seem to show room for two.
 func (p *path) limit(least int, elapsed time.Duration) int {
-	size := p.size(least)
+	size := p.size(least) + int(p.rate()*min(elapsed, queueTime).Seconds()) // it must last until the next batch
 	return min(size, p.flying+max(int(float64(size)*float64(elapsed)/float64(p.base())), least))
 }
 

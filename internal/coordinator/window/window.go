@@ -8,8 +8,8 @@
 //
 //  1. The usual load never waits, until a path has a second of it in flight. So pauses at different shards do
 //     not add up, a longer round trip is no reason to hold back, and a leader that cannot carry the usual load
-//     does fall behind, for which its followers replace it. Beside a backlog this holds for only half of
-//     the usual load, since taking in a burst or a predecessor's work may leave any leader short.
+//     does fall behind, for which its followers replace it. While a burst or a predecessor's work is
+//     arriving this holds for only half of the usual load, since taking that in may leave any leader short.
 //  2. More than the usual load starts while all its paths have room in their windows (path.go).
 package window
 
@@ -58,6 +58,7 @@ type Queue[T any] struct {
 
 	usual     float64 // bytes a second
 	mostUsual float64 // as it was before the present backlog, which is not usual
+	burst     float64 // bytes that have lately arrived beyond one and a half times the expected load
 	credit    float64 // bytes of the usual load that may start now
 
 	takenAt, backlogAt, ratedUntil time.Duration
@@ -110,7 +111,7 @@ func (q *Queue[T]) Add(since time.Duration, payments []Payment[T]) {
 		return
 	}
 	for _, p := range payments {
-		q.bytes += p.Bytes
+		q.bytes, q.burst = q.bytes+p.Bytes, q.burst+float64(p.Bytes)
 	}
 	at := len(q.parcels)
 	for at > 0 && q.parcels[at-1].since > since {
@@ -150,23 +151,13 @@ func (q *Queue[T]) sweep(more func() bool, take func(Payment[T]) bool) {
 // time of day, by which the coordinators that share a link let it drain together; see [Queue.dipping].
 func (q *Queue[T]) Take(now, wall time.Duration) (due []T) {
 	elapsed := now - q.takenAt
-	if q.left == 0 && now-q.backlogAt > usualMemory {
-		// A rating that is too high makes a backlog. It then lapses in a while, and a successor does not start with it.
-		q.ratedUntil = now + usualMemory
-	}
-	expected := q.usual
-	if now < q.ratedUntil {
-		expected = max(expected, float64(q.config.RatedPerSecond))
-	}
-	backlog := float64(q.left) > expected*longQueue.Seconds()
-	earned, dipping := expected*min(elapsed, longQueue).Seconds(), Paths(0)
+	expected := q.expected(now)
+	backlog, dipping := float64(q.left) > expected*longQueue.Seconds(), Paths(0)
 	if backlog {
-		earned, dipping = earned/2, q.dipping(now, wall)
-		q.backlogAt = now
+		q.backlogAt, dipping = now, q.dipping(now, wall)
 	}
+	q.earn(expected, elapsed)
 	trickle := max(int(q.path(Log).rate()*elapsed.Seconds()/8), 1)
-	// What is not used is kept only for the gaps between validators' batches.
-	q.credit = min(q.credit, expected*2*queueTime.Seconds()) + earned
 	inWindow := q.rooms(func(p *path) int { return p.limit(q.config.LeastBytes, elapsed) })
 	inReach := q.rooms(func(*path) int { return int(expected * mostAhead.Seconds()) })
 
@@ -198,6 +189,30 @@ func (q *Queue[T]) Take(now, wall time.Duration) (due []T) {
 	}
 	q.learnUsual(started, elapsed, backlog)
 	return due
+}
+
+// expected returns the load that never waits, in bytes a second. A rating that is too high makes
+// a backlog. It then lapses in a while, and a successor does not start with it.
+func (q *Queue[T]) expected(now time.Duration) float64 {
+	if q.left == 0 && now-q.backlogAt > usualMemory {
+		q.ratedUntil = now + usualMemory
+	}
+	if now < q.ratedUntil {
+		return max(q.usual, float64(q.config.RatedPerSecond))
+	}
+	return q.usual
+}
+
+// earn adds the credit for the time since the last batch.
+func (q *Queue[T]) earn(expected float64, elapsed time.Duration) {
+	// Credit is kept, and a burst is noticed, beyond the gaps between validators' batches.
+	gap := expected * 2 * queueTime.Seconds()
+	earned := expected * min(elapsed, longQueue).Seconds()
+	q.burst = min(max(q.burst-earned*3/2, 0), 2*gap)
+	if q.burst > gap {
+		earned /= 2
+	}
+	q.credit = min(q.credit, gap) + earned
 }
 
 // dipping returns the paths on which a backlog starts at only a trickle just now. A path that is kept full dips

@@ -105,12 +105,12 @@ func TestASteadyLoadNeverWaits(t *testing.T) {
 	}
 }
 
-// A leader is late once its debt reaches 800 ms. Finding out what the link carries may cost it an eighth of that.
+// A leader is late once its debt reaches 800 ms. Finding out what the link carries may cost it a quarter of that.
 func TestABacklogLeavesAtTheSpeedOfTheLinkAndBuildsNoQueueThere(t *testing.T) {
 	for senders := 1; senders <= 3; senders++ {
 		r := warmRig(senders)
 		r.offer(610_000, time.Second) // 600,000 more than usual, which the link could clear in 39 s
-		if r.offer(10_000, 46*time.Second); r.waiting() || r.mostDebt > 100*ms {
+		if r.offer(10_000, 46*time.Second); r.waiting() || r.mostDebt > 200*ms {
 			t.Errorf("with %d coordinators the debt reached %v; payments still wait: %t", senders, r.mostDebt, r.waiting())
 		}
 	}
