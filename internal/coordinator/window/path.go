@@ -4,7 +4,7 @@ import "time"
 
 // A path's window bounds the bytes of payments in flight on it. The window is the rate that the
 // path has lately delivered, times its least round trip and [queueTime]. So a path that is kept
-// full has a queue of about queueTime. Until a path is found full, its window grows up to threefold in each round trip.
+// full has a queue of about queueTime. Until a path is found full, its window more than doubles in each round trip.
 type path struct {
 	flying int
 
@@ -37,7 +37,7 @@ func (p *path) size(least int) int {
 // limit returns how many bytes may be in flight after a batch that follows the last by the given time. A window
 // is spread over a round trip. If it left in one lump, a flight just behind that would seem to show room for two.
 func (p *path) limit(least int, elapsed time.Duration) int {
-	size := p.size(least) + int(p.rate()*min(elapsed, queueTime).Seconds()) // it must last until the next batch
+	size := max(p.size(least), int(p.rate()*(p.base()+queueTime+min(elapsed, queueTime)/2).Seconds())) // it must last until the next batch
 	return min(size, p.flying+max(int(float64(size)*float64(elapsed)/float64(p.base())), least))
 }
 
@@ -70,6 +70,6 @@ func (p *path) land(now time.Duration, f Flight) {
 		p.probe, p.probedAt = 0, now
 	}
 	if clear := 1 - float64(trip-p.base())/float64(2*queueTime); clear > 0 && !p.full {
-		p.probe = max(p.probe, int(float64(f.ahead)*(1+2*clear)))
+		p.probe = max(p.probe, int(float64(f.ahead)*(1+1.5*clear)))
 	}
 }
