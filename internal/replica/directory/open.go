@@ -9,16 +9,17 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/replica/source"
 	"kestrel.example/kestrel/internal/replica/storage"
 )
 
 const (
 	// A directory whose promises cannot be read is tried every retryOpen, and at least
 	// openTries times, in case the error passes.
-	retryOpen = 500 * time.Millisecond
+	retryOpen = source.Silence
 	openTries = 3
 	// retryUnusable is the time between attempts at a checkpoint that no peer can replace.
-	retryUnusable = 2 * time.Second
+	retryUnusable = 4 * retryOpen
 )
 
 // Contents is what a replica starts from.
@@ -49,7 +50,10 @@ func (d *Directory) Open() error {
 		return err
 	}
 	d.resume(contents, err)
-	d.copy.resume(d.manifest, d.env.Now())
+	if now := d.env.Now(); d.state == fetching { // from the source of an earlier process, which has sent an unknown amount
+		d.copy = copying{active: true, firstAt: now - maxExtraWait, progressAt: now}
+		d.chooser.Take(now, d.manifest.source)
+	}
 	return nil
 }
 
@@ -113,7 +117,8 @@ func (d *Directory) resume(contents Contents, damage error) {
 	}
 	d.logBase, _ = d.log.Bounds()
 	if !m.dropped {
-		d.copy = copying{source: noSource, tried: d.copy.tried}
+		d.copy = copying{}
+		d.chooser.Fail()                                                                                                      // so that another is tried if the checkpoint does not load
 		d.fetcher.KeepOnly(slices.DeleteFunc(slices.Clone(m.blobs), func(b storage.Blob) bool { return !d.cfg.Archived(b) })) // loading tests the rest
 	}
 	d.host.Resume(contents)
@@ -133,7 +138,7 @@ func open(dir storage.FS, cfg Config, fresh uint64, giveUp bool) (Contents, erro
 	} else {
 		return contents, err
 	}
-	if err := format(dir, manifest{owner: ownerOf(cfg.Self, cfg.Genesis), id: fresh, dropped: true, filling: true, source: noSource}); err != nil {
+	if err := format(dir, manifest{owner: ownerOf(cfg.Self, cfg.Genesis), id: fresh, dropped: true, filling: true, source: source.None}); err != nil {
 		return Contents{}, err
 	}
 	return read(dir, cfg)

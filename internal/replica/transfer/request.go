@@ -7,6 +7,7 @@ import (
 	"kestrel.example/kestrel/internal/base/pace"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/env"
+	"kestrel.example/kestrel/internal/replica/source"
 )
 
 const (
@@ -19,10 +20,10 @@ const (
 	// A request is repeated when its peer has answered one that was made overtakenBy later, or after
 	// a silence. A second silence is a failure. The silence doubles with each of a blob's first few
 	// rounds, in case it is our own link that is slow.
-	overtakenBy  = 500 * time.Millisecond
-	firstSilence = 600 * time.Millisecond
+	overtakenBy  = source.Silence
+	firstSilence = 6 * source.Silence / 5
 	// avoidTime is how long a peer that fell silent is asked only after the others.
-	avoidTime = 10 * time.Second
+	avoidTime = 20 * source.Silence
 	// probeInterval is the time between measurements of the round trip to a source.
 	probeInterval = 25 * time.Millisecond
 )
@@ -166,6 +167,7 @@ func (f *Fetcher) takeAnswer(from protocol.Host, m *Message) {
 		case m.Type == Piece && q.span == span{m.Offset, int64(len(m.Data))}:
 			p.pieceAt, p.answeredTo, p.avoidUntil = now, max(p.answeredTo, q.askedAt), 0
 			q.answer, q.download.senders[from], f.pieceAt = m, true, now
+			f.cfg.Received(from, len(m.Data))
 		}
 	}
 }

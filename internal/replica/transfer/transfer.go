@@ -24,12 +24,13 @@ import (
 	"kestrel.example/kestrel/internal/base/pace"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/env"
+	"kestrel.example/kestrel/internal/replica/source"
 	"kestrel.example/kestrel/internal/replica/storage"
 )
 
 const (
 	// A blob rests for firstRest after its first round, and twice as long after each of the next few.
-	firstRest    = 500 * time.Millisecond
+	firstRest    = source.Silence
 	maxDoublings = 3
 	// syncBytes is how much of a blob is written between syncs, so that it never
 	// reaches the device all at once, ahead of the log.
@@ -48,6 +49,8 @@ type Config struct {
 	Changed func()
 	// Suspect is called with a blob that a peer wanted, and that we could not supply.
 	Suspect func(storage.Blob)
+	// Received is called with the size of each piece that comes.
+	Received func(from protocol.Host, bytes int)
 }
 
 // A Fetcher fetches blobs from the other replicas of its group, and serves them theirs.

@@ -1,0 +1,59 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/internal/lab/world"
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+// missLog returns a group whose absent nodes have missed about so many bytes of log, and are still down.
+func missLog(t *testing.T, bytes int, absent func(*group) []*node) *group {
+	const entryBytes = 100 << 10
+	g := foundGroup(t, 1, Limits{})
+	g.start(g.nodes...)
+	g.await(time.Second, "the first leader", g.a.leads)
+	g.Run(time.Second)
+	g.crash(absent(g)...)
+	for range bytes / entryBytes {
+		g.a.host.Do(func() { g.a.toy.propose(entryBytes) })
+		g.Run(10 * time.Millisecond)
+	}
+	g.Run(time.Second)
+	return g
+}
+
+// Two sites are away, a third fails, and the two return. Each site sends and receives at 50 MB/s.
+func TestAFollowerThatTheMajorityNeedsCatchesUpAtTheSpeedOfItsLink(t *testing.T) {
+	const missedBytes, bytesPerSecond = 200 << 20, 50 << 20
+	g := missLog(t, missedBytes, func(g *group) []*node { return []*node{g.d, g.e} })
+	g.crash(g.c)
+	for _, n := range g.nodes {
+		g.Limit(world.From(n.host.Node), bytesPerSecond)
+	}
+	g.Run(5 * time.Second)
+	g.start(g.d, g.e)
+	g.await(5*time.Second, "a pull", func() bool { return g.d.own().CatchingUp })
+	took := g.awaitProgress(time.Minute)
+	t.Log("it took", took)
+	g.require(took < missedBytes/bytesPerSecond*time.Second*5/4, "it took %v", took)
+}
+
+// The follower that is asked first has a link a twentieth as fast as the others', but fast enough never to seem silent.
+func TestLogIsNotPulledOverAThinLink(t *testing.T) {
+	const missedBytes, bytesPerSecond = 100 << 20, 50 << 20
+	for _, awaited := range []bool{true, false} {
+		g := missLog(t, missedBytes, func(g *group) []*node { return []*node{g.c} })
+		g.Limit(world.From(g.d.host.Node), bytesPerSecond/20)
+		if awaited {
+			g.crash(g.e)
+			g.loseLane(world.To(g.d.host.Node), protocol.Ordered)
+			g.restart(g.d)
+		}
+		g.start(g.c)
+		took := g.awaitHealth(time.Minute, g.c)
+		t.Log("awaited:", awaited, "it took", took)
+		g.require(took < 15*time.Second, "it took %v, of the 40 s that the thin link needs", took)
+	}
+}
