@@ -120,11 +120,12 @@ func (c *Chooser) Choose(now time.Duration, candidates []Candidate, work Work) (
 	present := slices.IndexFunc(candidates, func(k Candidate) bool { return k.Host == was })
 	others := slices.DeleteFunc(slices.Clone(candidates), func(k Candidate) bool { return k.Reserve || k.Host == was })
 	better, speed := c.fastest(others, work)
+	untried := slices.IndexFunc(candidates, func(k Candidate) bool { return !k.Reserve && !c.records[k.Host].tried })
 	switch {
 	case present < 0:
 		c.Take(now, c.first(candidates, work))
-	case candidates[present].Reserve && work.StakeBytes == 0 && better != None:
-		c.Take(now, better)
+	case work.StakeBytes == 0 && untried >= 0 && untried < present: // a better one has appeared
+		c.Take(now, candidates[untried].Host)
 	case c.measure(now) && worthChanging(c.records[was].speed, speed, work):
 		c.Take(now, better)
 	}
