@@ -40,6 +40,25 @@ func TestAFollowerThatTheMajorityNeedsCatchesUpAtTheSpeedOfItsLink(t *testing.T)
 	g.require(took < missedBytes/bytesPerSecond*time.Second*5/4, "it took %v", took)
 }
 
+func TestACheckpointThatTheMajorityNeedsComesAtTheSpeedOfTheLink(t *testing.T) {
+	const blobBytes, bytesPerSecond = 4 << 20, 20 << 20
+	g := foundGroup(t, 1, Limits{LogBytes: 64 << 10})
+	g.archiveBytes = blobBytes
+	g.start(g.nodes...)
+	g.Run(time.Second)
+	g.crash(g.d, g.e)
+	g.Run(2 * pastTheLog)
+	g.crash(g.c)
+	for _, n := range g.nodes {
+		g.Limit(world.From(n.host.Node), bytesPerSecond)
+	}
+	g.start(g.d, g.e)
+	g.await(5*time.Second, "a source", func() bool { return g.d.hasSaid("fetching") })
+	took := g.awaitProgress(time.Minute)
+	t.Log("it took", took)
+	g.require(took < 2*time.Second+archiveBlobs*blobBytes*time.Second/bytesPerSecond, "it took %v", took)
+}
+
 // The follower that is asked first has a link a twentieth as fast as the others', but fast enough never to seem silent.
 func TestLogIsNotPulledOverAThinLink(t *testing.T) {
 	const missedBytes, bytesPerSecond = 100 << 20, 50 << 20

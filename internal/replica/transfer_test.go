@@ -301,6 +301,7 @@ func TestScrubMendsBlobsThatNobodyAsksFor(t *testing.T) {
 func TestASourceWithDamageOfItsOwnHealsItself(t *testing.T) {
 	g := newGroup(t)
 	g.Run(3 * time.Second)
+	g.RunUntil(2*time.Second, func() bool { return len(g.history)%sealedMarks < sealedMarks/2 }) // so that the rolling blob is not empty
 	g.idle = true
 	g.Run(2 * time.Second)
 	g.drop(func(_, _ *node, m message) bool { return isOffer(m) })

@@ -9,6 +9,5 @@ var stillFailing = []string{
 	"late-and-half-cut",
 	"one-shard-out-of-reach",
 	"restart-beside-a-late-site",
-	"thin-source",
 	"thin-uplink.sh",
 }

@@ -3,6 +3,8 @@ package consensus
 import (
 	"math"
 	"time"
+
+	"kestrel.example/kestrel/internal/replica/peers"
 )
 
 // waits remembers when the log reached each of a rising series of indexes.
@@ -35,7 +37,7 @@ func (w *waits) longest(done uint64, now time.Duration) (finished, waiting time.
 type peak struct{ height, since time.Duration }
 
 const (
-	maxPeak    = 800 * time.Millisecond
+	maxPeak    = 2 * peers.CalmInterval
 	fadeFactor = 5
 )
 
@@ -53,7 +55,7 @@ type meter struct {
 	at    time.Duration
 }
 
-const meterSpan = 300 * time.Millisecond
+const meterSpan = 6 * peers.HeartbeatInterval
 
 func (m *meter) add(bytes int, now time.Duration) {
 	m.bytes, m.at = m.bytes*math.Exp(-float64(now-m.at)/float64(meterSpan))+float64(bytes), now
