@@ -250,6 +250,8 @@ audits and moves only added tests, and the benchmark's choice of threads leaves 
 | A wallet signed and mirrored whatever its store said, so two rows written into the file took all its money, and one flipped bit destroyed it. No test changed a row. | outside trials, findings 33 and 34; `wallet/harm_test.go` | wallet: seal every row, verify both files, and keep a merchant's books |
 | Nothing read a wallet's mirror until it was needed, and a restore could stop short in silence. The tests restored only sound mirrors. | outside trials, finding 34; `TestRestoreNeverStopsShortInSilence` | the same |
 | A wallet that knew it was stale paid a request again, and took a validator's "invalid" for the outcome of a payment that had settled. The test of stale copies stopped at the first error. | outside trials, finding 35; `TestStaleCopyDoesNotPayARequestAgain` | the same |
+| A thin source of a checkpoint or of log was never left. The tests' bad sources were silent or lossy, and never merely slow. | outside trials, finding 40; `TestACheckpointThatTheGroupNeedsIsNotFetchedOverAThinLink` | replica: choose a source by its measured speed, and pull at the speed of the link |
+| A restarted follower's first pull, which is not paced, was charged to its pace, and could stop its catching up for 25 s. No test had it miss more than a few kilobytes. | `TestLogIsNotPulledOverAThinLink` | source: turn to a better source at once if nothing is lost by it |
 
 ### A test that raced with a drain
 

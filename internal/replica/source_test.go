@@ -59,18 +59,20 @@ func TestACheckpointThatTheMajorityNeedsComesAtTheSpeedOfTheLink(t *testing.T) {
 	g.require(took < 2*time.Second+archiveBlobs*blobBytes*time.Second/bytesPerSecond, "it took %v", took)
 }
 
-// The follower that is asked first has a link a twentieth as fast as the others', but fast enough never to seem silent.
+// The follower that is asked first has a link a twentieth as fast as the others'.
 func TestLogIsNotPulledOverAThinLink(t *testing.T) {
 	const missedBytes, bytesPerSecond = 100 << 20, 50 << 20
 	for _, awaited := range []bool{true, false} {
 		g := missLog(t, missedBytes, func(g *group) []*node { return []*node{g.c} })
-		g.Limit(world.From(g.d.host.Node), bytesPerSecond/20)
 		if awaited {
 			g.crash(g.e)
 			g.loseLane(world.To(g.d.host.Node), protocol.Ordered)
-			g.restart(g.d)
 		}
 		g.start(g.c)
+		// By now its pulls are paced, unless it is awaited, so that the thin link never seems silent.
+		g.await(5*time.Second, "a pull", func() bool { return g.c.own().CatchingUp })
+		g.Run(400 * time.Millisecond)
+		g.Limit(world.From(g.d.host.Node), bytesPerSecond/20)
 		took := g.awaitHealth(time.Minute, g.c)
 		t.Log("awaited:", awaited, "it took", took)
 		g.require(took < 15*time.Second, "it took %v, of the 40 s that the thin link needs", took)
