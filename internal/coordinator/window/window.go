@@ -60,8 +60,8 @@ type Queue[T any] struct {
 	mostUsual float64 // as it was before the present backlog, which is not usual
 	credit    float64 // bytes of the usual load that may start now
 
-	takenAt time.Duration
-	left    int // bytes that the last Take left waiting
+	takenAt, backlogAt, ratedUntil time.Duration
+	left                           int // bytes that the last Take left waiting
 }
 
 // A parcel is payments that were added together.
@@ -79,7 +79,7 @@ type Payment[T any] struct {
 
 // New returns a new leader's queue, given what its predecessor's [Queue.Usual] was.
 func New[T any](cfg Config, now time.Duration, usual int) *Queue[T] {
-	return &Queue[T]{config: cfg, usual: float64(usual), mostUsual: float64(usual), takenAt: now}
+	return &Queue[T]{config: cfg, usual: float64(usual), mostUsual: float64(usual), takenAt: now, backlogAt: now}
 }
 
 // Usual returns the usual load, in bytes a second.
@@ -147,67 +147,79 @@ func (q *Queue[T]) sweep(more func() bool, take func(Payment[T]) bool) {
 }
 
 // Take removes the payments that may start now. The caller must [Queue.Launch] them. Wall is the
-// time of day, by which the coordinators that share a link let it drain together; see [Queue.dips].
+// time of day, by which the coordinators that share a link let it drain together; see [Queue.dipping].
 func (q *Queue[T]) Take(now, wall time.Duration) (due []T) {
 	elapsed := now - q.takenAt
-	backlog := float64(q.left) > q.usual*longQueue.Seconds()
-	budget, earned := math.MaxInt, q.usual*min(elapsed, longQueue).Seconds()
-	switch {
-	case backlog && q.dips(wall):
-		budget, earned = max(int(q.path(Log).rate()*elapsed.Seconds()/8), 1), 0
-	case backlog:
-		earned /= 2
+	if q.left == 0 && now-q.backlogAt > usualMemory {
+		// A rating that is too high makes a backlog. It then lapses in a while, and a successor does not start with it.
+		q.ratedUntil = now + usualMemory
 	}
+	expected := q.usual
+	if now < q.ratedUntil {
+		expected = max(expected, float64(q.config.RatedPerSecond))
+	}
+	backlog := float64(q.left) > expected*longQueue.Seconds()
+	earned, dipping := expected*min(elapsed, longQueue).Seconds(), Paths(0)
+	if backlog {
+		earned, dipping = earned/2, q.dipping(now, wall)
+		q.backlogAt = now
+	}
+	trickle := max(int(q.path(Log).rate()*elapsed.Seconds()/8), 1)
 	// What is not used is kept only for the gaps between validators' batches.
-	q.credit = min(q.credit, q.usual*2*queueTime.Seconds()) + earned
-	inWindow := q.rooms(func(p *path) int { return p.size(q.config.LeastBytes) })
-	inReach := q.rooms(func(*path) int { return int(q.usual * mostAhead.Seconds()) })
+	q.credit = min(q.credit, expected*2*queueTime.Seconds()) + earned
+	inWindow := q.rooms(func(p *path) int { return p.limit(q.config.LeastBytes, elapsed) })
+	inReach := q.rooms(func(*path) int { return int(expected * mostAhead.Seconds()) })
 
 	started := 0
-	more := func() bool { return started < budget && (inWindow.fits(Log) || q.credit > 0 && inReach.fits(Log)) }
+	held := func(paths Paths) bool { return paths&dipping != 0 && trickle <= 0 }
+	more := func() bool { return !held(Log) && (inWindow.fits(Log) || q.credit > 0 && inReach.fits(Log)) }
 	q.sweep(more, func(p Payment[T]) bool {
-		switch paths := p.Paths | Log; {
-		case started >= budget:
+		paths := p.Paths | Log
+		switch {
+		case held(paths):
 			return false
 		case q.credit > 0 && inReach.fits(paths):
 			q.credit -= float64(p.Bytes)
 		case !inWindow.fits(paths):
 			return false
 		}
-		inWindow.spend(p.Paths|Log, p.Bytes)
-		inReach.spend(p.Paths|Log, p.Bytes)
+		if paths&dipping != 0 {
+			trickle -= p.Bytes
+		}
+		inWindow.spend(paths, p.Bytes)
+		inReach.spend(paths, p.Bytes)
 		due, started = append(due, p.Item), started+p.Bytes
 		return true
 	})
 
 	q.takenAt, q.left = now, q.bytes
 	for full := inWindow.full; q.left > 0 && full != 0; full &= full - 1 {
-		q.path(full).held = true
+		q.path(full).heldAt = now
 	}
 	q.learnUsual(started, elapsed, backlog)
 	return due
 }
 
-// dips reports whether it is the part of each epoch in which a backlog starts at only a trickle. That empties
-// our own queues, which would otherwise pass for part of the round trips, and so grow without end.
-// It lasts for most of the time that a full window takes on the longest path, so the longer a queue has grown, the more of it goes.
-func (q *Queue[T]) dips(wall time.Duration) bool {
-	var longest time.Duration
-	for i := range q.paths {
-		longest = max(longest, q.paths[i].base())
+// dipping returns the paths on which a backlog starts at only a trickle just now. A path that is kept full dips
+// at the start of each epoch. That empties our own queue, which would otherwise pass for part of the round trip,
+// and so grow without end. A dip lasts for most of a full window's round trip, so the longer a queue is, the more of it goes.
+func (q *Queue[T]) dipping(now, wall time.Duration) (paths Paths) {
+	for at := range q.paths {
+		if p := &q.paths[at]; p.held(now) && wall%epoch < min((p.base()+queueTime)*3/4, epoch/2) {
+			paths |= 1 << at
+		}
 	}
-	return wall%epoch < min((longest+queueTime)*3/4, epoch/2)
+	return paths
 }
 
 // learnUsual averages the load that has started. A backlog can only lower the average, so
-// a group that is rated too highly, or has become slower, soon expects what it can deliver.
+// a group that has become slower soon expects what it can deliver.
 func (q *Queue[T]) learnUsual(bytes int, elapsed time.Duration, backlog bool) {
 	q.usual = q.usual*math.Exp(-float64(elapsed)/float64(usualMemory)) + float64(bytes)/usualMemory.Seconds()
 	if backlog {
 		q.usual = min(q.usual, q.mostUsual)
 		return
 	}
-	q.usual = max(q.usual, float64(q.config.RatedPerSecond))
 	q.mostUsual = q.usual
 }
 
@@ -223,7 +235,7 @@ func (q *Queue[T]) path(of Paths) *path {
 // newPath expects the usual load, and a round trip between three sites. A new leader's first flights are
 // held up by cold connections, so it would be wrong to go by those.
 func (q *Queue[T]) newPath() path {
-	return path{rates: [2]float64{q.usual}, trips: [2]time.Duration{3 * queueTime, 3 * queueTime}, epochAt: q.takenAt - epoch, countedAt: q.takenAt}
+	return path{rates: [2]float64{q.usual}, trips: [2]time.Duration{3 * queueTime, 3 * queueTime}, epochAt: q.takenAt - epoch, countedAt: q.takenAt, heldAt: q.takenAt - epoch}
 }
 
 // rooms is how many more bytes each path may take, during one [Queue.Take].

@@ -113,7 +113,7 @@ func mayPromote(v *peers.View, learner *peers.Peer) bool {
 // UpdateMembers is for a leader that has applied an entry of its term. It proposes one
 // change at a time.
 func (n *Node) UpdateMembers() {
-	if n.applied.Index < n.term.replication.changeIndex {
+	if n.reported < max(n.applied.Index, n.term.replication.changeIndex) { // the library would refuse another
 		return
 	}
 	ch, ok := nextChange(n.View)

@@ -22,8 +22,9 @@ const (
 // have, which leaves the rest of a backlog here.
 type outbox struct {
 	parcels []parcel // oldest first
+	due     bool     // payments leave with a new batch or at a tick, and not in dribs after each answer
 	credit  float64
-	earned  bool // by answers, since the last tick
+	earned  float64 // by answers, since the last tick
 
 	suppliedUntil time.Duration // the coordinator's word holds that it has enough waiting
 
@@ -46,11 +47,15 @@ func (o *outbox) add(c *call, i int) {
 	if at == 0 || o.parcels[at-1].call != c {
 		o.parcels, at = slices.Insert(o.parcels, at, parcel{call: c}), at+1
 	}
+	o.due = true
 	o.parcels[at-1].indexes = append(o.parcels[at-1].indexes, i)
 }
 
 // release sends the payments for which there is credit.
 func (o *outbox) release(send func(c *call, i int)) {
+	if !o.due {
+		return
+	}
 	emptied := 0
 	for ; emptied < len(o.parcels); emptied++ {
 		p := &o.parcels[emptied]
@@ -64,33 +69,36 @@ func (o *outbox) release(send func(c *call, i int)) {
 			break
 		}
 	}
-	o.parcels = slices.Delete(o.parcels, 0, emptied)
+	o.parcels, o.due = slices.Delete(o.parcels, 0, emptied), false
 }
 
-// answered counts a payment that has its outcome.
-func (o *outbox) answered(now time.Duration) {
+// answered counts a payment that was sent, and has its answer. A refusal took no work, and only returns its credit.
+func (o *outbox) answered(now time.Duration, final bool) {
+	if !final {
+		o.credit++
+		return
+	}
 	o.answers++
 	if now >= o.suppliedUntil {
-		o.credit, o.earned = o.credit+2, true
+		o.credit, o.earned = o.credit+2, o.earned+2
 	}
 }
 
 // renew gives the credit for a new leader, which has been sent nothing.
-func (o *outbox) renew() { o.credit = o.ahead() }
+func (o *outbox) renew() { o.credit, o.due = o.ahead(), true }
 
 func (o *outbox) tick(now time.Duration) {
 	const memory = 4 * sendAhead
 	elapsed := now - o.tickedAt
 	o.perSecond = o.perSecond*math.Exp(-float64(elapsed)/float64(memory)) + float64(o.answers)/memory.Seconds()
-	switch {
-	case o.earned:
-	case now < o.suppliedUntil+sendAhead:
-		o.credit += o.perSecond * elapsed.Seconds()
-	default: // no answers come, and what was sent may be lost
-		o.credit += o.ahead() * float64(elapsed) / float64(sendAhead)
+	due := o.ahead() * float64(elapsed) / float64(sendAhead) // what was sent may be lost, or wait for one shard
+	if now < o.suppliedUntil+sendAhead {
+		due = o.perSecond * elapsed.Seconds()
 	}
+	o.credit += max(due-o.earned, 0)
 	o.credit = min(o.credit, o.ahead()+2*float64(o.answers))
-	o.answers, o.earned, o.tickedAt = 0, false, now
+	o.answers, o.earned, o.tickedAt = 0, 0, now
+	o.due = true
 }
 
 // ahead returns how many payments may leave at once.
