@@ -1,6 +1,7 @@
 # The map, and jobs that change the cluster
 
 What this says of whole documents, unsigned copies and tokens in memory is replaced by [commands and signed copies](signed-map.md).
+What it says of copying a replica's files is replaced by [moving a replica](moving-a-replica.md).
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Damage, wrong states, and the pace of fetching
 
+What this says of forgetting a verdict is replaced by [keeping a verdict](lasting-verdicts.md).
+
 **Problem.** The first version had one answer to any trouble with its disk: take a new identity and start from nothing.
 That is safe for two sites at a time. Trials showed three ways in which it destroyed good data or stopped for good:
 
