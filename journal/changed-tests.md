@@ -62,3 +62,4 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | the simulator's `flip-outcome` | flips the bit of a rejection | flips one of its two bits | The layout changed. | As strict, still flips one bit of the stored outcome. |
 | `TestEveryMessageSurvivesTheWireAndNoPartOfOneDoes` | | its samples have the new fields | | Stricter. |
 | `TestFlippedBitIsNoticedAtTheNextComparison` | tagged `findings` | untagged | It passes. | Unchanged, only untagged. |
+| `TestASourceWithDamageOfItsOwnHealsItself` | damages the source's rolling blob | first waits until that blob is not empty | By chance it was empty, and the test panicked. | As strict, it only waits until the blob that it must damage has bytes; fault, limits and assertions are the same. |

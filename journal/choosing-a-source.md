@@ -38,8 +38,11 @@ The scripts `thin-source` and `empty-file` passed on real processes, one run eac
   paced rate, and it pulled nothing for 25 s. That was so before this change too. Bytes are now charged only if the pull was paced.
 - A source that died in the middle of a pull cost 500 ms, and a test passed only because the old order happened to begin elsewhere. A
   pull now also goes to the next source after three missed heartbeats.
+- A failure was at first remembered until all peers had failed, so one stall of a fast source left the work to a thin one for good. A review
+  found that. A source under a sixteenth of the hoped speed is now left for such a peer again, at doubling intervals, while little work is at stake.
 
 ## What is left
 
 Speeds are learned only by fetching. So over links that are all much slower than `transfer_bytes_per_second`, a long transfer tries each peer for 1.5 s first.
+If the best of them is under a sixteenth of that rate and another is far worse, second chances can add about a quarter to the time.
 A checkpoint is fetched from one peer, at the speed of one link.

@@ -119,7 +119,8 @@ func (d *Directory) resume(contents Contents, damage error) {
 	d.logBase, _ = d.log.Bounds()
 	if !m.dropped {
 		d.copy = copying{}
-		d.chooser.Fail()                                                                                                      // so that another is tried if the checkpoint does not load
+		// Another source is tried next if the checkpoint does not load.
+		d.chooser.Fail()
 		d.fetcher.KeepOnly(slices.DeleteFunc(slices.Clone(m.blobs), func(b storage.Blob) bool { return !d.cfg.Archived(b) })) // loading tests the rest
 	}
 	d.host.Resume(contents)

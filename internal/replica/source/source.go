@@ -4,7 +4,8 @@
 // The caller lists the candidates, the best first, and a [Chooser] takes the first that it has not
 // tried. It keeps that source until the source fails, or is so much slower than another that changing
 // would end the work sooner. The only way to learn a peer's speed is to fetch from it, so one that has
-// not been tried is hoped to be fast. Each is thus tried at most once, and only if the work is long.
+// not been tried is hoped to be fast. Each is thus tried only if the work is long. One that has
+// done badly may have had a bad moment, so a slow source is left for it again, at doubling intervals.
 package source
 
 import (
@@ -20,6 +21,8 @@ const (
 	Silence = 500 * time.Millisecond
 	// maxDoublings bounds how [Chooser.Patience] grows.
 	maxDoublings = 2
+	// maxRestDoublings bounds how the time between a source's chances grows.
+	maxRestDoublings = 10
 	// A source's speed is measured over spans of at least leastSpan. They grow to 1/spansPerTenure of
 	// the time for which it has been the source, so that a short dip does not undo long work.
 	leastSpan      = 3 * Silence / 2
@@ -47,6 +50,8 @@ type Work struct {
 	StakeBytes int64
 	// HopedBytesPerSecond is the speed at which a source that has not been tried may send.
 	HopedBytesPerSecond int
+	// Awaited says that the group has no majority until the work is done, so a reserve is better than a slow source.
+	Awaited bool
 }
 
 // A Chooser remembers how the sources of one piece of work have done. The zero value has tried none.
@@ -54,6 +59,8 @@ type Chooser struct {
 	source   protocol.Host
 	chosen   bool
 	records  [protocol.Hosts]record
+	leftAt   [protocol.Hosts]time.Duration // when each last ceased to be the source
+	turns    [protocol.Hosts]int
 	failures int
 
 	chosenAt, spanAt time.Duration
@@ -76,7 +83,13 @@ func (c *Chooser) Source() protocol.Host {
 
 // Take makes a host the source.
 func (c *Chooser) Take(now time.Duration, host protocol.Host) {
+	if c.source != None {
+		c.leftAt[c.source] = now
+	}
 	c.source, c.chosen = host, host != None
+	if c.chosen {
+		c.turns[host]++
+	}
 	c.chosenAt, c.spanAt, c.spanBytes, c.lastSpeed = now, now, 0, -1
 }
 
@@ -118,18 +131,42 @@ func (c *Chooser) Choose(now time.Duration, candidates []Candidate, work Work) (
 	was := c.Source()
 	candidates = usable(candidates)
 	present := slices.IndexFunc(candidates, func(k Candidate) bool { return k.Host == was })
-	others := slices.DeleteFunc(slices.Clone(candidates), func(k Candidate) bool { return k.Reserve || k.Host == was })
-	better, speed := c.fastest(others, work)
 	untried := slices.IndexFunc(candidates, func(k Candidate) bool { return !k.Reserve && !c.records[k.Host].tried })
 	switch {
 	case present < 0:
 		c.Take(now, c.first(candidates, work))
 	case work.StakeBytes == 0 && untried >= 0 && untried < present: // a better one has appeared
 		c.Take(now, candidates[untried].Host)
-	case c.measure(now) && worthChanging(c.records[was].speed, speed, work):
-		c.Take(now, better)
+	case c.measure(now):
+		if better, speed := c.challenger(now, candidates, work); worthChanging(c.records[was].speed, speed, work) {
+			c.Take(now, better)
+		}
 	}
 	return c.Source() != was
+}
+
+// challenger returns the candidate that is most likely to be faster than the present source, and its likely speed.
+// Less is hoped of a reserve, and of one that gets a second chance.
+func (c *Chooser) challenger(now time.Duration, candidates []Candidate, work Work) (host protocol.Host, speed float64) {
+	host = None
+	hope := float64(work.HopedBytesPerSecond)
+	for _, k := range candidates {
+		r := c.records[k.Host]
+		rested := now-c.leftAt[k.Host] >= leastSpan<<min(c.turns[k.Host], maxRestDoublings) && work.StakeBytes*spansPerTenure <= work.LeftBytes
+		expected := r.speed
+		switch {
+		case k.Host == c.source || k.Reserve && !work.Awaited:
+			continue
+		case !r.tried && !k.Reserve:
+			expected = hope
+		case !r.tried || rested && r.speed*farFactor < c.records[c.source].speed:
+			expected = hope / farFactor
+		}
+		if expected > speed {
+			host, speed = k.Host, expected
+		}
+	}
+	return host, speed
 }
 
 // first returns the best candidate. If all have failed, each gets another turn.

@@ -12,12 +12,11 @@ const megabyte = 1 << 20
 
 var three = []Candidate{{Host: 0}, {Host: 1}, {Host: 2}}
 
-// fetch returns the sources of a checkpoint in turn, and the time that it took. A change of source loses all the work.
-func fetch(bytes int64, candidates []Candidate, bytesPerSecond func(protocol.Host, time.Duration) int) (sources []protocol.Host, took time.Duration) {
+// fetchWith returns the sources of a checkpoint in turn, and the time that it took. A change of source loses all the work.
+func fetchWith(c *Chooser, bytes int64, candidates []Candidate, awaited bool, bytesPerSecond func(protocol.Host, time.Duration) int) (sources []protocol.Host, took time.Duration) {
 	const steps = 20
-	var c Chooser
 	for done := int64(0); done < bytes; took += time.Second / steps {
-		if c.Choose(took, candidates, Work{LeftBytes: bytes - done, StakeBytes: done + 1, HopedBytesPerSecond: 256 * megabyte}) {
+		if c.Choose(took, candidates, Work{LeftBytes: bytes - done, StakeBytes: done + 1, HopedBytesPerSecond: 256 * megabyte, Awaited: awaited}) {
 			sources, done = append(sources, c.Source()), 0
 		}
 		piece := bytesPerSecond(c.Source(), took) / steps
@@ -41,7 +40,7 @@ func TestASourceIsLeftOnlyIfAnotherWouldEndTheWorkFarSooner(t *testing.T) {
 		"thin, for little work": {4, three, steady(1, 100, 100), []protocol.Host{0}},
 		"two are thin":          {500, three, steady(1, 1, 100), []protocol.Host{0, 1, 2}},
 		"our own link is thin":  {500, three, steady(1, 1, 1), []protocol.Host{0, 1, 2}},
-		"the first was best":    {500, three, steady(10, 1, 1), []protocol.Host{0, 1, 2, 0}},
+		"the first was best":    {500, three, steady(20, 1, 1), []protocol.Host{0, 1, 2, 0}},
 		"the rest are reserves": {500, []Candidate{{Host: 0}, {Host: 1, Reserve: true}}, steady(1, 100), []protocol.Host{0}},
 		"the first is lossy":    {500, []Candidate{{Host: 0, Lossy: true}, {Host: 1}}, steady(100, 1), []protocol.Host{1}},
 		"it starts slowly": {5000, three, func(_ protocol.Host, at time.Duration) int {
@@ -54,7 +53,7 @@ func TestASourceIsLeftOnlyIfAnotherWouldEndTheWorkFarSooner(t *testing.T) {
 			return 100 * megabyte
 		}, []protocol.Host{0}},
 	} {
-		if got, took := fetch(c.megabytes*megabyte, c.candidates, c.speed); !slices.Equal(got, c.want) {
+		if got, took := fetchWith(new(Chooser), c.megabytes*megabyte, c.candidates, false, c.speed); !slices.Equal(got, c.want) {
 			t.Errorf("%s: the sources were %v, and it took %v", name, got, took)
 		}
 	}
@@ -72,5 +71,23 @@ func TestEachSourceFailsOnceBeforeAnyHasASecondTurn(t *testing.T) {
 	}
 	if !slices.Equal(sources, []protocol.Host{1, 2, 0, 1}) || !slices.Equal(waits, []time.Duration{Silence, Silence, 4 * Silence, Silence}) {
 		t.Errorf("the sources were %v, and were waited for %v", sources, waits)
+	}
+}
+
+func TestAFastSourceThatFailedOnceGetsAnotherChance(t *testing.T) {
+	var c Chooser
+	c.Choose(0, three[:2], Work{})
+	c.Fail()
+	sources, took := fetchWith(&c, 500*megabyte, three[:2], false, func(host protocol.Host, _ time.Duration) int { return []int{100, 1}[host] * megabyte })
+	if !slices.Equal(sources, []protocol.Host{1, 0}) || took > 8*time.Second {
+		t.Errorf("the sources were %v, and it took %v", sources, took)
+	}
+}
+
+func TestAReserveIsBetterThanAThinSourceIfTheGroupWaits(t *testing.T) {
+	candidates := []Candidate{{Host: 0}, {Host: 1, Reserve: true}}
+	sources, took := fetchWith(new(Chooser), 500*megabyte, candidates, true, func(host protocol.Host, _ time.Duration) int { return []int{1, 100}[host] * megabyte })
+	if !slices.Equal(sources, []protocol.Host{0, 1}) || took > 8*time.Second {
+		t.Errorf("the sources were %v, and it took %v", sources, took)
 	}
 }
