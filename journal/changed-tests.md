@@ -13,7 +13,7 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | the faults of `bench --local` and `kestrel-lab faults`, as root | made by a relay above TCP | made on real packets; a full link loses packets after 80 ms of queue | The relay hid a third of a failover's wait. `--relay` gives the old form. | Stricter: the same faults and figures, and TCP now meets real loss and cold windows; the old form remains as `--relay`. |
 | `bench --change X --fault Y` | both began at once, and a refused change passed | the fault begins once the change is accepted, and a refusal fails the run | The change was often refused, so the run tested only the fault. | Stricter: the fault now meets a change that is under way, and a refused change no longer passes. |
 | the chaos test's round of episodes | 30 episodes | the same, and those for recovery, so a seed gives another order | Issue 23. The episode for `one-port` failed in its first run, and is outside the round, behind the `findings` tag, until finding 39 is fixed. | As strict for a whole round: every old episode and limit is kept and four are added, though a run of fixed length now meets about an eighth fewer of the old ones. |
-| `TestFreshSeedsPass`, and the chaos tests' `mustPass` | a fresh seed | the same, unless `KESTREL_SEED` is set, as CI does from the hash of the tree | Issue 24. | As strict: the same number of seeds and the same checks; each tree still meets new seeds, and a failure can now be repeated rather than rerun away. |
+| `TestFreshSeedsPass`, the chaos tests' `mustPass`, and `chaos/longmove_test.go` | a fresh seed | the same, unless `KESTREL_SEED` is set, as CI does from the hash of the tree | Issue 24. | As strict: the same number of seeds and the same checks; each tree still meets new seeds, and a failure can now be repeated rather than rerun away. |
 | the tests of `lab/attack`, `lab/chaos`, `cli/change_test.go` and `scale/hostile_test.go`; `TestDemoTwiceOnOneDirectory`, `TestTheLoadGoesOnUntilAFaultIsOver`, `TestAnEmptyClusterCanBeLoadedTwice`, `TestShuffle`, `TestNoReplicasFrameWithAnExtremeNumberStopsItsGroup`, `TestNoFrameWithExtremeNumbersStopsPaymentsOrAudits`, `TestTornCommitsLoseNoCoin`, `TestADivergedReplicaIsNoSource`, `TestFetchingTakesOnlyWhatLiveTrafficLeaves`, `TestSwapAtTheVoteAgainstAModel` | run by `go test ./...` | unchanged, behind the tag `long`, and run by CI with the race detector where they were before | `go test ./...` took 13 minutes on two busy cores, and 16 GB. The two tests of `attack/bitflip_test.go` run without the detector, since they search their nodes' memory, and the detector's own would be in the way. | As strict in CI: the tests are moved unchanged and run with the race detector wherever they did; plain `go test ./...` no longer runs them, so only `.ci/run` shows that they pass. |
 | the chaos test's `outage` | providers' links carry 2.5 times what they sent in one second | 2.5 times their mean over ten seconds | It failed with seed 2218501193 at 90 payments a second: 20 payments waited 30.8 s. At that rate a site's providers send 11 to 54 kB in a second, and 27 on average. So the cap was anywhere from 1 to 5 times the usual traffic, where the fault is defined as 2.5. The failing run's cap was not logged, and the client's resending (finding 38) may have contributed. The new form was run once with that seed and rate, and passed, with all answered 10.0 s after the majority's return. `thin` keeps its one second, since its leader must be replaced whatever the cap. | As strict against the fault as defined: the limit, outage, workload and factor of 2.5 are the same, and the cap is now near 2.5 times the usual traffic in every run, where it was a random 1 to 5 times; it no longer makes the accidental runs near 1, which no system could pass, and it does not show that the client was blameless in the run that failed. |
 | `timedPlan` | fetches at 60 MiB/s | 256 MiB/s | That is the rate in production. Written by the outside trials. | As strict: a faster fetch competes harder with payments. |
@@ -51,9 +51,13 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `changeAmidFaults`, in the chaos test | one outage during a move | the faults of any other change | Finding 30. | Stricter: a move now meets two lost sites, a lost majority and blackouts, though a fault is no longer always aimed at the moving site. |
 | the planted bug `moved-replica-keeps-its-identity` | | deleted | The code is deleted. | Sound: the code that it patched is gone, and a new host now gets its identity by the path that empty-disk-keeps-its-identity covers. |
 | `boot`, in the tests of `replica` | one function | two | So that a test can rename hosts. | Unchanged in effect. |
+| The client's model tests, from `TestHealthyTrafficStaysAtHomeAndIsSentOnce` to `TestProvidersShareTheSurvivingValidators` | in `client` | in `internal/sender` | The code has moved. | As strict: the same scenes, workloads and limits under new names, driven through the Link interface; the model validators also report how many copies they have read, as real ones now do. |
+| The gateway's `fakeCore`, and `imports_test.go` | | take an age; list `internal/sender` | The same. | As strict: they follow the new signature and the new package, and check the same things. |
 | `rangesOwned`, in `TestShardsAreAddedThroughTheLossOfTwoSitesAndDrained` | counts whichever leaders answer, just after the cluster was ready | waits for one gathering with one leader for each shard | It failed once on a very busy machine, with the ranges of only one shard. The logs were lost. We infer, and have not shown, that the other's leader was changing. | As strict about ownership: it compares the same counts, from one gathering in which each shard of the map has exactly one leader; it no longer fails merely because a leader was changing at that instant, which it never meant to check. |
 | the rigs of `TestDiagnosis` and of package `clustermap` | replicas report no `Witness` | healthy ones do | The status now reads that field. | As strict: their healthy replicas now report the new field as real healthy ones do, no expectation changed, and three cases were added for when it is false or the state is outvoted. |
 | the three tests of `chaos/longmove_test.go` | tag `findings` | tag `long` | Issue 21. | Unchanged but for its build tag, now that it passes. |
+| `TestSalvageTakesWhatFollowsABadRecord` | four records lost | three, and four in a second case | A payment's record has a spare. | As strict: the same four records are destroyed and the same balance is demanded; the count falls to 3 only because one now has a spare, and the old case remains with the spare destroyed too. |
+| `TestNoKeyIsInTheFileAndNothingInTheMirrorCanBeRead` | received a coin | also pays | The same. | Stricter: the same searches, now also over a payment's record and its spare. |
 | `expectOutcome` in the stories | an answer at once | commits one entry first, unless the answer is "confirmed" | Those answers need a witness. | As strict, it demands the same answers and only commits the entry that a witness needs. |
 | `TestStrandedPaymentIsRetriedAsSoonAsACopyComes` | "undecided" at once | after one commit | The same. | As strict, same demands. |
 | `TestPaymentIsNotExpiredUntilItsWithdrawalIsLogged` | "undecided" while the withdrawal is uncommitted | "undecided" before it is proposed, and no answer while it is uncommitted | The same. | As strict, still never "expired" before the withdrawal commits; silence replaces "undecided". |
@@ -63,3 +67,13 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestEveryMessageSurvivesTheWireAndNoPartOfOneDoes` | | its samples have the new fields | | Stricter. |
 | `TestFlippedBitIsNoticedAtTheNextComparison` | tagged `findings` | untagged | It passes. | Unchanged, only untagged. |
 | `TestASourceWithDamageOfItsOwnHealsItself` | damages the source's rolling blob | first waits until that blob is not empty | By chance it was empty, and the test panicked. | As strict, it only waits until the blob that it must damage has bytes; fault, limits and assertions are the same. |
+| `TestOneCustomerCannotUseUpItsProvidersSmallChange` | sent its copies one at a time | side by side, after a first | It passed as it came, but now that all 12,500 copies are confirmed it took 514 s. | At least as strict: the same payments, copies, validators and limit; the copies now also race one another. |
+| `TestUnreadBodiesAreBoundedForEveryCaller` | two cases in turn | side by side; `TestUnreadBodiesWithinTheWindowAreBounded` is added | It passed as it came, in 292 s. | Unchanged in limits, but the smaller window turns its attack into a protocol error, so it shows the bound only together with the case that stays within the window. |
+| `TestAbusiveProviderDoesNotStopAnother` | one honest caller had another address | both share the attacker's | Tickets tell them apart. | Stricter: it restores the honest caller that connects from the attacker's own address, with the same limits. |
+| `TestDustIsRationedAndOnlyWhatIsMadeCounts` | rationed small coins | rations coins of any value | The rule has changed. | Stricter on the attacker, as issue 21 requires: forged and rejected payments still cost nothing, a copy is now checked to be free, and bulk coins of any value are refused; it drops the promise that a provider's own large payroll always passes, and TestOneProvidersDustLeavesAnothersPayrollAlone covers other providers'. |
+| The planted bug `dust-in-bulk-is-free` | patched the old rule | patches the new | The same. | Ported: it again exempts coins above a value, and the same test catches it. |
+| `TestEachRoleIsRefusedOthersCalls` | any role could call `Info` | only providers and auditors | Nobody else is admitted. | Stricter: every old refusal is kept, and operators and nodes are now refused Info and reflection too. |
+| `TestAProviderPaysForWhatItCosts`, `TestBucketRefillsAtItsRateUpToOneSecond` | | call `allowance.set` without a ration | The ration has its own type. | Unchanged in effect. |
+| `thin-uplink.sh` | listed as failing | not listed | It passes. | Unchanged, and now run by CI because it passes. |
+| the console's fake cluster | nodes have no address, and report no `Witness` | they have both | The status now reads them. | As strict: the console's fake nodes now have a host and report Witness, as real healthy ones do; no assertion changed. |
+| The planted bug `dropped-probe` | patched `client` | patches `internal/sender` | The code has moved. | Ported: the same bug in the moved code, caught by the same test. |

@@ -9,5 +9,4 @@ var stillFailing = []string{
 	"late-and-half-cut",
 	"one-shard-out-of-reach",
 	"restart-beside-a-late-site",
-	"thin-uplink.sh",
 }

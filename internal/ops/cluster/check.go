@@ -82,6 +82,7 @@ func (t Tunables) check() error {
 		within("tunables.log_kept_bytes", t.LogKeptBytes, 0, math.MaxInt64),
 		within("tunables.peak_payments_per_second", t.PeakPaymentsPerSecond, 0, math.MaxInt32),
 		within("tunables.transfer_bytes_per_second", t.TransferBytesPerSecond, 0, math.MaxInt64),
+		within("tunables.dust_coins_per_day", t.DustCoinsPerDay, 0, math.MaxInt64),
 	)
 }
 

@@ -91,3 +91,13 @@ func TestAReserveIsBetterThanAThinSourceIfTheGroupWaits(t *testing.T) {
 		t.Errorf("the sources were %v, and it took %v", sources, took)
 	}
 }
+
+func TestSecondChancesAddLittleToTheWork(t *testing.T) {
+	const megabytes, megabytesPerSecond = 5000, 10
+	sources, took := fetchWith(new(Chooser), megabytes*megabyte, three, true, func(host protocol.Host, _ time.Duration) int {
+		return []int{megabytesPerSecond, 1, 1}[host] * megabyte
+	})
+	if t.Log("it took", took); sources[len(sources)-1] != 0 || took > megabytes/megabytesPerSecond*time.Second*4/3 {
+		t.Errorf("the sources were %v, and it took %v", sources, took)
+	}
+}
