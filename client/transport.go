@@ -56,18 +56,44 @@ func validatorsOnly(given *tls.Config) *tls.Config {
 	return config
 }
 
+// offerTicket adds the ticket of the caller's certificate to a handshake: see [api.Ticket].
+func offerTicket(config *tls.Config) {
+	if len(config.Certificates) == 0 || len(config.Certificates[0].Certificate) == 0 {
+		return
+	}
+	if leaf, err := x509.ParseCertificate(config.Certificates[0].Certificate[0]); err == nil {
+		config.NextProtos = []string{"h2", api.Ticket(leaf.SerialNumber.Text(16))}
+	}
+}
+
+// distant is the key of a context's value that says whether a connection is a spare one to another site.
+type distant struct{}
+
+type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
+
+func dialer(dial dialFunc) dialFunc {
+	if dial == nil {
+		dial = (&net.Dialer{Timeout: connectTimeout}).DialContext
+	}
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		if tcp, ok := conn.(*net.TCPConn); ok && ctx.Value(distant{}) == true {
+			keepWarm(tcp)
+		}
+		return conn, err
+	}
+}
+
 func newTransport(config Config) *http.Transport {
 	t := &http.Transport{
-		DialContext:         config.Dial,
+		DialContext:         dialer(config.Dial),
 		TLSClientConfig:     validatorsOnly(config.TLS),
 		TLSHandshakeTimeout: connectTimeout,
 		DisableCompression:  true,
 		Protocols:           new(http.Protocols),
 		HTTP2:               &http.HTTP2Config{SendPingTimeout: connectTimeout, PingTimeout: connectTimeout},
 	}
-	if t.DialContext == nil {
-		t.DialContext = (&net.Dialer{Timeout: connectTimeout}).DialContext
-	}
+	offerTicket(t.TLSClientConfig)
 	t.Protocols.SetHTTP2(true)
 	return t
 }

@@ -248,8 +248,17 @@ audits and moves only added tests, and the benchmark's choice of threads leaves 
 | The status said HEALTHY with half of the ranges unowned, and "settling" beside a stalled shard. Its test expected the second. | findings 27 and 39 | status: check the ranges, the nodes' maps, and that payments are being confirmed |
 | Two sites lost just after the map had swapped a moving replica stopped its group for good. The chaos test counted a moving replica as a lost site, and so never tried it. | outside trials, finding 30; `TestAShardSurvivesTheLossOfTwoSitesJustAfterASwap` | replica: let both hosts of a moving replica vote until their swap is complete |
 | A wallet signed and mirrored whatever its store said, so two rows written into the file took all its money, and one flipped bit destroyed it. No test changed a row. | outside trials, findings 33 and 34; `wallet/harm_test.go` | wallet: seal every row, verify both files, and keep a merchant's books |
+| A wallet opened a file in which a branch page's key had been made lower. Searches still worked, but bbolt's next write listed one page twice. Our check of pages asked only that keys be in order. | `FuzzChangedFilesCauseNoWrongPaymentAndNoSilentLoss`, after 18,600 inputs; `TestBranchKeyThatIsTooLowIsAnError` | wallet: require each page to begin with the key that its parent gives |
 | Nothing read a wallet's mirror until it was needed, and a restore could stop short in silence. The tests restored only sound mirrors. | outside trials, finding 34; `TestRestoreNeverStopsShortInSilence` | the same |
 | A wallet that knew it was stale paid a request again, and took a validator's "invalid" for the outcome of a payment that had settled. The test of stale copies stopped at the first error. | outside trials, finding 35; `TestStaleCopyDoesNotPayARequestAgain` | the same |
+| A thin source of a checkpoint or of log was never left. The tests' bad sources were silent or lossy, and never merely slow. | outside trials, finding 40; `TestACheckpointThatTheGroupNeedsIsNotFetchedOverAThinLink` | replica: choose a source by its measured speed, and pull at the speed of the link |
+| A restarted follower's first pull, which is not paced, was charged to its pace, and could stop its catching up for 25 s. No test had it miss more than a few kilobytes. | `TestLogIsNotPulledOverAThinLink` | source: turn to a better source at once if nothing is lost by it |
+| After an outage, a client on a thin link took every validator for slow, and its resends kept the link full for good. The client's tests had no link with a limit, and payments of one byte. | outside trials, finding 38; `TestTrap42ThinUplinkRecoversFromAnOutage` | sender: bound what is on the provider's link, and take every resend from one budget |
+| Any credential could fill a validator's memory with bodies that no handler read. Only the provider's own calls had a deadline, and only those paths were attacked. | outside trials, finding 32; `TestUnreadBodiesAreBoundedForEveryCaller` | gateway: bound every call, admit by ticket, and ration added coins whatever their value |
+| Small coins made among large ones were not rationed, and each copy of a payment was charged again. The tests made coins of one value, and sent each payment once. | outside trials, finding 32; `TestDustAmongLargeCoinsIsRationedToo` | the same |
+| A flood kept a provider at the same address from connecting. We had eased the test that showed it, believing that the two could not be told apart. | outside trials, finding 32; `TestAbusiveProviderDoesNotShutOutItsNeighbour` | the same |
+| A new host that was killed while it formatted its directory waited for ever for three others to do without it, since none knew of it. The tests of a move restarted the new host only after it had its copy. | `TestPromisesHoldWhileSitesNeverStopMoving`, seed 11929532266673216407; `TestAMoveOutlastsAPowerCutAtAnyWriteOfTheNewHost` | directory: let a new host give up an unreadable identity |
+| The benchmark chose its start before it had asked every node for a report, and on a busy machine then refused to start late. | `TestTheLoadGoesOnUntilAFaultIsOver`, on a very busy machine. On a quiet one the reports take less than the 100 ms allowed. | bench: choose the start once all preparation is done |
 
 ### A test that raced with a drain
 

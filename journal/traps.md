@@ -35,3 +35,4 @@ go test ./internal/lab/story ./internal/replica -run 'Trap7[A-Z]' -v
 | 36 | A shard is removed, or stops, with its coins. | It is removed only when its own replicas say that it is empty, and one that holds coins takes no map that removes it. |
 | 39 | A replica holds a whole swap, and stands under the members from before it. | Whoever passes on entries passes on their commit index. |
 | 38 | Two sites are lost between the old replica's last vote and the new one's first. | Both hosts vote until their joint swap has committed, and the map retires the old host last. |
+| 42 | A client's own full link looks like five slow sites, and its resends keep the link full. | It puts no more on the link than is delivered promptly, and takes every resend from one budget. |

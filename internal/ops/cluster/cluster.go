@@ -123,6 +123,7 @@ type Tunables struct {
 	LogKeptBytes            int64 `toml:"log_kept_bytes"`            // 0: the replica's default
 	PeakPaymentsPerSecond   int64 `toml:"peak_payments_per_second"`  // 0: not known
 	TransferBytesPerSecond  int64 `toml:"transfer_bytes_per_second"` // 0: the replica's default
+	DustCoinsPerDay         int64 `toml:"dust_coins_per_day"`        // 0: it follows from the shards' memory
 }
 
 const (
