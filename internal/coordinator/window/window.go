@@ -58,11 +58,11 @@ type Queue[T any] struct {
 
 	usual     float64 // bytes a second
 	mostUsual float64 // as it was before the present backlog, which is not usual
-	burst     float64 // bytes that have lately arrived beyond one and a half times the expected load
+	burst     float64 // bytes that have lately arrived beyond one and a half times the usual load
 	credit    float64 // bytes of the usual load that may start now
 
-	takenAt, backlogAt, ratedUntil time.Duration
-	left                           int // bytes that the last Take left waiting
+	takenAt time.Duration
+	left    int // bytes that the last Take left waiting
 }
 
 // A parcel is payments that were added together.
@@ -80,7 +80,7 @@ type Payment[T any] struct {
 
 // New returns a new leader's queue, given what its predecessor's [Queue.Usual] was.
 func New[T any](cfg Config, now time.Duration, usual int) *Queue[T] {
-	return &Queue[T]{config: cfg, usual: float64(usual), mostUsual: float64(usual), takenAt: now, backlogAt: now}
+	return &Queue[T]{config: cfg, usual: float64(usual), mostUsual: float64(usual), takenAt: now}
 }
 
 // Usual returns the usual load, in bytes a second.
@@ -151,15 +151,14 @@ func (q *Queue[T]) sweep(more func() bool, take func(Payment[T]) bool) {
 // time of day, by which the coordinators that share a link let it drain together; see [Queue.dipping].
 func (q *Queue[T]) Take(now, wall time.Duration) (due []T) {
 	elapsed := now - q.takenAt
-	expected := q.expected(now)
-	backlog, dipping := float64(q.left) > expected*longQueue.Seconds(), Paths(0)
+	backlog, dipping := float64(q.left) > q.usual*longQueue.Seconds(), Paths(0)
 	if backlog {
-		q.backlogAt, dipping = now, q.dipping(now, wall)
+		dipping = q.dipping(now, wall)
 	}
-	q.earn(expected, elapsed)
+	q.earn(elapsed)
 	trickle := max(int(q.path(Log).rate()*elapsed.Seconds()/8), 1)
 	inWindow := q.rooms(func(p *path) int { return p.limit(q.config.LeastBytes, elapsed) })
-	inReach := q.rooms(func(*path) int { return int(expected * mostAhead.Seconds()) })
+	inReach := q.rooms(func(*path) int { return int(q.usual * mostAhead.Seconds()) })
 
 	started := 0
 	held := func(paths Paths) bool { return paths&dipping != 0 && trickle <= 0 }
@@ -191,23 +190,11 @@ func (q *Queue[T]) Take(now, wall time.Duration) (due []T) {
 	return due
 }
 
-// expected returns the load that never waits, in bytes a second. A rating that is too high makes
-// a backlog. It then lapses in a while, and a successor does not start with it.
-func (q *Queue[T]) expected(now time.Duration) float64 {
-	if q.left == 0 && now-q.backlogAt > usualMemory {
-		q.ratedUntil = now + usualMemory
-	}
-	if now < q.ratedUntil {
-		return max(q.usual, float64(q.config.RatedPerSecond))
-	}
-	return q.usual
-}
-
 // earn adds the credit for the time since the last batch.
-func (q *Queue[T]) earn(expected float64, elapsed time.Duration) {
+func (q *Queue[T]) earn(elapsed time.Duration) {
 	// Credit is kept, and a burst is noticed, beyond the gaps between validators' batches.
-	gap := expected * 2 * queueTime.Seconds()
-	earned := expected * min(elapsed, longQueue).Seconds()
+	gap := q.usual * 2 * queueTime.Seconds()
+	earned := q.usual * min(elapsed, longQueue).Seconds()
 	q.burst = min(max(q.burst-earned*3/2, 0), 2*gap)
 	if q.burst > gap {
 		earned /= 2
@@ -228,13 +215,14 @@ func (q *Queue[T]) dipping(now, wall time.Duration) (paths Paths) {
 }
 
 // learnUsual averages the load that has started. A backlog can only lower the average, so
-// a group that has become slower soon expects what it can deliver.
+// a group that is rated too highly, or has become slower, soon expects what it can deliver.
 func (q *Queue[T]) learnUsual(bytes int, elapsed time.Duration, backlog bool) {
 	q.usual = q.usual*math.Exp(-float64(elapsed)/float64(usualMemory)) + float64(bytes)/usualMemory.Seconds()
 	if backlog {
 		q.usual = min(q.usual, q.mostUsual)
 		return
 	}
+	q.usual = max(q.usual, float64(q.config.RatedPerSecond))
 	q.mostUsual = q.usual
 }
 
