@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"kestrel.example/kestrel/internal/lab/fault"
 	"kestrel.example/kestrel/internal/lab/world"
 	"kestrel.example/kestrel/internal/protocol"
 )
