@@ -86,3 +86,8 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestTwoSecondsHoldInTheMiddleOfAMove` | tagged `findings` | tagged `long && timed` | It passes. | Unchanged, and now run by CI. |
 | `TestRangesAreNotReadyToPauseWhileManyChangesWait` | | sets the same field in another way | | Unchanged in effect. |
 | The planted bug `dropped-probe` | patched `client` | patches `internal/sender` | The code has moved. | Ported: the same bug in the moved code, caught by the same test. |
+| `TestALeaderThatDrainsABacklogStays`, `TestALeaderThatCarriesMoreThanUsualIsNotEvictedForItsQueue` | a backlog put straight into one group's log | the same backlog offered to a whole simulated cluster | The window now keeps a backlog out of the log, and load no longer excuses a leader. | As strict for payments: the same 1.2 s and 1.2 times for 3 s, proof that a queue formed, no election, and now in every group with all confirmed. They no longer cover a backlog put straight into a log, which by design now evicts. |
+| `TestTrap13CatchingUpIsNotAcknowledging` (its fault) | the restarted replica hears all its peers | it hears only the leader | It would now end the stall by a poll, which is right. | As strict: the same stall of 3 s and the same assertions, and its planted bug is still caught. The added cut only keeps the stall that its assertions need. |
+| `newStage`; `timedPlan` and `plan` in the simulator | no window | an unbounded window on the stage; a least window that shrinks with the other limits | The window is new. | Unchanged in effect: the stories still start all that they submit, and no fault or bound changes. |
+| `TestFollowersStandInTurnAfterTheLeadersSilence`, the list of placements in `cluster_test.go`, and two calls of `Apply` in `consensus` | | a renamed constant of the same 300 ms; one more placement; one more argument | They follow the code. | Unchanged in effect. |
+| `TestABacklogLeavesAtTheSpeedOfTheLinkAndBuildsNoQueueThere` (new; changed before it was first merged) | the link's queue never exceeds 150 ms; then a debt under 100 ms | a debt under 200 ms, a quarter of what evicts | A window has to overshoot once to find what a link carries. What matters is what followers add up. | **Looser** than the drafts. Accepted, because they asserted more than any document promises, the bound is four times under what evicts, and two planted bugs are caught by it. |
