@@ -112,7 +112,8 @@ func TestPaymentBetweenAttemptsKeepsItsBucketOpenThroughACheckpoint(t *testing.T
 	a := s.open(in)
 	p := a.payment(coins{in}, coins{out})
 	b := a.strand(p)
-	b.round()
+	b.round() // which has a witness agree on the batch
+	b.round() // which logs that the attempt has failed
 	b = b.successor()
 	s.agreed += windowSeconds
 	s.age(b)
