@@ -19,6 +19,7 @@ func (l *leader) strand(p protocol.Swap) *leader {
 	l.commit()
 	l.talk(left)
 	b := l.successor()
+	b.commit() // so that a witness has agreed on the batch
 	b.talk(left, right)
 	return b
 }
@@ -112,8 +113,7 @@ func TestPaymentBetweenAttemptsKeepsItsBucketOpenThroughACheckpoint(t *testing.T
 	a := s.open(in)
 	p := a.payment(coins{in}, coins{out})
 	b := a.strand(p)
-	b.round() // which has a witness agree on the batch
-	b.round() // which logs that the attempt has failed
+	b.round()
 	b = b.successor()
 	s.agreed += windowSeconds
 	s.age(b)
