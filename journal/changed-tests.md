@@ -85,3 +85,5 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestTwoSecondsHoldInTheMiddleOfAMove` | tagged `findings` | tagged `long && timed` | It passes. | Unchanged, and now run by CI. |
 | `TestRangesAreNotReadyToPauseWhileManyChangesWait` | | sets the same field in another way | | Unchanged in effect. |
 | The planted bug `dropped-probe` | patched `client` | patches `internal/sender` | The code has moved. | Ported: the same bug in the moved code, caught by the same test. |
+| `strand` in the stories | the successor hears the votes | it first commits one entry | Without its witness it no longer judged the batch, and a planted bug escaped. | Stricter, the added commit lets the successor judge the batch as it did before the witnesses, so its stories again reach the states that they name; no assertion changed. |
+| the planted bugs `forged-retry-counts-a-mint-again` and `withdrawal-told-before-it-is-logged` | | remove the check of a retry's expiry, and the witness on "expired" | The old edits had become harmless. | As strict, each removes what now guards the same harm. |
