@@ -91,3 +91,5 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `newStage`; `timedPlan` and `plan` in the simulator | no window | an unbounded window on the stage; a least window that shrinks with the other limits | The window is new. | Unchanged in effect: the stories still start all that they submit, and no fault or bound changes. |
 | `TestFollowersStandInTurnAfterTheLeadersSilence`, the list of placements in `cluster_test.go`, and two calls of `Apply` in `consensus` | | a renamed constant of the same 300 ms; one more placement; one more argument | They follow the code. | Unchanged in effect. |
 | `TestABacklogLeavesAtTheSpeedOfTheLinkAndBuildsNoQueueThere` (new; changed before it was first merged) | the link's queue never exceeds 150 ms; then a debt under 100 ms | a debt under 200 ms, a quarter of what evicts | A window has to overshoot once to find what a link carries. What matters is what followers add up. | **Looser** than the drafts. Accepted, because they asserted more than any document promises, the bound is four times under what evicts, and two planted bugs are caught by it. |
+| `strand` in the stories | the successor hears the votes | it first commits one entry | Without its witness it no longer judged the batch, and a planted bug escaped. | Stricter, the added commit lets the successor judge the batch as it did before the witnesses, so its stories again reach the states that they name; no assertion changed. |
+| the planted bugs `forged-retry-counts-a-mint-again` and `withdrawal-told-before-it-is-logged` | | remove the check of a retry's expiry, and the witness on "expired" | The old edits had become harmless. | As strict, each removes what now guards the same harm. |
