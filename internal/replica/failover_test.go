@@ -74,10 +74,12 @@ func TestHealingAPartitionEvictsNobody(t *testing.T) {
 // The leader stops applying in the middle of a run of entries, of which the Raft library learns only at its end.
 func TestALeaderWithASlowProcessorChangesItsMembers(t *testing.T) {
 	g, slow := newTimedGroup(t)
-	for _, n := range g.nodes[:4] {
-		slow[n] = 55 * time.Millisecond
-	}
 	g.openLoop = false
-	g.wipe(g.e)
-	g.awaitHealth(time.Minute, g.e)
+	for _, n := range g.nodes[:4] {
+		slow[n], n.host.Disk.SyncTime = 55*time.Millisecond, 200*time.Millisecond // so entries are committed in runs
+	}
+	for range 5 {
+		g.wipe(g.e)
+		g.awaitHealth(time.Minute, g.e)
+	}
 }
