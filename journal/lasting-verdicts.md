@@ -20,7 +20,7 @@ replicas and one state. Counting them as three is wrong, and counting them as on
 | Keep the last confirmed checkpoint beside the newest. | It needs a second list of files to scrub, repair and sweep. |
 | **Write a checkpoint's files, and name them in the manifest only once a later comparison agrees.** | Taken. The one checkpoint is always confirmed, and the log is up to a second longer. |
 
-A checkpoint does not wait if the present one is damaged or incomplete, if a peer needs a newer one, or if eight comparisons have failed
+A checkpoint does not wait if the present one is damaged or incomplete, if the majority needs a peer that needs a newer one, or if eight comparisons have failed
 to confirm it. The older rule, which counts origins and not replicas, covers those. If all five replicas are copies of one state, that
 state stands, since otherwise replacing two lost sites would never end the wait.
 
@@ -40,4 +40,7 @@ behind. Its machine is not told to lead, and it hands over as soon as a follower
   `TestCopiesOfAWrongStateDoNotOutvoteTheRightOne` then had two copies outvote a right replica.
 - A verdict cannot be final at once. Opinions arrive one by one, so when two replicas go wrong alike, each of the three right ones may hear
   those two first. A verdict is therefore lifted if as many origins turn out to be on the replica's side.
+- We first let any peer's request force a checkpoint. In simulator seed 15085 a site with a damaged log thus cost the one up-to-date replica its
+  confirmed checkpoint, and two sound sites then copied the unconfirmed one. A request now waits unless fewer than two peers can do without it, or for 30 s.
+- We did not let a checkpoint wait if the present one was unconfirmed too. Where checkpoints come faster than a comparison takes, none was ever confirmed again.
 - We had a replica ask for a comparison whenever a checkpoint was waiting. A replica that is catching up then made an idle group log entries for nothing.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/kestrel/internal/lab/world"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/replica/peers"
 )
@@ -210,4 +211,36 @@ func TestAnUnconfirmedCopyIsNoWitness(t *testing.T) {
 	g.require(!g.RunUntil(5*time.Second, g.d.Sound), "b may yet return with a state of its own")
 	g.wipe(g.b)
 	g.await(5*time.Second, "the only state to stand", func() bool { return g.d.Sound() && g.e.Sound() })
+}
+
+// e's log is damaged beyond the others' checkpoints, so it asks c for a newer one just when nothing can commit.
+func TestAPeersRequestCostsNoConfirmedCheckpointThatOthersCanUse(t *testing.T) {
+	g := foundGroup(t, 1, Limits{LogBytes: 8 << 10, ChunkBytes: 1 << 10})
+	g.start(g.nodes...)
+	g.Run(2 * time.Second)
+	g.crash(g.a, g.b)
+	g.Run(6 * time.Second)
+	g.crash(g.d, g.e)
+	g.Run(time.Second)
+	segments := g.e.files(".wal")
+	recent := segments[len(segments)-4] // two before the one that is being written
+	g.e.host.Disk.Corrupt(recent, g.e.host.Disk.Size(recent)-1)
+	g.loseLane(world.To(g.e.host.Node), protocol.Bulk) // so that it is never a witness itself
+	g.start(g.a, g.b)
+	g.Run(500 * time.Millisecond)
+	g.start(g.e)
+	g.await(10*time.Second, "two witnesses", func() bool { return g.a.Sound() && g.b.Sound() && g.a.hasSaid("fetched") })
+}
+
+// One checkpoint could not wait. The next ones, which come faster than checks do, must wait again.
+func TestCheckpointsAreConfirmedAgainAfterOneThatCouldNotWait(t *testing.T) {
+	g := foundGroup(t, 1, Limits{LogBytes: 8 << 10, CheckpointBytes: 100, ChunkBytes: 1 << 10})
+	g.start(g.nodes...)
+	g.Run(2 * time.Second)
+	g.crash(g.d, g.e)
+	g.a.host.Do(g.a.SaveSoon) // the leader, which is the last to hear another's digest
+	g.Run(3500 * time.Millisecond)
+	g.crash(g.b, g.c)
+	g.start(g.d, g.e)
+	g.await(10*time.Second, "two witnesses", func() bool { return g.d.Sound() && g.e.Sound() && g.d.hasSaid("fetched") })
 }

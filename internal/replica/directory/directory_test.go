@@ -100,6 +100,25 @@ func FuzzOffer(f *testing.F) {
 	})
 }
 
+func TestEntriesOfAnotherHistoryDoNotFollowAPeersCheckpoint(t *testing.T) {
+	disk, first := world.NewDisk(1), storage.Position{Index: 1, Term: 1}
+	if err := storage.CreateLog(disk.FS(), first); err != nil {
+		t.Fatal(err)
+	}
+	log, err := storage.OpenLog(disk.FS(), 1<<20)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := log.Append(storage.HardState{Term: 1, Commit: 1}, storage.Run{After: first, Entries: slices.Repeat([]storage.Entry{{Term: 1}}, 5)}); err != nil {
+		t.Fatal(err)
+	}
+	at := storage.Position{Index: 3, Term: 2}
+	c := Contents{Log: log, Hard: log.State(), manifest: manifest{checkpoint: checkpoint{at: at}}}
+	if err := c.readTail(); err != nil || c.Tail.Last() != at {
+		t.Errorf("the log ends at %v: %v", c.Tail.Last(), err)
+	}
+}
+
 func TestOnlyCommittedEntriesMayBeLostFromTheLog(t *testing.T) {
 	for commit, mayGoOn := range map[uint64]bool{1: false, 2: true} {
 		disk, at := world.NewDisk(1), storage.Position{Index: 1, Term: 1}
