@@ -1,5 +1,7 @@
 # Slow audits
 
+2027-01-04, from 99c5613 to 35a209b. Current.
+
 Trials found three things. An audit of 800 million coins took 33 s. Audits of 70 million took 3 s, but now and then 12
 to 29 s. And callers queued for an audit each, so that one waited 357 s.
 

@@ -1,11 +1,13 @@
 # Bugs, and what found them
 
+2027-01-04 onwards, from de256ee. Current. Tests changed after b6a3db1 are in [changed tests](changed-tests.md), and what is not mended is in [the open defects](open-defects.md).
+
 ## Fault tests that were changed
 
 ### Up to 9b0704a
 
 Every change to an existing fault test or to the checker, up to 9b0704a, was read by someone who did not make it.
-Those not listed only added cases, moved code or tightened a condition. One limit was loosened, the gate's, by 80 ms. It has since been restored, and [the new rule](admission.md) meets it.
+Those not listed only added cases, moved code or tightened a condition. One limit was loosened, the gate's, by 80 ms. It has since been restored, and [the new rule](overload.md#slow-is-not-full) meets it.
 
 | change | as strict as before? |
 |---|---|
@@ -81,7 +83,7 @@ with what it became. Those not listed were renamed, ported to new types or tight
 | The chaos test and the simulator moved to one workload | As strict: the same checker and limits, and more faults. Old seeds mean other runs. The simulator's bound on frames doubled, as heartbeats did. | No. |
 | The benchmark's wrong answers may come in any order, and a forgery may be called invalid for any reason | Slightly weaker, and rightly. The checker finds two broken rules in one of the lies, and the gateway's tests hold the reason. | No. |
 | The simulator's model of damage: a file counts until its removal is durable, a running replica forgets nothing, and a replica may be unable to read its identity | As strict. Each applies only to a disk that a fault has harmed. | Yes. They were false alarms. |
-| The simulator switched off faulty sites before the final reads | **Weaker; restored** ([how](liveness.md)). | Only in that its auditor gave up after 6 s. |
+| The simulator switched off faulty sites before the final reads | **Weaker; restored** ([how](earlier-leader-rules.md#going-on-beside-two-faulty-sites)). | Only in that its auditor gave up after 6 s. |
 | The simulator no longer loses one kind of frame for good | **Weaker**, with cause. With every lasting fault of that sort, 3 of 300 seeds miss the 10 s, because a leader whose orders or answers are lost stays. | No network can do it, since kinds share encrypted connections. A fault in a node could. |
 | A shard with a backlog of 5,000 bytes gets small bursts | Weaker, with cause. | Yes. It offered more than that limit can settle in 10 s. |
 | The simulator's last audit waits for other sites when one fails | As strict. It must still be answered within 30 s. | Its auditor gave up sooner than the check does. |
@@ -145,7 +147,7 @@ audits and moves only added tests, and the benchmark's choice of threads leaves 
 | A source that sent no pieces was kept for as long as it made new checkpoints, because each offer counted as progress. | `TestASmallTransferSoonLeavesASourceThatSendsNothing`, once sites saved in turn | replica: leave a source that makes offers and sends nothing |
 | A filling replica counted every pause of 1.5 s as a peer's failure, and after four began another volume from nothing. Over a link that kept stalling, or at a transfer rate under a piece in 1.5 s, it never finished one, and its site stayed lost for good. | review, then a replica test | replica: do not begin a volume again because its source paused |
 | The dashboard counted a replica that was filling as a site to spare, so it showed two while `kestrel status` said to wipe no other disk. | review, then a test of the rules | deploy: a replica that is filling is no site to spare on the dashboard |
-| The client retried an overload's newest payments first, so while the cluster stayed full the oldest waited over 30 s. | chaos on 83b1ef4, seed 21, on too few cores: [15,451 payments](overload.md) | client: an overload's oldest payments get most of the retries, and cannot starve |
+| The client retried an overload's newest payments first, so while the cluster stayed full the oldest waited over 30 s. | chaos on 83b1ef4, seed 21, on too few cores: [15,451 payments](overload.md#twice-what-the-cluster-can-take) | client: an overload's oldest payments get most of the retries, and cannot starve |
 | After that fix, a thousand payments that were always refused as overloaded took every retry. Another that had been refused once waited for as long as their trouble lasted, which can be a shard's whole outage. | review, then the client's model | client: payments that are always refused do not take every retry |
 | A wallet took the change of its own pending payment as a payment from someone else, and then counted it twice. The tests only offered it receipts that an honest payer had made. | `TestWalletDoesNotTakeItsOwnChangeAsAPayment` | wallet: count each coin once, and report no settled order as rejected |
 | A wallet opened through a symbolic link took a second lock and replaced the link with a file of its own. The tests used one path for each wallet. | `TestSymlinkDoesNotForkAWallet` | the same |

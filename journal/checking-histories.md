@@ -1,5 +1,7 @@
 # Checking a history
 
+2027-01-04, at 3a21050. Current.
+
 **Problem.** Half an hour at 20,000 payments a second is 36 million payments, and the simulator needs the same verdict
 on thousands of small runs. A general linearizability checker searches over orders, which is hopeless at that size. We
 did not try one.

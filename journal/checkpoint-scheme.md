@@ -1,5 +1,7 @@
 # Saving the coin set
 
+2027-01-04, from 062a910 to ce3d5ed. Current.
+
 **Problem.** A snapshot of 3.2 GB may neither stall payments nor double memory, and the disk may hold only 1.5 times
 the set plus a bounded log. Two whole snapshots side by side, while one replaces the other, already break that.
 

@@ -1,6 +1,14 @@
-# When the client sends a payment again
+# When and where the client sends a payment again
 
-## The problem
+2027-01-04, from 3b775de to c621e84. Partly replaced by [a provider's own link](own-link.md), on the budget for resends.
+
+The second part replaced the first part's scouts, and [the rule for overload](overload.md#slow-is-not-full) replaced its rounds of retries.
+
+## When the client sends a payment again
+
+2027-01-04, from 3b775de to 980c5d9.
+
+### The problem
 
 Sending the same bytes again is always safe, but never free: a copy that gets past the validator's cheap refusals costs
 a signature check. Three targets pull in different directions.
@@ -13,7 +21,7 @@ All decisions are made by one dispatcher with no clock or goroutine, so the figu
 `go test -v ./client`, which runs it against five simulated sites with a round trip of 100 ms. The losing options there
 were small edits to constants or to one loop, and were not committed.
 
-## Telling a lost site from a waiting one
+### Telling a lost site from a waiting one
 
 The first plan was for the client to ping with empty batches. It was dropped before it was built: a ping queues behind
 the batches that an overloaded validator has not read, so overload would look like death and the client would double
@@ -33,7 +41,7 @@ scout, so it loses nothing.
 On real processes, `kestrel-lab bench --local --rate 20000 --duration 14s --lose-sites 2` gave a longest wait of
 1,512 ms (one run, on a shared machine with a load average above 200).
 
-## Pacing "try again"
+### Pacing "try again"
 
 A stall of 20 s, with 4,000 payments a second offered and half of them refused (model):
 
@@ -46,7 +54,7 @@ A stall of 20 s, with 4,000 payments a second offered and half of them refused (
 Raising the cap helps less than I expected. Every newly refused payment starts with short waits, and in an outage new
 ones never stop coming. The age that matters is the trouble's, not the payment's.
 
-## A wrong guess: that "overloaded" would be signal enough
+### A wrong guess: that "overloaded" would be signal enough
 
 That version (6a80931) slowed a backlog only when validators said "overloaded". But they queue for a second before they
 say so, and everyone waits in that queue. I paused three replicas of one shard in four for 20 s, under
@@ -67,9 +75,87 @@ The first row's logs were not kept, so it is not known how much of that collapse
 The price: with little spare capacity the backlog takes longer than 10 s, and other payments still wait longer than
 usual while it drains.
 
-Payments that are refused as "overloaded" have no rounds. Their retries are [earned by answers](overload.md).
+Payments that are refused as "overloaded" have no rounds. Their retries are [earned by answers](overload.md#twice-what-the-cluster-can-take).
 
-## Cost
+### Cost
 
 `go test -bench Send ./client` puts 350-byte payments through one client, real TLS and a validator that does nothing:
 1.08, 1.18 and 1.23 µs of wall time each, with two allocations. One ticker and one heap serve every deadline.
+
+## Routing by results
+
+2027-01-04, from 9d17c31 to c621e84.
+
+### The problem
+
+Three faults were slow for reasons outside consensus, on separate machines at 170,000 payments a second.
+
+- Under `cut-off` a validator took 3 s to say that it could reach no leader, and the client went back to it every 4 s.
+  The longest wait was 2.7 s, or 4.2 s with two sites.
+- Under `slow-validator` the p99 stayed near 400 ms. The client knew only silent validators and ones that settle nothing.
+- After an election, the backlog set out for the new leader only once that had committed an entry and announced itself.
+
+### The client
+
+The client had a rule for silence, another that sent single late payments elsewhere, a timer that shunned a stream for 3 s,
+and four ranks of stream. It now has one measure, a validator's *lag*: how long after the first final answer to a probe it gives
+its own. A probe is one payment, sent to every validator at once (`client/routing.go`).
+
+| measure | why not |
+|---|---|
+| each validator's mean wait | During an election every wait grows, but one that has been sent little looks best. Reasoned, not built. |
+| the newest payment that each has settled | It compares different payments, so repeats and nearby groups bias it. Reasoned, not built. |
+| lag on a payment that is still open (e90048d) | A slow copy catches up while the others wait for consensus. A validator that added 120 ms showed a lag of about 50, and kept half of its load or more. Worst second's p99 under `slow-validator` at 10,000 a second: 483 and 371 ms. |
+| **lag on a payment that is already confirmed** | Chosen: 298 ms in the same run. An open payment is used only when nothing is being confirmed. |
+
+Lags are compared with their median, because after an election the validators beside the new leader answer well before the rest,
+and every provider would move to them. A validator's share falls gradually with its lag, for the same reason. In a model of five
+providers whose surviving validators are 87% busy, the loss of two sites costs under 2% more signature checks over 12 s, and the p99
+is back at 235 ms three seconds later (`TestProvidersShareTheSurvivingValidators`).
+
+A validator that shares a faulty machine with a leader shows no lag until that leader is replaced, since until then no probe
+settles anywhere. Waiting for 250 ms of lag after that cost too much, so a payment that is a second old moves at 50 ms. With the
+fault widened to take in one validator, at 15,000 a second on a busy machine, the longest wait under `thin` fell from 1,790, 1,869
+and 1,905 ms to 1,549, 1,728 and 1,734, and under `black-hole` from 1,442 and 1,466 to 1,233 and 1,244. Most of the rest is the eviction.
+
+Probes are sent only after a payment has waited 250 ms, or while a validator at home is avoided. So a validator that is slow by less
+than that is not noticed, and a provider whose home validator is down probes until it returns: ten payments a second at each validator.
+
+The client did not get smaller. Its routing grew by about 130 lines, and has nine constants where it had four.
+
+### The validator
+
+"Try again" as soon as no leader answers would refuse the whole backlog in every election, and all of it would be verified twice. So
+every replica now answers a probe, and a validator gives up only if it hears no majority for 450 ms. It then refuses that group's
+payments before checking signatures. It goes on probing for 10 s, or on very slow links each retry would be refused before its answer came.
+
+### A change of leader
+
+A replica announces itself when it becomes a candidate, two round trips earlier than before, and holds requests until it leads. In the
+simulator, on the reference network, with the longest wait in calm at 118 ms (`story/route_test.go`):
+
+| longest wait from a validator's Submit (ms) | announced on leading | announced on standing |
+|---|---|---|
+| the coordinators hand over | 290 | 187 |
+| the shards hand over | 243 | 199 |
+| both | 265 | 225 |
+| the leading site is cut off: at other sites | 663 | 589 |
+| the same, at that site, until "try again" | 3,046 | 522 |
+
+What is left of a hand-over is the payment's own first wait, half a round trip to name the successor, one for the votes, one for the
+successor's first entry, and then an ordinary consensus round. The open batches are recovered within that same round.
+
+### On real processes
+
+These are `payday` at 40,000 a second on one busy machine, with one validator at each site. Nothing was measured at the peak.
+
+| | longest wait (ms) | each later second's p99 (ms) |
+|---|---|---|
+| the coordinator's leader is stopped with SIGTERM, three runs | 334, 310, 328 | |
+| a shard's leader, likewise | 241, 249, 258 | |
+| `cut-off` | 856 | |
+| `two-sites` | 870 | |
+| `slow-validator` | 500 | 286 to 358 |
+
+An earlier hand-over of the coordinator at 50,000 a second took 482 ms, in a run whose calm seconds reached 284. Under `slow-validator`
+we aimed for a p99 of 300 ms. Our guess is that the validator, once relieved, lags so little that it wins back some of its load.

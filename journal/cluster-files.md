@@ -1,5 +1,7 @@
 # The cluster's files, and running it on one machine
 
+2027-01-04, at 82942de. Partly replaced by [the map](cluster-map.md) and [its signed copies](signed-map.md), on providers and revocation.
+
 These choices were reasoned about, not measured.
 
 - **Roles are in the certificate's subject**, under one private authority, with P-256 keys. Ed25519 certificates are smaller, but
@@ -18,4 +20,4 @@ These choices were reasoned about, not measured.
   found by listening on port 0 could be taken by any outgoing connection while its node is dead.
 - **The shaper holds bytes across a cut** rather than closing the connection, and holds a process's death as well, so a lost site
   is silent. After 2.5 s it loses them with the connection, as a node's kernel would. It shows loss as a stall of 1.25 round trips
-  and never shrinks a window, so it says nothing about throughput under loss: see [links.md](links.md).
+  and never shrinks a window, so it says nothing about throughput under loss: see [the link between sites](connections.md#the-link-between-sites).

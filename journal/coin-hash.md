@@ -1,5 +1,7 @@
 # The coin hash
 
+2027-01-04, from 68171d4 to ce3d5ed. Current.
+
 ## The problem
 
 A shard holds 32 bytes a coin, an audit must total their value from those bytes, and nobody without the key may learn

@@ -1,5 +1,7 @@
 # The commit protocol, and where it departs from the starting design
 
+2027-01-04, from 293ba77 to b36d1db. Current. [Two witnesses](two-witnesses.md) add a check before a leader acts on a vote.
+
 ## The problem
 
 The research prototype answers after seven consensus rounds in a row (p50 810 ms with 60 ms

@@ -1,5 +1,7 @@
 # Bounding strangers, and what providers pay for
 
+2027-01-04, from 2bf1338 to cc40cbc. Partly replaced by [bounds on every caller](doors.md), on dust and on floods from a provider's own address.
+
 ## The problem
 
 Trials of d15d0f1 showed four ways to hurt a node without breaking any rule about money. Idle connections to the admin

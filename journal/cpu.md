@@ -1,5 +1,7 @@
 # Server CPU for each payment
 
+2027-01-04, from 00c0bd9 to 08fcc93. Current.
+
 The aim was 40 µs on `retail` and 60 µs on `pairs`, at 170,000 payments a second on one machine. **Both are missed:**
 `retail` went from 104 to 67 and then to about 56, and `pairs` from 116 to 88 and then to 76.
 [The last step](#from-67-to-56) and [what limits it](#what-limits-it) come further down, and then
@@ -61,7 +63,7 @@ changed, and all was normal by the 27th. Of the third we kept only the totals. B
 machine, so we suspect its host, giving it memory or disk for the first time. We have not shown that, nor ruled out the
 changes above, nor that two shards recover worse than four.
 
-[Five-minute runs](first-version-runs.md#five-minutes-with-50-million-coins) later showed that guess to be at best half
+[Five-minute runs](runs/first-version-runs.md#five-minutes-with-50-million-coins) later showed that guess to be at best half
 right: the stalls are waits for the disk, and recur on a machine that is not fresh. [The cause](disk-stalls.md) was found
 later still.
 
@@ -213,7 +215,7 @@ that we can name would save more than about 1 µs. The aims need cheaper curve a
 
 ## A second profile, after the path was shortened
 
-Followers' answers, [the batch interval](batch-interval.md) and the map took 48 ms off the median, and added about 6 µs at
+Followers' answers, [the batch interval](batch-interval.md#one-batch-interval-in-place-of-six-timers) and the map took 48 ms off the median, and added about 6 µs at
 the peak. The aims were now 50 µs on `retail` at 170,000 a second, and 120 on `pairs` at 20,000. **Both are missed, and this
 work changed no node's code.** We found no waste that was both large enough to measure and plainly safe to remove.
 

@@ -20,7 +20,7 @@ relay's rules apply to it unchanged. A full link queues for 80 ms, the longest r
 
 These are single runs of `payday` at 20,000 a second on eight cores, with the product as at b6a3db1. Waits are in ms.
 
-| | relay | delay line | fifteen machines at 170,000 a second, [earlier](faults-at-the-peak.md) |
+| | relay | delay line | fifteen machines at 170,000 a second, [earlier](runs/faults-at-the-peak.md) |
 |---|---|---|---|
 | calm: p50, p99 | 107, 150 | 129, 213 | 130, 221 |
 | `two-sites`: longest | 934 | 1,389 | 1,671 to 2,256 |

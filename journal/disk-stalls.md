@@ -1,5 +1,7 @@
 # Stalls on one disk
 
+2027-01-04, from c9218ae to dd73b2a. Current.
+
 **Problem.** With five sites on one virtual machine, five minutes at 170,000 payments a second had a p99 of 0.7 to 14 s.
 Twenty replicas wrote 410 MB/s, and every 35 to 80 s over 30 threads waited for the disk. A machine's first run was the
 worst, from about its 17th second.

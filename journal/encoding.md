@@ -1,5 +1,7 @@
 # One style of encoding
 
+2027-01-04, at 88167df. Current.
+
 There were two styles. The replicas' messages described their layout once, to a codec that either writes or reads.
 Everything else had an encoder and a decoder that had to be kept alike by hand. Neither could gain a field, since
 a byte too many was an error, and upgrades need that.

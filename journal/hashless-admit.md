@@ -1,5 +1,7 @@
 # An Admit without hashes
 
+2027-01-04, at b36d1db. Current.
+
 The safety argument is the comment on package `coordinator`. This file says why the design is as it is.
 
 ## The problem

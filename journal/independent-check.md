@@ -311,7 +311,7 @@ nothing for seconds at a time. The rule counts refused payments too, which is st
 
 **The outcome** (added by those who fixed it). Starvation set it off, but the fault was the system's: fixed timeouts
 unseated every leader once round trips passed a second. The simulated world, where processor time is free, stopped in the
-same way on slow links alone. The timeouts now [stretch](elections.md#slow-links), and
+same way on slow links alone. The timeouts now [stretch](earlier-leader-rules.md#slow-links), and
 `TestSlowClusterIsSlowNotStopped`, which failed before, passes. The check was not changed.
 
 **The repeat.** Run 5 had run 3's arguments and kept every promise. In the fault that had failed, the slowest payment

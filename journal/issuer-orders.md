@@ -1,5 +1,7 @@
 # Minting with keys that never meet
 
+2027-01-04, at 3b775de. Current.
+
 ## The problem
 
 A payment is admitted only in the five minutes before its signed expiry, which is what bounds a coordinator's memory.

@@ -1,5 +1,7 @@
 # Voting before the archive
 
+2027-01-04, from 50ec1b8 to 4ba27bf. Current.
+
 **Problem.** A wiped coordinator fetched every sealed file before it voted. That is 17 bytes for each payment ever made.
 By arithmetic, a group that takes 25,000 a second adds ten minutes to its rebuild each day, and we had promised five in
 all. Meanwhile it could bear one loss fewer. Our measured rebuilds had minutes of history, and hid this.

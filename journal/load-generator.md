@@ -1,5 +1,7 @@
 # The load generator and the funded start
 
+2027-01-04, from b8ab49e to 5e7a538. Current.
+
 Every figure in this project comes through `kestrel-lab bench`, so it must not flatter the cluster, slow it down, or
 take it at its word. It also has to share one machine with five sites at 170,000 payments a second, and spend from 800
 million coins that it cannot hold. All measurements here are single runs on a shared 32-core AMD EPYC.

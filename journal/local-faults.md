@@ -1,5 +1,7 @@
 # Faults on one machine
 
+2027-01-04, at de22eb5. Partly replaced by [real packets on one machine](delay-line.md), which the benchmark now uses where it can.
+
 The two seconds were missed on separate machines under faults that no local run could make: sites that return over full
 links, a leader that is late, a path that loses large packets. Each trial needed fifteen machines. `kestrel-lab bench
 --local --fault NAME --site-mbit N` now makes nine such faults on one machine, and `kestrel-lab faults` judges all nine.

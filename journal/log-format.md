@@ -1,5 +1,7 @@
 # The log on disk
 
+2027-01-04, from c6d965c to 3a0d5f3. Partly replaced by [damage and wrong states](damage.md), on what damage costs.
+
 **Problem.** Every replica syncs its log 100 to 200 times a second, thirty of them share one machine in the local
 benchmark, and after a power cut a torn write must be told from damage: one is cut off, the other costs the replica its
 identity (trap 12).

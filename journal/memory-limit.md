@@ -1,5 +1,7 @@
 # A shard near its memory limit
 
+2027-01-04, at 14dad1d. Current.
+
 **Problem.** A shard must refuse coins before the kernel kills it, and a start must fit where running does.
 
 The limit is shared out: 1 GiB, or half if that is less, for the Go heap, and the rest for the set. An audit's view

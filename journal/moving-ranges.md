@@ -1,6 +1,6 @@
 # Moving ranges, and adding coordinators
 
-Partly replaced by [release-last.md](release-last.md), on the release and on hints.
+2027-01-04, from 215dd55 to 23f3381. Partly replaced by [release-last.md](release-last.md), on the release and on hints.
 
 The numbers of shards and coordinators were fixed in genesis. The aim is to take 800 million coins from six shards to nine
 in 20 minutes at 170,000 payments a second, with p99 under 300 ms. That is 8.6 GB, or 7.2 MB a second, through the

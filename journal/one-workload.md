@@ -1,5 +1,7 @@
 # One workload for the benchmark, the chaos test and the simulator
 
+2027-01-04, from b531e7e to 62d404a. Current.
+
 Each of the three had its own way to make payments, its own record of coins, and its own faults. The benchmark also
 judged answers by rules of its own. A kind of traffic that found a bug in one never reached the others: only the simulator
 sent sums that overflow, and only the chaos test sent truncated bytes.
@@ -9,7 +11,7 @@ Now `workload` makes all traffic, `check` judges it, `fault` names the faults, a
 ## Choices
 
 - **Callbacks, not goroutines.** The chaos test ran a goroutine for each action, and needed a limiter of its own to keep
-  100,000 of them from stalling the network ([chaos.md](chaos.md)). The simulator can have no goroutines at all. So a
+  100,000 of them from stalling the network ([chaos.md](runs/chaos.md)). The simulator can have no goroutines at all. So a
   generator belongs to one goroutine, and reaches the world through an interface of six methods. Answers still enter the
   history on the goroutine that receives them, so a busy generator does not blur their order.
 - **The benchmark's history is cut into parts.** A whole history takes about 100 bytes a payment, or 30 GB for half an hour

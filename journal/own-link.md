@@ -1,6 +1,6 @@
 # A provider's own link
 
-2027-01-05, since b6a3db1. Current. It adds to [the client's retries](client-retries.md) and [choosing a validator](routing.md).
+2027-01-05, since b6a3db1. Current. It adds to [the client's retries](client-retries.md#when-the-client-sends-a-payment-again) and [choosing a validator](client-retries.md#routing-by-results).
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # A payment's bytes, id and signatures
 
+2027-01-04, at 3b775de. Current.
+
 ## The problem
 
 Three things must hold. One payment has one id, whoever signs. A question about an outcome cannot be made to give a

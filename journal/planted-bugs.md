@@ -1,5 +1,7 @@
 # Planted bugs: can the tests fail?
 
+2027-01-04, from 3f91c51 to 5ccdad8. Current. Its table has only the bugs of that time; `internal/lab/planted/bugs` has them all.
+
 ## The problem
 
 Every test passed, and that says little: a story can walk past its trap, and a simulator can run

@@ -1,5 +1,7 @@
 # A review of the protocol, by someone who wrote none of it
 
+2027-01-04, from 4511907 to 355905e. A record of one review.
+
 ## The problem
 
 Between `d15d0f1` and `e83c4a1` several people changed, at the same time, six things that carry a promise: the poll and

@@ -1,5 +1,7 @@
 # Restarts, on disks that may forget
 
+2027-01-04, from c6d965c to 523b793. Current, as its last section amends it.
+
 **Problem.** Raft assumes that a disk keeps what it has synced. Ours may come back empty, damaged, restored from a
 backup or rolled back, and the library cannot be told to send a follower entries without counting its answers.
 

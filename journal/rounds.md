@@ -1,5 +1,7 @@
 # Confirmation in one round, or once the decision is logged
 
+2027-01-04, from 148637f to 3fd2087. Current.
+
 ## The problem
 
 A coordinator's leader confirms as soon as the Admit is committed and the votes are in. Nothing in

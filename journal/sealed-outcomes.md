@@ -1,5 +1,7 @@
 # The file of a sealed bucket
 
+2027-01-04, from 062a910 to c9218ae. Current, but for the cost of a damaged file, which is replaced by [damage and wrong states](damage.md).
+
 **Problem.** Outcomes are kept for good, 8.6 billion a day at each site. A sealed one may take 36 bytes, and must be
 found in milliseconds. The file must be the same on every replica, because a damaged one is fetched from a peer by the
 checksum in its name. And damage must never read as "no outcome", which would turn a confirmed payment into an expired one.

@@ -1,6 +1,6 @@
 # Narrow faults and bad memory in the simulator
 
-2027-01-05, measured at 601575b. Current. It adds to [the simulator's invariants and lasting faults](simulator-invariants.md).
+2027-01-05, measured at 601575b. Current. It adds to [the simulator's invariants and lasting faults](simulator.md#a-simulator-that-looks-inside-and-does-not-heal-everything).
 
 **The problem.** Outside trials of b6a3db1 lost a confirmed payment to one flipped bit, and stalled payments without bound with one blocked
 port. The simulator had neither fault. Three of its other faults had been eased after seeds failed.

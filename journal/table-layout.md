@@ -1,5 +1,7 @@
 # The layout of the coin table
 
+2027-01-04, from 062a910 to ce3d5ed. Current.
+
 **Problem.** A replica may spend 42 resident bytes a coin, of which the hash is 32. The rest of the process needs about
 200 MB, or 4 bytes a coin at 50 million, so the table has 36.5 to 38. It must grow with no pause and no second copy,
 and a payment makes about 8 calls on each of five replicas, so 100 ns a call is 4 µs of the 40 that a payment may cost.

@@ -1,5 +1,7 @@
 # The fourteen traps
 
+2027-01-04, from 5e7a538 to 5024ae1. Current. Later traps are added as they are met.
+
 Before any code was written, the starting design listed these ways in which a plausible version of the protocol goes
 wrong. Tests, [planted bugs](planted-bugs.md) and the journal call them by number. To see one's stories:
 

@@ -1,5 +1,7 @@
 # The layout of the tree
 
+2027-01-04, from 24a0818 to 3b52faa. Current in its layout. Its counts are those of that time: by the same method, b6a3db1 had 55,873 lines.
+
 At d15d0f1 `internal/` had 33 packages side by side, and nothing in its listing showed the system. A validator was six
 of them, and the one named `validator` had 159 lines. `replica` was 138 methods on one struct. Several things had coined
 names, and some had two.
@@ -76,20 +78,20 @@ counted under the folder that holds them now.
 
 | folder | before | after | what the growth bought |
 |---|---:|---:|---|
-| `internal/lab` | 10,975 | 13,202 | [named faults on real processes](local-faults.md), [invariants after every event](simulator-invariants.md), changes of the cluster under load |
-| `internal/replica` | 5,465 | 7,678 | [evicting a slow leader](leadership.md), [going on beside two faulty sites](liveness.md), [early commits](followers-answer.md), paced catching up, [keeping the last good copy](damage.md) |
+| `internal/lab` | 10,975 | 13,202 | [named faults on real processes](local-faults.md), [invariants after every event](simulator.md#a-simulator-that-looks-inside-and-does-not-heal-everything), changes of the cluster under load |
+| `internal/replica` | 5,465 | 7,678 | [evicting a slow leader](earlier-leader-rules.md#judging-a-leader-by-its-progress), [going on beside two faulty sites](earlier-leader-rules.md#going-on-beside-two-faulty-sites), [early commits](followers-answer.md), paced catching up, [keeping the last good copy](damage.md) |
 | `wallet` | 850 | 2,622 | [a database with a mirror, many owners, payment requests](wallet.md) |
 | `internal/coordinator` | 2,771 | 4,189 | [an Admit without hashes](hashless-admit.md), [fair turns for rivals](rivals.md), followers' answers, moving ranges, [checks on a stolen node](stolen-credentials.md) |
 | `internal/clustermap` | 0 | 951 | [adding, moving and removing nodes while payments go on](cluster-map.md) |
 | `internal/protocol` | 1,885 | 2,813 | the messages for all of that, and [an encoding that can gain fields](encoding.md) |
 | `internal/shard` | 1,321 | 2,230 | [moving ranges](moving-ranges.md), reservations |
-| `internal/validator` | 2,638 | 3,433 | [prices](costs.md), [one rule for overload](admission.md), following the map |
+| `internal/validator` | 2,638 | 3,433 | [prices](costs.md), [one rule for overload](overload.md#slow-is-not-full), following the map |
 | `internal/cli` | 1,220 | 1,996 | `kestrel change`, bundles, the wallet's commands |
 | `internal/ops` | 2,192 | 2,882 | serving the map, bundles, copying a replica's files |
 | `internal/base` | 1,047 | 1,647 | bounds on a port's connections, pacing of background traffic |
 | `internal/node` | 909 | 1,384 | following the map, moving to another host |
-| `internal/transport` | 1,182 | 1,617 | [connections that follow the traffic](connections.md) |
-| `client` | 1,664 | 2,011 | [routing by results](routing.md), learning of new validators |
+| `internal/transport` | 1,182 | 1,617 | [connections that follow the traffic](connections.md#connections-that-follow-the-traffic-and-the-path) |
+| `client` | 1,664 | 2,011 | [routing by results](client-retries.md#routing-by-results), learning of new validators |
 | `cmd`, `examples`, `money`, `api`, `internal/demo` | 2,301 | 2,618 | the `faults` command, an example shop |
 | `independent` | 2,908 | 2,908 | |
 | all | 39,328 | 54,181 | |

@@ -1,5 +1,7 @@
 # Verifying signatures, and refusing work
 
+2027-01-04, from 0aa5868 to ce3d5ed. Current, but for when to refuse, which is replaced by [the rule for overload](overload.md#slow-is-not-full).
+
 Signatures are most of a validator's CPU, so a validator decides what overload does to the cluster. Every figure here
 is from a 32-core AMD EPYC that others were using heavily; the load average is given where it matters.
 
@@ -40,7 +42,7 @@ line may be a second long until it has failed to shrink for 0.7 s, and is then h
 leave the line, unread. Refusing them as they arrive would let the line run empty, which looks like recovery.
 
 When a coordinator is the bottleneck, its refusals would come after the signatures are paid for. A throttle that learnt
-from them came first. Now [each validator judges each group](overload.md), by the same rule as a line.
+from them came first. Now [each validator judges each group](overload.md#twice-what-the-cluster-can-take), by the same rule as a line.
 
 ## Who is refused
 

@@ -1,5 +1,7 @@
 # A wallet that can serve a merchant
 
+2027-01-04, at 6591347. Partly replaced by [a wallet that does not trust its files](wallet-seals.md), on the mirror's records and on importing.
+
 ## The problem
 
 The first wallet was one JSON file, rewritten at each change. With 100,000 coins it took 0.5 s to receive and 0.9 s to

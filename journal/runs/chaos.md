@@ -1,5 +1,7 @@
 # Real processes under faults
 
+2027-01-04, from 3a21050 to a120e68. A record of runs.
+
 All figures are from one 32-core machine that was shared, at load averages of 85 to 320. They show what held, and say
 little about speed.
 
@@ -46,13 +48,13 @@ Both half-hour runs had `--rate 22000`, and shared the machine with another clus
 those that were refused and never in doubt. In the second run the clients had all their answers a median of 5.1 s after a
 fault, and took over 10 s in 9 of 54 cases. In the worst, one site had been restored from a backup and another damaged, and
 155,000 payments queued up while the other three confirmed as few as 4,000 a second. We believe that the machine was out of
-processor time, but did not record its load then. Four changes to [the client's retries](client-retries.md) and questions
+processor time, but did not record its load then. Four changes to [the client's retries](../client-retries.md#when-the-client-sends-a-payment-again) and questions
 brought this figure down from 77 s.
 
-On five machines in five sites (3077440 with the changes in [failover.md](failover.md)), at 10,000 a second with
+On five machines in five sites (3077440 with the changes in [the work on failover](../leader-placement.md#fitting-the-loss-of-two-sites-into-two-seconds)), at 10,000 a second with
 `--cluster`, two sites lost power and came back; then all five did, and three came back. Unsynced writes were really
 dropped. There was no violation in 857,804 confirmed payments, and the longest doubt was 8.0 s.
-[The independent check](independent-check.md) repeated this on the final code.
+[The independent check](../independent-check.md) repeated this on the final code.
 
 ## After the changes for overload
 
@@ -61,7 +63,7 @@ These runs of seed 21 shared their cores with other work, and most could not car
 | code | cores | confirmed a second | violations | longest doubt |
 |---|---|---|---|---|
 | 12fd4f2, asking for 4,000 | 8 | 4,051 | 0 | 5.6 s |
-| before [those changes](overload.md) | 8 | 5,399 | 0 | 14.2 s |
+| before [those changes](../overload.md#twice-what-the-cluster-can-take) | 8 | 5,399 | 0 | 14.2 s |
 | 83b1ef4, which retried the newest first | 8 | 5,905 | **15,451** | 43.3 s |
 | strictly oldest first | 8 | 5,020 | 0 | no majority lost in the time |
 | 328a261 | 8 | 14,318 | 0 | 10.3 s |
@@ -92,7 +94,7 @@ The network between the sites runs in the same process, so every link stalled.
 | 8 for each processor, and new scenes last (e7357fe) | kept: a starved machine offers less, and `confirmed_per_s` shows it |
 
 This changed the test after it had failed. Its limits, faults, mix of payments and seed are as they were. The last
-change also dropped scenes that were over a second late, which [was undone](bugs.md).
+change also dropped scenes that were over a second late, which [was undone](../bugs.md).
 
 **The rolling restart failed three times.** Once, with a wait of 6.1 s, before the client's fix and at a load average of
 320; its logs were not kept, so the cause is not known. It keeps them now. Twice, with 11 and 20 s, under the race detector

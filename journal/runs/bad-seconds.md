@@ -1,5 +1,7 @@
 # The rare bad second
 
+2027-01-04, from 8b27bd1 to 67a24d5. A record of runs. Its rule for a machine that limps was replaced by [judging a leader by its progress](../earlier-leader-rules.md#judging-a-leader-by-its-progress).
+
 ## The problem
 
 No second's p99 may pass 600 ms. In the first long run on separate machines, 898 seconds of 900 were under 300 ms and
@@ -26,8 +28,8 @@ machine's tunnel or its host, and we could not see which. It is one event, so th
 |---|---|
 | resend a lost packet after 40 ms, not 200 | built, and in use during that event. The packets were late, not lost. |
 | fewer, larger machines: leaders on four, not ten | in use too. It should make such events rarer, and each then touches more payments. |
-| replace a leader whose frames are late | not built. A [failover](failover.md) costs 1.1 to 1.3 s at the 99th percentile, as much as waiting did. |
-| [spread the leaders](leaders.md) | not run for long enough to tell. Each machine sends less, but five times as many lead. |
+| replace a leader whose frames are late | not built. A [failover](../leader-placement.md#fitting-the-loss-of-two-sites-into-two-seconds) costs 1.1 to 1.3 s at the 99th percentile, as much as waiting did. |
+| [spread the leaders](../leader-placement.md#leaders-gathered-at-one-site-or-spread-over-five) | not run for long enough to tell. Each machine sends less, but five times as many lead. |
 
 ## What limits it
 
@@ -82,5 +84,5 @@ on 2, 4, 6, 8 and 10 cores, offered about 1.5 to 3 times what they confirmed. No
 
 An outsider then stopped a site's replicas for 45 ms in every 50, at only 20,000 a second. Three groups handed over after 2.4 to
 5.2 s and the fourth never did; no payment took over 0.5 s. On real thieving hosts the rule moved five leaders in two runs at
-[a million a second](scale.md). It does not see a machine whose network is slow, nor one so lightly loaded that applying takes
+[a million a second](scale.md#a-million-payments-a-second). It does not see a machine whose network is slow, nor one so lightly loaded that applying takes
 under a fifth of its time. With two sites down there are too few peers to compare with, and the leader stays.

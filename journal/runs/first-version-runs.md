@@ -1,12 +1,14 @@
 # The runs of the first version
 
+2027-01-04, from 14c12f0 to 1f1b3a6. A record of runs.
+
 This file records every benchmark run of the first version of Kestrel, which ended at commit `d15d0f1`. It says what was
 measured, on which machines, and where the results fell short of our aims. No run in it gave a wrong answer.
-[The performance page](../docs/performance.md) has the current results.
+[The performance page](../../docs/performance.md) has the current results.
 
 Two cautions apply. Most runs on separate machines used packets of up to 60,000 bytes, which hid problems that an ordinary
 network shows. The remark about OpenCBDC below compares runs on different machines and at different rates, and overstates
-our lead in CPU time. Use [the side-by-side figures](../docs/performance.md#compared-with-opencbdc) instead.
+our lead in CPU time. Use [the side-by-side figures](../../docs/performance.md#compared-with-opencbdc) instead.
 
 ## In short
 
@@ -97,10 +99,10 @@ silently for 30 s.
 | b and c return, and the leaders move back | 734 | 773 | 765 |
 
 We did not measure sites that are cut off from the others but still answer providers. That cost
-[the independent check's](independent-check.md) own client 3.4 to 4.1 s.
+[the independent check's](../independent-check.md) own client 3.4 to 4.1 s.
 
 Three sites carried the full rate. On 80 cores with 80 million coins (c9218ae, no audit) two such losses cost 1,252 and 1,506.
-[The journal](failover.md) says where the time goes.
+[The journal](../leader-placement.md#fitting-the-loss-of-two-sites-into-two-seconds) says where the time goes.
 
 ![Waits through a shard's outage](plots/shard-outage.svg)
 
@@ -145,8 +147,8 @@ and then to 650,000 a second for a minute. Clients gave a payment up after 5 s (
 | most memory at the leading site: validator, coordinator, MB | 340, 841 | 351, 707 | 355, 784 |
 
 The rest got "try again". An earlier run (c9218ae, no audit) held 300,000, and confirmed 311,000 of 600,000. Patient clients
-keep a larger backlog, which takes longer to drain. These runs had [an earlier rule](overload.md) for refusing work;
-[the present one](admission.md) has been measured only on one machine.
+keep a larger backlog, which takes longer to drain. These runs had [an earlier rule](../overload.md#twice-what-the-cluster-can-take) for refusing work;
+[the present one](../overload.md#slow-is-not-full) has been measured only on one machine.
 
 ### Scale
 
@@ -159,8 +161,8 @@ keep a larger backlog, which takes longer to drain. These runs had [an earlier r
 | b81eb9b, on other starved machines | 200 | 10 | **only 609,000 confirmed** | | |
 | 40cc2e3, on those and twenty more | 360 | 9 | 195 | 298 | 1,270 |
 
-Every audit balanced. The plot is from the time of the first row. See [the other sizes](scale.md), and
-[what would limit 1,000 machines](many-groups.md).
+Every audit balanced. The plot is from the time of the first row. See [the other sizes](scale.md#a-million-payments-a-second), and
+[what would limit 1,000 machines](scale.md#hundreds-of-groups-and-what-would-limit-1000-machines).
 
 ### Earlier runs
 
@@ -207,7 +209,7 @@ again after 45 s. Its shard replicas were killed 15 s into the transfer, and car
 was 254, its worst second's 432 and its longest wait 1,017.
 
 These clusters had minutes of history. With more, a wiped coordinator first fetches at most about 4 GiB of sealed outcomes,
-votes, and [fetches the rest](late-archive.md) at up to 225 GB an hour. That is arithmetic, not measured at size.
+votes, and [fetches the rest](../late-archive.md) at up to 225 GB an hour. That is arithmetic, not measured at size.
 
 ## On one machine
 
@@ -234,7 +236,7 @@ kestrel-lab bench --local --wan reference --workload pairs --rate 170000 --durat
 The baseline's first runs were the machine's first, and its host took time away from them. The median payment is a little
 slower than it was, because larger batches are part of what saves CPU.
 
-The validators take 28 of the 53 µs and 48 of the 74, most of it for signatures. [The journal](cpu.md) says
+The validators take 28 of the 53 µs and 48 of the 74, most of it for signatures. [The journal](../cpu.md) says
 where the rest goes, and what was tried. OpenCBDC, on other machines and without fsync or TLS, took 315 µs at best for
 payments like `pairs`.
 
@@ -254,10 +256,10 @@ kestrel-lab bench --local --wan reference --workload retail --rate 170000 --dura
 | 4670b2e | 2 | 178 | 323 | 1,414 | 1,534 | 0 |
 
 On three sites the p99 is a little over 300 ms, since every commit then waits for the farthest. The margin to two seconds
-needs spare processors: on a starved machine, [shorter runs](cpu.md) with two sites lost have taken 2.2 s.
+needs spare processors: on a starved machine, [shorter runs](../cpu.md) with two sites lost have taken 2.2 s.
 
 Before 931e53c the disk stalled, and five such runs had a p99 of 5,914, 1,133 and 13,824, and with two sites lost 1,018
-and 656; up to 2.9 million payments took over 2 s. [The journal](disk-stalls.md) has the cause and the cure.
+and 656; up to 2.9 million payments took over 2 s. [The journal](../disk-stalls.md) has the cause and the cure.
 
 ### An hour
 

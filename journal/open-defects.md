@@ -1,0 +1,52 @@
+# Open defects
+
+2027-01-05, since b6a3db1. Current. This page lists what is known to be wrong, missing or unmeasured, worst first.
+A test marked † fails, and runs only with `-tags findings`. [The guarantees](../docs/guarantees.md) state the limits exactly.
+
+## Money can be lost, or an answer can be wrong
+
+1. **There is no backup, restore, key rotation or upgrade without stopping.** Losing three of a group's five disks stops it for good.
+   So does copying three of its directories to new disks during one stop (`TestAdvThreeMovedDirectories` †).
+2. **One stolen node credential can take every coin,** forge votes or destroy a group. The `TestKnownLimitStolen…` tests carry out two such thefts.
+3. **A block-level clone of a machine, in a partition, can spend a coin twice** (`TestLimitABlockLevelCloneInAPartitionMakesASecondLeader`).
+   A disk that goes back without a trace can lose a payment if two other sites are faulty too.
+4. **A follower that wrongly still holds a spent coin confirms a second spend at its own site.** The leaders reject it, so no money is made
+   (`TestSpentCoinThatOneFollowerStillHoldsIsNotConfirmedAtItsSite` †).
+5. **A leader's working state has no witness.** One flipped bit in the name of a coordinator's next batch stops its payments, and one in a move's
+   number at the destination's leader can lose a range. A log time far in the future is not refused, which we have read but not run.
+6. **A wrong state can become the only one,** if its checkpoint could not wait to be confirmed and every right replica copies it. That happened in 1 of 400
+   seeds when [the wait was taken out](lasting-verdicts.md), and in none with it.
+
+## Payments can stall
+
+7. **Bursts and narrow faults** stalled payments at b6a3db1. A burst made leaders evict one another, doubt lasted up to 75 s after two sites
+   returned late, and one blocked port held payments without bound. [These scripts](../internal/lab/stalls/open_test.go) still fail, and the simulator
+   leaves out [the faults that the system cannot yet stand](../internal/lab/sim/faults.go).
+8. **The 10 s beside two faulty sites is missed.** At 2d3091f, nine of 100,000 simulated runs took longer, [one of them 25 s](simulator.md#100000-fresh-seeds).
+9. **Two seconds are missed,** under single faults at the peak and by more under overlapping ones. [The performance page](../docs/performance.md) has the figures.
+   With cores short, the new client passed two seconds in 2 of 6 failovers and the old one in none, and [we do not know why](own-link.md#on-real-processes).
+10. **Payments wait while a group has no two independent states that agree,** even with three sites up (`TestAnUnconfirmedCopyIsNoWitness`).
+11. **A provider with no rate limit can fill the shards in 20 minutes.** One customer can use up its provider's ration of dust, and so stop its payrolls.
+    One caller can hold 1.5 GiB of a validator's memory. A flood from a provider's address, with its ticket, shuts it out.
+12. **History fills the disks,** by up to 310 GB a day at 100,000 payments a second, unless old outcomes are forgotten.
+
+## Operators and wallets can be misled or stuck
+
+13. `kestrel status` sends no payment, so an idle cluster with a blocked path looks healthy.
+14. No command puts a removed shard back. A damaged goal number can leave a drain stuck. A revoked node does not stop by itself.
+15. A replica that is out of file descriptors waits without end, and may ignore SIGTERM.
+16. The new host of a moving replica gives up a damaged identity without waiting until it can be spared.
+17. A client that has no list of validators yet trusts any validator in its cluster file.
+18. A wallet that is restored without a mirror is not marked stale. A stale wallet still takes receipts. Salvage does not rebuild a lost refund.
+
+## Aims that are missed or not measured
+
+19. The waits and the CPU time at the peak [miss our aims](../docs/performance.md#on-one-machine). With spread leaders, [witnesses](two-witnesses.md) add 40 ms to the simulated median.
+20. Growth at 800 million coins ran once, with two load generators that spoiled each other's books. Thirty minutes of random faults at the peak ran once, and
+    [that run was spoiled too](runs/faults-at-the-peak.md). Both need repeating.
+21. Only the first version has run above 170,000 payments a second, for longer than 30 minutes at the peak, or beside OpenCBDC.
+22. Not measured: the check of memory at 800 million coins, the time to catch up on real machines, and a replica's move while two sites are down.
+    The merchant's benchmark [failed on shared cores](wallet-seals.md#the-benchmark), and was not repeated with delays between the sites.
+23. Two tests each failed once for a reason that we did not find: `TestShardsAreAddedThroughTheLossOfTwoSitesAndDrained`, and a chaos outage with
+    seed 2218501193. [Changed tests](changed-tests.md) has both.
+24. The code names about 230 lengths of time, and our aim is 140. The transport and the sender of ranges still have pacers of their own.
