@@ -19,8 +19,9 @@ A test marked † fails, and runs only with `-tags findings`. [The guarantees](.
 
 ## Payments can stall
 
-7. **Bursts and narrow faults** stalled payments at b6a3db1. A burst made leaders evict one another, doubt lasted up to 75 s after two sites
-   returned late, and one blocked port held payments without bound. [These scripts](../internal/lab/stalls/open_test.go) still fail, and the simulator
+7. **Bursts and narrow faults stall payments.** A burst makes leaders evict one another, and doubt lasted up to 75 s after two sites returned late
+   (`TestTheClusterRecoversFromEachNamedFault` †). One blocked port holds payments without bound (`TestALeaderThatCannotReachOneShardIsReplaced` † and
+   `TestLeaderThatReachesOnlySomeShardsLeavesNothingInDoubt` †). [These scripts](../internal/lab/stalls/open_test.go) fail, and the simulator
    leaves out [the faults that the system cannot yet stand](../internal/lab/sim/faults.go).
 8. **The 10 s beside two faulty sites is missed.** At 2d3091f, nine of 100,000 simulated runs took longer, [one of them 25 s](simulator.md#100000-fresh-seeds).
 9. **Two seconds are missed,** under single faults at the peak and by more under overlapping ones. [The performance page](../docs/performance.md) has the figures.
@@ -43,10 +44,11 @@ A test marked † fails, and runs only with `-tags findings`. [The guarantees](.
 
 19. The waits and the CPU time at the peak [miss our aims](../docs/performance.md#on-one-machine). With spread leaders, [witnesses](two-witnesses.md) add 40 ms to the simulated median.
 20. Growth at 800 million coins ran once, with two load generators that spoiled each other's books. Thirty minutes of random faults at the peak ran once, and
-    [that run was spoiled too](runs/faults-at-the-peak.md). Both need repeating.
+    [that run was spoiled too](runs/faults-at-the-peak.md). Both need repeating. Two smaller checks of growth pass, but run only with `-tags findings`:
+    `TestOverlappingGeneratorsSeeEachOthersOrders` and `TestTheBooksAgreeAfterLargeMovesAmidFaults`.
 21. Only the first version has run above 170,000 payments a second, for longer than 30 minutes at the peak, or beside OpenCBDC.
 22. Not measured: the check of memory at 800 million coins, the time to catch up on real machines, and a replica's move while two sites are down.
     The merchant's benchmark [failed on shared cores](wallet-seals.md#the-benchmark), and was not repeated with delays between the sites.
-23. Two tests each failed once for a reason that we did not find: `TestShardsAreAddedThroughTheLossOfTwoSitesAndDrained`, and a chaos outage with
-    seed 2218501193. [Changed tests](changed-tests.md) has both.
+23. `TestShardsAreAddedThroughTheLossOfTwoSitesAndDrained` and a chaos outage with seed 2218501193 each failed once. A likely cause was
+    inferred and not shown, and [both tests were then changed](changed-tests.md).
 24. The code names about 230 lengths of time, and our aim is 140. The transport and the sender of ranges still have pacers of their own.
