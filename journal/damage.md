@@ -34,7 +34,7 @@ A tail of zeros can be one torn write or many lost ones. Two things now tell the
 is sound and the file goes on beyond that record, the record had been synced. And after each sync the log writes its
 length to a small file, `log-end`, without syncing that. The first rule alone misses damage that begins in a header, which
 with small records is about half of all cases. Syncing the mark would close the gap that
-[the guarantees](../docs/guarantees.md#the-case-that-is-left) describe, for a second sync in every commit. Starting each
+[the guarantees](../docs/guarantees.md#a-disk-that-goes-back-in-time) describe, for a second sync in every commit. Starting each
 record on a page of its own would not, since a lost page would then always look like a torn write.
 
 After a failed fsync, Linux keeps the lost pages in its cache as clean. Our first idea was to write the last record again
