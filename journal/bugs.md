@@ -253,6 +253,8 @@ audits and moves only added tests, and the benchmark's choice of threads leaves 
 | A wallet opened a file in which a branch page's key had been made lower. Searches still worked, but bbolt's next write listed one page twice. Our check of pages asked only that keys be in order. | `FuzzChangedFilesCauseNoWrongPaymentAndNoSilentLoss`, after 18,600 inputs; `TestBranchKeyThatIsTooLowIsAnError` | wallet: require each page to begin with the key that its parent gives |
 | Nothing read a wallet's mirror until it was needed, and a restore could stop short in silence. The tests restored only sound mirrors. | outside trials, finding 34; `TestRestoreNeverStopsShortInSilence` | the same |
 | A wallet that knew it was stale paid a request again, and took a validator's "invalid" for the outcome of a payment that had settled. The test of stale copies stopped at the first error. | outside trials, finding 35; `TestStaleCopyDoesNotPayARequestAgain` | the same |
+| A thin source of a checkpoint or of log was never left. The tests' bad sources were silent or lossy, and never merely slow. | outside trials, finding 40; `TestACheckpointThatTheGroupNeedsIsNotFetchedOverAThinLink` | replica: choose a source by its measured speed, and pull at the speed of the link |
+| A restarted follower's first pull, which is not paced, was charged to its pace, and could stop its catching up for 25 s. No test had it miss more than a few kilobytes. | `TestLogIsNotPulledOverAThinLink` | source: turn to a better source at once if nothing is lost by it |
 | After an outage, a client on a thin link took every validator for slow, and its resends kept the link full for good. The client's tests had no link with a limit, and payments of one byte. | outside trials, finding 38; `TestTrap42ThinUplinkRecoversFromAnOutage` | sender: bound what is on the provider's link, and take every resend from one budget |
 | Any credential could fill a validator's memory with bodies that no handler read. Only the provider's own calls had a deadline, and only those paths were attacked. | outside trials, finding 32; `TestUnreadBodiesAreBoundedForEveryCaller` | gateway: bound every call, admit by ticket, and ration added coins whatever their value |
 | Small coins made among large ones were not rationed, and each copy of a payment was charged again. The tests made coins of one value, and sent each payment once. | outside trials, finding 32; `TestDustAmongLargeCoinsIsRationedToo` | the same |

@@ -24,7 +24,7 @@ func (d *Dispatcher) SetTopology(t *protocol.Topology) {
 	p := *d.known.Load()
 	newGoal := p.Topology != nil && t.Goal.Number != p.Goal.Number
 	for p.Topology = t; len(p.groups) < len(t.Coordinators); {
-		p.groups = append(slices.Clip(p.groups), &home{group: uint16(len(p.groups))})
+		p.groups = append(slices.Clip(p.groups), &home{group: uint16(len(p.groups)), outbox: outbox{credit: leastAhead}})
 	}
 	d.known.Store(&p)
 	d.auditor.SetTopology(t)
