@@ -1,6 +1,6 @@
 # Fetching a checkpoint
 
-What this says of choosing a source is replaced by [choosing a source](choosing-a-source.md).
+2027-01-04, from c6d965c to e2bb8bd. Partly replaced by [damage and wrong states](damage.md) and by [choosing a source](choosing-a-source.md).
 
 **Problem.** A checkpoint may be thousands of blobs and 5 GB, on a disk with room for one and a half. Its source makes
 a new one every few seconds, so the one that a transfer begins with is gone long before it ends.

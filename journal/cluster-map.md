@@ -1,5 +1,6 @@
 # The map, and jobs that change the cluster
 
+2027-01-04, from a99a8b0 to 4be7dd8. Partly replaced.
 What this says of whole documents, unsigned copies and tokens in memory is replaced by [commands and signed copies](signed-map.md).
 What it says of copying a replica's files is replaced by [moving a replica](moving-a-replica.md).
 

@@ -1,6 +1,6 @@
 # Damage, wrong states, and the pace of fetching
 
-What this says of forgetting a verdict is replaced by [keeping a verdict](lasting-verdicts.md).
+2027-01-04, from e2bb8bd to 7e2c059. Partly replaced by [keeping a verdict](lasting-verdicts.md), on wrong states, and by [choosing a source](choosing-a-source.md).
 
 **Problem.** The first version had one answer to any trouble with its disk: take a new identity and start from nothing.
 That is safe for two sites at a time. Trials showed three ways in which it destroyed good data or stopped for good:

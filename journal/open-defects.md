@@ -53,4 +53,4 @@ A test marked † fails, and runs only with `-tags findings`. [The guarantees](.
     The merchant's benchmark [failed on shared cores](wallet-seals.md#the-benchmark), and was not repeated with delays between the sites.
 23. `TestShardsAreAddedThroughTheLossOfTwoSitesAndDrained` and a chaos outage with seed 2218501193 each failed once. A likely cause was
     inferred and not shown, and [both tests were then changed](changed-tests.md).
-24. The code names about 230 lengths of time, and our aim is 140. The transport and the sender of ranges still have pacers of their own.
+24. The code names about 200 lengths of time, and our aim is 140. The transport and the sender of ranges still have pacers of their own.

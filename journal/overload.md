@@ -1,6 +1,6 @@
 # Refusing work under overload
 
-2027-01-04, from 475fb4e to 67a24d5. The second part is current.
+2027-01-04, from 475fb4e to 67a24d5. The second part is current, but for the queue in front of a coordinator's log, which is replaced by [windows](windows.md).
 
 The first rule refused work when waits were long. The second refuses it only when they keep growing.
 

@@ -1,6 +1,6 @@
 # Faults at the peak, on separate machines
 
-2027-01-04, from 9edc7a1 to 2281380. A record of runs.
+2027-01-04, from 9edc7a1 to 2281380. A record of runs. The rules for leaders that they tested [have been replaced](../earlier-leader-rules.md).
 
 **Problem.** With ordinary packets, the first version kept two seconds only in calm and through mild faults. The new rules for
 [leaders](../earlier-leader-rules.md#judging-a-leader-by-its-progress), [admission](../overload.md#slow-is-not-full), [routing](../client-retries.md#routing-by-results) and [connections](../connections.md#connections-that-follow-the-traffic-and-the-path) each passed in the
