@@ -83,3 +83,19 @@ func TestALeaderWithASlowProcessorChangesItsMembers(t *testing.T) {
 		g.awaitHealth(time.Minute, g.e)
 	}
 }
+
+// Its heartbeats pass, so only leading would otherwise show that it cannot deliver entries.
+func TestThePreferredSiteMustShowThatItCanDeliverEntries(t *testing.T) {
+	for name, spoil := range map[string]func(*group){
+		"its lane for entries is stuck": func(g *group) { g.loseLane(world.From(g.a.host.Node), protocol.Ordered) },
+		"its jumbo packets are lost":    func(g *group) { g.DropLarge(world.From(g.a.host.Node), 8500) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newGroup(t)
+			spoil(g)
+			g.restart(g.a)
+			g.Run(3 * (demotionTime + steadyTime))
+			g.require(g.b.leads() && len(g.terms) == 2, "the terms were %v", g.terms)
+		})
+	}
+}

@@ -3,10 +3,4 @@
 package stalls
 
 // stillFailing lists the scripts whose defects are open. Take a script off as soon as it passes.
-var stillFailing = []string{
-	"burst.sh",
-	"jumbo-black-hole",
-	"late-and-half-cut",
-	"one-shard-out-of-reach",
-	"restart-beside-a-late-site",
-}
+var stillFailing = []string{}
