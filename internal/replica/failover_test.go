@@ -7,6 +7,7 @@ import (
 
 	"kestrel.example/kestrel/internal/lab/world"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/replica/peers"
 )
 
 // Otherwise groups would fail over to different sites, by the luck of their last packets.
@@ -98,4 +99,12 @@ func TestThePreferredSiteMustShowThatItCanDeliverEntries(t *testing.T) {
 			g.require(g.b.leads() && len(g.terms) == 2, "the terms were %v", g.terms)
 		})
 	}
+}
+
+// As when a black hole has swallowed a padded heartbeat, and so blocks that connection, while small entries pass on theirs.
+func TestALeaderWhoseHeartbeatsStopIsReplacedThoughItsEntriesArrive(t *testing.T) {
+	g := newGroup(t)
+	g.crash(g.e)
+	g.drop(func(from, _ *node, m message) bool { return from == g.a && is[*peers.Heartbeat](m) })
+	g.await(1200*time.Millisecond, "another leader", g.ledWithout(g.a))
 }
