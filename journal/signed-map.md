@@ -43,3 +43,7 @@ has its own quota of entries, so the room to revoke it is always there.
 
 A thief who holds a map replica's credential can pose as the leader, and log false reports. A removed shard then runs on, but no command puts it back.
 Three credentials of the map, from three sites, can sign anything for a node that has not learned of their revocation, until the map is founded again.
+
+`TestPromisesHoldWhileRangesNeverStopMoving` passed twice, and then missed the 30 seconds at afc56ea and again at eee7e34, both with seed 260555570810844.
+It is back behind the `findings` tag, unchanged. Each time the leaders' site lost its large packets while one other site was down, and coordinators went on
+leading from there for 20 s or more. No answer was wrong. The same pair of faults, with no job under way, cost 11 s in one of four tries. The cause has not been found.
