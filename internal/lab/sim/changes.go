@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -12,8 +13,8 @@ import (
 const changeTimeout = 60 * time.Second
 
 // A changer stands in for an operator and the cluster's map. It sets goals at random, copies what
-// the coordinators report into the map, and gives each node the map late. Package clustermap has
-// its own tests: all that the other groups see of it is a [protocol.Topology].
+// the coordinators report into the map, and gives each node the map late. It changes its goal
+// whatever state the groups are in, which the real map would refuse. Other runs have an [operator] and the real map.
 type changer struct {
 	*run
 	latest  *protocol.Topology
@@ -134,16 +135,26 @@ func (c *changer) watch() {
 // remove switches off a drained shard for good.
 func (c *changer) remove(shard uint16) {
 	c.reach("a shard was removed")
-	gone := func(n *node) bool { return n.Node.Role == protocol.Shard && n.Node.Group == shard }
-	for _, n := range c.cluster.nodes {
-		if gone(n) {
-			n.heldDown++
-			n.Crash()
+	for _, n := range slices.Clone(c.cluster.nodes) {
+		if n.Node.Role == protocol.Shard && n.Node.Group == shard {
+			c.cluster.retire(n)
 		}
 	}
-	c.cluster.nodes = slices.DeleteFunc(slices.Clone(c.cluster.nodes), gone)
-	c.injector.targets = slices.DeleteFunc(slices.Clone(c.injector.targets), gone)
-	c.cluster.groups = slices.DeleteFunc(c.cluster.groups, func(group []*node) bool { return gone(group[0]) })
+}
+
+// retire switches off a node for good.
+func (c *cluster) retire(n *node) {
+	c.tracef("%s is retired", n)
+	n.heldDown++
+	n.Crash()
+	without := func(nodes []*node) []*node {
+		return slices.DeleteFunc(slices.Clone(nodes), func(other *node) bool { return other == n })
+	}
+	c.nodes, c.injector.targets = without(c.nodes), without(c.injector.targets)
+	for i := range c.groups {
+		c.groups[i] = without(c.groups[i])
+	}
+	c.groups = slices.DeleteFunc(c.groups, func(group []*node) bool { return len(group) == 0 })
 }
 
 // stop ends the setting of goals. Sometimes the map then stands still for good.
@@ -159,8 +170,15 @@ func (c *changer) finished() bool {
 	if c.working && !c.frozen {
 		return false
 	}
-	goal, ranges, total := c.latest.Goal.Shards, c.plan.layout.Ranges(), 0
-	for _, group := range c.cluster.groups {
+	return c.cluster.sharesRanges(c.latest.Goal.Shards)
+}
+
+func (c *changer) String() string { return fmt.Sprintf("  goal %+v\n", c.latest.Goal) }
+
+// sharesRanges reports whether some shards own all the ranges, in equal shares.
+func (c *cluster) sharesRanges(goal []uint16) bool {
+	ranges, total := c.plan.layout.Ranges(), 0
+	for _, group := range c.groups {
 		at := slices.IndexFunc(group, func(n *node) bool { return !n.leftFaulty && n.ready() })
 		if name := group[0].Node; name.Role == protocol.Shard && slices.Contains(goal, name.Group) {
 			if at < 0 {

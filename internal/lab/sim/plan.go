@@ -43,6 +43,7 @@ type plan struct {
 	longestFault                   time.Duration
 	changes                        int   // new goals for the cluster, on average, while there are faults
 	spareShards, spareCoordinators int   // groups that those may add
+	realMap                        bool  // the changes are commands to the real map
 	wrongClocks                    []int // the sites whose clocks may go wrong
 }
 
@@ -83,6 +84,8 @@ func drawPlan(w *world.World) plan {
 	}
 	if w.Chance(0.5) {
 		p.changes, p.spareShards, p.spareCoordinators = spread(r, 2, 12), pick(r, 0, 1, 1, 2), pick(r, 0, 1, 1, 2)
+	} else if w.Chance(0.5) { // its jobs take longer
+		p.realMap, p.changes, p.faultTime = true, spread(r, 4, 25), p.faultTime+4*time.Second
 	}
 	p.drawDistances(w)
 	p.drawLimits(w)

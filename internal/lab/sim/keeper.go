@@ -1,0 +1,209 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"kestrel.example/kestrel/internal/clustermap"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/health"
+)
+
+// keeperInterval is the mean time between two looks at the jobs by the map's leader.
+const keeperInterval = 200 * time.Millisecond
+
+// A keeper stands in for what surrounds the map's state machine on real nodes, all of which uses HTTP.
+// It gathers reports for the map's leader, passes versions on to the nodes, each with a lag of its own,
+// and starts and stops the processes that the map names. The map's five replicas are real.
+type keeper struct {
+	run *run
+	// latest is the newest version that three replicas have applied, and so could have signed.
+	latest *clustermap.Map
+	hosts  map[process]*node
+}
+
+// A process is one generation of a node.
+type process struct {
+	name       protocol.Node
+	generation uint64
+}
+
+// newKeeper adds the map's replicas to a cluster.
+func newKeeper(c *cluster) *keeper {
+	k := &keeper{run: c.run, hosts: map[process]*node{}}
+	first := c.plan.layout.Topology()
+	endpoints := map[protocol.Node]clustermap.Endpoint{}
+	for _, name := range first.Nodes(protocol.Validator, protocol.Coordinator, protocol.Shard, protocol.Map) {
+		endpoints[name] = endpointOf(name, "first")
+	}
+	k.latest = clustermap.New(c.plan.layout, endpoints)
+	c.firstMap = k.latest
+	c.addGroup(first.Nodes(protocol.Map), c.Rand.Perm(protocol.Sites))
+	for _, n := range c.nodes {
+		k.enlist(n, 0)
+	}
+	return k
+}
+
+func endpointOf(name protocol.Node, label string) clustermap.Endpoint {
+	e := clustermap.Endpoint{Host: fmt.Sprintf("%s.%s", name, label), PeerPort: 1, AdminPort: 2}
+	if name.Role == protocol.Validator {
+		e.APIPort = 3
+	}
+	return e
+}
+
+// enlist gives a process the latest map, and has it fetch later ones.
+func (k *keeper) enlist(n *node, generation uint64) {
+	r := k.run
+	n.generation, k.hosts[process{n.Node, generation}] = generation, n
+	n.adopt(k.latest)
+	lag := pick(r.Rand, 20*time.Millisecond, 20*time.Millisecond, 200*time.Millisecond, 3*time.Second)
+	var follow func()
+	follow = func() {
+		if n.mapCopy != k.latest && n.mapsWithheld == 0 {
+			n.adopt(k.latest)
+		}
+		r.After(r.Between(lag/2, lag)+50*time.Millisecond, follow)
+	}
+	r.After(0, follow)
+}
+
+func (n *node) adopt(m *clustermap.Map) {
+	n.mapCopy, n.topology = m, &m.Topology
+	n.Do(n.actOnMap)
+}
+
+func (n *node) actOnMap() { n.Process().(mapUser).SetTopology(n.topology) }
+
+// withholdMaps leaves a node with the version that it has.
+func withholdMaps(v *node) func() {
+	v.mapsWithheld++
+	return func() { v.mapsWithheld-- }
+}
+
+func (k *keeper) start() {
+	k.run.every(keeperInterval, func() bool {
+		if k.certify(); len(k.latest.UnderWay()) > 0 {
+			k.execute(clustermap.Command{Verb: clustermap.Advance})
+		}
+		return true
+	})
+}
+
+func (k *keeper) replicas() []*node {
+	return slices.DeleteFunc(shuffled(k.run.Rand, k.run.cluster.nodes), func(n *node) bool {
+		return n.Node.Role != protocol.Map || !n.Up() || n.Paused()
+	})
+}
+
+// execute has a replica that believes it leads gather the facts for a command, and propose it.
+func (k *keeper) execute(c clustermap.Command) {
+	replicas := k.replicas()
+	i := slices.IndexFunc(replicas, func(n *node) bool { return n.leads() && !n.leftFaulty })
+	if i < 0 {
+		i = slices.IndexFunc(replicas, (*node).leads)
+	}
+	if i < 0 {
+		return
+	}
+	leader := replicas[i]
+	m, standing := leader.server().Map()
+	if standing != clustermap.Leads {
+		return
+	}
+	if c.Verb == clustermap.Advance {
+		c.After, c.Caller = m.Version, clustermap.NodeCaller(leader.Node, leader.generation)
+	}
+	took := k.run.Between(0, pick(k.run.Rand, 50*time.Millisecond, 50*time.Millisecond, time.Second))
+	if c.NeedsReports() {
+		k.gather(m.Nodes, took, &c.Facts.Reports)
+		k.gather(m.Arriving(), took, &c.Facts.Copies)
+	}
+	k.run.After(took, func() {
+		leader.Do(func() {
+			c.Facts.Now = k.run.wall().Add(leader.ClockError)
+			// The real leader judges a command by its newest version, but another may be on its way through the log.
+			if _, err := m.Apply(c); err == nil {
+				leader.server().ProposeMap(c.Encode())
+			} else if c.Verb != clustermap.Advance {
+				k.run.tracef("the map refuses %s: %v", c.Token, err)
+			}
+		})
+	})
+}
+
+// gather collects the reports of some nodes, each at its own moment within a time. A few are lost.
+func (k *keeper) gather(nodes map[protocol.Node]clustermap.Endpoint, within time.Duration, reports *[]health.Report) {
+	r, loss := k.run, pick(k.run.Rand, 0, 0, 0, 0.1)
+	for _, n := range r.cluster.nodes {
+		if e, listed := nodes[n.Node]; !listed || e.Generation != n.generation || r.Chance(loss) {
+			continue
+		}
+		r.After(r.Between(0, within), func() {
+			if !n.Up() || n.Paused() || n.leftFaulty {
+				return
+			}
+			report := health.Report{Node: n.Node, Ready: true, Clock: r.wall().Add(n.ClockError)}
+			if n.Node.Role != protocol.Validator {
+				report = n.inspect()
+			}
+			report.MapVersion, report.MapHash = n.mapCopy.Version, n.mapCopy.HashOf(n.mapCopy.Version)
+			*reports = append(*reports, report)
+		})
+	}
+}
+
+// certify takes up the newest version that three replicas have reached.
+func (k *keeper) certify() {
+	var applied []*clustermap.Map
+	for _, n := range k.replicas() {
+		if m, _ := n.server().Map(); m != nil && m.Version > k.latest.Version && k.hosts[process{n.Node, k.latest.Nodes[n.Node].Generation}] == n {
+			applied = append(applied, m)
+		}
+	}
+	if len(applied) < protocol.Majority {
+		return
+	}
+	slices.SortFunc(applied, func(a, b *clustermap.Map) int { return int(b.Version) - int(a.Version) })
+	m := applied[protocol.Majority-1]
+	if !m.Extends(k.latest) {
+		k.run.violate("version %d of the map does not extend version %d", m.Version, k.latest.Version)
+	}
+	k.latest = m
+	for _, job := range m.UnderWay() {
+		k.run.reach("a job was " + string(job.Step))
+		k.run.tracef("MAP %d: job %d, to %s, is %s: %s", m.Version, job.Number, job.What, job.Step, job.Progress)
+	}
+	k.removeProcesses()
+	k.addProcesses()
+}
+
+// removeProcesses switches off for good the groups that the map no longer has. Real ones would first have
+// to learn of it, and a shard that owns coins would refuse, so this asks more of the map.
+func (k *keeper) removeProcesses() {
+	c := k.run.cluster
+	for _, n := range slices.Clone(c.nodes) {
+		if e, listed := k.latest.Nodes[n.Node]; !listed || e.Generation > n.generation {
+			c.retire(n)
+		}
+	}
+}
+
+// addProcesses founds the groups that are starting.
+func (k *keeper) addProcesses() {
+	c := k.run.cluster
+	for _, job := range k.latest.UnderWay() {
+		if job.Step != clustermap.Starting || k.hosts[process{job.Nodes[0], job.Number}] != nil {
+			continue
+		}
+		for names := range slices.Chunk(job.Nodes, protocol.Sites) {
+			for _, n := range c.addGroup(names, c.Rand.Perm(protocol.Sites)) {
+				k.enlist(n, job.Number)
+				k.run.injector.admit(n)
+				c.After(c.Between(0, 300*time.Millisecond), n.revive)
+			}
+		}
+	}
+}
