@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/clustermap"
+	"kestrel.example/kestrel/internal/lab/world"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/health"
 )
@@ -21,6 +22,7 @@ type keeper struct {
 	// latest is the newest version that three replicas have applied, and so could have signed.
 	latest *clustermap.Map
 	hosts  map[process]*node
+	nodes  map[*world.Host]*node
 }
 
 // A process is one generation of a node.
@@ -31,7 +33,8 @@ type process struct {
 
 // newKeeper adds the map's replicas to a cluster.
 func newKeeper(c *cluster) *keeper {
-	k := &keeper{run: c.run, hosts: map[process]*node{}}
+	k := &keeper{run: c.run, hosts: map[process]*node{}, nodes: map[*world.Host]*node{}}
+	c.Directory = k
 	first := c.plan.layout.Topology()
 	endpoints := map[protocol.Node]clustermap.Endpoint{}
 	for _, name := range first.Nodes(protocol.Validator, protocol.Coordinator, protocol.Shard, protocol.Map) {
@@ -58,6 +61,7 @@ func endpointOf(name protocol.Node, label string) clustermap.Endpoint {
 func (k *keeper) enlist(n *node, generation uint64) {
 	r := k.run
 	n.generation, k.hosts[process{n.Node, generation}] = generation, n
+	k.nodes[n.Host] = n
 	n.adopt(k.latest)
 	lag := pick(r.Rand, 20*time.Millisecond, 20*time.Millisecond, 200*time.Millisecond, 3*time.Second)
 	var follow func()
@@ -71,11 +75,29 @@ func (k *keeper) enlist(n *node, generation uint64) {
 }
 
 func (n *node) adopt(m *clustermap.Map) {
-	n.mapCopy, n.topology = m, &m.Topology
+	n.mapCopy, n.topology, n.addresses = m, &m.Topology, map[protocol.Node]uint64{}
+	for name, e := range m.Nodes {
+		n.addresses[name] = e.Generation
+	}
 	n.Do(n.actOnMap)
 }
 
 func (n *node) actOnMap() { n.Process().(mapUser).SetTopology(n.topology) }
+
+// Find implements [world.Directory].
+func (k *keeper) Find(from *world.Host, name protocol.Node) *world.Host {
+	generation, listed := k.nodes[from].addresses[name]
+	if to := k.hosts[process{name, generation}]; listed && to != nil {
+		return to.Host
+	}
+	return nil
+}
+
+// Identify implements [world.Directory].
+func (k *keeper) Identify(at, sender *world.Host) (protocol.Node, bool) {
+	generation, listed := k.nodes[at].addresses[sender.Node]
+	return sender.Node, listed && generation == k.nodes[sender].generation
+}
 
 // withholdMaps leaves a node with the version that it has.
 func withholdMaps(v *node) func() {

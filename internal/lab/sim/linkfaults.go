@@ -154,7 +154,7 @@ func (n network) hold(catches interceptor, copies bool) (deliver func(within tim
 		if len(held) == maxHeld || !catches(from, to, frame) {
 			return false
 		}
-		held = append(held, func() { n.Deliver(from, to, frame) })
+		held = append(held, n.Redelivery())
 		return !copies
 	})
 	return func(within time.Duration) {

@@ -17,11 +17,23 @@ type Network struct {
 	// Filter, if set, sees each frame as it is sent, and loses it by returning
 	// false. A story may keep the frame for [World.Deliver].
 	Filter func(from, to protocol.Node, frame []byte) bool
+	// Directory, if set, replaces the rule that a name stands for the host that was last added under it.
+	Directory Directory
 	// Refused, if set, hears of each frame that its receiver refused.
 	Refused func(from, to protocol.Node, frame []byte, err error)
 
 	impairments []*impairment
 	bottlenecks []*Bottleneck
+	filtered    action // the arrival of the frame that Filter is looking at
+}
+
+// A Directory says what names mean to each host, which matters when several hosts have had one name.
+// Links, and the names that [Network.Filter] gets, always go by the hosts' own names.
+type Directory interface {
+	// Find returns the host to which one host sends frames for a name, or nil.
+	Find(from *Host, name protocol.Node) *Host
+	// Identify returns the name by which one host knows another, if it takes frames from it.
+	Identify(at, sender *Host) (name protocol.Node, known bool)
 }
 
 // Conditions say what chance does to frames. In the zero value every link
@@ -41,15 +53,26 @@ func (w *World) Deliver(from, to protocol.Node, frame []byte) {
 	w.queue.push(w.now, action{from: w.byName[from], to: w.byName[to], frame: frame})
 }
 
+// Redelivery returns a function that is like [World.Deliver] for the frame that
+// [Network.Filter] is looking at. It keeps to the same two hosts, whatever becomes of their names.
+func (w *World) Redelivery() func() {
+	arrival := w.filtered
+	return func() { w.queue.push(w.now, arrival) }
+}
+
 // send puts a frame on the network once wait has passed.
 func (w *World) send(from *Host, name protocol.Node, frame []byte, wait time.Duration) {
 	if len(frame) > protocol.MaxFrameBytes {
 		panic(fmt.Sprintf("%s sent a frame of %d bytes, which no link carries", from.Node, len(frame)))
 	}
 	to := w.byName[name]
+	if w.Directory != nil {
+		to = w.Directory.Find(from, name)
+	}
 	if to == nil {
 		return
 	}
+	name, w.filtered = to.Node, action{from: from, to: to, frame: frame}
 	w.Mix(xxhash.Sum64(frame) + uint64(from.number<<16|to.number))
 	if w.Filter != nil && !w.Filter(from.Node, name, frame) {
 		return
