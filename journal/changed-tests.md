@@ -13,17 +13,44 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | the faults of `bench --local` and `kestrel-lab faults`, as root | made by a relay above TCP | made on real packets; a full link loses packets after 80 ms of queue | The relay hid a third of a failover's wait. `--relay` gives the old form. | Stricter: the same faults and figures, and TCP now meets real loss and cold windows; the old form remains as `--relay`. |
 | `bench --change X --fault Y` | both began at once, and a refused change passed | the fault begins once the change is accepted, and a refusal fails the run | The change was often refused, so the run tested only the fault. | Stricter: the fault now meets a change that is under way, and a refused change no longer passes. |
 | the chaos test's round of episodes | 30 episodes | the same, and those for recovery, so a seed gives another order | Issue 23. The episode for `one-port` failed in its first run, and is outside the round, behind the `findings` tag, until finding 39 is fixed. | As strict for a whole round: every old episode and limit is kept and four are added, though a run of fixed length now meets about an eighth fewer of the old ones. |
+| `TestFreshSeedsPass`, and the chaos tests' `mustPass` | a fresh seed | the same, unless `KESTREL_SEED` is set, as CI does from the hash of the tree | Issue 24. | As strict: the same number of seeds and the same checks; each tree still meets new seeds, and a failure can now be repeated rather than rerun away. |
+| the tests of `lab/attack`, `lab/chaos`, `cli/change_test.go` and `scale/hostile_test.go`; `TestDemoTwiceOnOneDirectory`, `TestTheLoadGoesOnUntilAFaultIsOver`, `TestAnEmptyClusterCanBeLoadedTwice`, `TestShuffle`, `TestNoReplicasFrameWithAnExtremeNumberStopsItsGroup`, `TestNoFrameWithExtremeNumbersStopsPaymentsOrAudits`, `TestTornCommitsLoseNoCoin`, `TestADivergedReplicaIsNoSource`, `TestFetchingTakesOnlyWhatLiveTrafficLeaves`, `TestSwapAtTheVoteAgainstAModel` | run by `go test ./...` | unchanged, behind the tag `long`, and run by CI with the race detector where they were before | `go test ./...` took 13 minutes on two busy cores, and 16 GB. The two tests of `attack/bitflip_test.go` run without the detector, since they search their nodes' memory, and the detector's own would be in the way. | As strict in CI: the tests are moved unchanged and run with the race detector wherever they did; plain `go test ./...` no longer runs them, so only `.ci/run` shows that they pass. |
+| the chaos test's `outage` | providers' links carry 2.5 times what they sent in one second | 2.5 times their mean over ten seconds | It failed with seed 2218501193 at 90 payments a second: 20 payments waited 30.8 s. At that rate a site's providers send 11 to 54 kB in a second, and 27 on average. So the cap was anywhere from 1 to 5 times the usual traffic, where the fault is defined as 2.5. The failing run's cap was not logged, and the client's resending (finding 38) may have contributed. The new form was run once with that seed and rate, and passed, with all answered 10.0 s after the majority's return. `thin` keeps its one second, since its leader must be replaced whatever the cap. | As strict against the fault as defined: the limit, outage, workload and factor of 2.5 are the same, and the cap is now near 2.5 times the usual traffic in every run, where it was a random 1 to 5 times; it no longer makes the accidental runs near 1, which no system could pass, and it does not show that the client was blameless in the run that failed. |
 | `timedPlan` | fetches at 60 MiB/s | 256 MiB/s | That is the rate in production. Written by the outside trials. | As strict: a faster fetch competes harder with payments. |
 | `TestAMissingSegmentIsDamage` | the loss of any segment but the first is damage | the same but for the empty last one, with `TestOnlyTheEmptySegmentMayBeMissingAtTheEnd` beside it | Finding 31: deleting the empty file at three sites stopped a group for good. | As strict: the one case it drops, the empty last segment, is what finding 31 requires to be harmless, and the new test demands damage at every length when a segment with records goes with it, also after a power cut. |
 | `TestAReplicaThatReopensAShorterLogRecoversAsAfterARestart` | whoever won after a power cut led | the damaged replica does not lead | If it led, its hand-over added a record, and the scene never happened. | As strict: the damage, the limits and the assertions are the same; keeping c from leading only makes sure that the damaged record is its last, which the test always needed. |
 | `TestASourceWhoseLinkKeepsDroppingIsGivenUp` | a checkpoint of about 8 KB | 64 KB more | The whole checkpoint could arrive within a second, before any loss was known, and the test then complained that the source had been kept. | Stricter: the same fault and the same 3 s with a larger checkpoint, so the source cannot be kept by finishing early. |
-| the tests of `replica` that call `SaveSoon` | the replica's method | a helper of that name, which does not wait for the checkpoint to be confirmed | The method now waits, so a wrong state would never reach the disk. | As strict: the tests still get a checkpoint onto the disk at once, wrong or not, which is now the harder case; the waiting path has its own tests. |
+| the tests of `replica` that call `SaveSoon` | the replica's method | a helper of that name, which does not wait for the checkpoint to be confirmed | The method now waits, so a wrong state would never reach the disk. | As strict: the tests still get a checkpoint onto the disk at once, wrong or not, which is now the harder case; the waiting path has its own tests; `TestOneWrongStateNeverReplacesAllTheRightOnes` is unchanged and calls the real `SaveSoon`. |
 | the simulator's `drawPlan` and `drawLimits` | with a shard's backlog limited to 5,000 bytes, bursts of at most 10; work takes no time | bursts of up to 60, and a limit of 500 bytes for each payment of the largest burst, at least 5,000; in three seeds of ten, work takes time | The bursts had been cut after seeds failed. The limit is scaled instead. | Stricter: the bursts of 60 are back with the limit scaled to them, the old pairing of 5,000 bytes with small bursts is still drawn, and the cost of work only adds to the faults. |
 | the simulator's faults: `namedBytes`, now `allBytes`, and `strikePartially` | no damage to drafts or to the log's mark; `lose-one-kind-of-frame` never lasts | drafts, partial copies and the mark are damaged too; five more narrow faults; all six can last, but do so only when named until the system stands them | These had been eased. | Stricter: every old fault and limit is kept and more files and faults are covered; but the lasting loss of one kind of frame is restored only once it leaves notYetStoodForGood. |
 | `TestImportsPointOneWay` | only the lab may import `lab/fund` | only the lab may import any of the lab | Issue 24. | Stricter: it forbade one lab package outside the lab, and now forbids them all. |
+| `TestWalletSignsNoPaymentThatWasWrittenIntoItsFile` | read the coins from the file | takes them from receipts | Rows are now encrypted. | As strict: it plants the same two rows, and takes the coins from receipts because the rows can no longer be read. |
+| `TestDamageInTheStoreDoesNotSpreadToTheMirror`, `TestDamagedPendingPaymentIsNotSigned` | flipped a bit of a plain row, and the store had to open | flip it in the sealed row, and the store may refuse to open | Rows are now sealed. | As strict: the same bit is changed through the cipher, a refusal must be ErrDamaged, and the same money must remain. |
+| `TestRestoreNeverStopsShortInSilence` | flipped a bit of bbolt's counter | flips one of the mirror's head | The count of records has moved. | Stricter: it damages the count where that is now kept, and also removes the last record. |
+| `TestImportLeavesNoMoneyUnderAKeyThatIsInTheClear`, `TestOldFileIsImportedOnce`, `FuzzImport`, and one line of `TestDemoTwiceOnOneDirectory` | imported a file of the first version | deleted | The import is deleted. | Rightly deleted with the import, as issue 22 demands. |
+| `TestNoKeyIsInTheFileAndNothingInTheMirrorCanBeRead`, `TestPhraseAndMirrorRestoreEverything` | had an imported owner | have an ordinary one | The same. | As strict: an ordinary second owner replaces the imported one, and the imported key no longer exists. |
+| `TestPhraseMayBeginWithZeros` | used `go-bip39` | uses our own encoder | That library is dropped. | As strict: the same 33 phrases, on our own decoder. |
+| `TestCoinIsKeptWhileItsShardDoesNotAnswer` | paid from a stale wallet | calls `Accept` first | A stale wallet pays nothing until then. | As strict: the same balance is required, after the Accept that a stale wallet now needs. |
+| `TestDemoTwiceOnOneDirectory`, `TestShopSellsOneCoffeeForEachPayment`, `TestWritesAndScansAgreeWithAMap` | | use the new commands, and give no passphrase for a file that has none | New commands. | Stricter: every old assertion stands, and the new commands and Verify are added. |
 | the stories' `stage` | one replica of each group | a leader and two followers; a leader whose memory the story has harmed is replaced | Votes need a second replica. | As strict: every story keeps its steps and assertions and now also needs a follower to agree, and a refused entry or a wrong leader still fails any story that did not harm memory. |
 | `follower.expectConfirmed` | fails on any message but an answer | passes over testimonies | Followers now send them. | As strict: it passes over testimonies only, and still fails on any other message. |
 | `TestShuffle` | | delivers testimonies, and fails on a wrong leader or a refused entry | The same. | Stricter: the same faults, and it also fails if replicas disagree or refuse an entry. |
 | `TestEveryMessageSurvivesTheWireAndNoPartOfOneDoes`, `TestEachRoleMaySendOnlyItsOwnMessages`, `TestNoFrameWithExtremeNumbersStopsPaymentsOrAudits` | | with testimonies | The same. | Stricter: they only gain the new kind of frame. |
 | the tests of `wrongmemory_test.go` and `bitflip_test.go` | tagged `findings` | untagged, or tagged `long` | They pass. | Unchanged: only their files and build tags moved. |
-| `TestSeedsThatOnceFailed`, and the simulator's `atRest` | 20 seeds; every healed replica is ready at the end | 31 seeds; none may be outvoted either, but one with bad memory is not waited for while two sites are given up | The eleven seeds that failed at b6a3db1 were in no test. A replica is repaired only when its group can spare it. | PENDING |
+| `TestSeedsThatOnceFailed`, and the simulator's `atRest` | 20 seeds; every healed replica is ready at the end | 31 seeds; none may be outvoted either, but one with bad memory is not waited for while two sites are given up | The eleven seeds that failed at b6a3db1 were in no test. A replica is repaired only when its group can spare it. | Stricter: it only adds seeds and demands that no replica stays outvoted; the one replica that is excused has bad memory, which no earlier run had. |
+| `TestARevokedOperatorCannotTakeItsRevocationBack`, `TestNoMapTurnsAConfirmationIntoARejection`, `TestPaymentsGoOnOnceAStolenOperatorIsRevokedAndItsChangeUndone`, `TestStolenOperatorCannotTurnAConfirmationIntoARejection`, `TestNoMapStopsACoordinatorForGood`, `TestNoMapStopsTheMapForGood` | the thief puts a whole map, which is put back afterwards | it sends a forged copy to every node, and gives the nearest command and false facts; its jobs are called off afterwards | The map no longer takes documents. | As strict against the interface that now exists: the same document is forged and sent to every node, the nearest command and false facts are tried too, and the same outcomes and limits are required; the false handovers are no longer sent, which is sound only because an unsigned document is refused whole. |
+| `TestOneAnswerFromAMapFollowerDoesNotEndRevocationForGood`, `TestOnlyAnOperatorChangesTheMap`, and the lying validator of two other tests | an unsigned copy, list or document | the thief's own signatures, its serial, and a command | Copies are signed, and lists have serials. | Stricter: the forgery now carries the thief's real signatures or serial, and three more paths are tried. |
+| `TestAChangeWhoseAnswerIsLostIsMadeOnce` | one port, which takes a document | five ports, which take a command and sign | A change counts once three sites have signed it. | As strict: the same lost answer and the same count, now through five real ports. |
+| `TestOfTwoChangesToOneVersionOnlyTheFirstIsMade` | of two documents for one version, the second is dropped | `TestOfTwoCommandsForOneVersionNeitherUndoesTheOther` and `TestAJobGoesOnOnlyByFactsThatWereGatheredForThatVersion` | The log holds commands. | As strict: a concurrent limit must still not undo a revocation, documents are ignored, and stale facts are refused as well. |
+| `TestOnlyAnOperatorWhoIsNotRevokedChangesTheMap` | two nodes send a document | they send a command | The same. | As strict: the same revocation by the same two nodes, as a command. |
+| `TestDiagnosis` | a long doubt and a stalled shard count as settling | both are critical, and not settling | The status must not say "settling" while payments are not. | Stricter: both cases must now also be reported as not settling, and four cases are added. |
+| the client's fake cluster | one certificate for all five sites | each site has its own | The client counts sites by their certificates. | As strict: the same five fake sites, each now with its own site's certificate, as in a real cluster. |
+| `moveCInAPartition`, the scene of `TestAReplacedIdentityCommitsNothing` and `TestAReplacedIdentityCostsNoAppliedEntry` | the new host starts from a copy of the old one's files | it starts empty | That way of copying is gone. | As strict: the partition, delays and assertions are the same, the new host now starts as it does in production, and the planted bug of trap 39 is still caught. |
+| `TestAReplicaMovesWithItsFilesAndItsOldHostIsShutOut` | the new host fetches no checkpoint | it fetches one, from its own site | The same. | As strict: it still demands that the state comes from the old host and from nowhere else, by the one way of fetching that is left. |
+| `TestAReplicaIsSwappedOnlyWhenItsCopyIsMadeAndItsGroupIsWhole` | a case for a copy that fails | none, and cases for the swap and for calling it off | A new host that cannot copy the old one now fetches from other sites. | Stricter: a sound replica is still never replaced without a complete copy, and it now also demands that the old host stays until the new one votes. |
+| `changeAmidFaults`, in the chaos test | one outage during a move | the faults of any other change | Finding 30. | Stricter: a move now meets two lost sites, a lost majority and blackouts, though a fault is no longer always aimed at the moving site. |
+| the planted bug `moved-replica-keeps-its-identity` | | deleted | The code is deleted. | Sound: the code that it patched is gone, and a new host now gets its identity by the path that empty-disk-keeps-its-identity covers. |
+| `boot`, in the tests of `replica` | one function | two | So that a test can rename hosts. | Unchanged in effect. |
+| `rangesOwned`, in `TestShardsAreAddedThroughTheLossOfTwoSitesAndDrained` | counts whichever leaders answer, just after the cluster was ready | waits for one gathering with one leader for each shard | It failed once on a very busy machine, with the ranges of only one shard. The logs were lost. We infer, and have not shown, that the other's leader was changing. | As strict about ownership: it compares the same counts, from one gathering in which each shard of the map has exactly one leader; it no longer fails merely because a leader was changing at that instant, which it never meant to check. |
+| the rigs of `TestDiagnosis` and of package `clustermap` | replicas report no `Witness` | healthy ones do | The status now reads that field. | As strict: their healthy replicas now report the new field as real healthy ones do, no expectation changed, and three cases were added for when it is false or the state is outvoted. |
+| the three tests of `chaos/longmove_test.go` | tag `findings` | tag `long` | Issue 21. | Unchanged but for its build tag, now that it passes. |

@@ -54,6 +54,11 @@ func run(ctx context.Context, dir, address string) error {
 	}
 	defer store.Close()
 	go store.Maintain(ctx, cluster, func(err error) { log.Print(err) })
+	go func() { // so that the "kestrel wallet" commands work while the shop has the file open
+		if err := store.Serve(ctx, cluster); err != nil {
+			log.Print(err)
+		}
+	}()
 	till, err := store.Wallet(wallet.DefaultOwner)
 	if err != nil {
 		return err
@@ -100,6 +105,9 @@ func routes(till *wallet.Wallet, cluster *client.Client) http.Handler {
 		receipt, err := wallet.ParseReceipt(r.PathValue("receipt"))
 		if err != nil {
 			return nil, err
+		}
+		if b, err := till.Balance(); err != nil || b.Err() != nil { // a stale wallet may have forgotten a sale
+			return nil, errors.New("the shop is closed")
 		}
 		request, err := till.Receive(r.Context(), cluster, receipt)
 		if err == nil && !request.Paid() {

@@ -1,3 +1,5 @@
+//go:build long || race || findings
+
 package cli
 
 import (
@@ -205,7 +207,7 @@ func TestAReplicaMovesWithItsFilesAndItsOldHostIsShutOut(t *testing.T) {
 	if identity() == before || c.Config.Endpoint(moving) == oldEndpoint || c.status().SitesToSpare != 2 {
 		t.Fatalf("after the move: identity %d (was %d), endpoint %v, status %+v", identity(), before, c.Config.Endpoint(moving), c.status())
 	}
-	if log, _ := os.ReadFile(c.LogPath(moving)); bytes.Contains(log, []byte("directory is empty")) || bytes.Contains(log, []byte("fetching")) {
+	if log, _ := os.ReadFile(c.LogPath(moving)); bytes.Count(log, []byte("fetching a checkpoint")) != 1 || !bytes.Contains(log, []byte(`"from":"c"`)) {
 		t.Errorf("the new replica did not start from the old one's files:\n%s", log)
 	}
 	// The old process has gone by itself, and will not start again.
@@ -241,11 +243,16 @@ func TestALostSiteIsReplacedThroughAPowerCut(t *testing.T) {
 // rangesOwned returns how many ranges each shard's leader owns, in order.
 func (c changing) rangesOwned() (owned []int) {
 	c.check(c.WaitReady(c.ctx))
-	for _, r := range c.Reports(c.ctx) {
-		if r.Shard != nil && r.Leads() {
-			owned = append(owned, r.Shard.Ranges)
+	c.await("every shard has one leader", func() bool { // one may have begun to hand over since the cluster was ready
+		var led []uint16
+		owned = nil
+		for _, r := range c.Reports(c.ctx) {
+			if r.Shard != nil && r.Leads() {
+				led, owned = append(led, r.Node.Group), append(owned, r.Shard.Ranges)
+			}
 		}
-	}
+		return slices.Equal(led, c.Config.Map().Topology.Shards)
+	})
 	return owned
 }
 

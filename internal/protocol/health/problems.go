@@ -23,7 +23,7 @@ const (
 func (s *Status) findProblems(c Cluster, reports []Report) {
 	s.findWrongMoney(reports)
 	s.findStoppedGroups()
-	s.findLostRanges(c.Ranges)
+	s.findLostRanges(c.Ranges, c.RangesInFlight)
 	s.findStuckPayments(reports)
 	s.findMapTrouble(c, reports)
 	s.note(Degraded, s.groupsWhere(func(g *Group) bool { return g.first.Role == protocol.Map && g.voters() < protocol.Majority }),
@@ -93,6 +93,9 @@ func (s *Status) findWrongMoney(reports []Report) {
 	s.note(Critical, nodesWhere(reports, func(r Report) bool { return r.Replica != nil && r.Replica.Diverged }),
 		"The state of %s differs from that of another replica.",
 		"Run an audit, keep a copy of the group's data directories, and follow docs/operating.md.")
+	s.note(Critical, nodesWhere(reports, func(r Report) bool { return r.RefusedEntries > 0 }),
+		"An entry in the log of %s failed its check, and was refused.",
+		"A leader has had a fault, or its credential is stolen. Run an audit, keep the group's logs, and follow docs/operating.md.")
 }
 
 func (s *Status) findStoppedGroups() {
@@ -102,13 +105,16 @@ func (s *Status) findStoppedGroups() {
 	s.note(Critical, s.groupsWhere(func(g *Group) bool {
 		return g.settles() && g.voters() >= protocol.Majority && g.leader == nil
 	}), "No leader in %s.", "An election takes about a second. If this lasts, check the links between the sites.")
+	s.stop(s.groupsWhere(func(g *Group) bool {
+		return g.settles() && g.leader != nil && (g.witnesses() < 2 || g.leader.UnwitnessedMS > promisedWait.Milliseconds())
+	}), "Fewer than two sound states agree in %s.", "Its payments wait for a second replica. Bring back those that are away, and keep every data directory.")
 	if len(s.servingSites()) == 0 {
 		s.note(Critical, []string{"validator"}, "No %s is ready.", "A validator is ready once it has heard from every coordinator's leader.")
 	}
 }
 
 // findLostRanges adds up the ranges that the shards' leaders own.
-func (s *Status) findLostRanges(expected int) {
+func (s *Status) findLostRanges(expected, inFlight int) {
 	owned := 0
 	for _, g := range s.Groups {
 		switch {
@@ -119,7 +125,7 @@ func (s *Status) findLostRanges(expected int) {
 			owned += g.leader.Shard.Ranges
 		}
 	}
-	if expected > 0 && owned != expected {
+	if owned < expected-inFlight || owned > expected+inFlight {
 		s.stop([]string{fmt.Sprint(owned, " of ", expected)}, "The shards in the map own %s ranges of coins.",
 			"Keep every data directory, also those of shards that were removed, and follow docs/changing.md.")
 	}
@@ -185,12 +191,16 @@ func (s *Status) findSilence() {
 }
 
 func (s *Status) findUnsoundNodes() {
-	var damaged, filling, replicas, validators []string
+	var damaged, outvoted, unconfirmed, filling, replicas, validators []string
 	for _, g := range s.Groups {
 		for _, site := range sitesWhere(func(site protocol.Site) bool { return g.members[site] != nil && !g.sound(site) }) {
 			switch name := g.first.At(site).String(); {
 			case g.States[site] == stateDamaged:
 				damaged = append(damaged, name)
+			case g.States[site] == stateOutvoted:
+				outvoted = append(outvoted, name)
+			case g.States[site] == stateUnconfirmed:
+				unconfirmed = append(unconfirmed, name)
 			case g.States[site] == stateFilling:
 				filling = append(filling, fmt.Sprintf("%s (%.0f MB left)", name, math.Ceil(float64(g.members[site].Replica.BytesToFetch)/1e6)))
 			case g.replicated():
@@ -202,6 +212,9 @@ func (s *Status) findUnsoundNodes() {
 	}
 	s.note(Degraded, damaged, "Damage on the disk of %s.",
 		"A replica fetches again what it cannot read. Do not restart it meanwhile.")
+	s.note(Degraded, outvoted, "The state of %s is wrong, and has been outvoted.",
+		"It replaces its state once its group can spare it. Have its memory tested.")
+	s.note(Degraded, unconfirmed, "No other site has yet confirmed the state of %s.", "That takes about a second. Count its site as lost meanwhile.")
 	s.note(Degraded, filling, "Voting, but still fetching old outcomes: %s.",
 		"Count its site as lost until it has them all, and wipe no other disk meanwhile.")
 	s.note(Degraded, replicas, "Not voting yet: %s.", "A replica catches up by itself. If it does not, check its disk and links.")
