@@ -1,8 +1,6 @@
 package sim
 
 import (
-	"math/bits"
-
 	"github.com/cespare/xxhash/v2"
 
 	"kestrel.example/kestrel/internal/protocol"
@@ -40,7 +38,7 @@ type logEntry struct {
 	storage.Position
 	previous storage.Position
 	hash     uint64
-	holders  uint8 // a bit for each site
+	holders  uint64 // a byte for each site, with a bit for each of its hosts
 }
 
 func newGroupLog() *groupLog {
@@ -50,7 +48,13 @@ func newGroupLog() *groupLog {
 	}
 }
 
-func (e *logEntry) disks() int { return bits.OnesCount8(e.holders) }
+// disks counts the two hosts of a replica that moves as one.
+func (e *logEntry) disks() (sites int) {
+	for holders := e.holders; holders != 0; holders >>= 8 {
+		sites += min(int(holders&0xff), 1)
+	}
+	return sites
+}
 
 func (g *groupLog) isCommitted(e *logEntry) bool {
 	return e.Index < uint64(len(g.committed)) && g.committed[e.Index] == e
@@ -78,7 +82,7 @@ func (n *node) saved(name string, content []byte, offset int) {
 }
 
 func (n *node) replaceEntries(record storage.Record) {
-	l, bit, at := &n.log, uint8(1)<<n.Node.Site, record.Run.After
+	l, bit, at := &n.log, uint64(1)<<(8*int(n.Node.Site)+n.moves%8), record.Run.After
 	kept := int(at.Index) + 1
 	for len(l.synced) < kept {
 		l.synced = append(l.synced, nil)

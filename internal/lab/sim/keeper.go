@@ -7,7 +7,9 @@ import (
 
 	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/lab/world"
+	"kestrel.example/kestrel/internal/node/server"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/env"
 	"kestrel.example/kestrel/internal/protocol/health"
 )
 
@@ -69,25 +71,66 @@ func (k *keeper) enlist(n *node, generation uint64) {
 		if n.mapCopy != k.latest && n.mapsWithheld == 0 {
 			n.adopt(k.latest)
 		}
-		r.After(r.Between(lag/2, lag)+50*time.Millisecond, follow)
+		if slices.Contains(r.cluster.nodes, n) {
+			r.After(r.Between(lag/2, lag)+50*time.Millisecond, follow)
+		}
 	}
 	r.After(0, follow)
 }
 
+// adopt makes a version the process's own. The process exits if that has no more use for it.
 func (n *node) adopt(m *clustermap.Map) {
 	n.mapCopy, n.topology, n.addresses = m, &m.Topology, map[protocol.Node]uint64{}
 	for name, e := range m.Nodes {
 		n.addresses[name] = e.Generation
 	}
-	n.Do(n.actOnMap)
+	wanted := m.Nodes[n.Node].Generation == n.generation
+	for _, job := range m.UnderWay() {
+		for name, e := range job.To {
+			other := name
+			other.OtherHost = true
+			if n.addresses[other] = e.Generation; name == n.Node && e.Generation == n.generation {
+				n.addresses[other], wanted = m.Nodes[name].Generation, true
+			}
+		}
+	}
+	if wanted {
+		n.Do(func() { n.tell(n.Process()) })
+	} else {
+		n.cluster.retire(n)
+	}
 }
 
-func (n *node) actOnMap() { n.Process().(mapUser).SetTopology(n.topology) }
+// tell gives a process what it needs of the node's map, as package node does.
+func (n *node) tell(p env.Process) {
+	p.(mapUser).SetTopology(n.topology)
+	if s, replica := p.(*server.Server); replica && n.mapCopy != nil {
+		job := n.mapCopy.JobOf(n.Node)
+		s.SetArriving(!n.inService())
+		s.SetMoving(job != nil && job.Step == clustermap.Swapping && job.To[n.Node] != clustermap.Endpoint{})
+	}
+}
+
+func (n *node) inService() bool { return n.mapCopy.Nodes[n.Node].Generation == n.generation }
+
+// report is what the node says at its admin port.
+func (n *node) report() health.Report {
+	r := health.Report{Node: n.Node, Ready: true, Clock: n.cluster.wall().Add(n.ClockError)}
+	if n.Node.Role != protocol.Validator {
+		r = n.inspect()
+		r.Ready = r.Ready && r.Replica.Witness
+	}
+	if r.Copy == nil && !n.inService() {
+		r.Copy = &health.Copy{}
+	}
+	r.MapVersion, r.MapHash = n.mapCopy.Version, n.mapCopy.HashOf(n.mapCopy.Version)
+	return r
+}
 
 // Find implements [world.Directory].
 func (k *keeper) Find(from *world.Host, name protocol.Node) *world.Host {
 	generation, listed := k.nodes[from].addresses[name]
-	if to := k.hosts[process{name, generation}]; listed && to != nil {
+	if to := k.hosts[process{name.At(name.Site), generation}]; listed && to != nil {
 		return to.Host
 	}
 	return nil
@@ -95,8 +138,14 @@ func (k *keeper) Find(from *world.Host, name protocol.Node) *world.Host {
 
 // Identify implements [world.Directory].
 func (k *keeper) Identify(at, sender *world.Host) (protocol.Node, bool) {
-	generation, listed := k.nodes[at].addresses[sender.Node]
-	return sender.Node, listed && generation == k.nodes[sender].generation
+	other := sender.Node
+	other.OtherHost = true
+	for _, name := range [...]protocol.Node{other, sender.Node} {
+		if generation, listed := k.nodes[at].addresses[name]; listed && generation == k.nodes[sender].generation {
+			return name, true
+		}
+	}
+	return other, false
 }
 
 // withholdMaps leaves a node with the version that it has.
@@ -164,15 +213,9 @@ func (k *keeper) gather(nodes map[protocol.Node]clustermap.Endpoint, within time
 			continue
 		}
 		r.After(r.Between(0, within), func() {
-			if !n.Up() || n.Paused() || n.leftFaulty {
-				return
+			if n.Up() && !n.Paused() && !n.leftFaulty {
+				*reports = append(*reports, n.report())
 			}
-			report := health.Report{Node: n.Node, Ready: true, Clock: r.wall().Add(n.ClockError)}
-			if n.Node.Role != protocol.Validator {
-				report = n.inspect()
-			}
-			report.MapVersion, report.MapHash = n.mapCopy.Version, n.mapCopy.HashOf(n.mapCopy.Version)
-			*reports = append(*reports, report)
 		})
 	}
 }
@@ -207,25 +250,44 @@ func (k *keeper) certify() {
 func (k *keeper) removeProcesses() {
 	c := k.run.cluster
 	for _, n := range slices.Clone(c.nodes) {
-		if e, listed := k.latest.Nodes[n.Node]; !listed || e.Generation > n.generation {
+		e, listed := k.latest.Nodes[n.Node]
+		job := k.latest.JobOf(n.Node)
+		if foundedAgain := job != nil && job.Step == clustermap.Starting && e.Generation > n.generation; !listed || foundedAgain {
 			c.retire(n)
 		}
 	}
 }
 
-// addProcesses founds the groups that are starting.
+// addProcesses founds the groups that are starting, and starts the new hosts of the replicas that move.
 func (k *keeper) addProcesses() {
 	c := k.run.cluster
 	for _, job := range k.latest.UnderWay() {
-		if job.Step != clustermap.Starting || k.hosts[process{job.Nodes[0], job.Number}] != nil {
-			continue
-		}
-		for names := range slices.Chunk(job.Nodes, protocol.Sites) {
-			for _, n := range c.addGroup(names, c.Rand.Perm(protocol.Sites)) {
-				k.enlist(n, job.Number)
-				k.run.injector.admit(n)
-				c.After(c.Between(0, 300*time.Millisecond), n.revive)
+		var added []*node
+		switch {
+		case k.hosts[process{job.Nodes[0], job.Number}] != nil:
+		case job.Step == clustermap.Starting:
+			for names := range slices.Chunk(job.Nodes, protocol.Sites) {
+				added = append(added, c.addGroup(names, c.Rand.Perm(protocol.Sites))...)
+			}
+		case job.Step == clustermap.Copying:
+			for _, name := range job.Nodes {
+				added = append(added, k.addHost(k.hosts[process{name, k.latest.Nodes[name].Generation}]))
 			}
 		}
+		for _, n := range added {
+			k.enlist(n, job.Number)
+			k.run.injector.admit(n)
+			c.After(c.Between(0, 300*time.Millisecond), n.revive)
+		}
 	}
+}
+
+// addHost gives a replica a second host.
+func (k *keeper) addHost(old *node) *node {
+	c := k.run.cluster
+	n := c.addReplica(old.config, old.log.group)
+	n.moves, n.images = old.moves+1, []world.Image{n.Disk.Image()}
+	at := slices.IndexFunc(c.groups, func(group []*node) bool { return group[0].log.group == old.log.group })
+	c.groups[at] = append(c.groups[at], n)
+	return n
 }

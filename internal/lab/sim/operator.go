@@ -26,7 +26,10 @@ type operator struct {
 func (o *operator) start() {
 	r := o.run
 	o.keeper.start()
-	verbs := drawMix(r.Rand, o.addShards, o.addShards, o.drain, o.drain, o.addCoordinator, o.callOff)
+	verbs := drawMix(r.Rand, o.addShards, o.addShards, o.drain, o.drain, o.addCoordinator, o.callOff, o.moveReplica, o.moveSite)
+	if r.Chance(0.5) { // a move waits while any replica of its group is unwell, so few are finished beside other jobs
+		verbs = drawMix(r.Rand, o.moveReplica, o.moveSite, o.moveSite)
+	}
 	r.every(r.plan.faultTime/time.Duration(r.plan.changes), func() bool {
 		for range pick(r.Rand, 1, 1, 2) {
 			if c, ok := pick(r.Rand, verbs...)(o.keeper.latest); ok && !o.stopped {
@@ -76,6 +79,25 @@ func (o *operator) add(m *clustermap.Map, role protocol.Role, groups, most int) 
 
 func (o *operator) drain(m *clustermap.Map) (clustermap.Command, bool) {
 	return clustermap.Command{Verb: clustermap.Remove, Role: protocol.Shard, Group: pick(o.run.Rand, m.Topology.Shards...)}, true
+}
+
+func (o *operator) moveReplica(m *clustermap.Map) (clustermap.Command, bool) {
+	return o.move(shuffled(o.run.Rand, m.Topology.Nodes(protocol.Coordinator, protocol.Shard, protocol.Map))[:1])
+}
+
+func (o *operator) moveSite(m *clustermap.Map) (clustermap.Command, bool) {
+	site := protocol.Site(o.run.Rand.IntN(protocol.Sites))
+	return o.move(slices.DeleteFunc(m.Topology.Nodes(protocol.Coordinator, protocol.Shard, protocol.Map), func(n protocol.Node) bool {
+		return n.Site != site || m.JobOf(n) != nil
+	}))
+}
+
+func (o *operator) move(names []protocol.Node) (clustermap.Command, bool) {
+	c := clustermap.Command{Verb: clustermap.Move, Endpoints: map[protocol.Node]clustermap.Endpoint{}}
+	for _, name := range names {
+		c.Endpoints[name] = endpointOf(name, fmt.Sprint("move-", o.commands))
+	}
+	return c, len(names) > 0
 }
 
 func (o *operator) callOff(m *clustermap.Map) (clustermap.Command, bool) {
