@@ -1,4 +1,4 @@
-# Narrow faults and bad memory in the simulator
+# Narrow faults, bad memory and the real map in the simulator
 
 2027-01-05, measured at 601575b. Current. It adds to [the simulator's invariants and lasting faults](simulator-invariants.md).
 
@@ -18,6 +18,15 @@ port. The simulator had neither fault. Three of its other faults had been eased 
 
 `kestrel-lab sim --with NAME` makes a fault frequent, and leaves it in place if it can. A fault that the system cannot yet stand is listed in
 `sim/faults.go`, in `notYetStood` or `notYetStoodForGood`. It is kept whole, and runs only when it is named.
+
+**The real map.** A quarter of the seeds run the map's five replicas, open to every fault. Operators give it commands at random, several jobs
+at once, and send each again when its answer is lost. They add shards and coordinators, drain shards, call jobs off, and move one replica or a whole
+site. A move has both hosts alive. Each process works from its own copy of the map, which lags by up to three seconds or is withheld, and that copy
+decides which host a name stands for. Half of the seeds keep the older stand-in for the map, because that changes its goal even while groups are
+unwell, which the real one refuses. `--with stale-map` gives every seed the real map.
+
+What surrounds the map on a real node uses HTTP, and has a stand-in: gathering reports, signing a version, passing it on, and the right to found a replica.
+Validators are not added, moved or removed.
 
 **Not covered.** Flips in a table's index, in a replica's log in memory, or in a validator. A group has bad memory at one replica only,
 and at one of just three that are left only if the other two have caught up.

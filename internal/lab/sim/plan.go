@@ -47,7 +47,7 @@ type plan struct {
 	wrongClocks                    []int // the sites whose clocks may go wrong
 }
 
-func drawPlan(w *world.World) plan {
+func drawPlan(w *world.World, needsMap bool) plan {
 	r := w.Rand
 	p := plan{
 		layout: protocol.Layout{
@@ -82,9 +82,9 @@ func drawPlan(w *world.World) plan {
 		longestFault: spread(r, 500*time.Millisecond, 8*time.Second),
 		wrongClocks:  r.Perm(protocol.Sites)[:maxFaulty],
 	}
-	if w.Chance(0.5) {
+	if !needsMap && w.Chance(0.5) {
 		p.changes, p.spareShards, p.spareCoordinators = spread(r, 2, 12), pick(r, 0, 1, 1, 2), pick(r, 0, 1, 1, 2)
-	} else if w.Chance(0.5) { // its jobs take longer
+	} else if needsMap || w.Chance(0.5) { // its jobs take longer
 		p.realMap, p.changes, p.faultTime = true, spread(r, 4, 25), p.faultTime+4*time.Second
 	}
 	p.drawDistances(w)
