@@ -105,7 +105,7 @@ var injections = slices.Concat([]injection{
 // Some faults show defects that are still open. A run has them only if [Options.With] names them.
 var (
 	// notYetStood are left out altogether.
-	notYetStood = []fault.Kind{"flip-coin", "flip-outcome"}
+	notYetStood = []fault.Kind{}
 	// notYetStoodForGood come and go like any other, but are not left in place at the end.
 	notYetStoodForGood = []fault.Kind{"lose-one-kind-of-frame", "lose-any-kind-of-frame", "lose-one-size-of-frame", "block-one-port", "harm-each-link", "slow-processor"}
 )

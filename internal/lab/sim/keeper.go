@@ -7,9 +7,7 @@ import (
 
 	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/lab/world"
-	"kestrel.example/kestrel/internal/node/server"
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/internal/protocol/env"
 	"kestrel.example/kestrel/internal/protocol/health"
 )
 
@@ -62,14 +60,14 @@ func endpointOf(name protocol.Node, label string) clustermap.Endpoint {
 // enlist gives a process the latest map, and has it fetch later ones.
 func (k *keeper) enlist(n *node, generation uint64) {
 	r := k.run
-	n.generation, k.hosts[process{n.Node, generation}] = generation, n
+	n.local.generation, k.hosts[process{n.Node, generation}] = generation, n
 	k.nodes[n.Host] = n
-	n.adopt(k.latest)
+	n.local.adopt(k.latest)
 	lag := pick(r.Rand, 20*time.Millisecond, 20*time.Millisecond, 200*time.Millisecond, 3*time.Second)
 	var follow func()
 	follow = func() {
-		if n.mapCopy != k.latest && n.mapsWithheld == 0 {
-			n.adopt(k.latest)
+		if n.local.version != k.latest && n.local.withheld == 0 {
+			n.local.adopt(k.latest)
 		}
 		if slices.Contains(r.cluster.nodes, n) {
 			r.After(r.Between(lag/2, lag)+50*time.Millisecond, follow)
@@ -78,58 +76,9 @@ func (k *keeper) enlist(n *node, generation uint64) {
 	r.After(0, follow)
 }
 
-// adopt makes a version the process's own. The process exits if that has no more use for it.
-func (n *node) adopt(m *clustermap.Map) {
-	n.mapCopy, n.topology, n.addresses = m, &m.Topology, map[protocol.Node]uint64{}
-	for name, e := range m.Nodes {
-		n.addresses[name] = e.Generation
-	}
-	wanted := m.Nodes[n.Node].Generation == n.generation
-	for _, job := range m.UnderWay() {
-		for name, e := range job.To {
-			other := name
-			other.OtherHost = true
-			if n.addresses[other] = e.Generation; name == n.Node && e.Generation == n.generation {
-				n.addresses[other], wanted = m.Nodes[name].Generation, true
-			}
-		}
-	}
-	if wanted {
-		n.Do(func() { n.tell(n.Process()) })
-	} else {
-		n.cluster.retire(n)
-	}
-}
-
-// tell gives a process what it needs of the node's map, as package node does.
-func (n *node) tell(p env.Process) {
-	p.(mapUser).SetTopology(n.topology)
-	if s, replica := p.(*server.Server); replica && n.mapCopy != nil {
-		job := n.mapCopy.JobOf(n.Node)
-		s.SetArriving(!n.inService())
-		s.SetMoving(job != nil && job.Step == clustermap.Swapping && job.To[n.Node] != clustermap.Endpoint{})
-	}
-}
-
-func (n *node) inService() bool { return n.mapCopy.Nodes[n.Node].Generation == n.generation }
-
-// report is what the node says at its admin port.
-func (n *node) report() health.Report {
-	r := health.Report{Node: n.Node, Ready: true, Clock: n.cluster.wall().Add(n.ClockError)}
-	if n.Node.Role != protocol.Validator {
-		r = n.inspect()
-		r.Ready = r.Ready && r.Replica.Witness
-	}
-	if r.Copy == nil && !n.inService() {
-		r.Copy = &health.Copy{}
-	}
-	r.MapVersion, r.MapHash = n.mapCopy.Version, n.mapCopy.HashOf(n.mapCopy.Version)
-	return r
-}
-
 // Find implements [world.Directory].
 func (k *keeper) Find(from *world.Host, name protocol.Node) *world.Host {
-	generation, listed := k.nodes[from].addresses[name]
+	generation, listed := k.nodes[from].local.addresses[name]
 	if to := k.hosts[process{name.At(name.Site), generation}]; listed && to != nil {
 		return to.Host
 	}
@@ -141,7 +90,7 @@ func (k *keeper) Identify(at, sender *world.Host) (protocol.Node, bool) {
 	other := sender.Node
 	other.OtherHost = true
 	for _, name := range [...]protocol.Node{other, sender.Node} {
-		if generation, listed := k.nodes[at].addresses[name]; listed && generation == k.nodes[sender].generation {
+		if generation, listed := k.nodes[at].local.addresses[name]; listed && generation == k.nodes[sender].local.generation {
 			return name, true
 		}
 	}
@@ -150,8 +99,8 @@ func (k *keeper) Identify(at, sender *world.Host) (protocol.Node, bool) {
 
 // withholdMaps leaves a node with the version that it has.
 func withholdMaps(v *node) func() {
-	v.mapsWithheld++
-	return func() { v.mapsWithheld-- }
+	v.local.withheld++
+	return func() { v.local.withheld-- }
 }
 
 func (k *keeper) start() {
@@ -185,7 +134,7 @@ func (k *keeper) execute(c clustermap.Command) {
 		return
 	}
 	if c.Verb == clustermap.Advance {
-		c.After, c.Caller = m.Version, clustermap.NodeCaller(leader.Node, leader.generation)
+		c.After, c.Caller = m.Version, clustermap.NodeCaller(leader.Node, leader.local.generation)
 	}
 	took := k.run.Between(0, pick(k.run.Rand, 50*time.Millisecond, 50*time.Millisecond, time.Second))
 	if c.NeedsReports() {
@@ -209,12 +158,12 @@ func (k *keeper) execute(c clustermap.Command) {
 func (k *keeper) gather(nodes map[protocol.Node]clustermap.Endpoint, within time.Duration, reports *[]health.Report) {
 	r, loss := k.run, pick(k.run.Rand, 0, 0, 0, 0.1)
 	for _, n := range r.cluster.nodes {
-		if e, listed := nodes[n.Node]; !listed || e.Generation != n.generation || r.Chance(loss) {
+		if e, listed := nodes[n.Node]; !listed || e.Generation != n.local.generation || r.Chance(loss) {
 			continue
 		}
 		r.After(r.Between(0, within), func() {
 			if n.Up() && !n.Paused() && !n.leftFaulty {
-				*reports = append(*reports, n.report())
+				*reports = append(*reports, n.local.report())
 			}
 		})
 	}
@@ -252,7 +201,7 @@ func (k *keeper) removeProcesses() {
 	for _, n := range slices.Clone(c.nodes) {
 		e, listed := k.latest.Nodes[n.Node]
 		job := k.latest.JobOf(n.Node)
-		if foundedAgain := job != nil && job.Step == clustermap.Starting && e.Generation > n.generation; !listed || foundedAgain {
+		if foundedAgain := job != nil && job.Step == clustermap.Starting && e.Generation > n.local.generation; !listed || foundedAgain {
 			c.retire(n)
 		}
 	}

@@ -23,13 +23,14 @@ const resendAfter = 600 * time.Millisecond
 // All runs on one goroutine, so it can pass on even the answers that come after a timeout.
 type provider struct {
 	*run
-	checker *verify.Checker
-	swaps   map[*workload.Payment]*protocol.Swap // nil if the bytes are invalid
+	checker   *verify.Checker
+	confirmed map[*workload.Payment]bool
+	swaps     map[*workload.Payment]*protocol.Swap // nil if the bytes are invalid
 }
 
 func newProvider(r *run) *provider {
 	g := r.genesis
-	return &provider{r, verify.NewChecker(g.network, g.issuer, g.keys), map[*workload.Payment]*protocol.Swap{}}
+	return &provider{r, verify.NewChecker(g.network, g.issuer, g.keys), map[*workload.Payment]bool{}, map[*workload.Payment]*protocol.Swap{}}
 }
 
 func (p *provider) Now() time.Time { return p.wall() }
@@ -139,9 +140,16 @@ func (p *provider) Submit(from workload.Caller, payment *workload.Payment, deadl
 func (p *provider) Ask(from workload.Caller, payment *workload.Payment, heard func(check.Answer), done func()) {
 	ref := protocol.Ref{Tag: p.genesis.hasher.Tag(payment.Ref.ID(p.genesis.network)), Expiry: payment.Ref.Expiry}
 	p.inTurn(from, protocol.Sites, done, func(v *world.Host, end func()) {
+		confirmed := p.confirmed[payment]
 		call(p, v, 1,
 			func(d *dispatch.Dispatcher, reply func(int, protocol.Answer)) { d.Ask([]protocol.Ref{ref}, reply) },
-			func(_ int, a protocol.Answer) { heard(p.translate(payment, v, a)); end() })
+			func(_ int, a protocol.Answer) {
+				if confirmed && a == protocol.Undecided {
+					p.violate("%s calls payment %d undecided, though it was confirmed before the question was asked", v.Node, payment.ID)
+				}
+				heard(p.translate(payment, v, a))
+				end()
+			})
 	})
 }
 
@@ -156,6 +164,9 @@ func (p *provider) translate(payment *workload.Payment, v *world.Host, a protoco
 	p.tracef("payment %d is %s, says %s", payment.ID, answerNames[a], v.Node)
 	p.reach(answerNames[a])
 	p.Mix(uint64(payment.ID)<<8 | uint64(a))
+	if a == protocol.Confirmed && p.Fault == "" {
+		p.confirmed[payment] = true
+	}
 	if !a.Final() {
 		return check.TryAgain
 	}
