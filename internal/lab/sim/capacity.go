@@ -51,7 +51,7 @@ func (c capacity) plan() plan {
 	shrunk := func(limit int) int { return int(float64(limit) * c.rate / realCapacity) }
 	p := timedPlan()
 	p.layout, p.ratedRate = c.layout, shrunk(realPeak)
-	p.processor.PerFrame = frameTime
+	p.verifiedRate, p.shrinkage = c.validators, realCapacity/c.rate
 	p.window, p.shortestExpiry = 295*time.Second, 290*time.Second
 	p.replica.LogBytes, p.replica.ChunkBytes, p.replica.TransferBytesPerSecond = shrunk(512<<20), shrunk(512<<10), shrunk(256<<20)
 	p.coordinator.BatchBytes, p.coordinator.Payments = shrunk(512<<10), shrunk(1<<19)
@@ -75,7 +75,7 @@ func (c capacity) rehearse() demand {
 	r.found(p, p.window)
 	r.cluster.start()
 	r.Run(p.warmUp)
-	newLoad(newProvider(r), c.validators).start(c.rate)
+	newLoad(newProvider(r)).start(c.rate)
 	r.Run(1500 * time.Millisecond)
 	for _, uplink := range r.cluster.uplinks {
 		uplink.Carried = 0

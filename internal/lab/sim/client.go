@@ -1,131 +1,114 @@
 package sim
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
+	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/internal/lab/world"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/sender"
 )
 
-const (
-	clientTick = 5 * time.Millisecond
-	// silentAfter is how long a validator may send no heartbeat before its payments go elsewhere.
-	silentAfter = 300 * time.Millisecond
-	// leastRetryRate is how many retries a client sends in a second although no answer has earned one.
-	leastRetryRate = 10
-	// An answer to a retry earns more than one further retry while it comes within quickAnswer.
-	quickAnswer = 350 * time.Millisecond
-)
-
-// A client stands in for a provider's. It sends new payments to its home site at once. It sends
-// those that were refused to any site, oldest first, and only as final answers show that there is room.
+// A client is one provider's. Package sender makes all its decisions, as in the real one. This gives
+// that a call to each validator, which it makes again when it ends, and a link that all the calls share.
 type client struct {
-	world      *world.World
-	oneWay     [protocol.Sites]time.Duration // to each site
-	home       protocol.Site
-	gateways   []*gateway
-	uplinkRate float64 // payments that its link carries in a second, or zero if there is no limit
+	world    *world.World
+	sender   *sender.Sender
+	limits   sender.Limits
+	counters sender.Counters
+	inbox    []*sender.Payment
+	swaps    map[*byte]*protocol.Swap // by the first byte of a payment, which spares each gateway the decoding
+	calls    []*submitCall
+	from     *world.Host // whose response the sender is being told of
 
-	ready    []*sending   // to be sent as soon as the link has room
-	refused  []*sending   // oldest first
-	inFlight [][]*sending // by gateway, oldest first; some have since moved on
-	earned   float64      // retries
-	freeAt   time.Duration
-	copies   int // sent so far
+	// The link takes a batch from each call in turn.
+	bytesPerSecond float64 // zero if there is no limit
+	carried        int
+	transmitting   bool
+	turn           int
 }
 
-// A sending is a payment in the client's care.
-type sending struct {
-	swap     *protocol.Swap
-	heard    func(*gateway, protocol.Answer)
-	born     time.Duration
-	relied   *gateway // that has the copy on which the client relies
-	copies   int
-	refusals int
-	settled  bool
+// newClients gives each site a provider, and each validator a gateway. The validators
+// together can verify so many payments a second. The clients' limits shrink by a factor.
+func newClients(c *cluster, verified, shrinkage float64) (clients []*client) {
+	var gateways []*gateway
+	for _, v := range c.validators {
+		gateways = append(gateways, newGateway(c.World, v, c.plan.layout, verified/float64(len(c.validators))))
+	}
+	limits := sender.DefaultLimits
+	limits.BatchPayments, limits.BatchBytes = int(float64(limits.BatchPayments)/shrinkage), int(float64(limits.BatchBytes)/shrinkage)
+	limits.MinResendsPerSecond /= shrinkage
+	for home := range protocol.Site(protocol.Sites) {
+		p := &client{world: c.World, limits: limits, swaps: map[*byte]*protocol.Swap{}}
+		p.sender = sender.New(limits, &p.counters, c.Rand)
+		for _, g := range gateways {
+			site := g.host.Node.Site
+			p.dial(g, sender.NewValidator(site == home), c.plan.oneWay[home][site])
+		}
+		c.After(c.Between(0, sender.TickInterval), p.tick)
+		clients = append(clients, p)
+	}
+	return clients
 }
 
-func newClient(w *world.World, home protocol.Site, oneWay [protocol.Sites]time.Duration, gateways []*gateway) *client {
-	c := &client{world: w, oneWay: oneWay, home: home, gateways: gateways, inFlight: make([][]*sending, len(gateways))}
-	w.After(w.Between(0, clientTick), c.tick)
-	return c
-}
-
-func (c *client) send(swap *protocol.Swap, heard func(*gateway, protocol.Answer)) {
-	c.ready = append(c.ready, &sending{swap: swap, heard: heard, born: c.world.Now()})
+// send keeps a payment until it has a final answer. It tells heard of every answer, and then done of that one.
+func (c *client) send(raw []byte, swap *protocol.Swap, heard func(*world.Host, protocol.Answer), done func()) {
+	c.swaps[&raw[0]] = swap
+	observe := func(r api.Result) { heard(c.from, protocol.Answer(slices.Index(reasons[:], r.Reason))) }
+	c.inbox = append(c.inbox, sender.NewPayment(raw, c.world.Now(), sender.Never, func(api.Result) { done() }, observe))
 }
 
 func (c *client) tick() {
-	now := c.world.Now()
-	c.world.After(clientTick, c.tick)
-	var live, homes []int
-	for i, g := range c.gateways {
-		silent := now-g.heardAt > silentAfter
-		c.inFlight[i] = slices.DeleteFunc(c.inFlight[i], func(s *sending) bool {
-			if silent && s.relied == g {
-				s.relied, c.ready = nil, append(c.ready, s)
-			}
-			return s.relied != g
-		})
-		if !silent {
-			live = append(live, i)
-		}
-		if !silent && g.host.Node.Site == c.home {
-			homes = append(homes, i)
-		}
-	}
-	c.earned = min(c.earned+leastRetryRate*clientTick.Seconds(), float64(len(c.refused)+1))
-	for len(live) > 0 && c.freeAt < now+clientTick {
-		var s *sending
-		switch {
-		case len(c.ready) > 0:
-			s, c.ready = c.ready[0], c.ready[1:]
-		case len(c.refused) > 0 && c.earned >= 1:
-			s, c.refused, c.earned = c.refused[0], c.refused[1:], c.earned-1
-		default:
-			return
-		}
-		if s.copies == 0 && len(homes) > 0 {
-			c.transmit(s, pick(c.world.Rand, homes...))
-		} else if !s.settled {
-			c.transmit(s, pick(c.world.Rand, live...))
-		}
-	}
+	c.sender.Accept(c.inbox)
+	c.inbox = nil
+	c.sender.Tick(c.world.Now())
+	c.world.After(sender.TickInterval, c.tick)
 }
 
-func (c *client) transmit(s *sending, to int) {
-	w, g, sentAt := c.world, c.gateways[to], c.world.Now()
-	c.freeAt = max(c.freeAt, sentAt)
-	if c.uplinkRate > 0 {
-		c.freeAt += time.Duration(float64(time.Second) / c.uplinkRate)
-	}
-	s.relied, s.copies, c.copies, c.inFlight[to] = g, s.copies+1, c.copies+1, append(c.inFlight[to], s)
-	number, oneWay := s.copies, c.oneWay[g.host.Node.Site]
-	w.After(c.freeAt-sentAt+oneWay, func() {
-		g.push(s.swap, func(a protocol.Answer) {
-			w.After(oneWay, func() {
-				s.heard(g, a)
-				c.answered(s, a, s.relied == g && s.copies == number, w.Now()-sentAt)
-			})
+// dial makes a call, which takes three round trips to open.
+func (c *client) dial(g *gateway, v *sender.Validator, oneWay time.Duration) {
+	g.whenRunning(func() {
+		call := &submitCall{client: c, gateway: g, validator: v, process: g.host.Process(), oneWay: oneWay}
+		call.stream = sender.NewStream(call, g.host.Node.Site.String(), v)
+		c.world.After(5*oneWay, func() {
+			c.calls, g.calls = append(c.calls, call), append(g.calls, call)
+			call.respond()
 		})
 	})
 }
 
-func (c *client) answered(s *sending, a protocol.Answer, relied bool, wait time.Duration) {
-	switch {
-	case s.settled:
-	case a.Final():
-		s.settled, s.relied, c.earned = true, nil, c.earned+0.25
-		if s.refusals > 0 && wait < quickAnswer {
-			c.earned += 1.25
+func (c *client) redial(ended *submitCall) {
+	c.calls = slices.DeleteFunc(c.calls, func(other *submitCall) bool { return other == ended })
+	c.sender.Handle(c.world.Now(), sender.Event{Ended: ended.stream})
+	c.world.After(c.world.Between(50*time.Millisecond, time.Second), func() { c.dial(ended.gateway, ended.validator, ended.oneWay) })
+}
+
+func (c *client) hear(call *submitCall, response *api.SubmitStreamResponse) {
+	now := c.world.Now()
+	call.stream.Heard(now)
+	if !call.opened {
+		call.opened = true
+		c.sender.Handle(now, sender.Event{Opened: call.stream})
+	}
+	c.from = call.gateway.host
+	c.sender.Handle(now, sender.Event{From: call.stream, Response: response})
+}
+
+// transmit puts batches on the link while it is free.
+func (c *client) transmit() {
+	for idle := 0; !c.transmitting && idle < len(c.calls); {
+		c.turn, idle = c.turn+1, idle+1
+		call := c.calls[c.turn%len(c.calls)]
+		if len(call.unsent) == 0 {
+			continue
 		}
-	case relied && a == protocol.Unavailable && s.refusals == 0: // the trouble may be that validator's alone
-		s.relied, s.refusals, c.ready = nil, 1, append(c.ready, s)
-	case relied:
-		s.relied, s.refusals = nil, s.refusals+1
-		at, _ := slices.BinarySearchFunc(c.refused, s.born, func(other *sending, born time.Duration) int { return cmp.Compare(other.born, born) })
-		c.refused = slices.Insert(c.refused, at, s)
+		batch, takes := call.unsent[0], time.Duration(0)
+		call.unsent, c.carried, idle = call.unsent[1:], c.carried+sizeOf(batch), 0
+		if c.bytesPerSecond > 0 {
+			c.transmitting, takes = true, times(time.Second, float64(sizeOf(batch))/c.bytesPerSecond)
+			c.world.After(takes, func() { c.transmitting = false; c.transmit() })
+		}
+		c.world.After(takes+call.oneWay, func() { call.unread = append(call.unread, batch); call.read() })
 	}
 }

@@ -1,71 +1,122 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
+	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/internal/base/pace"
 	"kestrel.example/kestrel/internal/lab/world"
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/internal/protocol/env"
 	"kestrel.example/kestrel/internal/validator/dispatch"
-	"kestrel.example/kestrel/internal/validator/overload"
 )
 
-// A gateway stands in for a validator's. It gathers payments into batches, takes time to
-// verify them, and refuses those that the dispatcher has no room for or that have waited too long.
-type gateway struct {
-	world   *world.World
-	shards  int
-	host    *world.Host
-	rate    float64       // payments that it can verify in a second
-	process env.Process   // whose queue this is
-	heardAt time.Duration // when it last ran, and so sent its callers a heartbeat
-	queue   []job
+const (
+	// shortQueue is a wait at a gateway that is not worth shortening by refusals.
+	shortQueue = 40 * time.Millisecond
+	// heartbeatTime leaves a margin below what the API promises, as the real gateway does.
+	heartbeatTime = api.HeartbeatInterval * 4 / 5
+)
+
+var reasons = [...]api.Reason{
+	protocol.Confirmed: api.Reason_REASON_SETTLED, protocol.InputAbsent: api.Reason_REASON_INPUT_ABSENT,
+	protocol.Expired: api.Reason_REASON_EXPIRED, protocol.Pruned: api.Reason_REASON_TOO_OLD_TO_SAY,
+	protocol.Undecided: api.Reason_REASON_UNDECIDED, protocol.TooEarly: api.Reason_REASON_TOO_EARLY,
+	protocol.Overloaded: api.Reason_REASON_OVERLOADED, protocol.Unavailable: api.Reason_REASON_UNAVAILABLE,
+	protocol.ShardStalled: api.Reason_REASON_SHARD_STALLED, protocol.ShardFull: api.Reason_REASON_SHARD_FULL,
 }
 
+// A gateway stands in for a validator's, whose queue is bound up with goroutines and HTTP. It takes payments
+// from its calls in turn, gathers them into batches, and takes time to verify them. It refuses payments by
+// the real rules: those of package overload for each call's queue, and the dispatcher's for each coordinator.
+type gateway struct {
+	world  *world.World
+	host   *world.Host
+	shards int
+	rate   float64 // payments that it can verify in a second
+	calls  []*submitCall
+	turn   int
+}
+
+// A job is one copy of a payment that waits at a gateway.
 type job struct {
 	swap    *protocol.Swap
+	number  uint64 // in its call
 	arrived time.Duration
-	answer  func(protocol.Answer)
 }
 
 func newGateway(w *world.World, host *world.Host, layout protocol.Layout, rate float64) *gateway {
-	g := &gateway{world: w, shards: layout.Shards, host: host, rate: rate}
+	g := &gateway{world: w, host: host, shards: layout.Shards, rate: rate}
 	w.After(0, g.work)
+	w.After(0, g.beat)
 	return g
 }
 
-func (g *gateway) push(swap *protocol.Swap, answer func(protocol.Answer)) {
-	g.queue = append(g.queue, job{swap, g.world.Now(), answer})
+func (g *gateway) running() bool { return g.host.Up() && !g.host.Paused() }
+
+// whenRunning waits for the host to be neither down nor paused.
+func (g *gateway) whenRunning(f func()) {
+	if g.running() {
+		f()
+	} else {
+		g.world.After(shortQueue/8, func() { g.whenRunning(f) })
+	}
+}
+
+func (g *gateway) beat() {
+	g.whenRunning(func() {
+		for _, c := range slices.Clone(g.calls) {
+			c.respond()
+		}
+		g.world.After(heartbeatTime, g.beat)
+	})
 }
 
 // work closes one batch, and comes back for the next.
 func (g *gateway) work() {
-	now := g.world.Now()
-	interval, _ := pace.BatchIntervals(g.shards)
-	if g.process != g.host.Process() || !g.host.Up() {
-		g.process, g.queue = g.host.Process(), nil
-	}
-	if !g.host.Up() || g.host.Paused() {
-		g.world.After(time.Millisecond, g.work)
+	g.whenRunning(func() {
+		d := g.host.Process().(*dispatch.Dispatcher)
+		interval, _ := pace.BatchIntervals(g.shards)
+		for _, c := range slices.Clone(g.calls) {
+			c.read()
+			shedLate(c, g.world.Now())
+		}
+		g.submit(d, int(g.rate*interval.Seconds())+1)
+		g.world.After(interval+d.Postponement(), g.work)
+	})
+}
+
+func shedLate(c *submitCall, now time.Duration) {
+	if len(c.jobs) == 0 {
 		return
 	}
-	g.heardAt = now
-	d := g.process.(*dispatch.Dispatcher)
+	c.limit.Watch(now, len(c.jobs), shortQueue)
+	for limit, _ := c.limit.Wait(); len(c.jobs) > 0 && now-c.jobs[0].arrived > limit; {
+		c.answer(c.pop(now).number, protocol.Overloaded)
+	}
+}
+
+// submit verifies up to so many payments, and hands them to the dispatcher.
+func (g *gateway) submit(d *dispatch.Dispatcher, most int) {
 	var swaps []protocol.Swap
-	var jobs []job
-	for ; len(g.queue) > 0 && float64(len(jobs)) < g.rate*interval.Seconds(); g.queue = g.queue[1:] {
-		j := g.queue[0]
+	var replies []func(protocol.Answer)
+	for idle := 0; len(swaps) < most && idle < len(g.calls); {
+		g.turn, idle = g.turn+1, idle+1
+		c := g.calls[g.turn%len(g.calls)]
+		if len(c.jobs) == 0 {
+			continue
+		}
+		idle = 0
+		j := c.pop(g.world.Now())
 		if refusal := d.EarlyRefusal(j.swap); refusal != 0 {
-			j.answer(refusal)
-		} else if now-j.arrived > overload.LongestWait || g.world.Chance(d.Shed(&j.swap.Ref)) {
-			j.answer(protocol.Overloaded)
+			c.answer(j.number, refusal)
+		} else if g.world.Chance(d.Shed(&j.swap.Ref)) {
+			c.answer(j.number, protocol.Overloaded)
 		} else {
-			swaps, jobs = append(swaps, *j.swap), append(jobs, j)
+			swaps, replies = append(swaps, *j.swap), append(replies, func(a protocol.Answer) { c.answer(j.number, a) })
 		}
 	}
-	if len(jobs) > 0 {
-		g.host.Do(func() { d.Submit(swaps, func(i int, a protocol.Answer) { jobs[i].answer(a) }, nil) })
+	if len(swaps) > 0 {
+		g.host.Do(func() { d.Submit(swaps, func(i int, a protocol.Answer) { replies[i](a) }, nil) })
 	}
-	g.world.After(interval+d.Postponement(), g.work)
 }

@@ -24,11 +24,11 @@ const (
 // It is the [workload.Cluster] of its run, and leaves all other requests to a [provider].
 type load struct {
 	workload.Cluster
-	run      *run
-	provider *provider
-	rate     float64 // payments a second
-	clients  []*client
-	stopped  bool
+	run          *run
+	provider     *provider
+	rate         float64 // payments a second
+	paymentBytes int
+	stopped      bool
 
 	open        []*wait // in the order in which they came due; the first has not ended
 	parent      *wait   // the latest payment that waited for no other
@@ -47,18 +47,11 @@ type wait struct {
 	children int
 }
 
-// newLoad makes the traffic of a run. Its validators together can verify so many payments a second.
-func newLoad(p *provider, verified float64) *load {
+// newLoad makes the traffic of a run.
+func newLoad(p *provider) *load {
 	r := p.run
 	l := &load{Cluster: p, run: r, provider: p}
 	r.traffic = newTraffic(r, l, rememberedPayments)
-	var gateways []*gateway
-	for _, v := range r.cluster.validators {
-		gateways = append(gateways, newGateway(r.World, v, r.plan.layout, verified/float64(len(r.cluster.validators))))
-	}
-	for site := range protocol.Site(protocol.Sites) {
-		l.clients = append(l.clients, newClient(r.World, site, r.plan.oneWay[site], gateways))
-	}
 	return l
 }
 
@@ -122,8 +115,8 @@ func (l *load) longestWait() time.Duration { return max(l.longest, l.run.Now()-l
 
 // limitUplinks lets each provider send only a multiple of its usual traffic.
 func (l *load) limitUplinks(factor float64) {
-	for _, c := range l.clients {
-		c.uplinkRate = factor * l.rate / float64(len(l.clients))
+	for _, c := range l.provider.clients {
+		c.bytesPerSecond = factor * l.rate * float64(l.paymentBytes) / float64(len(l.provider.clients))
 	}
 }
 
@@ -139,13 +132,6 @@ func (l *load) Submit(from workload.Caller, p *workload.Payment, deadline time.T
 		swap = protocol.Swap{Ref: s.Ref, Inputs: slices.Clone(s.Inputs), Outputs: slices.Clone(s.Outputs)}
 		return false
 	})
-	ended := false
-	pick(l.run.Rand, l.clients...).send(&swap, func(g *gateway, a protocol.Answer) {
-		answer := l.provider.translate(p, g.host, a)
-		heard(answer)
-		if answer != check.TryAgain && !ended {
-			ended = true
-			done(answer)
-		}
-	})
+	l.paymentBytes = max(l.paymentBytes, len(p.Raw))
+	l.provider.sendByClient(from, p, &swap, heard, done)
 }

@@ -27,6 +27,9 @@ type plan struct {
 
 	// ratedRate is the payments a second for which the cluster is sized, or zero for production's.
 	ratedRate int
+	// If verifiedRate is set, payments go by real clients, to validators that together can verify
+	// so many in a second. The clients' limits are production's, divided by shrinkage.
+	verifiedRate, shrinkage float64
 
 	// The limits are far below production's, so that a few seconds hold
 	// checkpoints, transfers, sealing, stalls and overload.
@@ -86,6 +89,9 @@ func drawPlan(w *world.World, needsMap bool) plan {
 		p.changes, p.spareShards, p.spareCoordinators = spread(r, 2, 12), pick(r, 0, 1, 1, 2), pick(r, 0, 1, 1, 2)
 	} else if needsMap || w.Chance(0.5) { // its jobs take longer
 		p.realMap, p.changes, p.faultTime = true, spread(r, 4, 25), p.faultTime+4*time.Second
+	}
+	if w.Chance(0.3) {
+		p.verifiedRate, p.shrinkage = float64(spread(r, 2000, 50_000)), float64(spread(r, 1, 100))
 	}
 	p.drawDistances(w)
 	p.drawLimits(w)

@@ -18,11 +18,12 @@ import (
 // resendAfter is how long a provider waits before it tries the next site.
 const resendAfter = 600 * time.Millisecond
 
-// A provider is the [workload.Cluster] of a run. It stands in for the client and the
+// A provider is the [workload.Cluster] of a run. Except where it has real clients, it stands in for those and the
 // gateway. It sits right beside every validator, so that no delay blurs the history.
 // All runs on one goroutine, so it can pass on even the answers that come after a timeout.
 type provider struct {
 	*run
+	clients   []*client // by site, if the run has real ones; they send the payments that have no deadline
 	checker   *verify.Checker
 	confirmed map[*workload.Payment]bool
 	swaps     map[*workload.Payment]*protocol.Swap // nil if the bytes are invalid
@@ -30,7 +31,14 @@ type provider struct {
 
 func newProvider(r *run) *provider {
 	g := r.genesis
-	return &provider{r, verify.NewChecker(g.network, g.issuer, g.keys), map[*workload.Payment]bool{}, map[*workload.Payment]*protocol.Swap{}}
+	p := &provider{
+		run: r, checker: verify.NewChecker(g.network, g.issuer, g.keys),
+		confirmed: map[*workload.Payment]bool{}, swaps: map[*workload.Payment]*protocol.Swap{},
+	}
+	if r.plan.verifiedRate > 0 {
+		p.clients = newClients(r.cluster, r.plan.verifiedRate, r.plan.shrinkage)
+	}
+	return p
 }
 
 func (p *provider) Now() time.Time { return p.wall() }
@@ -111,7 +119,7 @@ func (p *provider) Submit(from workload.Caller, payment *workload.Payment, deadl
 	for _, m := range p.cluster.badMemories {
 		m.beforeUse(swap.Inputs)
 	}
-	ended := func() {
+	ended := func(outcome check.Answer) {
 		for _, m := range p.cluster.badMemories {
 			if outcome != check.TryAgain {
 				m.afterOutcome(p, payment, swap.Tag)
@@ -119,7 +127,11 @@ func (p *provider) Submit(from workload.Caller, payment *workload.Payment, deadl
 		}
 		done(outcome)
 	}
-	giveUp := p.inTurn(from, math.MaxInt, ended, func(v *world.Host, end func()) {
+	if p.clients != nil && deadline.IsZero() {
+		p.sendByClient(from, payment, swap, heard, ended)
+		return
+	}
+	giveUp := p.inTurn(from, math.MaxInt, func() { ended(outcome) }, func(v *world.Host, end func()) {
 		p.tracef("payment %d goes to %s", payment.ID, v.Node)
 		call(p, v, 1,
 			func(d *dispatch.Dispatcher, reply func(int, protocol.Answer)) {
@@ -135,6 +147,17 @@ func (p *provider) Submit(from workload.Caller, payment *workload.Payment, deadl
 	if !deadline.IsZero() {
 		p.After(max(deadline.Sub(p.wall()), 0), giveUp)
 	}
+}
+
+func (p *provider) sendByClient(from workload.Caller, payment *workload.Payment, swap *protocol.Swap, heard, done func(check.Answer)) {
+	c, latest := pick(p.Rand, p.clients...), check.TryAgain
+	if from >= 0 {
+		c = p.clients[from%protocol.Sites]
+	}
+	c.send(payment.Raw, swap, func(v *world.Host, a protocol.Answer) {
+		latest = p.translate(payment, v, a)
+		heard(latest)
+	}, func() { done(latest) })
 }
 
 func (p *provider) Ask(from workload.Caller, payment *workload.Payment, heard func(check.Answer), done func()) {

@@ -81,7 +81,7 @@ func newRecovery(r *run) *recovery {
 	p.coins = coinsPerPayment * c.mostWaiting()
 	r.found(p, p.window)
 	c.capacity.impose(r.cluster)
-	c.load = newLoad(newProvider(r), c.capacity.validators)
+	c.load = newLoad(newProvider(r))
 	c.timeline = newTimeline(c.load)
 	return c
 }

@@ -30,7 +30,7 @@ func TestALoadBeyondTheCapacityLeavesABacklog(t *testing.T) {
 		p.coins = 20_000
 		r.found(p, p.window)
 		c.impose(r.cluster)
-		l := newLoad(newProvider(r), c.validators)
+		l := newLoad(newProvider(r))
 		r.cluster.start()
 		r.Run(p.warmUp)
 		l.start(0.8 * c.rate)

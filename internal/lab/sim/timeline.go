@@ -52,8 +52,8 @@ func (t *timeline) totals() (all totals) {
 		all.evictions, all.elections = all.evictions+len(log.endedTerms[evictionMessage]), all.elections+len(log.leaders)
 		all.stepDowns, all.handOvers = all.stepDowns+len(log.endedTerms[stepDownMessage]), all.handOvers+len(log.endedTerms[handOverMessage])
 	}
-	for _, client := range t.load.clients {
-		all.copies += client.copies
+	for _, client := range t.load.provider.clients {
+		all.copies += int(client.counters.Copies.Load())
 	}
 	for _, uplink := range c.uplinks {
 		all.siteBytes = append(all.siteBytes, uplink.Carried)
