@@ -3,6 +3,7 @@ package wallet_test
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
@@ -228,6 +229,20 @@ func TestPageThatIsItsOwnChildIsAnError(t *testing.T) {
 	}
 }
 
+// Searches still work if a branch's first key is made lower, but bbolt's next write to that child would list it twice.
+func TestBranchKeyThatIsTooLowIsAnError(t *testing.T) {
+	h := newHistory(t, false)
+	var root int
+	db := must(bolt.Open(h.path, 0o600, nil))
+	db.View(func(tx *bolt.Tx) error { root = int(tx.Bucket([]byte("data")).Root()); return nil })
+	check(db.Close())
+	const firstElement = 16
+	firstKey := firstElement + binary.NativeEndian.Uint32(h.files[h.path][root*os.Getpagesize()+firstElement:])
+	if !h.judge(t, h.path, harm{kind: 1, page: uint16(root), offset: uint16(firstKey), bytes: []byte("0")}) {
+		t.Error("it was not noticed")
+	}
+}
+
 // rowsOf returns the sealed rows of a store, which may be open.
 func rowsOf(t *testing.T, content []byte) map[string][]byte {
 	rows, path := map[string][]byte{}, filepath.Join(t.TempDir(), "copy")
@@ -374,6 +389,11 @@ func TestSalvageAndTheReceiptsRecoverEverythingAfterOneLostPage(t *testing.T) {
 }
 
 func TestSalvageTakesWhatFollowsABadRecord(t *testing.T) {
+	salvageAfterBadRecords(t, false, 3)
+	salvageAfterBadRecords(t, true, 4)
+}
+
+func salvageAfterBadRecords(t *testing.T, spareToo bool, wantLost uint64) {
 	l, w := newLedger(), mirrored(t)
 	receipts := l.give(w.Address(), 50, 10)
 	for _, r := range receipts {
@@ -384,9 +404,12 @@ func TestSalvageTakesWhatFollowsABadRecord(t *testing.T) {
 	check(w.Close())
 	db := must(bolt.Open(copyOf(t, mirror), 0o600, nil))
 	db.View(func(tx *bolt.Tx) error {
-		for _, number := range []byte{1, 2, 30, 52} { // its network, a coin that is spent, one that is not, and the payment's saving
+		for _, number := range []byte{1, 2, 30, 52} { // its network, a coin that is spent, one that is not, and the payment's saving, which has a spare
 			record := tx.Bucket([]byte("log")).Get([]byte{7: number})
 			overwrite(mirror, record, make([]byte, len(record)))
+		}
+		if spare := tx.Bucket([]byte("spare")).Get([]byte{7: 52, 8: 0}); spareToo {
+			overwrite(mirror, spare, make([]byte, len(spare)))
 		}
 		return nil
 	})
@@ -397,7 +420,7 @@ func TestSalvageTakesWhatFollowsABadRecord(t *testing.T) {
 
 	s, lost, err := wallet.Salvage(path, phrase, mirror, network, issuer, wallet.Options{Mirror: mirror + ".new"})
 	w = adopt(t, path, must(s, err))
-	if b := must(w.Balance()); lost != 4 || b.Spendable != 465 || b.Stale != wallet.Salvaged {
+	if b := must(w.Balance()); lost != wantLost || b.Spendable != 465 || b.Stale != wallet.Salvaged {
 		t.Errorf("%d records are lost, and it has %+v", lost, b)
 	}
 	for _, r := range receipts {
