@@ -162,7 +162,8 @@ func (k *keeper) gather(nodes map[protocol.Node]clustermap.Endpoint, within time
 			continue
 		}
 		r.After(r.Between(0, within), func() {
-			if n.Up() && !n.Paused() && !n.leftFaulty {
+			// A site that has been given up is taken to be out of reach, unless it is well enough to lead.
+			if n.Up() && !n.Paused() && (!n.leftFaulty || n.leads()) {
 				*reports = append(*reports, n.local.report())
 			}
 		})
