@@ -29,24 +29,24 @@ type client struct {
 	turn           int
 }
 
-// newClients gives each site a provider, and each validator a gateway. The validators
-// together can verify so many payments a second. The clients' limits shrink by a factor.
-func newClients(c *cluster, verified, shrinkage float64) (clients []*client) {
+// newClients gives each site a provider, and each validator a gateway.
+func newClients(w *world.World, validators []*world.Host, plan *plan) (clients []*client) {
+	verified, shrinkage := plan.verifiedRate, plan.shrinkage
 	var gateways []*gateway
-	for _, v := range c.validators {
-		gateways = append(gateways, newGateway(c.World, v, c.plan.layout, verified/float64(len(c.validators))))
+	for _, v := range validators {
+		gateways = append(gateways, newGateway(w, v, plan.layout, verified/float64(len(validators))))
 	}
 	limits := sender.DefaultLimits
 	limits.BatchPayments, limits.BatchBytes = int(float64(limits.BatchPayments)/shrinkage), int(float64(limits.BatchBytes)/shrinkage)
 	limits.MinResendsPerSecond /= shrinkage
 	for home := range protocol.Site(protocol.Sites) {
-		p := &client{world: c.World, limits: limits, swaps: map[*byte]*protocol.Swap{}}
-		p.sender = sender.New(limits, &p.counters, c.Rand)
+		p := &client{world: w, limits: limits, swaps: map[*byte]*protocol.Swap{}}
+		p.sender = sender.New(limits, &p.counters, w.Rand)
 		for _, g := range gateways {
 			site := g.host.Node.Site
-			p.dial(g, sender.NewValidator(site == home), c.plan.oneWay[home][site])
+			p.dial(g, sender.NewValidator(site == home), plan.oneWay[home][site])
 		}
-		c.After(c.Between(0, sender.TickInterval), p.tick)
+		w.After(w.Between(0, sender.TickInterval), p.tick)
 		clients = append(clients, p)
 	}
 	return clients

@@ -36,7 +36,7 @@ func newProvider(r *run) *provider {
 		confirmed: map[*workload.Payment]bool{}, swaps: map[*workload.Payment]*protocol.Swap{},
 	}
 	if r.plan.verifiedRate > 0 {
-		p.clients = newClients(r.cluster, r.plan.verifiedRate, r.plan.shrinkage)
+		p.clients = newClients(r.World, r.cluster.validators, &r.plan)
 	}
 	return p
 }
