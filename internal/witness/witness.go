@@ -250,6 +250,7 @@ func (r *Record) Step(now time.Duration) (wake time.Duration) {
 	if len(l.actions) > 0 {
 		l.waited = now - l.actions[0].since
 	}
+	r.out.Unwitnessed = l.waited
 	for i := 0; i < len(l.questions) && l.questions[i].entry <= r.state.Entries && l.quickest != 0; i++ {
 		q := &l.questions[i]
 		if q.lateAt == 0 {

@@ -14,6 +14,8 @@ import (
 const (
 	// shortQueue is a wait at a gateway that is not worth shortening by refusals.
 	shortQueue = 40 * time.Millisecond
+	// A client is believed about a payment's age as far as the real gateway believes it.
+	maxAge, ageStep = time.Second, time.Second / 8
 	// heartbeatTime leaves a margin below what the API promises, as the real gateway does.
 	heartbeatTime = api.HeartbeatInterval * 4 / 5
 )
@@ -43,6 +45,7 @@ type job struct {
 	swap    *protocol.Swap
 	number  uint64 // in its call
 	arrived time.Duration
+	age     time.Duration // that its client is believed to have kept it
 }
 
 func newGateway(w *world.World, host *world.Host, layout protocol.Layout, rate float64) *gateway {
@@ -98,9 +101,11 @@ func shedLate(c *submitCall, now time.Duration) {
 
 // submit verifies up to so many payments, and hands them to the dispatcher.
 func (g *gateway) submit(d *dispatch.Dispatcher, most int) {
-	var swaps []protocol.Swap
-	var replies []func(protocol.Answer)
-	for idle := 0; len(swaps) < most && idle < len(g.calls); {
+	var byAge [maxAge/ageStep + 1]struct {
+		swaps   []protocol.Swap
+		replies []func(protocol.Answer)
+	}
+	for idle := 0; most > 0 && idle < len(g.calls); {
 		g.turn, idle = g.turn+1, idle+1
 		c := g.calls[g.turn%len(g.calls)]
 		if len(c.jobs) == 0 {
@@ -113,10 +118,16 @@ func (g *gateway) submit(d *dispatch.Dispatcher, most int) {
 		} else if g.world.Chance(d.Shed(&j.swap.Ref)) {
 			c.answer(j.number, protocol.Overloaded)
 		} else {
-			swaps, replies = append(swaps, *j.swap), append(replies, func(a protocol.Answer) { c.answer(j.number, a) })
+			b := &byAge[j.age/ageStep]
+			b.swaps, b.replies = append(b.swaps, *j.swap), append(b.replies, func(a protocol.Answer) { c.answer(j.number, a) })
+			most--
 		}
 	}
-	if len(swaps) > 0 {
-		g.host.Do(func() { d.Submit(swaps, func(i int, a protocol.Answer) { replies[i](a) }, nil) })
+	for steps, b := range slices.Backward(byAge[:]) {
+		if len(b.swaps) > 0 {
+			g.host.Do(func() {
+				d.SubmitOld(b.swaps, time.Duration(steps)*ageStep, func(i int, a protocol.Answer) { b.replies[i](a) }, nil)
+			})
+		}
 	}
 }

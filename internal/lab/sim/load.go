@@ -29,6 +29,8 @@ type load struct {
 	rate         float64 // payments a second
 	paymentBytes int
 	stopped      bool
+	// settled, if set, is told of each payment as it gets its final answer.
+	settled func(swap *protocol.Swap, wait time.Duration)
 
 	open        []*wait // in the order in which they came due; the first has not ended
 	parent      *wait   // the latest payment that waited for no other
@@ -133,5 +135,11 @@ func (l *load) Submit(from workload.Caller, p *workload.Payment, deadline time.T
 		return false
 	})
 	l.paymentBytes = max(l.paymentBytes, len(p.Raw))
-	l.provider.sendByClient(from, p, &swap, heard, done)
+	sentAt := l.run.Now()
+	l.provider.sendByClient(from, p, &swap, heard, func(answer check.Answer) {
+		if l.settled != nil {
+			l.settled(&swap, l.run.Now()-sentAt)
+		}
+		done(answer)
+	})
 }

@@ -79,8 +79,9 @@ func (c *submitCall) read() {
 	for ; len(c.unread) > 0 && c.live(); c.unread = c.unread[1:] {
 		batch := c.unread[0]
 		c.batches, c.bytes = c.batches-1, c.bytes-sizeOf(batch)
+		age := min(time.Duration(batch.AgeMs)*time.Millisecond, maxAge).Truncate(ageStep)
 		for _, raw := range batch.Payments {
-			c.jobs = append(c.jobs, job{c.client.swaps[&raw[0]], c.response.Received, c.client.world.Now()})
+			c.jobs = append(c.jobs, job{c.client.swaps[&raw[0]], c.response.Received, c.client.world.Now(), age})
 			c.response.Received++
 		}
 	}

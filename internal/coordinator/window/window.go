@@ -1,0 +1,291 @@
+// Package window decides when a coordinator's leader starts each payment, so that queues stand
+// in front of the logs and never inside them. A commit then takes about as long in a burst as in
+// calm, and load cannot make a sound leader look slow. The package reads no clock, and what it
+// decides is only advice: a mistake costs time, and never changes an outcome.
+//
+// A path is the coordinator's own log, or one shard. A payment takes the log's path and those of
+// its shards. Payments start oldest first, passing any that have to wait, in one of two ways:
+//
+//  1. The usual load never waits, until a path has a second of it in flight. So pauses at different shards do
+//     not add up, a longer round trip is no reason to hold back, and a leader that cannot carry the usual load
+//     does fall behind, for which its followers replace it. Beside a backlog this holds for only half of
+//     the usual load, since taking in a burst or a predecessor's work may leave any leader short.
+//  2. More than the usual load starts while all its paths have room in their windows (path.go).
+package window
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+	"time"
+)
+
+const (
+	// queueTime is how long work may queue inside a path. It is a third of the lateness
+	// that a leader is allowed, and the other times of this package follow from it.
+	queueTime = 50 * time.Millisecond
+	// An epoch is the unit in which a path remembers and forgets its measurements.
+	epoch = 20 * queueTime
+	// longQueue is a little more of the usual load than a pause of one node leaves waiting. More is a backlog.
+	longQueue = 6 * queueTime
+	// mostAhead is how much of the usual load a path may have in flight beyond its window.
+	mostAhead = epoch
+	// usualMemory is about the time over which the usual load is averaged.
+	usualMemory = 2 * epoch
+)
+
+// Paths is a set of paths. Shards whose numbers are 63 apart count as one path.
+type Paths uint64
+
+// Log is the path through the coordinator's own log.
+const Log Paths = 1
+
+// Shard returns the path to a shard.
+func Shard(number uint16) Paths { return 2 << (number % 63) }
+
+// A Config sizes a [Queue].
+type Config struct {
+	LeastBytes     int // the size of a window that has measured nothing
+	RatedPerSecond int // bytes that count as usual however quiet it has been; may be 0
+}
+
+// A Queue holds the payments that have yet to start. They are of type T.
+type Queue[T any] struct {
+	config  Config
+	parcels []parcel[T] // oldest first
+	bytes   int         // in those
+	paths   []path      // by their bits in [Paths]
+
+	usual     float64 // bytes a second
+	mostUsual float64 // as it was before the present backlog, which is not usual
+	credit    float64 // bytes of the usual load that may start now
+
+	takenAt, backlogAt, ratedUntil time.Duration
+	left                           int // bytes that the last Take left waiting
+}
+
+// A parcel is payments that were added together.
+type parcel[T any] struct {
+	since    time.Duration
+	payments []Payment[T]
+}
+
+// A Payment is what a [Queue] needs to know of one.
+type Payment[T any] struct {
+	Item  T
+	Bytes int
+	Paths Paths // of its shards
+}
+
+// New returns a new leader's queue, given what its predecessor's [Queue.Usual] was.
+func New[T any](cfg Config, now time.Duration, usual int) *Queue[T] {
+	return &Queue[T]{config: cfg, usual: float64(usual), mostUsual: float64(usual), takenAt: now, backlogAt: now}
+}
+
+// Usual returns the usual load, in bytes a second.
+func (q *Queue[T]) Usual() int { return int(q.usual) }
+
+// Empty reports whether no payment is in the queue.
+func (q *Queue[T]) Empty() bool { return len(q.parcels) == 0 }
+
+// Holding reports whether the last [Queue.Take] left payments waiting for room.
+func (q *Queue[T]) Holding() bool { return q.left > 0 }
+
+// Backlog returns the age of the oldest payment, if the last [Queue.Take] left any waiting.
+func (q *Queue[T]) Backlog(now time.Duration) time.Duration {
+	if q.left == 0 || q.Empty() {
+		return 0
+	}
+	return now - q.parcels[0].since
+}
+
+// Supplied reports whether the queue holds enough to keep the windows full until more can be asked for.
+func (q *Queue[T]) Supplied() bool {
+	return q.left > 2*q.path(Log).size(q.config.LeastBytes)
+}
+
+// Add queues payments that have waited since the given time. It keeps the slice.
+func (q *Queue[T]) Add(since time.Duration, payments []Payment[T]) {
+	if len(payments) == 0 {
+		return
+	}
+	for _, p := range payments {
+		q.bytes += p.Bytes
+	}
+	at := len(q.parcels)
+	for at > 0 && q.parcels[at-1].since > since {
+		at--
+	}
+	q.parcels = slices.Insert(q.parcels, at, parcel[T]{since, payments})
+}
+
+// AddFirst queues payments ahead of all others.
+func (q *Queue[T]) AddFirst(now time.Duration, payments []Payment[T]) {
+	if !q.Empty() {
+		now = q.parcels[0].since - 1
+	}
+	q.Add(now, payments)
+}
+
+// Remove drops the payments for which unwanted holds.
+func (q *Queue[T]) Remove(unwanted func(T) bool) {
+	q.sweep(func() bool { return true }, func(p Payment[T]) bool { return unwanted(p.Item) })
+}
+
+// sweep offers payments to take, oldest first, for as long as more holds. It removes those that are taken.
+func (q *Queue[T]) sweep(more func() bool, take func(Payment[T]) bool) {
+	for i := 0; i < len(q.parcels) && more(); i++ {
+		q.parcels[i].payments = slices.DeleteFunc(q.parcels[i].payments, func(p Payment[T]) bool {
+			taken := take(p)
+			if taken {
+				q.bytes -= p.Bytes
+			}
+			return taken
+		})
+	}
+	q.parcels = slices.DeleteFunc(q.parcels, func(p parcel[T]) bool { return len(p.payments) == 0 })
+}
+
+// Take removes the payments that may start now. The caller must [Queue.Launch] them. Wall is the
+// time of day, by which the coordinators that share a link let it drain together; see [Queue.dipping].
+func (q *Queue[T]) Take(now, wall time.Duration) (due []T) {
+	elapsed := now - q.takenAt
+	if q.left == 0 && now-q.backlogAt > usualMemory {
+		// A rating that is too high makes a backlog. It then lapses in a while, and a successor does not start with it.
+		q.ratedUntil = now + usualMemory
+	}
+	expected := q.usual
+	if now < q.ratedUntil {
+		expected = max(expected, float64(q.config.RatedPerSecond))
+	}
+	backlog := float64(q.left) > expected*longQueue.Seconds()
+	earned, dipping := expected*min(elapsed, longQueue).Seconds(), Paths(0)
+	if backlog {
+		earned, dipping = earned/2, q.dipping(now, wall)
+		q.backlogAt = now
+	}
+	trickle := max(int(q.path(Log).rate()*elapsed.Seconds()/8), 1)
+	// What is not used is kept only for the gaps between validators' batches.
+	q.credit = min(q.credit, expected*2*queueTime.Seconds()) + earned
+	inWindow := q.rooms(func(p *path) int { return p.limit(q.config.LeastBytes, elapsed) })
+	inReach := q.rooms(func(*path) int { return int(expected * mostAhead.Seconds()) })
+
+	started := 0
+	held := func(paths Paths) bool { return paths&dipping != 0 && trickle <= 0 }
+	more := func() bool { return !held(Log) && (inWindow.fits(Log) || q.credit > 0 && inReach.fits(Log)) }
+	q.sweep(more, func(p Payment[T]) bool {
+		paths := p.Paths | Log
+		switch {
+		case held(paths):
+			return false
+		case q.credit > 0 && inReach.fits(paths):
+			q.credit -= float64(p.Bytes)
+		case !inWindow.fits(paths):
+			return false
+		}
+		if paths&dipping != 0 {
+			trickle -= p.Bytes
+		}
+		inWindow.spend(paths, p.Bytes)
+		inReach.spend(paths, p.Bytes)
+		due, started = append(due, p.Item), started+p.Bytes
+		return true
+	})
+
+	q.takenAt, q.left = now, q.bytes
+	for full := inWindow.full; q.left > 0 && full != 0; full &= full - 1 {
+		q.path(full).heldAt = now
+	}
+	q.learnUsual(started, elapsed, backlog)
+	return due
+}
+
+// dipping returns the paths on which a backlog starts at only a trickle just now. A path that is kept full dips
+// at the start of each epoch. That empties our own queue, which would otherwise pass for part of the round trip,
+// and so grow without end. A dip lasts for most of a full window's round trip, so the longer a queue is, the more of it goes.
+func (q *Queue[T]) dipping(now, wall time.Duration) (paths Paths) {
+	for at := range q.paths {
+		if p := &q.paths[at]; p.held(now) && wall%epoch < min((p.base()+queueTime)*3/4, epoch/2) {
+			paths |= 1 << at
+		}
+	}
+	return paths
+}
+
+// learnUsual averages the load that has started. A backlog can only lower the average, so
+// a group that has become slower soon expects what it can deliver.
+func (q *Queue[T]) learnUsual(bytes int, elapsed time.Duration, backlog bool) {
+	q.usual = q.usual*math.Exp(-float64(elapsed)/float64(usualMemory)) + float64(bytes)/usualMemory.Seconds()
+	if backlog {
+		q.usual = min(q.usual, q.mostUsual)
+		return
+	}
+	q.mostUsual = q.usual
+}
+
+// path returns the lowest of a set of paths.
+func (q *Queue[T]) path(of Paths) *path {
+	at := bits.TrailingZeros64(uint64(of))
+	for at >= len(q.paths) {
+		q.paths = append(q.paths, q.newPath())
+	}
+	return &q.paths[at]
+}
+
+// newPath expects the usual load, and a round trip between three sites. A new leader's first flights are
+// held up by cold connections, so it would be wrong to go by those.
+func (q *Queue[T]) newPath() path {
+	return path{rates: [2]float64{q.usual}, trips: [2]time.Duration{3 * queueTime, 3 * queueTime}, epochAt: q.takenAt - epoch, countedAt: q.takenAt, heldAt: q.takenAt - epoch}
+}
+
+// rooms is how many more bytes each path may take, during one [Queue.Take].
+type rooms struct {
+	bytes [64]int
+	full  Paths
+}
+
+func (q *Queue[T]) rooms(limit func(*path) int) (r rooms) {
+	unused := limit(new(q.newPath()))
+	for at := range r.bytes {
+		r.bytes[at] = unused
+	}
+	for at := range q.paths {
+		p := &q.paths[at]
+		r.bytes[at] = limit(p)
+		r.spend(1<<at, p.flying)
+	}
+	return r
+}
+
+func (r *rooms) fits(paths Paths) bool { return paths&r.full == 0 }
+
+func (r *rooms) spend(paths Paths, bytes int) {
+	for ; paths != 0; paths &= paths - 1 {
+		at := bits.TrailingZeros64(uint64(paths))
+		r.bytes[at] -= bytes
+		if r.bytes[at] <= 0 {
+			r.full |= 1 << at
+		}
+	}
+}
+
+// A Flight is one batch on one path. The zero value is none.
+type Flight struct {
+	path         Paths
+	at           time.Duration
+	bytes, ahead int // ahead is all that was then in flight on the path, itself included
+}
+
+// Launch notes that a batch with so many bytes of payments has set out on one path.
+func (q *Queue[T]) Launch(now time.Duration, on Paths, bytes int) Flight {
+	p := q.path(on)
+	p.flying += bytes
+	return Flight{on, now, bytes, p.flying}
+}
+
+// Land notes that a flight is over: the log has committed it, or the shard has voted on it.
+func (q *Queue[T]) Land(now time.Duration, f Flight) {
+	if f.bytes > 0 {
+		q.path(f.path).land(now, f)
+	}
+}
