@@ -13,8 +13,8 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | the faults of `bench --local` and `kestrel-lab faults`, as root | made by a relay above TCP | made on real packets; a full link loses packets after 80 ms of queue | The relay hid a third of a failover's wait. `--relay` gives the old form. | Stricter: the same faults and figures, and TCP now meets real loss and cold windows; the old form remains as `--relay`. |
 | `bench --change X --fault Y` | both began at once, and a refused change passed | the fault begins once the change is accepted, and a refusal fails the run | The change was often refused, so the run tested only the fault. | Stricter: the fault now meets a change that is under way, and a refused change no longer passes. |
 | the chaos test's round of episodes | 30 episodes | the same, and those for recovery, so a seed gives another order | Issue 23. The episode for `one-port` failed in its first run, and is outside the round, behind the `findings` tag, until finding 39 is fixed. | As strict for a whole round: every old episode and limit is kept and four are added, though a run of fixed length now meets about an eighth fewer of the old ones. |
-| `TestFreshSeedsPass`, and the chaos tests' `mustPass` | a fresh seed | the same, unless `KESTREL_SEED` is set, as CI does from the hash of the tree | Issue 24. | As strict: the same number of seeds and the same checks; each tree still meets new seeds, and a failure can now be repeated rather than rerun away. |
-| the tests of `lab/attack`, `lab/chaos`, `cli/change_test.go` and `scale/hostile_test.go`; `TestDemoTwiceOnOneDirectory`, `TestTheLoadGoesOnUntilAFaultIsOver`, `TestAnEmptyClusterCanBeLoadedTwice`, `TestShuffle`, `TestNoReplicasFrameWithAnExtremeNumberStopsItsGroup`, `TestNoFrameWithExtremeNumbersStopsPaymentsOrAudits`, `TestTornCommitsLoseNoCoin`, `TestADivergedReplicaIsNoSource`, `TestFetchingTakesOnlyWhatLiveTrafficLeaves`, `TestSwapAtTheVoteAgainstAModel` | run by `go test ./...` | unchanged, behind the tag `long`, and run by CI with the race detector where they were before | `go test ./...` took 13 minutes on two busy cores, and 16 GB. The two tests of `attack/bitflip_test.go` run without the detector, since they search their nodes' memory, and the detector's own would be in the way. | As strict in CI: the tests are moved unchanged and run with the race detector wherever they did; plain `go test ./...` no longer runs them, so only `.ci/run` shows that they pass. |
+| `TestFreshSeedsPass`, the chaos tests' `mustPass`, and `chaos/longmove_test.go` | a fresh seed | the same, unless `KESTREL_SEED` is set, as CI does from the hash of the tree | Issue 24. | As strict: the same number of seeds and the same checks; each tree still meets new seeds, and a failure can now be repeated rather than rerun away. |
+| the tests of `lab/attack`, `lab/chaos`, `cli/change_test.go` and `scale/hostile_test.go`; `TestDemoTwiceOnOneDirectory`, `TestTheLoadGoesOnUntilAFaultIsOver`, `TestAnEmptyClusterCanBeLoadedTwice`, `TestShuffle`, `TestNoReplicasFrameWithAnExtremeNumberStopsItsGroup`, `TestNoFrameWithExtremeNumbersStopsPaymentsOrAudits`, `TestTornCommitsLoseNoCoin`, `TestHarmToEachPageIsNoticedOrHarmless`, `TestSeedsThatOnceFailed`, `TestOneWrongStateNeverReplacesAllTheRightOnes`, `replica/replay_test.go`, `TestADivergedReplicaIsNoSource`, `TestFetchingTakesOnlyWhatLiveTrafficLeaves`, `TestSwapAtTheVoteAgainstAModel` | run by `go test ./...` | unchanged, behind the tag `long`, and run by CI with the race detector where they were before | `go test ./...` took 13 minutes on two busy cores, and 16 GB. The two tests of `attack/bitflip_test.go` run without the detector, since they search their nodes' memory, and the detector's own would be in the way. | As strict in CI: the tests are moved unchanged and run with the race detector wherever they did; plain `go test ./...` no longer runs them, so only `.ci/run` shows that they pass. |
 | the chaos test's `outage` | providers' links carry 2.5 times what they sent in one second | 2.5 times their mean over ten seconds | It failed with seed 2218501193 at 90 payments a second: 20 payments waited 30.8 s. At that rate a site's providers send 11 to 54 kB in a second, and 27 on average. So the cap was anywhere from 1 to 5 times the usual traffic, where the fault is defined as 2.5. The failing run's cap was not logged, and the client's resending (finding 38) may have contributed. The new form was run once with that seed and rate, and passed, with all answered 10.0 s after the majority's return. `thin` keeps its one second, since its leader must be replaced whatever the cap. | As strict against the fault as defined: the limit, outage, workload and factor of 2.5 are the same, and the cap is now near 2.5 times the usual traffic in every run, where it was a random 1 to 5 times; it no longer makes the accidental runs near 1, which no system could pass, and it does not show that the client was blameless in the run that failed. |
 | `timedPlan` | fetches at 60 MiB/s | 256 MiB/s | That is the rate in production. Written by the outside trials. | As strict: a faster fetch competes harder with payments. |
 | `TestAMissingSegmentIsDamage` | the loss of any segment but the first is damage | the same but for the empty last one, with `TestOnlyTheEmptySegmentMayBeMissingAtTheEnd` beside it | Finding 31: deleting the empty file at three sites stopped a group for good. | As strict: the one case it drops, the empty last segment, is what finding 31 requires to be harmless, and the new test demands damage at every length when a segment with records goes with it, also after a power cut. |
@@ -66,3 +66,30 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | the simulator's `flip-outcome` | flips the bit of a rejection | flips one of its two bits | The layout changed. | As strict, still flips one bit of the stored outcome. |
 | `TestEveryMessageSurvivesTheWireAndNoPartOfOneDoes` | | its samples have the new fields | | Stricter. |
 | `TestFlippedBitIsNoticedAtTheNextComparison` | tagged `findings` | untagged | It passes. | Unchanged, only untagged. |
+| `TestASourceWithDamageOfItsOwnHealsItself` | damages the source's rolling blob | first waits until that blob is not empty | By chance it was empty, and the test panicked. | As strict, it only waits until the blob that it must damage has bytes; fault, limits and assertions are the same. |
+| `TestOneCustomerCannotUseUpItsProvidersSmallChange` | sent its copies one at a time | side by side, after a first | It passed as it came, but now that all 12,500 copies are confirmed it took 514 s. | At least as strict: the same payments, copies, validators and limit; the copies now also race one another. |
+| `TestUnreadBodiesAreBoundedForEveryCaller` | two cases in turn | side by side; `TestUnreadBodiesWithinTheWindowAreBounded` is added | It passed as it came, in 292 s. | Unchanged in limits, but the smaller window turns its attack into a protocol error, so it shows the bound only together with the case that stays within the window. |
+| `TestAbusiveProviderDoesNotStopAnother` | one honest caller had another address | both share the attacker's | Tickets tell them apart. | Stricter: it restores the honest caller that connects from the attacker's own address, with the same limits. |
+| `TestDustIsRationedAndOnlyWhatIsMadeCounts` | rationed small coins | rations coins of any value | The rule has changed. | Stricter on the attacker, as issue 21 requires: forged and rejected payments still cost nothing, a copy is now checked to be free, and bulk coins of any value are refused; it drops the promise that a provider's own large payroll always passes, and TestOneProvidersDustLeavesAnothersPayrollAlone covers other providers'. |
+| The planted bug `dust-in-bulk-is-free` | patched the old rule | patches the new | The same. | Ported: it again exempts coins above a value, and the same test catches it. |
+| `TestEachRoleIsRefusedOthersCalls` | any role could call `Info` | only providers and auditors | Nobody else is admitted. | Stricter: every old refusal is kept, and operators and nodes are now refused Info and reflection too. |
+| `TestAProviderPaysForWhatItCosts`, `TestBucketRefillsAtItsRateUpToOneSecond` | | call `allowance.set` without a ration | The ration has its own type. | Unchanged in effect. |
+| `thin-uplink.sh` | listed as failing | not listed | It passes. | Unchanged, and now run by CI because it passes. |
+| the console's fake cluster | nodes have no address, and report no `Witness` | they have both | The status now reads them. | As strict: the console's fake nodes now have a host and report Witness, as real healthy ones do; no assertion changed. |
+| `TestChangesDuringTheCopyReachTheNewOwner` | a switch takes 2 messages | exactly 12 | The release follows the last chunk, and goes to five sites. | As strict, still an exact count, of the new protocol's messages. |
+| `TestTrap20AReleaseIsNeverUndone`, `TestALateAcknowledgementDoesNotEndTheNextMove`, `TestTrap23ASuccessorBeginsNoAuditWhileARangeMayBeOnItsWay` | the last chunk is lost or late | the word of the release is | The last chunk now comes before the release. | As strict, the fault still hits the one message between release and ownership, with the same assertions; the loss of the last chunk has a new test. |
+| `TestTrap21ASuccessorsHorizonReachesAShardThatItThinksEmpty`, `TestTrap22ADrainedShardIsNeededUntilItsBatchesHaveFinished` | the table of owners comes in the map | it comes from the other group | The map has no hints. | As strict, same stale and fresh tables at the same moments, by another route. |
+| `proposeHandover` and the stories that use it, `TestCoordinatorsThatAreAddedLaterGetTheirShareToo` | | the new group answers first, and handovers are read from the group | Trap 37. | As strict, same assertions after the answer that is now required. |
+| `TestNoFrameWithExtremeNumbersStopsPaymentsOrAudits` and the tests of `protocol` | | with the messages of placement and release | | Stricter, more kinds and fields. |
+| the simulator's changes | pass on hints | pass on none | The map has no hints. | Stricter, the groups get no hints. |
+| `TestTwoSitesThatAreLostForGoodInAMoveAreReplaced`, and the logs of two other tests of moves | count rounds in the map | count them in the coordinators' reports | The same. | Unchanged in effect, the same count from another source. |
+| `TestTwoSecondsHoldInTheMiddleOfAMove` | tagged `findings` | tagged `long && timed` | It passes. | Unchanged, and now run by CI. |
+| `TestRangesAreNotReadyToPauseWhileManyChangesWait` | | sets the same field in another way | | Unchanged in effect. |
+| The planted bug `dropped-probe` | patched `client` | patches `internal/sender` | The code has moved. | Ported: the same bug in the moved code, caught by the same test. |
+| `TestALeaderThatDrainsABacklogStays`, `TestALeaderThatCarriesMoreThanUsualIsNotEvictedForItsQueue` | a backlog put straight into one group's log | the same backlog offered to a whole simulated cluster | The window now keeps a backlog out of the log, and load no longer excuses a leader. | As strict for payments: the same 1.2 s and 1.2 times for 3 s, proof that a queue formed, no election, and now in every group with all confirmed. They no longer cover a backlog put straight into a log, which by design now evicts. |
+| `TestTrap13CatchingUpIsNotAcknowledging` (its fault) | the restarted replica hears all its peers | it hears only the leader | It would now end the stall by a poll, which is right. | As strict: the same stall of 3 s and the same assertions, and its planted bug is still caught. The added cut only keeps the stall that its assertions need. |
+| `newStage`; `timedPlan` and `plan` in the simulator | no window | an unbounded window on the stage; a least window that shrinks with the other limits | The window is new. | Unchanged in effect: the stories still start all that they submit, and no fault or bound changes. |
+| `TestFollowersStandInTurnAfterTheLeadersSilence`, the list of placements in `cluster_test.go`, and two calls of `Apply` in `consensus` | | a renamed constant of the same 300 ms; one more placement; one more argument | They follow the code. | Unchanged in effect. |
+| `TestABacklogLeavesAtTheSpeedOfTheLinkAndBuildsNoQueueThere` (new; changed before it was first merged) | the link's queue never exceeds 150 ms; then a debt under 100 ms | a debt under 200 ms, a quarter of what evicts | A window has to overshoot once to find what a link carries. What matters is what followers add up. | **Looser** than the drafts. Accepted, because they asserted more than any document promises, the bound is four times under what evicts, and two planted bugs are caught by it. |
+| `strand` in the stories | the successor hears the votes | it first commits one entry | Without its witness it no longer judged the batch, and a planted bug escaped. | Stricter, the added commit lets the successor judge the batch as it did before the witnesses, so its stories again reach the states that they name; no assertion changed. |
+| the planted bugs `forged-retry-counts-a-mint-again` and `withdrawal-told-before-it-is-logged` | | remove the check of a retry's expiry, and the witness on "expired" | The old edits had become harmless. | As strict, each removes what now guards the same harm. |

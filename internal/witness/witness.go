@@ -78,6 +78,7 @@ type leader struct {
 	quickest  protocol.SiteSet // the follower to ask, or none if all are to be asked
 	askedAll  uint64           // the last entry that asked them all
 	agreed    protocol.Testimony
+	disputed  bool       // a testimony of this term has differed from our record
 	questions []question // in log order
 	actions   []action   // in log order
 }
@@ -142,6 +143,7 @@ func (r *Record) Applied(request Request) {
 		r.recent = append(r.recent[max(len(r.recent)+1-maxQuestionEntries, 0):], r.state)
 	}
 	if r.leader != nil {
+		r.out.Resign = r.out.Resign || request.Witnesses != 0 && r.leader.find(r.state.Entries) < 0 // it has miscounted, and would wait for ever
 		r.Hear(r.self.Site, r.state)
 	} else if request.Witnesses.Has(r.self.Site) && request.Leader != r.self.Site {
 		r.out.PostLocal(r.self.At(request.Leader), new(r.state))
@@ -151,6 +153,9 @@ func (r *Record) Applied(request Request) {
 
 // Lead begins a term in which this replica leads. It has applied all earlier entries.
 func (r *Record) Lead() { r.leader = &leader{proposed: r.state.Entries} }
+
+// Undisputed reports whether this replica leads, and no follower has differed from it in its term.
+func (r *Record) Undisputed() bool { return r.leader != nil && !r.leader.disputed }
 
 // Follow ends what Lead began. Whatever was waiting for a witness never happens.
 func (r *Record) Follow() { r.leader = nil }
@@ -187,7 +192,7 @@ func (r *Record) Hear(site protocol.Site, testimony protocol.Testimony) {
 	if l == nil {
 		return
 	}
-	at := slices.IndexFunc(l.questions, func(q question) bool { return q.entry == testimony.Entries })
+	at := l.find(testimony.Entries)
 	if at < 0 {
 		return
 	}
@@ -198,12 +203,18 @@ func (r *Record) Hear(site protocol.Site, testimony protocol.Testimony) {
 	}
 }
 
+// find returns the place of the question on an entry, or -1.
+func (l *leader) find(entry uint64) int {
+	return slices.IndexFunc(l.questions, func(q question) bool { return q.entry == entry })
+}
+
 // compare goes by the testimonies so far on a question whose entry the leader has applied.
 func (r *Record) compare(at int) {
 	l := r.leader
 	q := l.questions[at]
 	own := protocol.SetOf(r.self.Site)
 	allies := q.sitesWith(q.digests[r.self.Site]) &^ own
+	l.disputed = l.disputed || q.heard != allies|own
 	switch {
 	case allies != 0:
 		if q.asksAll {
