@@ -43,5 +43,10 @@ One seed in eight looks for a relapse for five minutes, and the others for 40 s.
   byte of the log now costs four times any other.
 - *The `payday` workload* has sweeps of 500 coins. In a cluster shrunk a hundred times, each is a burst of its own.
 
-**What is not modelled.** TCP's windows, and work that no frame causes, such as saving a checkpoint. The validators' least room for waiting
+**The clients are real.** Each site has a provider, and package `sender` makes all its decisions. Its calls to the validators share one link, which
+`outage` limits. Three random seeds in ten have such clients too, and so do the twelve timed faults with `--whole`, which also gives their work a cost.
+The figures above were taken with a stand-in client, before `sender` was a package of its own.
+
+**What is not modelled.** The gateway is a stand-in, since its queue is bound up with goroutines and HTTP. It refuses payments by the real rules, but
+knows nothing of prices or providers' shares. The providers' links have no faults. Nor are there TCP's windows, or work that no frame causes, such as saving a checkpoint. The validators' least room for waiting
 payments, 4,096, does not shrink, so they refuse later than real ones.

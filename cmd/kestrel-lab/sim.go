@@ -64,6 +64,7 @@ With --seeds alone the first seed is fresh. With both flags it is --seed.`,
 	flags.IntVar(&o.seeds, "seeds", 1, "how many seeds to run")
 	flags.Uint64Var(&o.seed, "seed", 0, "the first seed (default: a fresh one)")
 	flags.StringVar((*string)(&o.Fault), "fault", "", "time the payments through this one fault; \"each\" takes the twelve in turn, and \"recovery\" the other five")
+	flags.BoolVar(&o.Whole, "whole", false, "give the twelve timed faults real clients, and work that takes time")
 	flags.StringSliceVar(&o.with, "with", nil, "have these of the random faults often, even if they are not in the usual mix")
 	flags.Float64Var(&o.Size, "size", 0, "the size of a burst or outage, as a multiple of the named one (default: drawn, up to 2)")
 	flags.Float64Var(&o.Load, "load", 0, "the load under those five faults, as a share of capacity (default: drawn, from 0.1 to 0.8)")

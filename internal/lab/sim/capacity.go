@@ -49,7 +49,7 @@ func (c capacity) scarce() string {
 // plan returns that of a timed run, with production's limits shrunk to this capacity.
 func (c capacity) plan() plan {
 	shrunk := func(limit int) int { return int(float64(limit) * c.rate / realCapacity) }
-	p := timedPlan()
+	p := timedPlan(true)
 	p.layout, p.ratedRate = c.layout, shrunk(realPeak)
 	p.verifiedRate, p.shrinkage = c.validators, realCapacity/c.rate
 	p.window, p.shortestExpiry = 295*time.Second, 290*time.Second
