@@ -98,6 +98,20 @@ func (s *selector) atFetcher(strike func(...*node)) {
 	})
 }
 
+// atSwap strikes the next group that is found with a new host which is about to get its vote.
+func (s *selector) atSwap(strike func(...*node)) {
+	until := s.Now() + s.plan.faultTime
+	s.every(20*time.Millisecond, func() bool {
+		for _, group := range shuffled(s.Rand, s.cluster.groups) {
+			if slices.ContainsFunc(group, func(v *node) bool { return v.local.swapping() }) {
+				strike(group...)
+				return false
+			}
+		}
+		return s.Now() < until
+	})
+}
+
 // atLogger strikes the next node that has something to say, which it has when it
 // takes a rare path.
 func (s *selector) atLogger(strike func(...*node)) { s.strikeUpon(strike, 0) }

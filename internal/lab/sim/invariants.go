@@ -2,9 +2,11 @@ package sim
 
 import (
 	"github.com/cespare/xxhash/v2"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/health"
+	"kestrel.example/kestrel/internal/replica/consensus"
 	"kestrel.example/kestrel/internal/replica/storage"
 )
 
@@ -16,6 +18,8 @@ import (
 //   - Logs agree. An index and a term name one entry with one predecessor, and
 //     no log calls another entry committed than the one that was.
 //   - A term has one leader.
+//   - A log has at most one change of members that it does not call committed. With two, its
+//     replica could stand among members whose majority need not meet that of the present ones.
 //   - A replica whose disk is sound keeps its identity, finds no damage and logs no error.
 //   - A replica whose disk has forgotten does not vote until it has caught up.
 //   - Replicas that have applied the same entries have the same state, unless one has bad memory.
@@ -36,9 +40,10 @@ type groupLog struct {
 
 type logEntry struct {
 	storage.Position
-	previous storage.Position
-	hash     uint64
-	holders  uint64 // a byte for each site, with a bit for each of its hosts
+	previous       storage.Position
+	hash           uint64
+	changesMembers bool
+	holders        uint64 // a byte for each site, with a bit for each of its hosts
 }
 
 func newGroupLog() *groupLog {
@@ -78,6 +83,7 @@ func (n *node) saved(name string, content []byte, offset int) {
 		}
 		n.replaceEntries(record)
 		n.compareCommitted(int(record.State.Commit))
+		n.countOpenChanges(int(record.State.Commit))
 	}
 }
 
@@ -98,7 +104,7 @@ func (n *node) replaceEntries(record storage.Record) {
 		clear(l.synced)
 	}
 	for _, entry := range record.Run.Entries {
-		next := logEntry{storage.Position{Index: at.Index + 1, Term: entry.Term}, at, xxhash.Sum64(entry.Data) + uint64(entry.Kind), 0}
+		next := logEntry{storage.Position{Index: at.Index + 1, Term: entry.Term}, at, xxhash.Sum64(entry.Data) + uint64(entry.Kind), consensus.Kind(entry.Kind) == raftpb.EntryConfChangeV2, 0}
 		e := l.group.entries[next.Position]
 		if e == nil {
 			e = new(next)
@@ -122,6 +128,18 @@ func (n *node) compareCommitted(commit int) {
 		if e := l.synced[l.compared]; e != nil && !l.group.isCommitted(e) {
 			n.cluster.violate("%s has saved %v as committed, but another entry was committed at that index", n, e.Position)
 		}
+	}
+}
+
+func (n *node) countOpenChanges(commit int) {
+	open := 0
+	for _, e := range n.log.synced[min(commit+1, len(n.log.synced)):] {
+		if e != nil && e.changesMembers {
+			open++
+		}
+	}
+	if open > 1 {
+		n.cluster.violate("%s has saved %d changes of members beyond its commit index, %d", n, open, commit)
 	}
 }
 

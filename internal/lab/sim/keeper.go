@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -240,4 +241,40 @@ func (k *keeper) addHost(old *node) *node {
 	at := slices.IndexFunc(c.groups, func(group []*node) bool { return group[0].log.group == old.log.group })
 	c.groups[at] = append(c.groups[at], n)
 	return n
+}
+
+// splitAcrossASwap keeps later maps from a moving replica's old host and from two other sites, of which one or
+// both are down meanwhile. Once the new host is in service, it parts those three from the rest, and starts them again.
+// Each side then has three hosts, and maps that disagree on who the fifth replica is.
+func splitAcrossASwap(n *injector, victims []*node) func() {
+	twin := slices.MaxFunc(victims, func(a, b *node) int { return cmp.Compare(a.local.generation, b.local.generation) })
+	old := slices.DeleteFunc(slices.Clone(victims), func(v *node) bool { return v == twin || v.Node != twin.Node })
+	others := slices.DeleteFunc(shuffled(n.Rand, victims), func(v *node) bool { return v.Node == twin.Node || v.leads() })
+	if len(others) < maxFaulty {
+		return func() {}
+	}
+	behind, until := slices.Concat(others[:maxFaulty], old), n.Now()+n.plan.faultTime
+	const longest = 10 * time.Second
+	n.strike(staleMap, behind, longest)
+	restart := n.strike(powerCut, others[:pick(n.Rand, 1, 1, 2)], longest)
+	n.every(50*time.Millisecond, func() bool {
+		if !twin.local.inService() {
+			return n.Now() < until
+		}
+		n.strike(injection{kind: groupCut.kind, inject: partHosts}, behind, n.Between(2*time.Second, 5*time.Second))
+		restart()
+		return false
+	})
+	return func() {}
+}
+
+// partHosts cuts the victims off from the rest of their group, even from another host of the same name.
+func partHosts(n *injector, victims []*node) func() {
+	side := func(h *world.Host) bool {
+		return slices.ContainsFunc(victims, func(v *node) bool { return v.Host == h })
+	}
+	return n.cluster.intercept(func(from, to protocol.Node, _ []byte) bool {
+		sender, receiver := n.FilteredHosts()
+		return from.At(to.Site) == to && side(sender) != side(receiver)
+	})
 }

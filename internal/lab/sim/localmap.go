@@ -43,16 +43,19 @@ func (l *localMap) adopt(m *clustermap.Map) {
 
 // tell gives a process what it needs of the node's map, as package node does.
 func (l *localMap) tell(p env.Process) {
-	n := l.node
-	p.(mapUser).SetTopology(n.topology)
+	p.(mapUser).SetTopology(l.node.topology)
 	if s, replica := p.(*server.Server); replica && l.version != nil {
-		job := l.version.JobOf(n.Node)
 		s.SetArriving(!l.inService())
-		s.SetMoving(job != nil && job.Step == clustermap.Swapping && job.To[n.Node] != clustermap.Endpoint{})
+		s.SetMoving(l.swapping())
 	}
 }
 
 func (l *localMap) inService() bool { return l.version.Nodes[l.node.Node].Generation == l.generation }
+
+func (l *localMap) swapping() bool {
+	job := l.version.JobOf(l.node.Node)
+	return job != nil && job.Step == clustermap.Swapping && job.To[l.node.Node] != clustermap.Endpoint{}
+}
 
 // report is what the node says at its admin port.
 func (l *localMap) report() health.Report {

@@ -60,6 +60,9 @@ func (w *World) Redelivery() func() {
 	return func() { w.queue.push(w.now, arrival) }
 }
 
+// FilteredHosts returns the two ends of the frame that [Network.Filter] is looking at.
+func (n *Network) FilteredHosts() (from, to *Host) { return n.filtered.from, n.filtered.to }
+
 // send puts a frame on the network once wait has passed.
 func (w *World) send(from *Host, name protocol.Node, frame []byte, wait time.Duration) {
 	if len(frame) > protocol.MaxFrameBytes {
