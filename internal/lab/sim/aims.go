@@ -76,8 +76,11 @@ func (s *selector) atIssuingLeader(strike func(...*node)) {
 	s.strikeUpon(func(...*node) { s.atCoordinatorLeader(strike) }, protocol.KindVotes)
 }
 
-func (s *selector) atCoordinatorLeader(strike func(...*node)) {
-	leads := func(v *node) bool { return v.Node.Role == protocol.Coordinator && v.leads() }
+func (s *selector) atCoordinatorLeader(strike func(...*node)) { s.atLeaderOf(protocol.Coordinator, strike) }
+func (s *selector) atMapLeader(strike func(...*node)) { s.atLeaderOf(protocol.Map, strike) }
+
+func (s *selector) atLeaderOf(role protocol.Role, strike func(...*node)) {
+	leads := func(v *node) bool { return v.Node.Role == role && v.leads() }
 	nodes := shuffled(s.Rand, s.cluster.nodes)
 	if i := slices.IndexFunc(nodes, leads); i >= 0 {
 		strike(nodes[i])

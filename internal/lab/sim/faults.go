@@ -30,7 +30,7 @@ var (
 	isolation    = injection{kind: fault.Isolate, inject: cutting(world.Links.BothWays)}
 	slowSyncs    = injection{kind: fault.SlowDisk, disk: true, inject: each(slowDisk)}
 	groupCut     = injection{kind: "cut-off-from-group", inject: onNetwork(cutFromGroup)}
-	entriesCut   = injection{kind: "cut-off-but-for-heartbeats", inject: cutEntries}
+	forkedMap = injection{kind: "fork-log-of-the-map", aim: (*selector).atMapLeader, inject: forkMapLog}
 	hungDisk     = injection{kind: "hung-disk", disk: true, inject: each((*node).HangDisk)}
 	splitByMap   = injection{kind: "split-by-map", aim: (*selector).atSwap, inject: splitAcrossASwap}
 	staleMap     = injection{kind: "stale-map", inject: each(withholdMaps)}
@@ -361,26 +361,17 @@ func shiftMajority(n *injector, victims []*node) func() {
 // forkLog leaves a leader with at most one follower and plenty of work, so that they log
 // entries which never commit. They return when the others' log is about as long, which is
 // when an index alone says least. Slow disks keep writes under way from one term to the next.
-// Half of the time the others log so many bytes, in so few entries, that the minority needs their checkpoint.
 func forkLog(n *injector, victims []*node) func() {
 	const longest = 5 * time.Second
 	old, group := victims[0], victims[0].log.group
 	followers := slices.DeleteFunc(shuffled(n.Rand, n.cluster.nodes), func(v *node) bool { return v == old || v.log.group != group })
 	minority := append(slices.Clone(followers[:n.Rand.IntN(2)]), old)
 	release := n.strike(hungDisk, minority[:len(minority)-1], longest)
-	cut, outrun := groupCut, n.Chance(0.5)
-	if outrun {
-		cut = entriesCut
-	}
-	reunite := n.strike(cut, minority, longest)
+	reunite := n.strike(groupCut, minority, longest)
 	began, fork, share := n.Now(), len(group.committed), n.Rand.Float64()
 	n.every(10*time.Millisecond, func() bool {
 		if old.leads() {
 			n.traffic.soon(n.traffic.pay)
-		} else if outrun && len(group.committed) > fork {
-			n.traffic.flood(2 * max(n.plan.replica.LogBytes, n.plan.replica.CheckpointBytes))
-			n.After(n.Between(100*time.Millisecond, 500*time.Millisecond), func() { reunite(); release() })
-			return false
 		} else if grown := len(group.committed) - fork; float64(grown) > max(2, share*float64(len(old.log.synced)-fork)) {
 			reunite()
 			n.After(n.Between(0, 300*time.Millisecond), release)

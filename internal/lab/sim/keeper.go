@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"kestrel.example/kestrel/internal/clustermap"
@@ -277,4 +278,30 @@ func partHosts(n *injector, victims []*node) func() {
 		sender, receiver := n.FilteredHosts()
 		return from.At(to.Site) == to && side(sender) != side(receiver)
 	})
+}
+
+// forkMapLog cuts off the map's leader, and gives it many short commands that never commit. Its successor gets
+// a few long ones, so the old leader comes back with a log that runs past the checkpoint that it needs.
+// The map refuses all these commands. Other groups set their own pace, so their forks are short.
+func forkMapLog(n *injector, victims []*node) func() {
+	old, lasts := victims[0], n.Between(time.Second, 3*time.Second)
+	propose := func(leader *node, commands, bytes int) {
+		leader.Do(func() {
+			for range commands {
+				leader.server().ProposeMap(clustermap.Command{Token: strings.Repeat("x", bytes)}.Encode())
+			}
+		})
+	}
+	n.strike(groupCut, victims, lasts)
+	propose(old, spread(n.Rand, 10, 200), 1)
+	until := n.Now() + lasts
+	n.every(100*time.Millisecond, func() bool {
+		n.selector.atMapLeader(func(leader ...*node) {
+			if leader[0] != old {
+				propose(leader[0], 1, max(n.plan.replica.LogBytes, n.plan.replica.CheckpointBytes)/4)
+			}
+		})
+		return n.Now() < until
+	})
+	return func() {}
 }

@@ -6,7 +6,6 @@ import (
 
 	"kestrel.example/kestrel/internal/lab/world"
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/internal/protocol/health"
 )
 
 // The faults in this file are narrow. Each spares most of what its victims send, and
@@ -92,16 +91,4 @@ func slowProcessor(v *node) func() {
 	c := v.cluster
 	v.Processor.PerFrame = spread(c.Rand, 200*time.Microsecond, 10*time.Millisecond)
 	return func() { v.Processor.PerFrame = c.plan.processor.PerFrame }
-}
-
-// cutEntries parts the victims from their group, but lets heartbeats through for as long as one of them leads.
-// So a leader goes on for longer, logging entries that will never commit.
-func cutEntries(n *injector, victims []*node) func() {
-	victim := among(victims)
-	return n.cluster.intercept(func(from, to protocol.Node, frame []byte) bool {
-		if from.At(to.Site) != to || victim(from) == victim(to) {
-			return false
-		}
-		return protocol.KindOf(frame).Lane() != protocol.Urgent || !slices.ContainsFunc(victims, func(v *node) bool { return v.Up() && v.server().ReplicaReport().State == health.Leading })
-	})
 }

@@ -6,7 +6,6 @@ import (
 
 	"kestrel.example/kestrel/internal/lab/check"
 	"kestrel.example/kestrel/internal/lab/workload"
-	"kestrel.example/kestrel/internal/protocol"
 )
 
 // finalRepeats is how many settled payments are asked about again at the end.
@@ -83,16 +82,6 @@ func (t *traffic) start() {
 		})
 		return !t.stopped
 	})
-}
-
-// flood makes large payments at once, which add about so many bytes to each shard's log.
-func (t *traffic) flood(bytes int) {
-	const outputs, mostPayments = 200, 10
-	for range min(1+bytes*t.plan.layout.Shards/(outputs*len(protocol.Hash{})), mostPayments) {
-		if !t.stopped {
-			t.do(workload.Pay(1, outputs))
-		}
-	}
 }
 
 // act has the clients do n unusual things, soon.
