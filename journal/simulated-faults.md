@@ -16,8 +16,8 @@ port. The simulator had neither fault. Three of its other faults had been eased 
   is seen), several faults on each link, and a slow processor. A site can be left with them for good.
 - Three seeds in ten give the replicas' work a cost; see [overload in the simulator](simulated-overload.md).
 
-`kestrel-lab sim --with NAME` makes a fault frequent, and leaves it in place if it can. A fault that the system cannot yet stand is listed in
-`sim/faults.go`, in `notYetStood` or `notYetStoodForGood`. It is kept whole, and runs only when it is named.
+`kestrel-lab sim --with NAME` makes a fault frequent, and leaves it in place if it can. A fault that the system cannot yet stand for good is listed in
+`notYetStoodForGood`, in `sim/faults.go`. It is kept whole, and lasts only when it is named.
 
 **The real map.** A quarter of the seeds run the map's five replicas, open to every fault. Operators give it commands at random, several jobs
 at once, and send each again when its answer is lost. They add shards and coordinators, drain shards, call jobs off, and move one replica or a whole

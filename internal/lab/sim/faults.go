@@ -102,13 +102,9 @@ var injections = slices.Concat([]injection{
 	{kind: "flip-outcome", disk: true, aim: (*selector).atCoordinator, inject: flipBits(protocol.Coordinator)},
 }, partialFaults, narrowFaults)
 
-// Some faults show defects that are still open. A run has them only if [Options.With] names them.
-var (
-	// notYetStood are left out altogether.
-	notYetStood = []fault.Kind{}
-	// notYetStoodForGood come and go like any other, but are not left in place at the end.
-	notYetStoodForGood = []fault.Kind{"lose-one-kind-of-frame", "lose-any-kind-of-frame", "lose-one-size-of-frame", "block-one-port", "harm-each-link", "slow-processor"}
-)
+// notYetStoodForGood are faults that show open defects if they last. They come and go like any
+// other, but are left in place at the end only if [Options.With] names them.
+var notYetStoodForGood = []fault.Kind{"lose-one-kind-of-frame", "lose-any-kind-of-frame", "lose-one-size-of-frame", "block-one-port", "harm-each-link", "slow-processor"}
 
 // Faults lists the names that [Options.With] takes.
 func Faults() (kinds []fault.Kind) {

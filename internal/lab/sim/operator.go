@@ -20,7 +20,6 @@ type operator struct {
 	keeper   *keeper
 	commands int
 	stopped  bool
-	mapLost  bool // the map has lost its majority for good
 }
 
 func (o *operator) start() {
@@ -115,7 +114,7 @@ func (o *operator) stop() {
 		return
 	}
 	r.reach("the map was lost in the middle of a job")
-	o.mapLost = true
+	o.run.cluster.mapLost = true
 	for _, n := range slices.Clone(r.cluster.nodes) {
 		if n.Node.Role == protocol.Map {
 			r.cluster.retire(n)
@@ -129,7 +128,7 @@ func (o *operator) finished() bool {
 	m, whole := o.keeper.latest, len(o.run.injector.targets) == 0
 	for _, job := range m.UnderWay() {
 		needsEverySite := !slices.Contains([]clustermap.Step{clustermap.Announcing, clustermap.Spreading, clustermap.Draining}, job.Step)
-		if !o.mapLost && (whole || !needsEverySite) {
+		if !o.run.cluster.mapLost && (whole || !needsEverySite) {
 			return false
 		}
 	}
