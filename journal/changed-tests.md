@@ -66,3 +66,15 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | the simulator's `flip-outcome` | flips the bit of a rejection | flips one of its two bits | The layout changed. | As strict, still flips one bit of the stored outcome. |
 | `TestEveryMessageSurvivesTheWireAndNoPartOfOneDoes` | | its samples have the new fields | | Stricter. |
 | `TestFlippedBitIsNoticedAtTheNextComparison` | tagged `findings` | untagged | It passes. | Unchanged, only untagged. |
+| `TestOneCustomerCannotUseUpItsProvidersSmallChange` | sent its copies one at a time | side by side, after a first | It passed as it came, but now that all 12,500 copies are confirmed it took 514 s. | At least as strict: the same payments, copies, validators and limit; the copies now also race one another. |
+| `TestUnreadBodiesAreBoundedForEveryCaller` | two cases in turn | side by side; `TestUnreadBodiesWithinTheWindowAreBounded` is added | It passed as it came, in 292 s. | Unchanged in limits, but the smaller window turns its attack into a protocol error, so it shows the bound only together with the case that stays within the window. |
+| `TestAbusiveProviderDoesNotStopAnother` | one honest caller had another address | both share the attacker's | Tickets tell them apart. | Stricter: it restores the honest caller that connects from the attacker's own address, with the same limits. |
+| `TestDustIsRationedAndOnlyWhatIsMadeCounts` | rationed small coins | rations coins of any value | The rule has changed. | Stricter on the attacker, as issue 21 requires: forged and rejected payments still cost nothing, a copy is now checked to be free, and bulk coins of any value are refused; it drops the promise that a provider's own large payroll always passes, and TestOneProvidersDustLeavesAnothersPayrollAlone covers other providers'. |
+| The planted bug `dust-in-bulk-is-free` | patched the old rule | patches the new | The same. | Ported: it again exempts coins above a value, and the same test catches it. |
+| `TestEachRoleIsRefusedOthersCalls` | any role could call `Info` | only providers and auditors | Nobody else is admitted. | Stricter: every old refusal is kept, and operators and nodes are now refused Info and reflection too. |
+| `TestAProviderPaysForWhatItCosts`, `TestBucketRefillsAtItsRateUpToOneSecond` | | call `allowance.set` without a ration | The ration has its own type. | Unchanged in effect. |
+| `thin-uplink.sh` | listed as failing | not listed | It passes. | Unchanged, and now run by CI because it passes. |
+| the console's fake cluster | nodes have no address, and report no `Witness` | they have both | The status now reads them. | As strict: the console's fake nodes now have a host and report Witness, as real healthy ones do; no assertion changed. |
+| The planted bug `dropped-probe` | patched `client` | patches `internal/sender` | The code has moved. | Ported: the same bug in the moved code, caught by the same test. |
+| the simulator's count of disks, its fault model, `atRest`, and its check of refused frames | one host for each replica | two hosts of one replica count as one site; one ready host is enough if the move cannot end; a new host's frames may be refused by a node whose map is older | Replicas now move in the simulator. | As strict for every old run, and stricter for moves, since two hosts cannot make up three disks and both may be struck at once. The refused frames are as strict once narrowed to that one error, since old runs have no such sender. |
+| the simulator's mix, and its questions | no flipped bits; any "undecided" passes | flipped bits; none after a confirmation | Findings 23 and 43. | Stricter. |
