@@ -1,6 +1,7 @@
 package story
 
 import (
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -47,6 +48,18 @@ func (s *stage) carry() (carried []parcel) {
 	return carried
 }
 
+// carryUntilReleased delivers what the shards send each other, until a source announces a release. That is left undelivered.
+func (s *stage) carryUntilReleased() (released bool) {
+	for ; len(s.parcels) > 0; s.parcels = s.parcels[1:] {
+		p := s.parcels[0]
+		if chunk, ok := p.message.(*protocol.Chunk); ok && chunk.Released {
+			return true
+		}
+		s.toShard(p.to, protocol.Node{Role: protocol.Shard, Group: uint16(p.from)}, p.message)
+	}
+	return false
+}
+
 // copyRanges takes a move as far as its pause.
 func (s *stage) copyRanges(m protocol.Move) []parcel {
 	s.orderMove(m.To, m, protocol.Copying)
@@ -89,9 +102,9 @@ func (s *stage) expectOnlyAt(owner int, h protocol.Hash) {
 }
 
 // aim gives a leader a map whose goal is some shards.
-func (l *leader) aim(number uint64, hints protocol.Hints, shards ...uint16) {
+func (l *leader) aim(number uint64, shards ...uint16) {
 	t := layout.Topology()
-	t.Goal.Number, t.Goal.Shards, t.Hints = number, shards, hints
+	t.Goal.Number, t.Goal.Shards = number, shards
 	l.SetTopology(&t)
 }
 
@@ -109,11 +122,19 @@ func (l *leader) work(done func() bool) {
 	}
 }
 
-// reach lets l work until it has reached a goal, and returns its hints.
-func (l *leader) reach(goal uint64) protocol.Hints {
+// reach lets l work until it has reached a goal.
+func (l *leader) reach(goal uint64) {
 	l.Helper()
 	l.work(func() bool { return l.progress().Goal == goal && l.progress().Left == 0 })
-	return l.progress().Hints
+}
+
+// placement asks l what its log says of owners and handovers.
+func (l *leader) placement() *protocol.Placement {
+	l.must(l.Receive(l.now, validator, new(protocol.PlacementAsk)))
+	heard := len(l.heard)
+	l.step()
+	at := slices.IndexFunc(l.heard[heard:], func(m protocol.Message) bool { return m.Kind() == protocol.KindPlacement })
+	return l.heard[heard+at].(*protocol.Placement)
 }
 
 func TestTrap18AShardSaysMovedAndNeverAbsent(t *testing.T) {
@@ -227,8 +248,8 @@ func TestChangesDuringTheCopyReachTheNewOwner(t *testing.T) {
 	s.expect(p, protocol.Confirmed)
 
 	s.orderMove(left, m, protocol.Paused)
-	if carried := s.carry(); len(carried) != 2 {
-		t.Errorf("the switch took %d messages, and not one chunk and its acknowledgement", len(carried))
+	if carried := s.carry(); len(carried) != 2+2*protocol.Sites {
+		t.Errorf("the switch took %d messages, and not one chunk, the release to each site, and their acknowledgements", len(carried))
 	}
 	s.expectOnlyAt(right, out)
 	if coins := describe(s.shards[right]).Shard.Coins; coins != 1 {
@@ -298,12 +319,93 @@ func TestTrap20AReleaseIsNeverUndone(t *testing.T) {
 	m := moveOf(1, in, left, right)
 	s.copyRanges(m)
 	s.orderMove(left, m, protocol.Paused)
-	s.parcels = nil // the last chunk is lost, and then the source's leader is
+	s.carryUntilReleased()
+	s.parcels = nil // the word of the release is lost, and then the source's leader is
 	s.restart(left)
 	s.orderMove(left, m, protocol.CalledOff)
 	s.expectStage(m, protocol.Released)
 	s.carry()
 	s.expectStage(m, protocol.Done)
+	s.expectOnlyAt(right, in)
+}
+
+func TestARangeIsReleasedOnlyWhenItsDestinationHasAllOfIt(t *testing.T) {
+	s := newStage(t)
+	in := s.coinAt(left)
+	s.open(in)
+	m := moveOf(1, in, left, right)
+	s.copyRanges(m)
+	s.orderMove(left, m, protocol.Paused)
+	s.expectStage(m, protocol.Paused)
+	late := s.parcels
+
+	s.parcels = nil
+	s.restart(left) // a new leader does not make payments wait for another copy
+	s.orderMove(left, m, protocol.Copying)
+	s.expectStage(m, protocol.CalledOff)
+	s.parcels = late
+	s.carry()
+	s.expectOnlyAt(left, in)
+}
+
+func TestAfterTheReleaseNewLeadersSendNoHashes(t *testing.T) {
+	s := newStage(t)
+	in := s.coinAt(left)
+	s.open(in)
+	m := moveOf(1, in, left, right)
+	early := s.copyRanges(m)
+	s.orderMove(left, m, protocol.Paused)
+	s.carryUntilReleased()
+	s.restart(left)
+	s.restart(right)
+
+	// Neither another stream nor another move takes the whole copy away.
+	stream := *early[0].message.(*protocol.Chunk)
+	stream.Stream.Term, stream.Present = stream.Stream.Term+100, nil
+	s.parcels = []parcel{{from: left, to: right, message: &stream}}
+	s.orderMove(right, moveOf(2, s.coinAt(third), third, right), protocol.Copying)
+	s.expectStage(m, protocol.Released)
+	for _, p := range s.carry() {
+		if chunk, ok := p.message.(*protocol.Chunk); ok && len(chunk.Present) > 0 {
+			t.Error("the range was copied again")
+		}
+	}
+	s.expectOnlyAt(right, in)
+}
+
+// Its stream matches its own sums, so only its followers can tell.
+func TestALeaderThatHasMissedACoinReleasesNothing(t *testing.T) {
+	s := newStage(t)
+	in := s.coinAt(left)
+	s.open(in)
+	s.shards[left].coinTable().Remove(&in)
+	m := moveOf(1, in, left, right)
+	s.copyRanges(m)
+	s.orderMove(left, m, protocol.Paused)
+	s.carry()
+	s.shards[left].dropLeader()
+	s.toShard(left, validator, &protocol.Lookup{})
+	s.expectOnlyAt(left, in)
+}
+
+func TestALeaderThatHasForgottenItsReleaseCallsNothingOff(t *testing.T) {
+	s := newStage(t)
+	in := s.coinAt(left)
+	s.open(in)
+	m := moveOf(1, in, left, right)
+	s.copyRanges(m)
+	s.orderMove(left, m, protocol.Paused)
+	s.carryUntilReleased()
+	s.parcels, s.alarms.harmed = nil, true
+	field(field(reflect.ValueOf(s.shards[left].Shard), "ranges").Addr(), "stage").SetUint(uint64(protocol.Released ^ 1))
+	for range 3 {
+		if s.orderMove(left, m, protocol.CalledOff) == protocol.CalledOff {
+			t.Fatal("it said that the move was called off")
+		}
+	}
+	s.shards[left].dropLeader()
+	s.expectStage(m, protocol.Released)
+	s.carry()
 	s.expectOnlyAt(right, in)
 }
 
@@ -334,10 +436,13 @@ func TestTrap21ASuccessorsHorizonReachesAShardThatItThinksEmpty(t *testing.T) {
 	in := s.coinAt(third)
 	a := s.open(in)
 	other := s.elect(1)
-	a.aim(1, protocol.Hints{}, left, right)
-	other.aim(1, a.reach(1), left, right)
+	a.aim(1, left, right)
+	a.reach(1)
+	other.aim(1, left, right)
+	s.settle(other)
+	other.take(a.Self, a.placement())
 	other.reach(1)
-	a.aim(2, protocol.Hints{}, third)
+	a.aim(2, third)
 	a.reach(2)
 
 	// The other group's leader learns of the new owner from a vote, and its Admit is then lost.
@@ -356,17 +461,17 @@ func TestTrap22ADrainedShardIsNeededUntilItsBatchesHaveFinished(t *testing.T) {
 	in, later := s.coinAt(third), s.coinAt(third)
 	a := s.open(in, later)
 	other := s.elect(1)
-	a.aim(1, protocol.Hints{}, left, right)
-	hints := a.reach(1)
+	a.aim(1, left, right)
+	a.reach(1)
 
-	other.aim(1, protocol.Hints{}, left, right)
+	other.aim(1, left, right)
 	s.settle(other)
 	if other.progress().Left == 0 {
 		t.Fatal("a group that still goes by the old owners has nothing left to do")
 	}
 	p := other.payment(coins{in}, nil)
 	other.submit(p)
-	other.aim(1, hints, left, right)
+	other.take(a.Self, a.placement())
 	s.run([]int{left, right}, other)
 	if other.progress().Left == 0 {
 		t.Fatal("a group that awaits the drained shard's vote has nothing left to do")
@@ -417,7 +522,7 @@ func TestTrap23AuditsAndMovesTakeTurns(t *testing.T) {
 	s := newStage(t)
 	all := s.everyRange()
 	a := s.open(all...)
-	a.aim(1, protocol.Hints{}, left)
+	a.aim(1, left)
 	// An audit is always under way, with another waiting. Each lasts long enough for a copy.
 	a.take(validator, &protocol.AuditBegin{Nonce: 0})
 	for nonce := uint64(0); a.progress().Goal == 0 || a.progress().Left > 0; nonce++ {
@@ -440,14 +545,14 @@ func TestTrap23ASuccessorBeginsNoAuditWhileARangeMayBeOnItsWay(t *testing.T) {
 	s := newStage(t)
 	all := s.everyRange()
 	a := s.open(all...)
-	a.aim(1, protocol.Hints{}, left, right)
-	for owned := describe(s.shards[third]).Shard.Ranges; describe(s.shards[third]).Shard.Ranges == owned; a.talk(left, right, third) {
-		s.carry()
+	a.aim(1, left, right)
+	for !s.carryUntilReleased() {
 		a.commit()
+		a.talk(left, right, third)
 	}
 
 	b := a.successor()
-	for range 50 { // the last chunk is slow
+	for range 50 { // the word of the release is slow
 		b.take(validator, &protocol.AuditBegin{Nonce: 1})
 		b.commit()
 		b.talk(left, right, third)
