@@ -76,7 +76,9 @@ func (s *selector) atIssuingLeader(strike func(...*node)) {
 	s.strikeUpon(func(...*node) { s.atCoordinatorLeader(strike) }, protocol.KindVotes)
 }
 
-func (s *selector) atCoordinatorLeader(strike func(...*node)) { s.atLeaderOf(protocol.Coordinator, strike) }
+func (s *selector) atCoordinatorLeader(strike func(...*node)) {
+	s.atLeaderOf(protocol.Coordinator, strike)
+}
 func (s *selector) atMapLeader(strike func(...*node)) { s.atLeaderOf(protocol.Map, strike) }
 
 func (s *selector) atLeaderOf(role protocol.Role, strike func(...*node)) {

@@ -30,7 +30,7 @@ var (
 	isolation    = injection{kind: fault.Isolate, inject: cutting(world.Links.BothWays)}
 	slowSyncs    = injection{kind: fault.SlowDisk, disk: true, inject: each(slowDisk)}
 	groupCut     = injection{kind: "cut-off-from-group", inject: onNetwork(cutFromGroup)}
-	forkedMap = injection{kind: "fork-log-of-the-map", aim: (*selector).atMapLeader, inject: forkMapLog}
+	forkedMap    = injection{kind: "fork-log-of-the-map", aim: (*selector).atMapLeader, inject: forkMapLog}
 	hungDisk     = injection{kind: "hung-disk", disk: true, inject: each((*node).HangDisk)}
 	splitByMap   = injection{kind: "split-by-map", aim: (*selector).atSwap, inject: splitAcrossASwap}
 	staleMap     = injection{kind: "stale-map", inject: each(withholdMaps)}
@@ -68,10 +68,10 @@ var partialFaults = append([]injection{
 // narrowFaults are the partial faults of narrow.go.
 var narrowFaults = []injection{
 	{kind: "lose-one-kind-of-frame", inject: onNetwork(loseOneKind)},
-	{kind: "lose-any-kind-of-frame", inject: loseAnyKind},
-	{kind: "lose-one-size-of-frame", inject: loseOneSize},
-	{kind: "block-one-port", inject: blockOnePort},
-	{kind: "harm-each-link", inject: harmEachLink},
+	{kind: "lose-any-kind-of-frame", inject: onNetwork(loseAnyKind)},
+	{kind: "lose-one-size-of-frame", inject: onNetwork(loseOneSize)},
+	{kind: "block-one-port", inject: onNetwork(blockOnePort)},
+	{kind: "harm-each-link", inject: onNetwork(harmEachLink)},
 	{kind: "slow-processor", inject: each(slowProcessor)},
 }
 

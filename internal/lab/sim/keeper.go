@@ -262,7 +262,7 @@ func splitAcrossASwap(n *injector, victims []*node) func() {
 		if !twin.local.inService() {
 			return n.Now() < until
 		}
-		n.strike(injection{kind: groupCut.kind, inject: partHosts}, behind, n.Between(2*time.Second, 5*time.Second))
+		n.strike(injection{kind: groupCut.kind, inject: onNetwork(partHosts)}, behind, n.Between(2*time.Second, 5*time.Second))
 		restart()
 		return false
 	})
@@ -270,7 +270,7 @@ func splitAcrossASwap(n *injector, victims []*node) func() {
 }
 
 // partHosts cuts the victims off from the rest of their group, even from another host of the same name.
-func partHosts(n *injector, victims []*node) func() {
+func partHosts(n network, victims []*node) func() {
 	side := func(h *world.Host) bool {
 		return slices.ContainsFunc(victims, func(v *node) bool { return v.Host == h })
 	}

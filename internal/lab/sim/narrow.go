@@ -13,19 +13,19 @@ import (
 
 // blockOnePort keeps the victims from reaching one group, or one group from reaching them.
 // A firewall may spare the replica at their own site.
-func blockOnePort(n *injector, victims []*node) func() {
+func blockOnePort(n network, victims []*node) func() {
 	victim, group, sparesOwnSite := among(victims), pick(n.Rand, n.cluster.groups...)[0].Node, n.Chance(0.5)
 	blocked := world.Links(func(from, to protocol.Node) bool {
 		return victim(from) && to.At(group.Site) == group && !(sparesOwnSite && from.Site == to.Site)
 	})
-	return n.Cut(network{n.run}.anyWay(blocked))
+	return n.Cut(n.anyWay(blocked))
 }
 
 // loseOneSize loses the frames above a size, but no heartbeat. So it is a path that
 // carries packets as large as a heartbeat's padding, and loses larger ones.
-func loseOneSize(n *injector, victims []*node) func() {
+func loseOneSize(n network, victims []*node) func() {
 	const jumboBytes = 9000
-	links, most := network{n.run}.anyWay(outOf(victims)), spread(n.Rand, 200, jumboBytes)
+	links, most := n.anyWay(outOf(victims)), spread(n.Rand, 200, jumboBytes)
 	return n.cluster.intercept(func(from, to protocol.Node, frame []byte) bool {
 		return len(frame) > most && protocol.KindOf(frame).Lane() != protocol.Urgent && links(from, to)
 	})
@@ -43,8 +43,8 @@ func loseOneKind(n network, victims []*node) func() {
 
 // loseAnyKind loses the kind of a frame that the victims send or get, perhaps in one direction only.
 // So it needs no list of kinds.
-func loseAnyKind(n *injector, victims []*node) func() {
-	links, lost := network{n.run}.anyWay(outOf(victims)), protocol.Kind(0)
+func loseAnyKind(n network, victims []*node) func() {
+	links, lost := n.anyWay(outOf(victims)), protocol.Kind(0)
 	var seen []protocol.Kind
 	return n.cluster.intercept(func(from, to protocol.Node, frame []byte) bool {
 		if !links(from, to) {
@@ -63,7 +63,7 @@ func loseAnyKind(n *injector, victims []*node) func() {
 
 // harmEachLink gives each link between the victims and a site faults of its own, up to three.
 // Half of the time one of them is a delay that all the links share.
-func harmEachLink(n *injector, victims []*node) func() {
+func harmEachLink(n network, victims []*node) func() {
 	var undos []func()
 	out := outOf(victims)
 	if n.Chance(0.5) {
@@ -71,7 +71,7 @@ func harmEachLink(n *injector, victims []*node) func() {
 	}
 	for site := range protocol.Site(protocol.Sites) {
 		for range pick(n.Rand, 0, 0, 1, 1, 2) {
-			links := network{n.run}.anyWay(out.Towards(site))
+			links := n.anyWay(out.Towards(site))
 			down := spread(n.Rand, 20*time.Millisecond, time.Second)
 			undos = append(undos, pick(n.Rand,
 				func() func() { return n.Cut(links) },
