@@ -31,14 +31,13 @@ func (s *selector) atLeader(strike func(...*node)) {
 	}
 }
 
-func (s *selector) atShard(strike func(...*node))       { s.atReplicaOf(protocol.Shard, strike) }
-func (s *selector) atCoordinator(strike func(...*node)) { s.atReplicaOf(protocol.Coordinator, strike) }
-
 // atReplicaOf strikes a leader half of the time.
-func (s *selector) atReplicaOf(role protocol.Role, strike func(...*node)) {
-	nodes, leader := shuffled(s.Rand, s.cluster.nodes), s.Chance(0.5)
-	if i := slices.IndexFunc(nodes, func(v *node) bool { return v.Node.Role == role && v.leads() == leader }); i >= 0 {
-		strike(nodes[i])
+func atReplicaOf(role protocol.Role) aim {
+	return func(s *selector, strike func(...*node)) {
+		nodes, leader := shuffled(s.Rand, s.cluster.nodes), s.Chance(0.5)
+		if i := slices.IndexFunc(nodes, func(v *node) bool { return v.Node.Role == role && v.leads() == leader }); i >= 0 {
+			strike(nodes[i])
+		}
 	}
 }
 
@@ -73,19 +72,16 @@ func (s *selector) atIssuingLeader(strike func(...*node)) {
 	for range s.plan.layout.Coordinators {
 		s.traffic.soon(s.traffic.redeem)
 	}
-	s.strikeUpon(func(...*node) { s.atCoordinatorLeader(strike) }, protocol.KindVotes)
+	s.strikeUpon(func(...*node) { atLeaderOf(protocol.Coordinator)(s, strike) }, protocol.KindVotes)
 }
 
-func (s *selector) atCoordinatorLeader(strike func(...*node)) {
-	s.atLeaderOf(protocol.Coordinator, strike)
-}
-func (s *selector) atMapLeader(strike func(...*node)) { s.atLeaderOf(protocol.Map, strike) }
-
-func (s *selector) atLeaderOf(role protocol.Role, strike func(...*node)) {
-	leads := func(v *node) bool { return v.Node.Role == role && v.leads() }
-	nodes := shuffled(s.Rand, s.cluster.nodes)
-	if i := slices.IndexFunc(nodes, leads); i >= 0 {
-		strike(nodes[i])
+func atLeaderOf(role protocol.Role) aim {
+	return func(s *selector, strike func(...*node)) {
+		leads := func(v *node) bool { return v.Node.Role == role && v.leads() }
+		nodes := shuffled(s.Rand, s.cluster.nodes)
+		if i := slices.IndexFunc(nodes, leads); i >= 0 {
+			strike(nodes[i])
+		}
 	}
 }
 

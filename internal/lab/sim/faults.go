@@ -30,7 +30,7 @@ var (
 	isolation    = injection{kind: fault.Isolate, inject: cutting(world.Links.BothWays)}
 	slowSyncs    = injection{kind: fault.SlowDisk, disk: true, inject: each(slowDisk)}
 	groupCut     = injection{kind: "cut-off-from-group", inject: onNetwork(cutFromGroup)}
-	forkedMap    = injection{kind: "fork-log-of-the-map", aim: (*selector).atMapLeader, inject: forkMapLog}
+	forkedMap    = injection{kind: "fork-log-of-the-map", aim: atLeaderOf(protocol.Map), inject: forkMapLog}
 	hungDisk     = injection{kind: "hung-disk", disk: true, inject: each((*node).HangDisk)}
 	splitByMap   = injection{kind: "split-by-map", aim: (*selector).atSwap, inject: splitAcrossASwap}
 	staleMap     = injection{kind: "stale-map", inject: each(withholdMaps)}
@@ -86,7 +86,7 @@ var injections = slices.Concat([]injection{
 
 	{kind: "leader-cut-off-from-group", aim: (*selector).atLeader, inject: onNetwork(cutFromGroup)},
 	{kind: "strand-decisions", aim: (*selector).atIssuingLeader, inject: onNetwork(strandDecisions)},
-	{kind: "strand-prepares", aim: (*selector).atCoordinatorLeader, inject: onNetwork(strandPrepares)},
+	{kind: "strand-prepares", aim: atLeaderOf(protocol.Coordinator), inject: onNetwork(strandPrepares)},
 	{kind: "hold-frames-back", inject: onNetwork(holdBack)},
 	{kind: "wrong-clocks", aim: (*selector).atWrongClocks, inject: setClocksWrong},
 	forkedLog,
@@ -100,8 +100,8 @@ var injections = slices.Concat([]injection{
 	{kind: "damage-partial-copy", disk: true, forgets: evident, aim: (*selector).atFetcher, inject: damaging((*world.Disk).Corrupt, (*node).partialBytes)},
 	{kind: "damage-mark", disk: true, inject: each(damageMark)},
 
-	{kind: "flip-coin", disk: true, aim: (*selector).atShard, inject: flipBits(protocol.Shard)},
-	{kind: "flip-outcome", disk: true, aim: (*selector).atCoordinator, inject: flipBits(protocol.Coordinator)},
+	{kind: "flip-coin", disk: true, aim: atReplicaOf(protocol.Shard), inject: flipBits(protocol.Shard)},
+	{kind: "flip-outcome", disk: true, aim: atReplicaOf(protocol.Coordinator), inject: flipBits(protocol.Coordinator)},
 }, partialFaults, narrowFaults)
 
 // notYetStoodForGood are faults that show open defects if they last. They come and go like any

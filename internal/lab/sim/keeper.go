@@ -296,7 +296,7 @@ func forkMapLog(n *injector, victims []*node) func() {
 	propose(old, spread(n.Rand, 10, 200), 1)
 	until := n.Now() + lasts
 	n.every(100*time.Millisecond, func() bool {
-		n.selector.atMapLeader(func(leader ...*node) {
+		atLeaderOf(protocol.Map)(&n.selector, func(leader ...*node) {
 			if leader[0] != old {
 				propose(leader[0], 1, max(n.plan.replica.LogBytes, n.plan.replica.CheckpointBytes)/4)
 			}

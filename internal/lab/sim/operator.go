@@ -16,10 +16,11 @@ const mostShards, mostCoordinators = 5, 4
 // An operator stands for several, who give the real map commands at random, without waiting for one
 // another's jobs. Many of their answers are lost, and they then send the same command again.
 type operator struct {
-	run      *run
-	keeper   *keeper
-	commands int
-	stopped  bool
+	run         *run
+	keeper      *keeper
+	commands    int
+	goalDamaged bool
+	stopped     bool
 }
 
 func (o *operator) start() {
@@ -36,6 +37,9 @@ func (o *operator) start() {
 				c.Token, c.Caller = fmt.Sprint(c.Verb, "-", o.commands), clustermap.Caller{Role: protocol.Operator, Name: "operator", Serial: "1"}
 				r.tracef("COMMAND %s: group %d, job %d, %d endpoints", c.Token, c.Group, c.Job, len(c.Endpoints))
 				r.traffic.act(pick(r.Rand, 0, 4))
+				if c.Verb == clustermap.Remove && r.Chance(0.2) {
+					atLeaderOf(protocol.Coordinator)(&r.injector.selector, o.damageGoal)
+				}
 				o.send(c)
 			}
 		}
@@ -57,6 +61,16 @@ func (o *operator) send(c clustermap.Command) {
 			o.send(c)
 		}
 	})
+}
+
+// damageGoal changes the number of the goal in one coordinator's memory to that of the next goal. Its group then
+// says that it has reached that goal, though it has never seen it. A job may stick, but no coin may leave service.
+func (o *operator) damageGoal(victims ...*node) {
+	v, wrong := victims[0], *victims[0].topology
+	wrong.Goal.Number, o.goalDamaged = o.keeper.latest.Version+1, true
+	o.run.reach("a goal was damaged in memory")
+	o.run.tracef("FLIP %s: the goal has the number %d", v, wrong.Goal.Number)
+	v.Do(func() { v.server().SetTopology(&wrong) })
 }
 
 func (o *operator) addShards(m *clustermap.Map) (clustermap.Command, bool) {
@@ -125,6 +139,9 @@ func (o *operator) stop() {
 // finished reports whether the jobs have ended, and the shards hold equal shares of the ranges. Without
 // two sites, or without the map, some jobs cannot end. The groups must still reach their goal.
 func (o *operator) finished() bool {
+	if o.goalDamaged {
+		return true // the final reads and the audit still need every coin
+	}
 	m, whole := o.keeper.latest, len(o.run.injector.targets) == 0
 	for _, job := range m.UnderWay() {
 		needsEverySite := !slices.Contains([]clustermap.Step{clustermap.Announcing, clustermap.Spreading, clustermap.Draining}, job.Step)
