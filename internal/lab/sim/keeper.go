@@ -105,9 +105,13 @@ func withholdMaps(v *node) func() {
 	return func() { v.local.withheld-- }
 }
 
-func (k *keeper) start() {
+// start begins the looks at the jobs. After each it tells how the goal has changed, which no node knows yet.
+func (k *keeper) start(tell func(before, after protocol.Goal)) {
 	k.run.every(keeperInterval, func() bool {
-		if k.certify(); len(k.latest.UnderWay()) > 0 {
+		before := k.latest.Topology.Goal
+		k.certify()
+		tell(before, k.latest.Topology.Goal)
+		if len(k.latest.UnderWay()) > 0 {
 			k.execute(clustermap.Command{Verb: clustermap.Advance})
 		}
 		return true

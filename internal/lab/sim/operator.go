@@ -25,7 +25,11 @@ type operator struct {
 
 func (o *operator) start() {
 	r := o.run
-	o.keeper.start()
+	o.keeper.start(func(before, after protocol.Goal) {
+		if len(after.Shards) < len(before.Shards) && !o.stopped && r.Chance(0.3) {
+			atLeaderOf(protocol.Coordinator)(&r.injector.selector, o.damageGoal)
+		}
+	})
 	verbs := drawMix(r.Rand, o.addShards, o.addShards, o.drain, o.drain, o.addCoordinator, o.callOff, o.moveReplica, o.moveSite)
 	if r.Chance(0.5) { // a move waits while any replica of its group is unwell, so few are finished beside other jobs
 		verbs = drawMix(r.Rand, o.moveReplica, o.moveSite, o.moveSite)
@@ -37,9 +41,6 @@ func (o *operator) start() {
 				c.Token, c.Caller = fmt.Sprint(c.Verb, "-", o.commands), clustermap.Caller{Role: protocol.Operator, Name: "operator", Serial: "1"}
 				r.tracef("COMMAND %s: group %d, job %d, %d endpoints", c.Token, c.Group, c.Job, len(c.Endpoints))
 				r.traffic.act(pick(r.Rand, 0, 4))
-				if c.Verb == clustermap.Remove && r.Chance(0.2) {
-					atLeaderOf(protocol.Coordinator)(&r.injector.selector, o.damageGoal)
-				}
 				o.send(c)
 			}
 		}
@@ -63,11 +64,11 @@ func (o *operator) send(c clustermap.Command) {
 	})
 }
 
-// damageGoal changes the number of the goal in one coordinator's memory to that of the next goal. Its group then
+// damageGoal changes the number of the goal in one coordinator's memory to that of a goal that it has yet to learn. Its group then
 // says that it has reached that goal, though it has never seen it. A job may stick, but no coin may leave service.
 func (o *operator) damageGoal(victims ...*node) {
 	v, wrong := victims[0], *victims[0].topology
-	wrong.Goal.Number, o.goalDamaged = o.keeper.latest.Version+1, true
+	wrong.Goal.Number, o.goalDamaged = o.keeper.latest.Topology.Goal.Number, true
 	o.run.reach("a goal was damaged in memory")
 	o.run.tracef("FLIP %s: the goal has the number %d", v, wrong.Goal.Number)
 	v.Do(func() { v.server().SetTopology(&wrong) })
