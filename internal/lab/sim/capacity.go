@@ -72,7 +72,7 @@ func (c capacity) rehearse() demand {
 	r, p := newRun(0, Options{Fault: "rehearsal"}), c.plan()
 	defer r.Close()
 	p.coins = coinsPerPayment * int(c.rate)
-	r.found(p, p.window)
+	script{r}.found(p, p.window)
 	r.cluster.start()
 	r.Run(p.warmUp)
 	newLoad(newProvider(r)).start(c.rate)

@@ -279,7 +279,7 @@ func partHosts(n network, victims []*node) func() {
 		return slices.ContainsFunc(victims, func(v *node) bool { return v.Host == h })
 	}
 	return n.cluster.intercept(func(from, to protocol.Node, _ []byte) bool {
-		sender, receiver := n.FilteredHosts()
+		sender, receiver, _ := n.Filtered()
 		return from.At(to.Site) == to && side(sender) != side(receiver)
 	})
 }

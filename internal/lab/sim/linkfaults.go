@@ -154,7 +154,8 @@ func (n network) hold(catches interceptor, copies bool) (deliver func(within tim
 		if len(held) == maxHeld || !catches(from, to, frame) {
 			return false
 		}
-		held = append(held, n.Redelivery())
+		_, _, deliver := n.Filtered()
+		held = append(held, deliver)
 		return !copies
 	})
 	return func(within time.Duration) {

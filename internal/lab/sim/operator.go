@@ -26,7 +26,7 @@ type operator struct {
 func (o *operator) start() {
 	r := o.run
 	o.keeper.start(func(before, after protocol.Goal) {
-		if len(after.Shards) < len(before.Shards) && !o.stopped && r.Chance(0.3) {
+		if len(after.Shards) < len(before.Shards) && !o.stopped && after.Coordinators == 1 && r.Chance(0.7) { // a second would not agree
 			atLeaderOf(protocol.Coordinator)(&r.injector.selector, o.damageGoal)
 		}
 	})

@@ -67,7 +67,8 @@ type recovery struct {
 	timeline *timeline
 }
 
-func newRecovery(r *run) *recovery {
+func newRecovery(s script) *recovery {
+	r := s.run
 	f := &Recovery{Fault: r.result.Fault}
 	// Both are drawn even if they are given, so that giving the drawn values repeats the run.
 	f.Size = cmp.Or(r.Size, pick(r.Rand, 1, mostSize, mostSize*(1-r.Rand.Float64())))
@@ -79,7 +80,7 @@ func newRecovery(r *run) *recovery {
 	f.Scarce, r.result.Recovery = c.capacity.scarce(), f
 	p := c.capacity.plan()
 	p.coins = coinsPerPayment * c.mostWaiting()
-	r.found(p, p.window)
+	s.found(p, p.window)
 	c.capacity.impose(r.cluster)
 	c.load = newLoad(newProvider(r))
 	c.timeline = newTimeline(c.load)

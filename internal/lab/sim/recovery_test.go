@@ -28,7 +28,7 @@ func TestALoadBeyondTheCapacityLeavesABacklog(t *testing.T) {
 		c.processors = processors
 		p := c.plan()
 		p.coins = 20_000
-		r.found(p, p.window)
+		script{r}.found(p, p.window)
 		c.impose(r.cluster)
 		l := newLoad(newProvider(r))
 		r.cluster.start()

@@ -53,15 +53,12 @@ func (w *World) Deliver(from, to protocol.Node, frame []byte) {
 	w.queue.push(w.now, action{from: w.byName[from], to: w.byName[to], frame: frame})
 }
 
-// Redelivery returns a function that is like [World.Deliver] for the frame that
-// [Network.Filter] is looking at. It keeps to the same two hosts, whatever becomes of their names.
-func (w *World) Redelivery() func() {
+// Filtered returns the two ends of the frame that [Network.Filter] is looking at, and a function that is
+// like [World.Deliver] for it. That keeps to the same two hosts, whatever becomes of their names.
+func (w *World) Filtered() (from, to *Host, deliver func()) {
 	arrival := w.filtered
-	return func() { w.queue.push(w.now, arrival) }
+	return arrival.from, arrival.to, func() { w.queue.push(w.now, arrival) }
 }
-
-// FilteredHosts returns the two ends of the frame that [Network.Filter] is looking at.
-func (n *Network) FilteredHosts() (from, to *Host) { return n.filtered.from, n.filtered.to }
 
 // send puts a frame on the network once wait has passed.
 func (w *World) send(from *Host, name protocol.Node, frame []byte, wait time.Duration) {
