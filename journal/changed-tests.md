@@ -93,3 +93,5 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestABacklogLeavesAtTheSpeedOfTheLinkAndBuildsNoQueueThere` (new; changed before it was first merged) | the link's queue never exceeds 150 ms; then a debt under 100 ms | a debt under 200 ms, a quarter of what evicts | A window has to overshoot once to find what a link carries. What matters is what followers add up. | **Looser** than the drafts. Accepted, because they asserted more than any document promises, the bound is four times under what evicts, and two planted bugs are caught by it. |
 | `strand` in the stories | the successor hears the votes | it first commits one entry | Without its witness it no longer judged the batch, and a planted bug escaped. | Stricter, the added commit lets the successor judge the batch as it did before the witnesses, so its stories again reach the states that they name; no assertion changed. |
 | the planted bugs `forged-retry-counts-a-mint-again` and `withdrawal-told-before-it-is-logged` | | remove the check of a retry's expiry, and the witness on "expired" | The old edits had become harmless. | As strict, each removes what now guards the same harm. |
+| the simulator's count of disks, its fault model, `atRest`, and its check of refused frames | one host for each replica | two hosts of one replica count as one site; one ready host is enough if the move cannot end; a new host's frames may be refused by a node whose map is older | Replicas now move in the simulator. | As strict for every old run, and stricter for moves, since two hosts cannot make up three disks and both may be struck at once. The refused frames are as strict once narrowed to that one error, since old runs have no such sender. |
+| the simulator's mix, and its questions | no flipped bits; any "undecided" passes | flipped bits; none after a confirmation | Findings 23 and 43. | Stricter. |

@@ -31,14 +31,13 @@ func (s *selector) atLeader(strike func(...*node)) {
 	}
 }
 
-func (s *selector) atShard(strike func(...*node))       { s.atReplicaOf(protocol.Shard, strike) }
-func (s *selector) atCoordinator(strike func(...*node)) { s.atReplicaOf(protocol.Coordinator, strike) }
-
 // atReplicaOf strikes a leader half of the time.
-func (s *selector) atReplicaOf(role protocol.Role, strike func(...*node)) {
-	nodes, leader := shuffled(s.Rand, s.cluster.nodes), s.Chance(0.5)
-	if i := slices.IndexFunc(nodes, func(v *node) bool { return v.Node.Role == role && v.leads() == leader }); i >= 0 {
-		strike(nodes[i])
+func atReplicaOf(role protocol.Role) aim {
+	return func(s *selector, strike func(...*node)) {
+		nodes, leader := shuffled(s.Rand, s.cluster.nodes), s.Chance(0.5)
+		if i := slices.IndexFunc(nodes, func(v *node) bool { return v.Node.Role == role && v.leads() == leader }); i >= 0 {
+			strike(nodes[i])
+		}
 	}
 }
 
@@ -73,14 +72,16 @@ func (s *selector) atIssuingLeader(strike func(...*node)) {
 	for range s.plan.layout.Coordinators {
 		s.traffic.soon(s.traffic.redeem)
 	}
-	s.strikeUpon(func(...*node) { s.atCoordinatorLeader(strike) }, protocol.KindVotes)
+	s.strikeUpon(func(...*node) { atLeaderOf(protocol.Coordinator)(s, strike) }, protocol.KindVotes)
 }
 
-func (s *selector) atCoordinatorLeader(strike func(...*node)) {
-	leads := func(v *node) bool { return v.Node.Role == protocol.Coordinator && v.leads() }
-	nodes := shuffled(s.Rand, s.cluster.nodes)
-	if i := slices.IndexFunc(nodes, leads); i >= 0 {
-		strike(nodes[i])
+func atLeaderOf(role protocol.Role) aim {
+	return func(s *selector, strike func(...*node)) {
+		leads := func(v *node) bool { return v.Node.Role == role && v.leads() }
+		nodes := shuffled(s.Rand, s.cluster.nodes)
+		if i := slices.IndexFunc(nodes, leads); i >= 0 {
+			strike(nodes[i])
+		}
 	}
 }
 
@@ -95,6 +96,20 @@ func (s *selector) atFetcher(strike func(...*node)) {
 			strike(s.cluster.nodes[i])
 		}
 		return i < 0 && s.Now() < until
+	})
+}
+
+// atSwap strikes the next group that is found with a new host which is about to get its vote.
+func (s *selector) atSwap(strike func(...*node)) {
+	until := s.Now() + s.plan.faultTime
+	s.every(20*time.Millisecond, func() bool {
+		for _, group := range shuffled(s.Rand, s.cluster.groups) {
+			if slices.ContainsFunc(group, func(v *node) bool { return v.local.swapping() }) {
+				strike(group...)
+				return false
+			}
+		}
+		return s.Now() < until
 	})
 }
 

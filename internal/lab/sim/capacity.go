@@ -49,7 +49,7 @@ func (c capacity) scarce() string {
 // plan returns that of a timed run, with production's limits shrunk to this capacity.
 func (c capacity) plan() plan {
 	shrunk := func(limit int) int { return int(float64(limit) * c.rate / realCapacity) }
-	p := timedPlan()
+	p := timedPlan(true)
 	p.layout, p.ratedRate = c.layout, shrunk(realPeak)
 	p.verifiedRate, p.shrinkage = c.validators, realCapacity/c.rate
 	p.window, p.shortestExpiry = 295*time.Second, 290*time.Second
@@ -73,7 +73,7 @@ func (c capacity) rehearse() demand {
 	r, p := newRun(0, Options{Fault: "rehearsal"}), c.plan()
 	defer r.Close()
 	p.coins = coinsPerPayment * int(c.rate)
-	r.found(p, p.window)
+	script{r}.found(p, p.window)
 	r.cluster.start()
 	r.Run(p.warmUp)
 	newLoad(newProvider(r)).start(c.rate)

@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"kestrel.example/kestrel/internal/clustermap"
@@ -103,9 +105,13 @@ func withholdMaps(v *node) func() {
 	return func() { v.local.withheld-- }
 }
 
-func (k *keeper) start() {
+// start begins the looks at the jobs. After each it tells how the goal has changed, which no node knows yet.
+func (k *keeper) start(tell func(before, after protocol.Goal)) {
 	k.run.every(keeperInterval, func() bool {
-		if k.certify(); len(k.latest.UnderWay()) > 0 {
+		before := k.latest.Topology.Goal
+		k.certify()
+		tell(before, k.latest.Topology.Goal)
+		if len(k.latest.UnderWay()) > 0 {
 			k.execute(clustermap.Command{Verb: clustermap.Advance})
 		}
 		return true
@@ -240,4 +246,66 @@ func (k *keeper) addHost(old *node) *node {
 	at := slices.IndexFunc(c.groups, func(group []*node) bool { return group[0].log.group == old.log.group })
 	c.groups[at] = append(c.groups[at], n)
 	return n
+}
+
+// splitAcrossASwap keeps later maps from a moving replica's old host and from two other sites, of which one or
+// both are down meanwhile. Once the new host is in service, it parts those three from the rest, and starts them again.
+// Each side then has three hosts, and maps that disagree on who the fifth replica is.
+func splitAcrossASwap(n *injector, victims []*node) func() {
+	twin := slices.MaxFunc(victims, func(a, b *node) int { return cmp.Compare(a.local.generation, b.local.generation) })
+	old := slices.DeleteFunc(slices.Clone(victims), func(v *node) bool { return v == twin || v.Node != twin.Node })
+	others := slices.DeleteFunc(shuffled(n.Rand, victims), func(v *node) bool { return v.Node == twin.Node || v.leads() })
+	if len(others) < maxFaulty {
+		return func() {}
+	}
+	behind, until := slices.Concat(others[:maxFaulty], old), n.Now()+n.plan.faultTime
+	const longest = 10 * time.Second
+	n.strike(staleMap, behind, longest)
+	restart := n.strike(powerCut, others[:pick(n.Rand, 1, 1, 2)], longest)
+	n.every(50*time.Millisecond, func() bool {
+		if !twin.local.inService() {
+			return n.Now() < until
+		}
+		n.strike(injection{kind: groupCut.kind, inject: onNetwork(partHosts)}, behind, n.Between(2*time.Second, 5*time.Second))
+		restart()
+		return false
+	})
+	return func() {}
+}
+
+// partHosts cuts the victims off from the rest of their group, even from another host of the same name.
+func partHosts(n network, victims []*node) func() {
+	side := func(h *world.Host) bool {
+		return slices.ContainsFunc(victims, func(v *node) bool { return v.Host == h })
+	}
+	return n.cluster.intercept(func(from, to protocol.Node, _ []byte) bool {
+		sender, receiver, _ := n.Filtered()
+		return from.At(to.Site) == to && side(sender) != side(receiver)
+	})
+}
+
+// forkMapLog cuts off the map's leader, and gives it many short commands that never commit. Its successor gets
+// a few long ones, so the old leader comes back with a log that runs past the checkpoint that it needs.
+// The map refuses all these commands. Other groups set their own pace, so their forks are short.
+func forkMapLog(n *injector, victims []*node) func() {
+	old, lasts := victims[0], n.Between(time.Second, 3*time.Second)
+	propose := func(leader *node, commands, bytes int) {
+		leader.Do(func() {
+			for range commands {
+				leader.server().ProposeMap(clustermap.Command{Token: strings.Repeat("x", bytes)}.Encode())
+			}
+		})
+	}
+	n.strike(groupCut, victims, lasts)
+	propose(old, spread(n.Rand, 10, 200), 1)
+	until := n.Now() + lasts
+	n.every(100*time.Millisecond, func() bool {
+		atLeaderOf(protocol.Map)(&n.selector, func(leader ...*node) {
+			if leader[0] != old {
+				propose(leader[0], 1, max(n.plan.replica.LogBytes, n.plan.replica.CheckpointBytes)/4)
+			}
+		})
+		return n.Now() < until
+	})
+	return func() {}
 }

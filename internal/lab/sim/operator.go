@@ -16,16 +16,20 @@ const mostShards, mostCoordinators = 5, 4
 // An operator stands for several, who give the real map commands at random, without waiting for one
 // another's jobs. Many of their answers are lost, and they then send the same command again.
 type operator struct {
-	run      *run
-	keeper   *keeper
-	commands int
-	stopped  bool
-	mapLost  bool // the map has lost its majority for good
+	run         *run
+	keeper      *keeper
+	commands    int
+	goalDamaged bool
+	stopped     bool
 }
 
 func (o *operator) start() {
 	r := o.run
-	o.keeper.start()
+	o.keeper.start(func(before, after protocol.Goal) {
+		if len(after.Shards) < len(before.Shards) && !o.stopped && after.Coordinators == 1 && r.Chance(0.7) { // a second would not agree
+			atLeaderOf(protocol.Coordinator)(&r.injector.selector, o.damageGoal)
+		}
+	})
 	verbs := drawMix(r.Rand, o.addShards, o.addShards, o.drain, o.drain, o.addCoordinator, o.callOff, o.moveReplica, o.moveSite)
 	if r.Chance(0.5) { // a move waits while any replica of its group is unwell, so few are finished beside other jobs
 		verbs = drawMix(r.Rand, o.moveReplica, o.moveSite, o.moveSite)
@@ -58,6 +62,16 @@ func (o *operator) send(c clustermap.Command) {
 			o.send(c)
 		}
 	})
+}
+
+// damageGoal changes the number of the goal in one coordinator's memory to that of a goal that it has yet to learn. Its group then
+// says that it has reached that goal, though it has never seen it. A job may stick, but no coin may leave service.
+func (o *operator) damageGoal(victims ...*node) {
+	v, wrong := victims[0], *victims[0].topology
+	wrong.Goal.Number, o.goalDamaged = o.keeper.latest.Topology.Goal.Number, true
+	o.run.reach("a goal was damaged in memory")
+	o.run.tracef("FLIP %s: the goal has the number %d", v, wrong.Goal.Number)
+	v.Do(func() { v.server().SetTopology(&wrong) })
 }
 
 func (o *operator) addShards(m *clustermap.Map) (clustermap.Command, bool) {
@@ -115,7 +129,7 @@ func (o *operator) stop() {
 		return
 	}
 	r.reach("the map was lost in the middle of a job")
-	o.mapLost = true
+	o.run.cluster.mapLost = true
 	for _, n := range slices.Clone(r.cluster.nodes) {
 		if n.Node.Role == protocol.Map {
 			r.cluster.retire(n)
@@ -126,10 +140,13 @@ func (o *operator) stop() {
 // finished reports whether the jobs have ended, and the shards hold equal shares of the ranges. Without
 // two sites, or without the map, some jobs cannot end. The groups must still reach their goal.
 func (o *operator) finished() bool {
+	if o.goalDamaged {
+		return true // the final reads and the audit still need every coin
+	}
 	m, whole := o.keeper.latest, len(o.run.injector.targets) == 0
 	for _, job := range m.UnderWay() {
 		needsEverySite := !slices.Contains([]clustermap.Step{clustermap.Announcing, clustermap.Spreading, clustermap.Draining}, job.Step)
-		if !o.mapLost && (whole || !needsEverySite) {
+		if !o.run.cluster.mapLost && (whole || !needsEverySite) {
 			return false
 		}
 	}
