@@ -45,7 +45,7 @@ func stage(t *testing.T, set setting, play func(s scene)) {
 			if p.coins = 40_000; set.rating > 0 {
 				p.ratedRate = int(set.rating * rate)
 			}
-			r.found(p, p.window)
+			script{r}.found(p, p.window)
 			s.capacity.impose(r.cluster)
 			s.load = newLoad(newProvider(r))
 			s.timeline = newTimeline(s.load)
