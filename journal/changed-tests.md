@@ -95,3 +95,5 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | the planted bugs `forged-retry-counts-a-mint-again` and `withdrawal-told-before-it-is-logged` | | remove the check of a retry's expiry, and the witness on "expired" | The old edits had become harmless. | As strict, each removes what now guards the same harm. |
 | the simulator's count of disks, its fault model, `atRest`, and its check of refused frames | one host for each replica | two hosts of one replica count as one site; one ready host is enough if the move cannot end; a new host's frames may be refused by a node whose map is older | Replicas now move in the simulator. | As strict for every old run, and stricter for moves, since two hosts cannot make up three disks and both may be struck at once. The refused frames are as strict once narrowed to that one error, since old runs have no such sender. |
 | the simulator's mix, and its questions | no flipped bits; any "undecided" passes | flipped bits; none after a confirmation | Findings 23 and 43. | Stricter. |
+| the simulator's recovery runs | a stand-in client | the real client's sender | Issue 24. | At least as strict: the same faults, loads and limits now also judge the real client's resends, over calls that take time to open. The twelve timed faults are unchanged without `--whole`. |
+| the simulator's end of a change | every job must end | not after a goal was damaged in memory | Finding 27. The map then rightly refuses to remove the shard. | A new fault, so nothing old is loosened. It waives only that jobs end, and keeps every check on money. |

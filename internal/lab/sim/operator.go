@@ -140,6 +140,13 @@ func (o *operator) stop() {
 // finished reports whether the jobs have ended, and the shards hold equal shares of the ranges. Without
 // two sites, or without the map, some jobs cannot end. The groups must still reach their goal.
 func (o *operator) finished() bool {
+	tokens := map[string]bool{}
+	for _, change := range o.keeper.latest.Changes {
+		if tokens[change.Token] {
+			o.run.violate("the map carried out the command %s twice", change.Token)
+		}
+		tokens[change.Token] = true
+	}
 	if o.goalDamaged {
 		return true // the final reads and the audit still need every coin
 	}
@@ -149,13 +156,6 @@ func (o *operator) finished() bool {
 		if !o.run.cluster.mapLost && (whole || !needsEverySite) {
 			return false
 		}
-	}
-	tokens := map[string]bool{}
-	for _, change := range m.Changes {
-		if tokens[change.Token] {
-			o.run.violate("the map carried out the command %s twice", change.Token)
-		}
-		tokens[change.Token] = true
 	}
 	return o.run.cluster.sharesRanges(m.Topology.Goal.Shards)
 }
