@@ -113,7 +113,7 @@ func Faults() (kinds []fault.Kind) {
 	for _, f := range injections {
 		kinds = append(kinds, f.kind)
 	}
-	return append(kinds, staleMap.kind) // which gives every run the real map
+	return append(kinds, staleMap.kind, splitByMap.kind) // which give every run the real map
 }
 
 func only(faults []injection, kinds []fault.Kind) []injection {
