@@ -28,5 +28,36 @@ unwell, which the real one refuses. `--with stale-map` gives every seed the real
 What surrounds the map on a real node uses HTTP, and has a stand-in: gathering reports, signing a version, passing it on, and the right to found a replica.
 Validators are not added, moved or removed.
 
+## What it found
+
+A seed replays only at the commit given.
+
+| commit, seed | what happened |
+|---|---|
+| 8c9689b, 22 with `flip-coin` | A follower had lost one coin to a flip, so it voted absent on a payment and left that payment's other coin free. It then voted yes on a rival, which its site confirmed. Mended in `shard/suspects.go`. |
+| 3174adf, 186 | A new host with a damaged log waited for ever for peers that did not know of it. Mended in 39f7b7c. |
+| 3174adf, 60 | A thin coordinator's leader stayed, and a payment waited 10.4 s. With the windows, 150 seeds with `thin` passed. |
+| 2d4a171, 1455 | A leader with an old map swapped a moved replica's vote back to the old host, which then exited. Two lost sites stopped the group for good. `split-by-map` runs only when named. |
+| 2d4a171, 1413 | The last chunk of a move always went by way of a late follower, so the move was called off 32 times. |
+
+## What it can find
+
+Each of these planted bugs takes out the fix for one finding of the outside trials, and must fail three seeds that pass without it. The faults were
+written with the findings in hand, so this shows that the simulator keeps them out, and not that it would have found them unaided.
+
+| finding | planted bug | flags |
+|---|---|---|
+| 23 | `trap32-votes-need-no-witness` | none |
+| 26 | `trap39-offer-without-its-commit-index` | `--with stale-map` |
+| 27 | `trap36-shard-removed-on-the-coordinators-word` | `--with stale-map` |
+| 30 | `trap38-old-host-stops-voting-early` | `--with stale-map` |
+| 36 | `trap41-burst-enters-the-log` | `--fault burst` |
+| 38 | `trap42-resends-feed-themselves` | `--fault outage --size 2` |
+| 39 | `leader-keeps-a-blocked-port` | `--fault one-port` |
+
+Finding 26 did no harm in 220 seeds, even with a fault made for it. It is found by an invariant on the disks: no log has two changes of members beyond its commit index.
+Finding 38 shows as old payments that wait behind resends, and only after an outage of twice the named length. The simulated link is fair and loses nothing, so it does not collapse.
+New faults dilute old ones: `install-keeps-conflicting-tail` fell to 2 seeds in 1,000, until a fault was added that forks the map's log at length.
+
 **Not covered.** Flips in a table's index, in a replica's log in memory, or in a validator. A group has bad memory at one replica only,
 and at one of just three that are left only if the other two have caught up.
