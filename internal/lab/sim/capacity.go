@@ -49,9 +49,9 @@ func (c capacity) scarce() string {
 // plan returns that of a timed run, with production's limits shrunk to this capacity.
 func (c capacity) plan() plan {
 	shrunk := func(limit int) int { return int(float64(limit) * c.rate / realCapacity) }
-	p := timedPlan()
+	p := timedPlan(true)
 	p.layout, p.ratedRate = c.layout, shrunk(realPeak)
-	p.processor.PerFrame = frameTime
+	p.verifiedRate, p.shrinkage = c.validators, realCapacity/c.rate
 	p.window, p.shortestExpiry = 295*time.Second, 290*time.Second
 	p.replica.LogBytes, p.replica.ChunkBytes, p.replica.TransferBytesPerSecond = shrunk(512<<20), shrunk(512<<10), shrunk(256<<20)
 	p.coordinator.BatchBytes, p.coordinator.Payments = shrunk(512<<10), shrunk(1<<19)
@@ -73,10 +73,10 @@ func (c capacity) rehearse() demand {
 	r, p := newRun(0, Options{Fault: "rehearsal"}), c.plan()
 	defer r.Close()
 	p.coins = coinsPerPayment * int(c.rate)
-	r.found(p, p.window)
+	script{r}.found(p, p.window)
 	r.cluster.start()
 	r.Run(p.warmUp)
-	newLoad(newProvider(r), c.validators).start(c.rate)
+	newLoad(newProvider(r)).start(c.rate)
 	r.Run(1500 * time.Millisecond)
 	for _, uplink := range r.cluster.uplinks {
 		uplink.Carried = 0

@@ -24,11 +24,11 @@ const (
 // It is the [workload.Cluster] of its run, and leaves all other requests to a [provider].
 type load struct {
 	workload.Cluster
-	run      *run
-	provider *provider
-	rate     float64 // payments a second
-	clients  []*client
-	stopped  bool
+	run          *run
+	provider     *provider
+	rate         float64 // payments a second
+	paymentBytes int
+	stopped      bool
 	// settled, if set, is told of each payment as it gets its final answer.
 	settled func(swap *protocol.Swap, wait time.Duration)
 
@@ -49,18 +49,11 @@ type wait struct {
 	children int
 }
 
-// newLoad makes the traffic of a run. Its validators together can verify so many payments a second.
-func newLoad(p *provider, verified float64) *load {
+// newLoad makes the traffic of a run.
+func newLoad(p *provider) *load {
 	r := p.run
 	l := &load{Cluster: p, run: r, provider: p}
 	r.traffic = newTraffic(r, l, rememberedPayments)
-	var gateways []*gateway
-	for _, v := range r.cluster.validators {
-		gateways = append(gateways, newGateway(r.World, v, r.plan.layout, verified/float64(len(r.cluster.validators))))
-	}
-	for site := range protocol.Site(protocol.Sites) {
-		l.clients = append(l.clients, newClient(r.World, site, r.plan.oneWay[site], gateways))
-	}
 	return l
 }
 
@@ -124,8 +117,8 @@ func (l *load) longestWait() time.Duration { return max(l.longest, l.run.Now()-l
 
 // limitUplinks lets each provider send only a multiple of its usual traffic.
 func (l *load) limitUplinks(factor float64) {
-	for _, c := range l.clients {
-		c.uplinkRate = factor * l.rate / float64(len(l.clients))
+	for _, c := range l.provider.clients {
+		c.bytesPerSecond = factor * l.rate * float64(l.paymentBytes) / float64(len(l.provider.clients))
 	}
 }
 
@@ -141,16 +134,12 @@ func (l *load) Submit(from workload.Caller, p *workload.Payment, deadline time.T
 		swap = protocol.Swap{Ref: s.Ref, Inputs: slices.Clone(s.Inputs), Outputs: slices.Clone(s.Outputs)}
 		return false
 	})
-	ended, sentAt := false, l.run.Now()
-	pick(l.run.Rand, l.clients...).send(&swap, func(g *gateway, a protocol.Answer) {
-		answer := l.provider.translate(p, g.host, a)
-		heard(answer)
-		if answer != check.TryAgain && !ended {
-			ended = true
-			if l.settled != nil {
-				l.settled(&swap, l.run.Now()-sentAt)
-			}
-			done(answer)
+	l.paymentBytes = max(l.paymentBytes, len(p.Raw))
+	sentAt := l.run.Now()
+	l.provider.sendByClient(from, p, &swap, heard, func(answer check.Answer) {
+		if l.settled != nil {
+			l.settled(&swap, l.run.Now()-sentAt)
 		}
+		done(answer)
 	})
 }
