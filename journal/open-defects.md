@@ -29,6 +29,8 @@ A test marked † fails, and runs only with `-tags findings`. [The guarantees](.
    The simulator has since found three more ways to stall; [its page](simulated-faults.md#what-it-found) has the seeds. A leader with an old map can give a moved replica's vote back
    to the old host, after which two lost sites stop the group for good. A move of ranges can be called off without end beside a late site. And a backlog whose
    payments have all expired drains at a client's least rate of resends, 1,000 a second, so 60,000 take a minute.
+   **The 30 s are missed too,** when the leaders' site loses its large packets while one other site is down: payments waited 35 s, and [the cause is unknown](signed-map.md#what-is-left)
+   (`go test -tags findings ./internal/lab/chaos -run RangesNeverStopMoving -seed 260555570810844` †).
 9. **Two seconds are missed,** under single faults at the peak and by more under overlapping ones. [The performance page](../docs/performance.md) has the figures.
    With cores short, the new client passed two seconds in 2 of 6 failovers and the old one in none, and [we do not know why](own-link.md#on-real-processes).
 10. **Payments wait while a group has no two independent states that agree,** even with three sites up (`TestAnUnconfirmedCopyIsNoWitness`).
