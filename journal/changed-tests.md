@@ -99,3 +99,4 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | the simulator's end of a change | every job must end | not after a goal was damaged in memory | Finding 27. The map then rightly refuses to remove the shard. | A new fault, so nothing old is loosened. It waives only that jobs end, and keeps every check on money. |
 | the simulator's clients in random seeds | the least rate of resends was divided by up to 100 | it is production's | Seed 17 took 10.01 s: 687 expired payments drained at that rate. The divisor followed from no load. | The test was wrong: it gave the client a floor that no real one has against an unscaled burst. The faults, workload, seed and limit are unchanged, and every run with a scaled load still shrinks it, so it is as strict on the product as shipped. |
 | `TestPromisesHoldWhileRangesNeverStopMoving` | tag `long` | tag `findings` again | It misses the 30 seconds with seed 260555570810844, both before and after the windows were added (afc56ea and eee7e34). | Unchanged, but it fails and CI no longer runs it, so CI has lost its check of answers while ranges move beside every kind of fault; the defect is open. |
+| the planted bug `stuck-leaders-take-turns` | removed the rule that ignored a stuck leader's pre-votes | removes the demotion of a site that has failed | That rule is gone: its test passed without it. | As strict: its test is unchanged, and the bug now removes the rule that does the job. |
