@@ -7,6 +7,7 @@ import (
 
 	"kestrel.example/kestrel/internal/lab/world"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/replica/peers"
 )
 
 // Otherwise groups would fail over to different sites, by the luck of their last packets.
@@ -82,4 +83,28 @@ func TestALeaderWithASlowProcessorChangesItsMembers(t *testing.T) {
 		g.wipe(g.e)
 		g.awaitHealth(time.Minute, g.e)
 	}
+}
+
+// Its heartbeats pass, so only leading would otherwise show that it cannot deliver entries.
+func TestThePreferredSiteMustShowThatItCanDeliverEntries(t *testing.T) {
+	for name, spoil := range map[string]func(*group){
+		"its lane for entries is stuck": func(g *group) { g.loseLane(world.From(g.a.host.Node), protocol.Ordered) },
+		"its jumbo packets are lost":    func(g *group) { g.DropLarge(world.From(g.a.host.Node), 8500) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newGroup(t)
+			spoil(g)
+			g.restart(g.a)
+			g.Run(3 * (demotionTime + steadyTime))
+			g.require(g.b.leads() && len(g.terms) == 2, "the terms were %v", g.terms)
+		})
+	}
+}
+
+// As when a black hole has swallowed a padded heartbeat, and so blocks that connection, while small entries pass on theirs.
+func TestALeaderWhoseHeartbeatsStopIsReplacedThoughItsEntriesArrive(t *testing.T) {
+	g := newGroup(t)
+	g.crash(g.e)
+	g.drop(func(from, _ *node, m message) bool { return from == g.a && is[*peers.Heartbeat](m) })
+	g.await(1200*time.Millisecond, "another leader", g.ledWithout(g.a))
 }

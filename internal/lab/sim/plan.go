@@ -27,6 +27,9 @@ type plan struct {
 
 	// ratedRate is the payments a second for which the cluster is sized, or zero for production's.
 	ratedRate int
+	// If verifiedRate is set, payments go by real clients, to validators that together can verify
+	// so many in a second. The clients' limits are production's, divided by shrinkage.
+	verifiedRate, shrinkage float64
 
 	// The limits are far below production's, so that a few seconds hold
 	// checkpoints, transfers, sealing, stalls and overload.
@@ -43,10 +46,11 @@ type plan struct {
 	longestFault                   time.Duration
 	changes                        int   // new goals for the cluster, on average, while there are faults
 	spareShards, spareCoordinators int   // groups that those may add
+	realMap                        bool  // the changes are commands to the real map
 	wrongClocks                    []int // the sites whose clocks may go wrong
 }
 
-func drawPlan(w *world.World) plan {
+func drawPlan(w *world.World, needsMap bool) plan {
 	r := w.Rand
 	p := plan{
 		layout: protocol.Layout{
@@ -81,8 +85,13 @@ func drawPlan(w *world.World) plan {
 		longestFault: spread(r, 500*time.Millisecond, 8*time.Second),
 		wrongClocks:  r.Perm(protocol.Sites)[:maxFaulty],
 	}
-	if w.Chance(0.5) {
+	if !needsMap && w.Chance(0.5) {
 		p.changes, p.spareShards, p.spareCoordinators = spread(r, 2, 12), pick(r, 0, 1, 1, 2), pick(r, 0, 1, 1, 2)
+	} else if needsMap || w.Chance(0.5) { // its jobs take longer
+		p.realMap, p.changes, p.faultTime = true, spread(r, 4, 25), p.faultTime+4*time.Second
+	}
+	if w.Chance(0.3) {
+		p.verifiedRate, p.shrinkage = float64(spread(r, 2000, 50_000)), float64(spread(r, 1, 100))
 	}
 	p.drawDistances(w)
 	p.drawLimits(w)
