@@ -1,11 +1,13 @@
 # Bugs, and what found them
 
+2027-01-04 onwards, from de256ee. Current. Tests changed after b6a3db1 are in [changed tests](changed-tests.md), and what is not mended is in [the open defects](open-defects.md).
+
 ## Fault tests that were changed
 
 ### Up to 9b0704a
 
 Every change to an existing fault test or to the checker, up to 9b0704a, was read by someone who did not make it.
-Those not listed only added cases, moved code or tightened a condition. One limit was loosened, the gate's, by 80 ms. It has since been restored, and [the new rule](admission.md) meets it.
+Those not listed only added cases, moved code or tightened a condition. One limit was loosened, the gate's, by 80 ms. It has since been restored, and [the new rule](overload.md#slow-is-not-full) meets it.
 
 | change | as strict as before? |
 |---|---|
@@ -81,7 +83,7 @@ with what it became. Those not listed were renamed, ported to new types or tight
 | The chaos test and the simulator moved to one workload | As strict: the same checker and limits, and more faults. Old seeds mean other runs. The simulator's bound on frames doubled, as heartbeats did. | No. |
 | The benchmark's wrong answers may come in any order, and a forgery may be called invalid for any reason | Slightly weaker, and rightly. The checker finds two broken rules in one of the lies, and the gateway's tests hold the reason. | No. |
 | The simulator's model of damage: a file counts until its removal is durable, a running replica forgets nothing, and a replica may be unable to read its identity | As strict. Each applies only to a disk that a fault has harmed. | Yes. They were false alarms. |
-| The simulator switched off faulty sites before the final reads | **Weaker; restored** ([how](liveness.md)). | Only in that its auditor gave up after 6 s. |
+| The simulator switched off faulty sites before the final reads | **Weaker; restored** ([how](earlier-leader-rules.md#going-on-beside-two-faulty-sites)). | Only in that its auditor gave up after 6 s. |
 | The simulator no longer loses one kind of frame for good | **Weaker**, with cause. With every lasting fault of that sort, 3 of 300 seeds miss the 10 s, because a leader whose orders or answers are lost stays. | No network can do it, since kinds share encrypted connections. A fault in a node could. |
 | A shard with a backlog of 5,000 bytes gets small bursts | Weaker, with cause. | Yes. It offered more than that limit can settle in 10 s. |
 | The simulator's last audit waits for other sites when one fails | As strict. It must still be answered within 30 s. | Its auditor gave up sooner than the check does. |
@@ -145,7 +147,7 @@ audits and moves only added tests, and the benchmark's choice of threads leaves 
 | A source that sent no pieces was kept for as long as it made new checkpoints, because each offer counted as progress. | `TestASmallTransferSoonLeavesASourceThatSendsNothing`, once sites saved in turn | replica: leave a source that makes offers and sends nothing |
 | A filling replica counted every pause of 1.5 s as a peer's failure, and after four began another volume from nothing. Over a link that kept stalling, or at a transfer rate under a piece in 1.5 s, it never finished one, and its site stayed lost for good. | review, then a replica test | replica: do not begin a volume again because its source paused |
 | The dashboard counted a replica that was filling as a site to spare, so it showed two while `kestrel status` said to wipe no other disk. | review, then a test of the rules | deploy: a replica that is filling is no site to spare on the dashboard |
-| The client retried an overload's newest payments first, so while the cluster stayed full the oldest waited over 30 s. | chaos on 83b1ef4, seed 21, on too few cores: [15,451 payments](overload.md) | client: an overload's oldest payments get most of the retries, and cannot starve |
+| The client retried an overload's newest payments first, so while the cluster stayed full the oldest waited over 30 s. | chaos on 83b1ef4, seed 21, on too few cores: [15,451 payments](overload.md#twice-what-the-cluster-can-take) | client: an overload's oldest payments get most of the retries, and cannot starve |
 | After that fix, a thousand payments that were always refused as overloaded took every retry. Another that had been refused once waited for as long as their trouble lasted, which can be a shard's whole outage. | review, then the client's model | client: payments that are always refused do not take every retry |
 | A wallet took the change of its own pending payment as a payment from someone else, and then counted it twice. The tests only offered it receipts that an honest payer had made. | `TestWalletDoesNotTakeItsOwnChangeAsAPayment` | wallet: count each coin once, and report no settled order as rejected |
 | A wallet opened through a symbolic link took a second lock and replaced the link with a file of its own. The tests used one path for each wallet. | `TestSymlinkDoesNotForkAWallet` | the same |
@@ -251,6 +253,9 @@ audits and moves only added tests, and the benchmark's choice of threads leaves 
 | A wallet opened a file in which a branch page's key had been made lower. Searches still worked, but bbolt's next write listed one page twice. Our check of pages asked only that keys be in order. | `FuzzChangedFilesCauseNoWrongPaymentAndNoSilentLoss`, after 18,600 inputs; `TestBranchKeyThatIsTooLowIsAnError` | wallet: require each page to begin with the key that its parent gives |
 | Nothing read a wallet's mirror until it was needed, and a restore could stop short in silence. The tests restored only sound mirrors. | outside trials, finding 34; `TestRestoreNeverStopsShortInSilence` | the same |
 | A wallet that knew it was stale paid a request again, and took a validator's "invalid" for the outcome of a payment that had settled. The test of stale copies stopped at the first error. | outside trials, finding 35; `TestStaleCopyDoesNotPayARequestAgain` | the same |
+| A new host that was killed while it formatted its directory waited for ever for three others to do without it, since none knew of it. The tests of a move restarted the new host only after it had its copy. | `TestPromisesHoldWhileSitesNeverStopMoving`, seed 11929532266673216407; `TestAMoveOutlastsAPowerCutAtAnyWriteOfTheNewHost` | directory: let a new host give up an unreadable identity |
+| A thin source of a checkpoint or of log was never left. The tests' bad sources were silent or lossy, and never merely slow. | outside trials, finding 40; `TestACheckpointThatTheGroupNeedsIsNotFetchedOverAThinLink` | replica: choose a source by its measured speed, and pull at the speed of the link |
+| A restarted follower's first pull, which is not paced, was charged to its pace, and could stop its catching up for 25 s. No test had it miss more than a few kilobytes. | `TestLogIsNotPulledOverAThinLink` | source: turn to a better source at once if nothing is lost by it |
 | After an outage, a client on a thin link took every validator for slow, and its resends kept the link full for good. The client's tests had no link with a limit, and payments of one byte. | outside trials, finding 38; `TestTrap42ThinUplinkRecoversFromAnOutage` | sender: bound what is on the provider's link, and take every resend from one budget |
 | Any credential could fill a validator's memory with bodies that no handler read. Only the provider's own calls had a deadline, and only those paths were attacked. | outside trials, finding 32; `TestUnreadBodiesAreBoundedForEveryCaller` | gateway: bound every call, admit by ticket, and ration added coins whatever their value |
 | Small coins made among large ones were not rationed, and each copy of a payment was charged again. The tests made coins of one value, and sent each payment once. | outside trials, finding 32; `TestDustAmongLargeCoinsIsRationedToo` | the same |
@@ -265,6 +270,7 @@ audits and moves only added tests, and the benchmark's choice of threads leaves 
 | Coordinators logged the map's hints as facts, and handed payments over to groups that did not exist. The tests' maps were stale at worst, and never wrong. | outside trials, finding 28 | coordinator, validator: learn owners and handovers from the groups, and never from the map |
 | No audit finished if a range was larger than a frame. No test had a large range together with an audit. | outside trials | shard, coordinator: check memory against its sums in the background, and read a large range in pieces |
 | The benchmark chose its start before it had asked every node for a report, and on a busy machine then refused to start late. | `TestTheLoadGoesOnUntilAFaultIsOver`, on a very busy machine. On a quiet one the reports take less than the 100 ms allowed. | bench: choose the start once all preparation is done |
+| Three sound sites settled nothing, because two had copied an unconfirmed checkpoint that a damaged peer had made the third save. The tests of unconfirmed copies forced the checkpoint by hand. | the simulator, seed 15085; `TestAPeersRequestCostsNoConfirmedCheckpointThatOthersCanUse` | directory: keep a confirmed checkpoint unless the majority needs a newer one |
 
 ### A test that raced with a drain
 

@@ -55,7 +55,7 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | The gateway's `fakeCore`, and `imports_test.go` | | take an age; list `internal/sender` | The same. | As strict: they follow the new signature and the new package, and check the same things. |
 | `rangesOwned`, in `TestShardsAreAddedThroughTheLossOfTwoSitesAndDrained` | counts whichever leaders answer, just after the cluster was ready | waits for one gathering with one leader for each shard | It failed once on a very busy machine, with the ranges of only one shard. The logs were lost. We infer, and have not shown, that the other's leader was changing. | As strict about ownership: it compares the same counts, from one gathering in which each shard of the map has exactly one leader; it no longer fails merely because a leader was changing at that instant, which it never meant to check. |
 | the rigs of `TestDiagnosis` and of package `clustermap` | replicas report no `Witness` | healthy ones do | The status now reads that field. | As strict: their healthy replicas now report the new field as real healthy ones do, no expectation changed, and three cases were added for when it is false or the state is outvoted. |
-| the three tests of `chaos/longmove_test.go` | tag `findings` | tag `long` | Issue 21. | Unchanged but for its build tag, now that it passes. |
+| the three tests of `chaos/longmove_test.go`; one has since [gone back](signed-map.md#what-is-left) | tag `findings` | tag `long` | Issue 21. | Unchanged but for its build tag, now that it passes. |
 | `TestSalvageTakesWhatFollowsABadRecord` | four records lost | three, and four in a second case | A payment's record has a spare. | As strict: the same four records are destroyed and the same balance is demanded; the count falls to 3 only because one now has a spare, and the old case remains with the spare destroyed too. |
 | `TestNoKeyIsInTheFileAndNothingInTheMirrorCanBeRead` | received a coin | also pays | The same. | Stricter: the same searches, now also over a payment's record and its spare. |
 | `expectOutcome` in the stories | an answer at once | commits one entry first, unless the answer is "confirmed" | Those answers need a witness. | As strict, it demands the same answers and only commits the entry that a witness needs. |
@@ -66,6 +66,7 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | the simulator's `flip-outcome` | flips the bit of a rejection | flips one of its two bits | The layout changed. | As strict, still flips one bit of the stored outcome. |
 | `TestEveryMessageSurvivesTheWireAndNoPartOfOneDoes` | | its samples have the new fields | | Stricter. |
 | `TestFlippedBitIsNoticedAtTheNextComparison` | tagged `findings` | untagged | It passes. | Unchanged, only untagged. |
+| `TestASourceWithDamageOfItsOwnHealsItself` | damages the source's rolling blob | first waits until that blob is not empty | By chance it was empty, and the test panicked. | As strict, it only waits until the blob that it must damage has bytes; fault, limits and assertions are the same. |
 | `TestOneCustomerCannotUseUpItsProvidersSmallChange` | sent its copies one at a time | side by side, after a first | It passed as it came, but now that all 12,500 copies are confirmed it took 514 s. | At least as strict: the same payments, copies, validators and limit; the copies now also race one another. |
 | `TestUnreadBodiesAreBoundedForEveryCaller` | two cases in turn | side by side; `TestUnreadBodiesWithinTheWindowAreBounded` is added | It passed as it came, in 292 s. | Unchanged in limits, but the smaller window turns its attack into a protocol error, so it shows the bound only together with the case that stays within the window. |
 | `TestAbusiveProviderDoesNotStopAnother` | one honest caller had another address | both share the attacker's | Tickets tell them apart. | Stricter: it restores the honest caller that connects from the attacker's own address, with the same limits. |
@@ -85,3 +86,18 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestTwoSecondsHoldInTheMiddleOfAMove` | tagged `findings` | tagged `long && timed` | It passes. | Unchanged, and now run by CI. |
 | `TestRangesAreNotReadyToPauseWhileManyChangesWait` | | sets the same field in another way | | Unchanged in effect. |
 | The planted bug `dropped-probe` | patched `client` | patches `internal/sender` | The code has moved. | Ported: the same bug in the moved code, caught by the same test. |
+| `TestALeaderThatDrainsABacklogStays`, `TestALeaderThatCarriesMoreThanUsualIsNotEvictedForItsQueue` | a backlog put straight into one group's log | the same backlog offered to a whole simulated cluster | The window now keeps a backlog out of the log, and load no longer excuses a leader. | As strict for payments: the same 1.2 s and 1.2 times for 3 s, proof that a queue formed, no election, and now in every group with all confirmed. They no longer cover a backlog put straight into a log, which by design now evicts. |
+| `TestTrap13CatchingUpIsNotAcknowledging` (its fault) | the restarted replica hears all its peers | it hears only the leader | It would now end the stall by a poll, which is right. | As strict: the same stall of 3 s and the same assertions, and its planted bug is still caught. The added cut only keeps the stall that its assertions need. |
+| `newStage`; `timedPlan` and `plan` in the simulator | no window | an unbounded window on the stage; a least window that shrinks with the other limits | The window is new. | Unchanged in effect: the stories still start all that they submit, and no fault or bound changes. |
+| `TestFollowersStandInTurnAfterTheLeadersSilence`, the list of placements in `cluster_test.go`, and two calls of `Apply` in `consensus` | | a renamed constant of the same 300 ms; one more placement; one more argument | They follow the code. | Unchanged in effect. |
+| `TestABacklogLeavesAtTheSpeedOfTheLinkAndBuildsNoQueueThere` (new; changed before it was first merged) | the link's queue never exceeds 150 ms; then a debt under 100 ms | a debt under 200 ms, a quarter of what evicts | A window has to overshoot once to find what a link carries. What matters is what followers add up. | **Looser** than the drafts. Accepted, because they asserted more than any document promises, the bound is four times under what evicts, and two planted bugs are caught by it. |
+| `strand` in the stories | the successor hears the votes | it first commits one entry | Without its witness it no longer judged the batch, and a planted bug escaped. | Stricter, the added commit lets the successor judge the batch as it did before the witnesses, so its stories again reach the states that they name; no assertion changed. |
+| the planted bugs `forged-retry-counts-a-mint-again` and `withdrawal-told-before-it-is-logged` | | remove the check of a retry's expiry, and the witness on "expired" | The old edits had become harmless. | As strict, each removes what now guards the same harm. |
+| the planted bug `install-keeps-conflicting-tail` | caught by the simulator | caught by `TestEntriesOfAnotherHistoryDoNotFollowAPeersCheckpoint` | Checkpoints now wait for a comparison, so the simulator reaches that path less often: in 2 of its first 1,000 seeds, where 3 are needed. | As strict for this bug, since a direct test now catches it on every run where 1,000 seeds did by chance; but the simulator reaches that path less often. |
+| the simulator's count of disks, its fault model, `atRest`, and its check of refused frames | one host for each replica | two hosts of one replica count as one site; one ready host is enough if the move cannot end; a new host's frames may be refused by a node whose map is older | Replicas now move in the simulator. | As strict for every old run, and stricter for moves, since two hosts cannot make up three disks and both may be struck at once. The refused frames are as strict once narrowed to that one error, since old runs have no such sender. |
+| the simulator's mix, and its questions | no flipped bits; any "undecided" passes | flipped bits; none after a confirmation | Findings 23 and 43. | Stricter. |
+| the simulator's recovery runs | a stand-in client | the real client's sender | Issue 24. | At least as strict: the same faults, loads and limits now also judge the real client's resends, over calls that take time to open. The twelve timed faults are unchanged without `--whole`. |
+| the simulator's end of a change | every job must end | not after a goal was damaged in memory | Finding 27. The map then rightly refuses to remove the shard. | A new fault, so nothing old is loosened. It waives only that jobs end, and keeps every check on money. |
+| the simulator's clients in random seeds | the least rate of resends was divided by up to 100 | it is production's | Seed 17 took 10.01 s: 687 expired payments drained at that rate. The divisor followed from no load. | The test was wrong: it gave the client a floor that no real one has against an unscaled burst. The faults, workload, seed and limit are unchanged, and every run with a scaled load still shrinks it, so it is as strict on the product as shipped. |
+| `TestPromisesHoldWhileRangesNeverStopMoving` | tag `long` | tag `findings` again | It misses the 30 seconds with seed 260555570810844, both before and after the windows were added (afc56ea and eee7e34). | Unchanged, but it fails and CI no longer runs it, so CI has lost its check of answers while ranges move beside every kind of fault; the defect is open. |
+| the planted bug `stuck-leaders-take-turns` | removed the rule that ignored a stuck leader's pre-votes | removes the demotion of a site that has failed | That rule is gone: its test passed without it. | As strict: its test is unchanged, and the bug now removes the rule that does the job. |

@@ -1,5 +1,7 @@
 # Damage, wrong states, and the pace of fetching
 
+2027-01-04, from e2bb8bd to 7e2c059. Partly replaced by [keeping a verdict](lasting-verdicts.md), on wrong states, and by [choosing a source](choosing-a-source.md).
+
 **Problem.** The first version had one answer to any trouble with its disk: take a new identity and start from nothing.
 That is safe for two sites at a time. Trials showed three ways in which it destroyed good data or stopped for good:
 
@@ -34,7 +36,7 @@ A tail of zeros can be one torn write or many lost ones. Two things now tell the
 is sound and the file goes on beyond that record, the record had been synced. And after each sync the log writes its
 length to a small file, `log-end`, without syncing that. The first rule alone misses damage that begins in a header, which
 with small records is about half of all cases. Syncing the mark would close the gap that
-[the guarantees](../docs/guarantees.md#the-case-that-is-left) describe, for a second sync in every commit. Starting each
+[the guarantees](../docs/guarantees.md#a-disk-that-goes-back-in-time) describe, for a second sync in every commit. Starting each
 record on a page of its own would not, since a lost page would then always look like a torn write.
 
 After a failed fsync, Linux keeps the lost pages in its cache as clean. Our first idea was to write the last record again

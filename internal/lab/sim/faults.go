@@ -30,7 +30,10 @@ var (
 	isolation    = injection{kind: fault.Isolate, inject: cutting(world.Links.BothWays)}
 	slowSyncs    = injection{kind: fault.SlowDisk, disk: true, inject: each(slowDisk)}
 	groupCut     = injection{kind: "cut-off-from-group", inject: onNetwork(cutFromGroup)}
+	forkedMap    = injection{kind: "fork-log-of-the-map", aim: atLeaderOf(protocol.Map), inject: forkMapLog}
 	hungDisk     = injection{kind: "hung-disk", disk: true, inject: each((*node).HangDisk)}
+	splitByMap   = injection{kind: "split-by-map", aim: (*selector).atSwap, inject: splitAcrossASwap}
+	staleMap     = injection{kind: "stale-map", inject: each(withholdMaps)}
 	forkedLog    = injection{kind: "fork-log", aim: (*selector).atLeader, inject: forkLog}
 	wipedDisk    = injection{kind: fault.Wipe, disk: true, forgets: evident, inject: each(downAfter(func(v *node) { v.Disk.Wipe() }))}
 	restoredDisk = injection{kind: fault.RestoreBackup, disk: true, forgets: evident, inject: each(downAfter(restore))}
@@ -65,10 +68,10 @@ var partialFaults = append([]injection{
 // narrowFaults are the partial faults of narrow.go.
 var narrowFaults = []injection{
 	{kind: "lose-one-kind-of-frame", inject: onNetwork(loseOneKind)},
-	{kind: "lose-any-kind-of-frame", inject: loseAnyKind},
-	{kind: "lose-one-size-of-frame", inject: loseOneSize},
-	{kind: "block-one-port", inject: blockOnePort},
-	{kind: "harm-each-link", inject: harmEachLink},
+	{kind: "lose-any-kind-of-frame", inject: onNetwork(loseAnyKind)},
+	{kind: "lose-one-size-of-frame", inject: onNetwork(loseOneSize)},
+	{kind: "block-one-port", inject: onNetwork(blockOnePort)},
+	{kind: "harm-each-link", inject: onNetwork(harmEachLink)},
 	{kind: "slow-processor", inject: each(slowProcessor)},
 }
 
@@ -83,7 +86,7 @@ var injections = slices.Concat([]injection{
 
 	{kind: "leader-cut-off-from-group", aim: (*selector).atLeader, inject: onNetwork(cutFromGroup)},
 	{kind: "strand-decisions", aim: (*selector).atIssuingLeader, inject: onNetwork(strandDecisions)},
-	{kind: "strand-prepares", aim: (*selector).atCoordinatorLeader, inject: onNetwork(strandPrepares)},
+	{kind: "strand-prepares", aim: atLeaderOf(protocol.Coordinator), inject: onNetwork(strandPrepares)},
 	{kind: "hold-frames-back", inject: onNetwork(holdBack)},
 	{kind: "wrong-clocks", aim: (*selector).atWrongClocks, inject: setClocksWrong},
 	forkedLog,
@@ -97,24 +100,20 @@ var injections = slices.Concat([]injection{
 	{kind: "damage-partial-copy", disk: true, forgets: evident, aim: (*selector).atFetcher, inject: damaging((*world.Disk).Corrupt, (*node).partialBytes)},
 	{kind: "damage-mark", disk: true, inject: each(damageMark)},
 
-	{kind: "flip-coin", disk: true, aim: (*selector).atShard, inject: flipBits(protocol.Shard)},
-	{kind: "flip-outcome", disk: true, aim: (*selector).atCoordinator, inject: flipBits(protocol.Coordinator)},
+	{kind: "flip-coin", disk: true, aim: atReplicaOf(protocol.Shard), inject: flipBits(protocol.Shard)},
+	{kind: "flip-outcome", disk: true, aim: atReplicaOf(protocol.Coordinator), inject: flipBits(protocol.Coordinator)},
 }, partialFaults, narrowFaults)
 
-// Some faults show defects that are still open. A run has them only if [Options.With] names them.
-var (
-	// notYetStood are left out altogether.
-	notYetStood = []fault.Kind{"flip-coin", "flip-outcome"}
-	// notYetStoodForGood come and go like any other, but are not left in place at the end.
-	notYetStoodForGood = []fault.Kind{"lose-one-kind-of-frame", "lose-any-kind-of-frame", "lose-one-size-of-frame", "block-one-port", "harm-each-link", "slow-processor"}
-)
+// notYetStoodForGood are faults that show open defects if they last. They come and go like any
+// other, but are left in place at the end only if [Options.With] names them.
+var notYetStoodForGood = []fault.Kind{"lose-one-kind-of-frame", "lose-any-kind-of-frame", "lose-one-size-of-frame", "block-one-port", "harm-each-link", "slow-processor"}
 
 // Faults lists the names that [Options.With] takes.
 func Faults() (kinds []fault.Kind) {
 	for _, f := range injections {
 		kinds = append(kinds, f.kind)
 	}
-	return kinds
+	return append(kinds, staleMap.kind, splitByMap.kind) // which give every run the real map
 }
 
 func only(faults []injection, kinds []fault.Kind) []injection {

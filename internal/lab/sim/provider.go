@@ -18,18 +18,27 @@ import (
 // resendAfter is how long a provider waits before it tries the next site.
 const resendAfter = 600 * time.Millisecond
 
-// A provider is the [workload.Cluster] of a run. It stands in for the client and the
+// A provider is the [workload.Cluster] of a run. Except where it has real clients, it stands in for those and the
 // gateway. It sits right beside every validator, so that no delay blurs the history.
 // All runs on one goroutine, so it can pass on even the answers that come after a timeout.
 type provider struct {
 	*run
-	checker *verify.Checker
-	swaps   map[*workload.Payment]*protocol.Swap // nil if the bytes are invalid
+	clients   []*client // by site, if the run has real ones; they send the payments that have no deadline
+	checker   *verify.Checker
+	confirmed map[*workload.Payment]bool
+	swaps     map[*workload.Payment]*protocol.Swap // nil if the bytes are invalid
 }
 
 func newProvider(r *run) *provider {
 	g := r.genesis
-	return &provider{r, verify.NewChecker(g.network, g.issuer, g.keys), map[*workload.Payment]*protocol.Swap{}}
+	p := &provider{
+		run: r, checker: verify.NewChecker(g.network, g.issuer, g.keys),
+		confirmed: map[*workload.Payment]bool{}, swaps: map[*workload.Payment]*protocol.Swap{},
+	}
+	if r.plan.verifiedRate > 0 {
+		p.clients = newClients(r.World, r.cluster.validators, &r.plan)
+	}
+	return p
 }
 
 func (p *provider) Now() time.Time { return p.wall() }
@@ -110,7 +119,7 @@ func (p *provider) Submit(from workload.Caller, payment *workload.Payment, deadl
 	for _, m := range p.cluster.badMemories {
 		m.beforeUse(swap.Inputs)
 	}
-	ended := func() {
+	ended := func(outcome check.Answer) {
 		for _, m := range p.cluster.badMemories {
 			if outcome != check.TryAgain {
 				m.afterOutcome(p, payment, swap.Tag)
@@ -118,7 +127,11 @@ func (p *provider) Submit(from workload.Caller, payment *workload.Payment, deadl
 		}
 		done(outcome)
 	}
-	giveUp := p.inTurn(from, math.MaxInt, ended, func(v *world.Host, end func()) {
+	if p.clients != nil && deadline.IsZero() {
+		p.sendByClient(from, payment, swap, heard, ended)
+		return
+	}
+	giveUp := p.inTurn(from, math.MaxInt, func() { ended(outcome) }, func(v *world.Host, end func()) {
 		p.tracef("payment %d goes to %s", payment.ID, v.Node)
 		call(p, v, 1,
 			func(d *dispatch.Dispatcher, reply func(int, protocol.Answer)) {
@@ -136,12 +149,30 @@ func (p *provider) Submit(from workload.Caller, payment *workload.Payment, deadl
 	}
 }
 
+func (p *provider) sendByClient(from workload.Caller, payment *workload.Payment, swap *protocol.Swap, heard, done func(check.Answer)) {
+	c, latest := pick(p.Rand, p.clients...), check.TryAgain
+	if from >= 0 {
+		c = p.clients[from%protocol.Sites]
+	}
+	c.send(payment.Raw, swap, func(v *world.Host, a protocol.Answer) {
+		latest = p.translate(payment, v, a)
+		heard(latest)
+	}, func() { done(latest) })
+}
+
 func (p *provider) Ask(from workload.Caller, payment *workload.Payment, heard func(check.Answer), done func()) {
 	ref := protocol.Ref{Tag: p.genesis.hasher.Tag(payment.Ref.ID(p.genesis.network)), Expiry: payment.Ref.Expiry}
 	p.inTurn(from, protocol.Sites, done, func(v *world.Host, end func()) {
+		confirmed := p.confirmed[payment]
 		call(p, v, 1,
 			func(d *dispatch.Dispatcher, reply func(int, protocol.Answer)) { d.Ask([]protocol.Ref{ref}, reply) },
-			func(_ int, a protocol.Answer) { heard(p.translate(payment, v, a)); end() })
+			func(_ int, a protocol.Answer) {
+				if confirmed && a == protocol.Undecided {
+					p.violate("%s calls payment %d undecided, though it was confirmed before the question was asked", v.Node, payment.ID)
+				}
+				heard(p.translate(payment, v, a))
+				end()
+			})
 	})
 }
 
@@ -156,6 +187,9 @@ func (p *provider) translate(payment *workload.Payment, v *world.Host, a protoco
 	p.tracef("payment %d is %s, says %s", payment.ID, answerNames[a], v.Node)
 	p.reach(answerNames[a])
 	p.Mix(uint64(payment.ID)<<8 | uint64(a))
+	if a == protocol.Confirmed && p.Fault == "" {
+		p.confirmed[payment] = true
+	}
 	if !a.Final() {
 		return check.TryAgain
 	}

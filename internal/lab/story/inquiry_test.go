@@ -19,6 +19,7 @@ func (l *leader) strand(p protocol.Swap) *leader {
 	l.commit()
 	l.talk(left)
 	b := l.successor()
+	b.commit() // so that a witness has agreed on the batch
 	b.talk(left, right)
 	return b
 }
