@@ -101,3 +101,5 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | the simulator's clients in random seeds | the least rate of resends was divided by up to 100 | it is production's | Seed 17 took 10.01 s: 687 expired payments drained at that rate. The divisor followed from no load. | The test was wrong: it gave the client a floor that no real one has against an unscaled burst. The faults, workload, seed and limit are unchanged, and every run with a scaled load still shrinks it, so it is as strict on the product as shipped. |
 | `TestPromisesHoldWhileRangesNeverStopMoving` | tag `long` | tag `findings` again | It misses the 30 seconds with seed 260555570810844, both before and after the windows were added (afc56ea and eee7e34). | Unchanged, but it fails and CI no longer runs it, so CI has lost its check of answers while ranges move beside every kind of fault; the defect is open. |
 | the planted bug `stuck-leaders-take-turns` | removed the rule that ignored a stuck leader's pre-votes | removes the demotion of a site that has failed | That rule is gone: its test passed without it. | As strict: its test is unchanged, and the bug now removes the rule that does the job. |
+| the independent check's rule 15, on false alarms of the status | any status with no recorded fault near it must say that payments settle | not one that overlaps the first second of a harm | With seed 5383 it flagged a status that was taken while two sites were being killed. The same saved record was judged again. | As strict about missed alarms and spare sites, which are judged before the exception; about false alarms it excuses only a status that overlaps the first second of a harm, when the old rule's premise of no fault was false and an alarm may be right. |
+| the independent check's honest record, and `TestWhatWasNotExercisedDoesNotPass` | 14 rules | 17 rules, and one more payment | Three rules are new. | As strict: the record gains what the new rules need, its final read follows the coin that the new payment spends, and every old lie still breaks its promise. |
