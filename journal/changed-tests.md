@@ -103,3 +103,4 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | the planted bug `stuck-leaders-take-turns` | removed the rule that ignored a stuck leader's pre-votes | removes the demotion of a site that has failed | That rule is gone: its test passed without it. | As strict: its test is unchanged, and the bug now removes the rule that does the job. |
 | the independent check's rule 15, on false alarms of the status | any status with no recorded fault near it must say that payments settle | not one that overlaps the first second of a harm | With seed 5383 it flagged a status that was taken while two sites were being killed. The same saved record was judged again. | As strict about missed alarms and spare sites, which are judged before the exception; about false alarms it excuses only a status that overlaps the first second of a harm, when the old rule's premise of no fault was false and an alarm may be right. |
 | the independent check's honest record, and `TestWhatWasNotExercisedDoesNotPass` | 14 rules | 17 rules, and one more payment | Three rules are new. | As strict: the record gains what the new rules need, its final read follows the coin that the new payment spends, and every old lie still breaks its promise. |
+| the independent check's plan `memory` | a shard's replica that stopped itself stayed down | it is started again | With seed 5401 one stopped, and the later steps never ran. | As strict: the same flips, and a replica that stops itself still breaks promise 10; it is now restarted so that the later steps run too. |
