@@ -30,7 +30,10 @@ in that step, and the job can then be called off only if that host is silent.
 
 The copy over the admin port is deleted, with its own pacing and its own way of reading a log that is in use.
 
-## A wrong guess
+## Wrong guesses
+
+We relied on the old host to say that it was being replaced. If its map and a later leader's were both from before the move, that leader gave it
+the vote back (simulator seed 1455, with `split-by-map`). The swap now logs the version of the map that asked for it, and no host with an older map gets the vote.
 
 The new host first waited only 300 ms to hear its peers. The old host often learns of the move later than that, and the state then came from another site.
 

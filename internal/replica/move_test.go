@@ -14,18 +14,20 @@ import (
 type stage int
 
 const (
-	copying stage = iota
+	unaware stage = iota - 1
+	copying
 	swapping
 	inService
 )
 
 // A move gives a replica a second host, and plays the map's part. Each host learns of each stage up to half a second late.
 type move struct {
-	g        *group
-	from, to *node
-	name     protocol.Node
-	stage    stage
-	knows    map[*node]stage
+	g         *group
+	from, to  *node
+	name      protocol.Node
+	stage     stage
+	knows     map[*node]stage
+	calledOff bool // in a later version than any stage of the swap
 }
 
 // mover is the environment of a host that reaches the moving replica's hosts by the names that its own map gives them.
@@ -54,6 +56,10 @@ func (e mover) Receive(from protocol.Node, frame []byte) error {
 
 func (e mover) Step() time.Duration {
 	m, stage := e.move, e.move.knows[e.node]
+	e.SetMapVersion(uint64(stage - unaware))
+	if m.calledOff {
+		e.SetMapVersion(uint64(inService - unaware))
+	}
 	if e.node == m.from || e.node == m.to {
 		e.SetMoving(stage == swapping)
 		e.SetArriving(e.node == m.to && stage < inService)
@@ -66,6 +72,9 @@ func (m *move) nameOf(n, observer *node) (name protocol.Node, known bool) {
 		return n.host.Node, true
 	}
 	name = m.name
+	if m.knows[observer] == unaware {
+		return name, n == m.from && observer != m.from
+	}
 	if m.knows[observer] == inService {
 		return name, n == m.to && observer != m.from && observer != m.to
 	}
@@ -214,6 +223,22 @@ func TestTheMovingSiteAndOneOtherCanBeLostAtEveryMomentOfAMove(t *testing.T) {
 	}
 }
 
+// The old host and two sites have maps from before the move, and one of those leads once the swap is complete.
+func TestAStaleMapDoesNotUndoASwap(t *testing.T) {
+	m := newMove(t, 1, 2)
+	g := m.g
+	m.knows[g.d], m.knows[g.e], m.knows[m.from] = unaware, unaware, unaware
+	m.knows[g.a], m.knows[g.b], m.knows[m.to] = swapping, swapping, swapping
+	g.nodes = append(g.nodes, m.to)
+	g.start(m.to)
+	g.await(10*time.Second, "the swap", m.to.votes)
+	g.a.host.Do(g.a.HandOver)
+	g.b.host.Do(g.b.HandOver)
+	g.await(3*time.Second, "a leader with an old map", func() bool { return g.d.leads() || g.e.leads() })
+	g.Run(5 * time.Second)
+	g.require(g.d.members().Voters.Has(m.to.id()), "the old host has the vote again, and will stop when it learns the map")
+}
+
 // The new host is lost for good at any moment, with one other site. The move is then given up.
 func TestTheOldHostVotesAgainIfTheNewOneIsLost(t *testing.T) {
 	for i := range *seedCount {
@@ -226,6 +251,7 @@ func TestTheOldHostVotesAgainIfTheNewOneIsLost(t *testing.T) {
 		g.Run(time.Second)
 		g.awaitProgress(2 * time.Second)
 		clear(m.knows)
+		m.calledOff = true
 		g.awaitHealth(5*time.Second, m.from)
 		g.Run(time.Second)
 		g.crash(g.b)

@@ -45,6 +45,7 @@ func (l *localMap) adopt(m *clustermap.Map) {
 func (l *localMap) tell(p env.Process) {
 	p.(mapUser).SetTopology(l.node.topology)
 	if s, replica := p.(*server.Server); replica && l.version != nil {
+		s.SetMapVersion(l.version.Version)
 		s.SetArriving(!l.inService())
 		s.SetMoving(l.swapping())
 	}

@@ -25,6 +25,8 @@ func confState(m peers.Members) *pb.ConfState {
 type change struct {
 	step changeStep
 	id   peers.ID
+	// mapVersion is that of the identity's host, if it is made a voter by a move; see [peers.Members.MovedIn].
+	mapVersion uint64
 }
 
 type changeStep uint8
@@ -39,6 +41,7 @@ const (
 func (ch *change) code(c *wire.Codec) {
 	wire.Number(c, &ch.step)
 	wire.Number(c, &ch.id)
+	wire.Number(c, &ch.mapVersion)
 	c.Require(ch.step >= addLearner && ch.step <= endSwap && ch.id.BelongsAt(ch.id.Site()))
 }
 
@@ -63,7 +66,7 @@ func (ch change) apply(m peers.Members) (peers.Members, *pb.ConfChangeV2) {
 	case ch.step == beginSwap && m.Learners[site] == ch.id:
 		cc.Transition = pb.ConfChangeTransitionJointExplicit.Enum()
 		cc.Changes = append(cc.Changes, single(pb.ConfChangeAddNode, ch.id), single(pb.ConfChangeRemoveNode, m.Voters[site]))
-		m.Outgoing = m.Voters
+		m.Outgoing, m.MovedIn[site] = m.Voters, max(m.MovedIn[site], ch.mapVersion)
 		m.Voters[site], m.Learners[site] = ch.id, 0
 	default:
 		return m, nil
@@ -75,7 +78,7 @@ func (ch change) apply(m peers.Members) (peers.Members, *pb.ConfChangeV2) {
 // that the leader hears from.
 func nextChange(v *peers.View) (change, bool) {
 	if v.Members.Joint() {
-		return change{endSwap, v.Own.ID}, true
+		return change{step: endSwap, id: v.Own.ID}, true
 	}
 	for p := range v.Others {
 		// A replica's new host is made a voter only once the map says that its move cannot be called off.
@@ -85,13 +88,17 @@ func nextChange(v *peers.View) (change, bool) {
 			continue
 		}
 		switch learner := v.Members.Learners[p.Site]; {
-		case !v.InTouch(p):
+		case !v.InTouch(p) || p.MapVersion < v.Members.MovedIn[p.Site]:
 		case learner != 0 && learner != p.ID:
-			return change{dropLearner, learner}, true
+			return change{step: dropLearner, id: learner}, true
 		case learner == 0 && v.Members.Voters[p.Site] != p.ID:
-			return change{addLearner, p.ID}, true
+			return change{step: addLearner, id: p.ID}, true
 		case learner == p.ID && mayPromote(v, p):
-			return change{beginSwap, learner}, true
+			swap := change{step: beginSwap, id: learner}
+			if p.Moving {
+				swap.mapVersion = p.MapVersion
+			}
+			return swap, true
 		}
 	}
 	return change{}, false

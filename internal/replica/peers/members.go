@@ -62,6 +62,9 @@ type Members struct {
 	Voters   Roster
 	Learners Roster
 	Outgoing Roster // the voters before a swap, until it is complete
+	// MovedIn has the version of the map by which each site's replica last moved, or 0. A host whose map is older
+	// cannot know whether it has been replaced, so it is given no vote, however old the leader's own map may be.
+	MovedIn [protocol.Sites]uint64
 }
 
 // FoundingMembers returns the configuration of a new group.
@@ -91,6 +94,7 @@ func (m *Members) Code(c *wire.Codec) {
 			wire.Number(c, i)
 			c.Require(*i == 0 || i.BelongsAt(site))
 		}
+		wire.Number(c, &m.MovedIn[site])
 		c.Require(*learner == 0 || *learner != *voter && *learner != *outgoing)
 	}
 	c.Require(*m == Members{} || !slices.Contains(m.Voters[:], 0))
