@@ -101,3 +101,6 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | the simulator's clients in random seeds | the least rate of resends was divided by up to 100 | it is production's | Seed 17 took 10.01 s: 687 expired payments drained at that rate. The divisor followed from no load. | The test was wrong: it gave the client a floor that no real one has against an unscaled burst. The faults, workload, seed and limit are unchanged, and every run with a scaled load still shrinks it, so it is as strict on the product as shipped. |
 | `TestPromisesHoldWhileRangesNeverStopMoving` | tag `long` | tag `findings` again | It misses the 30 seconds with seed 260555570810844, both before and after the windows were added (afc56ea and eee7e34). | Unchanged, but it fails and CI no longer runs it, so CI has lost its check of answers while ranges move beside every kind of fault; the defect is open. |
 | the planted bug `stuck-leaders-take-turns` | removed the rule that ignored a stuck leader's pre-votes | removes the demotion of a site that has failed | That rule is gone: its test passed without it. | As strict: its test is unchanged, and the bug now removes the rule that does the job. |
+| `TestALateHeartbeatDoesNotTakeAHolderOutOfThePoll` | the holder's votes and offers are lost | its entries too | It could now hand its log to the first in turn, and the planted bug escaped. | Stricter, it closes a new way round the fault, and its planted bug is caught again. |
+| `TestTheOldHostVotesAgainIfTheNewOneIsLost` | calling off has no version | it has a newer version of the map | Heartbeats now carry that version. | As strict, same faults and limits; a real call-off always has a newer version. |
+| `TestAFollowerStopsAtAnUnknownChangeOfMembers` | a step and an identity | and a version | A change has that field now. | As strict, the added field keeps the unknown step as the only fault. |

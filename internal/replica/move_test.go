@@ -57,7 +57,7 @@ func (e mover) Receive(from protocol.Node, frame []byte) error {
 func (e mover) Step() time.Duration {
 	m, stage := e.move, e.move.knows[e.node]
 	e.SetMapVersion(uint64(stage - unaware))
-	if m.calledOff {
+	if m.calledOff && stage != swapping {
 		e.SetMapVersion(uint64(inService - unaware))
 	}
 	if e.node == m.from || e.node == m.to {
@@ -237,6 +237,27 @@ func TestAStaleMapDoesNotUndoASwap(t *testing.T) {
 	g.await(3*time.Second, "a leader with an old map", func() bool { return g.d.leads() || g.e.leads() })
 	g.Run(5 * time.Second)
 	g.require(g.d.members().Voters.Has(m.to.id()), "the old host has the vote again, and will stop when it learns the map")
+}
+
+// The move is called off after the swap, and undone. The new host and two sites have yet to learn of that.
+func TestAStaleMapDoesNotRedoASwapThatWasCalledOff(t *testing.T) {
+	m := newMove(t, 1, 2)
+	g := m.g
+	g.nodes = append(g.nodes, m.to)
+	for _, n := range g.nodes {
+		m.knows[n] = swapping
+	}
+	g.start(m.to)
+	g.await(10*time.Second, "the swap", m.to.votes)
+	m.calledOff, m.knows[g.a], m.knows[g.b], m.knows[m.from] = true, unaware, unaware, unaware
+	g.Run(time.Second)
+	g.await(10*time.Second, "the swap to be undone", m.from.votes)
+	m.from.host.Do(m.from.HandOver)
+	g.a.host.Do(g.a.HandOver)
+	g.b.host.Do(g.b.HandOver)
+	g.await(3*time.Second, "a leader with an old map", func() bool { return g.d.leads() || g.e.leads() })
+	g.Run(5 * time.Second)
+	g.require(g.d.members().Voters.Has(m.from.id()), "the new host has the vote again, and will stop when it learns the map")
 }
 
 // The new host is lost for good at any moment, with one other site. The move is then given up.

@@ -25,7 +25,7 @@ func confState(m peers.Members) *pb.ConfState {
 type change struct {
 	step changeStep
 	id   peers.ID
-	// mapVersion is that of the identity's host, if it is made a voter by a move; see [peers.Members.MovedIn].
+	// mapVersion is that of the identity's host, if its replica is moving or has ever moved; see [peers.Members.MovedIn].
 	mapVersion uint64
 }
 
@@ -95,7 +95,7 @@ func nextChange(v *peers.View) (change, bool) {
 			return change{step: addLearner, id: p.ID}, true
 		case learner == p.ID && mayPromote(v, p):
 			swap := change{step: beginSwap, id: learner}
-			if p.Moving {
+			if p.Moving || v.Members.MovedIn[p.Site] != 0 { // or a move that was called off could be made again
 				swap.mapVersion = p.MapVersion
 			}
 			return swap, true

@@ -62,7 +62,7 @@ type Members struct {
 	Voters   Roster
 	Learners Roster
 	Outgoing Roster // the voters before a swap, until it is complete
-	// MovedIn has the version of the map by which each site's replica last moved, or 0. A host whose map is older
+	// MovedIn has the version of the map by which each site's voter was chosen, or 0 if it has never moved. A host whose map is older
 	// cannot know whether it has been replaced, so it is given no vote, however old the leader's own map may be.
 	MovedIn [protocol.Sites]uint64
 }
