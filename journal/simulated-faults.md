@@ -40,6 +40,9 @@ A seed replays only at the commit given.
 | 2d4a171, 1455 | A leader with an old map swapped a moved replica's vote back to the old host, which then exited. Two lost sites stopped the group for good. `split-by-map` runs only when named. |
 | 2d4a171, 1413 | The last chunk of a move always went by way of a late follower, so the move was called off 32 times. |
 
+Seed 17, at that commit too, drained 687 expired payments at the client's least rate of resends. We first blamed the answer "expired", and that was wrong.
+A backlog of under 1,000 was allowed less than one resend in a tick, which was rounded down to none. Only a client whose least rate has been shrunk can notice.
+
 ## What it can find
 
 Each of these planted bugs takes out the fix for one finding of the outside trials, and must fail three seeds that pass without it. The faults were

@@ -143,6 +143,10 @@ func (n *node) countOpenChanges(commit int) {
 	}
 }
 
+// neverStarted reports whether a new host has yet to make its first identity. If it was stopped
+// in the middle of that, it takes what it finds for damage, as a wiped replica does.
+func (n *node) neverStarted() bool { return n.moves > 0 && n.log.identity == 0 }
+
 // forget notes that a fault has made the node's disk unsound.
 func (n *node) forget(how forgetting) {
 	if how != intact {
@@ -165,7 +169,7 @@ func (n *node) observe() {
 		}
 	}
 	switch {
-	case r.Identity == 0 && r.Damaged && (n.forgot != intact || n.misread): // it cannot read its identity yet
+	case r.Identity == 0 && r.Damaged && (n.forgot != intact || n.misread || n.neverStarted()): // it cannot read its identity yet
 		return
 	case r.Identity == 0:
 		c.violate("%s reports no identity", n)
@@ -180,7 +184,7 @@ func (n *node) observe() {
 		n.forgotten()
 	case l.identity != 0 && r.Identity != l.identity:
 		c.violate("%s gave up its identity, though its disk is sound", n)
-	case r.Damaged && !n.misread:
+	case r.Damaged && !n.misread && !n.neverStarted():
 		c.violate("%s found damage, though its disk is sound", n)
 	}
 	l.identity = r.Identity
