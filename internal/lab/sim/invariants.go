@@ -72,7 +72,10 @@ type replicaLog struct {
 	compared int         // how many of those have been compared with the committed ones
 	mustHold int         // how many entries were committed when the process started
 	identity uint64
-	term     uint64 // as last observed
+	// unformatted is a new host that has yet to make its first identity. If it is stopped in the
+	// middle of that, it takes what it finds for damage, as a wiped replica does.
+	unformatted bool
+	term        uint64 // as last observed
 }
 
 // saved takes in the bytes of a file that have just become durable.
@@ -143,10 +146,6 @@ func (n *node) countOpenChanges(commit int) {
 	}
 }
 
-// neverStarted reports whether a new host has yet to make its first identity. If it was stopped
-// in the middle of that, it takes what it finds for damage, as a wiped replica does.
-func (n *node) neverStarted() bool { return n.moves > 0 && n.log.identity == 0 }
-
 // forget notes that a fault has made the node's disk unsound.
 func (n *node) forget(how forgetting) {
 	if how != intact {
@@ -169,7 +168,7 @@ func (n *node) observe() {
 		}
 	}
 	switch {
-	case r.Identity == 0 && r.Damaged && (n.forgot != intact || n.misread || n.neverStarted()): // it cannot read its identity yet
+	case r.Identity == 0 && r.Damaged && (n.forgot != intact || n.misread || l.unformatted): // it cannot read its identity yet
 		return
 	case r.Identity == 0:
 		c.violate("%s reports no identity", n)
@@ -184,10 +183,10 @@ func (n *node) observe() {
 		n.forgotten()
 	case l.identity != 0 && r.Identity != l.identity:
 		c.violate("%s gave up its identity, though its disk is sound", n)
-	case r.Damaged && !n.misread && !n.neverStarted():
+	case r.Damaged && !n.misread && !l.unformatted:
 		c.violate("%s found damage, though its disk is sound", n)
 	}
-	l.identity = r.Identity
+	l.identity, l.unformatted = r.Identity, false
 }
 
 // commit takes in a replica's commit index. Whoever reports an index first has counted

@@ -38,7 +38,7 @@ func (l *listener) Handle(_ context.Context, record slog.Record) error {
 	if !strings.HasPrefix(record.Message, "WARN:") { // the Raft library's are not constant
 		c.reach(record.Message)
 	}
-	if n := l.node; record.Level >= slog.LevelError && n.forgot == intact && !n.misread && !n.neverStarted() && n.log.group.badMemory == nil {
+	if n := l.node; record.Level >= slog.LevelError && n.forgot == intact && !n.misread && !n.log.unformatted && n.log.group.badMemory == nil {
 		c.violate("%s logged an error, though its disk is sound: %s", n, record.Message)
 	}
 	if ended := l.node.log.group.endedTerms[record.Message]; ended != nil {
