@@ -100,3 +100,4 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | the simulator's clients in random seeds | the least rate of resends was divided by up to 100 | it is production's | Seed 17 took 10.01 s: 687 expired payments drained at that rate. The divisor followed from no load. | The test was wrong: it gave the client a floor that no real one has against an unscaled burst. The faults, workload, seed and limit are unchanged, and every run with a scaled load still shrinks it, so it is as strict on the product as shipped. |
 | `TestPromisesHoldWhileRangesNeverStopMoving` | tag `long` | tag `findings` again | It misses the 30 seconds with seed 260555570810844, both before and after the windows were added (afc56ea and eee7e34). | Unchanged, but it fails and CI no longer runs it, so CI has lost its check of answers while ranges move beside every kind of fault; the defect is open. |
 | the planted bug `stuck-leaders-take-turns` | removed the rule that ignored a stuck leader's pre-votes | removes the demotion of a site that has failed | That rule is gone: its test passed without it. | As strict: its test is unchanged, and the bug now removes the rule that does the job. |
+| the simulator's invariants on errors and identities | a replica with a sound disk logs no error, and has an identity | the same, but for a new host whose first start was cut short, until it has its first identity | Seed 2013. It takes a half-made directory for damage, as a wiped replica does. | As strict for every replica that existed before; for a new host it grants only what a wiped disk always had, and only until its first identity, and the move must still finish. |

@@ -72,8 +72,8 @@ type replicaLog struct {
 	compared int         // how many of those have been compared with the committed ones
 	mustHold int         // how many entries were committed when the process started
 	identity uint64
-	// unformatted is a new host that has yet to make its first identity. If it is stopped in the
-	// middle of that, it takes what it finds for damage, as a wiped replica does.
+	// unformatted is a new host that was stopped before it had made its first identity.
+	// It takes what it finds for damage, as a wiped replica does.
 	unformatted bool
 	term        uint64 // as last observed
 }

@@ -242,7 +242,7 @@ func (k *keeper) addProcesses() {
 func (k *keeper) addHost(old *node) *node {
 	c := k.run.cluster
 	n := c.addReplica(old.config, old.log.group)
-	n.moves, n.images, n.log.unformatted = old.moves+1, []world.Image{n.Disk.Image()}, true
+	n.moves, n.images = old.moves+1, []world.Image{n.Disk.Image()}
 	at := slices.IndexFunc(c.groups, func(group []*node) bool { return group[0].log.group == old.log.group })
 	c.groups[at] = append(c.groups[at], n)
 	return n
