@@ -39,6 +39,7 @@ A seed replays only at the commit given.
 | 3174adf, 60 | A thin coordinator's leader stayed, and a payment waited 10.4 s. With the windows, 150 seeds with `thin` passed. |
 | 2d4a171, 1455 | A leader with an old map swapped a moved replica's vote back to the old host, which then exited. Two lost sites stopped the group for good. `split-by-map` runs only when named. |
 | 2d4a171, 1413 | The last chunk of a move always went by way of a late follower, so the move was called off 32 times. |
+| the same, 2053 | A coordinator handed over to a flapping site, which led for 7 s with two shards stalled. |
 
 Seed 17, at that commit too, drained 687 expired payments at the client's least rate of resends. We first blamed the answer "expired", and that was wrong.
 A backlog of under 1,000 was allowed less than one resend in a tick, which was rounded down to none. Only a client whose least rate has been shrunk can notice.

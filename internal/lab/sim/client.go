@@ -38,7 +38,7 @@ func newClients(w *world.World, validators []*world.Host, plan *plan) (clients [
 	}
 	limits := sender.DefaultLimits
 	limits.BatchPayments, limits.BatchBytes = int(float64(limits.BatchPayments)/shrinkage), int(float64(limits.BatchBytes)/shrinkage)
-	if plan.ratedRate > 0 { // other runs have bursts that follow from no rate, and ten seconds in which to settle them
+	if plan.shrinksResends {
 		limits.MinResendsPerSecond /= shrinkage
 	}
 	for home := range protocol.Site(protocol.Sites) {
