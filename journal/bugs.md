@@ -272,6 +272,7 @@ audits and moves only added tests, and the benchmark's choice of threads leaves 
 | The benchmark chose its start before it had asked every node for a report, and on a busy machine then refused to start late. | `TestTheLoadGoesOnUntilAFaultIsOver`, on a very busy machine. On a quiet one the reports take less than the 100 ms allowed. | bench: choose the start once all preparation is done |
 | Three sound sites settled nothing, because two had copied an unconfirmed checkpoint that a damaged peer had made the third save. The tests of unconfirmed copies forced the checkpoint by hand. | the simulator, seed 15085; `TestAPeersRequestCostsNoConfirmedCheckpointThatOthersCanUse` | directory: keep a confirmed checkpoint unless the majority needs a newer one |
 | A leader with a map from before a move gave the vote back to the old host, which later stopped, and left four voters. The tests let maps lag by half a second at most. | the simulator, with `split-by-map`; `TestAStaleMapDoesNotUndoASwap` | consensus: give no vote to a host whose map is older than its replica's last move |
+| After a stall of all five replicas, followers counted the stall as the leader's delay, or as time in which they had not heard it, and evicted it in 11 of 40 seeds. The test had one seed, and passed by chance. | `TestReplicasDoNotBlameOthersForTheirOwnStall`, once timing had shifted | leadership: hold no time against the leader in which we were stalled ourselves |
 
 ### A test that raced with a drain
 

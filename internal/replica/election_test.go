@@ -104,6 +104,24 @@ func TestReplicasDoNotBlameOthersForTheirOwnStall(t *testing.T) {
 	g.require(len(g.terms) == 1, "there were %d elections", len(g.terms)-1)
 }
 
+// The test above has one seed. Here the replicas wake in many more orders.
+func TestNoOrderOfWakingFromASharedStallCausesAnElection(t *testing.T) {
+	for i := range *seedCount {
+		g := foundGroup(t, *firstSeed+i, smallLimits)
+		g.start(g.nodes...)
+		g.Run(1500 * time.Millisecond)
+		for range 20 {
+			stall := g.Between(500*time.Millisecond, 2*time.Second)
+			for _, n := range g.nodes {
+				n.host.Pause()
+				g.After(stall+g.Between(0, 200*time.Millisecond), n.host.Resume)
+			}
+			g.Run(stall + time.Second)
+		}
+		g.require(len(g.terms) == 1, "with seed %d there were %d elections", *firstSeed+i, len(g.terms)-1)
+	}
+}
+
 func TestAReplicaThatHearsNoLeaderDisturbsNobody(t *testing.T) {
 	g := newGroup(t)
 	g.idle = true // so that b's log is good enough to win
