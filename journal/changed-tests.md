@@ -55,7 +55,7 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | The gateway's `fakeCore`, and `imports_test.go` | | take an age; list `internal/sender` | The same. | As strict: they follow the new signature and the new package, and check the same things. |
 | `rangesOwned`, in `TestShardsAreAddedThroughTheLossOfTwoSitesAndDrained` | counts whichever leaders answer, just after the cluster was ready | waits for one gathering with one leader for each shard | It failed once on a very busy machine, with the ranges of only one shard. The logs were lost. We infer, and have not shown, that the other's leader was changing. | As strict about ownership: it compares the same counts, from one gathering in which each shard of the map has exactly one leader; it no longer fails merely because a leader was changing at that instant, which it never meant to check. |
 | the rigs of `TestDiagnosis` and of package `clustermap` | replicas report no `Witness` | healthy ones do | The status now reads that field. | As strict: their healthy replicas now report the new field as real healthy ones do, no expectation changed, and three cases were added for when it is false or the state is outvoted. |
-| the three tests of `chaos/longmove_test.go`; one has since [gone back](signed-map.md#what-is-left) | tag `findings` | tag `long` | Issue 21. | Unchanged but for its build tag, now that it passes. |
+| the three tests of `chaos/longmove_test.go`; one [went back for a while](signed-map.md#what-is-left) | tag `findings` | tag `long` | Issue 21. | Unchanged but for its build tag, now that it passes. |
 | `TestSalvageTakesWhatFollowsABadRecord` | four records lost | three, and four in a second case | A payment's record has a spare. | As strict: the same four records are destroyed and the same balance is demanded; the count falls to 3 only because one now has a spare, and the old case remains with the spare destroyed too. |
 | `TestNoKeyIsInTheFileAndNothingInTheMirrorCanBeRead` | received a coin | also pays | The same. | Stricter: the same searches, now also over a payment's record and its spare. |
 | `expectOutcome` in the stories | an answer at once | commits one entry first, unless the answer is "confirmed" | Those answers need a witness. | As strict, it demands the same answers and only commits the entry that a witness needs. |
@@ -102,3 +102,4 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestPromisesHoldWhileRangesNeverStopMoving` | tag `long` | tag `findings` again | It misses the 30 seconds with seed 260555570810844, both before and after the windows were added (afc56ea and eee7e34). | Unchanged, but it fails and CI no longer runs it, so CI has lost its check of answers while ranges move beside every kind of fault; the defect is open. |
 | the planted bug `stuck-leaders-take-turns` | removed the rule that ignored a stuck leader's pre-votes | removes the demotion of a site that has failed | That rule is gone: its test passed without it. | As strict: its test is unchanged, and the bug now removes the rule that does the job. |
 | the simulator's invariants on errors and identities | a replica with a sound disk logs no error, and has an identity | the same, but for a new host whose first start was cut short, until it has its first identity | Seed 2013. It takes a half-made directory for damage, as a wiped replica does. | As strict for every replica that existed before; for a new host it grants only what a wiped disk always had, and only until its first identity, and the move must still finish. |
+| `TestPromisesHoldWhileRangesNeverStopMoving` | tag `findings` | tag `long` again | 405d61a mended the system. | Unchanged, and back in CI: it failed twice with one seed, the system was mended, and that seed then passed once. |

@@ -30,8 +30,6 @@ A test marked † fails, and runs only with `-tags findings`. [The guarantees](.
    to the old host, after which two lost sites stop the group for good. A move of ranges can be called off without end beside a late site.
    A coordinator can hand over to a site whose links flap, and then took 10.2 s. A client's backlog of under 1,000 payments gets no resends beyond the least rate, because
    `outage.mostSent` is rounded down to none. That shows only where the rate is shrunk: in `kestrel-lab sim --whole`, and in the scene with a stalled shard.
-   **The 30 s are missed too,** when the leaders' site loses its large packets while one other site is down: payments waited 35 s, and [the cause is unknown](signed-map.md#what-is-left)
-   (`go test -tags findings ./internal/lab/chaos -run RangesNeverStopMoving -seed 260555570810844` †).
 9. **Two seconds are missed,** under single faults at the peak and by more under overlapping ones. [The performance page](../docs/performance.md) has the figures.
    With cores short, the new client passed two seconds in 2 of 6 failovers and the old one in none, and [we do not know why](own-link.md#on-real-processes).
 10. **Payments wait while a group has no two independent states that agree,** even with three sites up (`TestAnUnconfirmedCopyIsNoWitness`).

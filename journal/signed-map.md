@@ -45,5 +45,6 @@ A thief who holds a map replica's credential can pose as the leader, and log fal
 Three credentials of the map, from three sites, can sign anything for a node that has not learned of their revocation, until the map is founded again.
 
 `TestPromisesHoldWhileRangesNeverStopMoving` passed twice, and then missed the 30 seconds at afc56ea and again at eee7e34, both with seed 260555570810844.
-It is back behind the `findings` tag, unchanged. Each time the leaders' site lost its large packets while one other site was down, and coordinators went on
-leading from there for 20 s or more. No answer was wrong. The same pair of faults, with no job under way, cost 11 s in one of four tries. The cause has not been found.
+Each time the leaders' site lost its large packets while one other site was down, and coordinators went on
+leading from there for 20 s or more. No answer was wrong. The same pair of faults, with no job under way, cost 11 s in one of four tries. The black hole blocked the heartbeats' connection, while small entries
+passed and kept the followers from standing. 405d61a mended that. The seed then passed in one run, which drew the same pair of faults, with a longest wait of 3.6 s.
