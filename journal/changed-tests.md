@@ -98,7 +98,7 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | the simulator's mix, and its questions | no flipped bits; any "undecided" passes | flipped bits; none after a confirmation | Findings 23 and 43. | Stricter. |
 | the simulator's recovery runs | a stand-in client | the real client's sender | Issue 24. | At least as strict: the same faults, loads and limits now also judge the real client's resends, over calls that take time to open. The twelve timed faults are unchanged without `--whole`. |
 | the simulator's end of a change | every job must end | not after a goal was damaged in memory | Finding 27. The map then rightly refuses to remove the shard. | A new fault, so nothing old is loosened. It waives only that jobs end, and keeps every check on money. |
-| the simulator's clients in random seeds | the least rate of resends was divided by up to 100 | it is production's, unless `--whole` is given | Seed 17 took 10.01 s, and we took the test for wrong. It had found a real bug in `sender`, which is in [the open defects](open-defects.md). | Looser. The test had found a real bug, so raising the floor eased a failing test. It must be put back together with the sender's fix. |
+| the simulator's clients in random seeds | the least rate of resends was divided by up to 100 | the same again; for some commits it was production's | Seed 17 took 10.01 s, and we took the test for wrong. It had found a real bug in `sender`, now mended. | The change was looser: the test had found a real bug, so raising the floor eased a failing test. It was to be put back together with the sender's fix. |
 | `TestPromisesHoldWhileRangesNeverStopMoving` | tag `long` | tag `findings` again | It misses the 30 seconds with seed 260555570810844, both before and after the windows were added (afc56ea and eee7e34). | Unchanged, but it fails and CI no longer runs it, so CI has lost its check of answers while ranges move beside every kind of fault; the defect is open. |
 | the planted bug `stuck-leaders-take-turns` | removed the rule that ignored a stuck leader's pre-votes | removes the demotion of a site that has failed | That rule is gone: its test passed without it. | As strict: its test is unchanged, and the bug now removes the rule that does the job. |
 | the simulator's invariants on errors and identities | a replica with a sound disk logs no error, and has an identity | the same, but for a new host whose first start was cut short, until it has its first identity | Seed 2013. It takes a half-made directory for damage, as a wiped replica does. | As strict for every replica that existed before; for a new host it grants only what a wiped disk always had, and only until its first identity, and the move must still finish. |

@@ -26,10 +26,9 @@ A test marked † fails, and runs only with `-tags findings`. [The guarantees](.
    (`TestAStalledShardEvictsNobodyAndDelaysOnlyItsOwnPayments` †). [These scripts](../internal/lab/stalls/open_test.go) fail, and the simulator
    leaves out [the faults that the system cannot yet stand](../internal/lab/sim/faults.go).
 8. **The 10 s beside two faulty sites is missed.** At 2d3091f, nine of 100,000 simulated runs took longer, [one of them 25 s](simulator.md#100000-fresh-seeds).
-   The simulator has since found four more ways to stall; [its page](simulated-faults.md#what-it-found) has the seeds. A leader with an old map can give a moved replica's vote back
+   The simulator has since found three more ways to stall; [its page](simulated-faults.md#what-it-found) has the seeds. A leader with an old map can give a moved replica's vote back
    to the old host, after which two lost sites stop the group for good. A move of ranges can be called off without end beside a late site.
-   A coordinator can hand over to a site whose links flap, and then took 10.2 s. A client's backlog of under 1,000 payments gets no resends beyond the least rate, because
-   `outage.mostSent` is rounded down to none. That shows only where the rate is shrunk: in `kestrel-lab sim --whole`, and in the scene with a stalled shard.
+   A coordinator can hand over to a site whose links flap, and then took 10.2 s.
    **The 30 s are missed too,** when the leaders' site loses its large packets while one other site is down: payments waited 35 s, and [the cause is unknown](signed-map.md#what-is-left)
    (`go test -tags findings ./internal/lab/chaos -run RangesNeverStopMoving -seed 260555570810844` †).
 9. **Two seconds are missed,** under single faults at the peak and by more under overlapping ones. [The performance page](../docs/performance.md) has the figures.

@@ -42,7 +42,7 @@ A seed replays only at the commit given.
 | the same, 2053 | A coordinator handed over to a flapping site, which led for 7 s with two shards stalled. |
 
 Seed 17, at that commit too, drained 687 expired payments at the client's least rate of resends. We first blamed the answer "expired", and that was wrong.
-A backlog of under 1,000 was allowed less than one resend in a tick, which was rounded down to none. Only a client whose least rate has been shrunk can notice.
+A backlog of under 1,000 was allowed less than one resend in a tick, which was rounded down to none. Only a client whose least rate has been shrunk can notice. It is now allowed one.
 
 ## What it can find
 

@@ -51,7 +51,7 @@ const (
 )
 
 func (outage) mostSent(added, peak int, elapsed time.Duration) float64 {
-	return float64(added) + float64(peak)*elapsed.Seconds()/drainTime.Seconds()
+	return max(float64(added)+float64(peak)*elapsed.Seconds()/drainTime.Seconds(), 1) // less than one could never be sent
 }
 
 func (outage) leastEarned(bool) float64            { return 0 }

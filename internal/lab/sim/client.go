@@ -38,9 +38,7 @@ func newClients(w *world.World, validators []*world.Host, plan *plan) (clients [
 	}
 	limits := sender.DefaultLimits
 	limits.BatchPayments, limits.BatchBytes = int(float64(limits.BatchPayments)/shrinkage), int(float64(limits.BatchBytes)/shrinkage)
-	if plan.shrinksResends {
-		limits.MinResendsPerSecond /= shrinkage
-	}
+	limits.MinResendsPerSecond /= shrinkage
 	for home := range protocol.Site(protocol.Sites) {
 		p := &client{world: w, limits: limits, swaps: map[*byte]*protocol.Swap{}}
 		p.sender = sender.New(limits, &p.counters, w.Rand)

@@ -30,9 +30,6 @@ type plan struct {
 	// If verifiedRate is set, payments go by real clients, to validators that together can verify
 	// so many in a second. The clients' limits are production's, divided by shrinkage.
 	verifiedRate, shrinkage float64
-	// shrinksResends applies that to their least rate of resends too. It shows an open defect, so
-	// untimed runs have it only with [Options.Whole]: a small backlog gets no resends beyond that rate.
-	shrinksResends bool
 
 	// The limits are far below production's, so that a few seconds hold
 	// checkpoints, transfers, sealing, stalls and overload.
