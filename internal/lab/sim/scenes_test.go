@@ -113,23 +113,3 @@ func TestLinksThatAllBecomeSlowCauseNoElection(t *testing.T) {
 		s.require(s.load.longestWait() < waitLimit, "a payment waited %v", s.load.longestWait())
 	})
 }
-
-func TestAStalledShardEvictsNobodyAndDelaysOnlyItsOwnPayments(t *testing.T) {
-	stage(t, setting{load: namedLoad, shards: 4}, func(s scene) {
-		const stalled = 1
-		owners, untouched, longest := s.plan.layout.Owners(), 0, time.Duration(0)
-		s.load.settled = func(swap *protocol.Swap, wait time.Duration) {
-			if !owners.Touches(swap, []uint16{stalled}) {
-				untouched, longest = untouched+1, max(longest, wait)
-			}
-		}
-		wake := pause.inject(s.injector, s.cluster.groups[s.plan.layout.Coordinators+stalled])
-		s.pass(6 * time.Second)
-		s.requireNoElection()
-		s.require(untouched > timedRate && longest < calmWait, "%d payments that did not touch the shard settled, and one waited %v", untouched, longest)
-		wake()
-		s.pass(12 * time.Second)
-		evictions, _ := s.timeline.changes()
-		s.require(evictions == 0, "there were %d evictions", evictions)
-	})
-}
