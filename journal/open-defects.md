@@ -22,7 +22,7 @@ A test marked † fails, and runs only with `-tags findings`. [The guarantees](.
 7. **With little to spare, bursts still cost leaders.** In the simulator that happens at two thirds of the capacity and above, mostly when processors are what is scarce;
    [the figures](windows.md#what-is-still-missed) include relapses. Three scenes fail. A leader that became thin while it was quiet costs 3 to 5 s
    (`TestALeaderThatBecameThinWhileItWasQuietIsReplaced` †). A rating 2.7 times too high costs five evictions or more (`TestTrap41ARatingThatIsFarTooHighCostsLittle` †).
-   A shard that wakes after 6 s sometimes costs one eviction, though no other payment is delayed while it is stalled
+   A shard that wakes after 6 s costs one eviction at some commits and none at others, though no other payment is delayed while it is stalled
    (`TestAStalledShardEvictsNobodyAndDelaysOnlyItsOwnPayments` †). [These scripts](../internal/lab/stalls/open_test.go) fail, and the simulator
    leaves out [the faults that the system cannot yet stand](../internal/lab/sim/faults.go).
 8. **The 10 s beside two faulty sites is missed.** At 2d3091f, nine of 100,000 simulated runs took longer, [one of them 25 s](simulator.md#100000-fresh-seeds).
