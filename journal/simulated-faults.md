@@ -37,12 +37,12 @@ A seed replays only at the commit given.
 | 8c9689b, 22 with `flip-coin` | A follower had lost one coin to a flip, so it voted absent on a payment and left that payment's other coin free. It then voted yes on a rival, which its site confirmed. Mended in `shard/suspects.go`. |
 | 3174adf, 186 | A new host with a damaged log waited for ever for peers that did not know of it. Mended in 39f7b7c. |
 | 3174adf, 60 | A thin coordinator's leader stayed, and a payment waited 10.4 s. With the windows, 150 seeds with `thin` passed. |
-| 2d4a171, 1455 | A leader with an old map swapped a moved replica's vote back to the old host, which then exited. Two lost sites stopped the group for good. `split-by-map` runs only when named. |
+| 2d4a171, 1455 | A leader with an old map swapped a moved replica's vote back to the old host, which then exited. Two lost sites stopped the group for good. Mended in f7ea6be. |
 | 2d4a171, 1413 | The last chunk of a move always went by way of a late follower, so the move was called off 32 times. |
 | the same, 2053 | A coordinator handed over to a flapping site, which led for 7 s with two shards stalled. |
 
 Seed 17, at that commit too, drained 687 expired payments at the client's least rate of resends. We first blamed the answer "expired", and that was wrong.
-A backlog of under 1,000 was allowed less than one resend in a tick, which was rounded down to none. Only a client whose least rate has been shrunk can notice.
+A backlog of under 1,000 was allowed less than one resend in a tick, which was rounded down to none. Only a client whose least rate has been shrunk can notice. It is now allowed one.
 
 ## What it can find
 
@@ -52,7 +52,7 @@ written with the findings in hand, so this shows that the simulator keeps them o
 | finding | planted bug | flags |
 |---|---|---|
 | 23 | `trap32-votes-need-no-witness` | none |
-| 26 | `trap39-offer-without-its-commit-index` | `--with stale-map` |
+| 26 | `trap39-offer-without-its-commit-index` | `--with split-by-map` |
 | 27 | `trap36-shard-removed-on-the-coordinators-word` | `--with stale-map` |
 | 30 | `trap38-old-host-stops-voting-early` | `--with stale-map` |
 | 36 | `trap41-burst-enters-the-log` | `--fault burst` |
@@ -60,6 +60,7 @@ written with the findings in hand, so this shows that the simulator keeps them o
 | 39 | `leader-keeps-a-blocked-port` | `--fault one-port` |
 
 Finding 26 did no harm in 220 seeds, even with a fault made for it. It is found by an invariant on the disks: no log has two changes of members beyond its commit index.
+Without that fault, 3 of 901 seeds with the real map found it, which is about one usual seed in 1,200.
 Finding 38 shows as old payments that wait behind resends, and only after an outage of twice the named length. The simulated link is fair and loses nothing, so it does not collapse.
 New faults dilute old ones: `install-keeps-conflicting-tail` fell to 2 seeds in 1,000, until a fault was added that forks the map's log at length.
 
