@@ -55,7 +55,7 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | The gateway's `fakeCore`, and `imports_test.go` | | take an age; list `internal/sender` | The same. | As strict: they follow the new signature and the new package, and check the same things. |
 | `rangesOwned`, in `TestShardsAreAddedThroughTheLossOfTwoSitesAndDrained` | counts whichever leaders answer, just after the cluster was ready | waits for one gathering with one leader for each shard | It failed once on a very busy machine, with the ranges of only one shard. The logs were lost. We infer, and have not shown, that the other's leader was changing. | As strict about ownership: it compares the same counts, from one gathering in which each shard of the map has exactly one leader; it no longer fails merely because a leader was changing at that instant, which it never meant to check. |
 | the rigs of `TestDiagnosis` and of package `clustermap` | replicas report no `Witness` | healthy ones do | The status now reads that field. | As strict: their healthy replicas now report the new field as real healthy ones do, no expectation changed, and three cases were added for when it is false or the state is outvoted. |
-| the three tests of `chaos/longmove_test.go`; one has since [gone back](signed-map.md#what-is-left) | tag `findings` | tag `long` | Issue 21. | Unchanged but for its build tag, now that it passes. |
+| the three tests of `chaos/longmove_test.go`; one [went back for a while](signed-map.md#what-is-left) | tag `findings` | tag `long` | Issue 21. | Unchanged but for its build tag, now that it passes. |
 | `TestSalvageTakesWhatFollowsABadRecord` | four records lost | three, and four in a second case | A payment's record has a spare. | As strict: the same four records are destroyed and the same balance is demanded; the count falls to 3 only because one now has a spare, and the old case remains with the spare destroyed too. |
 | `TestNoKeyIsInTheFileAndNothingInTheMirrorCanBeRead` | received a coin | also pays | The same. | Stricter: the same searches, now also over a payment's record and its spare. |
 | `expectOutcome` in the stories | an answer at once | commits one entry first, unless the answer is "confirmed" | Those answers need a witness. | As strict, it demands the same answers and only commits the entry that a witness needs. |
@@ -93,14 +93,19 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestABacklogLeavesAtTheSpeedOfTheLinkAndBuildsNoQueueThere` (new; changed before it was first merged) | the link's queue never exceeds 150 ms; then a debt under 100 ms | a debt under 200 ms, a quarter of what evicts | A window has to overshoot once to find what a link carries. What matters is what followers add up. | **Looser** than the drafts. Accepted, because they asserted more than any document promises, the bound is four times under what evicts, and two planted bugs are caught by it. |
 | `strand` in the stories | the successor hears the votes | it first commits one entry | Without its witness it no longer judged the batch, and a planted bug escaped. | Stricter, the added commit lets the successor judge the batch as it did before the witnesses, so its stories again reach the states that they name; no assertion changed. |
 | the planted bugs `forged-retry-counts-a-mint-again` and `withdrawal-told-before-it-is-logged` | | remove the check of a retry's expiry, and the witness on "expired" | The old edits had become harmless. | As strict, each removes what now guards the same harm. |
-| the planted bug `install-keeps-conflicting-tail` | caught by the simulator | caught by `TestEntriesOfAnotherHistoryDoNotFollowAPeersCheckpoint` | Checkpoints now wait for a comparison, so the simulator reaches that path less often: in 2 of its first 1,000 seeds, where 3 are needed. | As strict for this bug, since a direct test now catches it on every run where 1,000 seeds did by chance; but the simulator reaches that path less often. |
+| the planted bug `install-keeps-conflicting-tail` | caught by the simulator | caught by `TestEntriesOfAnotherHistoryDoNotFollowAPeersCheckpoint`; since a fault forks the map's log, by the simulator again too | Checkpoints now wait for a comparison, so the simulator reaches that path less often: in 2 of its first 1,000 seeds, where 3 are needed. | As strict for this bug, since a direct test now catches it on every run where 1,000 seeds did by chance; but the simulator reaches that path less often. |
 | the simulator's count of disks, its fault model, `atRest`, and its check of refused frames | one host for each replica | two hosts of one replica count as one site; one ready host is enough if the move cannot end; a new host's frames may be refused by a node whose map is older | Replicas now move in the simulator. | As strict for every old run, and stricter for moves, since two hosts cannot make up three disks and both may be struck at once. The refused frames are as strict once narrowed to that one error, since old runs have no such sender. |
 | the simulator's mix, and its questions | no flipped bits; any "undecided" passes | flipped bits; none after a confirmation | Findings 23 and 43. | Stricter. |
 | the simulator's recovery runs | a stand-in client | the real client's sender | Issue 24. | At least as strict: the same faults, loads and limits now also judge the real client's resends, over calls that take time to open. The twelve timed faults are unchanged without `--whole`. |
 | the simulator's end of a change | every job must end | not after a goal was damaged in memory | Finding 27. The map then rightly refuses to remove the shard. | A new fault, so nothing old is loosened. It waives only that jobs end, and keeps every check on money. |
-| the simulator's clients in random seeds | the least rate of resends was divided by up to 100 | it is production's | Seed 17 took 10.01 s: 687 expired payments drained at that rate. The divisor followed from no load. | The test was wrong: it gave the client a floor that no real one has against an unscaled burst. The faults, workload, seed and limit are unchanged, and every run with a scaled load still shrinks it, so it is as strict on the product as shipped. |
+| the simulator's clients in random seeds | the least rate of resends was divided by up to 100 | the same again; for some commits it was production's | Seed 17 took 10.01 s, and we took the test for wrong. It had found a real bug in `sender`, now mended. | The change was looser: the test had found a real bug, so raising the floor eased a failing test. It was to be put back together with the sender's fix. |
 | `TestPromisesHoldWhileRangesNeverStopMoving` | tag `long` | tag `findings` again | It misses the 30 seconds with seed 260555570810844, both before and after the windows were added (afc56ea and eee7e34). | Unchanged, but it fails and CI no longer runs it, so CI has lost its check of answers while ranges move beside every kind of fault; the defect is open. |
 | the planted bug `stuck-leaders-take-turns` | removed the rule that ignored a stuck leader's pre-votes | removes the demotion of a site that has failed | That rule is gone: its test passed without it. | As strict: its test is unchanged, and the bug now removes the rule that does the job. |
 | the independent check's rule 15, on false alarms of the status | any status with no recorded fault near it must say that payments settle | not one that overlaps the first second of a harm | With seed 5383 it flagged a status that was taken while two sites were being killed. The same saved record was judged again. | As strict about missed alarms and spare sites, which are judged before the exception; about false alarms it excuses only a status that overlaps the first second of a harm, when the old rule's premise of no fault was false and an alarm may be right. |
 | the independent check's honest record, and `TestWhatWasNotExercisedDoesNotPass` | 14 rules | 17 rules, and one more payment | Three rules are new. | As strict: the record gains what the new rules need, its final read follows the coin that the new payment spends, and every old lie still breaks its promise. |
 | the independent check's plan `memory` | a shard's replica that stopped itself stayed down | it is started again | With seed 5401 one stopped, and the later steps never ran. | As strict: the same flips, and a replica that stops itself still breaks promise 10; it is now restarted so that the later steps run too. |
+| `TestALateHeartbeatDoesNotTakeAHolderOutOfThePoll` | the holder's votes and offers are lost | its entries too | It could now hand its log to the first in turn, and the planted bug escaped. | Stricter, it closes a new way round the fault, and its planted bug is caught again. |
+| `TestTheOldHostVotesAgainIfTheNewOneIsLost` | calling off has no version | it has a newer version of the map | Heartbeats now carry that version. | As strict, same faults and limits; a real call-off always has a newer version. |
+| `TestAFollowerStopsAtAnUnknownChangeOfMembers` | a step and an identity | and a version | A change has that field now. | As strict, the added field keeps the unknown step as the only fault. |
+| the simulator's invariants on errors and identities | a replica with a sound disk logs no error, and has an identity | the same, but for a new host whose first start was cut short, until it has its first identity | Seed 2013. It takes a half-made directory for damage, as a wiped replica does. | As strict for every replica that existed before; for a new host it grants only what a wiped disk always had, and only until its first identity, and the move must still finish. |
+| `TestPromisesHoldWhileRangesNeverStopMoving` | tag `findings` | tag `long` again | 405d61a mended the system. | Unchanged, and back in CI: it failed twice with one seed, the system was mended, and that seed then passed once. |
