@@ -229,21 +229,6 @@ func (s *injector) moveArgs(m *member) []string {
 	return []string{"move-replica", m.name, s.newHost(), "--base-port", fmt.Sprint(basePort)}
 }
 
-// moveWithTwoSitesLost kills two other sites at a random moment of a move, so that every majority needs the moving replica.
-func (s *injector) moveWithTwoSitesLost(role string) func() error {
-	return func() error {
-		order, after := shuffled(s.rng, s.ranked()[:3]), between(s.rng, 0, 3000)
-		replicas := s.cluster.of(role, order[:1])
-		m := replicas[s.rng.IntN(len(replicas))]
-		return s.runJob(change{args: s.moveArgs(m), leaving: []*member{m}, votes: true, faults: func() {
-			sleep(s.ctx, after)
-			defer s.cluster.killNow(s.cluster.at(order[1:]))()
-			name := fmt.Sprintf("sites %s killed %v into the move of %s", order[1:], after, m.name)
-			s.during(majorityKept, name, func() { sleep(s.ctx, time.Duration(soundLimit+2*second)) })
-		}})
-	}
-}
-
 // moveReplica moves a replica at the site that leads most, while that site and one other have faults.
 func (s *injector) moveReplica(role string) func() error {
 	return func() error {

@@ -9,7 +9,12 @@ import (
 	"time"
 )
 
-// The steps of the plan "recovery", after which the cluster must clear its backlog by itself.
+// A recoveryPlan has the steps after which the cluster must clear its backlog by itself.
+type recoveryPlan struct{ *injector }
+
+func (s recoveryPlan) steps() []func() error {
+	return []func() error{s.burst, s.onePort, s.noise, s.freezeThreeSites, s.lateReturn, s.onePortInAStorm}
+}
 
 const (
 	burstFactor  = 7
@@ -18,7 +23,7 @@ const (
 )
 
 // burst harms no site, so it excuses no payment from the ten seconds of promise 11.
-func (s *injector) burst() error {
+func (s recoveryPlan) burst() error {
 	s.last = "a burst"
 	s.during(drawn, s.last, func() {
 		s.load.burst.Store(true)
@@ -29,7 +34,7 @@ func (s *injector) burst() error {
 }
 
 // noise stops every node for 50 to 250 ms, about once in 1.5 s. It too counts as no harm.
-func (s *injector) noise() error {
+func (s recoveryPlan) noise() error {
 	ctx, cancel := context.WithTimeout(s.ctx, 2*s.hold)
 	defer cancel()
 	s.last = "every node stopped now and then"
@@ -55,7 +60,7 @@ func between(rng *rand.Rand, from, to int) time.Duration {
 }
 
 // blockPort keeps the coordinators at the site that leads most from every replica of one shard.
-func (s *injector) blockPort() (site, shard string, unblock func()) {
+func (s recoveryPlan) blockPort() (site, shard string, unblock func()) {
 	shards := s.cluster.of("shard-", "a")
 	site, shard = s.ranked()[:1], shards[s.rng.IntN(len(shards))].group
 	repairs := []func(){s.cluster.record.harm(site)}
@@ -76,7 +81,7 @@ func (s *injector) blockPort() (site, shard string, unblock func()) {
 }
 
 // onePort lasts for longer than three sound sites may take to settle a payment.
-func (s *injector) onePort() error {
+func (s recoveryPlan) onePort() error {
 	site, shard, unblock := s.blockPort()
 	defer unblock()
 	s.last = "the coordinators of site " + site + " cannot reach " + shard
@@ -85,7 +90,7 @@ func (s *injector) onePort() error {
 }
 
 // onePortInAStorm leaves a port blocked while overlapping faults befall whichever other site then leads.
-func (s *injector) onePortInAStorm() error {
+func (s recoveryPlan) onePortInAStorm() error {
 	site, shard, unblock := s.blockPort()
 	defer unblock()
 	s.last = "the coordinators of site " + site + " cannot reach " + shard
@@ -98,7 +103,7 @@ func (s *injector) onePortInAStorm() error {
 	return nil
 }
 
-func (s *injector) freezeThreeSites() error {
+func (s recoveryPlan) freezeThreeSites() error {
 	frozen := s.ranked()[:3]
 	defer s.cluster.pauseNow(s.cluster.at(frozen))()
 	s.last = "sites " + frozen + " frozen"
@@ -107,7 +112,7 @@ func (s *injector) freezeThreeSites() error {
 }
 
 // lateReturn makes a majority of one site that is up to date, at most, and two that have been away for long.
-func (s *injector) lateReturn() error {
+func (s recoveryPlan) lateReturn() error {
 	early := s.ranked()[:2]
 	restartEarly := s.cluster.killNow(s.cluster.at(early))
 	s.during(majorityKept, "sites "+early+" killed", func() { sleep(s.ctx, 3*s.hold) })

@@ -16,6 +16,16 @@ import (
 // revocationLimit is twice the "about a second" within which a revocation takes effect at all five sites.
 const revocationLimit = 2 * time.Second
 
+// A trustPlan has the steps that take credentials and votes away from their holders.
+type trustPlan struct{ *injector }
+
+func (s trustPlan) steps() []func() error {
+	return []func() error{
+		s.revokeCallers, s.moveWithTwoSitesLost("shard"), s.moveWithTwoSitesLost("coordinator"),
+		s.moveWithTwoSitesLost("shard"), s.revokeReplica,
+	}
+}
+
 // A holder has a credential of its own, and keeps its connections open.
 type holder struct {
 	role, file string
@@ -23,7 +33,7 @@ type holder struct {
 	honest     *http.Client // with the default credential of the same role, which shows that a port is up
 }
 
-func (s *injector) probed(held bool, format string, args ...any) {
+func (s trustPlan) probed(held bool, format string, args ...any) {
 	p := Probe{fmt.Sprintf(format, args...), held}
 	s.cluster.record.add(func(r *Record) { r.Probes = append(r.Probes, p) })
 }
@@ -60,7 +70,7 @@ func (h holder) served(ctx context.Context, client *http.Client, members []*memb
 
 // revokeCallers revokes a provider, an auditor and an operator while two sites are down. They must be refused on their
 // open connections, at the two sites once those are back, and everywhere after a power cut.
-func (s *injector) revokeCallers() error {
+func (s trustPlan) revokeCallers() error {
 	var holders []holder
 	var serials []string
 	for _, role := range []string{"provider", "auditor", "operator"} {
@@ -76,17 +86,17 @@ func (s *injector) revokeCallers() error {
 		holders = append(holders, holder{role, file, newHTTPClient(config), newHTTPClient(honest)})
 		serials = append(serials, config.Certificates[0].Leaf.SerialNumber.Text(16))
 	}
-	expect := func(valid bool, at, when string) {
+	expect := func(valid bool, at []*member, when string) {
 		sleep(s.ctx, revocationLimit)
 		for _, h := range holders {
-			ports, served := h.served(s.ctx, h.client, s.cluster.at(at))
-			_, up := h.served(s.ctx, h.honest, s.cluster.at(at))
+			ports, served := h.served(s.ctx, h.client, at)
+			_, up := h.served(s.ctx, h.honest, at)
 			h.honest.CloseIdleConnections()
 			s.probed(ports > 0 && up == ports && (valid && served == ports || !valid && served == 0),
 				"the %s was served at %d of %d ports %s, and an honest one at %d", h.role, served, ports, when, up)
 		}
 	}
-	expect(true, sites, "before its revocation")
+	expect(true, s.cluster.at(sites), "before its revocation")
 	order := s.ranked()
 	restart := s.cluster.killNow(s.cluster.at(order[:2]))
 	var err error
@@ -95,7 +105,7 @@ func (s *injector) revokeCallers() error {
 			_, revokeErr := s.operate("credential", "revoke", "--serial", serial)
 			err = errors.Join(err, revokeErr)
 		}
-		expect(false, order[2:], "after it, on open connections")
+		expect(false, s.cluster.at(order[2:]), "after it, on open connections")
 		_, refusal := command(s.ctx, s.cluster.program, "credential", "limit", "thief", "5",
 			"--cluster", s.cluster.file, "--credential", holders[2].file)
 		s.probed(refusal != nil && strings.Contains(refusal.Error(), "revoked"), "the revoked operator's command ended with: %v", strings.TrimSpace(fmt.Sprint(refusal)))
@@ -105,7 +115,7 @@ func (s *injector) revokeCallers() error {
 	if err := errors.Join(err, s.cluster.awaitHealth()); err != nil {
 		return err
 	}
-	expect(false, order[:2], "at the sites that had been down")
+	expect(false, s.cluster.at(order[:2]), "at the sites that had been down")
 
 	// The map stays down, so each node has only the copy that it saved.
 	defer s.cluster.killNow(s.cluster.of("map-", sites))()
@@ -114,13 +124,28 @@ func (s *injector) revokeCallers() error {
 	if err := s.cluster.await(recoveryLimit, func(st *status) bool { return st.SitesToSpare == 2 }); err != nil {
 		return err
 	}
-	expect(false, sites, "after a power cut, with the map down")
+	expect(false, s.cluster.where(func(m *member) bool { return m.group != "map-0" }), "after a power cut, with the map down")
 	return nil
+}
+
+// moveWithTwoSitesLost kills two other sites at a random moment of a move, so that every majority needs the moving replica.
+func (s trustPlan) moveWithTwoSitesLost(role string) func() error {
+	return func() error {
+		order, after := shuffled(s.rng, s.ranked()[:3]), between(s.rng, 0, 3000)
+		replicas := s.cluster.of(role, order[:1])
+		m := replicas[s.rng.IntN(len(replicas))]
+		return s.runJob(change{args: s.moveArgs(m), leaving: []*member{m}, votes: true, faults: func() {
+			sleep(s.ctx, after)
+			defer s.cluster.killNow(s.cluster.at(order[1:]))()
+			name := fmt.Sprintf("sites %s killed %v into the move of %s", order[1:], after, m.name)
+			s.during(majorityKept, name, func() { sleep(s.ctx, time.Duration(soundLimit+2*second)) })
+		}})
+	}
 }
 
 // revokeReplica revokes a shard's leader and leaves it running. Two other replicas are then killed. If the peer ports
 // refuse it, the shard has no majority, and promise 8 wants no audit to finish. A move then brings it back.
-func (s *injector) revokeReplica() error {
+func (s trustPlan) revokeReplica() error {
 	order := s.ranked()
 	shards := s.cluster.of("shard-", order[:1])
 	revoked := shards[s.rng.IntN(len(shards))]
