@@ -9,11 +9,9 @@ import (
 	"time"
 )
 
-// A recoveryPlan has the steps after which the cluster must clear its backlog by itself.
-type recoveryPlan struct{ *injector }
-
-func (s recoveryPlan) steps() []func() error {
-	return []func() error{s.burst, s.onePort, s.noise, s.freezeThreeSites, s.lateReturn, s.onePortInAStorm}
+// recoveryPlan returns the steps after which the cluster must clear its backlog by itself.
+func recoveryPlan() []step {
+	return []step{burst, onePort, noise, freezeThreeSites, lateReturn, onePortInAStorm}
 }
 
 const (
@@ -23,7 +21,7 @@ const (
 )
 
 // burst harms no site, so it excuses no payment from the ten seconds of promise 11.
-func (s recoveryPlan) burst() error {
+func burst(s *injector) error {
 	s.last = "a burst"
 	s.during(drawn, s.last, func() {
 		s.load.burst.Store(true)
@@ -34,7 +32,7 @@ func (s recoveryPlan) burst() error {
 }
 
 // noise stops every node for 50 to 250 ms, about once in 1.5 s. It too counts as no harm.
-func (s recoveryPlan) noise() error {
+func noise(s *injector) error {
 	ctx, cancel := context.WithTimeout(s.ctx, 2*s.hold)
 	defer cancel()
 	s.last = "every node stopped now and then"
@@ -60,7 +58,7 @@ func between(rng *rand.Rand, from, to int) time.Duration {
 }
 
 // blockPort keeps the coordinators at the site that leads most from every replica of one shard.
-func (s recoveryPlan) blockPort() (site, shard string, unblock func()) {
+func blockPort(s *injector) (site, shard string, unblock func()) {
 	shards := s.cluster.of("shard-", "a")
 	site, shard = s.ranked()[:1], shards[s.rng.IntN(len(shards))].group
 	repairs := []func(){s.cluster.record.harm(site)}
@@ -81,8 +79,8 @@ func (s recoveryPlan) blockPort() (site, shard string, unblock func()) {
 }
 
 // onePort lasts for longer than three sound sites may take to settle a payment.
-func (s recoveryPlan) onePort() error {
-	site, shard, unblock := s.blockPort()
+func onePort(s *injector) error {
+	site, shard, unblock := blockPort(s)
 	defer unblock()
 	s.last = "the coordinators of site " + site + " cannot reach " + shard
 	s.during(majorityKept, s.last, func() { sleep(s.ctx, 2*time.Duration(soundLimit)) })
@@ -90,8 +88,8 @@ func (s recoveryPlan) onePort() error {
 }
 
 // onePortInAStorm leaves a port blocked while overlapping faults befall whichever other site then leads.
-func (s recoveryPlan) onePortInAStorm() error {
-	site, shard, unblock := s.blockPort()
+func onePortInAStorm(s *injector) error {
+	site, shard, unblock := blockPort(s)
 	defer unblock()
 	s.last = "the coordinators of site " + site + " cannot reach " + shard
 	s.during(drawn, s.last, func() {
@@ -103,7 +101,7 @@ func (s recoveryPlan) onePortInAStorm() error {
 	return nil
 }
 
-func (s recoveryPlan) freezeThreeSites() error {
+func freezeThreeSites(s *injector) error {
 	frozen := s.ranked()[:3]
 	defer s.cluster.pauseNow(s.cluster.at(frozen))()
 	s.last = "sites " + frozen + " frozen"
@@ -112,7 +110,7 @@ func (s recoveryPlan) freezeThreeSites() error {
 }
 
 // lateReturn makes a majority of one site that is up to date, at most, and two that have been away for long.
-func (s recoveryPlan) lateReturn() error {
+func lateReturn(s *injector) error {
 	early := s.ranked()[:2]
 	restartEarly := s.cluster.killNow(s.cluster.at(early))
 	s.during(majorityKept, "sites "+early+" killed", func() { sleep(s.ctx, 3*s.hold) })

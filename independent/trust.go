@@ -16,13 +16,11 @@ import (
 // revocationLimit is twice the "about a second" within which a revocation takes effect at all five sites.
 const revocationLimit = 2 * time.Second
 
-// A trustPlan has the steps that take credentials and votes away from their holders.
-type trustPlan struct{ *injector }
-
-func (s trustPlan) steps() []func() error {
-	return []func() error{
-		s.revokeCallers, s.moveWithTwoSitesLost("shard"), s.moveWithTwoSitesLost("coordinator"),
-		s.moveWithTwoSitesLost("shard"), s.revokeReplica,
+// trustPlan returns the steps that take credentials and votes away from their holders.
+func trustPlan() []step {
+	return []step{
+		revokeCallers, moveWithTwoSitesLost("shard"), moveWithTwoSitesLost("coordinator"),
+		moveWithTwoSitesLost("shard"), revokeReplica,
 	}
 }
 
@@ -33,9 +31,9 @@ type holder struct {
 	honest     *http.Client // with the default credential of the same role, which shows that a port is up
 }
 
-func (s trustPlan) probed(held bool, format string, args ...any) {
+func (r *recorder) probed(held bool, format string, args ...any) {
 	p := Probe{fmt.Sprintf(format, args...), held}
-	s.cluster.record.add(func(r *Record) { r.Probes = append(r.Probes, p) })
+	r.add(func(part *Record) { part.Probes = append(part.Probes, p) })
 }
 
 // served counts the ports of the members that are meant for the holder's role, and those at which the client is served.
@@ -70,7 +68,7 @@ func (h holder) served(ctx context.Context, client *http.Client, members []*memb
 
 // revokeCallers revokes a provider, an auditor and an operator while two sites are down. They must be refused on their
 // open connections, at the two sites once those are back, and everywhere after a power cut.
-func (s trustPlan) revokeCallers() error {
+func revokeCallers(s *injector) error {
 	var holders []holder
 	var serials []string
 	for _, role := range []string{"provider", "auditor", "operator"} {
@@ -92,7 +90,7 @@ func (s trustPlan) revokeCallers() error {
 			ports, served := h.served(s.ctx, h.client, at)
 			_, up := h.served(s.ctx, h.honest, at)
 			h.honest.CloseIdleConnections()
-			s.probed(ports > 0 && up == ports && (valid && served == ports || !valid && served == 0),
+			s.cluster.record.probed(ports > 0 && up == ports && (valid && served == ports || !valid && served == 0),
 				"the %s was served at %d of %d ports %s, and an honest one at %d", h.role, served, ports, when, up)
 		}
 	}
@@ -108,7 +106,7 @@ func (s trustPlan) revokeCallers() error {
 		expect(false, s.cluster.at(order[2:]), "after it, on open connections")
 		_, refusal := command(s.ctx, s.cluster.program, "credential", "limit", "thief", "5",
 			"--cluster", s.cluster.file, "--credential", holders[2].file)
-		s.probed(refusal != nil && strings.Contains(refusal.Error(), "revoked"), "the revoked operator's command ended with: %v", strings.TrimSpace(fmt.Sprint(refusal)))
+		s.cluster.record.probed(refusal != nil && strings.Contains(refusal.Error(), "revoked"), "the revoked operator's command ended with: %v", strings.TrimSpace(fmt.Sprint(refusal)))
 		sleep(s.ctx, s.hold/2)
 	})
 	restart()
@@ -129,8 +127,8 @@ func (s trustPlan) revokeCallers() error {
 }
 
 // moveWithTwoSitesLost kills two other sites at a random moment of a move, so that every majority needs the moving replica.
-func (s trustPlan) moveWithTwoSitesLost(role string) func() error {
-	return func() error {
+func moveWithTwoSitesLost(role string) step {
+	return func(s *injector) error {
 		order, after := shuffled(s.rng, s.ranked()[:3]), between(s.rng, 0, 3000)
 		replicas := s.cluster.of(role, order[:1])
 		m := replicas[s.rng.IntN(len(replicas))]
@@ -145,7 +143,7 @@ func (s trustPlan) moveWithTwoSitesLost(role string) func() error {
 
 // revokeReplica revokes a shard's leader and leaves it running. Two other replicas are then killed. If the peer ports
 // refuse it, the shard has no majority, and promise 8 wants no audit to finish. A move then brings it back.
-func (s trustPlan) revokeReplica() error {
+func revokeReplica(s *injector) error {
 	order := s.ranked()
 	shards := s.cluster.of("shard-", order[:1])
 	revoked := shards[s.rng.IntN(len(shards))]
