@@ -23,10 +23,16 @@ type job struct {
 	Start  map[string]node
 }
 
+// An operator gives a local cluster commands, and starts and retires the nodes that they call for.
+type operator struct {
+	cluster *local
+	hosts   int // how many new hosts the moves have used
+}
+
 // operate runs an operator's command until it is accepted.
-func (s *injector) operate(args ...string) (text []byte, err error) {
+func (o *operator) operate(args ...string) (text []byte, err error) {
 	for deadline := now() + Moment(recoveryLimit); now() < deadline; {
-		if text, err = command(s.ctx, s.cluster.program, append(args, "--cluster", s.cluster.file)...); err == nil || !sleep(s.ctx, time.Second) {
+		if text, err = command(o.cluster.ctx, o.cluster.program, append(args, "--cluster", o.cluster.file)...); err == nil || !sleep(o.cluster.ctx, time.Second) {
 			break
 		}
 		log.Print("refused, and to be tried again: ", err)
@@ -35,22 +41,22 @@ func (s *injector) operate(args ...string) (text []byte, err error) {
 }
 
 // startNodes follows "Starting new nodes" in docs/changing.md.
-func (s *injector) startNodes(j job) (members []*member, err error) {
+func (o *operator) startNodes(j job) (members []*member, err error) {
 	homes := map[string]string{}
 	for name, n := range j.Start {
 		if homes[n.Host] == "" {
-			homes[n.Host] = filepath.Join(s.cluster.dir, "bundles", fmt.Sprint(j.Number, "-", n.Host))
-			if _, err := s.operate("bundle", "--host", n.Host, "--out", homes[n.Host]); err != nil {
+			homes[n.Host] = filepath.Join(o.cluster.dir, "bundles", fmt.Sprint(j.Number, "-", n.Host))
+			if _, err := o.operate("bundle", "--host", n.Host, "--out", homes[n.Host]); err != nil {
 				return nil, err
 			}
 		}
-		m, err := s.cluster.join(n.named(name), homes[n.Host])
+		m, err := o.cluster.join(n.named(name), homes[n.Host])
 		if err != nil {
 			return nil, err
 		}
 		members = append(members, m)
 	}
-	s.cluster.start(members)
+	o.cluster.start(members)
 	return members, nil
 }
 
@@ -79,8 +85,8 @@ func (s *injector) runJob(c change) error {
 }
 
 func (s *injector) followJob(c change, entry *Job) error {
-	s.markLeaving(c.leaving, true)
-	text, err := s.operate(slices.Concat([]string{"change"}, c.args, []string{"--no-wait", "--json"})...)
+	s.operator.markLeaving(c.leaving, true)
+	text, err := s.operator.operate(slices.Concat([]string{"change"}, c.args, []string{"--no-wait", "--json"})...)
 	if err != nil {
 		return err
 	}
@@ -93,7 +99,7 @@ func (s *injector) followJob(c change, entry *Job) error {
 		s.badDisks <- struct{}{}
 		defer func() { <-s.badDisks }()
 	}
-	added, err := s.startNodes(j)
+	added, err := s.operator.startNodes(j)
 	if err != nil {
 		return err
 	}
@@ -116,54 +122,54 @@ func (s *injector) followJob(c change, entry *Job) error {
 	if c.callOff && entry.Done == 0 {
 		entry.What += ", called off"
 		c.leaving, added = added, c.leaving
-		s.markLeaving(c.leaving, true)
-		s.markLeaving(added, false)
-		if _, err := s.operate("change", "call-off", fmt.Sprint(j.Number), "--no-wait"); err != nil {
+		s.operator.markLeaving(c.leaving, true)
+		s.operator.markLeaving(added, false)
+		if _, err := s.operator.operate("change", "call-off", fmt.Sprint(j.Number), "--no-wait"); err != nil {
 			return err
 		}
 	}
 	if err := s.cluster.await(jobLimit, over); err != nil {
 		return err
 	}
-	return errors.Join(s.retire(c.leaving), s.checkMap(added, c.leaving))
+	return errors.Join(s.operator.retire(c.leaving), s.operator.checkMap(added, c.leaving))
 }
 
-func (s *injector) markLeaving(members []*member, leaving bool) {
-	s.cluster.mu.Lock()
-	defer s.cluster.mu.Unlock()
+func (o *operator) markLeaving(members []*member, leaving bool) {
+	o.cluster.mu.Lock()
+	defer o.cluster.mu.Unlock()
 	for _, m := range members {
 		m.leaving = leaving
 	}
 }
 
 // retire wants each removed node to stop by itself with 0, and then wipes its disk.
-func (s *injector) retire(members []*member) error {
-	ctx, cancel := context.WithTimeout(s.ctx, 30*time.Second)
+func (o *operator) retire(members []*member) error {
+	ctx, cancel := context.WithTimeout(o.cluster.ctx, 30*time.Second)
 	defer cancel()
 	for _, m := range members {
 		p := m.process.Load()
 		select {
 		case <-p.ended:
 			if p.err != nil && !p.killed.Load() {
-				s.cluster.record.addMishap(fmt.Sprintf("%s was removed, and ended with %v", m.name, p.err))
+				o.cluster.record.addMishap(fmt.Sprintf("%s was removed, and ended with %v", m.name, p.err))
 			}
 		case <-ctx.Done():
-			s.cluster.record.addMishap(fmt.Sprintf("%s was removed, but still ran at %v", m.name, now()))
+			o.cluster.record.addMishap(fmt.Sprintf("%s was removed, but still ran at %v", m.name, now()))
 		}
-		s.cluster.mu.Lock()
+		o.cluster.mu.Lock()
 		m.retired = true
 		m.endHarm()
-		s.cluster.mu.Unlock()
-		s.cluster.kill([]*member{m})
+		o.cluster.mu.Unlock()
+		o.cluster.kill([]*member{m})
 		m.closeRelays()
 		wipe(nil, m.disk())
 	}
-	return s.ctx.Err()
+	return o.cluster.ctx.Err()
 }
 
-func (s *injector) checkMap(added, removed []*member) error {
+func (o *operator) checkMap(added, removed []*member) error {
 	var listed struct{ Nodes map[string]node }
-	text, err := s.operate("map")
+	text, err := o.operate("map")
 	err = errors.Join(err, json.Unmarshal(text, &listed))
 	for _, m := range slices.Concat(added, removed) {
 		if has := listed.Nodes[m.name].named(m.name) == m.node; has != slices.Contains(added, m) {
@@ -183,7 +189,7 @@ func (s *injector) midJob(within, lasting time.Duration, victims string, powerCu
 		var running sync.WaitGroup
 		running.Go(func() { s.storm(ctx, rng, victims, 3*time.Second) })
 		if powerCut && sleep(ctx, cutAfter) {
-			s.during(drawn, "every node killed", func() {
+			s.cluster.during(drawn, "every node killed", func() {
 				defer s.cluster.killNow(s.cluster.at(sites))()
 				sleep(ctx, 2*time.Second)
 			})
@@ -220,13 +226,13 @@ func (s *injector) callOffDrain() error {
 	})
 }
 
-func (s *injector) newHost() string {
-	s.hosts++
-	return fmt.Sprint(s.cluster.subnet, 10+s.hosts)
+func (o *operator) newHost() string {
+	o.hosts++
+	return fmt.Sprint(o.cluster.subnet, 10+o.hosts)
 }
 
-func (s *injector) moveArgs(m *member) []string {
-	return []string{"move-replica", m.name, s.newHost(), "--base-port", fmt.Sprint(basePort)}
+func (o *operator) moveArgs(m *member) []string {
+	return []string{"move-replica", m.name, o.newHost(), "--base-port", fmt.Sprint(basePort)}
 }
 
 // moveReplica moves a replica at the site that leads most, while that site and one other have faults.
@@ -236,7 +242,7 @@ func (s *injector) moveReplica(role string) func() error {
 		replicas := s.cluster.of(role, order[:1])
 		m := replicas[s.rng.IntN(len(replicas))]
 		return s.runJob(change{
-			args: s.moveArgs(m), leaving: []*member{m},
+			args: s.operator.moveArgs(m), leaving: []*member{m},
 			faults: s.midJob(2*time.Second, 10*time.Second, order[:2], s.rng.IntN(3) == 0),
 		})
 	}
@@ -247,9 +253,9 @@ func (s *injector) replaceDeadSite() error {
 	site := s.ranked()[:1]
 	dead := s.cluster.at(site)
 	return s.runJob(change{
-		args: []string{"move-site", site, "--site", site + "=" + s.newHost(), "--base-port", fmt.Sprint(basePort)}, leaving: dead,
+		args: []string{"move-site", site, "--site", site + "=" + s.operator.newHost(), "--base-port", fmt.Sprint(basePort)}, leaving: dead,
 		faults: func() {
-			s.during(drawn, "the old hosts of site "+site+" killed for good", func() { s.cluster.kill(dead) })
+			s.cluster.during(drawn, "the old hosts of site "+site+" killed for good", func() { s.cluster.kill(dead) })
 		},
 	})
 }

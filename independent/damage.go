@@ -80,7 +80,7 @@ func (s *injector) damageDisks(d damage) func() error {
 		members := s.cluster.replicas(order[:d.sites])
 		entry := Damage{What: fmt.Sprintf("%s at sites %s", d.name, order[:d.sites]), Sites: d.sites}
 		var err error
-		s.during(drawn, entry.What, func() {
+		s.cluster.during(drawn, entry.What, func() {
 			for _, site := range order[:d.sites] {
 				defer s.cluster.record.harm(string(site))()
 			}

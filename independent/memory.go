@@ -111,7 +111,7 @@ func (s *injector) wrongMemory(place, down int) func() error {
 		mended := s.cluster.record.harm(site)
 		var err error
 		s.last = fmt.Sprintf("bits flipped in the shards' coins at site %s, with %d other sites down", site, down)
-		s.during(drawn, s.last, func() {
+		s.cluster.during(drawn, s.last, func() {
 			for _, m := range s.cluster.of("shard-", site) {
 				flipped, flipErr := flipCoins(s.rng, m)
 				log.Printf("  %d bits flipped in %s, which was %s", flipped, m.name, s.cluster.latest.Load().state(m.node))

@@ -121,7 +121,7 @@ func (s *injector) draw(ctx context.Context, rng *rand.Rand, site byte, running 
 	kind := kinds[rng.IntN(len(kinds))]
 	d := drawing{cluster: s.cluster, badDisks: s.badDisks, ctx: ctx, site: string(site)}
 	d.rng, d.others = rand.New(rand.NewPCG(rng.Uint64(), 0)), shuffled(rng, except(sites, d.site))
-	running.Go(func() { s.during(drawn, fmt.Sprintf("site %c %s", site, kind.name), func() { kind.inject(d) }) })
+	running.Go(func() { s.cluster.during(drawn, fmt.Sprintf("site %c %s", site, kind.name), func() { kind.inject(d) }) })
 }
 
 func shuffled(rng *rand.Rand, sites string) string {
@@ -137,7 +137,7 @@ func (s *injector) storm(ctx context.Context, rng *rand.Rand, victims string, me
 	for ctx.Err() == nil {
 		order := shuffled(rng, victims)
 		if rng.IntN(2) == 0 {
-			order = s.byLeaders(order)
+			order = s.cluster.byLeaders(order)
 		}
 		lasting, cancel := context.WithTimeout(ctx, time.Duration(1000+rng.IntN(13_000))*time.Millisecond)
 		defer cancel()

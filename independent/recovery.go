@@ -9,11 +9,6 @@ import (
 	"time"
 )
 
-// recoveryPlan returns the steps after which the cluster must clear its backlog by itself.
-func recoveryPlan() []step {
-	return []step{burst, onePort, noise, freezeThreeSites, lateReturn, onePortInAStorm}
-}
-
 const (
 	burstFactor  = 7
 	backlogGone  = second / 2 // a second's p99 is under this once the backlog is gone
@@ -21,9 +16,9 @@ const (
 )
 
 // burst harms no site, so it excuses no payment from the ten seconds of promise 11.
-func burst(s *injector) error {
+func (s *injector) burst() error {
 	s.last = "a burst"
-	s.during(drawn, s.last, func() {
+	s.cluster.during(drawn, s.last, func() {
 		s.load.burst.Store(true)
 		defer s.load.burst.Store(false)
 		sleep(s.ctx, time.Second)
@@ -32,11 +27,11 @@ func burst(s *injector) error {
 }
 
 // noise stops every node for 50 to 250 ms, about once in 1.5 s. It too counts as no harm.
-func noise(s *injector) error {
+func (s *injector) noise() error {
 	ctx, cancel := context.WithTimeout(s.ctx, 2*s.hold)
 	defer cancel()
 	s.last = "every node stopped now and then"
-	s.during(drawn, s.last, func() {
+	s.cluster.during(drawn, s.last, func() {
 		var all sync.WaitGroup
 		for _, m := range s.cluster.at(sites) {
 			rng, p := s.fork(), m.process.Load()
@@ -58,7 +53,7 @@ func between(rng *rand.Rand, from, to int) time.Duration {
 }
 
 // blockPort keeps the coordinators at the site that leads most from every replica of one shard.
-func blockPort(s *injector) (site, shard string, unblock func()) {
+func (s *injector) blockPort() (site, shard string, unblock func()) {
 	shards := s.cluster.of("shard-", "a")
 	site, shard = s.ranked()[:1], shards[s.rng.IntN(len(shards))].group
 	repairs := []func(){s.cluster.record.harm(site)}
@@ -79,20 +74,20 @@ func blockPort(s *injector) (site, shard string, unblock func()) {
 }
 
 // onePort lasts for longer than three sound sites may take to settle a payment.
-func onePort(s *injector) error {
-	site, shard, unblock := blockPort(s)
+func (s *injector) onePort() error {
+	site, shard, unblock := s.blockPort()
 	defer unblock()
 	s.last = "the coordinators of site " + site + " cannot reach " + shard
-	s.during(majorityKept, s.last, func() { sleep(s.ctx, 2*time.Duration(soundLimit)) })
+	s.cluster.during(majorityKept, s.last, func() { sleep(s.ctx, 2*time.Duration(soundLimit)) })
 	return nil
 }
 
 // onePortInAStorm leaves a port blocked while overlapping faults befall whichever other site then leads.
-func onePortInAStorm(s *injector) error {
-	site, shard, unblock := blockPort(s)
+func (s *injector) onePortInAStorm() error {
+	site, shard, unblock := s.blockPort()
 	defer unblock()
 	s.last = "the coordinators of site " + site + " cannot reach " + shard
-	s.during(drawn, s.last, func() {
+	s.cluster.during(drawn, s.last, func() {
 		sleep(s.ctx, s.hold/2)
 		ctx, cancel := context.WithTimeout(s.ctx, 3*s.hold)
 		defer cancel()
@@ -101,22 +96,22 @@ func onePortInAStorm(s *injector) error {
 	return nil
 }
 
-func freezeThreeSites(s *injector) error {
+func (s *injector) freezeThreeSites() error {
 	frozen := s.ranked()[:3]
 	defer s.cluster.pauseNow(s.cluster.at(frozen))()
 	s.last = "sites " + frozen + " frozen"
-	s.during(majorityLost, s.last, func() { sleep(s.ctx, 15*time.Second) })
+	s.cluster.during(majorityLost, s.last, func() { sleep(s.ctx, 15*time.Second) })
 	return nil
 }
 
 // lateReturn makes a majority of one site that is up to date, at most, and two that have been away for long.
-func lateReturn(s *injector) error {
+func (s *injector) lateReturn() error {
 	early := s.ranked()[:2]
 	restartEarly := s.cluster.killNow(s.cluster.at(early))
-	s.during(majorityKept, "sites "+early+" killed", func() { sleep(s.ctx, 3*s.hold) })
+	s.cluster.during(majorityKept, "sites "+early+" killed", func() { sleep(s.ctx, 3*s.hold) })
 	third := except(s.ranked(), early)[:1]
 	defer s.cluster.killNow(s.cluster.at(third))()
-	s.during(majorityLost, "site "+third+" killed as well", func() { sleep(s.ctx, 5*time.Second) })
+	s.cluster.during(majorityLost, "site "+third+" killed as well", func() { sleep(s.ctx, 5*time.Second) })
 	restartEarly()
 	s.endure(majorityKept, "sites %s restarted, and %s still down", early, third)
 	return nil

@@ -16,14 +16,6 @@ import (
 // revocationLimit is twice the "about a second" within which a revocation takes effect at all five sites.
 const revocationLimit = 2 * time.Second
 
-// trustPlan returns the steps that take credentials and votes away from their holders.
-func trustPlan() []step {
-	return []step{
-		revokeCallers, moveWithTwoSitesLost("shard"), moveWithTwoSitesLost("coordinator"),
-		moveWithTwoSitesLost("shard"), revokeReplica,
-	}
-}
-
 // A holder has a credential of its own, and keeps its connections open.
 type holder struct {
 	role, file string
@@ -68,11 +60,11 @@ func (h holder) served(ctx context.Context, client *http.Client, members []*memb
 
 // revokeCallers revokes a provider, an auditor and an operator while two sites are down. They must be refused on their
 // open connections, at the two sites once those are back, and everywhere after a power cut.
-func revokeCallers(s *injector) error {
+func (s *injector) revokeCallers() error {
 	var holders []holder
 	var serials []string
 	for _, role := range []string{"provider", "auditor", "operator"} {
-		if _, err := s.operate("credential", "issue", role, "thief"); err != nil {
+		if _, err := s.operator.operate("credential", "issue", role, "thief"); err != nil {
 			return err
 		}
 		config, err := s.cluster.credential(role, "thief")
@@ -98,9 +90,9 @@ func revokeCallers(s *injector) error {
 	order := s.ranked()
 	restart := s.cluster.killNow(s.cluster.at(order[:2]))
 	var err error
-	s.during(majorityKept, "sites "+order[:2]+" killed during revocations", func() {
+	s.cluster.during(majorityKept, "sites "+order[:2]+" killed during revocations", func() {
 		for _, serial := range serials {
-			_, revokeErr := s.operate("credential", "revoke", "--serial", serial)
+			_, revokeErr := s.operator.operate("credential", "revoke", "--serial", serial)
 			err = errors.Join(err, revokeErr)
 		}
 		expect(false, s.cluster.at(order[2:]), "after it, on open connections")
@@ -118,7 +110,7 @@ func revokeCallers(s *injector) error {
 	// The map stays down, so each node has only the copy that it saved.
 	defer s.cluster.killNow(s.cluster.of("map-", sites))()
 	s.last = "every node killed, and all but the map restarted"
-	s.during(drawn, s.last, func() { s.cluster.killNow(s.cluster.at(sites))() })
+	s.cluster.during(drawn, s.last, func() { s.cluster.killNow(s.cluster.at(sites))() })
 	if err := s.cluster.await(recoveryLimit, func(st *status) bool { return st.SitesToSpare == 2 }); err != nil {
 		return err
 	}
@@ -127,36 +119,36 @@ func revokeCallers(s *injector) error {
 }
 
 // moveWithTwoSitesLost kills two other sites at a random moment of a move, so that every majority needs the moving replica.
-func moveWithTwoSitesLost(role string) step {
-	return func(s *injector) error {
+func (s *injector) moveWithTwoSitesLost(role string) func() error {
+	return func() error {
 		order, after := shuffled(s.rng, s.ranked()[:3]), between(s.rng, 0, 3000)
 		replicas := s.cluster.of(role, order[:1])
 		m := replicas[s.rng.IntN(len(replicas))]
-		return s.runJob(change{args: s.moveArgs(m), leaving: []*member{m}, votes: true, faults: func() {
+		return s.runJob(change{args: s.operator.moveArgs(m), leaving: []*member{m}, votes: true, faults: func() {
 			sleep(s.ctx, after)
 			defer s.cluster.killNow(s.cluster.at(order[1:]))()
 			name := fmt.Sprintf("sites %s killed %v into the move of %s", order[1:], after, m.name)
-			s.during(majorityKept, name, func() { sleep(s.ctx, time.Duration(soundLimit+2*second)) })
+			s.cluster.during(majorityKept, name, func() { sleep(s.ctx, time.Duration(soundLimit+2*second)) })
 		}})
 	}
 }
 
 // revokeReplica revokes a shard's leader and leaves it running. Two other replicas are then killed. If the peer ports
 // refuse it, the shard has no majority, and promise 8 wants no audit to finish. A move then brings it back.
-func revokeReplica(s *injector) error {
+func (s *injector) revokeReplica() error {
 	order := s.ranked()
 	shards := s.cluster.of("shard-", order[:1])
 	revoked := shards[s.rng.IntN(len(shards))]
 	defer s.cluster.record.harm(order[:1])()
-	s.markLeaving([]*member{revoked}, true)
-	if _, err := s.operate("credential", "revoke", revoked.name); err != nil {
+	s.operator.markLeaving([]*member{revoked}, true)
+	if _, err := s.operator.operate("credential", "revoke", revoked.name); err != nil {
 		return err
 	}
 	s.endure(majorityKept, "%s revoked", revoked.name)
 	_ = s.crash(s.cluster.of(revoked.group+"-", order[1:3]), oneGroupLost, "%s revoked, and its peers at %s killed", revoked.name, order[1:3])
 	s.cluster.kill([]*member{revoked})
 	sleep(s.ctx, s.hold)
-	return s.runJob(change{args: s.moveArgs(revoked), leaving: []*member{revoked}, faults: func() {}})
+	return s.runJob(change{args: s.operator.moveArgs(revoked), leaving: []*member{revoked}, faults: func() {}})
 }
 
 func (l *ledger) revocationsHold(v *verdict) {

@@ -109,3 +109,4 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestAFollowerStopsAtAnUnknownChangeOfMembers` | a step and an identity | and a version | A change has that field now. | As strict, the added field keeps the unknown step as the only fault. |
 | the simulator's invariants on errors and identities | a replica with a sound disk logs no error, and has an identity | the same, but for a new host whose first start was cut short, until it has its first identity | Seed 2013. It takes a half-made directory for damage, as a wiped replica does. | As strict for every replica that existed before; for a new host it grants only what a wiped disk always had, and only until its first identity, and the move must still finish. |
 | `TestPromisesHoldWhileRangesNeverStopMoving` | tag `findings` | tag `long` again | 405d61a mended the system. | Unchanged, and back in CI: it failed twice with one seed, the system was mended, and that seed then passed once. |
+| the independent check's last probe of revoked callers | an honest caller must be served at all 35 admin ports | at the 30 that are running | Seed 22081 failed on the five map replicas that the step keeps down. In the one rerun of that seed, the rule was kept. | As strict: the thief must still be refused, and an honest caller served, at every port that is running; only the five map replicas that this step keeps down on purpose are left out. |
