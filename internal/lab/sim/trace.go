@@ -38,7 +38,7 @@ func (l *listener) Handle(_ context.Context, record slog.Record) error {
 	if !strings.HasPrefix(record.Message, "WARN:") { // the Raft library's are not constant
 		c.reach(record.Message)
 	}
-	if n := l.node; record.Level >= slog.LevelError && n.forgot == intact && !n.misread && !n.log.unformatted && n.log.group.badMemory == nil {
+	if n := l.node; record.Level >= slog.LevelError && n.forgot == intact && !n.misread && !n.log.unformatted && n.log.group.badMemory == nil && !foundBadCopy(c.badMemories, record.Message) {
 		c.violate("%s logged an error, though its disk is sound: %s", n, record.Message)
 	}
 	if ended := l.node.log.group.endedTerms[record.Message]; ended != nil {
@@ -55,6 +55,12 @@ func (l *listener) Handle(_ context.Context, record slog.Record) error {
 		c.tracef("%s: %s %v", l.node, record.Message, attrs)
 	}
 	return nil
+}
+
+// foundBadCopy reports whether an error is a shard's alarm about ranges that may have come from bad memory.
+func foundBadCopy(memories []*badMemory, message string) bool {
+	return strings.HasPrefix(message, "the copy of some ranges differs") &&
+		slices.ContainsFunc(memories, func(m *badMemory) bool { return m.victim.Node.Role == protocol.Shard })
 }
 
 func describeFrame(frame []byte) string {
