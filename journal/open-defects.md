@@ -7,7 +7,7 @@ A test marked † fails, and runs only with `-tags findings`. [The guarantees](.
 
 1. **There is no backup, restore, key rotation or upgrade without stopping.** Losing three of a group's five disks stops it for good.
    So does copying three of its directories to new disks during one stop (`TestAdvThreeMovedDirectories` †).
-2. **One stolen node credential can take every coin,** forge votes or destroy a group. The `TestKnownLimitStolen…` tests carry out two such thefts.
+2. **One stolen node credential can take every coin,** forge votes, destroy a group, or have a shard removed with its coins. The `TestKnownLimitStolen…` tests carry out two such thefts.
 3. **A block-level clone of a machine, in a partition, can spend a coin twice** (`TestLimitABlockLevelCloneInAPartitionMakesASecondLeader`).
    A disk that goes back without a trace can lose a payment if two other sites are faulty too.
 4. **A follower that wrongly still holds a spent coin confirms a second spend at its own site.** The leaders reject it, so no money is made
@@ -23,12 +23,14 @@ A test marked † fails, and runs only with `-tags findings`. [The guarantees](.
    [the figures](windows.md#what-is-still-missed) include relapses. Three scenes fail. A leader that became thin while it was quiet costs 3 to 5 s
    (`TestALeaderThatBecameThinWhileItWasQuietIsReplaced` †). A rating 2.7 times too high costs five evictions or more (`TestTrap41ARatingThatIsFarTooHighCostsLittle` †).
    A shard that wakes after 6 s costs one eviction at some commits and none at others, though no other payment is delayed while it is stalled
-   (`TestAStalledShardEvictsNobodyAndDelaysOnlyItsOwnPayments` †). [These scripts](../internal/lab/stalls/open_test.go) fail, and the simulator
-   leaves out [the faults that the system cannot yet stand](../internal/lab/sim/faults.go).
+   (`TestAStalledShardEvictsNobodyAndDelaysOnlyItsOwnPayments` †). `TestTheClusterRecoversFromEachNamedFault` † fails with scarce processors.
+   `TestALeaderThatCannotReachOneShardIsReplaced` † has not yet been brought back into CI.
 8. **The 10 s beside two faulty sites is missed.** At 2d3091f, nine of 100,000 simulated runs took longer, [one of them 25 s](simulator.md#100000-fresh-seeds).
    The simulator has since found two more ways to stall; [its page](simulated-faults.md#what-it-found) has the seeds. A move of ranges can be called off without end beside a late site.
-   A coordinator can hand over to a site whose links flap, and then took 10.2 s.
+   A coordinator can hand over to a site whose links flap, and then took 10.2 s. [Six narrow faults](../internal/lab/sim/faults.go), such as the loss of one kind of frame,
+   fail 3 of 240 seeds when they last for good, so they last only when they are named.
 9. **Two seconds are missed,** under single faults at the peak and by more under overlapping ones. [The performance page](../docs/performance.md) has the figures.
+   In the simulator with real clients and processor time (`--whole`), `starved` took 3.8 s and `thin` 2.06 s at 55cf2d1, and CI does not run those.
    With cores short, the new client passed two seconds in 2 of 6 failovers and the old one in none, and [we do not know why](own-link.md#on-real-processes).
 10. **Payments wait while a group has no two independent states that agree,** even with three sites up (`TestAnUnconfirmedCopyIsNoWitness`).
 11. **A provider with no rate limit can fill the shards in 20 minutes.** One customer can use up its provider's ration of dust, and so stop its payrolls.
@@ -55,4 +57,6 @@ A test marked † fails, and runs only with `-tags findings`. [The guarantees](.
     The merchant's benchmark [failed on shared cores](wallet-seals.md#the-benchmark), and was not repeated with delays between the sites.
 23. `TestShardsAreAddedThroughTheLossOfTwoSitesAndDrained` and a chaos outage with seed 2218501193 each failed once. A likely cause was
     inferred and not shown, and [both tests were then changed](changed-tests.md).
-24. The code names about 200 lengths of time, and our aim is 140. The transport and the sender of ranges still have pacers of their own.
+24. The simulator has only stand-ins for the gateway and for the map's HTTP parts, and no TCP. It never changes validators. It has not been tried against
+    ten fresh bugs planted by an outsider; at b6a3db1, 9 of 20 such bugs escaped the tests.
+25. The code names about 200 lengths of time, and our aim is 140. The transport and the sender of ranges still have pacers of their own.
