@@ -1,7 +1,7 @@
 # Open defects
 
 2027-01-05, since b6a3db1. Current. This page lists what is known to be wrong, missing or unmeasured, worst first.
-A test marked † fails, and runs only with `-tags findings`. [The guarantees](../docs/guarantees.md) state the limits exactly.
+A test marked † fails, and runs only with `-tags long,findings`. [The guarantees](../docs/guarantees.md) state the limits exactly.
 
 ## Money can be lost, or an answer can be wrong
 
