@@ -106,3 +106,4 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestAFollowerStopsAtAnUnknownChangeOfMembers` | a step and an identity | and a version | A change has that field now. | As strict, the added field keeps the unknown step as the only fault. |
 | the simulator's invariants on errors and identities | a replica with a sound disk logs no error, and has an identity | the same, but for a new host whose first start was cut short, until it has its first identity | Seed 2013. It takes a half-made directory for damage, as a wiped replica does. | As strict for every replica that existed before; for a new host it grants only what a wiped disk always had, and only until its first identity, and the move must still finish. |
 | `TestPromisesHoldWhileRangesNeverStopMoving` | tag `findings` | tag `long` again | 405d61a mended the system. | Unchanged, and back in CI: it failed twice with one seed, the system was mended, and that seed then passed once. |
+| the simulator's invariant on errors, and its mix | no error in a group that has no bad memory | a shard may say that a copy of some ranges differs, if a shard has bad memory; `split-by-map` is in the usual mix | Seed 179: the source's leader had flipped coins, and the destination rightly asked again. | The test was wrong: it forbade a true alarm about another group's flipped bit. It is as strict otherwise: one message is excused, only in runs where a shard's memory was harmed, and every check on coins, audits and the end of the move stands. The mix is stricter. |
