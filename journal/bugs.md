@@ -274,6 +274,7 @@ audits and moves only added tests, and the benchmark's choice of threads leaves 
 | A leader with a map from before a move gave the vote back to the old host, which later stopped, and left four voters. The tests let maps lag by half a second at most. | the simulator, with `split-by-map`; `TestAStaleMapDoesNotUndoASwap` | consensus: give no vote to a host whose map is older than its replica's last move |
 | After a stall of all five replicas, followers counted the stall as the leader's delay, or as time in which they had not heard it, and evicted it in 11 of 40 seeds. The test had one seed, and passed by chance. | `TestReplicasDoNotBlameOthersForTheirOwnStall`, once timing had shifted | leadership: hold no time against the leader in which we were stalled ourselves |
 | A lasting backlog of under 1,000 payments could send less than one earned resend in a tick, and so sent none. At production's least rate of resends it was gone within a second anyway, so no test saw it. | the simulator, with that rate shrunk | sender: let a small backlog send what it has earned |
+| One flipped bit at the leader of a move's destination made it take itself for the source and call the move off. Its sound followers obeyed and dropped the copy, and a range had no owner. No test flipped a bit in the state of a move. | review; `TestNoFlippedBitInAMoveLosesARange` | shard: obey a shard's own order only at the source of a move |
 
 ### A test that raced with a drain
 
