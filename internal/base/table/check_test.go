@@ -55,3 +55,19 @@ func BenchmarkCheck(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*partRecords), "ns/record")
 }
+
+func TestLookingForAFlippedRecordThatWasPackedFindsNothing(t *testing.T) {
+	table := New[[32]byte](Options{})
+	defer table.Close()
+	record := func(i uint32) *[32]byte { return &[32]byte{byte(i), byte(i >> 8)} }
+	last := table.pageRecords() // alone on its page
+	for i := range last + 1 {
+		table.Add(record(i))
+	}
+	table.record(&table.parts[0], last)[20] ^= 1
+	table.Remove(record(0))
+	table.Pack(0)
+	if _, found := table.Find(record(last)); found || table.Intact(0) {
+		t.Errorf("found: %t; intact: %t", found, table.Intact(0))
+	}
+}
