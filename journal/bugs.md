@@ -272,6 +272,9 @@ audits and moves only added tests, and the benchmark's choice of threads leaves 
 | The benchmark chose its start before it had asked every node for a report, and on a busy machine then refused to start late. | `TestTheLoadGoesOnUntilAFaultIsOver`, on a very busy machine. On a quiet one the reports take less than the 100 ms allowed. | bench: choose the start once all preparation is done |
 | Three sound sites settled nothing, because two had copied an unconfirmed checkpoint that a damaged peer had made the third save. The tests of unconfirmed copies forced the checkpoint by hand. | the simulator, seed 15085; `TestAPeersRequestCostsNoConfirmedCheckpointThatOthersCanUse` | directory: keep a confirmed checkpoint unless the majority needs a newer one |
 | A leader with a map from before a move gave the vote back to the old host, which later stopped, and left four voters. The tests let maps lag by half a second at most. | the simulator, with `split-by-map`; `TestAStaleMapDoesNotUndoASwap` | consensus: give no vote to a host whose map is older than its replica's last move |
+| A flipped bit in a staged output stopped a shard replica, where the guarantees say that it is repaired. The tests flipped only coins that no attempt held. | real bit flips under load; `TestASwapThatCannotBeUndoneReportsDamage` | shard: report a swap that cannot be undone as damage |
+| Looking for a flipped record that packing had moved could read past the end of its part, and stop the process. No test packed a damaged part. | reading the code; `TestLookingForAFlippedRecordThatWasPackedFindsNothing` | shard: report a swap that cannot be undone as damage |
+| The status stayed critical after a replica had been repaired, because it read a flag that lasts as long as the process. No test asked for it after a repair. | real bit flips under load; `TestADisputeIsReportedOnlyWhileItLasts` | health: be critical only while replicas are in dispute |
 
 ### A test that raced with a drain
 

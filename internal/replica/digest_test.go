@@ -244,3 +244,21 @@ func TestCheckpointsAreConfirmedAgainAfterOneThatCouldNotWait(t *testing.T) {
 	g.start(g.d, g.e)
 	g.await(10*time.Second, "two witnesses", func() bool { return g.d.Sound() && g.e.Sound() && g.d.hasSaid("fetched") })
 }
+
+func TestADisputeIsReportedOnlyWhileItLasts(t *testing.T) {
+	g := newGroup(t)
+	g.crash(g.d, g.e)
+	g.b.toy.skew++
+	g.c.toy.skew += 2
+	g.Run(3 * checkInterval)
+	g.require(g.a.Report().Disputed && g.b.Report().Disputed && g.c.Report().Disputed, "three different states are not reported as a dispute")
+
+	g = newGroup(t)
+	g.c.toy.skew++
+	g.Run(5 * checkInterval)
+	g.require(g.c.isRight(), "c has not been repaired")
+	for _, n := range []*node{g.a, g.b, g.c, g.d, g.e} {
+		report := n.Report()
+		g.require(report.Diverged && !report.Disputed && !report.Outvoted, "a replica has forgotten the difference, or says that it lasts")
+	}
+}

@@ -278,6 +278,8 @@ func (s *Status) conclude() {
 		s.Summary = `Some or all payments cannot settle, and are told "try again".`
 	case s.hindered:
 		s.Summary = "Some payments are being refused."
+	case s.Level == Critical:
+		s.Summary = "The money may be wrong, though payments have not stopped."
 	case s.SitesToSpare == 0:
 		s.Summary = "Payments are settling, but the loss of one more site could stop them."
 	case s.SitesToSpare == 1:

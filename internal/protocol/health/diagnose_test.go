@@ -86,7 +86,8 @@ func TestDiagnosis(t *testing.T) {
 		{"an old leader wakes", func(s scene) { *s["shard-0-a"].Replica = Replica{State: "leading", Term: 1} }, Degraded, 1, "Not voting yet: shard-0-a (deposed)."},
 		{"a mismatch outranks a lost site", func(s scene) { s.lose("-e"); s["validator-0-c"].Validator.AuditMismatches = 1 },
 			Critical, 1, "An audit run by validator-0-c did not balance."},
-		{"replicas differ", func(s scene) { s["shard-1-a"].Replica.Diverged = true }, Critical, 2, "The state of shard-1-a differs from that of another replica."},
+		{"replicas differ", func(s scene) { s["shard-1-a"].Replica.Disputed = true }, Critical, 2, "The state of shard-1-a differs from that of another replica."},
+		{"a replica has been repaired", func(s scene) { s["shard-1-a"].Replica.Diverged = true }, Healthy, 2, ""},
 		{"long doubt", func(s scene) { s["coordinator-0-b"].Coordinator.OldestDoubtMS = 11000 },
 			Critical, stopped, "Payments have been in doubt for over 10s at coordinator-0."},
 		{"stalled shard", func(s scene) { s["coordinator-0-b"].Coordinator.StalledShards = []uint16{1} }, Critical, stopped, "Votes are not coming from shard-1."},
@@ -120,7 +121,7 @@ func TestDiagnosis(t *testing.T) {
 		if got.Level != test.level || got.Settling != (test.spare != stopped) || got.SitesToSpare != max(test.spare, 0) || worst != test.worst {
 			t.Errorf("%s: %s, settling %v, %d to spare, %v", test.name, got.Level, got.Settling, got.SitesToSpare, got.Problems)
 		}
-		if refused := strings.Contains(worst, "not being confirmed") || !got.Settling; refused && strings.Contains(got.Summary, "are settling") {
+		if refused := strings.Contains(worst, "not being confirmed") || !got.Settling || got.Level == Critical; refused && strings.Contains(got.Summary, "are settling") {
 			t.Errorf("%s: %s", test.name, got.Summary)
 		}
 	}
