@@ -90,7 +90,7 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestTrap13CatchingUpIsNotAcknowledging` (its fault) | the restarted replica hears all its peers | it hears only the leader | It would now end the stall by a poll, which is right. | As strict: the same stall of 3 s and the same assertions, and its planted bug is still caught. The added cut only keeps the stall that its assertions need. |
 | `newStage`; `timedPlan` and `plan` in the simulator | no window | an unbounded window on the stage; a least window that shrinks with the other limits | The window is new. | Unchanged in effect: the stories still start all that they submit, and no fault or bound changes. |
 | `TestFollowersStandInTurnAfterTheLeadersSilence`, the list of placements in `cluster_test.go`, and two calls of `Apply` in `consensus` | | a renamed constant of the same 300 ms; one more placement; one more argument | They follow the code. | Unchanged in effect. |
-| `TestABacklogLeavesAtTheSpeedOfTheLinkAndBuildsNoQueueThere` (new; changed before it was first merged) | the link's queue never exceeds 150 ms; then a debt under 100 ms | a debt under 200 ms, a quarter of what evicts | A window has to overshoot once to find what a link carries. What matters is what followers add up. | **Looser** than the drafts. Accepted, because they asserted more than any document promises, the bound is four times under what evicts, and two planted bugs are caught by it. |
+| `TestTrap41ABacklogLeavesAtTheSpeedOfTheLinkAndBuildsNoQueueThere` (new; changed before it was first merged) | the link's queue never exceeds 150 ms; then a debt under 100 ms | a debt under 200 ms, a quarter of what evicts | A window has to overshoot once to find what a link carries. What matters is what followers add up. | **Looser** than the drafts. Accepted, because they asserted more than any document promises, the bound is four times under what evicts, and two planted bugs are caught by it. |
 | `strand` in the stories | the successor hears the votes | it first commits one entry | Without its witness it no longer judged the batch, and a planted bug escaped. | Stricter, the added commit lets the successor judge the batch as it did before the witnesses, so its stories again reach the states that they name; no assertion changed. |
 | the planted bugs `forged-retry-counts-a-mint-again` and `withdrawal-told-before-it-is-logged` | | remove the check of a retry's expiry, and the witness on "expired" | The old edits had become harmless. | As strict, each removes what now guards the same harm. |
 | the planted bug `install-keeps-conflicting-tail` | caught by the simulator | caught by `TestEntriesOfAnotherHistoryDoNotFollowAPeersCheckpoint` | Checkpoints now wait for a comparison, so the simulator reaches that path less often: in 2 of its first 1,000 seeds, where 3 are needed. | As strict for this bug, since a direct test now catches it on every run where 1,000 seeds did by chance; but the simulator reaches that path less often. |

@@ -106,7 +106,7 @@ func TestASteadyLoadNeverWaits(t *testing.T) {
 }
 
 // A leader is late once its debt reaches 800 ms. Finding out what the link carries may cost it a quarter of that.
-func TestABacklogLeavesAtTheSpeedOfTheLinkAndBuildsNoQueueThere(t *testing.T) {
+func TestTrap41ABacklogLeavesAtTheSpeedOfTheLinkAndBuildsNoQueueThere(t *testing.T) {
 	for senders := 1; senders <= 3; senders++ {
 		r := warmRig(senders)
 		r.offer(610_000, time.Second) // 600,000 more than usual, which the link could clear in 39 s
