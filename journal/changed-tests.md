@@ -106,3 +106,6 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestAFollowerStopsAtAnUnknownChangeOfMembers` | a step and an identity | and a version | A change has that field now. | As strict, the added field keeps the unknown step as the only fault. |
 | the simulator's invariants on errors and identities | a replica with a sound disk logs no error, and has an identity | the same, but for a new host whose first start was cut short, until it has its first identity | Seed 2013. It takes a half-made directory for damage, as a wiped replica does. | As strict for every replica that existed before; for a new host it grants only what a wiped disk always had, and only until its first identity, and the move must still finish. |
 | `TestPromisesHoldWhileRangesNeverStopMoving` | tag `findings` | tag `long` again | 405d61a mended the system. | Unchanged, and back in CI: it failed twice with one seed, the system was mended, and that seed then passed once. |
+| `TestDiagnosis` | a replica that has ever differed is critical | one that is in dispute now is; a repaired one is healthy; no critical summary says "are settling" | The status stayed critical after a repair. | Looser in one respect, by design: a difference that has been outvoted or repaired is no longer critical in the status, though the metric and alert keep it; a live tie is still critical, a real group is now checked to report one, and the summary check is stricter. |
+| `TestEveryTrapIsPlantedForItsOwnStory` | traps 1 to 24 | and 32 to 42 | Eleven traps were not checked. | Stricter: traps 32 to 42 must now have planted bugs too, and 1 to 24 still must. |
+| `TestABacklogLeavesAtTheSpeedOfTheLinkAndBuildsNoQueueThere` | that name | `TestTrap41ABacklogLeavesAtTheSpeedOfTheLinkAndBuildsNoQueueThere` | It catches trap 41's planted bug. | Unchanged but for its name. |
