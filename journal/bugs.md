@@ -275,6 +275,8 @@ audits and moves only added tests, and the benchmark's choice of threads leaves 
 | A flipped bit in a staged output stopped a shard replica, where the guarantees say that it is repaired. The tests flipped only coins that no attempt held. | real bit flips under load; `TestASwapThatCannotBeUndoneReportsDamage` | shard: report a swap that cannot be undone as damage |
 | Looking for a flipped record that packing had moved could read past the end of its part, and stop the process. No test packed a damaged part. | reading the code; `TestLookingForAFlippedRecordThatWasPackedFindsNothing` | shard: report a swap that cannot be undone as damage |
 | The status stayed critical after a replica had been repaired, because it read a flag that lasts as long as the process. No test asked for it after a repair. | real bit flips under load; `TestADisputeIsReportedOnlyWhileItLasts` | health: be critical only while replicas are in dispute |
+| After a stall of all five replicas, followers counted the stall as the leader's delay, or as time in which they had not heard it, and evicted it in 11 of 40 seeds. The test had one seed, and passed by chance. | `TestReplicasDoNotBlameOthersForTheirOwnStall`, once timing had shifted | leadership: hold no time against the leader in which we were stalled ourselves |
+| A lasting backlog of under 1,000 payments could send less than one earned resend in a tick, and so sent none. At production's least rate of resends it was gone within a second anyway, so no test saw it. | the simulator, with that rate shrunk | sender: let a small backlog send what it has earned |
 
 ### A test that raced with a drain
 
