@@ -90,7 +90,7 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestTrap13CatchingUpIsNotAcknowledging` (its fault) | the restarted replica hears all its peers | it hears only the leader | It would now end the stall by a poll, which is right. | As strict: the same stall of 3 s and the same assertions, and its planted bug is still caught. The added cut only keeps the stall that its assertions need. |
 | `newStage`; `timedPlan` and `plan` in the simulator | no window | an unbounded window on the stage; a least window that shrinks with the other limits | The window is new. | Unchanged in effect: the stories still start all that they submit, and no fault or bound changes. |
 | `TestFollowersStandInTurnAfterTheLeadersSilence`, the list of placements in `cluster_test.go`, and two calls of `Apply` in `consensus` | | a renamed constant of the same 300 ms; one more placement; one more argument | They follow the code. | Unchanged in effect. |
-| `TestABacklogLeavesAtTheSpeedOfTheLinkAndBuildsNoQueueThere` (new; changed before it was first merged) | the link's queue never exceeds 150 ms; then a debt under 100 ms | a debt under 200 ms, a quarter of what evicts | A window has to overshoot once to find what a link carries. What matters is what followers add up. | **Looser** than the drafts. Accepted, because they asserted more than any document promises, the bound is four times under what evicts, and two planted bugs are caught by it. |
+| `TestTrap41ABacklogLeavesAtTheSpeedOfTheLinkAndBuildsNoQueueThere` (new; changed before it was first merged) | the link's queue never exceeds 150 ms; then a debt under 100 ms | a debt under 200 ms, a quarter of what evicts | A window has to overshoot once to find what a link carries. What matters is what followers add up. | **Looser** than the drafts. Accepted, because they asserted more than any document promises, the bound is four times under what evicts, and two planted bugs are caught by it. |
 | `strand` in the stories | the successor hears the votes | it first commits one entry | Without its witness it no longer judged the batch, and a planted bug escaped. | Stricter, the added commit lets the successor judge the batch as it did before the witnesses, so its stories again reach the states that they name; no assertion changed. |
 | the planted bugs `forged-retry-counts-a-mint-again` and `withdrawal-told-before-it-is-logged` | | remove the check of a retry's expiry, and the witness on "expired" | The old edits had become harmless. | As strict, each removes what now guards the same harm. |
 | the planted bug `install-keeps-conflicting-tail` | caught by the simulator | caught by `TestEntriesOfAnotherHistoryDoNotFollowAPeersCheckpoint`; since a fault forks the map's log, by the simulator again too | Checkpoints now wait for a comparison, so the simulator reaches that path less often: in 2 of its first 1,000 seeds, where 3 are needed. | As strict for this bug, since a direct test now catches it on every run where 1,000 seeds did by chance; but the simulator reaches that path less often. |
@@ -107,3 +107,6 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | the simulator's invariants on errors and identities | a replica with a sound disk logs no error, and has an identity | the same, but for a new host whose first start was cut short, until it has its first identity | Seed 2013. It takes a half-made directory for damage, as a wiped replica does. | As strict for every replica that existed before; for a new host it grants only what a wiped disk always had, and only until its first identity, and the move must still finish. |
 | `TestPromisesHoldWhileRangesNeverStopMoving` | tag `findings` | tag `long` again | 405d61a mended the system. | Unchanged, and back in CI: it failed twice with one seed, the system was mended, and that seed then passed once. |
 | the simulator's invariant on errors, and its mix | no error in a group that has no bad memory | a shard may say that a copy of some ranges differs, if a shard has bad memory; `split-by-map` is in the usual mix | Seed 179: the source's leader had flipped coins, and the destination rightly asked again. | The test was wrong: it forbade a true alarm about another group's flipped bit. It is as strict otherwise: one message is excused, only in runs where a shard's memory was harmed, and every check on coins, audits and the end of the move stands. The mix is stricter. |
+| `TestDiagnosis` | a replica that has ever differed is critical | one that is in dispute now is; a repaired one is healthy; no critical summary says "are settling" | The status stayed critical after a repair. | Looser in one respect, by design: a difference that has been outvoted or repaired is no longer critical in the status, though the metric and alert keep it; a live tie is still critical, a real group is now checked to report one, and the summary check is stricter. |
+| `TestEveryTrapIsPlantedForItsOwnStory` | traps 1 to 24 | and 32 to 42 | Eleven traps were not checked. | Stricter: traps 32 to 42 must now have planted bugs too, and 1 to 24 still must. |
+| `TestABacklogLeavesAtTheSpeedOfTheLinkAndBuildsNoQueueThere` | that name | `TestTrap41ABacklogLeavesAtTheSpeedOfTheLinkAndBuildsNoQueueThere` | It catches trap 41's planted bug. | Unchanged but for its name. |
