@@ -12,8 +12,9 @@ A test marked † fails, and runs only with `-tags long,findings`. [The guarante
    A disk that goes back without a trace can lose a payment if two other sites are faulty too.
 4. **A follower that wrongly still holds a spent coin confirms a second spend at its own site.** The leaders reject it, so no money is made
    (`TestSpentCoinThatOneFollowerStillHoldsIsNotConfirmedAtItsSite` †).
-5. **A leader's working state has no witness.** One flipped bit in the name of a coordinator's next batch stops its payments, and one in a move's
-   number at the destination's leader can lose a range. A log time far in the future is not refused, which we have read but not run.
+5. **A leader's working state has no witness.** One flipped bit in the name of a coordinator's next batch stops its payments. One in its record of a move can stop
+   a drain until the leader changes, and a high bit of the move's number stops the drain and some payments even after that (3 of 48 flips tried, with no test in the tree).
+   A log time far in the future is not refused, which we have read but not run.
 6. **A wrong state can become the only one,** if its checkpoint could not wait to be confirmed and every right replica copies it. That happened in 1 of 400
    seeds when [the wait was taken out](lasting-verdicts.md), and in none with it.
 
@@ -27,12 +28,14 @@ A test marked † fails, and runs only with `-tags long,findings`. [The guarante
    `TestALeaderThatCannotReachOneShardIsReplaced` † has not yet been brought back into CI.
 8. **The 10 s beside two faulty sites is missed.** At 2d3091f, nine of 100,000 simulated runs took longer, [one of them 25 s](simulator.md#100000-fresh-seeds).
    The simulator has since found two more ways to stall; [its page](simulated-faults.md#what-it-found) has the seeds. A move of ranges can be called off without end beside a late site.
+   At f01562a, 4 of 4,800 seeds failed: three with moves that never finished, and one by a wrong invariant.
    A coordinator can hand over to a site whose links flap, and then took 10.2 s. [Six narrow faults](../internal/lab/sim/faults.go), such as the loss of one kind of frame,
    fail 3 of 240 seeds when they last for good, so they last only when they are named.
 9. **Two seconds are missed,** under single faults at the peak and by more under overlapping ones. [The performance page](../docs/performance.md) has the figures.
    In the simulator with real clients and processor time (`--whole`), `starved` took 3.8 s and `thin` 2.06 s at 55cf2d1, and CI does not run those.
    With cores short, the new client passed two seconds in 2 of 6 failovers and the old one in none, and [we do not know why](own-link.md#on-real-processes).
 10. **Payments wait while a group has no two independent states that agree,** even with three sites up (`TestAnUnconfirmedCopyIsNoWitness`).
+    From reading the code, a replica with a damaged log that the majority needs may wait 30 s for a checkpoint, if one that cannot vote is up too.
 11. **A provider with no rate limit can fill the shards in 20 minutes.** One customer can use up its provider's ration of dust, and so stop its payrolls.
     One caller can hold 1.5 GiB of a validator's memory. A flood from a provider's address, with its ticket, shuts it out.
 12. **History fills the disks,** by up to 310 GB a day at 100,000 payments a second, unless old outcomes are forgotten.
