@@ -14,6 +14,7 @@ A test marked † fails, and runs only with `-tags long,findings`. [The guarante
    (`TestSpentCoinThatOneFollowerStillHoldsIsNotConfirmedAtItsSite` †).
 5. **A leader's working state has no witness.** One flipped bit in the name of a coordinator's next batch stops its payments. One in its record of a move can stop
    a drain until the leader changes, and a high bit of the move's number stops the drain and some payments even after that (3 of 48 flips tried, with no test in the tree).
+   None of those 48 lost coins. A flip at the destination's leader did, and is mended (`TestNoFlippedBitInAMoveLosesARange`).
    A log time far in the future is not refused, which we have read but not run.
 6. **A wrong state can become the only one,** if its checkpoint could not wait to be confirmed and every right replica copies it. That happened in 1 of 400
    seeds when [the wait was taken out](lasting-verdicts.md), and in none with it.
@@ -42,7 +43,7 @@ A test marked † fails, and runs only with `-tags long,findings`. [The guarante
 
 ## Operators and wallets can be misled or stuck
 
-13. `kestrel status` sends no payment, so an idle cluster with a blocked path looks healthy.
+13. `kestrel status` sends no payment, so an idle cluster with a blocked path looks healthy. It also said CRITICAL wrongly during hand-overs, in the independent check's seed 22081.
 14. No command puts a removed shard back. A damaged goal number can leave a drain stuck. A revoked node does not stop by itself.
 15. A replica that is out of file descriptors waits without end, and may ignore SIGTERM.
 16. The new host of a moving replica gives up a damaged identity without waiting until it can be spared.
