@@ -278,6 +278,7 @@ audits and moves only added tests, and the benchmark's choice of threads leaves 
 | After a stall of all five replicas, followers counted the stall as the leader's delay, or as time in which they had not heard it, and evicted it in 11 of 40 seeds. The test had one seed, and passed by chance. | `TestReplicasDoNotBlameOthersForTheirOwnStall`, once timing had shifted | leadership: hold no time against the leader in which we were stalled ourselves |
 | A lasting backlog of under 1,000 payments could send less than one earned resend in a tick, and so sent none. At production's least rate of resends it was gone within a second anyway, so no test saw it. | the simulator, with that rate shrunk | sender: let a small backlog send what it has earned |
 | One flipped bit at the leader of a move's destination made it take itself for the source and call the move off. Its sound followers obeyed and dropped the copy, and a range had no owner. No test flipped a bit in the state of a move. | review; `TestNoFlippedBitInAMoveLosesARange` | shard: obey a shard's own order only at the source of a move |
+| A shard sent a move's chunks by the detour that an earlier move in the other direction had left. If that site had failed, every move was called off. No story moved ranges both ways across a failure. | the simulator at f01562a, seeds 100129 and 102001 | server: send a move's chunks by no detour |
 
 ### A test that raced with a drain
 

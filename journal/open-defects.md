@@ -28,7 +28,7 @@ A test marked † fails, and runs only with `-tags long,findings`. [The guarante
    (`TestAStalledShardEvictsNobodyAndDelaysOnlyItsOwnPayments` †). `TestTheClusterRecoversFromEachNamedFault` † fails with scarce processors.
    `TestALeaderThatCannotReachOneShardIsReplaced` † has not yet been brought back into CI.
 8. **The 10 s beside two faulty sites is missed.** At 2d3091f, nine of 100,000 simulated runs took longer, [one of them 25 s](simulator.md#100000-fresh-seeds).
-   The simulator has since found two more ways to stall; [its page](simulated-faults.md#what-it-found) has the seeds. A move of ranges can be called off without end beside a late site.
+   The simulator has since found one more way to stall; [its page](simulated-faults.md#what-it-found) has the seeds.
    At f01562a, 4 of 4,800 seeds failed: three with moves that never finished, and one by a wrong invariant.
    A coordinator can hand over to a site whose links flap, and then took 10.2 s. [Six narrow faults](../internal/lab/sim/faults.go), such as the loss of one kind of frame,
    fail 3 of 240 seeds when they last for good, so they last only when they are named.

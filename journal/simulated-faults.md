@@ -38,7 +38,7 @@ A seed replays only at the commit given.
 | 3174adf, 186 | A new host with a damaged log waited for ever for peers that did not know of it. Mended in 39f7b7c. |
 | 3174adf, 60 | A thin coordinator's leader stayed, and a payment waited 10.4 s. With the windows, 150 seeds with `thin` passed. |
 | 2d4a171, 1455 | A leader with an old map swapped a moved replica's vote back to the old host, which then exited. Two lost sites stopped the group for good. Mended in f7ea6be. |
-| 2d4a171, 1413 | The last chunk of a move always went by way of a late follower, so the move was called off 32 times. |
+| 2d4a171, 1413 | The last chunk of a move always went by way of a late follower, so the move was called off 32 times. Chunks no longer take the detour that an earlier move has left. |
 | the same, 2053 | A coordinator handed over to a flapping site, which led for 7 s with two shards stalled. |
 
 Seed 17, at that commit too, drained 687 expired payments at the client's least rate of resends. We first blamed the answer "expired", and that was wrong.

@@ -176,7 +176,7 @@ func (c *changer) String() string { return fmt.Sprintf("  goal %+v\n", c.latest.
 func (c *cluster) sharesRanges(goal []uint16) bool {
 	ranges, total := c.plan.layout.Ranges(), 0
 	for _, group := range c.groups {
-		at := slices.IndexFunc(group, func(n *node) bool { return !n.leftFaulty && n.ready() })
+		at := slices.IndexFunc(group, func(n *node) bool { return !n.leftFaulty && n.ready() && n.log.group.badMemory != n })
 		if name := group[0].Node; name.Role == protocol.Shard && slices.Contains(goal, name.Group) {
 			if at < 0 {
 				return false
