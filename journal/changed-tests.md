@@ -114,3 +114,4 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestDiagnosis` | a replica that has ever differed is critical | one that is in dispute now is; a repaired one is healthy; no critical summary says "are settling" | The status stayed critical after a repair. | Looser in one respect, by design: a difference that has been outvoted or repaired is no longer critical in the status, though the metric and alert keep it; a live tie is still critical, a real group is now checked to report one, and the summary check is stricter. |
 | `TestEveryTrapIsPlantedForItsOwnStory` | traps 1 to 24 | and 32 to 42 | Eleven traps were not checked. | Stricter: traps 32 to 42 must now have planted bugs too, and 1 to 24 still must. |
 | `TestABacklogLeavesAtTheSpeedOfTheLinkAndBuildsNoQueueThere` | that name | `TestTrap41ABacklogLeavesAtTheSpeedOfTheLinkAndBuildsNoQueueThere` | It catches trap 41's planted bug. | Unchanged but for its name. |
+| the simulator's `sharesRanges` | reads the ranges of any ready replica | of one without bad memory | Seed 100015 at f01562a: it read them from an outvoted replica. | The test was wrong, since it took the word of a replica whose memory it had spoiled. It demands the same shares of a sound replica and fails if there is none, so it is as strict. |
