@@ -17,6 +17,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"sort"
 	"time"
 )
 
@@ -97,12 +98,12 @@ func (q *Queue[T]) Backlog(now time.Duration) time.Duration {
 	if q.left == 0 || q.Empty() {
 		return 0
 	}
-	return now - q.parcels[0].since
+	return max(now-q.parcels[0].since, 1)
 }
 
-// Supplied reports whether the queue holds enough to keep the windows full until more can be asked for.
+// Supplied reports whether some path is full, and the queue holds enough to keep it so until more can be asked for.
 func (q *Queue[T]) Supplied() bool {
-	return q.left > 2*q.path(Log).size(q.config.LeastBytes)
+	return q.left > 2*q.path(Log).size(q.config.LeastBytes) && slices.ContainsFunc(q.paths, func(p path) bool { return p.full })
 }
 
 // Add queues payments that have waited since the given time. It keeps the slice.
@@ -113,10 +114,7 @@ func (q *Queue[T]) Add(since time.Duration, payments []Payment[T]) {
 	for _, p := range payments {
 		q.bytes, q.burst = q.bytes+p.Bytes, q.burst+float64(p.Bytes)
 	}
-	at := len(q.parcels)
-	for at > 0 && q.parcels[at-1].since > since {
-		at--
-	}
+	at := sort.Search(len(q.parcels), func(i int) bool { return q.parcels[i].since > since })
 	q.parcels = slices.Insert(q.parcels, at, parcel[T]{since, payments})
 }
 
@@ -147,9 +145,9 @@ func (q *Queue[T]) sweep(more func() bool, take func(Payment[T]) bool) {
 	q.parcels = slices.DeleteFunc(q.parcels, func(p parcel[T]) bool { return len(p.payments) == 0 })
 }
 
-// Take removes the payments that may start now. The caller must [Queue.Launch] them. Wall is the
+// Take removes the payments that may start now, which none may on the busy paths. The caller must [Queue.Launch] them. Wall is the
 // time of day, by which the coordinators that share a link let it drain together; see [Queue.dipping].
-func (q *Queue[T]) Take(now, wall time.Duration) (due []T) {
+func (q *Queue[T]) Take(now, wall time.Duration, busy Paths) (due []T) {
 	elapsed := now - q.takenAt
 	backlog, dipping := float64(q.left) > q.usual*longQueue.Seconds(), Paths(0)
 	if backlog {
@@ -161,7 +159,7 @@ func (q *Queue[T]) Take(now, wall time.Duration) (due []T) {
 	inReach := q.rooms(func(*path) int { return int(q.usual * mostAhead.Seconds()) })
 
 	started := 0
-	held := func(paths Paths) bool { return paths&dipping != 0 && trickle <= 0 }
+	held := func(paths Paths) bool { return paths&busy != 0 || paths&dipping != 0 && trickle <= 0 }
 	more := func() bool { return !held(Log) && (inWindow.fits(Log) || q.credit > 0 && inReach.fits(Log)) }
 	q.sweep(more, func(p Payment[T]) bool {
 		paths := p.Paths | Log

@@ -81,7 +81,7 @@ func (r *rig) step(s *sender) {
 		return f.at <= r.now
 	})
 	var started [2]int
-	for _, p := range s.Take(r.now, r.now) {
+	for _, p := range s.Take(r.now, r.now, 0) {
 		started[p.shard]++
 		r.longestWait[p.shard] = max(r.longestWait[p.shard], r.now-p.dueAt)
 	}
@@ -173,7 +173,7 @@ func TestTheOldestStartFirst(t *testing.T) {
 	q.Add(10, one("old"))
 	q.Add(20, one("middling"))
 	q.AddFirst(40, one("inherited"))
-	if got, want := q.Take(40, epoch/2), []string{"inherited", "old", "middling"}; !slices.Equal(got, want) || q.Backlog(50) != 20 {
+	if got, want := q.Take(40, epoch/2, 0), []string{"inherited", "old", "middling"}; !slices.Equal(got, want) || q.Backlog(50) != 20 {
 		t.Errorf("%v started, and the oldest that is left is %v old", got, q.Backlog(50))
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"kestrel.example/kestrel/internal/protocol/route"
 )
 
 const (
@@ -17,12 +19,13 @@ const (
 // and one thread. If a backlog reached it all at once, as after a burst or at each change of leader, its
 // heartbeats and its log would wait behind that backlog, and it would be replaced in its turn.
 //
-// Each payment that is sent costs one credit. Until the coordinator says that it has enough waiting, each answer
-// earns two, so the rate can double in a round trip. Otherwise credit comes as fast as answers lately
-// have, which leaves the rest of a backlog here.
+// So from when there is a new leader, or the leader says that it has enough waiting, until the outbox is empty,
+// each payment that is sent costs one credit. While the leader has enough, credit comes as fast as answers lately
+// have, which leaves the rest of a backlog here. Otherwise each answer earns two, so the rate can double in a round trip.
 type outbox struct {
 	parcels []parcel // oldest first
 	due     bool     // payments leave with a new batch or at a tick, and not in dribs after each answer
+	paced   bool
 	credit  float64
 	earned  float64 // by answers, since the last tick
 
@@ -59,9 +62,9 @@ func (o *outbox) release(send func(c *call, i int)) {
 	emptied := 0
 	for ; emptied < len(o.parcels); emptied++ {
 		p := &o.parcels[emptied]
-		for ; len(p.indexes) > 0 && (o.credit > 0 || p.call.answered[p.indexes[0]]); p.indexes = p.indexes[1:] {
+		for ; len(p.indexes) > 0 && (o.credit > 0 || !o.paced || p.call.answered[p.indexes[0]]); p.indexes = p.indexes[1:] {
 			if i := p.indexes[0]; !p.call.answered[i] {
-				o.credit--
+				o.credit = max(o.credit-1, 0)
 				send(p.call, i)
 			}
 		}
@@ -85,7 +88,12 @@ func (o *outbox) answered(now time.Duration, final bool) {
 }
 
 // renew gives the credit for a new leader, which has been sent nothing.
-func (o *outbox) renew() { o.credit, o.due = o.ahead(), true }
+func (o *outbox) renew() { o.credit, o.due, o.paced = o.ahead(), true, true }
+
+// supplied notes the leader's word that it has enough waiting.
+func (o *outbox) supplied(now time.Duration) {
+	o.suppliedUntil, o.paced = now+route.WatchInterval, true
+}
 
 func (o *outbox) tick(now time.Duration) {
 	const memory = 4 * sendAhead
@@ -98,7 +106,7 @@ func (o *outbox) tick(now time.Duration) {
 	o.credit += max(due-o.earned, 0)
 	o.credit = min(o.credit, o.ahead()+2*float64(o.answers))
 	o.answers, o.earned, o.tickedAt = 0, 0, now
-	o.due = true
+	o.due, o.paced = true, o.paced && (len(o.parcels) > 0 || now < o.suppliedUntil+sendAhead)
 }
 
 // ahead returns how many payments may leave at once.

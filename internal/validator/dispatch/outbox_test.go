@@ -50,7 +50,7 @@ func TestTheRateDoublesUntilTheCoordinatorHasEnough(t *testing.T) {
 		"refusals, which return the credit": {true, false, 100, 200},
 	} {
 		o, now, _, _ := usedOutbox()
-		o.credit = 0
+		o.credit, o.paced = 0, true
 		if test.supplied {
 			o.suppliedUntil = now + time.Second
 		}
