@@ -6,17 +6,17 @@ import (
 	"kestrel.example/kestrel/internal/base/sleep"
 	"kestrel.example/kestrel/internal/lab/check"
 	"kestrel.example/kestrel/internal/lab/fault"
+	"kestrel.example/kestrel/internal/protocol"
 )
 
 // longAbsence stands for the half minute of [fault.Outage] and the minute of [fault.LateReturn].
 // In a cluster as small as ours it is enough for payments to expire and for the log to move on.
 const longAbsence = admissionWindowSeconds * time.Second
 
-// recoveries returns an episode for each of [fault.Recovery] but [fault.OnePort], which the
-// system does not survive yet. The load always has patient clients,
-// and chains in which each payment waits for the one before.
+// recoveries returns an episode for each of [fault.Recovery]. The load always has patient
+// clients, and chains in which each payment waits for the one before.
 func (s *script) recoveries() []func() {
-	return []func(){s.burst, s.noisy, s.outage, s.lateReturn}
+	return []func(){s.burst, s.noisy, s.onePort, s.outage, s.lateReturn}
 }
 
 func (s *script) burst() {
@@ -33,6 +33,17 @@ func (s *script) burst() {
 func (s *script) noisy() {
 	repair := s.begin(fault.Noisy, s.injector.Victim(fault.Noisy, 0))
 	s.injector.Linger(s.ctx)
+	s.holdFaults()
+	repair()
+}
+
+// onePort strikes the site that leads the first coordinator.
+func (s *script) onePort() {
+	var site protocol.Site
+	if leaders := s.leaders(); len(leaders) > 0 {
+		site = leaders[0].Site
+	}
+	repair := s.begin(fault.OnePort, s.injector.Victim(fault.OnePort, site))
 	s.holdFaults()
 	repair()
 }
