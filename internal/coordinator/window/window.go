@@ -62,8 +62,8 @@ type Queue[T any] struct {
 	burst     float64 // bytes that have lately arrived beyond one and a half times the usual load
 	credit    float64 // bytes of the usual load that may start now
 
-	takenAt time.Duration
-	left    int // bytes that the last Take left waiting
+	ledSince, takenAt time.Duration
+	left              int // bytes that the last Take left waiting
 }
 
 // A parcel is payments that were added together.
@@ -81,7 +81,7 @@ type Payment[T any] struct {
 
 // New returns a new leader's queue, given what its predecessor's [Queue.Usual] was.
 func New[T any](cfg Config, now time.Duration, usual int) *Queue[T] {
-	return &Queue[T]{config: cfg, usual: float64(usual), mostUsual: float64(usual), takenAt: now}
+	return &Queue[T]{config: cfg, usual: float64(usual), mostUsual: float64(usual), ledSince: now, takenAt: now}
 }
 
 // Usual returns the usual load, in bytes a second.
@@ -156,7 +156,10 @@ func (q *Queue[T]) Take(now, wall time.Duration, busy Paths) (due []T) {
 	q.earn(elapsed)
 	trickle := max(int(q.path(Log).rate()*elapsed.Seconds()/8), 1)
 	inWindow := q.rooms(func(p *path) int { return p.limit(q.config.LeastBytes, elapsed) })
-	inReach := q.rooms(func(*path) int { return int(q.usual * mostAhead.Seconds()) })
+	// A new leader has yet to show that it can carry the usual load beside what it has inherited. If it
+	// went far ahead at once and failed, it would leave its own successor as much again.
+	ahead := min(mostAhead, (now-q.ledSince)/4)
+	inReach := q.rooms(func(*path) int { return int(q.usual * ahead.Seconds()) })
 
 	started := 0
 	held := func(paths Paths) bool { return paths&busy != 0 || paths&dipping != 0 && trickle <= 0 }
