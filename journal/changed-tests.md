@@ -107,3 +107,5 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestAFollowerStopsAtAnUnknownChangeOfMembers` | a step and an identity | and a version | A change has that field now. | As strict, the added field keeps the unknown step as the only fault. |
 | the simulator's invariants on errors and identities | a replica with a sound disk logs no error, and has an identity | the same, but for a new host whose first start was cut short, until it has its first identity | Seed 2013. It takes a half-made directory for damage, as a wiped replica does. | As strict for every replica that existed before; for a new host it grants only what a wiped disk always had, and only until its first identity, and the move must still finish. |
 | `TestPromisesHoldWhileRangesNeverStopMoving` | tag `findings` | tag `long` again | 405d61a mended the system. | Unchanged, and back in CI: it failed twice with one seed, the system was mended, and that seed then passed once. |
+| `TestTheRateDoublesUntilTheCoordinatorHasEnough` | any outbox | an outbox that is being paced | An outbox now paces only for a new or a supplied leader. | As strict: the same assertions, in the state where pacing now applies. |
+| the rig of package `window`, and `TestTheOldestStartFirst` | | one more argument to `Take` | It follows the code. | Unchanged in effect. |
