@@ -6,7 +6,7 @@
 // A path is the coordinator's own log, or one shard. A payment takes the log's path and those of
 // its shards. Payments start oldest first, passing any that have to wait, in one of two ways:
 //
-//  1. The usual load never waits, until a path has a second of it in flight. So pauses at different shards do
+//  1. The usual load never waits, until a path has a second of it in flight, or less under a new leader. So pauses at different shards do
 //     not add up, a longer round trip is no reason to hold back, and a leader that cannot carry the usual load
 //     does fall behind, for which its followers replace it. While a burst or a predecessor's work is
 //     arriving this holds for only half of the usual load, since taking that in may leave any leader short.

@@ -28,11 +28,8 @@ func run(t *testing.T, command ...string) []string {
 	return strings.Split(strings.TrimSpace(string(output)), "\n")
 }
 
-// script returns the path of a script, unless it is known to fail.
+// script returns the path of a script, and lets its test run beside the others.
 func script(t *testing.T, name string) string {
-	if slices.Contains(stillFailing, name) {
-		t.Skipf("%s is an open defect: run it with -tags findings", name)
-	}
 	t.Parallel()
 	return filepath.Join("internal/lab/stalls/testdata", name)
 }

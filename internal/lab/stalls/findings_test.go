@@ -1,6 +1,0 @@
-//go:build findings
-
-package stalls
-
-// With the tag "findings", every script runs.
-var stillFailing []string
