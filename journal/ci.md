@@ -26,7 +26,7 @@ so a run that failed could not be repeated from its commit.
 - **The seed is the start of the tree's hash,** and not the commit's, so that rewording a commit cannot buy another seed.
 
 The scripts in `internal/lab/stalls` each reproduce a stall that the outside trials found. Those whose defect is still open are
-listed in [open_test.go](../internal/lab/stalls/open_test.go). CI skips them, and says how many it skipped.
+listed in a file, and skipped. All of them have passed since, and the list is gone.
 
 **Result.** With an empty build cache, on two cores that other programs were also using, `go test ./...` took 304 s. After four more
 tests had moved it took 319 s, on a much busier machine. No test process had over 1 GB. It has not been timed on two idle cores.
