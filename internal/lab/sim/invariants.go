@@ -183,7 +183,7 @@ func (n *node) observe() {
 		n.forgotten()
 	case l.identity != 0 && r.Identity != l.identity:
 		c.violate("%s gave up its identity, though its disk is sound", n)
-	case r.Damaged && !n.misread && !l.unformatted:
+	case r.Damaged && !n.misread && !l.unformatted && l.group.badMemory != n: // bad memory can spoil a checkpoint
 		c.violate("%s found damage, though its disk is sound", n)
 	}
 	l.identity, l.unformatted = r.Identity, false
