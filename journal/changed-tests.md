@@ -117,3 +117,5 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestDiagnosis` | a replica that has ever differed is critical | one that is in dispute now is; a repaired one is healthy; no critical summary says "are settling" | The status stayed critical after a repair. | Looser in one respect, by design: a difference that has been outvoted or repaired is no longer critical in the status, though the metric and alert keep it; a live tie is still critical, a real group is now checked to report one, and the summary check is stricter. |
 | `TestEveryTrapIsPlantedForItsOwnStory` | traps 1 to 24 | and 32 to 42 | Eleven traps were not checked. | Stricter: traps 32 to 42 must now have planted bugs too, and 1 to 24 still must. |
 | `TestABacklogLeavesAtTheSpeedOfTheLinkAndBuildsNoQueueThere` | that name | `TestTrap41ABacklogLeavesAtTheSpeedOfTheLinkAndBuildsNoQueueThere` | It catches trap 41's planted bug. | Unchanged but for its name. |
+| the simulator's invariant on damage | a replica with a sound disk finds no damage | the same, but for the one replica of a group whose memory was spoiled | Seed 104348. It wrote a flipped coin into a checkpoint twice, and said so when it restarted. | The test was wrong, since it forbade a true alarm at a replica whose memory it had itself spoiled; only that one replica of the group is excused, it must still keep its identity, and all checks on money and recovery stand, so it is as strict. |
+| the planted bug `trap05-silence-is-a-vote` | | planted where orders are now repeated | It follows the code. | As strict: the same bug and test at the code's new place. |
