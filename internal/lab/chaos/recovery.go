@@ -15,11 +15,14 @@ const longAbsence = admissionWindowSeconds * time.Second
 
 // recoveries returns an episode for each of [fault.Recovery]. The load always has patient
 // clients, and chains in which each payment waits for the one before.
-func (s *script) recoveries() []func() {
-	return []func(){s.burst, s.noisy, s.onePort, s.outage, s.lateReturn}
+func (s *script) recoveries() (episodes []func()) {
+	for _, play := range []func(*script){burst, noisy, onePort, outage, lateReturn} {
+		episodes = append(episodes, func() { play(s) })
+	}
+	return episodes
 }
 
-func (s *script) burst() {
+func burst(s *script) {
 	const steps = 20
 	s.load.noteFault(string(fault.Burst))
 	extra := float64((fault.BurstFactor-1)*s.load.Rate) * fault.BurstLength.Seconds()
@@ -30,7 +33,7 @@ func (s *script) burst() {
 	s.awaitAnswers()
 }
 
-func (s *script) noisy() {
+func noisy(s *script) {
 	repair := s.begin(fault.Noisy, s.injector.Victim(fault.Noisy, 0))
 	s.injector.Linger(s.ctx)
 	s.holdFaults()
@@ -38,7 +41,7 @@ func (s *script) noisy() {
 }
 
 // onePort strikes the site that leads the first coordinator.
-func (s *script) onePort() {
+func onePort(s *script) {
 	var site protocol.Site
 	if leaders := s.leaders(); len(leaders) > 0 {
 		site = leaders[0].Site
@@ -48,7 +51,7 @@ func (s *script) onePort() {
 	repair()
 }
 
-func (s *script) outage() {
+func outage(s *script) {
 	// A few large payments make much of this load's traffic, so one second says little of what is usual.
 	const measured = 10 * time.Second
 	uncap, caps := s.injector.CapProviders(s.ctx, measured)
@@ -60,7 +63,7 @@ func (s *script) outage() {
 	s.majorityReturns(repairs)
 }
 
-func (s *script) lateReturn() {
+func lateReturn(s *script) {
 	sites, vanish := s.sites(), []fault.Kind{fault.Vanish}
 	s.say("%s", fault.LateReturn)
 	two := s.beginAll(vanish, sites[:2])
