@@ -13,16 +13,11 @@ import (
 // In a cluster as small as ours it is enough for payments to expire and for the log to move on.
 const longAbsence = admissionWindowSeconds * time.Second
 
-// recoveries returns an episode for each of [fault.Recovery]. The load always has patient
+// recoveries has an episode for each of [fault.Recovery]. The load always has patient
 // clients, and chains in which each payment waits for the one before.
-func (s *script) recoveries() (episodes []func()) {
-	for _, play := range []func(*script){burst, noisy, onePort, outage, lateReturn} {
-		episodes = append(episodes, func() { play(s) })
-	}
-	return episodes
-}
+var recoveries = []func(*script){(*script).burst, (*script).noisy, (*script).onePort, (*script).outage, (*script).lateReturn}
 
-func burst(s *script) {
+func (s *script) burst() {
 	const steps = 20
 	s.load.noteFault(string(fault.Burst))
 	extra := float64((fault.BurstFactor-1)*s.load.Rate) * fault.BurstLength.Seconds()
@@ -33,7 +28,7 @@ func burst(s *script) {
 	s.awaitAnswers()
 }
 
-func noisy(s *script) {
+func (s *script) noisy() {
 	repair := s.begin(fault.Noisy, s.injector.Victim(fault.Noisy, 0))
 	s.injector.Linger(s.ctx)
 	s.holdFaults()
@@ -41,7 +36,7 @@ func noisy(s *script) {
 }
 
 // onePort strikes the site that leads the first coordinator.
-func onePort(s *script) {
+func (s *script) onePort() {
 	var site protocol.Site
 	if leaders := s.leaders(); len(leaders) > 0 {
 		site = leaders[0].Site
@@ -51,7 +46,7 @@ func onePort(s *script) {
 	repair()
 }
 
-func outage(s *script) {
+func (s *script) outage() {
 	// A few large payments make much of this load's traffic, so one second says little of what is usual.
 	const measured = 10 * time.Second
 	uncap, caps := s.injector.CapProviders(s.ctx, measured)
@@ -63,7 +58,7 @@ func outage(s *script) {
 	s.majorityReturns(repairs)
 }
 
-func lateReturn(s *script) {
+func (s *script) lateReturn() {
 	sites, vanish := s.sites(), []fault.Kind{fault.Vanish}
 	s.say("%s", fault.LateReturn)
 	two := s.beginAll(vanish, sites[:2])

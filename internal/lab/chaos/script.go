@@ -61,7 +61,9 @@ func (s *script) fail(err error) {
 // shuffled rounds, so that a run of three minutes or so meets every kind.
 func (s *script) play(d time.Duration) {
 	round := []func(){s.thirdRestarts, s.oneGroupStalls, s.majorityLost, s.majorityLost, s.blackout}
-	round = append(round, s.recoveries()...)
+	for _, episode := range recoveries {
+		round = append(round, func() { episode(s) })
+	}
 	for range changesInRound {
 		round = append(round, s.changeAmidFaults)
 	}
