@@ -17,7 +17,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/base/listen"
-	"kestrel.example/kestrel/internal/clustermap"
+	"kestrel.example/kestrel/internal/ops/admin"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/health"
 )
@@ -36,10 +36,8 @@ var portLimits = listen.Limits{Strangers: 128, Admitted: 256}
 //go:embed page
 var files embed.FS
 
-// A Source finds the cluster's map, and the reports of the nodes that answer in time.
-type Source interface {
-	Survey(ctx context.Context, timeout time.Duration) (*clustermap.Map, []health.Report)
-}
+// A Source is where the console gets the cluster's map and its nodes' reports.
+type Source = admin.Surveyor
 
 // Controls take a site down, bring it back, and add a shard. Only the demo has them.
 type Controls interface {
@@ -99,8 +97,8 @@ func (c *Console) watch(ctx context.Context, past *history) {
 
 func (c *Console) poll(ctx context.Context, past *history) {
 	now := time.Now()
-	m, reports := c.source.Survey(ctx, pollTimeout)
-	next := state{m.Diagnose(reports), past.add(now, reports), c.controls != nil}
+	status, reports := admin.Assess(ctx, c.source, pollTimeout)
+	next := state{status, past.add(now, reports), c.controls != nil}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.state = next

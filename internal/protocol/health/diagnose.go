@@ -174,6 +174,14 @@ func (g *Group) replicated() bool { return g.first.Role != protocol.Validator }
 // settles reports whether payments need the group's majority. They do without the map's.
 func (g *Group) settles() bool { return g.replicated() && g.first.Role != protocol.Map }
 
+// electing reports whether payments need the group, and it has the votes to choose the leader that it lacks.
+func (g *Group) electing() bool {
+	return g.settles() && g.voters() >= protocol.Majority && g.leader == nil
+}
+
+// Electing reports whether some group that payments need has a majority but no leader, which may pass in a moment.
+func (s Status) Electing() bool { return len(s.groupsWhere((*Group).electing)) > 0 }
+
 // SoundSites lists the sites at which a node's group has a member that it can count on.
 func (s Status) SoundSites(n protocol.Node) []protocol.Site {
 	return sitesWhere(func(site protocol.Site) bool {

@@ -102,9 +102,8 @@ func (s *Status) findStoppedGroups() {
 	s.note(Critical, s.groupsWhere(func(g *Group) bool { return g.settles() && g.voters() < protocol.Majority }),
 		"No majority in %s.",
 		"Bring back three sites with their disks. Never start a group afresh.")
-	s.note(Critical, s.groupsWhere(func(g *Group) bool {
-		return g.settles() && g.voters() >= protocol.Majority && g.leader == nil
-	}), "No leader in %s.", "An election takes about a second. If this lasts, check the links between the sites.")
+	s.note(Critical, s.groupsWhere((*Group).electing),
+		"No leader in %s.", "An election takes about a second. If this lasts, check the links between the sites.")
 	s.stop(s.groupsWhere(func(g *Group) bool {
 		return g.settles() && g.leader != nil && (g.witnesses() < 2 || g.leader.UnwitnessedMS > promisedWait.Milliseconds())
 	}), "Fewer than two sound states agree in %s.", "Its payments wait for a second replica. Bring back those that are away, and keep every data directory.")
