@@ -16,6 +16,7 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestFreshSeedsPass`, the chaos tests' `mustPass`, and `chaos/longmove_test.go` | a fresh seed | the same, unless `KESTREL_SEED` is set, as CI does from the hash of the tree | Issue 24. | As strict: the same number of seeds and the same checks; each tree still meets new seeds, and a failure can now be repeated rather than rerun away. |
 | the tests of `lab/attack`, `lab/chaos`, `cli/change_test.go` and `scale/hostile_test.go`; `TestDemoTwiceOnOneDirectory`, `TestTheLoadGoesOnUntilAFaultIsOver`, `TestAnEmptyClusterCanBeLoadedTwice`, `TestShuffle`, `TestNoReplicasFrameWithAnExtremeNumberStopsItsGroup`, `TestNoFrameWithExtremeNumbersStopsPaymentsOrAudits`, `TestTornCommitsLoseNoCoin`, `TestHarmToEachPageIsNoticedOrHarmless`, `TestSeedsThatOnceFailed`, `TestOneWrongStateNeverReplacesAllTheRightOnes`, `replica/replay_test.go`, `TestADivergedReplicaIsNoSource`, `TestFetchingTakesOnlyWhatLiveTrafficLeaves`, `TestSwapAtTheVoteAgainstAModel` | run by `go test ./...` | unchanged, behind the tag `long`, and run by CI with the race detector where they were before | `go test ./...` took 13 minutes on two busy cores, and 16 GB. The two tests of `attack/bitflip_test.go` run without the detector, since they search their nodes' memory, and the detector's own would be in the way. | As strict in CI: the tests are moved unchanged and run with the race detector wherever they did; plain `go test ./...` no longer runs them, so only `.ci/run` shows that they pass. |
 | the chaos test's `outage` | providers' links carry 2.5 times what they sent in one second | 2.5 times their mean over ten seconds | It failed with seed 2218501193 at 90 payments a second: 20 payments waited 30.8 s. At that rate a site's providers send 11 to 54 kB in a second, and 27 on average. So the cap was anywhere from 1 to 5 times the usual traffic, where the fault is defined as 2.5. The failing run's cap was not logged, and the client's resending (finding 38) may have contributed. The new form was run once with that seed and rate, and passed, with all answered 10.0 s after the majority's return. `thin` keeps its one second, since its leader must be replaced whatever the cap. | As strict against the fault as defined: the limit, outage, workload and factor of 2.5 are the same, and the cap is now near 2.5 times the usual traffic in every run, where it was a random 1 to 5 times; it no longer makes the accidental runs near 1, which no system could pass, and it does not show that the client was blameless in the run that failed. |
+| the chaos test's round of episodes | 30 episodes | the same, and those for recovery, so a seed gives another order | Issue 23. The episode for `one-port` failed in its first run, and joined the round once finding 39 was fixed. | As strict for a whole round: every old episode and limit is kept and four are added, though a run of fixed length now meets about an eighth fewer of the old ones. |
 | `timedPlan` | fetches at 60 MiB/s | 256 MiB/s | That is the rate in production. Written by the outside trials. | As strict: a faster fetch competes harder with payments. |
 | `TestAMissingSegmentIsDamage` | the loss of any segment but the first is damage | the same but for the empty last one, with `TestOnlyTheEmptySegmentMayBeMissingAtTheEnd` beside it | Finding 31: deleting the empty file at three sites stopped a group for good. | As strict: the one case it drops, the empty last segment, is what finding 31 requires to be harmless, and the new test demands damage at every length when a segment with records goes with it, also after a power cut. |
 | `TestAReplicaThatReopensAShorterLogRecoversAsAfterARestart` | whoever won after a power cut led | the damaged replica does not lead | If it led, its hand-over added a record, and the scene never happened. | As strict: the damage, the limits and the assertions are the same; keeping c from leading only makes sure that the damaged record is its last, which the test always needed. |
@@ -109,9 +110,13 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestAFollowerStopsAtAnUnknownChangeOfMembers` | a step and an identity | and a version | A change has that field now. | As strict, the added field keeps the unknown step as the only fault. |
 | the simulator's invariants on errors and identities | a replica with a sound disk logs no error, and has an identity | the same, but for a new host whose first start was cut short, until it has its first identity | Seed 2013. It takes a half-made directory for damage, as a wiped replica does. | As strict for every replica that existed before; for a new host it grants only what a wiped disk always had, and only until its first identity, and the move must still finish. |
 | `TestPromisesHoldWhileRangesNeverStopMoving` | tag `findings` | tag `long` again | 405d61a mended the system. | Unchanged, and back in CI: it failed twice with one seed, the system was mended, and that seed then passed once. |
+| `TestTheRateDoublesUntilTheCoordinatorHasEnough` | any outbox | an outbox that is being paced | An outbox now paces only for a new or a supplied leader. | As strict: the same assertions, in the state where pacing now applies. |
+| the rig of package `window`, and `TestTheOldestStartFirst` | | one more argument to `Take` | It follows the code. | Unchanged in effect. |
 | the independent check's last probe of revoked callers | an honest caller must be served at all 35 admin ports | at the 30 that are running | Seed 22081 failed on the five map replicas that the step keeps down. In the one rerun of that seed, the rule was kept. | As strict: the thief must still be refused, and an honest caller served, at every port that is running; only the five map replicas that this step keeps down on purpose are left out. |
 | the simulator's invariant on errors, and its mix | no error in a group that has no bad memory | a shard may say that a copy of some ranges differs, if a shard has bad memory; `split-by-map` is in the usual mix | Seed 179: the source's leader had flipped coins, and the destination rightly asked again. | The test was wrong: it forbade a true alarm about another group's flipped bit. It is as strict otherwise: one message is excused, only in runs where a shard's memory was harmed, and every check on coins, audits and the end of the move stands. The mix is stricter. |
 | `TestDiagnosis` | a replica that has ever differed is critical | one that is in dispute now is; a repaired one is healthy; no critical summary says "are settling" | The status stayed critical after a repair. | Looser in one respect, by design: a difference that has been outvoted or repaired is no longer critical in the status, though the metric and alert keep it; a live tie is still critical, a real group is now checked to report one, and the summary check is stricter. |
 | `TestEveryTrapIsPlantedForItsOwnStory` | traps 1 to 24 | and 32 to 42 | Eleven traps were not checked. | Stricter: traps 32 to 42 must now have planted bugs too, and 1 to 24 still must. |
 | `TestABacklogLeavesAtTheSpeedOfTheLinkAndBuildsNoQueueThere` | that name | `TestTrap41ABacklogLeavesAtTheSpeedOfTheLinkAndBuildsNoQueueThere` | It catches trap 41's planted bug. | Unchanged but for its name. |
 | the simulator's `sharesRanges` | reads the ranges of any ready replica | of one without bad memory | Seed 100015 at f01562a: it read them from an outvoted replica. | The test was wrong, since it took the word of a replica whose memory it had spoiled. It demands the same shares of a sound replica and fails if there is none, so it is as strict. |
+| the simulator's invariant on damage | a replica with a sound disk finds no damage | the same, but for the one replica of a group whose memory was spoiled | Seed 104348. It wrote a flipped coin into a checkpoint twice, and said so when it restarted. | The test was wrong, since it forbade a true alarm at a replica whose memory it had itself spoiled; only that one replica of the group is excused, it must still keep its identity, and all checks on money and recovery stand, so it is as strict. |
+| the planted bug `trap05-silence-is-a-vote` | | planted where orders are now repeated | It follows the code. | As strict: the same bug and test at the code's new place. |
