@@ -20,7 +20,7 @@ and numbered their *findings*. The design listed mistakes to avoid, and those ar
 | settling a payment | [the commit protocol](commit-protocol.md), [one round of consensus or two](rounds.md), [an Admit without hashes](hashless-admit.md), [two witnesses](two-witnesses.md), [the size of batches](batch-interval.md), [payments that want the same coin](rivals.md) | [followers that answer](followers-answer.md) |
 | load | [windows in front of the logs](windows.md), [verifying signatures](verification-and-shedding.md), [refusing work](overload.md) | |
 | callers | [bounds on every caller](doors.md), [a provider's own link](own-link.md) | [what callers pay for](costs.md), [the client's retries and routing](client-retries.md) |
-| leaders | | [the earlier rules](earlier-leader-rules.md), [where leaders sit](leader-placement.md) |
+| leaders | [who leads](who-leads.md) | [the earlier rules](earlier-leader-rules.md), [where leaders sit](leader-placement.md) |
 | replication | [restarts](restart-rules.md), [keeping a verdict](lasting-verdicts.md), [choosing a source](choosing-a-source.md), [voting before old outcomes are fetched](late-archive.md), [connections](connections.md), [one style of encoding](encoding.md) | [fetching a checkpoint](checkpoint-transfer.md), [damage and wrong states](damage.md) |
 | memory and disk | [the coin table](table-layout.md), [saving that table](checkpoint-scheme.md), [stalls on one disk](disk-stalls.md), [sealed outcomes](sealed-outcomes.md), [a shard near its limit](memory-limit.md) | [the log](log-format.md) |
 | changing the cluster | [commands and signed copies of the map](signed-map.md), [releasing a range last](release-last.md), [moving a replica](moving-a-replica.md) | [the cluster's files](cluster-files.md), [the map and its jobs](cluster-map.md), [moving ranges and adding coordinators](moving-ranges.md) |

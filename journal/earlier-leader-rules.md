@@ -1,6 +1,6 @@
 # The earlier rules for replacing a leader
 
-2027-01-04, from c6d965c to cd181f4. Replaced by [the present rules](../docs/architecture.md#replacing-a-leader) and by [windows in front of the logs](windows.md).
+2027-01-04, from c6d965c to cd181f4. Replaced by [the present rules](who-leads.md) and by [windows in front of the logs](windows.md).
 
 This is the history of the rules up to b6a3db1, in the order in which they were made. The first part calls a heartbeat a *pulse*, and a successor an *heir*.
 

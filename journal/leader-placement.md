@@ -1,6 +1,6 @@
 # Where leaders sit, and what losing them cost
 
-2027-01-04, from 148637f to 67a24d5. Replaced by [the present rules](../docs/architecture.md#replacing-a-leader), on where leaders go when their site is lost. Leaders are still gathered by default.
+2027-01-04, from 148637f to 67a24d5. Replaced by [the present rules](who-leads.md), on where leaders go when their site is lost. Leaders are still gathered by default.
 
 The first part chose where groups are led in calm. The second is the first version's work on losing the sites that lead them.
 
