@@ -11,7 +11,8 @@ A test marked † fails, and runs only with `-tags long,findings`. [The guarante
 3. **A block-level clone of a machine, in a partition, can spend a coin twice** (`TestLimitABlockLevelCloneInAPartitionMakesASecondLeader`).
    A disk that goes back without a trace can lose a payment if two other sites are faulty too.
 4. **A follower that wrongly still holds a spent coin confirms a second spend at its own site.** The leaders reject it, so no money is made
-   (`TestSpentCoinThatOneFollowerStillHoldsIsNotConfirmedAtItsSite` †).
+   (`TestSpentCoinThatOneFollowerStillHoldsIsNotConfirmedAtItsSite` †). **Two flipped bits in one stored outcome** make one replica call a rejected payment confirmed,
+   since that answer has no witness (the simulator's seed 109976 at 6cd69ac).
 5. **A leader's working state has no witness.** One flipped bit in the name of a coordinator's next batch stops its payments. One in its record of a move can stop
    a drain until the leader changes, and a high bit of the move's number stops the drain and some payments even after that (3 of 48 flips tried, with no test in the tree).
    None of those 48 lost coins. A flip at the destination's leader did, and is mended (`TestNoFlippedBitInAMoveLosesARange`).
@@ -26,10 +27,13 @@ A test marked † fails, and runs only with `-tags long,findings`. [The guarante
    (`TestALeaderThatBecameThinWhileItWasQuietIsReplaced` †). A rating 2.7 times too high costs five evictions or more (`TestTrap41ARatingThatIsFarTooHighCostsLittle` †).
    A shard that wakes after 6 s costs one eviction at some commits and none at others, though no other payment is delayed while it is stalled
    (`TestAStalledShardEvictsNobodyAndDelaysOnlyItsOwnPayments` †). `TestTheClusterRecoversFromEachNamedFault` † fails with scarce processors.
-   `TestALeaderThatCannotReachOneShardIsReplaced` † has not yet been brought back into CI.
+   While a shard passes its followers' trials and yet gives no leader its votes, the coordinator's lead goes round the sites without end.
+   A flood of doomed payments is put behind honest ones only if they share their first coin.
 8. **The 10 s beside two faulty sites is missed.** At 2d3091f, nine of 100,000 simulated runs took longer, [one of them 25 s](simulator.md#100000-fresh-seeds).
    The simulator has since found one more way to stall; [its page](simulated-faults.md#what-it-found) has the seeds.
-   At f01562a, 4 of 4,800 seeds failed: three with moves that never finished, and one by a wrong invariant.
+   **At 6cd69ac, 5 of 17,597 seeds failed, and in two of them a group stopped for good.** In 107056, a coordinator's replicas restart while one of them is moving,
+   two sites then stay faulty, and the other three never elect a leader. In 107541, the two replicas of a shard that have applied its whole log differ, a third has lost its
+   disk, and the last two never catch up. In 102209 the cluster did not come to rest, in 102708 a doubt lasted 11.4 s, and 109976 is in item 4. We have not found the causes of the first four.
    A coordinator can hand over to a site whose links flap, and then took 10.2 s. [Six narrow faults](../internal/lab/sim/faults.go), such as the loss of one kind of frame,
    fail 3 of 240 seeds when they last for good, so they last only when they are named.
 9. **Two seconds are missed,** under single faults at the peak and by more under overlapping ones. [The performance page](../docs/performance.md) has the figures.
@@ -43,7 +47,7 @@ A test marked † fails, and runs only with `-tags long,findings`. [The guarante
 
 ## Operators and wallets can be misled or stuck
 
-13. `kestrel status` sends no payment, so an idle cluster with a blocked path looks healthy. It also said CRITICAL wrongly during hand-overs, in the independent check's seed 22081.
+13. `kestrel status` sends no payment, so an idle cluster with a blocked path looks healthy.
 14. No command puts a removed shard back. A damaged goal number can leave a drain stuck. A revoked node does not stop by itself.
 15. A replica that is out of file descriptors waits without end, and may ignore SIGTERM.
 16. The new host of a moving replica gives up a damaged identity without waiting until it can be spared.
@@ -52,7 +56,8 @@ A test marked † fails, and runs only with `-tags long,findings`. [The guarante
 
 ## Aims that are missed or not measured
 
-19. The waits and the CPU time at the peak [miss our aims](../docs/performance.md#on-one-machine). With spread leaders, [witnesses](two-witnesses.md) add 40 ms to the simulated median.
+19. The waits and the CPU time at the peak [miss our aims](../docs/performance.md#on-one-machine). A step from idle to the peak is slower than before the windows: waits reach 0.9 s
+    in the first three seconds, and up to 10,000 payments are told to try again. With spread leaders, [witnesses](two-witnesses.md) add 40 ms to the simulated median.
 20. Growth at 800 million coins ran once, with two load generators that spoiled each other's books. Thirty minutes of random faults at the peak ran once, and
     [that run was spoiled too](runs/faults-at-the-peak.md). Both need repeating. Two smaller checks of growth pass, but run only with `-tags findings`:
     `TestOverlappingGeneratorsSeeEachOthersOrders` and `TestTheBooksAgreeAfterLargeMovesAmidFaults`.

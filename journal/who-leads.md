@@ -29,8 +29,8 @@ With the nine of `peers` that is 23, where the aim was about 15. The package has
 
 The design had one number that doubles with each eviction. That cannot pass two tests at once. A leader that is 300 ms late must be replaced
 within 1.5 s, again and again, five seconds apart. But a processor that is slow only while it leads builds a delay of 14 s, and may cost only two changes.
-So the allowance doubles once, and after a second failure the log's delay is not judged at all for up to 30 s. At most two sites are faulty, so
-the third leader is probably sound. Its heartbeats are still judged, and it still steps down if nothing commits.
+So the allowance grows by one step with each failure, and once two sites have failed the log's delay at a third is not judged at all for up to 30 s. The cause
+is then probably not in the leaders. The price is that a third leader which really is slow is kept that long. Its heartbeats are still judged, and it still steps down if nothing commits.
 
 Passing the second test took two changes outside the rule. The leader applied its whole backlog in one go, and so fell silent for longer each time.
 It now stops for each heartbeat, and reads its messages in between. A review found that this could crash a leader which was changing its members.
@@ -78,4 +78,4 @@ is lower in every second because a coordinator stays beside its shards, and beca
 - A leader whose connections keep breaking is replaced only once that makes its log late or its votes overdue. We did not measure it again.
 - A thin or slow site is still handed the lead back untried, at doubling intervals. A sample shows that large frames arrive, and not how fast.
 - The groups of one machine are judged one by one, so its coordinator may follow its shards a second later.
-- While a shard passes the trial and yet gives no leader its votes, the coordinator's lead goes round the sites without end, a step every two seconds.
+- While a shard passes the trial and yet gives no leader its votes, the coordinator's lead goes round the sites without end, a step every two seconds once all have failed.
