@@ -36,7 +36,7 @@ A test marked † fails, and runs only with `-tags long,findings`. [The guarante
    disk, and the last two never catch up. In 102209 the cluster did not come to rest, in 102708 a doubt lasted 11.4 s, and 109976 is in item 4. We have not found the causes of the first four.
    A coordinator can hand over to a site whose links flap, and then took 10.2 s. [Six narrow faults](../internal/lab/sim/faults.go), such as the loss of one kind of frame,
    fail 3 of 240 seeds when they last for good, so they last only when they are named.
-9. **Two seconds are missed,** under single faults at the peak and by more under overlapping ones. [The performance page](../docs/performance.md) has the figures.
+9. **After two sites return late, doubt lasted 38.6 s,** where 30 s is required. **Two seconds are missed** under a blocked port and under overlapping faults. Of the single faults that missed them before, only four kinds were run again. [The performance page](../docs/performance.md) has the figures.
    In the simulator with real clients and processor time (`--whole`), `starved` took 3.8 s and `thin` 2.06 s at 55cf2d1, and CI does not run those.
    With cores short, the new client passed two seconds in 2 of 6 failovers and the old one in none, and [we do not know why](own-link.md#on-real-processes).
 10. **Payments wait while a group has no two independent states that agree,** even with three sites up (`TestAnUnconfirmedCopyIsNoWitness`).
@@ -63,7 +63,6 @@ A test marked † fails, and runs only with `-tags long,findings`. [The guarante
     `TestOverlappingGeneratorsSeeEachOthersOrders` and `TestTheBooksAgreeAfterLargeMovesAmidFaults`.
 21. Only the first version has run above 170,000 payments a second, for longer than 30 minutes at the peak, or beside OpenCBDC.
 22. Not measured: the check of memory at 800 million coins, the time to catch up on real machines, and a replica's move while two sites are down.
-    The merchant's benchmark [failed on shared cores](wallet-seals.md#the-benchmark), and was not repeated with delays between the sites.
 23. `TestShardsAreAddedThroughTheLossOfTwoSitesAndDrained` and a chaos outage with seed 2218501193 each failed once. A likely cause was
     inferred and not shown, and [both tests were then changed](changed-tests.md).
 24. The simulator has only stand-ins for the gateway and for the map's HTTP parts, and no TCP. It never changes validators. It has not been tried against

@@ -54,13 +54,13 @@ running program serves a Unix socket. Sending it the passphrase would give that 
 
 ## The benchmark
 
-The same benchmark as before, on a machine that seven other jobs were using. Medians in ms, as receive / pay. Every spell kept up with 2,000 sales a second.
+The same benchmark as before. The first three runs were on a machine that seven other jobs were using. Medians in ms, as receive / pay. Every spell kept up with 2,000 sales a second.
 
 | run | coins | selling: few coins | many | many, merging | the benchmark's verdict |
 |---|---|---|---|---|---|
 | 8 shared cores at a load of 45 to 68, `reference`, 20 s spells | 1,000,000 | 156 / 126 | 169 / 145 | **487 / 781** | **Failed:** while merging, it may take twice as long. |
 | 8 cores of its own, no delay, 8 s spells | 300,000 | 50 / 69 | 59 / 93 | 60 / 91 | Passed. |
 | 8 cores of its own, no delay, 6 s spells | 1,000,000 | 47 / 64 | 51 / 68 | 68 / 107 | Within every limit on time. Our turn on those cores ended during the last payout, which is not judged. |
+| three separate 8-core machines, `reference`, 20 s spells, at 6cd69ac | 1,000,000 | 118 to 119 / 104 | 116 to 118 / 100 to 103 | 119 to 123 / 107 to 114 | Passed on all three. |
 
 The failed run's cores were shared with about twice as many busy threads as the machine has cores, and the two merchants are timed minutes apart.
-It has not been repeated on `reference` with cores of its own, for which it takes too long.
