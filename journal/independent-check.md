@@ -1,10 +1,93 @@
 # The independent check
 
-[`independent/`](../independent) was written from the brief, the README, `docs/` and the programs' output, without
-reading the implementation or its checker. This is what those promise, and what the check found.
+2027-01-05, at 6cd69ac. Current. The sections after the first are the earlier checks, at 5ab3a84, 40cc2e3 and 55a0774.
 
-The latest check, at **5ab3a84**, comes first. The sections from [The promises](#the-promises) onward are the earlier checks,
-at 55a0774 and 40cc2e3, and say how promises 1 to 10 are judged.
+[`independent/`](../independent) was written from the brief, the README, `docs/` and the programs' output, without
+reading the implementation or its checker. This is what those promise, and what the check found. The earlier checks
+say how rules 1 to 14 are judged.
+
+## The check at 6cd69ac, on 2027-01-05
+
+A third outsider listed the promises again, and added rules 15 to 17 and the [plans](../independent/README.md) `recovery`, `trust`
+and `memory`. Those three and `random` were each run once at 6cd69ac, on real processes on one shared 32-core machine, at 400 payments a second.
+**No guarantee was broken in those four runs. The brief's two seconds were missed under overlapping faults.** The other five plans were not run at this commit.
+
+| | promise | made in | verdict at 6cd69ac | evidence, over the four plans |
+|---|---|---|---|---|
+| 1 | A confirmed payment is saved. | brief, guarantees 1 | kept | 313,886 were confirmed. 167,979 unspent and 472,962 spent coins were read at the end. |
+| 2 | A coin is consumed at most once. | brief, guarantees 2 | kept | Races had 4,752 winners and 42,768 losers. 1,764 replayed mints were rejected. |
+| 3 | No payment is rejected without cause. | guarantees 2 and 4 | kept | All 52,368 rejections had one. |
+| 4 | Invalid payments are refused, and only those. | protocol | kept | 3,164 were invalid, and 776 stale. |
+| 5 | A payment takes effect at one instant, or never. | brief, guarantees 3 | kept | 1,462,746 coin reads agree, 36,570 of them in mid-payment. |
+| 6 | Every audit balances. | brief, guarantees 3 | kept | There were 365 audits, 175 of them in faults. |
+| 7 | Confirmations and rejections are final. | brief, guarantees 4 | kept | 698,349 were given again, 218,555 of them over a minute after expiry. |
+| 8 | Without a majority nothing is guessed. | brief, guarantees 5 | kept | None of the 18,420 payments sent in an outage was decided in it. |
+| 9 | Doubt ends within 30 seconds of a majority's return. | brief, guarantees 5 | kept | 42,182 were open at a return, and the last took 11.6 s. The longest wait with a majority was 14.3 s. Both include waiting to expire. |
+| 10 | Payments go on, and replicas come back. | guarantees, operating | kept | The slowest of 31 recoveries took 4.6 s. No node ended by itself unless it had been removed. |
+| 11 | Three sound sites settle a payment within 10 s. | guarantees, as "nearly always" | kept | 128,602 were sent under a fault. The slowest took 6.6 s, just after a shard's majority had returned. |
+| 12 | A payment settles within two seconds. | brief; a target in guarantees | **missed** | 214 of 204,183 waited longer, up to 4.6 s. All were in `random`, under overlapping faults, at a load average of 55 to 112. None of them had been sent to every validator, so part of the wait is this client's own. |
+| 13 | Damaged files are fetched again. | guarantees | **not judged** | The plan `damage` was not run. |
+| 14 | Jobs end, and keep the first answers. Any two sites can be lost during a replica's move. | changing | kept for moves; **other jobs not run** | Four moves ended. In three, two other sites were killed 0.7 to 2.0 s after the move began, and no payment then waited over 0.9 s. |
+| 15 | `kestrel status` is true. | status | kept | It was critical all 41 times that payments had stood still for four seconds, and in none of 79 looks with no fault. In 294 looks with dead replicas it never counted too many sites to spare. |
+| 16 | A backlog clears by itself, and no patient client's payment expires. | guarantees, the targets | kept | After a sevenfold burst, noise, three sites frozen for 15 s and a blocked port, a second's p99 was under 500 ms again within 1.0 s. After a late return it took 3.0 s. |
+| 17 | A revoked credential is refused at every port. | operating, changing | kept | Two seconds after revocation a provider, an auditor and an operator were served nowhere: not on open connections, at sites that had been down, or after a power cut with the map down. The map refused the operator's command. |
+| | A revoked replica does not count towards a majority. | changing | kept, by rules 8 and 15 | With one replica revoked and two killed, no audit finished. A move brought the replica back. |
+| | A coordinator's leader that cannot reach a shard hands over. | guarantees | kept, by rules 11 and 12 | The longest wait was 1.8 s, and under 2 s beside random faults at a second site. |
+| | One replica that loses coins from its memory causes no wrong answer. | guarantees | kept, by rules 1 to 10 | 6,299 bits were flipped in running shards, nine times in a leader and three in a follower, with up to two other sites down. Each replica mended, and was then needed for a majority. |
+
+Rule 12 leaves out payments that met a lost majority or were due within five seconds of one. Rule 16 looks for the first good second, and leaves
+a relapse to rule 12. Rule 15 asks about once a second, so it can miss a short false alarm.
+
+### Every run of this check
+
+All were at 400 payments a second. The load average is the highest in the run, and shows that the machine was often busy with other work.
+
+| commit | plan | seed | rules broken | slowest with three sound sites, s | over two seconds | load average |
+|---|---|---|---|---|---|---|
+| 8d2a23f | moves | 3837 | none of 1 to 14 | 2.5 | 4, to 2.2 s | 105 |
+| 8d2a23f | trust | 14846 | none | 6.0 | 0 | 41 |
+| 8d2a23f | recovery | 5383 | **9, 11, 16**; 15 by the checker's error | 33.2 | 10,705, to 33.2 s | 139 |
+| 8d2a23f | memory | 5401 | **10, 15**; cut short | 2.9 | 0 | 121 |
+| 98660e8 | recovery | 5383 | none | 3.3 | 3, to 2.7 s | 80 |
+| d107975 | memory | 5401 | **10, 15** | 2.1 | 0 | 71 |
+| d107975 | trust | 22081 | 17 by the checker's error | 5.5 | 0 | 42 |
+| aaaa769 | trust | 22081 | **15** | 5.4 | 0 | 62 |
+| e84aafc | changes | 6383 | **15**, and once more by the checker's error | 4.0 | 0 | 174 |
+| 7ed08b8 | lasting | 838 | none | 3.2 | 54, to 3.2 s | 191 |
+| **6cd69ac** | random | 15904 | none | 4.6 | 214, to 4.6 s | 134 |
+| **6cd69ac** | memory | 5401 | none | 1.6 | 0 | 120 |
+| **6cd69ac** | trust | 22081 | none | 6.6 | 0 | 37 |
+| **6cd69ac** | recovery | 5383 | none | 3.0 | 0 | 19 |
+
+### Failures seen in this check
+
+No run broke rules 1 to 8, so no money was lost or made, and no answer was wrong. Four failures were the system's. Each was mended,
+and a seed that had shown it then passed at 6cd69ac.
+
+1. **A leader that could not reach one shard stayed in place** (`recovery`, 5383). Payments waited for as long as the block lasted, up to 33 s, and 16 expired.
+   The guarantees named this exception at the time.
+2. **A shard's replica stopped on a flipped bit** (`memory`, 5401, both early runs), with "a staged output has left the set". At 6cd69ac two replicas met the same
+   condition, and mended themselves.
+3. **The status stayed critical after a replica's memory had been mended** (`memory`, 5401). It went on saying that states differed, later also of replicas that were never damaged.
+4. **The status was critical during routine hand-overs** of about 120 ms (`trust`, 22081, three times; `changes`, 6383, twice). Seed 6383 was not run again.
+
+Three failures were the checker's own. [The list of changed tests](changed-tests.md) has each correction, with a second reader's verdict.
+
+- Rule 15 took a status for one in calm, although two sites were being killed. The saved record was judged again.
+- Rule 17 wanted an honest caller to be served by the map's replicas, which that step keeps down.
+- The harness once gave the status a cluster file with part of a new group. No run since the correction has added a group.
+
+The targets list a command `kestrel version`, which does not exist at 6cd69ac.
+
+### Not checked at 6cd69ac
+
+- The plans `rehearsed` and `damage`, which were last run at 3e80709. The plans `moves`, `changes` and `lasting`, which were run only at the commits above.
+- The brief's rates and sizes. A burst here is 2,800 payments, which fills no window and overloads nothing. The late return followed 25 s of absence, so there was little to fetch.
+- Separate machines, lost packets, unsynced writes, wrong clocks, and hung or full disks.
+- Wrong memory in a coordinator, in two replicas of a group at once, or of a kind that makes a coin appear.
+- The map's signatures: no forged or damaged copy was offered to a node. Founding the map again.
+- Every moment of a move. The two sites were killed at three moments only, and the check cannot see whether one fell in the swap.
+- Overload, prices, dust, strangers and stolen credentials. The Go client, the wallet, the issuer's commands and the demo.
 
 ## The check at 5ab3a84
 
