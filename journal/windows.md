@@ -54,7 +54,7 @@ Fifteen 8-core machines held 800 million coins, on the `reference` network with 
 | `burst` | 100,000 | no eviction; p99 under 500 ms within 15 s | none, and longest wait 1.9 s (1cf17a7) | none; 2 s; longest wait 0.85 s |
 | `noisy` | 170,000 | no election, and no wait over 2 s | none, and 0.98 s (1cf17a7) | none, and 1.2 s |
 | `one-port` | 170,000 | no doubt of 10 s | 4.0 s (1cf17a7) | 2.5 s |
-| `outage` | 100,000 | doubt ends in 30 s, and the backlog in 90 s | 3.7 s and 23 s, with no eviction (38d22ab) | OUTAGE |
+| `outage` | 100,000 | doubt ends in 30 s, and the backlog in 90 s | 3.7 s and 23 s, with no eviction (38d22ab) | 3.1 s and 22 s, with no eviction, and no relapse in the 326 s that we watched |
 | `late-return` | 100,000 | the same | | **38.6 s** and 46 s, with no eviction, and no relapse in the 59 s that we watched |
 | `two-sites` | 170,000 | no wait over 2 s | 1.7 (1cf17a7), 1.4 (8f3920b), 1.8 (281aced) and 1.4 s (b6c75dc) | |
 | `cut-off` | 170,000 | the same | 1.6 (8f3920b) and 1.5 s (b6c75dc) | |
