@@ -68,3 +68,4 @@ A test marked † fails, and runs only with `-tags long,findings`. [The guarante
 24. The simulator has only stand-ins for the gateway and for the map's HTTP parts, and no TCP. It never changes validators. It has not been tried against
     ten fresh bugs planted by an outsider; at b6a3db1, 9 of 20 such bugs escaped the tests.
 25. The code names about 200 lengths of time, and our aim is 140. The transport and the sender of ranges still have pacers of their own.
+26. `.ci/run` takes well over its aim of 25 minutes. The tests of package `replica` alone take 23 minutes with the race detector, one after another. `kestrel version` does not exist.
