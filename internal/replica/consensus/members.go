@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"fmt"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -138,12 +137,11 @@ func (n *Node) UpdateMembers() {
 
 // applyChange reads only our own account of the change, and translates it again,
 // because the library panics at a change that makes no sense.
-func (n *Node) applyChange(data []byte) {
+func (n *Node) applyChange(data []byte) (known bool) {
 	var proposed pb.ConfChangeV2
 	var ch change
 	if proto.Unmarshal(data, &proposed) != nil || wire.Unmarshal(proposed.Context, ch.code) != nil {
-		// Skipping it would leave this replica counting votes among other members than its peers do.
-		panic(fmt.Sprintf("log entry %d is an unknown change of members: run the release that wrote it", n.applied.Index))
+		return false
 	}
 	if next, cc := ch.apply(n.members.Members); cc != nil {
 		n.members.Members, n.writer.commitDue = next, n.applied.Index
@@ -151,6 +149,7 @@ func (n *Node) applyChange(data []byte) {
 		n.drain()
 		n.Logger.Info("members changed", "voters", next.Voters.IDs(), "learners", next.Learners.IDs(), "swapping", next.Joint())
 	}
+	return true
 }
 
 // Settled reports whether this identity is a voter, the one that it replaced is gone,
