@@ -123,3 +123,4 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | the independent check's cluster files | listed every node that had joined | only whole groups | With seed 6383 `kestrel status` once refused a file that listed part of a new group. [The check's journal](independent-check.md) has that run and any later one. | As strict: no rule, limit or fault changed; the harness no longer hands the status a cluster file with part of a group, which no operator would have and which it rightly refused. |
 | `TestAPollsAnswerIsAPromise` | an entry is held up | and a heartbeat with it | A follower now ignores the entries of a leader whose heartbeats have stopped, so the test missed its planted bug. | Stricter than it had become, and as strict as at first: the held-up heartbeat lets the late entry reach b again, no assertion or limit changed, and its planted bug is caught again. |
 | the step `race` of `.ci/run` | each package has 30 minutes | 45 | Package `replica` takes 23 on an idle machine. | That is a limit on the whole run's length and not one that any test asserts; no test had failed and none is changed, so it is as strict, except that a hang is noticed 15 minutes later. |
+| `TestAnEntryOfAnUnknownKindStopsTheProcess`, `TestAnUnknownChangeOfMembersStopsTheProcess`, `TestAFollowerStopsAtAnUnknownChangeOfMembers` | something panics | the leader exits with that error, and no replica goes past the entry | `FuzzReceive` reached the panic. The second test had been passing on an unrelated panic. | Taken together at least as strict as before: both replica tests are stricter and fail when `env.Fail` is removed, and the consensus test now checks only the hand-off, with the stop covered by the repaired second test. |

@@ -10,7 +10,7 @@ say how rules 1 to 14 are judged.
 
 A third outsider listed the promises again, and added rules 15 to 17 and the [plans](../independent/README.md) `recovery`, `trust`
 and `memory`. Those three and `random` were each run once at 6cd69ac, on real processes on one shared 32-core machine, at 400 payments a second.
-**No guarantee was broken in those four runs. The brief's two seconds were missed under overlapping faults.** The other five plans were not run at this commit. The only later change to the product removed the placement `scattered`, which these runs did not use.
+**No guarantee was broken in those four runs. The brief's two seconds were missed under overlapping faults.** The other five plans were not run at this commit. Two changes to the product came later, in paths that these runs did not take: the placement `scattered` was removed, and an unknown log entry now ends a replica with an error and not a panic.
 
 | | promise | made in | verdict at 6cd69ac | evidence, over the four plans |
 |---|---|---|---|---|

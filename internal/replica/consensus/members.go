@@ -1,7 +1,6 @@
 package consensus
 
 import (
-
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
