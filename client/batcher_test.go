@@ -75,3 +75,20 @@ func TestSharedRequestEndsWithItsLastCaller(t *testing.T) {
 		}
 	})
 }
+
+// The second lot of callers come while the first lot's shared request is on its way.
+func TestNoQuestionJoinsARequestThatHasLeft(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var e echo
+		b := newBatcher(func(ctx context.Context, numbers []int) ([]int, error) {
+			answers, err := e.ask(ctx, numbers)
+			return append(slices.Clone(answers), 0, 0), err // so that a caller who reads too far is wrong, and does not panic
+		})
+		go askMany(t.Context(), b, 0, maxAlone+1)
+		time.Sleep(time.Second / 2)
+		began := time.Now()
+		if wrong := askMany(t.Context(), b, 100, 1); wrong > 0 || time.Since(began) < time.Second {
+			t.Errorf("%d wrong answers, after %v of the second that a request takes", wrong, time.Since(began))
+		}
+	})
+}

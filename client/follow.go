@@ -26,8 +26,8 @@ import (
 // give the same one. The client then uses those addresses, and refuses a validator that is not on the list.
 
 // followInterval is how often the client asks which validators there are. One that is
-// being removed runs on for ten seconds after it has left the list.
-const followInterval = 3 * time.Second
+// being removed runs on for ten seconds after it has left the list. A round may have to open its connections.
+const followInterval = connectTimeout
 
 // A listing is what some sites agree on: the list of validators, and the cluster's terms.
 type listing struct {
@@ -63,15 +63,16 @@ func (c *Client) followValidators() {
 	}
 }
 
-// learnValidators asks every site for the list, and returns what enough of them said, or nil. A client that has no list yet
-// makes do with two sites if no more agree, since it would otherwise trust a revoked validator for as long as two sites are lost.
+// learnValidators asks every site for the list, and returns what enough of them said, or nil. A majority of the
+// sites must answer. A client that has no list yet then makes do with two that agree, since the third may be a thief.
 func (c *Client) learnValidators(ctx context.Context) *api.InfoResponse {
-	needed, held := len(c.config.Sites)/2+1, c.roster.held()
-	agreed := c.mostAgreed(ctx, needed)
+	majority, held := len(c.config.Sites)/2+1, c.roster.held()
+	agreed, heard := c.mostAgreed(ctx, majority)
+	needed := majority
 	if held == nil {
-		needed = min(needed, 2)
+		needed = min(majority, 2)
 	}
-	if len(agreed.versions) < needed {
+	if heard < majority || len(agreed.versions) < needed {
 		return nil
 	}
 	if len(agreed.Validators) == 0 || held != nil && agreed.version() <= held.version() {
@@ -92,9 +93,9 @@ func (c *Client) learnValidators(ctx context.Context) *api.InfoResponse {
 	return agreed.InfoResponse
 }
 
-// mostAgreed returns the list that most sites give. It waits until enough have, or all have answered, or the time is up.
+// mostAgreed returns the list that most sites give, and how many sites answered. It waits until enough have, or all have answered, or the time is up.
 // If a list shows that a site has moved, it asks there too, so one address that works is enough to find the others.
-func (c *Client) mostAgreed(ctx context.Context, enough int) *listing {
+func (c *Client) mostAgreed(ctx context.Context, enough int) (best *listing, sitesHeard int) {
 	ctx, cancel := context.WithTimeout(ctx, followInterval)
 	defer cancel()
 	sites := c.validators()
@@ -122,7 +123,7 @@ func (c *Client) mostAgreed(ctx context.Context, enough int) *listing {
 		}
 		best = slices.MaxFunc(all, func(a, b *listing) int { return len(a.versions) - len(b.versions) })
 	}
-	return best
+	return best, len(heard)
 }
 
 // movedFrom returns one listed address for each site at which none of the validators in use is listed.

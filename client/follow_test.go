@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math"
 	"net/http/httptest"
@@ -20,17 +21,19 @@ import (
 	"kestrel.example/kestrel/money"
 )
 
-// A listingSite is a fakeSite that gives a list of validators, and counts the look-ups that reach it.
+// A listingSite is a fakeSite that gives a list of validators, and counts the questions that reach it.
 type listingSite struct {
 	fakeSite
 	entry   *api.ValidatorAddress
 	list    atomic.Pointer[api.InfoResponse]
 	lookups atomic.Int32
+	asked   atomic.Int32 // for the list
 }
 
 func (s *listingSite) Info(ctx context.Context, r *connect.Request[api.InfoRequest]) (*connect.Response[api.InfoResponse], error) {
 	response, err := s.fakeSite.Info(ctx, r)
 	list := s.list.Load()
+	s.asked.Add(1)
 	response.Msg.Address, response.Msg.Validators, response.Msg.MapVersion = s.entry.Address, list.Validators, list.MapVersion
 	response.Msg.KeyVersion = list.KeyVersion
 	return response, err
@@ -140,5 +143,30 @@ func TestOneAddressThatWorksIsEnoughToFindTheOthers(t *testing.T) {
 	sites[1].server.Close()
 	if asksThief(t, c, sites[0]) {
 		t.Error("the client asked the thief")
+	}
+}
+
+// The thief is the only site that answers, or it has one honest site beside it.
+func TestAClientDoesNotStartOnARevokedValidatorsWord(t *testing.T) {
+	for _, lost := range []int{3, 4} {
+		sites, config := startWithThief(t)
+		publish(sites, 2, sites[1:])
+		for _, site := range sites[len(sites)-lost:] {
+			site.server.Close()
+		}
+		if _, err := client.Dial(t.Context(), config); !errors.Is(err, client.ErrTooFewSites) {
+			t.Errorf("with %d sites lost, Dial returned %v", lost, err)
+		}
+	}
+}
+
+func TestTwoRevokedValidatorsThatAgreeDoNotStartAClient(t *testing.T) {
+	sites, config := startWithThief(t)
+	sites[1].list.Store(sites[0].list.Load())
+	for _, site := range sites[2:] {
+		site.server.Close()
+	}
+	if _, err := client.Dial(t.Context(), config); !errors.Is(err, client.ErrTooFewSites) {
+		t.Errorf("Dial returned %v", err)
 	}
 }

@@ -17,10 +17,11 @@ import (
 
 	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/api/apiconnect"
+	"kestrel.example/kestrel/internal/timing"
 )
 
 // connectTimeout bounds each step of opening a connection, and the wait for a ping.
-const connectTimeout = 3 * time.Second
+const connectTimeout = timing.GiveUp
 
 // LoadTLS reads a credential, which is a certificate and its key in one PEM
 // file, and the certificate of the cluster's authority.

@@ -11,6 +11,11 @@ groups:
       # As in `kestrel status`, one that is filling is no site to spare: it is no copy of the old outcomes.
       - record: group:kestrel_sites_to_spare:sum
         expr: (sum by (group) (kestrel_ready{role!="validator"}) or group:kestrel_voters:sum) - 3
+      # Each is the room that is left, over the growth of the last six hours. There is no value while nothing grows.
+      - record: node:kestrel_disk_days_left:ratio
+        expr: kestrel_disk_free_bytes / (-deriv(kestrel_disk_free_bytes[6h]) > 0) / 86400
+      - record: node:kestrel_shard_days_left:ratio
+        expr: ((kestrel_shard_limit_bytes > 0) - kestrel_shard_set_bytes) / (deriv(kestrel_shard_set_bytes[6h]) > 0) / 86400
       - record: cluster:kestrel_answers:rate30s
         expr: sum by (answer) (rate(kestrel_answers_total[30s]))
 
@@ -93,3 +98,30 @@ groups:
         for: 2m
         labels: {severity: ticket}
         annotations: {summary: "The clock of {{ $labels.group }}-{{ $labels.site }} is over 10 s out."}
+      # A peer that is down has an alert of its own.
+      - alert: KestrelLinkDown
+        expr: |
+          count by (site, peer) (
+            kestrel_link_up == 0 and on (group, peer) label_replace(kestrel_ready == 1, "peer", "$1", "site", "(.*)"))
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "Replicas at site {{ $labels.site }} cannot talk to site {{ $labels.peer }}."}
+      - alert: KestrelSlowDisk
+        expr: rate(kestrel_fsync_seconds_total[5m]) / rate(kestrel_fsyncs_total[5m]) > 0.05
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "An fsync of {{ $labels.group }}-{{ $labels.site }} takes over 50 ms on average."}
+      - alert: KestrelDiskFilling
+        expr: node:kestrel_disk_days_left:ratio < 14
+        for: 1h
+        labels: {severity: ticket}
+        annotations: {summary: "The disk of {{ $labels.group }}-{{ $labels.site }} will be full within 14 days."}
+      - alert: KestrelShardFilling
+        expr: min by (group) (node:kestrel_shard_days_left:ratio) < 14
+        for: 1h
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.group }} will be full within 14 days."}
+      - alert: KestrelCertificateExpiring
+        expr: kestrel_certificate_expiry_seconds - time() < 30 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "The certificate of {{ $labels.group }}-{{ $labels.site }} expires within 30 days."}

@@ -226,3 +226,54 @@ tests:
         exp_alerts:
           - exp_labels: {role: shard, group: shard-0, site: e, severity: ticket}
             exp_annotations: {summary: "The clock of shard-0-e is over 10 s out."}
+
+  - name: a link fails, and a peer that is down is no link's fault
+    interval: 10s
+    input_series:
+      - {series: 'kestrel_link_up{group="shard-0", site="a", peer="b"}', values: '1x5 0x20'}
+      - {series: 'kestrel_link_up{group="shard-0", site="a", peer="c"}', values: '0x25'}
+      - {series: 'kestrel_ready{group="shard-0", site="b"}', values: '1x25'}
+    alert_rule_test:
+      - {alertname: KestrelLinkDown, eval_time: 90s, exp_alerts: []}
+      - alertname: KestrelLinkDown
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {site: a, peer: b, severity: ticket}
+            exp_annotations: {summary: "Replicas at site a cannot talk to site b."}
+
+  - name: one site's disk is slow, fills quickly and has an old certificate, and another's does not
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_fsyncs_total{group="shard-0", site="a"}', values: '0+100x90'}
+      - {series: 'kestrel_fsyncs_total{group="shard-0", site="b"}', values: '0+100x90'}
+      - {series: 'kestrel_fsync_seconds_total{group="shard-0", site="a"}', values: '0+6x90'}
+      - {series: 'kestrel_fsync_seconds_total{group="shard-0", site="b"}', values: '0+4x90'}
+      - {series: 'kestrel_disk_free_bytes{group="shard-0", site="a"}', values: '15000-1x90'}
+      - {series: 'kestrel_disk_free_bytes{group="shard-0", site="b"}', values: '25000-1x90'}
+      - {series: 'kestrel_shard_set_bytes{group="shard-0", site="a"}', values: '0+1x90'}
+      - {series: 'kestrel_shard_limit_bytes{group="shard-0", site="a"}', values: '15000x90'}
+      - {series: 'kestrel_shard_set_bytes{group="shard-1", site="a"}', values: '0+1x90'}
+      - {series: 'kestrel_shard_limit_bytes{group="shard-1", site="a"}', values: '0x90'}
+      - {series: 'kestrel_certificate_expiry_seconds{group="shard-0", site="a"}', values: '2000000x90'}
+      - {series: 'kestrel_certificate_expiry_seconds{group="shard-0", site="b"}', values: '3000000x90'}
+    alert_rule_test:
+      - alertname: KestrelSlowDisk
+        eval_time: 80m
+        exp_alerts:
+          - exp_labels: {group: shard-0, site: a, severity: ticket}
+            exp_annotations: {summary: "An fsync of shard-0-a takes over 50 ms on average."}
+      - alertname: KestrelDiskFilling
+        eval_time: 80m
+        exp_alerts:
+          - exp_labels: {group: shard-0, site: a, severity: ticket}
+            exp_annotations: {summary: "The disk of shard-0-a will be full within 14 days."}
+      - alertname: KestrelShardFilling
+        eval_time: 80m
+        exp_alerts:
+          - exp_labels: {group: shard-0, severity: ticket}
+            exp_annotations: {summary: "shard-0 will be full within 14 days."}
+      - alertname: KestrelCertificateExpiring
+        eval_time: 80m
+        exp_alerts:
+          - exp_labels: {group: shard-0, site: a, severity: ticket}
+            exp_annotations: {summary: "The certificate of shard-0-a expires within 30 days."}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -15,6 +16,9 @@ import (
 
 // revocationLimit is twice the "about a second" within which a revocation takes effect at all five sites.
 const revocationLimit = 2 * time.Second
+
+// revokedCode is the exit code of a node that has been revoked.
+const revokedCode = 3
 
 // A holder has a credential of its own, and keeps its connections open.
 type holder struct {
@@ -133,8 +137,34 @@ func (s *injector) moveWithTwoSitesLost(role string) func() error {
 	}
 }
 
-// revokeReplica revokes a shard's leader and leaves it running. Two other replicas are then killed. If the peer ports
-// refuse it, the shard has no majority, and promise 8 wants no audit to finish. A move then brings it back.
+// endedAsRevoked judges the exit of a revoked node, in place of the 0 that a move wants of the node that it replaces.
+func (p *process) endedAsRevoked() (asDocumented bool, how string) {
+	p.killed.Store(true)
+	select {
+	case <-p.ended:
+		var exit *exec.ExitError
+		return errors.As(p.err, &exit) && exit.ExitCode() == revokedCode, fmt.Sprint("had ended with ", p.err)
+	default:
+		return false, "still ran"
+	}
+}
+
+// keepRestarting starts a member again whenever it stops, and leaves it down once ctx ends.
+func (l *local) keepRestarting(ctx context.Context, m *member) {
+	for l.kill([]*member{m}); ctx.Err() == nil; l.kill([]*member{m}) {
+		l.start([]*member{m})
+		p := m.process.Load()
+		p.killed.Store(true) // it is expected to stop
+		select {
+		case <-p.ended:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// revokeReplica revokes a shard's leader, which must stop by itself. It is then started again and again, while two other
+// replicas are dead. If the peer ports refuse it, the shard has no majority, and promise 8 wants no audit to finish.
+// A move then brings it back.
 func (s *injector) revokeReplica() error {
 	order := s.ranked()
 	shards := s.cluster.of("shard-", order[:1])
@@ -145,19 +175,27 @@ func (s *injector) revokeReplica() error {
 		return err
 	}
 	s.endure(majorityKept, "%s revoked", revoked.name)
+	asDocumented, how := revoked.process.Load().endedAsRevoked()
+	s.cluster.record.probed(asDocumented, "the revoked %s %s", revoked.name, how)
+	ctx, stop := context.WithCancel(s.ctx)
+	var restarting sync.WaitGroup
+	restarting.Go(func() { s.cluster.keepRestarting(ctx, revoked) })
 	_ = s.crash(s.cluster.of(revoked.group+"-", order[1:3]), oneGroupLost, "%s revoked, and its peers at %s killed", revoked.name, order[1:3])
-	s.cluster.kill([]*member{revoked})
+	stop()
+	restarting.Wait()
 	sleep(s.ctx, s.hold)
 	return s.runJob(change{args: s.operator.moveArgs(revoked), leaving: []*member{revoked}, faults: func() {}})
 }
 
-func (l *ledger) revocationsHold(v *verdict) {
-	for _, p := range l.Probes {
+func (l *ledger) revocationsHold(v *verdict) { v.weigh(l.Probes) }
+
+func (v *verdict) weigh(probes []Probe) {
+	for _, p := range probes {
 		if p.Held {
 			v.note("%s", p.What)
 		} else {
 			v.violate("%s", p.What)
 		}
 	}
-	v.need(len(l.Probes), "probes")
+	v.need(len(probes), "probes")
 }

@@ -16,17 +16,17 @@ and numbered their *findings*. The design listed mistakes to avoid, and those ar
 | about | current | replaced in part or in whole |
 |---|---|---|
 | money | [a payment's bytes](payment-bytes.md), [the coin hash](coin-hash.md), [minting with keys held apart](issuer-orders.md), [stolen credentials](stolen-credentials.md) | |
-| the wallet | [a wallet that does not trust its files](wallet-seals.md) | [a wallet for a merchant](wallet.md) |
-| settling a payment | [the commit protocol](commit-protocol.md), [one round of consensus or two](rounds.md), [an Admit without hashes](hashless-admit.md), [two witnesses](two-witnesses.md), [the size of batches](batch-interval.md), [payments that want the same coin](rivals.md) | [followers that answer](followers-answer.md) |
+| the wallet | [the wallet](wallet.md) | |
+| settling a payment | [the commit protocol](commit-protocol.md), [one round of consensus or two](rounds.md), [an Admit without hashes](hashless-admit.md), [trusting no one replica's memory](two-witnesses.md), [the size of batches](batch-interval.md), [payments that want the same coin](rivals.md) | [followers that answer](followers-answer.md) |
 | load | [windows in front of the logs](windows.md), [verifying signatures](verification-and-shedding.md), [refusing work](overload.md) | |
-| callers | [bounds on every caller](doors.md), [a provider's own link](own-link.md) | [what callers pay for](costs.md), [the client's retries and routing](client-retries.md) |
-| leaders | [who leads](who-leads.md) | [the earlier rules](earlier-leader-rules.md), [where leaders sit](leader-placement.md) |
-| replication | [restarts](restart-rules.md), [keeping a verdict](lasting-verdicts.md), [choosing a source](choosing-a-source.md), [voting before old outcomes are fetched](late-archive.md), [connections](connections.md), [one style of encoding](encoding.md) | [fetching a checkpoint](checkpoint-transfer.md), [damage and wrong states](damage.md) |
+| callers | [what callers may cost](doors.md), [the client's retries and routing](client-retries.md), [test payments, and whose word counts](test-payments.md) | |
+| leaders | [who leads](who-leads.md) | [the earlier rules](earlier-leader-rules.md) |
+| replication | [restarts](restart-rules.md), [damage and wrong states](damage.md), [fetching from a peer](choosing-a-source.md), [a log that waits for nothing](log-without-state.md), [voting before old outcomes are fetched](late-archive.md), [connections](connections.md), [one style of encoding](encoding.md) | |
 | memory and disk | [the coin table](table-layout.md), [saving that table](checkpoint-scheme.md), [stalls on one disk](disk-stalls.md), [sealed outcomes](sealed-outcomes.md), [a shard near its limit](memory-limit.md) | [the log](log-format.md) |
-| changing the cluster | [commands and signed copies of the map](signed-map.md), [releasing a range last](release-last.md), [moving a replica](moving-a-replica.md) | [the cluster's files](cluster-files.md), [the map and its jobs](cluster-map.md), [moving ranges and adding coordinators](moving-ranges.md) |
+| changing the cluster | [the cluster's files and its map](cluster-map.md), [moving ranges](moving-ranges.md), [moving a replica](moving-a-replica.md) | |
 | speed | [CPU](cpu.md), [slow audits](audits.md) | |
-| measuring | [the load generator](load-generator.md), [real packets on one machine](delay-line.md) | [faults on one machine](local-faults.md) |
-| testing | [the simulator](simulator.md), [overload in it](simulated-overload.md), [its narrow faults and bad memory](simulated-faults.md), [one workload for all tests](one-workload.md), [checking a history](checking-histories.md), [planted bugs](planted-bugs.md), [quick tests and CI](ci.md) | |
+| measuring | [the load generator](load-generator.md), [making faults on one machine](local-faults.md) | |
+| testing | [the simulator](simulator.md), [one workload for all tests](one-workload.md), [checking a history](checking-histories.md), [planted bugs](planted-bugs.md), [quick tests and CI](ci.md), [an attack on single machines](second-attack.md) | |
 | the code | [the layout of the tree, its words and its size](tree.md) | |
 
 ## Checks
@@ -42,3 +42,4 @@ and numbered their *findings*. The design listed mistakes to avoid, and those ar
 - [Every run of the first version](runs/first-version-runs.md), up to d15d0f1.
 - [Real processes under faults](runs/chaos.md), [rare slow seconds](runs/bad-seconds.md) and [large clusters](runs/scale.md), in the first version.
 - [Faults at the peak, on separate machines](runs/faults-at-the-peak.md), at about 6141929.
+- [Faults, recovery and growth on separate machines](runs/separate-machines.md), from f4573d5 on.

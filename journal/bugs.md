@@ -257,6 +257,11 @@ audits and moves only added tests, and the benchmark's choice of threads leaves 
 | A thin source of a checkpoint or of log was never left. The tests' bad sources were silent or lossy, and never merely slow. | outside trials, finding 40; `TestACheckpointThatTheGroupNeedsIsNotFetchedOverAThinLink` | replica: choose a source by its measured speed, and pull at the speed of the link |
 | A restarted follower's first pull, which is not paced, was charged to its pace, and could stop its catching up for 25 s. No test had it miss more than a few kilobytes. | `TestLogIsNotPulledOverAThinLink` | source: turn to a better source at once if nothing is lost by it |
 | After an outage, a client on a thin link took every validator for slow, and its resends kept the link full for good. The client's tests had no link with a limit, and payments of one byte. | outside trials, finding 38; `TestTrap42ThinUplinkRecoversFromAnOutage` | sender: bound what is on the provider's link, and take every resend from one budget |
+| With scarce cores, an overload [cut the throughput to two fifths](windows.md#a-delay-that-is-not-ours): windows took everyone's wait for a core for their own queue, and clients moved payments between full validators. Simulated nodes share no cores. | a benchmark; `TestADelayThatTheFollowersShareIsNotTakenForAQueue`, `TestPaymentsStayAtTheSlowestValidatorWhileMostHaveQueues` | window: take no delay that the followers share for a queue |
+| A validator that returned after more than four seconds got all its site's payments at once, since its probation had passed while it was away. The test reopened its stream at once. | separate machines; `TestTheProbationOfAValidatorThatWasAwayBeginsWhenItReturns` | sender: move nothing between full validators, and drain a small backlog sooner |
+| In a long backlog of two coordinators on one link, dips ended before the queue had gone. The least round trip crept from 42 to 83 ms, and some such bursts cost an eviction. The model's queues were short enough for any dip. | the simulator, `--fault recovery --seed 7175` before 48cec83; `TestADipEmptiesALongQueue` | window: empty a queue twice as fast in a dip |
+| A follower whose processor was 70% full never caught up, since it was idle while each pull made its round trip. The tests of catching up gave it a free processor. | the simulator, `--fault recovery --seed 7027` at 44ce921; `TestAFollowerWithLittleToSpareCatchesUp` | consensus: let every follower ask for more while an answer arrives |
+| Validators repeated payments that were waiting for a coordinator's processor, and the copies then took half of its time. Only its queue counted as a backlog. | the simulator, `--fault burst --load 0.8 --seed 24` at 16794fb; `TestALineThatDoesNotEmptyIsABacklog` | coordinator: tell validators of payments that wait for the processor |
 | Any credential could fill a validator's memory with bodies that no handler read. Only the provider's own calls had a deadline, and only those paths were attacked. | outside trials, finding 32; `TestUnreadBodiesAreBoundedForEveryCaller` | gateway: bound every call, admit by ticket, and ration added coins whatever their value |
 | Small coins made among large ones were not rationed, and each copy of a payment was charged again. The tests made coins of one value, and sent each payment once. | outside trials, finding 32; `TestDustAmongLargeCoinsIsRationedToo` | the same |
 | A flood kept a provider at the same address from connecting. We had eased the test that showed it, believing that the two could not be told apart. | outside trials, finding 32; `TestAbusiveProviderDoesNotShutOutItsNeighbour` | the same |
@@ -279,6 +284,34 @@ audits and moves only added tests, and the benchmark's choice of threads leaves 
 | A lasting backlog of under 1,000 payments could send less than one earned resend in a tick, and so sent none. At production's least rate of resends it was gone within a second anyway, so no test saw it. | the simulator, with that rate shrunk | sender: let a small backlog send what it has earned |
 | One flipped bit at the leader of a move's destination made it take itself for the source and call the move off. Its sound followers obeyed and dropped the copy, and a range had no owner. No test flipped a bit in the state of a move. | review; `TestNoFlippedBitInAMoveLosesARange` | shard: obey a shard's own order only at the source of a move |
 | A shard sent a move's chunks by the detour that an earlier move in the other direction had left. If that site had failed, every move was called off. No story moved ranges both ways across a failure. | the simulator at f01562a, seeds 100129 and 102001 | server: send a move's chunks by no detour |
+| Large trials and samples took up to 70% of a simulated processor after a change of leader, so that a loaded cluster never recovered. No test with scarce processors was run in CI. | `TestTheClusterRecoversFromEachNamedFault` | leadership: send large trials and samples only when they decide something, and slow a lead that goes round |
+| Nothing replaced a shard's leader that got no orders, or a third leader in a row whose results found no witness. Such faults lasted only when they were named. | the simulator, with lasting narrow faults | leadership: let a coordinator ask a leader that is not delivering to make way |
+| Two flipped bits in one stored outcome made a replica call a rejected payment confirmed. The story flipped one bit at a time, and the simulator hits both about once in 15,000 seeds. | the simulator, seeds 109976 at 6cd69ac and 1000267 at f4573d5 | outcome: keep confirmed and rejected tags in separate tables |
+| A shard's follower lost one input of a payment, was elected, and called the other input unspent. The stories of lost coins never changed the leader before a look-up. | the simulator at f4573d5, seed 1002108 | the same |
+| A table stopped the process when damage had made two records the same and its index was built again. No test made such a pair. | review | the same |
+| An audit did not balance, since a replica with a flipped coin served its view. Its wrong vote was in the marker's own entry, or it had not taken over a moved range. The story had the vote in an earlier entry, and no move. | the simulator at f4573d5, seeds 1098766 and 1049243 | shard: serve a view only once its marker is borne out |
+| The status said HEALTHY while an idle cluster had a blocked path, and a client that had no list trusted a revoked validator. The tests of both sent payments first, or left three sites up. | reading | status: send test payments |
+| One map leader's false reports could remove a shard that held coins, or take a group's majority. The tests forged versions and commands, and never the facts in them. | review | map: a signer asks a group itself |
+| Validators stayed with a leader whose probes got through and whose answers did not. No test lost one kind of frame for good. | the simulator, seeds 2004403 and 2006136 at 97d0763 | route: go round a leader that answers only probes |
+| Retries kept going to two isolated validators, whose lag was capped below that of the three with long queues, and only probes could clear a failure. The tests' sound validators were quick. | the simulator, seed 2006572 at 97d0763 | the same commit |
+| A drain waited for ever on an outvoted replica that two lost sites kept from being repaired. No test had all three at once. | the simulator, seed 1026691 at f4573d5 | map: an outvoted replica does not hold up a drain |
+| One flipped bit in a coordinator leader's working state could make money, and others stopped payments or a drain, even after a change of leader. The tests flipped only values that we had picked by hand. | `TestNoFlippedBitInTheWorkingStateChangesAnOutcomeOrStopsWork` | coordinator, shard: guard the working state against flipped bits |
+| A shard looped for ever if its count of held shares had a flipped bit. No test flipped that count. | review | the same |
+| A coordinator asked another for the table of owners by the detour that the other's last request had left. That site had failed, so a change never finished. The same bug had been mended for chunks alone. | the simulator at f4573d5, seeds 1006354, 1083040, 1097527 and 1099489 | server: send no request by a detour |
+| An audit or a move waited for ever for a shard's leader that got no orders. Only missing votes counted against a leader, and the tests of blocked ports all had payments under way. | the simulator, seeds 5009160 at c7a9cb3, and 7021679 and 7071894 at 44ce921 | leadership: let whoever waits in vain for a group blame its leader |
+| A large payment or look-up waited for ever at a leader that got only small frames. Validators blamed nobody, and the tests of black holes also lost the padded heartbeats. | the simulator, seed 7001602 at 44ce921 | the same |
+| A move never ended if the destination's leader lost large chunks, or if its ranges were empty and the direct way was blocked. The stories moved few coins, and never none. | the simulator, seeds 7110044, 7090403 and 7050671 at 44ce921 | the same |
+| A coordinator's leader that could not reach a drained shard kept its open batches for ever, since followers tried only shards that own ranges. No test blocked a drained shard. | the simulator, seed 7070771 at 44ce921 | the same |
+| Restarted followers did not poll beside a stuck leader that did not hear them, and it led for 7.5 s. In the test of that rule the leader heard everyone. | the simulator, seed 7030405 at 44ce921 | the same |
+| The leads of a coordinator and a shard went round together for 8 s and more, because a trial was made of probes, which a fault can spare. The story of a shard without orders asked only for 10 s. | the simulator, in a build that always leaves two sites faulty | leadership: try a shard with real orders, and spend fewer turns on faulty sites |
+| Payments waited 10 to 12 s at a leader whose own answers were lost, since some came by way of followers. The story of that fault ended with the first answer. | the simulator, seeds 7012462 and 7110429 at 44ce921 | the same |
+| One late validator made a coordinator change its leader for ever, so that no move ended. No story had a faulty validator beside a move. | the simulator, seed 10301618 at f32cb34 | the same |
+| On uniformly slow links every shard counted as silent, and leaders kept changing. The test of slow links had one group. | review | the same |
+| Patience kept a leader for 4 s after it had stopped reading heartbeats. In the test of patience, the leader's echoes stayed fresh. | the simulator, in the same build | leadership: excuse no leader that has stopped hearing us |
+| A restarted replica that the majority needed did not poll while stuck leaders kept handing over, or voted for itself in election after election. The tests of polls had one stuck leader, and one candidate. | the simulator, in the same build | rejoin: poll beside leaders that take turns, and stand apart from them |
+| A coordinator's lead went back to a faulty site every other turn for 16 s, because only that site reached the shard that was led there. The test of that rule had one hand-over. | the simulator, seed 12703136 just after e6642d5 | leadership: do not go back to a site that has just failed |
+| A stuck leader named a successor that got no entries, was not held to have failed, and won three elections. The tests of that hand-over ended with it. | the simulator, seed 12902675 just after e6642d5 | the same |
+| Two needed replicas pulled for 14 s from a peer whose large frames were lost, since the small end of each answer arrived. The tests lost whole answers. | the simulator, seed 12201873 just after e6642d5 | the same |
 
 ### A test that raced with a drain
 
@@ -287,3 +320,31 @@ it paused the coordinator only after seeing a range move, and a drain of so few 
 command that begins the drain takes about as long to exit. Our first repair killed a majority of the map after that command, which only
 narrowed the race, and failed in one of six runs. Now the coordinator is paused before the drain begins, and resumed only once the map has no
 leader. The assertions and the time limit are unchanged.
+| A group stopped for good when only the two hosts of a moving replica held its newest log. The tests of moves lost two sites, but never left the other two far behind. | the simulator, seed 107056 at 6cd69ac | replica: keep the log going without a state machine or a leader |
+| A restarted replica that could reach every peer but the leader never recovered. The tests of cut links had a site that reached all others, to which the leader handed over. | the simulator, seeds 102209 and 102708 at 6cd69ac | the same |
+| A right state was tied for good with one that it had outvoted, once its ally was wiped. No test lost a replica between a verdict and the repair. | the simulator, seed 107541 at 6cd69ac | replica: end ties by going back to a confirmed checkpoint |
+| Three sites were up with one witness between them, because a damaged replica had made its source give up a confirmed checkpoint. The test of that rule had two undamaged peers beside the damaged one. | the simulator, seed 1098491 at f4573d5 | replica: keep confirmed checkpoints, pass on a silent leader's entries, and choose sources in one place |
+| No leader was elected while a replica that could not lead held a silent leader's last entries. In the tests, all followers agreed on whether the leader had stepped down. | the simulator, seed 1095633 at f4573d5 | the same |
+| A move was called off after its new host had the vote, because that host had missed one poll. The test took one missing report for a lost host. | the simulator, seed 1097559 at f4573d5 | the same |
+| The new host of a moving replica gave up its identity after a passing read error, and a replica that lacked file descriptors ignored SIGTERM. No test combined those. | reading the code | the same |
+| A move never ended while its source's leader could not reach the destination's port. Requests between groups tried each site, but always left from the leader's. The tests blocked only coordinators' ports. | the simulator, with narrow faults that last | shard: send requests between groups by a second way |
+| Coins stayed locked for 13 s at a shard's leader that got small Prepares and no large Resolves. Only missing votes counted against a leader. | the same | the same |
+| A flipped bit in a leader's table of owners made it log a batch for a shard that does not exist, which no successor could finish. We had taken every wrong guess at an owner to be harmless. | `TestNoFlippedBitInTheWorkingStateChangesAnOutcomeOrStopsWork` | coordinator: guard the guesses at the owners |
+| A flipped bit in a follower's lock freed a staged coin, and one in its view unbalanced an audit. No test flipped either. | reading; the same story | hot: give each key a parity bit, so that a flip frees no lock |
+| A replica that the majority needed kept a source whose link was so thin that its heartbeats came too late, because pieces still trickled in. In the tests of thin links, the source stayed in touch. | the simulator, seed 309 at 80376ef | directory: judge the speed of a source that is out of touch |
+| `kestrel status` said CRITICAL while validators were being removed, because they stopped in the middle of their test payments. No test asked for the status just then. | the independent check, plan `moves`, seed 11223 | admin: survey again when a test payment has failed |
+| `kestrel status` said CRITICAL while two sites were cut off and payments settled through the other three. Its tests had no site that was cut off and yet answered. | the independent check, plan `rehearsed`, seed 53755 | health: take sites that are cut off for lost |
+| An idle group never gave a damaged replica a checkpoint. Each peer held an older save that awaited a check, and only that save's own urgency could ask for one. In the scripted cases, commands kept checks coming. | the simulator, seed 7050908 at 44ce921 | directory: ask for a check when the next save waits behind a held one |
+| A flipped bit in the set of sites that wait for a shard's votes spoiled every repeat of the order, so its payments stayed in doubt. The story of flips seldom loses the first copy of that very order. | the simulator, seed 7010796 at 44ce921 | coordinator: guard the sites that wait for a participant's votes |
+| One caller could make a validator hold gigabytes: small calls took over the buffers of large ones, idle streams kept theirs, and headers were not counted. The tests counted what callers sent, and not what the library kept. | [a second attack](second-attack.md#a-callers-memory) | gateway: give each call buffers of its own, and count them |
+| A group without a leader never elected one, because offers of a large entry filled its links. Each was repeated for every heartbeat. Until the simulator had long logs, its entries were small. | the simulator, seeds 9800602, 9801538, 10001318 and 10201101 at f32cb34 | consensus: repeat a large offer later than a small one |
+| One false report let the map remove an empty shard that a move still named, and no range ever moved again. The earlier fault falsified a report only while the shard owned ranges. | the simulator, seeds 9800838 and 9902167 at f32cb34 | coordinator: end a move whose shard has been removed |
+| Change that was spent at once reached its shard before the Resolve that frees it, so up to one payment in twenty was retried and the p99 doubled. The simulated benchmarks spent no change. | [runs on separate machines](runs/scale.md#change-that-is-spent-at-once) | coordinator, shard: let change that is spent at once find its coin free |
+| A coordinator's report whose count of what was left read as zero ended a drain. The shard was empty, but was removed while ranges were still bound for it, and the coordinator never reached its goal. No coin was lost. | the simulator, seed 4076235940 at 0677c2a | clustermap: end a job only on the digest of its goal |
+| A client probed with a late payment only once. After an outage its last payment could thus wait three seconds at a cut-off validator, and then at a second. That explained 18 of the 40 longest doubts of a sweep. With the mend switched on at the healing, 4 of 31 such seeds took over 7 s, against 9 with only their random choices disturbed. | the simulator's longest doubts | sender: probe again with a payment that is still late |
+| A replica that the group needed forgot its source's silence in each election, and chose the same source six times. Payments waited 11.3 s. | the simulator, beside a site that lost one lane | directory: leave a silent source, and a leader that cannot fetch a file |
+| A leader that could not fetch a damaged file of old outcomes stayed for over 30 s, and could not answer for those payments. It counted as unfit only after four rounds of asking, each twice as long as the last. | the simulator, beside a site that lost the frames of files | the same |
+| A coordinator's leader whose answers were lost stayed until an audit had ended, since its replies to the auditors passed for answers. The stories asked for one thing at a time. | the simulator, four seeds of 8.5 to 11.4 s | dispatch: let no audit hide that a leader's answers are lost |
+| A coordinator's leader that woke from a stop called a shard silent before it had read the votes that were waiting, and so made way under noise. Ten runs of `noisy` had 11 such verdicts, and now have none. | the simulator, seeds 12602149 and 13103349 | roles: judge no shard straight after a stall of our own |
+| Orders that waited for other coordinators' were dropped when the shard's leader handed over. If their coordinator handed over too, its payments needed a retry, and took 342 ms where they now take 213. | `TestPlannedHandOverDelaysNoPaymentByMuch` | shard: log the orders that wait for company before a hand-over |
+| With the leader's own tally gone, a hand-over of the shards cost the leading site's providers 277 ms, where the test allows 250. That test is a long one, and had not been run before the merge. | `TestPlannedHandOverDelaysNoPaymentByMuch` | coordinator: let a leader answer from its own site's votes just after a change of leader |

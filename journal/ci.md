@@ -30,3 +30,79 @@ listed in a file, and skipped. All of them have passed since, and the list is go
 
 **Result.** With an empty build cache, on two cores that other programs were also using, `go test ./...` took 304 s. After four more
 tests had moved it took 319 s, on a much busier machine. No test process had over 1 GB. It has not been timed on two idle cores.
+
+## A process for each simulated test
+
+At f4573d5 `.ci/run` took 38 minutes on 32 cores. The tests of package `replica` ran one after another under the race detector for 23 of them, and
+the planted bugs waited behind those. The simulated long tests took 1,650 s of the 4,100 s that the step `long` shared among its six processes.
+
+| option | verdict |
+|---|---|
+| `t.Parallel` in each test | Tests of `replica` and `story` share global variables, and a new test could forget it. |
+| More long tests at once | Those that start real clusters would compete for cores, and judge waits by the clock. |
+| **A step of its own for the four packages with a simulated clock, with a process for each test, at the lowest priority** | Taken. No test changes, and a busy machine cannot fail these. |
+
+Each package's test program is now built once, and not linked again for each test. `TestFullDiskLosesNoCoin` had always been skipped, and
+now runs in the step `privileged`.
+
+At 1f4d9f1, with an empty build cache and two busy cores, `go test ./...` took 363 s, and 616 s of processor time. So 23 tests of 2 to 18 s moved to files
+named `*_slow_test.go`. Their tag is `long || tooling`, so CI runs each with the race detector and without, as it did before.
+
+At 0be54b2 the step `simulated` ran beside `long`, on a machine where other work took a quarter of the cores too, and the load reached 500. `TestProvidersAreChangedWhileTwoSitesAreOut`
+and `TestTheClusterRecoversByItself` failed, with waits of up to 79 s. Their clusters were settling under a hundred payments a second, so we infer that they were starved. Neither test was changed.
+`simulated` now starts when `long` and `chaos` have ended, and `long` runs four tests at once in place of six, which makes the whole run longer.
+
+## Idle cores for the simulated tests
+
+At 44ce921 `.ci/run` took 36 minutes on a machine that others were using, since `simulated` waited for `long`. It had been put there because it starved the real clusters
+even at the lowest niceness. Each thread at that niceness still has a weight of 15, against 1,024 for a node's, and there were hundreds of them.
+
+- The steps that read no real clock now run in Linux's idle class, where a thread has a weight of 3 and gives up its core at once. `simulated` starts at the beginning.
+- `planted` and `fuzz` keep their niceness, since some of their tests have real deadlines.
+- The longest of the long tests, and the planted bugs that need the simulator, begin first. Five long tests run at once in place of four.
+
+| when these ended, in seconds | 44ce921, at a load of 60 to 190 | 0677c2a, at a load of 100 to 280 |
+|---|---|---|
+| `long` and `chaos` | 937 | 788 |
+| `planted` | 1,464 | 1,049 |
+| `simulated` | 1,583 | 1,310 |
+
+`timed` and `stalls` then take about 600 s. In the second run no test on real clusters failed, and other work took most of the idle cores. Neither run is a time for a quiet machine,
+and both failed: the first on three planted bugs that had escaped their tests, and the second on a fresh seed, a fuzz input and [a run of `noisy`](open-defects.md#payments-can-stall).
+
+The second run took 32 minutes in all. The load rose above 400 during its last two steps, and both failed. One timed test [was wrong](changed-tests.md).
+Eight of the nine tests of `stalls` failed, and all nine passed at 46dc7c3, three at a time, at a load of 30 to 57. We infer that they were starved.
+
+## The quick tests, again
+
+These are runs of `go test ./...` with an empty build cache, held to two cores that other programs were also using. All passed. In those that were watched, all the processes together had under 1.3 GB.
+
+| commit | the machine's load | seconds | processor time, s |
+|---|---|---|---|
+| 15e70da | 35 to 140 | 297 | 430 |
+| 2767393, with 26 more tests moved to CI | up to 650 | 330 | 394 |
+| 7d78b9a | 30 to over 100 | 373 | 463 |
+| 1764637, with eight more moved | 40 to 100 | 211 | 338 |
+
+## Why `faults` is not yet a part of CI
+
+At 8bf9465 we ran it at CI's 8,000 payments a second, on a machine with a load of 60 to 120. Eight of the nine faults passed in each of their one to four runs, with longest waits of 0.7 to 1.6 s.
+`thin` took 1,740, 1,846, 1,990, 2,051, 2,167, 2,181 and 2,188 ms. The probe saw the machine stall in only one of those, for 48 ms, though the load rose above 300 around the time of three of the misses.
+The simulator misses it too: with `--whole`, 7 of 32 seeds took over two seconds, and the worst 2.7 s. At 7d78b9a four more runs on real processes took 1,677, 2,024, 2,112 and 2,387 ms. So the miss is the system's, and the step would fail about every other run.
+
+In the simulator the time goes as follows. The followers evict the thin leaders after 0.8 to 1.0 s, and successors lead 0.2 s later. Until then a thin coordinator goes on committing its Admits, which are small,
+while its Prepares wait. Its successor inherits 200 to 300 payments, of which the shards have seen few. Those are tried again with their hashes in the log, at twice the bytes, over a link that has half as much again to spare.
+
+We guessed that the doubled bytes were the whole cause, and were wrong. None of these trials was kept.
+
+| change | seeds over two seconds | worst, ms |
+|---|---|---|
+| none | 6 of 16, and 7 of 32 | 2,506, and 2,656 |
+| A new leader's allowance beyond its window grows twice as fast. | 6 of 16 | 2,409 |
+| Its paths' rates do not decay for half a second. | 6 of 16 | 2,404 |
+| It earns half as much credit again for a second. | 6 of 16 | 2,509 |
+| It makes no dip for a second. | 6 of 16 | 2,506 |
+| A leader's debt may grow twice as fast. | 6 of 16 | 2,448 |
+| A retry counts as one payment in the windows, and not as two. | 4 of 16 | 2,442 |
+| Inherited payments are withdrawn, and admitted again without hashes. | 5 of 32 | 2,480 |
+| A path may have half a second of the usual load in flight, and not a second. | 3 of 16 | 2,237 |

@@ -133,7 +133,7 @@ On one shared 32-core machine (load average about 100, so these are upper bounds
 | 110 nodes behind the shaper, from nothing to ready | 6.1 s |
 | the same, idle, with Raft's heartbeats and the routers' probes | about 5,000 connections; 1.3 cores for all nodes and 0.5 for the shaper |
 
-Receive windows and the wait before a resend were [changed later](leader-placement.md#fitting-the-loss-of-two-sites-into-two-seconds), and the figures above are from before.
+Receive windows and the wait before a resend were [changed later](earlier-leader-rules.md#fitting-the-loss-of-two-sites-into-two-seconds), and the figures above are from before.
 
 ### Weak points
 
@@ -272,3 +272,18 @@ under load, the 55 processes held 2,382 sockets where they had held 3,848. No la
 What is left: leaders still each talk to every other, so those frames grow with coordinators times shards. If a coordinator's
 leader and a shard's both move, to two different sites, their first frames wait for a handshake. So do the first payments
 after two idle minutes, and look-ups and audits that are rarer than that.
+
+## One pacer
+
+2027-01-05. The bulk lane no longer yields. It carries files, which the replica that fetches them already paces by the same sign, and an audit's views, which
+a validator reads from its own site. Two controllers on one flow hid each other's faults, and the lane's ignored that a majority may be waiting for the files.
+On the lane's model path the replica's pacer takes 85% of what is spare and lengthens a round trip of 60 ms to at most 102, where the lane's took 90% and kept to 75.
+
+## Connections that stand by follow the traffic
+
+2027-01-05. A link for payments kept four connections on any long path, even if it had carried only a new leader's announcement. It now keeps one, and one more
+for each 32 KiB in half a second of the traffic with the present leader, up to four. From about 200 kB a second between two nodes nothing has changed.
+With two validators a site and five groups of each kind, at 2,000 payments a second, the processes held 13,239 sockets where they had held 19,298 (one run each).
+
+By arithmetic, 9,680 of those belong to the standing links within each group. They grow with the number of groups, and not with its square. We left them,
+since a step from idle to the peak would otherwise wait for their handshakes.

@@ -6,6 +6,7 @@ The aim was 40 µs on `retail` and 60 µs on `pairs`, at 170,000 payments a seco
 `retail` went from 104 to 67 and then to about 56, and `pairs` from 116 to 88 and then to 76.
 [The last step](#from-67-to-56) and [what limits it](#what-limits-it) come further down, and then
 [a second profile](#a-second-profile-after-the-path-was-shortened), taken after later work had raised the cost again.
+[The last part](#quick-while-cores-are-idle-and-cheap-when-they-are-short) has today's design and figures.
 
 Unless a line says otherwise, a figure is from an otherwise idle 32-core AMD EPYC virtual machine, in runs of 10 to
 15 s of
@@ -290,3 +291,131 @@ for under 3 s. A first run of `retail`, to warm the machine, is left out: its p9
 | 5ab3a84 | 59.1, 62.7, 61.4 | 118, 120, 118 | 174, 180, 186 |
 | `pairs`, 20,000 a second: d15d0f1 | 168, 175, 178 | 118, 119, 119 | 166, 158, 157 |
 | 5ab3a84 | 128, 141, 132 | 106, 107, 106 | 147, 146, 146 |
+
+## A pause at all five replicas, and the cost of the guards
+
+A coordinator appended each outcome to one slice until its next checkpoint, and all five replicas copied that slice at the same entry. In
+`BenchmarkPutsBetweenSaves`, on a busy machine, the slowest batch took 179, 190 and 155 ms. With the list in chunks (a2c1a41) it took 9, 8 and 7 ms.
+We have not measured what that does to a whole cluster's p99.
+
+The [guards](two-witnesses.md#guarding-the-values-that-only-one-replica-has) of the same commit go the other way. Checksums took 5.8% of a profile of `BenchmarkLeaders`, which checks no signatures.
+A fifth of that went on checking each Prepare's hashes when it was first sent and when its votes came, and those checks are gone.
+
+## Quick while cores are idle, and cheap when they are short
+
+2027-01-05, at 2181a59. Current.
+
+**Problem.** Shorter waits and less CPU pull against each other, and the aims for both were missed. So the waits are now judged with cores to
+spare, and the CPU with the servers on 16 cores, as a ratio to d15d0f1 on the same cores. That ratio was 1.18 in one pair of runs at 44ce921.
+
+### What changed
+
+- **One rule chooses the batch interval.** It is 10 ms in a very busy cluster, 20 ms in a busy one, and otherwise 40 ms. It is also 40 ms
+  while a validator's workers are busy for a third of their time. Each Submit names its interval, and a coordinator keeps to the longest.
+- **All validators aim at the same beats,** which are the multiples of the interval on the coordinator's clock. Before, each was only ever told to be later,
+  so the interval crept. A shard waits a little for the coordinators that are due, and logs one entry for all.
+- **A replica runs on one thread,** unless it uses 0.7 of a core, has a long job, or writes its log as often as the 10 ms beat makes it.
+- **On a quick beat, large frames between sites have a parity.** A frame is cut across up to ten connections, and one more carries the exclusive or of the pieces.
+  So a connection that has lost a packet holds up nothing.
+- Answers leave when their frame has been handled, and not after a sleep of 1 ms. When cores are short, a validator's batch may be twice as large, unless it has a backlog.
+
+The last three follow from the interval, so there is only one judgement of whether cores are short.
+
+### Where it stands
+
+The two commits ran in turn on a quiet machine, on the relay.
+
+| `retail` at 170,000 a second for 60 s | our aim | first version, `d15d0f1` | `2181a59` |
+|---|---|---|---|
+| cores to spare: p50, ms | 110 | 163, 165, 162 | 102, 102, 101 |
+| p99, ms | 150 | 213, 216, 211 | **235, 190, 188** |
+| p99 without the first four seconds, ms | | 211, 216, 211 | 140, 138, 138 |
+| server CPU, µs | | 53.3, 55.0, 51.7 | 78.8, 78.7, 77.7 |
+| bytes between sites for each payment | 900 | about 1,345, in an earlier series | 836, 835, 836 |
+| of those, from the busiest site | 700 | about 1,220, likewise | 677, 676, 677 |
+| servers on 16 cores, for 40 s on another machine: server CPU, µs | | 58.8, 57.1, 50.7 | 59.2, 54.1, 49.4 |
+| as a ratio to the run just before | 0.98 | | **1.01**, 0.95, 0.97 |
+| p50, ms | | 168, 165, 158 | 150, 144, 138 |
+| p99, ms | | 230, 226, 210 | 445, 283, 245 |
+| p99 without the first four seconds, ms | | 232, 224, 210 | 251, 211, 211 |
+| `pairs` at 20,000 a second for 15 s: server CPU, µs | 120 | 162, 161, 163 | **130**, 117, 115 |
+
+```
+kestrel-lab bench --local --relay --rate 170000 --coins 3000000 --duration 4s --then retail:170000:56s --json
+```
+
+For 16 cores, start that under `taskset -c 0-15`. When it prints "auditing before the load", move the benchmark's own process with `taskset -a -p -c 16-31 PID`.
+
+**The p99 of a whole run is missed, and the cause is the step from idle to the peak.** The first two seconds had a p99 of 360 to 470 ms, and they are 3% of the payments.
+The windows open only gradually, and a validator starts on the longest interval, and so without parity. We did not separate those.
+
+**The ratio of 0.98 is not shown.** The host took up to two cores from the early runs with 16 cores, so each run was cheaper than the one before it, which favours the newer commit.
+Against the mean of the runs on either side, the first two ratios are 1.02 and 1.00. So the two commits cost about the same, and the further aim of 0.88 is missed.
+Signatures and applying the logs are three fifths of the cost, and both commits have them. What the longer beat and the single thread save goes to the guards, the map, and a larger gateway.
+
+Single runs of 14 s at 2181a59, on the second machine's 32 cores, show what parity buys. The waits leave out the first four seconds.
+
+| | p50 / p99, ms | µs a payment | bytes: all, busiest site |
+|---|---|---|---|
+| real packets | 114 / 176 | 84.0 | 816, 663 |
+| real packets, without parity | 139 / 237 | 71.1 | 729, 607 |
+| the relay, without parity; with it, on the first machine, the p99 was 138 to 140 | 103 / 156 | 72.6 | 727, 607 |
+| the relay, with `--leaders spread --coordinators 5 --shards 3` | 160 / **214** | 100.7 | 802, 239 |
+
+### Options
+
+These are single runs of `retail` at 170,000 a second, for 7 to 11 s after 4 s of warming up, in trial builds that were not kept. Machines differed by a fifth,
+so compare only within a group. They use the relay unless they say otherwise. A run marked † also traced one payment in eight, which costs about 1 µs.
+
+| first machine, 32 cores | p50 / p99, ms | µs a payment | bytes: all, busiest site |
+|---|---|---|---|
+| d15d0f1 | 166 / 219 | 55.9 | |
+| 44ce921, with a beat of 20 ms | 120 / 175 | 65.1 | 722, 603 |
+| one thread for a replica | 123 / 179 | 61.7 | |
+| and common beats, shared entries and prompt answers | 126 / 196 | 60.3 | |
+| and Submits and the coordinators' logs sent twice † | 123 / 174 | 61.2 | **909**, 674 |
+| and validators at 10 ms, coordinators at 20 † | 118 / 173 | 63.2 | **916**, 680 |
+| the same with real packets † | 151 / 229 | 70.1 | **920**, 685 |
+| both at 10 ms, on the relay † | 114 / 172 | 67.2 | **916**, 680 |
+
+| second machine, 32 cores | | | |
+|---|---|---|---|
+| 20 ms, parity, prompt answers | 122 / 164 | 66.5 | 812, 655 |
+| 10 ms, no parity, prompt answers | 106 / 166 | 69.4 | 726, 606 |
+| 10 ms, parity † | 110 / 163 | 76.4 | 830, 672 |
+| and all threads, prompt answers, and a client that sends every 2 ms and not 5 † | 101 / 149 | 83.1 | 831, 673 |
+| 10 ms, parity, prompt answers, real packets † | 113 / 173 | 82.3 | 827, 668 |
+
+| second machine, servers on 16 cores | | | |
+|---|---|---|---|
+| d15d0f1, before and after the next two | 163 / 213; 164 / 211 | 56.8; 58.9 | |
+| 40 ms, parity | 147 / 214 | 59.2 | 795, 638 |
+| and batches of twice the size | 147 / 211 | 57.3 | 787, 630 |
+
+- **Sending twice** went over the 900 bytes, and left out the shards' logs, where most of the slowest payments waited. Parity covers those too, for an eighth more bytes.
+- **A client that sends every 2 ms** saves 1.8 ms. We left it, because the client's judgement of its link counts in ticks of 5 ms.
+- **Two threads for a validator** took `pairs` at 20,000 from 129.0 to 128.1 µs, which is within the noise.
+- **Huge pages for the Go heap** seemed only to move the wait for memory from the prefetch to the search. That was on an overloaded machine, so it shows little.
+- Packing a table now fetches the moved records' entries together. Those misses were 0.46 µs of a profile. We did not time the change alone.
+
+In a profile on 16 cores, the guards' checksums took 0.9 µs, of which 0.6 was at the coordinators' leaders. Signatures took 22.4 of 62.6 µs, and applying the logs 13.9.
+The second witnesses cost little CPU, but they cost time at the leading site, which must wait for a testimony. The mean time from the local shard's
+vote to the validator was 7 to 8 ms, against 2 in the outside trials of b6a3db1. We infer that cause, and did not trace it by site.
+
+### Faults
+
+In the simulator, 72 seeds of `--fault each` gave no violation before or after, and longest waits of 1.74 and 1.61 s. Of 24 equal seeds of `--fault recovery`, two failed with this work and none without:
+271364214620922 (`one-port`; a shard's leader does not return home) and 271364214620931 (`noisy`; a backlog of 16 s). Both run at 0.8 of the processors, and both had failed
+at an earlier commit without it. Against that commit, it was four failures to two. On seeds 5000 to 5019 of each of those two faults, one failed with this work (`one-port`, 5003) and three without. So we see no difference, but the failures are real and remain open.
+
+The tests of `timed` that run clusters passed. So did eight of the nine scripts of `stalls`. **`empty-file` failed once,** with waits over 2 s, at a low priority on a machine
+whose load was over 400. Run side by side at a load of 130 to 180, it passed with and without this work. Starvation is inferred, and not shown.
+
+### Wrong guesses, and weak points
+
+- That the machine's own load would show when cores are short. The servers keep 16 cores about 60% busy, and the whole benchmark keeps 32 about 50% busy. Their threads wait
+  no longer for a core. A validator's workers do differ: 0.24 of their time on 32 cores, and 0.43 on 16. **The threshold of a third was chosen to lie between those two.**
+- So a cluster with cores short waits about 40 ms longer at the median, well before it is overloaded. One such validator with a fair part of the load slows its coordinators' beat for all.
+- Only a validator's cores are judged. Replicas on small machines beside validators on large ones get the quick beat, which costs them about a third more.
+- The simulator's loads are too light for the intervals of 10 and 20 ms, and it has no TCP. So those, parity and the threads meet faults only on real processes.
+- Three benchmarks were lost, in whole or in part, to a host that took 4 to 14 of the 32 cores away. Their figures are left out.

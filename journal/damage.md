@@ -1,6 +1,10 @@
-# Damage, wrong states, and the pace of fetching
+# Damage and wrong states
 
-2027-01-04, from e2bb8bd to 7e2c059. Partly replaced by [keeping a verdict](lasting-verdicts.md), on wrong states, and by [choosing a source](choosing-a-source.md).
+2027-01-04 and 05, from e2bb8bd on. Current, as its later parts amend the earlier ones. Each part's heading says what it replaces.
+
+## Damage, wrong states, and the pace of fetching
+
+2027-01-04, from e2bb8bd to 7e2c059. Partly replaced by [keeping a verdict](#keeping-a-verdict-and-copying-only-confirmed-states), on wrong states, and by [choosing a source](choosing-a-source.md).
 
 **Problem.** The first version had one answer to any trouble with its disk: take a new identity and start from nothing.
 That is safe for two sites at a time. Trials showed three ways in which it destroyed good data or stopped for good:
@@ -12,7 +16,7 @@ That is safe for two sites at a time. Trials showed three ways in which it destr
 
 Files were also fetched in three ways, each with its own retries, at a fixed 60 MiB/s whatever else used the link.
 
-## What damage costs
+### What damage costs
 
 We asked what a replica must know in order to vote: its identity, its term, its vote, and where its log ends. All else is
 committed, so a peer's copy is as good as its own. Alagappan and others make the same point in "Protocol-Aware Recovery
@@ -30,7 +34,7 @@ We reasoned about these, and built none of them:
 - **Cutting the log at the damage and treating the disk as old.** Three passing errors would then bar three voters.
 - **Writing a new checkpoint from memory when one of its files is damaged.** A shard would need room for two.
 
-## Telling a torn tail from a lost one
+### Telling a torn tail from a lost one
 
 A tail of zeros can be one torn write or many lost ones. Two things now tell them apart. If the first bad record's header
 is sound and the file goes on beyond that record, the record had been synced. And after each sync the log writes its
@@ -44,14 +48,14 @@ at each start, but a power cut during that write could tear a record that had be
 the record off before it stops, and a new process drops the log from the cache before it reads it. No test covers that
 second step, since it needs a failing device.
 
-## Wrong states
+### Wrong states
 
 Refusing to serve while in dispute is not enough, because a state can be copied in the second before the next comparison.
 Serving only checkpoints that a second replica has vouched for would stop a group in which two of the three running
 replicas need one. So the comparison counts origins instead of replicas: a copy shares its source's origin until it has
 agreed with a state of another origin. Two sound replicas then outvote one wrong one and both its copies.
 
-## The pace
+### The pace
 
 The obvious signal is the round trip of the pieces themselves. But on a lossy path that is mostly the wait in TCP's own
 send buffer, which harms nobody. So the fetcher sends a small probe every 25 ms the way that heartbeats go, and aims for
@@ -77,9 +81,56 @@ second. One shard of 1.6 GB was fetched in 26.8 s, and the site was whole 36 s a
 At those rates 5 GB would take about 90 s, which is arithmetic. Two shards of 320 MB took 7.1 s side by side, most of it
 while the rate was rising. Nothing was measured on separate machines, with real 1,500-byte packets, or at the peak load.
 
-## Limits
+### Limits
 
 - A replica that cannot be spared needs room for two checkpoints, and stops if its disk fills.
 - If the only three sites that run all have holes in their logs after their checkpoints, none can serve the others.
 - A source whose own loop is slow looks like a queue, and is kept, at as little as 128 KiB/s.
 - A file that is half fetched at a restart is fetched again from its start.
+
+## Keeping a verdict, and copying only confirmed states
+
+2027-01-05, after cf77e12. Current. It replaces what [damage, wrong states, and the pace of fetching](#damage-wrong-states-and-the-pace-of-fetching) says of forgetting a verdict.
+
+### The problem
+
+An outvoted replica forgot the verdict when it restarted, or when its digest next agreed with a peer's. It then served its checkpoint
+again. In the outside trials one wrong state reached all five sites in 22 of 1,000 seeds of `TestOneWrongStateNeverReplacesAllTheRightOnes`.
+
+Outcomes now need two witnesses, which raises a second problem. If two sites return and both copy the third, there are three
+replicas and one state. Counting them as three is wrong, and counting them as one stops payments with three sound sites up.
+
+### What we considered
+
+| option | why it was or was not taken |
+|---|---|
+| A copy is a witness once it agrees with a state of another origin. | Safe, but the case above then waits for a fourth site. |
+| The same, but copies count when no other origin can be reached. | That gives up the rule exactly when it matters. |
+| Mark a checkpoint as confirmed afterwards, when a later comparison agrees. | The newest checkpoint is unconfirmed for up to a second. With a checkpoint every three seconds, a third of such failures would stop payments (reasoned, not measured). |
+| Keep the last confirmed checkpoint beside the newest. | It needs a second list of files to scrub, repair and sweep. |
+| **Write a checkpoint's files, and name them in the manifest only once a later comparison agrees.** | Taken. The one checkpoint is always confirmed, and the log is up to a second longer. |
+
+A checkpoint does not wait if the present one is damaged or incomplete, if the majority needs a peer that needs a newer one, or if eight comparisons have failed
+to confirm it. The older rule, which counts origins and not replicas, covers those. If all five replicas are copies of one state, that
+state stands, since otherwise replacing two lost sites would never end the wait.
+
+`TestOneWrongStateNeverReplacesAllTheRightOnes` passes 400 of 400 seeds. If the wrong replica's checkpoint is made not to wait, 1 of 400 fails:
+the right replicas fall behind and copy it, one after another, before any comparison can commit. So while nothing commits, a replica prefers a source that
+need not save a checkpoint for it.
+
+An outvoted replica keeps its confirmed checkpoint for as long as its log has room. If none of the five has a state to give, it loads that
+checkpoint again, so that a bug which condemns all five does not stop the group for good.
+
+An outvoted replica may win an election, because it may be the only one with the newest log, and only a leader can bring a replica up from far
+behind. Its machine is not told to lead, and it hands over as soon as a follower keeps up.
+
+### Wrong guesses
+
+- We first let a comparison at the checkpoint's own index confirm it. Memory can go wrong between the two with no entry in between, and
+  `TestCopiesOfAWrongStateDoNotOutvoteTheRightOne` then had two copies outvote a right replica.
+- A verdict cannot be final at once. Opinions arrive one by one, so when two replicas go wrong alike, each of the three right ones may hear
+  those two first. A verdict is therefore lifted if as many origins turn out to be on the replica's side.
+- We first let any peer's request force a checkpoint. In simulator seed 15085 a site with a damaged log thus cost the one up-to-date replica its
+  confirmed checkpoint, and two sound sites then copied the unconfirmed one. A request now waits unless fewer than two peers can do without it, or for 30 s.
+- We did not let a checkpoint wait if the present one was unconfirmed too. Where checkpoints come faster than a comparison takes, none was ever confirmed again.
+- We had a replica ask for a comparison whenever a checkpoint was waiting. A replica that is catching up then made an idle group log entries for nothing.

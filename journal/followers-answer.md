@@ -1,6 +1,6 @@
 # Followers answer their own site
 
-2027-01-04, from 6024896 to 8ef65bb. Partly replaced by [two-witnesses.md](two-witnesses.md): a leader no longer logs its own site's votes.
+2027-01-04, from 6024896 to 8ef65bb. Partly replaced by [acting only on what two replicas have found](two-witnesses.md): a leader no longer logs its own site's votes.
 
 ## The problem
 
@@ -43,7 +43,7 @@ second of each, with gathered leaders and two shards. The rows were made by edit
 
 The last row was kept. The full mesh is better when packets are lost: with 2% of frames held up, its median at 170,000 a
 second was 84 ms against 87. That is not worth a third more frames. A follower asks only while its own site has payments
-waiting on its group, so an idle group, and one whose payments are [steered](leader-placement.md#leaders-gathered-at-one-site-or-spread-over-five) elsewhere, sends nothing more.
+waiting on its group, so an idle group, and one whose payments are [steered](earlier-leader-rules.md#leaders-gathered-at-one-site-or-spread-over-five) elsewhere, sends nothing more.
 
 ## On real processes
 

@@ -1,10 +1,81 @@
 # The independent check
 
-2027-01-05, at 6cd69ac. Current. The sections after the first are the earlier checks, at 5ab3a84, 40cc2e3 and 55a0774.
+2027-01-05, at f8adf1d. Current. The sections after the first are the earlier checks, at 6cd69ac, 5ab3a84, 40cc2e3 and 55a0774.
 
 [`independent/`](../independent) was written from the brief, the README, `docs/` and the programs' output, without
 reading the implementation or its checker. This is what those promise, and what the check found. The earlier checks
 say how rules 1 to 14 are judged.
+
+## The latest check, on 2027-01-05
+
+A fourth outsider compared the list of promises with the brief, the README and the three tables of [the guarantees](../docs/guarantees.md). That added rule 19,
+the [plans](../independent/README.md) `paths`, `clocks` and `callers`, wallets that spend their change at once (`--chains`), and clusters founded with `kestrel init --rate` (`--sized-for`).
+
+**The repeat after the last fixes is incomplete, and did not pass** (see [below](#the-repeat-at-0b24089)). Only `clocks` and `callers` ran at f8adf1d, and both kept every promise. Five other plans ran at 5768653, on an overloaded
+machine, and all five broke limits on time. The plans `rehearsed`, `random`, `damage`, `moves`, `trust` and `memory` were not run in this check.
+
+### Promises that were added or corrected
+
+| promise | made in | how it is judged |
+|---|---|---|
+| An output can be spent as soon as its payment is confirmed. A spend that comes sooner may be rejected, and never spends an output of a payment that loses. | guarantees 2 | Rules 2, 3 and 5, with `--chains`. |
+| Payments go on when one leader's port is blocked. They "usually" do when one kind or size of message is lost, with no bound on the wait. | guarantees, first and second tables | Rules 10 to 12 in `paths`. The check demands ten seconds all the same. |
+| Two wrong clocks are harmless, by any amount. The money stays safe when two other sites crash as well. | guarantees, first table | Rules 1 to 12 in `clocks`. |
+| A caller has 256 streams and 64 MiB of calls at a validator, and holds at most about 1,800 MiB of its memory. | protocol, guarantees | Rule 19. |
+| The operator's tools do what is documented. | status, operating, changing | Rule 18, which was written after the check at 6cd69ac. |
+| No time is promised on machines that are starved of processor time. | guarantees, second table | The check makes no such allowance, and reports the load beside each failure. |
+
+### The repeat at 0b24089
+
+A developer started the outsider's thirteen plans at once, on one 32-core machine. That took its load average to 1,024, and an fsync took up to 2 s. After eight minutes nine plans had ended,
+and the other four were stopped with no verdict. **All nine broke limits on time.** None broke rules 1 to 8, which are about the money and the answers, though `moves` and `changes` did not exercise rule 8.
+
+| plan | seed | rules broken | slowest with three sound sites, s |
+|---|---|---|---|
+| callers | 820856263 | 10, 11, 12, 15 | 19.3 |
+| changes | 486677668 | 9, 10, 11, 12, 14, 15 | 76.8 |
+| clocks | 264194078 | 9, 11, 12, 15 | 42.0 |
+| memory | 434997851 | 9, 11, 12, 15 | 69.9 |
+| moves | 985787849 | 9, 10, 11, 12, 15 | 30.6 |
+| paths | 954785803 | 11, 12, 15 | 25.1 |
+| random | 918565071 | 9, 11, 12, 15 | 74.7 |
+| recovery | 227591918 | 9, 11, 12, 15, 16 | 41.6 |
+| tools | 412231473 | 9, 11, 12, 15 | 87.6 |
+
+We had expected the plans to need 22 cores. We do not know whether that estimate was wrong, or whether the clusters make their own load once they are short of cores. The check must be run again, a few plans at a time.
+
+### The first runs, on an overloaded machine
+
+These ran at 400 payments a second on one 32-core machine that other work had overloaded. The last two columns are the worst in each run.
+
+| commit | plan | seed | rules broken | slowest with three sound sites, s | over two seconds | timer late, s | load average |
+|---|---|---|---|---|---|---|---|
+| 5768653 | lasting | 724000815 | **10, 12, 15**; cut short, so 8 was not exercised | 6.9 | 2,191, to 6.9 s | 0.2 | 661 |
+| 5768653 | recovery | 414028524 | **9, 11, 12, 15, 16** | 32.1 | 9,031, to 28.2 s | 2.6 | 661 |
+| 5768653 | changes | 222618442 | **11, 12, 15** | 16.4 | 4,123, to 8.7 s | 3.0 | 661 |
+| 5768653 | tools | 620385606 | **12, 15** | 7.7 | 2,945, to 7.6 s | 0.3 | 661 |
+| 5768653 | paths, chains, sized for 500 | 209452079 | **12**; 15 was not exercised | 8.6 | 254, to 3.5 s | 2.0 | 551 |
+| 5768653 | clocks, chains | 374472269 | 10 and 11 by the checker's error; stopped by hand, which broke 1, 9 and 12 | 6.1 before that | about 1,470 before that, to 6.1 s | 1.9 | 338 |
+| 5768653 | callers, chains | 327345077 | 19 by the checker's error | 3.0 | 0 | 0.3 | 336 |
+| 5768653 | the same, to log why calls were refused | 327345077 | 19 by the checker's error | 2.6 | 0 | 0.1 | 315 |
+| f8adf1d | clocks, chains | 215932724 | none | 2.9 | 0 | 0.1 | 183 |
+| f8adf1d | callers, chains | 560423235 | none | 4.3 | 0 | 0.5 | 176 |
+
+No run that reached its final reads broke rules 1 to 8, so no money was lost or made, and no answer was wrong. These failures were the system's. **None was mended.**
+
+1. **Catching up was very slow** (`lasting`, 724000815). A wiped shard replica took 160 s to vote again, where the limit is 120 s. It applied about 140 entries
+   a second. An earlier wipe in that run, at a load average of 170 to 340, took 62 s at the same pace. The slowest recovery at 6cd69ac took 4.6 s.
+   The developers' explanation is that a replica takes uneven round trips for a full link, and slows to its floor of 280 kB a second. The check did not confirm that.
+2. **Doubt lasted 34.6 s after a majority returned** (`recovery`, 414028524). Two sites came back after 30 s away, as a third was lost. 621 payments of patient clients expired, and one recovery of that run took 83 s.
+3. **Three sound sites took up to 16.4 s** (`changes`, 222618442), after a power cut in the middle of adding a shard. All four jobs ended, but that one took 257 s and a drain took 170 s.
+4. **With no fault, payments waited up to 11.6 s, and the status was critical.** The worst spells struck separate clusters at the same moment, at the machine's highest load.
+
+The guarantees promise no time on a starved machine, so these do not contradict them. They do show that a busy machine can keep a site out for minutes.
+
+Two failures were the checker's own. [The list of changed tests](changed-tests.md) has both corrections, with a second reader's verdict.
+
+- `callers` used a credential before it had reached the validator.
+- `clocks` restarted two sites with clocks 30 years out, and their nodes refused to start outside their certificates' dates. The guarantees said "by any amount", and did not mention this.
 
 ## The check at 6cd69ac, on 2027-01-05
 

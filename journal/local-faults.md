@@ -1,12 +1,16 @@
-# Faults on one machine
+# Making faults on one machine
 
-2027-01-04, at de22eb5. Partly replaced by [real packets on one machine](delay-line.md), which the benchmark now uses where it can.
+2027-01-04 and 05, from de22eb5 on. Current, as its later parts amend the earlier ones. Each part's heading says what it replaces.
+
+## Faults on one machine
+
+2027-01-04, at de22eb5. Partly replaced by [real packets on one machine](#real-packets-on-one-machine-and-faults-that-test-recovery), which the benchmark now uses where it can.
 
 The two seconds were missed on separate machines under faults that no local run could make: sites that return over full
 links, a leader that is late, a path that loses large packets. Each trial needed fifteen machines. `kestrel-lab bench
 --local --fault NAME --site-mbit N` now makes nine such faults on one machine, and `kestrel-lab faults` judges all nine.
 
-## How the shaper models them
+### How the shaper models them
 
 The shaper is the program that relays every connection between the local sites.
 
@@ -25,7 +29,7 @@ It is not faithful in three ways. It never drops a packet when its queue is full
 loopback round trip, so each link keeps one connection where a real one opens up to 48, and a catch-up gets a smaller
 share than it would. Random loss is still drawn as if packets had 60,000 bytes.
 
-## Before the changes to leadership and catching up
+### Before the changes to leadership and catching up
 
 These are single runs of `payday` at 0a0734d, on a machine that others were using. Each site was capped at 1.5 times what
 the busiest sent in calm. The first table is `kestrel-lab faults --rate 10000 --duration 45s`, with a cap of 148 Mbit/s.
@@ -63,15 +67,59 @@ Compared with the separate machines:
   gave 2.2 and 2.7 s. Under `cut-off` the worst p99 of a second was 1.2 s. A pass at a low rate therefore does not show
   that those two are mended: compare the longest waits.
 
-## Judging on a busy machine
+### Judging on a busy machine
 
 All five sites share one machine, so its own stall looks like the cluster's. A probe sleeps for 20 ms again and again,
 and syncs a byte to the same disk every fifth time. Whatever a round takes beyond 70 ms is counted as a stall, and
 `faults` takes the stalls that overlap a wait off that wait. The benchmark's own figures are never adjusted. This excuses
 a machine that stops, but not one that is too slow for the rate all along, so CI asks for only 250 payments a second a core.
 
-## A wrong first version
+### A wrong first version
 
 `whole_at_end` was at first one look at the cluster as the load ended. It failed a `cut-off` that had healed, because the
 look fell within a hand-over. It now allows three seconds for that, but still demands that every faulty site became whole
 while the load lasted. The load also goes on for five more seconds, so that leaders move back under it.
+
+## Real packets on one machine, and faults that test recovery
+
+2027-01-05, at 44dfb66. Current. It adds to [faults on one machine](#faults-on-one-machine), whose relay is now used only by the demo,
+the chaos test, Go tests, and benchmarks that lack root or ask for it.
+
+**Problem.** Failovers took 0.9 s on one machine and 1.4 to 2.3 s on fifteen. The relay delays bytes above TCP, so a connection's
+window is never cold, and most of a real failover is spent waiting for windows to open. Nor could any run show the storm of evictions
+that follows a burst or an outage, because the load was even, and no payment waited for another.
+
+### The delay line
+
+| option | for | against |
+|---|---|---|
+| netem | It is the usual tool. | Our kernels lack it. |
+| A TUN device for each pair of sites, in front of the relay, as in the outside trials | It changes little. | The relay still makes the faults, so a cut path goes on acknowledging, and a full link loses nothing. Every byte is copied twice. |
+| One TUN device, with every fault made on packets (chosen) | TCP runs from end to end, with the nodes' own socket options. | It cannot reset a connection, which the chaos test needs. |
+
+A dialler connects to an address that names itself, and the port names the listener. So each packet says whose it is, and the
+relay's rules apply to it unchanged. A full link queues for 80 ms, the longest round trip, and then loses packets.
+
+These are single runs of `payday` at 20,000 a second on eight cores, with the product as at b6a3db1. Waits are in ms.
+
+| | relay | delay line | fifteen machines at 170,000 a second, [earlier](runs/faults-at-the-peak.md) |
+|---|---|---|---|
+| calm: p50, p99 | 107, 150 | 129, 213 | 130, 221 |
+| `two-sites`: longest | 934 | 1,389 | 1,671 to 2,256 |
+| `thin`: longest | 1,446 | 1,693 | 1,620 to 2,228 |
+| calm: server CPU for each payment, µs | 133 | 143 | |
+| calm: cores for the generator and the network | 1.3 | 1.7 | |
+
+Small packets cost the servers more, so figures for CPU from the two kinds of run should not be compared.
+With 3,000 payments a second, sites capped at 36 Mbit/s and one second of 20,000, the delay line gave 16 evictions and a longest
+wait of 31 s. The outside trials had 6 to 15 evictions and 12 to 19 s on the relay.
+
+### Recovery
+
+- **A dependent payment** takes the place of an ordinary one, so the rate stays the same. It spends its parent's change, and is due
+  when the parent is confirmed. After an outage, a tenth of all that was missed therefore comes due at once.
+- **One calm second does not end a backlog.** A client may send its newest payments first, and leaders may fall again after a lull.
+  So we ask for five calm seconds in a row, and for every earlier payment to have its answer.
+- **Evictions are counted from the logs,** since a counter in a node's report is lost when the node is killed.
+- **The chaos test shortens the long absences** to its admission window of 8 s. Its small log has moved on by then.
+  With `one-port` it found 644 payments in doubt for over 30 s in its first run, at b6a3db1. That is finding 39 of the outside trials.

@@ -1,6 +1,6 @@
 # Moving a replica with both hosts voting
 
-2027-01-05, after 761899a. Current. It replaces what [cluster-map.md](cluster-map.md) says of copying a replica's files.
+2027-01-05, after 761899a. Current. It replaces what [the map, and jobs that change the cluster](cluster-map.md) says of copying a replica's files.
 
 ## The problem
 

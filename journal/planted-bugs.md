@@ -138,3 +138,122 @@ the only guard. The reasons below are reasoned, not measured.
 - **A vote that is not saved.** The restart rules distrust the disk's votes anyway.
 - **Trap 3 by proposed time** needs a successor whose agreed time is behind its predecessor's.
 - **Trap 4's present output and trap 5's refusal** guard states that the rest of the protocol prevents.
+
+## Fresh bugs from an outsider
+
+At b6a3db1, 9 of 20 bugs that outsiders planted got past the tests. Our aim is that at most one of ten does. In each round below, someone who wrote
+neither the code nor the tests chose ten bugs by reading the product's code, before running any. They had seen the names of the tests and of the
+planted bugs, and tried not to repeat those bugs. Before the first round they had not read the tests of the code that they changed. Before the other two they had reviewed some of those tests.
+
+Each bug met these layers in turn, until one failed: the tests of its package and of its neighbours, the stories, and seeds 1 to 320 of the simulator, which is
+as many as CI runs on 32 cores. In round 1 we ran all those seeds without a bug, and in round 3 eight of those that had failed. They passed. A bug that was still not caught met the long tests that seemed likeliest to catch it.
+
+### Round 1, at f4573d5: one of ten escaped
+
+| bug | part | caught by |
+|---|---|---|
+| `replaced-entries-not-saved` | replication | a seed of `TestRandomFaultsWithEarlyCommits` |
+| `spared-beside-damaged-peers` | replication | **Nothing.** It also passed the long tests of `replica`, and the long stories about wrong memory. It met no real processes. |
+| `progress-of-an-earlier-goal` | the map's jobs | `TestADrainedShardStaysUntilEveryCoordinatorIsDoneWithIt` |
+| `call-off-stops-a-voting-host` | the map's moves | `TestAReplicaIsSwappedOnlyWhenItsCopyIsMadeAndItsGroupIsWhole` |
+| `last-vote-numbers-the-attempt` | coordinator | `TestTrap10ResolveActsAsTheMarker` |
+| `call-off-forgets-the-destination` | coordinator | only the simulator: 12 of 320 seeds |
+| `checkpoint-reopens-paused-ranges` | shard | only the simulator: 6 of 320 seeds |
+| `testimony-covers-later-entries` | witnesses | `TestSpentCoinThatAShardsLeaderStillHoldsIsConfirmedNowhere` |
+| `single-check-overtakes-a-group` | validator | `TestFateDoesNotDependOnNeighboursOrGrouping` |
+| `question-joins-a-sent-request` | client | only the chaos test, in its one run, with seed 1 at 1,000 payments a second |
+
+With `go test` of packages and stories alone, four would have escaped. The first, the second and the last now have direct tests, and all ten are in the planted set.
+
+### Round 2, at ca87a5e: three of ten escaped
+
+Round 1 had met the aim, but the code then changed a great deal, so we tried again.
+
+| bug | part | caught by |
+|---|---|---|
+| `acks-without-a-checkpoint` | replication | **Nothing.** A replica without a checkpoint acknowledged entries, though it lacked all that came before them. It now has a direct test. |
+| `returning-voter-skips-the-archive` | replication | `TestAReplicaThatWasOnlyAwayFetchesTheArchiveBeforeItVotes`. It turned out to repeat `absent-replica-skips-the-archive`, and so was not fresh. |
+| `one-replica-bears-out-a-version` | the map's jobs | `TestASignerLeavesEveryGroupAMajority` |
+| `revoked-node-counts-as-left` | the map's commands | `TestANodeThatItsGroupCannotSpareIsNotRevoked` |
+| `supply-skips-the-newest-batch` | coordinator | **Nothing.** Two readers then reasoned that it is harmless: a view can be read only once its mints are resolved, and this leader has by then proposed their Decides. |
+| `successor-trusts-the-held-count` | coordinator | **Nothing.** It leaves a coin locked beside a stalled shard. It now has a story. |
+| `busy-output-leaves-inputs-held` | shard | `TestShareThatFailsHalfwayChangesNothing` |
+| `record-borne-out-by-its-length` | witnesses | `TestNewLeaderThatHasLostACoinCallsNoSpentCoinUnspent` |
+| `rationed-payment-shifts-the-answers` | validator | only the chaos test, in its one run: 998 violations. It now has a direct test. |
+| `one-site-answers-many-times` | client | `TestAStartingClientAsksNoRevokedValidator` |
+
+One of the three may do no harm. But we saw that only after it had escaped, so we count it. We closed the other two gaps, and tried ten others.
+
+### Round 3, at e2023bf: one of ten escaped
+
+| bug | part | caught by |
+|---|---|---|
+| `checkpoint-forgets-the-outgoing-voters` | replication | a seed of `TestRandomFaultsWithEarlyCommits` |
+| `any-checkpoint-ends-the-filling` | replication | `TestAWipedReplicaVotesAndThenFillsNewestFirst` |
+| `drain-counts-the-leaving-shard-as-room` | the map's jobs | `TestChangesThatWouldTakeAwayRoomOrSpareSitesAreRefused` |
+| `second-move-reuses-a-generation` | the map's moves | only the simulator: 9 of 320 seeds |
+| `mint-counted-by-the-coordinators-audit` | coordinator | only the simulator: 163 of 320 seeds |
+| `repeated-resolve-loses-its-number` | coordinator | only the simulator: 6 of 320 seeds |
+| `each-piece-undoes-the-whole-part` | shard | `TestAuditReadsARangeThatIsTooLargeForOneFrame` |
+| `one-follower-condemns-the-leader` | witnesses | only the simulator: 4 of 320 seeds |
+| `third-reader-forgets-the-first` | validator | `TestViewsAreReadFromAfarWhenNoSiteHasBothAReplicaAndAValidator`. It is close to `moved-stretch-forgets-its-tally`. |
+| `client-takes-an-older-list` | client | **Nothing,** not even the three tests of lists on real processes. It now has a direct test. |
+
+Over those three rounds, 5 of 30 bugs escaped, and four of those five do harm. Each of the four now has a test. Eight others fell only to the simulator or to the chaos test.
+The planted set leaves out the repeat and the one that may be harmless. It also leaves out the four of round 3 that only a few random seeds catch,
+since each would make CI longer and could fail it by chance.
+
+### Rounds 4 to 6: the aim is missed
+
+A fourth reader planted these. That reader wrote none of the product's code, but had reviewed much of what changed after 44ce921, and had written a few of its tests.
+The layers were the same, but long tests were run only where a row says so, and the chaos test not at all. So some of these escapes may be ones that all of CI would have caught.
+Each seed that is named below passes without its bug.
+
+**Round 4, at 4333872, in code that had changed since 44ce921: two of ten escaped, and one more only made a test hang.**
+
+| bug | part | caught by |
+|---|---|---|
+| `resolves-go-ahead-at-another-group` | shard | `TestResolvesGoAheadOfTheirEntryUnlessTheyAreOfRetries` |
+| `standby-notices-stop` | transport | `TestAFailoverWaitsForNoHandshake` |
+| `layout-counts-on-five-sites` | sizing | `TestTheSizingTableIsWhatInitChooses` |
+| `dead-peers-files-still-count` | replication | `TestAReplicaThatCannotBeSparedKeepsItsCheckpointWhileItFetchesAnother` |
+| `delivery-time-runs-from-the-fence` | replication | `TestANewerLogObjectsUntilItsHolderHasHadTimeToDeliverIt` |
+| `called-off-move-never-ends` | shard | only the simulator: seed 134, of 320 |
+| `audit-awaits-no-supply` | validator | only long stories, such as `TestAnAuditEndsBesideEachNarrowFault` |
+| `full-response-loses-an-answer` | validator | only a hang in the gateway's tests |
+| `old-map-removes-a-new-shard` | coordinator | **Nothing.** |
+| `each-call-decodes-on-its-own-core` | validator | **Nothing,** not even `TestLimitedProviderCannotFillTheCores`. It met no simulator, which lacks that code. |
+
+**Round 5, at 46dc7c3, in the same and in newer code: five of ten escaped.** None of those five can harm the money.
+
+| bug | part | caught by |
+|---|---|---|
+| `least-is-never-forgotten` | windows | `TestALongerRoundTripHoldsNothingBack` |
+| `init-forgets-the-rating` | sizing | `TestInitChoosesALayoutForARate` |
+| `hosts-memory-is-not-added-up` | sizing | `TestTheSizingTableIsWhatInitChooses` |
+| `second-choices-are-shared-out` | sizing | `TestSpreadLeadersShareNoHostIfASiteHasEnough` |
+| `shard-keeps-no-link-to-the-successor` | transport | `TestTheStripesThatStandByFollowTheTraffic` |
+| `barred-replica-raises-a-fence` | replication | **Nothing.** |
+| `seventeenth-coordinator-has-no-turn` | leadership | **Nothing.** It met no seeds, since none has so many coordinators. |
+| `audit-reply-ends-the-excuse` | leadership | **Nothing,** not even the long stories of audits and bursts. |
+| `crowded-line-excuses-any-age` | coordinator | **Nothing,** likewise. |
+| `shared-delay-is-not-passed-on` | windows | **Nothing,** likewise. Each part had a test, and the wiring between them had none. |
+
+**Round 6, at f8adf1d, in older code from all over the system: five of ten escaped.**
+
+| bug | part | caught by |
+|---|---|---|
+| `new-stream-keeps-the-old-copy` | shard | `TestACopyThatDiffersFromItsSourceIsNotOwned` |
+| `echo-of-an-earlier-life-counts` | replication | `TestAFollowerThatWantsEarlyCommitsLearnsOfACommitFromThePeerOnItsWay`, which is about something else |
+| `invalid-copy-is-filed-under-its-id` | validator | `TestForgedCopySaysNothingOfTheID` |
+| `redirected-look-up-answers-another-coin` | validator | only the simulator: seed 5 |
+| `last-round-ends-at-its-first-chunk` | shard | only the simulator: seed 232 |
+| `unsound-leader-takes-testimonies` | witnesses | **Nothing.** A leader whose state is in doubt then counts as one of the two witnesses. |
+| `save-gives-up-before-any-peer-has-spoken` | replication | **Nothing.** It can replace a confirmed checkpoint with one that is not. |
+| `release-is-taken-at-any-stage` | shard | **Nothing.** A late copy of a release then ends an audit's view. |
+| `drained-shards-number-is-used-again` | the map's jobs | **Nothing.** |
+| `refused-attempt-is-called-expired` | coordinator | **Nothing.** We found no way to reach that line while memory is sound, so it has no test. |
+
+So 12 of these 30 escaped, against 5 of the first 30. We did not look for the reason. This reader planted more bugs in second lines of defence, which matter only after another
+fault, and ran fewer of the long tests. Eleven of the twelve now have direct tests, as do the five that fell only to the simulator, a long story or a hang. Those sixteen are in the planted set.
+No round has been tried since.

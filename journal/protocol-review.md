@@ -1,6 +1,6 @@
 # A review of the protocol, by someone who wrote none of it
 
-2027-01-04, from 4511907 to 355905e. A record of one review.
+2027-01-04, from 4511907 to 355905e. Current, as a record of one review.
 
 ## The problem
 

@@ -82,7 +82,7 @@ an order to be had for nothing: every shard takes a batch in the same order, so 
 rivals in a batch meets none of the others' locks. Retrying together leaves one
 contender for each coordinator, however many rivals there are.
 
-A payment that only awaits its coin has no rival, and [no longer takes the long rest](leader-placement.md#fitting-the-loss-of-two-sites-into-two-seconds).
+A payment that only awaits its coin has no rival, and [no longer takes the long rest](earlier-leader-rules.md#fitting-the-loss-of-two-sites-into-two-seconds).
 
 It is still chance, not a bound. With spread leaders the tail touches 2 s, and a longer run would
 probably exceed it. With more coordinators than rivals, waves are no better than separate rests.

@@ -1,6 +1,6 @@
 # Stolen credentials
 
-2027-01-04, at e54059c. Current. [Signed copies of the map](signed-map.md) add revocation at every port.
+2027-01-04, at e54059c. Current. [Signed copies of the map](cluster-map.md#commands-and-signed-copies-of-the-map) add revocation at every port.
 
 A trial gave an attacker one node's credential. With a validator's it minted 10^15 and the audit balanced, because
 coordinators believed the amount that a validator wrote into a swap. With a coordinator follower's, one frame stopped

@@ -85,7 +85,7 @@ counted under the folder that holds them now.
 | `internal/clustermap` | 0 | 951 | [adding, moving and removing nodes while payments go on](cluster-map.md) |
 | `internal/protocol` | 1,885 | 2,813 | the messages for all of that, and [an encoding that can gain fields](encoding.md) |
 | `internal/shard` | 1,321 | 2,230 | [moving ranges](moving-ranges.md), reservations |
-| `internal/validator` | 2,638 | 3,433 | [prices](costs.md), [one rule for overload](overload.md#slow-is-not-full), following the map |
+| `internal/validator` | 2,638 | 3,433 | [prices](doors.md#bounding-strangers-and-what-providers-pay-for), [one rule for overload](overload.md#slow-is-not-full), following the map |
 | `internal/cli` | 1,220 | 1,996 | `kestrel change`, bundles, the wallet's commands |
 | `internal/ops` | 2,192 | 2,882 | serving the map, bundles, copying a replica's files |
 | `internal/base` | 1,047 | 1,647 | bounds on a port's connections, pacing of background traffic |
@@ -143,3 +143,17 @@ The trace hash on seeds 1 to 40 was 1249910886854912449 before and after. Some t
   window and one by a rate. Merging them changes behaviour on thin links, so it needs runs on separate machines.
 - `base/hot` and `base/table` each have a few lines of assembly to prefetch memory, with different arguments.
 - Several packages export a method only for another package's tests, such as `consensus.Node.AppliedInMemory`.
+
+## Lengths of time
+
+At f4573d5 the product wrote down 200 lengths of time, and many were the same length under other names: three seconds for a validator to give up
+appeared in four packages. Package [`timing`](../internal/timing/timing.go) now names four, and derives three more. A timeout is meant to be written as a multiple
+of one of them only if it would have to change with it, though a few such multiples are mere conveniences. The count was 109 at 0b4f4d8.
+It fell mostly because literals became multiples, which are not counted, and not because timers were deleted. Nearly all values are unchanged.
+
+We considered one table of all timeouts, as TigerBeetle has. It would have moved each length away from the comment that explains it, and derived none.
+
+## One record of a peer
+
+At a315455 the directory stopped keeping its own copy of each peer's status, with its own test of freshness. It now reads `peers.View`, as the other parts of a replica do.
+What it still keeps for each peer are its own dealings with it, such as the checkpoint that it last offered. Package `transfer` likewise keeps only the times of its requests, and whether they went unanswered.

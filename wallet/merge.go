@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/client"
+	"kestrel.example/kestrel/internal/timing"
 	"kestrel.example/kestrel/money"
 )
 
@@ -19,7 +20,7 @@ const (
 
 	maintainInterval = 200 * time.Millisecond
 	// maintainTimeout keeps a wallet whose payment is stuck from holding up the rest for long.
-	maintainTimeout = 10 * time.Second
+	maintainTimeout = timing.Recover
 	// verifyInterval is the longest that damage to a part of a file which is not in use goes unnoticed.
 	verifyInterval = time.Hour
 )

@@ -1,10 +1,13 @@
 package wallet_test
 
 import (
+	"context"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"kestrel.example/kestrel/api"
+	"kestrel.example/kestrel/money"
 	"kestrel.example/kestrel/wallet"
 )
 
@@ -34,6 +37,27 @@ func TestEachRequestIsMatchedOnce(t *testing.T) {
 		t.Error("asking again made the request unpaid")
 	}
 	wantBalance(t, l, shop, 29+3*30)
+}
+
+// An interrupted ledger runs something in the middle of a look-up.
+type interrupted struct {
+	*ledger
+	meanwhile func()
+}
+
+func (l interrupted) Coins(ctx context.Context, coins ...money.Coin) ([]api.CoinState, error) {
+	l.meanwhile()
+	return l.ledger.Coins(ctx, coins...)
+}
+
+// On a busy machine, calls that are started together may never overlap. These two always do.
+func TestAReceiptThatIsShownAgainDuringItsLookUpCountsOnce(t *testing.T) {
+	l, ctx, shop := newLedger(), t.Context(), create(t)
+	receipt := l.give(shop.Address(), 1, 30)[0]
+	if _, err := shop.Receive(ctx, interrupted{l, func() { must(shop.Receive(ctx, l, receipt)) }}, receipt); err == nil {
+		t.Error("both calls took the coin")
+	}
+	wantBalance(t, l, shop, 30)
 }
 
 func TestRequestIsPaidOnceHoweverOftenThePayerTries(t *testing.T) {

@@ -26,6 +26,9 @@ const simExamples = 10
 // simGCPercent spares the collector, which by default would never rest: runs are small and short-lived.
 const simGCPercent = 800
 
+// The collector works harder once ordinary seeds take so much memory, and so much more for each worker.
+const simMemoryBytes, simWorkerBytes = 2 << 30, 384 << 20
+
 type simOptions struct {
 	sim.Options
 	seeds       int
@@ -48,6 +51,7 @@ limited links. Every payment must then take under two seconds, the fault's end i
 
 The faults burst, noisy, one-port, outage and late-return have bounds of their own, and
 the cluster must recover from them without a relapse. The seed draws their size and the load.
+Without --fault, one seed in fifty is such a run, of any but late-return.
 
 With --seeds alone the first seed is fresh. With both flags it is --seed.`,
 		Example: "  kestrel-lab sim --seeds 1000\n  kestrel-lab sim --seed 42 --trace\n  kestrel-lab sim --fault each --seeds 12\n" +
@@ -99,6 +103,9 @@ func (o simOptions) run(ctx context.Context, out, progress io.Writer) error {
 		o.Timeline = progress
 	}
 	debug.SetGCPercent(simGCPercent)
+	if o.Fault == "" { // a few of these runs are large
+		debug.SetMemoryLimit(simMemoryBytes + simWorkerBytes*int64(runtime.GOMAXPROCS(0)))
+	}
 	fmt.Fprintf(progress, "running %d seeds from %d\n", o.seeds, o.seed)
 	if o.trace || o.Frames {
 		traced := o.Options
@@ -111,7 +118,7 @@ func (o simOptions) run(ctx context.Context, out, progress io.Writer) error {
 			return err
 		}
 	} else {
-		printSimSummary(out, summary)
+		o.printSummary(out, summary)
 	}
 	switch missed := summary.Paths.Missed(); {
 	case summary.Violations > 0:
@@ -127,7 +134,7 @@ func (o simOptions) run(ctx context.Context, out, progress io.Writer) error {
 func (o simOptions) reporter(progress io.Writer) func(sim.Result, *sim.Summary) {
 	last := time.Now()
 	return func(r sim.Result, s *sim.Summary) {
-		if r.Recovery != nil {
+		if r.Recovery != nil && (o.Fault != "" || len(r.Violations) > 0) {
 			fmt.Fprintf(progress, "seed %d: %s\n", r.Seed, r.Recovery)
 		}
 		if len(r.Violations) > 0 {
@@ -135,7 +142,7 @@ func (o simOptions) reporter(progress io.Writer) func(sim.Result, *sim.Summary) 
 			if len(s.FailedSeeds) > simExamples {
 				text, _, _ = strings.Cut(text, "\n")
 			}
-			fmt.Fprintf(progress, "seed %d FAILED: %s\n", r.Seed, text)
+			fmt.Fprintf(progress, "seed %d FAILED: (left in place: %q) %s\n", r.Seed, r.Lasting, text)
 		}
 		if time.Since(last) > 5*time.Second {
 			last = time.Now()
@@ -144,8 +151,8 @@ func (o simOptions) reporter(progress io.Writer) func(sim.Result, *sim.Summary) 
 	}
 }
 
-func printSimSummary(out io.Writer, s sim.Summary) {
-	if len(s.LongestWaitMS) == 0 {
+func (o simOptions) printSummary(out io.Writer, s sim.Summary) {
+	if o.Fault == "" {
 		fmt.Fprintln(out, "  seeds  that reached")
 		for _, path := range slices.Sorted(maps.Keys(s.Paths)) {
 			fmt.Fprintf(out, "%7d  %s\n", s.Paths[path], path)

@@ -24,7 +24,7 @@ With no --host, it writes only the two public files, which is what a provider ne
 	host := cmd.Flags().String("host", "", "the host, as the change named it")
 	dir := cmd.Flags().String("out", "", "the directory to write to (default bundles/HOST beside the cluster file)")
 	offline := cmd.Flags().String("offline", "", "the directory with the authority's key and the coin key (default offline beside the cluster file)")
-	units := addUnitFlags(cmd)
+	units, out := addUnitFlags(cmd), addPrinter(cmd)
 	cmd.MarkFlagsOneRequired("host", "out")
 	return asOperator(cmd, func(o operator, _ []string) error {
 		c := o.cluster
@@ -40,6 +40,11 @@ With no --host, it writes only the two public files, which is what a provider ne
 			if err := units.write(bundle, node, *host); err != nil {
 				return err
 			}
+		}
+		if out.json {
+			return out.print(map[string]any{"path": bundle.Dir(), "nodes": append([]protocol.Node{}, nodes...)}, "")
+		}
+		for _, node := range nodes {
 			fmt.Fprintln(cmd.OutOrStdout(), node)
 		}
 		cmd.PrintErrf("Wrote a bundle with %s to %s.\n", plural(len(nodes), "new node"), bundle.Dir())

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol"
@@ -19,6 +20,8 @@ type initOptions struct {
 	basePort       int
 	issuerKeys     []string
 	shardMemoryGiB int32
+	need           cluster.Need
+	hostMemoryGiB  int32
 	units          *unitFlags
 }
 
@@ -33,15 +36,21 @@ Run it once, on a machine that you trust. Each site's nodes are shared out among
 its hosts. Give the issuer's public keys, so that no two private keys are ever
 in one place; only a trial should have them generated here.
 
+With --rate, --coins, --host-cores and --host-memory-gib, it chooses the numbers of
+validators, coordinators and shards, and keeps any of those that you give. It
+refuses if the hosts could not carry that load with two sites down.
+
 With --hosts, each host gets a bundle in bundles/HOST, which has no other host's
 secret. With --site, which suits a trial, all nodes' files stay in one directory.`,
 		Example: `  kestrel init --dir cluster --hosts hosts.txt --issuer-key KEY1 --issuer-key KEY2 --issuer-key KEY3
+  kestrel init --dir cluster --hosts hosts.txt --trial-issuer-keys 3 \
+    --rate 170000 --coins 800000000 --host-cores 8 --host-memory-gib 32
   kestrel init --dir cluster --trial-issuer-keys 3 \
     --site a=a1.example/validator,a2.example/coordinator+shard \
     --site b=b1.example --site c=c1.example --site d=d1.example --site e=10.0.5.1`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			c, err := o.create()
+			c, err := o.create(cmd.Flags())
 			if err != nil {
 				return err
 			}
@@ -49,7 +58,8 @@ secret. With --site, which suits a trial, all nodes' files stay in one directory
 			if o.hosts.file != "" {
 				handOut = "Move each directory in bundles/ to its host"
 			}
-			_, err = fmt.Fprintf(cmd.OutOrStdout(), initNextSteps, c.Genesis.Network, len(c.Nodes), c.Dir(), handOut)
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), initNextSteps, c.Genesis.Network, len(c.Nodes), c.Dir(),
+				c.Layout().Validators, c.Genesis.Coordinators, c.Genesis.Shards, c.Leaders.Placement, handOut)
 			return err
 		},
 	}
@@ -58,6 +68,7 @@ secret. With --site, which suits a trial, all nodes' files stay in one directory
 }
 
 const initNextSteps = `Founded network %s with %d nodes in %s.
+At each site: validators %d, coordinators %d, shards %d. Leaders are %s.
 
 Next:
   1. %s.
@@ -72,6 +83,10 @@ func (o *initOptions) addFlags(cmd *cobra.Command) {
 	flags.StringVar(&o.dir, "dir", "", "a new directory to write to")
 	o.hosts.add(cmd)
 	flags.IntVar(&o.basePort, "base-port", cluster.DefaultBasePort, "the first port on each host")
+	flags.IntVar(&o.need.PaymentsPerSecond, "rate", 0, "choose a layout for this many payments a second at the peak")
+	flags.Int64Var(&o.need.Coins, "coins", 0, "with --rate: the unspent coins that the cluster must hold")
+	flags.IntVar(&o.need.HostCores, "host-cores", 0, "with --rate: the cores of each host")
+	flags.Int32Var(&o.hostMemoryGiB, "host-memory-gib", 0, "with --rate: the memory of each host")
 	flags.IntVar(&plan.Layout.Validators, "validators", 2, "validators at each site")
 	flags.IntVar(&plan.Layout.Coordinators, "coordinators", protocol.Sites, "coordinator groups; spread leaders need a multiple of five")
 	flags.IntVar(&plan.Layout.Shards, "shards", 8, "shard groups")
@@ -90,13 +105,14 @@ func (o *initOptions) addFlags(cmd *cobra.Command) {
 	cmd.MarkFlagsOneRequired("hosts", "site")
 	cmd.MarkFlagsOneRequired("issuer-key", "trial-issuer-keys")
 	cmd.MarkFlagsMutuallyExclusive("issuer-key", "trial-issuer-keys")
+	cmd.MarkFlagsRequiredTogether("rate", "host-cores", "host-memory-gib")
 }
 
-func (o *initOptions) create() (*cluster.Cluster, error) {
+func (o *initOptions) create(flags *pflag.FlagSet) (*cluster.Cluster, error) {
 	if err := o.units.check(); err != nil {
 		return nil, err
 	}
-	plan, err := o.completePlan()
+	plan, err := o.completePlan(flags)
 	if err != nil {
 		return nil, err
 	}
@@ -119,7 +135,7 @@ func (o *initOptions) create() (*cluster.Cluster, error) {
 }
 
 // completePlan adds to the plan what the flags could not set directly.
-func (o *initOptions) completePlan() (plan cluster.Plan, err error) {
+func (o *initOptions) completePlan(flags *pflag.FlagSet) (plan cluster.Plan, err error) {
 	plan = o.plan
 	plan.Tunables.ShardMemoryLimitBytes = int64(o.shardMemoryGiB) << 30
 	plan.IssuerKeys = make([]money.PublicKey, len(o.issuerKeys))
@@ -132,6 +148,26 @@ func (o *initOptions) completePlan() (plan cluster.Plan, err error) {
 	if err != nil {
 		return plan, err
 	}
-	plan.Nodes, err = cluster.Place(plan.Layout, hosts, o.basePort)
+	if flags.Changed("rate") {
+		if err := o.size(flags, &plan, hosts); err != nil {
+			return plan, err
+		}
+	}
+	plan.Nodes, err = plan.Leaders.Place(plan.Layout, hosts, o.basePort)
 	return plan, err
+}
+
+// size chooses those parts of a plan's layout that no flag has given.
+func (o *initOptions) size(flags *pflag.FlagSet, plan *cluster.Plan, hosts []cluster.Host) (err error) {
+	need, layout := o.need, &plan.Layout
+	need.HostMemoryBytes, need.ShardMemoryBytes = int64(o.hostMemoryGiB)<<30, plan.Tunables.ShardMemoryLimitBytes
+	need.AdmissionWindowSeconds = plan.AdmissionWindowSeconds
+	for name, count := range map[string]*int{"validators": &layout.Validators, "coordinators": &layout.Coordinators, "shards": &layout.Shards} {
+		if !flags.Changed(name) {
+			*count = 0
+		}
+	}
+	plan.Tunables.PeakPaymentsPerSecond = int64(need.PaymentsPerSecond)
+	*layout, err = need.Layout(*layout, plan.Leaders, hosts)
+	return err
 }

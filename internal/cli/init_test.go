@@ -75,3 +75,25 @@ func TestInitWritesEachHostABundleWithOnlyItsOwnNodes(t *testing.T) {
 		}
 	}
 }
+
+func TestInitChoosesALayoutForARate(t *testing.T) {
+	t.Chdir(t.TempDir())
+	line := "init --dir c --trial-issuer-keys 2 --coins 800000000 --host-cores 8 --host-memory-gib 32 --coordinators 4"
+	for _, site := range "abcde" {
+		line += strings.ReplaceAll(" --site ?=?1,?2,?3", "?", string(site))
+	}
+	err := execute(t.Context(), "", io.Discard, strings.Fields(line+" --rate 350000 --host-cores 2")...)
+	if _, statErr := os.Stat("c"); err == nil || !strings.Contains(err.Error(), "the hosts are too few") || statErr == nil {
+		t.Fatalf("small hosts got the error %v, and the directory %v", err, statErr)
+	}
+	if err := execute(t.Context(), "", io.Discard, strings.Fields(line+" --rate 170000")...); err != nil {
+		t.Fatal(err)
+	}
+	c, err := cluster.Load("c/" + cluster.FileName)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got := c.Layout(); got.Validators != 3 || got.Coordinators != 4 || got.Shards != 6 || c.Tunables.PeakPaymentsPerSecond != 170_000 {
+		t.Errorf("the layout is %+v, for %d payments a second", got, c.Tunables.PeakPaymentsPerSecond)
+	}
+}

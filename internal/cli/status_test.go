@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"io"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -36,5 +38,27 @@ func TestStatusOfAClusterThatIsNotRunning(t *testing.T) {
 	var status health.Status
 	if err := json.Unmarshal([]byte(text), &status); err != nil || status.Level != health.Critical || len(status.Groups) != 4 {
 		t.Errorf("got %v and %s", err, text)
+	}
+}
+
+func TestVersionNamesTheBuild(t *testing.T) {
+	root, out := Root(), new(bytes.Buffer)
+	root.SetOut(out)
+	root.SetArgs([]string{"version", "--json"})
+	var got struct{ Release, Commit, Go string }
+	if err := errors.Join(root.Execute(), json.Unmarshal(out.Bytes(), &got)); err != nil || got.Commit == "" || got.Go != runtime.Version() {
+		t.Errorf("got %v and %s", err, out)
+	}
+}
+
+func TestAMisspeltCommandIsAnError(t *testing.T) {
+	for _, group := range Root().Commands() {
+		root := Root()
+		root.SetOut(io.Discard)
+		root.SetErr(io.Discard)
+		root.SetArgs([]string{group.Name(), "revok", "name"})
+		if group.HasSubCommands() && root.Execute() == nil {
+			t.Errorf("kestrel %s revok succeeds", group.Name())
+		}
 	}
 }

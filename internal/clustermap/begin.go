@@ -9,6 +9,7 @@ import (
 
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/health"
+	"kestrel.example/kestrel/internal/timing"
 )
 
 const (
@@ -210,8 +211,7 @@ func busy(job *Job) error {
 }
 
 // CallOff turns a job round. Coins that have moved go back, but nodes that have moved stay.
-// copies are the reports of moving nodes' new hosts.
-func (m *Map) CallOff(number uint64, reports []health.Report, copies ...health.Report) (*Job, error) {
+func (m *Map) CallOff(number uint64, facts Facts) (*Job, error) {
 	job, err := m.Job(number)
 	if err != nil {
 		return nil, err
@@ -221,7 +221,7 @@ func (m *Map) CallOff(number uint64, reports []health.Report, copies ...health.R
 		return nil, fmt.Errorf("job %d has nothing left to call off", number)
 	case job.Step == Starting:
 		m.remove(job)
-	case job.Step == Swapping && mayHaveTheVote(job, m.Diagnose(reports), copies):
+	case job.Step == Swapping && mayHaveTheVote(job, m.Diagnose(facts.Reports), facts):
 		return nil, fmt.Errorf("job %d is too far on to be called off, since a new host may already have its replica's vote: wait for it", number)
 	case job.Step == Leaving || job.moves():
 		job.To = nil
@@ -229,7 +229,7 @@ func (m *Map) CallOff(number uint64, reports []health.Report, copies ...health.R
 	case job.Step == Draining:
 		m.growGoal(job)
 	case job.role() == protocol.Shard:
-		err = m.shrinkGoal(job.groups(), reports)
+		err = m.shrinkGoal(job.groups(), facts.Reports)
 		job.goOn(Draining)
 	default:
 		return nil, fmt.Errorf("job %d cannot be called off: once it has started, a coordinator may be given payments, whose outcomes it keeps for ever", number)
@@ -240,10 +240,12 @@ func (m *Map) CallOff(number uint64, reports []health.Report, copies ...health.R
 
 // mayHaveTheVote reports whether stopping a job's new hosts might take away a voter that a group needs. One that does not
 // answer may still vote, so the old host must be sound, or else three other sites, which can give it the vote back.
-func mayHaveTheVote(job *Job, status health.Status, copies []health.Report) bool {
-	return slices.ContainsFunc(sorted(job.To), func(node protocol.Node) bool {
+// Nor does one missed answer show that it is lost, so the swap is first given time to end by itself.
+func mayHaveTheVote(job *Job, status health.Status, facts Facts) bool {
+	overdue := !job.Since.IsZero() && facts.Now.Sub(job.Since).Abs() >= timing.Recover
+	return !overdue || slices.ContainsFunc(sorted(job.To), func(node protocol.Node) bool {
 		sound := status.SoundSites(node)
-		return copyOf(node, copies) != nil || !slices.Contains(sound, node.Site) && len(sound) < protocol.Majority
+		return copyOf(node, facts.Copies) != nil || !slices.Contains(sound, node.Site) && len(sound) < protocol.Majority
 	})
 }
 

@@ -29,7 +29,7 @@ func (e Endpoint) Address(port int) string { return net.JoinHostPort(e.Host, str
 // Listen opens one of the node's ports. It takes every interface, because the
 // host's public address may not be its own, unless the host is loopback.
 func (e Endpoint) Listen(port int) (net.Listener, error) {
-	if e.Host != "localhost" && !net.ParseIP(e.Host).IsLoopback() {
+	if !e.isLoopback() {
 		e.Host = ""
 	}
 	listener, err := net.Listen("tcp", e.Address(port))
@@ -38,6 +38,8 @@ func (e Endpoint) Listen(port int) (net.Listener, error) {
 	}
 	return listener, nil
 }
+
+func (e Endpoint) isLoopback() bool { return e.Host == "localhost" || net.ParseIP(e.Host).IsLoopback() }
 
 // AdminURL returns the base of the node's status and metrics pages.
 func (e Endpoint) AdminURL() string { return "https://" + e.Address(e.AdminPort) }

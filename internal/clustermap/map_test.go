@@ -62,7 +62,7 @@ func (r *rig) reports() (reports []health.Report) {
 		case protocol.Validator:
 			report.Replica = nil
 		case protocol.Coordinator:
-			report.Coordinator = &health.Coordinator{Progress: protocol.Progress{Goal: r.Topology.Goal.Number}}
+			report.Coordinator = &health.Coordinator{Progress: protocol.Progress{Goal: r.Topology.Goal.Number, Reached: r.Topology.Goal.Digest()}}
 		case protocol.Shard:
 			report.Shard = &health.Shard{SetBytes: 400e6, LimitBytes: 1000e6}
 		}
@@ -83,6 +83,8 @@ func (r *rig) expect(step Step, progress string, copies ...health.Report) {
 		r.Fatalf("got %s, want it %s: %s", job.Summary(), step, progress)
 	}
 }
+
+func (r *rig) facts(copies ...health.Report) Facts { return Facts{r.now, r.reports(), copies} }
 
 func (r *rig) add(role protocol.Role) (*Job, error) {
 	r.Map = r.Next()
@@ -168,6 +170,37 @@ func TestADrainedShardStaysUntilEveryCoordinatorIsDoneWithIt(t *testing.T) {
 	}
 }
 
+func TestAReportThatHasLostItsCountEndsNoJob(t *testing.T) {
+	r := newRig(t)
+	must(r.DrainShard(1, r.reports()))
+	r.change = func(report *health.Report) {
+		if report.Node == named("coordinator-1-a") {
+			report.Coordinator.Progress = protocol.Progress{Goal: r.Topology.Goal.Number, Digest: r.Topology.Goal.Digest()}
+		}
+	}
+	r.expect(Draining, "has yet to take up the goal")
+	r.change = func(*health.Report) {}
+	r.expect(Done, "")
+}
+
+func TestAGoalThatTheMapNeverGaveIsOutnumbered(t *testing.T) {
+	for _, logged := range []protocol.Progress{{Goal: 1 | 1<<40}, {Goal: 1, Digest: 1}} {
+		r := newRig(t)
+		must(r.DrainShard(1, r.reports()))
+		r.change = func(report *health.Report) {
+			if report.Node == named("coordinator-1-a") {
+				report.Coordinator.Progress = logged
+			}
+		}
+		r.expect(Draining, "has yet to take up the goal")
+		if number := r.Topology.Goal.Number; number != logged.Goal+1 {
+			t.Errorf("a group has logged %+v, and the map's goal has the number %d", logged, number)
+		}
+		r.change = func(*health.Report) {}
+		r.expect(Done, "")
+	}
+}
+
 func TestChangesThatWouldTakeAwayRoomOrSpareSitesAreRefused(t *testing.T) {
 	r := newRig(t)
 	r.change = func(report *health.Report) {
@@ -195,7 +228,7 @@ func TestAReplicaIsSwappedOnlyWhenItsCopyIsMadeAndItsGroupIsWhole(t *testing.T) 
 	must(r.Move(r.place(node), r.reports()))
 	r.expect(Copying, "has yet to be started")
 	r.expect(Copying, "5 MB to fetch", health.Report{Node: node, Copy: &health.Copy{BytesToFetch: 5e6}})
-	must(r.Next().CallOff(r.Jobs[0].Number, r.reports(), health.Report{Node: node, Copy: &health.Copy{}}))
+	must(r.Next().CallOff(r.Jobs[0].Number, r.facts(health.Report{Node: node, Copy: &health.Copy{}})))
 
 	complete := health.Report{Node: node, Copy: &health.Copy{Complete: true}}
 	r.silent = []protocol.Node{node.At(3)}
@@ -207,10 +240,13 @@ func TestAReplicaIsSwappedOnlyWhenItsCopyIsMadeAndItsGroupIsWhole(t *testing.T) 
 	if r.expect(Swapping, "yet to be given its vote", complete); r.Nodes[node] != old {
 		t.Fatal("the old host was retired before the new one voted")
 	}
-	refused(t, "too far on")(r.Next().CallOff(r.Jobs[0].Number, r.reports(), complete))
-	must(r.Next().CallOff(r.Jobs[0].Number, r.reports())) // the new host is lost
+	// The simulator's seeds 1097559 and 1065229 at f4573d5: the new host has the vote, and has missed one poll.
+	refused(t, "too far on")(r.Next().CallOff(r.Jobs[0].Number, r.facts()))
+	r.now = r.now.Add(10 * time.Second)
+	refused(t, "too far on")(r.Next().CallOff(r.Jobs[0].Number, r.facts(complete)))
+	must(r.Next().CallOff(r.Jobs[0].Number, r.facts())) // the new host is lost
 	r.silent = []protocol.Node{node, node.At(3), node.At(4)}
-	refused(t, "too far on")(r.Next().CallOff(r.Jobs[0].Number, r.reports())) // it may be one of just three voters
+	refused(t, "too far on")(r.Next().CallOff(r.Jobs[0].Number, r.facts())) // it may be one of just three voters
 	r.silent = nil
 	complete.Replica.State = health.Following
 	if r.expect(Done, "", complete); r.Nodes[node].Generation == old.Generation {
@@ -243,11 +279,11 @@ func TestANewShardThatIsCalledOffGivesItsCoinsBackBeforeItGoes(t *testing.T) {
 		}
 	}
 	r.expect(Spreading, "")
-	must(r.CallOff(job.Number, r.reports()))
+	must(r.CallOff(job.Number, r.facts()))
 	if r.expect(Draining, ""); len(r.Topology.Shards) != 3 || len(r.Topology.Goal.Shards) != 2 {
 		t.Errorf("the topology is %+v", r.Topology)
 	}
-	refused(t, "nothing left")(r.CallOff(job.Number, r.reports()))
+	refused(t, "nothing left")(r.CallOff(job.Number, r.facts()))
 }
 
 func FuzzDecode(f *testing.F) {

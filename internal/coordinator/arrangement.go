@@ -1,12 +1,16 @@
 package coordinator
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/wire"
 )
+
+// maxNoticeSeconds bounds [Limits.NoticeSeconds], which replicas need not agree on.
+const maxNoticeSeconds = 3600
 
 // An arrangement is what the log says of who does what in the cluster. It is part of the ledger.
 type arrangement struct {
@@ -38,8 +42,8 @@ func newArrangement(genesis protocol.Layout) arrangement {
 }
 
 // apply takes a change at a position of the log up to which no expiry beyond latestExpiry was admissible.
-func (a *arrangement) apply(c *change, latestExpiry int64) error {
-	if err := a.check(c); err != nil {
+func (a *arrangement) apply(c *change, group uint16, latestExpiry int64) error {
+	if err := cmp.Or(a.check(c), a.checkPlan(c, group, latestExpiry)); err != nil {
 		return err
 	}
 	if c.goal.Number > a.goal.Number {
@@ -77,6 +81,26 @@ func (a *arrangement) check(c *change) error {
 			return errors.New("it ends a move that has not begun")
 		}
 		moves = slices.Delete(moves, at, at+1)
+	}
+	return nil
+}
+
+// checkPlan returns an error if a change that cannot be taken back is not one that the group's leader should have planned.
+func (a *arrangement) checkPlan(c *change, group uint16, latestExpiry int64) error {
+	for _, m := range c.begun {
+		foreign := func(r uint16) bool { return int(r) >= len(a.owners.Shards) || a.owners.Shards[r] != m.From }
+		if m.Number != a.owners.Move+1 || m.To == m.From || !slices.Contains(a.goal.Shards, m.To) || slices.ContainsFunc(m.Ranges, foreign) {
+			return errors.New("it begins a move that does not follow from the table of owners and the goal")
+		}
+	}
+	if group == protocol.AuditGroup && len(c.owners.Shards) > 0 &&
+		(c.owners.Move != a.owners.Move+1 || c.owners.Goal != a.goal.Number || !slices.Equal(c.owners.Shards, a.owners.Shards)) {
+		return errors.New("it changes the table of owners without a move")
+	}
+	for _, h := range c.handOver {
+		if h.Group != group || int(h.Into) != a.goal.Coordinators || h.Expiry-latestExpiry > maxNoticeSeconds {
+			return errors.New("it makes a handover that does not follow from the goal")
+		}
 	}
 	return nil
 }
@@ -139,7 +163,7 @@ func (l *leader) followMap() {
 // splits its batches from there on, and the end of all earlier batches that name another shard.
 func (l *leader) progress() protocol.Progress {
 	logged := &l.ledger.arrangement
-	p := protocol.Progress{Goal: logged.goal.Number, Left: l.rehoming.left(), Rounds: logged.owners.Move}
+	p := protocol.Progress{Goal: logged.goal.Number, Digest: logged.goal.Digest(), Left: l.rehoming.left(), Rounds: logged.owners.Move}
 	if logged.owners.Goal < logged.goal.Number {
 		p.Left += max(1, l.rebalancing.left())
 	}
@@ -153,6 +177,9 @@ func (l *leader) progress() protocol.Progress {
 		if r.logged == nil && slices.ContainsFunc(r.participants, func(p *participant) bool { return drained(p.shard) }) {
 			p.Left++
 		}
+	}
+	if p.Left == 0 {
+		p.Reached = p.Digest
 	}
 	return p
 }

@@ -7,6 +7,7 @@ import (
 	"kestrel.example/kestrel/internal/base/pace"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/env"
+	"kestrel.example/kestrel/internal/witness/guard"
 )
 
 // maxUnmatchedReceipts bounds the votes that a follower keeps for Admits which it has yet to apply.
@@ -16,30 +17,37 @@ const maxUnmatchedReceipts = 1 << 10
 // rest. Otherwise each shard's votes would cost a frame to every validator.
 const (
 	answerWaitPerShard = time.Millisecond
-	maxAnswerWait      = 10 * time.Millisecond
+	maxAnswerWait      = 10 * answerWaitPerShard
 )
 
 // A follower tells its own site's validators "confirmed", sooner than a distant leader can.
 // It goes by the same facts: an Admit that it has applied and that accepted the attempt,
 // and the votes that this site's shard replicas have applied. It says nothing else. The
-// leader answers too, so a follower may forget anything at any time. The leader does the
-// same for its own site when the shards are led from elsewhere.
+// leader answers too, so a follower may forget anything at any time.
+//
+// The leader does the same only just after a change of leader, here or at a shard, when the leaders' votes are late. At other times
+// its Resolve is as far behind as the leaders' votes, and change that is spent at once would need a second attempt.
 type follower struct {
 	*common
 	tallies   []*tally       // in log order
 	unmatched []shardReceipt // oldest first
+
+	answersUntil time.Duration // even if this replica leads
 }
 
 type shardReceipt struct {
 	shard uint16
 	*protocol.Receipt
+	sum guard.Sum // of that, while it is unmatched
 }
 
 // A tally counts the votes on a batch that has payments from this site.
 type tally struct {
 	*batch
 	uncounted []part
-	missing   []int32 // for each attempt, the votes of yes that it lacks
+	// For each attempt, the sum of the keys of the votes of yes that it lacks. A flipped bit
+	// could take a count to zero. It can only keep this from getting there.
+	missing []guard.Sum
 
 	complete []uint32      // attempts that lack none, and have not been answered
 	answerAt time.Duration // for those
@@ -56,6 +64,7 @@ func (f *follower) admitted(id protocol.BatchID) {
 		f.tallies, f.out.WantEarlyCommits = append(f.tallies, f.newTally(b)), true
 	}
 	f.unmatched = slices.DeleteFunc(f.unmatched, func(r shardReceipt) bool {
+		r.sum.Check(r.freshSum())
 		return f.count(r) || r.Batch.Compare(id) <= 0
 	})
 }
@@ -67,6 +76,7 @@ func (f *follower) inherit(runs []*run) {
 		f.admitted(r.id)
 		for _, p := range r.participants {
 			if p.receipt != nil {
+				p.check()
 				f.receiveVotes(p.shard, []protocol.Receipt{*p.receipt})
 			}
 		}
@@ -83,18 +93,32 @@ func (f *follower) tally(id protocol.BatchID) *tally {
 }
 
 func (f *follower) newTally(b *batch) *tally {
-	t := &tally{batch: b, uncounted: slices.Clone(b.parts), missing: make([]int32, len(b.fates))}
+	b.check()
+	t := &tally{batch: b, uncounted: slices.Clone(b.parts), missing: make([]guard.Sum, len(b.fates))}
 	for _, p := range t.uncounted {
-		for _, i := range p.attempts {
-			t.missing[i]++
+		for share, i := range p.attempts {
+			t.missing[i] += voteKey(b.batch, p.shard, share)
+		}
+	}
+	for i, fate := range b.fates {
+		if fate.verdict == refused {
+			t.missing[i] = ^t.missing[i] // which no votes make up
 		}
 	}
 	return t
 }
 
+// voteKey names the vote on one share.
+func voteKey(batch protocol.BatchID, shard uint16, share int) guard.Sum {
+	return guard.Shallow(&[...]uint64{batch.Term, batch.Sequence, uint64(shard), uint64(share)})
+}
+
+func (r shardReceipt) freshSum() guard.Sum { return guard.Deep(r.Receipt).And(guard.Sum(r.shard)) }
+
 func (f *follower) receiveVotes(shard uint16, receipts []protocol.Receipt) {
 	for i := range receipts {
-		if r := (shardReceipt{shard, &receipts[i]}); !f.count(r) {
+		if r := (shardReceipt{shard: shard, Receipt: &receipts[i]}); !f.count(r) {
+			r.sum = r.freshSum()
 			f.unmatched = append(f.unmatched[max(len(f.unmatched)+1-maxUnmatchedReceipts, 0):], r)
 		}
 	}
@@ -119,7 +143,8 @@ func (f *follower) count(r shardReceipt) (known bool) {
 		if r.Votes[share] != protocol.Yes {
 			continue
 		}
-		if t.missing[i]--; t.missing[i] == 0 && t.fates[i].verdict == undecided {
+		t.missing[i] -= voteKey(r.Batch, r.shard, share)
+		if t.missing[i] == 0 && t.fates[i].verdict == undecided {
 			t.complete = append(t.complete, i)
 		}
 	}
@@ -136,6 +161,7 @@ func (f *follower) step() time.Duration {
 			wake = min(wake, t.answerAt)
 		default:
 			slices.Sort(t.complete)
+			guard.Check(!slices.ContainsFunc(t.complete, func(i uint32) bool { return t.missing[i] != 0 }))
 			f.confirm(t.batch, t.complete)
 			t.complete = t.complete[:0]
 		}

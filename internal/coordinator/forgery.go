@@ -25,6 +25,7 @@ func (rn *runner) skipPast(id protocol.BatchID) {
 func (rn *runner) dispute(p *participant) {
 	if !p.voted && p.forgedAfter == 0 {
 		p.forgedAfter = rn.proposer.proposed + 1
+		p.seal()
 		rn.skipPast(rn.last)
 	}
 }
@@ -34,12 +35,13 @@ func (rn *runner) dispute(p *participant) {
 func (rn *runner) skipLogged() {
 	if term := rn.term + rn.ledger.termsSkipped; term > rn.last.Term {
 		rn.Log.Error("a shard has had orders that no leader of this group sent: a node's credential may be stolen", slog.Uint64("term", term))
-		rn.last = protocol.BatchID{Term: term}
+		rn.setLast(protocol.BatchID{Term: term})
 		rn.links.serial++
 	}
 	for _, r := range rn.runs {
 		for _, p := range r.participants {
 			if !p.voted && p.forgedAfter != 0 && p.forgedAfter <= rn.proposer.committed {
+				p.check()
 				rn.takeReceipt(r, p, &protocol.Receipt{Votes: p.allBusy()})
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/replica/statemachine"
 )
 
 // The group that numbers audits moves the ranges, so its log has the exact table of owners. Every other
@@ -18,7 +19,7 @@ type copying struct {
 	proposer *proposer
 
 	askAt time.Duration
-	asked int // how often
+	way   statemachine.Way // by which it last asked
 }
 
 // watch asks for the table while ranges are moving, and whenever the shards show that the copy is wrong.
@@ -29,12 +30,11 @@ func (c *copying) watch() {
 	if c.Self.Group == protocol.AuditGroup || !doubtful || c.now < c.askAt {
 		return
 	}
-	c.askAt, c.asked = c.now+retellAfter, c.asked+1
+	c.askAt, c.way = c.now+retellAfter, c.way.Next()
 	for _, group := range c.topology.Coordinators {
 		// A new group starts from the table of genesis. If that names a shard that is gone, any other group's copy will do.
 		if group == protocol.AuditGroup || missing && group != c.Self.Group {
-			to := protocol.Node{Role: protocol.Coordinator, Group: group, Site: protocol.Site(c.asked % protocol.Sites)}
-			c.out.Post(to, protocol.AskPlacement(&logged.owners))
+			c.out.PostBy(c.way, protocol.Coordinator, group, protocol.AskPlacement(&logged.owners))
 		}
 	}
 }
@@ -42,6 +42,7 @@ func (c *copying) watch() {
 // told proposes to log a table. One from a replaced leader may be older than the copy. But it is not
 // taken if it is from before the last goal that the copy has reached, whose drained shards may be gone.
 func (c *copying) told(from protocol.Node, m *protocol.Placement) {
+	c.way.Failures = 0
 	logged, table := &c.ledger.arrangement, m.Owners
 	better := from.Group == protocol.AuditGroup || table.Move > logged.owners.Move
 	if c.Self.Group == protocol.AuditGroup || !better || c.proposer.changing() {
@@ -55,6 +56,7 @@ func (c *copying) told(from protocol.Node, m *protocol.Placement) {
 
 // tellPlacement answers a validator or another group with what this group's log says.
 func (c *common) tellPlacement(to protocol.Node, ask *protocol.PlacementAsk) {
+	c.checkSettings()
 	m, owners := &protocol.Placement{Asked: true, Handovers: c.ledger.homes.Handovers}, c.ledger.owners
 	if (c.Self.Group == protocol.AuditGroup || owners.Move > ask.Move) && owners.Digest() != ask.Digest {
 		m.Owners = owners

@@ -15,10 +15,7 @@ func (p *proposer) keepTime(agreed int64) {
 	if agreed <= p.time {
 		return
 	}
-	p.time, p.next.time = agreed, agreed
-	if p.Limits.RetentionSeconds > 0 {
-		p.next.pruneBefore = max(0, agreed-p.Limits.RetentionSeconds)
-	}
+	p.time, p.next.time, p.next.elapsed = agreed, agreed, p.next.elapsed+agreed-p.time
 }
 
 // change returns the next entry's change to the arrangement, which the caller must fill in.
@@ -35,11 +32,18 @@ func (p *proposer) changing() bool { return p.changedAt > p.committed }
 // onlyKeepsTime reports whether the next entry would do no more than move log time.
 func (p *proposer) onlyKeepsTime() bool {
 	rest := p.next
-	rest.time, rest.pruneBefore = 0, 0
+	rest.time = 0
 	return rest.empty()
 }
 
 func (p *proposer) propose() {
+	if p.next.time != 0 || p.next.change != nil {
+		p.checkSettings()
+	}
+	if p.Limits.RetentionSeconds > 0 {
+		p.next.pruneBefore = max(0, p.next.time-p.Limits.RetentionSeconds)
+	}
+	p.next.term = p.term
 	p.next.request = p.ledger.record.Propose(p.now, len(p.next.admit.refs)+len(p.next.asked) > 0)
 	p.out.Propose = append(p.out.Propose, p.next.encode())
 	p.next, p.proposed = entry{}, p.proposed+1

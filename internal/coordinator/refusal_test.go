@@ -3,12 +3,15 @@ package coordinator
 import (
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/health"
+	"kestrel.example/kestrel/internal/protocol/wire"
 	"kestrel.example/kestrel/internal/replica/statemachine"
 	"kestrel.example/kestrel/internal/replica/storage"
+	"kestrel.example/kestrel/internal/witness"
 )
 
 func openEmpty(t *testing.T) *Coordinator {
@@ -30,7 +33,7 @@ func decided(attempt uint32, v verdict) *entry {
 	return &entry{decides: []decide{{batchID(2), []decision{{attempt, fate{verdict: v}}}}}}
 }
 
-var soundLog = []*entry{{time: 1000, admit: admit{batch: batchID(2), refs: refs}}, decided(0, confirmed), decided(1, retried)}
+var soundLog = []*entry{{term: 1, time: 1000, elapsed: 1000, admit: admit{batch: batchID(2), refs: refs}}, decided(0, confirmed), decided(1, retried)}
 
 var badEntries = map[string]*entry{
 	"decided twice":             decided(0, rejected),
@@ -41,14 +44,23 @@ var badEntries = map[string]*entry{
 	"withdrawn in an attempt":   {withdrawn: []protocol.Tag{refs[2].Tag}},
 	"finished early":            {finished: []protocol.BatchID{batchID(2)}},
 	"finished though unknown":   {finished: []protocol.BatchID{batchID(9)}},
-	"admitted twice":            {admit: admit{batch: batchID(2), refs: refs}},
-	"admitted out of order":     {admit: admit{batch: batchID(1), refs: refs}},
-	"retried with a new expiry": {admit: admit{batch: batchID(3), refs: []protocol.Ref{{Tag: refs[1].Tag, Expiry: 1}}}},
+	"admitted twice":            {term: 1, admit: admit{batch: batchID(2), refs: refs}},
+	"admitted out of order":     {term: 1, admit: admit{batch: batchID(1), refs: refs}},
+	"retried with a new expiry": {term: 1, admit: admit{batch: batchID(3), refs: []protocol.Ref{{Tag: refs[1].Tag, Expiry: 1}}}},
 	"move ended unbegun":        {change: &change{ended: []ending{{1, true}}}},
 	"move of no such range":     {change: &change{begun: []protocol.Move{{Number: 1, To: 1, Ranges: []uint16{99}}}, ended: []ending{{0, true}}}},
 	"goal without shards":       {change: &change{goal: protocol.Goal{Number: 1}}},
 	"too few owners":            {change: &change{owners: protocol.Owners{Move: 1, Shards: []uint16{0}}}},
-	"malformed":                 {admit: admit{batch: batchID(3), refs: refs, ranks: make([]protocol.Rank, 1)}},
+	"time in the far future":    {time: 1001 | 1<<30, elapsed: 1},
+	"pruned into the future":    {time: 1001, elapsed: 1, pruneBefore: 1 << 30},
+	"audit far ahead":           {audit: 1 << 40},
+	"terms skipped far ahead":   {termsSkipped: 1 << 40},
+	"batch of a later term":     {term: 1, admit: admit{batch: protocol.BatchID{Term: 1 | 1<<40, Sequence: 3}, refs: refs[3:]}},
+	"move numbered far ahead":   {change: &change{begun: []protocol.Move{{Number: 1 | 1<<20, To: 1, Ranges: []uint16{0}}}}},
+	"move of another's range":   {change: &change{begun: []protocol.Move{{Number: 1, To: 1, Ranges: []uint16{1}}}}},
+	"owners without a move":     {change: &change{owners: protocol.Owners{Move: 1, Shards: []uint16{0, 1, 0, 0}}}},
+	"handover beyond the goal":  {change: &change{handOver: protocol.Handovers{{Of: 1, Into: 9, Expiry: 1400}}}},
+	"malformed":                 {term: 1, admit: admit{batch: batchID(3), refs: refs, ranks: make([]protocol.Rank, 1)}},
 }
 
 func TestTrap33EntryThatFailsItsCheckStopsNoReplica(t *testing.T) {
@@ -83,16 +95,20 @@ func TestTrap33EntryThatFailsItsCheckStopsNoReplica(t *testing.T) {
 
 func TestNoFlippedBitInAnEntryStopsAReplicaOrItsSuccessors(t *testing.T) {
 	log := append(soundLog[:len(soundLog):len(soundLog)],
-		&entry{admit: admit{batch: batchID(3), refs: refs[1:2], ranks: sampleAdmit.ranks, parts: sampleAdmit.parts}},
+		&entry{term: 1, admit: admit{batch: batchID(3), refs: refs[1:2], ranks: sampleAdmit.ranks, parts: sampleAdmit.parts}},
 		&entry{change: &change{goal: protocol.Goal{Number: 1, Shards: []uint16{1}}, begun: []protocol.Move{{Number: 1, To: 1, Ranges: []uint16{0}}}}},
-		&entry{time: 2000, change: &change{ended: []ending{{0, true}}}}, decided(2, rejected), &entry{finished: []protocol.BatchID{batchID(2)}})
+		&entry{time: 2000, elapsed: 1000, change: &change{ended: []ending{{0, true}}}}, decided(2, rejected), &entry{finished: []protocol.BatchID{batchID(2)}})
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 3000 {
 		c, flipped := openEmpty(t), random.IntN(len(log))
 		for i, e := range log {
 			encoded := e.encode()
 			if i == flipped {
-				encoded[1+random.IntN(len(encoded)-1)] ^= 1 << random.IntN(8) // the first byte is the format
+				encoded = witness.Encode(0, func(c *wire.Codec) { // as if the bit flipped before the checksum was taken
+					content := wire.Marshal(nil, e.code)
+					content[1+random.IntN(len(content)-1)] ^= 1 << random.IntN(8) // the first byte is the format
+					c.Rest(&content)
+				})
 			}
 			c.Apply(encoded)
 		}
@@ -100,5 +116,18 @@ func TestNoFlippedBitInAnEntryStopsAReplicaOrItsSuccessors(t *testing.T) {
 		c.Step(statemachine.Clock{Now: idleAfter})
 		c.Describe(new(health.Report))
 		c.Close()
+	}
+}
+
+func TestEntryThatHasChangedSinceItWasMadeIsRefused(t *testing.T) {
+	encoded := soundLog[0].encode()
+	for bit := range 8 * len(encoded) {
+		c, damaged := openEmpty(t), slices.Clone(encoded)
+		damaged[bit/8] ^= 1 << (bit % 8)
+		c.Apply(damaged)
+		var report health.Report
+		if c.Describe(&report); report.RefusedEntries != 1 || report.Coordinator.LogTime != 0 {
+			t.Fatalf("with bit %d flipped: %d refusals, and log time is %d", bit, report.RefusedEntries, report.Coordinator.LogTime)
+		}
 	}
 }

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/replica/statemachine"
+	"kestrel.example/kestrel/internal/timing"
 )
 
 // How a coordinator is added, and why that is safe
@@ -25,7 +27,7 @@ import (
 // is never taken back, so a group makes one only once the leader of each new home has answered it.
 
 // retellAfter is the time between messages to a group that has yet to log this one's handovers.
-const retellAfter = 200 * time.Millisecond
+const retellAfter = 2 * timing.RoundTrip
 
 // rehoming is the leader's part in handovers.
 type rehoming struct {
@@ -34,7 +36,7 @@ type rehoming struct {
 
 	logged map[uint16]int // by other group that has answered: how many of this one's handovers it has logged
 	tellAt time.Duration
-	via    protocol.Site // of the replicas that were last told
+	way    statemachine.Way // by which they were last told
 }
 
 // due returns the handovers that the goal asks of this group.
@@ -79,25 +81,25 @@ func (h *rehoming) watch() {
 	if len(due) > 0 && answered && !h.proposer.changing() && h.proposer.time > 0 {
 		h.proposer.change().handOver = due
 	}
-	if h.now < h.tellAt {
+	untold = slices.DeleteFunc(untold, func(group uint16) bool { return !slices.Contains(h.topology.Coordinators, group) })
+	if h.now < h.tellAt || len(untold) == 0 {
 		return
 	}
-	h.tellAt, h.via = h.now+retellAfter, (h.via+1)%protocol.Sites
+	h.tellAt, h.way = h.now+retellAfter, h.way.Next()
 	for _, group := range untold {
-		if to := (protocol.Node{Role: protocol.Coordinator, Group: group, Site: h.via}); h.topology.Has(to) {
-			h.out.Post(to, &protocol.HandedOver{Handovers: h.ledger.homes.Handovers.By(h.Self.Group)})
-		}
+		h.out.PostBy(h.way, protocol.Coordinator, group, &protocol.HandedOver{Handovers: h.ledger.homes.Handovers.By(h.Self.Group)})
 	}
 }
 
 // told takes another group's word on its own handovers. It will ask again until they are logged.
 func (h *rehoming) told(from protocol.Node, m *protocol.HandedOver) {
+	h.checkSettings()
 	h.learn(m.Handovers.By(from.Group))
 	h.out.Post(from, &protocol.HandoverAck{Logged: len(h.ledger.homes.Handovers.By(from.Group))})
 }
 
 func (h *rehoming) acknowledged(from protocol.Node, m *protocol.HandoverAck) {
-	h.logged[from.Group] = max(h.logged[from.Group], m.Logged)
+	h.logged[from.Group], h.way.Failures = max(h.logged[from.Group], m.Logged), 0
 }
 
 // learn proposes to log other groups' handovers, if they are new and their homes are in the map.

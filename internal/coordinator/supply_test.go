@@ -39,7 +39,7 @@ func TestForgedLogCannotCountAMintTwice(t *testing.T) {
 	attempt := func(expiry int64, v verdict) {
 		batch.Sequence++
 		ref := protocol.Ref{Tag: c.Issuer.Tag(mint.ID()), Expiry: expiry}
-		c.Apply((&entry{time: 1000, admit: admit{batch: batch, refs: []protocol.Ref{ref}, orders: []order{{0, mint.Encode()}}}}).encode())
+		c.Apply((&entry{time: 1000, elapsed: 1000, admit: admit{batch: batch, refs: []protocol.Ref{ref}, orders: []order{{0, mint.Encode()}}}}).encode())
 		c.Apply((&entry{decides: []decide{{batch, []decision{{0, fate{verdict: v}}}}}}).encode())
 	}
 	attempt(mint.Expiry, confirmed)

@@ -135,7 +135,7 @@ func (d *demo) stayUp(ctx context.Context) error {
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		return console.New(d.sites.Admin, &controls{ctx: ctx, sites: d.sites}).Serve(ctx, listener)
+		return console.New(console.Tested(d.sites.Admin), &controls{ctx: ctx, sites: d.sites}).Serve(ctx, listener)
 	})
 	group.Go(func() error { return d.runTraffic(ctx) })
 	return errors.Join(group.Wait(), errors.Join(d.sites.Crashes()...))

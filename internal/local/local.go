@@ -24,9 +24,6 @@ import (
 	"kestrel.example/kestrel/internal/protocol"
 )
 
-// unfinishedMarker is in a directory while [Options.Prepare] runs.
-const unfinishedMarker = "unfinished"
-
 // Options describe a local cluster.
 type Options struct {
 	// Dir holds the cluster's files, and each node's log in logs/. If it already
@@ -93,7 +90,11 @@ func (c *Cluster) setUp(options Options) error {
 	}
 	plan, path := options.Plan, filepath.Join(dir, cluster.FileName)
 	nodes := map[protocol.Node]cluster.Endpoint{}
-	if c.Config, err = cluster.Load(path); err == nil {
+	c.Config, err = cluster.Load(path)
+	if _, noMarker := os.Stat(filepath.Join(dir, cluster.UnfinishedMarker)); noMarker == nil && options.Prepare == nil {
+		err = fs.ErrNotExist // no node has run, so it is made afresh
+	}
+	if err == nil {
 		for _, node := range c.Config.FileNodes() {
 			if m, err := c.Config.ReadMap(node); err == nil {
 				c.Config.Adopt(m)
@@ -153,22 +154,23 @@ func (c *Cluster) lock(dir string) error {
 }
 
 func (c *Cluster) create(dir string, plan cluster.Plan, prepare func(*cluster.Cluster) error) (err error) {
-	if c.Config, err = cluster.Create(dir, plan); err != nil || prepare == nil {
+	if err := cluster.Claim(dir); err != nil {
 		return err
 	}
-	marker := filepath.Join(dir, unfinishedMarker)
-	if err := os.WriteFile(marker, nil, 0o600); err != nil {
+	if c.Config, err = cluster.Create(dir, plan); err != nil {
 		return err
 	}
-	if err := prepare(c.Config); err != nil {
-		return err
+	if prepare != nil {
+		if err := prepare(c.Config); err != nil {
+			return err
+		}
 	}
-	return os.Remove(marker)
+	return os.Remove(filepath.Join(dir, cluster.UnfinishedMarker))
 }
 
 // carryOn moves an existing cluster to the ports that are free today.
 func (c *Cluster) carryOn(plan cluster.Plan) error {
-	if _, err := os.Stat(filepath.Join(c.Config.Dir(), unfinishedMarker)); err == nil {
+	if _, err := os.Stat(filepath.Join(c.Config.Dir(), cluster.UnfinishedMarker)); err == nil {
 		return fmt.Errorf("the cluster in %s was never finished: remove the directory", c.Config.Dir())
 	}
 	if c.Config.Shaper == "" {

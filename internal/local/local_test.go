@@ -126,6 +126,22 @@ func TestAFailedStartSaysWhy(t *testing.T) {
 	}
 }
 
+// The first try is cut short just before it writes the cluster file, or just after.
+func TestAStartThatWasInterruptedIsMadeAfresh(t *testing.T) {
+	for _, keepFile := range []bool{false, true} {
+		dir := t.TempDir()
+		start(t, local.Options{Dir: dir, Prepare: func(*cluster.Cluster) error { return errors.New("interrupted") }})
+		if !keepFile {
+			os.Remove(dir + "/" + cluster.FileName)
+		}
+		c, err := start(t, local.Options{Dir: dir})
+		if err != nil || !c.Fresh {
+			t.Fatalf("got %v", err)
+		}
+		c.Close()
+	}
+}
+
 func TestNoNodeOutlivesAKilledParent(t *testing.T) {
 	dir := t.TempDir()
 	parent := exec.CommandContext(t.Context(), os.Args[0])

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"kestrel.example/kestrel/internal/clustermap"
@@ -25,6 +26,44 @@ func TestAPanicOnTheLoopIsTheNodesError(t *testing.T) {
 	if <-l.ended; failure == nil || !strings.Contains(failure.Error(), "a broken invariant") || !strings.Contains(failure.Error(), "loop_test.go") {
 		t.Errorf("when the loop had ended, the node's error was %v", failure)
 	}
+}
+
+// laborious takes a millisecond over each frame, and notes which were new work.
+type laborious struct {
+	env.Process
+	took chan bool
+}
+
+func (laborious) Step() time.Duration { return env.Never }
+
+func (p laborious) Receive(_ protocol.Node, frame []byte) error {
+	time.Sleep(time.Millisecond)
+	p.took <- env.IsNewWork(frame)
+	return nil
+}
+
+func TestABurstOfNewWorkGetsAThirdOfABusyLoop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, p := newLoop(slog.New(slog.DiscardHandler), func(err error) { t.Error(err) }), laborious{took: make(chan bool, 200)}
+		for _, kind := range []protocol.Kind{protocol.KindSubmit, protocol.KindRaftLog} {
+			for range 100 {
+				l.deliver(protocol.Node{}, []byte{byte(kind)})
+			}
+		}
+		go l.run(t.Context(), p)
+		newWork := 0
+		for range 90 {
+			if <-p.took {
+				newWork++
+			}
+		}
+		if newWork < 25 || newWork > 31 {
+			t.Errorf("%d of the first 90 frames were new work", newWork)
+		}
+		for range 110 { // and it has all the time once nothing else waits
+			<-p.took
+		}
+	})
 }
 
 type reporting struct {

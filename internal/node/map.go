@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/clustermap"
+	"kestrel.example/kestrel/internal/node/roles"
 	"kestrel.example/kestrel/internal/ops/admin"
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol"
@@ -86,13 +87,14 @@ func (n *node) complain(err error) {
 }
 
 // wouldAbandonCoins reports whether a map has removed this node's shard, while the replica may still hold
-// coins. Such a map is not adopted, so the replica runs on, and starts again after a restart.
+// coins. Such a map is not adopted, so the replica runs on, and starts again after a restart. An outvoted replica goes by its peers, whom the signers asked.
 func (n *node) wouldAbandonCoins(m *clustermap.Map) bool {
 	if _, listed := m.Nodes[n.Self]; listed || n.Self.Role != protocol.Shard {
 		return false
 	}
 	job := n.Cluster.Map().JobOf(n.Self)
-	if job != nil && job.Step == clustermap.Starting && n.role.Load() == nil || n.report().Shard.Empty() {
+	neverStarted, report := job != nil && job.Step == clustermap.Starting && n.role.Load() == nil, n.report()
+	if neverStarted || report.Shard.Empty() || report.Outvoted() {
 		return false
 	}
 	n.complain(errors.New("it has removed this shard, but this replica may still hold coins, so it runs on: keep its directory, and see docs/changing.md"))
@@ -123,19 +125,19 @@ func (r mapRole) Map() (*clustermap.Map, clustermap.Standing) {
 		standing clustermap.Standing
 	}
 	got := ask(r.loop, func() (got result) {
-		got.m, got.standing = r.Server.Map()
+		got.m, got.standing = roles.Map(r.Server)
 		return got
 	})
 	return got.m, got.standing
 }
 
 func (r mapRole) Propose(entry []byte) bool {
-	return ask(r.loop, func() bool { return r.ProposeMap(entry) })
+	return ask(r.loop, func() bool { return r.Replica().Propose(entry) })
 }
 
 func (r mapRole) report() health.Report {
 	report := r.replicaRole.report()
-	report.MapGoneBack = r.keeper.GoneBack()
+	report.MapGoneBack, report.MapObjection = r.keeper.GoneBack(), r.keeper.Objection()
 	return report
 }
 

@@ -6,6 +6,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"kestrel.example/kestrel/internal/protocol/wire"
 )
 
@@ -36,12 +38,27 @@ func (g *Goal) Code(c *wire.Codec) {
 	wire.UpTo(c, &g.Coordinators, math.MaxUint16)
 }
 
+// Digest returns a checksum of the goal.
+func (g *Goal) Digest() uint64 { return xxhash.Sum64(wire.Marshal(nil, g.Code)) }
+
+// Outnumber gives the map's goal a higher number, if a coordinator has logged one that the map never
+// gave it. That takes damage to its leader's memory, and the group would ignore the true goal for good.
+func (g *Goal) Outnumber(logged Progress) {
+	other := logged.Goal > g.Number || logged.Goal == g.Number && logged.Digest != 0 && logged.Digest != g.Digest()
+	if other && logged.Goal < math.MaxUint64-math.MaxUint32 { // so that a false report cannot use up the numbers
+		g.Number = logged.Goal + 1
+	}
+}
+
 // Progress is what a coordinator's leader reports of the way to a [Goal]. The goal has been
-// reached when every coordinator reports its number, and nothing left.
+// reached when every coordinator reports its number, and its digest as Reached.
 type Progress struct {
 	Goal   uint64 `json:"goal"`
-	Left   int    `json:"left"`   // ranges to move, slices of ids to hand over, and batches that name a drained shard
-	Rounds uint64 `json:"rounds"` // of moves that the group's table of owners holds, since genesis
+	Digest uint64 `json:"digest,omitempty"` // of that goal, as the group has logged it
+	Left   int    `json:"left"`             // ranges to move, slices of ids to hand over, and batches that name a drained shard
+	// Reached is the digest again, once nothing is left. A damaged report can have a Left of zero, but hardly this.
+	Reached uint64 `json:"reached,omitempty"`
+	Rounds  uint64 `json:"rounds"` // of moves that the group's table of owners holds, since genesis
 }
 
 // Topology returns the topology of a cluster that has never changed.

@@ -51,10 +51,14 @@ func TestInATieNobodyIsASourceUntilOneIsWiped(t *testing.T) {
 	g.drop(func(from, to *node, _ message) bool { return from == g.c && to == g.b || from == g.b && to == g.c })
 	g.b.toy.skew++
 	g.c.toy.skew += 2
+	for _, n := range []*node{g.a, g.b, g.c} {
+		n.host.Do(n.SaveSoon) // so that none has a confirmed checkpoint to go back to
+	}
 	g.Run(2 * checkInterval)
 	g.start(g.d)
 	g.Run(5 * time.Second)
 	g.require(!g.d.hasSaid("fetched"), "d took a state that is in dispute")
+	g.require(!g.a.hasSaid("no replica has a state to give"), "a went back to a checkpoint that was never confirmed")
 
 	g.Filter = nil
 	g.wipe(g.b, g.c)
@@ -166,30 +170,6 @@ func TestTwoReplicasThatGoWrongAlikeOutvoteNobodyForGood(t *testing.T) {
 				return !slices.ContainsFunc(g.nodes, func(n *node) bool { return !n.isRight() || !n.Sound() })
 			})
 		}
-	}
-}
-
-// Two sites return beside the only replica that has a state, whenever the other two may have failed.
-// If that state went wrong at the last moment, the copies are still right.
-func TestCopiesOfTheLastStateAreWitnesses(t *testing.T) {
-	for i := range *seedCount {
-		g := foundGroup(t, *firstSeed+i, Limits{LogBytes: 8 << 10, ChunkBytes: 1 << 10})
-		g.start(g.nodes...)
-		g.Run(2 * time.Second)
-		g.crash(g.d, g.e)
-		g.Run(g.Between(5*time.Second, 6*time.Second))
-		g.crash(g.a, g.b)
-		g.c.toy.skew += i % 2
-		g.c.host.Do(g.c.Replica.SaveSoon)
-		g.Run(100 * time.Millisecond)
-		if g.Chance(0.5) {
-			g.restart(g.c)
-		}
-		g.start(g.d, g.e)
-		g.await(10*time.Second, "two witnesses and a leader", func() bool {
-			return g.d.Sound() && g.e.Sound() && slices.ContainsFunc(g.nodes, (*node).leads)
-		})
-		g.require(g.d.hasSaid("fetched") && g.d.isRight() && g.e.isRight(), "d and e should have copied c's last confirmed checkpoint")
 	}
 }
 

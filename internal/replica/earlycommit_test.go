@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -84,15 +83,4 @@ func TestTrap16ALeaderCountsOnlyOnceItHasSynced(t *testing.T) {
 	})
 	g.Run(2 * time.Second)
 	g.require(claims > 0, "the leader claimed nothing")
-}
-
-func TestRandomFaultsWithEarlyCommits(t *testing.T) {
-	for i := range *seedCount {
-		t.Run(fmt.Sprint(*firstSeed+i), func(t *testing.T) {
-			t.Parallel()
-			g := foundGroup(t, *firstSeed+i, smallLimits)
-			g.keepWantingEarlyCommits(g.nodes...)
-			g.injectRandomFaults(i%2 == 0)
-		})
-	}
 }

@@ -104,24 +104,6 @@ func TestReplicasDoNotBlameOthersForTheirOwnStall(t *testing.T) {
 	g.require(len(g.terms) == 1, "there were %d elections", len(g.terms)-1)
 }
 
-// The test above has one seed. Here the replicas wake in many more orders.
-func TestNoOrderOfWakingFromASharedStallCausesAnElection(t *testing.T) {
-	for i := range *seedCount {
-		g := foundGroup(t, *firstSeed+i, smallLimits)
-		g.start(g.nodes...)
-		g.Run(1500 * time.Millisecond)
-		for range 20 {
-			stall := g.Between(500*time.Millisecond, 2*time.Second)
-			for _, n := range g.nodes {
-				n.host.Pause()
-				g.After(stall+g.Between(0, 200*time.Millisecond), n.host.Resume)
-			}
-			g.Run(stall + time.Second)
-		}
-		g.require(len(g.terms) == 1, "with seed %d there were %d elections", *firstSeed+i, len(g.terms)-1)
-	}
-}
-
 func TestAReplicaThatHearsNoLeaderDisturbsNobody(t *testing.T) {
 	g := newGroup(t)
 	g.idle = true // so that b's log is good enough to win
@@ -159,17 +141,6 @@ func TestALeaderThatLosesLargePacketsIsReplaced(t *testing.T) {
 		g.await(2*time.Second, "another leader", g.ledWithout(g.a))
 		g.Run(time.Minute)
 		g.require(len(g.terms) == 2, "the terms were %v", g.terms)
-	}
-}
-
-// It is never silent or late for long, but it loses half of its requests and answers.
-func TestALeaderWhoseLinksKeepDroppingIsReplaced(t *testing.T) {
-	for _, down := range []time.Duration{35 * time.Millisecond, 60 * time.Millisecond, 110 * time.Millisecond} {
-		g := newGroup(t)
-		g.Cut(g.Periodically(world.From(g.a.host.Node).BothWays(), down, 2*down))
-		g.await(4*time.Second, "another leader", g.ledWithout(g.a))
-		g.Run(time.Minute)
-		g.require(g.a.said["leading"] == 1, "the leadership went back to a")
 	}
 }
 

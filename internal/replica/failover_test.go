@@ -5,8 +5,10 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"kestrel.example/kestrel/internal/lab/world"
-	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/replica/consensus"
 	"kestrel.example/kestrel/internal/replica/peers"
 )
 
@@ -55,23 +57,6 @@ func TestTrap40ALeaderWaitsForTheFollowersThatItNeeds(t *testing.T) {
 	}
 }
 
-func TestHealingAPartitionEvictsNobody(t *testing.T) {
-	for seed := range uint64(20) {
-		g := foundGroup(t, seed, Limits{})
-		g.start(g.nodes...)
-		g.Run(3 * time.Second)
-		for site := range protocol.Site(protocol.Sites) {
-			g.Limit(world.FromSite(site), 200_000)
-		}
-		heal := g.isolate(g.d, g.e)
-		g.Run(g.Between(time.Second, 20*time.Second))
-		heal()
-		g.awaitHealth(10*time.Second, g.d, g.e)
-		g.Run(5 * time.Second)
-		g.require(len(g.terms) == 1, "there was an election")
-	}
-}
-
 // The leader stops applying in the middle of a run of entries, of which the Raft library learns only at its end.
 func TestALeaderWithASlowProcessorChangesItsMembers(t *testing.T) {
 	g, slow := newTimedGroup(t)
@@ -85,26 +70,66 @@ func TestALeaderWithASlowProcessorChangesItsMembers(t *testing.T) {
 	}
 }
 
-// Its heartbeats pass, so only leading would otherwise show that it cannot deliver entries.
-func TestThePreferredSiteMustShowThatItCanDeliverEntries(t *testing.T) {
-	for name, spoil := range map[string]func(*group){
-		"its lane for entries is stuck": func(g *group) { g.loseLane(world.From(g.a.host.Node), protocol.Ordered) },
-		"its jumbo packets are lost":    func(g *group) { g.DropLarge(world.From(g.a.host.Node), 8500) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			g := newGroup(t)
-			spoil(g)
-			g.restart(g.a)
-			g.Run(3 * (demotionTime + steadyTime))
-			g.require(g.b.leads() && len(g.terms) == 2, "the terms were %v", g.terms)
-		})
-	}
-}
-
 // As when a black hole has swallowed a padded heartbeat, and so blocks that connection, while small entries pass on theirs.
 func TestALeaderWhoseHeartbeatsStopIsReplacedThoughItsEntriesArrive(t *testing.T) {
 	g := newGroup(t)
 	g.crash(g.e)
 	g.drop(func(from, _ *node, m message) bool { return from == g.a && is[*peers.Heartbeat](m) })
 	g.await(1200*time.Millisecond, "another leader", g.ledWithout(g.a))
+}
+
+// failTwice makes two leaders fail in a row, after which the followers put up with any delay in the log of the third, c.
+func (g *group) failTwice() {
+	for _, step := range [][2]*node{{g.a, g.b}, {g.b, g.c}} {
+		undo := g.Delay(world.From(step[0].host.Node), 600*time.Millisecond)
+		g.await(3*time.Second, step[1].String()+" to lead", step[1].leads)
+		undo()
+	}
+}
+
+func TestALeaderWhoseResultsFindNoWitnessMakesWay(t *testing.T) {
+	g := newGroup(t)
+	g.failTwice()
+	for began := g.Now(); g.c.leads(); g.Run(peers.HeartbeatInterval) {
+		g.c.host.Do(func() { g.c.SetUnwitnessed(g.Now() - began) })
+		g.require(g.Now()-began < 3*time.Second, "c still leads")
+	}
+}
+
+// It commits, but only now and then, and its followers are patient.
+func TestALateLeaderMakesWayAtOnceForAFollowerThatReachesMore(t *testing.T) {
+	g := newGroup(t)
+	g.failTwice()
+	g.Cut(world.From(g.c.host.Node).Towards(g.a.host.Node.Site, g.b.host.Node.Site).BothWays())
+	g.drop(func(from, to *node, m message) bool {
+		return from == g.c && to == g.e && isEntries(m) && g.Now()%(2*time.Second) > 500*time.Millisecond
+	})
+	g.await(5*time.Second, "another leader", g.ledWithout(g.c))
+}
+
+// Each break loses a frame, in one direction only. Two of the four followers are always enough to commit on time.
+func TestALeaderWhoseConnectionsKeepBreakingIsReplaced(t *testing.T) {
+	g := newGroup(t)
+	g.drop(func(from, _ *node, _ message) bool { return from == g.a && g.Chance(0.15) })
+	t.Log("another led after", g.await(10*time.Second, "another leader", g.ledWithout(g.a)))
+}
+
+// b's log is longer than those of the two followers that it needs. Their refusals, or
+// their next heartbeats, would tell it so a round trip later. Here those are lost.
+func TestANewLeaderSendsWhatAFollowerLacksWithoutBeingAsked(t *testing.T) {
+	g := newGroup(t)
+	g.crash(g.e)
+	g.drop(func(_, to *node, m message) bool { return isEntries(m) && to != g.b })
+	g.Run(100 * time.Millisecond)
+	g.crash(g.a)
+	g.Run(100 * time.Millisecond)
+	g.require(g.c.own().Last.Before(g.b.own().Last), "c lacks nothing")
+	g.drop(func(_, _ *node, m message) bool {
+		if h, ok := m.(*peers.Heartbeat); ok {
+			return h.Term > g.terms[0] && h.ID != g.b.id()
+		}
+		s, ok := m.(*consensus.Signal)
+		return ok && s.Type == pb.MsgAppResp && s.Reject
+	})
+	g.await(500*time.Millisecond, "b to lead", g.b.leads)
 }

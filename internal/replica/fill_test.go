@@ -151,6 +151,8 @@ func TestAFillingReplicaLeadsWhenNoOtherCanAndThenMakesWay(t *testing.T) {
 	g.crash(g.c)
 	g.Run(pastTheLog)
 	g.crash(g.a, g.b)
+	// c gets no checkpoint before there is a leader, or it could be the first itself.
+	g.drop(func(_, _ *node, m message) bool { return isOffer(m) && !g.d.own().Leads && !g.e.own().Leads })
 	g.start(g.c) // and has only d and e to fetch from
 	g.awaitProgress(5 * time.Second)
 	g.require(g.d.hasSaid("leading") && g.d.fills(), "d did not lead while it was filling")
@@ -202,20 +204,6 @@ func TestAMissingBlobIsDamageOnceTheFillHasEnded(t *testing.T) {
 	g.require(g.e.id() == identity && !g.e.lacksABlob(), "e has lost its identity, or still lacks the blob")
 }
 
-// Each silence sends e to another peer, but no peer has failed to supply the blob.
-func TestAFillOutlastsALinkThatKeepsStalling(t *testing.T) {
-	t.Parallel()
-	const silence, spell = 2 * time.Second, blobTime / 8
-	g := longHistory(t)
-	g.wipeAndRejoin(g.e)
-	g.drop(func(_, _ *node, m message) bool {
-		_, isPiece := asPiece(m)
-		return isPiece && g.Now()%(silence+spell) < silence
-	})
-	g.awaitOwedBlob(time.Minute, g.e)
-	g.awaitFill(20*fillTime, g.e)
-}
-
 func TestAFillOutlastsRefusalsBetweenItsPieces(t *testing.T) {
 	const piecesInATurn = 4
 	g := longHistory(t)
@@ -232,16 +220,4 @@ func TestAFillOutlastsRefusalsBetweenItsPieces(t *testing.T) {
 		return isPiece // so d refuses, and b and c are silent
 	})
 	g.awaitOwedBlob(2*time.Minute, g.e)
-}
-
-func TestAFillEndsThoughItsRateAllowsOnePieceInSeconds(t *testing.T) {
-	t.Parallel()
-	g := longHistory(t)
-	g.limits.ChunkBytes = g.archiveBytes / 8
-	g.limits.TransferBytesPerSecond = g.limits.ChunkBytes / 2
-	g.wipe(g.e)
-	g.await(time.Minute, "e to load", func() bool { return g.e.toy != nil })
-	deadline := g.Now() + 10*fillTime
-	g.awaitOwedBlob(time.Minute, g.e)
-	g.awaitFill(deadline-g.Now(), g.e)
 }

@@ -98,3 +98,20 @@ func TestAnOldTermsWriteAcknowledgesNothing(t *testing.T) {
 	conflicts := g.c.own().Last.Term < g.b.own().Term && !g.b.raft.Holds(storage.Position{Index: acked, Term: g.c.own().Last.Term})
 	g.require(acked <= g.c.own().Commit.Index || !conflicts, "c acknowledges %d to b, but holds other entries there", acked)
 }
+
+// a's last entries are replaced by those of the next leader, and then a loses power.
+func TestEntriesThatReplaceOthersAreSaved(t *testing.T) {
+	g := foundGroup(t, 1, Limits{})
+	g.start(g.nodes...)
+	g.Run(2 * time.Second)
+	heal := g.isolate(g.a)
+	g.await(2*time.Second, "b to lead", g.b.leads)
+	stale := g.a.own().Last
+	g.require(stale.Index > g.a.own().Commit.Index+5, "a has gathered no entries")
+	g.Run(time.Second)
+	heal()
+	g.awaitHealth(2*time.Second, g.a)
+	g.crash(g.nodes...)
+	g.start(g.a)
+	g.require(g.a.own().Last.Index > stale.Index && !g.a.raft.Holds(stale), "a's disk still has its own entry %v", stale)
+}

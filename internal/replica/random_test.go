@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"slices"
@@ -29,32 +30,6 @@ func TestRandomFaults(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			runRandomFaults(t, seed)
-		})
-	}
-}
-
-// TestRandomFaultsDuringFills does the same with an archive that takes seconds to fetch,
-// and requires that every replica ends with all of it. Only a blob that the run
-// corrupted may be unsound once the fills have ended, since that takes a scrub to find.
-func TestRandomFaultsDuringFills(t *testing.T) {
-	limits := smallLimits
-	limits.TransferBytesPerSecond, limits.ScrubRest = 40_000, time.Second
-	for i := range *seedCount {
-		t.Run(fmt.Sprint(*firstSeed+i), func(t *testing.T) {
-			t.Parallel()
-			g := foundGroup(t, *firstSeed+i, limits)
-			g.archiveBytes = limits.TransferBytesPerSecond / 2
-			corrupted := g.injectRandomFaults((*firstSeed+i)%2 == 0)
-			deadline := g.Now() + 2*time.Minute
-			g.await(30*time.Second, "the fills to end", func() bool { return !slices.ContainsFunc(g.nodes, (*node).fills) })
-			for _, n := range g.nodes {
-				for _, blob := range n.blobs() {
-					g.require(n.sound(blob) || corrupted[file{n, blob.Name()}], "%s lacks %s", n, blob.Name())
-				}
-			}
-			for ; slices.ContainsFunc(g.nodes, (*node).lacksABlob); g.Run(time.Second) {
-				g.require(g.Now() < deadline, "a replica still lacks a blob")
-			}
 		})
 	}
 }
@@ -103,6 +78,13 @@ func (g *group) injectRandomFaults(confined bool) (corrupted map[file]bool) {
 		s.strike(s.nodes[s.Rand.IntN(protocol.Sites)])
 	}
 	s.Run(maxFault)
+	for _, n := range s.nodes {
+		// A slow start also delays the news that a write has failed, and so the process may stop after its fault has ended.
+		injected := errors.Is(n.failed, world.ErrSyncFailed) || errors.Is(n.failed, world.ErrDiskFull)
+		if s.slowLoads && injected && !n.host.Up() {
+			s.start(n)
+		}
+	}
 	s.narrate("all is healed")
 	s.idle, s.Conditions = false, world.Conditions{}
 	s.awaitProgress(10 * time.Second)

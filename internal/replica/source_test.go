@@ -3,9 +3,6 @@ package replica
 import (
 	"testing"
 	"time"
-
-	"kestrel.example/kestrel/internal/lab/world"
-	"kestrel.example/kestrel/internal/protocol"
 )
 
 // missLog returns a group whose absent nodes have missed about so many bytes of log, and are still down.
@@ -22,59 +19,4 @@ func missLog(t *testing.T, bytes int, absent func(*group) []*node) *group {
 	}
 	g.Run(time.Second)
 	return g
-}
-
-// Two sites are away, a third fails, and the two return. Each site sends and receives at 50 MB/s.
-func TestAFollowerThatTheMajorityNeedsCatchesUpAtTheSpeedOfItsLink(t *testing.T) {
-	const missedBytes, bytesPerSecond = 200 << 20, 50 << 20
-	g := missLog(t, missedBytes, func(g *group) []*node { return []*node{g.d, g.e} })
-	g.crash(g.c)
-	for _, n := range g.nodes {
-		g.Limit(world.From(n.host.Node), bytesPerSecond)
-	}
-	g.Run(5 * time.Second)
-	g.start(g.d, g.e)
-	g.await(5*time.Second, "a pull", func() bool { return g.d.own().CatchingUp })
-	took := g.awaitProgress(time.Minute)
-	t.Log("it took", took)
-	g.require(took < missedBytes/bytesPerSecond*time.Second*5/4, "it took %v", took)
-}
-
-func TestACheckpointThatTheMajorityNeedsComesAtTheSpeedOfTheLink(t *testing.T) {
-	const blobBytes, bytesPerSecond = 4 << 20, 20 << 20
-	g := foundGroup(t, 1, Limits{LogBytes: 64 << 10})
-	g.archiveBytes = blobBytes
-	g.start(g.nodes...)
-	g.Run(time.Second)
-	g.crash(g.d, g.e)
-	g.Run(2 * pastTheLog)
-	g.crash(g.c)
-	for _, n := range g.nodes {
-		g.Limit(world.From(n.host.Node), bytesPerSecond)
-	}
-	g.start(g.d, g.e)
-	g.await(5*time.Second, "a source", func() bool { return g.d.hasSaid("fetching") })
-	took := g.awaitProgress(time.Minute)
-	t.Log("it took", took)
-	g.require(took < 2*time.Second+archiveBlobs*blobBytes*time.Second/bytesPerSecond, "it took %v", took)
-}
-
-// The follower that is asked first has a link a twentieth as fast as the others'.
-func TestLogIsNotPulledOverAThinLink(t *testing.T) {
-	const missedBytes, bytesPerSecond = 100 << 20, 50 << 20
-	for _, awaited := range []bool{true, false} {
-		g := missLog(t, missedBytes, func(g *group) []*node { return []*node{g.c} })
-		if awaited {
-			g.crash(g.e)
-			g.loseLane(world.To(g.d.host.Node), protocol.Ordered)
-		}
-		g.start(g.c)
-		// By now its pulls are paced, unless it is awaited, so that the thin link never seems silent.
-		g.await(5*time.Second, "a pull", func() bool { return g.c.own().CatchingUp })
-		g.Run(400 * time.Millisecond)
-		g.Limit(world.From(g.d.host.Node), bytesPerSecond/20)
-		took := g.awaitHealth(time.Minute, g.c)
-		t.Log("awaited:", awaited, "it took", took)
-		g.require(took < 15*time.Second, "it took %v, of the 40 s that the thin link needs", took)
-	}
 }

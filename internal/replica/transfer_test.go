@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/kestrel/internal/lab/world"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/wire"
 	"kestrel.example/kestrel/internal/replica/consensus"
@@ -243,6 +244,34 @@ func TestRefetchReplacesABlobInPlace(t *testing.T) {
 	g.require(g.a.leads() && len(g.terms) == 1 && g.b.id() == peers.FoundingID(1), "the repair disturbed the group")
 }
 
+func TestALeaderThatCannotFetchADamagedBlobHandsOver(t *testing.T) {
+	g := newGroup(t)
+	g.Run(3 * time.Second)
+	blob := g.a.blobs()[0]
+	g.loseLane(world.To(g.a.host.Node), protocol.Bulk)
+	g.a.host.Disk.Corrupt(blob.Name(), 9)
+	g.a.host.Do(func() { g.a.Refetch(blob) })
+	g.await(7*time.Second, "another leader", g.ledWithout(g.a))
+}
+
+func TestASourceThatSentNothingIsNotChosenAgainAfterAnElection(t *testing.T) {
+	g := newGroup(t)
+	g.crash(g.c)
+	g.Run(20 * time.Second)
+	var silent *node // the first that c asks
+	g.drop(func(from, to *node, m message) bool {
+		if from == g.c && silent == nil && is[fileFrame](m) {
+			silent = to
+		}
+		return from == silent && is[fileFrame](m)
+	})
+	g.start(g.c)
+	g.await(time.Second, "c to choose a source", func() bool { return silent != nil })
+	g.a.host.Do(func() { g.a.raft.RaiseTerm(g.a.own().Term + 1) })
+	g.await(time.Second, "c to choose again", func() bool { return g.c.said["fetching a checkpoint"] > 1 })
+	g.require(g.nodes[g.c.source] != silent, "c chose %s again", silent)
+}
+
 // beginRepair returns an idle group in which c has just been told of a damaged blob.
 func beginRepair(t *testing.T, seed uint64) (*group, storage.Blob) {
 	g := foundGroup(t, seed, smallLimits)
@@ -341,8 +370,10 @@ func TestALeaderWithADamagedLogSavesPastTheDamage(t *testing.T) {
 	heal := g.isolate(g.e)
 	g.Run(5 * time.Second)
 	g.a.corruptOldSegments()
+	g.drop(func(from, to *node, _ message) bool { return from != g.a && to == g.e }) // so that e pulls from a
 	heal()
 	g.await(time.Second, "a to find the damage", func() bool { return g.a.hasSaid("the log is damaged") })
+	g.Filter = nil
 	g.requireMended(time.Second)
 }
 

@@ -11,9 +11,7 @@
 package sender
 
 import (
-	"cmp"
 	"math"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -53,8 +51,7 @@ type Sender struct {
 	excused  bool // the streams were not watched in the last tick
 
 	alarms alarms
-	moved  queue // taken off a stream, so older than any in fresh
-	sorted int   // how many of those are known to be in order of age
+	moved  byAge // taken off a stream, so older than any in fresh
 	fresh  queue
 	budget budget
 	window window
@@ -166,8 +163,11 @@ func (d *Sender) answered(s *Stream, number uint64, result api.Result) {
 		d.move(p)
 		return
 	}
-	d.budget.backlogFor(d.now, result.Reason).noteRefusal(d.now)
-	d.alarms.set(p, d.now+backOff(d.random, d.now-p.born))
+	b, refusals := d.budget.backlogFor(d.now, result.Reason), p.refusals
+	if b.noteRefusal(d.now); result.Reason == api.Reason_REASON_OVERLOADED && b.size() > 0 {
+		refusals = 0 // it was refused by chance, and while it backed off a younger one would be sent in its place
+	}
+	d.alarms.set(p, d.now+backOff(d.random, refusals))
 }
 
 // Tick sends what is due. Call it every [TickInterval].
@@ -185,11 +185,7 @@ func (d *Sender) Tick(now time.Duration) {
 	}
 	elapsed = min(elapsed, stallAfter)
 	d.window.measure(&d.router, elapsed, d.limits.BatchBytes)
-	if len(d.moved) > d.sorted {
-		slices.SortFunc(d.moved, func(a, b *Payment) int { return cmp.Compare(a.born, b.born) })
-	}
-	d.send(&d.moved, math.MaxInt, d.homeFirst)
-	d.sorted = len(d.moved)
+	d.moved.oldest(math.MaxInt, func(q *queue, limit int) int { return d.send(q, limit, d.homeFirst) })
 	// Retries go to any site, as the trouble may be at home.
 	d.budget.release(now, elapsed, func(q *queue, limit int) int { return d.send(q, limit, d.anywhere) })
 	d.send(&d.fresh, math.MaxInt, d.homeFirst)
@@ -210,7 +206,7 @@ func (d *Sender) expire(until time.Duration) {
 			continue
 		}
 		d.alarms.set(p, Never)
-		d.budget.backlogFor(d.now, p.latest.Reason).add(d.now, p)
+		d.budget.backlogFor(d.now, p.latest.Reason).add(p)
 	}
 }
 
@@ -224,7 +220,8 @@ func (d *Sender) watch(s *Stream) {
 		s.record.fail(d.now)
 	}
 	switch excess := d.excess(s); {
-	case !silent && d.window.room <= 0: // the lag may be that of our own link, and a copy would only wait behind the rest
+	case !silent && (d.window.room <= 0 || d.usual > 2*tolerance):
+		// Our own link is full, or most validators have queues. A copy would only wait behind the rest, and double the work.
 		if excess > tolerance {
 			d.evacuate(s, Probation, silent)
 		}
@@ -252,30 +249,33 @@ func (d *Sender) move(p *Payment) {
 	d.counters.Moved.Add(1)
 	if d.budget.mayBorrow() {
 		d.budget.borrowed++
-		d.moved = append(d.moved, p)
+		d.moved.add(p)
 		return
 	}
 	b := d.budget.backlogFor(d.now, api.Reason_REASON_UNAVAILABLE)
 	b.noteRefusal(d.now)
-	b.add(d.now, p)
+	b.add(p)
 }
 
 // sendProbe probes with a payment that has just been confirmed, or failing that a late one.
 // The first is the better measure. Its copies wait for nothing but their validators, whereas
 // a slow copy of an open payment can catch up while the others wait for consensus.
+// A late one may be a probe again, since the first may have come before any site could settle it.
 func (d *Sender) sendProbe() {
 	var p *Payment
 	if d.confirmed != nil {
 		p, d.confirmed = &Payment{raw: d.confirmed, repeat: true, finished: true, settledAt: Never}, nil
 	}
 	for _, s := range d.streams {
-		if late := s.older(d.now - lateAfter); p == nil && late != nil && !late.probe {
+		if late := s.older(d.now - lateAfter); p == nil && late != nil {
 			p = late
 		}
 	}
 	if p != nil {
 		d.counters.Copies.Add(uint64(d.probe(p)))
-		if d.window.room <= 0 { // a probe takes longer than this to get through a full link, and takes payments' room
+		// In a backlog, or on a full link, more probes would take payments' room and tell no more.
+		d.nextProbe = max(d.nextProbe, d.now+d.budget.gauge.meanWait/2)
+		if d.window.room <= 0 {
 			d.nextProbe = max(d.nextProbe, d.now+lateAfter)
 		}
 	}

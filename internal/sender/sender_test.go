@@ -503,3 +503,20 @@ func TestPaymentsThatAreAlwaysRefusedDoNotTakeEveryRetry(t *testing.T) {
 		t.Errorf("of 200 payments that met a moment's overload, %d have settled", settled)
 	}
 }
+
+// The only payment is held by a validator that is cut off, and its first probe finds the cluster still stalled.
+func TestALonePaymentLeavesAValidatorThatHoldsIt(t *testing.T) {
+	m := newModel()
+	elsewhere := stalled
+	m.judge = func(site string, _ []byte) api.Reason {
+		if site == "a" {
+			return 0
+		}
+		return elsewhere
+	}
+	m.pay(ordinary, Never)
+	m.run(time.Second, 0)
+	elsewhere = settled
+	m.run(probeInterval+2*roundTrip, 0)
+	m.worst(t, ordinary)
+}

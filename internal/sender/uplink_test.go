@@ -101,6 +101,9 @@ func TestTrap42ThinUplinkRecoversFromAnOutage(t *testing.T) {
 			if m.expectPromptFrom(t, from, from+5*time.Second); load > 1.05 || wait > 55*time.Second {
 				t.Error("it did not recover")
 			}
+			if copies := m.copiesPerPayment(); copies > 1.6 {
+				t.Errorf("sent %.2f copies of each payment", copies)
+			}
 		})
 	}
 }

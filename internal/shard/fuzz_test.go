@@ -10,6 +10,7 @@ import (
 	"kestrel.example/kestrel/internal/protocol/wire"
 	"kestrel.example/kestrel/internal/replica/statemachine"
 	"kestrel.example/kestrel/internal/replica/storage"
+	"kestrel.example/kestrel/internal/witness"
 )
 
 var fuzzConfig = Config{Layout: protocol.Layout{Coordinators: 1, Shards: 1}, Log: slog.New(slog.DiscardHandler)}
@@ -63,13 +64,14 @@ func TestEntryOfAnotherVersionStopsTheShard(t *testing.T) {
 
 func TestTrap33EntryThatFailsItsCheckStopsNoShard(t *testing.T) {
 	from := protocol.Node{Role: protocol.Coordinator}
-	sound := wire.Marshal(nil, (&entry{orders: []logged{{from, sampleOrders}}}).code)
+	sound := witness.Encode(0, (&entry{orders: []logged{{from, sampleOrders}}}).code)
 	emptyShare := &protocol.Orders{Prepares: []protocol.Prepare{{Batch: protocol.BatchID{Term: 2}, Shares: make([]protocol.Share, 1)}}}
 	noSuchRange := &protocol.MoveOrder{Move: protocol.Move{Number: 1, To: 1, Ranges: []uint16{99}}, Stage: protocol.Copying}
 	for name, bad := range map[string][]byte{
-		"malformed":     sound[:len(sound)/2],
-		"empty share":   wire.Marshal(nil, (&entry{orders: []logged{{from, emptyShare}}}).code),
-		"no such range": wire.Marshal(nil, (&entry{steps: []step{{from: from, order: noSuchRange}}}).code),
+		"malformed":     witness.Encode(0, func(c *wire.Codec) { c.Rest(new(sound[:len(sound)/2])) }),
+		"changed":       append(sound[:len(sound)-1:len(sound)-1], sound[len(sound)-1]^1),
+		"empty share":   witness.Encode(0, (&entry{orders: []logged{{from, emptyShare}}}).code),
+		"no such range": witness.Encode(0, (&entry{steps: []step{{from: from, order: noSuchRange}}}).code),
 	} {
 		s, err := Open(nil, storage.Checkpoint{}, fuzzConfig)
 		if err != nil {

@@ -6,6 +6,7 @@ import (
 
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/wire"
+	"kestrel.example/kestrel/internal/witness/guard"
 )
 
 // How a range moves, and why that is safe
@@ -47,13 +48,18 @@ const maxChunksAhead = 1 << 10
 
 // ownership is the ranges that a shard owns, and its latest move. It follows from the log.
 type ownership struct {
-	shard  *Shard
+	*common
+	cuts   *cuts
+	groups *[]group // which it only reads
+
 	places []protocol.Forward // by range: this shard, or the last owner that it knows of
 	open   []bool             // by range: owned and not paused
 
-	move  protocol.Move
-	stage protocol.Stage
-	copy  incoming // if this is the move's destination
+	move    protocol.Move
+	stage   protocol.Stage
+	copy    incoming  // if this is the move's destination
+	sum     guard.Sum // of the move; its stage has a witness
+	openSum guard.Sum
 }
 
 // incoming is how much of a stream has been applied.
@@ -65,17 +71,17 @@ type incoming struct {
 	digest uint64   // from the last chunk
 }
 
-func newOwnership(s *Shard) ownership {
-	o := ownership{shard: s, open: make([]bool, s.Layout.Ranges())}
-	for r, owner := range s.Layout.Owners().Shards {
-		o.places, o.open[r] = append(o.places, protocol.Forward{Range: uint16(r), Shard: owner}), owner == s.Self.Group
+func newOwnership(c *cuts, groups *[]group) ownership {
+	o := ownership{common: c.common, cuts: c, groups: groups, open: make([]bool, c.Layout.Ranges())}
+	for r, owner := range c.Layout.Owners().Shards {
+		o.places, o.open[r] = append(o.places, protocol.Forward{Range: uint16(r), Shard: owner}), owner == c.Self.Group
 	}
 	return o
 }
 
-func (o *ownership) rangeOf(h *protocol.Hash) uint16 { return uint16(h.Part(o.shard.Layout.PartBits)) }
+func (o *ownership) rangeOf(h *protocol.Hash) uint16 { return uint16(h.Part(o.Layout.PartBits)) }
 
-func (o *ownership) owns(r uint16) bool { return o.places[r].Shard == o.shard.Self.Group }
+func (o *ownership) owns(r uint16) bool { return o.places[r].Shard == o.Self.Group }
 
 // count returns how many ranges the shard owns.
 func (o *ownership) count() (n int) {
@@ -87,7 +93,7 @@ func (o *ownership) count() (n int) {
 	return n
 }
 
-func (o *ownership) isSource() bool { return o.move.From == o.shard.Self.Group }
+func (o *ownership) isSource() bool { return o.move.From == o.Self.Group }
 
 // moves reports whether a range is one of the latest move's.
 func (o *ownership) moves(r uint16) bool {
@@ -159,9 +165,9 @@ func (o *ownership) obey(m *protocol.MoveOrder) {
 		o.transfer(protocol.Released)
 		return
 	case protocol.Done:
-		o.shard.Log.Debug("dropped ranges that have moved")
+		o.Log.Debug("dropped ranges that have moved")
 	case protocol.CalledOff:
-		o.shard.Log.Debug("move called off")
+		o.Log.Debug("move called off")
 	}
 	if o.enter(m.Stage); m.Stage != protocol.Paused {
 		o.dropCopy()
@@ -173,7 +179,7 @@ func (o *ownership) begin(m protocol.Move) {
 	o.dropCopy()
 	o.move, o.stage, o.copy = m, protocol.Copying, incoming{}
 	if slices.ContainsFunc(m.Ranges, func(r uint16) bool { return o.owns(r) != o.isSource() }) {
-		o.shard.Log.Error("refusing a move that does not fit the ranges that this shard owns", slog.Uint64("move", m.Number))
+		o.Log.Error("refusing a move that does not fit the ranges that this shard owns", slog.Uint64("move", m.Number))
 		o.stage = protocol.CalledOff
 	}
 }
@@ -197,15 +203,15 @@ func (o *ownership) transfer(stage protocol.Stage) {
 func (o *ownership) dropCopy() {
 	for _, r := range o.move.Ranges {
 		if !o.owns(r) {
-			o.shard.set.Clear(int(r))
+			o.set.Clear(int(r))
 		}
 	}
 }
 
 // endViews passes an audit's marker, and drops the view of whichever audit is the newest.
 func (o *ownership) endViews(audit uint64) {
-	s := o.shard
-	s.mark(protocol.Marker{Number: max(s.number, protocol.Towards(s.number, audit)), Over: true})
+	c := o.cuts
+	c.mark(protocol.Marker{Number: max(c.number, protocol.Towards(c.number, audit)), Over: true})
 }
 
 // frozen reports whether this shard has paused its ranges, and no attempt holds one of their hashes any more.
@@ -213,11 +219,11 @@ func (o *ownership) frozen() bool {
 	if o.stage != protocol.Paused || !o.isSource() {
 		return false
 	}
-	for _, g := range o.shard.groups {
+	for _, g := range *o.groups {
 		for _, b := range g.batches {
 			for i := 0; i < len(b.Shares) && b.holding > 0; i++ {
 				if b.votes[i] == protocol.Yes && !o.admits(&b.Shares[i]) {
-					o.shard.Log.Debug("a paused range waits for a held hash")
+					o.Log.Debug("a paused range waits for a held hash")
 					return false
 				}
 			}
@@ -250,7 +256,7 @@ func (o *ownership) take(m *protocol.Chunk) {
 		o.transfer(protocol.Done)
 		return
 	}
-	in, set := &o.copy, o.shard.set
+	in, set := &o.copy, o.set
 	if m.Stream != in.stream {
 		o.restart(m.Stream)
 	}
@@ -279,7 +285,7 @@ func (o *ownership) take(m *protocol.Chunk) {
 
 func (o *ownership) restart(stream protocol.Stream) {
 	if o.copy.stream != (protocol.Stream{}) {
-		o.shard.Log.Debug("the copy of a range began again")
+		o.Log.Debug("the copy of a range began again")
 	}
 	o.dropCopy()
 	o.copy = incoming{stream: stream}
@@ -288,7 +294,7 @@ func (o *ownership) restart(stream protocol.Stream) {
 // endStream keeps the copy for good, unless it is not what the source has.
 func (o *ownership) endStream() {
 	if in := o.copy; in.digest != o.digestOfRanges() {
-		o.shard.Log.Error("the copy of some ranges differs from their source: asking for it again", slog.Uint64("move", o.move.Number))
+		o.Log.Error("the copy of some ranges differs from their source: asking for it again", slog.Uint64("move", o.move.Number))
 		o.restart(protocol.Stream{Term: in.stream.Term, Sequence: in.stream.Sequence + 1})
 		return
 	}
@@ -297,7 +303,7 @@ func (o *ownership) endStream() {
 
 func (o *ownership) digestOfRanges() (digest uint64) {
 	for _, r := range o.move.Ranges {
-		digest += o.shard.set.PartDigest(int(r))
+		digest += o.set.PartDigest(int(r))
 	}
 	return digest
 }
@@ -323,7 +329,7 @@ func (o *ownership) code(c *wire.Codec) {
 		return
 	}
 	for _, f := range moved {
-		o.places[f.Range], o.open[f.Range] = f, f.Shard == o.shard.Self.Group
+		o.places[f.Range], o.open[f.Range] = f, f.Shard == o.Self.Group
 	}
 	o.enter(o.stage)
 }

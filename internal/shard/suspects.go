@@ -5,6 +5,7 @@ import (
 
 	"kestrel.example/kestrel/internal/base/hot"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/witness/guard"
 )
 
 // maxSuspectHashes bounds the suspect hashes. Beyond it, all are suspect until the replica's record is borne out.
@@ -16,7 +17,8 @@ const maxSuspectHashes = 1 << 18
 // inputs free, and would vote Yes for a rival that wants one of them. So the hashes of a share that is
 // voted Absent are suspect, and so are all those of a share that touches a suspect hash. No vote on such
 // a share is passed on to the site, whose payment then waits for the leaders. A hash is suspect only
-// until a later entry shows that the leader and its witness had the same votes.
+// until a later entry shows that the leader and its witness had the same votes. A replica that
+// comes to lead meanwhile needs a witness to call such a hash unspent.
 //
 // Every other share meets only hashes that are as they are at a sound replica, or else is voted Absent.
 type suspects struct {
@@ -54,8 +56,10 @@ func (s *suspects) anyOf(hashes []protocol.Hash) bool {
 	return false
 }
 
-// anyBefore reports whether a vote before some entry is still suspect.
-func (s *suspects) anyBefore(entry uint64) bool { return len(s.queue) > 0 && s.queue[0].entry < entry }
+// cover reports whether any of some hashes is suspect, or may be.
+func (s *suspects) cover(hashes []protocol.Hash, borneOut uint64) bool {
+	return s.allSince > borneOut || s.anyOf(hashes)
+}
 
 // clear forgets what became suspect up to an entry at which the replica's record has been borne out.
 func (s *suspects) clear(borneOut uint64) {
@@ -71,7 +75,11 @@ func (s *Shard) tellOwnSite(coordinator protocol.Node, receipts []protocol.Recei
 	to := coordinator.At(s.Self.Site)
 	m := &protocol.LocalVotes{Receipts: slices.DeleteFunc(slices.Clone(receipts), func(r protocol.Receipt) bool { return len(r.Votes) == 0 })}
 	if s.leader != nil {
-		s.whenWitnessed(func() { s.out.PostLocal(to, m) })
+		sum := guard.Deep(m)
+		s.whenWitnessed(func() {
+			sum.Check(guard.Deep(m))
+			s.out.PostLocal(to, m)
+		})
 		return
 	}
 	s.out.WantEarlyCommits = true

@@ -71,6 +71,27 @@ func TestAFailoverWaitsForNoHandshake(t *testing.T) {
 	eventually(t, "idle nodes had no connections", func() bool { return from.connections()+leader.connections()+follower.connections() == 0 })
 }
 
+func TestTheStripesThatStandByFollowTheTraffic(t *testing.T) {
+	b := newTestbed(t)
+	adjust := func(t *Transport) {
+		t.gauge = func(net.Conn) reading { return reading{roomBytes: maxPieceBytes, roundTrip: longPath} }
+		t.idleAfter = 1200 * time.Millisecond
+	}
+	from, leader := b.start(coordinatorA, adjust), b.start(shardA, adjust)
+	shardFollower, coordinatorFollower := b.start(shardB, adjust), b.start(coordinatorA.At(1), adjust)
+	standBy := func(frameBytes, stripes int) func() bool {
+		return func() bool {
+			from.Send(shardA, numbered(protocol.KindOrders, 1, frameBytes))
+			leader.expect(coordinatorA, numbered(protocol.KindOrders, 1, frameBytes))
+			time.Sleep(10 * time.Millisecond)
+			return shardFollower.connections() == stripes && coordinatorFollower.connections() == stripes
+		}
+	}
+	eventually(t, "a trickle had one stripe ready at each follower", standBy(100, 1))
+	eventually(t, "a flood had all of them ready", standBy(50_000, lanes[protocol.Loose].readyStripes))
+	eventually(t, "a trickle had one again", standBy(100, 1))
+}
+
 // A stallable connection can be made to keep what is written to it, as if its packets were lost.
 type stallable struct {
 	net.Conn
@@ -234,7 +255,7 @@ func TestEarlyPiecesAreBounded(t *testing.T) {
 		var ahead sync.WaitGroup
 		ahead.Go(func() {
 			for sequence := range uint64(pieces) {
-				r.put(piece{1 + sequence, 0, body})
+				r.put(piece{sequence: 1 + sequence, body: body})
 				read.Add(1)
 			}
 		})
@@ -242,7 +263,7 @@ func TestEarlyPiecesAreBounded(t *testing.T) {
 		if delivered.Load() != 0 || read.Load() != pieces/2 {
 			t.Fatalf("behind a gap %d pieces were read and %d delivered, want %d and 0", read.Load(), delivered.Load(), pieces/2)
 		}
-		r.put(piece{0, 0, body})
+		r.put(piece{body: body})
 		ahead.Wait()
 		if delivered.Load() != pieces+1 {
 			t.Errorf("%d frames were delivered, want %d", delivered.Load(), pieces+1)

@@ -16,13 +16,14 @@ import (
 	"kestrel.example/kestrel/internal/ops/pki"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/wire"
+	"kestrel.example/kestrel/internal/timing"
 )
 
 const (
 	// connectTimeout is the longest round trip over which a connection can be opened.
-	connectTimeout = time.Second
+	connectTimeout = timing.Failover
 	// handshakeTimeout allows for a peer that is busy with hundreds of others.
-	handshakeTimeout = 5 * time.Second
+	handshakeTimeout = 5 * connectTimeout
 )
 
 // A refusal is an error that trying again will not cure.

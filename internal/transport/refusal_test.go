@@ -234,14 +234,25 @@ func FuzzHello(f *testing.F) {
 func FuzzPieces(f *testing.F) {
 	log := []byte{byte(protocol.KindRaftLog), 1, 2}
 	f.Add(whole(log...))
-	f.Add(piece{0, 3, log}.append(piece{2, 0, log}.append(piece{1, 0, log}.append(nil))))
+	f.Add(piece{0, 3, log, false}.append(piece{2, 0, log, false}.append(piece{1, 0, log, false}.append(nil))))
+	f.Add(piece{0, 6, make([]byte, 3), true}.append(piece{1, 0, log, false}.append(nil)))
 	f.Add(whole(byte(protocol.KindOrders)))
+	f.Add(whole(standingBy...))
+	f.Add(whole(append(standBy, 255)...))
+	node := newTransport(Config{Cluster: newTestbed(f).cluster, Self: shardA})
+	node.stop() // it takes the notices out, and must not dial to answer them
 	f.Fuzz(func(t *testing.T, data []byte) {
-		delivered := 0
-		r := newReceiver(0, shardB, shardA, func(_ protocol.Node, frame []byte) {
-			if delivered += pieceHeaderBytes + len(frame); delivered > len(data) || !protocol.KindOf(frame).Allowed(shardB, shardA) {
+		node.config.Deliver = func(_ protocol.Node, frame []byte) {
+			if !protocol.KindOf(frame).Allowed(shardB, shardA) {
 				t.Fatalf("frame %x came out of %x", frame, data)
 			}
+		}
+		delivered := 0
+		r := newReceiver(0, shardB, shardA, func(from protocol.Node, frame []byte) {
+			if delivered += pieceHeaderBytes + len(frame); delivered > len(data) {
+				t.Fatalf("%d bytes came out of %x", delivered, data)
+			}
+			node.deliver(from, frame)
 		})
 		r.read(bytes.NewReader(data))
 	})

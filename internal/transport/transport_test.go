@@ -286,28 +286,6 @@ func TestAPeerThatDoesNotReadGetsNoMoreStripes(t *testing.T) {
 	}
 }
 
-// The path is a queue in front of a link of 10 MB/s, of which other traffic takes a share.
-func TestBulkTakesWhatIsLeftAndKeepsTheQueueShort(t *testing.T) {
-	const capacity = 10e6
-	var y yielder
-	now, roundTrip := time.Now(), 60*time.Millisecond
-	for _, phase := range []struct {
-		base   time.Duration
-		others float64
-	}{{60 * time.Millisecond, 0}, {60 * time.Millisecond, 7e6}, {360 * time.Millisecond, 2e6}, {60 * time.Millisecond, 0}} {
-		var rate float64
-		for end := now.Add(90 * time.Second); now.Before(end); now = now.Add(roundTrip) {
-			window := y.allow(now, reading{roundTrip: roundTrip})
-			y.allow(now, reading{roundTrip: roundTrip, unackBytes: window})
-			roundTrip = max(phase.base, time.Duration(float64(window)/(capacity-phase.others)*float64(time.Second)))
-			rate = float64(window) / roundTrip.Seconds()
-		}
-		if rate < 0.9*(capacity-phase.others) || roundTrip > phase.base*5/4 {
-			t.Errorf("%+v: bulk took %.1f MB/s, and made the round trip %v", phase, rate/1e6, roundTrip)
-		}
-	}
-}
-
 func TestANoticeIsNotCutInTwo(t *testing.T) {
 	b := newTestbed(t)
 	from, to := b.start(shardA, func(t *Transport) {

@@ -28,8 +28,8 @@ machine's tunnel or its host, and we could not see which. It is one event, so th
 |---|---|
 | resend a lost packet after 40 ms, not 200 | built, and in use during that event. The packets were late, not lost. |
 | fewer, larger machines: leaders on four, not ten | in use too. It should make such events rarer, and each then touches more payments. |
-| replace a leader whose frames are late | not built. A [failover](../leader-placement.md#fitting-the-loss-of-two-sites-into-two-seconds) costs 1.1 to 1.3 s at the 99th percentile, as much as waiting did. |
-| [spread the leaders](../leader-placement.md#leaders-gathered-at-one-site-or-spread-over-five) | not run for long enough to tell. Each machine sends less, but five times as many lead. |
+| replace a leader whose frames are late | not built. A [failover](../earlier-leader-rules.md#fitting-the-loss-of-two-sites-into-two-seconds) costs 1.1 to 1.3 s at the 99th percentile, as much as waiting did. |
+| [spread the leaders](../earlier-leader-rules.md#leaders-gathered-at-one-site-or-spread-over-five) | not run for long enough to tell. Each machine sends less, but five times as many lead. |
 
 ## What limits it
 

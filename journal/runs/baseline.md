@@ -1,6 +1,6 @@
 # The baseline
 
-2027-01-04, from 148637f to a9c316d. A record of runs.
+2027-01-04, from 148637f to a9c316d. Current, as a record of runs.
 
 Commit `f79bb784d57e30fbadab06a3cee67fcd87e2e84b` is the first whole version: five sites of real
 processes, with signatures, TLS, fsync and the audit. Later versions are measured against it.

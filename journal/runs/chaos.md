@@ -1,6 +1,6 @@
 # Real processes under faults
 
-2027-01-04, from 3a21050 to a120e68. A record of runs.
+2027-01-04, from 3a21050 to a120e68. Current, as a record of runs.
 
 All figures are from one 32-core machine that was shared, at load averages of 85 to 320. They show what held, and say
 little about speed.
@@ -51,7 +51,7 @@ fault, and took over 10 s in 9 of 54 cases. In the worst, one site had been rest
 processor time, but did not record its load then. Four changes to [the client's retries](../client-retries.md#when-the-client-sends-a-payment-again) and questions
 brought this figure down from 77 s.
 
-On five machines in five sites (3077440 with the changes in [the work on failover](../leader-placement.md#fitting-the-loss-of-two-sites-into-two-seconds)), at 10,000 a second with
+On five machines in five sites (3077440 with the changes in [the work on failover](../earlier-leader-rules.md#fitting-the-loss-of-two-sites-into-two-seconds)), at 10,000 a second with
 `--cluster`, two sites lost power and came back; then all five did, and three came back. Unsynced writes were really
 dropped. There was no violation in 857,804 confirmed payments, and the longest doubt was 8.0 s.
 [The independent check](../independent-check.md) repeated this on the final code.

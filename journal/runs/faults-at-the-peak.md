@@ -1,6 +1,6 @@
 # Faults at the peak, on separate machines
 
-2027-01-04, from 9edc7a1 to 2281380. A record of runs. The rules for leaders that they tested [have been replaced](../earlier-leader-rules.md).
+2027-01-04, from 9edc7a1 to 2281380. A record of runs. The rules for leaders that they tested [have been replaced](../earlier-leader-rules.md), and there are [later runs](separate-machines.md).
 
 **Problem.** With ordinary packets, the first version kept two seconds only in calm and through mild faults. The new rules for
 [leaders](../earlier-leader-rules.md#judging-a-leader-by-its-progress), [admission](../overload.md#slow-is-not-full), [routing](../client-retries.md#routing-by-results) and [connections](../connections.md#connections-that-follow-the-traffic-and-the-path) each passed in the
@@ -106,3 +106,20 @@ the second while the first was still minting, so each saw the other's orders. Th
 With 100 million coins, the same change of shards met the loss of two sites, and then a real power cut at all fifteen machines. It
 finished in 234 s. All 61 million payments were answered, none wrongly, and the ledger and six audits agreed. The cut held payments for
 up to 38 s. The coordinators were not added in that run, because the cut also killed our script that would have started them.
+
+## Worse runs at b6a3db1
+
+Outside trials of `b6a3db1` settled 879 million payments in 22 runs on separate machines, and lost and doubled nothing. But they, and
+[the independent check](../independent-check.md), found longer waits than those above. The last column dates from before [the later runs](separate-machines.md).
+
+| case | commit | we require | measured | since then |
+|---|---|---|---|---|
+| two sites vanish at the peak, in five runs | `b6a3db1` | every wait under 2 s | 1.7 to **3.2 s** | 1.4 to 1.8 s in [four runs on separate machines](../windows.md#runs) |
+| at the peak on one 32-core machine, with real packets: the leading site is cut off, late, or short of bandwidth | `b6a3db1` | the same | up to **2.7, 2.2 and 3.8 s** | 1.6, 1.8 and 1.6 s on separate machines; not run again on one |
+| two sites vanish just as ranges of coins change owners | `b6a3db1` | the same | **4 to 8.5 s** | [Mended](../moving-ranges.md#releasing-a-range-last-and-taking-nothing-but-a-goal-from-the-map): 1.3 s in `TestTwoSecondsHoldInTheMiddleOfAMove`. |
+| overlapping faults, at up to 1,000 payments a second | `23d108f`; `ae3329a` | the same | **4.1 s**; and **6.2 s** through a simpler client | not measured again |
+| a burst of one second, with no fault, in a small cluster | `b6a3db1` | no eviction, and no wait over 3 s | **6 to 15 evictions and 9 to 19 s**; **31 s** in [our own run](../local-faults.md#real-packets-on-one-machine-and-faults-that-test-recovery) with real packets | The script `burst.sh` now passes, but [not every simulated burst does](../open-defects.md). |
+| an outage ends | `b6a3db1` | no relapse | **25 to 49 evictions** a run; from a minute after the end, **888,000 payments took over 2 s** | No eviction in [two runs](../windows.md#runs). |
+| two sites are away for a minute, a third fails, and the two return | `b6a3db1` | doubt ends in 30 s | **40 s** twice, and **47 to 75 s** in three harsher runs; 29.5 s when no payment depends on another | **38.6 s** at `6cd69ac`, in one run, with no eviction |
+| one port is blocked, between a coordinator's leader and one shard | `b6a3db1` | doubt ends in 10 s | **It lasted as long as the fault.** | The script `one-shard-out-of-reach` passes. At the peak the longest wait was 4.0 s at `1cf17a7`, and 2.5 s at `6cd69ac`. |
+| an outage of 25 s ends, and a provider's link has 2.4 times what it needs | `b6a3db1` | the link recovers in 60 s | **It stayed full of resends for good.** | [Mended](../client-retries.md#a-providers-own-link): normal after 25 s, in one run. |

@@ -1,6 +1,6 @@
 # The runs of the first version
 
-2027-01-04, from 14c12f0 to 1f1b3a6. A record of runs.
+2027-01-04, from 14c12f0 to 1f1b3a6. Current, as a record of runs.
 
 This file records every benchmark run of the first version of Kestrel, which ended at commit `d15d0f1`. It says what was
 measured, on which machines, and where the results fell short of our aims. No run in it gave a wrong answer.
@@ -102,7 +102,7 @@ We did not measure sites that are cut off from the others but still answer provi
 [the independent check's](../independent-check.md) own client 3.4 to 4.1 s.
 
 Three sites carried the full rate. On 80 cores with 80 million coins (c9218ae, no audit) two such losses cost 1,252 and 1,506.
-[The journal](../leader-placement.md#fitting-the-loss-of-two-sites-into-two-seconds) says where the time goes.
+[The journal](../earlier-leader-rules.md#fitting-the-loss-of-two-sites-into-two-seconds) says where the time goes.
 
 ![Waits through a shard's outage](plots/shard-outage.svg)
 

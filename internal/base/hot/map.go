@@ -5,6 +5,9 @@
 // map then waits for memory several times in each operation. This one keeps a
 // key and its value in one slot, and [Map.Warm] lets a whole batch's slots be
 // fetched together.
+//
+// A flipped bit never makes a key look absent, which would free a locked coin. Each key has
+// a parity bit. A search or a move that passes a key checks it, and stops the process if it is wrong.
 package hot
 
 import (
@@ -19,7 +22,7 @@ const minSlots = 16
 // less, and with many more the first are out of the processor's reach again.
 const Stride = 64
 
-// A Key is 127 bits that no outsider can choose. The zero Key marks a free slot.
+// A Key is 126 bits that no outsider can choose, and a parity bit. The zero Key marks a free slot.
 type Key struct{ a, b uint64 }
 
 // KeyOf folds a tag or a hash into a key. Two that differ give the same key no
@@ -30,14 +33,24 @@ func KeyOf(random []byte) (k Key) {
 		k.b ^= binary.LittleEndian.Uint64(random[8:])
 	}
 	k.b |= 1 << 63
+	k.b ^= k.parity() << 62
 	return k
+}
+
+func (k Key) parity() uint64 { return uint64(bits.OnesCount64(k.a^k.b) & 1) }
+
+const changed = "hot: a map has changed in memory by itself: check this machine's RAM, and then restart the node"
+
+func (k Key) check() {
+	if k.parity() != 0 {
+		panic(changed)
+	}
 }
 
 // A Map is open-addressed, with linear probing, and at most a quarter full. Its zero
 // value is empty.
 type Map[V any] struct {
 	slots []slot[V]
-	shift int // takes a product to an index
 	len   int
 }
 
@@ -49,12 +62,16 @@ type slot[V any] struct {
 // Len returns the number of keys.
 func (m *Map[V]) Len() int { return m.len }
 
-func (m *Map[V]) home(k Key) int { return int((k.a ^ k.b) * 0x9e3779b97f4a7c15 >> (m.shift & 63)) }
+func (m *Map[V]) home(k Key) int {
+	index, _ := bits.Mul64((k.a^k.b)*0x9e3779b97f4a7c15, uint64(len(m.slots)))
+	return int(index)
+}
 
 // find returns the slot that holds k, or else the free one where it would go.
 func (m *Map[V]) find(k Key) int {
 	i := m.home(k)
 	for m.slots[i].key != k && m.slots[i].key.b != 0 {
+		m.slots[i].key.check()
 		i = (i + 1) & (len(m.slots) - 1)
 	}
 	return i
@@ -71,7 +88,7 @@ func (m *Map[V]) Warm(k Key) {
 
 // Get returns k's value, if it has one.
 func (m *Map[V]) Get(k Key) (value V, ok bool) {
-	if m.len == 0 {
+	if len(m.slots) == 0 {
 		return value, false
 	}
 	s := &m.slots[m.find(k)]
@@ -93,7 +110,7 @@ func (m *Map[V]) Put(k Key, value V) (added bool) {
 
 // Delete removes k. It leaves no tombstone, so the map never slows with age.
 func (m *Map[V]) Delete(k Key) {
-	if m.len == 0 {
+	if len(m.slots) == 0 {
 		return
 	}
 	gap, mask := m.find(k), len(m.slots)-1
@@ -101,6 +118,7 @@ func (m *Map[V]) Delete(k Key) {
 		return
 	}
 	for i := (gap + 1) & mask; m.slots[i].key.b != 0; i = (i + 1) & mask {
+		m.slots[i].key.check()
 		if displaced := (i - m.home(m.slots[i].key)) & mask; displaced >= (i-gap)&mask {
 			m.slots[gap], gap = m.slots[i], i
 		}
@@ -122,10 +140,16 @@ func (m *Map[V]) Values(yield func(V) bool) {
 
 func (m *Map[V]) resize(slots int) {
 	old := m.slots
-	m.slots, m.shift = make([]slot[V], slots), 64-bits.TrailingZeros(uint(slots))
+	m.slots = make([]slot[V], slots)
+	moved := 0
 	for _, s := range old {
 		if s.key.b != 0 {
+			s.key.check()
 			m.slots[m.find(s.key)] = s
+			moved++
 		}
+	}
+	if moved != m.len {
+		panic(changed)
 	}
 }

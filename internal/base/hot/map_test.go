@@ -40,3 +40,33 @@ func TestMapAgreesWithGosOwnAsItGrowsAndShrinks(t *testing.T) {
 		t.Errorf("%d keys are left in %d slots", m.Len(), len(m.slots))
 	}
 }
+
+func TestNoFlippedBitMakesAKeyLookAbsent(t *testing.T) {
+	random := rand.NewChaCha8([32]byte{})
+	draw := func() Key {
+		var b [16]byte
+		random.Read(b[:])
+		return KeyOf(b[:])
+	}
+	for try := range 2 * 128 {
+		var m Map[struct{}]
+		victim := draw()
+		m.Put(victim, struct{}{})
+		if flipped, bit := &m.slots[m.find(victim)].key, try%128; bit < 64 {
+			flipped.a ^= 1 << bit
+		} else {
+			flipped.b ^= 1 << (bit - 64)
+		}
+		func() {
+			defer func() {
+				if cause := recover(); cause != changed {
+					t.Errorf("with bit %d flipped it stopped with %v", try%128, cause)
+				}
+			}()
+			for range try / 128 * 100 { // which moves the slots
+				m.Put(draw(), struct{}{})
+			}
+			m.Get(victim)
+		}()
+	}
+}

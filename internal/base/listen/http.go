@@ -12,7 +12,7 @@ import (
 
 const (
 	maxHeaderBytes = 16 << 10
-	headerTimeout  = 15 * time.Second
+	headerTimeout  = SilenceTimeout
 	idleTimeout    = 5 * time.Minute
 	// maxTurnedAway is how many requests of a stranger's connection are told why they fail.
 	maxTurnedAway = 16

@@ -101,7 +101,7 @@ func TestAStrangerGetsLittleTimeAndFewBytes(t *testing.T) {
 		time.Sleep(time.Hour)
 		c.Dismiss()
 		began := time.Now()
-		if n, _ := io.Copy(io.Discard, c); n != strangerBytes || time.Since(began) != strangerTimeout {
+		if n, _ := io.Copy(io.Discard, c); n != strangerBytes || time.Since(began) != SilenceTimeout {
 			t.Errorf("read %d bytes, and was closed after %v", n, time.Since(began))
 		}
 	})

@@ -3,6 +3,8 @@ package pace
 import (
 	"slices"
 	"time"
+
+	"kestrel.example/kestrel/internal/timing"
 )
 
 // Background traffic, such as a replica's catching up, should take only what live traffic
@@ -19,7 +21,7 @@ const (
 	// The delay that background traffic may cause. If a majority waits for it, the limit
 	// only keeps heartbeats on time, and is long enough for the link never to fall idle.
 	targetDelay       = 10 * time.Millisecond
-	urgentTargetDelay = 150 * time.Millisecond
+	urgentTargetDelay = 3 * timing.Tick
 	// A rate starts at firstBytesPerSecond. It never falls below leastBytesPerSecond, so
 	// that the work ends even if the queue is all of live traffic's making.
 	firstBytesPerSecond = 512 << 10
@@ -27,10 +29,10 @@ const (
 	// A rate that is in use grows by a factor of e in growthTime, or three times as fast if it
 	// is urgent. It is cut at most once in cutInterval, which is how long a cut takes to show:
 	// by a quarter if the delay is just over the target, and by up to half.
-	growthTime  = 800 * time.Millisecond
-	cutInterval = 150 * time.Millisecond
+	growthTime  = 8 * timing.RoundTrip
+	cutInterval = timing.RoundTrip + timing.Tick
 	// burstTime is how much of its rate a sender may use at once.
-	burstTime = 5 * time.Millisecond
+	burstTime = targetDelay / 2
 	// baseMemory is how long a path's shortest round trip is believed, since routes change.
 	baseMemory = 30 * time.Second
 )
@@ -57,15 +59,22 @@ func (p *Path) Queueing(now, roundTrip time.Duration) time.Duration {
 
 // A Rate says when more background traffic may be sent or asked for.
 type Rate struct {
-	bytesPerSecond, most float64
-	paidUntil            time.Duration // the bytes so far use up the rate until then
-	observedAt, cutAt    time.Duration
+	bytesPerSecond, first, most float64
+	paidUntil                   time.Duration // the bytes so far use up the rate until then
+	observedAt, cutAt           time.Duration
 }
 
 // NewRate returns a rate that never exceeds maxBytesPerSecond.
 func NewRate(maxBytesPerSecond int) Rate {
 	most := float64(maxBytesPerSecond)
-	return Rate{bytesPerSecond: min(firstBytesPerSecond, most), most: most}
+	first := min(firstBytesPerSecond, most)
+	return Rate{bytesPerSecond: first, first: first, most: most}
+}
+
+// FixedRate returns a rate for a sender that observes no delays.
+func FixedRate(bytesPerSecond int) Rate {
+	fixed := float64(bytesPerSecond)
+	return Rate{bytesPerSecond: fixed, first: fixed, most: fixed}
 }
 
 // Observe adjusts the rate to a delay from [Path.Queueing]. It should be called
@@ -102,7 +111,7 @@ func (r *Rate) BurstBytes() int { return r.BytesIn(burstTime) }
 // Spend accounts for bytes that have been sent or asked for.
 func (r *Rate) Spend(now time.Duration, bytes int) {
 	if now > r.paidUntil+baseMemory { // what was spare then says nothing now
-		r.bytesPerSecond = min(firstBytesPerSecond, r.most)
+		r.bytesPerSecond = r.first
 	}
 	cost := time.Duration(float64(bytes) / r.bytesPerSecond * float64(time.Second))
 	r.paidUntil = max(r.paidUntil, now-burstTime) + cost

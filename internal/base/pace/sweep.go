@@ -1,6 +1,7 @@
 package pace
 
 import (
+	"cmp"
 	"iter"
 	"time"
 )
@@ -21,7 +22,13 @@ type Sweep struct {
 	next   int
 	at     time.Duration
 	earned time.Duration // towards the next part
+
+	beganAt time.Duration // when the first part was last checked; zero until then
+	took    time.Duration // from the time before
 }
+
+// Round returns how long the last whole round took, or how long the present one has taken if that is longer.
+func (s *Sweep) Round() time.Duration { return max(s.took, s.at-cmp.Or(s.beganAt, s.at)) }
 
 // Due yields the parts that are to be checked now, given how many there are, and how many items they hold in all.
 func (s *Sweep) Due(now time.Duration, parts int, items int64) iter.Seq[int] {
@@ -35,6 +42,9 @@ func (s *Sweep) Due(now time.Duration, parts int, items int64) iter.Seq[int] {
 		for s.earned >= each {
 			part := s.next % parts
 			s.earned, s.next = s.earned-each, part+1
+			if part == 0 {
+				s.beganAt, s.took = now, now-cmp.Or(s.beganAt, now)
+			}
 			if !yield(part) {
 				return
 			}

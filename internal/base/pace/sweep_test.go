@@ -18,6 +18,9 @@ func TestSweepReachesEveryPartWithinTenMinutesAndNeverMuchAtOnce(t *testing.T) {
 			t.Fatalf("%d parts were due at once", due)
 		}
 	}
+	if round := sweep.Round(); (round - longestRound).Abs() > 2*MaxSweepStep {
+		t.Errorf("it says that a round took %v", round)
+	}
 	if len(seen) != parts {
 		t.Errorf("%d of %d parts were checked", len(seen), parts)
 	}

@@ -71,3 +71,15 @@ func TestLookingForAFlippedRecordThatWasPackedFindsNothing(t *testing.T) {
 		t.Errorf("found: %t; intact: %t", found, table.Intact(0))
 	}
 }
+
+func TestRecordsThatDamageHasMadeTheSameAreFoundAndStopNothing(t *testing.T) {
+	table, all := randomTable(0, 600)
+	defer table.Close()
+	*table.record(&table.parts[0], 1) = all[0]
+	for i := range 5000 { // so that the index is built again
+		table.Add(&[32]byte{byte(i), byte(i >> 8)})
+	}
+	if table.Intact(0) || table.Indexed(0) {
+		t.Errorf("intact: %t; indexed: %t", table.Intact(0), table.Indexed(0))
+	}
+}

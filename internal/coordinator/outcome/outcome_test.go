@@ -164,8 +164,8 @@ func TestMemoryAndJournalStayLevel(t *testing.T) {
 			diskBytes += blob.Size
 		}
 		const most = perSecond * (windowSeconds + bucketSeconds)
-		if journal := diskBytes - s.SealedBytes(); s.Live() > most || len(s.unsaved) > 0 || journal <= 0 || journal > most*putBytes+100 {
-			t.Fatalf("second %d: %d outcomes live, %d unsaved, %d bytes of journal", now, s.Live(), len(s.unsaved), journal)
+		if journal := diskBytes - s.SealedBytes(); s.Live() > most || len(s.unsaved.close()) > 0 || journal <= 0 || journal > most*putBytes+100 {
+			t.Fatalf("second %d: %d outcomes live, %d chunks unsaved, %d bytes of journal", now, s.Live(), len(s.unsaved.close()), journal)
 		}
 		if s.SealedBytes() > (keptSeconds+bucketSeconds)*perSecond*18 {
 			t.Fatalf("second %d: %d bytes sealed, so pruning frees none", now, s.SealedBytes())
@@ -197,7 +197,7 @@ func TestSealingRunsBesideTheStoreAndOutlivesIt(t *testing.T) {
 	s.Close()
 	close(closed)
 	check(t, <-written)
-	if bucket.tags.Bytes() != 0 {
+	if bucket.confirmed.Bytes()+bucket.rejected.Bytes() != 0 {
 		t.Error("nobody freed the bucket")
 	}
 	if _, err := save.Write(dir); err == nil {
@@ -233,7 +233,9 @@ func (f gatedFile) WriteAt(b []byte, offset int64) (int, error) {
 func TestCorruptedMemoryIsNotSealed(t *testing.T) {
 	dir := world.NewDisk(1).FS()
 	s := filled(t, dir, 1, 100)
-	s.live[0].rejected[0][0] ^= 1
+	for _, run := range s.live[0].rejected.Runs(0) {
+		run[0][0] ^= 1
+	}
 	s.SealBefore(1)
 	if _, err := s.Save().Write(dir); err == nil {
 		t.Error("a flipped answer was sealed")

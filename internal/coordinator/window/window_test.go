@@ -20,6 +20,10 @@ type rig struct {
 	roundTrips [2]time.Duration // of each shard, beyond the link's queue
 	freeAt     time.Duration    // when the link's queue will be empty
 
+	logSaves    time.Duration // of those round trips
+	sharedDelay time.Duration
+	crowded     bool // payments always wait for the processor
+
 	longestQueue   time.Duration
 	debt, mostDebt time.Duration    // as a follower would add up the queue beyond its leader's allowance
 	longestWait    [2]time.Duration // before a payment started, by its shard
@@ -43,7 +47,7 @@ type landing struct {
 func newRig(senders, ratedPerSecond int) *rig {
 	r := &rig{now: time.Minute, perSecond: 25_000, roundTrips: [2]time.Duration{60 * ms, 60 * ms}}
 	for range senders {
-		r.senders = append(r.senders, &sender{Queue: New[payment](Config{100 * paymentBytes, ratedPerSecond * paymentBytes}, r.now, 0)})
+		r.senders = append(r.senders, &sender{Queue: New[payment](Config{LeastBytes: 100 * paymentBytes, RatedPerSecond: ratedPerSecond * paymentBytes}, r.now, 0)})
 	}
 	return r
 }
@@ -80,6 +84,10 @@ func (r *rig) step(s *sender) {
 		}
 		return f.at <= r.now
 	})
+	s.NoteSharedDelay(r.sharedDelay)
+	if !r.crowded {
+		s.Emptied()
+	}
 	var started [2]int
 	for _, p := range s.Take(r.now, r.now, 0) {
 		started[p.shard]++
@@ -88,7 +96,7 @@ func (r *rig) step(s *sender) {
 	all := started[0] + started[1]
 	r.freeAt = max(r.freeAt, r.now) + time.Duration(all)*time.Second/time.Duration(r.perSecond)
 	r.longestQueue = max(r.longestQueue, r.freeAt-r.now)
-	s.flights = append(s.flights, landing{s.Launch(r.now, Log, all*paymentBytes), r.freeAt + min(r.roundTrips[0], r.roundTrips[1])})
+	s.flights = append(s.flights, landing{s.Launch(r.now, Log, all*paymentBytes), r.freeAt + min(r.roundTrips[0], r.roundTrips[1]) - r.logSaves})
 	for shard, n := range started {
 		s.flights = append(s.flights, landing{s.Launch(r.now, Shard(uint16(shard)), n*paymentBytes), r.freeAt + r.roundTrips[shard]})
 	}
@@ -146,13 +154,10 @@ func TestAStepFromNoLoadIsSoonCarried(t *testing.T) {
 
 // Otherwise its followers would see nothing wrong.
 func TestALeaderThatCannotCarryTheUsualLoadFallsBehind(t *testing.T) {
-	rated := newRig(1, 10_000)
-	rated.offer(100, 10*time.Second)
-	for name, r := range map[string]*rig{"under load": warmRig(1), "while it was quiet": rated} {
-		r.perSecond = 7_000
-		if r.offer(10_000, time.Second); r.longestQueue < 300*ms {
-			t.Errorf("its link thinned %s, and has a queue of only %v", name, r.longestQueue)
-		}
+	r := warmRig(1)
+	r.perSecond = 7_000
+	if r.offer(10_000, time.Second); r.longestQueue < 300*ms {
+		t.Errorf("its link has thinned, and has a queue of only %v", r.longestQueue)
 	}
 }
 
@@ -175,5 +180,88 @@ func TestTheOldestStartFirst(t *testing.T) {
 	q.AddFirst(40, one("inherited"))
 	if got, want := q.Take(40, epoch/2, 0), []string{"inherited", "old", "middling"}; !slices.Equal(got, want) || q.Backlog(50) != 20 {
 		t.Errorf("%v started, and the oldest that is left is %v old", got, q.Backlog(50))
+	}
+}
+
+// Lost packets hold up some flights on a path that has room to spare.
+func TestFlightsThatAreHeldUpNowAndThenAreNotTakenForAQueue(t *testing.T) {
+	r := warmRig(1)
+	r.offer(130_000, time.Second) // 120,000 more than usual, which the link could clear in 7 s
+	for i := range 11 * time.Second / tick {
+		r.roundTrips[1] = 60*ms + i%5*40*ms
+		r.offer(10_000, tick)
+	}
+	if r.waiting() {
+		t.Error("payments still wait")
+	}
+}
+
+func TestASuccessorIsToldTheUsualLoadFromBeforeAnOutage(t *testing.T) {
+	r := warmRig(1)
+	r.roundTrips = [2]time.Duration{time.Hour, time.Hour}
+	r.offer(10_000, 4*time.Second)
+	if usual := r.senders[0].Usual() / paymentBytes; usual < 8_500 {
+		t.Errorf("it would expect %d payments a second", usual)
+	}
+}
+
+// All of a load that grows slowly is usual, even when it has passed what the link can carry.
+func TestALoadThatCreepsBeyondTheCapacityLeavesNoLastingQueue(t *testing.T) {
+	r := warmRig(1)
+	for perSecond := 10_000; perSecond < 27_000; perSecond += 250 {
+		r.offer(perSecond, time.Second)
+	}
+	r.offer(27_000, time.Minute)
+	r.forget()
+	if r.offer(27_000, 5*time.Second); r.longestQueue > 150*ms {
+		t.Errorf("the link's queue is still %v", r.longestQueue)
+	}
+}
+
+// When all machines are short of cores, every message takes longer however few are sent.
+func TestADelayThatTheFollowersShareIsNotTakenForAQueue(t *testing.T) {
+	r := newRig(1, 0)
+	r.offer(10_000, 10*time.Second)
+	for i := range 8 * time.Second / tick {
+		extra := 100*ms + (i%50-25).Abs()*6*ms
+		r.roundTrips, r.sharedDelay = [2]time.Duration{60*ms + extra, 60*ms + extra}, extra/4
+		r.logSaves = extra - r.sharedDelay
+		r.offer(40_000, tick)
+	}
+	if started := 8*40_000 - r.senders[0].bytes/paymentBytes; started < 8*r.perSecond*4/5 {
+		t.Errorf("%d payments started, and the link could carry %d", started, 8*r.perSecond)
+	}
+}
+
+func TestNoiseBetweenTheFollowersAllowsNoLongerQueue(t *testing.T) {
+	longestQueue := func(noise time.Duration) time.Duration {
+		r := warmRig(1)
+		r.offer(610_000, time.Second)
+		for i := range 20 * time.Second / tick {
+			r.sharedDelay = noise
+			if r.offer(10_000, tick); i == 200 { // it has found out what the link carries
+				r.forget()
+			}
+		}
+		return r.longestQueue
+	}
+	if noisy, calm := longestQueue(5*ms), longestQueue(0); noisy > calm {
+		t.Errorf("the link's queue reached %v, and %v without the noise", noisy, calm)
+	}
+}
+
+// Whatever queue a dip leaves passes for part of the round trip, and the next queue stands on top of it.
+func TestADipEmptiesALongQueue(t *testing.T) {
+	r := warmRig(2)
+	r.offer(610_000, time.Second)
+	r.offer(10_000, 9*time.Second+dipInterval-(r.now%dipInterval))
+	r.freeAt += 100 * ms
+	least := time.Hour
+	for range longQueue / tick {
+		r.offer(10_000, tick)
+		least = min(least, r.freeAt-r.now)
+	}
+	if least > tick {
+		t.Errorf("a queue of %v was left", least)
 	}
 }

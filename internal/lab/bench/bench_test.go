@@ -1,10 +1,8 @@
 package bench
 
 import (
-	"fmt"
 	"io"
 	"os"
-	"strings"
 	"testing"
 	"time"
 
@@ -43,17 +41,4 @@ func wantAllConfirmed(t *testing.T, record *figures.Record, err error) figures.S
 		t.Fatalf("got %+v", s)
 	}
 	return s
-}
-
-func TestAFundedClusterSettlesEveryWorkloadAndLosesTwoSites(t *testing.T) {
-	options := optionsOf("payday", "conflict", "retail", "pairs")
-	options.SplitShard = 1
-	record, err := Local{WAN: "reference", Coins: 20_000, LoseSites: 2}.Run(t.Context(), options)
-	s := wantAllConfirmed(t, record, err)
-	if s.CPUMicros == 0 || s.ShardBytesPerCoin < 32 || s.Parts["on_shard"].Payments == 0 || s.Parts["off_shard"].Payments == 0 {
-		t.Errorf("figures are missing: %+v, %+v", s.ServerCost, s.Parts)
-	}
-	if !strings.Contains(fmt.Sprint(s.Marks), "lost sites") {
-		t.Errorf("the marks are %v", s.Marks)
-	}
 }

@@ -3,11 +3,14 @@ package chaos
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"kestrel.example/kestrel/internal/base/sleep"
 	"kestrel.example/kestrel/internal/lab/inject"
 	"kestrel.example/kestrel/internal/local"
+	"kestrel.example/kestrel/internal/ops/cluster"
+	"kestrel.example/kestrel/internal/protocol"
 )
 
 const (
@@ -20,7 +23,7 @@ const (
 // changeAmidFaults changes the cluster by the operator's commands, makes faults while
 // that is under way, and then waits for it to finish by itself.
 func (s *script) changeAmidFaults() {
-	args := s.chooseChange()
+	args := chooseChange(s.rng, s.Config)
 	s.say("change %v", args)
 	ctx, cancel := context.WithTimeout(s.ctx, rejoinLimit)
 	defer cancel()
@@ -51,10 +54,10 @@ func (s *script) changeAmidFaults() {
 }
 
 // chooseChange returns the arguments of `kestrel change`.
-func (s *script) chooseChange() (args []string) {
-	topology := s.Config.Map().Topology
+func chooseChange(rng *rand.Rand, c *cluster.Cluster) (args []string) {
+	topology := c.Map().Topology
 	// Each is drawn whatever the cluster has, so that the seed alone decides the faults to come.
-	choice, draw := s.rng.IntN(6), s.rng.IntN(1<<30)
+	choice, draw := rng.IntN(7), rng.IntN(1<<30)
 	one := func(groups []uint16) string { return fmt.Sprint(groups[draw%len(groups)]) }
 	switch {
 	case choice == 0 && len(topology.Shards) < mostGroups || choice == 1 && len(topology.Shards) == 1:
@@ -67,7 +70,10 @@ func (s *script) chooseChange() (args []string) {
 		return []string{"add-validator"}
 	case choice == 3:
 		return []string{"remove-validator", one(topology.Validators)}
+	case choice == 4:
+		site := protocol.Site(draw % protocol.Sites).String()
+		return []string{"move-site", site, "--site", site + "=" + local.Host}
 	}
-	nodes := s.Config.AllNodes()
+	nodes := c.AllNodes()
 	return []string{"move-replica", nodes[draw%len(nodes)].String(), local.Host}
 }

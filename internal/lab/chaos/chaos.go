@@ -91,8 +91,17 @@ func Local(ctx context.Context, o Options) (Result, error) {
 }
 
 func runLocal(ctx context.Context, o Options, faults func(*script)) (Result, error) {
+	return runLayout(ctx, o, o.layout(), faults)
+}
+
+func (o *Options) layout() protocol.Layout {
+	groups := 2 + o.Rate/paymentsPerGroup
+	return protocol.Layout{Validators: 1, Coordinators: groups, Shards: groups, PartBits: 4}
+}
+
+func runLayout(ctx context.Context, o Options, layout protocol.Layout, faults func(*script)) (Result, error) {
 	rng := rand.New(rand.NewPCG(o.Seed, 1))
-	c, err := startLocal(ctx, o, pick(rng, []cluster.Placement{cluster.Gathered, cluster.Spread}))
+	c, err := startLocal(ctx, o, layout, pick(rng, []cluster.Placement{cluster.Gathered, cluster.Spread}))
 	if err != nil {
 		return Result{}, err
 	}
@@ -112,16 +121,15 @@ func runLocal(ctx context.Context, o Options, faults func(*script)) (Result, err
 	return result, err
 }
 
-func startLocal(ctx context.Context, o Options, placement cluster.Placement) (*local.Cluster, error) {
-	groups := 2 + o.Rate/paymentsPerGroup
-	o.say("seed %d: starting %d coordinators and %d shards, leaders %s, in %s", o.Seed, groups, groups, placement, o.Dir)
+func startLocal(ctx context.Context, o Options, layout protocol.Layout, placement cluster.Placement) (*local.Cluster, error) {
+	o.say("seed %d: starting %d coordinators and %d shards, leaders %s, in %s", o.Seed, layout.Coordinators, layout.Shards, placement, o.Dir)
 	ctx, cancel := context.WithTimeout(ctx, rejoinLimit)
 	defer cancel()
 	return local.Start(ctx, local.Options{
 		Dir:     filepath.Join(o.Dir, "cluster"),
 		Network: wan.Reference,
 		Plan: cluster.Plan{
-			Layout:                 protocol.Layout{Validators: 1, Coordinators: groups, Shards: groups, PartBits: 4},
+			Layout:                 layout,
 			AdmissionWindowSeconds: admissionWindowSeconds,
 			OutcomeBucketSeconds:   outcomeBucketSeconds,
 			Leaders:                cluster.Leaders{Placement: placement, Ranking: cluster.DefaultRanking},

@@ -40,7 +40,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 
 func TestExistingClusterSurvivesFaultsFromOutside(t *testing.T) {
 	result := mustPass(t, func(o Options) (Result, error) {
-		c, err := startLocal(t.Context(), o, "gathered")
+		c, err := startLocal(t.Context(), o, o.layout(), "gathered")
 		if err != nil {
 			return Result{}, err
 		}
@@ -67,6 +67,10 @@ func TestPromisesHoldWhileTheClusterChanges(t *testing.T) {
 			}
 		})
 	})
+}
+
+func TestProvidersAreChangedWhileTwoSitesAreOut(t *testing.T) {
+	mustPass(t, func(o Options) (Result, error) { return runLocal(t.Context(), o, (*script).changeProviderAmidFaults) })
 }
 
 var changes = flag.Int("changes", 2, "how many changes TestPromisesHoldWhileTheClusterChanges makes")

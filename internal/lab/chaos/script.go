@@ -60,7 +60,7 @@ func (s *script) fail(err error) {
 // play plays episodes for a time, or until the first incident. It takes them in
 // shuffled rounds, so that a run of three minutes or so meets every kind.
 func (s *script) play(d time.Duration) {
-	round := []func(){s.thirdRestarts, s.oneGroupStalls, s.majorityLost, s.majorityLost, s.blackout}
+	round := []func(){s.thirdRestarts, s.oneGroupStalls, s.majorityLost, s.majorityLost, s.blackout, s.changeProviderAmidFaults}
 	for _, episode := range recoveries {
 		round = append(round, func() { episode(s) })
 	}

@@ -18,6 +18,9 @@
 // simulator's first thousand seeds. Any change to the code changes what each seed
 // does, so a bug that only one seed caught would soon be missed. The line may go on
 // "with" some flags of "kestrel-lab sim", such as "with --fault burst".
+//
+// The line "found by the simulator unaided" demands that one of its first two thousand
+// seeds fails, with no flag to say where to look.
 package planted
 
 import (
@@ -43,7 +46,9 @@ type Bug struct {
 	// Simulated says that the simulator must catch it, when run with SimulatorFlags.
 	Simulated      bool
 	SimulatorFlags []string
-	edits          []edit
+	// Unaided says that the simulator must also find it with no flags.
+	Unaided bool
+	edits   []edit
 }
 
 // A Test is one test function.
@@ -84,6 +89,10 @@ func parse(name, text string) (Bug, error) {
 	for line := range strings.Lines(paragraphs[1]) {
 		if catcher, flags, _ := strings.Cut(strings.TrimSpace(line), " with "); catcher == "caught by the simulator" {
 			bug.Simulated, bug.SimulatorFlags = true, strings.Fields(flags)
+			continue
+		}
+		if strings.TrimSpace(line) == "found by the simulator unaided" {
+			bug.Unaided = true
 			continue
 		}
 		var test Test

@@ -9,9 +9,9 @@ import (
 
 // A selector chooses the victims of faults. Each of its ways to do so is an [aim].
 type selector struct {
-	*run
-	// watcher, if set, is told of what nodes do: a kind of frame sent, or 0 for a line logged.
-	watcher func(*node, protocol.Kind)
+	*simulation
+	cluster *cluster
+	traffic *traffic
 }
 
 // An aim chooses the victims of a fault, now or later, and calls strike with them.
@@ -90,7 +90,7 @@ func (s *selector) atFetcher(strike func(...*node)) {
 	until := s.Now() + s.plan.faultTime
 	s.every(20*time.Millisecond, func() bool {
 		i := slices.IndexFunc(s.cluster.nodes, func(v *node) bool {
-			return slices.ContainsFunc(v.files(), func(name string) bool { return v.partialBytes(name) > 0 })
+			return slices.ContainsFunc(filesOf(v.Disk), func(name string) bool { return partialBytes(v.Disk, name) > 0 })
 		})
 		if i >= 0 {
 			strike(s.cluster.nodes[i])
@@ -118,9 +118,9 @@ func (s *selector) atSwap(strike func(...*node)) {
 func (s *selector) atLogger(strike func(...*node)) { s.strikeUpon(strike, 0) }
 
 func (s *selector) strikeUpon(strike func(...*node), trigger protocol.Kind) {
-	s.watcher = func(victim *node, kind protocol.Kind) {
+	s.cluster.watcher = func(victim *node, kind protocol.Kind) {
 		if kind == trigger {
-			s.watcher = nil
+			s.cluster.watcher = nil
 			s.After(s.Between(0, pick(s.Rand, 0, 5*time.Millisecond, 80*time.Millisecond)), func() { strike(victim) })
 		}
 	}

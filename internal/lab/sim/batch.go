@@ -2,12 +2,17 @@ package sim
 
 import (
 	"context"
+	"log"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"kestrel.example/kestrel/internal/lab/fault"
 )
+
+// suspectAfter is how long a seed runs, by the real clock, before it is named. A process that loops
+// within one call stops the simulated clock, so that nothing inside the run can notice.
+const suspectAfter = 3 * time.Minute
 
 // A Summary adds up the results of many seeds.
 type Summary struct {
@@ -30,14 +35,14 @@ type Summary struct {
 	Paths Paths `json:"paths"`
 }
 
-func (s *Summary) add(r Result) {
+func (s *Summary) add(r Result, o Options) {
 	s.Seeds++
 	s.Violations += len(r.Violations)
 	s.Confirmed += r.Report.Confirmed
 	s.Faults += r.Report.Faults
 	s.TraceHash += r.TraceHash
 	s.Audits += r.Report.Audits
-	if r.Report.LongestDoubtMS > s.LongestDoubtMS {
+	if r.Report.LongestDoubtMS > s.LongestDoubtMS && (r.Recovery == nil || o.Fault != "") { // an outage would hide the others
 		s.LongestDoubtMS, s.LongestDoubtSeed = r.Report.LongestDoubtMS, r.Seed
 	}
 	if r.Recovery != nil {
@@ -66,9 +71,12 @@ func RunMany(ctx context.Context, o Options, first uint64, count, workers int, e
 	for range workers {
 		wg.Go(func() {
 			for n := started.Add(1); n <= int64(count) && ctx.Err() == nil; n = started.Add(1) {
-				result := Run(first+uint64(n-1), o)
+				seed := first + uint64(n-1)
+				warning := time.AfterFunc(suspectAfter, func() { log.Printf("seed %d has run for %v, and may never end", seed, suspectAfter) })
+				result := Run(seed, o)
+				warning.Stop()
 				mu.Lock()
-				summary.add(result)
+				summary.add(result, o)
 				ended(result, &summary)
 				mu.Unlock()
 			}

@@ -73,10 +73,10 @@ func (c capacity) rehearse() demand {
 	r, p := newRun(0, Options{Fault: "rehearsal"}), c.plan()
 	defer r.Close()
 	p.coins = coinsPerPayment * int(c.rate)
-	script{r}.found(p, p.window)
+	r.found(p, p.window)
 	r.cluster.start()
 	r.Run(p.warmUp)
-	newLoad(newProvider(r)).start(c.rate)
+	newLoad(r).start(c.rate)
 	r.Run(1500 * time.Millisecond)
 	for _, uplink := range r.cluster.uplinks {
 		uplink.Carried = 0

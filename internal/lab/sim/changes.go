@@ -16,7 +16,9 @@ const changeTimeout = 60 * time.Second
 // the coordinators report into the map, and gives each node the map late. It changes its goal
 // whatever state the groups are in, which the real map would refuse. Other runs have an [operator] and the real map.
 type changer struct {
-	*run
+	*simulation
+	cluster *cluster
+	traffic *traffic
 	latest  *protocol.Topology
 	spares  protocol.Layout // the numbers of groups that run, listed or not
 	unused  uint16          // the first shard that has never been listed
@@ -26,8 +28,9 @@ type changer struct {
 	done    map[uint16]bool // the coordinator groups that have said that nothing is left of the latest goal
 }
 
-func newChanger(r *run) *changer {
-	return &changer{run: r, latest: new(r.plan.layout.Topology()), spares: r.plan.withSpares(), unused: uint16(r.plan.layout.Shards)}
+func newChanger(c *cluster, t *traffic) *changer {
+	p := &c.plan
+	return &changer{simulation: c.simulation, cluster: c, traffic: t, latest: new(p.layout.Topology()), spares: p.withSpares(), unused: uint16(p.layout.Shards)}
 }
 
 // withSpares is the layout of genesis and the groups that may be added to it.
@@ -62,9 +65,9 @@ func (c *changer) start() {
 
 // follow has a node fetch the map now and then.
 func (c *changer) follow(n *node, lag time.Duration) {
-	if n.topology != c.latest {
-		n.topology = c.latest
-		n.Do(func() { n.Process().(mapUser).SetTopology(n.topology) })
+	if n.local.topology != c.latest {
+		n.local.topology = c.latest
+		n.Do(func() { n.Process().(mapUser).SetTopology(n.local.topology) })
 	}
 	c.After(c.Between(lag/2, lag)+50*time.Millisecond, func() { c.follow(n, lag) })
 }
@@ -142,12 +145,13 @@ func (c *changer) remove(shard uint16) {
 // retire switches off a node for good.
 func (c *cluster) retire(n *node) {
 	c.tracef("%s is retired", n)
+	n.retired = true
 	n.heldDown++
 	n.Crash()
 	without := func(nodes []*node) []*node {
 		return slices.DeleteFunc(slices.Clone(nodes), func(other *node) bool { return other == n })
 	}
-	c.nodes, c.injector.targets = without(c.nodes), without(c.injector.targets)
+	c.nodes, c.targets = without(c.nodes), without(c.targets)
 	for i := range c.groups {
 		c.groups[i] = without(c.groups[i])
 	}

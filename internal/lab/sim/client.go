@@ -1,26 +1,34 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
 	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/internal/lab/world"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/env"
 	"kestrel.example/kestrel/internal/sender"
+	"kestrel.example/kestrel/internal/validator/dispatch"
+	"kestrel.example/kestrel/internal/validator/intake"
 )
 
 // A client is one provider's. Package sender makes all its decisions, as in the real one. This gives
 // that a call to each validator, which it makes again when it ends, and a link that all the calls share.
 type client struct {
-	world    *world.World
-	sender   *sender.Sender
-	limits   sender.Limits
-	counters sender.Counters
-	inbox    []*sender.Payment
-	swaps    map[*byte]*protocol.Swap // by the first byte of a payment, which spares each gateway the decoding
-	calls    []*submitCall
-	from     *world.Host // whose response the sender is being told of
+	world      *world.World
+	cluster    *cluster
+	home       protocol.Site
+	validators []*node            // that it knows of
+	gateways   map[*node]*gateway // of the latest process of each that any client has called
+	sender     *sender.Sender
+	limits     sender.Limits
+	counters   sender.Counters
+	inbox      []*sender.Payment
+	swaps      map[*byte]*protocol.Swap // by the first byte of a payment, which spares each gateway the decoding
+	calls      []*submitCall
+	from       *world.Host // whose response the sender is being told of
 
 	// The link takes a batch from each call in turn.
 	bytesPerSecond float64 // zero if there is no limit
@@ -29,33 +37,63 @@ type client struct {
 	turn           int
 }
 
-// newClients gives each site a provider, and each validator a gateway.
-func newClients(w *world.World, validators []*world.Host, plan *plan) (clients []*client) {
-	verified, shrinkage := plan.verifiedRate, plan.shrinkage
-	var gateways []*gateway
-	for _, v := range validators {
-		gateways = append(gateways, newGateway(w, v, plan.layout, verified/float64(len(validators))))
-	}
-	limits := sender.DefaultLimits
-	limits.BatchPayments, limits.BatchBytes = int(float64(limits.BatchPayments)/shrinkage), int(float64(limits.BatchBytes)/shrinkage)
+func providerAt(site protocol.Site) string  { return "provider-" + site.String() }
+func firstSerial(site protocol.Site) string { return fmt.Sprintf("f%x", int(site)) }
+
+// newClients gives each site a provider.
+func newClients(c *cluster) (clients []*client) {
+	limits, shrinkage := sender.DefaultLimits, c.plan.shrinkage
+	limits.BatchPayments, limits.BatchBytes = max(int(float64(limits.BatchPayments)/shrinkage), 1), int(float64(limits.BatchBytes)/shrinkage)
 	limits.MinResendsPerSecond /= shrinkage
+	gateways := map[*node]*gateway{}
 	for home := range protocol.Site(protocol.Sites) {
-		p := &client{world: w, limits: limits, swaps: map[*byte]*protocol.Swap{}}
-		p.sender = sender.New(limits, &p.counters, w.Rand)
-		for _, g := range gateways {
-			site := g.host.Node.Site
-			p.dial(g, sender.NewValidator(site == home), plan.oneWay[home][site])
+		p := &client{world: c.World, cluster: c, home: home, gateways: gateways, limits: limits, swaps: map[*byte]*protocol.Swap{}}
+		p.sender = sender.New(limits, &p.counters, c.Rand)
+		p.learnValidators()
+		if c.latestMap != nil {
+			c.every(pick(c.Rand, 200*time.Millisecond, 2*time.Second), func() bool { p.learnValidators(); return true })
 		}
-		w.After(w.Between(0, sender.TickInterval), p.tick)
+		c.After(c.Between(0, sender.TickInterval), p.tick)
 		clients = append(clients, p)
 	}
 	return clients
 }
 
+// learnValidators calls the validators that have come into service, and hangs up on those that have left it.
+func (c *client) learnValidators() {
+	before := c.validators
+	c.validators = c.cluster.validators
+	for _, v := range c.validators {
+		if !slices.Contains(before, v) {
+			c.dial(v, sender.NewValidator(v.Node.Site == c.home))
+		}
+	}
+	for _, call := range c.calls {
+		if !slices.Contains(c.validators, call.gateway.host) {
+			call.HangUp()
+		}
+	}
+}
+
+// serial returns that of the provider's newest credential.
+func (c *client) serial() string {
+	if c.cluster.latestMap == nil {
+		return firstSerial(c.home)
+	}
+	serials := c.cluster.latestMap.Providers[providerAt(c.home)].Serials
+	return serials[len(serials)-1]
+}
+
 // send keeps a payment until it has a final answer. It tells heard of every answer, and then done of that one.
 func (c *client) send(raw []byte, swap *protocol.Swap, heard func(*world.Host, protocol.Answer), done func()) {
 	c.swaps[&raw[0]] = swap
-	observe := func(r api.Result) { heard(c.from, protocol.Answer(slices.Index(reasons[:], r.Reason))) }
+	observe := func(r api.Result) {
+		if r.Reason == api.Reason_REASON_RATE_LIMITED { // the only answer that the gateway alone gives
+			c.cluster.reach("rate limited")
+			r.Reason = api.Reason_REASON_OVERLOADED
+		}
+		heard(c.from, protocol.Answer(slices.Index(intake.Reasons[:], r.Reason)))
+	}
 	c.inbox = append(c.inbox, sender.NewPayment(raw, c.world.Now(), sender.Never, func(api.Result) { done() }, observe))
 }
 
@@ -67,13 +105,21 @@ func (c *client) tick() {
 }
 
 // dial makes a call, which takes three round trips to open.
-func (c *client) dial(g *gateway, v *sender.Validator, oneWay time.Duration) {
-	g.whenRunning(func() {
-		call := &submitCall{client: c, gateway: g, validator: v, process: g.host.Process(), oneWay: oneWay}
-		call.stream = sender.NewStream(call, g.host.Node.Site.String(), v)
-		c.world.After(5*oneWay, func() {
-			c.calls, g.calls = append(c.calls, call), append(g.calls, call)
-			call.respond()
+func (c *client) dial(host *node, v *sender.Validator) {
+	whenRunning(host, func() {
+		if !slices.Contains(c.validators, host) {
+			return
+		}
+		if g := c.gateways[host]; g == nil || g.dead() { // this process has had no call yet
+			r, d := c.cluster, host.Process().(*dispatch.Dispatcher)
+			c.gateways[host] = &gateway{cluster: r, host: host, dispatcher: d, queue: intake.New(r.plan.layout, r.wall()), wake: env.Never}
+		}
+		site := host.Node.Site
+		call := &submitCall{client: c, gateway: c.gateways[host], validator: v, serial: c.serial(), oneWay: c.cluster.plan.oneWay[c.home][site], outbox: intake.NewOutbox()}
+		call.stream = sender.NewStream(call, site.String(), v)
+		c.world.After(5*call.oneWay, func() {
+			c.calls = append(c.calls, call)
+			call.beat()
 		})
 	})
 }
@@ -81,7 +127,7 @@ func (c *client) dial(g *gateway, v *sender.Validator, oneWay time.Duration) {
 func (c *client) redial(ended *submitCall) {
 	c.calls = slices.DeleteFunc(c.calls, func(other *submitCall) bool { return other == ended })
 	c.sender.Handle(c.world.Now(), sender.Event{Ended: ended.stream})
-	c.world.After(c.world.Between(50*time.Millisecond, time.Second), func() { c.dial(ended.gateway, ended.validator, ended.oneWay) })
+	c.world.After(c.world.Between(50*time.Millisecond, time.Second), func() { c.dial(ended.gateway.host, ended.validator) })
 }
 
 func (c *client) hear(call *submitCall, response *api.SubmitStreamResponse) {
@@ -91,7 +137,7 @@ func (c *client) hear(call *submitCall, response *api.SubmitStreamResponse) {
 		call.opened = true
 		c.sender.Handle(now, sender.Event{Opened: call.stream})
 	}
-	c.from = call.gateway.host
+	c.from = call.gateway.host.Host
 	c.sender.Handle(now, sender.Event{From: call.stream, Response: response})
 }
 
@@ -109,6 +155,6 @@ func (c *client) transmit() {
 			c.transmitting, takes = true, times(time.Second, float64(sizeOf(batch))/c.bytesPerSecond)
 			c.world.After(takes, func() { c.transmitting = false; c.transmit() })
 		}
-		c.world.After(takes+call.oneWay, func() { call.unread = append(call.unread, batch); call.read() })
+		c.world.After(takes+call.oneWay, func() { call.arrive(batch) })
 	}
 }

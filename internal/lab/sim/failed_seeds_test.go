@@ -27,6 +27,12 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"resends kept step with a flapping link": {8083007803},
 		"a failed leader was elected again":      {8083010612},
 		"the model lost track of damage":         {8082001429},
+		"a rejection was called confirmed":       {109976, 1000267, 1046082, 1055738, 1092325},
+		"a spent coin was called unspent":        {1002108, 1022912},
+		"a wrong replica served an audit":        {1049243, 1098766},
+		"a request took a dead detour":           {1006354, 1083040, 1097527, 1099489},
+		"a held save waited for no check":        {7050908},
+		"a flip spoiled every repeat":            {7010796},
 	} {
 		t.Run(bug, func(t *testing.T) {
 			t.Parallel()

@@ -25,18 +25,21 @@ type injection struct {
 
 // These are also parts of other faults, or left in place for good.
 var (
-	powerCut     = injection{kind: fault.Vanish, inject: each(downAfter((*node).Crash))}
+	powerCut     = injection{kind: fault.Vanish, inject: downAfter((*node).Crash)}
 	pause        = injection{kind: fault.Pause, inject: each(freeze)}
 	isolation    = injection{kind: fault.Isolate, inject: cutting(world.Links.BothWays)}
 	slowSyncs    = injection{kind: fault.SlowDisk, disk: true, inject: each(slowDisk)}
+	slowCPU      = injection{kind: "slow-processor", inject: each(slowProcessor)}
+	lateLinks    = injection{kind: fault.Late, inject: onNetwork(delay)}
+	missedNews   = injection{kind: "miss-and-return", aim: (*selector).atGroup, inject: missAndReturn}
 	groupCut     = injection{kind: "cut-off-from-group", inject: onNetwork(cutFromGroup)}
 	forkedMap    = injection{kind: "fork-log-of-the-map", aim: atLeaderOf(protocol.Map), inject: forkMapLog}
 	hungDisk     = injection{kind: "hung-disk", disk: true, inject: each((*node).HangDisk)}
 	splitByMap   = injection{kind: "split-by-map", aim: (*selector).atSwap, inject: splitAcrossASwap}
 	staleMap     = injection{kind: "stale-map", inject: each(withholdMaps)}
 	forkedLog    = injection{kind: "fork-log", aim: (*selector).atLeader, inject: forkLog}
-	wipedDisk    = injection{kind: fault.Wipe, disk: true, forgets: evident, inject: each(downAfter(func(v *node) { v.Disk.Wipe() }))}
-	restoredDisk = injection{kind: fault.RestoreBackup, disk: true, forgets: evident, inject: each(downAfter(restore))}
+	wipedDisk    = injection{kind: fault.Wipe, disk: true, forgets: evident, inject: downAfter(func(v *node) { v.Disk.Wipe() })}
+	restoredDisk = injection{kind: fault.RestoreBackup, disk: true, forgets: evident, inject: downAfter(restore)}
 )
 
 // brokenLinks are the partial faults that lose frames.
@@ -51,7 +54,7 @@ var brokenLinks = []injection{
 // partialFaults leave their victims running, and in touch with some or part of the time.
 // A site may be left with one of them for good.
 var partialFaults = append([]injection{
-	{kind: fault.Late, inject: onNetwork(delay)},
+	lateLinks,
 	{kind: fault.Thin, inject: onNetwork(narrow)},
 	{kind: fault.Mute, inject: onNetwork(mute)},
 	{kind: fault.Leaky, inject: onNetwork(leak)},
@@ -72,14 +75,14 @@ var narrowFaults = []injection{
 	{kind: "lose-one-size-of-frame", inject: onNetwork(loseOneSize)},
 	{kind: "block-one-port", inject: onNetwork(blockOnePort)},
 	{kind: "harm-each-link", inject: onNetwork(harmEachLink)},
-	{kind: "slow-processor", inject: each(slowProcessor)},
+	slowCPU,
 }
 
 // injections lists all faults. Each run draws its own mix.
 var injections = slices.Concat([]injection{
 	powerCut, pause, isolation, wipedDisk, restoredDisk,
 	{kind: "blackout", aim: (*selector).atMostSites, inject: powerCut.inject},
-	{kind: fault.Kill, inject: each(downAfter((*node).Kill))},
+	{kind: fault.Kill, inject: downAfter((*node).Kill)},
 	{kind: fault.Stop, disk: true, inject: each(stopInOrder)},
 	{kind: "power-cut-at-a-write", disk: true, inject: each(crashAtWrite)},
 	{kind: "power-cut-in-a-restart", disk: true, inject: each(crashInRestart)},
@@ -91,22 +94,20 @@ var injections = slices.Concat([]injection{
 	{kind: "wrong-clocks", aim: (*selector).atWrongClocks, inject: setClocksWrong},
 	forkedLog,
 	{kind: "shift-majority", aim: (*selector).atGroup, inject: shiftMajority},
+	missedNews,
 
-	{kind: fault.RollBack, disk: true, forgets: traceless, inject: each(downAfter(rollBack))},
-	{kind: fault.Damage, disk: true, forgets: evident, inject: damaging((*world.Disk).Corrupt, (*node).settledBytes)},
-	{kind: "damage-end-of-log", disk: true, forgets: traceless, inject: damaging((*world.Disk).Corrupt, (*node).liveSegmentBytes)},
+	{kind: fault.RollBack, disk: true, forgets: traceless, inject: downAfter(rollBack)},
+	{kind: fault.Damage, disk: true, forgets: evident, inject: damaging((*world.Disk).Corrupt, settledBytes)},
+	{kind: "damage-end-of-log", disk: true, forgets: traceless, inject: damaging((*world.Disk).Corrupt, liveSegmentBytes)},
 	{kind: "read-error", disk: true, inject: each(failReads)},
-	{kind: "bad-sector", disk: true, forgets: evident, inject: damaging((*world.Disk).BreakSector, (*node).allBytes)},
-	{kind: "damage-partial-copy", disk: true, forgets: evident, aim: (*selector).atFetcher, inject: damaging((*world.Disk).Corrupt, (*node).partialBytes)},
-	{kind: "damage-mark", disk: true, inject: each(damageMark)},
+	{kind: "bad-sector", disk: true, forgets: evident, inject: damaging((*world.Disk).BreakSector, allBytes)},
+	{kind: "damage-partial-copy", disk: true, forgets: evident, aim: (*selector).atFetcher, inject: damaging((*world.Disk).Corrupt, partialBytes)},
+	{kind: "damage-mark", disk: true, inject: eachBy(damageMark)},
 
 	{kind: "flip-coin", disk: true, aim: atReplicaOf(protocol.Shard), inject: flipBits(protocol.Shard)},
 	{kind: "flip-outcome", disk: true, aim: atReplicaOf(protocol.Coordinator), inject: flipBits(protocol.Coordinator)},
+	{kind: "flip-working-state", disk: true, aim: (*selector).atLeader, inject: flipWorkingState},
 }, partialFaults, narrowFaults)
-
-// notYetStoodForGood are faults that show open defects if they last. They come and go like any
-// other, but are left in place at the end only if [Options.With] names them.
-var notYetStoodForGood = []fault.Kind{"lose-one-kind-of-frame", "lose-any-kind-of-frame", "lose-one-size-of-frame", "block-one-port", "harm-each-link", "slow-processor"}
 
 // Faults lists the names that [Options.With] takes.
 func Faults() (kinds []fault.Kind) {
@@ -120,16 +121,17 @@ func only(faults []injection, kinds []fault.Kind) []injection {
 	return slices.DeleteFunc(slices.Clone(faults), func(f injection) bool { return !slices.Contains(kinds, f.kind) })
 }
 
-func except(faults []injection, kinds []fault.Kind) []injection {
-	return slices.DeleteFunc(slices.Clone(faults), func(f injection) bool { return slices.Contains(kinds, f.kind) })
-}
-
 // each makes a fault of something that is done to one node at a time.
 func each(inject func(*node) (undo func())) func(*injector, []*node) func() {
-	return func(_ *injector, victims []*node) func() {
+	return eachBy(func(_ *injector, v *node) func() { return inject(v) })
+}
+
+// eachBy is like each, for what needs more than the node.
+func eachBy(inject func(*injector, *node) (undo func())) func(*injector, []*node) func() {
+	return func(n *injector, victims []*node) func() {
 		var undos []func()
 		for _, v := range victims {
-			undos = append(undos, inject(v))
+			undos = append(undos, inject(n, v))
 		}
 		return together(undos)
 	}
@@ -144,15 +146,17 @@ func together(undos []func()) func() {
 }
 
 // downAfter makes a fault of a harm that ends the process, which stays down until the repair.
-func downAfter(harm func(*node)) func(*node) func() {
-	return func(v *node) func() {
-		v.heldDown++
-		harm(v)
-		v.cluster.noteOutage()
-		return func() {
-			v.heldDown--
-			v.revive()
-		}
+func downAfter(harm func(*node)) func(*injector, []*node) func() {
+	return eachBy(func(n *injector, v *node) func() { return n.holdDown(v, harm) })
+}
+
+func (n *injector) holdDown(v *node, harm func(*node)) (undo func()) {
+	v.heldDown++
+	harm(v)
+	n.cluster.noteOutage()
+	return func() {
+		v.heldDown--
+		v.revive()
 	}
 }
 
@@ -168,7 +172,7 @@ func (n *node) backUp() {
 
 // oldImage favours the newest, which is the hardest to recognise as old.
 func (n *node) oldImage() world.Image {
-	r := n.cluster.Rand
+	r := n.sim.Rand
 	return pick(r, n.images[len(n.images)-1], pick(r, n.images...))
 }
 
@@ -186,7 +190,7 @@ func stopInOrder(v *node) func() {
 }
 
 func crashAtWrite(v *node) func() {
-	v.Disk.CrashAfter(spread(v.cluster.Rand, 1, 30) - 1)
+	v.Disk.CrashAfter(spread(v.sim.Rand, 1, 30) - 1)
 	return func() {
 		v.Disk.Spare()
 		v.revive()
@@ -194,14 +198,14 @@ func crashAtWrite(v *node) func() {
 }
 
 func crashInRestart(v *node) func() {
-	pick(v.cluster.Rand, v.Kill, v.Crash)()
+	pick(v.sim.Rand, v.Kill, v.Crash)()
 	undo := crashAtWrite(v)
 	v.revive()
 	return undo
 }
 
 func keepRestarting(v *node) func() {
-	c, ended := v.cluster, false
+	c, ended := v.sim, false
 	end := pick(c.Rand, v.Kill, v.Crash)
 	c.every(spread(c.Rand, 100*time.Millisecond, 5*time.Second), func() bool {
 		if !ended {
@@ -213,12 +217,12 @@ func keepRestarting(v *node) func() {
 	return func() { ended = true }
 }
 
-func stutter(v *node) func() { return v.Stutter(v.cluster.injector.draw(fault.Stutter).Cycle()) }
+func stutter(v *node) func() { return v.Stutter(drawFault(v.sim.Rand, fault.Stutter).Cycle()) }
 
 // failReads fails a few reads, often those of a restart.
 func failReads(v *node) func() {
-	v.misread, v.Disk.FailReads = true, spread(v.cluster.Rand, 1, 5)
-	if v.cluster.Chance(0.5) {
+	v.misread, v.Disk.FailReads = true, spread(v.sim.Rand, 1, 5)
+	if v.sim.Chance(0.5) {
 		v.Kill()
 		v.revive()
 	}
@@ -231,58 +235,58 @@ func raise(flag *bool) (lower func()) {
 }
 
 func slowDisk(v *node) func() {
-	return v.slowDown(spread(v.cluster.Rand, 20*time.Millisecond, 2*time.Second))
+	return v.slowDown(spread(v.sim.Rand, 20*time.Millisecond, 2*time.Second))
 }
 
 func (n *node) slowDown(syncTime time.Duration) func() {
 	n.Disk.SyncTime = syncTime
-	return func() { n.Disk.SyncTime = n.cluster.syncTime }
+	return func() { n.Disk.SyncTime = n.syncTime }
 }
 
 // liveSegmentBytes is all of the file of the log that is being written, and
 // nothing of any other. Damage to its last record cannot be told from a torn
 // write, so it may make a replica forget without a trace.
-func (n *node) liveSegmentBytes(name string) int {
-	segments := slices.DeleteFunc(n.files(), func(name string) bool { return !strings.HasSuffix(name, storage.SegmentSuffix) })
+func liveSegmentBytes(d *world.Disk, name string) int {
+	segments := slices.DeleteFunc(filesOf(d), func(name string) bool { return !strings.HasSuffix(name, storage.SegmentSuffix) })
 	if len(segments) == 0 || name != segments[len(segments)-1] {
 		return 0
 	}
-	return n.Disk.Size(name)
+	return d.Size(name)
 }
 
 // allBytes is all of any file but the log's mark, which has [damageMark].
-func (n *node) allBytes(name string) int {
+func allBytes(d *world.Disk, name string) int {
 	if name == storage.MarkName {
 		return 0
 	}
-	return n.Disk.Size(name)
+	return d.Size(name)
 }
 
 // partialBytes is all of a file that is being fetched, and nothing of any other.
-func (n *node) partialBytes(name string) int {
+func partialBytes(d *world.Disk, name string) int {
 	if !strings.HasSuffix(name, storage.PartialSuffix) {
 		return 0
 	}
-	return n.Disk.Size(name)
+	return d.Size(name)
 }
 
 // damageMark harms the file that says where the log ends. That holds nothing that was promised,
 // so the disk still counts as sound: the replica must keep its identity, and raise no alarm.
-func damageMark(v *node) func() {
-	r := v.cluster.Rand
-	if slices.Contains(v.files(), storage.MarkName) {
+func damageMark(n *injector, v *node) func() {
+	r := v.sim.Rand
+	if slices.Contains(filesOf(v.Disk), storage.MarkName) {
 		pick(r, v.Disk.Corrupt, v.Disk.BreakSector)(storage.MarkName, r.IntN(v.Disk.Size(storage.MarkName)))
 	}
-	return downAfter((*node).Kill)(v) // or the next write would mend it
+	return n.holdDown(v, (*node).Kill) // or the next write would mend it
 }
 
 // settledBytes is how much of a file cannot be damaged without a trace. In the
 // live segment that leaves out two records, since a power cut may yet take the last.
-func (n *node) settledBytes(name string) int {
-	if n.liveSegmentBytes(name) == 0 {
-		return n.allBytes(name)
+func settledBytes(d *world.Disk, name string) int {
+	if liveSegmentBytes(d, name) == 0 {
+		return allBytes(d, name)
 	}
-	content := n.Disk.Content(name)
+	content := d.Content(name)
 	for range 2 {
 		content = content[:max(0, bytes.LastIndex(content, []byte(recordStart)))]
 	}
@@ -292,23 +296,23 @@ func (n *node) settledBytes(name string) int {
 // recordStart begins every record of a log.
 const recordStart = "KLG\x01"
 
-func (n *node) files() []string {
-	return slices.DeleteFunc(n.Disk.Files(), func(name string) bool { return n.Disk.Size(name) == 0 })
+func filesOf(d *world.Disk) []string {
+	return slices.DeleteFunc(d.Files(), func(name string) bool { return d.Size(name) == 0 })
 }
 
 // damaging makes a fault that harms a byte within the first so many bytes of a
 // file. Half the time the process is not restarted, and the damage is found later, if at all.
-func damaging(harm func(d *world.Disk, name string, offset int), reach func(v *node, name string) int) func(*injector, []*node) func() {
-	return each(func(v *node) func() {
-		r, files := v.cluster.Rand, slices.DeleteFunc(v.files(), func(name string) bool { return reach(v, name) == 0 })
+func damaging(harm func(d *world.Disk, name string, offset int), reach func(d *world.Disk, name string) int) func(*injector, []*node) func() {
+	return eachBy(func(n *injector, v *node) func() {
+		r, files := v.sim.Rand, slices.DeleteFunc(filesOf(v.Disk), func(name string) bool { return reach(v.Disk, name) == 0 })
 		if len(files) > 0 {
 			name := pick(r, files...)
 			if r.IntN(2) == 0 { // a kind of file that is rare, or lasts only a moment, gets its turn too
 				name = pick(r, slices.CompactFunc(byExtension(shuffled(r, files)), sameExtension)...)
 			}
-			v.cluster.reach("damaged a file of kind " + cmp.Or(path.Ext(name), name))
-			offset := r.IntN(reach(v, name))
-			v.cluster.tracef("damaging byte %d of %d in %s at %s", offset, v.Disk.Size(name), name, v)
+			v.sim.reach("damaged a file of kind " + cmp.Or(path.Ext(name), name))
+			offset := r.IntN(reach(v.Disk, name))
+			v.sim.tracef("damaging byte %d of %d in %s at %s", offset, v.Disk.Size(name), name, v)
 			harm(v.Disk, name, offset)
 			identity, _ := v.Disk.FS().Identity(name)
 			v.damage = append(v.damage, identity)
@@ -316,7 +320,7 @@ func damaging(harm func(d *world.Disk, name string, offset int), reach func(v *n
 		if r.IntN(2) == 0 {
 			return func() {}
 		}
-		return downAfter((*node).Kill)(v)
+		return n.holdDown(v, (*node).Kill)
 	})
 }
 
@@ -354,6 +358,29 @@ func shiftMajority(n *injector, victims []*node) func() {
 	return func() {}
 }
 
+// missAndReturn keeps one replica away while another loses its disk and recovers. Most of the group then
+// restarts, and is slow for a while. So the first has to learn all that it has missed in the middle of an election.
+func missAndReturn(n *injector, victims []*node) func() {
+	const longest = 6 * time.Second
+	victims = shuffled(n.Rand, victims)
+	if len(victims) < protocol.Sites || slices.ContainsFunc(victims, func(v *node) bool { return !v.ready() }) {
+		return func() {}
+	}
+	away, rest, until := victims[:1], victims[1:], n.Now()+longest
+	comeBack := n.strike(pick(n.Rand, powerCut, powerCut, powerCut, pause, groupCut), away, longest)
+	n.strike(pick(n.Rand, restoredDisk, wipedDisk, wipedDisk, wipedDisk), rest[:1], 10*time.Millisecond)
+	n.every(50*time.Millisecond, func() bool {
+		if !rest[0].ready() {
+			return n.Now() < until
+		}
+		n.strike(powerCut, shuffled(n.Rand, rest)[pick(n.Rand, 0, 0, 1):], time.Millisecond)
+		n.strike(pick(n.Rand, lateLinks, slowSyncs, slowCPU), pick(n.Rand, rest, victims), 3*time.Second)
+		n.After(n.Between(0, pick(n.Rand, 0, 1500*time.Millisecond, 1500*time.Millisecond)), comeBack)
+		return false
+	})
+	return func() {}
+}
+
 // forkLog leaves a leader with at most one follower and plenty of work, so that they log
 // entries which never commit. They return when the others' log is about as long, which is
 // when an index alone says least. Slow disks keep writes under way from one term to the next.
@@ -371,7 +398,7 @@ func forkLog(n *injector, victims []*node) func() {
 		} else if grown := len(group.committed) - fork; float64(grown) > max(2, share*float64(len(old.log.synced)-fork)) {
 			reunite()
 			n.After(n.Between(0, 300*time.Millisecond), release)
-			n.strike(slowSyncs, slices.DeleteFunc(append(followers, old), func(v *node) bool { return v.leads() || n.Chance(0.2) }), n.duration())
+			n.strike(slowSyncs, slices.DeleteFunc(append(followers, old), func(v *node) bool { return v.leads() || n.Chance(0.2) }), n.plan.drawDuration(n.Rand))
 			return false
 		}
 		return n.Now() < began+longest

@@ -5,129 +5,171 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/api"
-	"kestrel.example/kestrel/internal/base/pace"
-	"kestrel.example/kestrel/internal/lab/world"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/env"
 	"kestrel.example/kestrel/internal/validator/dispatch"
+	"kestrel.example/kestrel/internal/validator/intake"
 )
 
-const (
-	// shortQueue is a wait at a gateway that is not worth shortening by refusals.
-	shortQueue = 40 * time.Millisecond
-	// A client is believed about a payment's age as far as the real gateway believes it.
-	maxAge, ageStep = time.Second, time.Second / 8
-	// heartbeatTime leaves a margin below what the API promises, as the real gateway does.
-	heartbeatTime = api.HeartbeatInterval * 4 / 5
-)
-
-var reasons = [...]api.Reason{
-	protocol.Confirmed: api.Reason_REASON_SETTLED, protocol.InputAbsent: api.Reason_REASON_INPUT_ABSENT,
-	protocol.Expired: api.Reason_REASON_EXPIRED, protocol.Pruned: api.Reason_REASON_TOO_OLD_TO_SAY,
-	protocol.Undecided: api.Reason_REASON_UNDECIDED, protocol.TooEarly: api.Reason_REASON_TOO_EARLY,
-	protocol.Overloaded: api.Reason_REASON_OVERLOADED, protocol.Unavailable: api.Reason_REASON_UNAVAILABLE,
-	protocol.ShardStalled: api.Reason_REASON_SHARD_STALLED, protocol.ShardFull: api.Reason_REASON_SHARD_FULL,
-}
-
-// A gateway stands in for a validator's, whose queue is bound up with goroutines and HTTP. It takes payments
-// from its calls in turn, gathers them into batches, and takes time to verify them. It refuses payments by
-// the real rules: those of package overload for each call's queue, and the dispatcher's for each coordinator.
+// A gateway is that of one validator's process. Package intake has the real queues, prices and shares, and makes
+// all its decisions. This stands in for the HTTP server and for the workers, whose checks of signatures only take time.
+//
+// Intake's limits are production's. So each byte of a payment counts for as many as the plan's shrinkage says.
 type gateway struct {
-	world  *world.World
-	host   *world.Host
-	shards int
-	rate   float64 // payments that it can verify in a second
-	calls  []*submitCall
-	turn   int
+	cluster    *cluster
+	host       *node
+	dispatcher *dispatch.Dispatcher
+	queue      *intake.Queue
+	accounts   [protocol.Sites]account // by the provider's site
+
+	batch     []ticket      // that is being gathered
+	verifying bool          // a part of it
+	wake      time.Duration // when the next part is due
 }
 
-// A job is one copy of a payment that waits at a gateway.
-type job struct {
-	swap    *protocol.Swap
-	number  uint64 // in its call
-	arrived time.Duration
-	age     time.Duration // that its client is believed to have kept it
+type account struct {
+	*intake.Account
+	limit int
 }
 
-func newGateway(w *world.World, host *world.Host, layout protocol.Layout, rate float64) *gateway {
-	g := &gateway{world: w, host: host, shards: layout.Shards, rate: rate}
-	w.After(0, g.work)
-	w.After(0, g.beat)
-	return g
+// A ticket is one payment of a job.
+type ticket struct {
+	job   *intake.Job
+	index int
 }
 
-func (g *gateway) running() bool { return g.host.Up() && !g.host.Paused() }
+func (t ticket) request() *request { return t.job.Request.(*request) }
 
-// whenRunning waits for the host to be neither down nor paused.
-func (g *gateway) whenRunning(f func()) {
-	if g.running() {
+// whenRunning waits for a node to be neither down nor paused.
+func whenRunning(n *node, f func()) {
+	const lookEvery = 5 * time.Millisecond
+	if n.Up() && !n.Paused() {
 		f()
-	} else {
-		g.world.After(shortQueue/8, func() { g.whenRunning(f) })
+	} else if !n.retired {
+		n.sim.After(lookEvery, func() { whenRunning(n, f) })
 	}
 }
 
-func (g *gateway) beat() {
-	g.whenRunning(func() {
-		for _, c := range slices.Clone(g.calls) {
-			c.respond()
-		}
-		g.world.After(heartbeatTime, g.beat)
+func (g *gateway) dead() bool { return g.host.Process() != g.dispatcher }
+
+// after calls f in a while, or later if the process is paused then, or never if it has died.
+func (g *gateway) after(d time.Duration, f func()) {
+	g.cluster.After(d, func() {
+		whenRunning(g.host, func() {
+			if !g.dead() {
+				f()
+			}
+		})
 	})
 }
 
-// work closes one batch, and comes back for the next.
+// admit returns a provider's account, if the validator's own copy of the map accepts its credential.
+func (g *gateway) admit(provider protocol.Site, serial string) (_ *intake.Account, admitted bool) {
+	a, limit := &g.accounts[provider], 0
+	if m := g.host.local.version; m != nil {
+		if !m.Admits(protocol.Provider, providerAt(provider), serial) {
+			return nil, false
+		}
+		if !g.cluster.healed { // the bound on doubt is not promised to a provider that is over its limit
+			limit = m.Providers[providerAt(provider)].PaymentsPerSecond
+		}
+	}
+	if a.Account == nil {
+		a.Account, a.limit = intake.NewAccount(), -1
+	}
+	if a.limit != limit {
+		a.limit = limit
+		a.SetLimit(float64(limit), g.cluster.wall())
+	}
+	return a.Account, true
+}
+
+// work takes the next part if it is due and the last has been verified, and otherwise comes back when it will be.
 func (g *gateway) work() {
-	g.whenRunning(func() {
-		d := g.host.Process().(*dispatch.Dispatcher)
-		interval, _ := pace.BatchIntervals(g.shards)
-		for _, c := range slices.Clone(g.calls) {
-			c.read()
-			shedLate(c, g.world.Now())
-		}
-		g.submit(d, int(g.rate*interval.Seconds())+1)
-		g.world.After(interval+d.Postponement(), g.work)
-	})
-}
-
-func shedLate(c *submitCall, now time.Duration) {
-	if len(c.jobs) == 0 {
+	if g.verifying {
 		return
 	}
-	c.limit.Watch(now, len(c.jobs), shortQueue)
-	for limit, _ := c.limit.Wait(); len(c.jobs) > 0 && now-c.jobs[0].arrived > limit; {
-		c.answer(c.pop(now).number, protocol.Overloaded)
+	if wait := g.queue.UntilDue(g.cluster.wall()); wait > 0 {
+		if wait < g.wake-g.cluster.Now() {
+			at := g.cluster.Now() + wait
+			g.wake = at
+			g.after(wait, func() {
+				if g.wake == at {
+					g.wake = env.Never
+					g.work()
+				}
+			})
+		}
+		return
+	}
+	part, late := g.queue.Take(g.cluster.wall())
+	for i := range late {
+		g.cluster.reach("a gateway refused payments that had waited too long")
+		late[i].Shed()
+	}
+	if part.Last {
+		g.queue.Postpone(g.dispatcher.Postponement(part.Interval))
+	}
+	before := len(g.batch)
+	for i := range part.Jobs {
+		g.screen(&part.Jobs[i])
+	}
+	rate := g.cluster.plan.verifiedRate / float64(g.cluster.plan.layout.Validators*protocol.Sites)
+	g.verifying = true
+	g.after(times(time.Second, float64(len(g.batch)-before)/rate), func() {
+		if part.Last {
+			g.submit()
+		}
+		g.verifying = false
+		g.work()
+	})
+}
+
+// screen adds to the batch those of a job's payments that are worth verifying.
+func (g *gateway) screen(j *intake.Job) {
+	if !g.queue.HasRoom(j) {
+		j.Shed()
+		return
+	}
+	r := j.Request.(*request)
+	for i := j.From; i < j.To; i++ {
+		switch refusal := g.dispatcher.EarlyRefusal(r.swaps[i]); {
+		case refusal != 0:
+			r.Refuse(i, intake.Reasons[refusal])
+		case j.TurnsAway(g.dispatcher.Shed(&r.swaps[i].Ref), g.cluster.Rand.Float64):
+			r.Refuse(i, api.Reason_REASON_OVERLOADED)
+		default:
+			g.batch = append(g.batch, ticket{j, i})
+		}
 	}
 }
 
-// submit verifies up to so many payments, and hands them to the dispatcher.
-func (g *gateway) submit(d *dispatch.Dispatcher, most int) {
-	var byAge [maxAge/ageStep + 1]struct {
-		swaps   []protocol.Swap
-		replies []func(protocol.Answer)
+// submit hands the batch to the dispatcher, the oldest payments first.
+func (g *gateway) submit() {
+	var byAge [intake.MaxAge/intake.AgeStep + 1][]ticket
+	for _, t := range g.batch {
+		g.queue.Await(t.job, int(t.job.Price(t.index)))
+		steps := t.request().age / intake.AgeStep
+		byAge[steps] = append(byAge[steps], t)
 	}
-	for idle := 0; most > 0 && idle < len(g.calls); {
-		g.turn, idle = g.turn+1, idle+1
-		c := g.calls[g.turn%len(g.calls)]
-		if len(c.jobs) == 0 {
+	g.batch = nil
+	for steps, tickets := range slices.Backward(byAge[:]) {
+		if len(tickets) == 0 {
 			continue
 		}
-		idle = 0
-		j := c.pop(g.world.Now())
-		if refusal := d.EarlyRefusal(j.swap); refusal != 0 {
-			c.answer(j.number, refusal)
-		} else if g.world.Chance(d.Shed(&j.swap.Ref)) {
-			c.answer(j.number, protocol.Overloaded)
-		} else {
-			b := &byAge[j.age/ageStep]
-			b.swaps, b.replies = append(b.swaps, *j.swap), append(b.replies, func(a protocol.Answer) { c.answer(j.number, a) })
-			most--
+		swaps := make([]protocol.Swap, len(tickets))
+		for i, t := range tickets {
+			swaps[i] = *t.request().swaps[t.index]
 		}
-	}
-	for steps, b := range slices.Backward(byAge[:]) {
-		if len(b.swaps) > 0 {
-			g.host.Do(func() {
-				d.SubmitOld(b.swaps, time.Duration(steps)*ageStep, func(i int, a protocol.Answer) { b.replies[i](a) }, nil)
-			})
+		settled := func(i int, a protocol.Answer) {
+			t := tickets[i]
+			g.queue.Settled(t.job, t.index, swaps[i].Ref, a, g.cluster.wall)
+			t.request().answer(t.index, intake.Reasons[a])
 		}
+		retried := func(i, retries int) {
+			t := tickets[i]
+			g.queue.ChargeExtra(t.job, float64(retries)*t.job.Price(t.index), g.cluster.wall())
+		}
+		g.host.Do(func() { g.dispatcher.SubmitOld(swaps, time.Duration(steps)*intake.AgeStep, settled, retried) })
 	}
 }

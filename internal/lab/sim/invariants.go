@@ -113,14 +113,14 @@ func (n *node) replaceEntries(record storage.Record) {
 			e = new(next)
 			l.group.entries[e.Position] = e
 		} else if e.hash != next.hash || e.previous != at {
-			n.cluster.violate("%s saved an entry at %v that differs from a peer's, or follows another", n, e.Position)
+			n.sim.violate("%s saved an entry at %v that differs from a peer's, or follows another", n, e.Position)
 		}
 		e.holders |= bit
 		l.synced, at = append(l.synced, e), e.Position
 	}
 	for _, e := range replaced {
 		if l.group.isCommitted(e) && e.disks() < protocol.Majority {
-			n.cluster.violate("%s dropped the committed entry %v, which leaves it on %d disks", n, e.Position, e.disks())
+			n.sim.violate("%s dropped the committed entry %v, which leaves it on %d disks", n, e.Position, e.disks())
 		}
 	}
 }
@@ -129,7 +129,7 @@ func (n *node) compareCommitted(commit int) {
 	l := &n.log
 	for ; l.compared <= commit && l.compared < min(len(l.synced), len(l.group.committed)); l.compared++ {
 		if e := l.synced[l.compared]; e != nil && !l.group.isCommitted(e) {
-			n.cluster.violate("%s has saved %v as committed, but another entry was committed at that index", n, e.Position)
+			n.sim.violate("%s has saved %v as committed, but another entry was committed at that index", n, e.Position)
 		}
 	}
 }
@@ -142,7 +142,7 @@ func (n *node) countOpenChanges(commit int) {
 		}
 	}
 	if open > 1 {
-		n.cluster.violate("%s has saved %d changes of members beyond its commit index, %d", n, open, commit)
+		n.sim.violate("%s has saved %d changes of members beyond its commit index, %d", n, open, commit)
 	}
 }
 
@@ -158,7 +158,7 @@ func (n *node) forget(how forgetting) {
 
 // observe runs whenever the node's process has done something.
 func (n *node) observe() {
-	c, l, r := n.cluster, &n.log, n.server().ReplicaReport()
+	c, l, r := n.sim, &n.log, n.server().ReplicaReport()
 	l.group.commit(n, r)
 	if r.State == health.Leading {
 		if other := l.group.leaders[r.Term]; other == nil {
@@ -195,7 +195,7 @@ func (n *node) observe() {
 func (g *groupLog) commit(n *node, r health.Replica) {
 	known := uint64(len(g.committed))
 	if r.Committed >= known && r.CommittedTerm != r.Term && r.CommittedTerm != n.log.term {
-		n.cluster.violate("%s has committed index %d of term %d by counting in term %d", n, r.Committed, r.CommittedTerm, r.Term)
+		n.sim.violate("%s has committed index %d of term %d by counting in term %d", n, r.Committed, r.CommittedTerm, r.Term)
 	}
 	n.log.term = r.Term
 	for uint64(len(g.committed)) <= r.Committed {
@@ -207,11 +207,11 @@ func (g *groupLog) commit(n *node, r health.Replica) {
 			e = &logEntry{Position: at}
 		}
 		if e.disks() < protocol.Majority {
-			n.cluster.violate("%s has committed %v, which is on %d disks", n, at, e.disks())
+			n.sim.violate("%s has committed %v, which is on %d disks", n, at, e.disks())
 			return
 		}
 		if g.committed[at.Index], at = e, e.previous; at.Index < known && g.committed[at.Index] != nil && g.committed[at.Index].Position != at {
-			n.cluster.violate("%s has committed %v, which does not follow what was committed before", n, e.Position)
+			n.sim.violate("%s has committed %v, which does not follow what was committed before", n, e.Position)
 		}
 	}
 }

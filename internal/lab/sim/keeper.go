@@ -3,12 +3,14 @@ package sim
 import (
 	"cmp"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
 
 	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/lab/world"
+	"kestrel.example/kestrel/internal/node/roles"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/health"
 )
@@ -20,9 +22,12 @@ const keeperInterval = 200 * time.Millisecond
 // It gathers reports for the map's leader, passes versions on to the nodes, each with a lag of its own,
 // and starts and stops the processes that the map names. The map's five replicas are real.
 type keeper struct {
-	run *run
+	sim     *simulation
+	cluster *cluster
+	admit   func(*node) // opens a new node to faults
 	// latest is the newest version that three replicas have applied, and so could have signed.
 	latest *clustermap.Map
+	hash   []byte // of latest
 	hosts  map[process]*node
 	nodes  map[*world.Host]*node
 }
@@ -35,7 +40,7 @@ type process struct {
 
 // newKeeper adds the map's replicas to a cluster.
 func newKeeper(c *cluster) *keeper {
-	k := &keeper{run: c.run, hosts: map[process]*node{}, nodes: map[*world.Host]*node{}}
+	k := &keeper{sim: c.simulation, cluster: c, hosts: map[process]*node{}, nodes: map[*world.Host]*node{}}
 	c.Directory = k
 	first := c.plan.layout.Topology()
 	endpoints := map[protocol.Node]clustermap.Endpoint{}
@@ -43,7 +48,10 @@ func newKeeper(c *cluster) *keeper {
 		endpoints[name] = endpointOf(name, "first")
 	}
 	k.latest = clustermap.New(c.plan.layout, endpoints)
-	c.firstMap = k.latest
+	for site := range protocol.Site(protocol.Sites) {
+		k.latest.Accept(providerAt(site), firstSerial(site))
+	}
+	k.hash, c.latestMap = k.latest.HashOf(k.latest.Version), k.latest
 	c.addGroup(first.Nodes(protocol.Map), c.Rand.Perm(protocol.Sites))
 	for _, n := range c.nodes {
 		k.enlist(n, 0)
@@ -61,21 +69,30 @@ func endpointOf(name protocol.Node, label string) clustermap.Endpoint {
 
 // enlist gives a process the latest map, and has it fetch later ones.
 func (k *keeper) enlist(n *node, generation uint64) {
-	r := k.run
+	r := k.sim
 	n.local.generation, k.hosts[process{n.Node, generation}] = generation, n
 	k.nodes[n.Host] = n
-	n.local.adopt(k.latest)
+	k.update(n)
 	lag := pick(r.Rand, 20*time.Millisecond, 20*time.Millisecond, 200*time.Millisecond, 3*time.Second)
 	var follow func()
 	follow = func() {
 		if n.local.version != k.latest && n.local.withheld == 0 {
-			n.local.adopt(k.latest)
+			k.update(n)
 		}
-		if slices.Contains(r.cluster.nodes, n) {
+		if slices.Contains(k.cluster.nodes, n) {
 			r.After(r.Between(lag/2, lag)+50*time.Millisecond, follow)
 		}
 	}
 	r.After(0, follow)
+}
+
+// update gives a process the latest map. It exits if that has no more use for it.
+func (k *keeper) update(n *node) {
+	if n.local.adopt(k.latest, k.hash) {
+		n.Do(func() { n.local.tell(n.Process()) })
+	} else {
+		k.cluster.retire(n)
+	}
 }
 
 // Find implements [world.Directory].
@@ -107,7 +124,7 @@ func withholdMaps(v *node) func() {
 
 // start begins the looks at the jobs. After each it tells how the goal has changed, which no node knows yet.
 func (k *keeper) start(tell func(before, after protocol.Goal)) {
-	k.run.every(keeperInterval, func() bool {
+	k.sim.every(keeperInterval, func() bool {
 		before := k.latest.Topology.Goal
 		k.certify()
 		tell(before, k.latest.Topology.Goal)
@@ -119,7 +136,7 @@ func (k *keeper) start(tell func(before, after protocol.Goal)) {
 }
 
 func (k *keeper) replicas() []*node {
-	return slices.DeleteFunc(shuffled(k.run.Rand, k.run.cluster.nodes), func(n *node) bool {
+	return slices.DeleteFunc(shuffled(k.sim.Rand, k.cluster.nodes), func(n *node) bool {
 		return n.Node.Role != protocol.Map || !n.Up() || n.Paused()
 	})
 }
@@ -135,26 +152,26 @@ func (k *keeper) execute(c clustermap.Command) {
 		return
 	}
 	leader := replicas[i]
-	m, standing := leader.server().Map()
+	m, standing := roles.Map(leader.server())
 	if standing != clustermap.Leads {
 		return
 	}
 	if c.Verb == clustermap.Advance {
 		c.After, c.Caller = m.Version, clustermap.NodeCaller(leader.Node, leader.local.generation)
 	}
-	took := k.run.Between(0, pick(k.run.Rand, 50*time.Millisecond, 50*time.Millisecond, time.Second))
+	took := k.sim.Between(0, pick(k.sim.Rand, 50*time.Millisecond, 50*time.Millisecond, time.Second))
 	if c.NeedsReports() {
 		k.gather(m.Nodes, took, &c.Facts.Reports)
 		k.gather(m.Arriving(), took, &c.Facts.Copies)
 	}
-	k.run.After(took, func() {
+	k.sim.After(took, func() {
 		leader.Do(func() {
-			c.Facts.Now = k.run.wall().Add(leader.ClockError)
+			c.Facts.Now = k.sim.wall().Add(leader.ClockError)
 			// The real leader judges a command by its newest version, but another may be on its way through the log.
 			if _, err := m.Apply(c); err == nil {
-				leader.server().ProposeMap(c.Encode())
+				leader.server().Replica().Propose(c.Encode())
 			} else if c.Verb != clustermap.Advance {
-				k.run.tracef("the map refuses %s: %v", c.Token, err)
+				k.sim.tracef("the map refuses %s: %v", c.Token, err)
 			}
 		})
 	})
@@ -162,17 +179,37 @@ func (k *keeper) execute(c clustermap.Command) {
 
 // gather collects the reports of some nodes, each at its own moment within a time. A few are lost.
 func (k *keeper) gather(nodes map[protocol.Node]clustermap.Endpoint, within time.Duration, reports *[]health.Report) {
-	r, loss := k.run, pick(k.run.Rand, 0, 0, 0, 0.1)
-	for _, n := range r.cluster.nodes {
+	r, loss := k.sim, pick(k.sim.Rand, 0, 0, 0, 0.1)
+	for _, n := range k.cluster.nodes {
 		if e, listed := nodes[n.Node]; !listed || e.Generation != n.local.generation || r.Chance(loss) {
 			continue
 		}
 		r.After(r.Between(0, within), func() {
 			// A site that has been given up is taken to be out of reach, unless it is well enough to lead.
 			if n.Up() && !n.Paused() && (!n.leftFaulty || n.leads()) {
-				*reports = append(*reports, n.local.report())
+				report := n.report()
+				if report.Leads() {
+					k.loseNumbers(reflect.ValueOf(&report))
+				}
+				*reports = append(*reports, report)
 			}
 		})
+	}
+}
+
+// loseNumbers makes some of the numbers in a leader's report read as zero, as bad memory can. It goes by
+// reflection, and knows neither what they mean nor which job is under way.
+func (k *keeper) loseNumbers(v reflect.Value) {
+	switch {
+	case v.Kind() == reflect.Pointer && !v.IsNil():
+		k.loseNumbers(v.Elem())
+	case v.Kind() == reflect.Struct && v.Type() != reflect.TypeFor[protocol.Node](): // the connection says whose report it is
+		for i := range v.NumField() {
+			k.loseNumbers(v.Field(i))
+		}
+	case v.CanSet() && (v.CanInt() || v.CanUint()) && k.sim.Chance(k.sim.plan.lostNumbers):
+		k.sim.reach("a number in a report was lost")
+		v.SetZero()
 	}
 }
 
@@ -180,7 +217,7 @@ func (k *keeper) gather(nodes map[protocol.Node]clustermap.Endpoint, within time
 func (k *keeper) certify() {
 	var applied []*clustermap.Map
 	for _, n := range k.replicas() {
-		if m, _ := n.server().Map(); m != nil && m.Version > k.latest.Version && k.hosts[process{n.Node, k.latest.Nodes[n.Node].Generation}] == n {
+		if m, _ := roles.Map(n.server()); m != nil && m.Version > k.latest.Version && k.hosts[process{n.Node, k.latest.Nodes[n.Node].Generation}] == n {
 			applied = append(applied, m)
 		}
 	}
@@ -190,21 +227,33 @@ func (k *keeper) certify() {
 	slices.SortFunc(applied, func(a, b *clustermap.Map) int { return int(b.Version) - int(a.Version) })
 	m := applied[protocol.Majority-1]
 	if !m.Extends(k.latest) {
-		k.run.violate("version %d of the map does not extend version %d", m.Version, k.latest.Version)
+		k.sim.violate("version %d of the map does not extend version %d", m.Version, k.latest.Version)
 	}
-	k.latest = m
+	k.latest, k.hash, k.cluster.latestMap = m, m.HashOf(m.Version), m
 	for _, job := range m.UnderWay() {
-		k.run.reach("a job was " + string(job.Step))
-		k.run.tracef("MAP %d: job %d, to %s, is %s: %s", m.Version, job.Number, job.What, job.Step, job.Progress)
+		k.sim.reach("a job was " + string(job.Step))
+		k.sim.tracef("MAP %d: job %d, to %s, is %s: %s", m.Version, job.Number, job.What, job.Step, job.Progress)
 	}
 	k.removeProcesses()
 	k.addProcesses()
+	k.listValidators()
+}
+
+// listValidators tells providers which validators are in service.
+func (k *keeper) listValidators() {
+	c := k.cluster
+	c.validators = nil
+	for _, name := range k.latest.InService() {
+		if name.Role == protocol.Validator {
+			c.validators = append(c.validators, k.hosts[process{name, k.latest.Nodes[name].Generation}])
+		}
+	}
 }
 
 // removeProcesses switches off for good the groups that the map no longer has. Real ones would first have
 // to learn of it, and a shard that owns coins would refuse, so this asks more of the map.
 func (k *keeper) removeProcesses() {
-	c := k.run.cluster
+	c := k.cluster
 	for _, n := range slices.Clone(c.nodes) {
 		e, listed := k.latest.Nodes[n.Node]
 		job := k.latest.JobOf(n.Node)
@@ -216,11 +265,15 @@ func (k *keeper) removeProcesses() {
 
 // addProcesses founds the groups that are starting, and starts the new hosts of the replicas that move.
 func (k *keeper) addProcesses() {
-	c := k.run.cluster
+	c := k.cluster
 	for _, job := range k.latest.UnderWay() {
 		var added []*node
 		switch {
 		case k.hosts[process{job.Nodes[0], job.Number}] != nil:
+		case job.Step == clustermap.Starting && job.Nodes[0].Role == protocol.Validator:
+			for _, name := range job.Nodes {
+				added = append(added, c.addValidator(name))
+			}
 		case job.Step == clustermap.Starting:
 			for names := range slices.Chunk(job.Nodes, protocol.Sites) {
 				added = append(added, c.addGroup(names, c.Rand.Perm(protocol.Sites))...)
@@ -232,15 +285,20 @@ func (k *keeper) addProcesses() {
 		}
 		for _, n := range added {
 			k.enlist(n, job.Number)
-			k.run.injector.admit(n)
+			k.admit(n)
 			c.After(c.Between(0, 300*time.Millisecond), n.revive)
 		}
 	}
 }
 
-// addHost gives a replica a second host.
+// addHost gives a node a second host.
 func (k *keeper) addHost(old *node) *node {
-	c := k.run.cluster
+	c := k.cluster
+	if old.Node.Role == protocol.Validator {
+		n := c.addValidator(old.Node)
+		n.moves = old.moves + 1
+		return n
+	}
 	n := c.addReplica(old.config, old.log.group)
 	n.moves, n.images = old.moves+1, []world.Image{n.Disk.Image()}
 	at := slices.IndexFunc(c.groups, func(group []*node) bool { return group[0].log.group == old.log.group })
@@ -292,7 +350,7 @@ func forkMapLog(n *injector, victims []*node) func() {
 	propose := func(leader *node, commands, bytes int) {
 		leader.Do(func() {
 			for range commands {
-				leader.server().ProposeMap(clustermap.Command{Token: strings.Repeat("x", bytes)}.Encode())
+				leader.server().Replica().Propose(clustermap.Command{Token: strings.Repeat("x", bytes)}.Encode())
 			}
 		})
 	}

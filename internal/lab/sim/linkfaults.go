@@ -9,12 +9,16 @@ import (
 	"kestrel.example/kestrel/internal/protocol"
 )
 
-// A network is a run as the faults in this file see it. They harm only links and frames.
-type network struct{ *run }
+// A network has what the faults in this file need. They harm only links and frames.
+type network struct {
+	*simulation
+	cluster *cluster
+	traffic *traffic
+}
 
 // onNetwork makes a fault of one of those.
 func onNetwork(inject func(network, []*node) (undo func())) func(*injector, []*node) func() {
-	return func(n *injector, victims []*node) func() { return inject(network{n.run}, victims) }
+	return func(n *injector, victims []*node) func() { return inject(n.network, victims) }
 }
 
 func names(victims []*node) (names []protocol.Node) {
@@ -48,7 +52,7 @@ func dropLarge(n network, victims []*node) func() {
 }
 
 func delay(n network, victims []*node) func() {
-	return n.Delay(n.anyWay(outOf(victims)), n.injector.draw(fault.Late).Delay()*pick[time.Duration](n.Rand, 1, 1, 5))
+	return n.Delay(n.anyWay(outOf(victims)), drawFault(n.Rand, fault.Late).Delay()*pick[time.Duration](n.Rand, 1, 1, 5))
 }
 
 func narrow(n network, victims []*node) func() {
@@ -56,7 +60,7 @@ func narrow(n network, victims []*node) func() {
 }
 
 func mute(n network, victims []*node) func() {
-	return n.mute(outOf(victims), n.injector.draw(fault.Mute))
+	return n.mute(outOf(victims), drawFault(n.Rand, fault.Mute))
 }
 
 func (n network) mute(links world.Links, f fault.Fault) func() {
@@ -65,7 +69,7 @@ func (n network) mute(links world.Links, f fault.Fault) func() {
 }
 
 func leak(n network, victims []*node) func() {
-	return n.leak(outOf(victims), n.injector.draw(fault.Leaky))
+	return n.leak(outOf(victims), drawFault(n.Rand, fault.Leaky))
 }
 
 // resendTime is how long TCP takes to send a lost packet again: a little more than a round trip.
@@ -88,7 +92,7 @@ func cutFromGroup(n network, victims []*node) func() {
 // keeps the votes from its successor, while audits ask that one for the supply.
 // That harms the successor too, so it spares one that has been healed for good.
 func strandDecisions(n network, victims []*node) func() {
-	old, targets := victims[0].Node, among(n.injector.targets)
+	old, targets := victims[0].Node, among(n.cluster.targets)
 	heal := cutFromGroup(n, victims)
 	release := n.cluster.intercept(func(_, to protocol.Node, frame []byte) bool {
 		return protocol.KindOf(frame) == protocol.KindVotes && to != old && to.At(old.Site) == old && targets(to)
@@ -143,7 +147,7 @@ func loseOneLane(n network, victims []*node) func() {
 func holdBack(n network, victims []*node) func() {
 	victim := among(victims)
 	deliver := n.hold(func(from, _ protocol.Node, _ []byte) bool { return victim(from) }, n.Chance(0.5))
-	return func() { deliver(n.injector.duration()) }
+	return func() { deliver(n.plan.drawDuration(n.Rand)) }
 }
 
 // hold keeps the frames that it catches, or copies of them, until deliver is called.

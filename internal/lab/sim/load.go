@@ -50,10 +50,10 @@ type wait struct {
 }
 
 // newLoad makes the traffic of a run.
-func newLoad(p *provider) *load {
-	r := p.run
+func newLoad(r *run) *load {
+	p := newProvider(r)
 	l := &load{Cluster: p, run: r, provider: p}
-	r.traffic = newTraffic(r, l, rememberedPayments)
+	r.traffic.connect(l, rememberedPayments)
 	return l
 }
 

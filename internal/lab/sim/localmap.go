@@ -6,44 +6,42 @@ import (
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/env"
 	"kestrel.example/kestrel/internal/protocol/health"
+	"kestrel.example/kestrel/internal/validator/dispatch"
 )
 
-// A localMap is one host's copy of the real map, which survives everything.
+// A localMap is one host's copy of the map, which survives everything.
 type localMap struct {
-	node       *node
+	name       protocol.Node
+	topology   *protocol.Topology
 	generation uint64                   // of the host
 	version    *clustermap.Map          // nil in a run without the real map
+	hash       []byte                   // of that version
 	addresses  map[protocol.Node]uint64 // the generation that each name stands for
 	withheld   int                      // later versions are, by so many faults
 }
 
-// adopt makes a version the process's own. The process exits if that has no more use for it.
-func (l *localMap) adopt(m *clustermap.Map) {
-	n := l.node
-	l.version, n.topology, l.addresses = m, &m.Topology, map[protocol.Node]uint64{}
+// adopt makes a version the process's own. It reports whether that still has a use for the process.
+func (l *localMap) adopt(m *clustermap.Map, hash []byte) (wanted bool) {
+	l.version, l.hash, l.topology, l.addresses = m, hash, &m.Topology, map[protocol.Node]uint64{}
 	for name, e := range m.Nodes {
 		l.addresses[name] = e.Generation
 	}
-	wanted := m.Nodes[n.Node].Generation == l.generation
+	wanted = m.Nodes[l.name].Generation == l.generation
 	for _, job := range m.UnderWay() {
 		for name, e := range job.To {
 			other := name
 			other.OtherHost = true
-			if l.addresses[other] = e.Generation; name == n.Node && e.Generation == l.generation {
+			if l.addresses[other] = e.Generation; name == l.name && e.Generation == l.generation {
 				l.addresses[other], wanted = m.Nodes[name].Generation, true
 			}
 		}
 	}
-	if wanted {
-		n.Do(func() { l.tell(n.Process()) })
-	} else {
-		n.cluster.retire(n)
-	}
+	return wanted
 }
 
 // tell gives a process what it needs of the node's map, as package node does.
 func (l *localMap) tell(p env.Process) {
-	p.(mapUser).SetTopology(l.node.topology)
+	p.(mapUser).SetTopology(l.topology)
 	if s, replica := p.(*server.Server); replica && l.version != nil {
 		s.SetMapVersion(l.version.Version)
 		s.SetArriving(!l.inService())
@@ -51,24 +49,26 @@ func (l *localMap) tell(p env.Process) {
 	}
 }
 
-func (l *localMap) inService() bool { return l.version.Nodes[l.node.Node].Generation == l.generation }
+func (l *localMap) inService() bool { return l.version.Nodes[l.name].Generation == l.generation }
 
 func (l *localMap) swapping() bool {
-	job := l.version.JobOf(l.node.Node)
-	return job != nil && job.Step == clustermap.Swapping && job.To[l.node.Node] != clustermap.Endpoint{}
+	job := l.version.JobOf(l.name)
+	return job != nil && job.Step == clustermap.Swapping && job.To[l.name] != clustermap.Endpoint{}
 }
 
 // report is what the node says at its admin port.
-func (l *localMap) report() health.Report {
-	n := l.node
-	r := health.Report{Node: n.Node, Ready: true, Clock: n.cluster.wall().Add(n.ClockError)}
-	if n.Node.Role != protocol.Validator {
+func (n *node) report() health.Report {
+	l := &n.local
+	r := health.Report{Node: n.Node, Clock: n.sim.wall().Add(n.ClockError)}
+	if d, validator := n.Process().(*dispatch.Dispatcher); validator {
+		r.Ready = d.Ready()
+	} else {
 		r = n.inspect()
 		r.Ready = r.Ready && r.Replica.Witness
 	}
 	if r.Copy == nil && !l.inService() {
-		r.Copy = &health.Copy{}
+		r.Copy = &health.Copy{Complete: n.Node.Role == protocol.Validator}
 	}
-	r.MapVersion, r.MapHash = l.version.Version, l.version.HashOf(l.version.Version)
+	r.MapVersion, r.MapHash = l.version.Version, l.hash
 	return r
 }

@@ -9,6 +9,7 @@ import (
 	"kestrel.example/kestrel/internal/base/table"
 	"kestrel.example/kestrel/internal/lab/check"
 	"kestrel.example/kestrel/internal/lab/workload"
+	"kestrel.example/kestrel/internal/node/server"
 	"kestrel.example/kestrel/internal/protocol"
 )
 
@@ -44,9 +45,9 @@ func flipBits(role protocol.Role) func(*injector, []*node) func() {
 
 // beforeUse is told of coins that a client is about to spend or look up.
 func (m *badMemory) beforeUse(coins []protocol.Hash) {
-	if c := m.victim.cluster; m.flips > 0 && len(coins) > 0 {
+	if c := m.victim.sim; m.flips > 0 && len(coins) > 0 {
 		coin := pick(c.Rand, coins...)
-		for _, t := range tablesOf[protocol.Hash](m.victim) {
+		for _, t := range tablesOf[protocol.Hash](m.victim.server()) {
 			flipRecord(m, t, &coin)
 		}
 	}
@@ -72,27 +73,14 @@ func (m *badMemory) afterOutcome(p *provider, payment *workload.Payment, tag pro
 	})
 }
 
-// flipOutcome flips a bit of a payment's tag, or the bit that says whether it was rejected.
+// flipOutcome flips a bit of a payment's tag, which is all that is stored of its outcome.
 func (m *badMemory) flipOutcome(tag *protocol.Tag) (flipped bool) {
-	inspect(m.victim, func(owner reflect.Value, part any) {
-		tags, ok := part.(*table.Table[protocol.Tag])
-		if !ok {
-			return
-		}
-		position, found := tags.Find(tag)
-		if !found {
-			return
-		}
-		flipped = true
-		words := &open(owner.FieldByName("rejected")).Interface().([][]uint64)[tags.PartOf(tag)]
-		bit := 2*position + uint32(m.victim.cluster.Rand.IntN(2)) // each position has two
-		if int(bit/64) >= len(*words) || m.victim.cluster.Chance(0.5) {
+	for _, tags := range tablesOf[protocol.Tag](m.victim.server()) {
+		if _, found := tags.Find(tag); found {
+			flipped = true
 			flipRecord(m, tags, tag)
-			return
 		}
-		(*words)[bit/64] ^= 1 << (bit % 64)
-		m.flipped("an outcome was inverted in memory", tag[:])
-	})
+	}
 	return flipped
 }
 
@@ -102,8 +90,8 @@ func (m *badMemory) flipAny() {
 }
 
 func flipAnyRecord[R table.Record](m *badMemory) {
-	r := m.victim.cluster.Rand
-	for _, t := range shuffled(r, tablesOf[R](m.victim)) {
+	r := m.victim.sim.Rand
+	for _, t := range shuffled(r, tablesOf[R](m.victim.server())) {
 		for _, run := range t.Runs(r.IntN(t.Parts())) {
 			if len(run) > 0 {
 				flipRecord(m, t, new(pick(r, run...)))
@@ -114,7 +102,7 @@ func flipAnyRecord[R table.Record](m *badMemory) {
 }
 
 func flipRecord[R table.Record](m *badMemory, t *table.Table[R], record *R) {
-	r := m.victim.cluster.Rand
+	r := m.victim.sim.Rand
 	for _, run := range t.Runs(t.PartOf(record)) {
 		if i := slices.Index(run, *record); i >= 0 {
 			bytes := table.Bytes(run[i : i+1])
@@ -126,14 +114,14 @@ func flipRecord[R table.Record](m *badMemory, t *table.Table[R], record *R) {
 }
 
 func (m *badMemory) flipped(path string, record []byte) {
-	c := m.victim.cluster
+	c := m.victim.sim
 	m.flips = max(m.flips-1, 0)
 	c.reach(path)
 	c.tracef("FLIP %s: %s, in %x", m.victim, path, record[:4])
 }
 
-func tablesOf[R table.Record](n *node) (tables []*table.Table[R]) {
-	inspect(n, func(_ reflect.Value, part any) {
+func tablesOf[R table.Record](s *server.Server) (tables []*table.Table[R]) {
+	inspect(s, func(_ reflect.Value, part any) {
 		if t, ok := part.(*table.Table[R]); ok && t.Parts() > 0 {
 			tables = append(tables, t)
 		}
@@ -141,21 +129,25 @@ func tablesOf[R table.Record](n *node) (tables []*table.Table[R]) {
 	return tables
 }
 
+// A place is what a pointer or a slice points at.
+type place struct {
+	reflect.Type
+	address uintptr
+}
+
+func placeOf(v reflect.Value) place { return place{v.Type(), v.Pointer()} }
+
 // inspect visits each pointer that is a field in a replica's state machine, with the struct that has it.
-func inspect(n *node, visit func(owner reflect.Value, part any)) {
-	if n.server() == nil {
+func inspect(s *server.Server, visit func(owner reflect.Value, part any)) {
+	if s == nil {
 		return
-	}
-	type place struct {
-		reflect.Type
-		address uintptr
 	}
 	seen := map[place]bool{}
 	var walk func(owner, v reflect.Value)
 	walk = func(owner, v reflect.Value) {
 		switch v.Kind() {
 		case reflect.Pointer:
-			if at := (place{v.Type(), v.Pointer()}); !v.IsNil() && !seen[at] {
+			if at := placeOf(v); !v.IsNil() && !seen[at] {
 				seen[at] = true
 				visit(owner, v.Interface())
 				walk(owner, v.Elem())
@@ -170,7 +162,7 @@ func inspect(n *node, visit func(owner reflect.Value, part any)) {
 			}
 		}
 	}
-	walk(reflect.Value{}, open(reflect.ValueOf(n.server()).Elem().FieldByName("machine")).Elem())
+	walk(reflect.Value{}, open(reflect.ValueOf(s).Elem().FieldByName("machine")).Elem())
 }
 
 // open lifts the ban on using a field that is not exported.

@@ -6,6 +6,7 @@ import (
 
 	"kestrel.example/kestrel/internal/lab/world"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/health"
 )
 
 // The faults in this file are narrow. Each spares most of what its victims send, and
@@ -18,6 +19,7 @@ func blockOnePort(n network, victims []*node) func() {
 	blocked := world.Links(func(from, to protocol.Node) bool {
 		return victim(from) && to.At(group.Site) == group && !(sparesOwnSite && from.Site == to.Site)
 	})
+	n.tracef("the port of %s is blocked", health.GroupName(group))
 	return n.Cut(n.anyWay(blocked))
 }
 
@@ -26,6 +28,7 @@ func blockOnePort(n network, victims []*node) func() {
 func loseOneSize(n network, victims []*node) func() {
 	const jumboBytes = 9000
 	links, most := n.anyWay(outOf(victims)), spread(n.Rand, 200, jumboBytes)
+	n.tracef("frames of over %d bytes are lost", most)
 	return n.cluster.intercept(func(from, to protocol.Node, frame []byte) bool {
 		return len(frame) > most && protocol.KindOf(frame).Lane() != protocol.Urgent && links(from, to)
 	})
@@ -36,6 +39,7 @@ func loseOneKind(n network, victims []*node) func() {
 	victim := among(victims)
 	kind := pick(n.Rand, protocol.KindRaftLog, protocol.KindRaftLog, protocol.KindRaftBulk, protocol.KindOrders,
 		protocol.KindVotes, protocol.KindAnswers, protocol.KindLeading, protocol.KindAuditEnd)
+	n.tracef("frames of kind %d are lost", kind)
 	return n.cluster.intercept(func(from, to protocol.Node, frame []byte) bool {
 		return protocol.KindOf(frame) == kind && (victim(from) || victim(to))
 	})
@@ -88,7 +92,7 @@ func harmEachLink(n network, victims []*node) func() {
 
 // slowProcessor makes each frame take so long that a replica's heartbeats alone may keep it busy.
 func slowProcessor(v *node) func() {
-	c := v.cluster
+	c := v.sim
 	v.Processor.PerFrame = spread(c.Rand, 200*time.Microsecond, 10*time.Millisecond)
 	return func() { v.Processor.PerFrame = c.plan.processor.PerFrame }
 }

@@ -13,6 +13,9 @@ import (
 // soundClockError is the most by which a clock that is not faulty is wrong.
 const soundClockError = 200 * time.Millisecond
 
+// longLogBytes is more than most runs write.
+const longLogBytes = 1 << 20
+
 // A plan is what a seed decides before its run begins.
 type plan struct {
 	layout             protocol.Layout
@@ -44,10 +47,11 @@ type plan struct {
 	actions, faults                int           // on average, while there are faults
 	bursts, largestBurst           int           // of plain payments
 	longestFault                   time.Duration
-	changes                        int   // new goals for the cluster, on average, while there are faults
-	spareShards, spareCoordinators int   // groups that those may add
-	realMap                        bool  // the changes are commands to the real map
-	wrongClocks                    []int // the sites whose clocks may go wrong
+	changes                        int     // new goals for the cluster, on average, while there are faults
+	spareShards, spareCoordinators int     // groups that those may add
+	realMap                        bool    // the changes are commands to the real map
+	lostNumbers                    float64 // the share of the numbers in leaders' reports to the map that read as zero
+	wrongClocks                    []int   // the sites whose clocks may go wrong
 }
 
 func drawPlan(w *world.World, needsMap bool) plan {
@@ -85,12 +89,13 @@ func drawPlan(w *world.World, needsMap bool) plan {
 		longestFault: spread(r, 500*time.Millisecond, 8*time.Second),
 		wrongClocks:  r.Perm(protocol.Sites)[:maxFaulty],
 	}
-	if !needsMap && w.Chance(0.5) {
+	if !needsMap && w.Chance(0.4) {
 		p.changes, p.spareShards, p.spareCoordinators = spread(r, 2, 12), pick(r, 0, 1, 1, 2), pick(r, 0, 1, 1, 2)
-	} else if needsMap || w.Chance(0.5) { // its jobs take longer
+	} else if needsMap || w.Chance(0.6) { // its jobs take longer
 		p.realMap, p.changes, p.faultTime = true, spread(r, 4, 25), p.faultTime+4*time.Second
+		p.lostNumbers = pick(r, 0, 0.3)
 	}
-	if w.Chance(0.3) {
+	if w.Chance(0.5) {
 		p.verifiedRate, p.shrinkage = float64(spread(r, 2000, 50_000)), float64(spread(r, 1, 100))
 	}
 	p.drawDistances(w)
@@ -124,6 +129,9 @@ func (p *plan) drawLimits(w *world.World) {
 		TransferBytesPerSecond: spread(r, 100_000, 10_000_000),
 		ScrubRest:              2 * p.longestFault,
 		IdleAfter:              p.longestFault / 20,
+	}
+	if w.Chance(0.15) { // as in production, a replica that was away then catches up from the log
+		p.replica.TailBytes, p.replica.LogBytes = longLogBytes, longLogBytes
 	}
 	// Zero is production's limit, which leaves the others room to be reached.
 	p.coordinator = coordinator.Limits{

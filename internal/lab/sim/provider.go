@@ -22,7 +22,9 @@ const resendAfter = 600 * time.Millisecond
 // gateway. It sits right beside every validator, so that no delay blurs the history.
 // All runs on one goroutine, so it can pass on even the answers that come after a timeout.
 type provider struct {
-	*run
+	*simulation
+	cluster   *cluster
+	traffic   *traffic
 	clients   []*client // by site, if the run has real ones; they send the payments that have no deadline
 	checker   *verify.Checker
 	confirmed map[*workload.Payment]bool
@@ -32,11 +34,11 @@ type provider struct {
 func newProvider(r *run) *provider {
 	g := r.genesis
 	p := &provider{
-		run: r, checker: verify.NewChecker(g.network, g.issuer, g.keys),
+		simulation: r.simulation, cluster: r.cluster, traffic: r.traffic, checker: verify.NewChecker(g.network, g.issuer, g.keys),
 		confirmed: map[*workload.Payment]bool{}, swaps: map[*workload.Payment]*protocol.Swap{},
 	}
 	if r.plan.verifiedRate > 0 {
-		p.clients = newClients(r.World, r.cluster.validators, &r.plan)
+		p.clients = newClients(r.cluster)
 	}
 	return p
 }
@@ -45,11 +47,11 @@ func (p *provider) Now() time.Time { return p.wall() }
 
 // validator returns one at the caller's site. The callers that have no site of their own use any.
 func (p *provider) validator(from workload.Caller) *world.Host {
-	v := pick(p.Rand, p.cluster.validators...)
+	name := pick(p.Rand, p.cluster.validators...).Node
 	if from >= 0 {
-		v = p.Host(v.Node.At(protocol.Site(from % protocol.Sites)))
+		name = name.At(protocol.Site(from % protocol.Sites))
 	}
-	return v
+	return p.cluster.validatorNamed(name)
 }
 
 // swapOf does what any validator would with a payment's bytes. The result depends on
@@ -86,7 +88,7 @@ func (p *provider) inTurn(from workload.Caller, turns int, done func(), try func
 			end()
 		} else if !ended {
 			try(v, end)
-			p.After(resendAfter, func() { next(p.Host(v.Node.At((v.Node.Site + 1) % protocol.Sites))) })
+			p.After(resendAfter, func() { next(p.cluster.validatorNamed(v.Node.At((v.Node.Site + 1) % protocol.Sites))) })
 		}
 	}
 	next(p.validator(from))
@@ -186,6 +188,11 @@ var answerNames = [...]string{
 func (p *provider) translate(payment *workload.Payment, v *world.Host, a protocol.Answer) check.Answer {
 	p.tracef("payment %d is %s, says %s", payment.ID, answerNames[a], v.Node)
 	p.reach(answerNames[a])
+	if slices.ContainsFunc(p.cluster.validators, func(n *node) bool { return n.Host == v && n.moves > 0 }) {
+		p.reach("a validator answered from a new host")
+	} else if int(v.Node.Group) >= p.plan.layout.Validators {
+		p.reach("a new validator answered")
+	}
 	p.Mix(uint64(payment.ID)<<8 | uint64(a))
 	if a == protocol.Confirmed && p.Fault == "" {
 		p.confirmed[payment] = true

@@ -27,6 +27,9 @@ const (
 	namedLength = 30 * time.Second
 	// A backlog must be gone so long after the end of a burst, and of an outage.
 	burstBacklogLimit, outageBacklogLimit = 15 * time.Second, 90 * time.Second
+	// While nothing settles, clients may borrow resends for so much of their traffic. With those, with
+	// probes and with their least rate of resends, they may send each payment mostCopies times on average.
+	borrowedTraffic, mostCopies = 2 * time.Second, 1.5
 	// calmWait is the p99 of a cluster that has no backlog.
 	calmWait = 500 * time.Millisecond
 	// One run in eight looks for a relapse for fullWatch, as the real trials do. The others are quicker.
@@ -67,8 +70,7 @@ type recovery struct {
 	timeline *timeline
 }
 
-func newRecovery(s script) *recovery {
-	r := s.run
+func newRecovery(r *run) *recovery {
 	f := &Recovery{Fault: r.result.Fault}
 	// Both are drawn even if they are given, so that giving the drawn values repeats the run.
 	f.Size = cmp.Or(r.Size, pick(r.Rand, 1, mostSize, mostSize*(1-r.Rand.Float64())))
@@ -77,12 +79,15 @@ func newRecovery(s script) *recovery {
 		f.Size = 1
 	}
 	c := &recovery{run: r, figures: f, capacity: drawCapacity(r.Rand, timedRate/f.Load)}
+	if r.ordinary { // see loadedFaults
+		c.capacity.processors = false
+	}
 	f.Scarce, r.result.Recovery = c.capacity.scarce(), f
 	p := c.capacity.plan()
 	p.coins = coinsPerPayment * c.mostWaiting()
-	s.found(p, p.window)
+	r.found(p, p.window)
 	c.capacity.impose(r.cluster)
-	c.load = newLoad(newProvider(r))
+	c.load = newLoad(r)
 	c.timeline = newTimeline(c.load)
 	return c
 }
@@ -186,9 +191,12 @@ func (c *recovery) outage() {
 	r, length := c.run, times(namedLength, c.figures.Size)
 	c.load.limitUplinks(fault.OutageLinkFactor)
 	frozen := r.cluster.at(pick(r.Rand, r.injector.sitesByLeaders(), r.Rand.Perm(protocol.Sites))[:protocol.Majority])
-	lostAt := r.Now()
+	lostAt, copies := r.Now(), c.timeline.totals().copies
 	c.strike(frozen, length, func() func() { return pause.inject(r.injector, frozen) })
 	r.Run(length)
+	if copies = c.timeline.totals().copies - copies; float64(copies) > mostCopies*timedRate*(length+borrowedTraffic).Seconds() {
+		c.miss("the clients sent %d copies of payments during an outage of %v, in which no answer earned them a resend", copies, length)
+	}
 	c.awaitAnswers(lostAt, patience)
 	c.awaitCalm(c.backlogLimit(outageBacklogLimit, namedLength, length, max(c.figures.Load, 1/fault.OutageLinkFactor)), nil)
 }

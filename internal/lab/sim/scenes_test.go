@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/kestrel/internal/lab/fault"
 	"kestrel.example/kestrel/internal/lab/world"
 	"kestrel.example/kestrel/internal/protocol"
 )
@@ -25,7 +26,7 @@ type scene struct {
 type setting struct {
 	load   float64
 	shards int
-	rating float64 // as a multiple of the capacity, if it is wrong
+	rating float64 // as a multiple of the capacity, if it is wrong; below zero for none
 	quiet  bool    // the load begins at a fiftieth of its rate
 }
 
@@ -42,12 +43,12 @@ func stage(t *testing.T, set setting, play func(s scene)) {
 			layout := protocol.Layout{Validators: 1, Coordinators: coordinators, Shards: max(set.shards, 2), PartBits: 6}
 			s := scene{T: t, run: r, capacity: capacity{rate: rate, layout: layout, validators: 8 * rate}}
 			p := s.capacity.plan()
-			if p.coins = 40_000; set.rating > 0 {
-				p.ratedRate = int(set.rating * rate)
+			if p.coins = 40_000; set.rating != 0 {
+				p.ratedRate = int(max(set.rating, 0) * rate)
 			}
-			script{r}.found(p, p.window)
+			r.found(p, p.window)
 			s.capacity.impose(r.cluster)
-			s.load = newLoad(newProvider(r))
+			s.load = newLoad(r)
 			s.timeline = newTimeline(s.load)
 			r.cluster.start()
 			s.pass(p.warmUp)
@@ -111,5 +112,71 @@ func TestLinksThatAllBecomeSlowCauseNoElection(t *testing.T) {
 		s.pass(3 * time.Second)
 		s.requireNoElection()
 		s.require(s.load.longestWait() < waitLimit, "a payment waited %v", s.load.longestWait())
+	})
+}
+
+// The group has shown nothing under this leader, so only its rating says that it could do more.
+func TestALeaderThatBecameThinWhileItWasQuietIsReplaced(t *testing.T) {
+	stage(t, setting{load: peakLoad, quiet: true}, func(s scene) {
+		site := s.injector.sitesByLeaders()[0]
+		uplink, thin := s.cluster.uplinks[site], fault.Full(fault.Thin)
+		// Heartbeats have not shrunk with the rest, so the link is given room for those besides.
+		quiet := float64(uplink.Carried) / s.Now().Seconds()
+		narrowing, victims := s.injector.timed(thin, peakLoad*float64(uplink.BytesPerSecond)+quiet/thin.Capacity())
+		narrowing.inject(s.injector, victims)
+		s.pass(5 * time.Second)
+		s.requireNoElection()
+		s.load.rate = timedRate
+		s.pass(10 * time.Second)
+		s.require(s.cluster.leadersAt(site) == 0, "the thin site still leads %d groups", s.cluster.leadersAt(site))
+		s.require(s.load.longestWait() < waitLimit, "a payment waited %v", s.load.longestWait())
+	})
+}
+
+func TestTrap41ARatingThatIsFarTooHighCostsLittle(t *testing.T) {
+	stage(t, setting{load: namedLoad, rating: 2.7}, func(s scene) {
+		s.load.rate = fault.BurstFactor * timedRate
+		s.pass(fault.BurstLength)
+		s.load.rate = timedRate
+		s.pass(burstBacklogLimit)
+		evictions, elections := s.timeline.changes()
+		s.require(evictions <= 2, "there were %d evictions", evictions)
+		s.require(elections <= len(s.cluster.groups), "there were %d elections", elections)
+	})
+}
+
+func TestAClusterThatIsRatedTooLowOrNotAtAllSettlesSteadily(t *testing.T) {
+	for name, rating := range map[string]float64{"too low": 0.1, "not at all": -1} {
+		t.Run(name, func(t *testing.T) {
+			stage(t, setting{load: namedLoad, rating: rating}, func(s scene) {
+				s.load.rate = fault.BurstFactor * timedRate
+				s.pass(fault.BurstLength)
+				s.load.rate = timedRate
+				s.pass(burstBacklogLimit)
+				s.requireNoElection()
+				s.require(s.timeline.latest.p99 < calmWait, "the p99 is still %v", s.timeline.latest.p99)
+			})
+		})
+	}
+}
+
+func TestAStalledShardEvictsNobodyAndDelaysOnlyItsOwnPayments(t *testing.T) {
+	stage(t, setting{load: namedLoad, shards: 4}, func(s scene) {
+		const stalled = 1
+		owners, untouched, longest := s.plan.layout.Owners(), 0, time.Duration(0)
+		s.load.settled = func(swap *protocol.Swap, wait time.Duration) {
+			if !owners.Touches(swap, []uint16{stalled}) {
+				untouched, longest = untouched+1, max(longest, wait)
+			}
+		}
+		wake := pause.inject(s.injector, s.cluster.groups[s.plan.layout.Coordinators+stalled])
+		s.pass(6 * time.Second)
+		s.requireNoElection()
+		s.require(untouched > timedRate && longest < calmWait, "%d payments that did not touch the shard settled, and one waited %v", untouched, longest)
+		wake()
+		s.pass(12 * time.Second)
+		evictions, elections := s.timeline.changes()
+		s.require(evictions == 0, "there were %d evictions", evictions)
+		s.require(elections <= 1, "there were %d elections, where only the shard that woke may need one", elections)
 	})
 }

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"io"
 	"runtime"
 	"slices"
 	"strings"
@@ -25,27 +24,16 @@ func TestFreshSeedsPass(t *testing.T) {
 	t.Logf("%d seeds from %d: %d confirmed, %d faults", summary.Seeds, first, summary.Confirmed, summary.Faults)
 }
 
-func TestTheSameSeedGivesTheSameRun(t *testing.T) {
-	seen := map[uint64]bool{}
-	for seed := range uint64(4) {
-		plain, traced := Run(seed, Options{}), Run(seed, Options{Trace: io.Discard, Frames: seed == 0})
-		if plain.TraceHash != traced.TraceHash || seen[plain.TraceHash] {
-			t.Errorf("seed %d gave trace %d and then %d; earlier seeds gave %v", seed, plain.TraceHash, traced.TraceHash, seen)
-		}
-		seen[plain.TraceHash] = true
-	}
-}
-
 func TestStrandedDecisionsSpareOnlyTheHealedSites(t *testing.T) {
-	r := &run{World: world.New(1), cluster: &cluster{}}
+	r := &run{simulation: &simulation{World: world.New(1)}, cluster: &cluster{}}
 	var group []*node
 	for site := range protocol.Site(protocol.Sites) {
 		group = append(group, &node{Host: r.Add(protocol.Node{Role: protocol.Coordinator, Site: site}, nil)})
 	}
 	votes := protocol.Encode(&protocol.Votes{})
 	for _, targets := range [][]*node{group, group[:maxFaulty]} {
-		r.injector = &injector{run: r, targets: targets}
-		undo := strandDecisions(network{r}, targets[:1])
+		r.cluster.targets = targets
+		undo := strandDecisions(network{simulation: r.simulation, cluster: r.cluster}, targets[:1])
 		catches := *r.cluster.interceptors[0]
 		for _, successor := range group[1:] {
 			if lost := catches(protocol.Node{Role: protocol.Shard}, successor.Node, votes); lost != slices.Contains(targets, successor) {

@@ -1,14 +1,12 @@
 package sim
 
 import (
-	"slices"
 	"time"
 
 	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/internal/protocol/env"
 	"kestrel.example/kestrel/internal/sender"
-	"kestrel.example/kestrel/internal/validator/overload"
+	"kestrel.example/kestrel/internal/validator/intake"
 )
 
 const (
@@ -16,6 +14,8 @@ const (
 	socketBatches, queuedBatches = 8, 32
 	// flushTime is how long an answer waits for others to share its response.
 	flushTime = time.Millisecond
+	// heartbeatTime leaves a margin below what the API promises, as the real gateway does.
+	heartbeatTime = api.HeartbeatInterval * 4 / 5
 )
 
 // A submitCall is both ends of one SubmitStream call, and implements [sender.Link]. Like TCP it loses
@@ -25,7 +25,7 @@ type submitCall struct {
 	gateway   *gateway
 	validator *sender.Validator
 	stream    *sender.Stream
-	process   env.Process // that took the call
+	serial    string // of the credential that it was made with
 	oneWay    time.Duration
 	opened    bool
 	ended     bool
@@ -33,9 +33,10 @@ type submitCall struct {
 	unsent, unread []*api.SubmitStreamRequest // waiting for the provider's link, and for the gateway
 	batches, bytes int                        // that have been sent and not read
 
-	jobs     []job
-	limit    overload.Limit
-	response api.SubmitStreamResponse // the next
+	account  *intake.Account
+	flow     *intake.Flow
+	outbox   *intake.Outbox
+	received uint64 // payments
 }
 
 func sizeOf(batch *api.SubmitStreamRequest) int {
@@ -57,60 +58,112 @@ func (c *submitCall) Send(batch *api.SubmitStreamRequest) {
 	c.client.transmit()
 }
 
-// HangUp implements [sender.Link].
+// HangUp implements [sender.Link]. The gateway goes on with what it has read.
 func (c *submitCall) HangUp() {
-	if c.ended {
-		return
+	if !c.ended {
+		c.ended, c.unsent = true, nil
+		c.client.world.After(c.oneWay, func() { c.client.redial(c) })
 	}
-	c.ended, c.unsent, c.jobs = true, nil, nil
-	c.gateway.calls = slices.DeleteFunc(c.gateway.calls, func(other *submitCall) bool { return other == c })
-	c.client.world.After(c.oneWay, func() { c.client.redial(c) })
 }
 
-// live reports whether the gateway can serve the call now. A process that has restarted resets it.
-func (c *submitCall) live() bool {
-	if c.gateway.running() && c.gateway.host.Process() != c.process {
-		c.HangUp()
-	}
-	return !c.ended && c.gateway.running()
+// serve calls f once the validator is running, unless the call has ended. A process that has
+// restarted resets the call, and one that does not accept its credential ends it.
+func (c *submitCall) serve(f func()) {
+	g := c.gateway
+	whenRunning(g.host, func() {
+		account, admitted := g.admit(c.client.home, c.serial)
+		if !admitted {
+			g.cluster.reach("a gateway refused a credential")
+		}
+		if g.dead() || !admitted {
+			c.HangUp()
+		}
+		if c.ended {
+			return
+		}
+		if c.account == nil {
+			c.account, c.flow = account, account.NewFlow()
+		}
+		f()
+	})
 }
 
+// arrive takes a batch off the provider's link.
+func (c *submitCall) arrive(batch *api.SubmitStreamRequest) {
+	if c.unread = append(c.unread, batch); len(c.unread) == 1 {
+		c.serve(c.read)
+	}
+}
+
+// read admits the batches that have come. It waits only while the provider cannot pay for its traffic.
 func (c *submitCall) read() {
-	for ; len(c.unread) > 0 && c.live(); c.unread = c.unread[1:] {
+	g, now := c.gateway, c.gateway.cluster.wall()
+	for ; len(c.unread) > 0; c.unread = c.unread[1:] {
+		if pause := g.queue.ChargeTraffic(c.account, 0, now); pause > 0 {
+			c.client.world.After(pause, func() { c.serve(c.read) })
+			break
+		}
 		batch := c.unread[0]
 		c.batches, c.bytes = c.batches-1, c.bytes-sizeOf(batch)
-		age := min(time.Duration(batch.AgeMs)*time.Millisecond, maxAge).Truncate(ageStep)
+		r := &request{call: c, first: c.received, payments: batch.Payments, age: intake.BelievedAge(batch.AgeMs)}
 		for _, raw := range batch.Payments {
-			c.jobs = append(c.jobs, job{c.client.swaps[&raw[0]], c.response.Received, c.client.world.Now(), age})
-			c.response.Received++
+			r.swaps = append(r.swaps, c.client.swaps[&raw[0]])
 		}
+		c.received += uint64(len(r.swaps))
+		c.outbox.NoteReceived(c.received, r.age > 0)
+		g.queue.Admit(c.flow, r, len(r.swaps), now)
+		g.queue.ChargeTraffic(c.account, intake.MessagePrice(len(r.swaps))+float64(sizeOf(batch))*intake.BytePrice, now)
+	}
+	c.flush()
+	g.work()
+}
+
+// flush has a response sent soon, if the outbox has news.
+func (c *submitCall) flush() {
+	select {
+	case <-c.outbox.Ready():
+		c.client.world.After(flushTime, func() { c.serve(c.respond) })
+	default:
 	}
 }
 
-func (c *submitCall) pop(now time.Duration) job {
-	j := c.jobs[0]
-	c.jobs = c.jobs[1:]
-	c.limit.Departed(now - j.arrived)
-	return j
+// beat sends a response now, and another in time for each heartbeat.
+func (c *submitCall) beat() {
+	c.serve(func() {
+		c.respond()
+		c.client.world.After(heartbeatTime, c.beat)
+	})
 }
 
-func (c *submitCall) answer(number uint64, a protocol.Answer) {
-	if len(c.response.Numbers) == 0 {
-		c.client.world.After(flushTime, c.respond)
-	}
-	c.response.Numbers, c.response.Reasons = append(c.response.Numbers, number), append(c.response.Reasons, reasons[a])
-}
-
-// respond sends the answers so far, or a heartbeat.
 func (c *submitCall) respond() {
-	if !c.live() {
-		return
-	}
-	response := &api.SubmitStreamResponse{Numbers: c.response.Numbers, Reasons: c.response.Reasons, Received: c.response.Received}
-	c.response.Numbers, c.response.Reasons = nil, nil
+	response := new(api.SubmitStreamResponse)
+	c.outbox.DrainTo(response)
+	c.flush() // for any answers that did not fit
 	c.client.world.After(c.oneWay, func() {
 		if !c.ended {
 			c.client.hear(c, response)
 		}
 	})
+}
+
+// A request is one batch of a call, and implements [intake.Request].
+type request struct {
+	call     *submitCall
+	first    uint64 // the number of its first payment
+	payments [][]byte
+	swaps    []*protocol.Swap
+	age      time.Duration
+}
+
+// ItemBytes implements [intake.Request].
+func (r *request) ItemBytes(i int) int {
+	return int(float64(len(r.payments[i])) * r.call.gateway.cluster.plan.shrinkage)
+}
+
+// Refuse implements [intake.Request].
+func (r *request) Refuse(i int, reason api.Reason) { r.answer(i, reason) }
+
+func (r *request) answer(i int, reason api.Reason) {
+	r.call.outbox.Put(r.first+uint64(i), reason)
+	r.call.flush()
 }

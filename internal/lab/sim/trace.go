@@ -19,19 +19,20 @@ const (
 
 // A listener is a node's log. Each message is a path that the node has reached.
 type listener struct {
-	node  *node
-	attrs []slog.Attr
+	cluster *cluster
+	node    *node
+	attrs   []slog.Attr
 }
 
 func (l *listener) Enabled(context.Context, slog.Level) bool { return true }
 func (l *listener) WithGroup(string) slog.Handler            { return l }
 
 func (l *listener) WithAttrs(attrs []slog.Attr) slog.Handler {
-	return &listener{l.node, slices.Concat(l.attrs, attrs)}
+	return &listener{l.cluster, l.node, slices.Concat(l.attrs, attrs)}
 }
 
 func (l *listener) Handle(_ context.Context, record slog.Record) error {
-	c := l.node.cluster
+	c := l.cluster
 	if !l.node.Up() {
 		return nil
 	}
@@ -44,8 +45,8 @@ func (l *listener) Handle(_ context.Context, record slog.Record) error {
 	if ended := l.node.log.group.endedTerms[record.Message]; ended != nil {
 		ended[l.node.log.term] = true
 	}
-	if c.injector.selector.watcher != nil {
-		c.injector.selector.watcher(l.node, 0)
+	if c.watcher != nil {
+		c.watcher(l.node, 0)
 	}
 	if c.Trace != nil {
 		attrs := slices.Clone(l.attrs)

@@ -13,17 +13,16 @@ const finalRepeats = 40
 
 // A traffic decides when the clients do what. Package workload makes their requests.
 type traffic struct {
-	*run
+	*simulation
 	generator *workload.Generator
 	mix       []func()
 	stopped   bool
 }
 
-// newTraffic returns clients that reach the cluster by the given way, and that
-// remember so many of their payments to ask about later.
-func newTraffic(r *run, cluster workload.Cluster, remembered int) *traffic {
-	g := r.genesis
-	t := &traffic{run: r, generator: workload.New(workload.Config{
+// connect gives the clients their way to the cluster. They remember so many of their payments to ask about later.
+func (t *traffic) connect(cluster workload.Cluster, remembered int) {
+	r, g := t.simulation, t.genesis
+	t.generator = workload.New(workload.Config{
 		Cluster: cluster, Random: r.Rand, Network: g.network,
 		Expiry:          func() int64 { return r.wall().Add(r.Between(r.plan.shortestExpiry, r.plan.window)).Unix() },
 		AdmissionWindow: r.plan.window,
@@ -33,12 +32,11 @@ func newTraffic(r *run, cluster workload.Cluster, remembered int) *traffic {
 		Issuer: g.issuer, IssuerKeys: g.issuerKeys,
 
 		History: r.history, Remembered: remembered, Stagger: 200 * time.Millisecond,
-	})}
+	})
 	t.generator.AddAuthority(g.authority())
 	for i, coin := range g.coins[1:] { // the first is kept for the probe
 		t.generator.Add(g.holderOf(i+1), coin)
 	}
-	return t
 }
 
 // unusual are the behaviours of which each run draws its own mix.

@@ -64,6 +64,7 @@ func TestPaymentsSettleBesideAFault(t *testing.T) {
 	t.Parallel()
 	for _, name := range []string{
 		"jumbo-black-hole", "thin-source", "one-shard-out-of-reach", "late-and-half-cut", "restart-beside-a-late-site", "empty-file",
+		"breaking-connections",
 	} {
 		t.Run(name, func(t *testing.T) { run(t, script(t, name)) })
 	}

@@ -6,12 +6,12 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/coordinator"
-	"kestrel.example/kestrel/internal/node/server"
+	"kestrel.example/kestrel/internal/node/roles"
 	"kestrel.example/kestrel/internal/protocol"
 )
 
 func TestOutcomeThatHasNotArrivedIsNeverExpired(t *testing.T) {
-	r := newClusterWith(t, server.Config{Coordinator: coordinator.Limits{BucketSeconds: 1, VolumeBuckets: 2}})
+	r := newClusterWith(t, roles.Config{Coordinator: coordinator.Limits{BucketSeconds: 1, VolumeBuckets: 2}})
 	old := r.swap(r.coins[1:2], coins{r.coin(100)})
 	r.expect(old, protocol.Confirmed)
 	home := protocol.Node{Role: protocol.Coordinator, Group: layout.HomeOf(&old.Tag)}

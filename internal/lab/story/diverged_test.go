@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"kestrel.example/kestrel/internal/node/server"
+	"kestrel.example/kestrel/internal/node/roles"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/replica"
 )
@@ -22,7 +22,7 @@ func TestADivergedReplicaIsNoSource(t *testing.T) {
 	startsLate = func(n protocol.Node) bool { return slices.Contains(away, n) }
 	lost, runs := 0, 40
 	for clusterSeed = 1; clusterSeed <= uint64(runs); clusterSeed++ {
-		r := newClusterWith(t, server.Config{Replica: replica.Limits{LogBytes: 4000}}, odd)
+		r := newClusterWith(t, roles.Config{Replica: replica.Limits{LogBytes: 4000}}, odd)
 		own := slices.DeleteFunc(slices.Clone(r.coins), func(h protocol.Hash) bool { return layout.ShardOf(&h) != left })
 		victim, coin := own[len(own)-1], r.coins[1]
 		if coin == victim {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/health"
 )
 
 // The stories in this file move ranges between shards.
@@ -585,5 +586,127 @@ func TestTrap23ASwitchEndsTheViewsOfEarlierAudits(t *testing.T) {
 				t.Errorf("shard %d has a view from before the switch (marked before it: %t)", shard, slices.Contains(marked, shard))
 			}
 		}
+	}
+}
+
+// One false report of a coordinator's progress lets the map remove an empty shard that a move still names.
+func TestAMoveEndsThoughOneOfItsShardsHasBeenRemoved(t *testing.T) {
+	removeThird := func(l *leader, goal uint64) {
+		t := layout.Topology()
+		t.Goal.Number, t.Goal.Shards, t.Shards = goal, []uint16{left, right}, []uint16{left, right}
+		l.SetTopology(&t)
+		for range 200 {
+			l.commit()
+			l.talk(left, right)
+			l.parcels = slices.DeleteFunc(l.parcels, func(p parcel) bool { return p.to == third || p.from == third })
+			l.carry()
+		}
+		if p := l.progress(); p.Goal != goal || p.Left != 0 {
+			l.Fatalf("the work does not end: %+v", p)
+		}
+	}
+	shardOf := func(s *stage) *health.Shard { return describe(s.shards[third]).Shard }
+	t.Run("its source", func(t *testing.T) {
+		s := newStage(t)
+		a := s.open()
+		a.aim(1, left, right)
+		a.work(func() bool { return shardOf(s).Empty() })
+		removeThird(a.successor(), 1)
+	})
+	t.Run("its destination", func(t *testing.T) {
+		s := newStage(t)
+		a := s.open()
+		a.aim(1, left, right)
+		a.reach(1)
+		a.aim(2, left, right, third)
+		if a.work(func() bool { return shardOf(s).Moving }); shardOf(s).Empty() {
+			t.Error("a shard that is being given ranges says that it is empty")
+		}
+		removeThird(a, 3)
+	})
+}
+
+// A shard that is not empty is never removed.
+func TestTheDestinationOfAMoveThatIsCalledOffIsEmptyAgain(t *testing.T) {
+	for name, takeOver := range map[string]func(*leader) *leader{
+		"by the same leader": func(a *leader) *leader { return a },
+		"by a successor whose map is from before that shard": func(a *leader) *leader {
+			b, old := a.successor(), layout.Topology()
+			old.Goal.Number, old.Goal.Shards, old.Shards = 1, []uint16{left, right}, []uint16{left, right}
+			b.SetTopology(&old)
+			for range 20 {
+				b.commit()
+				b.talk(left, right)
+				b.parcels = nil
+			}
+			return b
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t)
+			a := s.open()
+			a.aim(1, left, right)
+			a.reach(1)
+			a.aim(2, left, right, third)
+			a.work(func() bool { return describe(s.shards[third]).Shard.Moving })
+			a = takeOver(a)
+			a.aim(3, left, right)
+			a.reach(3)
+			if report := describe(s.shards[third]).Shard; !report.Empty() {
+				t.Errorf("it reports %+v", report)
+			}
+		})
+	}
+}
+
+// The source repeats its word until it is acknowledged, so copies of it come late.
+func TestARepeatOfTheReleaseEndsNoView(t *testing.T) {
+	s := newStage(t)
+	in := s.coinAt(left)
+	s.open(in)
+	carried := s.move(moveOf(1, in, left, right))
+	s.toShard(right, numberer, &protocol.Orders{Audit: protocol.Marker{Number: 1}})
+	s.toShard(right, numberer, &protocol.Orders{Audit: protocol.Marker{Number: 1}})
+	if _, ready := s.view(right); !ready {
+		t.Fatal("the audit has no view to begin with")
+	}
+	s.parcels = slices.DeleteFunc(carried, func(p parcel) bool { return p.to != right })
+	s.carry()
+	if _, ready := s.view(right); !ready {
+		t.Error("an audit that began after the move has lost its view")
+	}
+}
+
+func TestALastRoundOfSeveralChunksEndsWithItsLast(t *testing.T) {
+	s := newStage(t)
+	in := s.coinAt(left)
+	spent := coins{in, s.coinBeside(in), s.coinBeside(in), s.coinBeside(in)}
+	a := s.open(spent...)
+	m := moveOf(1, in, left, right)
+	s.orderMove(right, m, protocol.Copying)
+	s.orderMove(left, m, protocol.Copying)
+	s.carry()
+	// The first three fill a round, and the changes of the next three wait until that has been acknowledged.
+	var outputs coins
+	for _, inputs := range []*coins{new(spent[:3]), &outputs} {
+		var made coins
+		for _, h := range (*inputs)[:3] {
+			for range protocol.MaxChunkHashes/3 + 1 {
+				made = append(made, s.coinBeside(in))
+			}
+			a.submit(a.payment(coins{h}, made[len(made)-protocol.MaxChunkHashes/3-1:]))
+		}
+		s.settle(a)
+		outputs = made
+	}
+	s.orderMove(left, m, protocol.Paused)
+	lasts := 0
+	for _, p := range s.carry() {
+		if chunk, ok := p.message.(*protocol.Chunk); ok && chunk.Last {
+			lasts++
+		}
+	}
+	if s.expectStage(m, protocol.Done); lasts != 1 {
+		t.Errorf("%d chunks said that they were the last", lasts)
 	}
 }

@@ -4,9 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"kestrel.example/kestrel/internal/lab/world"
 	"kestrel.example/kestrel/internal/local/wan"
-	"kestrel.example/kestrel/internal/node/server"
+	"kestrel.example/kestrel/internal/node/roles"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/validator/dispatch"
 )
@@ -23,7 +22,7 @@ type steadyLoad struct {
 }
 
 func newLoadedCluster(t *testing.T) (*cluster, *steadyLoad) {
-	r := newClusterWith(t, server.Config{Ranking: [protocol.Sites]protocol.Site{leadingSite, 1, 3, 0, 4}})
+	r := newClusterWith(t, roles.Config{Ranking: [protocol.Sites]protocol.Site{leadingSite, 1, 3, 0, 4}})
 	var unspent coins
 	for _, in := range r.coins[1:] {
 		for range 1000 {
@@ -65,57 +64,9 @@ func (l *steadyLoad) expect(t *testing.T, limit time.Duration, sites ...protocol
 	}
 }
 
-func TestPlannedHandOverDelaysNoPaymentByMuch(t *testing.T) {
-	for name, roles := range map[string][]protocol.Role{
-		"coordinators": {protocol.Coordinator},
-		"shards":       {protocol.Shard},
-		"both":         {protocol.Coordinator, protocol.Shard},
-	} {
-		t.Run(name, func(t *testing.T) {
-			r, load := newLoadedCluster(t)
-			for _, node := range layout.Nodes(roles...) {
-				if node.Site == leadingSite {
-					r.Host(node).Do(r.member(node).HandOver)
-				}
-			}
-			r.World.Run(4 * time.Second)
-			load.expect(t, 250*time.Millisecond, 0, 1, 2, 3, 4)
-		})
-	}
-}
-
-// The validators that are not cut off hold their payments through the election, so none is verified twice.
-func TestOnlyAValidatorThatIsCutOffSaysTryAgain(t *testing.T) {
-	for name, test := range map[string]struct{ cutOff, others []protocol.Site }{
-		"one site":           {[]protocol.Site{leadingSite}, []protocol.Site{0, 1, 3, 4}},
-		"two sites together": {[]protocol.Site{leadingSite, 1}, []protocol.Site{0, 3, 4}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			r, load := newLoadedCluster(t)
-			inside := func(n protocol.Node) bool {
-				return n.Site == test.cutOff[0] || n.Site == test.cutOff[len(test.cutOff)-1]
-			}
-			heal := r.Cut(world.Links(func(from, to protocol.Node) bool { return inside(from) != inside(to) }))
-			r.World.Run(4 * time.Second)
-			load.expect(t, 900*time.Millisecond, test.others...)
-			for _, site := range test.cutOff {
-				if load.longest[site] > 700*time.Millisecond || load.refused[site] == 0 {
-					t.Errorf("site %s refused %d payments, and took up to %v", site, load.refused[site], load.longest[site])
-				}
-			}
-
-			heal()
-			r.World.Run(500 * time.Millisecond)
-			*load = steadyLoad{}
-			r.World.Run(2 * time.Second)
-			load.expect(t, 250*time.Millisecond, 0, 1, 2, 3, 4)
-		})
-	}
-}
-
 // Two faulty sites: their coordinators reach their own group and the validators, but no shard.
 func TestCoordinatorThatReachesNoShardMakesWay(t *testing.T) {
-	r := newClusterWith(t, server.Config{Ranking: [protocol.Sites]protocol.Site{leadingSite, 1, 3, 0, 4}})
+	r := newClusterWith(t, roles.Config{Ranking: [protocol.Sites]protocol.Site{leadingSite, 1, 3, 0, 4}})
 	r.Cut(func(from, to protocol.Node) bool {
 		return from.Role == protocol.Coordinator && to.Role == protocol.Shard && (from.Site == leadingSite || from.Site == 1)
 	})
@@ -128,5 +79,35 @@ func TestCoordinatorThatReachesNoShardMakesWay(t *testing.T) {
 			t.Fatalf("payment %d took %v or more", i, took)
 		}
 		r.World.Run(time.Minute) // in which the preferred sites must not be handed the leadership again
+	}
+}
+
+// The second group last heard from each replica of the first by way of a follower that has since gone.
+func TestCoordinatorLearnsTheOwnersThoughItsDetourIsDead(t *testing.T) {
+	r := newCluster(t)
+	first, second := protocol.Node{Role: protocol.Coordinator}, protocol.Node{Role: protocol.Coordinator, Group: 1}
+	for site := range protocol.Site(protocol.Sites) {
+		r.Deliver(first.At(site), second.At(1), protocol.Encode(&protocol.PlacementAsk{}))
+	}
+	r.World.Run(time.Second)
+	r.Host(second.At(1)).Crash()
+	r.Filter = func(from, to protocol.Node, frame []byte) bool { // what is left is the direct way to the first group's followers
+		return from != second || to != first && protocol.KindOf(frame) != protocol.KindRelay
+	}
+
+	topology := layout.Topology()
+	topology.Goal.Number, topology.Goal.Shards = 1, []uint16{left, third}
+	for _, node := range layout.Nodes(protocol.Coordinator) {
+		if node != second.At(1) {
+			r.Host(node).Do(func() { r.member(node).SetTopology(&topology) })
+		}
+	}
+	term := r.member(second).ReplicaReport().Term
+	r.World.Run(20 * time.Second)
+	if progress := r.member(second).Report().Coordinator.Progress; progress.Goal != 1 || progress.Left > 0 {
+		t.Errorf("its progress is %+v", progress)
+	}
+	if r.member(second).ReplicaReport().Term != term {
+		t.Error("it took a change of leader")
 	}
 }

@@ -5,7 +5,6 @@ package story
 import (
 	"fmt"
 	"reflect"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -18,27 +17,15 @@ import (
 
 // The story in this file flips one bit in each of the small values that a replica keeps for a long time.
 
-// flipAt inverts a bit of the number at a path of fields and indexes within a replica's machine.
+// valueAt returns what is at a path of fields and indexes within a replica's machine.
+func (r *cluster) valueAt(node protocol.Node, path string) reflect.Value {
+	return valueAt(field(reflect.ValueOf(r.member(node)), "machine").Elem(), path)
+}
+
+// flipAt inverts a bit of the number at such a path.
 func (r *cluster) flipAt(node protocol.Node, path string, bit int) {
 	r.alarms.harmed = true
-	v := field(reflect.ValueOf(r.member(node)), "machine").Elem()
-	for step := range strings.SplitSeq(path, ".") {
-		if i, err := strconv.Atoi(step); err == nil {
-			v = v.Index(i)
-		} else if v.Kind() == reflect.Pointer {
-			v = field(v, step)
-		} else {
-			v = field(v.Addr(), step)
-		}
-	}
-	switch {
-	case v.CanInt():
-		v.SetInt(v.Int() ^ 1<<bit)
-	case v.CanUint():
-		v.SetUint(v.Uint() ^ 1<<bit)
-	default:
-		v.SetBool(!v.Bool())
-	}
+	invert(r.valueAt(node, path), bit)
 }
 
 // A patientLoad is a chain of payments from each of some sites. Each payment is sent until it has a final answer.

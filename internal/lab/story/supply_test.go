@@ -8,6 +8,8 @@ import (
 	"kestrel.example/kestrel/internal/coordinator"
 	"kestrel.example/kestrel/internal/ops/coinkey"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/wire"
+	"kestrel.example/kestrel/internal/witness"
 	"kestrel.example/kestrel/money"
 )
 
@@ -128,9 +130,10 @@ func TestFollowersCountOnlyTheOrdersThatTheyCanCheck(t *testing.T) {
 	other.successor().expectSupply(0, 0)
 
 	// Or it logs a mint whose signature it has not checked.
-	for _, entry := range s.logs[0] {
+	for i, entry := range s.logs[0] {
 		if at := bytes.Index(entry, mint.Order); at >= 0 {
 			entry[at+len(mint.Order)-10]++
+			s.logs[0][i] = witness.Encode(0, func(c *wire.Codec) { c.Rest(new(entry[:len(entry)-8])) }) // with a new checksum
 		}
 	}
 	a.successor().expectSupply(0, 30)

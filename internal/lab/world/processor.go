@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/env"
 )
 
 const (
@@ -15,7 +16,7 @@ const (
 )
 
 // A Processor says how long a host's process takes over its work. While the process is
-// busy, its frames, timers and finished background work wait in one queue, and what it sends
+// busy, its frames, timers and finished background work wait as they do in a real node's loop, and what it sends
 // leaves only when the work that made it is done. In the zero value work takes no time.
 //
 // The cost follows the frames, since all that a node does is to take some and send others.
@@ -49,22 +50,34 @@ func (l *life) charge(frame []byte, sent bool) time.Duration {
 	return l.freeAt - now
 }
 
-func (l *life) busy() bool { return len(l.queued) > 0 || l.host.world.now < l.freeAt }
+func (l *life) waiting() int { return len(l.queued) + len(l.newWork) }
 
-// enqueue keeps an action until the process has done all that came before it.
+func (l *life) Crowded() bool { return len(l.newWork) > 0 }
+
+func (l *life) busy() bool { return l.waiting() > 0 || l.host.world.now < l.freeAt }
+
+// enqueue keeps an action until the process has done all that came before it in its line.
 func (l *life) enqueue(a action) {
-	if len(l.queued) == 0 {
+	if l.waiting() == 0 {
 		l.aside(l.freeAt-l.host.world.now, l.dequeue)
 	}
-	if a.to == nil || len(l.queued) < l.host.BacklogFrames {
-		l.queued = append(l.queued, a)
+	line := &l.queued
+	if env.IsNewWork(a.frame) {
+		line = &l.newWork
+	}
+	if a.to == nil || len(*line) < l.host.BacklogFrames {
+		*line = append(*line, a)
 	}
 }
 
 func (l *life) dequeue() {
-	a := l.queued[0]
-	l.queued[0], l.queued = action{}, l.queued[1:]
-	more := len(l.queued) > 0
+	line := &l.queued
+	if len(l.newWork) > 0 && l.turns.NewWorkIsNext(l.host.world.now, len(l.queued) > 0) {
+		line = &l.newWork
+	}
+	a := (*line)[0]
+	(*line)[0], *line = action{}, (*line)[1:]
+	more := l.waiting() > 0
 	l.run(a)
 	if more {
 		l.aside(max(l.freeAt-l.host.world.now, 0), l.dequeue)

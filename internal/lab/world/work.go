@@ -46,6 +46,8 @@ func (k *worker) serve(yield func(bool) bool) {
 	}
 }
 
+func (l *life) GoBriefly(work, done func()) { l.Go(work, done) }
+
 func (l *life) Go(work, done func()) {
 	w := l.host.world
 	l.aside(w.Between(0, workDelay), func() {

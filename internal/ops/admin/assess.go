@@ -7,11 +7,12 @@ import (
 	"kestrel.example/kestrel/internal/base/sleep"
 	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/protocol/health"
+	"kestrel.example/kestrel/internal/timing"
 )
 
 const (
-	electionWait = time.Second            // about as long as an ordinary election
-	electionPoll = 200 * time.Millisecond // longer than an ordinary hand-over
+	electionWait = timing.Failover
+	electionPoll = 2 * timing.RoundTrip // longer than an ordinary hand-over
 )
 
 // A Surveyor finds the cluster's map, and the reports of the nodes that answer in time.

@@ -22,9 +22,9 @@ import (
 
 const (
 	// dialTimeout ends a dial to a host that has vanished, which would hold up those after its return.
-	dialTimeout = 2 * time.Second
+	dialTimeout = attemptTimeout
 	// idleTimeout closes the connections that were needed only during a fault or a job.
-	idleTimeout = 30 * time.Second
+	idleTimeout = 3 * RequestTimeout
 )
 
 // A Client calls the nodes' admin ports, wherever its cluster's map has them. It is safe for concurrent use.
@@ -65,7 +65,7 @@ func (c *Client) transport(n protocol.Node) *http.Transport {
 				return c.dial(ctx, network, address)
 			},
 			TLSClientConfig:     c.credential.ClientConfigFor(n),
-			TLSHandshakeTimeout: requestTimeout,
+			TLSHandshakeTimeout: RequestTimeout,
 			IdleConnTimeout:     idleTimeout,
 			MaxConnsPerHost:     2, // or every poll of a paused node would leave a connection waiting
 		}
@@ -77,6 +77,7 @@ func (c *Client) transport(n protocol.Node) *http.Transport {
 type call struct {
 	node   protocol.Node
 	at     cluster.Endpoint // by default, where the map has the node
+	api    bool             // whether to call the providers' port, and not the admin port
 	method string           // by default GET
 	path   string
 	header http.Header
@@ -110,7 +111,11 @@ func (c *Client) do(ctx context.Context, r call) (body []byte, header http.Heade
 	if r.at != (cluster.Endpoint{}) {
 		at = c.cluster.Resolve(r.node, r.at)
 	}
-	request, err := http.NewRequestWithContext(ctx, r.method, at.AdminURL()+r.path, bytes.NewReader(r.body))
+	base := at.AdminURL()
+	if r.api {
+		base = at.APIURL()
+	}
+	request, err := http.NewRequestWithContext(ctx, r.method, base+r.path, bytes.NewReader(r.body))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -124,6 +129,9 @@ func (c *Client) do(ctx context.Context, r call) (body []byte, header http.Heade
 	id, err := pki.Peer(response.TLS)
 	if err != nil || id.Generation != at.Generation || !c.cluster.Map().Admits(id.Role, id.Name, id.Serial) {
 		return nil, nil, fmt.Errorf("%s answered with a credential that has been replaced or revoked", r.node)
+	}
+	if r.api && response.TLS.PeerCertificates[0].VerifyHostname(at.Host) != nil { // providers know it by its host alone
+		return nil, nil, fmt.Errorf("the certificate of %s is not for %s", r.node, at.Host)
 	}
 	if body, err = io.ReadAll(io.LimitReader(response.Body, clustermap.MaxBytes)); err != nil {
 		return nil, nil, fmt.Errorf("asking %s: %w", r.node, err)

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kestrel.example/kestrel/internal/base/sleep"
@@ -41,6 +42,8 @@ type MapReplica interface {
 type Keeper struct {
 	Replica MapReplica
 	Client  *Client // with the replica's credential
+
+	objection atomic.Pointer[objection]
 }
 
 var (
@@ -199,6 +202,10 @@ func (k *Keeper) serveSignature(w http.ResponseWriter, r *http.Request) {
 	for {
 		m, _ := k.Replica.Map()
 		if m != nil && m.HashOf(version) != nil && m.Extends(k.Client.cluster.Map()) {
+			if err := k.recheck(ctx, m); err != nil {
+				http.Error(w, err.Error(), http.StatusServiceUnavailable)
+				return
+			}
 			signature, err := k.Client.notary.Sign(k.Client.credential, m.HashOf(version))
 			if err == nil {
 				_ = json.NewEncoder(w).Encode(signature) // fails only if the caller has gone
@@ -210,6 +217,32 @@ func (k *Keeper) serveSignature(w http.ResponseWriter, r *http.Request) {
 			return
 		}
 	}
+}
+
+// recheck asks the groups from which a version takes replicas whether they can spare them.
+func (k *Keeper) recheck(ctx context.Context, m *clustermap.Map) error {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout/2)
+	defer cancel()
+	reduction := m.Reduces(k.Client.cluster.Map())
+	err := reduction.Check(k.Client.GatherAt(ctx, reduction.Witnesses()))
+	if !errors.Is(ctx.Err(), context.Canceled) { // or the asker has gone, which says nothing of the groups
+		k.objection.Store(&objection{m.Version, err})
+	}
+	return err
+}
+
+// An objection is the result of the latest recheck.
+type objection struct {
+	version uint64
+	err     error
+}
+
+// Objection says why the replica refuses to sign a version that the node still lacks, or is empty.
+func (k *Keeper) Objection() string {
+	if o := k.objection.Load(); o != nil && o.err != nil && o.version > k.Client.cluster.Map().Version {
+		return o.err.Error()
+	}
+	return ""
 }
 
 // serveCommand answers with the node's copy of the map, from which the caller can see that its command was carried out.

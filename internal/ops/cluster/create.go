@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"kestrel.example/kestrel/internal/ops/coinkey"
 	"kestrel.example/kestrel/internal/ops/pki"
@@ -45,12 +46,8 @@ type Plan struct {
 // Create founds a cluster with no money in it, in a directory that is empty or
 // missing. The cluster file is written last, so it shows that all else is there.
 func Create(dir string, plan Plan) (*Cluster, error) {
-	entries, err := os.ReadDir(dir)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := checkEmpty(dir); err != nil {
 		return nil, err
-	}
-	if len(entries) > 0 {
-		return nil, fmt.Errorf("%s is not empty, and may hold another cluster's keys: choose a new directory", dir)
 	}
 	var trialKeys []money.PrivateKey
 	if len(plan.IssuerKeys) == 0 {
@@ -72,6 +69,40 @@ func Create(dir string, plan Plan) (*Cluster, error) {
 		return nil, err
 	}
 	return c, c.Save()
+}
+
+func checkEmpty(dir string) error {
+	entries, err := os.ReadDir(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return e.Name() != UnfinishedMarker }) {
+		return fmt.Errorf("%s is not empty, and may hold another cluster's keys: choose a new directory", dir)
+	}
+	return nil
+}
+
+// UnfinishedMarker is the file that [Claim] leaves in a directory.
+const UnfinishedMarker = "unfinished"
+
+// Claim marks an empty directory as that of a trial cluster that is being made. If the mark is there already, an earlier
+// try was interrupted before any node ran, and Claim removes what it left. The caller removes the mark when it is done.
+func Claim(dir string) error {
+	marker := filepath.Join(dir, UnfinishedMarker)
+	if _, err := os.Stat(marker); err == nil {
+		for _, name := range []string{FileName, "ca.pem", "offline", "credentials", "nodes", ".new-*"} { // the last are drafts
+			left, _ := fs.Glob(os.DirFS(dir), name)
+			for _, name := range left {
+				if err := os.RemoveAll(filepath.Join(dir, name)); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	if err := checkEmpty(dir); err != nil {
+		return err
+	}
+	return os.WriteFile(marker, nil, 0o600)
 }
 
 func (p Plan) cluster(coinKeys *coinkey.Keys) (*Cluster, error) {

@@ -52,3 +52,29 @@ func TestTheSurvivorsShareTheLeadersOfAnyTwoSites(t *testing.T) {
 		}
 	}
 }
+
+func TestSpreadLeadersShareNoHostIfASiteHasEnough(t *testing.T) {
+	layout, leaders := protocol.Layout{Validators: 10, Coordinators: 25, Shards: 25}, Leaders{Spread, DefaultRanking}
+	nodes, err := leaders.Place(layout, hostsAtEachSite(10), DefaultBasePort)
+	if err != nil {
+		t.Fatal(err)
+	}
+	led := map[string]protocol.Node{}
+	for _, node := range layout.Nodes(protocol.Coordinator, protocol.Shard) {
+		if host := nodes[node].Host; leaders.RankingOf(layout, node)[0] == node.Site {
+			if other, taken := led[host]; taken {
+				t.Errorf("%s leads both %s and %s", host, other, node)
+			}
+			led[host] = node
+		}
+	}
+}
+
+func hostsAtEachSite(n int) (hosts []Host) {
+	for site := range protocol.Site(protocol.Sites) {
+		for i := range n {
+			hosts = append(hosts, Host{Site: site, Name: fmt.Sprint(site, i)})
+		}
+	}
+	return hosts
+}

@@ -20,12 +20,12 @@ import (
 	"kestrel.example/kestrel/internal/ops/admin"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/health"
+	"kestrel.example/kestrel/internal/timing"
 )
 
 const (
-	pollInterval   = time.Second
-	pollTimeout    = 900 * time.Millisecond
-	requestTimeout = 10 * time.Second
+	pollInterval = time.Second
+	pollTimeout  = pollInterval * 9 / 10
 	// responseTimeout allows for stopping or starting a site of the demo.
 	responseTimeout = time.Minute
 )
@@ -38,6 +38,9 @@ var files embed.FS
 
 // A Source is where the console gets the cluster's map and its nodes' reports.
 type Source = admin.Surveyor
+
+// Tested returns a source that also sends test payments now and then, and at every poll while they fail.
+func Tested(nodes *admin.Client) Source { return &admin.Tester{Client: nodes, Every: timing.Recover} }
 
 // Controls take a site down, bring it back, and add a shard. Only the demo has them.
 type Controls interface {
@@ -80,7 +83,7 @@ func (c *Console) Serve(ctx context.Context, l net.Listener) error {
 	c.poll(ctx, past)
 	watching.Go(func() { c.watch(ctx, past) })
 
-	server := &http.Server{Handler: guard(c.routes()), ReadTimeout: requestTimeout, WriteTimeout: responseTimeout}
+	server := &http.Server{Handler: guard(c.routes()), ReadTimeout: admin.RequestTimeout, WriteTimeout: responseTimeout}
 	return listen.ServeHTTP(ctx, server, l, portLimits)
 }
 

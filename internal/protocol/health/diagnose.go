@@ -176,7 +176,7 @@ func (g *Group) settles() bool { return g.replicated() && g.first.Role != protoc
 
 // electing reports whether payments need the group, and it has the votes to choose the leader that it lacks.
 func (g *Group) electing() bool {
-	return g.settles() && g.voters() >= protocol.Majority && g.leader == nil
+	return g.settles() && g.voters() >= protocol.Majority && !g.led()
 }
 
 // Electing reports whether some group that payments need has a majority but no leader, which may pass in a moment.
@@ -267,8 +267,8 @@ func (s *Status) countSpareSites() {
 	s.Settling = spare >= 0
 	for _, g := range s.Groups {
 		if g.settles() {
-			spare = min(spare, len(sitesWhere(g.sound))-protocol.Majority)
-			s.Settling = s.Settling && g.leader != nil && g.voters() >= protocol.Majority
+			spare = min(spare, g.sitesToSpare())
+			s.Settling = s.Settling && g.led() && g.voters() >= protocol.Majority
 		}
 	}
 	if s.Settling {

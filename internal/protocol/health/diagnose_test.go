@@ -109,6 +109,34 @@ func TestDiagnosis(t *testing.T) {
 			s.lose("validator-0-c")
 			s["validator-0-a"].Validator.RefusingMS, s["validator-0-b"].Validator.RefusingMS = 3000, 3000
 		}, Critical, stopped, "Payments are not being confirmed at validator-0-a and validator-0-b."},
+		{"test payments fail at two sites", func(s scene) {
+			s["validator-0-a"].Validator.Blocked, s["validator-0-b"].Validator.Blocked = []string{"x"}, []string{"x"}
+		}, Critical, stopped, "Payments are not being confirmed at validator-0-a and validator-0-b."},
+		{"test payments fail at two sites that are cut off", func(s scene) {
+			s["validator-0-d"].Validator.Blocked, s["validator-0-e"].Validator.Blocked = []string{"x"}, []string{"x"}
+			for _, name := range []string{"shard-0-a", "shard-0-b", "shard-0-c"} {
+				s[name].Links.Leader = protocol.SetOf(1)
+			}
+		}, Degraded, 2, "Payments are not being confirmed at validator-0-d and validator-0-e."},
+		{"test payments fail at the only site that has a validator", func(s scene) {
+			s.lose("validator-0-b", "validator-0-c", "validator-0-d", "validator-0-e")
+			s["validator-0-a"].Validator.Blocked = []string{"x"}
+		}, Critical, stopped, "Payments are not being confirmed at validator-0-a."},
+		{"no leader lasts", func(s scene) { s["shard-1-b"].LeaderChanges = 4 }, Degraded, 2, "The leader of shard-1 keeps changing."},
+		{"four sites reach only the fifth", func(s scene) {
+			for _, site := range "acde" {
+				s["shard-0-"+string(site)].Links.Down = 0b11101
+			}
+		}, Degraded, 0, "Replicas cannot talk between the sites a-c, a-d, a-e, c-d, c-e and d-e."},
+		{"one link is down", func(s scene) { s["shard-0-a"].Links.Down = 0b00100 }, Degraded, 2, "Replicas cannot talk between the sites a-c."},
+		{"a site has lost two links", func(s scene) { s["shard-0-a"].Links.Down = 0b01100 }, Degraded, 1, "Replicas cannot talk between the sites a-c and a-d."},
+		{"only we cannot reach a leader", func(s scene) {
+			s.lose("shard-1-b")
+			for _, site := range "acde" {
+				s["shard-1-"+string(site)].Links.Leader = 0b00010
+			}
+		}, Degraded, 1, "No answer from shard-1-b."},
+		{"a certificate is old", func(s scene) { s["shard-0-c"].CertificateExpires = time.Time{}.Add(time.Hour) }, Degraded, 2, "The certificate of shard-0-c expires within 30 days."},
 		{"full shard", func(s scene) { s["shard-0-b"].Shard.Full = true }, Degraded, 2, "Memory is nearly full on shard-0-b."},
 		{"wrong clock", func(s scene) { s["shard-0-c"].Clock = time.Now() }, Degraded, 2, "The clock of shard-0-c is more than 10s from most others."},
 	} {
@@ -162,5 +190,15 @@ func TestARunOfRefusalsLastsUntilPaymentsAreConfirmedAgain(t *testing.T) {
 	r.Note(protocol.Unavailable, now-3*time.Second, clock) // the only payment is given up
 	if soon, later := r.Lasted(now+5*time.Second), r.Lasted(now+time.Minute); soon != 3*time.Second || later != 0 {
 		t.Errorf("with nothing confirmed the run lasted %v, and a minute later %v", soon, later)
+	}
+}
+
+func TestOnlyRecentChangesOfLeaderCount(t *testing.T) {
+	var changes LeaderChanges
+	for second := range 60 { // a new leader every other second
+		changes.Note(time.Duration(second)*time.Second, uint64(1+second/2))
+	}
+	if during, after := changes.Recent(time.Minute), changes.Recent(time.Minute+maxDoubt); during != 5 || after != 0 || len(changes.at) > 6 {
+		t.Errorf("%d changes count at the end, %d later, and %d are kept", during, after, len(changes.at))
 	}
 }

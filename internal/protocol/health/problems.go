@@ -9,12 +9,14 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/timing"
 )
 
 const (
-	maxDoubt     = 10 * time.Second // with a majority, everything in doubt should be resolved by then
+	maxDoubt     = timing.Recover   // with a majority, everything in doubt should be resolved by then
 	maxClockSkew = 10 * time.Second // well above the time that gathering reports takes
-	maxNamed     = 6                // a longer list of names is cut short
+	expiryNotice = 30 * 24 * time.Hour
+	maxNamed     = 6 // a longer list of names is cut short
 	// maxCoinsInARange leaves a fifth to spare of the one frame in which a range is sent.
 	maxCoinsInARange = protocol.MaxFrameBytes / int64(len(protocol.Hash{})) * 4 / 5
 )
@@ -29,7 +31,11 @@ func (s *Status) findProblems(c Cluster, reports []Report) {
 	s.note(Degraded, s.groupsWhere(func(g *Group) bool { return g.first.Role == protocol.Map && g.voters() < protocol.Majority }),
 		"No majority in %s.", "Payments go on, but the cluster cannot be changed, nor a provider revoked. Bring back three of its replicas.")
 	s.findSilence()
+	s.findBrokenLinks()
 	s.findUnsoundNodes()
+	s.note(Degraded, nodesWhere(reports, func(r Report) bool {
+		return !r.CertificateExpires.IsZero() && r.CertificateExpires.Sub(r.Clock) < expiryNotice
+	}), "The certificate of %s expires within 30 days.", "Give it a new one with `kestrel change move-replica`.")
 	s.findWrongClocks(reports)
 	slices.SortStableFunc(s.Problems, func(a, b Problem) int { return cmp.Compare(a.Level, b.Level) }) // "critical" sorts before "degraded"
 }
@@ -136,6 +142,10 @@ func (s *Status) findLostRanges(expected, inFlight int) {
 func (s *Status) findMapTrouble(c Cluster, reports []Report) {
 	s.note(Degraded, nodesWhere(reports, func(r Report) bool { return r.MapGoneBack }),
 		"The map has gone back: its leader, %s, lacks a version that the nodes have.", "Nothing can be changed or revoked. Run `kestrel change refound-map`.")
+	if i := slices.IndexFunc(reports, func(r Report) bool { return r.MapObjection != "" }); i >= 0 {
+		s.note(Degraded, []string{reports[i].MapObjection}, "A version of the map cannot be signed: %s.",
+			"Nothing can be changed or revoked meanwhile. If that group's replicas are down, bring them back. If not, the map's leader is faulty: run `kestrel change refound-map`.")
+	}
 	s.note(Degraded, c.OtherMap, "A map that the others never had is on %s.", "Such a node takes no later version. Run `kestrel change refound-map`.")
 	s.note(Degraded, c.LacksMap, "The map is out of date on %s.", "Such a node may still admit a revoked credential. Read its log, and check its links to the other nodes' admin ports.")
 	s.note(Degraded, c.Revoked, "The credential of %s is revoked.", "Give it a new one with `kestrel change move-replica`.")
@@ -143,18 +153,25 @@ func (s *Status) findMapTrouble(c Cluster, reports []Report) {
 
 func (s *Status) findStuckPayments(reports []Report) {
 	var refusingSites protocol.SiteSet
+	var blocked []string
 	refusing := nodesWhere(reports, func(r Report) bool {
-		refuses := r.Validator != nil && r.Validator.RefusingMS > promisedWait.Milliseconds()
+		refuses := r.Validator != nil && (r.Validator.RefusingMS > promisedWait.Milliseconds() || len(r.Validator.Blocked) > 0)
 		if refuses {
 			refusingSites |= protocol.SetOf(r.Node.Site)
+			blocked = append(blocked, r.Validator.Blocked...)
 		}
 		return refuses
 	})
-	noteRefusals := s.hinder // clients go round one site
-	if refusingSites.Len() > 1 {
+	noteRefusals := s.hinder // clients go round one site, and round those that are cut off
+	if (refusingSites&^cutOff(reports)).Len() > 1 || refusingSites.Len() >= len(s.servingSites()) {
 		noteRefusals = s.stop
 	}
 	noteRefusals(refusing, "Payments are not being confirmed at %s.", "A group that they need does not answer there. Check the links to its leader.")
+	noteRefusals(slices.Compact(slices.Sorted(slices.Values(blocked))), "Test payments fail at %s.",
+		"Check the links between those groups, and the hosts' clocks. An API port must be open to this machine too, and its certificate must name its host.")
+	s.note(Degraded, s.groupsWhere(func(g *Group) bool {
+		return g.settles() && g.leader != nil && g.leader.LeaderChanges >= restlessChanges
+	}), "The leader of %s keeps changing.", "Each change delays payments. The replicas' logs say why their leaders left.")
 	s.stop(s.groupsWhere(func(g *Group) bool {
 		return g.leader != nil && g.leader.Coordinator != nil && g.leader.Coordinator.OldestDoubtMS > maxDoubt.Milliseconds()
 	}), "Payments have been in doubt for over "+maxDoubt.String()+" at %s.",
@@ -170,6 +187,20 @@ func (s *Status) findStuckPayments(reports []Report) {
 	s.note(Degraded, nodesWhere(reports, func(r Report) bool { return r.AwaitsDescriptor }),
 		"No file descriptor is free on %s.",
 		"Its work on the disk waits meanwhile. Raise the process's limit on open files.")
+}
+
+// cutOff returns the sites at which no replica hears a leader, if those at three others do.
+func cutOff(reports []Report) protocol.SiteSet {
+	var hearing protocol.SiteSet
+	for _, r := range reports {
+		if r.Leads() || r.Links.Leader != 0 {
+			hearing |= protocol.SetOf(r.Node.Site)
+		}
+	}
+	if hearing.Len() < protocol.Majority {
+		return 0
+	}
+	return (1<<protocol.Sites - 1) &^ hearing
 }
 
 // findSilence names whole sites where it can, and single nodes otherwise.
@@ -226,9 +257,14 @@ func (s *Status) findWrongClocks(reports []Report) {
 	if len(reports) == 0 {
 		return
 	}
-	byClock := slices.SortedFunc(slices.Values(reports), func(a, b Report) int { return a.Clock.Compare(b.Clock) })
-	median := byClock[len(byClock)/2].Clock
+	median := MedianClock(reports)
 	s.note(Degraded, nodesWhere(reports, func(r Report) bool { return r.Clock.Sub(median).Abs() > maxClockSkew }),
 		"The clock of %s is more than "+maxClockSkew.String()+" from most others.",
 		"Fix its time service. Wrong clocks at two sites are harmless, but not at three.")
+}
+
+// MedianClock returns the middle one of the clocks in some reports, of which there must be one.
+func MedianClock(reports []Report) time.Time {
+	byClock := slices.SortedFunc(slices.Values(reports), func(a, b Report) int { return a.Clock.Compare(b.Clock) })
+	return byClock[len(byClock)/2].Clock
 }

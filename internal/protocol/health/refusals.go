@@ -5,10 +5,11 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/timing"
 )
 
 // promisedWait is the time within which a payment should settle.
-const promisedWait = maxDoubt / 5
+const promisedWait = timing.Settle
 
 // Refusals follows the answers at one validator, to tell whether its payments are settling. A run of refusals is a series of
 // payments that were told "try again" because some group did not answer. Any goroutine may call it, and a race only blurs the times.

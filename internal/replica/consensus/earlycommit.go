@@ -32,10 +32,28 @@ const (
 
 // earlyCommit is a replica's part in early commits, as the one who asks or who tells.
 type earlyCommit struct {
-	node        *Node
+	*Config
+	heard       termAcks
 	wantedUntil time.Duration
 	trips       [protocol.Hosts]time.Duration // the shortest round trips of late
 	tellAt      time.Duration                 // when a leader is to tell of its last write, or 0
+}
+
+// termAcks is what is known of the sites' disks in one term.
+type termAcks struct {
+	acks    [protocol.Sites]Ack // the furthest from each site, our own included
+	carried uint64              // our own, as the last entries that we sent as the leader told of it
+}
+
+// carry returns our furthest acknowledgement, for the leader's next entries to tell of.
+func (c *earlyCommit) carry(self peers.ID) uint64 {
+	c.heard.carried = c.heard.acks[self.Site()].Index
+	return c.heard.carried
+}
+
+// carried reports whether the leader's last entries told of all that its disk holds.
+func (c *earlyCommit) carried(self peers.ID) bool {
+	return c.heard.carried == c.heard.acks[self.Site()].Index
 }
 
 // WantEarlyCommits says that somebody at this site is waiting for the entries that we apply.
@@ -50,14 +68,14 @@ func (c *earlyCommit) hear(p *peers.Peer) {
 }
 
 // wanted returns the sites from which we want an [Ack] for each write.
-func (c *earlyCommit) wanted() (sites protocol.SiteSet) {
-	n, v := c.node, c.node.View
-	if v.Now >= c.wantedUntil || n.term.leader == 0 || n.leads() {
+func (c *earlyCommit) wanted(at logState) (sites protocol.SiteSet) {
+	v := c.View
+	if v.Now >= c.wantedUntil || at.leader == 0 || at.leads() {
 		return 0
 	}
-	leader, quickest := n.term.leader.Site(), peers.Never
+	leader, quickest := at.leader.Site(), peers.Never
 	for p := range v.Others {
-		acks := p.Term == n.hard.Term && p.HasLeader && !p.Leads && p.Voter && !p.Recovering && !p.CatchingUp
+		acks := p.Term == at.term && p.HasLeader && !p.Leads && p.Voter && !p.Recovering && !p.CatchingUp
 		way := p.LeaderTrip + c.trips[p.Site]
 		if !v.Own.WantsAcks.Has(p.Site) {
 			way += switchMargin
@@ -71,79 +89,71 @@ func (c *earlyCommit) wanted() (sites protocol.SiteSet) {
 
 // synced notes that our disk holds the log of this term's leader up to an index, by a write that
 // was queued at the given time. A recovering replica must not call it.
-func (c *earlyCommit) synced(index uint64, queuedAt time.Duration) {
-	n := c.node
-	if n.leads() && (c.tellAt == 0 || c.carried()) {
+func (c *earlyCommit) synced(at logState, index uint64, queuedAt time.Duration) {
+	if at.leads() && (c.tellAt == 0 || c.carried(at.id)) {
 		c.tellAt = queuedAt + ackDelay
 	}
-	if c.record(Ack{From: n.id, Term: n.hard.Term, Index: index}); !n.leads() {
-		c.tell()
+	c.record(at.term, Ack{From: at.id, Term: at.term, Index: index})
+	if !at.leads() {
+		c.tell(at)
 	}
-}
-
-// carried reports whether the leader's last entries told of all that its disk holds.
-func (c *earlyCommit) carried() bool {
-	n := c.node
-	return n.term.replication.last != nil && n.term.replication.last.Synced == n.term.acks[n.id.Site()].Index
 }
 
 // tell sends our furthest acknowledgement to the followers that want it.
-func (c *earlyCommit) tell() {
-	n, v := c.node, c.node.View
-	ack := n.term.acks[n.id.Site()]
+func (c *earlyCommit) tell(at logState) {
+	v := c.View
+	ack := c.heard.acks[at.id.Site()]
 	for p := range v.Others {
-		if ack.Index > 0 && p.WantsAcks.Has(n.id.Site()) && v.Heard(p, peers.TouchTimeout) {
-			n.Send(p.Host, &ack)
+		if ack.Index > 0 && p.WantsAcks.Has(at.id.Site()) && v.Heard(p, peers.TouchTimeout) {
+			c.Send(p.Host, &ack)
 		}
 	}
 }
 
 // step sends an acknowledgement that was held back, and returns when to step again.
-func (c *earlyCommit) step() time.Duration {
-	n := c.node
-	if c.tellAt > n.View.Now {
+func (c *earlyCommit) step(at logState) time.Duration {
+	if c.tellAt > c.View.Now {
 		return c.tellAt
 	}
-	if c.tellAt > 0 && n.leads() && !c.carried() {
-		c.tell()
+	if c.tellAt > 0 && at.leads() && !c.carried(at.id) {
+		c.tell(at)
 	}
 	c.tellAt = 0
 	return peers.Never
 }
 
 // record keeps a site's furthest acknowledgement in our term.
-func (c *earlyCommit) record(ack Ack) {
-	n := c.node
-	if known := &n.term.acks[ack.From.Site()]; ack.Term == n.hard.Term && (ack.From != known.From || ack.Index > known.Index) {
+func (c *earlyCommit) record(term uint64, ack Ack) {
+	known := &c.heard.acks[ack.From.Site()]
+	if ack.Term == term && (ack.From != known.From || ack.Index > known.Index) {
 		*known = ack
 	}
 }
 
-// commit moves a follower's commit index up to what the acknowledgements prove.
-func (c *earlyCommit) commit() {
-	n, t := c.node, &c.node.term
-	if t.leader == 0 || n.role != raft.StateFollower || t.matched <= n.hard.Commit {
-		return
+// proven returns the index that the acknowledgements prove to be committed, if we follow and that is news. Otherwise it returns 0.
+func (c *earlyCommit) proven(at logState) uint64 {
+	if at.leader == 0 || at.role != raft.StateFollower || at.matched <= at.commit {
+		return 0
 	}
 	// Only as far as our log is known to be the leader's do the others' indexes name our entries.
 	var held [protocol.Sites]uint64
-	for site, ack := range t.acks {
-		if n.members.Voters.Has(ack.From) {
-			held[site] = min(ack.Index, t.matched)
+	for site, ack := range c.heard.acks {
+		if at.members.Voters.Has(ack.From) {
+			held[site] = min(ack.Index, at.matched)
 		}
 	}
 	slices.Sort(held[:])
 	index := held[protocol.Sites-protocol.Majority]
 	// An entry of an earlier term can be replaced even when a majority holds it (figure 8 of the Raft paper).
-	if index > n.hard.Commit && n.tail.at(index).Term == n.hard.Term && c.votersStand(index) {
-		n.Logger.Debug("committed early")
-		n.commitTo(index, t.leader)
+	if index > at.commit && at.tail.at(index).Term == at.term && votersStand(at, index) {
+		c.Logger.Debug("committed early")
+		return index
 	}
+	return 0
 }
 
 // votersStand reports whether the voters that we know are the ones who decide every entry up to an index.
-func (c *earlyCommit) votersStand(through uint64) bool {
-	n := c.node
-	unapplied := n.tail.between(n.applied.Index, through)
-	return !n.members.Joint() && !slices.ContainsFunc(unapplied, func(e *pb.Entry) bool { return e.GetType() == pb.EntryConfChangeV2 })
+func votersStand(at logState, through uint64) bool {
+	unapplied := at.tail.between(at.applied, through)
+	return !at.members.Joint() && !slices.ContainsFunc(unapplied, func(e *pb.Entry) bool { return e.GetType() == pb.EntryConfChangeV2 })
 }

@@ -50,8 +50,8 @@ func commitNotice(sender peers.ID, term, index uint64) *pb.Message {
 
 // offeredEntries appends a peer's entries as if we had sent them ourselves, so that the acknowledgement
 // goes to nobody. The library takes the commit index only as far as the entries match our log.
-func offeredEntries(self peers.ID, term uint64, offer *LogOffer) *pb.Message {
-	own := Entries{Leader: self, Term: term, Commit: offer.Commit, Run: offer.Run}
+func offeredEntries(self peers.ID, term, commit uint64, run storage.Run) *pb.Message {
+	own := Entries{Leader: self, Term: term, Commit: commit, Run: run}
 	return own.raftMessage()
 }
 

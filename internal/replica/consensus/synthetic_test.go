@@ -134,9 +134,9 @@ func TestTheLibraryTakesACommitNoticeAndThenForgetsItsSender(t *testing.T) {
 
 func TestTheLibraryCommitsOfferedEntriesOnlyAsFarAsTheyMatch(t *testing.T) {
 	n, matching := newBareNode(t), entriesAfter(origin, 1, 2).Run
-	n.take(offeredEntries(self, 1, &LogOffer{Commit: 5, Run: entriesAfter(storage.Position{Index: 3, Term: 7}, 7, 2).Run}), forgetLeader())
+	n.take(offeredEntries(self, 1, 5, entriesAfter(storage.Position{Index: 3, Term: 7}, 7, 2).Run), forgetLeader())
 	n.expect(raft.StateFollower, 1, 0, 1)
-	n.take(offeredEntries(self, 1, &LogOffer{Commit: 5, Run: matching}), forgetLeader())
+	n.take(offeredEntries(self, 1, 5, matching), forgetLeader())
 	n.expect(raft.StateFollower, 1, 0, matching.Last().Index)
 	if len(n.sent) > 0 {
 		t.Errorf("it sent %v", n.sent)

@@ -4,10 +4,13 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"kestrel.example/kestrel/internal/lab/world"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/env"
 	"kestrel.example/kestrel/internal/protocol/wire"
+	"kestrel.example/kestrel/internal/replica/peers"
 	"kestrel.example/kestrel/internal/replica/storage"
 )
 
@@ -141,5 +144,42 @@ func TestOnlyCommittedEntriesMayBeLostFromTheLog(t *testing.T) {
 		if err := c.readTail(); mayGoOn && (err != nil || c.Tail.After.Index != 2) || !mayGoOn && !errors.Is(err, storage.ErrDamaged) {
 			t.Errorf("with entry 2 lost and entry %d committed, the log begins after %v: %v", commit, c.Tail.After, err)
 		}
+	}
+}
+
+// An idleHost has applied entries that are no commands, so its leader has no reason of its own to compare digests.
+type idleHost struct{ Host }
+
+func (idleHost) RaftState() RaftState { return RaftState{Applied: storage.Position{Index: 20}} }
+
+type stoppedClock struct{ env.Env }
+
+func (stoppedClock) Now() time.Duration { return 0 }
+
+// The next save must wait for the one that is held, and that for a check, even if the held one is too old for the peer.
+func TestAPeerThatNeedsANewerCheckpointBringsACheck(t *testing.T) {
+	for _, atLeast := range []uint64{8, 14} {
+		d := &Directory{env: stoppedClock{}, host: idleHost{}, state: running, peers: group{view: new(peers.NewView(0, 0))}}
+		d.digests.confirmedAt, d.held = 1, &saved{checkpoint: checkpoint{at: storage.Position{Index: 8}}}
+		if d.CheckWanted() {
+			t.Fatal("a check is wanted for a save that nobody needs")
+		}
+		if d.makeOffer(1, atLeast); !d.CheckWanted() {
+			t.Errorf("no check is wanted, though a peer needs a checkpoint at %d", atLeast)
+		}
+	}
+}
+
+// Our checkpoint may be the only confirmed one, and the peers may only be slow to speak.
+func TestASaveWaitsInVainOnlyOnceAPeerHasBeenCompared(t *testing.T) {
+	var g digests
+	for index := range uint64(keptChecks) {
+		g.add(check{index: index + 2})
+	}
+	if g.failsToConfirm(1) {
+		t.Error("the wait is given up, though no peer has spoken")
+	}
+	if g.compare(1, check{2, 7}, 1); !g.failsToConfirm(1) {
+		t.Error("it goes on, though the peer differs")
 	}
 }

@@ -10,23 +10,24 @@ import (
 
 // The timeouts of this package suit round trips of up to a little over electionTimeout. With longer ones
 // every leader would be unseated before it had committed anything, so slack is added to them.
-// Slack is forgotten in forgetFactor times its own length.
-const forgetFactor = 5
-
-// slack is what is added to timeouts while the links are slow.
+// It fades steadily, and the most is gone in demotionTime.
 type slack struct {
 	peak   time.Duration // the most that our own round trips have lately called for
 	peakAt time.Duration
+	trip   time.Duration // to our quickest majority, when that was last measured
 	known  bool          // we have measured the round trips to a majority
 	agreed time.Duration // the least that any replica calls for, since that one could lead promptly
 }
+
+// RoundTrip returns the round trip to the quickest majority, or zero if that has never been measured.
+func (s *State) RoundTrip() time.Duration { return s.slack.trip }
 
 // own returns the slack that our own round trips call for, or -1 if we do not know yet.
 func (s *slack) own(now time.Duration) time.Duration {
 	if !s.known {
 		return -1
 	}
-	return max(s.peak-(now-s.peakAt)/forgetFactor, 0)
+	return max(s.peak-(now-s.peakAt)/(demotionTime/maxSlack), 0)
 }
 
 // sample goes by our quickest majority, so that two slow sites delay no failover. It
@@ -44,7 +45,7 @@ func (s *slack) sample(v *peers.View, stalledAt time.Duration) {
 		if needed := min(2*(trips[protocol.Majority-2]-electionTimeout-suspectAfter), maxSlack); needed > s.own(v.Now) {
 			s.peak, s.peakAt = needed, v.Now
 		}
-		s.known = true
+		s.known, s.trip = true, trips[protocol.Majority-2]
 	}
 	s.agreed = max(s.own(v.Now), 0)
 	for p := range v.Others {

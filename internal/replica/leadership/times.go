@@ -1,37 +1,34 @@
 package leadership
 
-import "kestrel.example/kestrel/internal/replica/peers"
+import (
+	"kestrel.example/kestrel/internal/replica/peers"
+	"kestrel.example/kestrel/internal/timing"
+)
 
-// Every length of time in this package is here, as a multiple of one of the two in package peers.
+// These are the lengths of time that are this package's own. It also uses two of package timing. Whatever has lasted for
+// Failover is stuck, and no longer waited for. A new leader has Settle in which to show that the change has helped.
 const (
-	// A beat is the time between a leader's heartbeats.
-	beat = peers.HeartbeatInterval
 	// suspectAfter is the leader's silence after which a follower wants fresh heartbeats from all.
 	// A replica whose own timer is that late counts as having been stalled.
-	suspectAfter = 2 * beat
-	// allowance is how much longer than us a peer may take over an entry; see lateness.go.
-	allowance = 3 * beat
+	suspectAfter = 2 * peers.HeartbeatInterval
 	// electionTimeout is the leader's silence after which the first candidate stands. It outlasts a
 	// heartbeat and a stall of TCP together. It is also each candidate's lead over the next, the time
 	// that a first round of voting has to finish, and the time that a named successor has to stand.
-	electionTimeout = 6 * beat
+	electionTimeout = 6 * peers.HeartbeatInterval
 	// leaseTimeout is how long after hearing its leader a follower ignores pre-votes. It is shorter than
 	// electionTimeout, because followers do not hear the leader's last word at the same time. It is also how long
 	// a peer may be silent before it loses its turn, and a leader lack a majority. No read relies on this lease.
-	leaseTimeout = electionTimeout - beat
-	// lateDebt is the sum of excesses that makes a peer late; see lateness.go.
-	lateDebt = 16 * beat
-
-	// longWait is the wait after which a peer counts as stuck, and is no longer waited for.
-	longWait = peers.TouchTimeout
-	// settlingTime is how long a new leader must commit on time to show that the change has helped.
-	settlingTime = 2 * longWait
+	leaseTimeout = electionTimeout - peers.HeartbeatInterval
+	// allowance is how much longer than us a peer may take over an entry, and
+	// lateDebt is the sum of excesses that makes it late; see lateness.go.
+	allowance = 3 * peers.HeartbeatInterval
+	lateDebt  = 16 * peers.HeartbeatInterval
 	// commitTimeout is how long a leader with entries waiting may make no progress.
-	commitTimeout = 7 * longWait / 2
+	commitTimeout = 7 * timing.Failover / 2
 	// maxSlack bounds what slow links add to a timeout, and so to a real failover; see slack.go.
-	maxSlack = 6 * longWait
+	maxSlack = 6 * timing.Failover
 	// steadyTime is how long a better site must be well before it is handed the leadership.
-	steadyTime = 10 * longWait
+	steadyTime = timing.Recover
 	// demotionTime is how long a failure is held against a site, or against changing the leader.
 	demotionTime = 3 * steadyTime
 )

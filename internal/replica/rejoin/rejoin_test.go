@@ -54,6 +54,21 @@ func (r *restart) backs(last storage.Position) bool {
 	return r.MayPreVote(peers.FoundingID(1), r.view.Own.Term+1, last)
 }
 
+// Too few others may be left to evict it.
+func TestAPollBeginsBesideAStuckLeaderThatDoesNotHearUs(t *testing.T) {
+	r := newRestart(false, 1, 2)
+	r.says[1].HasLeader = true
+	stuck := peers.Heartbeat{ID: peers.FoundingID(3), Log: peers.Log{Term: 2, Last: newer, Leads: true, Delay: pollTime}}
+	for range 2 * pollTime / peers.HeartbeatInterval {
+		stuck.Stamp.At = r.view.Now
+		r.Hear(r.view.Hear(&stuck))
+		r.run(peers.HeartbeatInterval)
+	}
+	if r.Fence() == 0 {
+		t.Error("there was no poll")
+	}
+}
+
 func TestOnlyOurOwnNonceEndsRecovery(t *testing.T) {
 	r := newRestart(true)
 	if r.ApplyNonce(ownLife + 2); !r.Recovering() {
@@ -192,5 +207,43 @@ func TestALeaderRecoversOnlyOnceItsLogIsOnItsDisk(t *testing.T) {
 	own.DurableTerm = own.Term
 	if r.Step(false); r.Recovering() {
 		t.Error("its own disk was not enough")
+	}
+}
+
+func TestAPeerThatFallsSilentDoesNotMakeAPollWaitTwice(t *testing.T) {
+	r := newRestart(false, 1, 2, 3)
+	r.says[1].Recovering, r.says[2].Recovering = true, true
+	r.run(pollTime - peers.HeartbeatInterval)
+	r.says[3] = nil
+	if r.run(4 * peers.HeartbeatInterval); !r.backs(older) {
+		t.Error("its last answer, from before the fence, still holds up the poll")
+	}
+}
+
+// Our earlier life may have acknowledged entries in that term, and its leader may still be at work.
+func TestALateFirstAnswerInTheTermOfTheFenceIsNoPromise(t *testing.T) {
+	r := newRestart(false, 1, 2)
+	r.says[1].Recovering = true
+	r.run(time.Second)
+	early := r.Fence()
+	r.says[3] = &peers.Heartbeat{ID: peers.FoundingID(3), Log: peers.Log{Term: early, Last: older}}
+	if r.run(pollTime); early == 0 || r.Fence() <= early {
+		t.Errorf("the fence was at %d, and is at %d", early, r.Fence())
+	}
+}
+
+func TestAPollBeginsBesideLeadersThatTakeTurnsAtCommittingNothing(t *testing.T) {
+	r := newRestart(false, 1, 2, 3)
+	r.says[1].HasLeader, r.says[1].Leads, r.says[1].Delay = true, true, pollTime*3/4
+	if r.run(2 * pollTime); r.Fence() == 0 {
+		t.Error("there was no poll")
+	}
+}
+
+// It could not vote in the election that it would cause.
+func TestACopyRaisesNoFence(t *testing.T) {
+	r := newRestart(true, 1, 2)
+	if r.run(3 * pollTime); r.Fence() != 0 || r.Status().Polls {
+		t.Errorf("it polls, with a fence of %d", r.Fence())
 	}
 }

@@ -13,16 +13,17 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/timing"
 )
 
 const (
 	// Silence is how long an answer may take: a few round trips, and a stall of TCP. The
 	// other times that fetching needs are derived from it.
-	Silence = 500 * time.Millisecond
-	// maxDoublings bounds how [Chooser.Patience] grows.
-	maxDoublings = 2
-	// maxRestDoublings bounds how the time between a source's chances grows.
-	maxRestDoublings = 10
+	Silence = 2 * timing.Repeat
+	// maxPatience bounds [Chooser.Patience].
+	maxPatience = 4 * Silence
+	// maxRest bounds the time between a source's chances.
+	maxRest = 1024 * leastSpan
 	// A source's speed is measured over spans of at least leastSpan. They grow to 1/spansPerTenure of
 	// the time for which it has been the source, so that a short dip does not undo long work.
 	leastSpan      = 3 * Silence / 2
@@ -61,6 +62,7 @@ type Chooser struct {
 	records  [protocol.Hosts]record
 	leftAt   [protocol.Hosts]time.Duration // when each last ceased to be the source
 	turns    [protocol.Hosts]int
+	silent   [protocol.Hosts]bool
 	failures int
 
 	chosenAt, spanAt time.Duration
@@ -95,6 +97,7 @@ func (c *Chooser) Take(now time.Duration, host protocol.Host) {
 
 // Received counts bytes that have come from a host.
 func (c *Chooser) Received(from protocol.Host, bytes int) {
+	c.silent[from] = false
 	if from == c.Source() {
 		c.spanBytes += bytes
 	}
@@ -108,13 +111,33 @@ func (c *Chooser) Fail() {
 	}
 }
 
+// FellSilent notes that a host has left requests unanswered. That is held against it until it next sends something.
+func (c *Chooser) FellSilent(host protocol.Host) { c.silent[host] = true }
+
+// Order lists the candidates in the order in which to ask them for something that the source
+// may lack. The source comes first, and those that are silent come last.
+func (c *Chooser) Order(candidates []Candidate) []protocol.Host {
+	var hosts, silent []protocol.Host
+	for _, k := range candidates {
+		switch {
+		case c.silent[k.Host]:
+			silent = append(silent, k.Host)
+		case k.Host == c.Source():
+			hosts = slices.Insert(hosts, 0, k.Host)
+		default:
+			hosts = append(hosts, k.Host)
+		}
+	}
+	return append(hosts, silent...)
+}
+
 // Patience returns how long to wait for an answer. Once all the other candidates have failed it doubles
 // with each failure, in case it is our own link that is slow, which repeating the request would choke.
 func (c *Chooser) Patience(candidates []Candidate) time.Duration {
 	if slices.ContainsFunc(usable(candidates), func(k Candidate) bool { return k.Host != c.Source() && !c.failed(k) }) {
 		return Silence
 	}
-	return Silence << min(c.failures, maxDoublings)
+	return timing.Backoff(Silence, maxPatience, c.failures)
 }
 
 func (c *Chooser) failed(k Candidate) bool { return c.records[k.Host] == record{tried: true} }
@@ -152,7 +175,7 @@ func (c *Chooser) challenger(now time.Duration, candidates []Candidate, work Wor
 	hope := float64(work.HopedBytesPerSecond)
 	for _, k := range candidates {
 		r := c.records[k.Host]
-		rested := now-c.leftAt[k.Host] >= leastSpan<<min(c.turns[k.Host], maxRestDoublings) && work.StakeBytes*spansPerTenure <= work.LeftBytes
+		rested := now-c.leftAt[k.Host] >= timing.Backoff(leastSpan, maxRest, c.turns[k.Host]) && work.StakeBytes*spansPerTenure <= work.LeftBytes
 		expected := r.speed
 		switch {
 		case k.Host == c.source || k.Reserve && !work.Awaited:

@@ -201,3 +201,22 @@ func TestAShortageOfDescriptorsIsWaitedOutAndReported(t *testing.T) {
 		t.Errorf("the write ended with %v; the wait was reported: %v, and still is: %v", err, reported, dir.AwaitsDescriptor())
 	}
 }
+
+func TestAProcessThatIsStoppingWaitsForNoDescriptor(t *testing.T) {
+	dir, stopping := must(storage.OpenDir(t.TempDir())), make(chan struct{})
+	defer dir.Close()
+	dir.Stopping = stopping
+	var usual syscall.Rlimit
+	check(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &usual))
+	check(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Max: usual.Max}))
+	defer func() { check(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &usual)) }()
+	written := make(chan error, 1)
+	go func() { written <- storage.WriteFile(dir, "file") }()
+	for !dir.AwaitsDescriptor() && len(written) == 0 {
+		runtime.Gosched()
+	}
+	close(stopping)
+	if err := <-written; !errors.Is(err, syscall.EMFILE) || dir.AwaitsDescriptor() {
+		t.Errorf("the write ended with %v", err)
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/env"
 	"kestrel.example/kestrel/internal/replica/source"
+	"kestrel.example/kestrel/internal/timing"
 )
 
 const (
@@ -22,18 +23,16 @@ const (
 	// rounds, in case it is our own link that is slow.
 	overtakenBy  = source.Silence
 	firstSilence = 6 * source.Silence / 5
-	// avoidTime is how long a peer that fell silent is asked only after the others.
-	avoidTime = 20 * source.Silence
 	// probeInterval is the time between measurements of the round trip to a source.
-	probeInterval = 25 * time.Millisecond
+	probeInterval = timing.Tick / 2
 )
 
-// A peer is what we know of another replica as a source.
-type peer struct {
+// A pipe is the timing of our requests to one peer. How that peer is, and whether to ask it, is for others to say.
+type pipe struct {
 	path       pace.Path
 	pieceAt    time.Duration // when its last piece came
 	answeredTo time.Duration // when the latest request that it has answered was made
-	avoidUntil time.Duration
+	silent     bool          // it has left a request unanswered twice since its last piece
 	refusals   int
 }
 
@@ -58,7 +57,7 @@ func (f *Fetcher) request(now time.Duration, sources []protocol.Host) (next time
 	next = env.Never
 	for i := 0; i < len(f.downloads); {
 		download := f.downloads[i]
-		source, found := f.sourceFor(download, sources, now)
+		first := slices.IndexFunc(sources, func(host protocol.Host) bool { return !download.failed[host] })
 		switch {
 		case now < download.restUntil:
 			next = min(next, download.restUntil)
@@ -67,7 +66,7 @@ func (f *Fetcher) request(now time.Duration, sources []protocol.Host) (next time
 				f.check(download)
 			}
 		case len(download.unasked) == 0 || len(sources) == 0:
-		case !found:
+		case first < 0:
 			f.endRound(i, now)
 			continue
 		case room <= 0 || len(f.window) >= maxRequests:
@@ -75,7 +74,7 @@ func (f *Fetcher) request(now time.Duration, sources []protocol.Host) (next time
 		case now < f.rate.Next():
 			return min(next, f.rate.Next())
 		default:
-			q := &request{span: download.take(min(max(f.rate.BurstBytes(), minPieceBytes), f.cfg.PieceBytes, maxPieceBytes)), download: download, to: source}
+			q := &request{span: download.take(min(max(f.rate.BurstBytes(), minPieceBytes), f.cfg.PieceBytes, maxPieceBytes)), download: download, to: sources[first]}
 			f.window, room = append(f.window, q), room-q.size
 			f.ask(q, now)
 			continue
@@ -95,19 +94,6 @@ func (download *download) take(maxBytes int) span {
 	return piece
 }
 
-func (f *Fetcher) sourceFor(download *download, sources []protocol.Host, now time.Duration) (source protocol.Host, found bool) {
-	for _, host := range sources {
-		switch {
-		case download.failed[host]:
-		case now >= f.peers[host].avoidUntil:
-			return host, true
-		case !found:
-			source, found = host, true
-		}
-	}
-	return source, found
-}
-
 func (f *Fetcher) ask(q *request, now time.Duration) {
 	q.askedAt = now
 	f.rate.Spend(now, int(q.size))
@@ -118,10 +104,11 @@ func (f *Fetcher) repeatRequests(now time.Duration) {
 	var failed []*request
 	for _, q := range f.window {
 		p := &f.peers[q.to]
-		switch timedOut := now-max(p.pieceAt, q.askedAt) > firstSilence<<min(q.download.rounds, maxDoublings); {
+		switch timedOut := now-max(p.pieceAt, q.askedAt) > backoff(firstSilence, q.download.rounds); {
 		case q.answered():
 		case timedOut && q.timedOut:
-			p.avoidUntil, failed = now+avoidTime, append(failed, q)
+			p.silent, failed = true, append(failed, q)
+			f.cfg.Silent(q.to)
 		case timedOut || p.answeredTo-q.askedAt > overtakenBy:
 			q.timedOut = timedOut
 			f.ask(q, now)
@@ -132,9 +119,8 @@ func (f *Fetcher) repeatRequests(now time.Duration) {
 	}
 }
 
-// Avoid turns to others for all that a peer has yet to send.
-func (f *Fetcher) Avoid(host protocol.Host) {
-	f.peers[host].avoidUntil = f.env.Now() + avoidTime
+// Withdraw turns to others for all that a peer has yet to send.
+func (f *Fetcher) Withdraw(host protocol.Host) {
 	for _, q := range slices.Clone(f.window) {
 		if q.to == host && !q.answered() {
 			f.fail(q.download, host)
@@ -165,7 +151,7 @@ func (f *Fetcher) takeAnswer(from protocol.Host, m *Message) {
 			f.fail(q.download, from)
 			return
 		case m.Type == Piece && q.span == span{m.Offset, int64(len(m.Data))}:
-			p.pieceAt, p.answeredTo, p.avoidUntil = now, max(p.answeredTo, q.askedAt), 0
+			p.pieceAt, p.answeredTo, p.silent = now, max(p.answeredTo, q.askedAt), false
 			q.answer, q.download.senders[from], f.pieceAt = m, true, now
 			f.cfg.Received(from, len(m.Data))
 		}

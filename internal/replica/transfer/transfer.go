@@ -4,7 +4,7 @@
 // A [storage.Blob] is a file that is named by its content. So any peer's copy will do, and
 // a blob is in place only once it has passed its checksum and is durable.
 //
-// There is one rule for retrying. A blob is asked of the best peer that has not yet failed
+// There is one rule for retrying. A blob is asked of the first peer, in the order that package source gives, that has not yet failed
 // it. A peer fails a blob by not having it, by sending a bad copy, or by falling silent. When
 // all have failed, a round has ended, and the next begins. If nothing of the blob came in that
 // round, it first goes to the back of the line and rests, and is looked for on our own disk.
@@ -26,6 +26,7 @@ import (
 	"kestrel.example/kestrel/internal/protocol/env"
 	"kestrel.example/kestrel/internal/replica/source"
 	"kestrel.example/kestrel/internal/replica/storage"
+	"kestrel.example/kestrel/internal/timing"
 )
 
 const (
@@ -36,6 +37,10 @@ const (
 	// reaches the device all at once, ahead of the log.
 	syncBytes = 4 << 20
 )
+
+func backoff(first time.Duration, rounds int) time.Duration {
+	return timing.Backoff(first, first<<maxDoublings, rounds)
+}
 
 // A Config says whose blobs are fetched, and how.
 type Config struct {
@@ -49,6 +54,8 @@ type Config struct {
 	Changed func()
 	// Suspect is called with a blob that a peer wanted, and that we could not supply.
 	Suspect func(storage.Blob)
+	// Silent is called with a peer that has twice left a request unanswered.
+	Silent func(protocol.Host)
 	// Received is called with the size of each piece that comes.
 	Received func(from protocol.Host, bytes int)
 }
@@ -62,7 +69,7 @@ type Fetcher struct {
 
 	downloads []*download // in the order of fetching
 	window    []*request  // asked for, and not yet written
-	peers     [protocol.Hosts]peer
+	peers     [protocol.Hosts]pipe
 	rate      pace.Rate
 	urgent    bool
 	pieceAt   time.Duration // when the last piece came
@@ -173,7 +180,7 @@ func (f *Fetcher) MissingBytes() (total int64) {
 // our own disk. For a peer that has fallen silent, only its own pieces count.
 func (f *Fetcher) ProgressAt(host protocol.Host) time.Duration {
 	switch p, now := &f.peers[host], f.env.Now(); {
-	case now < p.avoidUntil:
+	case p.silent:
 		return p.pieceAt
 	case f.writing:
 		return now
@@ -190,11 +197,11 @@ func (f *Fetcher) Step(sources func() (hosts []protocol.Host, urgent bool)) time
 	if len(f.downloads) == 0 {
 		return env.Never
 	}
+	now := f.env.Now()
+	f.repeatRequests(now)
 	var hosts []protocol.Host
 	hosts, f.urgent = sources()
-	now := f.env.Now()
 	f.write()
-	f.repeatRequests(now)
 	return min(f.request(now, hosts), f.probe(now))
 }
 
@@ -208,7 +215,7 @@ func (f *Fetcher) endRound(i int, now time.Duration) {
 	if download.rounds == maxDoublings {
 		f.cfg.Log.Warn("no peer has supplied a file: still asking", "file", download.blob.Name())
 	}
-	download.restUntil = now + firstRest<<min(download.rounds, maxDoublings)
+	download.restUntil = now + backoff(firstRest, download.rounds)
 	download.rounds, download.recheck, download.prioritized = download.rounds+1, true, false
 	f.downloads = append(slices.Delete(f.downloads, i, i+1), download)
 	f.cfg.Changed()

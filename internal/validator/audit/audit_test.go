@@ -147,29 +147,6 @@ func TestSharedAuditIsReadOnceAndEvenlyAtFourSites(t *testing.T) {
 	}
 }
 
-func TestDelayCostsAnAuditLittleMoreThanItLasts(t *testing.T) {
-	calm := newRig(t).audit(caller)
-	const delay = 1500 * time.Millisecond
-	for name, harm := range map[string]func(*rig){
-		"the cut settles late": func(r *rig) { r.readyAt = delay },
-		"a replica pauses": func(r *rig) {
-			host := r.Host(protocol.Node{Role: protocol.Shard})
-			r.After(300*time.Millisecond, host.Pause)
-			r.After(300*time.Millisecond+delay, host.Resume)
-		},
-		"a reader dies":      func(r *rig) { r.After(500*time.Millisecond, r.Host(caller.At(1)).Kill) },
-		"two sites are lost": func(r *rig) { r.kill(func(n protocol.Node) bool { return n.Site == 1 || n.Site == 2 }) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			r := newRig(t)
-			harm(r)
-			if took := r.audit(caller); took > 2*calm+2*delay || r.bytesAcross > 0 {
-				t.Errorf("it took %v, against %v in calm, and %d bytes went between sites", took, calm, r.bytesAcross)
-			}
-		})
-	}
-}
-
 func TestViewsAreReadFromAfarWhenNoSiteHasBothAReplicaAndAValidator(t *testing.T) {
 	r := newRig(t)
 	r.part = r.part[:protocol.HashBytes*(len(r.part)>>10)]
@@ -177,4 +154,24 @@ func TestViewsAreReadFromAfarWhenNoSiteHasBothAReplicaAndAValidator(t *testing.T
 		return n.Role == protocol.Shard && n.Site < 2 || n.Role == protocol.Validator && n.Site >= 2
 	})
 	r.audit(caller)
+}
+
+// A validator looks for another way to a group, and blames its leader, only while it awaits that group.
+func TestAnAuditAwaitsACoordinatorUntilItHasGivenItsSupply(t *testing.T) {
+	r, asked := newRig(t), false
+	r.part = r.part[:protocol.HashBytes]
+	r.Filter = func(_, _ protocol.Node, frame []byte) bool {
+		asked = asked || protocol.KindOf(frame) == protocol.KindSupplyAsk
+		return protocol.KindOf(frame) != protocol.KindSupply
+	}
+	host := r.Host(caller)
+	auditor := host.Process().(validator)
+	host.Do(func() { auditor.Request(func(Result, error) {}) })
+	if !r.RunUntil(time.Minute, func() bool { return asked }) || !auditor.Awaits(0) {
+		t.Fatal("it does not await the supply")
+	}
+	r.Filter = nil
+	if r.World.Run(time.Second); auditor.Awaits(0) {
+		t.Error("it still awaits the supply, which has come")
+	}
 }

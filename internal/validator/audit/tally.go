@@ -7,6 +7,7 @@ import (
 
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/env"
+	"kestrel.example/kestrel/internal/timing"
 )
 
 const (
@@ -16,7 +17,7 @@ const (
 	// notReadyPause is the wait before asking again for a view that was not there.
 	notReadyPause = 40 * time.Millisecond
 	// jobLease is how long a job outlives the last word from any auditor.
-	jobLease = time.Second
+	jobLease = timing.Failover
 	// maxJobs bounds the jobs for one shard. Further requests go unanswered.
 	maxJobs = 4 * stretchesPerShard
 )

@@ -119,6 +119,6 @@ func (d *Dispatcher) watchLookups(now time.Duration) {
 		return q.left == 0
 	})
 	for _, shard := range d.known.Load().Shards {
-		d.shards.Watch(now, shard, waiting[shard], d.send)
+		d.watch(d.shards, now, shard, waiting[shard])
 	}
 }

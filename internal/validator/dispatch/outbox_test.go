@@ -63,3 +63,17 @@ func TestTheRateDoublesUntilTheCoordinatorHasEnough(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyPaymentsThatAreNoOlderThanTheLeadersAreHeldBack(t *testing.T) {
+	for backlog, want := range map[time.Duration]int{time.Second: 0, time.Second / 2: 200} {
+		o, now, _, _ := usedOutbox()
+		o.credit = 0
+		o.supplied(now, backlog)
+		for range 100 {
+			o.answered(now, true)
+		}
+		if sent := len(released(o)); sent != want {
+			t.Errorf("the leader's oldest has waited %v and ours 1s, and %d left", backlog, sent)
+		}
+	}
+}

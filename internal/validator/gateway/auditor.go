@@ -13,10 +13,12 @@ import (
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/health"
+	"kestrel.example/kestrel/internal/timing"
 	"kestrel.example/kestrel/internal/validator/audit"
 )
 
-const auditRetryPause = time.Second
+// auditRetryPause gives a group the time to replace a leader that the audit has lost.
+const auditRetryPause = timing.Failover
 
 // An auditor runs audits, on demand and on schedule, and remembers the last.
 // It implements [apiconnect.AuditServiceHandler].

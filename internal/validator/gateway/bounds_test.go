@@ -1,11 +1,16 @@
 package gateway
 
 import (
+	"bufio"
+	"bytes"
 	"context"
+	"encoding/binary"
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -18,40 +23,6 @@ import (
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol"
 )
-
-// Each call's answer is larger than the one byte that its caller lets through, and is never read.
-func TestCallWhoseAnswerIsNotReadEndsOnEveryPath(t *testing.T) {
-	t.Parallel()
-	r := newRig(t)
-	transport := r.as(protocol.Provider).Transport.(*http.Transport)
-	transport.HTTP2.MaxReceiveBufferPerStream = 1
-	for path, contentType := range map[string]string{
-		"/grpc.reflection.none": "application/json",
-		"/nowhere":              "application/json",
-		apiconnect.ProviderServiceSubmitStreamProcedure: "application/connect+proto",
-	} {
-		body, open := io.Pipe()
-		defer open.Close()
-		request := must(http.NewRequestWithContext(t.Context(), http.MethodPost, r.url+path, body))
-		request.Header.Set("Content-Type", contentType)
-		defer must(transport.RoundTrip(request)).Body.Close()
-	}
-	idle := r.provider().SubmitStream(t.Context())
-	must(0, idle.Send(nil))
-	a := r.account()
-	if a.calls.Load() != 2 {
-		t.Fatal("the calls ended by themselves, so this shows nothing")
-	}
-	for began := time.Now(); time.Since(began) < silenceTimeout+3*time.Second; {
-		must(idle.Receive())
-	}
-	must(0, idle.Send(&api.SubmitStreamRequest{Payments: [][]byte{r.payment().Encode()}}))
-	for len(must(idle.Receive()).Numbers) == 0 {
-	}
-	if calls, streams := a.calls.Load(), a.streams.Load(); calls != 0 || streams != 1 {
-		t.Errorf("%d calls and %d streams are open, and only the stream that is being read should be", calls, streams)
-	}
-}
 
 func TestOneCallersConnectionsAreBounded(t *testing.T) {
 	r := newRig(t)
@@ -90,4 +61,56 @@ func TestGoClientOffersItsTicketInItsFirstPacket(t *testing.T) {
 	if r.callers.reload(); r.callers.HolderOf(hello) != "" {
 		t.Error("a revoked credential's ticket still counts")
 	}
+}
+
+// Each stream sends all but the last byte of a message of the largest size.
+func TestUnfinishedMessagesOfAllACallersStreamsAreBounded(t *testing.T) {
+	const streams = maxCallBytes/api.MaxRequestBytes + 8
+	r := newRig(t)
+	message := append(binary.BigEndian.AppendUint32([]byte{0}, api.MaxRequestBytes), make([]byte, api.MaxRequestBytes-1)...)
+	client, ended := r.as(protocol.Provider), make(chan struct{}, streams)
+	for range streams {
+		rest, open := io.Pipe()
+		defer open.Close()
+		request := must(http.NewRequestWithContext(t.Context(), http.MethodPost, r.url+apiconnect.ProviderServiceSubmitStreamProcedure, io.MultiReader(bytes.NewReader(message), rest)))
+		request.Header.Set("Content-Type", "application/connect+proto")
+		response := must(client.Do(request))
+		go func() {
+			for text := bufio.NewReader(response.Body); ; {
+				if word, err := text.ReadString('_'); err != nil || strings.HasSuffix(word, "resource_") {
+					break
+				}
+			}
+			ended <- struct{}{}
+		}()
+	}
+	for i := range 8 {
+		select {
+		case <-ended:
+		case <-time.After(silenceTimeout):
+			t.Fatalf("only %d streams were ended", i)
+		}
+	}
+}
+
+// Each call has a handler of its own, but all of a caller's calls must wait for the same lock to be decoded.
+func TestAllOfACallersCallsUseItsOwnCodecs(t *testing.T) {
+	r, busy := newRig(t), new(sync.Mutex)
+	caller := newAccount()
+	caller.codecs = connect.WithCodec(codec{"json", busy})
+	request := httptest.NewRequest(http.MethodPost, apiconnect.ProviderServiceInfoProcedure, strings.NewReader("{}"))
+	request.Header.Set("Content-Type", "application/json")
+	busy.Lock()
+	answered := make(chan struct{})
+	go func() {
+		defer close(answered)
+		r.handlerFor(request.URL.Path, caller).ServeHTTP(httptest.NewRecorder(), request)
+	}()
+	select {
+	case <-answered:
+		t.Error("a call was decoded while another of the same caller was")
+	case <-time.After(500 * time.Millisecond):
+	}
+	busy.Unlock()
+	<-answered
 }

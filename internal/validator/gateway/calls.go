@@ -9,6 +9,7 @@ import (
 
 	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/validator/intake"
 	"kestrel.example/kestrel/money"
 )
 
@@ -44,7 +45,7 @@ func (s providerService) Info(context.Context, *connect.Request[api.InfoRequest]
 
 func (s providerService) Submit(ctx context.Context, r *connect.Request[api.SubmitRequest]) (*connect.Response[api.SubmitResponse], error) {
 	response, answers := new(api.SubmitResponse), newAnswers[api.Reason](1)
-	payment := &submission{payments: [][]byte{r.Msg.Payment}, age: believedAge(r.Msg.AgeMs), counters: &s.counters, deliver: answers.put}
+	payment := &submission{account: callOf(ctx).account, payments: [][]byte{r.Msg.Payment}, age: intake.BelievedAge(r.Msg.AgeMs), counters: &s.counters, deliver: answers.put}
 	payment.decoded = func(id money.ID, err error) {
 		if money.ReasonOf(err) != 0 {
 			response.Detail = err.Error()
@@ -128,7 +129,7 @@ func (a *answers[T]) put(i int, answer T) {
 // await admits a request and waits for all of its answers.
 func await[T any](ctx context.Context, g *Gateway, r request, a *answers[T]) ([]T, error) {
 	call := callOf(ctx)
-	if err := g.admit(call, call.callsFlow, r, len(a.list)); err != nil {
+	if err := g.admit(call, call.Calls, r, len(a.list)); err != nil {
 		return nil, err
 	}
 	select {
@@ -145,21 +146,21 @@ type outcomeQuestions struct {
 	answers *answers[api.Reason]
 }
 
-func (outcomeQuestions) itemBytes(int) int                 { return minItemBytes }
-func (q outcomeQuestions) refuse(i int, reason api.Reason) { q.answers.put(i, reason) }
+func (outcomeQuestions) ItemBytes(int) int                 { return 0 }
+func (q outcomeQuestions) Refuse(i int, reason api.Reason) { q.answers.put(i, reason) }
 
-func (q outcomeQuestions) start(w *worker, j *job) {
-	refs := make([]protocol.Ref, j.to-j.from)
+func (q outcomeQuestions) start(w *worker, j *intake.Job) {
+	refs := make([]protocol.Ref, j.To-j.From)
 	extra := 0.0
 	for i := range refs {
-		refs[i] = w.checker.Question(q.refs[j.from+i])
-		extra += ageSurcharge(refs[i], j.arrived)
+		refs[i] = w.checker.Question(q.refs[j.From+i])
+		extra += intake.AgeSurcharge(refs[i], j.Arrived)
 	}
-	w.chargeExtra(j, extra)
-	w.countAwaited(j, len(refs))
+	w.queue.ChargeExtra(j, extra, time.Now())
+	w.queue.Await(j, len(refs))
 	w.config.Core.Ask(refs, func(i int, a protocol.Answer) {
-		w.countAwaited(j, -1)
-		q.answers.put(j.from+i, reasons[a])
+		w.queue.Await(j, -1)
+		q.answers.put(j.From+i, intake.Reasons[a])
 	})
 }
 
@@ -169,16 +170,16 @@ type coinQuestions struct {
 	answers *answers[api.CoinState]
 }
 
-func (coinQuestions) itemBytes(int) int { return minItemBytes }
+func (coinQuestions) ItemBytes(int) int { return 0 }
 
-func (q coinQuestions) refuse(i int, _ api.Reason) {
+func (q coinQuestions) Refuse(i int, _ api.Reason) {
 	q.answers.put(i, api.CoinState_COIN_STATE_TRY_AGAIN)
 }
 
-func (q coinQuestions) start(w *worker, j *job) {
+func (q coinQuestions) start(w *worker, j *intake.Job) {
 	var hashes []protocol.Hash
 	var asked []int
-	for i := j.from; i < j.to; i++ {
+	for i := j.From; i < j.To; i++ {
 		if hash, err := w.hasher.Hash(&q.coins[i]); err == nil {
 			hashes, asked = append(hashes, hash), append(asked, i)
 		} else {
@@ -187,9 +188,9 @@ func (q coinQuestions) start(w *worker, j *job) {
 			q.answers.put(i, api.CoinState_COIN_STATE_TRY_AGAIN)
 		}
 	}
-	w.countAwaited(j, len(hashes))
+	w.queue.Await(j, len(hashes))
 	w.config.Core.Lookup(hashes, func(i int, state protocol.CoinState) {
-		w.countAwaited(j, -1)
+		w.queue.Await(j, -1)
 		q.answers.put(asked[i], coinStates[state])
 	})
 }

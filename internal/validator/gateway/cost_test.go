@@ -18,6 +18,7 @@ import (
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/ops/pki"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/validator/intake"
 	"kestrel.example/kestrel/money"
 )
 
@@ -65,16 +66,12 @@ func TestAProviderPaysForWhatItCosts(t *testing.T) {
 			r.limit(1000, 0)
 			must(r.provider().Info(t.Context(), connect.NewRequest(&api.InfoRequest{})))
 			a, future := r.account(), time.Now().Add(time.Hour)
-			a.allowance.set(1000, future) // nothing is refilled or forgotten before then
-			r.queue.use(a, 0, future)
+			a.SetLimit(1000, future) // nothing is refilled or forgotten before then
+			r.queue.ChargeTraffic(a.Account, 0, future)
 			c.do(r)
-			a.allowance.mu.Lock()
-			defer a.allowance.mu.Unlock()
-			r.queue.mu.Lock()
-			defer r.queue.mu.Unlock()
-			work, traffic := a.allowance.work.spent, a.allowance.traffic.spent
-			if math.Floor(work) != c.price || traffic <= connectionPrice || math.Abs(a.record.debt()-work-traffic) > 0.01 {
-				t.Errorf("its limit paid %.2f for work and %.2f for traffic, and its share %.2f; want %v for work", work, traffic, a.record.debt(), c.price)
+			work, traffic, share := r.queue.Spent(a.Account)
+			if math.Floor(work) != c.price || traffic <= intake.ConnectionPrice || math.Abs(share-work-traffic) > 0.01 {
+				t.Errorf("its limit paid %.2f for work and %.2f for traffic, and its share %.2f; want %v for work", work, traffic, share, c.price)
 			}
 		})
 	}
@@ -132,7 +129,7 @@ func TestPaymentThatIsToldToTryAgainIsChargedOnce(t *testing.T) {
 		r.core.tryAgain = answer
 		r.core.mu.Unlock()
 		for _, got := range r.streamAll([][]byte{payroll, payroll, payroll}) {
-			if got != reasons[cmp.Or(answer, protocol.Confirmed)] {
+			if got != intake.Reasons[cmp.Or(answer, protocol.Confirmed)] {
 				t.Errorf("got %v", got)
 			}
 		}
@@ -195,7 +192,7 @@ func TestALimitedProviderIsReadNoFasterThanItPays(t *testing.T) {
 		}
 	}
 	a := r.account()
-	a.allowance.chargeTraffic(trafficBurst, time.Now()) // in case this machine was too slow to spend it
+	r.chargeTraffic(a, intake.TrafficBurst) // in case this machine was too slow to spend it
 	if _, err := submit(t.Context(), r.provider(), nil); connect.CodeOf(err) != connect.CodeResourceExhausted {
 		t.Errorf("a new connection got %v", err)
 	}

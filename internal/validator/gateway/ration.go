@@ -2,12 +2,15 @@ package gateway
 
 import (
 	"cmp"
+	"math/bits"
 	"sync"
 	"time"
 
 	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/timing"
+	"kestrel.example/kestrel/internal/validator/intake"
 	"kestrel.example/kestrel/money"
 )
 
@@ -28,7 +31,7 @@ const (
 	maxOpenCharges = 1 << 16
 	// askPatience is the longest that a payment waits to learn whether it is a copy of one that has settled.
 	// It outlasts a round of consensus. During an election the payment is better off waiting at the coordinator.
-	askPatience = 250 * time.Millisecond
+	askPatience = timing.Repeat
 )
 
 func defaultDustPerDay(c *cluster.Cluster) float64 {
@@ -49,11 +52,28 @@ func dustAdded(p *money.Payment) int {
 	return max(len(p.Outputs)-len(p.Inputs)-freeCoins, 0)
 }
 
+// keptFrom returns the part of a ration that a payment of some value must leave. A validator cannot tell a provider's
+// customers apart, and one of them can split and merge the same money without end. But it cannot move more than it has.
+// So half of the ration is kept in equal parts, one for each doubling of the value up to 2^32 units.
+func keptFrom(value uint64) float64 {
+	const doublings = 32
+	return float64(max(doublings-bits.Len64(value), 0)) / doublings / 2
+}
+
+// valueOf returns what a payment moves. The sum of one that has been checked does not overflow.
+func valueOf(p *money.Payment) (value uint64) {
+	for i := range p.Outputs {
+		value += p.Outputs[i].Value
+	}
+	return value
+}
+
 // A ration is the dust that one provider may still add through this validator. A payment is
 // charged before it is submitted, and once however many of its copies are.
 type ration struct {
 	mu        sync.Mutex
-	coins     bucket
+	perDay    float64
+	coins     intake.Bucket
 	open      map[protocol.Ref]charge
 	swept     time.Time
 	confirmed uint64 // coins, for the report
@@ -69,20 +89,22 @@ type charge struct {
 func (r *ration) set(perDay float64, now time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.coins.set(perDay/(24*time.Hour).Seconds(), perDay, now)
+	r.perDay = perDay
+	r.coins.Set(perDay/(24*time.Hour).Seconds(), perDay, now)
 }
 
-// take reports whether a copy of a payment may be submitted. No payment gets more than half of
-// what is left, so only a wallet that keeps trying with fewer coins can use up the whole ration.
-func (r *ration) take(ref protocol.Ref, coins int, now time.Time) bool {
+// take reports whether a copy of a payment may be submitted. No payment gets more than half of what is left,
+// nor any of the part that is kept for payments of greater value.
+func (r *ration) take(ref protocol.Ref, coins int, value uint64, now time.Time) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	c, charged := r.open[ref]
 	if !charged {
-		if float64(coins) > r.coins.balance(now)/2 || len(r.open) == maxOpenCharges {
+		left := r.coins.Balance(now)
+		if float64(coins) > min(left/2, left-r.perDay*keptFrom(value)) || len(r.open) == maxOpenCharges {
 			return false
 		}
-		r.coins.spend(float64(coins), now)
+		r.coins.Spend(float64(coins), now)
 		c.coins = coins
 	}
 	c.copies++
@@ -115,7 +137,7 @@ func (r *ration) end(ref protocol.Ref, answer protocol.Answer) {
 	if answer == protocol.Confirmed {
 		r.confirmed += uint64(coins)
 	} else {
-		r.coins.spend(-float64(coins), time.Time{})
+		r.coins.Spend(-float64(coins), time.Time{})
 	}
 }
 
@@ -176,7 +198,7 @@ gathering:
 	now, window := time.Now(), time.Duration(g.config.Cluster.Genesis.AdmissionWindowSeconds)*time.Second
 	kept := 0
 	for i, t := range tickets {
-		account := t.job.flow.account
+		account := t.submission().account
 		if overdue := account.ration.overdue(now, window); overdue != nil {
 			g.config.Core.Ask(overdue, func(i int, a protocol.Answer) { account.ration.learn(overdue[i], a) })
 		}
@@ -184,9 +206,9 @@ gathering:
 		case known[i].Final() || known[i] == protocol.Pruned:
 			t.dust = 0 // this copy was never charged
 			g.settled(t, refs[i], known[i])
-		case !account.ration.take(refs[i], t.dust, now):
-			g.countAwaited(t.job, -int(t.price()))
-			account.limited.Add(1)
+		case !account.ration.take(refs[i], t.dust, t.value, now):
+			g.queue.Await(t.job, -int(t.price()))
+			account.Limited.Add(1)
 			t.answer(api.Reason_REASON_RATE_LIMITED)
 		default:
 			swaps[kept], tickets[kept] = swaps[i], t

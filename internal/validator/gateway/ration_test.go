@@ -6,6 +6,8 @@ import (
 
 	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/validator/intake"
+	"kestrel.example/kestrel/money"
 )
 
 // A wallet with no money signs splits of coins that do not exist, with expiries that are too far off.
@@ -24,7 +26,7 @@ func TestPaymentsThatAddNothingLeaveTheRationAlone(t *testing.T) {
 		}
 		answerAll(0)
 		if got := r.streamAll([][]byte{r.split(100, 5000).Encode()})[0]; got != api.Reason_REASON_SETTLED {
-			t.Errorf("after five payments that got %v, and with %d coins added, a payroll got %v", reasons[answer], r.account().ration.report(), got)
+			t.Errorf("after five payments that got %v, and with %d coins added, a payroll got %v", intake.Reasons[answer], r.account().ration.report(), got)
 		}
 	}
 }
@@ -38,17 +40,50 @@ func TestAbandonedPaymentIsChargedOnlyIfItSettled(t *testing.T) {
 	for i := range outcomes {
 		ref := protocol.Ref{Expiry: int64(i)}
 		for _, answer := range []protocol.Answer{protocol.Unavailable, protocol.Overloaded} {
-			r.take(ref, 100, now)
+			r.take(ref, 100, 1<<32, now)
 			r.answered(ref, answer, now)
 		}
 	}
-	if early := r.overdue(now.Add(window/2), window); early != nil || r.coins.balance(now) != 600 {
-		t.Fatalf("%v are overdue already, and %v is left", early, r.coins.balance(now))
+	if early := r.overdue(now.Add(window/2), window); early != nil || r.coins.Balance(now) != 600 {
+		t.Fatalf("%v are overdue already, and %v is left", early, r.coins.Balance(now))
 	}
 	for _, ref := range r.overdue(now.Add(2*window), window) {
 		r.learn(ref, outcomes[ref.Expiry])
 	}
-	if r.coins.balance(now) != 800 || r.report() != 100 || len(r.open) != 1 {
-		t.Errorf("%v is left, %d are counted and %d charges are open", r.coins.balance(now), r.report(), len(r.open))
+	if r.coins.Balance(now) != 800 || r.report() != 100 || len(r.open) != 1 {
+		t.Errorf("%v is left, %d are counted and %d charges are open", r.coins.Balance(now), r.report(), len(r.open))
+	}
+}
+
+// A customer with a thousand units splits them, and merges them again, for as long as it is let.
+func TestOneCustomerCannotUseUpItsProvidersPayrolls(t *testing.T) {
+	r := newRig(t)
+	r.limit(0, 5000)
+	for coins := 1000; coins > 1+freeCoins; {
+		if r.streamAll([][]byte{r.split(coins, uint64(1000/coins)).Encode()})[0] != api.Reason_REASON_SETTLED {
+			coins = coins * 3 / 4
+		}
+	}
+	if got := r.streamAll([][]byte{r.split(500, 200_000).Encode()})[0]; got != api.Reason_REASON_SETTLED {
+		t.Errorf("after %d coins of dust, a payroll got %v", r.account().ration.report(), got)
+	}
+}
+
+// The worker takes payments with dust out of its batch, and must keep the others in step with their callers.
+func TestPaymentsAfterOneWithDustGetTheirOwnAnswers(t *testing.T) {
+	r := newRig(t)
+	payments := []*money.Payment{r.split(10, 1), r.payment(), r.split(10, 1), r.payment()}
+	var raws [][]byte
+	for _, p := range payments {
+		raws = append(raws, p.Encode())
+	}
+	got := r.streamAll(raws)
+	r.core.mu.Lock()
+	defer r.core.mu.Unlock()
+	for i, p := range payments {
+		settled := r.core.settled[protocol.Ref{Tag: r.config.Keys.NewHasher().Tag(p.ID()), Expiry: p.Expiry}]
+		if got[i] != api.Reason_REASON_SETTLED || !settled {
+			t.Errorf("payment %d got %v, and has settled: %t", i, got[i], settled)
+		}
 	}
 }

@@ -1,0 +1,51 @@
+//go:build long || race
+
+package cli
+
+import (
+	"strings"
+	"testing"
+
+	"kestrel.example/kestrel/internal/local/wan"
+	"kestrel.example/kestrel/internal/ops/cluster"
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+// No payment is sent, so every node's own report is good. Only one of the four ways is cut.
+func TestTheStatusFindsABlockedPathInAnIdleCluster(t *testing.T) {
+	t.Run("for all packets", func(t *testing.T) { findBlockedPath(t, (*wan.Shaper).Cut) })
+	t.Run("for jumbo packets", func(t *testing.T) {
+		findBlockedPath(t, func(s *wan.Shaper, from, to wan.Party) func() { return s.LoseLargePackets(from, to, 8000) })
+	})
+}
+
+func findBlockedPath(t *testing.T, block func(s *wan.Shaper, from, to wan.Party) (heal func())) {
+	layout := smallest
+	layout.Coordinators, layout.Shards = 2, 2
+	c, _ := startQuiet(t, cluster.Plan{Layout: layout})
+	healthy := func() bool { return strings.HasPrefix(c.statusText(), "HEALTHY") }
+	c.await("the status is healthy", healthy)
+	second := func(role protocol.Role) []protocol.Node { return c.Config.NodesOf(role)[protocol.Sites:] }
+	heal := block(c.WAN, wan.Nodes(second(protocol.Coordinator)...), wan.Nodes(second(protocol.Shard)...))
+	text := c.statusText()
+	if !strings.HasPrefix(text, "CRITICAL") || strings.Contains(text, "are settling") || !strings.Contains(text, "coordinator-1 with shard-1") {
+		t.Errorf("the status is:\n%s", text)
+	}
+	t.Log(text)
+	heal()
+	c.await("the status is healthy again", healthy)
+}
+
+func TestARevokedNodeStopsByItself(t *testing.T) {
+	c, _ := startQuiet(t, cluster.Plan{Layout: smallest})
+	revoked := []protocol.Node{{Role: protocol.Shard, Site: 2}, {Role: protocol.Map, Site: 3}, {Role: protocol.Validator, Site: 4}}
+	for _, node := range revoked {
+		c.run("credential revoke " + node.String())
+	}
+	for _, node := range revoked {
+		c.await(node.String()+" has stopped", func() bool { return !c.Running(node) })
+	}
+	if reports := c.Reports(c.ctx); len(reports) != len(c.Config.AllNodes())-len(revoked) || len(c.Crashes()) > 0 {
+		t.Errorf("%d nodes are heard, and these have crashed: %v", len(reports), c.Crashes())
+	}
+}

@@ -1,0 +1,69 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"kestrel.example/kestrel/internal/ops/cluster"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/replica/storage"
+)
+
+func vouchCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "vouch --name NODE --current-and-only-copy",
+		Short: "Let a replica vote from a data directory that has been copied to another disk",
+		Long: `A replica whose files are copies votes only once three others are up. So you need this
+command only if three sites' directories were moved during one stop. Run it on the
+node's host, while the node is stopped. Kestrel cannot check your word: old copies
+can lose payments, and two copies that both run can spend a coin twice.`,
+		Example: "  kestrel vouch --cluster cluster.toml --name shard-0-a --current-and-only-copy",
+		Args:    cobra.NoArgs,
+	}
+	path, out := addClusterFlag(cmd), addPrinter(cmd)
+	name := cmd.Flags().String("name", "", "which replica this is, like shard-0-a")
+	data := cmd.Flags().String("data", "", "its data directory (default nodes/NAME/data beside the cluster file)")
+	sure := cmd.Flags().Bool("current-and-only-copy", false, "say that the whole directory was copied after the node last stopped, and that the original will never run again")
+	cmd.MarkFlagRequired("name")
+	cmd.RunE = func(*cobra.Command, []string) error {
+		if !*sure {
+			return errors.New(`nothing has changed: read "Directories that were moved" in docs/operating.md, and then give --current-and-only-copy`)
+		}
+		self, err := protocol.ParseNode(*name)
+		if err != nil {
+			return err
+		}
+		c, err := cluster.Load(*path)
+		if err != nil {
+			return err
+		}
+		c.RunAsWanted(self)
+		where := cmp.Or(*data, c.DataDir(self))
+		if err := vouch(where); err != nil {
+			return err
+		}
+		return out.print(map[string]any{"node": self, "data": where}, "%s now counts as the original directory of %s.", where, self)
+	}
+	return cmd
+}
+
+func vouch(path string) error {
+	manifest, err := os.Stat(filepath.Join(path, storage.ManifestName)) // opening would make the directory
+	if err != nil {
+		return fmt.Errorf("%s is not the data directory of a replica that has run (%w): check --name and --data", path, err)
+	}
+	if owner := manifest.Sys().(*syscall.Stat_t).Uid; int(owner) != os.Geteuid() { // the node could not read the new manifest
+		return fmt.Errorf("the files in %s belong to user %d: make sure that this is the node's user, and run this command as that user", path, owner)
+	}
+	dir, err := storage.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(storage.Vouch(dir), dir.Close())
+}

@@ -1,0 +1,97 @@
+package coordinator
+
+import (
+	"kestrel.example/kestrel/internal/witness/guard"
+)
+
+// No witness can bear out what only the leader has, so that is guarded in two ways (package guard).
+//
+// Whatever can decide an outcome is checked at each use. That is a request's payment, an attempt's standing, a
+// participant's account of its shard, the names of batches, a move, and the answers that wait to be sent.
+//
+// The leader's timers and counters can only hold work up, and are too many to guard one by one. They change only
+// while the coordinator runs. So it sums them as it returns to its caller, and checks that sum when it is next called.
+
+// enter checks that nothing has changed since [Coordinator.leave].
+func (c *Coordinator) enter() { c.restingSum.Check(c.sumAtRest()) }
+
+func (c *Coordinator) leave() { c.restingSum = c.sumAtRest() }
+
+// sumAtRest must take no longer when there is more work in hand.
+func (c *Coordinator) sumAtRest() guard.Sum {
+	l := c.leader
+	if l == nil {
+		return 0
+	}
+	sum := guard.Shallow(l).And(guard.Sum(c.term)).And(c.ledger.record.Sum()).And(l.intake.queue.Sum())
+	sum = sum.And(guard.Items(l.links.byShard)).And(guard.Items(l.auditing.shards)).And(guard.Items(l.intake.arrivals.byValidator))
+	// The lists of audits are short, and a change waits only for the next step.
+	sum = sum.And(guard.Items(l.auditing.queue)).And(guard.Items(l.auditing.questions))
+	sum = sum.And(guard.Deep(l.proposer.next.change))
+	for _, g := range l.rebalancing.activeMoves {
+		sum = sum.And(guard.Shallow(g))
+	}
+	return sum
+}
+
+// checkSettings checks what changes rarely or never, and what a leader copies into its entries and orders.
+func (c *common) checkSettings() {
+	c.configSum.Check(guard.Shallow(&c.Config))
+	c.topologySum.Check(guard.Deep(c.topology))
+	c.ledger.arrangementSum.Check(guard.Deep(&c.ledger.arrangement))
+	c.ledger.countersSum.Check(c.ledger.sumCounters())
+}
+
+func (l *ledger) sumCounters() guard.Sum {
+	return guard.Sum(l.time).And(guard.Sum(l.audits)).And(guard.Sum(l.termsSkipped))
+}
+
+// A wrong guess at an owner usually costs a retry. But a batch that names a shard which does not exist could never finish.
+
+func (l *links) sealLocator() {
+	l.checkSettings() // from which the guesses come
+	l.locatorSum = guard.Items(l.locator.Shards)
+}
+
+func (l *links) checkLocator() { l.locatorSum.Check(guard.Items(l.locator.Shards)) }
+
+func (req *request) seal() { req.sum = guard.Deep(&req.swap) }
+
+func (req *request) check() { req.sum.Check(guard.Deep(&req.swap)) }
+
+func (r *run) seal() { r.sum = guard.Shallow(&r.head) }
+
+func (r *run) check() { r.sum.Check(guard.Shallow(&r.head)) }
+
+func (p *participant) seal() { p.sum = guard.Deep(&p.account) }
+
+func (p *participant) check() { p.sum.Check(guard.Deep(&p.account)) }
+
+// The replicas compare their ledgers only once a second, and a leader acts on a batch sooner than that.
+
+func (b *batch) seal() {
+	b.admitSum, b.fatesSum = guard.Deep(&b.admit), 0
+	for i, f := range b.fates {
+		b.fatesSum += f.sumAt(uint32(i))
+	}
+}
+
+func (b *batch) check() {
+	var fates guard.Sum
+	open := 0
+	for i, f := range b.fates {
+		if fates += f.sumAt(uint32(i)); f.verdict == undecided {
+			open++
+		}
+	}
+	guard.Check(b.admitSum == guard.Deep(&b.admit) && b.fatesSum == fates && b.open == open)
+}
+
+// sumAt returns a fate's term in the sum of a batch's fates, which is kept up as they are decided.
+func (f fate) sumAt(attempt uint32) guard.Sum {
+	return guard.Sum(attempt + 1).And(guard.Sum(f.verdict)).And(guard.Sum(f.number)).And(0)
+}
+
+func (w *waiting) seal() { w.sum = guard.Deep(&w.swap) }
+
+func (w *waiting) check() { w.sum.Check(guard.Deep(&w.swap)) }

@@ -1,0 +1,59 @@
+//go:build long || tooling
+
+package story
+
+import (
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/internal/lab/world"
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+func TestPlannedHandOverDelaysNoPaymentByMuch(t *testing.T) {
+	for name, roles := range map[string][]protocol.Role{
+		"coordinators": {protocol.Coordinator},
+		"shards":       {protocol.Shard},
+		"both":         {protocol.Coordinator, protocol.Shard},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, load := newLoadedCluster(t)
+			for _, node := range layout.Nodes(roles...) {
+				if node.Site == leadingSite {
+					r.Host(node).Do(r.member(node).HandOver)
+				}
+			}
+			r.World.Run(4 * time.Second)
+			load.expect(t, 250*time.Millisecond, 0, 1, 2, 3, 4)
+		})
+	}
+}
+
+// The validators that are not cut off hold their payments through the election, so none is verified twice.
+func TestOnlyAValidatorThatIsCutOffSaysTryAgain(t *testing.T) {
+	for name, test := range map[string]struct{ cutOff, others []protocol.Site }{
+		"one site":           {[]protocol.Site{leadingSite}, []protocol.Site{0, 1, 3, 4}},
+		"two sites together": {[]protocol.Site{leadingSite, 1}, []protocol.Site{0, 3, 4}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, load := newLoadedCluster(t)
+			inside := func(n protocol.Node) bool {
+				return n.Site == test.cutOff[0] || n.Site == test.cutOff[len(test.cutOff)-1]
+			}
+			heal := r.Cut(world.Links(func(from, to protocol.Node) bool { return inside(from) != inside(to) }))
+			r.World.Run(4 * time.Second)
+			load.expect(t, 900*time.Millisecond, test.others...)
+			for _, site := range test.cutOff {
+				if load.longest[site] > 700*time.Millisecond || load.refused[site] == 0 {
+					t.Errorf("site %s refused %d payments, and took up to %v", site, load.refused[site], load.longest[site])
+				}
+			}
+
+			heal()
+			r.World.Run(500 * time.Millisecond)
+			*load = steadyLoad{}
+			r.World.Run(2 * time.Second)
+			load.expect(t, 250*time.Millisecond, 0, 1, 2, 3, 4)
+		})
+	}
+}

@@ -1,0 +1,64 @@
+package node
+
+import (
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"kestrel.example/kestrel/internal/protocol/health"
+	"kestrel.example/kestrel/internal/replica/storage"
+)
+
+// A meteredDir is a data directory that times the syncs of its files.
+type meteredDir struct {
+	*storage.Dir
+	path string
+
+	syncs    atomic.Uint64
+	syncTime atomic.Int64
+
+	free      atomic.Int64 // in bytes, as last read
+	measuring atomic.Bool
+}
+
+func (d *meteredDir) Create(name string) (storage.File, error) { return d.meter(d.Dir.Create(name)) }
+func (d *meteredDir) Open(name string) (storage.File, error)   { return d.meter(d.Dir.Open(name)) }
+
+func (d *meteredDir) meter(file storage.File, err error) (storage.File, error) {
+	if err != nil {
+		return nil, err
+	}
+	return meteredFile{file, d}, nil
+}
+
+// measureRoom reads how much room is free, unless an earlier reading has yet to end.
+func (d *meteredDir) measureRoom() {
+	if d.measuring.Swap(true) {
+		return
+	}
+	defer d.measuring.Store(false)
+	var fs unix.Statfs_t
+	if unix.Statfs(d.path, &fs) == nil {
+		d.free.Store(int64(fs.Bavail) * int64(fs.Bsize))
+	}
+}
+
+// report gives the room as it was at the last report, since a disk that hangs must not keep the node from answering.
+func (d *meteredDir) report() *health.Disk {
+	go d.measureRoom()
+	return &health.Disk{FreeBytes: d.free.Load(), Syncs: d.syncs.Load(), SyncSeconds: time.Duration(d.syncTime.Load()).Seconds()}
+}
+
+type meteredFile struct {
+	storage.File
+	dir *meteredDir
+}
+
+func (f meteredFile) Sync() error {
+	began := time.Now()
+	err := f.File.Sync()
+	f.dir.syncs.Add(1)
+	f.dir.syncTime.Add(int64(time.Since(began)))
+	return err
+}

@@ -1,0 +1,95 @@
+package server
+
+import (
+	"time"
+
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/timing"
+)
+
+// A leader can commit its log on time, and yet lose one sort of request or answer. Only those who wait for it
+// can tell, so they blame it, and it makes way. This file takes their word, and gives the two excuses that
+// keep them from blaming a sound leader: that it has their request and is not done, and that the group has no leader.
+
+// heldAfter is how long a leader has a request before it says so. That is well before the validator tries another way.
+const heldAfter = timing.Repeat
+
+// An asker is a validator, as the leader knows it.
+type asker struct {
+	askedAt   time.Duration // when its last request came
+	owedSince time.Duration // when the first came after our last answer, or zero
+}
+
+// noteRequest leaves out what a validator sends without waiting for an answer. An auditor is asking, but is owed nothing, since it is answered at once.
+func (s *Server) noteRequest(from protocol.Node, request protocol.Message) {
+	if orders, ok := request.(*protocol.Orders); ok && len(orders.Prepares) > 0 || request.Kind() == protocol.KindMoveOrder {
+		s.busyUntil = s.env.Now() + timing.GiveUp
+	}
+	if kind := request.Kind(); from.Role != protocol.Validator || kind == protocol.KindAuditEnd || kind == protocol.KindPlacementAsk {
+		return
+	}
+	a := s.askers[from]
+	if a.askedAt = s.env.Now(); a.owedSince == 0 && request.Kind() != protocol.KindAuditBegin {
+		a.owedSince = a.askedAt
+	}
+	s.askers[from] = a
+}
+
+func (s *Server) noteSent(to protocol.Node, kind protocol.Kind) {
+	if kind == protocol.KindMoveOrder {
+		s.busyUntil = s.env.Now() + timing.GiveUp
+	}
+	if a := s.askers[to]; a.owedSince != 0 && kind != protocol.KindAuditBegun && kind != protocol.KindPlacement && kind != protocol.KindView {
+		s.askers[to] = asker{askedAt: a.askedAt}
+	}
+}
+
+// holdsRequestOf reports whether a validator's silence is our own doing, as when it asks about a coin that is locked.
+func (s *Server) holdsRequestOf(validator protocol.Node) bool {
+	a, now := s.askers[validator], s.env.Now()
+	return a.owedSince != 0 && now-a.owedSince > heldAfter && now-a.askedAt < timing.GiveUp
+}
+
+// askingSites returns those from which we have lately had a request. A shard's payments may be any site's, and a move of ranges is everyone's concern.
+func (s *Server) askingSites() (sites protocol.SiteSet) {
+	if s.env.Now() < s.busyUntil {
+		return 1<<protocol.Sites - 1
+	}
+	for validator, a := range s.askers {
+		if s.env.Now()-a.askedAt < timing.GiveUp {
+			sites |= protocol.SetOf(validator.Site)
+		}
+	}
+	return sites
+}
+
+func (s *Server) takeBlame(from protocol.Node) {
+	switch _, _, led := s.replica.Leader(); {
+	case !led && from.Role == s.Self.Role:
+		s.sendDirect(from, &protocol.Leading{Site: s.Self.Site})
+	case from.Role != protocol.Validator:
+		s.replica.Blame()
+	default:
+		s.replica.Unanswered(from.Site, s.askingSites())
+	}
+}
+
+// takeExcuse notes that a group of our role has no leader. Its replica at our own site may merely share our fault.
+func (s *Server) takeExcuse(from protocol.Node, m *protocol.Leading) {
+	if m.Term == 0 && from.Site != s.Self.Site {
+		s.excusedUntil = s.env.Now() + timing.GiveUp
+	}
+}
+
+// blame tells all replicas of some groups that they do not answer. We may blame ourselves for that too, unless one has no leader to answer,
+// or we are not yet in the map, so that nobody listens to us.
+func (s *Server) blame(groups []protocol.Node, ourselves bool) {
+	for _, group := range groups {
+		for site := range protocol.Site(protocol.Sites) {
+			s.sendDirect(group.At(site), &protocol.Probe{Blames: true})
+		}
+	}
+	if ourselves && s.topology.Has(s.Self) && s.env.Now() >= s.excusedUntil {
+		s.replica.Blame()
+	}
+}

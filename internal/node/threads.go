@@ -1,0 +1,66 @@
+package node
+
+import (
+	"runtime"
+	"time"
+
+	"kestrel.example/kestrel/internal/base/pace"
+	"kestrel.example/kestrel/internal/timing"
+)
+
+const (
+	// loadPeriod is the time over which a process's use of the processor is measured.
+	loadPeriod = 2 * timing.Tick
+	// One thread is not enough for a process that uses more than fullShare of a core.
+	fullShare = 0.7
+	// A replica that writes its log quickWrites times in a loadPeriod is on the shortest batch interval. So cores are
+	// idle, and it is better to be quick: on one thread, each fsync holds up the loop for a millisecond or two.
+	quickWrites = int(loadPeriod/pace.ShortestInterval) * 3 / 4
+	// A process keeps its threads for keptFor after it last needed them.
+	keptFor = 3 * loadPeriod
+)
+
+// threads keeps a replica on one thread for as long as that is enough. With more, each hand-over between the goroutines
+// that read, decide, write and send wakes a sleeping core, which costs more than the work that is handed over.
+// Only the loop's goroutine may use it. Its zero value leaves the number of threads alone.
+type threads struct {
+	set  func(n int) // the number of threads that may run at once
+	used func() time.Duration
+	most int
+
+	narrow      bool
+	longJobs    int // that are running, and would hold up the loop if they shared its thread
+	briefJobs   int // that have begun since the last measurement
+	neededUntil time.Duration
+
+	timer      pace.Timer
+	at, usedAt time.Duration // the last measurement
+}
+
+func processThreads() threads {
+	return threads{set: func(n int) { runtime.GOMAXPROCS(n) }, used: processorTime, most: runtime.GOMAXPROCS(0)}
+}
+
+// adjust gives the process one thread or all.
+func (t *threads) adjust(now time.Duration) {
+	if t.most <= 1 {
+		return
+	}
+	if t.timer.Due(now, loadPeriod) {
+		used := t.used()
+		if float64(used-t.usedAt) > fullShare*float64(now-t.at) || t.briefJobs >= quickWrites {
+			t.neededUntil = now + keptFor
+		}
+		t.at, t.usedAt, t.briefJobs = now, used, 0
+	}
+	if t.longJobs > 0 { // one often follows another
+		t.neededUntil = max(t.neededUntil, now+loadPeriod)
+	}
+	if narrow := now >= t.neededUntil; narrow != t.narrow {
+		if t.narrow = narrow; narrow {
+			t.set(1)
+		} else {
+			t.set(t.most)
+		}
+	}
+}

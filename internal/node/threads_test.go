@@ -1,0 +1,79 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+func TestAReplicaHasOneThreadUntilItsLoadNeedsMore(t *testing.T) {
+	var now, used time.Duration
+	count := 4
+	th := threads{set: func(n int) { count = n }, used: func() time.Duration { return used }, most: count}
+	for _, c := range []struct {
+		percent int // of one core
+		lasting time.Duration
+		want    int
+	}{
+		{60, time.Second, 1},
+		{80, 2 * loadPeriod, 4},
+		{10, loadPeriod, 4},
+		{10, keptFor + loadPeriod, 1},
+	} {
+		for end := now + c.lasting; now < end; th.adjust(now) {
+			now, used = now+time.Millisecond, used+time.Millisecond*time.Duration(c.percent)/100
+		}
+		if count != c.want {
+			t.Errorf("after %v at %d%% of a core there are %d threads, want %d", c.lasting, c.percent, count, c.want)
+		}
+	}
+}
+
+func TestAReplicaOnTheQuickestBeatHasAllItsThreads(t *testing.T) {
+	for beat, want := range map[time.Duration]int{10 * time.Millisecond: 4, 20 * time.Millisecond: 1} {
+		count := 4
+		th := threads{set: func(n int) { count = n }, used: func() time.Duration { return 0 }, most: count}
+		for now := time.Duration(0); now < time.Second; now += beat {
+			th.briefJobs++
+			th.adjust(now)
+		}
+		if count != want {
+			t.Errorf("with a write every %v there are %d threads, want %d", beat, count, want)
+		}
+	}
+}
+
+type resting struct{}
+
+func (resting) Receive(protocol.Node, []byte) error { return nil }
+func (resting) Step() time.Duration                 { return time.Hour }
+
+func TestOnlyALongJobGetsMoreThreads(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	l, count := newLoop(slog.New(slog.DiscardHandler), func(error) {}), 4
+	l.threads = threads{set: func(n int) { count = n }, used: func() time.Duration { return 0 }, most: count}
+	go l.run(ctx, resting{})
+	for _, c := range []struct {
+		start func(work, done func())
+		want  int
+	}{{l.GoBriefly, 1}, {l.Go, 4}} {
+		release, done := make(chan struct{}), make(chan struct{})
+		during := ask(l, func() int {
+			c.start(func() { <-release }, func() { close(done) })
+			return count
+		})
+		close(release)
+		<-done
+		after := ask(l, func() int {
+			l.threads.adjust(l.Now() + loadPeriod)
+			return count
+		})
+		if during != c.want || after != 1 {
+			t.Errorf("%d threads during a job and %d after it, want %d and 1", during, after, c.want)
+		}
+	}
+}

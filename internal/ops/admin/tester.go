@@ -1,0 +1,156 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"kestrel.example/kestrel/internal/clustermap"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/health"
+	"kestrel.example/kestrel/internal/timing"
+)
+
+// A Tester is a [Surveyor] that also has every ready validator send test payments. Reports alone
+// cannot show that a path is blocked while no payment tries it. It needs an operator's credential.
+type Tester struct {
+	*Client
+	// Every is the least time between tests while they pass. Each leaves outcomes, and keeps the groups from being idle.
+	Every time.Duration
+
+	passedAt time.Time
+}
+
+// Survey is [Client.Survey], and then adds to each validator's report what its test payments found. It is for one
+// goroutine at a time. The first validator at each site tries every coordinator with every shard, and the others try every coordinator with one.
+func (t *Tester) Survey(ctx context.Context, timeout time.Duration) (*clustermap.Map, []health.Report) {
+	m, reports := t.Client.Survey(ctx, timeout)
+	validators := slices.DeleteFunc(slices.Clone(reports), func(r health.Report) bool { return r.Validator == nil || !r.Ready })
+	if len(validators) == 0 || time.Since(t.passedAt) < t.Every {
+		return m, reports
+	}
+	limited, cancel := context.WithTimeout(ctx, testInterval+timing.Settle+timeout)
+	defer cancel()
+	// A provider's client also goes by the clock that most validators have.
+	expiry := health.MedianClock(validators).Unix() + t.cluster.Genesis.AdmissionWindowSeconds/2
+	var testing sync.WaitGroup
+	var sites protocol.SiteSet
+	for _, r := range validators {
+		shards := clustermap.MaxGroups
+		if sites.Has(r.Node.Site) {
+			shards = 1
+		}
+		sites |= protocol.SetOf(r.Node.Site)
+		testing.Go(func() {
+			r.Validator.Blocked = t.test(limited, r, fmt.Sprintf("/test-payments?shards=%d&expiry=%d", shards, expiry))
+		})
+	}
+	testing.Wait()
+	if !slices.ContainsFunc(validators, func(r health.Report) bool { return len(r.Validator.Blocked) > 0 }) {
+		t.passedAt = time.Now()
+		return m, reports
+	}
+	// A validator that was stopped or removed meanwhile has failed its test for no other reason.
+	m, reports = t.Client.Survey(ctx, timeout)
+	for _, r := range reports {
+		if at := slices.IndexFunc(validators, func(tested health.Report) bool { return tested.Node == r.Node }); at >= 0 && r.Validator != nil && r.Ready {
+			r.Validator.Blocked = validators[at].Validator.Blocked
+		}
+	}
+	return m, reports
+}
+
+// A testResult is a validator's answer.
+type testResult struct {
+	Failed    []string `json:"failed"`
+	Confirmed uint64   `json:"confirmed"` // of its providers' payments, so far
+}
+
+// test returns what keeps payments from settling at one validator.
+func (t *Tester) test(ctx context.Context, before health.Report, path string) (blocked []string) {
+	knocked := make(chan error, 1)
+	go func() {
+		_, _, err := t.do(ctx, call{node: before.Node, api: true})
+		knocked <- err
+	}()
+	var result testResult
+	body, _, err := t.do(ctx, call{node: before.Node, method: http.MethodPost, path: path})
+	if err != nil || json.Unmarshal(body, &result) != nil {
+		return []string{"the admin port of " + before.Node.String()}
+	}
+	if result.Confirmed > before.Validator.Confirmed { // so providers do reach it, even if we cannot
+		return result.Failed
+	}
+	if _, heard := errors.AsType[refusal](<-knocked); !heard { // that port refuses operators
+		return append(result.Failed, "the API port of "+before.Node.String())
+	}
+	return result.Failed
+}
+
+// A validator starts a run of test payments once in testInterval, after the first testBurst. No credential can make it do more.
+const (
+	testInterval = timing.Settle
+	testBurst    = 3
+)
+
+// testRuns serves requests for test payments. Callers share the run that has yet to start, so no result is older than its request.
+type testRuns struct {
+	port  Port
+	turns *rate.Limiter
+
+	mu   sync.Mutex
+	next *testRun
+}
+
+type testRun struct {
+	shards int
+	expiry int64
+
+	done   chan struct{} // closed once the rest is set
+	failed []string
+	ran    bool
+}
+
+func newTestRuns(p Port) *testRuns {
+	return &testRuns{port: p, turns: rate.NewLimiter(rate.Every(testInterval), testBurst)}
+}
+
+func (t *testRuns) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	shards, _ := strconv.Atoi(r.FormValue("shards"))
+	expiry, _ := strconv.ParseInt(r.FormValue("expiry"), 10, 64)
+	run := t.join(shards, expiry)
+	<-run.done
+	if !run.ran {
+		http.Error(w, "it is not running a validator", http.StatusServiceUnavailable)
+		return
+	}
+	_ = json.NewEncoder(w).Encode(testResult{run.failed, t.port.Report().Validator.Confirmed}) // fails only if the caller has gone
+}
+
+func (t *testRuns) join(shards int, expiry int64) *testRun {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.next == nil {
+		t.next = &testRun{expiry: expiry, done: make(chan struct{})}
+		time.AfterFunc(t.turns.Reserve().Delay(), t.start)
+	}
+	t.next.shards = max(t.next.shards, shards, 1)
+	return t.next
+}
+
+func (t *testRuns) start() {
+	t.mu.Lock()
+	run := t.next
+	t.next = nil
+	t.mu.Unlock()
+	run.failed, run.ran = t.port.Test(context.Background(), run.shards, run.expiry)
+	close(run.done)
+}

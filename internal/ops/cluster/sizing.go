@@ -1,0 +1,148 @@
+package cluster
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"kestrel.example/kestrel/internal/clustermap"
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+// A Need is what a new cluster has to carry, and the size of each of its hosts.
+type Need struct {
+	PaymentsPerSecond      int
+	Coins                  int64
+	HostCores              int
+	HostMemoryBytes        int64
+	ShardMemoryBytes       int64 // for each shard replica; 0 for no limit but the host's
+	AdmissionWindowSeconds int64
+}
+
+// A cost is the processor time of one node, with that of its host's kernel and network.
+type cost struct {
+	fixedCores       float64 // at any steady load: its frames, fsyncs and wake-ups
+	microsPerPayment float64 // that the node, or its group, handles
+}
+
+// costs are those of the retail workload on separate machines; journal/runs/scale.md has the runs. A replica's is
+// that of a leader, since any replica may have to lead. The shards count each payment once among them.
+var costs = map[protocol.Role]cost{
+	protocol.Validator:   {0.3, 25},
+	protocol.Coordinator: {0.4, 7},
+	protocol.Shard:       {0.4, 7},
+	protocol.Map:         {0.02, 0},
+}
+
+const (
+	// busiestShare is how much of a host's cores the peak may take. The rest is for the backlog of a failover.
+	busiestShare = 0.7
+	// groupRate is the most payments a second for each group of a kind, however large the hosts.
+	// A replica's logic runs on one goroutine.
+	groupRate = 90_000
+
+	// A shard replica takes coinBytes for each coin, and baseBytes more. So does any other node, for its queues.
+	coinBytes, baseBytes = 42, 1 << 30
+	// coinsShare is how much of the shards' room the coins may take, since shards differ and the coins may grow.
+	coinsShare = 0.8
+	// outcomeBytes is what a coordinator replica takes for each payment of an admission window.
+	outcomeBytes = 48
+)
+
+// Layout fills in those of a layout's numbers of nodes that are zero. It chooses the fewest groups that carry the
+// need, since each has a fixed cost. It returns an error that says what is lacking if the nodes do not fit the hosts.
+func (n Need) Layout(layout protocol.Layout, leaders Leaders, hosts []Host) (protocol.Layout, error) {
+	shardRoom := min(cmp.Or(n.ShardMemoryBytes, n.HostMemoryBytes), n.HostMemoryBytes) - baseBytes
+	if n.PaymentsPerSecond < 1 || n.Coins < 1 || n.HostCores < 1 || n.AdmissionWindowSeconds < 1 || shardRoom <= 0 {
+		return layout, fmt.Errorf("a layout takes a rate, coins, cores and a window above zero, and more than %d GiB for a host and for a shard", baseBytes>>30)
+	}
+	coordinators := n.groups(protocol.Coordinator)
+	if leaders.Placement == Spread {
+		coordinators = protocol.Sites * roundUp(float64(coordinators)/protocol.Sites)
+	}
+	shardsForCoins := roundUp(float64(n.Coins) * coinBytes / coinsShare / float64(shardRoom))
+	layout.Coordinators = cmp.Or(layout.Coordinators, coordinators)
+	layout.Shards = cmp.Or(layout.Shards, max(n.groups(protocol.Shard), shardsForCoins))
+	if max(layout.Coordinators, layout.Shards) > clustermap.MaxGroups {
+		return layout, fmt.Errorf("that takes %d coordinators and %d shards, and a cluster has at most %d of each", layout.Coordinators, layout.Shards, clustermap.MaxGroups)
+	}
+	layout.Validators = cmp.Or(layout.Validators, n.validators(hosts))
+	return layout, n.check(layout, leaders, hosts)
+}
+
+func roundUp(x float64) int { return int(math.Ceil(x)) }
+
+// groups returns how many groups of a role carry the rate, if no replica may need more than a host has.
+func (n Need) groups(role protocol.Role) int {
+	spare := busiestShare*float64(n.HostCores) - costs[role].fixedCores - costs[protocol.Map].fixedCores
+	return roundUp(float64(n.PaymentsPerSecond) / min(groupRate, spare*1e6/costs[role].microsPerPayment))
+}
+
+// validators returns how many each site should have: one on each host that may run one, so that they share the work
+// evenly. It is no more than would give each a core's work, unless that is under two, since each adds frames.
+func (n Need) validators(hosts []Host) int {
+	var able [protocol.Sites]int
+	for _, h := range hosts {
+		if h.takes(protocol.Validator) {
+			able[h.Site]++
+		}
+	}
+	useful := roundUp(n.cores(protocol.Layout{Validators: 1}, protocol.Validator) / (busiestShare - costs[protocol.Validator].fixedCores))
+	return max(min(slices.Min(able[:]), max(useful, 2)), 1)
+}
+
+// cores returns what one node needs at the peak, when only three sites are up.
+func (n Need) cores(layout protocol.Layout, role protocol.Role) float64 {
+	sharing := map[protocol.Role]int{
+		protocol.Validator: layout.Validators * protocol.Majority, protocol.Coordinator: layout.Coordinators, protocol.Shard: layout.Shards, protocol.Map: 1,
+	}
+	return costs[role].fixedCores + costs[role].microsPerPayment/1e6*float64(n.PaymentsPerSecond)/float64(sharing[role])
+}
+
+// bytes returns the memory that one node needs.
+func (n Need) bytes(layout protocol.Layout, role protocol.Role) float64 {
+	switch role {
+	case protocol.Shard:
+		return baseBytes + float64(n.Coins)*coinBytes/coinsShare/float64(layout.Shards)
+	case protocol.Coordinator:
+		return baseBytes + float64(n.PaymentsPerSecond)*float64(n.AdmissionWindowSeconds)*outcomeBytes/float64(layout.Coordinators)
+	case protocol.Validator:
+		return baseBytes
+	}
+	return 0
+}
+
+// check places a layout's nodes, and returns an error if that gives a host or a group too much.
+func (n Need) check(layout protocol.Layout, leaders Leaders, hosts []Host) error {
+	const gib = 1 << 30
+	if least := roundUp(float64(n.PaymentsPerSecond) / groupRate); min(layout.Coordinators, layout.Shards) < least {
+		return fmt.Errorf("%d payments a second need at least %d coordinators and as many shards", n.PaymentsPerSecond, least)
+	}
+	if bytes := n.bytes(layout, protocol.Shard); n.ShardMemoryBytes > 0 && bytes > float64(n.ShardMemoryBytes) {
+		return fmt.Errorf("each of %d shards needs %.1f GiB for %d coins, and may use %d", layout.Shards, bytes/gib, n.Coins, n.ShardMemoryBytes/gib)
+	}
+	nodes, err := leaders.Place(layout, hosts, DefaultBasePort)
+	if err != nil {
+		return err
+	}
+	type demand struct {
+		nodes        int
+		cores, bytes float64
+	}
+	byHost := map[string]demand{}
+	for _, node := range FirstNodes(layout) {
+		host := nodes[node].Host
+		d := byHost[host]
+		byHost[host] = demand{d.nodes + 1, d.cores + n.cores(layout, node.Role)/busiestShare, d.bytes + n.bytes(layout, node.Role)}
+	}
+	for _, host := range slices.Sorted(maps.Keys(byHost)) {
+		if d := byHost[host]; d.cores > float64(n.HostCores) || d.bytes > float64(n.HostMemoryBytes) {
+			return fmt.Errorf("the hosts are too few for %d payments a second and %d coins: the %d nodes of %s would need %.1f cores and %.1f GiB, and it has %d and %d: "+
+				"add hosts for those roles at every site, or use larger ones",
+				n.PaymentsPerSecond, n.Coins, d.nodes, host, d.cores, d.bytes/gib, n.HostCores, n.HostMemoryBytes/gib)
+		}
+	}
+	return nil
+}

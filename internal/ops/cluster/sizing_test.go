@@ -1,0 +1,75 @@
+package cluster
+
+import (
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"testing"
+
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+func usualNeed(rate int) Need {
+	return Need{
+		PaymentsPerSecond: rate, Coins: 800_000_000, HostCores: 8, HostMemoryBytes: 32 << 30, ShardMemoryBytes: 8 << 30,
+		AdmissionWindowSeconds: DefaultAdmissionWindowSeconds,
+	}
+}
+
+// fewestHosts returns the first number of hosts at each site that a need fits, and its layout.
+func fewestHosts(t *testing.T, n Need) (int, protocol.Layout) {
+	for hosts := 1; hosts <= 100; hosts++ {
+		if layout, err := n.Layout(protocol.Layout{}, Leaders{Gathered, DefaultRanking}, hostsAtEachSite(hosts)); err == nil {
+			return hosts, layout
+		}
+	}
+	t.Fatalf("%+v fits no number of hosts", n)
+	return 0, protocol.Layout{}
+}
+
+func TestTheSizingTableIsWhatInitChooses(t *testing.T) {
+	page, err := os.ReadFile("../../../docs/operating.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, rate := range []string{"10,000", "50,000", "170,000", "500,000", "1,000,000", "2,000,000"} {
+		perSecond, _ := strconv.Atoi(strings.ReplaceAll(rate, ",", ""))
+		hosts, layout := fewestHosts(t, usualNeed(perSecond))
+		row := fmt.Sprintf("\n| %s | %d | %d | %d | %d |", rate, hosts, layout.Validators, layout.Coordinators, layout.Shards)
+		if !strings.Contains(string(page), row) {
+			t.Errorf("docs/operating.md has no row that begins%s", row)
+		}
+	}
+}
+
+func TestSmallHostsGetMoreGroups(t *testing.T) {
+	need := usualNeed(500_000)
+	_, large := fewestHosts(t, need)
+	need.HostCores, need.HostMemoryBytes = 1, 4<<30
+	hosts := hostsAtEachSite(100)
+	for i := range hosts {
+		hosts[i].Roles = []protocol.Role{[]protocol.Role{protocol.Validator, protocol.Coordinator, protocol.Shard}[i%3]}
+	}
+	small, err := need.Layout(protocol.Layout{}, Leaders{Gathered, DefaultRanking}, hosts)
+	if err != nil || small.Shards <= large.Shards || small.Validators <= large.Validators {
+		t.Errorf("large hosts got %+v, and small ones %+v with error %v", large, small, err)
+	}
+}
+
+func TestALayoutThatCannotCarryTheNeedIsRefusedWithTheReason(t *testing.T) {
+	for complaint, change := range map[string]func(*Need, *protocol.Layout){
+		"the hosts are too few for 2000000 payments": func(n *Need, _ *protocol.Layout) { n.PaymentsPerSecond = 2_000_000 },
+		"and 8000000000 coins":                       func(n *Need, _ *protocol.Layout) { n.Coins *= 10 },
+		"need at least 2 coordinators":               func(_ *Need, l *protocol.Layout) { l.Coordinators = 1 },
+		"each of 2 shards needs":                     func(_ *Need, l *protocol.Layout) { l.Shards = 2 },
+		"at most 4096":                               func(n *Need, _ *protocol.Layout) { n.Coins <<= 20 },
+		"above zero":                                 func(n *Need, _ *protocol.Layout) { n.Coins = 0 },
+	} {
+		need, layout := usualNeed(170_000), protocol.Layout{}
+		change(&need, &layout)
+		if _, err := need.Layout(layout, Leaders{Gathered, DefaultRanking}, hostsAtEachSite(3)); err == nil || !strings.Contains(err.Error(), complaint) {
+			t.Errorf("got %v, want %q", err, complaint)
+		}
+	}
+}

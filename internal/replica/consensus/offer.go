@@ -1,0 +1,70 @@
+package consensus
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"kestrel.example/kestrel/internal/replica/peers"
+	"kestrel.example/kestrel/internal/replica/storage"
+	"kestrel.example/kestrel/internal/timing"
+)
+
+// offerLog passes the end of our log on to a peer with an older one, while neither has a leader.
+//
+// The peer that is first in turn to stand gets it, so that it can win, and all groups fail over to the
+// same site. Others get it only during a poll, since a voter whose log grows may refuse the candidate
+// that it has just backed. A poll backs no log older than any in it, so a replica that has the newest
+// log and cannot win would otherwise hold up every election.
+func (n *Node) offerLog(p *peers.Peer) {
+	v := n.View
+	polling := v.Own.Polls || v.Count(func(q *peers.Peer) bool { return q.Polls && v.InTouch(q) }) > 0
+	if !polling && !p.First || n.Pulling() || p.HasLeader || p.Term != n.hard.Term || !p.Last.Before(n.tail.last()) {
+		return
+	}
+	last, bytes := &n.term.offers[p.Host], 0
+	if p.Last == last.to && v.Now < last.repeatAt {
+		return
+	}
+	shared := p.Last
+	if !n.tail.has(shared) {
+		shared = p.Commit
+	}
+	// The logs may part anywhere up to the end of the peer's, and an offer that stops short of there changes nothing.
+	for more := n.tail.has(shared); more; more = shared.Index < min(p.Last.Index, n.tail.lastIndex()) {
+		run := n.tail.run(shared.Index, uint64(n.ChunkBytes))
+		n.Send(p.Host, &LogOffer{Last: n.tail.last(), Commit: n.hard.Commit, Run: run})
+		shared, bytes = run.Last(), bytes+n.tail.bytes(shared.Index, run.Last().Index)
+	}
+	*last = offer{p.Last, v.Now + min(timing.Repeat*time.Duration(bytes)/time.Duration(n.ChunkBytes), timing.GiveUp)}
+}
+
+// An offer is the last that a peer was sent. The larger it was, the later it is repeated, or its copies could fill the link.
+type offer struct {
+	to       storage.Position // the end of the peer's log at that time
+	repeatAt time.Duration
+}
+
+// takeOffer is as safe as taking a late message from the leader who made the sender's
+// last entry. That leader is no older than the maker of our own last entry, so no commit
+// has counted, or will count, our copy of an entry that conflicts with its log.
+// We append in our own name, so the library's acknowledgement goes to nobody.
+//
+// The sender's commit index must come with its entries. The library changes the members only
+// when a change commits, which is safe because whoever holds a change knows that the one before
+// it is committed. The library takes the index only as far as the run has matched our log.
+//
+// A leader of this term relies on what we have matched with it, even while it is silent. So an offer must
+// begin after that, or be that leader's own log. A candidate declines, since the library would make it a follower.
+func (n *Node) takeOffer(m *LogOffer) {
+	before := n.tail.last()
+	keepsMatched := m.Run.After.Index >= n.term.matched || m.Last.Term == n.hard.Term
+	if !keepsMatched || n.role == raft.StateCandidate || n.leads() || !before.Before(m.Last) || m.Last.Term > n.hard.Term || n.writer.full() {
+		return
+	}
+	n.step(offeredEntries(n.id, n.hard.Term, m.Commit, m.Run))
+	n.step(forgetLeader())
+	if n.tail.last() != before {
+		n.Logger.Info("took entries from a peer with a newer log", "after", m.Run.After.Index, "entries", len(m.Run.Entries))
+	}
+}

@@ -1,0 +1,22 @@
+package replica
+
+import (
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/health"
+	"kestrel.example/kestrel/internal/timing"
+)
+
+// Links says which peers have lately echoed a heartbeat. It allows for an idle group's slow heartbeats, and for a stall.
+func (r *Replica) Links() (links health.Links) {
+	for p := range r.view.Others {
+		if r.env.Now()-p.AnsweredAt > timing.GiveUp {
+			links.Down |= protocol.SetOf(p.Site)
+		} else {
+			links.RoundTripUS[p.Site] = p.RoundTrip.Microseconds()
+		}
+	}
+	if site, _, known := r.Leader(); known {
+		links.Leader = protocol.SetOf(site)
+	}
+	return links
+}

@@ -1,0 +1,47 @@
+package rejoin
+
+import (
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/wire"
+	"kestrel.example/kestrel/internal/replica/peers"
+	"kestrel.example/kestrel/internal/replica/storage"
+)
+
+// A NonceRequest asks the leader for a recovering replica's nonce. It makes no difference to the proof who asks.
+type NonceRequest struct {
+	ID      peers.ID
+	Life    uint64
+	Applied uint64
+}
+
+// Code writes or reads a request.
+func (m *NonceRequest) Code(c *wire.Codec, _ protocol.Site) {
+	wire.Number(c, &m.ID)
+	wire.Number(c, &m.Life)
+	storage.CodeCounters(c, &m.Applied)
+	c.Require(m.ID.BelongsAt(m.ID.Site()))
+}
+
+// RequestOf returns the request that a peer's heartbeat stands for, or nil. A leader has one for each
+// recovering peer. A follower has one to pass on if such a peer is in touch with it, and not with its leader.
+func RequestOf(v *peers.View, p *peers.Peer) *NonceRequest {
+	passOn := v.Leader != 0 && v.Own.HasLeader && v.InTouch(p) && !p.HasLeader && p.Site != v.Leader.Site()
+	if !p.Recovering || p.Term != v.Own.Term || !v.Own.Leads && !passOn {
+		return nil
+	}
+	return &NonceRequest{p.ID, p.Stamp.Life, p.Applied}
+}
+
+// Nonces remembers the last nonce that we have proposed, as the leader, for each host.
+type Nonces [protocol.Hosts]nonce
+
+type nonce struct{ term, life, index uint64 }
+
+// Grant calls propose, which returns the nonce's index, unless one is on its way already. A peer
+// may pass its nonce by way of a checkpoint, and then needs another.
+func (n *Nonces) Grant(v *peers.View, request *NonceRequest, propose func() uint64) {
+	last := &n[v.Find(request.ID).Host]
+	if last.term != v.Own.Term || last.life != request.Life || request.Applied >= last.index {
+		*last = nonce{v.Own.Term, request.Life, propose()}
+	}
+}

@@ -1,0 +1,33 @@
+//go:build long || tooling
+
+package audit
+
+import (
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+func TestDelayCostsAnAuditLittleMoreThanItLasts(t *testing.T) {
+	calm := newRig(t).audit(caller)
+	const delay = 1500 * time.Millisecond
+	for name, harm := range map[string]func(*rig){
+		"the cut settles late": func(r *rig) { r.readyAt = delay },
+		"a replica pauses": func(r *rig) {
+			host := r.Host(protocol.Node{Role: protocol.Shard})
+			r.After(300*time.Millisecond, host.Pause)
+			r.After(300*time.Millisecond+delay, host.Resume)
+		},
+		"a reader dies":      func(r *rig) { r.After(500*time.Millisecond, r.Host(caller.At(1)).Kill) },
+		"two sites are lost": func(r *rig) { r.kill(func(n protocol.Node) bool { return n.Site == 1 || n.Site == 2 }) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			harm(r)
+			if took := r.audit(caller); took > 2*calm+2*delay || r.bytesAcross > 0 {
+				t.Errorf("it took %v, against %v in calm, and %d bytes went between sites", took, calm, r.bytesAcross)
+			}
+		})
+	}
+}

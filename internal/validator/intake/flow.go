@@ -1,0 +1,110 @@
+package intake
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"kestrel.example/kestrel/internal/validator/overload"
+)
+
+const (
+	// shortWait is a wait in a flow that is not worth shortening by refusals.
+	shortWait = 40 * time.Millisecond
+
+	// usageHalfLife is how soon past use stops counting.
+	usageHalfLife = 200 * time.Millisecond
+	// surchargeHalfLife is longer, so that a flood of payments that move no money gets
+	// a small share when others are waiting.
+	surchargeHalfLife = 2 * time.Second
+)
+
+// Signatures are verified in groups, which one bad signature spoils. So a flow's
+// record of bad ones sets the size of its groups.
+const (
+	recordPayments = 8192        // the length of the record
+	suspectRate    = 1.0 / 65536 // above this, its payments are kept out of others' batches
+	// MaxGroupSize is the size for a flow that has had no bad signature.
+	MaxGroupSize = 4096
+	minGroupSize = 4 // below this, signatures are cheaper singly
+)
+
+// A Flow is the unit of fair queueing. It holds the waiting jobs of one stream, or those of
+// all of a provider's other calls. The queue's lock guards it.
+type Flow struct {
+	account *Account
+	record  record // the account has one too, of all its flows together
+
+	jobs  []Job
+	bytes int
+	limit overload.Limit
+}
+
+func (f *Flow) empty() bool { return len(f.jobs) == 0 }
+
+// compare puts first the provider that has been served least, and then its
+// stream that has. Opening more streams gains a provider nothing.
+func (f *Flow) compare(other *Flow) int {
+	return cmp.Or(cmp.Compare(f.account.record.debt(), other.account.record.debt()), cmp.Compare(f.record.debt(), other.record.debt()))
+}
+
+// suspect reports whether the flow, or another of its provider's, has lately had bad signatures.
+func (f *Flow) suspect() bool { return f.record.suspect() || f.account.record.suspect() }
+
+// mayShareBatch keeps a bad signature from tripling the cost of others' good ones.
+func (f *Flow) mayShareBatch(other *Flow) bool {
+	if f.account != other.account {
+		return !f.account.record.suspect() && !other.account.record.suspect()
+	}
+	return f == other || !f.record.suspect() && !other.record.suspect()
+}
+
+// records returns the records against which the flow's work counts.
+func (f *Flow) records() [2]*record { return [...]*record{&f.record, &f.account.record} }
+
+// waited returns the age of the oldest job, or 0.
+func (f *Flow) waited(now time.Time) time.Duration {
+	if f.empty() {
+		return 0
+	}
+	return now.Sub(f.jobs[0].Arrived)
+}
+
+// longestWait returns the age beyond which jobs are to be refused now.
+func (f *Flow) longestWait(started, now time.Time) time.Duration {
+	f.limit.Watch(now.Sub(started), f.bytes, shortWait)
+	limit, _ := f.limit.Wait()
+	return limit
+}
+
+// A record is what a provider, or one of its flows, has cost of late. Its fair share
+// follows from that: the flow with the least debt is served first.
+type record struct {
+	usage, surcharges float64 // in ordinary payments; see cost.go
+	aged              time.Time
+	badRate           float64 // the fraction of payments that were badly signed
+}
+
+func (r *record) age(now time.Time) {
+	elapsed := float64(now.Sub(r.aged))
+	if elapsed <= 0 {
+		return
+	}
+	r.usage *= math.Exp2(-elapsed / float64(usageHalfLife))
+	r.surcharges *= math.Exp2(-elapsed / float64(surchargeHalfLife))
+	r.aged = now
+}
+
+func (r *record) debt() float64 { return r.usage + r.surcharges }
+
+func (r *record) suspect() bool { return r.badRate > suspectRate }
+
+// groupSize is such that about one group in eight holds a bad signature, which
+// is where what large groups save and what spoiled groups cost are in balance.
+func (r *record) groupSize() int {
+	size := int(min(1/(8*r.badRate), MaxGroupSize))
+	if size < minGroupSize {
+		return 1
+	}
+	return size
+}

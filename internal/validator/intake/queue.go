@@ -1,0 +1,248 @@
+package intake
+
+import (
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+// Jobs and batches are measured in bytes of payment, which bound both the memory
+// that they hold and the signatures that they can contain.
+const (
+	minItemBytes   = 64        // what a question, or an empty payment, counts for
+	jobBytes       = 32 << 10  // a request is cut into jobs of about this size
+	batchBytes     = 384 << 10 // about a thousand purchases; see [Queue.fullBytes]
+	maxQueuedBytes = 64 << 20  // for one provider: a second of the whole cluster's peak
+)
+
+// beatMemory is how long a queue that closes no batch keeps to its beat.
+const beatMemory = time.Second
+
+// A Job is the items [From, To) of a request.
+type Job struct {
+	Request  Request
+	From, To int
+	bytes    int
+	price    float64
+	Arrived  time.Time
+	flow     *Flow
+	// share is its provider's debt divided by the busiest provider's, when the job is taken.
+	share float64
+}
+
+// TurnsAway draws whether to refuse one of the job's payments, given the fraction
+// that its coordinator has no room for. The busiest provider loses that fraction.
+// Any other is cut to the same rate, and so loses nothing if it sends less.
+func (j *Job) TurnsAway(excess float64, random func() float64) bool {
+	if excess == 0 || random()*j.share < 1-excess {
+		return false
+	}
+	j.flow.account.Shed.Add(1)
+	return true
+}
+
+// A Queue holds jobs until a worker is free, and chooses which go next: those
+// of the provider that has been served least of late. So a provider that asks
+// for less than an equal share never waits behind one that asks for more.
+type Queue struct {
+	interval interval
+	started  time.Time
+	pushed   chan struct{} // signalled when a push may have brought the next part forward
+	awaited  atomic.Int64  // what all accounts await from the core; see MaxAwaited
+	repeats  repeats
+
+	mu      sync.Mutex
+	flows   []*Flow // those that have jobs
+	bytes   int
+	items   int
+	busiest record // its usage is the greatest debt of any provider
+
+	closeAt   time.Time // the open batch, unless it fills sooner
+	openBytes int       // that have been taken for it
+}
+
+// New returns an empty queue.
+func New(layout protocol.Layout, now time.Time) *Queue {
+	return &Queue{interval: newInterval(layout), started: now, pushed: make(chan struct{}, 1)}
+}
+
+// Pushed holds a token when [Queue.UntilDue] may have fallen.
+func (q *Queue) Pushed() <-chan struct{} { return q.pushed }
+
+// A Part is some of the jobs of a batch, whose signatures are checked together, GroupSize
+// at a time. Half of that work needs no other signature, so it is done while the batch gathers.
+type Part struct {
+	Jobs      []Job
+	GroupSize int
+	Last      bool          // it closes the batch
+	Interval  time.Duration // between batches, if it does
+}
+
+// push reports whether there was room for the job.
+func (q *Queue) push(j Job) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	f := j.flow
+	if f.account.queuedBytes+j.bytes > maxQueuedBytes {
+		return false
+	}
+	if f.empty() {
+		q.flows = append(q.flows, f)
+	}
+	if q.bytes+q.openBytes == 0 || q.bytes+j.bytes >= jobBytes {
+		signal(q.pushed)
+	}
+	f.jobs = append(f.jobs, j)
+	q.count(j, 1)
+	return true
+}
+
+func (q *Queue) pop(f *Flow, now time.Time) Job {
+	f.limit.Departed(f.waited(now))
+	j := f.jobs[0]
+	f.jobs[0], f.jobs = Job{}, f.jobs[1:]
+	q.count(j, -1)
+	return j
+}
+
+func (q *Queue) count(j Job, sign int) {
+	j.flow.bytes += sign * j.bytes
+	j.flow.account.queuedBytes += sign * j.bytes
+	q.bytes += sign * j.bytes
+	q.items += sign * (j.To - j.From)
+}
+
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// Len returns how many payments and questions are waiting.
+func (q *Queue) Len() int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.items
+}
+
+// Postpone moves the end of the open batch, and so of all later ones.
+func (q *Queue) Postpone(d time.Duration) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.closeAt = q.closeAt.Add(d)
+}
+
+// Worked adds to the time that the average worker has spent on parts.
+func (q *Queue) Worked(d time.Duration) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.interval.worked += d
+}
+
+// UntilDue returns how long it is until the next part, if nothing more is pushed.
+func (q *Queue) UntilDue(now time.Time) time.Duration {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	switch {
+	case q.bytes+q.openBytes == 0:
+		return math.MaxInt64
+	case q.bytes+q.openBytes >= q.fullBytes(), q.bytes >= jobBytes && !slices.ContainsFunc(q.flows, (*Flow).suspect):
+		return 0
+	}
+	return q.closeAt.Sub(now)
+}
+
+// Take returns the next part, and the jobs that have waited too long to be worth doing.
+func (q *Queue) Take(now time.Time) (next Part, late []Job) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.busiest.age(now)
+	for _, f := range q.flows {
+		for _, r := range f.records() {
+			r.age(now)
+		}
+		for limit := f.longestWait(q.started, now); f.waited(now) > limit; {
+			late = append(late, q.pop(f, now))
+		}
+	}
+	waiting := slices.DeleteFunc(slices.Clone(q.flows), func(f *Flow) bool { return f.empty() || q.openBytes > 0 && f.suspect() })
+	next = Part{GroupSize: MaxGroupSize, Last: !now.Before(q.closeAt) || slices.ContainsFunc(q.flows, (*Flow).suspect)}
+	limit := q.fullBytes()
+	if len(waiting) > 0 {
+		q.fill(&next, waiting, limit, now)
+	}
+	q.flows = slices.DeleteFunc(q.flows, (*Flow).empty)
+	full := q.openBytes >= limit
+	if next.Last = next.Last || full; next.Last {
+		q.interval.count(now, q.openBytes)
+		q.openBytes, next.Interval = 0, q.interval.length()
+	}
+	if next.Last && (full || q.bytes == 0) { // otherwise those that could not share it go next
+		switch late := now.Sub(q.closeAt); {
+		case late > beatMemory:
+			q.closeAt = now.Add(next.Interval)
+		case late >= 0: // a batch that is late, or full before its time, does not move the beat
+			q.closeAt = q.closeAt.Add(late.Truncate(next.Interval) + next.Interval)
+		}
+	}
+	return next, late
+}
+
+// fullBytes returns the size at which a batch closes before its time. One of twice the usual size costs a tenth less
+// for each signature. That is worth having when cores are short, but not if a backlog would have to wait behind it.
+func (q *Queue) fullBytes() int {
+	if q.interval.coresShort && q.bytes < batchBytes {
+		return 2 * batchBytes
+	}
+	return batchBytes
+}
+
+func (q *Queue) fill(b *Part, waiting []*Flow, limit int, now time.Time) {
+	first := slices.MinFunc(waiting, (*Flow).compare)
+	b.GroupSize = first.record.groupSize()
+	waiting = slices.DeleteFunc(waiting, func(f *Flow) bool { return !f.mayShareBatch(first) })
+	if b.GroupSize == 1 {
+		limit = jobBytes // a larger batch would save nothing, and keep others waiting
+	}
+	for ; q.openBytes < limit && len(waiting) > 0; waiting = slices.DeleteFunc(waiting, (*Flow).empty) {
+		j := q.pop(slices.MinFunc(waiting, (*Flow).compare), now)
+		for _, r := range j.flow.records() {
+			r.usage += j.price
+		}
+		q.busiest.usage = max(q.busiest.usage, j.flow.account.record.debt())
+		j.share = j.flow.account.record.debt() / q.busiest.usage
+		b.Jobs, q.openBytes = append(b.Jobs, j), q.openBytes+j.bytes
+	}
+}
+
+// Verified records how many of a job's payments were verified, and how many failed.
+func (q *Queue) Verified(j *Job, payments, bad int) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for _, r := range j.flow.records() {
+		r.badRate += (float64(bad) - r.badRate*float64(payments)) / recordPayments
+	}
+}
+
+// use counts a price against an account's fair share.
+func (q *Queue) use(a *Account, price float64, now time.Time) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	a.record.age(now)
+	a.record.usage += price
+}
+
+// surcharge counts a surcharge against the fair share of a flow and of its account.
+func (q *Queue) surcharge(f *Flow, price float64, now time.Time) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for _, r := range f.records() {
+		r.age(now)
+		r.surcharges += price
+	}
+}

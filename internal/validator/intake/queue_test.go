@@ -1,0 +1,317 @@
+package intake
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+// A model runs the queue in simulated time, in front of one worker that takes
+// a millisecond for each job.
+type model struct {
+	Queue
+	now, busyUntil time.Time
+	senders        []*sender
+	shed           float64 // the part for which the coordinator has no room
+}
+
+const (
+	modelJobBytes = batchBytes / 16
+	modelInterval = 20 * time.Millisecond
+	modelCapacity = 1000                  // jobs a second
+	overloadWait  = 80 * time.Millisecond // the most that a job may wait in a lasting overload
+)
+
+var fixedInterval = interval{short: modelInterval, long: modelInterval}
+
+type sender struct {
+	Flow
+	perSecond int
+	forges    bool
+	due       int // thousandths of a job
+
+	// Since the last run began.
+	served, refused int
+	longestWait     time.Duration
+}
+
+func newModel(senders ...*sender) *model {
+	for _, s := range senders {
+		s.account = cmp.Or(s.account, NewAccount())
+	}
+	return &model{Queue: Queue{interval: fixedInterval, started: time.Now(), pushed: make(chan struct{}, 1)}, now: time.Now(), senders: senders}
+}
+
+func (m *model) run(d time.Duration) {
+	owners := map[*Flow]*sender{}
+	for _, s := range m.senders {
+		owners[&s.Flow], s.served, s.refused, s.longestWait = s, 0, 0, 0
+	}
+	for end := m.now.Add(d); m.now.Before(end); m.now = m.now.Add(time.Millisecond) {
+		for _, s := range m.senders {
+			for s.due += s.perSecond; s.due >= 1000; s.due -= 1000 {
+				if !m.push(Job{To: 64, bytes: modelJobBytes, price: 64, Arrived: m.now, flow: &s.Flow}) {
+					s.refused++
+				}
+			}
+		}
+		if m.now.Before(m.busyUntil) || m.UntilDue(m.now) > 0 {
+			continue
+		}
+		next, late := m.Take(m.now)
+		m.busyUntil = m.now.Add(time.Duration(len(next.Jobs)) * time.Second / modelCapacity)
+		for _, j := range late {
+			owners[j.flow].refused++
+		}
+		for _, j := range next.Jobs {
+			s := owners[j.flow]
+			if j.TurnsAway(m.shed, rand.Float64) {
+				s.refused++
+				continue
+			}
+			s.served, s.longestWait = s.served+1, max(s.longestWait, m.now.Sub(j.Arrived))
+			if s.forges {
+				m.Verified(&j, j.To, j.To)
+				m.surcharge(j.flow, WasteSurcharge*j.price, m.now)
+			}
+		}
+	}
+}
+
+// closings pushes a job every millisecond for a while, and returns when batches were closed.
+func closings(q *Queue, l *Flow, bytes int, from time.Time, ms int) (at []int, parts int) {
+	for i := range ms {
+		now := from.Add(time.Duration(i) * time.Millisecond)
+		q.push(Job{To: 1, bytes: bytes, price: 1, Arrived: now, flow: l})
+		if q.UntilDue(now) > 0 {
+			continue
+		}
+		if next, _ := q.Take(now); next.Last {
+			at = append(at, i)
+		}
+		parts++
+	}
+	return at, parts
+}
+
+func TestABatchClosesAtOnceAfterAQuietSpellAndThenOnceAnInterval(t *testing.T) {
+	for _, c := range []struct {
+		bytes, parts int
+		want         []int
+	}{
+		{300, 3, []int{0, 20, 40}},
+		{jobBytes / 2, 25, []int{0, 20, 40}},     // begun in parts, while it gathers
+		{jobBytes, 50, []int{0, 12, 20, 32, 40}}, // full ones go between the beats, and do not move them
+	} {
+		at, parts := closings(&Queue{interval: fixedInterval}, NewAccount().Calls, c.bytes, time.Now(), 50)
+		if !slices.Equal(at, c.want) || parts != c.parts {
+			t.Errorf("jobs of %d bytes: batches closed at %v ms in %d parts, want %v and %d", c.bytes, at, parts, c.want, c.parts)
+		}
+	}
+}
+
+func TestTheIntervalIsShortOnlyUnderLoad(t *testing.T) {
+	q, l, now := &Queue{interval: newInterval(protocol.Layout{Validators: 1, Shards: 2})}, NewAccount().Calls, time.Now()
+	const share = busyBytesPerSecond / protocol.Sites / 1000 // for each millisecond
+	for _, c := range []struct {
+		percent int
+		want    time.Duration
+	}{{85, q.interval.long}, {110, q.interval.short}, {85, q.interval.short}, {65, q.interval.long}} {
+		at, _ := closings(q, l, share*c.percent/100, now, 1000)
+		if got := time.Duration(at[len(at)-1]-at[len(at)-2]) * time.Millisecond; got != c.want {
+			t.Errorf("at %d%% of a busy load the interval is %v, want %v", c.percent, got, c.want)
+		}
+		now = now.Add(time.Second)
+	}
+}
+
+func TestTheIntervalIsQuickOnlyWhileCoresAreIdle(t *testing.T) {
+	i, now := newInterval(protocol.Layout{Validators: 1, Shards: 2}), time.Now()
+	for _, c := range []struct {
+		percent time.Duration // of the workers' time
+		want    time.Duration
+	}{{30, i.quick}, {40, i.long}, {30, i.long}, {25, i.quick}} {
+		for range 5 * time.Second / loadPeriod {
+			now, i.worked = now.Add(loadPeriod), loadPeriod*c.percent/100
+			i.count(now, busyBytesPerSecond/protocol.Sites)
+		}
+		if i.length() != c.want {
+			t.Errorf("with workers %d%% busy the interval is %v, want %v", c.percent, i.length(), c.want)
+		}
+	}
+}
+
+func TestABatchGrowsLargerWhenCoresAreShortUnlessThereIsABacklog(t *testing.T) {
+	q, l, now := &Queue{interval: fixedInterval}, NewAccount().Calls, time.Now()
+	q.interval.coresShort, q.interval.since = true, now
+	if at, _ := closings(q, l, jobBytes, now, 41); !slices.Equal(at, []int{0, 20, 40}) {
+		t.Errorf("batches closed at %v ms", at)
+	}
+	for range 2 * batchBytes / jobBytes {
+		q.push(Job{To: 1, bytes: jobBytes, Arrived: now.Add(41 * time.Millisecond), flow: l})
+	}
+	if next, _ := q.Take(now.Add(41 * time.Millisecond)); !next.Last || len(next.Jobs) != batchBytes/jobBytes {
+		t.Errorf("a backlog gave a batch of %d jobs", len(next.Jobs))
+	}
+}
+
+func TestAPostponementMovesEveryLaterBatch(t *testing.T) {
+	q, l, now := &Queue{interval: fixedInterval}, NewAccount().Calls, time.Now()
+	closings(q, l, 300, now, 1)
+	q.Postpone(3 * time.Millisecond)
+	if at, _ := closings(q, l, 300, now, 50); !slices.Equal(at, []int{23, 43}) {
+		t.Errorf("batches closed at %v ms", at)
+	}
+}
+
+func TestASuspectDoesNotJoinABatchThatHasBegun(t *testing.T) {
+	q, honest, forger, now := &Queue{interval: fixedInterval}, NewAccount().Calls, NewAccount().Calls, time.Now()
+	q.Verified(&Job{flow: forger}, 1000, 1000)
+	closings(q, honest, jobBytes, now, 3)
+	q.push(Job{To: 1, bytes: jobBytes, Arrived: now, flow: forger})
+	if q.UntilDue(now) != modelInterval {
+		t.Error("a suspect cut the batch short")
+	}
+	now = now.Add(modelInterval)
+	if next, _ := q.Take(now); !next.Last || len(next.Jobs) > 0 {
+		t.Errorf("the batch ended with %+v", next)
+	}
+	due := q.UntilDue(now) <= 0
+	if next, _ := q.Take(now); !due || !next.Last || len(next.Jobs) != 1 || next.GroupSize != 1 {
+		t.Errorf("the suspect's batch: due %t, %+v", due, next)
+	}
+}
+
+func TestOverloadKeepsGoodputAndShortWaitsThenEnds(t *testing.T) {
+	for _, offered := range []int{1100, 2000, 10000} {
+		s := &sender{perSecond: offered}
+		m := newModel(s)
+		m.run(3 * time.Second)
+		m.run(10 * time.Second)
+		if s.served < 10*modelCapacity*98/100 || s.longestWait > overloadWait {
+			t.Errorf("offered %d/s: served %d in 10 s, waiting up to %v", offered, s.served, s.longestWait)
+		}
+		s.perSecond = 800
+		m.run(500 * time.Millisecond)
+		m.run(time.Second)
+		if s.refused > 0 || s.longestWait > modelInterval {
+			t.Errorf("after %d/s: refused %d, waiting up to %v", offered, s.refused, s.longestWait)
+		}
+	}
+}
+
+func TestBacklogOfOneSecondIsWorkedOff(t *testing.T) {
+	for _, arrivesIn := range []time.Duration{time.Millisecond, 500 * time.Millisecond} {
+		const usual = 800
+		s := &sender{perSecond: usual + int(usual*time.Second/arrivesIn)}
+		m := newModel(s)
+		m.run(arrivesIn)
+		refused := s.refused
+		s.perSecond = usual
+		m.run(5 * time.Second)
+		if refused += s.refused; refused > 0 || m.bytes > batchBytes {
+			t.Errorf("arriving in %v: refused %d, and %d bytes are left", arrivesIn, refused, m.bytes)
+		}
+	}
+}
+
+func TestFloodDoesNotCrowdOutAModestProvider(t *testing.T) {
+	modest, flood := &sender{perSecond: 400}, &sender{}
+	m := newModel(flood, modest)
+	m.run(time.Second)
+	flood.perSecond = 20 * modelCapacity
+	m.run(5 * time.Second)
+	if modest.refused > 0 || modest.longestWait > 2*overloadWait {
+		t.Errorf("refused %d, waiting up to %v", modest.refused, modest.longestWait)
+	}
+}
+
+func TestCoordinatorsOverloadFallsOnTheBusiestProvider(t *testing.T) {
+	modest, flood := &sender{perSecond: 200}, &sender{perSecond: 700}
+	m := newModel(flood, modest)
+	m.run(time.Second)
+	m.shed = 0.5
+	m.run(5 * time.Second)
+	if modest.refused > 0 || flood.refused < flood.served*3/4 || flood.served < flood.refused*3/4 {
+		t.Errorf("the modest had %d refused; the flood %d, and %d served", modest.refused, flood.refused, flood.served)
+	}
+}
+
+func TestForgeriesGetOnlyWhatOthersLeave(t *testing.T) {
+	honest, forger := &sender{perSecond: 900}, &sender{perSecond: 2000, forges: true}
+	m := newModel(forger, honest)
+	m.run(10 * time.Second)
+	if honest.refused > 0 || forger.served == 0 {
+		t.Errorf("the honest had %d refused, and the forger %d served", honest.refused, forger.served)
+	}
+}
+
+func TestOneBadStreamSparesItsProvidersOthers(t *testing.T) {
+	provider := Flow{account: NewAccount()}
+	honest, forger := &sender{Flow: provider, perSecond: 900}, &sender{Flow: provider, perSecond: 2000, forges: true}
+	newModel(forger, honest).run(10 * time.Second)
+	if honest.refused > 0 || honest.record.groupSize() != MaxGroupSize || honest.mayShareBatch(&forger.Flow) {
+		t.Errorf("refused %d, in groups of %d", honest.refused, honest.record.groupSize())
+	}
+}
+
+func TestMoreStreamsGainAProviderNothing(t *testing.T) {
+	senders, greedy := []*sender{{perSecond: 450}}, Flow{account: NewAccount()}
+	for range 10 {
+		senders = append(senders, &sender{Flow: greedy, perSecond: 400})
+	}
+	newModel(senders...).run(10 * time.Second)
+	if refused := senders[0].refused; refused > 0 {
+		t.Errorf("the provider with one stream had %d refused", refused)
+	}
+}
+
+func TestSuspectIsBatchedAloneUntilItsRecordIsClean(t *testing.T) {
+	var q Queue
+	flows := []*Flow{NewAccount().Calls, NewAccount().Calls, NewAccount().Calls}
+	now := time.Now()
+	batchSizes := func() (sizes []int, smallestGroup int) {
+		for _, l := range flows {
+			q.push(Job{To: 1, bytes: 300, Arrived: now, flow: l})
+		}
+		for smallestGroup = MaxGroupSize; q.Len() > 0; {
+			b, _ := q.Take(now)
+			sizes, smallestGroup = append(sizes, len(b.Jobs)), min(smallestGroup, b.GroupSize)
+		}
+		return slices.Sorted(slices.Values(sizes)), smallestGroup
+	}
+	suspect := &Job{To: 1000, flow: flows[1]}
+	q.Verified(suspect, 1000, 1000)
+	if sizes, group := batchSizes(); !slices.Equal(sizes, []int{1, 2}) || group != 1 {
+		t.Errorf("with a suspect: batches of %v, groups of %d", sizes, group)
+	}
+	for range 100 {
+		q.Verified(suspect, 1000, 0)
+	}
+	if sizes, group := batchSizes(); !slices.Equal(sizes, []int{3}) || group != MaxGroupSize {
+		t.Errorf("afterwards: batches of %v, groups of %d", sizes, group)
+	}
+}
+
+func TestProvidersQueuedBytesAreBounded(t *testing.T) {
+	var q Queue
+	j := Job{bytes: maxQueuedBytes / 2, flow: NewAccount().Calls}
+	if got := []bool{q.push(j), q.push(j), q.push(j)}; !slices.Equal(got, []bool{true, true, false}) {
+		t.Errorf("got %v", got)
+	}
+}
+
+func TestBucketRefillsAtItsRateUpToOneSecond(t *testing.T) {
+	var a allowance
+	now := time.Now()
+	a.set(100, now)
+	take := func(after time.Duration) int { return a.takeItems(500, func(int) int { return 0 }, now.Add(after)) }
+	got := []int{take(0), take(250 * time.Millisecond), take(time.Hour)}
+	if !slices.Equal(got, []int{100, 25, 100}) {
+		t.Errorf("got %v", got)
+	}
+}

@@ -1,0 +1,47 @@
+package witness
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/cespare/xxhash/v2"
+
+	"kestrel.example/kestrel/internal/protocol/wire"
+)
+
+// An entry waits in its leader's memory before it is sent, and every replica would have the same results from
+// one that was damaged there. So it ends with a checksum, which its machine takes as it makes the entry.
+const checksumBytes = 8
+
+var errChecksum = errors.New("it has changed since it was made")
+
+// Encode returns a log entry, which is expected to have about the given size.
+func Encode(usualBytes int, code func(*wire.Codec)) []byte {
+	entry := wire.Marshal(make([]byte, 0, usualBytes+checksumBytes), code)
+	return binary.LittleEndian.AppendUint64(entry, xxhash.Sum64(entry))
+}
+
+// Decode is the inverse of [Encode], for an entry whose first byte is the version of its format. One of
+// another format gives [wire.ErrVersion], unless its checksum shows that it is only that byte which has changed.
+func Decode(entry []byte, version byte, code func(*wire.Codec)) error {
+	intact := isIntact(entry, version)
+	switch {
+	case intact && entry[0] == version:
+		return wire.Unmarshal(entry[:len(entry)-checksumBytes], code)
+	case intact || len(entry) == 0 || entry[0] == version:
+		return errChecksum
+	}
+	return wire.Unmarshal(entry, func(c *wire.Codec) { c.Version(version) })
+}
+
+// isIntact reports whether an entry would match its checksum, if its first byte were version.
+func isIntact(entry []byte, version byte) bool {
+	end := len(entry) - checksumBytes
+	if end < 1 {
+		return false
+	}
+	sum := xxhash.New()
+	sum.Write([]byte{version})
+	sum.Write(entry[1:end])
+	return sum.Sum64() == binary.LittleEndian.Uint64(entry[end:])
+}
