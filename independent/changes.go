@@ -70,7 +70,7 @@ type change struct {
 }
 
 // runJob begins a job, injects its faults, and waits for its end. It then asks again about earlier payments.
-func (s *injector) runJob(c change) error {
+func (s changer) runJob(c change) error {
 	entry := Job{What: strings.Join(c.args, " "), From: now()}
 	log.Print("change ", entry.What)
 	err := s.followJob(c, &entry)
@@ -84,7 +84,7 @@ func (s *injector) runJob(c change) error {
 	return err
 }
 
-func (s *injector) followJob(c change, entry *Job) error {
+func (s changer) followJob(c change, entry *Job) error {
 	s.operator.markLeaving(c.leaving, true)
 	text, err := s.operator.operate(slices.Concat([]string{"change"}, c.args, []string{"--no-wait", "--json"})...)
 	if err != nil {
@@ -180,7 +180,7 @@ func (o *operator) checkMap(added, removed []*member) error {
 }
 
 // midJob returns the faults for a job: after a random wait, a storm with perhaps a power cut in it.
-func (s *injector) midJob(within, lasting time.Duration, victims string, powerCut bool) func() {
+func (s changer) midJob(within, lasting time.Duration, victims string, powerCut bool) func() {
 	rng, cutAfter := s.fork(), time.Duration(s.rng.Int64N(int64(lasting/2)))
 	return func() {
 		sleep(s.ctx, time.Duration(rng.Int64N(int64(within))))
@@ -198,19 +198,19 @@ func (s *injector) midJob(within, lasting time.Duration, victims string, powerCu
 	}
 }
 
-func (s *injector) addCoordinators() error {
+func (s changer) addCoordinators() error {
 	return s.runJob(change{args: []string{"add-coordinator"}, faults: s.midJob(time.Second, 15*time.Second, s.ranked()[:2], s.rng.IntN(2) == 0)})
 }
 
-func (s *injector) addShard() error {
+func (s changer) addShard() error {
 	return s.runJob(change{args: []string{"add-shard"}, faults: s.midJob(8*time.Second, 30*time.Second, s.ranked()[:2], true)})
 }
 
-func (s *injector) callOffShard() error {
+func (s changer) callOffShard() error {
 	return s.runJob(change{args: []string{"add-shard"}, callOff: true, faults: s.midJob(8*time.Second, 12*time.Second, s.ranked()[:2], false)})
 }
 
-func (s *injector) drainShard() error {
+func (s changer) drainShard() error {
 	shards := s.cluster.of("shard-", "a")
 	group := shards[s.rng.IntN(len(shards))].group
 	return s.runJob(change{
@@ -219,7 +219,7 @@ func (s *injector) drainShard() error {
 	})
 }
 
-func (s *injector) callOffDrain() error {
+func (s changer) callOffDrain() error {
 	return s.runJob(change{
 		args: []string{"drain-shard", "0"}, leaving: s.cluster.of("shard-0-", sites), callOff: true,
 		faults: s.midJob(4*time.Second, 12*time.Second, sites, true),
@@ -236,7 +236,7 @@ func (o *operator) moveArgs(m *member) []string {
 }
 
 // moveReplica moves a replica at the site that leads most, while that site and one other have faults.
-func (s *injector) moveReplica(role string) func() error {
+func (s changer) moveReplica(role string) func() error {
 	return func() error {
 		order := s.ranked()
 		replicas := s.cluster.of(role, order[:1])
@@ -249,7 +249,7 @@ func (s *injector) moveReplica(role string) func() error {
 }
 
 // replaceDeadSite moves a site that is gone for good.
-func (s *injector) replaceDeadSite() error {
+func (s changer) replaceDeadSite() error {
 	site := s.ranked()[:1]
 	dead := s.cluster.at(site)
 	return s.runJob(change{
@@ -261,7 +261,7 @@ func (s *injector) replaceDeadSite() error {
 }
 
 // replaceValidators adds a validator at each site, and removes the first, with no fault to excuse a slow payment.
-func (s *injector) replaceValidators() error {
+func (s changer) replaceValidators() error {
 	if err := s.runJob(change{args: []string{"add-validator"}, faults: func() {}}); err != nil {
 		return err
 	}

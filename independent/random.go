@@ -117,7 +117,7 @@ func (d drawing) spoiled(spoil func(*rand.Rand, string) int) {
 }
 
 // draw begins a fault at a site, which lasts until ctx ends.
-func (s *injector) draw(ctx context.Context, rng *rand.Rand, site byte, running *sync.WaitGroup) {
+func (s *stage) draw(ctx context.Context, rng *rand.Rand, site byte, running *sync.WaitGroup) {
 	kind := kinds[rng.IntN(len(kinds))]
 	d := drawing{cluster: s.cluster, badDisks: s.badDisks, ctx: ctx, site: string(site)}
 	d.rng, d.others = rand.New(rand.NewPCG(rng.Uint64(), 0)), shuffled(rng, except(sites, d.site))
@@ -132,7 +132,7 @@ func shuffled(rng *rand.Rand, sites string) string {
 
 // storm draws overlapping faults at the given sites until ctx ends, and returns once all are repaired.
 // Half of them strike whichever of those sites leads most.
-func (s *injector) storm(ctx context.Context, rng *rand.Rand, victims string, meanGap time.Duration) {
+func (s *stage) storm(ctx context.Context, rng *rand.Rand, victims string, meanGap time.Duration) {
 	var running sync.WaitGroup
 	for ctx.Err() == nil {
 		order := shuffled(rng, victims)

@@ -34,7 +34,6 @@ type sending struct {
 // A stream keeps one SubmitStream call open to one validator, on a connection of its own.
 type stream struct {
 	*validator
-	record    *recorder
 	queue     chan sending
 	close     func()
 	lastHeard atomic.Int64

@@ -64,7 +64,7 @@ func (h holder) served(ctx context.Context, client *http.Client, members []*memb
 
 // revokeCallers revokes a provider, an auditor and an operator while two sites are down. They must be refused on their
 // open connections, at the two sites once those are back, and everywhere after a power cut.
-func (s *injector) revokeCallers() error {
+func (s changer) revokeCallers() error {
 	var holders []holder
 	var serials []string
 	for _, role := range []string{"provider", "auditor", "operator"} {
@@ -123,7 +123,7 @@ func (s *injector) revokeCallers() error {
 }
 
 // moveWithTwoSitesLost kills two other sites at a random moment of a move, so that every majority needs the moving replica.
-func (s *injector) moveWithTwoSitesLost(role string) func() error {
+func (s changer) moveWithTwoSitesLost(role string) func() error {
 	return func() error {
 		order, after := shuffled(s.rng, s.ranked()[:3]), between(s.rng, 0, 3000)
 		replicas := s.cluster.of(role, order[:1])
@@ -165,7 +165,7 @@ func (l *local) keepRestarting(ctx context.Context, m *member) {
 // revokeReplica revokes a shard's leader, which must stop by itself. It is then started again and again, while two other
 // replicas are dead. If the peer ports refuse it, the shard has no majority, and promise 8 wants no audit to finish.
 // A move then brings it back.
-func (s *injector) revokeReplica() error {
+func (s changer) revokeReplica() error {
 	order := s.ranked()
 	shards := s.cluster.of("shard-", order[:1])
 	revoked := shards[s.rng.IntN(len(shards))]
