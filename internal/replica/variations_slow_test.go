@@ -22,7 +22,7 @@ func TestAnyOneFileHarmedAtThreeSites(t *testing.T) {
 	files := map[string]func(*node) string{
 		"head":           func(n *node) string { return n.head().Name() },
 		"sealed":         func(n *node) string { return n.files("sealed")[0] },
-		"mark":           func(*node) string { return storage.MarkName },
+		"mark":           func(n *node) string { return n.files(storage.MarkPrefix)[0] },
 		"oldest-segment": func(n *node) string { return n.files(storage.SegmentSuffix)[0] },
 		"recent-segment": segment(4),
 		"empty-segment":  segment(1),
@@ -35,7 +35,7 @@ func TestAnyOneFileHarmedAtThreeSites(t *testing.T) {
 	}
 	for what, file := range files {
 		for how, harm := range harms {
-			if what == "empty-segment" && how != "removed" {
+			if (what == "empty-segment" || what == "mark") && how != "removed" { // they have no bytes
 				continue
 			}
 			t.Run(what+"/"+how, func(t *testing.T) {

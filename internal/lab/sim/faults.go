@@ -254,13 +254,8 @@ func liveSegmentBytes(d *world.Disk, name string) int {
 	return d.Size(name)
 }
 
-// allBytes is all of any file but the log's mark, which has [damageMark].
-func allBytes(d *world.Disk, name string) int {
-	if name == storage.MarkName {
-		return 0
-	}
-	return d.Size(name)
-}
+// allBytes is all of any file.
+func allBytes(d *world.Disk, name string) int { return d.Size(name) }
 
 // partialBytes is all of a file that is being fetched, and nothing of any other.
 func partialBytes(d *world.Disk, name string) int {
@@ -270,14 +265,13 @@ func partialBytes(d *world.Disk, name string) int {
 	return d.Size(name)
 }
 
-// damageMark harms the file that says where the log ends. That holds nothing that was promised,
+// damageMark removes the file that says where the log ends. That holds nothing that was promised,
 // so the disk still counts as sound: the replica must keep its identity, and raise no alarm.
 func damageMark(n *injector, v *node) func() {
-	r := v.sim.Rand
-	if slices.Contains(filesOf(v.Disk), storage.MarkName) {
-		pick(r, v.Disk.Corrupt, v.Disk.BreakSector)(storage.MarkName, r.IntN(v.Disk.Size(storage.MarkName)))
-	}
-	return n.holdDown(v, (*node).Kill) // or the next write would mend it
+	return n.holdDown(v, func(v *node) {
+		v.Kill()
+		_ = storage.RemoveFiles(v.Disk.FS(), func(name string) bool { return strings.HasPrefix(name, storage.MarkPrefix) }) // unless a planned crash comes first
+	})
 }
 
 // settledBytes is how much of a file cannot be damaged without a trace. In the

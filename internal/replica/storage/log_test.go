@@ -122,7 +122,12 @@ func fullLog(t testing.TB) (*world.Disk, []string) {
 		run := storage.Run{After: storage.Position{Index: i, Term: 1}, Entries: []storage.Entry{{Term: 1, Data: []byte("entry")}}}
 		check(t, log.Append(storage.HardState{Term: 1}, run))
 	}
-	return disk, slices.DeleteFunc(disk.Files(), func(name string) bool { return name == storage.MarkName })
+	return disk, slices.DeleteFunc(disk.Files(), func(name string) bool { return name == markName(disk) })
+}
+
+func markName(disk *world.Disk) string {
+	names := disk.Files()
+	return names[slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, storage.MarkPrefix) })]
 }
 
 func readAll(disk *world.Disk) (storage.Run, error) {
@@ -140,7 +145,7 @@ func readAll(disk *world.Disk) (storage.Run, error) {
 func TestAFlippedBitIsDamageExceptInTheLastRecord(t *testing.T) {
 	const recordBytes = 86 // a header, and a run of one entry
 	disk, names := fullLog(t)
-	check(t, disk.FS().Remove(storage.MarkName)) // as after a power cut
+	check(t, disk.FS().Remove(markName(disk)))
 	image := disk.Image()
 	for i, name := range names {
 		for offset, size := 0, disk.Size(name); offset < size; offset++ {
@@ -195,11 +200,11 @@ func TestLosingAnyOfTheEndIsDamageAndChangesNothing(t *testing.T) {
 	}
 }
 
-// The mark is gone, as after a power cut. A header that is left still shows that more was written.
+// The mark is gone. A header that is left still shows that more was written.
 func TestZeroesBeyondARecordAreNoTornWrite(t *testing.T) {
 	disk, names := fullLog(t)
 	name := names[len(names)-2]
-	check(t, disk.FS().Remove(storage.MarkName))
+	check(t, disk.FS().Remove(markName(disk)))
 	must(must(disk.FS().Open(name)).WriteAt(make([]byte, 90), int64(disk.Size(name)-90)))
 	if _, err := storage.OpenLog(disk.FS(), segmentBytes); !errors.Is(err, storage.ErrDamaged) {
 		t.Errorf("got %v", err)
@@ -209,7 +214,7 @@ func TestZeroesBeyondARecordAreNoTornWrite(t *testing.T) {
 func TestARecordOfANewerFormatIsNeitherDamagedNorTorn(t *testing.T) {
 	disk, names := fullLog(t)
 	name := names[len(names)-2]
-	check(t, disk.FS().Remove(storage.MarkName))
+	check(t, disk.FS().Remove(markName(disk)))
 	data := disk.Content(name)
 	at := bytes.LastIndex(data, []byte("KLG\x01"))
 	data[at+3] = 2
@@ -253,7 +258,7 @@ func TestAMissingSegmentIsDamage(t *testing.T) {
 }
 
 // The log is tried at every length, so that its newest segment is sometimes full, and sometimes just begun.
-// The first try loses only the empty segment. The others lose the newest too, with the mark emptied or after a power cut.
+// The first try loses only the empty segment. The others lose the newest too, with the mark removed or after a power cut.
 func TestOnlyTheEmptySegmentMayBeMissingAtTheEnd(t *testing.T) {
 	for records := uint64(1); records <= 20; records++ {
 		for try := range uint64(10) {
@@ -273,7 +278,7 @@ func TestOnlyTheEmptySegmentMayBeMissingAtTheEnd(t *testing.T) {
 				check(t, disk.FS().Remove(name))
 			}
 			if try == 1 {
-				must(disk.FS().Create(storage.MarkName)) // so that it says nothing
+				check(t, disk.FS().Remove(markName(disk)))
 			}
 			log, err := storage.OpenLog(disk.FS(), segmentBytes)
 			switch {

@@ -28,8 +28,8 @@ const (
 type Manifest struct {
 	Body []byte
 	// Original says that the file is the very one that was written, and that its
-	// writer vouched for the directory. A copy is never original, even if it was
-	// written over a later manifest, because each manifest is a new file.
+	// writer vouched for the directory. A copy is not original even if it was written over a later
+	// manifest, because each manifest is a new file. If there is no later one, only [LogIsOriginal] can tell.
 	Original bool
 	// Damage is what is wrong with one of the two copies, if anything. Writing ignores it.
 	Damage error
@@ -113,4 +113,9 @@ func ReadManifest(dir FS) (Manifest, error) {
 	identity, err := dir.Identity(ManifestName)
 	m.Original = identity == written
 	return m, err
+}
+
+func endsInItsChecksum(data []byte) bool {
+	end := len(data) - crc32.Size
+	return end > 0 && crc32.Checksum(data[:end], castagnoli) == binary.LittleEndian.Uint32(data[end:])
 }

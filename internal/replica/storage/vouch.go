@@ -22,6 +22,13 @@ func Vouch(dir FS) error {
 			return err
 		}
 	}
+	end, err := markedEnd(dir)
+	if err != nil {
+		return err
+	}
+	if _, err := claimMark(dir, end); err != nil {
+		return err
+	}
 	manifest.Original = true
 	return WriteManifest(dir, manifest)
 }
