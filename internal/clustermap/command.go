@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/health"
@@ -252,27 +251,7 @@ func (c Command) checkFree(m *Map) error {
 			return err
 		}
 	}
-	return c.checkSites(m)
-}
-
-// checkSites refuses to make one host serve two sites, since its loss would count as theirs together.
-// It lets a trial cluster be, which is one that has such a host already, or that runs on loopback.
-func (c Command) checkSites(m *Map) error {
-	sites := map[string]protocol.Site{}
-	take := func(nodes map[protocol.Node]Endpoint) error {
-		for _, node := range sorted(nodes) {
-			host := strings.ToLower(nodes[node].Host)
-			if site, used := sites[host]; used && site != node.Site && !nodes[node].isLoopback() {
-				return fmt.Errorf("%s serves site %s, so with %s on it the cluster could not lose any two sites: choose a host of site %s", host, site, node, node.Site)
-			}
-			sites[host] = node.Site
-		}
-		return nil
-	}
-	if take(m.Nodes) != nil || take(m.Arriving()) != nil {
-		return nil
-	}
-	return take(c.Endpoints)
+	return CheckSites(c.Endpoints, m.Nodes, m.Arriving())
 }
 
 func lastOf[T any](list []T, n int) []T { return list[max(len(list)-n, 0):] }

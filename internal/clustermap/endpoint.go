@@ -6,6 +6,7 @@ import (
 	"net"
 	"regexp"
 	"strconv"
+	"strings"
 
 	"kestrel.example/kestrel/internal/protocol"
 )
@@ -75,6 +76,36 @@ func CheckNodes(nodes map[protocol.Node]Endpoint) error {
 		}
 	}
 	return nil
+}
+
+// CheckSites returns an error if a new endpoint would have a host serve one more site than it does, since its loss would
+// count as theirs together. A trial cluster keeps the shared hosts that it was founded with, and may use loopback freely.
+func CheckSites(added map[protocol.Node]Endpoint, inUse ...map[protocol.Node]Endpoint) error {
+	served := map[string]protocol.SiteSet{}
+	for _, nodes := range inUse {
+		for node, endpoint := range nodes {
+			served[endpoint.machine()] |= protocol.SetOf(node.Site)
+		}
+	}
+	for _, node := range sorted(added) {
+		endpoint := added[node]
+		sites := served[endpoint.machine()]
+		for site := range protocol.Site(protocol.Sites) {
+			if sites.Has(site) && !sites.Has(node.Site) && !endpoint.isLoopback() {
+				return fmt.Errorf("%s serves site %s, so with %s on it the cluster could not lose any two sites: choose a host of site %s", endpoint.Host, site, node, node.Site)
+			}
+		}
+		served[endpoint.machine()] |= protocol.SetOf(node.Site)
+	}
+	return nil
+}
+
+// machine is the same for all spellings of one name or of one address.
+func (e Endpoint) machine() string {
+	if address := net.ParseIP(e.Host); address != nil {
+		return address.String()
+	}
+	return strings.ToLower(e.Host)
 }
 
 // addresses says which node uses each host's port.

@@ -79,6 +79,14 @@ func TestNoHostIsGivenToASecondSite(t *testing.T) {
 	if own, other := moveTo("host-a"), moveTo("host-b"); own != nil || other == nil || !strings.Contains(other.Error(), "serves site b") {
 		t.Errorf("a host of its own site got %v, and one of another %v", own, other)
 	}
+	for node, host := range map[string]string{"validator-0-c": "host-d", "validator-0-e": "2001:db8::1"} { // one host is shared already
+		r.Nodes[named(node)] = Endpoint{Host: host, PeerPort: 1, AdminPort: 2, APIPort: 3}
+	}
+	for _, host := range []string{"HOST-B", "host-d", "2001:DB8:0::1"} {
+		if moveTo(host) == nil {
+			t.Errorf("a replica of site a may move to %s", host)
+		}
+	}
 }
 
 func TestAShardIsNotSwappedOntoAHostWithoutRoom(t *testing.T) {
