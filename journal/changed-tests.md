@@ -217,3 +217,5 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestNoFrameWithExtremeNumbersStopsPaymentsOrAudits` | two of the forged Votes name no term | they name term 1 | For the same reason they no longer reached the coordinator. | As strict: no frame or assertion is dropped, and with a term the two forged Votes again reach the code that they were written to attack. |
 | `TestAReplacedIdentityCommitsNothing`, `TestAReplacedIdentityCostsNoAppliedEntry`, again | three variants | a fourth, in which offers come only as the poll ends | Polls now begin sooner, so the planted bug of trap 39 escaped them again. | Stricter: the three old variants are unchanged, and the fourth only adds demands. |
 | the planted bugs `lead-returns-to-a-half-cut-site` and `wallet-coin-counted-twice` | name a test that caught them by accident, or only if its calls overlapped | each names a new test of just that rule | Both escaped at 43c8233. The old tests stay. | Stricter: both old tests are unchanged, and the new ones only add demands. |
+| `TestDiagnosis` ("nobody answers"), `TestStatusOfAClusterThatIsNotRunning`, `TestWithNoControlsAndNoAnswersThePageStillHasAState` | with no report at all, the worst problem is "No majority" | it is "No node answers this machine", at the same level and exit code | Bug 51: the status cannot know that a group has no majority if it could ask nobody. | PENDING |
+| `TestStatusDoesNotCallAHealthyClusterStoppedWhenItsOwnCredentialIsRevoked` | as the third outside trials wrote it | on the rig of the other tests of the status, and it demands that nothing is printed | Bug 51. | PENDING |

@@ -280,7 +280,10 @@ func (o operator) change(ctx context.Context, dryRun bool, command clustermap.Co
 		version, err = o.nodes.Change(ctx, command)
 		return o.cluster.Map(), version, err
 	}
-	m, command.Facts.Reports = o.nodes.Survey(ctx, surveyTimeout)
+	m, command.Facts.Reports, err = o.nodes.Survey(ctx, surveyTimeout)
+	if err != nil {
+		return nil, 0, err
+	}
 	command.Token, command.Caller = "dry run", clustermap.Caller{Role: o.id.Role, Name: o.id.Name, Serial: o.id.Serial}
 	next, err := m.Apply(command)
 	return next, m.Version + 1, err

@@ -31,7 +31,7 @@ func TestStatusOfAClusterThatIsNotRunning(t *testing.T) {
 	file := filepath.Join(dir, cluster.FileName)
 
 	text, err := kestrel("status", "--cluster", file)
-	if !errors.Is(err, errCritical) || !strings.Contains(text, "No majority in coordinator-0 and shard-0.") {
+	if !errors.Is(err, errCritical) || !strings.Contains(text, "No node answers this machine.") {
 		t.Errorf("got %v and\n%s", err, text)
 	}
 	text, _ = kestrel("status", "--cluster", file, "--json")

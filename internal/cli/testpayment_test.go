@@ -3,6 +3,8 @@
 package cli
 
 import (
+	"encoding/json"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -34,6 +36,37 @@ func findBlockedPath(t *testing.T, block func(s *wan.Shaper, from, to wan.Party)
 	t.Log(text)
 	heal()
 	c.await("the status is healthy again", healthy)
+}
+
+func TestStatusDoesNotCallAHealthyClusterStoppedWhenItsOwnCredentialIsRevoked(t *testing.T) {
+	c, _ := startQuiet(t, cluster.Plan{Layout: smallest})
+	path := filepath.Join(t.TempDir(), "second.pem")
+	var issued struct{ Serial string }
+	c.check(json.Unmarshal([]byte(c.run("credential issue operator second --json --out "+path)), &issued))
+	c.run("credential revoke --serial " + issued.Serial)
+	c.check(c.AwaitMap(c.ctx))
+	var out strings.Builder
+	err := execute(c.ctx, "", &out, "status", "--cluster", c.Config.Path(), "--credential", path)
+	if out.Len() > 0 || err == nil || !strings.Contains(err.Error(), "revoked") {
+		t.Errorf("got %v and\n%s", err, &out)
+	}
+}
+
+// The operator's cluster file has wrong admin ports for three sites, as if a firewall blocked those.
+func TestSitesThatOnlyTheOperatorCannotReachAreNoLostMajority(t *testing.T) {
+	c, _ := startQuiet(t, cluster.Plan{Layout: smallest})
+	c.await("the status is healthy", func() bool { return strings.HasPrefix(c.statusText(), "HEALTHY") })
+	blocked, err := cluster.Load(c.Config.Path())
+	c.check(err)
+	for i, node := range c.At(0, 1, 2) {
+		endpoint := blocked.Nodes[node]
+		endpoint.AdminPort = 1 + i
+		blocked.Nodes[node] = endpoint
+	}
+	c.check(blocked.Save())
+	if text := c.statusText(); !strings.HasPrefix(text, "DEGRADED") || strings.Contains(text, "No majority") {
+		t.Errorf("the status is:\n%s", text)
+	}
 }
 
 func TestARevokedNodeStopsByItself(t *testing.T) {

@@ -36,7 +36,7 @@ func newObserver(c *cluster.Cluster, say func(string, ...any)) (*observer, error
 // watch asks every node for its report again and again, until ctx ends.
 func (o *observer) watch(ctx context.Context, history *check.Recorder) {
 	for answering := len(o.cluster.AllNodes()); sleep.For(ctx, observerEvery); {
-		m, reports := o.admin.Survey(context.WithoutCancel(ctx), observerTimeout)
+		m, reports, _ := o.admin.Survey(context.WithoutCancel(ctx), observerTimeout)
 		if len(reports) != answering {
 			note := fmt.Sprintf("%d of %d nodes answer", len(reports), len(m.Nodes))
 			o.say("%s", note)

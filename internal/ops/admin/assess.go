@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -17,17 +18,24 @@ const (
 
 // A Surveyor finds the cluster's map, and the reports of the nodes that answer in time.
 type Surveyor interface {
-	Survey(ctx context.Context, timeout time.Duration) (*clustermap.Map, []health.Report)
+	Survey(ctx context.Context, timeout time.Duration) (*clustermap.Map, []health.Report, error)
 }
 
 // Assess surveys the cluster and judges it. One survey cannot tell a hand-over of leadership from a group that is
 // stuck, so while a group has a majority and no leader it asks again, for up to electionWait. Each survey gets the whole timeout.
-func Assess(ctx context.Context, nodes Surveyor, timeout time.Duration) (health.Status, []health.Report) {
-	m, reports := nodes.Survey(ctx, timeout)
-	status := m.Diagnose(reports)
-	for end := time.Now().Add(electionWait); status.Electing() && time.Now().Before(end) && sleep.For(ctx, electionPoll); {
-		m, reports = nodes.Survey(ctx, timeout)
-		status = m.Diagnose(reports)
+// It fails if the nodes refuse to be asked, or if ctx ends, since their silence then says nothing of them.
+func Assess(ctx context.Context, nodes Surveyor, timeout time.Duration) (health.Status, []health.Report, error) {
+	var giveUp time.Time
+	for {
+		m, reports, err := nodes.Survey(ctx, timeout)
+		if err = cmp.Or(ctx.Err(), err); err != nil {
+			return health.Unasked(err), nil, err
+		}
+		status := m.Diagnose(reports)
+		giveUp = cmp.Or(giveUp, time.Now().Add(electionWait))
+		if !status.Electing() || !time.Now().Before(giveUp) {
+			return status, reports, nil
+		}
+		sleep.For(ctx, electionPoll)
 	}
-	return status, reports
 }

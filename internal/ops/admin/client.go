@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -150,13 +151,20 @@ func (c *Client) Gather(ctx context.Context) []health.Report {
 
 // GatherAt is [Client.Gather] for some nodes at given endpoints.
 func (c *Client) GatherAt(ctx context.Context, endpoints map[protocol.Node]cluster.Endpoint) []health.Report {
+	reports, _ := c.gather(ctx, endpoints)
+	return reports
+}
+
+// gather returns an error too if our credential is refused at more sites than take it. A refusal is not silence.
+func (c *Client) gather(ctx context.Context, endpoints map[protocol.Node]cluster.Endpoint) ([]health.Report, error) {
 	nodes := slices.SortedFunc(maps.Keys(endpoints), protocol.Node.Compare)
-	reports := make([]health.Report, len(nodes))
+	reports, errs := make([]health.Report, len(nodes)), make([]error, len(nodes))
 	var asking sync.WaitGroup
 	for i, n := range nodes {
 		asking.Go(func() {
 			var report health.Report
 			body, _, err := c.do(ctx, call{node: n, at: endpoints[n], path: "/status"})
+			errs[i] = err
 			if err == nil && json.Unmarshal(body, &report) == nil && report.Node == n {
 				report.Serial = n.Serial(endpoints[n].Generation)
 				reports[i] = report
@@ -164,17 +172,36 @@ func (c *Client) GatherAt(ctx context.Context, endpoints map[protocol.Node]clust
 		})
 	}
 	asking.Wait()
-	return slices.DeleteFunc(reports, func(r health.Report) bool { return r.Node == protocol.Node{} })
+	var taking, refusing protocol.SiteSet
+	for i, n := range nodes {
+		if errs[i] == nil {
+			taking |= protocol.SetOf(n.Site)
+		} else if isForbidden(errs[i]) {
+			refusing |= protocol.SetOf(n.Site)
+		}
+	}
+	reports = slices.DeleteFunc(reports, func(r health.Report) bool { return r.Node == protocol.Node{} })
+	if refusing.Len() > taking.Len() {
+		return reports, errs[slices.IndexFunc(errs, isForbidden)]
+	}
+	return reports, nil
+}
+
+func isForbidden(err error) bool {
+	refused, _ := errors.AsType[refusal](err)
+	return refused.status == http.StatusForbidden
 }
 
 // Survey spends up to half of the time on learning the newest map, and returns that with its nodes' reports.
-func (c *Client) Survey(ctx context.Context, timeout time.Duration) (*clustermap.Map, []health.Report) {
+// The error says that the nodes refuse the client's credential, so that the lack of their reports means nothing.
+func (c *Client) Survey(ctx context.Context, timeout time.Duration) (*clustermap.Map, []health.Report, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	learning, stop := context.WithTimeout(ctx, timeout/2)
 	defer stop()
 	m, _ := c.Latest(learning)
-	return m, c.GatherAt(ctx, m.Nodes)
+	reports, err := c.gather(ctx, m.Nodes)
+	return m, reports, err
 }
 
 // Close releases the client's connections.

@@ -23,7 +23,7 @@ import (
 // cannot show that a path is blocked while no payment tries it. It needs an operator's credential.
 type Tester struct {
 	*Client
-	// Every is the least time between tests while they pass. Each leaves outcomes, and keeps the groups from being idle.
+	// Every is the least time between tests while they pass, and the reports agree. Each leaves outcomes, and keeps the groups from being idle.
 	Every time.Duration
 
 	passedAt time.Time
@@ -31,11 +31,11 @@ type Tester struct {
 
 // Survey is [Client.Survey], and then adds to each validator's report what its test payments found. It is for one
 // goroutine at a time. The first validator at each site tries every coordinator with every shard, and the others try every coordinator with one.
-func (t *Tester) Survey(ctx context.Context, timeout time.Duration) (*clustermap.Map, []health.Report) {
-	m, reports := t.Client.Survey(ctx, timeout)
+func (t *Tester) Survey(ctx context.Context, timeout time.Duration) (*clustermap.Map, []health.Report, error) {
+	m, reports, err := t.Client.Survey(ctx, timeout)
 	validators := slices.DeleteFunc(slices.Clone(reports), func(r health.Report) bool { return r.Validator == nil || !r.Ready })
-	if len(validators) == 0 || time.Since(t.passedAt) < t.Every {
-		return m, reports
+	if err != nil || len(validators) == 0 || time.Since(t.passedAt) < t.Every && m.Diagnose(reports).Settling {
+		return m, reports, err
 	}
 	limited, cancel := context.WithTimeout(ctx, testInterval+timing.Settle+timeout)
 	defer cancel()
@@ -51,21 +51,22 @@ func (t *Tester) Survey(ctx context.Context, timeout time.Duration) (*clustermap
 		sites |= protocol.SetOf(r.Node.Site)
 		testing.Go(func() {
 			r.Validator.Blocked = t.test(limited, r, fmt.Sprintf("/test-payments?shards=%d&expiry=%d", shards, expiry))
+			r.Validator.Passed = shards == clustermap.MaxGroups && len(r.Validator.Blocked) == 0
 		})
 	}
 	testing.Wait()
 	if !slices.ContainsFunc(validators, func(r health.Report) bool { return len(r.Validator.Blocked) > 0 }) {
 		t.passedAt = time.Now()
-		return m, reports
+		return m, reports, nil
 	}
 	// A validator that was stopped or removed meanwhile has failed its test for no other reason.
-	m, reports = t.Client.Survey(ctx, timeout)
+	m, reports, err = t.Client.Survey(ctx, timeout)
 	for _, r := range reports {
 		if at := slices.IndexFunc(validators, func(tested health.Report) bool { return tested.Node == r.Node }); at >= 0 && r.Validator != nil && r.Ready {
 			r.Validator.Blocked = validators[at].Validator.Blocked
 		}
 	}
-	return m, reports
+	return m, reports, err
 }
 
 // A testResult is a validator's answer.

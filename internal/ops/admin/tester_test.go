@@ -21,7 +21,7 @@ func testThrough(t *testing.T, b *bed, port Port) []health.Report {
 	endpoint := operator.cluster.Nodes[validator]
 	endpoint.AdminPort = l.Addr().(*net.TCPAddr).Port
 	operator.cluster.Nodes[validator] = endpoint
-	_, reports := (&Tester{Client: operator}).Survey(t.Context(), PollInterval)
+	_, reports, _ := (&Tester{Client: operator}).Survey(t.Context(), PollInterval)
 	return reports
 }
 

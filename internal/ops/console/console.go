@@ -100,7 +100,7 @@ func (c *Console) watch(ctx context.Context, past *history) {
 
 func (c *Console) poll(ctx context.Context, past *history) {
 	now := time.Now()
-	status, reports := admin.Assess(ctx, c.source, pollTimeout)
+	status, reports, _ := admin.Assess(ctx, c.source, pollTimeout) // the status has the error too
 	next := state{status, past.add(now, reports), c.controls != nil}
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -36,7 +36,7 @@ func (f *fakeCluster) AddShard() error {
 	return nil
 }
 
-func (f *fakeCluster) Survey(ctx context.Context, _ time.Duration) (*clustermap.Map, []health.Report) {
+func (f *fakeCluster) Survey(ctx context.Context, _ time.Duration) (*clustermap.Map, []health.Report, error) {
 	reports, m := f.Gather(ctx), clustermap.New(layout, map[protocol.Node]clustermap.Endpoint{})
 	for _, n := range layout.AllNodes() {
 		m.Nodes[n] = clustermap.Endpoint{Host: "host"}
@@ -44,7 +44,7 @@ func (f *fakeCluster) Survey(ctx context.Context, _ time.Duration) (*clustermap.
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	m.Jobs = f.jobs
-	return m, reports
+	return m, reports, nil
 }
 
 func (f *fakeCluster) set(site protocol.Site, down bool) error {
@@ -133,7 +133,7 @@ func TestWithNoControlsAndNoAnswersThePageStillHasAState(t *testing.T) {
 	if status, _ := send(t, http.MethodPost, url+"/sites/a/start", nil); status != http.StatusNotFound {
 		t.Errorf("a control got %d", status)
 	}
-	if _, state := send(t, http.MethodGet, url+"/state", nil); !strings.Contains(state, "No majority") || !strings.Contains(state, `"controls":false`) {
+	if _, state := send(t, http.MethodGet, url+"/state", nil); !strings.Contains(state, "No node answers") || !strings.Contains(state, `"controls":false`) {
 		t.Errorf("the state is %s", state)
 	}
 }

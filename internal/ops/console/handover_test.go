@@ -18,14 +18,14 @@ type leaderless struct {
 	lasts time.Duration
 }
 
-func (l *leaderless) Survey(ctx context.Context, timeout time.Duration) (*clustermap.Map, []health.Report) {
-	m, reports := l.fakeCluster.Survey(ctx, timeout)
+func (l *leaderless) Survey(ctx context.Context, timeout time.Duration) (*clustermap.Map, []health.Report, error) {
+	m, reports, _ := l.fakeCluster.Survey(ctx, timeout)
 	for _, r := range reports {
 		if health.GroupName(r.Node) == "shard-0" && time.Since(l.since) < l.lasts {
 			r.Replica.State = "following"
 		}
 	}
-	return m, reports
+	return m, reports, nil
 }
 
 func TestOnlyALastingLackOfALeaderIsCritical(t *testing.T) {

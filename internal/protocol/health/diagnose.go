@@ -74,6 +74,7 @@ type Group struct {
 	first   protocol.Node           // the member at site a
 	members [protocol.Sites]*Report // nil where there was no answer
 	leader  *Report
+	passed  bool // test payments have settled there since the reports were made
 }
 
 // GroupName returns a node's name without its site, like "shard-3".
@@ -112,8 +113,14 @@ func (c Cluster) Diagnose(reports []Report) Status {
 	s.addUp(reports)
 	s.countSpareSites()
 	s.findProblems(c, reports)
-	s.conclude()
+	s.conclude(len(reports) > 0)
 	return s
+}
+
+// Unasked is the status of a cluster that could not be asked. It says nothing of payments.
+func Unasked(why error) Status {
+	problem := Problem{Degraded, why.Error(), "Ask again with an operator's credential that has not been revoked."}
+	return Status{Level: Degraded, Summary: "The cluster could not be asked how it is.", Problems: []Problem{problem}, Jobs: []Job{}, Groups: []Group{}}
 }
 
 func arrange(nodes []protocol.Node, reports []Report) []Group {
@@ -121,17 +128,20 @@ func arrange(nodes []protocol.Node, reports []Report) []Group {
 	for i := range reports {
 		byNode[reports[i].Node] = &reports[i]
 	}
+	// A validator may be stolen, so its word counts only if no other contradicts it.
+	passed := slices.ContainsFunc(reports, func(r Report) bool { return r.Validator != nil && r.Validator.Passed }) &&
+		!slices.ContainsFunc(reports, func(r Report) bool { return r.Validator.refuses() })
 	var groups []Group
 	for _, n := range nodes {
 		if n.Site == 0 {
-			groups = append(groups, newGroup(n, byNode))
+			groups = append(groups, newGroup(n, byNode, passed))
 		}
 	}
 	return groups
 }
 
-func newGroup(first protocol.Node, byNode map[protocol.Node]*Report) Group {
-	g := Group{Name: GroupName(first), first: first}
+func newGroup(first protocol.Node, byNode map[protocol.Node]*Report, passed bool) Group {
+	g := Group{Name: GroupName(first), first: first, passed: passed}
 	for site := range protocol.Site(protocol.Sites) {
 		r := byNode[first.At(site)]
 		g.members[site] = r
@@ -174,9 +184,15 @@ func (g *Group) replicated() bool { return g.first.Role != protocol.Validator }
 // settles reports whether payments need the group's majority. They do without the map's.
 func (g *Group) settles() bool { return g.replicated() && g.first.Role != protocol.Map }
 
-// electing reports whether payments need the group, and it has the votes to choose the leader that it lacks.
+// inQuestion reports whether payments need the group, and only its members' reports can say that it works.
+// A member that does not answer us may well answer its peers, so test payments outweigh its silence.
+func (g *Group) inQuestion() bool {
+	return g.settles() && !(g.passed && slices.Contains(g.members[:], nil))
+}
+
+// electing reports whether the group is in question, and has the votes to choose the leader that it lacks.
 func (g *Group) electing() bool {
-	return g.settles() && g.voters() >= protocol.Majority && !g.led()
+	return g.inQuestion() && g.voters() >= protocol.Majority && !g.led()
 }
 
 // Electing reports whether some group that payments need has a majority but no leader, which may pass in a moment.
@@ -263,11 +279,16 @@ func (s *Status) servingSites() []protocol.Site {
 }
 
 func (s *Status) countSpareSites() {
-	spare := len(s.servingSites()) - 1
-	s.Settling = spare >= 0
+	confirming := sitesWhere(func(site protocol.Site) bool {
+		return slices.ContainsFunc(s.Groups, func(g Group) bool { return !g.replicated() && g.sound(site) && !g.members[site].Validator.refuses() })
+	})
+	spare := len(confirming) - 1
+	s.Settling = len(s.servingSites()) > 0
 	for _, g := range s.Groups {
 		if g.settles() {
 			spare = min(spare, g.sitesToSpare())
+		}
+		if g.inQuestion() {
 			s.Settling = s.Settling && g.led() && g.voters() >= protocol.Majority
 		}
 	}
@@ -276,12 +297,14 @@ func (s *Status) countSpareSites() {
 	}
 }
 
-func (s *Status) conclude() {
+func (s *Status) conclude(answered bool) {
 	s.Level = Healthy
 	if len(s.Problems) > 0 {
 		s.Level = s.Problems[0].Level
 	}
 	switch {
+	case !answered:
+		s.Summary = "No node answers, so nothing shows that payments can settle."
 	case !s.Settling:
 		s.Summary = `Some or all payments cannot settle, and are told "try again".`
 	case s.hindered:

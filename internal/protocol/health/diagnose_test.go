@@ -72,7 +72,17 @@ func TestDiagnosis(t *testing.T) {
 		{"one site lost", func(s scene) { s.lose("-e") }, Degraded, 1, "No answer from site e."},
 		{"two sites lost", func(s scene) { s.lose("-a", "-e") }, Degraded, 0, "No answer from site a and site e."},
 		{"three sites lost", func(s scene) { s.lose("-a", "-c", "-e") }, Critical, stopped, "No majority in coordinator-0, shard-0 and shard-1."},
-		{"nobody answers", func(s scene) { s.lose("-") }, Critical, stopped, "No majority in coordinator-0, shard-0 and shard-1."},
+		{"nobody answers", func(s scene) { s.lose("-") }, Critical, stopped, "No node answers this machine."},
+		{"only we cannot reach three sites", func(s scene) { s.lose("-a", "-b", "-e"); s["validator-0-c"].Validator.Passed = true },
+			Degraded, 0, "No answer from site a, site b and site e."},
+		{"one validator says that three lost sites are there", func(s scene) {
+			s.lose("-a", "-b", "-e")
+			s["validator-0-c"].Validator.Passed, s["validator-0-d"].Validator.Blocked = true, []string{"x"}
+		}, Critical, stopped, "No majority in coordinator-0, shard-0 and shard-1."},
+		{"a validator that confirms nothing is not one to spare", func(s scene) {
+			s.lose("validator-0-a", "validator-0-b")
+			s["validator-0-c"].Validator.Blocked = []string{"x"}
+		}, Degraded, 1, "Payments are not being confirmed at validator-0-c."},
 		{"losses in different groups don't add up", func(s scene) { s.lose("shard-0-a", "shard-1-c") }, Degraded, 1, "No answer from shard-0-a and shard-1-c."},
 		{"leader lost", func(s scene) { s.lose("shard-1-b") }, Critical, stopped, "No leader in shard-1."},
 		{"validators lost", func(s scene) { s.lose("validator") }, Critical, stopped, "No validator is ready."},

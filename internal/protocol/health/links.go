@@ -40,6 +40,11 @@ func (g *Group) led() bool {
 	})) > 0
 }
 
+// hearsALeader reports whether some member that answered leads, or hears one that does. No leader outlasts its majority by much.
+func (g *Group) hearsALeader() bool {
+	return slices.ContainsFunc(g.members[:], func(r *Report) bool { return r != nil && (r.Leads() || r.Links.Leader != 0) })
+}
+
 // findBrokenLinks names the pairs of sites between which some group's sound members cannot talk.
 func (s *Status) findBrokenLinks() {
 	var pairs []string

@@ -23,12 +23,18 @@ const (
 
 // findProblems lists what is wrong, worst first.
 func (s *Status) findProblems(c Cluster, reports []Report) {
+	if len(reports) == 0 {
+		s.stop([]string{"this machine"}, "No node answers %s.", "Either every site is down, or this machine cannot reach the admin ports. Ask again from a host of the cluster.")
+		return
+	}
 	s.findWrongMoney(reports)
 	s.findStoppedGroups()
 	s.findLostRanges(c.Ranges, c.RangesInFlight)
 	s.findStuckPayments(reports)
 	s.findMapTrouble(c, reports)
-	s.note(Degraded, s.groupsWhere(func(g *Group) bool { return g.first.Role == protocol.Map && g.voters() < protocol.Majority }),
+	s.note(Degraded, s.groupsWhere(func(g *Group) bool {
+		return g.first.Role == protocol.Map && g.voters() < protocol.Majority && !g.hearsALeader()
+	}),
 		"No majority in %s.", "Payments go on, but the cluster cannot be changed, nor a provider revoked. Bring back three of its replicas.")
 	s.findSilence()
 	s.findBrokenLinks()
@@ -105,13 +111,13 @@ func (s *Status) findWrongMoney(reports []Report) {
 }
 
 func (s *Status) findStoppedGroups() {
-	s.note(Critical, s.groupsWhere(func(g *Group) bool { return g.settles() && g.voters() < protocol.Majority }),
+	s.note(Critical, s.groupsWhere(func(g *Group) bool { return g.inQuestion() && g.voters() < protocol.Majority }),
 		"No majority in %s.",
 		"Bring back three sites with their disks. Never start a group afresh.")
 	s.note(Critical, s.groupsWhere((*Group).electing),
 		"No leader in %s.", "An election takes about a second. If this lasts, check the links between the sites.")
 	s.stop(s.groupsWhere(func(g *Group) bool {
-		return g.settles() && g.leader != nil && (g.witnesses() < 2 || g.leader.UnwitnessedMS > promisedWait.Milliseconds())
+		return g.inQuestion() && g.leader != nil && (g.witnesses() < 2 || g.leader.UnwitnessedMS > promisedWait.Milliseconds())
 	}), "Fewer than two sound states agree in %s.", "Its payments wait for a second replica. Bring back those that are away, and keep every data directory.")
 	if len(s.servingSites()) == 0 {
 		s.note(Critical, []string{"validator"}, "No %s is ready.", "A validator is ready once it has heard from every coordinator's leader.")
@@ -155,12 +161,11 @@ func (s *Status) findStuckPayments(reports []Report) {
 	var refusingSites protocol.SiteSet
 	var blocked []string
 	refusing := nodesWhere(reports, func(r Report) bool {
-		refuses := r.Validator != nil && (r.Validator.RefusingMS > promisedWait.Milliseconds() || len(r.Validator.Blocked) > 0)
-		if refuses {
+		if r.Validator.refuses() {
 			refusingSites |= protocol.SetOf(r.Node.Site)
 			blocked = append(blocked, r.Validator.Blocked...)
 		}
-		return refuses
+		return r.Validator.refuses()
 	})
 	noteRefusals := s.hinder // clients go round one site, and round those that are cut off
 	if (refusingSites&^cutOff(reports)).Len() > 1 || refusingSites.Len() >= len(s.servingSites()) {
@@ -216,7 +221,7 @@ func (s *Status) findSilence() {
 			nodes = append(nodes, group+"-"+site.String())
 		}
 	}
-	s.note(Degraded, sites, "No answer from %s.", "Restore power or network there. Nodes catch up by themselves.")
+	s.note(Degraded, sites, "No answer from %s.", "Restore power or network there, or this machine's way to it. Nodes catch up by themselves.")
 	s.note(Degraded, nodes, "No answer from %s.", "Read the node's log and start it again.")
 }
 
@@ -254,9 +259,6 @@ func (s *Status) findUnsoundNodes() {
 }
 
 func (s *Status) findWrongClocks(reports []Report) {
-	if len(reports) == 0 {
-		return
-	}
 	median := MedianClock(reports)
 	s.note(Degraded, nodesWhere(reports, func(r Report) bool { return r.Clock.Sub(median).Abs() > maxClockSkew }),
 		"The clock of %s is more than "+maxClockSkew.String()+" from most others.",
