@@ -37,12 +37,19 @@ func TestAStartingGroupWaitsALittleForItsBestRanked(t *testing.T) {
 	}
 }
 
+// b is first in turn, and lacks entries. If the others can pass those on, it may win after all.
 func TestASuccessorWithAShortLogIsPassedOver(t *testing.T) {
-	g := newGroup(t)
-	g.drop(func(_, to *node, m message) bool { return isEntries(m) && to == g.b })
-	g.Run(300 * time.Millisecond)
-	g.crash(g.a, g.c)
-	g.await(800*time.Millisecond, "d to stand", func() bool { return g.d.own().Leads })
+	for seed := range uint64(10) {
+		for _, offersArrive := range []bool{false, true} {
+			g := newSeededGroup(t, seed)
+			g.drop(func(_, to *node, m message) bool {
+				return to == g.b && (isEntries(m) || !offersArrive && is[*consensus.LogOffer](m))
+			})
+			g.Run(300 * time.Millisecond)
+			g.crash(g.a, g.c)
+			g.await(800*time.Millisecond, "d to win, or b with d's log", func() bool { return g.d.own().Leads || offersArrive && g.b.own().Leads })
+		}
+	}
 }
 
 func TestALateCandidateDoesNotSplitTheVote(t *testing.T) {
@@ -79,16 +86,24 @@ func TestALostVoteCostsNoRound(t *testing.T) {
 	g.require(lost && g.c.own().Term == term+1, "lost a vote: %v; went from term %d to %d", lost, term, g.c.own().Term)
 }
 
+// The first stall loses entries, and the others only heartbeats. An entry that two stalls in a row hold up makes
+// the leader late, and it is then rightly evicted. So the last entries, and the check after them, get time to commit.
 func TestStallsCauseNoElection(t *testing.T) {
-	g := newGroup(t)
-	g.idle = true
-	for range 100 {
-		heal := g.Isolate(g.a.host.Node)
-		g.Run(250 * time.Millisecond)
-		heal()
-		g.Run(g.Between(100*time.Millisecond, 500*time.Millisecond))
+	for seed := range uint64(10) {
+		g := newSeededGroup(t, seed)
+		g.idle = true
+		stall := func(rest time.Duration) {
+			heal := g.Isolate(g.a.host.Node)
+			g.Run(250 * time.Millisecond)
+			heal()
+			g.Run(rest)
+		}
+		stall(2 * checkInterval)
+		for range 100 {
+			stall(g.Between(100*time.Millisecond, 500*time.Millisecond))
+		}
+		g.require(g.a.leads() && len(g.terms) == 1, "there was an election")
 	}
-	g.require(g.a.leads() && len(g.terms) == 1, "there was an election")
 }
 
 func TestReplicasDoNotBlameOthersForTheirOwnStall(t *testing.T) {
