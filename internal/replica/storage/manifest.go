@@ -84,6 +84,7 @@ func ReadManifest(dir FS) (Manifest, error) {
 		return Manifest{}, err
 	}
 	defer file.Close()
+	dropCache(file)
 	size, err := file.Size()
 	if err != nil {
 		return Manifest{}, err

@@ -1,0 +1,222 @@
+package replica
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/internal/replica/storage"
+)
+
+// backUp reads all of a node's files.
+func (n *node) backUp() map[string][]byte {
+	backup := map[string][]byte{}
+	for _, name := range n.host.Disk.Files() {
+		backup[name] = n.host.Disk.Content(name)
+	}
+	return backup
+}
+
+// A restorer puts a backup back into the directory that it came from, as one of the usual tools does.
+type restorer struct {
+	deletes bool // the files that the backup lacks
+	skips   bool // a file that has not changed
+	inPlace bool // it writes over a file, and does not rename a new one over it
+}
+
+var restorers = map[string]restorer{
+	"cp":             {deletes: true, inPlace: true}, // once the other files have been removed by hand
+	"cp-alone":       {inPlace: true},
+	"rsync":          {deletes: true, skips: true},
+	"rsync-alone":    {skips: true},
+	"rsync-in-place": {deletes: true, skips: true, inPlace: true},
+	"tar":            {},
+}
+
+func (n *node) restoreWith(tool string, backup map[string][]byte) {
+	how, dir, present := restorers[tool], n.host.Disk.FS(), n.backUp()
+	for _, name := range n.host.Disk.Files() {
+		if _, kept := backup[name]; !kept && how.deletes {
+			dir.Remove(name)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(backup)) {
+		if old, there := present[name]; how.skips && there && bytes.Equal(old, backup[name]) {
+			continue
+		}
+		if how.inPlace {
+			file, _ := dir.Create(name)
+			file.WriteAt(backup[name], 0)
+			file.Sync()
+		} else {
+			storage.WriteFile(dir, name, backup[name])
+		}
+		n.host.Disk.Touch(name)
+	}
+	dir.Sync()
+}
+
+// The backup lacks a single entry, which c acknowledged just before it lost power. It
+// may also lack the mark, which can be renamed while the directory is being read.
+func TestABackupThatLacksOneEntryDoesNotPoll(t *testing.T) {
+	for tool := range restorers {
+		for _, missesMark := range []bool{false, true} {
+			t.Run(fmt.Sprint(tool, "/misses-the-mark=", missesMark), func(t *testing.T) {
+				g := foundGroup(t, 1, Limits{})
+				g.start(g.nodes...)
+				g.Run(3 * time.Second)
+				g.idle = true
+				g.Run(3 * time.Second)
+				g.crash(g.d, g.e)
+				backup, before := g.c.backUp(), len(g.history)
+				if missesMark {
+					delete(backup, g.c.files(storage.MarkPrefix)[0])
+				}
+				g.a.host.Do(func() { g.a.toy.propose(0) })
+				g.await(time.Second, "the commit", func() bool { return len(g.history) > before })
+				g.crash(g.a, g.b, g.c)
+				g.c.restoreWith(tool, backup)
+				g.idle = false
+				for range 2 { // the first start must not make the files its own
+					g.restart(g.c, g.d, g.e)
+					g.requireStall(3 * pollTime)
+				}
+				g.start(g.a, g.b)
+				g.awaitHealth(10*time.Second, g.nodes...)
+			})
+		}
+	}
+}
+
+// The power fails at each step of an append in turn, and the files are then given to another user.
+func TestNoPowerCutOrChangeOfOwnerMakesAnOriginalLookLikeACopy(t *testing.T) {
+	g := newGroup(t)
+	g.crash(g.d, g.e)
+	for step := range 40 {
+		g.c.host.Disk.CrashAfter(step)
+		g.await(5*time.Second, "the power cut", func() bool { return !g.c.host.Up() })
+		for _, name := range g.c.host.Disk.Files() {
+			g.c.host.Disk.Touch(name)
+		}
+		g.start(g.c)
+		g.awaitProgress(5 * time.Second)
+		g.require(!g.c.hasSaid("the data directory is a copy"), "c was taken for a copy")
+	}
+}
+
+// docs/guarantees.md: a directory that was restored from a backup refuses to vote until three others are up.
+// The limits are those of production, so no checkpoint is saved between the backup and the restore.
+func TestABackupThatIsRestoredOverItsOwnDirectoryDoesNotPoll(t *testing.T) {
+	for tool := range restorers {
+		for name, stopped := range map[string]bool{"running": false, "stopped": true} {
+			t.Run(tool+"/backed-up-while-"+name, func(t *testing.T) {
+				g := foundGroup(t, 1, Limits{})
+				g.start(g.nodes...)
+				g.Run(3 * time.Second)
+				g.crash(g.d, g.e)
+				if stopped {
+					g.c.host.Kill()
+				}
+				backup := g.c.backUp()
+				g.start(g.c)
+				g.Run(time.Minute) // a, b and c commit alone
+				g.crash(g.a, g.b, g.c)
+				g.Run(time.Second)
+				g.c.restoreWith(tool, backup)
+				g.start(g.c, g.d, g.e)
+				g.requireStall(10 * time.Second)
+
+				g.start(g.a, g.b)
+				g.awaitProgress(10 * time.Second)
+			})
+		}
+	}
+}
+
+// c acknowledges half a minute of entries while it loads its machine. Then a backup from before is restored over its directory.
+func TestABackupFromBeforeALongLoadIsNoticedWhenItIsRestored(t *testing.T) {
+	for tool := range restorers {
+		t.Run(tool, func(t *testing.T) {
+			g := foundGroup(t, 1, Limits{})
+			g.start(g.nodes...)
+			g.Run(3 * time.Second)
+			g.crash(g.d, g.e)
+			g.c.host.Kill()
+			backup := g.c.backUp()
+			g.c.loadTime = time.Minute
+			g.start(g.c)
+			before := len(g.history)
+			g.Run(30 * time.Second)
+			t.Log(len(g.history)-before, "entries were applied since the backup")
+			g.crash(g.a, g.b, g.c)
+			g.Run(time.Second)
+			g.c.restoreWith(tool, backup)
+			g.c.loadTime = 0
+			g.start(g.c, g.d, g.e)
+			g.Run(10 * time.Second) // the rig fails if a leader lacks an entry
+			g.start(g.a, g.b)
+			g.awaitProgress(10 * time.Second)
+		})
+	}
+}
+
+// The same, but c is busy for half a minute with one checkpoint.
+func TestABackupFromBeforeALongSaveIsNoticedWhenItIsRestored(t *testing.T) {
+	for tool := range restorers {
+		t.Run(tool, func(t *testing.T) {
+			slow := false
+			wrapFS = func(n *node, dir storage.FS) storage.FS {
+				return slowSaves{dir, func() bool { return slow && n == n.group.c }}
+			}
+			defer func() { wrapFS = nil }()
+			g := foundGroup(t, 1, Limits{})
+			g.start(g.nodes...)
+			g.Run(3 * time.Second)
+			g.crash(g.d, g.e)
+			slow = true
+			g.c.host.Do(g.c.SaveSoon)
+			g.Run(time.Second)
+			backup, before := g.c.backUp(), len(g.history)
+			g.Run(30 * time.Second)
+			t.Log(len(g.history)-before, "entries were applied since the backup")
+			g.crash(g.a, g.b, g.c)
+			slow = false
+			g.Run(time.Second)
+			g.c.restoreWith(tool, backup)
+			g.start(g.c, g.d, g.e)
+			g.Run(10 * time.Second)
+			g.start(g.a, g.b)
+			g.awaitProgress(10 * time.Second)
+		})
+	}
+}
+
+// slowSaves makes each sync of a new blob last for as long as slow holds.
+type slowSaves struct {
+	storage.FS
+	slow func() bool
+}
+
+type slowSave struct {
+	storage.File
+	slow func() bool
+}
+
+func (d slowSaves) Create(name string) (storage.File, error) {
+	file, err := d.FS.Create(name)
+	if err != nil || !strings.Contains(name, storage.BlobSuffix) {
+		return file, err
+	}
+	return slowSave{file, d.slow}, nil
+}
+
+func (f slowSave) Sync() (err error) {
+	for err = f.File.Sync(); err == nil && f.slow(); {
+		err = f.File.Sync()
+	}
+	return err
+}

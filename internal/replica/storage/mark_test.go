@@ -1,0 +1,112 @@
+package storage_test
+
+import (
+	"errors"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"kestrel.example/kestrel/internal/lab/world"
+	"kestrel.example/kestrel/internal/replica/storage"
+)
+
+// Once Append has returned, the record may have been acknowledged. Damage to it must not pass for a torn write.
+func TestAPowerCutDoesNotHideDamageToTheLastSyncedRecord(t *testing.T) {
+	const seeds = 100
+	hidden := 0
+	for seed := range uint64(seeds) {
+		disk, at := world.NewDisk(seed), storage.Position{Index: 1, Term: 1}
+		check(t, storage.CreateLog(disk.FS(), at))
+		log := must(storage.OpenLog(disk.FS(), 1<<20))
+		check(t, log.Append(storage.HardState{Term: 1, Commit: 1}, storage.Run{After: at, Entries: []storage.Entry{{Term: 1, Data: []byte("paid")}}}))
+		disk.Crash()
+		name := disk.Files()[slices.IndexFunc(disk.Files(), func(name string) bool { return strings.HasSuffix(name, storage.SegmentSuffix) })]
+		disk.Corrupt(name, disk.Size(name)-1)
+		if _, err := storage.OpenLog(disk.FS(), 1<<20); !errors.Is(err, storage.ErrDamaged) {
+			hidden++
+		}
+	}
+	if hidden > 0 {
+		t.Errorf("a synced record was cut off as a torn tail after %d of %d power cuts", hidden, seeds)
+	}
+}
+
+// These are the real tools, on a real directory. The backup lacks one record.
+func TestOnlyTheLogThatWasWrittenIsOriginal(t *testing.T) {
+	for command, original := range map[string]bool{
+		"true": true, "chmod -R g+r data": true, "chown -R $(id -u) data": true, "rm data/log-end-*": true,
+
+		"cp -a backup/. data":                      false,
+		"cp -r backup/. data":                      false,
+		"rm data/log-end-* && cp -a backup/. data": false,
+		"tar -C backup -c . | tar -C data -x":      false,
+		"rsync -a backup/ data":                    false,
+		"rsync -a --delete backup/ data":           false,
+		"rsync -a --delete --inplace backup/ data": false,
+
+		"rm backup/log-end-* && rsync -a --delete --inplace backup/ data": false,
+		"rm backup/log-end-* data/log-end-* && cp -a backup/. data":       false,
+	} {
+		t.Run(command, func(t *testing.T) {
+			if _, err := exec.LookPath("rsync"); err != nil && strings.Contains(command, "rsync") {
+				t.Skip(err)
+			}
+			root := t.TempDir()
+			run := func(command string) {
+				shell := exec.Command("sh", "-c", command)
+				shell.Dir = root
+				if output, err := shell.CombinedOutput(); err != nil {
+					t.Fatalf("%v: %s", err, output)
+				}
+			}
+			dir := must(storage.OpenDir(filepath.Join(root, "data")))
+			defer dir.Close()
+			check(t, storage.CreateLog(dir, storage.Position{}))
+			log := must(storage.OpenLog(dir, segmentBytes))
+			run("cp -a data backup && sleep 0.02") // files are dated by a coarse clock
+			check(t, log.Append(storage.HardState{Term: 1}, storage.Run{}))
+			log.Close()
+			run(command)
+			if got := must(storage.LogIsOriginal(dir)); got != original {
+				t.Errorf("the log is taken for the original: %t", got)
+			}
+		})
+	}
+}
+
+func TestALogNoticesThatItsEndHasBeenRemovedOrReplaced(t *testing.T) {
+	for name, harm := range map[string]func(disk *world.Disk, segment string) error{
+		"segment removed": func(disk *world.Disk, segment string) error { return disk.FS().Remove(segment) },
+		"segment replaced": func(disk *world.Disk, segment string) error {
+			return storage.WriteFile(disk.FS(), segment, disk.Content(segment))
+		},
+		"mark removed": func(disk *world.Disk, _ string) error { return disk.FS().Remove(markName(disk)) },
+	} {
+		disk, names := fullLog(t)
+		log := must(storage.OpenLog(disk.FS(), segmentBytes))
+		check(t, log.CheckPresent())
+		if check(t, harm(disk, names[len(names)-2])); log.CheckPresent() == nil {
+			t.Errorf("%s: nothing was noticed", name)
+		}
+	}
+}
+
+func TestAnInspectionFindsAFlippedBitInAnyRecordAfterTheCheckpoint(t *testing.T) {
+	disk, names := fullLog(t)
+	image := disk.Image()
+	for _, name := range names[1:] {
+		for offset := range disk.Size(name) {
+			log := must(storage.OpenLog(disk.FS(), segmentBytes))
+			disk.Corrupt(name, offset)
+			for in := log.Inspection(2); !in.Ended(); {
+				check(t, in.Continue(log, 100))
+			}
+			if base, _ := log.Bounds(); log.TakeDamage() == nil || base.Index <= 2 {
+				t.Fatalf("after damage to byte %d of %s, the log begins after %v", offset, name, base)
+			}
+			disk.RollBack(image)
+		}
+	}
+}

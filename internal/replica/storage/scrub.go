@@ -1,0 +1,102 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+)
+
+// CheckPresent fails if the mark, or the segment that is being written, has been removed or replaced.
+// Appends to such a segment would still succeed, but no restart would find them.
+func (l *Log) CheckPresent() error {
+	l.mu.Lock()
+	mark, segment, identity := l.mark, l.segments[len(l.segments)-1].segment, l.identity
+	l.mu.Unlock()
+	found, segmentErr := l.dir.Identity(segmentName(segment))
+	_, markErr := l.dir.Identity(mark.name())
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch {
+	case l.mark != mark || mark.end.segment != segment: // an append is under way, so there is no telling
+	case errors.Is(segmentErr, fs.ErrNotExist) || segmentErr == nil && found != identity:
+		return fmt.Errorf("%s has been removed or replaced while the node was running", segmentName(segment))
+	case errors.Is(markErr, fs.ErrNotExist):
+		return fmt.Errorf("%s has been removed while the node was running", mark.name())
+	}
+	return nil
+}
+
+// A LogInspection reads, a piece at a time, the records on which a restart would depend. Damage
+// to any of them has the same effect as if [Log.Read] had found it. The zero value has ended.
+type LogInspection struct{ next, end place }
+
+// Inspection begins with the entries after an index, or else with the last record. It ends where the log does now.
+func (l *Log) Inspection(after uint64) LogInspection {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	in := LogInspection{next: l.newest, end: l.segments[len(l.segments)-1]}
+	if i := slices.IndexFunc(l.spans, func(s span) bool { return s.last > after }); i >= 0 {
+		in.next = l.spans[i].place
+	}
+	return in
+}
+
+// Ended reports whether there is nothing left to read.
+func (in *LogInspection) Ended() bool { return !in.next.before(in.end) }
+
+// Continue reads about so many bytes. It ends the inspection at damage, or if the rest has been compacted.
+func (in *LogInspection) Continue(l *Log, pieceBytes int64) error {
+	from := in.next
+	size, kept := l.segmentSize(from.segment)
+	if !kept {
+		*in = LogInspection{}
+		return nil
+	}
+	err := in.read(l.dir, min(size, from.offset+pieceBytes))
+	if errors.Is(err, ErrDamaged) {
+		l.forgetThrough(in.next, err)
+		*in = LogInspection{}
+	} else if in.next.offset >= size {
+		in.next = place{segment: from.segment + 1}
+	}
+	return UnlessDamaged(err)
+}
+
+// read checks the records of one segment that begin before an offset.
+func (in *LogInspection) read(dir FS, until int64) error {
+	file, err := dir.Open(segmentName(in.next.segment))
+	if errors.Is(err, fs.ErrNotExist) {
+		return in.next.damaged()
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	for dropCache(file); in.next.offset < until; {
+		h, err := readHeader(file, in.next)
+		if err != nil {
+			return err
+		}
+		if _, err := readRun(file, in.next, h.recordBytes()); err != nil {
+			return err
+		}
+		in.next.offset += h.recordBytes()
+	}
+	return nil
+}
+
+func (l *Log) segmentSize(number uint64) (size int64, kept bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if i := slices.IndexFunc(l.segments, func(end place) bool { return end.segment == number }); i >= 0 {
+		return l.segments[i].offset, true
+	}
+	return 0, false
+}
+
+// dropCache makes the next reads of a file come from the device, where the file system allows that.
+func dropCache(file File) {
+	if f, ok := file.(interface{ dropCache() }); ok {
+		f.dropCache()
+	}
+}
