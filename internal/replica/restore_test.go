@@ -92,6 +92,23 @@ func TestABackupThatLacksOneEntryDoesNotPoll(t *testing.T) {
 	}
 }
 
+func TestACrashWhileARestoredBackupIsOpenedDoesNotLiftItsBar(t *testing.T) {
+	for step := range 16 {
+		g := foundGroup(t, 1, Limits{})
+		g.start(g.nodes...)
+		g.Run(time.Second)
+		backup := g.c.backUp()
+		g.Run(100 * time.Millisecond)
+		g.crash(g.nodes...)
+		g.c.restoreWith("rsync", backup)
+		g.c.host.Disk.CrashAfter(step)
+		g.c.host.Start() // which may fail
+		g.c.host.Disk.Spare()
+		g.restart(g.c)
+		g.require(g.c.rejoin.Barred(), "a crash at step %d has lifted the bar", step)
+	}
+}
+
 // The power fails at each step of an append in turn, and the files are then given to another user.
 func TestNoPowerCutOrChangeOfOwnerMakesAnOriginalLookLikeACopy(t *testing.T) {
 	g := newGroup(t)

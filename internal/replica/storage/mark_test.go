@@ -82,7 +82,6 @@ func TestALogNoticesThatItsEndHasBeenRemovedOrReplaced(t *testing.T) {
 		"segment replaced": func(disk *world.Disk, segment string) error {
 			return storage.WriteFile(disk.FS(), segment, disk.Content(segment))
 		},
-		"mark removed": func(disk *world.Disk, _ string) error { return disk.FS().Remove(markName(disk)) },
 	} {
 		disk, names := fullLog(t)
 		log := must(storage.OpenLog(disk.FS(), segmentBytes))

@@ -7,22 +7,15 @@ import (
 	"slices"
 )
 
-// CheckPresent fails if the mark, or the segment that is being written, has been removed or replaced.
-// Appends to such a segment would still succeed, but no restart would find them.
+// CheckPresent fails if the segment that is being written has been removed or replaced.
+// Appends to it would still succeed, but no restart would find them.
 func (l *Log) CheckPresent() error {
 	l.mu.Lock()
-	mark, segment, identity := l.mark, l.segments[len(l.segments)-1].segment, l.identity
+	segment, identity := l.segments[len(l.segments)-1].segment, l.identity
 	l.mu.Unlock()
-	found, segmentErr := l.dir.Identity(segmentName(segment))
-	_, markErr := l.dir.Identity(mark.name())
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	switch {
-	case l.mark != mark || mark.end.segment != segment: // an append is under way, so there is no telling
-	case errors.Is(segmentErr, fs.ErrNotExist) || segmentErr == nil && found != identity:
+	found, err := l.dir.Identity(segmentName(segment))
+	if gone := errors.Is(err, fs.ErrNotExist) || err == nil && found != identity; gone && l.end().segment == segment {
 		return fmt.Errorf("%s has been removed or replaced while the node was running", segmentName(segment))
-	case errors.Is(markErr, fs.ErrNotExist):
-		return fmt.Errorf("%s has been removed while the node was running", mark.name())
 	}
 	return nil
 }
