@@ -220,3 +220,9 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestDiagnosis` ("nobody answers"), `TestStatusOfAClusterThatIsNotRunning`, `TestWithNoControlsAndNoAnswersThePageStillHasAState` | with no report at all, the worst problem is "No majority" | it is "No node answers this machine", at the same level and exit code | Bug 51: the status cannot know that a group has no majority if it could ask nobody. | PENDING |
 | `TestStatusDoesNotCallAHealthyClusterStoppedWhenItsOwnCredentialIsRevoked` | as the third outside trials wrote it | on the rig of the other tests of the status, and it demands that nothing is printed | Bug 51. | PENDING |
 | `TestASlowPaymentUnderAFaultIsReportedAsAMiss` | the independent check reports a wait of three seconds under a fault, and passes | it reports the wait, and fails | The test itself was wrong: it demanded that a broken promise exit with 0 (bug 91). | PENDING |
+| `TestAFlippedBitIsDamageExceptInTheLastRecord`, `TestZeroesBeyondARecordAreNoTornWrite`, `TestARecordOfANewerFormatIsNeitherDamagedNorTorn`, `TestOnlyTheEmptySegmentMayBeMissingAtTheEnd`, `TestAReplicaThatReopensAShorterLogRecoversAsAfterARestart`, and the simulator's fault `damage-mark` | remove, empty or corrupt the file `log-end`, so that it says nothing | remove the mark, whose name now varies | Bugs 44 and 58: the mark is an empty file, so removing it is the only harm that it can suffer. | PENDING |
+| `TestAnyOneFileHarmedAtThreeSites` | the mark is removed, emptied, flipped and given a bad sector | it is only removed, as the empty segment is | The same: it has no bytes. | PENDING |
+| `TestMovedDirectoriesVoteOnlyOnceAnOperatorVouchesForThem` | the operator's word is a file named `moved`, which must be gone afterwards | it is `storage.Vouch`, and a later copy must be barred again | Bug 56: the test was written for a prototype, and the product has `kestrel vouch`. | PENDING |
+| `TestABackupThatIsRestoredOverItsOwnDirectoryDoesNotPoll`, and the two with a long load and a long save | two ways to restore | the same two and four more; restored files have their times set | Bug 44: `tar`, `rsync --inplace`, and tools that delete nothing. | PENDING |
+| `TestASuccessorWithAShortLogIsPassedOver` | one seed; b loses entries but gets offers of the log, and d must win in 800 ms | ten seeds; with the offers lost too, d must win in 800 ms, and with them, b or d must | The test itself was wrong. The others pass their log on to the first candidate so that it can win, and so the old test failed with 33 of 40 other seeds before any change. | PENDING |
+| `TestStallsCauseNoElection` | one seed; 100 stalls of 250 ms, of which the first loses entries, with 100 to 500 ms between them | ten seeds; one stall that loses entries, two seconds of rest, and then the same 100 stalls | The test itself was wrong. If the first rest is short, one entry is held up by two stalls, for 600 ms and more, and the leader is rightly evicted as late. It passed only because its seed drew a long first rest, and failed with 20 of 40 others before any change. | PENDING |
