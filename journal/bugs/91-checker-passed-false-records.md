@@ -1,0 +1,52 @@
+# 91. The independent checker passed falsified records, and a run that missed the two seconds
+
+Partly mended. 2027-01-05
+
+## How it showed
+
+The third outside trials falsified an honest record in seven ways, and the checker in `independent/` passed each. Reading it showed
+more holes. A run in which payments waited over two seconds under a fault printed `MISSED`, and exited with 0.
+
+## Cause
+
+The checker had no rule for these cases, and its client avoided the silent and lagging sites from which a stale answer would come.
+It also followed the documents, which called the two seconds a target, where it should have followed the brief.
+
+## Fix
+
+| what it let pass | what catches it now |
+|---|---|
+| "undecided" after a confirmation | rule 20 |
+| a payment that was admitted outside its window | rule 21 |
+| a coin that was found unspent after its second spend was rejected | rule 5 |
+| a wrong count of coins in any audit but the last | rule 6 |
+| `healthy` with dead replicas | rule 15 |
+| an empty reason, or an answer that does not match its reason | rule 10 |
+| two sites to spare in a partition | rule 22, in the plan `spare` only |
+| a wait of over two seconds under a fault | rule 12: `MISSED` now fails the run |
+| payments that were skipped because every coin was tied up | rule 12, except in the 30 s after an outage |
+| any wait, while nodes of different groups were down at three sites | rules 9 and 12: an outage now needs one group without a majority, or a harmed link |
+| audits that failed or crawled, and were retried in silence | rule 23 |
+
+The *examiner* asks every site about each of its payments, whatever that site's state. The check also reads the nodes' alarms, and
+looks for panics in their logs.
+
+These holes remain. They are limits of the check, and a user of Kestrel sees nothing of them.
+
+- The ten seconds of rule 11 still need three wholly sound sites. A wiped site counts as unsound for as long as it takes to rebuild.
+- The tester relays every link, so it starves with the cluster. It reports how late its own timer was, but still fails the run.
+- No plan loses unsynced writes, since those survive in the kernel when a process is killed. Only the simulator covers that.
+- A run in which the machine is suspended cannot judge expiries. It says so, and fails.
+
+## Tests
+
+`TestWhatTheExaminerHearsCanBreakAPromise` and `TestAnAnswerMustGoWithItsReason` hold the seven falsified records.
+`TestNoWaitHidesBehindAnotherGroupASkipOrARetry` holds the last three rows, and `TestASlowPaymentUnderAFaultIsReportedAsAMiss` the exit code.
+
+## Cost
+
+None for the product. On a machine that is short of processor time most runs of the check now fail on the two seconds.
+
+## Attack
+
+Not yet made.
