@@ -80,10 +80,22 @@ func (t Tunables) check() error {
 		within("tunables.outcome_retention_seconds", t.OutcomeRetentionSeconds, 0, maxPeriodSeconds),
 		within("tunables.audit_every_seconds", t.AuditEverySeconds, NoScheduledAudits, maxPeriodSeconds),
 		within("tunables.log_kept_bytes", t.LogKeptBytes, 0, math.MaxInt64),
+		checkLogKept(t.LogKeptBytes),
 		within("tunables.peak_payments_per_second", t.PeakPaymentsPerSecond, 0, math.MaxInt32),
 		within("tunables.transfer_bytes_per_second", t.TransferBytesPerSecond, 0, math.MaxInt64),
 		within("tunables.dust_coins_per_day", t.DustCoinsPerDay, 0, math.MaxInt64),
 	)
+}
+
+// leastLogKeptBytes is the shortest log that is tested on real processes. A replica that has fetched
+// a checkpoint catches up only if its peers' logs still reach back to that once it is loaded.
+const leastLogKeptBytes = 1 << 20
+
+func checkLogKept(bytes int64) error {
+	if bytes > 0 && bytes < leastLogKeptBytes {
+		return fmt.Errorf("tunables.log_kept_bytes: is %d, with which a replica may never catch up: use 0 for the default, or at least %d", bytes, leastLogKeptBytes)
+	}
+	return nil
 }
 
 func within[N int | int64 | uint64](field string, value, least, most N) error {

@@ -1,9 +1,8 @@
-//go:build findings
-
 package replica
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -70,4 +69,51 @@ func TestThreeRunningReplicasMendFilesOfTheirOwn(t *testing.T) {
 	g.require(g.b.Report().Damaged && g.c.Report().Damaged && g.d.Report().Damaged, "the scrubs have not found the damage")
 	g.start(g.a, g.e)
 	g.await(2*time.Minute, "the damage to be mended", func() bool { return !damaged() && !slices.ContainsFunc(g.nodes, (*node).lacksABlob) })
+}
+
+// c's memory goes wrong in a quiet group, and a damaged file makes it save that state without waiting to have it confirmed.
+// d and e copy it. a and b are right, but each lacks a file that no peer has, and so wants another's checkpoint.
+// No check is compared meanwhile, because the group's leader is not told that one is wanted.
+func TestRightStatesMakeWayOnlyForAConfirmedCheckpoint(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			g := newSeededGroup(t, seed)
+			g.crash(g.d, g.e)
+			g.Run(pastTheLog)
+			g.idle = true
+			g.Run(3 * checkInterval)
+			noChecks := true
+			var postpone func()
+			postpone = func() {
+				for _, n := range g.nodes {
+					if n.Replica != nil && noChecks {
+						n.checkAt = g.Now() + checkInterval
+					}
+				}
+				g.After(time.Millisecond, postpone)
+			}
+			postpone()
+			g.c.toy.skew++
+			g.c.host.Do(g.c.SaveSoon)
+			g.drop(func(from, _ *node, m message) bool { return isOffer(m) && (from == g.a || from == g.b) })
+			g.start(g.d, g.e)
+			g.awaitHealth(20*time.Second, g.d, g.e)
+			g.require(!g.d.isRight() && !g.e.isRight(), "d and e should have copied c")
+
+			for _, n := range []*node{g.a, g.b} {
+				name := n.files("rolling-" + n.String())[0]
+				n.host.Disk.FS().Remove(name)
+				for _, blob := range n.Replica.files.Blobs() {
+					n.host.Do(func() { n.Refetch(blob) })
+				}
+			}
+			g.Run(30 * time.Second)
+			g.require(g.a.isRight() || g.b.isRight(), "the wrong state is at all five sites")
+
+			g.Filter, g.idle, noChecks = nil, false, false
+			g.await(time.Minute, "five right witnesses", func() bool {
+				return !slices.ContainsFunc(g.nodes, func(n *node) bool { return !n.isRight() || !n.Sound() || n.Report().Damaged })
+			})
+		})
+	}
 }

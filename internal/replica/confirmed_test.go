@@ -1,8 +1,7 @@
-//go:build findings
-
 package replica
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
@@ -73,4 +72,22 @@ func TestADamagedPeerCostsNobodyItsConfirmedCheckpoint(t *testing.T) {
 			g.awaitWitnesses(2 * time.Minute)
 		})
 	}
+}
+
+// b needs a newer checkpoint than c's, and nobody is left to confirm one. c's memory has just gone wrong.
+func TestASaveThatIsOfferedUnconfirmedMakesNoWitness(t *testing.T) {
+	g := newGroup(t)
+	g.crash(g.d, g.e)
+	g.Run(pastTheLog)
+	g.crash(g.a, g.b)
+	g.c.toy.skew++
+	records := g.b.host.Disk.Content(g.b.activeSegment())
+	for range 12 { // these are committed, and later than any checkpoint of c's
+		records = records[:max(bytes.LastIndex(records, []byte("KLG\x01")), 0)]
+	}
+	g.b.host.Disk.Corrupt(g.b.activeSegment(), len(records)+1)
+	g.start(g.b)
+	g.await(10*time.Second, "b to copy c", func() bool { return g.b.toy != nil })
+	g.require(!g.b.isRight(), "b should have needed the save that c holds")
+	g.require(!g.RunUntil(5*time.Second, g.b.Sound), "one state counts as two")
 }
