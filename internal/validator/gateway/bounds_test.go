@@ -11,6 +11,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -113,4 +114,22 @@ func TestAllOfACallersCallsUseItsOwnCodecs(t *testing.T) {
 	}
 	busy.Unlock()
 	<-answered
+}
+
+func TestCallersThatHoldMuchLeaveAnotherOnlyItsSureShare(t *testing.T) {
+	r := newRig(t)
+	info := func() error {
+		_, err := apiconnect.NewProviderServiceClient(r.as(protocol.Provider), r.url).Info(t.Context(), connect.NewRequest(&api.InfoRequest{}))
+		return err
+	}
+	pool := &r.callers.pools.multiplexed
+	pool.Add(new(atomic.Int64), pool.All/2)
+	for i := range pool.Sure {
+		if err := info(); err != nil {
+			t.Fatalf("connection %d: %v", i, err)
+		}
+	}
+	if err := info(); connect.CodeOf(err) != connect.CodeResourceExhausted {
+		t.Errorf("one more got %v", err)
+	}
 }

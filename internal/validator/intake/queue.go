@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"kestrel.example/kestrel/internal/base/quota"
 	"kestrel.example/kestrel/internal/protocol"
 )
 
@@ -82,12 +83,15 @@ type Part struct {
 	Interval  time.Duration // between batches, if it does
 }
 
+// queued bounds the bytes that wait, of each provider and of all together.
+var queued = quota.Quota{Sure: maxQueuedBytes / 32, Most: maxQueuedBytes, All: 4 * maxQueuedBytes}
+
 // push reports whether there was room for the job.
 func (q *Queue) push(j Job) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	f := j.flow
-	if f.account.queuedBytes+j.bytes > maxQueuedBytes {
+	if queued.Excess(int64(f.account.queuedBytes+j.bytes), int64(q.bytes+j.bytes)) > 0 {
 		return false
 	}
 	if f.empty() {
