@@ -38,6 +38,14 @@ groups:
         for: 1h
         labels: {severity: ticket}
         annotations: {summary: "No audit has finished for over an hour."}
+      # Only one site's audits leave out a given other site, so a thief there would stall just those.
+      - alert: KestrelSiteAuditOverdue
+        expr: |
+          count by (site) (kestrel_ready{role="validator"})
+            unless on (site) time() - max by (site) (max_over_time(kestrel_audit_timestamp_seconds[2h])) < 7200
+        for: 2h
+        labels: {severity: ticket}
+        annotations: {summary: "Site {{ $labels.site }} has finished no audit for hours."}
 
   - name: kestrel-settlement
     rules:

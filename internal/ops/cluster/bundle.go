@@ -83,7 +83,7 @@ func (c *Cluster) startBundle(dir string) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(filepath.Join(dir, "nodes"), 0o700); err != nil {
+	if err := os.MkdirAll(filepath.Join(dir, "nodes"), 0o755); err != nil { // two users pass through it, each to its own nodes' directories
 		return nil, err
 	}
 	return bundle, errors.Join(ReplaceFile(bundle.CAPath(), certificate, 0o644), bundle.Save())

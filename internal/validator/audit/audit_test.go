@@ -2,6 +2,7 @@ package audit
 
 import (
 	"flag"
+	"slices"
 	"testing"
 	"time"
 
@@ -80,7 +81,7 @@ func newRig(t *testing.T) *rig {
 	return r
 }
 
-// standIn answers as a coordinator or a shard would. Every audit has the number 4, which leaves out site e.
+// standIn answers as a coordinator or a shard would.
 func (r *rig) standIn(e env.Env, self protocol.Node) func(protocol.Node, protocol.Message) error {
 	return func(from protocol.Node, message protocol.Message) error {
 		switch m := message.(type) {
@@ -142,7 +143,7 @@ func (r *rig) kill(lost func(protocol.Node) bool) {
 func TestSharedAuditIsReadOnceAndEvenlyAtFourSites(t *testing.T) {
 	r := newRig(t)
 	r.audit(layout.Nodes(protocol.Validator)...)
-	if quarter := r.viewBytes() / 4; r.bytesAt != [...]int{quarter, quarter, quarter, quarter, 0} {
+	if quarter := r.viewBytes() / 4; !slices.Equal(slices.Sorted(slices.Values(r.bytesAt[:])), []int{0, quarter, quarter, quarter, quarter}) {
 		t.Errorf("the sites read %v bytes, of %d", r.bytesAt, r.viewBytes())
 	}
 }
