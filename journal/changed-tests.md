@@ -220,3 +220,6 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestDiagnosis` ("nobody answers"), `TestStatusOfAClusterThatIsNotRunning`, `TestWithNoControlsAndNoAnswersThePageStillHasAState` | with no report at all, the worst problem is "No majority" | it is "No node answers this machine", at the same level and exit code | Bug 51: the status cannot know that a group has no majority if it could ask nobody. | PENDING |
 | `TestStatusDoesNotCallAHealthyClusterStoppedWhenItsOwnCredentialIsRevoked` | as the third outside trials wrote it | on the rig of the other tests of the status, and it demands that nothing is printed | Bug 51. | PENDING |
 | `TestASlowPaymentUnderAFaultIsReportedAsAMiss` | the independent check reports a wait of three seconds under a fault, and passes | it reports the wait, and fails | The test itself was wrong: it demanded that a broken promise exit with 0 (bug 91). | PENDING |
+| `TestKnownLimitStolenValidatorTakesEveryCoinAndTheAuditBalances` | the thief takes every coin that it reads in an audit | `TestKnownLimitStolenValidatorTakesACoinThatItHasSeenAndTheAuditBalances` | Bug 84 ends the old theft, which `TestAStolenValidatorCannotTakeCoinsThatItHasNotSeen` now tries in vain. | PENDING |
+| `TestHashAndTagAreAsDocumented`, `expectView`, `TestBadFilesAreRefusedWithFieldAndRemedy` | the old pad, whole hashes in a view, and layout 3 | the new pad, folded hashes, and layout 4 | Bug 84 changes the format. | PENDING |
+| `TestSharedAuditIsReadOnceAndEvenlyAtFourSites` | sites a to d each read a quarter, and e nothing | any four each read a quarter, and the fifth nothing | Bug 84: the site that is left out no longer follows from the audit's number. | PENDING |

@@ -103,6 +103,39 @@ func TestANodeThatItsGroupCannotSpareIsNotRevoked(t *testing.T) {
 	}
 }
 
+func TestTwoThievesInAGroupDoNotShieldEachOther(t *testing.T) {
+	r := newRig(t)
+	r.change = func(report *health.Report) {
+		if report.Node == named("shard-1-d") || report.Node == named("shard-1-e") {
+			report.Replica = &health.Replica{State: health.Leading, Term: 1 << 60, Committed: 1 << 60}
+			report.Links.Down = protocol.SetOf(0, 1, 2)
+		}
+	}
+	r.want("", operator, revoking("shard-1-d"))
+	r.want("", operator, revoking("shard-1-e"))
+}
+
+func TestReplicasThatAreCutOffCannotStandInForOneThatIsRevoked(t *testing.T) {
+	r := newRig(t)
+	r.change = func(report *health.Report) {
+		if report.Node == named("shard-1-d") || report.Node == named("shard-1-e") {
+			report.Links.Down = protocol.SetOf(0, 1, 2)
+		}
+	}
+	r.want("cannot spare", operator, revoking("shard-1-b"))
+}
+
+func TestANewProviderHasALimitUntilTheOperatorLiftsIt(t *testing.T) {
+	r := newRig(t)
+	r.want("", operator, Command{Verb: Accept, Provider: "bank", Serial: "a"})
+	first := r.Providers["bank"].PaymentsPerSecond
+	r.want("", operator, Command{Verb: Limit, Provider: "bank"})
+	r.want("", operator, Command{Verb: Accept, Provider: "bank", Serial: "b"})
+	if later := r.Providers["bank"].PaymentsPerSecond; first != NewProvidersLimit || later != 0 {
+		t.Errorf("the limit was %d at first, and %d with a second credential", first, later)
+	}
+}
+
 func TestAThiefUsesUpNothingThatItsRevocationDoesNotGiveBack(t *testing.T) {
 	r := newRig(t)
 	r.Ranges = MaxGroups

@@ -22,7 +22,7 @@ func control(socket any, do func(descriptor int)) {
 // a flood from the same address could displace it before its ticket had been seen.
 func deferAccept(l net.Listener) {
 	control(l, func(descriptor int) {
-		_ = syscall.SetsockoptInt(descriptor, syscall.IPPROTO_TCP, syscall.TCP_DEFER_ACCEPT, int(SilenceTimeout.Seconds()))
+		_ = syscall.SetsockoptInt(descriptor, syscall.IPPROTO_TCP, syscall.TCP_DEFER_ACCEPT, int(deferTime.Seconds()))
 	})
 }
 

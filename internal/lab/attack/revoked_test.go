@@ -1,0 +1,122 @@
+//go:build long
+
+package attack
+
+import (
+	"context"
+	"encoding/json"
+	"math"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/api"
+	"kestrel.example/kestrel/api/apiconnect"
+	"kestrel.example/kestrel/internal/local/wan"
+	"kestrel.example/kestrel/internal/ops/cluster"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/health"
+	"kestrel.example/kestrel/money"
+)
+
+// docs/guarantees.md: "Revoke it as soon as you suspect a theft. That ends the thief's access."
+// This thief only answers at its admin port, and says that it leads and is far ahead of the others.
+func TestAThiefCannotTalkTheMapOutOfRevokingIt(t *testing.T) {
+	r := startDirect(t, cluster.Plan{Layout: small})
+	for _, role := range []protocol.Role{protocol.Shard, protocol.Coordinator, protocol.Map} {
+		stolen := protocol.Node{Role: role, Site: 4}
+		r.Kill(stolen)
+		e := r.Config.Nodes[stolen]
+		defer serveAs(must(r.Config.NodeCredential(stolen)), e.Address(e.AdminPort), http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+			if request.URL.Path != "/status" {
+				http.Error(w, "busy", http.StatusServiceUnavailable)
+				return
+			}
+			lie := &health.Replica{State: health.Leading, Term: math.MaxInt64, Committed: math.MaxInt64}
+			json.NewEncoder(w).Encode(health.Report{Node: stolen, Ready: true, Clock: time.Now(), Replica: lie})
+		}))()
+		time.Sleep(3 * time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		defer cancel()
+		if _, err := r.Kestrel(ctx, "credential", "revoke", stolen.String()); err != nil {
+			t.Errorf("four sound replicas are up: %v", err)
+		}
+	}
+}
+
+// docs/guarantees.md: "A revoked credential is refused at every port". Every leader has the map that revokes
+// the validator. One follower has not, since it has wrong numbers for the others' admin ports, as if those were blocked.
+func TestAFollowerWithAnOldMapPassesOnNothingFromARevokedValidator(t *testing.T) {
+	r := startDirect(t, cluster.Plan{Layout: small})
+	coin, stale := r.mint(money.GenerateKey().Owner(), 1, 1000)[0], protocol.Node{Role: protocol.Coordinator, Site: 0}
+	r.blockMapAt(stale)
+	if r.leader(protocol.Coordinator, 0) == stale {
+		t.Fatal("it leads, so this shows nothing")
+	}
+
+	must(r.Kestrel(t.Context(), "credential", "revoke", "validator-0-e"))
+	time.Sleep(3 * time.Second)
+	f := r.stealValidator()
+	swap := f.swap([]protocol.Hash{must(f.hasher.Hash(&coin))}, coin.Value)
+	for range 20 {
+		f.Send(stale, protocol.Encode(&protocol.Submit{Swaps: []protocol.Swap{swap}}))
+		time.Sleep(100 * time.Millisecond)
+	}
+	if must(r.c.Coins(t.Context(), coin))[0] != api.CoinState_COIN_STATE_UNSPENT {
+		t.Error("the revoked credential took a coin, by way of a follower")
+	}
+}
+
+// blockMapAt restarts a node with wrong numbers for the others' admin ports, as if those were blocked.
+func (r *rig) blockMapAt(stale protocol.Node) {
+	blocked := must(cluster.Load(r.Config.Path()))
+	for i, node := range blocked.FileNodes() {
+		if e := blocked.Nodes[node]; node != stale {
+			e.AdminPort = 1 + i
+			blocked.Nodes[node] = e
+		}
+	}
+	r.Stop(stale)
+	ok(blocked.Save())
+	ok(r.Restart(stale))
+	time.Sleep(3 * time.Second)
+	ok(r.Config.Save())
+}
+
+// The validator is down while the provider is revoked, so the copy of the map on its disk still lists that provider.
+func TestARestartedValidatorServesNoProviderThatWasRevokedMeanwhile(t *testing.T) {
+	r := start(t, cluster.Plan{Layout: small}, wan.Reference)
+	caller := r.http(r.provider("first-bank", 1000))
+	r.Stop(validatorB)
+	must(r.Kestrel(t.Context(), "credential", "revoke", "first-bank"))
+	ok(r.Restart(validatorB))
+	for range 30_000 {
+		response, err := caller.Post("https://"+r.api(validatorB)+apiconnect.ProviderServiceInfoProcedure, "application/json", strings.NewReader("{}"))
+		if err == nil {
+			if response.Body.Close(); response.StatusCode != http.StatusForbidden {
+				t.Errorf("its first answer is %s", response.Status)
+			}
+			return
+		}
+		time.Sleep(time.Millisecond)
+	}
+	t.Error("it never answers")
+}
+
+// A revoked validator that runs on says that it is ready, and turns away every provider that came after it for good.
+func TestARevokedNodeStopsByItself(t *testing.T) {
+	r := startDirect(t, cluster.Plan{Layout: small})
+	revoked := []protocol.Node{validatorB, {Role: protocol.Shard, Site: 4}}
+	for _, node := range revoked {
+		must(r.Kestrel(t.Context(), "credential", "revoke", node.String()))
+	}
+	path := r.provider("first-bank", 1000)
+	time.Sleep(10 * time.Second)
+	for _, node := range revoked {
+		if r.Running(node) {
+			t.Errorf("%s is still running", node)
+		}
+	}
+	t.Log("a new provider's call there gets:", r.post(r.http(path), "Info", "application/json", []byte("{}")))
+}

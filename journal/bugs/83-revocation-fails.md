@@ -1,0 +1,32 @@
+# 83. Revocation fails in five ways
+
+Partly mended. 2027-01-05.
+
+## How it showed
+
+In the third outside trials a thief vetoed its own revocation, a follower with an old map relayed a revoked validator's theft, a restarted validator served a revoked provider,
+a client kept a revoked validator's word, and a revoked node ran on.
+
+## Cause and fix
+
+| way | cause | fix | test |
+|---|---|---|---|
+| the veto | The map compared the reports, so a thief could claim to lead and make the others look as if they lagged. | Each replica is judged by its own report alone: it is ready, and reaches two others. Merely leaving out the suspect's report would have let two thieves shield each other. | `TestAThiefCannotTalkTheMapOutOfRevokingIt`, `TestTwoThievesInAGroupDoNotShieldEachOther`, `TestReplicasThatAreCutOffCannotStandInForOneThatIsRevoked` |
+| the relay | The leader believed that its follower had checked the sender. | A relay names the generation of the sender's credential, and the leader checks that against its own map. A list of revoked nodes would not have held once the node had been moved. | `TestAFollowerWithAnOldMapPassesOnNothingFromARevokedValidator` |
+| the restart | A validator served from the map on its disk until its first poll. | It asks for the map before it opens its API port, for two seconds at most. | `TestARestartedValidatorServesNoProviderThatWasRevokedMeanwhile` |
+| the client | It started on one validator's word. | It starts only if two sites agree. | `TestAClientDoesNotStartOnARevokedValidatorsWord` |
+| the node | Nothing acted on the refusals that it got. | It stops once the latest answers of three sites are refusals. | `TestARevokedNodeStopsByItself` |
+
+## What is still open
+
+The map travels only between admin ports. A node that reaches its peers but no admin port never learns of a revocation, and serves the thief for as long as it leads.
+`kestrel status` names such a node after five seconds: stop it, or mend its links. `TestALeaderWithAnOldMapTakesNothingFromARevokedValidator` shows the case, and is expected to fail.
+The fix that is left to try is to send the map over the links between peers too, whose heartbeats already carry its version.
+
+## Cost
+
+A relay has one more field. A validator starts a round trip later, or two seconds later if the map's replicas are silent. A node that has just moved is not relayed for by a follower whose map is old.
+
+## Attack
+
+Not yet made.
