@@ -44,7 +44,7 @@ func (c *Checker) answer(id ID, a Answer, submitted bool) {
 
 func (c *Checker) checkExpiry(id ID) {
 	expiry := time.Unix(c.payments[id].expiry, 0)
-	if early := expiry.Sub(c.header.Start.Add(c.at)); early > c.header.ClockSlack {
+	if early := expiry.Sub(c.header.Start.Add(c.highestClock)); early > c.header.ClockSlack {
 		c.report.violate(GoodAccepted, "payment %d was called expired at %v, %v before its time", id, c.at, early)
 	}
 }

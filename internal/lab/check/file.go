@@ -16,7 +16,7 @@ import (
 // Times count from the previous event, and payments and marks back from the latest,
 // which keeps most numbers to a byte or two however long the history is.
 const (
-	magic        = "kestrel history 1\n"
+	magic        = "kestrel history 2\n"
 	maxNoteBytes = 1 << 10
 	bufferBytes  = 1 << 16
 )
@@ -94,6 +94,9 @@ func (c *codec) event(e *Event, startUnix int64) {
 	offset(c, &ms, c.at.Milliseconds())
 	e.At = time.Duration(ms) * time.Millisecond
 	c.at = e.At
+	clock := e.Clock.Milliseconds()
+	offset(c, &clock, ms)
+	e.Clock = time.Duration(clock) * time.Millisecond
 
 	switch e.Op {
 	case OpDeclare:

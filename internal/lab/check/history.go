@@ -142,6 +142,8 @@ const (
 type Event struct {
 	Op Op
 	At time.Duration // since the start, in whole milliseconds
+	// Clock is the same by the wall clock, which the servers go by. It differs from At once that clock has been stepped.
+	Clock time.Duration
 
 	Payment  Payment
 	ID       ID
