@@ -1,4 +1,4 @@
-//go:build stalls || findings
+//go:build stalls
 
 package stalls
 
