@@ -17,7 +17,7 @@ The reading at the answer would not do, since a payment that has rightly expired
 
 ## Tests
 
-`TestExpiryIsJudgedByTheWallClock` steps the recorder's clock both ways. Two of its cases are false alarms without the fix, and one is an early expiry that the old checker missed.
+`TestExpiryIsJudgedByTheWallClock` steps the recorder's clock both ways. Without the fix one of its cases is a false alarm, and in another an early expiry is missed.
 We did not step a real machine's clock, because other work shared the machine.
 
 ## Cost
