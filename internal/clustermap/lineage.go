@@ -78,9 +78,6 @@ func (m *Map) keeps(old *Map) error {
 	return nil
 }
 
-// Generation returns that of a node in service.
-func (m *Map) Generation(node protocol.Node) uint64 { return m.Nodes[node].Generation }
-
 // Knows reports whether one generation of a node is good, as far as this version can tell. It must not be revoked.
 // It must be in service, be awaited by a job, or come from a job that began after this version.
 func (m *Map) Knows(node protocol.Node, generation uint64) bool {
