@@ -117,3 +117,32 @@ func TestRightStatesMakeWayOnlyForAConfirmedCheckpoint(t *testing.T) {
 		})
 	}
 }
+
+// Only a, b and c are up, so c cannot be spared. It has lost a file that no peer has, and saves
+// several checkpoints of its own in the time that a peer's takes to come.
+func TestAReplicaThatGoesOnSavingKeepsWhatItFetches(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			g := foundGroup(t, seed, Limits{CheckpointBytes: 4 << 10, ChunkBytes: 1 << 10})
+			g.start(g.nodes...)
+			g.Run(2 * time.Second)
+			g.crash(g.d, g.e)
+			g.ownBytes = 1 << 20
+			g.Run(5 * time.Second)
+			state, lost := g.c.toy, g.c.toy.own[0]
+			g.c.host.Disk.FS().Remove(lost.Name())
+			g.c.host.Do(func() { g.c.Refetch(lost) })
+			heads := map[storage.Blob]bool{}
+			g.await(time.Minute, "c to fetch a checkpoint", func() bool {
+				if g.c.hasSaid("fetching") {
+					heads[g.c.head()] = true
+				}
+				g.require(!state.closed || g.c.hasSaid("fetched"), "c gave up its state too soon")
+				return state.closed
+			})
+			g.require(len(heads) > 2, "c should have saved checkpoints meanwhile")
+			g.await(time.Second, "c to be whole, and a witness", func() bool { return g.c.Sound() && !g.c.Report().Damaged })
+			g.awaitProgress(time.Second)
+		})
+	}
+}

@@ -30,6 +30,7 @@ type toy struct {
 	node   *node
 	marks  []mark
 	sealed []storage.Blob
+	own    []storage.Blob // that no peer has, and that every checkpoint lists
 	digest uint64
 	skew   uint64 // a fault of memory, which shows in the digest and is saved in checkpoints
 	next   mark   // to propose; Term is 0 unless it leads
@@ -79,7 +80,15 @@ func (m *toy) propose(paddingBytes int) {
 func (m *toy) Save() storage.Save {
 	marks, sealed, site := slices.Clip(m.marks), slices.Clip(m.sealed), m.node.host.Node.Site
 	g, archived, head := m.node.group, len(sealed), fmt.Append(nil, len(marks), m.skew)
+	own := m.own
 	write := func(dir storage.FS) (storage.Checkpoint, error) {
+		if len(own) == 0 && g.ownBytes > 0 {
+			blob, err := storage.WriteBlob(dir, "own-"+site.String(), make([]byte, g.ownBytes))
+			if err != nil {
+				return storage.Checkpoint{}, err
+			}
+			own = []storage.Blob{blob}
+		}
 		for len(marks)/sealedMarks > len(sealed) {
 			blob, err := writeMarks(dir, "sealed", marks[len(sealed)*sealedMarks:][:sealedMarks])
 			if err != nil {
@@ -89,10 +98,10 @@ func (m *toy) Save() storage.Save {
 		}
 		rolling, err := writeMarks(dir, rollingLabel(site), marks[len(sealed)*sealedMarks:])
 		archive, archiveErr := g.archive(dir, archived, len(sealed))
-		blobs := slices.Concat(archive, sealed, []storage.Blob{rolling})
+		blobs := slices.Concat(archive, own, sealed, []storage.Blob{rolling})
 		return storage.Checkpoint{Head: head, Blobs: blobs}, errors.Join(err, archiveErr)
 	}
-	return storage.Save{Write: write, Done: func() { m.sealed = sealed }}
+	return storage.Save{Write: write, Done: func() { m.sealed, m.own = sealed, own }}
 }
 
 // archive lists the archived blobs before number end, and writes those from number firstNew on.
@@ -125,6 +134,9 @@ func loadToy(n *node, dir storage.FS, cp storage.Checkpoint) (Machine, error) {
 		data, err := storage.ReadBlob(dir, blob, nil)
 		if err != nil {
 			return nil, err
+		}
+		if strings.HasPrefix(blob.Label, "own-") {
+			m.own, data = append(m.own, blob), nil
 		}
 		for encoded := range slices.Chunk(data, markBytes) {
 			m.add(mark{binary.BigEndian.Uint32(encoded), binary.BigEndian.Uint32(encoded[4:])})
