@@ -34,7 +34,7 @@ const (
 	pendingTable = 'q'         // digest, expiry → its ref, while the outcome is unknown
 
 	requestTable = 'r' // address → a Request that this wallet has made
-	paidTable    = 'a' // address, amount, reference → the ref of the latest payment of someone else's request
+	paidTable    = 'a' // address, amount, reference → the ref of the latest payment of someone else's request; see also paidKey
 	refundTable  = 'w' // payment id, index → owed, for a coin that did not pay its request
 )
 
@@ -49,6 +49,10 @@ type account struct {
 type owner struct {
 	// Authority is the latest of the issuer's authority coins that this wallet knows of, if any.
 	Authority *money.Coin `json:"authority,omitempty"`
+	// StaleAt is the last time, in Unix seconds, at which the wallet was known to be stale. It may lack anything from before then.
+	StaleAt int64 `json:"stale_at,omitempty"`
+	// KeysOnly is set for the default owner of a store that [RestoreKeys] made. Any owner that is added may have a past.
+	KeysOnly bool `json:"keys_only,omitempty"`
 }
 
 func (a account) key(table byte, rest ...[]byte) []byte {
@@ -80,6 +84,15 @@ func (a account) setAuthority(coin money.Coin) {
 	o, _ := a.owner()
 	o.Authority = &coin
 	a.setOwner(o)
+}
+
+// noteStaleAt moves StaleAt on, if the wallet is stale.
+func (a account) noteStaleAt(now time.Time) {
+	o, _ := a.owner()
+	if a.mayPay() != nil && o.StaleAt < now.Unix() {
+		o.StaleAt = now.Unix()
+		a.setOwner(o)
+	}
 }
 
 func (a account) balance() (b Balance) {

@@ -406,7 +406,7 @@ func salvageAfterBadRecords(t *testing.T, spareToo bool, wantLost uint64) {
 		t.Errorf("%d records are lost, and it has %+v", lost, b)
 	}
 	for _, r := range receipts {
-		if _, err := w.Receive(t.Context(), l, r); (err == nil) != (r == receipts[28]) {
+		if _, err := w.Receive(t.Context(), l, r); err == nil || errors.Is(err, wallet.ErrDoubtful) != (r == receipts[28]) {
 			t.Errorf("showing a receipt again: %v", err)
 		}
 	}

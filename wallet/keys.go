@@ -52,7 +52,8 @@ type header struct {
 	Checksum uint32 `json:"checksum"`
 }
 
-const storeVersion = 4
+// Version 5 adds fields to some rows, and a store of version 4 is read as one in which they are empty.
+const storeVersion, oldestStoreVersion = 5, 4
 
 func lock(s seed, passphrase string) []byte {
 	h := header{Version: storeVersion, Salt: []byte(rand.Text())}
@@ -64,8 +65,8 @@ func lock(s seed, passphrase string) []byte {
 func unlock(text []byte, passphrase string) (seed, error) {
 	var h header
 	err := json.Unmarshal(text, &h)
-	if err != nil || h.Version != storeVersion || h.Checksum != h.checksum() {
-		return nil, fmt.Errorf("its header %w, or is not of version %d: keep the file, and restore the wallet to a new one", ErrDamaged, storeVersion)
+	if err != nil || h.Version < oldestStoreVersion || h.Version > storeVersion || h.Checksum != h.checksum() {
+		return nil, fmt.Errorf("its header %w, or is not of version %d to %d: keep the file, and restore the wallet to a new one", ErrDamaged, oldestStoreVersion, storeVersion)
 	}
 	s, err := kv.Unseal(h.cipher(passphrase), h.Seed, nil)
 	if err == nil {

@@ -17,7 +17,7 @@ const window = 5 * time.Minute
 
 var (
 	network   = money.Network{3}
-	holders   = []money.PrivateKey{money.GenerateKey(), money.GenerateKey(), money.GenerateKey()}
+	holders   = []money.PrivateKey{money.KeyFromSeed(money.Seed{1}), money.KeyFromSeed(money.Seed{2}), money.KeyFromSeed(money.Seed{3})}
 	issuer, _ = money.NewOwner(2, holders[0].Public(), holders[1].Public(), holders[2].Public())
 	errLost   = errors.New("the connection was lost")
 )

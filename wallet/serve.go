@@ -62,24 +62,24 @@ type call struct {
 
 type reply struct {
 	Value any
-	Error *remoteError
+	Error *flatError
 }
 
-// A remoteError is an error's text, and those of the package's errors that it is.
-type remoteError struct {
+// A flatError is an error's text, and those of the package's errors that it is.
+type flatError struct {
 	Text  string
 	Kinds []string
 }
 
-func (e *remoteError) Error() string        { return e.Text }
-func (e *remoteError) Is(target error) bool { return slices.Contains(e.Kinds, target.Error()) }
+func (e *flatError) Error() string        { return e.Text }
+func (e *flatError) Is(target error) bool { return slices.Contains(e.Kinds, target.Error()) }
 
 func replyOf(value any, err error) reply {
 	if err == nil {
 		return reply{Value: value}
 	}
-	e := &remoteError{Text: err.Error()}
-	for _, kind := range []error{ErrPending, ErrStale, ErrDamaged, ErrReceived, ErrMismatch} {
+	e := &flatError{Text: err.Error()}
+	for _, kind := range []error{ErrPending, ErrStale, ErrDamaged, ErrReceived, ErrMismatch, ErrDoubtful} {
 		if errors.Is(err, kind) {
 			e.Kinds = append(e.Kinds, kind.Error())
 		}
