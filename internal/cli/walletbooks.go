@@ -124,6 +124,9 @@ func refundsCommand() *cobra.Command {
 		b := book{columns: []string{"time", "amount", "reference", "state", "coin", "refunded_by", "mismatch"}}
 		for _, r := range refunds {
 			state, by := "owed", ""
+			if r.Doubtful {
+				state = "doubtful"
+			}
 			if r.Payment != nil {
 				state, by = "refunded", r.Payment.ID().String()
 				if r.Payment.Pending() {

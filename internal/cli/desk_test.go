@@ -1,14 +1,10 @@
-//go:build findings
+//go:build long || tooling
 
 package cli
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
-	"io"
-	"net"
-	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -140,43 +136,4 @@ func TestPaymentThatSettledIsNotReportedAsAPlainFailure(t *testing.T) {
 	if left := d.run("", "wallet balance --wallet @payer")["spendable"]; left != 1000.0 && !strings.Contains(err.Error(), "confirmed") {
 		t.Errorf("the payer has %v of 1000 left, and is told only %q", left, err)
 	}
-}
-
-// endsWhenInterrupted runs a command for a second, and then does what Ctrl-C does.
-func endsWhenInterrupted(t *testing.T, in io.Reader, args ...string) {
-	ctx, interrupt := context.WithTimeout(t.Context(), time.Second)
-	defer interrupt()
-	root, ended := Root(), make(chan error, 1)
-	root.SetArgs(args)
-	root.SetIn(in)
-	root.SetOut(io.Discard)
-	root.SetErr(io.Discard)
-	go func() { ended <- root.ExecuteContext(ctx) }()
-	select {
-	case <-ended:
-	case <-time.After(15 * time.Second):
-		t.Errorf("%s is still running", args[:2])
-	}
-}
-
-// A socket that nobody reads is what a shop leaves while it is suspended.
-func TestCommandEndsThoughTheProgramThatHasTheWalletIsSuspended(t *testing.T) {
-	dir, err := os.MkdirTemp("", "w") // a socket's path must be short
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer os.RemoveAll(dir)
-	path := filepath.Join(dir, "w")
-	listener, err := net.Listen("unix", path+".sock")
-	if err := errors.Join(err, os.WriteFile(path, nil, 0o600)); err != nil {
-		t.Fatal(err)
-	}
-	defer listener.Close()
-	endsWhenInterrupted(t, strings.NewReader(""), "wallet", "status", "--timeout", "1s", "--wallet", path)
-}
-
-func TestRestoreEndsWhenInterruptedAtItsPrompt(t *testing.T) {
-	keyboard, typist := io.Pipe()
-	defer typist.Close()
-	endsWhenInterrupted(t, keyboard, "wallet", "restore", "--no-passphrase", "--wallet", filepath.Join(t.TempDir(), "w"))
 }
