@@ -220,6 +220,8 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestDiagnosis` ("nobody answers"), `TestStatusOfAClusterThatIsNotRunning`, `TestWithNoControlsAndNoAnswersThePageStillHasAState` | with no report at all, the worst problem is "No majority" | it is "No node answers this machine", at the same level and exit code | Bug 51: the status cannot know that a group has no majority if it could ask nobody. | PENDING |
 | `TestStatusDoesNotCallAHealthyClusterStoppedWhenItsOwnCredentialIsRevoked` | as the third outside trials wrote it | on the rig of the other tests of the status, and it demands that nothing is printed | Bug 51. | PENDING |
 | `TestASlowPaymentUnderAFaultIsReportedAsAMiss` | the independent check reports a wait of three seconds under a fault, and passes | it reports the wait, and fails | The test itself was wrong: it demanded that a broken promise exit with 0 (bug 91). | PENDING |
+| `TestSalvageTakesWhatFollowsABadRecord` | a receipt whose record the salvage lost is taken again with no error | it is taken again with `ErrDoubtful`, and no receipt gives no error | The wallet had taken that receipt before, so the test demanded the second sale of [bug 47](bugs/47-stale-wallet-sells-twice.md). The balance that it demands is unchanged. | PENDING |
+| `TestPassphraseCanBeChangedAfterAChangeThatWasCutShort`, and the helper `holders` of `./wallet` | leaves a file `.new`; the issuer's keys are random | also leaves a file `.unfinished-rewrite`; the keys come from fixed seeds | The file that a kill leaves has a new name. `TestRandomHistories` must follow from its seed. | PENDING |
 | the checker's rule on expiry (`checkExpiry`) | the wall clock at the start, plus the monotonic time since | the highest reading of the wall clock so far | [Bug 89](bugs/89-stepped-clock.md). The two are the same while the clock is not stepped. | PENDING |
 | `check.Recorder`, under every chaos test and the simulator | callers queue at one lock | an event takes its place by compare-and-swap, and no caller waits | [Bug 87](bugs/87-recovery-test-in-ci.md). The client's callbacks waited behind hundreds of look-ups. The order and the moments that are recorded have the same meaning. | PENDING |
 | `TestTheClusterRecoversByItself`, the four other tests of `chaos` that run with the race detector, and the step `chaos` | five at once, at the priority of the compiler and of the attacks' floods | one at a time, at niceness -20, beside the same other steps | [Bug 87](bugs/87-recovery-test-in-ci.md). No test's code, rate, limit, fault or seed has changed. What other programs take of the machine was never one of their faults. | PENDING |

@@ -1,0 +1,28 @@
+# 59. A killed `wallet create` leaves a wallet whose phrase nobody saw
+
+Mended. 2027-01-05. This page covers the wallet's part of bug 59, and not the client's.
+
+## How it showed
+
+In the third outside trials, a kill left a working wallet, sometimes without its mirror, before the command had printed its recovery phrase.
+
+## Cause
+
+The store got its name first. The mirror and the phrase came afterwards.
+
+## Fix
+
+The command holds the wallet's name with an empty file, and makes the store under another name. It renames that only when the mirror is made and the phrase
+is printed. Every command refuses the empty file, and says that it can be removed.
+
+## Tests
+
+`TestCreateThatIsKilledLeavesNoWalletWhosePhraseNobodySaw` looks at the files at the instant before the phrase is printed.
+
+## Cost
+
+A kill can leave up to three files to remove. None holds money.
+
+## Attack
+
+Not yet made.
