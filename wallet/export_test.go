@@ -1,11 +1,6 @@
 package wallet
 
-import (
-	"context"
-	"testing"
-
-	"kestrel.example/kestrel/money"
-)
+import "testing"
 
 // SetNonces replaces the source of payments' nonces, until a test ends.
 func SetNonces(t *testing.T, next func() uint64) {
@@ -15,6 +10,4 @@ func SetNonces(t *testing.T, next func() uint64) {
 }
 
 // ResumeOne is one of the calls that [Wallet.Resume] makes side by side, so that a test can choose their order.
-func (w *Wallet) ResumeOne(ctx context.Context, c Cluster, ref money.Ref) (Payment, error) {
-	return w.resume(ctx, c, ref)
-}
+var ResumeOne = (*Wallet).resume

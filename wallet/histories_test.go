@@ -273,7 +273,7 @@ func (s *story) resume() {
 }
 
 func (s *story) finish(p wallet.Payment) {
-	p, _ = s.w.ResumeOne(s.t.Context(), s, p.Ref())
+	p, _ = wallet.ResumeOne(s.w.Wallet, s.t.Context(), s, p.Ref())
 	s.believe(p, nil)
 }
 

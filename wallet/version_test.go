@@ -34,7 +34,7 @@ func versionFour(t *testing.T) (*ledger, testWallet, wallet.Request) {
 func TestStoreOfVersionFourGoesOn(t *testing.T) {
 	for first, want := range map[int]uint64{2: 2743, 3: 3043} { // the payment settles, or else its cancellation
 		l, w, rent := versionFour(t)
-		must(w.ResumeOne(t.Context(), l, (&must(w.Payments())[first]).Ref()))
+		must(wallet.ResumeOne(w.Wallet, t.Context(), l, (&must(w.Payments())[first]).Ref()))
 		check(w.Resume(t.Context(), l))
 		must(w.PayRequest(t.Context(), l, rent))
 		must(w.PayRefund(t.Context(), l, must(w.Refunds())[0].Coin, rent.To))
