@@ -11,6 +11,9 @@ import (
 // tells its time in whole seconds, and from across the network.
 const clockTolerance = 3 * time.Second
 
+// clockStep is the least change of the offset that is followed. A reading can be late by the length of a round.
+const clockStep = 2*clockTolerance + followInterval
+
 // checkClock returns the cluster's clock offset, given what one site said. An
 // expiry taken from a wrong clock has every payment rejected or refused, so a
 // site that our own clock does not bear out is checked against all the others.
@@ -18,6 +21,32 @@ func (c *Client) checkClock(ctx context.Context, told time.Duration) time.Durati
 	if told.Abs() <= clockTolerance {
 		return told
 	}
+	if offsets := c.readClocks(ctx); len(offsets) > 0 {
+		return median(offsets)
+	}
+	return told
+}
+
+// noteClock takes the time that one site has told. If that is far from what we expect, all are asked after the round.
+func (c *Client) noteClock(serverTime int64) {
+	if (time.Until(time.Unix(serverTime, 0)) - time.Duration(c.clockOffset.Load())).Abs() > clockStep {
+		c.clockInDoubt.Store(true)
+	}
+}
+
+// followClock renews the offset if our clock or the cluster's has been set. It goes by a majority of the sites.
+func (c *Client) followClock(ctx context.Context) {
+	if !c.clockInDoubt.Swap(false) {
+		return
+	}
+	offsets := c.readClocks(ctx)
+	if agreeing(offsets) > len(c.config.Sites)/2 && (median(offsets)-time.Duration(c.clockOffset.Load())).Abs() > clockStep {
+		c.clockOffset.Store(int64(median(offsets)))
+	}
+}
+
+// readClocks returns the sites' offsets, once a majority of them agree or the time is up.
+func (c *Client) readClocks(ctx context.Context) (offsets []time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	sites := c.validators()
@@ -31,16 +60,12 @@ func (c *Client) checkClock(ctx context.Context, told time.Duration) time.Durati
 			}
 		}()
 	}
-	var offsets []time.Duration
 	for range sites {
 		if offsets = append(offsets, <-readings...); agreeing(offsets) > len(sites)/2 {
 			break
 		}
 	}
-	if len(offsets) == 0 {
-		return told
-	}
-	return median(offsets)
+	return offsets
 }
 
 // agreeing returns how many of the offsets are near their median.

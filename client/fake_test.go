@@ -28,6 +28,8 @@ type fakeSite struct {
 	reason   atomic.Int32
 	skew     atomic.Int64 // of its clock, as a duration
 	vanished atomic.Bool  // its packets are dropped, with no reset
+
+	firstBytes [256]atomic.Bool // with which the payments that it was sent began
 }
 
 type fakeCluster []*fakeSite
@@ -117,6 +119,9 @@ func (s *fakeSite) SubmitStream(ctx context.Context, call *connect.BidiStream[ap
 	batchSizes <- 0
 	go func() {
 		for request, err := call.Receive(); err == nil; request, err = call.Receive() {
+			for _, raw := range request.Payments {
+				s.firstBytes[raw[0]].Store(true)
+			}
 			select {
 			case batchSizes <- len(request.Payments):
 			case <-ctx.Done():

@@ -49,7 +49,7 @@ func (l *listing) admits(certificate *x509.Certificate) bool {
 	return l == nil || generation > l.version() || slices.ContainsFunc(l.Validators, func(v *api.ValidatorAddress) bool { return v.Serial == serial })
 }
 
-// followValidators keeps the client's validators the same as the cluster's, until Close.
+// followValidators keeps the client's validators and its idea of the time the same as the cluster's, until Close.
 func (c *Client) followValidators() {
 	ticker := time.NewTicker(followInterval)
 	defer ticker.Stop()
@@ -57,6 +57,7 @@ func (c *Client) followValidators() {
 		select {
 		case <-ticker.C:
 			c.learnValidators(c.ctx)
+			c.followClock(c.ctx)
 		case <-c.ctx.Done():
 			return
 		}
@@ -163,6 +164,7 @@ func (c *Client) askSite(ctx context.Context, site []validator) *listing {
 		if m.Address == site[i].address {
 			l.direct = 1
 		}
+		c.noteClock(m.ServerTime)
 		m.Node, m.Address, m.ServerTime, m.MapVersion, m.Limits = "", "", 0, 0, nil
 		return l
 	}

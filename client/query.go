@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/internal/sender"
@@ -21,10 +23,14 @@ type Info struct {
 	KeyVersion uint8
 	// AdmissionWindow is how long before its expiry a payment can be admitted.
 	AdmissionWindow time.Duration
-	// ClockOffset is how far the cluster's clock is ahead of ours, to a second or two.
+	// ClockOffset is how far the cluster's clock was ahead of ours when Info was called, to a few seconds.
 	ClockOffset time.Duration
 	// Home is the name of the client's home site.
 	Home string
+
+	// The client's offset, and what that was when this copy was made.
+	offset     *atomic.Int64
+	offsetThen time.Duration
 }
 
 // Steer changes a payment's nonce so that it settles soonest at the home site, and returns its
@@ -37,11 +43,21 @@ func (i Info) Steer(p *money.Payment) money.Ref {
 }
 
 // Expiry returns an expiry for a payment that is to be sent now. It is in the
-// middle of the admission window, to allow for clocks that differ.
-func (i Info) Expiry() int64 { return time.Now().Add(i.ClockOffset + i.AdmissionWindow/2).Unix() }
+// middle of the admission window, to allow for clocks that differ. If either
+// clock is set, then it follows within seconds, however long ago Info was called.
+func (i Info) Expiry() int64 {
+	if i.offset != nil {
+		i.ClockOffset += time.Duration(i.offset.Load()) - i.offsetThen
+	}
+	return time.Now().Add(i.ClockOffset + i.AdmissionWindow/2).Unix()
+}
 
-// Info returns what the cluster said at Dial.
-func (c *Client) Info() Info { return c.info }
+// Info returns the terms that the cluster gave at Dial, and the latest clock offset.
+func (c *Client) Info() Info {
+	info, offset := c.info, time.Duration(c.clockOffset.Load())
+	info.ClockOffset, info.offset, info.offsetThen = offset, &c.clockOffset, offset
+	return info
+}
 
 func (c *Client) fetchInfo(ctx context.Context, v validator) (Info, error) {
 	response, err := v.provider.Info(ctx, connect.NewRequest(&api.InfoRequest{}))
@@ -105,17 +121,21 @@ func (c *Client) askCoins(ctx context.Context, coins []money.Coin) ([]api.CoinSt
 // coin has the longest possible address.
 const itemsPerQuestion = 1024
 
+// requestOverheadBytes is about what a request's headers and framing take.
+const requestOverheadBytes = 128
+
 // askEach asks about any number of items, in requests of a bounded size.
-func askEach[Item, Message, Answer any](ctx context.Context, c *Client, items []Item, encode func(Item) Message,
+func askEach[Item any, Message proto.Message, Answer any](ctx context.Context, c *Client, items []Item, encode func(Item) Message,
 	call func(context.Context, validator, []Message) ([]Answer, error),
 ) ([]Answer, error) {
 	var all []Answer
 	for chunk := range slices.Chunk(items, itemsPerQuestion) {
-		messages := make([]Message, len(chunk))
+		messages, bytes := make([]Message, len(chunk)), requestOverheadBytes
 		for i, item := range chunk {
 			messages[i] = encode(item)
+			bytes += proto.Size(messages[i])
 		}
-		answers, err := ask(ctx, c, sender.SilentAfter, func(ctx context.Context, v validator) ([]Answer, error) { return call(ctx, v, messages) })
+		answers, err := askInTurn(ctx, c, sender.SilentAfter, bytes, func(ctx context.Context, v validator) ([]Answer, error) { return call(ctx, v, messages) })
 		if err != nil {
 			return nil, err
 		}

@@ -7,7 +7,9 @@
 //   - Validators are chosen by how soon they answer the same payment (routing.go).
 //   - No more is on its way than the provider's own link delivers promptly, so a payment's
 //     wait is timed from about when it left (window.go). The rest wait here, oldest first.
+//     The client's questions get the room that is left.
 //   - Every copy after a payment's first comes out of one budget, which final answers fill (budget.go).
+//     A payment that was refused for lack of room may instead take the place of a new one, which then waits.
 package sender
 
 import (
@@ -37,6 +39,8 @@ var DefaultLimits = Limits{BatchPayments: 512, BatchBytes: 256 << 10, MinResends
 type Counters struct {
 	Pending, PendingBytes    atomic.Int64
 	Copies, TryAgains, Moved atomic.Uint64
+	// QuestionBytes is how much of the window the client's questions may take. It is zero until the first tick.
+	QuestionBytes atomic.Int64
 }
 
 // Random is a source such as a *rand.Rand.
@@ -50,11 +54,12 @@ type Sender struct {
 	lastTick time.Duration
 	excused  bool // the streams were not watched in the last tick
 
-	alarms alarms
-	moved  byAge // taken off a stream, so older than any in fresh
-	fresh  queue
-	budget budget
-	window window
+	alarms  alarms
+	moved   byAge // taken off a stream, so older than any in fresh
+	fresh   queue
+	arrived int // in fresh, since the last tick
+	budget  budget
+	window  window
 
 	confirmed []byte // a payment for the next probe
 }
@@ -74,7 +79,7 @@ func (d *Sender) Accept(payments []*Payment) {
 			d.finish(p, api.Result{Reason: api.Reason_REASON_TOO_LARGE})
 		default:
 			d.alarms.set(p, Never)
-			d.fresh = append(d.fresh, p)
+			d.fresh, d.arrived = append(d.fresh, p), d.arrived+1
 		}
 	}
 }
@@ -187,8 +192,12 @@ func (d *Sender) Tick(now time.Duration) {
 	d.window.measure(&d.router, elapsed, d.limits.BatchBytes)
 	d.moved.oldest(math.MaxInt, func(q *queue, limit int) int { return d.send(q, limit, d.homeFirst) })
 	// Retries go to any site, as the trouble may be at home.
-	d.budget.release(now, elapsed, func(q *queue, limit int) int { return d.send(q, limit, d.anywhere) })
-	d.send(&d.fresh, math.MaxInt, d.homeFirst)
+	retry := func(q *queue, limit int) int { return d.send(q, limit, d.anywhere) }
+	d.budget.release(now, elapsed, retry)
+	held := d.budget.takePlaces(now, &d.fresh, d.arrived, retry)
+	d.send(&d.fresh, len(d.fresh)-held, d.homeFirst)
+	d.arrived = 0
+	d.counters.QuestionBytes.Store(int64(d.window.forQuestions()))
 	d.window.warm(&d.router, d.limits.BatchBytes)
 	if d.now > d.probeUntil {
 		d.confirmed = nil
@@ -215,10 +224,11 @@ func (d *Sender) watch(s *Stream) {
 	if s.dead(d.now) {
 		s.link.HangUp()
 	}
-	silent := s.silence(d.now) > SilentAfter
-	if silent {
+	if s.silence(d.now) > SilentAfter {
 		s.record.fail(d.now)
 	}
+	// Probes take only one of a validator's streams, so no lag shows that another has ceased to deliver.
+	silent := !s.inTouch(d.now)
 	switch excess := d.excess(s); {
 	case !silent && (d.window.room <= 0 || d.usual > 2*tolerance):
 		// Our own link is full, or most validators have queues. A copy would only wait behind the rest, and double the work.
@@ -272,11 +282,15 @@ func (d *Sender) sendProbe() {
 		}
 	}
 	if p != nil {
-		d.counters.Copies.Add(uint64(d.probe(p)))
+		copies := d.probe(p)
+		d.counters.Copies.Add(uint64(copies))
 		// In a backlog, or on a full link, more probes would take payments' room and tell no more.
 		d.nextProbe = max(d.nextProbe, d.now+d.budget.gauge.meanWait/2)
 		if d.window.room <= 0 {
 			d.nextProbe = max(d.nextProbe, d.now+lateAfter)
+		}
+		if d.now < d.window.fullUntil { // they then take at most a quarter of the link
+			d.nextProbe = max(d.nextProbe, d.now+min(4*lateAfter*time.Duration(copies*len(p.raw))/time.Duration(d.window.bytes), Probation))
 		}
 	}
 }

@@ -49,9 +49,12 @@ type sentCopy struct {
 
 func (s *Stream) silence(now time.Duration) time.Duration { return now - time.Duration(s.heard.Load()) }
 
-func (s *Stream) canSend(now time.Duration) bool {
-	return s.silence(now) <= SilentAfter && s.link.HasRoom()
+// inTouch reports whether the validator is heard, and reads what it is sent.
+func (s *Stream) inTouch(now time.Duration) bool {
+	return s.silence(now) <= SilentAfter && s.transit.overdue(now) <= 0
 }
+
+func (s *Stream) canSend(now time.Duration) bool { return s.inTouch(now) && s.link.HasRoom() }
 
 // noteSent notes that a copy of p is being sent, and returns its number.
 func (s *Stream) noteSent(now time.Duration, p *Payment) uint64 {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/api"
+	"kestrel.example/kestrel/money"
 )
 
 // An uplink carries all of a provider's streams, and gives each that has anything to send an equal share.
@@ -221,4 +222,57 @@ func TestWindowAddsLittleToTheLossOfHomeAndTheLeader(t *testing.T) {
 	m.run(time.Second, 0)
 	m.expectWithin(t, purchase, election+roundTrip+2*TickInterval)
 	m.expectPromptFrom(t, began, began+3*time.Second)
+}
+
+// The window that a provider begins with is six seconds of this link. During the outage its resends would fill that.
+func TestASmallLinkIsNotGivenSecondsOfQueue(t *testing.T) {
+	const perSecond, bytesPerSecond = 40, 40_000
+	m := newModel()
+	m.uplink = &uplink{bytesPerSecond: bytesPerSecond, credit: map[*modelSite]int{}}
+	run := func(d time.Duration) (longestQueue time.Duration) {
+		for range d * perSecond / time.Second {
+			m.pay(purchase, Never)
+			m.run(time.Second/perSecond, 0)
+			queued := 0
+			for _, s := range m.sites {
+				queued += s.transit.bytes
+			}
+			longestQueue = max(longestQueue, time.Duration(queued)*time.Second/bytesPerSecond)
+		}
+		return longestQueue
+	}
+	run(5 * time.Second)
+	working := m.judge
+	m.judge = func(string, []byte) api.Reason { return unavailable }
+	queue := run(20 * time.Second)
+	m.judge = working
+	queue = max(queue, run(25*time.Second))
+	m.run(time.Second, 0)
+	m.worst(t, purchase)
+	if t.Logf("the longest queue was %v", queue); queue > 1500*time.Millisecond {
+		t.Error("questions, and the first payments after the outage, would wait behind it")
+	}
+}
+
+func TestQuestionsGetTheRoomThatPaymentsLeave(t *testing.T) {
+	m := thinModel(600 * len(purchase))
+	m.run(3*time.Second, 200, purchase)
+	calm := m.counters.QuestionBytes.Load()
+	m.run(3*time.Second, 2000, purchase)
+	if full := m.counters.QuestionBytes.Load(); calm < 200_000 || full < 5000 || full > 30_000 {
+		t.Errorf("they may take %d bytes of an idle link, and %d of a full one", calm, full)
+	}
+}
+
+// It takes longer to cross the link than a connection may otherwise go unread.
+func TestTheLargestPaymentCrossesASmallLink(t *testing.T) {
+	large := make([]byte, money.MaxPaymentBytes)
+	m := newModel()
+	m.uplink = &uplink{bytesPerSecond: 50_000, credit: map[*modelSite]int{}}
+	m.nextProbe = Never
+	m.pay(large, Never)
+	m.run(6*time.Second, 0)
+	if m.worst(t, large); m.counters.Copies.Load() != 1 {
+		t.Errorf("it was sent %d times", m.counters.Copies.Load())
+	}
 }

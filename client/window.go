@@ -1,0 +1,86 @@
+package client
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kestrel.example/kestrel/internal/sender"
+	"kestrel.example/kestrel/internal/timing"
+)
+
+// heldAtMost is how long a question that has no answer counts as being on the link. By then it is waiting at a
+// validator or was sent to a lost site, and must not hold up the others. One larger than the room counts for longer.
+const heldAtMost = timing.Failover
+
+// A questionWindow keeps the questions under way within the room that payments leave on the provider's link.
+//
+// On a full link every question is late. If each then went to every site, the copies
+// would take the link from the payments, whose expiry brings yet more questions.
+type questionWindow struct {
+	room *atomic.Int64 // in bytes; see [sender.Counters]
+
+	mu       sync.Mutex
+	underWay int // bytes
+	waiting  []*turn
+}
+
+// A turn is one copy's place in a [questionWindow].
+type turn struct {
+	bytes int
+	given chan struct{} // closed when the copy may be sent
+	ends  *time.Timer   // set while its bytes count
+}
+
+// come returns a channel that is closed once the turn has come. That of a nil turn never is.
+func (t *turn) come() <-chan struct{} {
+	if t == nil {
+		return nil
+	}
+	return t.given
+}
+
+// join asks for a turn to send so many bytes. With none, it comes at once.
+func (w *questionWindow) join(bytes int) *turn {
+	t := &turn{bytes: bytes, given: make(chan struct{})}
+	if bytes == 0 {
+		close(t.given)
+		return t
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.waiting = append(w.waiting, t)
+	w.giveTurns()
+	return t
+}
+
+// leave ends a turn, whether or not it has come. It may be nil, or have ended already.
+func (w *questionWindow) leave(t *turn) {
+	if t == nil || t.bytes == 0 {
+		return
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.waiting = slices.DeleteFunc(w.waiting, func(other *turn) bool { return other == t })
+	if t.ends != nil {
+		t.ends.Stop()
+		t.ends, w.underWay = nil, w.underWay-t.bytes
+	}
+	w.giveTurns()
+}
+
+// giveTurns draws lots. If the oldest went first, then in a long queue every question would leave just as its caller gave up.
+func (w *questionWindow) giveTurns() {
+	room := cmp.Or(int(w.room.Load()), sender.DefaultLimits.BatchBytes)
+	for len(w.waiting) > 0 && w.underWay < room {
+		i := rand.N(len(w.waiting))
+		t := w.waiting[i]
+		w.waiting, w.underWay = slices.Delete(w.waiting, i, i+1), w.underWay+t.bytes
+		held := heldAtMost * time.Duration(max(t.bytes/max(room, sender.LeastWindowBytes), 1))
+		t.ends = time.AfterFunc(min(held, timing.GiveUp), func() { w.leave(t) })
+		close(t.given)
+	}
+}
