@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -24,7 +25,7 @@ func (d *Dispatcher) SetTopology(t *protocol.Topology) {
 	p := *d.known.Load()
 	newGoal := p.Topology != nil && t.Goal.Number != p.Goal.Number
 	for p.Topology = t; len(p.groups) < len(t.Coordinators); {
-		p.groups = append(slices.Clip(p.groups), &home{group: uint16(len(p.groups)), outbox: outbox{credit: leastAhead}})
+		p.groups = append(slices.Clip(p.groups), &home{group: uint16(len(p.groups)), outbox: outbox{credit: leastAhead}, queuedSince: math.MaxInt64})
 	}
 	d.known.Store(&p)
 	d.auditor.SetTopology(t)

@@ -149,3 +149,32 @@ func TestAnIdleValidatorFindsTheLeaders(t *testing.T) {
 		t.Error("it is not ready")
 	}
 }
+
+// One call has a payment for each of two coordinators. The first reports a backlog, and the second has lost its payment.
+func TestOneCoordinatorsBacklogStopsNoTimerOfAnother(t *testing.T) {
+	w, host, d := start(t, 2)
+	for _, node := range (protocol.Layout{Coordinators: 2}).Nodes(protocol.Coordinator)[1:] {
+		w.Add(node, nil) // never started
+	}
+	var sent, replies [2]int
+	w.Filter = func(_, to protocol.Node, frame []byte) bool {
+		switch protocol.KindOf(frame) {
+		case protocol.KindSubmit:
+			sent[to.Group]++
+		case protocol.KindProbe:
+			w.Deliver(to, host.Node, protocol.Encode(&protocol.Leading{Term: 1}))
+		}
+		return to == host.Node
+	}
+	w.Run(time.Second)
+	second := swap
+	second.Tag[0] = 1 << 7
+	host.Do(func() { d.Submit([]protocol.Swap{swap, second}, func(i int, _ protocol.Answer) { replies[i]++ }, nil) })
+	for range (timing.GiveUp + 2*timing.RoundTrip) / timing.Tick {
+		w.Deliver(protocol.Node{Role: protocol.Coordinator}, host.Node, protocol.Encode(&protocol.Answers{Backlog: time.Minute}))
+		w.Run(timing.Tick)
+	}
+	if sent != [2]int{1, 3} || replies != [2]int{0, 1} {
+		t.Errorf("the two payments were sent %v times, and had %v replies", sent, replies)
+	}
+}
