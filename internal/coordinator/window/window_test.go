@@ -265,3 +265,12 @@ func TestADipEmptiesALongQueue(t *testing.T) {
 		t.Errorf("a queue of %v was left", least)
 	}
 }
+
+// The load comes all at once, and the backlog of its first moments never quite goes.
+func TestTheUsualLoadIsLearntDuringABacklog(t *testing.T) {
+	r := newRig(1, 0)
+	r.offer(25_000, 6*time.Second)
+	if usual := r.senders[0].Usual() / paymentBytes; !r.waiting() || usual < 10_000 {
+		t.Errorf("a successor would expect %d payments a second; payments still wait: %t", usual, r.waiting())
+	}
+}
