@@ -36,3 +36,18 @@ func TestGateRefusesNothingWhileALateLeaderIsReplaced(t *testing.T) {
 		}
 	}
 }
+
+func TestGateFindsAnOverloadThatHasAGapEverySecond(t *testing.T) {
+	c, refused := crowd{perStep: crowdCapacity}, 0
+	c.offer(crowdCapacity/2, 5*time.Second)
+	for range 15 {
+		for _, perStep := range []int{crowdCapacity, 0, 0} {
+			c.perStep = perStep
+			n, _, _ := c.offer(crowdCapacity, 300*time.Millisecond)
+			refused += n
+		}
+	}
+	if refused == 0 {
+		t.Errorf("nothing was refused, and %d payments wait", len(c.sent))
+	}
+}
