@@ -85,7 +85,9 @@ func TestNoQuestionJoinsARequestThatHasLeft(t *testing.T) {
 			return append(slices.Clone(answers), 0, 0), err // so that a caller who reads too far is wrong, and does not panic
 		})
 		go askMany(t.Context(), b, 0, maxAlone+1)
-		time.Sleep(time.Second / 2)
+		time.Sleep(time.Second + time.Second/4) // it has left once the others were answered
+		go askMany(t.Context(), b, 0, maxAlone-1)
+		time.Sleep(time.Second / 4)
 		began := time.Now()
 		if wrong := askMany(t.Context(), b, 100, 1); wrong > 0 || time.Since(began) < time.Second {
 			t.Errorf("%d wrong answers, after %v of the second that a request takes", wrong, time.Since(began))

@@ -220,3 +220,4 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestDiagnosis` ("nobody answers"), `TestStatusOfAClusterThatIsNotRunning`, `TestWithNoControlsAndNoAnswersThePageStillHasAState` | with no report at all, the worst problem is "No majority" | it is "No node answers this machine", at the same level and exit code | Bug 51: the status cannot know that a group has no majority if it could ask nobody. | PENDING |
 | `TestStatusDoesNotCallAHealthyClusterStoppedWhenItsOwnCredentialIsRevoked` | as the third outside trials wrote it | on the rig of the other tests of the status, and it demands that nothing is printed | Bug 51. | PENDING |
 | `TestASlowPaymentUnderAFaultIsReportedAsAMiss` | the independent check reports a wait of three seconds under a fault, and passes | it reports the wait, and fails | The test itself was wrong: it demanded that a broken promise exit with 0 (bug 91). | PENDING |
+| `TestNoQuestionJoinsARequestThatHasLeft` | the late caller comes half a second in, when the shared request had left after 5 ms | it comes after a second and a half, while the shared request is on its way and all other places are taken again; the same assertion | Bug 87: a shared request now waits for a place, so at half a second it had not left, and the test no longer caught its planted bug. | PENDING |

@@ -1,0 +1,32 @@
+# 69. The Go client answers the payments that were in doubt almost last
+
+Mended. 2027-01-05.
+
+## How it showed
+
+After an outage, payments resumed within a second, and yet one from before the outage got its answer after 43.5 s:
+
+    kestrel-lab bench --local --fault outage --rate 3000 --site-mbit 24 --duration 60s
+
+## Cause
+
+A payment whose retry was refused went to the end of its backlog. In an outage every retry is refused, so the backlog lost its order. What a backlog earned beyond one tick's use was also thrown away.
+
+## Fix
+
+The work that followed f4573d5 had mended both. Backlogs are kept by age (`sender/byage.go`), three quarters of the retries go to the oldest payments, and what is earned is kept for a round trip.
+Neither prototype was needed. [Bug 87](87-recovery-test-in-ci.md) has the client's other faults after an outage, and [bug 63](63-one-fault-at-the-peak.md) its order under overload.
+
+## Tests
+
+`TestPaymentsFromBeforeAnOutageAreAnsweredFirst` and `TestPaymentsInDoubtAreAnsweredWithinThirtySecondsOfALongOutage` fail at f4573d5, and pass now.
+
+RUNS69
+
+## Cost
+
+None that we know of.
+
+## Attack
+
+Not yet made.

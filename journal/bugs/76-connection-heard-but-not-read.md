@@ -1,0 +1,29 @@
+# 76. A connection that is heard but not read holds its payments for 30 s
+
+Mended. 2027-01-05.
+
+## How it showed
+
+In a model, one of a client's four connections to a distant validator delivered nothing more, while its heartbeats still came. Its payments waited 30.1 s.
+
+## Cause
+
+Probes take only one of a validator's connections, so no lag showed. Only the limit of 30 s on an unanswered payment freed the others.
+
+## Fix
+
+A connection is *in touch* if it is heard and its validator reads what it is sent. One that has read nothing for four seconds is treated as a silent one is: it gets nothing new,
+its payments move, and its bytes do not count in the window. A large batch gets up to four seconds more, or the largest payment would be sent again while it was still crossing a small link.
+We did not choose a shorter time, since a validator that is short of cores also reads late, and every copy adds to its work. So these payments still miss the two seconds.
+
+## Tests
+
+`TestAPaymentLeavesAConnectionThatIsHeardButNotRead` is the case that showed it. It failed with 30.1 s, and now gives 4.2 s. `TestTheLargestPaymentCrossesASmallLink` guards the extra time.
+
+## Cost
+
+Payments at a validator that reads nothing for four seconds are sent to another, within the budget for resends, and may be verified twice.
+
+## Attack
+
+Not yet made.
