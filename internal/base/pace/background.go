@@ -54,8 +54,11 @@ func (p *Path) Queueing(now, roundTrip time.Duration) time.Duration {
 	}
 	p.shortest[0] = min(p.shortest[0], roundTrip)
 	p.recent = [3]time.Duration{roundTrip, p.recent[0], p.recent[1]}
-	return max(slices.Min(p.recent[:])-slices.Min(p.shortest[:]), 0)
+	return max(slices.Min(p.recent[:])-p.Shortest(), 0)
 }
+
+// Shortest returns the round trip without queues, as far as that is known.
+func (p *Path) Shortest() time.Duration { return slices.Min(p.shortest[:]) }
 
 // A Rate says when more background traffic may be sent or asked for.
 type Rate struct {

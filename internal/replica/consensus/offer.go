@@ -16,6 +16,8 @@ import (
 // same site. Others get it only during a poll, since a voter whose log grows may refuse the candidate
 // that it has just backed. A poll backs no log older than any in it, so a replica that has the newest
 // log and cannot win would otherwise hold up every election.
+//
+// A peer that is pulling what is committed gets nothing until it has that. It alone knows what is on its way to it, and from whom.
 func (n *Node) offerLog(p *peers.Peer) {
 	v := n.View
 	polling := v.Own.Polls || v.Count(func(q *peers.Peer) bool { return q.Polls && v.InTouch(q) }) > 0
@@ -23,8 +25,11 @@ func (n *Node) offerLog(p *peers.Peer) {
 		return
 	}
 	last, bytes := &n.term.offers[p.Host], 0
-	if p.Last == last.to && v.Now < last.repeatAt {
+	if p.Behind && p.Last.Index < n.hard.Commit || p.Last.Before(last.through) && v.Now < last.repeatAt {
 		return
+	}
+	if last.repeats++; p.Last != last.to {
+		last.repeats = 0
 	}
 	shared := p.Last
 	if !n.tail.has(shared) {
@@ -36,12 +41,16 @@ func (n *Node) offerLog(p *peers.Peer) {
 		n.Send(p.Host, &LogOffer{Last: n.tail.last(), Commit: n.hard.Commit, Run: run})
 		shared, bytes = run.Last(), bytes+n.tail.bytes(shared.Index, run.Last().Index)
 	}
-	*last = offer{p.Last, v.Now + min(timing.Repeat*time.Duration(bytes)/time.Duration(n.ChunkBytes), timing.GiveUp)}
+	pause := p.RoundTrip + peers.HeartbeatInterval + timing.Repeat*time.Duration(bytes)/time.Duration(n.ChunkBytes)
+	last.to, last.through, last.repeatAt = p.Last, shared, v.Now+timing.Backoff(pause, max(pause, timing.Failover), last.repeats)
 }
 
-// An offer is the last that a peer was sent. The larger it was, the later it is repeated, or its copies could fill the link.
+// An offer is the last that a peer was sent. The next waits until it has arrived. The larger it was, and the
+// more often it has been made, the longer it takes to count as lost, or its copies could fill the link.
 type offer struct {
 	to       storage.Position // the end of the peer's log at that time
+	through  storage.Position // and once it has arrived
+	repeats  int
 	repeatAt time.Duration
 }
 

@@ -15,6 +15,11 @@ import (
 const (
 	// maxPullChunks bounds the answer to one pull, in units of [Config.ChunkBytes].
 	maxPullChunks = 16
+	// An answer comes in at least leastFrames frames, so that a slow link is never silent for long.
+	leastFrames = 4
+	// A pull that the group waits for grows by 1/stepsPerChunk of a chunk, however slow the last was. That shares a
+	// link fairly among the groups, and is little enough for all of them to be sent at once over a thin one.
+	stepsPerChunk = 32
 	// pullSpan is how long a paced pull takes to pay for: a little over a round trip.
 	pullSpan = 2 * peers.HeartbeatInterval
 	// Entries that only followers still have are pulled maxPulls times before a checkpoint is
@@ -67,6 +72,8 @@ type puller struct {
 	paced      bool   // the last pull was
 	pulledAt   time.Duration
 	arrivedAt  time.Duration // when useful entries last came
+	furthest   uint64        // the latest commit that a peer has told us of
+	sparedAt   time.Duration // when that last moved to an entry that we lack
 	rate       pace.Rate
 	paths      [protocol.Hosts]pace.Path
 }
@@ -186,18 +193,27 @@ func (c *puller) needsCheckpointWithoutLeader(at logState) uint64 {
 }
 
 func (c *puller) pull(at logState, needed bool, patience time.Duration) {
-	now := c.View.Now
+	now, from := c.View.Now, c.chooser.Source()
 	c.dueAt, c.awaiting, c.askedAfter = now+patience, true, max(at.shared(), c.coming)
 	if needed {
-		// The time since the last pull depends on the size of the one before, so a full correction would oscillate.
-		aim := min(at.trips[c.chooser.Source()]+pullSpan, source.Silence)
-		factor := min(math.Sqrt(float64(aim)/float64(max(now-c.pulledAt, 1))), 2)
-		c.askedBytes = max(int(float64(c.askedBytes)*factor), c.ChunkBytes)
+		// A round trip that has grown may be the path's doing, or that of a queue which our own pulls keep standing.
+		trip := min(at.trips[from], c.paths[from].Shortest()+2*pullSpan)
+		c.askedBytes = int(float64(c.askedBytes)*growth(now-c.pulledAt, trip)) + c.ChunkBytes/stepsPerChunk + 1
 	} else {
-		c.askedBytes = c.rate.BytesIn(pullSpan)
+		// The next pull waits for the answer to this one, so this must pay for more than a round trip.
+		c.askedBytes = c.rate.BytesIn(min(max(pullSpan, 2*c.View.Peers[from].RoundTrip), source.Silence))
 	}
 	c.unanswered, c.pulledAt, c.paced, c.askedBytes = c.unanswered+1, now, !needed, min(c.askedBytes, c.pullBytes())
-	c.Send(c.chooser.Source(), &Pull{Term: at.term, After: c.askedAfter, MaxBytes: c.askedBytes, Committed: c.goal == committedLog})
+	c.Send(from, &Pull{Term: at.term, After: c.askedAfter, MaxBytes: c.askedBytes, Committed: c.goal == committedLog})
+}
+
+// growth returns the factor by which to change the size of a pull that the group waits for, given how long the last one took.
+func growth(took, roundTrip time.Duration) float64 {
+	if took <= roundTrip+pullSpan/leastFrames { // the link had little else to do
+		return 2
+	}
+	// That time depends on the size of the pull before too, so a full correction would oscillate.
+	return math.Sqrt(float64(roundTrip+pullSpan) / float64(took))
 }
 
 // hear slows the pulls when the source's heartbeats show a queue, so that they take only
@@ -209,17 +225,17 @@ func (c *puller) hear(p *peers.Peer) {
 			c.rate.Observe(now, queueing, false)
 		}
 	}
-	if p.Leads || c.goal == committedLog {
-		// The leader sends us nothing meanwhile, so pulling at the log's own rate adds no
-		// traffic. With less than that we would never catch up, and noise can look like a queue.
-		c.rate.AtLeast(p.Throughput * 3 / 2)
+	c.rate.AtLeast(c.View.CatchUpRate())
+	if p.Commit.Index > max(c.furthest, c.View.Own.Last.Index) {
+		c.furthest, c.sparedAt = p.Commit.Index, c.View.Now
 	}
 }
 
-// needed reports whether the group cannot commit without us. Then we are not paced.
+// needed reports whether the group cannot commit without us. Then we are not paced. A group that has just committed without us
+// plainly can, whoever we are in touch with. We are in touch with nobody just after our return, or while our pulls fill a link.
 func (c *puller) needed() bool {
 	v := c.View
-	return !v.Quorum(false, func(p *peers.Peer) bool { return v.InTouch(p) && !p.Recovering && !p.CatchingUp && !p.Hung() })
+	return v.Now-c.sparedAt >= source.Silence && !v.Quorum(false, func(p *peers.Peer) bool { return v.InTouch(p) && !p.Recovering && !p.CatchingUp && !p.Hung() })
 }
 
 // arrived notes entries, which were useful if they took our log further.
@@ -228,11 +244,7 @@ func (c *puller) arrived(from protocol.Host, e *Entries, useful bool) {
 	if part == Pushed {
 		return
 	}
-	bytes := 0
-	for _, entry := range e.Run.Entries {
-		bytes += entryOverheadBytes + len(entry.Data)
-	}
-	fromSource := from == c.chooser.Source()
+	bytes, fromSource := runBytes(e.Run), from == c.chooser.Source()
 	if c.paced && fromSource { // what was asked for in a hurry is no debt
 		c.rate.Spend(c.pulledAt, bytes)
 	}
@@ -241,10 +253,11 @@ func (c *puller) arrived(from protocol.Host, e *Entries, useful bool) {
 		c.arrivedAt = now
 		c.entryBytes = bytes / max(len(e.Run.Entries), 1)
 	}
-	switch {
-	case fromSource && part != More && !useful:
+	// Only the answer to the last pull leads to the next. Otherwise a pull that was once made twice would have every later one made twice.
+	switch latest := fromSource && e.Asked == c.askedAfter; {
+	case latest && part != More && !useful:
 		c.dueAt, c.awaiting, c.coming = now+pullPause, false, 0
-	case fromSource && useful && e.End > c.askedAfter:
+	case latest && useful:
 		c.dueAt, c.awaiting, c.coming = now, false, e.End
 	case useful && c.awaiting:
 		c.dueAt = max(c.dueAt, now+source.Silence)

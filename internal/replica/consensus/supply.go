@@ -36,7 +36,7 @@ func (c *supplier) serve(at logState, p *peers.Peer, m *Pull) {
 		return
 	}
 	s.last, s.at = *m, c.View.Now
-	maxBytes, header := min(m.MaxBytes, c.pullBytes()), Entries{Leader: leader, Term: at.term, Commit: at.commit}
+	maxBytes, header := min(m.MaxBytes, c.pullBytes()), Entries{Leader: leader, Term: at.term, Commit: at.commit, Asked: m.After}
 	if m.After >= at.tail.base.Index {
 		c.send(p.Host, header, runOf(at.tail.at(m.After), at.tail.slice(m.After, through, uint64(maxBytes))), through)
 		return
@@ -63,9 +63,10 @@ func (c *supplier) serve(at logState, p *peers.Peer, m *Pull) {
 // send cuts a run into messages. The part of our log that we may send ends at through.
 func (c *supplier) send(to protocol.Host, header Entries, run storage.Run, through uint64) {
 	header.End = run.Last().Index
+	frameBytes := min(runBytes(run)/leastFrames+1, c.ChunkBytes)
 	for more := true; more; {
 		count := 0
-		for size := 0; count < len(run.Entries) && size < c.ChunkBytes; count++ {
+		for size := 0; count < len(run.Entries) && size < frameBytes; count++ {
 			size += entryOverheadBytes + len(run.Entries[count].Data)
 		}
 		e := header
@@ -80,4 +81,11 @@ func (c *supplier) send(to protocol.Host, header Entries, run storage.Run, throu
 		}
 		c.Send(to, &e)
 	}
+}
+
+func runBytes(run storage.Run) (bytes int) {
+	for _, entry := range run.Entries {
+		bytes += entryOverheadBytes + len(entry.Data)
+	}
+	return bytes
 }

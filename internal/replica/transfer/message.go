@@ -94,6 +94,7 @@ func (f *Fetcher) Receive(from protocol.Host, frame []byte) error {
 	case Pong:
 		if m.SentAt >= 0 && m.SentAt <= now { // otherwise it answers an earlier process
 			f.rate.Observe(now, f.peers[from].path.Queueing(now, now-m.SentAt), f.urgent)
+			f.rate.AtLeast(f.cfg.LeastBytesPerSecond())
 		}
 	}
 	return nil

@@ -50,6 +50,8 @@ type Config struct {
 	PieceBytes int
 	// MaxBytesPerSecond bounds the rate, however idle the network is.
 	MaxBytesPerSecond int
+	// LeastBytesPerSecond returns the rate that is needed to catch up, however busy the network seems.
+	LeastBytesPerSecond func() int
 	// Changed is called when [Fetcher.Missing] would yield something else.
 	Changed func()
 	// Suspect is called with a blob that a peer wanted, and that we could not supply.

@@ -57,6 +57,8 @@ func (r *rig) add(group uint16, site protocol.Site, pieceBytes int, contents ...
 	n.host = r.Add(self, func(e env.Env, dir storage.FS) (env.Process, error) {
 		n.Fetcher = transfer.New(e, dir, transfer.Config{
 			Self: self, Log: slog.New(slog.DiscardHandler), PieceBytes: pieceBytes, MaxBytesPerSecond: 256 << 20,
+			LeastBytesPerSecond: func() int { return 0 },
+
 			Changed: func() {}, Silent: func(protocol.Host) {}, Received: func(protocol.Host, int) {}, Suspect: func(b storage.Blob) { n.suspects = append(n.suspects, b) },
 		})
 		return n, nil
