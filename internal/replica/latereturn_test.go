@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/lab/world"
+	"kestrel.example/kestrel/internal/protocol"
 )
 
 // lateReturn has two sites miss some log and a third fail. Each site's link then carries so many
@@ -110,4 +111,67 @@ func TestAGroupCommitsSteadilyOnTheDiskOfAReplicaThatLoads(t *testing.T) {
 			}
 		})
 	}
+}
+
+// countLogBytes counts what is sent to a node of the log, whether it was asked for or not.
+func (g *group) countLogBytes(to *node) *int {
+	bytes := new(int)
+	g.Filter = func(_, receiver protocol.Node, frame []byte) bool {
+		if receiver == to.host.Node && protocol.KindOf(frame) == protocol.KindRaftLog {
+			*bytes += len(frame)
+		}
+		return true
+	}
+	return bytes
+}
+
+// missSmallEntries is like missLog for d and e, with entries of the size that a light load makes.
+func missSmallEntries(t *testing.T, bytes int) *group {
+	const entryBytes = 4 << 10
+	g := foundGroup(t, 1, Limits{})
+	g.start(g.nodes...)
+	g.await(time.Second, "the first leader", g.a.leads)
+	g.crash(g.d, g.e)
+	for range bytes / entryBytes {
+		g.a.host.Do(func() { g.a.toy.propose(entryBytes) })
+		g.Run(time.Millisecond)
+	}
+	g.Run(time.Second)
+	return g
+}
+
+// The slowest speed is what each of 13 groups gets of a link of 27 Mbit/s. A chunk then takes two seconds.
+func TestAReturningMajorityIsSentEachByteAboutOnce(t *testing.T) {
+	const missedBytes = 4 << 20
+	for _, bytesPerSecond := range []int{256 << 10, 1 << 20, 4 << 20} {
+		g := missSmallEntries(t, missedBytes)
+		g.crash(g.c)
+		for _, n := range g.nodes {
+			g.Limit(world.From(n.host.Node), bytesPerSecond).DropsStale = true
+		}
+		g.Run(5 * time.Second)
+		sent := g.countLogBytes(g.d)
+		g.start(g.d, g.e)
+		took := g.awaitProgress(2*time.Second + 3*missedBytes*time.Second/time.Duration(bytesPerSecond)/2)
+		t.Log("it took", took, "and d was sent", *sent>>10, "KiB")
+		g.require(*sent < missedBytes*5/4, "d was sent %d KiB, of which it lacked %d", *sent>>10, missedBytes>>10)
+	}
+}
+
+// The only source stalls for so long that a pull is repeated, and then answers both.
+func TestAPullThatWasMadeTwiceDoesNotDoubleTheRest(t *testing.T) {
+	const missedBytes = 16 << 20
+	g := missSmallEntries(t, missedBytes)
+	g.crash(g.b, g.c)
+	link := g.Limit(world.From(g.a.host.Node), 2<<20)
+	g.Run(5 * time.Second)
+	sent := g.countLogBytes(g.d)
+	g.start(g.d)
+	g.Run(2 * time.Second)
+	link.BytesPerSecond /= 50
+	g.Run(1500 * time.Millisecond)
+	link.BytesPerSecond *= 50
+	g.await(time.Minute, "d to have the log", func() bool { return g.d.own().Commit == g.a.own().Commit })
+	t.Log("d was sent", *sent>>10, "KiB")
+	g.require(*sent < missedBytes*9/8, "d was sent %d KiB, of which it lacked %d", *sent>>10, missedBytes>>10)
 }
