@@ -1,0 +1,47 @@
+# 61. When two sites return, all payments stop, though the other three never failed
+
+Mended. 2027-01-05.
+
+## How it showed
+
+The third outside trials ran `kestrel-lab bench --local --fault two-sites --duration 60s --rate 2000 --coordinators 2 --shards 3 --site-mbit 50 --patient`.
+At f4573d5 the longest wait was 10 to over 45 s, and it began when the two sites came back.
+
+## Cause
+
+A replica took itself to be needed whenever it was not in touch with a healthy majority. That is so just after a start, and it stays so while its own pulls fill a link.
+A needed replica is not paced, and it asked for 8 MiB at once. Every group at both sites did that at the same moment, and the leaders lost their majorities.
+[Bug 62](62-returning-majority-is-flooded.md) then kept the links full.
+
+## Fix
+
+This bug and bug 62 have one rule. **A replica that is behind asks for every byte that it gets. If nobody needs it, it takes only spare bandwidth, but always more than its log grows by.
+If it is needed, it gets the link's speed, and each byte about once.**
+
+Commit 60776bc already sized a needed pull by how long the last one took, which removed the first burst. A replica that was out of touch still took the whole link.
+Now it is not needed while any peer's heartbeats show that the group has, in the last half second, committed an entry that it lacks. The prototype counted any commit. It thus took
+a commit that the replica had itself made possible as proof that it was not needed.
+
+A paced pull also paid for 100 ms, however long its answer took. With slow or varying round trips a follower then fell further behind. It now pays for two round trips, if that is longer.
+
+## Tests
+
+`TestReplicasThatNobodyWaitsForDoNotFetchTheirLogAtOnce` is the first case, and fails at f4573d5. `TestAReplicaThatIsOutOfTouchIsNotNeededWhileTheGroupCommits` and
+`TestAFollowerCatchesUpThoughItsRoundTripsVary` fail without the two later changes, as their planted bugs show.
+
+The benchmark above had six cores, which it shared with builds and tests. These are all its runs.
+
+| code | longest wait |
+|---|---|
+| 845d15c, before these two changes | 1.09 and 1.13 s |
+| with them | TWO |
+
+No payment waited two seconds, and no leader was evicted.
+
+## Cost
+
+A replica that is needed is paced for the first half second after it hears of commits that it missed. Its poll takes longer than that anyway, unless all five sites are up.
+
+## Attack
+
+Not yet made.

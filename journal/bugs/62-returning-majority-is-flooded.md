@@ -1,0 +1,52 @@
+# 62. A majority that returns confirms nothing for minutes, because copies of the log fill its links
+
+Mended. 2027-01-05. With scarce processors such a return can still be slow, which is bug 75.
+
+## How it showed
+
+Two sites are away, a third fails, and the two return. Three of the third outside trials found apart that nothing then settles, for up to 153 s.
+The first case is `kestrel-lab bench --local --fault late-return --rate 3000 --site-mbit 40 --duration 15s`.
+
+## Cause
+
+The same entries were sent many times, on the lane that the next leader needed. Its followers then evicted it, and the sending began again.
+
+- During a poll, every peer with a newer log offered it, four times a second, to a replica that was pulling the same entries.
+- A needed pull was never smaller than a chunk of 512 KiB, which came as one frame. On a shared link that took longer than the puller waits, so it asked another peer.
+- Any answer led to a further pull. So once a pull had been made twice, every later one was too.
+
+## Fix
+
+The rule is that of [bug 61](61-returning-sites-stop-payments.md): a replica that is behind asks for every byte that it gets.
+
+- A replica that is pulling is offered nothing until it has all that is committed. Offers remain for the uncommitted end of a log, which a poll needs. The next offer waits until the last
+  has arrived, and one that seems lost is repeated after a pause that doubles up to a second.
+- A needed pull starts at the paced size, and doubles while the link is idle. It then settles at the size that takes 100 ms longer than a round trip. An answer comes in at least four frames.
+- An answer names its pull, and only the answer to the last pull leads to the next.
+
+We first let pulls shrink to a fixed floor. Delay that others cause would then have held a needed replica at that floor, so each pull now also grows by a small step.
+
+The two prototypes paced the offers, and left them running beside the pulls. The one that was measured so still sent two to five times the missed bytes.
+
+## Tests
+
+`TestAReturningMajorityIsSentEachByteAboutOnce` allows a quarter more than the missed bytes, on links of 256 KiB to 4 MiB a second. It measures at most 1% more.
+`TestCatchingUpKeepsToTheSpeedOfASlowLink`, `TestAMajorityThatHasMissedLittleReturnsAtTheSpeedOfItsLinks` and `TestAPullThatWasMadeTwiceDoesNotDoubleTheRest` go with it.
+Each part of the fix has a planted bug.
+
+| case | 845d15c | with the fix |
+|---|---|---|
+| simulated, 10 MiB missed, 1 MiB a second | 81 s | 11.9 s |
+| simulated, 4 MiB at 2 | 20 s, 7 evictions | 2.9 s, none |
+| simulated, 12 MiB at 2 | 30 s, 7 evictions | 7.1 s, none |
+| the benchmark's `longest_doubt_ms`, in all its runs | 88.2 s, with 201,375 payments unanswered | 8.8, 8.9 and 11.1 s, with none |
+
+The benchmark had six cores, which it shared with builds and tests.
+
+## Cost
+
+`Entries` has a new field, `Asked`, which changes the protocol between replicas. On a fast link, a needed replica takes about half a second longer to reach full speed.
+
+## Attack
+
+Not yet made.

@@ -1,0 +1,33 @@
+# 73. A group waits for a returning replica to load its coins, though it needs only its disk
+
+Mended. 2027-01-05.
+
+## How it showed
+
+In the third outside trials, two sites kept running and two returned with a load of 30 s before them. The group committed nothing for 34 s.
+
+## Cause
+
+A replica took no entry before its state machine was loaded, nor faster than that applied them.
+
+## Fix
+
+Since commit 60776bc the log does not wait for the machine. A replica fetches, saves and acknowledges entries while it loads, and they wait in its memory. It answers nobody until it has applied them.
+
+One prototype for [bug 61](61-returning-sites-stop-payments.md) half undid this, since a loading replica took the commits that it had made possible as proof that it was not needed.
+Only the commit of an entry that the replica lacks counts as such proof.
+
+What waits in memory is bounded, by 512 MiB. A replica that has missed more than that must load before it takes the rest. Payments also need two loaded replicas, since each result needs a witness.
+
+## Tests
+
+`TestAGroupDoesNotWaitForAReturningReplicaToLoad` now takes 4.9 s, of which 4 s are the link's. In `TestAGroupCommitsSteadilyOnTheDiskOfAReplicaThatLoads` an entry takes 53 ms on average.
+`TestWhatWaitsForAStateToLoadIsBounded` holds the bound. This has not been run on real processes with many coins.
+
+## Cost
+
+A loading replica can use up to 512 MiB more memory.
+
+## Attack
+
+Not yet made.
