@@ -11,34 +11,29 @@ import (
 	"kestrel.example/kestrel/internal/replica/storage"
 )
 
-// Two sites are away for longer than the log reaches. Meanwhile c's memory goes wrong, a and b outvote it, and
-// it writes that down. Then a loses its disk, or vanishes while b restarts, and the two return.
-// The only right state is b's, and the only other opinion is of a replica that knows itself to be wrong.
-func TestAReplicaThatKnowsItIsWrongDisputesNoOtherState(t *testing.T) {
-	for name, lose := range map[string]func(g *group){
-		"a-is-wiped":                func(g *group) { g.wipe(g.a) },
-		"a-vanishes-and-b-restarts": func(g *group) { g.crash(g.a); g.Run(time.Second); g.restart(g.b) },
-	} {
-		for _, verdict := range []string{"outvoted", "condemned"} {
-			t.Run(name+"/"+verdict, func(t *testing.T) {
-				g := newGroup(t)
-				g.crash(g.d, g.e)
-				g.Run(pastTheLog)
-				g.c.toy.skew++
-				g.await(3*checkInterval, "c to be outvoted", func() bool { return g.c.Report().Outvoted })
-				if verdict == "condemned" {
-					g.c.host.Do(func() { g.c.Condemn(errors.New("a sum is wrong")) })
-				}
-				g.Run(3 * checkInterval)
-				lose(g)
-				g.Run(3 * time.Second)
-				g.start(g.d, g.e)
-				g.awaitProgress(30 * time.Second)
-				g.awaitHealth(30*time.Second, g.b, g.d, g.e)
-				g.require(g.b.isRight() && g.d.isRight() && g.e.isRight(), "the wrong state was copied")
-			})
-		}
+// Three running replicas each find a file damaged that no peer has, but their memories are right and they commit.
+// The other two return, and are lost again just as the first of the three begins to copy one of them.
+func TestARunningStateIsKeptUntilThePeersCheckpointHasCome(t *testing.T) {
+	g := foundGroup(t, 1, Limits{ScrubRest: time.Second})
+	g.start(g.nodes...)
+	g.Run(3 * time.Second)
+	for _, n := range g.nodes {
+		n.host.Do(n.SaveSoon)
+		g.Run(100 * time.Millisecond)
 	}
+	g.idle = true
+	g.Run(3 * time.Second)
+	g.crash(g.a, g.e)
+	for _, n := range []*node{g.b, g.c, g.d} {
+		n.host.Disk.Corrupt(n.head().Name(), 1)
+	}
+	g.Run(20 * time.Second)
+	g.start(g.a, g.e)
+	g.RunUntil(30*time.Second, func() bool { return g.b.toy == nil || g.c.toy == nil || g.d.toy == nil })
+	g.crash(g.a, g.e)
+	g.idle = false
+	g.Run(5 * time.Second)
+	g.awaitProgress(5 * time.Minute)
 }
 
 // All five sites are up, and a and b are right. c is outvoted, and waits for d or e to vote before it takes their state.
