@@ -229,3 +229,6 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestABackupThatIsRestoredOverItsOwnDirectoryDoesNotPoll`, and the two with a long load and a long save | two ways to restore | the same two and four more; restored files have their times set | Bug 44: `tar`, `rsync --inplace`, and tools that delete nothing. | PENDING |
 | `TestASuccessorWithAShortLogIsPassedOver` | one seed; b loses entries but gets offers of the log, and d must win in 800 ms | ten seeds; with the offers lost too, d must win in 800 ms, and with them, b or d must | The test itself was wrong. The others pass their log on to the first candidate so that it can win, and so the old test failed with 33 of 40 other seeds before any change. | PENDING |
 | `TestStallsCauseNoElection` | one seed; 100 stalls of 250 ms, of which the first loses entries, with 100 to 500 ms between them | ten seeds; one stall that loses entries, two seconds of rest, and then the same 100 stalls | The test itself was wrong. If the first rest is short, one entry is held up by two stalls, for 600 ms and more, and the leader is rightly evicted as late. It passed only because its seed drew a long first rest, and failed with 20 of 40 others before any change. | PENDING |
+| `TestTrap13CatchingUpIsNotAcknowledging` | e is cut off from the other followers at the moment of the stall | a second before it | The cut is there to keep e from complaining. For the first half second e still went by the others' last heartbeats, so whether it rightly helped to evict the stalled leader depended on when those had been sent. The assertions are unchanged, and both planted bugs are still caught. | PENDING |
+| `TestTheFirstCandidateYieldsToOneAsFitWithANewerLog` | the pre-vote names no term | it names the next | `HearPreVote` now takes the term (bug 64). Nothing else is changed. | PENDING |
+| `TestALeaderDoesNotHandOverBeforeItsMajorityHasRecovered` | eight seeds | the same, and each again with offers lost | The first form passed without the fix of bug 66. | PENDING |

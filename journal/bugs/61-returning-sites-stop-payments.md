@@ -34,7 +34,7 @@ The benchmark above had six cores, which it shared with builds and tests. These 
 | code | longest wait |
 |---|---|
 | 845d15c, before these two changes | 1.09 and 1.13 s |
-| with them | TWO |
+| with them | 0.97 and 1.24 s |
 
 No payment waited two seconds, and no leader was evicted.
 
