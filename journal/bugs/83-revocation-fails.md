@@ -14,7 +14,7 @@ a client kept a revoked validator's word, and a revoked node ran on.
 | the veto | The map compared the reports, so a thief could claim to lead and make the others look as if they lagged. | Each replica is judged by its own report alone: it is ready, and reaches two others. Merely leaving out the suspect's report would have let two thieves shield each other. | `TestAThiefCannotTalkTheMapOutOfRevokingIt`, `TestTwoThievesInAGroupDoNotShieldEachOther`, `TestReplicasThatAreCutOffCannotStandInForOneThatIsRevoked` |
 | the relay | The leader believed that its follower had checked the sender. | A relay names the generation of the sender's credential, and the leader checks that against its own map. A list of revoked nodes would not have held once the node had been moved. | `TestAFollowerWithAnOldMapPassesOnNothingFromARevokedValidator` |
 | the restart | A validator served from the map on its disk until its first poll. | It asks for the map before it opens its API port, for two seconds at most. | `TestARestartedValidatorServesNoProviderThatWasRevokedMeanwhile` |
-| the client | It started on one validator's word. | It starts only if two sites agree. | `TestAClientDoesNotStartOnARevokedValidatorsWord` |
+| the client | It started on one validator's word. | It starts only if three sites answer and two agree. It asks twice, since on a slow link the first round only opens the connections. | `TestAClientDoesNotStartOnARevokedValidatorsWord`, `TestAClientTakesNothingFromAValidatorThatNoOtherSiteVouchesFor`, `TestAClientDialsOverASlowLink` |
 | the node | Nothing acted on the refusals that it got. | It stops once the latest answers of three sites are refusals. | `TestARevokedNodeStopsByItself` |
 
 ## What is still open
