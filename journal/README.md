@@ -33,6 +33,7 @@ and numbered their *findings*. The design listed mistakes to avoid, and those ar
 
 - [The independent check](independent-check.md) judges each promise from what clients sent and were told.
 - [A review of the protocol](protocol-review.md) was made by someone who wrote none of it.
+- [What five sites cannot prevent](five-sites.md) checks the three arguments that no design could do better.
 - [Bugs](bugs.md) lists each bug and what found it, and the fault tests that were changed up to b6a3db1.
 - [Changed tests](changed-tests.md) lists every test changed since then, with a second reader's verdict.
 
