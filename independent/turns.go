@@ -209,7 +209,11 @@ func (t turn) sendInvalid(coins []coin) {
 		p.bytes[len(p.bytes)-40] ^= 1
 	}
 	t.settle(p)
-	p = t.prepare(ordinary, now(), honest)
+	class := ordinary
+	if Moment(honest.expiry)*second < now()+soundLimit {
+		class = untimed // the bad payment took so long that this one may rightly expire
+	}
+	p = t.prepare(class, now(), honest)
 	t.conclude(p, t.settle(p))
 }
 

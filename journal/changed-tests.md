@@ -220,3 +220,5 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestDiagnosis` ("nobody answers"), `TestStatusOfAClusterThatIsNotRunning`, `TestWithNoControlsAndNoAnswersThePageStillHasAState` | with no report at all, the worst problem is "No majority" | it is "No node answers this machine", at the same level and exit code | Bug 51: the status cannot know that a group has no majority if it could ask nobody. | PENDING |
 | `TestStatusDoesNotCallAHealthyClusterStoppedWhenItsOwnCredentialIsRevoked` | as the third outside trials wrote it | on the rig of the other tests of the status, and it demands that nothing is printed | Bug 51. | PENDING |
 | `TestASlowPaymentUnderAFaultIsReportedAsAMiss` | the independent check reports a wait of three seconds under a fault, and passes | it reports the wait, and fails | The test itself was wrong: it demanded that a broken promise exit with 0 (bug 91). | PENDING |
+| the plan `distant` of `independent/`, after its first run (seed 930006) | with round trips of 4 s, two payments in a row settle within 40 s | the leaders stay for four round trips, and confirm payments meanwhile | The first form demanded a wait that promise P15 does not give ("they may be slow"), and did not test what it does give, that a group keeps its leader. It failed, with about one payment in five settled. The 40 s stay for round trips of 1 s. | PENDING |
+| `sendInvalid` in `independent/` | its honest payment is always held to ten seconds | not if under ten seconds of its life are left when it is first sent | In seed 930006 the tester sent it 3 s after its expiry, and then blamed the cluster for the right answer. | PENDING |
