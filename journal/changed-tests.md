@@ -222,6 +222,8 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestASlowPaymentUnderAFaultIsReportedAsAMiss` | the independent check reports a wait of three seconds under a fault, and passes | it reports the wait, and fails | The test itself was wrong: it demanded that a broken promise exit with 0 (bug 91). | PENDING |
 | the plan `distant` of `independent/`, after its first run (seed 930006) | with round trips of 4 s, two payments in a row settle within 40 s | the leaders stay for four round trips, and confirm payments meanwhile | The first form demanded a wait that promise P15 does not give ("they may be slow"), and did not test what it does give, that a group keeps its leader. It failed, with about one payment in five settled. The 40 s stay for round trips of 1 s. | PENDING |
 | `sendInvalid` in `independent/` | its honest payment is always held to ten seconds | not if under ten seconds of its life are left when it is first sent | In seed 930006 the tester sent it 3 s after its expiry, and then blamed the cluster for the right answer. | PENDING |
+| `TestSalvageTakesWhatFollowsABadRecord` | a receipt whose record the salvage lost is taken again with no error | it is taken again with `ErrDoubtful`, and no receipt gives no error | The wallet had taken that receipt before, so the test demanded the second sale of [bug 47](bugs/47-stale-wallet-sells-twice.md). The balance that it demands is unchanged. | PENDING |
+| `TestPassphraseCanBeChangedAfterAChangeThatWasCutShort`, and the helper `holders` of `./wallet` | leaves a file `.new`; the issuer's keys are random | also leaves a file `.unfinished-rewrite`; the keys come from fixed seeds | The file that a kill leaves has a new name. `TestRandomHistories` must follow from its seed. | PENDING |
 | `TestKnownLimitStolenValidatorTakesEveryCoinAndTheAuditBalances` | the thief takes every coin that it reads in an audit | `TestKnownLimitStolenValidatorTakesACoinThatItHasSeenAndTheAuditBalances` | Bug 84 ends the old theft, which `TestAStolenValidatorCannotTakeCoinsThatItHasNotSeen` now tries in vain. | PENDING |
 | `TestHashAndTagAreAsDocumented`, `expectView`, `TestBadFilesAreRefusedWithFieldAndRemedy` | the old pad, whole hashes in a view, and layout 3 | the new pad, folded hashes, and layout 4 | Bug 84 changes the format. | PENDING |
 | `TestSharedAuditIsReadOnceAndEvenlyAtFourSites` | sites a to d each read a quarter, and e nothing | any four each read a quarter, and the fifth nothing | Bug 84: the site that is left out no longer follows from the audit's number. | PENDING |
@@ -234,3 +236,6 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestABackupThatIsRestoredOverItsOwnDirectoryDoesNotPoll`, and the two with a long load and a long save | two ways to restore | the same two and four more; restored files have their times set | Bug 44: `tar`, `rsync --inplace`, and tools that delete nothing. | PENDING |
 | `TestASuccessorWithAShortLogIsPassedOver` | one seed; b loses entries but gets offers of the log, and d must win in 800 ms | ten seeds; with the offers lost too, d must win in 800 ms, and with them, b or d must | The test itself was wrong. The others pass their log on to the first candidate so that it can win, and so the old test failed with 33 of 40 other seeds before any change. | PENDING |
 | `TestStallsCauseNoElection` | one seed; 100 stalls of 250 ms, of which the first loses entries, with 100 to 500 ms between them | ten seeds; one stall that loses entries, two seconds of rest, and then the same 100 stalls | The test itself was wrong. If the first rest is short, one entry is held up by two stalls, for 600 ms and more, and the leader is rightly evicted as late. It passed only because its seed drew a long first rest, and failed with 20 of 40 others before any change. | PENDING |
+| `TestTrap13CatchingUpIsNotAcknowledging` | e is cut off from the other followers at the moment of the stall | a second before it | The cut is there to keep e from complaining. For the first half second e still went by the others' last heartbeats, so whether it rightly helped to evict the stalled leader depended on when those had been sent. The assertions are unchanged, and both planted bugs are still caught. | PENDING |
+| `TestTheFirstCandidateYieldsToOneAsFitWithANewerLog` | the pre-vote names no term | it names the next | `HearPreVote` now takes the term (bug 64). Nothing else is changed. | PENDING |
+| `TestALeaderDoesNotHandOverBeforeItsMajorityHasRecovered` | eight seeds | the same, and each again with offers lost | The first form passed without the fix of bug 66. | PENDING |
