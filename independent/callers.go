@@ -93,6 +93,9 @@ func (o *operator) hogValidator() error {
 	if _, err := o.operate("credential", "issue", "provider", "hog"); err != nil {
 		return err
 	}
+	if _, err := o.operate("credential", "limit", "hog", "0"); err != nil { // a new provider has a rate limit, which would restrain it
+		return err
+	}
 	config, err := o.cluster.credential("provider", "hog")
 	if err != nil {
 		return err
