@@ -239,3 +239,4 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestTrap13CatchingUpIsNotAcknowledging` | e is cut off from the other followers at the moment of the stall | a second before it | The cut is there to keep e from complaining. For the first half second e still went by the others' last heartbeats, so whether it rightly helped to evict the stalled leader depended on when those had been sent. The assertions are unchanged, and both planted bugs are still caught. | PENDING |
 | `TestTheFirstCandidateYieldsToOneAsFitWithANewerLog` | the pre-vote names no term | it names the next | `HearPreVote` now takes the term (bug 64). Nothing else is changed. | PENDING |
 | `TestALeaderDoesNotHandOverBeforeItsMajorityHasRecovered` | eight seeds | the same, and each again with offers lost | The first form passed without the fix of bug 66. | PENDING |
+| rule 5 of `independent/`, after the plan `paths --chains` (seed 930009) | every rejection for an absent input, but an `overtaking` one, shows that the coin had been spent | nor does an `early` one that was sent before its coin had been confirmed | Two forms of the checker had just been joined, and each had its own name for such a spend. It may rightly be rejected before the coin exists (P25). With this change the same record keeps the rule. | PENDING |
