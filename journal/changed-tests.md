@@ -222,6 +222,7 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestASlowPaymentUnderAFaultIsReportedAsAMiss` | the independent check reports a wait of three seconds under a fault, and passes | it reports the wait, and fails | The test itself was wrong: it demanded that a broken promise exit with 0 (bug 91). | PENDING |
 | the plan `distant` of `independent/`, after its first run (seed 930006) | with round trips of 4 s, two payments in a row settle within 40 s | the leaders stay for four round trips, and confirm payments meanwhile | The first form demanded a wait that promise P15 does not give ("they may be slow"), and did not test what it does give, that a group keeps its leader. It failed, with about one payment in five settled. The 40 s stay for round trips of 1 s. | PENDING |
 | `sendInvalid` in `independent/` | its honest payment is always held to ten seconds | not if under ten seconds of its life are left when it is first sent | In seed 930006 the tester sent it 3 s after its expiry, and then blamed the cluster for the right answer. | PENDING |
+| `TestNoQuestionJoinsARequestThatHasLeft` | the late caller comes half a second in, when the shared request had left after 5 ms | it comes after a second and a half, while the shared request is on its way and all other places are taken again; the same assertion | Bug 87: a shared request now waits for a place, so at half a second it had not left, and the test no longer caught its planted bug. | PENDING |
 | `TestSalvageTakesWhatFollowsABadRecord` | a receipt whose record the salvage lost is taken again with no error | it is taken again with `ErrDoubtful`, and no receipt gives no error | The wallet had taken that receipt before, so the test demanded the second sale of [bug 47](bugs/47-stale-wallet-sells-twice.md). The balance that it demands is unchanged. | PENDING |
 | `TestPassphraseCanBeChangedAfterAChangeThatWasCutShort`, and the helper `holders` of `./wallet` | leaves a file `.new`; the issuer's keys are random | also leaves a file `.unfinished-rewrite`; the keys come from fixed seeds | The file that a kill leaves has a new name. `TestRandomHistories` must follow from its seed. | PENDING |
 | `TestKnownLimitStolenValidatorTakesEveryCoinAndTheAuditBalances` | the thief takes every coin that it reads in an audit | `TestKnownLimitStolenValidatorTakesACoinThatItHasSeenAndTheAuditBalances` | Bug 84 ends the old theft, which `TestAStolenValidatorCannotTakeCoinsThatItHasNotSeen` now tries in vain. | PENDING |
