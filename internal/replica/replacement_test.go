@@ -1,5 +1,3 @@
-//go:build findings
-
 package replica
 
 import (
@@ -13,7 +11,7 @@ import (
 
 // Two faulty sites: the leader a has lost its links to d and e, and c's disk takes three seconds over a write.
 // So a commits, but slowly. If d and e were running all along, they and b evict it within a second.
-// If they have restarted, they neither poll nor complain, and a stays until it hands over ten seconds later.
+// They must do so too if they have restarted, and so have to poll before they may complain.
 func TestRestartedReplicasReplaceASlowLeaderThatTheyCannotHear(t *testing.T) {
 	for name, restart := range map[string]bool{"running": false, "restarted": true} {
 		t.Run(name, func(t *testing.T) {
@@ -32,7 +30,7 @@ func TestRestartedReplicasReplaceASlowLeaderThatTheyCannotHear(t *testing.T) {
 }
 
 // Two faulty sites: e is dead, and the leader a has lost its link to d and sends everything three seconds late. If d
-// was running all along, b, c and d evict a. If d has restarted, it never polls, so a leads for as long as the fault lasts.
+// was running all along, b, c and d evict a. If d has restarted, it must poll first, though it does not hear a.
 func TestARestartedReplicaHelpsToEvictALateLeaderThatItCannotHear(t *testing.T) {
 	for name, restart := range map[string]bool{"running": false, "restarted": true} {
 		t.Run(name, func(t *testing.T) {
@@ -52,7 +50,7 @@ func TestARestartedReplicaHelpsToEvictALateLeaderThatItCannotHear(t *testing.T) 
 	}
 }
 
-// SetUnwitnessed promises that followers find a leader late whose results wait for a witness.
+// Its log commits on time, so only its own word can show that it does not deliver.
 func TestALeaderWhoseResultsWaitForAWitnessIsReplaced(t *testing.T) {
 	g := newGroup(t)
 	g.a.host.Do(func() { g.a.SetUnwitnessed(5 * time.Second) })
@@ -61,7 +59,7 @@ func TestALeaderWhoseResultsWaitForAWitnessIsReplaced(t *testing.T) {
 
 // Two faulty sites: the disks of b and c hang, each just as it stands. d has restarted, so e is first in turn and a is third.
 // From the third round on, their turns and their places in the ranking add up to the same wait. With round trips of 70 ms, e's
-// repeated pre-vote comes after a has become a candidate, and uses up a's yielding for the next round. So they split every vote.
+// repeated pre-vote comes after a has become a candidate, and must not use up a's yielding for the next round, or they would split every vote.
 func TestTwoCandidatesDoNotSplitEveryVoteBesideTwoHungDisks(t *testing.T) {
 	for seed := range uint64(20) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
