@@ -217,3 +217,15 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestNoFrameWithExtremeNumbersStopsPaymentsOrAudits` | two of the forged Votes name no term | they name term 1 | For the same reason they no longer reached the coordinator. | As strict: no frame or assertion is dropped, and with a term the two forged Votes again reach the code that they were written to attack. |
 | `TestAReplacedIdentityCommitsNothing`, `TestAReplacedIdentityCostsNoAppliedEntry`, again | three variants | a fourth, in which offers come only as the poll ends | Polls now begin sooner, so the planted bug of trap 39 escaped them again. | Stricter: the three old variants are unchanged, and the fourth only adds demands. |
 | the planted bugs `lead-returns-to-a-half-cut-site` and `wallet-coin-counted-twice` | name a test that caught them by accident, or only if its calls overlapped | each names a new test of just that rule | Both escaped at 43c8233. The old tests stay. | Stricter: both old tests are unchanged, and the new ones only add demands. |
+| `TestDiagnosis` ("nobody answers"), `TestStatusOfAClusterThatIsNotRunning`, `TestWithNoControlsAndNoAnswersThePageStillHasAState` | with no report at all, the worst problem is "No majority" | it is "No node answers this machine", at the same level and exit code | Bug 51: the status cannot know that a group has no majority if it could ask nobody. | PENDING |
+| `TestStatusDoesNotCallAHealthyClusterStoppedWhenItsOwnCredentialIsRevoked` | as the third outside trials wrote it | on the rig of the other tests of the status, and it demands that nothing is printed | Bug 51. | PENDING |
+| `TestASlowPaymentUnderAFaultIsReportedAsAMiss` | the independent check reports a wait of three seconds under a fault, and passes | it reports the wait, and fails | The test itself was wrong: it demanded that a broken promise exit with 0 (bug 91). | PENDING |
+| the checker's rule on expiry (`checkExpiry`) | the wall clock at the start, plus the monotonic time since | the highest reading of the wall clock so far | [Bug 89](bugs/89-stepped-clock.md). The two are the same while the clock is not stepped. | PENDING |
+| `check.Recorder`, under every chaos test and the simulator | callers queue at one lock | an event takes its place by compare-and-swap, and no caller waits | [Bug 87](bugs/87-recovery-test-in-ci.md). The client's callbacks waited behind hundreds of look-ups. The order and the moments that are recorded have the same meaning. | PENDING |
+| `TestTheClusterRecoversByItself`, the four other tests of `chaos` that run with the race detector, and the step `chaos` | five at once, at the priority of the compiler and of the attacks' floods | one at a time, at niceness -20, beside the same other steps | [Bug 87](bugs/87-recovery-test-in-ci.md). No test's code, rate, limit, fault or seed has changed. What other programs take of the machine was never one of their faults. | PENDING |
+| `TestAFlippedBitIsDamageExceptInTheLastRecord`, `TestZeroesBeyondARecordAreNoTornWrite`, `TestARecordOfANewerFormatIsNeitherDamagedNorTorn`, `TestOnlyTheEmptySegmentMayBeMissingAtTheEnd`, `TestAReplicaThatReopensAShorterLogRecoversAsAfterARestart`, and the simulator's fault `damage-mark` | remove, empty or corrupt the file `log-end`, so that it says nothing | remove the mark, whose name now varies | Bugs 44 and 58: the mark is an empty file, so removing it is the only harm that it can suffer. | PENDING |
+| `TestAnyOneFileHarmedAtThreeSites` | the mark is removed, emptied, flipped and given a bad sector | it is only removed, as the empty segment is | The same: it has no bytes. | PENDING |
+| `TestMovedDirectoriesVoteOnlyOnceAnOperatorVouchesForThem` | the operator's word is a file named `moved`, which must be gone afterwards | it is `storage.Vouch`, and a later copy must be barred again | Bug 56: the test was written for a prototype, and the product has `kestrel vouch`. | PENDING |
+| `TestABackupThatIsRestoredOverItsOwnDirectoryDoesNotPoll`, and the two with a long load and a long save | two ways to restore | the same two and four more; restored files have their times set | Bug 44: `tar`, `rsync --inplace`, and tools that delete nothing. | PENDING |
+| `TestASuccessorWithAShortLogIsPassedOver` | one seed; b loses entries but gets offers of the log, and d must win in 800 ms | ten seeds; with the offers lost too, d must win in 800 ms, and with them, b or d must | The test itself was wrong. The others pass their log on to the first candidate so that it can win, and so the old test failed with 33 of 40 other seeds before any change. | PENDING |
+| `TestStallsCauseNoElection` | one seed; 100 stalls of 250 ms, of which the first loses entries, with 100 to 500 ms between them | ten seeds; one stall that loses entries, two seconds of rest, and then the same 100 stalls | The test itself was wrong. If the first rest is short, one entry is held up by two stalls, for 600 ms and more, and the leader is rightly evicted as late. It passed only because its seed drew a long first rest, and failed with 20 of 40 others before any change. | PENDING |
