@@ -220,6 +220,7 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestDiagnosis` ("nobody answers"), `TestStatusOfAClusterThatIsNotRunning`, `TestWithNoControlsAndNoAnswersThePageStillHasAState` | with no report at all, the worst problem is "No majority" | it is "No node answers this machine", at the same level and exit code | Bug 51: the status cannot know that a group has no majority if it could ask nobody. | PENDING |
 | `TestStatusDoesNotCallAHealthyClusterStoppedWhenItsOwnCredentialIsRevoked` | as the third outside trials wrote it | on the rig of the other tests of the status, and it demands that nothing is printed | Bug 51. | PENDING |
 | `TestASlowPaymentUnderAFaultIsReportedAsAMiss` | the independent check reports a wait of three seconds under a fault, and passes | it reports the wait, and fails | The test itself was wrong: it demanded that a broken promise exit with 0 (bug 91). | PENDING |
+| `TestNoQuestionJoinsARequestThatHasLeft` | the late caller comes half a second in, when the shared request had left after 5 ms | it comes after a second and a half, while the shared request is on its way and all other places are taken again; the same assertion | Bug 87: a shared request now waits for a place, so at half a second it had not left, and the test no longer caught its planted bug. | PENDING |
 | `TestSalvageTakesWhatFollowsABadRecord` | a receipt whose record the salvage lost is taken again with no error | it is taken again with `ErrDoubtful`, and no receipt gives no error | The wallet had taken that receipt before, so the test demanded the second sale of [bug 47](bugs/47-stale-wallet-sells-twice.md). The balance that it demands is unchanged. | PENDING |
 | `TestPassphraseCanBeChangedAfterAChangeThatWasCutShort`, and the helper `holders` of `./wallet` | leaves a file `.new`; the issuer's keys are random | also leaves a file `.unfinished-rewrite`; the keys come from fixed seeds | The file that a kill leaves has a new name. `TestRandomHistories` must follow from its seed. | PENDING |
 | `TestKnownLimitStolenValidatorTakesEveryCoinAndTheAuditBalances` | the thief takes every coin that it reads in an audit | `TestKnownLimitStolenValidatorTakesACoinThatItHasSeenAndTheAuditBalances` | Bug 84 ends the old theft, which `TestAStolenValidatorCannotTakeCoinsThatItHasNotSeen` now tries in vain. | PENDING |
