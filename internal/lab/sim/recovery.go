@@ -218,12 +218,12 @@ func (c *recovery) lateReturn() {
 	restoreThird := cutPower(others[:1], forGood)
 	r.Run(fault.ReturnAfter)
 
+	c.awaitAnswers(lostAt, patience)
 	// A link's capacity is for four followers, and two of them must now fetch all that they missed.
-	// This has both fetch from one site, though two have survived, and the bound adds half again.
+	// This has both fetch from one site, though two have survived, and the bound on the backlog adds half again.
 	catchUp := times(away, c.figures.Load/2)
-	doubt := max(patience, doubtLimit+times(catchUp, 1.5))
-	c.awaitAnswers(lostAt, doubt)
-	c.awaitCalm(c.backlogLimit(outageBacklogLimit, patience, doubt, c.figures.Load), restoreThird)
+	stopped := max(patience, doubtLimit+times(catchUp, 1.5))
+	c.awaitCalm(c.backlogLimit(outageBacklogLimit, patience, stopped, c.figures.Load), restoreThird)
 }
 
 // strike begins the run's fault or a part of it, and ends that after a time or when repair is called.

@@ -55,3 +55,20 @@ func TestAPathThatIsNeverReachedIsMissed(t *testing.T) {
 		t.Errorf("missed %q", got)
 	}
 }
+
+// Seed 21600874 once flipped a bit in a chunk that a shard's leader was sending.
+func TestAnAlarmOverACopyIsExcusedOnlyByAShardsBadMemory(t *testing.T) {
+	for role, excused := range map[protocol.Role]bool{protocol.Shard: true, protocol.Coordinator: false} {
+		r, p := newRun(1, Options{}), timedPlan(false)
+		p.layout, p.coins = protocol.Layout{Validators: 1, Coordinators: 1, Shards: 2, PartBits: 2}, 10
+		r.found(p, patience)
+		r.cluster.start()
+		r.traffic.mix = []func(){func() {}}
+		flipWorkingState(r.injector, []*node{r.cluster.byName[protocol.Node{Role: role}]})
+		destination := r.cluster.byName[protocol.Node{Role: protocol.Shard, Group: 1}]
+		destination.config.Log.Error("the copy of some ranges differs from their source: asking for it again")
+		if r.Close(); (len(r.result.Violations) == 0) != excused {
+			t.Errorf("after a flip at a %s, the violations are %q", role, r.result.Violations)
+		}
+	}
+}

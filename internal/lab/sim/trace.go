@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"strings"
 
@@ -39,7 +40,7 @@ func (l *listener) Handle(_ context.Context, record slog.Record) error {
 	if !strings.HasPrefix(record.Message, "WARN:") { // the Raft library's are not constant
 		c.reach(record.Message)
 	}
-	if n := l.node; record.Level >= slog.LevelError && n.forgot == intact && !n.misread && !n.log.unformatted && n.log.group.badMemory == nil && !foundBadCopy(c.badMemories, record.Message) {
+	if n := l.node; record.Level >= slog.LevelError && n.forgot == intact && !n.misread && !n.log.unformatted && n.log.group.badMemory == nil && !c.foundBadCopy(record.Message) {
 		c.violate("%s logged an error, though its disk is sound: %s", n, record.Message)
 	}
 	if ended := l.node.log.group.endedTerms[record.Message]; ended != nil {
@@ -59,9 +60,11 @@ func (l *listener) Handle(_ context.Context, record slog.Record) error {
 }
 
 // foundBadCopy reports whether an error is a shard's alarm about ranges that may have come from bad memory.
-func foundBadCopy(memories []*badMemory, message string) bool {
+func (c *cluster) foundBadCopy(message string) bool {
 	return strings.HasPrefix(message, "the copy of some ranges differs") &&
-		slices.ContainsFunc(memories, func(m *badMemory) bool { return m.victim.Node.Role == protocol.Shard })
+		slices.ContainsFunc(slices.Collect(maps.Values(c.byName)), func(n *node) bool {
+			return n.Node.Role == protocol.Shard && n.log.group.badMemory != nil
+		})
 }
 
 func describeFrame(frame []byte) string {
