@@ -1,0 +1,177 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/internal/lab/world"
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+// lateReturn has two sites miss some log and a third fail. Each site's link then carries so many
+// bytes a second and, as the transport does, loses frames that have waited too long.
+func lateReturn(t *testing.T, missedBytes, bytesPerSecond int) *group {
+	g := missLog(t, missedBytes, func(g *group) []*node { return []*node{g.d, g.e} })
+	g.crash(g.c)
+	for _, n := range g.nodes {
+		g.Limit(world.From(n.host.Node), bytesPerSecond).DropsStale = true
+	}
+	g.Run(5 * time.Second)
+	return g
+}
+
+// Several groups catch up over each site's link, so each may get only a megabyte a second.
+// The guarantees allow 2 s + bytes ÷ speed. This allows twice that.
+func TestCatchingUpKeepsToTheSpeedOfASlowLink(t *testing.T) {
+	// A peer that lacks less than 16 MiB is also offered the log during the poll.
+	for _, c := range []struct{ missedMiB, mibPerSecond int }{{10, 1}, {20, 1}, {40, 2}, {80, 4}} {
+		t.Run(fmt.Sprint(c.missedMiB, " MiB at ", c.mibPerSecond), func(t *testing.T) {
+			g := lateReturn(t, c.missedMiB<<20, c.mibPerSecond<<20)
+			g.start(g.d, g.e)
+			took, limit := g.awaitProgress(5*time.Minute), 2*time.Duration(2+c.missedMiB/c.mibPerSecond)*time.Second
+			if t.Log("it took", took); took > limit {
+				t.Errorf("the limit is %v", limit)
+			}
+		})
+	}
+}
+
+// Two sites have the whole state, so all that the group needs of a third is its disk.
+func TestAGroupDoesNotWaitForAReturningReplicaToLoad(t *testing.T) {
+	const missedBytes, bytesPerSecond = 200 << 20, 50 << 20
+	g := lateReturn(t, missedBytes, bytesPerSecond)
+	g.d.loadTime, g.e.loadTime = 30*time.Second, 30*time.Second
+	g.start(g.d, g.e)
+	took := g.awaitProgress(5 * time.Minute)
+	if t.Log("it took", took); took > 10*time.Second {
+		t.Error("the group waited for a replica to load its machine")
+	}
+	for range 10 {
+		g.Run(time.Second)
+		g.awaitProgress(took)
+	}
+	g.awaitHealth(time.Minute, g.d, g.e)
+}
+
+// Any delay that varies looks like a queue, so the follower keeps to its least rate. That must still gain on the log.
+func TestAFollowerCatchesUpThoughItsRoundTripsVary(t *testing.T) {
+	const away = time.Minute
+	g := foundGroup(t, 1, Limits{})
+	g.start(g.nodes...)
+	g.await(time.Second, "the first leader", g.a.leads)
+	var load func()
+	load = func() {
+		for _, n := range g.nodes {
+			if n.leads() {
+				n.host.Do(func() { n.toy.propose(5 << 10) })
+			}
+		}
+		g.After(20*time.Millisecond, load)
+	}
+	load()
+	g.Run(time.Second)
+	g.crash(g.e)
+	g.Run(away)
+	g.Conditions.Jitter, g.Conditions.InOrder = 100*time.Millisecond, true
+	g.start(g.e)
+	lagAfter := func(d time.Duration) uint64 {
+		g.Run(d)
+		return max(g.b.own().Applied, g.e.own().Applied) - g.e.own().Applied
+	}
+	before, after := lagAfter(10*time.Second), lagAfter(2*away)
+	if t.Log("it was", before, "entries behind, and two minutes later", after); after > before*3/4 {
+		t.Error("it hardly gains on the log")
+	}
+}
+
+// a and b have machines, and c is the third disk while it loads its own. Once it has caught up, entries should commit as usual.
+func TestAGroupCommitsSteadilyOnTheDiskOfAReplicaThatLoads(t *testing.T) {
+	for seed := range uint64(5) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			g := foundGroup(t, seed, Limits{})
+			g.start(g.nodes...)
+			g.Run(3 * time.Second)
+			g.crash(g.d, g.e)
+			g.c.loadTime = 2 * time.Minute
+			g.restart(g.c)
+			g.awaitProgress(30 * time.Second)
+			g.Run(5 * time.Second)
+			var longest, sum time.Duration
+			const tries = 40
+			terms := len(g.terms)
+			for range tries {
+				g.Run(g.Between(0, 300*time.Millisecond))
+				took := g.awaitProgress(time.Minute)
+				longest, sum = max(longest, took), sum+took
+			}
+			t.Log("an entry took", sum/tries, "on average and up to", longest, "with", len(g.terms)-terms, "new leaders")
+			if longest > 300*time.Millisecond {
+				t.Error("c keeps refusing entries")
+			}
+		})
+	}
+}
+
+// countLogBytes counts what is sent to a node of the log, whether it was asked for or not.
+func (g *group) countLogBytes(to *node) *int {
+	bytes := new(int)
+	g.Filter = func(_, receiver protocol.Node, frame []byte) bool {
+		if receiver == to.host.Node && protocol.KindOf(frame) == protocol.KindRaftLog {
+			*bytes += len(frame)
+		}
+		return true
+	}
+	return bytes
+}
+
+// missSmallEntries is like missLog for d and e, with entries of the size that a light load makes.
+func missSmallEntries(t *testing.T, bytes int) *group {
+	const entryBytes = 4 << 10
+	g := foundGroup(t, 1, Limits{})
+	g.start(g.nodes...)
+	g.await(time.Second, "the first leader", g.a.leads)
+	g.crash(g.d, g.e)
+	for range bytes / entryBytes {
+		g.a.host.Do(func() { g.a.toy.propose(entryBytes) })
+		g.Run(time.Millisecond)
+	}
+	g.Run(time.Second)
+	return g
+}
+
+// The slowest speed is what each of 13 groups gets of a link of 27 Mbit/s. A chunk then takes two seconds.
+func TestAReturningMajorityIsSentEachByteAboutOnce(t *testing.T) {
+	const missedBytes = 4 << 20
+	for _, bytesPerSecond := range []int{256 << 10, 1 << 20, 4 << 20} {
+		g := missSmallEntries(t, missedBytes)
+		g.crash(g.c)
+		for _, n := range g.nodes {
+			g.Limit(world.From(n.host.Node), bytesPerSecond).DropsStale = true
+		}
+		g.Run(5 * time.Second)
+		sent := g.countLogBytes(g.d)
+		g.start(g.d, g.e)
+		took := g.awaitProgress(2*time.Second + 3*missedBytes*time.Second/time.Duration(bytesPerSecond)/2)
+		t.Log("it took", took, "and d was sent", *sent>>10, "KiB")
+		g.require(*sent < missedBytes*5/4, "d was sent %d KiB, of which it lacked %d", *sent>>10, missedBytes>>10)
+	}
+}
+
+// The only source stalls for so long that a pull is repeated, and then answers both.
+func TestAPullThatWasMadeTwiceDoesNotDoubleTheRest(t *testing.T) {
+	const missedBytes = 16 << 20
+	g := missSmallEntries(t, missedBytes)
+	g.crash(g.b, g.c)
+	link := g.Limit(world.From(g.a.host.Node), 2<<20)
+	g.Run(5 * time.Second)
+	sent := g.countLogBytes(g.d)
+	g.start(g.d)
+	g.Run(2 * time.Second)
+	link.BytesPerSecond /= 50
+	g.Run(1500 * time.Millisecond)
+	link.BytesPerSecond *= 50
+	g.await(time.Minute, "d to have the log", func() bool { return g.d.own().Commit == g.a.own().Commit })
+	t.Log("d was sent", *sent>>10, "KiB")
+	g.require(*sent < missedBytes*9/8, "d was sent %d KiB, of which it lacked %d", *sent>>10, missedBytes>>10)
+}
