@@ -87,7 +87,7 @@ func TestALostVoteCostsNoRound(t *testing.T) {
 }
 
 // The first stall loses entries, and the others only heartbeats. An entry that two stalls in a row hold up makes
-// the leader late, and it is then rightly evicted. So the last entries, and the check after them, get time to commit.
+// the leader late, and it is then rightly evicted. So the first rest is long enough for those entries to commit.
 func TestStallsCauseNoElection(t *testing.T) {
 	for seed := range uint64(10) {
 		g := newSeededGroup(t, seed)
@@ -98,7 +98,7 @@ func TestStallsCauseNoElection(t *testing.T) {
 			heal()
 			g.Run(rest)
 		}
-		stall(2 * checkInterval)
+		stall(g.Between(300*time.Millisecond, 500*time.Millisecond))
 		for range 100 {
 			stall(g.Between(100*time.Millisecond, 500*time.Millisecond))
 		}

@@ -55,13 +55,12 @@ func (n *node) restoreWith(tool string, backup map[string][]byte) {
 		} else {
 			storage.WriteFile(dir, name, backup[name])
 		}
-		n.host.Disk.Touch(name)
 	}
 	dir.Sync()
 }
 
 // The backup lacks a single entry, which c acknowledged just before it lost power. It
-// may also lack the mark, which can be renamed while the directory is being read.
+// may also lack the marks, which can be renamed while the directory is being read.
 func TestABackupThatLacksOneEntryDoesNotPoll(t *testing.T) {
 	for tool := range restorers {
 		for _, missesMark := range []bool{false, true} {
@@ -74,7 +73,7 @@ func TestABackupThatLacksOneEntryDoesNotPoll(t *testing.T) {
 				g.crash(g.d, g.e)
 				backup, before := g.c.backUp(), len(g.history)
 				if missesMark {
-					delete(backup, g.c.files(storage.MarkPrefix)[0])
+					maps.DeleteFunc(backup, func(name string, _ []byte) bool { return strings.HasPrefix(name, storage.MarkPrefix) })
 				}
 				g.a.host.Do(func() { g.a.toy.propose(0) })
 				g.await(time.Second, "the commit", func() bool { return len(g.history) > before })
@@ -109,16 +108,13 @@ func TestACrashWhileARestoredBackupIsOpenedDoesNotLiftItsBar(t *testing.T) {
 	}
 }
 
-// The power fails at each step of an append in turn, and the files are then given to another user.
-func TestNoPowerCutOrChangeOfOwnerMakesAnOriginalLookLikeACopy(t *testing.T) {
+// The power fails at each step of an append in turn.
+func TestNoPowerCutMakesAnOriginalLookLikeACopy(t *testing.T) {
 	g := newGroup(t)
 	g.crash(g.d, g.e)
 	for step := range 40 {
 		g.c.host.Disk.CrashAfter(step)
 		g.await(5*time.Second, "the power cut", func() bool { return !g.c.host.Up() })
-		for _, name := range g.c.host.Disk.Files() {
-			g.c.host.Disk.Touch(name)
-		}
 		g.start(g.c)
 		g.awaitProgress(5 * time.Second)
 		g.require(!g.c.hasSaid("the data directory is a copy"), "c was taken for a copy")

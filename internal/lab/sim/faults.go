@@ -265,12 +265,15 @@ func partialBytes(d *world.Disk, name string) int {
 	return d.Size(name)
 }
 
-// damageMark removes the file that says where the log ends. That holds nothing that was promised,
+// damageMark removes one of the two files that say where the log ends. The other says as much,
 // so the disk still counts as sound: the replica must keep its identity, and raise no alarm.
 func damageMark(n *injector, v *node) func() {
 	return n.holdDown(v, func(v *node) {
 		v.Kill()
-		_ = storage.RemoveFiles(v.Disk.FS(), func(name string) bool { return strings.HasPrefix(name, storage.MarkPrefix) }) // unless a planned crash comes first
+		marks := slices.DeleteFunc(v.Disk.Files(), func(name string) bool { return !strings.HasPrefix(name, storage.MarkPrefix) })
+		if len(marks) > 1 {
+			_ = v.Disk.FS().Remove(pick(v.sim.Rand, marks...)) // unless a planned crash comes first
+		}
 	})
 }
 

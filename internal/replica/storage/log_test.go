@@ -122,13 +122,10 @@ func fullLog(t testing.TB) (*world.Disk, []string) {
 		run := storage.Run{After: storage.Position{Index: i, Term: 1}, Entries: []storage.Entry{{Term: 1, Data: []byte("entry")}}}
 		check(t, log.Append(storage.HardState{Term: 1}, run))
 	}
-	return disk, slices.DeleteFunc(disk.Files(), func(name string) bool { return name == markName(disk) })
+	return disk, slices.DeleteFunc(disk.Files(), isMark)
 }
 
-func markName(disk *world.Disk) string {
-	names := disk.Files()
-	return names[slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, storage.MarkPrefix) })]
-}
+func isMark(name string) bool { return strings.HasPrefix(name, storage.MarkPrefix) }
 
 func readAll(disk *world.Disk) (storage.Run, error) {
 	log, err := storage.OpenLog(disk.FS(), segmentBytes)
@@ -145,7 +142,7 @@ func readAll(disk *world.Disk) (storage.Run, error) {
 func TestAFlippedBitIsDamageExceptInTheLastRecord(t *testing.T) {
 	const recordBytes = 86 // a header, and a run of one entry
 	disk, names := fullLog(t)
-	check(t, disk.FS().Remove(markName(disk)))
+	check(t, storage.RemoveFiles(disk.FS(), isMark))
 	image := disk.Image()
 	for i, name := range names {
 		for offset, size := 0, disk.Size(name); offset < size; offset++ {
@@ -204,7 +201,7 @@ func TestLosingAnyOfTheEndIsDamageAndChangesNothing(t *testing.T) {
 func TestZeroesBeyondARecordAreNoTornWrite(t *testing.T) {
 	disk, names := fullLog(t)
 	name := names[len(names)-2]
-	check(t, disk.FS().Remove(markName(disk)))
+	check(t, storage.RemoveFiles(disk.FS(), isMark))
 	must(must(disk.FS().Open(name)).WriteAt(make([]byte, 90), int64(disk.Size(name)-90)))
 	if _, err := storage.OpenLog(disk.FS(), segmentBytes); !errors.Is(err, storage.ErrDamaged) {
 		t.Errorf("got %v", err)
@@ -214,7 +211,7 @@ func TestZeroesBeyondARecordAreNoTornWrite(t *testing.T) {
 func TestARecordOfANewerFormatIsNeitherDamagedNorTorn(t *testing.T) {
 	disk, names := fullLog(t)
 	name := names[len(names)-2]
-	check(t, disk.FS().Remove(markName(disk)))
+	check(t, storage.RemoveFiles(disk.FS(), isMark))
 	data := disk.Content(name)
 	at := bytes.LastIndex(data, []byte("KLG\x01"))
 	data[at+3] = 2
@@ -272,19 +269,19 @@ func TestOnlyTheEmptySegmentMayBeMissingAtTheEnd(t *testing.T) {
 			if try > 1 {
 				disk.Crash()
 			}
-			before := disk.Files()
+			before := slices.DeleteFunc(disk.Files(), isMark)
 			segments := slices.DeleteFunc(slices.Clone(before), func(name string) bool { return !strings.HasSuffix(name, storage.SegmentSuffix) })
 			for _, name := range segments[len(segments)-lost:] {
 				check(t, disk.FS().Remove(name))
 			}
 			if try == 1 {
-				check(t, disk.FS().Remove(markName(disk)))
+				check(t, storage.RemoveFiles(disk.FS(), isMark))
 			}
 			log, err := storage.OpenLog(disk.FS(), segmentBytes)
 			switch {
 			case lost == 2 && !errors.Is(err, storage.ErrDamaged):
 				t.Errorf("%d records, without the newest two segments: %v", records, err)
-			case lost == 1 && (err != nil || log.State().Term != 1 || !slices.Equal(disk.Files(), before)):
+			case lost == 1 && (err != nil || log.State().Term != 1 || !slices.Equal(slices.DeleteFunc(disk.Files(), isMark), before)):
 				t.Errorf("%d records, without the empty segment: %v, and the files are %v", records, err, disk.Files())
 			}
 		}

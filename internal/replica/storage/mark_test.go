@@ -36,7 +36,7 @@ func TestAPowerCutDoesNotHideDamageToTheLastSyncedRecord(t *testing.T) {
 // These are the real tools, on a real directory. The backup lacks one record.
 func TestOnlyTheLogThatWasWrittenIsOriginal(t *testing.T) {
 	for command, original := range map[string]bool{
-		"true": true, "chmod -R g+r data": true, "chown -R $(id -u) data": true, "rm data/log-end-*": true,
+		"true": true, "chmod -R g+r data": true, "chown -R $(id -u) data": true, "set -- data/log-end-* && rm $1": true,
 
 		"cp -a backup/. data":                      false,
 		"cp -r backup/. data":                      false,
@@ -46,8 +46,11 @@ func TestOnlyTheLogThatWasWrittenIsOriginal(t *testing.T) {
 		"rsync -a --delete backup/ data":           false,
 		"rsync -a --delete --inplace backup/ data": false,
 
-		"rm backup/log-end-* && rsync -a --delete --inplace backup/ data": false,
-		"rm backup/log-end-* data/log-end-* && cp -a backup/. data":       false,
+		"rm backup/log-end-* && rsync -a --delete --inplace backup/ data":  false,
+		"rm backup/log-end-* && rsync -r --delete --inplace backup/ data":  false,
+		"rm backup/log-end-* && rsync -rc --delete --inplace backup/ data": false,
+		"rm backup/log-end-* data/log-end-* && cp -r backup/. data":        false,
+		"rm backup/log-end-* data/log-end-* && cp -a backup/. data":        false,
 	} {
 		t.Run(command, func(t *testing.T) {
 			if _, err := exec.LookPath("rsync"); err != nil && strings.Contains(command, "rsync") {
@@ -65,7 +68,7 @@ func TestOnlyTheLogThatWasWrittenIsOriginal(t *testing.T) {
 			defer dir.Close()
 			check(t, storage.CreateLog(dir, storage.Position{}))
 			log := must(storage.OpenLog(dir, segmentBytes))
-			run("cp -a data backup && sleep 0.02") // files are dated by a coarse clock
+			run("cp -a data backup")
 			check(t, log.Append(storage.HardState{Term: 1}, storage.Run{}))
 			log.Close()
 			run(command)

@@ -26,7 +26,7 @@ func Vouch(dir FS) error {
 	if err != nil {
 		return err
 	}
-	if _, err := claimMark(dir, end); err != nil {
+	if _, err := newMarks(dir, end); err != nil {
 		return err
 	}
 	manifest.Original = true
