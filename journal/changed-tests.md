@@ -252,7 +252,7 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestTrap13CatchingUpIsNotAcknowledging` | e is cut off from the other followers at the moment of the stall | a second before it | The cut is there to keep e from complaining. For the first half second e still went by the others' last heartbeats, so whether it rightly helped to evict the stalled leader depended on when those had been sent. The assertions are unchanged, and both planted bugs are still caught. | PENDING |
 | `TestTheFirstCandidateYieldsToOneAsFitWithANewerLog` | the pre-vote names no term | it names the next | `HearPreVote` now takes the term (bug 64). Nothing else is changed. | PENDING |
 | `TestALeaderDoesNotHandOverBeforeItsMajorityHasRecovered` | eight seeds | the same, and each again with offers lost | The first form passed without the fix of bug 66. | PENDING |
-| `TestAnOutvotedReplicaPassesOnItsLogAndNeverLeads` | one seed; c never leads | twenty seeds; c never leads until it has taken a peer's state, and in some seed the group must go on before that | [Bug 92](bugs/92-tests-that-pass-by-luck.md). The test itself was wrong: a repaired replica may lead, and it passed only while its seed made the repair come late. | PENDING |
+| `TestAnOutvotedReplicaPassesOnItsLogAndNeverLeads` | one seed; c never leads | twenty seeds, in ten of which c must win the election, since the mend of bug 62 let the planted bug escape; c never leads until it has taken a peer's state, and in some seed the group must go on before that | [Bug 92](bugs/92-tests-that-pass-by-luck.md). The test itself was wrong: a repaired replica may lead, and it passed only while its seed made the repair come late. | PENDING |
 | the simulator's ending, its injector, and its bound on doubt after a late return | ends once three sites are at rest; random faults go on at the two others; the bound grows beyond 30 s | the same ending, then a whole round of payments, and all five sites must become whole; in half of the runs with lasting faults no others follow; the bound is 30 s | [Bug 90](bugs/90-simulators-blind-spots.md). | PENDING |
 | the simulator's excuse for a shard's alarm over a copy (`foundBadCopy`) | holds after a flip in a shard's tables | also after a flip in the working state of a shard's leader | [Bug 88](bugs/88-failing-seeds.md), seed 21600874. The checker was wrong: the alarm is the right answer to a spoiled chunk. | PENDING |
 | rule 5 of `independent/`, after the plan `paths --chains` (seed 930009) | every rejection for an absent input, but an `overtaking` one, shows that the coin had been spent | nor does an `early` one that was sent before its coin had been confirmed | Two forms of the checker had just been joined, and each had its own name for such a spend. It may rightly be rejected before the coin exists (P25). With this change the same record keeps the rule. | PENDING |

@@ -8,6 +8,7 @@ import (
 
 	"kestrel.example/kestrel/internal/lab/world"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/replica/consensus"
 	"kestrel.example/kestrel/internal/replica/peers"
 )
 
@@ -149,6 +150,11 @@ func TestAnOutvotedReplicaPassesOnItsLogAndNeverLeads(t *testing.T) {
 	unrepaired := 0
 	for seed := uint64(1); seed <= 20; seed++ {
 		g := newSeededGroup(t, seed)
+		if seed%2 == 0 { // the others cannot get the log before the election, so c has to win it
+			g.drop(func(from, _ *node, m message) bool {
+				return from == g.c && is[*consensus.LogOffer](m) && !g.c.own().Leads
+			})
+		}
 		heal, condemned := g.isolate(g.d, g.e), g.c.toy
 		g.c.host.Do(func() { g.c.Condemn(errors.New("a sum is wrong")) })
 		g.Run(5 * time.Second)
