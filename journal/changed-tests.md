@@ -217,17 +217,17 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestNoFrameWithExtremeNumbersStopsPaymentsOrAudits` | two of the forged Votes name no term | they name term 1 | For the same reason they no longer reached the coordinator. | As strict: no frame or assertion is dropped, and with a term the two forged Votes again reach the code that they were written to attack. |
 | `TestAReplacedIdentityCommitsNothing`, `TestAReplacedIdentityCostsNoAppliedEntry`, again | three variants | a fourth, in which offers come only as the poll ends | Polls now begin sooner, so the planted bug of trap 39 escaped them again. | Stricter: the three old variants are unchanged, and the fourth only adds demands. |
 | the planted bugs `lead-returns-to-a-half-cut-site` and `wallet-coin-counted-twice` | name a test that caught them by accident, or only if its calls overlapped | each names a new test of just that rule | Both escaped at 43c8233. The old tests stay. | Stricter: both old tests are unchanged, and the new ones only add demands. |
-| `TestDiagnosis` ("nobody answers"), `TestStatusOfAClusterThatIsNotRunning`, `TestWithNoControlsAndNoAnswersThePageStillHasAState` | with no report at all, the worst problem is "No majority" | it is "No node answers this machine", at the same level and exit code | Bug 51: the status cannot know that a group has no majority if it could ask nobody. | PENDING |
-| `TestStatusDoesNotCallAHealthyClusterStoppedWhenItsOwnCredentialIsRevoked` | as the third outside trials wrote it | on the rig of the other tests of the status, and it demands that nothing is printed | Bug 51. | PENDING |
-| `TestASlowPaymentUnderAFaultIsReportedAsAMiss` | the independent check reports a wait of three seconds under a fault, and passes | it reports the wait, and fails | The test itself was wrong: it demanded that a broken promise exit with 0 (bug 91). | PENDING |
-| the plan `distant` of `independent/`, after its first run (seed 930006) | with round trips of 4 s, two payments in a row settle within 40 s | the leaders stay for four round trips, and confirm payments meanwhile | The first form demanded a wait that promise P15 does not give ("they may be slow"), and did not test what it does give, that a group keeps its leader. It failed, with about one payment in five settled. The 40 s stay for round trips of 1 s. | PENDING |
-| `sendInvalid` in `independent/` | its honest payment is always held to ten seconds | not if under ten seconds of its life are left when it is first sent | In seed 930006 the tester sent it 3 s after its expiry, and then blamed the cluster for the right answer. | PENDING |
-| `TestNoQuestionJoinsARequestThatHasLeft` | the late caller comes half a second in, when the shared request had left after 5 ms | it comes after a second and a half, while the shared request is on its way and all other places are taken again; the same assertion | Bug 87: a shared request now waits for a place, so at half a second it had not left, and the test no longer caught its planted bug. | PENDING |
-| `TestSalvageTakesWhatFollowsABadRecord` | a receipt whose record the salvage lost is taken again with no error | it is taken again with `ErrDoubtful`, and no receipt gives no error | The wallet had taken that receipt before, so the test demanded the second sale of [bug 47](bugs/47-stale-wallet-sells-twice.md). The balance that it demands is unchanged. | PENDING |
-| `TestPassphraseCanBeChangedAfterAChangeThatWasCutShort`, and the helper `holders` of `./wallet` | leaves a file `.new`; the issuer's keys are random | also leaves a file `.unfinished-rewrite`; the keys come from fixed seeds | The file that a kill leaves has a new name. `TestRandomHistories` must follow from its seed. | PENDING |
-| `TestKnownLimitStolenValidatorTakesEveryCoinAndTheAuditBalances` | the thief takes every coin that it reads in an audit | `TestKnownLimitStolenValidatorTakesACoinThatItHasSeenAndTheAuditBalances` | Bug 84 ends the old theft, which `TestAStolenValidatorCannotTakeCoinsThatItHasNotSeen` now tries in vain. | PENDING |
-| `TestHashAndTagAreAsDocumented`, `expectView`, `TestBadFilesAreRefusedWithFieldAndRemedy` | the old pad, whole hashes in a view, and layout 3 | the new pad, folded hashes, and layout 4 | Bug 84 changes the format. | PENDING |
-| `TestSharedAuditIsReadOnceAndEvenlyAtFourSites` | sites a to d each read a quarter, and e nothing | any four each read a quarter, and the fifth nothing | Bug 84: the site that is left out no longer follows from the audit's number. | PENDING |
+| `TestDiagnosis` ("nobody answers"), `TestStatusOfAClusterThatIsNotRunning`, `TestWithNoControlsAndNoAnswersThePageStillHasAState` | with no report at all, the worst problem is "No majority" | it is "No node answers this machine", at the same level and exit code | Bug 51: the status cannot know that a group has no majority if it could ask nobody. | As strict: the level, the exit code and "not settling" are demanded as before, and the row "three sites lost" still demands "No majority". |
+| `TestStatusDoesNotCallAHealthyClusterStoppedWhenItsOwnCredentialIsRevoked` | as the third outside trials wrote it | on the rig of the other tests of the status, and it demands that nothing is printed | Bug 51. | Stricter: the same revocation and the same error, and now no verdict of any level may be printed. |
+| `TestASlowPaymentUnderAFaultIsReportedAsAMiss` | the independent check reports a wait of three seconds under a fault, and passes | it reports the wait, and fails | The test itself was wrong: it demanded that a broken promise exit with 0 (bug 91). | Stricter: the same record and the same words, and the run must now fail. |
+| the plan `distant` of `independent/`, after its first run (seed 930006) | with round trips of 4 s, two payments in a row settle within 40 s | the leaders stay for four round trips, and confirm payments meanwhile | The first form demanded a wait that promise P15 does not give ("they may be slow"), and did not test what it does give, that a group keeps its leader. It failed, with about one payment in five settled. The 40 s stay for round trips of 1 s. | Weaker on the wait, and stricter on the leaders. The wait was not promised: P15 says that payments "may be slow". One confirmed payment is a low bar, so the share that settled should stay in the record of each run. |
+| `sendInvalid` in `independent/` | its honest payment is always held to ten seconds | not if under ten seconds of its life are left when it is first sent | In seed 930006 the tester sent it 3 s after its expiry, and then blamed the cluster for the right answer. | Weaker only for a payment that the tester itself first sends with under ten of its 30 seconds left. That one may rightly expire, so the old form was wrong. Every other rule still judges it. |
+| `TestNoQuestionJoinsARequestThatHasLeft` | the late caller comes half a second in, when the shared request had left after 5 ms | it comes after a second and a half, while the shared request is on its way and all other places are taken again; the same assertion | Bug 87: a shared request now waits for a place, so at half a second it had not left, and the test no longer caught its planted bug. | As strict: the assertion is the same, and the late caller again meets a request that has left, which is what the test is for. |
+| `TestSalvageTakesWhatFollowsABadRecord` | a receipt whose record the salvage lost is taken again with no error | it is taken again with `ErrDoubtful`, and no receipt gives no error | The wallet had taken that receipt before, so the test demanded the second sale of [bug 47](bugs/47-stale-wallet-sells-twice.md). The balance that it demands is unchanged. | Stricter: no receipt may now be taken for new, and exactly the lost one must be doubtful. |
+| `TestPassphraseCanBeChangedAfterAChangeThatWasCutShort`, and the helper `holders` of `./wallet` | leaves a file `.new`; the issuer's keys are random | also leaves a file `.unfinished-rewrite`; the keys come from fixed seeds | The file that a kill leaves has a new name. `TestRandomHistories` must follow from its seed. | Stricter: the old file is still left, and the new one too. No test depends on the keys being random. |
+| `TestKnownLimitStolenValidatorTakesEveryCoinAndTheAuditBalances` | the thief takes every coin that it reads in an audit | `TestKnownLimitStolenValidatorTakesACoinThatItHasSeenAndTheAuditBalances` | Bug 84 ends the old theft, which `TestAStolenValidatorCannotTakeCoinsThatItHasNotSeen` now tries in vain. | As strict: the old theft is still tried, and must now fail. The new test demands the theft that is left, and the same balanced audit. |
+| `TestHashAndTagAreAsDocumented`, `expectView`, `TestBadFilesAreRefusedWithFieldAndRemedy` | the old pad, whole hashes in a view, and layout 3 | the new pad, folded hashes, and layout 4 | Bug 84 changes the format. | As strict: the pad is still worked out apart from the product, and a view must still hold exactly the expected coins, each with 192 bits compared. |
+| `TestSharedAuditIsReadOnceAndEvenlyAtFourSites` | sites a to d each read a quarter, and e nothing | any four each read a quarter, and the fifth nothing | Bug 84: the site that is left out no longer follows from the audit's number. | As strict for the sharing and the even quarters, which are its purpose. It no longer says which site is left out; `TestAStolenValidatorCannotHideMoneyFromEveryAudit` does. |
 | the checker's rule on expiry (`checkExpiry`) | the wall clock at the start, plus the monotonic time since | the highest reading of the wall clock so far | [Bug 89](bugs/89-stepped-clock.md). The two are the same while the clock is not stepped. | As strict while the clock is not stepped, but for a millisecond of rounding, which does not add up. After a step it allows only times that the servers' clock can really have shown. |
 | `check.Recorder`, under every chaos test and the simulator | callers queue at one lock | an event takes its place by compare-and-swap, and no caller waits | [Bug 87](bugs/87-recovery-test-in-ci.md). The client's callbacks waited behind hundreds of look-ups. The order and the moments that are recorded have the same meaning. | As strict. An event still takes its place and its time between its call and its return, so every order that the checker relies on is real, and none is dropped before `Close`. |
 | `TestTheClusterRecoversByItself`, the four other tests of `chaos` that run with the race detector, and the step `chaos` | five at once, at the priority of the compiler and of the attacks' floods | one at a time, at niceness -20, beside the same other steps | [Bug 87](bugs/87-recovery-test-in-ci.md). No test's code, rate, limit, fault or seed has changed. What other programs take of the machine was never one of their faults. | As strict in all that the tests themselves set, but they run in easier conditions. The load of CI's other steps is what made this test fail, and it no longer meets that load. So its passing is no evidence about scarce processors, which are bug 75. |
@@ -255,9 +255,11 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestAnOutvotedReplicaPassesOnItsLogAndNeverLeads` | one seed; c never leads | twenty seeds, in ten of which c must win the election, since the mend of bug 62 let the planted bug escape; c never leads until it has taken a peer's state, and in some seed the group must go on before that | [Bug 92](bugs/92-tests-that-pass-by-luck.md). The test itself was wrong: a repaired replica may lead, and it passed only while its seed made the repair come late. | PENDING |
 | the simulator's ending, its injector, and its bound on doubt after a late return | ends once three sites are at rest; random faults go on at the two others; the bound grows beyond 30 s | the same ending, then a whole round of payments, and all five sites must become whole; in half of the runs with lasting faults no others follow; the bound is 30 s | [Bug 90](bugs/90-simulators-blind-spots.md). | PENDING |
 | the simulator's excuse for a shard's alarm over a copy (`foundBadCopy`) | holds after a flip in a shard's tables | also after a flip in the working state of a shard's leader | [Bug 88](bugs/88-failing-seeds.md), seed 21600874. The checker was wrong: the alarm is the right answer to a spoiled chunk. | PENDING |
-| rule 5 of `independent/`, after the plan `paths --chains` (seed 930009) | every rejection for an absent input, but an `overtaking` one, shows that the coin had been spent | nor does an `early` one that was sent before its coin had been confirmed | Two forms of the checker had just been joined, and each had its own name for such a spend. It may rightly be rejected before the coin exists (P25). With this change the same record keeps the rule. | PENDING |
+| rule 5 of `independent/`, after the plan `paths --chains` (seed 930009) | every rejection for an absent input, but an `overtaking` one, shows that the coin had been spent | nor does an `early` one that was sent before its coin had been confirmed | Two forms of the checker had just been joined, and each had its own name for such a spend. It may rightly be rejected before the coin exists (P25). With this change the same record keeps the rule. | As strict as P25, which lets such a spend be rejected. It exempts only a payment sent before its coin had an answer, and rule 3 still flags an early spend that overtook nothing. |
 | the simulator's `flipOutcome` | flips a bit of an outcome's tag, or the bit that says that it was rejected | flips a bit of the tag | Since 60776bc, confirmed and rejected tags are in two tables, and there is no such bit. | As strict: it still reaches every bit that is stored, in both tables. `TestNoFlippedBitTurnsOneOutcomeIntoTheOther` checks that no flip inverts an outcome. |
 | `loseOutcome` in `story` | flips bit 0 of byte 12 of the only tag | flips bit 96 of the payment's tag, in whichever table has it | The same two tables. | Stricter: it is the same bit, and the test now fails if the tag is not found. |
 | the simulator's gateway: `read` and `whenRunning` | a stand-in with queues of its own, which believes an age of up to a second, and looks at a stopped host every 40/8 ms | the real package `intake` has the queues, the prices and the ages; it looks every 5 ms, until the node is retired | The simulator did not run the validator's real rules. | Stricter: the interval is the same, and more of the product is under test. Providers now also meet rate limits, which are lifted when the faults heal, so the bound on doubt excuses nothing new. |
 | the simulator's operator: `start` | one stream of commands | the same stream, whose numbers have moved to `give`, and a second for validators and providers | Those commands were not simulated. | Stricter: no command is dropped or made rarer, and a damaged goal now excuses an unfinished job only if the map is lost too. |
 | `runWith` in `chaos` | starts its own cluster, with a slack of 10 ms for clocks and a minute of patience | calls `runLayout` | It was a copy of that function. | As strict: `runLayout` has the same limits, settings and random draws, and also bounds the start. |
+| `call` in `independent/client.go` | waits `6*time.Second` | waits `callPatience` | The call moved to another type. | As strict: the constant is six seconds, and an answer with the wrong number of items is now a mishap. |
+| rule 15 of `independent/`, and the plan `callers` | a status must be critical whenever nothing was confirmed; the hog has no rate limit by default | not while the tester has stopped its own traffic; the hog's limit is lifted | The plans `spare` and `unseen` are idle on purpose. Bug 86 gives a new provider a limit. | As strict: no older plan stops its traffic, a fault that stops payments still demands "critical", and the hog is as free as it was. |

@@ -42,4 +42,5 @@ An order asks about seven more copies than before. Submitting a confirmed order 
 
 ## Attack
 
-Not yet made.
+A second reader went through `wallet/issue.go` line by line, for a copy that can settle after the order has been concluded: with the clock set back or forward, with copies in doubt,
+with outcomes pruned between any two questions, and with the order submitted again from a stale or salvaged wallet. None was found.

@@ -33,4 +33,5 @@ The coins of a rejected transfer stay out of the balance until its cancellation 
 
 ## Attack
 
-Not yet made.
+A second reader went through the orders in which a transfer and one or two cancellations can finish, with and without pruned outcomes, and found no coin that is given back twice or never,
+and no wrong result.

@@ -29,4 +29,5 @@ A trial cluster on one machine that is not on loopback cannot put two sites on a
 
 ## Attack
 
-Not yet made.
+A second reader tried other spellings of a host: upper case, a final dot, an IPv4 address written as IPv6, and an IPv6 zone. Each is refused or taken for the same host.
+A move that is under way holds both of its hosts. Nothing was found, beyond the two names for one machine that are stated above.

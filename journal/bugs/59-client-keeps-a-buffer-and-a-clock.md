@@ -31,4 +31,5 @@ While one site's clock is wrong, the client may ask for the terms twice as often
 
 ## Attack
 
-Not yet made.
+A second reader looked for other bytes that outlive a call, and for a minority of clocks that could move the offset, at `Dial` or later. Neither was found.
+A step of under nine seconds is not followed, which matters only with an admission window of under twenty.

@@ -25,4 +25,4 @@ A kill can leave up to three files to remove. None holds money.
 
 ## Attack
 
-Not yet made.
+A second reader went through a kill and a failure at each step of `wallet create`. None leaves a wallet that opens and whose phrase was not printed, or removes a file that was there before.

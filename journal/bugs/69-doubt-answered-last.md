@@ -29,4 +29,5 @@ None that we know of.
 
 ## Attack
 
-Not yet made.
+A second reader went through the backlogs and the rule that lets refused payments take the places of new ones, for a payment that could wait for ever or be finished twice.
+None was found: a new payment is held for a second at most, and every backlog gets a share of the trickle. This was reading only.

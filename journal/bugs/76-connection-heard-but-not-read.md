@@ -26,4 +26,5 @@ Payments at a validator that reads nothing for four seconds are sent to another,
 
 ## Attack
 
-Not yet made.
+A second reader looked, by reading, for a sound connection that the new rule would shut out for good: one that carries only probes or padding, and all of them at once after the provider's own link has stalled.
+Each is used again as soon as its validator reports what it has read.

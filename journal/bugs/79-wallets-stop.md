@@ -37,4 +37,5 @@ A look-up that gets no answer takes six seconds to fail. A busy wallet with one 
 
 ## Attack
 
-Not yet made.
+A second reader went through a crash at each step of a change of mirror or passphrase, and through the wait for refused items, which ends once six seconds bring no answer. Nothing was found.
+The prompts were not tried on a terminal.

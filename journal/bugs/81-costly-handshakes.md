@@ -28,4 +28,8 @@ A client that offers only P-384 or P-521 for its key exchange can no longer conn
 
 ## Attack
 
-Not yet made.
+A second reader went through the new check line by line, and found that every port takes its settings from it. `TestAServerNamesNoHolderOfAFaultyCertificate` offers certificates that are expired,
+not yet valid, for servers only, of two roles or an unknown one, self-signed, signed by a provider, by an intermediate or by a double of the authority, the authority's own, and a genuine one in second place. None gets in.
+
+The cost was measured at all three ports with a dozen offers, such as RSA keys of 8,192 bits, 14 KB of P-521 certificates, a replayed genuine certificate, and thousands of names, extensions or protocols.
+The worst took 2.2 ms, where a usual handshake took 0.7 to 1.0. But 16 KiB sent one byte to a packet took 107 to 113 ms, since each packet wakes the node.

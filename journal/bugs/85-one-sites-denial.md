@@ -25,4 +25,5 @@ A revoked caller hears of it after three round trips, not one. While a cut-off s
 
 ## Attack
 
-Not yet made.
+A second reader went through the cases of two sites that deny and others that are lost or late, of a client that lists one site, and of a shared request. A denial is final only from a majority,
+and one that is not final is still shown in the error. Nothing was found.

@@ -26,4 +26,5 @@ An operator must raise the limit of a large provider. A caller of the API has 12
 
 ## Attack
 
-Not yet made.
+A second reader checked that a provider keeps its limit when its credentials are revoked and issued again, and that 12 s leave room for a handshake and a first request over round trips of four seconds.
+Nothing was found. This was reading only.
