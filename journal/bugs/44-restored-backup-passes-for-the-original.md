@@ -1,0 +1,49 @@
+# 44. A backup that is restored over its directory passes for the original
+
+Mended. 2027-01-05.
+
+## How it showed
+
+In the third outside trials, one site was restored with `cp -a` or `rsync -a` while two others were down. Its replicas voted at once, 17 coins were spent twice, and 342 audits did not balance.
+With all five restored, the status said HEALTHY.
+
+## Cause
+
+Only the manifest's inode marked a directory as the original, and the manifest is replaced only at a checkpoint. If there had been none since the backup, `cp` wrote over that same inode and `rsync` skipped the file.
+
+## Fix
+
+A tool can put any bytes into a file that it finds, and keep that file's identity. What it cannot do is give an old name back to the file that once had it. So the end of the log is now kept in the *name* of an empty file,
+the mark, together with a hash of that file's own inode number and time of birth. Every append renames the mark, and syncs the directory, before anything is acknowledged. A backup that lacks a single record has a mark whose name is gone,
+so restoring it makes a new file, which does not match its name. A rename is atomic, so no crash makes an original look like a copy, and `chown` and `chmod` change neither the name nor the identity.
+The replica records in its manifest that it is a copy before it makes marks of its own.
+
+If the tool deletes nothing, as with `cp` and `tar`, the newer marks stay too. The replica then knows that it has lost records, and rebuilds itself once three others can spare it.
+
+A backup of a running replica usually misses the mark, which is renamed between the listing and the reading. So a log without a mark is a copy. There are two marks, so that the loss of any one file at three sites still costs nothing.
+
+Two attempts were not kept.
+
+- The prototype wrote the manifest again every second. That missed the last second, was held up by long loads and saves, and starved a slow disk of checkpoints.
+- We first had one mark, and trusted a log without it if its segments' times of change and of modification were equal. A second reader got past that with tools that set no times.
+
+## Tests
+
+These failed before: `TestABackupThatIsRestoredOverItsOwnDirectoryDoesNotPoll`, `TestABackupFromBeforeALongLoadIsNoticedWhenItIsRestored` and its twin with a long save, and `TestDirectoriesThatAreRestoredInPlaceSpendNoCoinTwice` on real processes.
+`TestABackupThatLacksOneEntryDoesNotPoll` takes six kinds of tool, and `TestOnlyTheLogThatWasWrittenIsOriginal` the real ones. `TestNoPowerCutMakesAnOriginalLookLikeACopy`, `TestACrashWhileARestoredBackupIsOpenedDoesNotLiftItsBar`
+and `TestAReplicaWithSlowSyncsStillSavesCheckpoints` guard the edges. The planted bugs are `restored-log-passes-for-the-original`, `restored-log-is-forgotten` and `backup-without-a-mark-passes`.
+
+The independent check's plans `overwritten` and `resynced` broke no promise. The first exited with 1 all the same, because that run had no moment without a fault in which to judge the status.
+
+## Cost
+
+- A second sync in every append; see [bug 58](58-power-cut-hides-damage.md).
+- The file `log-end` gives way to two files named `log-end-…`. No other format changes, but a directory of an earlier release has no marks, and so counts as a copy until `kestrel vouch` is run on it.
+- If both marks are removed at three sites of a group, it waits for `kestrel vouch`.
+- A tool that reads a running replica's directory may complain of files that have vanished.
+
+A snapshot of a device or of a file system keeps names and identities alike. That is [a disk that goes back without a trace](../five-sites.md).
+
+## Attack
+
+Not yet made.

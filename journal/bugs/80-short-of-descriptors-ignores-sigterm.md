@@ -1,0 +1,27 @@
+# 80. A replica that starts short of descriptors ignores SIGTERM
+
+Mended. 2027-01-05.
+
+## How it showed
+
+The third outside trials started replicas with limits of 8 to 22 open files. Some ignored SIGTERM for 25 s, and had to be killed.
+
+## Cause
+
+Work on the disk waits for a free descriptor, so that a passing shortage stops no node. While the directory was being opened, nothing ended that wait.
+
+## Fix
+
+The wait ends as soon as the process is told to stop. The prototype ended it after ten seconds, which would have broken the promise that a shortage does not stop a node.
+
+## Tests
+
+`TestAReplicaThatStartsShortOfDescriptorsStopsOnSIGTERM` is the case as it first showed, on real processes. `TestAProcessThatIsStoppingWaitsForNoDescriptor` tests the rule.
+
+## Cost
+
+None.
+
+## Attack
+
+Not yet made.
