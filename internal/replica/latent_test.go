@@ -113,3 +113,16 @@ func TestAReplicaThatKnowsItIsWrongDisputesNoOtherState(t *testing.T) {
 		}
 	}
 }
+
+// The empty segment holds nothing, so its loss must cost nothing, even at three running replicas.
+func TestTheEmptySegmentMayBeRemovedFromThreeRunningReplicas(t *testing.T) {
+	g := newGroup(t)
+	for _, n := range g.nodes[:3] {
+		segments := n.files(storage.SegmentSuffix)
+		n.host.Disk.FS().Remove(segments[len(segments)-1])
+	}
+	g.Run(10 * time.Second) // in which each comes to need it
+	g.start(g.nodes...)
+	g.awaitProgress(10 * time.Second)
+	g.awaitHealth(10*time.Second, g.nodes...)
+}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -145,4 +146,50 @@ func TestAReplicaThatGoesOnSavingKeepsWhatItFetches(t *testing.T) {
 			g.awaitProgress(time.Second)
 		})
 	}
+}
+
+// The same wrong state is copied while a and b are away, for far longer than the log usually lasts.
+func TestTheLogOutlastsTheAbsenceOfEverySecondOpinion(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			g := newSeededGroup(t, seed)
+			g.crash(g.d, g.e)
+			g.Run(pastTheLog)
+			g.crash(g.a, g.b)
+			g.c.toy.skew++
+			g.c.host.Do(g.c.SaveSoon)
+			g.start(g.d, g.e)
+			g.awaitHealth(20*time.Second, g.d, g.e)
+			g.require(!g.d.isRight() && !g.e.isRight(), "d and e should have copied c")
+			g.Run(2 * pastTheLog)
+			if seed%2 == 1 {
+				g.restart(g.c, g.d, g.e)
+			}
+			g.Run(2 * pastTheLog)
+
+			g.start(g.a, g.b)
+			g.await(time.Minute, "five right witnesses", func() bool {
+				return !slices.ContainsFunc(g.nodes, func(n *node) bool { return !n.isRight() || !n.Sound() })
+			})
+		})
+	}
+}
+
+// No log leads on from a's and b's states any longer, and then c, d and e all lose theirs or go wrong. What is left looks
+// just as it would if c's memory were right, and the group must then go on. So the one state stands.
+func TestLimitAWrongStateStandsOnceNoOtherCanBeBuilt(t *testing.T) {
+	g := newGroup(t)
+	g.crash(g.a, g.b)
+	g.Run(2 * pastTheLog)
+	g.crash(g.d, g.e)
+	for _, n := range []*node{g.d, g.e} {
+		storage.RemoveFiles(n.host.Disk.FS(), func(name string) bool { return strings.HasSuffix(name, storage.BlobSuffix) })
+	}
+	g.c.toy.skew++
+	g.c.host.Do(g.c.SaveSoon) // as it does when a file of its checkpoint is damaged
+	g.Run(time.Second)
+	g.start(g.nodes...)
+	g.await(time.Minute, "five wrong witnesses", func() bool {
+		return !slices.ContainsFunc(g.nodes, func(n *node) bool { return n.isRight() || !n.Sound() })
+	})
 }

@@ -233,3 +233,28 @@ func (f slowSave) Sync() (err error) {
 	}
 	return err
 }
+
+// If c goes on, then a restart must find all that it has. A backup that has missed the marks is found as any other damage is.
+func TestABackupThatIsRestoredUnderARunningReplicaIsNoticed(t *testing.T) {
+	for tool := range restorers {
+		for missesMarks, limit := range map[bool]time.Duration{false: 4 * time.Second, true: 70 * time.Second} {
+			t.Run(fmt.Sprint(tool, "/misses-the-marks=", missesMarks), func(t *testing.T) {
+				g := foundGroup(t, 1, Limits{})
+				g.start(g.nodes...)
+				g.Run(3 * time.Second)
+				backup := g.c.backUp()
+				maps.DeleteFunc(backup, func(name string, _ []byte) bool { return missesMarks && strings.HasPrefix(name, storage.MarkPrefix) })
+				g.c.host.Do(g.c.SaveSoon)
+				g.Run(3 * time.Second)
+				g.c.restoreWith(tool, backup)
+				if g.RunUntil(limit, func() bool { return g.c.failed != nil }) {
+					return
+				}
+				g.crash(g.nodes...)
+				g.start(g.c)
+				g.await(time.Second, "c to load its own checkpoint", func() bool { return g.c.toy != nil })
+				g.require(!g.c.rejoin.Barred(), "c said that it was well, and is a copy")
+			})
+		}
+	}
+}

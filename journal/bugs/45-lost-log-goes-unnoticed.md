@@ -19,6 +19,9 @@ A second scrub keeps its own time, since a pass over a large checkpoint takes da
 - Every minute it reads the manifest, and every record from the checkpoint on, from the device and not from the page cache. Damage makes the log begin later, and the replica saves a checkpoint from memory.
   It also adds a record, because a replica that restarts with its last record damaged loses its identity. The prototype left that to the next entry.
 
+A second reader found that the removal of the empty last segment went unnoticed too. The log then stopped when it came to need it, and left a gap that cost the replica its identity. It is now made again
+(`TestTheEmptySegmentMayBeRemovedFromThreeRunningReplicas`).
+
 ## Tests
 
 `TestARunningReplicaNoticesThatItsLogOrManifestIsLost` failed for all three of its harms, and has gained a fourth, to the last record. `TestALogNoticesThatItsEndHasBeenRemovedOrReplaced` and

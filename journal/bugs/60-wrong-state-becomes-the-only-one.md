@@ -1,6 +1,6 @@
 # 60. A wrong state can become the only one
 
-Partly mended. 2027-01-05.
+Mended. 2027-01-05. What is left cannot be mended, as is shown below.
 
 ## How it showed
 
@@ -18,13 +18,20 @@ There were two ways for a and b to give up their states.
 
 A running replica that is neither outvoted nor far behind now takes only a confirmed checkpoint. If it is offered another it asks for a check, which either confirms that one or outvotes it.
 
+A replica whose state only its own copies bear out keeps all the log that an absent peer lacks. That peer then catches up with its own state, and gives a second opinion.
+
+One case is left. Sites a and b are already beyond the reach of the log, when d and e lose their states, c's checkpoint is damaged, and c's memory goes wrong. That is three faulty sites.
+No right state can then be built from anything on the five disks, and all that they hold is the same in kind as if c's memory were right. In that run a replica must be mended from its one good peer, so in this one it is too.
+Each replica's check of its memory against its sums still finds a flipped bit in a coin or an outcome.
+
 ## Tests
 
-`TestRightStatesMakeWayOnlyForAConfirmedCheckpoint` scripts the first way, and fails with the planted bug `right-state-makes-way-for-an-unconfirmed-one`.
+`TestRightStatesMakeWayOnlyForAConfirmedCheckpoint` and `TestTheLogOutlastsTheAbsenceOfEverySecondOpinion` script the two ways. They fail with the planted bugs `right-state-makes-way-for-an-unconfirmed-one`
+and `log-is-dropped-though-only-copies-agree`. `TestLimitAWrongStateStandsOnceNoOtherCanBeBuilt` shows the case that is left.
 
 ## Cost
 
-Such a repair can take a second longer.
+The repair of a file can take a second longer. While a group has no witness, and so settles nothing, its log can grow beyond `log_kept_bytes`, until a full disk stops the node.
 
 ## Attack
 

@@ -7,15 +7,19 @@ import (
 	"slices"
 )
 
-// CheckPresent fails if the segment that is being written has been removed or replaced.
-// Appends to it would still succeed, but no restart would find them.
+// CheckPresent fails if the segment that is being written has been removed or replaced, or if a backup
+// has been copied over the log. Appends would still succeed, but no restart would find them.
 func (l *Log) CheckPresent() error {
 	l.mu.Lock()
-	segment, identity := l.segments[len(l.segments)-1].segment, l.identity
+	segment, identity, newest := l.segments[len(l.segments)-1].segment, l.identity, l.newest
 	l.mu.Unlock()
 	found, err := l.dir.Identity(segmentName(segment))
 	if gone := errors.Is(err, fs.ErrNotExist) || err == nil && found != identity; gone && l.end().segment == segment {
 		return fmt.Errorf("%s has been removed or replaced while the node was running", segmentName(segment))
+	}
+	// Our own marks are beyond the start of every record that we have written.
+	if all, _ := listMarks(l.dir); len(all) > 0 && !newest.before(all[0].end) {
+		return fmt.Errorf("an old copy of the log, with %s, has been restored while the node was running", all[0].name())
 	}
 	return nil
 }
