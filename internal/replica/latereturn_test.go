@@ -175,3 +175,31 @@ func TestAPullThatWasMadeTwiceDoesNotDoubleTheRest(t *testing.T) {
 	t.Log("d was sent", *sent>>10, "KiB")
 	g.require(*sent < missedBytes*9/8, "d was sent %d KiB, of which it lacked %d", *sent>>10, missedBytes>>10)
 }
+
+// Its round trips take far longer than a paced pull pays for at the least, and vary by more than is put up with as noise.
+func TestADistantFollowerGainsOnTheLog(t *testing.T) {
+	const away = 20 * time.Second
+	g := foundGroup(t, 1, Limits{})
+	g.start(g.nodes...)
+	g.await(time.Second, "the first leader", g.a.leads)
+	g.keepLoading(5<<10, 20*time.Millisecond)
+	g.crash(g.e)
+	g.Run(away)
+	g.varyDelay(500*time.Millisecond, func(to protocol.Node) bool { return to == g.e.host.Node })
+	g.start(g.e)
+	t.Log("it took", g.await(2*away, "e to catch up", g.e.votes)) // the least rate gains half a second in each
+}
+
+// varyDelay makes the frames to some nodes later, by a time that is drawn ten times a second.
+func (g *group) varyDelay(most time.Duration, delayed func(to protocol.Node) bool) {
+	late := g.Between(0, most)
+	g.Conditions.InOrder = true
+	g.Latency = func(from, to protocol.Node) time.Duration {
+		usual := roundTripsMS[from.Site][to.Site] * time.Millisecond / 2
+		if delayed(to) {
+			return usual + late
+		}
+		return usual
+	}
+	g.After(100*time.Millisecond, func() { g.varyDelay(most, delayed) })
+}

@@ -27,7 +27,7 @@ A paced pull also paid for 100 ms, however long its answer took. With slow or va
 ## Tests
 
 `TestReplicasThatNobodyWaitsForDoNotFetchTheirLogAtOnce` is the first case, and fails at f4573d5. `TestAReplicaThatIsOutOfTouchIsNotNeededWhileTheGroupCommits` and
-`TestAFollowerCatchesUpThoughItsRoundTripsVary` fail without the two later changes, as their planted bugs show.
+`TestADistantFollowerGainsOnTheLog` fail without the two later changes, as their planted bugs show.
 
 The benchmark above had six cores, which it shared with builds and tests. These are all its runs.
 

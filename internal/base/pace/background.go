@@ -16,6 +16,9 @@ import (
 // All that share a link see the same queue, so together they keep to one target. Each cuts
 // its rate by a fraction, so the queue empties now and then, and one that started while it
 // was standing soon learns the path's true round trip.
+//
+// A delay that varies looks like a queue too. The difference is that slowing down does not end it. So the delay
+// that is left once a rate has been at its least for a while is noise, and is added to the target.
 
 const (
 	// The delay that background traffic may cause. If a majority waits for it, the limit
@@ -31,6 +34,11 @@ const (
 	// by a quarter if the delay is just over the target, and by up to half.
 	growthTime  = 8 * timing.RoundTrip
 	cutInterval = timing.RoundTrip + timing.Tick
+	// Noise is measured once a rate has been at its least for noiseAfter. Up to maxNoise is put up with, and only below
+	// noisyBytesPerSecond, which ends any fetch in good time. It is forgotten within baseMemory.
+	noiseAfter          = timing.Failover
+	maxNoise            = timing.Tick
+	noisyBytesPerSecond = 4 << 20
 	// burstTime is how much of its rate a sender may use at once.
 	burstTime = targetDelay / 2
 	// baseMemory is how long a path's shortest round trip is believed, since routes change.
@@ -65,6 +73,9 @@ type Rate struct {
 	bytesPerSecond, first, most float64
 	paidUntil                   time.Duration // the bytes so far use up the rate until then
 	observedAt, cutAt           time.Duration
+	least                       float64       // see [Rate.AtLeast]
+	raisedAt                    time.Duration // when the rate was last well above its least
+	noise                       time.Duration
 }
 
 // NewRate returns a rate that never exceeds maxBytesPerSecond.
@@ -84,8 +95,10 @@ func FixedRate(bytesPerSecond int) Rate {
 // every 25 ms or so. The traffic is urgent if a majority is waiting for it.
 func (r *Rate) Observe(now, queueing time.Duration, urgent bool) {
 	target, growth := targetDelay, float64(min(now-r.observedAt, cutInterval))/float64(growthTime)
-	if urgent {
+	if r.measureNoise(now, queueing); urgent {
 		target, growth = urgentTargetDelay, 3*growth
+	} else if r.bytesPerSecond < noisyBytesPerSecond {
+		target += r.noise
 	}
 	switch {
 	case queueing > target && now >= r.cutAt+cutInterval:
@@ -97,9 +110,19 @@ func (r *Rate) Observe(now, queueing time.Duration, urgent bool) {
 	r.bytesPerSecond, r.observedAt = min(r.bytesPerSecond, r.most), now
 }
 
+func (r *Rate) measureNoise(now, queueing time.Duration) {
+	r.noise = max(r.noise-(now-r.observedAt)/(baseMemory/maxNoise), 0)
+	if r.bytesPerSecond > 2*max(r.least, leastBytesPerSecond) {
+		r.raisedAt = now
+	} else if now-r.raisedAt > noiseAfter {
+		r.noise = max(r.noise, min(queueing-targetDelay, maxNoise))
+	}
+}
+
 // AtLeast raises the rate, if it is lower.
 func (r *Rate) AtLeast(bytesPerSecond int) {
-	r.bytesPerSecond = min(max(r.bytesPerSecond, float64(bytesPerSecond)), r.most)
+	r.least = float64(bytesPerSecond)
+	r.bytesPerSecond = min(max(r.bytesPerSecond, r.least), r.most)
 }
 
 // Next returns the first moment at which more may be sent.
