@@ -1,5 +1,3 @@
-//go:build findings
-
 package dispatch
 
 import (
@@ -36,5 +34,20 @@ func TestGateRefusesNothingWhileALateLeaderIsReplaced(t *testing.T) {
 		if total > 0 {
 			t.Errorf("with the fault %v into a period, %d payments were refused", phase, total)
 		}
+	}
+}
+
+func TestGateFindsAnOverloadThatHasAGapEverySecond(t *testing.T) {
+	c, refused := crowd{perStep: crowdCapacity}, 0
+	c.offer(crowdCapacity/2, 5*time.Second)
+	for range 15 {
+		for _, perStep := range []int{crowdCapacity, 0, 0} {
+			c.perStep = perStep
+			n, _, _ := c.offer(crowdCapacity, 300*time.Millisecond)
+			refused += n
+		}
+	}
+	if refused == 0 {
+		t.Errorf("nothing was refused, and %d payments wait", len(c.sent))
 	}
 }
