@@ -261,3 +261,7 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | the simulator's gateway: `read` and `whenRunning` | a stand-in with queues of its own, which believes an age of up to a second, and looks at a stopped host every 40/8 ms | the real package `intake` has the queues, the prices and the ages; it looks every 5 ms, until the node is retired | The simulator did not run the validator's real rules. | Stricter: the interval is the same, and more of the product is under test. Providers now also meet rate limits, which are lifted when the faults heal, so the bound on doubt excuses nothing new. |
 | the simulator's operator: `start` | one stream of commands | the same stream, whose numbers have moved to `give`, and a second for validators and providers | Those commands were not simulated. | Stricter: no command is dropped or made rarer, and a damaged goal now excuses an unfinished job only if the map is lost too. |
 | `runWith` in `chaos` | starts its own cluster, with a slack of 10 ms for clocks and a minute of patience | calls `runLayout` | It was a copy of that function. | As strict: `runLayout` has the same limits, settings and random draws, and also bounds the start. |
+| `TestAStartingGroupWaitsALittleForItsBestRanked` | one seed | thirty, with that one among them | It passed by its seed, and the system was wrong: the second site stood at the very moment that the first had loaded. Its turn now counts from then. | PENDING |
+| `TestEntriesThatReplaceOthersAreSaved` | looks for the last of a's old entries on its disk | looks for all of them | With smaller pulls its planted bug kept only the earlier ones, and escaped. | PENDING |
+| `TestAReplacedIdentityCommitsNothing`, `TestAReplacedIdentityCostsNoAppliedEntry`, a third time | four variants | a fifth, in which no replica learns that a peer is pulling | A replica that pulls is no longer offered committed entries (bug 62), so the planted bug of trap 39 escaped. The four old variants are unchanged. | PENDING |
+| the planted bugs `blamed-leader-leaves-followers-that-catch-up`, `outvoted-machine-leads`, `shared-stall-is-lateness` and `slow-follower-stands-first` | name a test of a whole group | each names a new test of just that rule | They escaped, because another rule now gives the same result in those groups. The old tests stay. | PENDING |

@@ -30,10 +30,12 @@ func TestTheBestRankedSurvivorTakesOver(t *testing.T) {
 
 func TestAStartingGroupWaitsALittleForItsBestRanked(t *testing.T) {
 	for loadTime, want := range map[time.Duration]protocol.Site{time.Second: 0, time.Minute: 1} {
-		g := foundGroup(t, 1, smallLimits)
-		g.a.loadTime = loadTime
-		g.start(g.nodes...)
-		g.await(2500*time.Millisecond, want.String()+" to lead", g.nodes[want].leads)
+		for seed := range uint64(30) {
+			g := foundGroup(t, seed, smallLimits)
+			g.a.loadTime = loadTime
+			g.start(g.nodes...)
+			g.await(2500*time.Millisecond, want.String()+" to lead", g.nodes[want].leads)
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -35,4 +36,22 @@ func winAsAnOldHost(t *testing.T, seed uint64, loseOffers bool) {
 	g.start(g.b)
 	g.Run(time.Second)
 	g.awaitProgress(2 * time.Minute)
+}
+
+// c alone has the newest log, and nobody can get it before the election.
+func TestAnOutvotedReplicaThatHasToWinDoesNotLead(t *testing.T) {
+	g := newGroup(t)
+	heal, condemned, won := g.isolate(g.d, g.e), g.c.toy, false
+	g.c.host.Do(func() { g.c.Condemn(errors.New("a sum is wrong")) })
+	g.Run(2 * time.Second)
+	g.crash(g.a, g.b)
+	g.drop(func(_, _ *node, m message) bool { return !won && (isEntries(m) || is[*consensus.LogOffer](m)) })
+	heal()
+	before := len(g.history)
+	g.await(10*time.Second, "progress", func() bool {
+		won = won || g.c.own().Leads
+		g.require(g.c.toy != condemned || !g.c.leads() && g.c.Candidacy() == 0, "c's machine leads, or c says that it will")
+		return len(g.history) > before+20
+	})
+	g.require(won, "c did not have to win")
 }

@@ -114,4 +114,7 @@ func TestEntriesThatReplaceOthersAreSaved(t *testing.T) {
 	g.crash(g.nodes...)
 	g.start(g.a)
 	g.require(g.a.own().Last.Index > stale.Index && !g.a.raft.Holds(stale), "a's disk still has its own entry %v", stale)
+	for ; !g.b.raft.Holds(stale); stale.Index-- {
+		g.require(!g.a.raft.Holds(stale), "a's disk still has its own entry %v", stale)
+	}
 }

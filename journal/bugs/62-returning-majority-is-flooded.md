@@ -24,6 +24,8 @@ The rule is that of [bug 61](61-returning-sites-stop-payments.md): a replica tha
 - A needed pull starts at the paced size, and doubles while the link is idle. It then settles at the size that takes 100 ms longer than a round trip. An answer comes in at least four frames.
 - An answer names its pull, and only the answer to the last pull leads to the next.
 
+Holding the offers back caused [bug 102](102-poll-gives-up-on-a-sound-holder.md), which is mended too.
+
 We first let pulls shrink to a fixed floor. Delay that others cause would then have held a needed replica at that floor, so each pull now also grows by a small step.
 
 The two prototypes paced the offers, and left them running beside the pulls. The one that was measured so still sent two to five times the missed bytes.

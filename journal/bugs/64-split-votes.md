@@ -17,7 +17,8 @@ A replica does not yield to a pre-vote for a term that it has already reached. I
 
 ## Tests
 
-`TestTwoCandidatesDoNotSplitEveryVoteBesideTwoHungDisks`, and the planted bug `old-pre-vote-uses-up-the-yielding`. We also hung the disks of the first two candidates in 600 further runs,
+`TestTwoCandidatesDoNotSplitEveryVoteBesideTwoHungDisks` is the first case, and this fix alone mended it. A later change to the timing of rounds also lets it pass,
+so `TestAPreVoteOfTheLastRoundUsesUpNoYielding` holds the rule itself. We also hung the disks of the first two candidates in 600 further runs,
 with shuffled sites and with round trips of 2 to 240 ms. The longest wait for commits was 5.1 s.
 
 ## Cost

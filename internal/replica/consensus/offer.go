@@ -28,8 +28,10 @@ func (n *Node) offerLog(p *peers.Peer) {
 	if p.Behind && p.Last.Index < n.hard.Commit || p.Last.Before(last.through) && v.Now < last.repeatAt {
 		return
 	}
-	if last.repeats++; p.Last != last.to {
-		last.repeats = 0
+	slowness := 2 * last.pause // it seems to be lost
+	if p.Last != last.to {
+		slowness = 2 * min(v.Now-last.madeAt, last.pause)
+		last.madeAt = v.Now
 	}
 	shared := p.Last
 	if !n.tail.has(shared) {
@@ -41,16 +43,18 @@ func (n *Node) offerLog(p *peers.Peer) {
 		n.Send(p.Host, &LogOffer{Last: n.tail.last(), Commit: n.hard.Commit, Run: run})
 		shared, bytes = run.Last(), bytes+n.tail.bytes(shared.Index, run.Last().Index)
 	}
-	pause := p.RoundTrip + peers.HeartbeatInterval + timing.Repeat*time.Duration(bytes)/time.Duration(n.ChunkBytes)
-	last.to, last.through, last.repeatAt = p.Last, shared, v.Now+timing.Backoff(pause, max(pause, timing.Failover), last.repeats)
+	least := p.RoundTrip + peers.HeartbeatInterval + timing.Repeat*time.Duration(bytes)/time.Duration(n.ChunkBytes)
+	last.pause = max(min(slowness, timing.Failover), min(least, timing.GiveUp))
+	last.to, last.through, last.repeatAt = p.Last, shared, v.Now+last.pause
 }
 
-// An offer is the last that a peer was sent. The next waits until it has arrived. The larger it was, and the
-// more often it has been made, the longer it takes to count as lost, or its copies could fill the link.
+// An offer is the last that a peer was sent. The next waits until it has arrived. It counts as lost after a pause that grows
+// with its size, with each repeat, and with the time that the one before took. Otherwise its copies could fill the link.
 type offer struct {
 	to       storage.Position // the end of the peer's log at that time
 	through  storage.Position // and once it has arrived
-	repeats  int
+	madeAt   time.Duration    // for the first time
+	pause    time.Duration
 	repeatAt time.Duration
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/replica/peers"
+	"kestrel.example/kestrel/internal/replica/storage"
 	"kestrel.example/kestrel/internal/timing"
 )
 
@@ -401,4 +402,40 @@ func TestALateLeaderThatHandsOverCountsAsHavingFailed(t *testing.T) {
 	if s.until(steadyTime/2, HandOver); s.view.Own.Successor == 0 || s.view.Own.Fitness != peers.Demoted {
 		t.Errorf("its successor is %d, and its fitness %d", s.view.Own.Successor, s.view.Own.Fitness)
 	}
+}
+
+func TestABlamedLeaderStaysWhileItsMajorityCatchesUp(t *testing.T) {
+	s := newRig(0)
+	s.says[2].CatchingUp, s.says[3], s.says[4] = true, nil, nil
+	s.pass(2 * peers.TouchTimeout)
+	s.says[1].Blames = true
+	if took := s.until(time.Minute, HandOver); took < time.Minute {
+		t.Errorf("it made way after %v", took)
+	}
+}
+
+func TestAPreVoteOfTheLastRoundUsesUpNoYielding(t *testing.T) {
+	s := newRig(2)
+	s.says[0] = nil
+	s.until(time.Minute, Stand)
+	s.HearPreVote(&s.view.Peers[1], term, storage.Position{})
+	s.pass(2 * timing.Failover)
+	if s.HearPreVote(&s.view.Peers[1], term+1, storage.Position{}); !s.Yielding() {
+		t.Error("it does not yield to the better candidate")
+	}
+}
+
+func TestAWaitThatBeganInOurOwnStallIsNoLateness(t *testing.T) {
+	s := newRig(1)
+	s.view.Now += 2 * time.Second
+	s.says[0].Delay = 2 * time.Second
+	if s.pass(electionTimeout); s.view.Own.Complaint != 0 {
+		t.Error("it complains of the leader")
+	}
+}
+
+func TestAFollowerThatIsSlowToSaveOrApplyStandsLast(t *testing.T) {
+	s := newRig(1)
+	s.says[0], s.view.Own.Delay = nil, allowance
+	requireAbout(t, "it stood", s.until(time.Minute, Stand), 4*electionTimeout)
 }

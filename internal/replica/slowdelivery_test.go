@@ -1,0 +1,68 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/internal/lab/world"
+)
+
+// Only two sites are faulty: a is lost, and c's disk has gone back. b is sound, and alone holds the last entry, which it does not know to be
+// committed. It cannot stand while it loads its machine, and it takes longer than a poll waits to pass the rest of its log on.
+func TestAPollWaitsForAHolderThatIsStillPassingItsLogOn(t *testing.T) {
+	const missedBytes, entryBytes, bytesPerSecond = 6 << 20, 4 << 10, 1 << 20
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			g := foundGroup(t, seed, Limits{})
+			g.start(g.nodes...)
+			g.await(time.Second, "the first leader", g.a.leads)
+			g.idle = true
+			g.Run(time.Second)
+			g.crash(g.d, g.e)
+			image := g.c.host.Disk.Image()
+			for range missedBytes / entryBytes {
+				g.a.host.Do(func() { g.a.toy.propose(entryBytes) })
+				g.Run(time.Millisecond)
+			}
+			g.Run(3 * time.Second)
+			before := len(g.history)
+			g.a.host.Do(func() { g.a.toy.propose(0) })
+			g.await(time.Second, "the commit", func() bool { return len(g.history) > before })
+			g.crash(g.a, g.b, g.c)
+			g.c.host.Disk.RollBack(image)
+			g.Run(time.Second)
+
+			g.Limit(world.From(g.b.host.Node), bytesPerSecond).DropsStale = true
+			g.b.loadTime, g.idle = 30*time.Second, false
+			g.start(g.b, g.c, g.d, g.e)
+			g.awaitProgress(time.Minute) // the rig fails if a leader lacks an entry
+		})
+	}
+}
+
+// As above, but b knows of no commit at all among the entries that it alone holds, and so has to offer every one.
+func TestAPollWaitsForAHolderWhoseOffersKeepComing(t *testing.T) {
+	const missedBytes, entryBytes, bytesPerSecond = 6 << 20, 64 << 10, 2 << 20
+	g := foundGroup(t, 1, Limits{})
+	g.start(g.nodes...)
+	g.await(time.Second, "the first leader", g.a.leads)
+	g.idle = true
+	g.Run(3 * time.Second)
+	g.crash(g.d, g.e)
+	image, before := g.c.host.Disk.Image(), len(g.history)
+	g.a.host.Do(func() {
+		for range missedBytes / entryBytes {
+			g.a.toy.propose(entryBytes)
+		}
+	})
+	g.await(time.Second, "the commit", func() bool { return len(g.history) == before+missedBytes/entryBytes })
+	g.crash(g.a, g.b, g.c)
+	g.c.host.Disk.RollBack(image)
+	g.Run(time.Second)
+
+	g.Limit(world.From(g.b.host.Node), bytesPerSecond).DropsStale = true
+	g.b.loadTime, g.idle = time.Minute, false
+	g.start(g.b, g.c, g.d, g.e)
+	t.Log("it took", g.awaitProgress(30*time.Second))
+}
