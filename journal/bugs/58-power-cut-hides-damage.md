@@ -26,7 +26,7 @@ Slow disks now take twice as long over an append, and `TestSlowDisksEverywhereSt
 
 ## Tests
 
-`TestAPowerCutDoesNotHideDamageToTheLastSyncedRecord` failed before, and fails with the planted bug `mark-not-synced`. `TestSlowDisksEverywhereStillElect` now fails with SLOWRATE of 100 seeds.
+`TestAPowerCutDoesNotHideDamageToTheLastSyncedRecord` failed before, and fails with the planted bug `mark-not-synced`. `TestSlowDisksEverywhereStillElect` now fails with none of 100 seeds.
 `TestAReplicaFarBehindIsNeededForTheQuorum`, which the prototype tipped, failed with none of 40.
 
 ## Cost
