@@ -256,6 +256,9 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestAnOutvotedReplicaPassesOnItsLogAndNeverLeads` | one seed; c never leads | twenty seeds, in ten of which c must win the election, since the mend of bug 62 let the planted bug escape; c never leads until it has taken a peer's state, and in some seed the group must go on before that | [Bug 92](bugs/92-tests-that-pass-by-luck.md). The test itself was wrong: a repaired replica may lead, and it passed only while its seed made the repair come late. | PENDING |
 | the simulator's ending, its injector, and its bound on doubt after a late return | ends once three sites are at rest; random faults go on at the two others; the bound grows beyond 30 s | the same ending, then a whole round of payments, and all five sites must become whole; in half of the runs with lasting faults no others follow; the bound is 30 s | [Bug 90](bugs/90-simulators-blind-spots.md). | PENDING |
 | the simulator's excuse for a shard's alarm over a copy (`foundBadCopy`) | holds after a flip in a shard's tables | also after a flip in the working state of a shard's leader | [Bug 88](bugs/88-failing-seeds.md), seed 21600874. The checker was wrong: the alarm is the right answer to a spoiled chunk. | PENDING |
+| `TestAnOutvotedReplicaPassesOnItsLogAndNeverLeads` | one seed; c never leads | twenty seeds, in ten of which c must win the election, since the mend of bug 62 let the planted bug escape; c never leads until it has taken a peer's state, and in some seed the group must go on before that | [Bug 92](bugs/92-tests-that-pass-by-luck.md). The test itself was wrong: a repaired replica may lead, and it passed only while its seed made the repair come late. | As strict. The old form forbade what is right, and the new one excuses only a machine that has been replaced. It keeps the five seconds and the old seed, and still shows that the group does not wait for the repair. |
+| the simulator's ending, its injector, and its bound on doubt after a late return | ends once three sites are at rest; random faults go on at the two others; the bound grows beyond 30 s | the same ending, then a whole round of payments, and all five sites must become whole; in half of the runs with lasting faults no others follow; the bound is 30 s | [Bug 90](bugs/90-simulators-blind-spots.md). | Stricter in the ending, where every old duty stays in its place, and in the bound, which was never under 30 s. The injector is stricter for stalls, but those runs now meet fewer faults, so a sweep needs more seeds for the same search of safety. |
+| the simulator's excuse for a shard's alarm over a copy (`foundBadCopy`) | holds after a flip in a shard's tables | also after a flip in the working state of a shard's leader | [Bug 88](bugs/88-failing-seeds.md), seed 21600874. The checker was wrong: the alarm is the right answer to a spoiled chunk. | Slightly weaker, and rightly. It excuses one message, only in runs in which a shard's memory was harmed, and the coins and audits are still checked. |
 | rule 5 of `independent/`, after the plan `paths --chains` (seed 930009) | every rejection for an absent input, but an `overtaking` one, shows that the coin had been spent | nor does an `early` one that was sent before its coin had been confirmed | Two forms of the checker had just been joined, and each had its own name for such a spend. It may rightly be rejected before the coin exists (P25). With this change the same record keeps the rule. | As strict as P25, which lets such a spend be rejected. It exempts only a payment sent before its coin had an answer, and rule 3 still flags an early spend that overtook nothing. |
 | the simulator's `flipOutcome` | flips a bit of an outcome's tag, or the bit that says that it was rejected | flips a bit of the tag | Since 60776bc, confirmed and rejected tags are in two tables, and there is no such bit. | As strict: it still reaches every bit that is stored, in both tables. `TestNoFlippedBitTurnsOneOutcomeIntoTheOther` checks that no flip inverts an outcome. |
 | `loseOutcome` in `story` | flips bit 0 of byte 12 of the only tag | flips bit 96 of the payment's tag, in whichever table has it | The same two tables. | Stricter: it is the same bit, and the test now fails if the tag is not found. |
@@ -267,5 +270,9 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestEntriesThatReplaceOthersAreSaved` | looks for the last of a's old entries on its disk | looks for all of them | With smaller pulls its planted bug kept only the earlier ones, and escaped. | PENDING |
 | `TestAReplacedIdentityCommitsNothing`, `TestAReplacedIdentityCostsNoAppliedEntry`, a third time | four variants | a fifth, in which no replica learns that a peer is pulling | A replica that pulls is no longer offered committed entries (bug 62), so the planted bug of trap 39 escaped. The four old variants are unchanged. | PENDING |
 | the planted bugs `blamed-leader-leaves-followers-that-catch-up`, `outvoted-machine-leads`, `shared-stall-is-lateness` and `slow-follower-stands-first` | name a test of a whole group | each names a new test of just that rule | They escaped, because another rule now gives the same result in those groups. The old tests stay. | PENDING |
+| `TestAStartingGroupWaitsALittleForItsBestRanked` | one seed | thirty, with that one among them | It passed by its seed, and the system was wrong: the second site stood at the very moment that the first had loaded. Its turn now counts from then. | Stricter: the limit and the old seed stay, and the system was mended. |
+| `TestEntriesThatReplaceOthersAreSaved` | looks for the last of a's old entries on its disk | looks for all of them | With smaller pulls its planted bug kept only the earlier ones, and escaped. | Stricter: it only adds a demand. |
+| `TestAReplacedIdentityCommitsNothing`, `TestAReplacedIdentityCostsNoAppliedEntry`, a third time | four variants | a fifth, in which no replica learns that a peer is pulling | A replica that pulls is no longer offered committed entries (bug 62), so the planted bug of trap 39 escaped. The four old variants are unchanged. | Stricter: the four old variants are the same. |
+| the planted bugs `blamed-leader-leaves-followers-that-catch-up`, `outvoted-machine-leads`, `shared-stall-is-lateness` and `slow-follower-stands-first` | name a test of a whole group | each names a new test of just that rule | They escaped, because another rule now gives the same result in those groups. The old tests stay. | As strict for each rule, since no bug or test is dropped. But no test of a whole group now shows that these four rules are needed. |
 | `call` in `independent/client.go` | waits `6*time.Second` | waits `callPatience` | The call moved to another type. | As strict: the constant is six seconds, and an answer with the wrong number of items is now a mishap. |
 | rule 15 of `independent/`, and the plan `callers` | a status must be critical whenever nothing was confirmed; the hog has no rate limit by default | not while the tester has stopped its own traffic; the hog's limit is lifted | The plans `spare` and `unseen` are idle on purpose. Bug 86 gives a new provider a limit. | As strict: no older plan stops its traffic, a fault that stops payments still demands "critical", and the hog is as free as it was. |
