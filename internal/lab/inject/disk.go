@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+
+	"kestrel.example/kestrel/internal/replica/storage"
 )
 
 // An image is the content of a data directory at one moment, by file name.
@@ -19,16 +21,31 @@ func takeImage(dir string) (image, error) {
 	}
 	img := image{}
 	for _, entry := range entries {
-		if img[entry.Name()], err = os.ReadFile(filepath.Join(dir, entry.Name())); err != nil {
+		content, err := os.ReadFile(filepath.Join(dir, entry.Name()))
+		if err == nil {
+			img[entry.Name()] = content
+		} else if !errors.Is(err, fs.ErrNotExist) { // the node may have renamed it just before it paused
 			return nil, err
 		}
 	}
 	return img, nil
 }
 
-// rollBack overwrites the files in place, as a storage device that reverts to a
-// snapshot would. They keep their identity, so it looks like an ordinary restart.
-func (img image) rollBack(dir string) error {
+// rollBack is what a storage device does that reverts to a snapshot. That looks like an
+// ordinary restart, whereas a copy of the files would be noticed, so the copy is vouched for.
+func (img image) rollBack(path string) error {
+	if err := img.overwrite(path); err != nil || img[storage.ManifestName] == nil {
+		return err
+	}
+	dir, err := storage.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(storage.UnlessDamaged(storage.Vouch(dir)), dir.Close())
+}
+
+// overwrite makes a directory hold the image, in the files that it has if their names match.
+func (img image) overwrite(dir string) error {
 	entries, err := os.ReadDir(dir)
 	for _, entry := range entries {
 		if _, kept := img[entry.Name()]; !kept {
@@ -42,9 +59,9 @@ func (img image) rollBack(dir string) error {
 }
 
 // restore makes new files, as an operator with a backup would.
-func (img image) restore(dir string) error { return errors.Join(wipe(dir), img.rollBack(dir)) }
+func (img image) restore(dir string) error { return errors.Join(wipe(dir), img.overwrite(dir)) }
 
-func wipe(dir string) error { return image{}.rollBack(dir) }
+func wipe(dir string) error { return image{}.overwrite(dir) }
 
 // damage flips a bit in one of a directory's files, cuts it short or removes it.
 func damage(rng *rand.Rand, dir string) error {
