@@ -193,3 +193,31 @@ func TestLimitAWrongStateStandsOnceNoOtherCanBeBuilt(t *testing.T) {
 		return !slices.ContainsFunc(g.nodes, func(n *node) bool { return n.isRight() || !n.Sound() })
 	})
 }
+
+// Only c is ever faulty: its memory goes wrong, it saves that state, and it is restarting just as a and b return.
+// So the one log that leads on from their right states is away for a few seconds.
+func TestRightStatesWaitForTheOnlyLogThatLeadsOnFromThem(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			g := newSeededGroup(t, seed)
+			g.crash(g.d, g.e)
+			g.Run(pastTheLog)
+			g.crash(g.a, g.b)
+			g.c.toy.skew++
+			g.Run(time.Second)
+			g.c.host.Do(g.c.SaveSoon)
+			g.start(g.d, g.e)
+			g.awaitHealth(20*time.Second, g.d, g.e)
+			g.require(!g.d.isRight() && !g.e.isRight(), "d and e should have copied c")
+			g.Run(2 * pastTheLog)
+
+			g.crash(g.c)
+			g.start(g.a, g.b)
+			g.Run(10 * time.Second)
+			g.start(g.c)
+			g.await(time.Minute, "five right witnesses", func() bool {
+				return !slices.ContainsFunc(g.nodes, func(n *node) bool { return !n.isRight() || !n.Sound() })
+			})
+		})
+	}
+}

@@ -16,9 +16,11 @@ There were two ways for a and b to give up their states.
 
 ## Fix
 
-A running replica that is neither outvoted nor far behind now takes only a confirmed checkpoint. If it is offered another it asks for a check, which either confirms that one or outvotes it.
+A replica that is running or loading, and is neither outvoted nor far behind now takes only a confirmed checkpoint. If it is offered another it asks for a check, which either confirms that one or outvotes it.
 
 A replica whose state only its own copies bear out keeps all the log that an absent peer lacks. That peer then catches up with its own state, and gives a second opinion.
+If it is offered a copy of that state while the origin is away, it waits for the origin, whose log goes back further than the copies' do. A second reader found that case
+(`TestRightStatesWaitForTheOnlyLogThatLeadsOnFromThem`).
 
 One case is left. Sites a and b are already beyond the reach of the log, when d and e lose their states, c's checkpoint is damaged, and c's memory goes wrong. That is three faulty sites.
 No right state can then be built from anything on the five disks, and all that they hold is the same in kind as if c's memory were right. In that run a replica must be mended from its one good peer, so in this one it is too.
