@@ -194,6 +194,9 @@ func (a account) count(table byte, coins int, value uint64) {
 	if coins == 0 {
 		return
 	}
+	if table == missingTable && coins > 0 && a.mayPay() == nil {
+		defer a.noteOldCopy()
+	}
 	a.adjust(func(b *Balance) {
 		if table == spendableTable {
 			b.Spendable, b.Coins = b.Spendable+value, b.Coins+coins
@@ -207,6 +210,22 @@ func (a account) count(table byte, coins int, value uint64) {
 			b.Stale = NotStale
 		}
 	})
+}
+
+// noteOldCopy makes every account stale that is not already. They share one file, and one that only receives has no other way to find out.
+func (a account) noteOldCopy() {
+	for _, name := range ownersIn(a.tx) {
+		if other := (account{a.tx, name}); other.mayPay() == nil {
+			other.adjust(func(b *Balance) { b.Stale = OldCopy })
+		}
+	}
+}
+
+func ownersIn(tx *kv.Tx) (names []string) {
+	for key := range tx.Ascend([]byte{ownerTable}, nil) {
+		names = append(names, string(key[1:len(key)-1]))
+	}
+	return names
 }
 
 // smallest yields a table's coins from some class upwards, the oldest of each class first.

@@ -1,6 +1,6 @@
 # 47. A wallet that has lost history sells twice for one receipt, and pays a request twice
 
-Partly mended. 2027-01-05. It no longer sells twice, or pays a refund twice. It pays no request until its owner has accepted the loss, and can pay one again after that.
+Mended. 2027-01-05.
 
 ## How it showed
 
@@ -21,15 +21,14 @@ A restore without the mirror made an ordinary new wallet. `Receive` did not look
 We first doubted refunds only if coins were missing, as the sign of a lost payment. Seed 7 of `TestRandomHistories` paid a refund twice: the lost payment's
 cancellation had survived, and accounted for the coins. Nothing reliably shows that no payment is lost, so every unpaid refund is now doubted.
 
-## What stays open
+- A request now says when it was first made, and `PayRequest` refuses one from before the wallet was last stale. We first left this open, on the argument that no wallet can tell
+  an old request from a new one. That holds only for a request without a date.
+- When one owner's wallet finds that the file is an old copy, every owner's becomes stale. So does a pending payment whose inputs and change have all gone, unknown to this copy.
 
-After `accept`, `PayRequest` pays a request again if every record of the first payment is lost. Take two histories, in one of which the lost wallet paid
-the request. The restored wallet has the same phrase and the same request in both. A request does not say when it was made, and the cluster can only be asked
-about a payment or a coin by details that were lost, such as the inputs and the nonce. So the wallet gets the same answers in both, and must pay in the one where nothing was paid.
-That is why it pays nothing until its owner says so, and `wallet accept` says what is risked.
+## What no wallet can tell
 
-A user would see one bill paid twice. A payee that uses this wallet lists the second payment as a refund. Keep a mirror, and after a loss compare open bills with your
-own records before you pay them. `TestRequestWhosePaymentIsWhollyLostIsNotPaidAgainAfterAccept`, tagged `findings`, shows it.
+A request that another program made without a date, or with a clock that is more than an admission window fast, looks new. The restored wallet then has the same phrase, request and answers
+whether or not the lost one paid it, and must pay if it did not. A payee that uses this wallet lists a second payment as a refund.
 
 An old copy that has not found out that it is stale cannot doubt anything, as before. The time of a loss is the later of the host's clock at `Accept` and the
 cluster's at `Check`, so an owner who skips `check` on a host with a slow clock leaves a gap of that length.
@@ -38,16 +37,19 @@ cluster's at `Check`, so an owner who skips `check` on a host with a slow clock 
 
 `TestWalletRestoredFromItsPhraseAloneNeitherSellsNorPaysTwice` is the first case, through the commands. The others are
 `TestWalletThatKnowsItIsStaleDoesNotSellTwiceForOneReceipt`, `TestStaleWalletDoesNotTakeAReceiptForItsAddressAsNew`,
-`TestOldReceiptThatIsFirstShownAfterAcceptDoesNotSellTwice` and `TestOldCopyDoesNotPayARefundAgainAfterAccept`.
+`TestOldReceiptThatIsFirstShownAfterAcceptDoesNotSellTwice`, `TestRequestWhosePaymentIsWhollyLostIsNotPaidAgainAfterAccept` and `TestOldCopyDoesNotPayARefundAgainAfterAccept`.
 The planted bugs are `wallet-old-receipt-sells-again` and `wallet-doubtful-refund-is-paid`.
 
 ## Cost
 
 - New payments are doubted too, for half the admission window after `accept`. If the host's clock is fast at `accept`, that lasts longer by as much.
+- A request has one more field, which older wallets ignore. One from before `accept`, or up to five minutes after it, must be paid by its address.
 - A doubtful refund that really is owed must be paid with `wallet pay`, and stays listed as doubtful.
 - In a store that was restored without its mirror, every owner that is added needs `accept`.
 - The store's format changes: see [bug 48](48-salvage-pays-twice.md#cost).
 
 ## Attack
 
-Not yet made.
+A second reader broke the first fix in two ways, and showed that the argument about requests was no proof. An owner that only receives never found out that the file was old, and sold twice
+(`TestNoOwnerSellsTwiceOnceTheStoreIsKnownToBeAnOldCopy`). Once outcomes were pruned, an old copy's pending payment ended as "too old to say" and its coins vanished unnoticed
+(`TestOldCopyWhosePendingPaymentLeftNoChangeKnowsThatItIsStale`). All three are mended above.
