@@ -33,3 +33,5 @@ not yet valid, for servers only, of two roles or an unknown one, self-signed, si
 
 The cost was measured at all three ports with a dozen offers, such as RSA keys of 8,192 bits, 14 KB of P-521 certificates, a replayed genuine certificate, and thousands of names, extensions or protocols.
 The worst took 2.2 ms, where a usual handshake took 0.7 to 1.0. But 16 KiB sent one byte to a packet took 107 to 113 ms, since each packet wakes the node.
+That is mended: each of a stranger's reads now counts as at least 128 bytes (`TestAStrangerThatSendsAByteAtATimeGetsFewReads`). The peer port also allowed 2,000 handshakes a second on any machine,
+which could take four cores. It now allows 250 for each core, up to that number.

@@ -15,7 +15,7 @@ The admin port read any number of copies of the map at once.
 ## Fix
 
 The gateway refuses groups, which the schema does not have, and errors quote only the start of a request. Package `quota` has one rule for connections, calls, streams, their bytes and the queue:
-a caller may hold less as less is left, half of the whole is kept for small callers, and the whole is never passed. That is about 3.75 GiB, before the collector's slack.
+a caller may hold less as less is left, half of the whole is kept for small callers, and the whole is never passed. That is about 4 GiB, before the collector's slack.
 A caller that is refused is told `resource_exhausted` or "try again", and nothing was recorded of its payments. The admin port reads one copy of the map at a time for each credential.
 One lock for all would have let a thief keep a refounded map from the nodes. A validator's unit also makes it the kernel's first choice when memory runs out.
 
@@ -30,4 +30,5 @@ A validator takes 2,048 connections of HTTP/2 where it took 8,192, and a large p
 
 ## Attack
 
-Not yet made.
+A second reader found that the first form of the fix let four credentials shut everyone else out. A refused call stayed in the pool until its caller had read the refusal.
+Nothing that is refused is now counted, and refusals wait in a pool of their own. `TestUnreadRefusalsLeaveOthersTheirSureShare` holds that.

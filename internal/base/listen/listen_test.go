@@ -144,3 +144,15 @@ func TestAPortTakesAtMostItsShareOfDescriptors(t *testing.T) {
 		t.Errorf("with few descriptors %+v, and with many %+v", low, high)
 	}
 }
+
+func TestAStrangerThatSendsAByteAtATimeGetsFewReads(t *testing.T) {
+	withPort(t, Limits{Strangers: 4, Admitted: 4}, func(t *testing.T, p *port) {
+		c, reads := p.dial(t, "10.0.0.1"), 0
+		for _, err := c.Read(make([]byte, 1)); err == nil; _, err = c.Read(make([]byte, 1)) {
+			reads++
+		}
+		if reads > 128 {
+			t.Errorf("it was read %d times", reads)
+		}
+	})
+}

@@ -13,10 +13,9 @@ type Quota struct {
 	All  int64
 }
 
-// Excess returns by how much a caller's holding is too large, given the total of which it is a part. It is not positive if the holding is allowed.
-func (q Quota) Excess(own, total int64) int64 {
-	allowed := min(max(q.All/2-total, q.Sure), q.Most)
-	return max(own-allowed, min(own, total-q.All))
+// Allows reports whether a caller may hold so much, given the total of which that is a part.
+func (q Quota) Allows(own, total int64) bool {
+	return total <= q.All && own <= min(max(q.All/2-total, q.Sure), q.Most)
 }
 
 // A Pool counts what all callers hold. Any goroutine may use it.
@@ -25,7 +24,12 @@ type Pool struct {
 	total atomic.Int64
 }
 
-// Add adds to a caller's count, or takes from it, and returns [Quota.Excess]. The caller must take back what it does not keep.
-func (p *Pool) Add(own *atomic.Int64, amount int64) (excess int64) {
-	return p.Excess(own.Add(amount), p.total.Add(amount))
+// Take adds to a caller's count if the quota allows that, and reports whether it has. A negative amount is always given back.
+func (p *Pool) Take(own *atomic.Int64, amount int64) bool {
+	if p.Allows(own.Add(amount), p.total.Add(amount)) || amount <= 0 {
+		return true
+	}
+	own.Add(-amount)
+	p.total.Add(-amount)
+	return false
 }

@@ -8,9 +8,8 @@ import (
 // hoard has a new caller take all that it can, and returns how much that was.
 func hoard(p *Pool) int64 {
 	var own atomic.Int64
-	for p.Add(&own, 1) <= 0 {
+	for p.Take(&own, 1) {
 	}
-	p.Add(&own, -1)
 	return own.Load()
 }
 

@@ -123,7 +123,9 @@ func TestCallersThatHoldMuchLeaveAnotherOnlyItsSureShare(t *testing.T) {
 		return err
 	}
 	pool := &r.callers.pools.multiplexed
-	pool.Add(new(atomic.Int64), pool.All/2)
+	for range pool.All / 2 {
+		pool.Take(new(atomic.Int64), 1)
+	}
 	for i := range pool.Sure {
 		if err := info(); err != nil {
 			t.Fatalf("connection %d: %v", i, err)

@@ -91,7 +91,7 @@ func (q *Queue) push(j Job) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	f := j.flow
-	if queued.Excess(int64(f.account.queuedBytes+j.bytes), int64(q.bytes+j.bytes)) > 0 {
+	if !queued.Allows(int64(f.account.queuedBytes+j.bytes), int64(q.bytes+j.bytes)) {
 		return false
 	}
 	if f.empty() {
