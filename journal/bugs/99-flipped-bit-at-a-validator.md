@@ -1,27 +1,27 @@
 # 99. A flipped bit at a validator loses a coin
 
-Open. 2027-01-05.
+Mended, for as long as a payment waits. 2027-01-05.
 
 ## How it showed
 
-[The design of the guards](../two-witnesses.md#what-is-left-1) admits it, and a test now shows it: the payment is confirmed, and its payee cannot spend the coin.
+[The design of the guards](../two-witnesses.md#what-is-left-1) admitted it, and a test then showed it: the payment was confirmed, and its payee could not spend the coin.
 
 ## Cause
 
-Only one validator sees a payment. It hands on the hashes of the coins, and nothing guards those while they wait there. Pointers, and the lengths of slices, are not guarded at any node.
+Only one validator sees a payment. It hands on the hashes of the coins, and nothing guarded those while they waited there for their signatures to be checked and for the next batch.
 
 ## Fix
 
-None was tried. A checksum from the hashing to the encoding would cover the wait. A flip between the check of the signatures and the hashing would still pass,
-unless a second site checked each payment.
-
-## What a user would see, and what to do
-
-An audit that does not balance, and a confirmed payment whose output is absent. Use ECC memory on every host, those of the validators included.
+A swap gets a checksum as soon as it is hashed, which is checked each time that it is sent. If it has changed, the validator stops, and the client sends the payment to another.
+A flip in the microseconds in which a value is computed or encoded would still pass, unless a second site checked each payment. That is why every host needs error-correcting memory.
 
 ## Tests
 
-`TestAFlippedBitAtAValidatorLosesNoCoin` is expected to fail.
+`TestAFlippedBitAtAValidatorLosesNoCoin`, and the planted bug `waiting-swap-is-not-checked`.
+
+## Cost
+
+Two checksums for each payment, and eight bytes in memory. No message changes.
 
 ## Attack
 
