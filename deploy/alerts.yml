@@ -42,10 +42,10 @@ groups:
       - alert: KestrelSiteAuditOverdue
         expr: |
           count by (site) (kestrel_ready{role="validator"})
-            unless on (site) time() - max by (site) (max_over_time(kestrel_audit_timestamp_seconds[2h])) < 7200
+            unless on (site) time() - max by (site) (max_over_time(kestrel_audit_turn_timestamp_seconds[2h])) < 7200
         for: 2h
         labels: {severity: ticket}
-        annotations: {summary: "Site {{ $labels.site }} has finished no audit for hours."}
+        annotations: {summary: "Site {{ $labels.site }} has finished none of its scheduled audits for hours."}
 
   - name: kestrel-settlement
     rules:

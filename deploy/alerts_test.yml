@@ -58,7 +58,9 @@ tests:
       - {series: 'kestrel_ready{role="validator", group="validator-0", site="a"}', values: '1x300'}
       - {series: 'kestrel_ready{role="validator", group="validator-0", site="b"}', values: '1x300'}
       - {series: 'kestrel_audit_timestamp_seconds{role="validator", group="validator-0", site="a"}', values: '0+60x300'}
-      - {series: 'kestrel_audit_timestamp_seconds{role="validator", group="validator-0", site="b"}', values: '0x300'}
+      - {series: 'kestrel_audit_timestamp_seconds{role="validator", group="validator-0", site="b"}', values: '0+60x300'}
+      - {series: 'kestrel_audit_turn_timestamp_seconds{role="validator", group="validator-0", site="a"}', values: '0+60x300'}
+      - {series: 'kestrel_audit_turn_timestamp_seconds{role="validator", group="validator-0", site="b"}', values: '0x300'}
     alert_rule_test:
       - {alertname: KestrelSiteAuditOverdue, eval_time: 200m, exp_alerts: []}
       - {alertname: KestrelAuditOverdue, eval_time: 250m, exp_alerts: []}
@@ -66,7 +68,7 @@ tests:
         eval_time: 250m
         exp_alerts:
           - exp_labels: {site: b, severity: ticket}
-            exp_annotations: {summary: "Site b has finished no audit for hours."}
+            exp_annotations: {summary: "Site b has finished none of its scheduled audits for hours."}
 
   - name: a group loses two sites, then a third, then all
     interval: 10s

@@ -32,4 +32,6 @@ A stolen validator can still make money, which an audit then shows, and take the
 
 ## Attack
 
-Not yet made.
+A second reader's thief filled the coordinator's queue for the length of the one turn that left it out. That audit then began in the next turn, believed the thief, and balanced, so no alert fired.
+The site is now chosen when an audit is asked for (`TestAStolenValidatorCannotDelayItsWayIntoTheAuditThatLeavesItOut`). The alert counts only audits that left out the next site,
+so an auditor's own audits cannot hide a stall either.

@@ -25,10 +25,12 @@ const auditRetryPause = timing.Failover
 type auditor struct {
 	core Core
 	log  *slog.Logger
+	site protocol.Site
 
 	mu         sync.Mutex
 	last       *api.Audit
 	mismatches uint64
+	lastTurn   time.Time // when an audit last left out the next site, as those of this site's turns do
 }
 
 func (a *auditor) RunAudit(ctx context.Context, _ *connect.Request[api.RunAuditRequest]) (*connect.Response[api.RunAuditResponse], error) {
@@ -71,6 +73,9 @@ func (a *auditor) run(ctx context.Context) (*api.Audit, error) {
 func (a *auditor) record(r audit.Result) *api.Audit {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	if r.LeftOut == (a.site+1)%protocol.Sites {
+		a.lastTurn = time.Now()
+	}
 	if a.last != nil && a.last.Number == r.Number {
 		return a.last // its callers shared one audit
 	}
@@ -143,7 +148,7 @@ func (a *auditor) report() (last *health.Audit, mismatches uint64) {
 	if l := a.last; l != nil {
 		last = &health.Audit{
 			Number: l.Number, At: time.Unix(l.FinishedAt, 0), TookMS: l.TookMs, Balanced: l.Balanced,
-			Unspent: l.UnspentValue, Minted: l.Minted, Redeemed: l.Redeemed, Coins: l.Coins,
+			Unspent: l.UnspentValue, Minted: l.Minted, Redeemed: l.Redeemed, Coins: l.Coins, LastTurn: a.lastTurn,
 		}
 	}
 	return last, a.mismatches
