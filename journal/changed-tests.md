@@ -267,3 +267,4 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | the planted bugs `blamed-leader-leaves-followers-that-catch-up`, `outvoted-machine-leads`, `shared-stall-is-lateness` and `slow-follower-stands-first` | name a test of a whole group | each names a new test of just that rule | They escaped, because another rule now gives the same result in those groups. The old tests stay. | PENDING |
 | `call` in `independent/client.go` | waits `6*time.Second` | waits `callPatience` | The call moved to another type. | As strict: the constant is six seconds, and an answer with the wrong number of items is now a mishap. |
 | rule 15 of `independent/`, and the plan `callers` | a status must be critical whenever nothing was confirmed; the hog has no rate limit by default | not while the tester has stopped its own traffic; the hog's limit is lifted | The plans `spare` and `unseen` are idle on purpose. Bug 86 gives a new provider a limit. | As strict: no older plan stops its traffic, a fault that stops payments still demands "critical", and the hog is as free as it was. |
+| `TestAFlippedBitAtAValidatorLosesNoCoin` | any panic fails it | the validator may stop with the guard's error | Bug 99: stopping is how a guard keeps a changed value from being sent. | PENDING |

@@ -52,6 +52,21 @@ func TestStatusDoesNotCallAHealthyClusterStoppedWhenItsOwnCredentialIsRevoked(t 
 	}
 }
 
+// A replica calls a link down only after three seconds, and an idle group sends nothing that would show it sooner.
+func TestASiteThatHasJustBeenCutOffIsNotOneToSpare(t *testing.T) {
+	c, _ := startQuiet(t, cluster.Plan{Layout: smallest})
+	c.await("the status is healthy", func() bool { return strings.HasPrefix(c.statusText(), "HEALTHY") })
+	for _, r := range c.Reports(c.ctx) {
+		if r.Node.Role == protocol.Shard && !r.Leads() {
+			c.WAN.Cut(wan.Nodes(c.Config.NodesOf(protocol.Shard)...), wan.Nodes(r.Node))
+			break
+		}
+	}
+	if text := c.statusText(); strings.Contains(text, "Any two sites") {
+		t.Errorf("the status is:\n%s", text)
+	}
+}
+
 // The operator's cluster file has wrong admin ports for three sites, as if a firewall blocked those.
 func TestSitesThatOnlyTheOperatorCannotReachAreNoLostMajority(t *testing.T) {
 	c, _ := startQuiet(t, cluster.Plan{Layout: smallest})

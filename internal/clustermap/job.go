@@ -18,6 +18,8 @@ type Job struct {
 	Progress  string          `json:"progress"` // what the step is waiting for
 	Since     time.Time       `json:"since"`    // when the map's leader first saw the step
 	CalledOff bool            `json:"called_off"`
+	// ProgressAt is when the step or its progress last changed.
+	ProgressAt time.Time `json:"progress_at,omitzero"`
 
 	// Founders has the token of the one process that may found each new replica.
 	Founders map[protocol.Node]string `json:"founders,omitempty"`

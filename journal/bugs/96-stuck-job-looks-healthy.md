@@ -1,6 +1,6 @@
 # 96. The status is healthy beside a job that is stuck
 
-Open. 2027-01-05.
+Mended. 2027-01-05.
 
 ## How it showed
 
@@ -8,19 +8,19 @@ It was found by reading. A new shard with one node that never starts leaves its 
 
 ## Cause
 
-The status lists the jobs, but does not judge them. The map knows when a step began, and not when it last made progress, and a sound step may take hours.
+The status listed the jobs, but did not judge them. The map knew when a step began, and not when it last made progress, and a sound step may take hours.
 
 ## Fix
 
-None was tried.
-
-## What a user would see, and what to do
-
-A job that stays on the same line under a healthy status. Read the status's list of jobs until it is empty: each says what it is waiting for.
+The map records when each job's step, or what that is waiting for, last changed. After an hour without a change the status is degraded, and names the job.
 
 ## Tests
 
-`TestAJobThatHasWaitedForADayIsNotHealthy` is expected to fail.
+`TestAJobThatHasWaitedForADayIsNotHealthy`.
+
+## Cost
+
+A job has one more field in the map.
 
 ## Attack
 

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"kestrel.example/kestrel/internal/base/sleep"
 	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/health"
@@ -55,18 +56,47 @@ func (t *Tester) Survey(ctx context.Context, timeout time.Duration) (*clustermap
 		})
 	}
 	testing.Wait()
-	if !slices.ContainsFunc(validators, func(r health.Report) bool { return len(r.Validator.Blocked) > 0 }) {
+	passed := !slices.ContainsFunc(validators, func(r health.Report) bool { return len(r.Validator.Blocked) > 0 })
+	if passed {
 		t.passedAt = time.Now()
-		return m, reports, nil
+	}
+	// Ask again, to see which replicas have kept up. If the tests failed, they have had their time already.
+	before := reports
+	for giveUp := time.Now().Add(timing.Failover); ; sleep.For(ctx, retryPause) {
+		m, reports, err = t.Client.Survey(ctx, timeout)
+		if !markStuck(before, reports) || !passed || time.Now().After(giveUp) {
+			break
+		}
 	}
 	// A validator that was stopped or removed meanwhile has failed its test for no other reason.
-	m, reports, err = t.Client.Survey(ctx, timeout)
 	for _, r := range reports {
 		if at := slices.IndexFunc(validators, func(tested health.Report) bool { return tested.Node == r.Node }); at >= 0 && r.Validator != nil && r.Ready {
-			r.Validator.Blocked = validators[at].Validator.Blocked
+			r.Validator.Blocked, r.Validator.Passed = validators[at].Validator.Blocked, validators[at].Validator.Passed
 		}
 	}
 	return m, reports, err
+}
+
+// markStuck marks the followers that have applied nothing of what their leaders have committed between two surveys, and reports
+// whether there are any. In an idle cluster, nothing else shows a disk that hangs or a link that has only just been cut.
+func markStuck(before, after []health.Report) (found bool) {
+	committed := func(reports []health.Report) map[protocol.Node]uint64 {
+		byGroup := map[protocol.Node]uint64{}
+		for _, r := range reports {
+			if r.Leads() {
+				byGroup[r.Node.At(0)] = max(byGroup[r.Node.At(0)], r.Replica.Committed)
+			}
+		}
+		return byGroup
+	}
+	earlier, later := committed(before), committed(after)
+	for _, r := range after {
+		group := r.Node.At(0)
+		if r.Replica != nil && r.Replica.State == health.Following && later[group] > earlier[group] && r.Replica.Applied <= earlier[group] {
+			r.Replica.Stuck, found = true, true
+		}
+	}
+	return found
 }
 
 // A testResult is a validator's answer.

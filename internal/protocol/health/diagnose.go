@@ -84,6 +84,7 @@ func GroupName(n protocol.Node) string { return fmt.Sprintf("%s-%d", n.Role, n.G
 const (
 	stateSilent      = "silent"
 	stateLagging     = "lagging"
+	stateStuck       = "stuck"
 	stateDeposed     = "deposed"
 	stateDamaged     = "damaged"
 	stateFilling     = "filling"
@@ -105,6 +106,7 @@ type Cluster struct {
 	// LacksMap and OtherMap name the nodes that have had time to learn a newer map and have not, and those whose copy is of another line of versions.
 	LacksMap, OtherMap []string
 	Revoked            []string // the nodes that are shut out, and so are silent
+	StuckJobs          []string // those that have long been waiting for the same thing
 }
 
 // Diagnose judges the cluster by the reports of those of its nodes that answered.
@@ -167,6 +169,8 @@ func (g *Group) stateOf(r *Report) string {
 		return stateDeposed
 	case r.Replica.Votes() && g.leader != nil && r.Replica.Committed+maxLagEntries < g.leader.Replica.Committed:
 		return stateLagging
+	case r.Replica.Votes() && r.Replica.Stuck:
+		return stateStuck
 	case r.Replica.Votes() && r.Replica.Outvoted:
 		return stateOutvoted
 	case r.Replica.Votes() && r.Replica.Damaged:
@@ -208,13 +212,13 @@ func (s Status) SoundSites(n protocol.Node) []protocol.Site {
 // sound reports whether the group can count on its member at a site.
 func (g *Group) sound(site protocol.Site) bool {
 	r, state := g.members[site], g.States[site]
-	return r != nil && r.Ready && state != stateLagging && state != stateDeposed
+	return r != nil && r.Ready && state != stateLagging && state != stateStuck && state != stateDeposed
 }
 
 // voters counts damaged members too, which vote for as long as they run, and those that are filling or are no witnesses.
 func (g *Group) voters() int {
 	return len(sitesWhere(func(site protocol.Site) bool {
-		return g.sound(site) || slices.Contains([]string{stateDamaged, stateFilling, stateOutvoted, stateUnconfirmed}, g.States[site])
+		return g.sound(site) || slices.Contains([]string{stateDamaged, stateFilling, stateOutvoted, stateUnconfirmed}, g.States[site]) || g.passed && g.States[site] == stateStuck
 	}))
 }
 

@@ -1,0 +1,39 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/internal/lab/world"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/health"
+)
+
+// Each fault strikes the two sites that lead nothing. Then as many other sites vanish as the status has said can be spared.
+func TestTheSitesThatTheStatusCanSpareMayBeLost(t *testing.T) {
+	for name, strike := range map[string]func(d drama, site protocol.Site){
+		"hung-disk": func(d drama, site protocol.Site) { hungDisk.inject(d.injector, d.cluster.at([]int{int(site)})) },
+		"deaf":      func(d drama, site protocol.Site) { d.Cut(world.FromSite(site).Reversed()) },
+		"mute":      func(d drama, site protocol.Site) { d.Cut(world.FromSite(site)) },
+		"large-in":  func(d drama, site protocol.Site) { d.DropLarge(world.FromSite(site).Reversed(), 1400) },
+		"large-out": func(d drama, site protocol.Site) { d.DropLarge(world.FromSite(site), 1400) },
+	} {
+		t.Run(name, func(t *testing.T) { loseWhatCanBeSpared(t, strike) })
+	}
+}
+
+func loseWhatCanBeSpared(t *testing.T, strike func(d drama, site protocol.Site)) {
+	d := newDrama(t, 1, nil)
+	sites := d.injector.sitesByLeaders()
+	strike(d, protocol.Site(sites[3]))
+	strike(d, protocol.Site(sites[4]))
+	d.World.Run(10 * time.Second)
+	var reports []health.Report
+	for _, n := range d.cluster.nodes {
+		reports = append(reports, n.report())
+	}
+	status := d.keeper.latest.Diagnose(reports)
+	t.Log(sites, status.Level, status.SitesToSpare, status.Summary, status.Problems)
+	d.vanish(sites[:status.SitesToSpare]...)
+	d.expectService(patience)
+}
