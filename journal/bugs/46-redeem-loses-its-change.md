@@ -44,3 +44,5 @@ An order asks about seven more copies than before. Submitting a confirmed order 
 
 A second reader went through `wallet/issue.go` line by line, for a copy that can settle after the order has been concluded: with the clock set back or forward, with copies in doubt,
 with outcomes pruned between any two questions, and with the order submitted again from a stale or salvaged wallet. None was found.
+
+Another 3,000 random histories, with the seeds from 1,000, passed. The planted bugs of this and the wallet's other fixes were seen to be caught.

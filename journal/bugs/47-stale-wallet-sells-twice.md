@@ -53,3 +53,5 @@ The planted bugs are `wallet-old-receipt-sells-again` and `wallet-doubtful-refun
 A second reader broke the first fix in two ways, and showed that the argument about requests was no proof. An owner that only receives never found out that the file was old, and sold twice
 (`TestNoOwnerSellsTwiceOnceTheStoreIsKnownToBeAnOldCopy`). Once outcomes were pruned, an old copy's pending payment ended as "too old to say" and its coins vanished unnoticed
 (`TestOldCopyWhosePendingPaymentLeftNoChangeKnowsThatItIsStale`). All three are mended above.
+
+The second reader then read those mends, for an only copy that would be taken for an old one and for owners that would make one another stale without end, and found neither.

@@ -32,3 +32,5 @@ A validator takes 2,048 connections of HTTP/2 where it took 8,192, and a large p
 
 A second reader found that the first form of the fix let four credentials shut everyone else out. A refused call stayed in the pool until its caller had read the refusal.
 Nothing that is refused is now counted, and refusals wait in a pool of their own. `TestUnreadRefusalsLeaveOthersTheirSureShare` holds that.
+
+The second reader also looked for groups that the new check of fields would miss and the decoder follow, and then read the mend, and found nothing more.

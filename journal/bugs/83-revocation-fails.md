@@ -29,4 +29,8 @@ A relay has one more field. A validator starts a round trip later, or two second
 
 ## Attack
 
-Not yet made.
+A second reader went through each of the five ways, by reading: a relay for a node that has since been moved, a validator that restarts while the map's replicas are dead or silent,
+a client that starts beside one or two thieves and a site with an old map, and refusals that could stop a sound node. None brings the bug back within two faulty sites.
+The tests on real processes also passed, twice, beside six busy loops on two cores.
+
+The veto is ended only for false reports. A stolen replica of the map that poses as its leader can still ignore the command, and the map must then be founded again, as the guarantees say.
