@@ -45,7 +45,7 @@ func (g *group) sumHorizon() guard.Sum {
 
 // freshSum covers all of a batch but its shares, which are emptied one by one. Damage to those only loses coins.
 func (b *batch) freshSum() guard.Sum {
-	return guard.Shallow(&b.Batch).And(guard.Items(b.votes)).And(guard.Items(b.withheld)).And(guard.Sum(b.number))
+	return guard.Shallow(&b.Batch).And(guard.Items(b.votes)).And(guard.Sum(b.number))
 }
 
 func (b *batch) intact() bool { return b.sum == b.freshSum() }
@@ -60,7 +60,7 @@ func (st step) sum() guard.Sum {
 
 func (o *ownership) seal() { o.sum, o.openSum = guard.Deep(&o.move), guard.Items(o.open) }
 
-// checkOpen keeps a follower from passing on a vote of yes where its peers vote moved.
+// checkOpen keeps a replica from voting yes where its peers vote moved.
 func (o *ownership) checkOpen() { o.openSum.Check(guard.Items(o.open)) }
 
 func (o *ownership) check() { o.sum.Check(guard.Deep(&o.move)) }

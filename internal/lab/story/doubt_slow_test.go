@@ -32,6 +32,7 @@ func TestLeaderDiesWithFiftyThousandPaymentsHalfCommitted(t *testing.T) {
 
 			clear(s.answers)
 			b.submit(swaps...)
+			s.settle(b)
 			for _, swap := range swaps {
 				s.expect(swap, protocol.Confirmed)
 			}

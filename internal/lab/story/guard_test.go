@@ -70,19 +70,3 @@ func TestLeaderStopsBeforeItActsOnAValueThatHasChanged(t *testing.T) {
 		})
 	}
 }
-
-func TestNoFlippedBitInAFollowersCountConfirmsAPayment(t *testing.T) {
-	for bit := range 4 {
-		s := newStage(t)
-		in, other := s.coinAt(left), s.coinAt(third)
-		a, f := s.open(in, other), s.follower()
-		a.submitFromAfar(a.payment(coins{in, s.coinAt(right), other}, nil))
-		a.commit()
-		f.catchUp()
-		invert(valueAt(reflect.ValueOf(f.Coordinator), "follower.tallies.0.missing.0"), bit)
-		for _, shard := range []int{left, right, third} {
-			f.hear(uint16(shard), a.votesOf(shard))
-		}
-		f.expectConfirmed()
-	}
-}

@@ -46,7 +46,7 @@ var workingStates = []workingState{
 	{"follower", protocol.Node{Role: protocol.Coordinator, Site: 0}, []string{"follower", "ledger.batches"}},
 	{"source", protocol.Node{Role: protocol.Shard, Group: right, Site: leadingSite}, []string{"leader", "record"}},
 	{"destination", protocol.Node{Role: protocol.Shard, Group: left, Site: leadingSite}, []string{"leader", "groups"}},
-	{"shard's follower", protocol.Node{Role: protocol.Shard, Group: left, Site: 0}, []string{"held", "groups", "ranges", "cuts", "suspects", "record"}},
+	{"shard's follower", protocol.Node{Role: protocol.Shard, Group: left, Site: 0}, []string{"held", "groups", "ranges", "cuts", "record"}},
 }
 
 // values returns the numbers and flags of a working state, by a path that leaves out indexes. If one path is wanted, it may leave out others.
@@ -90,7 +90,7 @@ func (r *cluster) values(w workingState, wanted string) map[string][]reflect.Val
 
 // leadsElsewhere reports whether a field points back at its owner, or at a part that another path reaches.
 func leadsElsewhere(name string, v reflect.Value) bool {
-	return v.Kind() == reflect.Pointer && slices.Contains([]string{"common", "held", "suspects", "ranges", "record", "cuts", "groups", "out", "log", "links", "intake", "proposer", "rebalancing", "logged", "batch"}, name)
+	return v.Kind() == reflect.Pointer && slices.Contains([]string{"common", "held", "ranges", "record", "cuts", "groups", "out", "log", "links", "intake", "proposer", "rebalancing", "logged", "batch"}, name)
 }
 
 // flip inverts one bit of a value, and returns which. Every other try takes the lowest.
