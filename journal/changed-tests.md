@@ -220,6 +220,8 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestDiagnosis` ("nobody answers"), `TestStatusOfAClusterThatIsNotRunning`, `TestWithNoControlsAndNoAnswersThePageStillHasAState` | with no report at all, the worst problem is "No majority" | it is "No node answers this machine", at the same level and exit code | Bug 51: the status cannot know that a group has no majority if it could ask nobody. | PENDING |
 | `TestStatusDoesNotCallAHealthyClusterStoppedWhenItsOwnCredentialIsRevoked` | as the third outside trials wrote it | on the rig of the other tests of the status, and it demands that nothing is printed | Bug 51. | PENDING |
 | `TestASlowPaymentUnderAFaultIsReportedAsAMiss` | the independent check reports a wait of three seconds under a fault, and passes | it reports the wait, and fails | The test itself was wrong: it demanded that a broken promise exit with 0 (bug 91). | PENDING |
+| the plan `distant` of `independent/`, after its first run (seed 930006) | with round trips of 4 s, two payments in a row settle within 40 s | the leaders stay for four round trips, and confirm payments meanwhile | The first form demanded a wait that promise P15 does not give ("they may be slow"), and did not test what it does give, that a group keeps its leader. It failed, with about one payment in five settled. The 40 s stay for round trips of 1 s. | PENDING |
+| `sendInvalid` in `independent/` | its honest payment is always held to ten seconds | not if under ten seconds of its life are left when it is first sent | In seed 930006 the tester sent it 3 s after its expiry, and then blamed the cluster for the right answer. | PENDING |
 | `TestNoQuestionJoinsARequestThatHasLeft` | the late caller comes half a second in, when the shared request had left after 5 ms | it comes after a second and a half, while the shared request is on its way and all other places are taken again; the same assertion | Bug 87: a shared request now waits for a place, so at half a second it had not left, and the test no longer caught its planted bug. | PENDING |
 | `TestSalvageTakesWhatFollowsABadRecord` | a receipt whose record the salvage lost is taken again with no error | it is taken again with `ErrDoubtful`, and no receipt gives no error | The wallet had taken that receipt before, so the test demanded the second sale of [bug 47](bugs/47-stale-wallet-sells-twice.md). The balance that it demands is unchanged. | PENDING |
 | `TestPassphraseCanBeChangedAfterAChangeThatWasCutShort`, and the helper `holders` of `./wallet` | leaves a file `.new`; the issuer's keys are random | also leaves a file `.unfinished-rewrite`; the keys come from fixed seeds | The file that a kill leaves has a new name. `TestRandomHistories` must follow from its seed. | PENDING |
@@ -238,3 +240,4 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestTrap13CatchingUpIsNotAcknowledging` | e is cut off from the other followers at the moment of the stall | a second before it | The cut is there to keep e from complaining. For the first half second e still went by the others' last heartbeats, so whether it rightly helped to evict the stalled leader depended on when those had been sent. The assertions are unchanged, and both planted bugs are still caught. | PENDING |
 | `TestTheFirstCandidateYieldsToOneAsFitWithANewerLog` | the pre-vote names no term | it names the next | `HearPreVote` now takes the term (bug 64). Nothing else is changed. | PENDING |
 | `TestALeaderDoesNotHandOverBeforeItsMajorityHasRecovered` | eight seeds | the same, and each again with offers lost | The first form passed without the fix of bug 66. | PENDING |
+| rule 5 of `independent/`, after the plan `paths --chains` (seed 930009) | every rejection for an absent input, but an `overtaking` one, shows that the coin had been spent | nor does an `early` one that was sent before its coin had been confirmed | Two forms of the checker had just been joined, and each had its own name for such a spend. It may rightly be rejected before the coin exists (P25). With this change the same record keeps the rule. | PENDING |
