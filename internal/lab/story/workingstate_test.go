@@ -43,7 +43,7 @@ var workingStates = []workingState{
 	{"coordinator", protocol.Node{Role: protocol.Coordinator, Site: leadingSite}, []string{"leader", "term", "Limits", "topology", "ledger.record", "ledger.batches", "ledger.moves", "ledger.goal"}},
 	{"ledger", protocol.Node{Role: protocol.Coordinator, Site: leadingSite}, []string{"ledger.admitted", "ledger.owners", "ledger.homes", "ledger.time", "ledger.audits"}},
 	{"second coordinator", protocol.Node{Role: protocol.Coordinator, Group: 1, Site: leadingSite}, []string{"leader.copying", "leader.proposer"}},
-	{"follower", protocol.Node{Role: protocol.Coordinator, Site: 0}, []string{"follower", "ledger.batches"}},
+	{"follower", protocol.Node{Role: protocol.Coordinator, Site: 0}, []string{"ledger.batches"}},
 	{"source", protocol.Node{Role: protocol.Shard, Group: right, Site: leadingSite}, []string{"leader", "record"}},
 	{"destination", protocol.Node{Role: protocol.Shard, Group: left, Site: leadingSite}, []string{"leader", "groups"}},
 	{"shard's follower", protocol.Node{Role: protocol.Shard, Group: left, Site: 0}, []string{"held", "groups", "ranges", "cuts", "record"}},

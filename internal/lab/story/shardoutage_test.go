@@ -1,5 +1,3 @@
-//go:build findings
-
 package story
 
 import (
@@ -15,7 +13,7 @@ import (
 // The stories in this file are about what one shard's outage may cost the payments that do not touch it.
 
 // The client owns no money. Its first payment spends a coin that it made up, at the shard that is away,
-// so that payment's output stays staged. Every spend of that output is then retried until the shard returns.
+// so that payment's output stays staged. Every spend of that output is then voted busy until the shard returns.
 func TestRivalsOfAPaymentInDoubtLeaveRoomForOtherPayments(t *testing.T) {
 	const room = 200
 	s := newStage(t)
@@ -40,8 +38,8 @@ func TestRivalsOfAPaymentInDoubtLeaveRoomForOtherPayments(t *testing.T) {
 	}
 }
 
-// A new leader puts its predecessor's first attempts into its queue. If their shard is then lost, they stay there,
-// and every answer tells the validators of a backlog that is older than anything which they are waiting for.
+// A new leader puts its predecessor's first attempts into its queue. If their shard is then lost, they must not stay there,
+// or every answer would tell the validators of a backlog that is older than anything which they are waiting for.
 func TestALostSubmitIsRepeatedWhileAnotherShardIsAway(t *testing.T) {
 	for name, stranded := range map[string]int{"after a calm failover": 0, "after a failover that strands payments": 600} {
 		t.Run(name, func(t *testing.T) {

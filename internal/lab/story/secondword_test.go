@@ -1,4 +1,4 @@
-//go:build long && findings
+//go:build long
 
 package story
 
@@ -6,16 +6,20 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"kestrel.example/kestrel/internal/base/table"
 	"kestrel.example/kestrel/internal/local/wan"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/validator/dispatch"
+	"kestrel.example/kestrel/internal/witness/guard"
 )
 
-// In the stories of this file one replica's memory is wrong, and what it then says or logs has no second replica's word.
+// In the stories of this file one replica's memory is wrong, where it once was the only word for an answer or an entry.
 
+// An outcome was once a bit, kept twice. It is now which table has the tag, so the story does all that those two flips did.
 func TestTwoFlippedBitsInAnOutcomeConfirmNoRejectedPayment(t *testing.T) {
 	s := newStage(t)
 	a := s.open()
@@ -26,9 +30,7 @@ func TestTwoFlippedBitsInAnOutcomeConfirmNoRejectedPayment(t *testing.T) {
 
 	s.alarms.harmed = true
 	outcomes := field(field(reflect.ValueOf(a.Coordinator), "ledger").Addr(), "outcomes")
-	for _, words := range field(field(outcomes, "live").Index(0), "rejected").Interface().([][]uint64) {
-		clear(words)
-	}
+	field(field(outcomes, "live").Index(0), "confirmed").Interface().(*table.Table[protocol.Tag]).Add(&p.Tag)
 	a.submit(p)
 	a.ask(p)
 	s.settle(a)
@@ -37,7 +39,7 @@ func TestTwoFlippedBitsInAnOutcomeConfirmNoRejectedPayment(t *testing.T) {
 	}
 }
 
-// The list of sealed files is in memory for good, and no sum or digest covers it.
+// The list of sealed files is in memory for good, and no digest covers it.
 func TestAFlippedBitInTheListOfSealedFilesMakesNoConfirmedPaymentExpired(t *testing.T) {
 	for _, name := range []string{"first", "last"} {
 		t.Run(name, func(t *testing.T) {
@@ -69,6 +71,35 @@ func TestAFlippedBitInTheListOfSealedFilesMakesNoConfirmedPaymentExpired(t *test
 	}
 }
 
+// A complete bucket is no longer in the digests, and stays in memory until the next checkpoint.
+func TestAFlippedBitOnTheWayToABucketChangesNoAnswer(t *testing.T) {
+	for path, bit := range map[string]int{"live.0.number": 20, "options.BucketSeconds": 0, "pruneBefore": 63} {
+		t.Run(path, func(t *testing.T) {
+			s := newStage(t)
+			in := s.coinAt(left)
+			a := s.open(in)
+			p := a.payment(coins{in}, coins{s.coinAt(right)})
+			a.submit(p)
+			s.settle(a)
+			s.expect(p, protocol.Confirmed)
+			s.agreed += 2 * windowSeconds
+			s.settle(a)
+
+			s.alarms.harmed = true
+			v := valueAt(reflect.ValueOf(a.Coordinator), "ledger.outcomes."+path)
+			if path == "pruneBefore" {
+				invert(v, 40) // the least number has only its sign set, and zero would prune nothing
+			}
+			invert(v, bit)
+			a.submit(p)
+			s.settle(a)
+			if got := s.answers[p.Tag]; slices.Contains(got, protocol.Expired) || slices.Contains(got, protocol.Pruned) {
+				t.Errorf("a confirmed payment got the answers %v (expired is %d, and too old to say is %d)", got, protocol.Expired, protocol.Pruned)
+			}
+		})
+	}
+}
+
 // A payee takes a receipt if its coin is unspent.
 func TestSpentCoinThatOnlyTheLeaderStillHoldsIsNotCalledUnspent(t *testing.T) {
 	s := newStage(t)
@@ -90,6 +121,13 @@ var coordinatorsLeader = protocol.Node{Role: protocol.Coordinator, Site: leading
 func atTheLeadingSite(t *testing.T) *cluster {
 	r := newClusterWith(t, gathered)
 	r.Latency = func(from, to protocol.Node) time.Duration { return wan.Reference.RoundTrip(from.Site, to.Site) / 2 }
+	host := r.Host(coordinatorsLeader) // a failed guard stops the process, and its supervisor starts it again
+	host.SurvivesPanics, host.Failed = true, func(err error) {
+		if !strings.Contains(err.Error(), guard.ErrChanged.Error()) {
+			t.Error(err)
+		}
+		r.After(time.Second, func() { host.Start() })
+	}
 	return r
 }
 
@@ -184,8 +222,8 @@ func TestAFlippedBitInAnAttemptNeitherMakesNorLosesMoney(t *testing.T) {
 		bit        int
 		spent      bool
 	}{
-		{"the count of missing votes", "leader.runner.runs.0.attempts.0.missing", 1, true},
-		{"the mark of an absent input", "leader.runner.runs.0.attempts.0.absent", 0, false},
+		{"the count of missing votes", "leader.runner.runs.0.attempts.0.Value.value.missing", 1, true},
+		{"the mark of an absent input", "leader.runner.runs.0.attempts.0.Value.value.absent", 0, false},
 	} {
 		t.Run(f.name, func(t *testing.T) {
 			r := atTheLeadingSite(t)
@@ -212,5 +250,25 @@ func TestAFlippedBitInAnAttemptNeitherMakesNorLosesMoney(t *testing.T) {
 				t.Errorf("the payment got answer %d and then %d; its coin was spent before: %v; the audit balances: %v", first, again, f.spent, balanced)
 			}
 		})
+	}
+}
+
+// Followers once confirmed the payments of their own sites, on the word of the shards' followers there.
+func TestSpentCoinThatOneFollowerStillHoldsIsNotConfirmedAtItsSite(t *testing.T) {
+	defer func() { clusterSeed = 1 }()
+	confirmed := 0
+	for clusterSeed = 1; clusterSeed <= 10; clusterSeed++ {
+		r := onReferenceNetwork(t, gathered)
+		coin := r.coins[1]
+		r.expect(r.spend(coin, false), protocol.Confirmed)
+		r.World.Run(r.Between(time.Second, 2*time.Second))
+		r.tableOf(protocol.Node{Role: protocol.Shard, Group: layout.ShardOf(&coin), Site: 4}).Add(&coin)
+		if r.submitAt(4, r.spend(coin, false)) == protocol.Confirmed {
+			confirmed++
+		}
+		r.Close()
+	}
+	if confirmed > 0 {
+		t.Errorf("the second spend was confirmed in %d of 10 seeds", confirmed)
 	}
 }

@@ -1,4 +1,4 @@
-//go:build findings
+//go:build long
 
 package attack
 
