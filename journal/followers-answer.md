@@ -1,6 +1,6 @@
 # Followers answer their own site
 
-2027-01-04, from 6024896 to 8ef65bb. Partly replaced by [acting only on what two replicas have found](two-witnesses.md): a leader no longer logs its own site's votes.
+2027-01-04, from 6024896 to 8ef65bb. Replaced. Followers no longer answer, since [that rested on one replica's word](bugs/55-one-replicas-word.md). Early commits remain, and speed up [the witness](two-witnesses.md).
 
 ## The problem
 
@@ -11,7 +11,7 @@ the network alone took 95, 85, 45, 90 and 105 ms from the five sites. If each si
 
 ## The design
 
-[The architecture](../docs/architecture.md#each-site-answers-for-itself) describes it. There are two parts: a follower
+There are two parts: a follower
 learns of a commit from its peers (`replica/consensus/earlycommit.go`), and a site's replicas put the Admit and the votes
 together (`coordinator/follower.go`). Elections and appends stay in the Raft library. An early commit is one that the
 leader could have made from the same acknowledgements, so it needs no new argument, only the leader's conditions:

@@ -10,7 +10,12 @@ import (
 	"kestrel.example/kestrel/internal/protocol"
 )
 
-func TestPlannedHandOverDelaysNoPaymentByMuch(t *testing.T) {
+// A payment that is under way waits for the election, and then for one more round. It takes 180 ms without them.
+func TestPlannedHandOverCostsOneElectionAndOneRound(t *testing.T) {
+	handOverUnderLoad(t, 400*time.Millisecond)
+}
+
+func handOverUnderLoad(t *testing.T, limit time.Duration) {
 	for name, roles := range map[string][]protocol.Role{
 		"coordinators": {protocol.Coordinator},
 		"shards":       {protocol.Shard},
@@ -24,7 +29,7 @@ func TestPlannedHandOverDelaysNoPaymentByMuch(t *testing.T) {
 				}
 			}
 			r.World.Run(4 * time.Second)
-			load.expect(t, 250*time.Millisecond, 0, 1, 2, 3, 4)
+			load.expect(t, limit, 0, 1, 2, 3, 4)
 		})
 	}
 }

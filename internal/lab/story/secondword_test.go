@@ -73,7 +73,7 @@ func TestAFlippedBitInTheListOfSealedFilesMakesNoConfirmedPaymentExpired(t *test
 
 // A complete bucket is no longer in the digests, and stays in memory until the next checkpoint.
 func TestAFlippedBitOnTheWayToABucketChangesNoAnswer(t *testing.T) {
-	for path, bit := range map[string]int{"live.0.number": 20, "options.BucketSeconds": 0, "pruneBefore": 63} {
+	for path, bit := range map[string]int{"live.0.number": 20, "options.BucketSeconds": 1, "pruneBefore": 63} {
 		t.Run(path, func(t *testing.T) {
 			s := newStage(t)
 			in := s.coinAt(left)

@@ -53,7 +53,6 @@ func TestALeaderThatAnswersProbesIsNotGoneRound(t *testing.T) {
 	}
 }
 
-// The replica at the caller's own site confirms some payments by itself.
 func TestAnswersFromAFollowerDoNotVouchForTheWayToTheLeader(t *testing.T) {
 	r := newRig(map[protocol.Site]protocol.Leading{0: {}, 2: leader, 3: {}})
 	r.work(time.Second, 0)

@@ -15,7 +15,7 @@ import (
 // reached it. If two other voters tell it what their disks hold, it can apply Raft's rule
 // itself: an entry of this term that a majority holds is committed. That is an early commit.
 //
-// It costs frames, so a follower asks only while somebody at its site is waiting for its
+// It costs frames, so a follower asks only while the leader is waiting for it to bear out
 // entries, and then asks only the leader and the one follower whose word will reach it first.
 
 const (
@@ -56,7 +56,7 @@ func (c *earlyCommit) carried(self peers.ID) bool {
 	return c.heard.carried == c.heard.acks[self.Site()].Index
 }
 
-// WantEarlyCommits says that somebody at this site is waiting for the entries that we apply.
+// WantEarlyCommits says that somebody is waiting for the entries that we apply.
 func (n *Node) WantEarlyCommits() { n.earlyCommit.wantedUntil = n.View.Now + wantedFor }
 
 func (c *earlyCommit) hear(p *peers.Peer) {
