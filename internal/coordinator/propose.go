@@ -44,7 +44,7 @@ func (p *proposer) propose() {
 		p.next.pruneBefore = max(0, p.next.time-p.Limits.RetentionSeconds)
 	}
 	p.next.term = p.term
-	p.next.request = p.ledger.record.Propose(p.now, len(p.next.admit.refs)+len(p.next.asked) > 0)
+	p.next.request = p.ledger.record.Propose(len(p.next.admit.refs)+len(p.next.asked) > 0)
 	p.out.Propose = append(p.out.Propose, p.next.encode())
 	p.next, p.proposed = entry{}, p.proposed+1
 }

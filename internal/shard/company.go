@@ -42,10 +42,10 @@ func (c *company) awaitedUntil() (until time.Duration) {
 }
 
 // TakeGathered ends the wait for company, and returns the entries that the leader has yet to have proposed.
-func (s *Shard) TakeGathered(now time.Duration) (entries [][]byte) {
+func (s *Shard) TakeGathered() (entries [][]byte) {
 	defer s.leader.enter().leave()
 	if s.leader != nil && s.leader.entry.orders != nil {
-		s.propose(now)
+		s.propose()
 	}
 	entries, s.out.Propose = s.out.Propose, nil
 	return entries
