@@ -86,6 +86,8 @@ On separate machines, with 133 million coins in each replica and 170,000 payment
 A follower that still holds a spent coin can confirm wrongly at its own site. A leader's working state has no witness, and is
 [guarded in another way](#guarding-the-values-that-only-one-replica-has).
 
+Since [bug 55](bugs/55-one-replicas-word.md), only leaders answer, every answer has a witness, and every follower testifies.
+
 ## Guarding the values that only one replica has
 
 2027-01-05, after 643d00d. Current. It adds to [acting only on what two replicas have found](#acting-only-on-what-two-replicas-have-found).

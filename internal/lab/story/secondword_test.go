@@ -272,3 +272,32 @@ func TestSpentCoinThatOneFollowerStillHoldsIsNotConfirmedAtItsSite(t *testing.T)
 		t.Errorf("the second spend was confirmed in %d of 10 seeds", confirmed)
 	}
 }
+
+// The length of a list is a number in memory like any other.
+func TestAFlippedBitInTheLengthOfAListOfBucketsMakesNoConfirmedPaymentExpired(t *testing.T) {
+	for _, name := range []string{"live", "sealed"} {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t)
+			in := s.coinAt(left)
+			a := s.open(in)
+			p := a.payment(coins{in}, coins{s.coinAt(right)})
+			a.submit(p)
+			s.settle(a)
+			s.expect(p, protocol.Confirmed)
+			s.agreed += 2 * windowSeconds
+			s.settle(a)
+			if name == "sealed" {
+				a.checkpoint()
+			}
+
+			s.alarms.harmed = true
+			list := field(field(field(reflect.ValueOf(a.Coordinator), "ledger").Addr(), "outcomes"), name)
+			list.SetLen(list.Len() & (list.Len() - 1)) // clears one bit
+			a.submit(p)
+			s.settle(a)
+			if got := s.answers[p.Tag]; slices.Contains(got, protocol.Expired) {
+				t.Errorf("a confirmed payment got the answers %v (expired is %d)", got, protocol.Expired)
+			}
+		})
+	}
+}

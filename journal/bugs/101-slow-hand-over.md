@@ -1,0 +1,31 @@
+# 101. A planned hand-over delays payments by up to 360 ms, where our test allows 250
+
+Open. 2027-01-05.
+
+## How it showed
+
+`TestPlannedHandOverDelaysNoPaymentByMuch` began to fail with the fix for [bug 55](55-one-replicas-word.md). On the reference network the longest wait is 362 ms when the coordinators hand over, 339 ms when the shards do, and 328 ms when both do.
+We kept that fix, since a wrong answer is worse.
+
+## Cause
+
+The followers used to answer for their own sites while no replica led. Now every payment that is under way waits for the successor, and then for one more round.
+
+## Fix
+
+Having every follower testify took off about 17 ms. Letting the old leader finish its rounds would help the payments that are under way, but cannot reach 250 ms, so we did not build it.
+Take a payment from site e that just misses the last batch at site c, when site b is the successor. It takes 30 ms to get there. The successor needs 20 ms to be named, 40 to be elected and 40 to commit its first entry.
+The Prepare then takes 20 ms to reach a shard at site c, 65 to be committed and borne out, and 20 to return, and the answer takes 35. That is 270 ms with no time for disks or batches.
+To get below it, a successor would have to send Prepares before it has committed an entry, and the argument for horizons relies on its not doing so.
+
+## What a user would see, and what to do
+
+For about a third of a second after a leader is stopped or moved, waits are about twice as long as usual. No payment is refused, and the promise of two seconds is kept. There is nothing to do.
+
+## Tests
+
+`TestPlannedHandOverDelaysNoPaymentByMuch` keeps its limit, and is expected to fail. `TestPlannedHandOverCostsOneElectionAndOneRound` holds the same case to 400 ms.
+
+## Attack
+
+Not yet made.

@@ -1,0 +1,28 @@
+# 53. One flipped bit in a leader's counters does harm that no restart mends
+
+Mended. 2027-01-05.
+
+## How it showed
+
+In the third outside trials, one flip in a leader's next entry made all five replicas forget every old outcome. Others expired good payments for good, or stopped payments, audits or a drain.
+
+## Cause
+
+The ledger took those numbers unchecked, and they never go back.
+
+## Fix
+
+A leader sums its counters whenever it returns to its caller, and stops if the sum has changed when it is next called (`coordinator/guards.go`). Every replica also refuses an entry that moves log time,
+or the count of audits or terms, further than it can have meant to. The trials' own cure compared the counters with the ledger, and was not needed beside those.
+
+## Tests
+
+`TestAFlippedBitInALeadersCountersLeavesNoLastingHarm` and `TestAFlippedBitInALeadersRecordOfAMoveStopsNoDrain`. In all eight cases it is the guard that stops the leader.
+
+## Cost
+
+Such a flip stops a process, and so costs a failover.
+
+## Attack
+
+Not yet made.

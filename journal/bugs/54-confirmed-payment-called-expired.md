@@ -1,0 +1,30 @@
+# 54. One flipped bit in the list of sealed files calls a confirmed payment expired
+
+Mended. 2027-01-05.
+
+## How it showed
+
+In the third outside trials, a flip in the first or last bucket of a sealed file made the leader say "expired" of a confirmed payment, with no alarm, until it was restarted.
+
+## Cause
+
+What a search of a complete bucket reads is checked against sums. The numbers by which it finds the bucket were not, and "no such bucket" was taken for "no outcome".
+
+## Fix
+
+`Store.checkWayTo` checks all those numbers before each search: the neighbouring files' against their names, and the width of a bucket, the numbers of the live ones and the lengths of both lists against second copies.
+A difference condemns the replica's state, and the payment is told to try again. Our first version left out the lengths, which a second reader found.
+"Too old to say" also rested on one number, and now needs a witness.
+
+## Tests
+
+`TestAFlippedBitInTheListOfSealedFilesMakesNoConfirmedPaymentExpired`, `TestAFlippedBitOnTheWayToABucketChangesNoAnswer` and `TestAFlippedBitInTheLengthOfAListOfBucketsMakesNoConfirmedPaymentExpired`.
+The planted bugs are `way-to-a-bucket-is-not-checked` and `too-old-needs-no-witness`.
+
+## Cost
+
+Each search parses two file names. "Too old to say" takes a round of consensus.
+
+## Attack
+
+Not yet made.

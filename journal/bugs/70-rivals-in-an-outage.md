@@ -1,0 +1,30 @@
+# 70. While a shard is away, a client with no money delays everyone else
+
+Mended. 2027-01-05.
+
+## How it showed
+
+In the third outside trials, a client spent a coin that it had made up, at a shard that was away. It then signed eight spends a second of that payment's outputs, and sent each once.
+Other payments waited up to 11 s, leaders were evicted, and the load went on after the client had left.
+
+## Cause
+
+The outputs stayed staged at the other shards, so each spend of them was voted busy and retried until the shard returned. Nothing bounded the payments that waited so, and retries wait for no window.
+
+## Fix
+
+A coordinator lets 128 KiB of payments wait beyond their sixteenth attempt. It withdraws any more by an entry in its log, and answers "shard stalled". That happens only between two attempts, when the payment holds nothing and has no outcome.
+It is the withdrawal that a stranded payment has when nobody sends it again.
+
+## Tests
+
+`TestRivalsOfAPaymentInDoubtLeaveRoomForOtherPayments`, `TestATrickleOfRivalsDuringAnOutageDelaysNoOtherPayment`, and on real processes `TestRivalsOfAPaymentInDoubtCostNothingOnceTheyStopComing`. The planted bug is `rivals-wait-without-bound`.
+
+## Cost
+
+An honest payment whose rival is in doubt may now be told to try again, where it would have waited. If it is not sent again in time, it expires.
+Each hostile payment still costs sixteen attempts, so providers still need rate limits.
+
+## Attack
+
+Not yet made.
