@@ -25,7 +25,14 @@ The planted bugs are `stored-confirmation-needs-no-witness` and `unspent-needs-n
 
 ## Cost
 
-WAITS
+These waits are simulated, at 50,000 payments a second, with one run of each (`BenchmarkSteadyWaits` in `internal/lab/scale`).
+
+| | gathered leaders: p50 and p99 in ms; frames a second | spread leaders |
+|---|---|---|
+| before | 69 and 77; 14,100 | 139 and 166; 15,800 |
+| after | 113 and 129; 15,600 | 138 and 165; 18,200 |
+
+Under the simulator's twelve timed faults, with seeds 1 to 12, the longest wait is 1,629 ms, through `two-sites`. No real cluster has been measured.
 
 A copy of a confirmed payment takes a round of consensus, needs a majority, and counts towards `Limits.Questions`. Each coin that is looked up puts 32 bytes in its shard's log.
 A planned hand-over delays payments by more than it did, which is [bug 101](101-slow-hand-over.md).
