@@ -5,7 +5,6 @@ package story
 import (
 	"maps"
 	"reflect"
-	"slices"
 	"testing"
 	"time"
 
