@@ -283,3 +283,4 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestPlannedHandOverDelaysNoPaymentByMuch` | passed at 250 ms | the same body and limit, in `handOverUnderLoad`, and expected to fail; a second test allows 400 ms | It shows bug 101, which the fix for bug 55 caused. | PENDING |
 | `TestTwoFlippedBitsInAnOutcomeConfirmNoRejectedPayment`, `TestAFlippedBitInAnAttemptNeitherMakesNorLosesMoney` and `atTheLeadingSite` | cleared the bits that say "rejected"; flipped plain counters; failed if the leader stopped | adds the tag to the table of confirmed ones; flips the first of two copies; a leader that stops with the guards' error is started again a second later | The tests were written for f4573d5, whose fields have gone. Stopping is how a guard acts, and any other failure still fails them. | PENDING |
 | `TestPaymentsDoNotWaitLongForAWitnessThatHasFailed` | fails the two followers that testify most, and checks that the others are seldom asked | fails the two nearest followers, with the same faults and limit | Every follower now testifies (bug 55), so the count says nothing, and the nearest are the ones whose loss costs most. | PENDING |
+| `TestAFlippedBitAtAValidatorLosesNoCoin` | any panic fails it | the validator may stop with the guard's error | Bug 99: stopping is how a guard keeps a changed value from being sent. | PENDING |
