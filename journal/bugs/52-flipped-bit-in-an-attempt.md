@@ -22,8 +22,9 @@ The leader now checks each part at every tick.
 These flips can still do harm, and [ECC memory](../../docs/guarantees.md#a-replica-whose-memory-is-wrong) is the defence against them:
 
 - one in the microseconds between a value's last check and its encoding, or between its decoding and its first sum;
-- one in a pointer or in the program itself;
-- one [at a validator](99-flipped-bit-at-a-validator.md).
+- one in a pointer or in the program itself.
+
+The hashes that wait at a validator are [bug 99](99-flipped-bit-at-a-validator.md).
 
 ## Tests
 
