@@ -43,7 +43,10 @@ func TestAPollWaitsForAHolderThatIsStillPassingItsLogOn(t *testing.T) {
 
 // As above, but b knows of no commit at all among the entries that it alone holds, and so has to offer every one.
 func TestAPollWaitsForAHolderWhoseOffersKeepComing(t *testing.T) {
-	const missedBytes, entryBytes, bytesPerSecond = 6 << 20, 64 << 10, 2 << 20
+	holdUncommitted(t, 6<<20, 64<<10, 2<<20)
+}
+
+func holdUncommitted(t *testing.T, missedBytes, entryBytes, bytesPerSecond int) {
 	g := foundGroup(t, 1, Limits{})
 	g.start(g.nodes...)
 	g.await(time.Second, "the first leader", g.a.leads)
@@ -65,4 +68,9 @@ func TestAPollWaitsForAHolderWhoseOffersKeepComing(t *testing.T) {
 	g.b.loadTime, g.idle = time.Minute, false
 	g.start(g.b, g.c, g.d, g.e)
 	t.Log("it took", g.awaitProgress(30*time.Second))
+}
+
+// A whole chunk for each of three peers would take six seconds over b's link, and b would count as faulty after three.
+func TestAHolderWithAThinLinkIsNotTakenForFaulty(t *testing.T) {
+	holdUncommitted(t, 600<<10, 4<<10, 256<<10)
 }

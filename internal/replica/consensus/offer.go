@@ -10,6 +10,9 @@ import (
 	"kestrel.example/kestrel/internal/timing"
 )
 
+// These give the size of a peer's first offer, unless the log has lately grown fast, and the least to which an offer shrinks.
+const firstOffersPerChunk, leastOffersPerChunk = 16, 128
+
 // offerLog passes the end of our log on to a peer with an older one, while neither has a leader.
 //
 // The peer that is first in turn to stand gets it, so that it can win, and all groups fail over to the
@@ -25,13 +28,21 @@ func (n *Node) offerLog(p *peers.Peer) {
 		return
 	}
 	last, bytes := &n.term.offers[p.Host], 0
-	if p.Behind && p.Last.Index < n.hard.Commit || p.Last.Before(last.through) && v.Now < last.repeatAt {
+	arrived := !p.Last.Before(last.through)
+	if p.Behind && p.Last.Index < n.hard.Commit || !arrived && v.Now < last.repeatAt {
 		return
 	}
-	slowness := 2 * last.pause // it seems to be lost
-	if p.Last != last.to {
-		slowness = 2 * min(v.Now-last.madeAt, last.pause)
-		last.madeAt = v.Now
+	switch {
+	case last.size == 0: // the link has shown that it carries what the log grows by
+		last.size = max(v.Own.Throughput, n.ChunkBytes/firstOffersPerChunk)
+	case !arrived:
+		last.size /= 4
+	case v.Now < last.repeatAt:
+		last.size *= 2
+	}
+	last.size = min(max(last.size, n.ChunkBytes/leastOffersPerChunk, 1), n.ChunkBytes)
+	if last.repeats++; p.Last != last.to {
+		last.repeats = 0
 	}
 	shared := p.Last
 	if !n.tail.has(shared) {
@@ -39,22 +50,22 @@ func (n *Node) offerLog(p *peers.Peer) {
 	}
 	// The logs may part anywhere up to the end of the peer's, and an offer that stops short of there changes nothing.
 	for more := n.tail.has(shared); more; more = shared.Index < min(p.Last.Index, n.tail.lastIndex()) {
-		run := n.tail.run(shared.Index, uint64(n.ChunkBytes))
+		run := n.tail.run(shared.Index, uint64(last.size))
 		n.Send(p.Host, &LogOffer{Last: n.tail.last(), Commit: n.hard.Commit, Run: run})
-		shared, bytes = run.Last(), bytes+n.tail.bytes(shared.Index, run.Last().Index)
+		shared, bytes = run.Last(), bytes+runBytes(run)
 	}
-	least := p.RoundTrip + peers.HeartbeatInterval + timing.Repeat*time.Duration(bytes)/time.Duration(n.ChunkBytes)
-	last.pause = max(min(slowness, timing.Failover), min(least, timing.GiveUp))
-	last.to, last.through, last.repeatAt = p.Last, shared, v.Now+last.pause
+	sizes := max(min(float64(bytes)/float64(last.size), 1), float64(bytes)/float64(n.ChunkBytes))
+	pause := min(p.RoundTrip+peers.HeartbeatInterval+time.Duration(sizes*float64(timing.Repeat)), timing.GiveUp)
+	last.to, last.through, last.repeatAt = p.Last, shared, v.Now+timing.Backoff(pause, max(pause, timing.Failover), last.repeats)
 }
 
-// An offer is the last that a peer was sent. The next waits until it has arrived. It counts as lost after a pause that grows
-// with its size, with each repeat, and with the time that the one before took. Otherwise its copies could fill the link.
+// An offer is the last that a peer was sent. The next waits until it has arrived, and is twice as large if that was prompt.
+// One that seems to be lost may only be slow. So it is repeated in part, and after ever longer pauses, or its copies could fill the link.
 type offer struct {
 	to       storage.Position // the end of the peer's log at that time
 	through  storage.Position // and once it has arrived
-	madeAt   time.Duration    // for the first time
-	pause    time.Duration
+	size     int              // in bytes, at the most, unless the logs have parted
+	repeats  int
 	repeatAt time.Duration
 }
 

@@ -253,6 +253,9 @@ func (c *puller) arrived(from protocol.Host, e *Entries, useful bool) {
 		c.arrivedAt = now
 		c.entryBytes = bytes / max(len(e.Run.Entries), 1)
 	}
+	if fromSource && part == LastOfLog { // an answer that is cut short comes quickly over any link, and is no reason to ask for more
+		c.askedBytes /= 4
+	}
 	// Only the answer to the last pull leads to the next. Otherwise a pull that was once made twice would have every later one made twice.
 	switch latest := fromSource && e.Asked == c.askedAfter; {
 	case latest && part != More && !useful:

@@ -2,7 +2,9 @@ package consensus
 
 import (
 	"testing"
+	"time"
 
+	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/replica/peers"
 	"kestrel.example/kestrel/internal/replica/storage"
 )
@@ -18,5 +20,21 @@ func TestTheEndsOfAnswersDoNotPutOffACheckpoint(t *testing.T) {
 	}
 	if c.arrived(1, end, true); c.unanswered != 0 {
 		t.Error("entries that took the log further did not")
+	}
+}
+
+// A peer that is little further than we are answers at once, however much it is asked for and however thin its link.
+func TestShortAnswersDoNotMakePullsGrow(t *testing.T) {
+	v := peers.NewView(peers.FoundingID(0), 1)
+	var last Pull
+	c := puller{Config: &Config{View: &v, ChunkBytes: 512 << 10, Send: func(_ protocol.Host, m Message) { last = *m.(*Pull) }}}
+	c.chooser.Take(0, 1)
+	for range 20 {
+		c.pull(logState{trips: new([protocol.Hosts]time.Duration)}, true, time.Second)
+		run := storage.Run{After: storage.Position{Index: last.After}, Entries: make([]storage.Entry, 1)}
+		c.arrived(1, &Entries{Part: LastOfLog, Asked: last.After, End: last.After + 1, Run: run}, true)
+	}
+	if last.MaxBytes > c.ChunkBytes/8 {
+		t.Errorf("it asks for %d bytes", last.MaxBytes)
 	}
 }
