@@ -15,16 +15,21 @@ The first to have all of that could win before b's offer of the rest arrived. A 
 ## Fix
 
 The three seconds do not run while a replica lacks an entry that is known to be committed, and they start again whenever its log grows during a poll.
-An offer's pause before it is repeated now also goes by how long the last offer took, since copies of offers made such a delivery take three times as long as it had to.
+
+The second reader then drew 300 variations, and 38 still lost an entry, all with a holder's link of 128 to 512 KiB a second. An offer was a whole chunk in one frame, and its copies filled the link.
+An offer now starts at a sixteenth of a chunk, or at a second of the log's recent growth if that is more. It doubles while offers arrive promptly, and one that seems lost is repeated only in part.
+Those runs also showed that a pull kept doubling while its source had little to send, and then flooded the next source. Such an answer now shrinks the pull.
 
 ## Tests
 
-`TestAPollWaitsForAHolderThatIsStillPassingItsLogOn` is the first case, and `TestAPollWaitsForAHolderWhoseOffersKeepComing` has the long uncommitted end. Each has a planted bug.
+`TestAPollWaitsForAHolderThatIsStillPassingItsLogOn` is the first case, and `TestAPollWaitsForAHolderWhoseOffersKeepComing` has the long uncommitted end.
+`TestAHolderWithAThinLinkIsNotTakenForFaulty` and `TestShortAnswersDoNotMakePullsGrow` go with the later changes. Each has a planted bug.
 
 ## Cost
 
 An election after a restart now waits for as long as a peer with a newer log keeps passing some of it on. That is bounded by the length of its log.
-A site that cannot deliver one offer, of up to 512 KiB, in three seconds still counts as faulty, as the guarantees say.
+A site that delivers nothing for three seconds still counts as faulty, as the guarantees say. That happened in 8 of the 300 variations, with links of 128 or 256 KiB a second.
+In the one that we traced, the holder won three elections, and was evicted each time for being slow.
 
 ## Attack
 
