@@ -89,5 +89,5 @@ func TestASaveThatIsOfferedUnconfirmedMakesNoWitness(t *testing.T) {
 	g.start(g.b)
 	g.await(10*time.Second, "b to copy c", func() bool { return g.b.toy != nil })
 	g.require(!g.b.isRight(), "b should have needed the save that c holds")
-	g.require(!g.RunUntil(5*time.Second, g.b.Sound), "one state counts as two")
+	g.require(!g.RunUntil(5*time.Second, g.b.Replica.files.Witness), "one state counts as two")
 }

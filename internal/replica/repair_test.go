@@ -74,12 +74,13 @@ func TestThreeRunningReplicasMendFilesOfTheirOwn(t *testing.T) {
 
 // c's memory goes wrong in a quiet group, and a damaged file makes it save that state without waiting to have it confirmed.
 // d and e copy it. a and b are right, but each lacks a file that no peer has, and so wants another's checkpoint.
-// No check is compared meanwhile, because the group's leader is not told that one is wanted.
+// No check is compared meanwhile, because the test puts off each one.
 func TestRightStatesMakeWayOnlyForAConfirmedCheckpoint(t *testing.T) {
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			g := newSeededGroup(t, seed)
 			g.crash(g.d, g.e)
+			g.ownBytes = 100
 			g.Run(pastTheLog)
 			g.idle = true
 			g.Run(3 * checkInterval)
@@ -102,11 +103,9 @@ func TestRightStatesMakeWayOnlyForAConfirmedCheckpoint(t *testing.T) {
 			g.require(!g.d.isRight() && !g.e.isRight(), "d and e should have copied c")
 
 			for _, n := range []*node{g.a, g.b} {
-				name := n.files("rolling-" + n.String())[0]
-				n.host.Disk.FS().Remove(name)
-				for _, blob := range n.Replica.files.Blobs() {
-					n.host.Do(func() { n.Refetch(blob) })
-				}
+				lost := n.toy.own[0]
+				n.host.Disk.FS().Remove(lost.Name())
+				n.host.Do(func() { n.Refetch(lost) })
 			}
 			g.Run(30 * time.Second)
 			g.require(g.a.isRight() || g.b.isRight(), "the wrong state is at all five sites")

@@ -92,7 +92,7 @@ func TestABackupThatLacksOneEntryDoesNotPoll(t *testing.T) {
 }
 
 func TestACrashWhileARestoredBackupIsOpenedDoesNotLiftItsBar(t *testing.T) {
-	for step := range 16 {
+	for step := range 24 {
 		g := foundGroup(t, 1, Limits{})
 		g.start(g.nodes...)
 		g.Run(time.Second)
@@ -103,7 +103,8 @@ func TestACrashWhileARestoredBackupIsOpenedDoesNotLiftItsBar(t *testing.T) {
 		g.c.host.Disk.CrashAfter(step)
 		g.c.host.Start() // which may fail
 		g.c.host.Disk.Spare()
-		g.restart(g.c)
+		g.c.host.Kill()
+		g.start(g.c)
 		g.require(g.c.rejoin.Barred(), "a crash at step %d has lifted the bar", step)
 	}
 }

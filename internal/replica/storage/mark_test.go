@@ -112,3 +112,32 @@ func TestAnInspectionFindsAFlippedBitInAnyRecordAfterTheCheckpoint(t *testing.T)
 		}
 	}
 }
+
+// The directory can still be synced, so only the record's own sync shows the failure.
+func TestAFailedSyncOfTheRecordAloneFailsTheAppend(t *testing.T) {
+	disk := world.NewDisk(1)
+	check(t, storage.CreateLog(disk.FS(), storage.Position{}))
+	log := must(storage.OpenLog(neverFailsToSync{disk.FS()}, segmentBytes))
+	disk.FailSyncs = true
+	if err := log.Append(storage.HardState{Term: 1}, storage.Run{}); !errors.Is(err, world.ErrSyncFailed) {
+		t.Errorf("got %v", err)
+	}
+}
+
+type neverFailsToSync struct{ storage.FS }
+
+func (neverFailsToSync) Sync() error { return nil }
+
+func TestAPowerCutIsNoDamageWhenEachRecordFillsASegment(t *testing.T) {
+	for seed := range uint64(300) {
+		disk := world.NewDisk(seed)
+		check(t, storage.CreateLog(disk.FS(), storage.Position{}))
+		log, saved := must(storage.OpenLog(disk.FS(), 1)), uint64(0)
+		for disk.CrashAfter(int(seed % 30)); log.Append(storage.HardState{Term: saved + 1}, storage.Run{}) == nil; {
+			saved++
+		}
+		if log, err := storage.OpenLog(disk.FS(), 1); err != nil || log.State().Term < saved {
+			t.Fatalf("seed %d: after %d appends: %v", seed, saved, err)
+		}
+	}
+}
