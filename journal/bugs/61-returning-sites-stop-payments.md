@@ -34,9 +34,9 @@ The benchmark above had six cores, which it shared with builds and tests. These 
 | code | longest wait |
 |---|---|
 | 845d15c, before these two changes | 1.09 and 1.13 s |
-| with them | 0.97 and 1.24 s |
+| with them | 0.97, 1.24 and 1.54 s; the last had three of its cores kept busy by the simulator |
 
-No payment waited two seconds, and no leader was evicted.
+No payment waited two seconds, and no leader was evicted. In every run the longest wait fell in the first second of the return, while the nodes of two sites started on those same cores. We did not find whether that is its cause.
 
 ## Cost
 

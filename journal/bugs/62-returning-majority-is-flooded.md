@@ -1,6 +1,6 @@
 # 62. A majority that returns confirms nothing for minutes, because copies of the log fill its links
 
-Mended. 2027-01-05. With scarce processors such a return can still be slow, which is bug 75.
+Mended. 2027-01-05. With scarce processors such a return can still be slow, which is [bug 75](75-scarce-processors.md).
 
 ## How it showed
 
