@@ -261,11 +261,10 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `call` in `independent/client.go` | waits `6*time.Second` | waits `callPatience` | The call moved to another type. | As strict: the constant is six seconds, and an answer with the wrong number of items is now a mishap. |
 | rule 15 of `independent/`, and the plan `callers` | a status must be critical whenever nothing was confirmed; the hog has no rate limit by default | not while the tester has stopped its own traffic; the hog's limit is lifted | The plans `spare` and `unseen` are idle on purpose. Bug 86 gives a new provider a limit. | As strict: no older plan stops its traffic, a fault that stops payments still demands "critical", and the hog is as free as it was. |
 | `TestAFlippedBitAtAValidatorLosesNoCoin` | any panic fails it | the validator may stop with the guard's error | Bug 99: stopping is how a guard keeps a changed value from being sent. | As strict: only the guard's own error is allowed, which stops the validator before it sends anything. A confirmed payment's coin must still be spendable. |
-| `TestFollowerConfirmsOnceItHasTheAdmitAndEveryVote`, `TestFollowerCreditsVotesToTheirOwnShardsAttempts`, `TestFollowerSaysNothingOfAnAttemptThatFails`, `TestFollowerDoesNotConfirmWhatTheAdmitRefused`, `TestFollowerDoesNotTakeADeposedLeadersVotesForItsSuccessors`, `TestFollowerThatHasLostACoinPassesOnNoWrongYes`, `TestNoFlippedBitInAFollowersCountConfirmsAPayment`, `TestVotesComeFromThePayersOwnSiteFirst`, `TestLocalVotesStayAtTheirSite`, with `hear`, and `LocalVotes` and origins in `samples`, `sampleAdmit`, `extremeFrames` and `workingStates` | tested that followers answer for their own sites | gone | That code and that message are deleted (bug 55). | PENDING |
-| `TestReplicaWhoseStateIsDisputedKeepsItsVotesToItself`, `TestRecoveringReplicaAnswersNobody` | such a replica sends no `LocalVotes` | it sends no testimony | A testimony is now all that a follower says of its results (bug 55). | PENDING |
-| `TestPaymentThatAnotherSiteHasConfirmedIsNotCalledUndecided` | a follower has confirmed the attempt | the attempt has all its votes, and the leader has not heard them | Followers no longer confirm. The leader's state and the assertions are the same. | PENDING |
-| `expectOutcome` and `TestLeaderDiesWithFiftyThousandPaymentsHalfCommitted` | a stored "confirmed" comes at once | it comes after one more commit | It now needs a witness (bug 55). | PENDING |
-| `TestPlannedHandOverDelaysNoPaymentByMuch` | passed at 250 ms | the same body and limit, in `handOverUnderLoad`, and expected to fail; a second test allows 400 ms | It shows bug 101, which the fix for bug 55 caused. | PENDING |
-| `TestTwoFlippedBitsInAnOutcomeConfirmNoRejectedPayment`, `TestAFlippedBitInAnAttemptNeitherMakesNorLosesMoney` and `atTheLeadingSite` | cleared the bits that say "rejected"; flipped plain counters; failed if the leader stopped | adds the tag to the table of confirmed ones; flips the first of two copies; a leader that stops with the guards' error is started again a second later | The tests were written for f4573d5, whose fields have gone. Stopping is how a guard acts, and any other failure still fails them. | PENDING |
-| `TestPaymentsDoNotWaitLongForAWitnessThatHasFailed` | fails the two followers that testify most, and checks that the others are seldom asked | fails the two nearest followers, with the same faults and limit | Every follower now testifies (bug 55), so the count says nothing, and the nearest are the ones whose loss costs most. | PENDING |
-| `TestAFlippedBitAtAValidatorLosesNoCoin` | any panic fails it | the validator may stop with the guard's error | Bug 99: stopping is how a guard keeps a changed value from being sent. | PENDING |
+| `TestFollowerConfirmsOnceItHasTheAdmitAndEveryVote`, `TestFollowerCreditsVotesToTheirOwnShardsAttempts`, `TestFollowerSaysNothingOfAnAttemptThatFails`, `TestFollowerDoesNotConfirmWhatTheAdmitRefused`, `TestFollowerDoesNotTakeADeposedLeadersVotesForItsSuccessors`, `TestFollowerThatHasLostACoinPassesOnNoWrongYes`, `TestNoFlippedBitInAFollowersCountConfirmsAPayment`, `TestVotesComeFromThePayersOwnSiteFirst`, `TestLocalVotesStayAtTheirSite`, with `hear`, and `LocalVotes` and origins in `samples`, `sampleAdmit`, `extremeFrames` and `workingStates` | tested that followers answer for their own sites | gone | That code and that message are deleted (bug 55). | As strict: each tested only the deleted code. What they guarded against, a wrong answer from one follower, is held by `TestSpentCoinThatOneFollowerStillHoldsIsNotConfirmedAtItsSite`, whose body is unchanged. |
+| `TestReplicaWhoseStateIsDisputedKeepsItsVotesToItself`, `TestRecoveringReplicaAnswersNobody` | such a replica sends no `LocalVotes` | it sends no testimony | A testimony is now all that a follower says of its results (bug 55). | As strict: the same faults, and they watch the one message by which such a replica could now do harm. |
+| `TestPaymentThatAnotherSiteHasConfirmedIsNotCalledUndecided` | a follower has confirmed the attempt | the attempt has all its votes, and the leader has not heard them | Followers no longer confirm. The leader's state and the assertions are the same. | As strict: the shard has voted yes and the leader has not heard, as before, and the same three askers must not be told "undecided". |
+| `expectOutcome` and `TestLeaderDiesWithFiftyThousandPaymentsHalfCommitted` | a stored "confirmed" comes at once | it comes after one more commit | It now needs a witness (bug 55). | As strict on the answers, which must still be exactly "confirmed". They no longer demand that those come without a commit, which the fix rules out. |
+| `TestPlannedHandOverDelaysNoPaymentByMuch` | passed at 250 ms | the same body and limit, in `handOverUnderLoad`, and expected to fail; a second test allows 400 ms | It shows bug 101, which the fix for bug 55 caused. | The test is unchanged, but what CI enforces is weaker: 400 ms where it was 250. That is a cost of the fix, and is open as bug 101. The second test does not replace the first. |
+| `TestTwoFlippedBitsInAnOutcomeConfirmNoRejectedPayment`, `TestAFlippedBitInAnAttemptNeitherMakesNorLosesMoney` and `atTheLeadingSite` | cleared the bits that say "rejected"; flipped plain counters; failed if the leader stopped | adds the tag to the table of confirmed ones; flips the first of two copies; a leader that stops with the guards' error is started again a second later | The tests were written for f4573d5, whose fields have gone. Stopping is how a guard acts, and any other failure still fails them. | As strict: the first does more harm than two flips could, the flips in the second are the same, and the checks of answers and coins are unchanged. Only the guards' own error may stop the leader. |
+| `TestPaymentsDoNotWaitLongForAWitnessThatHasFailed` | fails the two followers that testify most, and checks that the others are seldom asked | fails the two nearest followers, with the same faults and limit | Every follower now testifies (bug 55), so the count says nothing, and the nearest are the ones whose loss costs most. | As strict: the same faults and the same 350 ms, at the two followers nearest to the leader. The count that is gone was about cost, and not about the fault. |

@@ -36,4 +36,4 @@ Such a flip stops a process, and so costs a failover. The sums take processor ti
 
 ## Attack
 
-Not yet made.
+A second reader went through what a leader keeps between a vote and its decision, and checked that the guards' sums also cover the length of each list. Nothing was found on the way of an attempt.

@@ -25,4 +25,4 @@ Such a flip stops a process, and so costs a failover.
 
 ## Attack
 
-Not yet made.
+A second reader checked that the sum at rest covers the numbers of the next entry and of each move, and that a refused entry ends its leader's term. Nothing was found. This was reading only.

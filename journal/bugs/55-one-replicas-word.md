@@ -40,4 +40,5 @@ The protocol has lost one kind of message and one field. The formats of the coor
 
 ## Attack
 
-Not yet made.
+A second reader followed every way in which a coordinator or a shard answers. Each stored outcome and each state of a coin waits for a witness, whose record includes the answer itself, and a replica
+whose state is in doubt gives no testimony. The exception is an outcome in a complete bucket, against which [the attack on bug 54](54-confirmed-payment-called-expired.md#attack) was made.

@@ -24,4 +24,5 @@ None is known.
 
 ## Attack
 
-Not yet made.
+A second reader looked for a payment that could be left with no timer, now that each coordinator has its own: one whose home changes while it waits, and a call with several homes.
+A payment that changes its home starts that home's timers, so each still gets one reply. This was reading only.
