@@ -41,7 +41,7 @@ Each part of the fix has a planted bug.
 | simulated, 10 MiB missed, 1 MiB a second | 81 s | 11.9 s |
 | simulated, 4 MiB at 2 | 20 s, 7 evictions | 2.9 s, none |
 | simulated, 12 MiB at 2 | 30 s, 7 evictions | 7.1 s, none |
-| the benchmark's `longest_doubt_ms`, in all its runs | 88.2 s, with 201,375 payments unanswered | 8.8, 8.9 and 11.1 s, with none |
+| the benchmark's `longest_doubt_ms`, in all its runs | 88.2 s, with 201,375 payments unanswered | 8.8, 8.9, 11.1 and 9.2 s, with none; the last has the fix of bug 102 too |
 
 The benchmark had six cores, which it shared with builds and tests.
 
