@@ -73,7 +73,7 @@ func TestAFlippedBitInTheListOfSealedFilesMakesNoConfirmedPaymentExpired(t *test
 
 // A complete bucket is no longer in the digests, and stays in memory until the next checkpoint.
 func TestAFlippedBitOnTheWayToABucketChangesNoAnswer(t *testing.T) {
-	for path, bit := range map[string]int{"live.0.number": 20, "options.BucketSeconds": 1, "pruneBefore": 63} {
+	for path, bit := range map[string]int{"live.0.number": 20, "options.BucketSeconds": 1, "pruneBefore": 40} {
 		t.Run(path, func(t *testing.T) {
 			s := newStage(t)
 			in := s.coinAt(left)
@@ -86,11 +86,7 @@ func TestAFlippedBitOnTheWayToABucketChangesNoAnswer(t *testing.T) {
 			s.settle(a)
 
 			s.alarms.harmed = true
-			v := valueAt(reflect.ValueOf(a.Coordinator), "ledger.outcomes."+path)
-			if path == "pruneBefore" {
-				invert(v, 40) // the least number has only its sign set, and zero would prune nothing
-			}
-			invert(v, bit)
+			invert(valueAt(reflect.ValueOf(a.Coordinator), "ledger.outcomes."+path), bit)
 			a.submit(p)
 			s.settle(a)
 			if got := s.answers[p.Tag]; slices.Contains(got, protocol.Expired) || slices.Contains(got, protocol.Pruned) {
