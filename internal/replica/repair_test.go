@@ -111,8 +111,8 @@ func TestRightStatesMakeWayOnlyForAConfirmedCheckpoint(t *testing.T) {
 			g.require(g.a.isRight() || g.b.isRight(), "the wrong state is at all five sites")
 
 			g.Filter, g.idle, noChecks = nil, false, false
-			g.await(time.Minute, "five right witnesses", func() bool {
-				return !slices.ContainsFunc(g.nodes, func(n *node) bool { return !n.isRight() || !n.Sound() || n.Report().Damaged })
+			g.await(10*time.Second, "the wrong state to be outvoted", func() bool {
+				return g.a.Sound() && g.b.Sound() && g.c.Report().Outvoted && g.d.Report().Outvoted && g.e.Report().Outvoted
 			})
 		})
 	}
