@@ -196,7 +196,7 @@ func TestLimitAWrongStateStandsOnceNoOtherCanBeBuilt(t *testing.T) {
 // Only c is ever faulty: its memory goes wrong, it saves that state, and it is restarting just as a and b return.
 // So the one log that leads on from their right states is away for a few seconds.
 func TestRightStatesWaitForTheOnlyLogThatLeadsOnFromThem(t *testing.T) {
-	for seed := range uint64(4) {
+	for seed := range uint64(24) { // in most, a and b happen to hold all that the copies' checkpoint does
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			g := newSeededGroup(t, seed)
 			g.crash(g.d, g.e)
