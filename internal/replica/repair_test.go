@@ -196,7 +196,7 @@ func TestLimitAWrongStateStandsOnceNoOtherCanBeBuilt(t *testing.T) {
 // Only c is ever faulty: its memory goes wrong, it saves that state, and it is restarting just as a and b return.
 // So the one log that leads on from their right states is away for a few seconds.
 func TestRightStatesWaitForTheOnlyLogThatLeadsOnFromThem(t *testing.T) {
-	for seed := range uint64(24) { // in most, a and b happen to hold all that the copies' checkpoint does
+	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			g := newSeededGroup(t, seed)
 			g.crash(g.d, g.e)
@@ -210,8 +210,14 @@ func TestRightStatesWaitForTheOnlyLogThatLeadsOnFromThem(t *testing.T) {
 			g.require(!g.d.isRight() && !g.e.isRight(), "d and e should have copied c")
 			g.Run(2 * pastTheLog)
 
-			g.crash(g.c)
-			g.start(g.a, g.b)
+			g.crash(g.c, g.d, g.e)
+			for _, n := range []*node{g.d, g.e} { // their logs begin well after a's and b's end, as if they had copied c later
+				segments := n.files(storage.SegmentSuffix)
+				for _, name := range segments[:len(segments)/2] {
+					n.host.Disk.FS().Remove(name)
+				}
+			}
+			g.start(g.a, g.b, g.d, g.e)
 			g.Run(10 * time.Second)
 			g.start(g.c)
 			g.await(time.Minute, "five right witnesses", func() bool {
