@@ -229,33 +229,17 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestHashAndTagAreAsDocumented`, `expectView`, `TestBadFilesAreRefusedWithFieldAndRemedy` | the old pad, whole hashes in a view, and layout 3 | the new pad, folded hashes, and layout 4 | Bug 84 changes the format. | As strict: the pad is still worked out apart from the product, and a view must still hold exactly the expected coins, each with 192 bits compared. |
 | `TestSharedAuditIsReadOnceAndEvenlyAtFourSites` | sites a to d each read a quarter, and e nothing | any four each read a quarter, and the fifth nothing | Bug 84: the site that is left out no longer follows from the audit's number. | As strict for the sharing and the even quarters, which are its purpose. It no longer says which site is left out; `TestAStolenValidatorCannotHideMoneyFromEveryAudit` does. |
 | the checker's rule on expiry (`checkExpiry`) | the wall clock at the start, plus the monotonic time since | the highest reading of the wall clock so far | [Bug 89](bugs/89-stepped-clock.md). The two are the same while the clock is not stepped. | As strict while the clock is not stepped, but for a millisecond of rounding, which does not add up. After a step it allows only times that the servers' clock can really have shown. |
-| `check.Recorder`, under every chaos test and the simulator | callers queue at one lock | an event takes its place by compare-and-swap, and no caller waits | [Bug 87](bugs/87-recovery-test-in-ci.md). The client's callbacks waited behind hundreds of look-ups. The order and the moments that are recorded have the same meaning. | As strict. An event still takes its place and its time between its call and its return, so every order that the checker relies on is real, and none is dropped before `Close`. |
+| `check.Recorder` and its `add`, under every chaos test and the simulator | callers queue at one lock | an event takes its place by compare-and-swap, and no caller waits | [Bug 87](bugs/87-recovery-test-in-ci.md). The client's callbacks waited behind hundreds of look-ups. The order and the moments that are recorded have the same meaning. | As strict. An event still takes its place and its time between its call and its return, so every order that the checker relies on is real, and none is dropped before `Close`. |
 | `TestTheClusterRecoversByItself`, the four other tests of `chaos` that run with the race detector, and the step `chaos` | five at once, at the priority of the compiler and of the attacks' floods | one at a time, at niceness -20, beside the same other steps | [Bug 87](bugs/87-recovery-test-in-ci.md). No test's code, rate, limit, fault or seed has changed. What other programs take of the machine was never one of their faults. | As strict in all that the tests themselves set, but they run in easier conditions. The load of CI's other steps is what made this test fail, and it no longer meets that load. So its passing is no evidence about scarce processors, which are bug 75. |
-| `TestAFlippedBitIsDamageExceptInTheLastRecord`, `TestZeroesBeyondARecordAreNoTornWrite`, `TestARecordOfANewerFormatIsNeitherDamagedNorTorn`, `TestOnlyTheEmptySegmentMayBeMissingAtTheEnd`, `TestAReplicaThatReopensAShorterLogRecoversAsAfterARestart`, and the simulator's fault `damage-mark` | remove, empty or corrupt the file `log-end`, so that it says nothing | remove both marks, whose names now vary; the simulator removes one, and the test of the empty segment compares the other files | Bugs 44 and 58: the mark is an empty file, so removing it is the only harm that it can suffer. | PENDING |
+| `TestAFlippedBitIsDamageExceptInTheLastRecord`, `TestZeroesBeyondARecordAreNoTornWrite`, `TestARecordOfANewerFormatIsNeitherDamagedNorTorn`, `TestOnlyTheEmptySegmentMayBeMissingAtTheEnd`, `TestAReplicaThatReopensAShorterLogRecoversAsAfterARestart`, and the simulator's fault `damage-mark` | remove, empty or corrupt the file `log-end`, so that it says nothing | remove both marks, whose names now vary; the simulator removes one, and the test of the empty segment compares the other files | Bugs 44 and 58: the mark is an empty file, so removing it is the only harm that it can suffer. | As strict for the tests: each old form left a mark that said nothing, and so does each new one. The simulator's fault still harms one file, but no longer leaves a log with no mark at all. That now bars a replica, as bug 44 records among its costs. |
 | `TestAnyOneFileHarmedAtThreeSites` | the mark is removed, emptied, flipped and given a bad sector | it is only removed, as the empty segment is | The same: it has no bytes. | As strict: the three harms that are dropped need bytes, and the removal still strikes three sites. |
 | `TestMovedDirectoriesVoteOnlyOnceAnOperatorVouchesForThem` | the operator's word is a file named `moved`, which must be gone afterwards | it is `storage.Vouch`, and a later copy must be barred again | Bug 56: the test was written for a prototype, and the product has `kestrel vouch`. | As strict. The second round checks by its effect what the missing file stood for, which is that the word is used only once. |
-| `TestABackupThatIsRestoredOverItsOwnDirectoryDoesNotPoll`, and the two with a long load and a long save | two ways to restore | the same two and four more | Bug 44: `tar`, `rsync --inplace`, and tools that delete nothing. | Stricter. Their backups have the mark, so the files' times play no part. But this rig sets the times for every tool, which real tools need not do; see the attack on bug 44. |
-| `TestASuccessorWithAShortLogIsPassedOver` | one seed; b loses entries but gets offers of the log, and d must win in 800 ms | ten seeds; with the offers lost too, d must win in 800 ms, and with them, b or d must | The test itself was wrong. The others pass their log on to the first candidate so that it can win, and so the old test failed with 33 of 40 other seeds before any change. | As strict. At f4573d5 offers were made only in a poll, and d won with 20 of 20 seeds. Since 60776bc b gets the log by design, and wins with 20 of 20. The form without offers keeps the old demand, and both keep the 800 ms. |
-| `TestStallsCauseNoElection` | one seed; 100 stalls of 250 ms, of which the first loses entries, with 100 to 500 ms between them | ten seeds; one stall that loses entries, 300 to 500 ms of rest, and then the same 100 stalls | The test itself was wrong. If the first rest is short, one entry is held up by two stalls, for 600 ms and more, and the leader is rightly evicted as late. It passed only because its seed drew a long first rest, and failed with 20 of 40 others before any change. | PENDING |
+| `TestABackupThatIsRestoredOverItsOwnDirectoryDoesNotPoll`, and the two with a long load and a long save | two ways to restore | the same two and four more | Bug 44: `tar`, `rsync --inplace`, and tools that delete nothing. | Stricter. Both old ways and every assertion stay. |
+| `TestASuccessorWithAShortLogIsPassedOver`, for which `newGroup` now calls `newSeededGroup` | one seed; b loses entries but gets offers of the log, and d must win in 800 ms | ten seeds; with the offers lost too, d must win in 800 ms, and with them, b or d must | The test itself was wrong. The others pass their log on to the first candidate so that it can win, and so the old test failed with 33 of 40 other seeds before any change. | As strict. At f4573d5 offers were made only in a poll, and d won with 20 of 20 seeds. Since 60776bc b gets the log by design, and wins with 20 of 20. The form without offers keeps the old demand, and both keep the 800 ms. |
+| `TestStallsCauseNoElection` | one seed; 100 stalls of 250 ms, of which the first loses entries, with 100 to 500 ms between them | ten seeds; one stall that loses entries, 300 to 500 ms of rest, and then the same 100 stalls | The test itself was wrong. If the first rest is short, one entry is held up by two stalls, for 600 ms and more, and the leader is rightly evicted as late. It passed only because its seed drew a long first rest, and failed with 20 of 40 others before any change. | Stricter. The old form was wrong: here and at f4573d5 alike, a first rest of 150 to 250 ms causes an election, and one of 300 ms or more causes none (12 seeds each). A first draft rested for two seconds, which was weaker, and was put right. |
 | `TestTrap13CatchingUpIsNotAcknowledging` | e is cut off from the other followers at the moment of the stall | a second before it | The cut is there to keep e from complaining. For the first half second e still went by the others' last heartbeats, so whether it rightly helped to evict the stalled leader depended on when those had been sent. The assertions are unchanged, and both planted bugs are still caught. | As strict. The second only lets the set-up take effect, and the stall, its length and all three assertions are the same. |
 | `TestTheFirstCandidateYieldsToOneAsFitWithANewerLog` | the pre-vote names no term | it names the next | `HearPreVote` now takes the term (bug 64). Nothing else is changed. | Unchanged in effect: a real pre-vote names the next term. |
 | `TestALeaderDoesNotHandOverBeforeItsMajorityHasRecovered` | eight seeds | the same, and each again with offers lost | The first form passed without the fix of bug 66. | Stricter: the eight old runs are unchanged. |
-| `TestAnOutvotedReplicaPassesOnItsLogAndNeverLeads` | one seed; c never leads | twenty seeds; c never leads until it has taken a peer's state, and in some seed the group must go on before that | [Bug 92](bugs/92-tests-that-pass-by-luck.md). The test itself was wrong: a repaired replica may lead, and it passed only while its seed made the repair come late. | PENDING |
-| the checker's rule on expiry (`checkExpiry`) | the wall clock at the start, plus the monotonic time since | the highest reading of the wall clock so far | [Bug 89](bugs/89-stepped-clock.md). The two are the same while the clock is not stepped. | PENDING |
-| `check.Recorder`, under every chaos test and the simulator | callers queue at one lock | an event takes its place by compare-and-swap, and no caller waits | [Bug 87](bugs/87-recovery-test-in-ci.md). The client's callbacks waited behind hundreds of look-ups. The order and the moments that are recorded have the same meaning. | PENDING |
-| `TestTheClusterRecoversByItself`, the four other tests of `chaos` that run with the race detector, and the step `chaos` | five at once, at the priority of the compiler and of the attacks' floods | one at a time, at niceness -20, beside the same other steps | [Bug 87](bugs/87-recovery-test-in-ci.md). No test's code, rate, limit, fault or seed has changed. What other programs take of the machine was never one of their faults. | PENDING |
-| `TestAFlippedBitIsDamageExceptInTheLastRecord`, `TestZeroesBeyondARecordAreNoTornWrite`, `TestARecordOfANewerFormatIsNeitherDamagedNorTorn`, `TestOnlyTheEmptySegmentMayBeMissingAtTheEnd`, `TestAReplicaThatReopensAShorterLogRecoversAsAfterARestart`, and the simulator's fault `damage-mark` | remove, empty or corrupt the file `log-end`, so that it says nothing | remove the mark, whose name now varies | Bugs 44 and 58: the mark is an empty file, so removing it is the only harm that it can suffer. | PENDING |
-| `TestAnyOneFileHarmedAtThreeSites` | the mark is removed, emptied, flipped and given a bad sector | it is only removed, as the empty segment is | The same: it has no bytes. | PENDING |
-| `TestMovedDirectoriesVoteOnlyOnceAnOperatorVouchesForThem` | the operator's word is a file named `moved`, which must be gone afterwards | it is `storage.Vouch`, and a later copy must be barred again | Bug 56: the test was written for a prototype, and the product has `kestrel vouch`. | PENDING |
-| `TestABackupThatIsRestoredOverItsOwnDirectoryDoesNotPoll`, and the two with a long load and a long save | two ways to restore | the same two and four more; restored files have their times set | Bug 44: `tar`, `rsync --inplace`, and tools that delete nothing. | PENDING |
-| `TestASuccessorWithAShortLogIsPassedOver` | one seed; b loses entries but gets offers of the log, and d must win in 800 ms | ten seeds; with the offers lost too, d must win in 800 ms, and with them, b or d must | The test itself was wrong. The others pass their log on to the first candidate so that it can win, and so the old test failed with 33 of 40 other seeds before any change. | PENDING |
-| `TestStallsCauseNoElection` | one seed; 100 stalls of 250 ms, of which the first loses entries, with 100 to 500 ms between them | ten seeds; one stall that loses entries, two seconds of rest, and then the same 100 stalls | The test itself was wrong. If the first rest is short, one entry is held up by two stalls, for 600 ms and more, and the leader is rightly evicted as late. It passed only because its seed drew a long first rest, and failed with 20 of 40 others before any change. | PENDING |
-| `TestTrap13CatchingUpIsNotAcknowledging` | e is cut off from the other followers at the moment of the stall | a second before it | The cut is there to keep e from complaining. For the first half second e still went by the others' last heartbeats, so whether it rightly helped to evict the stalled leader depended on when those had been sent. The assertions are unchanged, and both planted bugs are still caught. | PENDING |
-| `TestTheFirstCandidateYieldsToOneAsFitWithANewerLog` | the pre-vote names no term | it names the next | `HearPreVote` now takes the term (bug 64). Nothing else is changed. | PENDING |
-| `TestALeaderDoesNotHandOverBeforeItsMajorityHasRecovered` | eight seeds | the same, and each again with offers lost | The first form passed without the fix of bug 66. | PENDING |
-| `TestAnOutvotedReplicaPassesOnItsLogAndNeverLeads` | one seed; c never leads | twenty seeds, in ten of which c must win the election, since the mend of bug 62 let the planted bug escape; c never leads until it has taken a peer's state, and in some seed the group must go on before that | [Bug 92](bugs/92-tests-that-pass-by-luck.md). The test itself was wrong: a repaired replica may lead, and it passed only while its seed made the repair come late. | PENDING |
-| the simulator's ending, its injector, and its bound on doubt after a late return | ends once three sites are at rest; random faults go on at the two others; the bound grows beyond 30 s | the same ending, then a whole round of payments, and all five sites must become whole; in half of the runs with lasting faults no others follow; the bound is 30 s | [Bug 90](bugs/90-simulators-blind-spots.md). | PENDING |
-| the simulator's excuse for a shard's alarm over a copy (`foundBadCopy`) | holds after a flip in a shard's tables | also after a flip in the working state of a shard's leader | [Bug 88](bugs/88-failing-seeds.md), seed 21600874. The checker was wrong: the alarm is the right answer to a spoiled chunk. | PENDING |
 | `TestAnOutvotedReplicaPassesOnItsLogAndNeverLeads` | one seed; c never leads | twenty seeds, in ten of which c must win the election, since the mend of bug 62 let the planted bug escape; c never leads until it has taken a peer's state, and in some seed the group must go on before that | [Bug 92](bugs/92-tests-that-pass-by-luck.md). The test itself was wrong: a repaired replica may lead, and it passed only while its seed made the repair come late. | As strict. The old form forbade what is right, and the new one excuses only a machine that has been replaced. It keeps the five seconds and the old seed, and still shows that the group does not wait for the repair. |
 | the simulator's ending, its injector, and its bound on doubt after a late return | ends once three sites are at rest; random faults go on at the two others; the bound grows beyond 30 s | the same ending, then a whole round of payments, and all five sites must become whole; in half of the runs with lasting faults no others follow; the bound is 30 s | [Bug 90](bugs/90-simulators-blind-spots.md). | Stricter in the ending, where every old duty stays in its place, and in the bound, which was never under 30 s. The injector is stricter for stalls, but those runs now meet fewer faults, so a sweep needs more seeds for the same search of safety. |
 | the simulator's excuse for a shard's alarm over a copy (`foundBadCopy`) | holds after a flip in a shard's tables | also after a flip in the working state of a shard's leader | [Bug 88](bugs/88-failing-seeds.md), seed 21600874. The checker was wrong: the alarm is the right answer to a spoiled chunk. | Slightly weaker, and rightly. It excuses one message, only in runs in which a shard's memory was harmed, and the coins and audits are still checked. |
@@ -265,15 +249,11 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | the simulator's gateway: `read` and `whenRunning` | a stand-in with queues of its own, which believes an age of up to a second, and looks at a stopped host every 40/8 ms | the real package `intake` has the queues, the prices and the ages; it looks every 5 ms, until the node is retired | The simulator did not run the validator's real rules. | Stricter: the interval is the same, and more of the product is under test. Providers now also meet rate limits, which are lifted when the faults heal, so the bound on doubt excuses nothing new. |
 | the simulator's operator: `start` | one stream of commands | the same stream, whose numbers have moved to `give`, and a second for validators and providers | Those commands were not simulated. | Stricter: no command is dropped or made rarer, and a damaged goal now excuses an unfinished job only if the map is lost too. |
 | `runWith` in `chaos` | starts its own cluster, with a slack of 10 ms for clocks and a minute of patience | calls `runLayout` | It was a copy of that function. | As strict: `runLayout` has the same limits, settings and random draws, and also bounds the start. |
-| `TestEveryFieldSurvivesTheFile` | the tunables are set to 1000 and up | to 1 MiB and up | Bug 77: `log_kept_bytes` has a floor. The values are arbitrary, and still all differ. | PENDING |
-| `TestAStartingGroupWaitsALittleForItsBestRanked` | one seed | thirty, with that one among them | It passed by its seed, and the system was wrong: the second site stood at the very moment that the first had loaded. Its turn now counts from then. | PENDING |
-| `TestEntriesThatReplaceOthersAreSaved` | looks for the last of a's old entries on its disk | looks for all of them | With smaller pulls its planted bug kept only the earlier ones, and escaped. | PENDING |
-| `TestAReplacedIdentityCommitsNothing`, `TestAReplacedIdentityCostsNoAppliedEntry`, a third time | four variants | a fifth, in which no replica learns that a peer is pulling | A replica that pulls is no longer offered committed entries (bug 62), so the planted bug of trap 39 escaped. The four old variants are unchanged. | PENDING |
-| the planted bugs `blamed-leader-leaves-followers-that-catch-up`, `outvoted-machine-leads`, `shared-stall-is-lateness` and `slow-follower-stands-first` | name a test of a whole group | each names a new test of just that rule | They escaped, because another rule now gives the same result in those groups. The old tests stay. | PENDING |
+| `TestEveryFieldSurvivesTheFile` | the tunables are set to 1000 and up | to 1 MiB and up | Bug 77: `log_kept_bytes` has a floor. The values are arbitrary, and still all differ. | Unchanged in effect. |
 | `TestAStartingGroupWaitsALittleForItsBestRanked` | one seed | thirty, with that one among them | It passed by its seed, and the system was wrong: the second site stood at the very moment that the first had loaded. Its turn now counts from then. | Stricter: the limit and the old seed stay, and the system was mended. |
 | `TestEntriesThatReplaceOthersAreSaved` | looks for the last of a's old entries on its disk | looks for all of them | With smaller pulls its planted bug kept only the earlier ones, and escaped. | Stricter: it only adds a demand. |
 | `TestAReplacedIdentityCommitsNothing`, `TestAReplacedIdentityCostsNoAppliedEntry`, a third time | four variants | a fifth, in which no replica learns that a peer is pulling | A replica that pulls is no longer offered committed entries (bug 62), so the planted bug of trap 39 escaped. The four old variants are unchanged. | Stricter: the four old variants are the same. |
 | the planted bugs `blamed-leader-leaves-followers-that-catch-up`, `outvoted-machine-leads`, `shared-stall-is-lateness` and `slow-follower-stands-first` | name a test of a whole group | each names a new test of just that rule | They escaped, because another rule now gives the same result in those groups. The old tests stay. | As strict for each rule, since no bug or test is dropped. But no test of a whole group now shows that these four rules are needed. |
 | `call` in `independent/client.go` | waits `6*time.Second` | waits `callPatience` | The call moved to another type. | As strict: the constant is six seconds, and an answer with the wrong number of items is now a mishap. |
 | rule 15 of `independent/`, and the plan `callers` | a status must be critical whenever nothing was confirmed; the hog has no rate limit by default | not while the tester has stopped its own traffic; the hog's limit is lifted | The plans `spare` and `unseen` are idle on purpose. Bug 86 gives a new provider a limit. | As strict: no older plan stops its traffic, a fault that stops payments still demands "critical", and the hog is as free as it was. |
-| `TestAFlippedBitAtAValidatorLosesNoCoin` | any panic fails it | the validator may stop with the guard's error | Bug 99: stopping is how a guard keeps a changed value from being sent. | PENDING |
+| `TestAFlippedBitAtAValidatorLosesNoCoin` | any panic fails it | the validator may stop with the guard's error | Bug 99: stopping is how a guard keeps a changed value from being sent. | As strict: a confirmed payment whose coin is lost still fails it, and so does any other panic. |

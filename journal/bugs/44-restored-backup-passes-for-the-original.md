@@ -46,4 +46,11 @@ A snapshot of a device or of a file system keeps names and identities alike. Tha
 
 ## Attack
 
-Not yet made.
+A second reader restored a log in 25 ways with the real `cp`, `rsync` and `tar`, five of them from backups made of hard links. Each was tried with the marks and without, and with one record missing and with several segments.
+That was done on ext4, on ext4 with old inodes of 128 bytes, on XFS and on btrfs. On each, and on ext4 with `fast_commit`, a writer was also killed twelve times, and the device as it then stood was mounted as after a power cut.
+
+- With the first fix, a backup without its mark passed for the original after `cp -r` or `rsync -r --inplace`, and with old inodes after most tools. With two marks, no old copy passed.
+- On those file systems no kill or power cut made an original look like a copy.
+- On ext4 without a journal, 12 of 12 power cuts did, since the new marks themselves were never synced. With that sync, none of 12 did.
+
+All of this was on one kernel. ZFS and network file systems were not tried.

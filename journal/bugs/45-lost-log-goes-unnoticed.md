@@ -34,4 +34,5 @@ Each replica reads up to a checkpoint's worth of log, 32 MiB, once a minute, at 
 
 ## Attack
 
-Not yet made.
+A second reader removed the empty last segment at three running replicas, and that stopped the group for good. It is mended, as is told above.
+The reader also went through the races of the scrub with an append, with a new segment and with a new manifest, and found none that stops a sound replica.

@@ -43,4 +43,5 @@ So a commit takes one sync longer. A disk counts as slow, or as hung, at half th
 
 ## Attack
 
-Not yet made.
+A second reader made 72 power cuts on real file systems, as for [bug 44](44-restored-backup-passes-for-the-original.md). No record was lost whose append had returned.
+The reader also checked that the early answer to a pre-vote promises nothing: a vote and an acknowledgement still wait for the disk.
