@@ -51,3 +51,28 @@ func TestGateFindsAnOverloadThatHasAGapEverySecond(t *testing.T) {
 		t.Errorf("nothing was refused, and %d payments wait", len(c.sent))
 	}
 }
+
+// These are the rates of real processes, whose windows take a second to open after a step to the peak or after an election.
+func TestGateRefusesNothingWhileAGroupReachesItsSpeed(t *testing.T) {
+	const peak = crowdCapacity * 3 / 4
+	for name, c := range map[string]struct {
+		before int
+		gap    time.Duration
+	}{"after a step": {before: peak / 10}, "after an election": {before: peak, gap: 600 * time.Millisecond}} {
+		for phase := time.Duration(0); phase < 300*time.Millisecond; phase += route.WatchInterval {
+			group := crowd{perStep: crowdCapacity, path: 150 * time.Millisecond}
+			group.offer(c.before, 5*time.Second+phase)
+			group.perStep = 0
+			total, _, _ := group.offer(peak, c.gap)
+			for _, percent := range []int{25, 40, 55, 70, 85} {
+				group.perStep = peak * percent / 100
+				refused, _, _ := group.offer(peak, 300*time.Millisecond)
+				total += refused
+			}
+			group.perStep = crowdCapacity
+			if refused, _, _ := group.offer(peak, 10*time.Second); total+refused > 0 {
+				t.Errorf("%s %v into a period, %d payments were refused", name, phase, total+refused)
+			}
+		}
+	}
+}
