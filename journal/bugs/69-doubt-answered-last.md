@@ -15,13 +15,14 @@ A payment whose retry was refused went to the end of its backlog. In an outage e
 ## Fix
 
 The work that followed f4573d5 had mended both. Backlogs are kept by age (`sender/byage.go`), three quarters of the retries go to the oldest payments, and what is earned is kept for a round trip.
-Neither prototype was needed. [Bug 87](87-recovery-test-in-ci.md) has the client's other faults after an outage, and bug 63 its order under overload.
+Neither prototype was needed. [Bug 87](87-client-after-an-outage.md) has the client's other faults after an outage, and [bug 63](63-one-fault-at-the-peak.md) its order under overload.
 
 ## Tests
 
 `TestPaymentsFromBeforeAnOutageAreAnsweredFirst` and `TestPaymentsInDoubtAreAnsweredWithinThirtySecondsOfALongOutage` fail at f4573d5, and pass now.
 
-The case itself, run again on six cores with real packets, gave a longest doubt of 3.8 s.
+The case itself ran five times on six cores, with real packets. The longest doubt was 2.8 and 3.0 s before the client's other fixes, and 3.8, 3.2 and 4.0 s with them.
+The whole backlog, whose later payments were never in doubt, took 52 and 51 s to go before, and 53, 55 and 41 s after. The links between the sites are full meanwhile.
 
 ## Cost
 
