@@ -254,7 +254,6 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | the simulator's operator: `start` | one stream of commands | the same stream, whose numbers have moved to `give`, and a second for validators and providers | Those commands were not simulated. | Stricter: no command is dropped or made rarer, and a damaged goal now excuses an unfinished job only if the map is lost too. |
 | `runWith` in `chaos` | starts its own cluster, with a slack of 10 ms for clocks and a minute of patience | calls `runLayout` | It was a copy of that function. | As strict: `runLayout` has the same limits, settings and random draws, and also bounds the start. |
 | `TestEveryFieldSurvivesTheFile` | the tunables are set to 1000 and up | to 1 MiB and up | Bug 77: `log_kept_bytes` has a floor. The values are arbitrary, and still all differ. | Unchanged in effect. |
-| `TestEveryFieldSurvivesTheFile` | the tunables are set to 1000 and up | to 1 MiB and up | Bug 77: `log_kept_bytes` has a floor. The values are arbitrary, and still all differ. | PENDING |
 | `TestAStartingGroupWaitsALittleForItsBestRanked` | one seed | thirty, with that one among them | It passed by its seed, and the system was wrong: the second site stood at the very moment that the first had loaded. Its turn now counts from then. | Stricter: the limit and the old seed stay, and the system was mended. |
 | `TestEntriesThatReplaceOthersAreSaved` | looks for the last of a's old entries on its disk | looks for all of them | With smaller pulls its planted bug kept only the earlier ones, and escaped. | Stricter: it only adds a demand. |
 | `TestAReplacedIdentityCommitsNothing`, `TestAReplacedIdentityCostsNoAppliedEntry`, a third time | four variants | a fifth, in which no replica learns that a peer is pulling | A replica that pulls is no longer offered committed entries (bug 62), so the planted bug of trap 39 escaped. The four old variants are unchanged. | Stricter: the four old variants are the same. |

@@ -24,4 +24,4 @@ There is one new message. A new host that is damaged delays its move until three
 
 ## Attack
 
-Not yet made.
+A second reader ran 1,400 fresh seeds of `TestRandomFaultsLeaveTwoWitnesses`, and 900 with more harms, among them lost manifests. In half of them a replica moves. None lost an entry or stalled.

@@ -35,4 +35,5 @@ The repair of a file can take a second longer. While a group has no witness, and
 
 ## Attack
 
-Not yet made.
+A second reader had c merely down for ten seconds, just as a and b return. The logs of d and e began two entries too late for them, so they counted as far behind, and took the unconfirmed state.
+That left five wrong witnesses in one seed of four, with only one faulty site. The reader also saw that a replica which is still loading has no such guard.

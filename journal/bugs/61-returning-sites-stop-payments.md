@@ -44,4 +44,5 @@ A replica that is needed is paced for the first half second after it hears of co
 
 ## Attack
 
-Not yet made.
+A second reader looked for a replica that is needed and takes itself to be spared. That takes a peer whose commits keep passing all that the replica has heard of, which three sites that reach one another cannot show for more than a moment.
+The least rate cannot pass `transfer_bytes_per_second`. This was by reading, and the benchmark was not run again. The other half of the rule had [a real flaw](102-poll-gives-up-on-a-sound-holder.md).

@@ -51,6 +51,5 @@ The benchmark had six cores, which it shared with builds and tests.
 
 ## Attack
 
-A second reader asked what relied on the offers that are now held back. A poll did, and lost a committed entry: that is [bug 102](102-poll-gives-up-on-a-sound-holder.md).
-
-The uncommitted end of a log is still offered and not pulled, in frames of up to 512 KiB and to three peers at once. So for that part, on a link of under 1 MiB a second, bytes can still come more than once.
+A second reader asked what relied on the offers that are now held back. A poll did, and lost a committed entry. That is [bug 102](102-poll-gives-up-on-a-sound-holder.md),
+whose attack also showed that the offers of a long uncommitted end still filled a thin link with copies. Its fix sizes them.

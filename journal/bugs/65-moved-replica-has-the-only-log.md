@@ -30,4 +30,4 @@ It would also retire the old host while the new one's state may be in dispute, w
 
 ## Attack
 
-Not yet made.
+A second reader ran 1,400 fresh seeds of `TestRandomFaultsLeaveTwoWitnesses`, in half of which a replica moves, and none stalled. But the others must now fetch the new host's log during a poll, and the poll did not wait for that. See [bug 102](102-poll-gives-up-on-a-sound-holder.md).

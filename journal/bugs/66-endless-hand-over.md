@@ -27,4 +27,5 @@ A leader that is being stopped while its majority recovers leaves an election be
 
 ## Attack
 
-Not yet made.
+A second reader looked for a leader that must hand over and now cannot, such as an outvoted one, which grants no nonce. A recovering follower that voted for it recovers by holding its log, and
+without such a majority it steps down. None stalled in 1,400 fresh seeds of `TestRandomFaultsLeaveTwoWitnesses`, half of them with wrong memory among the faults.

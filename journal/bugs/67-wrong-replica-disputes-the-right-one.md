@@ -24,4 +24,4 @@ Heartbeats gain a flag.
 
 ## Attack
 
-Not yet made.
+A second reader ran 1,400 fresh seeds of `TestRandomFaultsLeaveTwoWitnesses`, and 900 with more harms. Wrong memory and condemned states are among the faults of most, and every run ended with a leader and two right witnesses.

@@ -30,4 +30,5 @@ A loading replica can use up to 512 MiB more memory.
 
 ## Attack
 
-Not yet made.
+A second reader had one replica load for up to 40 s in 300 random polls, and none stalled. A replica that loads cannot stand, which was one step of [bug 102](102-poll-gives-up-on-a-sound-holder.md).
+No real process with many coins was tried.

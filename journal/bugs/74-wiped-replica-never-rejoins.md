@@ -36,4 +36,4 @@ On a link with little to spare, a replica that fetches files now takes one and a
 
 ## Attack
 
-Not yet made.
+A second reader asked whether a real queue can pass for noise. It can, when the floors of many groups together fill a link, but the harm is bounded by the 50 ms that the cost above names. This was by reading only.

@@ -26,4 +26,4 @@ A history file is now of version 2, and an older one must be checked by the prog
 
 ## Attack
 
-Not yet made.
+A second reader checked the rule against steps of the clock in both directions. It allows only times that the clock can really have shown, and a millisecond of rounding that does not add up. This was by reading only.

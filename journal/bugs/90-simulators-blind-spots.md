@@ -30,4 +30,4 @@ A seed simulates a few seconds more. [Bug 88](88-failing-seeds.md) has the sweep
 
 ## Attack
 
-Not yet made.
+A second reader compared the old ending with the new, and found that every old duty and limit is kept. Runs in which no fault follows the lasting ones meet fewer faults in all. This was by reading only.
