@@ -32,6 +32,7 @@ and numbered their *findings*. The design listed mistakes to avoid, and those ar
 ## Checks
 
 - [The independent check](independent-check.md) judges each promise from what clients sent and were told.
+- [The promises](promises.md) is the frozen list of them, with the latest verdict on each.
 - [A review of the protocol](protocol-review.md) was made by someone who wrote none of it.
 - [What five sites cannot prevent](five-sites.md) checks the three arguments that no design could do better.
 - [Bugs](bugs.md) lists each bug and what found it, and the fault tests that were changed up to b6a3db1.
