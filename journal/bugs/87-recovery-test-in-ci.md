@@ -1,8 +1,45 @@
 # 87. `TestTheClusterRecoversByItself` fails in CI
 
-Partly mended. 2027-01-05.
+Mended, as far as the runs below show. 2027-01-05.
 
 ## How it showed
 
 CI ran it with the race detector and `KESTREL_SEED=733004269`, at 480 payments a second on 32 cores. After its outage the cluster confirmed 5 to 255 payments a second,
-9,522 payments expired, and 28 waited over 30 s. No other rule was broken.
+9,522 payments expired, and 28 waited over 30 s. No other rule was broken. The seed alone does not repeat that. Busy loops that begin with the outage do.
+
+## Cause
+
+With the race detector this load takes about four and a half cores. A cluster that gets less cannot work off the outage's backlog. Its payments expire after six seconds, each expiry brings
+look-ups, and those compete with the payments that are left. Three things made the shortage worse than the machine's load suggests. We cannot tell how much each did in CI's run.
+
+1. **A validator verifies at 10 more niceness than it was started with,** so that it gives way to the replicas on its host. It also gives way to every other program.
+   Beside five busy loops, each validator's one worker ran for 4% of the time, and waited for a core for 91%. Other threads waited for 4 to 7%.
+   CI ran the test beside four other clusters, some under floods, and beside the compiler, all at the usual priority.
+2. **The client's callbacks waited for the recorder's lock,** behind hundreds of look-ups. In one run the callers waited there for 609 s in all.
+3. **The client's questions had no bound,** and took the provider's link. [That half has its own page](87-client-after-an-outage.md).
+
+The relay between the nodes shares the clients' process, and we had suspected it. But a timer in that process was only 2 to 15 ms late on average in the runs that failed worst, and few leaders changed. So it stays.
+
+## Fix
+
+The recorder takes no lock (`TestNoCallerWaitsForAnotherToBeRecorded`). The five tests of `chaos` that use the race detector have a step of their own, `recorded`. They run one at a time, at niceness -20, beside
+the same other steps as before. The other steps with real clusters run at -5, so that their validators are further ahead of the steps that only compute. No test's code has changed.
+
+**This does not make a starved cluster keep the 30 s.** That is bug 75, and the rows with ten busy loops show that it does not. Without root the priorities cannot be raised, and only the rest applies.
+
+## Runs
+
+All had the race detector and 480 payments a second, on five cores of a machine whose other cores were busy. The first table has every run that was made to find the cause, with CI's seed.
+In those marked *, the clients' process had 32 threads. "Outage" means that only that episode was played.
+
+| code | niceness | played | beside it | longest wait, s |
+|---|---|---|---|---|
+| before | 0 | all | nothing | 7.6 |
+| before * | 0 | all | builds, and at the end the next run | **31.8** |
+| before * | 0 | outage | ten busy loops, and at first the last run | **50.7** |
+| the recorder * | 0 | outage | ten busy loops | **69.7** |
+| the recorder, and a draft of the client's mend * | 0 | outage | ten busy loops | **46.0** |
+| the recorder * | -10 | all | ten busy loops, and a sweep of the simulator on all cores | **over 31**; we ended it |
+| the recorder | 0 | outage | five busy loops | 19.0 |
+| the recorder | -20 | outage | ten busy loops | 12.7 |
+

@@ -1,3 +1,28 @@
-# 92. Tests that pass by their seed, a promise of memory, and open bugs that CI never ran
+# 92. Four tests pass only by their seed, the quick tests take too much memory, and CI never runs the tests of open bugs
 
-Mended. 2027-01-05.
+Partly mended. 2027-01-05.
+
+## The four tests
+
+We ran each with other seeds, and first asked whether the system was wrong.
+
+| test | with other seeds | verdict |
+|---|---|---|
+| `TestAnOutvotedReplicaPassesOnItsLogAndNeverLeads` | 31 of 40 failed at f4573d5, and none of 20 now | The test was wrong, since a replica that has been repaired may lead. It now allows for that, and has twenty seeds. Its planted bug had also escaped it, and is caught again. |
+| `TestAFillingReplicaLeadsWhenNoOtherCanAndThenMakesWay` | 9 of 30 failed, and none of 30 now | It had [been mended](../changed-tests.md) already. |
+| `TestAStartingGroupWaitsALittleForItsBestRanked` | 6 of 30 fail | The best-ranked site loads for just as long as the others wait for it. When it loses that race, the next site leads after 1.2 s, which breaks no promise. |
+| `TestSlowClusterIsSlowNotStopped` | 1 of 60 fails | The system is wrong. That is [bug 98](98-slow-cluster-loses-its-leader.md), and the test is unchanged. |
+
+## The quick tests
+
+The two tests of 3.7 GiB had already moved behind the tag `long`. With an empty build cache, on two cores of a busy machine, `go test ./...` took 220 s, and all its processes together had at most 1.6 GB.
+
+## Open bugs
+
+The step `findings` of `.ci/run` runs each test that only the tag `findings` builds. We tried it on a small module. It passes with no such test, and with one that fails on an assertion.
+It fails if the test passes, panics, skips a subtest, fails without a word, exits, or does not build. It cannot tell the test's own assertion from one in its set-up, so it prints the line of the last.
+The step `lint` checks those files too.
+
+## Attack
+
+Not yet made.
