@@ -16,7 +16,7 @@ look-ups, and those compete with the payments that are left. Three things made t
    Beside five busy loops, each validator's one worker ran for 4% of the time, and waited for a core for 91%. Other threads waited for 4 to 7%.
    CI ran the test beside four other clusters, some under floods, and beside the compiler, all at the usual priority.
 2. **The client's callbacks waited for the recorder's lock,** behind hundreds of look-ups. In one run the callers waited there for 609 s in all.
-3. **The client's questions had no bound,** and took the provider's link. [That half has its own page](87-client-after-an-outage.md).
+3. **The client's questions had no bound,** and took the provider's link. That half has a page of its own, beside this one.
 
 The relay between the nodes shares the clients' process, and we had suspected it. But a timer in that process was only 2 to 15 ms late on average in the runs that failed worst, and few leaders changed. So it stays.
 

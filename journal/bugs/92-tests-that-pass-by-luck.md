@@ -1,6 +1,6 @@
 # 92. Four tests pass only by their seed, the quick tests take too much memory, and CI never runs the tests of open bugs
 
-Partly mended. 2027-01-05.
+Mended. 2027-01-05.
 
 ## The four tests
 
@@ -10,7 +10,7 @@ We ran each with other seeds, and first asked whether the system was wrong.
 |---|---|---|
 | `TestAnOutvotedReplicaPassesOnItsLogAndNeverLeads` | 31 of 40 failed at f4573d5, and none of 20 now | The test was wrong, since a replica that has been repaired may lead. It now allows for that, and has twenty seeds. Its planted bug had also escaped it, and is caught again. |
 | `TestAFillingReplicaLeadsWhenNoOtherCanAndThenMakesWay` | 9 of 30 failed, and none of 30 now | It had [been mended](../changed-tests.md) already. |
-| `TestAStartingGroupWaitsALittleForItsBestRanked` | 6 of 30 fail | The best-ranked site loads for just as long as the others wait for it. When it loses that race, the next site leads after 1.2 s, which breaks no promise. |
+| `TestAStartingGroupWaitsALittleForItsBestRanked` | 6 of 30 failed | The system was wrong: the second site stood at the very moment that the first had loaded. Its turn now counts from then, and the test has thirty seeds. |
 | `TestSlowClusterIsSlowNotStopped` | 1 of 60 fails | The system is wrong. That is [bug 98](98-slow-cluster-loses-its-leader.md), and the test is unchanged. |
 
 ## The quick tests
