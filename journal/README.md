@@ -2,7 +2,7 @@
 
 The journal records each design decision: the problem, what we tried and measured, what we chose, and where we guessed wrong.
 For how things stand now, read [the architecture](../docs/architecture.md), [the performance page](../docs/performance.md) and
-**[the open defects](open-defects.md)**.
+**[the known issues](../README.md#known-issues)**.
 
 Each file is headed with its date, its commits, and whether it is current or what has replaced it. "Current" means that the decision
 still stands. The figures and names are those of the commits in the heading, and are not kept up to date.
@@ -34,7 +34,8 @@ and numbered their *findings*. The design listed mistakes to avoid, and those ar
 - [The independent check](independent-check.md) judges each promise from what clients sent and were told.
 - [A review of the protocol](protocol-review.md) was made by someone who wrote none of it.
 - [What five sites cannot prevent](five-sites.md) checks the three arguments that no design could do better.
-- [Bugs](bugs.md) lists each bug and what found it, and the fault tests that were changed up to b6a3db1.
+- [The bugs from 44 on](bugs) have a file each.
+- [Bugs](bugs.md) lists each earlier bug and what found it, and the fault tests that were changed up to b6a3db1.
 - [Changed tests](changed-tests.md) lists every test changed since then, with a second reader's verdict.
 
 ## Runs

@@ -68,7 +68,7 @@ even at the lowest niceness. Each thread at that niceness still has a weight of 
 | `simulated` | 1,583 | 1,310 |
 
 `timed` and `stalls` then take about 600 s. In the second run no test on real clusters failed, and other work took most of the idle cores. Neither run is a time for a quiet machine,
-and both failed: the first on three planted bugs that had escaped their tests, and the second on a fresh seed, a fuzz input and [a run of `noisy`](open-defects.md#payments-can-stall).
+and both failed: the first on three planted bugs that had escaped their tests, and the second on a fresh seed, a fuzz input and [a run of `noisy`](bugs/75-scarce-processors.md).
 
 The second run took 32 minutes in all. The load rose above 400 during its last two steps, and both failed. One timed test [was wrong](changed-tests.md).
 Eight of the nine tests of `stalls` failed, and all nine passed at 46dc7c3, three at a time, at a load of 30 to 57. We infer that they were starved.

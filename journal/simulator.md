@@ -346,7 +346,7 @@ run through a burst, an outage, noise or a blocked port, as in [overload](#overl
 | option | what we measured | |
 |---|---|---|
 | 250 payments a second instead of 1,000 | A burst cost 2.4 core-seconds instead of 2.2, and an outage of twice the named length 11.5 instead of 17.7, in 2 to 8 seeds each. | We had guessed that the cost would fall with the rate. Heartbeats do not, so the rate stays. |
-| every fault, load and scarce resource | At f4573d5 and a load of 0.4, bursts failed 72 of 124 seeds with scarce processors, and 0 of 276 with scarce links. At 97d0763 only `late-return` failed at that load: 13 of the first 58 runs, three of them with scarce links. | Ordinary seeds have scarce links, a load of 0.2 or 0.4, and no late return. The rest runs with `--fault recovery`, and its failures are [open defects](open-defects.md). |
+| every fault, load and scarce resource | At f4573d5 and a load of 0.4, bursts failed 72 of 124 seeds with scarce processors, and 0 of 276 with scarce links. At 97d0763 only `late-return` failed at that load: 13 of the first 58 runs, three of them with scarce links. | Ordinary seeds have scarce links, a load of 0.2 or 0.4, and no late return. The rest runs with `--fault recovery`, and its failures are [bug 75](bugs/75-scarce-processors.md). |
 
 A planted bug may now say "found by the simulator unaided". One of the first 2,000 ordinary seeds must then fail with it, and pass without it.
 
@@ -399,7 +399,7 @@ With [guarded values](two-witnesses.md#guarding-the-values-that-only-one-replica
 | 1900db2, with the mends then in review | 9,500 from 1 | 9 | In three, noise made leaders hand over. In two, a flipped bit made a leader refuse votes. Four had a lasting narrow fault. Six of the nine were then mended; three of the last four were not. |
 
 One change to the fault model was refused by its second reader. It would have counted a flipped bit as one of a group's two lost copies, to excuse
-seed 1011993 at f4573d5. That would have removed many runs that pass, so the seed is [an open defect](open-defects.md) instead.
+seed 1011993 at f4573d5. That would have removed many runs that pass, so the seed is [bug 95](bugs/95-three-faulty-copies.md) instead.
 
 ### Findings 26 and 27, by general means
 

@@ -118,7 +118,7 @@ Outside trials of `b6a3db1` settled 879 million payments in 22 runs on separate 
 | at the peak on one 32-core machine, with real packets: the leading site is cut off, late, or short of bandwidth | `b6a3db1` | the same | up to **2.7, 2.2 and 3.8 s** | 1.6, 1.8 and 1.6 s on separate machines; not run again on one |
 | two sites vanish just as ranges of coins change owners | `b6a3db1` | the same | **4 to 8.5 s** | [Mended](../moving-ranges.md#releasing-a-range-last-and-taking-nothing-but-a-goal-from-the-map): 1.3 s in `TestTwoSecondsHoldInTheMiddleOfAMove`. |
 | overlapping faults, at up to 1,000 payments a second | `23d108f`; `ae3329a` | the same | **4.1 s**; and **6.2 s** through a simpler client | not measured again |
-| a burst of one second, with no fault, in a small cluster | `b6a3db1` | no eviction, and no wait over 3 s | **6 to 15 evictions and 9 to 19 s**; **31 s** in [our own run](../local-faults.md#real-packets-on-one-machine-and-faults-that-test-recovery) with real packets | The script `burst.sh` now passes, but [not every simulated burst does](../open-defects.md). |
+| a burst of one second, with no fault, in a small cluster | `b6a3db1` | no eviction, and no wait over 3 s | **6 to 15 evictions and 9 to 19 s**; **31 s** in [our own run](../local-faults.md#real-packets-on-one-machine-and-faults-that-test-recovery) with real packets | The script `burst.sh` now passes, but [not every simulated burst does](../bugs/75-scarce-processors.md). |
 | an outage ends | `b6a3db1` | no relapse | **25 to 49 evictions** a run; from a minute after the end, **888,000 payments took over 2 s** | No eviction in [two runs](../windows.md#runs). |
 | two sites are away for a minute, a third fails, and the two return | `b6a3db1` | doubt ends in 30 s | **40 s** twice, and **47 to 75 s** in three harsher runs; 29.5 s when no payment depends on another | **38.6 s** at `6cd69ac`, in one run, with no eviction |
 | one port is blocked, between a coordinator's leader and one shard | `b6a3db1` | doubt ends in 10 s | **It lasted as long as the fault.** | The script `one-shard-out-of-reach` passes. At the peak the longest wait was 4.0 s at `1cf17a7`, and 2.5 s at `6cd69ac`. |

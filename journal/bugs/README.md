@@ -1,0 +1,70 @@
+# The bugs, from 44 on
+
+Each file says how a bug showed, what caused it, how it was mended, which test shows it, what the fix cost, and what a second reader's attack on the fix found.
+Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones were found while mending those. Earlier bugs are in [one table](../bugs.md).
+[The README](../../README.md#known-issues) lists what is still open, worst first.
+
+| | what happens | state |
+|---|---|---|
+| [44](44-restored-backup-passes-for-the-original.md) | A backup that is restored over its directory passes for the original | mended |
+| [45](45-lost-log-goes-unnoticed.md) | A running replica never notices that its log or manifest is gone | mended |
+| [46](46-redeem-loses-its-change.md) | A redeem settles, and the wallet loses its change | mended |
+| [47](47-stale-wallet-sells-twice.md) | A wallet that has lost history sells twice for one receipt, and pays a request twice | mended |
+| [48](48-salvage-pays-twice.md) | A salvage pays refunds and requests twice, forgets refunds, and drops coins | mended |
+| [49](49-wallet-misreports-payments.md) | The wallet calls a settled payment unsent, not made or failed, and a cancelled one paid | mended |
+| [50](50-replica-on-another-sites-host.md) | A replica can be moved to another site's host | mended |
+| [51](51-false-status.md) | The status counts cut-off sites as spare, and takes its own troubles for the cluster's | mended |
+| [52](52-flipped-bit-in-an-attempt.md) | One flipped bit in a leader's attempt confirms a second spend, or undoes a confirmed payment | mended |
+| [53](53-flipped-bit-in-a-leaders-counters.md) | One flipped bit in a leader's counters does harm that no restart mends | mended |
+| [54](54-confirmed-payment-called-expired.md) | One flipped bit in the list of sealed files calls a confirmed payment expired | mended |
+| [55](55-one-replicas-word.md) | Three answers rest on one replica's word | mended |
+| [56](56-copied-directories-stop-a-group.md) | Three copied directories stop a group for good, and the originals do not help | mended |
+| [57](57-new-host-discards-its-identity.md) | A moving replica's new host discards an identity that its group needs | mended |
+| [58](58-power-cut-hides-damage.md) | A power cut hides damage to the last synced record | mended |
+| [59](59-client-keeps-a-buffer-and-a-clock.md) | The client sends its caller's buffer again, and keeps the clock offset of `Dial` | mended |
+| [59](59-killed-wallet-create.md) | A killed `wallet create` leaves a wallet whose phrase nobody saw | mended |
+| [60](60-wrong-state-becomes-the-only-one.md) | A wrong state can become the only one | mended |
+| [61](61-returning-sites-stop-payments.md) | When two sites return, all payments stop, though the other three never failed | mended |
+| [62](62-returning-majority-is-flooded.md) | A majority that returns confirms nothing for minutes, because copies of the log fill its links | mended |
+| [63](63-one-fault-at-the-peak.md) | At the peak, one fault costs up to 31 s | **partly mended** |
+| [64](64-split-votes.md) | Two candidates split every vote, and a group has no leader for minutes | mended |
+| [65](65-moved-replica-has-the-only-log.md) | A moved replica has the only new log, but may not lead until the map puts it in service | mended |
+| [66](66-endless-hand-over.md) | A moving replica's old host hands over for ever | mended |
+| [67](67-wrong-replica-disputes-the-right-one.md) | A replica that knows it is wrong keeps the right one in dispute | mended |
+| [68](68-no-witness-after-crashes.md) | Payments wait without end for a witness | mended |
+| [69](69-doubt-answered-last.md) | The Go client answers the payments that were in doubt almost last | mended |
+| [70](70-rivals-in-an-outage.md) | While a shard is away, a client with no money delays everyone else | mended |
+| [71](71-validators-stop-their-timers.md) | After a failover and a shard's outage, validators neither repeat a lost payment nor give it up | mended |
+| [72](72-leader-that-cannot-serve.md) | A leader that cannot serve stays | **partly mended** |
+| [73](73-group-waits-for-a-load.md) | A group waits for a returning replica to load its coins, though it needs only its disk | mended |
+| [74](74-wiped-replica-never-rejoins.md) | A wiped replica never rejoins if the links' delay varies | mended |
+| [75](75-scarce-processors.md) | With scarce processors, a burst or a stall costs leaders, and a backlog lasts | **open** |
+| [76](76-connection-heard-but-not-read.md) | A connection that is heard but not read holds its payments for 30 s | mended |
+| [77](77-repairs-that-never-end.md) | Repairs that never end | mended |
+| [78](78-drains-and-slow-audits.md) | Drains never end, and audits wait over 30 s behind a crawling one | mended |
+| [79](79-wallets-stop.md) | Wallets stop under a provider's limits, commands hang, and a kill locks out a sound store | mended |
+| [80](80-operators-commands.md) | The last operator's credential cannot be replaced, and a mistyped command succeeds | mended |
+| [80](80-short-of-descriptors-ignores-sigterm.md) | A replica that starts short of descriptors ignores SIGTERM | mended |
+| [81](81-costly-handshakes.md) | A stranger stops payments with costly TLS handshakes | mended |
+| [82](82-callers-exhaust-memory.md) | A few callers exhaust a validator's memory, and an operator a shard's | mended |
+| [83](83-revocation-fails.md) | Revocation fails in five ways | **partly mended** |
+| [84](84-stolen-validator.md) | A stolen validator takes every coin, and hides made money from every audit | mended |
+| [85](85-one-sites-denial.md) | One cut-off site's "permission denied" shuts a provider out of the other four | mended |
+| [86](86-small-holes.md) | A new provider has no limit, a silent stranger is held too long, and old toolchains are admitted | mended |
+| [87](87-client-after-an-outage.md) | After an outage, the client's questions and resends fill a small provider's link | mended |
+| [87](87-recovery-test-in-ci.md) | `TestTheClusterRecoversByItself` fails in CI | mended |
+| [88](88-failing-seeds.md) | Fresh seeds of the simulator fail now and then | **partly mended** |
+| [89](89-stepped-clock.md) | A step of the machine's clock makes the checker report early expiries | mended |
+| [90](90-simulators-blind-spots.md) | The simulator passes clusters that are broken | **partly mended** |
+| [91](91-checker-passed-false-records.md) | The independent checker passed falsified records, and a run that missed the two seconds | **partly mended** |
+| [92](92-tests-that-pass-by-luck.md) | Four tests pass only by their seed, the quick tests take too much memory, and CI never runs the tests of open bugs | mended |
+| [93](93-chain-of-evictions.md) | At the peak, leaders are evicted in a chain although no site is down | **open** |
+| [94](94-chains-of-failed-leaders.md) | Beside two faulty sites, the other three sometimes take over 10 s | **open** |
+| [95](95-three-faulty-copies.md) | A group stops for good if two disks are lost beside a replica with wrong memory | **open** |
+| [96](96-stuck-job-looks-healthy.md) | The status is healthy beside a job that is stuck | mended |
+| [97](97-two-revoked-validators.md) | Two revoked validators can fool a client that starts while two other sites do not answer | **open** |
+| [98](98-slow-cluster-loses-its-leader.md) | With round trips of seconds, a sound leader steps down, and a payment waits over 30 s | **open** |
+| [99](99-flipped-bit-at-a-validator.md) | A flipped bit at a validator loses a coin | mended |
+| [101](101-slow-hand-over.md) | A planned hand-over delays payments by up to 360 ms, where our test allows 250 | **open** |
+| [102](102-poll-gives-up-on-a-sound-holder.md) | A poll gives up on a sound site that is still passing its log on, and a committed entry is lost | mended |
+| [103](103-walled-off-followers-look-spare.md) | The status counts replicas as spare that no other group can reach | **open** |
