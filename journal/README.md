@@ -32,6 +32,7 @@ and numbered their *findings*. The design listed mistakes to avoid, and those ar
 ## Checks
 
 - [The independent check](independent-check.md) judges each promise from what clients sent and were told.
+- [The promises](promises.md) is the frozen list of them, with the latest verdict on each.
 - [A review of the protocol](protocol-review.md) was made by someone who wrote none of it.
 - [What five sites cannot prevent](five-sites.md) checks the three arguments that no design could do better.
 - [The bugs from 44 on](bugs) have a file each.
