@@ -65,6 +65,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [97](97-two-revoked-validators.md) | Two revoked validators can fool a client that starts while two other sites do not answer | **open** |
 | [98](98-slow-cluster-loses-its-leader.md) | With round trips of seconds, a sound leader steps down, and a payment waits over 30 s | **open** |
 | [99](99-flipped-bit-at-a-validator.md) | A flipped bit at a validator loses a coin | mended |
+| [100](100-backup-copied-over-running-replica.md) | A backup that is copied over a running replica goes unnoticed, and the status still counts that site as spare | **open** |
 | [101](101-slow-hand-over.md) | A planned hand-over delays payments by up to 360 ms, where our test allows 250 | **open** |
 | [102](102-poll-gives-up-on-a-sound-holder.md) | A poll gives up on a sound site that is still passing its log on, and a committed entry is lost | mended |
 | [103](103-walled-off-followers-look-spare.md) | The status counts replicas as spare that no other group can reach | **open** |
