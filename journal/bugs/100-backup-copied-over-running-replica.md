@@ -1,38 +1,28 @@
-# 100. A backup that is copied over a running replica goes unnoticed, and the status still counts that site as spare
+# 100. A backup that is copied over a running replica goes unnoticed
 
-Open. 2027-01-05
+Mended. 2027-01-05.
 
 ## How it showed
 
-The outside check ran `go run ./independent --plan slips --rate 150 --duration 2m` at `0126945`, with seed 930011. It copied a backup,
-three seconds old, over the data directories of two sites with `cp -a`, and left their nodes running. For the next 12 s none of the twelve
-replicas stopped, and `kestrel status` said that two sites could be lost. The check then killed two other sites, and restarted the first two.
-Their replicas logged that their logs were damaged, and no payment settled until the other two sites came back, 40 s later. The longest wait was 51 s.
-No answer was wrong, and nothing was lost. This breaks P50 of [the promises](../promises.md).
-
-When the files were removed under the running nodes, or the whole directory was replaced, all twelve stopped, and the same test passed.
+The independent check's plan `slips` ran `cp -a backup/. data/` under the running replicas of two sites. None of the twelve stopped or logged anything for over 12 s, and the status said that two sites could be spared.
+When two other sites were killed and these two restarted, payments stopped for the 50 s until the others returned. No answer was wrong.
 
 ## Cause
 
-This is inferred from the logs and the documents. `cp` cuts the open log file back to its old length, and keeps its inode. The replica goes on
-writing at its own offset, which leaves a hole. It notices a file that has gone within three seconds, but reads its log only once a minute.
+`cp` writes over a file in place, so the log's segment kept its identity, and the replica went on writing beyond a hole. Only the scrub would have found that, up to a minute later.
 
 ## Fix
 
-None yet.
-
-## What a user would see, and what to do
-
-For up to a minute after such a copy, the status may count a site that would not survive a restart. Never restore a data directory, and above all not
-under a running node. If it has happened, stop that node, empty its directory, and start it again.
+The check that [bug 45](45-lost-log-goes-unnoticed.md) makes every three seconds also stops the process if the directory holds a mark from before the log's last record. The replica then starts again as a copy.
+A backup that has missed both marks is found within a minute, like any other damage: the scrub mends the log from memory, and now also writes a manifest again that is not the one that it wrote.
 
 ## Tests
 
-The plan `slips` of `independent/` shows it.
+`TestABackupThatIsRestoredUnderARunningReplicaIsNoticed` takes six kinds of tool, with the marks and without. It fails with the planted bug `backup-under-a-running-replica-goes-unnoticed`.
 
 ## Cost
 
-None.
+A replica lists its directory every three seconds.
 
 ## Attack
 
