@@ -240,10 +240,6 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestTrap13CatchingUpIsNotAcknowledging` | e is cut off from the other followers at the moment of the stall | a second before it | The cut is there to keep e from complaining. For the first half second e still went by the others' last heartbeats, so whether it rightly helped to evict the stalled leader depended on when those had been sent. The assertions are unchanged, and both planted bugs are still caught. | As strict. The second only lets the set-up take effect, and the stall, its length and all three assertions are the same. |
 | `TestTheFirstCandidateYieldsToOneAsFitWithANewerLog` | the pre-vote names no term | it names the next | `HearPreVote` now takes the term (bug 64). Nothing else is changed. | Unchanged in effect: a real pre-vote names the next term. |
 | `TestALeaderDoesNotHandOverBeforeItsMajorityHasRecovered` | eight seeds | the same, and each again with offers lost | The first form passed without the fix of bug 66. | Stricter: the eight old runs are unchanged. |
-| `TestAnOutvotedReplicaPassesOnItsLogAndNeverLeads` | one seed; c never leads | twenty seeds; c never leads until it has taken a peer's state, and in some seed the group must go on before that | [Bug 92](bugs/92-tests-that-pass-by-luck.md). The test itself was wrong: a repaired replica may lead, and it passed only while its seed made the repair come late. | PENDING |
-| `TestAFlippedBitIsDamageExceptInTheLastRecord`, `TestZeroesBeyondARecordAreNoTornWrite`, `TestARecordOfANewerFormatIsNeitherDamagedNorTorn`, `TestOnlyTheEmptySegmentMayBeMissingAtTheEnd`, `TestAReplicaThatReopensAShorterLogRecoversAsAfterARestart`, and the simulator's fault `damage-mark` | remove, empty or corrupt the file `log-end`, so that it says nothing | remove the mark, whose name now varies | Bugs 44 and 58: the mark is an empty file, so removing it is the only harm that it can suffer. | PENDING |
-| `TestABackupThatIsRestoredOverItsOwnDirectoryDoesNotPoll`, and the two with a long load and a long save | two ways to restore | the same two and four more; restored files have their times set | Bug 44: `tar`, `rsync --inplace`, and tools that delete nothing. | PENDING |
-| `TestStallsCauseNoElection` | one seed; 100 stalls of 250 ms, of which the first loses entries, with 100 to 500 ms between them | ten seeds; one stall that loses entries, two seconds of rest, and then the same 100 stalls | The test itself was wrong. If the first rest is short, one entry is held up by two stalls, for 600 ms and more, and the leader is rightly evicted as late. It passed only because its seed drew a long first rest, and failed with 20 of 40 others before any change. | PENDING |
 | `TestAnOutvotedReplicaPassesOnItsLogAndNeverLeads` | one seed; c never leads | twenty seeds, in ten of which c must win the election, since the mend of bug 62 let the planted bug escape; c never leads until it has taken a peer's state, and in some seed the group must go on before that | [Bug 92](bugs/92-tests-that-pass-by-luck.md). The test itself was wrong: a repaired replica may lead, and it passed only while its seed made the repair come late. | As strict. The old form forbade what is right, and the new one excuses only a machine that has been replaced. It keeps the five seconds and the old seed, and still shows that the group does not wait for the repair. |
 | the simulator's ending, its injector, and its bound on doubt after a late return | ends once three sites are at rest; random faults go on at the two others; the bound grows beyond 30 s | the same ending, then a whole round of payments, and all five sites must become whole; in half of the runs with lasting faults no others follow; the bound is 30 s | [Bug 90](bugs/90-simulators-blind-spots.md). | Stricter in the ending, where every old duty stays in its place, and in the bound, which was never under 30 s. The injector is stricter for stalls, but those runs now meet fewer faults, so a sweep needs more seeds for the same search of safety. |
 | the simulator's excuse for a shard's alarm over a copy (`foundBadCopy`) | holds after a flip in a shard's tables | also after a flip in the working state of a shard's leader | [Bug 88](bugs/88-failing-seeds.md), seed 21600874. The checker was wrong: the alarm is the right answer to a spoiled chunk. | Slightly weaker, and rightly. It excuses one message, only in runs in which a shard's memory was harmed, and the coins and audits are still checked. |
@@ -260,7 +256,6 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | the planted bugs `blamed-leader-leaves-followers-that-catch-up`, `outvoted-machine-leads`, `shared-stall-is-lateness` and `slow-follower-stands-first` | name a test of a whole group | each names a new test of just that rule | They escaped, because another rule now gives the same result in those groups. The old tests stay. | As strict for each rule, since no bug or test is dropped. But no test of a whole group now shows that these four rules are needed. |
 | `call` in `independent/client.go` | waits `6*time.Second` | waits `callPatience` | The call moved to another type. | As strict: the constant is six seconds, and an answer with the wrong number of items is now a mishap. |
 | rule 15 of `independent/`, and the plan `callers` | a status must be critical whenever nothing was confirmed; the hog has no rate limit by default | not while the tester has stopped its own traffic; the hog's limit is lifted | The plans `spare` and `unseen` are idle on purpose. Bug 86 gives a new provider a limit. | As strict: no older plan stops its traffic, a fault that stops payments still demands "critical", and the hog is as free as it was. |
-| `TestAFlippedBitAtAValidatorLosesNoCoin` | any panic fails it | the validator may stop with the guard's error | Bug 99: stopping is how a guard keeps a changed value from being sent. | As strict: a confirmed payment whose coin is lost still fails it, and so does any other panic. |
 | `TestAFlippedBitAtAValidatorLosesNoCoin` | any panic fails it | the validator may stop with the guard's error | Bug 99: stopping is how a guard keeps a changed value from being sent. | As strict: only the guard's own error is allowed, which stops the validator before it sends anything. A confirmed payment's coin must still be spendable. |
 | `TestFollowerConfirmsOnceItHasTheAdmitAndEveryVote`, `TestFollowerCreditsVotesToTheirOwnShardsAttempts`, `TestFollowerSaysNothingOfAnAttemptThatFails`, `TestFollowerDoesNotConfirmWhatTheAdmitRefused`, `TestFollowerDoesNotTakeADeposedLeadersVotesForItsSuccessors`, `TestFollowerThatHasLostACoinPassesOnNoWrongYes`, `TestNoFlippedBitInAFollowersCountConfirmsAPayment`, `TestVotesComeFromThePayersOwnSiteFirst`, `TestLocalVotesStayAtTheirSite`, with `hear`, and `LocalVotes` and origins in `samples`, `sampleAdmit`, `extremeFrames` and `workingStates` | tested that followers answer for their own sites | gone | That code and that message are deleted (bug 55). | As strict: each tested only the deleted code. What they guarded against, a wrong answer from one follower, is held by `TestSpentCoinThatOneFollowerStillHoldsIsNotConfirmedAtItsSite`, whose body is unchanged. |
 | `TestReplicaWhoseStateIsDisputedKeepsItsVotesToItself`, `TestRecoveringReplicaAnswersNobody` | such a replica sends no `LocalVotes` | it sends no testimony | A testimony is now all that a follower says of its results (bug 55). | As strict: the same faults, and they watch the one message by which such a replica could now do harm. |

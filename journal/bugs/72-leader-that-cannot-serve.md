@@ -41,4 +41,4 @@ Blame is a flag in probes and in heartbeats, which changes the protocol. A sound
 
 ## Attack
 
-Not yet made.
+A second reader checked that the line which was removed had no effect, and that a leader with no witness anywhere is held back by the same patience as any other that is blamed. This was by reading only, and no further narrow fault was tried.
