@@ -266,3 +266,5 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestPlannedHandOverDelaysNoPaymentByMuch` | passed at 250 ms | the same body and limit, in `handOverUnderLoad`, and expected to fail; a second test allows 400 ms | It shows bug 101, which the fix for bug 55 caused. | The test is unchanged, but what CI enforces is weaker: 400 ms where it was 250. That is a cost of the fix, and is open as bug 101. The second test does not replace the first. |
 | `TestTwoFlippedBitsInAnOutcomeConfirmNoRejectedPayment`, `TestAFlippedBitInAnAttemptNeitherMakesNorLosesMoney` and `atTheLeadingSite` | cleared the bits that say "rejected"; flipped plain counters; failed if the leader stopped | adds the tag to the table of confirmed ones; flips the first of two copies; a leader that stops with the guards' error is started again a second later | The tests were written for f4573d5, whose fields have gone. Stopping is how a guard acts, and any other failure still fails them. | As strict: the first does more harm than two flips could, the flips in the second are the same, and the checks of answers and coins are unchanged. Only the guards' own error may stop the leader. |
 | `TestPaymentsDoNotWaitLongForAWitnessThatHasFailed` | fails the two followers that testify most, and checks that the others are seldom asked | fails the two nearest followers, with the same faults and limit | Every follower now testifies (bug 55), so the count says nothing, and the nearest are the ones whose loss costs most. | As strict: the same faults and the same 350 ms, at the two followers nearest to the leader. The count that is gone was about cost, and not about the fault. |
+| the simulator's rule that a sound disk is never found damaged | a disk is sound again as soon as no damaged file is in use | not while the replica reports damage; and a process whose disk was damaged may report that once after the file has gone | [Bug 88](bugs/88-failing-seeds.md), seed 30020000 at 23a31af. The checker was wrong: the scrubber had read the damaged manifest just before the replica replaced it. | PENDING |
+| the simulator's rule that no node refuses a frame | holds for every node | not for a process whose working state has been flipped | [Bug 88](bugs/88-failing-seeds.md), seed 30020064 at 23a31af. The checker was wrong: the flip was in the leader's own group number, and a refused frame is only a lost one. The answers are checked as before. | PENDING |

@@ -312,7 +312,7 @@ func damaging(harm func(d *world.Disk, name string, offset int), reach func(d *w
 			v.sim.tracef("damaging byte %d of %d in %s at %s", offset, v.Disk.Size(name), name, v)
 			harm(v.Disk, name, offset)
 			identity, _ := v.Disk.FS().Identity(name)
-			v.damage = append(v.damage, identity)
+			v.damage, v.mayHaveReadDamage = append(v.damage, identity), true
 		}
 		if r.IntN(2) == 0 {
 			return func() {}

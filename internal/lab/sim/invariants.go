@@ -167,6 +167,10 @@ func (n *node) observe() {
 			c.violate("%s and %s have both led term %d", other, n, r.Term)
 		}
 	}
+	if r.Damaged && n.mayHaveReadDamage && n.forgot == intact {
+		n.mayHaveReadDamage = false
+		n.forget(evident)
+	}
 	switch {
 	case r.Identity == 0 && r.Damaged && (n.forgot != intact || n.misread || l.unformatted): // it cannot read its identity yet
 		return

@@ -32,6 +32,7 @@ func flipWorkingState(n *injector, victims []*node) func() {
 		if value.Kind() != reflect.Bool && n.Chance(0.5) {
 			bit = n.Rand.IntN(8 * int(value.Type().Size()))
 		}
+		v.flipped = true
 		n.reach("a bit was flipped in a leader's working state")
 		n.tracef("FLIP %s: bit %d of %s, which was %v", v, bit, name, value)
 		unsafe.Slice((*byte)(value.Addr().UnsafePointer()), value.Type().Size())[bit/8] ^= 1 << (bit % 8)
