@@ -9,6 +9,7 @@ import (
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/replica/statemachine"
 	"kestrel.example/kestrel/internal/replica/storage"
+	"kestrel.example/kestrel/internal/witness/guard"
 )
 
 const (
@@ -22,11 +23,11 @@ const (
 // A read is a question about a payment whose bucket is complete, and has usually been sealed into a file.
 // Its answer needs no witness, because all that it reads is checked against a sum.
 type read struct {
-	tag    protocol.Tag
+	tag    guard.Value[protocol.Tag]
 	waiter waiter
 	do     func() (protocol.Answer, storage.Blob, error)
 
-	answer protocol.Answer
+	answer guard.Value[protocol.Answer]
 	blob   storage.Blob
 	err    error
 }
@@ -36,7 +37,9 @@ func (in *intake) readSealed(ref protocol.Ref, w waiter) {
 		in.reply(w, ref.Tag, protocol.Overloaded)
 		return
 	}
-	in.reads = append(in.reads, read{tag: ref.Tag, waiter: w, do: in.ledger.outcomes.Read(ref)})
+	r := read{waiter: w, do: in.ledger.outcomes.Read(ref)}
+	r.tag.Set(ref.Tag)
+	in.reads = append(in.reads, r)
 }
 
 // startReads hands the oldest reads to jobs.
@@ -52,13 +55,15 @@ func (in *intake) startReader(reads []read) {
 	in.out.Work = append(in.out.Work, statemachine.Work{
 		Run: func() {
 			for i := range reads {
-				reads[i].answer, reads[i].blob, reads[i].err = reads[i].do()
+				var answer protocol.Answer
+				answer, reads[i].blob, reads[i].err = reads[i].do()
+				reads[i].answer.Set(answer)
 			}
 		},
 		Done: func() {
 			in.readers--
 			for _, r := range reads {
-				in.reply(r.waiter, r.tag, in.answerFrom(r))
+				in.reply(r.waiter, r.tag.Get(), in.answerFrom(r))
 			}
 		},
 	})
@@ -78,12 +83,12 @@ func (in *intake) answerFrom(r read) protocol.Answer {
 			in.out.Refetch = append(in.out.Refetch, r.blob)
 		}
 		return protocol.Unavailable
-	case r.answer == 0:
+	case r.answer.Get() == 0:
 		return protocol.Expired
 	}
 	if outcome.IsVolume(r.blob) {
 		in.Log.Debug("answered from a volume")
 	}
 	in.Log.Debug("answered from sealed outcomes")
-	return r.answer
+	return r.answer.Get()
 }

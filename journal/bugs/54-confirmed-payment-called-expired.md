@@ -12,14 +12,14 @@ What a search of a complete bucket reads is checked against sums. The numbers by
 
 ## Fix
 
-`Store.checkWayTo` checks all those numbers before each search: the neighbouring files' against their names, and the width of a bucket, the numbers of the live ones and the lengths of both lists against second copies.
-A difference condemns the replica's state, and the payment is told to try again. Our first version left out the lengths, which a second reader found.
+`Store.checkWayTo` checks all those numbers before each search: the neighbouring files' against their names, and the width of a bucket, how far outcomes are pruned, the numbers of the live ones and the lengths of both lists against second copies.
+A difference condemns the replica's state, and the payment is told to try again. Our first version left out the lengths and the pruning, which a second reader found. A question and its answer are also kept twice while they wait for the disk.
 "Too old to say" also rested on one number, and now needs a witness.
 
 ## Tests
 
 `TestAFlippedBitInTheListOfSealedFilesMakesNoConfirmedPaymentExpired`, `TestAFlippedBitOnTheWayToABucketChangesNoAnswer` and `TestAFlippedBitInTheLengthOfAListOfBucketsMakesNoConfirmedPaymentExpired`.
-The planted bugs are `way-to-a-bucket-is-not-checked` and `too-old-needs-no-witness`.
+`TestAFlippedBitInWhatIsPrunedMakesNoConfirmedPaymentExpired` and `TestLeaderStopsIfAQuestionChangesWhileItWaitsForTheDisk`. The planted bugs are `way-to-a-bucket-is-not-checked` and `too-old-needs-no-witness`.
 
 ## Cost
 

@@ -17,10 +17,11 @@ Each move begins by the direct way and sends at least one chunk, so it has found
 
 A move that is ready also ends an audit's turn. That alone did not finish the drain, since each round of moves then waited for a doubled turn. So moves now get as long a turn as the audit had, unless a new caller comes.
 The turn doubles only if no caller has read the shards within a quarter of it. We first went by the callers that had ended their requests, and a second reader showed that a long audit then never finished.
+Our next version missed a lone caller, which ends its request before it asks for the supply, so the turn never grew shorter again.
 
 ## Tests
 
-`TestADrainEndsBesideACutLinkAndADeadSite`, `TestACrawlingAuditDoesNotHoldUpADrain`, `TestASlowAuditorDoesNotLengthenItsOwnTurns` and `TestALongAuditFinishesThoughCallersKeepComing`.
+`TestADrainEndsBesideACutLinkAndADeadSite`, `TestACrawlingAuditDoesNotHoldUpADrain`, `TestASlowAuditorDoesNotLengthenItsOwnTurns`, `TestQuickAuditsShortenTheTurnAgain` and `TestALongAuditFinishesThoughCallersKeepComing`.
 
 ## Cost
 

@@ -297,3 +297,53 @@ func TestAFlippedBitInTheLengthOfAListOfBucketsMakesNoConfirmedPaymentExpired(t 
 		})
 	}
 }
+
+// The payment's outcome has been pruned, and the number that says so loses its highest bit.
+func TestAFlippedBitInWhatIsPrunedMakesNoConfirmedPaymentExpired(t *testing.T) {
+	s := newStage(t)
+	s.coordinatorLimits.RetentionSeconds = windowSeconds
+	in := s.coinAt(left)
+	a := s.open(in)
+	p := a.payment(coins{in}, coins{s.coinAt(right)})
+	a.submit(p)
+	s.settle(a)
+	s.expect(p, protocol.Confirmed)
+	for range 4 {
+		s.agreed += 2 * windowSeconds
+		s.settle(a)
+		a.checkpoint()
+	}
+	a.submit(p)
+	s.settle(a)
+	s.expect(p, protocol.Pruned)
+
+	s.alarms.harmed = true
+	v := valueAt(reflect.ValueOf(a.Coordinator), "ledger.outcomes.pruneBefore")
+	highest := 62
+	for v.Int()>>highest == 0 {
+		highest--
+	}
+	invert(v, highest)
+	a.submit(p)
+	s.settle(a)
+	if got := s.answers[p.Tag]; slices.Contains(got, protocol.Expired) {
+		t.Errorf("a confirmed payment got the answers %v (expired is %d)", got, protocol.Expired)
+	}
+}
+
+// The question waits for a reader, and its tag would name another payment.
+func TestLeaderStopsIfAQuestionChangesWhileItWaitsForTheDisk(t *testing.T) {
+	s := newStage(t)
+	a := s.open()
+	p := a.payment(coins{s.coinAt(left)}, nil)
+	s.agreed += 2 * windowSeconds
+	s.settle(a)
+	s.must(a.Receive(s.now, validator, &protocol.Submit{Swaps: []protocol.Swap{p}}))
+	invert(valueAt(reflect.ValueOf(a.Coordinator), "leader.intake.reads.0.tag.value.0"), 0)
+	defer func() {
+		if cause := recover(); cause != guard.ErrChanged {
+			t.Errorf("the leader stopped with %v, and answered %v", cause, s.answers)
+		}
+	}()
+	s.settle(a)
+}
