@@ -55,4 +55,5 @@ A true overload is found later, when its waits reach 0.8 s. A path that is reall
 
 ## Attack
 
-Not yet made.
+A second reader went through the new rules of the window, the gate and the client, for a payment that could be held without end, or an overload that could never be found.
+None was found. This was reading only: the peak was not run again.

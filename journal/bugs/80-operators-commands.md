@@ -22,4 +22,4 @@ None.
 
 ## Attack
 
-Not yet made.
+A second reader mistyped a command in each family, and left out or added arguments. Each exits with 1. Only `help` and `completion`, which change nothing, take an unknown name and exit with 0.

@@ -42,4 +42,5 @@ While a shard is stalled, a question may wait up to three seconds for one of the
 
 ## Attack
 
-Not yet made.
+A second reader looked for a question that could wait for ever, or keep its room: one whose caller leaves while it waits or is on its way, one larger than the window, and a shared request whose callers have all gone.
+Each gives its room back within three seconds. The client's tests passed three times with the race detector on two cores.

@@ -25,4 +25,5 @@ Two checksums for each payment, and eight bytes in memory. No message changes.
 
 ## Attack
 
-Not yet made.
+A second reader found, by reading, that the checksum covers payments only. The hash of a coin that is looked up, and the expiry in a question about an outcome, are not guarded while they wait at a validator for a repeat.
+A flip in one could give a wrong "absent" or "expired" to that one call. It changes no coin, and asking again gives the right answer.
