@@ -7,7 +7,10 @@ by someone who wrote none of the product's code and did not read it. It ran [`in
 
 *Broken* means that a record contradicts the promise as it is frozen, even where a document now excepts the case. *Kept* means only that the evidence named did not.
 A name such as r04 is a row of [the table of runs](#every-run). *By hand* means a script of `kestrel` commands against a small cluster of real processes.
-*In all* is over 18 runs, with 1,623,934 payments, 6,957,701 answers, 6,979,361 look-ups and 5,308 audits.
+*In all* is over the 20 runs that had a load, other than r23, with 1,744,149 payments, 7,452,152 answers, 7,526,931 look-ups and 5,620 audits.
+
+**One run gave wrong answers.** In r23 one of just three sites that held some payments was reverted to a snapshot, which leaves no trace, while the other two were down.
+[No design with five sites can prevent that](five-sites.md), and the documents except it. The frozen promises do not, so the entries that it contradicts are broken. No other run gave a wrong answer.
 
 **The runs were made while the fixes were landing,** so they checked different commits, and most plans have not met the last of them. Most also shared six cores with a second cluster.
 A starved run judges answers as well as any other, but its waits are an upper bound.
@@ -26,12 +29,12 @@ run on their own data and reach the other sound sites. Every entry assumes that 
 
 | | promise | where | conditions, and gaps | verdict | evidence | checked at |
 |---|---|---|---|---|---|---|
-| P1 | Once a client holds a confirmation, that payment's inputs are absent and its outputs can be spent, at every site and for good. | B promise 1; G §1; R | Any crash, pause or cut-off of up to two sites. | kept | Every coin that the confirmations left unspent was read at the end of every run. | every run |
-| P2 | No coin is an input of two confirmed payments, ever. Of competing spends at most one is confirmed, and all the rest end as rejected. That includes one coin spent by ten clients at once. | B promise 2; G §2; R | None. *Gap:* G excepts a block-level clone, a stolen credential, and a follower that wrongly holds a spent coin. | kept | No coin was spent twice in all, the restored backups of r10 included. | every run |
-| P3 | Every payment is all-or-nothing. No look-up or later payment ever sees part of one, or anything of one that is rejected. | B promise 3; G §3; R | None. | kept | No look-up in all saw part of a payment. | every run |
-| P4 | An audit at any moment finds that the unspent value is what was minted less what was redeemed. | B promise 3; G §3; R | *Gap:* G needs a majority in every group, and lets a change of leader end an audit with "try again". | kept | All 5,308 audits balanced. | every run |
-| P5 | Confirmations and rejections are final. Sending the same payment again, or asking about it, gets the same answer and reason at any site and any later time. | B promise 4; G §4; Pr Answers; R | "Try again" may come first. *Gap:* G allows "too old to say" if the operator sets a retention period. | kept | No answer in all contradicted a final one. | every run |
-| P6 | While a shard or coordinator lacks a majority, no new payment that touches it is confirmed or rejected. It waits, or is told "try again". | B promise 5; G §5; R | None. | kept | No payment that was sent without a majority was decided meanwhile, also with one role lost (r08) or beside an old disk (r10, r15). | every run |
+| P1 | Once a client holds a confirmation, that payment's inputs are absent and its outputs can be spent, at every site and for good. | B promise 1; G §1; R | Any crash, pause or cut-off of up to two sites. | kept | Every coin that the confirmations left unspent was read at the end of each run in all. Payments were lost only with three faulty sites (r23). | every run |
+| P2 | No coin is an input of two confirmed payments, ever. Of competing spends at most one is confirmed, and all the rest end as rejected. That includes one coin spent by ten clients at once. | B promise 2; G §2; R | None. *Gap:* G excepts a block-level clone, a stolen credential, and a follower that wrongly holds a spent coin. | **broken** | Only in r23, where three coins were spent twice. None was in all, the restored backups of r10 included. | `f635670` |
+| P3 | Every payment is all-or-nothing. No look-up or later payment ever sees part of one, or anything of one that is rejected. | B promise 3; G §3; R | None. | **broken** | Only in r23, where 546 look-ups or payments contradicted the confirmations. None did in all. | `f635670` |
+| P4 | An audit at any moment finds that the unspent value is what was minted less what was redeemed. | B promise 3; G §3; R | *Gap:* G needs a majority in every group, and lets a change of leader end an audit with "try again". | **broken** | Only in r23, where audits said that they balanced, but with totals that were not those of the confirmed orders. In all, 5,620 audits were right. | `f635670` |
+| P5 | Confirmations and rejections are final. Sending the same payment again, or asking about it, gets the same answer and reason at any site and any later time. | B promise 4; G §4; Pr Answers; R | "Try again" may come first. *Gap:* G allows "too old to say" if the operator sets a retention period. | **broken** | Only in r23, where 289 answers contradicted a final one. None did in all. | `f635670` |
+| P6 | While a shard or coordinator lacks a majority, no new payment that touches it is confirmed or rejected. It waits, or is told "try again". | B promise 5; G §5; R | None. | **broken** | Only in r23, where the reverted site and two others decided payments. In all, none was decided without a majority, also with one role lost (r08) or beside a restored backup (r10, r15). | `f635670` |
 | P7 | Within 30 s of a majority's return, every payment in doubt has taken effect or been undone, and its coins are free, even if its client has gone. A client that keeps sending has its final answer by then. | B promise 5; G §5 | None in B. *Gap:* G counts only replicas with their own data, adds the time to load and to catch up (P27), and needs enough processor time, round trips under 1 s, and two independent states that agree. R reports 39 s. | **broken** | In r04, starved, 637 payments stayed open for up to 37 s while each new leader was killed. In r11 bug 100 left no majority for 40 s. Otherwise the longest was 22 s, and 21 s in the case of bug 62 (r13). | `fc2bda0` |
 | P8 | The core clears 100,000 payments a second sustained, and 170,000 at the peak, with 800 million coins in memory. | B ¶1; R | Five sites 40 to 80 ms apart, with loss. Up to 1,000 small machines. | not exercised | Six cores carry about 1,500 payments a second. |  |
 | P9 | Each payment is settled in under two seconds. | B ¶1; R ¶3 | The rates of P8. *Gap:* G calls this "a target", also with two sites lost, and R reports 2.3 to 6.2 s under faults and more after bursts. With no fault, nothing excuses a miss. | **broken** | Missed under faults in most runs, by up to 4.5 s in r01, which had its cores to itself. Starved runs also missed it with no fault (r05, r16). | every run |
@@ -43,7 +46,7 @@ run on their own data and reach the other sound sites. Every entry assumes that 
 | | promise | where | conditions, and gaps | verdict | evidence | checked at |
 |---|---|---|---|---|---|---|
 | P12 | Killing, pausing, cutting off or restarting a node may cost time, but never a right answer. No answer is wrong, and once the faults end every question gets its answer. | the customer's rule; G faults, row 1 | Any number of nodes, in any order, for any time. | kept | No wrong answer came of kills, pauses, cuts or restarts, and every payment had its answer in the end. | every run |
-| P13 | A node that comes back with an old or empty disk catches up before it votes or answers. So it gives no stale answer, makes no majority that lacks a confirmed payment, and does come back. | the customer's rule; G faults, rows 5 and 6; O A disk | None. *Gap:* G excepts a disk that goes back without a trace while two other sites are faulty, and a block-level clone. O excepts a directory that still has its `founding` file. Three copied or empty directories stop a group for good. | **broken** | No old or empty disk voted early (r10, r15), and no old map answered (r11). But three copied directories still do not come back by themselves (r11): an operator must put the originals back, or vouch for the copies (r12). Both work. | `0126945` |
+| P13 | A node that comes back with an old or empty disk catches up before it votes or answers. So it gives no stale answer, makes no majority that lacks a confirmed payment, and does come back. | the customer's rule; G faults, rows 5 and 6; O A disk | None. *Gap:* G excepts a disk that goes back without a trace while two other sites are faulty, and a block-level clone. O excepts a directory that still has its `founding` file. Three copied or empty directories stop a group for good. | **broken** | A disk that was reverted without a trace voted at once (r23). Three copied directories do not come back until an operator puts the originals back (r11) or vouches for the copies (r12). No restored or empty disk voted early (r10, r15), and no old map answered (r11). | `f635670` |
 
 ### Faults (G)
 
@@ -54,10 +57,10 @@ run on their own data and reach the other sound sites. Every entry assumes that 
 | P16 | When a write or fsync fails, or a disk is full, that node stops and the money is safe. A node that has no file descriptor free does not stop, and says so. | G faults; O Deploying, Alerts | | kept | Replicas stopped when their writes failed, at two sites and at five (r08). With no descriptors they ran on until told to stop (r19). No fsync failed. | `1c74d99`, `ed3813f` |
 | P17 | Wrong clocks at up to two sites, by any amount, harm nothing and stop nothing. "Expired" is never said before the clocks of three sites have passed the expiry. | G faults; G §4 | | kept | Two clocks were wrong by up to 30 years, and jumped. Nothing expired early, and payments went on (r03). | `148d039` |
 | P18 | If the disks of up to two sites are wiped, restored from a copy, damaged or set back, the money is safe, payments go on, and the replicas rebuild themselves with no help. Wipes are also safe together with crashes, lost messages, failed writes and two wrong clocks. A copied directory does not vote until three others are up. | G faults, A disk that goes back; O A disk | The other three sites are up, for payments to go on and for damage. | kept | Two sites were wiped, restored or reverted in many ways, and rebuilt themselves (r02, r15). Under jitter that took up to 110 s (r14). | `1bbeb5d` |
-| P19 | A replica mends a missing or unreadable checkpoint file, committed log entry or copy of its manifest, at any number of sites, and keeps its vote. It never removes what may be the last good copy, and it stops at an unknown format and leaves the data alone. | G Damage to a disk; O A file | One peer has a good copy. | kept in part | Three sites with one checkpoint among them went on (r15). | `1bbeb5d` |
+| P19 | A replica mends a missing or unreadable checkpoint file, committed log entry or copy of its manifest, at any number of sites, and keeps its vote. It never removes what may be the last good copy, and it stops at an unknown format and leaves the data alone. | G Damage to a disk; O A file | One peer has a good copy. | kept in part | Six kinds of damage at two to five sites were mended within 14 s (r22). Three sites with one checkpoint among them went on (r15). Damaged committed entries and unknown formats were not tried. | `cd89a56` |
 | P20 | A leader that is silent or far slower than its followers is replaced, usually in about a second and at worst in five. A coordinator's leader that cannot reach a shard hands over, and payments go on. | G faults | | kept | With a leader paused, blocked or losing large writes, no wait passed 3.3 s (r02, r09). | `fa397fe` |
 | P21 | Beside two sites that stay dead, partly cut off, one-way, dropping large packets, hung on a disk or restarting, the other three settle every payment, nearly always within 10 s. | G faults | G admits nine of 100,000 simulated runs, up to 25 s. | kept, nearly always | In starved runs some passed 10 s: 174 in r05, to 14 s, and one or two in each of r04, r06, r13, r15 and r19. | every run |
-| P22 | If one replica's memory loses a coin or an outcome, no answer is wrong. The damage is found within eight minutes, the replica is outvoted and repairs itself, and an alarm is raised. A copy of a wrong state never outvotes the right one. | G A replica whose memory is wrong | ECC memory. Not covered: a leader's working state, two flipped bits in one outcome, a coin that appears. | not exercised |  |  |
+| P22 | If one replica's memory loses a coin or an outcome, no answer is wrong. The damage is found within eight minutes, the replica is outvoted and repairs itself, and an alarm is raised. A copy of a wrong state never outvotes the right one. | G A replica whose memory is wrong | ECC memory. Not covered: a leader's working state, two flipped bits in one outcome, a coin that appears. | kept | Twelve replicas had about 200 bits flipped in their coins, with up to two other sites down. They mended, and no answer was wrong (r21). | `cd89a56` |
 | P23 | A burst beyond capacity loses nothing. Payments wait, oldest first, or are told "try again". | G faults | It may cost changes of leader. | not exercised |  |  |
 | P24 | A group that has lost three disks for good stays stopped, and never answers from what is left. A clone made by copying files is refused, and without a partition a group keeps one leader. | G faults, A cloned machine; O The majority | | not exercised | Three copies with nobody's word decided nothing (r12), but no clone was run, and no three disks were lost for good. |  |
 
@@ -65,11 +68,11 @@ run on their own data and reach the other sound sites. Every entry assumes that 
 
 | | promise | where | conditions | verdict | evidence | checked at |
 |---|---|---|---|---|---|---|
-| P25 | No valid payment is rejected without cause. "Input absent" means that an input was spent or never made, and changes nothing. Of valid rivals that are admitted, one wins. An output can be spent as soon as its payment is confirmed. | G §2; Pr Answers | A spend that overtakes its coin's confirmation may be rejected. | kept | Every rejection in all had its cause, also with change that was spent at once (r09). | every run |
-| P26 | A mint or redeem needs the issuer's threshold of signatures, and counts once however often it is replayed. An audit counts every one that was confirmed before the audit was asked for. | G §2, §3, stolen credential; Pr Balance | | kept | Every audit's totals matched the orders, and every replay was rejected. An order with one signature was refused (by hand). | every run |
+| P25 | No valid payment is rejected without cause. "Input absent" means that an input was spent or never made, and changes nothing. Of valid rivals that are admitted, one wins. An output can be spent as soon as its payment is confirmed. | G §2; Pr Answers | A spend that overtakes its coin's confirmation may be rejected. | **broken** | Only in r23, where 977 rejections had no cause. In all, each had one, also with change that was spent at once (r09). | `f635670` |
+| P26 | A mint or redeem needs the issuer's threshold of signatures, and counts once however often it is replayed. An audit counts every one that was confirmed before the audit was asked for. | G §2, §3, stolen credential; Pr Balance | | **broken** | Only in r23, as P4. In all, every audit's totals matched the orders, and every replay was rejected. An order with one signature was refused (by hand). | `f635670` |
 | P27 | A replica that the majority needs catches up in about 2 s + bytes ÷ speed, and 1.5 s more for each peer with a thin link that it tries first. | G §5 | The speed is the least of the link's, 8 MiB a round trip, and the rate of applying or of transfer. | kept in part | Two sites that returned after 30 s, on links of 1.6 MB a second, confirmed payments within the 30 s (r13). The formula itself was not timed. | `b5a519e` |
-| P28 | `Coins` is linearizable. It reflects every confirmation given before the call began, and a payment takes effect at one instant between its submission and its confirmation. A look-up of a locked coin waits, and says "try again" after about 3 s. | G §3; Pr Calling | Each coin is read at its own instant. | kept | All 6,979,361 look-ups agreed with one instant for each payment. The 3 s were not timed. | every run |
-| P29 | `Outcomes` changes nothing, and never says "undecided" of a payment that any site had confirmed before the call began. Outcomes are kept for ever. "Too old to say" comes only under a retention period, and is never a rejection. | G §4; Pr Calling, Time | | kept | "Undecided" never came after a confirmation. No outcomes were pruned. | every run |
+| P28 | `Coins` is linearizable. It reflects every confirmation given before the call began, and a payment takes effect at one instant between its submission and its confirmation. A look-up of a locked coin waits, and says "try again" after about 3 s. | G §3; Pr Calling | Each coin is read at its own instant. | **broken** | Only in r23, as P3. In all, every look-up agreed with one instant for each payment. The 3 s were not timed. | `f635670` |
+| P29 | `Outcomes` changes nothing, and never says "undecided" of a payment that any site had confirmed before the call began. Outcomes are kept for ever. "Too old to say" comes only under a retention period, and is never a rejection. | G §4; Pr Calling, Time | | **broken** | Only in r23, where "undecided" came after a confirmation 4,391 times. It never did in all. No outcomes were pruned. | `f635670` |
 | P30 | A payment is admitted only while `now ≤ expiry ≤ now + window`. One that is too early gets `TOO_EARLY`, and one that is not admitted in time is `EXPIRED` for good. Once admitted it runs to its end, whatever its expiry. | Pr Time | `now` may trail by a second or two, and stands still without a majority. | kept | In each run with the examiner, payments just before and just after their window got the right answers. | every run |
 | P31 | A payment that breaks a rule of encoding, balance, value, authority, signatures or size is called invalid and is never confirmed. No valid payment is called invalid. Nothing is recorded, so a copy with good signatures can still be confirmed, and copies with different signers have one outcome. | Pr Bytes, Answers, Limits, Test vectors; G §4 | A busy validator may say "try again" first. | kept in part | Invalid payments of five kinds were refused, and no valid one. The limits and the test vectors were not tried. | every run |
 | P32 | While one group lacks a majority, payments that do not need it go on. | G §5 | Unless a rival is in doubt there, or the coordinator holds 67 million outcomes. | kept | Payments that avoid a lost shard settled in every run. | every run |
@@ -102,9 +105,9 @@ run on their own data and reach the other sound sites. Every entry assumes that 
 | | promise | where | conditions | verdict | evidence | checked at |
 |---|---|---|---|---|---|---|
 | P46 | Restarting one site at a time with SIGTERM keeps every payment under two seconds. Leaders hand over, and the nodes exit. | G Two seconds; O Restarts | Two sites are to spare before each. | kept | No payment passed 2 s in a rolling restart (r02). | `148d039` |
-| P47 | No node ends by itself, except after a failed write, at an unknown format, or when the map removes it. When a fault is over, every replica becomes ready again with no help. | O Alerts, When something is lost | Three sites have their disks. | kept | No node panicked or ended by itself, except when its files were taken away or it was revoked. Every replica became ready again, but see P13. | every run |
+| P47 | No node ends by itself, except after a failed write, at an unknown format, or when the map removes it. When a fault is over, every replica becomes ready again with no help. | O Alerts, When something is lost | Three sites have their disks. | **broken** | Only in r23, where the two sites with the right log were still `recovering` after 100 s. No node panicked, or ended by itself unless its files were taken away or it was revoked. For three copied directories see P13. | `f635670` |
 | P48 | A node refuses to start with a wrong file, key, genesis or data directory, or a secret that others can read, and says which. It refuses peers of another protocol version. | O Deploying, Keys, Restarts | | kept in part | Three wrong directories and seven second starts were refused (r11). | `0126945` |
-| P49 | `kestrel status` is `critical`, with `settling` false and exit code 1, when some payments cannot settle or the money may be wrong. It is not critical while all can settle, and `healthy` only if nothing needs attention. It works without a majority. | S; O Watching | It may take 2 s of refusals or 10 s of doubt. *Gap:* a broken path shows only once payments try it. | kept | Every status agreed with the faults, also when idle with a blocked shard (r07, r12). | `1c74d99` |
+| P49 | `kestrel status` is `critical`, with `settling` false and exit code 1, when some payments cannot settle or the money may be wrong. It is not critical while all can settle, and `healthy` only if nothing needs attention. It works without a majority. | S; O Watching | It may take 2 s of refusals or 10 s of doubt. *Gap:* a broken path shows only once payments try it. | **broken** | Only in r23, where the status was no worse than `degraded` although the money was wrong. Otherwise every status agreed with the faults, also when idle with a blocked shard (r07, r12). | `f635670` |
 | P50 | `sites_to_spare` is true: that many more sites, whichever they are, can be lost and payments go on. When it is 2, another disk can be wiped. Each node's state, and `/readyz`, mean what the reference says. | S; O Watching, A disk | The map does not count. | **broken** | Two sites were said to be spare after a backup had been copied over their running replicas (r11, bug 100). Cut-off sites are no longer counted (r07, r12). | `0126945` |
 
 ### The wallet (W)
@@ -128,7 +131,7 @@ run on their own data and reach the other sound sites. Every entry assumes that 
 ## Every run
 
 Each is `go run ./independent --duration 2m` with these arguments, on six cores of a busy 32-core machine. *Load* is that machine's highest load average, and *late* the tester's
-worst timer. Runs r02 to r29 each shared their cores with another. The *rules* are those of the checker: 9 is the 30 s, 11 the ten seconds, 12 the two seconds, 15 the status,
+worst timer. Runs r02 to r23 each shared their cores with another. The *rules* are those of the checker: 9 is the 30 s, 11 the ten seconds, 12 the two seconds, 15 the status,
 and 22 a step's own claims. Rules 1 to 8, 20 and 21 are about wrong answers. Only a run with "all kept" exits with 0. The *longest doubt* counts only time with a majority, and *over 2 s* only payments that met no outage.
 Rule 15 is "not exercised" when no status fell wholly within a six-second outage, since its test payments now make it slower.
 
@@ -154,6 +157,9 @@ Rule 15 is "not exercised" when no status fell wholly within a six-second outage
 | r18 | `16d40ca` | `--plan moves --rate 150 --log-kept-bytes 100000 --seed 930018` | | | | spoiled | | | The same. It was stopped by hand. |
 | r19 | `ed3813f` | `--plan quiet,map,descriptors --rate 150 --seed 930019` | 45,642 | 147 | 176ms | 10 11 broken; 12 missed | 14.6 | 109 of 15,006, to 5.8 s | Five replicas with no free descriptor exited with 1 on SIGTERM, and then started normally. No promise gives that exit code, and the documents warn of it. |
 | r20 | `72a75b0` | `--plan moves --rate 150 --log-kept-bytes 1048576 --seed 930020` | 41,260 | 147 | 121ms | 12 missed | 12.2 | 32 of 22,936, to 3.2 s |  |
+| r21 | `cd89a56` | `--plan memory --rate 150 --examine --seed 930021` | 36,064 | 185 | 235ms | 12 missed | 12.6 | 284 of 17,550, to 5.6 s |  |
+| r22 | `cd89a56` | `--plan damage --rate 300 --log-kept-bytes 1048576 --seed 930022` | 84,151 | 185 | 818ms | 12 missed; 13 not exercised | 15.3 | 1,363 of 35,322, to 9.4 s | The logs were too short for the last kind of damage. |
+| r23 | `f635670` | `--plan reverted --rate 150 --seed 930023` | 32,489 | 119 | 73ms | 1 2 3 5 6 7 8 9 10 11 12 15 20 broken | 9.9 |  | Coins were spent twice, as [five sites cannot prevent](five-sites.md). It was stopped by hand, so it has no final reads, and rules 1, 9 and 12 say nothing. |
 
 The script of the wallet's, the issuer's and the credentials' commands ran twice. At `148d039` two of its 41 checks failed: a wallet that was restored from its phrase
 paid a request again (bug 47), and the script forgot to finish an earlier payment. At `572a062` all 41 held.
