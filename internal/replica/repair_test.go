@@ -74,12 +74,13 @@ func TestThreeRunningReplicasMendFilesOfTheirOwn(t *testing.T) {
 
 // c's memory goes wrong in a quiet group, and a damaged file makes it save that state without waiting to have it confirmed.
 // d and e copy it. a and b are right, but each lacks a file that no peer has, and so wants another's checkpoint.
-// No check is compared meanwhile, because the group's leader is not told that one is wanted.
+// No check is compared meanwhile, because the test puts off each one.
 func TestRightStatesMakeWayOnlyForAConfirmedCheckpoint(t *testing.T) {
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			g := newSeededGroup(t, seed)
 			g.crash(g.d, g.e)
+			g.ownBytes = 100
 			g.Run(pastTheLog)
 			g.idle = true
 			g.Run(3 * checkInterval)
@@ -102,18 +103,16 @@ func TestRightStatesMakeWayOnlyForAConfirmedCheckpoint(t *testing.T) {
 			g.require(!g.d.isRight() && !g.e.isRight(), "d and e should have copied c")
 
 			for _, n := range []*node{g.a, g.b} {
-				name := n.files("rolling-" + n.String())[0]
-				n.host.Disk.FS().Remove(name)
-				for _, blob := range n.Replica.files.Blobs() {
-					n.host.Do(func() { n.Refetch(blob) })
-				}
+				lost := n.toy.own[0]
+				n.host.Disk.FS().Remove(lost.Name())
+				n.host.Do(func() { n.Refetch(lost) })
 			}
 			g.Run(30 * time.Second)
 			g.require(g.a.isRight() || g.b.isRight(), "the wrong state is at all five sites")
 
 			g.Filter, g.idle, noChecks = nil, false, false
-			g.await(time.Minute, "five right witnesses", func() bool {
-				return !slices.ContainsFunc(g.nodes, func(n *node) bool { return !n.isRight() || !n.Sound() || n.Report().Damaged })
+			g.await(10*time.Second, "the wrong state to be outvoted", func() bool {
+				return g.a.Sound() && g.b.Sound() && g.c.Report().Outvoted && g.d.Report().Outvoted && g.e.Report().Outvoted
 			})
 		})
 	}
@@ -192,4 +191,38 @@ func TestLimitAWrongStateStandsOnceNoOtherCanBeBuilt(t *testing.T) {
 	g.await(time.Minute, "five wrong witnesses", func() bool {
 		return !slices.ContainsFunc(g.nodes, func(n *node) bool { return n.isRight() || !n.Sound() })
 	})
+}
+
+// Only c is ever faulty: its memory goes wrong, it saves that state, and it is restarting just as a and b return.
+// So the one log that leads on from their right states is away for a few seconds.
+func TestRightStatesWaitForTheOnlyLogThatLeadsOnFromThem(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			g := newSeededGroup(t, seed)
+			g.crash(g.d, g.e)
+			g.Run(pastTheLog)
+			g.crash(g.a, g.b)
+			g.c.toy.skew++
+			g.Run(time.Second)
+			g.c.host.Do(g.c.SaveSoon)
+			g.start(g.d, g.e)
+			g.awaitHealth(20*time.Second, g.d, g.e)
+			g.require(!g.d.isRight() && !g.e.isRight(), "d and e should have copied c")
+			g.Run(2 * pastTheLog)
+
+			g.crash(g.c, g.d, g.e)
+			for _, n := range []*node{g.d, g.e} { // their logs begin well after a's and b's end, as if they had copied c later
+				segments := n.files(storage.SegmentSuffix)
+				for _, name := range segments[:len(segments)/2] {
+					n.host.Disk.FS().Remove(name)
+				}
+			}
+			g.start(g.a, g.b, g.d, g.e)
+			g.Run(10 * time.Second)
+			g.start(g.c)
+			g.await(time.Minute, "five right witnesses", func() bool {
+				return !slices.ContainsFunc(g.nodes, func(n *node) bool { return !n.isRight() || !n.Sound() })
+			})
+		})
+	}
 }

@@ -51,4 +51,5 @@ The benchmark had six cores, which it shared with builds and tests.
 
 ## Attack
 
-Not yet made.
+A second reader asked what relied on the offers that are now held back. A poll did, and lost a committed entry. That is [bug 102](102-poll-gives-up-on-a-sound-holder.md),
+whose attack also showed that the offers of a long uncommitted end still filled a thin link with copies. Its fix sizes them.
