@@ -43,7 +43,8 @@ Each part of the fix has a planted bug.
 | simulated, 12 MiB at 2 | 30 s, 7 evictions | 7.1 s, none |
 | the benchmark's `longest_doubt_ms`, in all its runs | 88.2 s, with 201,375 payments unanswered | 8.8, 8.9, 11.1 and 9.2 s, with none; the last has the fix of bug 102 too |
 
-The benchmark had six cores, which it shared with builds and tests.
+The benchmark had six cores, which it shared with builds and tests. The independent check's plan `late`, at 600 payments a second, kept every rule in one run, with a doubt of 11.5 s where it had 44 to 48 s.
+Its plan `links` missed the two seconds in one run, with 8.7 s while two sites were thin after an outage, where it had 13.1 s. The machine's load was 185 then, and we have not looked for another cause.
 
 ## Cost
 
