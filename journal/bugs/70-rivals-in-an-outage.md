@@ -23,6 +23,7 @@ It is the withdrawal that a stranded payment has when nobody sends it again.
 ## Cost
 
 An honest payment whose rival is in doubt may now be told to try again, where it would have waited. If it is not sent again in time, it expires.
+So this is a second case, beside the stranded payment, in which an admitted payment ends with no outcome. To refuse it before it is admitted, a coordinator would have to know which coins the other coordinators hold.
 Each hostile payment still costs sixteen attempts, so providers still need rate limits.
 
 ## Attack
