@@ -22,7 +22,7 @@ On a network with round trips of over a second, "stepping down" in a leader's lo
 
 ## Tests
 
-`TestASlowClusterSettlesInTimeWithEverySeed` tries seeds until one fails, and is expected to fail.
+`TestASlowClusterEndsDoubtInTimeThoughItsLeadersChange` tries seeds until one fails, and is expected to fail.
 
 ## Attack
 

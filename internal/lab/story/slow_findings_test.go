@@ -3,13 +3,30 @@
 package story
 
 import (
-	"fmt"
 	"testing"
+	"time"
+
+	"kestrel.example/kestrel/internal/protocol"
 )
 
-// About one seed in sixty loses a sound leader, and then misses the 30 s. Which ones do changes with the code, so this looks for the first.
-func TestASlowClusterSettlesInTimeWithEverySeed(t *testing.T) {
+// Every frame takes one to two seconds, and the sites that lead are lost one after the other while a payment is under way.
+// About one seed in six misses the limit. Which ones do changes with the code, so this looks for the first.
+func TestASlowClusterEndsDoubtInTimeThoughItsLeadersChange(t *testing.T) {
+	const promised = 30 * time.Second
 	defer func() { clusterSeed = 1 }()
-	for clusterSeed = 1; clusterSeed <= 1000 && t.Run(fmt.Sprint(clusterSeed), TestSlowClusterIsSlowNotStopped); clusterSeed++ {
+	for clusterSeed = 1; clusterSeed <= 150; clusterSeed++ {
+		r := newCluster(t)
+		r.delayLinks()
+		r.World.Run(promised)
+		for _, host := range r.Hosts() {
+			if n := host.Node; n.Role == protocol.Coordinator && n.Site == 0 {
+				r.After(2*time.Second, host.Kill)
+			} else if n.Role == protocol.Shard && n.Site == 4 {
+				r.After(15*time.Second, host.Kill)
+			}
+		}
+		if answer, took := r.insist(r.coins[1:2], coins{r.coin(100)}, 2*promised); answer != protocol.Confirmed || took > promised {
+			t.Fatalf("seed %d: after %v the payment has the answer %d", clusterSeed, took, answer)
+		}
 	}
 }
