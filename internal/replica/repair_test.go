@@ -226,3 +226,20 @@ func TestRightStatesWaitForTheOnlyLogThatLeadsOnFromThem(t *testing.T) {
 		})
 	}
 }
+
+// c lacks a file that no peer has, and goes on saving. Its log holds about a second, which is less than a peer takes to confirm a checkpoint.
+func TestARunningReplicaWithAShortLogMendsAFileOfItsOwn(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			g := foundGroup(t, seed, Limits{LogBytes: 4 << 10, ChunkBytes: 1 << 10})
+			g.ownBytes = 20 << 10
+			g.start(g.nodes...)
+			g.Run(10 * time.Second)
+			lost := g.c.toy.own[0]
+			g.c.host.Disk.FS().Remove(lost.Name())
+			g.c.host.Do(func() { g.c.Refetch(lost) })
+			g.Run(time.Second)
+			g.await(time.Minute, "c to be whole", func() bool { return g.c.Sound() && !g.c.Report().Damaged })
+		})
+	}
+}

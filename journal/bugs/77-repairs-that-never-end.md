@@ -24,7 +24,8 @@ A running replica that cannot be spared now fetches the peer's checkpoint beside
 
 Neither prototype was taken. One gave up an identity beside only two whole checkpoints, which weakens a promise. The other gave up a right state before anything had been fetched, and could stop a group.
 
-The third case ends with the offer of [bug 68](68-no-witness-after-crashes.md), and `log_kept_bytes` must now be at least 1 MiB. No fixed floor suits every load:
+The third case ends with the offer of [bug 68](68-no-witness-after-crashes.md). A second reader found it again in a running replica, which went on dropping its log while it fetched.
+Such a replica now keeps up to eight times the usual log meanwhile (`TestARunningReplicaWithAShortLogMendsAFileOfItsOwn`). And `log_kept_bytes` must now be at least 1 MiB. No fixed floor suits every load:
 the log must still hold what is written while a checkpoint is loaded, as [the reference](../../docs/reference/cluster-file.md) now says.
 
 ## Tests
@@ -34,7 +35,7 @@ the log must still hold what is written while a checkpoint is loaded, as [the re
 
 ## Cost
 
-Such a replica needs room for two checkpoints, and answers nobody while it loads the new one. If it is one of the only two witnesses, payments wait for that load. A cluster file with a shorter log is refused.
+Such a replica needs room for two checkpoints and the longer log, and answers nobody while it loads the new one. If it is one of the only two witnesses, payments wait for that load. A cluster file with a shorter log is refused.
 
 ## Attack
 
