@@ -256,7 +256,7 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | the planted bugs `blamed-leader-leaves-followers-that-catch-up`, `outvoted-machine-leads`, `shared-stall-is-lateness` and `slow-follower-stands-first` | name a test of a whole group | each names a new test of just that rule | They escaped, because another rule now gives the same result in those groups. The old tests stay. | As strict for each rule, since no bug or test is dropped. But no test of a whole group now shows that these four rules are needed. |
 | `call` in `independent/client.go` | waits `6*time.Second` | waits `callPatience` | The call moved to another type. | As strict: the constant is six seconds, and an answer with the wrong number of items is now a mishap. |
 | rule 15 of `independent/`, and the plan `callers` | a status must be critical whenever nothing was confirmed; the hog has no rate limit by default | not while the tester has stopped its own traffic; the hog's limit is lifted | The plans `spare` and `unseen` are idle on purpose. Bug 86 gives a new provider a limit. | As strict: no older plan stops its traffic, a fault that stops payments still demands "critical", and the hog is as free as it was. |
-| the fault `roll-back` on real processes | writes the old files over the new | does that, and then vouches for them | Bug 44: the copy is now noticed, so the fault would have been no more than `restore-backup`. Before, it went unnoticed only if no checkpoint came in between. | PENDING |
+| the fault `roll-back` on real processes | writes the old files over the new | does that, and then vouches for them | Bug 44: the copy is now noticed, so the fault would have been no more than `restore-backup`. Before, it went unnoticed only if no checkpoint came in between. | Stricter: the fault now leaves no trace in every run, as its name says, and not only when no checkpoint came in between. |
 | `TestAFlippedBitAtAValidatorLosesNoCoin` | any panic fails it | the validator may stop with the guard's error | Bug 99: stopping is how a guard keeps a changed value from being sent. | As strict: a confirmed payment whose coin is lost still fails it, and so does any other panic. |
 | `TestAFlippedBitAtAValidatorLosesNoCoin` | any panic fails it | the validator may stop with the guard's error | Bug 99: stopping is how a guard keeps a changed value from being sent. | As strict: only the guard's own error is allowed, which stops the validator before it sends anything. A confirmed payment's coin must still be spendable. |
 | `TestFollowerConfirmsOnceItHasTheAdmitAndEveryVote`, `TestFollowerCreditsVotesToTheirOwnShardsAttempts`, `TestFollowerSaysNothingOfAnAttemptThatFails`, `TestFollowerDoesNotConfirmWhatTheAdmitRefused`, `TestFollowerDoesNotTakeADeposedLeadersVotesForItsSuccessors`, `TestFollowerThatHasLostACoinPassesOnNoWrongYes`, `TestNoFlippedBitInAFollowersCountConfirmsAPayment`, `TestVotesComeFromThePayersOwnSiteFirst`, `TestLocalVotesStayAtTheirSite`, with `hear`, and `LocalVotes` and origins in `samples`, `sampleAdmit`, `extremeFrames` and `workingStates` | tested that followers answer for their own sites | gone | That code and that message are deleted (bug 55). | As strict: each tested only the deleted code. What they guarded against, a wrong answer from one follower, is held by `TestSpentCoinThatOneFollowerStillHoldsIsNotConfirmedAtItsSite`, whose body is unchanged. |
@@ -268,3 +268,5 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestPaymentsDoNotWaitLongForAWitnessThatHasFailed` | fails the two followers that testify most, and checks that the others are seldom asked | fails the two nearest followers, with the same faults and limit | Every follower now testifies (bug 55), so the count says nothing, and the nearest are the ones whose loss costs most. | As strict: the same faults and the same 350 ms, at the two followers nearest to the leader. The count that is gone was about cost, and not about the fault. |
 | the simulator's rule that a sound disk is never found damaged | a disk is sound again as soon as no damaged file is in use | not while the replica reports damage; and a process whose disk was damaged may report that once after the file has gone | [Bug 88](bugs/88-failing-seeds.md), seed 30020000 at 23a31af. The checker was wrong: the scrubber had read the damaged manifest just before the replica replaced it. | PENDING |
 | the simulator's rule that no node refuses a frame | holds for every node | not for a process whose working state has been flipped | [Bug 88](bugs/88-failing-seeds.md), seed 30020064 at 23a31af. The checker was wrong: the flip was in the leader's own group number, and a refused frame is only a lost one. The answers are checked as before. | PENDING |
+| `TestRightStatesMakeWayOnlyForAConfirmedCheckpoint`, on the day that it was written | a and b lose a file that their next save replaces; all five must become right and whole within a minute | they lose one that no save replaces; within 10 s a and b must be witnesses, and the three others outvoted | Its planted bug escaped. | Stricter in its fault, and the same in its demand that a right state survives. Weaker in its ending, which no longer demands the repair: with all five sites faulty, nobody has a whole checkpoint to give. `TestTheLogOutlastsTheAbsenceOfEverySecondOpinion` still demands five right witnesses. |
+| `TestACrashWhileARestoredBackupIsOpenedDoesNotLiftItsBar` and `TestASaveThatIsOfferedUnconfirmedMakesNoWitness`, on the day that they were written | 16 steps, and then a power cut; b must not be sound | 24 steps, and then a kill; b's state must not count as a witness | Their planted bugs escaped. | Stricter: the planned crash is still a power cut, and a sound replica is a witness that also votes. |

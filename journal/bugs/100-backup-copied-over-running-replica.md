@@ -26,4 +26,5 @@ A replica lists its directory every three seconds.
 
 ## Attack
 
-Not yet made.
+A second reader looked for a sound replica that the new check would stop, since it lists the directory while the marks are being renamed. Every name that it can see lies beyond the record that it compares with,
+and no such stop showed in 900 random runs. The plan `slips` was not run again by this reader.

@@ -38,4 +38,6 @@ The repair of a file can take a second longer. While a group has no witness, and
 ## Attack
 
 A second reader had c merely down for ten seconds, just as a and b return. The logs of d and e began two entries too late for them, so they counted as far behind, and took the unconfirmed state.
-That left five wrong witnesses in one seed of four, with only one faulty site. The reader also saw that a replica which is still loading has no such guard.
+That left five wrong witnesses in one seed of four, with only one faulty site. The reader also saw that a replica which is still loading had no guard. Both are mended above.
+
+Against that mend, the reader had c lose its whole disk, or the older part of its log, before a and b return, with a leader and without. In each of six such forms all five states ended up right.
