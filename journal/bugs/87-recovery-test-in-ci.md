@@ -1,6 +1,6 @@
 # 87. `TestTheClusterRecoversByItself` fails in CI
 
-Mended, as far as the runs below show. 2027-01-05.
+Partly mended. 2027-01-05.
 
 ## How it showed
 
@@ -16,7 +16,7 @@ look-ups, and those compete with the payments that are left. Three things made t
    Beside five busy loops, each validator's one worker ran for 4% of the time, and waited for a core for 91%. Other threads waited for 4 to 7%.
    CI ran the test beside four other clusters, some under floods, and beside the compiler, all at the usual priority.
 2. **The client's callbacks waited for the recorder's lock,** behind hundreds of look-ups. In one run the callers waited there for 609 s in all.
-3. **The client's questions had no bound,** and took the provider's link. That half has a page of its own, beside this one.
+3. **The client's questions had no bound,** and took the provider's link. [That half has its own page](87-client-after-an-outage.md).
 
 The relay between the nodes shares the clients' process, and we had suspected it. But a timer in that process was only 2 to 15 ms late on average in the runs that failed worst, and few leaders changed. So it stays.
 
@@ -43,3 +43,20 @@ In those marked *, the clients' process had 32 threads. "Outage" means that only
 | the recorder | 0 | outage | five busy loops | 19.0 |
 | the recorder | -20 | outage | ten busy loops | 12.7 |
 
+The second table has every run of the whole test with all the mends, at 498bb89, one after another, at niceness -20. **Two of eleven failed, so the aim of twenty in a row is not met.**
+
+| seed, 7330042… | 69 | 70 | 71 | 72 | 73 | 74 | 75 | 76 | 77 | 78 | 79 |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| longest wait, s | 6.9 | 13.4 | 6.8 | 9.3 | 7.2 | 12.6 | 10.3 | 21.8 | **38.4** | **30.04** | 25.7 |
+
+Five cores leave this load almost nothing to spare, and two of them were shared with other work, over which niceness had no say: this kernel shares cores equally between process groups that have different terminals.
+In the two runs that failed, the clients' process got 0.5 to 0.8 cores for most of the time, against about 1.1 in the quick ones. So we infer that they were short of processor time. Neither broke another rule.
+CI has 32 cores for the same rate, and niceness holds among all its steps.
+
+## Cost
+
+The step `long` runs four tests at once in place of five, beside the new step. Recording an event allocates.
+
+## Attack
+
+Not yet made.

@@ -1,3 +1,44 @@
 # 88. Fresh seeds of the simulator fail now and then
 
 Partly mended. 2027-01-05.
+
+## How it showed
+
+At f4573d5, 10 of 27,261 seeds failed, so about one run of CI in nine met one among its 320.
+
+## The sweeps since
+
+These are all that we ran, while the other bugs were being mended. Each had the stricter ending of [bug 90](90-simulators-blind-spots.md). None had a wrong answer.
+**They are far fewer than the 20,000 that we meant to run, and too few to show that the rate has fallen.**
+
+| first seed | code | seeds | failed |
+|---|---|---|---|
+| 30000000 | before any mend of the replicas | 600 | 30000129 |
+| 30001000 | with bugs 44 to 58 of the disks mended | 701 | none |
+| 30004000 | the same, and with no faults after the lasting ones in half of the runs | 245 | none |
+| 30008000 | with bugs 61 to 66 mended | 400 | none |
+| 30009000 | the same, with `--fault each` | 48 | none; the longest wait was 1.55 s |
+| 30010000 | 498bb89 | 259 | none |
+| 30020000 | 23a31af, with bug 55 mended | 534 | 30020000, 30020064 and 30020519 |
+| 30024000 | 8ce8bdf | 100 | none |
+
+## Causes
+
+A seed replays only at its own commit.
+
+| seed | what happened | verdict |
+|---|---|---|
+| 21600874, from earlier | A flip in a leader's working state spoiled a chunk of a move, and the destination raised its alarm. | A false alarm, mended. `TestAnAlarmOverACopyIsExcusedOnlyByAShardsBadMemory` |
+| 30020000 | The scrubber read a damaged manifest, the replica replaced that file, and only then reported the damage. | A false alarm, mended. The seed passes at its commit with the mend. |
+| 30020064 | A bit flipped in a leader's own group number, and it refused a frame. | The same. |
+| 30000129 | The map's entries of 30 kB met links of 1.2 MB a second. Its leader stepped down, and none was elected for 45 s, while the replicas sent one another their logs. | Probably bug 62. That is inferred, and not shown. |
+| 30020519 | Two coordinators were led from a site that lost frames of over 1,801 bytes. The shards changed their leaders four times before the first of those two gave way, and a payment waited 12.6 s. | [Bug 94](94-chains-of-failed-leaders.md), which is open. |
+| 20000884, from earlier | A doubt of just over 10 s. Its commit is not in this history. | The same. |
+
+## What a developer would see, and what to do
+
+The step `sim` can still fail on a change that is not at fault. Replay the seed with `--trace`, and find its cause. Do not change the tree to get another seed.
+
+## Attack
+
+Not yet made.

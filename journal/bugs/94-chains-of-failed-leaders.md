@@ -7,6 +7,8 @@ Open. 2027-01-05.
 In sweeps of the simulator, a few seeds in ten thousand had a doubt of 10 to 19 s after three sites had been healed. The last were seed 20000884 at 3704343, with just over 10 s,
 and seed 4000341 at 5676ff6, with 10.7 s. Those commits are not in this history, so neither seed can be replayed.
 
+Seed 30020519 shows it at 23a31af, with 12.6 s. A site that lost frames of over 1,801 bytes led two coordinators, and kept them for 9 and 28 s. The shards were blamed first, and one of them then handed its lead to that very site.
+
 ## Cause
 
 There is no single one. Each faulty site may be elected in turn, since a leader picks its successor without a trial of the way to it, and a site whose links flap can win an election.
@@ -14,7 +16,7 @@ Each failed leader costs two or three seconds, and polls and the client's backlo
 
 ## Fix
 
-Bugs 64, 65, 67 and 72 are the causes that were found. Nothing shows that they were the last. [Bug 88](88-failing-seeds.md) has the sweeps since.
+Bugs 64, 65, 67 and 72 are the causes that were found. They were not the last. [Bug 88](88-failing-seeds.md) has the sweeps since.
 
 ## What a user would see, and what to do
 
@@ -22,7 +24,7 @@ Several changes of leader in a row, and payments that wait for 10 to 20 s, while
 
 ## Tests
 
-There is none that fails in every run, because we have no seed that shows it on this code.
+There is none that fails in every run, because any change to the code changes what a seed does. At 23a31af, run `kestrel-lab sim --seed 30020519 --trace`.
 
 ## Attack
 

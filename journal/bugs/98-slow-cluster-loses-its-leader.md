@@ -5,7 +5,8 @@ Open. 2027-01-05.
 ## How it showed
 
 `TestSlowClusterIsSlowNotStopped` has one seed. We ran it with sixty, for [bug 92](92-tests-that-pass-by-luck.md), and one failed. Two sites are dead, every frame takes one to two seconds,
-and every process stops now and then for up to 1.5 s.
+and every process stops now and then for up to 1.5 s. After the mend of bug 55, none of 116 seeds failed in that way.
+But if the leaders of the coordinators and of the shards are lost one after the other on such a network, 9 of 50 seeds take 30 to 60 s.
 
 ## Cause
 
@@ -22,7 +23,7 @@ On a network with round trips of over a second, "stepping down" in a leader's lo
 
 ## Tests
 
-`TestASlowClusterEndsDoubtInTimeThoughItsLeadersChange` tries seeds until one fails, and is expected to fail.
+`TestASlowClusterEndsDoubtInTimeThoughItsLeadersChange` loses those leaders, tries seeds until one fails, and is expected to fail.
 
 ## Attack
 

@@ -52,7 +52,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [85](85-one-sites-denial.md) | One cut-off site's "permission denied" shuts a provider out of the other four | mended |
 | [86](86-small-holes.md) | A new provider has no limit, a silent stranger is held too long, and old toolchains are admitted | mended |
 | [87](87-client-after-an-outage.md) | After an outage, the client's questions and resends fill a small provider's link | mended |
-| [87](87-recovery-test-in-ci.md) | `TestTheClusterRecoversByItself` fails in CI | mended |
+| [87](87-recovery-test-in-ci.md) | `TestTheClusterRecoversByItself` fails in CI | **partly mended** |
 | [88](88-failing-seeds.md) | Fresh seeds of the simulator fail now and then | **partly mended** |
 | [89](89-stepped-clock.md) | A step of the machine's clock makes the checker report early expiries | mended |
 | [90](90-simulators-blind-spots.md) | The simulator passes clusters that are broken | **partly mended** |
