@@ -257,7 +257,6 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `call` in `independent/client.go` | waits `6*time.Second` | waits `callPatience` | The call moved to another type. | As strict: the constant is six seconds, and an answer with the wrong number of items is now a mishap. |
 | rule 15 of `independent/`, and the plan `callers` | a status must be critical whenever nothing was confirmed; the hog has no rate limit by default | not while the tester has stopped its own traffic; the hog's limit is lifted | The plans `spare` and `unseen` are idle on purpose. Bug 86 gives a new provider a limit. | As strict: no older plan stops its traffic, a fault that stops payments still demands "critical", and the hog is as free as it was. |
 | the fault `roll-back` on real processes | writes the old files over the new | does that, and then vouches for them | Bug 44: the copy is now noticed, so the fault would have been no more than `restore-backup`. Before, it went unnoticed only if no checkpoint came in between. | Stricter: the fault now leaves no trace in every run, as its name says, and not only when no checkpoint came in between. |
-| `TestAFlippedBitAtAValidatorLosesNoCoin` | any panic fails it | the validator may stop with the guard's error | Bug 99: stopping is how a guard keeps a changed value from being sent. | As strict: a confirmed payment whose coin is lost still fails it, and so does any other panic. |
 | `TestAFlippedBitAtAValidatorLosesNoCoin` | any panic fails it | the validator may stop with the guard's error | Bug 99: stopping is how a guard keeps a changed value from being sent. | As strict: only the guard's own error is allowed, which stops the validator before it sends anything. A confirmed payment's coin must still be spendable. |
 | `TestFollowerConfirmsOnceItHasTheAdmitAndEveryVote`, `TestFollowerCreditsVotesToTheirOwnShardsAttempts`, `TestFollowerSaysNothingOfAnAttemptThatFails`, `TestFollowerDoesNotConfirmWhatTheAdmitRefused`, `TestFollowerDoesNotTakeADeposedLeadersVotesForItsSuccessors`, `TestFollowerThatHasLostACoinPassesOnNoWrongYes`, `TestNoFlippedBitInAFollowersCountConfirmsAPayment`, `TestVotesComeFromThePayersOwnSiteFirst`, `TestLocalVotesStayAtTheirSite`, with `hear`, and `LocalVotes` and origins in `samples`, `sampleAdmit`, `extremeFrames` and `workingStates` | tested that followers answer for their own sites | gone | That code and that message are deleted (bug 55). | As strict: each tested only the deleted code. What they guarded against, a wrong answer from one follower, is held by `TestSpentCoinThatOneFollowerStillHoldsIsNotConfirmedAtItsSite`, whose body is unchanged. |
 | `TestReplicaWhoseStateIsDisputedKeepsItsVotesToItself`, `TestRecoveringReplicaAnswersNobody` | such a replica sends no `LocalVotes` | it sends no testimony | A testimony is now all that a follower says of its results (bug 55). | As strict: the same faults, and they watch the one message by which such a replica could now do harm. |
@@ -266,7 +265,7 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestPlannedHandOverDelaysNoPaymentByMuch` | passed at 250 ms | the same body and limit, in `handOverUnderLoad`, and expected to fail; a second test allows 400 ms | It shows bug 101, which the fix for bug 55 caused. | The test is unchanged, but what CI enforces is weaker: 400 ms where it was 250. That is a cost of the fix, and is open as bug 101. The second test does not replace the first. |
 | `TestTwoFlippedBitsInAnOutcomeConfirmNoRejectedPayment`, `TestAFlippedBitInAnAttemptNeitherMakesNorLosesMoney` and `atTheLeadingSite` | cleared the bits that say "rejected"; flipped plain counters; failed if the leader stopped | adds the tag to the table of confirmed ones; flips the first of two copies; a leader that stops with the guards' error is started again a second later | The tests were written for f4573d5, whose fields have gone. Stopping is how a guard acts, and any other failure still fails them. | As strict: the first does more harm than two flips could, the flips in the second are the same, and the checks of answers and coins are unchanged. Only the guards' own error may stop the leader. |
 | `TestPaymentsDoNotWaitLongForAWitnessThatHasFailed` | fails the two followers that testify most, and checks that the others are seldom asked | fails the two nearest followers, with the same faults and limit | Every follower now testifies (bug 55), so the count says nothing, and the nearest are the ones whose loss costs most. | As strict: the same faults and the same 350 ms, at the two followers nearest to the leader. The count that is gone was about cost, and not about the fault. |
-| the simulator's rule that a sound disk is never found damaged | a disk is sound again as soon as no damaged file is in use | not while the replica reports damage; and a process whose disk was damaged may report that once after the file has gone | [Bug 88](bugs/88-failing-seeds.md), seed 30020000 at 23a31af. The checker was wrong: the scrubber had read the damaged manifest just before the replica replaced it. | PENDING |
-| the simulator's rule that no node refuses a frame | holds for every node | not for a process whose working state has been flipped | [Bug 88](bugs/88-failing-seeds.md), seed 30020064 at 23a31af. The checker was wrong: the flip was in the leader's own group number, and a refused frame is only a lost one. The answers are checked as before. | PENDING |
+| the simulator's rule that a sound disk is never found damaged | a disk is sound again as soon as no damaged file is in use | not while the replica reports damage; and a process whose disk was damaged may report that once after the file has gone | [Bug 88](bugs/88-failing-seeds.md), seed 30020000 at 23a31af. The checker was wrong: the scrubber had read the damaged manifest just before the replica replaced it. | Slightly weaker, and rightly. Only a process whose disk really was damaged is excused, and the ending still demands that every replica becomes whole. |
+| the simulator's rule that no node refuses a frame | holds for every node | not for a process whose working state has been flipped | [Bug 88](bugs/88-failing-seeds.md), seed 30020064 at 23a31af. The checker was wrong: the flip was in the leader's own group number, and a refused frame is only a lost one. The answers are checked as before. | Slightly weaker, and rightly. It excuses only the process whose memory was flipped, until it ends, and no check of an answer or a wait is relaxed. |
 | `TestRightStatesMakeWayOnlyForAConfirmedCheckpoint`, on the day that it was written | a and b lose a file that their next save replaces; all five must become right and whole within a minute | they lose one that no save replaces; within 10 s a and b must be witnesses, and the three others outvoted | Its planted bug escaped. | Stricter in its fault, and the same in its demand that a right state survives. Weaker in its ending, which no longer demands the repair: with all five sites faulty, nobody has a whole checkpoint to give. `TestTheLogOutlastsTheAbsenceOfEverySecondOpinion` still demands five right witnesses. |
 | `TestACrashWhileARestoredBackupIsOpenedDoesNotLiftItsBar` and `TestASaveThatIsOfferedUnconfirmedMakesNoWitness`, on the day that they were written | 16 steps, and then a power cut; b must not be sound | 24 steps, and then a kill; b's state must not count as a witness | Their planted bugs escaped. | Stricter: the planned crash is still a power cut, and a sound replica is a witness that also votes. |

@@ -48,7 +48,8 @@ To c, d and e, this is a run in which the payment never reached c, a and b vanis
 Having a restarted replica always wait for three others would prevent it, and would stop payments whenever a site restarts while two are lost.
 
 It needs all three of its faults, and so excuses nothing less. If a or b answers, or if c's files or a peer's memory show that it went back, the payment must survive.
-The second reader attacked those two edges, and broke both: see the attacks on bugs 44 and 62 in [the bugs' folder](bugs).
+The second reader attacked those two edges, and broke both, which led to further mends of [bug 44](bugs/44-restored-backup-passes-for-the-original.md) and to [bug 102](bugs/102-poll-gives-up-on-a-sound-holder.md).
+A holder whose link is so thin that it delivers nothing for three seconds still counts as away.
 An original directory that is put back after its copy has voted is also such a disk, since its files are the very ones that it wrote.
 
 | the run | test |

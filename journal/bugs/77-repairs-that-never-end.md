@@ -41,3 +41,4 @@ Such a replica needs room for two checkpoints and the longer log, and answers no
 
 A second reader ran 900 random runs in which running replicas also lose files, manifests are removed, and backups are restored in place. None lost an entry, stalled or lacked a witness.
 But in five a repair never ended. A running replica that lacked a file went on saving, and its log of about a second always began after the checkpoints that its peers had confirmed.
+That is mended above, with the reader's script as its test.
