@@ -27,4 +27,6 @@ Each search parses two file names. "Too old to say" takes a round of consensus.
 
 ## Attack
 
-Not yet made.
+A second reader looked for other numbers on which "no outcome" rests, and twice got a confirmed payment called expired by one flipped bit. The first was in the length of either list of buckets
+(`TestAFlippedBitInTheLengthOfAListOfBucketsMakesNoConfirmedPaymentExpired`). The second, with a retention set, was in the expiry before which outcomes are pruned
+(`TestAFlippedBitInWhatIsPrunedMakesNoConfirmedPaymentExpired`). A search that waits for the disk was not guarded either. All three are mended, and a reading of those mends found nothing more.

@@ -30,4 +30,6 @@ A coordinator cannot tell a long audit from a crawling one until some caller has
 
 ## Attack
 
-Not yet made.
+A second reader found two new bugs in the rule for an audit's turn, one after the other. In its first form an audit of 30 s never finished while callers kept coming to one validator
+(`TestALongAuditFinishesThoughCallersKeepComing`). In its second a lone quick audit never shortened the turn again, so a sound caller later waited 160 s behind a crawling one
+(`TestQuickAuditsShortenTheTurnAgain`). Both are mended. The change to the moves' first chunk was not attacked.
