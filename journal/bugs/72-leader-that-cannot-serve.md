@@ -35,6 +35,9 @@ Under a light load of mixed sizes, a large payment then gets "try again" for as 
 `TestALargePaymentSettlesThoughItsLeaderAnswersOnlySmallRequests` shows it, and is expected to fail. A validator cannot tell such a payment from one that a sound leader is holding, as for a coin that is locked.
 That would take a receipt for each request, which we have not built.
 
+The seed of [bug 94](94-chains-of-failed-leaders.md) is of the same family. A site loses frames that are only a little larger than a padded heartbeat, so it passes for healthy, and is even handed a lead.
+Padding some heartbeats to the size of a jumbo packet would make that site fall silent. We have not tried it. It would about double the heartbeats' traffic, and so needs the runs on thin links again.
+
 ## Cost
 
 Blame is a flag in probes and in heartbeats, which changes the protocol. A sound leader may now be moved needlessly, which costs a hand-over.
