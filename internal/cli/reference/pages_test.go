@@ -34,7 +34,7 @@ func fieldNames(of reflect.Type, tag string) (names []string) {
 		return fieldNames(of.Elem(), tag)
 	case reflect.Struct:
 		for field := range of.Fields() {
-			if name, _, _ := strings.Cut(field.Tag.Get(tag), ","); name != "" {
+			if name, _, _ := strings.Cut(field.Tag.Get(tag), ","); name != "" && name != "-" { // which is never written
 				names = append(append(names, name), fieldNames(field.Type, tag)...)
 			}
 		}
