@@ -269,5 +269,5 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | the simulator's rule that no node refuses a frame | holds for every node | not for a process whose working state has been flipped | [Bug 88](bugs/88-failing-seeds.md), seed 30020064 at 23a31af. The checker was wrong: the flip was in the leader's own group number, and a refused frame is only a lost one. The answers are checked as before. | Slightly weaker, and rightly. It excuses only the process whose memory was flipped, until it ends, and no check of an answer or a wait is relaxed. |
 | `TestRightStatesMakeWayOnlyForAConfirmedCheckpoint`, on the day that it was written | a and b lose a file that their next save replaces; all five must become right and whole within a minute | they lose one that no save replaces; within 10 s a and b must be witnesses, and the three others outvoted | Its planted bug escaped. | Stricter in its fault, and the same in its demand that a right state survives. Weaker in its ending, which no longer demands the repair: with all five sites faulty, nobody has a whole checkpoint to give. `TestTheLogOutlastsTheAbsenceOfEverySecondOpinion` still demands five right witnesses. |
 | `TestACrashWhileARestoredBackupIsOpenedDoesNotLiftItsBar` and `TestASaveThatIsOfferedUnconfirmedMakesNoWitness`, on the day that they were written | 16 steps, and then a power cut; b must not be sound | 24 steps, and then a kill; b's state must not count as a witness | Their planted bugs escaped. | Stricter: the planned crash is still a power cut, and a sound replica is a witness that also votes. |
-| `TestSwapAtTheVoteAgainstAModel` | compares a view with the model's whole hashes | with its folded hashes | Since bug 84 a view shows only folded hashes. The seeds, steps and comparison are the same. | PENDING |
-| `TestHandWrittenPagesExplainEveryField` | takes the tag `json:"-"` for a field named `-` | leaves such a field out | The test itself was wrong: that field is never written, so the page has nothing to explain. | PENDING |
+| `TestSwapAtTheVoteAgainstAModel` | compares a view with the model's whole hashes | with its folded hashes | Since bug 84 a view shows only folded hashes. The seeds, steps and comparison are the same. | As strict as the new format allows: every coin of the cut is still compared and counted, in all the bits that a view shows. |
+| `TestHandWrittenPagesExplainEveryField` | takes the tag `json:"-"` for a field named `-` | leaves such a field out | The test itself was wrong: that field is never written, so the page has nothing to explain. | As strict: every field that is written must still be explained. |
