@@ -154,3 +154,12 @@ func TestAnAnswerByAnEarlierWaySparesTheLeader(t *testing.T) {
 		t.Error("it was blamed")
 	}
 }
+
+// A path that loses only large frames would pass a small probe, and then lose the real work.
+func TestARunOfTrialsBeginsWithAFrameThatNoPacketHolds(t *testing.T) {
+	sent := 0
+	route.NewTable(protocol.Shard, 0).Try(time.Minute, 0, &protocol.Orders{}, func(_ protocol.Node, m protocol.Message) { sent = len(protocol.Encode(m)) })
+	if sent < protocol.JumboBytes {
+		t.Errorf("the first trial has %d bytes", sent)
+	}
+}
