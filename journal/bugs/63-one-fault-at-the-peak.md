@@ -1,6 +1,6 @@
 # 63. At the peak, one fault costs up to 31 s
 
-Partly mended. 2027-01-05. The wrong rules that were found are mended, and two seconds are still missed in many runs.
+Partly mended. 2027-01-05. The worst of the wrong rules are mended, and two seconds are still missed in many runs.
 
 ## How it showed
 
@@ -15,7 +15,7 @@ At f4573d5, 18 of 21 such runs passed two seconds. Often the step to the peak ha
 | window | A few lost packets held up every flight of 200 ms, so a path was found full, and then grew slowly. | That must be so twice in a row. | `TestLostPacketsAreNotTakenForAFullPath`: a wait over a second in 7 of 200 runs, against 42 |
 | window | The usual load could not rise during a backlog, so a successor began with the smallest windows. | It rises to half of what is carried. All of it would hold every leader to the group's full speed, and evict sound ones. | `TestTheUsualLoadIsLearntDuringABacklog` |
 | gate | The rising waits of a late leader, or of windows that were still opening, passed for an overload. | A wait is no overload below 0.8 s, or below 1.6 s for two seconds after a gap in the answers. | `TestGateRefusesNothingWhileALateLeaderIsReplaced`, `TestGateRefusesNothingWhileAGroupReachesItsSpeed`, and for the converse `TestGateFindsAnOverloadThatHasAGapEverySecond` |
-| outbox | A validator held the oldest payments until all others had none. | Mended by the work that followed f4573d5. | `TestMovedPaymentsDoNotWaitBehindALeadersYoungerOnes` |
+| outbox | A validator held the oldest payments until all others had none. | The work that followed f4573d5 mended most of it; see below. | `TestMovedPaymentsDoNotWaitBehindALeadersYoungerOnes` |
 | client | A small backlog was spread over five seconds. | The same. | `TestASmallBacklogIsNotSpreadOverFiveSeconds` |
 | client | New payments went ahead of refused ones. | A refused payment takes the place of a new one, which waits until the budget has earned that place. | `TestRefusedPaymentsGoAheadOfNewOnes`: 1.6 s, against 3.4 |
 
@@ -27,27 +27,36 @@ but real steps still closed the gate in 7 of 12 runs, and an overload with a gap
 
 ## Runs
 
-All ran on a quiet 32-core machine, with real packets. Nothing else ran on it, but its host was shared. No payment was unanswered or wrongly answered. The figures are the longest wait in seconds, and a star marks a run in which payments were refused as overloaded.
+These are all the runs that we made. All ran on a quiet 32-core machine, with real packets. Nothing else ran on it, but its host was shared. No payment was unanswered or wrongly answered.
+The figures are the longest wait in seconds. A star marks a run in which payments were refused as overloaded. Brackets mark one in which the host held back about half a core or more, and up to five.
 
-| fault | f4573d5 | 0126945, before the gate's last fix | 0126945 without parity |
-|---|---|---|---|
-| none | 24.8\*, 10.8\* | 16.7\*, 2.2\* | |
-| `two-sites` | | 3.0\*, 1.7\* | 2.2\* |
-| `wipe` | | 1.5\* | |
-| `cut-off` | | 1.3 | |
-| `late` | | 5.5\*, 2.05\*, 2.6 | 4.7\*, 2.5\* |
-| `thin` | | 4.7\*, 2.2\*, 5.5 | 3.6, 4.4\* |
-| `mute` | | 1.9 | |
-| `black-hole` | | 1.9\* | |
-| `stutter` | | 4.5\*, 2.01 | 2.04\* |
-| `slow-validator` | | 2.3\* | |
+| fault | f4573d5 | bd76ea4, with all the fixes above | 0126945, before the gate's last fix | that, without parity | d9ea81e, with traces | bd76ea4, with a faster outbox that we did not keep |
+|---|---|---|---|---|---|---|
+| none | 24.8\*, 10.8\*, (26.5\*), 13.9\*, 10.5\* | 3.4\*, (1.2), (1.1) | (16.7\*), 2.2\* | | | 0.9 |
+| `two-sites` | | 2.1\* | (3.0\*), 1.7\* | 2.2\* | (7.7\*) | 1.8\* |
+| `wipe` | | (1.9) | 1.5\* | | | |
+| `cut-off` | | (3.2\*) | 1.3 | | (2.03) | |
+| `late` | | 2.4, 1.9 | (5.5\*), 2.05\*, 2.6 | 4.7\*, 2.5\* | (24.9\*), (24.2\*) | 2.9\*, 3.1\* |
+| `thin` | | 4.9, 5.8\*, 2.5 | (4.7\*), 2.2\*, 5.5 | 3.6, 4.4\* | (27.3\*), (25.7\*), (6.5\*), (5.4\*) | 3.8\*, 4.3\*, 3.7 |
+| `mute` | | (1.7) | 1.9 | | (2.6) | |
+| `black-hole` | | 1.2 | 1.9\* | | (21.8\*) | 1.5 |
+| `stutter` | | 1.99 | 4.5\*, 2.01 | 2.04\* | (23.0\*) | 2.2 |
+| `slow-validator` | | 2.7\* | 2.3\* | | (3.8\*) | |
 
-In the first run of each calm pair, and the first of `two-sites`, `late` and `thin`, the host was short of cores: in the worst of them the machine's cores waited for it for 133 s in 161.
+**So at bd76ea4, 7 of 12 runs with a fault still passed two seconds,** and the worst took 5.8 s. While the host took four or five cores, the machine could not carry the peak at all, and waits passed 20 s.
+
+With no fault, f4573d5 closed its gate at the step in all five runs. Its three runs with the fewest refusals had medians of 182 to 251 ms, and took 71 to 74 µs of processor time and 756 to 770 bytes between sites for a payment.
+The three of bd76ea4 had medians of 180 to 226 ms, and took 84 to 89 µs and 838 to 855 bytes. That includes all the other work between the two commits.
 
 ## What is still open
 
-At the peak on one machine, a fault often costs more than two seconds. Leave a cluster more room than that: this one clears a backlog only a quarter faster than the load comes.
-Once refused payments are over a second's work, new ones go ahead of them again, and they can wait several seconds. `TestALongBacklogOfRefusedPaymentsGoesAheadOfNewOnes` shows that, and is expected to fail.
+At the peak on one machine, a fault often costs more than two seconds, and `thin` always did. No answer is wrong. Give a cluster more room than that: this one clears a backlog only a quarter faster than the load comes.
+Two wrong rules are known to remain, and each has a test that is expected to fail.
+
+- Once refused payments are over a second's work, new ones go ahead of them again, and they can wait for as long as the overload lasts (`TestALongBacklogOfRefusedPaymentsGoesAheadOfNewOnes`).
+- A validator that holds the oldest payments is still kept to its past rate, because the leader's oldest are then the ones that it has just sent (`TestAValidatorThatHoldsTheOldestPaymentsIsNotKeptToItsPastRate`).
+  In the traced runs, payments waited up to 9 s in one outbox while another's went in 2 s. We let such a validator send a quarter faster than it was answered. That passed the test, with 1.75 s against 2.2,
+  but on real processes it gained nothing under `thin` and was worse under `late`, so we did not keep it. The fix left to try is for the leader to tell the age up to which it wants payments.
 
 ## Cost
 

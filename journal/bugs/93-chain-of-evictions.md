@@ -17,6 +17,10 @@ So a full link is likely, and is not shown.
 
 None is shown to work. The mends of bugs 61 to 63 bear on full links, and have not met this case.
 
+We looked for harm in the work on speed that came with it: parity, the beat of 10 ms, `node/threads.go` and the rule on shortfalls. We found none, so it all stays.
+In [the runs of bug 63](63-one-fault-at-the-peak.md#runs), on one machine, no run evicted more than four leaders, which is as many as a fault strikes. None without a faulty leader evicted any, even while the host took several cores.
+Six runs without parity sent about a tenth fewer bytes, and their longest waits were 2.0 to 4.7 s, against 1.7 to 5.5 s in six with it. Only parity was compared in that way, and none of these runs moved a range.
+
 ## What a user would see, and what to do
 
 Waits of several seconds, and "evicting the leader" in the logs of one site after another. No answer is wrong. Leave the links room, and add shards outside the peak.
