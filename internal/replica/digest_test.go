@@ -90,8 +90,9 @@ func TestCopiesOfAWrongStateDoNotOutvoteTheRightOne(t *testing.T) {
 }
 
 // outvoteC leaves a, b and c up, and c outvoted.
-func outvoteC(t *testing.T) *group {
-	g := newGroup(t)
+func outvoteC(t *testing.T) *group { return outvoteCIn(newGroup(t)) }
+
+func outvoteCIn(g *group) *group {
 	g.crash(g.d, g.e)
 	g.c.toy.skew++
 	g.await(2*checkInterval, "c to be outvoted", func() bool { return g.c.Report().Outvoted })
@@ -99,8 +100,14 @@ func outvoteC(t *testing.T) *group {
 	return g
 }
 
+// c's log has room for all of this test. With a full one it would build its state again, which does end a verdict.
 func TestAVerdictOutlivesEqualDigestsAndARestart(t *testing.T) {
-	g := outvoteC(t)
+	g := newGroup(t)
+	g.limits = smallLimits.orDefaults()
+	g.limits.LogBytes *= 8
+	g.restart(g.c)
+	g.await(5*time.Second, "c to be a witness", g.c.Sound)
+	outvoteCIn(g)
 	g.c.toy.skew-- // the damage no longer shows
 	g.Run(2 * keptChecks * checkInterval)
 	g.require(g.c.votes() && !g.c.Sound(), "equal digests have cleared c, or it does not vote")

@@ -1,6 +1,6 @@
 # 95. A group stops for good if two disks are lost beside a replica with wrong memory
 
-Open. 2027-01-05.
+Mended. 2027-01-05.
 
 ## How it showed
 
@@ -13,17 +13,18 @@ From then on they have two sound copies, and not three.
 
 ## Fix
 
-[An earlier change](../log-without-state.md) keeps the log for at least eight checks, which makes it rarer. What is left to try is that such a replica stops acknowledging once its log is full.
-Payments would then wait for a fourth site.
+At the moment when it would give up its last confirmed checkpoint, such a replica builds its state again from that checkpoint and the log. It needs no peer for that, and so is still a second opinion.
+If it is outvoted again before it has saved a confirmed checkpoint, its memory is wrong for good or two peers are wrong alike. It then goes on as before, and is no sound copy.
 
-## What a user would see, and what to do
-
-A group that never has a leader for long, with one replica outvoted, two joining and two recovering. Nothing brings it back. It takes faults at all five sites.
-If `kestrel status` shows an outvoted replica while two sites are away, bring one of them back before the log fills `log_kept_bytes`, and wipe nothing.
+Two other ways were not taken. To stop acknowledging would stop payments that two sound witnesses can settle. To take a peer's state would let two replicas that are wrong alike replace a right one, before the other two have spoken.
 
 ## Tests
 
-`TestAnOutvotedReplicaKeepsTheThirdCopyOfTheLog` is expected to fail.
+`TestAnOutvotedReplicaKeepsTheThirdCopyOfTheLog` failed before, and fails with the planted bug `outvoted-replica-saves-its-wrong-state`.
+
+## Cost
+
+The replica holds its whole log in memory while it loads, as after a restart. If that is 512 MiB, it acknowledges nothing more until it has applied some, and payments wait for that long.
 
 ## Attack
 
