@@ -1,6 +1,6 @@
 # 95. A group stops for good if two disks are lost beside a replica with wrong memory
 
-Mended. 2027-01-05.
+Partly mended. 2027-01-05.
 
 ## How it showed
 
@@ -18,8 +18,14 @@ If it is outvoted again before it has saved a confirmed checkpoint, its memory i
 
 Two other ways were not taken. To stop acknowledging would stop payments that two sound witnesses can settle. To take a peer's state would let two replicas that are wrong alike replace a right one, before the other two have spoken.
 
+## What a user would see, and what to do
+
+If that replica's memory goes wrong again at once, or its checkpoint is damaged too, the group still stops for good when the other two disks are lost. That takes faults at all five sites.
+If `kestrel status` shows an outvoted replica while two sites are away, bring one of them back before the log fills `log_kept_bytes`, and wipe nothing.
+
 ## Tests
 
+`TestAReplicaWhoseMemoryStaysWrongKeepsTheThirdCopyOfTheLog` shows what is left, and is expected to fail.
 `TestAnOutvotedReplicaKeepsTheThirdCopyOfTheLog` failed before, and fails with the planted bug `outvoted-replica-saves-its-wrong-state`.
 
 ## Cost
@@ -28,4 +34,5 @@ The replica holds its whole log in memory while it loads, as after a restart. If
 
 ## Attack
 
-Not yet made.
+A second reader ran 40 variations, in which c is outvoted or condemns itself, may restart, and a and b are wiped after 2 to 25 s. All ended with five right witnesses.
+The bug remains if c's memory is wrong again after its one try, or if its confirmed checkpoint is damaged too.

@@ -1,0 +1,26 @@
+//go:build findings
+
+package replica
+
+import (
+	"errors"
+	"testing"
+	"time"
+)
+
+// Sites d and e are away, and c's memory goes wrong again as soon as its state has been built. Its log is still the third copy of all that commits.
+func TestAReplicaWhoseMemoryStaysWrongKeepsTheThirdCopyOfTheLog(t *testing.T) {
+	g := foundGroup(t, 1, Limits{LogBytes: 4 << 10, ChunkBytes: 1 << 10})
+	g.start(g.nodes...)
+	g.Run(2 * time.Second)
+	g.crash(g.d, g.e)
+	for g.Now() < time.Minute {
+		g.c.host.Do(func() { g.c.Condemn(errors.New("a sum is wrong")) })
+		g.RunUntil(time.Second, func() bool { return g.c.toy != nil && !g.c.Report().Outvoted })
+	}
+	g.crash(g.a, g.b)
+	g.a.host.Disk.Wipe()
+	g.b.host.Disk.Wipe()
+	g.start(g.a, g.b, g.d, g.e)
+	g.awaitProgress(2 * time.Minute)
+}
