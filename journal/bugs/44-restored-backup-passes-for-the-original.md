@@ -33,7 +33,7 @@ These failed before: `TestABackupThatIsRestoredOverItsOwnDirectoryDoesNotPoll`, 
 `TestABackupThatLacksOneEntryDoesNotPoll` takes six kinds of tool, and `TestOnlyTheLogThatWasWrittenIsOriginal` the real ones. `TestNoPowerCutMakesAnOriginalLookLikeACopy`, `TestACrashWhileARestoredBackupIsOpenedDoesNotLiftItsBar`
 and `TestAReplicaWithSlowSyncsStillSavesCheckpoints` guard the edges. The planted bugs are `restored-log-passes-for-the-original`, `restored-log-is-forgotten` and `backup-without-a-mark-passes`.
 
-The independent check's plans `overwritten` and `resynced` broke no promise. The first exited with 1 all the same, because that run had no moment without a fault in which to judge the status.
+The independent check's plans `overwritten` and `resynced`, run while there was still only one mark, broke no promise. The first exited with 1 all the same, because that run had no moment without a fault in which to judge the status.
 
 ## Cost
 
