@@ -35,7 +35,7 @@ and numbered their *findings*. The design listed mistakes to avoid, and those ar
 - [The promises](promises.md) is the frozen list of them, with the latest verdict on each.
 - [A review of the protocol](protocol-review.md) was made by someone who wrote none of it.
 - [What five sites cannot prevent](five-sites.md) checks the three arguments that no design could do better.
-- [The bugs from 44 on](bugs) have a file each.
+- [The bugs from 44 on](bugs) have a file each, and one page sums up [what their fixes cost](costs-of-the-fixes.md).
 - [Bugs](bugs.md) lists each earlier bug and what found it, and the fault tests that were changed up to b6a3db1.
 - [Changed tests](changed-tests.md) lists every test changed since then, with a second reader's verdict.
 

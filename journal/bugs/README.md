@@ -60,12 +60,12 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [92](92-tests-that-pass-by-luck.md) | Four tests pass only by their seed, the quick tests take too much memory, and CI never runs the tests of open bugs | mended |
 | [93](93-chain-of-evictions.md) | At the peak, leaders are evicted in a chain although no site is down | **open** |
 | [94](94-chains-of-failed-leaders.md) | Beside two faulty sites, the other three sometimes take over 10 s | **open** |
-| [95](95-three-faulty-copies.md) | A group stops for good if two disks are lost beside a replica with wrong memory | **open** |
+| [95](95-three-faulty-copies.md) | A group stops for good if two disks are lost beside a replica with wrong memory | **partly mended** |
 | [96](96-stuck-job-looks-healthy.md) | The status is healthy beside a job that is stuck | mended |
 | [97](97-two-revoked-validators.md) | Two revoked validators can fool a client that starts while two other sites do not answer | **open** |
 | [98](98-slow-cluster-loses-its-leader.md) | With round trips of seconds, a sound leader steps down, and a payment waits over 30 s | **open** |
 | [99](99-flipped-bit-at-a-validator.md) | A flipped bit at a validator loses a coin | mended |
-| [100](100-backup-copied-over-running-replica.md) | A backup that is copied over a running replica goes unnoticed, and the status still counts that site as spare | **open** |
+| [100](100-backup-copied-over-running-replica.md) | A backup that is copied over a running replica goes unnoticed | mended |
 | [101](101-slow-hand-over.md) | A planned hand-over delays payments by up to 360 ms, where our test allows 250 | **open** |
 | [102](102-poll-gives-up-on-a-sound-holder.md) | A poll gives up on a sound site that is still passing its log on, and a committed entry is lost | mended |
 | [103](103-walled-off-followers-look-spare.md) | The status counts replicas as spare that no other group can reach | **open** |

@@ -1,0 +1,39 @@
+# What the fixes since f4573d5 cost
+
+2027-01-05. Current. Each [bug's file](bugs) has the details. The figures also include 60776bc, which held work on speed as well as fixes.
+
+## Time and processors
+
+These ran in turn on a quiet 32-core machine, at 170,000 payments a second with no fault. [Bug 63](bugs/63-one-fault-at-the-peak.md#runs) lists every run.
+The step to that load overloaded f4573d5 in all five of its runs, so its row has the three with the fewest refusals.
+
+| commit | median wait | longest wait | processor time for a payment | bytes between sites |
+|---|---|---|---|---|
+| f4573d5 | 182 to 251 ms | 10.5 to 26.5 s, in all five | 71 to 74 µs | 756 to 770 |
+| bd76ea4 | 180 to 226 ms | 1.1 to 3.4 s | 84 to 89 µs | 838 to 855 |
+
+Two fixes slow every payment. Only leaders now answer ([55](bugs/55-one-replicas-word.md)), which takes the simulated median from 69 to 113 ms.
+Every append to a log takes a second sync ([44](bugs/44-restored-backup-passes-for-the-original.md) and [58](bugs/58-power-cut-hides-damage.md)), which takes its median from 0.9 to 1.5 ms.
+
+## Availability
+
+- Asking about a recent payment, or about a coin, needs a round of consensus, and a planned hand-over delays payments for longer ([101](bugs/101-slow-hand-over.md)).
+- A payment whose rival is in doubt may be told to try again after it was admitted, where it would have waited ([70](bugs/70-rivals-in-an-outage.md)).
+- A directory that was restored in place no longer votes until three other sites are up, or an operator vouches for it (44).
+- A log may grow beyond `log_kept_bytes` while its replica fetches a checkpoint, or its group has no witness ([77](bugs/77-repairs-that-never-end.md), [68](bugs/68-no-witness-after-crashes.md)).
+- A new provider has a rate limit ([86](bugs/86-small-holes.md)), and callers get less of a validator while others hold much ([82](bugs/82-callers-exhaust-memory.md)).
+- A wallet that has lost history doubts old receipts, refunds and requests, and its owner must settle those by hand ([47](bugs/47-stale-wallet-sells-twice.md)).
+
+## Formats and protocols
+
+**A cluster from f4573d5 cannot be carried forward.** Its cluster file is refused, and its data is left alone.
+
+| what | change | bugs |
+|---|---|---|
+| a coin's hash | `layout_version` is 4 | [84](bugs/84-stolen-validator.md) |
+| messages between nodes | `protocol.Version` is 8, where it was 6 | 55, 62, 72, 83 and others |
+| the coordinators' and shards' logs and checkpoints | version 9 | 55 |
+| a data directory | two empty files name the end of the log | 44, 58 |
+| a wallet's store | version 5; one of version 4 still opens, and must not go back | [48](bugs/48-salvage-pays-twice.md) |
+| a payment request | it says when it was made | 47 |
+| the providers' port | no P-384 or P-521 key exchange, and no protobuf groups | [81](bugs/81-costly-handshakes.md), 82 |
