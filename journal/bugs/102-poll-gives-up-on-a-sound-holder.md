@@ -1,6 +1,6 @@
 # 102. A poll gives up on a sound site that is still passing its log on, and a committed entry is lost
 
-Mended. 2027-01-05.
+Partly mended. 2027-01-05.
 
 ## How it showed
 
@@ -20,8 +20,20 @@ The second reader then drew 300 variations, and 38 still lost an entry, all with
 An offer now starts at a sixteenth of a chunk, or at a second of the log's recent growth if that is more. It doubles while offers arrive promptly, and one that seems lost is repeated only in part.
 Those runs also showed that a pull kept doubling while its source had little to send, and then flooded the next source. Such an answer now shrinks the pull.
 
+## What is left, and what to do
+
+A confirmed payment can still be lost if three things come together. One of the three sites that hold it is away. Another's disk has gone back without a trace. And the third holds a burst of entries that it does not
+know to be committed, behind a link that carries only about 256 KiB a second for that group. That site wins the election, is evicted for being slow, and wins again, until three seconds pass in which
+the others get nothing from it. They then elect a leader that lacks the rest.
+
+A user would see "evicting the leader" again and again after a restart, and then a confirmed payment whose outputs are absent, or an audit that does not balance.
+Never revert a node's disk to a snapshot: give the node an empty disk instead. If one has been reverted, keep that node stopped until its directory has been emptied.
+
+What is left to try is that the peers pull the uncommitted end of the log too, and that a leader is not evicted while its majority is still getting that end from it.
+
 ## Tests
 
+`TestAPollWaitsForAHolderWithAVeryThinLink` shows what is left, and is expected to fail. It loses entries with 37 of its 40 seeds, and stops at the first.
 `TestAPollWaitsForAHolderThatIsStillPassingItsLogOn` is the first case, and `TestAPollWaitsForAHolderWhoseOffersKeepComing` has the long uncommitted end.
 `TestAHolderWithAThinLinkIsNotTakenForFaulty` and `TestShortAnswersDoNotMakePullsGrow` go with the later changes. Each has a planted bug.
 
@@ -35,4 +47,4 @@ In the one that we traced, the holder won three elections, and was evicted each 
 
 A second reader ran 300 random forms of the case. They varied the sites' roles, the gap, the point to which c went back, the time that b loads, whether checkpoints are needed, and b's link, from 128 KiB to 2 MiB a second.
 None stalled. With the first half of the fix 37 lost entries, and with all of it 8, as the cost above says.
-In each of those b had a burst of large entries that it did not know to be committed. None lost an entry if b's link carried 512 KiB a second. What is left to try is that the peers pull that end too.
+In each of those b had a burst of large entries that it did not know to be committed. None lost an entry if b's link carried 512 KiB a second.
