@@ -267,7 +267,7 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestPaymentsDoNotWaitLongForAWitnessThatHasFailed` | fails the two followers that testify most, and checks that the others are seldom asked | fails the two nearest followers, with the same faults and limit | Every follower now testifies (bug 55), so the count says nothing, and the nearest are the ones whose loss costs most. | As strict: the same faults and the same 350 ms, at the two followers nearest to the leader. The count that is gone was about cost, and not about the fault. |
 | the simulator's rule that a sound disk is never found damaged | a disk is sound again as soon as no damaged file is in use | not while the replica reports damage; and a process whose disk was damaged may report that once after the file has gone | [Bug 88](bugs/88-failing-seeds.md), seed 30020000 at 23a31af. The checker was wrong: the scrubber had read the damaged manifest just before the replica replaced it. | Slightly weaker, and rightly. Only a process whose disk really was damaged is excused, and the ending still demands that every replica becomes whole. |
 | the simulator's rule that no node refuses a frame | holds for every node | not for a process whose working state has been flipped | [Bug 88](bugs/88-failing-seeds.md), seed 30020064 at 23a31af. The checker was wrong: the flip was in the leader's own group number, and a refused frame is only a lost one. The answers are checked as before. | Slightly weaker, and rightly. It excuses only the process whose memory was flipped, until it ends, and no check of an answer or a wait is relaxed. |
-| `TestAVerdictOutlivesEqualDigestsAndARestart` | c's log fills while it is outvoted | c alone has eight times the room for its log; the other limits, the times and the assertions are the same | The test itself was wrong in one respect: it demanded that an outvoted replica with a full log stay as it is, and so drop the third copy of the log (bug 95). It is about equal digests and restarts. | As strict for its rule: the faults, times and assertions are the same, and only c's room differs while c is judged. The old form also demanded, by accident, that a verdict outlive a rebuild from a confirmed checkpoint, which is as sound a way to end one as taking a peer's state. |
+| `TestAVerdictOutlivesEqualDigestsAndARestart`, for which `outvoteC` now calls `outvoteCIn` | c's log fills while it is outvoted | c alone has eight times the room for its log; the other limits, the times and the assertions are the same | The test itself was wrong in one respect: it demanded that an outvoted replica with a full log stay as it is, and so drop the third copy of the log (bug 95). It is about equal digests and restarts. | As strict for its rule: the faults, times and assertions are the same, and only c's room differs while c is judged. The old form also demanded, by accident, that a verdict outlive a rebuild from a confirmed checkpoint, which is as sound a way to end one as taking a peer's state. |
 | `TestRightStatesMakeWayOnlyForAConfirmedCheckpoint`, on the day that it was written | a and b lose a file that their next save replaces; all five must become right and whole within a minute | they lose one that no save replaces; within 10 s a and b must be witnesses, and the three others outvoted | Its planted bug escaped. | Stricter in its fault, and the same in its demand that a right state survives. Weaker in its ending, which no longer demands the repair: with all five sites faulty, nobody has a whole checkpoint to give. `TestTheLogOutlastsTheAbsenceOfEverySecondOpinion` still demands five right witnesses. |
 | `TestACrashWhileARestoredBackupIsOpenedDoesNotLiftItsBar` and `TestASaveThatIsOfferedUnconfirmedMakesNoWitness`, on the day that they were written | 16 steps, and then a power cut; b must not be sound | 24 steps, and then a kill; b's state must not count as a witness | Their planted bugs escaped. | Stricter: the planned crash is still a power cut, and a sound replica is a witness that also votes. |
 | `TestSwapAtTheVoteAgainstAModel` | compares a view with the model's whole hashes | with its folded hashes | Since bug 84 a view shows only folded hashes. The seeds, steps and comparison are the same. | As strict as the new format allows: every coin of the cut is still compared and counted, in all the bits that a view shows. |
