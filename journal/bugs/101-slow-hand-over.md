@@ -28,4 +28,5 @@ For about a third of a second after a leader is stopped or moved, waits are abou
 
 ## Attack
 
-Not yet made.
+A second reader worked the 270 ms out again from the reference network's round trips, and got the same sum. If the old leader asked the others to vote for its successor, that would save about 15 ms, which is still over 250.
+The sum is for the coordinators' hand-over, and for this design. It does not show that no design could keep the limit.

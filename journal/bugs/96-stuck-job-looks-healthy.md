@@ -24,4 +24,5 @@ A job has one more field in the map.
 
 ## Attack
 
-Not yet made.
+A second reader found, by reading, that any change in the words of what a job waits for counts as progress. So a job that goes round in circles, as when a new replica begins its fetch again and again,
+is not named as standing still. The status still shows the job and what it waits for. This is not mended, and has no test.
