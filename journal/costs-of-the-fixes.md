@@ -20,7 +20,7 @@ Every append to a log takes a second sync ([44](bugs/44-restored-backup-passes-f
 - Asking about a recent payment, or about a coin, needs a round of consensus, and a planned hand-over delays payments for longer ([101](bugs/101-slow-hand-over.md)).
 - A payment whose rival is in doubt may be told to try again after it was admitted, where it would have waited ([70](bugs/70-rivals-in-an-outage.md)).
 - A directory that was restored in place no longer votes until three other sites are up, or an operator vouches for it (44).
-- A log may grow beyond `log_kept_bytes` while its replica fetches a checkpoint, or its group has no witness ([77](bugs/77-repairs-that-never-end.md), [68](bugs/68-no-witness-after-crashes.md)).
+- A log may grow beyond `log_kept_bytes` while its replica fetches a checkpoint, or its group has no witness ([77](bugs/77-repairs-that-never-end.md), [95](bugs/95-three-faulty-copies.md)).
 - A new provider has a rate limit ([86](bugs/86-small-holes.md)), and callers get less of a validator while others hold much ([82](bugs/82-callers-exhaust-memory.md)).
 - A wallet that has lost history doubts old receipts, refunds and requests, and its owner must settle those by hand ([47](bugs/47-stale-wallet-sells-twice.md)).
 

@@ -67,5 +67,5 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [99](99-flipped-bit-at-a-validator.md) | A flipped bit at a validator loses a coin | mended |
 | [100](100-backup-copied-over-running-replica.md) | A backup that is copied over a running replica goes unnoticed | mended |
 | [101](101-slow-hand-over.md) | A planned hand-over delays payments by up to 360 ms, where our test allows 250 | **open** |
-| [102](102-poll-gives-up-on-a-sound-holder.md) | A poll gives up on a sound site that is still passing its log on, and a committed entry is lost | mended |
+| [102](102-poll-gives-up-on-a-sound-holder.md) | A poll gives up on a sound site that is still passing its log on, and a committed entry is lost | **partly mended** |
 | [103](103-walled-off-followers-look-spare.md) | The status counts replicas as spare that no other group can reach | **open** |
