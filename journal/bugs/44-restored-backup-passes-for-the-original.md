@@ -13,7 +13,7 @@ Only the manifest's inode marked a directory as the original, and the manifest i
 
 ## Fix
 
-A tool can put any bytes into a file that it finds, and keep that file's identity. What it cannot do is give an old name back to the file that once had it. So the end of the log is now kept in the *name* of an empty file,
+A tool can put any bytes into a file that it finds, and keep that file's identity. What it cannot do is give an old name back to the file that once had it. So the end of the log is now kept in the *name* of a small file,
 the mark, together with a hash of that file's own inode number and time of birth. Every append renames the mark, and syncs the directory, before anything is acknowledged. A backup that lacks a single record has a mark whose name is gone,
 so restoring it makes a new file, which does not match its name. A rename is atomic, so no crash makes an original look like a copy, and `chown` and `chmod` change neither the name nor the identity.
 The replica records in its manifest that it is a copy before it makes marks of its own.
@@ -22,8 +22,9 @@ If the tool deletes nothing, as with `cp` and `tar`, the newer marks stay too. T
 
 A backup of a running replica usually misses the mark, which is renamed between the listing and the reading. So a log without a mark is a copy. There are two marks, so that the loss of any one file at three sites still costs nothing.
 
-Two attempts were not kept.
+Three attempts were not kept.
 
+- The marks were first empty. The script `empty-file` of the step `stalls` removes a directory's empty files at three sites, and that stopped the group. They now hold a line of text.
 - The prototype wrote the manifest again every second. That missed the last second, was held up by long loads and saves, and starved a slow disk of checkpoints.
 - We first had one mark, and trusted a log without it if its segments' times of change and of modification were equal. A second reader got past that with tools that set no times.
 

@@ -37,6 +37,7 @@ func TestAPowerCutDoesNotHideDamageToTheLastSyncedRecord(t *testing.T) {
 func TestOnlyTheLogThatWasWrittenIsOriginal(t *testing.T) {
 	for command, original := range map[string]bool{
 		"true": true, "chmod -R g+r data": true, "chown -R $(id -u) data": true, "set -- data/log-end-* && rm $1": true,
+		"find data -type f -empty -delete": true,
 
 		"cp -a backup/. data":                      false,
 		"cp -r backup/. data":                      false,
