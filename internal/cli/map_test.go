@@ -285,6 +285,9 @@ func TestAMapThatHasGoneBackDoesNotSwitchOffAShardThatHoldsCoins(t *testing.T) {
 	for path, content := range snapshot {
 		c.check(os.WriteFile(path, content, 0o600))
 	}
+	for _, node := range replicas { // or they would know themselves for copies, and never start
+		c.run("vouch --current-and-only-copy --name " + node.String())
+	}
 	c.check(c.Restart(replicas...))
 	c.check(c.WaitReady(c.ctx))
 
