@@ -106,3 +106,12 @@ We guessed that the doubled bytes were the whole cause, and were wrong. None of 
 | A retry counts as one payment in the windows, and not as two. | 4 of 16 | 2,442 |
 | Inherited payments are withdrawn, and admitted again without hashes. | 5 of 32 | 2,480 |
 | A path may have half a second of the usual load in flight, and not a second. | 3 of 16 | 2,237 |
+
+## Priorities, and the tests of open bugs
+
+2027-01-05, at 8ce8bdf. The steps `recorded` and `findings` are new. [Bug 87](bugs/87-recovery-test-in-ci.md) and [bug 92](bugs/92-tests-that-pass-by-luck.md) give the reasons.
+
+In a run on 32 cores, `tests` ended after 198 s, `recorded` and `chaos` after 335 s, `race` after 553 s, `long` after 1,125 s and `simulated` after 1,674 s. Then `timed` and `stalls` began.
+`simulated` gets only the cores that nothing else wants, and the machine had none idle when we looked. So another order of the steps would gain little, and we have not made the run shorter.
+
+`planted` first checks that every bug's tests pass without the bug, and stops if one does not. So one broken test hides what has become of all the planted bugs, as it did in that run.

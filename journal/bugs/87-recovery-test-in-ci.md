@@ -51,7 +51,7 @@ The second table has every run of the whole test with all the mends, at 498bb89,
 
 Five cores leave this load almost nothing to spare, and two of them were shared with other work, over which niceness had no say: this kernel shares cores equally between process groups that have different terminals.
 In the two runs that failed, the clients' process got 0.5 to 0.8 cores for most of the time, against about 1.1 in the quick ones. So we infer that they were short of processor time. Neither broke another rule.
-CI has 32 cores for the same rate, and niceness holds among all its steps.
+CI has 32 cores for the same rate, and niceness holds among all its steps. In the whole run of CI at 8ce8bdf the test passed in 64 s, and so did the four others of its step.
 
 ## Cost
 

@@ -21,6 +21,7 @@ These are all that we ran, while the other bugs were being mended. Each had the 
 | 30010000 | 498bb89 | 259 | none |
 | 30020000 | 23a31af, with bug 55 mended | 534 | 30020000, 30020064 and 30020519 |
 | 30024000 | 8ce8bdf | 100 | none |
+| 1600688770 | 8ce8bdf, in CI | 320 | none |
 
 ## Causes
 
