@@ -270,8 +270,6 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestAVerdictOutlivesEqualDigestsAndARestart`, for which `outvoteC` now calls `outvoteCIn` | c's log fills while it is outvoted | c alone has eight times the room for its log; the other limits, the times and the assertions are the same | The test itself was wrong in one respect: it demanded that an outvoted replica with a full log stay as it is, and so drop the third copy of the log (bug 95). It is about equal digests and restarts. | As strict for its rule: the faults, times and assertions are the same, and only c's room differs while c is judged. The old form also demanded, by accident, that a verdict outlive a rebuild from a confirmed checkpoint, which is as sound a way to end one as taking a peer's state. |
 | `TestRightStatesMakeWayOnlyForAConfirmedCheckpoint`, on the day that it was written | a and b lose a file that their next save replaces; all five must become right and whole within a minute | they lose one that no save replaces; within 10 s a and b must be witnesses, and the three others outvoted | Its planted bug escaped. | Stricter in its fault, and the same in its demand that a right state survives. Weaker in its ending, which no longer demands the repair: with all five sites faulty, nobody has a whole checkpoint to give. `TestTheLogOutlastsTheAbsenceOfEverySecondOpinion` still demands five right witnesses. |
 | `TestACrashWhileARestoredBackupIsOpenedDoesNotLiftItsBar` and `TestASaveThatIsOfferedUnconfirmedMakesNoWitness`, on the day that they were written | 16 steps, and then a power cut; b must not be sound | 24 steps, and then a kill; b's state must not count as a witness | Their planted bugs escaped. | Stricter: the planned crash is still a power cut, and a sound replica is a witness that also votes. |
-| `TestSwapAtTheVoteAgainstAModel` | compares a view with the model's whole hashes | with its folded hashes | Since bug 84 a view shows only folded hashes. The seeds, steps and comparison are the same. | PENDING |
-| `TestHandWrittenPagesExplainEveryField` | takes the tag `json:"-"` for a field named `-` | leaves such a field out | The test itself was wrong: that field is never written, so the page has nothing to explain. | PENDING |
-| `TestAMapThatHasGoneBackDoesNotSwitchOffAShardThatHoldsCoins` | old files are written over the map's five replicas, which then start | the operator also vouches for each | The mend of [bug 44](bugs/44-restored-backup-passes-for-the-original.md) notices that restore, so the replicas rightly never started, and the test never reached its assertions. Those are unchanged. | PENDING |
 | `TestSwapAtTheVoteAgainstAModel` | compares a view with the model's whole hashes | with its folded hashes | Since bug 84 a view shows only folded hashes. The seeds, steps and comparison are the same. | As strict as the new format allows: every coin of the cut is still compared and counted, in all the bits that a view shows. |
 | `TestHandWrittenPagesExplainEveryField` | takes the tag `json:"-"` for a field named `-` | leaves such a field out | The test itself was wrong: that field is never written, so the page has nothing to explain. | As strict: every field that is written must still be explained. |
+| `TestAMapThatHasGoneBackDoesNotSwitchOffAShardThatHoldsCoins` | old files are written over the map's five replicas, which then start | the operator also vouches for each | The mend of [bug 44](bugs/44-restored-backup-passes-for-the-original.md) notices that restore, so the replicas rightly never started, and the test never reached its assertions. Those are unchanged. | PENDING |
