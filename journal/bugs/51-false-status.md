@@ -1,6 +1,6 @@
 # 51. The status counts cut-off sites as spare, and takes its own troubles for the cluster's
 
-Mended. 2027-01-05.
+Partly mended. 2027-01-05. The status is mended, but `/readyz` still counts a replica whose disk hangs.
 
 ## How it showed
 
@@ -34,3 +34,4 @@ Each `kestrel status` sends about 50 KB for each pair of a coordinator and a sha
 A second reader struck two sites with each of six faults, and then took away as many others as the status could spare (`TestTheSitesThatTheStatusCanSpareMayBeLost`).
 Two sites whose disks hung were still counted after 200 s, and a one-way cut was counted for its first seconds. The state `stuck` mends both, and `TestASiteThatHasJustBeenCutOffIsNotOneToSpare` holds the second.
 A firewall between groups, at sites that do not lead, is still not seen. That is [bug 103](103-walled-off-followers-look-spare.md).
+A stuck replica also still says that it is ready, so `/readyz` and the alerts count it. `TestAReplicaWhoseDiskHangsIsNotReady` shows that, and is expected to fail.

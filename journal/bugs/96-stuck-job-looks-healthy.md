@@ -1,6 +1,6 @@
 # 96. The status is healthy beside a job that is stuck
 
-Mended. 2027-01-05.
+Partly mended. 2027-01-05.
 
 ## How it showed
 
@@ -25,4 +25,4 @@ A job has one more field in the map.
 ## Attack
 
 A second reader found, by reading, that any change in the words of what a job waits for counts as progress. So a job that goes round in circles, as when a new replica begins its fetch again and again,
-is not named as standing still. The status still shows the job and what it waits for. This is not mended, and has no test.
+is not named as standing still. The status still shows the job and what it waits for. This is not mended. `TestAJobThatGoesRoundInCirclesIsNotHealthy` shows it, and is expected to fail.

@@ -1,6 +1,6 @@
 # 99. A flipped bit at a validator loses a coin
 
-Mended, for as long as a payment waits. 2027-01-05.
+Partly mended. 2027-01-05. Payments are guarded, and questions are not.
 
 ## How it showed
 
@@ -27,3 +27,4 @@ Two checksums for each payment, and eight bytes in memory. No message changes.
 
 A second reader found, by reading, that the checksum covers payments only. The hash of a coin that is looked up, and the expiry in a question about an outcome, are not guarded while they wait at a validator for a repeat.
 A flip in one could give a wrong "absent" or "expired" to that one call. It changes no coin, and asking again gives the right answer.
+`TestAFlippedBitInAWaitingLookUpCallsNoCoinAbsent` shows that, and is expected to fail. The same checksum is the fix that is left to try.

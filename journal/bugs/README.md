@@ -13,7 +13,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [48](48-salvage-pays-twice.md) | A salvage pays refunds and requests twice, forgets refunds, and drops coins | mended |
 | [49](49-wallet-misreports-payments.md) | The wallet calls a settled payment unsent, not made or failed, and a cancelled one paid | mended |
 | [50](50-replica-on-another-sites-host.md) | A replica can be moved to another site's host | mended |
-| [51](51-false-status.md) | The status counts cut-off sites as spare, and takes its own troubles for the cluster's | mended |
+| [51](51-false-status.md) | The status counts cut-off sites as spare, and takes its own troubles for the cluster's | **partly mended** |
 | [52](52-flipped-bit-in-an-attempt.md) | One flipped bit in a leader's attempt confirms a second spend, or undoes a confirmed payment | mended |
 | [53](53-flipped-bit-in-a-leaders-counters.md) | One flipped bit in a leader's counters does harm that no restart mends | mended |
 | [54](54-confirmed-payment-called-expired.md) | One flipped bit in the list of sealed files calls a confirmed payment expired | mended |
@@ -61,10 +61,10 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [93](93-chain-of-evictions.md) | At the peak, leaders are evicted in a chain although no site is down | **open** |
 | [94](94-chains-of-failed-leaders.md) | Beside two faulty sites, the other three sometimes take over 10 s | **open** |
 | [95](95-three-faulty-copies.md) | A group stops for good if two disks are lost beside a replica with wrong memory | **partly mended** |
-| [96](96-stuck-job-looks-healthy.md) | The status is healthy beside a job that is stuck | mended |
+| [96](96-stuck-job-looks-healthy.md) | The status is healthy beside a job that is stuck | **partly mended** |
 | [97](97-two-revoked-validators.md) | Two revoked validators can fool a client that starts while two other sites do not answer | **open** |
 | [98](98-slow-cluster-loses-its-leader.md) | With round trips of seconds, a sound leader steps down, and a payment waits over 30 s | **open** |
-| [99](99-flipped-bit-at-a-validator.md) | A flipped bit at a validator loses a coin | mended |
+| [99](99-flipped-bit-at-a-validator.md) | A flipped bit at a validator loses a coin | **partly mended** |
 | [100](100-backup-copied-over-running-replica.md) | A backup that is copied over a running replica goes unnoticed | mended |
 | [101](101-slow-hand-over.md) | A planned hand-over delays payments by up to 360 ms, where our test allows 250 | **open** |
 | [102](102-poll-gives-up-on-a-sound-holder.md) | A poll gives up on a sound site that is still passing its log on, and a committed entry is lost | **partly mended** |
