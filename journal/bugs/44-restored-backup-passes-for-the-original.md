@@ -55,3 +55,11 @@ That was done on ext4, on ext4 with old inodes of 128 bytes, on XFS and on btrfs
 - On ext4 without a journal, 12 of 12 power cuts did, since the new marks themselves were never synced. With that sync, none of 12 did.
 
 All of this was on one kernel. ZFS and network file systems were not tried.
+
+A second reader then attacked the change that gave the marks their text. The twelve restores of `TestOnlyTheLogThatWasWrittenIsOriginal` are still noticed.
+Marks that were emptied, cut short or written over did no harm, and nor did a half-written `log-end-new`. Crashes and a full disk were judged by reading only: a mark gets its name after its text is synced,
+and the old marks go last, so either leaves the old ones valid. The change had three side effects.
+
+- The two marks have the same text, so a tool that joins equal files, such as `hardlink`, makes an original count as a copy. With empty marks it did not. Nothing is lost, but after that at three sites a group waits for `kestrel vouch`. This is not mended.
+- Opening a log, and vouching for one, now need room for two small files' contents.
+- The simulator's faults that damage a byte choose among files that are not empty. Unless `filesOf` leaves the marks out, some of those faults are spent on text that is never read.

@@ -24,4 +24,5 @@ None.
 
 ## Attack
 
-Not yet made.
+A second reader read the fix, ran no new case, and found no break. Opening a file and listing the directory share one wait, and the signal is connected to it before the directory is first read.
+A call that gives up has changed nothing on the disk, and the node then stops as after any failed write. So a node that is stopped during a shortage may end with an error, which advises a higher limit.
