@@ -35,7 +35,7 @@ func TestAnyOneFileHarmedAtThreeSites(t *testing.T) {
 	}
 	for what, file := range files {
 		for how, harm := range harms {
-			if (what == "empty-segment" || what == "mark") && how != "removed" { // they have no bytes
+			if what == "empty-segment" && how != "removed" { // it has no bytes
 				continue
 			}
 			t.Run(what+"/"+how, func(t *testing.T) {

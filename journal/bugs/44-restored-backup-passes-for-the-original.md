@@ -60,6 +60,6 @@ A second reader then attacked the change that gave the marks their text. The twe
 Marks that were emptied, cut short or written over did no harm, and nor did a half-written `log-end-new`. Crashes and a full disk were judged by reading only: a mark gets its name after its text is synced,
 and the old marks go last, so either leaves the old ones valid. The change had three side effects.
 
-- The two marks have the same text, so a tool that joins equal files, such as `hardlink`, makes an original count as a copy. With empty marks it did not. Nothing is lost, but after that at three sites a group waits for `kestrel vouch`. This is not mended.
+- The two marks had the same text, so a tool that joins equal files, such as `hardlink`, made an original count as a copy. Each text now ends with the hash of its own file's identity.
 - Opening a log, and vouching for one, now need room for two small files' contents.
-- The simulator's faults that damage a byte choose among files that are not empty. Unless `filesOf` leaves the marks out, some of those faults are spent on text that is never read.
+- The simulator's faults that damage a byte choose among files that are not empty. `filesOf` now leaves the marks out, so that it chooses among the same files as before.

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"kestrel.example/kestrel/internal/replica/storage"
 )
@@ -76,7 +77,7 @@ func damage(rng *rand.Rand, dir string) error {
 		if err != nil {
 			return err
 		}
-		if len(content) == 0 {
+		if len(content) == 0 || strings.HasPrefix(entry.Name(), storage.MarkPrefix) { // a mark's text is never read
 			continue
 		}
 		switch at := rng.IntN(len(content)); rng.IntN(4) {

@@ -293,8 +293,9 @@ func settledBytes(d *world.Disk, name string) int {
 // recordStart begins every record of a log.
 const recordStart = "KLG\x01"
 
+// filesOf lists the files whose bytes are read.
 func filesOf(d *world.Disk) []string {
-	return slices.DeleteFunc(d.Files(), func(name string) bool { return d.Size(name) == 0 })
+	return slices.DeleteFunc(d.Files(), func(name string) bool { return d.Size(name) == 0 || strings.HasPrefix(name, storage.MarkPrefix) })
 }
 
 // damaging makes a fault that harms a byte within the first so many bytes of a

@@ -37,7 +37,8 @@ func TestAPowerCutDoesNotHideDamageToTheLastSyncedRecord(t *testing.T) {
 func TestOnlyTheLogThatWasWrittenIsOriginal(t *testing.T) {
 	for command, original := range map[string]bool{
 		"true": true, "chmod -R g+r data": true, "chown -R $(id -u) data": true, "set -- data/log-end-* && rm $1": true,
-		"find data -type f -empty -delete": true,
+		"find data -type f -empty -delete":                            true,
+		"set -- data/log-end-* && { ! cmp -s $1 $2 || ln -f $1 $2; }": true, // as a tool that joins equal files does
 
 		"cp -a backup/. data":                      false,
 		"cp -r backup/. data":                      false,
