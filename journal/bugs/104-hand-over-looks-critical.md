@@ -1,6 +1,6 @@
 # 104. The status can be critical during a routine hand-over
 
-Open. 2027-01-05.
+Mended. 2027-01-05.
 
 ## How it showed
 
@@ -11,24 +11,20 @@ It was seen once in all the runs. This breaks P49 of [the promises](../promises.
 
 ## Cause
 
-Not found. [The reference](../../docs/reference/status.md) says that the status asks again for a second when a group has a majority but no leader. This one did not,
-so that second may have been used up by the earlier hand-over.
+The status asks again for a second when a group has a majority but no leader. That was one second for all groups together, and a survey with test payments can take longer.
+So the first hand-over used it up, and the second was reported at once. We infer this from the times in the log.
 
 ## Fix
 
-None has been tried.
-
-## What a user would see, and what to do
-
-A single critical status, with exit code 1, soon after a site has returned. The money and the payments are not affected. Ask again before you act on "No leader".
+Each group has a second of its own.
 
 ## Tests
 
-Rule 15 of `independent/` catches it when it happens. There is no test yet that shows it every time.
+`TestHandOversOfOneGroupAfterAnotherAreNotCritical` scripts the case, and failed before. The first case showed only once, and was not run again.
 
 ## Cost
 
-None.
+While one group after another changes its leader, the status may take a second longer for each.
 
 ## Attack
 

@@ -69,3 +69,5 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [101](101-slow-hand-over.md) | A planned hand-over delays payments by up to 360 ms, where our test allows 250 | **open** |
 | [102](102-poll-gives-up-on-a-sound-holder.md) | A poll gives up on a sound site that is still passing its log on, and a committed entry is lost | **partly mended** |
 | [103](103-walled-off-followers-look-spare.md) | The status counts replicas as spare that no other group can reach | **open** |
+| [104](104-hand-over-looks-critical.md) | The status can be critical during a routine hand-over | mended |
+| [105](105-leaders-killed-without-pause.md) | Doubt outlasts 30 seconds while every new leader is killed | **open** |

@@ -2,6 +2,7 @@ package console
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"testing"
 	"testing/synctest"
@@ -50,4 +51,31 @@ func TestOnlyALastingLackOfALeaderIsCritical(t *testing.T) {
 			}
 		})
 	}
+}
+
+// inTurn has shard-0 without a leader at the first survey, and shard-1 at the second. Each survey takes two seconds, as one with test payments may.
+type inTurn struct {
+	fakeCluster
+	surveys int
+}
+
+func (c *inTurn) Survey(ctx context.Context, timeout time.Duration) (*clustermap.Map, []health.Report, error) {
+	time.Sleep(2 * time.Second)
+	m, reports, _ := c.fakeCluster.Survey(ctx, timeout)
+	for _, r := range reports {
+		if health.GroupName(r.Node) == fmt.Sprint("shard-", c.surveys) {
+			r.Replica.State = "following"
+		}
+	}
+	c.surveys++
+	return m, reports, nil
+}
+
+func TestHandOversOfOneGroupAfterAnotherAreNotCritical(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := New(new(inTurn), nil)
+		if c.poll(t.Context(), new(history)); c.state.Status.Level == health.Critical {
+			t.Errorf("the problems are %v", c.state.Status.Problems)
+		}
+	})
 }

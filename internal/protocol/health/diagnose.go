@@ -199,8 +199,8 @@ func (g *Group) electing() bool {
 	return g.inQuestion() && g.voters() >= protocol.Majority && !g.led()
 }
 
-// Electing reports whether some group that payments need has a majority but no leader, which may pass in a moment.
-func (s Status) Electing() bool { return len(s.groupsWhere((*Group).electing)) > 0 }
+// Electing names the groups that payments need which have a majority but no leader. That may pass in a moment.
+func (s Status) Electing() []string { return s.groupsWhere((*Group).electing) }
 
 // SoundSites lists the sites at which a node's group has a member that it can count on.
 func (s Status) SoundSites(n protocol.Node) []protocol.Site {
