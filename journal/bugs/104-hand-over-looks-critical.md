@@ -28,4 +28,8 @@ While one group after another changes its leader, the status may take a second l
 
 ## Attack
 
-Not yet made.
+A second reader attacked the fix by reading only. It covers the case that showed. A group that stays without a leader is still reported, and the loop ends, since each group gets its second only once. Two gaps are left.
+
+- A group's time is not forgotten when it finds a leader. If the status is still asking because of another group, and the first hands over again a second or more later, that is reported as critical at once.
+  So is a group that two slow surveys in a row each catch in a different hand-over. Both take two changes of leader in one group during one status.
+- A real outage of another kind, such as a lost majority, is reported only when the asking ends. That can now take a second and a survey or two for each group that changes its leader in turn.

@@ -63,3 +63,5 @@ and the old marks go last, so either leaves the old ones valid. The change had t
 - The two marks had the same text, so a tool that joins equal files, such as `hardlink`, made an original count as a copy. Each text now ends with the hash of its own file's identity.
 - Opening a log, and vouching for one, now need room for two small files' contents.
 - The simulator's faults that damage a byte choose among files that are not empty. `filesOf` now leaves the marks out, so that it chooses among the same files as before.
+
+A second reader found no way to break the marks' separate texts, by reading only: the identity is now taken before the text is written, but a write does not change it, the text is still synced before the mark gets its name, and the file is closed on every path.
