@@ -274,4 +274,3 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestHandWrittenPagesExplainEveryField` | takes the tag `json:"-"` for a field named `-` | leaves such a field out | The test itself was wrong: that field is never written, so the page has nothing to explain. | As strict: every field that is written must still be explained. |
 | `TestAMapThatHasGoneBackDoesNotSwitchOffAShardThatHoldsCoins` | old files are written over the map's five replicas, which then start | the operator also vouches for each | The mend of [bug 44](bugs/44-restored-backup-passes-for-the-original.md) notices that restore, so the replicas rightly never started, and the test never reached its assertions. Those are unchanged. | As strict. The same old files are restored, and no assertion or wait has changed. Vouching only renews the marks and the manifest, so the map still starts from its old state, unaware. |
 | the simulator's `filesOf`, the real fault `damage`, and `TestAnyOneFileHarmedAtThreeSites` | the faults pass over the marks because those are empty; the test only removes them | the faults pass over them by name; the test also empties them, flips a bit and breaks a sector | The marks now hold text that is never read, on which the faults would be wasted. | A second reader asked for the first and the last, which keep the fault as it was and make the test stricter. The line in `damage` was read later, and is as strict: it passes over the same marks as when they were empty, and before it draws a number, so the same files meet the same harms. As before, that fault never removes a mark. |
-| `TestAbusiveProviderDoesNotShutOutItsNeighbour`, `TestAbusiveProviderDoesNotStopAnother` | run in CI's step `long`, beside other tests of the same priority | run in the step `recorded`, ahead of them | [Bug 106](bugs/106-first-try-on-a-starved-machine.md): the first failed once in CI. Both fail if other work stalls their cluster for half a second. Their limits, floods and assertions are unchanged. | Not as strict: this eases a fault test. The pattern does move both tests from `long` to `recorded`, and their code is unchanged. Other tests' load was never a stated part of them, but the rig has not been shown to be wrong. The cause of the failure in CI is only inferred, no starved run without the flood is recorded, and bug 106 says that users can meet the same refusal. The move removes the one condition under which the first test failed, and no failure of the second is recorded. Undo the move, or keep bug 106 open, with a test that is expected to fail and an entry among the README's known issues. |

@@ -96,3 +96,18 @@ func TestSlowLinksPutAGroupOutOfReachOnlyOnce(t *testing.T) {
 		t.Errorf("it was out of reach for %v more", out)
 	}
 }
+
+// A validator that is short of processor time reads no frame for a while, not even one from its own site.
+func TestASilenceOfTheOwnSiteTooIsNotAtOnceTakenForACut(t *testing.T) {
+	r := newRig(nil)
+	if out := r.wait(800*time.Millisecond, true); out > 0 {
+		t.Errorf("the group was out of reach for %v", out)
+	}
+	if r.wait(200*time.Millisecond, true); !r.OutOfReach(0) {
+		t.Error("after a second the group is still in reach")
+	}
+	cut := newRig(map[protocol.Site]protocol.Leading{0: {}})
+	if cut.wait(550*time.Millisecond, true); !cut.OutOfReach(0) {
+		t.Error("a site that is cut off has not noticed")
+	}
+}
