@@ -30,4 +30,10 @@ A validator that reaches no replica at all, not even at its own site, says "try 
 
 ## Attack
 
-Not yet made.
+A second reader read the change, and ran nothing. It found no wrong answer and no endless wait: only the dispatcher's refusal reads the new flag, and the flag ends after 900 ms of silence. Four points remain.
+
+- The fix narrows the bug. If a starved validator reads its own replica's answer to a probe, and no majority's, it still refuses at 450 ms. A stall of over 900 ms also brings a refusal.
+- The cost also falls on a site that is cut off while its own replica is down. If that replica falls silent between 450 and 900 ms, refusals stop and then begin again.
+- `docs/protocol.md` still gives half a second for `UNAVAILABLE`, and does not mention the 0.9 s.
+- A search of the long, timed and stalls tests found none that demands "try again" within a second from a validator that hears no replica. `TestOnlyAValidatorThatIsCutOffSaysTryAgain` allows 700 ms, but its validators hear their own site.
+  The dispatcher's `TestAGroupThatIsOutOfReachHasItsPaymentsRefusedAndItsQuestionsKept` does silence its group, and waits for `timing.Failover`.
