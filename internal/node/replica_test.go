@@ -23,8 +23,8 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-// The process stops while it waits for the map's answer. The map grants its claim, and it starts again.
-func TestTheRightToFoundAReplicaOutlivesACrash(t *testing.T) {
+// claimant returns a new replica whose process has stopped while it waited for the map's answer to its claim.
+func claimant(t *testing.T) (*node, storage.FS) {
 	var hosts []cluster.Host
 	for site := range protocol.Site(protocol.Sites) {
 		hosts = append(hosts, cluster.Host{Site: site, Name: "localhost"})
@@ -40,18 +40,35 @@ func TestTheRightToFoundAReplicaOutlivesACrash(t *testing.T) {
 	n := &node{Options: Options{Cluster: c, Self: self, DataDir: c.DataDir(self), Log: slog.New(slog.DiscardHandler)}}
 	n.admin = admin.NewClient(c, must(c.NodeCredential(self)))
 	dir := must(storage.OpenDir(n.DataDir))
-	defer dir.Close()
+	t.Cleanup(func() { dir.Close() })
 
 	stopped, stop := context.WithCancel(t.Context())
 	stop()
 	if n.foundIfNew(stopped, dir) == nil {
 		t.Fatal("it did not wait for the map")
 	}
-	granted := added.Next()
-	granted.ClaimFounding(self, fmt.Sprintf("%x", sha256.Sum256(must(os.ReadFile(filepath.Join(n.DataDir, claimName))))))
-	c.Adopt(granted)
+	return n, dir
+}
+
+// The map grants its claim, and it starts again.
+func TestTheRightToFoundAReplicaOutlivesACrash(t *testing.T) {
+	n, dir := claimant(t)
+	granted := n.Cluster.Map().Next()
+	granted.ClaimFounding(n.Self, fmt.Sprintf("%x", sha256.Sum256(must(os.ReadFile(filepath.Join(n.DataDir, claimName))))))
+	n.Cluster.Adopt(granted)
 	err := n.foundIfNew(t.Context(), dir)
 	if names := must(dir.List()); err != nil || !slices.Contains(names, storage.ManifestName) || slices.Contains(names, claimName) {
 		t.Errorf("after the restart the directory has %v, and the error is %v", names, err)
+	}
+}
+
+func TestAReplicaWhoseClaimHasLostFoundsNothing(t *testing.T) {
+	n, dir := claimant(t)
+	granted := n.Cluster.Map().Next()
+	granted.ClaimFounding(n.Self, "the token of an earlier directory")
+	n.Cluster.Adopt(granted)
+	err := n.foundIfNew(t.Context(), dir)
+	if names := must(dir.List()); err != nil || slices.Contains(names, storage.ManifestName) {
+		t.Errorf("the directory has %v, and the error is %v", names, err)
 	}
 }

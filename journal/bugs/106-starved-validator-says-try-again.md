@@ -1,6 +1,6 @@
 # 106. A starved validator takes its own silence for a cut, and tells an honest provider to try again
 
-Mended. 2027-01-05.
+Mended, for the stalls that we saw. 2027-01-05. Longer ones are a part of [bug 75](75-scarce-processors.md).
 
 ## How it showed
 
