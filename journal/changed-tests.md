@@ -275,3 +275,5 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestAMapThatHasGoneBackDoesNotSwitchOffAShardThatHoldsCoins` | old files are written over the map's five replicas, which then start | the operator also vouches for each | The mend of [bug 44](bugs/44-restored-backup-passes-for-the-original.md) notices that restore, so the replicas rightly never started, and the test never reached its assertions. Those are unchanged. | As strict. The same old files are restored, and no assertion or wait has changed. Vouching only renews the marks and the manifest, so the map still starts from its old state, unaware. |
 | the simulator's `filesOf`, the real fault `damage`, and `TestAnyOneFileHarmedAtThreeSites` | the faults pass over the marks because those are empty; the test only removes them | the faults pass over them by name; the test also empties them, flips a bit and breaks a sector | The marks now hold text that is never read, on which the faults would be wasted. | A second reader asked for the first and the last, which keep the fault as it was and make the test stricter. The line in `damage` was read later, and is as strict: it passes over the same marks as when they were empty, and before it draws a number, so the same files meet the same harms. As before, that fault never removes a mark. |
 | the planted bug `replica-founded-twice`, and `TestTheRightToFoundAReplicaOutlivesACrash` | the bug names a test on real processes; the test has its own set-up | it names the new `TestAReplicaWhoseClaimHasLostFoundsNothing`, which shares that set-up | The bug escaped in one run of CI. We infer that the restarted node learnt the newer map first, and so never claimed. The test on real processes stays, and no assertion has changed. | None yet. |
+| the order of CI's steps | `planted` runs beside `long` | it runs after `long` | [Bug 107](bugs/107-lone-payment-is-shed.md). No test changes. | PENDING |
+| `local.Cluster.Begin`, under the chaos tests | starts the new nodes of every job under way | those of its own job and of earlier ones | `TestPromisesHoldWhileRangesNeverStopMoving` failed with seed 1376753783. One of its two operators started the nodes of job 153 before the other had written their bundle, and they rightly refused to start. | PENDING |

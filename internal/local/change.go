@@ -66,7 +66,8 @@ func (c *Cluster) Begin(ctx context.Context, args ...string) (job health.Job, er
 			return job, ctx.Err()
 		}
 	}
-	return job, c.StartArriving()
+	// A later job, which another operator has begun meanwhile, may have no bundle yet.
+	return job, c.start(slices.DeleteFunc(c.arriving(), func(i instance) bool { return i.generation > job.Number }))
 }
 
 // StartArriving starts the processes that jobs are waiting for.

@@ -72,3 +72,4 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [104](104-hand-over-looks-critical.md) | The status can be critical during a routine hand-over | mended |
 | [105](105-leaders-killed-without-pause.md) | Doubt outlasts 30 seconds while every new leader is killed | **open** |
 | [106](106-starved-validator-says-try-again.md) | A starved validator takes its own silence for a cut, and tells an honest provider to try again | mended |
+| [107](107-lone-payment-is-shed.md) | A provider's only payment is refused as an overload | mended |

@@ -315,3 +315,15 @@ func TestBucketRefillsAtItsRateUpToOneSecond(t *testing.T) {
 		t.Errorf("got %v", got)
 	}
 }
+
+// One payment comes at a time, and each waits longer than the last, because the worker gets ever less of a core.
+func TestAProvidersOnlyPaymentIsNotRefusedAsAnOverload(t *testing.T) {
+	m, f := newModel(), &Flow{account: NewAccount()}
+	for i, wait := range []time.Duration{50, 50, 50, 50, 50, 50, 100, 100, 100, 150, 150, 220, 220, 300, 400, 500, 600, 700} {
+		m.push(Job{To: 1, bytes: minItemBytes, price: 1, Arrived: m.now, flow: f})
+		m.now = m.now.Add(wait * time.Millisecond)
+		if _, late := m.Take(m.now); len(late) > 0 {
+			t.Fatalf("payment %d was refused after %d ms", i, wait)
+		}
+	}
+}

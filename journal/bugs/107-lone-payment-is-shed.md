@@ -1,0 +1,32 @@
+# 107. A provider's only payment is refused as an overload
+
+Mended. 2027-01-05.
+
+## How it showed
+
+In a full run of CI, with `KESTREL_SEED=1376753783`, `TestAbusiveProviderDoesNotShutOutItsNeighbour` failed again after the fix of [bug 106](106-starved-validator-says-try-again.md).
+During the streams of empty payments, two honest payments of 15 were told "overloaded". They had been sent one at a time.
+
+## Cause
+
+A queue is full if its wait keeps rising and its size does not fall. A queue that always holds one payment meets that when the worker gets ever less of a core.
+A model shows this. We infer that it is what happened in CI, where the builds of the planted bugs had just begun.
+
+## Fix
+
+A payment that is all that its provider has waiting is refused only after the longest wait, which is two seconds.
+
+CI now also starts the planted bugs when the step `long` has ended, so that their hundreds of builds run beside no test of that step. The test keeps its step, its priority and its assertions,
+but it does meet a less busy machine.
+
+## Tests
+
+`TestAProvidersOnlyPaymentIsNotRefusedAsAnOverload` failed before.
+
+## Cost
+
+Under a true overload, each provider may have one payment wait for up to two seconds where it would have been refused sooner.
+
+## Attack
+
+Not yet made.
