@@ -29,4 +29,11 @@ Under a true overload, each provider may have one payment wait for up to two sec
 
 ## Attack
 
-Not yet made.
+A second reader read the fix and ran nothing. No way to abuse it was found: the exception covers one payment of a provider, more streams gain nothing,
+the fair order is unchanged, and the wait is still bounded by two seconds. But the fix is narrow.
+
+- The false verdict is still reached and kept, because `Watch` runs as before. Once the provider has a second payment waiting, in any flow, or sends two in one job,
+  the low limit applies again, even to the payment that was spared until then. A provider that always has two waiting can be refused just as before.
+- A lone payment that waits for over two seconds is still refused.
+- The cause in CI is inferred, and the new order of steps removes the load under which it showed. A pass in that order does not confirm the fix.
+  The case should be run again with `planted` beside `long`; see [the changed tests](../changed-tests.md).
