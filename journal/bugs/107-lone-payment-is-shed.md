@@ -1,6 +1,6 @@
 # 107. A provider's only payment is refused as an overload
 
-Mended. 2027-01-05.
+Mended, for a lone payment. 2027-01-05. Other refusals on a starved host are a part of [bug 75](75-scarce-processors.md).
 
 ## How it showed
 
@@ -16,8 +16,7 @@ A model shows this. We infer that it is what happened in CI, where the builds of
 
 A payment that is all that its provider has waiting is refused only after the longest wait, which is two seconds.
 
-CI now also starts the planted bugs when the step `long` has ended, so that their hundreds of builds run beside no test of that step. The test keeps its step, its priority and its assertions,
-but it does meet a less busy machine.
+We also tried starting the planted bugs only after the step `long`. A second reader judged that this eased the test, so we undid it.
 
 ## Tests
 
