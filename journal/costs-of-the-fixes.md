@@ -31,7 +31,7 @@ Every append to a log takes a second sync ([44](bugs/44-restored-backup-passes-f
 | what | change | bugs |
 |---|---|---|
 | a coin's hash | `layout_version` is 4 | [84](bugs/84-stolen-validator.md) |
-| messages between nodes | `protocol.Version` is 8, where it was 6 | 55, 62, 72, 83 and others |
+| messages between nodes | `protocol.Version` is 9, where it was 6 | 55, 62, 72, 83 and others |
 | the coordinators' and shards' logs and checkpoints | version 9 | 55 |
 | a data directory | two small files name the end of the log | 44, 58 |
 | a wallet's store | version 5; one of version 4 still opens, and must not go back | [48](bugs/48-salvage-pays-twice.md) |

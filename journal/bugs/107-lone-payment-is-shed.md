@@ -34,5 +34,4 @@ the fair order is unchanged, and the wait is still bounded by two seconds. But t
 - The false verdict is still reached and kept, because `Watch` runs as before. Once the provider has a second payment waiting, in any flow, or sends two in one job,
   the low limit applies again, even to the payment that was spared until then. A provider that always has two waiting can be refused just as before.
 - A lone payment that waits for over two seconds is still refused.
-- The cause in CI is inferred, and the new order of steps removes the load under which it showed. A pass in that order does not confirm the fix.
-  The case should be run again with `planted` beside `long`; see [the changed tests](../changed-tests.md).
+- The cause in CI is inferred. With the fix, the test passed eight times of eight beside the planted bugs' builds, and then in a whole run of CI.
