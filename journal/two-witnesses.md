@@ -130,4 +130,4 @@ The last of those came from a sweep of about 4,700 runs, of which 2 failed. A la
 
 The story flips numbers and flags. It leaves out pointers, the lengths of slices, and what is in Go's maps. A value is unguarded from when
 it is decoded until its sum is taken, in the same turn of the node's loop. A shard's locks have one parity bit each, so two flips in
-the same lock go unnoticed until the next digest. A second copy would double the dearest part of a vote. A validator is no replica, and has no guards.
+the same lock go unnoticed until the next digest. A second copy would double the dearest part of a vote. A validator is no replica, and got its guards later ([bug 99](bugs/99-flipped-bit-at-a-validator.md)).

@@ -13,6 +13,7 @@ import (
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/env"
 	"kestrel.example/kestrel/internal/protocol/health"
+	"kestrel.example/kestrel/internal/witness/guard"
 )
 
 type panicking struct{ env.Process }
@@ -64,6 +65,26 @@ func TestABurstOfNewWorkGetsAThirdOfABusyLoop(t *testing.T) {
 			<-p.took
 		}
 	})
+}
+
+type idle struct{ env.Process }
+
+func (idle) Step() time.Duration                 { return env.Never }
+func (idle) Receive(protocol.Node, []byte) error { panic("it was taken") }
+
+func TestWhatChangesWhileItWaitsForTheLoopStopsTheNode(t *testing.T) {
+	for name, post := range map[string]func(*loop, []byte){
+		"a frame":    func(l *loop, b []byte) { l.deliver(protocol.Node{}, b) },
+		"a question": func(l *loop, b []byte) { doWith(l, b, func() { panic("it was asked") }) },
+	} {
+		var failure error
+		l, waiting := newLoop(slog.New(slog.DiscardHandler), func(err error) { failure = err }), []byte{byte(protocol.KindAnswers), 0}
+		post(l, waiting)
+		waiting[1] ^= 1
+		if l.run(t.Context(), idle{}); !strings.Contains(failure.Error(), guard.ErrChanged.Error()) {
+			t.Errorf("with %s, the node's error was %.40v", name, failure)
+		}
+	}
 }
 
 type reporting struct {

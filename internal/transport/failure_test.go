@@ -255,7 +255,7 @@ func TestEarlyPiecesAreBounded(t *testing.T) {
 		var ahead sync.WaitGroup
 		ahead.Go(func() {
 			for sequence := range uint64(pieces) {
-				r.put(piece{sequence: 1 + sequence, body: body})
+				r.put(piece{sequence: 1 + sequence, body: body, sum: sumOf(body)})
 				read.Add(1)
 			}
 		})
@@ -263,7 +263,7 @@ func TestEarlyPiecesAreBounded(t *testing.T) {
 		if delivered.Load() != 0 || read.Load() != pieces/2 {
 			t.Fatalf("behind a gap %d pieces were read and %d delivered, want %d and 0", read.Load(), delivered.Load(), pieces/2)
 		}
-		r.put(piece{body: body})
+		r.put(piece{body: body, sum: sumOf(body)})
 		ahead.Wait()
 		if delivered.Load() != pieces+1 {
 			t.Errorf("%d frames were delivered, want %d", delivered.Load(), pieces+1)

@@ -89,12 +89,12 @@ func (l *link) sendWithParity(f queued) (sent bool, err error) {
 	defer buffers.Put(buffer)
 	defer buffers.Put(sum)
 	*sum = append((*sum)[:0], make([]byte, size)...)
-	parity := piece{sequence: l.sequence, toFollow: len(f.frame), body: *sum, parity: true}
+	parity := piece{sequence: l.sequence, toFollow: len(f.frame), body: *sum, parity: true, sum: f.sum}
 	for rest := f.frame; len(rest) > 0; stripes = stripes[1:] {
 		body := rest[:min(size, len(rest))]
 		rest = rest[len(body):]
 		subtle.XORBytes(parity.body, parity.body, body)
-		*buffer = piece{sequence: l.sequence, toFollow: len(rest), body: body}.append((*buffer)[:0])
+		*buffer = piece{sequence: l.sequence, toFollow: len(rest), body: body, sum: f.sum}.append((*buffer)[:0])
 		if l.sequence++; err == nil {
 			err = stripes[0].write(*buffer)
 		}
@@ -155,5 +155,5 @@ func (r *receiver) rebuild() (_ piece, rebuilt bool) {
 	}
 	left := parity.toFollow - len(r.parts)*len(parity.body)
 	size := min(left, len(parity.body))
-	return piece{sequence: r.next, toFollow: left - size, body: parity.body[:size]}, true
+	return piece{sequence: r.next, toFollow: left - size, body: parity.body[:size], sum: parity.sum}, true
 }

@@ -31,7 +31,7 @@ func TestFramesPassAnyOneStripeThatIsHeldUp(t *testing.T) {
 		// The frames are handed to the link itself, so that a busy machine cannot make them look like a backlog.
 		for _, bytes := range []int{leastParityBytes, 1, 100_003, 7_000, mostParityBytes} {
 			frame := randomEntry(bytes)
-			if sent, err := l.sendWithParity(queued{frame: frame}); !sent || err != nil {
+			if sent, err := l.sendWithParity(queued{frame: frame, sum: sumOf(frame)}); !sent || err != nil {
 				t.Fatalf("a frame of %d bytes had no parity: %v", bytes, err)
 			}
 			to.expect(shardA, frame)
@@ -65,11 +65,11 @@ func TestAReceiverRebuildsOnePieceOfEachFrameInAnyOrderAndKeepsNothing(t *testin
 		for range rapid.IntRange(1, 4).Draw(t, "frames") {
 			size := rapid.IntRange(1, 5).Draw(t, "size")
 			frame := randomEntry(rapid.IntRange(size, size*maxParityPieces).Draw(t, "bytes"))
-			pieces, left := []piece{{sequence, len(frame), make([]byte, size), true}}, len(frame)
+			pieces, left := []piece{{sequence, len(frame), make([]byte, size), true, sumOf(frame)}}, len(frame)
 			for body := range slices.Chunk(frame, size) {
 				subtle.XORBytes(pieces[0].body, pieces[0].body, body)
 				left -= len(body)
-				pieces, sequence = append(pieces, piece{sequence, left, body, false}), sequence+1
+				pieces, sequence = append(pieces, piece{sequence, left, body, false, sumOf(frame)}), sequence+1
 			}
 			held := rapid.IntRange(0, len(pieces)-1).Draw(t, "held")
 			frames, late = append(frames, frame), append(late, pieces[held])

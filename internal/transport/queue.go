@@ -26,6 +26,7 @@ type queue struct {
 
 type queued struct {
 	frame []byte
+	sum   uint32
 	since time.Time
 }
 
@@ -35,6 +36,7 @@ func newQueue(limitBytes int, limitWait time.Duration) *queue {
 
 // push adds a frame, unless the queue is full.
 func (q *queue) push(frame []byte, now time.Time) bool {
+	sum := sumOf(frame)
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.expire(now.Add(-q.limitWait))
@@ -47,7 +49,7 @@ func (q *queue) push(frame []byte, now time.Time) bool {
 		clear(q.frames[kept:])
 		q.frames, q.head = q.frames[:kept], 0
 	}
-	q.frames, q.bytes = append(q.frames, queued{frame, now}), q.bytes+cost
+	q.frames, q.bytes = append(q.frames, queued{frame, sum, now}), q.bytes+cost
 	nudge(q.ready)
 	return true
 }

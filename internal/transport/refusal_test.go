@@ -46,10 +46,11 @@ func (p *peer) expectRefusal(conn net.Conn, what string) {
 	}
 }
 
-func whole(frame ...byte) []byte { return piece{body: frame}.append(nil) }
+func whole(frame ...byte) []byte { return piece{body: frame, sum: sumOf(frame)}.append(nil) }
 
 func header(sequence uint64, toFollow, size uint32) []byte {
-	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, sequence), toFollow), size)
+	lengths := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, sequence), toFollow), size)
+	return binary.BigEndian.AppendUint32(lengths, 0) // and no checksum
 }
 
 func TestEachRoleIsRefusedEveryKindThatIsNotItsOwn(t *testing.T) {
@@ -234,8 +235,9 @@ func FuzzHello(f *testing.F) {
 func FuzzPieces(f *testing.F) {
 	log := []byte{byte(protocol.KindRaftLog), 1, 2}
 	f.Add(whole(log...))
-	f.Add(piece{0, 3, log, false}.append(piece{2, 0, log, false}.append(piece{1, 0, log, false}.append(nil))))
-	f.Add(piece{0, 6, make([]byte, 3), true}.append(piece{1, 0, log, false}.append(nil)))
+	twice := sumOf(append(log, log...))
+	f.Add(piece{0, 3, log, false, twice}.append(piece{2, 0, log, false, sumOf(log)}.append(piece{1, 0, log, false, twice}.append(nil))))
+	f.Add(piece{0, 6, make([]byte, 3), true, twice}.append(piece{1, 0, log, false, twice}.append(nil)))
 	f.Add(whole(byte(protocol.KindOrders)))
 	f.Add(whole(standingBy...))
 	f.Add(whole(append(standBy, 255)...))

@@ -19,6 +19,8 @@ import (
 	"fmt"
 	"io"
 	"strings"
+
+	"kestrel.example/kestrel/internal/witness/guard"
 )
 
 const (
@@ -31,8 +33,17 @@ type secret [32]byte
 // Keys are a cluster's coin keys. They never change once made, and may be
 // shared between goroutines.
 type Keys struct {
-	tag      secret   // permanent, since a payment's home must never move
-	versions []secret // indexed by a coin's key version
+	tag      secret    // permanent, since a payment's home must never move
+	versions []secret  // indexed by a coin's key version
+	sum      guard.Sum // of those
+}
+
+func (k *Keys) freshSum() guard.Sum { return guard.Shallow(&k.tag).And(guard.Items(k.versions)) }
+
+// sealed returns the keys, with their checksum.
+func (k *Keys) sealed() *Keys {
+	k.sum = k.freshSum()
+	return k
 }
 
 // Generate makes the keys of a new cluster, whose coins are of key version 0.
@@ -43,7 +54,7 @@ func Generate(random io.Reader) (*Keys, error) {
 			return nil, fmt.Errorf("generating coin keys: %w", err)
 		}
 	}
-	return k, nil
+	return k.sealed(), nil
 }
 
 // Marshal returns the content of a key file: a header, the tag key, and one
@@ -73,7 +84,7 @@ func Parse(text []byte) (*Keys, error) {
 	if len(secrets) < 2 || len(secrets) > 1+maxVersions {
 		return nil, errors.New("the coin key file has too few or too many keys: copy it from another site")
 	}
-	return &Keys{tag: secrets[0], versions: secrets[1:]}, nil
+	return (&Keys{tag: secrets[0], versions: secrets[1:]}).sealed(), nil
 }
 
 // Latest returns the key version that new coins should take.

@@ -20,7 +20,9 @@ type TagKey struct{ secret secret }
 func (k *Keys) TagKey() TagKey { return TagKey{k.tag} }
 
 // Tag is [Hasher.Tag] for occasional use. Any goroutine may call it.
-func (k TagKey) Tag(id money.ID) protocol.Tag { return (&Keys{tag: k.secret}).NewHasher().Tag(id) }
+func (k TagKey) Tag(id money.ID) protocol.Tag {
+	return (&Keys{tag: k.secret}).sealed().NewHasher().Tag(id)
+}
 
 // Marshal returns the content of a tag key's file.
 func (k TagKey) Marshal() []byte { return fmt.Appendf(nil, "%x\n", k.secret) }

@@ -8,6 +8,7 @@ import (
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/env"
 	"kestrel.example/kestrel/internal/timing"
+	"kestrel.example/kestrel/internal/witness/guard"
 )
 
 const (
@@ -33,9 +34,25 @@ type tallier struct {
 type job struct {
 	protocol.Tallied
 	pieces  protocol.Tally // of those that have been read of the next part
+	sum     guard.Sum      // of those two
 	auditor protocol.Node  // the last to ask, which is told as soon as the job ends
 	heardAt time.Duration  // from any auditor
 	askAt   time.Duration  // of the replica; never while a reply is being tallied, nor at the end
+}
+
+func (j *job) freshSum() guard.Sum { return guard.Shallow(&j.Tallied).And(guard.Shallow(&j.pieces)) }
+
+// change runs f, which changes the job's result so far.
+func (j *job) change(f func()) {
+	j.sum.Check(j.freshSum())
+	f()
+	j.sum = j.freshSum()
+}
+
+// report sends the result so far.
+func (a *Auditor) report(j *job) {
+	j.sum.Check(j.freshSum())
+	a.send(j.auditor, &j.Tallied)
 }
 
 func (a *Auditor) tallyAsked(from protocol.Node, m *protocol.TallyAsk) error {
@@ -54,11 +71,12 @@ func (a *Auditor) tallyAsked(from protocol.Node, m *protocol.TallyAsk) error {
 		if at = len(jobs); at == maxJobs {
 			return nil
 		}
-		a.jobs[m.Shard] = append(jobs, &job{Tallied: protocol.Tallied{TallyAsk: *m, Next: m.From}})
+		j := &job{Tallied: protocol.Tallied{TallyAsk: *m, Next: m.From}}
+		j.sum, a.jobs[m.Shard] = j.freshSum(), append(jobs, j)
 	}
 	j := a.jobs[m.Shard][at]
 	j.auditor, j.heardAt = from, a.env.Now()
-	a.send(from, &j.Tallied)
+	a.report(j)
 	return nil
 }
 
@@ -86,8 +104,8 @@ func (a *Auditor) takeView(from protocol.Node, m *protocol.View) {
 		switch {
 		case from != j.Replica() || m.Number != j.Number || m.From != j.Next || m.Piece != j.NextPiece || m.To > j.To || j.askAt == env.Never:
 		case m.Gone:
-			j.Gone, j.askAt = true, env.Never
-			a.send(j.auditor, &j.Tallied)
+			j.change(func() { j.Gone, j.askAt = true, env.Never })
+			a.report(j)
 		case m.To == m.From && m.NextPiece <= m.Piece:
 			j.askAt = now + notReadyPause
 		default:
@@ -103,14 +121,16 @@ func (a *Auditor) add(j *job, m *protocol.View, nextAskAt time.Duration) {
 	var tally protocol.Tally
 	j.askAt = env.Never
 	a.env.Go(func() { tally = a.Tally(m.Plus).Minus(a.Tally(m.Minus)) }, func() {
-		j.Next, j.NextPiece, j.pieces = m.To, m.NextPiece, j.pieces.Plus(tally)
-		if j.NextPiece == 0 {
-			j.Tally, j.pieces = j.Tally.Plus(j.pieces), protocol.Tally{}
-		}
+		j.change(func() {
+			j.Next, j.NextPiece, j.pieces = m.To, m.NextPiece, j.pieces.Plus(tally)
+			if j.NextPiece == 0 {
+				j.Tally, j.pieces = j.Tally.Plus(j.pieces), protocol.Tally{}
+			}
+		})
 		if j.Next < j.To {
 			j.askAt = nextAskAt
 		} else {
-			a.send(j.auditor, &j.Tallied)
+			a.report(j)
 		}
 	})
 }

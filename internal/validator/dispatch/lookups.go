@@ -7,17 +7,21 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/witness/guard"
 )
 
 // A lookup is the coins of one call that belong to one shard.
 type lookup struct {
 	protocol.Lookup
+	sum            guard.Sum // of that
 	shard          uint16
-	indexes        []int // in the call; -1 once answered or redirected
+	indexes        []guard.Value[int] // in the call; -1 once answered or redirected
 	left           int
 	reply          func(int, protocol.CoinState)
 	madeAt, sentAt time.Duration
 }
+
+func (q *lookup) freshSum() guard.Sum { return guard.Sum(q.ID).And(guard.Items(q.Hashes)) }
 
 // Lookup finds whether coins are unspent. Each answer was true at some moment
 // between the call and its reply.
@@ -37,13 +41,14 @@ func (d *Dispatcher) startLookups(hashes []protocol.Hash, indexes []int, reply f
 		shard := d.locator.ShardOf(&hashes[i])
 		q := filling[shard]
 		if q == nil || len(q.Hashes) == protocol.MaxHashes {
-			d.nextLookup++
-			q = &lookup{Lookup: protocol.Lookup{ID: d.nextLookup}, shard: shard, reply: reply, madeAt: madeAt}
+			d.nextLookup.Set(d.nextLookup.Get() + 1)
+			q = &lookup{Lookup: protocol.Lookup{ID: d.nextLookup.Get()}, shard: shard, reply: reply, madeAt: madeAt}
 			filling[shard], d.lookups = q, append(d.lookups, q)
 		}
-		q.Hashes, q.indexes, q.left = append(q.Hashes, hashes[i]), append(q.indexes, indexes[i]), q.left+1
+		q.Hashes, q.indexes, q.left = append(q.Hashes, hashes[i]), append(q.indexes, guard.Keep(indexes[i])), q.left+1
 	}
 	for _, q := range d.lookups[first:] {
+		q.sum = q.freshSum()
 		d.sendLookup(q)
 	}
 }
@@ -53,10 +58,11 @@ func (d *Dispatcher) redirectLookups() {
 	for _, q := range d.lookups {
 		var hashes []protocol.Hash
 		var indexes []int
-		for i, index := range q.indexes {
-			if index >= 0 && d.locator.ShardOf(&q.Hashes[i]) != q.shard {
+		q.sum.Check(q.freshSum())
+		for i := range q.indexes {
+			if index := q.indexes[i].Get(); index >= 0 && d.locator.ShardOf(&q.Hashes[i]) != q.shard {
 				hashes, indexes = append(hashes, q.Hashes[i]), append(indexes, index)
-				q.indexes[i], q.left = -1, q.left-1
+				q.indexes[i], q.left = guard.Keep(-1), q.left-1
 			}
 		}
 		d.startLookups(hashes, indexes, q.reply, q.madeAt)
@@ -77,6 +83,7 @@ func (d *Dispatcher) takeCoins(shard uint16, m *protocol.Coins) error {
 		return nil
 	}
 	q := d.lookups[at]
+	q.sum.Check(q.freshSum()) // a flipped bit stays flipped, so every copy that was sent was right too
 	if len(m.States) != len(q.Hashes) {
 		return errors.New("the answer to a look-up does not fit the question")
 	}
@@ -89,8 +96,8 @@ func (d *Dispatcher) takeCoins(shard uint16, m *protocol.Coins) error {
 }
 
 func (d *Dispatcher) tell(q *lookup, i int, state protocol.CoinState) {
-	if index := q.indexes[i]; index >= 0 {
-		q.indexes[i], q.left = -1, q.left-1
+	if index := q.indexes[i].Get(); index >= 0 {
+		q.indexes[i], q.left = guard.Keep(-1), q.left-1
 		q.reply(index, state)
 	}
 }

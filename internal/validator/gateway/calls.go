@@ -10,6 +10,7 @@ import (
 	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/validator/intake"
+	"kestrel.example/kestrel/internal/witness/guard"
 	"kestrel.example/kestrel/money"
 )
 
@@ -45,17 +46,20 @@ func (s providerService) Info(context.Context, *connect.Request[api.InfoRequest]
 
 func (s providerService) Submit(ctx context.Context, r *connect.Request[api.SubmitRequest]) (*connect.Response[api.SubmitResponse], error) {
 	response, answers := new(api.SubmitResponse), newAnswers[api.Reason](1)
-	payment := &submission{account: callOf(ctx).account, payments: [][]byte{r.Msg.Payment}, age: intake.BelievedAge(r.Msg.AgeMs), counters: &s.counters, deliver: answers.put}
+	payment := s.newSubmission(callOf(ctx).account, [][]byte{r.Msg.Payment}, r.Msg.AgeMs, answers.put)
+	var idSum guard.Sum
 	payment.decoded = func(id money.ID, err error) {
 		if money.ReasonOf(err) != 0 {
 			response.Detail = err.Error()
 		}
 		response.Id = id.String()
+		idSum = guard.Items([]byte(response.Id))
 	}
 	reasons, err := await(ctx, s.Gateway, payment, answers)
 	if err != nil {
 		return nil, err
 	}
+	guard.Check(response.Id == "" || idSum == guard.Items([]byte(response.Id)))
 	response.Answer, response.Reason = reasons[0].Answer(), reasons[0]
 	if response.Answer == api.Answer_ANSWER_INVALID {
 		response.Id = "" // the answer is about the bytes, and must not be filed under the id
@@ -68,11 +72,12 @@ func (s providerService) Outcomes(ctx context.Context, r *connect.Request[api.Ou
 	if err != nil {
 		return nil, err
 	}
-	q := outcomeQuestions{refs, newAnswers[api.Reason](len(refs))}
+	q, sum := outcomeQuestions{refs, newAnswers[api.Reason](len(refs))}, guard.Items(refs)
 	reasons, err := await(ctx, s.Gateway, q, q.answers)
 	if err != nil {
 		return nil, err
 	}
+	sum.Check(guard.Items(refs))
 	response := &api.OutcomesResponse{Outcomes: make([]*api.Outcome, len(reasons))}
 	for i, reason := range reasons {
 		response.Outcomes[i] = &api.Outcome{Answer: reason.Answer(), Reason: reason}
@@ -85,12 +90,22 @@ func (s providerService) Coins(ctx context.Context, r *connect.Request[api.Coins
 	if err != nil {
 		return nil, err
 	}
-	q := coinQuestions{coins, newAnswers[api.CoinState](len(coins))}
+	q, sum := coinQuestions{coins, newAnswers[api.CoinState](len(coins))}, sumOfCoins(coins)
 	states, err := await(ctx, s.Gateway, q, q.answers)
 	if err != nil {
 		return nil, err
 	}
+	sum.Check(sumOfCoins(coins))
 	return connect.NewResponse(&api.CoinsResponse{States: states}), nil
+}
+
+func sumOfCoins(coins []money.Coin) (sum guard.Sum) {
+	var raw []byte
+	for i := range coins {
+		raw = coins[i].Append(raw[:0])
+		sum = sum.And(guard.Items(raw))
+	}
+	return sum
 }
 
 func parseAll[Message, Value any](messages []Message, parse func(Message) (Value, error)) ([]Value, error) {
@@ -106,14 +121,14 @@ func parseAll[Message, Value any](messages []Message, parse func(Message) (Value
 }
 
 // answers collects one answer for each item of a request.
-type answers[T any] struct {
-	list    []T
+type answers[T comparable] struct {
+	list    []guard.Value[T]
 	missing atomic.Int64
 	done    chan struct{}
 }
 
-func newAnswers[T any](n int) *answers[T] {
-	a := &answers[T]{list: make([]T, n), done: make(chan struct{})}
+func newAnswers[T comparable](n int) *answers[T] {
+	a := &answers[T]{list: make([]guard.Value[T], n), done: make(chan struct{})}
 	if a.missing.Store(int64(n)); n == 0 {
 		close(a.done)
 	}
@@ -121,20 +136,24 @@ func newAnswers[T any](n int) *answers[T] {
 }
 
 func (a *answers[T]) put(i int, answer T) {
-	if a.list[i] = answer; a.missing.Add(-1) == 0 {
+	if a.list[i].Set(answer); a.missing.Add(-1) == 0 {
 		close(a.done)
 	}
 }
 
 // await admits a request and waits for all of its answers.
-func await[T any](ctx context.Context, g *Gateway, r request, a *answers[T]) ([]T, error) {
+func await[T comparable](ctx context.Context, g *Gateway, r request, a *answers[T]) ([]T, error) {
 	call := callOf(ctx)
 	if err := g.admit(call, call.Calls, r, len(a.list)); err != nil {
 		return nil, err
 	}
 	select {
 	case <-a.done:
-		return a.list, nil
+		list := make([]T, len(a.list))
+		for i := range list {
+			list[i] = a.list[i].Get()
+		}
+		return list, nil
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
@@ -151,16 +170,17 @@ func (q outcomeQuestions) Refuse(i int, reason api.Reason) { q.answers.put(i, re
 
 func (q outcomeQuestions) start(w *worker, j *intake.Job) {
 	refs := make([]protocol.Ref, j.To-j.From)
-	extra := 0.0
+	from, extra := guard.Keep(j.From), 0.0
 	for i := range refs {
-		refs[i] = w.checker.Question(q.refs[j.From+i])
+		refs[i] = w.checker.Question(q.refs[from.Get()+i])
 		extra += intake.AgeSurcharge(refs[i], j.Arrived)
 	}
+	w.checker.Check()
 	w.queue.ChargeExtra(j, extra, time.Now())
 	w.queue.Await(j, len(refs))
 	w.config.Core.Ask(refs, func(i int, a protocol.Answer) {
 		w.queue.Await(j, -1)
-		q.answers.put(j.From+i, intake.Reasons[a])
+		q.answers.put(from.Get()+i, intake.Reasons[a])
 	})
 }
 
@@ -178,20 +198,21 @@ func (q coinQuestions) Refuse(i int, _ api.Reason) {
 
 func (q coinQuestions) start(w *worker, j *intake.Job) {
 	var hashes []protocol.Hash
-	var asked []int
+	var asked []guard.Value[int]
 	for i := j.From; i < j.To; i++ {
 		if hash, err := w.hasher.Hash(&q.coins[i]); err == nil {
-			hashes, asked = append(hashes, hash), append(asked, i)
+			hashes, asked = append(hashes, hash), append(asked, guard.Keep(i))
 		} else {
 			// This validator lacks the coin's key version. Another may have it, and
 			// an owner who was told "absent" would give the coin up.
 			q.answers.put(i, api.CoinState_COIN_STATE_TRY_AGAIN)
 		}
 	}
+	w.hasher.Check()
 	w.queue.Await(j, len(hashes))
 	w.config.Core.Lookup(hashes, func(i int, state protocol.CoinState) {
 		w.queue.Await(j, -1)
-		q.answers.put(asked[i], coinStates[state])
+		q.answers.put(asked[i].Get(), coinStates[state])
 	})
 }
 

@@ -11,6 +11,8 @@ import (
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/timing"
 	"kestrel.example/kestrel/internal/validator/intake"
+	"kestrel.example/kestrel/internal/validator/verify"
+	"kestrel.example/kestrel/internal/witness/guard"
 	"kestrel.example/kestrel/money"
 )
 
@@ -182,14 +184,15 @@ func (g *Gateway) submitRationed(swaps []protocol.Swap, tickets []ticket) {
 	refs, outcomes := make([]protocol.Ref, len(swaps)), make(chan outcome, len(swaps))
 	for i := range swaps {
 		refs[i] = swaps[i].Ref
+		guard.Check(swaps[i].Sum == verify.Sum(&swaps[i])) // with another expiry it could be called expired
 	}
 	g.config.Core.Ask(refs, func(i int, a protocol.Answer) { outcomes <- outcome{i, a} })
-	known, patience := make([]protocol.Answer, len(swaps)), time.After(askPatience)
+	known, patience := make([]guard.Value[protocol.Answer], len(swaps)), time.After(askPatience)
 gathering:
 	for range swaps {
 		select {
 		case o := <-outcomes:
-			known[o.index] = o.answer
+			known[o.index].Set(o.answer)
 		case <-patience:
 			break gathering
 		}
@@ -202,10 +205,10 @@ gathering:
 		if overdue := account.ration.overdue(now, window); overdue != nil {
 			g.config.Core.Ask(overdue, func(i int, a protocol.Answer) { account.ration.learn(overdue[i], a) })
 		}
-		switch {
-		case known[i].Final() || known[i] == protocol.Pruned:
+		switch answer := known[i].Get(); {
+		case answer.Final() || answer == protocol.Pruned:
 			t.dust = 0 // this copy was never charged
-			g.settled(t, refs[i], known[i])
+			g.settled(t, refs[i], answer)
 		case !account.ration.take(refs[i], t.dust, t.value, now):
 			g.queue.Await(t.job, -int(t.price()))
 			account.Limited.Add(1)

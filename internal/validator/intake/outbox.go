@@ -6,6 +6,7 @@ import (
 
 	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/witness/guard"
 )
 
 // promptReceipts is how many payments may be read before the caller is told so at once.
@@ -32,6 +33,7 @@ type Outbox struct {
 	mu                 sync.Mutex
 	numbers            []uint64
 	reasons            []api.Reason
+	sum                guard.Sum // of the answers that wait
 	drained            uint64
 	received, reported uint64 // how many payments have been read, and how many the caller knows to have been
 	total              uint64
@@ -52,6 +54,18 @@ func (o *Outbox) Put(number uint64, reason api.Reason) {
 		signal(o.ready)
 	}
 	o.numbers, o.reasons = append(o.numbers, number), append(o.reasons, reason)
+	o.sum += sumOf(number, reason)
+}
+
+func sumOf(number uint64, reason api.Reason) guard.Sum {
+	return guard.Sum(number).And(guard.Sum(reason)).And(0)
+}
+
+func sumOfAll(numbers []uint64, reasons []api.Reason) (sum guard.Sum) {
+	for i, number := range numbers {
+		sum += sumOf(number, reasons[i])
+	}
+	return sum
 }
 
 // NoteReceived has the count go with the next response. It makes one for the
@@ -87,6 +101,8 @@ func (o *Outbox) DrainTo(r *api.SubmitStreamResponse) (last bool) {
 	defer o.mu.Unlock()
 	r.Numbers, o.numbers = trade(o.numbers, r.Numbers)
 	r.Reasons, o.reasons = trade(o.reasons, r.Reasons)
+	o.sum -= sumOfAll(r.Numbers, r.Reasons)
+	o.sum.Check(sumOfAll(o.numbers, o.reasons))
 	if len(o.numbers) > 0 {
 		signal(o.ready)
 	}

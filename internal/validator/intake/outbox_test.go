@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"kestrel.example/kestrel/api"
+	"kestrel.example/kestrel/internal/witness/guard"
 )
 
 func TestAnswersThatFillSeveralResponsesAreEachSentOnce(t *testing.T) {
@@ -33,5 +34,28 @@ func TestAnswersThatFillSeveralResponsesAreEachSentOnce(t *testing.T) {
 	}
 	if next != answers {
 		t.Errorf("the stream ends after %d answers", next)
+	}
+}
+
+func TestAnAnswerThatChangesWhileItWaitsIsNotSent(t *testing.T) {
+	for name, flip := range map[string]func(*Outbox){
+		"number": func(o *Outbox) { o.numbers[1] ^= 1 },
+		"reason": func(o *Outbox) { o.reasons[1] ^= 1 },
+	} {
+		for _, answers := range []uint64{2, api.MaxRequestItems + 1} {
+			func() {
+				defer func() {
+					if cause := recover(); cause != guard.ErrChanged {
+						t.Errorf("with a flipped %s among %d answers, the outbox stopped with %v", name, answers, cause)
+					}
+				}()
+				out := NewOutbox()
+				for number := range answers {
+					out.Put(number, api.Reason_REASON_SETTLED)
+				}
+				flip(out)
+				out.DrainTo(new(api.SubmitStreamResponse))
+			}()
+		}
 	}
 }

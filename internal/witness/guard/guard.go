@@ -1,4 +1,4 @@
-// Package guard finds flipped bits in the values that only one replica has.
+// Package guard finds flipped bits in the values that only one node has.
 //
 // A witness can bear out what follows from the log. It cannot bear out a leader's count of votes, or
 // a message that waits to be sent. So each such value is kept twice, or with a checksum, and is checked
@@ -27,6 +27,9 @@ func Check(agree bool) {
 
 // A Value is a small value that is kept twice. Its zero value holds that of T.
 type Value[T comparable] struct{ value, twin T }
+
+// Keep returns a value that is guarded from now on.
+func Keep[T comparable](value T) Value[T] { return Value[T]{value, value} }
 
 // Get checks the value, and returns it.
 func (v *Value[T]) Get() T {
