@@ -12,7 +12,10 @@ func TestAFrameThatChangesWhileItWaitsIsNotDelivered(t *testing.T) {
 	b := newTestbed(t)
 	from, frame := b.start(shardA), numbered(protocol.KindRaftLog, 1, 100)
 	from.Send(shardB, frame)
+	q := from.sender(route{shardB, protocol.Ordered}).queue
+	q.mu.Lock()
 	frame[50] ^= 1
+	q.mu.Unlock()
 	to := b.start(shardB)
 	for timeout := time.After(patience); ; {
 		select {

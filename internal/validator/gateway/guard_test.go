@@ -21,9 +21,14 @@ func stopsOn(r *rig, call func(context.Context, providerService), queued func(in
 	own := r.ownCall()
 	g, stopped := New(r.config), make(chan bool, 2)
 	g.callers = r.callers
-	catch := func() { stopped <- recover() == guard.ErrChanged }
 	ctx, cancel := context.WithCancel(context.WithValue(r.Context(), callKey{}, own))
 	defer cancel()
+	catch := func() {
+		cause := recover()
+		if stopped <- cause == guard.ErrChanged; cause != nil {
+			cancel()
+		}
+	}
 	go func() {
 		defer catch()
 		call(ctx, providerService{g})
