@@ -16,12 +16,12 @@ import (
 // Two faulty sites: the leader of a shard that is being drained cannot reach the leader of the other
 // shard, and the site after that one's is dead. The other three replicas would all pass its chunks on.
 func TestADrainEndsBesideACutLinkAndADeadSite(t *testing.T) {
-	d := newDrama(t, 1, func(p *plan) { p.gathered, p.layout.Shards = false, 2 })
+	d := newDrama(t, 1, func(p *plan) { p.gathered, p.leaders, p.layout.Shards = false, []int{2, 1, 3}, 2 })
 	leaderOf := func(group []*node) protocol.Node { return group[slices.IndexFunc(group, (*node).leads)].Node }
 	to, from := leaderOf(d.cluster.groups[1]), leaderOf(d.cluster.groups[2])
 	dead := (to.Site + 1) % protocol.Sites
 	if dead == from.Site {
-		t.Skip("the seed has put the source's leader at the dead site")
+		t.Fatalf("%s and %s lead, and not the replicas that their groups prefer", from, to)
 	}
 	d.changer.(*operator).send(clustermap.Command{Verb: clustermap.Remove, Role: protocol.Shard, Group: from.Group, Token: "drain", Caller: anOperator})
 	d.expect("begin the drain", patience, func() bool { return len(d.keeper.latest.UnderWay()) > 0 })

@@ -153,11 +153,13 @@ func TestAShardsLeaderThatCannotServeIsReplaced(t *testing.T) {
 		"testimonies":  func(frame []byte) bool { return protocol.KindOf(frame) == protocol.KindTestimony },
 	} {
 		t.Run(name, func(t *testing.T) {
-			d := newDrama(t, 1, func(p *plan) { p.gathered, p.coins, p.replica = false, 20_000, replica.Limits{} })
+			d := newDrama(t, 1, func(p *plan) {
+				p.gathered, p.leaders, p.coins, p.replica = false, []int{2, 1}, 20_000, replica.Limits{}
+			})
 			shard := d.cluster.groups[1]
 			site := shard[slices.IndexFunc(shard, (*node).leads)].Node.Site
 			if d.replica(protocol.Coordinator, site).leads() {
-				t.Skip("the seed has gathered the leaders")
+				t.Fatalf("site %s leads both groups, though they prefer different ones", site)
 			}
 			inward := world.FromSite(site).Reversed()
 			d.cluster.intercept(func(from, to protocol.Node, frame []byte) bool { return inward(from, to) && lost(frame) })

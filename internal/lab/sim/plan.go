@@ -20,6 +20,7 @@ const longLogBytes = 1 << 20
 type plan struct {
 	layout             protocol.Layout
 	gathered           bool                                          // all groups prefer the same sites as leaders
+	leaders            []int                                         // if set, the site that each group prefers most, coordinators first
 	coins              int                                           // in genesis
 	oneWay             [protocol.Sites][protocol.Sites]time.Duration // between sites
 	conditions         world.Conditions
