@@ -102,6 +102,7 @@ var injections = slices.Concat([]injection{
 	{kind: "read-error", disk: true, inject: each(failReads)},
 	{kind: "bad-sector", disk: true, forgets: evident, inject: damaging((*world.Disk).BreakSector, allBytes)},
 	{kind: "damage-partial-copy", disk: true, forgets: evident, aim: (*selector).atFetcher, inject: damaging((*world.Disk).Corrupt, partialBytes)},
+	{kind: "damage-most-checkpoints", disk: true, aim: (*selector).atSoundGroup, inject: damageMostCheckpoints},
 	{kind: "damage-mark", disk: true, inject: eachBy(damageMark)},
 
 	{kind: "flip-coin", disk: true, aim: atReplicaOf(protocol.Shard), inject: flipBits(protocol.Shard)},
@@ -308,18 +309,52 @@ func damaging(harm func(d *world.Disk, name string, offset int), reach func(d *w
 			if r.IntN(2) == 0 { // a kind of file that is rare, or lasts only a moment, gets its turn too
 				name = pick(r, slices.CompactFunc(byExtension(shuffled(r, files)), sameExtension)...)
 			}
-			v.sim.reach("damaged a file of kind " + cmp.Or(path.Ext(name), name))
-			offset := r.IntN(reach(v.Disk, name))
-			v.sim.tracef("damaging byte %d of %d in %s at %s", offset, v.Disk.Size(name), name, v)
-			harm(v.Disk, name, offset)
-			identity, _ := v.Disk.FS().Identity(name)
-			v.damage, v.mayHaveReadDamage = append(v.damage, identity), true
+			v.damageFile(harm, name, r.IntN(reach(v.Disk, name)))
 		}
 		if r.IntN(2) == 0 {
 			return func() {}
 		}
 		return n.holdDown(v, (*node).Kill)
 	})
+}
+
+func (n *node) damageFile(harm func(d *world.Disk, name string, offset int), name string, offset int) {
+	n.sim.reach("damaged a file of kind " + cmp.Or(path.Ext(name), name))
+	n.sim.tracef("damaging byte %d of %d in %s at %s", offset, n.Disk.Size(name), name, n)
+	harm(n.Disk, name, offset)
+	identity, _ := n.Disk.FS().Identity(name)
+	n.damage, n.mayHaveReadDamage = append(n.damage, identity), true
+}
+
+// damageMostCheckpoints harms, at three or four replicas of a group, a file that one other still has.
+// Often it is the same file everywhere. Some of the victims restart, and so must read it.
+func damageMostCheckpoints(n *injector, victims []*node) func() {
+	if len(victims) < protocol.Sites { // two sites are all that faults may still strike
+		return func() {}
+	}
+	victims = shuffled(n.Rand, victims)
+	kept := slices.DeleteFunc(shuffled(n.Rand, filesOf(victims[0].Disk)), func(name string) bool { return !strings.HasSuffix(name, storage.BlobSuffix) })
+	same, restarting := n.Chance(0.5), pick(n.Rand, 0, 0.5, 1, 1)
+	var undos []func()
+	for _, v := range victims[1:][:pick(n.Rand, 3, 4)] {
+		if !same {
+			kept = shuffled(n.Rand, kept)
+		}
+		files := filesOf(v.Disk)
+		i := slices.IndexFunc(kept, func(name string) bool { return slices.Contains(files, name) })
+		if i < 0 {
+			continue
+		}
+		v.forgot = refetchable
+		v.damageFile(pick(n.Rand, (*world.Disk).Corrupt, (*world.Disk).BreakSector), kept[i], n.Rand.IntN(v.Disk.Size(kept[i])))
+		if n.Chance(restarting) {
+			undos = append(undos, n.holdDown(v, (*node).Kill))
+		}
+	}
+	if len(undos) > maxFaulty {
+		n.reach("most of a group restarted with damaged files")
+	}
+	return together(undos)
 }
 
 func byExtension(names []string) []string {

@@ -98,7 +98,7 @@ func (n *node) replaceEntries(record storage.Record) {
 	}
 	var replaced []*logEntry
 	for _, e := range l.synced[kept:] {
-		if e != nil && n.forgot == intact {
+		if e != nil && n.forgot <= refetchable {
 			e.holders &^= bit
 			replaced = append(replaced, e)
 		}
@@ -172,7 +172,7 @@ func (n *node) observe() {
 		n.forget(evident)
 	}
 	switch {
-	case r.Identity == 0 && r.Damaged && (n.forgot != intact || n.misread || l.unformatted): // it cannot read its identity yet
+	case r.Identity == 0 && r.Damaged && (n.forgot > refetchable || n.misread || l.unformatted): // it cannot read its identity yet
 		return
 	case r.Identity == 0:
 		c.violate("%s reports no identity", n)
@@ -180,13 +180,15 @@ func (n *node) observe() {
 		c.violate("%s differs from a peer", n)
 	case r.Outvoted && l.group.badMemory != n:
 		c.violate("%s is outvoted, though its memory is sound", n)
-	case n.forgot != intact:
+	case n.forgot > refetchable:
 		if has := max(len(l.synced), int(r.Committed)+1); r.Votes() && len(n.damage) == 0 && has < l.mustHold {
 			c.violate("%s votes with a log that ends at %d, though %d was committed before it started", n, has-1, l.mustHold-1)
 		}
 		n.forgotten()
 	case l.identity != 0 && r.Identity != l.identity:
-		c.violate("%s gave up its identity, though its disk is sound", n)
+		c.violate("%s gave up its identity, though its log and manifest are sound", n)
+	case n.forgot == refetchable:
+		n.forgotten()
 	case r.Damaged && !n.misread && !l.unformatted && l.group.badMemory != n: // bad memory can spoil a checkpoint
 		c.violate("%s found damage, though its disk is sound", n)
 	}
