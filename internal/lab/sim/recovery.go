@@ -79,8 +79,8 @@ func newRecovery(r *run) *recovery {
 		f.Size = 1
 	}
 	c := &recovery{run: r, figures: f, capacity: drawCapacity(r.Rand, timedRate/f.Load)}
-	if r.ordinary { // see loadedFaults
-		c.capacity.processors = false
+	if r.loaded != nil {
+		c.capacity.processors = r.loaded.processors
 	}
 	f.Scarce, r.result.Recovery = c.capacity.scarce(), f
 	p := c.capacity.plan()
