@@ -42,6 +42,12 @@ var (
 	restoredDisk = injection{kind: fault.RestoreBackup, disk: true, forgets: evident, inject: downAfter(restore)}
 )
 
+// damagedCheckpoints keeps the other faults of disks and memory away from its group (see model.go).
+// So it is in no drawn mix. One seed in damagedEvery has it often, and the others never.
+var damagedCheckpoints = injection{kind: "damage-most-checkpoints", disk: true, aim: (*selector).atSoundGroup, inject: damageMostCheckpoints}
+
+const damagedEvery = 7
+
 // brokenLinks are the partial faults that lose frames.
 var brokenLinks = []injection{
 	{kind: fault.DropSent, inject: cutting(func(out world.Links) world.Links { return out })},
@@ -102,7 +108,6 @@ var injections = slices.Concat([]injection{
 	{kind: "read-error", disk: true, inject: each(failReads)},
 	{kind: "bad-sector", disk: true, forgets: evident, inject: damaging((*world.Disk).BreakSector, allBytes)},
 	{kind: "damage-partial-copy", disk: true, forgets: evident, aim: (*selector).atFetcher, inject: damaging((*world.Disk).Corrupt, partialBytes)},
-	{kind: "damage-most-checkpoints", disk: true, aim: (*selector).atSoundGroup, inject: damageMostCheckpoints},
 	{kind: "damage-mark", disk: true, inject: eachBy(damageMark)},
 
 	{kind: "flip-coin", disk: true, aim: atReplicaOf(protocol.Shard), inject: flipBits(protocol.Shard)},
@@ -115,7 +120,7 @@ func Faults() (kinds []fault.Kind) {
 	for _, f := range injections {
 		kinds = append(kinds, f.kind)
 	}
-	return append(kinds, staleMap.kind, splitByMap.kind) // which give every run the real map
+	return append(kinds, damagedCheckpoints.kind, staleMap.kind, splitByMap.kind) // the last two give every run the real map
 }
 
 func only(faults []injection, kinds []fault.Kind) []injection {
