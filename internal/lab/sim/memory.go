@@ -25,7 +25,7 @@ type badMemory struct {
 func flipBits(role protocol.Role) func(*injector, []*node) func() {
 	return func(n *injector, victims []*node) func() {
 		i := slices.IndexFunc(victims, func(v *node) bool { return v.Node.Role == role })
-		if i < 0 || n.cluster.lacksFiles(victims[i].log.group) {
+		if i < 0 || victims[i].log.group.lacksFiles(n.cluster.nodes) {
 			return func() {}
 		}
 		group := victims[i].log.group

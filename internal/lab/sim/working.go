@@ -16,7 +16,7 @@ import (
 // covers that. The fields are found by reflection, so those that are added later are flipped too.
 func flipWorkingState(n *injector, victims []*node) func() {
 	v, group := victims[0], victims[0].log.group
-	if v.Node.Role == protocol.Map || group.badMemory != nil && group.badMemory != v || n.cluster.lacksFiles(group) {
+	if v.Node.Role == protocol.Map || group.badMemory != nil && group.badMemory != v || group.lacksFiles(n.cluster.nodes) {
 		return func() {}
 	}
 	group.badMemory, v.SurvivesPanics = v, true
