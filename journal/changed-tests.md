@@ -276,3 +276,6 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | the simulator's `filesOf`, the real fault `damage`, and `TestAnyOneFileHarmedAtThreeSites` | the faults pass over the marks because those are empty; the test only removes them | the faults pass over them by name; the test also empties them, flips a bit and breaks a sector | The marks now hold text that is never read, on which the faults would be wasted. | A second reader asked for the first and the last, which keep the fault as it was and make the test stricter. The line in `damage` was read later, and is as strict: it passes over the same marks as when they were empty, and before it draws a number, so the same files meet the same harms. As before, that fault never removes a mark. |
 | the planted bug `replica-founded-twice`, and `TestTheRightToFoundAReplicaOutlivesACrash` | the bug names a test on real processes; the test has its own set-up | it names the new `TestAReplicaWhoseClaimHasLostFoundsNothing`, which shares that set-up | The bug escaped in one run of CI. We infer that the restarted node learnt the newer map first, and so never claimed. The test on real processes stays, and no assertion has changed. | As strict, by reading. With the planted bug, the replica whose claim has lost writes a manifest, which the new test forbids, and no race is involved. The older test keeps its set-up and assertions, and the test on real processes stays, though this planted bug no longer proves that it can fail. |
 | `local.Cluster.Begin`, under the chaos tests | starts the new nodes of every job under way | those of its own job and of earlier ones | `TestPromisesHoldWhileRangesNeverStopMoving` failed with seed 1376753783. One of its two operators started the nodes of job 153 before the other had written their bundle, and they rightly refused to start. | As strict, by reading. The rig was wrong to start nodes before their bundle existed. A new node's generation is its job's number, so each operator still starts its own nodes, and a later job's are started by that job's operator. No fault, limit, seed or assertion changes. |
+| `TestADrainEndsBesideACutLinkAndADeadSite` and `TestAShardsLeaderThatCannotServeIsReplaced` | skip if the seed puts the leaders at the wrong sites | name the sites that lead, and fail if others do | A skip would have hidden that the test no longer ran. The sites are those that the seed gave, so the runs are the same. | PENDING |
+| `TestCatchingUpKeepsToTheSpeedOfASlowLink`, `TestAGroupDoesNotWaitForAReturningReplicaToLoad`, `TestAFollowerCatchesUpThoughItsRoundTripsVary` and `TestALargeCheckpointComesInGoodTimeThoughRoundTripsVary` | no tag | the tag `long \|\| tooling` | They take 1.0 to 4.4 GB each, and `go test ./...` must fit in 4 GB. Their text is unchanged, and CI still runs them with the race detector and without. | PENDING |
+| the simulator's ordinary seeds | damage at most two replicas of a group | one in seven also damages the files of a checkpoint at three or four | [Bug 90](bugs/90-simulators-blind-spots.md). While such damage lasts, that group gets no other fault of a disk or of memory. The other six seeds in seven run exactly as before. | PENDING |
