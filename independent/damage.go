@@ -1,10 +1,12 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 )
 
@@ -102,4 +104,44 @@ func (s *injector) damageDisks(d damage) func() error {
 		sleep(s.ctx, s.hold/2)
 		return s.crash(s.cluster.at(order[3:]), majorityKept, "sites %s killed, leaving %s", order[3:], order[:3])
 	}
+}
+
+// markDamages befall the two small files in whose names a replica records how far its log is synced.
+// They are not among the damages above, so that random faults strike logs and checkpoints as often as ever.
+var markDamages = []damage{
+	{"one mark removed", 5, onOneMark(os.Remove)},
+	{"one mark emptied", 5, onOneMark(func(path string) error { return os.Truncate(path, 0) })},
+	{"both marks removed", 2, func(_ *rand.Rand, dir string) int { return remove(dir, "log-end-*") }},
+	{"both marks and the second half of each log file lost", 2, func(_ *rand.Rand, dir string) int {
+		return remove(dir, "log-end-*") + eachFile(dir, "*.wal", func(path string, b []byte) error { return os.Truncate(path, int64(len(b)/2)) })
+	}},
+}
+
+func onOneMark(change func(path string) error) func(*rand.Rand, string) int {
+	return func(rng *rand.Rand, dir string) int {
+		if marks, _ := filepath.Glob(filepath.Join(dir, "log-end-*")); len(marks) > 0 && change(marks[rng.IntN(len(marks))]) == nil {
+			return 1
+		}
+		return 0
+	}
+}
+
+// loseMarksWhileRunning removes one mark of each running replica at three sites. The documents say that this does no harm.
+func (s *injector) loseMarksWhileRunning() error {
+	struck := s.ranked()[:3]
+	members := s.cluster.payingReplicas(struck)
+	s.spell("one mark removed under the running replicas of sites "+struck, s.hold, func(ctx context.Context) {
+		for _, m := range members {
+			defer s.cluster.record.harm(string(m.site))()
+			m.process.Load().killed.Store(true)
+			for try := 0; try < 100 && onOneMark(os.Remove)(s.rng, m.disk()) == 0; try++ { // it may just have been renamed
+			}
+		}
+		<-ctx.Done()
+		stopped := slices.DeleteFunc(slices.Clone(members), func(m *member) bool { return m.running() != nil })
+		s.cluster.record.claimed(len(stopped) == 0, "with %s, %d of %d stopped", s.last, len(stopped), len(members))
+		s.cluster.killNow(members)()
+	})
+	s.withoutSites(except(sites, struck))
+	return nil
 }
