@@ -16,7 +16,8 @@ import (
 const cloneOffset = 250
 
 // runClone copies a replica's files, and runs the copy beside it until ctx ends. The clone can reach the replica's peers.
-func (l *local) runClone(ctx context.Context, m *member) error {
+func (s diskSpoiler) runClone(ctx context.Context, m *member) error {
+	l := s.cluster
 	data, file := m.disk()+".clone", filepath.Join(m.home, m.name+".clone.toml")
 	defer os.RemoveAll(data)
 	resume := l.pauseNow([]*member{m})
@@ -51,17 +52,17 @@ func (s diskSpoiler) cloneSite(place int) func() error {
 	return func() error {
 		order := s.ranked()
 		site := order[place : place+1]
-		members := s.cluster.payingReplicas(site)
+		members := s.payingReplicas(site)
 		errs := make([]error, len(members))
 		s.spell("clones of the replicas of site "+site+" run beside them", 4*s.hold, func(ctx context.Context) {
 			defer s.cluster.record.harm(site)()
 			var all sync.WaitGroup
 			for i, m := range members {
-				all.Go(func() { errs[i] = s.cluster.runClone(ctx, m) })
+				all.Go(func() { errs[i] = s.runClone(ctx, m) })
 			}
 			sleep(ctx, s.hold) // the pause for the copy may cost a leader
 			before, elected := s.load.confirmed.Load(), 0
-			nodeLogs(s.cluster.out).follow(ctx, s.cluster.payingReplicas(sites), leading, func(*member) { elected++ })
+			nodeLogs(s.cluster.out).follow(ctx, s.payingReplicas(sites), leading, func(*member) { elected++ })
 			confirmed := s.load.confirmed.Load() - before
 			s.cluster.record.claimed(confirmed > 0 && elected == 0, "while %s, %d payments were confirmed and %d leaders elected", s.last, confirmed, elected)
 			all.Wait()

@@ -129,7 +129,7 @@ func onOneMark(change func(path string) error) func(*rand.Rand, string) int {
 // loseMarksWhileRunning removes one mark of each running replica at three sites. The documents say that this does no harm.
 func (s *injector) loseMarksWhileRunning() error {
 	struck := s.ranked()[:3]
-	members := s.cluster.payingReplicas(struck)
+	members := s.payingReplicas(struck)
 	s.spell("one mark removed under the running replicas of sites "+struck, s.hold, func(ctx context.Context) {
 		for _, m := range members {
 			defer s.cluster.record.harm(string(m.site))()

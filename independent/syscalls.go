@@ -44,8 +44,8 @@ func (s tamperer) tamper(ctx context.Context, m *member, calls, effect string) {
 }
 
 // payingReplicas leaves out the map, which writes nothing while payments go on.
-func (l *local) payingReplicas(sites string) []*member {
-	return slices.DeleteFunc(l.replicas(sites), func(m *member) bool { return m.group == "map-0" })
+func (s *stage) payingReplicas(sites string) []*member {
+	return slices.DeleteFunc(s.cluster.replicas(sites), func(m *member) bool { return m.group == "map-0" })
 }
 
 func (s tamperer) tamperAll(ctx context.Context, members []*member, calls, effect string) {
@@ -61,7 +61,7 @@ func (s tamperer) tamperAll(ctx context.Context, members []*member, calls, effec
 func (s tamperer) failWrites(calls string, count int) func() error {
 	return func() error {
 		failing := s.ranked()[:count]
-		members := s.cluster.payingReplicas(failing)
+		members := s.payingReplicas(failing)
 		s.spell(fmt.Sprintf("%s fail at sites %s", calls, failing), s.hold, func(ctx context.Context) {
 			for _, m := range members {
 				defer s.cluster.record.harm(string(m.site))()
@@ -86,7 +86,7 @@ func (s tamperer) bear(what string, count int, calls, effect string) func() erro
 		ctx, cancel := context.WithTimeout(s.ctx, time.Duration(soundLimit+4*second))
 		defer cancel()
 		s.last = what + " at sites " + faulty
-		s.cluster.during(majorityKept, s.last, func() { s.tamperAll(ctx, s.cluster.payingReplicas(faulty), calls, effect) })
+		s.cluster.during(majorityKept, s.last, func() { s.tamperAll(ctx, s.payingReplicas(faulty), calls, effect) })
 		return nil
 	}
 }
@@ -97,7 +97,7 @@ func (s tamperer) crashInCalls() error {
 	var crashes atomic.Int32
 	s.spell("every replica killed in its calls to the disk", 5*s.hold, func(ctx context.Context) {
 		var all sync.WaitGroup
-		for _, m := range s.cluster.payingReplicas(sites) {
+		for _, m := range s.payingReplicas(sites) {
 			rng := s.fork()
 			all.Go(func() {
 				for ; ctx.Err() == nil; sleep(ctx, between(rng, 0, 1+rng.IntN(4000))) {
