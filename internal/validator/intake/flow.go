@@ -70,12 +70,9 @@ func (f *Flow) waited(now time.Time) time.Duration {
 	return now.Sub(f.jobs[0].Arrived)
 }
 
-// longestWait returns the age beyond which jobs are to be refused now.
+// longestWait returns the age beyond which jobs are to be refused now, if their provider has more than its share waiting.
 func (f *Flow) longestWait(started, now time.Time) time.Duration {
 	f.limit.Watch(now.Sub(started), f.bytes, shortWait)
-	if len(f.jobs) == 1 && f.jobs[0].To-f.jobs[0].From == 1 && f.bytes == f.account.queuedBytes {
-		return overload.LongestWait // to refuse a provider's only payment would shorten nobody's wait
-	}
 	limit, _ := f.limit.Wait()
 	return limit
 }

@@ -9,6 +9,7 @@ import (
 
 	"kestrel.example/kestrel/internal/base/quota"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/validator/overload"
 )
 
 // Jobs and batches are measured in bytes of payment, which bound both the memory
@@ -56,11 +57,12 @@ type Queue struct {
 	awaited  atomic.Int64  // what all accounts await from the core; see MaxAwaited
 	repeats  repeats
 
-	mu      sync.Mutex
-	flows   []*Flow // those that have jobs
-	bytes   int
-	items   int
-	busiest record // its usage is the greatest debt of any provider
+	mu        sync.Mutex
+	flows     []*Flow // those that have jobs
+	providers int     // that have jobs
+	bytes     int
+	items     int
+	busiest   record // its usage is the greatest debt of any provider
 
 	closeAt   time.Time // the open batch, unless it fills sooner
 	openBytes int       // that have been taken for it
@@ -115,7 +117,9 @@ func (q *Queue) pop(f *Flow, now time.Time) Job {
 
 func (q *Queue) count(j Job, sign int) {
 	j.flow.bytes += sign * j.bytes
+	q.providers -= min(j.flow.account.queuedBytes, 1)
 	j.flow.account.queuedBytes += sign * j.bytes
+	q.providers += min(j.flow.account.queuedBytes, 1)
 	q.bytes += sign * j.bytes
 	q.items += sign * (j.To - j.From)
 }
@@ -162,15 +166,19 @@ func (q *Queue) UntilDue(now time.Time) time.Duration {
 }
 
 // Take returns the next part, and the jobs that have waited too long to be worth doing.
+//
+// A provider that has no more waiting than an equal share of one batch is not the cause of an overload. Its jobs have
+// waited for a worker, and one is here now. So they are refused only if they are late and this part too leaves them behind.
 func (q *Queue) Take(now time.Time) (next Part, late []Job) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.busiest.age(now)
+	share := batchBytes / max(q.providers, 1)
 	for _, f := range q.flows {
 		for _, r := range f.records() {
 			r.age(now)
 		}
-		for limit := f.longestWait(q.started, now); f.waited(now) > limit; {
+		for limit := f.longestWait(q.started, now); f.waited(now) > limit && f.account.queuedBytes > share; {
 			late = append(late, q.pop(f, now))
 		}
 	}
@@ -179,6 +187,11 @@ func (q *Queue) Take(now time.Time) (next Part, late []Job) {
 	limit := q.fullBytes()
 	if len(waiting) > 0 {
 		q.fill(&next, waiting, limit, now)
+	}
+	for _, f := range q.flows {
+		for f.waited(now) > overload.LongestWait {
+			late = append(late, q.pop(f, now))
+		}
 	}
 	q.flows = slices.DeleteFunc(q.flows, (*Flow).empty)
 	full := q.openBytes >= limit

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/validator/overload"
 )
 
 // A model runs the queue in simulated time, in front of one worker that takes
@@ -325,5 +326,43 @@ func TestAProvidersOnlyPaymentIsNotRefusedAsAnOverload(t *testing.T) {
 		if _, late := m.Take(m.now); len(late) > 0 {
 			t.Fatalf("payment %d was refused after %d ms", i, wait)
 		}
+	}
+}
+
+// The worker gets ever less of a core, and at last none for three seconds. Another provider floods it meanwhile.
+func TestAStarvedWorkerRefusesOnlyTheProviderThatHasMoreThanItsShareWaiting(t *testing.T) {
+	for _, each := range []int{1, 2, 100} {
+		m, modest, flood := newModel(), NewAccount(), NewAccount()
+		flows, refused := []*Flow{modest.Calls, modest.NewFlow()}, map[*Account]int{}
+		for _, wait := range []time.Duration{50, 50, 50, 50, 50, 50, 100, 100, 100, 150, 150, 220, 220, 300, 400, 500, 600, 700, 3000} {
+			for i := range each {
+				m.push(Job{To: 1, bytes: ordinaryBytes, price: 1, Arrived: m.now, flow: flows[i%len(flows)]})
+			}
+			for range 2 * batchBytes / jobBytes {
+				m.push(Job{To: 64, bytes: jobBytes, price: 64, Arrived: m.now, flow: flood.Calls})
+			}
+			m.use(flood, 1000, m.now.Add(wait*time.Millisecond))
+			m.now = m.now.Add(wait * time.Millisecond)
+			_, late := m.Take(m.now)
+			for _, j := range late {
+				refused[j.flow.account]++
+			}
+		}
+		if refused[modest] > 0 || refused[flood] == 0 {
+			t.Errorf("a provider with %d payments waiting had %d refused, and the flood %d jobs", each, refused[modest], refused[flood])
+		}
+	}
+}
+
+func TestALateJobThatIsLeftBehindIsRefusedHoweverSmall(t *testing.T) {
+	m, debtor, other := newModel(), NewAccount(), NewAccount()
+	m.push(Job{To: 1, bytes: minItemBytes, price: 1, Arrived: m.now, flow: debtor.Calls})
+	m.now = m.now.Add(overload.LongestWait + 1)
+	m.use(debtor, 1e6, m.now)
+	for range batchBytes / jobBytes {
+		m.push(Job{To: 64, bytes: jobBytes, price: 64, Arrived: m.now, flow: other.Calls})
+	}
+	if _, late := m.Take(m.now); len(late) != 1 || late[0].flow != debtor.Calls {
+		t.Errorf("%d jobs were refused", len(late))
 	}
 }
