@@ -274,3 +274,19 @@ func TestTheUsualLoadIsLearntDuringABacklog(t *testing.T) {
 		t.Errorf("a successor would expect %d payments a second; payments still wait: %t", usual, r.waiting())
 	}
 }
+
+func TestAFullQueueSaysFromWhatAgeItHasEnough(t *testing.T) {
+	q := New[int](Config{}, 0, 0)
+	*q.path(Log) = path{rate: 10 / queueTime.Seconds(), fullAt: 1} // ten bytes are enough
+	for since := range 5 * time.Second / time.Second {
+		q.Add(since*time.Second, []Payment[int]{{Bytes: 4}})
+		q.left = q.bytes
+		want := 8 * time.Second // that of the third
+		if since < 2 {
+			want = 0
+		}
+		if got := q.Supplied(10 * time.Second); got != want {
+			t.Errorf("with %d bytes waiting it says %v", q.bytes, got)
+		}
+	}
+}

@@ -1,5 +1,3 @@
-//go:build findings
-
 package dispatch
 
 import (
@@ -50,7 +48,7 @@ func sharedLeader(perStep int) (longest [2]time.Duration, most int) {
 				o.renew()
 			}
 			if len(queue) > perStep {
-				o.supplied(now, now-queue[0].since)
+				o.supplied(now, now-queue[perStep].since)
 			}
 			for _, p := range answers[now] {
 				if p.from == i {
@@ -65,7 +63,7 @@ func sharedLeader(perStep int) (longest [2]time.Duration, most int) {
 	return longest, most
 }
 
-// Bug 63. Its own payments are the leader's oldest, so the leader's word never says that it holds older ones.
+// Its own payments are the leader's oldest, so the age of those would never tell it that it holds older ones than the others.
 func TestAValidatorThatHoldsTheOldestPaymentsIsNotKeptToItsPastRate(t *testing.T) {
 	for _, perStep := range []int{820, 880, 1000} {
 		if longest, most := sharedLeader(perStep); slices.Max(longest[:]) > 2*time.Second || most > 10*perStep {
