@@ -77,13 +77,9 @@ type offer struct {
 // The sender's commit index must come with its entries. The library changes the members only
 // when a change commits, which is safe because whoever holds a change knows that the one before
 // it is committed. The library takes the index only as far as the run has matched our log.
-//
-// A leader of this term relies on what we have matched with it, even while it is silent. So an offer must
-// begin after that, or be that leader's own log. A candidate declines, since the library would make it a follower.
 func (n *Node) takeOffer(m *LogOffer) {
 	before := n.tail.last()
-	keepsMatched := m.Run.After.Index >= n.term.matched || m.Last.Term == n.hard.Term
-	if !keepsMatched || n.role == raft.StateCandidate || n.leads() || !before.Before(m.Last) || m.Last.Term > n.hard.Term || n.writer.full() {
+	if !n.mayTake(m) || !before.Before(m.Last) || m.Last.Term > n.hard.Term || n.writer.full() {
 		return
 	}
 	n.step(offeredEntries(n.id, n.hard.Term, m.Commit, m.Run))
@@ -91,4 +87,13 @@ func (n *Node) takeOffer(m *LogOffer) {
 	if n.tail.last() != before {
 		n.Logger.Info("took entries from a peer with a newer log", "after", m.Run.After.Index, "entries", len(m.Run.Entries))
 	}
+}
+
+// mayTake reports whether our part in this term lets us take an offer.
+//
+// A leader of this term relies on what we have matched with it, even while it is silent. So an offer must
+// begin after that, or be that leader's own log. A candidate declines, since the library would make it a follower.
+func (n *Node) mayTake(m *LogOffer) bool {
+	keepsMatched := m.Run.After.Index >= n.term.matched || m.Last.Term == n.hard.Term
+	return keepsMatched && n.role != raft.StateCandidate && !n.leads()
 }

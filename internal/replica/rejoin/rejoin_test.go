@@ -110,14 +110,39 @@ func TestThreePeersGetTimeToElectAndThenArePolled(t *testing.T) {
 	}
 }
 
+// Its holder has time for as long as it answers. TestAHolderThatCanAnswerPassesItsLogOn, in package replica, shows that this ends.
 func TestANewerLogObjectsUntilItsHolderHasHadTimeToDeliverIt(t *testing.T) {
-	r := newRestart(false, 1, 2)
+	r := newRestart(false, 1, 2, 3)
 	r.says[2].Last = newer
-	if r.run(pollTime + deliveryTime - peers.HeartbeatInterval); r.backs(older) || !r.backs(newer) {
+	if r.run(time.Minute); r.backs(older) || !r.backs(newer) {
 		t.Error("the newest log was not required")
 	}
-	if r.run(4 * peers.HeartbeatInterval); !r.backs(older) {
+	last := *r.says[2]
+	r.says[2] = nil
+	for range pollTime / peers.HeartbeatInterval { // it is still heard, but hears us no more
+		last.Stamp.At = r.view.Now
+		r.Hear(r.view.Hear(&last))
+		r.run(peers.HeartbeatInterval)
+	}
+	if !r.backs(older) {
 		t.Error("a peer that cannot deliver its log holds the group up")
+	}
+}
+
+func TestARecoveredReplicaWaitsForANewerLogOnlyIfAPollMayHaveForgottenIt(t *testing.T) {
+	r := newRestart(false, 1, 2, 3)
+	r.ApplyNonce(ownLife)
+	r.says[2].Last, r.says[3].Recovering = newer, true
+	if r.run(time.Second); !r.backs(older) {
+		t.Error("it waits though there is no poll")
+	}
+	r.says[3].Polls = true
+	if r.run(time.Second); r.backs(older) || !r.backs(newer) {
+		t.Error("the newest log was not required")
+	}
+	r.says[4] = &peers.Heartbeat{ID: peers.FoundingID(4), Log: peers.Log{Term: 2, Last: older}}
+	if r.run(time.Second); !r.backs(older) {
+		t.Error("three that have recovered wait for two that may be faulty")
 	}
 }
 
@@ -187,7 +212,7 @@ func TestAPeerThatIsAheadAgainHasTimeToDeliverAgain(t *testing.T) {
 	r.says[2].Last = newer
 	r.run(pollTime + time.Second)
 	r.view.Own.Last = newer // it has delivered
-	if r.run(deliveryTime); r.backs(older) {
+	if r.run(3 * time.Second); r.backs(older) {
 		t.Error("a peer that has delivered its log was passed over")
 	}
 	r.says[2].Last = newest

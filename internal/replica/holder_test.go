@@ -1,0 +1,86 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/internal/lab/world"
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+// A holder is a group in which a is lost, and b alone holds a burst of entries that it does not know to be committed.
+// c held them too, but its disk has gone back. The rig fails if a leader lacks one of them.
+type holder struct {
+	*group
+	missedBytes, burstBytes, entryBytes int  // the first were missed by d and e, and are known to be committed
+	othersRun                           bool // d and e were only cut off, and so are not recovering
+}
+
+func (h holder) lose() {
+	g := h.group
+	g.start(g.nodes...)
+	g.await(time.Second, "the first leader", g.a.leads)
+	g.idle = true
+	g.Run(3 * time.Second)
+	if h.othersRun {
+		defer g.isolate(g.d, g.e)()
+	} else {
+		g.crash(g.d, g.e)
+		defer g.start(g.d, g.e)
+	}
+	image, entries := g.c.host.Disk.Image(), h.missedBytes/h.entryBytes
+	for i := range entries {
+		g.a.host.Do(func() { g.a.toy.propose(h.entryBytes) })
+		if g.Run(5 * time.Millisecond); i < entries-1 && g.Chance(2/float64(entries)) {
+			image = g.c.host.Disk.Image()
+		}
+	}
+	g.Run(3 * time.Second)
+	before, entries := len(g.history), max(h.burstBytes/h.entryBytes, 1)
+	g.a.host.Do(func() {
+		for range entries {
+			g.a.toy.propose(h.entryBytes)
+		}
+	})
+	g.await(time.Second, "the commit", func() bool { return len(g.history) == before+entries })
+	g.crash(g.a, g.b, g.c)
+	g.c.host.Disk.RollBack(image)
+	g.Run(time.Second)
+	g.idle = false
+}
+
+// Each of these faults leaves b's heartbeats alone, and lets no offer of its log through in three seconds.
+func TestAHolderThatCanAnswerPassesItsLogOn(t *testing.T) {
+	for name, fault := range map[string]func(g *group, from world.Links){
+		"lane":  func(g *group, from world.Links) { g.loseLane(from, protocol.Ordered) },
+		"large": func(g *group, from world.Links) { g.DropLarge(from, 1800) },
+		"thin":  func(g *group, from world.Links) { g.Limit(from, 128<<10).DropsStale = true },
+	} {
+		for _, loadTime := range []time.Duration{0, time.Hour} {
+			t.Run(fmt.Sprint(name, loadTime), func(t *testing.T) {
+				g := foundGroup(t, 1, Limits{})
+				holder{group: g, burstBytes: 300 << 10, entryBytes: 300 << 10}.lose()
+				fault(g, world.From(g.b.host.Node))
+				g.b.loadTime = loadTime
+				g.start(g.b, g.c)
+				limit := 10 * time.Second
+				if name == "thin" {
+					limit = time.Minute
+				}
+				t.Log("it took", g.awaitProgress(limit))
+			})
+		}
+	}
+}
+
+// Only a and c are faulty. c's poll never hears of b, but d and e do.
+func TestRecoveredReplicasWaitForAHolderThatThePollCannotHear(t *testing.T) {
+	g := foundGroup(t, 1, Limits{})
+	holder{group: g, burstBytes: 4 << 20, entryBytes: 4 << 10, othersRun: true}.lose()
+	g.Cut(world.From(g.b.host.Node).Towards(g.c.host.Node.Site).BothWays())
+	g.Limit(world.From(g.b.host.Node), 1<<20).DropsStale = true
+	g.b.loadTime = time.Hour
+	g.start(g.b, g.c)
+	t.Log("it took", g.awaitProgress(30*time.Second))
+}
