@@ -74,6 +74,16 @@ func TestAHolderThatCanAnswerPassesItsLogOn(t *testing.T) {
 	}
 }
 
+// b's link carries less than its heartbeats would take at their usual rate, and the rest of its log is known to be committed.
+func TestHeartbeatsLeaveRoomForAHoldersLog(t *testing.T) {
+	g := foundGroup(t, 1, Limits{})
+	holder{group: g, missedBytes: 64 << 10, entryBytes: 64 << 10}.lose()
+	g.loseLane(world.From(g.b.host.Node), protocol.Ordered)
+	g.Limit(world.From(g.b.host.Node), 40<<10).DropsStale = true
+	g.start(g.b, g.c)
+	t.Log("it took", g.awaitProgress(2*time.Minute))
+}
+
 // Only a and c are faulty. c's poll never hears of b, but d and e do.
 func TestRecoveredReplicasWaitForAHolderThatThePollCannotHear(t *testing.T) {
 	g := foundGroup(t, 1, Limits{})

@@ -62,7 +62,8 @@ func TestAnOutvotedReplicaRenewsItsCopyFromAPeer(t *testing.T) {
 				}
 			}
 			spoil(g.Between(3*time.Second, 30*time.Second))
-			if files := g.c.files([]string{"no damage", ".wal", "rolling"}[g.Rand.IntN(3)]); len(files) > 1 {
+			files := g.c.files([]string{"no damage", ".wal", "rolling"}[g.Rand.IntN(3)])
+			if files = slices.DeleteFunc(files, func(name string) bool { return g.c.host.Disk.Size(name) <= 20 }); len(files) > 0 {
 				g.c.host.Disk.Corrupt(files[max(len(files)-3, 0)], 20)
 			}
 			before := len(g.history)

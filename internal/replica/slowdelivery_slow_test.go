@@ -54,12 +54,12 @@ func TestNoFormOfAHoldersFaultLosesAnEntry(t *testing.T) {
 				g.limits = Limits{LogBytes: 512 << 10} // so that checkpoints may be needed
 			}
 			h.lose()
-			from, bytesPerSecond, fault := world.From(g.b.host.Node), spread(32<<10, 6), g.Rand.IntN(6)
+			from, bytesPerSecond, fault := world.From(g.b.host.Node), spread(32<<10, 6), g.Rand.IntN(8)
 			g.Limit(from, bytesPerSecond).DropsStale = true
 			switch {
-			case fault == 0 && h.missedBytes == 0: // what is committed comes only by the log's lane
+			case fault == 0 && g.limits.LogBytes == 0: // a checkpoint does not come in pieces
 				g.loseLane(from, protocol.Ordered)
-			case fault == 1 && h.missedBytes == 0:
+			case fault == 1 && g.limits.LogBytes == 0:
 				g.DropLarge(from, spread(1800, 5))
 			case fault == 2:
 				g.Cut(from.Towards(g.nodes[2+g.Rand.IntN(3)].host.Node.Site).BothWays())
@@ -67,6 +67,10 @@ func TestNoFormOfAHoldersFaultLosesAnEntry(t *testing.T) {
 				g.Delay(from, g.Between(0, 500*time.Millisecond))
 			case fault == 4:
 				g.Conditions.Loss, g.Conditions.Jitter = 0.05, 20*time.Millisecond
+			case fault == 5:
+				g.flap(g.b, g.Between(50*time.Millisecond, 400*time.Millisecond))
+			case fault == 6:
+				g.b.host.Disk.SyncTime = g.Between(0, 2*time.Second)
 			}
 			g.b.loadTime = []time.Duration{0, g.Between(0, 10*time.Second), time.Hour}[g.Rand.IntN(3)]
 			g.start(g.b, g.c)

@@ -58,17 +58,21 @@ type assembly struct {
 // hear asks a peer for pieces, if a poll waits for its log and ours has stopped growing. A heartbeat that echoes one
 // from after the last request has come behind the answer to that, so whatever is still missing has been lost.
 // A request doubles while answers come whole and promptly, and otherwise halves, so that heartbeats never wait long.
-func (c *pieces) hear(at logState, p *peers.Peer, shortestTrip time.Duration) {
+func (c *pieces) hear(at logState, p *peers.Peer, shortestTrip time.Duration, hasRoom bool) {
 	now, a, last := c.View.Now, &c.getting[p.Host], at.tail.last()
-	lacksCommit := p.Commit.Index > at.commit && !at.tail.has(p.Commit) // which is for the puller to fetch
-	if !c.View.Polling() || !last.Before(p.Last) || lacksCommit || at.leads() {
+	if !c.View.Polling() || !last.Before(p.Last) || at.leads() || !hasRoom {
 		*a = assembly{}
 		return
 	}
-	if !a.behind || a.asked == 0 && a.last != last || a.asked > 0 && !last.Before(a.through) {
+	// What is committed may be long, and comes far sooner by a pull. So that has more time, and takes over again if it brings anything.
+	lacksCommit, patience := p.Commit.Index > at.commit && !at.tail.has(p.Commit), source.Silence
+	if lacksCommit {
+		patience = timing.GiveUp
+	}
+	if !a.behind || a.last != last && (a.asked == 0 || lacksCommit || !last.Before(a.through)) {
 		*a = assembly{behind: true, last: last, lastAt: now}
 	}
-	if now-a.lastAt < source.Silence || p.AnsweredAt <= a.askedAt {
+	if now-a.lastAt < patience || p.AnsweredAt <= a.askedAt {
 		return
 	}
 	wanted := max(a.asked/2, 1)
@@ -94,12 +98,12 @@ func (c *pieces) hear(at logState, p *peers.Peer, shortestTrip time.Duration) {
 func (c *pieces) serve(at logState, p *peers.Peer, m *PieceRequest) {
 	s, numbers := span{m.After, m.Through}, m.Numbers
 	if !at.tail.has(s.after) {
-		s.after, numbers = at.tail.at(at.commit), []uint32{0}
+		s.after, numbers = p.Commit, []uint32{0} // the logs have parted
 	}
 	if !at.tail.has(s.through) {
 		s.through, numbers = at.tail.last(), []uint32{0}
 	}
-	if s.through.Index <= s.after.Index {
+	if !at.tail.has(s.after) || s.through.Index <= s.after.Index {
 		return
 	}
 	e := &c.giving[p.Host]
