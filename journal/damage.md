@@ -118,7 +118,7 @@ state stands, since otherwise replacing two lost sites would never end the wait.
 the right replicas fall behind and copy it, one after another, before any comparison can commit. So while nothing commits, a replica prefers a source that
 need not save a checkpoint for it.
 
-An outvoted replica keeps its confirmed checkpoint for as long as its log has room. If none of the five has a state to give, it loads that
+An outvoted replica keeps its confirmed checkpoint until it has a peer's ([bug 95](bugs/95-three-faulty-copies.md)). If none of the five has a state to give, it loads that
 checkpoint again, so that a bug which condemns all five does not stop the group for good.
 
 An outvoted replica may win an election, because it may be the only one with the newest log, and only a leader can bring a replica up from far

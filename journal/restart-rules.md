@@ -73,7 +73,7 @@ sites ([the bugs](bugs.md)). The rules now live in `internal/replica/rejoin`, an
 - **A poll begins when nothing commits,** and not only when too few peers are heard.
 - **Every peer's answer counts,** also a learner's, a copy's and one with a hung disk. Leaving those out was the wrong
   cure for point 2 above. Instead all replicas pass their logs on during a poll, and a newer log may replace entries that
-  conflict with it. A peer that neither wins nor delivers its log in three seconds counts as faulty.
+  conflict with it. A peer that neither wins nor delivers its log in three seconds counted as faulty, until [bug 102](bugs/102-poll-gives-up-on-a-sound-holder.md) ended that limit.
 - **What any peer has said was committed is never passed over.** This is stricter than before and costs no progress,
   since one of any three replicas with their data holds every committed entry.
 - **The poll keeps its own answers,** and a heartbeat from an earlier life cannot displace the present one's.

@@ -1,50 +1,59 @@
 # 102. A poll gives up on a sound site that is still passing its log on, and a committed entry is lost
 
-Partly mended. 2027-01-05.
+Mended. 2027-01-05.
 
 ## How it showed
 
 A second reader attacked the fix of [bug 62](62-returning-majority-is-flooded.md). Site a is lost, and c's disk has gone back. Site b is sound, and alone holds the last entry, which it does not know to be committed.
 It cannot stand, since it is loading. The others have missed 6 MiB, and b's link carries 1 MiB a second. They elected a leader that lacked the entry, in 8 of 8 seeds. At f4573d5 that case stalls instead.
 
+A first fix left 8 of 300 variations that still lost an entry. In those, b held a burst of entries behind a link of 128 or 256 KiB a second. It won the election, was evicted for being slow, and won again, until the others gave up on it.
+
 ## Cause
 
-A poll gives a peer with a newer log three seconds to win or to pass that log on, and then counts it as faulty. Those seconds ran while the others were still fetching what b had committed.
-The first to have all of that could win before b's offer of the rest arrived. A long uncommitted end ran out the time in the same way, while its offers were arriving.
+A poll gave a peer with a newer log three seconds to win or to pass that log on, and then counted it as faulty, though it was still answering. The limit was there because a peer could answer and yet be unable to deliver:
+heartbeats are small and have a lane of their own, while entries may be large and take another. Such a peer must not stop the three sound sites.
 
 ## Fix
 
-The three seconds do not run while a replica lacks an entry that is known to be committed, and they start again whenever its log grows during a poll.
+The three seconds are gone. **A poll never backs a log that is older than that of a peer which still answers.** Three things go with that rule.
 
-The second reader then drew 300 variations, and 38 still lost an entry, all with a holder's link of 128 to 512 KiB a second. An offer was a whole chunk in one frame, and its copies filled the link.
-An offer now starts at a sixteenth of a chunk, or at a second of the log's recent growth if that is more. It doubles while offers arrive promptly, and one that seems lost is repeated only in part.
-Those runs also showed that a pull kept doubling while its source had little to send, and then flooded the next source. Such an answer now shrinks the pull.
+- **Whoever can answer can deliver.** If its log has not grown for half a second, a replica asks the holder for the rest in *pieces* of 1,400 bytes (`consensus/pieces.go`). These take the heartbeats' lane, and are smaller than
+  the padded heartbeats without which the holder counts as silent. So no fault of a lane or of a size stops them and spares the answers. Each request follows the answer to the last, and shrinks if that was slow.
+  Entries that are known to be committed get three seconds to come by an ordinary pull first.
+- **Heartbeats leave room.** They take about 45 kB a second during a poll. So while one is under way, a peer whose round trip is over 250 ms gets only four in each round trip, or five a second if that is more.
+- **Replicas that have recovered keep the rule too,** while they hear of a poll. Otherwise a holder that was cut off from the poller alone was passed over, though the other two knew of its log.
+  They are free of it if three of them lack that log, since it then cannot have been committed. So two faulty sites never hold up three that have kept running.
 
-## What is left, and what to do
+The first fix only restarted the three seconds whenever the log grew, and made offers start small. One entry that takes longer than that to arrive defeats any such timer. Offers remain as the quick way.
 
-A confirmed payment can still be lost if three things come together. One of the three sites that hold it is away. Another's disk has gone back without a trace. And the third holds a burst of entries that it does not
-know to be committed, behind a link that carries only about 256 KiB a second for that group. That site wins the election, is evicted for being slow, and wins again, until three seconds pass in which
-the others get nothing from it. They then elect a leader that lacks the rest.
+## Where the line is, and why
 
-A user would see "evicting the leader" again and again after a restart, and then a confirmed payment whose outputs are absent, or an audit that does not balance.
-Never revert a node's disk to a snapshot: give the node an empty disk instead. If one has been reverted, keep that node stopped until its directory has been emptied.
+A holder is passed over only when it has given no new answer for two seconds. An *answer* is a heartbeat that echoes one of ours from less than two seconds before. So the holder is down, or is cut off from every
+replica that votes in at least one direction, or its round trips take over two seconds.
 
-What is left to try is that the peers pull the uncommitted end of the log too, and that a leader is not evicted while its majority is still getting that end from it.
+Some such line must exist. A holder that is silent looks like a site that has vanished, and the group must go on when two have vanished and a third restarts ([the argument](../five-sites.md#a-disk-that-goes-back-without-a-trace-while-two-other-sites-are-away)).
+One that is heard and does not hear cannot be asked for anything. And one whose queue only grows is heard for ever, ever later, and would stop the group for ever. The two seconds are a choice: each further second would be added to every restart beside two lost sites.
 
 ## Tests
 
-`TestAPollWaitsForAHolderWithAVeryThinLink` shows what is left, and is expected to fail. It loses entries with 37 of its 40 seeds, and stops at the first.
-`TestAPollWaitsForAHolderThatIsStillPassingItsLogOn` is the first case, and `TestAPollWaitsForAHolderWhoseOffersKeepComing` has the long uncommitted end.
-`TestAHolderWithAThinLinkIsNotTakenForFaulty` and `TestShortAnswersDoNotMakePullsGrow` go with the later changes. Each has a planted bug.
+`TestAPollWaitsForAHolderWithAVeryThinLink` lost entries with 37 of its 40 seeds, and now passes with all. `TestAHolderThatCanAnswerPassesItsLogOn` has one entry of 300 KiB, and a holder that loses the log's lane, loses large frames, or is thin.
+`TestRecoveredReplicasWaitForAHolderThatThePollCannotHear`, `TestHeartbeatsLeaveRoomForAHoldersLog` and `TestACandidateThatHasFailedTakesALogInPieces` go with the other parts. Each part has a planted bug.
+`TestAPollWaitsForAHolderThatIsStillPassingItsLogOn` is the first case.
+
+`TestNoFormOfAHoldersFaultLosesAnEntry` draws the second reader's variations, and wider ones: entries of up to 512 KiB, links from 32 KiB to 2 MiB a second, peers that have or have not restarted, and a further fault at the holder.
+In 1,000 of them none lost an entry and none stalled. An earlier 600, before heartbeats made room and before committed entries could come in pieces, lost none, and 7 stalled.
 
 ## Cost
 
-An election after a restart now waits for as long as a peer with a newer log keeps passing some of it on. That is bounded by the length of its log.
-A site that delivers nothing for three seconds still counts as faulty, as the guarantees say. That happened in 8 of the 300 variations, with links of 128 or 256 KiB a second.
-In the one that we traced, the holder won three elections, and was evicted each time for being slow.
+**Availability.** If a poll is needed and the newest log is behind a thin link, the group waits until that log has crossed it, up to three times over, whether or not any disk has gone back. With 300 KiB on a link of 128 KiB a second that takes about 17 s.
+With megabytes on a link of under 64 KiB a second it has taken up to 16 minutes. This needs a third fault, such as a restart beside a lost site, or a power cut at all five. An operator who knows that no disk was reverted can stop the slow site's nodes, and the others go on after two seconds.
+A holder that loses only the log's lane, or large frames, costs about what it did: 3 to 4 s in the test.
+
+**Protocol.** `PieceRequest` and `Piece` are new messages between replicas.
 
 ## Attack
 
-A second reader ran 300 random forms of the case. They varied the sites' roles, the gap, the point to which c went back, the time that b loads, whether checkpoints are needed, and b's link, from 128 KiB to 2 MiB a second.
-None stalled. With the first half of the fix 37 lost entries, and with all of it 8, as the cost above says.
-In each of those b had a burst of large entries that it did not know to be committed. None lost an entry if b's link carried 512 KiB a second.
+The first fix: a second reader ran 300 random forms of the case. None stalled, and 8 lost entries.
+
+This fix: Not yet made.

@@ -53,4 +53,4 @@ Its plan `links` missed the two seconds in one run, with 8.7 s while two sites w
 ## Attack
 
 A second reader asked what relied on the offers that are now held back. A poll did, and lost a committed entry. That is [bug 102](102-poll-gives-up-on-a-sound-holder.md),
-whose attack also showed that the offers of a long uncommitted end still filled a thin link with copies. Its fix sizes them.
+whose attack also showed that the offers of a long uncommitted end still filled a thin link with copies. Its first fix sizes them.

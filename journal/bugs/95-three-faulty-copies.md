@@ -1,6 +1,6 @@
 # 95. A group stops for good if two disks are lost beside a replica with wrong memory
 
-Partly mended. 2027-01-05.
+Mended. 2027-01-05.
 
 ## How it showed
 
@@ -13,26 +13,31 @@ From then on they have two sound copies, and not three.
 
 ## Fix
 
-At the moment when it would give up its last confirmed checkpoint, such a replica builds its state again from that checkpoint and the log. It needs no peer for that, and so is still a second opinion.
-If it is outvoted again before it has saved a confirmed checkpoint, its memory is wrong for good or two peers are wrong alike. It then goes on as before, and is no sound copy.
+**A state that is outvoted never takes the place of the checkpoint,** so the log after that checkpoint is never dropped. When that log is full, the replica fetches a peer's confirmed checkpoint beside its own, and goes on acknowledging meanwhile.
+It does so at once if its own checkpoint was never confirmed, or its log is damaged. Its disk is thus a sound copy however often its memory goes wrong.
+If the other copies are then lost, it loads that checkpoint again. It used to wait for as long as any peer offered a state, even one too old to be of use.
 
-Two other ways were not taken. To stop acknowledging would stop payments that two sound witnesses can settle. To take a peer's state would let two replicas that are wrong alike replace a right one, before the other two have spoken.
+We had feared that taking a peer's state would let two replicas that are wrong alike replace a right one, before the other two have spoken. But by then those two have been silent for a whole log.
+They can only copy the same peers, and would outvote it too.
 
-## What a user would see, and what to do
-
-If that replica's memory goes wrong again at once, or its checkpoint is damaged too, the group still stops for good when the other two disks are lost. That takes faults at all five sites.
-If `kestrel status` shows an outvoted replica while two sites are away, bring one of them back before the log fills `log_kept_bytes`, and wipe nothing.
+A first fix had the replica build its state again from its own checkpoint, once. That left the bug if its memory went wrong again, and is deleted. To stop acknowledging would stop payments that two sound witnesses can settle,
+and would stop the group for good if the two absent sites came back with empty disks.
 
 ## Tests
 
-`TestAReplicaWhoseMemoryStaysWrongKeepsTheThirdCopyOfTheLog` shows what is left, and is expected to fail.
-`TestAnOutvotedReplicaKeepsTheThirdCopyOfTheLog` failed before, and fails with the planted bug `outvoted-replica-saves-its-wrong-state`.
+`TestAReplicaWhoseMemoryStaysWrongKeepsTheThirdCopyOfTheLog` failed before. `TestAnOutvotedReplicaRenewsItsCopyFromAPeer` loses the two disks at a random moment, and may also damage the third replica's log or checkpoint.
+It found that a save could still be installed while the peer's checkpoint was on its way. It now passes with 1,000 seeds. Each part has a planted bug.
 
 ## Cost
 
-The replica holds its whole log in memory while it loads, as after a restart. If that is 512 MiB, it acknowledges nothing more until it has applied some, and payments wait for that long.
+The replica fetches a checkpoint each time that its log fills, which is every 512 MiB by default, for as long as its memory stays wrong and two sites stay away. If no peer can send one, its log grows beyond `log_kept_bytes`,
+until the disk is full and the node stops. A restart reads all of that log into memory.
+
+If its checkpoint or log is damaged, and the other two disks are lost before it has fetched another, all three copies are gone. Nothing can mend that.
 
 ## Attack
 
-A second reader ran 40 variations, in which c is outvoted or condemns itself, may restart, and a and b are wiped after 2 to 25 s. All ended with five right witnesses.
-The bug remains if c's memory is wrong again after its one try, or if its confirmed checkpoint is damaged too.
+The first fix: a second reader ran 40 variations, in which c is outvoted or condemns itself, may restart, and a and b are wiped after 2 to 25 s. All ended with five right witnesses.
+The bug remained if c's memory was wrong again after its one try, or if its confirmed checkpoint was damaged too.
+
+This fix: Not yet made.
