@@ -63,6 +63,39 @@ func (s *Server) askingSites() (sites protocol.SiteSet) {
 	return sites
 }
 
+// unechoed is the largest of the validators' trials that this follower has been passing on, and of which it has seen no echo.
+type unechoed struct {
+	term          uint64
+	bytes         int
+	since, lastAt time.Duration
+}
+
+// notePassedOn bears out a validator whose trials we get, and the leader does not echo. The fault is then not at that
+// validator's site, so one payment is enough to move a leader, however many other requests it answers.
+func (s *Server) notePassedOn(request protocol.Message) {
+	trial, tried := protocol.TrialOf(request)
+	_, term, led := s.replica.Leader()
+	if !tried || !led {
+		return
+	}
+	u, now := &s.unechoed, s.env.Now()
+	if u.term != term || now-u.lastAt > timing.Failover {
+		*u = unechoed{term: term, since: now}
+	}
+	if trial.Bytes < u.bytes {
+		return
+	}
+	if u.bytes, u.lastAt = trial.Bytes, now; now-u.since > timing.Failover+2*s.replica.RoundTrip() {
+		s.replica.Unechoed()
+	}
+}
+
+func (s *Server) notePassedBack(frame []byte) {
+	if s.unechoed.bytes > 0 && protocol.KindOf(frame) == protocol.KindLeading && len(frame) > s.unechoed.bytes {
+		s.unechoed = unechoed{}
+	}
+}
+
 func (s *Server) takeBlame(from protocol.Node) {
 	switch _, _, led := s.replica.Leader(); {
 	case !led && from.Role == s.Self.Role:

@@ -11,7 +11,7 @@ import (
 // time, and had its shards' votes, for timing.Settle. After a failure its allowance is doubled until then, since it starts with a backlog.
 //
 // If a leader fails, and so does its successor before it has settled, the cause is probably not in the leaders,
-// since at most two sites are faulty. So we put up with any delay in the log of a leader at a third site,
+// since at most two sites are faulty. So we put up with any delay in the log of a leader at a third site, while that log moves,
 // and wait longer for its heartbeats, until it settles or demotionTime has passed.
 type patience struct {
 	changes              int              // of leader, since one settled
@@ -54,10 +54,11 @@ func (p patience) mayMakeWay(now time.Duration, gained protocol.ShardSet) bool {
 }
 
 // excuse returns what counts of the excess of a leader's latency over its allowance. It is also
-// told by how much the last heartbeat that the leader has echoed is older than a commit of ours takes.
-func (p patience) excuse(excess, heartbeats time.Duration) time.Duration {
+// told for how much longer than a commit of ours takes the leader has stood still: it has echoed no heartbeat,
+// or has applied none of the entries that wait. Too much work makes a queue, but one that moves.
+func (p patience) excuse(excess, still time.Duration) time.Duration {
 	if p.failures > 1 && p.untried {
-		return heartbeats - timing.Failover
+		return still - timing.Failover
 	}
 	return excess - time.Duration(p.failures)*allowance
 }

@@ -65,7 +65,7 @@ func (d *Dispatcher) redirectLookups() {
 
 func (d *Dispatcher) sendLookup(q *lookup) {
 	q.sentAt = d.env.Now()
-	d.send(d.shards.To(q.shard), &q.Lookup)
+	d.request(d.shards, q.shard, &q.Lookup)
 }
 
 func (d *Dispatcher) takeCoins(shard uint16, m *protocol.Coins) error {
@@ -113,6 +113,7 @@ func (d *Dispatcher) watchLookups(now time.Duration) {
 			}
 		}
 		if q.left > 0 && now-q.sentAt >= resendAfter {
+			d.shards.Overdue(now, q.shard)
 			d.sendLookup(q)
 		}
 		waiting[q.shard] = waiting[q.shard] || q.left > 0

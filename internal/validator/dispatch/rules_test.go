@@ -32,7 +32,7 @@ func newBench(t *testing.T) *bench {
 		b.Add(node, nil) // never started
 	}
 	b.Filter = func(from, to protocol.Node, frame []byte) bool {
-		if from == b.host.Node {
+		if from == b.host.Node && !isTrial(frame) {
 			b.sent[protocol.KindOf(frame)]++
 		}
 		if protocol.KindOf(frame) == protocol.KindProbe && b.up {
@@ -43,6 +43,13 @@ func newBench(t *testing.T) *bench {
 	b.Run(time.Second)
 	clear(b.sent)
 	return b
+}
+
+// isTrial reports whether a frame has the kind of a request, and asks for nothing.
+func isTrial(frame []byte) bool {
+	m, _ := protocol.Decode(frame)
+	_, is := protocol.TrialOf(m)
+	return is
 }
 
 func (b *bench) hear(from protocol.Node, m protocol.Message) {
@@ -160,7 +167,9 @@ func TestOneCoordinatorsBacklogStopsNoTimerOfAnother(t *testing.T) {
 	w.Filter = func(_, to protocol.Node, frame []byte) bool {
 		switch protocol.KindOf(frame) {
 		case protocol.KindSubmit:
-			sent[to.Group]++
+			if !isTrial(frame) {
+				sent[to.Group]++
+			}
 		case protocol.KindProbe:
 			w.Deliver(to, host.Node, protocol.Encode(&protocol.Leading{Term: 1}))
 		}

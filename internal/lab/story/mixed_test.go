@@ -1,0 +1,117 @@
+package story
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/timing"
+	"kestrel.example/kestrel/internal/validator/dispatch"
+)
+
+// In these stories a leader loses some requests, and keeps answering others from every site.
+
+func TestALargePaymentSettlesThoughItsLeaderAnswersOnlySmallRequests(t *testing.T) {
+	r := newGatheredCluster(t)
+	r.Filter = func(_, to protocol.Node, frame []byte) bool {
+		return to.Site != leadingSite || len(frame) < 2000 || protocol.KindOf(frame).Lane() == protocol.Urgent
+	}
+	r.keepAsking()
+	r.requirePayment(100, timing.Recover)
+}
+
+// keepAsking has every site ask five times a second about a payment, at the home of the second coin's.
+func (r *cluster) keepAsking() {
+	ref := r.swap(r.coins[1:2], nil).Ref
+	ref.Tag[len(ref.Tag)-1]++
+	for layout.HomeOf(&ref.Tag) != layout.HomeOf(new(r.swap(r.coins[1:2], nil).Tag)) {
+		ref.Tag[0]++
+	}
+	var ask func()
+	ask = func() {
+		for site := range protocol.Site(protocol.Sites) {
+			host := r.Host(validator.At(site))
+			host.Do(func() { host.Process().(*dispatch.Dispatcher).Ask([]protocol.Ref{ref}, func(int, protocol.Answer) {}) })
+		}
+		r.After(200*time.Millisecond, ask)
+	}
+	ask()
+}
+
+// The frames that are lost are only a little larger than a padded heartbeat, so both sites pass for healthy.
+func TestTheLeadPassesOverASiteThatLosesTheSameRequests(t *testing.T) {
+	r := newGatheredCluster(t)
+	r.Filter = func(_, to protocol.Node, frame []byte) bool {
+		return to.Site != leadingSite && to.Site != successorSite || len(frame) <= 1801
+	}
+	r.keepAsking()
+	r.requirePayment(100, 2*timing.Settle)
+	if home := layout.HomeOf(new(r.swap(r.coins[1:2], nil).Tag)); !r.member(protocol.Node{Role: protocol.Coordinator, Group: home, Site: 3}).Leads() {
+		t.Error("the first of the sound sites does not lead")
+	}
+}
+
+func TestAPaymentSettlesThoughItsLeaderGetsOnlyQuestions(t *testing.T) {
+	for name, lost := range map[string][]protocol.Kind{"with relays": {protocol.KindSubmit}, "without": {protocol.KindSubmit, protocol.KindRelay}} {
+		t.Run(name, func(t *testing.T) {
+			r := newGatheredCluster(t)
+			r.Filter = func(_, to protocol.Node, frame []byte) bool {
+				return to.Site != leadingSite || !slices.Contains(lost, protocol.KindOf(frame))
+			}
+			r.keepAsking()
+			r.requirePayment(1, 2*timing.Settle)
+		})
+	}
+}
+
+func TestALargeLookUpIsAnsweredBesideSmallOnes(t *testing.T) {
+	for name, takes := range map[string]func(from, to protocol.Node) bool{
+		"the request is lost": func(_, to protocol.Node) bool { return to.Site == leadingSite },
+		"the answer is lost":  func(from, _ protocol.Node) bool { return from.Site == leadingSite },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newGatheredCluster(t)
+			r.Filter = func(from, to protocol.Node, frame []byte) bool {
+				return !takes(from, to) || len(frame) < 200 || protocol.KindOf(frame).Lane() == protocol.Urgent
+			}
+			known := 0
+			for end := r.Now() + timing.Recover; known < 1000; r.World.Run(200 * time.Millisecond) {
+				if r.Now() > end {
+					t.Fatal("it had no answer in time")
+				}
+				for site := range protocol.Site(protocol.Sites) {
+					host := r.Host(validator.At(site))
+					host.Do(func() { host.Process().(*dispatch.Dispatcher).Lookup(r.coins[1:2], func(int, protocol.CoinState) {}) })
+				}
+				host := r.Host(validator)
+				host.Do(func() {
+					host.Process().(*dispatch.Dispatcher).Lookup(slices.Repeat(r.coins[1:2], 1000), func(_ int, state protocol.CoinState) {
+						if state == protocol.CoinUnspent {
+							known++
+						}
+					})
+				})
+			}
+		})
+	}
+}
+
+// One faulty site sends the large payments, and the other is a follower that gets its trials and cannot pass them on.
+func TestTwoSitesThatLoseLargeRequestsMoveNoSoundLeader(t *testing.T) {
+	r := newGatheredCluster(t)
+	r.Filter = func(from, to protocol.Node, frame []byte) bool {
+		faulty := func(n protocol.Node) bool { return n.Site <= successorSite }
+		return !faulty(from) || faulty(to) || len(frame) <= 1801
+	}
+	r.keepAsking()
+	leader := protocol.Node{Role: protocol.Coordinator, Group: layout.HomeOf(new(r.swap(r.coins[1:2], nil).Tag)), Site: leadingSite}
+	term := r.member(leader).ReplicaReport().Term
+	var made coins
+	for range 100 {
+		made = append(made, r.coin(1))
+	}
+	if r.insist(r.coins[1:2], made, 2*timing.Recover); r.member(leader).ReplicaReport().Term != term {
+		t.Error("the leader made way")
+	}
+}

@@ -1,0 +1,97 @@
+package route
+
+import (
+	"time"
+
+	"kestrel.example/kestrel/internal/base/pace"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/timing"
+)
+
+// Answers to some requests say nothing of others, which may be larger or of another kind. And a request that is overdue
+// may be lost, or may only be waiting, as for a coin that is locked. So a validator then sends a [protocol.Trial]
+// that is like it. If no echo comes, the trial goes by way of all five replicas. One that brings the echo carries the
+// traffic from then on. If none does, the followers have seen that for themselves, and tell their leader.
+
+// A trial is of one kind of request to one group.
+type trial struct {
+	protocol.Trial // that is under way, or zero
+	kind           protocol.Kind
+	largest        int           // of the frames that have been sent since one as large was echoed
+	since          time.Duration // when it began, or else when the last one passed
+	timer          pace.Timer
+}
+
+// Sent notes a request that has been sent to a group.
+func (t *Table) Sent(group uint16, frame []byte) {
+	r, kind, bytes := t.route(group), protocol.KindOf(frame), min(len(frame), protocol.JumboBytes)
+	for i := range r.kinds {
+		if k := &r.kinds[i]; k.kind == kind {
+			k.largest = max(k.largest, bytes)
+			return
+		}
+	}
+	r.kinds = append(r.kinds, trial{kind: kind, largest: bytes})
+}
+
+// Overdue notes that some request to a group has waited so long that it is being repeated.
+func (t *Table) Overdue(now time.Duration, group uint16) {
+	r := t.route(group)
+	r.tryUntil = now + timing.GiveUp
+	for i := range r.kinds {
+		k := &r.kinds[i]
+		if k.largest <= k.Bytes || k.Bytes == 0 && now-k.since < muteAfter {
+			continue
+		}
+		if k.Bytes == 0 {
+			k.since, k.timer = now, pace.Timer{}
+		}
+		r.serial++
+		k.Trial = protocol.Trial{Bytes: k.largest, Serial: r.serial}
+	}
+}
+
+// sendTrials sends those that are due, and reports whether any has been failing.
+func (t *Table) sendTrials(now time.Duration, group uint16, send func(protocol.Node, protocol.Message)) (failing bool) {
+	r := t.route(group)
+	// While no answer at all comes, small probes will find a way, and cost less.
+	served := now-r.quietSince < muteAfter
+	for i := range r.kinds {
+		k := &r.kinds[i]
+		if now >= r.tryUntil {
+			k.Trial = protocol.Trial{}
+		}
+		if k.Bytes == 0 {
+			continue
+		}
+		failed := now-k.since >= lostAfter
+		if failing = failing || failed; !(served || r.answersProbes(now)) || !k.timer.Due(now, lostAfter) {
+			continue
+		}
+		for site := range protocol.Site(protocol.Sites) {
+			if failed || site == r.via {
+				send(t.To(group).At(site), k.As(k.kind))
+			}
+		}
+	}
+	return failing
+}
+
+func (r *route) answersProbes(now time.Duration) bool { return now-r.openAt < lostAfter }
+
+// echoed takes the echo of a trial. It reports whether that has come by another way, while the present one has long failed it.
+func (r *route) echoed(now time.Duration, from protocol.Site, echo protocol.Trial) (better bool) {
+	for i := range r.kinds {
+		k := &r.kinds[i]
+		if k.Bytes == 0 || k.Trial != echo {
+			continue
+		}
+		if better = from != r.via && now-max(k.since, r.excusedAt) > muteAfter; better || from == r.via {
+			if k.largest <= k.Bytes {
+				k.largest = 0
+			}
+			k.Trial, k.since = protocol.Trial{}, now
+		}
+	}
+	return better
+}
