@@ -1,4 +1,4 @@
-//go:build long && findings
+//go:build long
 
 package story
 
@@ -10,7 +10,7 @@ import (
 )
 
 // Every frame takes one to two seconds, and the sites that lead are lost one after the other while a payment is under way.
-// About one seed in six misses the limit. Which ones do changes with the code, so this looks for the first.
+// One seed in four missed the limit while sound leaders were evicted for a delay that the network alone caused.
 func TestASlowClusterEndsDoubtInTimeThoughItsLeadersChange(t *testing.T) {
 	const promised = 30 * time.Second
 	defer func() { clusterSeed = 1 }()
