@@ -439,3 +439,19 @@ func TestAFollowerThatIsSlowToSaveOrApplyStandsLast(t *testing.T) {
 	s.says[0], s.view.Own.Delay = nil, allowance
 	requireAbout(t, "it stood", s.until(time.Minute, Stand), 4*electionTimeout)
 }
+
+// An entry that is overtaken on the way takes two more round trips, under any leader.
+func TestASlowNetworksSlackIsAddedToTheAllowance(t *testing.T) {
+	const trip = 900 * ms
+	s := newRig(1)
+	for site, h := range s.says {
+		if h != nil {
+			s.trips[site], h.Slack = trip, maxSlack
+		}
+	}
+	s.pass(time.Second)
+	s.says[0].Delay = 3 * trip
+	if s.pass(5 * time.Second); s.view.Own.Complaint != 0 {
+		t.Error("we complain")
+	}
+}
