@@ -16,6 +16,8 @@ The outputs stayed staged at the other shards, so each spend of them was voted b
 A coordinator lets 128 KiB of payments wait beyond their sixteenth attempt. It withdraws any more by an entry in its log, and answers "shard stalled". That happens only between two attempts, when the payment holds nothing and has no outcome.
 It is the withdrawal that a stranded payment has when nobody sends it again.
 
+That withdrawal caused [bug 108](108-admitted-payment-expires.md), and has been replaced as that file describes. The first two lines of the cost below ended with it.
+
 ## Tests
 
 `TestRivalsOfAPaymentInDoubtLeaveRoomForOtherPayments`, `TestATrickleOfRivalsDuringAnOutageDelaysNoOtherPayment`, and on real processes `TestRivalsOfAPaymentInDoubtCostNothingOnceTheyStopComing`. The planted bug is `rivals-wait-without-bound`.

@@ -1,6 +1,6 @@
 # 72. A leader that cannot serve stays
 
-Partly mended. 2027-01-05.
+Mended. 2027-01-05.
 
 ## How it showed
 
@@ -27,21 +27,27 @@ These fail at f4573d5, and pass now: `TestAShardsLeaderThatCannotServeIsReplaced
 
 `kestrel-lab sim --seed 7300000 --seeds 150 --with lose-one-size-of-frame --with lose-any-kind-of-frame` had no failure, and its longest doubt was 7.3 s. That is too few seeds to show that the old rate of 1.4% has fallen.
 
-## What is left, and what to do
+## The second half: a leader that answers some requests
 
-A validator blames a leader only when it gets no answers at all. So a coordinator's leader that loses only large requests stays, for as long as it answers small ones.
-Under a light load of mixed sizes, a large payment then gets "try again" for as long as the fault lasts. No answer is wrong. Stop the nodes at the faulty site, or mend its network.
+A validator blamed a leader only when it got no answers at all. So a leader that lost large requests stayed for as long as it answered small ones, and a large payment got "try again" without end.
+A validator could not tell a lost request from one that waits, as for a coin that is locked. And one site's word is not enough against a leader that serves the others.
 
-`TestALargePaymentSettlesThoughItsLeaderAnswersOnlySmallRequests` shows it, and is expected to fail. A validator cannot tell such a payment from one that a sound leader is holding, as for a coin that is locked.
-That would take a receipt for each request, which we have not built.
+When a validator has to repeat a request, it now sends a *trial* too: an empty request of the same kind, as large as the largest that it has lately sent, up to 9 KiB. The leader echoes it at once, at the same size.
+If no echo comes in 450 ms, the trial goes by way of all five replicas. A follower that brings the echo carries the traffic from then on. A follower that gets the trial, and for a second sees no echo of it,
+says so in its heartbeats. Three of those blame the leader, since one of them is sound. The leader prefers one of them as its successor, because they have shown that they get what it loses.
 
-The seed of [bug 94](94-chains-of-failed-leaders.md) is of the same family. A site loses frames that are only a little larger than a padded heartbeat, so it passes for healthy, and is even handed a lead.
-Padding some heartbeats to the size of a jumbo packet would make that site fall silent. We have not tried it. It would about double the heartbeats' traffic, and so needs the runs on thin links again.
+We did not pad heartbeats to the size of a jumbo packet. That would double their traffic for ever, and would find only one sort of loss.
+
+`TestALargePaymentSettlesThoughItsLeaderAnswersOnlySmallRequests`, `TestTheLeadPassesOverASiteThatLosesTheSameRequests`, `TestAPaymentSettlesThoughItsLeaderGetsOnlyQuestions` and `TestALargeLookUpIsAnsweredBesideSmallOnes`
+fail without this. `TestTwoSitesThatLoseLargeRequestsMoveNoSoundLeader` holds the other side. The planted bugs are `follower-bears-out-no-validator`, `echo-changes-no-route` and `lead-goes-to-a-site-that-gets-no-trials`.
 
 ## Cost
 
-Blame is a flag in probes and in heartbeats, which changes the protocol. A sound leader may now be moved needlessly, which costs a hand-over.
+Blame is a flag in probes and in heartbeats. Trials add a field to `Submit`, `Ask`, `Lookup` and `Leading`, which is one byte when it is unused, and a flag to heartbeats. All of that changes the protocol.
+While a validator is repeating requests to a group, each kind costs up to 9 KiB a second in each direction, and about twenty times that while the trial fails. A sound leader may be moved needlessly, which costs a hand-over.
 
 ## Attack
 
-A second reader checked that the line which was removed had no effect, and that a leader with no witness anywhere is held back by the same patience as any other that is blamed. This was by reading only, and no further narrow fault was tried.
+Of the first half: a second reader checked that the line which was removed had no effect, and that a leader with no witness anywhere is held back by the same patience as any other that is blamed. This was by reading only.
+
+Of the trials: Not yet made.

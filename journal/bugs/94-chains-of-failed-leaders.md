@@ -1,30 +1,38 @@
 # 94. Beside two faulty sites, the other three sometimes take over 10 s
 
-Open. 2027-01-05.
+Mended. 2027-01-05.
 
 ## How it showed
 
 In sweeps of the simulator, a few seeds in ten thousand had a doubt of 10 to 19 s after three sites had been healed. The last were seed 20000884 at 3704343, with just over 10 s,
-and seed 4000341 at 5676ff6, with 10.7 s. Those commits are not in this history, so neither seed can be replayed.
-
-Seed 30020519 shows it at 23a31af, with 12.6 s. A site that lost frames of over 1,801 bytes led two coordinators, and kept them for 9 and 28 s. The shards were blamed first, and one of them then handed its lead to that very site.
+and seed 4000341 at 5676ff6, with 10.7 s. Those commits are not in this history, so neither seed can be replayed. Seed 30020519 shows it at 23a31af, with 12.6 s.
 
 ## Cause
 
-There is no single one. Each faulty site may be elected in turn, since a leader picks its successor without a trial of the way to it, and a site whose links flap can win an election.
-Each failed leader costs two or three seconds, and polls and the client's backlog come on top.
+Site b of that seed had a very slow disk, and also lost frames of over 1,801 bytes. We first blamed the lost frames, but the trace shows that the late payment had reached its leader.
+The cause was [patience](../who-leads.md#patience-does-not-simply-double). That coordinator had lost three leaders just before the healing, so its followers excused any delay in the log of the next, for 30 s.
+That was the one at site b. Its log stood still for three seconds at a time, and the payment needed several entries.
+
+Patience assumes that only two sites are faulty, so that the lateness of a third leader must come from the load. That is untrue just after faults have moved from some sites to others.
 
 ## Fix
 
-Bugs 64, 65, 67 and 72 are the causes that were found. They were not the last. [Bug 88](88-failing-seeds.md) has the sweeps since.
+Too much work makes a queue, but one that moves. So patience no longer excuses a leader that has entries waiting, and applies none of them for a second longer than two commits would take its follower.
+With only that change, seed 30020519 at 23a31af passes, and its longest doubt is 2.8 s.
 
-## What a user would see, and what to do
+The site that loses frames a little larger than a padded heartbeat was a real hole too. [Bug 72](72-leader-that-cannot-serve.md#the-second-half-a-leader-that-answers-some-requests) closes it:
+such a leader is replaced, and passes over a successor with the same fault. Bugs 64, 65 and 67 were earlier causes.
 
-Several changes of leader in a row, and payments that wait for 10 to 20 s, while two sites are partly faulty. Keep sending the payments. Stopping the nodes at those two sites ends it.
+Each faulty site may still be elected once, at a cost of two or three seconds. A third leader whose log is slow but keeps moving is still kept for up to 30 s, unless it is blamed for delivering too little.
+We know of no seed in which these add up to ten seconds, but only sweeps of tens of thousands could show one. [Bug 88](88-failing-seeds.md) has the sweeps.
 
 ## Tests
 
-There is none that fails in every run, because any change to the code changes what a seed does. At 23a31af, run `kestrel-lab sim --seed 30020519 --trace`.
+`TestPatienceDoesNotKeepALeaderWhoseDiskTakesSeconds`, with the planted bug `patience-excuses-a-log-that-stands-still`, and `TestTheLeadPassesOverASiteThatLosesTheSameRequests`.
+
+## Cost
+
+If every leader's log stands still for over a second at a time, and no follower is as slow, the lead now keeps changing, where it used to rest after two changes.
 
 ## Attack
 

@@ -1,29 +1,33 @@
-# 98. With round trips of seconds, a sound leader steps down, and a payment waits over 30 s
+# 98. With round trips of seconds, a sound leader is replaced, and a payment waits over 30 s
 
-Open. 2027-01-05.
+Mended. 2027-01-05.
 
 ## How it showed
 
 `TestSlowClusterIsSlowNotStopped` has one seed. We ran it with sixty, for [bug 92](92-tests-that-pass-by-luck.md), and one failed. Two sites are dead, every frame takes one to two seconds,
 and every process stops now and then for up to 1.5 s. After the mend of bug 55, none of 116 seeds failed in that way.
-But if the leaders of the coordinators and of the shards are lost one after the other on such a network, 9 of 50 seeds take 30 to 60 s.
+But if the sites that had led the coordinators and the shards were lost one after the other on such a network, 9 of 50 seeds took 30 to 60 s.
 
 ## Cause
 
-The test is right, and the system is wrong. In the failing run a leader whose two followers were both alive stepped down in the middle of a payment.
-A payment takes about 11 s there, and an election and the repeats took the rest. We did not find which of the leader's limits was too short.
+The logs of four failing seeds showed that the losses did not matter. Sound leaders were being evicted, in every group, every half minute or so. A leader is allowed twice what a follower thinks that it would take itself.
+But frames overtake each other on this network, and an entry that is overtaken costs two more round trips. The timeouts for silence and for a commit had *slack* for slow links, and the allowance had none.
+An election takes 8 to 25 s there.
 
 ## Fix
 
-[Doubling the slack for a commit](../who-leads.md) took the failures from 4 of 30 to what they are now. Nothing further was tried.
-
-## What a user would see, and what to do
-
-On a network with round trips of over a second, "stepping down" in a leader's log, and a payment that is still in doubt after 30 s. No answer is wrong. Keep sending the payment, and mend the network.
+The slack is now added to a leader's allowance, and to the time after which a follower complains that only others hear the leader. It is zero while any replica's round trips are under 400 ms.
 
 ## Tests
 
-`TestASlowClusterEndsDoubtInTimeThoughItsLeadersChange` loses those leaders, tries seeds until one fails, and is expected to fail.
+`TestASlowClusterEndsDoubtInTimeThoughItsLeadersChange` has lost its tag, and is otherwise unchanged. Before, 9 of its first 40 seeds took over 30 s. Now the first 80 take 10 to 14 s, which is what a payment takes there with no fault.
+`TestASlowNetworksSlackIsAddedToTheAllowance` holds the rule, and the planted bug is `allowance-has-no-slack`.
+
+This makes no election quicker. With round trips of seconds, the real loss of a leader can still use up the 30 seconds, which is why [the promise](../../docs/guarantees.md#5-nothing-is-guessed-and-doubt-ends-within-30-seconds) asks for round trips under one.
+
+## Cost
+
+While all links are that slow, a leader that is slower still is allowed up to six seconds more.
 
 ## Attack
 
