@@ -46,3 +46,6 @@ A second reader went through `wallet/issue.go` line by line, for a copy that can
 with outcomes pruned between any two questions, and with the order submitted again from a stale or salvaged wallet. None was found.
 
 Another 3,000 random histories, with the seeds from 1,000, passed. The planted bugs of this and the wallet's other fixes were seen to be caught.
+
+Another reader then wrote `TestRandomHistoriesWithOverlappingCalls`. In it other calls run, and time passes, while a call waits for the cluster. The coins of one look-up
+are read at different moments, and payments often have several inputs or no change. In 8,400 histories no coin was lost, and no order was called rejected that settled. The test keeps 200.

@@ -55,3 +55,6 @@ A second reader broke the first fix in two ways, and showed that the argument ab
 (`TestOldCopyWhosePendingPaymentLeftNoChangeKnowsThatItIsStale`). All three are mended above.
 
 The second reader then read those mends, for an only copy that would be taken for an old one and for owners that would make one another stale without end, and found neither.
+
+Another reader ran 2,100 histories of `TestRandomHistoriesWithOverlappingCalls` in which the wallet may go back, again and again, to an old copy that a check exposes, or to its phrase.
+Nothing was sold or paid twice. The first 200 seeds fail if the doubt of old receipts, of dated requests or of refunds is taken out.

@@ -45,3 +45,5 @@ A payment that version 4 saved does not say what it was for. If no row names it 
 
 A second reader tried, by reading, each way in which the row of a request or a refund, its payments and its coin's entry can be lost or out of date together,
 also for payments that version 4 saved, and for rivals that share only some coins. Each case either pays once or refuses.
+
+Another reader ran 4,200 histories of `TestRandomHistoriesWithOverlappingCalls` in which the wallet may be salvaged, with calls that overlap and with small coins. Nothing was paid twice, and no coin was lost whose payment survived.

@@ -35,3 +35,6 @@ The coins of a rejected transfer stay out of the balance until its cancellation 
 
 A second reader went through the orders in which a transfer and one or two cancellations can finish, with and without pruned outcomes, and found no coin that is given back twice or never,
 and no wrong result.
+
+Another reader ran 8,400 histories of `TestRandomHistoriesWithOverlappingCalls`, in which a cancellation, a check or a second try can come between any two questions of another call.
+Every result was true. The first 200 seeds fail if a rejected payment gives back coins that a pending rival may spend.

@@ -66,3 +66,13 @@ A true overload is found later, when its waits reach 0.8 s. A path that is reall
 
 A second reader went through the new rules of the window, the gate and the client, for a payment that could be held without end, or an overload that could never be found.
 None was found. This was reading only: the peak was not run again.
+
+Another reader took out each fix of the window and the gate in turn, and saw its test fail.
+
+| what was taken out | what failed |
+|---|---|
+| a path must be found queued twice | `TestLostPacketsAreNotTakenForAFullPath`, with 42 of 200 runs late |
+| the usual load rises in a backlog | `TestTheUsualLoadIsLearntDuringABacklog`: a successor expected 49 payments a second |
+| the longer harmless wait after a gap | `TestGateRefusesNothingWhileALateLeaderIsReplaced`, with over 41,000 refusals at five of its timings |
+| any harmless wait | that test, and `TestGateRefusesNothingWhileAGroupReachesItsSpeed`, with over 23,000 refusals at four of its timings |
+| the rises are remembered across a gap, or the harmless wait after one is bounded | `TestGateFindsAnOverloadThatHasAGapEverySecond`: nothing was refused, and 900,000 payments waited |

@@ -25,4 +25,7 @@ None is known.
 ## Attack
 
 A second reader looked for a payment that could be left with no timer, now that each coordinator has its own: one whose home changes while it waits, and a call with several homes.
-A payment that changes its home starts that home's timers, so each still gets one reply. This was reading only.
+A payment that changes its home starts that home's timers, so each still gets one reply.
+
+Another reader ran the story 200 times with random timings, with up to 3,000 stranded payments, with more payments for the lost shard, and with the crash of a second replica of the coordinator.
+The payment whose frame was lost was always answered within four seconds.

@@ -26,4 +26,7 @@ A history file is now of version 2, and an older one must be checked by the prog
 
 ## Attack
 
-A second reader checked the rule against steps of the clock in both directions. It allows only times that the clock can really have shown, and a millisecond of rounding that does not add up. This was by reading only.
+A second reader checked the rule against steps of the clock in both directions. It allows only times that the clock can really have shown, and a millisecond of rounding that does not add up.
+
+Another reader gave the checker 5,000 random histories, with steps of up to 20 s in both directions. It raised no false alarm, and found all 4,083 expiries that were over a second early.
+A step forward that is undone before the next event would still go unseen.
