@@ -79,7 +79,7 @@ type offer struct {
 // it is committed. The library takes the index only as far as the run has matched our log.
 func (n *Node) takeOffer(m *LogOffer) {
 	before := n.tail.last()
-	if !n.mayTake(m) || !before.Before(m.Last) || m.Last.Term > n.hard.Term || n.writer.full() {
+	if !n.logState().mayTake(m) || !before.Before(m.Last) || m.Last.Term > n.hard.Term || n.writer.full() {
 		return
 	}
 	n.step(offeredEntries(n.id, n.hard.Term, m.Commit, m.Run))
@@ -93,7 +93,7 @@ func (n *Node) takeOffer(m *LogOffer) {
 //
 // A leader of this term relies on what we have matched with it, even while it is silent. So an offer must
 // begin after that, or be that leader's own log. A candidate declines, since the library would make it a follower.
-func (n *Node) mayTake(m *LogOffer) bool {
-	keepsMatched := m.Run.After.Index >= n.term.matched || m.Last.Term == n.hard.Term
-	return keepsMatched && n.role != raft.StateCandidate && !n.leads()
+func (at logState) mayTake(m *LogOffer) bool {
+	keepsMatched := m.Run.After.Index >= at.matched || m.Last.Term == at.term
+	return keepsMatched && at.role != raft.StateCandidate && !at.leads()
 }

@@ -120,7 +120,7 @@ func (c *pieces) serve(at logState, p *peers.Peer, m *PieceRequest) {
 }
 
 // take returns an offer once all the pieces of a span have come. Taken whole, it cannot leave our log older than it was.
-func (c *pieces) take(from *peers.Peer, m *Piece) *LogOffer {
+func (c *pieces) take(at logState, from *peers.Peer, m *Piece) *LogOffer {
 	a, s := &c.getting[from.Host], span{m.After, m.Through}
 	if a.asked == 0 || a.count > 0 && s != a.span && m.Number != 0 {
 		return nil
@@ -138,8 +138,15 @@ func (c *pieces) take(from *peers.Peer, m *Piece) *LogOffer {
 	}
 	*a = assembly{}
 	run, err := storage.ParseRun(data)
-	if err != nil || (span{run.After, run.Last()}) != s {
+	if err != nil || (span{run.After, run.Last()}) != s || !at.tail.last().Before(s.through) {
 		return nil
+	}
+	for len(run.Entries) > 0 { // our log may have grown meanwhile
+		first, rest := run.Cut(1)
+		if first.Last().Index > at.commit && !at.tail.has(first.Last()) {
+			break
+		}
+		run = rest
 	}
 	return &LogOffer{Last: s.through, Commit: m.Commit, Run: run}
 }
@@ -150,24 +157,4 @@ func (c *pieces) step() {
 		clear(c.getting[:])
 		clear(c.giving[:])
 	}
-}
-
-// takePiece takes the end of a peer's log as an offer, once it is whole. An election that has failed, or a leader that has gone,
-// may have left us unable to take one in this term. No other election can begin while the poll waits for us, so we end the term.
-func (n *Node) takePiece(from *peers.Peer, m *Piece) {
-	offer := n.pieces.take(from, m)
-	if offer == nil || !n.tail.last().Before(offer.Last) {
-		return
-	}
-	for run := &offer.Run; len(run.Entries) > 0; { // our log may have grown meanwhile
-		first, rest := run.Cut(1)
-		if first.Last().Index > n.hard.Commit && !n.tail.has(first.Last()) {
-			break
-		}
-		*run = rest
-	}
-	if !n.mayTake(offer) && !n.View.Own.HasLeader {
-		n.RaiseTerm(n.hard.Term + 1)
-	}
-	n.takeOffer(offer)
 }
