@@ -16,13 +16,16 @@ That mend withdrew a payment at its sixteenth attempt if 128 KiB of payments wer
 No payment is withdrawn for that any more. A payment that has failed sixteen times counts as *blocked*. While more than 128 KiB of payments are blocked, their two costs are bounded apart.
 
 - A new payment that spends the same coin as a blocked one is refused with "shard stalled", before it is admitted. Only that coin's owner can send one.
-- A blocked payment rests for five seconds after every attempt, and its next attempt waits for the windows. That is about an eighteenth of the attempts that it would otherwise make.
+- A blocked payment rests for five seconds after every fourth attempt, and its next attempt waits for the windows. That is about a fifth of the attempts that it would otherwise make.
+
+At first it rested after every attempt. But a reservation helps only the next attempt, so the attack below kept such payments in doubt for ever.
 
 A new leader also sends the payments that have long been waiting through the windows.
 
 ## Tests
 
 `TestAnAdmittedPaymentRunsToItsEndHoweverManyOthersWait` fails without the fix. The tests of bug 70 are unchanged, and pass. The planted bug `rivals-wait-without-bound` now takes the refusal away.
+`TestDoomedPaymentsCannotKeepManyBlockedOnesInDoubt` holds the four attempts, with the planted bug `blocked-payment-never-gets-its-turn`.
 
 ## Cost
 
@@ -31,4 +34,5 @@ Those count towards the coordinator's limit of 524,288 payments, so providers st
 
 ## Attack
 
-Not yet made.
+A second reader attacked the first form of this fix, before it landed. A client kept the coins of its own blocked payments locked, by doomed payments through another coordinator. All fifty were still in doubt
+after two minutes with every site up, which holds up sealing. That is mended, as above.
