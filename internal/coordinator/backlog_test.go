@@ -16,8 +16,8 @@ func TestALineForTheProcessorIsReportedWithABoundedAge(t *testing.T) {
 			in.now += timing.Tick
 			in.queue.Take(in.now, in.now, 0)
 		}
-		if age, supplied := in.backlog(); age != c.want || supplied != (c.want > 0) {
-			t.Errorf("after %v the backlog is %v old, and supplied is %t", c.crowdedFor, age, supplied)
+		if age, supplied := in.backlog(); age != c.want || supplied != c.want {
+			t.Errorf("after %v the backlog is %v old, and supplied is %v", c.crowdedFor, age, supplied)
 		}
 	}
 }
