@@ -61,7 +61,7 @@ func (q *Queue[T]) countShortfall(started int, elapsed time.Duration, jammed Pat
 	if s.crowdedFor += elapsed; s.emptied {
 		s.crowdedFor = 0
 	}
-	s.lost, s.received, s.emptied = min(max(s.lost, 0), 2*longQueue), 0, false
+	s.lost, s.received, s.emptied = min(max(s.lost, 0), 2*longQueue+q.excused()), 0, false
 	if s.lost == 0 {
 		s.blamed = 0
 	}
@@ -79,9 +79,12 @@ func (q *Queue[T]) jammed(now time.Duration) (paths Paths) {
 	return paths
 }
 
+// excused returns the further time that may be lost while all machines are short of cores, since any leader would lose it.
+func (q *Queue[T]) excused() time.Duration { return 3 * q.path(Log).slowdown }
+
 // Short returns the paths to blame if the group has fallen far short, and otherwise none.
 func (q *Queue[T]) Short() Paths {
-	if q.shortfall.lost <= longQueue {
+	if q.shortfall.lost <= longQueue+q.excused() {
 		return 0
 	}
 	return q.shortfall.blamed

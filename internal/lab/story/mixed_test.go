@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/kestrel/internal/local/wan"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/timing"
 	"kestrel.example/kestrel/internal/validator/dispatch"
@@ -113,5 +114,45 @@ func TestTwoSitesThatLoseLargeRequestsMoveNoSoundLeader(t *testing.T) {
 	}
 	if r.insist(r.coins[1:2], made, 2*timing.Recover); r.member(leader).ReplicaReport().Term != term {
 		t.Error("the leader made way")
+	}
+}
+
+// Only the link into the leading site loses large frames. So the coordinator's leader there is the one replica that
+// can use the shards, which are led from there too, and yet it gets no large payment.
+func TestALargePaymentSettlesThoughOnlyItsLeaderCanUseTheShards(t *testing.T) {
+	for _, outputs := range []int{300, 900} {
+		r := newGatheredCluster(t)
+		r.Latency = func(from, to protocol.Node) time.Duration { return wan.Reference.RoundTrip(from.Site, to.Site) / 2 }
+		r.DropLarge(func(from, to protocol.Node) bool { return (from.Site == leadingSite) != (to.Site == leadingSite) }, 8*outputs)
+		var made coins
+		for range outputs {
+			made = append(made, r.coin(1))
+		}
+		if answer, took := r.insist(r.coins[1:2], made, 2*timing.Recover); answer != protocol.Confirmed {
+			t.Errorf("after %v a payment with %d outputs has the answer %d", took, outputs, answer)
+		}
+	}
+}
+
+// Payments that are given up make the usual wait so long that later ones are given up before they are repeated.
+func TestAValidatorThatNoLongerRepeatsStillSendsTrials(t *testing.T) {
+	r := newGatheredCluster(t)
+	r.keepAsking()
+	var made coins
+	for range 100 {
+		made = append(made, r.coin(1))
+	}
+	everywhere := true // at first, so that no change of leader can help
+	r.Filter = func(from, to protocol.Node, frame []byte) bool {
+		if everywhere {
+			return from.Role != protocol.Validator || len(frame) <= 1801
+		}
+		return to.Site != leadingSite || len(frame) <= 1801
+	}
+	r.insist(r.coins[1:2], made, 3*timing.Recover)
+	everywhere = false
+	r.World.Run(timing.GiveUp)
+	if answer, took := r.insist(r.coins[1:2], made, timing.Recover); answer != protocol.Confirmed {
+		t.Errorf("after %v the answer is %d", took, answer)
 	}
 }

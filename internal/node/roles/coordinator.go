@@ -96,6 +96,7 @@ func (r *coordinatorRole) Step(s *server.Server) {
 		trying = doubted & (listed | c.Needs()) // one that owns nothing may yet owe votes, or be about to own something
 	}
 	blamed, own := c.Blamed(trip)
+	blamed |= s.Replica().InTheWay()
 	beside := true
 	if own {
 		s.Replica().Blame()

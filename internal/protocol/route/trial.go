@@ -34,7 +34,7 @@ func (t *Table) Sent(group uint16, frame []byte) {
 	r.kinds = append(r.kinds, trial{kind: kind, largest: bytes})
 }
 
-// Overdue notes that some request to a group has waited so long that it is being repeated.
+// Overdue notes that some request to a group has waited so long that it is being repeated or given up.
 func (t *Table) Overdue(now time.Duration, group uint16) {
 	r := t.route(group)
 	r.tryUntil = now + timing.GiveUp

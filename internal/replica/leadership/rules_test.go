@@ -455,3 +455,21 @@ func TestASlowNetworksSlackIsAddedToTheAllowance(t *testing.T) {
 		t.Error("we complain")
 	}
 }
+
+func TestAFollowerThatKeepsBeingStoppedAllowsItsLeaderMore(t *testing.T) {
+	const stall = 200 * ms
+	for stalls, excused := range map[int]bool{1: false, 2: true} {
+		s := newRig(1)
+		for range stalls {
+			s.view.Now += stall + peers.HeartbeatInterval
+			s.pass(time.Second)
+		}
+		s.says[0].Delay = 3 * stall
+		if s.pass(2 * time.Second); (s.view.Own.Complaint == 0) != excused || (s.view.Own.Slowdown >= stall) != excused {
+			t.Errorf("after %d stalls our complaint is %d, and our slowdown %v", stalls, s.view.Own.Complaint, s.view.Own.Slowdown)
+		}
+		if s.pass(steadyTime); s.view.Own.Complaint == 0 {
+			t.Errorf("after %d stalls the leader is excused for good", stalls)
+		}
+	}
+}
