@@ -18,8 +18,10 @@ type Job struct {
 	Progress  string          `json:"progress"` // what the step is waiting for
 	Since     time.Time       `json:"since"`    // when the map's leader first saw the step
 	CalledOff bool            `json:"called_off"`
-	// ProgressAt is when the step or its progress last changed.
+	// ProgressAt is when the step began, or last got further than it had been before.
 	ProgressAt time.Time `json:"progress_at,omitzero"`
+	// Least has the least that has been left of each part of the step's work; see [Map.workLeft].
+	Least map[string]int64 `json:"least,omitempty"`
 
 	// Founders has the token of the one process that may found each new replica.
 	Founders map[protocol.Node]string `json:"founders,omitempty"`
@@ -62,7 +64,9 @@ func (j *Job) groups() (groups []uint16) {
 	return slices.Compact(groups)
 }
 
-func (j *Job) goOn(step Step) { j.Step, j.Progress, j.Since, j.Founders = step, "", time.Time{}, nil }
+func (j *Job) goOn(step Step) {
+	j.Step, j.Progress, j.Since, j.Founders, j.Least = step, "", time.Time{}, nil, nil
+}
 
 // UnderWay lists the jobs that have not ended.
 func (m *Map) UnderWay() []*Job {

@@ -16,20 +16,22 @@ So the first hand-over used it up, and the second was reported at once. We infer
 
 ## Fix
 
-Each group has a second of its own.
+Each election has a second of its own. The term of the group's last committed entry tells one election from the next. Three are waited out for each group, so the asking ends.
+It ends at once when two surveys in a row find something else that is critical.
 
 ## Tests
 
 `TestHandOversOfOneGroupAfterAnotherAreNotCritical` scripts the case, and failed before. The first case showed only once, and was not run again.
+`TestEachElectionIsWaitedOutButNoOutageIs` has the two gaps that the attack found.
 
 ## Cost
 
-While one group after another changes its leader, the status may take a second longer for each.
+While leaders change, the status may take a second longer for each change.
 
 ## Attack
 
-A second reader attacked the fix by reading only. It covers the case that showed. A group that stays without a leader is still reported, and the loop ends, since each group gets its second only once. Two gaps are left.
+A second reader attacked the fix by reading only. It covers the case that showed. A group that stays without a leader is still reported, and the loop ends, since each group gets its second only once. It left two gaps, which are now mended.
 
-- A group's time is not forgotten when it finds a leader. If the status is still asking because of another group, and the first hands over again a second or more later, that is reported as critical at once.
-  So is a group that two slow surveys in a row each catch in a different hand-over. Both take two changes of leader in one group during one status.
-- A real outage of another kind, such as a lost majority, is reported only when the asking ends. That can now take a second and a survey or two for each group that changes its leader in turn.
+- A group's time was not forgotten when it found a leader. If the status was still asking because of another group, and the first handed over again a second or more later, that was reported as critical at once.
+  So was a group that two slow surveys in a row each caught in a different hand-over. Both take two changes of leader in one group during one status.
+- A real outage of another kind, such as a lost majority, was reported only when the asking ended. That could take a second and a survey or two for each group that changes its leader in turn.

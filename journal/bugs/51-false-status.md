@@ -1,6 +1,6 @@
 # 51. The status counts cut-off sites as spare, and takes its own troubles for the cluster's
 
-Partly mended. 2027-01-05. The status is mended, but `/readyz` still counts a replica whose disk hangs.
+Mended. 2027-01-05.
 
 ## How it showed
 
@@ -16,6 +16,7 @@ It went only by each node's account of its own state, and it took every missing 
 - Each replica reports which of its links have lately worked both ways, and the status tries every set of lost sites against those links. A validator at which payments fail is not counted as one to spare.
 - The validators send [test payments](../test-payments.md), so a blocked path shows in an idle cluster.
 - A follower is `stuck`, and not spare, if its oldest work has waited three seconds, or if it has applied nothing of the test payments a second after they settled.
+- A follower whose oldest work has waited three seconds does not say that it is ready, so `/readyz` and the alerts leave it out too.
 - If more sites refuse the credential than take it, or the command is interrupted, it gives no verdict and ends with an error. The console says that it could not ask.
 - If test payments settle at every coordinator and shard, a group has its majority, however few of its replicas answer the operator. The silent ones are still not counted as spare.
 - If no node answers at all, the status says just that. It cannot tell five dead sites from a broken cable of its own, and stays critical so that scripts act on it.
@@ -34,4 +35,4 @@ Each `kestrel status` sends about 50 KB for each pair of a coordinator and a sha
 A second reader struck two sites with each of six faults, and then took away as many others as the status could spare (`TestTheSitesThatTheStatusCanSpareMayBeLost`).
 Two sites whose disks hung were still counted after 200 s, and a one-way cut was counted for its first seconds. The state `stuck` mends both, and `TestASiteThatHasJustBeenCutOffIsNotOneToSpare` holds the second.
 A firewall between groups, at sites that do not lead, is still not seen. That is [bug 103](103-walled-off-followers-look-spare.md).
-A stuck replica also still says that it is ready, so `/readyz` and the alerts count it. `TestAReplicaWhoseDiskHangsIsNotReady` shows that, and is expected to fail.
+A stuck replica also still said that it was ready, so `/readyz` and the alerts counted it. That is mended, and `TestAReplicaWhoseDiskHangsIsNotReady` holds it.

@@ -1,6 +1,6 @@
 # 96. The status is healthy beside a job that is stuck
 
-Partly mended. 2027-01-05.
+Mended. 2027-01-05.
 
 ## How it showed
 
@@ -12,17 +12,20 @@ The status listed the jobs, but did not judge them. The map knew when a step beg
 
 ## Fix
 
-The map records when each job's step, or what that is waiting for, last changed. After an hour without a change the status is degraded, and names the job.
+The map records the least that has been left of each part of a step's work, such as the bytes that a new host must fetch (`clustermap/progress.go`).
+A job makes progress when it goes on to a new step, or some part gets further than it has been before. After an hour without progress the status is degraded, and names the job.
+
+We first counted any change in what the job was waiting for, which the attack below got past.
 
 ## Tests
 
-`TestAJobThatHasWaitedForADayIsNotHealthy`.
+`TestAJobThatHasWaitedForADayIsNotHealthy`, `TestAJobThatGoesRoundInCirclesIsNotHealthy` and `TestOnlyAFetchThatKeepsBeginningAgainStandsStill`.
 
 ## Cost
 
-A job has one more field in the map.
+A job has two more fields in the map. A fetch that begins again only once is also named, if it needs over an hour to get back to where it was.
 
 ## Attack
 
-A second reader found, by reading, that any change in the words of what a job waits for counts as progress. So a job that goes round in circles, as when a new replica begins its fetch again and again,
-is not named as standing still. The status still shows the job and what it waits for. This is not mended. `TestAJobThatGoesRoundInCirclesIsNotHealthy` shows it, and is expected to fail.
+A second reader found, by reading, that any change in the words of what a job waits for counted as progress. So a job that goes round in circles, as when a new replica begins its fetch again and again,
+was not named as standing still. That is mended above.

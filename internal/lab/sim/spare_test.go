@@ -37,3 +37,16 @@ func loseWhatCanBeSpared(t *testing.T, strike func(d drama, site protocol.Site))
 	d.vanish(sites[:status.SitesToSpare]...)
 	d.expectService(patience)
 }
+
+// The status calls such a replica stuck, but /readyz and the metrics go by this field alone.
+func TestAReplicaWhoseDiskHangsIsNotReady(t *testing.T) {
+	d := newDrama(t, 1, nil)
+	struck := d.cluster.at(d.injector.sitesByLeaders()[4:])
+	hungDisk.inject(d.injector, struck)
+	d.World.Run(10 * time.Second)
+	for _, n := range struck {
+		if r := n.report(); r.Ready && r.Replica != nil && r.Replica.Stuck {
+			t.Errorf("%s says that it is ready", r.Node)
+		}
+	}
+}

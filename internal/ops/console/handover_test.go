@@ -79,3 +79,58 @@ func TestHandOversOfOneGroupAfterAnotherAreNotCritical(t *testing.T) {
 		}
 	})
 }
+
+// A scripted cluster changes each report of each survey, which takes two seconds.
+type scripted struct {
+	fakeCluster
+	surveys int
+	change  func(survey int, group string, r *health.Report)
+}
+
+func (c *scripted) Survey(ctx context.Context, timeout time.Duration) (*clustermap.Map, []health.Report, error) {
+	time.Sleep(2 * time.Second)
+	m, reports, _ := c.fakeCluster.Survey(ctx, timeout)
+	for i, r := range reports {
+		if r.Replica != nil {
+			c.change(c.surveys, health.GroupName(r.Node), &reports[i])
+		}
+	}
+	c.surveys++
+	return m, reports, nil
+}
+
+func TestEachElectionIsWaitedOutButNoOutageIs(t *testing.T) {
+	handOvers := func(count int) func(int, string, *health.Report) {
+		return func(survey int, group string, r *health.Report) {
+			if group == "shard-0" && survey < count {
+				r.Replica.State, r.Replica.CommittedTerm = health.Following, uint64(survey)
+			}
+		}
+	}
+	for _, test := range []struct {
+		name     string
+		change   func(survey int, group string, r *health.Report)
+		surveys  int
+		critical bool
+	}{
+		{"two hand-overs of one group", handOvers(2), 3, false},
+		{"no leader lasts", handOvers(math.MaxInt), 4, true},
+		{"a lost majority beside hand-overs", func(survey int, group string, r *health.Report) {
+			if group == fmt.Sprint("shard-", survey%2) && survey < 3 {
+				r.Replica.State, r.Replica.CommittedTerm = health.Following, uint64(survey)
+			}
+			if group == "coordinator-0" {
+				r.Ready, r.Replica.State = false, health.Joining
+			}
+		}, 2, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster := &scripted{change: test.change}
+			c := New(cluster, nil)
+			c.poll(t.Context(), new(history))
+			if s := c.state.Status; (s.Level == health.Critical) != test.critical || cluster.surveys != test.surveys {
+				t.Errorf("%s: %s after %d surveys, with %v", test.name, s.Level, cluster.surveys, s.Problems)
+			}
+		})
+	}
+}

@@ -106,7 +106,7 @@ type Cluster struct {
 	// LacksMap and OtherMap name the nodes that have had time to learn a newer map and have not, and those whose copy is of another line of versions.
 	LacksMap, OtherMap []string
 	Revoked            []string // the nodes that are shut out, and so are silent
-	StuckJobs          []string // those that have long been waiting for the same thing
+	StuckJobs          []string // those that have long got no further
 }
 
 // Diagnose judges the cluster by the reports of those of its nodes that answered.
@@ -199,8 +199,21 @@ func (g *Group) electing() bool {
 	return g.inQuestion() && g.voters() >= protocol.Majority && !g.led()
 }
 
-// Electing names the groups that payments need which have a majority but no leader. That may pass in a moment.
-func (s Status) Electing() []string { return s.groupsWhere((*Group).electing) }
+// An Election is one spell in which a group that payments need has a majority but no leader. That may pass in a moment.
+type Election struct {
+	Group string
+	After uint64 // the term of the last leader that committed anything, which tells one spell from the next
+}
+
+// Elections lists those under way, and reports whether anything else is critical.
+func (s Status) Elections() (elections []Election, otherwiseCritical bool) {
+	for _, g := range s.Groups {
+		if r := g.furthest(); r != nil && g.electing() {
+			elections = append(elections, Election{g.Name, r.Replica.CommittedTerm})
+		}
+	}
+	return elections, slices.ContainsFunc(s.Problems, func(p Problem) bool { return p.Level == Critical && p.Remedy != electionRemedy })
+}
 
 // SoundSites lists the sites at which a node's group has a member that it can count on.
 func (s Status) SoundSites(n protocol.Node) []protocol.Site {

@@ -110,12 +110,13 @@ func (s *Status) findWrongMoney(reports []Report) {
 		"A leader has had a fault, or its credential is stolen. Run an audit, keep the group's logs, and follow docs/operating.md.")
 }
 
+const electionRemedy = "An election takes about a second. If this lasts, check the links between the sites."
+
 func (s *Status) findStoppedGroups() {
 	s.note(Critical, s.groupsWhere(func(g *Group) bool { return g.inQuestion() && g.voters() < protocol.Majority }),
 		"No majority in %s.",
 		"Bring back three sites with their disks. Never start a group afresh.")
-	s.note(Critical, s.groupsWhere((*Group).electing),
-		"No leader in %s.", "An election takes about a second. If this lasts, check the links between the sites.")
+	s.note(Critical, s.groupsWhere((*Group).electing), "No leader in %s.", electionRemedy)
 	s.stop(s.groupsWhere(func(g *Group) bool {
 		return g.inQuestion() && g.leader != nil && (g.witnesses() < 2 || g.leader.UnwitnessedMS > promisedWait.Milliseconds())
 	}), "Fewer than two sound states agree in %s.", "Its payments wait for a second replica. Bring back those that are away, and keep every data directory.")
