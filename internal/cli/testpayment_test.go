@@ -38,6 +38,27 @@ func findBlockedPath(t *testing.T, block func(s *wan.Shaper, from, to wan.Party)
 	c.await("the status is healthy again", healthy)
 }
 
+// A firewall parts two roles at the three sites that lead nothing, so every test payment settles.
+func TestTheStatusSparesNoSiteForFollowersThatAreWalledOff(t *testing.T) {
+	c, _ := startQuiet(t, cluster.Plan{Layout: smallest})
+	healthy := func() bool { return strings.HasPrefix(c.statusText(), "HEALTHY") }
+	for _, roles := range [][2]protocol.Role{{protocol.Coordinator, protocol.Shard}, {protocol.Shard, protocol.Coordinator}, {protocol.Validator, protocol.Coordinator}} {
+		c.await("the status is healthy", healthy)
+		var followers []protocol.Node
+		for _, r := range c.Reports(c.ctx) {
+			if r.Node.Role == roles[1] && !r.Leads() && len(followers) < 3 {
+				followers = append(followers, r.Node)
+			}
+		}
+		heal := c.WAN.Cut(wan.Nodes(c.Config.NodesOf(roles[0])...), wan.Nodes(followers...))
+		if text := c.statusText(); strings.Contains(text, "Any two sites") || !strings.Contains(text, "No ping is answered") {
+			t.Errorf("with a firewall from each %s to %v, the status is:\n%s", roles[0], followers, text)
+		}
+		heal()
+	}
+	c.await("the status is healthy again", healthy)
+}
+
 func TestStatusDoesNotCallAHealthyClusterStoppedWhenItsOwnCredentialIsRevoked(t *testing.T) {
 	c, _ := startQuiet(t, cluster.Plan{Layout: smallest})
 	path := filepath.Join(t.TempDir(), "second.pem")

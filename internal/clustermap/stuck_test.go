@@ -41,7 +41,7 @@ func TestOnlyAFetchThatKeepsBeginningAgainStandsStill(t *testing.T) {
 		r, node := newRig(t), named("coordinator-0-e")
 		r.change = func(report *health.Report) { report.Clock = r.now }
 		r.Map = r.Next()
-		must(r.Move(r.place(node), r.facts()))
+		must(r.Move(r.place(node), r.reports()))
 		host := health.Report{Node: node, Copy: new(health.Copy), Replica: new(health.Replica)}
 		r.expect(Copying, "catching up", host)
 		named := false

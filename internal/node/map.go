@@ -45,6 +45,20 @@ func (n *node) adopt(m *clustermap.Map) {
 	nudge(n.unsaved)
 }
 
+// askForMap asks for a newer map at a node's peer port.
+func (n *node) askForMap(peer protocol.Node) {
+	if links := n.links.Load(); links != nil {
+		links.AskForMap(peer)
+	}
+}
+
+// takeMap takes the answer.
+func (n *node) takeMap(from protocol.Node, signed []byte) {
+	if _, err := n.admin.Take(signed); err != nil {
+		n.complain(fmt.Errorf("refused a copy from %s: %w", from, err))
+	}
+}
+
 // nudge leaves a token in a channel, unless one is there.
 func nudge(waiting chan struct{}) {
 	select {

@@ -68,6 +68,47 @@ func TestAFollowerWithAnOldMapPassesOnNothingFromARevokedValidator(t *testing.T)
 	}
 }
 
+// The coordinator's leader reaches its peers, and no admin port, so only they can tell it of the revocation.
+func TestALeaderWithAnOldMapTakesNothingFromARevokedValidator(t *testing.T) {
+	r := startDirect(t, cluster.Plan{Layout: small})
+	coin, stale := r.mint(money.GenerateKey().Owner(), 1, 1000)[0], r.Config.Ranking(coordinatorB)[0]
+	leader := coordinatorB.At(stale)
+	r.blockMapAt(leader)
+	must(r.Kestrel(t.Context(), "credential", "revoke", "validator-0-e"))
+	time.Sleep(3 * time.Second)
+	f := r.stealValidator()
+	for range 1200 { // it is ranked first, so it soon has the lead again
+		f.Send(leader, protocol.Encode(&protocol.Submit{Swaps: []protocol.Swap{f.swap([]protocol.Hash{must(f.hasher.Hash(&coin))}, coin.Value)}}))
+		time.Sleep(100 * time.Millisecond)
+		if states, err := r.c.Coins(t.Context(), coin); err == nil && states[0] == api.CoinState_COIN_STATE_ABSENT {
+			t.Fatal("the revoked credential took a coin")
+		}
+	}
+}
+
+// No admin port is open to a validator, a replica of the map, or any replica of one shard.
+func TestNodesThatReachNoAdminPortLearnTheMap(t *testing.T) {
+	r := startDirect(t, cluster.Plan{Layout: small})
+	stale := []protocol.Node{validatorB, {Role: protocol.Map, Site: 2}}
+	for site := range protocol.Site(protocol.Sites) {
+		stale = append(stale, protocol.Node{Role: protocol.Shard, Site: site})
+	}
+	for _, node := range stale {
+		r.blockMapAt(node)
+	}
+	must(r.Kestrel(t.Context(), "credential", "revoke", "validator-0-e"))
+	time.Sleep(3 * time.Second)
+	versions := map[uint64][]protocol.Node{}
+	for _, report := range r.Reports(t.Context()) {
+		if report.Node.String() != "validator-0-e" {
+			versions[report.MapVersion] = append(versions[report.MapVersion], report.Node)
+		}
+	}
+	if len(versions) != 1 {
+		t.Errorf("the nodes have these versions: %v", versions)
+	}
+}
+
 // blockMapAt restarts a node with wrong numbers for the others' admin ports, as if those were blocked.
 func (r *rig) blockMapAt(stale protocol.Node) {
 	blocked := must(cluster.Load(r.Config.Path()))

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -32,6 +33,9 @@ func loseWhatCanBeSpared(t *testing.T, strike func(d drama, site protocol.Site))
 	for _, n := range d.cluster.nodes {
 		reports = append(reports, n.report())
 	}
+	for i, r := range reports { // as "kestrel status" has the nodes ping each other
+		reports[i].Unreached = slices.DeleteFunc(r.MayNeed(reports), func(n protocol.Node) bool { return d.Carries(r.Node, n, 1500) && d.Carries(n, r.Node, 1500) })
+	}
 	status := d.keeper.latest.Diagnose(reports)
 	t.Log(sites, status.Level, status.SitesToSpare, status.Summary, status.Problems)
 	d.vanish(sites[:status.SitesToSpare]...)
@@ -49,4 +53,23 @@ func TestAReplicaWhoseDiskHangsIsNotReady(t *testing.T) {
 			t.Errorf("%s says that it is ready", r.Node)
 		}
 	}
+}
+
+// A firewall parts all coordinators from the shard's replicas at the three sites that do not lead.
+func TestNoSiteIsSparedIfOnlyItsShardsCanBeReached(t *testing.T) {
+	loseWhatCanBeSpared(t, func(d drama, _ protocol.Site) {
+		leading := d.injector.sitesByLeaders()[:2]
+		d.Cut(world.Links(func(from, to protocol.Node) bool {
+			return from.Role == protocol.Coordinator && to.Role == protocol.Shard && !slices.Contains(leading, int(to.Site))
+		}).BothWays())
+	})
+}
+
+func TestNoSiteIsSparedIfOnlyItsCoordinatorsCanBeReached(t *testing.T) {
+	loseWhatCanBeSpared(t, func(d drama, _ protocol.Site) {
+		leading := d.injector.sitesByLeaders()[:2]
+		d.Cut(world.Links(func(from, to protocol.Node) bool {
+			return from.Role == protocol.Validator && to.Role == protocol.Coordinator && !slices.Contains(leading, int(to.Site))
+		}).BothWays())
+	})
 }

@@ -32,6 +32,8 @@ const (
 type Client struct {
 	// Adopt is offered each copy of the map whose signatures are good. By default the cluster adopts it.
 	Adopt func(*clustermap.Map)
+	// AskPeer, if set, asks a node for its copy at its peer port. Give the answer to [Client.Take].
+	AskPeer func(protocol.Node)
 
 	cluster    *cluster.Cluster
 	credential *pki.Credential

@@ -32,6 +32,7 @@ type Tester struct {
 
 // Survey is [Client.Survey], and then adds to each validator's report what its test payments found. It is for one
 // goroutine at a time. The first validator at each site tries every coordinator with every shard, and the others try every coordinator with one.
+// Those try only the ways to the present leaders, so meanwhile the nodes ping the other replicas too.
 func (t *Tester) Survey(ctx context.Context, timeout time.Duration) (*clustermap.Map, []health.Report, error) {
 	m, reports, err := t.Client.Survey(ctx, timeout)
 	validators := slices.DeleteFunc(slices.Clone(reports), func(r health.Report) bool { return r.Validator == nil || !r.Ready })
@@ -55,9 +56,13 @@ func (t *Tester) Survey(ctx context.Context, timeout time.Duration) (*clustermap
 			r.Validator.Passed = shards == clustermap.MaxGroups && len(r.Validator.Blocked) == 0
 		})
 	}
+	unreached := make([][]protocol.Node, len(reports))
+	for i, r := range reports {
+		testing.Go(func() { unreached[i] = t.ping(limited, r, reports) })
+	}
 	testing.Wait()
 	passed := !slices.ContainsFunc(validators, func(r health.Report) bool { return len(r.Validator.Blocked) > 0 })
-	if passed {
+	if passed && len(slices.Concat(unreached...)) == 0 {
 		t.passedAt = time.Now()
 	}
 	// Ask again, to see which replicas have kept up. If the tests failed, they have had their time already.
@@ -69,7 +74,10 @@ func (t *Tester) Survey(ctx context.Context, timeout time.Duration) (*clustermap
 		}
 	}
 	// A validator that was stopped or removed meanwhile has failed its test for no other reason.
-	for _, r := range reports {
+	for i, r := range reports {
+		if at := slices.IndexFunc(before, func(asked health.Report) bool { return asked.Node == r.Node }); at >= 0 {
+			reports[i].Unreached = unreached[at]
+		}
 		if at := slices.IndexFunc(validators, func(tested health.Report) bool { return tested.Node == r.Node }); at >= 0 && r.Validator != nil && r.Ready {
 			r.Validator.Blocked, r.Validator.Passed = validators[at].Validator.Blocked, validators[at].Validator.Passed
 		}

@@ -296,21 +296,14 @@ func (s *Status) servingSites() []protocol.Site {
 }
 
 func (s *Status) countSpareSites() {
-	confirming := sitesWhere(func(site protocol.Site) bool {
-		return slices.ContainsFunc(s.Groups, func(g Group) bool { return !g.replicated() && g.sound(site) && !g.members[site].Validator.refuses() })
-	})
-	spare := len(confirming) - 1
 	s.Settling = len(s.servingSites()) > 0
 	for _, g := range s.Groups {
-		if g.settles() {
-			spare = min(spare, g.sitesToSpare())
-		}
 		if g.inQuestion() {
 			s.Settling = s.Settling && g.led() && g.voters() >= protocol.Majority
 		}
 	}
 	if s.Settling {
-		s.SitesToSpare = max(spare, 0)
+		s.SitesToSpare = s.sitesToSpare()
 	}
 }
 

@@ -12,24 +12,78 @@ func (g *Group) linked(a, b protocol.Site) bool {
 	return !g.members[a].Links.Down.Has(b) && !g.members[b].Links.Down.Has(a)
 }
 
-// survives reports whether, with some sites lost, a sound member is linked to enough others to lead.
-func (g *Group) survives(lost protocol.SiteSet) bool {
-	left := sitesWhere(func(site protocol.Site) bool { return g.sound(site) && !lost.Has(site) })
-	return slices.ContainsFunc(left, func(leader protocol.Site) bool {
-		followers := slices.DeleteFunc(slices.Clone(left), func(site protocol.Site) bool { return site == leader || !g.linked(leader, site) })
-		return len(followers)+1 >= protocol.Majority
+// left reports whether a member is sound, and not among some sites that are lost.
+func (g *Group) left(site protocol.Site, lost protocol.SiteSet) bool {
+	return g.sound(site) && !lost.Has(site)
+}
+
+// around returns a member's site, and those of the members left that are linked to it.
+func (g *Group) around(member protocol.Site, lost protocol.SiteSet) []protocol.Site {
+	return sitesWhere(func(site protocol.Site) bool { return g.left(site, lost) && (site == member || g.linked(member, site)) })
+}
+
+// candidates returns the members that are linked to enough others to lead, with some sites lost.
+func (g *Group) candidates(lost protocol.SiteSet) []protocol.Site {
+	return sitesWhere(func(site protocol.Site) bool {
+		return g.left(site, lost) && len(g.around(site, lost)) >= protocol.Majority
 	})
 }
 
-// sitesToSpare returns how many sites the group can lose, whichever they are. It is negative if the group has too few already.
-func (g *Group) sitesToSpare() int {
-	spare := protocol.Sites
-	for lost := range protocol.SiteSet(1 << protocol.Sites) {
-		if !g.survives(lost) {
-			spare = min(spare, lost.Len()-1)
+// reachedBy reports whether a node could send requests to whichever of some members led, directly or by way of a follower.
+func (g *Group) reachedBy(r *Report, leaders []protocol.Site, lost protocol.SiteSet) bool {
+	open := func(site protocol.Site) bool { return !slices.Contains(r.Unreached, g.first.At(site)) }
+	shut := func(leader protocol.Site) bool { return !slices.ContainsFunc(g.around(leader, lost), open) }
+	return len(leaders) > 0 && (len(r.Unreached) == 0 || !slices.ContainsFunc(leaders, shut))
+}
+
+// survives reports whether payments would go on with some sites lost. Each coordinator needs a candidate that reaches every shard, since
+// a leader that does not makes way for one that does. Some validator at which payments settle must reach all of those candidates.
+func (s *Status) survives(lost protocol.SiteSet) bool {
+	var validators []*Report
+	for _, g := range s.groupsOf(protocol.Validator) {
+		for site, r := range g.members {
+			if g.left(protocol.Site(site), lost) && !r.Validator.refuses() {
+				validators = append(validators, r)
+			}
 		}
 	}
-	return spare
+	shards := s.groupsOf(protocol.Shard)
+	for _, g := range s.groupsOf(protocol.Coordinator) {
+		leaders := g.candidates(lost)
+		for _, shard := range shards {
+			theirs := shard.candidates(lost)
+			leaders = slices.DeleteFunc(leaders, func(site protocol.Site) bool { return !shard.reachedBy(g.members[site], theirs, lost) })
+		}
+		validators = slices.DeleteFunc(validators, func(r *Report) bool { return !g.reachedBy(r, leaders, lost) })
+	}
+	return len(validators) > 0
+}
+
+func (s *Status) groupsOf(role protocol.Role) []Group {
+	return slices.DeleteFunc(slices.Clone(s.Groups), func(g Group) bool { return g.first.Role != role })
+}
+
+// sitesToSpare returns how many sites can be lost, whichever they are.
+func (s *Status) sitesToSpare() int {
+	spare := protocol.Sites - protocol.Majority
+	for lost := range protocol.SiteSet(1 << protocol.Sites) {
+		if lost.Len() <= spare && !s.survives(lost) {
+			spare = lost.Len() - 1
+		}
+	}
+	return max(spare, 0)
+}
+
+// MayNeed lists the ready replicas to which a ready node would send payments, were the leaders to change.
+func (r Report) MayNeed(reports []Report) (nodes []protocol.Node) {
+	needed := map[protocol.Role]protocol.Role{protocol.Validator: protocol.Coordinator, protocol.Coordinator: protocol.Shard}
+	role, needs := needed[r.Node.Role]
+	for _, other := range reports {
+		if needs && r.Ready && other.Ready && other.Node.Role == role {
+			nodes = append(nodes, other.Node)
+		}
+	}
+	return nodes
 }
 
 // led reports whether the group has a leader. That may be one which did not answer us, if enough of its followers hear it.
@@ -57,4 +111,24 @@ func (s *Status) findBrokenLinks() {
 		}
 	}
 	s.note(Degraded, pairs, "Replicas cannot talk between the sites %s.", "Check the network and the firewalls there. The metric kestrel_link_up says which groups.")
+}
+
+// findBlockedWays names the sound nodes of different groups that cannot talk.
+func (s *Status) findBlockedWays(reports []Report) {
+	sound := map[protocol.Node]bool{}
+	for _, g := range s.Groups {
+		for _, site := range sitesWhere(g.sound) {
+			sound[g.first.At(site)] = true
+		}
+	}
+	var ways []string
+	for _, r := range reports {
+		for _, other := range r.Unreached {
+			if sound[r.Node] && sound[other] {
+				ways = append(ways, fmt.Sprintf("%s to %s", r.Node, other))
+			}
+		}
+	}
+	slices.Sort(ways)
+	s.note(Degraded, ways, "No ping is answered from %s.", "Payments may need that way after a change of leader. Let each of those hosts reach the other's peer port.")
 }

@@ -38,6 +38,7 @@ func (s *Status) findProblems(c Cluster, reports []Report) {
 		"No majority in %s.", "Payments go on, but the cluster cannot be changed, nor a provider revoked. Bring back three of its replicas.")
 	s.findSilence()
 	s.findBrokenLinks()
+	s.findBlockedWays(reports)
 	s.findUnsoundNodes()
 	s.note(Degraded, nodesWhere(reports, func(r Report) bool {
 		return !r.CertificateExpires.IsZero() && r.CertificateExpires.Sub(r.Clock) < expiryNotice

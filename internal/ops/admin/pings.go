@@ -1,0 +1,44 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/health"
+	"kestrel.example/kestrel/internal/timing"
+)
+
+const (
+	// pingTimeout lets two nodes open a connection each way, and lose a few packets as they do.
+	pingTimeout = timing.GiveUp
+	// maxPingsBytes bounds the list of nodes in a request, and holds the names of thousands.
+	maxPingsBytes = 256 << 10
+)
+
+// servePings takes a list of nodes, and answers with those that this one cannot reach.
+func (p Port) servePings(w http.ResponseWriter, r *http.Request) {
+	var nodes []protocol.Node
+	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxPingsBytes)).Decode(&nodes); err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), pingTimeout)
+	defer cancel()
+	_ = json.NewEncoder(w).Encode(p.Unreached(ctx, nodes)) // fails only if the caller has gone
+}
+
+// ping has a node ping the replicas that it may come to depend on. If it gives no answer, none counts as reached.
+func (t *Tester) ping(ctx context.Context, from health.Report, reports []health.Report) (unreached []protocol.Node) {
+	nodes := from.MayNeed(reports)
+	if len(nodes) == 0 {
+		return nil
+	}
+	list, _ := json.Marshal(nodes) // names always encode
+	body, _, err := t.do(ctx, call{node: from.Node, method: http.MethodPost, path: "/pings", body: list})
+	if err != nil || json.Unmarshal(body, &unreached) != nil {
+		return nodes
+	}
+	return unreached
+}

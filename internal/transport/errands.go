@@ -1,0 +1,110 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"kestrel.example/kestrel/internal/ops/cluster"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/timing"
+)
+
+// The transport answers two questions by itself, for any node. Like the notices of standby.go, their frames are of kind 0.
+//
+// A node that cannot reach an admin port asks for the map here, so one that can work with others can also learn whom to refuse.
+// The answer is a copy that proves itself, so a thief can withhold it but not forge it. No node acts on a mere number of a version.
+//
+// A ping shows whether two nodes could work together, though they have no reason to at present.
+var (
+	mapAsk  = []byte{0, 3} // and the asker's version, in eight bytes
+	mapCopy = []byte{0, 4} // and a signed copy
+	ping    = append([]byte{0, 5}, make([]byte, packetBytes)...)
+	pong    = append([]byte{0, 6}, make([]byte, packetBytes)...)
+)
+
+const (
+	// packetBytes fills an ordinary packet, so that a ping does not pass where only small frames do.
+	packetBytes = 1500
+	// pingsPerTick spreads out the handshakes that pings cause, in a cluster with hundreds of replicas.
+	pingsPerTick = 50
+)
+
+// errands is what a node remembers of those questions, for one peer.
+type errands struct {
+	awaitsMap atomic.Bool // a copy is costly to check, so only one is read for each question
+	pongs     atomic.Uint64
+}
+
+func asksForMap(frame []byte) bool {
+	return len(frame) == len(mapAsk)+8 && bytes.HasPrefix(frame, mapAsk)
+}
+
+// beginsErrand reports whether a frame's first piece is that of a copy of the map, a ping or a pong.
+func beginsErrand(piece []byte) bool {
+	return bytes.HasPrefix(piece, mapCopy) || bytes.HasPrefix(piece, ping[:2]) || bytes.HasPrefix(piece, pong[:2])
+}
+
+// AskForMap asks a peer for its copy of the map, if that is newer. Any answer goes to [Config.TakeMap].
+func (t *Transport) AskForMap(peer protocol.Node) {
+	if peer != t.config.Self && t.knows(peer) {
+		s := t.sender(route{peer, protocol.Loose})
+		s.awaitsMap.Store(true)
+		s.queue.push(binary.BigEndian.AppendUint64(slices.Clone(mapAsk), t.config.Cluster.Map().Version), time.Now())
+	}
+}
+
+// Unreached returns those of some peers that answer no ping before ctx ends. A ping and its answer travel as requests and theirs do.
+func (t *Transport) Unreached(ctx context.Context, peers []protocol.Node) (unreached []protocol.Node) {
+	type trial struct {
+		pongs  uint64 // that had come before it
+		sentAt time.Time
+	}
+	trials := map[protocol.Node]*trial{}
+	for _, peer := range peers {
+		if t.knows(peer) {
+			trials[peer] = &trial{pongs: t.sender(route{peer, protocol.Loose}).pongs.Load()}
+		} else {
+			unreached = append(unreached, peer)
+		}
+	}
+	for ; len(trials) > 0 && ctx.Err() == nil; time.Sleep(timing.Tick) {
+		sent := 0
+		for peer, trial := range trials {
+			switch s := t.sender(route{peer, protocol.Loose}); {
+			case s.pongs.Load() != trial.pongs:
+				delete(trials, peer)
+			case sent < pingsPerTick && time.Since(trial.sentAt) > 2*timing.Repeat:
+				sent, trial.sentAt = sent+1, time.Now()
+				s.queue.push(ping, trial.sentAt)
+			}
+		}
+	}
+	for peer := range trials {
+		unreached = append(unreached, peer)
+	}
+	return unreached
+}
+
+// runErrand takes a frame of this file's.
+func (t *Transport) runErrand(from protocol.Node, frame []byte) {
+	switch s := t.sender(route{from, protocol.Loose}); {
+	case bytes.Equal(frame, ping):
+		s.queue.push(pong, time.Now())
+	case bytes.Equal(frame, pong):
+		s.pongs.Add(1)
+	case asksForMap(frame):
+		m := t.config.Cluster.Map()
+		if m.Version <= binary.BigEndian.Uint64(frame[len(mapAsk):]) {
+			return
+		}
+		if bulk := t.sender(route{from, protocol.Bulk}).queue; !bulk.holds(beginsErrand) {
+			bulk.push(slices.Concat(mapCopy, cluster.EncodeCopy(m)), time.Now())
+		}
+	case bytes.HasPrefix(frame, mapCopy) && s.awaitsMap.Swap(false):
+		t.config.TakeMap(from, frame[len(mapCopy):])
+	}
+}
