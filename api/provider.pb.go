@@ -334,7 +334,9 @@ type InfoResponse struct {
 	// The validators that providers should use now. Ask again every few seconds, and take a list only when three sites give the same.
 	Validators []*ValidatorAddress `protobuf:"bytes,10,rep,name=validators,proto3" json:"validators,omitempty"`
 	// Of two lists of validators, the one with the higher version is the newer.
-	MapVersion    uint64 `protobuf:"varint,11,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	MapVersion uint64 `protobuf:"varint,11,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	// Proves which validators have been revoked, replaced or removed. It is absent while the validator has no copy of the map.
+	Roll          *SignedRoll `protobuf:"bytes,12,opt,name=roll,proto3" json:"roll,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -446,6 +448,132 @@ func (x *InfoResponse) GetMapVersion() uint64 {
 	return 0
 }
 
+func (x *InfoResponse) GetRoll() *SignedRoll {
+	if x != nil {
+		return x.Roll
+	}
+	return nil
+}
+
+// SignedRoll lists the certificates that one version of the cluster's map accepts, of validators and of the map's own replicas.
+// It proves itself, whoever passes it on, but not that it is the newest. docs/protocol.md says how to check one.
+type SignedRoll struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The map's version in decimal, and then the certificates' serials, with a space before each.
+	Text string `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
+	// The SHA-256 hash of the rest of that version.
+	MapDigest     []byte           `protobuf:"bytes,2,opt,name=map_digest,json=mapDigest,proto3" json:"map_digest,omitempty"`
+	Signatures    []*RollSignature `protobuf:"bytes,3,rep,name=signatures,proto3" json:"signatures,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignedRoll) Reset() {
+	*x = SignedRoll{}
+	mi := &file_kestrel_v1_provider_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignedRoll) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignedRoll) ProtoMessage() {}
+
+func (x *SignedRoll) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_provider_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignedRoll.ProtoReflect.Descriptor instead.
+func (*SignedRoll) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SignedRoll) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+func (x *SignedRoll) GetMapDigest() []byte {
+	if x != nil {
+		return x.MapDigest
+	}
+	return nil
+}
+
+func (x *SignedRoll) GetSignatures() []*RollSignature {
+	if x != nil {
+		return x.Signatures
+	}
+	return nil
+}
+
+// RollSignature is the word of one replica of the map.
+type RollSignature struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In DER.
+	Certificate []byte `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	// ECDSA with SHA-256, in DER.
+	Value         []byte `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RollSignature) Reset() {
+	*x = RollSignature{}
+	mi := &file_kestrel_v1_provider_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RollSignature) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RollSignature) ProtoMessage() {}
+
+func (x *RollSignature) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_provider_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RollSignature.ProtoReflect.Descriptor instead.
+func (*RollSignature) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RollSignature) GetCertificate() []byte {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
+}
+
+func (x *RollSignature) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
 // ValidatorAddress says where one validator is.
 type ValidatorAddress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -461,7 +589,7 @@ type ValidatorAddress struct {
 
 func (x *ValidatorAddress) Reset() {
 	*x = ValidatorAddress{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[2]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -473,7 +601,7 @@ func (x *ValidatorAddress) String() string {
 func (*ValidatorAddress) ProtoMessage() {}
 
 func (x *ValidatorAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[2]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -486,7 +614,7 @@ func (x *ValidatorAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidatorAddress.ProtoReflect.Descriptor instead.
 func (*ValidatorAddress) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{2}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ValidatorAddress) GetSite() string {
@@ -529,7 +657,7 @@ type Limits struct {
 
 func (x *Limits) Reset() {
 	*x = Limits{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[3]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -541,7 +669,7 @@ func (x *Limits) String() string {
 func (*Limits) ProtoMessage() {}
 
 func (x *Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[3]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -554,7 +682,7 @@ func (x *Limits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Limits.ProtoReflect.Descriptor instead.
 func (*Limits) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{3}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Limits) GetMaxInputs() uint32 {
@@ -625,7 +753,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[4]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -637,7 +765,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[4]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -650,7 +778,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{4}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SubmitRequest) GetPayment() []byte {
@@ -681,7 +809,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[5]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -693,7 +821,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[5]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -706,7 +834,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{5}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SubmitResponse) GetAnswer() Answer {
@@ -753,7 +881,7 @@ type SubmitStreamRequest struct {
 
 func (x *SubmitStreamRequest) Reset() {
 	*x = SubmitStreamRequest{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[6]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +893,7 @@ func (x *SubmitStreamRequest) String() string {
 func (*SubmitStreamRequest) ProtoMessage() {}
 
 func (x *SubmitStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[6]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +906,7 @@ func (x *SubmitStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitStreamRequest.ProtoReflect.Descriptor instead.
 func (*SubmitStreamRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{6}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SubmitStreamRequest) GetPayments() [][]byte {
@@ -816,7 +944,7 @@ type SubmitStreamResponse struct {
 
 func (x *SubmitStreamResponse) Reset() {
 	*x = SubmitStreamResponse{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[7]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -828,7 +956,7 @@ func (x *SubmitStreamResponse) String() string {
 func (*SubmitStreamResponse) ProtoMessage() {}
 
 func (x *SubmitStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[7]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -841,7 +969,7 @@ func (x *SubmitStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitStreamResponse.ProtoReflect.Descriptor instead.
 func (*SubmitStreamResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{7}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SubmitStreamResponse) GetNumbers() []uint64 {
@@ -878,7 +1006,7 @@ type Ref struct {
 
 func (x *Ref) Reset() {
 	*x = Ref{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[8]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -890,7 +1018,7 @@ func (x *Ref) String() string {
 func (*Ref) ProtoMessage() {}
 
 func (x *Ref) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[8]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -903,7 +1031,7 @@ func (x *Ref) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ref.ProtoReflect.Descriptor instead.
 func (*Ref) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{8}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Ref) GetExpiry() int64 {
@@ -929,7 +1057,7 @@ type OutcomesRequest struct {
 
 func (x *OutcomesRequest) Reset() {
 	*x = OutcomesRequest{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[9]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -941,7 +1069,7 @@ func (x *OutcomesRequest) String() string {
 func (*OutcomesRequest) ProtoMessage() {}
 
 func (x *OutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[9]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -954,7 +1082,7 @@ func (x *OutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomesRequest.ProtoReflect.Descriptor instead.
 func (*OutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{9}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *OutcomesRequest) GetRefs() []*Ref {
@@ -974,7 +1102,7 @@ type OutcomesResponse struct {
 
 func (x *OutcomesResponse) Reset() {
 	*x = OutcomesResponse{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[10]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +1114,7 @@ func (x *OutcomesResponse) String() string {
 func (*OutcomesResponse) ProtoMessage() {}
 
 func (x *OutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[10]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,7 +1127,7 @@ func (x *OutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomesResponse.ProtoReflect.Descriptor instead.
 func (*OutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{10}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *OutcomesResponse) GetOutcomes() []*Outcome {
@@ -1019,7 +1147,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[11]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1159,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[11]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1172,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{11}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Outcome) GetAnswer() Answer {
@@ -1077,7 +1205,7 @@ type Coin struct {
 
 func (x *Coin) Reset() {
 	*x = Coin{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[12]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1217,7 @@ func (x *Coin) String() string {
 func (*Coin) ProtoMessage() {}
 
 func (x *Coin) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[12]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1230,7 @@ func (x *Coin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Coin.ProtoReflect.Descriptor instead.
 func (*Coin) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{12}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Coin) GetPayment() string {
@@ -1149,7 +1277,7 @@ type CoinsRequest struct {
 
 func (x *CoinsRequest) Reset() {
 	*x = CoinsRequest{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[13]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1289,7 @@ func (x *CoinsRequest) String() string {
 func (*CoinsRequest) ProtoMessage() {}
 
 func (x *CoinsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[13]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1302,7 @@ func (x *CoinsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoinsRequest.ProtoReflect.Descriptor instead.
 func (*CoinsRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{13}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CoinsRequest) GetCoins() []*Coin {
@@ -1194,7 +1322,7 @@ type CoinsResponse struct {
 
 func (x *CoinsResponse) Reset() {
 	*x = CoinsResponse{}
-	mi := &file_kestrel_v1_provider_proto_msgTypes[14]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1206,7 +1334,7 @@ func (x *CoinsResponse) String() string {
 func (*CoinsResponse) ProtoMessage() {}
 
 func (x *CoinsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_v1_provider_proto_msgTypes[14]
+	mi := &file_kestrel_v1_provider_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1347,7 @@ func (x *CoinsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoinsResponse.ProtoReflect.Descriptor instead.
 func (*CoinsResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{14}
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CoinsResponse) GetStates() []CoinState {
@@ -1235,7 +1363,7 @@ const file_kestrel_v1_provider_proto_rawDesc = "" +
 	"\n" +
 	"\x19kestrel/v1/provider.proto\x12\n" +
 	"kestrel.v1\"\r\n" +
-	"\vInfoRequest\"\xa0\x03\n" +
+	"\vInfoRequest\"\xcc\x03\n" +
 	"\fInfoResponse\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\tR\anetwork\x12)\n" +
 	"\x10protocol_version\x18\x02 \x01(\rR\x0fprotocolVersion\x12\x1f\n" +
@@ -1253,7 +1381,19 @@ const file_kestrel_v1_provider_proto_rawDesc = "" +
 	" \x03(\v2\x1c.kestrel.v1.ValidatorAddressR\n" +
 	"validators\x12\x1f\n" +
 	"\vmap_version\x18\v \x01(\x04R\n" +
-	"mapVersion\"X\n" +
+	"mapVersion\x12*\n" +
+	"\x04roll\x18\f \x01(\v2\x16.kestrel.v1.SignedRollR\x04roll\"z\n" +
+	"\n" +
+	"SignedRoll\x12\x12\n" +
+	"\x04text\x18\x01 \x01(\tR\x04text\x12\x1d\n" +
+	"\n" +
+	"map_digest\x18\x02 \x01(\fR\tmapDigest\x129\n" +
+	"\n" +
+	"signatures\x18\x03 \x03(\v2\x19.kestrel.v1.RollSignatureR\n" +
+	"signatures\"G\n" +
+	"\rRollSignature\x12 \n" +
+	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"X\n" +
 	"\x10ValidatorAddress\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
@@ -1363,54 +1503,58 @@ func file_kestrel_v1_provider_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_provider_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_kestrel_v1_provider_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_kestrel_v1_provider_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_kestrel_v1_provider_proto_goTypes = []any{
 	(Answer)(0),                  // 0: kestrel.v1.Answer
 	(Reason)(0),                  // 1: kestrel.v1.Reason
 	(CoinState)(0),               // 2: kestrel.v1.CoinState
 	(*InfoRequest)(nil),          // 3: kestrel.v1.InfoRequest
 	(*InfoResponse)(nil),         // 4: kestrel.v1.InfoResponse
-	(*ValidatorAddress)(nil),     // 5: kestrel.v1.ValidatorAddress
-	(*Limits)(nil),               // 6: kestrel.v1.Limits
-	(*SubmitRequest)(nil),        // 7: kestrel.v1.SubmitRequest
-	(*SubmitResponse)(nil),       // 8: kestrel.v1.SubmitResponse
-	(*SubmitStreamRequest)(nil),  // 9: kestrel.v1.SubmitStreamRequest
-	(*SubmitStreamResponse)(nil), // 10: kestrel.v1.SubmitStreamResponse
-	(*Ref)(nil),                  // 11: kestrel.v1.Ref
-	(*OutcomesRequest)(nil),      // 12: kestrel.v1.OutcomesRequest
-	(*OutcomesResponse)(nil),     // 13: kestrel.v1.OutcomesResponse
-	(*Outcome)(nil),              // 14: kestrel.v1.Outcome
-	(*Coin)(nil),                 // 15: kestrel.v1.Coin
-	(*CoinsRequest)(nil),         // 16: kestrel.v1.CoinsRequest
-	(*CoinsResponse)(nil),        // 17: kestrel.v1.CoinsResponse
+	(*SignedRoll)(nil),           // 5: kestrel.v1.SignedRoll
+	(*RollSignature)(nil),        // 6: kestrel.v1.RollSignature
+	(*ValidatorAddress)(nil),     // 7: kestrel.v1.ValidatorAddress
+	(*Limits)(nil),               // 8: kestrel.v1.Limits
+	(*SubmitRequest)(nil),        // 9: kestrel.v1.SubmitRequest
+	(*SubmitResponse)(nil),       // 10: kestrel.v1.SubmitResponse
+	(*SubmitStreamRequest)(nil),  // 11: kestrel.v1.SubmitStreamRequest
+	(*SubmitStreamResponse)(nil), // 12: kestrel.v1.SubmitStreamResponse
+	(*Ref)(nil),                  // 13: kestrel.v1.Ref
+	(*OutcomesRequest)(nil),      // 14: kestrel.v1.OutcomesRequest
+	(*OutcomesResponse)(nil),     // 15: kestrel.v1.OutcomesResponse
+	(*Outcome)(nil),              // 16: kestrel.v1.Outcome
+	(*Coin)(nil),                 // 17: kestrel.v1.Coin
+	(*CoinsRequest)(nil),         // 18: kestrel.v1.CoinsRequest
+	(*CoinsResponse)(nil),        // 19: kestrel.v1.CoinsResponse
 }
 var file_kestrel_v1_provider_proto_depIdxs = []int32{
-	6,  // 0: kestrel.v1.InfoResponse.limits:type_name -> kestrel.v1.Limits
-	5,  // 1: kestrel.v1.InfoResponse.validators:type_name -> kestrel.v1.ValidatorAddress
-	0,  // 2: kestrel.v1.SubmitResponse.answer:type_name -> kestrel.v1.Answer
-	1,  // 3: kestrel.v1.SubmitResponse.reason:type_name -> kestrel.v1.Reason
-	1,  // 4: kestrel.v1.SubmitStreamResponse.reasons:type_name -> kestrel.v1.Reason
-	11, // 5: kestrel.v1.OutcomesRequest.refs:type_name -> kestrel.v1.Ref
-	14, // 6: kestrel.v1.OutcomesResponse.outcomes:type_name -> kestrel.v1.Outcome
-	0,  // 7: kestrel.v1.Outcome.answer:type_name -> kestrel.v1.Answer
-	1,  // 8: kestrel.v1.Outcome.reason:type_name -> kestrel.v1.Reason
-	15, // 9: kestrel.v1.CoinsRequest.coins:type_name -> kestrel.v1.Coin
-	2,  // 10: kestrel.v1.CoinsResponse.states:type_name -> kestrel.v1.CoinState
-	3,  // 11: kestrel.v1.ProviderService.Info:input_type -> kestrel.v1.InfoRequest
-	7,  // 12: kestrel.v1.ProviderService.Submit:input_type -> kestrel.v1.SubmitRequest
-	9,  // 13: kestrel.v1.ProviderService.SubmitStream:input_type -> kestrel.v1.SubmitStreamRequest
-	12, // 14: kestrel.v1.ProviderService.Outcomes:input_type -> kestrel.v1.OutcomesRequest
-	16, // 15: kestrel.v1.ProviderService.Coins:input_type -> kestrel.v1.CoinsRequest
-	4,  // 16: kestrel.v1.ProviderService.Info:output_type -> kestrel.v1.InfoResponse
-	8,  // 17: kestrel.v1.ProviderService.Submit:output_type -> kestrel.v1.SubmitResponse
-	10, // 18: kestrel.v1.ProviderService.SubmitStream:output_type -> kestrel.v1.SubmitStreamResponse
-	13, // 19: kestrel.v1.ProviderService.Outcomes:output_type -> kestrel.v1.OutcomesResponse
-	17, // 20: kestrel.v1.ProviderService.Coins:output_type -> kestrel.v1.CoinsResponse
-	16, // [16:21] is the sub-list for method output_type
-	11, // [11:16] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	8,  // 0: kestrel.v1.InfoResponse.limits:type_name -> kestrel.v1.Limits
+	7,  // 1: kestrel.v1.InfoResponse.validators:type_name -> kestrel.v1.ValidatorAddress
+	5,  // 2: kestrel.v1.InfoResponse.roll:type_name -> kestrel.v1.SignedRoll
+	6,  // 3: kestrel.v1.SignedRoll.signatures:type_name -> kestrel.v1.RollSignature
+	0,  // 4: kestrel.v1.SubmitResponse.answer:type_name -> kestrel.v1.Answer
+	1,  // 5: kestrel.v1.SubmitResponse.reason:type_name -> kestrel.v1.Reason
+	1,  // 6: kestrel.v1.SubmitStreamResponse.reasons:type_name -> kestrel.v1.Reason
+	13, // 7: kestrel.v1.OutcomesRequest.refs:type_name -> kestrel.v1.Ref
+	16, // 8: kestrel.v1.OutcomesResponse.outcomes:type_name -> kestrel.v1.Outcome
+	0,  // 9: kestrel.v1.Outcome.answer:type_name -> kestrel.v1.Answer
+	1,  // 10: kestrel.v1.Outcome.reason:type_name -> kestrel.v1.Reason
+	17, // 11: kestrel.v1.CoinsRequest.coins:type_name -> kestrel.v1.Coin
+	2,  // 12: kestrel.v1.CoinsResponse.states:type_name -> kestrel.v1.CoinState
+	3,  // 13: kestrel.v1.ProviderService.Info:input_type -> kestrel.v1.InfoRequest
+	9,  // 14: kestrel.v1.ProviderService.Submit:input_type -> kestrel.v1.SubmitRequest
+	11, // 15: kestrel.v1.ProviderService.SubmitStream:input_type -> kestrel.v1.SubmitStreamRequest
+	14, // 16: kestrel.v1.ProviderService.Outcomes:input_type -> kestrel.v1.OutcomesRequest
+	18, // 17: kestrel.v1.ProviderService.Coins:input_type -> kestrel.v1.CoinsRequest
+	4,  // 18: kestrel.v1.ProviderService.Info:output_type -> kestrel.v1.InfoResponse
+	10, // 19: kestrel.v1.ProviderService.Submit:output_type -> kestrel.v1.SubmitResponse
+	12, // 20: kestrel.v1.ProviderService.SubmitStream:output_type -> kestrel.v1.SubmitStreamResponse
+	15, // 21: kestrel.v1.ProviderService.Outcomes:output_type -> kestrel.v1.OutcomesResponse
+	19, // 22: kestrel.v1.ProviderService.Coins:output_type -> kestrel.v1.CoinsResponse
+	18, // [18:23] is the sub-list for method output_type
+	13, // [13:18] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_provider_proto_init() }
@@ -1424,7 +1568,7 @@ func file_kestrel_v1_provider_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_provider_proto_rawDesc), len(file_kestrel_v1_provider_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

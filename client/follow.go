@@ -18,12 +18,16 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrel.example/kestrel/api"
+	"kestrel.example/kestrel/internal/roll"
 	"kestrel.example/kestrel/money"
 )
 
 // The client follows the cluster's list of validators, which gives each one's address and the serial of its
 // certificate. A thief may hold a validator's credential, so a list counts only when a majority of the sites
 // give the same one. The client then uses those addresses, and refuses a validator that is not on the list.
+//
+// Each answer also carries a signed roll, which no thief can forge (package roll). A validator that the newest
+// roll shuts out has no say in the list, and is refused from then on, even if only one site has shown that roll.
 
 // followInterval is how often the client asks which validators there are. One that is
 // being removed runs on for ten seconds after it has left the list. A round may have to open its connections.
@@ -31,11 +35,20 @@ const followInterval = connectTimeout
 
 // A listing is what some sites agree on: the list of validators, and the cluster's terms.
 type listing struct {
-	*api.InfoResponse          // without the fields that differ from one validator to the next
-	site              string   // of the first to give it, as its certificate says
-	versions          []uint64 // of the map, at each site
-	direct            int      // how many know themselves by the address that we dialled
+	*api.InfoResponse                   // without the fields that differ from one validator to the next
+	giver             *x509.Certificate // of one site's answer, before it is added to others
+	roll              *api.SignedRoll   // likewise; it is yet to be checked
+	versions          []uint64          // of the map, at each site
+	direct            int               // how many know themselves by the address that we dialled
 }
+
+// site returns the one that the giver's certificate names, as ROLE-NUMBER-SITE.
+func (l *listing) site() string {
+	name := l.giver.Subject.CommonName
+	return name[strings.LastIndex(name, "-")+1:]
+}
+
+func (l *listing) equals(other *listing) bool { return proto.Equal(l.InfoResponse, other.InfoResponse) }
 
 // version is one that a single site cannot have made up.
 func (l *listing) version() uint64 {
@@ -105,26 +118,42 @@ func (c *Client) mostAgreed(ctx context.Context, enough int) (best *listing, sit
 		go func() { answers <- c.askSite(ctx, site) }()
 	}
 	var all []*listing
-	best, heard := new(listing), map[string]bool{}
+	best, heard, proven := new(listing), map[string]bool{}, c.roster.proven()
 	for ; awaited > 0 && len(best.versions) < enough; awaited-- {
 		l := <-answers
-		if l == nil || heard[l.site] { // one answer for each site, however many addresses a thief answers at
+		if l == nil || heard[l.site()] { // one answer for each site, however many addresses a thief answers at
 			continue
 		}
-		heard[l.site] = true
-		same := slices.IndexFunc(all, func(other *listing) bool { return proto.Equal(l.InfoResponse, other.InfoResponse) })
-		if same >= 0 {
-			all[same].versions, all[same].direct = append(all[same].versions, l.versions...), all[same].direct+l.direct
-		} else {
-			all = append(all, l)
+		heard[l.site()], proven = true, proven.Newer(l.roll, c.config.Network, c.config.TLS.RootCAs)
+		if !slices.ContainsFunc(all, l.equals) {
 			for _, address := range l.movedFrom(sites) {
 				awaited++
 				go func() { answers <- c.askStranger(ctx, address) }()
 			}
 		}
-		best = slices.MaxFunc(all, func(a, b *listing) int { return len(a.versions) - len(b.versions) })
+		all = append(all, l)
+		best = commonest(all, proven)
 	}
+	c.roster.prove(proven)
 	return best, len(heard)
+}
+
+// commonest adds up the answers of the validators that a roll does not shut out, and returns the list that most of them gave.
+func commonest(answers []*listing, proven roll.Roll) *listing {
+	answers = slices.DeleteFunc(slices.Clone(answers), func(l *listing) bool { return proven.ShutsOut(l.giver) })
+	best := new(listing)
+	for _, l := range answers {
+		sum := &listing{InfoResponse: l.InfoResponse}
+		for _, other := range answers {
+			if l.equals(other) {
+				sum.versions, sum.direct = append(sum.versions, other.versions...), sum.direct+other.direct
+			}
+		}
+		if len(sum.versions) > len(best.versions) {
+			best = sum
+		}
+	}
+	return best
 }
 
 // movedFrom returns one listed address for each site at which none of the validators in use is listed.
@@ -155,17 +184,17 @@ func (c *Client) askStranger(ctx context.Context, address string) *listing {
 func (c *Client) askSite(ctx context.Context, site []validator) *listing {
 	for _, i := range rand.Perm(len(site)) {
 		response, err := site[i].provider.Info(ctx, connect.NewRequest(&api.InfoRequest{}))
-		certified := c.roster.siteAt(site[i].address)
-		if err != nil || certified == "" || response.Msg.Network != c.config.Network.String() {
+		giver := c.roster.certificateAt(site[i].address)
+		if err != nil || giver == nil || response.Msg.Network != c.config.Network.String() {
 			continue
 		}
 		m := response.Msg
-		l := &listing{InfoResponse: m, site: certified, versions: []uint64{m.MapVersion}}
+		l := &listing{InfoResponse: m, giver: giver, roll: m.Roll, versions: []uint64{m.MapVersion}}
 		if m.Address == site[i].address {
 			l.direct = 1
 		}
 		c.noteClock(m.ServerTime)
-		m.Node, m.Address, m.ServerTime, m.MapVersion, m.Limits = "", "", 0, 0, nil
+		m.Node, m.Address, m.ServerTime, m.MapVersion, m.Limits, m.Roll = "", "", 0, 0, nil, nil
 		return l
 	}
 	return nil
@@ -174,7 +203,8 @@ func (c *Client) askSite(ctx context.Context, site []validator) *listing {
 // A roster holds the list in force, and the open connections, so that it can end those that a new list does not admit.
 type roster struct {
 	mu    sync.Mutex
-	list  *listing // nil until the sites have agreed on one
+	list  *listing  // nil until the sites have agreed on one
+	roll  roll.Roll // the newest that any site has shown
 	conns map[*rosterConn]*x509.Certificate
 }
 
@@ -184,24 +214,45 @@ func (r *roster) held() *listing {
 	return r.list
 }
 
-// siteAt returns the site that the certificate at an address names, or "" if no connection to it is open.
-func (r *roster) siteAt(address string) string {
+func (r *roster) proven() roll.Roll {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.roll
+}
+
+// certificateAt returns the one that was shown at an address, or nil if no connection to it is open.
+func (r *roster) certificateAt(address string) *x509.Certificate {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for conn, certificate := range r.conns {
-		if name := certificate.Subject.CommonName; conn.address == address { // ROLE-NUMBER-SITE
-			return name[strings.LastIndex(name, "-")+1:]
+		if conn.address == address {
+			return certificate
 		}
 	}
-	return ""
+	return nil
 }
 
 func (r *roster) hold(list *listing) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.list = list
+	r.closeRefused()
+}
+
+func (r *roster) prove(newest roll.Roll) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.roll = newest
+	r.closeRefused()
+}
+
+func (r *roster) admits(certificate *x509.Certificate) bool {
+	return r.list.admits(certificate) && !r.roll.ShutsOut(certificate)
+}
+
+func (r *roster) closeRefused() {
 	for conn, certificate := range r.conns {
-		if !list.admits(certificate) {
+		if !r.admits(certificate) {
 			conn.Conn.Close()
 			delete(r.conns, conn)
 		}
@@ -238,7 +289,7 @@ func (r *roster) guard(t *http.Transport) {
 func (r *roster) enter(conn *rosterConn, certificate *x509.Certificate) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !r.list.admits(certificate) {
+	if !r.admits(certificate) {
 		return fmt.Errorf("the certificate of %s has been revoked or replaced", certificate.Subject.CommonName)
 	}
 	r.conns[conn] = certificate

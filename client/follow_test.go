@@ -24,10 +24,11 @@ import (
 // A listingSite is a fakeSite that gives a list of validators, and counts the questions that reach it.
 type listingSite struct {
 	fakeSite
-	entry   *api.ValidatorAddress
-	list    atomic.Pointer[api.InfoResponse]
-	lookups atomic.Int32
-	asked   atomic.Int32 // for the list
+	entry     *api.ValidatorAddress
+	authority *pki.Authority
+	list      atomic.Pointer[api.InfoResponse]
+	lookups   atomic.Int32
+	asked     atomic.Int32 // for the list
 }
 
 func (s *listingSite) Info(ctx context.Context, r *connect.Request[api.InfoRequest]) (*connect.Response[api.InfoResponse], error) {
@@ -35,7 +36,7 @@ func (s *listingSite) Info(ctx context.Context, r *connect.Request[api.InfoReque
 	list := s.list.Load()
 	s.asked.Add(1)
 	response.Msg.Address, response.Msg.Validators, response.Msg.MapVersion = s.entry.Address, list.Validators, list.MapVersion
-	response.Msg.KeyVersion = list.KeyVersion
+	response.Msg.KeyVersion, response.Msg.Roll = list.KeyVersion, list.Roll
 	return response, err
 }
 
@@ -52,7 +53,7 @@ func startWithThief(t *testing.T) (sites []*listingSite, config client.Config) {
 	lie := &api.InfoResponse{MapVersion: math.MaxUint64, KeyVersion: 9}
 	for at := range protocol.Site(protocol.Sites) {
 		credential, _ := authority.IssueNode(protocol.Node{Role: protocol.Validator, Site: at}, 1, "127.0.0.1")
-		site := new(listingSite)
+		site := &listingSite{authority: authority}
 		site.version.Store(money.Version)
 		_, handler := apiconnect.NewProviderServiceHandler(site)
 		site.server = httptest.NewUnstartedServer(handler)

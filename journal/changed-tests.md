@@ -276,3 +276,5 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | the simulator's `filesOf`, the real fault `damage`, and `TestAnyOneFileHarmedAtThreeSites` | the faults pass over the marks because those are empty; the test only removes them | the faults pass over them by name; the test also empties them, flips a bit and breaks a sector | The marks now hold text that is never read, on which the faults would be wasted. | A second reader asked for the first and the last, which keep the fault as it was and make the test stricter. The line in `damage` was read later, and is as strict: it passes over the same marks as when they were empty, and before it draws a number, so the same files meet the same harms. As before, that fault never removes a mark. |
 | the planted bug `replica-founded-twice`, and `TestTheRightToFoundAReplicaOutlivesACrash` | the bug names a test on real processes; the test has its own set-up | it names the new `TestAReplicaWhoseClaimHasLostFoundsNothing`, which shares that set-up | The bug escaped in one run of CI. We infer that the restarted node learnt the newer map first, and so never claimed. The test on real processes stays, and no assertion has changed. | As strict, by reading. With the planted bug, the replica whose claim has lost writes a manifest, which the new test forbids, and no race is involved. The older test keeps its set-up and assertions, and the test on real processes stays, though this planted bug no longer proves that it can fail. |
 | `local.Cluster.Begin`, under the chaos tests | starts the new nodes of every job under way | those of its own job and of earlier ones | `TestPromisesHoldWhileRangesNeverStopMoving` failed with seed 1376753783. One of its two operators started the nodes of job 153 before the other had written their bundle, and they rightly refused to start. | As strict, by reading. The rig was wrong to start nodes before their bundle existed. A new node's generation is its job's number, so each operator still starts its own nodes, and a later job's are started by that job's operator. No fault, limit, seed or assertion changes. |
+| `TestAClientDoesNotStartOnTheWordOfTwoRevokedValidators` | the honest site gives a bare list; the client may start if it then asks no thief | the honest site also gives its signed roll, as a real validator now does; the thieves try the old lie and three more; `Dial` must fail | Without evidence the case cannot be told from `TestAStartingClientAsksNoRevokedValidator`, which must start ([bug 97](bugs/97-two-revoked-validators.md)). | PENDING |
+| `loseWhatCanBeSpared`, under `TestNoSiteIsSparedIfOnlyItsShardsCanBeReached` and `TestTheSitesThatTheStatusCanSpareMayBeLost` | judges the nodes' reports alone | adds what their pings would find, as `kestrel status` now does | The simulator has no transport to ping with ([bug 103](bugs/103-walled-off-followers-look-spare.md)). Faults, waits and assertions are unchanged, and a new test on real processes runs the real pings. | PENDING |

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/roll"
 )
 
 const (
@@ -40,10 +41,23 @@ func (m *Map) IsFirst() bool { return m.Version%epochVersions == 1 }
 // HashOf returns the hash of this version or of one of its ancestors, or nil for any other.
 func (m *Map) HashOf(version uint64) []byte {
 	if version == m.Version {
-		hash := sha256.Sum256(m.Encode())
-		return hash[:]
+		return roll.Hash(sha256.Sum256(m.Encode()), m.Roll().String())
 	}
 	return m.ancestor(version).Hash
+}
+
+// Roll lists the validators and the map's replicas that this version [Map.Knows].
+func (m *Map) Roll() roll.Roll {
+	var serials []string
+	for _, endpoints := range []map[protocol.Node]Endpoint{m.Nodes, m.Arriving()} {
+		for node, e := range endpoints {
+			if (node.Role == protocol.Validator || node.Role == protocol.Map) && m.Knows(node, e.Generation) {
+				serials = append(serials, node.Serial(e.Generation))
+			}
+		}
+	}
+	slices.Sort(serials)
+	return roll.Roll{Version: m.Version, Serials: slices.Compact(serials)}
 }
 
 func (m *Map) ancestor(version uint64) Ancestor {

@@ -1,6 +1,6 @@
 # 103. The status counts replicas as spare that no other group can reach
 
-Open. 2027-01-05.
+Mended. 2027-01-05.
 
 ## How it showed
 
@@ -13,12 +13,23 @@ Replicas report only the links within their group, and test payments try only th
 
 ## Fix
 
-None was tried. Every coordinator replica would have to probe every shard replica, and report which answer.
+While its test payments are under way, the status has every validator ping every coordinator replica, and each of those ping every shard replica. The pings travel on the same links as
+requests and their answers (`transport/errands.go`). A set of sites can be spared only if, without it, each coordinator has a possible leader that reaches every shard, and some validator reaches those leaders.
+A way through a follower counts. A ping that gets no answer is also named as a problem.
 
-## What a user would see, and what to do
-
-Payments stop after a loss that the status had called safe, until the sites return or the firewall is mended. After a change to a firewall, check that each host reaches the `peer_port` of every other.
+We did not have the replicas probe all the time. That would keep over 60,000 connections open at 25 coordinators by 50 shards, and its findings would be older than the status.
 
 ## Tests
 
-`TestNoSiteIsSparedIfOnlyItsShardsCanBeReached` is expected to fail.
+`TestNoSiteIsSparedIfOnlyItsShardsCanBeReached` is the first case, and `TestNoSiteIsSparedIfOnlyItsCoordinatorsCanBeReached` is its like for validators. Both run in the simulator, which has only a stand-in for the pings.
+`TestTheStatusSparesNoSiteForFollowersThatAreWalledOff` runs the real command beside three real firewalls. The planted bug is `walled-off-followers-are-spared`.
+
+## Cost
+
+The links between nodes carry two new frames. A status sends 3 KB for each pair of nodes that ping, and opens a connection each way between them unless one is open.
+A running console keeps those open. When a ping gets no answer, the status takes three seconds. We have not tried it on a large cluster.
+The alerts do not see such a firewall, since only the status and the console ask for pings. Nor does a ping show a path that loses only jumbo packets.
+
+## Attack
+
+Not yet made.

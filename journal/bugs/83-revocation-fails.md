@@ -1,6 +1,6 @@
 # 83. Revocation fails in five ways
 
-Partly mended. 2027-01-05.
+Mended. 2027-01-05.
 
 ## How it showed
 
@@ -17,15 +17,24 @@ a client kept a revoked validator's word, and a revoked node ran on.
 | the client | It started on one validator's word. | It starts only if three sites answer and two agree. It asks twice, since on a slow link the first round only opens the connections. | `TestAClientDoesNotStartOnARevokedValidatorsWord`, `TestAClientTakesNothingFromAValidatorThatNoOtherSiteVouchesFor`, `TestAClientDialsOverASlowLink` |
 | the node | Nothing acted on the refusals that it got. | It stops once the latest answers of three sites are refusals. | `TestARevokedNodeStopsByItself` |
 
-## What is still open
+## A node that reaches no admin port
 
-The map travels only between admin ports. A node that reaches its peers but no admin port never learns of a revocation, and serves the thief for as long as it leads.
-`kestrel status` names such a node after five seconds: stop it, or mend its links. `TestALeaderWithAnOldMapTakesNothingFromARevokedValidator` shows the case, and is expected to fail.
-The fix that is left to try is to send the map over the links between peers too, whose heartbeats already carry its version.
+The map travelled only between admin ports. So a node that reached its peers but no admin port never learnt of a revocation, and served the thief for as long as it led.
+
+Now a node whose question to some site's replica of the map fails also asks at that site's peer ports (`admin.Client.Follow`, `transport/errands.go`). It asks the same replica, and
+the member of its own group, or a coordinator if it is a validator. The answer is the signed copy, which is checked like any other, and is read only if it was asked for.
+We did not have a node stop leading when a peer's heartbeat names a newer version. A thief could forge that number and stop the group, and payments would depend on the map.
+
+The tests are `TestALeaderWithAnOldMapTakesNothingFromARevokedValidator`, which is the first case, `TestNodesThatReachNoAdminPortLearnTheMap` and `TestOnlyACopyOfTheMapThatWasAskedForIsRead`.
+The follower in the test of the relay now learns the map too, so `TestALeaderChecksARelayedSenderAgainstItsOwnMap` and the planted bug `relayed-sender-is-not-checked` hold that rule.
+
+The map's own leader still needs the admin ports, to check and sign a command. If it reaches none, the command fails with an error, and stopping that replica lets another lead.
 
 ## Cost
 
 A relay has one more field. A validator starts a round trip later, or two seconds later if the map's replicas are silent. A node that has just moved is not relayed for by a follower whose map is old.
+
+The links between nodes carry two new frames. While a site is down, each node sends it two more small questions twice a second, and dials about once a second for each.
 
 ## Attack
 
@@ -34,3 +43,5 @@ a client that starts beside one or two thieves and a site with an old map, and r
 The tests on real processes also passed, twice, beside six busy loops on two cores.
 
 The veto is ended only for false reports. A stolen replica of the map that poses as its leader can still ignore the command, and the map must then be founded again, as the guarantees say.
+
+The questions at the peer ports have not yet been attacked.

@@ -1,6 +1,6 @@
 # 97. Two revoked validators can fool a client that starts while two other sites do not answer
 
-Open. 2027-01-05.
+Mended. 2027-01-05.
 
 ## How it showed
 
@@ -13,15 +13,29 @@ The client takes their list of validators, and would believe their answers about
 
 ## Fix
 
-None was tried. Demanding three equal answers would end it, but one thief could then keep every client from starting while two sites are lost.
+Counting answers cannot mend this. Two thieves who call the third site revoked look just like two honest sites beside one thief. Demanding three equal answers,
+or giving way to any dissent, would let one thief keep every client from starting while two sites are lost. So the honest site now brings evidence that no thief can forge.
 
-## What a user would see, and what to do
+The hash of a version of the map now covers its *roll* separately: the serials of the validators and the map's replicas that it accepts (`internal/roll`).
+So the three signatures that make a version count also prove its roll, to someone who may not see the rest. `Info` gives the signed roll. The client keeps the newest that any site shows,
+leaves out the answers of validators that it shuts out, and refuses those from then on. A thief can show only an older roll, or none.
 
-Nothing, until a third honest site answers. After revoking a validator, take its address out of the clients' settings, or give that address to its replacement.
+That also mends two cases that we found on the way. Two thieves could repeat the true list with a low version, and so pass for validators that were newer than the list.
+And a running client kept a revoked validator for as long as two other sites were lost, since no three agreed on a new list.
+
+The fix needs one honest site that has learnt of the revocation among the three that answer. Three thieves can still outvote the others by answering first.
 
 ## Tests
 
-`TestAClientDoesNotStartOnTheWordOfTwoRevokedValidators` is expected to fail.
+`TestAClientDoesNotStartOnTheWordOfTwoRevokedValidators`, with four kinds of lie, and `TestTwoRevokedValidatorsStartNoClientWhileTwoSitesAreLost` on real processes.
+The others are `TestAFalseRollKeepsNoClientFromStarting`, `TestARunningClientLeavesARevokedValidatorOnOneSitesProof` and `TestACopyOfTheLastFormatIsNotTakenForDamage`.
+The planted bugs are `revoked-validators-outvote-a-roll` and `two-sites-sign-a-roll`.
+
+## Cost
+
+- The map's format goes from 2 to 3, since its hash changes. A node refuses a copy of the older format with a clear error, and leaves its data alone. Nothing converts one.
+- `Info` has one more field, of about 2 KB and 23 bytes for each validator. A client checks three signatures for each new version of the map.
+- Whoever holds credentials of the map's replicas at three sites, even retired ones, and a validator's too, can make a starting client refuse honest validators. It cannot make it trust any.
 
 ## Attack
 

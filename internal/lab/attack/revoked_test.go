@@ -5,6 +5,7 @@ package attack
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"math"
 	"net/http"
 	"strings"
@@ -13,6 +14,7 @@ import (
 
 	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/api/apiconnect"
+	"kestrel.example/kestrel/client"
 	"kestrel.example/kestrel/internal/local/wan"
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol"
@@ -86,10 +88,10 @@ func TestALeaderWithAnOldMapTakesNothingFromARevokedValidator(t *testing.T) {
 	}
 }
 
-// No admin port is open to a validator, a replica of the map, or any replica of one shard.
+// No admin port is open to a validator, or to any replica of one shard.
 func TestNodesThatReachNoAdminPortLearnTheMap(t *testing.T) {
 	r := startDirect(t, cluster.Plan{Layout: small})
-	stale := []protocol.Node{validatorB, {Role: protocol.Map, Site: 2}}
+	stale := []protocol.Node{validatorB}
 	for site := range protocol.Site(protocol.Sites) {
 		stale = append(stale, protocol.Node{Role: protocol.Shard, Site: site})
 	}
@@ -106,6 +108,23 @@ func TestNodesThatReachNoAdminPortLearnTheMap(t *testing.T) {
 	}
 	if len(versions) != 1 {
 		t.Errorf("the nodes have these versions: %v", versions)
+	}
+}
+
+// Two validators are revoked, their thieves answer in their place with one false list, and two other sites are lost.
+func TestTwoRevokedValidatorsStartNoClientWhileTwoSitesAreLost(t *testing.T) {
+	r := startDirect(t, cluster.Plan{Layout: small})
+	config := must(client.LoadConfig(r.Config.Path(), r.Config.CredentialPath(protocol.Provider, "default")))
+	for _, stolen := range []protocol.Node{validatorB, validatorB.At(0)} {
+		must(r.Kestrel(t.Context(), "credential", "revoke", stolen.String()))
+		r.Kill(stolen)
+		_, lies := apiconnect.NewProviderServiceHandler(liar{rig: r, address: r.api(validatorB)})
+		defer serveAs(must(r.Config.NodeCredential(stolen)), r.api(stolen), lies)()
+	}
+	time.Sleep(3 * time.Second)
+	r.Kill(r.At(3, 4)...)
+	if _, err := client.Dial(t.Context(), config); !errors.Is(err, client.ErrTooFewSites) {
+		t.Errorf("Dial returned %v", err)
 	}
 }
 

@@ -5,9 +5,11 @@ import (
 	"encoding/json"
 	"fmt"
 
+	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/ops/pki"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/roll"
 	"kestrel.example/kestrel/money"
 )
 
@@ -21,33 +23,42 @@ type Notary struct {
 // A signedCopy is a version of the map as it is stored and sent.
 type signedCopy struct {
 	Map        json.RawMessage        `json:"map"`
+	Roll       string                 `json:"roll"` // which follows from the map, but is needed to check the signatures before that is read
 	Signatures []clustermap.Signature `json:"signatures"`
 }
 
 // EncodeCopy returns a version of the map with its signatures.
 func EncodeCopy(m *clustermap.Map) []byte {
-	text, err := json.Marshal(signedCopy{m.Encode(), m.Signatures})
+	text, err := json.Marshal(signedCopy{m.Encode(), m.Roll().String(), m.Signatures})
 	if err != nil {
 		panic(err)
 	}
 	return text
 }
 
-// statement is what a replica signs. The hash covers the version's number, and the hashes of its ancestors.
-func (n Notary) statement(hash []byte) []byte {
-	return fmt.Appendf(nil, "kestrel map 1\nnetwork %s\nhash %x\n", n.Network, hash)
+// SignedRoll returns the part of a copy that a provider may see, or nil if the version has no signatures.
+func SignedRoll(m *clustermap.Map) *api.SignedRoll {
+	if len(m.Signatures) == 0 {
+		return nil
+	}
+	digest := sha256.Sum256(m.Encode())
+	signed := &api.SignedRoll{Text: m.Roll().String(), MapDigest: digest[:]}
+	for _, s := range m.Signatures {
+		signed.Signatures = append(signed.Signatures, &api.RollSignature{Certificate: s.Certificate, Value: s.Value})
+	}
+	return signed
 }
 
 // Sign returns a replica's signature of the version with a hash.
 func (n Notary) Sign(replica *pki.Credential, hash []byte) (s clustermap.Signature, err error) {
-	s.Certificate, s.Value, err = replica.Sign(n.statement(hash))
+	s.Certificate, s.Value, err = replica.Sign(roll.Statement(n.Network, hash))
 	return s, err
 }
 
 // signers returns who made those of some signatures that are genuine.
 func (n Notary) signers(hash []byte, signatures []clustermap.Signature) (signers []pki.Identity) {
 	for _, s := range signatures[:min(len(signatures), protocol.Sites)] {
-		if id, err := n.Trust.Signer(n.statement(hash), s.Certificate, s.Value); err == nil {
+		if id, err := n.Trust.Signer(roll.Statement(n.Network, hash), s.Certificate, s.Value); err == nil {
 			signers = append(signers, id)
 		}
 	}
@@ -72,8 +83,12 @@ func (n Notary) DecodeCopy(text []byte, held *clustermap.Map) (*clustermap.Map, 
 		return nil, fmt.Errorf("the copy of the map is damaged: %w", err)
 	}
 	// Nothing is read from the map yet, or damage could pass for the format of a later release.
-	hash := sha256.Sum256(signed.Map)
-	if len(n.signers(hash[:], signed.Signatures)) < protocol.Majority {
+	digest := sha256.Sum256(signed.Map)
+	hash := roll.Hash(digest, signed.Roll)
+	if signed.Roll == "" { // an earlier release wrote it, which Decode will say
+		hash = digest[:]
+	}
+	if len(n.signers(hash, signed.Signatures)) < protocol.Majority {
 		return nil, fmt.Errorf("the copy of the map is damaged, or of another cluster: it lacks %d good signatures", protocol.Majority)
 	}
 	m, err := clustermap.Decode(signed.Map)
@@ -83,9 +98,15 @@ func (n Notary) DecodeCopy(text []byte, held *clustermap.Map) (*clustermap.Map, 
 	if held == nil {
 		held = m
 	}
-	if sites := n.SignedAt(m, held, signed.Signatures...); sites.Len() < protocol.Majority {
+	// Only the good signatures are kept. Whoever passed the copy on may have added others, which would go to every provider.
+	var sites protocol.SiteSet
+	for _, s := range signed.Signatures[:min(len(signed.Signatures), protocol.Sites)] {
+		if at := n.SignedAt(m, held, s); at&^sites != 0 {
+			sites, m.Signatures = sites|at, append(m.Signatures, s)
+		}
+	}
+	if sites.Len() < protocol.Majority {
 		return nil, fmt.Errorf("version %d of the map is signed by replicas in service at only %d sites", m.Version, sites.Len())
 	}
-	m.Signatures = signed.Signatures
 	return m, nil
 }

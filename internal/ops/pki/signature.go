@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+
+	"kestrel.example/kestrel/internal/roll"
 )
 
 // A Trust is the public half of a cluster's authority.
@@ -40,15 +42,8 @@ func (c *Credential) Sign(text []byte) (certificate, signature []byte, err error
 
 // Signer returns who signed a text. It does not read the clock, since a signature stays good when its certificate has expired.
 func (t Trust) Signer(text, certificate, signature []byte) (Identity, error) {
-	leaf, err := x509.ParseCertificate(certificate)
+	leaf, err := roll.Signer(t.roots, text, certificate, signature)
 	if err != nil {
-		return Identity{}, err
-	}
-	usages := []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
-	if _, err := leaf.Verify(x509.VerifyOptions{Roots: t.roots, KeyUsages: usages, CurrentTime: leaf.NotBefore}); err != nil {
-		return Identity{}, err
-	}
-	if err := leaf.CheckSignature(x509.ECDSAWithSHA256, text, signature); err != nil {
 		return Identity{}, err
 	}
 	return identityOf(leaf)

@@ -2,12 +2,15 @@ package gateway
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"kestrel.example/kestrel/api"
+	"kestrel.example/kestrel/internal/clustermap"
+	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/validator/intake"
 	"kestrel.example/kestrel/money"
@@ -40,7 +43,24 @@ func (s providerService) Info(context.Context, *connect.Request[api.InfoRequest]
 		Address:                addressOf(s.config.Self),
 		Validators:             validators,
 		MapVersion:             m.Version,
+		Roll:                   s.rolls.of(m),
 	}), nil
+}
+
+// rolls keeps the roll of the latest map, since making it takes a hash of the whole map.
+type rolls struct {
+	mu     sync.Mutex
+	from   *clustermap.Map
+	signed *api.SignedRoll
+}
+
+func (r *rolls) of(m *clustermap.Map) *api.SignedRoll {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.from != m {
+		r.from, r.signed = m, cluster.SignedRoll(m)
+	}
+	return r.signed
 }
 
 func (s providerService) Submit(ctx context.Context, r *connect.Request[api.SubmitRequest]) (*connect.Response[api.SubmitResponse], error) {

@@ -1,0 +1,118 @@
+package client_test
+
+import (
+	"crypto/sha256"
+	"errors"
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/api"
+	"kestrel.example/kestrel/client"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/roll"
+)
+
+func mapReplicas(sites ...protocol.Site) (replicas []protocol.Node) {
+	for _, site := range sites {
+		replicas = append(replicas, protocol.Node{Role: protocol.Map, Site: site})
+	}
+	return replicas
+}
+
+// signedList returns a list of some sites with its roll, as a real validator gives it. The roll has the signers too.
+func signedList(version uint64, listed []*listingSite, signers []protocol.Node) *api.InfoResponse {
+	list, r := &api.InfoResponse{MapVersion: version}, roll.Roll{Version: version}
+	for _, site := range listed {
+		list.Validators, r.Serials = append(list.Validators, site.entry), append(r.Serials, site.entry.Serial)
+	}
+	for _, signer := range signers {
+		r.Serials = append(r.Serials, signer.Serial(1))
+	}
+	digest := sha256.Sum256(nil)
+	list.Roll = &api.SignedRoll{Text: r.String(), MapDigest: digest[:]}
+	for _, signer := range signers {
+		credential, _ := listed[0].authority.IssueNode(signer, 1, "127.0.0.1") // these fail only if the system has no randomness
+		certificate, value, _ := credential.Sign(roll.Statement(network, roll.Hash(digest, r.String())))
+		list.Roll.Signatures = append(list.Roll.Signatures, &api.RollSignature{Certificate: certificate, Value: value})
+	}
+	return list
+}
+
+func give(list *api.InfoResponse, sites ...*listingSite) {
+	for _, site := range sites {
+		site.list.Store(list)
+	}
+}
+
+// The validators at a and b are revoked, and agree on a false list. The one at c tells the truth, and d and e are lost.
+func TestAClientDoesNotStartOnTheWordOfTwoRevokedValidators(t *testing.T) {
+	signers := mapReplicas(0, 1, 2)
+	for name, lie := range map[string]func(sites []*listingSite) *api.InfoResponse{
+		"a list of their own":         func(sites []*listingSite) *api.InfoResponse { return sites[0].list.Load() },
+		"the list from before":        func(sites []*listingSite) *api.InfoResponse { return signedList(1, sites, signers) },
+		"a later list that they sign": func(sites []*listingSite) *api.InfoResponse { return signedList(9, sites[:2], signers[:2]) },
+		"the true list, as an old one": func(sites []*listingSite) *api.InfoResponse {
+			return &api.InfoResponse{Validators: signedList(2, sites[2:], nil).Validators}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			sites, config := startWithThief(t)
+			give(signedList(2, sites[2:], signers), sites[2:]...)
+			give(lie(sites), sites[:2]...)
+			sites[3].server.Close()
+			sites[4].server.Close()
+			if _, err := client.Dial(t.Context(), config); !errors.Is(err, client.ErrTooFewSites) {
+				t.Errorf("Dial returned %v", err)
+			}
+		})
+	}
+}
+
+// The thief at a is revoked, and d and e are lost. It offers a later roll that shuts out the honest sites.
+func TestAFalseRollKeepsNoClientFromStarting(t *testing.T) {
+	validators := []protocol.Node{{Role: protocol.Validator}, {Role: protocol.Validator, Site: 1}, {Role: protocol.Validator, Site: 2}}
+	for name, signers := range map[string][]protocol.Node{
+		"two sites": mapReplicas(0, 1), "one site thrice": mapReplicas(0, 0, 0), "validators": validators, "another text": mapReplicas(0, 1, 2),
+	} {
+		t.Run(name, func(t *testing.T) {
+			sites, config := startWithThief(t)
+			give(signedList(2, sites[1:], mapReplicas(0, 1, 2)), sites[1:]...)
+			lie := signedList(9, sites[:1], signers)
+			if name == "another text" {
+				lie.Roll.Signatures = sites[1].list.Load().Roll.Signatures
+			}
+			give(lie, sites[0])
+			sites[3].server.Close()
+			sites[4].server.Close()
+			c, err := client.Dial(t.Context(), config)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer c.Close()
+			if asksThief(t, c, sites[0]) {
+				t.Error("the client asked the thief")
+			}
+		})
+	}
+}
+
+// Two sites are lost just after the revocation, so no three agree on a new list.
+func TestARunningClientLeavesARevokedValidatorOnOneSitesProof(t *testing.T) {
+	sites, config := startWithThief(t)
+	give(signedList(1, sites, mapReplicas(0, 1, 2)), sites...)
+	c, err := client.Dial(t.Context(), config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	for _, site := range sites[3:] {
+		site.server.CloseClientConnections()
+		site.server.Close()
+	}
+	give(signedList(2, sites[1:], mapReplicas(0, 1, 2)), sites[1])
+	for deadline := time.Now().Add(10 * time.Second); asksThief(t, c, sites[0]); time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the client still asks the thief")
+		}
+	}
+}
