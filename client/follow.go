@@ -19,6 +19,7 @@ import (
 
 	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/internal/roll"
+	"kestrel.example/kestrel/internal/timing"
 	"kestrel.example/kestrel/money"
 )
 
@@ -32,6 +33,9 @@ import (
 // followInterval is how often the client asks which validators there are. One that is
 // being removed runs on for ten seconds after it has left the list. A round may have to open its connections.
 const followInterval = connectTimeout
+
+// lastSitesWait is how long a client that starts waits for the rolls of the other sites, once enough have agreed. It hears later ones too, but may have asked a thief by then.
+const lastSitesWait = timing.Repeat
 
 // A listing is what some sites agree on: the list of validators, and the cluster's terms.
 type listing struct {
@@ -110,32 +114,58 @@ func (c *Client) learnValidators(ctx context.Context) *api.InfoResponse {
 // mostAgreed returns the list that most sites give, and how many sites answered. It waits until enough have, or all have answered, or the time is up.
 // If a list shows that a site has moved, it asks there too, so one address that works is enough to find the others.
 func (c *Client) mostAgreed(ctx context.Context, enough int) (best *listing, sitesHeard int) {
-	ctx, cancel := context.WithTimeout(ctx, followInterval)
-	defer cancel()
+	calls, cancel := context.WithTimeout(c.ctx, followInterval)
+	defer context.AfterFunc(ctx, cancel)()
 	sites := c.validators()
 	answers, awaited := make(chan *listing, len(sites)*(money.Sites+1)), len(sites)
 	for _, site := range sites {
-		go func() { answers <- c.askSite(ctx, site) }()
+		go func() { answers <- c.askSite(calls, site) }()
 	}
 	var all []*listing
 	best, heard, proven := new(listing), map[string]bool{}, c.roster.proven()
 	for ; awaited > 0 && len(best.versions) < enough; awaited-- {
 		l := <-answers
+		proven = c.newerRoll(proven, l)
 		if l == nil || heard[l.site()] { // one answer for each site, however many addresses a thief answers at
+			best = commonest(all, proven)
 			continue
 		}
-		heard[l.site()], proven = true, proven.Newer(l.roll, c.config.Network, c.config.TLS.RootCAs)
+		heard[l.site()] = true
 		if !slices.ContainsFunc(all, l.equals) {
 			for _, address := range l.movedFrom(sites) {
 				awaited++
-				go func() { answers <- c.askStranger(ctx, address) }()
+				go func() { answers <- c.askStranger(calls, address) }()
 			}
 		}
 		all = append(all, l)
 		best = commonest(all, proven)
 	}
 	c.roster.prove(proven)
-	return best, len(heard)
+	// The sites that answer last may be the only ones that know of a revocation.
+	allHeard := make(chan struct{})
+	c.running.Go(func() {
+		defer close(allHeard)
+		defer cancel()
+		for range awaited {
+			l := <-answers
+			c.roster.prove(c.newerRoll(c.roster.proven(), l))
+		}
+	})
+	if c.roster.held() == nil {
+		select {
+		case <-allHeard:
+		case <-time.After(lastSitesWait):
+		}
+	}
+	return commonest(all, c.roster.proven()), len(heard)
+}
+
+// newerRoll returns the roll of an answer, if there is one, and it is genuine and newer than the one held.
+func (c *Client) newerRoll(held roll.Roll, l *listing) roll.Roll {
+	if l == nil {
+		return held
+	}
+	return held.Newer(l.roll, c.config.Network, c.config.TLS.RootCAs)
 }
 
 // commonest adds up the answers of the validators that a roll does not shut out, and returns the list that most of them gave.
@@ -242,8 +272,10 @@ func (r *roster) hold(list *listing) {
 func (r *roster) prove(newest roll.Roll) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.roll = newest
-	r.closeRefused()
+	if newest.Version > r.roll.Version {
+		r.roll = newest
+		r.closeRefused()
+	}
 }
 
 func (r *roster) admits(certificate *x509.Certificate) bool {

@@ -29,12 +29,14 @@ type listingSite struct {
 	list      atomic.Pointer[api.InfoResponse]
 	lookups   atomic.Int32
 	asked     atomic.Int32 // for the list
+	delay     atomic.Int64 // before it gives the list
 }
 
 func (s *listingSite) Info(ctx context.Context, r *connect.Request[api.InfoRequest]) (*connect.Response[api.InfoResponse], error) {
 	response, err := s.fakeSite.Info(ctx, r)
 	list := s.list.Load()
 	s.asked.Add(1)
+	time.Sleep(time.Duration(s.delay.Load()))
 	response.Msg.Address, response.Msg.Validators, response.Msg.MapVersion = s.entry.Address, list.Validators, list.MapVersion
 	response.Msg.KeyVersion, response.Msg.Roll = list.KeyVersion, list.Roll
 	return response, err

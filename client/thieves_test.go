@@ -116,3 +116,23 @@ func TestARunningClientLeavesARevokedValidatorOnOneSitesProof(t *testing.T) {
 		}
 	}
 }
+
+// The three nearest sites give the list from before a's revocation: a is the thief, and b and c are thieves too, or were cut off.
+// Sites d and e are up, and have the proof.
+func TestAClientHearsTheProofOfItsFarthestSites(t *testing.T) {
+	sites, config := startWithThief(t)
+	give(signedList(1, sites, mapReplicas(0, 3, 4)), sites...)
+	give(signedList(2, sites[1:], mapReplicas(0, 3, 4)), sites[3:]...)
+	sites[3].delay.Store(int64(time.Second))
+	sites[4].delay.Store(int64(time.Second))
+	c, err := client.Dial(t.Context(), config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	for deadline := time.Now().Add(10 * time.Second); asksThief(t, c, sites[0]); time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the client still asks the thief")
+		}
+	}
+}

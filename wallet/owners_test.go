@@ -59,3 +59,23 @@ func TestRequestWhosePaymentIsWhollyLostIsNotPaidAgainAfterAccept(t *testing.T) 
 		t.Errorf("a request for 30 was paid %d", heldBy(l, bill.To))
 	}
 }
+
+// Another program made the requests. One has no date, and the other is dated a day ahead.
+func TestRequestWithNoTrueDateIsNotPaidAgainAfterAccept(t *testing.T) {
+	for _, made := range []int64{0, time.Now().Add(24 * time.Hour).Unix()} {
+		l, ctx, w := newLedger(), t.Context(), createWith(t, phrase, wallet.Options{})
+		w.receiveAll(t, l, l.give(w.Address(), 1, 1000))
+		bill := must(create(t).NewRequest("bill-1", 30, time.Now().Add(48*time.Hour)))
+		bill.Made = made
+		must(w.PayRequest(ctx, l, bill))
+
+		path := filepath.Join(t.TempDir(), "new")
+		w = adopt(t, path, must(wallet.RestoreKeys(path, phrase, network, issuer, wallet.Options{})))
+		w.Receive(ctx, l, l.give(w.Address(), 1, 1000)[0])
+		w.Check(ctx, l)
+		check(w.Accept())
+		if w.PayRequest(ctx, l, bill); heldBy(l, bill.To) != 30 {
+			t.Errorf("a request for 30, made at %d, was paid %d", made, heldBy(l, bill.To))
+		}
+	}
+}

@@ -20,7 +20,7 @@ type Job struct {
 	CalledOff bool            `json:"called_off"`
 	// ProgressAt is when the step began, or last got further than it had been before.
 	ProgressAt time.Time `json:"progress_at,omitzero"`
-	// Least has the least that has been left of each part of the step's work; see [Map.workLeft].
+	// Least has the least that has been left of each part of the step's work; see [Job.workLeft].
 	Least map[string]int64 `json:"least,omitempty"`
 
 	// Founders has the token of the one process that may found each new replica.

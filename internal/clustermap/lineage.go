@@ -43,7 +43,10 @@ func (m *Map) HashOf(version uint64) []byte {
 	if version == m.Version {
 		return roll.Hash(sha256.Sum256(m.Encode()), m.Roll().String())
 	}
-	return m.ancestor(version).Hash
+	if version > m.Version || m.Version-version > uint64(len(m.Ancestors)) {
+		return nil
+	}
+	return m.Ancestors[len(m.Ancestors)-int(m.Version-version)].Hash
 }
 
 // Roll lists the validators and the map's replicas that this version [Map.Knows].
@@ -58,13 +61,6 @@ func (m *Map) Roll() roll.Roll {
 	}
 	slices.Sort(serials)
 	return roll.Roll{Version: m.Version, Serials: slices.Compact(serials)}
-}
-
-func (m *Map) ancestor(version uint64) Ancestor {
-	if version >= m.Version || m.Version-version > uint64(len(m.Ancestors)) {
-		return Ancestor{}
-	}
-	return m.Ancestors[len(m.Ancestors)-int(m.Version-version)]
 }
 
 // Extends reports whether m is old, or follows from it. If old is too far back to be

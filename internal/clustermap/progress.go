@@ -12,17 +12,17 @@ import (
 // Doing again what was done and lost is none, so a job that goes round in circles counts as standing still.
 
 // workLeft says how much is left of each part of a step's work. A part of which the facts say nothing is left out.
-func (m *Map) workLeft(job *Job, facts Facts) map[string]int64 {
+func (j *Job) workLeft(m *Map, facts Facts) map[string]int64 {
 	left := map[string]int64{}
-	switch job.Step {
+	switch j.Step {
 	case Starting, Joining:
-		for _, node := range job.Nodes {
+		for _, node := range j.Nodes {
 			if isReady(node, facts.Reports) {
 				left[node.String()] = 0
 			}
 		}
 	case Announcing:
-		knowing := slices.DeleteFunc(slices.Clone(facts.Reports), func(r health.Report) bool { return r.MapVersion < job.Announced })
+		knowing := slices.DeleteFunc(slices.Clone(facts.Reports), func(r health.Report) bool { return r.MapVersion < j.Announced })
 		left["nodes"] = int64(len(m.Nodes) - len(knowing))
 	case Spreading, Draining:
 		for _, group := range m.Topology.Coordinators {
@@ -33,13 +33,13 @@ func (m *Map) workLeft(job *Job, facts Facts) map[string]int64 {
 			}
 		}
 	case Copying:
-		for node := range job.To {
+		for node := range j.To {
 			if r := copyOf(node, facts.Copies); r != nil {
 				left[fmt.Sprint(node, " ", stageOf(r))] = r.Copy.BytesToFetch
 			}
 		}
 	case Swapping:
-		left["nodes"] = int64(len(job.To))
+		left["nodes"] = int64(len(j.To))
 	}
 	return left
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -37,6 +38,7 @@ const (
 type errands struct {
 	awaitsMap atomic.Bool // a copy is costly to check, so only one is read for each question
 	pongs     atomic.Uint64
+	pingedAt  atomic.Pointer[time.Time] // all callers share the pings, or a stolen operator's credential could fill the links
 }
 
 func asksForMap(frame []byte) bool {
@@ -57,36 +59,32 @@ func (t *Transport) AskForMap(peer protocol.Node) {
 	}
 }
 
-// Unreached returns those of some peers that answer no ping before ctx ends. A ping and its answer travel as requests and theirs do.
+// Unreached returns those of some peers that answer no ping before ctx ends. A ping and its answer travel as payments and
+// theirs do, and go only where payments may.
 func (t *Transport) Unreached(ctx context.Context, peers []protocol.Node) (unreached []protocol.Node) {
-	type trial struct {
-		pongs  uint64 // that had come before it
-		sentAt time.Time
-	}
-	trials := map[protocol.Node]*trial{}
+	before := map[protocol.Node]uint64{} // how many pongs had come from each
 	for _, peer := range peers {
-		if t.knows(peer) {
-			trials[peer] = &trial{pongs: t.sender(route{peer, protocol.Loose}).pongs.Load()}
+		if t.knows(peer) && (protocol.KindSubmit.Allowed(t.config.Self, peer) || protocol.KindOrders.Allowed(t.config.Self, peer)) {
+			before[peer] = t.sender(route{peer, protocol.Loose}).pongs.Load()
 		} else {
 			unreached = append(unreached, peer)
 		}
 	}
-	for ; len(trials) > 0 && ctx.Err() == nil; time.Sleep(timing.Tick) {
+	for ; len(before) > 0 && ctx.Err() == nil; time.Sleep(timing.Tick) {
 		sent := 0
-		for peer, trial := range trials {
-			switch s := t.sender(route{peer, protocol.Loose}); {
-			case s.pongs.Load() != trial.pongs:
-				delete(trials, peer)
-			case sent < pingsPerTick && time.Since(trial.sentAt) > 2*timing.Repeat:
-				sent, trial.sentAt = sent+1, time.Now()
-				s.queue.push(ping, trial.sentAt)
+		for peer, pongs := range before {
+			s, now := t.sender(route{peer, protocol.Loose}), time.Now()
+			last := s.pingedAt.Load()
+			due := sent < pingsPerTick && (last == nil || now.Sub(*last) > timing.Repeat)
+			if s.pongs.Load() != pongs {
+				delete(before, peer)
+			} else if due && s.pingedAt.CompareAndSwap(last, &now) {
+				sent++
+				s.queue.push(ping, now)
 			}
 		}
 	}
-	for peer := range trials {
-		unreached = append(unreached, peer)
-	}
-	return unreached
+	return slices.AppendSeq(unreached, maps.Keys(before))
 }
 
 // runErrand takes a frame of this file's.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -20,7 +21,7 @@ func TestOnlyAPeerThatAnswersNoPingIsUnreached(t *testing.T) {
 	if got := coordinator.Unreached(ctx, []protocol.Node{shardA}); len(got) > 0 {
 		t.Errorf("%v is running", got)
 	}
-	ctx, cancel = context.WithTimeout(t.Context(), time.Second/4)
+	ctx, cancel = context.WithTimeout(t.Context(), time.Second/2)
 	defer cancel()
 	if got := coordinator.Unreached(ctx, []protocol.Node{shardB}); !slices.Equal(got, []protocol.Node{shardB}) {
 		t.Errorf("got %v, but %v is not running", got, shardB)
@@ -48,5 +49,26 @@ func TestOnlyACopyOfTheMapThatWasAskedForIsRead(t *testing.T) {
 		}
 	case <-time.After(patience):
 		t.Error("no copy came")
+	}
+}
+
+// An admin port admits 256 callers.
+func TestManyCallersShareTheirPings(t *testing.T) {
+	b := newTestbed(t)
+	coordinator := b.start(coordinatorA)
+	b.start(shardA)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	var callers sync.WaitGroup
+	for range 256 {
+		callers.Go(func() {
+			for ctx.Err() == nil {
+				coordinator.Unreached(ctx, []protocol.Node{shardA})
+			}
+		})
+	}
+	callers.Wait()
+	if pings := coordinator.sender(route{shardA, protocol.Loose}).pongs.Load(); pings > 50 {
+		t.Errorf("one peer was pinged %d times in two seconds", pings)
 	}
 }

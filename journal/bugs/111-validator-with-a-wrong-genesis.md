@@ -1,6 +1,6 @@
 # 111. A validator with a wrong genesis starts, and calls valid payments invalid
 
-Open. 2027-01-05.
+Mended. 2027-01-05.
 
 ## How it showed
 
@@ -13,15 +13,22 @@ A replica that has run is refused in the same case, because its data directory n
 
 ## Cause
 
-This is judged from outside. Nothing in a validator's own directory seems to be compared with the whole genesis, and it judges payments though no coordinator has accepted it.
+Only a replica's data directory named the genesis. A validator has none, and a replica that has yet to run would have founded its directory with the wrong one.
 
 ## Fix
 
-None yet.
+The name of the cluster's certificate authority now includes a digest of the genesis, so every credential names it. A node compares that with its cluster file before it opens a port.
+We did not put the digest in the map, since a node must start when its copy of the map is lost or damaged.
 
-## What a user would see, and what to do
+The digest leaves out `minted`, which only the lab sets, after the credentials are made. A validator with another `minted` still starts, but no node talks to it, and it calls no payment invalid for that.
 
-One validator is never ready, logs "its genesis differs from this node's", and calls mints and redeems invalid. No money is lost. Never edit the genesis, and give every host the same cluster file.
+## Tests
+
+`TestNoNodeStartsWithAnEditedGenesis` has the three edits that showed the bug.
+
+## Cost
+
+The credentials of a cluster that an earlier release made are refused, with a clear error. [The map's format](97-two-revoked-validators.md#cost) refuses such a cluster already.
 
 ## Attack
 

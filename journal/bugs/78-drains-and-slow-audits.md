@@ -16,17 +16,20 @@ The turn doubled each time in case the audit was merely long, and the crawling c
 Each move begins by the direct way and sends at least one chunk, so it has found an open way before it pauses (`shard/sender.go`).
 
 A move that is ready also ends an audit's turn. That alone did not finish the drain, since each round of moves then waited for a doubled turn. So moves now get as long a turn as the audit had, unless a new caller comes.
-The turn doubles only if no caller has read the shards within a quarter of it. We first went by the callers that had ended their requests, and a second reader showed that a long audit then never finished.
-Our next version missed a lone caller, which ends its request before it asks for the supply, so the turn never grew shorter again.
+
+There is no longer one turn for all. A caller waits for twice what its own site's last audit took, or had run when it was cut short, but for 10 s at least and 640 s at most. A move waits as long as the audit's own callers would.
+So a long audit still finishes, and a site that crawls lengthens no other site's wait. We first kept one turn, which doubled unless some caller had been quick.
+A second reader broke two forms of that rule, and the third still let an audit that had crawled alone hold up the next caller for 640 s.
 
 ## Tests
 
-`TestADrainEndsBesideACutLinkAndADeadSite`, `TestACrawlingAuditDoesNotHoldUpADrain`, `TestASlowAuditorDoesNotLengthenItsOwnTurns`, `TestQuickAuditsShortenTheTurnAgain` and `TestALongAuditFinishesThoughCallersKeepComing`.
+`TestADrainEndsBesideACutLinkAndADeadSite`, `TestACrawlingAuditDoesNotHoldUpADrain`, `TestASlowAuditorDoesNotLengthenItsOwnTurns`, `TestQuickAuditsShortenTheTurnAgain`,
+`TestASiteThatHasCrawledAloneHoldsUpNoOthersFirstAudit` and `TestALongAuditFinishesThoughCallersKeepComing`.
 
 ## Cost
 
 During a drain, an audit that takes over ten seconds is begun again until its turn is long enough, and waits as long again for the moves.
-A coordinator cannot tell a long audit from a crawling one until some caller has been quick. So a crawling audit that is alone through a long drain still lengthens the turn, and the next caller may wait for one such turn, of at most 640 s.
+Where audits take over ten seconds, each site must learn that anew under each leader of the coordinator, and its first caller cuts short the audit under way.
 
 ## Attack
 

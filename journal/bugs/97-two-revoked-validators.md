@@ -23,7 +23,8 @@ leaves out the answers of validators that it shuts out, and refuses those from t
 That also mends two cases that we found on the way. Two thieves could repeat the true list with a low version, and so pass for validators that were newer than the list.
 And a running client kept a revoked validator for as long as two other sites were lost, since no three agreed on a new list.
 
-The fix needs one honest site that has learnt of the revocation among the three that answer. Three thieves can still outvote the others by answering first.
+The client goes on listening once three sites have agreed, since the last to answer may be the only ones with the proof (`TestAClientHearsTheProofOfItsFarthestSites`). As it starts, it waits 250 ms for them.
+So it can ask a revoked validator only if none of the first three sites to answer both is honest and knows of the revocation, and then only until one that does has answered.
 
 ## Tests
 
@@ -35,6 +36,7 @@ The planted bugs are `revoked-validators-outvote-a-roll` and `two-sites-sign-a-r
 
 - The map's format goes from 2 to 3, since its hash changes. A node refuses a copy of the older format with a clear error, and leaves its data alone. Nothing converts one.
 - `Info` has one more field, of about 2 KB and 23 bytes for each validator. A client checks three signatures for each new version of the map.
+- `Dial` waits for the farthest sites, and takes 250 ms longer while one is silent.
 - Whoever holds credentials of the map's replicas at three sites, even retired ones, and a validator's too, can make a starting client refuse honest validators. It cannot make it trust any.
 
 ## Attack

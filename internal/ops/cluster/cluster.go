@@ -24,6 +24,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/clustermap"
+	"kestrel.example/kestrel/internal/ops/pki"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/money"
 )
@@ -91,6 +92,22 @@ func (g *Genesis) Digest() [32]byte {
 	}
 	text = slices.Concat(text, g.Network[:], g.CoinKeyFingerprint[:], g.TagKeyFingerprint[:], g.AuthorityHash[:])
 	return sha256.Sum256(g.Issuer().Append(text))
+}
+
+// authorityName is that of the cluster's certificate authority, so that every credential names the genesis. It leaves
+// out the value that is minted, which only the lab sets, and does so after the credentials have been made.
+func (g Genesis) authorityName() string {
+	g.Minted = 0
+	return fmt.Sprintf("Kestrel network %.16s genesis %.16s", g.Network, Bytes32(g.Digest()))
+}
+
+// CheckGenesis returns an error unless the cluster file has the genesis for which a credential was made.
+func (c *Cluster) CheckGenesis(credential *pki.Credential) error {
+	if credential.Authority != c.Genesis.authorityName() {
+		return fmt.Errorf("the genesis in %s is not the one that the node's credential was made for. If it was edited, copy the file "+
+			"from another host. If an earlier release made the cluster, run that release", c.Path())
+	}
+	return nil
 }
 
 // Issuer returns the condition for minting and redeeming.

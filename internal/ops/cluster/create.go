@@ -145,7 +145,7 @@ func (p Plan) genesis(coinKeys *coinkey.Keys) (Genesis, error) {
 }
 
 func (c *Cluster) writeSecrets(coinKeys *coinkey.Keys, trialKeys []money.PrivateKey) error {
-	authority, err := pki.NewAuthority(fmt.Sprintf("Kestrel network %.16s", c.Genesis.Network))
+	authority, err := pki.NewAuthority(c.Genesis.authorityName())
 	if err != nil {
 		return err
 	}
