@@ -34,7 +34,7 @@ func loseWhatCanBeSpared(t *testing.T, strike func(d drama, site protocol.Site))
 		reports = append(reports, n.report())
 	}
 	for i, r := range reports { // as "kestrel status" has the nodes ping each other
-		reports[i].Unreached = slices.DeleteFunc(r.MayNeed(reports), func(n protocol.Node) bool { return d.Carries(r.Node, n, 1500) && d.Carries(n, r.Node, 1500) })
+		reports[i].Unreached = slices.DeleteFunc(r.MayNeed(reports), func(n protocol.Node) bool { return d.cluster.nodes[i].Pings(n, 1500) })
 	}
 	status := d.keeper.latest.Diagnose(reports)
 	t.Log(sites, status.Level, status.SitesToSpare, status.Summary, status.Problems)

@@ -95,9 +95,9 @@ func (w *World) send(from *Host, name protocol.Node, frame []byte, wait time.Dur
 	w.forward(t, wait)
 }
 
-// Carries reports whether a frame of some size gets past the cuts on a link. It stands in for a ping of the transport's.
-func (w *World) Carries(from, to protocol.Node, bytes int) bool {
-	return !slices.ContainsFunc(w.impairments, func(i *impairment) bool { return i.links(from, to) && bytes > i.maxBytes })
+// Pings reports whether a frame of some size gets past the cuts to a node and back. It stands in for a ping of the transport's.
+func (h *Host) Pings(to protocol.Node, bytes int) bool {
+	return !slices.ContainsFunc(h.world.impairments, func(i *impairment) bool { return (i.links(h.Node, to) || i.links(to, h.Node)) && bytes > i.maxBytes })
 }
 
 // A transit is a frame that has yet to leave its sender's site.
