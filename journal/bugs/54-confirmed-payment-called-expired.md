@@ -29,4 +29,4 @@ Each search parses two file names. "Too old to say" takes a round of consensus.
 
 A second reader looked for other numbers on which "no outcome" rests, and twice got a confirmed payment called expired by one flipped bit. The first was in the length of either list of buckets
 (`TestAFlippedBitInTheLengthOfAListOfBucketsMakesNoConfirmedPaymentExpired`). The second, with a retention set, was in the expiry before which outcomes are pruned
-(`TestAFlippedBitInWhatIsPrunedMakesNoConfirmedPaymentExpired`). A search that waits for the disk was not guarded either. All three are mended, and a reading of those mends found nothing more.
+(`TestAFlippedBitInWhatIsPrunedMakesNoConfirmedPaymentExpired`). A search that waits for the disk was not guarded either. All three are mended, and a reading of those mends found nothing more. A later attack did: saves trusted the same numbers, which is [bug 109](109-flipped-bit-is-saved.md).

@@ -54,3 +54,14 @@ Its plan `links` missed the two seconds in one run, with 8.7 s while two sites w
 
 A second reader asked what relied on the offers that are now held back. A poll did, and lost a committed entry. That is [bug 102](102-poll-gives-up-on-a-sound-holder.md),
 whose attack also showed that the offers of a long uncommitted end still filled a thin link with copies. Its fix sizes them.
+
+## Runs at 100,000 a second
+
+These are all six runs of `kestrel-lab bench --local --rate 100000 --fault F`, at bb55f52, on a quiet 32-core machine whose host was shared. None gave a wrong answer, and every audit balanced.
+
+| fault | doubt ended after, s | backlog gone after, s | relapses | cores that the host held back |
+|---|---|---|---|---|
+| `late-return`, with `--duration 15s` | 14.3, 13.3, 12.1 | 23, 22, 28 | 0, 0, **11** | 0.2, 0.1, 0.9 |
+| `outage`, with `--duration 60s` | 6.2, 5.7, **never** | 23, 25, **never** | 0, 0 | 0.1, 0.0, 12 |
+
+In the last run the machine could not carry the load: it confirmed 33,000 payments a second, and 9 million were unanswered when the run ended. That is [bug 75](75-scarce-processors.md).

@@ -33,12 +33,14 @@ func (s *Sweep) Round() time.Duration { return max(s.took, s.at-cmp.Or(s.beganAt
 // Due yields the parts that are to be checked now, given how many there are, and how many items they hold in all.
 func (s *Sweep) Due(now time.Duration, parts int, items int64) iter.Seq[int] {
 	return func(yield func(int) bool) {
-		s.earned, s.at = s.earned+min(now-s.at, MaxSweepStep), now
+		passed := min(max(now-s.at, 0), MaxSweepStep)
+		s.at = now
 		if parts == 0 {
 			s.earned = 0
 			return
 		}
 		each := Scale(int(items), timePerItem, shortestRound, longestRound) / time.Duration(parts)
+		s.earned = min(max(s.earned, 0), each) + passed // so that no flipped bit makes it stop, or go on for ever
 		for s.earned >= each {
 			part := s.next % parts
 			s.earned, s.next = s.earned-each, part+1

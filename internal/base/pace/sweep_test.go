@@ -25,3 +25,22 @@ func TestSweepReachesEveryPartWithinTenMinutesAndNeverMuchAtOnce(t *testing.T) {
 		t.Errorf("%d of %d parts were checked", len(seen), parts)
 	}
 }
+
+func TestNoFlippedBitStopsASweepOrMakesItEndless(t *testing.T) {
+	const parts = 20
+	for bit := range 64 {
+		for _, sweep := range []Sweep{{earned: 1 << bit}, {at: 1 << bit}} {
+			checked := 0
+			for now := time.Second; now <= time.Minute; now += MaxSweepStep {
+				for range sweep.Due(now, parts, 0) {
+					if checked++; checked > 4*parts {
+						t.Fatalf("after a flip of bit %d, the sweep does not end", bit)
+					}
+				}
+			}
+			if checked < parts {
+				t.Fatalf("after a flip of bit %d, the sweep checked %d parts in a minute", bit, checked)
+			}
+		}
+	}
+}
