@@ -53,7 +53,7 @@ Its plan `links` missed the two seconds in one run, with 8.7 s while two sites w
 ## Attack
 
 A second reader asked what relied on the offers that are now held back. A poll did, and lost a committed entry. That is [bug 102](102-poll-gives-up-on-a-sound-holder.md),
-whose attack also showed that the offers of a long uncommitted end still filled a thin link with copies. Its fix sizes them.
+whose attack also showed that the offers of a long uncommitted end still filled a thin link with copies. Its first fix sizes them.
 
 ## Runs at 100,000 a second
 
@@ -65,5 +65,3 @@ These are all six runs of `kestrel-lab bench --local --rate 100000 --fault F`, a
 | `outage`, with `--duration 60s` | 6.2, 5.7, **never** | 23, 25, **never** | 0, 0 | 0.1, 0.0, 12 |
 
 In the last run the machine could not carry the load: it confirmed 33,000 payments a second, and 9 million were unanswered when the run ended. That is [bug 75](75-scarce-processors.md).
-
-whose attack also showed that the offers of a long uncommitted end still filled a thin link with copies. Its first fix sizes them.
