@@ -5,6 +5,7 @@ package attack
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"math"
 	"net/http"
 	"strings"
@@ -13,6 +14,7 @@ import (
 
 	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/api/apiconnect"
+	"kestrel.example/kestrel/client"
 	"kestrel.example/kestrel/internal/local/wan"
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol"
@@ -65,6 +67,64 @@ func TestAFollowerWithAnOldMapPassesOnNothingFromARevokedValidator(t *testing.T)
 	}
 	if must(r.c.Coins(t.Context(), coin))[0] != api.CoinState_COIN_STATE_UNSPENT {
 		t.Error("the revoked credential took a coin, by way of a follower")
+	}
+}
+
+// The coordinator's leader reaches its peers, and no admin port, so only they can tell it of the revocation.
+func TestALeaderWithAnOldMapTakesNothingFromARevokedValidator(t *testing.T) {
+	r := startDirect(t, cluster.Plan{Layout: small})
+	coin, stale := r.mint(money.GenerateKey().Owner(), 1, 1000)[0], r.Config.Ranking(coordinatorB)[0]
+	leader := coordinatorB.At(stale)
+	r.blockMapAt(leader)
+	must(r.Kestrel(t.Context(), "credential", "revoke", "validator-0-e"))
+	time.Sleep(3 * time.Second)
+	f := r.stealValidator()
+	for range 1200 { // it is ranked first, so it soon has the lead again
+		f.Send(leader, protocol.Encode(&protocol.Submit{Swaps: []protocol.Swap{f.swap([]protocol.Hash{must(f.hasher.Hash(&coin))}, coin.Value)}}))
+		time.Sleep(100 * time.Millisecond)
+		if states, err := r.c.Coins(t.Context(), coin); err == nil && states[0] == api.CoinState_COIN_STATE_ABSENT {
+			t.Fatal("the revoked credential took a coin")
+		}
+	}
+}
+
+// No admin port is open to a validator, or to any replica of one shard.
+func TestNodesThatReachNoAdminPortLearnTheMap(t *testing.T) {
+	r := startDirect(t, cluster.Plan{Layout: small})
+	stale := []protocol.Node{validatorB}
+	for site := range protocol.Site(protocol.Sites) {
+		stale = append(stale, protocol.Node{Role: protocol.Shard, Site: site})
+	}
+	for _, node := range stale {
+		r.blockMapAt(node)
+	}
+	must(r.Kestrel(t.Context(), "credential", "revoke", "validator-0-e"))
+	time.Sleep(3 * time.Second)
+	versions := map[uint64][]protocol.Node{}
+	for _, report := range r.Reports(t.Context()) {
+		if report.Node.String() != "validator-0-e" {
+			versions[report.MapVersion] = append(versions[report.MapVersion], report.Node)
+		}
+	}
+	if len(versions) != 1 {
+		t.Errorf("the nodes have these versions: %v", versions)
+	}
+}
+
+// Two validators are revoked, their thieves answer in their place with one false list, and two other sites are lost.
+func TestTwoRevokedValidatorsStartNoClientWhileTwoSitesAreLost(t *testing.T) {
+	r := startDirect(t, cluster.Plan{Layout: small})
+	config := must(client.LoadConfig(r.Config.Path(), r.Config.CredentialPath(protocol.Provider, "default")))
+	for _, stolen := range []protocol.Node{validatorB, validatorB.At(0)} {
+		must(r.Kestrel(t.Context(), "credential", "revoke", stolen.String()))
+		r.Kill(stolen)
+		_, lies := apiconnect.NewProviderServiceHandler(liar{rig: r, address: r.api(validatorB)})
+		defer serveAs(must(r.Config.NodeCredential(stolen)), r.api(stolen), lies)()
+	}
+	time.Sleep(3 * time.Second)
+	r.Kill(r.At(3, 4)...)
+	if _, err := client.Dial(t.Context(), config); !errors.Is(err, client.ErrTooFewSites) {
+		t.Errorf("Dial returned %v", err)
 	}
 }
 
