@@ -473,3 +473,15 @@ func TestAFollowerThatKeepsBeingStoppedAllowsItsLeaderMore(t *testing.T) {
 		}
 	}
 }
+
+func TestGroupsThatEvictASecondLeaderStandAtDifferentSites(t *testing.T) {
+	for number, first := range []protocol.Site{2, 3, 4, 2} {
+		s := newRig(3)
+		s.Number = number
+		s.replaceLeader(1)
+		s.says[1].Delay, s.says[2].Complaint, s.says[4].Complaint = time.Second, term+1, term+1
+		if s.until(time.Minute, Evict); (s.view.Own.Fitness == peers.Willing) != (first == 3) {
+			t.Errorf("in group %d site %s should stand first, and our fitness is %d", number, first, s.view.Own.Fitness)
+		}
+	}
+}

@@ -1,0 +1,16 @@
+//go:build findings
+
+package story
+
+import (
+	"testing"
+	"time"
+)
+
+// Bug 105. Every group always has three replicas running, but no leader lives for long enough to finish a batch.
+func TestDoubtEndsThoughEveryNewLeaderIsKilled(t *testing.T) {
+	r := newGatheredCluster(t)
+	if doubt := r.doubtBeside(func() { r.killEachLeader(20*time.Millisecond, 32*time.Second) }); doubt > 30*time.Second {
+		t.Errorf("a payment waited %v", doubt)
+	}
+}
