@@ -184,7 +184,7 @@ func (l *ledger) neverUndecided(v *verdict) {
 }
 
 // admittedInTime wants no payment to be confirmed before its window opens, or when it was first sent after it closed.
-// The agreed time stands still without a majority, so a late one is judged only after three sites have long been sound.
+// The agreed time stands still without a majority, so a late one is judged only if three sites had long been sound at its expiry.
 func (l *ledger) admittedInTime(v *verdict) {
 	var early, late int
 	for n, p := range l.Payments {
@@ -194,10 +194,15 @@ func (l *ledger) admittedInTime(v *verdict) {
 				v.violate("payment %d was confirmed at %v, over %v s before its expiry at %v", n, f.at, l.Window, p.Expiry)
 			}
 		}
-		if s := (span{p.Expiry - soundLimit, f.at}); p.Sent > p.Expiry+timeSlack && p.Class != stale && l.soundThrough(s, 0) != "" && !l.metOutage(s.from, s.to) {
-			if late++; f.reason == settled {
-				v.violate("payment %d expired at %v, was first sent at %v, and was confirmed, during %s", n, p.Expiry, p.Sent, l.faultsNear(s))
+		if s := (span{p.Expiry - soundLimit, p.Expiry + timeSlack}); p.Sent > p.Expiry+timeSlack && p.Class != stale && l.soundThrough(s, 0) != "" && !l.metOutage(s.from, s.to) {
+			if late++; f.reason == settled || f.reason == inputAbsent {
+				v.violate("payment %d expired at %v, was first sent at %v, and was %s, during %s", n, p.Expiry, p.Sent, f.reason, l.faultsNear(s))
 			}
+		}
+	}
+	for _, a := range l.Answers {
+		if s := (span{a.Asked - soundLimit, a.At}); a.Reason == "TOO_EARLY" && l.Payments[a.Payment].Expiry < a.Asked+l.Window-timeSlack && l.faultsNear(s) == nil {
+			v.violate("payment %d was called too early at %v, well within its window and with no fault", a.Payment, a.At)
 		}
 	}
 	v.need(early, "payments sent before their window")
