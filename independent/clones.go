@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"time"
@@ -46,7 +47,7 @@ func (s diskSpoiler) runClone(ctx context.Context, m *member) error {
 	return err
 }
 
-// cloneSite runs clones of one site's replicas, by its place among those that lead most. The groups must keep their leaders.
+// cloneSite runs clones of one site's replicas, by its place among those that lead most. No group may have two leaders.
 // Two other sites are then lost, so that every majority needs the originals.
 func (s diskSpoiler) cloneSite(place int) func() error {
 	return func() error {
@@ -64,8 +65,9 @@ func (s diskSpoiler) cloneSite(place int) func() error {
 			before, elected := s.load.confirmed.Load(), 0
 			nodeLogs(s.cluster.out).follow(ctx, s.payingReplicas(sites), leading, func(*member) { elected++ })
 			confirmed := s.load.confirmed.Load() - before
-			s.cluster.record.claimed(confirmed > 0 && elected == 0, "while %s, %d payments were confirmed and %d leaders elected", s.last, confirmed, elected)
 			all.Wait()
+			shared := nodeLogs(s.cluster.out).sharedTerms(s.cluster.groups())
+			s.cluster.record.claimed(confirmed > 0 && shared == 0, "while %s, %d payments were confirmed and %d leaders elected; %d terms had two leaders", s.last, confirmed, elected, shared)
 		})
 		if err := errors.Join(errors.Join(errs...), s.recover()); err != nil {
 			return err
@@ -73,6 +75,25 @@ func (s diskSpoiler) cloneSite(place int) func() error {
 		s.withoutSites(shuffled(s.rng, except(sites, site))[:2])
 		return nil
 	}
+}
+
+var ledTerm = regexp.MustCompile(`"msg":"leading".*"term":(\d+)`)
+
+// sharedTerms counts the times that a replica or a clone came to lead one of the groups in a term that had had a leader.
+func (dir nodeLogs) sharedTerms(groups []string) (shared int) {
+	for _, group := range groups {
+		led := map[string]bool{}
+		eachFile(string(dir), group+"-*.log", func(_ string, text []byte) error {
+			for _, match := range ledTerm.FindAllSubmatch(text, -1) {
+				if led[string(match[1])] {
+					shared++
+				}
+				led[string(match[1])] = true
+			}
+			return nil
+		})
+	}
+	return shared
 }
 
 // loseThreeDisks gives three sites' replicas of one role empty disks, and leaves all five running. Nothing may be decided.
@@ -93,11 +114,13 @@ func (s diskSpoiler) loseThreeDisks(role string) func() error {
 				defer s.cluster.record.harm(string(site))()
 			}
 			onEach(`mv "$1" "$1.lost" && mkdir -m 700 "$1"`)
-			s.cluster.during(majorityLost, "the "+role+"s have two disks left", func() {
-				sleep(s.ctx, 2*s.hold)
-				s.cluster.killNow(s.cluster.of(role, except(sites, lost)))()
-				sleep(s.ctx, s.hold)
-			})
+			// A payment that is never admitted rightly expires, so no span on record is as long as the shortest lifetime.
+			for i := range 3 {
+				if i == 2 {
+					s.cluster.killNow(s.cluster.of(role, except(sites, lost)))()
+				}
+				s.cluster.during(majorityLost, "the "+role+"s have two disks left", func() { sleep(s.ctx, (shortLifetime-2)*time.Second) })
+			}
 			onEach(`rm -r "$1" && mv "$1.lost" "$1"`)
 			s.untilSettling()
 		})
