@@ -281,3 +281,4 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestADrainEndsBesideACutLinkAndADeadSite` and `TestAShardsLeaderThatCannotServeIsReplaced` | skip if the seed puts the leaders at the wrong sites | name the sites that lead, and fail if others do | A skip would have hidden that the test no longer ran. The sites are those that the seed gave, so the runs are the same. | PENDING |
 | `TestCatchingUpKeepsToTheSpeedOfASlowLink`, `TestAGroupDoesNotWaitForAReturningReplicaToLoad`, `TestAFollowerCatchesUpThoughItsRoundTripsVary` and `TestALargeCheckpointComesInGoodTimeThoughRoundTripsVary` | no tag | the tag `long \|\| tooling` | They take 1.0 to 4.4 GB each, and `go test ./...` must fit in 4 GB. Their text is unchanged, and CI still runs them with the race detector and without. | PENDING |
 | the simulator's ordinary seeds | damage at most two replicas of a group | one in seven also damages the files of a checkpoint at three or four | [Bug 90](bugs/90-simulators-blind-spots.md). While such damage lasts, that group gets no other fault of a disk or of memory. The other six seeds in seven run exactly as before. | PENDING |
+| the plan `clones` of `independent/`, after its first run (seed 940005) | no leader is elected while clones run; three disks are lost for one span of 18 s | no term has two leaders, and no clone leads; three spans of 8 s | The step itself was wrong twice. P24 promises one leader, and not the same one: the run counted a routine return to the preferred site. And in 18 s some payments that were never admitted expired, as P30 requires, which rule 8 took for a guess. Rule 8 is unchanged, and the disks are now lost for longer. | PENDING |

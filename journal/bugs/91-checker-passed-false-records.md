@@ -27,6 +27,12 @@ It also followed the documents, which called the two seconds a target, where it 
 | payments that were skipped because every coin was tied up | rule 12, except in the 30 s after an outage |
 | any wait, while nodes of different groups were down at three sites | rules 9 and 12: an outage now needs one group without a majority, or a harmed link |
 | audits that failed or crawled, and were retried in silence | rule 23 |
+| a parent's input that outlasts its child's output; a rejection whose two possible causes both came later | rule 5, which now narrows every payment's instant until nothing more follows |
+| an audit that lacks an order which an earlier audit had counted | rule 6 |
+| an invalid payment that is never called so; final answers that are mostly put off with no fault | rules 4 and 7 |
+| a long wait in calm that ran into an outage | rule 12, which times it up to the outage |
+| sites to spare while payments stand still; a status that is never healthy | rule 15 |
+| a late payment that is admitted during an outage, or called "input absent"; "too early" within the window | rule 21 |
 
 The *examiner* asks every site about each of its payments, whatever that site's state. The check also reads the nodes' alarms, and
 looks for panics in their logs.
@@ -34,14 +40,15 @@ looks for panics in their logs.
 These holes remain. They are limits of the check, and a user of Kestrel sees nothing of them.
 
 - The ten seconds of rule 11 still need three wholly sound sites. A wiped site counts as unsound for as long as it takes to rebuild.
+- Outside the plan `spare`, a status that calls paused or cut-off sites healthy passes. Only dead processes are counted.
 - The tester relays every link, so it starves with the cluster. It reports how late its own timer was, but still fails the run.
 - No plan loses unsynced writes, since those survive in the kernel when a process is killed. Only the simulator covers that.
 - A run in which the machine is suspended cannot judge expiries. It says so, and fails.
 
 ## Tests
 
-`TestWhatTheExaminerHearsCanBreakAPromise` and `TestAnAnswerMustGoWithItsReason` hold the seven falsified records.
-`TestNoWaitHidesBehindAnotherGroupASkipOrARetry` holds the last three rows, and `TestASlowPaymentUnderAFaultIsReportedAsAMiss` the exit code.
+`TestWhatTheExaminerHearsCanBreakAPromise` and `TestAnAnswerMustGoWithItsReason` hold the seven falsified records, and those of the last six rows, which a second reader found.
+`TestNoWaitHidesBehindAnotherGroupASkipOrARetry` holds the three rows on skips, groups and audits, and `TestASlowPaymentUnderAFaultIsReportedAsAMiss` the exit code.
 
 ## Cost
 
