@@ -67,14 +67,17 @@ func TestRequestWithNoTrueDateIsNotPaidAgainAfterAccept(t *testing.T) {
 		w.receiveAll(t, l, l.give(w.Address(), 1, 1000))
 		bill := must(create(t).NewRequest("bill-1", 30, time.Now().Add(48*time.Hour)))
 		bill.Made = made
-		must(w.PayRequest(ctx, l, bill))
+		if _, err := w.PayRequest(ctx, l, bill); (err == nil) != (made == 0) {
+			t.Errorf("the first payment of a request made at %d gave %v", made, err)
+		}
+		paid := heldBy(l, bill.To)
 
 		path := filepath.Join(t.TempDir(), "new")
 		w = adopt(t, path, must(wallet.RestoreKeys(path, phrase, network, issuer, wallet.Options{})))
 		w.Receive(ctx, l, l.give(w.Address(), 1, 1000)[0])
 		w.Check(ctx, l)
 		check(w.Accept())
-		if w.PayRequest(ctx, l, bill); heldBy(l, bill.To) != 30 {
+		if w.PayRequest(ctx, l, bill); heldBy(l, bill.To) != paid {
 			t.Errorf("a request for 30, made at %d, was paid %d", made, heldBy(l, bill.To))
 		}
 	}

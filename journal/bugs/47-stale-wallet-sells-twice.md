@@ -23,13 +23,11 @@ cancellation had survived, and accounted for the coins. Nothing reliably shows t
 
 - A request now says when it was first made, and `PayRequest` refuses one from before the wallet was last stale. We first left this open, on the argument that no wallet can tell
   an old request from a new one. That holds only for a request without a date.
-- A request with no date, or one that is over an admission window ahead, counts as from before then. We first paid those, so that a restored wallet could go on paying other programs' requests.
+- A request with no date counts as from before then. No wallet pays one that is dated over an admission window ahead, so none that was paid can later look new.
+  We first paid both kinds, on the argument that no wallet could tell them from new ones.
 - When one owner's wallet finds that the file is an old copy, every owner's becomes stale. So does a pending payment whose inputs and change have all gone, unknown to this copy.
 
 ## What no wallet can tell
-
-A request that was made with a clock that is more than an admission window fast looks new, once the true time has nearly reached its date. The restored wallet then has the same phrase, request and answers
-whether or not the lost one paid it, and must pay if it did not. A payee that uses this wallet lists a second payment as a refund.
 
 An old copy that has not found out that it is stale cannot doubt anything, as before. The time of a loss is the later of the host's clock at `Accept` and the
 cluster's at `Check`, so an owner who skips `check` on a host with a slow clock leaves a gap of that length.
@@ -45,7 +43,7 @@ The planted bugs are `wallet-old-receipt-sells-again` and `wallet-doubtful-refun
 
 - New payments are doubted too, for half the admission window after `accept`. If the host's clock is fast at `accept`, that lasts longer by as much.
 - A request has one more field, which older wallets ignore. One from before `accept`, or up to five minutes after it, must be paid by its address.
-  So must every request without a date, for good, once a wallet has been stale.
+  So must every request without a date, for good, once a wallet has been stale, and any from a payee whose clock is over five minutes fast.
 - A doubtful refund that really is owed must be paid with `wallet pay`, and stays listed as doubtful.
 - In a store that was restored without its mirror, every owner that is added needs `accept`.
 - The store's format changes: see [bug 48](48-salvage-pays-twice.md#cost).

@@ -17,14 +17,14 @@ Each move begins by the direct way and sends at least one chunk, so it has found
 
 A move that is ready also ends an audit's turn. That alone did not finish the drain, since each round of moves then waited for a doubled turn. So moves now get as long a turn as the audit had, unless a new caller comes.
 
-There is no longer one turn for all. A caller waits for twice what its own site's last audit took, or had run when it was cut short, but for 10 s at least and 640 s at most. A move waits as long as the audit's own callers would.
+There is no longer one turn for all. A caller waits for twice what its own site's last audit took, or the last that was cut short while it asked, but for 10 s at least and 640 s at most. A move waits as long as the audit's own callers would.
 So a long audit still finishes, and a site that crawls lengthens no other site's wait. We first kept one turn, which doubled unless some caller had been quick.
 A second reader broke two forms of that rule, and the third still let an audit that had crawled alone hold up the next caller for 640 s.
 
 ## Tests
 
 `TestADrainEndsBesideACutLinkAndADeadSite`, `TestACrawlingAuditDoesNotHoldUpADrain`, `TestASlowAuditorDoesNotLengthenItsOwnTurns`, `TestQuickAuditsShortenTheTurnAgain`,
-`TestASiteThatHasCrawledAloneHoldsUpNoOthersFirstAudit` and `TestALongAuditFinishesThoughCallersKeepComing`.
+`TestASiteThatHasCrawledAloneHoldsUpNoOthersFirstAudit`, `TestALongAuditFinishesBesideASiteWhoseAuditsStall` and `TestALongAuditFinishesThoughCallersKeepComing`.
 
 ## Cost
 
