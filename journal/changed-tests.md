@@ -292,3 +292,4 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `isElection`, a helper of the replicas' tests | votes and offers of the log | also the new pieces of a log | The tests that use it mean to keep a log from being passed on, and pieces are a new way to do that. No assertion has changed. | PENDING |
 | the planted bugs `poll-clock-never-restarts`, `poll-gives-up-on-a-log-that-is-being-fetched` and `poll-gives-up-on-a-log-that-is-being-offered` | break the poll's timer | deleted with that timer; `poll-gives-up-on-a-holder-that-answers` puts a timer back. `trap14-old-poll` and the two named `late-heartbeat-…` now also break the new rules that covered for them, and `offer-is-always-a-whole-chunk` names the new `TestTheFirstOfferIsSmall` | Bug 102. | PENDING |
 >>>>>>> main
+| `TestNoisyHostsWithScarceProcessorsCostNoLeader` | tries seeds 1 to 40 until one fails | tries the first 60 seeds that draw scarce processors and one coordinator | After the mend of [bug 75](bugs/75-scarce-processors.md) only about one of those runs in five fails, and the first 40 seeds have five of them. So it would have passed or failed by chance. The fault, the load and the bounds have not changed. | PENDING |

@@ -148,7 +148,6 @@ Of the 588 cases, about 90 never ended. Now none fails, and all of them together
 Our first version took silence for loss. A review showed that a long audit, a locked coin, a burst at another site and a dead destination then each moved sound leaders, up to 18 times a minute.
 Hence the excuses, and [those stories](../internal/lab/story/blameless_long_test.go). We also first asked for three sites in every case, but a provider with one payment waits 3 s at each site in turn.
 
-A validator that gets answers to its small requests blames nobody for its large ones. So a site that loses only large requests can keep the lead under a light load of mixed sizes.
 A follower of the other group that is cut off, at a second faulty site, excuses a leader for as long as it says that it has none.
 A shard that is in the map and dead counts as overdue even if it owns nothing, so its coordinators do not return to the preferred site meanwhile.
 
@@ -191,6 +190,11 @@ It makes no hand-back cheaper: one of a shard also took a second's p99 to 620 ms
 
 Each group used to add a delay of its own to the preferred site's probation. But their probations begin at different moments, so four could still move in one second. On separate machines such a second had a p99 of 550 ms,
 against 340 ms with one and 410 to 460 ms with two. Groups now take turns of half a second by the time of day, so at most two move in a second.
+
+### Later amendments
+
+The files of five bugs amend these rules. Validators send [trials](bugs/72-leader-that-cannot-serve.md) of requests that are overdue. Patience [ends when a log stands still](bugs/94-chains-of-failed-leaders.md).
+A leader's allowance grows [on slow links](bugs/98-slow-cluster-loses-its-leader.md) and [on noisy hosts](bugs/75-scarce-processors.md). And groups [scatter after a second eviction](bugs/93-chain-of-evictions.md).
 
 ### Fewer constants
 

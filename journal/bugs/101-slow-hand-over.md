@@ -18,6 +18,18 @@ Take a payment from site e that just misses the last batch at site c, when site 
 The Prepare then takes 20 ms to reach a shard at site c, 65 to be committed and borne out, and 20 to return, and the answer takes 35. That is 270 ms with no time for disks or batches.
 To get below it, a successor would have to send Prepares before it has committed an entry, and the argument for horizons relies on its not doing so.
 
+We then asked whether another design could do it. Once the coordinators lead at site b, a payment from site e takes up to 204 ms with no hand-over at all, and 199 ms once the shards do. So the limit leaves
+about 50 ms in which no leader takes payments. A successor must hold its predecessor's last entry before it is elected, so the old leader cannot serve until the successor is ready.
+
+| design | time without a leader |
+|---|---|
+| as it is: the last entry and the naming, the votes, and a first commit | 100 ms |
+| The successor leads once it has won, if its predecessor's whole log is known to be committed. | 60 ms |
+| The same, and the others vote for it unasked, at the old leader's word. | 50 ms |
+
+The last row leaves no time for saving the votes, or for a batch. It would also need the old leader to finish its open batches after its term has ended, and votes that the Raft library has not been asked for.
+Those are three changes to arguments for safety, for a limit that would still be missed, so we made none of them.
+
 ## What a user would see, and what to do
 
 For about a third of a second after a leader is stopped or moved, waits are about twice as long as usual. No payment is refused, and the promise of two seconds is kept. There is nothing to do.

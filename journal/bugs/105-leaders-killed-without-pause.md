@@ -1,24 +1,25 @@
-# 105. Doubt outlasts 30 seconds while every new leader is killed
-
-Open. 2027-01-05.
-
-## How it showed
-
-`go run ./independent --plan leaders --rate 300 --seed 930028`, at `c392e10`, killed 105 new leaders in 24 s, and then two sites. Each group always had three replicas running.
-Seven payments stayed open for 30 to 33 s, which breaks P7 of [the promises](../promises.md). On starved cores 637 did, for up to 37 s. No answer was wrong.
-
 ## Cause
 
-It has not been traced. Little can settle while no leader lives long enough to finish a batch, so most of the wait is probably the fault itself. Why the rest took up to nine seconds is not known.
+We traced a later run, of seed 940001 at 7f55f37, in which 29 payments stayed open for up to 32.1 s.
+
+| seconds | what happened |
+|---|---|
+| 0 to 24 | A leader lived for a fraction of a second, and a payment needs its coordinator and its shards led at once. About one payment in five settled. |
+| 24 to 26.6 | Two sites were killed just after other replicas had restarted. Those had to poll, and a poll waits two seconds for silent peers. |
+| 26.6 to 28 | Every group had a leader, and the backlog was settling at over 4,000 payments a second. |
+| to 32 | The checker's client pauses for up to 4.5 s after a refusal. The two late payments that we followed had been refused at 26.5 and 27.1 s. Each settled within 0.3 s of being sent again. |
+
+So the cluster needs about three seconds after the last kill. The story `TestDoubtEndsSoonAfterLeadersStopDying` has the same fault, and a client that pauses for a tenth of a second. In twelve seeds its longest wait was 26.7 s.
 
 ## Fix
 
-None was tried.
+None is possible for the fault itself. A group decides nothing without a leader that lives for a few round trips, so doubt lasts for as long as every leader is killed sooner.
+No protocol for consensus can promise a time against a fault that always strikes whoever is about to decide. The poll's two seconds are what keeps it from losing an entry, so we did not shorten them.
 
 ## What a user would see, and what to do
 
-Payments wait for as long as leaders keep dying, and for some seconds more. Keep sending them, and find what kills the leaders.
+Payments wait for as long as leaders keep dying, and for about three seconds more. No answer is wrong. Keep sending them, and find what kills the leaders.
 
 ## Tests
 
-Only that plan shows it. There is no test yet that fails in every run.
+`TestDoubtEndsThoughEveryNewLeaderIsKilled` kills leaders for 32 s, and is expected to fail. `TestDoubtEndsSoonAfterLeadersStopDying` holds the time that follows the fault.

@@ -36,6 +36,12 @@ When a validator has to repeat a request, it now sends a *trial* too: an empty r
 If no echo comes in 450 ms, the trial goes by way of all five replicas. A follower that brings the echo carries the traffic from then on. A follower that gets the trial, and for a second sees no echo of it,
 says so in its heartbeats. Three of those blame the leader, since one of them is sound. The leader prefers one of them as its successor, because they have shown that they get what it loses.
 
+The attack below showed two more holes. A blamed coordinator's leader stayed if none of its followers could use a shard that was led from its own site, and it got no work for which to blame that shard.
+It now blames a shard that three followers lack. And a validator whose usual wait was long gave payments up before it repeated them, and so sent no trial. It now sends one then too.
+`TestALargePaymentSettlesThoughOnlyItsLeaderCanUseTheShards` and `TestAValidatorThatNoLongerRepeatsStillSendsTrials` hold these, each with a planted bug.
+
+A fault that spares frames of 9 KiB and loses larger ones is still not found. No network has larger packets than that.
+
 We did not pad heartbeats to the size of a jumbo packet. That would double their traffic for ever, and would find only one sort of loss.
 
 `TestALargePaymentSettlesThoughItsLeaderAnswersOnlySmallRequests`, `TestTheLeadPassesOverASiteThatLosesTheSameRequests`, `TestAPaymentSettlesThoughItsLeaderGetsOnlyQuestions` and `TestALargeLookUpIsAnsweredBesideSmallOnes`
@@ -50,4 +56,4 @@ While a validator is repeating requests to a group, each kind costs up to 9 KiB 
 
 Of the first half: a second reader checked that the line which was removed had no effect, and that a leader with no witness anywhere is held back by the same patience as any other that is blamed. This was by reading only.
 
-Of the trials: Not yet made.
+Of the trials: a second reader drew 400 forms of the fault, at one site or two. In 24 a large payment never settled, which was for the two reasons above. With those mended none stalled, and the longest took 11 s.

@@ -1,33 +1,42 @@
-# 93. At the peak, leaders are evicted in a chain although no site is down
-
-Open. 2027-01-05.
-
-## How it showed
-
-At 7b8eaaf, on fifteen machines whose hosts took up to 32% of their time, adding shards at 170,000 payments a second cost 22 evictions and waits of up to 10.5 s.
-`noisy` cost three evictions and 3.9 s. [The runs](../runs/separate-machines.md#the-peak-at-7b8eaaf) have the figures. On quiet machines the same commit had no eviction in two runs.
-With more than ten groups of each kind, a step in the load [moved the shards' leaders](../runs/scale.md#the-second-version-at-scale) too.
-
 ## Cause
 
-It is not known. All the leaders on one machine went within half a second, while that machine sent nearly all that its link could carry. Each successor then took on as much, with a backlog.
-So a full link is likely, and is not shown.
+All the leaders on one machine went within half a second, while that machine sent nearly all that its link could carry. The simulator shows the same chain when every site's link is too small for all the leaders.
+A leader that cannot carry the usual load falls behind, and is evicted. All groups then go to the same next site, whose link is no larger, and then to a third. There patience stops the evictions,
+but the leaders are blamed for delivering too little, and go on together by hand-overs. That this is what happened on those machines is likely, and is not shown.
+
+The evictions under `noisy` have the cause of [bug 75](75-scarce-processors.md). Noisy hosts with nearly full links, at loads of 0.86 to 0.94, cost no leader in the simulator, before this fix or after it.
 
 ## Fix
 
-None is shown to work. The mends of bugs 61 to 63 bear on full links, and have not met this case.
+When a group evicts a leader whose predecessor had just failed too, the next is no longer the same for all groups. Each group picks one of the sites that have not failed, by its own number.
+The other replicas call themselves reluctant in their heartbeats, so all agree on the order. The leaders then share several links.
 
-We looked for harm in the work on speed that came with it: parity, the beat of 10 ms, `node/threads.go` and the rule on shortfalls. We found none, so it all stays.
-In [the runs of bug 63](63-one-fault-at-the-peak.md#runs), on one machine, no run evicted more than four leaders, which is as many as a fault strikes. None without a faulty leader evicted any, even while the host took several cores.
-Six runs without parity sent about a tenth fewer bytes, and their longest waits were 2.0 to 4.7 s, against 1.7 to 5.5 s in six with it. Only parity was compared in that way, and none of these runs moved a range.
+These runs are at the peak. For 12 s, each link carries a share of what a site needs to lead all groups. The two figures are for one coordinator and for two.
 
-## What a user would see, and what to do
+| share | elections before | after | longest wait before | after |
+|---|---|---|---|---|
+| 0.95 | 2 and 2 | 2 and 2 | 1.1 and 1.1 s | 1.1 and 1.1 s |
+| 0.8 | 4 and 7 | 4 and 4 | 2.9 and 4.7 s | 1.8 and 1.9 s |
+| 0.6 | 7 and 11 | 4 and 4 | 6.1 and 7.8 s | 2.7 and 2.8 s |
 
-Waits of several seconds, and "evicting the leader" in the logs of one site after another. No answer is wrong. Leave the links room, and add shards outside the peak.
+We also tried excusing the second leader's queue for three seconds. That only put its eviction off, and five of the six runs were hardly better, so we left it out.
+[Earlier runs](63-one-fault-at-the-peak.md#runs) found no harm in the work on speed that came with 7b8eaaf.
+
+## What is left, and what to do
+
+A group still loses two leaders before it scatters, and payments can wait for three seconds meanwhile. Followers cannot tell links that are all too small from one or two thin ones without trying,
+and the first change keeps the groups together because that is quicker when one site has failed. We have not had separate machines on which to run the first case again.
+
+You would see "evicting the leader" at two sites in turn. No answer is wrong. Leave the links room, and add shards outside the peak.
 
 ## Tests
 
-There is none. It has shown only on separate machines, and we had none on which to try it again.
+`TestLeadersThatFillTwoLinksInTurnScatter` and `TestGroupsThatEvictASecondLeaderStandAtDifferentSites` fail without the fix. The planted bug is `groups-never-scatter`.
+`TestFullLinksEverywhereCostNoGroupASecondLeader` shows what is left, and is expected to fail.
+
+## Cost
+
+Scattered leaders add a round trip between sites to each payment, until they return to the preferred site. That takes 40 s or more.
 
 ## Attack
 
