@@ -1,6 +1,6 @@
 # 75. With scarce processors, a burst or a stall costs leaders, and a backlog lasts
 
-Open. 2027-01-05.
+Partly mended. 2027-01-05.
 
 ## How it showed
 
@@ -9,12 +9,29 @@ In the simulator, a late return with scarce processors left doubt for 55 to 109 
 
 ## Cause
 
-It is not fully known. A leader whose processor is full is late, and its followers cannot tell that from a fault. Its successor starts with a backlog, on a processor that is no faster.
+A leader with little to spare that is stopped for 250 ms is late for a second or more. Its followers are stopped as often, but at other moments, so just then they look quick, and evict it.
+Its successor starts with a backlog, on a processor that is no faster. The windows also took each stop for a queue of their own making, and shrank. So the leaders stood idle for a fifth of the time while payments waited.
 A follower that has little to spare catches up, is then pushed more than it can apply, and falls behind again.
 
 ## Fix
 
-No fix has been tried for this bug itself. Work on others has helped. The four tests that showed it at f4573d5 now pass, and have lost their tag. These are single runs of `kestrel-lab sim --watch 5s`, all with scarce processors.
+A replica now keeps its *noise*, which is the longest of its recent stops, up to 300 ms. It takes two stops of 100 ms or more within ten seconds, and ends ten seconds after the last.
+A follower allows its leader three times its own noise on top. It also reports its noise as a delay that all share, so the windows grow, and a shortfall has to be larger before anyone is blamed.
+A fault at two sites gains nothing by this, since three sound followers have no noise.
+
+These are 24 seeds of `--fault noisy --load 0.8`, with scarce processors and one coordinator, which is the hardest case.
+
+| | runs with an election | runs with a wait over 2 s | longest wait |
+|---|---|---|---|
+| before | 14 | 14 | 21.4 s |
+| with a noise that fades in 10 s | 4 | 8 | 7.3 s |
+| **with a noise that is held** | 0 | 5 | 2.9 s |
+
+With the allowance alone, two of six seeds still lost a leader, and waited 3 to 4 s. In the run that we traced after the fix, the busiest processor was in use for 88% of the time, and the stops leave it 90%.
+So what is left is a want of capacity. `TestNoisyHostsWithScarceProcessorsSeldomCostALeader` and `TestAFollowerThatKeepsBeingStoppedAllowsItsLeaderMore` fail without the fix.
+The planted bugs are `noise-excuses-no-leader` and `one-stall-is-noise`.
+
+Before that, work on other bugs had helped. The four tests that showed it at f4573d5 now pass, and have lost their tag. These are single runs of `kestrel-lab sim --watch 5s`, all with scarce processors.
 
 | arguments | result |
 |---|---|
@@ -27,7 +44,7 @@ The case of the audit on real processes has not been run again.
 
 ## What a user would see, and what to do
 
-On hosts whose processors are about four fifths full, short stalls cause waits of many seconds, changes of leader, and a backlog that clears slowly. No answer is wrong.
+On hosts whose processors are about four fifths full, frequent short stalls cause waits of up to three seconds, and a backlog clears slowly. A leader is seldom changed. No answer is wrong.
 Give the nodes more cores or add shards, and do not start an audit during a backlog.
 
 ## Tests
@@ -36,7 +53,7 @@ Give the nodes more cores or add shards, and do not start an audit during a back
 
 ## Cost
 
-None, since nothing was changed.
+While its followers are noisy, a leader that really is slow is allowed up to 0.9 s more, and so is replaced later or not at all. No message or format changes.
 
 ## Attack
 
