@@ -276,9 +276,9 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | the simulator's `filesOf`, the real fault `damage`, and `TestAnyOneFileHarmedAtThreeSites` | the faults pass over the marks because those are empty; the test only removes them | the faults pass over them by name; the test also empties them, flips a bit and breaks a sector | The marks now hold text that is never read, on which the faults would be wasted. | A second reader asked for the first and the last, which keep the fault as it was and make the test stricter. The line in `damage` was read later, and is as strict: it passes over the same marks as when they were empty, and before it draws a number, so the same files meet the same harms. As before, that fault never removes a mark. |
 | the planted bug `replica-founded-twice`, and `TestTheRightToFoundAReplicaOutlivesACrash` | the bug names a test on real processes; the test has its own set-up | it names the new `TestAReplicaWhoseClaimHasLostFoundsNothing`, which shares that set-up | The bug escaped in one run of CI. We infer that the restarted node learnt the newer map first, and so never claimed. The test on real processes stays, and no assertion has changed. | As strict, by reading. With the planted bug, the replica whose claim has lost writes a manifest, which the new test forbids, and no race is involved. The older test keeps its set-up and assertions, and the test on real processes stays, though this planted bug no longer proves that it can fail. |
 | `local.Cluster.Begin`, under the chaos tests | starts the new nodes of every job under way | those of its own job and of earlier ones | `TestPromisesHoldWhileRangesNeverStopMoving` failed with seed 1376753783. One of its two operators started the nodes of job 153 before the other had written their bundle, and they rightly refused to start. | As strict, by reading. The rig was wrong to start nodes before their bundle existed. A new node's generation is its job's number, so each operator still starts its own nodes, and a later job's are started by that job's operator. No fault, limit, seed or assertion changes. |
-| `TestARequestIsRepeatedEachSecondAndThenGivenUp`, the other tests on its bench, and `TestOneCoordinatorsBacklogStopsNoTimerOfAnother` | count every frame of a request's kind as a copy of the request | leave out trials | The mend of [bug 72](bugs/72-leader-that-cannot-serve.md) sends empty requests of the same kind, which hold no payment or coin. The numbers of copies that are required have not changed. | PENDING |
+| `TestARequestIsRepeatedEachSecondAndThenGivenUp`, the other tests on its bench, and `TestOneCoordinatorsBacklogStopsNoTimerOfAnother` | count every frame of a request's kind as a copy of the request | leave out trials | The mend of [bug 72](bugs/72-leader-that-cannot-serve.md) sends empty requests of the same kind, which hold no payment or coin. The numbers of copies that are required have not changed. | As strict. A frame counts as a trial only if it has padding, which no real request has, and no required number changed. Nothing in these tests bounds the trials themselves. |
 | `TestAFlippedBitInAWaitingLookUpCallsNoCoinAbsent` | demands an answer that is not "absent" | also lets the validator stop with a guard's error | To stop is the mend of [bug 99](bugs/99-flipped-bit-at-a-validator.md), as in the test for payments beside it. | PENDING |
 | the transport's tests that build pieces by hand, and `TestTallyReadsValuesPast64BitsAndAcrossVersions` | pieces and keys have no checksum | they are given the right one; malformed headers grow by its four bytes | The formats changed with bug 99. No assertion has changed. | PENDING |
-| `TestADrainEndsBesideACutLinkAndADeadSite` and `TestAShardsLeaderThatCannotServeIsReplaced` | skip if the seed puts the leaders at the wrong sites | name the sites that lead, and fail if others do | A skip would have hidden that the test no longer ran. The sites are those that the seed gave, so the runs are the same. | PENDING |
-| `TestCatchingUpKeepsToTheSpeedOfASlowLink`, `TestAGroupDoesNotWaitForAReturningReplicaToLoad`, `TestAFollowerCatchesUpThoughItsRoundTripsVary` and `TestALargeCheckpointComesInGoodTimeThoughRoundTripsVary` | no tag | the tag `long \|\| tooling` | They take 1.0 to 4.4 GB each, and `go test ./...` must fit in 4 GB. Their text is unchanged, and CI still runs them with the race detector and without. | PENDING |
-| the simulator's ordinary seeds | damage at most two replicas of a group | one in seven also damages the files of a checkpoint at three or four | [Bug 90](bugs/90-simulators-blind-spots.md). While such damage lasts, that group gets no other fault of a disk or of memory. The other six seeds in seven run exactly as before. | PENDING |
+| `TestADrainEndsBesideACutLinkAndADeadSite` and `TestAShardsLeaderThatCannotServeIsReplaced` | skip if the seed puts the leaders at the wrong sites | name the sites that lead, and fail if others do | A skip would have hidden that the test no longer ran. The sites are those that the seed gave, so the runs are the same. | Stricter. The old and new forms have the same leaders, and the same hash of the trace when the fault begins. |
+| `TestCatchingUpKeepsToTheSpeedOfASlowLink`, `TestAGroupDoesNotWaitForAReturningReplicaToLoad`, `TestAFollowerCatchesUpThoughItsRoundTripsVary` and `TestALargeCheckpointComesInGoodTimeThoughRoundTripsVary` | no tag | the tag `long \|\| tooling` | They take 1.0 to 4.4 GB each, and `go test ./...` must fit in 4 GB. Their text is unchanged, and CI still runs them with the race detector and without. | As strict. The lines are the same, and the step `simulated` runs tests with that tag both ways. |
+| the simulator's ordinary seeds | damage at most two replicas of a group | one in seven also damages the files of a checkpoint at three or four | [Bug 90](bugs/90-simulators-blind-spots.md). While such damage lasts, that group gets no other fault of a disk or of memory. The other six seeds in seven run exactly as before. | As strict. No invariant was loosened: a replica with only such damage must keep its identity and its log. Those seeds have fewer of the other faults of disks. Seed 2 has the same trace of 14,000 lines before and after. |
