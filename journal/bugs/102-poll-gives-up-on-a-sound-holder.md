@@ -56,4 +56,8 @@ A holder that loses only the log's lane, or large frames, costs about what it di
 
 The first fix: a second reader ran 300 random forms of the case. None stalled, and 8 lost entries.
 
-This fix: Not yet made.
+This fix: a second reader drew forms with random roles, entries of up to 300 KiB, stale ends of logs, thin links in either direction, slow disks, restarts, and a second disk that has gone back or is wiped.
+Before the fix, 47 of 300 lost entries. With it, none of 1,000 did, with links from 48 KiB a second each way. In 65 of those nothing had committed after two minutes, mostly on links of 48 or 96 KiB a second.
+In 800 more, 11 lost entries. All of those had 48 KiB a second for both directions together, which is less than the holder's heartbeats need, so it fell beyond the line above.
+
+The reader also gave two faulty sites a log that was never committed, and restarted one to three of the sound ones. Commits took over 30 s to resume in 40 of 1,200 runs, where before the fix 6 did. That is the cost above.

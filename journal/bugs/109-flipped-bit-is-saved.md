@@ -31,4 +31,5 @@ Each save parses the names of its sealed files twice, beside the replica's main 
 
 ## Attack
 
-Not yet made.
+A second reader flipped up to eight bits of each of the 431 numbers that an idle coordinator keeps, with outcomes in memory, in sealed files and in volumes, with a retention set and without.
+It asked about 64 payments at once, after twelve saves, and after a restart. Five of those numbers gave wrong answers before the fix, and none does now. Lengths and pointers were not flipped, nor what a save holds while it is being written.

@@ -37,3 +37,5 @@ Such a flip stops a process, and so costs a failover. The sums take processor ti
 ## Attack
 
 A second reader went through what a leader keeps between a vote and its decision, and checked that the guards' sums also cover the length of each list. Nothing was found on the way of an attempt.
+
+Later, 500 runs of `TestAnyFlippedBit` with fresh seeds each flipped a random bit of a random number in a leader or a follower, under load. None changed an answer, spent a coin twice or stopped payments.

@@ -26,3 +26,6 @@ Such a flip stops a process, and so costs a failover.
 ## Attack
 
 A second reader checked that the sum at rest covers the numbers of the next entry and of each move, and that a refused entry ends its leader's term. Nothing was found. This was reading only.
+
+Later the reader flipped up to eight bits of each of the 431 numbers that an idle leader keeps, with a retention set and without. The leader then answered for 64 old payments, saved checkpoints, and restarted.
+No answer was wrong, and no outcome was pruned early. The 500 random flips under load of [bug 52](52-flipped-bit-in-an-attempt.md#attack) reached the counters too.

@@ -30,3 +30,5 @@ Each search parses two file names. "Too old to say" takes a round of consensus.
 A second reader looked for other numbers on which "no outcome" rests, and twice got a confirmed payment called expired by one flipped bit. The first was in the length of either list of buckets
 (`TestAFlippedBitInTheLengthOfAListOfBucketsMakesNoConfirmedPaymentExpired`). The second, with a retention set, was in the expiry before which outcomes are pruned
 (`TestAFlippedBitInWhatIsPrunedMakesNoConfirmedPaymentExpired`). A search that waits for the disk was not guarded either. All three are mended, and a reading of those mends found nothing more. A later attack did: saves trusted the same numbers, which is [bug 109](109-flipped-bit-is-saved.md).
+
+A sweep that flipped every number of the store, and then saved and restarted it, found five more. They are [bug 109](109-flipped-bit-is-saved.md).

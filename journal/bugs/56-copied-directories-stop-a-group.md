@@ -28,3 +28,5 @@ Heartbeats gain a flag. An original that is put back after its copy has voted is
 
 A second reader checked that a barred replica can promise nothing which its peers would need to remember, and went through a crash at each step of `Vouch`. Neither showed a fault.
 The runbook did not say that the originals are safe only while their copies have never voted, and now does. Vouching for three old copies loses entries, [as it must](../five-sites.md).
+
+Later the reader ran 1,000 random forms. Three to five directories were copied and ran, with restarts. Then originals were put back or copies were vouched for, in any mixture, some with a power cut inside `Vouch`. None lost an entry or stalled.

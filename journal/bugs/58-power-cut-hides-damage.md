@@ -45,3 +45,6 @@ So a commit takes one sync longer. A disk counts as slow, or as hung, at half th
 
 A second reader made 72 power cuts on real file systems, as for [bug 44](44-restored-backup-passes-for-the-original.md). No record was lost whose append had returned.
 The reader also checked that the early answer to a pre-vote promises nothing: a vote and an acknowledgement still wait for the disk.
+
+Later the reader ran 1,000 simulated forms, in which the damaged replica is the only holder that returns beside two sites that were away. The end of its log was flipped, unreadable, cut off, zeroed or removed.
+One mark was sometimes gone too, and the power failed again while it started. None lost an entry, and all went on once the other holders were back.

@@ -32,3 +32,5 @@ Each hostile payment still costs sixteen attempts, so providers still need rate 
 
 A second reader checked that a withdrawal is logged after the decision to retry and before anyone is told, that a withdrawn payment has no outcome and holds nothing, and that the count of waiting bytes
 returns to zero however a payment ends. Nothing was found. This was reading only.
+
+A later attack ran the case, and showed that the withdrawal broke the promise that an admitted payment runs to its end. That is [bug 108](108-admitted-payment-expires.md).

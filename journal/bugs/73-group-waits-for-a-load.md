@@ -32,3 +32,6 @@ A loading replica can use up to 512 MiB more memory.
 
 A second reader had one replica load for up to 40 s in 300 random polls, and none stalled. A replica that loads cannot stand, which was one step of [bug 102](102-poll-gives-up-on-a-sound-holder.md).
 No real process with many coins was tried.
+
+Later the reader took the fix out, a part at a time. If a loading replica takes no entries, all three tests fail. If it takes them no faster than it applies them, the first fails, and without the bound the last does.
+The rule about what proves a replica needless is held by none of the three, and only by chance by `TestASaveThatIsOfferedUnconfirmedMakesNoWitness`.

@@ -40,4 +40,5 @@ If its checkpoint or log is damaged, and the other two disks are lost before it 
 The first fix: a second reader ran 40 variations, in which c is outvoted or condemns itself, may restart, and a and b are wiped after 2 to 25 s. All ended with five right witnesses.
 The bug remained if c's memory was wrong again after its one try, or if its confirmed checkpoint was damaged too.
 
-This fix: Not yet made.
+This fix: a second reader ran 500 random forms. They varied how often the memory goes wrong, restarts, slow loads, archives, and damage to that replica's files. None lost an entry, and wherever one or both of the other disks were wiped, all five ended as right witnesses.
+In 62 the two sound replicas were down as the two absent sites returned, and the group waited, which three faulty sites allow. The outvoted replica then has a sound checkpoint, but goes back to it only when it hears all four peers.
