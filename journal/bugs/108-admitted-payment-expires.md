@@ -36,6 +36,3 @@ Those count towards the coordinator's limit of 524,288 payments, so providers st
 
 A second reader attacked the first form of this fix, before it landed. A client kept the coins of its own blocked payments locked, by doomed payments through another coordinator. All fifty were still in doubt
 after two minutes with every site up, which holds up sealing. That is mended, as above.
-
-A second reader broke the first form of this fix, in which a blocked payment rested after every attempt. It then gave up its reservations before it could use them. So a client that kept its coins locked through another coordinator
-kept 50 of 50 payments in doubt for two minutes, with every site up. `TestDoomedPaymentsCannotKeepManyBlockedOnesInDoubt` is that case, and passes now.
