@@ -70,7 +70,8 @@ type recovery struct {
 	timeline *timeline
 }
 
-func newRecovery(r *run) *recovery {
+// drawRecovery draws the size, the load and the capacity, and builds nothing yet.
+func drawRecovery(r *run) *recovery {
 	f := &Recovery{Fault: r.result.Fault}
 	// Both are drawn even if they are given, so that giving the drawn values repeats the run.
 	f.Size = cmp.Or(r.Size, pick(r.Rand, 1, mostSize, mostSize*(1-r.Rand.Float64())))
@@ -83,6 +84,11 @@ func newRecovery(r *run) *recovery {
 		c.capacity.processors = r.loaded.processors
 	}
 	f.Scarce, r.result.Recovery = c.capacity.scarce(), f
+	return c
+}
+
+func newRecovery(r *run) *recovery {
+	c := drawRecovery(r)
 	p := c.capacity.plan()
 	p.coins = coinsPerPayment * c.mostWaiting()
 	r.found(p, p.window)

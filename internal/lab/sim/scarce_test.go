@@ -16,7 +16,7 @@ func hardestSeeds(n int) func(yield func(uint64) bool) {
 	return func(yield func(uint64) bool) {
 		for seed := uint64(1); n > 0; seed++ {
 			r := newRun(seed, noisyAtMostLoad)
-			c := newRecovery(r).capacity
+			c := drawRecovery(r).capacity
 			if r.Close(); c.processors && c.layout.Coordinators == 1 {
 				if n--; !yield(seed) {
 					return
