@@ -286,10 +286,7 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | the simulator's ordinary seeds | damage at most two replicas of a group | one in seven also damages the files of a checkpoint at three or four | [Bug 90](bugs/90-simulators-blind-spots.md). While such damage lasts, that group gets no other fault of a disk or of memory. The other six seeds in seven run exactly as before. | As strict. No invariant was loosened: a replica with only such damage must keep its identity and its log. Those seeds have fewer of the other faults of disks. Seed 2 has the same trace of 14,000 lines before and after. |
 | the plan `clones` of `independent/`, after its first run (seed 940005) | no leader is elected while clones run; nothing is decided while three disks of every shard are lost | at most as many are elected as there are groups, no term has two, and no clone leads; nothing is decided but that a payment expires | The step itself was wrong twice. P24 promises one leader, and not the same one: the run counted a routine return to the preferred site. And payments that the sound coordinators never admitted expired, as P30 requires, which rule 8 took for a guess. Rule 8 excuses that in this step alone, and rule 3 still wants the expiry to have passed. | PENDING |
 | the plan `running-marks` of `independent/`, after its first run (seed 940005) | no replica stops when one mark is removed under it | every one stops | The step followed a sentence of the guarantees that was written of a replica that is down. They now say that a running one stops, since a mark that vanishes may be a restore in progress. P47 allows a stop after a failed write. | PENDING |
-| `TestANewerLogObjectsUntilItsHolderHasHadTimeToDeliverIt` | a poll backs an older log three seconds after it began, though the holder of a newer one answers | it does not within a minute, and does two seconds after the holder's last answer | The test itself was wrong: it demanded the rule that lost entries in bug 102. That a holder which answers and delivers nothing does not stop the group is now held by `TestAHolderThatCanAnswerPassesItsLogOn`, on a whole group. | PENDING |
-| `isElection`, a helper of the replicas' tests | votes and offers of the log | also the new pieces of a log | The tests that use it mean to keep a log from being passed on, and pieces are a new way to do that. No assertion has changed. | PENDING |
-| the planted bugs `poll-clock-never-restarts`, `poll-gives-up-on-a-log-that-is-being-fetched` and `poll-gives-up-on-a-log-that-is-being-offered` | break the poll's timer | deleted with that timer; `poll-gives-up-on-a-holder-that-answers` puts a timer back. `trap14-old-poll` and the two named `late-heartbeat-…` now also break the new rules that covered for them, and `offer-is-always-a-whole-chunk` names the new `TestTheFirstOfferIsSmall` | Bug 102. | PENDING |
-| `TestNoisyHostsWithScarceProcessorsCostNoLeader` | tries seeds 1 to 40 until one fails | tries the first 60 seeds that draw scarce processors and one coordinator | After the mend of [bug 75](bugs/75-scarce-processors.md) only about one of those runs in five fails, and the first 40 seeds have five of them. So it would have passed or failed by chance. The fault, the load and the bounds have not changed. | PENDING |
 | `TestANewerLogObjectsUntilItsHolderHasHadTimeToDeliverIt` | a poll backs an older log three seconds after it began, though the holder of a newer one answers | it does not within a minute, and does two seconds after the holder's last answer | The test itself was wrong: it demanded the rule that lost entries in bug 102. That a holder which answers and delivers nothing does not stop the group is now held by `TestAHolderThatCanAnswerPassesItsLogOn`, on a whole group. | Stricter on safety, and weaker on waiting, as the fix is: a holder that answers has no time limit now. The old form did demand the rule that lost entries. The test on a whole group bounds the wait for the faults that it names. |
 | `isElection`, a helper of the replicas' tests | votes and offers of the log | also the new pieces of a log | The tests that use it mean to keep a log from being passed on, and pieces are a new way to do that. No assertion has changed. | As strict. Pieces go wherever offers went. |
 | the planted bugs `poll-clock-never-restarts`, `poll-gives-up-on-a-log-that-is-being-fetched` and `poll-gives-up-on-a-log-that-is-being-offered` | break the poll's timer | deleted with that timer; `poll-gives-up-on-a-holder-that-answers` puts a timer back. `trap14-old-poll` and the two named `late-heartbeat-…` now also break the new rules that covered for them, and `offer-is-always-a-whole-chunk` names the new `TestTheFirstOfferIsSmall` | Bug 102. | As strict. The three went with their code, and the new one breaks the rule that replaced it. The added edits only take out second defences, so the same tests must catch the same harm. |
+| `TestNoisyHostsWithScarceProcessorsCostNoLeader` | tries seeds 1 to 40 until one fails | tries the first 60 seeds that draw scarce processors and one coordinator | After the mend of [bug 75](bugs/75-scarce-processors.md) only about one of those runs in five fails, and the first 40 seeds have five of them. So it would have passed or failed by chance. The fault, the load and the bounds have not changed. | PENDING |
