@@ -1,6 +1,7 @@
 package leadership
 
 import (
+	"slices"
 	"time"
 
 	"kestrel.example/kestrel/internal/protocol"
@@ -61,6 +62,16 @@ func (p patience) excuse(excess, still time.Duration) time.Duration {
 		return still - timing.Failover
 	}
 	return excess - time.Duration(p.failures)*allowance
+}
+
+// scatters reports whether a site should let another stand first, because two leaders in a row have failed, the second for being late.
+// All groups go to the same site, and may have been too much for its link. They would be for a third's as well, so each now picks its own.
+func (p patience) scatters(cfg Config, last leaderTerm, own protocol.Site) bool {
+	if !last.evicted || p.failures == 0 {
+		return false
+	}
+	untried := slices.DeleteFunc(cfg.Ranking[:], func(site protocol.Site) bool { return site == last.leader || p.failed.Has(site) })
+	return len(untried) > 0 && untried[cfg.Number%len(untried)] != own
 }
 
 // extraWait returns what to add to the timeouts that wait for heartbeats.
