@@ -2,16 +2,14 @@
 
 package sim
 
-import (
-	"testing"
-	"time"
+import "testing"
 
-	"kestrel.example/kestrel/internal/lab/fault"
-)
-
-// Bug 75. Most runs fail in which processors are what is scarce, and any change shifts which. So seeds are tried until one does.
+// Bug 75. The stops leave the busiest leader hardly more processor time than the load needs, so in about one run in five a payment
+// waits for over two seconds. Any change shifts which. So seeds are tried until one fails.
 func TestNoisyHostsWithScarceProcessorsCostNoLeader(t *testing.T) {
-	for seed := uint64(1); seed <= 40 && !t.Failed(); seed++ {
-		requirePass(t, Run(seed, Options{Fault: fault.Noisy, Size: 1, Load: mostLoad, Watch: 5 * time.Second}))
+	for seed := range hardestSeeds(60) {
+		if requirePass(t, Run(seed, noisyAtMostLoad)); t.Failed() {
+			return
+		}
 	}
 }
