@@ -290,3 +290,5 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `isElection`, a helper of the replicas' tests | votes and offers of the log | also the new pieces of a log | The tests that use it mean to keep a log from being passed on, and pieces are a new way to do that. No assertion has changed. | As strict. Pieces go wherever offers went. |
 | the planted bugs `poll-clock-never-restarts`, `poll-gives-up-on-a-log-that-is-being-fetched` and `poll-gives-up-on-a-log-that-is-being-offered` | break the poll's timer | deleted with that timer; `poll-gives-up-on-a-holder-that-answers` puts a timer back. `trap14-old-poll` and the two named `late-heartbeat-…` now also break the new rules that covered for them, and `offer-is-always-a-whole-chunk` names the new `TestTheFirstOfferIsSmall` | Bug 102. | As strict. The three went with their code, and the new one breaks the rule that replaced it. The added edits only take out second defences, so the same tests must catch the same harm. |
 | `TestNoisyHostsWithScarceProcessorsCostNoLeader` | tries seeds 1 to 40 until one fails | tries the first 60 seeds that draw scarce processors and one coordinator | After the mend of [bug 75](bugs/75-scarce-processors.md) only about one of those runs in five fails, and the first 40 seeds have five of them. So it would have passed or failed by chance. The fault, the load and the bounds have not changed. | PENDING |
+| `TestAValidatorThatHoldsTheOldestPaymentsIsNotKeptToItsPastRate` | its model of a leader tells the age of the oldest payment | it tells the age from which it has enough | The mend of [bug 63](bugs/63-one-fault-at-the-peak.md) is in what the leader says. `TestAFullQueueSaysFromWhatAgeItHasEnough` holds the real leader to that. Its load and limits are unchanged. | PENDING |
+| `TestMovedPaymentsDoNotWaitBehindALeadersYoungerOnes`, `TestALineForTheProcessorIsReportedWithABoundedAge` | `Supplied` is true | it is the age of the backlog | The field is now an age. | PENDING |

@@ -1,6 +1,6 @@
 # 107. A provider's only payment is refused as an overload
 
-Mended, for a lone payment. 2027-01-05. Other refusals on a starved host are a part of [bug 75](75-scarce-processors.md).
+Mended. 2027-01-05.
 
 ## How it showed
 
@@ -14,21 +14,25 @@ A model shows this. We infer that it is what happened in CI, where the builds of
 
 ## Fix
 
-A payment that is all that its provider has waiting is refused only after the longest wait, which is two seconds.
+A provider that has no more waiting than an equal share of one batch is not the cause of an overload. Its payments have waited for a worker, and are judged only when a worker has come, so refusing them shortens no wait.
+The limit on the wait therefore applies only to what a provider has beyond that share. The rest is refused only if it has waited two seconds and the batch that is being taken leaves it behind too.
+
+Our first fix spared only a provider's lone payment, for two seconds. That special case is gone.
 
 We also tried starting the planted bugs only after the step `long`. A second reader judged that this eased the test, so we undid it.
 
 ## Tests
 
-`TestAProvidersOnlyPaymentIsNotRefusedAsAnOverload` failed before.
+`TestAProvidersOnlyPaymentIsNotRefusedAsAnOverload` failed before the first fix, and `TestAStarvedWorkerRefusesOnlyTheProviderThatHasMoreThanItsShareWaiting` before the second.
+`TestALateJobThatIsLeftBehindIsRefusedHoweverSmall` keeps the wait bounded.
 
 ## Cost
 
-Under a true overload, each provider may have one payment wait for up to two seconds where it would have been refused sooner.
+Under a true overload, about one batch of payments waits at a validator where it would have been refused sooner. That is 384 KiB, or about 50 ms of one core. After a long stall, up to a batch is verified that its clients may already have sent elsewhere.
 
 ## Attack
 
-A second reader read the fix and ran nothing. No way to abuse it was found: the exception covers one payment of a provider, more streams gain nothing,
+A second reader read the first fix and ran nothing. The second fix answers the first two points below. No way to abuse it was found: the exception covers one payment of a provider, more streams gain nothing,
 the fair order is unchanged, and the wait is still bounded by two seconds. But the fix is narrow.
 
 - The false verdict is still reached and kept, because `Watch` runs as before. Once the provider has a second payment waiting, in any flow, or sends two in one job,

@@ -18,12 +18,16 @@ At f4573d5, 18 of 21 such runs passed two seconds. Often the step to the peak ha
 | outbox | A validator held the oldest payments until all others had none. | The work that followed f4573d5 mended most of it; see below. | `TestMovedPaymentsDoNotWaitBehindALeadersYoungerOnes` |
 | client | A small backlog was spread over five seconds. | The same. | `TestASmallBacklogIsNotSpreadOverFiveSeconds` |
 | client | New payments went ahead of refused ones. | A refused payment takes the place of a new one, which waits until the budget has earned that place. | `TestRefusedPaymentsGoAheadOfNewOnes`: 1.6 s, against 3.4 |
+| client | New payments went ahead again once one had waited a second, though all could still have been on time. | They go on waiting while the backlog settles and is under two seconds' work. | `TestALongBacklogOfRefusedPaymentsGoesAheadOfNewOnes`: 1.9 to 2.6 s in 200 runs, against 8.0 |
+| client | A backlog that took new payments' places still sent a quarter more than was answered. So a fifth of all copies were refused by chance, some of them many times. | It sends a sixteenth more. | `TestRefusedPaymentsGoAheadOfNewOnes` passed its two seconds in 3 or more of 200 runs, and now takes at most 1.6 s |
+| outbox | A validator that held the oldest payments was kept to its past rate. It compared them with the leader's oldest, which were the ones that it had just sent. | The leader tells the age from which it has enough waiting. | `TestAValidatorThatHoldsTheOldestPaymentsIsNotKeptToItsPastRate`: 1.65 s, against 2.2; `TestAFullQueueSaysFromWhatAgeItHasEnough` |
 
-The client holds a new payment for a second at most, and then lets new ones pass for the rest of that episode. Otherwise a long backlog, or payments that are refused whatever the load, would make every payment late
+Beyond that the client holds a new payment for a second at most, and then lets new ones pass for the rest of that episode. Otherwise a long backlog, or payments that are refused whatever the load, would make every payment late
 (`TestOverloadIsNotFedByRetriesAndSparesLaterPayments`, `TestNewPaymentsWaitOnlyOnceForThoseThatAreAlwaysRefused`).
 
 These attempts failed. Clearing a path's verdict after one quick flight left 31 of 200 runs late, and allowing for its jitter 29 and 36. Forgetting the gate's rises at a gap passed its first test,
 but real steps still closed the gate in 7 of 12 runs, and an overload with a gap every second was never found. A harmless wait of a second made a slight overload wait longer than an older test allows.
+Letting a validator with old payments send a quarter faster than it was answered gained nothing on real processes. Holding new payments for two seconds whatever the backlog sent them all at once into a lasting overload.
 
 ## Runs
 
@@ -48,19 +52,27 @@ The figures are the longest wait in seconds. A star marks a run in which payment
 With no fault, f4573d5 closed its gate at the step in all five runs. Its three runs with the fewest refusals had medians of 182 to 251 ms, and took 71 to 74 µs of processor time and 756 to 770 bytes between sites for a payment.
 The three of bd76ea4 had medians of 180 to 226 ms, and took 84 to 89 µs and 838 to 855 bytes. That includes all the other work between the two commits.
 
+The last three rules of the table were then run in the same way, with the two commits in turn. The host held back at most two thirds of a core.
+
+| fault | bb55f52, before | 0439cb7, after |
+|---|---|---|
+| `thin` | 8.6\*, 6.4\*, 2.2 | 3.4\*, 3.8\*, 2.4\* |
+| `late` | 4.4\*, 2.03, 1.6 | 2.8, 1.9, 2.6 |
+
 ## What is still open
 
 At the peak on one machine, a fault often costs more than two seconds, and `thin` always did. No answer is wrong. Give a cluster more room than that: this one clears a backlog only a quarter faster than the load comes.
-Two wrong rules are known to remain, and each has a test that is expected to fail.
 
-- Once refused payments are over a second's work, new ones go ahead of them again, and they can wait for as long as the overload lasts (`TestALongBacklogOfRefusedPaymentsGoesAheadOfNewOnes`).
-- A validator that holds the oldest payments is still kept to its past rate, because the leader's oldest are then the ones that it has just sent (`TestAValidatorThatHoldsTheOldestPaymentsIsNotKeptToItsPastRate`).
-  In the traced runs, payments waited up to 9 s in one outbox while another's went in 2 s. We let such a validator send a quarter faster than it was answered. That passed the test, with 1.75 s against 2.2,
-  but on real processes it gained nothing under `thin` and was worse under `late`, so we did not keep it. The fix left to try is for the leader to tell the age up to which it wants payments.
+- Once refused payments are over two seconds' work, new ones go ahead of them, and they get about a fifth of the cluster. With a twentieth to spare, a burst of three seconds then makes them wait for about 14 s.
+  `TestABacklogOfOverTwoSecondsGoesAheadOfNewPayments` shows that, and is expected to fail. Keeping to the oldest first would make nearly every payment late for as long as the backlog lasts. It would also hold up payments
+  for sound coordinators behind those for a full one, which a client cannot tell apart.
+- In the simulator with `--whole`, `stutter` passed two seconds in all of 8 seeds, both before and after the last three rules, with 3.3 and 3.2 s at worst. `thin` took 1.58 s on average in 28 seeds, both before and after, and passed two seconds in 1 before and 2 after.
+- A request that is lost with a broken connection is repeated only after a second. When the leading site broke one connection in twenty writes, ten payments waited 2.7 to 3.1 s, at 300 a second. We infer that each was lost twice.
 
 ## Cost
 
-A true overload is found later, when its waits reach 0.8 s. A path that is really full is found so 200 ms later. Under overload a new payment may wait a second in its client. No format or message changes.
+A true overload is found later, when its waits reach 0.8 s. A path that is really full is found so 200 ms later. Under overload a new payment may wait up to two seconds in its client.
+If only some payments are refused, whatever the load, more of those are late than before: 10,156 against 3,764 in one model. **The protocol changes:** `Answers.Supplied` is an age, where it was a flag.
 
 ## Attack
 

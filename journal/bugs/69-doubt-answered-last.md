@@ -24,6 +24,15 @@ Neither prototype was needed. [Bug 87](87-client-after-an-outage.md) has the cli
 The case itself ran five times on six cores, with real packets. The longest doubt was 2.8 and 3.0 s before the client's other fixes, and 3.8, 3.2 and 4.0 s with them.
 The whole backlog, whose later payments were never in doubt, took 52 and 51 s to go before, and 53, 55 and 41 s after. The links between the sites are full meanwhile.
 
+## The rest of the backlog
+
+We looked for a wrong rule behind those 41 to 55 s, and found none. No room is wasted. In `kestrel-lab sim --fault outage --size 1 --load 0.4 --seed 1 --timeline`, the links are 97% full from the third second after the return,
+and 2,430 payments settle in a second where 2,500 could. The backlog is gone in 24 s, and could not be in under 20.
+
+A backlog takes the outage's length, times the load, divided by the capacity that the load leaves. So no order can keep it within 30 s after every outage. In the run above on real links, 180,000 payments had come due, and about 6,500 settled in a second.
+Stopping all new payments would have cleared them in 28 s. But the payments of the next 50 s, which were on time, would then have waited for up to 28 s too.
+The client gives a backlog only the spare room, on purpose (`TestBacklogTakesOnlySpareCapacity`). Payments that are in doubt are its oldest, and go first.
+
 ## Cost
 
 None that we know of.

@@ -22,7 +22,7 @@ The six narrow faults already lasted in the usual mix. The trials' patch also ex
 - A recovery run still shrinks its frames with its capacity, since it stands for a real cluster on a real link. So it cannot show a frame that is too large for its link.
   The tests of [bug 62](62-returning-majority-is-flooded.md) use real sizes on slow links.
 - The ordinary seeds leave out a late return, scarce processors and loads above 0.4 of the capacity, and never damage more than two replicas of a group.
-- The bound on doubt is for payments that were sent before the majority was lost. Those that came due during the outage wait in the client's backlog, which took up to 51 s.
+- The bound on doubt is for payments that were sent before the majority was lost. Those that came due during the outage were never in doubt, and wait in the client's backlog for as long as [the spare capacity needs](69-doubt-answered-last.md#the-rest-of-the-backlog).
 
 ## Cost
 
