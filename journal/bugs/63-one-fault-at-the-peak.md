@@ -19,7 +19,7 @@ At f4573d5, 18 of 21 such runs passed two seconds. Often the step to the peak ha
 | client | A small backlog was spread over five seconds. | The same. | `TestASmallBacklogIsNotSpreadOverFiveSeconds` |
 | client | New payments went ahead of refused ones. | A refused payment takes the place of a new one, which waits until the budget has earned that place. | `TestRefusedPaymentsGoAheadOfNewOnes`: 1.6 s, against 3.4 |
 | client | New payments went ahead again once one had waited a second, though all could still have been on time. | They go on waiting while the backlog settles and is under two seconds' work. | `TestALongBacklogOfRefusedPaymentsGoesAheadOfNewOnes`: 1.9 to 2.6 s in 200 runs, against 8.0 |
-| client | A backlog that took new payments' places still sent a quarter more than was answered. So a fifth of all copies were refused by chance, some of them many times. | It sends a sixteenth more. | `TestRefusedPaymentsGoAheadOfNewOnes` passed its two seconds in 3 or more of 200 runs, and now takes at most 1.6 s |
+| client | A backlog that took new payments' places still sent a quarter more than was answered. So a fifth of all copies were refused by chance, some of them many times. | It sends a sixteenth more. | `TestRefusedPaymentsGoAheadOfNewOnes` took over its two seconds in 3 or more of 200 runs, and now takes at most 1.6 s |
 | outbox | A validator that held the oldest payments was kept to its past rate. It compared them with the leader's oldest, which were the ones that it had just sent. | The leader tells the age from which it has enough waiting. | `TestAValidatorThatHoldsTheOldestPaymentsIsNotKeptToItsPastRate`: 1.65 s, against 2.2; `TestAFullQueueSaysFromWhatAgeItHasEnough` |
 
 Beyond that the client holds a new payment for a second at most, and then lets new ones pass for the rest of that episode. Otherwise a long backlog, or payments that are refused whatever the load, would make every payment late
@@ -63,7 +63,7 @@ The last three rules of the table were then run in the same way, with the two co
 
 At the peak on one machine, a fault often costs more than two seconds, and `thin` always did. No answer is wrong. Give a cluster more room than that: this one clears a backlog only a quarter faster than the load comes.
 
-- Once refused payments are over two seconds' work, new ones go ahead of them, and they get about a fifth of the cluster. With a twentieth to spare, a burst of three seconds then makes them wait for about 14 s.
+- Once refused payments are over two seconds' work, new ones go ahead of them, and they get about a fifth of the cluster. With a twentieth to spare, a burst of three seconds then makes them wait for about 15 s.
   `TestABacklogOfOverTwoSecondsGoesAheadOfNewPayments` shows that, and is expected to fail. Keeping to the oldest first would make nearly every payment late for as long as the backlog lasts. It would also hold up payments
   for sound coordinators behind those for a full one, which a client cannot tell apart.
 - In the simulator with `--whole`, `stutter` passed two seconds in all of 8 seeds, both before and after the last three rules, with 3.3 and 3.2 s at worst. `thin` took 1.58 s on average in 28 seeds, both before and after, and passed two seconds in 1 before and 2 after.
