@@ -47,7 +47,8 @@ func stopsOn(r *rig, call func(context.Context, providerService), queued func(in
 		open(w)
 		w.finish()
 	}()
-	return <-stopped || <-stopped
+	first := <-stopped
+	return first || <-stopped
 }
 
 func (r *rig) ownCall() *call {
