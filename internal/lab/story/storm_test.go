@@ -80,7 +80,7 @@ func (r *cluster) coinOf(shard uint16) protocol.Hash {
 func TestDoubtEndsSoonAfterLeadersStopDying(t *testing.T) {
 	const length = 24 * time.Second
 	defer func() { clusterSeed = 1 }()
-	for clusterSeed = 1; clusterSeed <= 3; clusterSeed++ {
+	for clusterSeed = 1; clusterSeed <= 12; clusterSeed++ {
 		r := newGatheredCluster(t)
 		doubt := r.doubtBeside(func() {
 			r.killEachLeader(600*time.Millisecond, length)
