@@ -485,3 +485,27 @@ func TestGroupsThatEvictASecondLeaderStandAtDifferentSites(t *testing.T) {
 		}
 	}
 }
+
+// A successor stands with no pre-vote, and so would get no vote from them.
+func TestALeaderNamesNoSuccessorWhileItsMajorityIsRecovering(t *testing.T) {
+	s := newRig(0)
+	for _, h := range s.says[2:] {
+		h.Recovering, h.Backs = true, true
+	}
+	s.fitness = peers.Reluctant
+	if took := s.until(time.Minute, HandOver); took < time.Minute {
+		t.Fatalf("it handed over after %v", took)
+	}
+	s.says[2].Recovering = false
+	requireAbout(t, "it handed over", s.until(time.Minute, HandOver), 0)
+}
+
+func TestOneSiteBlamesALeaderThatServesNoOther(t *testing.T) {
+	s := newRig(0)
+	if s.Unanswered(1, protocol.SetOf(1)|protocol.SetOf(2)); s.blamed() {
+		t.Error("it was believed, though the leader serves another site")
+	}
+	if s.Unanswered(1, protocol.SetOf(1)); !s.blamed() {
+		t.Error("it was not believed")
+	}
+}
