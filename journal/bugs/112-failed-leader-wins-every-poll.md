@@ -26,4 +26,5 @@ If a starting group's first leader fails at once, the next may not be at the pre
 
 ## Attack
 
-Not yet made.
+The second reader who found it ran 1,200 random forms again, with two faulty sites and restarts at the others. The two that had stalled in this way now go on, and no other does so.
+What is still slow in those runs is the cost of [bug 102](102-poll-gives-up-on-a-sound-holder.md#attack).

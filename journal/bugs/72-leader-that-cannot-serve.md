@@ -57,3 +57,5 @@ While a validator is repeating requests to a group, each kind costs up to 9 KiB 
 Of the first half: a second reader checked that the line which was removed had no effect, and that a leader with no witness anywhere is held back by the same patience as any other that is blamed. This was by reading only.
 
 Of the trials: a second reader drew 400 forms of the fault, at one site or two. In 24 a large payment never settled, which was for the two reasons above. With those mended none stalled, and the longest took 11 s.
+
+In 400 fresh forms on the mended code none stalled. Three took over ten seconds, all with two faulty sites, and the longest took 18 s.

@@ -57,4 +57,5 @@ While its followers are noisy, a leader that really is slow is allowed up to 0.9
 
 ## Attack
 
-Not yet made.
+A second reader had every replica pause for 110 to 280 ms once in six seconds, with cores to spare, and then made the leading site 150 to 850 ms slower. A payment waited over two seconds in 6 of 60 runs, and 2.4 s at most.
+Before the noise was allowed for, none did, and the longest wait was 1.6 s. In a tenth of the runs waits of 1.4 to 1.6 s went on afterwards. With only two sites pausing, the waits were as before.

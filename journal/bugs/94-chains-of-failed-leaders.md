@@ -36,4 +36,4 @@ If every leader's log stands still for over a second at a time, and no follower 
 
 ## Attack
 
-Not yet made.
+The 200 runs with two slow sites in [bug 93](93-chain-of-evictions.md#attack) had no wait over 3.7 s. Nobody has attacked the new rule with a load under which every leader's log stands still.

@@ -31,4 +31,4 @@ While all links are that slow, a leader that is slower still is allowed up to si
 
 ## Attack
 
-Not yet made.
+A second reader tried to win slack for a slow leader by delaying both leading sites by up to 1.4 s, among the runs of [bug 93](93-chain-of-evictions.md#attack). No payment waited over 3.7 s.
