@@ -1,6 +1,6 @@
 # 114. When some connections at the leading site hang, payments at sound sites wait for 13 s
 
-Open. 2027-01-05.
+Mended. 2027-01-05.
 
 ## How it showed
 
@@ -17,19 +17,24 @@ A milder case showed in `--plan single --rate 300 --seed 940007`, at `25cd8c4`. 
 
 ## Cause
 
-This is judged from outside. A validator seems to go on using a path to a coordinator's leader on which some of its requests get no answer, and neither opens it again nor goes through its own site's replica.
+The run's logs do not show which connections hung, so this is inferred, and then shown in a story. The validators of two sites reached a coordinator's leader by no way: their own connections hung, and so did those on which its
+followers pass requests on. They blamed it, but the word of two sites is not enough against a leader that serves the others. The followers could have borne them out, as for [bug 72](72-leader-that-cannot-serve.md),
+but a validator sends no trial while not even its probes are answered.
 
 ## Fix
 
-None yet.
+A follower now counts a validator's probe as the smallest of trials. If it passes probes on for a second and sees no answer, it says so in its heartbeats.
+It blames the leader once two other followers say the same, or complain of the leader. So the leader need hear only one of them.
 
-## What a user would see, and what to do
-
-Some payments get "try again" after three seconds at some validators, while the same bytes settle at once elsewhere. Send a late payment to another site, as [the protocol](../../docs/protocol.md#staying-under-two-seconds) advises, or stop the nodes at the faulty site.
+The milder case is not changed. A request that is lost with a connection is repeated after a second, and one that is lost twice takes over two. That belongs to [bug 63](63-one-fault-at-the-peak.md).
 
 ## Tests
 
-None yet, but for the run above.
+`TestALeaderThatTwoSitesReachByNoWayMakesWay` fails without the fix. The planted bugs are `follower-ignores-unanswered-probes` and `followers-do-not-pool-their-word`.
+
+## Cost
+
+A leader that answers nothing that three followers pass on is replaced, though it may be serving every validator directly but one. No message changes.
 
 ## Attack
 

@@ -57,5 +57,6 @@ While a validator is repeating requests to a group, each kind costs up to 9 KiB 
 Of the first half: a second reader checked that the line which was removed had no effect, and that a leader with no witness anywhere is held back by the same patience as any other that is blamed. This was by reading only.
 
 Of the trials: a second reader drew 400 forms of the fault, at one site or two. In 24 a large payment never settled, which was for the two reasons above. With those mended none stalled, and the longest took 11 s.
+In 200 of them run again on the code as it landed, none stalled, and one took over ten seconds: 14.4 s, with a site that lost requests and answers of over 300 bytes both ways.
 
 In 400 fresh forms on the mended code none stalled. Three took over ten seconds, all with two faulty sites, and the longest took 18 s.

@@ -156,3 +156,27 @@ func TestAValidatorThatNoLongerRepeatsStillSendsTrials(t *testing.T) {
 		t.Errorf("after %v the answer is %d", took, answer)
 	}
 }
+
+// Some connections of the leading site hang: those with two sites' validators, and those that would carry their requests round.
+// The other validators are served, so the word of those two is not enough.
+func TestALeaderThatTwoSitesReachByNoWayMakesWay(t *testing.T) {
+	for name, unheard := range map[string]protocol.SiteSet{"all followers hear it": 0, "two do not": protocol.SetOf(0) | protocol.SetOf(3)} {
+		t.Run(name, func(t *testing.T) {
+			r := newGatheredCluster(t)
+			r.keepAsking()
+			r.Filter = func(from, to protocol.Node, frame []byte) bool {
+				if to.Role == protocol.Coordinator && to.Site == leadingSite {
+					from, to = to, from
+				}
+				switch {
+				case from.Role != protocol.Coordinator || from.Site != leadingSite:
+					return true
+				case to.Role == protocol.Validator:
+					return to.Site != 0 && to.Site != 3
+				}
+				return to.Role == protocol.Shard || protocol.KindOf(frame) != protocol.KindRelay && !unheard.Has(to.Site)
+			}
+			r.requirePayment(1, timing.GiveUp)
+		})
+	}
+}

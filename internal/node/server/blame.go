@@ -63,7 +63,7 @@ func (s *Server) askingSites() (sites protocol.SiteSet) {
 	return sites
 }
 
-// unechoed is the largest of the validators' trials that this follower has been passing on, and of which it has seen no echo.
+// unechoed is the largest of the validators' trials that this follower has been passing on, and of which it has seen no echo. A probe counts as the smallest.
 type unechoed struct {
 	term          uint64
 	bytes         int
@@ -72,10 +72,10 @@ type unechoed struct {
 
 // notePassedOn bears out a validator whose trials we get, and the leader does not echo. The fault is then not at that
 // validator's site, so one payment is enough to move a leader, however many other requests it answers.
-func (s *Server) notePassedOn(request protocol.Message) {
+func (s *Server) notePassedOn(from protocol.Node, request protocol.Message) {
 	trial, tried := protocol.TrialOf(request)
 	_, term, led := s.replica.Leader()
-	if !tried || !led {
+	if !led || from.Role != protocol.Validator || !tried && request.Kind() != protocol.KindProbe {
 		return
 	}
 	u, now := &s.unechoed, s.env.Now()
@@ -91,7 +91,7 @@ func (s *Server) notePassedOn(request protocol.Message) {
 }
 
 func (s *Server) notePassedBack(frame []byte) {
-	if s.unechoed.bytes > 0 && protocol.KindOf(frame) == protocol.KindLeading && len(frame) > s.unechoed.bytes {
+	if protocol.KindOf(frame) == protocol.KindLeading && len(frame) > s.unechoed.bytes {
 		s.unechoed = unechoed{}
 	}
 }
