@@ -293,3 +293,4 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestAValidatorThatHoldsTheOldestPaymentsIsNotKeptToItsPastRate` | its model of a leader tells the age of the oldest payment | it tells the age from which it has enough | The mend of [bug 63](bugs/63-one-fault-at-the-peak.md) is in what the leader says. `TestAFullQueueSaysFromWhatAgeItHasEnough` holds the real leader to that. Its load and limits are unchanged. | PENDING |
 | `TestMovedPaymentsDoNotWaitBehindALeadersYoungerOnes`, `TestALineForTheProcessorIsReportedWithABoundedAge` | `Supplied` is true | it is the age of the backlog | The field is now an age. | PENDING |
 | the planted bugs `late-leader-that-reaches-few-stays`, `leader-hands-over-to-a-recovering-majority`, `one-site-never-blames` and `stuck-leaders-take-turns` | each names a test of a whole group | each names a test of its one rule, in package `leadership` | Those groups now get out of their trouble by another rule too, such as the trials of bug 72, so the bugs escaped. The tests of whole groups stay as they were, and the planted changes are the same. | PENDING |
+| the planted bug `validators-blame-nobody` | names `TestALargeLookUpIsAnsweredBesideEachNarrowFault` | names the new `TestALeaderThatAnswersOnlyProbesIsBlamed` | Since the mend of bug 114 the followers replace that leader too, so the bug escaped. The older test stays, and the planted change is the same. | PENDING |

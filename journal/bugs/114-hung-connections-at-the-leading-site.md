@@ -23,8 +23,10 @@ but a validator sends no trial while not even its probes are answered.
 
 ## Fix
 
-A follower now counts a validator's probe as the smallest of trials. If it passes probes on for a second and sees no answer, it says so in its heartbeats.
+A validator's probes now say when it hears nothing at all from the leader, and a follower counts those as the smallest of trials. If it passes them on for a second and sees no answer, it says so in its heartbeats.
 It blames the leader once two other followers say the same, or complain of the leader. So the leader need hear only one of them.
+
+At first any probe counted. That moved a leader which every validator reached directly, only because frames that were passed on were lost.
 
 The milder case is not changed. A request that is lost with a connection is repeated after a second, and one that is lost twice takes over two. That belongs to [bug 63](63-one-fault-at-the-peak.md).
 
@@ -34,7 +36,7 @@ The milder case is not changed. A request that is lost with a connection is repe
 
 ## Cost
 
-A leader that answers nothing that three followers pass on is replaced, though it may be serving every validator directly but one. No message changes.
+A leader that answers nothing that three followers pass on is replaced, though it may be serving every validator directly but one. `Probe` has one more flag, which changes the protocol.
 
 ## Attack
 

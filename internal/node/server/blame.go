@@ -63,7 +63,7 @@ func (s *Server) askingSites() (sites protocol.SiteSet) {
 	return sites
 }
 
-// unechoed is the largest of the validators' trials that this follower has been passing on, and of which it has seen no echo. A probe counts as the smallest.
+// unechoed is the largest of the validators' trials that this follower has been passing on, and of which it has seen no echo. The probe of one that has lost the leader counts as the smallest.
 type unechoed struct {
 	term          uint64
 	bytes         int
@@ -75,7 +75,10 @@ type unechoed struct {
 func (s *Server) notePassedOn(from protocol.Node, request protocol.Message) {
 	trial, tried := protocol.TrialOf(request)
 	_, term, led := s.replica.Leader()
-	if !led || from.Role != protocol.Validator || !tried && request.Kind() != protocol.KindProbe {
+	if probe, ok := request.(*protocol.Probe); ok {
+		tried = probe.Lost
+	}
+	if !led || !tried || from.Role != protocol.Validator {
 		return
 	}
 	u, now := &s.unechoed, s.env.Now()

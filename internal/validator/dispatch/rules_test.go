@@ -187,3 +187,19 @@ func TestOneCoordinatorsBacklogStopsNoTimerOfAnother(t *testing.T) {
 		t.Errorf("the two payments were sent %v times, and had %v replies", sent, replies)
 	}
 }
+
+func TestALeaderThatAnswersOnlyProbesIsBlamed(t *testing.T) {
+	b, blamed := newBench(t), false
+	b.Filter = func(_, to protocol.Node, frame []byte) bool {
+		m, _ := protocol.Decode(frame)
+		if probe, ok := m.(*protocol.Probe); ok {
+			blamed = blamed || probe.Blames
+			b.hear(to, &protocol.Leading{Term: 1, Prompt: true})
+		}
+		return to == b.host.Node
+	}
+	b.submit()
+	if b.Run(timing.GiveUp); !blamed {
+		t.Error("it was not")
+	}
+}
