@@ -21,8 +21,8 @@ a client kept a revoked validator's word, and a revoked node ran on.
 
 The map travelled only between admin ports. So a node that reached its peers but no admin port never learnt of a revocation, and served the thief for as long as it led.
 
-Now a node whose question to some site's replica of the map fails also asks at that site's peer ports (`admin.Client.Follow`, `transport/errands.go`). It asks the same replica, and
-the member of its own group, or a coordinator if it is a validator. The answer is the signed copy, which is checked like any other, and is read only if it was asked for.
+Now a node whose question to some site's replica of the map fails also asks at that site's peer ports (`admin.Client.Follow`, `transport/errands.go`). It asks the same replica,
+the member of its own group, and a coordinator, or a shard if it is a coordinator itself. The answer is the signed copy, which is checked like any other, and is read only if it was asked for.
 We did not have a node stop leading when a peer's heartbeat names a newer version. A thief could forge that number and stop the group, and payments would depend on the map.
 
 The tests are `TestALeaderWithAnOldMapTakesNothingFromARevokedValidator`, which is the first case, `TestNodesThatReachNoAdminPortLearnTheMap` and `TestOnlyACopyOfTheMapThatWasAskedForIsRead`.
@@ -34,7 +34,7 @@ The map's own leader still needs the admin ports, to check and sign a command. I
 
 A relay has one more field. A validator starts a round trip later, or two seconds later if the map's replicas are silent. A node that has just moved is not relayed for by a follower whose map is old.
 
-The links between nodes carry two new frames. While a site is down, each node sends it two more small questions twice a second, and dials about once a second for each.
+The links between nodes carry two new frames. While a site is down, each node sends it up to three more small questions twice a second, and dials about once a second for each.
 
 ## Attack
 

@@ -24,7 +24,7 @@ That also mends two cases that we found on the way. Two thieves could repeat the
 And a running client kept a revoked validator for as long as two other sites were lost, since no three agreed on a new list.
 
 The client goes on listening once three sites have agreed, since the last to answer may be the only ones with the proof (`TestAClientHearsTheProofOfItsFarthestSites`). As it starts, it waits 250 ms for them.
-So it can ask a revoked validator only if none of the first three sites to answer both is honest and knows of the revocation, and then only until one that does has answered.
+So it can ask a revoked validator only if none of the first three sites to answer both is honest and knows of the revocation. Unless it was given a false list then, that ends when such a site answers.
 
 ## Tests
 

@@ -128,12 +128,15 @@ func TestTwoRevokedValidatorsStartNoClientWhileTwoSitesAreLost(t *testing.T) {
 	}
 }
 
-// blockMapAt restarts a node with wrong numbers for the others' admin ports, as if those were blocked.
+// blockMapAt restarts a node with wrong numbers for the others' admin ports, and the map's peer ports, as if those were blocked.
 func (r *rig) blockMapAt(stale protocol.Node) {
 	blocked := must(cluster.Load(r.Config.Path()))
 	for i, node := range blocked.FileNodes() {
 		if e := blocked.Nodes[node]; node != stale {
 			e.AdminPort = 1 + i
+			if node.Role == protocol.Map {
+				e.PeerPort = 100 + i
+			}
 			blocked.Nodes[node] = e
 		}
 	}
