@@ -26,3 +26,6 @@ A kill can leave up to three files to remove. None holds money.
 ## Attack
 
 A second reader went through a kill and a failure at each step of `wallet create`. None leaves a wallet that opens and whose phrase was not printed, or removes a file that was there before.
+
+Another reader had `strace` kill the real command, or fail the call for want of space, at each write, sync, rename and removal in turn: 56 cases. None left a wallet that opens.
+The same was done to the three forms of `wallet restore`, in 146 cases. Each left a file that is refused, or a wallet that was as whole and as stale as after a restore that ends.

@@ -39,3 +39,6 @@ A look-up that gets no answer takes six seconds to fail. A busy wallet with one 
 
 A second reader went through a crash at each step of a change of mirror or passphrase, and through the wait for refused items, which ends once six seconds bring no answer. Nothing was found.
 The prompts were not tried on a terminal.
+
+Another reader had `strace` kill the real commands, or fail the call for want of space, at each write, sync, rename and removal in turn. After all 61 cases of `wallet mirror` the store opened,
+took another mirror, and could be restored from that. After all 59 of `wallet passphrase` it opened with the old passphrase or the new, and with the new if the command had succeeded.
