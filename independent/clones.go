@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"time"
@@ -46,7 +47,8 @@ func (s diskSpoiler) runClone(ctx context.Context, m *member) error {
 	return err
 }
 
-// cloneSite runs clones of one site's replicas, by its place among those that lead most. The groups must keep their leaders.
+// cloneSite runs clones of one site's replicas, by its place among those that lead most. No group may have two leaders,
+// and there may be only as many elections as a routine return to the preferred site takes.
 // Two other sites are then lost, so that every majority needs the originals.
 func (s diskSpoiler) cloneSite(place int) func() error {
 	return func() error {
@@ -64,8 +66,10 @@ func (s diskSpoiler) cloneSite(place int) func() error {
 			before, elected := s.load.confirmed.Load(), 0
 			nodeLogs(s.cluster.out).follow(ctx, s.payingReplicas(sites), leading, func(*member) { elected++ })
 			confirmed := s.load.confirmed.Load() - before
-			s.cluster.record.claimed(confirmed > 0 && elected == 0, "while %s, %d payments were confirmed and %d leaders elected", s.last, confirmed, elected)
 			all.Wait()
+			terms, shared := nodeLogs(s.cluster.out).sharedTerms(s.cluster.groups())
+			s.cluster.record.claimed(confirmed > 0 && elected <= len(s.cluster.groups()) && terms > 0 && shared == 0,
+				"while %s, %d payments were confirmed and %d leaders elected; %d of %d terms had two leaders", s.last, confirmed, elected, shared, terms)
 		})
 		if err := errors.Join(errors.Join(errs...), s.recover()); err != nil {
 			return err
@@ -75,9 +79,29 @@ func (s diskSpoiler) cloneSite(place int) func() error {
 	}
 }
 
+var ledTerm = regexp.MustCompile(`"msg":"leading".*"term":(\d+)`)
+
+// sharedTerms counts the terms in which the groups have had a leader, and the times that a second replica or clone led in one.
+func (dir nodeLogs) sharedTerms(groups []string) (terms, shared int) {
+	for _, group := range groups {
+		led := map[string]bool{}
+		eachFile(string(dir), group+"-*.log", func(_ string, text []byte) error {
+			for _, match := range ledTerm.FindAllSubmatch(text, -1) {
+				if led[string(match[1])] {
+					shared++
+				}
+				led[string(match[1])] = true
+			}
+			return nil
+		})
+		terms += len(led)
+	}
+	return terms, shared
+}
+
 // loseThreeDisks gives three sites' replicas of one role empty disks, and leaves all five running. Nothing may be decided.
 // The lost disks are then found again, so that the run can end.
-func (s diskSpoiler) loseThreeDisks(role string) func() error {
+func (s diskSpoiler) loseThreeDisks(role string, effect int) func() error {
 	return func() (err error) {
 		lost := s.ranked()[2:]
 		members := s.cluster.of(role, lost)
@@ -93,7 +117,7 @@ func (s diskSpoiler) loseThreeDisks(role string) func() error {
 				defer s.cluster.record.harm(string(site))()
 			}
 			onEach(`mv "$1" "$1.lost" && mkdir -m 700 "$1"`)
-			s.cluster.during(majorityLost, "the "+role+"s have two disks left", func() {
+			s.cluster.during(effect, "the "+role+"s have two disks left", func() {
 				sleep(s.ctx, 2*s.hold)
 				s.cluster.killNow(s.cluster.of(role, except(sites, lost)))()
 				sleep(s.ctx, s.hold)
