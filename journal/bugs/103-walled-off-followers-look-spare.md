@@ -32,4 +32,10 @@ The alerts do not see such a firewall, since only the status and the console ask
 
 ## Attack
 
-Not yet made.
+A second reader drew 750 random firewalls in the simulator, between and within the groups. Some were one-way, and some stopped only large frames. Then as many random sites vanished as the status could spare,
+which was at least one in 589 of the runs. Payments went on in all of those.
+
+The pings themselves let a stolen operator's credential load the payments' links: 256 callers made one node ping one peer 5,119 times in two seconds. Callers now share their pings, and `TestManyCallersShareTheirPings` holds that.
+
+A cluster of 80 nodes on two cores was healthy by four statuses in a row while its connections were open. After two idle minutes the status itself starved it, and was critical in all five tries, of which two were built without pings.
+So the pings are not the cause, but do not run the status on a trial cluster that is so short of cores.

@@ -58,3 +58,5 @@ The second reader then read those mends, for an only copy that would be taken fo
 
 Another reader ran 2,100 histories of `TestRandomHistoriesWithOverlappingCalls` in which the wallet may go back, again and again, to an old copy that a check exposes, or to its phrase.
 Nothing was sold or paid twice. The first 200 seeds fail if the doubt of old receipts, of dated requests or of refunds is taken out.
+
+That reader also showed that a request which is dated in the future need not be beyond telling: it is enough that no wallet pays one. That is now the rule.

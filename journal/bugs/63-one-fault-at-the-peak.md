@@ -88,3 +88,7 @@ Another reader took out each fix of the window and the gate in turn, and saw its
 | the longer harmless wait after a gap | `TestGateRefusesNothingWhileALateLeaderIsReplaced`, with over 41,000 refusals at five of its timings |
 | any harmless wait | that test, and `TestGateRefusesNothingWhileAGroupReachesItsSpeed`, with over 23,000 refusals at four of its timings |
 | the rises are remembered across a gap, or the harmless wait after one is bounded | `TestGateFindsAnOverloadThatHasAGapEverySecond`: nothing was refused, and 900,000 payments waited |
+
+That reader then ran 51 cases in the sender's model, before and after the client's last rule. Of 36 bursts, nine that had made hundreds or thousands of payments late now make four at most, and none is much worse.
+In 15 cases only some payments were refused, by chance. The others then waited up to 1.74 s, where they had waited 1.1, and none of them was late. In three of those cases far more of the refused ones were late, which is stated under Cost.
+The leader's new word to the validators was only read, and the peak was not run.

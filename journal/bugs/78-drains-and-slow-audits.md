@@ -36,3 +36,6 @@ Where audits take over ten seconds, each site must learn that anew under each le
 A second reader found two new bugs in the rule for an audit's turn, one after the other. In its first form an audit of 30 s never finished while callers kept coming to one validator
 (`TestALongAuditFinishesThoughCallersKeepComing`). In its second a lone quick audit never shortened the turn again, so a sound caller later waited 160 s behind a crawling one
 (`TestQuickAuditsShortenTheTurnAgain`). Both are mended. The change to the moves' first chunk was not attacked.
+
+Another reader broke the first form of the turn for each site. A site that reached the coordinator but heard no tallies gave up each audit and asked again, so it never learnt to wait longer.
+In five minutes it cut short 15 audits of 30 s, and none finished. That is mended, and `TestALongAuditFinishesBesideASiteWhoseAuditsStall` holds it.

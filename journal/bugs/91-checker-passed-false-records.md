@@ -56,4 +56,14 @@ None for the product. On a machine that is short of processor time most runs of 
 
 ## Attack
 
-Not yet made.
+A second reader falsified the record of a real run of `rehearsed --examine` in 17 new ways, and the checker passed 15 of them. The worst were a parent's input that was read unspent after its child's output,
+a rejection for an absent input after which both inputs were read unspent, and an audit that left out a mint which an earlier one had counted. With the rules that were then added, it catches 11 of the 17.
+
+These six still change no verdict on that record.
+
+- The status says `healthy`, with two sites to spare, while sites are paused or cut off. Only dead processes count, except in the plan `spare`.
+- It says `critical` and yet has two sites to spare, at moments which rule 15 does not count as a standstill.
+- A payment waits 9 s in calm until an outage begins. Its author says that this now counts as a miss, but the record had missed the two seconds already.
+- A rejected payment is called undecided once, which the promises allow.
+- A coin is read unspent, and a spend that is then sent before the coin's own confirmation is rejected, which they also allow.
+- A look-up gets the right answer while no site has a majority.

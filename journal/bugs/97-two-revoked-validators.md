@@ -41,4 +41,8 @@ The planted bugs are `revoked-validators-outvote-a-roll` and `two-sites-sign-a-r
 
 ## Attack
 
-Not yet made.
+A second reader broke the first form of the fix. The client stopped listening once three sites agreed, so one thief and two near sites that had been cut off kept it from the proof for good.
+That is mended, and `TestAClientHearsTheProofOfItsFarthestSites` holds it.
+
+One limit was found by reading. If a starting client does take a false list, that list replaces the honest addresses, so no later proof reaches it until it is started again.
+That takes three thieves who answer 250 ms before any honest site, or two thieves and a site with an old map while the other two are silent.
