@@ -292,4 +292,4 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestNoisyHostsWithScarceProcessorsCostNoLeader` | tries seeds 1 to 40 until one fails | tries the first 60 seeds that draw scarce processors and one coordinator | After the mend of [bug 75](bugs/75-scarce-processors.md) only about one of those runs in five fails, and the first 40 seeds have five of them. So it would have passed or failed by chance. The fault, the load and the bounds have not changed. | Stricter on the hardest case, of which it has sixty runs where it had five. It no longer runs the easier settings. The options and the bounds are the same. |
 | `TestAValidatorThatHoldsTheOldestPaymentsIsNotKeptToItsPastRate` | its model of a leader tells the age of the oldest payment | it tells the age from which it has enough | The mend of [bug 63](bugs/63-one-fault-at-the-peak.md) is in what the leader says. `TestAFullQueueSaysFromWhatAgeItHasEnough` holds the real leader to that. Its load and limits are unchanged. | As strict. Its model says what `Queue.Supplied` now computes, and its limits are the same. No test joins the real leader to the real outbox in this case. |
 | `TestMovedPaymentsDoNotWaitBehindALeadersYoungerOnes`, `TestALineForTheProcessorIsReportedWithABoundedAge` | `Supplied` is true | it is the age of the backlog | The field is now an age. | As strict. The outbox is given the same age as before, and the second test now checks the age exactly. |
-| the planted bugs `late-leader-that-reaches-few-stays`, `leader-hands-over-to-a-recovering-majority`, `one-site-never-blames` and `stuck-leaders-take-turns` | each names a test of a whole group | each names a test of its one rule, in package `leadership` | Those groups now get out of their trouble by another rule too, such as the trials of bug 72, so the bugs escaped. The tests of whole groups stay as they were, and the planted changes are the same. | PENDING |
+| the planted bugs `late-leader-that-reaches-few-stays`, `leader-hands-over-to-a-recovering-majority`, `one-site-never-blames` and `stuck-leaders-take-turns` | each names a test of a whole group | each names a test of its one rule, in package `leadership` | Those groups now get out of their trouble by another rule too, such as the trials of bug 72, so the bugs escaped. The tests of whole groups stay as they were, and the planted changes are the same. | As strict on the rules: a second reader saw all four caught. But no test of a whole group now shows that these rules are needed. |

@@ -41,3 +41,5 @@ A second reader had c merely down for ten seconds, just as a and b return. The l
 That left five wrong witnesses in one seed of four, with only one faulty site. The reader also saw that a replica which is still loading had no guard. Both are mended above.
 
 Against that mend, the reader had c lose its whole disk, or the older part of its log, before a and b return, with a leader and without. In each of six such forms all five states ended up right.
+
+After the later changes to polls and to leadership, 400 more fresh seeds of each random test of a group passed: `TestRandomFaults`, its form with slow loads, `TestRandomFaultsLeaveTwoWitnesses` and `TestOneWrongStateNeverReplacesAllTheRightOnes`.

@@ -32,3 +32,5 @@ A replica with a damaged log waits three seconds longer for a lone source. Heart
 
 A second reader ran 1,400 fresh seeds of `TestRandomFaultsLeaveTwoWitnesses`, and 900 with more harms and slow loads. Every run ended with a leader and two right witnesses.
 A source may now give up a save that it has written. The rig's machine is a toy, so the reader checked by reading that a real shard and a real coordinator put its changes into the next save, a volume that is being bound included.
+
+After the later changes to polls and to leadership, 400 more fresh seeds of each random test of a group passed: `TestRandomFaults`, its form with slow loads, `TestRandomFaultsLeaveTwoWitnesses` and `TestOneWrongStateNeverReplacesAllTheRightOnes`.
