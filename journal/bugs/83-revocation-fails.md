@@ -45,4 +45,4 @@ The tests on real processes also passed, twice, beside six busy loops on two cor
 The veto is ended only for false reports. A stolen replica of the map that poses as its leader can still ignore the command, and the map must then be founded again, as the guarantees say.
 
 Another reader read the questions at the peer ports. A forged or old copy is refused like any other, and a thief can have only one copy at a time queued for it.
-A group of which no member reaches any admin port, or any peer port of the map, still learns nothing. The status then says that it has an old map.
+A group of which no member reached any admin port, or any peer port of the map, still learnt nothing. So a node now asks one of another group too, and `TestNodesThatReachNoAdminPortLearnTheMap` blocks both kinds of port.
