@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -55,7 +56,11 @@ func TestAHolderThatCanAnswerPassesItsLogOn(t *testing.T) {
 	for name, fault := range map[string]func(g *group, from world.Links){
 		"lane":  func(g *group, from world.Links) { g.loseLane(from, protocol.Ordered) },
 		"large": func(g *group, from world.Links) { g.DropLarge(from, 1800) },
-		"thin":  func(g *group, from world.Links) { g.Limit(from, 128<<10).DropsStale = true },
+		"late": func(g *group, from world.Links) {
+			g.loseLane(from, protocol.Ordered)
+			g.Delay(from, 700*time.Millisecond)
+		},
+		"thin": func(g *group, from world.Links) { g.Limit(from, 128<<10).DropsStale = true },
 	} {
 		for _, loadTime := range []time.Duration{0, time.Hour} {
 			t.Run(fmt.Sprint(name, loadTime), func(t *testing.T) {
@@ -64,10 +69,7 @@ func TestAHolderThatCanAnswerPassesItsLogOn(t *testing.T) {
 				fault(g, world.From(g.b.host.Node))
 				g.b.loadTime = loadTime
 				g.start(g.b, g.c)
-				limit := 10 * time.Second
-				if name == "thin" {
-					limit = time.Minute
-				}
+				limit := cmp.Or(map[string]time.Duration{"late": 20 * time.Second, "thin": time.Minute}[name], 10*time.Second)
 				t.Log("it took", g.awaitProgress(limit))
 			})
 		}

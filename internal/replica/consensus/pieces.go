@@ -51,14 +51,15 @@ type assembly struct {
 	have    map[uint32][]byte
 	lacking uint32 // the first piece that we may lack
 
-	asked, arrived int // pieces, of the last request
-	askedAt        time.Duration
+	asked             int // pieces, in the last request
+	askedAt           time.Duration
+	firstAt, latestAt time.Duration // when pieces of the last answer came
 }
 
 // hear asks a peer for pieces, if a poll waits for its log and ours has stopped growing. A heartbeat that echoes one
 // from after the last request has come behind the answer to that, so whatever is still missing has been lost.
-// A request doubles while answers come whole and promptly, and otherwise halves, so that heartbeats never wait long.
-func (c *pieces) hear(at logState, p *peers.Peer, shortestTrip time.Duration, hasRoom bool) {
+// An answer holds up the heartbeats behind it from its first piece to its last. A request doubles while that is brief, and otherwise halves.
+func (c *pieces) hear(at logState, p *peers.Peer, hasRoom bool) {
 	now, a, last := c.View.Now, &c.getting[p.Host], at.tail.last()
 	if !c.View.Polling() || !last.Before(p.Last) || at.leads() || !hasRoom {
 		*a = assembly{}
@@ -78,7 +79,7 @@ func (c *pieces) hear(at logState, p *peers.Peer, shortestTrip time.Duration, ha
 	wanted := max(a.asked/2, 1)
 	if a.asked == 0 {
 		a.span = span{last, p.Last}
-	} else if 4*a.arrived >= 3*a.asked && now-a.askedAt < shortestTrip+timing.Repeat {
+	} else if a.firstAt > a.askedAt && a.latestAt-a.firstAt < timing.Repeat {
 		wanted = min(2*a.asked, maxPiecesAsked)
 	}
 	request := &PieceRequest{After: a.after, Through: a.through}
@@ -90,7 +91,7 @@ func (c *pieces) hear(at logState, p *peers.Peer, shortestTrip time.Duration, ha
 			request.Numbers = append(request.Numbers, i)
 		}
 	}
-	a.asked, a.arrived, a.askedAt = len(request.Numbers), 0, now
+	a.asked, a.askedAt = len(request.Numbers), now
 	c.Send(p.Host, request)
 }
 
@@ -129,7 +130,10 @@ func (c *pieces) take(at logState, from *peers.Peer, m *Piece) *LogOffer {
 		a.span, a.count, a.have, a.lacking = s, m.Count, map[uint32][]byte{}, 0
 	}
 	a.have[m.Number] = slices.Clone(m.Data)
-	if a.arrived++; len(a.have) < int(a.count) {
+	if a.latestAt = c.View.Now; a.firstAt <= a.askedAt {
+		a.firstAt = a.latestAt
+	}
+	if len(a.have) < int(a.count) {
 		return nil
 	}
 	var data []byte
