@@ -1,0 +1,52 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/internal/replica/storage"
+)
+
+// While d and e are away, a, b and c commit. Then a and b stop, and c is founded again from the files of its installation.
+func foundedAgain(t *testing.T) *group {
+	g := newGroup(t)
+	g.crash(g.d, g.e)
+	g.Run(time.Second)
+	g.crash(g.a, g.b, g.c)
+	g.Run(time.Second)
+	g.c.host.Disk.Wipe()
+	err := Create(g.c.host.Disk.FS(), g.c.host.Node, testGenesis, storage.Checkpoint{Head: []byte("0")})
+	g.require(err == nil, "founding c again: %v", err)
+	return g
+}
+
+func TestAReplicaThatIsFoundedAgainDoesNotPoll(t *testing.T) {
+	g := foundedAgain(t)
+	g.start(g.c, g.d, g.e)
+	g.requireStall(5 * pollTime)
+	g.start(g.a)
+	g.awaitHealth(5*time.Second, g.c)
+}
+
+// It can record its bar only once it has loaded its state. Had it taken entries by then, it would pass for a replica that has run.
+func TestAReplicaThatIsFoundedAgainStaysBarredThroughARestart(t *testing.T) {
+	for after := 50 * time.Millisecond; after < 2*time.Second; after += after / 2 {
+		g := foundedAgain(t)
+		g.c.loadTime = time.Second
+		g.start(g.c, g.d, g.e)
+		g.Run(after)
+		g.restart(g.c)
+		g.requireStall(5 * pollTime)
+	}
+}
+
+// Two sites are away while a group is added, a third fails, and the two return.
+func TestALateFounderOfAGroupThatIsFoundedOnceVotes(t *testing.T) {
+	g := foundGroup(t, 1, smallLimits)
+	g.foundedOnce = true
+	g.start(g.a, g.b, g.c)
+	g.awaitProgress(5 * time.Second)
+	g.crash(g.c)
+	g.start(g.d, g.e)
+	g.awaitProgress(5 * time.Second)
+}
