@@ -53,12 +53,11 @@ func (o Offline) WriteFounder(c *Cluster, node protocol.Node, dir string) (*Clus
 
 // writeFounder is writeNode for a node whose group is founded from its first bundles.
 func (o Offline) writeFounder(bundle *Cluster, node protocol.Node) error {
-	const warning = "This replica founds its group when it first starts. Never copy this file to a cluster that has run.\n"
 	err := o.writeNode(bundle, node, bundle.Endpoint(node))
 	if node.Role == protocol.Validator {
 		return err
 	}
-	return errors.Join(err, pki.WriteSecret(filepath.Join(bundle.DataDir(node), FoundingMarker), []byte(warning)))
+	return errors.Join(err, pki.WriteSecret(filepath.Join(bundle.DataDir(node), FoundingMarker), []byte(bundle.FoundingText(node))))
 }
 
 // writeNode gives a node what its role needs, and no more.

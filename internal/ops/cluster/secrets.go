@@ -14,6 +14,12 @@ import (
 // the only permission to start as an empty voter, so a node removes it for good.
 const FoundingMarker = "founding"
 
+// FoundingText returns the content of a replica's [FoundingMarker], which is good for no other replica or cluster.
+func (c *Cluster) FoundingText(node protocol.Node) string {
+	const text = "The replica %s of the cluster %x founds its group when it first starts. Never copy this file to a cluster that has run.\n"
+	return fmt.Sprintf(text, node, c.Genesis.Network[:])
+}
+
 // DefaultName is the name of the provider, auditor and operator that a cluster starts with.
 const DefaultName = "default"
 
