@@ -94,3 +94,25 @@ func TestAFollowerWithLittleToSpareCatchesUp(t *testing.T) {
 		g.require(g.Now()-began < missed, "it is still %d entries behind", behind())
 	}
 }
+
+// Once it is nearly level, the leader pushes it the rest. If that repeats what it has pulled, it falls behind by more than the leader pushes, and has to pull again.
+func TestAFollowerWithLittleToSpareStaysLevel(t *testing.T) {
+	const missed = 5 * time.Second
+	g, load, behind := busyFollower(t, missed)
+	load(8 * missed)
+	for range 10 {
+		g.require(behind() < 50, "it is %d entries behind", behind())
+		load(time.Second)
+	}
+}
+
+// With only a tenth to spare, it cannot afford to get even its last pull twice.
+func TestAFollowerWithATenthToSpareStaysLevel(t *testing.T) {
+	g, load, behind := busyFollower(t, 1300*time.Millisecond)
+	g.e.host.Processor.BytesPerSecond = g.e.host.Processor.BytesPerSecond * 110 / 125
+	load(35 * time.Second)
+	for range 10 {
+		g.require(behind() < 50, "it is %d entries behind", behind())
+		load(time.Second)
+	}
+}

@@ -148,7 +148,9 @@ func (c *puller) sourceGone() bool {
 func (c *puller) candidates(at logState, leader *peers.Peer, needed bool) []source.Candidate {
 	list := slices.DeleteFunc(c.Sources(needed), func(k source.Candidate) bool {
 		p := &c.View.Peers[k.Host]
-		return p != leader && !c.hasMore(at, p)
+		// A source's heartbeats are older than its answers, so they cannot show that an answer which is on its way will bring nothing.
+		answering := k.Host == c.chooser.Source() && (c.awaiting || c.coming > at.shared()) && c.sharesLeader(at, p)
+		return p != leader && !c.hasMore(at, p) && !answering
 	})
 	if leader != nil && !slices.ContainsFunc(list, func(k source.Candidate) bool { return k.Host == leader.Host }) {
 		list = append(list, source.Candidate{Host: leader.Host, Reserve: true})
@@ -158,8 +160,11 @@ func (c *puller) candidates(at logState, leader *peers.Peer, needed bool) []sour
 
 // hasMore reports whether a peer has the entries that we lack next, and can send them.
 func (c *puller) hasMore(at logState, p *peers.Peer) bool {
-	sameLeader := c.goal == leadersLog && !p.Leads && p.Term == at.term && c.View.InTouch(p) && p.HasLeader
-	return p.Base.Index <= at.shared() && (sameLeader && p.Acked > at.shared() || at.lacksCommitOf(c.View, p))
+	return p.Base.Index <= at.shared() && (c.sharesLeader(at, p) && p.Acked > at.shared() || at.lacksCommitOf(c.View, p))
+}
+
+func (c *puller) sharesLeader(at logState, p *peers.Peer) bool {
+	return c.goal == leadersLog && !p.Leads && p.Term == at.term && c.View.InTouch(p) && p.HasLeader
 }
 
 func (c *puller) needsCheckpoint(at logState, leader *peers.Peer) uint64 {
