@@ -74,3 +74,28 @@ func holdUncommitted(t *testing.T, missedBytes, entryBytes, bytesPerSecond int) 
 func TestAHolderWithAThinLinkIsNotTakenForFaulty(t *testing.T) {
 	holdUncommitted(t, 600<<10, 4<<10, 256<<10)
 }
+
+// The simulator's seed 30000129 at 845d15c. Large entries have filled the leader's link, and it steps down.
+// They go on arriving for a long time, and must not pass for signs that it still leads.
+func TestEntriesOfALeaderThatHasSteppedDownPutOffNoElection(t *testing.T) {
+	const entries, entryBytes, bytesPerSecond = 200, 30_000, 1_200_000
+	for seed := range uint64(4) {
+		g := foundGroup(t, seed, Limits{ChunkBytes: 1250})
+		g.start(g.nodes...)
+		g.await(time.Second, "the first leader", g.a.leads)
+		g.Run(time.Second)
+		for _, n := range g.nodes {
+			g.Limit(world.From(n.host.Node), bytesPerSecond)
+		}
+		g.Conditions.Loss, g.Conditions.Duplication = 0.03, 0.1
+		g.a.host.Do(func() {
+			for range entries {
+				g.a.toy.propose(entryBytes)
+			}
+		})
+		g.Run(200 * time.Millisecond)
+		g.a.host.Do(g.a.Resign)
+		t.Log("it took", g.await(3*time.Second, "another to lead", g.ledWithout(g.a)))
+		g.awaitProgress(time.Second)
+	}
+}
