@@ -2,6 +2,7 @@ package world
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -92,6 +93,11 @@ func (w *World) send(from *Host, name protocol.Node, frame []byte, wait time.Dur
 		}
 	}
 	w.forward(t, wait)
+}
+
+// Pings reports whether a frame of some size gets past the cuts to a node and back. It stands in for a ping of the transport's.
+func (h *Host) Pings(to protocol.Node, bytes int) bool {
+	return !slices.ContainsFunc(h.world.impairments, func(i *impairment) bool { return (i.links(h.Node, to) || i.links(to, h.Node)) && bytes > i.maxBytes })
 }
 
 // A transit is a frame that has yet to leave its sender's site.
