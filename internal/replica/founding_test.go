@@ -40,10 +40,9 @@ func TestAReplicaThatIsFoundedAgainStaysBarredThroughARestart(t *testing.T) {
 	}
 }
 
-// Two sites are away while a group is added, a third fails, and the two return.
-func TestALateFounderOfAGroupThatIsFoundedOnceVotes(t *testing.T) {
+// Two sites are away while a group is founded, a third fails, and the two start for the first time.
+func TestALateFounderVotes(t *testing.T) {
 	g := foundGroup(t, 1, smallLimits)
-	g.foundedOnce = true
 	g.start(g.a, g.b, g.c)
 	g.awaitProgress(5 * time.Second)
 	g.crash(g.c)

@@ -19,7 +19,7 @@ heartbeats are small and have a lane of their own, while entries may be large an
 The three seconds are gone. **A poll never backs a log that is older than that of a peer which still answers.** Three things go with that rule.
 
 - **Whoever can answer can deliver.** If its log has not grown for half a second, a replica asks the holder for the rest in *pieces* of 1,400 bytes (`consensus/pieces.go`). These take the heartbeats' lane, and are smaller than
-  the padded heartbeats without which the holder counts as silent. So no fault of a lane or of a size stops them and spares the answers. Each request follows the answer to the last, and shrinks if that was slow.
+  the padded heartbeats without which the holder counts as silent. So no fault of a lane or of a size stops them and spares the answers. Each request follows the answer to the last, and shrinks if its pieces came far apart.
   Entries that are known to be committed get three seconds to come by an ordinary pull first.
 - **Heartbeats leave room.** They take about 45 kB a second during a poll. So while one is under way, a peer whose round trip is over 250 ms gets only four in each round trip, or five a second if that is more.
 - **Replicas that have recovered keep the rule too,** while they hear of a poll. Otherwise a holder that was cut off from the poller alone was passed over, though the other two knew of its log.

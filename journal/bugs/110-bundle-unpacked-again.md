@@ -1,6 +1,6 @@
 # 110. A replica whose bundle is unpacked again votes with no memory, and a coin is spent twice
 
-Open. 2027-01-05.
+Mended. 2027-01-05.
 
 ## How it showed
 
@@ -14,20 +14,34 @@ The same run with an empty directory, or with a restored backup, gives no wrong 
 
 ## Cause
 
-This is judged from outside. The `founding` file lets a replica vote from its first start, whatever its peers hold. The file has the same text in every directory of every cluster,
-so one from another cluster's bundle is taken too, which breaks P48.
+The `founding` file let a replica vote from its first start, whatever its peers hold. The file had the same text in every directory of every cluster,
+so one from another cluster's bundle was taken too, which broke P48.
 
-Unlike [a disk that is reverted](../five-sites.md), this leaves a trace. The replica knows that it has never run, and the two peers that answered it had logs with committed entries.
+Unlike [a disk that is reverted](../five-sites.md), this leaves a trace. The replica knows that its log has never held an entry, and the two peers that answered it had seen it acknowledge some. But they forgot that when they restarted.
 
 ## Fix
 
-None yet. A replica that has never run could count as one with an empty disk, as soon as a peer shows that the group has committed anything.
-The cost would fall only on a site that is first started after the others have begun: it would need three others up, as after a wipe.
+Every replica now records in its manifest which founding identities it has seen acknowledge an entry, and its heartbeats pass that on. A founding replica that starts with an unused log, and hears that it has acknowledged entries,
+counts as an old copy. It is barred from polls, and so votes only once three others have committed its nonce. It takes no entry until the bar is on its disk, or a restart would find a log that has been used, and no bar.
 
-## What a user would see, and what to do
+The `founding` file now names its replica and its cluster, and a node refuses any other.
 
-After a disk is replaced and the host's first bundle is unpacked on it, while two other sites are away, confirmed payments can vanish. Keep no copy of a bundle's `data/` directories,
-and give a replica that has lost its disk an empty one.
+We first barred every unused log as soon as a peer knew of any commit. That also barred a founder that was merely late, or had lost power during the founding. Two seeds of the random tests then stopped for good, with two other disks lost.
+
+## What cannot be mended
+
+If none of the sites that answer has ever heard of this replica's running, it looks just like a founder that is late, and the group must go on. That takes two sites that have been away ever since it first acknowledged an entry, while the other two are down.
+It is the case of [a disk that goes back without a trace](../five-sites.md#a-disk-that-goes-back-without-a-trace-while-two-other-sites-are-away). So the operating guide keeps its warning.
+
+## Tests
+
+`TestAReplicaThatIsFoundedAgainDoesNotPoll` and `TestAReplicaThatIsFoundedAgainStaysBarredThroughARestart` fail with their planted bugs.
+`TestALateFounderVotes` and `TestAnotherReplicasFoundingFileFoundsNothing` go with them. RERUN
+
+## Cost
+
+The heartbeat has a new field. So has the manifest, at its end, where older manifests may lack it; its version is therefore the same, and existing directories still open.
+The `founding` file has a new text, so a bundle that an earlier release wrote and that was never started must be written again.
 
 ## Attack
 

@@ -25,6 +25,15 @@ No fix has been tried for this bug itself. Work on others has helped. The four t
 
 The case of the audit on real processes has not been run again.
 
+## The follower's half
+
+This half is mended. A follower that was nearly level got about half a second of entries twice, which put it back beyond what the leader pushes, every seven seconds. There were two causes.
+
+- The leader began to push from the follower's last acknowledgement, which lags when the follower is busy. It now leaves out what the follower's heartbeat says that it has.
+- The follower left its source because an old heartbeat showed no further entries there, and asked another peer for the answer that was already on its way. It now keeps a source that it is waiting for.
+
+`TestAFollowerWithLittleToSpareStaysLevel` now passes, and `TestAFollowerWithATenthToSpareStaysLevel` fails with either planted bug. In 16 runs with a tenth to a half to spare, the follower stayed within 9 entries of the leader. With only the first change, 4 of them did not.
+
 ## What a user would see, and what to do
 
 On hosts whose processors are about four fifths full, short stalls cause waits of many seconds, changes of leader, and a backlog that clears slowly. No answer is wrong.
@@ -32,7 +41,7 @@ Give the nodes more cores or add shards, and do not start an audit during a back
 
 ## Tests
 
-`TestNoisyHostsWithScarceProcessorsCostNoLeader` and `TestAFollowerWithLittleToSpareStaysLevel` are expected to fail.
+`TestNoisyHostsWithScarceProcessorsCostNoLeader` is expected to fail.
 
 ## Cost
 

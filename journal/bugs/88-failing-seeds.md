@@ -32,7 +32,7 @@ A seed replays only at its own commit.
 | 21600874, from earlier | A flip in a leader's working state spoiled a chunk of a move, and the destination raised its alarm. | A false alarm, mended. `TestAnAlarmOverACopyIsExcusedOnlyByAShardsBadMemory` |
 | 30020000 | The scrubber read a damaged manifest, the replica replaced that file, and only then reported the damage. | A false alarm, mended. The seed passes at its commit with the mend. |
 | 30020064 | A bit flipped in a leader's own group number, and it refused a frame. | The same. |
-| 30000129 | The map's entries of 30 kB met links of 1.2 MB a second. Its leader stepped down, and none was elected for 45 s, while the replicas sent one another their logs. | Probably bug 62. That is inferred, and not shown. |
+| 30000129 | The map's entries of 30 kB met links of 1.2 MB a second. Its leader stepped down, and none was elected for 45 s. | [Bug 113](113-queued-entries-keep-a-leader-alive.md), mended. |
 | 30020519 | Two coordinators were led from a site that lost frames of over 1,801 bytes. The shards changed their leaders four times before the first of those two gave way, and a payment waited 12.6 s. | [Bug 94](94-chains-of-failed-leaders.md), which is open. |
 | 20000884, from earlier | A doubt of just over 10 s. Its commit is not in this history. | The same. |
 

@@ -64,8 +64,6 @@ func Open(e env.Env, dir storage.FS, cfg Config) (*server.Server, error) {
 	}
 	return server.Open(e, dir, replica.Config{
 		Self: cfg.Self, Genesis: cfg.Genesis, Ranking: cfg.Ranking, Log: cfg.Log, Limits: cfg.Replica, Archived: outcome.IsVolume,
-		// The map lets each replica of a group that was added be founded once. One of genesis has only a file in its bundle to go by.
-		FoundedOnce: cfg.Self.Role != protocol.Map && int(cfg.Self.Group) >= cfg.Layout.Groups(cfg.Self.Role),
 	}, role, new(cfg.Layout.Topology()))
 }
 

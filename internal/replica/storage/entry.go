@@ -13,6 +13,9 @@ const MaxPosition = 1 << 62
 // A Position names an entry. Logs that share a position agree up to it.
 type Position struct{ Index, Term uint64 }
 
+// Origin is where the log of a founding member begins. It is not index 0, which is where a replica with no checkpoint at all stands.
+var Origin = Position{Index: 1, Term: 1}
+
 // Before reports whether a log that ends at p is older than one that ends at q.
 func (p Position) Before(q Position) bool {
 	return p.Term < q.Term || p.Term == q.Term && p.Index < q.Index
