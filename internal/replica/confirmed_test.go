@@ -79,6 +79,9 @@ func TestASaveThatIsOfferedUnconfirmedMakesNoWitness(t *testing.T) {
 	g := newGroup(t)
 	g.crash(g.d, g.e)
 	g.Run(pastTheLog)
+	g.await(5*time.Second, "the last segment of b's log to have enough records", func() bool {
+		return bytes.Count(g.b.host.Disk.Content(g.b.activeSegment()), []byte("KLG\x01")) >= 24
+	})
 	g.crash(g.a, g.b)
 	g.c.toy.skew++
 	records := g.b.host.Disk.Content(g.b.activeSegment())
