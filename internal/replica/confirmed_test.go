@@ -79,8 +79,8 @@ func TestASaveThatIsOfferedUnconfirmedMakesNoWitness(t *testing.T) {
 	g := newGroup(t)
 	g.crash(g.d, g.e)
 	g.Run(pastTheLog)
-	g.await(5*time.Second, "the last segment of b's log to have enough records", func() bool {
-		return bytes.Count(g.b.host.Disk.Content(g.b.activeSegment()), []byte("KLG\x01")) >= 24
+	g.await(10*time.Second, "enough records at the end of b's log, after c's last save", func() bool {
+		return bytes.Count(g.b.host.Disk.Content(g.b.activeSegment()), []byte("KLG\x01")) >= 24 && g.c.view.Own.Saved+24 < g.c.own().Applied && len(g.c.files("rolling")) == 1
 	})
 	g.crash(g.a, g.b)
 	g.c.toy.skew++

@@ -96,3 +96,26 @@ func TestRecoveredReplicasWaitForAHolderThatThePollCannotHear(t *testing.T) {
 	g.start(g.b, g.c)
 	t.Log("it took", g.awaitProgress(30*time.Second))
 }
+
+// Seed 40021733 of the simulator. The leader's links flap about as fast as a frame crosses them, so whatever it sends
+// at once in reply is lost, though its heartbeats pass. It holds entries that nobody else has. Another site is lost, and two restart.
+func TestAPollEndsBesideAHolderWhoseRepliesAreLostToAFlap(t *testing.T) {
+	const oneWay = 30 * time.Millisecond
+	for down := oneWay - 2*time.Millisecond; down <= oneWay+4*time.Millisecond; down += time.Millisecond {
+		t.Run(fmt.Sprint(down), func(t *testing.T) {
+			g := newGroup(t)
+			g.Latency = func(_, _ protocol.Node) time.Duration { return oneWay }
+			heal := g.isolate(g.a)
+			for range 40 {
+				g.a.host.Do(func() { g.a.toy.propose(400) })
+				g.Run(time.Millisecond)
+			}
+			g.crash(g.e)
+			g.restart(g.b, g.c)
+			g.flap(g.a, down)
+			heal()
+			g.Run(time.Second)
+			t.Log(g.awaitProgress(9*time.Second), len(g.terms))
+		})
+	}
+}

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -18,10 +19,12 @@ import (
 const (
 	// pieceBytes leaves room for the rest of a [Piece], within the size of a padded heartbeat.
 	pieceBytes = 1400
-	// maxPiecesAsked bounds one request, and so what waits in the lane of the heartbeats.
-	maxPiecesAsked = 128
+	// These give the size of the first request over a quick link, and of the largest, which bounds what waits in the lane of the heartbeats.
+	firstPiecesAsked, maxPiecesAsked = 8, 128
 	// maxPieces bounds the end of a log. It is far more than a leader ever has uncommitted.
 	maxPieces = 1 << 20
+	// maxScatter bounds [scatter].
+	maxScatter = peers.TouchTimeout
 )
 
 // A span is a run of a log, named by its ends. Every log that has both has the same entries between them.
@@ -30,8 +33,15 @@ type span struct{ after, through storage.Position }
 // pieces asks for the ends of logs, and answers such requests.
 type pieces struct {
 	*Config
-	getting [protocol.Hosts]assembly
-	giving  [protocol.Hosts]encoded
+	getting  [protocol.Hosts]assembly
+	giving   [protocol.Hosts]encoded
+	requests [protocol.Hosts]request
+}
+
+// A request waits to be answered.
+type request struct {
+	*PieceRequest
+	dueAt time.Duration
 }
 
 // An encoded is the span that a peer last asked for.
@@ -51,14 +61,17 @@ type assembly struct {
 	have    map[uint32][]byte
 	lacking uint32 // the first piece that we may lack
 
-	asked             int // pieces, in the last request
-	askedAt           time.Duration
+	size              int           // of a request, in pieces; 0 until the first
+	failures          int           // requests in a row that have brought nothing
+	next              *PieceRequest // to be sent at askedAt
+	askedAt, wait     time.Duration // of the last request
 	firstAt, latestAt time.Duration // when pieces of the last answer came
 }
 
 // hear asks a peer for pieces, if a poll waits for its log and ours has stopped growing. A heartbeat that echoes one
 // from after the last request has come behind the answer to that, so whatever is still missing has been lost.
-// An answer holds up the heartbeats behind it from its first piece to its last. A request doubles while that is brief, and otherwise halves.
+// An answer holds up the heartbeats behind it from its first piece to its last. A request doubles while that is brief, and halves if it is not.
+// It also halves if nothing comes, unless the heartbeats show that there is no queue.
 func (c *pieces) hear(at logState, p *peers.Peer, hasRoom bool) {
 	now, a, last := c.View.Now, &c.getting[p.Host], at.tail.last()
 	if !c.View.Polling() || !last.Before(p.Last) || at.leads() || !hasRoom {
@@ -70,29 +83,45 @@ func (c *pieces) hear(at logState, p *peers.Peer, hasRoom bool) {
 	if lacksCommit {
 		patience = timing.GiveUp
 	}
-	if !a.behind || a.last != last && (a.asked == 0 || lacksCommit || !last.Before(a.through)) {
+	if !a.behind || a.last != last && (a.size == 0 || lacksCommit || !last.Before(a.through)) {
 		*a = assembly{behind: true, last: last, lastAt: now}
 	}
-	if now-a.lastAt < patience || p.AnsweredAt <= a.askedAt {
+	if now-a.lastAt < patience || a.next != nil || p.AnsweredAt <= a.askedAt+a.wait {
 		return
 	}
-	wanted := max(a.asked/2, 1)
-	if a.asked == 0 {
-		a.span = span{last, p.Last}
-	} else if a.firstAt > a.askedAt && a.latestAt-a.firstAt < timing.Repeat {
-		wanted = min(2*a.asked, maxPiecesAsked)
+	answered, quick := a.firstAt > a.askedAt, p.RoundTrip < timing.Repeat
+	switch {
+	case a.size == 0:
+		a.span, a.size = span{last, p.Last}, 1
+		if quick {
+			a.size = firstPiecesAsked
+		}
+	case answered && a.latestAt-a.firstAt < timing.Repeat:
+		a.size = min(2*a.size, maxPiecesAsked)
+	case answered || !quick:
+		a.size = max(a.size/2, 1)
 	}
-	request := &PieceRequest{After: a.after, Through: a.through}
+	if a.failures++; answered || a.askedAt == 0 {
+		a.failures = 0
+	}
+	a.askedAt, a.wait = now+scatter(a.failures, math.Phi, p), scatter(a.failures, math.Sqrt2, p)
+	a.next = &PieceRequest{After: a.after, Through: a.through, Wait: a.wait}
 	for a.have[a.lacking] != nil {
 		a.lacking++
 	}
-	for i := a.lacking; i < max(a.count, 1) && len(request.Numbers) < wanted; i++ {
+	for i := a.lacking; (i < a.count || a.count == 0) && len(a.next.Numbers) < a.size; i++ {
 		if a.have[i] == nil {
-			request.Numbers = append(request.Numbers, i)
+			a.next.Numbers = append(a.next.Numbers, i)
 		}
 	}
-	a.asked, a.askedAt = len(request.Numbers), now
-	c.Send(p.Host, request)
+}
+
+// scatter returns by how much to put off a request, or its answer, after some in a row have brought nothing. Heartbeats leave by their own clock,
+// and so get through a link that goes up and down. What is sent at once in reply to something may meet it down every time.
+// The delay is a share of the round trip, which moves by an irrational step, so that no period keeps pace with it.
+func scatter(failures int, step float64, p *peers.Peer) time.Duration {
+	_, share := math.Modf(float64(failures) * step)
+	return time.Duration(share * float64(min(max(p.RoundTrip, timing.RoundTrip), maxScatter)))
 }
 
 // serve answers a request. If our log lacks either end of the span, it sends the first piece of the one that the peer needs.
@@ -123,7 +152,7 @@ func (c *pieces) serve(at logState, p *peers.Peer, m *PieceRequest) {
 // take returns an offer once all the pieces of a span have come. Taken whole, it cannot leave our log older than it was.
 func (c *pieces) take(at logState, from *peers.Peer, m *Piece) *LogOffer {
 	a, s := &c.getting[from.Host], span{m.After, m.Through}
-	if a.asked == 0 || a.count > 0 && s != a.span && m.Number != 0 {
+	if a.size == 0 || a.count > 0 && s != a.span && m.Number != 0 {
 		return nil
 	}
 	if s != a.span || m.Count != a.count {
@@ -155,10 +184,26 @@ func (c *pieces) take(at logState, from *peers.Peer, m *Piece) *LogOffer {
 	return &LogOffer{Last: s.through, Commit: m.Commit, Run: run}
 }
 
-// step frees the memory once no poll is under way.
-func (c *pieces) step() {
+// step sends the requests and answers that are due, and returns when the next will be. It frees the memory once no poll is under way.
+func (c *pieces) step(at logState) time.Duration {
 	if !c.View.Polling() {
 		clear(c.getting[:])
 		clear(c.giving[:])
 	}
+	now, due := c.View.Now, peers.Never
+	for host := range protocol.Host(protocol.Hosts) {
+		if a := &c.getting[host]; a.next != nil && now >= a.askedAt {
+			c.Send(host, a.next)
+			a.next, a.askedAt = nil, now
+		} else if a.next != nil {
+			due = min(due, a.askedAt)
+		}
+		if r := &c.requests[host]; r.PieceRequest != nil && now >= r.dueAt {
+			c.serve(at, &c.View.Peers[host], r.PieceRequest)
+			*r = request{}
+		} else if r.PieceRequest != nil {
+			due = min(due, r.dueAt)
+		}
+	}
+	return due
 }
