@@ -292,3 +292,4 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestNoisyHostsWithScarceProcessorsCostNoLeader` | tries seeds 1 to 40 until one fails | tries the first 60 seeds that draw scarce processors and one coordinator | After the mend of [bug 75](bugs/75-scarce-processors.md) only about one of those runs in five fails, and the first 40 seeds have five of them. So it would have passed or failed by chance. The fault, the load and the bounds have not changed. | PENDING |
 | `TestAValidatorThatHoldsTheOldestPaymentsIsNotKeptToItsPastRate` | its model of a leader tells the age of the oldest payment | it tells the age from which it has enough | The mend of [bug 63](bugs/63-one-fault-at-the-peak.md) is in what the leader says. `TestAFullQueueSaysFromWhatAgeItHasEnough` holds the real leader to that. Its load and limits are unchanged. | PENDING |
 | `TestMovedPaymentsDoNotWaitBehindALeadersYoungerOnes`, `TestALineForTheProcessorIsReportedWithABoundedAge` | `Supplied` is true | it is the age of the backlog | The field is now an age. | PENDING |
+| `TestASaveThatIsOfferedUnconfirmedMakesNoWitness` | damages b's log twelve records from its end, at a fixed time | first waits until that segment has 24 records, and c has saved nothing for as long | The test itself was wrong: it assumed both, and failed in its own set-up with about one seed in twenty. One more write of the manifest, for bug 110, made its seed one of those. The fault and the assertions are the same, and it now passes with 100 of 100 seeds. | PENDING |

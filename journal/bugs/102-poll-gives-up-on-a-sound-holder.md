@@ -16,14 +16,18 @@ heartbeats are small and have a lane of their own, while entries may be large an
 
 ## Fix
 
-The three seconds are gone. **A poll never backs a log that is older than that of a peer which still answers.** Three things go with that rule.
+The three seconds are gone. **A poll never backs a log that is older than that of a peer which still answers.** Four things go with that rule.
 
 - **Whoever can answer can deliver.** If its log has not grown for half a second, a replica asks the holder for the rest in *pieces* of 1,400 bytes (`consensus/pieces.go`). These take the heartbeats' lane, and are smaller than
   the padded heartbeats without which the holder counts as silent. So no fault of a lane or of a size stops them and spares the answers. Each request follows the answer to the last, and shrinks if its pieces came far apart.
   Entries that are known to be committed get three seconds to come by an ordinary pull first.
+- **A holder cannot stay ahead by winning.** Each election that it wins adds an entry to its log. The poller cannot have forgotten those, so only the first of them objects, which vouches for all before it.
 - **Heartbeats leave room.** They take about 45 kB a second during a poll. So while one is under way, a peer whose round trip is over 250 ms gets only four in each round trip, or five a second if that is more.
 - **Replicas that have recovered keep the rule too,** while they hear of a poll. Otherwise a holder that was cut off from the poller alone was passed over, though the other two knew of its log.
   They are free of it if three of them lack that log, since it then cannot have been committed. So two faulty sites never hold up three that have kept running.
+
+**This fix caused a bug, which is mended too.** In seed 40021733 of the simulator, at 304083d, the holder's link went up and down about as fast as a frame crossed it. Its heartbeats passed, but every answer that it sent at once met the link down,
+and the three sound sites waited for over 30 s. After a request has brought nothing, the next and its answer are now each put off by a varying share of the round trip.
 
 The first fix only restarted the three seconds whenever the log grew, and made offers start small. One entry that takes longer than that to arrive defeats any such timer. Offers remain as the quick way.
 
@@ -39,7 +43,7 @@ One that is heard and does not hear cannot be asked for anything. And one whose 
 
 `TestAPollWaitsForAHolderWithAVeryThinLink` lost entries with 37 of its 40 seeds, and now passes with all. `TestAHolderThatCanAnswerPassesItsLogOn` has one entry of 300 KiB, and a holder that loses the log's lane, loses large frames, or is thin.
 `TestRecoveredReplicasWaitForAHolderThatThePollCannotHear`, `TestHeartbeatsLeaveRoomForAHoldersLog` and `TestACandidateThatHasFailedTakesALogInPieces` go with the other parts. Each part has a planted bug.
-`TestAPollWaitsForAHolderThatIsStillPassingItsLogOn` is the first case.
+`TestAPollWaitsForAHolderThatIsStillPassingItsLogOn` is the first case. `TestAPollEndsBesideAHolderWhoseRepliesAreLostToAFlap` and `TestWhatAHolderAddsDuringThePollDoesNotObject` hold the later changes.
 
 `TestNoFormOfAHoldersFaultLosesAnEntry` draws the second reader's variations, and wider ones: entries of up to 512 KiB, links from 32 KiB to 2 MiB a second, peers that have or have not restarted, and a further fault at the holder.
 In 1,000 of them none lost an entry and none stalled. An earlier 600, before heartbeats made room and before committed entries could come in pieces, lost none, and 7 stalled.
@@ -48,6 +52,7 @@ In 1,000 of them none lost an entry and none stalled. An earlier 600, before hea
 
 **Availability.** If a poll is needed and the newest log is behind a thin link, the group waits until that log has crossed it, up to three times over, whether or not any disk has gone back. With 300 KiB on a link of 128 KiB a second that takes about 17 s.
 With megabytes on a link of under 64 KiB a second it has taken up to 16 minutes. This needs a third fault, such as a restart beside a lost site, or a power cut at all five. An operator who knows that no disk was reverted can stop the slow site's nodes, and the others go on after two seconds.
+A second reader drew 1,200 runs in which two very faulty sites held entries that were never committed, and the three sound ones restarted. The wait was over 30 s in 35, where it had been in 6. In 5 it was over five minutes, where it had been in 2; the new ones had links of 8 to 16 KiB a second.
 A holder that loses only the log's lane, or large frames, costs about what it did: 3 to 4 s in the test.
 
 **Protocol.** `PieceRequest` and `Piece` are new messages between replicas.

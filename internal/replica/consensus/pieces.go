@@ -23,6 +23,8 @@ const (
 	firstPiecesAsked, maxPiecesAsked = 8, 128
 	// maxPieces bounds the end of a log. It is far more than a leader ever has uncommitted.
 	maxPieces = 1 << 20
+	// chanceLosses is how many requests in a row may be lost by chance, on a link that is down half of the time.
+	chanceLosses = 6
 	// maxScatter bounds [scatter].
 	maxScatter = peers.TouchTimeout
 )
@@ -71,7 +73,7 @@ type assembly struct {
 // hear asks a peer for pieces, if a poll waits for its log and ours has stopped growing. A heartbeat that echoes one
 // from after the last request has come behind the answer to that, so whatever is still missing has been lost.
 // An answer holds up the heartbeats behind it from its first piece to its last. A request doubles while that is brief, and halves if it is not.
-// It also halves if nothing comes, unless the heartbeats show that there is no queue.
+// It also halves if several in a row bring nothing, unless the heartbeats show that there is no queue.
 func (c *pieces) hear(at logState, p *peers.Peer, hasRoom bool) {
 	now, a, last := c.View.Now, &c.getting[p.Host], at.tail.last()
 	if !c.View.Polling() || !last.Before(p.Last) || at.leads() || !hasRoom {
@@ -98,7 +100,7 @@ func (c *pieces) hear(at logState, p *peers.Peer, hasRoom bool) {
 		}
 	case answered && a.latestAt-a.firstAt < timing.Repeat:
 		a.size = min(2*a.size, maxPiecesAsked)
-	case answered || !quick:
+	case answered || !quick && a.failures >= chanceLosses:
 		a.size = max(a.size/2, 1)
 	}
 	if a.failures++; answered || a.askedAt == 0 {
