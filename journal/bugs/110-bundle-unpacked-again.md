@@ -36,7 +36,7 @@ It is the case of [a disk that goes back without a trace](../five-sites.md#a-dis
 ## Tests
 
 `TestAReplicaThatIsFoundedAgainDoesNotPoll` and `TestAReplicaThatIsFoundedAgainStaysBarredThroughARestart` fail with their planted bugs.
-`TestALateFounderVotes` and `TestAnotherReplicasFoundingFileFoundsNothing` go with them. RERUN
+`TestALateFounderVotes` and `TestAnotherReplicasFoundingFileFoundsNothing` go with them.
 
 ## Cost
 
