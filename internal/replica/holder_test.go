@@ -119,3 +119,27 @@ func TestAPollEndsBesideAHolderWhoseRepliesAreLostToAFlap(t *testing.T) {
 		})
 	}
 }
+
+// Seed 40031317 of the simulator. The leader's links flap at two rates, so that three frames in four are lost each way, and
+// it holds a few entries that nobody else has. Another site is lost, and one restarts. Three sites are sound, and have ten seconds.
+func TestAPollEndsInTimeBesideAHolderThatLosesMostFrames(t *testing.T) {
+	const oneWay = 30 * time.Millisecond
+	for down := 100 * time.Millisecond; down <= 300*time.Millisecond; down += 10 * time.Millisecond {
+		t.Run(down.String(), func(t *testing.T) {
+			g := newGroup(t)
+			g.Latency = func(_, _ protocol.Node) time.Duration { return oneWay }
+			heal := g.isolate(g.a)
+			for range 10 {
+				g.a.host.Do(func() { g.a.toy.propose(100) })
+				g.Run(time.Millisecond)
+			}
+			g.crash(g.e)
+			g.restart(g.b)
+			g.flap(g.a, oneWay-time.Millisecond)
+			g.flap(g.a, down)
+			heal()
+			g.Run(time.Second)
+			t.Log(g.awaitProgress(9 * time.Second))
+		})
+	}
+}

@@ -28,6 +28,8 @@ The three seconds are gone. **A poll never backs a log that is older than that o
 
 **This fix caused a bug, which is mended too.** In seed 40021733 of the simulator, at 304083d, the holder's link went up and down about as fast as a frame crossed it. Its heartbeats passed, but every answer that it sent at once met the link down,
 and the three sound sites waited for over 30 s. After a request has brought nothing, the next and its answer are now each put off by a varying share of the round trip.
+In seed 40031317, at 074fbbe, the holder lost three frames in four each way, and the wait was 13.5 s. While nothing comes over a link that has no queue, further requests now go every 25 ms (`TestAPollEndsInTimeBesideAHolderThatLosesMostFrames`).
+That does not help if the link is also long: with round trips of 500 ms and a flap of about that period, 20 kB took from 13 s to over 90 s.
 
 The first fix only restarted the three seconds whenever the log grew, and made offers start small. One entry that takes longer than that to arrive defeats any such timer. Offers remain as the quick way.
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/kestrel/internal/base/pace"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/replica/peers"
 	"kestrel.example/kestrel/internal/replica/source"
@@ -25,6 +26,10 @@ const (
 	maxPieces = 1 << 20
 	// chanceLosses is how many requests in a row may be lost by chance, on a link that is down half of the time.
 	chanceLosses = 6
+	// maxRequestsHeld bounds those of one peer that wait to be answered. Further ones are dropped.
+	maxRequestsHeld = 16
+	// repeatInterval is the time between the requests of [assembly.repeat].
+	repeatInterval = peers.HeartbeatInterval / 2
 	// maxScatter bounds [scatter].
 	maxScatter = peers.TouchTimeout
 )
@@ -37,7 +42,7 @@ type pieces struct {
 	*Config
 	getting  [protocol.Hosts]assembly
 	giving   [protocol.Hosts]encoded
-	requests [protocol.Hosts]request
+	requests [protocol.Hosts][]request
 }
 
 // A request waits to be answered.
@@ -63,11 +68,39 @@ type assembly struct {
 	have    map[uint32][]byte
 	lacking uint32 // the first piece that we may lack
 
-	size              int           // of a request, in pieces; 0 until the first
-	failures          int           // requests in a row that have brought nothing
+	size              int        // of a request, in pieces; 0 until the first
+	failures          int        // requests in a row that have brought nothing
+	repeats           pace.Timer // see repeat
+	repeated          int
+	begunAt           time.Duration // when the first request was made
 	next              *PieceRequest // to be sent at askedAt
 	askedAt, wait     time.Duration // of the last request
 	firstAt, latestAt time.Duration // when pieces of the last answer came
+}
+
+// missing lists the first few pieces that we lack.
+func (a *assembly) missing(most int) (numbers []uint32) {
+	for a.have[a.lacking] != nil {
+		a.lacking++
+	}
+	for i := a.lacking; (i < a.count || a.count == 0) && len(numbers) < most; i++ {
+		if a.have[i] == nil {
+			numbers = append(numbers, i)
+		}
+	}
+	return numbers
+}
+
+// repeat returns a further request, if a link without a queue has brought nothing for a while. It loses most frames then, and a request
+// for each answered heartbeat is too few. The more of these it has lost for each piece, the more pieces the next asks for.
+func (a *assembly) repeat(now time.Duration, p *peers.Peer) *PieceRequest {
+	lossy := a.size > 0 && now-max(a.latestAt, a.begunAt) > timing.Repeat && p.RoundTrip < timing.Repeat && now-p.HeardAt < peers.TouchTimeout
+	if !lossy || !a.repeats.Due(now, repeatInterval) {
+		return nil
+	}
+	a.repeated++
+	numbers := a.missing(min(1+a.repeated/(len(a.have)+1), firstPiecesAsked))
+	return &PieceRequest{After: a.after, Through: a.through, Numbers: numbers, Wait: scatter(a.repeated, math.Sqrt2, p)}
 }
 
 // hear asks a peer for pieces, if a poll waits for its log and ours has stopped growing. A heartbeat that echoes one
@@ -94,7 +127,7 @@ func (c *pieces) hear(at logState, p *peers.Peer, hasRoom bool) {
 	answered, quick := a.firstAt > a.askedAt, p.RoundTrip < timing.Repeat
 	switch {
 	case a.size == 0:
-		a.span, a.size = span{last, p.Last}, 1
+		a.span, a.size, a.begunAt = span{last, p.Last}, 1, now
 		if quick {
 			a.size = firstPiecesAsked
 		}
@@ -107,15 +140,7 @@ func (c *pieces) hear(at logState, p *peers.Peer, hasRoom bool) {
 		a.failures = 0
 	}
 	a.askedAt, a.wait = now+scatter(a.failures, math.Phi, p), scatter(a.failures, math.Sqrt2, p)
-	a.next = &PieceRequest{After: a.after, Through: a.through, Wait: a.wait}
-	for a.have[a.lacking] != nil {
-		a.lacking++
-	}
-	for i := a.lacking; (i < a.count || a.count == 0) && len(a.next.Numbers) < a.size; i++ {
-		if a.have[i] == nil {
-			a.next.Numbers = append(a.next.Numbers, i)
-		}
-	}
+	a.next = &PieceRequest{After: a.after, Through: a.through, Numbers: a.missing(a.size), Wait: a.wait}
 }
 
 // scatter returns by how much to put off a request, or its answer, after some in a row have brought nothing. Heartbeats leave by their own clock,
@@ -200,12 +225,18 @@ func (c *pieces) step(at logState) time.Duration {
 		} else if a.next != nil {
 			due = min(due, a.askedAt)
 		}
-		if r := &c.requests[host]; r.PieceRequest != nil && now >= r.dueAt {
-			c.serve(at, &c.View.Peers[host], r.PieceRequest)
-			*r = request{}
-		} else if r.PieceRequest != nil {
-			due = min(due, r.dueAt)
+		if again := c.getting[host].repeat(now, &c.View.Peers[host]); again != nil {
+			c.Send(host, again)
+			due = min(due, now+repeatInterval)
 		}
+		c.requests[host] = slices.DeleteFunc(c.requests[host], func(r request) bool {
+			if now < r.dueAt {
+				due = min(due, r.dueAt)
+				return false
+			}
+			c.serve(at, &c.View.Peers[host], r.PieceRequest)
+			return true
+		})
 	}
 	return due
 }
