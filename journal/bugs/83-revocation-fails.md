@@ -21,8 +21,8 @@ a client kept a revoked validator's word, and a revoked node ran on.
 
 The map travelled only between admin ports. So a node that reached its peers but no admin port never learnt of a revocation, and served the thief for as long as it led.
 
-Now a node whose question to some site's replica of the map fails also asks at that site's peer ports (`admin.Client.Follow`, `transport/errands.go`). It asks the same replica, and
-the member of its own group, or a coordinator if it is a validator. The answer is the signed copy, which is checked like any other, and is read only if it was asked for.
+Now a node whose question to some site's replica of the map fails also asks at that site's peer ports (`admin.Client.Follow`, `transport/errands.go`). It asks the same replica,
+the member of its own group, and a coordinator, or a shard if it is a coordinator itself. The answer is the signed copy, which is checked like any other, and is read only if it was asked for.
 We did not have a node stop leading when a peer's heartbeat names a newer version. A thief could forge that number and stop the group, and payments would depend on the map.
 
 The tests are `TestALeaderWithAnOldMapTakesNothingFromARevokedValidator`, which is the first case, `TestNodesThatReachNoAdminPortLearnTheMap` and `TestOnlyACopyOfTheMapThatWasAskedForIsRead`.
@@ -34,7 +34,7 @@ The map's own leader still needs the admin ports, to check and sign a command. I
 
 A relay has one more field. A validator starts a round trip later, or two seconds later if the map's replicas are silent. A node that has just moved is not relayed for by a follower whose map is old.
 
-The links between nodes carry two new frames. While a site is down, each node sends it two more small questions twice a second, and dials about once a second for each.
+The links between nodes carry two new frames. While a site is down, each node sends it up to three more small questions twice a second, and dials about once a second for each.
 
 ## Attack
 
@@ -45,4 +45,4 @@ The tests on real processes also passed, twice, beside six busy loops on two cor
 The veto is ended only for false reports. A stolen replica of the map that poses as its leader can still ignore the command, and the map must then be founded again, as the guarantees say.
 
 Another reader read the questions at the peer ports. A forged or old copy is refused like any other, and a thief can have only one copy at a time queued for it.
-A group of which no member reaches any admin port, or any peer port of the map, still learns nothing. The status then says that it has an old map.
+A group of which no member reached any admin port, or any peer port of the map, still learnt nothing. So a node now asks one of another group too, and `TestNodesThatReachNoAdminPortLearnTheMap` blocks both kinds of port.
