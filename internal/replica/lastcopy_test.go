@@ -80,3 +80,22 @@ func TestAnOutvotedReplicaRenewsItsCopyFromAPeer(t *testing.T) {
 		})
 	}
 }
+
+// No peer's checkpoint reaches c, so its own, and all the log after that, must stay.
+func TestAnOutvotedReplicaThatCanFetchNothingKeepsItsWholeLog(t *testing.T) {
+	g := foundGroup(t, 1, Limits{LogBytes: 4 << 10, ChunkBytes: 1 << 10})
+	g.start(g.nodes...)
+	g.Run(2 * time.Second)
+	g.crash(g.d, g.e)
+	g.drop(func(_, to *node, m message) bool { return to == g.c && is[fileFrame](m) })
+	g.c.toy.skew++
+	g.Run(time.Minute)
+	g.crash(g.a, g.b)
+	g.a.host.Disk.Wipe()
+	g.b.host.Disk.Wipe()
+	g.Filter = nil
+	g.start(g.a, g.b, g.d, g.e)
+	g.await(time.Minute, "five right witnesses", func() bool {
+		return !slices.ContainsFunc(g.nodes, func(n *node) bool { return !n.isRight() || !n.Sound() })
+	})
+}

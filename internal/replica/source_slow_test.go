@@ -8,6 +8,7 @@ import (
 
 	"kestrel.example/kestrel/internal/lab/world"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/replica/consensus"
 )
 
 // Two sites are away, a third fails, and the two return. Each site sends and receives at 50 MB/s.
@@ -114,5 +115,25 @@ func TestAFollowerWithATenthToSpareStaysLevel(t *testing.T) {
 	for range 10 {
 		g.require(behind() < 50, "it is %d entries behind", behind())
 		load(time.Second)
+	}
+}
+
+func TestAFollowerThatIsNearlyLevelAsksForNothingTwice(t *testing.T) {
+	for missed := 700 * time.Millisecond; missed < 1500*time.Millisecond; missed += 70 * time.Millisecond {
+		g, load, behind := busyFollower(t, missed)
+		g.e.host.Processor.BytesPerSecond = g.e.host.Processor.BytesPerSecond * 115 / 125
+		load(time.Second)
+		asked := map[uint64]*node{}
+		g.drop(func(_, to *node, m message) bool {
+			if pull, ok := m.(*consensus.Pull); ok {
+				if first := asked[pull.After]; first != nil && first != to {
+					g.failf("%s and %s were both asked for what follows %d", first, to, pull.After)
+				}
+				asked[pull.After] = to
+			}
+			return false
+		})
+		load(15 * missed)
+		g.require(len(asked) > 0 && behind() < 50, "it is %d entries behind", behind())
 	}
 }

@@ -51,7 +51,7 @@ This half is mended. A follower that was nearly level got about half a second of
 
 A follower also forgot, when the term changed, for how long its entries had been waiting. So a slow one could look fit in that very election (`TestASlowSuccessorIsPassedOver`).
 
-`TestAFollowerWithLittleToSpareStaysLevel` now passes, and `TestAFollowerWithATenthToSpareStaysLevel` fails with either planted bug. In 16 runs with a tenth to a half to spare, the follower stayed within 9 entries of the leader. With only the first change, 4 of them did not.
+`TestAFollowerWithLittleToSpareStaysLevel` now passes, as do `TestAFollowerWithATenthToSpareStaysLevel` and `TestAFollowerThatIsNearlyLevelAsksForNothingTwice`. Each change has a planted bug. In 16 runs with a tenth to a half to spare, the follower stayed within 9 entries of the leader. With only the first change, 4 of them did not.
 
 ## What a user would see, and what to do
 
