@@ -24,7 +24,7 @@ That also mends two cases that we found on the way. Two thieves could repeat the
 And a running client kept a revoked validator for as long as two other sites were lost, since no three agreed on a new list.
 
 The client goes on listening once three sites have agreed, since the last to answer may be the only ones with the proof (`TestAClientHearsTheProofOfItsFarthestSites`). As it starts, it waits 250 ms for them.
-So it can ask a revoked validator only if none of the first three sites to answer both is honest and knows of the revocation, and then only until one that does has answered.
+So it can ask a revoked validator only if none of the first three sites to answer both is honest and knows of the revocation. Unless it was given a false list then, that ends when such a site answers.
 
 ## Tests
 
@@ -41,4 +41,8 @@ The planted bugs are `revoked-validators-outvote-a-roll` and `two-sites-sign-a-r
 
 ## Attack
 
-Not yet made.
+A second reader broke the first form of the fix. The client stopped listening once three sites agreed, so one thief and two near sites that had been cut off kept it from the proof for good.
+That is mended, and `TestAClientHearsTheProofOfItsFarthestSites` holds it.
+
+One limit was found by reading. If a starting client does take a false list, that list replaces the honest addresses, so no later proof reaches it until it is started again.
+That takes three thieves who answer 250 ms before any honest site, or two thieves and a site with an old map while the other two are silent.
