@@ -8,7 +8,7 @@ At f4573d5, 10 of 27,261 seeds failed, so about one run of CI in nine met one am
 
 ## The sweeps since
 
-These are all that we ran, while the other bugs were being mended. Each had the stricter ending of [bug 90](90-simulators-blind-spots.md). None had a wrong answer.
+These are all that we ran, besides [those with other settings](90-simulators-blind-spots.md#the-sweeps-with-each-setting-switched-on), while the other bugs were being mended. Each had the stricter ending of [bug 90](90-simulators-blind-spots.md). None had a wrong answer.
 **They are far fewer than the 20,000 that we meant to run, and too few to show that the rate has fallen.**
 
 | first seed | code | seeds | failed |
@@ -22,6 +22,12 @@ These are all that we ran, while the other bugs were being mended. Each had the 
 | 30020000 | 23a31af, with bug 55 mended | 534 | 30020000, 30020064 and 30020519 |
 | 30024000 | 8ce8bdf | 100 | none |
 | 1600688770 | 8ce8bdf, in CI | 320 | none |
+| 40000000, 40001000 and 40006000 | 7f55f37 | 274, 94 and 154 | none |
+| 40011000 | 253abc6, with damage at most of a group | 312 | none |
+| 40016000 | 9b462bc, with bugs 72, 94 and 98 mended | 1,353 | none |
+| 40021000 | 304083d, with bug 102 mended | 756 | 40021733 |
+| 40026000 | 304222c | 632 | none |
+| 40031000 | 074fbbe | 1,046 | 40031317 and 40031910 |
 
 ## Causes
 
@@ -34,6 +40,8 @@ A seed replays only at its own commit.
 | 30020064 | A bit flipped in a leader's own group number, and it refused a frame. | The same. |
 | 30000129 | The map's entries of 30 kB met links of 1.2 MB a second. Its leader stepped down, and none was elected for 45 s, while the replicas sent one another their logs. | Probably bug 62. That is inferred, and not shown. |
 | 30020519 | Two coordinators were led from a site that lost frames of over 1,801 bytes. The shards changed their leaders four times before the first of those two gave way, and a payment waited 12.6 s. | [Bug 94](94-chains-of-failed-leaders.md), which is open. |
+| 40021733 | A poll waited for the site with the newest log, whose links flapped about as fast as a frame crosses them. So its heartbeats passed, and every reply that it sent at once was lost. Nothing committed for 30 s. | A cost of the fix of [bug 102](102-poll-gives-up-on-a-sound-holder.md). |
+| 40031317 and 40031910 | A poll waited for such a site, which lost most of its frames. Its last few entries took over ten seconds to arrive, and payments waited 11.8 and 15.9 s. | The same. |
 | 20000884, from earlier | A doubt of just over 10 s. Its commit is not in this history. | The same. |
 
 ## What a developer would see, and what to do
