@@ -294,4 +294,4 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestMovedPaymentsDoNotWaitBehindALeadersYoungerOnes`, `TestALineForTheProcessorIsReportedWithABoundedAge` | `Supplied` is true | it is the age of the backlog | The field is now an age. | As strict. The outbox is given the same age as before, and the second test now checks the age exactly. |
 | the planted bugs `late-leader-that-reaches-few-stays`, `leader-hands-over-to-a-recovering-majority`, `one-site-never-blames` and `stuck-leaders-take-turns` | each names a test of a whole group | each names a test of its one rule, in package `leadership` | Those groups now get out of their trouble by another rule too, such as the trials of bug 72, so the bugs escaped. The tests of whole groups stay as they were, and the planted changes are the same. | As strict on the rules: a second reader saw all four caught. But no test of a whole group now shows that these rules are needed. |
 | `blockMapAt`, under the tests of an old map in `internal/lab/attack` | blocks the admin ports | also blocks the peer ports of the map | The fault is made harsher, since nodes now ask there too ([bug 83](bugs/83-revocation-fails.md)). No wait or assertion has changed. | PENDING |
-| the recovery runs among the simulator's ordinary seeds | all have scarce links, and a load of at most 0.4 | a third stay so, a third have scarce processors, and a third have a load of 0.68 or half of that | [Bug 90](bugs/90-simulators-blind-spots.md). Each seed keeps its fault, and the bounds are unchanged. | PENDING |
+| the recovery runs among the simulator's ordinary seeds | all have scarce links | a third have scarce processors instead | [Bug 90](bugs/90-simulators-blind-spots.md). Each seed keeps its fault, and the bounds are unchanged. | PENDING |

@@ -17,6 +17,9 @@ We ran each with other seeds, and first asked whether the system was wrong.
 
 The two tests of 3.7 GiB had already moved behind the tag `long`. With an empty build cache, on two cores of a busy machine, `go test ./...` took 220 s, and all its processes together had at most 1.6 GB.
 
+Later tests of `replica` undid that: the same command then took 5.1 GB, and 331 s on cores that were shared with sweeps. Four of them took 1.0 to 4.4 GB each, and now have the tag `long || tooling`.
+Two tests of the simulator skipped themselves if their seed put the leaders at the wrong sites. They now name those sites, and fail if others lead.
+
 ## Open bugs
 
 The step `findings` of `.ci/run` runs each test that only the tag `findings` builds. We tried it on a small module. It passes with no such test, and with one that fails on an assertion.

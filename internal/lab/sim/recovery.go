@@ -80,8 +80,8 @@ func drawRecovery(r *run) *recovery {
 		f.Size = 1
 	}
 	c := &recovery{run: r, figures: f, capacity: drawCapacity(r.Rand, timedRate/f.Load)}
-	if r.loaded != nil {
-		c.capacity.processors = r.loaded.processors
+	if r.ordinary { // see loadedFaults
+		c.capacity.processors = r.result.Seed/loadedEvery/uint64(len(loadedFaults))%scarceEvery == 1
 	}
 	f.Scarce, r.result.Recovery = c.capacity.scarce(), f
 	return c
