@@ -40,5 +40,7 @@ the fair order is unchanged, and the wait is still bounded by two seconds. But t
 - A lone payment that waits for over two seconds is still refused.
 - The cause in CI is inferred. With the fix, the test passed eight times of eight beside the planted bugs' builds, and then in a whole run of CI.
 
-Another reader read the second fix, and ran nothing. More streams gain a provider nothing, and a job that is left behind is still refused after two seconds.
+Another reader read the second fix. More streams gain a provider nothing, and a job that is left behind is still refused after two seconds.
 A lone payment is no longer spared if it is larger than its provider's share, which with four providers waiting is 96 KiB.
+
+That reader saw the tests of both fixes fail with the share taken out.

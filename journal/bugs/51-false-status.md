@@ -36,3 +36,5 @@ A second reader struck two sites with each of six faults, and then took away as 
 Two sites whose disks hung were still counted after 200 s, and a one-way cut was counted for its first seconds. The state `stuck` mends both, and `TestASiteThatHasJustBeenCutOffIsNotOneToSpare` holds the second.
 A firewall between groups, at sites that do not lead, is still not seen. That is [bug 103](103-walled-off-followers-look-spare.md).
 A stuck replica also still said that it was ready, so `/readyz` and the alerts counted it. That is mended, and `TestAReplicaWhoseDiskHangsIsNotReady` holds it.
+
+Another reader saw that test fail with the mend taken out.

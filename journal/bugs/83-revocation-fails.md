@@ -46,3 +46,5 @@ The veto is ended only for false reports. A stolen replica of the map that poses
 
 Another reader read the questions at the peer ports. A forged or old copy is refused like any other, and a thief can have only one copy at a time queued for it.
 A group of which no member reaches any admin port, or any peer port of the map, still learns nothing. The status then says that it has an old map.
+
+That reader saw `TestNodesThatReachNoAdminPortLearnTheMap` fail with those questions taken out.

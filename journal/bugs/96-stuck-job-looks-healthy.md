@@ -30,4 +30,6 @@ A job has two more fields in the map. A fetch that begins again only once is als
 A second reader found, by reading, that any change in the words of what a job waits for counted as progress. So a job that goes round in circles, as when a new replica begins its fetch again and again,
 was not named as standing still. That is mended above.
 
-Another reader read that mend, for a job that could go round between steps, and for a passing low figure that a sound drain could never beat. Steps only go forward, and a new leader reports what its log says. Nothing was run.
+Another reader read that mend, for a job that could go round between steps, and for a passing low figure that a sound drain could never beat. Steps only go forward, and a new leader reports what its log says.
+
+That reader saw both new tests fail with the rule taken out.

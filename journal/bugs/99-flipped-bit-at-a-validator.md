@@ -49,3 +49,5 @@ A forged payment that spoils a group costs one more verification.
 A second reader found that the first fix covered payments only, and not look-ups or questions. Another found that the second left out the keys, and wrote `TestAFlippedBitInAKeyChangesNoSwap`. Both are mended.
 
 That reader also went through every new check for an input by which a caller could make it fail, and so stop a sound validator, and found none. The guards of the audit were only read.
+
+No test failed when the gateway's check of its keys after look-ups and questions was taken out. `TestAWorkerWhoseKeysHaveChangedAsksNothing` now does. The five new planted bugs were seen to be caught.

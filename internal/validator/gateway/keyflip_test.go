@@ -1,0 +1,35 @@
+package gateway
+
+import (
+	"reflect"
+	"testing"
+	"unsafe"
+
+	"kestrel.example/kestrel/api"
+	"kestrel.example/kestrel/internal/validator/intake"
+	"kestrel.example/kestrel/internal/witness/guard"
+	"kestrel.example/kestrel/money"
+)
+
+// A worker that is asked only questions closes no batch of payments, so it must check its keys itself.
+func TestAWorkerWhoseKeysHaveChangedAsksNothing(t *testing.T) {
+	r := newRig(t)
+	p := r.payment()
+	for name, q := range map[string]request{
+		"a look-up":  coinQuestions{[]money.Coin{p.Coin(money.ID{}, 0)}, newAnswers[api.CoinState](1)},
+		"a question": outcomeQuestions{[]money.Ref{p.Ref()}, newAnswers[api.Reason](1)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			defer func() {
+				if cause := recover(); cause != guard.ErrChanged {
+					t.Errorf("the worker stopped with %v", cause)
+				}
+			}()
+			w := r.newWorker()
+			for _, hasher := range []reflect.Value{reflect.ValueOf(w.hasher), reflect.ValueOf(w.checker).Elem().FieldByName("hasher")} {
+				*(*byte)(unsafe.Add(hasher.Elem().FieldByName("tag").Elem().UnsafePointer(), 40)) ^= 1 // in a round key
+			}
+			q.start(w, &intake.Job{To: 1})
+		})
+	}
+}
