@@ -46,3 +46,4 @@ The veto is ended only for false reports. A stolen replica of the map that poses
 
 Another reader read the questions at the peer ports. A forged or old copy is refused like any other, and a thief can have only one copy at a time queued for it.
 A group of which no member reached any admin port, or any peer port of the map, still learnt nothing. So a node now asks one of another group too, and `TestNodesThatReachNoAdminPortLearnTheMap` blocks both kinds of port.
+The reader saw the earlier form of that test fail with the questions taken out.
