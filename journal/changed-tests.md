@@ -293,4 +293,4 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestAValidatorThatHoldsTheOldestPaymentsIsNotKeptToItsPastRate` | its model of a leader tells the age of the oldest payment | it tells the age from which it has enough | The mend of [bug 63](bugs/63-one-fault-at-the-peak.md) is in what the leader says. `TestAFullQueueSaysFromWhatAgeItHasEnough` holds the real leader to that. Its load and limits are unchanged. | As strict. Its model says what `Queue.Supplied` now computes, and its limits are the same. No test joins the real leader to the real outbox in this case. |
 | `TestMovedPaymentsDoNotWaitBehindALeadersYoungerOnes`, `TestALineForTheProcessorIsReportedWithABoundedAge` | `Supplied` is true | it is the age of the backlog | The field is now an age. | As strict. The outbox is given the same age as before, and the second test now checks the age exactly. |
 | the planted bugs `late-leader-that-reaches-few-stays`, `leader-hands-over-to-a-recovering-majority`, `one-site-never-blames` and `stuck-leaders-take-turns` | each names a test of a whole group | each names a test of its one rule, in package `leadership` | Those groups now get out of their trouble by another rule too, such as the trials of bug 72, so the bugs escaped. The tests of whole groups stay as they were, and the planted changes are the same. | As strict on the rules: a second reader saw all four caught. But no test of a whole group now shows that these rules are needed. |
-| `blockMapAt`, under the tests of an old map in `internal/lab/attack` | blocks the admin ports | also blocks the peer ports of the map | The fault is made harsher, since nodes now ask there too ([bug 83](bugs/83-revocation-fails.md)). No wait or assertion has changed. | PENDING |
+| `blockMapAt`, under the tests of an old map in `internal/lab/attack` | blocks the admin ports | also blocks the peer ports of the map | The fault is made harsher, since nodes now ask there too ([bug 83](bugs/83-revocation-fails.md)). No wait or assertion has changed. | Stricter: it only adds to the fault. |
