@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -55,7 +56,11 @@ func TestAHolderThatCanAnswerPassesItsLogOn(t *testing.T) {
 	for name, fault := range map[string]func(g *group, from world.Links){
 		"lane":  func(g *group, from world.Links) { g.loseLane(from, protocol.Ordered) },
 		"large": func(g *group, from world.Links) { g.DropLarge(from, 1800) },
-		"thin":  func(g *group, from world.Links) { g.Limit(from, 128<<10).DropsStale = true },
+		"late": func(g *group, from world.Links) {
+			g.loseLane(from, protocol.Ordered)
+			g.Delay(from, 700*time.Millisecond)
+		},
+		"thin": func(g *group, from world.Links) { g.Limit(from, 128<<10).DropsStale = true },
 	} {
 		for _, loadTime := range []time.Duration{0, time.Hour} {
 			t.Run(fmt.Sprint(name, loadTime), func(t *testing.T) {
@@ -64,10 +69,7 @@ func TestAHolderThatCanAnswerPassesItsLogOn(t *testing.T) {
 				fault(g, world.From(g.b.host.Node))
 				g.b.loadTime = loadTime
 				g.start(g.b, g.c)
-				limit := 10 * time.Second
-				if name == "thin" {
-					limit = time.Minute
-				}
+				limit := cmp.Or(map[string]time.Duration{"late": 20 * time.Second, "thin": time.Minute}[name], 10*time.Second)
 				t.Log("it took", g.awaitProgress(limit))
 			})
 		}
@@ -93,4 +95,51 @@ func TestRecoveredReplicasWaitForAHolderThatThePollCannotHear(t *testing.T) {
 	g.b.loadTime = time.Hour
 	g.start(g.b, g.c)
 	t.Log("it took", g.awaitProgress(30*time.Second))
+}
+
+// Seed 40021733 of the simulator. The leader's links flap about as fast as a frame crosses them, so whatever it sends
+// at once in reply is lost, though its heartbeats pass. It holds entries that nobody else has. Another site is lost, and two restart.
+func TestAPollEndsBesideAHolderWhoseRepliesAreLostToAFlap(t *testing.T) {
+	const oneWay = 30 * time.Millisecond
+	for down := oneWay - 2*time.Millisecond; down <= oneWay+4*time.Millisecond; down += time.Millisecond {
+		t.Run(fmt.Sprint(down), func(t *testing.T) {
+			g := newGroup(t)
+			g.Latency = func(_, _ protocol.Node) time.Duration { return oneWay }
+			heal := g.isolate(g.a)
+			for range 40 {
+				g.a.host.Do(func() { g.a.toy.propose(400) })
+				g.Run(time.Millisecond)
+			}
+			g.crash(g.e)
+			g.restart(g.b, g.c)
+			g.flap(g.a, down)
+			heal()
+			g.Run(time.Second)
+			t.Log(g.awaitProgress(9*time.Second), len(g.terms))
+		})
+	}
+}
+
+// Seed 40031317 of the simulator. The leader's links flap at two rates, so that three frames in four are lost each way, and
+// it holds a few entries that nobody else has. Another site is lost, and one restarts. Three sites are sound, and have ten seconds.
+func TestAPollEndsInTimeBesideAHolderThatLosesMostFrames(t *testing.T) {
+	const oneWay = 30 * time.Millisecond
+	for down := 100 * time.Millisecond; down <= 300*time.Millisecond; down += 10 * time.Millisecond {
+		t.Run(down.String(), func(t *testing.T) {
+			g := newGroup(t)
+			g.Latency = func(_, _ protocol.Node) time.Duration { return oneWay }
+			heal := g.isolate(g.a)
+			for range 10 {
+				g.a.host.Do(func() { g.a.toy.propose(100) })
+				g.Run(time.Millisecond)
+			}
+			g.crash(g.e)
+			g.restart(g.b)
+			g.flap(g.a, oneWay-time.Millisecond)
+			g.flap(g.a, down)
+			heal()
+			g.Run(time.Second)
+			t.Log(g.awaitProgress(9 * time.Second))
+		})
+	}
 }

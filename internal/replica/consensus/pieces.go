@@ -1,9 +1,11 @@
 package consensus
 
 import (
+	"math"
 	"slices"
 	"time"
 
+	"kestrel.example/kestrel/internal/base/pace"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/replica/peers"
 	"kestrel.example/kestrel/internal/replica/source"
@@ -18,10 +20,18 @@ import (
 const (
 	// pieceBytes leaves room for the rest of a [Piece], within the size of a padded heartbeat.
 	pieceBytes = 1400
-	// maxPiecesAsked bounds one request, and so what waits in the lane of the heartbeats.
-	maxPiecesAsked = 128
+	// These give the size of the first request over a quick link, and of the largest, which bounds what waits in the lane of the heartbeats.
+	firstPiecesAsked, maxPiecesAsked = 8, 128
 	// maxPieces bounds the end of a log. It is far more than a leader ever has uncommitted.
 	maxPieces = 1 << 20
+	// chanceLosses is how many requests in a row may be lost by chance, on a link that is down half of the time.
+	chanceLosses = 6
+	// maxRequestsHeld bounds those of one peer that wait to be answered. Further ones are dropped.
+	maxRequestsHeld = 16
+	// repeatInterval is the time between the requests of [assembly.repeat].
+	repeatInterval = peers.HeartbeatInterval / 2
+	// maxScatter bounds [scatter].
+	maxScatter = peers.TouchTimeout
 )
 
 // A span is a run of a log, named by its ends. Every log that has both has the same entries between them.
@@ -30,8 +40,15 @@ type span struct{ after, through storage.Position }
 // pieces asks for the ends of logs, and answers such requests.
 type pieces struct {
 	*Config
-	getting [protocol.Hosts]assembly
-	giving  [protocol.Hosts]encoded
+	getting  [protocol.Hosts]assembly
+	giving   [protocol.Hosts]encoded
+	requests [protocol.Hosts][]request
+}
+
+// A request waits to be answered.
+type request struct {
+	*PieceRequest
+	dueAt time.Duration
 }
 
 // An encoded is the span that a peer last asked for.
@@ -51,14 +68,46 @@ type assembly struct {
 	have    map[uint32][]byte
 	lacking uint32 // the first piece that we may lack
 
-	asked, arrived int // pieces, of the last request
-	askedAt        time.Duration
+	size              int        // of a request, in pieces; 0 until the first
+	failures          int        // requests in a row that have brought nothing
+	repeats           pace.Timer // see repeat
+	repeated          int
+	begunAt           time.Duration // when the first request was made
+	next              *PieceRequest // to be sent at askedAt
+	askedAt, wait     time.Duration // of the last request
+	firstAt, latestAt time.Duration // when pieces of the last answer came
+}
+
+// missing lists the first few pieces that we lack.
+func (a *assembly) missing(most int) (numbers []uint32) {
+	for a.have[a.lacking] != nil {
+		a.lacking++
+	}
+	for i := a.lacking; (i < a.count || a.count == 0) && len(numbers) < most; i++ {
+		if a.have[i] == nil {
+			numbers = append(numbers, i)
+		}
+	}
+	return numbers
+}
+
+// repeat returns a further request, if a link without a queue has brought nothing for a while. It loses most frames then, and a request
+// for each answered heartbeat is too few. The more of these it has lost for each piece, the more pieces the next asks for.
+func (a *assembly) repeat(now time.Duration, p *peers.Peer) *PieceRequest {
+	lossy := a.size > 0 && now-max(a.latestAt, a.begunAt) > timing.Repeat && p.RoundTrip < timing.Repeat && now-p.HeardAt < peers.TouchTimeout
+	if !lossy || !a.repeats.Due(now, repeatInterval) {
+		return nil
+	}
+	a.repeated++
+	numbers := a.missing(min(1+a.repeated/(len(a.have)+1), firstPiecesAsked))
+	return &PieceRequest{After: a.after, Through: a.through, Numbers: numbers, Wait: scatter(a.repeated, math.Sqrt2, p)}
 }
 
 // hear asks a peer for pieces, if a poll waits for its log and ours has stopped growing. A heartbeat that echoes one
 // from after the last request has come behind the answer to that, so whatever is still missing has been lost.
-// A request doubles while answers come whole and promptly, and otherwise halves, so that heartbeats never wait long.
-func (c *pieces) hear(at logState, p *peers.Peer, shortestTrip time.Duration, hasRoom bool) {
+// An answer holds up the heartbeats behind it from its first piece to its last. A request doubles while that is brief, and halves if it is not.
+// It also halves if several in a row bring nothing, unless the heartbeats show that there is no queue.
+func (c *pieces) hear(at logState, p *peers.Peer, hasRoom bool) {
 	now, a, last := c.View.Now, &c.getting[p.Host], at.tail.last()
 	if !c.View.Polling() || !last.Before(p.Last) || at.leads() || !hasRoom {
 		*a = assembly{}
@@ -69,29 +118,37 @@ func (c *pieces) hear(at logState, p *peers.Peer, shortestTrip time.Duration, ha
 	if lacksCommit {
 		patience = timing.GiveUp
 	}
-	if !a.behind || a.last != last && (a.asked == 0 || lacksCommit || !last.Before(a.through)) {
+	if !a.behind || a.last != last && (a.size == 0 || lacksCommit || !last.Before(a.through)) {
 		*a = assembly{behind: true, last: last, lastAt: now}
 	}
-	if now-a.lastAt < patience || p.AnsweredAt <= a.askedAt {
+	if now-a.lastAt < patience || a.next != nil || p.AnsweredAt <= a.askedAt+a.wait {
 		return
 	}
-	wanted := max(a.asked/2, 1)
-	if a.asked == 0 {
-		a.span = span{last, p.Last}
-	} else if 4*a.arrived >= 3*a.asked && now-a.askedAt < shortestTrip+timing.Repeat {
-		wanted = min(2*a.asked, maxPiecesAsked)
-	}
-	request := &PieceRequest{After: a.after, Through: a.through}
-	for a.have[a.lacking] != nil {
-		a.lacking++
-	}
-	for i := a.lacking; i < max(a.count, 1) && len(request.Numbers) < wanted; i++ {
-		if a.have[i] == nil {
-			request.Numbers = append(request.Numbers, i)
+	answered, quick := a.firstAt > a.askedAt, p.RoundTrip < timing.Repeat
+	switch {
+	case a.size == 0:
+		a.span, a.size, a.begunAt = span{last, p.Last}, 1, now
+		if quick {
+			a.size = firstPiecesAsked
 		}
+	case answered && a.latestAt-a.firstAt < timing.Repeat:
+		a.size = min(2*a.size, maxPiecesAsked)
+	case answered || !quick && a.failures >= chanceLosses:
+		a.size = max(a.size/2, 1)
 	}
-	a.asked, a.arrived, a.askedAt = len(request.Numbers), 0, now
-	c.Send(p.Host, request)
+	if a.failures++; answered || a.askedAt == 0 {
+		a.failures = 0
+	}
+	a.askedAt, a.wait = now+scatter(a.failures, math.Phi, p), scatter(a.failures, math.Sqrt2, p)
+	a.next = &PieceRequest{After: a.after, Through: a.through, Numbers: a.missing(a.size), Wait: a.wait}
+}
+
+// scatter returns by how much to put off a request, or its answer, after some in a row have brought nothing. Heartbeats leave by their own clock,
+// and so get through a link that goes up and down. What is sent at once in reply to something may meet it down every time.
+// The delay is a share of the round trip, which moves by an irrational step, so that no period keeps pace with it.
+func scatter(failures int, step float64, p *peers.Peer) time.Duration {
+	_, share := math.Modf(float64(failures) * step)
+	return time.Duration(share * float64(min(max(p.RoundTrip, timing.RoundTrip), maxScatter)))
 }
 
 // serve answers a request. If our log lacks either end of the span, it sends the first piece of the one that the peer needs.
@@ -122,14 +179,17 @@ func (c *pieces) serve(at logState, p *peers.Peer, m *PieceRequest) {
 // take returns an offer once all the pieces of a span have come. Taken whole, it cannot leave our log older than it was.
 func (c *pieces) take(at logState, from *peers.Peer, m *Piece) *LogOffer {
 	a, s := &c.getting[from.Host], span{m.After, m.Through}
-	if a.asked == 0 || a.count > 0 && s != a.span && m.Number != 0 {
+	if a.size == 0 || a.count > 0 && s != a.span && m.Number != 0 {
 		return nil
 	}
 	if s != a.span || m.Count != a.count {
 		a.span, a.count, a.have, a.lacking = s, m.Count, map[uint32][]byte{}, 0
 	}
 	a.have[m.Number] = slices.Clone(m.Data)
-	if a.arrived++; len(a.have) < int(a.count) {
+	if a.latestAt = c.View.Now; a.firstAt <= a.askedAt {
+		a.firstAt = a.latestAt
+	}
+	if len(a.have) < int(a.count) {
 		return nil
 	}
 	var data []byte
@@ -151,10 +211,32 @@ func (c *pieces) take(at logState, from *peers.Peer, m *Piece) *LogOffer {
 	return &LogOffer{Last: s.through, Commit: m.Commit, Run: run}
 }
 
-// step frees the memory once no poll is under way.
-func (c *pieces) step() {
+// step sends the requests and answers that are due, and returns when the next will be. It frees the memory once no poll is under way.
+func (c *pieces) step(at logState) time.Duration {
 	if !c.View.Polling() {
 		clear(c.getting[:])
 		clear(c.giving[:])
 	}
+	now, due := c.View.Now, peers.Never
+	for host := range protocol.Host(protocol.Hosts) {
+		if a := &c.getting[host]; a.next != nil && now >= a.askedAt {
+			c.Send(host, a.next)
+			a.next, a.askedAt = nil, now
+		} else if a.next != nil {
+			due = min(due, a.askedAt)
+		}
+		if again := c.getting[host].repeat(now, &c.View.Peers[host]); again != nil {
+			c.Send(host, again)
+			due = min(due, now+repeatInterval)
+		}
+		c.requests[host] = slices.DeleteFunc(c.requests[host], func(r request) bool {
+			if now < r.dueAt {
+				due = min(due, r.dueAt)
+				return false
+			}
+			c.serve(at, &c.View.Peers[host], r.PieceRequest)
+			return true
+		})
+	}
+	return due
 }
