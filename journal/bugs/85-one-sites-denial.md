@@ -27,3 +27,5 @@ A revoked caller hears of it after three round trips, not one. While a cut-off s
 
 A second reader went through the cases of two sites that deny and others that are lost or late, of a client that lists one site, and of a shared request. A denial is final only from a majority,
 and one that is not final is still shown in the error. Nothing was found.
+
+Another reader ran all 3,125 ways in which five sites can each answer, answer late, deny, fail or stay silent. With fewer than three denials, one answer was always enough, and three denials with no answer were always final.
