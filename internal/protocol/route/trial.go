@@ -37,7 +37,7 @@ func (t *Table) Sent(group uint16, frame []byte) {
 // Overdue notes that some request to a group has waited so long that it is being repeated or given up.
 func (t *Table) Overdue(now time.Duration, group uint16) {
 	r := t.route(group)
-	r.tryUntil = now + timing.GiveUp
+	r.tryUntil = now + timing.GiveUp + timing.Failover // each change of way sends the requests again, so the next may be given up unrepeated
 	for i := range r.kinds {
 		k := &r.kinds[i]
 		if k.largest <= k.Bytes || k.Bytes == 0 && now-k.since < muteAfter {
