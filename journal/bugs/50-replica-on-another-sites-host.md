@@ -31,3 +31,5 @@ A trial cluster on one machine that is not on loopback cannot put two sites on a
 
 A second reader tried other spellings of a host: upper case, a final dot, an IPv4 address written as IPv6, and an IPv6 zone. Each is refused or taken for the same host.
 A move that is under way holds both of its hosts. Nothing was found, beyond the two names for one machine that are stated above.
+
+Another reader gave the map about 2,000 random moves among 17 hosts, while earlier ones were under way or had ended. It took 856, and no host ever served two sites. Adding nodes was not tried.
