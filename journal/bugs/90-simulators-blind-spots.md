@@ -27,7 +27,7 @@ We added a setting to the usual mix only after these sweeps. One run in three ha
 |---|---|---|---|
 | `--with damage-most-checkpoints` | 42000000 and 42001000 | 900 | none |
 | scarce processors, at 0.4 | 43000000, 44000000 and 45000000 | 192 | none |
-| scarce links, at 0.68 | the same | 191 | one burst of twice the named size, which cost an eviction and five elections; see below |
+| scarce links, at 0.68 | the same | 191 | one burst of twice the named size, which cost an eviction and five elections; that is [bug 116](116-tall-burst-costs-leaders.md) |
 | a late return, at 0.4 | 43000000 and 44000000 | 34 | none; the longest doubt was 16.7 s |
 | `--fault recovery --watch 10s`, which draws loads up to 0.8 | 41000000, at 7f55f37 | 37 | 41000011, with noisy hosts and processors at 0.8, which is [bug 75](75-scarce-processors.md) |
 
