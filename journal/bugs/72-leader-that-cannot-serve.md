@@ -40,6 +40,9 @@ The attack below showed two more holes. A blamed coordinator's leader stayed if 
 It now blames a shard that three followers lack. And a validator whose usual wait was long gave payments up before it repeated them, and so sent no trial. It now sends one then too.
 `TestALargePaymentSettlesThoughOnlyItsLeaderCanUseTheShards` and `TestAValidatorThatNoLongerRepeatsStillSendsTrials` hold these, each with a planted bug.
 
+A validator that heard nothing at all changed its way each second, which kept its trials from starting again once they had lapsed. Beside two faulty sites a payment then took over 30 s.
+`TestTrialsGoOnWhileAValidatorKeepsChangingItsWay` holds the mend. What is left of that wait is [bug 94](94-chains-of-failed-leaders.md).
+
 A fault that spares frames of 9 KiB and loses larger ones is still not found. No network has larger packets than that.
 
 We did not pad heartbeats to the size of a jumbo packet. That would double their traffic for ever, and would find only one sort of loss.

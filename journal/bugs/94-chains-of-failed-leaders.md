@@ -1,6 +1,6 @@
 # 94. Beside two faulty sites, the other three sometimes take over 10 s
 
-Mended. 2027-01-05.
+Partly mended. 2027-01-05.
 
 ## How it showed
 
@@ -23,12 +23,22 @@ With only that change, seed 30020519 at 23a31af passes, and its longest doubt is
 The site that loses frames a little larger than a padded heartbeat was a real hole too. [Bug 72](72-leader-that-cannot-serve.md#the-second-half-a-leader-that-answers-some-requests) closes it:
 such a leader is replaced, and passes over a successor with the same fault. Bugs 64, 65 and 67 were earlier causes.
 
-Each faulty site may still be elected once, at a cost of two or three seconds. A third leader whose log is slow but keeps moving is still kept for up to 30 s, unless it is blamed for delivering too little.
-We know of no seed in which these add up to ten seconds, but only sweeps of tens of thousands could show one. [Bug 88](88-failing-seeds.md) has the sweeps.
+## What is left, and what to do
+
+Each faulty site may still lead each group once, at a cost of two or three seconds, and the steps of a coordinator and of its shards follow one another. With sites that lose only some sizes or kinds of frame, those can add up to over ten seconds.
+Of 1,500 random forms of lost sizes, 8 took 10.2 to 12.6 s. Of 200 seeds from 7300000, `--with lose-one-size-of-frame --with lose-any-kind-of-frame`, seed 7300038 took 10.6 s at 7fb9584.
+In twelve seeds of the test below, which is the worst form that we know, a payment took 10.8 to 20.2 s.
+A blamed shard could try its successor with a large frame first, which would save one step. We have not built that.
+
+You would see several changes of leader in a row, and payments that wait for 10 to 20 s. No answer is wrong. Keep sending them, and stop the nodes at the two faulty sites.
+
+A third leader whose log is slow but keeps moving is still kept for up to 30 s, unless it is blamed for delivering too little.
+[Bug 88](88-failing-seeds.md) has the sweeps.
 
 ## Tests
 
 `TestPatienceDoesNotKeepALeaderWhoseDiskTakesSeconds`, with the planted bug `patience-excuses-a-log-that-stands-still`, and `TestTheLeadPassesOverASiteThatLosesTheSameRequests`.
+`TestALargePaymentSettlesInTimeBesideTwoSitesThatLoseDifferentSizes` shows what is left, and is expected to fail.
 
 ## Cost
 
