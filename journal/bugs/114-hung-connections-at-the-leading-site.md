@@ -7,7 +7,7 @@ Open. 2027-01-05.
 `go run ./independent --plan paths --rate 200 --chains --duration 2m --seed 940011`, at `304222c`, on cores of its own. In one step a third of the connections to and from site c, which led, hang with no reset for 14 s.
 Each connection draws its lot when it is opened, so a new one works two times in three. No other site has a fault.
 
-511 payments waited over two seconds, and 65 over ten, up to 13.2 s. Nearly all had been sent to the validators of sites a and d, which said "unavailable" after three seconds, again and again, though they settled other payments meanwhile.
+511 payments waited over two seconds, and 65 over ten, up to 13.2 s. Four in five had first been sent to the validators of sites a and d, which said "unavailable" after three seconds, again and again, though they settled other payments meanwhile.
 A copy that went to site b or e settled at once, and no payment that was sent to every site took over 1.5 s. That breaks P9 of [the frozen promises](../promises.md), and the ten seconds of P21.
 The same step cost at most 3.4 s in an earlier run, at `fa397fe`, but which connections hang is chance.
 
