@@ -8,6 +8,7 @@ import (
 
 	"kestrel.example/kestrel/internal/lab/world"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/replica/consensus"
 )
 
 // Two sites are away, a third fails, and the two return. Each site sends and receives at 50 MB/s.
@@ -92,5 +93,47 @@ func TestAFollowerWithLittleToSpareCatchesUp(t *testing.T) {
 	load(4 * missed) // which is what it needs if its processor is never idle
 	for began := g.Now(); behind() > 100; load(100 * time.Millisecond) {
 		g.require(g.Now()-began < missed, "it is still %d entries behind", behind())
+	}
+}
+
+// Once it is nearly level, the leader pushes it the rest. If that repeats what it has pulled, it falls behind by more than the leader pushes, and has to pull again.
+func TestAFollowerWithLittleToSpareStaysLevel(t *testing.T) {
+	const missed = 5 * time.Second
+	g, load, behind := busyFollower(t, missed)
+	load(8 * missed)
+	for range 10 {
+		g.require(behind() < 50, "it is %d entries behind", behind())
+		load(time.Second)
+	}
+}
+
+// With only a tenth to spare, it cannot afford to get even its last pull twice.
+func TestAFollowerWithATenthToSpareStaysLevel(t *testing.T) {
+	g, load, behind := busyFollower(t, 1300*time.Millisecond)
+	g.e.host.Processor.BytesPerSecond = g.e.host.Processor.BytesPerSecond * 110 / 125
+	load(35 * time.Second)
+	for range 10 {
+		g.require(behind() < 50, "it is %d entries behind", behind())
+		load(time.Second)
+	}
+}
+
+func TestAFollowerThatIsNearlyLevelAsksForNothingTwice(t *testing.T) {
+	for missed := 700 * time.Millisecond; missed < 1500*time.Millisecond; missed += 70 * time.Millisecond {
+		g, load, behind := busyFollower(t, missed)
+		g.e.host.Processor.BytesPerSecond = g.e.host.Processor.BytesPerSecond * 115 / 125
+		load(time.Second)
+		asked := map[uint64]*node{}
+		g.drop(func(_, to *node, m message) bool {
+			if pull, ok := m.(*consensus.Pull); ok {
+				if first := asked[pull.After]; first != nil && first != to {
+					g.failf("%s and %s were both asked for what follows %d", first, to, pull.After)
+				}
+				asked[pull.After] = to
+			}
+			return false
+		})
+		load(15 * missed)
+		g.require(len(asked) > 0 && behind() < 50, "it is %d entries behind", behind())
 	}
 }
