@@ -9,7 +9,7 @@ At f4573d5, 10 of 27,261 seeds failed, so about one run of CI in nine met one am
 ## The sweeps since
 
 These are all that we ran, besides [those with other settings](90-simulators-blind-spots.md#the-sweeps-with-each-setting-switched-on), while the other bugs were being mended. Each had the stricter ending of [bug 90](90-simulators-blind-spots.md). None had a wrong answer.
-**They are far fewer than the 20,000 that we meant to run, and too few to show that the rate has fallen.**
+**They come to 8,697, which is far fewer than the 20,000 that we meant to run. Eight failed, so they do not show that the rate has fallen.** Only the last 154 had nearly all the mends.
 
 | first seed | code | seeds | failed |
 |---|---|---|---|
@@ -28,6 +28,8 @@ These are all that we ran, besides [those with other settings](90-simulators-bli
 | 40021000 | 304083d, with bug 102 mended | 756 | 40021733 |
 | 40026000 | 304222c | 632 | none |
 | 40031000 | 074fbbe | 1,046 | 40031317 and 40031910 |
+| 40036000 | 5a8e6a5 | 715 | 40036397 |
+| 40041000 | d0172da, with the later mends of bug 102, and scarce processors | 154 | none |
 
 ## Causes
 
@@ -40,8 +42,9 @@ A seed replays only at its own commit.
 | 30020064 | A bit flipped in a leader's own group number, and it refused a frame. | The same. |
 | 30000129 | The map's entries of 30 kB met links of 1.2 MB a second. Its leader stepped down, and none was elected for 45 s. | [Bug 113](113-queued-entries-keep-a-leader-alive.md), mended. |
 | 30020519 | Two coordinators were led from a site that lost frames of over 1,801 bytes. The shards changed their leaders four times before the first of those two gave way, and a payment waited 12.6 s. | [Bug 94](94-chains-of-failed-leaders.md), which is open. |
-| 40021733 | A poll waited for the site with the newest log, whose links flapped about as fast as a frame crosses them. So its heartbeats passed, and every reply that it sent at once was lost. Nothing committed for 30 s. | A cost of the fix of [bug 102](102-poll-gives-up-on-a-sound-holder.md). |
-| 40031317 and 40031910 | A poll waited for such a site, which lost most of its frames. Its last few entries took over ten seconds to arrive, and payments waited 11.8 and 15.9 s. | The same. |
+| 40021733 | A poll waited for the site with the newest log, whose links flapped about as fast as a frame crosses them. So its heartbeats passed, and every reply that it sent at once was lost. Nothing committed for 30 s. | Caused by the fix of [bug 102](102-poll-gives-up-on-a-sound-holder.md), and mended. With that mend alone, the seed passes at its commit. `TestAPollEndsBesideAHolderWhoseRepliesAreLostToAFlap` |
+| 40031317 and 40031910 | A poll waited for such a site, which lost most of its frames. Its last few entries took over ten seconds to arrive, and payments waited 11.8 and 15.9 s. | Caused by the same fix. `TestAPollEndsInTimeBesideAHolderThatLosesMostFrames` now passes. With that mend alone, the first seed meets the same faults and passes. The second then draws other faults, and shows nothing. |
+| 40036397 | The map's leader held 8 MB that nobody else had, and all five restarted. The map committed nothing for 33 s. | [Bug 117](117-large-uncommitted-tail.md), which is open. |
 | 20000884, from earlier | A doubt of just over 10 s. Its commit is not in this history. | The same. |
 
 ## What a developer would see, and what to do
