@@ -1,4 +1,4 @@
-//go:build long && findings
+//go:build long
 
 package sim
 
@@ -10,7 +10,7 @@ import (
 	"kestrel.example/kestrel/internal/protocol"
 )
 
-// Bug 116. Most seeds show it, and any change shifts which. So seeds are tried until one does.
+// Most seeds cost a leader while the validators sent trials for the payments that they gave up in the backlog.
 func TestATallBurstAtThePeakCostsNoLeader(t *testing.T) {
 	for seed := uint64(1); seed <= 12 && !t.Failed(); seed++ {
 		r, rate := newRun(seed, Options{Fault: "scene"}), timedRate/peakLoad
