@@ -18,7 +18,12 @@ Every append to a log takes a second sync ([44](bugs/44-restored-backup-passes-f
 ## Availability
 
 - Asking about a recent payment, or about a coin, needs a round of consensus, and a planned hand-over delays payments for longer ([101](bugs/101-slow-hand-over.md)).
-- A payment whose rival is in doubt may be told to try again after it was admitted, where it would have waited ([70](bugs/70-rivals-in-an-outage.md)).
+- **A group that must poll waits until the newest log has crossed its holder's link,** however thin that is. With megabytes on a link of under 64 KiB a second, that has taken 16 minutes ([102](bugs/102-poll-gives-up-on-a-sound-holder.md)).
+- While many payments wait for rivals in an outage, a new one that spends their coins is told to try again, and they end up to five seconds later ([70](bugs/70-rivals-in-an-outage.md), [108](bugs/108-admitted-payment-expires.md)).
+- A slow leader is replaced later while its followers are noisy, or all links are slow ([75](bugs/75-scarce-processors.md), [98](bugs/98-slow-cluster-loses-its-leader.md)). A sound one may be moved needlessly ([72](bugs/72-leader-that-cannot-serve.md), [114](bugs/114-hung-connections-at-the-leading-site.md)).
+- A running replica stops if one of its log's marks is removed, since a restore may be under way ([100](bugs/100-backup-copied-over-running-replica.md)).
+- Under overload, a new payment may wait two seconds in its client, behind older ones ([63](bugs/63-one-fault-at-the-peak.md)). A client starts 250 ms later while a site is silent ([97](bugs/97-two-revoked-validators.md)).
+- The status takes three seconds when a way between two groups is cut ([103](bugs/103-walled-off-followers-look-spare.md)).
 - A directory that was restored in place no longer votes until three other sites are up, or an operator vouches for it (44).
 - A log may grow beyond `log_kept_bytes` while its replica fetches a checkpoint, or its group has no witness ([77](bugs/77-repairs-that-never-end.md), [95](bugs/95-three-faulty-copies.md)).
 - A new provider has a rate limit ([86](bugs/86-small-holes.md)), and callers get less of a validator while others hold much ([82](bugs/82-callers-exhaust-memory.md)).
@@ -26,14 +31,17 @@ Every append to a log takes a second sync ([44](bugs/44-restored-backup-passes-f
 
 ## Formats and protocols
 
-**A cluster from f4573d5 cannot be carried forward.** Its cluster file is refused, and its data is left alone.
+**A cluster from f4573d5 or from bb55f52 cannot be carried forward.** Its cluster file or its credentials are refused, and its data is left alone.
 
 | what | change | bugs |
 |---|---|---|
 | a coin's hash | `layout_version` is 4 | [84](bugs/84-stolen-validator.md) |
-| messages between nodes | `protocol.Version` is 9, where it was 6 | 55, 62, 72, 83 and others |
+| messages between nodes | `protocol.Version` is 9, where it was 6 | 55, 62, 63, 72, 83, 99, 102, 103, 110, 114 and others |
 | the coordinators' and shards' logs and checkpoints | version 9 | 55 |
 | a data directory | two small files name the end of the log | 44, 58 |
+| a manifest, and the `founding` file | the first lists the founders that have run, and the second names its replica and cluster | [110](bugs/110-bundle-unpacked-again.md) |
+| the map, and `Info` | format 3; `Info` carries a signed list of the validators | [97](bugs/97-two-revoked-validators.md) |
+| the certificate authority | its name includes the genesis | [111](bugs/111-validator-with-a-wrong-genesis.md) |
 | a wallet's store | version 5; one of version 4 still opens, and must not go back | [48](bugs/48-salvage-pays-twice.md) |
 | a payment request | it says when it was made | 47 |
 | the providers' port | no P-384 or P-521 key exchange, and no protobuf groups | [81](bugs/81-costly-handshakes.md), 82 |
