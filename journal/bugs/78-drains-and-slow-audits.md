@@ -39,3 +39,5 @@ A second reader found two new bugs in the rule for an audit's turn, one after th
 
 Another reader broke the first form of the turn for each site. A site that reached the coordinator but heard no tallies gave up each audit and asked again, so it never learnt to wait longer.
 In five minutes it cut short 15 audits of 30 s, and none finished. That is mended, and `TestALongAuditFinishesBesideASiteWhoseAuditsStall` holds it.
+
+After that mend, 24 random runs had audits of 15 to 44 s, one or two such sites, and callers at up to five. In each an audit finished by the fifth that was begun, and within 145 s.
