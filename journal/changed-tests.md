@@ -289,18 +289,11 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestANewerLogObjectsUntilItsHolderHasHadTimeToDeliverIt` | a poll backs an older log three seconds after it began, though the holder of a newer one answers | it does not within a minute, and does two seconds after the holder's last answer | The test itself was wrong: it demanded the rule that lost entries in bug 102. That a holder which answers and delivers nothing does not stop the group is now held by `TestAHolderThatCanAnswerPassesItsLogOn`, on a whole group. | Stricter on safety, and weaker on waiting, as the fix is: a holder that answers has no time limit now. The old form did demand the rule that lost entries. The test on a whole group bounds the wait for the faults that it names. |
 | `isElection`, a helper of the replicas' tests | votes and offers of the log | also the new pieces of a log | The tests that use it mean to keep a log from being passed on, and pieces are a new way to do that. No assertion has changed. | As strict. Pieces go wherever offers went. |
 | the planted bugs `poll-clock-never-restarts`, `poll-gives-up-on-a-log-that-is-being-fetched` and `poll-gives-up-on-a-log-that-is-being-offered` | break the poll's timer | deleted with that timer; `poll-gives-up-on-a-holder-that-answers` puts a timer back. `trap14-old-poll` and the two named `late-heartbeat-…` now also break the new rules that covered for them, and `offer-is-always-a-whole-chunk` names the new `TestTheFirstOfferIsSmall` | Bug 102. | As strict. The three went with their code, and the new one breaks the rule that replaced it. The added edits only take out second defences, so the same tests must catch the same harm. |
-| `TestNoisyHostsWithScarceProcessorsCostNoLeader` | tries seeds 1 to 40 until one fails | tries the first 60 seeds that draw scarce processors and one coordinator | After the mend of [bug 75](bugs/75-scarce-processors.md) only about one of those runs in five fails, and the first 40 seeds have five of them. So it would have passed or failed by chance. The fault, the load and the bounds have not changed. | PENDING |
-| `TestAValidatorThatHoldsTheOldestPaymentsIsNotKeptToItsPastRate` | its model of a leader tells the age of the oldest payment | it tells the age from which it has enough | The mend of [bug 63](bugs/63-one-fault-at-the-peak.md) is in what the leader says. `TestAFullQueueSaysFromWhatAgeItHasEnough` holds the real leader to that. Its load and limits are unchanged. | PENDING |
-| `TestMovedPaymentsDoNotWaitBehindALeadersYoungerOnes`, `TestALineForTheProcessorIsReportedWithABoundedAge` | `Supplied` is true | it is the age of the backlog | The field is now an age. | PENDING |
-| `TestASaveThatIsOfferedUnconfirmedMakesNoWitness` | damages b's log twelve records from its end, at a fixed time | first waits until that segment has 24 records, and c has saved nothing for as long | The test itself was wrong: it assumed both, and failed in its own set-up with about one seed in twenty. One more write of the manifest, for bug 110, made its seed one of those. The fault and the assertions are the same, and it now passes with 100 of 100 seeds. | PENDING |
 | `TestNoisyHostsWithScarceProcessorsCostNoLeader` | tries seeds 1 to 40 until one fails | tries the first 60 seeds that draw scarce processors and one coordinator | After the mend of [bug 75](bugs/75-scarce-processors.md) only about one of those runs in five fails, and the first 40 seeds have five of them. So it would have passed or failed by chance. The fault, the load and the bounds have not changed. | Stricter on the hardest case, of which it has sixty runs where it had five. It no longer runs the easier settings. The options and the bounds are the same. |
 | `TestAValidatorThatHoldsTheOldestPaymentsIsNotKeptToItsPastRate` | its model of a leader tells the age of the oldest payment | it tells the age from which it has enough | The mend of [bug 63](bugs/63-one-fault-at-the-peak.md) is in what the leader says. `TestAFullQueueSaysFromWhatAgeItHasEnough` holds the real leader to that. Its load and limits are unchanged. | As strict. Its model says what `Queue.Supplied` now computes, and its limits are the same. No test joins the real leader to the real outbox in this case. |
 | `TestMovedPaymentsDoNotWaitBehindALeadersYoungerOnes`, `TestALineForTheProcessorIsReportedWithABoundedAge` | `Supplied` is true | it is the age of the backlog | The field is now an age. | As strict. The outbox is given the same age as before, and the second test now checks the age exactly. |
+| `TestASaveThatIsOfferedUnconfirmedMakesNoWitness` | damages b's log twelve records from its end, at a fixed time | first waits until that segment has 24 records, and c has saved nothing for as long | The test itself was wrong: it assumed both, and failed in its own set-up with about one seed in twenty. One more write of the manifest, for bug 110, made its seed one of those. The fault and the assertions are the same, and it now passes with 100 of 100 seeds. | PENDING |
 | the planted bugs `late-leader-that-reaches-few-stays`, `leader-hands-over-to-a-recovering-majority`, `one-site-never-blames` and `stuck-leaders-take-turns` | each names a test of a whole group | each names a test of its one rule, in package `leadership` | Those groups now get out of their trouble by another rule too, such as the trials of bug 72, so the bugs escaped. The tests of whole groups stay as they were, and the planted changes are the same. | As strict on the rules: a second reader saw all four caught. But no test of a whole group now shows that these rules are needed. |
-<<<<<<< HEAD
 | `blockMapAt`, under the tests of an old map in `internal/lab/attack` | blocks the admin ports | also blocks the peer ports of the map | The fault is made harsher, since nodes now ask there too ([bug 83](bugs/83-revocation-fails.md)). No wait or assertion has changed. | Stricter: it only adds to the fault. |
-=======
-| `blockMapAt`, under the tests of an old map in `internal/lab/attack` | blocks the admin ports | also blocks the peer ports of the map | The fault is made harsher, since nodes now ask there too ([bug 83](bugs/83-revocation-fails.md)). No wait or assertion has changed. | PENDING |
 | the recovery runs among the simulator's ordinary seeds | all have scarce links | a third have scarce processors instead | [Bug 90](bugs/90-simulators-blind-spots.md). Each seed keeps its fault, and the bounds are unchanged. | PENDING |
->>>>>>> main
 | the planted bug `validators-blame-nobody` | names `TestALargeLookUpIsAnsweredBesideEachNarrowFault` | names the new `TestALeaderThatAnswersOnlyProbesIsBlamed` | Since the mend of bug 114 the followers replace that leader too, so the bug escaped. The older test stays, and the planted change is the same. | PENDING |
