@@ -292,8 +292,8 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestNoisyHostsWithScarceProcessorsCostNoLeader` | tries seeds 1 to 40 until one fails | tries the first 60 seeds that draw scarce processors and one coordinator | After the mend of [bug 75](bugs/75-scarce-processors.md) only about one of those runs in five fails, and the first 40 seeds have five of them. So it would have passed or failed by chance. The fault, the load and the bounds have not changed. | Stricter on the hardest case, of which it has sixty runs where it had five. It no longer runs the easier settings. The options and the bounds are the same. |
 | `TestAValidatorThatHoldsTheOldestPaymentsIsNotKeptToItsPastRate` | its model of a leader tells the age of the oldest payment | it tells the age from which it has enough | The mend of [bug 63](bugs/63-one-fault-at-the-peak.md) is in what the leader says. `TestAFullQueueSaysFromWhatAgeItHasEnough` holds the real leader to that. Its load and limits are unchanged. | As strict. Its model says what `Queue.Supplied` now computes, and its limits are the same. No test joins the real leader to the real outbox in this case. |
 | `TestMovedPaymentsDoNotWaitBehindALeadersYoungerOnes`, `TestALineForTheProcessorIsReportedWithABoundedAge` | `Supplied` is true | it is the age of the backlog | The field is now an age. | As strict. The outbox is given the same age as before, and the second test now checks the age exactly. |
-| `TestASaveThatIsOfferedUnconfirmedMakesNoWitness` | damages b's log twelve records from its end, at a fixed time | first waits until that segment has 24 records, and c has saved nothing for as long | The test itself was wrong: it assumed both, and failed in its own set-up with about one seed in twenty. One more write of the manifest, for bug 110, made its seed one of those. The fault and the assertions are the same, and it now passes with 100 of 100 seeds. | PENDING |
+| `TestASaveThatIsOfferedUnconfirmedMakesNoWitness` | damages b's log twelve records from its end, at a fixed time | first waits until that segment has 24 records, and c has saved nothing for as long | The test itself was wrong: it assumed both, and failed in its own set-up with about one seed in twenty. One more write of the manifest, for bug 110, made its seed one of those. The fault and the assertions are the same, and it now passes with 100 of 100 seeds. | As strict. It only waits for what its fault needs, and fails if that does not come. |
 | the planted bugs `late-leader-that-reaches-few-stays`, `leader-hands-over-to-a-recovering-majority`, `one-site-never-blames` and `stuck-leaders-take-turns` | each names a test of a whole group | each names a test of its one rule, in package `leadership` | Those groups now get out of their trouble by another rule too, such as the trials of bug 72, so the bugs escaped. The tests of whole groups stay as they were, and the planted changes are the same. | As strict on the rules: a second reader saw all four caught. But no test of a whole group now shows that these rules are needed. |
 | `blockMapAt`, under the tests of an old map in `internal/lab/attack` | blocks the admin ports | also blocks the peer ports of the map | The fault is made harsher, since nodes now ask there too ([bug 83](bugs/83-revocation-fails.md)). No wait or assertion has changed. | Stricter: it only adds to the fault. |
-| the recovery runs among the simulator's ordinary seeds | all have scarce links | a third have scarce processors instead | [Bug 90](bugs/90-simulators-blind-spots.md). Each seed keeps its fault, and the bounds are unchanged. | PENDING |
-| the planted bug `validators-blame-nobody` | names `TestALargeLookUpIsAnsweredBesideEachNarrowFault` | names the new `TestALeaderThatAnswersOnlyProbesIsBlamed` | Since the mend of bug 114 the followers replace that leader too, so the bug escaped. The older test stays, and the planted change is the same. | PENDING |
+| the recovery runs among the simulator's ordinary seeds | all have scarce links | a third have scarce processors instead | [Bug 90](bugs/90-simulators-blind-spots.md). Each seed keeps its fault, and the bounds are unchanged. | As strict on each run, and wider. Scarce links get a third fewer of these seeds. |
+| the planted bug `validators-blame-nobody` | names `TestALargeLookUpIsAnsweredBesideEachNarrowFault` | names the new `TestALeaderThatAnswersOnlyProbesIsBlamed` | Since the mend of bug 114 the followers replace that leader too, so the bug escaped. The older test stays, and the planted change is the same. | As strict on the rule, since the planted change is the same. No test of a whole cluster is now named for it. |

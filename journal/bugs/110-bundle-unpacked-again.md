@@ -45,4 +45,5 @@ The `founding` file has a new text, so a bundle that an earlier release wrote an
 
 ## Attack
 
-Not yet made.
+A second reader ran 1,500 random forms, with up to 40% of frames lost, a slow disk, and power cuts while the replica that was founded again starts. None of the 773 lost an entry or stalled in which an absent site
+had seen a commit after the first entry. Of the rest, in which both absent sites were lost during the founding or never started, 254 lost entries. That is the case that cannot be mended.

@@ -27,4 +27,4 @@ None.
 
 ## Attack
 
-Not yet made.
+A second reader ran the random forms of [bug 102](102-poll-gives-up-on-a-sound-holder.md#attack) again with this change, in which leaders behind thin links step down all the time. No stall that we traced came from it. No attack was aimed at the rule itself.

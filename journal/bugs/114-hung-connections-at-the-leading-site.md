@@ -40,4 +40,4 @@ A leader that answers nothing that three followers pass on is replaced, though i
 
 ## Attack
 
-Not yet made.
+A second reader hung a fifth to a half of the ways to and from the leading site for good, each lane and direction by its own lot, in 16 simulated runs. In one a payment waited 3.3 s, and in the others none waited over 1.7 s.

@@ -34,6 +34,6 @@ A second reader had one replica load for up to 40 s in 300 random polls, and non
 No real process with many coins was tried.
 
 Later the reader took the fix out, a part at a time. If a loading replica takes no entries, all three tests fail. If it takes them no faster than it applies them, the first fails, and without the bound the last does.
-The rule about what proves a replica needless is held by none of the three, and only by chance by `TestASaveThatIsOfferedUnconfirmedMakesNoWitness`.
+The rule about what proves a replica needless is held by none of the three. The one quick test of the package that failed without it did so by chance, and no longer does.
 
 Random faults then showed a case in which a group still waits for the load. That is [bug 115](115-load-beside-a-lost-lane.md).
