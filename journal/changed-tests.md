@@ -304,3 +304,4 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | the recovery runs among the simulator's ordinary seeds | all have scarce links | a third have scarce processors instead | [Bug 90](bugs/90-simulators-blind-spots.md). Each seed keeps its fault, and the bounds are unchanged. | PENDING |
 >>>>>>> main
 | the planted bug `validators-blame-nobody` | names `TestALargeLookUpIsAnsweredBesideEachNarrowFault` | names the new `TestALeaderThatAnswersOnlyProbesIsBlamed` | Since the mend of bug 114 the followers replace that leader too, so the bug escaped. The older test stays, and the planted change is the same. | PENDING |
+| `TestWhatAHolderAddsDuringThePollDoesNotObject`, and the planted bug `holder-stays-ahead-by-winning` | held a loosening of the poll's rule, for a few minutes | deleted with it | No run of a whole group needed that loosening (bug 102). | PENDING |

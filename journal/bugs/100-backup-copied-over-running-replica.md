@@ -24,6 +24,9 @@ A backup that has missed both marks is found within a minute, like any other dam
 
 A replica lists its directory every three seconds.
 
+A running replica also stops at its next write if one of its two marks has been removed, and is well again after a restart. The guarantees used to say that the loss of one mark does no harm, which was true only of a replica that is stopped.
+At three sites at once this stops payments until they are restarted. We did not have it write the mark again, because a mark that vanishes is also the first sign of a backup that is being copied over the directory.
+
 ## Attack
 
 A second reader looked for a sound replica that the new check would stop, since it lists the directory while the marks are being renamed. Every name that it can see lies beyond the record that it compares with,

@@ -16,12 +16,11 @@ heartbeats are small and have a lane of their own, while entries may be large an
 
 ## Fix
 
-The three seconds are gone. **A poll never backs a log that is older than that of a peer which still answers.** Four things go with that rule.
+The three seconds are gone. **A poll never backs a log that is older than that of a peer which still answers.** Three things go with that rule.
 
 - **Whoever can answer can deliver.** If its log has not grown for half a second, a replica asks the holder for the rest in *pieces* of 1,400 bytes (`consensus/pieces.go`). These take the heartbeats' lane, and are smaller than
   the padded heartbeats without which the holder counts as silent. So no fault of a lane or of a size stops them and spares the answers. Each request follows the answer to the last, and shrinks if its pieces came far apart.
   Entries that are known to be committed get three seconds to come by an ordinary pull first.
-- **A holder cannot stay ahead by winning.** Each election that it wins adds an entry to its log. The poller cannot have forgotten those, so only the first of them objects, which vouches for all before it.
 - **Heartbeats leave room.** They take about 45 kB a second during a poll. So while one is under way, a peer whose round trip is over 250 ms gets only four in each round trip, or five a second if that is more.
 - **Replicas that have recovered keep the rule too,** while they hear of a poll. Otherwise a holder that was cut off from the poller alone was passed over, though the other two knew of its log.
   They are free of it if three of them lack that log, since it then cannot have been committed. So two faulty sites never hold up three that have kept running.
@@ -30,6 +29,9 @@ The three seconds are gone. **A poll never backs a log that is older than that o
 and the three sound sites waited for over 30 s. After a request has brought nothing, the next and its answer are now each put off by a varying share of the round trip.
 In seed 40031317, at 074fbbe, the holder lost three frames in four each way, and the wait was 13.5 s. While nothing comes over a link that has no queue, further requests now go every 25 ms (`TestAPollEndsInTimeBesideAHolderThatLosesMostFrames`).
 That does not help if the link is also long: with round trips of 500 ms and a flap of about that period, 20 kB took from 13 s to over 90 s.
+
+We also tried letting only the first of the entries that a holder adds during the poll object, so that it could not stay ahead by winning one election after another.
+That loosens the rule, and in 166 runs with flapping, late and lossy holders it changed no wait by more than a second, since a leader that has failed stands last. We took it out again.
 
 The first fix only restarted the three seconds whenever the log grew, and made offers start small. One entry that takes longer than that to arrive defeats any such timer. Offers remain as the quick way.
 
@@ -45,7 +47,7 @@ One that is heard and does not hear cannot be asked for anything. And one whose 
 
 `TestAPollWaitsForAHolderWithAVeryThinLink` lost entries with 37 of its 40 seeds, and now passes with all. `TestAHolderThatCanAnswerPassesItsLogOn` has one entry of 300 KiB, and a holder that loses the log's lane, loses large frames, or is thin.
 `TestRecoveredReplicasWaitForAHolderThatThePollCannotHear`, `TestHeartbeatsLeaveRoomForAHoldersLog` and `TestACandidateThatHasFailedTakesALogInPieces` go with the other parts. Each part has a planted bug.
-`TestAPollWaitsForAHolderThatIsStillPassingItsLogOn` is the first case. `TestAPollEndsBesideAHolderWhoseRepliesAreLostToAFlap` and `TestWhatAHolderAddsDuringThePollDoesNotObject` hold the later changes.
+`TestAPollWaitsForAHolderThatIsStillPassingItsLogOn` is the first case. `TestAPollEndsBesideAHolderWhoseRepliesAreLostToAFlap` holds the later change.
 
 `TestNoFormOfAHoldersFaultLosesAnEntry` draws the second reader's variations, and wider ones: entries of up to 512 KiB, links from 32 KiB to 2 MiB a second, peers that have or have not restarted, and a further fault at the holder.
 In 1,000 of them none lost an entry and none stalled. An earlier 600, before heartbeats made room and before committed entries could come in pieces, lost none, and 7 stalled.

@@ -36,7 +36,7 @@ It is the case of [a disk that goes back without a trace](../five-sites.md#a-dis
 ## Tests
 
 `TestAReplicaThatIsFoundedAgainDoesNotPoll` and `TestAReplicaThatIsFoundedAgainStaysBarredThroughARestart` fail with their planted bugs.
-`TestALateFounderVotes` and `TestAnotherReplicasFoundingFileFoundsNothing` go with them.
+`TestALateFounderVotes` and `TestAnotherReplicasFoundingFileFoundsNothing` go with them. The run that first showed the bug, with the same seed at a5cb97b, kept every promise.
 
 ## Cost
 

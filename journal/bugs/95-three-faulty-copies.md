@@ -26,7 +26,7 @@ and would stop the group for good if the two absent sites came back with empty d
 ## Tests
 
 `TestAReplicaWhoseMemoryStaysWrongKeepsTheThirdCopyOfTheLog` failed before. `TestAnOutvotedReplicaRenewsItsCopyFromAPeer` loses the two disks at a random moment, and may also damage the third replica's log or checkpoint.
-It found that a save could still be installed while the peer's checkpoint was on its way. It now passes with 1,000 seeds. Each part has a planted bug.
+It found that a save could still be installed while the peer's checkpoint was on its way. It now passes with 1,000 seeds. `TestAnOutvotedReplicaThatCanFetchNothingKeepsItsWholeLog` lets no checkpoint reach it. Each part has a planted bug.
 
 ## Cost
 

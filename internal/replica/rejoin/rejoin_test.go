@@ -272,24 +272,3 @@ func TestACopyRaisesNoFence(t *testing.T) {
 		t.Errorf("it polls, with a fence of %d", r.Fence())
 	}
 }
-
-// The simulator's seed 40021733 at 304083d. The holder's link comes and goes, and each election that it wins adds an entry to its log.
-func TestWhatAHolderAddsDuringThePollDoesNotObject(t *testing.T) {
-	for _, recovered := range []bool{false, true} {
-		r := newRestart(false, 1, 2)
-		if r.says[1].Recovering, r.says[1].Polls = true, true; recovered {
-			r.ApplyNonce(ownLife)
-		}
-		r.run(2 * pollTime)
-		win := func(index uint64) storage.Position {
-			r.view.Own.Term++
-			r.says[2].Last = storage.Position{Index: index, Term: r.view.Own.Term}
-			r.run(time.Second)
-			return r.says[2].Last
-		}
-		// Its first new entry may follow any number of old ones that we have not been told of.
-		if first, _ := win(20), win(21); r.backs(newer) || !r.backs(first) {
-			t.Errorf("recovered: %t; it backs an older log: %t", recovered, r.backs(newer))
-		}
-	}
-}
