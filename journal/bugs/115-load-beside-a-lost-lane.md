@@ -1,6 +1,6 @@
 # 115. Beside a site that gets no entries, a group waits for restarted replicas to load
 
-Open. 2027-01-05.
+Mended. 2027-01-05.
 
 ## How it showed
 
@@ -11,20 +11,25 @@ In another run only two sites were faulty. One stuttered, and the other had lost
 
 ## Cause
 
-There are two. The first is shown by a trial, and the second comes from reading the code beside the run.
+There are two.
 
-1. A replica that loads always says that it is *gaining* (`leadership.go`, in `observe`), even if it gets no entries. A leader does not step down while its majority seems to be coming.
-2. A replica that loads fetches only a little of the log unless it is *needed* (`consensus/pull.go`). It thinks that it is not while three others are in touch and have recovered, though they commit nothing.
+1. A replica that loads always said that it was *gaining* (`leadership.go`, in `observe`), even if it got no entries. A leader does not step down while its majority seems to be coming.
+2. A replica that loads fetches only a little of the log unless it is *needed* (`consensus/pull.go`). It thought that it was not while three others were in touch and had recovered, though they committed nothing.
 
 ## Fix
 
-None yet. We tried leaving `Loading` out of the first rule. That mends the run with two faulty sites, which then goes on after 4 s. In the first case the lead then goes round, and still nothing commits.
-What is left to try is that a replica counts as needed whenever a leader's entries have waited for a second. A replica that has 512 MiB waiting for its load must still count as gaining.
-
-## What a user would see, and what to do
-
-Payments wait while some replica is loading, although three others are up, and no answer is wrong. Stop the nodes at the site whose network is faulty, or wait for the load.
+1. Loading counts as gaining only while the replica has no room for more entries, so that the load is all that holds it up.
+2. A replica is also needed while its leader's entries have waited for a second, and nothing has lately been committed without it.
 
 ## Tests
 
-`TestAGroupDoesNotWaitForALoadBesideASiteThatGetsNoEntries` is expected to fail.
+`TestAGroupDoesNotWaitForALoadBesideASiteThatGetsNoEntries` is the first case, and `TestAReplicaThatLoadsIsGainingOnlyIfEntriesComeOrItHasNoRoom` holds the other rule. Each fails with its planted bug.
+The run with two faulty sites now goes on after 4 s.
+
+## Cost
+
+A replica that is behind pulls at full speed beside a leader that has been stuck for a second, even if it could not help. No message or format changes.
+
+## Attack
+
+Not yet made.

@@ -10,6 +10,7 @@ import (
 	"kestrel.example/kestrel/internal/replica/peers"
 	"kestrel.example/kestrel/internal/replica/source"
 	"kestrel.example/kestrel/internal/replica/storage"
+	"kestrel.example/kestrel/internal/timing"
 )
 
 const (
@@ -89,7 +90,7 @@ func (c *puller) step(at logState, leader *peers.Peer, roomFor func(bytes int) b
 	}
 	needed, roomBytes := c.needed(), 2*c.pullBytes() // one answer may be saved while the next arrives
 	if needed {
-		roomBytes = c.BacklogBytes - 4*c.pullBytes() // the rest is for the answers that are on their way
+		roomBytes = c.neededRoomBytes()
 	}
 	candidates := c.candidates(at, leader, needed)
 	if c.needsCheckpoint(at, leader) > 0 || !roomFor(roomBytes) || len(candidates) == 0 {
@@ -117,6 +118,9 @@ func (c *puller) step(at logState, leader *peers.Peer, roomFor func(bytes int) b
 }
 
 func (c *Config) pullBytes() int { return maxPullChunks * c.ChunkBytes }
+
+// neededRoomBytes is how much may wait to be applied before a replica that is needed stops pulling. The rest is for the answers that are on their way.
+func (c *Config) neededRoomBytes() int { return c.BacklogBytes - 4*c.pullBytes() }
 
 // chooseGoal decides what to pull, and returns the index at which that ends.
 func (c *puller) chooseGoal(at logState, leader *peers.Peer) (end uint64) {
@@ -238,9 +242,11 @@ func (c *puller) hear(p *peers.Peer) {
 
 // needed reports whether the group cannot commit without us. Then we are not paced. A group that has just committed without us
 // plainly can, whoever we are in touch with. We are in touch with nobody just after our return, or while our pulls fill a link.
+// And one whose leader's entries have long been waiting plainly cannot, however many seem well.
 func (c *puller) needed() bool {
 	v := c.View
-	return v.Now-c.sparedAt >= source.Silence && !v.Quorum(false, func(p *peers.Peer) bool { return v.InTouch(p) && !p.Recovering && !p.CatchingUp && !p.Hung() })
+	stuck := v.Count(func(p *peers.Peer) bool { return p.Leads && p.Delay >= timing.Failover && v.Heard(p, peers.TouchTimeout) }) > 0
+	return v.Now-c.sparedAt >= source.Silence && (stuck || !v.Quorum(false, func(p *peers.Peer) bool { return v.InTouch(p) && !p.Recovering && !p.CatchingUp && !p.Hung() }))
 }
 
 // arrived notes entries, which were useful if they took our log further.
