@@ -79,3 +79,35 @@ func TestNoFormOfAHoldersFaultLosesAnEntry(t *testing.T) {
 		})
 	}
 }
+
+// b is sound, and alone holds a burst of entries. The disks of a and c have gone back. The group's own heartbeats, offers and
+// entries fill b's link, until its round trips take a little over two seconds. It is heard all the while, and is passing its log on.
+func TestAPollWaitsForAHolderWhoseLinkTheGroupItselfHasFilled(t *testing.T) {
+	const entries, entryBytes, bytesPerSecond = 190, 4 << 10, 80 << 10
+	for seed := uint64(0); seed < 20 && !t.Failed(); seed++ { // which of them fail changes with the code
+		g := foundGroup(t, seed, Limits{})
+		g.start(g.nodes...)
+		g.await(time.Second, "the first leader", g.a.leads)
+		g.idle = true
+		g.Run(3 * time.Second)
+		g.crash(g.d, g.e)
+		a, c, before := g.a.host.Disk.Image(), g.c.host.Disk.Image(), len(g.history)
+		g.a.host.Do(func() {
+			for range entries {
+				g.a.toy.propose(entryBytes)
+			}
+		})
+		g.await(time.Second, "the commit", func() bool { return len(g.history) == before+entries })
+		g.crash(g.a, g.b, g.c)
+		g.a.host.Disk.RollBack(a)
+		g.c.host.Disk.RollBack(c)
+		g.Run(time.Second)
+
+		links := world.From(g.b.host.Node).BothWays()
+		g.Limit(links, bytesPerSecond).DropsStale = true
+		g.Delay(links, g.Between(100*time.Millisecond, 200*time.Millisecond))
+		g.idle = false
+		g.start(g.nodes...)
+		g.RunUntil(2*time.Minute, t.Failed) // the rig fails if a leader lacks an entry
+	}
+}

@@ -37,8 +37,11 @@ The first fix only restarted the three seconds whenever the log grew, and made o
 
 ## Where the line is, and why
 
-A holder is passed over only when it has given no new answer for two seconds. An *answer* is a heartbeat that echoes one of ours from less than two seconds before. So the holder is down, or is cut off from every
-replica that votes in at least one direction, or its round trips take over two seconds.
+A holder is passed over only when it has given no new answer for two seconds. An *answer* is a heartbeat that echoes one of ours from less than two seconds before, or four if the holder has been answering. So the holder is down, or is cut off from every
+replica that votes in at least one direction, or its round trips took over two seconds from the start, or have grown to over four.
+
+At first the bound was two seconds for all, and a second reader showed that this still lost entries. With 96 KiB a second for both directions, the group's own traffic lifted a sound holder's round trips to 2.4 s
+(`TestAPollWaitsForAHolderWhoseLinkTheGroupItselfHasFilled`). Four seconds cover the second for which the transport lets a heartbeat wait each way. The reader proposed nine, but a queue that only grows would then hold up three sound sites for over ten.
 
 Some such line must exist. A holder that is silent looks like a site that has vanished, and the group must go on when two have vanished and a third restarts ([the argument](../five-sites.md#a-disk-that-goes-back-without-a-trace-while-two-other-sites-are-away)).
 One that is heard and does not hear cannot be asked for anything. And one whose queue only grows is heard for ever, ever later, and would stop the group for ever. The two seconds are a choice: each further second would be added to every restart beside two lost sites.

@@ -272,3 +272,18 @@ func TestACopyRaisesNoFence(t *testing.T) {
 		t.Errorf("it polls, with a fence of %d", r.Fence())
 	}
 }
+
+func TestAHolderThatHasBeenAnsweringMayBeLateButNotEverLater(t *testing.T) {
+	for late, objects := range map[time.Duration]bool{3 * time.Second: true, time.Hour: false} {
+		r := newRestart(false, 1, 2)
+		holder := peers.Heartbeat{ID: peers.FoundingID(3), Log: peers.Log{Last: newer}}
+		for v := &r.view; v.Now < 8*time.Second; r.run(peers.HeartbeatInterval) {
+			sentAt := max(v.Now/5, v.Now-late) // its link carries a fifth of what it sends
+			holder.Stamp, holder.Echo, holder.Term = peers.Stamp{Life: 1, At: sentAt}, peers.Stamp{Life: ownLife, At: sentAt}, v.Own.Term
+			r.Hear(v.Hear(&holder))
+		}
+		if r.backs(older) == objects {
+			t.Errorf("with answers up to %v late, the poll backs an older log: %t", late, objects)
+		}
+	}
+}
