@@ -120,7 +120,7 @@ func (c *puller) step(at logState, leader *peers.Peer, roomFor func(bytes int) b
 func (c *Config) pullBytes() int { return maxPullChunks * c.ChunkBytes }
 
 // neededRoomBytes is how much may wait to be applied before a replica that is needed stops pulling. The rest is for the answers that are on their way.
-func (c *Config) neededRoomBytes() int { return c.BacklogBytes - 4*c.pullBytes() }
+func (c *puller) neededRoomBytes() int { return c.BacklogBytes - 4*c.pullBytes() }
 
 // chooseGoal decides what to pull, and returns the index at which that ends.
 func (c *puller) chooseGoal(at logState, leader *peers.Peer) (end uint64) {
@@ -245,7 +245,9 @@ func (c *puller) hear(p *peers.Peer) {
 // And one whose leader's entries have long been waiting plainly cannot, however many seem well.
 func (c *puller) needed() bool {
 	v := c.View
-	stuck := v.Count(func(p *peers.Peer) bool { return p.Leads && p.Delay >= timing.Failover && v.Heard(p, peers.TouchTimeout) }) > 0
+	stuck := v.Count(func(p *peers.Peer) bool {
+		return p.Leads && p.Delay >= timing.Failover && v.Heard(p, peers.TouchTimeout)
+	}) > 0
 	return v.Now-c.sparedAt >= source.Silence && (stuck || !v.Quorum(false, func(p *peers.Peer) bool { return v.InTouch(p) && !p.Recovering && !p.CatchingUp && !p.Hung() }))
 }
 
