@@ -297,4 +297,4 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `blockMapAt`, under the tests of an old map in `internal/lab/attack` | blocks the admin ports | also blocks the peer ports of the map | The fault is made harsher, since nodes now ask there too ([bug 83](bugs/83-revocation-fails.md)). No wait or assertion has changed. | Stricter: it only adds to the fault. |
 | the recovery runs among the simulator's ordinary seeds | all have scarce links | a third have scarce processors instead | [Bug 90](bugs/90-simulators-blind-spots.md). Each seed keeps its fault, and the bounds are unchanged. | As strict on each run, and wider. Scarce links get a third fewer of these seeds. |
 | the planted bug `validators-blame-nobody` | names `TestALargeLookUpIsAnsweredBesideEachNarrowFault` | names the new `TestALeaderThatAnswersOnlyProbesIsBlamed` | Since the mend of bug 114 the followers replace that leader too, so the bug escaped. The older test stays, and the planted change is the same. | As strict on the rule, since the planted change is the same. No test of a whole cluster is now named for it. |
-| `TestWhatAHolderAddsDuringThePollDoesNotObject`, and the planted bug `holder-stays-ahead-by-winning` | held a loosening of the poll's rule, for a few minutes | deleted with it | No run of a whole group needed that loosening (bug 102). | PENDING |
+| `TestWhatAHolderAddsDuringThePollDoesNotObject`, and the planted bug `holder-stays-ahead-by-winning` | held a loosening of the poll's rule, for a few minutes | deleted with it | No run of a whole group needed that loosening (bug 102). | As strict. They went with their code, and the poll's rule is the stricter for it. |

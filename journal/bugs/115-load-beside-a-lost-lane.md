@@ -32,4 +32,4 @@ A replica that is behind pulls at full speed beside a leader that has been stuck
 
 ## Attack
 
-Not yet made.
+A second reader had any two replicas load for an hour, and gave a third a lost lane in either direction or both, a hung or slow disk, or a crash. In all 24 runs the group committed again within about four seconds.

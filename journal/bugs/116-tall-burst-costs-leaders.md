@@ -28,4 +28,4 @@ A leader that loses large requests and also has a backlog may be found only when
 
 ## Attack
 
-Not yet made.
+A second reader ran again eight forms of [bug 72](72-leader-that-cannot-serve.md) that had stalled, among them those that need the trials which this fix limits. All settled, in 5 to 15 s. No other burst was tried.
