@@ -107,3 +107,31 @@ func TestSalvageDoesNotMakeUpARefundThatMayHaveBeenPaid(t *testing.T) {
 		t.Errorf("%d was refunded, where 60 was due", paid)
 	}
 }
+
+// The salvage loses the row that says which payment paid a request, and keeps that payment.
+func TestSalvageMatchesAPaymentToItsRequestAgain(t *testing.T) {
+	l, ctx, w, payee := newLedger(), t.Context(), createWith(t, phrase, wallet.Options{}), money.GenerateKey().Owner()
+	w.receiveAll(t, l, l.give(w.Address(), 1, 1000))
+	request := wallet.Request{Network: network, To: payee, Amount: 7, Reference: "bill-1", Expiry: time.Now().Add(time.Hour).Unix()}
+	first := must(w.PayRequest(ctx, l, request))
+	for _, more := range l.give(w.Address(), 20, 1) { // these write over the row's older versions
+		must(w.Receive(ctx, l, more))
+	}
+	check(w.Close())
+	for key, sealed := range rowsOf(t, must(os.ReadFile(w.path))) {
+		if key[0] == 'a' {
+			overwrite(w.path, sealed, make([]byte, len(sealed)))
+		}
+	}
+	path := filepath.Join(t.TempDir(), "new")
+	s, _, err := wallet.Salvage(path, phrase, w.path, network, issuer, wallet.Options{})
+	w = adopt(t, path, must(s, err))
+	w.Check(ctx, l)
+	check(w.Accept())
+	if again, err := w.PayRequest(ctx, l, request); err != nil || again.ID() != first.ID() {
+		t.Errorf("the wallet did not give back the request's first payment: %v", err)
+	}
+	if paid := heldBy(l, payee); paid != 7 {
+		t.Errorf("%d was paid, where 7 was due", paid)
+	}
+}

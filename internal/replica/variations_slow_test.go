@@ -53,7 +53,7 @@ func TestAnyOneFileHarmedAtThreeSites(t *testing.T) {
 
 // The source of a checkpoint that the group is waiting for has a thin link. Another is idle and well.
 func TestACheckpointThatTheGroupNeedsIsNotFetchedOverAThinLink(t *testing.T) {
-	took := map[bool]time.Duration{}
+	took, fetched := map[bool]time.Duration{}, map[bool]time.Duration{}
 	for _, thin := range []bool{false, true} {
 		g := foundGroup(t, 1, Limits{LogBytes: 64 << 10, ChunkBytes: 64 << 10})
 		g.archiveBytes = 1 << 20
@@ -70,7 +70,12 @@ func TestACheckpointThatTheGroupNeedsIsNotFetchedOverAThinLink(t *testing.T) {
 		began := g.Now()
 		g.progresses(10 * time.Minute)
 		took[thin] = g.Now() - began
-		t.Log("thin:", thin, "source:", g.c.source, "stopped for", took[thin])
+		g.await(10*time.Minute, "c's vote", g.c.votes) // the group may have gone on without it, by a poll
+		fetched[thin] = g.Now() - began
+		t.Log("thin:", thin, "source:", g.c.source, "stopped for", took[thin], "fetched in", fetched[thin])
+	}
+	if fetched[true] > fetched[false]+10*time.Second {
+		t.Errorf("the checkpoint took %v, and %v when the faulty site had its full bandwidth", fetched[true], fetched[false])
 	}
 	if took[true] > took[false]+10*time.Second {
 		t.Errorf("the group stopped for %v, and for %v when the faulty site had its full bandwidth", took[true], took[false])

@@ -9,7 +9,7 @@ At f4573d5, 10 of 27,261 seeds failed, so about one run of CI in nine met one am
 ## The sweeps since
 
 These are all that we ran, besides [those with other settings](90-simulators-blind-spots.md#the-sweeps-with-each-setting-switched-on), while the other bugs were being mended. Each had the stricter ending of [bug 90](90-simulators-blind-spots.md). None had a wrong answer.
-**They come to 8,697, which is far fewer than the 20,000 that we meant to run. Eight failed, so they do not show that the rate has fallen.** Only the last 154 had nearly all the mends.
+**They come to 9,017, which is far fewer than the 20,000 that we meant to run. Eight failed, so they do not show that the rate has fallen.** Only the last 474 had nearly all the mends.
 
 | first seed | code | seeds | failed |
 |---|---|---|---|
@@ -30,6 +30,7 @@ These are all that we ran, besides [those with other settings](90-simulators-bli
 | 40031000 | 074fbbe | 1,046 | 40031317 and 40031910 |
 | 40036000 | 5a8e6a5 | 715 | 40036397 |
 | 40041000 | d0172da, with the later mends of bug 102, and scarce processors | 154 | none |
+| 520762333 | 07984fe, in CI | 320 | none |
 
 ## Causes
 

@@ -36,7 +36,7 @@ We added a setting to the usual mix only after these sweeps. One run in three ha
 - A recovery run still shrinks its frames with its capacity, since it stands for a real cluster on a real link. So it cannot show a frame that is too large for its link.
   The tests of [bug 62](62-returning-majority-is-flooded.md) use real sizes on slow links.
 - The ordinary seeds leave out a late return. None of ours failed, but each takes about half a minute, and 34 are too few for a mix in which one failure fails CI. `TestTheClusterRecoversFromEachNamedFault` runs two.
-- They also leave out loads above 0.4 of the capacity, since two such runs failed.
+- They also leave out loads above 0.4 of the capacity, since two such runs failed. Bug 116 has been mended since, and we have not swept them again.
 - Damage at three or four replicas is only to the files of a checkpoint, and that group meanwhile has no other fault of a disk or of memory. The tests of `replica` cover the log and the manifest.
 - The bound on doubt is for payments that were sent before the majority was lost. Those that came due during the outage were never in doubt, and wait in the client's backlog for as long as [the spare capacity needs](69-doubt-answered-last.md#the-rest-of-the-backlog).
 
