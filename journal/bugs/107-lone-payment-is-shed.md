@@ -25,6 +25,7 @@ We also tried starting the planted bugs only after the step `long`. A second rea
 
 `TestAProvidersOnlyPaymentIsNotRefusedAsAnOverload` failed before the first fix, and `TestAStarvedWorkerRefusesOnlyTheProviderThatHasMoreThanItsShareWaiting` before the second.
 `TestALateJobThatIsLeftBehindIsRefusedHoweverSmall` keeps the wait bounded.
+With the second fix, the test that first showed the bug passed eight times of eight on four cores: twice beside the planted bugs' builds, and six times as two clusters at once beside four busy test processes.
 
 ## Cost
 

@@ -59,6 +59,19 @@ The last three rules of the table were then run in the same way, with the two co
 | `thin` | 8.6\*, 6.4\*, 2.2 | 3.4\*, 3.8\*, 2.4\* |
 | `late` | 4.4\*, 2.03, 1.6 | 2.8, 1.9, 2.6 |
 
+A later series had more faults. In its third round, in brackets, the host held back 3.5 cores on average before, and 5.4 after. Two of those runs left payments unanswered.
+
+| fault | bb55f52, before | 42a5e4e, after |
+|---|---|---|
+| `thin` | 16.1\*, 6.5\*, (5.0\*) | 2.4, 3.1, (**86,749 unanswered**\*) |
+| `late` | 2.7\*, 2.9\*, (3.1\*) | 2.5, 2.2, (**20,455 unanswered**\*) |
+| `two-sites` | 2.4\*, 2.7, (35.8\*) | 2.2, 2.4, (3.1\*) |
+| `stutter` | 2.5, 2.7\*, (21.9\*) | 2.2, 2.4, (5.4\*) |
+| `slow-validator` | 1.1, 1.3, (21.8\*) | 1.3, 1.5, (3.5\*) |
+| `late`, on only 20 cores, which cannot carry the peak | (**197,318 unanswered**\*), 24.1\*, 23.6\* | (**44,224 unanswered**\*), 24.8\*, 23.5\* |
+
+So on a quiet host the worst wait fell from 16.1 s to 3.8, but 13 of the 16 runs after the change still passed two seconds. The last row shows no difference between the commits when cores are short, which is [bug 75](75-scarce-processors.md). No answer was wrong in any run.
+
 ## What is still open
 
 At the peak on one machine, a fault often costs more than two seconds, and `thin` always did. No answer is wrong. Give a cluster more room than that: this one clears a backlog only a quarter faster than the load comes.
