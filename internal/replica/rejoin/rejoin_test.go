@@ -273,23 +273,17 @@ func TestACopyRaisesNoFence(t *testing.T) {
 	}
 }
 
-// The simulator's seed 40021733 at 304083d. The holder's link comes and goes, and each election that it wins adds an entry to its log.
-func TestWhatAHolderAddsDuringThePollDoesNotObject(t *testing.T) {
-	for _, recovered := range []bool{false, true} {
+func TestAHolderThatHasBeenAnsweringMayBeLateButNotEverLater(t *testing.T) {
+	for late, objects := range map[time.Duration]bool{3 * time.Second: true, time.Hour: false} {
 		r := newRestart(false, 1, 2)
-		if r.says[1].Recovering, r.says[1].Polls = true, true; recovered {
-			r.ApplyNonce(ownLife)
+		holder := peers.Heartbeat{ID: peers.FoundingID(3), Log: peers.Log{Last: newer}}
+		for v := &r.view; v.Now < 8*time.Second; r.run(peers.HeartbeatInterval) {
+			sentAt := max(v.Now/5, v.Now-late) // its link carries a fifth of what it sends
+			holder.Stamp, holder.Echo, holder.Term = peers.Stamp{Life: 1, At: sentAt}, peers.Stamp{Life: ownLife, At: sentAt}, v.Own.Term
+			r.Hear(v.Hear(&holder))
 		}
-		r.run(2 * pollTime)
-		win := func(index uint64) storage.Position {
-			r.view.Own.Term++
-			r.says[2].Last = storage.Position{Index: index, Term: r.view.Own.Term}
-			r.run(time.Second)
-			return r.says[2].Last
-		}
-		// Its first new entry may follow any number of old ones that we have not been told of.
-		if first, _ := win(20), win(21); r.backs(newer) || !r.backs(first) {
-			t.Errorf("recovered: %t; it backs an older log: %t", recovered, r.backs(newer))
+		if r.backs(older) == objects {
+			t.Errorf("with answers up to %v late, the poll backs an older log: %t", late, objects)
 		}
 	}
 }
