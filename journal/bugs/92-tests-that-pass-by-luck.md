@@ -1,6 +1,6 @@
 # 92. Four tests pass only by their seed, the quick tests take too much memory, and CI never runs the tests of open bugs
 
-Mended. 2027-01-05.
+Partly mended. 2027-01-05.
 
 ## The four tests
 
@@ -12,6 +12,15 @@ We ran each with other seeds, and first asked whether the system was wrong.
 | `TestAFillingReplicaLeadsWhenNoOtherCanAndThenMakesWay` | 9 of 30 failed, and none of 30 now | It had [been mended](../changed-tests.md) already. |
 | `TestAStartingGroupWaitsALittleForItsBestRanked` | 6 of 30 failed | The system was wrong: the second site stood at the very moment that the first had loaded. Its turn now counts from then, and the test has thirty seeds. |
 | `TestSlowClusterIsSlowNotStopped` | 1 of 60 fails | The system is wrong. That is [bug 98](98-slow-cluster-loses-its-leader.md), and the test is unchanged. |
+
+## A fifth test, which still passes by its seed
+
+`TestASlowSuccessorIsPassedOver` fails with 7 of the seeds 1 to 100, and passes with its own. The leader becomes slow, and 300 ms later so does the site that is next in rank.
+In the two failures that we read, the leader was evicted about 250 ms after that, and the slow site was elected. It was evicted in its turn within a second, and a sound site then led.
+We infer that it had not yet fallen far enough behind to look unfit. No fix has been tried, and the test is unchanged.
+
+A user would see one more change of leader, and about one more second of waiting, when two sites become slow almost together. No answer is wrong.
+`TestASlowSuccessorIsPassedOverWithEverySeed` is expected to fail.
 
 ## The quick tests
 
