@@ -26,7 +26,7 @@ A user would see one more change of leader, and about one more second of waiting
 
 The two tests of 3.7 GiB had already moved behind the tag `long`. With an empty build cache, on two cores of a busy machine, `go test ./...` took 220 s, and all its processes together had at most 1.6 GB.
 
-Later tests of `replica` undid that: the same command then took 5.1 GB, and 331 s on cores that were shared with sweeps. Four of them took 1.0 to 4.4 GB each, and now have the tag `long || tooling`.
+Later tests of `replica` undid that: the same command then took 5.1 GB, and 331 s on cores that were shared with sweeps. Four of them took 1.0 to 4.4 GB each, and now have the tag `long || tooling`. The largest that is left takes 0.5 GB, and the simulator's fresh seeds up to 2 GB. We have not timed the whole command on two cores since.
 Two tests of the simulator skipped themselves if their seed put the leaders at the wrong sites. They now name those sites, and fail if others lead.
 
 ## Open bugs
