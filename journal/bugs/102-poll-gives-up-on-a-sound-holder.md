@@ -16,12 +16,11 @@ heartbeats are small and have a lane of their own, while entries may be large an
 
 ## Fix
 
-The three seconds are gone. **A poll never backs a log that is older than that of a peer which still answers.** Four things go with that rule.
+The three seconds are gone. **A poll never backs a log that is older than that of a peer which still answers.** Three things go with that rule.
 
 - **Whoever can answer can deliver.** If its log has not grown for half a second, a replica asks the holder for the rest in *pieces* of 1,400 bytes (`consensus/pieces.go`). These take the heartbeats' lane, and are smaller than
   the padded heartbeats without which the holder counts as silent. So no fault of a lane or of a size stops them and spares the answers. Each request follows the answer to the last, and shrinks if its pieces came far apart.
   Entries that are known to be committed get three seconds to come by an ordinary pull first.
-- **A holder cannot stay ahead by winning.** Each election that it wins adds an entry to its log. The poller cannot have forgotten those, so only the first of them objects, which vouches for all before it.
 - **Heartbeats leave room.** They take about 45 kB a second during a poll. So while one is under way, a peer whose round trip is over 250 ms gets only four in each round trip, or five a second if that is more.
 - **Replicas that have recovered keep the rule too,** while they hear of a poll. Otherwise a holder that was cut off from the poller alone was passed over, though the other two knew of its log.
   They are free of it if three of them lack that log, since it then cannot have been committed. So two faulty sites never hold up three that have kept running.
@@ -31,12 +30,18 @@ and the three sound sites waited for over 30 s. After a request has brought noth
 In seed 40031317, at 074fbbe, the holder lost three frames in four each way, and the wait was 13.5 s. While nothing comes over a link that has no queue, further requests now go every 25 ms (`TestAPollEndsInTimeBesideAHolderThatLosesMostFrames`).
 That does not help if the link is also long: with round trips of 500 ms and a flap of about that period, 20 kB took from 13 s to over 90 s.
 
+We also tried letting only the first of the entries that a holder adds during the poll object, so that it could not stay ahead by winning one election after another.
+That loosens the rule, and in 166 runs with flapping, late and lossy holders it changed no wait by more than a second, since a leader that has failed stands last. We took it out again.
+
 The first fix only restarted the three seconds whenever the log grew, and made offers start small. One entry that takes longer than that to arrive defeats any such timer. Offers remain as the quick way.
 
 ## Where the line is, and why
 
-A holder is passed over only when it has given no new answer for two seconds. An *answer* is a heartbeat that echoes one of ours from less than two seconds before. So the holder is down, or is cut off from every
-replica that votes in at least one direction, or its round trips take over two seconds.
+A holder is passed over only when it has given no new answer for two seconds. An *answer* is a heartbeat that echoes one of ours from less than two seconds before, or four if the holder has been answering. So the holder is down, or is cut off from every
+replica that votes in at least one direction, or its round trips took over two seconds from the start, or have grown to over four.
+
+At first the bound was two seconds for all, and a second reader showed that this still lost entries. With 96 KiB a second for both directions, the group's own traffic lifted a sound holder's round trips to 2.4 s
+(`TestAPollWaitsForAHolderWhoseLinkTheGroupItselfHasFilled`). Four seconds cover the second for which the transport lets a heartbeat wait each way. The reader proposed nine, but a queue that only grows would then hold up three sound sites for over ten.
 
 Some such line must exist. A holder that is silent looks like a site that has vanished, and the group must go on when two have vanished and a third restarts ([the argument](../five-sites.md#a-disk-that-goes-back-without-a-trace-while-two-other-sites-are-away)).
 One that is heard and does not hear cannot be asked for anything. And one whose queue only grows is heard for ever, ever later, and would stop the group for ever. The two seconds are a choice: each further second would be added to every restart beside two lost sites.
@@ -45,7 +50,7 @@ One that is heard and does not hear cannot be asked for anything. And one whose 
 
 `TestAPollWaitsForAHolderWithAVeryThinLink` lost entries with 37 of its 40 seeds, and now passes with all. `TestAHolderThatCanAnswerPassesItsLogOn` has one entry of 300 KiB, and a holder that loses the log's lane, loses large frames, or is thin.
 `TestRecoveredReplicasWaitForAHolderThatThePollCannotHear`, `TestHeartbeatsLeaveRoomForAHoldersLog` and `TestACandidateThatHasFailedTakesALogInPieces` go with the other parts. Each part has a planted bug.
-`TestAPollWaitsForAHolderThatIsStillPassingItsLogOn` is the first case. `TestAPollEndsBesideAHolderWhoseRepliesAreLostToAFlap` and `TestWhatAHolderAddsDuringThePollDoesNotObject` hold the later changes.
+`TestAPollWaitsForAHolderThatIsStillPassingItsLogOn` is the first case. `TestAPollEndsBesideAHolderWhoseRepliesAreLostToAFlap` holds the later change.
 
 `TestNoFormOfAHoldersFaultLosesAnEntry` draws the second reader's variations, and wider ones: entries of up to 512 KiB, links from 32 KiB to 2 MiB a second, peers that have or have not restarted, and a further fault at the holder.
 In 1,000 of them none lost an entry and none stalled. An earlier 600, before heartbeats made room and before committed entries could come in pieces, lost none, and 7 stalled.
@@ -65,6 +70,9 @@ The first fix: a second reader ran 300 random forms of the case. None stalled, a
 
 This fix: a second reader drew forms with random roles, entries of up to 300 KiB, stale ends of logs, thin links in either direction, slow disks, restarts, and a second disk that has gone back or is wiped.
 Before the fix, 47 of 300 lost entries. With it, none of 1,000 did, with links from 48 KiB a second each way. In 65 of those nothing had committed after two minutes, mostly on links of 48 or 96 KiB a second.
-In 800 more, 11 lost entries. All of those had 48 KiB a second for both directions together, which is less than the holder's heartbeats need, so it fell beyond the line above.
+In 800 more, 11 lost entries, all with 48 KiB a second for both directions together. With 96 KiB, 7 of 240 did. The group's own traffic had made the holder's answers late, which led to the longer bound above.
+With a bound of nine seconds, none of 640 such runs lost an entry. With the four that we kept, only the 34 seeds that had lost entries were run again. None lost any, and in 16 nothing had committed after two minutes.
+A wider sweep of that bound is still to be made.
 
 The reader also gave two faulty sites a log that was never committed, and restarted one to three of the sound ones. Commits took over 30 s to resume in 40 of 1,200 runs, where before the fix 6 did. That is the cost above.
+After the later changes to pieces, and before the longer bound, it was 17. In three of those nothing committed for five minutes: one was [bug 115](115-load-beside-a-lost-lane.md), and two had links of 32 KiB a second or less.
