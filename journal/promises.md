@@ -7,13 +7,13 @@ by someone who wrote none of the product's code and did not read it. It ran [`in
 
 *Broken* means that a record contradicts the promise as it is frozen, even where a document now excepts the case. *Kept* means only that the evidence named did not.
 A name such as r39 is a row of [the table of runs](#every-run). Those up to r31 belong to [the earlier check](#the-earlier-check), and *not repeated* marks a verdict that rests on it alone.
-*By hand* means `kestrel` commands against a small cluster of real processes. *In all* is over the 15 runs from r32 on that ended and gave no wrong answer, with 1,257,798 payments, 6,240,516 answers, 5,496,942 look-ups and 3,802 audits.
+*By hand* means `kestrel` commands against a small cluster of real processes. *In all* is over the 15 runs from r32 to r50 that ended and gave no wrong answer, with 1,257,798 payments, 6,240,516 answers, 5,496,942 look-ups and 3,802 audits.
 
 **Three runs gave wrong answers.** In each, one of just three sites that held some payments lost them, while the other two were down. In r46 its disk was reverted to a snapshot, which leaves no trace.
 [No design with five sites can prevent that](five-sites.md), and the documents except it. The frozen promises do not, so the entries that it contradicts are broken.
 In r36 and r45 its first bundle was unpacked again. That was [bug 110](bugs/110-bundle-unpacked-again.md), which did not show after its fix (r50).
 
-**The runs were made while the fixes were landing,** so they checked different commits, and most plans ran once. Product code has changed since the last run, at `410246f`, by the fix of bug 114 among others.
+**The runs were made while the fixes were landing,** so they checked different commits, and most plans ran once. Only r51 and r52 met `4c247ae`, which has the fix of bug 114. Neither gave a wrong answer.
 A starved run judges answers as well as any other, but its waits are an upper bound.
 
 ## The frozen list
@@ -38,7 +38,7 @@ run on their own data and reach the other sound sites. Every entry assumes that 
 | P6 | While a shard or coordinator lacks a majority, no new payment that touches it is confirmed or rejected. It waits, or is told "try again". | B promise 5; G §5; R | None. | **broken** | Only beside a reverted disk (r46), and before the fix of bug 110 (r36, r45). In all, nothing was decided without a majority, but for one thing: while the shards had none, payments that were never admitted expired (r37), as P30 requires. | `074fbbe` |
 | P7 | Within 30 s of a majority's return, every payment in doubt has taken effect or been undone, and its coins are free, even if its client has gone. A client that keeps sending has its final answer by then. | B promise 5; G §5 | None in B. *Gap:* G counts only replicas with their own data, adds the time to load and to catch up (P27), and needs enough processor time, round trips under 1 s, and two independent states that agree. R reports 39 s. | **broken** | While every new leader was killed for 24 s, and then two sites, 29 payments stayed open for up to 32 s (r32), and 19 for up to 33 s (r44). That is bug 105. Three copied directories held payments for 46 s, until the originals were put back (r41). Two starved runs took minutes (r34, r35). Otherwise the longest was 22 s (r33). | `b07eedf` |
 | P8 | The core clears 100,000 payments a second sustained, and 170,000 at the peak, with 800 million coins in memory. | B ¶1; R | Five sites 40 to 80 ms apart, with loss. Up to 1,000 small machines. | not exercised | Six cores carry about 1,500 payments a second. The README has the project's own runs. |  |
-| P9 | Each payment is settled in under two seconds. | B ¶1; R ¶3 | The rates of P8. *Gap:* G calls this "a target", also with two sites lost, and R reports 2.3 to 6.2 s under faults and more after bursts. With no fault, nothing excuses a miss. | **broken** | Of [33 single faults](#which-single-faults-cost-two-seconds), four passed two seconds, by up to 1.4 s (r39). Hung connections cost 13 s (r43, bug 114), overlapping faults 7.7 s (r40), two thin sites 8.9 s (r33), and the killing of every new leader 31 s (r44). Only starved runs missed it with no fault. | `25cd8c4`, `b07eedf` |
+| P9 | Each payment is settled in under two seconds. | B ¶1; R ¶3 | The rates of P8. *Gap:* G calls this "a target", also with two sites lost, and R reports 2.3 to 6.2 s under faults and more after bursts. With no fault, nothing excuses a miss. | **broken** | Of [33 single faults](#which-single-faults-cost-two-seconds), four passed two seconds, by up to 1.4 s (r39). Hung connections cost 13 s (r43, bug 114) and 3.0 s after its fix (r51), overlapping faults 7.7 s (r40), two thin sites 8.9 s (r33), and the killing of every new leader 31 s (r44). Only starved runs missed it with no fault. | `25cd8c4`, `b07eedf`, `4c247ae` |
 | P10 | When any two sites vanish at once, every coin stays intact, the supply is unchanged, and payments go on at the other three. | B ¶1; G faults; R; O One or two sites | None. | kept | Two sites were killed under load in most runs, and payments went on. | every run |
 | P11 | When a coordinator's leader dies with payments half committed (50,000 in B), its successor ends each as the old leader would have, and frees their inputs. | B What breaks; G §1; R How it works | None. | kept in the small | Leaders were killed in most runs, and 110 new ones in r44. None had 50,000 payments in doubt. | `b07eedf` |
 
@@ -60,7 +60,7 @@ run on their own data and reach the other sound sites. Every entry assumes that 
 | P18 | If the disks of up to two sites are wiped, restored from a copy, damaged or set back, the money is safe, payments go on, and the replicas rebuild themselves with no help. Wipes are also safe together with crashes, lost messages, failed writes and two wrong clocks. A copied directory does not vote until three others are up. | G faults, A disk that goes back; O A disk | The other three sites are up, for payments to go on and for damage. | kept | Two sites were emptied or restored, also under their running nodes, or lost both marks, and rebuilt themselves (r41, r47). Under jitter a wiped site took up to 16 s (r42). When starved, one took over two minutes (r35). | `90c34ef` |
 | P19 | A replica mends a missing or unreadable checkpoint file, committed log entry or copy of its manifest, at any number of sites, and keeps its vote. It never removes what may be the last good copy, and it stops at an unknown format and leaves the data alone. | G Damage to a disk; O A file | One peer has a good copy. | kept in part | One mark was removed or emptied at all five sites, and all was well within 4 s (r47). Reads failed at three sites, and no node stopped (r38). Damage to checkpoints and manifests was last tried at many sites in r22. Unknown formats were not tried. | `90c34ef` |
 | P20 | A leader that is silent or far slower than its followers is replaced, usually in about a second and at worst in five. A coordinator's leader that cannot reach a shard hands over, and payments go on. | G faults | | kept | A leader that was killed, paused, cut off, late, mute or losing large packets cost at most 1.5 s, and a thin one 2.4 s (r39). A blocked port cost 1.0 s (r43). The leaders of r43 that stayed for 12 s were serving two other sites. | `25cd8c4` |
-| P21 | Beside two sites that stay dead, partly cut off, one-way, dropping large packets, hung on a disk or restarting, the other three settle every payment, nearly always within 10 s. | G faults | G admits nine of 100,000 simulated runs, up to 25 s. | **broken** | With cores to itself and one faulty site, 65 payments passed ten seconds, up to 13.2 s (r43). That is [bug 114](bugs/114-hung-connections-at-the-leading-site.md). Its fix has not been run from outside. Beside two sites with hung disks no payment passed two seconds (r38), and beside two thin ones none passed ten (r33, r40). | `304222c` |
+| P21 | Beside two sites that stay dead, partly cut off, one-way, dropping large packets, hung on a disk or restarting, the other three settle every payment, nearly always within 10 s. | G faults | G admits nine of 100,000 simulated runs, up to 25 s. | **broken** | With cores to itself and one faulty site, 65 payments passed ten seconds, up to 13.2 s (r43). That is [bug 114](bugs/114-hung-connections-at-the-leading-site.md). After its fix the same case took at most 3.0 s (r51). The verdict stays because of [bug 118](bugs/118-poll-waits-for-a-faulty-holder.md), which is open, though no run here has shown it. Beside two sites with hung disks no payment passed two seconds (r38), and beside two thin ones none passed ten (r33, r40). | `304222c`, `4c247ae` |
 | P22 | If one replica's memory loses a coin or an outcome, no answer is wrong. The damage is found within eight minutes, the replica is outvoted and repairs itself, and an alarm is raised. A copy of a wrong state never outvotes the right one. | G A replica whose memory is wrong | ECC memory. Not covered: a leader's working state, two flipped bits in one outcome, a coin that appears. | kept | *Not repeated.* Twelve replicas had about 200 bits flipped in their coins, with up to two other sites down. They mended, and no answer was wrong (r21). | `cd89a56` |
 | P23 | A burst beyond capacity loses nothing. Payments wait, oldest first, or are told "try again". | G faults | It may cost changes of leader. | kept in the small | *Not repeated.* A burst of seven times the load, 2,100 a second, lost nothing (r30). It may not have passed the capacity. | `c392e10` |
 | P24 | A group that has lost three disks for good stays stopped, and never answers from what is left. A clone made by copying files is refused, and without a partition a group keeps one leader. | G faults, A cloned machine; O The majority | | kept | Clones of a leading and of a following site ran beside their originals. None led, and no term had two leaders, though the clones did cost some hand-overs. With three disks of every shard or coordinator emptied, nothing was confirmed for 18 s, also after the other two restarted (r37, r50). | `410246f` |
@@ -141,7 +141,7 @@ No payment that was sent to every site at once took over 1.2 s. These four passe
 | The leading site's links are thin. | 1 | 2.4 s | The same, in 2.2 s. New leaders were elected in 1.2 s. |
 | The nearest follower's links are thin. | 2 | 2.1 s | The same, in 2.0 s. |
 
-The check's client waits longer at one validator than [the protocol](../docs/protocol.md#staying-under-two-seconds) advises, so these are an upper bound for the Go client. Of eight faults on single paths, seven cost under 1.5 s, and the last was bug 114 (r43).
+The check's client waits longer at one validator than [the protocol](../docs/protocol.md#staying-under-two-seconds) advises, so these are an upper bound for the Go client. Of eight faults on single paths, seven cost under 1.5 s, and the last was bug 114 (r43), which cost 3.0 s after its fix (r51).
 None of this says what a fault costs at the peak rate.
 
 ## Every run
@@ -172,6 +172,8 @@ Rule 15 is "not exercised" when no status fell wholly within a six-second outage
 | r48 | `90c34ef` | `--plan trust --rate 100 --seed 940016` | 23,892 | 2 | 99 | 121ms | all kept | 12.6 | 0 of 12,401 |  |
 | r49 | `50cea5d` | `--plan clones,running-marks,spare,unpacked --rate 150 --seed 940017` | 5,937 | 1 | 30 | 19ms | spoiled |  |  | It was stopped by hand after 36 s, because its commit lacked the fix of bug 110. |
 | r50 | `410246f` | `--plan unpacked,clones,running-marks,spare --rate 150 --seed 940018` | 59,768 | 1 | 54 | 121ms | all kept | 11.9 | 0 of 23,023 | Bug 110 did not show. |
+| r51 | `4c247ae` | `--plan paths --rate 200 --chains --seed 940011` | 81,435 | 1 | 39 | 41ms | 12 missed; 15 not exercised | 11.9 | 68 of 40,902, to 3.0 s | The case of r43. Bug 114 did not show, but every wait over 2 s was in its step. |
+| r52 | `4c247ae` | `--plan random --rate 200 --duration 90s --seed 940101` | 45,345 | 1 | 24 | 37ms | 12 missed; 15 not exercised | 13.2 | 1 of 23,672, to 3.4 s | That payment met one site thin and another silently gone. |
 
 The trials by hand ran at `7f55f37`, and found [bug 111](bugs/111-validator-with-a-wrong-genesis.md). Its case and the test vectors ran at `304083d`. A first round of 30 killed `pay` commands was spoiled, since each died before it had opened its wallet.
 

@@ -41,3 +41,7 @@ A leader that answers nothing that three followers pass on is replaced, though i
 ## Attack
 
 A second reader hung a fifth to a half of the ways to and from the leading site for good, each lane and direction by its own lot, in 16 simulated runs. In one a payment waited 3.3 s, and in the others none waited over 1.7 s.
+
+The case that first showed the bug was run again from outside, once, at `4c247ae` (r51 in [the table of runs](../promises.md#every-run)). The long wait did not show, and no answer was wrong. The two coordinators left site c after 1.5 and 2.0 s.
+In that step 69 payments still waited over two seconds, up to 3.0 s, and up to 2.3 s when sent to every site. So the ten seconds of P21 were kept, and the two of P9 were not.
+One run does not prove the fix: which connections hang is chance, and a run before the fix also cost only 3.4 s.
