@@ -12,13 +12,20 @@ The step to that load overloaded f4573d5 in all five of its runs, so its row has
 | f4573d5 | 182 to 251 ms | 10.5 to 26.5 s, in all five | 71 to 74 µs | 756 to 770 |
 | bd76ea4 | 180 to 226 ms | 1.1 to 3.4 s | 84 to 89 µs | 838 to 855 |
 
+A later series had three runs of each commit, in turn. The host held back one or two cores during the first pair.
+
+| commit | median wait, ms | longest wait, s | processor time for a payment, µs | bytes between sites |
+|---|---|---|---|---|
+| f4573d5 | 368, 179, 214 | 15.7, 0.7, 16.2 | 84, 73, 77 | 765, 762, 754 |
+| b40cc58 | 216, 182, 185 | 1.3, 1.4, 1.2 | 85, 90, 92 | 844, 863, 862 |
+
 Two fixes slow every payment. Only leaders now answer ([55](bugs/55-one-replicas-word.md)), which takes the simulated median from 69 to 113 ms.
 Every append to a log takes a second sync ([44](bugs/44-restored-backup-passes-for-the-original.md) and [58](bugs/58-power-cut-hides-damage.md)), which takes its median from 0.9 to 1.5 ms.
 
 ## Availability
 
 - Asking about a recent payment, or about a coin, needs a round of consensus, and a planned hand-over delays payments for longer ([101](bugs/101-slow-hand-over.md)).
-- **A group that must poll waits until the newest log has crossed its holder's link,** however thin that is. With megabytes on a link of under 64 KiB a second, that has taken 16 minutes ([102](bugs/102-poll-gives-up-on-a-sound-holder.md)).
+- **A group that must poll waits until the newest log has crossed its holder's link,** however thin that is. With megabytes on a link of under 64 KiB a second, that has taken 16 minutes ([118](bugs/118-poll-waits-for-a-faulty-holder.md), from [102](bugs/102-poll-gives-up-on-a-sound-holder.md)).
 - While many payments wait for rivals in an outage, a new one that spends their coins is told to try again, and they end up to five seconds later ([70](bugs/70-rivals-in-an-outage.md), [108](bugs/108-admitted-payment-expires.md)).
 - A slow leader is replaced later while its followers are noisy, or all links are slow ([75](bugs/75-scarce-processors.md), [98](bugs/98-slow-cluster-loses-its-leader.md)). A sound one may be moved needlessly ([72](bugs/72-leader-that-cannot-serve.md), [114](bugs/114-hung-connections-at-the-leading-site.md)).
 - A running replica stops if one of its log's marks is removed, since a restore may be under way ([100](bugs/100-backup-copied-over-running-replica.md)).

@@ -72,7 +72,7 @@ This fix: a second reader drew forms with random roles, entries of up to 300 KiB
 Before the fix, 47 of 300 lost entries. With it, none of 1,000 did, with links from 48 KiB a second each way. In 65 of those nothing had committed after two minutes, mostly on links of 48 or 96 KiB a second.
 In 800 more, 11 lost entries, all with 48 KiB a second for both directions together. With 96 KiB, 7 of 240 did. The group's own traffic had made the holder's answers late, which led to the longer bound above.
 With a bound of nine seconds, none of 640 such runs lost an entry. With the four that we kept, only the 34 seeds that had lost entries were run again. None lost any, and in 16 nothing had committed after two minutes.
-A wider sweep of that bound is still to be made.
+We then ran that reader's 640 seeds again, with the four seconds. None lost an entry, but in 158 nothing had committed after two minutes, which is [bug 118](118-poll-waits-for-a-faulty-holder.md).
 
 The reader also gave two faulty sites a log that was never committed, and restarted one to three of the sound ones. Commits took over 30 s to resume in 40 of 1,200 runs, where before the fix 6 did. That is the cost above.
 After the later changes to pieces, and before the longer bound, it was 17. In three of those nothing committed for five minutes: one was [bug 115](115-load-beside-a-lost-lane.md), and two had links of 32 KiB a second or less.

@@ -9,6 +9,7 @@ A leader logs 1 MB that nobody else gets, a second site is lost, and the other t
 If it has round trips of about 500 ms and is up for 200 ms in every 1.2 s, nothing commits for 38 s. With a flap of about the round trip's period, 20 kB has taken from 13 s to over 90 s.
 
 In 1,200 random runs with two faulty sites, commits took over 30 s to resume in 17. Before that fix, 6 did. Those runs were made before a holder's answers were allowed to be four seconds late.
+After that change we ran 240 forms of bug 102's own case, with a holder's link of 96 KiB a second for both directions together. In 89 nothing had committed after two minutes. Of 400 forms with other links, 69 took as long.
 
 ## Cause
 

@@ -38,6 +38,8 @@ The benchmark above had six cores, which it shared with builds and tests. These 
 
 No payment waited two seconds, and no leader was evicted. In every run the longest wait fell in the first second of the return, while the nodes of two sites started on those same cores. We did not find whether that is its cause.
 
+At b40cc58, on a quiet machine, three runs of the command that first showed it had longest waits of 0.90, 0.98 and 0.90 s.
+
 ## Cost
 
 A replica that is needed is paced for the first half second after it hears of commits that it missed. Its poll takes longer than that anyway, unless all five sites are up.

@@ -37,6 +37,11 @@ The client gives a backlog only the spare room, on purpose (`TestBacklogTakesOnl
 
 None that we know of.
 
+## Runs with real packets
+
+At 0d16d6c, on a quiet machine, three runs of the command above ended their doubt after 2.9, 5.2 and 3.9 s. None gave a wrong answer or left a payment unanswered.
+Payments that came due during the outage waited up to 44 s. Each run had one or two evictions, and ended before five calm seconds had shown that the backlog was gone.
+
 ## Attack
 
 A second reader went through the backlogs and the rule that lets refused payments take the places of new ones, for a payment that could wait for ever or be finished twice.
