@@ -1,3 +1,12 @@
+# 105. Doubt outlasts 30 seconds while every new leader is killed
+
+Open. 2027-01-05.
+
+## How it showed
+
+`go run ./independent --plan leaders --rate 300 --seed 930028`, at `c392e10`, killed 105 new leaders in 24 s, and then two sites. Each group always had three replicas running.
+Seven payments stayed open for 30 to 33 s, which breaks P7 of [the promises](../promises.md). On starved cores 637 did, for up to 37 s. No answer was wrong.
+
 ## Cause
 
 We traced a later run, of seed 940001 at 7f55f37, in which 29 payments stayed open for up to 32.1 s.

@@ -1,3 +1,13 @@
+# 93. At the peak, leaders are evicted in a chain although no site is down
+
+Partly mended. 2027-01-05.
+
+## How it showed
+
+At 7b8eaaf, on fifteen machines whose hosts took up to 32% of their time, adding shards at 170,000 payments a second cost 22 evictions and waits of up to 10.5 s.
+`noisy` cost three evictions and 3.9 s. [The runs](../runs/separate-machines.md#the-peak-at-7b8eaaf) have the figures. On quiet machines the same commit had no eviction in two runs.
+With more than ten groups of each kind, a step in the load [moved the shards' leaders](../runs/scale.md#the-second-version-at-scale) too.
+
 ## Cause
 
 All the leaders on one machine went within half a second, while that machine sent nearly all that its link could carry. The simulator shows the same chain when every site's link is too small for all the leaders.

@@ -13,7 +13,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [48](48-salvage-pays-twice.md) | A salvage pays refunds and requests twice, forgets refunds, and drops coins | mended |
 | [49](49-wallet-misreports-payments.md) | The wallet calls a settled payment unsent, not made or failed, and a cancelled one paid | mended |
 | [50](50-replica-on-another-sites-host.md) | A replica can be moved to another site's host | mended |
-| [51](51-false-status.md) | The status counts cut-off sites as spare, and takes its own troubles for the cluster's | **partly mended** |
+| [51](51-false-status.md) | The status counts cut-off sites as spare, and takes its own troubles for the cluster's | mended |
 | [52](52-flipped-bit-in-an-attempt.md) | One flipped bit in a leader's attempt confirms a second spend, or undoes a confirmed payment | mended |
 | [53](53-flipped-bit-in-a-leaders-counters.md) | One flipped bit in a leader's counters does harm that no restart mends | mended |
 | [54](54-confirmed-payment-called-expired.md) | One flipped bit in the list of sealed files calls a confirmed payment expired | mended |
@@ -35,10 +35,10 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [69](69-doubt-answered-last.md) | The Go client answers the payments that were in doubt almost last | mended |
 | [70](70-rivals-in-an-outage.md) | While a shard is away, a client with no money delays everyone else | mended |
 | [71](71-validators-stop-their-timers.md) | After a failover and a shard's outage, validators neither repeat a lost payment nor give it up | mended |
-| [72](72-leader-that-cannot-serve.md) | A leader that cannot serve stays | **partly mended** |
+| [72](72-leader-that-cannot-serve.md) | A leader that cannot serve stays | mended |
 | [73](73-group-waits-for-a-load.md) | A group waits for a returning replica to load its coins, though it needs only its disk | mended |
 | [74](74-wiped-replica-never-rejoins.md) | A wiped replica never rejoins if the links' delay varies | mended |
-| [75](75-scarce-processors.md) | With scarce processors, a burst or a stall costs leaders, and a backlog lasts | **open** |
+| [75](75-scarce-processors.md) | With scarce processors, a burst or a stall costs leaders, and a backlog lasts | **partly mended** |
 | [76](76-connection-heard-but-not-read.md) | A connection that is heard but not read holds its payments for 30 s | mended |
 | [77](77-repairs-that-never-end.md) | Repairs that never end | mended |
 | [78](78-drains-and-slow-audits.md) | Drains never end, and audits wait over 30 s behind a crawling one | mended |
@@ -47,7 +47,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [80](80-short-of-descriptors-ignores-sigterm.md) | A replica that starts short of descriptors ignores SIGTERM | mended |
 | [81](81-costly-handshakes.md) | A stranger stops payments with costly TLS handshakes | mended |
 | [82](82-callers-exhaust-memory.md) | A few callers exhaust a validator's memory, and an operator a shard's | mended |
-| [83](83-revocation-fails.md) | Revocation fails in five ways | **partly mended** |
+| [83](83-revocation-fails.md) | Revocation fails in five ways | mended |
 | [84](84-stolen-validator.md) | A stolen validator takes every coin, and hides made money from every audit | mended |
 | [85](85-one-sites-denial.md) | One cut-off site's "permission denied" shuts a provider out of the other four | mended |
 | [86](86-small-holes.md) | A new provider has no limit, a silent stranger is held too long, and old toolchains are admitted | mended |
@@ -57,19 +57,31 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [89](89-stepped-clock.md) | A step of the machine's clock makes the checker report early expiries | mended |
 | [90](90-simulators-blind-spots.md) | The simulator passes clusters that are broken | **partly mended** |
 | [91](91-checker-passed-false-records.md) | The independent checker passed falsified records, and a run that missed the two seconds | **partly mended** |
-| [92](92-tests-that-pass-by-luck.md) | Four tests pass only by their seed, the quick tests take too much memory, and CI never runs the tests of open bugs | mended |
-| [93](93-chain-of-evictions.md) | At the peak, leaders are evicted in a chain although no site is down | **open** |
-| [94](94-chains-of-failed-leaders.md) | Beside two faulty sites, the other three sometimes take over 10 s | **open** |
-| [95](95-three-faulty-copies.md) | A group stops for good if two disks are lost beside a replica with wrong memory | **partly mended** |
-| [96](96-stuck-job-looks-healthy.md) | The status is healthy beside a job that is stuck | **partly mended** |
-| [97](97-two-revoked-validators.md) | Two revoked validators can fool a client that starts while two other sites do not answer | **open** |
-| [98](98-slow-cluster-loses-its-leader.md) | With round trips of seconds, a sound leader steps down, and a payment waits over 30 s | **open** |
-| [99](99-flipped-bit-at-a-validator.md) | A flipped bit at a validator loses a coin | **partly mended** |
+| [92](92-tests-that-pass-by-luck.md) | Four tests pass only by their seed, the quick tests take too much memory, and CI never runs the tests of open bugs | **partly mended** |
+| [93](93-chain-of-evictions.md) | At the peak, leaders are evicted in a chain although no site is down | **partly mended** |
+| [94](94-chains-of-failed-leaders.md) | Beside two faulty sites, the other three sometimes take over 10 s | **partly mended** |
+| [95](95-three-faulty-copies.md) | A group stops for good if two disks are lost beside a replica with wrong memory | mended |
+| [96](96-stuck-job-looks-healthy.md) | The status is healthy beside a job that is stuck | mended |
+| [97](97-two-revoked-validators.md) | Two revoked validators can fool a client that starts while two other sites do not answer | mended |
+| [98](98-slow-cluster-loses-its-leader.md) | With round trips of seconds, a sound leader is replaced, and a payment waits over 30 s | mended |
+| [99](99-flipped-bit-at-a-validator.md) | A flipped bit at a validator loses a coin | mended |
 | [100](100-backup-copied-over-running-replica.md) | A backup that is copied over a running replica goes unnoticed | mended |
 | [101](101-slow-hand-over.md) | A planned hand-over delays payments by up to 360 ms, where our test allows 250 | **open** |
-| [102](102-poll-gives-up-on-a-sound-holder.md) | A poll gives up on a sound site that is still passing its log on, and a committed entry is lost | **partly mended** |
-| [103](103-walled-off-followers-look-spare.md) | The status counts replicas as spare that no other group can reach | **open** |
+| [102](102-poll-gives-up-on-a-sound-holder.md) | A poll gives up on a sound site that is still passing its log on, and a committed entry is lost | mended |
+| [103](103-walled-off-followers-look-spare.md) | The status counts replicas as spare that no other group can reach | mended |
 | [104](104-hand-over-looks-critical.md) | The status can be critical during a routine hand-over | mended |
 | [105](105-leaders-killed-without-pause.md) | Doubt outlasts 30 seconds while every new leader is killed | **open** |
 | [106](106-starved-validator-says-try-again.md) | A starved validator takes its own silence for a cut, and tells an honest provider to try again | mended |
 | [107](107-lone-payment-is-shed.md) | A provider's only payment is refused as an overload | mended |
+| [108](108-admitted-payment-expires.md) | An admitted payment expires, because a client with no money has many payments waiting | mended |
+| [109](109-flipped-bit-is-saved.md) | One flipped bit makes a save drop or misplace old outcomes | mended |
+| [110](110-bundle-unpacked-again.md) | A replica whose bundle is unpacked again votes with no memory, and a coin is spent twice | mended |
+| [111](111-validator-with-a-wrong-genesis.md) | A validator with a wrong genesis starts, and calls valid payments invalid | mended |
+| [112](112-failed-leader-wins-every-poll.md) | A leader that can commit nothing wins every election, while another site loads | mended |
+| [113](113-queued-entries-keep-a-leader-alive.md) | Entries that wait in a queue keep a leader alive that has stepped down, and nobody is elected | mended |
+| [114](114-hung-connections-at-the-leading-site.md) | When some connections at the leading site hang, payments at sound sites wait for 13 s | mended |
+| [115](115-load-beside-a-lost-lane.md) | Beside a site that gets no entries, a group waits for restarted replicas to load | mended |
+| [116](116-tall-burst-costs-leaders.md) | A tall burst at the peak costs leaders, though nothing has failed | mended |
+| [117](117-large-uncommitted-tail.md) | After a power cut, a group sends one replica's large uncommitted log ten times over before it commits | **open** |
+| [118](118-poll-waits-for-a-faulty-holder.md) | After a restart, three sound sites wait for minutes for the log of a site whose link is bad | **open** |
+| [119](119-burst-evicts-a-shards-leader.md) | A burst on thin links evicts a shard's leader about once in ten | **open** |
