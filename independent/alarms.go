@@ -12,6 +12,8 @@ import (
 	"time"
 )
 
+const raisedAlarm = "raised an alarm"
+
 var (
 	alarm = regexp.MustCompile(`(?m)^kestrel_(replica_diverged|replica_outvoted|refused_entries_total|audit_mismatches_total)\S* [1-9].*`)
 	crash = regexp.MustCompile(`(?m)^(panic|fatal error): .*`)
@@ -41,7 +43,7 @@ func (l *local) watchAlarms() {
 				text, _ := io.ReadAll(response.Body)
 				if line := alarm.Find(text); line != nil {
 					if _, again := seen.LoadOrStore(m.group, true); !again {
-						l.record.addMishap(fmt.Sprintf("%s raised an alarm by %v: %s", m.name, now(), line))
+						l.record.addMishap(fmt.Sprintf("%s %s by %v: %s", m.name, raisedAlarm, now(), line))
 					}
 				}
 			}()

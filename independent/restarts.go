@@ -188,10 +188,10 @@ func (s restarter) wakeOneRole(role string) func() error {
 }
 
 // loseRole takes the majority from every group of one role, while the other role is sound. No payment can then be decided.
-func (s restarter) loseRole(role string) func() error {
+func (s restarter) loseRole(role string, effect int) func() error {
 	return func() error {
 		lost := s.ranked()[2:]
-		return s.crash(s.cluster.of(role, lost), majorityLost, "every %s killed at sites %s, which do not lead", role, lost)
+		return s.crash(s.cluster.of(role, lost), effect, "every %s killed at sites %s, which do not lead", role, lost)
 	}
 }
 

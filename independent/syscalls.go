@@ -31,12 +31,13 @@ func (s tamperer) steps() []func() error {
 }
 
 // tamper gives some calls of a member's process an effect, in the words of strace's --inject, until ctx or the process ends.
-func (s tamperer) tamper(ctx context.Context, m *member, calls, effect string) {
+func (s tamperer) tamper(ctx context.Context, m *member, calls, effect string, options ...string) {
 	p := m.running()
 	if p == nil {
 		return
 	}
-	cmd := exec.CommandContext(ctx, "strace", "-f", "-qq", "-o", "/dev/null", "-p", fmt.Sprint(p.Pid), "--trace="+calls, "--inject="+calls+":"+effect)
+	args := []string{"-f", "-qq", "-o", "/dev/null", "-p", fmt.Sprint(p.Pid), "--trace=" + calls, "--inject=" + calls + ":" + effect}
+	cmd := exec.CommandContext(ctx, "strace", append(args, options...)...)
 	cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(syscall.SIGTERM) }, time.Second
 	if text, err := cmd.CombinedOutput(); err != nil && ctx.Err() == nil && sleep(ctx, 200*time.Millisecond) && m.running() == p {
 		s.cluster.record.addMishap(fmt.Sprintf("strace failed at %s: %v: %s", m.name, err, text))
