@@ -126,7 +126,7 @@ func onOneMark(change func(path string) error) func(*rand.Rand, string) int {
 	}
 }
 
-// loseMarksWhileRunning removes one mark of each running replica at three sites. They must stop, and lose nothing.
+// loseMarksWhileRunning removes one mark of each running replica at three sites. They must go on, and lose nothing.
 func (s *injector) loseMarksWhileRunning() error {
 	struck := s.ranked()[:3]
 	members := s.payingReplicas(struck)
@@ -139,7 +139,7 @@ func (s *injector) loseMarksWhileRunning() error {
 		}
 		<-ctx.Done()
 		stopped := slices.DeleteFunc(slices.Clone(members), func(m *member) bool { return m.running() != nil })
-		s.cluster.record.claimed(len(stopped) == len(members), "with %s, %d of %d stopped", s.last, len(stopped), len(members))
+		s.cluster.record.claimed(len(stopped) == 0, "with %s, %d of %d stopped", s.last, len(stopped), len(members))
 		s.cluster.killNow(members)()
 	})
 	s.withoutSites(except(sites, struck))

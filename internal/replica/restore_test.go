@@ -259,3 +259,20 @@ func TestABackupThatIsRestoredUnderARunningReplicaIsNoticed(t *testing.T) {
 		}
 	}
 }
+
+// docs/guarantees.md: the loss of one mark does no harm. It is lost again and again, at the only three sites that are up.
+func TestRunningReplicasPutBackAMarkThatIsRemoved(t *testing.T) {
+	g := newGroup(t)
+	g.crash(g.d, g.e)
+	for round := range 6 {
+		for _, n := range []*node{g.a, g.b, g.c} {
+			marks := slices.DeleteFunc(n.host.Disk.Files(), func(name string) bool { return !strings.HasPrefix(name, storage.MarkPrefix) })
+			g.require(len(marks) == 2, "the marks are %v", marks)
+			n.host.Disk.FS().Remove(marks[round%2])
+		}
+		g.Run(time.Second)
+		g.awaitProgress(time.Second)
+	}
+	g.restart(g.a, g.b, g.c)
+	g.awaitProgress(5 * time.Second)
+}

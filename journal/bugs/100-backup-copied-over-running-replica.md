@@ -24,8 +24,16 @@ A backup that has missed both marks is found within a minute, like any other dam
 
 A replica lists its directory every three seconds.
 
-A running replica also stops at its next write if one of its two marks has been removed, and is well again after a restart. The guarantees used to say that the loss of one mark does no harm, which was true only of a replica that is stopped.
-At three sites at once this stops payments until they are restarted. We did not have it write the mark again, because a mark that vanishes is also the first sign of a backup that is being copied over the directory.
+## One mark that is removed
+
+A running replica used to stop at its next write if one of its two marks had been removed, and for a while the guarantees were weakened to say so. At three sites at once that stopped payments.
+We had feared to write the mark again, because a mark that vanishes may be the first sign of a restore.
+
+It now makes the mark again, if the other is there and the check above passes. That hides no restore. The new mark says where the log really ends, so an older log beside it is seen as damaged, and a backup's own marks are not removed.
+If both marks have gone the write still fails, since that is how `rsync --delete` begins.
+
+`TestRunningReplicasPutBackAMarkThatIsRemoved` and `TestAnAppendPutsBackAMarkOnlyIfNothingElseIsWrong` failed before, and `TestAPowerCutWhileAMarkIsPutBackLeavesTheOriginal` cuts the power at each step.
+The planted bug is `mark-is-put-back-without-a-log`. The independent check's plan `running-marks` again demands that no replica stops. This has not yet been attacked.
 
 ## Attack
 

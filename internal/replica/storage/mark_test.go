@@ -143,3 +143,42 @@ func TestAPowerCutIsNoDamageWhenEachRecordFillsASegment(t *testing.T) {
 		}
 	}
 }
+
+func removeAMark(disk *world.Disk) error {
+	return disk.FS().Remove(disk.Files()[slices.IndexFunc(disk.Files(), func(name string) bool { return strings.HasPrefix(name, storage.MarkPrefix) })])
+}
+
+// A mark that has gone may be the first sign of something worse.
+func TestAnAppendPutsBackAMarkOnlyIfNothingElseIsWrong(t *testing.T) {
+	for name, harm := range map[string]func(disk *world.Disk, segment, oldMark string) error{
+		"nothing":         func(*world.Disk, string, string) error { return nil },
+		"the other mark":  func(disk *world.Disk, _, _ string) error { return removeAMark(disk) },
+		"the segment":     func(disk *world.Disk, segment, _ string) error { return disk.FS().Remove(segment) },
+		"a backup's mark": func(disk *world.Disk, _, oldMark string) error { return storage.WriteFile(disk.FS(), oldMark, nil) },
+	} {
+		disk := world.NewDisk(1)
+		check(t, storage.CreateLog(disk.FS(), storage.Position{}))
+		log, before := must(storage.OpenLog(disk.FS(), 1<<20)), disk.Files()
+		check(t, log.Append(storage.HardState{Term: 1}, storage.Run{}))
+		check(t, errors.Join(removeAMark(disk), harm(disk, before[0], before[len(before)-1])))
+		if err := log.Append(storage.HardState{Term: 2}, storage.Run{}); (err == nil) != (name == "nothing") {
+			t.Errorf("with %s besides, the append returned %v", name, err)
+		}
+	}
+}
+
+func TestAPowerCutWhileAMarkIsPutBackLeavesTheOriginal(t *testing.T) {
+	for seed := range uint64(600) {
+		disk := world.NewDisk(seed)
+		check(t, storage.CreateLog(disk.FS(), storage.Position{}))
+		log, saved := must(storage.OpenLog(disk.FS(), 1<<20)), uint64(0)
+		disk.CrashAfter(int(seed % 40))
+		for removeAMark(disk) == nil && log.Append(storage.HardState{Term: saved + 1}, storage.Run{}) == nil {
+			saved++
+		}
+		original := must(storage.LogIsOriginal(disk.FS()))
+		if log, err := storage.OpenLog(disk.FS(), 1<<20); err != nil || !original || log.State().Term < saved {
+			t.Fatalf("seed %d: after %d appends, original is %t, and the error %v", seed, saved, original, err)
+		}
+	}
+}
