@@ -25,6 +25,7 @@ func TestNoNodeStartsWithAnEditedGenesis(t *testing.T) {
 		"threshold": func(g *cluster.Genesis) { g.IssuerThreshold++ },
 		"window":    func(g *cluster.Genesis) { g.AdmissionWindowSeconds++ },
 		"network":   func(g *cluster.Genesis) { g.Network[31]++ },
+		"minted":    func(g *cluster.Genesis) { g.Minted++ },
 	} {
 		c, err := cluster.Create(t.TempDir(), plan)
 		if err != nil {

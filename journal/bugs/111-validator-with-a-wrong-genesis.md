@@ -20,15 +20,15 @@ Only a replica's data directory named the genesis. A validator has none, and a r
 The name of the cluster's certificate authority now includes a digest of the genesis, so every credential names it. A node compares that with its cluster file before it opens a port.
 We did not put the digest in the map, since a node must start when its copy of the map is lost or damaged.
 
-The digest leaves out `minted`, which only the lab sets, after the credentials are made. A validator with another `minted` still starts, but no node talks to it, and it calls no payment invalid for that.
+At first the digest left out `minted`, which only the lab sets, after the credentials are made. A validator with another `minted` then still started. The digest now covers it, and the lab makes the credentials again.
 
 ## Tests
 
-`TestNoNodeStartsWithAnEditedGenesis` has the three edits that showed the bug.
+`TestNoNodeStartsWithAnEditedGenesis` has the three edits that showed the bug, and one of `minted`, which failed until the digest covered it.
 
 ## Cost
 
-The credentials of a cluster that an earlier release made are refused, with a clear error. [The map's format](97-two-revoked-validators.md#cost) refuses such a cluster already.
+The credentials of a cluster that an earlier release made are refused, with a clear error. [The map's format](97-two-revoked-validators.md#cost) refuses such a cluster already. So are those of a cluster that the lab funded before the digest covered `minted`.
 
 ## Attack
 

@@ -94,10 +94,8 @@ func (g *Genesis) Digest() [32]byte {
 	return sha256.Sum256(g.Issuer().Append(text))
 }
 
-// authorityName is that of the cluster's certificate authority, so that every credential names the genesis. It leaves
-// out the value that is minted, which only the lab sets, and does so after the credentials have been made.
-func (g Genesis) authorityName() string {
-	g.Minted = 0
+// authorityName is that of the cluster's certificate authority, so that every credential names the genesis.
+func (g *Genesis) authorityName() string {
 	return fmt.Sprintf("Kestrel network %.16s genesis %.16s", g.Network, Bytes32(g.Digest()))
 }
 

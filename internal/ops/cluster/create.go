@@ -71,6 +71,27 @@ func Create(dir string, plan Plan) (*Cluster, error) {
 	return c, c.Save()
 }
 
+// StartWith gives the genesis of a cluster that has never run a value that the shards start with, as the lab needs.
+// Every credential names the genesis, so it makes them all again, under a new authority.
+func (o Offline) StartWith(c *Cluster, minted uint64) error {
+	for node := range c.Nodes {
+		if _, err := os.Stat(filepath.Join(c.DataDir(node), FoundingMarker)); err != nil && node.Role != protocol.Validator {
+			return fmt.Errorf("%w: only a new cluster can be funded", err)
+		}
+	}
+	for _, path := range []string{c.AuthorityPath(), filepath.Join(c.OfflineDir(), coinKeyName), filepath.Join(c.Dir(), "credentials"), filepath.Join(c.Dir(), "nodes")} {
+		if err := os.RemoveAll(path); err != nil {
+			return err
+		}
+	}
+	c.Genesis.Minted = minted
+	c.newest.Store(nil)
+	if err := c.writeSecrets(o.coinKeys, nil); err != nil {
+		return err
+	}
+	return c.Save()
+}
+
 func checkEmpty(dir string) error {
 	entries, err := os.ReadDir(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
