@@ -72,22 +72,3 @@ func TestAReplicaWhoseClaimHasLostFoundsNothing(t *testing.T) {
 		t.Errorf("the directory has %v, and the error is %v", names, err)
 	}
 }
-
-func TestAnotherReplicasFoundingFileFoundsNothing(t *testing.T) {
-	n, _ := claimant(t)
-	other, _ := claimant(t)
-	n.Self, other.Self = protocol.Node{Role: protocol.Shard}, protocol.Node{Role: protocol.Shard}
-	for text, own := range map[string]bool{
-		n.Cluster.FoundingText(n.Self): true, n.Cluster.FoundingText(n.Self.At(1)): false, other.Cluster.FoundingText(other.Self): false,
-	} {
-		n.DataDir = t.TempDir()
-		if err := os.WriteFile(filepath.Join(n.DataDir, cluster.FoundingMarker), []byte(text), 0o600); err != nil {
-			t.Fatal(err)
-		}
-		dir := must(storage.OpenDir(n.DataDir))
-		defer dir.Close()
-		if err := n.foundIfNew(t.Context(), dir); (err == nil) != own || slices.Contains(must(dir.List()), storage.ManifestName) != own {
-			t.Errorf("with %q, the error is %v", text, err)
-		}
-	}
-}

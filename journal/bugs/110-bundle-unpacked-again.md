@@ -28,17 +28,40 @@ The `founding` file now names its replica and its cluster, and a node refuses an
 
 We first barred every unused log as soon as a peer knew of any commit. That also barred a founder that was merely late, or had lost power during the founding. Two seeds of the random tests then stopped for good, with two other disks lost.
 
+## The second fix: a founding needs three peers
+
+The first fix left a case. If none of the sites that answer has ever heard of this replica's running, it looks just like a founder that is late. We had called that beyond mending, since the group must go on.
+But nothing obliges a group to go on with a replica that has never started. So its founding is now recorded at other sites before it may vote.
+
+Each unpacking of a bundle has a *token*, which is a hash of the identity of its `founding` file: the inode number and the time of birth. Before a replica makes its log, three of its four peers must have recorded that token
+(`ops/admin/founders.go`). A peer records one token for each site, for good, beside its data directory. Two sets of three share two peers, so a second unpacking meets a refusal even if one of those has lost its disk too.
+A replica that is refused starts with an empty directory. One that gets too few answers waits. A peer that has moved has no records, and refuses.
+
+An expiry of the file would only have shortened the time in which the harm can happen. A record on the same host is lost with the disk that made the operator unpack the bundle.
+
 ## What cannot be mended
 
-If none of the sites that answer has ever heard of this replica's running, it looks just like a founder that is late, and the group must go on. That takes two sites that have been away ever since it first acknowledged an entry, while the other two are down.
-It is the case of [a disk that goes back without a trace](../five-sites.md#a-disk-that-goes-back-without-a-trace-while-two-other-sites-are-away). So the operating guide keeps its warning.
+**Three peers are the least.** Suppose that a and b were enough for c's founding. Then so are d and e, and they cannot tell c's second founding from its first, if they have never heard of a or b.
+So a cluster that can first start with three sites can spend a coin twice, and one that cannot must wait for a fourth. We chose the wait, which comes before the cluster holds any money.
+
+Two cases remain, and the first fix still catches both if a site that answers has seen the replica run.
+
+- Two peers that had the record have lost it with their disks, and the fourth peer never had it. That makes three lost disks.
+- [A map that is founded again](../../docs/changing.md#founding-the-map-again) is exempt, since that must work with three sites. No payment's answer depends on the map.
 
 ## Tests
 
 `TestAReplicaThatIsFoundedAgainDoesNotPoll` and `TestAReplicaThatIsFoundedAgainStaysBarredThroughARestart` fail with their planted bugs.
 `TestALateFounderVotes` and `TestAnotherReplicasFoundingFileFoundsNothing` go with them. The run that first showed the bug, with the same seed at a5cb97b, kept every promise.
 
+`TestABundleThatIsUnpackedAgainSpendsNoCoinTwice` runs two forms of the remaining case on real processes, and spent a coin twice in both before the second fix.
+`TestAReplicaIsFoundedOnlyWithTheLeaveOfThreePeers` and `TestASecondUnpackingOfABundleFoundsNothing` have the planted bugs `two-peers-found-a-replica` and `any-founder-is-recorded`.
+The simulator founds its replicas directly, and so does not run this exchange.
+
 ## Cost
+
+**Availability.** A new cluster needs four sites to start, and the fifth then needs three of those for its own first start. Until it has had that, only one site can be spared, as the status says.
+The admin ports have a new request, `POST /founders`, and each replica has four more small files.
 
 The heartbeat has a new field. So has the manifest, at its end, where older manifests may lack it; its version is therefore the same, and existing directories still open.
 The `founding` file has a new text, so a bundle that an earlier release wrote and that was never started must be written again.
@@ -46,4 +69,4 @@ The `founding` file has a new text, so a bundle that an earlier release wrote an
 ## Attack
 
 A second reader ran 1,500 random forms, with up to 40% of frames lost, a slow disk, and power cuts while the replica that was founded again starts. None of the 773 lost an entry or stalled in which an absent site
-had seen a commit after the first entry. Of the rest, in which both absent sites were lost during the founding or never started, 254 lost entries. That is the case that cannot be mended.
+had seen a commit after the first entry. Of the rest, in which both absent sites were lost during the founding or never started, 254 lost entries. That is the case of the second fix, which has not yet been attacked.

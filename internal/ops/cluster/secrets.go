@@ -10,8 +10,8 @@ import (
 	"kestrel.example/kestrel/money"
 )
 
-// FoundingMarker is a file in a data directory that has never been used. It is
-// the only permission to start as an empty voter, so a node removes it for good.
+// FoundingMarker is a file in a data directory that has never been used. It lets
+// the replica ask to start as an empty voter, so a node removes it for good.
 const FoundingMarker = "founding"
 
 // FoundingText returns the content of a replica's [FoundingMarker], which is good for no other replica or cluster.

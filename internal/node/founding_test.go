@@ -1,0 +1,112 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/internal/ops/admin"
+	"kestrel.example/kestrel/internal/ops/cluster"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/replica/storage"
+)
+
+// founders is a new cluster, in which only the admin ports of one shard can be opened.
+type founders struct {
+	*cluster.Cluster
+	t     *testing.T
+	ports [protocol.Sites]net.Listener
+}
+
+var founder = protocol.Node{Role: protocol.Shard}
+
+func newFounders(t *testing.T) *founders {
+	f := &founders{t: t}
+	plan := cluster.Plan{Layout: protocol.Layout{Validators: 1, Coordinators: 1, Shards: 1}, Nodes: map[protocol.Node]cluster.Endpoint{}}
+	for i, node := range cluster.FirstNodes(plan.Layout) {
+		endpoint := cluster.Endpoint{Host: "127.0.0.1", PeerPort: 100 + i, AdminPort: 200 + i}
+		if node.Role == protocol.Validator {
+			endpoint.APIPort = 300 + i
+		} else if node.Role == protocol.Shard {
+			port := must(net.Listen("tcp", "127.0.0.1:0"))
+			t.Cleanup(func() { port.Close() })
+			f.ports[node.Site], endpoint.AdminPort = port, port.Addr().(*net.TCPAddr).Port
+		}
+		plan.Nodes[node] = endpoint
+	}
+	f.Cluster = must(cluster.Create(t.TempDir(), plan))
+	return f
+}
+
+func (f *founders) open(sites ...protocol.Site) {
+	for _, site := range sites {
+		port := admin.Port{Cluster: f.Cluster, Credential: must(f.NodeCredential(founder.At(site))), Log: slog.New(slog.DiscardHandler)}
+		go port.Serve(f.t.Context(), f.ports[site])
+	}
+}
+
+// unpack returns a new data directory, whose founding file has some text.
+func (f *founders) unpack(text string) string {
+	path := f.t.TempDir()
+	must(0, os.WriteFile(filepath.Join(path, cluster.FoundingMarker), []byte(text), 0o600))
+	return path
+}
+
+// start does what the replica at site a does first, and reports whether that has made it a voter.
+func (f *founders) start(path string, patience time.Duration) (founded bool, err error) {
+	n := &node{Options: Options{Cluster: f.Cluster, Self: founder, DataDir: path, Log: slog.New(slog.DiscardHandler)}, credential: must(f.NodeCredential(founder))}
+	n.admin = admin.NewClient(f.Cluster, n.credential)
+	dir := must(storage.OpenDir(path))
+	defer dir.Close()
+	ctx, cancel := context.WithTimeout(f.t.Context(), patience)
+	defer cancel()
+	err = n.foundIfNew(ctx, dir)
+	return slices.Contains(must(dir.List()), storage.ManifestName), err
+}
+
+// It is stopped while it waits, so two peers already have its token when it starts again.
+func TestAReplicaIsFoundedOnlyWithTheLeaveOfThreePeers(t *testing.T) {
+	f := newFounders(t)
+	path := f.unpack(f.FoundingText(founder))
+	f.open(1, 2)
+	if founded, err := f.start(path, time.Second); founded || !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatalf("beside two peers, founded is %t, and the error %v", founded, err)
+	}
+	f.open(3)
+	if founded, err := f.start(path, time.Minute); !founded || err != nil {
+		t.Errorf("beside three peers, founded is %t, and the error %v", founded, err)
+	}
+}
+
+// Of the peers that answer the second time, one is new, and one has lost its disk too.
+func TestASecondUnpackingOfABundleFoundsNothing(t *testing.T) {
+	f := newFounders(t)
+	f.open(1, 2, 3)
+	must(f.start(f.unpack(f.FoundingText(founder)), time.Minute))
+	must(0, os.Remove(filepath.Join(f.DataDir(founder.At(1)), "..", "founder-a")))
+	f.ports[2].Close()
+	f.open(4)
+	again := f.unpack(f.FoundingText(founder))
+	if founded, err := f.start(again, time.Minute); founded || err != nil {
+		t.Errorf("founded is %t, and the error %v", founded, err)
+	}
+	if _, err := os.Stat(filepath.Join(again, cluster.FoundingMarker)); err == nil {
+		t.Error("the founding file is still there")
+	}
+}
+
+func TestAnotherReplicasFoundingFileFoundsNothing(t *testing.T) {
+	f, other := newFounders(t), newFounders(t)
+	f.open(1, 2, 3, 4)
+	for text, own := range map[string]bool{f.FoundingText(founder): true, f.FoundingText(founder.At(1)): false, other.FoundingText(founder): false} {
+		if founded, err := f.start(f.unpack(text), time.Minute); (err == nil) != own || founded != own {
+			t.Errorf("with %q, the error is %v", text, err)
+		}
+	}
+}
