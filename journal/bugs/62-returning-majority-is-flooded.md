@@ -41,7 +41,7 @@ Each part of the fix has a planted bug.
 | simulated, 10 MiB missed, 1 MiB a second | 81 s | 11.9 s |
 | simulated, 4 MiB at 2 | 20 s, 7 evictions | 2.9 s, none |
 | simulated, 12 MiB at 2 | 30 s, 7 evictions | 7.1 s, none |
-| the benchmark's `longest_doubt_ms`, in all its runs | 88.2 s, with 201,375 payments unanswered | 8.8, 8.9, 11.1 and 9.2 s, with none; the last has the fix of bug 102 too |
+| the benchmark's `longest_doubt_ms`, in all its runs | 88.2 s, with 201,375 payments unanswered | 8.8, 8.9, 11.1 and 9.2 s, with none; the last has the fix of bug 102 too. At fa63ed9, 9.1, 8.0 and 8.9 s |
 
 The benchmark had six cores, which it shared with builds and tests. The independent check's plan `late`, at 600 payments a second, kept every rule in one run, with a doubt of 11.5 s where it had 44 to 48 s.
 Its plan `links` missed the two seconds in one run, with 8.7 s while two sites were thin after an outage, where it had 13.1 s. The machine's load was 185 then, and we have not looked for another cause.
