@@ -3,17 +3,19 @@ package main
 import (
 	"context"
 	"fmt"
+	"log"
 	"time"
 )
 
 // cutPowerOnATail has the leading site log some payrolls that reach no other site, and then kills every node.
 func (s linkNarrower) cutPowerOnATail(holder string, payrolls int) {
-	defer s.cluster.impair(cut, holder, sites)()
+	defer s.cluster.impair(cut, sites, except(sites, holder))() // so that the others elect nobody
 	for range payrolls {
 		s.payroll(s.rng)
 	}
 	sleep(s.ctx, 600*time.Millisecond)
 	s.cluster.kill(s.cluster.at(sites))
+	log.Printf("  the logs hold %v bytes", s.logBytes(sites))
 }
 
 func thinSite(d drawing) { d.until(d.cluster.impair(thin, d.site, d.others)) }

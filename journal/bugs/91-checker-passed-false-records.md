@@ -1,6 +1,6 @@
 # 91. The independent checker passed falsified records, and a run that missed the two seconds
 
-Partly mended. 2027-01-05
+Mended. 2027-01-05
 
 ## How it showed
 
@@ -33,6 +33,13 @@ It also followed the documents, which called the two seconds a target, where it 
 | a long wait in calm that ran into an outage | rule 12, which times it up to the outage |
 | sites to spare while payments stand still; a status that is never healthy | rule 15 |
 | a late payment that is admitted during an outage, or called "input absent"; "too early" within the window | rule 21 |
+| `healthy`, or too many sites to spare, while nodes are paused or links are cut, in any plan | rule 15, from the *absences* on record |
+| `critical` with sites to spare, and any other status that contradicts itself | rule 15 |
+| a right answer to a look-up while no shard has a majority | rule 8 |
+| a payment that is decided while random faults leave no shard, or no coordinator, with a majority | rule 8, which now finds such outages from the absences |
+
+An *absence* is a time in which a node was certainly dead or paused, or a link certainly cut. From those the checker works out how many sites can truly be spared.
+Rule 15 was often not exercised, because no status fell wholly within a six-second outage. Every run now asks for one status in calm, and one in its last partition, which lasts until that has answered.
 
 The *examiner* asks every site about each of its payments, whatever that site's state. The check also reads the nodes' alarms, and
 looks for panics in their logs.
@@ -40,15 +47,16 @@ looks for panics in their logs.
 These holes remain. They are limits of the check, and a user of Kestrel sees nothing of them.
 
 - The ten seconds of rule 11 still need three wholly sound sites. A wiped site counts as unsound for as long as it takes to rebuild.
-- Outside the plan `spare`, a status that calls paused or cut-off sites healthy passes. Only dead processes are counted.
+- The status is not judged by links that are only thin, late or lossy, nor by the nodes of a group that a job added or of a replica that is being moved. The record cannot say whether those could be spared.
 - The tester relays every link, so it starves with the cluster. It reports how late its own timer was, but still fails the run.
 - No plan loses unsynced writes, since those survive in the kernel when a process is killed. Only the simulator covers that.
 - A run in which the machine is suspended cannot judge expiries. It says so, and fails.
 
 ## Tests
 
-`TestWhatTheExaminerHearsCanBreakAPromise` and `TestAnAnswerMustGoWithItsReason` hold the seven falsified records, and those of the last six rows, which a second reader found.
+`TestWhatTheExaminerHearsCanBreakAPromise` and `TestAnAnswerMustGoWithItsReason` hold the seven falsified records, and those of the six rows from "a parent's input" on, which a second reader found.
 `TestNoWaitHidesBehindAnotherGroupASkipOrARetry` holds the three rows on skips, groups and audits, and `TestASlowPaymentUnderAFaultIsReportedAsAMiss` the exit code.
+`TestAStatusMustOwnUpToPausedAndCutOffSites` and `TestEvenARightAnswerNeedsAMajority` hold the last four rows.
 
 ## Cost
 
@@ -59,11 +67,9 @@ None for the product. On a machine that is short of processor time most runs of 
 A second reader falsified the record of a real run of `rehearsed --examine` in 17 new ways, and the checker passed 15 of them. The worst were a parent's input that was read unspent after its child's output,
 a rejection for an absent input after which both inputs were read unspent, and an audit that left out a mint which an earlier one had counted. With the rules that were then added, it catches 11 of the 17.
 
-These six still change no verdict on that record.
+Three of the other six are caught since: a healthy status while sites are paused or cut off, a critical one with sites to spare, and a right answer to a look-up while no site has a majority.
+These three change no verdict on that record.
 
-- The status says `healthy`, with two sites to spare, while sites are paused or cut off. Only dead processes count, except in the plan `spare`.
-- It says `critical` and yet has two sites to spare, at moments which rule 15 does not count as a standstill.
-- A payment waits 9 s in calm until an outage begins. Its author says that this now counts as a miss, but the record had missed the two seconds already.
+- A payment waits 9 s in calm until an outage begins. That counts as a miss, but the record had missed the two seconds already.
 - A rejected payment is called undecided once, which the promises allow.
 - A coin is read unspent, and a spend that is then sent before the coin's own confirmation is rejected, which they also allow.
-- A look-up gets the right answer while no site has a majority.
