@@ -111,3 +111,23 @@ func TestCoordinatorLearnsTheOwnersThoughItsDetourIsDead(t *testing.T) {
 		t.Error("it took a change of leader")
 	}
 }
+
+// The leader becomes slow and is replaced. Seconds later it passes on the requests that had queued for it, though
+// their senders have long gone straight to its successor.
+func TestStaleRequestsFromASlowFollowerDrawNoAnswersAway(t *testing.T) {
+	r, load := newLoadedCluster(t)
+	slow, usual := protocol.Node{Role: protocol.Coordinator, Site: leadingSite}, r.Latency
+	r.Latency = func(from, to protocol.Node) time.Duration {
+		switch {
+		case from != slow && to != slow:
+			return usual(from, to)
+		case from.Role == to.Role:
+			return 300 * time.Millisecond
+		}
+		return 2 * time.Second
+	}
+	r.World.Run(2 * time.Second)
+	clear(load.longest[:])
+	r.World.Run(3 * time.Second)
+	load.expect(t, 400*time.Millisecond, 0, 1, 2, 3, 4)
+}
