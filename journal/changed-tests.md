@@ -303,3 +303,4 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `newTimedGroup` | founds a group with seed 1 | calls `newSeededTimedGroup`, which has its old text, with seed 1 | The test of [bug 92](bugs/92-tests-that-pass-by-luck.md) needs other seeds. No number has changed. | As strict. The old tests run the same text with the same seed. |
 | the plan `running-marks` of `independent/` | every replica stops when one mark is removed under it | none stops, as at first | The replica now puts the mark back ([bug 100](bugs/100-backup-copied-over-running-replica.md#one-mark-that-is-removed)), so the earlier, weaker change is undone. | PENDING |
 | `TestAnotherReplicasFoundingFileFoundsNothing` | the replica is alone | its four peers' admin ports are open | A founding now needs three peers ([bug 110](bugs/110-bundle-unpacked-again.md)). The three files and the assertions are the same. | PENDING |
+| the tests that open a log, those that look for the start of a record, the simulator's `recordStart`, `TestANewerLogFormatIsRefused` and `TestARecordOfANewerFormatIsNeitherDamagedNorTorn` | records are of version 1, and the newer one of version 2 | they are of version 2, and the newer one of version 3; a log is opened with an owner | The format changed for [bug 122](bugs/122-another-logs-files.md). No fault or assertion has. | PENDING |

@@ -80,13 +80,13 @@ func TestASaveThatIsOfferedUnconfirmedMakesNoWitness(t *testing.T) {
 	g.crash(g.d, g.e)
 	g.Run(pastTheLog)
 	g.await(10*time.Second, "enough records at the end of b's log, after c's last save", func() bool {
-		return bytes.Count(g.b.host.Disk.Content(g.b.activeSegment()), []byte("KLG\x01")) >= 24 && g.c.view.Own.Saved+24 < g.c.own().Applied && len(g.c.files("rolling")) == 1
+		return bytes.Count(g.b.host.Disk.Content(g.b.activeSegment()), []byte("KLG\x02")) >= 24 && g.c.view.Own.Saved+24 < g.c.own().Applied && len(g.c.files("rolling")) == 1
 	})
 	g.crash(g.a, g.b)
 	g.c.toy.skew++
 	records := g.b.host.Disk.Content(g.b.activeSegment())
 	for range 12 { // these are committed, and later than any checkpoint of c's
-		records = records[:max(bytes.LastIndex(records, []byte("KLG\x01")), 0)]
+		records = records[:max(bytes.LastIndex(records, []byte("KLG\x02")), 0)]
 	}
 	g.b.host.Disk.Corrupt(g.b.activeSegment(), len(records)+1)
 	g.start(g.b)

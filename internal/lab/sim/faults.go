@@ -297,7 +297,7 @@ func settledBytes(d *world.Disk, name string) int {
 }
 
 // recordStart begins every record of a log.
-const recordStart = "KLG\x01"
+const recordStart = "KLG\x02"
 
 // filesOf lists the files whose bytes are read.
 func filesOf(d *world.Disk) []string {

@@ -105,10 +105,10 @@ func FuzzOffer(f *testing.F) {
 
 func TestEntriesOfAnotherHistoryDoNotFollowAPeersCheckpoint(t *testing.T) {
 	disk, first := world.NewDisk(1), storage.Position{Index: 1, Term: 1}
-	if err := storage.CreateLog(disk.FS(), first); err != nil {
+	if err := storage.CreateLog(disk.FS(), storage.Owner{}, first); err != nil {
 		t.Fatal(err)
 	}
-	log, err := storage.OpenLog(disk.FS(), 1<<20)
+	log, err := storage.OpenLog(disk.FS(), storage.Owner{}, 1<<20)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -125,10 +125,10 @@ func TestEntriesOfAnotherHistoryDoNotFollowAPeersCheckpoint(t *testing.T) {
 func TestOnlyCommittedEntriesMayBeLostFromTheLog(t *testing.T) {
 	for commit, mayGoOn := range map[uint64]bool{1: false, 2: true} {
 		disk, at := world.NewDisk(1), storage.Position{Index: 1, Term: 1}
-		if err := storage.CreateLog(disk.FS(), at); err != nil {
+		if err := storage.CreateLog(disk.FS(), storage.Owner{}, at); err != nil {
 			t.Fatal(err)
 		}
-		log, err := storage.OpenLog(disk.FS(), 1) // a segment for each record
+		log, err := storage.OpenLog(disk.FS(), storage.Owner{}, 1) // a segment for each record
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -81,10 +81,10 @@ func (m model) change(log *storage.Log, rng *rand.Rand) (model, error) {
 func TestAPowerCutLosesAtMostTheWriteUnderWay(t *testing.T) {
 	for seed := range uint64(300) {
 		disk, rng := world.NewDisk(seed), rand.New(rand.NewPCG(seed, 0))
-		check(t, storage.CreateLog(disk.FS(), storage.Position{}))
+		check(t, storage.CreateLog(disk.FS(), storage.Owner{}, storage.Position{}))
 		var saved, meant model
 		for range 10 {
-			log, err := storage.OpenLog(disk.FS(), segmentBytes)
+			log, err := storage.OpenLog(disk.FS(), storage.Owner{}, segmentBytes)
 			if err != nil {
 				t.Fatalf("seed %d: %v", seed, err)
 			}
@@ -105,8 +105,8 @@ func TestAPowerCutLosesAtMostTheWriteUnderWay(t *testing.T) {
 
 func TestAFailedSyncFailsTheAppend(t *testing.T) {
 	disk := world.NewDisk(1)
-	check(t, storage.CreateLog(disk.FS(), storage.Position{}))
-	log := must(storage.OpenLog(disk.FS(), segmentBytes))
+	check(t, storage.CreateLog(disk.FS(), storage.Owner{}, storage.Position{}))
+	log := must(storage.OpenLog(disk.FS(), storage.Owner{}, segmentBytes))
 	disk.FailSyncs = true
 	if err := log.Append(storage.HardState{Term: 1}, storage.Run{}); !errors.Is(err, world.ErrSyncFailed) {
 		t.Errorf("got %v", err)
@@ -114,10 +114,12 @@ func TestAFailedSyncFailsTheAppend(t *testing.T) {
 }
 
 // fullLog returns a disk with twenty records of one entry, and its segments.
-func fullLog(t testing.TB) (*world.Disk, []string) {
+func fullLog(t testing.TB) (*world.Disk, []string) { return fullLogOf(t, storage.Owner{}) }
+
+func fullLogOf(t testing.TB, owner storage.Owner) (*world.Disk, []string) {
 	disk := world.NewDisk(1)
-	check(t, storage.CreateLog(disk.FS(), storage.Position{}))
-	log := must(storage.OpenLog(disk.FS(), segmentBytes))
+	check(t, storage.CreateLog(disk.FS(), owner, storage.Position{}))
+	log := must(storage.OpenLog(disk.FS(), owner, segmentBytes))
 	for i := range uint64(20) {
 		run := storage.Run{After: storage.Position{Index: i, Term: 1}, Entries: []storage.Entry{{Term: 1, Data: []byte("entry")}}}
 		check(t, log.Append(storage.HardState{Term: 1}, run))
@@ -128,7 +130,7 @@ func fullLog(t testing.TB) (*world.Disk, []string) {
 func isMark(name string) bool { return strings.HasPrefix(name, storage.MarkPrefix) }
 
 func readAll(disk *world.Disk) (storage.Run, error) {
-	log, err := storage.OpenLog(disk.FS(), segmentBytes)
+	log, err := storage.OpenLog(disk.FS(), storage.Owner{}, segmentBytes)
 	if err != nil {
 		return storage.Run{}, err
 	}
@@ -170,7 +172,7 @@ func TestTheLogBeginsAfterDamageAndKeepsItsPromises(t *testing.T) {
 			func() { disk.Corrupt(name, disk.Size(name)-1) }, func() { disk.Corrupt(name, 5) }, func() { disk.BreakSector(name, 0) },
 		} {
 			damage()
-			log := must(storage.OpenLog(disk.FS(), segmentBytes))
+			log := must(storage.OpenLog(disk.FS(), storage.Owner{}, segmentBytes))
 			_, _ = log.Read(0, 20, math.MaxInt64) // which finds what opening does not read
 			base, last := log.Bounds()
 			if run, err := log.Read(base.Index, 20, math.MaxInt64); err != nil || run.Last() != last || last.Index != 20 || log.State().Term != 1 || log.TakeDamage() == nil {
@@ -189,7 +191,7 @@ func TestLosingAnyOfTheEndIsDamageAndChangesNothing(t *testing.T) {
 			file := must(disk.FS().Open(name))
 			check(t, file.Truncate(int64(offset)))
 			must(file.WriteAt(make([]byte, zeroes), int64(offset)))
-			if _, err := storage.OpenLog(disk.FS(), segmentBytes); !errors.Is(err, storage.ErrDamaged) || disk.Size(name) != offset+zeroes {
+			if _, err := storage.OpenLog(disk.FS(), storage.Owner{}, segmentBytes); !errors.Is(err, storage.ErrDamaged) || disk.Size(name) != offset+zeroes {
 				t.Fatalf("with %d zeroes from byte %d: %v", zeroes, offset, err)
 			}
 			disk.RollBack(image)
@@ -203,7 +205,7 @@ func TestZeroesBeyondARecordAreNoTornWrite(t *testing.T) {
 	name := names[len(names)-2]
 	check(t, storage.RemoveFiles(disk.FS(), isMark))
 	must(must(disk.FS().Open(name)).WriteAt(make([]byte, 90), int64(disk.Size(name)-90)))
-	if _, err := storage.OpenLog(disk.FS(), segmentBytes); !errors.Is(err, storage.ErrDamaged) {
+	if _, err := storage.OpenLog(disk.FS(), storage.Owner{}, segmentBytes); !errors.Is(err, storage.ErrDamaged) {
 		t.Errorf("got %v", err)
 	}
 }
@@ -213,8 +215,8 @@ func TestARecordOfANewerFormatIsNeitherDamagedNorTorn(t *testing.T) {
 	name := names[len(names)-2]
 	check(t, storage.RemoveFiles(disk.FS(), isMark))
 	data := disk.Content(name)
-	at := bytes.LastIndex(data, []byte("KLG\x01"))
-	data[at+3] = 2
+	at := bytes.LastIndex(data, []byte("KLG\x02"))
+	data[at+3] = 3
 	place := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, uint64(len(names)-1)), uint64(at))
 	sum := crc32.Checksum(append(place, data[at:at+72]...), crc32.MakeTable(crc32.Castagnoli))
 	binary.LittleEndian.PutUint32(data[at+72:], sum)
@@ -227,10 +229,10 @@ func TestARecordOfANewerFormatIsNeitherDamagedNorTorn(t *testing.T) {
 func TestNothingIsBuiltOnARecordWhoseSyncFailed(t *testing.T) {
 	for seed := range uint64(50) {
 		disk := world.NewDisk(seed)
-		check(t, storage.CreateLog(disk.FS(), storage.Position{}))
+		check(t, storage.CreateLog(disk.FS(), storage.Owner{}, storage.Position{}))
 		disk.CachesFailedWrites = true
 		for term := range uint64(4) {
-			log := must(storage.OpenLog(disk.FS(), 1<<20))
+			log := must(storage.OpenLog(disk.FS(), storage.Owner{}, 1<<20))
 			_, last := log.Bounds()
 			disk.FailSyncs = term == 1
 			_ = log.Append(storage.HardState{Term: term}, storage.Run{After: last, Entries: []storage.Entry{{Term: term}}})
@@ -260,8 +262,8 @@ func TestOnlyTheEmptySegmentMayBeMissingAtTheEnd(t *testing.T) {
 	for records := uint64(1); records <= 20; records++ {
 		for try := range uint64(10) {
 			disk, lost := world.NewDisk(try), min(int(try)+1, 2)
-			check(t, storage.CreateLog(disk.FS(), storage.Position{}))
-			log := must(storage.OpenLog(disk.FS(), segmentBytes))
+			check(t, storage.CreateLog(disk.FS(), storage.Owner{}, storage.Position{}))
+			log := must(storage.OpenLog(disk.FS(), storage.Owner{}, segmentBytes))
 			for range records {
 				_, last := log.Bounds()
 				check(t, log.Append(storage.HardState{Term: 1}, storage.Run{After: last, Entries: []storage.Entry{{Term: 1, Data: make([]byte, 50)}}}))
@@ -277,7 +279,7 @@ func TestOnlyTheEmptySegmentMayBeMissingAtTheEnd(t *testing.T) {
 			if try == 1 {
 				check(t, storage.RemoveFiles(disk.FS(), isMark))
 			}
-			log, err := storage.OpenLog(disk.FS(), segmentBytes)
+			log, err := storage.OpenLog(disk.FS(), storage.Owner{}, segmentBytes)
 			switch {
 			case lost == 2 && !errors.Is(err, storage.ErrDamaged):
 				t.Errorf("%d records, without the newest two segments: %v", records, err)
@@ -290,7 +292,7 @@ func TestOnlyTheEmptySegmentMayBeMissingAtTheEnd(t *testing.T) {
 
 func TestReadStopsAtItsBounds(t *testing.T) {
 	disk, _ := fullLog(t)
-	log := must(storage.OpenLog(disk.FS(), segmentBytes))
+	log := must(storage.OpenLog(disk.FS(), storage.Owner{}, segmentBytes))
 	if run := must(log.Read(3, 7, math.MaxInt64)); run.After.Index != 3 || run.Last().Index != 7 {
 		t.Errorf("read from %v to %v", run.After, run.Last())
 	}
@@ -337,7 +339,7 @@ func FuzzParseRun(f *testing.F) {
 // A checkpoint that was begun before the error does not cover the entries that the log has forgotten.
 func TestCompactingAfterAPassingReadErrorRemovesNoLaterEntry(t *testing.T) {
 	disk, _ := fullLog(t)
-	log := must(storage.OpenLog(disk.FS(), segmentBytes))
+	log := must(storage.OpenLog(disk.FS(), storage.Owner{}, segmentBytes))
 	disk.FailReads = 100
 	if _, err := log.Read(14, 15, math.MaxInt64); !errors.Is(err, storage.ErrDamaged) {
 		t.Fatalf("the read gave %v", err)
@@ -346,5 +348,53 @@ func TestCompactingAfterAPassingReadErrorRemovesNoLaterEntry(t *testing.T) {
 	check(t, log.Compact(2, 0))
 	if run := must(readAll(disk)); run.After.Index > 2 {
 		t.Errorf("after a restart the log begins after entry %d", run.After.Index)
+	}
+}
+
+// Each file in turn is put back as it was at some earlier time, and the rest of the log stays.
+func TestAnOldCopyOfOneSegmentBringsBackNoReplacedEntry(t *testing.T) {
+	for seed := range uint64(500) {
+		disk, rng := world.NewDisk(seed), rand.New(rand.NewPCG(seed, 0))
+		check(t, storage.CreateLog(disk.FS(), storage.Owner{}, storage.Position{}))
+		log, m, copies := must(storage.OpenLog(disk.FS(), storage.Owner{}, segmentBytes)), model{}, [][2]string{}
+		for range 30 {
+			m = must(m.change(log, rng))
+			names := slices.DeleteFunc(disk.Files(), isMark)
+			copies = append(copies, [2]string{names[len(names)-2], string(disk.Content(names[len(names)-2]))})
+		}
+		image := disk.Image()
+		for _, old := range copies {
+			if disk.RollBack(image); !slices.Contains(disk.Files(), old[0]) {
+				continue
+			}
+			check(t, storage.WriteFile(disk.FS(), old[0], []byte(old[1])))
+			log, err := storage.OpenLog(disk.FS(), storage.Owner{}, segmentBytes)
+			if errors.Is(err, storage.ErrDamaged) {
+				continue
+			}
+			check(t, err)
+			base, last := log.Bounds()
+			from := max(base.Index, m.run.After.Index) // a lost Restart may leave older entries in front
+			_, want := m.run.Cut(int(from - m.run.After.Index))
+			if last != m.run.Last() || from < last.Index && !reflect.DeepEqual(must(log.Read(from, last.Index, math.MaxInt64)), want) {
+				t.Fatalf("seed %d: with the first %d bytes of %s, the log has other entries", seed, len(old[1]), old[0])
+			}
+		}
+	}
+}
+
+// Another log has records of the same lengths at the same places. Each of its files in turn is copied over ours, before the log is opened and after.
+func TestNoRecordOfAnotherOwnerIsRead(t *testing.T) {
+	other, names := fullLogOf(t, storage.Owner{1})
+	for _, name := range names[:len(names)-1] {
+		disk, _ := fullLog(t)
+		log := must(storage.OpenLog(disk.FS(), storage.Owner{}, segmentBytes))
+		check(t, storage.WriteFile(disk.FS(), name, other.Content(name)))
+		if _, err := log.Read(0, 20, math.MaxInt64); !errors.Is(err, storage.ErrDamaged) {
+			t.Errorf("with %s, reading gave %v", name, err)
+		}
+		if log, err := storage.OpenLog(disk.FS(), storage.Owner{}, segmentBytes); !errors.Is(err, storage.ErrDamaged) && log.TakeDamage() == nil {
+			t.Errorf("with %s, opening found no damage", name)
+		}
 	}
 }

@@ -18,13 +18,13 @@ func TestAPowerCutDoesNotHideDamageToTheLastSyncedRecord(t *testing.T) {
 	hidden := 0
 	for seed := range uint64(seeds) {
 		disk, at := world.NewDisk(seed), storage.Position{Index: 1, Term: 1}
-		check(t, storage.CreateLog(disk.FS(), at))
-		log := must(storage.OpenLog(disk.FS(), 1<<20))
+		check(t, storage.CreateLog(disk.FS(), storage.Owner{}, at))
+		log := must(storage.OpenLog(disk.FS(), storage.Owner{}, 1<<20))
 		check(t, log.Append(storage.HardState{Term: 1, Commit: 1}, storage.Run{After: at, Entries: []storage.Entry{{Term: 1, Data: []byte("paid")}}}))
 		disk.Crash()
 		name := disk.Files()[slices.IndexFunc(disk.Files(), func(name string) bool { return strings.HasSuffix(name, storage.SegmentSuffix) })]
 		disk.Corrupt(name, disk.Size(name)-1)
-		if _, err := storage.OpenLog(disk.FS(), 1<<20); !errors.Is(err, storage.ErrDamaged) {
+		if _, err := storage.OpenLog(disk.FS(), storage.Owner{}, 1<<20); !errors.Is(err, storage.ErrDamaged) {
 			hidden++
 		}
 	}
@@ -68,8 +68,8 @@ func TestOnlyTheLogThatWasWrittenIsOriginal(t *testing.T) {
 			}
 			dir := must(storage.OpenDir(filepath.Join(root, "data")))
 			defer dir.Close()
-			check(t, storage.CreateLog(dir, storage.Position{}))
-			log := must(storage.OpenLog(dir, segmentBytes))
+			check(t, storage.CreateLog(dir, storage.Owner{}, storage.Position{}))
+			log := must(storage.OpenLog(dir, storage.Owner{}, segmentBytes))
 			run("cp -a data backup")
 			check(t, log.Append(storage.HardState{Term: 1}, storage.Run{}))
 			log.Close()
@@ -89,7 +89,7 @@ func TestALogNoticesThatItsEndHasBeenRemovedOrReplaced(t *testing.T) {
 		},
 	} {
 		disk, names := fullLog(t)
-		log := must(storage.OpenLog(disk.FS(), segmentBytes))
+		log := must(storage.OpenLog(disk.FS(), storage.Owner{}, segmentBytes))
 		check(t, log.CheckPresent())
 		if check(t, harm(disk, names[len(names)-2])); log.CheckPresent() == nil {
 			t.Errorf("%s: nothing was noticed", name)
@@ -102,7 +102,7 @@ func TestAnInspectionFindsAFlippedBitInAnyRecordAfterTheCheckpoint(t *testing.T)
 	image := disk.Image()
 	for _, name := range names[1:] {
 		for offset := range disk.Size(name) {
-			log := must(storage.OpenLog(disk.FS(), segmentBytes))
+			log := must(storage.OpenLog(disk.FS(), storage.Owner{}, segmentBytes))
 			disk.Corrupt(name, offset)
 			for in := log.Inspection(2); !in.Ended(); {
 				check(t, in.Continue(log, 100))
@@ -118,8 +118,8 @@ func TestAnInspectionFindsAFlippedBitInAnyRecordAfterTheCheckpoint(t *testing.T)
 // The directory can still be synced, so only the record's own sync shows the failure.
 func TestAFailedSyncOfTheRecordAloneFailsTheAppend(t *testing.T) {
 	disk := world.NewDisk(1)
-	check(t, storage.CreateLog(disk.FS(), storage.Position{}))
-	log := must(storage.OpenLog(neverFailsToSync{disk.FS()}, segmentBytes))
+	check(t, storage.CreateLog(disk.FS(), storage.Owner{}, storage.Position{}))
+	log := must(storage.OpenLog(neverFailsToSync{disk.FS()}, storage.Owner{}, segmentBytes))
 	disk.FailSyncs = true
 	if err := log.Append(storage.HardState{Term: 1}, storage.Run{}); !errors.Is(err, world.ErrSyncFailed) {
 		t.Errorf("got %v", err)
@@ -133,12 +133,12 @@ func (neverFailsToSync) Sync() error { return nil }
 func TestAPowerCutIsNoDamageWhenEachRecordFillsASegment(t *testing.T) {
 	for seed := range uint64(300) {
 		disk := world.NewDisk(seed)
-		check(t, storage.CreateLog(disk.FS(), storage.Position{}))
-		log, saved := must(storage.OpenLog(disk.FS(), 1)), uint64(0)
+		check(t, storage.CreateLog(disk.FS(), storage.Owner{}, storage.Position{}))
+		log, saved := must(storage.OpenLog(disk.FS(), storage.Owner{}, 1)), uint64(0)
 		for disk.CrashAfter(int(seed % 30)); log.Append(storage.HardState{Term: saved + 1}, storage.Run{}) == nil; {
 			saved++
 		}
-		if log, err := storage.OpenLog(disk.FS(), 1); err != nil || log.State().Term < saved {
+		if log, err := storage.OpenLog(disk.FS(), storage.Owner{}, 1); err != nil || log.State().Term < saved {
 			t.Fatalf("seed %d: after %d appends: %v", seed, saved, err)
 		}
 	}
@@ -157,8 +157,8 @@ func TestAnAppendPutsBackAMarkOnlyIfNothingElseIsWrong(t *testing.T) {
 		"a backup's mark": func(disk *world.Disk, _, oldMark string) error { return storage.WriteFile(disk.FS(), oldMark, nil) },
 	} {
 		disk := world.NewDisk(1)
-		check(t, storage.CreateLog(disk.FS(), storage.Position{}))
-		log, before := must(storage.OpenLog(disk.FS(), 1<<20)), disk.Files()
+		check(t, storage.CreateLog(disk.FS(), storage.Owner{}, storage.Position{}))
+		log, before := must(storage.OpenLog(disk.FS(), storage.Owner{}, 1<<20)), disk.Files()
 		check(t, log.Append(storage.HardState{Term: 1}, storage.Run{}))
 		check(t, errors.Join(removeAMark(disk), harm(disk, before[0], before[len(before)-1])))
 		if err := log.Append(storage.HardState{Term: 2}, storage.Run{}); (err == nil) != (name == "nothing") {
@@ -170,14 +170,14 @@ func TestAnAppendPutsBackAMarkOnlyIfNothingElseIsWrong(t *testing.T) {
 func TestAPowerCutWhileAMarkIsPutBackLeavesTheOriginal(t *testing.T) {
 	for seed := range uint64(600) {
 		disk := world.NewDisk(seed)
-		check(t, storage.CreateLog(disk.FS(), storage.Position{}))
-		log, saved := must(storage.OpenLog(disk.FS(), 1<<20)), uint64(0)
+		check(t, storage.CreateLog(disk.FS(), storage.Owner{}, storage.Position{}))
+		log, saved := must(storage.OpenLog(disk.FS(), storage.Owner{}, 1<<20)), uint64(0)
 		disk.CrashAfter(int(seed % 40))
 		for removeAMark(disk) == nil && log.Append(storage.HardState{Term: saved + 1}, storage.Run{}) == nil {
 			saved++
 		}
 		original := must(storage.LogIsOriginal(disk.FS()))
-		if log, err := storage.OpenLog(disk.FS(), 1<<20); err != nil || !original || log.State().Term < saved {
+		if log, err := storage.OpenLog(disk.FS(), storage.Owner{}, 1<<20); err != nil || !original || log.State().Term < saved {
 			t.Fatalf("seed %d: after %d appends, original is %t, and the error %v", seed, saved, original, err)
 		}
 	}

@@ -50,7 +50,7 @@ func (in *LogInspection) Continue(l *Log, pieceBytes int64) error {
 		*in = LogInspection{}
 		return nil
 	}
-	err := in.read(l.dir, min(size, from.offset+pieceBytes))
+	err := in.read(l, min(size, from.offset+pieceBytes))
 	if errors.Is(err, ErrDamaged) {
 		l.forgetThrough(in.next, err)
 		*in = LogInspection{}
@@ -61,8 +61,8 @@ func (in *LogInspection) Continue(l *Log, pieceBytes int64) error {
 }
 
 // read checks the records of one segment that begin before an offset.
-func (in *LogInspection) read(dir FS, until int64) error {
-	file, err := dir.Open(segmentName(in.next.segment))
+func (in *LogInspection) read(l *Log, until int64) error {
+	file, err := l.dir.Open(segmentName(in.next.segment))
 	if errors.Is(err, fs.ErrNotExist) {
 		return in.next.damaged()
 	} else if err != nil {
@@ -70,11 +70,11 @@ func (in *LogInspection) read(dir FS, until int64) error {
 	}
 	defer file.Close()
 	for dropCache(file); in.next.offset < until; {
-		h, err := readHeader(file, in.next)
+		h, err := l.owner.readHeader(file, in.next)
 		if err != nil {
 			return err
 		}
-		if _, err := readRun(file, in.next, h.recordBytes()); err != nil {
+		if _, err := l.owner.readRun(file, in.next, h.recordBytes()); err != nil {
 			return err
 		}
 		in.next.offset += h.recordBytes()
