@@ -101,6 +101,20 @@ func TestASecondUnpackingOfABundleFoundsNothing(t *testing.T) {
 	}
 }
 
+// The bundle is kept as hard links, as in a container's image, so its founding file is the very same one.
+func TestAHardLinkedBundleFoundsOnlyOnce(t *testing.T) {
+	f := newFounders(t)
+	f.open(1, 2, 3, 4)
+	bundle := f.unpack(f.FoundingText(founder))
+	for _, first := range []bool{true, false} {
+		path := t.TempDir()
+		must(0, os.Link(filepath.Join(bundle, cluster.FoundingMarker), filepath.Join(path, cluster.FoundingMarker)))
+		if founded, err := f.start(path, time.Minute); founded != first || err != nil {
+			t.Errorf("first is %t, founded is %t, and the error %v", first, founded, err)
+		}
+	}
+}
+
 func TestAnotherReplicasFoundingFileFoundsNothing(t *testing.T) {
 	f, other := newFounders(t), newFounders(t)
 	f.open(1, 2, 3, 4)

@@ -33,7 +33,7 @@ We first barred every unused log as soon as a peer knew of any commit. That also
 The first fix left a case. If none of the sites that answer has ever heard of this replica's running, it looks just like a founder that is late. We had called that beyond mending, since the group must go on.
 But nothing obliges a group to go on with a replica that has never started. So its founding is now recorded at other sites before it may vote.
 
-Each unpacking of a bundle has a *token*, which is a hash of the identity of its `founding` file: the inode number and the time of birth. Before a replica makes its log, three of its four peers must have recorded that token
+Each unpacking of a bundle has a *token*, which is a hash of the random text and the identity of a file that the replica writes at its first start. Before a replica makes its log, three of its four peers must have recorded that token
 (`ops/admin/founders.go`). A peer records one token for each site, for good, beside its data directory. Two sets of three share two peers, so a second unpacking meets a refusal even if one of those has lost its disk too.
 A replica that is refused starts with an empty directory. One that gets too few answers waits. A peer that has moved has no records, and refuses.
 
@@ -61,6 +61,7 @@ The simulator founds its replicas directly, and so does not run this exchange.
 ## Cost
 
 **Availability.** A new cluster needs four sites to start, and the fifth then needs three of those for its own first start. Until it has had that, only one site can be spared, as the status says.
+One peer's refusal, even a false one, makes a founder start empty.
 The admin ports have a new request, `POST /founders`, and each replica has four more small files.
 
 The heartbeat has a new field. So has the manifest, at its end, where older manifests may lack it; its version is therefore the same, and existing directories still open.
@@ -69,4 +70,7 @@ The `founding` file has a new text, so a bundle that an earlier release wrote an
 ## Attack
 
 A second reader ran 1,500 random forms, with up to 40% of frames lost, a slow disk, and power cuts while the replica that was founded again starts. None of the 773 lost an entry or stalled in which an absent site
-had seen a commit after the first entry. Of the rest, in which both absent sites were lost during the founding or never started, 254 lost entries. That is the case of the second fix, which has not yet been attacked.
+had seen a commit after the first entry. Of the rest, in which both absent sites were lost during the founding or never started, 254 lost entries. That is the case of the second fix.
+
+A second reader saw that the second fix's first token, the identity of the `founding` file, was the same again for a bundle that is kept as hard links or in an image.
+That is mended, and `TestAHardLinkedBundleFoundsOnlyOnce` holds it. Only a block-level snapshot from during the first start repeats a token now, and that is a disk that goes back without a trace.
