@@ -2,8 +2,10 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net"
+	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
 	"time"
@@ -27,6 +29,7 @@ type fakeSite struct {
 	version  atomic.Uint32
 	reason   atomic.Int32
 	skew     atomic.Int64 // of its clock, as a duration
+	denies   atomic.Bool  // it refuses the caller's credential
 	vanished atomic.Bool  // its packets are dropped, with no reset
 
 	firstBytes [256]atomic.Bool // with which the payments that it was sent began
@@ -49,7 +52,13 @@ func startFakeClusterAs(role protocol.Role) (fakeCluster, client.Config) {
 		site.version.Store(money.Version)
 		site.reason.Store(int32(api.Reason_REASON_SETTLED))
 		_, handler := apiconnect.NewProviderServiceHandler(site)
-		site.server = httptest.NewUnstartedServer(handler)
+		site.server = httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if site.denies.Load() {
+				connect.NewErrorWriter().Write(w, r, connect.NewError(connect.CodePermissionDenied, errors.New("the credential is revoked")))
+			} else {
+				handler.ServeHTTP(w, r)
+			}
+		}))
 		site.server.EnableHTTP2 = true
 		site.server.Config.ErrorLog = slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)
 		site.server.TLS = node.ServerConfig()

@@ -29,6 +29,9 @@ import (
 //
 // Each answer also carries a signed roll, which no thief can forge (package roll). A validator that the newest
 // roll shuts out has no say in the list, and is refused from then on, even if only one site has shown that roll.
+//
+// Thieves may have given a client its list before it saw that roll. So it goes on asking for rolls at the addresses
+// of its settings, and gives up a list whose givers a roll shuts out.
 
 // followInterval is how often the client asks which validators there are. One that is
 // being removed runs on for ten seconds after it has left the list. A round may have to open its connections.
@@ -39,16 +42,19 @@ const lastSitesWait = timing.Repeat
 
 // A listing is what some sites agree on: the list of validators, and the cluster's terms.
 type listing struct {
-	*api.InfoResponse                   // without the fields that differ from one validator to the next
-	giver             *x509.Certificate // of one site's answer, before it is added to others
-	roll              *api.SignedRoll   // likewise; it is yet to be checked
-	versions          []uint64          // of the map, at each site
-	direct            int               // how many know themselves by the address that we dialled
+	*api.InfoResponse                     // without the fields that differ from one validator to the next
+	giver             *x509.Certificate   // of one site's answer, before it is added to others
+	givers            []*x509.Certificate // of all the answers that have been added up
+	roll              *api.SignedRoll     // likewise; it is yet to be checked
+	versions          []uint64            // of the map, at each site
+	direct            int                 // how many know themselves by the address that we dialled
 }
 
 // site returns the one that the giver's certificate names, as ROLE-NUMBER-SITE.
-func (l *listing) site() string {
-	name := l.giver.Subject.CommonName
+func (l *listing) site() string { return siteOf(l.giver) }
+
+func siteOf(certificate *x509.Certificate) string {
+	name := certificate.Subject.CommonName
 	return name[strings.LastIndex(name, "-")+1:]
 }
 
@@ -57,6 +63,11 @@ func (l *listing) equals(other *listing) bool { return proto.Equal(l.InfoRespons
 // version is one that a single site cannot have made up.
 func (l *listing) version() uint64 {
 	return slices.Sorted(slices.Values(l.versions))[(len(l.versions)-1)/2]
+}
+
+// discredited reports whether a roll shuts out so many of the list's givers that a starting client would not have taken it.
+func (l *listing) discredited(proven roll.Roll) bool {
+	return l != nil && len(slices.DeleteFunc(slices.Clone(l.givers), proven.ShutsOut)) < min(len(l.givers), 2)
 }
 
 // admits reports whether a certificate is on the list, or is of a later generation than the list could have.
@@ -73,6 +84,7 @@ func (c *Client) followValidators() {
 	for {
 		select {
 		case <-ticker.C:
+			c.seekRolls()
 			c.learnValidators(c.ctx)
 			c.followClock(c.ctx)
 		case <-c.ctx.Done():
@@ -81,9 +93,35 @@ func (c *Client) followValidators() {
 	}
 }
 
+// seekRolls asks each site to which no connection is open for its roll, at an address of the settings. A false list
+// may hide that address or refuse its certificate. Neither matters here, since a roll proves itself.
+func (c *Client) seekRolls() {
+	for _, site := range c.config.Sites {
+		if c.roster.reaches(site.Name) {
+			continue
+		}
+		c.running.Go(func() {
+			ctx, cancel := context.WithTimeout(c.ctx, followInterval)
+			defer cancel()
+			address := site.Validators[rand.N(len(site.Validators))]
+			conn, err := newTransport(c.config).NewClientConn(ctx, "https", address)
+			if err != nil {
+				return
+			}
+			defer conn.Close()
+			if response, err := newValidator(conn, "", address).provider.Info(ctx, connect.NewRequest(&api.InfoRequest{})); err == nil {
+				c.roster.prove(c.newerRoll(c.roster.proven(), &listing{roll: response.Msg.Roll}))
+			}
+		})
+	}
+}
+
 // learnValidators asks every site for the list, and returns what enough of them said, or nil. A majority of the
 // sites must answer. A client that has no list yet then makes do with two that agree, since the third may be a thief.
 func (c *Client) learnValidators(ctx context.Context) *api.InfoResponse {
+	if c.roster.held().discredited(c.roster.proven()) {
+		c.useValidators(func(site Site) []string { return slices.Concat(site.Validators, c.addressesAt(site)) })
+	}
 	majority, held := len(c.config.Sites)/2+1, c.roster.held()
 	agreed, heard := c.mostAgreed(ctx, majority)
 	needed := majority
@@ -93,7 +131,7 @@ func (c *Client) learnValidators(ctx context.Context) *api.InfoResponse {
 	if heard < majority || len(agreed.versions) < needed {
 		return nil
 	}
-	if len(agreed.Validators) == 0 || held != nil && agreed.version() <= held.version() {
+	if len(agreed.Validators) == 0 || held != nil && agreed.version() <= held.version() && !held.discredited(c.roster.proven()) {
 		return agreed.InfoResponse
 	}
 	// If we know the validators by other addresses, then proxies stand between us, and those of the list are of no use.
@@ -106,6 +144,11 @@ func (c *Client) learnValidators(ctx context.Context) *api.InfoResponse {
 			}
 			return addresses
 		})
+	}
+	if terms := c.info.Load(); terms != nil && held.discredited(c.roster.proven()) { // they came with that list
+		if next := *terms; next.takeTerms(agreed.InfoResponse) == nil {
+			c.info.Store(&next)
+		}
 	}
 	c.roster.hold(agreed)
 	return agreed.InfoResponse
@@ -177,6 +220,7 @@ func commonest(answers []*listing, proven roll.Roll) *listing {
 		for _, other := range answers {
 			if l.equals(other) {
 				sum.versions, sum.direct = append(sum.versions, other.versions...), sum.direct+other.direct
+				sum.givers = append(sum.givers, other.giver)
 			}
 		}
 		if len(sum.versions) > len(best.versions) {
@@ -214,6 +258,9 @@ func (c *Client) askStranger(ctx context.Context, address string) *listing {
 func (c *Client) askSite(ctx context.Context, site []validator) *listing {
 	for _, i := range rand.Perm(len(site)) {
 		response, err := site[i].provider.Info(ctx, connect.NewRequest(&api.InfoRequest{}))
+		if connect.CodeOf(err) == connect.CodePermissionDenied {
+			c.denial.Store(&err)
+		}
 		giver := c.roster.certificateAt(site[i].address)
 		if err != nil || giver == nil || response.Msg.Network != c.config.Network.String() {
 			continue
@@ -262,6 +309,18 @@ func (r *roster) certificateAt(address string) *x509.Certificate {
 	return nil
 }
 
+// reaches reports whether a connection is open to a validator whose certificate names a site.
+func (r *roster) reaches(site string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, certificate := range r.conns {
+		if siteOf(certificate) == site {
+			return true
+		}
+	}
+	return false
+}
+
 func (r *roster) hold(list *listing) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -279,7 +338,7 @@ func (r *roster) prove(newest roll.Roll) {
 }
 
 func (r *roster) admits(certificate *x509.Certificate) bool {
-	return r.list.admits(certificate) && !r.roll.ShutsOut(certificate)
+	return (r.list.admits(certificate) || r.list.discredited(r.roll)) && !r.roll.ShutsOut(certificate)
 }
 
 func (r *roster) closeRefused() {
@@ -372,6 +431,16 @@ func (c *Client) useValidators(addressesAt func(Site) []string) {
 		}
 	}
 	c.bySite.Store(&all)
+}
+
+// addressesAt returns the addresses that are in use at a site.
+func (c *Client) addressesAt(site Site) (addresses []string) {
+	for _, v := range slices.Concat(c.validators()...) {
+		if v.site == site.Name {
+			addresses = append(addresses, v.address)
+		}
+	}
+	return addresses
 }
 
 // validators returns those in use, by site. Nobody may change the result.

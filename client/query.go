@@ -52,9 +52,9 @@ func (i Info) Expiry() int64 {
 	return time.Now().Add(i.ClockOffset + i.AdmissionWindow/2).Unix()
 }
 
-// Info returns the terms that the cluster gave at Dial, and the latest clock offset.
+// Info returns the terms that the cluster gave at Dial, and the latest clock offset. If it turns out that revoked validators gave them, the true ones take their place.
 func (c *Client) Info() Info {
-	info, offset := c.info, time.Duration(c.clockOffset.Load())
+	info, offset := *c.info.Load(), time.Duration(c.clockOffset.Load())
 	info.ClockOffset, info.offset, info.offsetThen = offset, &c.clockOffset, offset
 	return info
 }

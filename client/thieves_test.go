@@ -1,8 +1,12 @@
 package client_test
 
 import (
+	"context"
 	"crypto/sha256"
 	"errors"
+	"math"
+	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -10,6 +14,7 @@ import (
 	"kestrel.example/kestrel/client"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/roll"
+	"kestrel.example/kestrel/money"
 )
 
 func mapReplicas(sites ...protocol.Site) (replicas []protocol.Node) {
@@ -134,5 +139,62 @@ func TestAClientHearsTheProofOfItsFarthestSites(t *testing.T) {
 		if time.Now().After(deadline) {
 			t.Fatal("the client still asks the thief")
 		}
+	}
+}
+
+// The client starts on a list that has only the thieves' addresses and serials, since the honest sites are slow or silent just then.
+func TestAClientLeavesAFalseListOnceAnHonestSiteAnswers(t *testing.T) {
+	signers := mapReplicas(2, 3, 4)
+	for name, stolen := range map[string]int{"three thieves": 3, "two thieves and a site with an old map": 2} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sites, config := startWithThief(t)
+			thieves, lie := sites[:stolen], &api.InfoResponse{MapVersion: math.MaxUint64, KeyVersion: 9}
+			for i, site := range sites {
+				thief := thieves[i%len(thieves)].entry
+				lie.Validators = append(lie.Validators, &api.ValidatorAddress{Site: site.entry.Site, Address: thief.Address, Serial: thief.Serial})
+			}
+			give(signedList(1, sites, signers), sites...)
+			give(signedList(2, sites[stolen:], signers), sites[3:]...)
+			give(lie, thieves...)
+			var away atomic.Bool
+			away.Store(true)
+			config.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+				if away.Load() && (address == sites[3].entry.Address || address == sites[4].entry.Address) {
+					return nil, errors.New("no route")
+				}
+				return new(net.Dialer).DialContext(ctx, network, address)
+			}
+			c, err := client.Dial(t.Context(), config)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer c.Close()
+			away.Store(false)
+			asked := func() (n int32) {
+				for _, thief := range thieves {
+					n += thief.lookups.Load()
+				}
+				return n
+			}
+			for deadline := time.Now().Add(20 * time.Second); ; time.Sleep(100 * time.Millisecond) {
+				before := asked()
+				if _, err := c.Coins(t.Context(), money.Coin{}); err == nil && asked() == before {
+					break
+				}
+				if time.Now().After(deadline) {
+					t.Fatal("the client still asks the thieves, or nobody")
+				}
+			}
+			if asked() == 0 {
+				t.Error("the client never took the false list")
+			}
+			give(sites[3].list.Load(), sites[2]) // three honest sites now agree, unless c is a thief
+			for deadline := time.Now().Add(20 * time.Second); stolen == 2 && c.Info().KeyVersion == 9; time.Sleep(100 * time.Millisecond) {
+				if time.Now().After(deadline) {
+					t.Fatal("the client keeps the thieves' terms")
+				}
+			}
+		})
 	}
 }
