@@ -255,3 +255,25 @@ func TestANewHostGivesUpItsIdentityOnlyIfItCanBeSpared(t *testing.T) {
 	g.start(g.b, g.c)
 	g.await(10*time.Second, "the new host to start over", func() bool { return m.to.hasSaid("the data directory is damaged") })
 }
+
+// The new host has taken the old one's vote, but the map stands still and never puts it in service. Two other
+// replicas then lose the ends of their logs. Three sound voters are left, so both can be spared.
+func TestDamagedReplicasStartOverBesideAMoveThatTheMapHasNotEnded(t *testing.T) {
+	m := newMove(t, 1, 2)
+	g := m.g
+	g.nodes = append(g.nodes, m.to)
+	g.start(m.to)
+	g.await(10*time.Second, "the copy", m.copied)
+	for _, n := range g.nodes {
+		m.knows[n] = swapping
+	}
+	g.await(5*time.Second, "the swap", func() bool { return m.to.votes() && !m.from.votes() })
+	g.Run(2 * time.Second)
+	g.crash(g.d, g.e)
+	for _, n := range []*node{g.d, g.e} {
+		n.host.Disk.BreakSector(n.activeSegment(), n.host.Disk.Size(n.activeSegment())-1)
+	}
+	g.start(g.d, g.e)
+	g.awaitProgress(5 * time.Second)
+	g.await(30*time.Second, "both to vote again", func() bool { return g.d.votes() && g.e.votes() })
+}
