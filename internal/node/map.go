@@ -129,7 +129,7 @@ type mapRole struct {
 
 func newMapRole(replica replicaRole, client *admin.Client) mapRole {
 	r := mapRole{replica, &admin.Keeper{Client: client}}
-	r.keeper.Replica = r
+	r.keeper.Replica, r.keeper.MakeWay = r, func() { r.loop.do(r.Replica().Blame) }
 	return r
 }
 

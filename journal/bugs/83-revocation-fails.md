@@ -28,7 +28,15 @@ We did not have a node stop leading when a peer's heartbeat names a newer versio
 The tests are `TestALeaderWithAnOldMapTakesNothingFromARevokedValidator`, which is the first case, `TestNodesThatReachNoAdminPortLearnTheMap` and `TestOnlyACopyOfTheMapThatWasAskedForIsRead`.
 The follower in the test of the relay now learns the map too, so `TestALeaderChecksARelayedSenderAgainstItsOwnMap` and the planted bug `relayed-sender-is-not-checked` hold that rule.
 
-The map's own leader still needs the admin ports, to check and sign a command. If it reaches none, the command fails with an error, and stopping that replica lets another lead.
+The map's own leader needs the admin ports, to check a command. If it reached none, `credential revoke` was refused, with the untrue reason that "only 0 sites would be left", until somebody stopped that replica.
+A leader that hears from fewer than three sites now says so and hands over, and the command tries again. `TestANodeIsRevokedThoughTheMapsLeaderReachesNoAdminPort` failed before. A true refusal now says how many sites have answered that they can do the work.
+
+A node used to ask the same other group every time, and learnt nothing if just that one was blocked too. It now asks each in turn. No test holds that.
+
+## What a revoked provider is told
+
+A payment that was sent just after its provider's revocation ended with "no site has answered", though every site had refused the credential. A client that was starting just then was told to check that three sites can be reached.
+Both errors now give the refusal. `TestACallerThatHasJustBeenRevokedIsToldSo` failed before.
 
 ## Cost
 

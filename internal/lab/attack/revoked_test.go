@@ -8,6 +8,7 @@ import (
 	"errors"
 	"math"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -182,4 +183,31 @@ func TestARevokedNodeStopsByItself(t *testing.T) {
 		}
 	}
 	t.Log("a new provider's call there gets:", r.post(r.http(path), "Info", "application/json", []byte("{}")))
+}
+
+// The map's leader has its majority, but its cluster file has a wrong admin port for every other node.
+func TestANodeIsRevokedThoughTheMapsLeaderReachesNoAdminPort(t *testing.T) {
+	r := startDirect(t, cluster.Plan{Layout: small})
+	leader := protocol.Node{Role: protocol.Map}
+	leader.Site = r.Config.Ranking(leader)[0]
+	blocked := must(cluster.Load(r.Config.Path()))
+	for i, node := range blocked.FileNodes() {
+		if e := blocked.Nodes[node]; node != leader {
+			e.AdminPort = 1 + i
+			blocked.Nodes[node] = e
+		}
+	}
+	r.Stop(leader)
+	ok(blocked.Save())
+	ok(r.Restart(leader))
+	leads := func(report health.Report) bool { return report.Node == leader && report.Leads() }
+	for deadline := time.Now().Add(2 * time.Minute); !slices.ContainsFunc(r.Reports(t.Context()), leads); time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("the lead never went back to the preferred site")
+		}
+	}
+	ok(r.Config.Save())
+	if said, err := r.Kestrel(t.Context(), "credential", "revoke", "shard-0-e"); err != nil {
+		t.Errorf("%v: %s", err, said)
+	}
 }

@@ -43,11 +43,15 @@ type Keeper struct {
 	Replica MapReplica
 	Client  *Client // with the replica's credential
 
+	// MakeWay, if set, has the replica hand over the lead, unless that has not been helping.
+	MakeWay func()
+
 	objection atomic.Pointer[objection]
 }
 
 var (
 	errNotLeading = errors.New("it does not lead")
+	errCannotAsk  = errors.New("it leads, but reaches the admin ports of fewer than three sites, so it cannot tell whether the change is safe")
 	errUnsettled  = errors.New("the map has no majority")
 	errGoneBack   = errors.New("the nodes have a signed version of the map that its leader lacks. If that lasts, " +
 		"the map's replicas have gone back to old disks: run `kestrel change refound-map`")
@@ -98,12 +102,26 @@ func (k *Keeper) execute(ctx context.Context, c clustermap.Command) error {
 	}
 	if _, made := m.Made(c.Token); !made {
 		c.Facts = k.gather(ctx, m, c.NeedsReports())
-		if err := k.commit(ctx, c); err != nil {
+		err := k.commit(ctx, c)
+		// Three sites follow this leader, so one of them may do better.
+		if c.NeedsReports() && sitesOf(c.Facts.Reports).Len() < protocol.Majority && ctx.Err() == nil && k.MakeWay != nil {
+			if k.MakeWay(); err != nil && !errors.Is(err, errUnsettled) && !errors.Is(err, errNotLeading) {
+				return errCannotAsk
+			}
+		}
+		if err != nil {
 			return err
 		}
 	}
 	k.certify(ctx)
 	return nil
+}
+
+func sitesOf(reports []health.Report) (sites protocol.SiteSet) {
+	for _, r := range reports {
+		sites |= protocol.SetOf(r.Node.Site)
+	}
+	return sites
 }
 
 // commit proposes a command that the latest version does not refuse, and waits until the machine has carried it out, or now would refuse it.
@@ -264,7 +282,7 @@ func (k *Keeper) serveCommand(w http.ResponseWriter, r *http.Request) {
 		w.Write(cluster.EncodeCopy(held))
 	case err == nil || errors.Is(err, errUnsettled):
 		http.Error(w, "three sites have yet to commit and sign the change", http.StatusGatewayTimeout)
-	case errors.Is(err, errNotLeading):
+	case errors.Is(err, errNotLeading), errors.Is(err, errCannotAsk):
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 	default:
 		http.Error(w, err.Error(), http.StatusConflict)
