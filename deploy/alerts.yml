@@ -114,6 +114,14 @@ groups:
         for: 1m
         labels: {severity: ticket}
         annotations: {summary: "Replicas at site {{ $labels.site }} cannot talk to site {{ $labels.peer }}."}
+      - alert: KestrelWayBlocked
+        expr: |
+          count by (site, peer) (
+            kestrel_way_blocked and on (peer_group, peer)
+              label_replace(label_replace(kestrel_ready == 1, "peer", "$1", "site", "(.*)"), "peer_group", "$1", "group", "(.*)"))
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "Nodes at site {{ $labels.site }} cannot reach another group's replicas at site {{ $labels.peer }}."}
       - alert: KestrelSlowDisk
         expr: rate(kestrel_fsync_seconds_total[5m]) / rate(kestrel_fsyncs_total[5m]) > 0.05
         for: 5m

@@ -295,3 +295,18 @@ tests:
         exp_alerts:
           - exp_labels: {group: shard-0, site: a, severity: ticket}
             exp_annotations: {summary: "The certificate of shard-0-a expires within 30 days."}
+
+  - name: a firewall parts two groups, and a replica that is down is no way's fault
+    interval: 10s
+    input_series:
+      - {series: 'kestrel_way_blocked{group="coordinator-0", site="a", peer_group="shard-0", peer="b"}', values: '1x25'}
+      - {series: 'kestrel_way_blocked{group="coordinator-0", site="a", peer_group="shard-0", peer="c"}', values: '1x25'}
+      - {series: 'kestrel_ready{group="shard-0", site="b"}', values: '1x25'}
+      - {series: 'kestrel_ready{group="shard-1", site="c"}', values: '1x25'}
+    alert_rule_test:
+      - {alertname: KestrelWayBlocked, eval_time: 90s, exp_alerts: []}
+      - alertname: KestrelWayBlocked
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {site: a, peer: b, severity: ticket}
+            exp_annotations: {summary: "Nodes at site a cannot reach another group's replicas at site b."}

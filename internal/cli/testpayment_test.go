@@ -4,7 +4,10 @@ package cli
 
 import (
 	"encoding/json"
+	"io"
+	"net/http"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -57,6 +60,32 @@ func TestTheStatusSparesNoSiteForFollowersThatAreWalledOff(t *testing.T) {
 		heal()
 	}
 	c.await("the status is healthy again", healthy)
+}
+
+// The alerts go by the metrics, and nobody runs the status.
+func TestTheMetricsShowAFollowerThatIsWalledOff(t *testing.T) {
+	c, _ := startQuiet(t, cluster.Plan{Layout: protocol.Layout{Validators: 1, Coordinators: 1, Shards: 2, PartBits: 2}})
+	operator, err := c.Config.Credential(protocol.Operator, "")
+	c.check(err)
+	for _, way := range [][2]string{{"coordinator-0-d", "shard-1-e"}, {"validator-0-d", "coordinator-0-e"}} {
+		from, to := nodeNamed(way[0]), nodeNamed(way[1])
+		scraper := http.Client{Transport: &http.Transport{TLSClientConfig: operator.ClientConfigFor(from), DisableKeepAlives: true}}
+		blocked := func() []string {
+			response, err := scraper.Get(c.Config.Endpoint(from).AdminURL() + "/metrics")
+			c.check(err)
+			defer response.Body.Close()
+			page, err := io.ReadAll(response.Body)
+			c.check(err)
+			return regexp.MustCompile(`(?m)^kestrel_way_blocked.*`).FindAllString(string(page), -1)
+		}
+		heal := c.WAN.Cut(wan.Nodes(from), wan.Nodes(to))
+		c.await("the metrics name that way alone", func() bool {
+			ways := blocked()
+			return len(ways) == 1 && strings.Contains(ways[0], `peer="e",peer_group="`+strings.TrimSuffix(way[1], "-e"))
+		})
+		heal()
+		c.await("they name none", func() bool { return len(blocked()) == 0 })
+	}
 }
 
 func TestStatusDoesNotCallAHealthyClusterStoppedWhenItsOwnCredentialIsRevoked(t *testing.T) {

@@ -19,16 +19,19 @@ A way through a follower counts. A ping that gets no answer is also named as a p
 
 We did not have the replicas probe all the time. That would keep over 60,000 connections open at 25 coordinators by 50 shards, and its findings would be older than the status.
 
+The alerts at first saw none of this, since only the status asked for pings. Now each scrape of a node's metrics has it ping one more group, and the replicas that were silent the last time.
+Those that stay silent are in `kestrel_way_blocked`, and `KestrelWayBlocked` fires if they are ready. With 50 shards and a scrape every 15 s, that takes up to a quarter of an hour.
+
 ## Tests
 
 `TestNoSiteIsSparedIfOnlyItsShardsCanBeReached` is the first case, and `TestNoSiteIsSparedIfOnlyItsCoordinatorsCanBeReached` is its like for validators. Both run in the simulator, which has only a stand-in for the pings.
-`TestTheStatusSparesNoSiteForFollowersThatAreWalledOff` runs the real command beside three real firewalls. The planted bug is `walled-off-followers-are-spared`.
+`TestTheStatusSparesNoSiteForFollowersThatAreWalledOff` runs the real command beside three real firewalls, and `TestTheMetricsShowAFollowerThatIsWalledOff` scrapes beside two. The planted bug is `walled-off-followers-are-spared`.
 
 ## Cost
 
 The links between nodes carry two new frames. A status sends 3 KB for each pair of nodes that ping, and opens a connection each way between them unless one is open.
 A running console keeps those open. When a ping gets no answer, the status takes three seconds. We have not tried it on a large cluster.
-The alerts do not see such a firewall, since only the status and the console ask for pings. Nor does a ping show a path that loses only jumbo packets.
+A node that is scraped keeps connections to the last few groups that it has pinged. A ping does not show a path that loses only jumbo packets.
 
 ## Attack
 

@@ -39,6 +39,7 @@ func serve(t *testing.T, ready bool) string {
 	report := health.Report{
 		Node: self, Ready: ready, Disk: &health.Disk{}, Replica: &health.Replica{State: "leading"}, Coordinator: &health.Coordinator{}, Shard: &health.Shard{Coins: 7},
 		Validator: &health.Validator{LastAudit: &health.Audit{}, Providers: map[string]health.Provider{"bank": {Shed: 3}}},
+		Unreached: []protocol.Node{self},
 	}
 	report.Validator.Waits.Add(90*time.Millisecond, 2)
 	l := must(net.Listen("tcp", "127.0.0.1:0"))

@@ -4,6 +4,8 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"slices"
+	"sync"
 
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/health"
@@ -41,4 +43,45 @@ func (t *Tester) ping(ctx context.Context, from health.Report, reports []health.
 		return nodes
 	}
 	return unreached
+}
+
+// A wayWatch pings for the metrics, so that an alert can show a blocked way that no payment has yet needed.
+// Each scrape has it ping the next group's replicas, and those that gave no answer the last time. So it keeps few connections open.
+type wayWatch struct {
+	port Port
+
+	mu        sync.Mutex
+	busy      bool
+	turn      int
+	unreached []protocol.Node
+}
+
+// report returns the node's report with the pings that have failed so far, and begins the next ones.
+func (w *wayWatch) report() health.Report {
+	r := w.port.Report()
+	role, needs := health.NeededBy(r.Node.Role)
+	if !needs || !r.Ready || w.port.Unreached == nil {
+		return r
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if r.Unreached = w.unreached; w.busy {
+		return r
+	}
+	topology := &w.port.Cluster.Map().Topology
+	groups := topology.Groups(role)
+	w.busy, w.turn = true, w.turn+1
+	go w.ping(slices.DeleteFunc(topology.Nodes(role), func(n protocol.Node) bool {
+		return n.Group != groups[(int(r.Node.Group)+w.turn)%len(groups)] && !slices.Contains(r.Unreached, n)
+	}))
+	return r
+}
+
+func (w *wayWatch) ping(nodes []protocol.Node) {
+	ctx, cancel := context.WithTimeout(context.Background(), pingTimeout)
+	defer cancel()
+	unreached := w.port.Unreached(ctx, nodes)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.busy, w.unreached = false, unreached
 }

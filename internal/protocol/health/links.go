@@ -74,10 +74,15 @@ func (s *Status) sitesToSpare() int {
 	return max(spare, 0)
 }
 
+// NeededBy returns the role to whose replicas another sends payments, if it sends any.
+func NeededBy(role protocol.Role) (needed protocol.Role, needs bool) {
+	needed, needs = map[protocol.Role]protocol.Role{protocol.Validator: protocol.Coordinator, protocol.Coordinator: protocol.Shard}[role]
+	return needed, needs
+}
+
 // MayNeed lists the ready replicas to which a ready node would send payments, were the leaders to change.
 func (r Report) MayNeed(reports []Report) (nodes []protocol.Node) {
-	needed := map[protocol.Role]protocol.Role{protocol.Validator: protocol.Coordinator, protocol.Coordinator: protocol.Shard}
-	role, needs := needed[r.Node.Role]
+	role, needs := NeededBy(r.Node.Role)
 	for _, other := range reports {
 		if needs && r.Ready && other.Ready && other.Node.Role == role {
 			nodes = append(nodes, other.Node)
