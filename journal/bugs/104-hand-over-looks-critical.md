@@ -23,6 +23,7 @@ It ends at once when two surveys in a row find something else that is critical.
 
 `TestHandOversOfOneGroupAfterAnotherAreNotCritical` scripts the case, and failed before. The first case showed only once, and was not run again.
 `TestEachElectionIsWaitedOutButNoOutageIs` has the two gaps that the attack found.
+Both tests were later run with the older loops put back. Both fail with the loop from before the fix, and the second alone fails with that of the first fix.
 
 ## Cost
 
