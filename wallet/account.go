@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/kestrel/client"
 	"kestrel.example/kestrel/money"
 	"kestrel.example/kestrel/wallet/internal/kv"
 )
@@ -51,6 +52,10 @@ type owner struct {
 	Authority *money.Coin `json:"authority,omitempty"`
 	// StaleAt is the last time, in Unix seconds, at which the wallet was known to be stale. It may lack anything from before then.
 	StaleAt int64 `json:"stale_at,omitempty"`
+	// Dated says that the wallet is stale, and that StaleAt has been moved on by the cluster's clock. Undated says that
+	// it was accepted without that. This host's clock may have been slow, so the next time that the cluster tells must stand in.
+	Dated   bool `json:"dated,omitempty"`
+	Undated bool `json:"undated,omitempty"`
 	// KeysOnly is set for the default owner of a store that [RestoreKeys] made. Any owner that is added may have a past.
 	KeysOnly bool `json:"keys_only,omitempty"`
 }
@@ -91,6 +96,15 @@ func (a account) noteStaleAt(now time.Time) {
 	o, _ := a.owner()
 	if a.mayPay() != nil && o.StaleAt < now.Unix() {
 		o.StaleAt = now.Unix()
+		a.setOwner(o)
+	}
+}
+
+// date moves StaleAt on to the cluster's time, if the wallet is stale, or was accepted before it had heard that time.
+func (a account) date(info client.Info) {
+	o, _ := a.owner()
+	if stale := a.mayPay() != nil; stale || o.Undated {
+		o.StaleAt, o.Dated, o.Undated = max(o.StaleAt, clusterTime(info).Unix()), stale, false
 		a.setOwner(o)
 	}
 }

@@ -98,3 +98,33 @@ func TestOldCopyDoesNotPayARefundAgainAfterAccept(t *testing.T) {
 		t.Errorf("the customer has %d of 60, and the refunds are %+v", heldBy(l, customer), must(old.Refunds()))
 	}
 }
+
+// The owner accepts without a check, on a host whose clock is three hours slow.
+func TestAWalletThatIsAcceptedWithoutACheckSellsAndPaysNothingTwice(t *testing.T) {
+	for _, first := range []string{"a receipt", "a request"} {
+		l, ctx, w, shop := newLedger(), t.Context(), createWith(t, knownPhrase, wallet.Options{}), create(t)
+		l.elapsed = 3 * time.Hour
+		w.receiveAll(t, l, l.give(w.Address(), 3, 1000))
+		rows, sale := rowsOf(t, must(os.ReadFile(w.image(t).path))), l.give(w.Address(), 1, 50)[0]
+		bill := func(reference string) wallet.Request {
+			r := must(shop.NewRequest(reference, 10, time.Now().Add(24*time.Hour)))
+			r.Made = time.Now().Add(l.elapsed).Unix()
+			return r
+		}
+		old := bill("order-1")
+		must(w.PayRequest(ctx, l, old))
+		must(w.Receive(ctx, l, sale))
+
+		w = salvageOf(t, rows)
+		check(w.Accept())
+		if first == "a receipt" {
+			wantErrorIs(t, errorOf(w.Receive(ctx, l, sale)), wallet.ErrDoubtful)
+		} else {
+			wantError(t, errorOf(w.PayRequest(ctx, l, old)), "may have been paid")
+		}
+		l.elapsed += time.Hour
+		if _, err := w.Receive(ctx, l, l.give(w.Address(), 1, 7)[0]); err != nil {
+			t.Errorf("an hour after %s, a new payment gives %v", first, err)
+		}
+	}
+}

@@ -30,7 +30,9 @@ cancellation had survived, and accounted for the coins. Nothing reliably shows t
 ## What no wallet can tell
 
 An old copy that has not found out that it is stale cannot doubt anything, as before. The time of a loss is the later of the host's clock at `Accept` and the
-cluster's at `Check`, so an owner who skips `check` on a host with a slow clock leaves a gap of that length.
+cluster's at `Check`, or else the cluster's when the wallet next hears it.
+At first an owner who skipped `check` on a host with a slow clock left a gap of that length, in which a receipt sold twice. `TestAWalletThatIsAcceptedWithoutACheckSellsAndPaysNothingTwice` failed before that was mended.
+Such an owner's first receipt or request after `accept` is now doubted, however late it comes. The owner's row has two more optional fields for this.
 
 ## Tests
 
