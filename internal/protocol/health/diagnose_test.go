@@ -80,9 +80,11 @@ func TestDiagnosis(t *testing.T) {
 			s["validator-0-c"].Validator.Passed, s["validator-0-d"].Validator.Blocked = true, []string{"x"}
 		}, Critical, stopped, "No majority in coordinator-0, shard-0 and shard-1."},
 		{"a validator that confirms nothing is not one to spare", func(s scene) {
-			s.lose("validator-0-a", "validator-0-b")
+			s["validator-0-a"].Ready, s["validator-0-b"].Ready = false, false
 			s["validator-0-c"].Validator.Blocked = []string{"x"}
 		}, Degraded, 1, "Payments are not being confirmed at validator-0-c."},
+		{"a client could not start without two more sites", func(s scene) { s.lose("validator-0-b") }, Degraded, 1, "No answer from validator-0-b."},
+		{"no client can start", func(s scene) { s.lose("validator-0-b", "-d", "-e") }, Degraded, 0, "Validators answer only at site a and site c, so no client can start."},
 		{"losses in different groups don't add up", func(s scene) { s.lose("shard-0-a", "shard-1-c") }, Degraded, 1, "No answer from shard-0-a and shard-1-c."},
 		{"leader lost", func(s scene) { s.lose("shard-1-b") }, Critical, stopped, "No leader in shard-1."},
 		{"validators lost", func(s scene) { s.lose("validator") }, Critical, stopped, "No validator is ready."},

@@ -38,7 +38,11 @@ func (g *Group) reachedBy(r *Report, leaders []protocol.Site, lost protocol.Site
 
 // survives reports whether payments would go on with some sites lost. Each coordinator needs a candidate that reaches every shard, since
 // a leader that does not makes way for one that does. Some validator at which payments settle must reach all of those candidates.
+// And a client must be able to start.
 func (s *Status) survives(lost protocol.SiteSet) bool {
+	if (s.listingSites() &^ lost).Len() < protocol.Majority {
+		return false
+	}
 	var validators []*Report
 	for _, g := range s.groupsOf(protocol.Validator) {
 		for site, r := range g.members {
@@ -57,6 +61,33 @@ func (s *Status) survives(lost protocol.SiteSet) bool {
 		validators = slices.DeleteFunc(validators, func(r *Report) bool { return !g.reachedBy(r, leaders, lost) })
 	}
 	return len(validators) > 0
+}
+
+// listingSites returns those at which a validator runs. A client that starts must get the list of validators from three.
+func (s *Status) listingSites() (sites protocol.SiteSet) {
+	for _, g := range s.groupsOf(protocol.Validator) {
+		for site, r := range g.members {
+			if r != nil && r.Validator != nil {
+				sites |= protocol.SetOf(protocol.Site(site))
+			}
+		}
+	}
+	return sites
+}
+
+// findTooFewValidators leaves out sites that may be hidden from us alone, as they are if test payments settle without three sites that answer us.
+func (s *Status) findTooFewValidators(reports []Report) {
+	var answering protocol.SiteSet
+	for _, r := range reports {
+		answering |= protocol.SetOf(r.Node.Site)
+	}
+	if listing := s.listingSites(); listing.Len() < protocol.Majority && answering.Len() >= protocol.Majority {
+		var names []string
+		for _, site := range sitesWhere(listing.Has) {
+			names = append(names, "site "+site.String())
+		}
+		s.note(Degraded, names, "Validators answer only at %s, so no client can start.", "Clients that are running go on. Start a validator at a third site.")
+	}
 }
 
 func (s *Status) groupsOf(role protocol.Role) []Group {
