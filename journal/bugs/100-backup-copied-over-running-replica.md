@@ -33,9 +33,12 @@ It now makes the mark again, if the other is there and the check above passes. T
 If both marks have gone the write still fails, since that is how `rsync --delete` begins.
 
 `TestRunningReplicasPutBackAMarkThatIsRemoved` and `TestAnAppendPutsBackAMarkOnlyIfNothingElseIsWrong` failed before, and `TestAPowerCutWhileAMarkIsPutBackLeavesTheOriginal` cuts the power at each step.
-The planted bug is `mark-is-put-back-without-a-log`. The independent check's plan `running-marks` again demands that no replica stops. This has not yet been attacked.
+The planted bug is `mark-is-put-back-without-a-log`. The independent check's plan `running-marks` again demands that no replica stops.
 
 ## Attack
 
 A second reader looked for a sound replica that the new check would stop, since it lists the directory while the marks are being renamed. Every name that it can see lies beyond the record that it compares with,
 and no such stop showed in 900 random runs. The plan `slips` was not run again by this reader.
+
+The reader also attacked the putting back of a mark. In 30,000 runs, the single steps of a restore came in a random order between appends: a mark or segment was removed, replaced or written over in place. Then the power was cut.
+The log always counted as a copy, or as damaged, or held all that had been promised.

@@ -28,3 +28,6 @@ Payments at a validator that reads nothing for four seconds are sent to another,
 
 A second reader looked, by reading, for a sound connection that the new rule would shut out for good: one that carries only probes or padding, and all of them at once after the provider's own link has stalled.
 Each is used again as soon as its validator reports what it has read.
+
+The reader later ran 300 random forms in the same model, at 100 to 4,000 payments a second and on thin and ample links. Up to six connections went deaf at once, or two whole sites did, or connections did so one after another.
+Every payment was confirmed, with hardly any extra copies. The longest wait was 8.6 s, when a further connection went deaf every five seconds. In all but three forms it was under 6 s.
