@@ -121,7 +121,7 @@ groups:
               label_replace(label_replace(kestrel_ready == 1, "peer", "$1", "site", "(.*)"), "peer_group", "$1", "group", "(.*)"))
         for: 2m
         labels: {severity: ticket}
-        annotations: {summary: "Nodes at site {{ $labels.site }} cannot reach another group's replicas at site {{ $labels.peer }}."}
+        annotations: {summary: "Nodes at site {{ $labels.site }} get no answer to their pings from replicas at site {{ $labels.peer }}."}
       - alert: KestrelSlowDisk
         expr: rate(kestrel_fsync_seconds_total[5m]) / rate(kestrel_fsyncs_total[5m]) > 0.05
         for: 5m

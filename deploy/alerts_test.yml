@@ -309,4 +309,4 @@ tests:
         eval_time: 3m
         exp_alerts:
           - exp_labels: {site: a, peer: b, severity: ticket}
-            exp_annotations: {summary: "Nodes at site a cannot reach another group's replicas at site b."}
+            exp_annotations: {summary: "Nodes at site a get no answer to their pings from replicas at site b."}

@@ -307,3 +307,4 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | the independent check's last partition, in every plan | lasts 6 s, or a 22nd of `--duration` | lasts at least as long, and until a status that was asked after 4.1 s has answered; every run also begins with 5.5 s more of calm, and a status | Rule 15 was not exercised in most runs, since no status fell wholly within the outage ([bug 91](bugs/91-checker-passed-false-records.md)). | PENDING |
 | the independent check's client, and its rules 7 and 9 | asks again for ever after "too old to say", which always breaks rule 7 | stops asking; the answer still breaks rule 7, except in the new plan `retention`, 20 s after the payment's expiry | The promises allow that answer under a retention period, which no plan had set. | PENDING |
 | `TestDiagnosis`, the case "a validator that confirms nothing is not one to spare" | two other validators are silent | they answer, and are not ready | With two silent ones no site can be spared anyway ([bug 128](bugs/128-spare-sites-leave-no-client.md)), so the case would have shown nothing. It expects what it did. | PENDING |
+| `loseWhatCanBeSpared` | its stand-in for a ping has 1,500 bytes | it has the size that the transport now uses | Some pings are larger ([bug 103](bugs/103-walled-off-followers-look-spare.md)). The faults and assertions are the same. | PENDING |

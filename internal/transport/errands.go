@@ -21,18 +21,19 @@ import (
 //
 // A ping shows whether two nodes could work together, though they have no reason to at present.
 var (
-	mapAsk  = []byte{0, 3} // and the asker's version, in eight bytes
-	mapCopy = []byte{0, 4} // and a signed copy
-	ping    = append([]byte{0, 5}, make([]byte, packetBytes)...)
-	pong    = append([]byte{0, 6}, make([]byte, packetBytes)...)
+	mapAsk  = []byte{0, 3}                                               // and the asker's version, in eight bytes
+	mapCopy = []byte{0, 4}                                               // and a signed copy
+	ping    = append([]byte{0, 5}, make([]byte, protocol.JumboBytes)...) // cut to size; see padded
+	pong    = append([]byte{0, 6}, make([]byte, protocol.JumboBytes)...)
 )
 
-const (
-	// packetBytes fills an ordinary packet, so that a ping does not pass where only small frames do.
-	packetBytes = 1500
-	// pingsPerTick spreads out the handshakes that pings cause, in a cluster with hundreds of replicas.
-	pingsPerTick = 50
-)
+// pingsPerTick spreads out the handshakes that pings cause, in a cluster with hundreds of replicas.
+const pingsPerTick = 50
+
+// padded cuts a ping or a pong to its size for a peer, so that it does not pass where only small frames do.
+func (t *Transport) padded(frame []byte, peer protocol.Node) []byte {
+	return slices.Clip(frame[:2+protocol.PingBytes(t.config.Self, peer)])
+}
 
 // errands is what a node remembers of those questions, for one peer.
 type errands struct {
@@ -64,7 +65,8 @@ func (t *Transport) AskForMap(peer protocol.Node) {
 func (t *Transport) Unreached(ctx context.Context, peers []protocol.Node) (unreached []protocol.Node) {
 	before := map[protocol.Node]uint64{} // how many pongs had come from each
 	for _, peer := range peers {
-		if t.knows(peer) && (protocol.KindSubmit.Allowed(t.config.Self, peer) || protocol.KindOrders.Allowed(t.config.Self, peer)) {
+		allowed := func(kind protocol.Kind) bool { return kind.Allowed(t.config.Self, peer) }
+		if t.knows(peer) && (allowed(protocol.KindSubmit) || allowed(protocol.KindOrders) || allowed(protocol.KindRaftLog)) {
 			before[peer] = t.sender(route{peer, protocol.Loose}).pongs.Load()
 		} else {
 			unreached = append(unreached, peer)
@@ -80,7 +82,7 @@ func (t *Transport) Unreached(ctx context.Context, peers []protocol.Node) (unrea
 				delete(before, peer)
 			} else if due && s.pingedAt.CompareAndSwap(last, &now) {
 				sent++
-				s.queue.push(ping, now)
+				s.queue.push(t.padded(ping, peer), now)
 			}
 		}
 	}
@@ -90,9 +92,9 @@ func (t *Transport) Unreached(ctx context.Context, peers []protocol.Node) (unrea
 // runErrand takes a frame of this file's.
 func (t *Transport) runErrand(from protocol.Node, frame []byte) {
 	switch s := t.sender(route{from, protocol.Loose}); {
-	case bytes.Equal(frame, ping):
-		s.queue.push(pong, time.Now())
-	case bytes.Equal(frame, pong):
+	case bytes.Equal(frame, t.padded(ping, from)):
+		s.queue.push(t.padded(pong, from), time.Now())
+	case bytes.Equal(frame, t.padded(pong, from)):
 		s.pongs.Add(1)
 	case asksForMap(frame):
 		m := t.config.Cluster.Map()

@@ -22,16 +22,21 @@ We did not have the replicas probe all the time. That would keep over 60,000 con
 The alerts at first saw none of this, since only the status asked for pings. Now each scrape of a node's metrics has it ping one more group, and the replicas that were silent the last time.
 Those that stay silent are in `kestrel_way_blocked`, and `KestrelWayBlocked` fires if they are ready. With 50 shards and a scrape every 15 s, that takes up to a quarter of an hour.
 
+A ping at first filled only an ordinary packet, as a heartbeat does. So if the paths among three sites that did not lead lost jumbo packets, the other two were counted as spare, though no large payment settled without them.
+Replicas of one group now ping each other too. Those pings, and the ones within a site, are of 9 KiB, and together they try one way between any two groups. Making every ping that large would send over 500 MB in the largest cluster.
+
 ## Tests
 
 `TestNoSiteIsSparedIfOnlyItsShardsCanBeReached` is the first case, and `TestNoSiteIsSparedIfOnlyItsCoordinatorsCanBeReached` is its like for validators. Both run in the simulator, which has only a stand-in for the pings.
-`TestTheStatusSparesNoSiteForFollowersThatAreWalledOff` runs the real command beside three real firewalls, and `TestTheMetricsShowAFollowerThatIsWalledOff` scrapes beside two. The planted bug is `walled-off-followers-are-spared`.
+`TestTheStatusSparesNoSiteForFollowersThatAreWalledOff` runs the real command beside three real firewalls, and `TestTheMetricsShowAFollowerThatIsWalledOff` scrapes beside two. `TestNoSiteIsSparedIfTheOthersLoseJumboPacketsAmongThemselves` failed before the larger pings.
+The planted bug is `walled-off-followers-are-spared`.
 
 ## Cost
 
 The links between nodes carry two new frames. A status sends 3 KB for each pair of nodes that ping, and opens a connection each way between them unless one is open.
 A running console keeps those open. When a ping gets no answer, the status takes three seconds. We have not tried it on a large cluster.
-A node that is scraped keeps connections to the last few groups that it has pinged. A ping does not show a path that loses only jumbo packets.
+A node that is scraped keeps connections to the last few groups that it has pinged. 
+The larger pings change the protocol, which is at version 10, and take 18 KiB for each pair. If one of them fails, the status is degraded, but it still counts a way between sites that only a small ping has tried.
 
 ## Attack
 

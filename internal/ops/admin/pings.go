@@ -46,7 +46,7 @@ func (t *Tester) ping(ctx context.Context, from health.Report, reports []health.
 }
 
 // A wayWatch pings for the metrics, so that an alert can show a blocked way that no payment has yet needed.
-// Each scrape has it ping the next group's replicas, and those that gave no answer the last time. So it keeps few connections open.
+// Each scrape has it ping its own group, the next one that it may need, and those replicas that gave no answer the last time. So it keeps few connections open.
 type wayWatch struct {
 	port Port
 
@@ -59,8 +59,7 @@ type wayWatch struct {
 // report returns the node's report with the pings that have failed so far, and begins the next ones.
 func (w *wayWatch) report() health.Report {
 	r := w.port.Report()
-	role, needs := health.NeededBy(r.Node.Role)
-	if !needs || !r.Ready || w.port.Unreached == nil {
+	if !r.Ready || w.port.Unreached == nil {
 		return r
 	}
 	w.mu.Lock()
@@ -69,10 +68,12 @@ func (w *wayWatch) report() health.Report {
 		return r
 	}
 	topology := &w.port.Cluster.Map().Topology
+	role, needs := health.NeededBy(r.Node.Role)
 	groups := topology.Groups(role)
 	w.busy, w.turn = true, w.turn+1
-	go w.ping(slices.DeleteFunc(topology.Nodes(role), func(n protocol.Node) bool {
-		return n.Group != groups[(int(r.Node.Group)+w.turn)%len(groups)] && !slices.Contains(r.Unreached, n)
+	go w.ping(slices.DeleteFunc(topology.Nodes(protocol.Coordinator, protocol.Shard), func(n protocol.Node) bool {
+		next := needs && n.Role == role && n.Group == groups[(int(r.Node.Group)+w.turn)%len(groups)]
+		return !next && !health.SharesPayments(r.Node, n) && !slices.Contains(r.Unreached, n)
 	}))
 	return r
 }

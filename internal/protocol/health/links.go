@@ -7,9 +7,12 @@ import (
 	"kestrel.example/kestrel/internal/protocol"
 )
 
-// linked reports whether neither of two members that answered says that their link is down.
+// linked reports whether neither of two members that answered says that their link is down, or had no answer to its ping.
 func (g *Group) linked(a, b protocol.Site) bool {
-	return !g.members[a].Links.Down.Has(b) && !g.members[b].Links.Down.Has(a)
+	reaches := func(from, to protocol.Site) bool {
+		return !g.members[from].Links.Down.Has(to) && !slices.Contains(g.members[from].Unreached, g.first.At(to))
+	}
+	return reaches(a, b) && reaches(b, a)
 }
 
 // left reports whether a member is sound, and not among some sites that are lost.
@@ -67,7 +70,7 @@ func (s *Status) survives(lost protocol.SiteSet) bool {
 func (s *Status) listingSites() (sites protocol.SiteSet) {
 	for _, g := range s.groupsOf(protocol.Validator) {
 		for site, r := range g.members {
-			if r != nil && r.Validator != nil {
+			if r != nil && (r.Ready || r.Validator != nil) {
 				sites |= protocol.SetOf(protocol.Site(site))
 			}
 		}
@@ -111,11 +114,17 @@ func NeededBy(role protocol.Role) (needed protocol.Role, needs bool) {
 	return needed, needs
 }
 
+// SharesPayments reports whether two nodes are replicas of one coordinator or shard.
+func SharesPayments(a, b protocol.Node) bool {
+	return a.Role != protocol.Map && protocol.KindRaftLog.Allowed(a, b)
+}
+
 // MayNeed lists the ready replicas to which a ready node would send payments, were the leaders to change.
+// Those include its own group's, whose heartbeats fill no jumbo packet.
 func (r Report) MayNeed(reports []Report) (nodes []protocol.Node) {
 	role, needs := NeededBy(r.Node.Role)
 	for _, other := range reports {
-		if needs && r.Ready && other.Ready && other.Node.Role == role {
+		if r.Ready && other.Ready && (needs && other.Node.Role == role || SharesPayments(r.Node, other.Node)) {
 			nodes = append(nodes, other.Node)
 		}
 	}
@@ -140,7 +149,9 @@ func (s *Status) findBrokenLinks() {
 	var pairs []string
 	for a := range protocol.Site(protocol.Sites) {
 		for b := a + 1; b < protocol.Sites; b++ {
-			broken := func(g Group) bool { return g.replicated() && g.sound(a) && g.sound(b) && !g.linked(a, b) }
+			broken := func(g Group) bool {
+				return g.replicated() && g.sound(a) && g.sound(b) && (g.members[a].Links.Down.Has(b) || g.members[b].Links.Down.Has(a))
+			}
 			if slices.ContainsFunc(s.Groups, broken) {
 				pairs = append(pairs, fmt.Sprintf("%s-%s", a, b))
 			}
@@ -149,7 +160,7 @@ func (s *Status) findBrokenLinks() {
 	s.note(Degraded, pairs, "Replicas cannot talk between the sites %s.", "Check the network and the firewalls there. The metric kestrel_link_up says which groups.")
 }
 
-// findBlockedWays names the sound nodes of different groups that cannot talk.
+// findBlockedWays names the sound nodes that answer no ping from one another.
 func (s *Status) findBlockedWays(reports []Report) {
 	sound := map[protocol.Node]bool{}
 	for _, g := range s.Groups {
@@ -160,11 +171,11 @@ func (s *Status) findBlockedWays(reports []Report) {
 	var ways []string
 	for _, r := range reports {
 		for _, other := range r.Unreached {
-			if sound[r.Node] && sound[other] {
+			if named := SharesPayments(r.Node, other) && r.Links.Down.Has(other.Site); sound[r.Node] && sound[other] && !named {
 				ways = append(ways, fmt.Sprintf("%s to %s", r.Node, other))
 			}
 		}
 	}
 	slices.Sort(ways)
-	s.note(Degraded, ways, "No ping is answered from %s.", "Payments may need that way after a change of leader. Let each of those hosts reach the other's peer port.")
+	s.note(Degraded, ways, "No ping is answered from %s.", "Payments may need that way after a change of leader. Let each of those hosts reach the other's peer port, with packets of every size.")
 }
