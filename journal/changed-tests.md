@@ -303,7 +303,7 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `newTimedGroup` | founds a group with seed 1 | calls `newSeededTimedGroup`, which has its old text, with seed 1 | The test of [bug 92](bugs/92-tests-that-pass-by-luck.md) needs other seeds. No number has changed. | As strict. The old tests run the same text with the same seed. |
 | the plan `running-marks` of `independent/` | every replica stops when one mark is removed under it | none stops, as at first | The replica now puts the mark back ([bug 100](bugs/100-backup-copied-over-running-replica.md#one-mark-that-is-removed)), so the earlier, weaker change is undone. | PENDING |
 | `TestAnotherReplicasFoundingFileFoundsNothing` | the replica is alone | its four peers' admin ports are open | A founding now needs three peers ([bug 110](bugs/110-bundle-unpacked-again.md)). The three files and the assertions are the same. | PENDING |
-| the tests that open a log, those that look for the start of a record, the simulator's `recordStart`, `TestANewerLogFormatIsRefused` and `TestARecordOfANewerFormatIsNeitherDamagedNorTorn` | records are of version 1, and the newer one of version 2 | they are of version 2, and the newer one of version 3; a log is opened with an owner | The format changed for [bug 122](bugs/122-another-logs-files.md). No fault or assertion has. | PENDING |
+| the tests that open a log, those that look for the start of a record, the simulator's `recordStart`, `TestANewerLogFormatIsRefused` and `TestARecordOfANewerFormatIsNeitherDamagedNorTorn` | records are of version 1, and the newer one of version 2 | they are of version 2, and the newer one of version 3; a log is opened with an owner | The format changed for [bug 122](bugs/122-another-logs-files.md). No fault or assertion has. | As strict. Every changed line gives an owner or the new version's byte, and no test still looks for the old one. |
 | the independent check's last partition, in every plan | lasts 6 s, or a 22nd of `--duration` | lasts at least as long, and until a status that was asked after 4.1 s has answered; every run also begins with 5.5 s more of calm, and a status | Rule 15 was not exercised in most runs, since no status fell wholly within the outage ([bug 91](bugs/91-checker-passed-false-records.md)). | PENDING |
 | the independent check's client, and its rules 7 and 9 | asks again for ever after "too old to say", which always breaks rule 7 | stops asking; the answer still breaks rule 7, except in the new plan `retention`, 20 s after the payment's expiry | The promises allow that answer under a retention period, which no plan had set. | PENDING |
 | `TestDiagnosis`, the case "a validator that confirms nothing is not one to spare" | two other validators are silent | they answer, and are not ready | With two silent ones no site can be spared anyway ([bug 128](bugs/128-spare-sites-leave-no-client.md)), so the case would have shown nothing. It expects what it did. | PENDING |

@@ -25,4 +25,4 @@ None.
 
 ## Attack
 
-Not yet made.
+A second reader ran 500 random groups whose move stood still at the swap. Two sites lost the ends of their logs, were wiped or restored, and lost any kinds of frame. No entry was lost, and every replica voted again once the faults had ended.
