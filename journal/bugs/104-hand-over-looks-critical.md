@@ -35,3 +35,6 @@ A second reader attacked the fix by reading only. It covers the case that showed
 - A group's time was not forgotten when it found a leader. If the status was still asking because of another group, and the first handed over again a second or more later, that was reported as critical at once.
   So was a group that two slow surveys in a row each caught in a different hand-over. Both take two changes of leader in one group during one status.
 - A real outage of another kind, such as a lost majority, was reported only when the asking ended. That could take a second and a survey or two for each group that changes its leader in turn.
+
+Another reader ran the mended status without pause, twice at once, on real processes, while the leading site was restarted ten times with SIGTERM, node by node or all together. None of 179 answers was critical, and the slowest took 2.3 s.
+Six said "Some payments are being refused", which is only degraded. A shard that then really lost its majority was reported as critical after 2.1 s if its replicas were killed, and 6.0 s if they were frozen.

@@ -32,4 +32,5 @@ The credentials of a cluster that an earlier release made are refused, with a cl
 
 ## Attack
 
-Not yet made.
+A second reader made 18 edits, which cover every field of the genesis, and started each of the four roles with each, the replicas both on an empty and on a used directory.
+Each was refused with a clear error before it wrote anything, except for two. Another `minted` let a validator and an empty replica start, which is now mended and was run again. Issuer's keys in another order are the same genesis.

@@ -104,4 +104,7 @@ Another reader took out each fix of the window and the gate in turn, and saw its
 
 That reader then ran 51 cases in the sender's model, before and after the client's last rule. Of 36 bursts, nine that had made hundreds or thousands of payments late now make four at most, and none is much worse.
 In 15 cases only some payments were refused, by chance. The others then waited up to 1.74 s, where they had waited 1.1, and none of them was late. In three of those cases far more of the refused ones were late, which is stated under Cost.
-The leader's new word to the validators was only read, and the peak was not run.
+The leader's new word to the validators was at first only read, and the peak was not run.
+
+A third reader ran that word through a validator, in 400 random mixtures of bursts, ages and false words, among them negative ones and the largest number. Every payment was confirmed once, within 3.7 s. `TestNoWordOfALeaderStrandsAPayment` keeps 100 of them.
+A leader that keeps claiming an age of an hour holds the validator to its past rate, and the same payments then took up to 26 s. Only a lying leader can say that, and it could as well answer nothing.

@@ -28,3 +28,6 @@ Payments at a validator that reads nothing for four seconds are sent to another,
 
 A second reader looked, by reading, for a sound connection that the new rule would shut out for good: one that carries only probes or padding, and all of them at once after the provider's own link has stalled.
 Each is used again as soon as its validator reports what it has read.
+
+Another reader ran 300 random forms in the sender's model. From one to all of 17 connections read nothing for up to 25 s, on links of three sizes, with the home site up or lost.
+Unless all were struck, the longest wait was 8.4 s, and 4.1 s in the median run. Every payment was confirmed, every connection was usable again afterwards, and later payments took their usual 110 ms.

@@ -26,3 +26,6 @@ None.
 
 A second reader read the fix, ran no new case, and found no break. Opening a file and listing the directory share one wait, and the signal is connected to it before the directory is first read.
 A call that gives up has changed nothing on the disk, and the node then stops as after any failed write. So a node that is stopped during a shortage may end with an error, which advises a higher limit.
+
+Another reader started a shard, a coordinator, a replica of the map and a validator, each with ten limits from 7 to 32 open files. All 40 had ended within 130 ms of SIGTERM.
+Four running replicas, whose limit was cut to five while a payment was made, each ended within half a second of it. The audit then balanced.

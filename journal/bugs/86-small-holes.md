@@ -28,3 +28,10 @@ An operator must raise the limit of a large provider. A caller of the API has 12
 
 A second reader checked that a provider keeps its limit when its credentials are revoked and issued again, and that 12 s leave room for a handshake and a first request over round trips of four seconds.
 Nothing was found. This was reading only.
+
+Another reader ran each hole on real processes, and found nothing.
+
+- **The limit.** A new provider got 5,983 answers from a validator in five seconds, where `default` got 206,000. No order of `limit`, `revoke` and `issue` made a provider without one, and it outlasted a new founding of the map.
+- **The stranger.** Fourteen kinds of connection were tried at each port: silent ones, a byte at several moments, a byte a second, half a greeting, endless cipher notices, and a revoked credential that then says nothing.
+  The longest lasted 5.0 s at the peer port, 15.0 s at the admin port and 15.1 s at the API port, as the caller timed them.
+- **The toolchain.** Both `go.mod` files require 1.26.8. We could not run `govulncheck`.

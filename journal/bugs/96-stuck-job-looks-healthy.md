@@ -33,3 +33,5 @@ was not named as standing still. That is mended above.
 Another reader read that mend, for a job that could go round between steps, and for a passing low figure that a sound drain could never beat. Steps only go forward, and a new leader reports what its log says.
 
 That reader saw both new tests fail with the rule taken out.
+
+A third ran 500 random fetches of 40 steps each, which advanced, stood still or began again. The job was named exactly when it had gone an hour without a new least.
