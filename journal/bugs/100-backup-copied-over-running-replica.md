@@ -33,7 +33,10 @@ It now makes the mark again, if the other is there and the check above passes. T
 If both marks have gone the write still fails, since that is how `rsync --delete` begins.
 
 `TestRunningReplicasPutBackAMarkThatIsRemoved` and `TestAnAppendPutsBackAMarkOnlyIfNothingElseIsWrong` failed before, and `TestAPowerCutWhileAMarkIsPutBackLeavesTheOriginal` cuts the power at each step.
-The planted bug is `mark-is-put-back-without-a-log`. The independent check's plan `running-marks` again demands that no replica stops. This has not yet been attacked.
+The planted bug is `mark-is-put-back-without-a-log`. The independent check's plan `running-marks` again demands that no replica stops.
+
+A second reader removed marks under a busy log on a real file system, 640 times. In 560 of them `cp`, `rsync` or `tar` restored a backup at the same time, with its marks or without.
+The log was afterwards whole, or counted as a copy or as damaged. It never passed for the original while it lacked a record. With no restore, all 80 went on.
 
 ## Attack
 

@@ -74,3 +74,6 @@ had seen a commit after the first entry. Of the rest, in which both absent sites
 
 A second reader saw that the second fix's first token, the identity of the `founding` file, was the same again for a bundle that is kept as hard links or in an image.
 That is mended, and `TestAHardLinkedBundleFoundsOnlyOnce` holds it. Only a block-level snapshot from during the first start repeats a token now, and that is a disk that goes back without a trace.
+
+The reader showed that on real processes, with hard links and with a fresh overlay of one image. A confirmed mint was lost in both, while the one peer that knew the replica was reachable only at its admin port. After the mend neither founded anything.
+In 27 more runs the replicas of a new cluster were started and killed at random during the founding. Each cluster then settled a mint with four sites or five, and became healthy.

@@ -25,4 +25,5 @@ None.
 
 ## Attack
 
-Not yet made.
+A second reader ran 200 random forms, in which one or two replicas lost the ends of their logs at some moment of the swap. The old host, the new host, another site or two of those were away for up to 15 s.
+No entry was lost, and every damaged replica voted again.

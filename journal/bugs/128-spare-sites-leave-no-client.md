@@ -25,4 +25,4 @@ With one validator at each site, the loss of a validator now leaves one site to 
 
 ## Attack
 
-Not yet made.
+The same reader stopped the validators of one, two and three sites, on real processes. The status spared one site, then none, and then said that no client can start. That agreed with what the wallet's commands could do.

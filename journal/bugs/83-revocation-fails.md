@@ -55,3 +55,11 @@ The veto is ended only for false reports. A stolen replica of the map that poses
 Another reader read the questions at the peer ports. A forged or old copy is refused like any other, and a thief can have only one copy at a time queued for it.
 A group of which no member reached any admin port, or any peer port of the map, still learnt nothing. So a node now asks one of another group too, and `TestNodesThatReachNoAdminPortLearnTheMap` blocks both kinds of port.
 The reader saw the earlier form of that test fail with the questions taken out.
+
+A third reader put a real firewall round one validator in seven ways, and revoked a provider while it ran and while it was down. In six it refused the provider within 3.1 s.
+
+- In the seventh it reached only the second of two coordinators, and never learnt of the revocation. Since the mend above, that takes under three seconds, whichever coordinator is blocked.
+- **One gap is left.** A validator that restarts and reaches no admin port opens its API port before it has asked its peers. It served a provider that had been revoked meanwhile for up to about a second.
+
+With two replicas of the map walled off from the admin ports, the leader among them, a node was revoked in 8.7 s. Mints settled with no replica of the map running, also after a restart of only three sites.
+Those runs also found [bug 128](128-spare-sites-leave-no-client.md).

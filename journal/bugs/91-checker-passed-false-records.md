@@ -73,3 +73,6 @@ These three change no verdict on that record.
 - A payment waits 9 s in calm until an outage begins. That counts as a miss, but the record had missed the two seconds already.
 - A rejected payment is called undecided once, which the promises allow.
 - A coin is read unspent, and a spend that is then sent before the coin's own confirmation is rejected, which they also allow.
+
+Another reader altered each status in three real records, in four ways. The checker caught a false `healthy` in 131 of 181, a false `settling` in 78 of 157, and one more site to spare in 6 of 20. A look-up that was put into an outage was caught in all 14.
+Not all of the rest are certainly false, since a status may lag. Two holes showed. A false alarm was caught in only 9 of 173, because it is judged only in calm. And the checker counted a site as spare though fewer than three would have a validator, which is [bug 128](128-spare-sites-leave-no-client.md).

@@ -51,4 +51,7 @@ A second reader broke the first form of the fix. The client stopped listening on
 That is mended, and `TestAClientHearsTheProofOfItsFarthestSites` holds it.
 
 One limit was found by reading. If a starting client does take a false list, that list replaced the honest addresses, so no later proof reached it until it was started again.
-That takes three thieves who answer 250 ms before any honest site, or two thieves and a site with an old map while the other two are silent. It is mended above, and that mend has not yet been attacked.
+That takes three thieves who answer 250 ms before any honest site, or two thieves and a site with an old map while the other two are silent. It is mended above.
+
+Another reader ran 80 random forms of that case, with five kinds of false list, five versions, and any site as home. Twelve seconds after just one honest site had returned, no client asked a thief. Each had the true terms once three honest sites agreed.
+Until they agree, the false addresses stay in use beside the true ones. In 34 of the runs, from a tenth to seven tenths of the look-ups then failed with an error.
