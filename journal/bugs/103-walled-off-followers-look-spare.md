@@ -48,5 +48,5 @@ The pings themselves let a stolen operator's credential load the payments' links
 A cluster of 80 nodes on two cores was healthy by four statuses in a row while its connections were open. After two idle minutes the status itself starved it, and was critical in all five tries, of which two were built without pings.
 So the pings are not the cause, but do not run the status on a trial cluster that is so short of cores.
 
-Another reader blocked one validator's way to single replicas of two coordinators, with a real firewall. Within ten seconds of scrapes the metric named two of the three, and none that was open, and it cleared when the firewall went.
-The third was probably waiting for its group's turn. The larger pings were not attacked on a real network.
+Another reader blocked one validator's way to single replicas of two coordinators, with a real firewall. After a scrape for each group the metric named just those replicas, and it cleared when the firewall went.
+A firewall that dropped only packets of over 4,000 bytes, among three replicas of a shard, made the status name all six ways and spare one site. With no firewall, 20 statuses in a row were healthy.
