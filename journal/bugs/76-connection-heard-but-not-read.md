@@ -31,3 +31,6 @@ Each is used again as soon as its validator reports what it has read.
 
 The reader later ran 300 random forms in the same model, at 100 to 4,000 payments a second and on thin and ample links. Up to six connections went deaf at once, or two whole sites did, or connections did so one after another.
 Every payment was confirmed, with hardly any extra copies. The longest wait was 8.6 s, when a further connection went deaf every five seconds. In all but three forms it was under 6 s.
+
+Another reader ran 300 random forms in the sender's model. From one to all of 17 connections read nothing for up to 25 s, on links of three sizes, with the home site up or lost.
+Unless all were struck, the longest wait was 8.4 s, and 4.1 s in the median run. Every payment was confirmed, every connection was usable again afterwards, and later payments took their usual 110 ms.
