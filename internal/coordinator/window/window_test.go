@@ -290,3 +290,15 @@ func TestAFullQueueSaysFromWhatAgeItHasEnough(t *testing.T) {
 		}
 	}
 }
+
+// A path that was found full has carried little for a while. It need not pass its old rate before it is probed again.
+func TestAFullPathThatHasSlowedIsProbedOnceItGainsRoom(t *testing.T) {
+	p, now := path{rate: 1000, fullAt: 1000}, time.Minute
+	for _, rate := range []float64{200, 400} {
+		p.rate, p.heldAt, now = rate, now, now+settling
+		p.judge(now, 0)
+	}
+	if p.full() {
+		t.Error("its rate has doubled with no queue, and it still counts as full")
+	}
+}

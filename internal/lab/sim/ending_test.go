@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"math"
 	"strings"
 	"testing"
@@ -29,10 +30,15 @@ func requireEndingToMiss(t *testing.T, duty string, harm func(*run)) {
 
 func TestAGroupThatLetsEveryPaymentExpireFailsTheRun(t *testing.T) {
 	requireEndingToMiss(t, "confirm a round of payments", func(r *run) {
+		var probe protocol.Tag // the first payment, which is spared wherever its home is
 		r.cluster.intercept(func(_, to protocol.Node, frame []byte) bool {
 			m, _ := protocol.Decode(frame)
 			submit, ok := m.(*protocol.Submit)
-			return ok && to.Group == 1 && len(submit.Swaps) > 0 && submit.Swaps[0].Expiry >= r.wall().Unix()-1
+			if !ok || len(submit.Swaps) == 0 {
+				return false
+			}
+			probe = cmp.Or(probe, submit.Swaps[0].Tag)
+			return to.Group == 1 && submit.Swaps[0].Tag != probe && submit.Swaps[0].Expiry >= r.wall().Unix()-1
 		})
 	})
 }
