@@ -1,6 +1,6 @@
 # 92. Four tests pass only by their seed, the quick tests take too much memory, and CI never runs the tests of open bugs
 
-Partly mended. 2027-01-05.
+Mended. 2027-01-05.
 
 ## The four tests
 
@@ -13,14 +13,16 @@ We ran each with other seeds, and first asked whether the system was wrong.
 | `TestAStartingGroupWaitsALittleForItsBestRanked` | 6 of 30 failed | The system was wrong: the second site stood at the very moment that the first had loaded. Its turn now counts from then, and the test has thirty seeds. |
 | `TestSlowClusterIsSlowNotStopped` | 1 of 60 fails | The system is wrong. That is [bug 98](98-slow-cluster-loses-its-leader.md), and the test is unchanged. |
 
-## A fifth test, which still passes by its seed
+## A fifth test
 
-`TestASlowSuccessorIsPassedOver` fails with 7 of the seeds 1 to 100, and passes with its own. The leader becomes slow, and 300 ms later so does the site that is next in rank.
-In the two failures that we read, the leader was evicted about 250 ms after that, and the slow site was elected. It was evicted in its turn within a second, and a sound site then led.
-We infer that it had not yet fallen far enough behind to look unfit. No fix has been tried, and the test is unchanged.
+`TestASlowSuccessorIsPassedOver` failed with 10 of the seeds 1 to 200, and passed with its own. The leader becomes slow, and 300 ms later so does the site that is next in rank. The leader is evicted about 250 ms after that.
+The system was wrong, in two ways.
 
-A user would see one more change of leader, and about one more second of waiting, when two sites become slow almost together. No answer is wrong.
-`TestASlowSuccessorIsPassedOverWithEverySeed` is expected to fail.
+- A follower judged its own fitness by how long its entries waited, and left out how late its loop ran, though its peers count both. It now uses their measure. That left 1 seed in 1,000.
+- An election has no entries to apply, so a slow follower seemed to recover during it. One that is slow when its leader's term ends now stays so until the next leader is known.
+
+All of 1,000 seeds now pass. `TestASlowSuccessorIsPassedOverWithEverySeed` has lost its tag, and is otherwise unchanged. No message changes.
+A site that becomes slow under about 200 ms before the election can still win it, since nothing shows its fault yet. That costs one more change of leader, like any site that fails once it leads.
 
 ## The quick tests
 
