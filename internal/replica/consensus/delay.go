@@ -49,6 +49,14 @@ func (p *peak) add(took, now time.Duration) {
 	}
 }
 
+// writeTimes follows how long writes take. It fades with each write and not with time, so an idle replica
+// still knows that its disk is slow, and a busy one soon learns that it no longer is.
+type writeTimes struct{ last, usual time.Duration }
+
+func (w *writeTimes) add(took time.Duration) {
+	w.last, w.usual = took, max(min(took, w.last), w.usual*3/4)
+}
+
 // A meter measures a flow of bytes, giving most weight to the last meterSpan.
 type meter struct {
 	bytes float64 // each has faded since it was added

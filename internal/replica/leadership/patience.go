@@ -48,10 +48,10 @@ func (p *patience) sample(now time.Duration, late bool, lacks protocol.ShardSet)
 // mayMakeWay reports whether a leader that is not delivering may let another try. A new one first gets time to settle,
 // since the lead would otherwise go round too fast for any to succeed. That time doubles whenever all sites have had a turn,
 // but stays short enough for the group to recover in time.
-// But if the other reaches a shard that our predecessor could use and we cannot, the fault is plainly ours.
-func (p patience) mayMakeWay(now time.Duration, gained protocol.ShardSet) bool {
+// On slow disks it is longer by twice their slack. But if the other reaches a shard that our predecessor could use and we cannot, the fault is plainly ours.
+func (p patience) mayMakeWay(now, disks time.Duration, gained protocol.ShardSet) bool {
 	return p.changes == 0 || gained&^p.lackedBefore != 0 && p.changes < protocol.Sites ||
-		now-p.changedAt > timing.Backoff(timing.Settle, steadyTime/2, p.changes/protocol.Sites-1)
+		now-p.changedAt > 2*disks+timing.Backoff(timing.Settle, steadyTime/2, p.changes/protocol.Sites-1)
 }
 
 // excuse returns what counts of the excess of a leader's latency over its allowance. It is also

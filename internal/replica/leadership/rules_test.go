@@ -358,7 +358,7 @@ func TestWhatAFailedLeaderLackedDoesNotKeepItsSuccessor(t *testing.T) {
 		var p patience
 		p.sample(0, false, shard)
 		p.changed(0, leaderTerm{term: 1, planned: planned}, 1)
-		if p.mayMakeWay(time.Second, shard) == planned {
+		if p.mayMakeWay(time.Second, 0, shard) == planned {
 			t.Errorf("planned is %t, and the new leader should wait only after a planned change", planned)
 		}
 	}
@@ -453,6 +453,19 @@ func TestASlowNetworksSlackIsAddedToTheAllowance(t *testing.T) {
 	s.says[0].Delay = 3 * trip
 	if s.pass(5 * time.Second); s.view.Own.Complaint != 0 {
 		t.Error("we complain")
+	}
+}
+
+func TestTwoSlowDisksExcuseNoLeaderAndThreeDo(t *testing.T) {
+	for slow, excused := range map[int]bool{2: false, 3: true} {
+		s := newRig(4)
+		for _, h := range s.says[:slow] {
+			h.WriteTime = 500 * ms
+		}
+		s.says[0].Delay = time.Second
+		if s.pass(5 * time.Second); (s.view.Own.Complaint == 0) != excused {
+			t.Errorf("with %d slow disks our complaint is %d", slow, s.view.Own.Complaint)
+		}
 	}
 }
 

@@ -11,16 +11,24 @@ import (
 // The timeouts of this package suit round trips of up to a little over electionTimeout. With longer ones
 // every leader would be unseated before it had committed anything, so slack is added to them.
 // It fades steadily, and the most is gone in demotionTime.
+//
+// They also suit disks that write within the allowance. If a majority's are slower, every leader would be replaced before it
+// had answered anybody. So whatever waits for a write gets slack for that. A silence does not, since heartbeats wait for no disk.
 type slack struct {
 	peak   time.Duration // the most that our own round trips have lately called for
 	peakAt time.Duration
 	trip   time.Duration // to our quickest majority, when that was last measured
 	known  bool          // we have measured the round trips to a majority
+	disks  time.Duration // what the disks of the quickest majority call for
 	agreed time.Duration // the least that any replica calls for, since that one could lead promptly
 }
 
-// RoundTrip returns the round trip to the quickest majority, or zero if that has never been measured.
-func (s *State) RoundTrip() time.Duration { return s.slack.trip }
+// writesAllowed is for how many writes the slack of the disks leaves room. An entry that just misses a write waits for two,
+// and each may take twice as long as is usual.
+const writesAllowed = 4
+
+// RoundTrip returns the round trip to the quickest majority, or zero if that has never been measured. It includes a write, if those are slow.
+func (s *State) RoundTrip() time.Duration { return s.slack.trip + s.slack.disks/writesAllowed }
 
 // own returns the slack that our own round trips call for, or -1 if we do not know yet.
 func (s *slack) own(now time.Duration) time.Duration {
@@ -53,4 +61,5 @@ func (s *slack) sample(v *peers.View, stalledAt time.Duration) {
 			s.agreed = min(s.agreed, p.Slack)
 		}
 	}
+	s.disks = min(max(writesAllowed*(v.MajorityWriteTime()-allowance), 0), maxSlack)
 }
