@@ -41,7 +41,7 @@ It now blames a shard that three followers lack. And a validator whose usual wai
 `TestALargePaymentSettlesThoughOnlyItsLeaderCanUseTheShards` and `TestAValidatorThatNoLongerRepeatsStillSendsTrials` hold these, each with a planted bug.
 
 A validator that heard nothing at all changed its way each second, which kept its trials from starting again once they had lapsed. Beside two faulty sites a payment then took over 30 s.
-`TestTrialsGoOnWhileAValidatorKeepsChangingItsWay` holds the mend. What is left of that wait is [bug 94](94-chains-of-failed-leaders.md).
+`TestTrialsGoOnWhileAValidatorKeepsChangingItsWay` holds the mend. The rest of that wait was [bug 94](94-chains-of-failed-leaders.md).
 
 A fault that spares frames of 9 KiB and loses larger ones is still not found. No network has larger packets than that.
 

@@ -1,6 +1,6 @@
 # 94. Beside two faulty sites, the other three sometimes take over 10 s
 
-Partly mended. 2027-01-05.
+Mended. 2027-01-05.
 
 ## How it showed
 
@@ -23,27 +23,45 @@ With only that change, seed 30020519 at 23a31af passes, and its longest doubt is
 The site that loses frames a little larger than a padded heartbeat was a real hole too. [Bug 72](72-leader-that-cannot-serve.md#the-second-half-a-leader-that-answers-some-requests) closes it:
 such a leader is replaced, and passes over a successor with the same fault. Bugs 64, 65 and 67 were earlier causes.
 
-## What is left, and what to do
+## The second half: the lead followed a shard to its faulty site
 
-Each faulty site may still lead each group once, at a cost of two or three seconds, and the steps of a coordinator and of its shards follow one another. With sites that lose only some sizes or kinds of frame, those can add up to over ten seconds.
-Of 1,500 random forms of lost sizes, 8 took 10.2 to 12.6 s. Of 200 seeds from 7300000, `--with lose-one-size-of-frame --with lose-any-kind-of-frame`, seed 7300038 took 10.6 s at 7fb9584.
-In twelve seeds of the test below, which is the worst form that we know, a payment took 10.8 to 20.2 s.
-A blamed shard could try its successor with a large frame first, which would save one step. We have not built that.
+Beside two sites that each lost only some sizes or kinds of frame, a payment still took 10 to 20 s. We had put that down to each faulty site leading each group once. The traces showed that the coordinator's lead
+went to the faulty sites again and again. If a shard is led from a faulty site, the coordinator's replica at that same site may be the only one that reaches it. So the leader made way for that replica, just before its own blame would have moved the shard.
 
-You would see several changes of leader in a row, and payments that wait for 10 to 20 s. No answer is wrong. Keep sending them, and stop the nodes at the two faulty sites.
+The rule is now that **a shard which three sites cannot use is itself at fault,** since one of those sites is sound. For a leader's first five seconds such a shard counts neither for nor against any follower, and the leader stays and blames it.
+That replaces a narrower rule, which held back only a follower that had lately failed and lacked another shard. Random forms of the fault then showed three smaller causes.
 
-A third leader whose log is slow but keeps moving is still kept for up to 30 s, unless it is blamed for delivering too little.
+- A leader whose probes were lost could not blame a shard at all, and payments stopped for good. Its heartbeats now name the shards that it blames, and a follower that cannot use one of them blames it too.
+- A site that had just failed was preferred to an untried one, if it got the validator's trials. Fitness now comes first.
+- Followers tried a shard's new leader at their own times, up to 0.9 s apart, and the first to pass was named. They now try it at once.
+
+Each form has two faulty sites, one of them the leading one. Each site loses one kind of frame, or those over a size, in one direction or both. A large payment is then sent.
+
+| | forms | over 10 s | longest |
+|---|---|---|---|
+| before | 400 | 13 | 22.8 s, and another form never settled |
+| with part of the fix | 1,600 fresh | 2 | one never settled |
+| with all of it | 2,000 fresh | 0 | 9.3 s |
+
+The form that never settled with part of the fix had settled before. There a blamed leader handed over before it had blamed a shard that three followers lacked, and two faulty sites took turns. It now stays for that too.
+The worst form that we had known took 10.8 to 20.2 s, and now takes about 7 s. In 100 seeds from 7300000, `--with lose-one-size-of-frame --with lose-any-kind-of-frame`, the longest doubt was 7.3 s.
+
+The margin is small. Each faulty site may still lead each group once, since a shard does not try its successor first. And a third leader whose log is slow but keeps moving is still kept for up to 30 s, unless it is blamed for delivering too little.
 [Bug 88](88-failing-seeds.md) has the sweeps.
 
 ## Tests
 
 `TestPatienceDoesNotKeepALeaderWhoseDiskTakesSeconds`, with the planted bug `patience-excuses-a-log-that-stands-still`, and `TestTheLeadPassesOverASiteThatLosesTheSameRequests`.
-`TestALargePaymentSettlesInTimeBesideTwoSitesThatLoseDifferentSizes` shows what is left, and is expected to fail.
+`TestALargePaymentSettlesInTimeBesideTwoSitesThatLoseDifferentSizes` and `TestFollowersPassOnTheBlameOfAShard` fail without the second half. Each of its rules has a test in `leadership/rules_test.go` or `route/rules_test.go`,
+and the planted bug is `lead-returns-to-a-faulty-site`.
 
 ## Cost
 
 If every leader's log stands still for over a second at a time, and no follower is as slow, the lead now keeps changing, where it used to rest after two changes.
+A leader behind a blocked port now waits until at most one follower has yet to pass its trial, where it used to wait for the first. Heartbeats gain a field, which is part of protocol version 10.
 
 ## Attack
 
 The 200 runs with two slow sites in [bug 93](93-chain-of-evictions.md#attack) had no wait over 3.7 s. Nobody has attacked the new rule with a load under which every leader's log stands still.
+
+Of the second half: not yet made.

@@ -36,3 +36,24 @@ func TestTrialsGoOnWhileAValidatorKeepsChangingItsWay(t *testing.T) {
 		t.Errorf("after %v the payment has the answer %d", took, answer)
 	}
 }
+
+// Bug 94. The coordinator's lead kept going back to whichever faulty site led the shards, since it reached them from there.
+func TestALargePaymentSettlesInTimeBesideTwoSitesThatLoseDifferentSizes(t *testing.T) {
+	defer func() { clusterSeed = 1 }()
+	for clusterSeed = 1; clusterSeed <= 100; clusterSeed++ {
+		if answer, took := payBesideTwoSizes(t); answer != protocol.Confirmed || took > timing.Recover {
+			t.Fatalf("seed %d: after %v the payment has the answer %d", clusterSeed, took, answer)
+		}
+	}
+}
+
+// The coordinator's lead goes to a site whose blame of the shards never arrives.
+func TestFollowersPassOnTheBlameOfAShard(t *testing.T) {
+	r := newGatheredCluster(t)
+	r.Filter = func(from, to protocol.Node, frame []byte) bool {
+		kind := protocol.KindOf(frame)
+		large := to.Site == leadingSite && kind.Lane() == protocol.Loose && len(frame) > 1000
+		return !large && (from.Site != successorSite || kind != protocol.KindProbe)
+	}
+	r.requirePayment(100, timing.Recover)
+}

@@ -9,6 +9,7 @@ import (
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/env"
 	"kestrel.example/kestrel/internal/protocol/route"
+	"kestrel.example/kestrel/internal/replica/peers"
 	"kestrel.example/kestrel/internal/replica/storage"
 )
 
@@ -80,7 +81,7 @@ func (r *coordinatorRole) Step(s *server.Server) {
 	if c == nil || !s.Topology().Has(s.Self) || !r.watchTimer.Due(r.env.Now(), route.WatchInterval) {
 		return
 	}
-	trip := s.Replica().RoundTrip()
+	trip, leaders := s.Replica().RoundTrip(), s.Replica().LeadersShards()
 	var listed, trying, failing protocol.ShardSet
 	for _, group := range s.Topology().Shards {
 		listed |= protocol.ShardSetOf(group)
@@ -92,11 +93,14 @@ func (r *coordinatorRole) Step(s *server.Server) {
 		if !r.excused {
 			r.unreached = c.Overdue(trip)
 		}
-	} else if doubted := r.unreached | s.Replica().LeaderLacks(); doubted != 0 {
+	} else if doubted := r.unreached | leaders.Unreached; doubted != 0 {
 		trying = doubted & (listed | c.Needs()) // one that owns nothing may yet owe votes, or be about to own something
 	}
 	blamed, own := c.Blamed(trip)
 	blamed |= s.Replica().InTheWay()
+	if !s.Leads() { // whatever keeps the leader from a shard may lose its blame too
+		blamed = leaders.Blamed & r.unreached
+	}
 	beside := true
 	if own {
 		s.Replica().Blame()
@@ -117,5 +121,5 @@ func (r *coordinatorRole) Step(s *server.Server) {
 	if !s.Leads() {
 		r.unreached = failing | trying&^listed
 	}
-	s.Replica().SetShards(r.unreached, trying&^r.unreached, beside)
+	s.Replica().SetShards(peers.Shards{Unreached: r.unreached, Reached: trying &^ r.unreached, Blamed: blamed, Beside: beside})
 }

@@ -163,3 +163,14 @@ func TestARunOfTrialsBeginsWithAFrameThatNoPacketHolds(t *testing.T) {
 		t.Errorf("the first trial has %d bytes", sent)
 	}
 }
+
+func TestANewLeaderIsTriedAtOnce(t *testing.T) {
+	r, sent := newRig(nil), 0
+	try := func() { r.Try(r.now, 0, nil, func(protocol.Node, protocol.Message) { sent++ }) }
+	try()
+	r.hear(2, protocol.Leading{Site: 2, Term: 6})
+	try()
+	if try(); sent != 2 {
+		t.Errorf("%d trials were sent", sent)
+	}
+}

@@ -393,7 +393,58 @@ func TestALeaderIsSlowToTradeShardsWithAFollowerThatHasFailed(t *testing.T) {
 	}
 	s.view.Own.Unreached = protocol.ShardSetOf(0)
 	s.says[1].Reached, s.says[1].Unreached, s.says[1].Fitness = protocol.ShardSetOf(0), protocol.ShardSetOf(1), peers.Demoted
+	for _, h := range s.says[2:] {
+		h.Unreached = protocol.ShardSetOf(0)
+	}
 	requireAbout(t, "it handed over", s.until(time.Minute, HandOver), steadyTime/2)
+}
+
+func TestALeaderIsSlowToMakeWayForAShardThatThreeSitesLack(t *testing.T) {
+	for lacking, want := range map[int]time.Duration{1: 0, 2: steadyTime / 2} {
+		s := newRig(0)
+		s.view.Own.Term++
+		s.view.Own.Unreached = protocol.ShardSetOf(0)
+		for i, h := range s.says[1:] {
+			if h.Term++; i < lacking {
+				h.Unreached = protocol.ShardSetOf(0)
+			} else {
+				h.Reached = protocol.ShardSetOf(0)
+			}
+		}
+		requireAbout(t, "it handed over", s.until(time.Minute, HandOver), want)
+	}
+}
+
+func TestAShardThatThreeSitesLackCountsAgainstNoFollower(t *testing.T) {
+	s := newRig(0)
+	s.view.Own.Term++
+	s.view.Own.Unreached = protocol.ShardSetOf(0)
+	for _, h := range s.says[1:] {
+		h.Term, h.Unreached, h.Blames = h.Term+1, protocol.ShardSetOf(0), true
+	}
+	s.says[1].Unreached, s.says[1].Fitness = 0, peers.Demoted
+	if s.until(time.Minute, HandOver); s.view.Own.Successor.Site() != 2 {
+		t.Errorf("the successor is at site %s", s.view.Own.Successor.Site())
+	}
+}
+
+func TestABlamedLeaderIsSlowToMakeWayWhileThreeFollowersLackAShard(t *testing.T) {
+	s := newRig(0)
+	s.view.Own.Term++
+	for _, h := range s.says[1:] {
+		h.Term, h.Unreached, h.Blames = h.Term+1, protocol.ShardSetOf(0), true
+	}
+	s.says[1].Unreached = 0
+	requireAbout(t, "it handed over", s.until(time.Minute, HandOver), steadyTime/2)
+}
+
+func TestALeaderPrefersAnUntriedSiteToOneThatHasFailed(t *testing.T) {
+	s := newRig(0)
+	s.says[1].Fitness, s.says[1].Unechoed = peers.Demoted, true
+	s.Blame()
+	if s.until(time.Second, HandOver); s.view.Own.Successor.Site() != 2 {
+		t.Errorf("the successor is at site %s", s.view.Own.Successor.Site())
+	}
 }
 
 func TestALateLeaderThatHandsOverCountsAsHavingFailed(t *testing.T) {
