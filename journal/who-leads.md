@@ -193,8 +193,9 @@ against 340 ms with one and 410 to 460 ms with two. Groups now take turns of hal
 
 ### Later amendments
 
-The files of five bugs amend these rules. Validators send [trials](bugs/72-leader-that-cannot-serve.md) of requests that are overdue. Patience [ends when a log stands still](bugs/94-chains-of-failed-leaders.md).
+The files of several bugs amend these rules. Validators send [trials](bugs/72-leader-that-cannot-serve.md) of requests that are overdue. Patience [ends when a log stands still](bugs/94-chains-of-failed-leaders.md).
 A leader's allowance grows [on slow links](bugs/98-slow-cluster-loses-its-leader.md) and [on noisy hosts](bugs/75-scarce-processors.md). And groups [scatter after a second eviction](bugs/93-chain-of-evictions.md).
+A shard that three sites lack [is itself at fault](bugs/94-chains-of-failed-leaders.md#the-second-half-the-lead-followed-a-shard-to-its-faulty-site). There is slack for [slow disks](bugs/125-equally-slow-disks.md), and candidates [agree on their order](bugs/131-rankings-that-differ.md) even if their rankings differ.
 
 ### Fewer constants
 

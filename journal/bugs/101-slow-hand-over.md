@@ -32,7 +32,7 @@ Those are three changes to arguments for safety, for a limit that would still be
 
 ## What a user would see, and what to do
 
-For about a third of a second after a leader is stopped or moved, waits are about twice as long as usual. No payment is refused, and the promise of two seconds is kept. There is nothing to do.
+For up to about half a second after a leader is stopped or moved, waits are two or three times as long as usual. No payment is refused, and the promise of two seconds is kept. There is nothing to do.
 
 ## Tests
 
@@ -42,3 +42,5 @@ For about a third of a second after a leader is stopped or moved, waits are abou
 
 A second reader worked the 270 ms out again from the reference network's round trips, and got the same sum. If the old leader asked the others to vote for its successor, that would save about 15 ms, which is still over 250.
 The sum is for the coordinators' hand-over, and for this design. It does not show that no design could keep the limit.
+
+In 60 random forms, the longest wait was 507 ms if the coordinators and the shards handed over 200 to 350 ms apart, and 407 ms beside one lost site. No payment was refused.

@@ -66,6 +66,16 @@ Give the nodes more cores or add shards, and do not start an audit during a back
 
 While its followers are noisy, a leader that really is slow is allowed up to 0.9 s more, and so is replaced later or not at all. No message or format changes.
 
+We tried twice to win that back, and kept neither. The first case below is 24 seeds of the hardest one above. In the second, every replica pauses once in six seconds, and the leading site then becomes 150 to 850 ms slower.
+
+| noise excuses | hardest: runs with an election | longest wait | slower site: runs over 2 s, of 32 | longest wait |
+|---|---|---|---|---|
+| any lateness, as it does | 0 | 3.1 s | 1 | 4.4 s |
+| only the leader's log, and not the round trip to it | 4 | 7.3 s | 0 | 1.8 s |
+| only a leader that was itself stopped in the last two seconds | 6 | 6.0 s | 3 | 2.2 s |
+
+Each brings back the evictions, which are the greater harm. Asking for three stops in ten seconds was not tried. It would only move the same cost to hosts that pause a little more often.
+
 ## Attack
 
 A second reader had every replica pause for 110 to 280 ms once in six seconds, with cores to spare, and then made the leading site 150 to 850 ms slower. A payment waited over two seconds in 6 of 60 runs, and 2.4 s at most.

@@ -32,6 +32,25 @@ These runs are at the peak. For 12 s, each link carries a share of what a site n
 We also tried excusing the second leader's queue for three seconds. That only put its eviction off, and five of the six runs were hardly better, so we left it out.
 [Earlier runs](63-one-fault-at-the-peak.md#runs) found no harm in the work on speed that came with 7b8eaaf.
 
+## Scattering at the first eviction, which we tried and left out
+
+That would remove a condition, and passes the open test. But it makes each of the promised faults that end in an eviction slower, since every payment then crosses between sites while the backlog is cleared.
+These are the mean and the worst of the longest waits, in seconds.
+
+| case | seeds | as it is | scattering at once |
+|---|---|---|---|
+| links that carry 0.6 of the need | 8 | 3.4, 5.9 | 2.2, 3.3 |
+| links that carry 0.8 | 8 | 1.7, 2.0 | 1.3, 1.4 |
+| `--fault thin` | 16 | 1.44, 1.71 | 1.51, 1.85 |
+| `--fault thin --whole` | 16 | 1.64, 2.03 | 1.63, 1.94 |
+| `--fault late` | 16 | 0.94, 1.24 | 1.04, 1.54 |
+| `--fault stutter` | 16 | 0.83, 1.09 | 0.88, 1.19 |
+| `--fault slow-disk` | 16 | 1.05, 1.11 | 1.09, 1.26 |
+| two late sites, at the peak | 16 | 1.8, 2.0 | 1.8, 3.5 |
+
+Those faults have little margin at the peak, and full links would still miss two seconds. To scatter only for a full link, followers would have to tell it from a thin or a late one. In the simulator the leader's
+round trips were 110 to 160 ms on full links and over 250 ms on the others. But that comes from the depth of its queues, and a limit fitted to it would not hold elsewhere.
+
 ## What is left, and what to do
 
 A group still loses two leaders before it scatters, and payments can wait for three seconds meanwhile. Followers cannot tell links that are all too small from one or two thin ones without trying,
