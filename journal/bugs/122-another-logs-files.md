@@ -35,4 +35,5 @@ The planted bugs are `any-log-is-our-own` and `segments-need-not-join`.
 
 ## Attack
 
-Not yet made.
+A second reader opened 30,000 logs in which one to four files had been swapped for old or foreign ones. No wrong entry was read, but 207 logs ended early with no error.
+In each, junk in the empty segment passed for a torn first write, and the marks were then compared with the start of that segment. They are now compared with the end of the last record, and `TestJunkInTheEmptySegmentHidesNoLostRecord` holds that.

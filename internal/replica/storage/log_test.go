@@ -398,3 +398,20 @@ func TestNoRecordOfAnotherOwnerIsRead(t *testing.T) {
 		}
 	}
 }
+
+// Junk in the empty segment passes for a torn first write to it. The marks must still vouch for the segment before.
+func TestJunkInTheEmptySegmentHidesNoLostRecord(t *testing.T) {
+	const recordBytes = 86
+	for _, opensBetween := range []bool{false, true} {
+		disk, names := fullLog(t)
+		check(t, storage.WriteFile(disk.FS(), names[len(names)-1], []byte("junk")))
+		if opensBetween {
+			must(readAll(disk))
+		}
+		last := names[len(names)-2]
+		check(t, storage.WriteFile(disk.FS(), last, disk.Content(last)[:disk.Size(last)-recordBytes]))
+		if run, err := readAll(disk); !errors.Is(err, storage.ErrDamaged) {
+			t.Errorf("opened between: %t; the log has %d of 20 entries, and the error is %v", opensBetween, len(run.Entries), err)
+		}
+	}
+}
