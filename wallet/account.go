@@ -103,6 +103,9 @@ func (a account) noteStaleAt(now time.Time) {
 // date moves StaleAt on to the cluster's time, if the wallet is stale, or was accepted before it had heard that time.
 func (a account) date(info client.Info) {
 	o, _ := a.owner()
+	if o.Undated && a.name != DefaultOwner { // or every owner that is added would begin so; see [account.open]
+		account{a.tx, DefaultOwner}.date(info)
+	}
 	if stale := a.mayPay() != nil; stale || o.Undated {
 		o.StaleAt, o.Dated, o.Undated = max(o.StaleAt, clusterTime(info).Unix()), stale, false
 		a.setOwner(o)

@@ -128,3 +128,17 @@ func TestAWalletThatIsAcceptedWithoutACheckSellsAndPaysNothingTwice(t *testing.T
 		}
 	}
 }
+
+// An owner that is added takes its doubts from the default one, which a provider may never use.
+func TestOnlyTheFirstNewOwnerIsDoubtedAfterAnAcceptWithoutACheck(t *testing.T) {
+	l, w := newLedger(), create(t)
+	w = salvageOf(t, rowsOf(t, must(os.ReadFile(w.image(t).path))))
+	check(w.Accept())
+	for i, name := range []string{"alice", "bob"} {
+		l.elapsed += time.Hour
+		owner := must(w.store.AddWallet(name))
+		if _, err := owner.Receive(t.Context(), l, l.give(owner.Address(), 1, 7)[0]); (err == nil) != (i > 0) {
+			t.Errorf("the first receipt of %s gives %v", name, err)
+		}
+	}
+}

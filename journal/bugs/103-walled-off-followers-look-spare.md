@@ -47,3 +47,6 @@ The pings themselves let a stolen operator's credential load the payments' links
 
 A cluster of 80 nodes on two cores was healthy by four statuses in a row while its connections were open. After two idle minutes the status itself starved it, and was critical in all five tries, of which two were built without pings.
 So the pings are not the cause, but do not run the status on a trial cluster that is so short of cores.
+
+We ran that cluster again with the larger pings, on two cores that other work was using too. All six statuses were critical, and took 7 to 11 s. They were true: the groups had lost their leaders.
+We found no wrong rule by reading. A cold status opens over 2,000 connections between those nodes, each with its handshake. Every node spreads out its own, which suits a node that has a core, and not forty that share one. That is [bug 75](75-scarce-processors.md).

@@ -62,3 +62,6 @@ Another reader ran 2,100 histories of `TestRandomHistoriesWithOverlappingCalls` 
 Nothing was sold or paid twice. The first 200 seeds fail if the doubt of old receipts, of dated requests or of refunds is taken out.
 
 That reader also showed that a request which is dated in the future need not be beyond telling: it is enough that no wallet pays one. That is now the rule.
+
+A third reader found that after an `accept` without `check`, every owner that was added later had its first receipt doubted, for as long as the default owner was not used.
+That is mended, and `TestOnlyTheFirstNewOwnerIsDoubtedAfterAnAcceptWithoutACheck` holds it.
