@@ -50,3 +50,6 @@ So the pings are not the cause, but do not run the status on a trial cluster tha
 
 We ran that cluster again with the larger pings, on two cores that other work was using too. All six statuses were critical, and took 7 to 11 s. They were true: the groups had lost their leaders.
 We found no wrong rule by reading. A cold status opens over 2,000 connections between those nodes, each with its handshake. Every node spreads out its own, which suits a node that has a core, and not forty that share one. That is [bug 75](75-scarce-processors.md).
+
+Another reader blocked one validator's way to single replicas of two coordinators, with a real firewall. After a scrape for each group the metric named just those replicas, and it cleared when the firewall went.
+A firewall that dropped only packets of over 4,000 bytes, among three replicas of a shard, made the status name all six ways and spare one site. With no firewall, 20 statuses in a row were healthy.
