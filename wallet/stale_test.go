@@ -131,7 +131,7 @@ func TestAWalletThatIsAcceptedWithoutACheckSellsAndPaysNothingTwice(t *testing.T
 
 // An owner that is added takes its doubts from the default one, which a provider may never use.
 func TestOnlyTheFirstNewOwnerIsDoubtedAfterAnAcceptWithoutACheck(t *testing.T) {
-	l, w := newLedger(), create(t)
+	l, w := newLedger(), createWith(t, knownPhrase, wallet.Options{})
 	w = salvageOf(t, rowsOf(t, must(os.ReadFile(w.image(t).path))))
 	check(w.Accept())
 	for i, name := range []string{"alice", "bob"} {
