@@ -35,5 +35,8 @@ The planted bugs are `any-log-is-our-own` and `segments-need-not-join`.
 
 ## Attack
 
-A second reader ran 800 random forms in a simulated group whose leaders had left entries that were later replaced. At one or two sites, some or all of the log's files were replaced by a peer's, by that site's own of an earlier time, or by those of its earlier identity.
+A second reader opened 30,000 logs in which one to four files had been swapped for old or foreign ones. No wrong entry was read, but 207 logs ended early with no error.
+In each, junk in the empty segment passed for a torn first write, and the marks were then compared with the start of that segment. They are now compared with the end of the last record, and `TestJunkInTheEmptySegmentHidesNoLostRecord` holds that.
+
+Another reader ran 800 random forms in a simulated group whose leaders had left entries that were later replaced. At one or two sites, some or all of the log's files were replaced by a peer's, by that site's own of an earlier time, or by those of its earlier identity.
 That was done in place or by renaming, with or without the marks, and under a running replica or after a power cut. No wrong entry was applied, and every replica mended itself. In 900 runs with other faults of disks, the new checks stopped no group.
