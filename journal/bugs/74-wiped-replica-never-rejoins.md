@@ -26,6 +26,9 @@ a large checkpoint would still have taken hours. So the delay that is left after
 These are the times until the site voted again. Each of the last two columns is one run, on six cores that tests were using too. Both runs broke no rule, but ended with an error because rule 15 was not exercised.
 We did not run the case of busy processors again.
 
+At first the measured noise faded over 30 s, and the rate faded with it. `TestALargeCheckpointComesInGoodTimeThoughRoundTripsVary` then passed by luck: with ten other seeds it took 20 to 39 s, where it allows 32.
+The noise is now kept whole for those 30 s, and the same seeds take 15 to 27 s, and one 34.
+
 ## Tests
 
 `TestACheckpointIsFetchedFasterThanTheLogGrowsThoughRoundTripsVary`, `TestALargeCheckpointComesInGoodTimeThoughRoundTripsVary` and `TestAFollowerCatchesUpThoughItsRoundTripsVary`. Each half of the fix has a planted bug.

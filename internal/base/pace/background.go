@@ -75,7 +75,7 @@ type Rate struct {
 	observedAt, cutAt           time.Duration
 	least                       float64       // see [Rate.AtLeast]
 	raisedAt                    time.Duration // when the rate was last well above its least
-	noise                       time.Duration
+	noise, noiseAt              time.Duration
 }
 
 // NewRate returns a rate that never exceeds maxBytesPerSecond.
@@ -111,11 +111,16 @@ func (r *Rate) Observe(now, queueing time.Duration, urgent bool) {
 }
 
 func (r *Rate) measureNoise(now, queueing time.Duration) {
-	r.noise = max(r.noise-(now-r.observedAt)/(baseMemory/maxNoise), 0)
+	// It does not fade, since the rate would then fade with it, and could recover only by way of its least.
+	if now-r.noiseAt > baseMemory {
+		r.noise = 0
+	}
 	if r.bytesPerSecond > 2*max(r.least, leastBytesPerSecond) {
 		r.raisedAt = now
 	} else if now-r.raisedAt > noiseAfter {
-		r.noise = max(r.noise, min(queueing-targetDelay, maxNoise))
+		if noise := min(queueing-targetDelay, maxNoise); noise > r.noise {
+			r.noise, r.noiseAt = noise, now
+		}
 	}
 }
 
