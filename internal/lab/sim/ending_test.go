@@ -29,9 +29,14 @@ func requireEndingToMiss(t *testing.T, duty string, harm func(*run)) {
 
 func TestAGroupThatLetsEveryPaymentExpireFailsTheRun(t *testing.T) {
 	requireEndingToMiss(t, "confirm a round of payments", func(r *run) {
+		probed := false // the first payment is the probe, which would otherwise fail the run sooner if its home is that group
 		r.cluster.intercept(func(_, to protocol.Node, frame []byte) bool {
 			m, _ := protocol.Decode(frame)
 			submit, ok := m.(*protocol.Submit)
+			if ok && len(submit.Swaps) > 0 && !probed {
+				probed = true
+				return false
+			}
 			return ok && to.Group == 1 && len(submit.Swaps) > 0 && submit.Swaps[0].Expiry >= r.wall().Unix()-1
 		})
 	})
