@@ -199,3 +199,16 @@ func TestASourceWhosePiecesOnlyTrickleInIsLeft(t *testing.T) {
 	t.Log("it took", took)
 	g.awaitProgress(8 * time.Second)
 }
+
+// Bug 65. The only replica that is up to date may not lead, and its log no longer reaches the other two.
+func TestACheckpointIsFetchedFromAPeerThatMayNotLead(t *testing.T) {
+	g := newGroup(t)
+	g.crash(g.d, g.e)
+	g.Run(3 * pastTheLog)
+	g.c.host.Do(g.c.HandOver)
+	g.crash(g.a, g.b)
+	g.Run(time.Second) // in which the last heartbeats arrive
+	g.start(g.d, g.e)
+	g.require(g.d.own().Last.Index < g.c.own().Base.Index, "the log still reaches d")
+	g.awaitProgress(10 * time.Second)
+}

@@ -69,8 +69,12 @@ func TestACheckpointThatTheMajorityNeedsComesAtTheSpeedOfTheLink(t *testing.T) {
 // busyFollower returns a group whose follower e has missed some of a steady load, and has just started with a processor
 // that has a fifth to spare. Chunks shrink with that processor, so that each takes about as long as in a real cluster that is as full.
 func busyFollower(t *testing.T, missed time.Duration) (g *group, load func(time.Duration), behind func() uint64) {
+	return busyFollowerWithChunks(t, missed, 1)
+}
+
+func busyFollowerWithChunks(t *testing.T, missed time.Duration, entriesPerChunk int) (g *group, load func(time.Duration), behind func() uint64) {
 	const entryBytes, entriesPerSecond = 10 << 10, 100
-	g = foundGroup(t, 1, Limits{ChunkBytes: entryBytes})
+	g = foundGroup(t, 1, Limits{ChunkBytes: entriesPerChunk * entryBytes})
 	load = func(length time.Duration) {
 		for range length * entriesPerSecond / time.Second {
 			g.a.host.Do(func() { g.a.toy.propose(entryBytes) })
@@ -135,5 +139,14 @@ func TestAFollowerThatIsNearlyLevelAsksForNothingTwice(t *testing.T) {
 		})
 		load(15 * missed)
 		g.require(len(asked) > 0 && behind() < 50, "it is %d entries behind", behind())
+	}
+}
+
+// A pull may now be so large that the source's heartbeats wait behind its answer. That must not make the next one larger still.
+func TestAFollowerWithLittleToSpareCatchesUpByLargePulls(t *testing.T) {
+	for _, missed := range []time.Duration{2 * time.Second, 3 * time.Second, 5 * time.Second} {
+		g, load, behind := busyFollowerWithChunks(t, missed, 4)
+		load(8 * missed)
+		g.require(behind() < 100, "it is %d entries behind", behind())
 	}
 }

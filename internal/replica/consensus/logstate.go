@@ -7,6 +7,7 @@ import (
 
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/replica/peers"
+	"kestrel.example/kestrel/internal/replica/storage"
 )
 
 // A logState is where a [Node] stands in Raft at one moment. The parts that never feed the library
@@ -17,6 +18,7 @@ type logState struct {
 	term            uint64
 	commit, applied uint64
 	matched         uint64 // our log is known to be the leader's up to here
+	last            storage.Position
 	tail            *tail
 	members         *peers.Members
 	trips           *[protocol.Hosts]time.Duration // the shortest round trips of late
@@ -25,7 +27,7 @@ type logState struct {
 func (n *Node) logState() logState {
 	return logState{
 		id: n.id, leader: n.term.leader, role: n.role, term: n.hard.Term, commit: n.hard.Commit, applied: n.applied.Index,
-		matched: n.term.matched, tail: n.tail, members: &n.members.Members, trips: &n.earlyCommit.trips,
+		matched: n.term.matched, last: n.tail.last(), tail: n.tail, members: &n.members.Members, trips: &n.earlyCommit.trips,
 	}
 }
 
@@ -36,5 +38,5 @@ func (at logState) shared() uint64 { return max(at.matched, at.commit) }
 
 // lacksCommitOf reports whether a peer that is in touch has committed an entry that our log lacks.
 func (at logState) lacksCommitOf(v *peers.View, p *peers.Peer) bool {
-	return v.InTouch(p) && p.Commit.Index > at.shared() && !at.tail.has(p.Commit) && !at.leads()
+	return v.Answers(p) && p.Commit.Index > at.shared() && !at.tail.has(p.Commit) && !at.leads()
 }

@@ -80,13 +80,13 @@ func nextChange(v *peers.View) (change, bool) {
 	}
 	for p := range v.Others {
 		// A replica's new host is made a voter only once the map says that its move cannot be called off.
-		if other := v.OtherHost(p.Site); v.InTouch(other) && (other.Moving || v.Members.Voters.Has(other.ID)) {
+		if other := v.OtherHost(p.Site); v.Answers(other) && (other.Moving || v.Members.Voters.Has(other.ID)) {
 			p = other
 		} else if p.Moving {
 			continue
 		}
 		switch learner := v.Members.Learners[p.Site]; {
-		case !v.InTouch(p) || p.MapVersion < v.Members.MovedIn[p.Site]:
+		case !v.Answers(p) || p.MapVersion < v.Members.MovedIn[p.Site]:
 		case learner != 0 && learner != p.ID:
 			return change{step: dropLearner, id: learner}, true
 		case learner == 0 && v.Members.Voters[p.Site] != p.ID:
@@ -106,13 +106,17 @@ func nextChange(v *peers.View) (change, bool) {
 // must hold what it lacks. Otherwise an operator who wiped one site after another, each
 // as soon as the last was voting again, could wipe the last copy of the archive.
 func mayPromote(v *peers.View, learner *peers.Peer) bool {
+	// On a slow network every heartbeat is older than the entries that we push, so we go by the peer's word that it is not behind.
+	keepsUp := func(p *peers.Peer) bool {
+		return v.KeepsUp(p) || v.Slack > 0 && v.Answers(p) && p.Term == v.Own.Term && p.HasLeader && !p.Recovering && !p.Behind && p.Applied >= p.PushBase.Index
+	}
 	holders := v.Count(func(p *peers.Peer) bool {
-		return v.Members.Voters.Has(p.ID) && v.KeepsUp(p) && p.Whole && p.Fitness != peers.Unable
+		return v.Members.Voters.Has(p.ID) && keepsUp(p) && p.Whole && p.Fitness != peers.Unable
 	})
 	if v.Own.Whole {
 		holders++
 	}
-	return v.KeepsUp(learner) && (!learner.Filling || holders >= protocol.Majority)
+	return keepsUp(learner) && (!learner.Filling || holders >= protocol.Majority)
 }
 
 // UpdateMembers is for a leader that has applied an entry of its term. It proposes one

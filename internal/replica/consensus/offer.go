@@ -21,9 +21,10 @@ const firstOffersPerChunk, leastOffersPerChunk = 16, 128
 // log and cannot win would otherwise hold up every election.
 //
 // A peer that is pulling what is committed gets nothing until it has that. It alone knows what is on its way to it, and from whom.
+// For the same reason, one that can ask for pieces is left to fetch a long uncommitted end in that way.
 func (n *Node) offerLog(p *peers.Peer) {
 	v := n.View
-	polling := v.Own.Polls || v.Count(func(q *peers.Peer) bool { return q.Polls && v.InTouch(q) }) > 0
+	polling := v.Polling()
 	if !polling && !p.First || n.Pulling() || p.HasLeader || p.Term != n.hard.Term || !p.Last.Before(n.tail.last()) {
 		return
 	}
@@ -47,6 +48,10 @@ func (n *Node) offerLog(p *peers.Peer) {
 	shared := p.Last
 	if !n.tail.has(shared) {
 		shared = p.Commit
+	}
+	long := n.tail.has(shared) && n.tail.bytes(max(shared.Index, n.hard.Commit), n.tail.lastIndex()) > last.size
+	if polling && (p.Recovering || p.AnsweredAt != peers.LongAgo) && (long || p.Assembling) {
+		return
 	}
 	// The logs may part anywhere up to the end of the peer's, and an offer that stops short of there changes nothing.
 	for more := n.tail.has(shared); more; more = shared.Index < min(p.Last.Index, n.tail.lastIndex()) {

@@ -1,11 +1,9 @@
 package consensus
 
 import (
-	"math"
 	"slices"
 	"time"
 
-	"kestrel.example/kestrel/internal/base/pace"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/replica/peers"
 	"kestrel.example/kestrel/internal/replica/source"
@@ -15,23 +13,26 @@ import (
 
 // A poll waits for the newest log for as long as its holder answers; see package rejoin. So whoever can answer must be
 // able to pass its log on. Offers cannot promise that: they take another lane than heartbeats, and one entry may be larger
-// than a link ever carries. When they bring nothing, we therefore ask for the end of the holder's log in pieces. Those
-// travel as heartbeats do, and are smaller than the padded ones without which the holder would count as silent.
+// than a link ever carries. We therefore ask for the end of the holder's log in pieces. Those travel as heartbeats do,
+// and are smaller than the padded ones without which the holder would count as silent.
+//
+// Each piece should cross the holder's link once. So every replica asks the holder for the pieces in an order of its own, and asks
+// the others that are fetching for those that come first in theirs. Nobody waits for anybody else, so a faulty site holds nobody up.
 const (
 	// pieceBytes leaves room for the rest of a [Piece], within the size of a padded heartbeat.
 	pieceBytes = 1400
-	// These give the size of the first request over a quick link, and of the largest, which bounds what waits in the lane of the heartbeats.
-	firstPiecesAsked, maxPiecesAsked = 8, 128
 	// maxPieces bounds the end of a log. It is far more than a leader ever has uncommitted.
 	maxPieces = 1 << 20
-	// chanceLosses is how many requests in a row may be lost by chance, on a link that is down half of the time.
-	chanceLosses = 6
+	// Pieces are numbered from the end of a span, so spans that end alike differ only in their last headPieces, which say where they begin.
+	headPieces = 2
 	// maxRequestsHeld bounds those of one peer that wait to be answered. Further ones are dropped.
-	maxRequestsHeld = 16
-	// repeatInterval is the time between the requests of [assembly.repeat].
-	repeatInterval = peers.HeartbeatInterval / 2
-	// maxScatter bounds [scatter].
-	maxScatter = peers.TouchTimeout
+	maxRequestsHeld = int(maxScatter / askInterval)
+	// A pull is quicker than pieces would be if it brings quickPullBytes in [timing.GiveUp].
+	quickPullBytes = 1 << 20
+	// maxPiecesPushed bounds what is sent unasked.
+	maxPiecesPushed = 32
+	// pieceSilence is how long a peer may go unheard, or pieces fail to come, before we cease to count on them.
+	pieceSilence = 2 * peers.TouchTimeout
 )
 
 // A span is a run of a log, named by its ends. Every log that has both has the same entries between them.
@@ -40,7 +41,13 @@ type span struct{ after, through storage.Position }
 // pieces asks for the ends of logs, and answers such requests.
 type pieces struct {
 	*Config
-	getting  [protocol.Hosts]assembly
+	last    storage.Position              // the end of our log
+	lastAt  time.Duration                 // and since when it has been so, and older than a peer's
+	getting *assembly                     // or nil
+	tookAt  [protocol.Hosts]time.Duration // when a piece last came
+
+	pushed   [protocol.Hosts]storage.Position // the end of our log when we last did so
+	servedAt time.Duration
 	giving   [protocol.Hosts]encoded
 	requests [protocol.Hosts][]request
 }
@@ -57,148 +64,195 @@ type encoded struct {
 	data []byte
 }
 
-// An assembly is what we have of the end of one peer's log.
+// An assembly is what we have of the end of a newer log.
 type assembly struct {
-	behind bool             // that log is newer than ours
-	last   storage.Position // the end of our log
-	lastAt time.Duration    // and since when both have been so
-
 	span
-	count   uint32 // of pieces in the span; 0 until one has come
-	have    map[uint32][]byte
-	lacking uint32 // the first piece that we may lack
-
-	size              int        // of a request, in pieces; 0 until the first
-	failures          int        // requests in a row that have brought nothing
-	repeats           pace.Timer // see repeat
-	repeated          int
-	begunAt           time.Duration // when the first request was made
-	next              *PieceRequest // to be sent at askedAt
-	askedAt, wait     time.Duration // of the last request
-	firstAt, latestAt time.Duration // when pieces of the last answer came
+	count    uint32 // of pieces in the span; 0 until one has come
+	commit   uint64 // the furthest that a sender has committed of it
+	have     map[uint32][]byte
+	latestAt time.Duration // when a piece last came, or else when we began
+	askers   [protocol.Hosts]*asker
 }
 
-// missing lists the first few pieces that we lack.
-func (a *assembly) missing(most int) (numbers []uint32) {
-	for a.have[a.lacking] != nil {
-		a.lacking++
-	}
-	for i := a.lacking; (i < a.count || a.count == 0) && len(numbers) < most; i++ {
-		if a.have[i] == nil {
-			numbers = append(numbers, i)
+// holds reports whether a peer's log is as new as the one that we fetch.
+func (a *assembly) holds(p *peers.Peer) bool { return !p.Last.Before(a.through) }
+
+// alive reports whether a peer has heard us, and its heartbeats or its pieces still come.
+func (c *pieces) alive(p *peers.Peer) bool {
+	return p.AnsweredAt != peers.LongAgo && c.View.Now-max(p.HeardAt, c.tookAt[p.Host]) < pieceSilence
+}
+
+// newest returns the peer with the newest log, if that is newer than ours. Those that answer promptly come first.
+func (c *pieces) newest(at logState) (best *peers.Peer) {
+	v := c.View
+	prompt := func(p *peers.Peer) bool { return v.Now-p.AnsweredAt < pieceSilence }
+	for host := range v.Peers {
+		p := &v.Peers[host]
+		if !at.last.Before(p.Last) || !c.alive(p) {
+			continue
+		}
+		if best == nil || prompt(p) && !prompt(best) || prompt(p) == prompt(best) && best.Last.Before(p.Last) {
+			best = p
 		}
 	}
-	return numbers
+	return best
 }
 
-// repeat returns a further request, if a link without a queue has brought nothing for a while. It loses most frames then, and a request
-// for each answered heartbeat is too few. The more of these it has lost for each piece, the more pieces the next asks for.
-func (a *assembly) repeat(now time.Duration, p *peers.Peer) *PieceRequest {
-	lossy := a.size > 0 && now-max(a.latestAt, a.begunAt) > timing.Repeat && p.RoundTrip < timing.Repeat && now-p.HeardAt < peers.TouchTimeout
-	if !lossy || !a.repeats.Due(now, repeatInterval) {
-		return nil
-	}
-	a.repeated++
-	numbers := a.missing(min(1+a.repeated/(len(a.have)+1), firstPiecesAsked))
-	return &PieceRequest{After: a.after, Through: a.through, Numbers: numbers, Wait: scatter(a.repeated, math.Sqrt2, p)}
+// alone reports whether no other peer has all that one has committed.
+func (c *pieces) alone(p *peers.Peer) bool {
+	return c.View.Count(func(q *peers.Peer) bool { return q != p && c.alive(q) && !q.Last.Before(p.Commit) }) == 0
 }
 
-// hear asks a peer for pieces, if a poll waits for its log and ours has stopped growing. A heartbeat that echoes one
-// from after the last request has come behind the answer to that, so whatever is still missing has been lost.
-// An answer holds up the heartbeats behind it from its first piece to its last. A request doubles while that is brief, and halves if it is not.
-// It also halves if several in a row bring nothing, unless the heartbeats show that there is no queue.
-func (c *pieces) hear(at logState, p *peers.Peer, hasRoom bool) {
-	now, a, last := c.View.Now, &c.getting[p.Host], at.tail.last()
-	if !c.View.Polling() || !last.Before(p.Last) || at.leads() || !hasRoom {
-		*a = assembly{}
+// choose begins or abandons an assembly. One outlives any change of term, and of the replica that leads.
+func (c *pieces) choose(at logState, hasRoom bool) {
+	v, last := c.View, at.last
+	if !v.Polling() || at.leads() || !hasRoom {
+		c.getting, c.last, c.lastAt = nil, last, v.Now
 		return
 	}
-	// What is committed may be long, and comes far sooner by a pull. So that has more time, and takes over again if it brings anything.
-	lacksCommit, patience := p.Commit.Index > at.commit && !at.tail.has(p.Commit), source.Silence
-	if lacksCommit {
-		patience = timing.GiveUp
+	p := c.newest(at)
+	if a := c.getting; a != nil && (!last.Before(a.through) || p != nil && !a.holds(p) && v.Now-a.latestAt >= timing.Repeat) {
+		c.getting = nil
 	}
-	if !a.behind || a.last != last && (a.size == 0 || lacksCommit || !last.Before(a.through)) {
-		*a = assembly{behind: true, last: last, lastAt: now}
-	}
-	if now-a.lastAt < patience || a.next != nil || p.AnsweredAt <= a.askedAt+a.wait {
+	if p == nil {
+		c.last, c.lastAt = last, v.Now
 		return
 	}
-	answered, quick := a.firstAt > a.askedAt, p.RoundTrip < timing.Repeat
+	// A leader's entries, and those that are committed, may be many, and come far sooner by a pull. So that has time to show its speed.
+	// Beside a leader a pull may be slow on purpose, and takes over again if it brings anything.
+	lacksCommit, led := p.Commit.Index > at.commit && !at.tail.has(p.Commit), v.Led()
+	var patience time.Duration
 	switch {
-	case a.size == 0:
-		a.span, a.size, a.begunAt = span{last, p.Last}, 1, now
-		if quick {
-			a.size = firstPiecesAsked
+	case lacksCommit:
+		patience = timing.GiveUp
+	case led:
+		patience = source.Silence
+	}
+	if last != c.last && (led || !c.alone(p) || !at.tail.has(c.last) || at.tail.bytes(c.last.Index, last.Index) > quickPullBytes) {
+		if c.last, c.lastAt = last, v.Now; lacksCommit {
+			c.getting = nil
 		}
-	case answered && a.latestAt-a.firstAt < timing.Repeat:
-		a.size = min(2*a.size, maxPiecesAsked)
-	case answered || !quick && a.failures >= chanceLosses:
-		a.size = max(a.size/2, 1)
 	}
-	if a.failures++; answered || a.askedAt == 0 {
-		a.failures = 0
+	if c.getting == nil && v.Now-c.lastAt >= patience {
+		c.getting = &assembly{span: span{last, p.Last}, latestAt: v.Now}
 	}
-	a.askedAt, a.wait = now+scatter(a.failures, math.Phi, p), scatter(a.failures, math.Sqrt2, p)
-	a.next = &PieceRequest{After: a.after, Through: a.through, Numbers: a.missing(a.size), Wait: a.wait}
 }
 
-// scatter returns by how much to put off a request, or its answer, after some in a row have brought nothing. Heartbeats leave by their own clock,
-// and so get through a link that goes up and down. What is sent at once in reply to something may meet it down every time.
-// The delay is a share of the round trip, which moves by an irrational step, so that no period keeps pace with it.
-func scatter(failures int, step float64, p *peers.Peer) time.Duration {
-	_, share := math.Modf(float64(failures) * step)
-	return time.Duration(share * float64(min(max(p.RoundTrip, timing.RoundTrip), maxScatter)))
+// ask sends the requests that are due.
+func (c *pieces) ask() {
+	v, a := c.View, c.getting
+	for host := range v.Peers {
+		p := &v.Peers[host]
+		if !c.alive(p) || !a.holds(p) && (!p.Assembling || a.count == 0) {
+			continue
+		}
+		if a.askers[host] == nil {
+			a.askers[host] = newAsker(v.Now, p)
+		}
+		orderOf := p.Site
+		if a.holds(p) {
+			orderOf = v.Own.ID.Site()
+		}
+		if numbers, wait := a.askers[host].next(v.Now, a, p, orderOf); len(numbers) > 0 {
+			c.Send(p.Host, &PieceRequest{After: a.after, Through: a.through, Numbers: numbers, Wait: wait, Stamp: v.Now + wait})
+		}
+	}
 }
 
-// serve answers a request. If our log lacks either end of the span, it sends the first piece of the one that the peer needs.
+// assembling reports whether pieces have lately come, and more are to.
+func (c *pieces) assembling() bool {
+	return c.getting != nil && c.getting.count > 0 && c.View.Now-c.getting.latestAt < pieceSilence
+}
+
+// awaits reports whether we are fetching a log that ends at last, or the beginning of it, and that has not stalled.
+func (c *pieces) awaits(last storage.Position) bool {
+	return c.getting != nil && !last.Before(c.getting.through) && c.View.Now-c.getting.latestAt < pieceSilence
+}
+
+// push sends a short end of our log unasked, and once, to a peer whose requests would take long. So that delay is paid only once.
+func (c *pieces) push(at logState, p *peers.Peer) {
+	s := span{p.Last, at.last}
+	if !c.View.Polling() || at.leads() || p.RoundTrip < peers.TouchTimeout || !p.Last.Before(at.last) || c.pushed[p.Host] == at.last {
+		return
+	}
+	if !at.tail.has(s.after) {
+		s.after = p.Commit
+	}
+	if at.tail.has(s.after) && at.tail.dataBytes(s.after.Index) < maxPiecesPushed*pieceBytes {
+		m := &PieceRequest{After: s.after, Through: s.through, Stamp: p.Stamp.At}
+		for i := range uint32(maxPiecesPushed) {
+			m.Numbers = append(m.Numbers, i)
+		}
+		c.pushed[p.Host] = at.last
+		c.serve(at, p, m)
+	}
+}
+
+// serve answers a request, from our log or else from the pieces that we have. If our log is as
+// new as the span and yet lacks either of its ends, we send the first piece of the one that the peer needs.
 func (c *pieces) serve(at logState, p *peers.Peer, m *PieceRequest) {
 	s, numbers := span{m.After, m.Through}, m.Numbers
+	if at.last.Before(s.through) {
+		if a := c.getting; a != nil && a.through == s.through {
+			for _, i := range numbers {
+				if data := a.have[i]; data != nil {
+					c.Send(p.Host, &Piece{After: a.after, Through: a.through, Commit: a.commit, Number: i, Count: a.count, Stamp: m.Stamp, Data: data})
+				}
+			}
+		}
+		return
+	}
 	if !at.tail.has(s.after) {
 		s.after, numbers = p.Commit, []uint32{0} // the logs have parted
 	}
 	if !at.tail.has(s.through) {
-		s.through, numbers = at.tail.last(), []uint32{0}
+		s.through, numbers = at.last, []uint32{0}
 	}
 	if !at.tail.has(s.after) || s.through.Index <= s.after.Index {
 		return
 	}
 	e := &c.giving[p.Host]
-	if e.span != s {
+	if c.servedAt = c.View.Now; e.span != s {
 		*e = encoded{s, storage.AppendRun(nil, runOf(s.after, at.tail.between(s.after.Index, s.through.Index)))}
 	}
 	count := uint32((len(e.data) + pieceBytes - 1) / pieceBytes)
 	for _, i := range numbers {
 		if i < count && count <= maxPieces {
-			data := e.data[int(i)*pieceBytes:]
-			c.Send(p.Host, &Piece{After: s.after, Through: s.through, Commit: at.commit, Number: i, Count: count, Data: data[:min(len(data), pieceBytes)]})
+			end := len(e.data) - int(i)*pieceBytes
+			c.Send(p.Host, &Piece{After: s.after, Through: s.through, Commit: at.commit, Number: i, Count: count, Stamp: m.Stamp, Data: e.data[max(end-pieceBytes, 0):end]})
 		}
 	}
 }
 
 // take returns an offer once all the pieces of a span have come. Taken whole, it cannot leave our log older than it was.
 func (c *pieces) take(at logState, from *peers.Peer, m *Piece) *LogOffer {
-	a, s := &c.getting[from.Host], span{m.After, m.Through}
-	if a.size == 0 || a.count > 0 && s != a.span && m.Number != 0 {
+	a, s, now := c.getting, span{m.After, m.Through}, c.View.Now
+	if a == nil || s.through.Before(a.through) {
 		return nil
 	}
-	if s != a.span || m.Count != a.count {
-		a.span, a.count, a.have, a.lacking = s, m.Count, map[uint32][]byte{}, 0
+	if a.count == 0 || s.through != a.through {
+		if s.after.Index > at.commit && !at.tail.has(s.after) { // it answers a request of some earlier assembly
+			return nil
+		}
+		*a = assembly{span: s, count: m.Count, have: map[uint32][]byte{}, askers: a.askers}
 	}
-	a.have[m.Number] = slices.Clone(m.Data)
-	if a.latestAt = c.View.Now; a.firstAt <= a.askedAt {
-		a.firstAt = a.latestAt
+	if k := a.askers[from.Host]; k != nil {
+		c.tookAt[from.Host] = now
+		k.arrived(now, m.Stamp, from)
+	}
+	if s == a.span && m.Count == a.count || m.Number+headPieces < min(m.Count, a.count) {
+		a.have[m.Number], a.commit, a.latestAt = slices.Clone(m.Data), max(a.commit, m.Commit), now
 	}
 	if len(a.have) < int(a.count) {
 		return nil
 	}
 	var data []byte
 	for i := range a.count {
-		data = append(data, a.have[i]...)
+		data = append(data, a.have[a.count-1-i]...)
 	}
-	*a = assembly{}
+	c.getting = nil
 	run, err := storage.ParseRun(data)
-	if err != nil || (span{run.After, run.Last()}) != s || !at.tail.last().Before(s.through) {
+	if err != nil || (span{run.After, run.Last()}) != a.span || !at.last.Before(a.through) {
 		return nil
 	}
 	for len(run.Entries) > 0 { // our log may have grown meanwhile
@@ -208,27 +262,20 @@ func (c *pieces) take(at logState, from *peers.Peer, m *Piece) *LogOffer {
 		}
 		run = rest
 	}
-	return &LogOffer{Last: s.through, Commit: m.Commit, Run: run}
+	return &LogOffer{Last: a.through, Commit: a.commit, Run: run}
 }
 
 // step sends the requests and answers that are due, and returns when the next will be. It frees the memory once no poll is under way.
-func (c *pieces) step(at logState) time.Duration {
-	if !c.View.Polling() {
-		clear(c.getting[:])
+func (c *pieces) step(at logState, hasRoom bool) time.Duration {
+	now, due := c.View.Now, peers.Never
+	if !c.View.Polling() && now-c.servedAt >= pieceSilence {
 		clear(c.giving[:])
 	}
-	now, due := c.View.Now, peers.Never
+	if c.choose(at, hasRoom); c.getting != nil {
+		c.ask()
+		due = now + askInterval
+	}
 	for host := range protocol.Host(protocol.Hosts) {
-		if a := &c.getting[host]; a.next != nil && now >= a.askedAt {
-			c.Send(host, a.next)
-			a.next, a.askedAt = nil, now
-		} else if a.next != nil {
-			due = min(due, a.askedAt)
-		}
-		if again := c.getting[host].repeat(now, &c.View.Peers[host]); again != nil {
-			c.Send(host, again)
-			due = min(due, now+repeatInterval)
-		}
 		c.requests[host] = slices.DeleteFunc(c.requests[host], func(r request) bool {
 			if now < r.dueAt {
 				due = min(due, r.dueAt)

@@ -62,6 +62,7 @@ type puller struct {
 
 	goal       goal
 	ledAt      time.Duration // when we last had a leader, or else started
+	begunAt    time.Duration // when we were last caught up
 	chooser    source.Chooser
 	dueAt      time.Duration
 	awaiting   bool   // the answer to a pull, until dueAt
@@ -85,7 +86,7 @@ func (c *puller) step(at logState, leader *peers.Peer, roomFor func(bytes int) b
 	now := c.View.Now
 	end := c.chooseGoal(at, leader)
 	if c.goal == caughtUp {
-		c.chooser, c.awaiting, c.coming = source.Chooser{}, false, 0
+		c.chooser, c.awaiting, c.coming, c.begunAt = source.Chooser{}, false, 0, now
 		return peers.Never
 	}
 	needed, roomBytes := c.needed(), 2*c.pullBytes() // one answer may be saved while the next arrives
@@ -112,7 +113,7 @@ func (c *puller) step(at logState, leader *peers.Peer, roomFor func(bytes int) b
 		c.dueAt = max(c.dueAt, c.rate.Next())
 	}
 	if now >= c.dueAt {
-		c.pull(at, needed, c.chooser.Patience(candidates))
+		c.pull(at, needed, c.chooser.Patience(candidates)+c.View.Slack)
 	}
 	return c.dueAt
 }
@@ -139,6 +140,11 @@ func (c *puller) chooseGoal(at logState, leader *peers.Peer) (end uint64) {
 		}
 	}
 	return end
+}
+
+// bringsCommitted reports whether we hear no leader, and are pulling committed entries that have not ceased to come.
+func (c *puller) bringsCommitted() bool {
+	return c.goal == committedLog && c.View.Now-max(c.arrivedAt, c.begunAt) < pieceSilence
 }
 
 // sourceGone reports whether the source's heartbeats have stopped too. They are frequent while we catch up.
@@ -168,7 +174,7 @@ func (c *puller) hasMore(at logState, p *peers.Peer) bool {
 }
 
 func (c *puller) sharesLeader(at logState, p *peers.Peer) bool {
-	return c.goal == leadersLog && !p.Leads && p.Term == at.term && c.View.InTouch(p) && p.HasLeader
+	return c.goal == leadersLog && !p.Leads && p.Term == at.term && c.View.Answers(p) && p.HasLeader
 }
 
 func (c *puller) needsCheckpoint(at logState, leader *peers.Peer) uint64 {
@@ -209,11 +215,11 @@ func (c *puller) pull(at logState, needed bool, patience time.Duration) {
 		trip := min(at.trips[from], c.paths[from].Shortest()+2*pullSpan)
 		c.askedBytes = int(float64(c.askedBytes)*growth(now-c.pulledAt, trip)) + c.ChunkBytes/stepsPerChunk + 1
 	} else {
-		// The next pull waits for the answer to this one, so this must pay for more than a round trip.
-		c.askedBytes = c.rate.BytesIn(min(max(pullSpan, 2*c.View.Peers[from].RoundTrip), source.Silence))
+		// The next pull waits for the answer to this one, so this must pay for more than a round trip. The latest one would not do, since our own pulls lengthen it.
+		c.askedBytes = c.rate.BytesIn(min(max(pullSpan, 2*c.paths[from].Shortest()), source.Silence))
 	}
 	c.unanswered, c.pulledAt, c.paced, c.askedBytes = c.unanswered+1, now, !needed, min(c.askedBytes, c.pullBytes())
-	c.Send(from, &Pull{Term: at.term, After: c.askedAfter, MaxBytes: c.askedBytes, Committed: c.goal == committedLog})
+	c.Send(from, &Pull{Term: at.term, After: c.askedAfter, Last: at.last, MaxBytes: c.askedBytes, Committed: c.goal == committedLog})
 }
 
 // growth returns the factor by which to change the size of a pull that the group waits for, given how long the last one took.
@@ -248,7 +254,7 @@ func (c *puller) needed() bool {
 	stuck := v.Count(func(p *peers.Peer) bool {
 		return p.Leads && p.Delay >= timing.Failover && v.Heard(p, peers.TouchTimeout)
 	}) > 0
-	return v.Now-c.sparedAt >= source.Silence && (stuck || !v.Quorum(false, func(p *peers.Peer) bool { return v.InTouch(p) && !p.Recovering && !p.CatchingUp && !p.Hung() }))
+	return v.Now-c.sparedAt >= source.Silence && (stuck || !v.Quorum(false, func(p *peers.Peer) bool { return v.Answers(p) && !p.Recovering && !p.CatchingUp && !p.Hung() }))
 }
 
 // arrived notes entries, which were useful if they took our log further.

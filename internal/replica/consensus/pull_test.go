@@ -38,3 +38,16 @@ func TestShortAnswersDoNotMakePullsGrow(t *testing.T) {
 		t.Errorf("it asks for %d bytes", last.MaxBytes)
 	}
 }
+
+// Bug 73. A commit of entries that we hold may have been made with our own disk, and so does not show that the group can do without us.
+func TestOnlyTheCommitOfAnEntryThatWeLackShowsThatWeAreNotNeeded(t *testing.T) {
+	for commit, needed := range map[uint64]bool{10: true, 11: false} {
+		v := peers.NewView(peers.FoundingID(0), 1)
+		v.Members, v.Own.Last.Index = peers.FoundingMembers(), 10
+		c := puller{Config: &Config{View: &v}, sparedAt: peers.LongAgo}
+		c.hear(v.Hear(&peers.Heartbeat{ID: peers.FoundingID(1), Log: peers.Log{Commit: storage.Position{Index: commit}}}))
+		if c.needed() != needed {
+			t.Errorf("with a log that ends at 10 and a commit at %d, it is needed: %t", commit, !needed)
+		}
+	}
+}

@@ -38,7 +38,11 @@ func (c *supplier) serve(at logState, p *peers.Peer, m *Pull) {
 	s.last, s.at = *m, c.View.Now
 	maxBytes, header := min(m.MaxBytes, c.pullBytes()), Entries{Leader: leader, Term: at.term, Commit: at.commit, Asked: m.After}
 	if m.After >= at.tail.base.Index {
-		c.send(p.Host, header, runOf(at.tail.at(m.After), at.tail.slice(m.After, through, uint64(maxBytes))), through)
+		after := m.After
+		if at.tail.has(m.Last) {
+			after = max(after, min(m.Last.Index, through))
+		}
+		c.send(p.Host, header, runOf(at.tail.at(after), at.tail.slice(after, through, uint64(maxBytes))), through)
 		return
 	}
 	// Only applied entries are read from the disk, since those cannot change meanwhile.

@@ -61,5 +61,6 @@ func (s *slack) sample(v *peers.View, stalledAt time.Duration) {
 			s.agreed = min(s.agreed, p.Slack)
 		}
 	}
+	v.Slack = s.agreed // for the other parts
 	s.disks = min(max(writesAllowed*(v.MajorityWriteTime()-allowance), 0), maxSlack)
 }

@@ -25,7 +25,7 @@ func (m *NonceRequest) Code(c *wire.Codec, _ protocol.Site) {
 // RequestOf returns the request that a peer's heartbeat stands for, or nil. A leader has one for each
 // recovering peer. A follower has one to pass on if such a peer is in touch with it, and not with its leader.
 func RequestOf(v *peers.View, p *peers.Peer) *NonceRequest {
-	passOn := v.Leader != 0 && v.Own.HasLeader && v.InTouch(p) && !p.HasLeader && p.Site != v.Leader.Site()
+	passOn := v.Leader != 0 && v.Own.HasLeader && v.Answers(p) && !p.HasLeader && p.Site != v.Leader.Site()
 	if !p.Recovering || p.Term != v.Own.Term || !v.Own.Leads && !passOn {
 		return nil
 	}

@@ -133,8 +133,8 @@ func TestARecoveredReplicaWaitsForANewerLogOnlyIfAPollMayHaveForgottenIt(t *test
 	r := newRestart(false, 1, 2, 3)
 	r.ApplyNonce(ownLife)
 	r.says[2].Last, r.says[3].Recovering = newer, true
-	if r.run(time.Second); !r.backs(older) {
-		t.Error("it waits though there is no poll")
+	if r.run(time.Second); r.backs(older) {
+		t.Error("it does not wait, though that peer may be polling unheard")
 	}
 	r.says[3].Polls = true
 	if r.run(time.Second); r.backs(older) || !r.backs(newer) {
@@ -285,5 +285,20 @@ func TestAHolderThatHasBeenAnsweringMayBeLateButNotEverLater(t *testing.T) {
 		if r.backs(older) == objects {
 			t.Errorf("with answers up to %v late, the poll backs an older log: %t", late, objects)
 		}
+	}
+}
+
+func TestPiecesStandInForTheHeartbeatsThatTheyCrowdOut(t *testing.T) {
+	r := newRestart(false, 1, 2, 3)
+	r.says[2].Last = newer
+	r.run(time.Minute)
+	r.says[2] = nil
+	for began := r.view.Now; r.view.Now-began < slowAnswerTime+pollTime; r.run(peers.HeartbeatInterval) {
+		if r.HearPiece(&r.view.Peers[2], r.view.Now); r.view.Now-began < slowAnswerTime && r.backs(older) {
+			t.Fatal("a holder was passed over while its pieces were arriving")
+		}
+	}
+	if !r.backs(older) {
+		t.Error("a holder that has ceased to answer holds the group up")
 	}
 }

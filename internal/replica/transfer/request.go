@@ -104,7 +104,7 @@ func (f *Fetcher) repeatRequests(now time.Duration) {
 	var failed []*request
 	for _, q := range f.window {
 		p := &f.peers[q.to]
-		switch timedOut := now-max(p.pieceAt, q.askedAt) > backoff(firstSilence, q.download.rounds); {
+		switch timedOut := now-max(p.pieceAt, q.askedAt) > backoff(firstSilence, q.download.rounds)+f.slack; {
 		case q.answered():
 		case timedOut && q.timedOut:
 			p.silent, failed = true, append(failed, q)

@@ -74,6 +74,7 @@ type Fetcher struct {
 	peers     [protocol.Hosts]pipe
 	rate      pace.Rate
 	urgent    bool
+	slack     time.Duration
 	pieceAt   time.Duration // when the last piece came
 	probeAt   time.Duration
 
@@ -192,6 +193,9 @@ func (f *Fetcher) ProgressAt(host protocol.Host) time.Duration {
 
 // Refusals counts the times that a peer has not had a blob, or has sent a bad copy.
 func (f *Fetcher) Refusals(host protocol.Host) int { return f.peers[host].refusals }
+
+// SetSlack says by how much a slow network lengthens the wait for an answer.
+func (f *Fetcher) SetSlack(slack time.Duration) { f.slack = slack }
 
 // Step does what is due, and returns when to call it next. sources returns the peers that may
 // be asked, the best first, and whether a majority is waiting for the blobs.
