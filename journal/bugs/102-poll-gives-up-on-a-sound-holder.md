@@ -28,7 +28,7 @@ The three seconds are gone. **A poll never backs a log that is older than that o
 **This fix caused a bug, which is mended too.** In seed 40021733 of the simulator, at 304083d, the holder's link went up and down about as fast as a frame crossed it. Its heartbeats passed, but every answer that it sent at once met the link down,
 and the three sound sites waited for over 30 s. After a request has brought nothing, the next and its answer are now each put off by a varying share of the round trip.
 In seed 40031317, at 074fbbe, the holder lost three frames in four each way, and the wait was 13.5 s. While nothing comes over a link that has no queue, further requests now go every 25 ms (`TestAPollEndsInTimeBesideAHolderThatLosesMostFrames`).
-That does not help if the link is also long: with round trips of 500 ms and a flap of about that period, 20 kB took from 13 s to over 90 s.
+That did not help if the link was also long. [Bug 118](118-poll-waits-for-a-faulty-holder.md) has since replaced the way in which pieces are asked for, and [bug 127](127-voter-has-not-heard-of-the-poll.md) has widened the rule for replicas that have recovered.
 
 We also tried letting only the first of the entries that a holder adds during the poll object, so that it could not stay ahead by winning one election after another.
 That loosens the rule, and in 166 runs with flapping, late and lossy holders it changed no wait by more than a second, since a leader that has failed stands last. We took it out again.
@@ -37,14 +37,19 @@ The first fix only restarted the three seconds whenever the log grew, and made o
 
 ## Where the line is, and why
 
-A holder is passed over only when it has given no new answer for two seconds. An *answer* is a heartbeat that echoes one of ours from less than two seconds before, or four if the holder has been answering. So the holder is down, or is cut off from every
-replica that votes in at least one direction, or its round trips took over two seconds from the start, or have grown to over four.
+A holder is passed over only when it has given no new answer for two seconds. An *answer* is a heartbeat that echoes one of ours from less than four seconds before. A holder that is heard has those four seconds for its first answer too.
+So the holder is down, or was not heard in the poll's first two seconds, or is cut off from every replica that votes in at least one direction, or its round trips take over four seconds.
+When the whole network is slow, all these times grow by up to six seconds ([bug 120](120-restart-on-a-slow-network.md)).
 
 At first the bound was two seconds for all, and a second reader showed that this still lost entries. With 96 KiB a second for both directions, the group's own traffic lifted a sound holder's round trips to 2.4 s
 (`TestAPollWaitsForAHolderWhoseLinkTheGroupItselfHasFilled`). Four seconds cover the second for which the transport lets a heartbeat wait each way. The reader proposed nine, but a queue that only grows would then hold up three sound sites for over ten.
 
 Some such line must exist. A holder that is silent looks like a site that has vanished, and the group must go on when two have vanished and a third restarts ([the argument](../five-sites.md#a-disk-that-goes-back-without-a-trace-while-two-other-sites-are-away)).
 One that is heard and does not hear cannot be asked for anything. And one whose queue only grows is heard for ever, ever later, and would stop the group for ever. The two seconds are a choice: each further second would be added to every restart beside two lost sites.
+
+A holder's first answer also had to come within two seconds, so one with round trips of 2.2 s lost its entries. A slow site is heard before it can have answered, and a dead one is never heard, so waiting for the first costs nothing beside the second.
+`TestAPollWaitsForAHolderWhoseRoundTripsTakeSeconds` holds that. The line could not move much further. If a site's frames take over ten seconds to arrive, the others have by then seen exactly what they would see if it were dead, and must have gone on.
+Below that, a holder needs one round trip to learn of the poll and send a short log, and at least two for a longer one. Two of four seconds, and an election, are all that ten seconds hold.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # 118. After a restart, three sound sites wait for minutes for the log of a site whose link is bad
 
-Open. 2027-01-05.
+Partly mended. 2027-01-05. The wait is now little more than one copy of the log needs to cross the link, which can still be over ten seconds.
 
 ## How it showed
 
@@ -18,13 +18,52 @@ On a thin link, heartbeats leave little room for them, and each of the three fet
 
 ## Fix
 
-None. A time limit is what lost confirmed payments in bug 102, so we keep the wait. It could be shorter if one replica fetched the log and passed it on, which has not been tried.
+The wait stays, since a time limit is what lost confirmed payments in bug 102. What has changed is how well the link is used.
+
+- The replicas share their pieces, and do not elect the holder meanwhile ([bug 117](117-large-uncommitted-tail.md)).
+- Requests for pieces go by the clock, and no longer in reply to a heartbeat. Their rate grows until the pieces' round trips show a queue of 250 ms, and losses do not lower it. So a flapping link is used whenever it is up.
+- While a log is passed on, at most one heartbeat in 1.2 s is padded. The holder's heartbeats then take about 11 kB a second, where they took 45.
+- A holder whose round trips take over a second sends up to 44 kB unasked, so that its lateness is paid once. Seed 50006347 of the simulator showed the need, with a holder that read its frames 2 to 4 s late.
+- If only one peer has the committed entries, and a pull brings under 1 MiB of them in three seconds, they come in shared pieces too.
+
+A first form of this lost entries in 9 of 800 runs. On a link of 24 KiB a second the pieces filled the queue, the heartbeats behind them were dropped, and the holder counted as silent. A piece now counts as an answer, for up to four seconds after the last heartbeat that was one.
+
+| case | e4df687 | now |
+|---|---|---|
+| 1 MB behind the flapping link | 38 s | 7.8 to 8.9 s |
+| 160 kB behind 48 KiB a second | not run | 7.8 to 8.4 s |
+| 1 MB behind 48 KiB a second | over 5 minutes | 34 to 36 s |
+| 240 forms of bug 102's case, with 96 KiB a second for both directions: median, over 30 s, over 2 minutes | 91 s, 215, 84 | 15 s, 28, 2 |
+| 800 forms of it with other links: the same | 13 s, 299, 144 | 6 s, 114, 16 |
+| 1,600 forms with two very faulty sites: over 10 s, over 30 s, over 5 minutes | 77, 39, 4 | 70, 16, 0 |
+
+None of those 2,640 runs lost an entry, before or after. Some are slower than they were, by up to a minute: a holder that used to be passed over for being late is now waited for ([bug 102](102-poll-gives-up-on-a-sound-holder.md#where-the-line-is-and-why)).
+
+## What is left, and why
+
+The group waits for about three seconds, and for as long as the holder's link needs to carry the entries that only it holds. If that is over seven seconds, the promise is broken. Three ideas for not waiting fail.
+
+- **Judging by the answers.** Take two runs. In one the holder logged the entries alone. In the other they were committed with two more sites, of which one is now away and the other has gone back without a trace.
+  Every replica that answers has the same disk in both, and the second run's payments exist only behind that link. So whatever goes on within ten seconds in the first run loses them in the second.
+- **Asking the holder what it saw committed.** A follower does not know. Nor does a leader, since its followers commit early, on acknowledgements that it may never get. And one that has restarted has forgotten, unless every commit cost a further sync.
+- **Bounding the uncommitted end.** A leader already steps down within a second of losing its majority, and a coordinator's windows bound what is in flight. At the peak that is still megabytes. No bound that carries the load can also cross every thin link in seven seconds.
+
+A holder whose round trips take seconds also needs several of them for a log of over 44 kB.
 
 ## What a user would see, and what to do
 
-After a restart or a power cut, a group has no lasting leader although three sites are sound. No answer is wrong. Mend the faulty site's link.
+After a restart or a power cut, a group has no leader although three sites are sound. No answer is wrong. Mend the faulty site's link.
 If you know that no disk was reverted, stop that site's nodes, and the others go on after two seconds.
 
 ## Tests
 
-`TestThreeSoundSitesDoNotWaitLongForAFaultyHoldersLog` is expected to fail, with a thin link and with a flapping one.
+`TestThreeSoundSitesDoNotWaitLongForAFaultyHoldersLog` is expected to fail, with the thin link. Its flapping case is now `TestThreeSoundSitesDoNotWaitLongForALogBehindAFlappingLink`, and passes.
+`TestALogCrossesItsHoldersThinLinkAboutOnce`, `TestAPollEndsInTimeBesideAHolderThatReadsItsFramesLate` and `TestPiecesStandInForTheHeartbeatsThatTheyCrowdOut` hold the other parts, and each has a planted bug.
+
+## Cost
+
+While a log is passed on, a path that loses large packets is noticed after about 1.6 s, and not 150 ms. The messages have changed; see bug 117.
+
+## Attack
+
+Not yet made.

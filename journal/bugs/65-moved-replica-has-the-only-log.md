@@ -33,4 +33,4 @@ It would also retire the old host while the new one's state may be in dispute, w
 A second reader ran 1,400 fresh seeds of `TestRandomFaultsLeaveTwoWitnesses`, in half of which a replica moves, and none stalled. But the others must now fetch the new host's log during a poll, and the poll did not wait for that. See [bug 102](102-poll-gives-up-on-a-sound-holder.md).
 
 Later the reader took the fix out. Without the pull, all three tests fail, though of the second only the case `coordinator` does. Without the fetching of a checkpoint, all three still pass:
-that half is held by `TestARestartedReplicaThatCannotReachTheLeaderRecoversThroughItsPeers`, which then fails.
+that half is held by `TestARestartedReplicaThatCannotReachTheLeaderRecoversThroughItsPeers`, which then fails. `TestACheckpointIsFetchedFromAPeerThatMayNotLead` now holds it directly, and has a planted bug.

@@ -35,5 +35,6 @@ No real process with many coins was tried.
 
 Later the reader took the fix out, a part at a time. If a loading replica takes no entries, all three tests fail. If it takes them no faster than it applies them, the first fails, and without the bound the last does.
 The rule about what proves a replica needless is held by none of the three. The one quick test of the package that failed without it did so by chance, and no longer does.
+`TestOnlyTheCommitOfAnEntryThatWeLackShowsThatWeAreNotNeeded` now holds that rule, and has a planted bug.
 
 Random faults then showed a case in which a group still waits for the load. That is [bug 115](115-load-beside-a-lost-lane.md).

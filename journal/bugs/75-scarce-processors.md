@@ -49,6 +49,9 @@ This half is mended. A follower that was nearly level got about half a second of
 - The leader began to push from the follower's last acknowledgement, which lags when the follower is busy. It now leaves out what the follower's heartbeat says that it has.
 - The follower left its source because an old heartbeat showed no further entries there, and asked another peer for the answer that was already on its way. It now keeps a source that it is waiting for.
 
+A second reader later found a third cause, which shows only if a chunk holds several entries. A paced pull was sized by the latest round trip, which its own answer lengthens, so pulls grew until the source seemed silent and
+the same entries were asked of another. In 42 of 200 random forms the follower fell behind for ever. The size now goes by the shortest round trip (`TestAFollowerWithLittleToSpareCatchesUpByLargePulls`).
+
 A follower also forgot, when the term changed, for how long its entries had been waiting. So a slow one could look fit in that very election (`TestASlowSuccessorIsPassedOver`).
 
 `TestAFollowerWithLittleToSpareStaysLevel` now passes, as do `TestAFollowerWithATenthToSpareStaysLevel` and `TestAFollowerThatIsNearlyLevelAsksForNothingTwice`. Each change has a planted bug. In 16 runs with a tenth to a half to spare, the follower stayed within 9 entries of the leader. With only the first change, 4 of them did not.
