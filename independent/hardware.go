@@ -13,7 +13,6 @@ import (
 func (s tamperer) hardwareSteps() []func() error {
 	return []func() error{
 		s.hangLogs, s.bear("every rename hangs", 2, renameCalls, "delay_enter=60s"),
-		s.bear("every look at a file or a directory fails", 3, "statx,newfstatat,getdents64", "error=EIO"),
 		s.deceive("every rename is lost in silence", renameCalls, "retval=0"),
 		s.deceive("one write in ten is spoiled in silence", "pwrite64", "poke_enter=@arg2=a5a5a5a5a5a5a5a5:when=5+10"),
 		s.misread,

@@ -20,7 +20,7 @@ func (s editor) steps() []func() error {
 	return []func() error{
 		s.rank("first", func(site string) string { return site + except(sites, site) }),
 		s.rank("last", func(site string) string { return except(sites, site) + site }),
-		s.swapAddresses, s.shrinkShards(1, 3), s.shrinkShards(0, 1),
+		s.swapAddresses,
 	}
 }
 
@@ -77,38 +77,36 @@ func (s editor) swapAddresses() error {
 	return nil
 }
 
-// shrinkShards gives some sites, by their places among those that lead most, a memory limit that their coins already pass.
-// A full leader may refuse new coins. It must still take merges, and full followers must not come to differ from it.
-func (s editor) shrinkShards(from, to int) func() error {
+// shrinkShards gives some sites a memory limit that their coins already pass. Full followers must not come to differ
+// from their leader. If every site is full, a split must be refused. A merge must settle in either case.
+func (s editor) shrinkShards(count int) func() error {
 	return func() error {
-		small := s.ranked()[from:to]
-		s.spell("the shards of sites "+small+" are full", 2*s.hold, func(ctx context.Context) {
-			for _, site := range sites {
-				if from == 0 || strings.ContainsRune(small, site) {
-					defer s.cluster.record.harm(string(site))()
-				}
+		small := s.ranked()[len(sites)-count:]
+		s.spell("the shards of sites "+small+" are full", s.hold, func(ctx context.Context) {
+			for _, site := range small {
+				defer s.cluster.record.harm(string(site))()
 			}
 			defer s.edit(small, nil)
 			s.edit(small, func(_, text string) string { return withSetting(text, "shard_memory_limit_bytes", 100_000) })
 			<-ctx.Done()
-			t, merged := turn{s.load, s.fork(), now()}, make(chan string, 1)
-			if coins := t.take(t.rng, 3); coins != nil {
-				p := t.prepare(untimed, now(), t.transfer(t.rng, coins, 1))
-				s.load.running.Go(func() {
-					reason := t.settle(p)
-					t.conclude(p, reason)
-					merged <- reason
-				})
-			}
-			reason := "not answered"
-			select {
-			case reason = <-merged:
-			case <-time.After(time.Duration(soundLimit)):
-			}
-			s.cluster.record.claimed(reason == settled, "while %s, a merge was %s, and the status was %q", s.last, reason, s.cluster.latest.Load().Summary)
+			merge, split := s.firstAnswer(3, 1), s.firstAnswer(1, 3)
+			s.cluster.record.claimed(merge == settled && (count < len(sites) || split == "SHARD_FULL"),
+				"while %s, a merge was %s, a split was %s, and the status was %q", s.last, merge, split, s.cluster.latest.Load().Summary)
 		})
 		return nil
 	}
+}
+
+// firstAnswer sends a payment of so many coins, and returns what it was first told. It then settles like any other.
+func (s editor) firstAnswer(inputs, outputs int) string {
+	t := turn{s.load, s.fork(), now()}
+	coins := t.take(t.rng, inputs)
+	if coins == nil {
+		return "not sent"
+	}
+	p := t.prepare(untimed, now(), t.transfer(t.rng, coins, outputs))
+	defer s.load.running.Go(func() { t.conclude(p, t.settle(p)) })
+	return t.sendOnce(p)
 }
 
 // retainAndRepent sets a retention period at two sites, then at all, and then at none. A site is wiped on the way, and

@@ -88,6 +88,8 @@ func (s tamperer) bear(what string, count int, calls, effect string) func() erro
 		defer cancel()
 		s.last = what + " at sites " + faulty
 		s.cluster.during(majorityKept, s.last, func() { s.tamperAll(ctx, s.payingReplicas(faulty), calls, effect) })
+		// A node that has ended is on record, and fails the run. It is started again so that the run can go on.
+		s.cluster.killNow(slices.DeleteFunc(s.payingReplicas(faulty), func(m *member) bool { return m.running() != nil }))()
 		return nil
 	}
 }
