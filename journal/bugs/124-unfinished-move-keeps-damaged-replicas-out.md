@@ -25,4 +25,7 @@ None.
 
 ## Attack
 
-Not yet made.
+A second reader ran 500 random groups whose move stood still at the swap. Two sites lost the ends of their logs, were wiped or restored, and lost any kinds of frame. No entry was lost, and every replica voted again once the faults had ended.
+
+Another ran 200 random forms, in which one or two replicas lost the ends of their logs at some moment of the swap. The old host, the new host, another site or two of those were away for up to 15 s.
+No entry was lost, and every damaged replica voted again.

@@ -1,4 +1,4 @@
-//go:build findings
+//go:build long
 
 package replica
 
@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// Bug 92. About one seed in fourteen shows it, and any change shifts which. So seeds are tried until one does.
+// Bug 92. About one seed in twenty showed it.
 func TestASlowSuccessorIsPassedOverWithEverySeed(t *testing.T) {
 	for seed := uint64(1); seed <= 200 && !t.Failed(); seed++ {
 		g, slow := newSeededTimedGroup(t, seed)
