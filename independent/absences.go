@@ -81,7 +81,8 @@ func (absent absences) hasMajority(group, lost string) bool {
 	})
 }
 
-// survives reports whether payments could go on among some groups, once some more sites are lost. They do not need the map.
+// survives reports whether payments could go on among some groups, once some more sites are lost. They do not need the map,
+// but a client needs validators at three sites to start.
 func (absent absences) survives(groups []string, lost string) bool {
 	validators := ""
 	for _, group := range groups {
@@ -91,7 +92,7 @@ func (absent absences) survives(groups []string, lost string) bool {
 			return false
 		}
 	}
-	return validators != ""
+	return len(except(sites, validators)) <= 2
 }
 
 // sitesToSpare is the most that a true status can have.

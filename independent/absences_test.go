@@ -24,7 +24,8 @@ func TestAStatusMustOwnUpToPausedAndCutOffSites(t *testing.T) {
 		{"a replica is paused", "shard-0", []string{"a"}, 151, "degraded", true, 2, "BROKEN"},
 		{"two replicas are paused", "coordinator-1", []string{"a", "d"}, 151, "degraded", true, 0, "KEPT"},
 		{"two replicas are paused", "coordinator-1", []string{"a", "d"}, 151, "degraded", true, 1, "BROKEN"},
-		{"a validator is paused", "validator-0", []string{"a"}, 151, "degraded", true, 2, "KEPT"},
+		{"a validator is paused", "validator-0", []string{"a"}, 151, "degraded", true, 1, "KEPT"},
+		{"a validator is paused", "validator-0", []string{"a"}, 151, "degraded", true, 2, "BROKEN"},
 		{"a validator is paused", "validator-0", []string{"a"}, 151, "healthy", true, 2, "BROKEN"},
 		{"every validator but one is paused", "validator-0", []string{"a", "b", "c", "d"}, 151, "degraded", true, 0, "KEPT"},
 		{"every validator but one is paused", "validator-0", []string{"a", "b", "c", "d"}, 151, "degraded", true, 1, "BROKEN"},
@@ -50,6 +51,21 @@ func TestAStatusMustOwnUpToPausedAndCutOffSites(t *testing.T) {
 		r.Looks = append(r.Looks, Look{c.level, "", c.settling, c.spare, 0, c.asked * second, (c.asked + 1) * second})
 		if v := newLedger(r).judge()[15-1]; v.result() != c.want {
 			t.Errorf("%s, and the status is %s with %d to spare (settling: %v), but %q is %s: %v", c.what, c.level, c.spare, c.settling, v.promise, v.result(), v.examples)
+		}
+	}
+}
+
+func TestAnAlarmIsFalseIfEveryPaymentIsPrompt(t *testing.T) {
+	for wait, want := range map[Moment]string{second / 2: "BROKEN", 3 * second / 2: "KEPT"} {
+		r := honest()
+		r.Faults = append(r.Faults, Fault{"a site restarts", drawn, 150 * second, 165 * second})
+		for due := 150 * second; due < 160*second; due += second {
+			r.Answers = append(r.Answers, Answer{int32(len(r.Payments)), 'a', false, settled, due, due + wait})
+			r.Payments = append(r.Payments, Payment{Class: ordinary, Due: due, Sent: due})
+		}
+		r.Looks = append(r.Looks, Look{"critical", "", false, 0, 0, 156 * second, 157 * second})
+		if v := newLedger(r).judge()[15-1]; v.result() != want {
+			t.Errorf("the status is critical while payments take %v s, but %q is %s: %v", wait, v.promise, v.result(), v.examples)
 		}
 	}
 }

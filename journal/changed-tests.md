@@ -311,3 +311,4 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | the tests that open a log, those that look for the start of a record, the simulator's `recordStart`, `TestANewerLogFormatIsRefused` and `TestARecordOfANewerFormatIsNeitherDamagedNorTorn` | records are of version 1, and the newer one of version 2 | they are of version 2, and the newer one of version 3; a log is opened with an owner | The format changed for [bug 122](bugs/122-another-logs-files.md). No fault or assertion has. | As strict. Every changed line gives an owner or the new version's byte, and no test still looks for the old one. |
 | `TestALeaderIsSlowToTradeShardsWithAFollowerThatHasFailed`, and its planted bug `lead-returns-to-a-faulty-site` | one follower reaches the shard, and the other three say nothing of it | the other three say that they lack it | Followers always try a shard that their leader lacks, so the old heartbeats could not occur. The rule of [bug 94](bugs/94-chains-of-failed-leaders.md) goes by their word. The limit is the same. | PENDING |
 | the rig of package `leadership`, and its one call of `mayMakeWay` | | each peer's heartbeat gives its rank, and the call passes no slack | [Bugs 131](bugs/131-rankings-that-differ.md) and [125](bugs/125-equally-slow-disks.md) add that field and that argument. No number or assertion has changed. | PENDING |
+| `TestAStatusMustOwnUpToPausedAndCutOffSites` | lets a status have two sites to spare while a validator is paused | wants at most one | A client needs validators at three sites ([bug 128](bugs/128-spare-sites-leave-no-client.md)). | Stricter. The second reader of bug 91 asked for it. |

@@ -1,6 +1,6 @@
 # 91. The independent checker passed falsified records, and a run that missed the two seconds
 
-Mended. 2027-01-05
+Partly mended. 2027-01-05
 
 ## How it showed
 
@@ -48,6 +48,8 @@ These holes remain. They are limits of the check, and a user of Kestrel sees not
 
 - The ten seconds of rule 11 still need three wholly sound sites. A wiped site counts as unsound for as long as it takes to rebuild.
 - The status is not judged by links that are only thin, late or lossy, nor by the nodes of a group that a job added or of a replica that is being moved. The record cannot say whether those could be spared.
+- Nor does it say whether a running replica has caught up, so a status that counts one too early passes, unless the plan then takes that status at its word. Several plans do.
+- A false alarm passes if some payment of the last four seconds took over a second, under a fault that may have cost a leader.
 - The tester relays every link, so it starves with the cluster. It reports how late its own timer was, but still fails the run.
 - No plan loses unsynced writes, since those survive in the kernel when a process is killed. Only the simulator covers that.
 - A run in which the machine is suspended cannot judge expiries. It says so, and fails.
@@ -76,3 +78,6 @@ These three change no verdict on that record.
 
 Another reader altered each status in three real records, in four ways. The checker caught a false `healthy` in 131 of 181, a false `settling` in 78 of 157, and one more site to spare in 6 of 20. A look-up that was put into an outage was caught in all 14.
 Not all of the rest are certainly false, since a status may lag. Two holes showed. A false alarm was caught in only 9 of 173, because it is judged only in calm. And the checker counted a site as spare though fewer than three would have a validator, which is [bug 128](128-spare-sites-leave-no-client.md).
+
+Both were then narrowed. A site is spare only if three are left with a validator. An alarm is false under any fault, if every payment of the last four seconds took under a second (`TestAnAlarmIsFalseIfEveryPaymentIsPrompt`).
+That catches 39 of the 134 false alarms that fall under load in those three records, and objects to no true status in 23 real records. The rest are among [the holes that remain](#fix).
