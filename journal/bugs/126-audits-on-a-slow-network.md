@@ -13,15 +13,16 @@ An audit gave up after ten seconds without progress. Between getting its number 
 
 ## Fix
 
-An audit now notes how long the coordinator took to answer its first request, and allows four times that on top of the ten seconds.
+An audit now notes how long it waited for its number, which takes a commit and so at least one round trip. It allows four times that on top of the ten seconds, and 16 s at most.
+We first timed the coordinator's first answer. That failed at the site where the coordinator was led, since the answer crosses no link there.
 
 ## Tests
 
-`TestAnAuditEndsThoughRoundTripsTakeSeconds` fails without the fix. With it, all of 96 audits ended, in 21 to 34 s, with round trips of 2.5 to 4 s and with five sites or three.
+`TestAnAuditEndsThoughRoundTripsTakeSeconds` fails without the fix. It asks for an audit at each site.
 
 ## Cost
 
-An audit that cannot end says "try again" later. That is about a third of a second on the reference network. It can be up to 40 s if the coordinator's first answer was held up by an outage.
+An audit that cannot end says "try again" later. That is about half a second on the reference network, and up to 16 s if the audit had to wait for its turn.
 
 ## Attack
 
