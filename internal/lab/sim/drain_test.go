@@ -52,3 +52,18 @@ func TestACrawlingAuditDoesNotHoldUpADrain(t *testing.T) {
 	d.expect("begin the drain", patience, func() bool { return len(d.keeper.latest.UnderWay()) > 0 })
 	d.expect("finish the drain", changeTimeout, func() bool { return len(d.keeper.latest.UnderWay()) == 0 })
 }
+
+// No node is faulty, but a switch of owners takes longer than either the source or the coordinator waits on the reference network.
+func TestADrainEndsThoughRoundTripsAreLong(t *testing.T) {
+	d := newDrama(t, 1, func(p *plan) { p.layout.Shards, p.layout.PartBits = 2, 4 })
+	d.Latency = func(from, to protocol.Node) time.Duration {
+		if from.Site == to.Site {
+			return time.Millisecond
+		}
+		return 300 * time.Millisecond
+	}
+	d.World.Run(20 * time.Second)
+	d.changer.(*operator).send(clustermap.Command{Verb: clustermap.Remove, Role: protocol.Shard, Group: 1, Token: "drain", Caller: anOperator})
+	d.expect("begin the drain", patience, func() bool { return len(d.keeper.latest.UnderWay()) > 0 })
+	d.expect("finish the drain", 4*time.Minute, func() bool { return len(d.keeper.latest.UnderWay()) == 0 })
+}
