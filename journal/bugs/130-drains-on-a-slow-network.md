@@ -13,10 +13,11 @@ A switch of owners takes up to about eight round trips, and two timers had fixed
 
 ## Fix
 
-The source times its chunks. If the quickest took over 300 ms, both in this move and in the one before, it allows eight times the excess on top. One move that met a fault thus lengthens nothing.
+The source times its chunks. If the quickest took over 300 ms, both in this move and in the one before, it allows eight times the excess on top, and lengthens its repeats too. One move that met a fault thus lengthens nothing.
 The coordinator waits for twice what the last switch took, or had taken when it was called off for being late. That is between 2 and 32 s.
 
-We first changed only the source's timer. Drains then ended with round trips of 400 ms, but not with 600.
+We first changed only the source's timer. Drains then ended with round trips of 400 ms, but not with 600. Once moves got further, the source blamed the destination's
+sound leader for being late with its answer to the release, which `TestSlowLinksMoveNoLeader` caught. The longer repeats mend that.
 
 ## Tests
 
