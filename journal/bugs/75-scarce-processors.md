@@ -49,6 +49,9 @@ This half is mended. A follower that was nearly level got about half a second of
 - The leader began to push from the follower's last acknowledgement, which lags when the follower is busy. It now leaves out what the follower's heartbeat says that it has.
 - The follower left its source because an old heartbeat showed no further entries there, and asked another peer for the answer that was already on its way. It now keeps a source that it is waiting for.
 
+A second reader later found a third cause, which shows only if a chunk holds several entries. A paced pull was sized by the latest round trip, which its own answer lengthens, so pulls grew until the source seemed silent and
+the same entries were asked of another. In 42 of 200 random forms the follower fell behind for ever. The size now goes by the shortest round trip (`TestAFollowerWithLittleToSpareCatchesUpByLargePulls`).
+
 A follower also forgot, when the term changed, for how long its entries had been waiting. So a slow one could look fit in that very election (`TestASlowSuccessorIsPassedOver`).
 
 `TestAFollowerWithLittleToSpareStaysLevel` now passes, as do `TestAFollowerWithATenthToSpareStaysLevel` and `TestAFollowerThatIsNearlyLevelAsksForNothingTwice`. Each change has a planted bug. In 16 runs with a tenth to a half to spare, the follower stayed within 9 entries of the leader. With only the first change, 4 of them did not.
@@ -65,6 +68,16 @@ Give the nodes more cores or add shards, and do not start an audit during a back
 ## Cost
 
 While its followers are noisy, a leader that really is slow is allowed up to 0.9 s more, and so is replaced later or not at all. No message or format changes.
+
+We tried twice to win that back, and kept neither. The first case below is 24 seeds of the hardest one above. In the second, every replica pauses once in six seconds, and the leading site then becomes 150 to 850 ms slower.
+
+| noise excuses | hardest: runs with an election | longest wait | slower site: runs over 2 s, of 32 | longest wait |
+|---|---|---|---|---|
+| any lateness, as it does | 0 | 3.1 s | 1 | 4.4 s |
+| only the leader's log, and not the round trip to it | 4 | 7.3 s | 0 | 1.8 s |
+| only a leader that was itself stopped in the last two seconds | 6 | 6.0 s | 3 | 2.2 s |
+
+Each brings back the evictions, which are the greater harm. Asking for three stops in ten seconds was not tried. It would only move the same cost to hosts that pause a little more often.
 
 ## Attack
 

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"math"
 	"strings"
 	"testing"
@@ -30,15 +29,15 @@ func requireEndingToMiss(t *testing.T, duty string, harm func(*run)) {
 
 func TestAGroupThatLetsEveryPaymentExpireFailsTheRun(t *testing.T) {
 	requireEndingToMiss(t, "confirm a round of payments", func(r *run) {
-		var probe protocol.Tag // the first payment, which is spared wherever its home is
+		probed := false // the first payment is the probe, which would otherwise fail the run sooner if its home is that group
 		r.cluster.intercept(func(_, to protocol.Node, frame []byte) bool {
 			m, _ := protocol.Decode(frame)
 			submit, ok := m.(*protocol.Submit)
-			if !ok || len(submit.Swaps) == 0 {
+			if ok && len(submit.Swaps) > 0 && !probed {
+				probed = true
 				return false
 			}
-			probe = cmp.Or(probe, submit.Swaps[0].Tag)
-			return to.Group == 1 && submit.Swaps[0].Tag != probe && submit.Swaps[0].Expiry >= r.wall().Unix()-1
+			return ok && to.Group == 1 && len(submit.Swaps) > 0 && submit.Swaps[0].Expiry >= r.wall().Unix()-1
 		})
 	})
 }
