@@ -21,6 +21,7 @@ At f4573d5, 18 of 21 such runs passed two seconds. Often the step to the peak ha
 | client | New payments went ahead again once one had waited a second, though all could still have been on time. | They go on waiting while the backlog settles and is under two seconds' work. | `TestALongBacklogOfRefusedPaymentsGoesAheadOfNewOnes`: 1.9 to 2.6 s in 200 runs, against 8.0 |
 | client | A backlog that took new payments' places still sent a quarter more than was answered. So a fifth of all copies were refused by chance, some of them many times. | It sends a sixteenth more. | `TestRefusedPaymentsGoAheadOfNewOnes` took over its two seconds in 3 or more of 200 runs, and now takes at most 1.6 s |
 | outbox | A validator that held the oldest payments was kept to its past rate. It compared them with the leader's oldest, which were the ones that it had just sent. | The leader tells the age from which it has enough waiting. | `TestAValidatorThatHoldsTheOldestPaymentsIsNotKeptToItsPastRate`: 1.65 s, against 2.2; `TestAFullQueueSaysFromWhatAgeItHasEnough` |
+| leader | Its answers went by way of whichever follower had last relayed a request. A leader that was replaced for stuttering went on relaying stale requests for six seconds, and each drew the answers into its queue. | For a second they go by the former way too. | `TestStaleRequestsFromASlowFollowerDrawNoAnswersAway`: 0.2 s, against 1.7 |
 
 Beyond that the client holds a new payment for a second at most, and then lets new ones pass for the rest of that episode. Otherwise a long backlog, or payments that are refused whatever the load, would make every payment late
 (`TestOverloadIsNotFedByRetriesAndSparesLaterPayments`, `TestNewPaymentsWaitOnlyOnceForThoseThatAreAlwaysRefused`).
@@ -52,7 +53,7 @@ The figures are the longest wait in seconds. A star marks a run in which payment
 With no fault, f4573d5 closed its gate at the step in all five runs. Its three runs with the fewest refusals had medians of 182 to 251 ms, and took 71 to 74 µs of processor time and 756 to 770 bytes between sites for a payment.
 The three of bd76ea4 had medians of 180 to 226 ms, and took 84 to 89 µs and 838 to 855 bytes. That includes all the other work between the two commits.
 
-The last three rules of the table were then run in the same way, with the two commits in turn. The host held back at most two thirds of a core.
+The last three rules of the client and the outbox were then run in the same way, with the two commits in turn. The host held back at most two thirds of a core.
 
 | fault | bb55f52, before | 0439cb7, after |
 |---|---|---|
@@ -72,6 +73,11 @@ A later series had more faults. In its third round, in brackets, the host held b
 
 So on a quiet host the worst wait fell from 16.1 s to 3.8, but 13 of the 16 runs after the change still passed two seconds. The last row shows no difference between the commits when cores are short, which is [bug 75](75-scarce-processors.md). No answer was wrong in any run.
 
+Three runs of each of these at e4df687, on a quiet host, took 2.3, 1.8 and 2.2 s for `wipe`, 1.9, 1.6 and 1.8 for `cut-off`, and 1.3, 1.5 and 1.6 for `mute`.
+
+The rule on stale relays was found in the simulator. There `stutter --whole` had passed two seconds in all of 8 seeds, with 3.2 s at worst, and now takes 1.3 s at worst in 8.
+**On real processes `stutter` still passes two seconds.** With that rule and the windows of [bug 119](119-burst-evicts-a-shards-leader.md), 317cd65 took 2.3, 2.5 and 2.4 s, in turn with e4df687, which took 2.4, 2.9 and 2.7.
+
 ## What is still open
 
 At the peak on one machine, a fault often costs more than two seconds, and `thin` always did. No answer is wrong. Give a cluster more room than that: this one clears a backlog only a quarter faster than the load comes.
@@ -79,13 +85,13 @@ At the peak on one machine, a fault often costs more than two seconds, and `thin
 - Once refused payments are over two seconds' work, new ones go ahead of them, and they get about a fifth of the cluster. With a twentieth to spare, a burst of three seconds then makes them wait for about 15 s.
   `TestABacklogOfOverTwoSecondsGoesAheadOfNewPayments` shows that, and is expected to fail. Keeping to the oldest first would make nearly every payment late for as long as the backlog lasts. It would also hold up payments
   for sound coordinators behind those for a full one, which a client cannot tell apart.
-- In the simulator with `--whole`, `stutter` passed two seconds in all of 8 seeds, both before and after the last three rules, with 3.3 and 3.2 s at worst. `thin` took 1.58 s on average in 28 seeds, both before and after, and passed two seconds in 1 before and 2 after.
+- In the simulator with `--whole`, `thin` took 1.58 s on average in 28 seeds, both before and after the last three rules of the client and the outbox, and passed two seconds in 1 before and 2 after.
 - A request that is lost with a broken connection is repeated only after a second. When the leading site broke one connection in twenty writes, ten payments waited 2.7 to 3.1 s, at 300 a second. We infer that each was lost twice.
 
 ## Cost
 
 A true overload is found later, when its waits reach 0.8 s. A path that is really full is found so 200 ms later. Under overload a new payment may wait up to two seconds in its client.
-If only some payments are refused, whatever the load, more of those are late than before: 10,156 against 3,764 in one model. **The protocol changes:** `Answers.Supplied` is an age, where it was a flag.
+If only some payments are refused, whatever the load, more of those are late than before: 10,156 against 3,764 in one model. For a second after a request is first relayed, its sender is answered twice. **The protocol changes:** `Answers.Supplied` is an age, where it was a flag.
 
 ## Attack
 
