@@ -40,3 +40,5 @@ In each, junk in the empty segment passed for a torn first write, and the marks 
 
 Another reader ran 800 random forms in a simulated group whose leaders had left entries that were later replaced. At one or two sites, some or all of the log's files were replaced by a peer's, by that site's own of an earlier time, or by those of its earlier identity.
 That was done in place or by renaming, with or without the marks, and under a running replica or after a power cut. No wrong entry was applied, and every replica mended itself. In 900 runs with other faults of disks, the new checks stopped no group.
+
+The first reader then ran the same 30,000 logs again. None ended early, and none gave a wrong entry.

@@ -65,3 +65,5 @@ That reader also showed that a request which is dated in the future need not be 
 
 A third reader found that after an `accept` without `check`, every owner that was added later had its first receipt doubted, for as long as the default owner was not used.
 That is mended, and `TestOnlyTheFirstNewOwnerIsDoubtedAfterAnAcceptWithoutACheck` holds it.
+
+A reader of the rule for an `accept` without a `check` found that a `default` owner who is never used passed that doubt to every owner added later, for ever. Now only the first to be added has it.

@@ -34,3 +34,6 @@ A second reader found that the first form of the fix let four credentials shut e
 Nothing that is refused is now counted, and refusals wait in a pool of their own. `TestUnreadRefusalsLeaveOthersTheirSureShare` holds that.
 
 The second reader also looked for groups that the new check of fields would miss and the decoder follow, and then read the mend, and found nothing more.
+
+A third reader had 16 providers open 4,000 calls on 160 connections, in six ways: JSON nested a million deep, megabytes of padding whole or cut short, reflection whose answers are not read, floods of empty payments, and a compressed bomb.
+The validator's resident memory never passed 1.9 GB. Another provider's mint was confirmed during each.

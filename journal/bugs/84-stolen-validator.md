@@ -35,3 +35,6 @@ A stolen validator can still make money, which an audit then shows, and take the
 A second reader's thief filled the coordinator's queue for the length of the one turn that left it out. That audit then began in the next turn, believed the thief, and balanced, so no alert fired.
 The site is now chosen when an audit is asked for (`TestAStolenValidatorCannotDelayItsWayIntoTheAuditThatLeavesItOut`). The alert counts only audits that left out the next site,
 so an auditor's own audits cannot hide a stall either.
+
+Another reader ran one host's validator and replicas as two users, with the owners and modes that the operating guide gives. The cluster was healthy, and the validator's user could read only its own directory and the two public files.
+A cluster that `f4573d5` had made was refused by the demo and by each role, and not a byte of it changed.
