@@ -40,6 +40,7 @@ var (
 	forkedLog    = injection{kind: "fork-log", aim: (*selector).atLeader, inject: forkLog}
 	wipedDisk    = injection{kind: fault.Wipe, disk: true, forgets: evident, inject: downAfter(func(v *node) { v.Disk.Wipe() })}
 	restoredDisk = injection{kind: fault.RestoreBackup, disk: true, forgets: evident, inject: downAfter(restore)}
+	revertedDisk = injection{kind: fault.RollBack, disk: true, forgets: traceless, inject: downAfter(rollBack)}
 )
 
 // damagedCheckpoints keeps the other faults of disks and memory away from its group (see model.go).
@@ -102,7 +103,7 @@ var injections = slices.Concat([]injection{
 	{kind: "shift-majority", aim: (*selector).atGroup, inject: shiftMajority},
 	missedNews,
 
-	{kind: fault.RollBack, disk: true, forgets: traceless, inject: downAfter(rollBack)},
+	revertedDisk,
 	{kind: fault.Damage, disk: true, forgets: evident, inject: damaging((*world.Disk).Corrupt, settledBytes)},
 	{kind: "damage-end-of-log", disk: true, forgets: traceless, inject: damaging((*world.Disk).Corrupt, liveSegmentBytes)},
 	{kind: "read-error", disk: true, inject: each(failReads)},
@@ -120,7 +121,7 @@ func Faults() (kinds []fault.Kind) {
 	for _, f := range injections {
 		kinds = append(kinds, f.kind)
 	}
-	return append(kinds, damagedCheckpoints.kind, staleMap.kind, splitByMap.kind) // the last two give every run the real map
+	return append(kinds, damagedCheckpoints.kind, loneHolder.kind, staleMap.kind, splitByMap.kind) // the last two give every run the real map
 }
 
 func only(faults []injection, kinds []fault.Kind) []injection {
