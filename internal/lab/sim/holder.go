@@ -28,38 +28,53 @@ var poorLinks = []injection{
 	})},
 }
 
-// leaveOneHolder has three replicas commit entries without the other two. Of the three, one is then lost, one's disk
-// goes back without a trace, and the last gets a poor link. The two return, and can make a majority with the one that went back.
+// leaveOneHolder has three replicas commit entries without the other two. Of the three, one is then lost, and one's disk goes
+// back without a trace. The last gets a poor link, and restarts, so that nobody remembers how far that disk had come.
+// The two return once it answers, and can make a majority with the one that went back.
 func leaveOneHolder(n *injector, victims []*node) func() {
-	if len(victims) < protocol.Sites || n.cluster.healed {
+	if len(victims) != protocol.Sites || n.cluster.healed {
 		return func() {}
 	}
 	victims = shuffled(n.Rand, victims)
-	behind, ahead := victims[:2], victims[2:]
-	reverted, lost, holder := ahead[:1], ahead[1:2], ahead[2:]
-	lag, lasts := n.Between(time.Second, 2500*time.Millisecond), n.Between(3*time.Second, 8*time.Second)
-	comeBack := n.strike(pick(n.Rand, powerCut, powerCut, groupCut), behind, lag+time.Millisecond)
+	behind, reverted, lost, holder := victims[:2], victims[2:3], victims[3:4], victims[4:]
+	lag, lasts := n.Between(time.Second, 2*time.Second), n.Between(4*time.Second, 10*time.Second)
+	comeBack := n.inflict(powerCut, behind, lag+lasts)
 	n.After(lag/4, func() {
-		reverted[0].backUp()
+		if reverted[0].backUp(); reverted[0].forgotten() == intact { // the peers would know an older image for what it is
+			reverted[0].images = reverted[0].images[len(reverted[0].images)-1:]
+		}
 		n.traffic.act(6)
 	})
 	n.After(lag, func() {
-		comeBack()
-		unfit := func(v *node) bool {
-			return v.faults > 0 || v.forgotten() != intact || !v.Up() || slices.Contains(ahead, v) && !v.ready()
-		}
-		moving := !slices.ContainsFunc(n.cluster.groups, func(g []*node) bool { return len(g) == len(victims) && slices.Contains(g, holder[0]) })
-		if n.cluster.healed || moving || slices.ContainsFunc(victims, unfit) || holder[0].log.group.badMemory != nil || !holder[0].holdsAllCommitted() {
+		if !n.mayLeaveOneHolder(behind, victims[2:]) {
+			comeBack()
 			return
 		}
 		n.reach(loneHolderPath)
 		n.inflict(powerCut, lost, lasts)
-		n.inflict(revertedDisk, reverted, time.Millisecond)
+		restart := n.inflict(revertedDisk, reverted, lasts)
+		n.inflict(powerCut, holder, time.Millisecond)
 		for range pick(n.Rand, 1, 1, 2) {
 			n.inflict(pick(n.Rand, poorLinks...), holder, lasts)
 		}
+		n.every(100*time.Millisecond, func() bool {
+			answers := holder[0].Up() && holder[0].inspect().Replica.Identity != 0
+			if answers {
+				comeBack()
+				restart()
+			}
+			return !answers && !n.cluster.healed
+		})
 	})
 	return func() {}
+}
+
+// mayLeaveOneHolder reports whether nothing else has struck the group meanwhile, and no replica of it has begun to move.
+func (n *injector) mayLeaveOneHolder(behind, ahead []*node) bool {
+	i := slices.IndexFunc(n.cluster.groups, func(group []*node) bool { return slices.Contains(group, ahead[0]) })
+	return !n.cluster.healed && i >= 0 && len(n.cluster.groups[i]) == protocol.Sites && ahead[0].log.group.badMemory == nil &&
+		!slices.ContainsFunc(behind, func(v *node) bool { return v.faults > 1 || v.forgotten() != intact }) &&
+		!slices.ContainsFunc(ahead, func(v *node) bool { return v.faulty() || !v.holdsAllCommitted() })
 }
 
 func (n *node) holdsAllCommitted() bool {
