@@ -74,10 +74,10 @@ func (n *injector) mayLeaveOneHolder(behind, ahead []*node) bool {
 	i := slices.IndexFunc(n.cluster.groups, func(group []*node) bool { return slices.Contains(group, ahead[0]) })
 	return !n.cluster.healed && i >= 0 && len(n.cluster.groups[i]) == protocol.Sites && ahead[0].log.group.badMemory == nil &&
 		!slices.ContainsFunc(behind, func(v *node) bool { return v.faults > 1 || v.forgotten() != intact }) &&
-		!slices.ContainsFunc(ahead, func(v *node) bool { return v.faulty() || !v.holdsAllCommitted() })
+		!slices.ContainsFunc(ahead, func(v *node) bool { return v.faulty() || !v.log.holdsAllCommitted() })
 }
 
-func (n *node) holdsAllCommitted() bool {
-	g, last := n.log.group, len(n.log.group.committed)-1
-	return last < len(n.log.synced) && n.log.synced[last] != nil && g.isCommitted(n.log.synced[last])
+func (l *replicaLog) holdsAllCommitted() bool {
+	last := len(l.group.committed) - 1
+	return last < len(l.synced) && l.synced[last] != nil && l.group.isCommitted(l.synced[last])
 }
