@@ -51,7 +51,7 @@ limited links. Every payment must then take under two seconds, the fault's end i
 
 The faults burst, noisy, one-port, outage and late-return have bounds of their own, and
 the cluster must recover from them without a relapse. The seed draws their size and the load.
-Without --fault, one seed in fifty is such a run, of any but late-return.
+Without --fault, one seed in fifty is such a run.
 
 With --seeds alone the first seed is fresh. With both flags it is --seed.`,
 		Example: "  kestrel-lab sim --seeds 1000\n  kestrel-lab sim --seed 42 --trace\n  kestrel-lab sim --fault each --seeds 12\n" +

@@ -79,12 +79,26 @@ func drawRecovery(r *run) *recovery {
 	if f.Fault == fault.Noisy || f.Fault == fault.OnePort { // these have one size
 		f.Size = 1
 	}
+	processors := r.ordinary && f.keepOrdinary(r.result.Seed)
 	c := &recovery{run: r, figures: f, capacity: drawCapacity(r.Rand, timedRate/f.Load)}
-	if r.ordinary { // see loadedFaults
-		c.capacity.processors = r.result.Seed/loadedEvery/uint64(len(loadedFaults))%scarceEvery == 1
+	if r.ordinary {
+		c.capacity.processors = processors
 	}
 	f.Scarce, r.result.Recovery = c.capacity.scarce(), f
 	return c
+}
+
+// keepOrdinary narrows a setting to what the ordinary seeds have, and reports whether its processors are scarce.
+// Those meet neither a late return nor more than the named load, which is bug 75 in the journal. The longest runs are cut down for their cost.
+func (r *Recovery) keepOrdinary(seed uint64) (processors bool) {
+	processors = r.Fault != fault.LateReturn && seed/loadedEvery/uint64(len(loadedFaults))%scarceEvery == 1
+	if processors || r.Fault == fault.LateReturn {
+		r.Load = min(r.Load, namedLoad)
+	}
+	if r.Fault == fault.LateReturn || r.Fault == fault.Outage && r.Load > namedLoad {
+		r.Size = min(r.Size, 1)
+	}
+	return processors
 }
 
 func newRecovery(r *run) *recovery {
