@@ -21,6 +21,7 @@ var poorLinks = []injection{
 	})},
 	{kind: "quick-flap", inject: onNetwork(func(n network, victims []*node) func() {
 		down := spread(n.Rand, 20*time.Millisecond, 300*time.Millisecond)
+		n.tracef("the links are down and up for %v each", down)
 		return n.Cut(n.Periodically(outOf(victims).BothWays(), down, 2*down))
 	})},
 	{kind: "somewhat-late", inject: onNetwork(func(n network, victims []*node) func() {
@@ -54,8 +55,8 @@ func leaveOneHolder(n *injector, victims []*node) func() {
 		n.inflict(powerCut, lost, lasts)
 		restart := n.inflict(revertedDisk, reverted, lasts)
 		n.inflict(powerCut, holder, time.Millisecond)
-		for range pick(n.Rand, 1, 1, 2) {
-			n.inflict(pick(n.Rand, poorLinks...), holder, lasts)
+		for _, f := range shuffled(n.Rand, poorLinks)[:pick(n.Rand, 1, 1, 2)] { // two flaps could add up to a cut
+			n.inflict(f, holder, lasts)
 		}
 		n.every(100*time.Millisecond, func() bool {
 			answers := holder[0].Up() && holder[0].inspect().Replica.Identity != 0
