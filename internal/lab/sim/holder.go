@@ -8,7 +8,10 @@ import (
 )
 
 // loneHolder goes to the edge of the second rule in model.go. Few groups are ever sound enough for it, so it is in no drawn mix.
+// One seed in loneHolderEvery has it often, and the others never.
 var loneHolder = injection{kind: "roll-back-beside-a-lone-holder", aim: (*selector).atSoundGroup, inject: leaveOneHolder}
+
+const loneHolderEvery = 11
 
 const loneHolderPath = "one replica alone held committed entries, behind a poor link"
 
