@@ -311,3 +311,5 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | the tests that open a log, those that look for the start of a record, the simulator's `recordStart`, `TestANewerLogFormatIsRefused` and `TestARecordOfANewerFormatIsNeitherDamagedNorTorn` | records are of version 1, and the newer one of version 2 | they are of version 2, and the newer one of version 3; a log is opened with an owner | The format changed for [bug 122](bugs/122-another-logs-files.md). No fault or assertion has. | As strict. Every changed line gives an owner or the new version's byte, and no test still looks for the old one. |
 | `TestALeaderIsSlowToTradeShardsWithAFollowerThatHasFailed`, and its planted bug `lead-returns-to-a-faulty-site` | one follower reaches the shard, and the other three say nothing of it | the other three say that they lack it | Followers always try a shard that their leader lacks, so the old heartbeats could not occur. The rule of [bug 94](bugs/94-chains-of-failed-leaders.md) goes by their word. The limit is the same. | PENDING |
 | the rig of package `leadership`, and its one call of `mayMakeWay` | | each peer's heartbeat gives its rank, and the call passes no slack | [Bugs 131](bugs/131-rankings-that-differ.md) and [125](bugs/125-equally-slow-disks.md) add that field and that argument. No number or assertion has changed. | PENDING |
+| the simulator's plan | in a third of the runs, a coordinator queues 2 reads of old outcomes | it queues one for every 150 payments of the run's bursts, and at least 2 | The limit is production's 65,536, shrunk so that runs reach it. In seed 54100656, 1,239 payments had expired, and a queue of 2 answers 140 a second, so no system could keep the ten seconds ([bug 88](bugs/88-failing-seeds.md)). The ten seconds, the traffic and the faults are the same. | PENDING |
+| the simulator's ordinary seeds | one in fifty has one of four faults under load, at 0.2 or 0.4 of the capacity | one in fifty has one of five, and a quarter of those with scarce links and no late return have 0.68; one in eleven also has the fault of `holder.go` | They left these out ([bug 90](bugs/90-simulators-blind-spots.md)). Each of the four old faults now comes once in 250 seeds, and not in 200. No bound changes. | PENDING |

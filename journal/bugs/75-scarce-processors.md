@@ -53,6 +53,12 @@ A follower also forgot, when the term changed, for how long its entries had been
 
 `TestAFollowerWithLittleToSpareStaysLevel` now passes, as do `TestAFollowerWithATenthToSpareStaysLevel` and `TestAFollowerThatIsNearlyLevelAsksForNothingTwice`. Each change has a planted bug. In 16 runs with a tenth to a half to spare, the follower stayed within 9 entries of the leader. With only the first change, 4 of them did not.
 
+## A late return
+
+Two sites that return after two minutes must apply what they missed before they can make a majority with a third. With scarce processors that takes over 20 s.
+In `--fault late-return --load 0.68 --seed 51100014`, at e4df687, payments stayed in doubt for 30.9 s after the return, which misses the 30 s. Two like it took 23.4 and 23.6 s.
+At 0.8 we saw 31.5 s, and at 0.4 at most 24.0 s. No fix was tried. `TestDoubtEndsInTimeAfterALateReturnWithScarceProcessors` is expected to fail.
+
 ## What a user would see, and what to do
 
 On hosts whose processors are about four fifths full, frequent short stalls cause waits of up to three seconds, and a backlog clears slowly. A leader is seldom changed. No answer is wrong.

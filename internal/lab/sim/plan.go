@@ -146,7 +146,7 @@ func (p *plan) drawLimits(w *world.World) {
 		SharesPerShard: pick(r, 0, 0, 0, 10),
 		StallAfter:     pick(r, 0, 400*time.Millisecond),
 		AwaitCopy:      pick(r, 0, 0, time.Millisecond, 20*time.Millisecond, 300*time.Millisecond),
-		DiskReads:      pick(r, 0, 0, 2),
+		DiskReads:      pick(r, 0, 0, max(2, p.bursts*p.largestBurst/300)), // 2 lets some 140 expired payments a second have their answers
 		RoundDivisor:   pick(r, 0, 1, 1, 4),
 		NoticeSeconds:  1,
 	}
