@@ -61,7 +61,7 @@ At 0.8 we saw 31.5 s, and at 0.4 at most 24.0 s. No fix was tried. `TestDoubtEnd
 
 ## What a user would see, and what to do
 
-On hosts whose processors are about four fifths full, frequent short stalls cause waits of up to three seconds, and a backlog clears slowly. A leader is seldom changed. No answer is wrong.
+On hosts whose processors are about four fifths full, frequent short stalls cause waits of up to three seconds, and a backlog clears slowly. After a late return, doubt can last just over 30 s. A leader is seldom changed. No answer is wrong.
 Give the nodes more cores or add shards, and do not start an audit during a backlog.
 
 ## Tests
