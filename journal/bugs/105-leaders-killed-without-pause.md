@@ -32,3 +32,11 @@ Payments wait for as long as leaders keep dying, and for about three seconds mor
 ## Tests
 
 `TestDoubtEndsThoughEveryNewLeaderIsKilled` kills leaders for 32 s, and is expected to fail. `TestDoubtEndsSoonAfterLeadersStopDying` holds the time that follows the fault.
+
+## Attack
+
+A second reader ran 100 such storms, in which leaders lived for up to 20 ms or up to 4 s, and up to two sites were then lost. Doubt ended at most 2.94 s after the last kill.
+
+The argument is loose in one place. The test's fault kills nobody while two replicas are down, so about one leader in ten lives for over 300 ms, and a group has a leader for 5 to 10% of the time.
+But a payment needs leaders in four groups. The reader took out the poll's two seconds, to see whether they are to blame. Groups were then led for about 15% of the time, and doubt lasted as long in all eight seeds.
+So no small change would help. It is not shown that no design could pass this test.

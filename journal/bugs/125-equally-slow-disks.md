@@ -41,4 +41,7 @@ While three disks take over 150 ms for a write, a leader that is slower still is
 
 ## Attack
 
-Not yet made.
+A second reader tried to make the slack outlast its cause. In 150 runs all disks were slow for a spell, and 2 to 30 s after it the leading site was lost, delayed, hung, or cut off in part.
+The longest wait was 3.4 s, where before the fix it was 1.7. That was with a lost lane two seconds after the spell. With five seconds or more between the two, the waits were as before.
+
+In 400 runs of one group, with syncs of 20 to 700 ms, no election failed. With 700 ms and two sites lost, a new leader took 6.3 s in the mean and 9.2 at most, where it had taken 5.3 and 7.3.

@@ -24,4 +24,5 @@ Heartbeats gain a byte, which is part of protocol version 10.
 
 ## Attack
 
-Not yet made.
+A second reader gave each site a random ranking, in 300 runs with a power cut, a slow leader, or one or two lost sites. Before the fix, some had no leader after a minute, even with only the leader lost.
+With it, every run had one election, which took at most 0.8 s, or 2.7 s if a poll had to wait for two lost sites.

@@ -39,4 +39,5 @@ The step `lint` checks those files too.
 
 ## Attack
 
-Not yet made.
+A second reader started a group 597 times, new or after a power cut. Each replica loaded at once, for up to three seconds, or for ever, and up to two sites were away. Every start had one leader, within 2.9 s of the earliest moment at which it could.
+The change for the slow successor was only read, and run beside the attacks on [bug 125](125-equally-slow-disks.md#attack). The step `findings` was not attacked.

@@ -64,4 +64,5 @@ A leader behind a blocked port now waits until at most one follower has yet to p
 
 The 200 runs with two slow sites in [bug 93](93-chain-of-evictions.md#attack) had no wait over 3.7 s. Nobody has attacked the new rule with a load under which every leader's log stands still.
 
-Of the second half: not yet made.
+A second reader drew 200 forms of lost sizes for the second half. None took over ten seconds, where one had before. In 80 runs with two slow sites, and 150 with one partly failed site just after a spell of slow disks, the new rules changed no wait by much, apart from [one cost of bug 125](125-equally-slow-disks.md#attack).
+Nobody has attacked the passing on of blame with two sites that blame a sound shard.
