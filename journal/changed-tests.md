@@ -319,10 +319,8 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `loseWhatCanBeSpared` | its stand-in for a ping has 1,500 bytes | it has the size that the transport now uses | Some pings are larger ([bug 103](bugs/103-walled-off-followers-look-spare.md)). The faults and assertions are the same. | As strict. The stand-in follows the real ping, and the faults and assertions are the same. |
 | the tests that open a log, those that look for the start of a record, the simulator's `recordStart`, `TestANewerLogFormatIsRefused` and `TestARecordOfANewerFormatIsNeitherDamagedNorTorn` | records are of version 1, and the newer one of version 2 | they are of version 2, and the newer one of version 3; a log is opened with an owner | The format changed for [bug 122](bugs/122-another-logs-files.md). No fault or assertion has. | As strict. Every changed line gives an owner or the new version's byte, and no test still looks for the old one. |
 | `TestAGroupThatLetsEveryPaymentExpireFailsTheRun` | one coordinator loses every payment | every payment but the probe | The probe's home is a matter of chance. If it was that coordinator, the run failed one step before the one that the test is about. The assertion is the same. | PENDING |
-| `TestALeaderIsSlowToTradeShardsWithAFollowerThatHasFailed`, and its planted bug `lead-returns-to-a-faulty-site` | one follower reaches the shard, and the other three say nothing of it | the other three say that they lack it | Followers always try a shard that their leader lacks, so the old heartbeats could not occur. The rule of [bug 94](bugs/94-chains-of-failed-leaders.md) goes by their word. The limit is the same. | PENDING |
-| the rig of package `leadership`, and its one call of `mayMakeWay` | | each peer's heartbeat gives its rank, and the call passes no slack | [Bugs 131](bugs/131-rankings-that-differ.md) and [125](bugs/125-equally-slow-disks.md) add that field and that argument. No number or assertion has changed. | PENDING |
-| the simulator's plan | in a third of the runs, a coordinator queues 2 reads of old outcomes | it queues one for every 150 payments of the run's bursts, and at least 2 | The limit is production's 65,536, shrunk so that runs reach it. In seed 54100656, 1,239 payments had expired, and a queue of 2 answers 140 a second, so no system could keep the ten seconds ([bug 88](bugs/88-failing-seeds.md)). The ten seconds, the traffic and the faults are the same. | PENDING |
-| the simulator's ordinary seeds | one in fifty has one of four faults under load, at 0.2 or 0.4 of the capacity | one in fifty has one of five, and a quarter of those with scarce links and no late return have 0.68; one in eleven also has the fault of `holder.go` | They left these out ([bug 90](bugs/90-simulators-blind-spots.md)). Each of the four old faults now comes once in 250 seeds, and not in 200. No bound changes. | PENDING |
 | `TestALeaderIsSlowToTradeShardsWithAFollowerThatHasFailed`, and its planted bug `lead-returns-to-a-faulty-site` | one follower reaches the shard, and the other three say nothing of it | the other three say that they lack it | Followers always try a shard that their leader lacks, so the old heartbeats could not occur. The rule of [bug 94](bugs/94-chains-of-failed-leaders.md) goes by their word. The limit is the same. | As strict for heartbeats that can occur, with the same limit. The old rule also held back a failed follower when only one other site lacked the shard. That case has gone with the rule. |
 | the rig of package `leadership`, and its one call of `mayMakeWay` | | each peer's heartbeat gives its rank, and the call passes no slack | [Bugs 131](bugs/131-rankings-that-differ.md) and [125](bugs/125-equally-slow-disks.md) add that field and that argument. No number or assertion has changed. | As strict. Each peer gives the rank that the rig's ranking gave it, and no slack is the old case. |
 | `TestAStatusMustOwnUpToPausedAndCutOffSites` | lets a status have two sites to spare while a validator is paused | wants at most one | A client needs validators at three sites ([bug 128](bugs/128-spare-sites-leave-no-client.md)). | Stricter. The second reader of bug 91 asked for it. |
+| the simulator's plan | in a third of the runs, a coordinator queues 2 reads of old outcomes | it queues one for every 150 payments of the run's bursts, and at least 2 | The limit is production's 65,536, shrunk so that runs reach it. In seed 54100656, 1,239 payments had expired, and a queue of 2 answers 140 a second, so no system could keep the ten seconds ([bug 88](bugs/88-failing-seeds.md)). The ten seconds, the traffic and the faults are the same. | PENDING |
+| the simulator's ordinary seeds | one in fifty has one of four faults under load, at 0.2 or 0.4 of the capacity | one in fifty has one of five, and a quarter of those with scarce links and no late return have 0.68; one in eleven also has the fault of `holder.go` | They left these out ([bug 90](bugs/90-simulators-blind-spots.md)). Each of the four old faults now comes once in 250 seeds, and not in 200. No bound changes. | PENDING |
