@@ -42,9 +42,10 @@ Each form has two faulty sites, one of them the leading one. Each site loses one
 | before | 400 | 13 | 22.8 s, and another form never settled |
 | with part of the fix | 1,600 fresh | 2 | one never settled |
 | with all of it | 2,000 fresh | 0 | 9.3 s |
+| with all of it | 1,600 earlier ones, those 400 among them | 0 | 9.5 s |
 
 The form that never settled with part of the fix had settled before. There a blamed leader handed over before it had blamed a shard that three followers lacked, and two faulty sites took turns. It now stays for that too.
-The worst form that we had known took 10.8 to 20.2 s, and now takes about 7 s. In 100 seeds from 7300000, `--with lose-one-size-of-frame --with lose-any-kind-of-frame`, the longest doubt was 7.3 s.
+The worst form that we had known took 10.8 to 20.2 s, and now takes about 7 s. In 100 seeds from 7300000, `--with lose-one-size-of-frame --with lose-any-kind-of-frame`, the longest doubt was 5.5 s.
 
 The margin is small. Each faulty site may still lead each group once, since a shard does not try its successor first. And a third leader whose log is slow but keeps moving is still kept for up to 30 s, unless it is blamed for delivering too little.
 [Bug 88](88-failing-seeds.md) has the sweeps.
@@ -58,7 +59,8 @@ and the planted bug is `lead-returns-to-a-faulty-site`.
 ## Cost
 
 If every leader's log stands still for over a second at a time, and no follower is as slow, the lead now keeps changing, where it used to rest after two changes.
-A leader behind a blocked port now waits until at most one follower has yet to pass its trial, where it used to wait for the first. Heartbeats gain a field, which is part of protocol version 10.
+A leader behind a blocked port now waits until at most one follower has yet to pass its trial, where it used to wait for the first. In 8 seeds of `--fault one-port` the longest wait averaged 2.3 s, and 2.4 before.
+Heartbeats gain a field, which is part of protocol version 10.
 
 ## Attack
 
