@@ -17,16 +17,17 @@ Each heartbeat says how long the sender's last few writes have taken. One slow w
 Four times its excess over 150 ms, and at most six seconds, is the *slack of the disks*. It is added to whatever waits for a write: a leader's allowance, the timeout for a commit, a round of voting, a new leader's time to settle, and a coordinator's patience with a shard.
 
 We first added it to the timeouts for silence too. That made the loss of a leader cost 6.7 s in place of 4.2, with syncs of up to 700 ms.
+And we first left it out of the shorter timeout for a commit that holds during a poll. A power cut then cost up to 29 s.
 
 These are the longest waits of one payment, in seconds, with 10 seeds before and 20 after. A wait of 55 s is one that had not ended.
 
 | | 700 ms, before | after | 2 s, before | after |
 |---|---|---|---|---|
-| no other fault | 39 | 1.8 | 55 | 5.6 |
-| the two leading sites are lost | 37 | 5.2 | 55 | 21 |
-| all five lose power | 40 | 5.2 | 55 | 14 |
-| and only three return | 41 | 11 | 55 | 25 |
-| two are lost, and a third restarts | 26 | 9.6 | 55 | 24 |
+| no other fault | 39 | 2.1 | 55 | 5.2 |
+| the two leading sites are lost | 37 | 5.4 | 55 | 22 |
+| all five lose power | 40 | 5.6 | 55 | 18 |
+| and only three return | 41 | 12 | 55 | 25 |
+| two are lost, and a third restarts | 26 | 6.9 | 55 | 27 |
 | the disks become slow under load | | 11 | | 10 |
 
 Slower disks have not been tried, and would pass 30 s after a fault, since an election and a payment need several writes in a row.
