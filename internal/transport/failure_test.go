@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"context"
 	"net"
 	"sync"
@@ -290,4 +291,34 @@ func TestAPeerThatHangsUpIsDialledSlowlyWhileNoFrameWaits(t *testing.T) {
 	if n := dials.Load(); n > standingLinks*int64(1+time.Since(start)/(slowDialInterval/2)) {
 		t.Errorf("it was dialled %d times in %v", n, time.Since(start))
 	}
+}
+
+func TestPaymentsThatAreLostWithALinkAreSentAgainAtOnce(t *testing.T) {
+	b := newTestbed(t)
+	from, to := b.start(validatorA, farPath(false, func() error { return nil })), b.start(coordinatorA)
+	frame := func(n int) []byte { return numbered(protocol.KindSubmit, n, 100) }
+	from.Send(coordinatorA, frame(0))
+	to.expect(validatorA, frame(0))
+	time.Sleep(2 * keptBeforeDial) // so that one is too old to be repeated
+
+	// On a busy machine the next can be too old as well, by the time that its link has broken.
+	for deadline := time.Now().Add(patience); time.Now().Before(deadline); {
+		from.awaitLink(coordinatorA, protocol.Loose, true)
+		l := from.sender(route{coordinatorA, protocol.Loose}).link.Load()
+		for _, s := range l.openStripes() {
+			s.socket.Conn.(*stallable).stalled.Store(true)
+		}
+		from.Send(coordinatorA, frame(1))
+		eventually(t, "the frame was taken", func() bool { return l.queue.waitingBytes() == 0 })
+		l.end(net.ErrClosed)
+		eventually(t, "the link was gone", func() bool { return l.link.Load() != l })
+		from.Send(coordinatorA, frame(2))
+		if got := <-to.received; bytes.Equal(got.frame, frame(1)) {
+			return
+		} else if !bytes.Equal(got.frame, frame(2)) {
+			t.Fatal("an old frame was sent again")
+		}
+		time.Sleep(2 * keptBeforeDial)
+	}
+	t.Fatal("the lost frame was never sent again")
 }

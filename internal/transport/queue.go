@@ -54,6 +54,19 @@ func (q *queue) push(frame []byte, now time.Time) bool {
 	return true
 }
 
+// putBack returns frames that were taken to the head of the queue, unless it has no room for them.
+func (q *queue) putBack(frames []queued) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	cost := len(frames) * frameCostBytes
+	for _, f := range frames {
+		cost += len(f.frame)
+	}
+	if q.bytes+cost <= q.limitBytes {
+		q.frames, q.bytes = slices.Insert(q.frames, q.head, frames...), q.bytes+cost
+	}
+}
+
 // take moves frames to dst, oldest first, until it has about one write's worth.
 func (q *queue) take(dst []queued) []queued {
 	q.mu.Lock()

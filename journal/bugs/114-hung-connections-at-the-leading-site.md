@@ -28,7 +28,7 @@ It blames the leader once two other followers say the same, or complain of the l
 
 At first any probe counted. That moved a leader which every validator reached directly, only because frames that were passed on were lost.
 
-The milder case is not changed. A request that is lost with a connection is repeated after a second, and one that is lost twice takes over two. That belongs to [bug 63](63-one-fault-at-the-peak.md).
+A request that was lost with a connection was repeated after a second, and one that was lost twice took over two. That milder case is mended under [bug 63](63-one-fault-at-the-peak.md).
 
 ## Tests
 

@@ -22,6 +22,7 @@ At f4573d5, 18 of 21 such runs passed two seconds. Often the step to the peak ha
 | client | A backlog that took new payments' places still sent a quarter more than was answered. So a fifth of all copies were refused by chance, some of them many times. | It sends a sixteenth more. | `TestRefusedPaymentsGoAheadOfNewOnes` took over its two seconds in 3 or more of 200 runs, and now takes at most 1.6 s |
 | outbox | A validator that held the oldest payments was kept to its past rate. It compared them with the leader's oldest, which were the ones that it had just sent. | The leader tells the age from which it has enough waiting. | `TestAValidatorThatHoldsTheOldestPaymentsIsNotKeptToItsPastRate`: 1.65 s, against 2.2; `TestAFullQueueSaysFromWhatAgeItHasEnough` |
 | leader | Its answers went by way of whichever follower had last relayed a request. A leader that was replaced for stuttering went on relaying stale requests for six seconds, and each drew the answers into its queue. | For a second they go by the former way too. | `TestStaleRequestsFromASlowFollowerDrawNoAnswersAway`: 0.2 s, against 1.7 |
+| transport | A payment or an answer that was lost with a broken connection waited a second for the validator to repeat it, and over two if it was lost twice. | Those of the last 250 ms are sent again on the next connection. | `TestPaymentsThatAreLostWithALinkAreSentAgainAtOnce` |
 
 Beyond that the client holds a new payment for a second at most, and then lets new ones pass for the rest of that episode. Otherwise a long backlog, or payments that are refused whatever the load, would make every payment late
 (`TestOverloadIsNotFedByRetriesAndSparesLaterPayments`, `TestNewPaymentsWaitOnlyOnceForThoseThatAreAlwaysRefused`).
@@ -78,6 +79,13 @@ Three runs of each of these at e4df687, on a quiet host, took 2.3, 1.8 and 2.2 s
 The rule on stale relays was found in the simulator. There `stutter --whole` had passed two seconds in all of 8 seeds, with 3.2 s at worst, and now takes 1.3 s at worst in 8.
 **On real processes `stutter` still passes two seconds.** With that rule and the windows of [bug 119](119-burst-evicts-a-shards-leader.md), 317cd65 took 2.3, 2.5 and 2.4 s, in turn with e4df687, which took 2.4, 2.9 and 2.7.
 
+Broken connections first showed in [bug 114](114-hung-connections-at-the-leading-site.md), where payments waited up to 3.4 s. That plan was not run again. With the relay of `internal/lab/stalls`, the leading site broke a connection at one write in fifty,
+and then at one in twenty, for 20 s each at 300 payments a second. The longest waits were 1.16 and 1.93 s before the transport's rule, and 0.17 and 0.25 s after it, in one run of each.
+
+**We found no collapse when processors are scarce.** "Unanswered" above means that the benchmark gave a payment up after 45 s, as it must if the load exceeds the capacity for long enough. In the simulator we offered 1.4 to 3 times the replicas' capacity
+for 25 s, in four runs, and 1.9 and 3.7 times the validators' in two. In every five seconds of backlog at least 82% of the capacity settled, and no leader changed. Payments there do not expire, and no host stalls,
+so that does not cover [the starved outage of bug 87](87-recovery-test-in-ci.md), in which expired payments brought look-ups.
+
 ## What is still open
 
 At the peak on one machine, a fault often costs more than two seconds, and `thin` always did. No answer is wrong. Give a cluster more room than that: this one clears a backlog only a quarter faster than the load comes.
@@ -86,12 +94,12 @@ At the peak on one machine, a fault often costs more than two seconds, and `thin
   `TestABacklogOfOverTwoSecondsGoesAheadOfNewPayments` shows that, and is expected to fail. Keeping to the oldest first would make nearly every payment late for as long as the backlog lasts. It would also hold up payments
   for sound coordinators behind those for a full one, which a client cannot tell apart.
 - In the simulator with `--whole`, `thin` took 1.58 s on average in 28 seeds, both before and after the last three rules of the client and the outbox, and passed two seconds in 1 before and 2 after.
-- A request that is lost with a broken connection is repeated only after a second. When the leading site broke one connection in twenty writes, ten payments waited 2.7 to 3.1 s, at 300 a second. We infer that each was lost twice.
+- A payment that is lost with a connection which hangs, or with two that break in turn, may still wait a second to be repeated. So may a question.
 
 ## Cost
 
 A true overload is found later, when its waits reach 0.8 s. A path that is really full is found so 200 ms later. Under overload a new payment may wait up to two seconds in its client.
-If only some payments are refused, whatever the load, more of those are late than before: 10,156 against 3,764 in one model. For a second after a request is first relayed, its sender is answered twice. **The protocol changes:** `Answers.Supplied` is an age, where it was a flag.
+If only some payments are refused, whatever the load, more of those are late than before: 10,156 against 3,764 in one model. For a second after a request is first relayed, its sender is answered twice. A broken link repeats a quarter of a second of payments or answers, which its sender keeps in memory. **The protocol changes:** `Answers.Supplied` is an age, where it was a flag.
 
 ## Attack
 
