@@ -301,8 +301,8 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestACheckpointThatTheGroupNeedsIsNotFetchedOverAThinLink` | times the group's next commit | also times the returning replica's vote, with the same margin | Since the fix of [bug 102](bugs/102-poll-gives-up-on-a-sound-holder.md) the group can go on without that replica, and the planted bug `thin-source-is-kept` escaped. The old assertion stays. | Stricter: it only gains an assertion. |
 | the planted bugs `any-nonce-vouches` and `wallet-salvage-forgets-what-was-paid` | the first takes a nonce once the replica has applied more than it had at its start; the second names `TestRandomHistories` | the first takes it at that very index too; the second names the new `TestSalvageMatchesAPaymentToItsRequestAgain` | Both escaped in CI. The first was never set off, because the nonce came in the replica's first new batch. The second no longer pays twice, since the wallet now refuses a request that its lost history may have paid. No existing test has changed. | As strict. The first breaks the same rule, and the second is the same patch, caught by a test that wants the first payment back. But the requests in `TestRandomHistories` have no date, so after a salvage it now pays no new one. `TestRandomHistoriesWithOverlappingCalls` has dated requests, and still does. |
 | `newTimedGroup` | founds a group with seed 1 | calls `newSeededTimedGroup`, which has its old text, with seed 1 | The test of [bug 92](bugs/92-tests-that-pass-by-luck.md) needs other seeds. No number has changed. | As strict. The old tests run the same text with the same seed. |
-| `TestThreeSoundSitesDoNotWaitLongForAFaultyHoldersLog` | two cases, both expected to fail | the thin case alone; the flapping one is `TestThreeSoundSitesDoNotWaitLongForALogBehindAFlappingLink`, with the same faults, seeds and limit | That case passes now, and so must lose the tag ([bug 118](bugs/118-poll-waits-for-a-faulty-holder.md)). | PENDING |
-| `TestARecoveredReplicaWaitsForANewerLogOnlyIfAPollMayHaveForgottenIt`, its first assertion | a recovered replica backs an older log, beside a recovering peer that has not said that it polls | it does not | The old assertion demanded the rule that lost an entry in [bug 127](bugs/127-voter-has-not-heard-of-the-poll.md). The other two are unchanged. | PENDING |
+| `TestThreeSoundSitesDoNotWaitLongForAFaultyHoldersLog` | two cases, both expected to fail | the thin case alone; the flapping one is `TestThreeSoundSitesDoNotWaitLongForALogBehindAFlappingLink`, with the same faults, seeds and limit | That case passes now, and so must lose the tag ([bug 118](bugs/118-poll-waits-for-a-faulty-holder.md)). | As strict. Both cases keep their faults, their eight seeds and their ten seconds. |
+| `TestARecoveredReplicaWaitsForANewerLogOnlyIfAPollMayHaveForgottenIt`, its first assertion | a recovered replica backs an older log, beside a recovering peer that has not said that it polls | it does not | The old assertion demanded the rule that lost an entry in [bug 127](bugs/127-voter-has-not-heard-of-the-poll.md). The other two are unchanged. | Stricter about safety. The old assertion was wrong, and the last one still shows that the wait ends. |
 | the plan `running-marks` of `independent/` | every replica stops when one mark is removed under it | none stops, as at first | The replica now puts the mark back ([bug 100](bugs/100-backup-copied-over-running-replica.md#one-mark-that-is-removed)), so the earlier, weaker change is undone. | Stricter. It is the plan's first form again, and a replica that stops now fails it. The checks for lost payments are the same. |
 | `TestAnotherReplicasFoundingFileFoundsNothing` | the replica is alone | its four peers' admin ports are open | A founding now needs three peers ([bug 110](bugs/110-bundle-unpacked-again.md)). The three files and the assertions are the same. | As strict. The same three files must give the same errors, and only the right one may found the replica. |
 | the tests that open a log, those that look for the start of a record, the simulator's `recordStart`, `TestANewerLogFormatIsRefused` and `TestARecordOfANewerFormatIsNeitherDamagedNorTorn` | records are of version 1, and the newer one of version 2 | they are of version 2, and the newer one of version 3; a log is opened with an owner | The format changed for [bug 122](bugs/122-another-logs-files.md). No fault or assertion has. | As strict. Only the version byte and the new argument differ, and no search for the old byte is left in the tree. |
@@ -310,8 +310,7 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | the independent check's client, and its rules 7 and 9 | asks again for ever after "too old to say", which always breaks rule 7 | stops asking; the answer still breaks rule 7, except in the new plan `retention`, 20 s after the payment's expiry | The promises allow that answer under a retention period, which no plan had set. | As strict for every earlier plan, in which that answer still fails the run. The exception holds only in the new plan. |
 | `TestDiagnosis`, the case "a validator that confirms nothing is not one to spare" | two other validators are silent | they answer, and are not ready | With two silent ones no site can be spared anyway ([bug 128](bugs/128-spare-sites-leave-no-client.md)), so the case would have shown nothing. It expects what it did. | As strict. The case still has one site to spare only if the validator that confirms nothing is left out, and two new cases cover silent validators. |
 | `loseWhatCanBeSpared` | its stand-in for a ping has 1,500 bytes | it has the size that the transport now uses | Some pings are larger ([bug 103](bugs/103-walled-off-followers-look-spare.md)). The faults and assertions are the same. | As strict. The stand-in follows the real ping, and the faults and assertions are the same. |
-| the tests that open a log, those that look for the start of a record, the simulator's `recordStart`, `TestANewerLogFormatIsRefused` and `TestARecordOfANewerFormatIsNeitherDamagedNorTorn` | records are of version 1, and the newer one of version 2 | they are of version 2, and the newer one of version 3; a log is opened with an owner | The format changed for [bug 122](bugs/122-another-logs-files.md). No fault or assertion has. | As strict. Every changed line gives an owner or the new version's byte, and no test still looks for the old one. |
-| `TestAGroupThatLetsEveryPaymentExpireFailsTheRun` | one coordinator loses every payment | every payment but the probe | The probe's home is a matter of chance. If it was that coordinator, the run failed one step before the one that the test is about. The assertion is the same. | PENDING |
+| `TestAGroupThatLetsEveryPaymentExpireFailsTheRun` | one coordinator loses every payment | every payment but the probe | The probe's home is a matter of chance. If it was that coordinator, the run failed one step before the one that the test is about. The assertion is the same. | As strict. The run must still fail at the same duty, and every payment of that round is still lost. |
 | `TestALeaderIsSlowToTradeShardsWithAFollowerThatHasFailed`, and its planted bug `lead-returns-to-a-faulty-site` | one follower reaches the shard, and the other three say nothing of it | the other three say that they lack it | Followers always try a shard that their leader lacks, so the old heartbeats could not occur. The rule of [bug 94](bugs/94-chains-of-failed-leaders.md) goes by their word. The limit is the same. | As strict for heartbeats that can occur, with the same limit. The old rule also held back a failed follower when only one other site lacked the shard. That case has gone with the rule. |
 | the rig of package `leadership`, and its one call of `mayMakeWay` | | each peer's heartbeat gives its rank, and the call passes no slack | [Bugs 131](bugs/131-rankings-that-differ.md) and [125](bugs/125-equally-slow-disks.md) add that field and that argument. No number or assertion has changed. | As strict. Each peer gives the rank that the rig's ranking gave it, and no slack is the old case. |
 | `TestAStatusMustOwnUpToPausedAndCutOffSites` | lets a status have two sites to spare while a validator is paused | wants at most one | A client needs validators at three sites ([bug 128](bugs/128-spare-sites-leave-no-client.md)). | Stricter. The second reader of bug 91 asked for it. |

@@ -81,3 +81,5 @@ We then ran that reader's 640 seeds again, with the four seconds. None lost an e
 
 The reader also gave two faulty sites a log that was never committed, and restarted one to three of the sound ones. Commits took over 30 s to resume in 40 of 1,200 runs, where before the fix 6 did. That is the cost above.
 After the later changes to pieces, and before the longer bound, it was 17. In three of those nothing committed for five minutes: one was [bug 115](115-load-beside-a-lost-lane.md), and two had links of 32 KiB a second or less.
+
+The same reader checked the argument that some line must exist, and found it sound. But the fix had two holes on the safe side of the line, which are [bug 121](121-forgotten-vote-is-cast-again.md) and [bug 127](127-voter-has-not-heard-of-the-poll.md).

@@ -37,4 +37,5 @@ On sound links a poll can take up to two seconds longer, if a long log has to cr
 
 ## Attack
 
-Not yet made.
+A second reader ran the random forms under [bug 118](118-poll-waits-for-a-faulty-holder.md#attack), with uncommitted ends of up to 2 MB, and read how pieces from different senders are put together.
+No replica took a wrong entry. Ends as long as the test's 8 MB were not drawn.

@@ -66,4 +66,15 @@ While a log is passed on, a path that loses large packets is noticed after about
 
 ## Attack
 
-Not yet made.
+A second reader ran these forms at e4df687 and with the fix. None lost an entry.
+
+| forms | what is counted | before | after |
+|---|---|---|---|
+| 500 of bug 102's case, with links from 24 KiB a second | nothing committed in two minutes | 92 | 3 |
+| 1,200 with two very faulty sites | over 30 s | 23 | 20 |
+| the same | over five minutes | 4 | 2 |
+
+The last two have links of 8 and 16 KiB a second, and logs of 1 MB and 512 KiB.
+
+One more wait is left, which takes three faulty sites. Pieces come only from the part of the holder's log that is in its memory. If the others lack committed entries from before that, they need a pull or a checkpoint,
+and over a link that flaps those may never arrive. That seems to be the cause of 16 of the 22 stalls under [bug 123](123-flap-in-step-with-heartbeats.md#attack), which all had a very short log.

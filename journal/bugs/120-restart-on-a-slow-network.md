@@ -36,4 +36,5 @@ On such a network a poll waits up to six seconds longer for sites that are dead.
 
 ## Attack
 
-Not yet made.
+A second reader ran 250 forms of bug 102's case with every round trip between 0.4 and 3.6 s. None lost an entry, and all committed within 56 s.
+In 300 more runs the network was slow for a while, and two sites went back, were wiped or lost any kinds of frame. None lost an entry, and every replica voted again.

@@ -26,4 +26,8 @@ An election that follows an eviction or a failed round waits for one more write 
 
 ## Attack
 
-Not yet made.
+The second reader's random runs under [bug 127](127-voter-has-not-heard-of-the-poll.md#attack) found no second leader, but they had not found this bug either. In 400 elections with syncs of 20 to 700 ms, the further write cost nothing
+that could be measured up to 300 ms. With 700 ms, a group took 4.3 s to return from a power cut, where it had taken 3.4.
+
+The argument has one loose end, which was only read. It needs the poll to learn the sound granter's term before it sets its fence. If the replica that polls is cut off from that granter, it learns the term only from the other sound sites.
+So the granter's heartbeats must also have failed to reach those until the fence was set, and they must then have elected nobody until the poll's two seconds were over. We found no script for that in which the granter was not a third faulty site.

@@ -24,4 +24,6 @@ None. There are as many heartbeats as before.
 
 ## Attack
 
-Not yet made.
+A second reader drew 400 forms of bug 102's case. The holder's link flapped with a period of 25 ms to 1.2 s, in one direction or both, and was up for 30 to 70% of the time.
+Before the fix 26 lost an entry, and with it none did. In 22, nothing had committed after two minutes, where before it was 26. Those have three faulty sites. In the three with a log of the usual length that we read,
+the replica that had gone back was barred from the poll, so the group needed the flapping site's vote.

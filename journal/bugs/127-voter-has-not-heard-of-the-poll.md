@@ -29,4 +29,6 @@ A voter that hears a newer log, and does not hear a third replica that lacks it,
 
 ## Attack
 
-Not yet made.
+The second reader wrote random episodes for this. An entry is at three sites. Two sites go back, and lose any kind of frame on any link, with a change whenever a replica polls or stands. The other three always get each other's heartbeats,
+but may get no entries, pause, resign or restart. Before the fix, 3 of 4,000 lost the entry. With it, none of 3,000 did, nor any of 14,000 with a first form of it.
+In 400 elections after lost sites or a power cut, the wider rule delayed no leader on quick disks.

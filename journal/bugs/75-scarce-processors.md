@@ -89,3 +89,6 @@ Each brings back the evictions, which are the greater harm. Asking for three sto
 
 A second reader had every replica pause for 110 to 280 ms once in six seconds, with cores to spare, and then made the leading site 150 to 850 ms slower. A payment waited over two seconds in 6 of 60 runs, and 2.4 s at most.
 Before the noise was allowed for, none did, and the longest wait was 1.6 s. In a tenth of the runs waits of 1.4 to 1.6 s went on afterwards. With only two sites pausing, the waits were as before.
+
+The reader also ran 200 forms of the follower's half, with a seventh to two thirds to spare, jitter, stalls of TCP and changes of leader. In 42 the follower never became level, mostly where a chunk held 40 ms of load, which the tests had not tried.
+Its pulls were sized by a round trip that they lengthened themselves. They now go by the shortest round trip, and 3 of the 200 stay behind, by up to two seconds. All three have stalls of TCP.
