@@ -68,3 +68,6 @@ No message or format changes.
 ## Attack
 
 A second reader made the 600 random runs above, before the last rule was added. With far harsher paths, of round trips up to 600 ms and 30% of flights held up, the mean of the longest waits rose from 1.8 to 2.6 s, and one run that had no wait took 9.4 s.
+
+The reader ran the milder 600 again on the fix as it landed, which gave the figures under Cost. The worst single change was from 0.2 to 4.7 s, on a path with a fifth to spare that held up a tenth of its flights.
+Both new tests fail with the old windows. The reader had too few cores to repeat the burst on real processes.
