@@ -56,6 +56,10 @@ round trips were 110 to 160 ms on full links and over 250 ms on the others. But 
 A group still loses two leaders before it scatters, and payments can wait for three seconds meanwhile. Followers cannot tell links that are all too small from one or two thin ones without trying,
 and the first change keeps the groups together because that is quicker when one site has failed. We have not had separate machines on which to run the first case again.
 
+With one coordinator, about one run in five is worse, with waits of 5 to 7 s. The coordinator takes a shard that is behind for one that it cannot use, and hands over to a site at which a scattering shard lands too. It is then evicted there.
+So `TestLeadersThatFillTwoLinksInTurnScatter` passes only with some seeds, and any change of timing can make it fail. We tried two cures, and kept neither. With a late shard that answers no trial, 4 of 20 runs passed 4.5 s, as before.
+With shards that pick other sites than the coordinators do, 3 of 24 did.
+
 You would see "evicting the leader" at two sites in turn. No answer is wrong. Leave the links room, and add shards outside the peak.
 
 ## Tests
