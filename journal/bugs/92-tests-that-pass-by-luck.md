@@ -28,7 +28,9 @@ A site that becomes slow under about 200 ms before the election can still win it
 
 The two tests of 3.7 GiB had already moved behind the tag `long`. With an empty build cache, on two cores of a busy machine, `go test ./...` took 220 s, and all its processes together had at most 1.6 GB.
 
-Later tests of `replica` undid that: the same command then took 5.1 GB, and 331 s on cores that were shared with sweeps. Four of them took 1.0 to 4.4 GB each, and now have the tag `long || tooling`. The largest that is left takes 0.5 GB, and the simulator's fresh seeds up to 2 GB. We have not timed the whole command on two cores since.
+Later tests of `replica` undid that: the same command then took 5.1 GB, and 331 s on cores that were shared with sweeps. Four of them took 1.0 to 4.4 GB each, and now have the tag `long || tooling`. The largest that is left takes 0.5 GB, and the simulator's fresh seeds up to 2 GB.
+At 1764901d the command took 286 s and 1.1 GB, on two cores of a machine whose other cores were all busy. By then the tests of `replica` and `story` ran their collector less often.
+A few tests of six to nine seconds have had the tag `long || tooling` since, so CI still runs them with the race detector and without.
 Two tests of the simulator skipped themselves if their seed put the leaders at the wrong sites. They now name those sites, and fail if others lead.
 
 ## Open bugs
