@@ -9,7 +9,8 @@ At f4573d5, 10 of 27,261 seeds failed, so about one run of CI in nine met one am
 ## The sweeps since
 
 These are all that we ran, besides [those with other settings](90-simulators-blind-spots.md#the-sweeps-with-each-setting-switched-on), while the other bugs were being mended. Each had the stricter ending of [bug 90](90-simulators-blind-spots.md). None had a wrong answer.
-**They come to 9,017, which is far fewer than the 20,000 that we meant to run. Eight failed, so they do not show that the rate has fallen.** Only the last 474 had nearly all the mends.
+The first 9,017, up to e4df687, had eight failures. **The next 14,242 had three,** which would fail one run of CI in fifteen. Each of the eleven has its cause below, and is mended.
+But the code changed between the sweeps, and only the last 1,086 had nearly all the mends. So we have not shown that the rate is now zero.
 
 | first seed | code | seeds | failed |
 |---|---|---|---|
@@ -31,6 +32,16 @@ These are all that we ran, besides [those with other settings](90-simulators-bli
 | 40036000 | 5a8e6a5 | 715 | 40036397 |
 | 40041000 | d0172da, with the later mends of bug 102, and scarce processors | 154 | none |
 | 520762333 | 07984fe, in CI | 320 | none |
+| 50000000 | e4df687 | 2,058 | none |
+| 50005000 | 12eb9ee | 1,569 | 50005852 and 50006347 |
+| 50010000 and 50015000 | 65ad599 and 5c198eb | 1,548 and 1,441 | none |
+| 50020000 and 50025000 | 2d29c42 and 16021d3, with bug 124 mended | 1,654 and 1,510 | none |
+| 54000000 | a trial merge of the drafts for bugs 117 to 119 | 1,594 | none |
+| 54100000 | a trial merge of the drafts for bugs 94 and 119 | 901 | 54100656 |
+| 50030000 | 8d7e822, with bug 94 mended | 881 | none |
+| 54300000 | a trial merge of 8358830 with the mend of bug 119 | 1,086 | none |
+
+The rows from 54000000 on, but for 50030000, had the wider mix of bug 90. Besides these, 138 seeds of `--fault each` from 54200000 passed, with waits of up to 1.69 s.
 
 ## Causes
 
@@ -42,15 +53,18 @@ A seed replays only at its own commit.
 | 30020000 | The scrubber read a damaged manifest, the replica replaced that file, and only then reported the damage. | A false alarm, mended. The seed passes at its commit with the mend. |
 | 30020064 | A bit flipped in a leader's own group number, and it refused a frame. | The same. |
 | 30000129 | The map's entries of 30 kB met links of 1.2 MB a second. Its leader stepped down, and none was elected for 45 s. | [Bug 113](113-queued-entries-keep-a-leader-alive.md), mended. |
-| 30020519 | Two coordinators were led from a site that lost frames of over 1,801 bytes. The shards changed their leaders four times before the first of those two gave way, and a payment waited 12.6 s. | [Bug 94](94-chains-of-failed-leaders.md), which is open. |
+| 30020519 | Two coordinators were led from a site that lost frames of over 1,801 bytes. The shards changed their leaders four times before the first of those two gave way, and a payment waited 12.6 s. | [Bug 94](94-chains-of-failed-leaders.md), mended. |
 | 40021733 | A poll waited for the site with the newest log, whose links flapped about as fast as a frame crosses them. So its heartbeats passed, and every reply that it sent at once was lost. Nothing committed for 30 s. | Caused by the fix of [bug 102](102-poll-gives-up-on-a-sound-holder.md), and mended. With that mend alone, the seed passes at its commit. `TestAPollEndsBesideAHolderWhoseRepliesAreLostToAFlap` |
 | 40031317 and 40031910 | A poll waited for such a site, which lost most of its frames. Its last few entries took over ten seconds to arrive, and payments waited 11.8 and 15.9 s. | Caused by the same fix. `TestAPollEndsInTimeBesideAHolderThatLosesMostFrames` now passes. With that mend alone, the first seed meets the same faults and passes. The second then draws other faults, and shows nothing. |
-| 40036397 | The map's leader held 8 MB that nobody else had, and all five restarted. The map committed nothing for 33 s. | [Bug 117](117-large-uncommitted-tail.md), which is open. |
-| 20000884, from earlier | A doubt of just over 10 s. Its commit is not in this history. | The same. |
+| 40036397 | The map's leader held 8 MB that nobody else had, and all five restarted. The map committed nothing for 33 s. | [Bug 117](117-large-uncommitted-tail.md), mended. |
+| 20000884, from earlier | A doubt of just over 10 s. Its commit is not in this history. | Probably bug 94. |
+| 50005852 | Two replicas could not read their logs, and never started over, since the third sound voter was a new host that the map had not put in service. | [Bug 124](124-unfinished-move-keeps-damaged-replicas-out.md), mended. |
+| 50006347 | A poll waited for an old leader whose overloaded processor read its frames three seconds late. A payment waited 10.3 s. | A form of [bug 118](118-poll-waits-for-a-faulty-holder.md), and mended. `TestAPollEndsInTimeBesideAHolderThatReadsItsFramesLate` |
+| 54100656 | 1,239 payments had expired, and the plan let the coordinator queue only two reads of old outcomes, where production queues 65,536. So it gave 140 answers a second, and the last took 10.1 s. | A false alarm, [mended](../changed-tests.md). With a queue of eight from the healing on, the same run takes 6.1 s. |
 
 ## What a developer would see, and what to do
 
-The step `sim` can still fail on a change that is not at fault. Replay the seed with `--trace`, and find its cause. Do not change the tree to get another seed.
+The step `sim` may still fail on a change that is not at fault. Replay the seed with `--trace`, and find its cause. Do not change the tree to get another seed.
 
 ## Attack
 

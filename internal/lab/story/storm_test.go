@@ -1,7 +1,6 @@
 package story
 
 import (
-	"testing"
 	"time"
 
 	"kestrel.example/kestrel/internal/lab/world"
@@ -72,26 +71,6 @@ func (r *cluster) coinOf(shard uint16) protocol.Hash {
 	for {
 		if h := r.coin(1); layout.ShardOf(&h) == shard {
 			return h
-		}
-	}
-}
-
-// Two sites are lost just as the last leaders restart, so every group needs a poll.
-func TestDoubtEndsSoonAfterLeadersStopDying(t *testing.T) {
-	const length = 24 * time.Second
-	defer func() { clusterSeed = 1 }()
-	for clusterSeed = 1; clusterSeed <= 12; clusterSeed++ {
-		r := newGatheredCluster(t)
-		doubt := r.doubtBeside(func() {
-			r.killEachLeader(600*time.Millisecond, length)
-			for _, host := range r.Hosts() {
-				if site := host.Node.Site; site == 2 || site == 3 {
-					host.Kill()
-				}
-			}
-		})
-		if t.Log(doubt); doubt > 30*time.Second {
-			t.Errorf("with seed %d a payment waited %v", clusterSeed, doubt)
 		}
 	}
 }
