@@ -122,3 +122,6 @@ The leader's new word to the validators was at first only read, and the peak was
 
 A third reader ran that word through a validator, in 400 random mixtures of bursts, ages and false words, among them negative ones and the largest number. Every payment was confirmed once, within 3.7 s. `TestNoWordOfALeaderStrandsAPayment` keeps 100 of them.
 A leader that keeps claiming an age of an hour holds the validator to its past rate, and the same payments then took up to 26 s. Only a lying leader can say that, and it could as well answer nothing.
+
+The rule on stale relays was run in 60 random forms, with one or two slow replicas of a coordinator or a shard, whose requests came up to 4.5 s late. From the third second on, a payment waited over a second in 38 of them without the rule. With it the longest wait was 225 ms.
+The transport's repeats were only read. A repeated answer cannot end a later question, since "undecided" names its question. Payments that go by way of a follower are not repeated by the transport.
