@@ -27,17 +27,18 @@ The wait stays, since a time limit is what lost confirmed payments in bug 102. W
 - If only one peer has the committed entries, and a pull brings under 1 MiB of them in three seconds, they come in shared pieces too.
 
 A first form of this lost entries in 9 of 800 runs. On a link of 24 KiB a second the pieces filled the queue, the heartbeats behind them were dropped, and the holder counted as silent. A piece now counts as an answer, for up to four seconds after the last heartbeat that was one.
+A later form stalled in 1 of 800. The holder had dropped the beginning of the span from its memory, and the shorter span that it sent was ignored (`TestPiecesAreTakenOfAShorterSpanThanWasAskedFor`).
 
 | case | e4df687 | now |
 |---|---|---|
 | 1 MB behind the flapping link | 38 s | 7.8 to 8.9 s |
 | 160 kB behind 48 KiB a second | not run | 7.8 to 8.4 s |
 | 1 MB behind 48 KiB a second | over 5 minutes | 34 to 36 s |
-| 240 forms of bug 102's case, with 96 KiB a second for both directions: median, over 30 s, over 2 minutes | 91 s, 215, 84 | 15 s, 28, 2 |
-| 800 forms of it with other links: the same | 13 s, 299, 144 | 6 s, 114, 16 |
-| 1,600 forms with two very faulty sites: over 10 s, over 30 s, over 5 minutes | 77, 39, 4 | 70, 16, 0 |
+| 240 forms of bug 102's case, with 96 KiB a second for both directions: median, over 30 s, over 2 minutes | 91 s, 215, 84 | 15 s, 26, 2 |
+| 800 forms of it with other links: the same | 13 s, 299, 144 | 6 s, 116, 16 |
+| 1,600 forms with two very faulty sites: over 10 s, over 30 s, over 5 minutes | 77, 39, 4 | 65, 18, 0 |
 
-None of those 2,640 runs lost an entry, before or after. Some are slower than they were, by up to a minute: a holder that used to be passed over for being late is now waited for ([bug 102](102-poll-gives-up-on-a-sound-holder.md#where-the-line-is-and-why)).
+None of those 2,640 runs lost an entry, before or after. Some are slower than they were, by up to a minute and a half. In those that we traced, a holder that used to be passed over for being late is now waited for ([bug 102](102-poll-gives-up-on-a-sound-holder.md#where-the-line-is-and-why)).
 
 ## What is left, and why
 

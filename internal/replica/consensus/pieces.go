@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -230,11 +231,15 @@ func (c *pieces) take(at logState, from *peers.Peer, m *Piece) *LogOffer {
 	if a == nil || s.through.Before(a.through) {
 		return nil
 	}
-	if a.count == 0 || s.through != a.through {
-		if s.after.Index > at.commit && !at.tail.has(s.after) { // it answers a request of some earlier assembly
+	switch follows := s.after.Index <= at.commit || at.tail.has(s.after); {
+	case a.count == 0 || s.through != a.through:
+		if !follows { // it answers a request of some earlier assembly
 			return nil
 		}
 		*a = assembly{span: s, count: m.Count, have: map[uint32][]byte{}, askers: a.askers}
+	case follows && s.after.Index > a.after.Index && a.holds(from): // the holder no longer has the beginning in memory, and we no longer need it
+		maps.DeleteFunc(a.have, func(i uint32, _ []byte) bool { return i+headPieces >= min(m.Count, a.count) })
+		a.span, a.count = s, m.Count
 	}
 	if k := a.askers[from.Host]; k != nil {
 		c.tookAt[from.Host] = now
