@@ -6,15 +6,28 @@ This page holds the frozen list of promises. Its text is unchanged, and the last
 by someone who wrote none of the product's code and did not read it. It ran [`independent/`](../independent/README.md), with every node as its own process on one machine.
 
 *Broken* means that a record contradicts the promise as it is frozen, even where a document now excepts the case. *Kept* means only that the evidence named did not.
-A name such as r39 is a row of [the table of runs](#every-run). Those up to r31 belong to [the earlier check](#the-earlier-check), and *not repeated* marks a verdict that rests on it alone.
-*By hand* means `kestrel` commands against a small cluster of real processes. *In all* is over the 15 runs from r32 to r50 that ended and gave no wrong answer, with 1,257,798 payments, 6,240,516 answers, 5,496,942 look-ups and 3,802 audits.
+A name such as r69 is a row of [the table of runs](#every-run). The latest check is r53 to r78, and *not repeated* marks a verdict that rests only on earlier runs.
+*By hand* means `kestrel` commands against a small cluster of real processes. Those trials were not repeated either.
+*In all* is over the 25 runs from r53 to r78 that ended, with 1,278,108 payments, 6,018,806 answers, 6,286,087 look-ups and 6,034 audits. **None of the latest runs gave a wrong answer.**
 
-**Three runs gave wrong answers.** In each, one of just three sites that held some payments lost them, while the other two were down. In r46 its disk was reverted to a snapshot, which leaves no trace.
-[No design with five sites can prevent that](five-sites.md), and the documents except it. The frozen promises do not, so the entries that it contradicts are broken.
-In r36 and r45 its first bundle was unpacked again. That was [bug 110](bugs/110-bundle-unpacked-again.md), which did not show after its fix (r50).
+These are the promises that are broken, and why.
 
-**The runs were made while the fixes were landing,** so they checked different commits, and most plans ran once. Only r51 and r52 met `4c247ae`, which has the fix of bug 114. Neither gave a wrong answer.
-A starved run judges answers as well as any other, but its waits are an upper bound.
+| promises | cause | test |
+|---|---|---|
+| P2 to P6, P13, P25, P26, P28, P29, P47, P49 | **A reverted disk.** One of just three sites that hold some payments goes back to a snapshot, while the other two are down (r46). That leaves no trace, and [no design with five sites can prevent it](five-sites.md). The documents except it, but the frozen promises do not. | `TestLimitADiskThatGoesBackWithoutATraceLosesEntriesWhileTwoSitesAreAway` |
+| P2, P13 | A block-level clone in a partition, which is [a limit](../README.md#limits) too. No run here has tried it. | `TestLimitBothSidesOfABlockLevelCloneCommit` |
+| P7, P13, P47 | Three directories that were copied during one stop wait for an operator (r41), which is another limit. | `TestLimitThreeOldCopiesAreTheSameAsThreeCurrentOnes` |
+| P9, P21 | [Bug 118](bugs/118-poll-waits-for-a-faulty-holder.md): three sound sites wait for a log that is behind a bad link (r69, r77). | `TestThreeSoundSitesDoNotWaitLongForAFaultyHoldersLog` |
+| P7, P9 | [Bug 105](bugs/105-leaders-killed-without-pause.md): every new leader is killed (r76). | `TestDoubtEndsThoughEveryNewLeaderIsKilled` |
+| P9 | [Bug 63](bugs/63-one-fault-at-the-peak.md): some single faults, and overlapping ones, cost over two seconds (r39, r74 and others). Its test shows only one cause, which is not the cause in these light runs. | `TestABacklogOfOverTwoSecondsGoesAheadOfNewPayments` |
+| P7, P9 | [Bug 75](bugs/75-scarce-processors.md): processors are scarce. Only the starved runs here have met that (r34, r35). | `TestNoisyHostsWithScarceProcessorsCostNoLeader`, `TestDoubtEndsInTimeAfterALateReturnWithScarceProcessors` |
+| P9 | [Bug 93](bugs/93-chain-of-evictions.md): every site's link is full. No run here has tried it. | `TestFullLinksEverywhereCostNoGroupASecondLeader` |
+
+The latest check found three bugs, with faults that had never been rehearsed: [122](bugs/122-another-logs-files.md), [129](bugs/129-failed-stat-stops-a-replica.md) and [131](bugs/131-rankings-that-differ.md). None showed again after its fix.
+
+**The runs were made while the fixes were landing,** so they checked different commits, and most plans ran once. Only r76 to r78 met the latest changes to polls and elections, and only r78 met `1648baa7`.
+These plans were not run in the latest check: `single`, `paths`, `lasting`, `recovery`, `trust`, `tools`, `callers`, `marks`, `swaps`, `quiet`, `map`, `old-map`, `descriptors`, `mixed`, `slips`, `distant`,
+`clones`, `strangers`, `overwritten`, `resynced`, `reverted` and `copied`. [The checker's page](../independent/README.md#running-every-plan) lists the runs that cover every plan.
 
 ## The frozen list
 
@@ -30,66 +43,66 @@ run on their own data and reach the other sound sites. Every entry assumes that 
 
 | | promise | where | conditions, and gaps | verdict | evidence | checked at |
 |---|---|---|---|---|---|---|
-| P1 | Once a client holds a confirmation, that payment's inputs are absent and its outputs can be spent, at every site and for good. | B promise 1; G §1; R | Any crash, pause or cut-off of up to two sites. | kept | Every coin that the confirmations left unspent was read at the end of each run in all. Payments were lost only with three faulty sites (r36, r45, r46). | every run |
-| P2 | No coin is an input of two confirmed payments, ever. Of competing spends at most one is confirmed, and all the rest end as rejected. That includes one coin spent by ten clients at once. | B promise 2; G §2; R | None. *Gap:* G excepts a block-level clone, a stolen credential, and a follower that wrongly holds a spent coin. | **broken** | Only beside a reverted disk (r46), and before the fix of bug 110 (r36, r45). One coin was spent twice in r46. None was in all, the restored backups of r34 and r41 and the clones of r37 and r50 included. | `074fbbe` |
-| P3 | Every payment is all-or-nothing. No look-up or later payment ever sees part of one, or anything of one that is rejected. | B promise 3; G §3; R | None. | **broken** | Only beside a reverted disk (r46), and before the fix of bug 110 (r36, r45). In r46, 2,604 look-ups or payments contradicted the confirmations. None did in all. | `074fbbe` |
-| P4 | An audit at any moment finds that the unspent value is what was minted less what was redeemed. | B promise 3; G §3; R | *Gap:* G needs a majority in every group, and lets a change of leader end an audit with "try again". | **broken** | Only beside a reverted disk (r46), and before the fix of bug 110 (r36, r45). Audits said that they balanced, but with totals that were not those of the confirmed orders. In all, 3,802 audits were right. | `074fbbe` |
-| P5 | Confirmations and rejections are final. Sending the same payment again, or asking about it, gets the same answer and reason at any site and any later time. | B promise 4; G §4; Pr Answers; R | "Try again" may come first. *Gap:* G allows "too old to say" if the operator sets a retention period. | **broken** | Only beside a reverted disk (r46), and before the fix of bug 110 (r36, r45). In r46, 1,011 answers contradicted a final one. None did in all. | `074fbbe` |
-| P6 | While a shard or coordinator lacks a majority, no new payment that touches it is confirmed or rejected. It waits, or is told "try again". | B promise 5; G §5; R | None. | **broken** | Only beside a reverted disk (r46), and before the fix of bug 110 (r36, r45). In all, nothing was decided without a majority, but for one thing: while the shards had none, payments that were never admitted expired (r37), as P30 requires. | `074fbbe` |
-| P7 | Within 30 s of a majority's return, every payment in doubt has taken effect or been undone, and its coins are free, even if its client has gone. A client that keeps sending has its final answer by then. | B promise 5; G §5 | None in B. *Gap:* G counts only replicas with their own data, adds the time to load and to catch up (P27), and needs enough processor time, round trips under 1 s, and two independent states that agree. R reports 39 s. | **broken** | While every new leader was killed for 24 s, and then two sites, 29 payments stayed open for up to 32 s (r32), and 19 for up to 33 s (r44). That is bug 105. Three copied directories held payments for 46 s, until the originals were put back (r41). Two starved runs took minutes (r34, r35). Otherwise the longest was 22 s (r33). | `b07eedf` |
+| P1 | Once a client holds a confirmation, that payment's inputs are absent and its outputs can be spent, at every site and for good. | B promise 1; G §1; R | Any crash, pause or cut-off of up to two sites. | kept | Every coin that the confirmations left unspent was read at the end of each run in all. Payments have been lost only with three faulty sites (r36, r45, r46). | every run |
+| P2 | No coin is an input of two confirmed payments, ever. Of competing spends at most one is confirmed, and all the rest end as rejected. That includes one coin spent by ten clients at once. | B promise 2; G §2; R | None. *Gap:* G excepts a block-level clone, a stolen credential, and a follower that wrongly holds a spent coin. | **broken** | Only beside a reverted disk (r46). One coin was spent twice there. None was in all, also beside bundles that were unpacked again, disks that were not mounted, misplaced files, and vouching for half a copy (r63, r65, r68, r69). | `074fbbe` |
+| P3 | Every payment is all-or-nothing. No look-up or later payment ever sees part of one, or anything of one that is rejected. | B promise 3; G §3; R | None. | **broken** | Only beside a reverted disk (r46). There 2,604 look-ups or payments contradicted the confirmations. None did in all. | `074fbbe` |
+| P4 | An audit at any moment finds that the unspent value is what was minted less what was redeemed. | B promise 3; G §3; R | *Gap:* G needs a majority in every group, and lets a change of leader end an audit with "try again". | **broken** | Only beside a reverted disk (r46). Audits there said that they balanced, but with totals that were not those of the confirmed orders. In all, 6,034 audits were right. | `074fbbe` |
+| P5 | Confirmations and rejections are final. Sending the same payment again, or asking about it, gets the same answer and reason at any site and any later time. | B promise 4; G §4; Pr Answers; R | "Try again" may come first. *Gap:* G allows "too old to say" if the operator sets a retention period. | **broken** | Only beside a reverted disk (r46). There 1,011 answers contradicted a final one. None did in all, also while a retention period was set and taken away (r71). | `074fbbe` |
+| P6 | While a shard or coordinator lacks a majority, no new payment that touches it is confirmed or rejected. It waits, or is told "try again". | B promise 5; G §5; R | None. | **broken** | Only beside a reverted disk (r46). In all, nothing was decided without a majority, and from r63 on no look-up was answered without one either. While only the shards have none, payments that were never admitted expire (r37), as P30 requires. | `074fbbe` |
+| P7 | Within 30 s of a majority's return, every payment in doubt has taken effect or been undone, and its coins are free, even if its client has gone. A client that keeps sending has its final answer by then. | B promise 5; G §5 | None in B. *Gap:* G counts only replicas with their own data, adds the time to load and to catch up (P27), and needs enough processor time, round trips under 1 s, and two independent states that agree. R reports 39 s. | **broken** | While every new leader was killed for 24 s, and then two sites, 50 payments stayed open for up to 36 s (r76), which is bug 105. Three copied directories held payments for 46 s (r41). Another group's log at one site held them for 79 s (r64), until the fix of bug 122. Otherwise the longest was 21 s (r77), but for r67. | `23e15e2` |
 | P8 | The core clears 100,000 payments a second sustained, and 170,000 at the peak, with 800 million coins in memory. | B ¶1; R | Five sites 40 to 80 ms apart, with loss. Up to 1,000 small machines. | not exercised | Six cores carry about 1,500 payments a second. The README has the project's own runs. |  |
-| P9 | Each payment is settled in under two seconds. | B ¶1; R ¶3 | The rates of P8. *Gap:* G calls this "a target", also with two sites lost, and R reports 2.3 to 6.2 s under faults and more after bursts. With no fault, nothing excuses a miss. | **broken** | Of [33 single faults](#which-single-faults-cost-two-seconds), four passed two seconds, by up to 1.4 s (r39). Hung connections cost 13 s (r43, bug 114) and 3.0 s after its fix (r51), overlapping faults 7.7 s (r40), two thin sites 8.9 s (r33), and the killing of every new leader 31 s (r44). Only starved runs missed it with no fault. | `25cd8c4`, `b07eedf`, `4c247ae` |
+| P9 | Each payment is settled in under two seconds. | B ¶1; R ¶3 | The rates of P8. *Gap:* G calls this "a target", also with two sites lost, and R reports 2.3 to 6.2 s under faults and more after bursts. With no fault, nothing excuses a miss. | **broken** | The killing of every new leader cost 31 s (r76, bug 105), and a faulty holder of the newest log 20 s (r77, bug 118). Two thin sites cost 6.4 s (r78), two that lose certain sizes 5.6 s (r77), overlapping faults 4.4 s (r74), and the loss of two sites just after a restart of two 2.9 s (r73). Of [33 single faults](#which-single-faults-cost-two-seconds), four passed two seconds (r39). In all, no payment missed it with no fault. | `1648baa7` |
 | P10 | When any two sites vanish at once, every coin stays intact, the supply is unchanged, and payments go on at the other three. | B ¶1; G faults; R; O One or two sites | None. | kept | Two sites were killed under load in most runs, and payments went on. | every run |
-| P11 | When a coordinator's leader dies with payments half committed (50,000 in B), its successor ends each as the old leader would have, and frees their inputs. | B What breaks; G §1; R How it works | None. | kept in the small | Leaders were killed in most runs, and 110 new ones in r44. None had 50,000 payments in doubt. | `b07eedf` |
+| P11 | When a coordinator's leader dies with payments half committed (50,000 in B), its successor ends each as the old leader would have, and frees their inputs. | B What breaks; G §1; R How it works | None. | kept in the small | Leaders were killed in most runs, and 116 new ones in r76. None had 50,000 payments in doubt. | `23e15e2` |
 
 ### The customer's rule
 
 | | promise | where | conditions, and gaps | verdict | evidence | checked at |
 |---|---|---|---|---|---|---|
-| P12 | Killing, pausing, cutting off or restarting a node may cost time, but never a right answer. No answer is wrong, and once the faults end every question gets its answer. | the customer's rule; G faults, row 1 | Any number of nodes, in any order, for any time. | kept | No wrong answer came of kills, pauses, cuts or restarts, also when 83 replicas were killed in the middle of calls to the disk (r38). Every payment had its answer in the end. | every run |
-| P13 | A node that comes back with an old or empty disk catches up before it votes or answers. So it gives no stale answer, makes no majority that lacks a confirmed payment, and does come back. | the customer's rule; G faults, rows 5 and 6; O A disk | None. *Gap:* G excepts a disk that goes back without a trace while two other sites are faulty, and a block-level clone. O excepts a directory that still has its `founding` file. Three copied or empty directories stop a group for good. | **broken** | A disk that was reverted without a trace voted at once (r46). So did a directory that still had its `founding` file (r36, r45), which is [bug 110](bugs/110-bundle-unpacked-again.md); after the fix it did not (r50), though that page names a case that remains. Three copied directories do not come back without an operator (r41). No restored or empty disk voted early (r34, r41, r50). | `074fbbe`, `410246f` |
+| P12 | Killing, pausing, cutting off or restarting a node may cost time, but never a right answer. No answer is wrong, and once the faults end every question gets its answer. | the customer's rule; G faults, row 1 | Any number of nodes, in any order, for any time. | kept | No wrong answer came of kills, pauses, cuts or restarts, also when 178 replicas were killed in the middle of calls to the disk (r73). In all, every payment had its answer in the end. | every run |
+| P13 | A node that comes back with an old or empty disk catches up before it votes or answers. So it gives no stale answer, makes no majority that lacks a confirmed payment, and does come back. | the customer's rule; G faults, rows 5 and 6; O A disk | None. *Gap:* G excepts a disk that goes back without a trace while two other sites are faulty, and a block-level clone. O excepts a directory that still has its `founding` file. Three copied or empty directories stop a group for good. | **broken** | A disk that was reverted without a trace voted at once (r46), and three copied directories do not come back without an operator (r41). No restored, empty or newly unpacked directory voted early, at one site or at three, nor did a disk that came back after its site had run without it (r55, r61, r65). | `074fbbe`, `65ad599` |
 
 ### Faults (G)
 
 | | promise | where | conditions | verdict | evidence | checked at |
 |---|---|---|---|---|---|---|
-| P14 | The money is safe when any number of nodes crash, pause, lose power or are cut off, all five sites included. Payments go on while three sites reach one another, and any three sites that return with their disks are enough. | G faults; R; O The majority | "Safe": nothing confirmed is lost, no coin is spent twice, no final answer changes. | kept | Every replica stopped or was killed, and three sites were then enough (r38, r47, r48). No plan loses unsynced writes. | `90c34ef` |
-| P15 | The money is safe, and payments go on, when messages are lost, late, repeated or reordered. With round trips of up to 4 s a group keeps a leader. | G faults; G §5 | They may be slow. Loss of one kind of message, or several partial faults at one site, has no bound on the wait. | kept in part | Late, thin, one-way, breaking and hanging links (r33, r39, r43). Round trips of 4 s were last tried in r06. The relays neither repeat nor reorder. | `304222c` |
-| P16 | When a write or fsync fails, or a disk is full, that node stops and the money is safe. A node that has no file descriptor free does not stop, and says so. | G faults; O Deploying, Alerts | | kept | Replicas stopped when their fsyncs or renames failed, at two sites and at five, and no answer was wrong (r38). Failed writes were last tried in r08, and a lack of descriptors in r19. | `7f55f37` |
-| P17 | Wrong clocks at up to two sites, by any amount, harm nothing and stop nothing. "Expired" is never said before the clocks of three sites have passed the expiry. | G faults; G §4 | | kept | *Not repeated.* Two clocks were wrong by up to 30 years, and jumped. Nothing expired early, and payments went on (r03). | `148d039` |
-| P18 | If the disks of up to two sites are wiped, restored from a copy, damaged or set back, the money is safe, payments go on, and the replicas rebuild themselves with no help. Wipes are also safe together with crashes, lost messages, failed writes and two wrong clocks. A copied directory does not vote until three others are up. | G faults, A disk that goes back; O A disk | The other three sites are up, for payments to go on and for damage. | kept | Two sites were emptied or restored, also under their running nodes, or lost both marks, and rebuilt themselves (r41, r47). Under jitter a wiped site took up to 16 s (r42). When starved, one took over two minutes (r35). | `90c34ef` |
-| P19 | A replica mends a missing or unreadable checkpoint file, committed log entry or copy of its manifest, at any number of sites, and keeps its vote. It never removes what may be the last good copy, and it stops at an unknown format and leaves the data alone. | G Damage to a disk; O A file | One peer has a good copy. | kept in part | One mark was removed or emptied at all five sites, and all was well within 4 s (r47). Reads failed at three sites, and no node stopped (r38). Damage to checkpoints and manifests was last tried at many sites in r22. Unknown formats were not tried. | `90c34ef` |
-| P20 | A leader that is silent or far slower than its followers is replaced, usually in about a second and at worst in five. A coordinator's leader that cannot reach a shard hands over, and payments go on. | G faults | | kept | A leader that was killed, paused, cut off, late, mute or losing large packets cost at most 1.5 s, and a thin one 2.4 s (r39). A blocked port cost 1.0 s (r43). The leaders of r43 that stayed for 12 s were serving two other sites. | `25cd8c4` |
-| P21 | Beside two sites that stay dead, partly cut off, one-way, dropping large packets, hung on a disk or restarting, the other three settle every payment, nearly always within 10 s. | G faults | G admits nine of 100,000 simulated runs, up to 25 s. | **broken** | With cores to itself and one faulty site, 65 payments passed ten seconds, up to 13.2 s (r43). That is [bug 114](bugs/114-hung-connections-at-the-leading-site.md). After its fix the same case took at most 3.0 s (r51). The verdict stays because of [bug 118](bugs/118-poll-waits-for-a-faulty-holder.md), which is open, though no run here has shown it. Beside two sites with hung disks no payment passed two seconds (r38), and beside two thin ones none passed ten (r33, r40). | `304222c`, `4c247ae` |
-| P22 | If one replica's memory loses a coin or an outcome, no answer is wrong. The damage is found within eight minutes, the replica is outvoted and repairs itself, and an alarm is raised. A copy of a wrong state never outvotes the right one. | G A replica whose memory is wrong | ECC memory. Not covered: a leader's working state, two flipped bits in one outcome, a coin that appears. | kept | *Not repeated.* Twelve replicas had about 200 bits flipped in their coins, with up to two other sites down. They mended, and no answer was wrong (r21). | `cd89a56` |
+| P14 | The money is safe when any number of nodes crash, pause, lose power or are cut off, all five sites included. Payments go on while three sites reach one another, and any three sites that return with their disks are enough. | G faults; R; O The majority | "Safe": nothing confirmed is lost, no coin is spent twice, no final answer changes. | kept | Every replica stopped or was killed, and three sites were then enough (r53, r56, r73, r77). No plan loses unsynced writes. | `acc8355` |
+| P15 | The money is safe, and payments go on, when messages are lost, late, repeated or reordered. With round trips of up to 4 s a group keeps a leader. | G faults; G §5 | They may be slow. Loss of one kind of message, or several partial faults at one site, has no bound on the wait. | kept in part | Late, thin, one-way, breaking and jittery links, and links that lose certain sizes (r62, r74, r77, r78). Round trips of 4 s were last tried in r06. The relays neither repeat nor reorder. | `1648baa7` |
+| P16 | When a write or fsync fails, or a disk is full, that node stops and the money is safe. A node that has no file descriptor free does not stop, and says so. | G faults; O Deploying, Alerts | | kept | Replicas stopped when their writes, fsyncs or renames failed, at two sites and at five, and no answer was wrong (r56, r73). A lack of descriptors was last tried in r19. | `5551310` |
+| P17 | Wrong clocks at up to two sites, by any amount, harm nothing and stop nothing. "Expired" is never said before the clocks of three sites have passed the expiry. | G faults; G §4 | | kept | Two clocks were wrong by up to 30 years, and jumped. Nothing expired early, and payments went on (r59). | `e4df687` |
+| P18 | If the disks of up to two sites are wiped, restored from a copy, damaged or set back, the money is safe, payments go on, and the replicas rebuild themselves with no help. Wipes are also safe together with crashes, lost messages, failed writes and two wrong clocks. A copied directory does not vote until three others are up. | G faults, A disk that goes back; O A disk | The other three sites are up, for payments to go on and for damage. | kept | Two sites were wiped, restored or damaged, or silently lost renames or spoiled writes, and rebuilt themselves (r54, r55, r72). Under jitter a wiped site took up to 22 s (r62). Another group's log at one site stopped a shard (r64), which was bug 122, and did no harm after the fix (r69). | `5551310` |
+| P19 | A replica mends a missing or unreadable checkpoint file, committed log entry or copy of its manifest, at any number of sites, and keeps its vote. It never removes what may be the last good copy, and it stops at an unknown format and leaves the data alone. | G Damage to a disk; O A file | One peer has a good copy. | kept in part | Checkpoints and manifests were damaged at three to five sites, and all was well within 3 s (r54). Reads failed at three sites, and no node stopped (r73). Nineteen kinds of misplaced or spoiled files were mended or refused (r63). The logs of r54 were too short to damage an early entry, and unknown formats were not tried. | `5551310` |
+| P20 | A leader that is silent or far slower than its followers is replaced, usually in about a second and at worst in five. A coordinator's leader that cannot reach a shard hands over, and payments go on. | G faults | | kept | *Not repeated.* A leader that was killed, paused, cut off, late, mute or losing large packets cost at most 1.5 s, and a thin one 2.4 s (r39). A blocked port cost 1.0 s (r43). In the latest check, leaders whose fsyncs or renames hung cost 1.1 s (r72, r73). | `25cd8c4` |
+| P21 | Beside two sites that stay dead, partly cut off, one-way, dropping large packets, hung on a disk or restarting, the other three settle every payment, nearly always within 10 s. | G faults | G admits nine of 100,000 simulated runs, up to 25 s. | **broken** | After a power cut, three sound sites waited for a fourth that held the newest log: up to 17 s while it was thin, and 20 s while it flapped too (r77). That is bug 118. Differing rankings cost 12 s (r70), and 2.5 s after the fix of bug 131 (r77). In r78 one payment took 10.3 s, because the tester sent it to the two thin sites seven times. A sound site answered it in 0.3 s. | `acc8355` |
+| P22 | If one replica's memory loses a coin or an outcome, no answer is wrong. The damage is found within eight minutes, the replica is outvoted and repairs itself, and an alarm is raised. A copy of a wrong state never outvotes the right one. | G A replica whose memory is wrong | ECC memory. Not covered: a leader's working state, two flipped bits in one outcome, a coin that appears. | kept | Bits were flipped in the coins of one site's shards four times, with up to two other sites down. They mended, and no answer was wrong (r60). | `e4df687` |
 | P23 | A burst beyond capacity loses nothing. Payments wait, oldest first, or are told "try again". | G faults | It may cost changes of leader. | kept in the small | *Not repeated.* A burst of seven times the load, 2,100 a second, lost nothing (r30). It may not have passed the capacity. | `c392e10` |
-| P24 | A group that has lost three disks for good stays stopped, and never answers from what is left. A clone made by copying files is refused, and without a partition a group keeps one leader. | G faults, A cloned machine; O The majority | | kept | Clones of a leading and of a following site ran beside their originals. None led, and no term had two leaders, though the clones did cost some hand-overs. With three disks of every shard or coordinator emptied, nothing was confirmed for 18 s, also after the other two restarted (r37, r50). | `410246f` |
+| P24 | A group that has lost three disks for good stays stopped, and never answers from what is left. A clone made by copying files is refused, and without a partition a group keeps one leader. | G faults, A cloned machine; O The majority | | kept | With three sites restored, unpacked again or installed again, nothing was answered for 10 s (r65). Vouching for an empty directory forced nothing (r68). Clones were last tried in r50, where none led and no term had two leaders. | `8d92a22` |
 
 ### Answers (G, Pr)
 
 | | promise | where | conditions | verdict | evidence | checked at |
 |---|---|---|---|---|---|---|
-| P25 | No valid payment is rejected without cause. "Input absent" means that an input was spent or never made, and changes nothing. Of valid rivals that are admitted, one wins. An output can be spent as soon as its payment is confirmed. | G §2; Pr Answers | A spend that overtakes its coin's confirmation may be rejected. | **broken** | Only beside a reverted disk (r46), and before the fix of bug 110 (r36, r45). In r46, 530 rejections had no cause. In all, each had one, also with change that was spent at once (r43). | `074fbbe` |
+| P25 | No valid payment is rejected without cause. "Input absent" means that an input was spent or never made, and changes nothing. Of valid rivals that are admitted, one wins. An output can be spent as soon as its payment is confirmed. | G §2; Pr Answers | A spend that overtakes its coin's confirmation may be rejected. | **broken** | Only beside a reverted disk (r46). There 530 rejections had no cause. In all, each had one. | `074fbbe` |
 | P26 | A mint or redeem needs the issuer's threshold of signatures, and counts once however often it is replayed. An audit counts every one that was confirmed before the audit was asked for. | G §2, §3, stolen credential; Pr Balance | | **broken** | Only as P4. In all, every audit's totals matched the orders, and every replay was rejected. An order with one signature was refused, and one that was submitted twice counted once (by hand). | `074fbbe` |
-| P27 | A replica that the majority needs catches up in about 2 s + bytes ÷ speed, and 1.5 s more for each peer with a thin link that it tries first. | G §5 | The speed is the least of the link's, 8 MiB a round trip, and the rate of applying or of transfer. | kept in part | Two sites that returned after 30 s, on links of 1.5 MB a second, ended all doubt in 22 s (r33). The formula itself was not timed. | `7f55f37` |
-| P28 | `Coins` is linearizable. It reflects every confirmation given before the call began, and a payment takes effect at one instant between its submission and its confirmation. A look-up of a locked coin waits, and says "try again" after about 3 s. | G §3; Pr Calling | Each coin is read at its own instant. | **broken** | Only as P3. In all, every look-up agreed with one instant for each payment. A look-up of locked coins said "try again" after 3.3 s (r37). | `074fbbe` |
-| P29 | `Outcomes` changes nothing, and never says "undecided" of a payment that any site had confirmed before the call began. Outcomes are kept for ever. "Too old to say" comes only under a retention period, and is never a rejection. | G §4; Pr Calling, Time | | **broken** | Only beside a reverted disk (r46), and before the fix of bug 110 (r36, r45). In r46, "undecided" came after a confirmation 3,852 times. It never did in all. No outcomes were pruned. | `074fbbe` |
+| P27 | A replica that the majority needs catches up in about 2 s + bytes ÷ speed, and 1.5 s more for each peer with a thin link that it tries first. | G §5 | The speed is the least of the link's, 8 MiB a round trip, and the rate of applying or of transfer. | kept in part | Two sites that returned after 30 s, on links that carried four times the usual traffic, ended all doubt in 19 s (r78). A majority that needed a large tail from one site, at 1 MB a second, took 15 s (r77). The formula itself was not timed. | `1648baa7` |
+| P28 | `Coins` is linearizable. It reflects every confirmation given before the call began, and a payment takes effect at one instant between its submission and its confirmation. A look-up of a locked coin waits, and says "try again" after about 3 s. | G §3; Pr Calling | Each coin is read at its own instant. | **broken** | Only as P3. In all, every look-up agreed with one instant for each payment. A look-up of locked coins said "try again" after 3.0 s (r75). | `074fbbe` |
+| P29 | `Outcomes` changes nothing, and never says "undecided" of a payment that any site had confirmed before the call began. Outcomes are kept for ever. "Too old to say" comes only under a retention period, and is never a rejection. | G §4; Pr Calling, Time | | **broken** | Only beside a reverted disk (r46). There "undecided" came after a confirmation 3,852 times. It never did in all. "Too old to say" came only under a retention period, and only after it had passed (r71). | `074fbbe` |
 | P30 | A payment is admitted only while `now ≤ expiry ≤ now + window`. One that is too early gets `TOO_EARLY`, and one that is not admitted in time is `EXPIRED` for good. Once admitted it runs to its end, whatever its expiry. | Pr Time | `now` may trail by a second or two, and stands still without a majority. | kept | In each run with the examiner, payments just before and just after their window got the right answers. | every run |
-| P31 | A payment that breaks a rule of encoding, balance, value, authority, signatures or size is called invalid and is never confirmed. No valid payment is called invalid. Nothing is recorded, so a copy with good signatures can still be confirmed, and copies with different signers have one outcome. | Pr Bytes, Answers, Limits, Test vectors; G §4 | A busy validator may say "try again" first. | kept | Payments at each limit were confirmed, and those just beyond were invalid (r37). All 30 invalid test vectors got their reasons, once signed again for the cluster's network (by hand). A validator with an edited genesis called a valid mint invalid, which is [bug 111](bugs/111-validator-with-a-wrong-genesis.md); after the fix it does not start (by hand). | `304083d` |
+| P31 | A payment that breaks a rule of encoding, balance, value, authority, signatures or size is called invalid and is never confirmed. No valid payment is called invalid. Nothing is recorded, so a copy with good signatures can still be confirmed, and copies with different signers have one outcome. | Pr Bytes, Answers, Limits, Test vectors; G §4 | A busy validator may say "try again" first. | kept | Payments at each limit were confirmed, and those just beyond were invalid (r75). All 30 invalid test vectors got their reasons, once signed again for the cluster's network (by hand). A validator with an edited genesis does not start, since the fix of [bug 111](bugs/111-validator-with-a-wrong-genesis.md) (by hand). | `40c0c43` |
 | P32 | While one group lacks a majority, payments that do not need it go on. | G §5 | Unless a rival is in doubt there, or the coordinator holds 67 million outcomes. | kept | Payments that avoid a lost shard settled in every run. | every run |
 | P33 | No client can keep a payment in doubt by sending rivals for its coins, and no coin stays locked. A payment that was refused or undone settles when it is sent again, or else expires. | G §5, Checking | The bound is statistical. The worst known is 2.1 s. | kept | *Not repeated.* No coin stayed locked. Honest payments settled within 2 s amid 200 doomed rivals a second (r06, r26). | `81adfa3` |
-| P34 | An audit finishes while payments go on, and a caller waits for at most two. The sites run one every ten minutes by default. One that does not balance makes the status critical and raises the alert. | G §3, stolen credential; O Watching | A majority in every group. | kept in part | No audit at a sound site took 30 s, or failed without a fault, except in two starved runs (r34, r35). The sites took turns at the set interval (by hand). No audit was made to fail, so the alert was not tried. | every run |
-| P35 | Any validator takes any call, in gRPC, gRPC-Web, Connect or JSON. A reason's number divided by 100 is its answer's. A stream answers each payment exactly once, responds at least every 100 ms, and counts what it has `received`. A validator with no majority says `UNAVAILABLE` within 3 s. | Pr Calling, Answers, Streams | The limits that `Info` publishes. | kept | Every validator answered `Info` in gRPC, gRPC-Web, Connect and JSON. A stream counted what it had received, and responded 12 times a second, once after 125 ms on starved cores. With no majority, each validator said `UNAVAILABLE` within 0.7 s (r37). No stream answered twice. | `7f55f37` |
-| P36 | Shards hold only 32-byte hashes, and learn neither owners nor amounts. | B ¶2; R How it works | The coin key is secret. | kept in the small | A new owner's key and twelve amounts occurred nowhere in 327 MiB of the leading shards' files and memory, and 44 times in a validator's (r37). That does not test the hash itself. | `7f55f37` |
+| P34 | An audit finishes while payments go on, and a caller waits for at most two. The sites run one every ten minutes by default. One that does not balance makes the status critical and raises the alert. | G §3, stolen credential; O Watching | A majority in every group. | kept in part | In all, no audit at a sound site took 30 s, or failed without a fault. The sites took turns at the set interval (by hand). No audit was made to fail, so the alert was not tried. | every run |
+| P35 | Any validator takes any call, in gRPC, gRPC-Web, Connect or JSON. A reason's number divided by 100 is its answer's. A stream answers each payment exactly once, responds at least every 100 ms, and counts what it has `received`. A validator with no majority says `UNAVAILABLE` within 3 s. | Pr Calling, Answers, Streams | The limits that `Info` publishes. | kept | Every validator answered `Info` in gRPC, gRPC-Web, Connect and JSON. A stream counted what it had received, and responded at most 94 ms apart. With no majority, each validator said `UNAVAILABLE` within 0.9 s (r75). No stream answered twice. | `40c0c43` |
+| P36 | Shards hold only 32-byte hashes, and learn neither owners nor amounts. | B ¶2; R How it works | The coin key is secret. | kept in the small | A new owner's key and amounts occurred nowhere in 343 MiB of the leading shards' files and memory, and 44 times in a validator's (r75). That does not test the hash itself. | `40c0c43` |
 
 ### Changing the cluster (G, C)
 
 | | promise | where | conditions | verdict | evidence | checked at |
 |---|---|---|---|---|---|---|
-| P37 | P1 to P7 hold while shards are added or drained and coordinators are added, under load and under any fault that Kestrel survives. A payment from before a change keeps its answer. An old copy of the map costs a retry, and never a wrong answer. A payment in a range that switches waits a few round trips. | G The promises hold…; C | A majority in each group that is touched. | kept | *Not repeated.* Shards were added and drained, and coordinators added, under faults, with no wrong answer (r05). | `fc2bda0` |
-| P38 | A job ends without the command that began it, also after the loss of two sites or a power cut. Calling one off puts the coins back. `--dry-run` changes nothing. A drain, a removal or a revocation that would be unsafe is refused. | C Jobs and after | The map has a majority, and the new nodes have been started. | kept | Seven commands with `--dry-run` left the map as it was. An unsafe drain, removal and revocation were refused (by hand). Jobs under faults and a power cut were last tried in r05. | `7f55f37` |
-| P39 | Any two sites can be lost at every moment of a replica's move. The move ends even if the old host is dead, and a whole site can be moved. Validators can be added, moved and removed while payments go on. | C Move a replica, Replace a site, validators | With a dead host, three healthy replicas. The swap waits for four. | kept | Replicas moved while two other sites were lost (r48). The strikes around swaps were last tried in r24, and validators and a dead site in r20. | `90c34ef` |
-| P40 | Payments do not depend on the map. A lost map can be founded again while they go on. A revocation is never taken back. | C The map | Three sites answer. A change that reached none of them is lost. | kept | *Not repeated.* Payments went on without the map (r02). It went back and was founded again with two sites down, and a revocation held throughout (r19). | `ed3813f` |
+| P37 | P1 to P7 hold while shards are added or drained and coordinators are added, under load and under any fault that Kestrel survives. A payment from before a change keeps its answer. An old copy of the map costs a retry, and never a wrong answer. A payment in a range that switches waits a few round trips. | G The promises hold…; C | A majority in each group that is touched. | kept | Shards were added and drained, and coordinators added, under faults, with no wrong answer (r57). | `e4df687` |
+| P38 | A job ends without the command that began it, also after the loss of two sites or a power cut. Calling one off puts the coins back. `--dry-run` changes nothing. A drain, a removal or a revocation that would be unsafe is refused. | C Jobs and after | The map has a majority, and the new nodes have been started. | kept | Four jobs ended under faults and a power cut, and one of them was called off (r57). Seven commands with `--dry-run` left the map as it was. An unsafe drain, removal and revocation were refused (by hand). | `e4df687` |
+| P39 | Any two sites can be lost at every moment of a replica's move. The move ends even if the old host is dead, and a whole site can be moved. Validators can be added, moved and removed while payments go on. | C Move a replica, Replace a site, validators | With a dead host, three healthy replicas. The swap waits for four. | kept | Replicas, validators and a dead site were moved under faults (r58). Moves while two other sites were lost were last tried in r48, and the strikes around swaps in r24. | `e4df687` |
+| P40 | Payments do not depend on the map. A lost map can be founded again while they go on. A revocation is never taken back. | C The map | Three sites answer. A change that reached none of them is lost. | kept | Payments went on without the map (r53). In r19 it went back and was founded again with two sites down, and a revocation held throughout. | `e4df687` |
 | P41 | A node that the map has removed or replaced stops by itself with 0, and will not start again. A shard's replica that holds coins does not stop. Only one data directory can found each new replica. | C Starting new nodes | A revoked node does not stop by itself. | kept in part | A replica that had been moved stopped with 0, and did so again when it was restarted (by hand). Two founders of one new replica, and a removed shard that holds coins, were not tried. | `7f55f37` |
 
 ### Strangers, providers and thieves (G, O, Pr)
@@ -99,17 +112,17 @@ run on their own data and reach the other sound sites. Every entry assumes that 
 | P42 | Every port uses mutual TLS and serves only its roles. A stranger cannot stop a node or shut others out. Its connection is closed after 15 s, and at most 16 KiB is read from it. | G strangers; O Deploying; Pr Calling | Not against a flood that fills the network, or that comes from hundreds of addresses. | kept | Five credentials were tried at five calls, and each was served only in its role. At most 16,384 bytes were read from a stranger at each kind of port (by hand). The 15 s and a flood of handshakes were last tried in r26. | `7f55f37` |
 | P43 | A revoked credential is refused at every port within about a second, on open connections too, and by the Go client. No node passes for a validator. A client takes a list of validators only from three sites, or two at its start. | G stolen credential; O Providers; C Revoke | The map has a majority. A client with no list trusts its cluster file. | kept | Revoked callers were refused at every port, also after a power cut with the map down (r48), and so was the wallet (by hand). The start of a client was last tried in r12. | `90c34ef` |
 | P44 | A stolen provider's, auditor's or operator's credential cannot spend a coin, change an outcome, make a credential, take a group's majority or a shard that holds coins, or undo a revocation. Even a stolen node's cannot change the supply that an audit expects, nor stop a group for good with one forged number. | G stolen credential | A stolen node's credential can otherwise take or destroy money. | kept in part | A provider and an auditor were refused at the admin port, and an operator could not revoke a replica that the majority needed, or make a credential (by hand). Nothing was forged with a node's credential. | `7f55f37` |
-| P45 | A provider is held to its rate limit, fair share and ration of dust, at the published prices, and cannot stop another provider's payments. One caller holds at most about 1.5 GiB of a validator's memory. A full shard refuses new coins, and still takes merges. | G providers; Pr What you pay for; O Providers | A provider with no limit can slow a validator, and fill the shards. | kept in part | A provider with a limit of 30 a second had 208 payments confirmed in 6 s, and one with a ration of 3,000 added 2,700 coins of dust (r37). A hog was last tried in r16. Full shards were not tried. | `7f55f37` |
+| P45 | A provider is held to its rate limit, fair share and ration of dust, at the published prices, and cannot stop another provider's payments. One caller holds at most about 1.5 GiB of a validator's memory. A full shard refuses new coins, and still takes merges. | G providers; Pr What you pay for; O Providers | A provider with no limit can slow a validator, and fill the shards. | kept in part | A provider with a limit of 30 a second had 184 payments confirmed in 5.2 s, and one with a ration of 3,000 added 2,700 coins of dust. Full shards refused a split and took a merge (r75). A hog was last tried in r16. | `40c0c43` |
 
 ### Operating (O, S)
 
 | | promise | where | conditions | verdict | evidence | checked at |
 |---|---|---|---|---|---|---|
-| P46 | Restarting one site at a time with SIGTERM keeps every payment under two seconds. Leaders hand over, and the nodes exit. | G Two seconds; O Restarts | Two sites are to spare before each. | kept | *Not repeated.* No payment passed 2 s in a rolling restart (r02). | `148d039` |
-| P47 | No node ends by itself, except after a failed write, at an unknown format, or when the map removes it. When a fault is over, every replica becomes ready again with no help. | O Alerts, When something is lost | Three sites have their disks. | **broken** | Only beside a reverted disk (r46), and before the fix of bug 110 (r36, r45). The two sites with the right log were still `recovering` after two minutes. No node panicked, or ended by itself unless a write failed, its files were taken away or it was revoked. One mark that is removed under a running replica stops it (r50). For three copied directories see P13. | `074fbbe` |
-| P48 | A node refuses to start with a wrong file, key, genesis or data directory, or a secret that others can read, and says which. It refuses peers of another protocol version. | O Deploying, Keys, Restarts | | kept | Wrong keys, credentials, authorities, fields, modes and directories were refused by name, and so was a peer of another version (by hand, r41). An edited genesis was not, until the fix of bug 111. Another cluster's `founding` file was taken too, which the fix of bug 110 is said to end; that was not tried again. | `304083d` |
-| P49 | `kestrel status` is `critical`, with `settling` false and exit code 1, when some payments cannot settle or the money may be wrong. It is not critical while all can settle, and `healthy` only if nothing needs attention. It works without a majority. | S; O Watching | It may take 2 s of refusals or 10 s of doubt. *Gap:* a broken path shows only once payments try it. | **broken** | In r46 the status was only `degraded`, although the money was wrong. In two starved runs it was critical with no fault, while payments did stand still (r34, r35). All others agreed with the faults, also when idle with a blocked shard (r42). | `074fbbe` |
-| P50 | `sites_to_spare` is true: that many more sites, whichever they are, can be lost and payments go on. When it is 2, another disk can be wiped. Each node's state, and `/readyz`, mean what the reference says. | S; O Watching, A disk | The map does not count. | kept in part | Cut-off sites are not counted (r50), and none was to spare while payments stood still. When two were to spare after a restore, two could be lost (r41), though not in the starved r34. The case of bug 103 was not tried. | `410246f` |
+| P46 | Restarting one site at a time with SIGTERM keeps every payment under two seconds. Leaders hand over, and the nodes exit. | G Two seconds; O Restarts | Two sites are to spare before each. | kept | No payment passed 2 s in a rolling restart (r53). | `e4df687` |
+| P47 | No node ends by itself, except after a failed write, at an unknown format, or when the map removes it. When a fault is over, every replica becomes ready again with no help. | O Alerts, When something is lost | Three sites have their disks. | **broken** | Beside a reverted disk, the two sites with the right log were still `recovering` after two minutes (r46). For three copied directories see P13. Two replicas never came back from another group's log (r64), and 15 ended when a look at their files failed (r67, r72). Neither showed after the fixes of bugs 122 and 129 (r69, r75), though [one rare form of the second](bugs/129-failed-stat-stops-a-replica.md#attack) is left. A removed mark no longer stops a replica (r65). | `074fbbe`, `40c0c43` |
+| P48 | A node refuses to start with a wrong file, key, genesis or data directory, or a secret that others can read, and says which. It refuses peers of another protocol version. | O Deploying, Keys, Restarts | | kept | Wrong keys, credentials, authorities, fields, modes and directories were refused by name, and so was a peer of another version (by hand, r41). So was another replica's manifest (r63). Another group's log was taken, until the fix of bug 122, since which it counts as damage and is replaced (r69). | `8d92a22` |
+| P49 | `kestrel status` is `critical`, with `settling` false and exit code 1, when some payments cannot settle or the money may be wrong. It is not critical while all can settle, and `healthy` only if nothing needs attention. It works without a majority. | S; O Watching | It may take 2 s of refusals or 10 s of doubt. *Gap:* a broken path shows only once payments try it. | **broken** | Beside a reverted disk the status was only `degraded`, although the money was wrong (r46). In all, each status agreed with the faults, and it said that the money may be wrong while replicas differed (r63). | `074fbbe` |
+| P50 | `sites_to_spare` is true: that many more sites, whichever they are, can be lost and payments go on. When it is 2, another disk can be wiped. Each node's state, and `/readyz`, mean what the reference says. | S; O Watching, A disk | The map does not count. | kept in part | From r63 on, no status counted a site that was dead, paused or cut off. None was to spare while payments stood still. When two were to spare after a wipe or a restore, two could be lost (r55, r72). Replicas that only their own group can reach were not tried. | `1648baa7` |
 
 ### The wallet (W)
 
@@ -148,8 +161,9 @@ None of this says what a fault costs at the peak rate.
 
 Each is `go run ./independent --duration 2m` with these arguments, on six cores of a busy 32-core machine. *Clusters* is how many shared those cores, of which one cluster fills about four.
 *Load* is the machine's highest load average, and *late* the tester's worst timer. The *rules* are those of the checker: 9 is the 30 s, 11 the ten seconds, 12 the two seconds, 15 the status,
-22 a step's own claims, and 23 the audits' time. Rules 1 to 8, 20 and 21 are about wrong answers. Only a run with "all kept" exits with 0. The *longest doubt* counts only time with a majority, and *over 2 s* only payments that met no outage.
-Rule 15 is "not exercised" when no status fell wholly within a six-second outage. The checker [gained rules](bugs/91-checker-passed-false-records.md) after r38. They failed no further rule in the records of r32 to r38, of which r36 was not judged again.
+22 a step's own claims, and 23 the audits' time. Rules 1 to 8, 20 and 21 are about wrong answers. Only a run with "all kept" exits with 0. The *longest doubt* counts only time with a majority, and *over 2 s* only payments that met no outage, nor the five seconds after one.
+Rule 15 is "not exercised" when no status fell wholly within an outage, or none in a calm. From r66 on, every run asks for both. The checker [gained rules](bugs/91-checker-passed-false-records.md) after r38. They failed no further rule in the records of r32 to r38, of which r36 was not judged again.
+It gained more from r63 on, about the status and about look-ups without a majority.
 
 | | commit | arguments | payments | clusters | load | late | rules | longest doubt, s | over 2 s | notes |
 |---|---|---|---|---|---|---|---|---|---|---|
@@ -174,15 +188,41 @@ Rule 15 is "not exercised" when no status fell wholly within a six-second outage
 | r50 | `410246f` | `--plan unpacked,clones,running-marks,spare --rate 150 --seed 940018` | 59,768 | 1 | 54 | 121ms | all kept | 11.9 | 0 of 23,023 | Bug 110 did not show. |
 | r51 | `4c247ae` | `--plan paths --rate 200 --chains --seed 940011` | 81,435 | 1 | 39 | 41ms | 12 missed; 15 not exercised | 11.9 | 68 of 40,902, to 3.0 s | The case of r43. Bug 114 did not show, but every wait over 2 s was in its step. |
 | r52 | `4c247ae` | `--plan random --rate 200 --duration 90s --seed 940101` | 45,345 | 1 | 24 | 37ms | 12 missed; 15 not exercised | 13.2 | 1 of 23,672, to 3.4 s | That payment met one site thin and another silently gone. |
+| r53 | `e4df687` | `--plan rehearsed --rate 300 --examine --seed 940200` | 80,929 | 1 | 104 | 74ms | all kept | 16.2 | 0 of 42,084 |  |
+| r54 | `e4df687` | `--plan damage --rate 300 --log-kept-bytes 1048576 --seed 940201` | 68,462 | 1 | 104 | 64ms | 13 15 not exercised | 11.8 | 0 of 30,389 | The logs were too short for the last kind of damage. |
+| r55 | `e4df687` | `--plan disks --rate 150 --seed 940202` | 51,568 | 1 | 108 | 66ms | 15 not exercised | 11.8 | 0 of 16,122 |  |
+| r56 | `e4df687` | `--plan restarts --rate 200 --seed 940203` | 57,277 | 1 | 104 | 89ms | 12 missed; 15 not exercised | 12.8 | 306 of 12,145, to 4.1 s | Both spells came as two sites were killed after other restarts. |
+| r57 | `e4df687` | `--plan changes --rate 300 --examine --seed 940204` | 125,570 | 1 | 119 | 184ms | 12 missed | 14.0 | 28 of 64,852, to 3.4 s | All under overlapping faults. |
+| r58 | `e4df687` | `--plan moves --rate 150 --log-kept-bytes 1048576 --seed 940205` | 33,974 | 1 | 119 | 78ms | all kept | 14.2 | 0 of 17,616 |  |
+| r59 | `e4df687` | `--plan clocks --rate 300 --examine --seed 940206` | 65,833 | 1 | 119 | 34ms | all kept | 13.1 | 0 of 33,712 |  |
+| r60 | `e4df687` | `--plan memory --rate 150 --examine --seed 940207` | 27,691 | 1 | 119 | 49ms | 15 not exercised | 11.6 | 0 of 12,659 |  |
+| r61 | `e4df687` | `--plan unpacked --rate 100 --seed 940208` | 8,208 | 1 | 119 | 64ms | 15 not exercised | 11.5 | 0 of 1,348 |  |
+| r62 | `e4df687` | `--plan spare,unseen,jitter --rate 150 --seed 950000` | 47,211 | 1 | 47 | 87ms | all kept | 14.5 | 0 of 22,978 | A wiped site voted again after 6, 18 and 22 s. One replica was traced by hand for 1.5 s. |
+| r63 | `12eb9ee` | `--plan scrambled --rate 100 --seed 950001` | 26,594 | 1 | 64 | 81ms | 10 15 broken | 11.8 | 0 of 8,718 | Found [bug 122](bugs/122-another-logs-files.md), whose case then moved to the plan `foreign`. Rule 15 was a fault of the new rule, which did not allow for replicas that truly differed. It is kept when the record is judged again. |
+| r64 | `12eb9ee` | `--plan foreign --rate 100 --seed 950002` | 30,698 | 1 | 53 | 41ms | 9 10 11 broken; 12 missed; 8 15 not exercised | 78.8 | 3,693 of 16,653, to 72.7 s | Bug 122. The plan was cut short, since two replicas never came back. |
+| r65 | `65ad599` | `--plan unpacked,running-marks,remounted,redeployed --rate 100 --seed 950003` | 31,431 | 1 | 77 | 74ms | 15 not exercised | 11.5 | 0 of 5,158 | No status fell in a calm. |
+| r66 | `65ad599` | `--plan holders,sizes --rate 150 --seed 950004` | 31,803 | 1 | 62 | 97ms | 12 missed | 11.7 | 64 of 11,182, to 3.1 s | The first form of `holders` let the other sites elect a leader before the power cut, so it tested little. |
+| r67 | `5c198eb` | `--plan hardware --rate 100 --seed 950005` | 25,831 | 1 | 55 | 49ms | 1 9 10 11 23 broken; 12 missed; 7 8 not exercised |  |  | Found [bug 129](bugs/129-failed-stat-stops-a-replica.md). The plan did not restart the replicas that had ended, so nothing settled again, and it was stopped by hand. Rule 1 says only that there were no final reads. |
+| r68 | `8d92a22` | `--plan vouched --rate 100 --seed 950006` | 15,683 | 1 | 53 | 60ms | all kept | 11.4 | 0 of 2,703 |  |
+| r69 | `8d92a22` | `--plan foreign,holders --rate 100 --seed 950007` | 21,284 | 1 | 55 | 109ms | 11 broken; 12 missed | 20.8 | 519 of 5,942, to 16.1 s | Bug 122 did not show. Bug 118 did: 545 payments passed ten seconds, up to 20.4 s. |
+| r70 | `16021d3` | `--plan settings --rate 100 --seed 950008` | 25,789 | 1 | 67 | 82ms | 11 broken; 12 missed | 14.3 | 240 of 9,241, to 7.1 s | Found [bug 131](bugs/131-rankings-that-differ.md): 131 payments passed ten seconds, up to 12.1 s. Its steps with full shards never had a full leader, and became the plan `full`. |
+| r71 | `40be9ec` | `--plan retention --rate 100 --seed 950009` | 17,360 | 1 | 56 | 43ms | 7 not exercised | 11.5 | 0 of 6,999 | Rule 7 wanted a final answer a minute after expiry, which this plan rules out. It no longer asks that here. |
+| r72 | `5551310` | `--plan hardware --rate 100 --seed 950010` | 23,652 | 1 | 75 | 143ms | 10 broken; 12 missed | 13.7 | 187 of 8,912, to 7.5 s | Every failure was of bug 129, before its fix. That step became the plan `stats`. |
+| r73 | `5551310` | `--plan syscalls --rate 150 --seed 950011` | 43,142 | 1 | 74 | 66ms | 12 missed | 11.5 | 105 of 15,392, to 2.9 s | Two sites were killed just as two others restarted. |
+| r74 | `8d7e822` | `--plan random --rate 600 --examine --seed 950012` | 137,983 | 1 | 71 | 92ms | 12 missed | 16.3 | 22 of 83,550, to 4.4 s |  |
+| r75 | `40c0c43` | `--plan stats,edges,full --rate 150 --seed 950013` | 45,603 | 1 | 61 | 121ms | all kept | 11.7 | 0 of 19,724 | Bug 129 did not show. |
+| r76 | `23e15e2` | `--plan leaders --rate 300 --seed 950014` | 105,906 | 1 | 74 | 235ms | 9 broken; 12 missed | 35.6 | 7,200 of 56,511, to 31.3 s | Bug 105. |
+| r77 | `acc8355` | `--plan settings,holders,sizes --rate 100 --seed 950008` | 39,719 | 1 | 62 | 139ms | 11 broken; 12 missed | 21.0 | 1,012 of 15,696, to 13.8 s | The seed of r70. Bug 131 did not show. Bug 118 did: 994 payments passed ten seconds, up to 20.4 s. |
+| r78 | `1648baa7` | `--plan links,late --rate 600 --seed 950016` | 114,738 | 1 | 51 | 207ms | 11 broken; 12 missed | 18.5 | 432 of 64,250, to 6.4 s | Rule 11 is one payment, which the tester sent to the two thin sites seven times. |
 
 The trials by hand ran at `7f55f37`, and found [bug 111](bugs/111-validator-with-a-wrong-genesis.md). Its case and the test vectors ran at `304083d`. A first round of 30 killed `pay` commands was spoiled, since each died before it had opened its wallet.
 
 A data directory now has two small marks that are not empty. They do not weaken the check's damage: it picks checkpoints, manifests and logs by name, with the same seven kinds and the same draw as at `f4573d5`.
 It therefore never touched a mark, which the new plan `marks` does.
 
-## The earlier check
+## The first check
 
-These runs met the commits that became `bb55f52`. Runs r02 to r23 each shared their cores with another. Only r23 gave a wrong answer. This page's history has their figures.
+The runs up to r31 met the commits that became `bb55f52`. Runs r02 to r23 each shared their cores with another. Only r23 gave a wrong answer. This page's history has their figures.
 
 | | commit | arguments | rules | notes |
 |---|---|---|---|---|

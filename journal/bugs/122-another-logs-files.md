@@ -29,6 +29,8 @@ We did not mix the owner into the header's checksum, since a record of another f
 `TestAnotherLogsFilesAreDamage` and `TestAnOldCopyOfOneSegmentBringsBackNoReplacedEntry`, which has 500 random logs, failed before. `TestNoRecordOfAnotherOwnerIsRead` also strikes a log that is open.
 The planted bugs are `any-log-is-our-own` and `segments-need-not-join`.
 
+The plan `foreign` was run again at `8d92a22`, with seed 950007. It has both of the first cases. All ten foreign logs were replaced, with no alarm and no stall.
+
 ## Cost
 
 **The log's format goes from 1 to 2.** A replica refuses an older log with a clear error and leaves it alone, and nothing converts one. A record is as long as it was.

@@ -20,6 +20,8 @@ To the rest of the replica that is a disk that hangs, so a leader hands over, an
 
 `TestALookAtTheDirectoryThatFailsStopsNothing` has `strace` fail each of three calls now and then, and failed with two of them before. It is skipped where `strace` cannot run.
 
+The first case, which is now the plan `stats`, was run again at `40c0c43`. No replica ended, and payments went on.
+
 ## Cost
 
 A replica whose device fails only those calls, and for good, now waits where it used to stop.

@@ -18,6 +18,8 @@ Each heartbeat gives the rank that its sender has in its own copy. Candidates ar
 
 `TestSitesWhoseRankingsDifferElectALeaderAtOnce` fails without the fix. It has the same case on a simulated clock.
 
+The first case was run again at `acc8355`, with its seed. No payment that was sent after the restart waited over 2.5 s.
+
 ## Cost
 
 Heartbeats gain a byte, which is part of protocol version 10.
