@@ -5,7 +5,7 @@ Mended. 2027-01-05.
 ## How it showed
 
 Every round trip takes 600 to 800 ms, two sites are dead, and a third restarts. Nothing committed in two minutes, in 8 of 8 seeds. With round trips of over a second, even a power cut from which all five returned never ended,
-and a replica that was wiped, or was behind the log, never came to vote. It is enough that one of the three sites that are left is so far away.
+and a replica that was wiped, or was behind the log, never came to vote. It is enough that one of the three sites that are left is so far away, or that every process is stopped for 600 ms in each 1.5 s, as on a starved host.
 
 ## Cause
 
@@ -16,6 +16,7 @@ A peer counted as answering, or as in touch, only if its echo was under a second
 
 The same slack is added to every time in a poll, to the time within which a peer is in touch, and to the waits for a pull or a file. While there is slack, a leader takes a learner's word that it is not behind.
 The slack is zero while any replica's round trips to a majority are under 400 ms, so two faulty sites cannot raise it.
+A replica that keeps being stopped also adds its noise ([bug 75](75-scarce-processors.md)) to the times of its poll. Those stalls now cost 2 to 7 s, where 6 of 10 runs never ended. With one of the three sites 1.2 s away, a restart takes 13 s.
 
 | round trips | 0.8 s | 1.4 s | 3.8 s |
 |---|---|---|---|
@@ -28,11 +29,11 @@ with a log of only 64 KiB, which lasts seven seconds, a wiped replica did not ca
 
 ## Tests
 
-`TestReplicasReturnThoughEveryRoundTripIsLong` has five kinds of return, on three networks. The planted bug is `poll-has-no-slack`.
+`TestReplicasReturnThoughEveryRoundTripIsLong` has five kinds of return, on three networks. `TestAPollEndsThoughEveryProcessKeepsBeingStopped` has the stalls. Each has a planted bug.
 
 ## Cost
 
-On such a network a poll waits up to six seconds longer for sites that are dead. That also protects a holder that is as slow as the rest.
+On such a network a poll waits up to six seconds longer for sites that are dead, and on such a host up to 0.9 s longer. That also protects a holder that is as slow as the rest.
 
 ## Attack
 
