@@ -9,8 +9,8 @@ At f4573d5, 10 of 27,261 seeds failed, so about one run of CI in nine met one am
 ## The sweeps since
 
 These are all that we ran, besides [those with other settings](90-simulators-blind-spots.md#the-sweeps-with-each-setting-switched-on), while the other bugs were being mended. Each had the stricter ending of [bug 90](90-simulators-blind-spots.md). None had a wrong answer.
-The first 9,017, up to e4df687, had eight failures. **The next 14,242 had three,** which would fail one run of CI in fifteen. Each of the eleven has its cause below, and is mended.
-But the code changed between the sweeps, and only the last 1,086 had nearly all the mends. So we have not shown that the rate is now zero.
+The first 9,017, up to e4df687, had eight failures. **The next 15,674 had three,** which would fail one run of CI in seventeen. Each of the eleven has its cause below, and is mended.
+But the code changed between the sweeps, and only the last 2,518 had nearly all the mends. So we have not shown that the rate is now zero.
 
 | first seed | code | seeds | failed |
 |---|---|---|---|
@@ -40,8 +40,9 @@ But the code changed between the sweeps, and only the last 1,086 had nearly all 
 | 54100000 | a trial merge of the drafts for bugs 94 and 119 | 901 | 54100656 |
 | 50030000 | 8d7e822, with bug 94 mended | 881 | none |
 | 54300000 | a trial merge of 8358830 with the mend of bug 119 | 1,086 | none |
+| 50035000 | acc8355 | 1,432 | none |
 
-The rows from 54000000 on, but for 50030000, had the wider mix of bug 90. Besides these, 138 seeds of `--fault each` from 54200000 passed, with waits of up to 1.69 s.
+The rows from 54000000 on, but for 50030000, had the wider mix of bug 90. Besides these, 138 seeds of `--fault each` from 54200000 passed, and 128 from 54400000 at acc8355, with waits of up to 1.73 s.
 
 ## Causes
 

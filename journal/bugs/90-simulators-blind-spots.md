@@ -37,8 +37,9 @@ We added a setting to the usual mix only after these sweeps. One run in three ha
 | `--fault recovery --watch 10s`, which draws loads up to 0.8 | 41000000, at 7f55f37 | 37 | 41000011, with noisy hosts and processors at 0.8, which is [bug 75](75-scarce-processors.md) |
 | a late return at 0.4, of any size | 51000000, at e4df687 | 39 | none; the longest doubt was 24.0 s, with scarce processors |
 | `--fault recovery --load 0.68 --watch 10s` | 51100000, at e4df687 | 32 | 51100014, a late return with scarce processors, and doubt for 30.9 s, which is [bug 75](75-scarce-processors.md#a-late-return) |
-| only the new recovery runs of the usual mix, a fifth of them late returns | 53000049, 53020049, 53040049 and 53060049, and every fiftieth after each | 360 | none |
-| `--with roll-back-beside-a-lone-holder`, which comes about in nearly half of its seeds | 52000059 alone, and 52100000 | 641 | 52000059 and 52100620 lost an entry, which was [bug 123](123-flap-in-step-with-heartbeats.md) |
+| only the new recovery runs of the usual mix, a fifth of them late returns | 53000049, 53020049, 53040049, 53060049 and 53080049, and every fiftieth after each | 441 | none |
+| `--with roll-back-beside-a-lone-holder`, which comes about in nearly half of its seeds | 52000028 and 52000059 alone, and 52100000 | 642 | 52000059 and 52100620 lost an entry, which was [bug 123](123-flap-in-step-with-heartbeats.md) |
+| the same, with that bug mended | 52200000 | 345 | none |
 
 ## What is left
 
