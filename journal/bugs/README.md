@@ -47,7 +47,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [80](80-short-of-descriptors-ignores-sigterm.md) | A replica that starts short of descriptors ignores SIGTERM | mended |
 | [81](81-costly-handshakes.md) | A stranger stops payments with costly TLS handshakes | mended |
 | [82](82-callers-exhaust-memory.md) | A few callers exhaust a validator's memory, and an operator a shard's | mended |
-| [83](83-revocation-fails.md) | Revocation fails in five ways | partly mended |
+| [83](83-revocation-fails.md) | Revocation fails in five ways | **partly mended** |
 | [84](84-stolen-validator.md) | A stolen validator takes every coin, and hides made money from every audit | mended |
 | [85](85-one-sites-denial.md) | One cut-off site's "permission denied" shuts a provider out of the other four | mended |
 | [86](86-small-holes.md) | A new provider has no limit, a silent stranger is held too long, and old toolchains are admitted | mended |
