@@ -32,6 +32,15 @@ These runs are at the peak. For 12 s, each link carries a share of what a site n
 We also tried excusing the second leader's queue for three seconds. That only put its eviction off, and five of the six runs were hardly better, so we left it out.
 [Earlier runs](63-one-fault-at-the-peak.md#runs) found no harm in the work on speed that came with 7b8eaaf.
 
+## A needless hand-over of the coordinator
+
+With one coordinator, about one run in five was worse, with waits of 5 to 7 s. The shards' new leaders were behind with their votes, and the coordinator took that for its own fault, since its followers' empty trials passed.
+It handed over to a site at which a scattering shard landed too, and was evicted there. Orders that a shard's new leader gets in its first two seconds now count as overdue only if it is silent, or ignores them.
+
+Before, 4 of 20 runs passed 4.5 s. After, none of 28 did, and the longest wait was 3.7 s. With two coordinators nothing changed in 12 runs. `TestAShardsNewLeaderMayBeBehindWithItsVotesAtFirst` fails without this.
+The cost is that a coordinator whose own link to that shard is thin makes way up to two seconds later. Two other cures failed. With a late shard that answers no trial, 4 of 20 runs passed 4.5 s.
+With shards that pick other sites than the coordinators do, 3 of 24 did.
+
 ## Scattering at the first eviction, which we tried and left out
 
 That would remove a condition, and passes the open test. But it makes each of the promised faults that end in an eviction slower, since every payment then crosses between sites while the backlog is cleared.
@@ -53,12 +62,8 @@ round trips were 110 to 160 ms on full links and over 250 ms on the others. But 
 
 ## What is left, and what to do
 
-A group still loses two leaders before it scatters, and payments can wait for three seconds meanwhile. Followers cannot tell links that are all too small from one or two thin ones without trying,
+A group still loses two leaders before it scatters, and payments can wait for three or four seconds meanwhile. Followers cannot tell links that are all too small from one or two thin ones without trying,
 and the first change keeps the groups together because that is quicker when one site has failed. We have not had separate machines on which to run the first case again.
-
-With one coordinator, about one run in five is worse, with waits of 5 to 7 s. The coordinator takes a shard that is behind for one that it cannot use, and hands over to a site at which a scattering shard lands too. It is then evicted there.
-So `TestLeadersThatFillTwoLinksInTurnScatter` passes only with some seeds, and any change of timing can make it fail. We tried two cures, and kept neither. With a late shard that answers no trial, 4 of 20 runs passed 4.5 s, as before.
-With shards that pick other sites than the coordinators do, 3 of 24 did.
 
 You would see "evicting the leader" at two sites in turn. No answer is wrong. Leave the links room, and add shards outside the peak.
 

@@ -145,3 +145,33 @@ func TestABusyLeaderWaitsOnlySoLongForAValidatorThatHasStopped(t *testing.T) {
 		}
 	}
 }
+
+// Bug 93. The shard votes steadily, but late. That is to be expected of a new leader, and is no reason for the coordinator's to make way.
+func TestAShardsNewLeaderMayBeBehindWithItsVotesAtFirst(t *testing.T) {
+	s := newStage(t)
+	a := s.open()
+	a.Resend(left)
+	var queue [][]protocol.Message
+	// Payments come every tenth of a second, and the shard gets the orders for each 1.7 s later.
+	overdueAfter := func(tenths int) bool {
+		for range tenths {
+			next := s.now + 100*time.Millisecond
+			a.submit(a.payment(coins{s.coinAt(left)}, nil))
+			a.commit()
+			if queue = append(queue, a.intercept(left)); len(queue) > 17 {
+				for _, votes := range a.deliver(left, queue[0]) {
+					s.must(a.Receive(s.now, protocol.Node{Role: protocol.Shard, Group: left}, votes))
+				}
+				queue = queue[1:]
+			}
+			s.now = max(s.now, next)
+		}
+		return a.Overdue(0)&protocol.ShardSetOf(left) != 0
+	}
+	if overdueAfter(28) {
+		t.Error("it is overdue while it works off its first backlog")
+	}
+	if !overdueAfter(30) {
+		t.Error("it is excused for good")
+	}
+}
