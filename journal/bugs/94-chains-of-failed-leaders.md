@@ -1,6 +1,6 @@
 # 94. Beside two faulty sites, the other three sometimes take over 10 s
 
-Mended. 2027-01-05.
+Partly mended. 2027-01-05.
 
 ## How it showed
 
@@ -47,14 +47,22 @@ Each form has two faulty sites, one of them the leading one. Each site loses one
 The form that never settled with part of the fix had settled before. There a blamed leader handed over before it had blamed a shard that three followers lacked, and two faulty sites took turns. It now stays for that too.
 The worst form that we had known took 10.8 to 20.2 s, and now takes about 7 s. In 100 seeds from 7300000, `--with lose-one-size-of-frame --with lose-any-kind-of-frame`, the longest doubt was 5.5 s.
 
-The margin is small. Each faulty site may still lead each group once, since a shard does not try its successor first. And a third leader whose log is slow but keeps moving is still kept for up to 30 s, unless it is blamed for delivering too little.
+## What is left, and what to do
+
+Each faulty site may still lead each group once, since a shard does not try its successor first. That makes four steps of two or three seconds, which leaves no margin. The slowest form above took 9.5 s, and after other mends had landed it took 10.4 s.
+It was then the only one of 800 over ten seconds. One site loses large requests, and the next loses its announcements and what it passes on. In 30 seeds of it, a payment took 10.3 to 11.0 s.
+A shard's leader could prefer a follower that has had a large frame from the coordinator, which would save one step. We have not built that.
+
+You would see four changes of leader in a row, and a payment that waits for about 11 s. No answer is wrong. Keep sending it, and stop the nodes at the two faulty sites.
+
+A third leader whose log is slow but keeps moving is still kept for up to 30 s, unless it is blamed for delivering too little.
 [Bug 88](88-failing-seeds.md) has the sweeps.
 
 ## Tests
 
 `TestPatienceDoesNotKeepALeaderWhoseDiskTakesSeconds`, with the planted bug `patience-excuses-a-log-that-stands-still`, and `TestTheLeadPassesOverASiteThatLosesTheSameRequests`.
 `TestALargePaymentSettlesInTimeBesideTwoSitesThatLoseDifferentSizes` and `TestFollowersPassOnTheBlameOfAShard` fail without the second half. Each of its rules has a test in `leadership/rules_test.go` or `route/rules_test.go`,
-and the planted bug is `lead-returns-to-a-faulty-site`.
+and the planted bug is `lead-returns-to-a-faulty-site`. `TestALargePaymentSettlesInTimeThoughEachFaultySiteLeadsEachGroup` shows what is left, and is expected to fail.
 
 ## Cost
 
