@@ -1,5 +1,3 @@
-//go:build long || tooling
-
 package cli
 
 import (
