@@ -31,4 +31,5 @@ A replica whose device fails only those calls, and for good, now waits where it 
 A second reader had `strace` fail those calls in running replicas at one to three sites, for several seconds, in six ways: with EIO always or every other time, with ENOMEM and with ESTALE. No replica ended, a mint settled each time, and the audit balanced.
 Twice in ten such runs the status was degraded five seconds afterwards, for a reason that we did not record.
 
-One form is left. If `statx` begins to fail with EPERM in a process for which it has worked, that passes for a sandbox that never allowed it, and the replica ends with the old, untrue message. It is well after a restart.
+One form was left. If `statx` began to fail with EPERM in a process for which it had worked, that passed for a sandbox that never allowed it, and the replica ended with the old, untrue message.
+It now reports that it was refused, and still ends (`TestALookThatIsForbiddenLaterIsNotTakenForARemoval`). It is well after a restart.

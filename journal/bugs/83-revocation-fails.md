@@ -1,6 +1,6 @@
 # 83. Revocation fails in five ways
 
-Partly mended. 2027-01-05.
+Mended. 2027-01-05.
 
 ## How it showed
 
@@ -38,26 +38,18 @@ A node used to ask the same other group every time, and learnt nothing if just t
 A payment that was sent just after its provider's revocation ended with "no site has answered", though every site had refused the credential. A client that was starting just then was told to check that three sites can be reached.
 Both errors now give the refusal. `TestACallerThatHasJustBeenRevokedIsToldSo` failed before.
 
-## What is left
+## A restart behind blocked admin ports
 
-A validator that restarts and reaches no admin port opens its API port before it has asked any peer. Until one answers, it serves a provider that was revoked while it was down.
-That took up to 1.1 s behind a real firewall, and takes about two seconds if only one site's peer ports are open. The provider still cannot spend a coin without its owner's key. Keep the admin ports open between the nodes.
-`TestARestartedValidatorThatReachesNoAdminPortServesNoRevokedProvider` shows it, and is expected to fail.
+A validator that restarted and reached no admin port opened its API port before it had asked any peer. Until one answered, it served a provider that was revoked while it was down. That took up to 1.1 s behind a real firewall.
 
-We tried this cure, with which that test passes:
+Now, once its links are open and before it serves, it asks at every site's peer ports and admin ports ten times a second. It stops when admin ports at three sites have answered, or after two seconds, and then reads the map again.
+Any node's answer counts, so that needs neither the map's majority nor more than three sites. `TestARestartedValidatorThatReachesNoAdminPortServesNoRevokedProvider` failed before.
 
-1. The admin client notes the sites at which some admin port has answered a question for the map.
-2. Once its links are open, and before it serves, a validator asks at every site's peer ports and admin ports ten times a second. It stops when admin ports at three sites have answered, or after two seconds.
-3. The gateway reads the map again as it begins to serve. Without this it goes by the copy that it was made with, and the test still fails.
-
-Any node's answer counts, so that needs neither the map's majority nor more than three sites. A validator that reaches too few admin ports starts two seconds later, since a peer with nothing newer says nothing.
-The cure is not in the tree. It changes when validators begin to serve at every start of a whole cluster, and the tests on real processes have not yet been run with it.
-
-The wait must have an end, or payments would depend on the admin ports. So a validator that hears from nobody in that time would still start with its old copy.
+The wait must have an end, or payments would depend on the admin ports. So a validator that hears from nobody in that time still starts with its old copy, until the first peer answers.
 
 ## Cost
 
-A relay has one more field. A validator starts a round trip later, or two seconds later if the map's replicas are silent. A node that has just moved is not relayed for by a follower whose map is old.
+A relay has one more field. A validator starts a round trip later, or two seconds later if the map's replicas are silent, and two more if it reaches admin ports at fewer than three sites. A node that has just moved is not relayed for by a follower whose map is old.
 
 The links between nodes carry two new frames. While a site is down, each node sends it up to three more small questions twice a second, and dials about once a second for each.
 
@@ -76,7 +68,7 @@ The reader saw the earlier form of that test fail with the questions taken out.
 A third reader put a real firewall round one validator in seven ways, and revoked a provider while it ran and while it was down. In six it refused the provider within 3.1 s.
 
 - In the seventh it reached only the second of two coordinators, and never learnt of the revocation. Since the mend above, that takes under three seconds, whichever coordinator is blocked.
-- **[One gap is left.](#what-is-left)** A validator that restarts and reaches no admin port opens its API port before it has asked its peers. It served a provider that had been revoked meanwhile for up to about a second.
+- A validator that restarted and reached no admin port served a provider that had been revoked meanwhile, for up to about a second. [That has been mended since.](#a-restart-behind-blocked-admin-ports)
 
 With two replicas of the map walled off from the admin ports, the leader among them, a node was revoked in 8.7 s. Mints settled with no replica of the map running, also after a restart of only three sites.
 Those runs also found [bug 128](128-spare-sites-leave-no-client.md).

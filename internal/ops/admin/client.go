@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kestrel.example/kestrel/internal/clustermap"
@@ -39,6 +40,7 @@ type Client struct {
 	credential *pki.Credential
 	notary     cluster.Notary
 	dial       cluster.DialFunc
+	heard      atomic.Uint32 // the sites at which some admin port has ever answered a question for the map
 
 	mu         sync.Mutex
 	transports map[protocol.Node]*http.Transport

@@ -1,6 +1,7 @@
 package storage_test
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"runtime"
@@ -36,5 +37,31 @@ func TestALookAtTheDirectoryThatFailsStopsNothing(t *testing.T) {
 		if output, err := self.CombinedOutput(); err != nil {
 			t.Errorf("with a failing %s: %v: %.300s", call, err, output)
 		}
+	}
+}
+
+// A sandbox may forbid the call from the start, and files then have another form of identity. One that does so later must not change the form.
+func TestALookThatIsForbiddenLaterIsNotTakenForARemoval(t *testing.T) {
+	const inside = "KESTREL_TEST_FORBIDDEN_DIR"
+	if path := os.Getenv(inside); path != "" {
+		runtime.LockOSThread()
+		dir := must(storage.OpenDir(path))
+		check(t, storage.CreateLog(dir, storage.Owner{}, storage.Position{}))
+		log := must(storage.OpenLog(dir, storage.Owner{}, segmentBytes))
+		defer log.Close()
+		for range 100 {
+			if err := log.CheckPresent(); err != nil && !errors.Is(err, os.ErrPermission) {
+				t.Fatal(err)
+			}
+		}
+		return
+	}
+	if err := exec.Command("strace", "-o", os.DevNull, "true").Run(); err != nil {
+		t.Skip("strace: ", err)
+	}
+	self := exec.Command("strace", "-f", "-o", os.DevNull, "-e", "inject=statx:error=EPERM:when=50+", os.Args[0], "-test.run=^"+t.Name()+"$")
+	self.Env = append(os.Environ(), inside+"="+t.TempDir())
+	if output, err := self.CombinedOutput(); err != nil {
+		t.Errorf("%v: %.300s", err, output)
 	}
 }

@@ -1,4 +1,4 @@
-//go:build findings
+//go:build long
 
 package node
 
@@ -16,7 +16,7 @@ import (
 	"kestrel.example/kestrel/internal/transport"
 )
 
-// Bug 83. A provider is revoked while the validator is down. No admin port is open, and one coordinator's peer port is.
+// A provider is revoked while the validator is down. No admin port is open, and one coordinator's peer port is.
 // The provider races the validator's first question to that peer, so it has five tries, of which it must win none.
 func TestARestartedValidatorThatReachesNoAdminPortServesNoRevokedProvider(t *testing.T) {
 	var hosts []cluster.Host
