@@ -44,6 +44,8 @@ A command that places nodes waits up to five seconds for a silent name server. I
 ## Attack
 
 A second reader tried other spellings of a host: upper case, a final dot, an IPv4 address written as IPv6, and an IPv6 zone. Each is refused or taken for the same host.
-A move that is under way holds both of its hosts. Nothing was found, beyond two names for one machine. The check of addresses came later, and has not been attacked.
+A move that is under way holds both of its hosts. Nothing was found, beyond two names for one machine. The check of addresses came later.
 
 Another reader gave the map about 2,000 random moves among 17 hosts, while earlier ones were under way or had ended. It took 856, and no host ever served two sites. Adding nodes was not tried.
+
+A third added shards under 1,000 random name servers, which gave each host up to three addresses, in two spellings, or none. The command refused just the 453 in which two sites would have shared an address.

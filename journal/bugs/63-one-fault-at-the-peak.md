@@ -124,4 +124,5 @@ A third reader ran that word through a validator, in 400 random mixtures of burs
 A leader that keeps claiming an age of an hour holds the validator to its past rate, and the same payments then took up to 26 s. Only a lying leader can say that, and it could as well answer nothing.
 
 The rule on stale relays was run in 60 random forms, with one or two slow replicas of a coordinator or a shard, whose requests came up to 4.5 s late. From the third second on, a payment waited over a second in 38 of them without the rule. With it the longest wait was 225 ms.
-The transport's repeats were only read. A repeated answer cannot end a later question, since "undecided" names its question. Payments that go by way of a follower are not repeated by the transport.
+For the transport's repeats, half of all payments and answers were delivered again, up to three times and a second late, in twelve simulated runs, six of them with a leader's crash. Every payment that was answered was confirmed, and the longest wait was 0.76 s.
+A storm of real broken connections was not tried, and the transport's own code was only read. A repeated answer cannot end a later question, since "undecided" names its question. Payments that go by way of a follower are not repeated by the transport.
