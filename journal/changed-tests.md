@@ -314,5 +314,5 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestALeaderIsSlowToTradeShardsWithAFollowerThatHasFailed`, and its planted bug `lead-returns-to-a-faulty-site` | one follower reaches the shard, and the other three say nothing of it | the other three say that they lack it | Followers always try a shard that their leader lacks, so the old heartbeats could not occur. The rule of [bug 94](bugs/94-chains-of-failed-leaders.md) goes by their word. The limit is the same. | As strict for heartbeats that can occur, with the same limit. The old rule also held back a failed follower when only one other site lacked the shard. That case has gone with the rule. |
 | the rig of package `leadership`, and its one call of `mayMakeWay` | | each peer's heartbeat gives its rank, and the call passes no slack | [Bugs 131](bugs/131-rankings-that-differ.md) and [125](bugs/125-equally-slow-disks.md) add that field and that argument. No number or assertion has changed. | As strict. Each peer gives the rank that the rig's ranking gave it, and no slack is the old case. |
 | `TestAStatusMustOwnUpToPausedAndCutOffSites` | lets a status have two sites to spare while a validator is paused | wants at most one | A client needs validators at three sites ([bug 128](bugs/128-spare-sites-leave-no-client.md)). | Stricter. The second reader of bug 91 asked for it. |
-| the simulator's plan | in a third of the runs, a coordinator queues 2 reads of old outcomes | it queues one for every 150 payments of the run's bursts, and at least 2 | The limit is production's 65,536, shrunk so that runs reach it. In seed 54100656, 1,239 payments had expired, and a queue of 2 answers 140 a second, so no system could keep the ten seconds ([bug 88](bugs/88-failing-seeds.md)). The ten seconds, the traffic and the faults are the same. | PENDING |
-| the simulator's ordinary seeds | one in fifty has one of four faults under load, at 0.2 or 0.4 of the capacity | one in fifty has one of five, and a quarter of those with scarce links and no late return have 0.68; one in eleven also has the fault of `holder.go` | They left these out ([bug 90](bugs/90-simulators-blind-spots.md)). Each of the four old faults now comes once in 250 seeds, and not in 200. No bound changes. `strike` is split in two, with the same numbers. | PENDING |
+| the simulator's plan | in a third of the runs, a coordinator queues 2 reads of old outcomes | it queues one for every 150 payments of the run's bursts, and at least 2 | The limit is production's 65,536, shrunk so that runs reach it. In seed 54100656, 1,239 payments had expired, and a queue of 2 answers 140 a second, so no system could keep the ten seconds ([bug 88](bugs/88-failing-seeds.md)). The ten seconds, the traffic and the faults are the same. | Weaker in one way: in runs with many payments the queue holds up to 30, so it is full less often. Small runs keep 2. The old limit was wrong, since it made the ten seconds impossible, and the rule now follows from the traffic and not from that seed. |
+| the simulator's ordinary seeds | one in fifty has one of four faults under load, at 0.2 or 0.4 of the capacity | one in fifty has one of five, and a quarter of those with scarce links and no late return have 0.68; one in eleven also has the fault of `holder.go` | They left these out ([bug 90](bugs/90-simulators-blind-spots.md)). Each of the four old faults now comes once in 250 seeds, and not in 200. No bound changes. `strike` is split in two, with the same numbers. | Stricter over all, since it adds two faults and a higher load. The four old faults come a fifth less often. |
