@@ -30,4 +30,8 @@ After a switch that was slow, one that stalls holds up audits for longer. No mes
 
 ## Attack
 
-Not yet made.
+A second reader found that this fix caused a stall on the usual network. If the direct way between the two shards' leaders is blocked, each move's first chunk is acknowledged only after a repeat.
+That wait passed for slowness, which lengthened the next wait, so the timeouts doubled without end. A drain that had taken 54 s was not done after ten minutes.
+A move's first chunk is now repeated after the usual time, and that drain takes 53 s (`TestABlockedWayLengthensNoTimeoutOfAMove`).
+
+A blocked way still counts as a few tenths of a second of slowness, which lengthens the source's limit on a pause. That was only read, and so was the coordinator's timer.
