@@ -321,7 +321,9 @@ func FuzzSegment(f *testing.F) {
 				t.Fatalf("read %q", entry.Data)
 			}
 		}
-		if err != nil && !errors.Is(err, storage.ErrDamaged) && !errors.Is(err, storage.ErrCompacted) {
+		// The fuzzer's cache may hold whole records of the first format, which must be refused as such.
+		older := errors.Is(err, wire.ErrVersion) && bytes.Contains(data, []byte("KLG\x01"))
+		if err != nil && !older && !errors.Is(err, storage.ErrDamaged) && !errors.Is(err, storage.ErrCompacted) {
 			t.Fatal(err)
 		}
 	})
