@@ -59,7 +59,7 @@ Windows open more slowly on paths that jitter, lose packets or stall. In 600 ran
 from 539 to 665 with stalls, and from 1,549 to 1,758 with losses. The link's longest queue fell by a quarter. A step from idle to 170,000 payments a second on real processes waited 1.0, 0.9 and 1.1 s, against 2.7, 1.0 and 1.0 before.
 
 The scene of [bug 93](93-chain-of-evictions.md), in which every link is too small, has changed both ways. `TestLeadersThatFillTwoLinksInTurnScatter` has one seed, and we ran 35 others before the last rule above was added.
-With one coordinator a payment waited over 4.5 s in 17, against 8 before, and with two in 1, against 4. The test itself then failed, and it has passed since that rule. So it passes partly by luck, as it did before.
+With one coordinator a payment waited over 4.5 s in 17, against 8 before, and with two in 1, against 4. The test itself then failed, and it has passed since that rule. So it passed partly by luck, as it had before. A later mend of bug 93 dealt with that.
 In the bad runs with one coordinator, its leader hands over because a shard's votes are a second late while a follower's empty trials pass. It lands at a site to which a shard has just scattered, and is evicted there.
 Having a late shard leave those trials unanswered did not help.
 

@@ -82,6 +82,16 @@ The rule on stale relays was found in the simulator. There `stutter --whole` had
 Broken connections first showed in [bug 114](114-hung-connections-at-the-leading-site.md), where payments waited up to 3.4 s. That plan was not run again. With the relay of `internal/lab/stalls`, the leading site broke a connection at one write in fifty,
 and then at one in twenty, for 20 s each at 300 payments a second. The longest waits were 1.16 and 1.93 s before the transport's rule, and 0.17 and 0.25 s after it, in one run of each.
 
+With all of these rules, the peak was run again with the two commits in turn. The host held back about one core in the first run of each series at e4df687, and little otherwise. No payment was unanswered or wrongly answered.
+The runs show no clear difference, and **16 of the 18 at 1648baa passed two seconds.** We did not trace the runs of 7.3 and 12.6 s.
+
+| fault | e4df687 | 1648baa |
+|---|---|---|
+| `thin` | 4.5, 3.5, 3.7 | 3.1, 2.5, **7.3** |
+| `thin`, a second series | **12.6**, 2.9, 3.1, 2.7, 2.6, 2.3, 3.0, 3.3, 2.9 | 2.5, 2.6, 4.1, 2.5, 2.7, 3.1, 3.0, 2.6, 3.3 |
+| `late` | 2.9, 2.05, 2.9 | 2.06, 2.3, 1.998 |
+| `two-sites` | 1.9995, 1.8, 2.2 | 2.4, 1.9, 2.1 |
+
 **We found no collapse when processors are scarce.** "Unanswered" above means that the benchmark gave a payment up after 45 s, as it must if the load exceeds the capacity for long enough. In the simulator we offered 1.4 to 3 times the replicas' capacity
 for 25 s, in four runs, and 1.9 and 3.7 times the validators' in two. In every five seconds of backlog at least 82% of the capacity settled, and no leader changed. Payments there do not expire, and no host stalls,
 so that does not cover [the starved outage of bug 87](87-recovery-test-in-ci.md), in which expired payments brought look-ups.
@@ -93,6 +103,7 @@ At the peak on one machine, a fault often costs more than two seconds, and `thin
 - Once refused payments are over two seconds' work, new ones go ahead of them, and they get about a fifth of the cluster. With a twentieth to spare, a burst of three seconds then makes them wait for about 15 s.
   `TestABacklogOfOverTwoSecondsGoesAheadOfNewPayments` shows that, and is expected to fail. Keeping to the oldest first would make nearly every payment late for as long as the backlog lasts. It would also hold up payments
   for sound coordinators behind those for a full one, which a client cannot tell apart.
+  We tried it. That test then passes, but `TestOverloadIsNotFedByRetriesAndSparesLaterPayments` fails: after ten seconds of overload 89% of the later payments are late, where it allows 1%. Allowing six seconds' work failed it too, and only moves the limit.
 - In the simulator with `--whole`, `thin` took 1.58 s on average in 28 seeds, both before and after the last three rules of the client and the outbox, and passed two seconds in 1 before and 2 after.
 - A payment that is lost with a connection which hangs, or with two that break in turn, may still wait a second to be repeated. So may a question.
 
