@@ -72,3 +72,6 @@ A third reader put a real firewall round one validator in seven ways, and revoke
 
 With two replicas of the map walled off from the admin ports, the leader among them, a node was revoked in 8.7 s. Mints settled with no replica of the map running, also after a restart of only three sites.
 Those runs also found [bug 128](128-spare-sites-leave-no-client.md).
+
+The same reader ran the wait at a restart on a simulated clock, with admin ports that refuse, that hang, or both, and with 1 to 23 coordinators. It always ended after two seconds, and had by then asked every coordinator at every site, up to 20 of them.
+A validator that reaches only one of more than 20 may therefore start with its old copy. The real firewall was not tried again on this mend.
