@@ -25,10 +25,14 @@ Every append to a log takes a second sync ([44](bugs/44-restored-backup-passes-f
 ## Availability
 
 - Asking about a recent payment, or about a coin, needs a round of consensus, and a planned hand-over delays payments for longer ([101](bugs/101-slow-hand-over.md)).
-- **A group that must poll waits until the newest log has crossed its holder's link,** however thin that is. With megabytes on a link of under 64 KiB a second, that has taken 16 minutes ([118](bugs/118-poll-waits-for-a-faulty-holder.md), from [102](bugs/102-poll-gives-up-on-a-sound-holder.md)).
+- **A group that must poll waits until the newest log has crossed its holder's link,** however thin that is. A megabyte behind 48 KiB a second takes 35 s ([118](bugs/118-poll-waits-for-a-faulty-holder.md), from [102](bugs/102-poll-gives-up-on-a-sound-holder.md)).
 - While many payments wait for rivals in an outage, a new one that spends their coins is told to try again, and they end up to five seconds later ([70](bugs/70-rivals-in-an-outage.md), [108](bugs/108-admitted-payment-expires.md)).
 - A slow leader is replaced later while its followers are noisy, or all links are slow ([75](bugs/75-scarce-processors.md), [98](bugs/98-slow-cluster-loses-its-leader.md)). A sound one may be moved needlessly ([72](bugs/72-leader-that-cannot-serve.md), [114](bugs/114-hung-connections-at-the-leading-site.md)).
-- A running replica stops if one of its log's marks is removed, since a restore may be under way ([100](bugs/100-backup-copied-over-running-replica.md)).
+- **A new cluster needs four of its five sites for its first start** ([110](bugs/110-bundle-unpacked-again.md)).
+- Windows open more slowly on paths that jitter or lose packets, which lengthened the longest waits there by 13 to 23% in their model ([119](bugs/119-burst-evicts-a-shards-leader.md)).
+- Some elections wait for one more write at each voter ([121](bugs/121-forgotten-vote-is-cast-again.md)), and a voter that hears a newer log refuses some candidates that Raft would accept ([127](bugs/127-voter-has-not-heard-of-the-poll.md)).
+- While all links or three disks are slow, and for a little while afterwards, a poll waits longer for dead sites and a failed leader is replaced later ([120](bugs/120-restart-on-a-slow-network.md), [125](bugs/125-equally-slow-disks.md)). So do the timers of audits and of moves ([126](bugs/126-audits-on-a-slow-network.md), [130](bugs/130-drains-on-a-slow-network.md)).
+- A validator that reaches admin ports at fewer than three sites starts two seconds later ([83](bugs/83-revocation-fails.md)). A replica whose device cannot list its files waits for it ([129](bugs/129-failed-stat-stops-a-replica.md)).
 - Under overload, a new payment may wait two seconds in its client, behind older ones ([63](bugs/63-one-fault-at-the-peak.md)). A client starts 250 ms later while a site is silent ([97](bugs/97-two-revoked-validators.md)).
 - The status takes three seconds when a way between two groups is cut ([103](bugs/103-walled-off-followers-look-spare.md)).
 - A directory that was restored in place no longer votes until three other sites are up, or an operator vouches for it (44).
@@ -38,14 +42,15 @@ Every append to a log takes a second sync ([44](bugs/44-restored-backup-passes-f
 
 ## Formats and protocols
 
-**A cluster from f4573d5 or from bb55f52 cannot be carried forward.** Its cluster file or its credentials are refused, and its data is left alone.
+**A cluster from f4573d5, bb55f52 or e4df687 cannot be carried forward.** Its cluster file, its credentials or its logs are refused, and its data is left alone.
 
 | what | change | bugs |
 |---|---|---|
 | a coin's hash | `layout_version` is 4 | [84](bugs/84-stolen-validator.md) |
-| messages between nodes | `protocol.Version` is 9, where it was 6 | 55, 62, 63, 72, 83, 99, 102, 103, 110, 114 and others |
+| messages between nodes | `protocol.Version` is 10, where it was 6 | 55, 62, 63, 72, 83, 94, 99, 102, 103, 110, 114, 117, 125, 131 and others |
 | the coordinators' and shards' logs and checkpoints | version 9 | 55 |
-| a data directory | two small files name the end of the log | 44, 58 |
+| a data directory | two small files name the end of the log, and four more record which peers have been founded | 44, 58, 110 |
+| a log's records | format 2, which names their replica | [122](bugs/122-another-logs-files.md) |
 | a manifest, and the `founding` file | the first lists the founders that have run, and the second names its replica and cluster | [110](bugs/110-bundle-unpacked-again.md) |
 | the map, and `Info` | format 3; `Info` carries a signed list of the validators | [97](bugs/97-two-revoked-validators.md) |
 | the certificate authority | its name includes the genesis | [111](bugs/111-validator-with-a-wrong-genesis.md) |
