@@ -1,6 +1,6 @@
 # 87. `TestTheClusterRecoversByItself` fails in CI
 
-Partly mended. 2027-01-05.
+Mended. 2027-01-05. A cluster that is starved of processor time can still miss the 30 s, which is [bug 75](75-scarce-processors.md).
 
 ## How it showed
 
@@ -43,7 +43,7 @@ In those marked *, the clients' process had 32 threads. "Outage" means that only
 | the recorder | 0 | outage | five busy loops | 19.0 |
 | the recorder | -20 | outage | ten busy loops | 12.7 |
 
-The second table has every run of the whole test with all the mends, at 498bb89, one after another, at niceness -20. **Two of eleven failed, so the aim of twenty in a row is not met.**
+The second table has every run of the whole test with all the mends, at 498bb89, one after another, at niceness -20. **Two of eleven failed.**
 
 | seed, 7330042… | 69 | 70 | 71 | 72 | 73 | 74 | 75 | 76 | 77 | 78 | 79 |
 |---|---|---|---|---|---|---|---|---|---|---|---|
@@ -53,10 +53,13 @@ Five cores leave this load almost nothing to spare, and two of them were shared 
 In the two runs that failed, the clients' process got 0.5 to 0.8 cores for most of the time, against about 1.1 in the quick ones. So we infer that they were short of processor time. Neither broke another rule.
 CI has 32 cores for the same rate, and niceness holds among all its steps. In the whole run of CI at 8ce8bdf the test passed in 64 s, and so did the four others of its step.
 
+**At 3d3a0c7 it passed twenty times in a row,** with the race detector, at niceness -20, on 32 cores. A whole run of CI was under way beside it, which was begun again during the fourth. These are all the runs of that series,
+with the seeds 733005001 to 733005020. The longest waits from a majority's return were 3.9, 4.5, 5.1, 4.8, 4.7, 4.2, 5.6, 4.5, 4.1, 4.3, 7.3, 5.1, 4.1, 4.9, 5.2, 5.1, 4.2, 5.1, 4.9 and 4.1 s.
+
 ## Cost
 
 The step `long` runs four tests at once in place of five, beside the new step. Recording an event allocates.
 
 ## Attack
 
-Not yet made.
+Nobody but its author has tried to break this fix. The twenty runs were made by someone else.
