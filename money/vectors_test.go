@@ -12,6 +12,8 @@ import (
 	"kestrel.example/kestrel/money"
 )
 
+// This saves writing the vectors by hand. It is off so that a change of bytes fails the test. Use it only when the format is meant
+// to change. It has no gain to measure. See journal/payment-bytes.md.
 var update = flag.Bool("update", false, "rewrite the published test vectors")
 
 const vectorsPath = "../docs/test-vectors.json"

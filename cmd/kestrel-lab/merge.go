@@ -42,8 +42,12 @@ func mergeCommand() *cobra.Command {
 			return printSummary(cmd.OutOrStdout(), record, asJSON)
 		},
 	}
+	// Turn this on when a program reads the result. It is off because a person usually does. No gain was measured, and the journal has
+	// no entry on it.
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print one line of JSON, as bench does")
 	cmd.Flags().StringVar(&seriesPath, "series", "", "also write the figures and a row for each second to this file, for plot")
+	// Turn this on to find when a wait happened. It is off to keep the output short. No gain was measured, and the journal has no
+	// entry on it.
 	cmd.Flags().BoolVar(&table, "table", false, "print a table with a line for each second to standard error")
 	cmd.Flags().StringSliceVar(&logs, "logs", nil, "the replicas' logs, from which to count elections and evictions")
 	cmd.Flags().Float64SliceVar(&trouble, "trouble", nil, "when a fault began and when it ended, in Unix seconds; for an outage, when the majority was lost and when it returned")

@@ -68,11 +68,16 @@ With --seeds alone the first seed is fresh. With both flags it is --seed.`,
 	flags.IntVar(&o.seeds, "seeds", 1, "how many seeds to run")
 	flags.Uint64Var(&o.seed, "seed", 0, "the first seed (default: a fresh one)")
 	flags.StringVar((*string)(&o.Fault), "fault", "", "time the payments through this one fault; \"each\" takes the twelve in turn, and \"recovery\" the other five")
+	// This shows waits that the stand-in client hides: under `thin`, 7 of 32 seeds took over two seconds. It is off because the twelve
+	// faults' limits were set without it. Use it to judge a change to clients or to overload. See journal/simulator.md and
+	// journal/ci.md.
 	flags.BoolVar(&o.Whole, "whole", false, "give the twelve timed faults real clients, and work that takes time")
 	flags.StringSliceVar(&o.with, "with", nil, "have these of the random faults often, even if they are not in the usual mix")
 	flags.Float64Var(&o.Size, "size", 0, "the size of a burst or outage, as a multiple of the named one (default: drawn, up to 2)")
 	flags.Float64Var(&o.Load, "load", 0, "the load under those five faults, as a share of capacity (default: drawn, from 0.1 to 0.8)")
 	flags.DurationVar(&o.Watch, "watch", 0, "how long to look for a relapse after them (default: 40s, or 5m for one seed in eight)")
+	// These four add output, and are off to keep it short. Use --json for a program, and the others to explain a seed that failed. No
+	// gain was measured. See journal/simulator.md.
 	flags.BoolVar(&o.timeline, "timeline", false, "print one line for each second of them: waits, leaders and evictions")
 	flags.BoolVar(&o.json, "json", false, "print the result as one JSON object")
 	flags.BoolVar(&o.trace, "trace", false, "print the first seed's faults, requests, answers and logs")

@@ -60,6 +60,8 @@ type unitFlags struct {
 
 func addUnitFlags(cmd *cobra.Command) *unitFlags {
 	u, flags := new(unitFlags), cmd.Flags()
+	// The units start each node, and give validators a user of their own. They are off because not every host has systemd. Ask for
+	// them if yours do. No gain was measured, as they have never been run under it. See journal/bugs/84-stolen-validator.md.
 	flags.BoolVar(&u.wanted, "systemd", false, "also write each host's systemd units, into systemd/HOST")
 	flags.StringVar(&u.dir, "install-dir", "/var/lib/kestrel", "where the units expect the cluster's files")
 	flags.StringVar(&u.program, "install-program", "/usr/local/bin/kestrel", "where the units expect this program")

@@ -199,6 +199,8 @@ func listEndpoints(endpoints map[protocol.Node]cluster.Endpoint) string {
 // asJob makes cmd begin a job, show its plan, and watch it.
 func asJob(cmd *cobra.Command, begin beginner) *cobra.Command {
 	out, dryRun := addPrinter(cmd), addDryRun(cmd)
+	// This frees a script from a long job. It is off so that success means that the job has ended. Use it if something else watches
+	// the job. No gain was measured, and the journal has no entry on it.
 	noWait := cmd.Flags().Bool("no-wait", false, "return once the job has begun")
 	return asOperator(cmd, func(o operator, args []string) error {
 		m, err := o.latest(cmd.Context())
@@ -256,6 +258,8 @@ func (o operator) watch(cmd *cobra.Command, number uint64) (health.Job, error) {
 }
 
 func addDryRun(cmd *cobra.Command) *bool {
+	// This shows a mistake before it is made. It is off because a command is expected to act. Use it before any change to a real
+	// cluster. No gain was measured, and the journal has no entry on it.
 	return cmd.Flags().Bool("dry-run", false, "show what would be done, and change nothing")
 }
 

@@ -92,6 +92,8 @@ func (o *initOptions) addFlags(cmd *cobra.Command) {
 	flags.IntVar(&plan.Layout.Shards, "shards", 8, "shard groups")
 	flags.IntVar(&plan.Layout.PartBits, "part-bits", 14, "coins are cut into 2^N ranges, which shards share out and can hand on (fixed for ever)")
 	flags.StringArrayVar(&o.issuerKeys, "issuer-key", nil, "one of the issuer's public keys, in hexadecimal; give one for each holder")
+	// This lets one machine mint with no key holders. It is off because whoever has that machine could then make money, so use it only
+	// for a trial. No gain was measured. See journal/issuer-orders.md.
 	flags.IntVar(&plan.TrialIssuerKeys, "trial-issuer-keys", 0, "generate this many issuer keys here instead")
 	flags.IntVar(&plan.IssuerThreshold, "issuer-threshold", cluster.DefaultIssuerThreshold, "how many of the issuer's keys must sign")
 	flags.Int64Var(&plan.AdmissionWindowSeconds, "admission-window-seconds", cluster.DefaultAdmissionWindowSeconds, "how long before its expiry a payment may be admitted")

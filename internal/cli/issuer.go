@@ -144,6 +144,8 @@ func keygenCommand() *cobra.Command {
 func signCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "sign ORDER", Short: "Show an order and add one holder's signature, with no network", Args: takes(1)}
 	keyPath := cmd.Flags().String("key", "", "the holder's key file")
+	// This lets a script sign. It is off so that a holder reads what is signed. Use it only if the order was checked in another way.
+	// No gain was measured. See journal/issuer-orders.md.
 	yes := cmd.Flags().Bool("yes", false, "sign without asking")
 	cmd.MarkFlagsOneRequired("key")
 	out := addPrinter(cmd)

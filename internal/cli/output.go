@@ -20,6 +20,8 @@ type printer struct {
 
 func addPrinter(cmd *cobra.Command) *printer {
 	p := &printer{cmd: cmd}
+	// Turn this on when a program reads the result. It is off because a person usually does. No gain was measured, and the journal has
+	// no entry on it.
 	cmd.Flags().BoolVar(&p.json, "json", false, "print one JSON object")
 	return p
 }

@@ -29,6 +29,8 @@ can lose payments, and two copies that both run can spend a coin twice.`,
 	path, out := addClusterFlag(cmd), addPrinter(cmd)
 	name := cmd.Flags().String("name", "", "which replica this is, like shard-0-a")
 	data := cmd.Flags().String("data", "", "its data directory (default nodes/NAME/data beside the cluster file)")
+	// This word lets a group with three copied directories settle again. It is off because a false word can lose payments, so give it
+	// only after checking both of its claims. No gain was measured. See journal/bugs/56-copied-directories-stop-a-group.md.
 	sure := cmd.Flags().Bool("current-and-only-copy", false, "say that the whole directory was copied after the node last stopped, and that the original will never run again")
 	cmd.MarkFlagRequired("name")
 	cmd.RunE = func(*cobra.Command, []string) error {

@@ -24,6 +24,8 @@ type book struct {
 // withBook makes cmd print a table. With --json, the rows are under the command's name.
 func withBook(cmd *cobra.Command, read func(wallet.Handle) (book, error)) *cobra.Command {
 	cmd.Args = cobra.NoArgs
+	// Turn this on when a spreadsheet reads the list. It is off because a person usually does. No gain was measured, and the journal
+	// has no entry on it.
 	asCSV := cmd.Flags().Bool("csv", false, "print comma-separated values, after a row of headings")
 	withWallet(cmd, func(w wallet.Handle, out *printer, _ []string) error {
 		b, err := read(w)

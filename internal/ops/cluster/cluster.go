@@ -132,13 +132,24 @@ func (b *Bytes32) UnmarshalText(text []byte) error {
 // Tunables are limits that an operator may change. The template of the cluster
 // file explains each one.
 type Tunables struct {
-	ShardMemoryLimitBytes   int64 `toml:"shard_memory_limit_bytes"`  // 0: none
+	// The memory limit makes a shard refuse new coins before the kernel kills it. `kestrel init` sets 8 GiB, so it is off only if the
+	// operator asks for that or leaves out the line. Set it on every real host. The gain was not measured under a hard limit. See
+	// journal/memory-limit.md.
+	ShardMemoryLimitBytes int64 `toml:"shard_memory_limit_bytes"` // 0: none
+	// Retention bounds the disk that outcomes take, which otherwise grows by up to 310 GB a day at each site, at 100,000 payments a
+	// second. That figure is computed, and the saving was not measured. It is off because a payment whose outcome is gone is answered
+	// "too old to say", and no longer with its final answer. Turn it on if the disks would fill, with a period longer than any caller
+	// waits before it asks. See journal/sealed-outcomes.md.
 	OutcomeRetentionSeconds int64 `toml:"outcome_retention_seconds"` // 0: for ever
 	AuditEverySeconds       int64 `toml:"audit_every_seconds"`       // 0: the default; [NoScheduledAudits]: only on demand
 	LogKeptBytes            int64 `toml:"log_kept_bytes"`            // 0: the replica's default
-	PeakPaymentsPerSecond   int64 `toml:"peak_payments_per_second"`  // 0: not known
-	TransferBytesPerSecond  int64 `toml:"transfer_bytes_per_second"` // 0: the replica's default
-	DustCoinsPerDay         int64 `toml:"dust_coins_per_day"`        // 0: it follows from the shards' memory
+	// The peak lets a group replace a leader that became slow while all was quiet. With it, the longest wait in that case was under 2
+	// s, where an earlier design took 2.9 and 3.9 s. The present design was not measured without it. It is off because only the
+	// operator knows the figure, and one that was 2.7 times too high cost each group a hand-over. Set it on any cluster that was sized
+	// for a peak, as `kestrel init --rate` does. See "The rating" in journal/who-leads.md.
+	PeakPaymentsPerSecond  int64 `toml:"peak_payments_per_second"`  // 0: not known
+	TransferBytesPerSecond int64 `toml:"transfer_bytes_per_second"` // 0: the replica's default
+	DustCoinsPerDay        int64 `toml:"dust_coins_per_day"`        // 0: it follows from the shards' memory
 }
 
 const (
