@@ -118,6 +118,7 @@ func (s seed) tlsConfig() *tls.Config {
 // Serve lets the "kestrel wallet" commands and [Connect] use the store while this process has it
 // open, until ctx ends. It listens on a Unix socket, whose name is the store's with ".sock" added.
 // A caller must be able to open that socket, and must know the passphrase.
+// It fails if something other than a socket has that name.
 func (s *Store) Serve(ctx context.Context, c Cluster) error {
 	socket, err := socketOf(s.path)
 	if err != nil {
@@ -127,37 +128,67 @@ func (s *Store) Serve(ctx context.Context, c Cluster) error {
 	if err != nil {
 		return err
 	}
-	defer os.Remove(socket)
+	defer removeSocket(socket)
+	s.serve(ctx, c, listener)
+	return nil
+}
+
+func (s *Store) serve(ctx context.Context, c Cluster, listener net.Listener) {
 	defer listener.Close()
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	config := s.seed.tlsConfig()
-	for {
-		conn, err := listener.Accept()
-		if ctx.Err() != nil {
-			return nil
-		} else if err != nil {
-			return err
+	for ctx.Err() == nil {
+		if conn, err := listener.Accept(); err == nil {
+			calls.Go(func() { s.serveCall(ctx, c, conn, config) })
+		} else if ctx.Err() == nil {
+			time.Sleep(acceptPause)
 		}
-		calls.Go(func() { s.serveCall(ctx, c, conn, config) })
 	}
+}
+
+// acceptPause follows a failure to accept, such as a shortage of descriptors, which passes.
+const acceptPause = 100 * time.Millisecond
+
+// removeSocket leaves anything but a socket alone, since that could be another wallet or a mirror.
+func removeSocket(path string) error {
+	info, err := os.Lstat(path)
+	switch {
+	case errors.Is(err, os.ErrNotExist):
+		return nil
+	case err != nil:
+		return err
+	case info.Mode()&os.ModeSocket == 0:
+		return fmt.Errorf("%s has the name that the wallet's socket needs: rename it", path)
+	}
+	return os.Remove(path)
+}
+
+// makeDirBeside makes a private directory. A name of one letter in it is no longer than the socket's, whose length is limited.
+func makeDirBeside(socket string) (dir string, err error) {
+	const maxTries = 100
+	for range maxTries {
+		dir = strings.TrimSuffix(socket, "sock") + rand.Text()[:2]
+		if err = os.Mkdir(dir, 0o700); !errors.Is(err, os.ErrExist) {
+			break
+		}
+	}
+	return dir, err
 }
 
 // listenPrivately makes a socket that only its owner has ever been able to open. It takes
 // the place of any that is there, whose program has ended, since we have the store's lock.
 func listenPrivately(socket string) (net.Listener, error) {
-	dir := strings.TrimSuffix(socket, "sock") + "d"
-	made := filepath.Join(dir, "s")
-	tidy := func() {
-		os.Remove(made)
-		os.Remove(dir)
-	}
-	tidy()
-	if err := os.Mkdir(dir, 0o700); err != nil {
+	if err := removeSocket(socket); err != nil {
 		return nil, err
 	}
-	defer tidy()
+	dir, err := makeDirBeside(socket)
+	if err != nil {
+		return nil, err
+	}
+	defer os.Remove(dir)
+	made := filepath.Join(dir, "s")
 	listener, err := net.Listen("unix", made)
 	if err != nil {
 		return nil, fmt.Errorf("%w: a socket's path can have about 100 bytes at most", err)

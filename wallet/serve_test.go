@@ -1,0 +1,71 @@
+package wallet
+
+import (
+	"context"
+	"errors"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"testing"
+
+	"kestrel.example/kestrel/money"
+)
+
+// storeToServe returns a new store. Its path is short, as a socket's must be.
+func storeToServe(t *testing.T) *Store {
+	dir := must(os.MkdirTemp("", "w"))
+	t.Cleanup(func() { os.RemoveAll(dir) })
+	s := must(Create(filepath.Join(dir, "w"), NewPhrase(), money.Network{1}, money.PublicKey{1}.Owner(), Options{}))
+	t.Cleanup(func() { s.Close() })
+	return s
+}
+
+// The neighbour could be another wallet, or this one's mirror.
+func TestServeRemovesNoFileBesideTheStore(t *testing.T) {
+	ended, end := context.WithCancel(t.Context())
+	end()
+	for suffix, serves := range map[string]bool{".d": true, ".d/s": true, ".sock": false} {
+		s := storeToServe(t)
+		neighbour := s.path + suffix
+		if err := errors.Join(os.MkdirAll(filepath.Dir(neighbour), 0o700), os.WriteFile(neighbour, []byte("coins"), 0o600)); err != nil {
+			t.Fatal(err)
+		}
+		if err := s.Serve(ended, nil); (err == nil) != serves {
+			t.Errorf("beside w%s, Serve gave %v", suffix, err)
+		}
+		if text, err := os.ReadFile(neighbour); string(text) != "coins" {
+			t.Errorf("w%s holds %q: %v", suffix, text, err)
+		}
+	}
+}
+
+// A shortListener has no descriptor free at its first Accept.
+type shortListener struct {
+	net.Listener
+	failed bool
+}
+
+func (l *shortListener) Accept() (net.Conn, error) {
+	if !l.failed {
+		l.failed = true
+		return nil, syscall.EMFILE
+	}
+	return l.Listener.Accept()
+}
+
+func TestServeOutlastsAShortageOfDescriptors(t *testing.T) {
+	s := storeToServe(t)
+	listener := &shortListener{Listener: must(listenPrivately(must(socketOf(s.path))))}
+	var serving sync.WaitGroup
+	serving.Go(func() { s.serve(t.Context(), nil, listener) })
+	t.Cleanup(serving.Wait)
+	remote, err := Connect(s.path, "")
+	if err == nil {
+		_, err = remote.Owners()
+	}
+	if err != nil {
+		t.Error(err)
+	}
+}
