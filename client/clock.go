@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 	"time"
 )
@@ -15,10 +14,11 @@ const clockTolerance = 3 * time.Second
 const clockStep = 2*clockTolerance + followInterval
 
 // checkClock returns the cluster's clock offset, given what one site said. An
-// expiry taken from a wrong clock has every payment rejected or refused, so a
-// site that our own clock does not bear out is checked against all the others.
+// expiry taken from a wrong clock has every payment rejected or refused. Our own clock may be wrong
+// together with that site's, so the site is believed only if ours agrees with it, and with the
+// majority of the sites that gave the list of validators. Otherwise all are asked.
 func (c *Client) checkClock(ctx context.Context, told time.Duration) time.Duration {
-	if told.Abs() <= clockTolerance {
+	if told.Abs() <= clockTolerance && !c.clockInDoubt.Load() {
 		return told
 	}
 	if offsets := c.readClocks(ctx); len(offsets) > 0 {
@@ -50,22 +50,27 @@ func (c *Client) readClocks(ctx context.Context) (offsets []time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	sites := c.validators()
-	readings := make(chan []time.Duration, len(sites))
+	readings := make(chan *time.Duration, len(sites))
 	for _, site := range sites {
-		go func() {
-			if info, err := c.fetchInfo(ctx, site[rand.N(len(site))]); err == nil {
-				readings <- []time.Duration{info.ClockOffset}
-			} else {
-				readings <- nil
-			}
-		}()
+		go func() { readings <- askAny(ctx, site, c.readClock) }()
 	}
 	for range sites {
-		if offsets = append(offsets, <-readings...); agreeing(offsets) > len(sites)/2 {
+		if offset := <-readings; offset != nil {
+			offsets = append(offsets, *offset)
+		}
+		if agreeing(offsets) > len(sites)/2 {
 			break
 		}
 	}
 	return offsets
+}
+
+func (c *Client) readClock(ctx context.Context, v validator) *time.Duration {
+	info, err := c.fetchInfo(ctx, v)
+	if err != nil {
+		return nil
+	}
+	return &info.ClockOffset
 }
 
 // agreeing returns how many of the offsets are near their median.

@@ -254,27 +254,28 @@ func (c *Client) askStranger(ctx context.Context, address string) *listing {
 	return c.askSite(ctx, []validator{newValidator(conn, "", address)})
 }
 
-// askSite returns the answer of the first of a site's validators to give one, trying them in a random order, or nil.
+// askSite returns the answer of the first of a site's validators to give one, or nil.
 func (c *Client) askSite(ctx context.Context, site []validator) *listing {
-	for _, i := range rand.Perm(len(site)) {
-		response, err := site[i].provider.Info(ctx, connect.NewRequest(&api.InfoRequest{}))
-		if connect.CodeOf(err) == connect.CodePermissionDenied {
-			c.denial.Store(&err)
-		}
-		giver := c.roster.certificateAt(site[i].address)
-		if err != nil || giver == nil || response.Msg.Network != c.config.Network.String() {
-			continue
-		}
-		m := response.Msg
-		l := &listing{InfoResponse: m, giver: giver, roll: m.Roll, versions: []uint64{m.MapVersion}}
-		if m.Address == site[i].address {
-			l.direct = 1
-		}
-		c.noteClock(m.ServerTime)
-		m.Node, m.Address, m.ServerTime, m.MapVersion, m.Limits, m.Roll = "", "", 0, 0, nil, nil
-		return l
+	return askAny(ctx, site, c.askListing)
+}
+
+func (c *Client) askListing(ctx context.Context, v validator) *listing {
+	response, err := v.provider.Info(ctx, connect.NewRequest(&api.InfoRequest{}))
+	if connect.CodeOf(err) == connect.CodePermissionDenied {
+		c.denial.Store(&err)
 	}
-	return nil
+	giver := c.roster.certificateAt(v.address)
+	if err != nil || giver == nil || response.Msg.Network != c.config.Network.String() {
+		return nil
+	}
+	m := response.Msg
+	l := &listing{InfoResponse: m, giver: giver, roll: m.Roll, versions: []uint64{m.MapVersion}}
+	if m.Address == v.address {
+		l.direct = 1
+	}
+	c.noteClock(m.ServerTime)
+	m.Node, m.Address, m.ServerTime, m.MapVersion, m.Limits, m.Roll = "", "", 0, 0, nil, nil
+	return l
 }
 
 // A roster holds the list in force, and the open connections, so that it can end those that a new list does not admit.

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -147,20 +148,37 @@ func askEach[Item any, Message proto.Message, Answer any](ctx context.Context, c
 	return all, nil
 }
 
-// Audit totals the money in existence, which needs the auditor's role. After
-// an error it is safe to try again.
+// Audit totals the money in existence, which needs the auditor's role. If the audit fails
+// at one site, it tries the others in turn. After an error it is safe to try again.
 func (c *Client) Audit(ctx context.Context) (*api.Audit, error) {
-	// An audit can take a minute, so lateness says nothing. Find a live validator, and ask only it.
-	live, err := ask(ctx, c, infoTimeout, func(ctx context.Context, v validator) (validator, error) {
+	var tried []string
+	var failures []error
+	for range c.config.Sites {
+		// An audit can take a minute, so lateness says nothing. Find a live validator, and ask only it.
+		live, err := c.liveValidator(ctx, tried)
+		if err != nil {
+			return nil, errors.Join(append(failures, err)...)
+		}
+		response, err := live.audit.RunAudit(ctx, connect.NewRequest(&api.RunAuditRequest{}))
+		if err == nil {
+			return response.Msg.Audit, nil
+		}
+		// A site that is cut off from the others is live too, and would be found again.
+		tried, failures = append(tried, live.site), append(failures, fmt.Errorf("auditing at site %s: %w", live.site, err))
+		if ctx.Err() != nil {
+			break
+		}
+	}
+	return nil, errors.Join(failures...)
+}
+
+// liveValidator returns one that answers, at a site which has not been tried.
+func (c *Client) liveValidator(ctx context.Context, tried []string) (validator, error) {
+	return ask(ctx, c, infoTimeout, func(ctx context.Context, v validator) (validator, error) {
+		if slices.Contains(tried, v.site) {
+			return v, errors.New("it has been tried")
+		}
 		_, err := c.fetchInfo(ctx, v)
 		return v, err
 	})
-	if err != nil {
-		return nil, err
-	}
-	response, err := live.audit.RunAudit(ctx, connect.NewRequest(&api.RunAuditRequest{}))
-	if err != nil {
-		return nil, fmt.Errorf("auditing at site %s: %w", live.site, err)
-	}
-	return response.Msg.Audit, nil
 }

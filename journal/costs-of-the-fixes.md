@@ -37,6 +37,7 @@ Every append to a log takes a second sync ([44](bugs/44-restored-backup-passes-f
 - The status takes three seconds when a way between two groups is cut ([103](bugs/103-walled-off-followers-look-spare.md)).
 - A directory that was restored in place no longer votes until three other sites are up, or an operator vouches for it (44).
 - A log may grow beyond `log_kept_bytes` while its replica fetches a checkpoint, or its group has no witness ([77](bugs/77-repairs-that-never-end.md), [95](bugs/95-three-faulty-copies.md)).
+- A client tries every site before an audit fails ([133](bugs/133-audit-stays-at-a-cut-off-site.md)), and every validator before a question does ([154](bugs/154-one-validator-hides-its-site.md)), so both fail later in an outage. It starts a round trip later while any site's clock is wrong ([143](bugs/143-client-shares-a-wrong-clock.md)).
 - A new provider has a rate limit ([86](bugs/86-small-holes.md)), and callers get less of a validator while others hold much ([82](bugs/82-callers-exhaust-memory.md)).
 - A wallet that has lost history doubts old receipts, refunds and requests, and its owner must settle those by hand ([47](bugs/47-stale-wallet-sells-twice.md)).
 

@@ -1,0 +1,30 @@
+# 143. A wrong clock at one site stops the payments of a command that runs there
+
+Mended. 2027-01-06.
+
+## How it showed
+
+A tester of the clients found it. Site a's clock was ten minutes slow, and so was that of the host which ran `kestrel wallet pay` there. Every payment was rejected as expired.
+With `--site b` on the same host they were confirmed.
+
+## Cause
+
+If the home site's time agreed with the client's own, `Dial` asked no other site. The two are not independent, since they may share a time server.
+`Dial` had just heard the other sites' times along with the list of validators, and it threw away the doubt that they had raised. [The protocol](../../docs/protocol.md#time) gave the same advice to other clients.
+
+## Fix
+
+`Dial` takes the median of all the sites' times if any site that gave it the list differs from its own clock. At least three sites give the list, so one of them is right.
+The protocol now says always to ask every site, as the JavaScript example already did.
+
+## Tests
+
+`TestAWrongClockThatTheClientSharesDoesNotMoveTheExpiry` fails without the fix, with one wrong site and with two. In the tester's steps, three payments of three are now confirmed.
+
+## Cost
+
+While any site's clock is more than nine seconds off, `Dial` takes one more round trip, or up to three seconds if no three sites that answer agree.
+
+## Attack
+
+Not yet made.
