@@ -318,3 +318,4 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | the simulator's ordinary seeds | one in fifty has one of four faults under load, at 0.2 or 0.4 of the capacity | one in fifty has one of five, and a quarter of those with scarce links and no late return have 0.68; one in eleven also has the fault of `holder.go` | They left these out ([bug 90](bugs/90-simulators-blind-spots.md)). Each of the four old faults now comes once in 250 seeds, and not in 200. No bound changes. `strike` is split in two, with the same numbers. | Stricter over all, since it adds two faults and a higher load. The four old faults come a fifth less often. |
 | `FuzzSegment` | any error but damage or compaction fails it | a refusal of the format is allowed too, if the input holds the first format's magic | The log's format is now 2 ([bug 122](bugs/122-another-logs-files.md)), and the fuzzer's cache held a whole record of format 1. Refusing that is what the guarantees demand. | As strict for every input but one that holds the first format's magic, for which a refusal is the right answer. The check of what is read is the same. |
 | `fullLog` in `storage` | writes 20 entries itself | calls `fullLogOf`, which writes them | A test of bug 122 needs the same log for another owner. | As strict. It writes the same 20 entries. |
+| `TestPaymentsThatAreLostWithALinkAreSentAgainAtOnce` | waits without end for a frame in each of its tries | goes on to its next try if none comes | On a busy machine both frames can be older than a link keeps them when the dial begins, and the test then hung. It must still see the lost frame again within the same time, and never an old one. | PENDING |

@@ -313,10 +313,14 @@ func TestPaymentsThatAreLostWithALinkAreSentAgainAtOnce(t *testing.T) {
 		l.end(net.ErrClosed)
 		eventually(t, "the link was gone", func() bool { return l.link.Load() != l })
 		from.Send(coordinatorA, frame(2))
-		if got := <-to.received; bytes.Equal(got.frame, frame(1)) {
-			return
-		} else if !bytes.Equal(got.frame, frame(2)) {
-			t.Fatal("an old frame was sent again")
+		select {
+		case got := <-to.received:
+			if bytes.Equal(got.frame, frame(1)) {
+				return
+			} else if !bytes.Equal(got.frame, frame(2)) {
+				t.Fatal("an old frame was sent again")
+			}
+		case <-time.After(patience / 4): // both were too old when the dial began
 		}
 		time.Sleep(2 * keptBeforeDial)
 	}
