@@ -118,7 +118,7 @@ func FindBlob(dir FS, blob Blob) error {
 
 // OpenBlob opens a blob and checks its size, but not its content.
 func OpenBlob(dir FS, blob Blob) (File, error) {
-	file, err := dir.Open(blob.Name())
+	file, err := openSaved(dir, blob.Name())
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s is missing: %w", blob.Name(), ErrDamaged)
 	} else if err != nil {

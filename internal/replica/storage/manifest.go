@@ -79,12 +79,12 @@ func WriteManifest(dir FS, m Manifest) error {
 // ReadManifest returns [io/fs.ErrNotExist] if there is no manifest, and
 // [ErrDamaged] if both copies have been altered.
 func ReadManifest(dir FS) (Manifest, error) {
-	file, err := dir.Open(ManifestName)
+	file, err := openSaved(dir, ManifestName)
 	if err != nil {
 		return Manifest{}, err
 	}
 	defer file.Close()
-	dropCache(file)
+	file.DropCache()
 	size, err := file.Size()
 	if err != nil {
 		return Manifest{}, err

@@ -41,7 +41,7 @@ func WritePiece(dir FS, blob Blob, offset int64, piece []byte, sync bool) error 
 // do not add up to it, it discards them and returns [ErrDamaged].
 func FinishBlob(dir FS, blob Blob) error {
 	partial := blob.Name() + PartialSuffix
-	file, err := dir.Open(partial)
+	file, err := openSaved(dir, partial)
 	if err != nil {
 		return err
 	}

@@ -62,14 +62,14 @@ func (in *LogInspection) Continue(l *Log, pieceBytes int64) error {
 
 // read checks the records of one segment that begin before an offset.
 func (in *LogInspection) read(l *Log, until int64) error {
-	file, err := l.dir.Open(segmentName(in.next.segment))
+	file, err := openSaved(l.dir, segmentName(in.next.segment))
 	if errors.Is(err, fs.ErrNotExist) {
 		return in.next.damaged()
 	} else if err != nil {
 		return err
 	}
 	defer file.Close()
-	for dropCache(file); in.next.offset < until; {
+	for file.DropCache(); in.next.offset < until; {
 		h, err := l.owner.readHeader(file, in.next)
 		if err != nil {
 			return err
@@ -89,11 +89,4 @@ func (l *Log) segmentSize(number uint64) (size int64, kept bool) {
 		return l.segments[i].offset, true
 	}
 	return 0, false
-}
-
-// dropCache makes the next reads of a file come from the device, where the file system allows that.
-func dropCache(file File) {
-	if f, ok := file.(interface{ dropCache() }); ok {
-		f.dropCache()
-	}
 }

@@ -52,7 +52,7 @@ func (in *Inspection) Continue(dir FS, blob Blob, pieceBytes int64) (ended bool,
 	defer file.Close()
 	if in.offset == 0 {
 		in.sum.Reset()
-		dropCache(file)
+		file.DropCache()
 	}
 	n, err := io.Copy(&in.sum, io.NewSectionReader(file, in.offset, pieceBytes))
 	if in.offset += n; err != nil || in.offset < blob.Size {

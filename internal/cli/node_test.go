@@ -1,0 +1,27 @@
+package cli
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+)
+
+// The node cannot make its data directory, so it logs that and ends with the code for a failure.
+func TestANodeOutlivesTheReaderOfItsLog(t *testing.T) {
+	file := filepath.Join(initTrial(t), "cluster.toml")
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer writer.Close()
+	reader.Close()
+	node := exec.CommandContext(t.Context(), os.Args[0], "node", "--cluster", file, "--name", "shard-0-a", "--data", filepath.Join(file, "data"))
+	node.Env, node.Stderr = append(os.Environ(), "KESTREL_LOCAL_NODE=1"), writer
+	if _, err := node.StdinPipe(); err != nil { // it runs for as long as this is open
+		t.Fatal(err)
+	}
+	if err := node.Run(); node.ProcessState.ExitCode() != 1 {
+		t.Errorf("the node ended with %v", err)
+	}
+}
