@@ -105,6 +105,9 @@ func ReadManifest(dir FS) (Manifest, error) {
 		}
 	}
 	if sound == nil {
+		sound = firstCopy(file)
+	}
+	if sound == nil {
 		return Manifest{}, m.Damage
 	}
 	var written string
@@ -114,6 +117,24 @@ func ReadManifest(dir FS) (Manifest, error) {
 	identity, err := dir.Identity(ManifestName)
 	m.Original = identity == written
 	return m, err
+}
+
+// firstCopy finds the first copy, if that is sound, in a file whose length has changed. It ends at the end of some page.
+func firstCopy(file File) []byte {
+	var data []byte
+	var sum uint32
+	for {
+		page, err := readUpTo(file, int64(len(data)), pageBytes)
+		if err != nil || len(page) < pageBytes {
+			return nil
+		}
+		data = append(data, page...)
+		const end = pageBytes - crc32.Size
+		if crc32.Update(sum, castagnoli, page[:end]) == binary.LittleEndian.Uint32(page[end:]) {
+			return data
+		}
+		sum = crc32.Update(sum, castagnoli, page)
+	}
 }
 
 func endsInItsChecksum(data []byte) bool {
