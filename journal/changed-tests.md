@@ -316,6 +316,6 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestAStatusMustOwnUpToPausedAndCutOffSites` | lets a status have two sites to spare while a validator is paused | wants at most one | A client needs validators at three sites ([bug 128](bugs/128-spare-sites-leave-no-client.md)). | Stricter. The second reader of bug 91 asked for it. |
 | the simulator's plan | in a third of the runs, a coordinator queues 2 reads of old outcomes | it queues one for every 150 payments of the run's bursts, and at least 2 | The limit is production's 65,536, shrunk so that runs reach it. In seed 54100656, 1,239 payments had expired, and a queue of 2 answers 140 a second, so no system could keep the ten seconds ([bug 88](bugs/88-failing-seeds.md)). The ten seconds, the traffic and the faults are the same. | Weaker in one way: in runs with many payments the queue holds up to 30, so it is full less often. Small runs keep 2. The old limit was wrong, since it made the ten seconds impossible, and the rule now follows from the traffic and not from that seed. |
 | the simulator's ordinary seeds | one in fifty has one of four faults under load, at 0.2 or 0.4 of the capacity | one in fifty has one of five, and a quarter of those with scarce links and no late return have 0.68; one in eleven also has the fault of `holder.go` | They left these out ([bug 90](bugs/90-simulators-blind-spots.md)). Each of the four old faults now comes once in 250 seeds, and not in 200. No bound changes. `strike` is split in two, with the same numbers. | Stricter over all, since it adds two faults and a higher load. The four old faults come a fifth less often. |
-| `FuzzSegment` | any error but damage or compaction fails it | a refusal of the format is allowed too, if the input holds the first format's magic | The log's format is now 2 ([bug 122](bugs/122-another-logs-files.md)), and the fuzzer's cache held a whole record of format 1. Refusing that is what the guarantees demand. | As strict for every input but one that holds the first format's magic, for which a refusal is the right answer. The check of what is read is the same. |
+| `FuzzSegment` | any error but damage or compaction fails it | a refusal of the format is allowed too, if the input holds the first format's magic | The log's format is now 2 ([bug 122](bugs/122-another-logs-files.md)), and the fuzzer's cache held a whole record of format 1. Refusing that is what the guarantees demand. | As strict for every input that lacks the first format's magic. For the others it is a little looser than it need be, since the magic may lie anywhere. A wrong refusal would still be caught on inputs of format 2, and the check of what is read is the same. |
 | `fullLog` in `storage` | writes 20 entries itself | calls `fullLogOf`, which writes them | A test of bug 122 needs the same log for another owner. | As strict. It writes the same 20 entries. |
 | `TestPaymentsThatAreLostWithALinkAreSentAgainAtOnce` | waits without end for a frame in each of its tries | goes on to its next try if none comes | On a busy machine both frames can be older than a link keeps them when the dial begins, and the test then hung. It must still see the lost frame again within the same time, and never an old one. | PENDING |
