@@ -5,14 +5,23 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/env"
 	"kestrel.example/kestrel/internal/protocol/wire"
 	"kestrel.example/kestrel/internal/replica/storage"
 )
 
-// A salvage gathers the entries between the checkpoint and the damage after which the log begins. It is for when no
+// A Salvage gathers the entries between the checkpoint and the damage after which the log begins. It is for when no
 // peer has a state to give, as when each has damage of its own. It works backwards from the log's first position, and
 // asks each site in turn, ours too. A position names its entry and all before it, so it does not matter who supplies which.
-type salvage struct {
+type Salvage struct {
+	cfg  *Config
+	env  env.Env
+	fs   storage.FS
+	host Host
+
+	owner     storage.Owner // of our own log
+	supplying [protocol.Hosts]bool
+
 	after storage.Position // the checkpoint's
 	run   storage.Run      // ends where the log begins
 	site  protocol.Site    // that is being asked
@@ -37,61 +46,62 @@ type Salvaged struct{ Run storage.Run }
 // Code writes or reads the answer.
 func (m *Salvaged) Code(c *wire.Codec, _ protocol.Site) { m.Run.Code(c) }
 
-func (s *salvage) complete() bool { return len(s.run.Entries) > 0 && s.run.After == s.after }
+// gathered returns the entries once they lead all the way back to the checkpoint, and else none.
+func (s *Salvage) gathered() storage.Run {
+	if s.run.After != s.after {
+		return storage.Run{}
+	}
+	return s.run
+}
 
-// beginSalvage keeps what has been gathered, if that is still what the log lacks.
-func (d *Directory) beginSalvage() {
-	if d.salvage.after != d.manifest.at || d.salvage.run.Last() != d.logBase {
-		d.salvage = salvage{after: d.manifest.at, run: storage.Run{After: d.logBase}}
+// want says which entries the log lacks. What has been gathered is kept if it is a part of those.
+func (s *Salvage) want(after, through storage.Position) {
+	if s.after != after || s.run.Last() != through {
+		s.after, s.run = after, storage.Run{After: through}
 	}
 }
 
-func (d *Directory) stepSalvage(now time.Duration) {
-	s := &d.salvage
-	if d.state != unusable && d.state != opening {
-		*s = salvage{}
+func (s *Salvage) stop() { s.after, s.run = storage.Position{}, storage.Run{} }
+
+func (s *Salvage) step(now time.Duration) {
+	if now >= s.askAt && s.run.After.Index > s.after.Index {
+		s.site = (s.site + 1) % protocol.Sites
+		s.ask()
 	}
-	if s.run.After.Index <= s.after.Index || now < s.askAt {
-		return
-	}
-	s.site, s.askAt = (s.site+1)%protocol.Sites, now+retryOpen
-	d.askForSalvage()
 }
 
-func (d *Directory) askForSalvage() {
-	s := &d.salvage
+func (s *Salvage) ask() {
+	s.askAt = s.env.Now() + retryOpen
 	request := &SalvageRequest{After: s.after.Index, Through: s.run.After}
-	if host := protocol.Host(s.site); s.site == d.cfg.Self.Site {
-		d.Supply(host, request, d.TakeSalvaged)
+	if host := protocol.Host(s.site); s.site == s.cfg.Self.Site {
+		s.Supply(host, request, s.Take)
 	} else {
-		d.host.AskForSalvage(host, request)
+		s.host.AskForSalvage(host, request)
 	}
 }
 
 // Supply answers a request from what the log's files hold, if they hold any of it. A host has one read under way at most.
-func (d *Directory) Supply(to protocol.Host, m *SalvageRequest, answer func(*Salvaged)) {
-	if d.supplying[to] {
+func (s *Salvage) Supply(to protocol.Host, m *SalvageRequest, answer func(*Salvaged)) {
+	if s.supplying[to] {
 		return
 	}
-	d.supplying[to] = true
-	owner, found := d.manifest.logOwner(), new(Salvaged)
-	d.env.Go(func() { found.Run = storage.Salvage(d.fs, owner, m.After, m.Through, d.cfg.ChunkBytes) }, func() {
-		if d.supplying[to] = false; len(found.Run.Entries) > 0 {
+	s.supplying[to] = true
+	owner, found := s.owner, new(Salvaged)
+	s.env.Go(func() { found.Run = storage.Salvage(s.fs, owner, m.After, m.Through, s.cfg.ChunkBytes) }, func() {
+		if s.supplying[to] = false; len(found.Run.Entries) > 0 {
 			answer(found)
 		}
 	})
 }
 
-// TakeSalvaged takes entries that lead up to those which have been gathered, and asks the same site for more.
-func (d *Directory) TakeSalvaged(m *Salvaged) {
-	s := &d.salvage
+// Take takes entries that lead up to those which have been gathered, and asks the same site for more.
+func (s *Salvage) Take(m *Salvaged) {
 	if len(m.Run.Entries) == 0 || m.Run.Last() != s.run.After || m.Run.After.Index < s.after.Index {
 		return
 	}
 	s.run = storage.Run{After: m.Run.After, Entries: slices.Concat(m.Run.Entries, s.run.Entries)}
 	if s.run.After.Index > s.after.Index {
-		s.askAt = d.env.Now() + retryOpen
-		d.askForSalvage()
+		s.ask()
 	}
 }
 
