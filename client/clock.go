@@ -47,7 +47,7 @@ func (c *Client) followClock(ctx context.Context) {
 
 // readClocks returns the sites' offsets, once a majority of them agree or the time is up.
 func (c *Client) readClocks(ctx context.Context) (offsets []time.Duration) {
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	sites := c.validators()
 	readings := make(chan *time.Duration, len(sites))

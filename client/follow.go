@@ -34,8 +34,9 @@ import (
 // of its settings, and gives up a list whose givers a roll shuts out.
 
 // followInterval is how often the client asks which validators there are. One that is
-// being removed runs on for ten seconds after it has left the list. A round may have to open its connections.
-const followInterval = connectTimeout
+// being removed runs on for ten seconds after it has left the list.
+// A round gets as long. One that follows a round with no result gets [firstAnswerTimeout], since the links may be slow.
+const followInterval = timing.GiveUp
 
 // lastSitesWait is how long a client that starts waits for the rolls of the other sites, once enough have agreed. It hears later ones too, but may have asked a thief by then.
 const lastSitesWait = timing.Repeat
@@ -81,11 +82,15 @@ func (l *listing) admits(certificate *x509.Certificate) bool {
 func (c *Client) followValidators() {
 	ticker := time.NewTicker(followInterval)
 	defer ticker.Stop()
-	for {
+	for limit := followInterval; ; {
 		select {
 		case <-ticker.C:
 			c.seekRolls()
-			c.learnValidators(c.ctx)
+			if c.learnValidators(c.ctx, limit) == nil {
+				limit = firstAnswerTimeout
+			} else {
+				limit = followInterval
+			}
 			c.followClock(c.ctx)
 		case <-c.ctx.Done():
 			return
@@ -101,7 +106,7 @@ func (c *Client) seekRolls() {
 			continue
 		}
 		c.running.Go(func() {
-			ctx, cancel := context.WithTimeout(c.ctx, followInterval)
+			ctx, cancel := context.WithTimeout(c.ctx, firstAnswerTimeout)
 			defer cancel()
 			address := site.Validators[rand.N(len(site.Validators))]
 			conn, err := newTransport(c.config).NewClientConn(ctx, "https", address)
@@ -118,12 +123,12 @@ func (c *Client) seekRolls() {
 
 // learnValidators asks every site for the list, and returns what enough of them said, or nil. A majority of the
 // sites must answer. A client that has no list yet then makes do with two that agree, since the third may be a thief.
-func (c *Client) learnValidators(ctx context.Context) *api.InfoResponse {
+func (c *Client) learnValidators(ctx context.Context, limit time.Duration) *api.InfoResponse {
 	if c.roster.held().discredited(c.roster.proven()) {
 		c.useValidators(func(site Site) []string { return slices.Concat(site.Validators, c.addressesAt(site)) })
 	}
 	majority, held := len(c.config.Sites)/2+1, c.roster.held()
-	agreed, heard := c.mostAgreed(ctx, majority)
+	agreed, heard := c.mostAgreed(ctx, majority, limit)
 	needed := majority
 	if held == nil {
 		needed = min(majority, 2)
@@ -156,8 +161,8 @@ func (c *Client) learnValidators(ctx context.Context) *api.InfoResponse {
 
 // mostAgreed returns the list that most sites give, and how many sites answered. It waits until enough have, or all have answered, or the time is up.
 // If a list shows that a site has moved, it asks there too, so one address that works is enough to find the others.
-func (c *Client) mostAgreed(ctx context.Context, enough int) (best *listing, sitesHeard int) {
-	calls, cancel := context.WithTimeout(c.ctx, followInterval)
+func (c *Client) mostAgreed(ctx context.Context, enough int, limit time.Duration) (best *listing, sitesHeard int) {
+	calls, cancel := context.WithTimeout(c.ctx, limit)
 	defer context.AfterFunc(ctx, cancel)()
 	sites := c.validators()
 	answers, awaited := make(chan *listing, len(sites)*(money.Sites+1)), len(sites)
@@ -169,6 +174,7 @@ func (c *Client) mostAgreed(ctx context.Context, enough int) (best *listing, sit
 	for ; awaited > 0 && len(best.versions) < enough; awaited-- {
 		l := <-answers
 		proven = c.newerRoll(proven, l)
+		c.roster.prove(proven)           // at once, since a thief can make the round last
 		if l == nil || heard[l.site()] { // one answer for each site, however many addresses a thief answers at
 			best = commonest(all, proven)
 			continue
@@ -183,7 +189,6 @@ func (c *Client) mostAgreed(ctx context.Context, enough int) (best *listing, sit
 		all = append(all, l)
 		best = commonest(all, proven)
 	}
-	c.roster.prove(proven)
 	// The sites that answer last may be the only ones that know of a revocation.
 	allHeard := make(chan struct{})
 	c.running.Go(func() {

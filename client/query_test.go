@@ -19,14 +19,14 @@ import (
 type stub struct {
 	apiconnect.ProviderServiceClient
 	apiconnect.AuditServiceClient
-	down   bool          // its port is closed
+	down   connect.Code  // with which a call fails, if its port is closed or its packets are dropped
 	cutOff bool          // from the other sites, so it answers Info and can finish no audit
 	delay  time.Duration // of Info
 }
 
 func (s stub) Info(ctx context.Context, _ *connect.Request[api.InfoRequest]) (*connect.Response[api.InfoResponse], error) {
-	if s.down {
-		return nil, connect.NewError(connect.CodeUnavailable, errors.New("connection refused"))
+	if s.down != 0 {
+		return nil, connect.NewError(s.down, errors.New("no connection"))
 	}
 	if s.delay > 0 { // timers that are due at once crash the race detector under synctest
 		select {
@@ -87,7 +87,7 @@ func TestASiteTellsTheTimeThoughOneOfItsValidatorsHangs(t *testing.T) {
 
 func TestASiteAnswersWhileAnyOfItsValidatorsDoes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		sites := slices.Repeat([][]stub{{{down: true}, {}, {down: true}}}, money.Sites)
+		sites := slices.Repeat([][]stub{{{down: connect.CodeUnavailable}, {}, {down: connect.CodeDeadlineExceeded}}}, money.Sites)
 		for range 200 { // the validators are picked at random
 			c := stubbed(t, sites...)
 			if _, err := ask(t.Context(), c, infoTimeout, c.fetchInfo); err != nil {

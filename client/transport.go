@@ -20,8 +20,16 @@ import (
 	"kestrel.example/kestrel/internal/timing"
 )
 
-// connectTimeout bounds each step of opening a connection, and the wait for a ping.
-const connectTimeout = timing.GiveUp
+const (
+	// stepTimeout bounds whatever takes one round trip: TCP's handshake, that of TLS, a ping, or a call of Info.
+	stepTimeout = timing.LongestRoundTrip + timing.Failover
+	// connectTimeout bounds both handshakes.
+	connectTimeout = 2 * stepTimeout
+	// firstAnswerTimeout bounds a call of Info that has to open its connection.
+	firstAnswerTimeout = connectTimeout + stepTimeout
+	// pingAfter is how long a connection may be silent before it is tested.
+	pingAfter = timing.GiveUp
+)
 
 // LoadTLS reads a credential, which is a certificate and its key in one PEM
 // file, and the certificate of the cluster's authority.
@@ -74,7 +82,7 @@ type dialFunc = func(ctx context.Context, network, address string) (net.Conn, er
 
 func dialer(dial dialFunc) dialFunc {
 	if dial == nil {
-		dial = (&net.Dialer{Timeout: connectTimeout}).DialContext
+		dial = (&net.Dialer{Timeout: stepTimeout}).DialContext
 	}
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := dial(ctx, network, address)
@@ -89,10 +97,10 @@ func newTransport(config Config) *http.Transport {
 	t := &http.Transport{
 		DialContext:         dialer(config.Dial),
 		TLSClientConfig:     validatorsOnly(config.TLS),
-		TLSHandshakeTimeout: connectTimeout,
+		TLSHandshakeTimeout: stepTimeout,
 		DisableCompression:  true,
 		Protocols:           new(http.Protocols),
-		HTTP2:               &http.HTTP2Config{SendPingTimeout: connectTimeout, PingTimeout: connectTimeout},
+		HTTP2:               &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: stepTimeout},
 	}
 	offerTicket(t.TLSClientConfig)
 	t.Protocols.SetHTTP2(true)
@@ -168,7 +176,7 @@ func (l *sharedConn) dial() *dialling {
 	l.latest = d
 	go func() {
 		defer close(d.done)
-		ctx, cancel := context.WithTimeout(l.client.ctx, 2*connectTimeout)
+		ctx, cancel := context.WithTimeout(l.client.ctx, connectTimeout)
 		defer cancel()
 		if d.conn, d.err = l.client.transport.NewClientConn(ctx, "https", l.address); d.err == nil {
 			forget := context.AfterFunc(l.client.ctx, func() { d.conn.Close() })

@@ -38,6 +38,7 @@ Every append to a log takes a second sync ([44](bugs/44-restored-backup-passes-f
 - A directory that was restored in place no longer votes until three other sites are up, or an operator vouches for it (44).
 - A log may grow beyond `log_kept_bytes` while its replica fetches a checkpoint, or its group has no witness ([77](bugs/77-repairs-that-never-end.md), [95](bugs/95-three-faulty-copies.md)).
 - A client tries every site before an audit fails ([133](bugs/133-audit-stays-at-a-cut-off-site.md)), and every validator before a question does ([154](bugs/154-one-validator-hides-its-site.md)), so both fail later in an outage. It starts a round trip later while any site's clock is wrong ([143](bugs/143-client-shares-a-wrong-clock.md)).
+- A client takes two seconds longer to give up on a silent address, and `Dial` can take 18 s to fail ([156](bugs/156-no-client-on-a-slow-network.md)).
 - A new provider has a rate limit ([86](bugs/86-small-holes.md)), and callers get less of a validator while others hold much ([82](bugs/82-callers-exhaust-memory.md)).
 - A wallet that has lost history doubts old receipts, refunds and requests, and its owner must settle those by hand ([47](bugs/47-stale-wallet-sells-twice.md)).
 
@@ -56,5 +57,6 @@ Every append to a log takes a second sync ([44](bugs/44-restored-backup-passes-f
 | the map, and `Info` | format 3; `Info` carries a signed list of the validators | [97](bugs/97-two-revoked-validators.md) |
 | the certificate authority | its name includes the genesis | [111](bugs/111-validator-with-a-wrong-genesis.md) |
 | a wallet's store | version 5; one of version 4 still opens, and must not go back | [48](bugs/48-salvage-pays-twice.md) |
+| a wallet's store and mirror | each names the mirrors that the store has had; older files still open | [157](bugs/157-old-store-calls-its-mirror-old.md) |
 | a payment request | it says when it was made | 47 |
 | the providers' port | no P-384 or P-521 key exchange, and no protobuf groups | [81](bugs/81-costly-handshakes.md), 82 |

@@ -6,6 +6,7 @@ Mended. 2027-01-06.
 
 A tester of the clients found it. Site a's clock was ten minutes slow, and so was that of the host which ran `kestrel wallet pay` there. Every payment was rejected as expired.
 With `--site b` on the same host they were confirmed.
+The same clock misled a wallet that was restored there: after `check` and `accept` it took an old receipt for a new sale.
 
 ## Cause
 
@@ -19,11 +20,11 @@ The protocol now says always to ask every site, as the JavaScript example alread
 
 ## Tests
 
-`TestAWrongClockThatTheClientSharesDoesNotMoveTheExpiry` fails without the fix, with one wrong site and with two. In the tester's steps, three payments of three are now confirmed.
+`TestAWrongClockThatTheClientSharesDoesNotMoveTheExpiry` fails without the fix, with one wrong site and with two. In the tester's steps, three payments of three are now confirmed, and the old receipt is doubted.
 
 ## Cost
 
-While any site's clock is more than nine seconds off, `Dial` takes one more round trip, or up to three seconds if no three sites that answer agree.
+While any site's clock is more than nine seconds off, `Dial` takes one more round trip, or up to five seconds if no three sites that answer agree.
 
 ## Attack
 

@@ -23,7 +23,7 @@ The clocks and the list are now read by one function, `askAny`, which asks one m
 
 ## Cost
 
-When the whole cluster is out of reach, a question fails only after it has tried every validator. If packets are dropped, that takes about three seconds for each validator of a site, unless its context ends first.
+When the whole cluster is out of reach, a question fails only after it has tried every validator. If packets are dropped, that takes about five seconds for each validator of a site, unless its context ends first.
 On links that take over a second to answer, a client opens connections to more of each site's validators.
 
 ## Attack
