@@ -16,6 +16,9 @@ const (
 	Tick = 50 * time.Millisecond
 )
 
+// LongestRoundTrip is the longest over which payments go on, however slowly; see docs/guarantees.md.
+const LongestRoundTrip = 4 * time.Second
+
 // These two are aims; see docs/guarantees.md.
 const (
 	// Settle is the longest that a payment may take.

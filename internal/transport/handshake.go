@@ -20,10 +20,12 @@ import (
 )
 
 const (
-	// connectTimeout is the longest round trip over which a connection can be opened.
+	// connectTimeout ends a dial that overlaps with others, so that a peer which has vanished costs few sockets.
 	connectTimeout = timing.Failover
-	// handshakeTimeout allows for a peer that is busy with hundreds of others.
-	handshakeTimeout = 5 * connectTimeout
+	// patientTimeout ends any other dial. It is the longest round trip over which a connection can be opened.
+	patientTimeout = timing.LongestRoundTrip + connectTimeout
+	// handshakeTimeout allows for such a round trip, or for a peer that is busy with hundreds of others.
+	handshakeTimeout = patientTimeout
 )
 
 // A refusal is an error that trying again will not cure.
@@ -87,7 +89,7 @@ func (t *Transport) sayHello(c *conn, h hello) error {
 }
 
 func (t *Transport) dialPeer(ctx context.Context, peer protocol.Node) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	ctx, cancel := context.WithTimeout(ctx, patientTimeout)
 	defer cancel()
 	endpoint := t.endpoint(t.config.Cluster.Map(), peer)
 	if endpoint == (cluster.Endpoint{}) {

@@ -20,11 +20,12 @@ import (
 	"kestrel.example/kestrel/internal/ops/pki"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/health"
+	"kestrel.example/kestrel/internal/timing"
 )
 
 const (
 	// dialTimeout ends a dial to a host that has vanished, which would hold up those after its return.
-	dialTimeout = attemptTimeout
+	dialTimeout = timing.LongestRoundTrip + timing.Failover
 	// idleTimeout closes the connections that were needed only during a fault or a job.
 	idleTimeout = 3 * RequestTimeout
 )

@@ -45,6 +45,8 @@ type Keeper struct {
 
 	// MakeWay, if set, has the replica hand over the lead, unless that has not been helping.
 	MakeWay func()
+	// RoundTrip, if set, returns the round trip to the replica's quickest majority.
+	RoundTrip func() time.Duration
 
 	objection atomic.Pointer[objection]
 }
@@ -56,6 +58,14 @@ var (
 	errGoneBack   = errors.New("the nodes have a signed version of the map that its leader lacks. If that lasts, " +
 		"the map's replicas have gone back to old disks: run `kestrel change refound-map`")
 )
+
+// withTimeout bounds some work that takes less than usual on the reference network, and some round trips on a slow one.
+func (k *Keeper) withTimeout(ctx context.Context, usual time.Duration, trips int) (context.Context, context.CancelFunc) {
+	if k.RoundTrip != nil {
+		usual = allowFor(usual, trips, k.RoundTrip())
+	}
+	return context.WithTimeout(ctx, usual)
+}
 
 // Run works until ctx ends.
 func (k *Keeper) Run(ctx context.Context) {
@@ -126,7 +136,7 @@ func sitesOf(reports []health.Report) (sites protocol.SiteSet) {
 
 // commit proposes a command that the latest version does not refuse, and waits until the machine has carried it out, or now would refuse it.
 func (k *Keeper) commit(ctx context.Context, c clustermap.Command) error {
-	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	ctx, cancel := k.withTimeout(ctx, attemptTimeout, 1)
 	defer cancel()
 	var judged *clustermap.Map
 	for {
@@ -154,7 +164,7 @@ func (k *Keeper) commit(ctx context.Context, c clustermap.Command) error {
 
 func (k *Keeper) gather(ctx context.Context, m *clustermap.Map, withReports bool) (facts clustermap.Facts) {
 	if withReports {
-		ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+		ctx, cancel := k.withTimeout(ctx, attemptTimeout, coldTrips)
 		defer cancel()
 		arriving := m.Arriving()
 		eachBytes := maxFactsBytes / (len(m.Nodes) + len(arriving))
@@ -186,7 +196,7 @@ func (k *Keeper) certify(ctx context.Context) {
 	if m == nil || m.Version <= held.Version {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	ctx, cancel := k.withTimeout(ctx, attemptTimeout, 2*coldTrips)
 	defer cancel()
 	answers := make(chan clustermap.Signature, protocol.Sites)
 	for _, node := range m.Topology.Nodes(protocol.Map) {
@@ -215,7 +225,7 @@ func (k *Keeper) certify(ctx context.Context) {
 // follow from the node's copy signs nothing, so one that has gone back cannot begin another line of versions.
 func (k *Keeper) serveSignature(w http.ResponseWriter, r *http.Request) {
 	version, _ := strconv.ParseUint(r.FormValue("version"), 10, 64)
-	ctx, cancel := context.WithTimeout(r.Context(), attemptTimeout)
+	ctx, cancel := k.withTimeout(r.Context(), attemptTimeout, coldTrips)
 	defer cancel()
 	for {
 		m, _ := k.Replica.Map()
@@ -239,7 +249,7 @@ func (k *Keeper) serveSignature(w http.ResponseWriter, r *http.Request) {
 
 // recheck asks the groups from which a version takes replicas whether they can spare them.
 func (k *Keeper) recheck(ctx context.Context, m *clustermap.Map) error {
-	ctx, cancel := context.WithTimeout(ctx, attemptTimeout/2)
+	ctx, cancel := k.withTimeout(ctx, attemptTimeout/2, coldTrips)
 	defer cancel()
 	reduction := m.Reduces(k.Client.cluster.Map())
 	err := reduction.Check(k.Client.GatherAt(ctx, reduction.Witnesses()))

@@ -3,9 +3,11 @@ package admin
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"slices"
 	"sync"
+	"time"
 
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/health"
@@ -26,19 +28,19 @@ func (p Port) servePings(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), pingTimeout)
+	ctx, cancel := context.WithTimeout(r.Context(), allowFor(pingTimeout, 2*coldTrips, tripOf(r)))
 	defer cancel()
 	_ = json.NewEncoder(w).Encode(p.Unreached(ctx, nodes)) // fails only if the caller has gone
 }
 
 // ping has a node ping the replicas that it may come to depend on. If it gives no answer, none counts as reached.
-func (t *Tester) ping(ctx context.Context, from health.Report, reports []health.Report) (unreached []protocol.Node) {
+func (t *Tester) ping(ctx context.Context, from health.Report, reports []health.Report, trip time.Duration) (unreached []protocol.Node) {
 	nodes := from.MayNeed(reports)
 	if len(nodes) == 0 {
 		return nil
 	}
 	list, _ := json.Marshal(nodes) // names always encode
-	body, _, err := t.do(ctx, call{node: from.Node, method: http.MethodPost, path: "/pings", body: list})
+	body, _, err := t.do(ctx, call{node: from.Node, method: http.MethodPost, path: fmt.Sprintf("/pings?trip=%dms", trip.Milliseconds()), body: list})
 	if err != nil || json.Unmarshal(body, &unreached) != nil {
 		return nodes
 	}

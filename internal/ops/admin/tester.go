@@ -39,7 +39,8 @@ func (t *Tester) Survey(ctx context.Context, timeout time.Duration) (*clustermap
 	if err != nil || len(validators) == 0 || time.Since(t.passedAt) < t.Every && m.Diagnose(reports).Settling {
 		return m, reports, err
 	}
-	limited, cancel := context.WithTimeout(ctx, testInterval+timing.Settle+timeout)
+	trip := medianTrip(reports)
+	limited, cancel := context.WithTimeout(ctx, testInterval+allowFor(timing.Settle, testTrips, trip)+timeout)
 	defer cancel()
 	// A provider's client also goes by the clock that most validators have.
 	expiry := health.MedianClock(validators).Unix() + t.cluster.Genesis.AdmissionWindowSeconds/2
@@ -52,13 +53,13 @@ func (t *Tester) Survey(ctx context.Context, timeout time.Duration) (*clustermap
 		}
 		sites |= protocol.SetOf(r.Node.Site)
 		testing.Go(func() {
-			r.Validator.Blocked = t.test(limited, r, fmt.Sprintf("/test-payments?shards=%d&expiry=%d", shards, expiry))
+			r.Validator.Blocked = t.test(limited, r, fmt.Sprintf("/test-payments?shards=%d&expiry=%d&trip=%dms", shards, expiry, trip.Milliseconds()))
 			r.Validator.Passed = shards == clustermap.MaxGroups && len(r.Validator.Blocked) == 0
 		})
 	}
 	unreached := make([][]protocol.Node, len(reports))
 	for i, r := range reports {
-		testing.Go(func() { unreached[i] = t.ping(limited, r, reports) })
+		testing.Go(func() { unreached[i] = t.ping(limited, r, reports, trip) })
 	}
 	testing.Wait()
 	passed := !slices.ContainsFunc(validators, func(r health.Report) bool { return len(r.Validator.Blocked) > 0 })
@@ -140,6 +141,9 @@ const (
 	testBurst    = 3
 )
 
+// testTrips is what a run may take on a slow network: two to find the groups in reach, and then those of a rejection.
+const testTrips = 8
+
 // testRuns serves requests for test payments. Callers share the run that has yet to start, so no result is older than its request.
 type testRuns struct {
 	port  Port
@@ -152,6 +156,7 @@ type testRuns struct {
 type testRun struct {
 	shards int
 	expiry int64
+	trip   time.Duration
 
 	done   chan struct{} // closed once the rest is set
 	failed []string
@@ -165,7 +170,7 @@ func newTestRuns(p Port) *testRuns {
 func (t *testRuns) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	shards, _ := strconv.Atoi(r.FormValue("shards"))
 	expiry, _ := strconv.ParseInt(r.FormValue("expiry"), 10, 64)
-	run := t.join(shards, expiry)
+	run := t.join(shards, expiry, tripOf(r))
 	<-run.done
 	if !run.ran {
 		http.Error(w, "it is not running a validator", http.StatusServiceUnavailable)
@@ -174,14 +179,14 @@ func (t *testRuns) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	_ = json.NewEncoder(w).Encode(testResult{run.failed, t.port.Report().Validator.Confirmed}) // fails only if the caller has gone
 }
 
-func (t *testRuns) join(shards int, expiry int64) *testRun {
+func (t *testRuns) join(shards int, expiry int64, trip time.Duration) *testRun {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.next == nil {
 		t.next = &testRun{expiry: expiry, done: make(chan struct{})}
 		time.AfterFunc(t.turns.Reserve().Delay(), t.start)
 	}
-	t.next.shards = max(t.next.shards, shards, 1)
+	t.next.shards, t.next.trip = max(t.next.shards, shards, 1), max(t.next.trip, trip)
 	return t.next
 }
 
@@ -190,6 +195,12 @@ func (t *testRuns) start() {
 	run := t.next
 	t.next = nil
 	t.mu.Unlock()
-	run.failed, run.ran = t.port.Test(context.Background(), run.shards, run.expiry)
+	ctx, cancel := context.WithTimeout(context.Background(), allowFor(timing.Settle, testTrips, run.trip))
+	defer cancel()
+	run.failed, run.ran = t.port.Test(ctx, run.shards, run.expiry)
+	// On a slow network a validator says "try again" until its first probes are answered. A provider's client would do so.
+	if run.failed != nil && run.trip > usualTrip && sleep.For(ctx, run.trip) {
+		run.failed, run.ran = t.port.Test(ctx, run.shards, run.expiry)
+	}
 	close(run.done)
 }

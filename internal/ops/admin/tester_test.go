@@ -65,7 +65,7 @@ func TestNoCallerGetsMoreRunsOfTestPaymentsThanTheLimit(t *testing.T) {
 		runs := newTestRuns(Port{Test: func(context.Context, int, int64) ([]string, bool) { return nil, started.Add(1) > 0 }})
 		var last *testRun
 		for range 1000 {
-			last = runs.join(1, 0)
+			last = runs.join(1, 0, 0)
 			time.Sleep(testInterval / 100)
 		}
 		if <-last.done; started.Load() > testBurst+11 {

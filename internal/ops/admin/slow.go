@@ -1,0 +1,44 @@
+package admin
+
+import (
+	"net/http"
+	"slices"
+	"time"
+
+	"kestrel.example/kestrel/internal/protocol/health"
+	"kestrel.example/kestrel/internal/timing"
+)
+
+const (
+	// usualTrip is the longest round trip for which the fixed timeouts are enough.
+	usualTrip = 2 * timing.RoundTrip
+	// coldTrips is what a request takes on a new connection: a round trip each for TCP, TLS and the request, and one to spare.
+	coldTrips = 4
+	// longestWait leaves time to answer within [RequestTimeout].
+	longestWait = RequestTimeout - timing.Failover
+)
+
+// allowFor lengthens a timeout for work that takes some round trips, if those are slow.
+func allowFor(usual time.Duration, trips int, trip time.Duration) time.Duration {
+	return min(usual+time.Duration(trips)*max(min(trip, longestWait)-usualTrip, 0), longestWait)
+}
+
+// medianTrip returns the round trip that most replicas have, so that two slow sites lengthen no wait.
+func medianTrip(reports []health.Report) time.Duration {
+	var trips []int64
+	for _, r := range reports {
+		if r.Replica != nil {
+			trips = append(trips, r.Replica.RoundTripMS)
+		}
+	}
+	if slices.Sort(trips); trips == nil {
+		return 0
+	}
+	return time.Duration(trips[len(trips)/2]) * time.Millisecond
+}
+
+// tripOf returns the round trip that a request names.
+func tripOf(r *http.Request) time.Duration {
+	trip, _ := time.ParseDuration(r.FormValue("trip"))
+	return min(trip, timing.LongestRoundTrip)
+}
