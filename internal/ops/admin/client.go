@@ -197,15 +197,37 @@ func isForbidden(err error) bool {
 }
 
 // Survey spends up to half of the time on learning the newest map, and returns that with its nodes' reports.
+// If the map's replicas cannot vouch for it, and the reports name a later version, it fetches that and takes as long again.
 // The error says that the nodes refuse the client's credential, so that the lack of their reports means nothing.
 func (c *Client) Survey(ctx context.Context, timeout time.Duration) (*clustermap.Map, []health.Report, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	first, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	learning, stop := context.WithTimeout(ctx, timeout/2)
+	learning, stop := context.WithTimeout(first, timeout/2)
 	defer stop()
-	m, _ := c.Latest(learning)
-	reports, err := c.gather(ctx, m.Nodes)
+	m, unvouched := c.Latest(learning)
+	reports, err := c.gather(first, m.Nodes)
+	if unvouched == nil {
+		return m, reports, err
+	}
+	second, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	c.askAll(second, timeout/2, furthestAhead(reports, m.Version), c.newerCopy(), func(answer) bool { return false })
+	if later := c.cluster.Map(); later.Version > m.Version {
+		m = later
+		reports, err = c.gather(second, m.Nodes)
+	}
 	return m, reports, err
+}
+
+// furthestAhead returns the node at each site that reports the latest version of the map, if that is after a given one.
+func furthestAhead(reports []health.Report, version uint64) []protocol.Node {
+	nodes, versions := map[protocol.Site]protocol.Node{}, map[protocol.Site]uint64{}
+	for _, r := range reports {
+		if site := r.Node.Site; r.MapVersion > max(version, versions[site]) {
+			nodes[site], versions[site] = r.Node, r.MapVersion
+		}
+	}
+	return slices.Collect(maps.Values(nodes))
 }
 
 // Close releases the client's connections.

@@ -61,3 +61,13 @@ func TestANodeLearnsTheMapFromOneThatMovedWhileItWasAway(t *testing.T) {
 		}
 	}
 }
+
+// The replicas of the map take connections and never answer. Only the shard at site c is running.
+func TestASurveyFindsTheMapThoughItsReplicasHang(t *testing.T) {
+	b := newBed(t)
+	operator, newest := b.operator(), b.cluster.Map().Next()
+	b.serveAs(b.adopted(newest, b.client(b.credential(self, 0))), operator)
+	if m, reports, _ := operator.Survey(t.Context(), 2*attemptTimeout); m.Version != newest.Version || len(reports) != 1 {
+		t.Errorf("the survey goes by version %d, with the reports %+v", m.Version, reports)
+	}
+}
