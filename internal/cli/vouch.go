@@ -45,7 +45,7 @@ can lose payments, and two copies that both run can spend a coin twice.`,
 		if err != nil {
 			return err
 		}
-		c.RunAsWanted(self)
+		c.RunAs(self, c.Wanted(self)[0])
 		where := cmp.Or(*data, c.DataDir(self))
 		if err := vouch(where); err != nil {
 			return err

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/ops/pki"
@@ -97,37 +98,59 @@ func (c *Cluster) RunAs(node protocol.Node, generation uint64) {
 	c.generations[node] = generation
 }
 
-// RunAsWanted is [Cluster.RunAs] for the latest of a node's directories beside the cluster file that has a use, going by
-// the newest copy of the map in any of them. A move within one host that was called off leaves a later one that has none.
-func (c *Cluster) RunAsWanted(node protocol.Node) {
-	generations, newest := []uint64{0}, c.Map()
+// Wanted lists the generations of a node that have a directory beside the cluster file and a use, going by the newest copy of the map in
+// any of those. During a move within one host there are two, and the one in service comes first. If none has a use, it gives the latest.
+// Call it before sharing c, and then call [Cluster.RunAs].
+func (c *Cluster) Wanted(node protocol.Node) (wanted []uint64) {
+	latest, newest := uint64(0), c.Map()
 	entries, _ := os.ReadDir(filepath.Join(c.Dir(), "nodes")) // reading the credential will say what is missing
 	for _, entry := range entries {
-		name, suffix, _ := strings.Cut(entry.Name(), ".")
-		if name != node.String() {
+		_, suffix, _ := strings.Cut(entry.Name(), ".")
+		generation, _ := strconv.ParseUint(suffix, 10, 64)
+		if entry.Name() != nodeDir(node, generation) {
 			continue
 		}
-		generation, _ := strconv.ParseUint(suffix, 10, 64)
-		generations = append(generations, generation)
+		wanted, latest = append(wanted, generation), max(latest, generation)
 		c.RunAs(node, generation)
 		if m, err := c.ReadMap(node); err == nil && m.Version > newest.Version {
 			newest = m
 		}
 	}
-	wanted := slices.DeleteFunc(slices.Clone(generations), func(g uint64) bool { return !newest.Knows(node, g) })
-	if len(wanted) == 0 {
-		wanted = generations
+	if wanted = slices.DeleteFunc(wanted, func(g uint64) bool { return !newest.Knows(node, g) }); len(wanted) == 0 {
+		return []uint64{latest}
 	}
-	c.RunAs(node, slices.Max(wanted))
+	slices.Sort(wanted)
+	return wanted
+}
+
+// RunAsFirstFree is [Cluster.RunAs] for the first of some generations that no other process is running. It locks that one's directory until release is called.
+func (c *Cluster) RunAsFirstFree(node protocol.Node, generations []uint64) (release func(), err error) {
+	for _, generation := range generations {
+		c.RunAs(node, generation)
+		dir, err := os.Open(c.nodeFile(node, ""))
+		if err != nil {
+			return func() {}, nil // reading the credential will say what is missing
+		}
+		// A file system without locks only loses this choice, since the node's ports also keep a second process out.
+		if !errors.Is(syscall.Flock(int(dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB), syscall.EWOULDBLOCK) {
+			return func() { dir.Close() }, nil
+		}
+		dir.Close()
+	}
+	return nil, fmt.Errorf("%s is already running from %s: stop that process, or choose another of the node's directories with --generation", node, c.nodeFile(node, ""))
 }
 
 // nodeFile returns a path in a node's directory, which is nodes/NAME or nodes/NAME.GENERATION.
 func (c *Cluster) nodeFile(node protocol.Node, name string) string {
-	generation, chosen := c.generations[node]
-	if !chosen {
-		generation = c.Endpoint(node).Generation
+	return filepath.Join(c.Dir(), "nodes", nodeDir(node, c.generationOf(node)), name)
+}
+
+// generationOf returns the generation of a node whose files c uses.
+func (c *Cluster) generationOf(node protocol.Node) uint64 {
+	if generation, chosen := c.generations[node]; chosen {
+		return generation
 	}
-	return filepath.Join(c.Dir(), "nodes", nodeDir(node, generation), name)
+	return c.Endpoint(node).Generation
 }
 
 func nodeDir(node protocol.Node, generation uint64) string {
