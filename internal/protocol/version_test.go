@@ -1,0 +1,19 @@
+package protocol
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"testing"
+)
+
+// Two releases that have one version connect, so they must be able to read each other's frames.
+func TestAChangeOfTheMessagesRaisesTheVersion(t *testing.T) {
+	const want = "version 11 encodes the samples as 2183024f0726a5e5"
+	var frames []byte
+	for _, m := range samples {
+		frames = append(frames, Encode(m)...)
+	}
+	if got := fmt.Sprintf("version %d encodes the samples as %.8x", Version, sha256.Sum256(frames)); got != want {
+		t.Errorf("got %q, want %q: if a message has changed or been added, raise Version, and then correct this test", got, want)
+	}
+}
