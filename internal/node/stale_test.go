@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -60,5 +61,19 @@ func TestAValidatorThatWasMovedWhileItWasDownOpensNoPort(t *testing.T) {
 	leave() // as keepMap does once it has saved that version
 	if _, err := n.openValidator(ctx); !errors.Is(err, context.Canceled) {
 		t.Errorf("it ended with %v", err)
+	}
+}
+
+// Its host has been renumbered in the cluster file, which changes no certificate.
+func TestAValidatorWhoseCertificateIsForAnotherHostGivesTheRemedy(t *testing.T) {
+	for host, complains := range map[string]bool{"127.0.0.1": false, "localhost": true} {
+		f, self, log := newFounders(t), protocol.Node{Role: protocol.Validator}, new(strings.Builder)
+		f.Nodes[self] = clustermap.Endpoint{Host: host}
+		n := &node{Options: Options{Cluster: f.Cluster, Self: self, Log: slog.New(slog.NewTextHandler(log, nil))}, credential: must(f.NodeCredential(self))}
+		n.admin, n.loop = admin.NewClient(f.Cluster, n.credential), newLoop(n.Log, func(error) {})
+		must(n.openValidator(t.Context())).(*validatorRole).providers.Close()
+		if strings.Contains(log.String(), "kestrel change move-replica validator-0-a "+host) != complains {
+			t.Errorf("at %s it logs %q", host, log)
+		}
 	}
 }

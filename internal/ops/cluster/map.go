@@ -66,6 +66,7 @@ func (c *Cluster) HostOf(node protocol.Node, generation uint64) Endpoint {
 // Resolve lets the cluster file correct an address in the map. Only a move changes an address
 // there, and a move makes a new generation. So where the two differ about one generation, an
 // operator has edited the file, which is how to renumber hosts while the cluster is stopped.
+// A validator must then be moved too, since providers check the host in its certificate.
 func (c *Cluster) Resolve(node protocol.Node, inMap Endpoint) Endpoint {
 	if inFile, ok := c.Nodes[node]; ok && inMap != (Endpoint{}) && inFile.Generation == inMap.Generation {
 		return inFile
