@@ -34,6 +34,7 @@ Every append to a log takes a second sync ([44](bugs/44-restored-backup-passes-f
 - While all links or three disks are slow, and for a little while afterwards, a poll waits longer for dead sites and a failed leader is replaced later ([120](bugs/120-restart-on-a-slow-network.md), [125](bugs/125-equally-slow-disks.md)). So do the timers of audits and of moves ([126](bugs/126-audits-on-a-slow-network.md), [130](bugs/130-drains-on-a-slow-network.md)).
 - A validator that reaches admin ports at fewer than three sites starts two seconds later ([83](bugs/83-revocation-fails.md)). A replica whose device cannot list its files waits for it ([129](bugs/129-failed-stat-stops-a-replica.md)).
 - Under overload, a new payment may wait two seconds in its client, behind older ones ([63](bugs/63-one-fault-at-the-peak.md)). A client starts 250 ms later while a site is silent ([97](bugs/97-two-revoked-validators.md)).
+- A replica whose bundle was unpacked again waits at its next start for another node's copy of the map ([138](bugs/138-bundle-of-a-new-replica-unpacked-again.md)). A status may take one more survey while the map's replicas are silent ([140](bugs/140-status-goes-by-an-old-map.md)).
 - The status takes three seconds when a way between two groups is cut ([103](bugs/103-walled-off-followers-look-spare.md)).
 - A directory that was restored in place no longer votes until three other sites are up, or an operator vouches for it (44).
 - A log may grow beyond `log_kept_bytes` while its replica fetches a checkpoint, or its group has no witness ([77](bugs/77-repairs-that-never-end.md), [95](bugs/95-three-faulty-copies.md)).
@@ -47,12 +48,14 @@ Every append to a log takes a second sync ([44](bugs/44-restored-backup-passes-f
 | what | change | bugs |
 |---|---|---|
 | a coin's hash | `layout_version` is 4 | [84](bugs/84-stolen-validator.md) |
-| messages between nodes | `protocol.Version` is 10, where it was 6 | 55, 62, 63, 72, 83, 94, 99, 102, 103, 110, 114, 117, 125, 131 and others |
+| messages between nodes | `protocol.Version` is 11, where it was 6 | 55, 62, 63, 72, 83, 94, 99, 102, 103, 110, 114, 117, 125, 131, [139](bugs/139-version-was-not-raised.md) and others |
 | the coordinators' and shards' logs and checkpoints | version 9 | 55 |
 | a data directory | two small files name the end of the log, and four more record which peers have been founded | 44, 58, 110 |
 | a log's records | format 2, which names their replica | [122](bugs/122-another-logs-files.md) |
 | a manifest, and the `founding` file | the first lists the founders that have run, and the second names its replica and cluster | [110](bugs/110-bundle-unpacked-again.md) |
 | the map, and `Info` | format 3; `Info` carries a signed list of the validators | [97](bugs/97-two-revoked-validators.md) |
+| the admin port | an answer may ask a node that has moved for its copy of the map | [136](bugs/136-returning-site-cannot-find-the-map.md) |
+| systemd units | each generation of a node has its own, `kestrel-NAME.JOB.service` | [137](bugs/137-move-within-a-host.md) |
 | the certificate authority | its name includes the genesis | [111](bugs/111-validator-with-a-wrong-genesis.md) |
 | a wallet's store | version 5; one of version 4 still opens, and must not go back | [48](bugs/48-salvage-pays-twice.md) |
 | a payment request | it says when it was made | 47 |

@@ -1,0 +1,34 @@
+# 136. A site that was away while two others moved never learns the map
+
+Mended. 2027-01-06.
+
+## How it showed
+
+A tester of the operator's tools found it, with real processes. Site e is down. Site a is lost and replaced with `move-site`, and then so is site b. Sites c and d go down, and e returns with its disks.
+The three sites that are up hold all the data and reach each other, but nothing settles, for good. Site e logs that the new hosts are "not in this node's copy of the map".
+
+## Cause
+
+A node only ever fetched the map, and only from the addresses in its own copy. Every one of those was gone or down. The nodes that had moved did call it, but it neither asked them for their copy nor would have taken it.
+
+## Fix
+
+Each question for the map already says which version the asker has. If that is later than the node's own, and the asker has a generation that the node's copy does not have in service, the answer now asks for the asker's copy, which the asker then sends.
+The copy proves itself, like any other. All other nodes are still refused when they offer one, since they can be asked.
+
+A node that has moved or been added also asks the other members of its own group in turn. So a node that missed a move is told within two seconds, however large the cluster is.
+
+We did not teach the peer ports the same. A node whose admin port is blocked still needs one of the nodes in its own copy to be up.
+
+## Tests
+
+`TestANodeLearnsTheMapFromOneThatMovedWhileItWasAway` fails without the fix, for a validator, a shard and a replica of the map, whether or not the node saw the move begin.
+With the fix, the tester's case settles, and site e's replicas have recovered four seconds after their start.
+
+## Cost
+
+Each node that has moved or been added makes two more small requests a second, and keeps four more connections. A stolen credential of such a node can make a node that has missed the move check copies, one at a time. The admin port's answer has one more header.
+
+## Attack
+
+Not yet made.

@@ -1,0 +1,31 @@
+# 138. Unpacking a new replica's bundle again stops the replica at its next start
+
+Mended. 2027-01-06.
+
+## How it showed
+
+A tester of the operator's tools found it, with real processes. A shard is added and takes coins. Its bundles are unpacked a second time, which the documents call harmless. After a power cut, all five of its replicas exit with
+"the directory has been used before: give a new replica an empty one". An operator who obeyed at three sites would destroy the shard's coins.
+
+## Cause
+
+The bundle's copy of the map replaced the node's own. That copy is from before the replica was founded, and the replica took it for current.
+
+## Fix
+
+A replica whose directory has been used, and whose copy of the map says that it has yet to be founded, now waits for a later copy. Any node can give it one.
+It refuses to start only if the map's leader and a majority of its replicas say that the copy is current, and the error then says to keep the directory.
+
+Dropping the check would be simpler, but a directory that is left from a job that was called off could then vote in the next job's group, which has the same number.
+
+## Tests
+
+`TestAReplicaWhoseBundleIsUnpackedAgainStarts` fails without the fix. With the fix, no replica exits in the tester's case, and the audit balances.
+
+## Cost
+
+Such a replica starts only once it has reached the admin port of a node with a later copy. No format changes.
+
+## Attack
+
+Not yet made.
