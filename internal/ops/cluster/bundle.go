@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
 
 	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/ops/pki"
@@ -123,34 +122,13 @@ func (c *Cluster) Wanted(node protocol.Node) (wanted []uint64) {
 	return wanted
 }
 
-// RunAsFirstFree is [Cluster.RunAs] for the first of some generations that no other process is running. It locks that one's directory until release is called.
-func (c *Cluster) RunAsFirstFree(node protocol.Node, generations []uint64) (release func(), err error) {
-	for _, generation := range generations {
-		c.RunAs(node, generation)
-		dir, err := os.Open(c.nodeFile(node, ""))
-		if err != nil {
-			return func() {}, nil // reading the credential will say what is missing
-		}
-		// A file system without locks only loses this choice, since the node's ports also keep a second process out.
-		if !errors.Is(syscall.Flock(int(dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB), syscall.EWOULDBLOCK) {
-			return func() { dir.Close() }, nil
-		}
-		dir.Close()
-	}
-	return nil, fmt.Errorf("%s is already running from %s: stop that process, or choose another of the node's directories with --generation", node, c.nodeFile(node, ""))
-}
-
 // nodeFile returns a path in a node's directory, which is nodes/NAME or nodes/NAME.GENERATION.
 func (c *Cluster) nodeFile(node protocol.Node, name string) string {
-	return filepath.Join(c.Dir(), "nodes", nodeDir(node, c.generationOf(node)), name)
-}
-
-// generationOf returns the generation of a node whose files c uses.
-func (c *Cluster) generationOf(node protocol.Node) uint64 {
-	if generation, chosen := c.generations[node]; chosen {
-		return generation
+	generation, chosen := c.generations[node]
+	if !chosen {
+		generation = c.Endpoint(node).Generation
 	}
-	return c.Endpoint(node).Generation
+	return filepath.Join(c.Dir(), "nodes", nodeDir(node, generation), name)
 }
 
 func nodeDir(node protocol.Node, generation uint64) string {
