@@ -48,8 +48,7 @@ Every append to a log takes a second sync ([44](bugs/44-restored-backup-passes-f
 | what | change | bugs |
 |---|---|---|
 | a coin's hash | `layout_version` is 4 | [84](bugs/84-stolen-validator.md) |
-| messages between nodes | `protocol.Version` is 11, where it was 6 | 55, 62, 63, 72, 83, 94, 99, 102, 103, 110, 114, 117, 125, 131, [139](bugs/139-version-was-not-raised.md) and others |
-| messages between nodes | `protocol.Version` is 10, where it was 6 | 55, 62, 63, 72, 83, 94, 99, 102, 103, 110, 114, 117, 125, 131, 148 and others |
+| messages between nodes | `protocol.Version` is 11, where it was 6 | 55, 62, 63, 72, 83, 94, 99, 102, 103, 110, 114, 117, 125, 131, [139](bugs/139-version-was-not-raised.md), 148 and others |
 | the coordinators' and shards' logs and checkpoints | version 9 | 55 |
 | a data directory | two small files name the end of the log, and four more record which peers have been founded | 44, 58, 110 |
 | a log's records | format 2, which names their replica | [122](bugs/122-another-logs-files.md) |
