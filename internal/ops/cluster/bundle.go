@@ -97,28 +97,29 @@ func (c *Cluster) RunAs(node protocol.Node, generation uint64) {
 	c.generations[node] = generation
 }
 
-// RunAsWanted is [Cluster.RunAs] for the latest of a node's directories beside the cluster file that has a use, going by
-// the newest copy of the map in any of them. A move within one host that was called off leaves a later one that has none.
-func (c *Cluster) RunAsWanted(node protocol.Node) {
-	generations, newest := []uint64{0}, c.Map()
+// Wanted lists the generations of a node that have a directory beside the cluster file and a use, going by the newest copy of the map in
+// any of those. During a move within one host there are two, and the one in service comes first. If none has a use, it gives the latest.
+// Call it before sharing c, and then call [Cluster.RunAs].
+func (c *Cluster) Wanted(node protocol.Node) (wanted []uint64) {
+	latest, newest := uint64(0), c.Map()
 	entries, _ := os.ReadDir(filepath.Join(c.Dir(), "nodes")) // reading the credential will say what is missing
 	for _, entry := range entries {
-		name, suffix, _ := strings.Cut(entry.Name(), ".")
-		if name != node.String() {
+		_, suffix, _ := strings.Cut(entry.Name(), ".")
+		generation, _ := strconv.ParseUint(suffix, 10, 64)
+		if entry.Name() != nodeDir(node, generation) {
 			continue
 		}
-		generation, _ := strconv.ParseUint(suffix, 10, 64)
-		generations = append(generations, generation)
+		wanted, latest = append(wanted, generation), max(latest, generation)
 		c.RunAs(node, generation)
 		if m, err := c.ReadMap(node); err == nil && m.Version > newest.Version {
 			newest = m
 		}
 	}
-	wanted := slices.DeleteFunc(slices.Clone(generations), func(g uint64) bool { return !newest.Knows(node, g) })
-	if len(wanted) == 0 {
-		wanted = generations
+	if wanted = slices.DeleteFunc(wanted, func(g uint64) bool { return !newest.Knows(node, g) }); len(wanted) == 0 {
+		return []uint64{latest}
 	}
-	c.RunAs(node, slices.Max(wanted))
+	slices.Sort(wanted)
+	return wanted
 }
 
 // nodeFile returns a path in a node's directory, which is nodes/NAME or nodes/NAME.GENERATION.
