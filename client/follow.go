@@ -174,7 +174,10 @@ func (c *Client) mostAgreed(ctx context.Context, enough int, limit time.Duration
 	for ; awaited > 0 && len(best.versions) < enough; awaited-- {
 		l := <-answers
 		proven = c.newerRoll(proven, l)
-		c.roster.prove(proven)           // at once, since a thief can make the round last
+		// A thief can make the round last, so a running client shuts it out at once. One that is starting must count its site first.
+		if c.roster.held() != nil {
+			c.roster.prove(proven)
+		}
 		if l == nil || heard[l.site()] { // one answer for each site, however many addresses a thief answers at
 			best = commonest(all, proven)
 			continue
@@ -189,6 +192,7 @@ func (c *Client) mostAgreed(ctx context.Context, enough int, limit time.Duration
 		all = append(all, l)
 		best = commonest(all, proven)
 	}
+	c.roster.prove(proven)
 	// The sites that answer last may be the only ones that know of a revocation.
 	allHeard := make(chan struct{})
 	c.running.Go(func() {

@@ -28,4 +28,5 @@ On links that take over a second to answer, a client opens connections to more o
 
 ## Attack
 
-Not yet made.
+A second reader paused the validators, where we had stopped them, and 9 of 48 commands still failed. A handshake that times out has another error code than a refused connection, and only the latter led to the next validator.
+Both now do, and the first test has both.

@@ -16,7 +16,10 @@ A first answer takes three round trips, and `Dial` allowed two such rounds. Open
 
 Each step that takes one round trip now has the longest round trip and a second more, and the other limits are counted in such steps.
 A round of asking for the list still has three seconds. One that follows a round with no result has three steps, in `Dial` and afterwards.
-Since a thief can now make a round last longer, a signed roll takes effect as soon as it is heard, and not when the round ends.
+Since a thief can now make a round last longer, a running client acts on a signed roll as soon as it hears it, and not when the round ends.
+
+We first did that in `Dial` too. With two sites lost and a revoked validator at a third, it then often cut that validator off before counting its site among the three that must answer.
+`TestAFalseRollKeepsNoClientFromStarting` caught that, in 45 of 60 runs with the race detector.
 
 ## Tests
 
