@@ -35,6 +35,8 @@ type toy struct {
 	skew   uint64 // a fault of memory, which shows in the digest and is saved in checkpoints
 	next   mark   // to propose; Term is 0 unless it leads
 	closed bool
+
+	digestsTaken int
 }
 
 func (m *toy) Apply(entry []byte) {
@@ -66,7 +68,7 @@ func (m *toy) Lead(term uint64) {
 }
 
 func (m *toy) Follow()        { m.next = mark{} }
-func (m *toy) Digest() uint64 { return m.digest + m.skew }
+func (m *toy) Digest() uint64 { m.digestsTaken++; return m.digest + m.skew }
 func (m *toy) Close()         { m.closed = true }
 
 func (m *toy) propose(paddingBytes int) {

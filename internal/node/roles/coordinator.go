@@ -82,6 +82,7 @@ func (r *coordinatorRole) Step(s *server.Server) {
 		return
 	}
 	trip, leaders := s.Replica().RoundTrip(), s.Replica().LeadersShards()
+	r.shards.SetRoundTrip(trip)
 	var listed, trying, failing protocol.ShardSet
 	for _, group := range s.Topology().Shards {
 		listed |= protocol.ShardSetOf(group)

@@ -106,17 +106,13 @@ func nextChange(v *peers.View) (change, bool) {
 // must hold what it lacks. Otherwise an operator who wiped one site after another, each
 // as soon as the last was voting again, could wipe the last copy of the archive.
 func mayPromote(v *peers.View, learner *peers.Peer) bool {
-	// On a slow network every heartbeat is older than the entries that we push, so we go by the peer's word that it is not behind.
-	keepsUp := func(p *peers.Peer) bool {
-		return v.KeepsUp(p) || v.Slack > 0 && v.Answers(p) && p.Term == v.Own.Term && p.HasLeader && !p.Recovering && !p.Behind && p.Applied >= p.PushBase.Index
-	}
 	holders := v.Count(func(p *peers.Peer) bool {
-		return v.Members.Voters.Has(p.ID) && keepsUp(p) && p.Whole && p.Fitness != peers.Unable
+		return v.Members.Voters.Has(p.ID) && v.Follows(p) && p.Whole && p.Fitness != peers.Unable
 	})
 	if v.Own.Whole {
 		holders++
 	}
-	return keepsUp(learner) && (!learner.Filling || holders >= protocol.Majority)
+	return v.Follows(learner) && (!learner.Filling || holders >= protocol.Majority)
 }
 
 // UpdateMembers is for a leader that has applied an entry of its term. It proposes one

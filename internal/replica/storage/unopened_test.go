@@ -3,6 +3,7 @@ package storage_test
 import (
 	"errors"
 	"math"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -71,6 +72,25 @@ func TestARunningLogTakesASegmentThatCannotBeOpenedForDamage(t *testing.T) {
 		dir.name = names[1] // the first holds no entry
 		if read(log); log.TakeDamage() == nil {
 			t.Errorf("%s found no damage", reader)
+		}
+	}
+}
+
+func TestALogIsCompactedPastASegmentThatWasEmptyOrCouldNotBeOpened(t *testing.T) {
+	for _, emptied := range []bool{false, true} {
+		disk, names := fullLog(t)
+		dir := &unopenedDir{disk.FS(), names[1]}
+		if emptied {
+			dir.name = ""
+			must(dir.Create(names[1]))
+		}
+		log := must(storage.OpenLog(dir, storage.Owner{}, segmentBytes))
+		check(t, log.Compact(20, 0))
+		if left := slices.DeleteFunc(disk.Files(), isMark); len(left) > 3 {
+			t.Errorf("of %d segments, %d are left", len(names), len(left))
+		}
+		if _, last := must(storage.OpenLog(disk.FS(), storage.Owner{}, segmentBytes)).Bounds(); last.Index != 20 {
+			t.Errorf("the log ends at %d", last.Index)
 		}
 	}
 }

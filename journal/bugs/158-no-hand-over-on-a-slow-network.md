@@ -1,0 +1,34 @@
+# 158. On a slow network, a leader that is moving or cannot reach a shard never hands over
+
+Partly mended. 2027-01-06.
+
+## How it showed
+
+A tester of the latest fixes found it. With 0.5 s added to every round trip, a coordinator's leader that could not reach one shard stayed, and half of all payments stopped.
+With 1.1 s, a leader whose replica was being moved never handed over, and the move never ended. That breaks P20 and P39 of [the promises](../promises.md). No answer was wrong.
+
+## Cause
+
+A follower shows that it reaches a shard by a run of trials, and the run lapsed unless each answer came within a fixed 450 ms. And a leader named as its successor only a follower that had echoed a heartbeat within a fixed second.
+
+## Fix
+
+A run of trials allows for the round trip. A leader that is stopping or moving takes its successor's word that it is not behind, as the promotion of a learner already did.
+With round trips of over 375 ms, a coordinator calls a shard overdue only by its silence, whose limit follows the round trip. The other signs go by fixed times that a sound shard then misses.
+
+**What is left.** With round trips of over a second, a leader that cannot reach a shard still stays. We let it hand over, and the group then changed its leader every four seconds and settled nothing, even with no blocked way:
+validators give up after three seconds ([bug 150](150-false-alarm-on-a-slow-network.md)), and blame each new leader before it can answer. That was worse, so we took it out.
+
+## Tests
+
+`TestALeaderThatCannotReachAShardMakesWayOnASlowNetwork` and `TestALeaderThatIsStoppingHandsOverOnASlowNetwork` fail without the fix.
+`TestALeaderThatCannotReachAShardMakesWayThoughRoundTripsPassASecond` shows what is left, and is expected to fail.
+RERUN158
+
+## Cost
+
+On a slow network, a shard that answers some orders and ignores others is found later.
+
+## Attack
+
+Not yet made.

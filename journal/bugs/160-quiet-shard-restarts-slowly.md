@@ -1,0 +1,28 @@
+# 160. A shard that has had light traffic for hours restarts slowly
+
+Mended. 2027-01-06.
+
+## How it showed
+
+A tester of replication and storage found it. After 34 minutes at one payment a second, a shard's restart took 2 s of processor time, or 8 s with `--part-bits 16`. That grows until the first checkpoint, about nine hours on,
+when it would be 30 s or two minutes, and break P7 of [the promises](../promises.md). Only the slope was measured.
+
+## Cause
+
+A leader logs a comparison of digests each second while there are entries. A replica that replayed its log took a digest for every one of them, though peers remember only the last eight.
+
+## Fix
+
+A comparison that is more than 4,096 entries behind the commit index is passed over.
+
+## Tests
+
+`TestARestartTakesNoDigestsThatNobodyRemembers` fails without the fix. The tester's run of 34 minutes was not repeated.
+
+## Cost
+
+None that we know of. A replica that is so far behind is no witness, and compares its digest once it has caught up.
+
+## Attack
+
+Not yet made.
