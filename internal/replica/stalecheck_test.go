@@ -25,7 +25,7 @@ func TestARestartTakesNoDigestsThatNobodyRemembers(t *testing.T) {
 	g.crash(g.b)
 	g.start(g.b)
 	g.idle = false
-	g.awaitWitnesses(10 * time.Second)
+	g.await(10*time.Second, "b to be a witness", func() bool { return g.b.toy != nil && g.b.Sound() })
 	if taken := g.b.toy.digestsTaken; taken > staleCheckEntries+100 {
 		t.Errorf("it took %d digests", taken)
 	}
