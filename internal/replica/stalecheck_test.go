@@ -26,7 +26,7 @@ func TestARestartTakesNoDigestsThatNobodyRemembers(t *testing.T) {
 	g.start(g.b)
 	g.idle = false
 	g.await(10*time.Second, "b to be a witness", func() bool { return g.b.toy != nil && g.b.Sound() })
-	if taken := g.b.toy.digestsTaken; taken > staleCheckEntries+100 {
+	if taken := g.b.toy.digestsTaken; taken > staleCheckEntries*5/4 { // of three times as many
 		t.Errorf("it took %d digests", taken)
 	}
 }
