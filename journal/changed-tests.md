@@ -318,7 +318,7 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | the simulator's ordinary seeds | one in fifty has one of four faults under load, at 0.2 or 0.4 of the capacity | one in fifty has one of five, and a quarter of those with scarce links and no late return have 0.68; one in eleven also has the fault of `holder.go` | They left these out ([bug 90](bugs/90-simulators-blind-spots.md)). Each of the four old faults now comes once in 250 seeds, and not in 200. No bound changes. `strike` is split in two, with the same numbers. | Stricter over all, since it adds two faults and a higher load. The four old faults come a fifth less often. |
 | `FuzzSegment` | any error but damage or compaction fails it | a refusal of the format is allowed too, if the input holds the first format's magic | The log's format is now 2 ([bug 122](bugs/122-another-logs-files.md)), and the fuzzer's cache held a whole record of format 1. Refusing that is what the guarantees demand. | As strict for every input that lacks the first format's magic. For the others it is a little looser than it need be, since the magic may lie anywhere. A wrong refusal would still be caught on inputs of format 2, and the check of what is read is the same. |
 | `fullLog` in `storage` | writes 20 entries itself | calls `fullLogOf`, which writes them | A test of bug 122 needs the same log for another owner. | As strict. It writes the same 20 entries. |
-| `TestPaymentsThatAreLostWithALinkAreSentAgainAtOnce` | waits without end for a frame in each of its tries | goes on to its next try if none comes | On a busy machine both frames can be older than a link keeps them when the dial begins, and the test then hung. It must still see the lost frame again within the same time, and never an old one. | PENDING |
+| `TestPaymentsThatAreLostWithALinkAreSentAgainAtOnce` | waits without end for a frame in each of its tries | goes on to its next try if none comes | On a busy machine both frames can be older than a link keeps them when the dial begins, and the test then hung. It must still see the lost frame again within the same time, and never an old one. | As strict in what it checks. It is laxer in one narrow way: a link that only sometimes dropped both frames would now pass, where it used to hang. One that always does still fails. |
 | `TestNoCallerGetsMoreRunsOfTestPaymentsThanTheLimit` | calls `join` with two arguments | passes a round trip of zero too | The function has a new argument ([bug 150](bugs/150-false-alarm-on-a-slow-network.md)). | PENDING |
 | `toy` and its `Digest`, in `replica` | returns the digest | counts the calls too | A test of [bug 160](bugs/160-quiet-shard-restarts-slowly.md) reads the count. | PENDING |
 | the planted bug `leader-hands-over-to-a-recovering-majority` | replaces a line with `InTouch` | replaces the same line, which now has `Answers` | The line changed ([bug 158](bugs/158-no-hand-over-on-a-slow-network.md)). | PENDING |

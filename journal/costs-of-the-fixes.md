@@ -35,6 +35,7 @@ Every append to a log takes a second sync ([44](bugs/44-restored-backup-passes-f
 - A validator that reaches admin ports at fewer than three sites starts two seconds later ([83](bugs/83-revocation-fails.md)). A replica whose device cannot list its files waits for it ([129](bugs/129-failed-stat-stops-a-replica.md)).
 - Under overload, a new payment may wait two seconds in its client, behind older ones ([63](bugs/63-one-fault-at-the-peak.md)). A client starts 250 ms later while a site is silent ([97](bugs/97-two-revoked-validators.md)).
 - A replica whose bundle was unpacked again waits at its next start for another node's copy of the map ([138](bugs/138-bundle-of-a-new-replica-unpacked-again.md)). A status may take one more survey while the map's replicas are silent ([140](bugs/140-status-goes-by-an-old-map.md)).
+- On a slow network the status can take nine seconds longer, and a range that meets a fault while it is paused stays so for longer ([150](bugs/150-false-alarm-on-a-slow-network.md), [151](bugs/151-pause-is-too-short-under-load.md)).
 - The status takes three seconds when a way between two groups is cut ([103](bugs/103-walled-off-followers-look-spare.md)).
 - A directory that was restored in place no longer votes until three other sites are up, or an operator vouches for it (44).
 - A log may grow beyond `log_kept_bytes` while its replica fetches a checkpoint, or its group has no witness ([77](bugs/77-repairs-that-never-end.md), [95](bugs/95-three-faulty-copies.md)).

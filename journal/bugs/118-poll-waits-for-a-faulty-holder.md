@@ -79,3 +79,5 @@ The last two have links of 8 and 16 KiB a second, and logs of 1 MB and 512 KiB.
 
 One more wait is left, which takes three faulty sites. Pieces come only from the part of the holder's log that is in its memory. If the others lack committed entries from before that, they need a pull or a checkpoint,
 and over a link that flaps those may never arrive. That seems to be the cause of 16 of the 22 stalls under [bug 123](123-flap-in-step-with-heartbeats.md#attack), which all had a very short log.
+
+A tester later made eight power cuts on real processes that left the newest log at only some sites, with the holder killed, fetchers restarted, links slow or a disk wiped. Nothing was lost. The four runs on links of 400 kB a second, which the load probably overfilled, had not settled a payment after 40 s.

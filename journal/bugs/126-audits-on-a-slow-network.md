@@ -28,3 +28,5 @@ An audit that cannot end says "try again" later. That is about half a second on 
 
 A second reader asked for an audit at each site in turn, on 60 random networks. With the first fix, one site's audit still failed whenever all round trips took 2.5 s or more, probably because its coordinator's leader was at that site and answered at once.
 With the fix as it now is, all 160 audits on 32 of those networks ended and balanced, in at most 32 s.
+
+A tester later ran 16 audits on real processes, with round trips of 3.9 s at five sites and 2.9 s at three. All ended and balanced, in 28 to 64 s.

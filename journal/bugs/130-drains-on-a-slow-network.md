@@ -23,6 +23,8 @@ sound leader for being late with its answer to the release, which `TestSlowLinks
 
 `TestADrainEndsThoughRoundTripsAreLong` fails without either half of the fix. With both, single runs with round trips of 0.6, 0.9, 2 and 3.8 s ended in 91, 265, 289 and 584 s.
 
+On real processes this fix was not enough. Bugs [151](151-pause-is-too-short-under-load.md), [152](152-map-stands-still-on-a-slow-network.md) and [158](158-no-hand-over-on-a-slow-network.md) are what a tester found.
+
 ## Cost
 
 On a slow network, a payment that touches a paused range waits for as long as the switch takes, and the first few moves of each leader are called off.

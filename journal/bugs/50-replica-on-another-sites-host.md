@@ -49,3 +49,5 @@ A move that is under way holds both of its hosts. Nothing was found, beyond two 
 Another reader gave the map about 2,000 random moves among 17 hosts, while earlier ones were under way or had ended. It took 856, and no host ever served two sites. Adding nodes was not tried.
 
 A third added shards under 1,000 random name servers, which gave each host up to three addresses, in two spellings, or none. The command refused just the 453 in which two sites would have shared an address.
+
+A tester later tried every alias and address of another site's host that resolves, for moves and additions, and each was refused. `refound-map` was not tried.

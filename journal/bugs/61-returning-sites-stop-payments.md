@@ -40,6 +40,8 @@ No payment waited two seconds, and no leader was evicted. In every run the longe
 
 At b40cc58, on a quiet machine, three runs of the command that first showed it had longest waits of 0.90, 0.98 and 0.90 s.
 
+The first case was run three more times at `f92d89b`, on a quiet machine. The longest waits were 0.90, 0.87 and 0.95 s.
+
 ## Cost
 
 A replica that is needed is paced for the first half second after it hears of commits that it missed. Its poll takes longer than that anyway, unless all five sites are up.

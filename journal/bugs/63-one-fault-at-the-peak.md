@@ -137,3 +137,5 @@ A leader that keeps claiming an age of an hour holds the validator to its past r
 The rule on stale relays was run in 60 random forms, with one or two slow replicas of a coordinator or a shard, whose requests came up to 4.5 s late. From the third second on, a payment waited over a second in 38 of them without the rule. With it the longest wait was 225 ms.
 For the transport's repeats, half of all payments and answers were delivered again, up to three times and a second late, in twelve simulated runs, six of them with a leader's crash. Every payment that was answered was confirmed, and the longest wait was 0.76 s.
 A storm of real broken connections was not tried, and the transport's own code was only read. A repeated answer cannot end a later question, since "undecided" names its question. Payments that go by way of a follower are not repeated by the transport.
+
+A tester then broke real connections at one write in twenty, for 20 s at the leading site and then at all five. No promise was broken, and no timed payment took over two seconds.

@@ -75,3 +75,5 @@ Those runs also found [bug 128](128-spare-sites-leave-no-client.md).
 
 The same reader ran the wait at a restart on a simulated clock, with admin ports that refuse, that hang, or both, and with 1 to 23 coordinators. It always ended after two seconds, and had by then asked every coordinator at every site, up to 20 of them.
 A validator that reaches only one of more than 20 may therefore start with its old copy. The real firewall was not tried again on this mend.
+
+A tester later restarted validators six times on real processes, with blocked admin ports, a dead or paused map, or slow links. None of a revoked provider's 663 payments was confirmed, against all 116 of another's. The three slow cases prove little.

@@ -80,3 +80,5 @@ Scattered leaders add a round trip between sites to each payment, until they ret
 
 A second reader gave the first two sites, within two seconds of each other, a delay, a slow disk, a lost lane or a stutter, in 200 simulated runs. No group stalled, and the longest wait was 3.7 s, both before the mends of bugs 75, 93, 94 and 98 and after.
 A payment waited over two seconds in 16 runs, where before it did in 9.
+
+A tester later held real links at four fifths of the load for one spell, which cost under two seconds.

@@ -76,3 +76,5 @@ The 200 runs with two slow sites in [bug 93](93-chain-of-evictions.md#attack) ha
 
 A second reader drew 200 forms of lost sizes for the second half. None took over ten seconds, where one had before. In 80 runs with two slow sites, and 150 with one partly failed site just after a spell of slow disks, the new rules changed no wait by much, apart from [one cost of bug 125](125-equally-slow-disks.md#attack).
 Nobody has attacked the passing on of blame with two sites that blame a sound shard.
+
+A tester later had three pairs of sites lose certain sizes of frame on real processes, which cost at most 5.0 s.

@@ -47,17 +47,17 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [80](80-short-of-descriptors-ignores-sigterm.md) | A replica that starts short of descriptors ignores SIGTERM | mended |
 | [81](81-costly-handshakes.md) | A stranger stops payments with costly TLS handshakes | mended |
 | [82](82-callers-exhaust-memory.md) | A few callers exhaust a validator's memory, and an operator a shard's | mended |
-| [83](83-revocation-fails.md) | Revocation fails in five ways | **partly mended** |
+| [83](83-revocation-fails.md) | Revocation fails in five ways | mended |
 | [84](84-stolen-validator.md) | A stolen validator takes every coin, and hides made money from every audit | mended |
 | [85](85-one-sites-denial.md) | One cut-off site's "permission denied" shuts a provider out of the other four | mended |
 | [86](86-small-holes.md) | A new provider has no limit, a silent stranger is held too long, and old toolchains are admitted | mended |
 | [87](87-client-after-an-outage.md) | After an outage, the client's questions and resends fill a small provider's link | mended |
-| [87](87-recovery-test-in-ci.md) | `TestTheClusterRecoversByItself` fails in CI | **partly mended** |
+| [87](87-recovery-test-in-ci.md) | `TestTheClusterRecoversByItself` fails in CI | mended |
 | [88](88-failing-seeds.md) | Fresh seeds of the simulator fail now and then | **partly mended** |
 | [89](89-stepped-clock.md) | A step of the machine's clock makes the checker report early expiries | mended |
-| [90](90-simulators-blind-spots.md) | The simulator passes clusters that are broken | **partly mended** |
+| [90](90-simulators-blind-spots.md) | The simulator passes clusters that are broken | mended |
 | [91](91-checker-passed-false-records.md) | The independent checker passed falsified records, and a run that missed the two seconds | **partly mended** |
-| [92](92-tests-that-pass-by-luck.md) | Four tests pass only by their seed, the quick tests take too much memory, and CI never runs the tests of open bugs | **partly mended** |
+| [92](92-tests-that-pass-by-luck.md) | Four tests pass only by their seed, the quick tests take too much memory, and CI never runs the tests of open bugs | mended |
 | [93](93-chain-of-evictions.md) | At the peak, leaders are evicted in a chain although no site is down | **partly mended** |
 | [94](94-chains-of-failed-leaders.md) | Beside two faulty sites, the other three sometimes take over 10 s | **partly mended** |
 | [95](95-three-faulty-copies.md) | A group stops for good if two disks are lost beside a replica with wrong memory | mended |
@@ -82,6 +82,47 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [114](114-hung-connections-at-the-leading-site.md) | When some connections at the leading site hang, payments at sound sites wait for 13 s | mended |
 | [115](115-load-beside-a-lost-lane.md) | Beside a site that gets no entries, a group waits for restarted replicas to load | mended |
 | [116](116-tall-burst-costs-leaders.md) | A tall burst at the peak costs leaders, though nothing has failed | mended |
-| [117](117-large-uncommitted-tail.md) | After a power cut, a group sends one replica's large uncommitted log ten times over before it commits | **open** |
-| [118](118-poll-waits-for-a-faulty-holder.md) | After a restart, three sound sites wait for minutes for the log of a site whose link is bad | **open** |
-| [119](119-burst-evicts-a-shards-leader.md) | A burst on thin links evicts a shard's leader about once in ten | **open** |
+| [117](117-large-uncommitted-tail.md) | After a power cut, a group sends one replica's large uncommitted log ten times over before it commits | mended |
+| [118](118-poll-waits-for-a-faulty-holder.md) | After a restart, three sound sites wait for minutes for the log of a site whose link is bad | **partly mended** |
+| [119](119-burst-evicts-a-shards-leader.md) | A burst on thin links evicts a shard's leader about once in ten | mended |
+| [120](120-restart-on-a-slow-network.md) | On a slow network, a restart stops a group for good | mended |
+| [121](121-forgotten-vote-is-cast-again.md) | A replica whose disk has gone back votes twice in one term, and two leaders commit | mended |
+| [122](122-another-logs-files.md) | A replica takes another replica's log for its own, and passes it on | mended |
+| [123](123-flap-in-step-with-heartbeats.md) | A link that flaps in step with the heartbeats hides a holder from a poll, and a committed entry is lost | mended |
+| [124](124-unfinished-move-keeps-damaged-replicas-out.md) | Damaged replicas wait for ever beside a move that the map has not ended | mended |
+| [125](125-equally-slow-disks.md) | Equally slow disks at all sites stop a group | mended |
+| [126](126-audits-on-a-slow-network.md) | With round trips of three seconds or more, no audit ever ends | mended |
+| [127](127-voter-has-not-heard-of-the-poll.md) | A sound voter that has not heard of a poll passes over a newer log, and a committed entry is lost | mended |
+| [128](128-spare-sites-leave-no-client.md) | The status counts a site as spare without which no client could start | mended |
+| [129](129-failed-stat-stops-a-replica.md) | A look at the directory that fails is taken for a log that was removed | mended |
+| [130](130-drains-on-a-slow-network.md) | With round trips of half a second, no range of coins ever moves | mended |
+| [131](131-rankings-that-differ.md) | If the sites' rankings differ, an election splits again and again | mended |
+| [132](132-served-store-changes-a-name.md) | A store that is being served takes a name that is not UTF-8 for another | mended |
+| [133](133-audit-stays-at-a-cut-off-site.md) | An audit never ends while the first site is cut off from the others | mended |
+| [134](134-redeem-with-too-many-signatures.md) | The wallet prepares a redeem that is always invalid, and cannot cancel it | mended |
+| [135](135-audit-runbook-cannot-be-followed.md) | The steps for an audit that does not balance cannot be followed | mended |
+| [136](136-returning-site-cannot-find-the-map.md) | A site that was away while two others moved never learns the map | mended |
+| [137](137-move-within-a-host.md) | After a restart during a move within one host, the replica that has the vote is not started | mended |
+| [138](138-bundle-of-a-new-replica-unpacked-again.md) | Unpacking a new replica's bundle again stops the replica at its next start | mended |
+| [139](139-version-was-not-raised.md) | Releases that cannot read each other's messages have the same version | mended |
+| [140](140-status-goes-by-an-old-map.md) | The status says that coins are missing when only the map's replicas hang | mended |
+| [141](141-moved-validator-opens-a-port.md) | A validator that was moved while it was down opens its successor's port | mended |
+| [142](142-renumbered-validators.md) | Changing the validators' hosts in the cluster file, as documented, shuts providers out | mended |
+| [143](143-client-shares-a-wrong-clock.md) | A wrong clock at one site stops the payments of a command that runs there | mended |
+| [144](144-scrub-reads-the-cache.md) | A real node's scrubs read the page cache, so damage on the device goes unseen | mended |
+| [145](145-file-cannot-be-opened.md) | A file that the device fails to open ends the replica, and is never mended | mended |
+| [146](146-node-dies-with-its-logs-reader.md) | A node dies at its next line of log, once nobody reads its standard error | mended |
+| [147](147-manifest-of-another-length.md) | A manifest that has lost or gained a few bytes counts as lost, though its first copy is whole | mended |
+| [148](148-every-log-lacks-another-entry.md) | A group stops for good if each replica has lost a different committed entry | mended |
+| [149](149-serve-deletes-a-neighbour.md) | Serving a store deletes a file beside it, and one failed accept ends the serving | mended |
+| [150](150-false-alarm-on-a-slow-network.md) | On a slow network the status is critical, though every payment settles | **partly mended** |
+| [151](151-pause-is-too-short-under-load.md) | Under load, with round trips of 0.3 to 0.4 s, a drain's moves are called off again and again | mended |
+| [152](152-map-stands-still-on-a-slow-network.md) | On a slow network jobs stand still, and no credential can be revoked | mended |
+| [153](153-no-dial-over-a-second.md) | With real round trips of over a second, no connection between nodes can be opened | mended |
+| [154](154-one-validator-hides-its-site.md) | A client gives up on a site at which one validator of several is down | mended |
+| [155](155-new-host-is-refused-in-a-loop.md) | A moving replica's new host is refused, and dials again, hundreds of times | mended |
+| [156](156-no-client-on-a-slow-network.md) | With round trips of over three seconds, no client can start | mended |
+| [157](157-old-store-calls-its-mirror-old.md) | An old copy of a store calls the latest mirror an old copy | mended |
+| [158](158-no-hand-over-on-a-slow-network.md) | On a slow network, a leader that is moving or cannot reach a shard never hands over | **partly mended** |
+| [159](159-log-is-never-compacted.md) | After an old file of the log was empty or could not be opened, the log is never compacted again | mended |
+| [160](160-quiet-shard-restarts-slowly.md) | A shard that has had light traffic for hours restarts slowly | mended |
