@@ -27,4 +27,4 @@ The scrubs now really read the device, at up to 5 MiB a second for the checkpoin
 
 ## Attack
 
-Not yet made.
+A second tester flipped bits on loop devices under running replicas: in each copy of the manifest at three sites, in the log at all five, and in a checkpoint file at four. The scrubs noticed every flip within about a minute, and the cluster was healthy after a restart with fresh mounts. Nothing was found.

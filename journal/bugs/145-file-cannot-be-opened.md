@@ -30,4 +30,6 @@ Removing a checkpoint's file takes one more system call. A data directory may ho
 
 ## Attack
 
-Not yet made.
+A second tester failed the opening of checkpoint files at three sites, and corrupted the inode of each kind of file in a data directory in turn; checkpoint files were mended, and the manifest and the log's files stopped the replica as documented. It found that the fix had added a bug: if an old file of the log, other than the oldest, fails to open at a start, the log is not compacted again until the next start, while the status says healthy (2 of 2 runs). An old file that is found empty does the same, and a restart does not cure that. It also found that a corrupt inode of one of the log's marks ends the replica at its start, with no failed write and no advice to repair the disk.
+
+The first is [bug 159](159-log-is-never-compacted.md). For the second, the message now says to repair the file system. The replica still stops, since its next write would have to rename that mark.

@@ -25,4 +25,4 @@ A node whose log has no reader goes on without a log.
 
 ## Attack
 
-Not yet made.
+A second tester started all twenty nodes with a closed pipe as their standard output and standard error, logging at the debug level, and killed the site that led the shard twice. The other twelve nodes lived through both elections, a mint was confirmed after each, and all twelve ended with code 0 when told to stop. Nothing was found.

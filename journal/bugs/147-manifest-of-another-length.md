@@ -25,4 +25,6 @@ None.
 
 ## Attack
 
-Not yet made.
+A second tester changed the manifests of a shard, a coordinator and the map at three sites in seven ways: halved, doubled, a byte shorter or longer, with junk added, grown to 50 MB, and cut under running replicas. The cluster was healthy after each. A manifest that had lost 512 bytes at its front still counted as lost, though its second copy was whole, and at three sites that stopped payments (2 of 2 runs).
+
+That is mended too: the second copy is now looked for from the end of the file (`TestAManifestThatHasLostItsFrontIsReadFromItsSecondCopy`).

@@ -30,4 +30,6 @@ A log of over 2 GiB is not written again, since a record's length has 32 bits. T
 
 ## Attack
 
-Not yet made.
+A second tester damaged different committed entries of a shard and a coordinator in five power cuts under load: at five sites, at three beside two that were stale or down, with 9 MB to gather, and with repeated kills during the restart. The groups came back by themselves each time, and the independent checker found nothing lost or wrong in 105,000 confirmed payments; payments waited several seconds after each restart, on a machine too busy to judge that. It found one older gap that the fix does not reach: an old file of the log that ends early exactly at a record's boundary counts as lost promises, and at three sites that stopped the shard beside two whole peers (2 of 2 runs).
+
+That is [bug 164](164-segment-cut-between-records.md). The tester also read that a replica which had lost the end of its log supplied no entries, and now it does.

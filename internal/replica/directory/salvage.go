@@ -19,7 +19,6 @@ type Salvage struct {
 	fs   storage.FS
 	host Host
 
-	owner     storage.Owner // of our own log
 	supplying [protocol.Hosts]bool
 
 	after storage.Position // the checkpoint's
@@ -86,8 +85,12 @@ func (s *Salvage) Supply(to protocol.Host, m *SalvageRequest, answer func(*Salva
 		return
 	}
 	s.supplying[to] = true
-	owner, found := s.owner, new(Salvaged)
-	s.env.Go(func() { found.Run = storage.Salvage(s.fs, owner, m.After, m.Through, s.cfg.ChunkBytes) }, func() {
+	found := new(Salvaged)
+	s.env.Go(func() {
+		if own, err := readManifest(s.fs); err == nil { // the directory may never have opened, if the end of its log is lost
+			found.Run = storage.Salvage(s.fs, own.logOwner(), m.After, m.Through, s.cfg.ChunkBytes)
+		}
+	}, func() {
 		if s.supplying[to] = false; len(found.Run.Entries) > 0 {
 			answer(found)
 		}

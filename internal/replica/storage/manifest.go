@@ -108,6 +108,9 @@ func ReadManifest(dir FS) (Manifest, error) {
 		sound = firstCopy(file)
 	}
 	if sound == nil {
+		sound = lastCopy(file, size)
+	}
+	if sound == nil {
 		return Manifest{}, m.Damage
 	}
 	var written string
@@ -135,6 +138,17 @@ func firstCopy(file File) []byte {
 		}
 		sum = crc32.Update(sum, castagnoli, page)
 	}
+}
+
+// lastCopy finds the second copy, if that is sound and still ends the file. It begins some pages before the end.
+func lastCopy(file File, size int64) []byte {
+	data, _ := readUpTo(file, 0, size)
+	for start := len(data) - pageBytes; start >= 0; start -= pageBytes {
+		if data[start] == manifestVersion && endsInItsChecksum(data[start:]) {
+			return data[start:]
+		}
+	}
+	return nil
 }
 
 func endsInItsChecksum(data []byte) bool {

@@ -33,3 +33,15 @@ func TestAManifestOfAnotherLengthIsReadFromItsFirstCopy(t *testing.T) {
 		}
 	}
 }
+
+func TestAManifestThatHasLostItsFrontIsReadFromItsSecondCopy(t *testing.T) {
+	dir, body := world.NewDisk(1).FS(), bytes.Repeat([]byte{7}, 10_000)
+	check(t, storage.WriteManifest(dir, storage.Manifest{Body: body}))
+	file := must(dir.Open(storage.ManifestName))
+	rest := make([]byte, must(file.Size())-512)
+	must(file.ReadAt(rest, 512))
+	check(t, storage.WriteFile(dir, storage.ManifestName, rest))
+	if m, err := storage.ReadManifest(dir); err != nil || !bytes.Equal(m.Body, body) || m.Damage == nil {
+		t.Errorf("the error is %v, and the damage %v", err, m.Damage)
+	}
+}

@@ -94,3 +94,19 @@ func TestALogIsCompactedPastASegmentThatWasEmptyOrCouldNotBeOpened(t *testing.T)
 		}
 	}
 }
+
+func TestAnOldSegmentThatIsCutAnywhereCostsOnlyEntries(t *testing.T) {
+	disk, names := fullLog(t)
+	for size := range int64(disk.Size(names[1])) {
+		disk, _ := fullLog(t)
+		check(t, must(disk.FS().Open(names[1])).Truncate(size))
+		log, err := storage.OpenLog(disk.FS(), storage.Owner{}, segmentBytes)
+		if err != nil {
+			t.Fatalf("with %d bytes left: %v", size, err)
+		}
+		base, last := log.Bounds()
+		if _, err := log.Read(base.Index, last.Index, math.MaxInt64); err != nil || last.Index != 20 || log.TakeDamage() == nil {
+			t.Fatalf("with %d bytes left the log goes from %d to %d, or shows no damage: %v", size, base.Index, last.Index, err)
+		}
+	}
+}
