@@ -67,7 +67,7 @@ func (s housekeeper) restoreLinks(busyFor time.Duration) func() error {
 			restart()
 			busy, done := context.WithTimeout(s.ctx, busyFor)
 			defer done()
-			linkNarrower{s.stage}.payrolls(busy)
+			linkNarrower(s).payrolls(busy)
 			sleep(s.ctx, busyFor+3*time.Second)
 			s.untilSettling()
 			s.cluster.kill(s.cluster.at(old + holders))
