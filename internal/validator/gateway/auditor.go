@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"log/slog"
+	"math"
 	"sync"
 	"time"
 
@@ -121,6 +122,7 @@ func (a *auditor) keepSchedule(ctx context.Context, c *cluster.Cluster, self pro
 // nextTurn returns when a site is next to audit. The sites take turns by their
 // own clocks, with no leader to lose: a lost site costs only its own turns.
 func nextTurn(now time.Time, site protocol.Site, every time.Duration) time.Time {
+	every = min(every, math.MaxInt64/protocol.Sites) // 58 years, beyond which a round would overflow
 	round := every * protocol.Sites
 	turn := now.Truncate(round).Add(time.Duration(site) * every)
 	if !turn.After(now) {
