@@ -27,6 +27,7 @@ Every append to a log takes a second sync ([44](bugs/44-restored-backup-passes-f
 - Asking about a recent payment, or about a coin, needs a round of consensus, and a planned hand-over delays payments for longer ([101](bugs/101-slow-hand-over.md)).
 - **A group that must poll waits until the newest log has crossed its holder's link,** however thin that is. A megabyte behind 48 KiB a second takes 35 s ([118](bugs/118-poll-waits-for-a-faulty-holder.md), from [102](bugs/102-poll-gives-up-on-a-sound-holder.md)).
 - While many payments wait for rivals in an outage, a new one that spends their coins is told to try again, and they end up to five seconds later ([70](bugs/70-rivals-in-an-outage.md), [108](bugs/108-admitted-payment-expires.md)).
+- If `refound-map` fails after it has read the nodes' copies, the old map takes no change for a minute, not even a revocation ([170](bugs/170-refounding-takes-back-a-revocation.md)).
 - A slow leader is replaced later while its followers are noisy, or all links are slow ([75](bugs/75-scarce-processors.md), [98](bugs/98-slow-cluster-loses-its-leader.md)). A sound one may be moved needlessly ([72](bugs/72-leader-that-cannot-serve.md), [114](bugs/114-hung-connections-at-the-leading-site.md)).
 - **A new cluster needs four of its five sites for its first start** ([110](bugs/110-bundle-unpacked-again.md)).
 - Windows open more slowly on paths that jitter or lose packets, which lengthened the longest waits there by 13 to 23% in their model ([119](bugs/119-burst-evicts-a-shards-leader.md)).
@@ -58,6 +59,7 @@ Every append to a log takes a second sync ([44](bugs/44-restored-backup-passes-f
 | a manifest, and the `founding` file | the first lists the founders that have run, and the second names its replica and cluster | [110](bugs/110-bundle-unpacked-again.md) |
 | the map, and `Info` | format 3; `Info` carries a signed list of the validators | [97](bugs/97-two-revoked-validators.md) |
 | the admin port | an answer may ask a node that has moved for its copy of the map | [136](bugs/136-returning-site-cannot-find-the-map.md) |
+| a job's bundle | its copy of the map is `bundle-map.json` | [138](bugs/138-bundle-of-a-new-replica-unpacked-again.md) |
 | systemd units | each generation of a node has its own, `kestrel-NAME.JOB.service` | [137](bugs/137-move-within-a-host.md) |
 | the certificate authority | its name includes the genesis | [111](bugs/111-validator-with-a-wrong-genesis.md) |
 | a wallet's store | version 5; one of version 4 still opens, and must not go back | [48](bugs/48-salvage-pays-twice.md) |

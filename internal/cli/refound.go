@@ -2,12 +2,15 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"kestrel.example/kestrel/internal/clustermap"
+	"kestrel.example/kestrel/internal/ops/admin"
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol"
 )
@@ -34,8 +37,14 @@ Without --hosts or --site, the new replicas go to the hosts of the old ones.`,
 		if sites := o.nodes.LatestOfAll(cmd.Context()).Len(); sites < protocol.Majority || c.Map().Version == 0 {
 			return fmt.Errorf("nodes answer at %d sites, so the newest copy of the map may be out of reach: bring back three sites first", sites)
 		}
-		newest, replicas := c.Map(), c.NodesOf(protocol.Map)
-		endpoints, err := where.place(c, newest, replicas)
+		replicas := c.NodesOf(protocol.Map)
+		endpoints, err := where.place(c, c.Map(), replicas)
+		if err != nil {
+			return err
+		}
+		fenced, cancel := context.WithTimeout(cmd.Context(), admin.FenceTime/2) // the rest is for the nodes to pass the new map on
+		defer cancel()
+		newest, err := lastOfEpoch(fenced, c, keys)
 		if err != nil {
 			return err
 		}
@@ -48,8 +57,8 @@ Without --hosts or --site, the new replicas go to the hosts of the old ones.`,
 		}
 		// The nodes come before the bundles. A second attempt then begins another epoch, and never a rival of this one.
 		c.Adopt(first)
-		if sites := o.nodes.Spread(cmd.Context()).Len(); sites < protocol.Majority {
-			return fmt.Errorf("nodes at only %d sites took the new map: check that these are this cluster's offline keys, and run the command again", sites)
+		if sites := o.nodes.Spread(fenced).Len(); sites < protocol.Majority {
+			return fmt.Errorf("nodes at only %d sites took the new map: run the command again", sites)
 		}
 		start := map[protocol.Node]cluster.Endpoint{}
 		for _, node := range replicas {
@@ -66,4 +75,23 @@ Without --hosts or --site, the new replicas go to the hosts of the old ones.`,
 			"The map is founded again from version %d, as version %d. Move each bundle to its host, keep no copy, and start:%s",
 			newest.Version, first.Version, listEndpoints(start))
 	})
+}
+
+// lastOfEpoch reads every node's copy again as a replica of the next epoch, which fences those that answer: for [admin.FenceTime]
+// they take no later version of this epoch. So an old map that still works can confirm no change that the result lacks.
+func lastOfEpoch(ctx context.Context, c *cluster.Cluster, keys cluster.Offline) (*clustermap.Map, error) {
+	before := c.Map()
+	credential, err := keys.Successor(before)
+	if err != nil {
+		return nil, err
+	}
+	nodes := admin.NewClient(c, credential)
+	defer nodes.Close()
+	if sites := nodes.LatestOfAll(ctx).Len(); sites < protocol.Majority {
+		return nil, fmt.Errorf("nodes at only %d sites answer a credential from these keys: check that they are this cluster's offline keys, and run the command again", sites)
+	}
+	if c.Map().Epoch() != before.Epoch() {
+		return nil, errors.New("someone else has just founded the map again: see `kestrel map`")
+	}
+	return c.Map(), nil
 }

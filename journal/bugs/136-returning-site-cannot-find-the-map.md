@@ -18,6 +18,10 @@ The copy proves itself, like any other. All other nodes are still refused when t
 
 A node that has moved or been added also asks the other members of its own group in turn. So a node that missed a move is told within two seconds, however large the cluster is.
 
+That first fix gave the question and the copy two seconds together, so the tester found that it did nothing with round trips of 2.4 s. Now a node that has moved repeats
+a question to a member of its group that ran out of time, and allows 32 s, which is two new connections at the longest round trip. It has one such question open for each site.
+The quick questions go on beside it, so a connection that has died silently delays nothing.
+
 We did not teach the peer ports the same. A node whose admin port is blocked still needs one of the nodes in its own copy to be up.
 
 ## Tests
@@ -25,6 +29,7 @@ We did not teach the peer ports the same. A node whose admin port is blocked sti
 `TestANodeLearnsTheMapFromOneThatMovedWhileItWasAway` fails without the fix, for a validator, a shard and a replica of the map, whether or not the node saw the move begin.
 With the fix, the tester's case settles, and site e's replicas have recovered four seconds after their start.
 The tester also moved the other four sites, and restored site e from a backup of its first files. It never rejoined, and now does.
+`TestANodeThatMissedAMoveLearnsOfItThoughRoundTripsAreLong` fails with the first fix alone. With round trips of 2.4 s, site e now has the map 8 s after its start.
 
 ## Cost
 
@@ -32,4 +37,4 @@ Each node that has moved or been added makes two more small requests a second, a
 
 ## Attack
 
-Not yet made.
+A tester of the operator's tools broke the first fix with long round trips, as told above. The second has not yet been attacked.

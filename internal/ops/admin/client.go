@@ -42,6 +42,7 @@ type Client struct {
 	notary     cluster.Notary
 	dial       cluster.DialFunc
 	heard      atomic.Uint32 // the sites at which some admin port has ever answered a question for the map
+	fence      fence
 
 	mu         sync.Mutex
 	transports map[protocol.Node]*http.Transport

@@ -215,7 +215,7 @@ func (k *Keeper) certify(ctx context.Context) {
 			sites, signed.Signatures = sites|at, append(signed.Signatures, signature)
 		}
 		if sites.Len() == protocol.Majority {
-			c.Adopt(&signed)
+			c.fence.pass(&signed, c.Adopt)
 			return
 		}
 	}
@@ -235,6 +235,10 @@ func (k *Keeper) serveSignature(w http.ResponseWriter, r *http.Request) {
 				return
 			}
 			signature, err := k.Client.notary.Sign(k.Client.credential, m.HashOf(version))
+			if k.Client.fence.isUpFor(m) {
+				http.Error(w, "the map is being founded again", http.StatusServiceUnavailable)
+				return
+			}
 			if err == nil {
 				_ = json.NewEncoder(w).Encode(signature) // fails only if the caller has gone
 				return

@@ -1,7 +1,9 @@
 package cluster
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"slices"
 
@@ -74,9 +76,9 @@ func (c *Cluster) Resolve(node protocol.Node, inMap Endpoint) Endpoint {
 	return inMap
 }
 
-// ReadMap returns a node's last copy of the map, if its signatures are good.
+// ReadMap returns a node's last copy of the map, if its signatures are good. Until the node has saved one, that is its bundle's.
 func (c *Cluster) ReadMap(node protocol.Node) (*clustermap.Map, error) {
-	text, err := os.ReadFile(c.mapPath(node))
+	text, err := c.readCopy(node)
 	if err != nil {
 		return nil, err
 	}
@@ -91,9 +93,28 @@ func (c *Cluster) ReadMap(node protocol.Node) (*clustermap.Map, error) {
 	return m, nil
 }
 
+// readCopy reads the bundle's copy first, since a running node removes that once it has saved its own.
+func (c *Cluster) readCopy(node protocol.Node) ([]byte, error) {
+	inBundle, notInBundle := os.ReadFile(c.bundleMapPath(node))
+	own, err := os.ReadFile(c.mapPath(node))
+	if errors.Is(err, fs.ErrNotExist) && !errors.Is(notInBundle, fs.ErrNotExist) {
+		return inBundle, notInBundle
+	}
+	return own, err
+}
+
 // WriteMap durably replaces a node's copy of the map.
 func (c *Cluster) WriteMap(node protocol.Node, m *clustermap.Map) error {
-	return ReplaceFile(c.mapPath(node), EncodeCopy(m), 0o600)
+	if err := ReplaceFile(c.mapPath(node), EncodeCopy(m), 0o600); err != nil {
+		return err
+	}
+	_ = os.Remove(c.bundleMapPath(node)) // if there is one, a node that loses its own copy should not go back to it
+	return nil
+}
+
+// bundleMapPath is where a job's bundle has its copy. That may be unpacked twice, so it must hold no file that the node changes.
+func (c *Cluster) bundleMapPath(node protocol.Node) string {
+	return c.nodeFile(node, "bundle-map.json")
 }
 
 func (c *Cluster) mapPath(node protocol.Node) string { return c.nodeFile(node, "map.json") }
