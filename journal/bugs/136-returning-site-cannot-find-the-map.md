@@ -29,7 +29,7 @@ We did not teach the peer ports the same. A node whose admin port is blocked sti
 `TestANodeLearnsTheMapFromOneThatMovedWhileItWasAway` fails without the fix, for a validator, a shard and a replica of the map, whether or not the node saw the move begin.
 With the fix, the tester's case settles, and site e's replicas have recovered four seconds after their start.
 The tester also moved the other four sites, and restored site e from a backup of its first files. It never rejoined, and now does.
-`TestANodeThatMissedAMoveLearnsOfItThoughRoundTripsAreLong` fails with the first fix alone. With round trips of 2.4 s, site e now has the map 8 s after its start.
+`TestANodeThatMissedAMoveLearnsOfItThoughRoundTripsAreLong` fails with the first fix alone. With round trips of 2.4 s, site e now has the map 8 s after its start. Its replicas then recover. `kestrel mint` still answers "try again" at that distance, as it does when no site has missed a move.
 
 ## Cost
 
