@@ -29,6 +29,7 @@ type Config struct {
 	Coordinator coordinator.Limits
 	Shard       shard.Limits
 	Log         *slog.Logger
+	Connecting  func(protocol.Node) bool // see [replica.Config]
 }
 
 // Found makes dir the disk of a founding replica. A shard starts with those of
@@ -64,6 +65,7 @@ func Open(e env.Env, dir storage.FS, cfg Config) (*server.Server, error) {
 	}
 	return server.Open(e, dir, replica.Config{
 		Self: cfg.Self, Genesis: cfg.Genesis, Ranking: cfg.Ranking, Log: cfg.Log, Limits: cfg.Replica, Archived: outcome.IsVolume,
+		Connecting: cfg.Connecting,
 	}, role, new(cfg.Layout.Topology()))
 }
 
