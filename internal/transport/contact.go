@@ -10,7 +10,7 @@ import (
 	"kestrel.example/kestrel/internal/timing"
 )
 
-// thinLimit is the latest that a slow handshake can make a [contact] end. A site that loses most packets
+// thinLimit is the latest that a handshake which is slower than its path can make a [contact] end. A site that loses most packets
 // has slow handshakes too, and the other three must settle payments within [timing.Recover] beside it.
 const thinLimit = 3 * timing.Recover / 4
 
@@ -25,9 +25,10 @@ const thinLimit = 3 * timing.Recover / 4
 type contact struct {
 	mu              sync.Mutex
 	began, until    time.Time
-	dialled, shaken bool // a dial, and a handshake, has succeeded
-	refused         bool // nothing listened at the last dial that was answered
-	hungUp          bool // the last handshake was broken off at once, as by a relay with nothing behind it
+	roundTrip       time.Duration // of the path, at the last dial
+	dialled, shaken bool          // a dial, and a handshake, has succeeded
+	refused         bool          // nothing listened at the last dial that was answered
+	hungUp          bool          // the last handshake was broken off at once, as by a relay with nothing behind it
 }
 
 func newContact(now time.Time) *contact {
@@ -41,6 +42,7 @@ func (c *contact) dial(now time.Time, roundTrip time.Duration, err error) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.roundTrip = roundTrip
 	if c.refused = err != nil; !c.refused && !c.dialled {
 		c.dialled = true
 		c.lengthen(now, now.Add(restAfter(roundTrip)))
@@ -56,6 +58,7 @@ func (c *contact) handshake(now time.Time, took time.Duration, err error) {
 	defer c.mu.Unlock()
 	if c.hungUp = err != nil && took < connectTimeout; err == nil && !c.shaken {
 		c.shaken = true
+		c.lengthen(now, now.Add(restAfter(c.roundTrip)))
 		c.lengthen(now, c.began.Add(min(now.Sub(c.began)+restAfter(took), thinLimit)))
 	}
 }
