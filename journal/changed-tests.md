@@ -321,4 +321,4 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestPaymentsThatAreLostWithALinkAreSentAgainAtOnce` | waits without end for a frame in each of its tries | goes on to its next try if none comes | On a busy machine both frames can be older than a link keeps them when the dial begins, and the test then hung. It must still see the lost frame again within the same time, and never an old one. | As strict in what it checks. It is laxer in one narrow way: a link that only sometimes dropped both frames would now pass, where it used to hang. One that always does still fails. |
 | `TestNoCallerGetsMoreRunsOfTestPaymentsThanTheLimit` | calls `join` with two arguments | passes a round trip of zero too | The function has a new argument ([bug 150](bugs/150-false-alarm-on-a-slow-network.md)). | PENDING |
 | `toy` and its `Digest`, in `replica` | returns the digest | counts the calls too | A test of [bug 160](bugs/160-quiet-shard-restarts-slowly.md) reads the count. | PENDING |
-| the planted bug `leader-hands-over-to-a-recovering-majority` | replaces a line with `InTouch` | replaces the same line, which now has `Answers` | The line changed ([bug 158](bugs/158-no-hand-over-on-a-slow-network.md)). | PENDING |
+| the planted bug `leader-hands-over-to-a-recovering-majority` | replaces a line with `InTouch` | replaces the same line, which now has `inTouch` | The line changed ([bug 158](bugs/158-no-hand-over-on-a-slow-network.md)). | PENDING |

@@ -14,6 +14,7 @@ A follower shows that it reaches a shard by a run of trials, and the run lapsed 
 ## Fix
 
 A run of trials allows for the round trip. A leader that is stopping or moving takes its successor's word that it is not behind, as the promotion of a learner already did.
+At first every leader did, and `TestReplicasDoNotBlameOthersForTheirOwnStall` caught the needless hand-overs that followed.
 With round trips of over 375 ms, a coordinator calls a shard overdue only by its silence, whose limit follows the round trip. The other signs go by fixed times that a sound shard then misses.
 
 **What is left.** With round trips of over a second, a leader that cannot reach a shard still stays. We let it hand over, and the group then changed its leader every four seconds and settled nothing, even with no blocked way:
