@@ -29,4 +29,4 @@ None. An owner that was added in this way is still in its store, under the name 
 
 ## Attack
 
-Not yet made.
+A second reader found the same cause in the path of a mirror, which is [bug 167](167-mirrors-path-is-changed.md).

@@ -25,8 +25,10 @@ An old store that is never shown the later mirror still cannot know of it, which
 
 ## Cost
 
-The store's state and the mirror's head have one more field, of eight letters for each mirror. Older files are read as if it were empty, so the version stays.
+The store's state and the mirror's head have one more field, of a dozen or so letters for each mirror. Older files are read as if it were empty, so the version stays.
 
 ## Attack
 
-Not yet made.
+A second reader found that the fix made an older bug worse. After a change of mirror was killed, the latest store was called an old copy, and its owner was sent to the abandoned mirror. That is [bug 165](165-abandoned-mirror-is-trusted.md).
+
+We then saw that a mirror which a backup had started would also pass for a later one. Each name in a lineage now says how many records the mirror before it had, and a store that has more is not called old (`TestStoreIsNotCalledOldForAMirrorThatItsBackupStarted`).
