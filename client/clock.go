@@ -4,6 +4,9 @@ import (
 	"context"
 	"slices"
 	"time"
+
+	"kestrel.example/kestrel/api"
+	"kestrel.example/kestrel/money"
 )
 
 // clockTolerance is how far apart two clocks may read and still agree. A site
@@ -21,15 +24,52 @@ func (c *Client) checkClock(ctx context.Context, told time.Duration) time.Durati
 	if told.Abs() <= clockTolerance && !c.clockInDoubt.Load() {
 		return told
 	}
-	if offsets := c.readClocks(ctx); len(offsets) > 0 {
+	offsets := c.readClocks(ctx)
+	switch {
+	case len(offsets) == 0:
+		return told
+	case agreeing(offsets) <= len(c.config.Sites)/2:
+		return c.arbitrate(ctx, offsets)
+	}
+	return median(offsets)
+}
+
+// arbitrate returns the offset that is nearest to the cluster's agreed time, or the median if the cluster cannot say. It asks
+// about payments that were never made, whose expiries lie between the sites' times. Those that the agreed time has passed are expired.
+func (c *Client) arbitrate(ctx context.Context, offsets []time.Duration) time.Duration {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	sorted := slices.Sorted(slices.Values(offsets))
+	candidates := []time.Duration{sorted[0]}
+	var refs []money.Ref
+	for i, offset := range sorted[1:] {
+		if gap := offset - sorted[i]; gap > clockTolerance {
+			candidates, refs = append(candidates, offset), append(refs, money.Ref{Expiry: time.Now().Add(offset - gap/2).Unix()})
+		}
+	}
+	results, err := c.askOutcomes(ctx, refs)
+	if err != nil {
 		return median(offsets)
 	}
-	return told
+	for i, r := range results {
+		switch r.Reason {
+		case api.Reason_REASON_UNDECIDED:
+			return candidates[i]
+		case api.Reason_REASON_EXPIRED, api.Reason_REASON_TOO_OLD_TO_SAY:
+		default:
+			return median(offsets)
+		}
+	}
+	return candidates[len(results)]
 }
 
 // noteClock takes the time that one site has told. If that is far from what we expect, all are asked after the round.
 func (c *Client) noteClock(serverTime int64) {
-	if (time.Until(time.Unix(serverTime, 0)) - time.Duration(c.clockOffset.Load())).Abs() > clockStep {
+	limit := clockStep
+	if c.info.Load() == nil { // Dial has yet to choose an offset
+		limit = clockTolerance
+	}
+	if (time.Until(time.Unix(serverTime, 0)) - time.Duration(c.clockOffset.Load())).Abs() > limit {
 		c.clockInDoubt.Store(true)
 	}
 }

@@ -15,13 +15,14 @@ import (
 	"kestrel.example/kestrel/money"
 )
 
-// A stub is a validator that the client calls with no network. Its clock is an hour ahead.
+// A stub is a validator that the client calls with no network. The cluster's clock is an hour ahead of ours.
 type stub struct {
 	apiconnect.ProviderServiceClient
 	apiconnect.AuditServiceClient
 	down   connect.Code  // with which a call fails, if its port is closed or its packets are dropped
 	cutOff bool          // from the other sites, so it answers Info and can finish no audit
 	delay  time.Duration // of Info
+	skew   time.Duration // of its own clock
 }
 
 func (s stub) Info(ctx context.Context, _ *connect.Request[api.InfoRequest]) (*connect.Response[api.InfoResponse], error) {
@@ -36,7 +37,7 @@ func (s stub) Info(ctx context.Context, _ *connect.Request[api.InfoRequest]) (*c
 		}
 	}
 	return connect.NewResponse(&api.InfoResponse{
-		Network: money.Network{}.String(), ProtocolVersion: money.Version, Issuer: money.PublicKey{1}.Owner().String(), ServerTime: time.Now().Add(time.Hour).Unix(),
+		Network: money.Network{}.String(), ProtocolVersion: money.Version, Issuer: money.PublicKey{1}.Owner().String(), ServerTime: time.Now().Add(time.Hour + s.skew).Unix(),
 	}), nil
 }
 
@@ -47,8 +48,21 @@ func (s stub) RunAudit(context.Context, *connect.Request[api.RunAuditRequest]) (
 	return connect.NewResponse(&api.RunAuditResponse{Audit: &api.Audit{Balanced: true}}), nil
 }
 
+func (stub) Outcomes(_ context.Context, r *connect.Request[api.OutcomesRequest]) (*connect.Response[api.OutcomesResponse], error) {
+	response := new(api.OutcomesResponse)
+	for _, ref := range r.Msg.Refs {
+		reason := api.Reason_REASON_UNDECIDED
+		if int64(ref.Expiry) < time.Now().Add(time.Hour).Unix() {
+			reason = api.Reason_REASON_EXPIRED
+		}
+		response.Outcomes = append(response.Outcomes, &api.Outcome{Reason: reason})
+	}
+	return connect.NewResponse(response), nil
+}
+
 func stubbed(t *testing.T, sites ...[]stub) *Client {
 	c := &Client{ctx: t.Context(), epoch: time.Now()}
+	c.questions.room = &c.counters.QuestionBytes
 	all := make([][]validator, len(sites))
 	for i, site := range sites {
 		name := string(rune('a' + i))
@@ -96,6 +110,32 @@ func TestASiteAnswersWhileAnyOfItsValidatorsDoes(t *testing.T) {
 			if offsets := c.readClocks(t.Context()); len(offsets) < 3 {
 				t.Fatalf("only %d sites told the time", len(offsets))
 			}
+		}
+	})
+}
+
+// Too few sites answer for three to agree. A skew of an hour back makes a site agree with the client.
+func TestTheClusterSaysWhichClockIsRightWhenTheSitesAreSplit(t *testing.T) {
+	right, down := []stub{{}}, []stub{{down: connect.CodeUnavailable}}
+	for _, skews := range [][2]time.Duration{{-time.Hour, -time.Hour}, {-time.Hour, -time.Minute}, {time.Hour, time.Hour}, {-time.Hour, time.Hour}} {
+		for _, fourth := range [][]stub{right, down} {
+			synctest.Test(t, func(t *testing.T) {
+				c := stubbed(t, []stub{{skew: skews[0]}}, []stub{{skew: skews[1]}}, right, fourth, down)
+				c.clockInDoubt.Store(true)
+				if offset := c.checkClock(t.Context(), time.Hour+skews[0]); offset != time.Hour {
+					t.Errorf("with clocks off by %v, the cluster's is taken to be %v ahead, not 1h", skews, offset)
+				}
+			})
+		}
+	}
+}
+
+// Eight seconds are more than half of a short admission window.
+func TestAClientThatStartsDoubtsAClockThatIsAFewSecondsOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := stubbed(t)
+		if c.noteClock(time.Now().Unix() + 8); !c.clockInDoubt.Load() {
+			t.Error("it has no doubt")
 		}
 	})
 }

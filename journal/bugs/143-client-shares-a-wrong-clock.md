@@ -24,8 +24,13 @@ The protocol now says always to ask every site, as the JavaScript example alread
 
 ## Cost
 
-While any site's clock is more than nine seconds off, `Dial` takes one more round trip, or up to five seconds if no three sites that answer agree.
+While any site's clock is more than three seconds off, `Dial` takes one more round trip, or up to five seconds if no three sites that answer agree.
 
 ## Attack
 
-Not yet made.
+A second reader found two cases that were left, and in both every payment expired. With the reader's steps, five of five are now confirmed in each.
+
+- With two wrong sites, and no validator at a third, the client's own wrong clock broke the tie. Now, if no three sites agree, `Dial` asks the cluster for the outcomes of made-up payments whose expiries lie between the sites' times.
+  Those that the agreed time has passed are expired, which shows the right site (`TestTheClusterSaysWhichClockIsRightWhenTheSitesAreSplit`). That takes up to five seconds more. If the cluster cannot say, the median stands.
+- A shared error of eight seconds raised no doubt, and was too much for an admission window of ten. `Dial` now doubts from three seconds, and not from nine (`TestAClientThatStartsDoubtsAClockThatIsAFewSecondsOff`).
+  A window of six seconds or less can still be upset by a smaller error, since sites tell the time only in whole seconds, and from across the network.
