@@ -3,6 +3,7 @@ package wallet
 import (
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"iter"
 	"math/bits"
 	"slices"
@@ -160,6 +161,17 @@ func (a account) held(now time.Time) map[money.Coin]bool {
 		coins[must(money.DecodeCoin(raw))] = true
 	}
 	return coins
+}
+
+// maxHolding keeps a wallet's totals within 64 bits, with room to spare for the outputs of pending mints.
+const maxHolding = 1 << 63
+
+// checkRoom is for value that comes from outside. A wallet's own payments never add to what it holds.
+func (a account) checkRoom(value uint64) error {
+	if b := a.balance(); value > 0 && b.Spendable+b.Reserved+b.Missing > maxHolding-min(value, maxHolding) {
+		return errors.New("a wallet can hold no more than 2^63: pay some to another owner, and try again")
+	}
+	return nil
 }
 
 // mayPay fails while the wallet knows that it is stale.

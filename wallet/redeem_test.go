@@ -51,3 +51,14 @@ func TestPendingRedeemIsCancelledUnlessItHasSettled(t *testing.T) {
 		wantBalance(t, l, w, left)
 	}
 }
+
+func TestAPaymentThatMergesSparesAPreparedOrder(t *testing.T) {
+	l, ctx, w := newLedger(), t.Context(), create(t)
+	const ordered, paid = 100, money.MaxInputs + 1
+	w.receiveAll(t, l, l.give(w.Address(), ordered+paid, 1))
+	order := signed(must(w.PrepareRedeem(ctx, l, ordered, time.Hour)))
+	must(w.Pay(ctx, l, issuer, paid))
+	if p, err := w.Submit(ctx, l, order); !p.Result.Confirmed() {
+		t.Errorf("got %v, %v", p.Result, err)
+	}
+}

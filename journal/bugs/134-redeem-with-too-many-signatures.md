@@ -30,4 +30,4 @@ A redeem that needs nearly 1,024 coins now waits for a merge, even if they all h
 
 ## Attack
 
-Not yet made.
+A second reader found that the merge before a large redeem could void another order. That was so before, from a few more coins, and is [bug 168](168-merge-voids-an-order.md).
