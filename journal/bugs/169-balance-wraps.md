@@ -17,7 +17,7 @@ Wider totals would have changed the public type `Balance`, for amounts that no c
 
 ## Tests
 
-`TestWalletTakesNoMoreThanItCanCount` fails without the fix.
+`TestWalletTakesNoMoreThanItCanCount` fails without the fix. In the reader's steps a mint is now refused at the limit.
 
 ## Cost
 
