@@ -38,8 +38,8 @@ func (m *Map) Epoch() uint64 { return EpochOf(m.Version) }
 // EpochOf returns the epoch of a version or a generation.
 func EpochOf(version uint64) uint64 { return version / epochVersions }
 
-// NextEpoch returns the first version of the next epoch, which is also the generation of the map's replicas in it.
-func (m *Map) NextEpoch() uint64 { return (m.Epoch()+1)*epochVersions + 1 }
+// FirstVersion returns the first version of an epoch, which is also the generation of the replicas that found it again.
+func FirstVersion(epoch uint64) uint64 { return epoch*epochVersions + 1 }
 
 // IsFirst reports whether this is the version with which the replicas of its epoch are founded.
 func (m *Map) IsFirst() bool { return m.Version%epochVersions == 1 }
@@ -110,7 +110,7 @@ func MaySign(signer protocol.Node, generation uint64, m, held *Map) bool {
 // Refound returns the first version of the next epoch, which has five new replicas of the map. All else stays as it is in m.
 func (m *Map) Refound(replicas map[protocol.Node]Endpoint, now time.Time) (*Map, error) {
 	next := m.Next()
-	next.Version, next.Ancestors, next.MadeAt = m.NextEpoch(), nil, now.UTC()
+	next.Version, next.Ancestors, next.MadeAt = FirstVersion(m.Epoch()+1), nil, now.UTC()
 	for _, job := range next.UnderWay() {
 		maps.DeleteFunc(job.To, func(n protocol.Node, _ Endpoint) bool { return n.Role == protocol.Map })
 	}

@@ -16,7 +16,7 @@ func TestAMapThatTheNextEpochHasReadSignsAndConfirmsNothing(t *testing.T) {
 	t.Parallel()
 	b := newBed(t)
 	b.start(0, 1, 2, 3, 4)
-	operator, successor := b.operator(), b.client(b.credential(mapAt(0), b.cluster.Map().NextEpoch()))
+	operator, successor := b.operator(), b.client(b.credential(mapAt(0), clustermap.FirstVersion(1)))
 	must(operator.Change(t.Context(), acceptBank))
 	for site := range protocol.Site(protocol.Sites) {
 		must(0, successor.ask(t.Context(), successor.newerCopy().to(mapAt(site))).err)
@@ -33,7 +33,7 @@ func TestAMapThatTheNextEpochHasReadSignsAndConfirmsNothing(t *testing.T) {
 
 func TestOnlyTheNextEpochRaisesAFenceAndItEnds(t *testing.T) {
 	held := &clustermap.Map{Version: 5}
-	next, first := &clustermap.Map{Version: 6}, &clustermap.Map{Version: held.NextEpoch()}
+	next, first := &clustermap.Map{Version: 6}, &clustermap.Map{Version: clustermap.FirstVersion(1)}
 	synctest.Test(t, func(t *testing.T) {
 		var f fence
 		passes := func(m *clustermap.Map) (passed bool) {

@@ -54,12 +54,12 @@ func (c *Cluster) WriteBundle(host, dir, offline string) (*Cluster, []protocol.N
 			continue
 		}
 		bundle.RunAs(node, endpoint.Generation)
-		if _, err := bundle.readCopy(node); errors.Is(err, fs.ErrNotExist) { // the map is written last
+		if _, err := readCopy(bundle.nodeFile(node, "")); errors.Is(err, fs.ErrNotExist) { // the map is written last
 			keys, err := ReadOffline(offline, c)
 			if err != nil {
 				return nil, nil, err
 			}
-			if err := errors.Join(os.RemoveAll(bundle.nodeFile(node, "")), keys.writeNode(bundle, node, endpoint, bundle.bundleMapPath(node))); err != nil {
+			if err := errors.Join(os.RemoveAll(bundle.nodeFile(node, "")), keys.writeNode(bundle, node, endpoint, bundleMapName)); err != nil {
 				return nil, nil, err
 			}
 		}

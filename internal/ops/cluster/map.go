@@ -5,11 +5,19 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/ops/pki"
 	"kestrel.example/kestrel/internal/protocol"
+)
+
+const (
+	// mapName is a node's own copy of the map.
+	mapName = "map.json"
+	// bundleMapName is the copy in a job's bundle. That may be unpacked twice, so it must hold no file that the node changes.
+	bundleMapName = "bundle-map.json"
 )
 
 // An Endpoint is where a node can be reached.
@@ -78,7 +86,7 @@ func (c *Cluster) Resolve(node protocol.Node, inMap Endpoint) Endpoint {
 
 // ReadMap returns a node's last copy of the map, if its signatures are good. Until the node has saved one, that is its bundle's.
 func (c *Cluster) ReadMap(node protocol.Node) (*clustermap.Map, error) {
-	text, err := c.readCopy(node)
+	text, err := readCopy(c.nodeFile(node, ""))
 	if err != nil {
 		return nil, err
 	}
@@ -93,10 +101,10 @@ func (c *Cluster) ReadMap(node protocol.Node) (*clustermap.Map, error) {
 	return m, nil
 }
 
-// readCopy reads the bundle's copy first, since a running node removes that once it has saved its own.
-func (c *Cluster) readCopy(node protocol.Node) ([]byte, error) {
-	inBundle, notInBundle := os.ReadFile(c.bundleMapPath(node))
-	own, err := os.ReadFile(c.mapPath(node))
+// readCopy returns the copy in a node's directory. It reads the bundle's copy first, since a running node removes that once it has saved its own.
+func readCopy(dir string) ([]byte, error) {
+	inBundle, notInBundle := os.ReadFile(filepath.Join(dir, bundleMapName))
+	own, err := os.ReadFile(filepath.Join(dir, mapName))
 	if errors.Is(err, fs.ErrNotExist) && !errors.Is(notInBundle, fs.ErrNotExist) {
 		return inBundle, notInBundle
 	}
@@ -108,13 +116,8 @@ func (c *Cluster) WriteMap(node protocol.Node, m *clustermap.Map) error {
 	if err := ReplaceFile(c.mapPath(node), EncodeCopy(m), 0o600); err != nil {
 		return err
 	}
-	_ = os.Remove(c.bundleMapPath(node)) // if there is one, a node that loses its own copy should not go back to it
+	_ = os.Remove(c.nodeFile(node, bundleMapName)) // if there is one, a node that loses its own copy should not go back to it
 	return nil
 }
 
-// bundleMapPath is where a job's bundle has its copy. That may be unpacked twice, so it must hold no file that the node changes.
-func (c *Cluster) bundleMapPath(node protocol.Node) string {
-	return c.nodeFile(node, "bundle-map.json")
-}
-
-func (c *Cluster) mapPath(node protocol.Node) string { return c.nodeFile(node, "map.json") }
+func (c *Cluster) mapPath(node protocol.Node) string { return c.nodeFile(node, mapName) }

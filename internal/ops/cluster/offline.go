@@ -29,7 +29,7 @@ func ReadOffline(dir string, c *Cluster) (Offline, error) {
 // Successor returns a credential of a replica of the map in the next epoch, with which to fence the present one.
 func (o Offline) Successor(m *clustermap.Map) (*pki.Credential, error) {
 	node := protocol.Node{Role: protocol.Map}
-	return o.authority.IssueNode(node, m.NextEpoch(), m.Nodes[node].Host)
+	return o.authority.IssueNode(node, clustermap.FirstVersion(m.Epoch()+1), m.Nodes[node].Host)
 }
 
 // SignFirst signs the first version of an epoch in the name of its five replicas, which have yet to run.
@@ -59,7 +59,7 @@ func (o Offline) WriteFounder(c *Cluster, node protocol.Node, dir string) (*Clus
 
 // writeFounder is writeNode for a node whose group is founded from its first bundles.
 func (o Offline) writeFounder(bundle *Cluster, node protocol.Node) error {
-	err := o.writeNode(bundle, node, bundle.Endpoint(node), bundle.mapPath(node))
+	err := o.writeNode(bundle, node, bundle.Endpoint(node), mapName)
 	if node.Role == protocol.Validator {
 		return err
 	}
@@ -67,7 +67,7 @@ func (o Offline) writeFounder(bundle *Cluster, node protocol.Node) error {
 }
 
 // writeNode gives a node what its role needs, and no more.
-func (o Offline) writeNode(bundle *Cluster, node protocol.Node, at Endpoint, mapPath string) error {
+func (o Offline) writeNode(bundle *Cluster, node protocol.Node, at Endpoint, copyName string) error {
 	credential, err := o.authority.IssueNode(node, at.Generation, at.Host)
 	if err != nil {
 		return err
@@ -84,5 +84,5 @@ func (o Offline) writeNode(bundle *Cluster, node protocol.Node, at Endpoint, map
 	if err != nil {
 		return err
 	}
-	return ReplaceFile(mapPath, EncodeCopy(bundle.Map()), 0o600)
+	return ReplaceFile(bundle.nodeFile(node, copyName), EncodeCopy(bundle.Map()), 0o600)
 }
