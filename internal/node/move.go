@@ -25,9 +25,40 @@ func (p place) swapping(m *clustermap.Map) bool {
 	return job != nil && job.Step == clustermap.Swapping && job.To[p.node] != clustermap.Endpoint{}
 }
 
+// reserve makes sure that a validator which must wait for its place could start, and holds its ports until [node.awaitPlace] returns.
+// It comes before the admin port opens. The map takes an answer there as leave to retire the old validator, which cannot be undone.
+func (n *node) reserve(at clustermap.Endpoint) error {
+	if !n.waits() {
+		return nil
+	}
+	if _, err := n.Cluster.CoinKeys(n.Self); err != nil {
+		return err
+	}
+	for _, port := range []int{at.APIPort, at.PeerPort} {
+		l, err := at.Listen(port)
+		if err != nil {
+			return err
+		}
+		n.reserved = append(n.reserved, l)
+	}
+	return nil
+}
+
+// release frees the ports that [node.reserve] holds.
+func (n *node) release() {
+	for _, l := range n.reserved {
+		l.Close()
+	}
+}
+
+// waits reports whether the process is a validator's new host, which the map has yet to put in service.
+func (n *node) waits() bool {
+	return n.Self.Role == protocol.Validator && !n.place().inService(n.Cluster.Map())
+}
+
 // awaitPlace returns once the process may start.
 func (n *node) awaitPlace(ctx context.Context) error {
-	for n.Self.Role == protocol.Validator && !n.place().inService(n.Cluster.Map()) {
+	for n.waits() {
 		select {
 		case <-n.mapChanged:
 		case <-ctx.Done():
