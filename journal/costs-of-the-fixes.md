@@ -27,7 +27,7 @@ Every append to a log takes a second sync ([44](bugs/44-restored-backup-passes-f
 - Asking about a recent payment, or about a coin, needs a round of consensus, and a planned hand-over delays payments for longer ([101](bugs/101-slow-hand-over.md)).
 - **A group that must poll waits until the newest log has crossed its holder's link,** however thin that is. A megabyte behind 48 KiB a second takes 35 s ([118](bugs/118-poll-waits-for-a-faulty-holder.md), from [102](bugs/102-poll-gives-up-on-a-sound-holder.md)).
 - **A restart that needs a poll takes five seconds, and not two, beside a site that has vanished or is frozen,** and up to four round trips beside a far one ([162](bugs/162-poll-ends-before-connections-open.md)).
-- A new link between replicas has all its spare connections after about 30 round trips, and not two, and much later if they open slowly. A failover before then may have to open some (163).
+- A new link between replicas has all its spare connections after about 30 round trips, and not two, and much later if they open slowly. A failover before then may have to open some ([163](bugs/163-own-traffic-hides-a-thin-holder.md)).
 - While many payments wait for rivals in an outage, a new one that spends their coins is told to try again, and they end up to five seconds later ([70](bugs/70-rivals-in-an-outage.md), [108](bugs/108-admitted-payment-expires.md)).
 - A slow leader is replaced later while its followers are noisy, or all links are slow ([75](bugs/75-scarce-processors.md), [98](bugs/98-slow-cluster-loses-its-leader.md)). A sound one may be moved needlessly ([72](bugs/72-leader-that-cannot-serve.md), [114](bugs/114-hung-connections-at-the-leading-site.md)).
 - **A new cluster needs four of its five sites for its first start** ([110](bugs/110-bundle-unpacked-again.md)).

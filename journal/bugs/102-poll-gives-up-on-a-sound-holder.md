@@ -40,7 +40,7 @@ The first fix only restarted the three seconds whenever the log grew, and made o
 A holder is passed over only when it has given no new answer for two seconds. An *answer* is a heartbeat that echoes one of ours from less than four seconds before. A holder that is heard has those four seconds for its first answer too.
 So the holder is down, or was not heard in the poll's first two seconds, or is cut off from every replica that votes in at least one direction, or its round trips take over four seconds.
 When the whole network is slow, all these times grow by up to six seconds ([bug 120](120-restart-on-a-slow-network.md)).
-All this was measured in the simulator, which has no connections. On real packets those must first open, which is [bug 162](162-poll-ends-before-connections-open.md).
+All this was measured in the simulator, which has no connections. On real packets those must first open, which is [bug 162](162-poll-ends-before-connections-open.md), and on a very thin link they may not ([bug 163](163-own-traffic-hides-a-thin-holder.md)).
 
 At first the bound was two seconds for all, and a second reader showed that this still lost entries. With 96 KiB a second for both directions, the group's own traffic lifted a sound holder's round trips to 2.4 s
 (`TestAPollWaitsForAHolderWhoseLinkTheGroupItselfHasFilled`). Four seconds cover the second for which the transport lets a heartbeat wait each way. The reader proposed nine, but a queue that only grows would then hold up three sound sites for over ten.

@@ -50,6 +50,7 @@ The group waits for about three seconds, and for as long as the holder's link ne
 - **Bounding the uncommitted end.** A leader already steps down within a second of losing its majority, and a coordinator's windows bound what is in flight. At the peak that is still megabytes. No bound that carries the load can also cross every thin link in seven seconds.
 
 A holder whose round trips take seconds also needs several of them for a log of over 44 kB.
+On real packets a site needs two or three to be heard at all. So one that is over about three seconds away can cost more than ten, even if it holds nothing new ([bug 162](162-poll-ends-before-connections-open.md#cost)).
 
 ## What a user would see, and what to do
 

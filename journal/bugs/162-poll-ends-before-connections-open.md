@@ -38,7 +38,7 @@ The tester proposed that an accepted TCP connection should count as hearing the 
 In the transport there are `TestAContactLastsForAsLongAsItsPeerMayNeed`, `TestAContactFollowsTheDialsToItsPeer` and `TestAFarPeerIsDialledPatientlyAgainSoonAfterARefusal`.
 
 We ran the tester's steps again on real packets, with round trips from 1.1 to 4 s. In some runs the holder restarted too, so that it could not remember c's log and had to pass its own on. None lost the mint.
-No test in CI runs this case on real packets.
+No test in CI runs this case on real packets, but `TestARealPollGivesSilentPeersTimeToConnect` shows that real processes wait.
 
 ## Cost
 
