@@ -319,6 +319,7 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `FuzzSegment` | any error but damage or compaction fails it | a refusal of the format is allowed too, if the input holds the first format's magic | The log's format is now 2 ([bug 122](bugs/122-another-logs-files.md)), and the fuzzer's cache held a whole record of format 1. Refusing that is what the guarantees demand. | As strict for every input that lacks the first format's magic. For the others it is a little looser than it need be, since the magic may lie anywhere. A wrong refusal would still be caught on inputs of format 2, and the check of what is read is the same. |
 | `fullLog` in `storage` | writes 20 entries itself | calls `fullLogOf`, which writes them | A test of bug 122 needs the same log for another owner. | As strict. It writes the same 20 entries. |
 | `TestPaymentsThatAreLostWithALinkAreSentAgainAtOnce` | waits without end for a frame in each of its tries | goes on to its next try if none comes | On a busy machine both frames can be older than a link keeps them when the dial begins, and the test then hung. It must still see the lost frame again within the same time, and never an old one. | As strict in what it checks. It is laxer in one narrow way: a link that only sometimes dropped both frames would now pass, where it used to hang. One that always does still fails. |
-| `TestNoCallerGetsMoreRunsOfTestPaymentsThanTheLimit` | calls `join` with two arguments | passes a round trip of zero too | The function has a new argument ([bug 150](bugs/150-false-alarm-on-a-slow-network.md)). | PENDING |
-| `toy` and its `Digest`, in `replica` | returns the digest | counts the calls too | A test of [bug 160](bugs/160-quiet-shard-restarts-slowly.md) reads the count. | PENDING |
-| the planted bug `leader-hands-over-to-a-recovering-majority` | replaces a line with `InTouch` | replaces the same line, which now has `inTouch` | The line changed ([bug 158](bugs/158-no-hand-over-on-a-slow-network.md)). | PENDING |
+| `TestNoCallerGetsMoreRunsOfTestPaymentsThanTheLimit` | calls `join` with two arguments | passes a round trip of zero too | The function has a new argument ([bug 150](bugs/150-false-alarm-on-a-slow-network.md)). | As strict, since a round trip of zero gives the old two seconds and no second try. It does not cover the second try, by which a caller who names a slow network gets two sets of test payments from a run that fails. |
+| `toy` and its `Digest`, in `replica` | returns the digest | counts the calls too | A test of [bug 160](bugs/160-quiet-shard-restarts-slowly.md) reads the count. | As strict. It returns the same value, and only the new test reads the count. |
+| the planted bug `leader-hands-over-to-a-recovering-majority` | replaces a line with `InTouch` | replaces the same line, which now has `inTouch` | The line changed ([bug 158](bugs/158-no-hand-over-on-a-slow-network.md)). | As strict. It plants the same fault, and its test failed with it. The word was `Answers` when that was read. |
+| the simulator's `certify` | a version of the map counts as signed once three hosts that were in service before it have applied it | a new host also counts for the version that puts it in service; each site still counts once | Real replicas sign so (`MaySign`, and `Keeper.certify`). In seed 1826668909 the map's own replica was swapped as two other sites were lost, and the stand-in could never sign. On real processes that move ended in three of three runs. | PENDING |

@@ -57,6 +57,7 @@ A seed replays only at its own commit.
 | 30020519 | Two coordinators were led from a site that lost frames of over 1,801 bytes. The shards changed their leaders four times before the first of those two gave way, and a payment waited 12.6 s. | [Bug 94](94-chains-of-failed-leaders.md), mended. |
 | 40021733 | A poll waited for the site with the newest log, whose links flapped about as fast as a frame crosses them. So its heartbeats passed, and every reply that it sent at once was lost. Nothing committed for 30 s. | Caused by the fix of [bug 102](102-poll-gives-up-on-a-sound-holder.md), and mended. With that mend alone, the seed passes at its commit. `TestAPollEndsBesideAHolderWhoseRepliesAreLostToAFlap` |
 | 40031317 and 40031910 | A poll waited for such a site, which lost most of its frames. Its last few entries took over ten seconds to arrive, and payments waited 11.8 and 15.9 s. | Caused by the same fix. `TestAPollEndsInTimeBesideAHolderThatLosesMostFrames` now passes. With that mend alone, the first seed meets the same faults and passes. The second then draws other faults, and shows nothing. |
+| 1826668909, in CI at 117d91e | The map's own replica was swapped just as two other sites were cut off, and its move never ended. | The simulator's stand-in for the map's signatures was wrong, and is [corrected](../changed-tests.md). Real processes ended that move in three of three runs. |
 | 40036397 | The map's leader held 8 MB that nobody else had, and all five restarted. The map committed nothing for 33 s. | [Bug 117](117-large-uncommitted-tail.md), mended. |
 | 20000884, from earlier | A doubt of just over 10 s. Its commit is not in this history. | Probably bug 94. |
 | 50005852 | Two replicas could not read their logs, and never started over, since the third sound voter was a new host that the map had not put in service. | [Bug 124](124-unfinished-move-keeps-damaged-replicas-out.md), mended. |

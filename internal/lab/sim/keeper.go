@@ -215,12 +215,20 @@ func (k *keeper) loseNumbers(v reflect.Value) {
 
 // certify takes up the newest version that three replicas have reached.
 func (k *keeper) certify() {
-	var applied []*clustermap.Map
+	var newest [protocol.Sites]*clustermap.Map
 	for _, n := range k.replicas() {
-		if m, _ := roles.Map(n.server()); m != nil && m.Version > k.latest.Version && k.hosts[process{n.Node, k.latest.Nodes[n.Node].Generation}] == n {
-			applied = append(applied, m)
+		m, _ := roles.Map(n.server())
+		if m == nil || m.Version <= k.latest.Version || newest[n.Node.Site] != nil && m.Version <= newest[n.Node.Site].Version {
+			continue
+		}
+		// A real keeper asks the hosts that the new version has in service, so a new host signs the version that swaps it in.
+		own := m.Nodes[n.Node].Generation
+		swappedIn := k.hosts[process{n.Node, own}] == n && clustermap.MaySign(n.Node, own, m, k.latest)
+		if swappedIn || k.hosts[process{n.Node, k.latest.Nodes[n.Node].Generation}] == n {
+			newest[n.Node.Site] = m
 		}
 	}
+	applied := slices.DeleteFunc(newest[:], func(m *clustermap.Map) bool { return m == nil })
 	if len(applied) < protocol.Majority {
 		return
 	}
