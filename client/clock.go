@@ -29,14 +29,14 @@ func (c *Client) checkClock(ctx context.Context, told time.Duration) time.Durati
 	case len(offsets) == 0:
 		return told
 	case agreeing(offsets) <= len(c.config.Sites)/2:
-		return c.arbitrate(ctx, offsets)
+		return c.arbitrate(ctx, offsets, median(offsets))
 	}
 	return median(offsets)
 }
 
-// arbitrate returns the offset that is nearest to the cluster's agreed time, or the median if the cluster cannot say. It asks
+// arbitrate returns the offset that is nearest to the cluster's agreed time, or the fallback if the cluster cannot say. It asks
 // about payments that were never made, whose expiries lie between the sites' times. Those that the agreed time has passed are expired.
-func (c *Client) arbitrate(ctx context.Context, offsets []time.Duration) time.Duration {
+func (c *Client) arbitrate(ctx context.Context, offsets []time.Duration, fallback time.Duration) time.Duration {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	sorted := slices.Sorted(slices.Values(offsets))
@@ -49,7 +49,7 @@ func (c *Client) arbitrate(ctx context.Context, offsets []time.Duration) time.Du
 	}
 	results, err := c.askOutcomes(ctx, refs)
 	if err != nil {
-		return median(offsets)
+		return fallback
 	}
 	for i, r := range results {
 		switch r.Reason {
@@ -57,7 +57,7 @@ func (c *Client) arbitrate(ctx context.Context, offsets []time.Duration) time.Du
 			return candidates[i]
 		case api.Reason_REASON_EXPIRED, api.Reason_REASON_TOO_OLD_TO_SAY:
 		default:
-			return median(offsets)
+			return fallback
 		}
 	}
 	return candidates[len(results)]
@@ -75,13 +75,21 @@ func (c *Client) noteClock(serverTime int64) {
 }
 
 // followClock renews the offset if our clock or the cluster's has been set. It goes by a majority of the sites.
+// If they answer but do not agree, one of them is right, and the cluster is asked which.
 func (c *Client) followClock(ctx context.Context) {
 	if !c.clockInDoubt.Swap(false) {
 		return
 	}
 	offsets := c.readClocks(ctx)
-	if agreeing(offsets) > len(c.config.Sites)/2 && (median(offsets)-time.Duration(c.clockOffset.Load())).Abs() > clockStep {
-		c.clockOffset.Store(int64(median(offsets)))
+	if len(offsets) <= len(c.config.Sites)/2 {
+		return
+	}
+	present, offset := time.Duration(c.clockOffset.Load()), median(offsets)
+	if agreeing(offsets) <= len(c.config.Sites)/2 {
+		offset = c.arbitrate(ctx, offsets, present)
+	}
+	if (offset - present).Abs() > clockStep {
+		c.clockOffset.Store(int64(offset))
 	}
 }
 

@@ -139,3 +139,39 @@ func TestAClientThatStartsDoubtsAClockThatIsAFewSecondsOff(t *testing.T) {
 		}
 	})
 }
+
+// Our clock is set after Dial, along with those of sites a and b, and no validator runs at e.
+func TestARunningClientAsksTheClusterWhenTheSitesAreSplit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		wrong, right, down := []stub{{skew: -time.Hour}}, []stub{{}}, []stub{{down: connect.CodeUnavailable}}
+		c := stubbed(t, wrong, wrong, right, right, down)
+		c.clockInDoubt.Store(true)
+		if c.followClock(t.Context()); c.clockOffset.Load() != int64(time.Hour) {
+			t.Errorf("the cluster's clock is taken to be %v ahead, not 1h", time.Duration(c.clockOffset.Load()))
+		}
+	})
+}
+
+// A mute validator tells the time, but knows no outcome.
+type mute struct{ stub }
+
+func (mute) Outcomes(context.Context, *connect.Request[api.OutcomesRequest]) (*connect.Response[api.OutcomesResponse], error) {
+	return nil, connect.NewWireError(connect.CodeUnavailable, errors.New("there is no leader"))
+}
+
+func TestARunningClientKeepsItsOffsetWhileNobodyCanSayWhichClockIsRight(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		wrong, right, down := []stub{{skew: -time.Hour}}, []stub{{}}, []stub{{down: connect.CodeUnavailable}}
+		onlyWrong, leaderless := stubbed(t, wrong, wrong, down, down, down), stubbed(t, wrong, wrong, right, right, down)
+		for _, site := range leaderless.validators() {
+			site[0].provider = mute{site[0].provider.(stub)}
+		}
+		for i, c := range []*Client{onlyWrong, leaderless} {
+			c.clockOffset.Store(int64(time.Hour))
+			c.clockInDoubt.Store(true)
+			if c.followClock(t.Context()); c.clockOffset.Load() != int64(time.Hour) {
+				t.Errorf("client %d: the offset moved from 1h to %v", i, time.Duration(c.clockOffset.Load()))
+			}
+		}
+	})
+}
