@@ -3,6 +3,7 @@ package wallet_test
 import (
 	"strconv"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"kestrel.example/kestrel/money"
@@ -61,4 +62,25 @@ func TestAPaymentThatMergesSparesAPreparedOrder(t *testing.T) {
 	if p, err := w.Submit(ctx, l, order); !p.Result.Confirmed() {
 		t.Errorf("got %v, %v", p.Result, err)
 	}
+}
+
+func TestAPaymentWaitsForChangeRatherThanSpendAPreparedOrdersCoin(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, ctx, w := newLedger(), t.Context(), create(t)
+		w.receiveAll(t, l, l.give(w.Address(), 1, 1000))
+		order := signed(must(w.PrepareRedeem(ctx, l, 1000, time.Hour)))
+		w.receiveAll(t, l, l.give(w.Address(), 1, 50_000))
+		release := make(chan struct{})
+		l.before = func() error { <-release; return nil }
+		for range 2 {
+			go func() { must(w.Pay(ctx, l, issuer, 100)) }()
+			synctest.Wait()
+		}
+		close(release)
+		synctest.Wait()
+		if p, err := w.Submit(ctx, l, order); !p.Result.Confirmed() {
+			t.Fatalf("got %v, %v", p.Result, err)
+		}
+		wantBalance(t, l, w, 49_800)
+	})
 }
