@@ -44,6 +44,7 @@ Every append to a log takes a second sync ([44](bugs/44-restored-backup-passes-f
 - A log may grow beyond `log_kept_bytes` while its replica fetches a checkpoint, or its group has no witness ([77](bugs/77-repairs-that-never-end.md), [95](bugs/95-three-faulty-copies.md)).
 - A client tries every site before an audit fails ([133](bugs/133-audit-stays-at-a-cut-off-site.md)), and every validator before a question does ([154](bugs/154-one-validator-hides-its-site.md)), so both fail later in an outage. It starts a round trip later while any site's clock is wrong ([143](bugs/143-client-shares-a-wrong-clock.md)).
 - A client takes two seconds longer to give up on a silent address, and `Dial` can take 18 s to fail ([156](bugs/156-no-client-on-a-slow-network.md)).
+- While the sites' clocks are split, a running client may learn of a change of validators up to five seconds later ([143](bugs/143-client-shares-a-wrong-clock.md)). A payment waits for change in flight rather than spend a prepared order's coins ([168](bugs/168-merge-voids-an-order.md)).
 - One owner's wallet holds at most 2^63 ([169](bugs/169-balance-wraps.md)), and a mirror's path must be UTF-8 ([167](bugs/167-mirrors-path-is-changed.md)).
 - A new provider has a rate limit ([86](bugs/86-small-holes.md)), and callers get less of a validator while others hold much ([82](bugs/82-callers-exhaust-memory.md)).
 - A wallet that has lost history doubts old receipts, refunds and requests, and its owner must settle those by hand ([47](bugs/47-stale-wallet-sells-twice.md)).

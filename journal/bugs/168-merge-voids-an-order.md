@@ -25,4 +25,8 @@ A payment that does need an order's coins may wait for merges of small ones that
 
 ## Attack
 
-Not yet made.
+Another reader found that payments which were made at the same time still voided an order. A shop had coins of 1,000 and 50,000, and an order for the first.
+One payment of 100 took the large coin, and the next took the order's, because the wallet waited for change only if all its coins together were not enough.
+
+It now also waits if the free coins and the change of payments in flight are enough. `TestAPaymentWaitsForChangeRatherThanSpendAPreparedOrdersCoin` fails without that, and in the reader's steps three orders of three are now confirmed.
+The cost is that such a payment waits as long as the one before it does. The change of a pending payment that no call is sending is not waited for. Nobody has attacked this last change yet.
