@@ -50,7 +50,7 @@ Having a restarted replica always wait for three others would prevent it, and wo
 It needs all three of its faults, and so excuses nothing less. If a or b answers, or if c's files or a peer's memory show that it went back, the payment must survive.
 The second reader attacked those two edges, and broke both, which led to further mends of [bug 44](bugs/44-restored-backup-passes-for-the-original.md) and to [bug 102](bugs/102-poll-gives-up-on-a-sound-holder.md).
 A holder now counts as away only if it is not heard for two seconds, or takes over four to answer.
-After a start it also has [the time that connections take to open](bugs/162-poll-ends-before-connections-open.md): five seconds, or about four round trips if that is more.
+After a start, or after the polling replica was itself cut off, it also has [the time that connections take to open](bugs/162-poll-ends-before-connections-open.md): five seconds, or about four round trips if that is more.
 A thin link should make no difference. But below about 32 KiB a second for each group, the cluster's own traffic can keep a holder from being heard. This argument does not excuse that, and it is [an open bug](bugs/163-own-traffic-hides-a-thin-holder.md).
 An original directory that is put back after its copy has voted is also such a disk, since its files are the very ones that it wrote.
 

@@ -20,6 +20,7 @@ const thinLimit = 3 * timing.Recover / 4
 // It lasts for as long as the slowest dial may take, since until then a far peer looks like one that has
 // vanished, and one behind a full link like one that is frozen. The first dial and the first
 // handshake that succeed each lengthen it, if they were slow. No later one does, so it always ends.
+// It begins again when we ourselves come back into touch with a majority; see [Transport.renewContacts].
 //
 // The methods that report a step do nothing to a nil contact.
 type contact struct {
@@ -63,6 +64,37 @@ func (c *contact) handshake(now time.Time, took time.Duration, err error) {
 	}
 }
 
+// renew begins the contact again, though not sooner to end. What the peer's machine last said of it still holds.
+func (c *contact) renew(now time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.began, c.dialled, c.shaken = now, false, false
+	if until := now.Add(patientTimeout); until.After(c.until) {
+		c.until = until
+	}
+}
+
+// renewContacts is called when a link for heartbeats opens. If we had too few for a majority until now, then our own
+// network may have just come up, and the connections to the other peers have had no more time than this one.
+func (t *Transport) renewContacts(opened route) {
+	var open protocol.SiteSet
+	var closed []*contact
+	for r, c := range t.contacts {
+		switch {
+		case r == opened:
+		case t.sender(r).link.Load() == nil:
+			closed = append(closed, c)
+		case r.peer.Site != t.config.Self.Site:
+			open |= protocol.SetOf(r.peer.Site)
+		}
+	}
+	if open.Len() < protocol.Majority-1 {
+		for _, c := range closed {
+			c.renew(time.Now())
+		}
+	}
+}
+
 // restAfter returns how long the peer may take to be heard, after a step that took some time.
 // It has to dial us and shake hands too, and its dials may be some way apart.
 func restAfter(step time.Duration) time.Duration { return 2*step + connectTimeout }
@@ -83,7 +115,7 @@ func (c *contact) lasts(now time.Time) bool {
 	return now.Before(c.until) && !c.refused && !c.hungUp
 }
 
-// Connecting reports whether it is too soon after this node's start to take the silence of another
+// Connecting reports whether it is too soon after this node's start, or its return to the network, to take the silence of another
 // replica of its group for absence. It is false for one whose machine says that it is not running.
 func (t *Transport) Connecting(peer protocol.Node) bool {
 	return t.contacts[route{peer, protocol.Urgent}].lasts(time.Now()) && t.knows(peer)

@@ -26,4 +26,5 @@ While no site can finish an audit, one call of `Client.Audit` takes up to five t
 
 ## Attack
 
-Not yet made.
+A second tester ran nine audits in network namespaces, with one or two sites cut off, with a site that reached only one other, and with validators paused or killed during the audit. In one, three sites were cut off for 15 s.
+All nine balanced, in 3 to 22 s.

@@ -30,4 +30,5 @@ The operator keeps three validators running, and not one.
 
 ## Attack
 
-Not yet made.
+A second tester followed the new steps in a cluster with three validators at each site, revoking the provider and keeping only the last validator at sites b, d and e. Ten audits of ten balanced, in about 4 s each.
+The cluster's money was sound, so the steps were not tried with a real mismatch or a thief.

@@ -27,4 +27,5 @@ A program that is killed in the instant in which it makes its socket leaves a sm
 
 ## Attack
 
-Not yet made.
+A second tester started the shop beside another wallet and then a link that had the socket's name, and killed it 40 times around its start among 624 files with names that its directory could take. No file was removed, and no directory was left.
+After each of three shortages of descriptors the commands worked again, and none that had failed was carried out later.

@@ -15,14 +15,14 @@ The status sends test payments, and gave them a fixed two seconds. A validator a
 
 Each replica reports the round trip to its quickest majority. If most are over 200 ms, the test payments and the pings get eight times the excess on top, up to nine seconds, and a test that fails is made once more.
 
-**What is left.** A validator gives up a payment or a look-up after a fixed three seconds. With round trips of over a second, a first answer takes longer than that. The payment settles, and a client learns so when it sends it again,
-but the status is critical. With real round trips of 1.2 s we saw just that. With 3.5 s a look-up of a coin was never answered, so `kestrel mint` failed.
+**What is left.** A validator gives up a payment or a look-up after a fixed three seconds. It also refuses after a fixed 450 ms of silence, and a coordinator after a fixed 1.5 s without a shard's vote. So the fix helps only up to round trips of about half a second, and **the first case still fails.** Syncs of 0.8 s have the same effect. The payment settles, and a client learns so when it sends it again,
+but the status is critical. With real round trips of 1.2 s we saw just that. From 1.2 s on a look-up of a coin has gone unanswered too, so `kestrel mint` failed.
 We did not lengthen the three seconds. Clients rely on them to leave a validator whose own links are slow, and a validator cannot tell that from a network that is slow everywhere.
 
 ## Tests
 
 `TestTestPaymentsAllowForASlowNetwork` and `TestTheStatusPassesTheReplicasRoundTripOnToTheTest` hold the fix. `TestAValidatorWaitsForItsAnswerThoughRoundTripsPassASecond` shows what is left, and is expected to fail.
-RERUN150
+The tester's script was run again, and still shows the bug: with 0.6 s added to every round trip, three of three statuses were critical while the whole load settled, and 42% of the clients' copies got no final answer, as before. With 0.33 s added, six of six were now healthy.
 
 ## Cost
 
@@ -30,4 +30,4 @@ On a slow network `kestrel status` can take nine seconds longer. A replica's rep
 
 ## Attack
 
-Not yet made.
+A second tester took statuses of an idle cluster with real packets, on a busy host. None of 14 was critical with round trips of up to 0.5 s, but 14 of 19 were with 0.7 to 0.9 s, so what is left begins well below a second. By reading, a coordinator still refuses payments when a shard's vote takes over a fixed 1.5 s, and validators still refuse after a fixed 450 ms of silence. `kestrel mint` twice ended with "try again" at 0.7 and 0.9 s, and once failed to look up a coin at 1.2 s.

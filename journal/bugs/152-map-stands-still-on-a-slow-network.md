@@ -19,7 +19,7 @@ The nine seconds are what an admin port allows a request. So with round trips of
 ## Tests
 
 `TestAVersionIsSignedThoughRoundTripsAreLong` fails without the fix.
-RERUN152
+The tester's script was run again: a move ended in 49 s with 0.75 s added to every round trip and in 36 s with 0.4 s, and a revocation succeeded after each. A revocation also succeeded with 2.2 s added.
 
 ## Cost
 
@@ -27,4 +27,4 @@ A dial to a host that has vanished lasts five seconds in place of two. On a slow
 
 ## Attack
 
-Not yet made.
+A second tester ran the operator's commands at one of the sites, with real packets. A provider was revoked at each of four round trips from 0.35 to 2.2 s, the last in 19 s. With another site silent, one of its nodes and a provider were revoked at 1.2 and at 1.8 s, but the node took 17 and 26 s of the command's 30. Drains, and round trips of over 2.2 s, were not tried, and by reading the operator's own side still has fixed times of two and six seconds.

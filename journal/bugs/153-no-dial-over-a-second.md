@@ -27,4 +27,4 @@ A further connection of an open link waits up to five seconds for a peer that ha
 
 ## Attack
 
-Not yet made.
+A second tester killed all five sites and restarted them with real round trips of 3.8 s, once. Within 45 s all five replicas of the shard had recovered and each group had a leader, none changed it in the next 45 s, and a site's count of sockets did not grow. The cluster was healthy 5 s after the delay ended, and 8 s after two sites then came back from a silence, and a mint and an audit succeeded. Loss of packets on such a network was not tried.

@@ -33,4 +33,5 @@ A client gives up on a silent address after five seconds, and not three. It find
 
 ## Attack
 
-Not yet made.
+A second tester put proxies with round trips of 3.9 or 4 s between the caller and four sites, and also paused a validator at each of them, or set the caller's and its site's clock wrong. Every command started, and with either fault or neither, all 40 payments were confirmed within 15 s.
+With both faults and 4 s, 6 of 16 payments expired, apparently because the sites' clocks were not read in time. The proxies did not delay TCP's own handshake.

@@ -24,7 +24,7 @@ validators give up after three seconds ([bug 150](150-false-alarm-on-a-slow-netw
 
 `TestALeaderThatCannotReachAShardMakesWayOnASlowNetwork` and `TestALeaderThatIsStoppingHandsOverOnASlowNetwork` fail without the fix.
 `TestALeaderThatCannotReachAShardMakesWayThoughRoundTripsPassASecond` shows what is left, and is expected to fail.
-RERUN158
+The tester's script was run again, on a busy host: with 0.5 s added, the blocked leader was replaced within 20 s, and payments went on at the offered rate. With 0.25 s added it was replaced too, but other leaders also changed and the rate dipped, while our cores were overloaded.
 
 ## Cost
 
@@ -32,4 +32,4 @@ On a slow network, a shard that answers some orders and ignores others is found 
 
 ## Attack
 
-Not yet made.
+A second tester read the change, and looked for needless hand-overs with real packets. An idle cluster changed no leader of its shard or coordinator in about four minutes with round trips of 0.7 to 0.9 s, nor in 45 s at 3.8 s. The move of a leader with round trips of over a second, and a shard that ignores only some orders on a slow network, were not run.

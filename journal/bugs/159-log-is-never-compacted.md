@@ -18,7 +18,7 @@ Compaction compares the segment with the place of the last record.
 ## Tests
 
 `TestALogIsCompactedPastASegmentThatWasEmptyOrCouldNotBeOpened` fails without the fix.
-RERUN159
+The tester's script was run again: the replica whose old file failed to open and the one whose file was emptied each kept two or three files of about 0.1 MB, as the others did, also after another restart.
 
 ## Cost
 
@@ -26,4 +26,4 @@ None.
 
 ## Attack
 
-Not yet made.
+A second tester read the change, and found no way for it to remove the last record. Under load, three times, two sites' shards and coordinators were killed, had up to five old files of the log emptied, and were restarted and killed again four seconds later. Each time the cluster became healthy, and every log shrank to two or three files. After a last restart of all five sites, the audit balanced.

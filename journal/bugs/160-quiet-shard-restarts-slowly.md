@@ -25,4 +25,4 @@ None that we know of. A replica that is so far behind is no witness, and compare
 
 ## Attack
 
-Not yet made.
+A second tester read the change, and found no harm in it. After 14 minutes of light load with `--part-bits 16` and about 21,000 entries, the cluster was killed five times, settled again within 3 to 9 s, and passed an audit. That run did not show the gain: a shard used 0.8 to 2.8 s of processor time with the fix and 0.9 to 3.0 s without. A replica that had missed the whole run used 6 s to catch up, perhaps because its commit index grows only as it fetches, so that it still takes the old digests.
