@@ -58,7 +58,7 @@ Without --hosts or --site, the new replicas go to the hosts of the old ones.`,
 		// The nodes come before the bundles. A second attempt then begins another epoch, and never a rival of this one.
 		c.Adopt(first)
 		if sites := o.nodes.Spread(fenced).Len(); sites < protocol.Majority {
-			return fmt.Errorf("nodes at only %d sites took the new map: run the command again", sites)
+			return fmt.Errorf("only %d sites took the new map: see that nobody else is founding it again, and then run the command again", sites)
 		}
 		start := map[protocol.Node]cluster.Endpoint{}
 		for _, node := range replicas {

@@ -34,4 +34,4 @@ The command asks every node once or twice more, which takes two seconds each tim
 
 ## Attack
 
-Not yet made.
+A tester of the operator's tools ran two foundings at once, which showed [bug 173](173-two-foundings-both-succeed.md).
