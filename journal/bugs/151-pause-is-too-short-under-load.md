@@ -18,7 +18,7 @@ The limit now grows once the quickest chunk takes 150 ms. We did not let it doub
 ## Tests
 
 `TestADrainUnderLoadEndsThoughRoundTripsAreLong` fails without the fix, with 40 moves called off and no end in four minutes.
-The tester's script was run again, and still shows the bug: with 330 ms added and under load, three runs called off 6 of 6, 4 of 8 and 5 of 7 moves, while with nothing added the drain went at its usual pace. An earlier run on starved cores called off one of five, but its control failed too.
+The tester's script was run again after that first fix, and still showed the bug: with 330 ms added and under load, three runs called off 6 of 6, 4 of 8 and 5 of 7 moves, while with nothing added the drain went at its usual pace. An earlier run on starved cores called off one of five, but its control failed too.
 
 ## Cost
 
@@ -27,3 +27,6 @@ Where chunks take over 150 ms, a pause that meets a fault can last up to 1.2 s l
 ## Attack
 
 A second tester found that the fix does not hold on real processes: in three runs of the first tester's plan, 15 of 21 moves were still called off. The cause was not proved. By reading, the coordinator's own limit on a switch, which is two seconds or twice the time of the last one, was not changed, and the source's new limit may also be too short. No other fault was tried during a drain.
+
+We then traced it. The source's leader was replaced during nearly every move, and each new leader knew nothing of the path, so its pause had the usual 0.8 s. The limit now also goes by the group's own round trip, which every replica knows.
+`TestADrainUnderLoadEndsOnASlowNetworkThoughEachMoveHasANewLeader` fails without that. RERUN
