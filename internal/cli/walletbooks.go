@@ -125,20 +125,26 @@ func refundsCommand() *cobra.Command {
 		refunds, err := w.Refunds()
 		b := book{columns: []string{"time", "amount", "reference", "state", "coin", "refunded_by", "mismatch"}}
 		for _, r := range refunds {
-			state, by := "owed", ""
-			if r.Doubtful {
-				state = "doubtful"
-			}
+			by := ""
 			if r.Payment != nil {
-				state, by = "refunded", r.Payment.ID().String()
-				if r.Payment.Pending() {
-					state = "pending"
-				}
+				by = r.Payment.ID().String()
 			}
-			b.rows = append(b.rows, []any{r.Time.Format(time.RFC3339), r.Coin.Value, r.Reference, state, nameOf(r.Coin), by, r.Mismatch})
+			b.rows = append(b.rows, []any{r.Time.Format(time.RFC3339), r.Coin.Value, r.Reference, refundState(r), nameOf(r.Coin), by, r.Mismatch})
 		}
 		return b, err
 	})
+}
+
+func refundState(r wallet.Refund) string {
+	switch {
+	case r.Payment == nil && !r.Doubtful:
+		return "owed"
+	case r.Payment != nil && r.Payment.Pending():
+		return "pending"
+	case r.Payment != nil && r.Payment.Result.Confirmed():
+		return "refunded"
+	}
+	return "doubtful" // its payment may be in lost history, or is too old to say
 }
 
 func refundCommand() *cobra.Command {

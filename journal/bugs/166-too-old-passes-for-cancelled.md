@@ -26,4 +26,5 @@ None.
 
 ## Attack
 
-Not yet made.
+Another reader found the same mistake in `kestrel wallet refunds`. A backup held a pending refund that had in truth expired, and was put back after the outcome was pruned. The command listed it as refunded.
+It now says that only of a confirmed payment, and lists this one as doubtful (`TestARefundIsListedAsRefundedOnlyIfItIsConfirmed`). Nobody has attacked this last change yet.
