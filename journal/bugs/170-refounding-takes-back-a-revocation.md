@@ -21,12 +21,15 @@ Only the offline authority can issue that credential. If an operator's were enou
 
 We considered two other ways. Reading the copies again only narrows the gap. And if a node refused an epoch that lacks one of its revocations, a node that was away during the founding could never follow the map again.
 
-The fence is kept in memory. So a change can still be lost if three of the old replicas sign it, each of which did not answer the command or has restarted since it did. The nodes that answered and are still running do not take such a change.
+That first fix left a gap of a tenth of a second if the command could not reach the leader's site. The followers had signed a version, but only the leader had the signatures.
+So a replica now remembers the latest version that it has signed. That version still passes its fence, and the replica spends up to a second fetching it from the others before it answers the command.
+
+A change can still be lost if no node that answers has a copy of it or can fetch one, which is the limit that docs/changing.md states. The fence is kept in memory, so a node that restarts during the command counts as one that did not answer.
 
 ## Tests
 
 `TestFoundingTheMapAgainTakesBackNoRevocationThatWasConfirmed` runs the command against real processes, and fails without the fix.
-`TestAMapThatTheNextEpochHasReadSignsAndConfirmsNothing` and `TestOnlyTheNextEpochRaisesAFenceAndItEnds` cover the fence. With the fix, the revocation in the tester's case stays, and the provider is refused.
+`TestAMapThatTheNextEpochHasReadSignsAndConfirmsNothing` and `TestOnlyTheNextEpochRaisesAFenceAndItEnds` cover the fence, and `TestAReplicaShowsTheNextEpochAVersionThatItHasOnlySigned` fails with the first fix alone. With the fix, the revocation in the tester's case stays, and the provider is refused.
 
 ## Cost
 
@@ -35,3 +38,4 @@ The command asks every node once or twice more, which takes two seconds each tim
 ## Attack
 
 A tester of the operator's tools ran two foundings at once, which showed [bug 173](173-two-foundings-both-succeed.md).
+That tester also found the gap that is told above, in 2 of 4 runs. With its fix, no revocation was lost in four runs of that case.

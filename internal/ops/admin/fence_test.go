@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -52,4 +53,27 @@ func TestOnlyTheNextEpochRaisesAFenceAndItEnds(t *testing.T) {
 			t.Error("the fence is still up")
 		}
 	})
+}
+
+// Site a leads, and has confirmed a change. Site b has signed it, and has yet to get a copy. Only site b is asked.
+func TestAReplicaShowsTheNextEpochAVersionThatItHasOnlySigned(t *testing.T) {
+	t.Parallel()
+	b := newBed(t)
+	for site := range protocol.Site(protocol.Majority) { // without [Keeper.Run], which would soon fetch the signatures
+		c := b.client(must(b.cluster.NodeCredential(mapAt(site))))
+		keeper := &Keeper{Replica: bedReplica{b, site}, Client: c}
+		port := Port{Cluster: c.cluster, Credential: c.credential, Client: c, Log: slog.New(slog.DiscardHandler), Keeper: func() *Keeper { return keeper }}
+		go port.Serve(t.Context(), b.listeners[mapAt(site)])
+	}
+	for site := protocol.Site(protocol.Majority); site < protocol.Sites; site++ {
+		b.listeners[mapAt(site)].Close()
+	}
+	confirmed := must(b.operator().Change(t.Context(), acceptBank))
+	successor := b.client(b.credential(mapAt(0), clustermap.FirstVersion(1)))
+	for range 10 { // a busy machine may need more than one
+		successor.ask(t.Context(), successor.newerCopy().to(mapAt(1)))
+	}
+	if got := successor.cluster.Map().Version; got != confirmed {
+		t.Errorf("the next epoch has read version %d, and %d was confirmed", got, confirmed)
+	}
 }

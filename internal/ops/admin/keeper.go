@@ -235,7 +235,7 @@ func (k *Keeper) serveSignature(w http.ResponseWriter, r *http.Request) {
 				return
 			}
 			signature, err := k.Client.notary.Sign(k.Client.credential, m.HashOf(version))
-			if k.Client.fence.isUpFor(m) {
+			if !k.Client.fence.sign(version) {
 				http.Error(w, "the map is being founded again", http.StatusServiceUnavailable)
 				return
 			}
