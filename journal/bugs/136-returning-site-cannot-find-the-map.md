@@ -37,4 +37,5 @@ Each node that has moved or been added makes two more small requests a second, a
 
 ## Attack
 
-A tester of the operator's tools broke the first fix with long round trips, as told above. The second has not yet been attacked.
+A second tester ran the case on real processes, and the returning site learned the map in 1.1 s, or in 8 s with round trips of 1.5 s. A provider that was revoked meanwhile was refused from the validator's first answer, altered copies were refused, and so were copies offered with revoked or retired credentials. With round trips of 2.4 s the fix failed in both runs: the site still had its old map after a minute, since a question for the map has a fixed two seconds.
+That is what the second fix mends.

@@ -29,4 +29,4 @@ The unit of a node that was added or moved is now `kestrel-NAME.JOB.service`. If
 
 ## Attack
 
-Not yet made.
+A second tester cut the power under load during 14 moves within one host, of shards, coordinators, a validator and the map, and brought back three sites. Half were started by name alone, and half with `--generation`. Each time payments settled within six seconds, the move ended, one process exited with 0, and no answer was wrong. Most cuts fell in the step of copying, and the units were read but not run under systemd.

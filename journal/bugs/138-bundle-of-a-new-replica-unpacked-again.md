@@ -36,4 +36,5 @@ Such a replica starts only once it has reached the admin port of a node with a l
 
 ## Attack
 
-A tester of the operator's tools broke the first fix with the bundles of a move, as told above. The second has not yet been attacked.
+A second tester unpacked the bundles of an added shard, an added coordinator and three moved sites again, under load, and cut the power: no replica exited, and no answer was wrong. But the bundles of moves still do harm. When only the three moved sites returned, the newest copy of the map that they had left showed the last move unfinished, and no group had a majority until a fourth site came back. That happened in both runs of the case, and not when the second unpacking was left out.
+That is what the second fix mends.

@@ -25,4 +25,4 @@ Nodes of version 10 and 11 do not connect, so the whole cluster must be upgraded
 
 ## Attack
 
-Not yet made.
+A second tester upgraded one site of a real cluster from version 10, and it was refused with "run the same release on both" while payments went on. Upgrading all sites at once then kept the money, and the audit balanced. A rolling upgrade between two builds of version 11 also ended healthy, with one short stall on a very busy machine that was not explained.

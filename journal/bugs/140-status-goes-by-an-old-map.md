@@ -25,4 +25,4 @@ In that case the first survey takes up to twice its timeout.
 
 ## Attack
 
-Not yet made.
+A second tester ran `kestrel status` with the first cluster file after a shard had been added and three sites moved, with the map's replicas paused or dead, and with a site paused as well. All 15 surveys went by the current map, and none said that coins were missing. One was critical because the shards had stalled for some seconds, as a second cluster on the same busy machine did at that moment, and that did not recur.

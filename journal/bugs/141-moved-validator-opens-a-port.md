@@ -24,4 +24,4 @@ None.
 
 ## Attack
 
-Not yet made.
+A second tester moved two validators while they were down, one within its host and one twice, and started them again: plainly, a second time, without `map.json`, and with the map's replicas paused. All eight starts exited with 0.

@@ -27,4 +27,4 @@ Payments wait until validators at three sites have been moved, and those get new
 
 ## Attack
 
-Not yet made.
+A second tester changed every host of a real cluster that had an added shard and a moved replica, and followed the new procedure with its default ports. The five moves took 13 s, and then the status was healthy, a mint was confirmed and the audit balanced. The tester found a fault in the move on which the procedure relies: the old validator is retired before the new one has opened its API port, so the site has no validator if that port is taken. That is [bug 172](172-validator-that-cannot-start-is-swapped-in.md).

@@ -29,4 +29,4 @@ None.
 
 ## Attack
 
-Not yet made.
+A second tester held a coordinator's move open under load, on real processes, and paused three of the shard's replicas for ten seconds. The build before the fix logged 51 refused frames, and the build with it logged none. In both the move ended, and no answer was wrong.
