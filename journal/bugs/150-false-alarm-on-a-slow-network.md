@@ -19,6 +19,10 @@ Each replica reports the round trip to its quickest majority. If most are over 2
 but the status is critical. With real round trips of 1.2 s we saw just that. From 1.2 s on a look-up of a coin has gone unanswered too, so `kestrel mint` failed.
 We did not lengthen the three seconds. Clients rely on them to leave a validator whose own links are slow, and a validator cannot tell that from a network that is slow everywhere.
 
+The outside check has also seen three statuses say "No majority" in every group while payments settled. The replicas at three sites had no file descriptor free, so their admin ports could not answer, and the host was very busy.
+The status excuses replicas that it cannot ask only if some validator's test payments pass and no validator's fail, so a test that is merely late would give this verdict. That is our best guess, and we have not shown it.
+We repeated the fault on a quieter host, with and without load and after founding the map again, and all 11 statuses rightly said that payments were settling.
+
 ## Tests
 
 `TestTestPaymentsAllowForASlowNetwork` and `TestTheStatusPassesTheReplicasRoundTripOnToTheTest` hold the fix. `TestAValidatorWaitsForItsAnswerThoughRoundTripsPassASecond` shows what is left, and is expected to fail.
