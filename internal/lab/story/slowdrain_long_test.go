@@ -22,7 +22,8 @@ func TestADrainUnderLoadEndsOnASlowNetworkThoughEachMoveHasANewLeader(t *testing
 }
 
 // Fifty coins are passed on without a pause, so a range that is paused nearly always has some held.
-func drainUnderLoad(t *testing.T, trip time.Duration, changeLeaders bool) {
+// It returns how many elections there were meanwhile.
+func drainUnderLoad(t *testing.T, trip time.Duration, changeLeaders bool) (elections uint64) {
 	r := newCluster(t)
 	var small coins
 	for range 50 {
@@ -67,6 +68,13 @@ func drainUnderLoad(t *testing.T, trip time.Duration, changeLeaders bool) {
 		}
 		return true
 	}
+	terms := func() (sum uint64) {
+		for _, group := range append([]protocol.Node{shardNumber(left), shardNumber(right), shardNumber(third)}, bothCoordinators...) {
+			sum += r.member(group).ReplicaReport().Term
+		}
+		return sum
+	}
+	before := terms()
 	r.beginDrain()
 	leader := protocol.Node{Role: protocol.Coordinator}
 	if !r.RunUntil(2*time.Minute, func() bool { p := r.member(leader).Report().Coordinator.Progress; return p.Goal == 1 && p.Left == 0 }) {
@@ -75,4 +83,5 @@ func drainUnderLoad(t *testing.T, trip time.Duration, changeLeaders bool) {
 	if len(calledOff) > 1 { // the first teaches the coordinator how long a switch takes
 		t.Errorf("%d moves were called off", len(calledOff))
 	}
+	return terms() - before
 }

@@ -22,3 +22,10 @@ func TestAValidatorWaitsForItsAnswerThoughRoundTripsPassASecond(t *testing.T) {
 		t.Error("two payments in a row were told to try again")
 	}
 }
+
+// This is what is left of bug 151. Each change of leader calls a move off.
+func TestADrainUnderLoadCostsNoLeaderOnASlowNetwork(t *testing.T) {
+	if elections := drainUnderLoad(t, 400*time.Millisecond, false); elections > 0 {
+		t.Errorf("there were %d elections", elections)
+	}
+}
