@@ -115,3 +115,14 @@ In a run on 32 cores, `tests` ended after 198 s, `recorded` and `chaos` after 33
 `simulated` gets only the cores that nothing else wants, and the machine had none idle when we looked. So another order of the steps would gain little, and we have not made the run shorter.
 
 `planted` first checks that every bug's tests pass without the bug, and stops if one does not. So one broken test hides what has become of all the planted bugs, as it did in that run.
+
+## Runs on a crowded machine
+
+2027-01-06. Three runs of `.ci/run` shared their machine with five or six other clusters under test, at a load of 200 to 400, and none was finished.
+
+- At 3865d58 the step `timed` missed two seconds in two tests, and one command of theirs timed out.
+- At 117d91e the run found four real faults, all since mended: a complaint of the linter, a flaky start of the client ([156](bugs/156-no-client-on-a-slow-network.md)), needless hand-overs ([158](bugs/158-no-hand-over-on-a-slow-network.md)), and a wrong stand-in in the simulator ([88](bugs/88-failing-seeds.md)).
+  Three tests of the step `recorded` also had doubt of over 30 s, two of `transport` lost a frame, two packages ran out of time, and two fuzzers were taken for hung. At d4deecf, with a load of about 130, that whole step passed.
+- At 21b76bc one test of `recorded` had doubt of 45 s. One of `transport` found its link closed as idle, the same two fuzzers were taken for hung, and two long tests failed: one was late to start, and one counted copies of a payment as dust.
+
+The fuzzers' inputs and the test of dust passed when they were run alone. No run had a wrong answer. We take these for [bug 75](bugs/75-scarce-processors.md), but have not shown that for each.

@@ -1,6 +1,6 @@
 # What the fixes since f4573d5 cost
 
-2027-01-05. Current. Each [bug's file](bugs) has the details. The figures also include 60776bc, which held work on speed as well as fixes.
+2027-01-06. Current. Each [bug's file](bugs) has the details. The figures also include 60776bc, which held work on speed as well as fixes.
 
 ## Time and processors
 
@@ -18,6 +18,17 @@ A later series had three runs of each commit, in turn. The host held back one or
 |---|---|---|---|---|
 | f4573d5 | 368, 179, 214 | 15.7, 0.7, 16.2 | 84, 73, 77 | 765, 762, 754 |
 | b40cc58 | 216, 182, 185 | 1.3, 1.4, 1.2 | 85, 90, 92 | 844, 863, 862 |
+
+The latest series had `payday` with links of 1,224 Mbit/s, with no fault and with two sites lost. The host held back about half a core at most.
+
+| commit | fault | median wait, ms | longest wait, s | processor time for a payment, µs | bytes between sites |
+|---|---|---|---|---|---|
+| f4573d5 | none | 322, 172, 174 | 18.2, 7.8, 1.3 | 76, 66, 68 | 754, 760, 762 |
+| 21b76bc | none | 169, 169, 170 | 1.0, 1.0, 0.9 | 88, 89, 88 | 867, 869, 869 |
+| f4573d5 | `two-sites` | 210, 205, 221 | 2.3, 2.2, 1.6 | 69, 69, 68 | 766, 764, 763 |
+| 21b76bc | `two-sites` | 219, 226, 258 | 2.03, 1.8, 2.07 | 80, 80, 80 | 826, 823, 814 |
+
+So a payment takes about 30% more processor time than it did, and 14% more bytes.
 
 Two fixes slow every payment. Only leaders now answer ([55](bugs/55-one-replicas-word.md)), which takes the simulated median from 69 to 113 ms.
 Every append to a log takes a second sync ([44](bugs/44-restored-backup-passes-for-the-original.md) and [58](bugs/58-power-cut-hides-damage.md)), which takes its median from 0.9 to 1.5 ms.

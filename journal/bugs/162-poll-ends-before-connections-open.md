@@ -25,7 +25,7 @@ Once it has been heard, its log objects to older ones, even if it has yet to ans
 | The first dial or the first handshake has succeeded, over a long path. | two round trips and a second after that step, if that is later |
 | The first handshake was slow, though the path is short. | up to 7.5 s after our start |
 
-Only the first dial and the first handshake count, so a peer that keeps restarting cannot prolong the wait. A peer that is heard, and has no newer log, is not waited for any further.
+Only the first dial and the first handshake count, so a peer that keeps restarting cannot prolong the wait for itself. A peer that is heard, and has no newer log, is not waited for any further.
 The signal is absent in the simulator, whose runs are unchanged.
 
 A dial that may take five seconds now begins every half second, where it began every five. Otherwise a refusal just before a far peer's return put off the next useful dial by five seconds.
@@ -50,4 +50,7 @@ It may be the only holder of a payment, and cannot say so sooner. That is one mo
 
 ## Attack
 
-Not yet made.
+A second tester ran these steps on real packets, and nothing was lost in four runs with round trips of 1.5 to 3.8 s, in two of which the holder restarted just after the others. But when the links of c, d and e came up 4 or 6 s after their processes, a running holder 1.1 or 1.5 s away was passed over, the mint was lost and its coin was spent again, in 3 of 3 runs. The wait for connections runs from a process's start, and was by then spent or nearly so, which left the poll only its own two seconds. Nothing was lost with links that were 2 s late, or with round trips of up to 0.9 s (four runs).
+
+That is mended too. When a replica's link to a peer opens, and it had too few for a majority until then, the wait for each other peer begins again (`TestContactsBeginAgainWhenTheNodeComesIntoTouchWithAMajority`).
+The tester's script was run again with round trips of 1.1 and 1.5 s, and lost nothing. The cost is that a poll beside two silent sites does not end while a link between the other three keeps breaking every few seconds. Nobody has attacked this last change.

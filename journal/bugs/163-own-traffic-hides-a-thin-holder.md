@@ -56,4 +56,4 @@ A failover before then opens the stripes that it needs, which costs two round tr
 
 ## Attack
 
-Not yet made.
+A second tester ran these steps on real packets, and found no loss above the line that is given here. With three groups, a link of 96 KiB a second lost nothing in two runs, one of them with round trips of 0.4 s, and one of 24 KiB a second lost the mint in its only run. With seven groups, links of 256 and 320 KiB a second lost nothing in eight runs. There seems little to spare, since in seven of those some replica at c ended its poll without learning from the holder that its disk had gone back.

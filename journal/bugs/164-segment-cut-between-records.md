@@ -25,4 +25,4 @@ None.
 
 ## Attack
 
-Not yet made.
+A second tester read the fix, and ran three more cases on real processes, once each, with the damage at three sites. Every closed file of the log was cut between records, at a different place at each site; the oldest was cut down to its first record; and the newest closed file was deleted. Each time the cluster became healthy and the audit's totals were unchanged, also when only the three damaged replicas of the shard were started again.
