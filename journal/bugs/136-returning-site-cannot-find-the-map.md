@@ -39,3 +39,5 @@ Each node that has moved or been added makes two more small requests a second, a
 
 A second tester ran the case on real processes, and the returning site learned the map in 1.1 s, or in 8 s with round trips of 1.5 s. A provider that was revoked meanwhile was refused from the validator's first answer, altered copies were refused, and so were copies offered with revoked or retired credentials. With round trips of 2.4 s the fix failed in both runs: the site still had its old map after a minute, since a question for the map has a fixed two seconds.
 That is what the second fix mends.
+
+A third tester ran the case on real processes with round trips of 3.9 s, and the returning site had the map after 13 s in all four runs. In three of them its shard's replica had not recovered when the run ended, but the tester's relay was using up the time allowed for a handshake. With the relay corrected, the replica recovered after 46 s. No payment was tried at that distance.

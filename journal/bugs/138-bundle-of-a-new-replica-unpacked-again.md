@@ -38,3 +38,5 @@ Such a replica starts only once it has reached the admin port of a node with a l
 
 A second tester unpacked the bundles of an added shard, an added coordinator and three moved sites again, under load, and cut the power: no replica exited, and no answer was wrong. But the bundles of moves still do harm. When only the three moved sites returned, the newest copy of the map that they had left showed the last move unfinished, and no group had a majority until a fourth site came back. That happened in both runs of the case, and not when the second unpacking was left out.
 That is what the second fix mends.
+
+A third tester read the second fix, and ran its case once on real processes: three sites were moved, their bundles were unpacked again, and the power was cut. Those three returned alone, and a mint was confirmed within ten seconds. The tester found nothing.

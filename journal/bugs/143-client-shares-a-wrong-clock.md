@@ -39,3 +39,5 @@ A third reader found that only `Dial` asked the cluster. A shop was running at s
 A running client now asks in the same way, if at least three sites tell the time and no three agree (`TestARunningClientAsksTheClusterWhenTheSitesAreSplit`, which fails without the fix).
 If fewer answer, or the cluster cannot say, it keeps the offset that it has (`TestARunningClientKeepsItsOffsetWhileNobodyCanSayWhichClockIsRight`). In the reader's steps, four payments of four are now confirmed.
 While the sites are split, that costs one question in each round, and can delay the next reading of the list of validators by up to five seconds. Nobody has attacked this last change yet.
+
+A third tester ran eight real clusters with two wrong clocks and a third site's validator killed or paused. The clocks were slow, fast or wrong in opposite directions, by five seconds to twenty minutes, and all 32 payments by new commands were confirmed. But only `Dial` asks the cluster: when the two clocks were set back under a shop that was already running at one of those sites, all 16 of its payments expired, while new commands with the same clock were confirmed.

@@ -28,8 +28,11 @@ Where chunks take over 150 ms, a pause that meets a fault can last up to 1.2 s l
 
 A second tester found that the fix does not hold on real processes: in three runs of the first tester's plan, 15 of 21 moves were still called off. The cause was not proved. By reading, the coordinator's own limit on a switch, which is two seconds or twice the time of the last one, was not changed, and the source's new limit may also be too short. No other fault was tried during a drain.
 
-We then traced it. The source's leader was replaced during nearly every move, and each new leader knew nothing of the path, so its pause had the usual 0.8 s. The limit now also goes by the group's own round trip, which every replica knows.
-`TestADrainUnderLoadEndsOnASlowNetworkThoughEachMoveHasANewLeader` fails without that. In one more run of the tester's plan, on a starved machine, three of the first four moves were still called off.
+## What is left
 
-**What is left.** At such round trips sound leaders are blamed and replaced during a drain, and a change of leader calls a move off. `TestADrainUnderLoadCostsNoLeaderOnASlowNetwork` shows that, and is expected to fail.
-We let a shard leave an order unanswered through more repeats on a slow network. That changed nothing, so we took it out, and have not found who lays the blame.
+We then traced it. The source's leader was blamed and replaced during nearly every move. Each new leader had timed no chunks, so its pause had only the usual 0.8 s.
+`TestADrainUnderLoadEndsOnASlowNetworkThoughEachMoveHasANewLeader` shows that, and is expected to fail.
+
+We tried two cures. Letting the limit go by the group's own round trip, which a new leader knows, made that test pass. But the tester's plan still had three of four moves called off, on a starved machine,
+and `TestSlowLinksMoveNoLeader` then failed with three needless elections, so we took it out. Letting a shard leave an order unanswered through more repeats did not stop such elections.
+Our guess is that orders which wait at a paused range count as the shard's silence. If so, that must be mended first.

@@ -32,3 +32,5 @@ The store's state and the mirror's head have one more field, of a dozen or so le
 A second reader found that the fix made an older bug worse. After a change of mirror was killed, the latest store was called an old copy, and its owner was sent to the abandoned mirror. That is [bug 165](165-abandoned-mirror-is-trusted.md).
 
 We then saw that a mirror which a backup had started would also pass for a later one. Each name in a lineage now says how many records the mirror before it had, and a store that has more is not called old (`TestStoreIsNotCalledOldForAMirrorThatItsBackupStarted`).
+
+A third tester showed the latest mirror to three backups of a store, from one and two lost mirrors earlier, and each was told to restore from it. The latest store was not called old for a mirror that its backup had started, whether its own mirror was there or not. Nor was it after a change of mirror that was killed, at any of 16 syncs.

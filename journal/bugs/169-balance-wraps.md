@@ -25,4 +25,4 @@ There is a new limit, which the guide lists. A wallet whose balance has wrapped 
 
 ## Attack
 
-Not yet made.
+A second tester minted the largest amount to one wallet until it refused, and then showed it a receipt, which it also refused. After a redeem it took that receipt, and only once. The balance, `check` and the audit were right, and reading the code showed no other way past the limit.

@@ -24,4 +24,4 @@ None.
 
 ## Attack
 
-Not yet made.
+A second tester read the fix, and ran a real cluster with audits 100 years apart. No site audited in the five seconds watched, and a mint was confirmed. The tester found nothing.

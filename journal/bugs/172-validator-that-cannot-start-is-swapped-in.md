@@ -26,4 +26,4 @@ None.
 
 ## Attack
 
-Not yet made.
+A second tester moved a validator on real processes with two sites lost, and gave the new one a taken API port, a taken peer port, a taken admin port and a damaged key in turn. Each time it exited, and the old one ran on. With those mended, and the new validator restarted once while the map was down, the move ended and a mint was confirmed. The tester found nothing.

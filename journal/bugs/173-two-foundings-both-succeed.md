@@ -28,4 +28,4 @@ None. The admin port may now answer a copy with 409.
 
 ## Attack
 
-Not yet made.
+The tester who found it ran the case twice more on real processes with the fix, and the second command failed both times. In the run that went on to start the first command's replicas, a revocation took effect.

@@ -32,4 +32,4 @@ None.
 
 ## Attack
 
-Not yet made.
+There is no fix to attack.

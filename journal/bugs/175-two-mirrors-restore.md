@@ -26,4 +26,4 @@ None.
 
 ## Attack
 
-Not yet made.
+There is no fix to attack.

@@ -25,4 +25,4 @@ None.
 
 ## Attack
 
-Not yet made.
+There is no fix to attack.

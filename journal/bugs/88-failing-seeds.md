@@ -70,4 +70,4 @@ The step `sim` may still fail on a change that is not at fault. Replay the seed 
 
 ## Attack
 
-Not yet made.
+No fix of its own was attacked, since each cause is a bug with its own file.

@@ -116,7 +116,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [148](148-every-log-lacks-another-entry.md) | A group stops for good if each replica has lost a different committed entry | mended |
 | [149](149-serve-deletes-a-neighbour.md) | Serving a store deletes a file beside it, and one failed accept ends the serving | mended |
 | [150](150-false-alarm-on-a-slow-network.md) | On a slow network the status is critical, though every payment settles | **partly mended** |
-| [151](151-pause-is-too-short-under-load.md) | Under load, with round trips of 0.3 to 0.4 s, a drain's moves are called off again and again | mended |
+| [151](151-pause-is-too-short-under-load.md) | Under load, with round trips of 0.3 to 0.4 s, a drain's moves are called off again and again | **partly mended** |
 | [152](152-map-stands-still-on-a-slow-network.md) | On a slow network jobs stand still, and no credential can be revoked | mended |
 | [153](153-no-dial-over-a-second.md) | With real round trips of over a second, no connection between nodes can be opened | mended |
 | [154](154-one-validator-hides-its-site.md) | A client gives up on a site at which one validator of several is down | mended |
@@ -126,3 +126,18 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [158](158-no-hand-over-on-a-slow-network.md) | On a slow network, a leader that is moving or cannot reach a shard never hands over | **partly mended** |
 | [159](159-log-is-never-compacted.md) | After an old file of the log was empty or could not be opened, the log is never compacted again | mended |
 | [160](160-quiet-shard-restarts-slowly.md) | A shard that has had light traffic for hours restarts slowly | mended |
+| [162](162-poll-ends-before-connections-open.md) | A poll ends before a far holder's connections have opened, and a confirmed payment is lost | mended |
+| [163](163-own-traffic-hides-a-thin-holder.md) | After a restart, the cluster's own traffic hides a holder behind a thin link, and a confirmed payment is lost | **partly mended** |
+| [164](164-segment-cut-between-records.md) | An old file of the log that is cut exactly between two records counts as lost promises | mended |
+| [165](165-abandoned-mirror-is-trusted.md) | A change of mirror that is killed leaves a mirror that a restore trusts | **partly mended** |
+| [166](166-too-old-passes-for-cancelled.md) | A payment that is too old to say passes for cancelled, or for rejected | mended |
+| [167](167-mirrors-path-is-changed.md) | A mirror's path that is not UTF-8 is saved as another | mended |
+| [168](168-merge-voids-an-order.md) | The merge before a large payment spends the coins of a prepared order | mended |
+| [169](169-balance-wraps.md) | A wallet's balance wraps round above 2^64 | mended |
+| [170](170-refounding-takes-back-a-revocation.md) | Founding the map again takes back a revocation that nearly every node has saved | mended |
+| [171](171-rare-audits-run-without-a-pause.md) | Audits that should be decades apart run without a pause | mended |
+| [172](172-validator-that-cannot-start-is-swapped-in.md) | A move retires a working validator for one that cannot start | mended |
+| [173](173-two-foundings-both-succeed.md) | Two foundings of the map at once both succeed, and a revocation then has no effect | mended |
+| [174](174-small-clock-error-and-a-short-window.md) | A small clock error stops a client's payments if the admission window is short | **open** |
+| [175](175-two-mirrors-restore.md) | A change of mirror that is killed near its end leaves two mirrors that a restore trusts | **open** |
+| [176](176-mirror-under-a-symbolic-link.md) | A mirror whose path goes up from a symbolic link is made in another place | **open** |

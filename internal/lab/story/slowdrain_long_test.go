@@ -17,13 +17,8 @@ func TestADrainUnderLoadEndsThoughRoundTripsAreLong(t *testing.T) {
 	}
 }
 
-func TestADrainUnderLoadEndsOnASlowNetworkThoughEachMoveHasANewLeader(t *testing.T) {
-	drainUnderLoad(t, 400*time.Millisecond, true)
-}
-
 // Fifty coins are passed on without a pause, so a range that is paused nearly always has some held.
-// It returns how many elections there were meanwhile.
-func drainUnderLoad(t *testing.T, trip time.Duration, changeLeaders bool) (elections uint64) {
+func drainUnderLoad(t *testing.T, trip time.Duration, changeLeaders bool) {
 	r := newCluster(t)
 	var small coins
 	for range 50 {
@@ -68,13 +63,6 @@ func drainUnderLoad(t *testing.T, trip time.Duration, changeLeaders bool) (elect
 		}
 		return true
 	}
-	terms := func() (sum uint64) {
-		for _, group := range append([]protocol.Node{shardNumber(left), shardNumber(right), shardNumber(third)}, bothCoordinators...) {
-			sum += r.member(group).ReplicaReport().Term
-		}
-		return sum
-	}
-	before := terms()
 	r.beginDrain()
 	leader := protocol.Node{Role: protocol.Coordinator}
 	if !r.RunUntil(2*time.Minute, func() bool { p := r.member(leader).Report().Coordinator.Progress; return p.Goal == 1 && p.Left == 0 }) {
@@ -83,5 +71,4 @@ func drainUnderLoad(t *testing.T, trip time.Duration, changeLeaders bool) (elect
 	if len(calledOff) > 1 { // the first teaches the coordinator how long a switch takes
 		t.Errorf("%d moves were called off", len(calledOff))
 	}
-	return terms() - before
 }

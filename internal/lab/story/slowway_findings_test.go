@@ -23,9 +23,7 @@ func TestAValidatorWaitsForItsAnswerThoughRoundTripsPassASecond(t *testing.T) {
 	}
 }
 
-// This is what is left of bug 151. Each change of leader calls a move off.
-func TestADrainUnderLoadCostsNoLeaderOnASlowNetwork(t *testing.T) {
-	if elections := drainUnderLoad(t, 400*time.Millisecond, false); elections > 0 {
-		t.Errorf("there were %d elections", elections)
-	}
+// This is what is left of bug 151. A new leader has timed no chunks, so its first pause has only the usual limit.
+func TestADrainUnderLoadEndsOnASlowNetworkThoughEachMoveHasANewLeader(t *testing.T) {
+	drainUnderLoad(t, 400*time.Millisecond, true)
 }
