@@ -1,33 +1,49 @@
 # The promises, and how each last fared
 
-2027-01-05. Current.
+2027-01-06. Current.
 
 This page holds the frozen list of promises. Its text is unchanged, and the last three columns of each table are added. The check was made from outside,
 by someone who wrote none of the product's code and did not read it. It ran [`independent/`](../independent/README.md), with every node as its own process on one machine.
 
 *Broken* means that a record contradicts the promise as it is frozen, even where a document now excepts the case. *Kept* means only that the evidence named did not.
-A name such as r69 is a row of [the table of runs](#every-run). The latest check is r53 to r78, and *not repeated* marks a verdict that rests only on earlier runs.
+A name such as r69 is a row of [the table of runs](#every-run). The latest check is r79 to r102. A verdict that names only earlier runs was not repeated in it.
 *By hand* means `kestrel` commands against a small cluster of real processes. Those trials were not repeated either.
-*In all* is over the 25 runs from r53 to r78 that ended, with 1,278,108 payments, 6,018,806 answers, 6,286,087 look-ups and 6,034 audits. **None of the latest runs gave a wrong answer.**
+*In all* is over the 23 runs of the latest check other than r98, with 1,226,731 payments, 6,050,246 answers, 5,843,236 look-ups and 5,157 audits. **None of those gave a wrong answer.** Run r98 reverts a disk to show a limit, and did give wrong answers.
 
 These are the promises that are broken, and why.
 
 | promises | cause | test |
 |---|---|---|
-| P2 to P6, P13, P25, P26, P28, P29, P47, P49 | **A reverted disk.** One of just three sites that hold some payments goes back to a snapshot, while the other two are down (r46). That leaves no trace, and [no design with five sites can prevent it](five-sites.md). The documents except it, but the frozen promises do not. | `TestLimitADiskThatGoesBackWithoutATraceLosesEntriesWhileTwoSitesAreAway` |
+| P2 to P6, P13, P25, P26, P28, P29, P47, P49 | **A reverted disk.** One of just three sites that hold some payments goes back to a snapshot, while the other two are down (r46, r98). That leaves no trace, and [no design with five sites can prevent it](five-sites.md). The documents except it, but the frozen promises do not. | `TestLimitADiskThatGoesBackWithoutATraceLosesEntriesWhileTwoSitesAreAway` |
 | P2, P13 | A block-level clone in a partition, which is [a limit](../README.md#limits) too. No run here has tried it. | `TestLimitBothSidesOfABlockLevelCloneCommit` |
-| P7, P13, P47 | Three directories that were copied during one stop wait for an operator (r41), which is another limit. | `TestLimitThreeOldCopiesAreTheSameAsThreeCurrentOnes` |
-| P9, P21 | [Bug 118](bugs/118-poll-waits-for-a-faulty-holder.md): three sound sites wait for a log that is behind a bad link (r69, r77). | `TestThreeSoundSitesDoNotWaitLongForAFaultyHoldersLog` |
-| P7, P9 | [Bug 105](bugs/105-leaders-killed-without-pause.md): every new leader is killed (r76). | `TestDoubtEndsThoughEveryNewLeaderIsKilled` |
-| P9 | [Bug 63](bugs/63-one-fault-at-the-peak.md): some single faults, and overlapping ones, cost over two seconds (r39, r74 and others). Its test shows only one cause, which is not the cause in these light runs. | `TestABacklogOfOverTwoSecondsGoesAheadOfNewPayments` |
-| P7, P9 | [Bug 75](bugs/75-scarce-processors.md): processors are scarce. Only the starved runs here have met that (r34, r35). | `TestNoisyHostsWithScarceProcessorsCostNoLeader`, `TestDoubtEndsInTimeAfterALateReturnWithScarceProcessors` |
+| P7, P13, P47 | Three directories that were copied during one stop wait for an operator (r97), which is another limit. | `TestLimitThreeOldCopiesAreTheSameAsThreeCurrentOnes` |
+| P9, P21 | [Bug 118](bugs/118-poll-waits-for-a-faulty-holder.md): three sound sites wait for a log that is behind a bad link (r99). | `TestThreeSoundSitesDoNotWaitLongForAFaultyHoldersLog` |
+| P7, P9 | [Bug 105](bugs/105-leaders-killed-without-pause.md): every new leader is killed (r100). | `TestDoubtEndsThoughEveryNewLeaderIsKilled` |
+| P9 | [Bug 63](bugs/63-one-fault-at-the-peak.md): some single faults, and overlapping ones, cost over two seconds (r39, r87, r91 and others). Its test shows only one cause, which is not the cause in these light runs. | `TestABacklogOfOverTwoSecondsGoesAheadOfNewPayments` |
+| P7, P9, P21 | [Bug 75](bugs/75-scarce-processors.md): processors are scarce. Only the starved runs here have met that (r79, r84, r86). | `TestNoisyHostsWithScarceProcessorsCostNoLeader`, `TestDoubtEndsInTimeAfterALateReturnWithScarceProcessors` |
 | P9 | [Bug 93](bugs/93-chain-of-evictions.md): every site's link is full. No run here has tried it. | `TestFullLinksEverywhereCostNoGroupASecondLeader` |
+| P9, P21 | [Bug 94](bugs/94-chains-of-failed-leaders.md): two sites each lose certain sizes of message (r99). | `TestALargePaymentSettlesInTimeThoughEachFaultySiteLeadsEachGroup` |
+| P49 | [Bug 150](bugs/150-false-alarm-on-a-slow-network.md): the status is critical while syncs are slow (r91, r92). | `TestAValidatorWaitsForItsAnswerThoughRoundTripsPassASecond` |
+| P21, P49 | [Two findings of the latest check](#what-the-latest-check-left-open): a stall in the middle of moves (r86), and a false alarm when descriptors run out (r90). | The plans `swaps` and `descriptors`. |
 
-The latest check found three bugs, with faults that had never been rehearsed: [122](bugs/122-another-logs-files.md), [129](bugs/129-failed-stat-stops-a-replica.md) and [131](bugs/131-rankings-that-differ.md). None showed again after its fix.
+[The known issues](../README.md#known-issues) also list bugs that no plan here provokes, such as 151, 158, 163 and 174. A verdict of *kept* below does not speak against them.
 
-**The runs were made while the fixes were landing,** so they checked different commits, and most plans ran once. Only r76 to r78 met the latest changes to polls and elections, and only r78 met `1648baa7`.
-These plans were not run in the latest check: `single`, `paths`, `lasting`, `recovery`, `trust`, `tools`, `callers`, `marks`, `swaps`, `quiet`, `map`, `old-map`, `descriptors`, `mixed`, `slips`, `distant`,
-`clones`, `strangers`, `overwritten`, `resynced`, `reverted` and `copied`. [The checker's page](../independent/README.md#running-every-plan) lists the runs that cover every plan.
+The latest check added five plans with faults that had never been rehearsed: `collector`, `sockets`, `linked`, `ghosts` and `housekeeping`. The first found [bug 146](bugs/146-node-dies-with-its-logs-reader.md), which did not show again after its fix.
+The check before it, r53 to r78, found bugs [122](bugs/122-another-logs-files.md), [129](bugs/129-failed-stat-stops-a-replica.md) and [131](bugs/131-rankings-that-differ.md).
+
+**The runs were made while the fixes were landing,** so they checked different commits, and most plans ran once. **The machine was also very busy,** with load averages of up to 551, so the waits are longer than a quiet one would give.
+The checker's own timer was over 100 ms late at some moment in every run but r98. For that reason the runs from r82 on use lower rates than the checker's page lists, but for `links` and `late`. A busy machine excuses no wrong answer.
+These plans were not run in the latest check, and should come first in the next: `damage`, `changes`, `moves`, `memory`, `clocks`, `restarts`, `disks`, `syscalls`, `running-marks`, `edges`, `scrambled`, `redeployed`, `remounted`, `vouched`, `settings`, `full`, `retention`, `hardware`, `unpacked`, `spare`, `unseen`, `jitter`, `foreign` and `stats`.
+[The checker's page](../independent/README.md#running-every-plan) lists the runs that cover every plan.
+
+## What the latest check left open
+
+**Three sound sites took 12 s in the middle of moves (r86).** A replica of every group was moving, the groups were restarted, and two sites were lost. One shard needed four seconds to elect a leader,
+which stepped down 0.4 s later, and both coordinators' leaders then handed over. The same plan kept the ten seconds in r24. The machine was busy, so this may be bug 75, but nobody has shown that.
+The nodes' logs also show that a moving coordinator's new host sends the shards a kind of frame that they refuse from it. They close the connection and it dials again, which happened 699 times in that run.
+
+**The status said that no group had a majority while every payment settled (r90).** The replicas of three sites had no file descriptor free. They went on working over their open connections,
+and presumably could not accept the status command's. That breaks P49, though it errs on the safe side. It did not show on a quieter host, and is recorded under [bug 150](bugs/150-false-alarm-on-a-slow-network.md).
 
 ## The frozen list
 
@@ -43,54 +59,54 @@ run on their own data and reach the other sound sites. Every entry assumes that 
 
 | | promise | where | conditions, and gaps | verdict | evidence | checked at |
 |---|---|---|---|---|---|---|
-| P1 | Once a client holds a confirmation, that payment's inputs are absent and its outputs can be spent, at every site and for good. | B promise 1; G §1; R | Any crash, pause or cut-off of up to two sites. | kept | Every coin that the confirmations left unspent was read at the end of each run in all. Payments have been lost only with three faulty sites (r36, r45, r46). | every run |
-| P2 | No coin is an input of two confirmed payments, ever. Of competing spends at most one is confirmed, and all the rest end as rejected. That includes one coin spent by ten clients at once. | B promise 2; G §2; R | None. *Gap:* G excepts a block-level clone, a stolen credential, and a follower that wrongly holds a spent coin. | **broken** | Only beside a reverted disk (r46). One coin was spent twice there. None was in all, also beside bundles that were unpacked again, disks that were not mounted, misplaced files, and vouching for half a copy (r63, r65, r68, r69). | `074fbbe` |
-| P3 | Every payment is all-or-nothing. No look-up or later payment ever sees part of one, or anything of one that is rejected. | B promise 3; G §3; R | None. | **broken** | Only beside a reverted disk (r46). There 2,604 look-ups or payments contradicted the confirmations. None did in all. | `074fbbe` |
-| P4 | An audit at any moment finds that the unspent value is what was minted less what was redeemed. | B promise 3; G §3; R | *Gap:* G needs a majority in every group, and lets a change of leader end an audit with "try again". | **broken** | Only beside a reverted disk (r46). Audits there said that they balanced, but with totals that were not those of the confirmed orders. In all, 6,034 audits were right. | `074fbbe` |
-| P5 | Confirmations and rejections are final. Sending the same payment again, or asking about it, gets the same answer and reason at any site and any later time. | B promise 4; G §4; Pr Answers; R | "Try again" may come first. *Gap:* G allows "too old to say" if the operator sets a retention period. | **broken** | Only beside a reverted disk (r46). There 1,011 answers contradicted a final one. None did in all, also while a retention period was set and taken away (r71). | `074fbbe` |
-| P6 | While a shard or coordinator lacks a majority, no new payment that touches it is confirmed or rejected. It waits, or is told "try again". | B promise 5; G §5; R | None. | **broken** | Only beside a reverted disk (r46). In all, nothing was decided without a majority, and from r63 on no look-up was answered without one either. While only the shards have none, payments that were never admitted expire (r37), as P30 requires. | `074fbbe` |
-| P7 | Within 30 s of a majority's return, every payment in doubt has taken effect or been undone, and its coins are free, even if its client has gone. A client that keeps sending has its final answer by then. | B promise 5; G §5 | None in B. *Gap:* G counts only replicas with their own data, adds the time to load and to catch up (P27), and needs enough processor time, round trips under 1 s, and two independent states that agree. R reports 39 s. | **broken** | While every new leader was killed for 24 s, and then two sites, 50 payments stayed open for up to 36 s (r76), which is bug 105. Three copied directories held payments for 46 s (r41). Another group's log at one site held them for 79 s (r64), until the fix of bug 122. Otherwise the longest was 21 s (r77), but for r67. | `23e15e2` |
+| P1 | Once a client holds a confirmation, that payment's inputs are absent and its outputs can be spent, at every site and for good. | B promise 1; G §1; R | Any crash, pause or cut-off of up to two sites. | kept | Every coin that the confirmations left unspent was read at the end of each run in all. Payments have been lost only with three faulty sites (r36, r45, r46, r98). | every run |
+| P2 | No coin is an input of two confirmed payments, ever. Of competing spends at most one is confirmed, and all the rest end as rejected. That includes one coin spent by ten clients at once. | B promise 2; G §2; R | None. *Gap:* G excepts a block-level clone, a stolen credential, and a follower that wrongly holds a spent coin. | **broken** | Only beside a reverted disk (r98). Three coins were spent twice there. None was in all, also beside backups that were restored in six ways, clones, and messages that arrived from before a restart (r81 to r84). | `21b76bc4` |
+| P3 | Every payment is all-or-nothing. No look-up or later payment ever sees part of one, or anything of one that is rejected. | B promise 3; G §3; R | None. | **broken** | Only beside a reverted disk (r98). There 2,931 look-ups or payments contradicted the confirmations. None did in all. | `21b76bc4` |
+| P4 | An audit at any moment finds that the unspent value is what was minted less what was redeemed. | B promise 3; G §3; R | *Gap:* G needs a majority in every group, and lets a change of leader end an audit with "try again". | **broken** | Only beside a reverted disk (r98). Audits there said that they balanced, but with totals that were not those of the confirmed orders. In all, 5,157 audits were right. | `21b76bc4` |
+| P5 | Confirmations and rejections are final. Sending the same payment again, or asking about it, gets the same answer and reason at any site and any later time. | B promise 4; G §4; Pr Answers; R | "Try again" may come first. *Gap:* G allows "too old to say" if the operator sets a retention period. | **broken** | Only beside a reverted disk (r98). There 974 answers contradicted a final one. None did in all. A retention period was last tried in r71. | `21b76bc4` |
+| P6 | While a shard or coordinator lacks a majority, no new payment that touches it is confirmed or rejected. It waits, or is told "try again". | B promise 5; G §5; R | None. | **broken** | Only beside a reverted disk (r98). In all, nothing was decided without a majority, and no look-up was answered without one either. While only the shards have none, payments that were never admitted expire (r37), as P30 requires. | `21b76bc4` |
+| P7 | Within 30 s of a majority's return, every payment in doubt has taken effect or been undone, and its coins are free, even if its client has gone. A client that keeps sending has its final answer by then. | B promise 5; G §5 | None in B. *Gap:* G counts only replicas with their own data, adds the time to load and to catch up (P27), and needs enough processor time, round trips under 1 s, and two independent states that agree. R reports 39 s. | **broken** | While every new leader was killed for 24 s, and then two sites, payments stayed open for up to 34 s (r100), which is bug 105. Three copied directories held payments for 48 s (r97). With starved processors or disks, doubt lasted 40 s (r79) and just over 30 s (r86, r91). Otherwise the longest was 24 s (r99). | `9092f0a0` |
 | P8 | The core clears 100,000 payments a second sustained, and 170,000 at the peak, with 800 million coins in memory. | B ¶1; R | Five sites 40 to 80 ms apart, with loss. Up to 1,000 small machines. | not exercised | Six cores carry about 1,500 payments a second. The README has the project's own runs. |  |
-| P9 | Each payment is settled in under two seconds. | B ¶1; R ¶3 | The rates of P8. *Gap:* G calls this "a target", also with two sites lost, and R reports 2.3 to 6.2 s under faults and more after bursts. With no fault, nothing excuses a miss. | **broken** | The killing of every new leader cost 31 s (r76, bug 105), and a faulty holder of the newest log 20 s (r77, bug 118). Two thin sites cost 6.4 s (r78), two that lose certain sizes 5.6 s (r77), overlapping faults 4.4 s (r74), and the loss of two sites just after a restart of two 2.9 s (r73). Of [33 single faults](#which-single-faults-cost-two-seconds), four passed two seconds (r39). In all, no payment missed it with no fault. | `1648baa7` |
+| P9 | Each payment is settled in under two seconds. | B ¶1; R ¶3 | The rates of P8. *Gap:* G calls this "a target", also with two sites lost, and R reports 2.3 to 6.2 s under faults and more after bursts. With no fault, nothing excuses a miss. | **broken** | The killing of every new leader cost 32 s (r100, bug 105), a faulty holder of the newest log 23 s (r99, bug 118), and two sites that lose certain sizes 13 s (r99, bug 94). Overlapping faults cost 4.5 s (r87), and 33 s with starved processors (r79). [Single faults](#which-single-faults-cost-two-seconds) have passed two seconds too. With no fault, payments took up to 2.9 s while the machine was overloaded (r79, r81, r91, r92). | `9092f0a0` |
 | P10 | When any two sites vanish at once, every coin stays intact, the supply is unchanged, and payments go on at the other three. | B ¶1; G faults; R; O One or two sites | None. | kept | Two sites were killed under load in most runs, and payments went on. | every run |
-| P11 | When a coordinator's leader dies with payments half committed (50,000 in B), its successor ends each as the old leader would have, and frees their inputs. | B What breaks; G §1; R How it works | None. | kept in the small | Leaders were killed in most runs, and 116 new ones in r76. None had 50,000 payments in doubt. | `23e15e2` |
+| P11 | When a coordinator's leader dies with payments half committed (50,000 in B), its successor ends each as the old leader would have, and frees their inputs. | B What breaks; G §1; R How it works | None. | kept in the small | Leaders were killed in most runs, and 82 new ones in r100. None had 50,000 payments in doubt. | `9092f0a0` |
 
 ### The customer's rule
 
 | | promise | where | conditions, and gaps | verdict | evidence | checked at |
 |---|---|---|---|---|---|---|
-| P12 | Killing, pausing, cutting off or restarting a node may cost time, but never a right answer. No answer is wrong, and once the faults end every question gets its answer. | the customer's rule; G faults, row 1 | Any number of nodes, in any order, for any time. | kept | No wrong answer came of kills, pauses, cuts or restarts, also when 178 replicas were killed in the middle of calls to the disk (r73). In all, every payment had its answer in the end. | every run |
-| P13 | A node that comes back with an old or empty disk catches up before it votes or answers. So it gives no stale answer, makes no majority that lacks a confirmed payment, and does come back. | the customer's rule; G faults, rows 5 and 6; O A disk | None. *Gap:* G excepts a disk that goes back without a trace while two other sites are faulty, and a block-level clone. O excepts a directory that still has its `founding` file. Three copied or empty directories stop a group for good. | **broken** | A disk that was reverted without a trace voted at once (r46), and three copied directories do not come back without an operator (r41). No restored, empty or newly unpacked directory voted early, at one site or at three, nor did a disk that came back after its site had run without it (r55, r61, r65). | `074fbbe`, `65ad599` |
+| P12 | Killing, pausing, cutting off or restarting a node may cost time, but never a right answer. No answer is wrong, and once the faults end every question gets its answer. | the customer's rule; G faults, row 1 | Any number of nodes, in any order, for any time. | kept | No wrong answer came of kills, pauses, cuts or restarts, also when 178 replicas were killed in the middle of calls to the disk (r73). Nor did one come of messages from before a restart (r84). In all, every payment had its answer in the end. | every run |
+| P13 | A node that comes back with an old or empty disk catches up before it votes or answers. So it gives no stale answer, makes no majority that lacks a confirmed payment, and does come back. | the customer's rule; G faults, rows 5 and 6; O A disk | None. *Gap:* G excepts a disk that goes back without a trace while two other sites are faulty, and a block-level clone. O excepts a directory that still has its `founding` file. Three copied or empty directories stop a group for good. | **broken** | A disk that was reverted without a trace voted at once (r98), and three copied directories do not come back without an operator (r97). No restored, empty or newly unpacked directory voted early, at one site or at three, nor did a disk that came back after its site had run without it (r55, r61, r65). Nor did backups that were put back by `cp -a`, as by `rsync`, or in part (r81). Hard links that lacked part of the log counted as damage (r82). | `21b76bc4` |
 
 ### Faults (G)
 
 | | promise | where | conditions | verdict | evidence | checked at |
 |---|---|---|---|---|---|---|
-| P14 | The money is safe when any number of nodes crash, pause, lose power or are cut off, all five sites included. Payments go on while three sites reach one another, and any three sites that return with their disks are enough. | G faults; R; O The majority | "Safe": nothing confirmed is lost, no coin is spent twice, no final answer changes. | kept | Every replica stopped or was killed, and three sites were then enough (r53, r56, r73, r77). No plan loses unsynced writes. | `acc8355` |
-| P15 | The money is safe, and payments go on, when messages are lost, late, repeated or reordered. With round trips of up to 4 s a group keeps a leader. | G faults; G §5 | They may be slow. Loss of one kind of message, or several partial faults at one site, has no bound on the wait. | kept in part | Late, thin, one-way, breaking and jittery links, and links that lose certain sizes (r62, r74, r77, r78). Round trips of 4 s were last tried in r06. The relays neither repeat nor reorder. | `1648baa7` |
-| P16 | When a write or fsync fails, or a disk is full, that node stops and the money is safe. A node that has no file descriptor free does not stop, and says so. | G faults; O Deploying, Alerts | | kept | Replicas stopped when their writes, fsyncs or renames failed, at two sites and at five, and no answer was wrong (r56, r73). A lack of descriptors was last tried in r19. | `5551310` |
+| P14 | The money is safe when any number of nodes crash, pause, lose power or are cut off, all five sites included. Payments go on while three sites reach one another, and any three sites that return with their disks are enough. | G faults; R; O The majority | "Safe": nothing confirmed is lost, no coin is spent twice, no final answer changes. | kept | Every replica stopped or was killed, and three sites were then enough (r53, r56, r73, r77). Six more power cuts, after tools had touched the files or with the map's copies spoiled, lost nothing (r84). No plan loses unsynced writes. | `f92d89ba` |
+| P15 | The money is safe, and payments go on, when messages are lost, late, repeated or reordered. With round trips of up to 4 s a group keeps a leader. | G faults; G §5 | They may be slow. Loss of one kind of message, or several partial faults at one site, has no bound on the wait. | kept in part | Late, thin, one-way, breaking and jittery links, and links that lose certain sizes (r62, r74, r77, r78). With round trips of 4 s every group kept its leader, but some payments took over 40 s (r95). Messages from before a restart arrived after later ones (r84). The relays repeat nothing. | `21b76bc4` |
+| P16 | When a write or fsync fails, or a disk is full, that node stops and the money is safe. A node that has no file descriptor free does not stop, and says so. | G faults; O Deploying, Alerts | | kept | Replicas stopped when their writes, fsyncs or renames failed, at two sites and at five, and no answer was wrong (r56, r73). No replica stopped for a lack of descriptors until it was told to (r90), though the status then showed a lost majority (see P49). | `5551310`, `cd8c8dc4` |
 | P17 | Wrong clocks at up to two sites, by any amount, harm nothing and stop nothing. "Expired" is never said before the clocks of three sites have passed the expiry. | G faults; G §4 | | kept | Two clocks were wrong by up to 30 years, and jumped. Nothing expired early, and payments went on (r59). | `e4df687` |
-| P18 | If the disks of up to two sites are wiped, restored from a copy, damaged or set back, the money is safe, payments go on, and the replicas rebuild themselves with no help. Wipes are also safe together with crashes, lost messages, failed writes and two wrong clocks. A copied directory does not vote until three others are up. | G faults, A disk that goes back; O A disk | The other three sites are up, for payments to go on and for damage. | kept | Two sites were wiped, restored or damaged, or silently lost renames or spoiled writes, and rebuilt themselves (r54, r55, r72). Under jitter a wiped site took up to 22 s (r62). Another group's log at one site stopped a shard (r64), which was bug 122, and did no harm after the fix (r69). | `5551310` |
-| P19 | A replica mends a missing or unreadable checkpoint file, committed log entry or copy of its manifest, at any number of sites, and keeps its vote. It never removes what may be the last good copy, and it stops at an unknown format and leaves the data alone. | G Damage to a disk; O A file | One peer has a good copy. | kept in part | Checkpoints and manifests were damaged at three to five sites, and all was well within 3 s (r54). Reads failed at three sites, and no node stopped (r73). Nineteen kinds of misplaced or spoiled files were mended or refused (r63). The logs of r54 were too short to damage an early entry, and unknown formats were not tried. | `5551310` |
-| P20 | A leader that is silent or far slower than its followers is replaced, usually in about a second and at worst in five. A coordinator's leader that cannot reach a shard hands over, and payments go on. | G faults | | kept | *Not repeated.* A leader that was killed, paused, cut off, late, mute or losing large packets cost at most 1.5 s, and a thin one 2.4 s (r39). A blocked port cost 1.0 s (r43). In the latest check, leaders whose fsyncs or renames hung cost 1.1 s (r72, r73). | `25cd8c4` |
-| P21 | Beside two sites that stay dead, partly cut off, one-way, dropping large packets, hung on a disk or restarting, the other three settle every payment, nearly always within 10 s. | G faults | G admits nine of 100,000 simulated runs, up to 25 s. | **broken** | After a power cut, three sound sites waited for a fourth that held the newest log: up to 17 s while it was thin, and 20 s while it flapped too (r77). That is bug 118. Differing rankings cost 12 s (r70), and 2.5 s after the fix of bug 131 (r77). In r78 one payment took 10.3 s, because the tester sent it to the two thin sites seven times. A sound site answered it in 0.3 s. | `acc8355` |
+| P18 | If the disks of up to two sites are wiped, restored from a copy, damaged or set back, the money is safe, payments go on, and the replicas rebuild themselves with no help. Wipes are also safe together with crashes, lost messages, failed writes and two wrong clocks. A copied directory does not vote until three others are up. | G faults, A disk that goes back; O A disk | The other three sites are up, for payments to go on and for damage. | kept | Two sites were wiped, restored or damaged, or silently lost renames or spoiled writes, and rebuilt themselves (r54, r55, r72). Under jitter a wiped site took up to 22 s (r62). Another group's log at one site stopped a shard (r64), which was bug 122, and did no harm after the fix (r69). Two sites that were emptied or restored under running nodes, or again and again, rebuilt themselves too (r84, r85). | `f92d89ba` |
+| P19 | A replica mends a missing or unreadable checkpoint file, committed log entry or copy of its manifest, at any number of sites, and keeps its vote. It never removes what may be the last good copy, and it stops at an unknown format and leaves the data alone. | G Damage to a disk; O A file | One peer has a good copy. | kept in part | Checkpoints and manifests were damaged at three to five sites, and all was well within 3 s (r54). Reads failed at three sites, and no node stopped (r73). Nineteen kinds of misplaced or spoiled files were mended or refused (r63). The logs of r54 were too short to damage an early entry, and unknown formats were not tried. Damage to the marks of a log was mended (r88). | `5551310`, `8e68bfdb` |
+| P20 | A leader that is silent or far slower than its followers is replaced, usually in about a second and at worst in five. A coordinator's leader that cannot reach a shard hands over, and payments go on. | G faults | | kept | A leader that was killed, paused, cut off, late, mute or losing large packets cost at most 1.5 s, except that a paused leading site once cost 3.7 s and a partly paused one 2.6 s. A thin one cost 2.5 s (r91). When the leading site's coordinators could not reach a shard, no payment passed two seconds (r93). Bug 158 breaks this on a slow network, which no plan combines with a blocked path. | `faf489ee` |
+| P21 | Beside two sites that stay dead, partly cut off, one-way, dropping large packets, hung on a disk or restarting, the other three settle every payment, nearly always within 10 s. | G faults | G admits nine of 100,000 simulated runs, up to 25 s. | **broken** | After a power cut, three sound sites waited up to 23 s for a fourth that held the newest log (r99), which is bug 118. Two sites that lose certain sizes cost 13 s (r99). Restarts in the middle of moves cost [12 s](#what-the-latest-check-left-open) (r86). The misses in r79, r84, r91 and r92 came while processors or the disk were starved. Pairs of lasting faults stayed within the ten seconds (r87). | `e69f21ba` |
 | P22 | If one replica's memory loses a coin or an outcome, no answer is wrong. The damage is found within eight minutes, the replica is outvoted and repairs itself, and an alarm is raised. A copy of a wrong state never outvotes the right one. | G A replica whose memory is wrong | ECC memory. Not covered: a leader's working state, two flipped bits in one outcome, a coin that appears. | kept | Bits were flipped in the coins of one site's shards four times, with up to two other sites down. They mended, and no answer was wrong (r60). | `e4df687` |
-| P23 | A burst beyond capacity loses nothing. Payments wait, oldest first, or are told "try again". | G faults | It may cost changes of leader. | kept in the small | *Not repeated.* A burst of seven times the load, 2,100 a second, lost nothing (r30). It may not have passed the capacity. | `c392e10` |
-| P24 | A group that has lost three disks for good stays stopped, and never answers from what is left. A clone made by copying files is refused, and without a partition a group keeps one leader. | G faults, A cloned machine; O The majority | | kept | With three sites restored, unpacked again or installed again, nothing was answered for 10 s (r65). Vouching for an empty directory forced nothing (r68). Clones were last tried in r50, where none led and no term had two leaders. | `8d92a22` |
+| P23 | A burst beyond capacity loses nothing. Payments wait, oldest first, or are told "try again". | G faults | It may cost changes of leader. | kept in the small | A burst of seven times the load, about 1,000 a second, lost nothing (r93). It may not have passed the capacity. | `faf489ee` |
+| P24 | A group that has lost three disks for good stays stopped, and never answers from what is left. A clone made by copying files is refused, and without a partition a group keeps one leader. | G faults, A cloned machine; O The majority | | kept | With three sites restored, unpacked again or installed again, nothing was answered for 10 s (r65). Vouching for an empty directory forced nothing (r68). Beside clones no term had two leaders, and with three disks emptied nothing was decided (r83). | `f92d89ba` |
 
 ### Answers (G, Pr)
 
 | | promise | where | conditions | verdict | evidence | checked at |
 |---|---|---|---|---|---|---|
-| P25 | No valid payment is rejected without cause. "Input absent" means that an input was spent or never made, and changes nothing. Of valid rivals that are admitted, one wins. An output can be spent as soon as its payment is confirmed. | G §2; Pr Answers | A spend that overtakes its coin's confirmation may be rejected. | **broken** | Only beside a reverted disk (r46). There 530 rejections had no cause. In all, each had one. | `074fbbe` |
-| P26 | A mint or redeem needs the issuer's threshold of signatures, and counts once however often it is replayed. An audit counts every one that was confirmed before the audit was asked for. | G §2, §3, stolen credential; Pr Balance | | **broken** | Only as P4. In all, every audit's totals matched the orders, and every replay was rejected. An order with one signature was refused, and one that was submitted twice counted once (by hand). | `074fbbe` |
-| P27 | A replica that the majority needs catches up in about 2 s + bytes ÷ speed, and 1.5 s more for each peer with a thin link that it tries first. | G §5 | The speed is the least of the link's, 8 MiB a round trip, and the rate of applying or of transfer. | kept in part | Two sites that returned after 30 s, on links that carried four times the usual traffic, ended all doubt in 19 s (r78). A majority that needed a large tail from one site, at 1 MB a second, took 15 s (r77). The formula itself was not timed. | `1648baa7` |
-| P28 | `Coins` is linearizable. It reflects every confirmation given before the call began, and a payment takes effect at one instant between its submission and its confirmation. A look-up of a locked coin waits, and says "try again" after about 3 s. | G §3; Pr Calling | Each coin is read at its own instant. | **broken** | Only as P3. In all, every look-up agreed with one instant for each payment. A look-up of locked coins said "try again" after 3.0 s (r75). | `074fbbe` |
-| P29 | `Outcomes` changes nothing, and never says "undecided" of a payment that any site had confirmed before the call began. Outcomes are kept for ever. "Too old to say" comes only under a retention period, and is never a rejection. | G §4; Pr Calling, Time | | **broken** | Only beside a reverted disk (r46). There "undecided" came after a confirmation 3,852 times. It never did in all. "Too old to say" came only under a retention period, and only after it had passed (r71). | `074fbbe` |
+| P25 | No valid payment is rejected without cause. "Input absent" means that an input was spent or never made, and changes nothing. Of valid rivals that are admitted, one wins. An output can be spent as soon as its payment is confirmed. | G §2; Pr Answers | A spend that overtakes its coin's confirmation may be rejected. | **broken** | Only beside a reverted disk (r98). There 607 rejections had no cause. In all, each had one. | `21b76bc4` |
+| P26 | A mint or redeem needs the issuer's threshold of signatures, and counts once however often it is replayed. An audit counts every one that was confirmed before the audit was asked for. | G §2, §3, stolen credential; Pr Balance | | **broken** | Only as P4. In all, every audit's totals matched the orders, and every replay was rejected. An order with one signature was refused, and one that was submitted twice counted once (by hand). | `21b76bc4` |
+| P27 | A replica that the majority needs catches up in about 2 s + bytes ÷ speed, and 1.5 s more for each peer with a thin link that it tries first. | G §5 | The speed is the least of the link's, 8 MiB a round trip, and the rate of applying or of transfer. | kept in part | Two sites that returned after 30 s, on links that carried four times the usual traffic, ended all doubt in 19 s (r101). A majority that needed a large tail from one site, at 1 MB a second, took 16 s (r99). The formula itself was not timed. | `a6e427ce` |
+| P28 | `Coins` is linearizable. It reflects every confirmation given before the call began, and a payment takes effect at one instant between its submission and its confirmation. A look-up of a locked coin waits, and says "try again" after about 3 s. | G §3; Pr Calling | Each coin is read at its own instant. | **broken** | Only as P3. In all, every look-up agreed with one instant for each payment. A look-up of locked coins said "try again" after 3.0 s (r75). | `21b76bc4` |
+| P29 | `Outcomes` changes nothing, and never says "undecided" of a payment that any site had confirmed before the call began. Outcomes are kept for ever. "Too old to say" comes only under a retention period, and is never a rejection. | G §4; Pr Calling, Time | | **broken** | Only beside a reverted disk (r98). There "undecided" came after a confirmation 2,865 times. It never did in all. "Too old to say" came only under a retention period, and only after it had passed (r71). | `21b76bc4` |
 | P30 | A payment is admitted only while `now ≤ expiry ≤ now + window`. One that is too early gets `TOO_EARLY`, and one that is not admitted in time is `EXPIRED` for good. Once admitted it runs to its end, whatever its expiry. | Pr Time | `now` may trail by a second or two, and stands still without a majority. | kept | In each run with the examiner, payments just before and just after their window got the right answers. | every run |
 | P31 | A payment that breaks a rule of encoding, balance, value, authority, signatures or size is called invalid and is never confirmed. No valid payment is called invalid. Nothing is recorded, so a copy with good signatures can still be confirmed, and copies with different signers have one outcome. | Pr Bytes, Answers, Limits, Test vectors; G §4 | A busy validator may say "try again" first. | kept | Payments at each limit were confirmed, and those just beyond were invalid (r75). All 30 invalid test vectors got their reasons, once signed again for the cluster's network (by hand). A validator with an edited genesis does not start, since the fix of [bug 111](bugs/111-validator-with-a-wrong-genesis.md) (by hand). | `40c0c43` |
 | P32 | While one group lacks a majority, payments that do not need it go on. | G §5 | Unless a rival is in doubt there, or the coordinator holds 67 million outcomes. | kept | Payments that avoid a lost shard settled in every run. | every run |
-| P33 | No client can keep a payment in doubt by sending rivals for its coins, and no coin stays locked. A payment that was refused or undone settles when it is sent again, or else expires. | G §5, Checking | The bound is statistical. The worst known is 2.1 s. | kept | *Not repeated.* No coin stayed locked. Honest payments settled within 2 s amid 200 doomed rivals a second (r06, r26). | `81adfa3` |
+| P33 | No client can keep a payment in doubt by sending rivals for its coins, and no coin stays locked. A payment that was refused or undone settles when it is sent again, or else expires. | G §5, Checking | The bound is statistical. The worst known is 2.1 s. | kept | No coin stayed locked. Honest payments settled within 2 s amid a flood of doomed rivals (r95). | `21b76bc4` |
 | P34 | An audit finishes while payments go on, and a caller waits for at most two. The sites run one every ten minutes by default. One that does not balance makes the status critical and raises the alert. | G §3, stolen credential; O Watching | A majority in every group. | kept in part | In all, no audit at a sound site took 30 s, or failed without a fault. The sites took turns at the set interval (by hand). No audit was made to fail, so the alert was not tried. | every run |
 | P35 | Any validator takes any call, in gRPC, gRPC-Web, Connect or JSON. A reason's number divided by 100 is its answer's. A stream answers each payment exactly once, responds at least every 100 ms, and counts what it has `received`. A validator with no majority says `UNAVAILABLE` within 3 s. | Pr Calling, Answers, Streams | The limits that `Info` publishes. | kept | Every validator answered `Info` in gRPC, gRPC-Web, Connect and JSON. A stream counted what it had received, and responded at most 94 ms apart. With no majority, each validator said `UNAVAILABLE` within 0.9 s (r75). No stream answered twice. | `40c0c43` |
 | P36 | Shards hold only 32-byte hashes, and learn neither owners nor amounts. | B ¶2; R How it works | The coin key is secret. | kept in the small | A new owner's key and amounts occurred nowhere in 343 MiB of the leading shards' files and memory, and 44 times in a validator's (r75). That does not test the hash itself. | `40c0c43` |
@@ -101,28 +117,28 @@ run on their own data and reach the other sound sites. Every entry assumes that 
 |---|---|---|---|---|---|---|
 | P37 | P1 to P7 hold while shards are added or drained and coordinators are added, under load and under any fault that Kestrel survives. A payment from before a change keeps its answer. An old copy of the map costs a retry, and never a wrong answer. A payment in a range that switches waits a few round trips. | G The promises hold…; C | A majority in each group that is touched. | kept | Shards were added and drained, and coordinators added, under faults, with no wrong answer (r57). | `e4df687` |
 | P38 | A job ends without the command that began it, also after the loss of two sites or a power cut. Calling one off puts the coins back. `--dry-run` changes nothing. A drain, a removal or a revocation that would be unsafe is refused. | C Jobs and after | The map has a majority, and the new nodes have been started. | kept | Four jobs ended under faults and a power cut, and one of them was called off (r57). Seven commands with `--dry-run` left the map as it was. An unsafe drain, removal and revocation were refused (by hand). | `e4df687` |
-| P39 | Any two sites can be lost at every moment of a replica's move. The move ends even if the old host is dead, and a whole site can be moved. Validators can be added, moved and removed while payments go on. | C Move a replica, Replace a site, validators | With a dead host, three healthy replicas. The swap waits for four. | kept | Replicas, validators and a dead site were moved under faults (r58). Moves while two other sites were lost were last tried in r48, and the strikes around swaps in r24. | `e4df687` |
-| P40 | Payments do not depend on the map. A lost map can be founded again while they go on. A revocation is never taken back. | C The map | Three sites answer. A change that reached none of them is lost. | kept | Payments went on without the map (r53). In r19 it went back and was founded again with two sites down, and a revocation held throughout. | `e4df687` |
+| P39 | Any two sites can be lost at every moment of a replica's move. The move ends even if the old host is dead, and a whole site can be moved. Validators can be added, moved and removed while payments go on. | C Move a replica, Replace a site, validators | With a dead host, three healthy replicas. The swap waits for four. | kept | Replicas, validators and a dead site were moved under faults (r58). Moves ended while two other sites were lost (r89), and so did forty that were struck around their swaps, though payments then waited (r86). | `3dbcc1e4` |
+| P40 | Payments do not depend on the map. A lost map can be founded again while they go on. A revocation is never taken back. | C The map | Three sites answer. A change that reached none of them is lost. | kept | Payments went on without the map (r53). In r90 it went back and was founded again with two sites down, and a revocation held throughout. | `cd8c8dc4` |
 | P41 | A node that the map has removed or replaced stops by itself with 0, and will not start again. A shard's replica that holds coins does not stop. Only one data directory can found each new replica. | C Starting new nodes | A revoked node does not stop by itself. | kept in part | A replica that had been moved stopped with 0, and did so again when it was restarted (by hand). Two founders of one new replica, and a removed shard that holds coins, were not tried. | `7f55f37` |
 
 ### Strangers, providers and thieves (G, O, Pr)
 
 | | promise | where | conditions | verdict | evidence | checked at |
 |---|---|---|---|---|---|---|
-| P42 | Every port uses mutual TLS and serves only its roles. A stranger cannot stop a node or shut others out. Its connection is closed after 15 s, and at most 16 KiB is read from it. | G strangers; O Deploying; Pr Calling | Not against a flood that fills the network, or that comes from hundreds of addresses. | kept | Five credentials were tried at five calls, and each was served only in its role. At most 16,384 bytes were read from a stranger at each kind of port (by hand). The 15 s and a flood of handshakes were last tried in r26. | `7f55f37` |
-| P43 | A revoked credential is refused at every port within about a second, on open connections too, and by the Go client. No node passes for a validator. A client takes a list of validators only from three sites, or two at its start. | G stolen credential; O Providers; C Revoke | The map has a majority. A client with no list trusts its cluster file. | kept | Revoked callers were refused at every port, also after a power cut with the map down (r48), and so was the wallet (by hand). The start of a client was last tried in r12. | `90c34ef` |
+| P42 | Every port uses mutual TLS and serves only its roles. A stranger cannot stop a node or shut others out. Its connection is closed after 15 s, and at most 16 KiB is read from it. | G strangers; O Deploying; Pr Calling | Not against a flood that fills the network, or that comes from hundreds of addresses. | kept | Five credentials were tried at five calls, and each was served only in its role. At most 16,384 bytes were read from a stranger at each kind of port (by hand). No stranger was held for over 15.1 s, and a flood of handshakes delayed no payment beyond two seconds (r95). | `21b76bc4` |
+| P43 | A revoked credential is refused at every port within about a second, on open connections too, and by the Go client. No node passes for a validator. A client takes a list of validators only from three sites, or two at its start. | G stolen credential; O Providers; C Revoke | The map has a majority. A client with no list trusts its cluster file. | kept | Revoked callers were refused at every port, also after a power cut with the map down (r89), and so was the wallet (by hand). A validator with an old map, or none, served no revoked provider (r85). A client started with three sites' validators, and not with two (r96). | `21b76bc4` |
 | P44 | A stolen provider's, auditor's or operator's credential cannot spend a coin, change an outcome, make a credential, take a group's majority or a shard that holds coins, or undo a revocation. Even a stolen node's cannot change the supply that an audit expects, nor stop a group for good with one forged number. | G stolen credential | A stolen node's credential can otherwise take or destroy money. | kept in part | A provider and an auditor were refused at the admin port, and an operator could not revoke a replica that the majority needed, or make a credential (by hand). Nothing was forged with a node's credential. | `7f55f37` |
-| P45 | A provider is held to its rate limit, fair share and ration of dust, at the published prices, and cannot stop another provider's payments. One caller holds at most about 1.5 GiB of a validator's memory. A full shard refuses new coins, and still takes merges. | G providers; Pr What you pay for; O Providers | A provider with no limit can slow a validator, and fill the shards. | kept in part | A provider with a limit of 30 a second had 184 payments confirmed in 5.2 s, and one with a ration of 3,000 added 2,700 coins of dust. Full shards refused a split and took a merge (r75). A hog was last tried in r16. | `40c0c43` |
+| P45 | A provider is held to its rate limit, fair share and ration of dust, at the published prices, and cannot stop another provider's payments. One caller holds at most about 1.5 GiB of a validator's memory. A full shard refuses new coins, and still takes merges. | G providers; Pr What you pay for; O Providers | A provider with no limit can slow a validator, and fill the shards. | kept in part | A provider with a limit of 30 a second had 184 payments confirmed in 5.2 s, and one with a ration of 3,000 added 2,700 coins of dust. Full shards refused a split and took a merge (r75). A hog raised a validator's memory to 568 MiB (r89). | `40c0c43`, `3dbcc1e4` |
 
 ### Operating (O, S)
 
 | | promise | where | conditions | verdict | evidence | checked at |
 |---|---|---|---|---|---|---|
-| P46 | Restarting one site at a time with SIGTERM keeps every payment under two seconds. Leaders hand over, and the nodes exit. | G Two seconds; O Restarts | Two sites are to spare before each. | kept | No payment passed 2 s in a rolling restart (r53). | `e4df687` |
-| P47 | No node ends by itself, except after a failed write, at an unknown format, or when the map removes it. When a fault is over, every replica becomes ready again with no help. | O Alerts, When something is lost | Three sites have their disks. | **broken** | Beside a reverted disk, the two sites with the right log were still `recovering` after two minutes (r46). For three copied directories see P13. Two replicas never came back from another group's log (r64), and 15 ended when a look at their files failed (r67, r72). Neither showed after the fixes of bugs 122 and 129 (r69, r75), though [one rare form of the second](bugs/129-failed-stat-stops-a-replica.md#attack) is left. A removed mark no longer stops a replica (r65). | `074fbbe`, `40c0c43` |
-| P48 | A node refuses to start with a wrong file, key, genesis or data directory, or a secret that others can read, and says which. It refuses peers of another protocol version. | O Deploying, Keys, Restarts | | kept | Wrong keys, credentials, authorities, fields, modes and directories were refused by name, and so was a peer of another version (by hand, r41). So was another replica's manifest (r63). Another group's log was taken, until the fix of bug 122, since which it counts as damage and is replaced (r69). | `8d92a22` |
-| P49 | `kestrel status` is `critical`, with `settling` false and exit code 1, when some payments cannot settle or the money may be wrong. It is not critical while all can settle, and `healthy` only if nothing needs attention. It works without a majority. | S; O Watching | It may take 2 s of refusals or 10 s of doubt. *Gap:* a broken path shows only once payments try it. | **broken** | Beside a reverted disk the status was only `degraded`, although the money was wrong (r46). In all, each status agreed with the faults, and it said that the money may be wrong while replicas differed (r63). | `074fbbe` |
-| P50 | `sites_to_spare` is true: that many more sites, whichever they are, can be lost and payments go on. When it is 2, another disk can be wiped. Each node's state, and `/readyz`, mean what the reference says. | S; O Watching, A disk | The map does not count. | kept in part | From r63 on, no status counted a site that was dead, paused or cut off. None was to spare while payments stood still. When two were to spare after a wipe or a restore, two could be lost (r55, r72). Replicas that only their own group can reach were not tried. | `1648baa7` |
+| P46 | Restarting one site at a time with SIGTERM keeps every payment under two seconds. Leaders hand over, and the nodes exit. | G Two seconds; O Restarts | Two sites are to spare before each. | kept | No payment passed 2 s in a rolling restart (r102). | `66e5fd9d` |
+| P47 | No node ends by itself, except after a failed write, at an unknown format, or when the map removes it. When a fault is over, every replica becomes ready again with no help. | O Alerts, When something is lost | Three sites have their disks. | **broken** | Beside a reverted disk, the two sites with the right log were still `recovering` after two minutes (r98). For three copied directories see P13. Two replicas never came back from another group's log (r64), and 15 ended when a look at their files failed (r67, r72). Neither showed after the fixes of bugs 122 and 129 (r69, r75), though [one rare form of the second](bugs/129-failed-stat-stops-a-replica.md#attack) is left. A removed mark no longer stops a replica (r65). Thirteen nodes died when the reader of their standard error had gone (r80), and none after the fix of bug 146 (r94). Failing sockets and tools that touch the files stopped no node (r80, r84). | `21b76bc4` |
+| P48 | A node refuses to start with a wrong file, key, genesis or data directory, or a secret that others can read, and says which. It refuses peers of another protocol version. | O Deploying, Keys, Restarts | | kept | Wrong keys, credentials, authorities, fields, modes and directories were refused by name, and so was a peer of another version (by hand, r41). So was another replica's manifest (r63). Another group's log was taken, until the fix of bug 122, since which it counts as damage and is replaced (r69). A second start of a node, and swapped directories, were refused (r85). | `f92d89ba` |
+| P49 | `kestrel status` is `critical`, with `settling` false and exit code 1, when some payments cannot settle or the money may be wrong. It is not critical while all can settle, and `healthy` only if nothing needs attention. It works without a majority. | S; O Watching | It may take 2 s of refusals or 10 s of doubt. *Gap:* a broken path shows only once payments try it. | **broken** | Beside a reverted disk the status was only `degraded`, although the money was wrong (r98). It was critical while every payment settled, when three sites had [no descriptor free](#what-the-latest-check-left-open) (r90). It was critical with no fault while fsyncs took most of a second (r91, r92, bug 150), and once while starved processors left a shard without a leader (r79). | `21b76bc4` |
+| P50 | `sites_to_spare` is true: that many more sites, whichever they are, can be lost and payments go on. When it is 2, another disk can be wiped. Each node's state, and `/readyz`, mean what the reference says. | S; O Watching, A disk | The map does not count. | kept in part | From r63 on, no status counted a site that was dead, paused or cut off. None was to spare while payments stood still. When two were to spare after a wipe or a restore, two could be lost (r55, r72). Replicas that only their own group can reach were not tried. | `66e5fd9d` |
 
 ### The wallet (W)
 
@@ -156,6 +172,9 @@ No payment that was sent to every site at once took over 1.2 s. These four passe
 
 The check's client waits longer at one validator than [the protocol](../docs/protocol.md#staying-under-two-seconds) advises, so these are an upper bound for the Go client. Of eight faults on single paths, seven cost under 1.5 s, and the last was bug 114 (r43), which cost 3.0 s after its fix (r51).
 None of this says what a fault costs at the peak rate.
+
+The plan ran again at 150 payments a second on a very busy machine (r91). Of its first 27 faults, three passed two seconds: the leading site paused (3.7 s), partly paused (2.6 s) and thin (2.5 s).
+The last six met fsyncs of about a second, caused by other work, and cost up to 8.1 s. They say little.
 
 ## Every run
 
@@ -214,6 +233,30 @@ It gained more from r63 on, about the status and about look-ups without a majori
 | r76 | `23e15e2` | `--plan leaders --rate 300 --seed 950014` | 105,906 | 1 | 74 | 235ms | 9 broken; 12 missed | 35.6 | 7,200 of 56,511, to 31.3 s | Bug 105. |
 | r77 | `acc8355` | `--plan settings,holders,sizes --rate 100 --seed 950008` | 39,719 | 1 | 62 | 139ms | 11 broken; 12 missed | 21.0 | 1,012 of 15,696, to 13.8 s | The seed of r70. Bug 131 did not show. Bug 118 did: 994 payments passed ten seconds, up to 20.4 s. |
 | r78 | `1648baa7` | `--plan links,late --rate 600 --seed 950016` | 114,738 | 1 | 51 | 207ms | 11 broken; 12 missed | 18.5 | 432 of 64,250, to 6.4 s | Rule 11 is one payment, which the tester sent to the two thin sites seven times. |
+| r79 | `3865d587` | `--plan random --rate 600 --examine --seed 826028631` | 196,571 | 1 | 216 | 1.058s | 9 11 12 15 broken | 40.3 | 20,828 of 130,246, to 32.8 s | Starved: the cores were full. Payments waited up to 33 s after faults at two sites, while one shard changed its leader six times, as in bug 75. |
+| r80 | `f92d89ba` | `--plan collector,sockets --rate 100 --seed 1069494238` | 25,870 | 1 | 242 | 966ms | 10 broken | 11.9 | 0 of 5,941 | Found [bug 146](bugs/146-node-dies-with-its-logs-reader.md): 13 nodes died of a broken pipe. Failing sockets stopped no node. |
+| r81 | `f92d89ba` | `--plan overwritten,resynced,mixed --rate 150 --seed 97397511` | 44,908 | 1 | 283 | 118ms | 12 broken | 11.9 | 20 of 9,721, to 2.6 s | The 20 payments came five seconds into the load, with no fault. |
+| r82 | `f92d89ba` | `--plan linked --rate 100 --log-kept-bytes 1048576 --seed 557445826` | 21,332 | 1 | 163 | 112ms | all kept | 11.4 | 0 of 3,608 | A backup that lacked later files of the log counted as damage. One that had them all voted, rightly. |
+| r83 | `f92d89ba` | `--plan clones --rate 100 --seed 234678671` | 26,518 | 1 | 237 | 179ms | 12 missed | 11.9 | 1 of 8,867, to 2.2 s |  |
+| r84 | `f92d89ba` | `--plan ghosts,housekeeping --rate 100 --seed 449289742` | 41,688 | 1 | 376 | 467ms | 11 broken; 12 missed | 13.1 | 281 of 19,140, to 6.0 s | Seven payments took up to 11.4 s after a power cut, while 35 nodes started on six cores. No node stopped. |
+| r85 | `f92d89ba` | `--plan old-map,slips --rate 100 --seed 471493855` | 39,771 | 1 | 317 | 406ms | all kept | 11.9 | 0 of 18,680 |  |
+| r86 | `f92d89ba` | `--plan swaps --rate 150 --seed 841627106` | 97,229 | 1 | 436 | 526ms | 9 11 broken; 12 missed | 30.4 | 2,999 of 41,069, to 15.2 s | Three sound sites took 12 s once with the timer 111 ms late, and 23 s once while starved. [See above](#what-the-latest-check-left-open). |
+| r87 | `e7076453` | `--plan lasting --rate 150 --spread --seed 173721974` | 52,743 | 1 | 302 | 625ms | 12 missed | 14.6 | 451 of 30,865, to 4.5 s |  |
+| r88 | `8e68bfdb` | `--plan marks --rate 100 --log-kept-bytes 1048576 --seed 575315555` | 17,031 | 1 | 172 | 237ms | all kept | 11.5 | 0 of 7,151 |  |
+| r89 | `3dbcc1e4` | `--plan trust,callers --rate 100 --seed 112758217` | 40,665 | 1 | 238 | 189ms | all kept | 12.2 | 0 of 20,289 |  |
+| r90 | `cd8c8dc4` | `--plan quiet,map,descriptors --rate 100 --seed 830687279` | 33,593 | 1 | 297 | 215ms | 10 15 broken; 12 missed | 11.8 | 11 of 10,733, to 2.4 s | The status was falsely critical ([see above](#what-the-latest-check-left-open)). Three replicas with no free descriptor exited with 1 on SIGTERM, as in r19. |
+| r91 | `117d91eb` | `--plan single --rate 150 --seed 73527654` | 120,732 | 1 | 551 | 525ms | 9 11 12 15 broken | 30.5 | 6,275 of 74,509, to 25.0 s | Its waits are spoiled from the 28th fault on, when other work made fsyncs take up to 2.8 s. The status was then critical with no fault, as in bug 150. |
+| r92 | `82a1bb73` | `--plan paths --rate 150 --chains --seed 575442466` | 68,378 | 1 | 486 | 409ms | 11 12 15 broken | 21.3 | 3,675 of 36,270, to 15.8 s | Its waits are spoiled likewise, by fsyncs of up to 2.9 s. |
+| r93 | `faf489ee` | `--plan recovery --rate 150 --seed 471633946` | 39,148 | 1 | 212 | 204ms | all kept | 14.8 | 0 of 18,328 |  |
+| r94 | `1f346f66` | `--plan collector --rate 100 --seed 253124457` | 12,444 | 1 | 143 | 523ms | 11 not exercised | 11.4 | 0 of 1,930 | Bug 146 did not show. The plan has no fault that leaves three sites sound. |
+| r95 | `21b76bc4` | `--plan distant,strangers --rate 150 --seed 558520403` | 43,831 | 1 | 206 | 818ms | all kept | 12.0 | 0 of 11,441 | With round trips of 4 s no leader changed and 587 payments were confirmed, but some took over 40 s. |
+| r96 | `21b76bc4` | `--plan tools --rate 100 --seed 270580870` | 19,823 | 1 | 294 | 199ms | 14 not exercised | 11.8 | 0 of 9,042 | Its moves had no faults in the middle. |
+| r97 | `21b76bc4` | `--plan copied --rate 100 --seed 961520035` | 13,815 | 1 | 303 | 368ms | 9 11 22 broken; 12 missed | 47.6 | 2,700 of 4,777, to 35.1 s | Three copied directories stopped payments until the originals were put back, which is a limit. |
+| r98 | `21b76bc4` | `--plan reverted --rate 80 --seed 624364077` | 22,449 | 1 | 268 | 74ms | 1 2 3 5 6 7 8 10 11 15 20 broken | 9.8 | 0 of 10,425 | Three coins were spent twice, as [five sites cannot prevent](five-sites.md). The plan was cut short, since two sites never voted again. |
+| r99 | `e69f21ba` | `--plan holders,sizes --rate 100 --seed 1005686016` | 28,989 | 1 | 466 | 198ms | 11 broken; 12 missed | 23.6 | 1,573 of 11,459, to 18.5 s | Bug 118 cost up to 23 s. Two sites that lose certain sizes cost 13 s, as in bug 94. |
+| r100 | `9092f0a0` | `--plan leaders --rate 150 --seed 534372` | 61,892 | 1 | 401 | 419ms | 9 broken; 12 missed | 33.6 | 4,138 of 32,149, to 32.3 s | Bug 105. |
+| r101 | `a6e427ce` | `--plan links,late --rate 600 --seed 281757536` | 121,239 | 1 | 230 | 427ms | 12 missed | 19.1 | 588 of 70,133, to 7.1 s |  |
+| r102 | `66e5fd9d` | `--plan rehearsed --rate 150 --examine --seed 285536572` | 58,521 | 1 | 121 | 315ms | 12 missed | 14.3 | 7 of 30,659, to 2.2 s | The seven came as two sites were killed. |
 
 The trials by hand ran at `7f55f37`, and found [bug 111](bugs/111-validator-with-a-wrong-genesis.md). Its case and the test vectors ran at `304083d`. A first round of 30 killed `pay` commands was spoiled, since each died before it had opened its wallet.
 
