@@ -323,3 +323,4 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `toy` and its `Digest`, in `replica` | returns the digest | counts the calls too | A test of [bug 160](bugs/160-quiet-shard-restarts-slowly.md) reads the count. | As strict. It returns the same value, and only the new test reads the count. |
 | the planted bug `leader-hands-over-to-a-recovering-majority` | replaces a line with `InTouch` | replaces the same line, which now has `inTouch` | The line changed ([bug 158](bugs/158-no-hand-over-on-a-slow-network.md)). | As strict. It plants the same fault, and its test failed with it. The word was `Answers` when that was read. |
 | the simulator's `certify` | a version of the map counts as signed once three hosts that were in service before it have applied it | a new host also counts for the version that puts it in service; each site still counts once | Real replicas sign so (`MaySign`, and `Keeper.certify`). In seed 1826668909 the map's own replica was swapped as two other sites were lost, and the stand-in could never sign. On real processes that move ended in three of three runs. | The old one was wrong. The new one uses the real `MaySign`, counts each site once, and still checks that versions extend each other. It is laxer than the real system in two narrow ways, which could hide a stall but not a fork: a new host also counts for an earlier version, and, as before, an old host for the version that swaps it out. |
+| `TestDoubtEndsInTimeAfterALateReturnWithScarceProcessors` | tries its ten seeds from the first | tries them from the last | Each takes minutes, and only the eighth and tenth fail, so it came near to CI's time limit. | As strict. The seeds, the fault, the load and the limit are the same, and any one seed still fails it. |
