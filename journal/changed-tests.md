@@ -324,3 +324,5 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | the planted bug `leader-hands-over-to-a-recovering-majority` | replaces a line with `InTouch` | replaces the same line, which now has `inTouch` | The line changed ([bug 158](bugs/158-no-hand-over-on-a-slow-network.md)). | As strict. It plants the same fault, and its test failed with it. The word was `Answers` when that was read. |
 | the simulator's `certify` | a version of the map counts as signed once three hosts that were in service before it have applied it | a new host also counts for the version that puts it in service; each site still counts once | Real replicas sign so (`MaySign`, and `Keeper.certify`). In seed 1826668909 the map's own replica was swapped as two other sites were lost, and the stand-in could never sign. On real processes that move ended in three of three runs. | The old one was wrong. The new one uses the real `MaySign`, counts each site once, and still checks that versions extend each other. It is laxer than the real system in two narrow ways, which could hide a stall but not a fork: a new host also counts for an earlier version, and, as before, an old host for the version that swaps it out. |
 | `TestDoubtEndsInTimeAfterALateReturnWithScarceProcessors` | tries its ten seeds from the first | tries them from the last | Each takes minutes, and only the eighth and tenth fail, so it came near to CI's time limit. | As strict. The seeds, the fault, the load and the limit are the same, and any one seed still fails it. |
+| the faults that change disks, in `inject` | kill their nodes, and then change the disks | keep any process from starting meanwhile | In `TestPromisesHoldWhileRangesNeverStopMoving`, the test's operator started a new node again while a roll-back was rewriting its directory. The node rightly stopped, and that failed the test. | The test was wrong, and is as strict: its limits, seed, faults and checks are unchanged, and a node that ends by itself still fails it. The overlap is inferred from the logs' times. An older gap remains: a new node that starts while the image is being taken could be copied while it runs. |
+| `.ci/run`'s timeouts for tests that hang | 30 minutes for a test, and 5 for a run with a planted bug | 60 and 25 | Beside the other steps, the planted bugs' tests of `replica` took over five minutes with no bug planted. Two tests at the lowest priority had run for 13 and 17 minutes, with the heaviest step still to come. | They loosen no check of the system. A hang still fails, and never counts as a catch. No test has yet reached 30 minutes. |

@@ -126,3 +126,6 @@ In a run on 32 cores, `tests` ended after 198 s, `recorded` and `chaos` after 33
 - At 21b76bc one test of `recorded` had doubt of 45 s. One of `transport` found its link closed as idle, the same two fuzzers were taken for hung, and two long tests failed: one was late to start, and one counted copies of a payment as dust.
 
 The fuzzers' inputs and the test of dust passed when they were run alone. No run had a wrong answer. We take these for [bug 75](bugs/75-scarce-processors.md), but have not shown that for each.
+
+A run at 7c2045f then had the machine to itself. It failed in `long`, through a race in the test's own rig, and in `planted`, which ran out of time. [Both are changed](changed-tests.md).
+We stopped it after 23 minutes, when every other step had passed but for `findings` and `simulated`, which were still running, and `timed` and `stalls`, which had not begun.

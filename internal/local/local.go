@@ -48,6 +48,7 @@ type Cluster struct {
 	Fresh  bool          // the cluster was created by this Start
 
 	replicaThreads int
+	starting       sync.Mutex  // see HoldStarts
 	stopFollowing  func()      // the map
 	held           []io.Closer // the directory's lock and the ports' reservations
 
