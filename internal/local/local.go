@@ -46,9 +46,10 @@ type Cluster struct {
 	WAN    *wan.Shaper
 	Admin  *admin.Client // it goes round the shaper, and so sees both sides of a cut
 	Fresh  bool          // the cluster was created by this Start
+	// Starts, while it is locked, keeps every process from starting, so that a stopped node's disk can be changed.
+	Starts sync.Mutex
 
 	replicaThreads int
-	starting       sync.Mutex  // see HoldStarts
 	stopFollowing  func()      // the map
 	held           []io.Closer // the directory's lock and the ports' reservations
 
