@@ -129,3 +129,6 @@ The fuzzers' inputs and the test of dust passed when they were run alone. No run
 
 A run at 7c2045f then had the machine to itself. It failed in `long`, through a race in the test's own rig, and in `planted`, which ran out of time. [Both are changed](changed-tests.md).
 We stopped it after 23 minutes, when every other step had passed but for `findings` and `simulated`, which were still running, and `timed` and `stalls`, which had not begun.
+
+The steps were then run apart. `timed` failed beside the planted bugs, which filled every core at the lowest priority. Alone, the three of its cases that we had time for passed, with waits of up to 1.1 s, and two of those had just failed.
+Five of the 613 planted bugs were not caught, and [are dealt with](changed-tests.md).

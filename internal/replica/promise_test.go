@@ -92,11 +92,22 @@ func TestAnOldTermsWriteAcknowledgesNothing(t *testing.T) {
 	g.drop(func(from, to *node, m message) bool { return isEntries(m) && (from == g.a) != (to == g.c) })
 	g.Run(time.Second) // only c gets a's entries, and later none of its successor's
 	g.crash(g.a)
-	g.Run(8 * time.Second)
+	check := func() {
+		acked := g.c.own().Acked
+		conflicts := g.c.own().Last.Term < g.b.own().Term && !g.b.raft.Holds(storage.Position{Index: acked, Term: g.c.own().Last.Term})
+		g.require(acked <= g.c.own().Commit.Index || !conflicts, "c acknowledges %d to b, but holds other entries there", acked)
+	}
+	watch := func() {
+		for range 80 {
+			if g.Run(100 * time.Millisecond); g.b.leads() && g.c.own().Term == g.b.own().Term {
+				check()
+			}
+		}
+	}
+	watch()
 	g.require(g.b.leads(), "b should lead")
-	acked := g.c.own().Acked
-	conflicts := g.c.own().Last.Term < g.b.own().Term && !g.b.raft.Holds(storage.Position{Index: acked, Term: g.c.own().Last.Term})
-	g.require(acked <= g.c.own().Commit.Index || !conflicts, "c acknowledges %d to b, but holds other entries there", acked)
+	check()
+	watch() // c's slow writes may end only now
 }
 
 // a's last entries are replaced by those of the next leader, and then a loses power.
