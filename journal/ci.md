@@ -132,3 +132,9 @@ We stopped it after 23 minutes, when every other step had passed but for `findin
 
 The steps were then run apart. `timed` failed beside the planted bugs, which filled every core at the lowest priority. Alone, the three of its cases that we had time for passed, with waits of up to 1.1 s, and two of those had just failed.
 Five of the 613 planted bugs were not caught, and [are dealt with](changed-tests.md).
+
+## A charge between two resets
+
+2027-01-06. A whole run at 09ccde6 took 52 minutes on an idle machine, and failed in one test. `TestAProviderPaysForWhatItCosts` found 0.38 more charged to a provider's limit than to its share.
+The test empties the limit and then the share, while its first connection is still open. If the client's last frames are read between those two steps, only the share forgets them.
+A charge that we put there by hand failed the test in the same way. The test now measures from a reading that it takes after both steps. It passes with that charge, and passed 120 times in a row without it.

@@ -68,8 +68,10 @@ func TestAProviderPaysForWhatItCosts(t *testing.T) {
 			a, future := r.account(), time.Now().Add(time.Hour)
 			a.SetLimit(1000, future) // nothing is refilled or forgotten before then
 			r.queue.ChargeTraffic(a.Account, 0, future)
+			oldWork, oldTraffic, oldShare := r.queue.Spent(a.Account) // a late frame of the first call may have come between those two
 			c.do(r)
 			work, traffic, share := r.queue.Spent(a.Account)
+			work, traffic, share = work-oldWork, traffic-oldTraffic, share-oldShare
 			if math.Floor(work) != c.price || traffic <= intake.ConnectionPrice || math.Abs(share-work-traffic) > 0.01 {
 				t.Errorf("its limit paid %.2f for work and %.2f for traffic, and its share %.2f; want %v for work", work, traffic, share, c.price)
 			}

@@ -182,6 +182,8 @@ func (q *Queue) Settled(j *Job, i int, ref protocol.Ref, a protocol.Answer, now 
 
 // Spent is for tests. It returns what an account owes to its limit for work and for traffic, and to its fair share, as last brought up to date.
 func (q *Queue) Spent(a *Account) (work, traffic, share float64) {
+	a.charging.Lock() // or a charge could be seen half made
+	defer a.charging.Unlock()
 	a.allowance.mu.Lock()
 	defer a.allowance.mu.Unlock()
 	q.mu.Lock()
