@@ -13,25 +13,77 @@ import (
 // tells its time in whole seconds, and from across the network.
 const clockTolerance = 3 * time.Second
 
-// clockStep is the least change of the offset that is followed. A reading can be late by the length of a round.
+// clockStep is the least change of the offset that is followed on the sites' word. A reading can be late by the length of a round.
 const clockStep = 2*clockTolerance + followInterval
+
+// bearableError is how far the offset may be from a site's time and raise no doubt. It is less than
+// [clockStep] only if the admission window is short. An expiry misses the window at an error of half its length.
+func (c *Client) bearableError() time.Duration {
+	if info := c.info.Load(); info != nil {
+		return min(clockStep, info.AdmissionWindow/4)
+	}
+	return clockStep
+}
+
+func (c *Client) windowIsShort() bool { return c.bearableError() < clockStep }
 
 // checkClock returns the cluster's clock offset, given what one site said. An
 // expiry taken from a wrong clock has every payment rejected or refused. Our own clock may be wrong
 // together with that site's, so the site is believed only if ours agrees with it, and with the
-// majority of the sites that gave the list of validators. Otherwise all are asked.
+// majority of the sites that gave the list of validators. Otherwise, or if the admission window is short, all are asked.
 func (c *Client) checkClock(ctx context.Context, told time.Duration) time.Duration {
-	if told.Abs() <= clockTolerance && !c.clockInDoubt.Load() {
+	if told.Abs() <= clockTolerance && !c.clockInDoubt.Load() && !c.windowIsShort() {
 		return told
 	}
 	offsets := c.readClocks(ctx)
-	switch {
-	case len(offsets) == 0:
+	if len(offsets) == 0 {
 		return told
-	case agreeing(offsets) <= len(c.config.Sites)/2:
-		return c.arbitrate(ctx, offsets, median(offsets))
 	}
-	return median(offsets)
+	offset := median(offsets)
+	if agreeing(offsets) <= len(c.config.Sites)/2 {
+		offset = c.arbitrate(ctx, offsets, offset)
+	}
+	return c.refine(ctx, offsets, offset)
+}
+
+// refine corrects an offset by a few seconds, if the admission window is short and no majority of the sites' times is near it.
+// Those times cannot say how to correct so small an error, since a site may be wrong or its answer late. So the cluster is asked.
+func (c *Client) refine(ctx context.Context, offsets []time.Duration, offset time.Duration) time.Duration {
+	tooFar := func(told time.Duration) bool { return (told - offset).Abs() > c.bearableError() }
+	if !c.windowIsShort() || len(slices.DeleteFunc(slices.Clone(offsets), tooFar)) > len(c.config.Sites)/2 {
+		return offset
+	}
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	// The provider pays for each question, so a few come first, to see whether anything is wrong.
+	if nearer := c.bound(ctx, offset, 2*time.Second); nearer != offset {
+		return c.bound(ctx, nearer, clockStep)
+	}
+	return offset
+}
+
+// bound asks about payments that were never made, one for each second within reach of an offset. Each answer bounds the agreed time
+// at some moment of the call, and the offset moves only as far as those bounds demand. A late answer gives looser bounds, never false ones.
+func (c *Client) bound(ctx context.Context, offset, reach time.Duration) time.Duration {
+	asked := time.Now()
+	var refs []money.Ref
+	for ahead := reach; ahead >= -reach; ahead -= time.Second { // "expired" comes last and prevails, since one group's time may lag
+		refs = append(refs, money.Ref{Expiry: asked.Add(offset + ahead).Unix()})
+	}
+	results, err := c.askOutcomes(ctx, refs)
+	if err != nil {
+		return offset
+	}
+	for i, r := range results {
+		switch expires := time.Unix(refs[i].Expiry+1, 0); r.Reason {
+		case api.Reason_REASON_UNDECIDED:
+			offset = min(offset, expires.Sub(asked))
+		case api.Reason_REASON_EXPIRED, api.Reason_REASON_TOO_OLD_TO_SAY:
+			offset = max(offset, time.Until(expires))
+		default: // "try again" bounds nothing
+		}
+	}
+	return offset
 }
 
 // arbitrate returns the offset that is nearest to the cluster's agreed time, or the fallback if the cluster cannot say. It asks
@@ -65,7 +117,7 @@ func (c *Client) arbitrate(ctx context.Context, offsets []time.Duration, fallbac
 
 // noteClock takes the time that one site has told. If that is far from what we expect, all are asked after the round.
 func (c *Client) noteClock(serverTime int64) {
-	limit := clockStep
+	limit := c.bearableError()
 	if c.info.Load() == nil { // Dial has yet to choose an offset
 		limit = clockTolerance
 	}
@@ -88,9 +140,10 @@ func (c *Client) followClock(ctx context.Context) {
 	if agreeing(offsets) <= len(c.config.Sites)/2 {
 		offset = c.arbitrate(ctx, offsets, present)
 	}
-	if (offset - present).Abs() > clockStep {
-		c.clockOffset.Store(int64(offset))
+	if (offset - present).Abs() <= clockStep {
+		offset = present
 	}
+	c.clockOffset.Store(int64(c.refine(ctx, offsets, offset)))
 }
 
 // readClocks returns the sites' offsets, once a majority of them agree or the time is up.

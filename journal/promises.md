@@ -26,7 +26,7 @@ These are the promises that are broken, and why.
 | P49 | [Bug 150](bugs/150-false-alarm-on-a-slow-network.md): the status is critical while syncs are slow (r91, r92). | `TestAValidatorWaitsForItsAnswerThoughRoundTripsPassASecond` |
 | P21, P49 | [Two findings of the latest check](#what-the-latest-check-left-open): a stall in the middle of moves (r86), and a false alarm when descriptors run out (r90). | The plans `swaps` and `descriptors`. |
 
-[The known issues](../README.md#known-issues) also list bugs that no plan here provokes, such as 151, 158, 163 and 174. A verdict of *kept* below does not speak against them.
+[The known issues](../README.md#known-issues) also list bugs that no plan here provokes, such as 151, 158 and 163. A verdict of *kept* below does not speak against them.
 
 The latest check added five plans with faults that had never been rehearsed: `collector`, `sockets`, `linked`, `ghosts` and `housekeeping`. The first found [bug 146](bugs/146-node-dies-with-its-logs-reader.md), which did not show again after its fix.
 The check before it, r53 to r78, found bugs [122](bugs/122-another-logs-files.md), [129](bugs/129-failed-stat-stops-a-replica.md) and [131](bugs/131-rankings-that-differ.md).

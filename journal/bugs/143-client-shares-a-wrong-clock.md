@@ -33,7 +33,7 @@ A second reader found two cases that were left, and in both every payment expire
 - With two wrong sites, and no validator at a third, the client's own wrong clock broke the tie. Now, if no three sites agree, `Dial` asks the cluster for the outcomes of made-up payments whose expiries lie between the sites' times.
   Those that the agreed time has passed are expired, which shows the right site (`TestTheClusterSaysWhichClockIsRightWhenTheSitesAreSplit`). That takes up to five seconds more. If the cluster cannot say, the median stands.
 - A shared error of eight seconds raised no doubt, and was too much for an admission window of ten. `Dial` now doubts from three seconds, and not from nine (`TestAClientThatStartsDoubtsAClockThatIsAFewSecondsOff`).
-  A short window can still be upset by a small error, which is [bug 174](174-small-clock-error-and-a-short-window.md).
+  A short window could still be upset by a small error, which was [bug 174](174-small-clock-error-and-a-short-window.md).
 
 A third reader found that only `Dial` asked the cluster. A shop was running at site a, with no validator at e, when its clock and those of sites a and b were set back by ten minutes. All 16 of its payments expired.
 A running client now asks in the same way, if at least three sites tell the time and no three agree (`TestARunningClientAsksTheClusterWhenTheSitesAreSplit`, which fails without the fix).

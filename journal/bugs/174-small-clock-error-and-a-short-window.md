@@ -1,10 +1,10 @@
 # 174. A small clock error stops a client's payments if the admission window is short
 
-Open. 2027-01-06.
+Mended. 2027-01-06.
 
 ## How it showed
 
-It is what remains of [bug 143](143-client-shares-a-wrong-clock.md), and was found by reading that fix. A test with stand-ins for the validators shows two cases. Neither has been run on a real cluster.
+It is what remains of [bug 143](143-client-shares-a-wrong-clock.md), and was found by reading that fix. A test with stand-ins for the validators shows two cases. Both were later seen on a real cluster.
 
 - The window is four seconds, and the two nearest sites are three seconds slow. A client that starts there chooses expiries that have passed already.
 - The window is ten seconds, and a running client's clock is set back by eight. Its expiries have passed too.
@@ -13,23 +13,47 @@ Such payments are rejected as expired, and those of a fast clock are refused as 
 
 ## Cause
 
-The client puts an expiry in the middle of the window, so it can bear an error of half the window. But the errors that it ignores are fixed, whatever the window is.
-`Dial` takes clocks within three seconds of each other to agree, which is too much for a window of about six seconds or less.
-A running client follows only a change of over nine seconds, which is too much for one of about 18 or less.
+The client puts an expiry in the middle of the window, so it can bear an error of half the window. But the errors that it ignored were fixed, whatever the window was.
+`Dial` took clocks within three seconds of each other to agree, which is too much for a window of about six seconds or less.
+A running client followed only a change of over nine seconds, which is too much for one of about 18 or less.
 
 ## Fix
 
-None has been tried. The limits cannot simply be lowered, since a site tells its time in whole seconds, and the answer may take seconds to arrive. The client would then follow the network's delays.
-It could time each reading, to know how far that may be off, and doubt its offset whenever a new payment is called expired or too early.
+The limits cannot simply be lowered, since a site tells its time in whole seconds, and the answer may take seconds to arrive. The client would then follow the network's delays. So they stay, and a step is added after them if the window is under 36 seconds.
+
+If fewer than three sites tell a time within a quarter of the window of what the client expects, it asks the cluster for the outcomes of made-up payments, whose expiries are a second apart.
+Each "expired" shows that the agreed time had passed that expiry when the answer came. Each "undecided" shows that it had not when the question left. The client moves its offset only as far as those bounds demand.
+So no site's clock decides the correction, a late answer only loosens the bounds, and a cluster that cannot answer changes nothing.
+
+With such a window, `Dial` always reads the sites' clocks, and a running client reads them when one site's time is off by a quarter of the window. With a longer window the client does exactly what it did.
 
 ## Tests
 
-`TestASmallClockErrorDoesNotUpsetAShortAdmissionWindow` has both cases. It has the build tag `findings`, and is expected to fail.
+`TestASmallClockErrorDoesNotUpsetAShortAdmissionWindow` has both cases. `TestTwoWrongClocksDoNotUpsetAShortAdmissionWindow` tries errors of up to nine seconds either way, with two wrong sites and no validator at a third. Both fail without the fix.
+`TestASmallErrorIsLeftAloneUnlessTheWindowIsShortAndTheClusterShowsIt` checks that the offset stays as it is under the default window, without a leader, and when answers are three seconds late.
+
+We ran the old client and the new side by side, on one real cluster with a window of four seconds. Each sent two payments a second, of a coin that did not exist, so "input absent" showed that a payment had been admitted.
+Each case ran once with all nodes, and once with site e's validator killed. The table counts the payments that were expired or too early, which was the same both times.
+
+| case | old | new |
+|---|---|---|
+| All clocks are right. | 0 of 12 | 0 of 12 |
+| Sites a and b and the client are 2.9 s slow when it starts. | 10 of 10 | 0 of 10 |
+| They are 2.9 s fast when it starts. | 0 of 10 | 0 of 10 |
+| They are ten minutes fast when it starts, as in bug 143. | 0 of 10 | 0 of 10 |
+| They are set back by 3 s while it runs. | 21 of 21 | the first 2 of 21 |
+| The client alone is set back, or forward, by 8 s while it runs. | 21 of 21 | the first 2 of 21 |
+| Site a alone is set back by 3 s while it runs. | 0 of 20 | 0 of 20 |
+
+One payment of the new client, its first in the second case, had none of those three answers within the 450 ms that the trial allowed it.
 
 ## Cost
 
-None.
+There is none with a window of 36 seconds or more. With a shorter one, `Dial` takes one more round trip.
+While fewer than three of the clocks that were read fit the offset, `Dial` and each round of three seconds ask five questions about outcomes, and 19 more if the offset moves. The provider pays for those.
+If the cluster is slow to answer them, `Dial` or the next reading of the list of validators waits up to five seconds more.
+As with a large step, expiries are wrong until the next round has ended.
 
 ## Attack
 
-There is no fix to attack.
+Not yet made.

@@ -32,4 +32,4 @@ While one site's clock is wrong, the client may ask for the terms twice as often
 ## Attack
 
 A second reader looked for other bytes that outlive a call, and for a minority of clocks that could move the offset, at `Dial` or later. Neither was found.
-A step of under nine seconds is not followed, which matters only with an admission window of under twenty.
+A step of under nine seconds was not followed, which mattered only with an admission window of under twenty. That was [bug 174](174-small-clock-error-and-a-short-window.md).
