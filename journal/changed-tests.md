@@ -331,3 +331,4 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | the planted bugs `leader-hands-over-to-a-recovering-majority` and `revoked-before-its-greeting-stays` | the first did not build, and a later check made the second harmless | both apply to the present code | The code had changed. | They plant the same faults. |
 | the planted bug `format-keeps-old-manifest` | was caught by `TestAPowerCutNeverPairsAnIdentityWithANewLog` | deleted; the test stays | Records now name their replica's identity ([bug 122](bugs/122-another-logs-files.md)), so it does no harm. | Sound, but for a chance of one in 2^24 that two owners are equal. `any-log-is-our-own` plants a bug in that check. |
 | `TestAProviderPaysForWhatItCosts`, and `Queue.Spent` | takes the account to be empty after two calls that empty it | subtracts what it holds after them, and reads it between charges | A late frame of the first call could be charged between the two, to the limit alone ([ci.md](ci.md#a-charge-between-two-resets)). The prices and the margin are the same. | PENDING |
+| the planted bug `wallet-old-mirror-marked-only-once` | skips `retireOldMirror` when a store opens | skips `finishMirror`, which now calls that | The code changed ([bug 175](bugs/175-two-mirrors-restore.md)). | PENDING |

@@ -57,6 +57,7 @@ Every append to a log takes a second sync ([44](bugs/44-restored-backup-passes-f
 - A client takes two seconds longer to give up on a silent address, and `Dial` can take 18 s to fail ([156](bugs/156-no-client-on-a-slow-network.md)).
 - While the sites' clocks are split, a running client may learn of a change of validators up to five seconds later ([143](bugs/143-client-shares-a-wrong-clock.md)). A payment waits for change in flight rather than spend a prepared order's coins ([168](bugs/168-merge-voids-an-order.md)).
 - One owner's wallet holds at most 2^63 ([169](bugs/169-balance-wraps.md)), and a mirror's path must be UTF-8 ([167](bugs/167-mirrors-path-is-changed.md)).
+- A wallet that cannot mark its old mirror as replaced does not open until that file is mended or removed ([175](bugs/175-two-mirrors-restore.md)).
 - A new provider has a rate limit ([86](bugs/86-small-holes.md)), and callers get less of a validator while others hold much ([82](bugs/82-callers-exhaust-memory.md)).
 - A wallet that has lost history doubts old receipts, refunds and requests, and its owner must settle those by hand ([47](bugs/47-stale-wallet-sells-twice.md)).
 
@@ -78,6 +79,6 @@ Every append to a log takes a second sync ([44](bugs/44-restored-backup-passes-f
 | systemd units | each generation of a node has its own, `kestrel-NAME.JOB.service` | [137](bugs/137-move-within-a-host.md) |
 | the certificate authority | its name includes the genesis | [111](bugs/111-validator-with-a-wrong-genesis.md) |
 | a wallet's store | version 5; one of version 4 still opens, and must not go back | [48](bugs/48-salvage-pays-twice.md) |
-| a wallet's store and mirror | each names the mirrors that the store has had, and a mirror says if it is unfinished; older files still open | [157](bugs/157-old-store-calls-its-mirror-old.md), [165](bugs/165-abandoned-mirror-is-trusted.md) |
+| a wallet's store and mirror | each names the mirrors that the store has had, and a mirror says if it is unfinished, and which it replaces or is replaced by; older files still open | [157](bugs/157-old-store-calls-its-mirror-old.md), [165](bugs/165-abandoned-mirror-is-trusted.md), [175](bugs/175-two-mirrors-restore.md) |
 | a payment request | it says when it was made | 47 |
 | the providers' port | no P-384 or P-521 key exchange, and no protobuf groups | [81](bugs/81-costly-handshakes.md), 82 |

@@ -1,6 +1,6 @@
 # 165. A change of mirror that is killed leaves a mirror that a restore trusts
 
-Partly mended. 2027-01-06.
+Mended. 2027-01-06.
 
 ## How it showed
 
@@ -26,4 +26,4 @@ Starting a mirror takes two more commits. The head has one more field, which old
 
 ## Attack
 
-Another reader found that a later kill still leaves two mirrors that a restore trusts, if the store is then lost. That is [bug 175](175-two-mirrors-restore.md), which is open.
+Another reader found that a later kill still leaves two mirrors that a restore trusts, if the store is then lost. That is [bug 175](175-two-mirrors-restore.md), which has since been mended.

@@ -1,6 +1,6 @@
 # 175. A change of mirror that is killed near its end leaves two mirrors that a restore trusts
 
-Open. 2027-01-06.
+Mended. 2027-01-06.
 
 ## How it showed
 
@@ -13,17 +13,25 @@ The store was lost before it was next opened. It was restored from one of the mi
 
 ## Fix
 
-None has been tried. Marking the old mirror first would leave a moment in which neither can be restored from, and only a salvage would do.
-Instead the new mirror's head could name the old one, so that a restore from it marks that. A restore from the old one would also have to disown the new, so the old one must learn of the change before the new one is finished.
+One write now decides which mirror counts: the mark on the old one. The new mirror stays unfinished until that mark is made.
+That alone would leave a moment in which neither could be restored from. So an unfinished mirror's head has the old one's path, and the mark has the new one's lineage, which tells it from any other file at its path.
+A restore accepts an unfinished mirror if the old one has been marked in its favour.
+
+A store whose new mirror is unfinished does not open until it has marked the old one, or that is gone. If another copy has used the old one meanwhile, the store is refused, and its owner is sent to that copy.
+
+The wallet still cannot mark a mirror that is not in its place, or a copy that its owner has made by hand.
 
 ## Tests
 
-`TestOnlyOneMirrorRestoresAfterAChangeThatWasCutShort` cuts the change short at each write in turn. It has the build tag `findings`, and is expected to fail.
+`TestOnlyOneMirrorRestoresAfterAChangeThatWasCutShort` cuts the change short at each write in turn. `TestOneMirrorRestoresEverythingAfterAChangeThatWasCutShort` also wants one mirror to restore every coin, and then brings the lost store back.
+`TestUnfinishedMirrorIsNotTakenForALaterOneAtItsPath` and `TestStoreDoesNotGoOnWhileItsOldMirrorCannotBeMarked` cover the two refusals. All four fail without the fix.
 
 ## Cost
 
-None.
+A mirror's head has two more fields. Older files lack them, and still open. A change that an older program left in the state above is finished when its store is next opened, as before.
+A store whose old mirror is in its place but cannot be written, halfway through a change, used to go on. Now it waits until that file is mended or removed.
+If the change is killed between the mark and its last write, and both the store and the old mirror are then lost, the new mirror needs a salvage. That finds every coin, and leaves the wallet stale.
 
 ## Attack
 
-There is no fix to attack.
+Not yet made.

@@ -129,7 +129,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [162](162-poll-ends-before-connections-open.md) | A poll ends before a far holder's connections have opened, and a confirmed payment is lost | mended |
 | [163](163-own-traffic-hides-a-thin-holder.md) | After a restart, the cluster's own traffic hides a holder behind a thin link, and a confirmed payment is lost | **partly mended** |
 | [164](164-segment-cut-between-records.md) | An old file of the log that is cut exactly between two records counts as lost promises | mended |
-| [165](165-abandoned-mirror-is-trusted.md) | A change of mirror that is killed leaves a mirror that a restore trusts | **partly mended** |
+| [165](165-abandoned-mirror-is-trusted.md) | A change of mirror that is killed leaves a mirror that a restore trusts | mended |
 | [166](166-too-old-passes-for-cancelled.md) | A payment that is too old to say passes for cancelled, or for rejected | mended |
 | [167](167-mirrors-path-is-changed.md) | A mirror's path that is not UTF-8 is saved as another | mended |
 | [168](168-merge-voids-an-order.md) | The merge before a large payment spends the coins of a prepared order | mended |
@@ -139,5 +139,5 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [172](172-validator-that-cannot-start-is-swapped-in.md) | A move retires a working validator for one that cannot start | mended |
 | [173](173-two-foundings-both-succeed.md) | Two foundings of the map at once both succeed, and a revocation then has no effect | mended |
 | [174](174-small-clock-error-and-a-short-window.md) | A small clock error stops a client's payments if the admission window is short | mended |
-| [175](175-two-mirrors-restore.md) | A change of mirror that is killed near its end leaves two mirrors that a restore trusts | **open** |
+| [175](175-two-mirrors-restore.md) | A change of mirror that is killed near its end leaves two mirrors that a restore trusts | mended |
 | [176](176-mirror-under-a-symbolic-link.md) | A mirror whose path goes up from a symbolic link is made in another place | **open** |
