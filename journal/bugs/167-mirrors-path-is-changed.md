@@ -25,4 +25,4 @@ A mirror that is at such a path already must be moved before it can be used, for
 
 ## Attack
 
-Another reader found a second way in which the path is changed. That is [bug 176](176-mirror-under-a-symbolic-link.md), which is open.
+Another reader found a second way in which the path is changed. That is [bug 176](176-mirror-under-a-symbolic-link.md), which has since been mended.

@@ -1,6 +1,6 @@
 # 176. A mirror whose path goes up from a symbolic link is made in another place
 
-Open. 2027-01-06.
+Mended. 2027-01-06.
 
 ## How it showed
 
@@ -13,16 +13,18 @@ A second reader of [bug 167](167-mirrors-path-is-changed.md) found it. The worki
 
 ## Fix
 
-None has been tried. The links before a `..` should be resolved first. The path is also compared with the one that the store has saved, so resolving every link could make the usual mirror look like a new one.
+`absolute` resolves a link only where `..` goes up from it, as the system does. Every other path keeps its spelling, and so does a path that a store has saved, which has no `..`.
+The store's own path had the same fault, and goes through the same function.
 
 ## Tests
 
-`TestAMirrorIsMadeWhereItWasNamedUnderASymbolicLink` has the build tag `findings`, and is expected to fail.
+`TestAMirrorIsMadeWhereItWasNamedUnderASymbolicLink` has the link in the path, and `TestFilesAreMadeWhereTheyWereNamedFromALinkedDirectory` in the working directory. Both fail without the fix.
 
 ## Cost
 
-None.
+A mirror that was made in the wrong place stays there, and its store still finds it. Naming it again by the old path starts a mirror in the right place.
+A store that was made in the wrong place must now be named by the path that it really has. A path that goes up from a directory which does not exist is now an error.
 
 ## Attack
 
-There is no fix to attack.
+Not yet made.

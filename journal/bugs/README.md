@@ -140,4 +140,4 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [173](173-two-foundings-both-succeed.md) | Two foundings of the map at once both succeed, and a revocation then has no effect | mended |
 | [174](174-small-clock-error-and-a-short-window.md) | A small clock error stops a client's payments if the admission window is short | mended |
 | [175](175-two-mirrors-restore.md) | A change of mirror that is killed near its end leaves two mirrors that a restore trusts | mended |
-| [176](176-mirror-under-a-symbolic-link.md) | A mirror whose path goes up from a symbolic link is made in another place | **open** |
+| [176](176-mirror-under-a-symbolic-link.md) | A mirror whose path goes up from a symbolic link is made in another place | mended |

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"runtime/debug"
+	"strings"
 	"time"
 
 	bolt "go.etcd.io/bbolt"
@@ -32,10 +33,39 @@ type file struct {
 }
 
 func newFile(path, remedy string) *file {
-	if absolute, err := filepath.Abs(path); err == nil {
-		path = absolute // the program may change its directory later
+	if full, err := absolute(path); err == nil {
+		path = full // the program may change its directory later
 	}
 	return &file{path: path, remedy: remedy}
+}
+
+// absolute is [filepath.Abs], but goes up from a symbolic link as the system does: from where the link leads.
+// It resolves no other link, so that a path which a store has saved keeps its spelling.
+func absolute(path string) (string, error) {
+	if runtime.GOOS == "windows" {
+		return filepath.Abs(path) // there the system too goes up by the text alone
+	}
+	if !filepath.IsAbs(path) {
+		dir, err := os.Getwd()
+		if err != nil {
+			return "", err
+		}
+		path = dir + "/" + path
+	}
+	full := "/"
+	for name := range strings.SplitSeq(path, "/") {
+		if name == ".." {
+			info, err := os.Lstat(full)
+			if err == nil && info.Mode()&os.ModeSymlink != 0 {
+				full, err = filepath.EvalSymlinks(full)
+			}
+			if err != nil {
+				return "", err
+			}
+		}
+		full = filepath.Join(full, name)
+	}
+	return full, nil
 }
 
 // createFile fails with [os.ErrExist] rather than replace anything.
