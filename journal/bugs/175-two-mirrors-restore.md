@@ -26,6 +26,9 @@ The wallet still cannot mark a mirror that is not in its place, or a copy that i
 `TestOnlyOneMirrorRestoresAfterAChangeThatWasCutShort` cuts the change short at each write in turn. `TestOneMirrorRestoresEverythingAfterAChangeThatWasCutShort` also wants one mirror to restore every coin, and then brings the lost store back.
 `TestUnfinishedMirrorIsNotTakenForALaterOneAtItsPath` and `TestStoreDoesNotGoOnWhileItsOldMirrorCannotBeMarked` cover the two refusals. All four fail without the fix.
 
+The real command was killed at each of its 25 calls of `fdatasync`, on files that the older program had made. Each mirror was then restored from, in both orders, and shown one receipt.
+Before the fix, five of those kills let the receipt sell twice. After it, exactly one mirror restored at every kill. The new program also opened every store that the older one left when killed.
+
 ## Cost
 
 A mirror's head has two more fields. Older files lack them, and still open. A change that an older program left in the state above is finished when its store is next opened, as before.

@@ -19,6 +19,7 @@ The store's own path had the same fault, and goes through the same function.
 ## Tests
 
 `TestAMirrorIsMadeWhereItWasNamedUnderASymbolicLink` has the link in the path, and `TestFilesAreMadeWhereTheyWereNamedFromALinkedDirectory` in the working directory. Both fail without the fix.
+In the reader's steps, the real command now makes `disk2/m`, and restores from it.
 
 ## Cost
 
