@@ -33,3 +33,12 @@ func TestFilesAreMadeWhereTheyWereNamedFromALinkedDirectory(t *testing.T) {
 		t.Errorf("a path that does not go up from the link became %s", got)
 	}
 }
+
+func TestAnOrderIsSavedWhereItWasNamedUnderASymbolicLink(t *testing.T) {
+	w, disk, link := create(t), t.TempDir(), filepath.Join(t.TempDir(), "link")
+	check(os.Mkdir(filepath.Join(disk, "sub"), 0o700))
+	check(os.Symlink(filepath.Join(disk, "sub"), link))
+	if err := must(w.PrepareMint(t.Context(), newLedger(), w.Address(), 1, 0)).Save(link + "/../sub/order"); err != nil {
+		t.Error(err)
+	}
+}

@@ -107,7 +107,9 @@ func (o *Order) verifySignatures() error {
 // Save writes the order to a file, in place of any that is there. It leaves
 // either the old file or the new, whenever the power fails.
 func (o *Order) Save(path string) error {
-	temp, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.tmp")
+	dir, name := filepath.Split(path) // filepath.Dir would go up from a symbolic link by the text alone
+	dir += "."
+	temp, err := os.CreateTemp(dir, name+".*.tmp")
 	if err != nil {
 		return err
 	}
@@ -119,7 +121,7 @@ func (o *Order) Save(path string) error {
 	if err := os.Rename(temp.Name(), path); err != nil {
 		return err
 	}
-	return kv.SyncDir(filepath.Dir(path))
+	return kv.SyncDir(dir)
 }
 
 // Payment returns what a key holder agrees to by signing, but for the expiry.

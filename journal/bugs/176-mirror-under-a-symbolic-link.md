@@ -14,11 +14,11 @@ A second reader of [bug 167](167-mirrors-path-is-changed.md) found it. The worki
 ## Fix
 
 `absolute` resolves a link only where `..` goes up from it, as the system does. Every other path keeps its spelling, and so does a path that a store has saved, which has no `..`.
-The store's own path had the same fault, and goes through the same function.
+The store's own path had the same fault, and goes through the same function. `Order.Save` could put its temporary file in the wrong directory, and sync that one, so it no longer tidies its path.
 
 ## Tests
 
-`TestAMirrorIsMadeWhereItWasNamedUnderASymbolicLink` has the link in the path, and `TestFilesAreMadeWhereTheyWereNamedFromALinkedDirectory` in the working directory. Both fail without the fix.
+`TestAMirrorIsMadeWhereItWasNamedUnderASymbolicLink` has the link in the path, and `TestFilesAreMadeWhereTheyWereNamedFromALinkedDirectory` in the working directory. `TestAnOrderIsSavedWhereItWasNamedUnderASymbolicLink` saves an order. All three fail without the fix.
 In the reader's steps, the real command now makes `disk2/m`, and restores from it.
 
 ## Cost
