@@ -138,3 +138,13 @@ Five of the 613 planted bugs were not caught, and [are dealt with](changed-tests
 2027-01-06. A whole run at 09ccde6 took 52 minutes on an idle machine, and failed in one test. `TestAProviderPaysForWhatItCosts` found 0.38 more charged to a provider's limit than to its share.
 The test empties the limit and then the share, while its first connection is still open. If the client's last frames are read between those two steps, only the share forgets them.
 A charge that we put there by hand failed the test in the same way. The test now measures from a reading that it takes after both steps. It passes with that charge, and passed 120 times in a row without it.
+
+## Two tests that a busy machine could fail
+
+2027-01-06. We ran the tests that use real sockets again and again, seven to fifteen processes at once on four cores. In some runs we also stopped each process at random moments, for up to half a second.
+
+- `TestStrangersCannotCrowdOutPeers` failed 3 times in 30 with the race detector, with no such stops. Its new link waits behind a thousand strangers, each of which takes a tick of the port's clock,
+  and a process that waits for a core misses ticks. The link took 1.5 to 2.6 s, against a limit of 2.5 s. In one other run, with stops, its only frame was lost. The limit is now judged in the step `timed`.
+- The tests of `admin` that call `testThrough` failed in 2 of 9 runs with stops of up to 300 ms. Their survey had half a second, and spent half of that on replicas of the map that never answered. Those now answer.
+
+Each of the four tests then passed 112 times with stops of up to 400 ms, half of them with the race detector.

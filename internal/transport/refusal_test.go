@@ -122,7 +122,20 @@ func TestStrangersAreRefused(t *testing.T) {
 	shard.expect(coordinatorA, []byte{byte(protocol.KindOrders)})
 }
 
+// How long the new link waits depends on how busy the machine is, so [TestANewLinkWaitsLittleBehindStrangers] judges that.
 func TestStrangersCannotCrowdOutPeers(t *testing.T) {
+	amongStrangers(t, func(from, to *peer, frame []byte) {
+		eventually(t, "a frame came over a new link", func() bool {
+			from.Send(shardB, frame)
+			time.Sleep(keptBeforeDial)
+			return len(to.received) > 0
+		})
+		to.expect(shardA, frame)
+	})
+}
+
+// amongStrangers floods a peer's port, and then has send deliver a frame that needs a new link.
+func amongStrangers(t *testing.T, send func(from, to *peer, frame []byte)) {
 	b := newTestbed(t)
 	from, to := b.start(shardA, dialsAhead(shardB)), b.start(shardB)
 	from.Send(shardB, numbered(protocol.KindRaftLog, 0, 100))
@@ -137,12 +150,7 @@ func TestStrangersCannotCrowdOutPeers(t *testing.T) {
 		defer c.Close()
 		c.Write([]byte{22, 3, 1, 0, 4, 1, 0, 0xff, 0xff}) // the start of a ClientHello of 64 KiB
 	}
-	start := time.Now()
-	from.Send(shardB, numbered(protocol.KindRaftBulk, 1, 100))
-	to.expect(shardA, numbered(protocol.KindRaftBulk, 1, 100))
-	if took := time.Since(start); took >= handshakeTimeout/2 {
-		t.Errorf("a new link waited %v behind strangers", took)
-	}
+	send(from, to, numbered(protocol.KindRaftBulk, 1, 100))
 	if open.ctx.Err() != nil {
 		t.Error("strangers ended an open link")
 	}

@@ -14,14 +14,16 @@ import (
 	"kestrel.example/kestrel/internal/protocol/health"
 )
 
-// testThrough surveys and tests a cluster of which only the first validator's admin port is up.
+// testThrough surveys and tests a cluster in which only the first validator gives a report. The map's replicas
+// answer, and all other ports are closed, so the survey ends without waiting for its timeout.
 func testThrough(t *testing.T, b *bed, port Port) []health.Report {
+	b.start(0, 1, 2, 3, 4)
 	validator, l, operator := protocol.Node{Role: protocol.Validator}, must(net.Listen("tcp", "127.0.0.1:0")), b.operator()
 	go port.Serve(t.Context(), l)
 	endpoint := operator.cluster.Nodes[validator]
 	endpoint.AdminPort = l.Addr().(*net.TCPAddr).Port
 	operator.cluster.Nodes[validator] = endpoint
-	_, reports, _ := (&Tester{Client: operator}).Survey(t.Context(), PollInterval)
+	_, reports, _ := (&Tester{Client: operator}).Survey(t.Context(), time.Minute)
 	return reports
 }
 
