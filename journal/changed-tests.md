@@ -327,7 +327,7 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | the faults that change disks, in `inject` | kill their nodes, and then change the disks | keep any process from starting meanwhile | In `TestPromisesHoldWhileRangesNeverStopMoving`, the test's operator started a new node again while a roll-back was rewriting its directory. The node rightly stopped, and that failed the test. | The test was wrong, and is as strict: its limits, seed, faults and checks are unchanged, and a node that ends by itself still fails it. The overlap is inferred from the logs' times. An older gap remains: a new node that starts while the image is being taken could be copied while it runs. |
 | `.ci/run`'s timeouts for tests that hang | 30 minutes for a test, and 5 for a run with a planted bug | 60 and 25 | Beside the other steps, the planted bugs' tests of `replica` took over five minutes with no bug planted. Two tests at the lowest priority had run for 13 and 17 minutes, with the heaviest step still to come. | They loosen no check of the system. A hang still fails, and never counts as a catch. No test has yet reached 30 minutes. |
 | `TestAnOldTermsWriteAcknowledgesNothing` | checks once, after 8 s | also checks every 100 ms, for 16 s | It had stopped catching the planted bug `stale-term-ack`. | As strict: it keeps the same checks at 8 s, and adds others. The second 8 s were added after that reading. |
-| `TestAFlappingPeerDoesNotHideOneThatTheLeaderCannotReach` | eleven cases | eight more, with other seeds | It had stopped catching `lossy-links-count-as-reach`. In a trial with flaps of 800 and 900 ms, which it has never had, 10 of 20 runs kept their leader too long with no bug planted. That has not been looked into. | As strict. It keeps all its cases and its deadline. |
+| `TestAFlappingPeerDoesNotHideOneThatTheLeaderCannotReach` | eleven cases | eight more, with other seeds | It had stopped catching `lossy-links-count-as-reach`. In a trial with flaps of 800 and 900 ms, which it has never had, 10 of 20 runs kept their leader too long with no bug planted. That is [bug 181](bugs/181-slow-flaps-delay-a-hand-over.md). | As strict. It keeps all its cases and its deadline. |
 | the planted bugs `leader-hands-over-to-a-recovering-majority` and `revoked-before-its-greeting-stays` | the first did not build, and a later check made the second harmless | both apply to the present code | The code had changed. | They plant the same faults. |
 | the planted bug `format-keeps-old-manifest` | was caught by `TestAPowerCutNeverPairsAnIdentityWithANewLog` | deleted; the test stays | Records now name their replica's identity ([bug 122](bugs/122-another-logs-files.md)), so it does no harm. | Sound, but for a chance of one in 2^24 that two owners are equal. `any-log-is-our-own` plants a bug in that check. |
 | `TestAProviderPaysForWhatItCosts`, and `Queue.Spent` | takes the account to be empty after two calls that empty it | subtracts what it holds after them, and reads it between charges | A late frame of the first call could be charged between the two, to the limit alone ([ci.md](ci.md#a-charge-between-two-resets)). The prices and the margin are the same. | PENDING |

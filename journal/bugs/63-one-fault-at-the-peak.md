@@ -92,6 +92,16 @@ The runs show no clear difference, and **16 of the 18 at 1648baa passed two seco
 | `late` | 2.9, 2.05, 2.9 | 2.06, 2.3, 1.998 |
 | `two-sites` | 1.9995, 1.8, 2.2 | 2.4, 1.9, 2.1 |
 
+The last series was at 9cbbce9, with three runs of each fault. The host held back a third of a core in the first round, and less in the others. No payment was unanswered or wrongly answered, and every audit balanced.
+**Nine of the 24 runs passed two seconds.**
+
+| fault | longest wait, s | fault | longest wait, s |
+|---|---|---|---|
+| `thin` | **3.3, 3.2, 4.2** | `black-hole` | 1.4, 1.99, 1.998 |
+| `stutter` | **2.3, 2.9, 2.5** | `cut-off` | 1.7, 1.7, 1.6 |
+| `late` | 1.6, **2.4, 3.3** | `mute` | 1.5, 1.4, 1.4 |
+| `wipe` | **2.3**, 1.7, 1.5 | `slow-validator` | 1.1, 1.4, 1.1 |
+
 **We found no collapse when processors are scarce.** "Unanswered" above means that the benchmark gave a payment up after 45 s, as it must if the load exceeds the capacity for long enough. In the simulator we offered 1.4 to 3 times the replicas' capacity
 for 25 s, in four runs, and 1.9 and 3.7 times the validators' in two. In every five seconds of backlog at least 82% of the capacity settled, and no leader changed. Payments there do not expire, and no host stalls,
 so that does not cover [the starved outage of bug 87](87-recovery-test-in-ci.md), in which expired payments brought look-ups.

@@ -23,7 +23,7 @@ The slack is now added to a leader's allowance, and to the time after which a fo
 `TestASlowClusterEndsDoubtInTimeThoughItsLeadersChange` has lost its tag, and is otherwise unchanged. Before, 9 of its first 40 seeds took over 30 s. Now the first 80 take 10 to 14 s, which is what a payment takes there with no fault.
 `TestASlowNetworksSlackIsAddedToTheAllowance` holds the rule, and the planted bug is `allowance-has-no-slack`.
 
-This makes no election quicker. With round trips of seconds, the real loss of a leader can still use up the 30 seconds, which is why [the promise](../../docs/guarantees.md#5-nothing-is-guessed-and-doubt-ends-within-30-seconds) asks for round trips under one.
+This makes no election quicker. With round trips of seconds, the real loss of a leader can still use up the 30 seconds, which is [bug 180](180-leaders-lost-on-a-slow-network.md).
 
 ## Cost
 

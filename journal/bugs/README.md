@@ -141,3 +141,5 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [174](174-small-clock-error-and-a-short-window.md) | A small clock error stops a client's payments if the admission window is short | mended |
 | [175](175-two-mirrors-restore.md) | A change of mirror that is killed near its end leaves two mirrors that a restore trusts | mended |
 | [176](176-mirror-under-a-symbolic-link.md) | A mirror whose path goes up from a symbolic link is made in another place | mended |
+| [180](180-leaders-lost-on-a-slow-network.md) | With round trips of seconds, the loss of the leaders leaves a payment in doubt for over 30 s | **open** |
+| [181](181-slow-flaps-delay-a-hand-over.md) | Beside a site whose link comes and goes, a leader that cannot reach another site is late to hand over | **open** |

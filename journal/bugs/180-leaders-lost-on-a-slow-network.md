@@ -1,0 +1,30 @@
+# 180. With round trips of seconds, the loss of the leaders leaves a payment in doubt for over 30 s
+
+Open. 2027-01-06.
+
+## How it showed
+
+A reader of the documents found that the guarantees admitted this, and that the known issues did not. [Bug 98](98-slow-cluster-loses-its-leader.md) had left it.
+In the simulator we made every frame take one to two seconds, and killed each group's leader two seconds after a payment was sent. In all of 40 seeds the payment was confirmed, but only after 32.6 to 38.5 s.
+We have not run it on real processes.
+
+## Cause
+
+A payment takes 10 to 14 s on such a network with no fault. An election adds 8 to 25 s, since the followers must first wait out a silence that could be the network's, and then need several round trips.
+Those figures are from bug 98. We did not trace these runs.
+
+## Fix
+
+None has been tried. A shorter wait for silence would replace sound leaders, which was bug 98. No money is lost, and no answer is wrong.
+
+## Tests
+
+`TestDoubtEndsInTimeThoughASlowClusterLosesItsLeaders` has the build tag `findings`, and is expected to fail.
+
+## Cost
+
+None.
+
+## Attack
+
+There is no fix to attack.
