@@ -332,5 +332,6 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | the planted bug `format-keeps-old-manifest` | was caught by `TestAPowerCutNeverPairsAnIdentityWithANewLog` | deleted; the test stays | Records now name their replica's identity ([bug 122](bugs/122-another-logs-files.md)), so it does no harm. | Sound, but for a chance of one in 2^24 that two owners are equal. `any-log-is-our-own` plants a bug in that check. |
 | `TestAProviderPaysForWhatItCosts`, and `Queue.Spent` | takes the account to be empty after two calls that empty it | subtracts what it holds after them, and reads it between charges | A late frame of the first call could be charged between the two, to the limit alone ([ci.md](ci.md#a-charge-between-two-resets)). The prices and the margin are the same. | PENDING |
 | the planted bug `wallet-old-mirror-marked-only-once` | skips `retireOldMirror` when a store opens | skips `finishMirror`, which now calls that | The code changed ([bug 175](bugs/175-two-mirrors-restore.md)). | PENDING |
-| `TestStrangersCannotCrowdOutPeers` | sends one frame, which must come within 2.5 s, in the steps that share the machine | those lines are now `TestANewLinkWaitsLittleBehindStrangers`, in the step `timed`; the old name repeats the frame until it comes, and both keep the flood and the other two checks | The wait grows when the process waits for cores ([ci.md](ci.md#two-tests-that-a-busy-machine-could-fail)). The limit is the same, but is no longer judged under the race detector. | PENDING |
+| `TestStrangersCannotCrowdOutPeers` | sends one frame, which must come within 2.5 s, in the steps that share the machine | those lines are now `TestANewLinkWaitsLittleBehindStrangers`, in the step `timed`; the old name repeats the frame until it comes, and both keep the flood and the other two checks | The wait grows when the process waits for cores ([ci.md](ci.md#tests-that-a-busy-machine-could-fail)). The limit is the same, but is no longer judged under the race detector. | PENDING |
 | `testThrough`, and so the three tests of `admin` that call it | the map's replicas hang, and each survey has half a second | they answer, and a survey has a minute, for which it never waits | The hung replicas took half of the time, which left 250 ms for a handshake and a report. No assertion is about time, and none has changed. `TestASurveyFindsTheMapThoughItsReplicasHang` still has replicas that hang. | PENDING |
+| `TestKilledWalletLosesNoCoinAndCountsNoneTwice`, with `victim` and `liveAndDie` | one round of 100 kills, which fails if the wallets did too little | the same round; if nothing was wrong but the wallets did too little, up to two more follow, with longer lives | How much a process does in 200 ms depends on the machine ([ci.md](ci.md#tests-that-a-busy-machine-could-fail)). Any round's lost coin fails the test, and one round must still reach all three counts by itself. | PENDING |

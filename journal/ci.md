@@ -139,7 +139,7 @@ Five of the 613 planted bugs were not caught, and [are dealt with](changed-tests
 The test empties the limit and then the share, while its first connection is still open. If the client's last frames are read between those two steps, only the share forgets them.
 A charge that we put there by hand failed the test in the same way. The test now measures from a reading that it takes after both steps. It passes with that charge, and passed 120 times in a row without it.
 
-## Two tests that a busy machine could fail
+## Tests that a busy machine could fail
 
 2027-01-06. We ran the tests that use real sockets again and again, seven to fifteen processes at once on four cores. In some runs we also stopped each process at random moments, for up to half a second.
 
@@ -148,3 +148,9 @@ A charge that we put there by hand failed the test in the same way. The test now
 - The tests of `admin` that call `testThrough` failed in 2 of 9 runs with stops of up to 300 ms. Their survey had half a second, and spent half of that on replicas of the map that never answered. Those now answer.
 
 Each of the four tests then passed 112 times with stops of up to 400 ms, half of them with the race detector.
+
+`TestKilledWalletLosesNoCoinAndCountsNoneTwice` demands that its wallets confirm 100 payments and one merge in lives of up to 200 ms, which depends on the machine's speed. With the race detector they confirmed
+156 to 175 on four cores, and 82 when two other clusters shared those cores, which failed the test. A round that has done too little is now followed by another, with longer lives.
+Four runs then passed on crowded cores, two of them in their second round. The test's planted bug was caught in the first round in three runs of three.
+
+With three clusters under the race detector on four cores, two tests also failed while their clusters were starting. We take that for [bug 75](bugs/75-scarce-processors.md), and have changed nothing for it.
