@@ -84,3 +84,15 @@ func TestAPaymentWaitsForChangeRatherThanSpendAPreparedOrdersCoin(t *testing.T) 
 		wantBalance(t, l, w, 49_800)
 	})
 }
+
+func TestAPaymentThatNeedsOneOrdersCoinSparesAnothers(t *testing.T) {
+	l, ctx, w := newLedger(), t.Context(), create(t)
+	w.receiveAll(t, l, l.give(w.Address(), 2, 1000))
+	orders := []*wallet.Order{must(w.PrepareRedeem(ctx, l, 1000, time.Hour)), must(w.PrepareRedeem(ctx, l, 1000, time.Hour))}
+	w.receiveAll(t, l, l.give(w.Address(), 1, 300))
+	must(w.Pay(ctx, l, issuer, 1100))
+	for _, order := range orders {
+		w.Submit(ctx, l, signed(order)) // one of the two is void
+	}
+	wantBalance(t, l, w, 200)
+}

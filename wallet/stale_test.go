@@ -142,3 +142,15 @@ func TestOnlyTheFirstNewOwnerIsDoubtedAfterAnAcceptWithoutACheck(t *testing.T) {
 		}
 	}
 }
+
+func TestStaleWalletDoubtsItsRefundsBeforeAccept(t *testing.T) {
+	l, ctx, w := newLedger(), t.Context(), create(t)
+	receipt := l.give(must(w.NewRequest("order-1", 50, time.Now().Add(time.Hour))).To, 1, 60)[0]
+	wantErrorIs(t, errorOf(w.Receive(ctx, l, receipt)), wallet.ErrMismatch)
+	old := w.image(t)
+	must(w.PayRefund(ctx, l, receipt.Coin, issuer))
+	wantErrorIs(t, old.Check(ctx, l), wallet.ErrStale)
+	if r := must(old.Refunds())[0]; !r.Doubtful {
+		t.Errorf("a refund that has been paid is listed as owed: %+v", r)
+	}
+}

@@ -34,3 +34,14 @@ func TestAPaymentThatIsTooOldToSayPassesForNeitherRejectedNorCancelled(t *testin
 		}
 	}
 }
+
+func TestStatusDoesNotSayToTryAgainOfAPaymentThatIsTooOldToSay(t *testing.T) {
+	var out strings.Builder
+	cmd := new(cobra.Command)
+	cmd.SetOut(&out)
+	p, _ := forgetful{}.Cancel(t.Context(), nil, money.ID{})
+	err := printPayments(addPrinter(cmd), []wallet.Payment{p}, nil)
+	if text := out.String(); err != nil || strings.Contains(text, "try again") || !strings.Contains(text, "do not pay again") {
+		t.Errorf("got %q, %v", text, err)
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -63,6 +64,7 @@ func withOrder(cmd *cobra.Command, prepare func(context.Context, treasurer, uint
 	trialKeys := cmd.Flags().StringArray("trial-key", nil, "sign with this key file and submit at once, which only a trial should do; give one for each holder")
 	cmd.MarkFlagsOneRequired("order", "trial-key")
 	cmd.MarkFlagsMutuallyExclusive("order", "trial-key")
+	cmd.PreRunE = func(*cobra.Command, []string) error { return checkNewOrder(*path) } // before a redeem holds any coin
 	return withTreasurer(cmd, func(ctx context.Context, p treasurer, args []string) error {
 		amount, err := parseAmount(args[0])
 		if err != nil {
@@ -85,9 +87,23 @@ func withOrder(cmd *cobra.Command, prepare func(context.Context, treasurer, uint
 	})
 }
 
-func saveNewOrder(out *printer, order *wallet.Order, path string) error {
+func checkNewOrder(path string) error {
+	if path == "" {
+		return nil
+	}
 	if _, err := os.Lstat(path); err == nil {
 		return fmt.Errorf("%s exists, and may hold signatures: choose another name", path)
+	}
+	dir, _ := filepath.Split(path)
+	if _, err := os.Stat(dir + "."); err != nil {
+		return fmt.Errorf("choose another directory for the order: %w", err)
+	}
+	return nil
+}
+
+func saveNewOrder(out *printer, order *wallet.Order, path string) error {
+	if err := checkNewOrder(path); err != nil {
+		return err
 	}
 	return saveOrder(out, order, path)
 }

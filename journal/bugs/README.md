@@ -141,5 +141,8 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [174](174-small-clock-error-and-a-short-window.md) | A small clock error stops a client's payments if the admission window is short | mended |
 | [175](175-two-mirrors-restore.md) | A change of mirror that is killed near its end leaves two mirrors that a restore trusts | mended |
 | [176](176-mirror-under-a-symbolic-link.md) | A mirror whose path goes up from a symbolic link is made in another place | mended |
+| [177](177-stale-wallet-lists-a-paid-refund-as-owed.md) | A stale wallet lists a refund that it has paid as owed | mended |
+| [178](178-orders-made-void-without-need.md) | A failed redeem, or a payment that needs one order's coin, makes another order void | mended |
+| [179](179-status-says-try-again.md) | `kestrel wallet status` says "try again" of a payment that may have settled | mended |
 | [180](180-leaders-lost-on-a-slow-network.md) | With round trips of seconds, the loss of the leaders leaves a payment in doubt for over 30 s | **open** |
 | [181](181-slow-flaps-delay-a-hand-over.md) | Beside a site whose link comes and goes, a leader that cannot reach another site is late to hand over | **open** |
