@@ -128,8 +128,15 @@ func (s *Store) Serve(ctx context.Context, c Cluster) error {
 	if err != nil {
 		return err
 	}
-	defer removeSocket(socket)
+	ours, err := os.Lstat(socket)
+	if err != nil {
+		return errors.Join(err, listener.Close())
+	}
 	s.serve(ctx, c, listener)
+	// The store may have been closed, and be served by another call by now. Its socket could even have our inode's number.
+	if named, err := os.Lstat(socket); err == nil && os.SameFile(ours, named) && ours.ModTime().Equal(named.ModTime()) {
+		removeSocket(socket)
+	}
 	return nil
 }
 

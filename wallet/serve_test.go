@@ -9,6 +9,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"kestrel.example/kestrel/money"
 )
@@ -66,6 +67,27 @@ func TestServeOutlastsAShortageOfDescriptors(t *testing.T) {
 		_, err = remote.Owners()
 	}
 	if err != nil {
+		t.Error(err)
+	}
+}
+
+func TestServeThatEndsLateLeavesItsSuccessorsSocket(t *testing.T) {
+	s := storeToServe(t)
+	ctx, end := context.WithCancel(t.Context())
+	defer end()
+	ended, socket := make(chan error, 1), must(socketOf(s.path))
+	go func() { ended <- s.Serve(ctx, nil) }()
+	for _, err := Connect(s.path, ""); err != nil; _, err = Connect(s.path, "") {
+		if len(ended) > 0 {
+			t.Fatal(<-ended)
+		}
+		time.Sleep(time.Millisecond)
+	}
+	successor := must(listenPrivately(socket))
+	defer successor.Close()
+	end()
+	<-ended
+	if _, err := os.Lstat(socket); err != nil {
 		t.Error(err)
 	}
 }

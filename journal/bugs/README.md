@@ -146,3 +146,4 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [179](179-status-says-try-again.md) | `kestrel wallet status` says "try again" of a payment that may have settled | mended |
 | [180](180-leaders-lost-on-a-slow-network.md) | With round trips of seconds, the loss of the leaders leaves a payment in doubt for over 30 s | **open** |
 | [181](181-slow-flaps-delay-a-hand-over.md) | Beside a site whose link comes and goes, a leader that cannot reach another site is late to hand over | **open** |
+| [185](185-serve-removes-its-successors-socket.md) | A `Serve` that ends late removes its successor's socket | mended |
