@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -34,28 +36,39 @@ Without --hosts or --site, the new replicas go to the hosts of the old ones.`,
 		if err := errors.Join(err, units.check()); err != nil {
 			return err
 		}
-		if sites := o.nodes.LatestOfAll(cmd.Context()).Len(); sites < protocol.Majority || c.Map().Version == 0 {
+		latest, sites := latestSeen(cmd.Context(), o)
+		if sites < protocol.Majority || c.Map().Version == 0 {
 			return fmt.Errorf("nodes answer at %d sites, so the newest copy of the map may be out of reach: bring back three sites first", sites)
 		}
 		replicas := c.NodesOf(protocol.Map)
-		endpoints, err := where.place(c, c.Map(), replicas)
-		if err != nil {
+		if _, err := where.place(c, c.Map(), replicas); err != nil { // before anything is fenced
 			return err
 		}
 		fenced, cancel := context.WithTimeout(cmd.Context(), admin.FenceTime/2) // the rest is for the nodes to pass the new map on
 		defer cancel()
-		newest, err := lastOfEpoch(fenced, c, keys)
+		copies, err := lastCopies(fenced, c, keys, latest)
 		if err != nil {
 			return err
 		}
-		first, err := newest.Refound(endpoints, time.Now())
+		newest := clustermap.Furthest(copies.Maps)
+		endpoints, err := where.place(c, newest, replicas)
 		if err != nil {
 			return err
+		}
+		first, err := newest.Refound(endpoints, time.Now(), copies.Maps...)
+		if err != nil {
+			return err
+		}
+		for _, m := range copies.Maps {
+			if err := (clustermap.Succession{Old: m, New: first}).Check(); err != nil {
+				return fmt.Errorf("the map has forked, and versions %d and %d cannot be joined: %w. Version %d is on %v, and version %d on %v: see docs/changing.md",
+					newest.Version, m.Version, err, newest.Version, copies.Holders[newest], m.Version, copies.Holders[m])
+			}
 		}
 		if err := keys.SignFirst(c, first); err != nil {
 			return err
 		}
-		// The nodes come before the bundles. A second attempt then begins another epoch, and never a rival of this one.
+		// The nodes come before the bundles. So no replica ever runs on a version that three sites have not taken.
 		c.Adopt(first)
 		if sites := o.nodes.Spread(fenced).Len(); sites < protocol.Majority {
 			return fmt.Errorf("only %d sites took the new map: see that nobody else is founding it again, and then run the command again", sites)
@@ -77,21 +90,37 @@ Without --hosts or --site, the new replicas go to the hosts of the old ones.`,
 	})
 }
 
-// lastOfEpoch reads every node's copy again as a replica of the next epoch, which fences those that answer: for [admin.FenceTime]
-// they take no later version of this epoch. So an old map that still works can confirm no change that the result lacks.
-func lastOfEpoch(ctx context.Context, c *cluster.Cluster, keys cluster.Offline) (*clustermap.Map, error) {
-	before := c.Map()
-	credential, err := keys.Successor(before)
+// latestSeen adopts the newest map that it can. It returns the highest version that it saw, adopted or not, and how many sites answered.
+func latestSeen(ctx context.Context, o operator) (*clustermap.Map, int) {
+	var mu sync.Mutex
+	seen := o.cluster.Map()
+	o.nodes.Adopt = func(m *clustermap.Map) {
+		mu.Lock()
+		defer mu.Unlock()
+		if o.cluster.Adopt(m); m.Version > seen.Version {
+			seen = m
+		}
+	}
+	sites := o.nodes.LatestOfAll(ctx).Len()
+	return seen, sites
+}
+
+// lastCopies reads every node's copy again as a replica of the epoch after the latest, which fences the replicas that answer:
+// for [admin.FenceTime] they sign no more. So an old map that still works can confirm no change that the result lacks.
+func lastCopies(ctx context.Context, c *cluster.Cluster, keys cluster.Offline, latest *clustermap.Map) (admin.Copies, error) {
+	credential, err := keys.Successor(latest)
 	if err != nil {
-		return nil, err
+		return admin.Copies{}, err
 	}
 	nodes := admin.NewClient(c, credential)
 	defer nodes.Close()
-	if sites := nodes.LatestOfAll(ctx).Len(); sites < protocol.Majority {
-		return nil, fmt.Errorf("nodes at only %d sites answer a credential from these keys: check that they are this cluster's offline keys, and run the command again", sites)
+	copies, sites := nodes.AllCopies(ctx)
+	if sites.Len() < protocol.Majority {
+		return copies, fmt.Errorf("nodes at only %d sites answer a credential from these keys: check that they are this cluster's offline keys, and run the command again", sites.Len())
 	}
-	if c.Map().Epoch() != before.Epoch() {
-		return nil, errors.New("someone else has just founded the map again: see `kestrel map`")
+	if slices.ContainsFunc(copies.Maps, func(m *clustermap.Map) bool { return m.Epoch() > latest.Epoch() }) {
+		return copies, errors.New("someone else has just founded the map again: see `kestrel map`")
 	}
-	return c.Map(), nil
+	copies.Maps = append(copies.Maps, latest) // whose holders may have fallen silent
+	return copies, nil
 }

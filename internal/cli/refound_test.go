@@ -15,6 +15,7 @@ import (
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/ops/pki"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/health"
 )
 
 // The test stands in for one node. When the command already has the newest map, and so is asking for the last time,
@@ -66,6 +67,41 @@ func TestFoundingTheMapAgainTakesBackNoRevocationThatWasConfirmed(t *testing.T) 
 	for _, serial := range confirmed {
 		if !slices.Contains(refounded.Revoked, serial) {
 			t.Errorf("the revocation of %s was confirmed, and the new map has only %v", serial, refounded.Revoked)
+		}
+	}
+}
+
+// A founding has failed, and left its version at site e, which is then away while the old map revokes a provider.
+func TestAFoundingThatFailedTakesNothingBackAndTheNextOneEndsTheFork(t *testing.T) {
+	c, _ := startQuiet(t, cluster.Plan{Layout: smallest})
+	c.run("credential issue provider thief")
+	c.check(c.AwaitMap(c.ctx))
+	away := []protocol.Node{nodeNamed("validator-0-e"), nodeNamed("shard-0-e")}
+	c.Kill(away...)
+	keys, err := cluster.ReadOffline(c.Config.OfflineDir(), c.Config)
+	c.check(err)
+	old, _ := c.Admin.Latest(c.ctx)
+	orphan, err := old.Refound(old.Nodes, time.Now())
+	c.check(err)
+	c.check(keys.SignFirst(c.Config, orphan))
+	for _, node := range away {
+		c.check(c.Config.WriteMap(node, orphan))
+	}
+	c.run("credential revoke thief")
+	c.check(c.Restart(away...))
+	c.await("site e answers with the failed founding's version", func() bool {
+		return slices.ContainsFunc(c.Reports(c.ctx), func(r health.Report) bool { return r.MapVersion == orphan.Version })
+	})
+
+	c.run(fmt.Sprintf("change refound-map --out %s --base-port %d", c.Config.Dir(), c.SparePort()))
+	for _, node := range append(away, nodeNamed("validator-0-a")) {
+		var m *clustermap.Map
+		c.await(node.String()+" has saved the new map", func() bool {
+			m, err = c.Config.ReadMap(node)
+			return err == nil && m.Epoch() == 2
+		})
+		if len(m.Revoked) != 1 {
+			t.Errorf("%s has version %d, which revokes %v", node, m.Version, m.Revoked)
 		}
 	}
 }

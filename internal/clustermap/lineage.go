@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -70,7 +69,7 @@ func (m *Map) Roll() roll.Roll {
 }
 
 // Extends reports whether m is old, or follows from it. If old is too far back to be
-// named, m must at least have taken nothing back. A later epoch replaces any earlier one.
+// named, m must at least have taken nothing back. A later epoch extends any earlier one, but see [Succession].
 func (m *Map) Extends(old *Map) bool {
 	if old.Version == 0 || m.Epoch() > old.Epoch() {
 		return true
@@ -105,19 +104,4 @@ func (m *Map) Knows(node protocol.Node, generation uint64) bool {
 // of a later epoch exists only if the offline authority has issued it, so nobody else can begin an epoch.
 func MaySign(signer protocol.Node, generation uint64, m, held *Map) bool {
 	return signer.Role == protocol.Map && generation/epochVersions == m.Epoch() && m.Knows(signer, generation) && held.Knows(signer, generation)
-}
-
-// Refound returns the first version of the next epoch, which has five new replicas of the map. All else stays as it is in m.
-func (m *Map) Refound(replicas map[protocol.Node]Endpoint, now time.Time) (*Map, error) {
-	next := m.Next()
-	next.Version, next.Ancestors, next.MadeAt = FirstVersion(m.Epoch()+1), nil, now.UTC()
-	for _, job := range next.UnderWay() {
-		maps.DeleteFunc(job.To, func(n protocol.Node, _ Endpoint) bool { return n.Role == protocol.Map })
-	}
-	for _, node := range groupOf(protocol.Map, 0) {
-		endpoint := replicas[node]
-		endpoint.Generation = next.Version
-		next.Nodes[node] = endpoint
-	}
-	return next, next.Check()
 }

@@ -36,6 +36,11 @@ func (n *node) readMap() error {
 // adopt makes a version whose signatures are good the node's own. It takes effect at once, and is
 // saved afterwards, so that a disk that hangs or fails cannot keep a revocation from taking effect.
 func (n *node) adopt(m *clustermap.Map) {
+	if held := n.Cluster.Map(); held.Version > 0 && m.Epoch() > held.Epoch() {
+		if err := (clustermap.Succession{Old: held, New: m}).Check(); err != nil {
+			n.complain(fmt.Errorf("%w, so this node keeps version %d: run `kestrel change refound-map`", err, held.Version))
+		}
+	}
 	// A node that has lost its copy may be offered one from before the job that made it, which would have no use for it.
 	if m.Version <= n.Cluster.Map().Version || m.Version < n.credential.Generation || n.wouldAbandonCoins(m) || !n.Cluster.Adopt(m) {
 		return

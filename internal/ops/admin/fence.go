@@ -14,9 +14,9 @@ import (
 // FenceTime is how long a fence lasts. It ends by itself, so that a founding that is given up does not stop the old map for good.
 const FenceTime = 6 * RequestTimeout
 
-// A fence keeps a node from taking or signing any more versions of an epoch, once it has shown its copy to a replica of a later one.
-// That later epoch is founded from the copies that were shown, and would undo whatever came after them. Only the offline
-// authority can issue such a replica's credential, so a stolen operator's cannot use a fence to put off its own revocation.
+// A fence keeps a replica from signing or certifying any more versions of an epoch, once it has shown its copy to a replica of a later one,
+// or has refused a version of a later one. That epoch is founded from the copies that were shown, and lacks whatever came after them.
+// Only the offline authority can issue such a replica's credential, so a stolen operator's cannot use a fence to put off its own revocation.
 type fence struct {
 	mu    sync.Mutex
 	epoch uint64 // the earliest that may pass
@@ -29,15 +29,20 @@ type fence struct {
 // It then returns the latest version that the node has signed.
 func (f *fence) raiseFor(caller pki.Identity, held *clustermap.Map) (signed uint64) {
 	if epoch := clustermap.EpochOf(caller.Generation); caller.Role == protocol.Map && epoch > held.Epoch() {
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		if !time.Now().Before(f.until) {
-			f.epoch = 0
-		}
-		f.epoch, f.until = max(f.epoch, epoch), time.Now().Add(FenceTime)
-		return f.signed
+		return f.raise(epoch)
 	}
 	return 0
+}
+
+// raise stops the epochs before one, and returns the latest version that the node has signed.
+func (f *fence) raise(epoch uint64) (signed uint64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !time.Now().Before(f.until) {
+		f.epoch = 0
+	}
+	f.epoch, f.until = max(f.epoch, epoch), time.Now().Add(FenceTime)
+	return f.signed
 }
 
 // pass calls adopt unless the fence stops a version. The fence is not raised meanwhile.

@@ -32,11 +32,12 @@ func (c *Cluster) Map() *clustermap.Map {
 	return clustermap.New(c.Layout(), c.Nodes)
 }
 
-// Adopt takes a map if it is newer than the one that c has, and follows from it. It does not check signatures; a [Notary] does.
+// Adopt takes a map if it is newer than the one that c has, and follows from it. A later epoch must undo nothing.
+// It does not check signatures; a [Notary] does.
 func (c *Cluster) Adopt(m *clustermap.Map) (adopted bool) {
 	for {
 		old := c.newest.Load()
-		if old != nil && (m.Version <= old.Version || !m.Extends(old)) {
+		if old != nil && (m.Version <= old.Version || !m.Extends(old) || m.Epoch() > old.Epoch() && (clustermap.Succession{Old: old, New: m}).Check() != nil) {
 			return false
 		}
 		if c.newest.CompareAndSwap(old, m) {

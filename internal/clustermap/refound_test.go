@@ -1,0 +1,74 @@
+package clustermap
+
+import (
+	"strings"
+	"testing"
+
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/health"
+)
+
+func (r *rig) refound(m *Map, others ...*Map) *Map {
+	return must(m.Refound(r.place(groupOf(protocol.Map, 0)...), r.now, others...))
+}
+
+// A founding has failed, and the old map has carried on.
+func TestTheNextFoundingKeepsWhatAFailedOneWouldUndo(t *testing.T) {
+	for name, change := range map[string]func(*rig){
+		"a revocation":  func(r *rig) { r.want("", operator, Command{Verb: Revoke, Serial: "a"}) },
+		"a provider":    func(r *rig) { r.want("", operator, Command{Verb: Accept, Provider: "bank", Serial: "a"}) },
+		"a shard":       func(r *rig) { must(r.add(protocol.Shard)); r.expect(Done, "") },
+		"a coordinator": func(r *rig) { must(r.add(protocol.Coordinator)); r.expect(Done, "") },
+		"a removal":     func(r *rig) { r.Map = r.Next(); r.NextShard++ },
+		"a move": func(r *rig) {
+			r.Map = r.Next()
+			moved := r.Nodes[named("shard-0-a")]
+			moved.Generation = r.Version
+			r.Nodes[named("shard-0-a")] = moved
+		},
+	} {
+		r := newRig(t)
+		root := r.Map
+		orphan := r.refound(root)
+		change(r)
+		if (Succession{Old: r.Map, New: orphan}).Check() == nil || (Succession{Old: root, New: orphan}).Check() != nil || (Succession{Old: root, New: r.Map}).Check() != nil {
+			t.Errorf("%s: it is not just the failed founding that undoes it", name)
+		}
+		copies := []*Map{root, orphan, r.Map}
+		next := r.refound(Furthest(copies), copies...)
+		if Furthest(copies) != r.Map || next.Epoch() != 2 || (Succession{Old: r.Map, New: next}).Check() != nil || (Succession{Old: orphan, New: next}).Check() != nil {
+			t.Errorf("%s: the next founding is from version %d, and makes %s", name, Furthest(copies).Version, next.Encode())
+		}
+	}
+}
+
+// A node that was away has the only copy of two revocations, and the new epoch has worked since.
+func TestAFoundingJoinsRevocationsButNeverGoesBackBeforeAnEpochThatWorked(t *testing.T) {
+	r := newRig(t)
+	r.want("", operator, Command{Verb: Accept, Provider: "bank", Serial: "a"})
+	worked := r.refound(r.Map).Next()
+	r.want("", operator, Command{Verb: Revoke, Provider: "bank"})
+	away := r.Map
+	if Furthest([]*Map{away, worked}) != worked {
+		t.Error("it goes back to the earlier epoch")
+	}
+	if next := r.refound(worked, away); (Succession{Old: away, New: next}).Check() != nil || (Succession{Old: worked, New: next}).Check() != nil || len(next.Providers["bank"].Serials) > 0 {
+		t.Errorf("the founding makes %s", next.Encode())
+	}
+	r.want("", operator, revoking("shard-0-a"))
+	if next := r.refound(worked, r.Map); !next.Knows(named("shard-0-a"), 0) || (Succession{Old: r.Map, New: next}).Check() == nil {
+		t.Error("replicas that were replaced have revoked a node, or the fork goes unseen")
+	}
+}
+
+func TestTheStatusNamesANodeThatHasALaterEpoch(t *testing.T) {
+	r := newRig(t)
+	r.change = func(report *health.Report) {
+		if report.Node == named("validator-0-e") {
+			report.MapVersion = FirstVersion(1)
+		}
+	}
+	if status := r.Diagnose(r.reports()); !strings.Contains(string(encode(status)), "never had is on validator-0-e") {
+		t.Errorf("the status is %s", encode(status))
+	}
+}

@@ -1,0 +1,110 @@
+package admin
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/internal/clustermap"
+	"kestrel.example/kestrel/internal/ops/cluster"
+	"kestrel.example/kestrel/internal/ops/pki"
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+// refounded returns the signed first version of the epoch after a version's. Rivals differ in their time.
+func (b *bed) refounded(m *clustermap.Map, at int64) *clustermap.Map {
+	first := must(m.Refound(m.Nodes, time.Unix(at, 0)))
+	must(0, must(cluster.ReadOffline(b.cluster.OfflineDir(), b.cluster)).SignFirst(b.cluster, first))
+	return first
+}
+
+// revoking returns the signed version after m, which revokes a serial.
+func (b *bed) revoking(m *clustermap.Map, serial string) *clustermap.Map {
+	next := m.Next()
+	next.Revoked = append(next.Revoked, serial)
+	var signers []*pki.Credential
+	for site := range protocol.Site(protocol.Majority) {
+		signers = append(signers, b.credential(mapAt(site), m.Nodes[mapAt(site)].Generation))
+	}
+	b.signed(next, signers...)
+	return next
+}
+
+func TestANodeRefusesALaterEpochThatLacksItsRevocationAndThenSignsNothing(t *testing.T) {
+	b := newBed(t)
+	orphan, revoked := b.refounded(b.cluster.Map(), 1), b.revoking(b.cluster.Map(), "abc")
+	node := b.client(b.credential(mapAt(0), 0))
+	must(node.Take(cluster.EncodeCopy(revoked)))
+	must(node.Take(cluster.EncodeCopy(orphan)))
+	if got := node.cluster.Map(); got.Version != revoked.Version {
+		t.Fatalf("it has taken version %d, which revokes %v", got.Version, got.Revoked)
+	}
+	if node.fence.sign(revoked.Version + 1) {
+		t.Error("it signs a version that the holders of the later epoch would never take")
+	}
+	if must(node.Take(cluster.EncodeCopy(b.refounded(revoked, 2)))); node.cluster.Map().Epoch() != 1 {
+		t.Error("it refuses an epoch that has the revocation")
+	}
+}
+
+// The reader has adopted what a failed founding left at site e. Site a has gone on, in the old epoch or in a rival.
+func TestAFoundingFindsTheCopyThatHasGoneFurthestWhicheverItReadFirst(t *testing.T) {
+	for _, rival := range []bool{false, true} {
+		b := newBed(t)
+		for _, l := range b.listeners {
+			l.Close()
+		}
+		loser, line := b.refounded(b.cluster.Map(), 1), b.cluster.Map()
+		if rival {
+			line = b.refounded(line, 2)
+		}
+		line = b.revoking(line, "abc")
+		reader := b.client(b.credential(mapAt(0), clustermap.FirstVersion(2)))
+		reader.cluster.Adopt(loser)
+		for site, m := range map[protocol.Site]*clustermap.Map{0: line, 4: loser} {
+			c := b.client(b.credential(protocol.Node{Role: protocol.Validator, Site: site}, 0))
+			c.cluster.Adopt(m)
+			b.serveAs(c, reader)
+		}
+		copies, sites := reader.AllCopies(t.Context())
+		for tries := 0; sites.Len() < 2 && tries < 15; tries++ { // on a busy machine an answer may come too late
+			copies, sites = reader.AllCopies(t.Context())
+		}
+		from := clustermap.Furthest(copies.Maps)
+		if next := must(from.Refound(from.Nodes, time.Unix(3, 0), copies.Maps...)); next.Epoch() != 2 || next.Admits(protocol.Operator, "thief", "abc") {
+			t.Errorf("with a rival %t, %d sites answer, and version %d revokes %v", rival, sites.Len(), next.Version, next.Revoked)
+		}
+	}
+}
+
+// Three replicas that the founding did not reach have confirmed the revocation.
+func TestAFenceKeepsNoSignedRevocationFromANode(t *testing.T) {
+	b := newBed(t)
+	node := b.client(b.credential(protocol.Node{Role: protocol.Validator}, 0))
+	node.fence.raiseFor(pki.Identity{Role: protocol.Map, Generation: clustermap.FirstVersion(1)}, node.cluster.Map())
+	must(node.Take(cluster.EncodeCopy(b.revoking(b.cluster.Map(), "abc"))))
+	if node.cluster.Map().Admits(protocol.Operator, "thief", "abc") {
+		t.Error("it still admits the credential")
+	}
+}
+
+// The one node that answers has a new version whenever the reader has taken one.
+func TestReadingEveryCopyEndsThoughTheMapKeepsChanging(t *testing.T) {
+	b := newBed(t)
+	for _, l := range b.listeners {
+		l.Close()
+	}
+	operator, node := b.operator(), b.client(b.credential(protocol.Node{Role: protocol.Validator}, 0))
+	b.serveAs(node, operator)
+	node.cluster.Adopt(b.revoking(node.cluster.Map(), "a"))
+	rounds := 0
+	operator.Adopt = func(m *clustermap.Map) {
+		operator.cluster.Adopt(m)
+		if rounds++; rounds < 5 {
+			node.cluster.Adopt(b.revoking(m, fmt.Sprint(rounds)))
+		}
+	}
+	if operator.LatestOfAll(t.Context()); rounds > 1 {
+		t.Errorf("it asked the same nodes %d times", rounds)
+	}
+}
