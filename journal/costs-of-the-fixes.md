@@ -41,6 +41,7 @@ Every append to a log takes a second sync ([44](bugs/44-restored-backup-passes-f
 - A new link between replicas has all its spare connections after about 30 round trips, and not two, and much later if they open slowly. A failover before then may have to open some ([163](bugs/163-own-traffic-hides-a-thin-holder.md)).
 - While many payments wait for rivals in an outage, a new one that spends their coins is told to try again, and they end up to five seconds later ([70](bugs/70-rivals-in-an-outage.md), [108](bugs/108-admitted-payment-expires.md)).
 - If `refound-map` fails after it has read the nodes' copies, the old map takes no change for a minute, not even a revocation ([170](bugs/170-refounding-takes-back-a-revocation.md)).
+- A founding that failed can leave the map forked, and then nothing can be changed until `refound-map` is run again ([186](bugs/186-failed-founding-takes-effect-later.md), [187](bugs/187-founding-from-the-rival-that-answers-first.md)).
 - A slow leader is replaced later while its followers are noisy, or all links are slow ([75](bugs/75-scarce-processors.md), [98](bugs/98-slow-cluster-loses-its-leader.md)). A sound one may be moved needlessly ([72](bugs/72-leader-that-cannot-serve.md), [114](bugs/114-hung-connections-at-the-leading-site.md)).
 - **A new cluster needs four of its five sites for its first start** ([110](bugs/110-bundle-unpacked-again.md)).
 - Windows open more slowly on paths that jitter or lose packets, which lengthened the longest waits there by 13 to 23% in their model ([119](bugs/119-burst-evicts-a-shards-leader.md)).

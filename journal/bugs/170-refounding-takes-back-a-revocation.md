@@ -26,6 +26,8 @@ So a replica now remembers the latest version that it has signed. That version s
 
 A change can still be lost if no node that answers has a copy of it or can fetch one, which is the limit that docs/changing.md states. The fence is kept in memory, so a node that restarts during the command counts as one that did not answer.
 
+Bugs [186](186-failed-founding-takes-effect-later.md) and [188](188-fence-holds-back-a-revocation.md) later changed this. A node now does refuse an epoch that lacks one of its revocations, and the fence stops only the signing.
+
 ## Tests
 
 `TestFoundingTheMapAgainTakesBackNoRevocationThatWasConfirmed` runs the command against real processes, and fails without the fix.

@@ -147,3 +147,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [180](180-leaders-lost-on-a-slow-network.md) | With round trips of seconds, the loss of the leaders leaves a payment in doubt for over 30 s | **open** |
 | [181](181-slow-flaps-delay-a-hand-over.md) | Beside a site whose link comes and goes, a leader that cannot reach another site is late to hand over | **open** |
 | [185](185-serve-removes-its-successors-socket.md) | A `Serve` that ends late removes its successor's socket | mended |
+| [186](186-failed-founding-takes-effect-later.md) | A founding of the map that failed takes effect later, and undoes a revocation and a shard | mended |
+| [187](187-founding-from-the-rival-that-answers-first.md) | The map is founded again from the rival that answers first, which takes back a revocation | mended |
+| [188](188-fence-holds-back-a-revocation.md) | After a founding is given up, a confirmed revocation has no effect for a minute | mended |
+| [189](189-founding-waits-for-a-quiet-map.md) | Founding the map again never ends while a node hangs and the map keeps changing | mended |

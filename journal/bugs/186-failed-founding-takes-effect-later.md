@@ -1,0 +1,36 @@
+# 186. A founding of the map that failed takes effect later, and undoes a revocation and a shard
+
+Mended. 2027-01-06.
+
+## How it showed
+
+A tester of the operator's tools found it, with real processes. Site e is cut off just before `refound-map`, which runs there, hands out the new map. The command fails, but site e has saved that map.
+The old map carries on at the other sites, revokes a provider and adds a shard. When site e returns, every node takes its map. The provider pays again, and the shard is gone with its coins.
+
+## Cause
+
+A later epoch replaced any version of an earlier one, whatever it lacked. The fence of [bug 170](170-refounding-takes-back-a-revocation.md) ends after a minute, but a signed first version lasts for ever.
+
+## Fix
+
+A node takes a later epoch only if that undoes nothing (`clustermap.Succession`). It must have the node's revocations, groups, generations and goal, and an operator's command at least as late as the node's last.
+A replica that refuses an epoch signs nothing while it keeps meeting it, since the nodes of that epoch would never see the change. The status names them, and says to run `refound-map`.
+
+Bug 170 rejected this rule, because a node that refused an epoch could never follow the map again. Now the next founding joins the copies, as [bug 187](187-founding-from-the-rival-that-answers-first.md) tells.
+
+We did not make the fence last for ever. It would have to be on the disks of three old replicas, and the command is meant for the case in which those are lost.
+
+## Tests
+
+`TestANodeRefusesALaterEpochThatLacksItsRevocationAndThenSignsNothing`, `TestTheStatusNamesANodeThatHasALaterEpoch` and, with real processes,
+`TestAFoundingThatFailedTakesNothingBackAndTheNextOneEndsTheFork` fail without the fix. `TestTheNextFoundingKeepsWhatAFailedOneWouldUndo` covers each kind of change.
+In the tester's case, the other sites now keep their map. One more run of the command puts all nodes on one map, with the revocation and the shard, and the audit balances.
+
+## Cost
+
+The fork does not end by itself. Until the operator runs the command again, nothing can be changed, and the nodes that took the failed founding's map admit whoever was revoked after it.
+A node that was away during a founding, and has a change that no other had, no longer gives it up. It may stay on its old map until the command is run again. Its log says so. No format changes.
+
+## Attack
+
+Not yet made.
