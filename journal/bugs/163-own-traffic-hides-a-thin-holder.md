@@ -39,6 +39,9 @@ We tried five more changes together. A link that opened slowly was not replaced 
 One of two runs at 48 KiB a second still lost the mint. We then also sent only one heartbeat in 400 ms to a late peer while there was no leader. Two runs at 48 KiB a second lost nothing, and one at 32 did.
 That only moves the line, and it slows the notice of failures everywhere, so we kept none of it. What has not been tried is one budget for all that a site's processes send to another site, including the admin ports.
 
+That too could only move the line. A poll must end in some time, since three sound sites must go on when two have vanished. For any such time there is a link too thin to carry one handshake within it.
+The holder then looks like a site that has vanished, and [no design can keep the payment](../five-sites.md#a-disk-that-goes-back-without-a-trace-while-two-other-sites-are-away). The bug is that our line is far above that one.
+
 ## What a user would see, and what to do
 
 It takes three faults at once: a site that is away, a disk that was reverted to a snapshot, and a link this thin to the only other site that saved the payment. The payment is then lost, and its coins can be spent again.

@@ -67,3 +67,12 @@ These are all six runs of `kestrel-lab bench --local --rate 100000 --fault F`, a
 | `outage`, with `--duration 60s` | 6.2, 5.7, **never** | 23, 25, **never** | 0, 0 | 0.1, 0.0, 12 |
 
 In the last run the machine could not carry the load: it confirmed 33,000 payments a second, and 9 million were unanswered when the run ended. That is [bug 75](75-scarce-processors.md).
+
+We ran both again at 9cbbce9, three times each, while the host held back a fifth of a core at most. No payment was unanswered or wrongly answered, and every audit balanced.
+
+| fault | doubt ended after, s | backlog gone after, s | relapses |
+|---|---|---|---|
+| `late-return` | 15.0, 13.6, 13.5 | 28, 22, 23 | 0, 0, 0 |
+| `outage` | 3.1, 4.5, 3.4 | 17, 26, 22 | **1**, 0, 0 |
+
+We did not trace the one relapse, and count it under [bug 63](63-one-fault-at-the-peak.md).
