@@ -46,3 +46,50 @@ func TestAPollEndsAsSoonAsASilentPeerHasHadTimeToConnect(t *testing.T) {
 	g.connectFor(5*time.Second, g.a, g.c)
 	t.Log("it took", g.awaitProgress(6*time.Second))
 }
+
+// giveTimeToConnect has some replicas wait for a peer as their transports would: for five seconds from now, or from when they were last out of touch.
+func (g *group) giveTimeToConnect(peer *node, nodes ...*node) {
+	for _, n := range nodes {
+		began := g.Now()
+		n.cfg.OutOfTouch = func() { began = g.Now() }
+		n.cfg.Connecting = func(to protocol.Node) bool { return g.Now()-began < 5*time.Second && to == peer.host.Node }
+	}
+}
+
+// Bug 183. Just after their start, c, d and e are stopped or cut off. b's connections open four seconds after that has ended. The rig fails if an entry is lost.
+func TestAPollThatIsInterruptedGivesAHolderTimeToConnectAgain(t *testing.T) {
+	const from, lasts = 600 * time.Millisecond, 6 * time.Second
+	for name, interrupt := range map[string]func(g *group){
+		"pause": func(g *group) {
+			for _, n := range []*node{g.c, g.d, g.e} {
+				n.host.Pause()
+				g.After(lasts, n.host.Resume)
+			}
+		},
+		"outage": func(g *group) { g.After(lasts, g.Cut(func(_, _ protocol.Node) bool { return true })) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := foundGroup(t, 1, Limits{})
+			holder{group: g, burstBytes: 4 << 10, entryBytes: 1 << 10}.lose()
+			g.After(from+lasts+4*time.Second, g.isolate(g.b))
+			g.start(g.b, g.c)
+			g.giveTimeToConnect(g.b, g.c, g.d, g.e)
+			g.Run(from)
+			interrupt(g)
+			t.Log("it took", g.awaitProgress(20*time.Second))
+		})
+	}
+}
+
+// Bug 184. The link between c and d breaks for a moment in every four seconds, which must not begin the wait for a again.
+func TestAPollEndsThoughALinkKeepsBreakingForAMoment(t *testing.T) {
+	g := newGroup(t)
+	g.crash(g.a, g.b)
+	g.Run(time.Second)
+	g.restart(g.c)
+	g.giveTimeToConnect(g.a, g.c)
+	for at := time.Second; at < 10*time.Second; at += 4 * time.Second {
+		g.After(at, func() { g.After(200*time.Millisecond, g.isolate(g.d)) })
+	}
+	t.Log("it took", g.awaitProgress(7*time.Second))
+}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/kestrel/internal/lab/world"
 	"kestrel.example/kestrel/internal/protocol"
 )
 
@@ -54,5 +55,33 @@ func TestACutLinkIsNotASlowOne(t *testing.T) {
 		for _, n := range g.nodes {
 			g.require(n.view.Own.Slack == 0, "%s has a slack of %v", n, n.view.Own.Slack)
 		}
+	}
+}
+
+// Bug 182. Site b is dead, and c is near but cannot vote, so the only majority includes a, whose round trips take 1.5 s.
+func TestANearSiteThatCannotVoteTakesNoSlackAway(t *testing.T) {
+	for name, fault := range map[string]func(g *group){
+		"wiped": func(g *group) { g.wipe(g.c) },
+		"copy":  func(g *group) { g.c.host.Disk.Restore(g.c.host.Disk.Image()); g.start(g.c) },
+		"hung":  func(g *group) { g.c.host.HangDisk() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := foundGroup(t, 1, Limits{LogBytes: 256 << 10})
+			g.start(g.nodes...)
+			g.Run(time.Second)
+			g.Delay(world.From(g.a.host.Node), 725*time.Millisecond)
+			g.Delay(world.To(g.a.host.Node), 725*time.Millisecond)
+			g.Run(5 * time.Second)
+			g.crash(g.b)
+			fault(g)
+			g.Run(time.Second)
+			t.Log("it took", g.awaitProgress(20*time.Second))
+			g.Run(20 * time.Second)
+			terms := len(g.terms)
+			g.Run(10 * time.Second)
+			g.awaitProgress(5 * time.Second)
+			g.require(len(g.terms) == terms, "there were %d more elections", len(g.terms)-terms)
+			g.require(name == "hung" || g.c.votes(), "c has not come to vote")
+		})
 	}
 }

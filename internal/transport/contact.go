@@ -20,7 +20,7 @@ const thinLimit = 3 * timing.Recover / 4
 // It lasts for as long as the slowest dial may take, since until then a far peer looks like one that has
 // vanished, and one behind a full link like one that is frozen. The first dial and the first
 // handshake that succeed each lengthen it, if they were slow. No later one does, so it always ends.
-// It begins again when we ourselves come back into touch with a majority; see [Transport.renewContacts].
+// It begins again for as long as we ourselves are out of touch with a majority; see [Transport.RenewContacts].
 //
 // The methods that report a step do nothing to a nil contact.
 type contact struct {
@@ -64,34 +64,22 @@ func (c *contact) handshake(now time.Time, took time.Duration, err error) {
 	}
 }
 
-// renew begins the contact again, though not sooner to end. What the peer's machine last said of it still holds.
+// renew begins the contact again, though not sooner to end. An earlier refusal may have come from a firewall
+// that had cut us off, so it is forgotten. A machine whose process is not running refuses the next dial too.
 func (c *contact) renew(now time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.began, c.dialled, c.shaken = now, false, false
+	c.began, c.dialled, c.shaken, c.refused, c.hungUp = now, false, false, false, false
 	if until := now.Add(patientTimeout); until.After(c.until) {
 		c.until = until
 	}
 }
 
-// renewContacts is called when a link for heartbeats opens. If we had too few for a majority until now, then our own
-// network may have just come up, and the connections to the other peers have had no more time than this one.
-func (t *Transport) renewContacts(opened route) {
-	var open protocol.SiteSet
-	var closed []*contact
-	for r, c := range t.contacts {
-		switch {
-		case r == opened:
-		case t.sender(r).link.Load() == nil:
-			closed = append(closed, c)
-		case r.peer.Site != t.config.Self.Site:
-			open |= protocol.SetOf(r.peer.Site)
-		}
-	}
-	if open.Len() < protocol.Majority-1 {
-		for _, c := range closed {
-			c.renew(time.Now())
-		}
+// RenewContacts says that this node is out of touch with a majority of its group. The fault may be in its own
+// host or network, so the time until now does not count as time in which its connections could have opened.
+func (t *Transport) RenewContacts() {
+	for _, c := range t.contacts {
+		c.renew(time.Now())
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -116,29 +117,44 @@ func TestAStandingLinkOpensItsSpareStripesOneAtATime(t *testing.T) {
 	}
 }
 
-// Site c has vanished, and our own network comes up only after the first contacts have ended.
+// Site c has vanished, and our own network comes up only after the first contacts have ended. Until then a firewall refused every dial.
 func TestContactsBeginAgainWhenTheNodeComesIntoTouchWithAMajority(t *testing.T) {
+	var start time.Time
+	silent := newContact(start)
+	silent.dial(start, 0, syscall.ECONNREFUSED)
+	silent.handshake(start, 0, io.EOF)
+	from := &Transport{contacts: map[route]*contact{{shardA.At(2), protocol.Urgent}: silent}}
+	upAt := time.Now()
+	if from.RenewContacts(); !silent.lasts(upAt.Add(patientTimeout - time.Millisecond)) {
+		t.Error("the silent peer was given no time to connect")
+	}
+	if silent.dial(upAt, 0, syscall.ECONNREFUSED); silent.lasts(upAt) {
+		t.Error("a new refusal did not end the contact")
+	}
+}
+
+// Bug 184. Site c has vanished. The link to b may keep breaking, and if each opening renewed the contact with c, no poll would end.
+func TestALinkThatOpensRenewsNoContact(t *testing.T) {
 	b := newTestbed(t)
 	shardC := shardA.At(2)
-	var up atomic.Bool
+	var began time.Time
 	from := b.start(shardA, dialsAhead(shardB, shardC), func(t *Transport) {
 		dial := t.dial
+		var once sync.Once
 		t.dial = func(ctx context.Context, network, address string) (net.Conn, error) {
-			if !up.Load() || address == b.listeners[shardC].Addr().String() {
+			once.Do(func() { began = t.contacts[route{shardC, protocol.Urgent}].began })
+			if address == b.listeners[shardC].Addr().String() {
 				return nil, context.DeadlineExceeded
 			}
 			return dial(ctx, network, address)
 		}
 	})
 	b.start(shardB)
+	from.awaitLink(shardB, protocol.Urgent, true)
 	silent := from.contacts[route{shardC, protocol.Urgent}]
 	silent.mu.Lock()
-	silent.until = time.Now()
-	silent.mu.Unlock()
-	upAt := time.Now()
-	up.Store(true)
-	from.awaitLink(shardB, protocol.Urgent, true)
-	if !silent.lasts(upAt.Add(patientTimeout - time.Millisecond)) {
-		t.Error("the silent peer was given no time to connect")
+	defer silent.mu.Unlock()
+	if !silent.began.Equal(began) {
+		t.Error("the contact with the silent peer began again")
 	}
 }
