@@ -573,3 +573,19 @@ func TestOneSiteBlamesALeaderThatServesNoOther(t *testing.T) {
 		t.Error("it was not believed")
 	}
 }
+
+// Bug 182. Site 0 is far, site 1 is dead, and site 2 is near but of no use. Those who have yet to measure say nothing of their slack.
+func TestOnlySitesThatCanVoteMakeAMajorityQuick(t *testing.T) {
+	for name, fault := range map[string]func(*peers.Heartbeat){
+		"wiped":  func(h *peers.Heartbeat) { h.ID, h.Voter = peers.NewID(2, 2), false },
+		"barred": func(h *peers.Heartbeat) { h.Barred = true },
+		"hung":   func(h *peers.Heartbeat) { h.Delay = peers.TouchTimeout },
+	} {
+		s := newRig(4)
+		s.trips[0], s.says[1], s.says[0].Slack, s.says[3].Slack = 1500*ms, nil, -1, -1
+		fault(s.says[2])
+		if s.pass(2 * time.Second); !s.inTouch(&s.view.Peers[0]) {
+			t.Errorf("%s: a slack of %v leaves the far site out", name, s.view.Slack)
+		}
+	}
+}
