@@ -53,4 +53,6 @@ It may be the only holder of a payment, and cannot say so sooner. That is one mo
 A second tester ran these steps on real packets, and nothing was lost in four runs with round trips of 1.5 to 3.8 s, in two of which the holder restarted just after the others. But when the links of c, d and e came up 4 or 6 s after their processes, a running holder 1.1 or 1.5 s away was passed over, the mint was lost and its coin was spent again, in 3 of 3 runs. The wait for connections runs from a process's start, and was by then spent or nearly so, which left the poll only its own two seconds. Nothing was lost with links that were 2 s late, or with round trips of up to 0.9 s (four runs).
 
 That is mended too. When a replica's link to a peer opens, and it had too few for a majority until then, the wait for each other peer begins again (`TestContactsBeginAgainWhenTheNodeComesIntoTouchWithAMajority`).
-The tester's script was run again with round trips of 1.1 and 1.5 s, and lost nothing. The cost is that a poll beside two silent sites does not end while a link between the other three keeps breaking every few seconds. Nobody has attacked this last change.
+The tester's script was run again with round trips of 1.1 and 1.5 s, and lost nothing. The cost is that a poll beside two silent sites does not end while a link between the other three keeps breaking every few seconds.
+
+A third tester broke that change in two ways, and it has been replaced: see bugs [183](183-interrupted-poll-passes-over-a-far-holder.md) and [184](184-breaking-link-holds-up-a-poll.md).

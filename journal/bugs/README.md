@@ -146,6 +146,9 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [179](179-status-says-try-again.md) | `kestrel wallet status` says "try again" of a payment that may have settled | mended |
 | [180](180-leaders-lost-on-a-slow-network.md) | With round trips of seconds, the loss of the leaders leaves a payment in doubt for over 30 s | **open** |
 | [181](181-slow-flaps-delay-a-hand-over.md) | Beside a site whose link comes and goes, a leader that cannot reach another site is late to hand over | **open** |
+| [182](182-site-that-cannot-vote-takes-the-slack-away.md) | A near replica that cannot vote stops a group whose third voter is far away | mended |
+| [183](183-interrupted-poll-passes-over-a-far-holder.md) | A poll that is interrupted passes over a far holder, and a confirmed payment is lost | mended |
+| [184](184-breaking-link-holds-up-a-poll.md) | A connection that is reset every few seconds holds up a poll for good | mended |
 | [185](185-serve-removes-its-successors-socket.md) | A `Serve` that ends late removes its successor's socket | mended |
 | [186](186-failed-founding-takes-effect-later.md) | A founding of the map that failed takes effect later, and undoes a revocation and a shard | mended |
 | [187](187-founding-from-the-rival-that-answers-first.md) | The map is founded again from the rival that answers first, which takes back a revocation | mended |

@@ -1,0 +1,34 @@
+# 183. A poll that is interrupted passes over a far holder, and a confirmed payment is lost
+
+Mended. 2027-01-06.
+
+## How it showed
+
+A tester of the core found it, with the steps of [bug 162](162-poll-ends-before-connections-open.md): c's disk has gone back, b is dead, and the only holder of a mint is a, which is over a second away.
+Just after c, d and e had started, they were stopped for six seconds, or the network lost every packet for two, or a firewall refused every connection for six. The three then elected a leader without the mint, and its coin was spent again, in seven runs.
+
+## Cause
+
+A poll waits for a silent peer while its connections may be opening. That wait began again only when a link to another peer opened. But links survive a pause or a short outage, so the wait ran out meanwhile, and left the poll only its own two seconds.
+And when the wait did begin again, the transport still believed the firewall's refusals, and took them to mean that a's process was not running.
+
+## Fix
+
+**The wait for connections begins again whenever the poll's own wait does**, which is for as long as fewer than two peers answer. The replica tells the transport (`Config.OutOfTouch`, `Transport.RenewContacts`), which no longer guesses from its links.
+Refusals from before that moment are forgotten. A machine whose process is not running refuses the next dial too, within the poll's own two seconds unless it is far away.
+
+## Tests
+
+`TestAPollThatIsInterruptedGivesAHolderTimeToConnectAgain` loses entries without the first half, and has a planted bug. `TestContactsBeginAgainWhenTheNodeComesIntoTouchWithAMajority` fails without the second.
+That test used to open a link, and now calls `RenewContacts`, since [bug 184](184-breaking-link-holds-up-a-poll.md) forbids what it required.
+
+We ran the tester's steps again on real packets: the pause, two outages, the firewall, and the late network of bug 162. None of the five runs spent the coin twice. No test in CI runs these cases on real packets.
+
+## Cost
+
+**Availability.** Beside a site that has vanished or is frozen, a poll needs five seconds in which two peers keep answering. After a pause, or an outage that broke no connection, it used to need two.
+So if two sites are silent, and a third is cut off or stopped for over a second in every five, a replica that restarts does not vote until that ends. No message or format changes.
+
+## Attack
+
+Not yet made.
