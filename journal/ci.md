@@ -154,3 +154,4 @@ Each of the four tests then passed 112 times with stops of up to 400 ms, half of
 Four runs then passed on crowded cores, two of them in their second round. The test's planted bug was caught in the first round in three runs of three.
 
 With three clusters under the race detector on four cores, two tests also failed while their clusters were starting. We take that for [bug 75](bugs/75-scarce-processors.md), and have changed nothing for it.
+`TestAnOperatorSeesAVersionWhoseOnlyHolderHasGone` failed once, with the race detector and stops of up to 400 ms, and is unchanged too. A replica gives itself half a second to collect signatures, and we infer that this ran out.
