@@ -37,4 +37,14 @@ If the change is killed between the mark and its last write, and both the store 
 
 ## Attack
 
-Not yet made.
+A second tester ran the real change of mirror on files that the older program had made. It was killed at each of its 25 calls of `fdatasync` and 26 of `pwrite`.
+It was also given an I/O error at each call of `fdatasync`, `fsync`, `openat`, `flock` and `stat`, 94 in all. The two mirrors and the store were then shown one receipt, in four orders.
+Exactly one of them sold, except after two of the errors from `stat`. In 90 runs a killed change was followed by another killed change, and exactly one of the three mirrors restored.
+
+The tester found these, each in three runs of three, and none with its trigger left out:
+
+- Any error from `stat` was taken to mean that the old mirror is gone. With one I/O error, or a directory that could not be searched, the change succeeded and left the old mirror unmarked in its place. Both mirrors restored, and sold for one receipt.
+- The older program was killed in a change, restored a copy from the old mirror, and changed that copy's mirror. Its mark has no lineage, so the new program wrote over it when it opened the first store. Both sold for one receipt.
+- The older program was killed in a change, and the new one was killed as it finished that change, after the mark. With the store lost, both mirrors were refused, since the new one's head lacks the old one's path. A salvage worked.
+- One fault is older than this fix. A `receive` was killed between its commit and the empty one that follows, and the wallet then showed the request as paid. Opening a file did not make up the empty commit.
+  So one bad bit in the mirror's newer meta page, before the next change, made a restore lose the sale with no error, and sell again. A store with no mirror did the same.

@@ -28,4 +28,6 @@ A store that was made in the wrong place must now be named by the path that it r
 
 ## Attack
 
-Not yet made.
+A second tester gave the real commands 12 paths that go up, from each of three working directories, through links, links to links, a missing directory and a plain file.
+Where the system could follow the path, in 18 cases, `create`, `mirror`, `restore` and a salvage all made their files where it leads. In the other 18, `create` was refused.
+An order was also saved, signed and submitted through such a path. Nothing was found.

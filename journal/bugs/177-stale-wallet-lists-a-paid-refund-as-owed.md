@@ -25,4 +25,6 @@ None.
 
 ## Attack
 
-Not yet made.
+A second tester put back the backup of a shop that had paid a refund, for the default owner and for another, and tried to pay the refund again.
+The cluster rejected that payment. From then on the refund was doubtful, in CSV and in JSON, before and after `check` and `accept`, and the wallet would not pay it. Nothing was found.
+Until the wallet learns that it is stale, it still lists the refund as owed.

@@ -28,4 +28,7 @@ A payment that needs an order's coin also spends all the free ones, so it may be
 
 ## Attack
 
-Not yet made.
+A second tester held two coins of 1,000 for two orders, beside free coins of 200 and 100, and paid 300, 301, 1,300, 1,301 and 2,300. Each payment made void only as many orders as it had to.
+A redeem whose order was named by a dangling link, or in a missing directory, or under a plain file, held no coin.
+
+The tester found that a redeem still held a coin if its order's directory could not be written, in three runs of three, and in one run with a name of 250 bytes. The next order then shared the first one's coin, and was refused. No money was lost.

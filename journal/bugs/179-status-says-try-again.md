@@ -26,4 +26,5 @@ None.
 
 ## Attack
 
-Not yet made.
+A second tester let two plain payments, a payment of a request and a refund time out, settle, be spent and be pruned. `status` with and without an id, `cancel`, `pay` of the same request and `refund` all gave the warning.
+None said to try again, and `refunds` listed the refund as doubtful. Nothing was found.

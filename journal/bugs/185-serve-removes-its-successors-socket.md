@@ -25,4 +25,4 @@ None.
 
 ## Attack
 
-Not yet made.
+A second tester's program closed, opened and served its store 21 times, and only then ended all the earlier calls of `Serve`. The real command still reached the store, in three runs of three. Nothing was found.
