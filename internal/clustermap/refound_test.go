@@ -72,3 +72,29 @@ func TestTheStatusNamesANodeThatHasALaterEpoch(t *testing.T) {
 		t.Errorf("the status is %s", encode(status))
 	}
 }
+
+// A founding failed while a group was being removed, and the old map has finished that.
+func TestAFailedFoundingBringsBackNoGroupThatWasRemoved(t *testing.T) {
+	for name, begin := range map[string]func(*rig){
+		"a shard": func(r *rig) { must(r.DrainShard(1, r.reports())) },
+		"validators": func(r *rig) {
+			must(r.add(protocol.Validator))
+			r.expect(Done, "")
+			must(r.RemoveValidator(0, r.reports()))
+			r.expect(Leaving, "told")
+			r.now = r.now.Add(leavingTime)
+		},
+	} {
+		r := newRig(t)
+		begin(r)
+		root, orphan := r.Map, r.refound(r.Map)
+		r.expect(Done, "")
+		if (Succession{Old: r.Map, New: orphan}).Check() == nil || (Succession{Old: root, New: orphan}).Check() != nil || (Succession{Old: root, New: r.Map}).Check() != nil {
+			t.Errorf("%s: it is not just the failed founding that undoes the removal", name)
+		}
+		copies := []*Map{root, orphan, r.Map}
+		if next := r.refound(Furthest(copies), copies...); len(next.Nodes) != len(r.Nodes) || (Succession{Old: orphan, New: next}).Check() != nil {
+			t.Errorf("%s: the next founding makes %s", name, next.Encode())
+		}
+	}
+}

@@ -154,3 +154,4 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [187](187-founding-from-the-rival-that-answers-first.md) | The map is founded again from the rival that answers first, which takes back a revocation | mended |
 | [188](188-fence-holds-back-a-revocation.md) | After a founding is given up, a confirmed revocation has no effect for a minute | mended |
 | [189](189-founding-waits-for-a-quiet-map.md) | Founding the map again never ends while a node hangs and the map keeps changing | mended |
+| [195](195-failed-founding-brings-back-a-shard.md) | A founding of the map that failed brings back a shard that was drained | mended |
