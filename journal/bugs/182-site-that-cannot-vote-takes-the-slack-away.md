@@ -38,4 +38,6 @@ While one site cannot vote and two more are far or down, timeouts are longer by 
 
 ## Attack
 
-Not yet made.
+A second tester ran real processes on a delay line, before and after the fix, once each. With one site three seconds away and a near one hung on its disk, the fixed build changed no leader, and a mint took 1.2 s when the leader then died (1.5 s before).
+With two sites that far and a near one restored from a copy, mints failed in both builds while the copy could not vote. The fixed build changed one leader and then confirmed a mint; the earlier one did neither. When the leader then died, the next mint gave up after about ten seconds in both.
+That is three faulty sites, and the cause was not looked into. Nothing was clearly worse than before.

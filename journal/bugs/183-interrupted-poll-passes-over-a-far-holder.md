@@ -31,4 +31,20 @@ So if two sites are silent, and a third is cut off or stopped for over a second 
 
 ## Attack
 
-Not yet made.
+A second tester ran real processes on a delay line, before and after the fix, on a busy machine. **The cost above is larger than it says, since plain loss of packets brings it about too.**
+Sites a and b vanished, and c restarted. These are the seconds until c had recovered in each of its three groups, in one run each.
+
+| network | before | after |
+|---|---|---|
+| round trips of 0.3 s, 5% lost | 7, 8, 13 | 18, 20, 26 |
+| round trips of 0.3 s, 7% lost | 8, 9, 14 | 31, and two not within 35 |
+| round trips of 0.6 s, 2% lost | 9, 10, 14 | 13, 18, 25 |
+| round trips of 0.6 s, 3% lost | 10, 14, 20 | 10, 12, 13 |
+| d cut off for 0.7 s in every 4 | 6, 6, 6 | 6, 6, 8 |
+| d cut off for 1 s in every 5 | 6, 6, 6 | 21, and two not within 35 |
+| d stopped for 1.5 s in every 5 | 6, 6, 6 | none within 35 |
+
+Each stall that leaves an answer a second old begins the five seconds again, without bound. The fix as described above does nothing about that.
+
+With the steps of bug 162, the holder was heard after an outage of 0.7 s, and in four runs in which connections were reset for under a second. But see the attack on [bug 184](184-breaking-link-holds-up-a-poll.md).
+A first batch of eight runs at once overloaded the machine, and was given up.

@@ -25,4 +25,10 @@ None beyond that of bug 183.
 
 ## Attack
 
-Not yet made.
+A second tester found that **the fix as described above can lose a confirmed payment that was safe before it.** The steps are those of bug 162, on real processes: c's disk has gone back, b is dead, and the holder a is 1.5 or 2 s away.
+Once, 1.8 to 2.6 s after c, d and e have started, a firewall forgets its connections. Each is reset at its next packet, and new ones pass.
+
+In four of seven runs the three elected a leader without the mint. In two of those its coin was spent again, and in the other two only the coordinator lost it, and the audit did not balance. Before the fix, c heard a in time in five of five runs.
+Four more runs of the fixed build, with a later reset or a round trip of 2.5 s, were safe.
+
+From the code and the logs' times, the reset breaks the handshakes with a just after the first dial, and no later dial lengthens the wait. The near links open again at once, so the replica is never out of touch, and a link that opens no longer renews anything.
