@@ -78,8 +78,34 @@ func (c *contact) renew(now time.Time) {
 // RenewContacts says that this node is out of touch with a majority of its group. The fault may be in its own
 // host or network, so the time until now does not count as time in which its connections could have opened.
 func (t *Transport) RenewContacts() {
+	now := time.Now()
+	t.outOfTouchAt.Store(&now)
 	for _, c := range t.contacts {
-		c.renew(time.Now())
+		c.renew(now)
+	}
+}
+
+// linkOpened is called when a link for heartbeats opens. If we had too few for a majority until now, then whatever broke them may
+// have broken our handshakes with the other peers too. That counts only early in a poll, or a link that keeps breaking would let none end.
+func (t *Transport) linkOpened(opened route) {
+	if at := t.outOfTouchAt.Load(); at == nil || time.Since(*at) > patientTimeout {
+		return
+	}
+	var open protocol.SiteSet
+	var closed []*contact
+	for r, c := range t.contacts {
+		switch {
+		case r == opened:
+		case t.sender(r).link.Load() == nil:
+			closed = append(closed, c)
+		case r.peer.Site != t.config.Self.Site:
+			open |= protocol.SetOf(r.peer.Site)
+		}
+	}
+	if open.Len() < protocol.Majority-1 {
+		for _, c := range closed {
+			c.renew(time.Now())
+		}
 	}
 }
 

@@ -1,5 +1,3 @@
-//go:build findings
-
 package replica
 
 import (

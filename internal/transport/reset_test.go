@@ -1,5 +1,3 @@
-//go:build findings
-
 package transport
 
 import (
@@ -32,6 +30,8 @@ func TestALinkThatOpensEarlyInAPollRenewsTheOtherContacts(t *testing.T) {
 	silent.until = time.Now()
 	silent.mu.Unlock()
 	upAt := time.Now()
+	early := upAt.Add(time.Hour) // however slow this machine is
+	from.outOfTouchAt.Store(&early)
 	up.Store(true)
 	from.awaitLink(shardB, protocol.Urgent, true)
 	if !silent.lasts(upAt.Add(patientTimeout - time.Millisecond)) {
