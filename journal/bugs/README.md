@@ -155,3 +155,5 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [188](188-fence-holds-back-a-revocation.md) | After a founding is given up, a confirmed revocation has no effect for a minute | mended |
 | [189](189-founding-waits-for-a-quiet-map.md) | Founding the map again never ends while a node hangs and the map keeps changing | mended |
 | [195](195-failed-founding-brings-back-a-shard.md) | A founding of the map that failed brings back a shard that was drained | mended |
+| [196](196-reset-during-a-poll-passes-over-a-far-holder.md) | One reset of all connections during a poll passes over a far holder | open |
+| [197](197-interruptions-hold-up-a-poll.md) | Beside two silent sites, a poll that keeps being interrupted does not end | open |

@@ -1,0 +1,24 @@
+# 197. Beside two silent sites, a poll that keeps being interrupted does not end
+
+Open. 2027-01-06.
+
+## How it showed
+
+A tester who attacked the fix for [bug 183](183-interrupted-poll-passes-over-a-far-holder.md) found it. Sites a and b have vanished, and c restarts. With round trips of 0.3 s and 5% loss, c voted after 18 to 26 s, where before that fix it took 7 to 13.
+With 7% loss, or with d cut off for one second in five, two groups of three had no leader in 35 s. No answer was wrong.
+
+## Cause
+
+Each time that one of the two answers was a second old, the five seconds for the silent sites began again, without bound.
+
+## Fix
+
+None yet. The renewals need a bound.
+
+## Tests
+
+`TestAPollEndsThoughItKeepsBeingInterrupted` fails without that.
+
+## Attack
+
+Not yet made.
