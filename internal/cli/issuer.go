@@ -94,11 +94,13 @@ func checkNewOrder(path string) error {
 	if _, err := os.Lstat(path); err == nil {
 		return fmt.Errorf("%s exists, and may hold signatures: choose another name", path)
 	}
-	dir, _ := filepath.Split(path)
-	if _, err := os.Stat(dir + "."); err != nil {
-		return fmt.Errorf("choose another directory for the order: %w", err)
+	dir, name := filepath.Split(path)
+	temp, err := os.CreateTemp(dir+".", name+".*.tmp") // as [wallet.Order.Save] will
+	if err != nil {
+		return fmt.Errorf("choose another name or directory for the order: %w", err)
 	}
-	return nil
+	temp.Close()
+	return os.Remove(temp.Name())
 }
 
 func saveNewOrder(out *printer, order *wallet.Order, path string) error {

@@ -211,3 +211,17 @@ func (f *file) commitAgain() (err error) {
 	f.commits++
 	return f.Update(func(*bolt.Tx) error { return nil })
 }
+
+// ensureSpareMeta makes up for a [file.commitAgain] that a crash prevented. It writes only if the meta pages differ in their root.
+// Call it once the file has been checked, and before anyone acts on its last commit.
+func (f *file) ensureSpareMeta() error {
+	first, err1 := f.meta(0)
+	second, err2 := f.meta(1)
+	if err := errors.Join(err1, err2); err != nil || first.root == second.root {
+		return err
+	}
+	if err := f.commitAgain(); err != nil {
+		return fmt.Errorf("finishing the last write to %s: %w", f.path, err)
+	}
+	return nil
+}

@@ -36,14 +36,11 @@ type pages struct{ root, freeList, count, commits uint64 }
 // pages reads the newer of the two meta pages that has a good checksum, as bbolt does.
 func (f *file) pages() (newest pages, _ error) {
 	for i := range 2 {
-		meta, sum := make([]byte, metaBytes), fnv.New64a()
-		_, err := f.raw.ReadAt(meta, int64(i*f.pageBytes+pageHeaderBytes))
-		if errors.Is(err, os.ErrClosed) {
-			return pages{}, errClosed
+		p, err := f.meta(i)
+		if err != nil {
+			return pages{}, err
 		}
-		sum.Write(meta[:56])
-		p := pages{native.Uint64(meta[16:]), native.Uint64(meta[32:]), native.Uint64(meta[40:]), native.Uint64(meta[48:])}
-		if err == nil && sum.Sum64() == native.Uint64(meta[56:]) && p.commits >= newest.commits {
+		if p.count > 0 && p.commits >= newest.commits {
 			newest = p
 		}
 	}
@@ -51,6 +48,20 @@ func (f *file) pages() (newest pages, _ error) {
 		return pages{}, f.damage("neither of its first two pages can be read")
 	}
 	return newest, nil
+}
+
+// meta reads meta page 0 or 1. It returns zeros for one that is damaged.
+func (f *file) meta(i int) (pages, error) {
+	meta, sum := make([]byte, metaBytes), fnv.New64a()
+	_, err := f.raw.ReadAt(meta, int64(i*f.pageBytes+pageHeaderBytes))
+	if errors.Is(err, os.ErrClosed) {
+		return pages{}, errClosed
+	}
+	sum.Write(meta[:56])
+	if err != nil || sum.Sum64() != native.Uint64(meta[56:]) {
+		return pages{}, nil
+	}
+	return pages{native.Uint64(meta[16:]), native.Uint64(meta[32:]), native.Uint64(meta[40:]), native.Uint64(meta[48:])}, nil
 }
 
 // checkPages checks that no page is used twice, or is both used and free, and that

@@ -1,0 +1,183 @@
+package kv
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	bolt "go.etcd.io/bbolt"
+	"golang.org/x/crypto/chacha20poly1305"
+)
+
+var errCrash = errors.New("crash")
+
+// These are the writes of a change of mirror, in order.
+const (
+	fillingNew = iota + 1
+	namingNew
+	markingOld
+)
+
+func testKeys() Keys {
+	c := must(chacha20poly1305.NewX(make([]byte, chacha20poly1305.KeySize)))
+	return Keys{c, c, c, nil}
+}
+
+// newStore makes a store with one row, and with a mirror unless that is "".
+func newStore(t *testing.T, mirror string) string {
+	path := filepath.Join(t.TempDir(), "store")
+	db := must(Create(path, []byte("header"), testKeys(), func(tx *Tx) { tx.Set([]byte("first"), []byte("row")) }))
+	defer db.Close()
+	must(db.OpenMirror(mirror))
+	return path
+}
+
+// use opens a store, runs each of do, and closes it.
+func use(store, mirror string, do ...func(*DB) error) error {
+	db, err := Open(store, func([]byte) (Keys, error) { return testKeys(), nil })
+	if err != nil {
+		return err
+	}
+	defer db.Close()
+	_, err = db.OpenMirror(mirror)
+	for _, f := range do {
+		if err == nil {
+			err = f(db)
+		}
+	}
+	return err
+}
+
+func restoreFrom(t *testing.T, mirror string, do ...func(*DB) error) error {
+	path := filepath.Join(t.TempDir(), "restored")
+	must(0, must(Create(path, []byte("header"), testKeys(), func(*Tx) {})).Close())
+	return use(path, mirror, do...)
+}
+
+// crashAfter stops run when it has made so many writes, and before the empty commit that follows the last.
+func crashAfter(writes int, run func() error) error {
+	defer func() { Commit = (*bolt.Tx).Commit }()
+	Commit = func(tx *bolt.Tx) error {
+		must(0, tx.Commit())
+		if writes--; writes == 0 {
+			return errCrash
+		}
+		return nil
+	}
+	return run()
+}
+
+func damageNewerMeta(path string) {
+	f := must(openFile(path, ""))
+	defer f.Close()
+	must(f.raw.WriteAt(make([]byte, metaBytes), int64(int(f.commits%2)*f.pageBytes+pageHeaderBytes)))
+}
+
+func editHead(path string, edit func(*head)) {
+	m := &mirror{must(openFile(path, "")), testKeys().Mirror}
+	defer m.Close()
+	h := must(m.readHead())
+	edit(&h)
+	must(0, m.mark(h))
+}
+
+func wantError(t *testing.T, err error, text string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), text) {
+		t.Errorf("got %v, want an error with %q", err, text)
+	}
+}
+
+func twoMirrors(t *testing.T) (store, first, second string) {
+	first, second = filepath.Join(t.TempDir(), "first"), filepath.Join(t.TempDir(), "second")
+	return newStore(t, first), first, second
+}
+
+// A link to itself makes stat fail, even for root.
+func TestOldMirrorThatCannotBeLookedAtIsNotTakenForGone(t *testing.T) {
+	for _, halfway := range []bool{false, true} {
+		store, first, second := twoMirrors(t)
+		if halfway {
+			wantError(t, crashAfter(namingNew, func() error { return use(store, second) }), "crash")
+		}
+		must(0, os.Rename(first, first+".aside"))
+		if err := os.Symlink(first, first); err != nil {
+			t.Skip(err)
+		}
+		wantError(t, use(store, second), "marked as replaced")
+		must(0, os.Rename(first+".aside", first))
+		must(0, use(store, second))
+		wantError(t, restoreFrom(t, first), "was replaced")
+		must(0, restoreFrom(t, second))
+	}
+}
+
+func TestOldMirrorIsGoneIfAFileHasItsDirectorysName(t *testing.T) {
+	store, first, second := twoMirrors(t)
+	must(0, os.RemoveAll(filepath.Dir(first)))
+	must(0, os.WriteFile(filepath.Dir(first), nil, 0o600))
+	must(0, use(store, second))
+}
+
+func TestOpeningMakesUpForAMissedEmptyCommit(t *testing.T) {
+	sell := func(db *DB) error {
+		return db.Update(func(tx *Tx) error { tx.Set([]byte("sale"), []byte("made")); return nil })
+	}
+	wantSale := func(db *DB) error {
+		return db.View(func(tx *Tx) error {
+			for range tx.Ascend([]byte("sale"), nil) {
+				return nil
+			}
+			return errors.New("the sale is lost")
+		})
+	}
+	for _, mirror := range []string{"", filepath.Join(t.TempDir(), "mirror")} {
+		store := newStore(t, mirror)
+		wantError(t, crashAfter(1, func() error { return use(store, "", sell) }), "crash")
+		must(0, use(store, "", wantSale))
+		var err error
+		if mirror == "" {
+			damageNewerMeta(store)
+			err = use(store, "", wantSale)
+		} else {
+			damageNewerMeta(mirror)
+			err = restoreFrom(t, mirror, wantSale)
+		}
+		if err != nil {
+			t.Errorf("with the mirror %q: %v", mirror, err)
+		}
+	}
+}
+
+func TestMarkThatARestoreReliedOnSurvivesDamageToAMetaPage(t *testing.T) {
+	store, first, second := twoMirrors(t)
+	wantError(t, crashAfter(markingOld, func() error { return use(store, second) }), "crash")
+	must(0, restoreFrom(t, second))
+	damageNewerMeta(first)
+	wantError(t, restoreFrom(t, first), "was replaced")
+}
+
+func TestOlderProgramsMarkCountsByItsPath(t *testing.T) {
+	store, first, second := twoMirrors(t)
+	wantError(t, crashAfter(namingNew, func() error { return use(store, second) }), "crash")
+	editHead(first, func(h *head) { h.ReplacedBy = second + ".another" })
+	wantError(t, use(store, ""), "another copy of the wallet has since used")
+	editHead(first, func(h *head) { h.ReplacedBy = second })
+	must(0, use(store, ""))
+}
+
+func TestOneMirrorRestoresWhileAnOlderProgramsChangeIsFinished(t *testing.T) {
+	for writes, err := 1, errCrash; err != nil; writes++ {
+		store, first, second := twoMirrors(t)
+		wantError(t, crashAfter(namingNew, func() error { return use(store, second) }), "crash")
+		editHead(second, func(h *head) { h.Replaces = "" })
+		if err = crashAfter(writes, func() error { return use(store, "") }); err != nil && !errors.Is(err, errCrash) {
+			t.Fatal(err)
+		}
+		if a, b := restoreFrom(t, first), restoreFrom(t, second); (a == nil) == (b == nil) {
+			t.Errorf("after %d writes, the old mirror gave %v, and the new one %v", writes, a, b)
+		}
+	}
+}
