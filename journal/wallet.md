@@ -121,6 +121,7 @@ over live ones. Its `Tx.Check` walks the same pages with the same trust. So we r
 
 If the newer of its two meta pages is damaged, bbolt goes back one commit in silence. That cannot be told from a power cut in that commit, which must open
 without complaint. So each change is followed by an empty commit, and going back one loses nothing. With a mirror only the mirror needs it, and it runs beside the store's commit.
+If a crash comes between the two, the next opening makes the empty commit.
 
 ### Salvage
 

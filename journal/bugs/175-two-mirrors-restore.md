@@ -48,3 +48,5 @@ The tester found these, each in three runs of three, and none with its trigger l
 - The older program was killed in a change, and the new one was killed as it finished that change, after the mark. With the store lost, both mirrors were refused, since the new one's head lacks the old one's path. A salvage worked.
 - One fault is older than this fix. A `receive` was killed between its commit and the empty one that follows, and the wallet then showed the request as paid. Opening a file did not make up the empty commit.
   So one bad bit in the mirror's newer meta page, before the next change, made a restore lose the sale with no error, and sell again. A store with no mirror did the same.
+
+The first of these is mended as [bug 191](191-unseen-mirror-is-taken-for-gone.md), the next two as [bug 194](194-older-programs-change-of-mirror.md), and the last as [bug 192](192-missed-empty-commit-is-never-made.md).

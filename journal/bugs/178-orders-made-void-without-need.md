@@ -32,3 +32,4 @@ A second tester held two coins of 1,000 for two orders, beside free coins of 200
 A redeem whose order was named by a dangling link, or in a missing directory, or under a plain file, held no coin.
 
 The tester found that a redeem still held a coin if its order's directory could not be written, in three runs of three, and in one run with a name of 250 bytes. The next order then shared the first one's coin, and was refused. No money was lost.
+That is mended as [bug 193](193-unwritable-order-holds-a-coin.md).

@@ -154,6 +154,10 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [187](187-founding-from-the-rival-that-answers-first.md) | The map is founded again from the rival that answers first, which takes back a revocation | mended |
 | [188](188-fence-holds-back-a-revocation.md) | After a founding is given up, a confirmed revocation has no effect for a minute | mended |
 | [189](189-founding-waits-for-a-quiet-map.md) | Founding the map again never ends while a node hangs and the map keeps changing | mended |
+| [191](191-unseen-mirror-is-taken-for-gone.md) | An old mirror that cannot be looked at is taken for gone, and two mirrors restore | mended |
+| [192](192-missed-empty-commit-is-never-made.md) | After a kill between two commits, one bad bit takes a sale back in silence | mended |
+| [193](193-unwritable-order-holds-a-coin.md) | A redeem whose order cannot be written holds a coin | mended |
+| [194](194-older-programs-change-of-mirror.md) | A change of mirror that an older program left halfway ends with two wallets, or with no mirror that restores | mended |
 | [195](195-failed-founding-brings-back-a-shard.md) | A founding of the map that failed brings back a shard that was drained | mended |
 | [196](196-reset-during-a-poll-passes-over-a-far-holder.md) | One reset of all connections during a poll passes over a far holder | open |
 | [197](197-interruptions-hold-up-a-poll.md) | Beside two silent sites, a poll that keeps being interrupted does not end | open |

@@ -1,0 +1,28 @@
+# 191. An old mirror that cannot be looked at is taken for gone, and two mirrors restore
+
+Mended. 2027-01-06.
+
+## How it showed
+
+A tester of the wallet found it in an attack on [bug 175](175-two-mirrors-restore.md). `kestrel wallet mirror NEW` ran while the old mirror's directory could not be searched, or met one I/O error from `stat`.
+It succeeded, and left the old mirror unmarked in its place. Both mirrors restored, and sold for one receipt, in three runs of three for each trigger.
+
+## Cause
+
+`exists` took every error from `stat` to mean that there is no such file.
+
+## Fix
+
+Only "no such file" and "not a directory" now mean that. Any other error stops the change, which can be tried again.
+
+## Tests
+
+`TestOldMirrorThatCannotBeLookedAtIsNotTakenForGone` fails without the fix, both before a change and halfway through one. `TestOldMirrorIsGoneIfAFileHasItsDirectorysName` covers the other side.
+
+## Cost
+
+If the old mirror's disk has failed and is still mounted, its owner must unmount it before starting a new mirror. The error says so.
+
+## Attack
+
+Not yet made.
