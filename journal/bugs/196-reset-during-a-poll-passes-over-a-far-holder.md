@@ -1,6 +1,6 @@
 # 196. One reset of all connections during a poll passes over a far holder
 
-Open. 2027-01-06.
+Mended. 2027-01-06.
 
 ## How it showed
 
@@ -13,11 +13,15 @@ The reset breaks the handshakes with the far holder, which must begin again. The
 
 ## Fix
 
-None yet. A link that opens early in a poll should renew the wait for the others, as it used to.
+A link that opens renews the wait for the others, as it used to, but only within five seconds of when the replica was last out of touch.
 
 ## Tests
 
 `TestALinkThatOpensEarlyInAPollRenewsTheOtherContacts` fails without that.
+
+## Cost
+
+Beside two silent sites, a link that keeps breaking holds up a poll for up to ten seconds, and not five. A later reset renews nothing.
 
 ## Attack
 

@@ -1,6 +1,6 @@
 # 197. Beside two silent sites, a poll that keeps being interrupted does not end
 
-Open. 2027-01-06.
+Mended. 2027-01-06.
 
 ## How it showed
 
@@ -13,11 +13,15 @@ Each time that one of the two answers was a second old, the five seconds for the
 
 ## Fix
 
-None yet. The renewals need a bound.
+Once two peers have answered for ten seconds in all, falling out of touch no longer renews the wait. In the test the group commits again after 14.5 s.
 
 ## Tests
 
 `TestAPollEndsThoughItKeepsBeingInterrupted` fails without that.
+
+## Cost
+
+A holder that has not been heard in those ten seconds gets no more time after a later interruption. On a lossy network a restart is still slower than before the fix for bug 183.
 
 ## Attack
 
