@@ -14,20 +14,20 @@ And when the wait did begin again, the transport still believed the firewall's r
 
 ## Fix
 
-**The wait for connections begins again whenever the poll's own wait does**, which is for as long as fewer than two peers answer. The replica tells the transport (`Config.OutOfTouch`, `Transport.RenewContacts`), which no longer guesses from its links.
+**The wait for connections begins again whenever the poll's own wait does**, which is for as long as fewer than two peers answer. The replica tells the transport (`Config.OutOfTouch`, `Transport.RenewContacts`), which no longer has to guess from its links alone.
 Refusals from before that moment are forgotten. A machine whose process is not running refuses the next dial too, within the poll's own two seconds unless it is far away.
 
 ## Tests
 
 `TestAPollThatIsInterruptedGivesAHolderTimeToConnectAgain` loses entries without the first half, and has a planted bug. `TestContactsBeginAgainWhenTheNodeComesIntoTouchWithAMajority` fails without the second.
-That test used to open a link, and now calls `RenewContacts`, since [bug 184](184-breaking-link-holds-up-a-poll.md) forbids what it required.
+That test used to open a link, and now calls `RenewContacts`, since [bug 184](184-breaking-link-holds-up-a-poll.md) forbids a link that opens late to renew anything.
 
 We ran the tester's steps again on real packets: the pause, two outages, the firewall, and the late network of bug 162. None of the five runs spent the coin twice. No test in CI runs these cases on real packets.
 
 ## Cost
 
 **Availability.** Beside a site that has vanished or is frozen, a poll needs five seconds in which two peers keep answering. After a pause, or an outage that broke no connection, it used to need two.
-So if two sites are silent, and a third is cut off or stopped for over a second in every five, a replica that restarts does not vote until that ends. No message or format changes.
+So if two sites are silent, and a third is cut off or stopped for over a second in every five, a replica that restarts votes later. At first that wait had no bound, which was [bug 197](197-interruptions-hold-up-a-poll.md). No message or format changes.
 
 ## Attack
 

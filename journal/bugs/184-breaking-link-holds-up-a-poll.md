@@ -13,7 +13,7 @@ Each time that the link to d opened, c gave a and b five more seconds in which t
 
 ## Fix
 
-That of [bug 183](183-interrupted-poll-passes-over-a-far-holder.md). A link that opens renews nothing. The wait begins again only when fewer than two peers have answered in the last second, which a short break does not bring about.
+That of [bug 183](183-interrupted-poll-passes-over-a-far-holder.md). A link that opens renewed nothing after this fix; since [bug 196](196-reset-during-a-poll-passes-over-a-far-holder.md) it does so in a poll's first five seconds. The wait begins again only when fewer than two peers have answered in the last second, which a short break does not bring about.
 
 ## Tests
 

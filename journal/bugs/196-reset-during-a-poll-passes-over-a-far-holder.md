@@ -5,7 +5,7 @@ Mended. 2027-01-06.
 ## How it showed
 
 A tester who attacked the fixes for bugs [183](183-interrupted-poll-passes-over-a-far-holder.md) and [184](184-breaking-link-holds-up-a-poll.md) found it, with the steps of [bug 162](162-poll-ends-before-connections-open.md). Some two seconds after c, d and e had started, a firewall reset every connection once.
-In 2 of 3 runs the coordinator elected a leader without the confirmed mint, and the audit did not balance. Before the fix for bug 184, nothing was lost in 2 of 2.
+In 4 of 6 runs a group elected a leader without the confirmed mint: twice its coin was spent again, and twice the audit did not balance. Before the fix for bug 184, nothing was lost in five runs.
 
 ## Cause
 
@@ -17,11 +17,12 @@ A link that opens renews the wait for the others, as it used to, but only within
 
 ## Tests
 
-`TestALinkThatOpensEarlyInAPollRenewsTheOtherContacts` fails without that.
+`TestALinkThatOpensEarlyInAPollRenewsTheOtherContacts` fails without the fix. We ran the tester's steps three times, and the audit balanced with the mint in each.
 
 ## Cost
 
-Beside two silent sites, a link that keeps breaking holds up a poll for up to ten seconds, and not five. A later reset renews nothing.
+Beside two silent sites, a link that keeps breaking holds up a poll for up to ten seconds, and not five. With the steps of bug 184, a mint was confirmed after 8.6 s, where it had been 6.4.
+A later reset renews nothing, so a far holder whose handshakes are broken again and again can still be passed over. It then counts as cut off.
 
 ## Attack
 

@@ -17,7 +17,7 @@ Once two peers have answered for ten seconds in all, falling out of touch no lon
 
 ## Tests
 
-`TestAPollEndsThoughItKeepsBeingInterrupted` fails without that.
+`TestAPollEndsThoughItKeepsBeingInterrupted` fails without the fix. We have not run the tester's lossy networks again.
 
 ## Cost
 
