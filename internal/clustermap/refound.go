@@ -40,15 +40,15 @@ func (s Succession) checkWork() error {
 		if node.Role != protocol.Map && m.Nodes[node].Generation < other.Nodes[node].Generation {
 			return fmt.Errorf("version %d brings back an earlier generation of %s", m.Version, node)
 		}
-		if other.hasRemoved(node) {
+		if wasRemoved(node, other) {
 			return fmt.Errorf("version %d brings back %s, which was removed", m.Version, node)
 		}
 	}
 	return nil
 }
 
-// hasRemoved reports whether m lacks a node whose group's number will never be given out again.
-func (m *Map) hasRemoved(node protocol.Node) bool {
+// wasRemoved reports whether m lacks a node whose group's number will never be given out again.
+func wasRemoved(node protocol.Node, m *Map) bool {
 	_, has := m.Nodes[node]
 	return !has && (node.Role == protocol.Shard && node.Group < m.NextShard || node.Role == protocol.Validator && node.Group < m.NextValidator)
 }

@@ -13,7 +13,7 @@ A node saw that a version had removed a group only if `NextShard` had risen. It 
 
 ## Fix
 
-A node also refuses a later epoch that has a node which its own copy lacks, if that group's number is one that will never be given out again (`hasRemoved`). No version that follows from its own can have such a node.
+A node also refuses a later epoch that has a node which its own copy lacks, if that group's number is one that will never be given out again (`wasRemoved`). No version that follows from its own can have such a node.
 
 ## Tests
 
