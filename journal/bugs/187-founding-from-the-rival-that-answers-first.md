@@ -30,4 +30,7 @@ Some forks cannot be joined, and the operator must then remove the copies of one
 
 ## Attack
 
-Not yet made.
+A second tester made a revocation that only sites d and e held, founded the map again without them, and revoked another provider in the new epoch. Sites d and e kept their old map when they returned.
+The status called that only "out of date", but a node's log said to run `refound-map`. One run joined both revocations, and the cluster was healthy. The command also chose the right copy in the runs that [bug 186](186-failed-founding-takes-effect-later.md) tells of.
+
+A fork that cannot be joined was not tried, nor was giving up a copy. By the code, a thief with three replaced replicas' credentials and one node in service can also make the command refuse, for as long as that node answers.

@@ -24,4 +24,5 @@ If three old replicas work and the command cannot reach them, a change that they
 
 ## Attack
 
-Not yet made.
+A second tester read the fix, and failed a founding in several runs in which the old map still worked. Where a drain was under way, the old map finished it once the minute was over. Nothing was found.
+The tester did not try a change by three old replicas that the command cannot reach.

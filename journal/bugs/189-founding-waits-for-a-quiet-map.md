@@ -24,4 +24,4 @@ None.
 
 ## Attack
 
-Not yet made.
+A second tester ran the command while nodes hung, twice with a drain making new versions and site e cut off part of the way through. It ended within nine seconds each time. A steady stream of changes was not tried again.

@@ -25,4 +25,4 @@ As for bug 186. In that run the removed shard's replica at e kept the failed fou
 
 ## Attack
 
-Not yet made.
+The tester who found it ran the same steps on the fix. The other sites kept their map, one more run of the command made the cluster healthy, and the audit balanced. The removal of validators during a failed founding was not tried on real processes.
