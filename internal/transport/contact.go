@@ -14,6 +14,9 @@ import (
 // has slow handshakes too, and the other three must settle payments within [timing.Recover] beside it.
 const thinLimit = 3 * timing.Recover / 4
 
+// resetLimit is how long after we were last out of touch a reset can still renew the contact of a peer that is on its way.
+const resetLimit = 2 * timing.Recover
+
 // A contact is the time after this node's start in which a replica of its group may be up and yet
 // unheard, because connections take up to three round trips to open. See [Transport.Connecting].
 //
@@ -26,6 +29,7 @@ const thinLimit = 3 * timing.Recover / 4
 type contact struct {
 	mu              sync.Mutex
 	began, until    time.Time
+	expected        time.Time     // by when the peer should be heard, to judge by its dial and handshake
 	roundTrip       time.Duration // of the path, at the last dial
 	dialled, shaken bool          // a dial, and a handshake, has succeeded
 	refused         bool          // nothing listened at the last dial that was answered
@@ -86,9 +90,10 @@ func (t *Transport) RenewContacts() {
 }
 
 // linkOpened is called when a link for heartbeats opens. If we had too few for a majority until now, then whatever broke them may
-// have broken our handshakes with the other peers too. That counts only early in a poll, or a link that keeps breaking would let none end.
+// have broken our handshakes with the other peers too.
 func (t *Transport) linkOpened(opened route) {
-	if at := t.outOfTouchAt.Load(); at == nil || time.Since(*at) > patientTimeout {
+	now, outOfTouchAt := time.Now(), t.outOfTouchAt.Load()
+	if outOfTouchAt == nil {
 		return
 	}
 	var open protocol.SiteSet
@@ -104,9 +109,20 @@ func (t *Transport) linkOpened(opened route) {
 	}
 	if open.Len() < protocol.Majority-1 {
 		for _, c := range closed {
-			c.renew(time.Now())
+			if c.outlivesReset(now, *outOfTouchAt) {
+				c.renew(now)
+			}
 		}
 	}
+}
+
+// outlivesReset reports whether a reset begins the contact again. It does so only early in a poll, or while
+// the peer is on its way. Otherwise a link that keeps breaking would let no poll end.
+func (c *contact) outlivesReset(now, outOfTouchAt time.Time) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	since := now.Sub(outOfTouchAt)
+	return since <= patientTimeout || since <= resetLimit && now.Before(c.expected)
 }
 
 // restAfter returns how long the peer may take to be heard, after a step that took some time.
@@ -114,6 +130,9 @@ func (t *Transport) linkOpened(opened route) {
 func restAfter(step time.Duration) time.Duration { return 2*step + connectTimeout }
 
 func (c *contact) lengthen(now, until time.Time) {
+	if until.After(c.expected) {
+		c.expected = until
+	}
 	if now.Before(c.until) && until.After(c.until) {
 		c.until = until
 	}

@@ -38,3 +38,28 @@ func TestALinkThatOpensEarlyInAPollRenewsTheOtherContacts(t *testing.T) {
 		t.Error("the silent peer was given no time to connect")
 	}
 }
+
+// Bug 196. A far peer's handshakes take longer than the five seconds that a silent one has, so a later reset can break them.
+func TestALinkThatOpensRenewsTheContactOfAPeerThatIsOnItsWay(t *testing.T) {
+	const far = 3 * time.Second
+	for name, c := range map[string]struct {
+		roundTrip, dialled, opened time.Duration
+		renewed                    bool
+	}{
+		"vanished, early":       {0, 0, 4 * time.Second, true},
+		"vanished":              {0, 0, 6 * time.Second, false},
+		"frozen":                {time.Millisecond, time.Millisecond, 6 * time.Second, false},
+		"far":                   {far, far, 6 * time.Second, true},
+		"far, and late by now":  {far, far, 15 * time.Second, false},
+		"far, in a poll of old": {far, time.Minute, time.Minute + time.Second, false},
+	} {
+		outOfTouchAt := time.Now()
+		contact := newContact(outOfTouchAt.Add(max(c.dialled-far, 0)))
+		if c.dialled > 0 {
+			contact.dial(outOfTouchAt.Add(c.dialled), c.roundTrip, nil)
+		}
+		if got := contact.outlivesReset(outOfTouchAt.Add(c.opened), outOfTouchAt); got != c.renewed {
+			t.Errorf("%s: renewed is %v", name, got)
+		}
+	}
+}
