@@ -36,7 +36,7 @@ A node that was away during a founding, and has a change that no other had, no l
 A second tester attacked it on real processes, and found two things. The same steps bring back a drained shard before this fix too, and by the code the second case was worse before it.
 
 - The rule missed the removal of a shard. That is [bug 195](195-failed-founding-brings-back-a-shard.md).
-- **Not mended:** a Go client goes by the roll with the highest version, which during a fork is the failed founding's. So it refuses every validator that was moved or added since. With the validators of four sites moved,
+- **Not mended, and now [bug 198](198-failed-founding-shuts-out-validators.md):** a Go client goes by the roll with the highest version, which during a fork is the failed founding's. So it refuses every validator that was moved or added since. With the validators of four sites moved,
   a new client could not start once site e was back, in two runs of two. A running client was served by site e alone, and failed while e was cut off again. The status said that any two sites could be lost, but also to run `refound-map`.
   After that command new clients worked again, and the running one was still served. No answer was wrong.
 
