@@ -56,4 +56,20 @@ As with a large step, expiries are wrong until the next round has ended.
 
 ## Attack
 
-Not yet made.
+A second reader ran the old client and the new side by side, on real clusters of 20 nodes on loopback, with payments like those above. Each case ran once unless it says otherwise.
+The fix held but for two corners, which are [bug 190](190-short-window-still-upsets-some-clients.md).
+
+| window | case | what the new client did |
+|---|---|---|
+| 2 and 4 s | All clocks are right, and eight clients start at different parts of a second. | Every payment was admitted. |
+| 1 s | The same, in two runs. | Up to about half of a client's payments expired, as with the old one. |
+| 4 s | The home site is 2.5 s slow from the start. Or two sites and the client are 2.9 s slow. | Every payment was admitted, also with a limit of one a second. Of the old client's, a half or all expired. |
+| 4 s | The client's clock is set by 8 s, in four runs, with limits of 1 to 1,000 a second. | It was right after one round with a limit of 1,000, and within 16 s from five up. With one or two it stayed wrong. |
+| 4 s | Two sites are set back by 2.5 s, and the limit is one a second. | One payment of 97, from four clients, was still refused for the limit after 3 s, probably because the questions had used it up. None of the old client's was. |
+| 4 s | Two sites are slow, and the coordinator has no majority for 8 s, during which clients start. | `Dial` took up to 3.1 s, against 0.1 s, and chose a right offset. |
+| 1 to 4 s | An auditor's client, which may not ask for outcomes, starts beside the wrong clocks and the outage. | `Dial` took under 0.2 s, and the audit passed each time. |
+| 8 s | One site is killed, and two are 5 s wrong, the same way or opposite ways. | Every payment was admitted. |
+| 8 s | One site is killed, two are 5 s slow, and the coordinator has no majority for 15 s. | It took the slow time, which is then the agreed one. Every payment after the outage was admitted. |
+| 8 s | One site is killed, and two others and the client jump by up to 9 s each second. | 10 of 80 payments expired, against 14 expired or too early. None did once the clocks were right. |
+
+We did not try slow links, or windows between 9 and 35 seconds.

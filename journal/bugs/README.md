@@ -162,3 +162,4 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [196](196-reset-during-a-poll-passes-over-a-far-holder.md) | One reset of all connections during a poll passes over a far holder | mended |
 | [197](197-interruptions-hold-up-a-poll.md) | Beside two silent sites, a poll that keeps being interrupted does not end | mended |
 | [198](198-failed-founding-shuts-out-validators.md) | After a founding of the map has failed, clients refuse validators that were moved or added since | **open** |
+| [190](190-short-window-still-upsets-some-clients.md) | A short admission window still upsets a provider with a very low limit, and one of a second upsets any | **open** |

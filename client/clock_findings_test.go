@@ -1,0 +1,58 @@
+//go:build findings
+
+package client
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"kestrel.example/kestrel/api"
+	"kestrel.example/kestrel/money"
+)
+
+// A sparing validator answers only the first two questions of a call, as for a provider that is limited to two a second.
+type sparing struct{ stub }
+
+func (s sparing) Outcomes(ctx context.Context, r *connect.Request[api.OutcomesRequest]) (*connect.Response[api.OutcomesResponse], error) {
+	response, err := s.stub.Outcomes(ctx, r)
+	for i := 2; err == nil && i < len(response.Msg.Outcomes); i++ {
+		response.Msg.Outcomes[i].Reason = api.Reason_REASON_RATE_LIMITED
+	}
+	return response, err
+}
+
+// Bug 190.
+func TestAShortWindowUpsetsNoClient(t *testing.T) {
+	t.Run("a low limit and a fast clock", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			const window = 4 * time.Second
+			c := withWindow(stubbed(t, slices.Repeat([][]stub{{{}}}, money.Sites)...), window, 8*time.Second)
+			for _, site := range c.validators() {
+				site[0].provider = sparing{}
+			}
+			for range 9 {
+				errorAfterARound(t.Context(), c)
+				time.Sleep(followInterval)
+			}
+			if left := errorAfterARound(t.Context(), c); left.Abs() >= window/2 {
+				t.Errorf("after ten rounds the error is %v", left)
+			}
+		})
+	})
+	t.Run("a window of one second and right clocks", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			c := withWindow(stubbed(t, slices.Repeat([][]stub{{{}}}, money.Sites)...), time.Second, 0)
+			time.Sleep(900 * time.Millisecond)
+			c.clockOffset.Store(int64(c.checkClock(t.Context(), time.Hour)))
+			time.Sleep(200 * time.Millisecond)
+			if c.Info().Expiry() < time.Now().Add(time.Hour).Unix() {
+				t.Error("a new payment has expired already")
+			}
+		})
+	})
+}
