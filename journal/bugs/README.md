@@ -154,6 +154,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [187](187-founding-from-the-rival-that-answers-first.md) | The map is founded again from the rival that answers first, which takes back a revocation | mended |
 | [188](188-fence-holds-back-a-revocation.md) | After a founding is given up, a confirmed revocation has no effect for a minute | mended |
 | [189](189-founding-waits-for-a-quiet-map.md) | Founding the map again never ends while a node hangs and the map keeps changing | mended |
+| [190](190-short-window-still-upsets-some-clients.md) | A short admission window still upsets a provider with a very low limit, and one of a second upsets any | **open** |
 | [191](191-unseen-mirror-is-taken-for-gone.md) | An old mirror that cannot be looked at is taken for gone, and two mirrors restore | mended |
 | [192](192-missed-empty-commit-is-never-made.md) | After a kill between two commits, one bad bit takes a sale back in silence | mended |
 | [193](193-unwritable-order-holds-a-coin.md) | A redeem whose order cannot be written holds a coin | mended |
@@ -162,4 +163,3 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [196](196-reset-during-a-poll-passes-over-a-far-holder.md) | One reset of all connections during a poll passes over a far holder | mended |
 | [197](197-interruptions-hold-up-a-poll.md) | Beside two silent sites, a poll that keeps being interrupted does not end | mended |
 | [198](198-failed-founding-shuts-out-validators.md) | After a founding of the map has failed, clients refuse validators that were moved or added since | **open** |
-| [190](190-short-window-still-upsets-some-clients.md) | A short admission window still upsets a provider with a very low limit, and one of a second upsets any | **open** |
