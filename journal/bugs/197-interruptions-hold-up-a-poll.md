@@ -17,11 +17,14 @@ Once two peers have answered for ten seconds in all, falling out of touch no lon
 
 ## Tests
 
-`TestAPollEndsThoughItKeepsBeingInterrupted` fails without the fix. We have not run the tester's lossy networks again.
+`TestAPollEndsThoughItKeepsBeingInterrupted` fails without the fix.
 
 ## Cost
 
-A holder that has not been heard in those ten seconds gets no more time after a later interruption. On a lossy network a restart is still slower than before the fix for bug 183.
+A holder that has not been heard in those ten seconds gets no more time after a later interruption.
+
+**The bound does not mend the slowness on a lossy network.** With round trips of 0.3 s and 5% loss, the three groups took 21, 30 and 32 s in our one run on a busy machine, and 18 to 26 s for a tester.
+Before the fix for bug 183 they took 7 to 13 s. With d cut off for one second in five they take 17 s, and took 6.
 
 ## Attack
 
