@@ -334,6 +334,5 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | the planted bug `wallet-old-mirror-marked-only-once` | skips `retireOldMirror` when a store opens | skips `finishMirror`, which now calls that | The code changed ([bug 175](bugs/175-two-mirrors-restore.md)). | It plants the same fault, and its test still catches it. It now also leaves the new mirror unfinished, since one call does both. |
 | `TestStrangersCannotCrowdOutPeers` | sends one frame, which must come within 2.5 s, in the steps that share the machine | those lines are now `TestANewLinkWaitsLittleBehindStrangers`, in the step `timed`; the old name repeats the frame until it comes, and both keep the flood and the other two checks | The wait grows when the process waits for cores ([ci.md](ci.md#tests-that-a-busy-machine-could-fail)). The limit is the same, but is no longer judged under the race detector. | As strict in the step `timed`, which has the same flood, the same single frame and the same 2.5 s. It is laxer elsewhere: a plain `go test` and the race detector's step no longer judge the wait, and would pass a lost first frame. The old test was wrong only in judging time on a shared machine. |
 | `testThrough`, and so the three tests of `admin` that call it | the map's replicas hang, and each survey has half a second | they answer, and a survey has a minute, for which it never waits | The hung replicas took half of the time, which left 250 ms for a handshake and a report. No assertion is about time, and none has changed. `TestASurveyFindsTheMapThoughItsReplicasHang` still has replicas that hang. | As strict in what the three tests assert, and the half second was no promise. One assertion is about time, the test payments' allowance of 5 s, and it still fails if the round trip is not passed on. A fault has gone, though: these tests no longer have a map that hangs, which only the test of a plain survey keeps. |
-| `TestKilledWalletLosesNoCoinAndCountsNoneTwice`, with `victim` and `liveAndDie` | one round of 100 kills, which fails if the wallets did too little | the same round; if nothing was wrong but the wallets did too little, up to two more follow, with longer lives | How much a process does in 200 ms depends on the machine ([ci.md](ci.md#tests-that-a-busy-machine-could-fail)). Any round's lost coin fails the test, and one round must still reach all three counts by itself. | As strict about coins: the first round is the old test, and a fault in any round fails it. The check that enough was done is laxer, with three tries and lives up to nine times as long, so a wallet that became several times slower would now pass. That check guards the test, and is no promise. |
 | `TestContactsBeginAgainWhenTheNodeComesIntoTouchWithAMajority` | a real link opens, which must renew the contact with a silent peer | calls `RenewContacts`, and also checks that a new refusal ends the contact; `TestALinkThatOpensRenewsNoContact` demands the opposite of the old test | The old rule was [bug 184](bugs/184-breaking-link-holds-up-a-poll.md). The replica now says when to renew. | The old test demanded the bug, so it had to go. The time to connect is the same, and a test of `replica` with its own planted bug holds the new trigger. It is narrower in one way: each half is tested alone, and neither test covers the lines of `node` that join them. |
 | the tests of bugs [174](bugs/174-small-clock-error-and-a-short-window.md), [175](bugs/175-two-mirrors-restore.md) and [176](bugs/176-mirror-under-a-symbolic-link.md) | had the build tag `findings`, and had to fail | are in other files with no tag, and must pass | The bugs were mended. | As strict. Their bodies are unchanged. |

@@ -150,8 +150,8 @@ A charge that we put there by hand failed the test in the same way. The test now
 Each of the four tests then passed 112 times with stops of up to 400 ms, half of them with the race detector.
 
 `TestKilledWalletLosesNoCoinAndCountsNoneTwice` demands that its wallets confirm 100 payments and one merge in lives of up to 200 ms, which depends on the machine's speed. With the race detector they confirmed
-156 to 175 on four cores, and 82 when two other clusters shared those cores, which failed the test. A round that has done too little is now followed by another, with longer lives.
-Four runs then passed on crowded cores, two of them in their second round. The test's planted bug was caught in the first round in three runs of three.
+156 to 175 on four cores, and 82 when two other clusters shared those cores, which failed the test. We tried following such a round with another, with longer lives.
+A second reader found that laxer, since a much slower wallet would pass, so the test is as it was. It has not failed in a run of CI.
 
 With three clusters under the race detector on four cores, two tests also failed while their clusters were starting. We take that for [bug 75](bugs/75-scarce-processors.md), and have changed nothing for it.
 `TestAnOperatorSeesAVersionWhoseOnlyHolderHasGone` failed once, with the race detector and stops of up to 400 ms, and is unchanged too. A replica gives itself half a second to collect signatures, and we infer that this ran out.

@@ -41,7 +41,6 @@ type victim struct {
 	seen                 *tally
 	path, mirror, phrase string
 	said                 map[string]bool // every line that the process has printed, in any life
-	extraLife            time.Duration   // added to longestLife
 }
 
 func (v victim) run(ctx context.Context) error {
@@ -82,7 +81,7 @@ func (v victim) liveAndDie() error {
 	check(cmd.Start())
 	life := rand.N(longestLife / 10)
 	if rand.N(10) > 0 && lines.Scan() { // it is ready
-		life = rand.N(longestLife + v.extraLife)
+		life = rand.N(longestLife)
 	}
 	time.AfterFunc(life, func() { cmd.Process.Kill() })
 	var err error
