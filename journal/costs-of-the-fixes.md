@@ -38,6 +38,9 @@ Every append to a log takes a second sync ([44](bugs/44-restored-backup-passes-f
 - Asking about a recent payment, or about a coin, needs a round of consensus, and a planned hand-over delays payments for longer ([101](bugs/101-slow-hand-over.md)).
 - **A group that must poll waits until the newest log has crossed its holder's link,** however thin that is. A megabyte behind 48 KiB a second takes 35 s ([118](bugs/118-poll-waits-for-a-faulty-holder.md), from [102](bugs/102-poll-gives-up-on-a-sound-holder.md)).
 - **A restart that needs a poll takes five seconds, and not two, beside a site that has vanished or is frozen,** and up to four round trips beside a far one ([162](bugs/162-poll-ends-before-connections-open.md)).
+- **Beside two silent sites, a restart on a lossy network takes 18 to 32 s, where it took 7 to 13** ([197](bugs/197-interruptions-hold-up-a-poll.md), from [183](bugs/183-interrupted-poll-passes-over-a-far-holder.md)). Beside a link that keeps breaking it takes about 9 s, and not 6.5.
+- A fork that a failed `refound-map` leaves lasts until the command is run again, and the map takes no change meanwhile ([186](bugs/186-failed-founding-takes-effect-later.md)).
+- A wallet does not change its mirror, or finish such a change, while the old one is in its place but cannot be marked ([175](bugs/175-two-mirrors-restore.md)). With a short admission window, a client starts a round trip later ([174](bugs/174-small-clock-error-and-a-short-window.md)).
 - A new link between replicas has all its spare connections after about 30 round trips, and not two, and much later if they open slowly. A failover before then may have to open some ([163](bugs/163-own-traffic-hides-a-thin-holder.md)).
 - While many payments wait for rivals in an outage, a new one that spends their coins is told to try again, and they end up to five seconds later ([70](bugs/70-rivals-in-an-outage.md), [108](bugs/108-admitted-payment-expires.md)).
 - If `refound-map` fails after it has read the nodes' copies, the old map takes no change for a minute, not even a revocation ([170](bugs/170-refounding-takes-back-a-revocation.md)).
@@ -81,5 +84,7 @@ Every append to a log takes a second sync ([44](bugs/44-restored-backup-passes-f
 | the certificate authority | its name includes the genesis | [111](bugs/111-validator-with-a-wrong-genesis.md) |
 | a wallet's store | version 5; one of version 4 still opens, and must not go back | [48](bugs/48-salvage-pays-twice.md) |
 | a wallet's store and mirror | each names the mirrors that the store has had, and a mirror says if it is unfinished, and which it replaces or is replaced by; older files still open | [157](bugs/157-old-store-calls-its-mirror-old.md), [165](bugs/165-abandoned-mirror-is-trusted.md), [175](bugs/175-two-mirrors-restore.md) |
+| a mirror's head | it may name its successor, and the mirror that it replaces; older files still open | [175](bugs/175-two-mirrors-restore.md) |
+| `GET /map` at the admin port | an optional `unless` asks for any other version, even an earlier one | [187](bugs/187-founding-from-the-rival-that-answers-first.md) |
 | a payment request | it says when it was made | 47 |
 | the providers' port | no P-384 or P-521 key exchange, and no protobuf groups | [81](bugs/81-costly-handshakes.md), 82 |

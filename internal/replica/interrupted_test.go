@@ -6,7 +6,9 @@ import (
 )
 
 // Bug 197. Sites a and b have vanished, and d is cut off for over a second in every five.
-func TestAPollEndsThoughItKeepsBeingInterrupted(t *testing.T) {
+func TestAPollEndsThoughItKeepsBeingInterrupted(t *testing.T) { interruptPoll(t, 25*time.Second) }
+
+func interruptPoll(t *testing.T, limit time.Duration) {
 	g := newGroup(t)
 	g.crash(g.a, g.b)
 	g.Run(time.Second)
@@ -15,5 +17,5 @@ func TestAPollEndsThoughItKeepsBeingInterrupted(t *testing.T) {
 	for at := time.Second; at < time.Minute; at += 5 * time.Second {
 		g.After(at, func() { g.After(1200*time.Millisecond, g.isolate(g.d)) })
 	}
-	t.Log("it took", g.awaitProgress(25*time.Second))
+	t.Log("it took", g.awaitProgress(limit))
 }

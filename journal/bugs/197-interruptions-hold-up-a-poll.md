@@ -1,6 +1,6 @@
 # 197. Beside two silent sites, a poll that keeps being interrupted does not end
 
-Mended. 2027-01-06.
+Partly mended. 2027-01-06.
 
 ## How it showed
 
@@ -17,7 +17,7 @@ Once two peers have answered for ten seconds in all, falling out of touch no lon
 
 ## Tests
 
-`TestAPollEndsThoughItKeepsBeingInterrupted` fails without the fix.
+`TestAPollEndsThoughItKeepsBeingInterrupted` fails without the fix. `TestAPollThatKeepsBeingInterruptedEndsWithinTenSeconds` shows what is left, and is expected to fail.
 
 ## Cost
 
@@ -25,6 +25,7 @@ A holder that has not been heard in those ten seconds gets no more time after a 
 
 **The bound does not mend the slowness on a lossy network.** With round trips of 0.3 s and 5% loss, the three groups took 21, 30 and 32 s in our one run on a busy machine, and 18 to 26 s for a tester.
 Before the fix for bug 183 they took 7 to 13 s. With d cut off for one second in five they take 17 s, and took 6.
+We keep the fix for bug 183 all the same, since that bug lost a confirmed payment. A shorter bound would bring a part of it back.
 
 ## Attack
 

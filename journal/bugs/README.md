@@ -161,5 +161,5 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [194](194-older-programs-change-of-mirror.md) | A change of mirror that an older program left halfway ends with two wallets, or with no mirror that restores | mended |
 | [195](195-failed-founding-brings-back-a-shard.md) | A founding of the map that failed brings back a shard that was drained | mended |
 | [196](196-reset-during-a-poll-passes-over-a-far-holder.md) | One reset of all connections during a poll passes over a far holder | mended |
-| [197](197-interruptions-hold-up-a-poll.md) | Beside two silent sites, a poll that keeps being interrupted does not end | mended |
+| [197](197-interruptions-hold-up-a-poll.md) | Beside two silent sites, a poll that keeps being interrupted does not end | **partly mended** |
 | [198](198-failed-founding-shuts-out-validators.md) | After a founding of the map has failed, clients refuse validators that were moved or added since | **open** |
