@@ -25,4 +25,5 @@ If the old mirror's disk has failed and is still mounted, its owner must unmount
 
 ## Attack
 
-Not yet made.
+A third tester ran both triggers again on the real program. The change stopped, and only one mirror restored and sold, in three runs of three each.
+The cost is wider than a failed disk. A mirror that was moved out of a directory which its owner can no longer search cannot be named in its new place, in three runs of three, though the older program could name it. The error speaks only of trying again and of unmounting. A restore from that mirror to a new file works.

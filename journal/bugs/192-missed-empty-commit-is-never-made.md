@@ -26,4 +26,10 @@ The first opening after such a crash, or after damage to a meta page, makes one 
 
 ## Attack
 
-Not yet made.
+A third tester ran the first steps again on the real program, and no receipt sold twice.
+The tester then killed `receive` at its syncs, up to the eighth, killed or failed the next opening at its syncs and writes, opened the wallet again, and damaged the newer meta page. In 174 trials no sale was taken back, and the older program still opened every store before the damage.
+In 14 of them the damaged file was refused, since the kill had come before a commit's meta page was written. The older program refuses such a file too, and a salvage works.
+
+With the newer meta page damaged, one more bit was flipped, in 100 trials. Both programs accepted the same 72 files, with the right balance, and refused the other 28 without writing to them.
+A restore with the wrong phrase, another wallet and a salvage wrote nothing to a damaged mirror. Nor did `balance`, `check` or a restore write to a sound one.
+On a full tmpfs the wallet opened after each of 14 kills. With an I/O error on the added commit even `balance` fails, where the older program answered. A full file system that copies on write was not tried.

@@ -25,4 +25,5 @@ A kill at that moment may leave an empty temporary file. An order whose write fa
 
 ## Attack
 
-Not yet made.
+A third tester gave `redeem` six names that cannot be used, on the real program: a missing directory, a dangling link, a name that ends in a slash, a file as the directory, a directory that cannot be written, and a name of 250 bytes.
+Each was refused, and the orders before and after it both settled. A name with `*` in it and a path with `..` worked, and no temporary file was left.
