@@ -29,6 +29,6 @@ Finishing an older program's change takes one more write. Such a mark still cann
 A third tester ran the first case again on the real programs, and only one wallet sold, in three runs of three. So too the second, where one mirror restored, though the added write moves the step at which that kill falls.
 The tester then killed each program at each of the first 26 syncs of a change of mirror, kept or removed the new mirror, and had the new program start a third. In 100 trials of 104 the store opened, and only the third mirror restored.
 
-The other four show a fault that this fix brought in, and that remains. The older program is killed after it has marked the old mirror, but before its store has noted that. The new mirror is lost before the store is next opened.
+The other four show a fault that this fix brought in, and that remains as [bug 199](199-older-programs-mark-shuts-a-store.md). The older program is killed after it has marked the old mirror, but before its store has noted that. The new mirror is lost before the store is next opened.
 `kestrel wallet mirror` with a third file then fails, and says wrongly that another copy of the wallet has used the old mirror. From then on the store does not open, and neither mirror restores. That happened in 12 runs of 12, and in none of 12 when the older program started the third mirror.
 The cause is that `replacedByAnother` compares the path in the mark with the third mirror's. Nothing is lost: the store opens once the old mirror has been renamed.
