@@ -28,4 +28,13 @@ Beside a far site that answers dials and is never heard, that can be about 30 s.
 
 ## Attack
 
-Not yet made.
+Two testers attacked it on real processes, and compared it with `09ccde6f`, from before the fix for bug 184.
+
+The first tried the first form of the fix (`6b063b81`). The first cases of bugs 183, 184 and 196 passed. But with a reset over 5 s after the start and a holder 2 to 3.5 s away, the coin was still spent twice in 5 of 5 runs, against 0 of 5 at `09ccde6f`. That led to the second rule.
+
+The second tried the fix as it stands (`f5d63e55`), with the holder 2 to 4 s away and one to four resets, 2.5 to 22 s after the start. None of 12 runs made a second mint. Eleven audits balanced with the mint. One did not end in its ten seconds, and did in a run with the same fault and a longer wait.
+With the steps of bug 184, a mint was confirmed after 10.6 s beside two vanished sites, and after 8.8 s beside two frozen ones.
+
+**The mint can still be lost if the far holder is also cut off at first.** Its packets were dropped for the first 4.5 s with round trips of 3 s, or for 6 s with round trips of 2 s. All connections were reset some 3 s and 6 s after the start. The coin was spent twice in 3 of 3 runs. At `09ccde6f` two of three runs kept the mint, and in the third the audit did not balance.
+By the code, the holder has answered no dial by the second reset, so it looks like a site that has vanished, and that reset renews nothing.
+The resets are not the cause. Without them both versions spent the coin twice, in one run each, so the older one was saved only by the time that the resets gave it. With the holder cut off for 4 s, or not at all, the mint was kept, in one run each.

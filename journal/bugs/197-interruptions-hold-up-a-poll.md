@@ -29,4 +29,16 @@ We keep the fix for bug 183 all the same, since that bug lost a confirmed paymen
 
 ## Attack
 
-Not yet made.
+A tester attacked it on real processes at `6b063b81`. Every poll ended, but later than before the fix for bug 183. The times are those in which c's three groups recovered, from one or two runs each on a busy machine.
+
+| Fault, beside two vanished sites | With the bound | Before the fix for bug 183 |
+|---|---|---|
+| round trips of 0.3 s, 5% loss | 9 to 26 s | 10 to 13 s |
+| round trips of 0.3 s, 7% loss | 20 to 28 s | 8 to 14 s |
+| round trips of 0.6 s, 2% loss | 13 to 27 s | 9 to 14 s |
+| d cut off for one second in five | 17 to 18 s | 6 s |
+
+With d paused for 1.5 s in five they took 16 s, and with no further fault under 6 s. In the three runs with 5% or 7% loss, the one mint that was tried afterwards failed, as it did with 5% loss before the fix for bug 183.
+
+A second tester tried `f5d63e55`, with a reset between c and d every 4 s. A mint was confirmed after 10.6 s beside two vanished sites, and after 8.8 s beside two frozen ones. The runs with loss were not made again.
+The runs that looked for a lost mint are in [bug 196](196-reset-during-a-poll-passes-over-a-far-holder.md). None was aimed at the cost above, a holder that is first heard after the ten seconds of interruptions.
