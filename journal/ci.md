@@ -155,3 +155,8 @@ A second reader found that laxer, since a much slower wallet would pass, so the 
 
 With three clusters under the race detector on four cores, two tests also failed while their clusters were starting. We take that for [bug 75](bugs/75-scarce-processors.md), and have changed nothing for it.
 `TestAnOperatorSeesAVersionWhoseOnlyHolderHasGone` failed once, with the race detector and stops of up to 400 ms, and is unchanged too. A replica gives itself half a second to collect signatures, and we infer that this ran out.
+
+## The quick tests, a third time
+
+2027-01-06. At 29f30df, `go test ./...` passed with an empty build cache on two cores, with 2.1 GB at most. But it took 625 s, while five clusters filled the machine's other cores.
+We moved fourteen of the slowest simulated tests, unchanged, under the tag `long || tooling`. CI still runs each of them with the race detector and without.

@@ -19,7 +19,7 @@ A later series had three runs of each commit, in turn. The host held back one or
 | f4573d5 | 368, 179, 214 | 15.7, 0.7, 16.2 | 84, 73, 77 | 765, 762, 754 |
 | b40cc58 | 216, 182, 185 | 1.3, 1.4, 1.2 | 85, 90, 92 | 844, 863, 862 |
 
-The latest series had `payday` with links of 1,224 Mbit/s, with no fault and with two sites lost. The host held back about half a core at most.
+The next series had `payday` with links of 1,224 Mbit/s, with no fault and with two sites lost. The host held back about half a core at most.
 
 | commit | fault | median wait, ms | longest wait, s | processor time for a payment, µs | bytes between sites |
 |---|---|---|---|---|---|
@@ -27,6 +27,15 @@ The latest series had `payday` with links of 1,224 Mbit/s, with no fault and wit
 | 21b76bc | none | 169, 169, 170 | 1.0, 1.0, 0.9 | 88, 89, 88 | 867, 869, 869 |
 | f4573d5 | `two-sites` | 210, 205, 221 | 2.3, 2.2, 1.6 | 69, 69, 68 | 766, 764, 763 |
 | 21b76bc | `two-sites` | 219, 226, 258 | 2.03, 1.8, 2.07 | 80, 80, 80 | 826, 823, 814 |
+
+The last series was the same, at the last commit that changed the product. The host held back 1.8 cores in the first runs of f4573d5, and under 0.4 in the others. No payment was unanswered or wrongly answered.
+
+| commit | fault | median wait, ms | longest wait, s | processor time for a payment, µs | bytes between sites |
+|---|---|---|---|---|---|
+| f4573d5 | none | 1,043, 170, 193 | 30.3, 1.2, 11.6 | 101, 68, 73 | 735, 761, 761 |
+| 29f30df | none | 178, 172, 175 | 0.97, 1.00, 1.04 | 89, 90, 90 | 865, 867, 868 |
+| f4573d5 | `two-sites` | 347, 213, 365 | 16.7, 11.4, 20.6 | 80, 72, 80 | 771, 762, 777 |
+| 29f30df | `two-sites` | 250, 267, 237 | 1.98, 2.66, 1.75 | 81, 82, 82 | 818, 813, 823 |
 
 So a payment takes about 30% more processor time than it did, and 14% more bytes.
 
