@@ -336,4 +336,5 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `testThrough`, and so the three tests of `admin` that call it | the map's replicas hang, and each survey has half a second | they answer, and a survey has a minute, for which it never waits | The hung replicas took half of the time, which left 250 ms for a handshake and a report. No assertion is about time, and none has changed. `TestASurveyFindsTheMapThoughItsReplicasHang` still has replicas that hang. | As strict in what the three tests assert, and the half second was no promise. One assertion is about time, the test payments' allowance of 5 s, and it still fails if the round trip is not passed on. A fault has gone, though: these tests no longer have a map that hangs, which only the test of a plain survey keeps. |
 | `TestContactsBeginAgainWhenTheNodeComesIntoTouchWithAMajority` | a real link opens, which must renew the contact with a silent peer | calls `RenewContacts`, and also checks that a new refusal ends the contact; `TestALinkThatOpensRenewsNoContact` demands the opposite of the old test | The old rule was [bug 184](bugs/184-breaking-link-holds-up-a-poll.md). The replica now says when to renew. | The old test demanded the bug, so it had to go. The time to connect is the same, and a test of `replica` with its own planted bug holds the new trigger. It is narrower in one way: each half is tested alone, and neither test covers the lines of `node` that join them. |
 | the tests of bugs [174](bugs/174-small-clock-error-and-a-short-window.md), [175](bugs/175-two-mirrors-restore.md) and [176](bugs/176-mirror-under-a-symbolic-link.md) | had the build tag `findings`, and had to fail | are in other files with no tag, and must pass | The bugs were mended. | As strict. Their bodies are unchanged. |
-| fourteen simulated tests of `sim`, `story` and `replica` | run in `go test ./...` | have the tag `long \|\| tooling`, in files named `_slow_test.go` | The quick tests took too long ([ci.md](ci.md#the-quick-tests-a-third-time)). Their text is the same. | PENDING |
+| fourteen simulated tests of `sim`, `story` and `replica` | run in `go test ./...` | have the tag `long \|\| tooling`, in files named `_slow_test.go` | The quick tests took too long ([ci.md](ci.md#the-quick-tests-a-third-time)). Their text is the same. | As strict in CI. The text of all fourteen is unchanged, the step `simulated` runs each with the race detector and without, and the planted bugs that rely on six of them are built with `long`. A plain `go test ./...` checks less, since it no longer runs them. |
+| `TestAPollEndsThoughItKeepsBeingInterrupted` | has its steps and its limit of 25 s in its body | calls `interruptPoll` with 25 s | The test of what is left of [bug 197](bugs/197-interruptions-hold-up-a-poll.md) needs the same steps with a limit of ten seconds. | As strict. The faults, their times and the limit are the same. It shows only that the poll ends, and the test that holds it to ten seconds is expected to fail. |

@@ -44,7 +44,7 @@ Sites a and b vanished, and c restarted. These are the seconds until c had recov
 | d cut off for 1 s in every 5 | 6, 6, 6 | 21, and two not within 35 |
 | d stopped for 1.5 s in every 5 | 6, 6, 6 | none within 35 |
 
-Each stall that leaves an answer a second old begins the five seconds again, without bound. The fix as described above does nothing about that.
+Each stall that leaves an answer a second old begins the five seconds again, without bound. The fix as described above does nothing about that. [Bug 197](197-interruptions-hold-up-a-poll.md) has since bounded the wait, but it is still longer than before.
 
 With the steps of bug 162, the holder was heard after an outage of 0.7 s, and in four runs in which connections were reset for under a second. But see the attack on [bug 184](184-breaking-link-holds-up-a-poll.md).
 A first batch of eight runs at once overloaded the machine, and was given up.

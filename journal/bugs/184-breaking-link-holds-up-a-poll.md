@@ -32,3 +32,4 @@ In four of seven runs the three elected a leader without the mint. In two of tho
 Four more runs of the fixed build, with a later reset or a round trip of 2.5 s, were safe.
 
 From the code and the logs' times, the reset breaks the handshakes with a just after the first dial, and no later dial lengthens the wait. The near links open again at once, so the replica is never out of touch, and a link that opens no longer renews anything.
+That is mended as [bug 196](196-reset-during-a-poll-passes-over-a-far-holder.md).
