@@ -37,6 +37,8 @@ The last series was the same, at the last commit that changed the product. The h
 | f4573d5 | `two-sites` | 347, 213, 365 | 16.7, 11.4, 20.6 | 80, 72, 80 | 771, 762, 777 |
 | 29f30df | `two-sites` | 250, 267, 237 | 1.98, 2.66, 1.75 | 81, 82, 82 | 818, 813, 823 |
 
+With no fault, 99% of the waits at 29f30df were within 614, 682 and 646 ms.
+
 So a payment takes about 30% more processor time than it did, and 14% more bytes.
 
 Two fixes slow every payment. Only leaders now answer ([55](bugs/55-one-replicas-word.md)), which takes the simulated median from 69 to 113 ms.

@@ -40,7 +40,7 @@ No payment waited two seconds, and no leader was evicted. In every run the longe
 
 At b40cc58, on a quiet machine, three runs of the command that first showed it had longest waits of 0.90, 0.98 and 0.90 s.
 
-The first case was run three more times at `f92d89b`, on a quiet machine. The longest waits were 0.90, 0.87 and 0.95 s.
+The first case was run three more times at `f92d89b`, on a quiet machine. The longest waits were 0.90, 0.87 and 0.95 s. At `29f30df`, beside two other clusters, they were 0.87, 0.99 and 0.89 s.
 
 ## Cost
 

@@ -46,7 +46,7 @@ Each part of the fix has a planted bug.
 The benchmark had six cores, which it shared with builds and tests. The independent check's plan `late`, at 600 payments a second, kept every rule in one run, with a doubt of 11.5 s where it had 44 to 48 s.
 Its plan `links` missed the two seconds in one run, with 8.7 s while two sites were thin after an outage, where it had 13.1 s. The machine's load was 185 then, and we have not looked for another cause.
 
-`--fault late-return --rate 3000 --site-mbit 40 --duration 15s` was run three more times at `f92d89b`, on a quiet machine. Doubt ended after 8.1, 8.1 and 7.9 s, and the backlog was gone after 12 s at most, with no relapse.
+`--fault late-return --rate 3000 --site-mbit 40 --duration 15s` was run three more times at `f92d89b`, on a quiet machine. Doubt ended after 8.1, 8.1 and 7.9 s, and the backlog was gone after 12 s at most, with no relapse. At `29f30df`, beside two other clusters, doubt ended after 9.7, 8.8 and 9.2 s, with no relapse.
 
 ## Cost
 

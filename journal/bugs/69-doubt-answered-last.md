@@ -33,7 +33,7 @@ A backlog takes the outage's length, times the load, divided by the capacity tha
 Stopping all new payments would have cleared them in 28 s. But the payments of the next 50 s, which were on time, would then have waited for up to 28 s too.
 The client gives a backlog only the spare room, on purpose (`TestBacklogTakesOnlySpareCapacity`). Payments that are in doubt are its oldest, and go first.
 
-The first case was run three more times at `f92d89b`, on a quiet machine. Doubt ended after 5.2, 7.8 and 3.6 s, and payments that came due in the outage waited up to 43 s.
+The first case was run three more times at `f92d89b`, on a quiet machine. Doubt ended after 5.2, 7.8 and 3.6 s, and payments that came due in the outage waited up to 43 s. At `29f30df`, beside two other clusters, doubt ended after 2.7, 3.9 and 3.3 s, and those payments waited up to 50 s.
 In one run the backlog was gone after 74 s, and the other two ended before they had shown that it was.
 
 ## Cost

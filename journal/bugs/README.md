@@ -164,3 +164,4 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [197](197-interruptions-hold-up-a-poll.md) | Beside two silent sites, a poll that keeps being interrupted does not end | **partly mended** |
 | [198](198-failed-founding-shuts-out-validators.md) | After a founding of the map has failed, clients refuse validators that were moved or added since | **open** |
 | [199](199-older-programs-mark-shuts-a-store.md) | A mark that an older program left can keep a wallet from starting a third mirror | **open** |
+| [200](200-three-copies-of-one-state.md) | Three running replicas that are all copies of one state settle nothing until a fourth returns | **open** |
