@@ -5,45 +5,65 @@
 This page holds the frozen list of promises. Its text is unchanged, and the last three columns of each table are added. The check was made from outside,
 by someone who wrote none of the product's code and did not read it. It ran [`independent/`](../independent/README.md), with every node as its own process on one machine.
 
+**The latest check was of commit `29f30df8`.** It finished 36 of the 40 lines of [the list of plans](../independent/README.md#running-every-plan), once each and with fresh seeds (r115 to r150).
+Time ran out for the other four, which should come first in the next check: `retention`, `vouched` and `foreign,stats` were stopped (r151 to r153), and `copied` did not start.
+Just before it, twelve runs tried `09ccde6f`, most with new combinations of plans and flags (r103 to r114). None of those gave a wrong answer. No failed run was repeated to make it pass.
+
 *Broken* means that a record contradicts the promise as it is frozen, even where a document now excepts the case. *Kept* means only that the evidence named did not.
-A name such as r69 is a row of [the table of runs](#every-run). The latest check is r79 to r102. A verdict that names only earlier runs was not repeated in it.
-*By hand* means `kestrel` commands against a small cluster of real processes. Those trials were not repeated either.
-*In all* is over the 23 runs of the latest check other than r98, with 1,226,731 payments, 6,050,246 answers, 5,843,236 look-ups and 5,157 audits. **None of those gave a wrong answer.** Run r98 reverts a disk to show a limit, and did give wrong answers.
+A name such as r124 is a row of [the table of runs](#every-run). *By hand* means `kestrel` commands against a small cluster of real processes, at an earlier commit. Those trials were not repeated.
+*The wallets' run* is [a separate trial](#the-wallets-run) of the wallet and the Go client.
+*In all* is over the 35 finished runs of the latest check other than r146, with 2,253,997 payments, 10,791,460 answers, 10,455,827 look-ups and 8,576 audits. **None of those gave a wrong answer.** Run r146 reverts a disk to show a limit, and did give wrong answers.
 
 These are the promises that are broken, and why.
 
 | promises | cause | test |
 |---|---|---|
-| P2 to P6, P13, P25, P26, P28, P29, P47, P49 | **A reverted disk.** One of just three sites that hold some payments goes back to a snapshot, while the other two are down (r46, r98). That leaves no trace, and [no design with five sites can prevent it](five-sites.md). The documents except it, but the frozen promises do not. | `TestLimitADiskThatGoesBackWithoutATraceLosesEntriesWhileTwoSitesAreAway` |
-| P2, P13 | A block-level clone in a partition, which is [a limit](../README.md#limits) too. No run here has tried it. | `TestLimitBothSidesOfABlockLevelCloneCommit` |
-| P7, P13, P47 | Three directories that were copied during one stop wait for an operator (r97), which is another limit. | `TestLimitThreeOldCopiesAreTheSameAsThreeCurrentOnes` |
-| P9, P21 | [Bug 118](bugs/118-poll-waits-for-a-faulty-holder.md): three sound sites wait for a log that is behind a bad link (r99). | `TestThreeSoundSitesDoNotWaitLongForAFaultyHoldersLog` |
-| P7, P9 | [Bug 105](bugs/105-leaders-killed-without-pause.md): every new leader is killed (r100). | `TestDoubtEndsThoughEveryNewLeaderIsKilled` |
-| P9 | [Bug 63](bugs/63-one-fault-at-the-peak.md): some single faults, and overlapping ones, cost over two seconds (r39, r87, r91 and others). Its test shows only one cause, which is not the cause in these light runs. | `TestABacklogOfOverTwoSecondsGoesAheadOfNewPayments` |
-| P7, P9, P21 | [Bug 75](bugs/75-scarce-processors.md): processors are scarce. Only the starved runs here have met that (r79, r84, r86). | `TestNoisyHostsWithScarceProcessorsCostNoLeader`, `TestDoubtEndsInTimeAfterALateReturnWithScarceProcessors` |
+| P2 to P6, P13, P25, P26, P28, P29, P47, P49 | **A reverted disk.** One of just three sites that hold some payments goes back to a snapshot, while the other two are down (r146). That leaves no trace, and [no design with five sites can prevent it](five-sites.md). It is [a limit](../README.md#limits), but the frozen promises do not except it. | `TestLimitADiskThatGoesBackWithoutATraceLosesEntriesWhileTwoSitesAreAway` |
+| P2, P13 | A block-level clone in a partition, which is a limit too. No run here has tried it. | `TestLimitBothSidesOfABlockLevelCloneCommit` |
+| P7, P13, P47 | Three directories that were copied during one stop wait for an operator (r97, not repeated), which is another limit. | `TestLimitThreeOldCopiesAreTheSameAsThreeCurrentOnes` |
+| P7, P19 | **No known issue or limit covers this.** With one checkpoint left among three running replicas, [a shard settled nothing for 40 s](#what-the-latest-check-left-open) (r124). | The plan `disks`. |
+| P9, P21 | [Bug 118](bugs/118-poll-waits-for-a-faulty-holder.md): three sound sites wait for a log that is behind a bad link (r144). | `TestThreeSoundSitesDoNotWaitLongForAFaultyHoldersLog` |
+| P7, P9, P21 | [Bug 105](bugs/105-leaders-killed-without-pause.md): every new leader is killed (r118). | `TestDoubtEndsThoughEveryNewLeaderIsKilled` |
+| P9 | [Bug 63](bugs/63-one-fault-at-the-peak.md): some single faults, and overlapping ones, cost over two seconds (r115, r116, r127 and others). Its test shows only one cause, which is not the cause in these light runs. | `TestABacklogOfOverTwoSecondsGoesAheadOfNewPayments` |
+| P9, P21 | [Bug 75](bugs/75-scarce-processors.md) lists restarts in a move beside two lost sites, at 12 s. They now cost 15.6 s (r120). Scarce processors may also explain r104 and r107, but nobody has shown that for any of the three. | `TestNoisyHostsWithScarceProcessorsCostNoLeader`, `TestDoubtEndsInTimeAfterALateReturnWithScarceProcessors` |
+| P21 | **No known issue names these.** After power cuts with scrambled files, 19 payments took up to 10.7 s (r113, r147), where r63 had kept the ten seconds. One took 10.1 s just after the stall of r124. Three took up to 10.7 s under overlapping faults at two sites (r133), for which bug 63 admits ten. | The plans `scrambled`, `disks` and `random`. |
 | P9 | [Bug 93](bugs/93-chain-of-evictions.md): every site's link is full. No run here has tried it. | `TestFullLinksEverywhereCostNoGroupASecondLeader` |
-| P9, P21 | [Bug 94](bugs/94-chains-of-failed-leaders.md): two sites each lose certain sizes of message (r99). | `TestALargePaymentSettlesInTimeThoughEachFaultySiteLeadsEachGroup` |
-| P49 | [Bug 150](bugs/150-false-alarm-on-a-slow-network.md): the status is critical while syncs are slow (r91, r92). | `TestAValidatorWaitsForItsAnswerThoughRoundTripsPassASecond` |
-| P21, P49 | [Two findings of the latest check](#what-the-latest-check-left-open): a stall in the middle of moves (r86), and a false alarm when descriptors run out (r90). | The plans `swaps` and `descriptors`. |
+| P9, P21 | [Bug 94](bugs/94-chains-of-failed-leaders.md): two sites each lose certain sizes of message. That cost 13 s in r99, and stayed within ten in r144. | `TestALargePaymentSettlesInTimeThoughEachFaultySiteLeadsEachGroup` |
+| P49 | [Bug 150](bugs/150-false-alarm-on-a-slow-network.md): the status is critical while every payment settles, when three sites have no file descriptor free (r122) or syncs are slow (r91). Its test shows only a slow network. | `TestAValidatorWaitsForItsAnswerThoughRoundTripsPassASecond` |
+| P49 | **No known issue covers this.** One status was critical 0.9 s after two sites were killed beside two wrong clocks, although every payment was settling (r135). | The plan `clocks`. |
 
-[The known issues](../README.md#known-issues) also list bugs that no plan here provokes, such as 151, 158 and 163. A verdict of *kept* below does not speak against them.
+[The known issues](../README.md#known-issues) also list bugs that no plan here provokes: 101, 151, 158, 163, 180, 181, 190, 197, 198 and 199. A verdict of *kept* below does not speak against them.
+In particular, 158 breaks P20, 151 breaks P38, 180 and 197 break P7, and 198 breaks P50.
 
-The latest check added five plans with faults that had never been rehearsed: `collector`, `sockets`, `linked`, `ghosts` and `housekeeping`. The first found [bug 146](bugs/146-node-dies-with-its-logs-reader.md), which did not show again after its fix.
-The check before it, r53 to r78, found bugs [122](bugs/122-another-logs-files.md), [129](bugs/129-failed-stat-stops-a-replica.md) and [131](bugs/131-rankings-that-differ.md).
+Earlier checks found bugs [122](bugs/122-another-logs-files.md), [129](bugs/129-failed-stat-stops-a-replica.md), [131](bugs/131-rankings-that-differ.md) and [146](bugs/146-node-dies-with-its-logs-reader.md), among others.
 
-**The runs were made while the fixes were landing,** so they checked different commits, and most plans ran once. **The machine was also very busy,** with load averages of up to 551, so the waits are longer than a quiet one would give.
-The checker's own timer was over 100 ms late at some moment in every run but r98. For that reason the runs from r82 on use lower rates than the checker's page lists, but for `links` and `late`. A busy machine excuses no wrong answer.
-These plans were not run in the latest check, and should come first in the next: `damage`, `changes`, `moves`, `memory`, `clocks`, `restarts`, `disks`, `syscalls`, `running-marks`, `edges`, `scrambled`, `redeployed`, `remounted`, `vouched`, `settings`, `full`, `retention`, `hardware`, `unpacked`, `spare`, `unseen`, `jitter`, `foreign` and `stats`.
-[The checker's page](../independent/README.md#running-every-plan) lists the runs that cover every plan.
+**No plan ran more than once at `29f30df8`, and the machine was busy.** Five clusters ran at a time, each on six cores of its own, and all shared one disk. The load average reached 205,
+so the waits are longer than a quiet machine would give. A busy machine excuses no wrong answer.
 
 ## What the latest check left open
 
-**Three sound sites took 12 s in the middle of moves (r86).** A replica of every group was moving, the groups were restarted, and two sites were lost. One shard needed four seconds to elect a leader,
-which stepped down 0.4 s later, and both coordinators' leaders then handed over. The same plan kept the ten seconds in r24. The machine was busy, so this may be bug 75, but nobody has shown that.
-The nodes' logs also show that a moving coordinator's new host sends the shards a kind of frame that they refuse from it. They close the connection and it dials again, which happened 699 times in that run.
+**A shard settled nothing for 40 s, although three of its replicas were running (r124).** Two sites were down, and two others restarted without their checkpoint files. Both fetched the fifth site's checkpoint within five seconds.
+The three then handed the lead to one another every two seconds, and that shard's payments waited until the two dead sites returned. No answer was wrong. The same step took 3.3 s in r103.
+The likely cause is that all three were now copies of one state, and so [had no witness](../docs/architecture.md#two-witnesses). The guarantees and the operating guide describe that wait, and P7 names it as a gap.
+The README's known issues and limits did not list it at `29f30df8`. It was seen once, and its cause is inferred from the logs and the documents.
 
-**The status said that no group had a majority while every payment settled (r90).** The replicas of three sites had no file descriptor free. They went on working over their open connections,
-and presumably could not accept the status command's. That breaks P49, though it errs on the safe side. It did not show on a quieter host, and is recorded under [bug 150](bugs/150-false-alarm-on-a-slow-network.md).
+**Three sound sites took 15.6 s in the middle of moves (r120).** A replica of every group was moving, the groups were restarted, and two sites were lost. In that one step 525 payments passed ten seconds.
+The same plan took 12 s in r86, and kept the ten seconds in r24 and, at a lower rate, in r110. It is recorded under bug 75, but the checker's own timer was at most 0.3 s late, and the cause has not been shown.
+
+**The status said that no group had a majority while every payment settled (r122).** The replicas of three sites had no file descriptor free, as in r90. That breaks P49, though it errs on the safe side.
+Eight of those replicas also exited with 1 when they were told to stop. The checker counts that as a failure, but no promise gives that exit code.
+
+**One status was critical beside two wrong clocks (r135).** Two sites' clocks were ten minutes ahead, and two other sites had been killed 0.9 s before. The status said that the three remaining validators confirmed no payments, while the clients' payments settled.
+It was seen once, not in r107, and its cause is unknown.
+
+**The checker could not attach `strace` to one replica, in each of two runs (r111, r126).** Both times it was in the step that kills and restarts replicas in their calls to the disk, so one kill came outside such a call.
+That is a fault of the check, and it fails rule 10. It has not been mended. The rest of each record was judged as usual.
+
+## The wallets' run
+
+A tester's program, which is not in this repository, tried P51 to P55 and the Go client at `29f30df8` for three minutes. It used only the public packages and the commands, against 25 nodes with no delay between the sites.
+Three payers and a shop were killed 156 times, had their syncs fail 29 times, and lost their stores and mirrors, while sites were killed, paused and cut off. Every result was then compared with the cluster's outcomes, and all were true.
+It does not try power cuts, salvage, retention, wrong clocks or revocation.
 
 ## The frozen list
 
@@ -59,96 +79,96 @@ run on their own data and reach the other sound sites. Every entry assumes that 
 
 | | promise | where | conditions, and gaps | verdict | evidence | checked at |
 |---|---|---|---|---|---|---|
-| P1 | Once a client holds a confirmation, that payment's inputs are absent and its outputs can be spent, at every site and for good. | B promise 1; G §1; R | Any crash, pause or cut-off of up to two sites. | kept | Every coin that the confirmations left unspent was read at the end of each run in all. Payments have been lost only with three faulty sites (r36, r45, r46, r98). | every run |
-| P2 | No coin is an input of two confirmed payments, ever. Of competing spends at most one is confirmed, and all the rest end as rejected. That includes one coin spent by ten clients at once. | B promise 2; G §2; R | None. *Gap:* G excepts a block-level clone, a stolen credential, and a follower that wrongly holds a spent coin. | **broken** | Only beside a reverted disk (r98). Three coins were spent twice there. None was in all, also beside backups that were restored in six ways, clones, and messages that arrived from before a restart (r81 to r84). | `21b76bc4` |
-| P3 | Every payment is all-or-nothing. No look-up or later payment ever sees part of one, or anything of one that is rejected. | B promise 3; G §3; R | None. | **broken** | Only beside a reverted disk (r98). There 2,931 look-ups or payments contradicted the confirmations. None did in all. | `21b76bc4` |
-| P4 | An audit at any moment finds that the unspent value is what was minted less what was redeemed. | B promise 3; G §3; R | *Gap:* G needs a majority in every group, and lets a change of leader end an audit with "try again". | **broken** | Only beside a reverted disk (r98). Audits there said that they balanced, but with totals that were not those of the confirmed orders. In all, 5,157 audits were right. | `21b76bc4` |
-| P5 | Confirmations and rejections are final. Sending the same payment again, or asking about it, gets the same answer and reason at any site and any later time. | B promise 4; G §4; Pr Answers; R | "Try again" may come first. *Gap:* G allows "too old to say" if the operator sets a retention period. | **broken** | Only beside a reverted disk (r98). There 974 answers contradicted a final one. None did in all. A retention period was last tried in r71. | `21b76bc4` |
-| P6 | While a shard or coordinator lacks a majority, no new payment that touches it is confirmed or rejected. It waits, or is told "try again". | B promise 5; G §5; R | None. | **broken** | Only beside a reverted disk (r98). In all, nothing was decided without a majority, and no look-up was answered without one either. While only the shards have none, payments that were never admitted expire (r37), as P30 requires. | `21b76bc4` |
-| P7 | Within 30 s of a majority's return, every payment in doubt has taken effect or been undone, and its coins are free, even if its client has gone. A client that keeps sending has its final answer by then. | B promise 5; G §5 | None in B. *Gap:* G counts only replicas with their own data, adds the time to load and to catch up (P27), and needs enough processor time, round trips under 1 s, and two independent states that agree. R reports 39 s. | **broken** | While every new leader was killed for 24 s, and then two sites, payments stayed open for up to 34 s (r100), which is bug 105. Three copied directories held payments for 48 s (r97). With starved processors or disks, doubt lasted 40 s (r79) and just over 30 s (r86, r91). Otherwise the longest was 24 s (r99). | `9092f0a0` |
-| P8 | The core clears 100,000 payments a second sustained, and 170,000 at the peak, with 800 million coins in memory. | B ¶1; R | Five sites 40 to 80 ms apart, with loss. Up to 1,000 small machines. | not exercised | Six cores carry about 1,500 payments a second. The README has the project's own runs. |  |
-| P9 | Each payment is settled in under two seconds. | B ¶1; R ¶3 | The rates of P8. *Gap:* G calls this "a target", also with two sites lost, and R reports 2.3 to 6.2 s under faults and more after bursts. With no fault, nothing excuses a miss. | **broken** | The killing of every new leader cost 32 s (r100, bug 105), a faulty holder of the newest log 23 s (r99, bug 118), and two sites that lose certain sizes 13 s (r99, bug 94). Overlapping faults cost 4.5 s (r87), and 33 s with starved processors (r79). [Single faults](#which-single-faults-cost-two-seconds) have passed two seconds too. With no fault, payments took up to 2.9 s while the machine was overloaded (r79, r81, r91, r92). | `9092f0a0` |
-| P10 | When any two sites vanish at once, every coin stays intact, the supply is unchanged, and payments go on at the other three. | B ¶1; G faults; R; O One or two sites | None. | kept | Two sites were killed under load in most runs, and payments went on. | every run |
-| P11 | When a coordinator's leader dies with payments half committed (50,000 in B), its successor ends each as the old leader would have, and frees their inputs. | B What breaks; G §1; R How it works | None. | kept in the small | Leaders were killed in most runs, and 82 new ones in r100. None had 50,000 payments in doubt. | `9092f0a0` |
+| P1 | Once a client holds a confirmation, that payment's inputs are absent and its outputs can be spent, at every site and for good. | B promise 1; G §1; R | Any crash, pause or cut-off of up to two sites. | kept | Every coin that the confirmations left unspent was read at the end of each run in all. Payments have been lost only with three faulty sites (r146). | `29f30df8` |
+| P2 | No coin is an input of two confirmed payments, ever. Of competing spends at most one is confirmed, and all the rest end as rejected. That includes one coin spent by ten clients at once. | B promise 2; G §2; R | None. *Gap:* G excepts a block-level clone, a stolen credential, and a follower that wrongly holds a spent coin. | **broken** | Only beside a reverted disk (r146), which is a limit. Four coins were spent twice there. No coin was spent twice in all, also beside restored backups, clones, and messages from before a restart (r119, r128, r130, r140, r141). | `29f30df8` |
+| P3 | Every payment is all-or-nothing. No look-up or later payment ever sees part of one, or anything of one that is rejected. | B promise 3; G §3; R | None. | **broken** | Only beside a reverted disk (r146), which is a limit. In all, no look-up or payment contradicted the confirmations. | `29f30df8` |
+| P4 | An audit at any moment finds that the unspent value is what was minted less what was redeemed. | B promise 3; G §3; R | *Gap:* G needs a majority in every group, and lets a change of leader end an audit with "try again". | **broken** | Only beside a reverted disk (r146), which is a limit. In all, 8,576 audits were right. | `29f30df8` |
+| P5 | Confirmations and rejections are final. Sending the same payment again, or asking about it, gets the same answer and reason at any site and any later time. | B promise 4; G §4; Pr Answers; R | "Try again" may come first. *Gap:* G allows "too old to say" if the operator sets a retention period. | **broken** | Only beside a reverted disk (r146), which is a limit. In all, no answer contradicted a final one. | `29f30df8` |
+| P6 | While a shard or coordinator lacks a majority, no new payment that touches it is confirmed or rejected. It waits, or is told "try again". | B promise 5; G §5; R | None. | **broken** | Only beside a reverted disk (r146), which is a limit. In all, nothing was decided without a majority, and no look-up was answered without one either. | `29f30df8` |
+| P7 | Within 30 s of a majority's return, every payment in doubt has taken effect or been undone, and its coins are free, even if its client has gone. A client that keeps sending has its final answer by then. | B promise 5; G §5 | None in B. *Gap:* G counts only replicas with their own data, adds the time to load and to catch up (P27), and needs enough processor time, round trips under 1 s, and two independent states that agree. R reports 39 s. | **broken** | While every new leader was killed for 24 s, and then two sites, payments stayed open for up to 36 s (r118), which is bug 105. Three copied directories hold payments until an operator acts (r97, not repeated), which is a limit. A shard with one checkpoint left settled nothing for 40 s (r124), which no known issue covers. The checker does not count that time as doubt with a majority. | `29f30df8` |
+| P8 | The core clears 100,000 payments a second sustained, and 170,000 at the peak, with 800 million coins in memory. | B ¶1; R | Five sites 40 to 80 ms apart, with loss. Up to 1,000 small machines. | not exercised | This check's runs offer at most 600 payments a second. The project's own runs of `kestrel-lab bench --local` at this commit cleared 170,000 a second for 30 s on one idle machine, with every payment answered. They are not independent evidence, and the runs with 800 million coins were not repeated. |  |
+| P9 | Each payment is settled in under two seconds. | B ¶1; R ¶3 | The rates of P8. *Gap:* G calls this "a target", also with two sites lost, and R reports 2.3 to 6.2 s under faults and more after bursts. With no fault, nothing excuses a miss. | **broken** | The killing of every new leader cost 36 s (r118, bug 105), and a faulty holder of the newest log 20 s (r144, bug 118). Restarts in moves cost 15.6 s (r120, bug 75). Overlapping faults cost up to 5.2 s (r116, r127), two thin sites 7.9 s (r142), and [one single fault](#which-single-faults-cost-two-seconds) 2.5 s (r115), which are bug 63. One random set of faults cost 10.7 s (r133). With no fault, three payments took up to 2.06 s on an overloaded machine (r107). In the project's own runs at 170,000 a second, the longest wait was 1.04 s with no fault, and 2.66 s with two sites lost (bug 63). | `29f30df8` |
+| P10 | When any two sites vanish at once, every coin stays intact, the supply is unchanged, and payments go on at the other three. | B ¶1; G faults; R; O One or two sites | None. | kept | Two sites were killed under load in most runs, and payments went on. | `29f30df8` |
+| P11 | When a coordinator's leader dies with payments half committed (50,000 in B), its successor ends each as the old leader would have, and frees their inputs. | B What breaks; G §1; R How it works | None. | kept in the small | Leaders were killed in most runs, and every new one for 24 s in r118. None had 50,000 payments in doubt. | `29f30df8` |
 
 ### The customer's rule
 
 | | promise | where | conditions, and gaps | verdict | evidence | checked at |
 |---|---|---|---|---|---|---|
-| P12 | Killing, pausing, cutting off or restarting a node may cost time, but never a right answer. No answer is wrong, and once the faults end every question gets its answer. | the customer's rule; G faults, row 1 | Any number of nodes, in any order, for any time. | kept | No wrong answer came of kills, pauses, cuts or restarts, also when 178 replicas were killed in the middle of calls to the disk (r73). Nor did one come of messages from before a restart (r84). In all, every payment had its answer in the end. | every run |
-| P13 | A node that comes back with an old or empty disk catches up before it votes or answers. So it gives no stale answer, makes no majority that lacks a confirmed payment, and does come back. | the customer's rule; G faults, rows 5 and 6; O A disk | None. *Gap:* G excepts a disk that goes back without a trace while two other sites are faulty, and a block-level clone. O excepts a directory that still has its `founding` file. Three copied or empty directories stop a group for good. | **broken** | A disk that was reverted without a trace voted at once (r98), and three copied directories do not come back without an operator (r97). No restored, empty or newly unpacked directory voted early, at one site or at three, nor did a disk that came back after its site had run without it (r55, r61, r65). Nor did backups that were put back by `cp -a`, as by `rsync`, or in part (r81). Hard links that lacked part of the log counted as damage (r82). | `21b76bc4` |
+| P12 | Killing, pausing, cutting off or restarting a node may cost time, but never a right answer. No answer is wrong, and once the faults end every question gets its answer. | the customer's rule; G faults, row 1 | Any number of nodes, in any order, for any time. | kept | No wrong answer came of kills, pauses, cuts or restarts, also when about 155 replicas were killed in the middle of calls to the disk (r126). Nor did one come of messages from before a restart (r119). In all, every payment had its answer in the end. | `29f30df8` |
+| P13 | A node that comes back with an old or empty disk catches up before it votes or answers. So it gives no stale answer, makes no majority that lacks a confirmed payment, and does come back. | the customer's rule; G faults, rows 5 and 6; O A disk | None. *Gap:* G excepts a disk that goes back without a trace while two other sites are faulty, and a block-level clone. O excepts a directory that still has its `founding` file. Three copied or empty directories stop a group for good. | **broken** | A disk that was reverted without a trace voted at once (r146), and three copied directories do not come back without an operator (r97, not repeated). Both are limits. No restored, empty, remounted or newly unpacked directory caused a wrong answer (r124, r128, r130, r140). | `29f30df8` |
 
 ### Faults (G)
 
 | | promise | where | conditions | verdict | evidence | checked at |
 |---|---|---|---|---|---|---|
-| P14 | The money is safe when any number of nodes crash, pause, lose power or are cut off, all five sites included. Payments go on while three sites reach one another, and any three sites that return with their disks are enough. | G faults; R; O The majority | "Safe": nothing confirmed is lost, no coin is spent twice, no final answer changes. | kept | Every replica stopped or was killed, and three sites were then enough (r53, r56, r73, r77). Six more power cuts, after tools had touched the files or with the map's copies spoiled, lost nothing (r84). No plan loses unsynced writes. | `f92d89ba` |
-| P15 | The money is safe, and payments go on, when messages are lost, late, repeated or reordered. With round trips of up to 4 s a group keeps a leader. | G faults; G §5 | They may be slow. Loss of one kind of message, or several partial faults at one site, has no bound on the wait. | kept in part | Late, thin, one-way, breaking and jittery links, and links that lose certain sizes (r62, r74, r77, r78). With round trips of 4 s every group kept its leader, but some payments took over 40 s (r95). Messages from before a restart arrived after later ones (r84). The relays repeat nothing. | `21b76bc4` |
-| P16 | When a write or fsync fails, or a disk is full, that node stops and the money is safe. A node that has no file descriptor free does not stop, and says so. | G faults; O Deploying, Alerts | | kept | Replicas stopped when their writes, fsyncs or renames failed, at two sites and at five, and no answer was wrong (r56, r73). No replica stopped for a lack of descriptors until it was told to (r90), though the status then showed a lost majority (see P49). | `5551310`, `cd8c8dc4` |
-| P17 | Wrong clocks at up to two sites, by any amount, harm nothing and stop nothing. "Expired" is never said before the clocks of three sites have passed the expiry. | G faults; G §4 | | kept | Two clocks were wrong by up to 30 years, and jumped. Nothing expired early, and payments went on (r59). | `e4df687` |
-| P18 | If the disks of up to two sites are wiped, restored from a copy, damaged or set back, the money is safe, payments go on, and the replicas rebuild themselves with no help. Wipes are also safe together with crashes, lost messages, failed writes and two wrong clocks. A copied directory does not vote until three others are up. | G faults, A disk that goes back; O A disk | The other three sites are up, for payments to go on and for damage. | kept | Two sites were wiped, restored or damaged, or silently lost renames or spoiled writes, and rebuilt themselves (r54, r55, r72). Under jitter a wiped site took up to 22 s (r62). Another group's log at one site stopped a shard (r64), which was bug 122, and did no harm after the fix (r69). Two sites that were emptied or restored under running nodes, or again and again, rebuilt themselves too (r84, r85). | `f92d89ba` |
-| P19 | A replica mends a missing or unreadable checkpoint file, committed log entry or copy of its manifest, at any number of sites, and keeps its vote. It never removes what may be the last good copy, and it stops at an unknown format and leaves the data alone. | G Damage to a disk; O A file | One peer has a good copy. | kept in part | Checkpoints and manifests were damaged at three to five sites, and all was well within 3 s (r54). Reads failed at three sites, and no node stopped (r73). Nineteen kinds of misplaced or spoiled files were mended or refused (r63). The logs of r54 were too short to damage an early entry, and unknown formats were not tried. Damage to the marks of a log was mended (r88). | `5551310`, `8e68bfdb` |
-| P20 | A leader that is silent or far slower than its followers is replaced, usually in about a second and at worst in five. A coordinator's leader that cannot reach a shard hands over, and payments go on. | G faults | | kept | A leader that was killed, paused, cut off, late, mute or losing large packets cost at most 1.5 s, except that a paused leading site once cost 3.7 s and a partly paused one 2.6 s. A thin one cost 2.5 s (r91). When the leading site's coordinators could not reach a shard, no payment passed two seconds (r93). Bug 158 breaks this on a slow network, which no plan combines with a blocked path. | `faf489ee` |
-| P21 | Beside two sites that stay dead, partly cut off, one-way, dropping large packets, hung on a disk or restarting, the other three settle every payment, nearly always within 10 s. | G faults | G admits nine of 100,000 simulated runs, up to 25 s. | **broken** | After a power cut, three sound sites waited up to 23 s for a fourth that held the newest log (r99), which is bug 118. Two sites that lose certain sizes cost 13 s (r99). Restarts in the middle of moves cost [12 s](#what-the-latest-check-left-open) (r86). The misses in r79, r84, r91 and r92 came while processors or the disk were starved. Pairs of lasting faults stayed within the ten seconds (r87). | `e69f21ba` |
-| P22 | If one replica's memory loses a coin or an outcome, no answer is wrong. The damage is found within eight minutes, the replica is outvoted and repairs itself, and an alarm is raised. A copy of a wrong state never outvotes the right one. | G A replica whose memory is wrong | ECC memory. Not covered: a leader's working state, two flipped bits in one outcome, a coin that appears. | kept | Bits were flipped in the coins of one site's shards four times, with up to two other sites down. They mended, and no answer was wrong (r60). | `e4df687` |
-| P23 | A burst beyond capacity loses nothing. Payments wait, oldest first, or are told "try again". | G faults | It may cost changes of leader. | kept in the small | A burst of seven times the load, about 1,000 a second, lost nothing (r93). It may not have passed the capacity. | `faf489ee` |
-| P24 | A group that has lost three disks for good stays stopped, and never answers from what is left. A clone made by copying files is refused, and without a partition a group keeps one leader. | G faults, A cloned machine; O The majority | | kept | With three sites restored, unpacked again or installed again, nothing was answered for 10 s (r65). Vouching for an empty directory forced nothing (r68). Beside clones no term had two leaders, and with three disks emptied nothing was decided (r83). | `f92d89ba` |
+| P14 | The money is safe when any number of nodes crash, pause, lose power or are cut off, all five sites included. Payments go on while three sites reach one another, and any three sites that return with their disks are enough. | G faults; R; O The majority | "Safe": nothing confirmed is lost, no coin is spent twice, no final answer changes. | kept | Every replica stopped or was killed, and three sites were then enough (r126, r127, r134). Six more power cuts, after tools had touched the files or with the map's copies spoiled, lost nothing (r119). No plan loses unsynced writes. | `29f30df8` |
+| P15 | The money is safe, and payments go on, when messages are lost, late, repeated or reordered. With round trips of up to 4 s a group keeps a leader. | G faults; G §5 | They may be slow. Loss of one kind of message, or several partial faults at one site, has no bound on the wait. | kept in part | Links were late, thin, one-way, breaking and jittery, and lost certain sizes (r115, r117, r121, r123, r144). With round trips of 4 s every group kept its leader, but two payments in a row took over 40 s (r129). Messages from before a restart arrived after later ones (r119). The relays repeat nothing. | `29f30df8` |
+| P16 | When a write or fsync fails, or a disk is full, that node stops and the money is safe. A node that has no file descriptor free does not stop, and says so. | G faults; O Deploying, Alerts | | kept | Replicas stopped when their writes, fsyncs or renames failed, at two sites and at five, and no answer was wrong (r126, r127). No replica stopped for a lack of descriptors until it was told to (r122), though the status then showed a lost majority (see P49). | `29f30df8` |
+| P17 | Wrong clocks at up to two sites, by any amount, harm nothing and stop nothing. "Expired" is never said before the clocks of three sites have passed the expiry. | G faults; G §4 | | kept | Two clocks were wrong by up to 30 years, and jumped. Nothing expired early, and payments went on (r107, r135). One status was falsely critical (see P49). | `29f30df8` |
+| P18 | If the disks of up to two sites are wiped, restored from a copy, damaged or set back, the money is safe, payments go on, and the replicas rebuild themselves with no help. Wipes are also safe together with crashes, lost messages, failed writes and two wrong clocks. A copied directory does not vote until three others are up. | G faults, A disk that goes back; O A disk | The other three sites are up, for payments to go on and for damage. | kept | Two sites were wiped, restored or damaged, or silently lost renames or spoiled writes, and rebuilt themselves (r124, r131, r136, r145). Under jitter a wiped site took up to 22 s (r117). The stall of r124 had two more sites down, which this promise excepts. | `29f30df8` |
+| P19 | A replica mends a missing or unreadable checkpoint file, committed log entry or copy of its manifest, at any number of sites, and keeps its vote. It never removes what may be the last good copy, and it stops at an unknown format and leaves the data alone. | G Damage to a disk; O A file | One peer has a good copy. | **broken** | Two replicas mended their checkpoints from the one peer that had a good copy, but their shard then settled nothing for 40 s, until two dead sites returned (r124). They did vote in elections, so a narrow reading would call this kept. No known issue covers it. With all sites up, damage at two to five sites was mended (r106, r109, r136). Unknown formats were not tried. | `29f30df8` |
+| P20 | A leader that is silent or far slower than its followers is replaced, usually in about a second and at worst in five. A coordinator's leader that cannot reach a shard hands over, and payments go on. | G faults | | kept | A leader that was killed, paused, cut off, late, mute or losing large packets cost at most 1.4 s, and a thin one 2.0 s (r115). When the leading site's coordinators could not reach a shard, no payment passed two seconds (r132). Bug 158 breaks this on a slow network, which no plan combines with a blocked path. | `29f30df8` |
+| P21 | Beside two sites that stay dead, partly cut off, one-way, dropping large packets, hung on a disk or restarting, the other three settle every payment, nearly always within 10 s. | G faults | G admits nine of 100,000 simulated runs, up to 25 s. | **broken** | After a power cut, three sound sites waited up to 20 s for a fourth that held the newest log (r144), which is bug 118. Restarts in the middle of moves cost [15.6 s](#what-the-latest-check-left-open) (r120, bug 75), and the killing of new leaders 10.4 s (r118, bug 105). Restarts of every node cost 11.2 s on a busy machine (r104, perhaps bug 75). No known issue names the waits of up to 10.7 s in r113, r124, r133 and r147. Pairs of lasting faults stayed within the ten seconds (r121). | `29f30df8` |
+| P22 | If one replica's memory loses a coin or an outcome, no answer is wrong. The damage is found within eight minutes, the replica is outvoted and repairs itself, and an alarm is raised. A copy of a wrong state never outvotes the right one. | G A replica whose memory is wrong | ECC memory. Not covered: a leader's working state, two flipped bits in one outcome, a coin that appears. | kept | Bits were flipped in the coins of one site's shards, with up to two other sites down. They mended, and no answer was wrong (r111, r148). | `29f30df8` |
+| P23 | A burst beyond capacity loses nothing. Payments wait, oldest first, or are told "try again". | G faults | It may cost changes of leader. | kept in the small | A burst of seven times the load, about 2,000 a second, lost nothing (r132). It may not have passed the capacity. | `29f30df8` |
+| P24 | A group that has lost three disks for good stays stopped, and never answers from what is left. A clone made by copying files is refused, and without a partition a group keeps one leader. | G faults, A cloned machine; O The majority | | kept | With three sites restored, unpacked again or installed again, nothing was decided (r128). Beside clones no term had two leaders, and with three disks emptied nothing was decided (r141). | `29f30df8` |
 
 ### Answers (G, Pr)
 
 | | promise | where | conditions | verdict | evidence | checked at |
 |---|---|---|---|---|---|---|
-| P25 | No valid payment is rejected without cause. "Input absent" means that an input was spent or never made, and changes nothing. Of valid rivals that are admitted, one wins. An output can be spent as soon as its payment is confirmed. | G §2; Pr Answers | A spend that overtakes its coin's confirmation may be rejected. | **broken** | Only beside a reverted disk (r98). There 607 rejections had no cause. In all, each had one. | `21b76bc4` |
-| P26 | A mint or redeem needs the issuer's threshold of signatures, and counts once however often it is replayed. An audit counts every one that was confirmed before the audit was asked for. | G §2, §3, stolen credential; Pr Balance | | **broken** | Only as P4. In all, every audit's totals matched the orders, and every replay was rejected. An order with one signature was refused, and one that was submitted twice counted once (by hand). | `21b76bc4` |
-| P27 | A replica that the majority needs catches up in about 2 s + bytes ÷ speed, and 1.5 s more for each peer with a thin link that it tries first. | G §5 | The speed is the least of the link's, 8 MiB a round trip, and the rate of applying or of transfer. | kept in part | Two sites that returned after 30 s, on links that carried four times the usual traffic, ended all doubt in 19 s (r101). A majority that needed a large tail from one site, at 1 MB a second, took 16 s (r99). The formula itself was not timed. | `a6e427ce` |
-| P28 | `Coins` is linearizable. It reflects every confirmation given before the call began, and a payment takes effect at one instant between its submission and its confirmation. A look-up of a locked coin waits, and says "try again" after about 3 s. | G §3; Pr Calling | Each coin is read at its own instant. | **broken** | Only as P3. In all, every look-up agreed with one instant for each payment. A look-up of locked coins said "try again" after 3.0 s (r75). | `21b76bc4` |
-| P29 | `Outcomes` changes nothing, and never says "undecided" of a payment that any site had confirmed before the call began. Outcomes are kept for ever. "Too old to say" comes only under a retention period, and is never a rejection. | G §4; Pr Calling, Time | | **broken** | Only beside a reverted disk (r98). There "undecided" came after a confirmation 2,865 times. It never did in all. "Too old to say" came only under a retention period, and only after it had passed (r71). | `21b76bc4` |
-| P30 | A payment is admitted only while `now ≤ expiry ≤ now + window`. One that is too early gets `TOO_EARLY`, and one that is not admitted in time is `EXPIRED` for good. Once admitted it runs to its end, whatever its expiry. | Pr Time | `now` may trail by a second or two, and stands still without a majority. | kept | In each run with the examiner, payments just before and just after their window got the right answers. | every run |
-| P31 | A payment that breaks a rule of encoding, balance, value, authority, signatures or size is called invalid and is never confirmed. No valid payment is called invalid. Nothing is recorded, so a copy with good signatures can still be confirmed, and copies with different signers have one outcome. | Pr Bytes, Answers, Limits, Test vectors; G §4 | A busy validator may say "try again" first. | kept | Payments at each limit were confirmed, and those just beyond were invalid (r75). All 30 invalid test vectors got their reasons, once signed again for the cluster's network (by hand). A validator with an edited genesis does not start, since the fix of [bug 111](bugs/111-validator-with-a-wrong-genesis.md) (by hand). | `40c0c43` |
-| P32 | While one group lacks a majority, payments that do not need it go on. | G §5 | Unless a rival is in doubt there, or the coordinator holds 67 million outcomes. | kept | Payments that avoid a lost shard settled in every run. | every run |
-| P33 | No client can keep a payment in doubt by sending rivals for its coins, and no coin stays locked. A payment that was refused or undone settles when it is sent again, or else expires. | G §5, Checking | The bound is statistical. The worst known is 2.1 s. | kept | No coin stayed locked. Honest payments settled within 2 s amid a flood of doomed rivals (r95). | `21b76bc4` |
-| P34 | An audit finishes while payments go on, and a caller waits for at most two. The sites run one every ten minutes by default. One that does not balance makes the status critical and raises the alert. | G §3, stolen credential; O Watching | A majority in every group. | kept in part | In all, no audit at a sound site took 30 s, or failed without a fault. The sites took turns at the set interval (by hand). No audit was made to fail, so the alert was not tried. | every run |
-| P35 | Any validator takes any call, in gRPC, gRPC-Web, Connect or JSON. A reason's number divided by 100 is its answer's. A stream answers each payment exactly once, responds at least every 100 ms, and counts what it has `received`. A validator with no majority says `UNAVAILABLE` within 3 s. | Pr Calling, Answers, Streams | The limits that `Info` publishes. | kept | Every validator answered `Info` in gRPC, gRPC-Web, Connect and JSON. A stream counted what it had received, and responded at most 94 ms apart. With no majority, each validator said `UNAVAILABLE` within 0.9 s (r75). No stream answered twice. | `40c0c43` |
-| P36 | Shards hold only 32-byte hashes, and learn neither owners nor amounts. | B ¶2; R How it works | The coin key is secret. | kept in the small | A new owner's key and amounts occurred nowhere in 343 MiB of the leading shards' files and memory, and 44 times in a validator's (r75). That does not test the hash itself. | `40c0c43` |
+| P25 | No valid payment is rejected without cause. "Input absent" means that an input was spent or never made, and changes nothing. Of valid rivals that are admitted, one wins. An output can be spent as soon as its payment is confirmed. | G §2; Pr Answers | A spend that overtakes its coin's confirmation may be rejected. | **broken** | Only beside a reverted disk (r146), which is a limit. In all, each rejection had a cause. | `29f30df8` |
+| P26 | A mint or redeem needs the issuer's threshold of signatures, and counts once however often it is replayed. An audit counts every one that was confirmed before the audit was asked for. | G §2, §3, stolen credential; Pr Balance | | **broken** | Only as P4. In all, every audit's totals matched the orders, and every replay was rejected. An order with one signature was refused, and one that was submitted twice counted once (by hand). | `29f30df8` |
+| P27 | A replica that the majority needs catches up in about 2 s + bytes ÷ speed, and 1.5 s more for each peer with a thin link that it tries first. | G §5 | The speed is the least of the link's, 8 MiB a round trip, and the rate of applying or of transfer. | kept in part | Two sites that returned after 30 s, on links that carried four times the usual traffic, ended all doubt within 19 s (r142). The formula itself was not timed. | `29f30df8` |
+| P28 | `Coins` is linearizable. It reflects every confirmation given before the call began, and a payment takes effect at one instant between its submission and its confirmation. A look-up of a locked coin waits, and says "try again" after about 3 s. | G §3; Pr Calling | Each coin is read at its own instant. | **broken** | Only as P3. In all, every look-up agreed with one instant for each payment. A look-up of locked coins said "try again" after about 3 s (r138). | `29f30df8` |
+| P29 | `Outcomes` changes nothing, and never says "undecided" of a payment that any site had confirmed before the call began. Outcomes are kept for ever. "Too old to say" comes only under a retention period, and is never a rejection. | G §4; Pr Calling, Time | | **broken** | Only beside a reverted disk (r146), which is a limit. In all, "undecided" never came after a confirmation. "Too old to say" came only under a retention period, and only after it had passed (r71, not repeated). | `29f30df8` |
+| P30 | A payment is admitted only while `now ≤ expiry ≤ now + window`. One that is too early gets `TOO_EARLY`, and one that is not admitted in time is `EXPIRED` for good. Once admitted it runs to its end, whatever its expiry. | Pr Time | `now` may trail by a second or two, and stands still without a majority. | kept | In each run with the examiner, payments just before and just after their window got the right answers. | `29f30df8` |
+| P31 | A payment that breaks a rule of encoding, balance, value, authority, signatures or size is called invalid and is never confirmed. No valid payment is called invalid. Nothing is recorded, so a copy with good signatures can still be confirmed, and copies with different signers have one outcome. | Pr Bytes, Answers, Limits, Test vectors; G §4 | A busy validator may say "try again" first. | kept | Payments at each limit were confirmed, and those just beyond were invalid (r138). All 30 invalid test vectors got their reasons, once signed again for the cluster's network (by hand). A validator with an edited genesis does not start, since the fix of [bug 111](bugs/111-validator-with-a-wrong-genesis.md) (by hand). | `29f30df8` |
+| P32 | While one group lacks a majority, payments that do not need it go on. | G §5 | Unless a rival is in doubt there, or the coordinator holds 67 million outcomes. | kept | Payments that avoid a lost shard settled in every run. | `29f30df8` |
+| P33 | No client can keep a payment in doubt by sending rivals for its coins, and no coin stays locked. A payment that was refused or undone settles when it is sent again, or else expires. | G §5, Checking | The bound is statistical. The worst known is 2.1 s. | kept | No coin stayed locked. Honest payments settled within 2 s amid a flood of doomed rivals (r129). | `29f30df8` |
+| P34 | An audit finishes while payments go on, and a caller waits for at most two. The sites run one every ten minutes by default. One that does not balance makes the status critical and raises the alert. | G §3, stolen credential; O Watching | A majority in every group. | kept in part | In all, no audit at a sound site took 30 s, or failed without a fault. The sites took turns at the set interval (by hand). No audit was made to fail, so the alert was not tried. | `29f30df8` |
+| P35 | Any validator takes any call, in gRPC, gRPC-Web, Connect or JSON. A reason's number divided by 100 is its answer's. A stream answers each payment exactly once, responds at least every 100 ms, and counts what it has `received`. A validator with no majority says `UNAVAILABLE` within 3 s. | Pr Calling, Answers, Streams | The limits that `Info` publishes. | kept in part | Every validator answered `Info` in gRPC, gRPC-Web, Connect and JSON. A stream counted what it had received. Its responses arrived at most 106 ms apart, which the checker allows on a busy machine, so the 100 ms were not shown. With no majority, each validator said `UNAVAILABLE` within 0.5 s (r138). No stream answered twice. | `29f30df8` |
+| P36 | Shards hold only 32-byte hashes, and learn neither owners nor amounts. | B ¶2; R How it works | The coin key is secret. | kept in the small | A new owner's key and amounts occurred nowhere in the leading shards' files and memory (r138). That does not test the hash itself. | `29f30df8` |
 
 ### Changing the cluster (G, C)
 
 | | promise | where | conditions | verdict | evidence | checked at |
 |---|---|---|---|---|---|---|
-| P37 | P1 to P7 hold while shards are added or drained and coordinators are added, under load and under any fault that Kestrel survives. A payment from before a change keeps its answer. An old copy of the map costs a retry, and never a wrong answer. A payment in a range that switches waits a few round trips. | G The promises hold…; C | A majority in each group that is touched. | kept | Shards were added and drained, and coordinators added, under faults, with no wrong answer (r57). | `e4df687` |
-| P38 | A job ends without the command that began it, also after the loss of two sites or a power cut. Calling one off puts the coins back. `--dry-run` changes nothing. A drain, a removal or a revocation that would be unsafe is refused. | C Jobs and after | The map has a majority, and the new nodes have been started. | kept | Four jobs ended under faults and a power cut, and one of them was called off (r57). Seven commands with `--dry-run` left the map as it was. An unsafe drain, removal and revocation were refused (by hand). | `e4df687` |
-| P39 | Any two sites can be lost at every moment of a replica's move. The move ends even if the old host is dead, and a whole site can be moved. Validators can be added, moved and removed while payments go on. | C Move a replica, Replace a site, validators | With a dead host, three healthy replicas. The swap waits for four. | kept | Replicas, validators and a dead site were moved under faults (r58). Moves ended while two other sites were lost (r89), and so did forty that were struck around their swaps, though payments then waited (r86). | `3dbcc1e4` |
-| P40 | Payments do not depend on the map. A lost map can be founded again while they go on. A revocation is never taken back. | C The map | Three sites answer. A change that reached none of them is lost. | kept | Payments went on without the map (r53). In r90 it went back and was founded again with two sites down, and a revocation held throughout. | `cd8c8dc4` |
+| P37 | P1 to P7 hold while shards are added or drained and coordinators are added, under load and under any fault that Kestrel survives. A payment from before a change keeps its answer. An old copy of the map costs a retry, and never a wrong answer. A payment in a range that switches waits a few round trips. | G The promises hold…; C | A majority in each group that is touched. | kept | Shards were added and drained, and coordinators added, under faults, with no wrong answer (r105, r116). | `29f30df8` |
+| P38 | A job ends without the command that began it, also after the loss of two sites or a power cut. Calling one off puts the coins back. `--dry-run` changes nothing. A drain, a removal or a revocation that would be unsafe is refused. | C Jobs and after | The map has a majority, and the new nodes have been started. | kept | Four jobs ended under faults and a power cut, and one of them was called off (r116). Seven commands with `--dry-run` left the map as it was. An unsafe drain, removal and revocation were refused (by hand). Bug 151 breaks this on a slow network, which no plan combines with a drain. | `29f30df8` |
+| P39 | Any two sites can be lost at every moment of a replica's move. The move ends even if the old host is dead, and a whole site can be moved. Validators can be added, moved and removed while payments go on. | C Move a replica, Replace a site, validators | With a dead host, three healthy replicas. The swap waits for four. | kept | Replicas, validators and a dead site were moved under faults (r109, r137). Moves ended while two other sites were lost (r125), and so did those that were struck around their swaps, though payments then waited (r120). | `29f30df8` |
+| P40 | Payments do not depend on the map. A lost map can be founded again while they go on. A revocation is never taken back. | C The map | Three sites answer. A change that reached none of them is lost. | kept | Payments went on without the map (r134). In r122 it went back and was founded again with two sites down, and a revocation held throughout. No plan makes a founding fail halfway, as bug 198 needs. | `29f30df8` |
 | P41 | A node that the map has removed or replaced stops by itself with 0, and will not start again. A shard's replica that holds coins does not stop. Only one data directory can found each new replica. | C Starting new nodes | A revoked node does not stop by itself. | kept in part | A replica that had been moved stopped with 0, and did so again when it was restarted (by hand). Two founders of one new replica, and a removed shard that holds coins, were not tried. | `7f55f37` |
 
 ### Strangers, providers and thieves (G, O, Pr)
 
 | | promise | where | conditions | verdict | evidence | checked at |
 |---|---|---|---|---|---|---|
-| P42 | Every port uses mutual TLS and serves only its roles. A stranger cannot stop a node or shut others out. Its connection is closed after 15 s, and at most 16 KiB is read from it. | G strangers; O Deploying; Pr Calling | Not against a flood that fills the network, or that comes from hundreds of addresses. | kept | Five credentials were tried at five calls, and each was served only in its role. At most 16,384 bytes were read from a stranger at each kind of port (by hand). No stranger was held for over 15.1 s, and a flood of handshakes delayed no payment beyond two seconds (r95). | `21b76bc4` |
-| P43 | A revoked credential is refused at every port within about a second, on open connections too, and by the Go client. No node passes for a validator. A client takes a list of validators only from three sites, or two at its start. | G stolen credential; O Providers; C Revoke | The map has a majority. A client with no list trusts its cluster file. | kept | Revoked callers were refused at every port, also after a power cut with the map down (r89), and so was the wallet (by hand). A validator with an old map, or none, served no revoked provider (r85). A client started with three sites' validators, and not with two (r96). | `21b76bc4` |
+| P42 | Every port uses mutual TLS and serves only its roles. A stranger cannot stop a node or shut others out. Its connection is closed after 15 s, and at most 16 KiB is read from it. | G strangers; O Deploying; Pr Calling | Not against a flood that fills the network, or that comes from hundreds of addresses. | kept | No stranger was held for over 15 s, and a flood of handshakes delayed no payment beyond two seconds (r129). Five credentials were tried at five calls, and each was served only in its role. At most 16,384 bytes were read from a stranger at each kind of port (by hand). | `29f30df8` |
+| P43 | A revoked credential is refused at every port within about a second, on open connections too, and by the Go client. No node passes for a validator. A client takes a list of validators only from three sites, or two at its start. | G stolen credential; O Providers; C Revoke | The map has a majority. A client with no list trusts its cluster file. | kept | Revoked callers were refused at every port, also after a power cut with the map down (r125), and so was the wallet (by hand). A validator with an old map served no revoked provider (r131). A client started with three sites' validators, and not with two (r143). | `29f30df8` |
 | P44 | A stolen provider's, auditor's or operator's credential cannot spend a coin, change an outcome, make a credential, take a group's majority or a shard that holds coins, or undo a revocation. Even a stolen node's cannot change the supply that an audit expects, nor stop a group for good with one forged number. | G stolen credential | A stolen node's credential can otherwise take or destroy money. | kept in part | A provider and an auditor were refused at the admin port, and an operator could not revoke a replica that the majority needed, or make a credential (by hand). Nothing was forged with a node's credential. | `7f55f37` |
-| P45 | A provider is held to its rate limit, fair share and ration of dust, at the published prices, and cannot stop another provider's payments. One caller holds at most about 1.5 GiB of a validator's memory. A full shard refuses new coins, and still takes merges. | G providers; Pr What you pay for; O Providers | A provider with no limit can slow a validator, and fill the shards. | kept in part | A provider with a limit of 30 a second had 184 payments confirmed in 5.2 s, and one with a ration of 3,000 added 2,700 coins of dust. Full shards refused a split and took a merge (r75). A hog raised a validator's memory to 568 MiB (r89). | `40c0c43`, `3dbcc1e4` |
+| P45 | A provider is held to its rate limit, fair share and ration of dust, at the published prices, and cannot stop another provider's payments. One caller holds at most about 1.5 GiB of a validator's memory. A full shard refuses new coins, and still takes merges. | G providers; Pr What you pay for; O Providers | A provider with no limit can slow a validator, and fill the shards. | kept in part | A provider with a limit of 30 a second had 187 payments confirmed in 5.3 s, and one with a ration of 3,000 added 2,700 coins of dust. Full shards refused a split and took a merge (r138). A hog raised a validator's memory to 554 MiB (r125). | `29f30df8` |
 
 ### Operating (O, S)
 
 | | promise | where | conditions | verdict | evidence | checked at |
 |---|---|---|---|---|---|---|
-| P46 | Restarting one site at a time with SIGTERM keeps every payment under two seconds. Leaders hand over, and the nodes exit. | G Two seconds; O Restarts | Two sites are to spare before each. | kept | No payment passed 2 s in a rolling restart (r102). | `66e5fd9d` |
-| P47 | No node ends by itself, except after a failed write, at an unknown format, or when the map removes it. When a fault is over, every replica becomes ready again with no help. | O Alerts, When something is lost | Three sites have their disks. | **broken** | Beside a reverted disk, the two sites with the right log were still `recovering` after two minutes (r98). For three copied directories see P13. Two replicas never came back from another group's log (r64), and 15 ended when a look at their files failed (r67, r72). Neither showed after the fixes of bugs 122 and 129 (r69, r75), though [one rare form of the second](bugs/129-failed-stat-stops-a-replica.md#attack) is left. A removed mark no longer stops a replica (r65). Thirteen nodes died when the reader of their standard error had gone (r80), and none after the fix of bug 146 (r94). Failing sockets and tools that touch the files stopped no node (r80, r84). | `21b76bc4` |
-| P48 | A node refuses to start with a wrong file, key, genesis or data directory, or a secret that others can read, and says which. It refuses peers of another protocol version. | O Deploying, Keys, Restarts | | kept | Wrong keys, credentials, authorities, fields, modes and directories were refused by name, and so was a peer of another version (by hand, r41). So was another replica's manifest (r63). Another group's log was taken, until the fix of bug 122, since which it counts as damage and is replaced (r69). A second start of a node, and swapped directories, were refused (r85). | `f92d89ba` |
-| P49 | `kestrel status` is `critical`, with `settling` false and exit code 1, when some payments cannot settle or the money may be wrong. It is not critical while all can settle, and `healthy` only if nothing needs attention. It works without a majority. | S; O Watching | It may take 2 s of refusals or 10 s of doubt. *Gap:* a broken path shows only once payments try it. | **broken** | Beside a reverted disk the status was only `degraded`, although the money was wrong (r98). It was critical while every payment settled, when three sites had [no descriptor free](#what-the-latest-check-left-open) (r90). It was critical with no fault while fsyncs took most of a second (r91, r92, bug 150), and once while starved processors left a shard without a leader (r79). | `21b76bc4` |
-| P50 | `sites_to_spare` is true: that many more sites, whichever they are, can be lost and payments go on. When it is 2, another disk can be wiped. Each node's state, and `/readyz`, mean what the reference says. | S; O Watching, A disk | The map does not count. | kept in part | From r63 on, no status counted a site that was dead, paused or cut off. None was to spare while payments stood still. When two were to spare after a wipe or a restore, two could be lost (r55, r72). Replicas that only their own group can reach were not tried. | `66e5fd9d` |
+| P46 | Restarting one site at a time with SIGTERM keeps every payment under two seconds. Leaders hand over, and the nodes exit. | G Two seconds; O Restarts | Two sites are to spare before each. | kept | No payment passed 2 s in a rolling restart (r134). | `29f30df8` |
+| P47 | No node ends by itself, except after a failed write, at an unknown format, or when the map removes it. When a fault is over, every replica becomes ready again with no help. | O Alerts, When something is lost | Three sites have their disks. | **broken** | Beside a reverted disk, the two sites with the right log did not vote again (r146). For three copied directories see P13. Both are limits. In all, no node ended by itself without a cause that this promise allows, also when its standard error or its sockets failed (r139), or tools touched its files (r119). | `29f30df8` |
+| P48 | A node refuses to start with a wrong file, key, genesis or data directory, or a secret that others can read, and says which. It refuses peers of another protocol version. | O Deploying, Keys, Restarts | | kept | A second start of a node, and swapped directories, were refused by name (r131). Wrong keys, credentials, authorities, fields and modes were refused too, and so was a peer of another version (by hand, r41). Another group's log counts as damage and is replaced (r112). | `29f30df8`, `09ccde6f` |
+| P49 | `kestrel status` is `critical`, with `settling` false and exit code 1, when some payments cannot settle or the money may be wrong. It is not critical while all can settle, and `healthy` only if nothing needs attention. It works without a majority. | S; O Watching | It may take 2 s of refusals or 10 s of doubt. *Gap:* a broken path shows only once payments try it. | **broken** | Beside a reverted disk the status was not critical, although the money was wrong (r146), which is a limit. It was critical while every payment settled, when three sites had [no descriptor free](#what-the-latest-check-left-open) (r122), which is under bug 150. It was also critical once beside two wrong clocks and two lost sites (r135), which no known issue covers. | `29f30df8` |
+| P50 | `sites_to_spare` is true: that many more sites, whichever they are, can be lost and payments go on. When it is 2, another disk can be wiped. Each node's state, and `/readyz`, mean what the reference says. | S; O Watching, A disk | The map does not count. | kept in part | In all, no status counted a site that was dead, paused or cut off (see r117). When two were to spare after a wipe or a restore, two could be lost (r124). Replicas that only their own group can reach were not tried, and nor was bug 198. | `29f30df8` |
 
 ### The wallet (W)
 
 | | promise | where | conditions | verdict | evidence | checked at |
 |---|---|---|---|---|---|---|
-| P51 | `Pay` saves a payment before it sends it, so no crash loses a coin or pays twice. Its result is true: confirmed has settled, rejected never will, and any error but `ErrPending` has begun nothing. A pending payment can be finished or cancelled. Payments at the same time never share a coin. | W Paying | A call that had not returned counts as pending. | kept in the small | Sixty `pay` commands were killed at random, though only one had saved its payment by then. Another was left pending by an outage, and finished later. The balances added up (by hand). | `7f55f37` |
-| P52 | `PayRequest` pays a request at most once, and a refund is paid at most once. `Receive` succeeds only for an unspent coin of the wallet's own, at most once for each coin and request, and never for its own change. A wrong or late payment is kept, and listed as a refund. | W Paying, Being paid, books | The wallet is not a stale copy. | kept in the small | A request was paid once and received once, and a second payment of it was refunded once (by hand). | `7f55f37` |
-| P53 | A lost or damaged store is restored whole from the mirror and the phrase, pending payments included. A lost mirror loses nothing. A plain restore gives every record or fails. | W Losing things | One of the two files is sound. | kept in the small | A store was restored whole, and a lost mirror was replaced (by hand). | `7f55f37` |
-| P54 | An old store catches up from its mirror. An old mirror, or one in use, is refused. A wallet that knows that it is stale sends nothing. A row that is altered, removed or put back gives `ErrDamaged`, and is never believed. | W A stale wallet, A damaged file | Not if both files are put back. Against a forger, only with a passphrase. | kept in the small | An old store caught up, and an old mirror was refused (by hand). Flipped bits were last tried at `572a062`. | `7f55f37` |
-| P55 | The store's keys are hidden by the passphrase, and the mirror is wholly encrypted. A command reaches a running store only with its passphrase. | W Starting, What others can learn | The keys of rows are not hidden. | kept in part | A wrong passphrase was refused, and the mirror showed no reference or address (by hand). No store was served. | `7f55f37` |
+| P51 | `Pay` saves a payment before it sends it, so no crash loses a coin or pays twice. Its result is true: confirmed has settled, rejected never will, and any error but `ErrPending` has begun nothing. A pending payment can be finished or cancelled. Payments at the same time never share a coin. | W Paying | A call that had not returned counts as pending. | kept | In the wallets' run, 5,544 confirmed and 291 rejected results were true, and 256 calls were killed after their payment was saved. Cancellations beat 307 pending payments. Every balance was exact, and was then spent. | `29f30df8` |
+| P52 | `PayRequest` pays a request at most once, and a refund is paid at most once. `Receive` succeeds only for an unspent coin of the wallet's own, at most once for each coin and request, and never for its own change. A wrong or late payment is kept, and listed as a refund. | W Paying, Being paid, books | The wallet is not a stale copy. | kept | In the wallets' run, 622 requests and 189 refunds were each paid at most once. Receipts that were repeated, altered, rejected or of the wallet's own change were refused. Wrong, late and second payments were kept as refunds. | `29f30df8` |
+| P53 | A lost or damaged store is restored whole from the mirror and the phrase, pending payments included. A lost mirror loses nothing. A plain restore gives every record or fails. | W Losing things | One of the two files is sound. | kept | In the wallets' run, 46 stores and 22 mirrors were lost under load, and nothing was lost with them. Of 40 restores from a damaged mirror, ten gave every record and 30 failed. Bug 199 was not tried. | `29f30df8` |
+| P54 | An old store catches up from its mirror. An old mirror, or one in use, is refused. A wallet that knows that it is stale sends nothing. A row that is altered, removed or put back gives `ErrDamaged`, and is never believed. | W A stale wallet, A damaged file | Not if both files are put back. Against a forger, only with a passphrase. | kept | In the wallets' run, 22 old stores caught up, old mirrors and those in use were refused, and a stale wallet sent nothing. Forty rows that were altered, removed or put back gave `ErrDamaged`. | `29f30df8` |
+| P55 | The store's keys are hidden by the passphrase, and the mirror is wholly encrypted. A command reaches a running store only with its passphrase. | W Starting, What others can learn | The keys of rows are not hidden. | kept | In the wallets' run, no secret was found in the store, and no secret, name or address in the mirror. A running store refused twelve commands with a wrong passphrase or none. | `29f30df8` |
 
 ### The README
 
@@ -176,6 +196,8 @@ None of this says what a fault costs at the peak rate.
 The plan ran again at 150 payments a second on a very busy machine (r91). Of its first 27 faults, three passed two seconds: the leading site paused (3.7 s), partly paused (2.6 s) and thin (2.5 s).
 The last six met fsyncs of about a second, caused by other work, and cost up to 8.1 s. They say little.
 
+At `29f30df8` the plan ran at 300 payments a second (r115). One of its 33 faults passed two seconds: three payments waited up to 2.5 s while the nearest follower's links were thin. A thin leading site cost 1.98 s, and every other fault under 1.5 s.
+
 ## Every run
 
 Each is `go run ./independent --duration 2m` with these arguments, on six cores of a busy 32-core machine. *Clusters* is how many shared those cores, of which one cluster fills about four.
@@ -183,6 +205,7 @@ Each is `go run ./independent --duration 2m` with these arguments, on six cores 
 22 a step's own claims, and 23 the audits' time. Rules 1 to 8, 20 and 21 are about wrong answers. Only a run with "all kept" exits with 0. The *longest doubt* counts only time with a majority, and *over 2 s* only payments that met no outage, nor the five seconds after one.
 Rule 15 is "not exercised" when no status fell wholly within an outage, or none in a calm. From r66 on, every run asks for both. The checker [gained rules](bugs/91-checker-passed-false-records.md) after r38. They failed no further rule in the records of r32 to r38, of which r36 was not judged again.
 It gained more from r63 on, about the status and about look-ups without a majority.
+From r103 on, each run had its own network namespace. Runs r103 to r114 shared the machine with other work, and r115 to r153 with four other runs of this check.
 
 | | commit | arguments | payments | clusters | load | late | rules | longest doubt, s | over 2 s | notes |
 |---|---|---|---|---|---|---|---|---|---|---|
@@ -257,6 +280,57 @@ It gained more from r63 on, about the status and about look-ups without a majori
 | r100 | `9092f0a0` | `--plan leaders --rate 150 --seed 534372` | 61,892 | 1 | 401 | 419ms | 9 broken; 12 missed | 33.6 | 4,138 of 32,149, to 32.3 s | Bug 105. |
 | r101 | `a6e427ce` | `--plan links,late --rate 600 --seed 281757536` | 121,239 | 1 | 230 | 427ms | 12 missed | 19.1 | 588 of 70,133, to 7.1 s |  |
 | r102 | `66e5fd9d` | `--plan rehearsed --rate 150 --examine --seed 285536572` | 58,521 | 1 | 121 | 315ms | 12 missed | 14.3 | 7 of 30,659, to 2.2 s | The seven came as two sites were killed. |
+| r103 | `09ccde6f` | `--plan disks --rate 150 --chains --seed 637105096` | 74,967 | 1 | 139 | 135ms | all kept | 12.0 | 0 of 23,521 |  |
+| r104 | `09ccde6f` | `--plan restarts --rate 200 --spread --seed 781023465` | 67,037 | 1 | 183 | 219ms | 11 broken; 12 missed | 12.0 | 66 of 15,294, to 2.8 s | Seven payments took up to 11.2 s, as two sites restarted after every node had. This may be bug 75. |
+| r105 | `09ccde6f` | `--plan changes --rate 300 --examine --chains --log-kept-bytes 1048576 --seed 169781470` | 183,627 | 1 | 132 | 304ms | 12 missed | 14.9 | 49 of 86,603, to 2.4 s | All under overlapping faults. |
+| r106 | `09ccde6f` | `--plan damage --rate 300 --examine --seed 811619581` | 84,575 | 1 | 106 | 249ms | all kept | 11.6 | 0 of 36,498 |  |
+| r107 | `09ccde6f` | `--plan clocks --rate 300 --examine --chains --seed 335022895` | 88,629 | 1 | 302 | 686ms | 12 broken | 13.3 | 24 of 40,946, to 2.7 s | Three payments took up to 2.06 s with no fault, on an overloaded machine. |
+| r108 | `09ccde6f` | `--plan random --rate 600 --examine --chains --log-kept-bytes 1048576 --seed 548050788` | 148,972 | 1 | 170 | 254ms | 12 missed | 16.8 | 133 of 83,356, to 5.4 s | All under overlapping faults. |
+| r109 | `09ccde6f` | `--plan moves,marks --rate 150 --examine --spread --seed 912587559` | 75,334 | 1 | 151 | 248ms | all kept | 11.9 | 0 of 34,167 | The marks were damaged after the moves. |
+| r110 | `09ccde6f` | `--plan swaps --rate 200 --log-kept-bytes 1048576 --seed 579215430` | 59,194 | 1 | 143 | 263ms | 12 missed | 11.9 | 6 of 21,638, to 2.5 s |  |
+| r111 | `09ccde6f` | `--plan memory,syscalls --rate 100 --log-kept-bytes 1048576 --seed 5865015` | 52,159 | 1 | 227 | 289ms | 10 broken; 12 missed | 11.6 | 115 of 19,765, to 3.4 s | Rule 10 is [a fault of the check](#what-the-latest-check-left-open): `strace` could not attach once. |
+| r112 | `09ccde6f` | `--plan remounted,vouched,foreign --rate 100 --spread --seed 411877961` | 46,437 | 1 | 389 | 639ms | 12 missed | 12.9 | 252 of 15,990, to 3.5 s | Fsyncs took up to a second. |
+| r113 | `09ccde6f` | `--plan scrambled --rate 100 --log-kept-bytes 1048576 --seed 453399104` | 21,137 | 1 | 139 | 175ms | 11 broken; 12 missed | 11.9 | 11 of 5,556, to 2.7 s | One payment took 10.02 s. Two shards elected their leaders five seconds after a power cut ended. |
+| r114 | `09ccde6f` | `--plan hardware --rate 100 --seed 1640940` | 23,438 | 1 | 84 | 103ms | all kept | 11.4 | 0 of 9,001 |  |
+| r115 | `29f30df8` | `--plan single --rate 300 --seed 670955984` | 201,634 | 1 | 205 | 145ms | 12 missed | 12.5 | 3 of 125,135, to 2.5 s | [See above](#which-single-faults-cost-two-seconds). |
+| r116 | `29f30df8` | `--plan changes --rate 300 --examine --seed 746438397` | 152,158 | 1 | 205 | 224ms | 12 missed | 14.9 | 444 of 80,343, to 3.6 s | All under overlapping faults. |
+| r117 | `29f30df8` | `--plan spare,unseen,jitter --rate 150 --seed 348033615` | 50,728 | 1 | 205 | 197ms | all kept | 13.4 | 0 of 24,349 |  |
+| r118 | `29f30df8` | `--plan leaders --rate 300 --seed 305886677` | 109,336 | 1 | 191 | 1.12s | 9 11 broken; 12 missed | 36.0 | 7,994 of 58,720, to 36.0 s | Bug 105. One payment also took 10.4 s beside three sound sites. |
+| r119 | `29f30df8` | `--plan ghosts,housekeeping --rate 100 --seed 516626177` | 37,074 | 1 | 205 | 162ms | all kept | 12.0 | 0 of 16,279 |  |
+| r120 | `29f30df8` | `--plan swaps --rate 300 --seed 460801303` | 133,364 | 1 | 199 | 291ms | 11 broken; 12 missed | 16.3 | 1,734 of 57,795, to 9.8 s | Three sound sites took 15.6 s. [See above](#what-the-latest-check-left-open). |
+| r121 | `29f30df8` | `--plan lasting --rate 300 --spread --seed 137707804` | 110,638 | 1 | 188 | 400ms | 12 missed | 13.5 | 42 of 66,420, to 2.8 s |  |
+| r122 | `29f30df8` | `--plan quiet,map,descriptors --rate 150 --seed 36066520` | 44,021 | 1 | 179 | 373ms | 10 15 broken | 11.9 | 0 of 13,676 | The status was falsely critical (bug 150). Eight replicas with no free descriptor exited with 1 on SIGTERM. |
+| r123 | `29f30df8` | `--plan paths --rate 200 --chains --seed 997410934` | 82,734 | 1 | 179 | 48ms | 12 missed | 12.1 | 40 of 41,606, to 2.8 s | All while connections hung (bug 63). |
+| r124 | `29f30df8` | `--plan disks --rate 150 --seed 125351360` | 71,856 | 1 | 179 | 180ms | 11 22 broken | 12.3 | 0 of 23,232 | A shard with one checkpoint left [stalled for 40 s](#what-the-latest-check-left-open), and one payment then took 10.1 s. |
+| r125 | `29f30df8` | `--plan trust,callers --rate 100 --seed 976105631` | 37,620 | 1 | 153 | 116ms | all kept | 11.9 | 0 of 18,359 |  |
+| r126 | `29f30df8` | `--plan syscalls --rate 150 --seed 527581187` | 43,985 | 1 | 149 | 232ms | 10 broken; 12 missed | 11.8 | 129 of 16,076, to 3.0 s | Rule 10 is the same fault of the check as in r111. |
+| r127 | `29f30df8` | `--plan restarts --rate 200 --seed 731973873` | 63,173 | 1 | 144 | 230ms | 12 missed | 12.0 | 514 of 15,021, to 5.2 s |  |
+| r128 | `29f30df8` | `--plan unpacked,running-marks,remounted,redeployed --rate 100 --seed 362568422` | 34,152 | 1 | 144 | 190ms | all kept | 11.8 | 0 of 6,380 |  |
+| r129 | `29f30df8` | `--plan distant,strangers --rate 200 --seed 665558448` | 58,266 | 1 | 133 | 223ms | all kept | 11.8 | 0 of 15,357 |  |
+| r130 | `29f30df8` | `--plan overwritten,resynced,mixed --rate 150 --seed 321540593` | 43,282 | 1 | 125 | 104ms | 12 missed | 12.0 | 4 of 9,062, to 2.1 s |  |
+| r131 | `29f30df8` | `--plan old-map,slips --rate 150 --seed 24368412` | 48,699 | 1 | 127 | 117ms | all kept | 12.3 | 0 of 23,040 |  |
+| r132 | `29f30df8` | `--plan recovery --rate 300 --seed 595624077` | 72,754 | 1 | 123 | 184ms | all kept | 12.2 | 0 of 34,249 |  |
+| r133 | `29f30df8` | `--plan random --rate 600 --examine --seed 356662896` | 141,970 | 1 | 127 | 253ms | 11 broken; 12 missed | 13.1 | 98 of 80,353, to 2.7 s | Three payments took up to 10.7 s, beside two sites with overlapping faults. |
+| r134 | `29f30df8` | `--plan rehearsed --rate 300 --examine --seed 757913794` | 96,193 | 1 | 157 | 134ms | all kept | 16.1 | 0 of 51,008 |  |
+| r135 | `29f30df8` | `--plan clocks --rate 300 --examine --seed 433983690` | 72,535 | 1 | 157 | 146ms | 15 broken | 12.9 | 0 of 35,812 | One status was [falsely critical](#what-the-latest-check-left-open). |
+| r136 | `29f30df8` | `--plan damage --rate 300 --seed 825433086` | 87,297 | 1 | 157 | 184ms | all kept | 11.4 | 0 of 39,081 |  |
+| r137 | `29f30df8` | `--plan moves --rate 150 --log-kept-bytes 1048576 --seed 872119717` | 41,564 | 1 | 157 | 324ms | all kept | 16.0 | 0 of 22,490 |  |
+| r138 | `29f30df8` | `--plan edges,full --rate 150 --seed 112185337` | 42,765 | 1 | 157 | 101ms | all kept | 11.9 | 0 of 17,869 |  |
+| r139 | `29f30df8` | `--plan collector,sockets --rate 100 --seed 164399327` | 23,880 | 1 | 155 | 199ms | all kept | 11.2 | 0 of 4,636 |  |
+| r140 | `29f30df8` | `--plan linked --rate 100 --log-kept-bytes 1048576 --seed 871887882` | 20,323 | 1 | 155 | 306ms | all kept | 11.9 | 0 of 3,151 |  |
+| r141 | `29f30df8` | `--plan clones --rate 150 --seed 954831592` | 36,418 | 1 | 130 | 185ms | all kept | 11.8 | 0 of 12,333 |  |
+| r142 | `29f30df8` | `--plan links,late --rate 600 --seed 250236437` | 116,824 | 1 | 130 | 173ms | 12 missed | 18.5 | 560 of 66,268, to 7.9 s | All while two sites were thin (bug 63). |
+| r143 | `29f30df8` | `--plan tools --rate 150 --seed 155120489` | 27,797 | 1 | 130 | 154ms | 14 not exercised | 11.5 | 0 of 12,471 | Its moves had no faults in the middle. |
+| r144 | `29f30df8` | `--plan holders,sizes --rate 100 --seed 359988807` | 26,391 | 1 | 124 | 140ms | 11 broken; 12 missed | 19.7 | 1,191 of 10,237, to 14.3 s | Bug 118 cost up to 19.6 s. |
+| r145 | `29f30df8` | `--plan hardware --rate 100 --seed 590226097` | 22,805 | 1 | 123 | 134ms | all kept | 11.1 | 0 of 8,457 |  |
+| r146 | `29f30df8` | `--plan reverted --rate 80 --seed 37260947` | 22,274 | 1 | 163 | 40ms | 1 2 3 5 6 7 8 10 11 15 20 broken | 8.1 | 0 of 10,268 | Four coins were spent twice, as [five sites cannot prevent](five-sites.md). The plan was cut short, since two sites never voted again. |
+| r147 | `29f30df8` | `--plan scrambled --rate 100 --seed 204416286` | 23,486 | 1 | 163 | 205ms | 11 broken; 12 missed | 12.1 | 111 of 7,031, to 4.8 s | Eighteen payments took up to 10.7 s after power cuts. |
+| r148 | `29f30df8` | `--plan memory --rate 150 --examine --seed 360510419` | 33,557 | 1 | 163 | 251ms | all kept | 11.7 | 0 of 15,143 |  |
+| r149 | `29f30df8` | `--plan marks --rate 150 --log-kept-bytes 1048576 --seed 753994439` | 24,330 | 1 | 163 | 147ms | all kept | 11.6 | 0 of 10,320 |  |
+| r150 | `29f30df8` | `--plan settings --rate 100 --seed 478515394` | 20,388 | 1 | 163 | 204ms | all kept | 18.2 | 0 of 7,730 |  |
+| r151 | `29f30df8` | `--plan retention --rate 100 --seed 114426316` | 14,498 | 1 | 141 | 67ms | not finished |  |  | It was stopped when time ran out. It has no final reads and left payments open, which fails rules 1, 9 and 10. No answer up to then was wrong. |
+| r152 | `29f30df8` | `--plan vouched --rate 100 --seed 780558079` | 13,679 | 1 | 141 | 299ms | not finished |  |  | It was stopped when time ran out. It has no final reads and left payments open, which fails rules 1, 9 and 10. No answer up to then was wrong. |
+| r153 | `29f30df8` | `--plan foreign,stats --rate 100 --seed 697073826` | 13,144 | 1 | 141 | 49ms | not finished |  |  | It was stopped when time ran out. It has no final reads and left payments open, which fails rules 1, 9 and 10. No answer up to then was wrong. |
 
 The trials by hand ran at `7f55f37`, and found [bug 111](bugs/111-validator-with-a-wrong-genesis.md). Its case and the test vectors ran at `304083d`. A first round of 30 killed `pay` commands was spoiled, since each died before it had opened its wallet.
 
