@@ -6,7 +6,7 @@ This page holds the frozen list of promises. Its text is unchanged, and the last
 by someone who wrote none of the product's code and did not read it. It ran [`independent/`](../independent/README.md), with every node as its own process on one machine.
 
 **The latest check was of commit `29f30df8`.** It finished 36 of the 40 lines of [the list of plans](../independent/README.md#running-every-plan), once each and with fresh seeds (r115 to r150).
-Time ran out for the other four, which should come first in the next check: `retention`, `vouched` and `foreign,stats` were stopped (r151 to r153), and `copied` did not start.
+Its time ran out for the other four (r151 to r153). An author of the product then ran those with the same checker (r154 to r157), so every plan has run at that commit. **No product code has changed since.**
 Just before it, twelve runs tried `09ccde6f`, most with new combinations of plans and flags (r103 to r114). None of those gave a wrong answer. No failed run was repeated to make it pass.
 
 *Broken* means that a record contradicts the promise as it is frozen, even where a document now excepts the case. *Kept* means only that the evidence named did not.
@@ -20,17 +20,17 @@ These are the promises that are broken, and why.
 |---|---|---|
 | P2 to P6, P13, P25, P26, P28, P29, P47, P49 | **A reverted disk.** One of just three sites that hold some payments goes back to a snapshot, while the other two are down (r146). That leaves no trace, and [no design with five sites can prevent it](five-sites.md). It is [a limit](../README.md#limits), but the frozen promises do not except it. | `TestLimitADiskThatGoesBackWithoutATraceLosesEntriesWhileTwoSitesAreAway` |
 | P2, P13 | A block-level clone in a partition, which is a limit too. No run here has tried it. | `TestLimitBothSidesOfABlockLevelCloneCommit` |
-| P7, P13, P47 | Three directories that were copied during one stop wait for an operator (r97, not repeated), which is another limit. | `TestLimitThreeOldCopiesAreTheSameAsThreeCurrentOnes` |
-| P7, P19 | **No known issue or limit covers this.** With one checkpoint left among three running replicas, [a shard settled nothing for 40 s](#what-the-latest-check-left-open) (r124). | The plan `disks`. |
+| P7, P13, P47 | Three directories that were copied during one stop wait for an operator (r97, r157), which is another limit. | `TestLimitThreeOldCopiesAreTheSameAsThreeCurrentOnes` |
+| P7, P19 | [Bug 200](bugs/200-three-copies-of-one-state.md): with one checkpoint left among three running replicas, [a shard settled nothing for 40 s](#what-the-latest-check-left-open) (r124). | `TestThreeSitesHaveAWitnessThoughTwoHaveCopiedTheThird` |
 | P9, P21 | [Bug 118](bugs/118-poll-waits-for-a-faulty-holder.md): three sound sites wait for a log that is behind a bad link (r144). | `TestThreeSoundSitesDoNotWaitLongForAFaultyHoldersLog` |
 | P7, P9, P21 | [Bug 105](bugs/105-leaders-killed-without-pause.md): every new leader is killed (r118). | `TestDoubtEndsThoughEveryNewLeaderIsKilled` |
 | P9 | [Bug 63](bugs/63-one-fault-at-the-peak.md): some single faults, and overlapping ones, cost over two seconds (r115, r116, r127 and others). Its test shows only one cause, which is not the cause in these light runs. | `TestABacklogOfOverTwoSecondsGoesAheadOfNewPayments` |
 | P9, P21 | [Bug 75](bugs/75-scarce-processors.md) lists restarts in a move beside two lost sites, at 12 s. They now cost 15.6 s (r120). Scarce processors may also explain r104 and r107, but nobody has shown that for any of the three. | `TestNoisyHostsWithScarceProcessorsCostNoLeader`, `TestDoubtEndsInTimeAfterALateReturnWithScarceProcessors` |
-| P21 | **No known issue names these.** After power cuts with scrambled files, 19 payments took up to 10.7 s (r113, r147), where r63 had kept the ten seconds. One took 10.1 s just after the stall of r124. Three took up to 10.7 s under overlapping faults at two sites (r133), for which bug 63 admits ten. | The plans `scrambled`, `disks` and `random`. |
+| P21 | **These are listed under bug 63, but their cause is unknown, and no test shows them.** After power cuts with scrambled files, 19 payments took up to 10.7 s (r113, r147), where r63 had kept the ten seconds. One took 10.1 s just after the stall of r124. Three took up to 10.7 s under overlapping faults at two sites (r133). | The plans `scrambled`, `disks` and `random`. |
 | P9 | [Bug 93](bugs/93-chain-of-evictions.md): every site's link is full. No run here has tried it. | `TestFullLinksEverywhereCostNoGroupASecondLeader` |
 | P9, P21 | [Bug 94](bugs/94-chains-of-failed-leaders.md): two sites each lose certain sizes of message. That cost 13 s in r99, and stayed within ten in r144. | `TestALargePaymentSettlesInTimeThoughEachFaultySiteLeadsEachGroup` |
 | P49 | [Bug 150](bugs/150-false-alarm-on-a-slow-network.md): the status is critical while every payment settles, when three sites have no file descriptor free (r122) or syncs are slow (r91). Its test shows only a slow network. | `TestAValidatorWaitsForItsAnswerThoughRoundTripsPassASecond` |
-| P49 | **No known issue covers this.** One status was critical 0.9 s after two sites were killed beside two wrong clocks, although every payment was settling (r135). | The plan `clocks`. |
+| P49 | **This is listed under bug 150, but its cause is unknown, and no test shows it.** One status was critical 0.9 s after two sites were killed beside two wrong clocks, although every payment was settling (r135). | The plan `clocks`. |
 
 [The known issues](../README.md#known-issues) also list bugs that no plan here provokes: 101, 151, 158, 163, 180, 181, 190, 197, 198 and 199. A verdict of *kept* below does not speak against them.
 In particular, 158 breaks P20, 151 breaks P38, 180 and 197 break P7, and 198 breaks P50.
@@ -45,7 +45,7 @@ so the waits are longer than a quiet machine would give. A busy machine excuses 
 **A shard settled nothing for 40 s, although three of its replicas were running (r124).** Two sites were down, and two others restarted without their checkpoint files. Both fetched the fifth site's checkpoint within five seconds.
 The three then handed the lead to one another every two seconds, and that shard's payments waited until the two dead sites returned. No answer was wrong. The same step took 3.3 s in r103.
 The likely cause is that all three were now copies of one state, and so [had no witness](../docs/architecture.md#two-witnesses). The guarantees and the operating guide describe that wait, and P7 names it as a gap.
-The README's known issues and limits did not list it at `29f30df8`. It was seen once, and its cause is inferred from the logs and the documents.
+The README's known issues and limits did not list it at `29f30df8`, and it is now [bug 200](bugs/200-three-copies-of-one-state.md). It was seen once, and its cause is inferred from the logs and the documents.
 
 **Three sound sites took 15.6 s in the middle of moves (r120).** A replica of every group was moving, the groups were restarted, and two sites were lost. In that one step 525 payments passed ten seconds.
 The same plan took 12 s in r86, and kept the ten seconds in r24 and, at a lower rate, in r110. It is recorded under bug 75, but the checker's own timer was at most 0.3 s late, and the cause has not been shown.
@@ -85,7 +85,7 @@ run on their own data and reach the other sound sites. Every entry assumes that 
 | P4 | An audit at any moment finds that the unspent value is what was minted less what was redeemed. | B promise 3; G §3; R | *Gap:* G needs a majority in every group, and lets a change of leader end an audit with "try again". | **broken** | Only beside a reverted disk (r146), which is a limit. In all, 8,576 audits were right. | `29f30df8` |
 | P5 | Confirmations and rejections are final. Sending the same payment again, or asking about it, gets the same answer and reason at any site and any later time. | B promise 4; G §4; Pr Answers; R | "Try again" may come first. *Gap:* G allows "too old to say" if the operator sets a retention period. | **broken** | Only beside a reverted disk (r146), which is a limit. In all, no answer contradicted a final one. | `29f30df8` |
 | P6 | While a shard or coordinator lacks a majority, no new payment that touches it is confirmed or rejected. It waits, or is told "try again". | B promise 5; G §5; R | None. | **broken** | Only beside a reverted disk (r146), which is a limit. In all, nothing was decided without a majority, and no look-up was answered without one either. | `29f30df8` |
-| P7 | Within 30 s of a majority's return, every payment in doubt has taken effect or been undone, and its coins are free, even if its client has gone. A client that keeps sending has its final answer by then. | B promise 5; G §5 | None in B. *Gap:* G counts only replicas with their own data, adds the time to load and to catch up (P27), and needs enough processor time, round trips under 1 s, and two independent states that agree. R reports 39 s. | **broken** | While every new leader was killed for 24 s, and then two sites, payments stayed open for up to 36 s (r118), which is bug 105. Three copied directories hold payments until an operator acts (r97, not repeated), which is a limit. A shard with one checkpoint left settled nothing for 40 s (r124), which no known issue covers. The checker does not count that time as doubt with a majority. | `29f30df8` |
+| P7 | Within 30 s of a majority's return, every payment in doubt has taken effect or been undone, and its coins are free, even if its client has gone. A client that keeps sending has its final answer by then. | B promise 5; G §5 | None in B. *Gap:* G counts only replicas with their own data, adds the time to load and to catch up (P27), and needs enough processor time, round trips under 1 s, and two independent states that agree. R reports 39 s. | **broken** | While every new leader was killed for 24 s, and then two sites, payments stayed open for up to 36 s (r118), which is bug 105. Three copied directories hold payments until an operator acts (r97, r157), which is a limit. A shard with one checkpoint left settled nothing for 40 s (r124), which is bug 200. The checker does not count that time as doubt with a majority. | `29f30df8` |
 | P8 | The core clears 100,000 payments a second sustained, and 170,000 at the peak, with 800 million coins in memory. | B ¶1; R | Five sites 40 to 80 ms apart, with loss. Up to 1,000 small machines. | not exercised | This check's runs offer at most 600 payments a second. The project's own runs of `kestrel-lab bench --local` at this commit cleared 170,000 a second for 30 s on one idle machine, with every payment answered. They are not independent evidence, and the runs with 800 million coins were not repeated. |  |
 | P9 | Each payment is settled in under two seconds. | B ¶1; R ¶3 | The rates of P8. *Gap:* G calls this "a target", also with two sites lost, and R reports 2.3 to 6.2 s under faults and more after bursts. With no fault, nothing excuses a miss. | **broken** | The killing of every new leader cost 36 s (r118, bug 105), and a faulty holder of the newest log 20 s (r144, bug 118). Restarts in moves cost 15.6 s (r120, bug 75). Overlapping faults cost up to 5.2 s (r116, r127), two thin sites 7.9 s (r142), and [one single fault](#which-single-faults-cost-two-seconds) 2.5 s (r115), which are bug 63. One random set of faults cost 10.7 s (r133). With no fault, three payments took up to 2.06 s on an overloaded machine (r107). In the project's own runs at 170,000 a second, the longest wait was 1.04 s with no fault, and 2.66 s with two sites lost (bug 63). | `29f30df8` |
 | P10 | When any two sites vanish at once, every coin stays intact, the supply is unchanged, and payments go on at the other three. | B ¶1; G faults; R; O One or two sites | None. | kept | Two sites were killed under load in most runs, and payments went on. | `29f30df8` |
@@ -96,7 +96,7 @@ run on their own data and reach the other sound sites. Every entry assumes that 
 | | promise | where | conditions, and gaps | verdict | evidence | checked at |
 |---|---|---|---|---|---|---|
 | P12 | Killing, pausing, cutting off or restarting a node may cost time, but never a right answer. No answer is wrong, and once the faults end every question gets its answer. | the customer's rule; G faults, row 1 | Any number of nodes, in any order, for any time. | kept | No wrong answer came of kills, pauses, cuts or restarts, also when about 155 replicas were killed in the middle of calls to the disk (r126). Nor did one come of messages from before a restart (r119). In all, every payment had its answer in the end. | `29f30df8` |
-| P13 | A node that comes back with an old or empty disk catches up before it votes or answers. So it gives no stale answer, makes no majority that lacks a confirmed payment, and does come back. | the customer's rule; G faults, rows 5 and 6; O A disk | None. *Gap:* G excepts a disk that goes back without a trace while two other sites are faulty, and a block-level clone. O excepts a directory that still has its `founding` file. Three copied or empty directories stop a group for good. | **broken** | A disk that was reverted without a trace voted at once (r146), and three copied directories do not come back without an operator (r97, not repeated). Both are limits. No restored, empty, remounted or newly unpacked directory caused a wrong answer (r124, r128, r130, r140). | `29f30df8` |
+| P13 | A node that comes back with an old or empty disk catches up before it votes or answers. So it gives no stale answer, makes no majority that lacks a confirmed payment, and does come back. | the customer's rule; G faults, rows 5 and 6; O A disk | None. *Gap:* G excepts a disk that goes back without a trace while two other sites are faulty, and a block-level clone. O excepts a directory that still has its `founding` file. Three copied or empty directories stop a group for good. | **broken** | A disk that was reverted without a trace voted at once (r146), and three copied directories do not come back without an operator (r97, r157). Both are limits. No restored, empty, remounted or newly unpacked directory caused a wrong answer (r124, r128, r130, r140). | `29f30df8` |
 
 ### Faults (G)
 
@@ -107,9 +107,9 @@ run on their own data and reach the other sound sites. Every entry assumes that 
 | P16 | When a write or fsync fails, or a disk is full, that node stops and the money is safe. A node that has no file descriptor free does not stop, and says so. | G faults; O Deploying, Alerts | | kept | Replicas stopped when their writes, fsyncs or renames failed, at two sites and at five, and no answer was wrong (r126, r127). No replica stopped for a lack of descriptors until it was told to (r122), though the status then showed a lost majority (see P49). | `29f30df8` |
 | P17 | Wrong clocks at up to two sites, by any amount, harm nothing and stop nothing. "Expired" is never said before the clocks of three sites have passed the expiry. | G faults; G §4 | | kept | Two clocks were wrong by up to 30 years, and jumped. Nothing expired early, and payments went on (r107, r135). One status was falsely critical (see P49). | `29f30df8` |
 | P18 | If the disks of up to two sites are wiped, restored from a copy, damaged or set back, the money is safe, payments go on, and the replicas rebuild themselves with no help. Wipes are also safe together with crashes, lost messages, failed writes and two wrong clocks. A copied directory does not vote until three others are up. | G faults, A disk that goes back; O A disk | The other three sites are up, for payments to go on and for damage. | kept | Two sites were wiped, restored or damaged, or silently lost renames or spoiled writes, and rebuilt themselves (r124, r131, r136, r145). Under jitter a wiped site took up to 22 s (r117). The stall of r124 had two more sites down, which this promise excepts. | `29f30df8` |
-| P19 | A replica mends a missing or unreadable checkpoint file, committed log entry or copy of its manifest, at any number of sites, and keeps its vote. It never removes what may be the last good copy, and it stops at an unknown format and leaves the data alone. | G Damage to a disk; O A file | One peer has a good copy. | **broken** | Two replicas mended their checkpoints from the one peer that had a good copy, but their shard then settled nothing for 40 s, until two dead sites returned (r124). They did vote in elections, so a narrow reading would call this kept. No known issue covers it. With all sites up, damage at two to five sites was mended (r106, r109, r136). Unknown formats were not tried. | `29f30df8` |
+| P19 | A replica mends a missing or unreadable checkpoint file, committed log entry or copy of its manifest, at any number of sites, and keeps its vote. It never removes what may be the last good copy, and it stops at an unknown format and leaves the data alone. | G Damage to a disk; O A file | One peer has a good copy. | **broken** | Two replicas mended their checkpoints from the one peer that had a good copy, but their shard then settled nothing for 40 s, until two dead sites returned (r124). They did vote in elections, so a narrow reading would call this kept. That is bug 200. With all sites up, damage at two to five sites was mended (r106, r109, r136). Unknown formats were not tried. | `29f30df8` |
 | P20 | A leader that is silent or far slower than its followers is replaced, usually in about a second and at worst in five. A coordinator's leader that cannot reach a shard hands over, and payments go on. | G faults | | kept | A leader that was killed, paused, cut off, late, mute or losing large packets cost at most 1.4 s, and a thin one 2.0 s (r115). When the leading site's coordinators could not reach a shard, no payment passed two seconds (r132). Bug 158 breaks this on a slow network, which no plan combines with a blocked path. | `29f30df8` |
-| P21 | Beside two sites that stay dead, partly cut off, one-way, dropping large packets, hung on a disk or restarting, the other three settle every payment, nearly always within 10 s. | G faults | G admits nine of 100,000 simulated runs, up to 25 s. | **broken** | After a power cut, three sound sites waited up to 20 s for a fourth that held the newest log (r144), which is bug 118. Restarts in the middle of moves cost [15.6 s](#what-the-latest-check-left-open) (r120, bug 75), and the killing of new leaders 10.4 s (r118, bug 105). Restarts of every node cost 11.2 s on a busy machine (r104, perhaps bug 75). No known issue names the waits of up to 10.7 s in r113, r124, r133 and r147. Pairs of lasting faults stayed within the ten seconds (r121). | `29f30df8` |
+| P21 | Beside two sites that stay dead, partly cut off, one-way, dropping large packets, hung on a disk or restarting, the other three settle every payment, nearly always within 10 s. | G faults | G admits nine of 100,000 simulated runs, up to 25 s. | **broken** | After a power cut, three sound sites waited up to 20 s for a fourth that held the newest log (r144), which is bug 118. Restarts in the middle of moves cost [15.6 s](#what-the-latest-check-left-open) (r120, bug 75), and the killing of new leaders 10.4 s (r118, bug 105). Restarts of every node cost 11.2 s on a busy machine (r104, perhaps bug 75). The waits of up to 10.7 s in r113, r124, r133 and r147 are listed under bug 63, with no known cause. Pairs of lasting faults stayed within the ten seconds (r121). | `29f30df8` |
 | P22 | If one replica's memory loses a coin or an outcome, no answer is wrong. The damage is found within eight minutes, the replica is outvoted and repairs itself, and an alarm is raised. A copy of a wrong state never outvotes the right one. | G A replica whose memory is wrong | ECC memory. Not covered: a leader's working state, two flipped bits in one outcome, a coin that appears. | kept | Bits were flipped in the coins of one site's shards, with up to two other sites down. They mended, and no answer was wrong (r111, r148). | `29f30df8` |
 | P23 | A burst beyond capacity loses nothing. Payments wait, oldest first, or are told "try again". | G faults | It may cost changes of leader. | kept in the small | A burst of seven times the load, about 2,000 a second, lost nothing (r132). It may not have passed the capacity. | `29f30df8` |
 | P24 | A group that has lost three disks for good stays stopped, and never answers from what is left. A clone made by copying files is refused, and without a partition a group keeps one leader. | G faults, A cloned machine; O The majority | | kept | With three sites restored, unpacked again or installed again, nothing was decided (r128). Beside clones no term had two leaders, and with three disks emptied nothing was decided (r141). | `29f30df8` |
@@ -157,7 +157,7 @@ run on their own data and reach the other sound sites. Every entry assumes that 
 | P46 | Restarting one site at a time with SIGTERM keeps every payment under two seconds. Leaders hand over, and the nodes exit. | G Two seconds; O Restarts | Two sites are to spare before each. | kept | No payment passed 2 s in a rolling restart (r134). | `29f30df8` |
 | P47 | No node ends by itself, except after a failed write, at an unknown format, or when the map removes it. When a fault is over, every replica becomes ready again with no help. | O Alerts, When something is lost | Three sites have their disks. | **broken** | Beside a reverted disk, the two sites with the right log did not vote again (r146). For three copied directories see P13. Both are limits. In all, no node ended by itself without a cause that this promise allows, also when its standard error or its sockets failed (r139), or tools touched its files (r119). | `29f30df8` |
 | P48 | A node refuses to start with a wrong file, key, genesis or data directory, or a secret that others can read, and says which. It refuses peers of another protocol version. | O Deploying, Keys, Restarts | | kept | A second start of a node, and swapped directories, were refused by name (r131). Wrong keys, credentials, authorities, fields and modes were refused too, and so was a peer of another version (by hand, r41). Another group's log counts as damage and is replaced (r112). | `29f30df8`, `09ccde6f` |
-| P49 | `kestrel status` is `critical`, with `settling` false and exit code 1, when some payments cannot settle or the money may be wrong. It is not critical while all can settle, and `healthy` only if nothing needs attention. It works without a majority. | S; O Watching | It may take 2 s of refusals or 10 s of doubt. *Gap:* a broken path shows only once payments try it. | **broken** | Beside a reverted disk the status was not critical, although the money was wrong (r146), which is a limit. It was critical while every payment settled, when three sites had [no descriptor free](#what-the-latest-check-left-open) (r122), which is under bug 150. It was also critical once beside two wrong clocks and two lost sites (r135), which no known issue covers. | `29f30df8` |
+| P49 | `kestrel status` is `critical`, with `settling` false and exit code 1, when some payments cannot settle or the money may be wrong. It is not critical while all can settle, and `healthy` only if nothing needs attention. It works without a majority. | S; O Watching | It may take 2 s of refusals or 10 s of doubt. *Gap:* a broken path shows only once payments try it. | **broken** | Beside a reverted disk the status was not critical, although the money was wrong (r146), which is a limit. It was critical while every payment settled, when three sites had [no descriptor free](#what-the-latest-check-left-open) (r122), which is under bug 150. It was also critical once beside two wrong clocks and two lost sites (r135), which is listed there too. | `29f30df8` |
 | P50 | `sites_to_spare` is true: that many more sites, whichever they are, can be lost and payments go on. When it is 2, another disk can be wiped. Each node's state, and `/readyz`, mean what the reference says. | S; O Watching, A disk | The map does not count. | kept in part | In all, no status counted a site that was dead, paused or cut off (see r117). When two were to spare after a wipe or a restore, two could be lost (r124). Replicas that only their own group can reach were not tried, and nor was bug 198. | `29f30df8` |
 
 ### The wallet (W)
@@ -331,6 +331,10 @@ From r103 on, each run had its own network namespace. Runs r103 to r114 shared t
 | r151 | `29f30df8` | `--plan retention --rate 100 --seed 114426316` | 14,498 | 1 | 141 | 67ms | not finished |  |  | It was stopped when time ran out. It has no final reads and left payments open, which fails rules 1, 9 and 10. No answer up to then was wrong. |
 | r152 | `29f30df8` | `--plan vouched --rate 100 --seed 780558079` | 13,679 | 1 | 141 | 299ms | not finished |  |  | It was stopped when time ran out. It has no final reads and left payments open, which fails rules 1, 9 and 10. No answer up to then was wrong. |
 | r153 | `29f30df8` | `--plan foreign,stats --rate 100 --seed 697073826` | 13,144 | 1 | 141 | 49ms | not finished |  |  | It was stopped when time ran out. It has no final reads and left payments open, which fails rules 1, 9 and 10. No answer up to then was wrong. |
+| r154 | `29f30df8` | `--plan retention --rate 100 --seed 813008708` | | 1 | | | all kept | | | Four runs shared the machine, with eight cores each. |
+| r155 | `29f30df8` | `--plan vouched --rate 100 --seed 1057416864` | | 1 | | | all kept | | | Four runs shared the machine, with eight cores each. |
+| r156 | `29f30df8` | `--plan foreign,stats --rate 100 --seed 92311316` | | 1 | | | all kept | | | Four runs shared the machine, with eight cores each. |
+| r157 | `29f30df8` | `--plan copied --rate 150 --seed 302167334` | | 1 | | | 9 11 22 broken; 12 missed | | | Four runs shared the machine, with eight cores each. Three copied directories stopped payments until the originals were put back, which is a limit. No answer was wrong. |
 
 The trials by hand ran at `7f55f37`, and found [bug 111](bugs/111-validator-with-a-wrong-genesis.md). Its case and the test vectors ran at `304083d`. A first round of 30 killed `pay` commands was spoiled, since each died before it had opened its wallet.
 

@@ -35,3 +35,5 @@ On a slow network `kestrel status` can take nine seconds longer. A replica's rep
 ## Attack
 
 A second tester took statuses of an idle cluster with real packets, on a busy host. None of 14 was critical with round trips of up to 0.5 s, but 14 of 19 were with 0.7 to 0.9 s, so what is left begins well below a second. By reading, a coordinator still refuses payments when a shard's vote takes over a fixed 1.5 s, and validators still refuse after a fixed 450 ms of silence. `kestrel mint` twice ended with "try again" at 0.7 and 0.9 s, and once failed to look up a coin at 1.2 s.
+
+The last [outside check](../promises.md#what-the-latest-check-left-open) saw one false "critical" just after two sites were killed beside two wrong clocks (r135). We list it here, but do not know that it has the same cause.

@@ -149,3 +149,5 @@ For the transport's repeats, half of all payments and answers were delivered aga
 A storm of real broken connections was not tried, and the transport's own code was only read. A repeated answer cannot end a later question, since "undecided" names its question. Payments that go by way of a follower are not repeated by the transport.
 
 A tester then broke real connections at one write in twenty, for 20 s at the leading site and then at all five. No promise was broken, and no timed payment took over two seconds.
+
+The last [outside check](../promises.md) had waits of up to 10.7 s at light loads, after power cuts with scrambled files and under overlapping faults (r113, r133 and r147). We list them here, but have not traced them.
