@@ -167,8 +167,8 @@ func (n *injector) holdDown(v *node, harm func(*node)) (undo func()) {
 	}
 }
 
-func restore(v *node)  { v.Disk.Restore(v.oldImage()) }
-func rollBack(v *node) { v.Disk.RollBack(v.oldImage()) }
+func restore(v *node)  { v.Disk.Restore(v.oldImage()); v.holdImage() }
+func rollBack(v *node) { v.Disk.RollBack(v.oldImage()); v.holdImage() }
 
 // backUp keeps an image of a sound disk, to go back to later.
 func (n *node) backUp() {

@@ -91,7 +91,7 @@ func (n *node) saved(name string, content []byte, offset int) {
 }
 
 func (n *node) replaceEntries(record storage.Record) {
-	l, bit, at := &n.log, uint64(1)<<(8*int(n.Node.Site)+n.moves%8), record.Run.After
+	l, at := &n.log, record.Run.After
 	kept := int(at.Index) + 1
 	for len(l.synced) < kept {
 		l.synced = append(l.synced, nil)
@@ -99,7 +99,7 @@ func (n *node) replaceEntries(record storage.Record) {
 	var replaced []*logEntry
 	for _, e := range l.synced[kept:] {
 		if e != nil && n.forgot <= refetchable {
-			e.holders &^= bit
+			e.holders &^= n.holderBit()
 			replaced = append(replaced, e)
 		}
 	}
@@ -107,20 +107,41 @@ func (n *node) replaceEntries(record storage.Record) {
 		clear(l.synced)
 	}
 	for _, entry := range record.Run.Entries {
-		next := logEntry{storage.Position{Index: at.Index + 1, Term: entry.Term}, at, xxhash.Sum64(entry.Data) + uint64(entry.Kind), consensus.Kind(entry.Kind) == raftpb.EntryConfChangeV2, 0}
-		e := l.group.entries[next.Position]
-		if e == nil {
-			e = new(next)
-			l.group.entries[e.Position] = e
-		} else if e.hash != next.hash || e.previous != at {
-			n.sim.violate("%s saved an entry at %v that differs from a peer's, or follows another", n, e.Position)
-		}
-		e.holders |= bit
+		e := n.hold(at, entry)
 		l.synced, at = append(l.synced, e), e.Position
 	}
 	for _, e := range replaced {
 		if l.group.isCommitted(e) && e.disks() < protocol.Majority {
 			n.sim.violate("%s dropped the committed entry %v, which leaves it on %d disks", n, e.Position, e.disks())
+		}
+	}
+}
+
+func (n *node) holderBit() uint64 { return 1 << (8*int(n.Node.Site) + n.moves%8) }
+
+// hold notes that the node's disk durably has an entry, which follows a position.
+func (n *node) hold(after storage.Position, entry storage.Entry) *logEntry {
+	next := logEntry{storage.Position{Index: after.Index + 1, Term: entry.Term}, after, xxhash.Sum64(entry.Data) + uint64(entry.Kind), consensus.Kind(entry.Kind) == raftpb.EntryConfChangeV2, 0}
+	e := n.log.group.entries[next.Position]
+	if e == nil {
+		e = new(next)
+		n.log.group.entries[e.Position] = e
+	} else if e.hash != next.hash || e.previous != after {
+		n.sim.violate("%s saved an entry at %v that differs from a peer's, or follows another", n, e.Position)
+	}
+	e.holders |= n.holderBit()
+	return e
+}
+
+// holdImage takes in the log of an image that has just been put on the node's disk. An image has what
+// the process had written, synced or not, and all of it is durable now, though no sync has said so.
+func (n *node) holdImage() {
+	for _, name := range n.Disk.Files() {
+		for record := range storage.Records(name, n.Disk.Content(name), 0) {
+			at := record.Run.After
+			for _, entry := range record.Run.Entries {
+				at = n.hold(at, entry).Position
+			}
 		}
 	}
 }

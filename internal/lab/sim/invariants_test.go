@@ -1,0 +1,50 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"kestrel.example/kestrel/internal/lab/world"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/replica/storage"
+)
+
+// Two disks have synced a log, and its leader commits it. Whether that is right turns on the third disk.
+// Seed 8082001429 once raised a false alarm in the second case (bug 233).
+func TestACommitNeedsThreeDisksThatDurablyHoldTheEntry(t *testing.T) {
+	source := newDrama(t, 1, nil).replica(protocol.Shard, 0)
+	segment := source.Disk.Files()[slices.IndexFunc(source.Disk.Files(), func(name string) bool { return liveSegmentBytes(source.Disk, name) > 0 })]
+	write := func(d *world.Disk) storage.File {
+		file := must(d.FS().Create(segment))
+		must(file.WriteAt(source.Disk.Content(segment), 0))
+		return file
+	}
+	unsynced := world.NewDisk(1)
+	write(unsynced)
+	for _, c := range []struct {
+		third string
+		make  func(*node)
+		alarm bool
+	}{
+		{"has synced it", func(n *node) { write(n.Disk).Sync() }, false},
+		{"is restored from a backup that was taken before the sync", func(n *node) { n.images = []world.Image{unsynced.Image()}; restore(n) }, false},
+		{"has only written it", func(n *node) { write(n.Disk) }, true},
+		{"has only written it, and been backed up", func(n *node) { write(n.Disk); n.backUp() }, true},
+		{"is restored from a backup that was taken before the write", func(n *node) { n.backUp(); restore(n) }, true},
+	} {
+		r, log := newRun(1, Options{}), newGroupLog()
+		var nodes []*node
+		for site := range protocol.Site(protocol.Majority) {
+			n := &node{Host: r.Add(source.Node.At(site), nil), sim: r.simulation, log: replicaLog{group: log}}
+			n.Disk.Saved, nodes = n.saved, append(nodes, n)
+		}
+		write(nodes[0].Disk).Sync()
+		write(nodes[1].Disk).Sync()
+		c.make(nodes[2])
+		log.commit(nodes[0], *source.inspect().Replica)
+		if said := strings.Join(r.result.Violations, "\n"); c.alarm != (said != "") || c.alarm && !strings.HasSuffix(said, "which is on 2 disks") {
+			t.Errorf("the third disk %s, and the violations are %q", c.third, said)
+		}
+	}
+}
