@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"time"
@@ -14,6 +13,7 @@ import (
 	"kestrel.example/kestrel/client"
 	"kestrel.example/kestrel/internal/base/sleep"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/money"
 )
 
 const (
@@ -63,9 +63,9 @@ func runAudit(ctx context.Context, c *client.Client) (*api.Audit, error) {
 func printAudit(out *printer, a *api.Audit) error {
 	err := out.print(map[string]any{
 		"balanced":          a.Balanced,
-		"unspent_value":     json.Number(a.UnspentValue),
-		"minted":            json.Number(a.Minted),
-		"redeemed":          json.Number(a.Redeemed),
+		"unspent_value":     money.JSONAmount(a.UnspentValue),
+		"minted":            money.JSONAmount(a.Minted),
+		"redeemed":          money.JSONAmount(a.Redeemed),
 		"coins":             a.Coins,
 		"worthless_coins":   a.WorthlessCoins,
 		"unreadable_hashes": a.UnreadableHashes,
