@@ -1,19 +1,43 @@
 // Makes one payment over HTTP/JSON. See README.md.
-import { randomBytes } from "node:crypto";
-import { existsSync, readFileSync, writeFileSync } from "node:fs";
+import { createHash, randomBytes, randomUUID } from "node:crypto";
+import { closeSync, existsSync, fsyncSync, linkSync, openSync, readFileSync, realpathSync, unlinkSync, writeFileSync } from "node:fs";
 import { request } from "node:https";
+import { dirname } from "node:path";
 import { checkServerIdentity } from "node:tls";
 import { json } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 import { coinOfReceipt, keyFromSeed, signPayment, writeReceipt } from "./kestrel.mjs";
 
-const [keyFile, dir, receipt, payee] = process.argv.slice(2);
+const [keyFile, dir] = process.argv.slice(2);
+const receipt = process.argv[4]?.trim();
+const payee = process.argv[5]?.trim().toLowerCase();
 if (!keyFile || (dir && !payee)) {
   console.error("usage: node pay.mjs KEY-FILE [CLUSTER-DIR RECEIPT PAYEE-ADDRESS]");
   process.exit(2);
 }
-if (!existsSync(keyFile)) writeFileSync(keyFile, randomBytes(32).toString("hex"), { mode: 0o600, flush: true });
-const key = keyFromSeed(readFileSync(keyFile, "utf8"));
+
+// readOrCreate returns a file's text once that is safe from a power cut. If two runs race to create it, both get the winner's.
+async function readOrCreate(file, makeText) {
+  if (!existsSync(file)) {
+    const draft = `${file}.${randomUUID()}`;
+    writeFileSync(draft, await makeText(), { mode: 0o600, flush: true });
+    try {
+      linkSync(draft, file);
+    } catch (error) {
+      if (error.code !== "EEXIST") throw error;
+    } finally {
+      unlinkSync(draft);
+    }
+  }
+  if (process.platform !== "win32") { // which cannot sync a directory
+    const directory = openSync(dirname(file));
+    fsyncSync(directory);
+    closeSync(directory);
+  }
+  return readFileSync(file, "utf8").trim();
+}
+
+const key = keyFromSeed(await readOrCreate(keyFile, () => randomBytes(32).toString("hex")));
 if (!dir) {
   console.log(key.address);
   process.exit(0);
@@ -42,7 +66,8 @@ async function call(method, message, willDo) {
     if (willDo(reply)) return reply;
     await sleep(Math.random() * Math.min(50 * 2 ** i, 2000));
   }
-  throw new Error(`${method} got no final answer; the last was ${JSON.stringify(reply)}`);
+  console.error(`Not yet known: run this again. ${method} got no final answer; the last was ${JSON.stringify(reply)}`);
+  process.exit(3);
 }
 
 // agreedTime returns the median of the validators' clocks. By one that is wrong, the
@@ -54,16 +79,32 @@ async function agreedTime() {
   return times.toSorted((a, b) => a - b)[(times.length - 1) / 2];
 }
 
-const info = await call("Info", {}, (reply) => reply.network);
-if (info.protocolVersion !== 1) throw new Error(`the cluster speaks version ${info.protocolVersion}`);
+// sign returns a new payment of the whole coin, and the payee's receipt for it.
+async function sign(coin) {
+  const info = await call("Info", {}, (reply) => reply.network);
+  if (info.protocolVersion !== 1) throw new Error(`the cluster speaks version ${info.protocolVersion}`);
+  const output = { key_version: info.keyVersion ?? 0, owner: payee, value: coin.value };
+  const expiry = (await agreedTime()) + Math.ceil(info.admissionWindowSeconds / 2);
+  const { bytes, digest, id } = signPayment(info.network, { expiry, nonce: 0, kind: 0, amount: 0, inputs: [coin], outputs: [output] }, [key]);
+  return { payee, payment: bytes.toString("base64"), receipt: writeReceipt(expiry, digest, { payment: id, index: 0, ...output }) };
+}
 
+// Each payment is saved before it is sent, in a file that is named after its coin and never removed. So a later run
+// sends the same bytes, and gets the same answer. It signs another only once every saved one has failed for good.
 const coin = coinOfReceipt(receipt);
-const output = { key_version: info.keyVersion ?? 0, owner: payee, value: coin.value };
-const expiry = (await agreedTime()) + Math.floor(info.admissionWindowSeconds / 2);
-const { bytes, digest, id } = signPayment(info.network, { expiry, nonce: 0, kind: 0, amount: 0, inputs: [coin], outputs: [output] }, [key]);
-
-// The receipt is the only record of the new coin, so it is out before the payment is.
-console.log(writeReceipt(expiry, digest, { payment: id, index: 0, ...output }));
-const reply = await call("Submit", { payment: bytes.toString("base64") }, (r) => r.answer && r.answer !== "ANSWER_TRY_AGAIN");
-console.error(reply.answer, reply.reason, reply.detail ?? "");
-process.exit(reply.answer === "ANSWER_CONFIRMED" ? 0 : 1);
+const coinName = createHash("sha256").update(JSON.stringify(coin)).digest("hex").slice(0, 32);
+for (let attempt = 1; ; attempt++) {
+  const file = `${realpathSync(keyFile)}.${coinName}.${attempt}.json`;
+  const isNew = !existsSync(file);
+  const saved = JSON.parse(await readOrCreate(file, async () => JSON.stringify(await sign(coin))));
+  const reply = await call("Submit", { payment: saved.payment }, (r) => r.answer && r.answer !== "ANSWER_TRY_AGAIN");
+  const confirmed = reply.answer === "ANSWER_CONFIRMED";
+  if (!confirmed && !isNew) continue;
+  if (confirmed && saved.payee !== payee) {
+    console.error(`Not paid: an earlier run paid this coin to ${saved.payee}. The receipt is in ${file}.`);
+    process.exit(1);
+  }
+  console.error(reply.answer, reply.reason, reply.detail ?? "");
+  if (confirmed) console.log(saved.receipt);
+  process.exit(confirmed ? 0 : 1);
+}

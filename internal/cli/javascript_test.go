@@ -1,0 +1,42 @@
+//go:build tooling
+
+package cli
+
+import (
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+)
+
+// Bug 215. This test needs Node.
+func TestTheJavaScriptExampleMayBeRunAgain(t *testing.T) {
+	d := startDemo(t, t.TempDir())
+	pay := func(args ...string) (printed, said string, exitCode int) {
+		var complaints strings.Builder
+		cmd := exec.CommandContext(t.Context(), "node", append([]string{"../../examples/javascript/pay.mjs", d.path("js.key")}, args...)...)
+		cmd.Stderr = &complaints
+		out, _ := cmd.Output()
+		return strings.TrimSpace(string(out)), complaints.String(), cmd.ProcessState.ExitCode()
+	}
+	address, _, _ := pay()
+	coin := d.run("wallet pay" + atDemo + " --wallet @alice.wallet " + address + " 40")["receipt"].(string)
+
+	first, said, exitCode := pay(d.dir, coin, d.address("bob"))
+	if exitCode != 0 {
+		t.Fatalf("the first run exited with %d: %s", exitCode, said)
+	}
+	time.Sleep(time.Second) // a payment that was signed anew would now have another expiry
+	if again, said, exitCode := pay(d.dir, coin+"\r\n", " "+strings.ToUpper(d.address("bob"))); again != first || exitCode != 0 || !strings.HasPrefix(said, "ANSWER_CONFIRMED") {
+		t.Errorf("the second run printed %q after %q, and exited with %d: %s", again, first, exitCode, said)
+	}
+	if printed, said, exitCode := pay(d.dir, coin, d.address("alice")); printed != "" || exitCode != 1 || !strings.Contains(said, d.address("bob")) {
+		t.Errorf("a run for another payee printed %q, and exited with %d: %s", printed, exitCode, said)
+	}
+	for range 2 {
+		if printed, said, exitCode := pay(d.dir, first, address); printed != "" || exitCode != 1 || !strings.HasPrefix(said, "ANSWER_INVALID") {
+			t.Errorf("a run with another's coin printed %q, and exited with %d: %s", printed, exitCode, said)
+		}
+	}
+	d.expect("wallet receive"+atDemo+" --wallet @bob.wallet "+first, "received", 40.0)
+}
