@@ -8,7 +8,9 @@ package api
 //go:generate go -C ../tools tool buf generate ../proto --template ../proto/buf.gen.yaml
 
 import (
+	"cmp"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -64,14 +66,26 @@ func PublishedLimits() *Limits {
 // NewRef returns the message for r.
 func NewRef(r money.Ref) *Ref { return &Ref{Expiry: r.Expiry, Digest: r.Digest.String()} }
 
-// Parse is the inverse of [NewRef].
+// Parse is the inverse of [NewRef]. Its error names the field. It refuses an expiry of 0, which is how a missing one
+// reads: that would name another payment, which has expired.
 func (x *Ref) Parse() (money.Ref, error) {
 	r := money.Ref{Expiry: x.GetExpiry()}
-	if r.Expiry < 0 {
-		return money.Ref{}, fmt.Errorf("the expiry is %d: give Unix seconds, as in the payment", r.Expiry)
+	if r.Expiry <= 0 {
+		return money.Ref{}, errors.New(`the field "expiry" is missing, or not above 0: give Unix seconds, as in the payment`)
 	}
-	err := r.Digest.UnmarshalText([]byte(x.GetDigest()))
+	err := parseField("digest", x.GetDigest(), r.Digest.UnmarshalText)
 	return r, err
+}
+
+// parseField reads a field that must not be empty.
+func parseField(name, text string, parse func([]byte) error) error {
+	if text == "" {
+		return fmt.Errorf("the field %q is missing", name)
+	}
+	if err := parse([]byte(text)); err != nil {
+		return fmt.Errorf("the field %q: %w", name, err)
+	}
+	return nil
 }
 
 // NewCoin returns the message for c.
@@ -85,16 +99,12 @@ func NewCoin(c money.Coin) *Coin {
 	}
 }
 
-// Parse is the inverse of [NewCoin].
+// Parse is the inverse of [NewCoin]. Its error names the field.
 func (x *Coin) Parse() (money.Coin, error) {
 	if x.GetIndex() > math.MaxUint16 || x.GetKeyVersion() > math.MaxUint8 || x.GetValue() > money.MaxValue {
 		return money.Coin{}, fmt.Errorf("no coin has index %d, key version %d and value %d: one is too large", x.Index, x.KeyVersion, x.Value)
 	}
-	owner, err := money.ParseAddress(x.GetOwner())
-	if err != nil {
-		return money.Coin{}, err
-	}
-	c := money.Coin{Index: uint16(x.Index), Output: money.Output{KeyVersion: uint8(x.KeyVersion), Owner: owner, Value: x.Value}}
-	err = c.Payment.UnmarshalText([]byte(x.Payment))
+	c := money.Coin{Index: uint16(x.GetIndex()), Output: money.Output{KeyVersion: uint8(x.GetKeyVersion()), Value: x.GetValue()}}
+	err := cmp.Or(parseField("payment", x.GetPayment(), c.Payment.UnmarshalText), parseField("owner", x.GetOwner(), c.Owner.UnmarshalText))
 	return c, err
 }

@@ -25,6 +25,7 @@ type connKey struct{}
 // server's handler must admit the callers that it knows; see [ConnOf].
 func ServeHTTP(ctx context.Context, server *http.Server, l net.Listener, limits Limits) (err error) {
 	server.MaxHeaderBytes, server.ReadHeaderTimeout, server.IdleTimeout = maxHeaderBytes, headerTimeout, idleTimeout
+	server.Handler = uncached(server.Handler)
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
 		if secure, ok := conn.(*tls.Conn); ok {
 			conn = secure.NetConn()
@@ -41,6 +42,14 @@ func ServeHTTP(ctx context.Context, server *http.Server, l net.Listener, limits 
 		return nil
 	}
 	return fmt.Errorf("serving %s: %w", l.Addr(), err)
+}
+
+// uncached forbids a proxy to keep any answer. One that it kept could call a spent coin unspent, or a stopped node ready.
+func uncached(next http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Cache-Control", "no-store")
+		next.ServeHTTP(w, r)
+	}
 }
 
 // ConnOf returns the connection on which [ServeHTTP] received a request.

@@ -5,14 +5,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"kestrel.example/kestrel/internal/base/sleep"
+	"kestrel.example/kestrel/internal/base/strict"
 	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/ops/pki"
@@ -224,7 +223,10 @@ func (k *Keeper) certify(ctx context.Context) {
 // serveSignature signs a version once the replica has applied it. A replica whose own state does not
 // follow from the node's copy signs nothing, so one that has gone back cannot begin another line of versions.
 func (k *Keeper) serveSignature(w http.ResponseWriter, r *http.Request) {
-	version, _ := strconv.ParseUint(r.FormValue("version"), 10, 64)
+	var version uint64
+	if err := strict.OnlyQuery(r, strict.Fields{"version": strict.Number(&version)}); strict.Refused(w, err, strict.Require("version", version > 0)) {
+		return
+	}
 	ctx, cancel := k.withTimeout(r.Context(), attemptTimeout, coldTrips)
 	defer cancel()
 	for {
@@ -279,16 +281,16 @@ func (k *Keeper) Objection() string {
 
 // serveCommand answers with the node's copy of the map, from which the caller can see that its command was carried out.
 func (k *Keeper) serveCommand(w http.ResponseWriter, r *http.Request) {
-	text, readErr := io.ReadAll(http.MaxBytesReader(w, r.Body, maxCommandBytes))
-	c, err := clustermap.DecodeCommand(text)
-	if err = errors.Join(readErr, err); err == nil {
-		id, _ := pki.Peer(r.TLS)
-		if id.Role != protocol.Operator {
-			c = clustermap.Command{Verb: clustermap.Claim, Token: c.Token}
-		}
-		c.Caller = clustermap.Caller{Role: id.Role, Name: id.Name, Serial: id.Serial}
-		err = k.execute(r.Context(), c)
+	c, err := readCommand(w, r)
+	if strict.Refused(w, err) {
+		return
 	}
+	id, _ := pki.Peer(r.TLS)
+	if id.Role != protocol.Operator {
+		c = clustermap.Command{Verb: clustermap.Claim, Token: c.Token}
+	}
+	c.Caller = clustermap.Caller{Role: id.Role, Name: id.Name, Serial: id.Serial}
+	err = k.execute(r.Context(), c)
 	held := k.Client.cluster.Map()
 	_, made := held.Made(c.Token)
 	switch {

@@ -1,14 +1,17 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"sync"
 	"time"
 
+	"kestrel.example/kestrel/internal/base/strict"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/health"
 	"kestrel.example/kestrel/internal/timing"
@@ -24,11 +27,12 @@ const (
 // servePings takes a list of nodes, and answers with those that this one cannot reach.
 func (p Port) servePings(w http.ResponseWriter, r *http.Request) {
 	var nodes []protocol.Node
-	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxPingsBytes)).Decode(&nodes); err != nil {
-		http.Error(w, err.Error(), http.StatusBadRequest)
+	var trip time.Duration
+	text, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxPingsBytes))
+	if strict.Refused(w, cmp.Or(err, strict.JSON(text, &nodes)), strict.Query(r, strict.Fields{"trip": tripField(&trip)})) {
 		return
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), allowFor(pingTimeout, 2*coldTrips, tripOf(r)))
+	ctx, cancel := context.WithTimeout(r.Context(), allowFor(pingTimeout, 2*coldTrips, trip))
 	defer cancel()
 	_ = json.NewEncoder(w).Encode(p.Unreached(ctx, nodes)) // fails only if the caller has gone
 }

@@ -1,10 +1,10 @@
 package admin
 
 import (
-	"net/http"
 	"slices"
 	"time"
 
+	"kestrel.example/kestrel/internal/base/strict"
 	"kestrel.example/kestrel/internal/protocol/health"
 	"kestrel.example/kestrel/internal/timing"
 )
@@ -37,8 +37,11 @@ func medianTrip(reports []health.Report) time.Duration {
 	return time.Duration(trips[len(trips)/2]) * time.Millisecond
 }
 
-// tripOf returns the round trip that a request names.
-func tripOf(r *http.Request) time.Duration {
-	trip, _ := time.ParseDuration(r.FormValue("trip"))
-	return min(trip, timing.LongestRoundTrip)
+// tripField reads the round trip that a request names.
+func tripField(into *time.Duration) strict.Field {
+	return func(text string) error {
+		trip, err := time.ParseDuration(text)
+		*into = min(trip, timing.LongestRoundTrip)
+		return err
+	}
 }

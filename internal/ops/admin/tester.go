@@ -7,13 +7,13 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"kestrel.example/kestrel/internal/base/sleep"
+	"kestrel.example/kestrel/internal/base/strict"
 	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/health"
@@ -168,9 +168,12 @@ func newTestRuns(p Port) *testRuns {
 }
 
 func (t *testRuns) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	shards, _ := strconv.Atoi(r.FormValue("shards"))
-	expiry, _ := strconv.ParseInt(r.FormValue("expiry"), 10, 64)
-	run := t.join(shards, expiry, tripOf(r))
+	var asked testRun
+	err := strict.OnlyQuery(r, strict.Fields{"shards": strict.Number(&asked.shards), "expiry": strict.Number(&asked.expiry), "trip": tripField(&asked.trip)})
+	if strict.Refused(w, err, strict.Require("expiry", asked.expiry != 0)) {
+		return
+	}
+	run := t.join(asked.shards, asked.expiry, asked.trip)
 	<-run.done
 	if !run.ran {
 		http.Error(w, "it is not running a validator", http.StatusServiceUnavailable)

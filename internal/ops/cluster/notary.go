@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"kestrel.example/kestrel/api"
+	"kestrel.example/kestrel/internal/base/strict"
 	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/ops/pki"
 	"kestrel.example/kestrel/internal/protocol"
@@ -79,7 +80,7 @@ func (n Notary) SignedAt(m, held *clustermap.Map, signatures ...clustermap.Signa
 // The signers must be good by the copy itself, and by the copy that the reader holds, if that is not nil.
 func (n Notary) DecodeCopy(text []byte, held *clustermap.Map) (*clustermap.Map, error) {
 	var signed signedCopy
-	if err := json.Unmarshal(text, &signed); err != nil {
+	if err := strict.JSON(text, &signed); err != nil {
 		return nil, fmt.Errorf("the copy of the map is damaged: %w", err)
 	}
 	// Nothing is read from the map yet, or damage could pass for the format of a later release.

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/base/listen"
+	"kestrel.example/kestrel/internal/base/strict"
 	"kestrel.example/kestrel/internal/ops/admin"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/health"
@@ -111,11 +112,11 @@ func (c *Console) routes() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, r *http.Request) { http.ServeFileFS(w, r, files, "page/index.html") })
 	mux.Handle("GET /page/{file}", http.FileServerFS(files))
-	mux.HandleFunc("GET /state", c.serveState)
+	mux.HandleFunc("GET /state", strict.NoFields(c.serveState))
 	if c.controls != nil {
-		mux.Handle("POST /sites/{site}/stop", c.control(c.controls.StopSite))
-		mux.Handle("POST /sites/{site}/start", c.control(c.controls.StartSite))
-		mux.HandleFunc("POST /shards", func(w http.ResponseWriter, _ *http.Request) { c.act(w, c.controls.AddShard) })
+		mux.Handle("POST /sites/{site}/stop", strict.NoFields(c.control(c.controls.StopSite)))
+		mux.Handle("POST /sites/{site}/start", strict.NoFields(c.control(c.controls.StartSite)))
+		mux.HandleFunc("POST /shards", strict.NoFields(func(w http.ResponseWriter, _ *http.Request) { c.act(w, c.controls.AddShard) }))
 	}
 	return mux
 }
@@ -160,7 +161,6 @@ func guard(next http.Handler) http.HandlerFunc {
 		conn.Admit(conn.Source(), nil) // there is no login, so an address is all that tells callers apart
 		w.Header().Set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
-		w.Header().Set("Cache-Control", "no-store")
 		next.ServeHTTP(w, r)
 	}
 }

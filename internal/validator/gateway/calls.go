@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -65,6 +66,9 @@ func (r *rolls) of(m *clustermap.Map) *api.SignedRoll {
 }
 
 func (s providerService) Submit(ctx context.Context, r *connect.Request[api.SubmitRequest]) (*connect.Response[api.SubmitResponse], error) {
+	if len(r.Msg.Payment) == 0 {
+		return nil, refusal(connect.CodeInvalidArgument, `the field "payment" is missing`)
+	}
 	response, answers := new(api.SubmitResponse), newAnswers[api.Reason](1)
 	payment := s.newSubmission(callOf(ctx).account, [][]byte{r.Msg.Payment}, r.Msg.AgeMs, answers.put)
 	var idSum guard.Sum
@@ -106,7 +110,7 @@ func (s providerService) Outcomes(ctx context.Context, r *connect.Request[api.Ou
 }
 
 func (s providerService) Coins(ctx context.Context, r *connect.Request[api.CoinsRequest]) (*connect.Response[api.CoinsResponse], error) {
-	coins, err := parseAll(r.Msg.Coins, (*api.Coin).Parse)
+	coins, err := parseAll(r.Msg.Coins, s.parseCoin)
 	if err != nil {
 		return nil, err
 	}
@@ -117,6 +121,15 @@ func (s providerService) Coins(ctx context.Context, r *connect.Request[api.Coins
 	}
 	sum.Check(sumOfCoins(coins))
 	return connect.NewResponse(&api.CoinsResponse{States: states}), nil
+}
+
+// parseCoin refuses a value of 0, which is how a missing one reads, unless the coin could be the issuer's authority coin.
+func (g *Gateway) parseCoin(message *api.Coin) (money.Coin, error) {
+	coin, err := message.Parse()
+	if err == nil && coin.Value == 0 && (coin.Owner != g.issuer || coin.Index != 0) {
+		err = errors.New(`the field "value" is missing, or 0: only the issuer's authority coin is worth nothing`)
+	}
+	return coin, err
 }
 
 func sumOfCoins(coins []money.Coin) (sum guard.Sum) {
