@@ -14,7 +14,7 @@ func TestAMissingOrUnknownFieldOfAnOperatorsRequestIsRefusedByName(t *testing.T)
 	operator := b.operator()
 	for _, test := range []struct{ request, body, field string }{
 		{"POST /map/commands", `{"token": "1", "verb": "limit", "provider": "default", "limit": 5}`, "limit"},
-		{"POST /map/commands", `{"token": "2", "verb": "remove", "role": "shard", "shard": 3}`, "shard"},
+		{"POST /map/commands", `{"token": "2", "verb": "remove", "role": 3, "shard": 3}`, "shard"},
 		{"POST /map/commands", `{"token": "3", "verb": "move", "endpoints": {"shard-0-a": {"hostname": "h"}}}`, "hostname"},
 		{"POST /map/commands?dry-run=true", `{"token": "4", "verb": "limit", "provider": "default", "amount": 5}`, "dry-run"},
 		{"POST /map/commands", `{"token": "5", "verb": "limit", "amount": 5}`, "provider"},
