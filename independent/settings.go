@@ -109,16 +109,23 @@ func (s editor) firstAnswer(inputs, outputs int) string {
 	return t.sendOnce(p)
 }
 
-// retainAndRepent sets a retention period at two sites, then at all, and then at none. A site is wiped on the way, and
-// comes to be needed. An outcome may be forgotten meanwhile, but none may change.
+// retainAndRepent sets a retention period in two sites' files, which must do nothing, then in the map, and then nowhere.
+// A site is wiped on the way, and comes to be needed. An outcome may be forgotten meanwhile, but none may change.
 func (s editor) retainAndRepent() (err error) {
 	retain := func(_, text string) string {
-		return withSetting(text, "outcome_retention_seconds", int(retention/second))
+		return strings.Replace(text, "[tunables]", "[tunables]\noutcome_retention_seconds = 1", 1)
+	}
+	keep := func(period string) {
+		_, refusal := (&operator{cluster: s.cluster}).operate("change", "retention", period)
+		err = errors.Join(err, refusal)
 	}
 	order := s.ranked()
 	s.spell("a retention period set at sites "+order[:2]+", then at all, and then at none", 0, func(context.Context) {
 		sleep(s.ctx, time.Duration(retention))
 		for _, edited := range []string{order[:2], sites} {
+			if edited == sites {
+				keep(fmt.Sprint(int(retention/second), "s"))
+			}
 			s.edit(edited, retain)
 			for range 4 {
 				sleep(s.ctx, 5*time.Second)
@@ -126,10 +133,11 @@ func (s editor) retainAndRepent() (err error) {
 			}
 		}
 		mended, restart := s.cluster.record.harm(order[:1]), s.cluster.killNow(s.cluster.replicas(order[:1]))
-		err = s.cluster.onDisks(order[:1], emptied.script)
+		err = errors.Join(err, s.cluster.onDisks(order[:1], emptied.script))
 		restart()
 		err = errors.Join(err, s.cluster.awaitHealth())
 		mended()
+		keep("forever")
 		s.edit(sites, nil)
 		s.untilSettling()
 		s.load.askAgain()

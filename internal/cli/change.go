@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -32,7 +33,7 @@ interrupting a command ends only the watching. docs/changing.md has the procedur
 		addGroupsCommand(protocol.Validator, "Add validators at every site"),
 		removeCommand("drain-shard", "Move a shard's coins to the others, and remove it", protocol.Shard),
 		removeCommand("remove-validator", "Remove the validator with this number from every site", protocol.Validator),
-		moveReplicaCommand(), moveSiteCommand(), callOffCommand(), watchCommand(), refoundCommand(),
+		moveReplicaCommand(), moveSiteCommand(), retentionCommand(), callOffCommand(), watchCommand(), refoundCommand(),
 	)
 	return cmd
 }
@@ -289,6 +290,7 @@ func (o operator) change(ctx context.Context, dryRun bool, command clustermap.Co
 		return nil, 0, err
 	}
 	command.Token, command.Caller = "dry run", clustermap.Caller{Role: o.id.Role, Name: o.id.Name, Serial: o.id.Serial}
+	command.Facts.Now = time.Now()
 	next, err := m.Apply(command)
 	return next, m.Version + 1, err
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/money"
@@ -95,6 +96,9 @@ func (o *initOptions) addFlags(cmd *cobra.Command) {
 	// This lets one machine mint with no key holders. It is off because whoever has that machine could then make money, so use it only
 	// for a trial. No gain was measured. See journal/issuer-orders.md.
 	flags.IntVar(&plan.TrialIssuerKeys, "trial-issuer-keys", 0, "generate this many issuer keys here instead")
+	// This lets a trial rehearse a cut of the retention in seconds, where a real cluster takes a day and then a week. It is off because
+	// that day is the time in which to notice a mistake, and only a trial can have it. See journal/settings.md.
+	flags.Int64Var(&plan.TrialDaySeconds, "trial-day-seconds", 0, "in a trial: count so many seconds as a day, for the delay and the least period of \"kestrel change retention\"")
 	flags.IntVar(&plan.IssuerThreshold, "issuer-threshold", cluster.DefaultIssuerThreshold, "how many of the issuer's keys must sign")
 	flags.Int64Var(&plan.AdmissionWindowSeconds, "admission-window-seconds", cluster.DefaultAdmissionWindowSeconds, "how long before its expiry a payment may be admitted")
 	flags.Int64Var(&plan.OutcomeBucketSeconds, "outcome-bucket-seconds", cluster.DefaultOutcomeBucketSeconds, "the span of expiries whose outcomes are sealed together")
@@ -107,6 +111,7 @@ func (o *initOptions) addFlags(cmd *cobra.Command) {
 	cmd.MarkFlagsOneRequired("hosts", "site")
 	cmd.MarkFlagsOneRequired("issuer-key", "trial-issuer-keys")
 	cmd.MarkFlagsMutuallyExclusive("issuer-key", "trial-issuer-keys")
+	cmd.MarkFlagsMutuallyExclusive("issuer-key", "trial-day-seconds")
 	cmd.MarkFlagsRequiredTogether("rate", "host-cores", "host-memory-gib")
 }
 
@@ -155,8 +160,17 @@ func (o *initOptions) completePlan(flags *pflag.FlagSet) (plan cluster.Plan, err
 			return plan, err
 		}
 	}
-	plan.Nodes, err = plan.Leaders.Place(plan.Layout, hosts, o.basePort)
-	return plan, err
+	if plan.Nodes, err = plan.Leaders.Place(plan.Layout, hosts, o.basePort); err != nil {
+		return plan, err
+	}
+	if day := int64(clustermap.Day.Seconds()); plan.TrialDaySeconds < 0 || plan.TrialDaySeconds > day {
+		return plan, fmt.Errorf("--trial-day-seconds is %d: use a number from 1 to %d", plan.TrialDaySeconds, day)
+	}
+	if len(plan.IssuerKeys) == 0 { // a trial
+		return plan, nil
+	}
+	plan.ProviderLimit = clustermap.NewProvidersLimit
+	return plan, cluster.CheckApart(plan.Nodes)
 }
 
 // size chooses those parts of a plan's layout that no flag has given.

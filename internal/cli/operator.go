@@ -36,6 +36,9 @@ func asOperator(cmd *cobra.Command, run func(o operator, args []string) error) *
 		if err != nil {
 			return err
 		}
+		if notice := c.Ignored(); notice != "" {
+			cmd.PrintErrln(notice)
+		}
 		credential, err := c.Credential(protocol.Operator, *credentialPath)
 		if err != nil {
 			return err

@@ -173,7 +173,7 @@ func (m *Map) begin(verb string, step Step, nodes []protocol.Node) (*Job, error)
 	if len(nodes) == 0 {
 		return nil, fmt.Errorf("there is no node to %s", verb)
 	}
-	if underWay := m.UnderWay(); len(underWay) >= maxJobsUnderWay {
+	if underWay := m.AtWork(); len(underWay) >= maxJobsUnderWay {
 		return nil, busy(underWay[0])
 	}
 	// A coordinator is added alone, so that it can learn a table of owners that is not changing.
@@ -181,7 +181,7 @@ func (m *Map) begin(verb string, step Step, nodes []protocol.Node) (*Job, error)
 		return (j.role() == protocol.Coordinator || j.role() == protocol.Shard) && !j.moves()
 	}
 	job := &Job{Number: m.Version, Nodes: nodes, Step: step}
-	for _, other := range m.UnderWay() {
+	for _, other := range m.AtWork() {
 		if setsGoal(job) && setsGoal(other) && (job.role() == protocol.Coordinator || other.role() == protocol.Coordinator) {
 			return nil, busy(other)
 		}
@@ -197,13 +197,18 @@ func (m *Map) begin(verb string, step Step, nodes []protocol.Node) (*Job, error)
 			names = append(names, health.GroupName(node))
 		}
 	}
+	job.What = verb + " " + strings.Join(names, ", ")
+	m.addJob(job)
+	return job, nil
+}
+
+// addJob forgets the oldest jobs that have ended, to make room.
+func (m *Map) addJob(job *Job) {
 	for len(m.Jobs)-len(m.UnderWay()) >= endedJobsKept {
 		oldest := slices.IndexFunc(m.Jobs, func(j *Job) bool { return j.Step == Done })
 		m.Jobs = slices.Delete(m.Jobs, oldest, oldest+1)
 	}
-	job.What = verb + " " + strings.Join(names, ", ")
 	m.Jobs = append(m.Jobs, job)
-	return job, nil
 }
 
 func busy(job *Job) error {
@@ -223,7 +228,7 @@ func (m *Map) CallOff(number uint64, facts Facts) (*Job, error) {
 		m.remove(job)
 	case job.Step == Swapping && mayHaveTheVote(job, m.Diagnose(facts.Reports), facts):
 		return nil, fmt.Errorf("job %d is too far on to be called off, since a new host may already have its replica's vote: wait for it", number)
-	case job.Step == Leaving || job.moves():
+	case job.Step == Leaving || job.Step == Waiting || job.moves():
 		job.To = nil
 		job.goOn(Done)
 	case job.Step == Draining:

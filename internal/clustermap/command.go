@@ -29,7 +29,7 @@ const (
 // A Verb says what a command does.
 type Verb string
 
-// The verbs, each with the fields of [Command] that it reads. All but the last two are for operators.
+// The verbs, each with the fields of [Command] that it reads. All but the last three are for operators.
 const (
 	Add       Verb = "add"        // Endpoints, of the nodes that [Map.NewNodes] names
 	Remove    Verb = "remove"     // Role and Group, of a shard or a validator
@@ -39,6 +39,8 @@ const (
 	Revoke    Verb = "revoke"     // Provider, Serial or both
 	Limit     Verb = "limit"      // Provider and Amount
 	LimitDust Verb = "limit-dust" // Provider and Amount
+	Retain    Verb = "retain"     // Seconds and At
+	Wait      Verb = "wait"       // Job and Seconds; the map's leader says how much is left of a cut's wait
 	Claim     Verb = "claim"      // a new replica asks for the right to found its place in its group
 	Advance   Verb = "advance"    // After; the map's leader takes the jobs as far as the facts allow
 )
@@ -57,6 +59,8 @@ type Command struct {
 	Provider  string                     `json:"provider,omitzero"`
 	Serial    string                     `json:"serial,omitzero"`
 	Amount    int                        `json:"amount,omitzero"`
+	Seconds   int64                      `json:"seconds,omitzero"`
+	At        int64                      `json:"at,omitzero"`    // the Unix time on the caller's clock
 	After     uint64                     `json:"after,omitzero"` // the version for which the facts were gathered
 
 	// The map's leader fills in the rest, whatever the caller sent.
@@ -162,13 +166,13 @@ func (c Command) authorize(m *Map) error {
 	inService := isNode && m.Knows(node, generation) && generation <= m.Version
 	_, repeated := m.Made(c.Token)
 	switch {
-	case c.Verb == Advance && inService && node.Role == protocol.Map:
+	case (c.Verb == Advance || c.Verb == Wait) && inService && node.Role == protocol.Map:
 		return nil
 	case c.Token == "" || len(c.Token) > maxTokenBytes || repeated:
 		return errors.New("a command needs a token that has not been used")
 	case c.Verb == Claim && inService:
 		return nil
-	case c.Verb == Claim || c.Verb == Advance || c.Caller.Role != protocol.Operator:
+	case c.Verb == Claim || c.Verb == Advance || c.Verb == Wait || c.Caller.Role != protocol.Operator:
 		return fmt.Errorf("%s %q may not give the command %q", c.Caller.Role, c.Caller.Name, c.Verb)
 	case !m.Admits(c.Caller.Role, c.Caller.Name, c.Caller.Serial):
 		return errors.New("use an operator's credential that has not been revoked")
@@ -205,6 +209,10 @@ func (c Command) carryOut(m *Map) (err error) {
 		err = m.Limit(c.Provider, c.Amount)
 	case LimitDust:
 		err = m.LimitDust(c.Provider, c.Amount)
+	case Retain:
+		err = m.retain(c.Seconds, min(c.At, c.Facts.Now.Unix())) // so one clock that is ahead deletes nothing early
+	case Wait:
+		err = m.countDown(c.Job, c.Seconds)
 	case Claim:
 		node, _, _ := protocol.HolderOf(c.Caller.Serial)
 		m.ClaimFounding(node, c.Token)

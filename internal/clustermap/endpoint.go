@@ -30,7 +30,7 @@ func (e Endpoint) Address(port int) string { return net.JoinHostPort(e.Host, str
 // Listen opens one of the node's ports. It takes every interface, because the
 // host's public address may not be its own, unless the host is loopback.
 func (e Endpoint) Listen(port int) (net.Listener, error) {
-	if !e.isLoopback() {
+	if !e.IsLoopback() {
 		e.Host = ""
 	}
 	listener, err := net.Listen("tcp", e.Address(port))
@@ -40,7 +40,8 @@ func (e Endpoint) Listen(port int) (net.Listener, error) {
 	return listener, nil
 }
 
-func (e Endpoint) isLoopback() bool { return e.Host == "localhost" || net.ParseIP(e.Host).IsLoopback() }
+// IsLoopback reports whether the host is whichever machine one is on.
+func (e Endpoint) IsLoopback() bool { return e.Host == "localhost" || net.ParseIP(e.Host).IsLoopback() }
 
 // AdminURL returns the base of the node's status and metrics pages.
 func (e Endpoint) AdminURL() string { return "https://" + e.Address(e.AdminPort) }
@@ -91,7 +92,7 @@ func CheckSites(added map[protocol.Node]Endpoint, inUse ...map[protocol.Node]End
 		endpoint := added[node]
 		sites := served[endpoint.machine()]
 		for site := range protocol.Site(protocol.Sites) {
-			if sites.Has(site) && !sites.Has(node.Site) && !endpoint.isLoopback() {
+			if sites.Has(site) && !sites.Has(node.Site) && !endpoint.IsLoopback() {
 				return fmt.Errorf("%s serves site %s, so with %s on it the cluster could not lose any two sites: choose a host of site %s", endpoint.Host, site, node, node.Site)
 			}
 		}

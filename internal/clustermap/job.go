@@ -29,13 +29,15 @@ type Job struct {
 	Announced uint64 `json:"announced,omitempty"`
 	// To has the new endpoints of the nodes that have yet to move.
 	To map[protocol.Node]Endpoint `json:"to,omitempty"`
+	// Cut is the retention for which the job waits. Such a job concerns no node.
+	Cut *Cut `json:"cut,omitempty"`
 }
 
 // A Step is how far a job has come.
 type Step string
 
 // New groups are Starting and then, unless they are validators, Announcing and Spreading. A shard that is to
-// go is Draining, and a validator Leaving. Nodes that move are Copying, Swapping, and then Joining.
+// go is Draining, and a validator Leaving. Nodes that move are Copying, Swapping, and then Joining. A [Cut] is Waiting.
 const (
 	Starting   Step = "starting"   // until all five nodes of each new group are ready
 	Announcing Step = "announcing" // until every node that answers knows of them
@@ -45,6 +47,7 @@ const (
 	Copying    Step = "copying"    // until each new process has caught up with its group
 	Swapping   Step = "swapping"   // until each has taken the old one's vote, and then its place in the map
 	Joining    Step = "joining"    // until each is ready
+	Waiting    Step = "waiting"    // until the operators have had a day in which to call it off
 	Done       Step = "done"
 )
 
@@ -71,6 +74,11 @@ func (j *Job) goOn(step Step) {
 // UnderWay lists the jobs that have not ended.
 func (m *Map) UnderWay() []*Job {
 	return slices.DeleteFunc(slices.Clone(m.Jobs), func(j *Job) bool { return j.Step == Done })
+}
+
+// AtWork lists the jobs under way that go by the nodes' reports.
+func (m *Map) AtWork() []*Job {
+	return slices.DeleteFunc(m.UnderWay(), func(j *Job) bool { return j.Step == Waiting })
 }
 
 // Job returns the job with a number.

@@ -40,8 +40,8 @@ func (p *proposer) propose() {
 	if p.next.time != 0 || p.next.change != nil {
 		p.checkSettings()
 	}
-	if p.Limits.RetentionSeconds > 0 {
-		p.next.pruneBefore = max(0, p.next.time-p.Limits.RetentionSeconds)
+	if kept := p.topology.Retention; kept.Seconds > 0 {
+		p.next.pruneBefore = max(0, p.next.time-kept.Seconds)
 	}
 	p.next.term = p.term
 	p.next.request = p.ledger.record.Propose(len(p.next.admit.refs)+len(p.next.asked) > 0)

@@ -20,7 +20,14 @@ type Topology struct {
 	Coordinators []uint16 `json:"coordinators"`
 	Shards       []uint16 `json:"shards"`
 
-	Goal Goal `json:"goal"`
+	Goal      Goal      `json:"goal"`
+	Retention Retention `json:"retention,omitzero"`
+}
+
+// A Retention says how long coordinators keep outcomes. The zero value keeps them for ever.
+type Retention struct {
+	Seconds int64 `json:"seconds"` // after a payment's expiry
+	From    int64 `json:"from"`    // a Unix time, no later than that at which it took effect
 }
 
 // A Goal says which groups should share the work. The groups get there by themselves.

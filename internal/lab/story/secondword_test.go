@@ -301,9 +301,11 @@ func TestAFlippedBitInTheLengthOfAListOfBucketsMakesNoConfirmedPaymentExpired(t 
 // The payment's outcome has been pruned, and the number that says so loses its highest bit.
 func TestAFlippedBitInWhatIsPrunedMakesNoConfirmedPaymentExpired(t *testing.T) {
 	s := newStage(t)
-	s.coordinatorLimits.RetentionSeconds = windowSeconds
 	in := s.coinAt(left)
 	a := s.open(in)
+	topology := layout.Topology()
+	topology.Retention = protocol.Retention{Seconds: windowSeconds, From: s.agreed + 8*windowSeconds}
+	a.SetTopology(&topology)
 	p := a.payment(coins{in}, coins{s.coinAt(right)})
 	a.submit(p)
 	s.settle(a)

@@ -126,7 +126,7 @@ func (h *heldUp) Outcomes(ctx context.Context, refs ...money.Ref) ([]client.Resu
 func TestRedeemThatSettlesLateKeepsItsChangeOnAClusterThatPrunes(t *testing.T) {
 	plan := cluster.Plan{
 		Layout:                 protocol.Layout{Validators: 1, Coordinators: 1, Shards: 2, PartBits: 4},
-		AdmissionWindowSeconds: 8, OutcomeBucketSeconds: 1, Tunables: cluster.Tunables{OutcomeRetentionSeconds: 5},
+		AdmissionWindowSeconds: 8, OutcomeBucketSeconds: 1, RetentionSeconds: 5,
 	}
 	r := &rig{Cluster: must(local.Start(t.Context(), local.Options{Dir: t.TempDir(), Plan: plan, Network: wan.None}))}
 	t.Cleanup(r.Close)

@@ -76,10 +76,16 @@ func (k *Keeper) Run(ctx context.Context) {
 			k.certify(ctx)
 		}
 	})
+	caller := clustermap.NodeCaller(self, k.Client.credential.Generation)
+	var wait countdown
 	for sleep.For(ctx, PollInterval) {
-		if m, err := k.leading(); err == nil && len(m.UnderWay()) > 0 {
-			// If this fails, the next look or the next leader does it.
-			k.execute(ctx, clustermap.Command{Verb: clustermap.Advance, After: m.Version, Caller: clustermap.NodeCaller(self, k.Client.credential.Generation)})
+		// If either fails, the next look or the next leader does it.
+		if m, err := k.leading(); err == nil && len(m.AtWork()) > 0 {
+			k.execute(ctx, clustermap.Command{Verb: clustermap.Advance, After: m.Version, Caller: caller})
+		}
+		if command, due := wait.due(k.Client.cluster.Map()); due { // by the signed copy, which is what operators can see
+			command.Caller = caller
+			k.execute(ctx, command)
 		}
 	}
 }

@@ -129,20 +129,18 @@ func (b *Bytes32) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// Tunables are limits that an operator may change. The template of the cluster
-// file explains each one.
+// Tunables are limits that an operator may change. The template of the cluster file explains each one.
+// Every host has its own copy, so nothing belongs here that would let one host change what the
+// cluster keeps or decides. That belongs in the map. See journal/settings.md.
 type Tunables struct {
 	// The memory limit makes a shard refuse new coins before the kernel kills it. `kestrel init` sets 8 GiB, so it is off only if the
 	// operator asks for that or leaves out the line. Set it on every real host. The gain was not measured under a hard limit. See
 	// journal/memory-limit.md.
 	ShardMemoryLimitBytes int64 `toml:"shard_memory_limit_bytes"` // 0: none
-	// Retention bounds the disk that outcomes take, which otherwise grows by up to 310 GB a day at each site, at 100,000 payments a
-	// second. That figure is computed, and the saving was not measured. It is off because a payment whose outcome is gone is answered
-	// "too old to say", and no longer with its final answer. Turn it on if the disks would fill, with a period longer than any caller
-	// waits before it asks. See journal/sealed-outcomes.md.
-	OutcomeRetentionSeconds int64 `toml:"outcome_retention_seconds"` // 0: for ever
-	AuditEverySeconds       int64 `toml:"audit_every_seconds"`       // 0: the default; [NoScheduledAudits]: only on demand
-	LogKeptBytes            int64 `toml:"log_kept_bytes"`            // 0: the replica's default
+	// OutcomeRetentionSeconds has no effect, since the map has the retention. Earlier releases wrote it; see [Cluster.Ignored].
+	OutcomeRetentionSeconds int64 `toml:"outcome_retention_seconds"`
+	AuditEverySeconds       int64 `toml:"audit_every_seconds"` // 0: the default; [NoScheduledAudits]: only on demand
+	LogKeptBytes            int64 `toml:"log_kept_bytes"`      // 0: the replica's default
 	// The peak lets a group replace a leader that became slow while all was quiet. With it, the longest wait in that case was under 2
 	// s, where an earlier design took 2.9 and 3.9 s. The present design was not measured without it. It is off because only the
 	// operator knows the figure, and one that was 2.7 times too high cost each group a hand-over. Set it on any cluster that was sized
@@ -150,6 +148,17 @@ type Tunables struct {
 	PeakPaymentsPerSecond  int64 `toml:"peak_payments_per_second"`  // 0: not known
 	TransferBytesPerSecond int64 `toml:"transfer_bytes_per_second"` // 0: the replica's default
 	DustCoinsPerDay        int64 `toml:"dust_coins_per_day"`        // 0: it follows from the shards' memory
+}
+
+// Ignored says what to do about a setting in the file that no longer has any effect. It is empty if there is none.
+func (c *Cluster) Ignored() string {
+	seconds := c.Tunables.OutcomeRetentionSeconds
+	if seconds == 0 {
+		return ""
+	}
+	const daySeconds = int64(clustermap.Day / time.Second)
+	return fmt.Sprintf("%s sets outcome_retention_seconds, which no longer deletes anything. To limit how long outcomes are kept, run `kestrel change retention %dd` once. Then remove the line.",
+		c.Path(), max((seconds-1)/daySeconds+1, clustermap.LeastRetentionDays))
 }
 
 const (

@@ -9,7 +9,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
+	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/ops/coinkey"
 	"kestrel.example/kestrel/internal/ops/pki"
 	"kestrel.example/kestrel/internal/protocol"
@@ -41,6 +43,23 @@ type Plan struct {
 	Leaders                Leaders
 	Tunables               Tunables
 	Shaper                 string
+
+	// The rest goes into the first version of the map.
+	ProviderLimit   int   // of the provider [DefaultName], in payments a second at each validator; 0: none
+	TrialDaySeconds int64 // see [clustermap.Map]
+	// RetentionSeconds lets a test begin with outcomes that are soon deleted. No command sets it.
+	RetentionSeconds int64
+}
+
+// firstMap returns the first version of a cluster's map, which has yet to list any credential.
+func (p Plan) firstMap(c *Cluster) *clustermap.Map {
+	first := c.Map().Next()
+	first.Providers[DefaultName] = clustermap.Provider{PaymentsPerSecond: p.ProviderLimit}
+	first.TrialDaySeconds = p.TrialDaySeconds
+	if p.RetentionSeconds != 0 {
+		first.Topology.Retention = protocol.Retention{Seconds: p.RetentionSeconds, From: time.Now().Unix()}
+	}
+	return first
 }
 
 // Create founds a cluster with no money in it, in a directory that is empty or
@@ -65,7 +84,7 @@ func Create(dir string, plan Plan) (*Cluster, error) {
 		return nil, err
 	}
 	c.path = filepath.Join(dir, FileName)
-	if err := c.writeSecrets(coinKeys, trialKeys); err != nil {
+	if err := c.writeSecrets(plan.firstMap(c), coinKeys, trialKeys); err != nil {
 		return nil, err
 	}
 	return c, c.Save()
@@ -86,7 +105,7 @@ func (o Offline) StartWith(c *Cluster, minted uint64) error {
 	}
 	c.Genesis.Minted = minted
 	c.newest.Store(nil)
-	if err := c.writeSecrets(o.coinKeys, nil); err != nil {
+	if err := c.writeSecrets(Plan{}.firstMap(c), o.coinKeys, nil); err != nil {
 		return err
 	}
 	return c.Save()
@@ -165,7 +184,7 @@ func (p Plan) genesis(coinKeys *coinkey.Keys) (Genesis, error) {
 	return g, err
 }
 
-func (c *Cluster) writeSecrets(coinKeys *coinkey.Keys, trialKeys []money.PrivateKey) error {
+func (c *Cluster) writeSecrets(first *clustermap.Map, coinKeys *coinkey.Keys, trialKeys []money.PrivateKey) error {
 	authority, err := pki.NewAuthority(c.Genesis.authorityName())
 	if err != nil {
 		return err
@@ -178,7 +197,6 @@ func (c *Cluster) writeSecrets(coinKeys *coinkey.Keys, trialKeys []money.Private
 	for i, key := range trialKeys {
 		errs = append(errs, pki.WriteSigningKey(c.TrialIssuerKeyPath(i), key))
 	}
-	first := c.Map().Next()
 	for _, role := range []protocol.Role{protocol.Provider, protocol.Auditor, protocol.Operator} {
 		id, err := c.Issue(authority, role, DefaultName, c.CredentialPath(role, DefaultName))
 		if errs = append(errs, err); role == protocol.Provider {
