@@ -1,0 +1,68 @@
+package released
+
+import (
+	"context"
+	"errors"
+	"os"
+	"os/exec"
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/internal/cli"
+	"kestrel.example/kestrel/internal/local"
+	"kestrel.example/kestrel/internal/ops/cluster"
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+func TestMain(m *testing.M) {
+	local.Main(cli.Kestrel)
+	if os.Getenv(commandVariable) != "" {
+		cli.Kestrel()
+		os.Exit(0)
+	}
+	m.Run()
+}
+
+// unpack returns a directory with the stored cluster and wallets.
+func unpack(t *testing.T) string {
+	dir := t.TempDir()
+	if output, err := exec.Command("tar", "-xzf", "testdata/bccdaaf2.tar.gz", "-C", dir).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	return dir
+}
+
+// start runs today's nodes on a directory, or on a new cluster if that is empty. Its context bounds the rest of the test.
+func start(t *testing.T, dir string) (context.Context, *local.Cluster) {
+	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)
+	t.Cleanup(cancel)
+	layout := protocol.Layout{Validators: 1, Coordinators: 1, Shards: 2, PartBits: 4}
+	c, err := local.Start(ctx, local.Options{Dir: dir, Plan: cluster.Plan{Layout: layout}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if err := errors.Join(c.Crashes()...); err != nil {
+			t.Error(err)
+		}
+		c.Close()
+	})
+	return ctx, c
+}
+
+func TestTheStoredDataOfTheReleaseOpensWhole(t *testing.T) {
+	dir := unpack(t)
+	kestrel := todays(t, dir)
+	config, err := cluster.Load(dir + "/" + cluster.FileName)
+	if err != nil {
+		t.Fatal(err)
+	}
+	// Unpacking has made every file a copy, in another place.
+	for _, node := range config.NodesOf(protocol.Coordinator, protocol.Shard, protocol.Map) {
+		kestrel.run("vouch", "--name", node.String(), "--current-and-only-copy")
+	}
+	kestrel.wallet("alice", "mirror", "alice.mirror")
+
+	ctx, c := start(t, dir)
+	wantWhole(ctx, t, c)
+}
