@@ -36,8 +36,9 @@ const (
 	pendingTable = 'q'         // digest, expiry → its ref, while the outcome is unknown
 
 	requestTable = 'r' // address → a Request that this wallet has made
-	paidTable    = 'a' // address, amount, reference → the ref of the latest payment of someone else's request; see also paidKey
+	paidTable    = 'a' // address, amount, reference → the ref of the latest payment of someone else's request, which its address alone identifies
 	refundTable  = 'w' // payment id, index → owed, for a coin that did not pay its request
+	keyTable     = 'k' // a caller's key → keyUse
 )
 
 // An account is one owner's part of the tables, within a transaction. Its

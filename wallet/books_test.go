@@ -57,7 +57,7 @@ func keepBooks(t *testing.T, l *ledger, w wallet.Handle) {
 
 	must(w.PayRequest(ctx, l, must(create(t).NewRequest("rent", 10, time.Now().Add(time.Hour)))))
 	l.before = func() error { return errLost }
-	unsent, _ := w.Pay(ctx, l, issuer, 5)
+	unsent, _ := w.Pay(ctx, l, stranger, 5)
 	l.before = nil
 	if p := must(w.Cancel(ctx, l, unsent.ID())); p.Result.Confirmed() || p.Pending() {
 		t.Errorf("after its cancellation, it is %v", p.Result)
@@ -103,7 +103,7 @@ func TestMerchantKeepsBooksWhileAnotherProgramHasTheFile(t *testing.T) {
 
 	lost := make(chan struct{})
 	l.before = func() error { stop(); <-lost; return errLost }
-	wantErrorIs(t, errorOf(till.Pay(t.Context(), nil, issuer, 1)), wallet.ErrPending)
+	wantErrorIs(t, errorOf(till.Pay(t.Context(), nil, stranger, 1)), wallet.ErrPending)
 	close(lost)
 }
 
@@ -137,7 +137,7 @@ func TestPaymentThatHasSettledIsNotCancelled(t *testing.T) {
 	l := newLedger()
 	w := funded(t, l, 100)
 	l.after = func() error { return errLost }
-	p, _ := w.Pay(t.Context(), l, issuer, 30)
+	p, _ := w.Pay(t.Context(), l, stranger, 30)
 	l.after = nil
 	if !must(w.Cancel(t.Context(), l, p.ID())).Result.Confirmed() {
 		t.Error("it was reported cancelled")
@@ -150,7 +150,7 @@ func TestCancellationWhoseAnswerIsLostCountsTheCoinsOnce(t *testing.T) {
 		l := newLedger()
 		w := funded(t, l, 100)
 		l.before = func() error { return errLost }
-		p, _ := w.Pay(t.Context(), l, issuer, 30)
+		p, _ := w.Pay(t.Context(), l, stranger, 30)
 		l.before, l.after = nil, l.before
 		wantErrorIs(t, errorOf(w.Cancel(t.Context(), l, p.ID())), wallet.ErrPending)
 		l.after = nil
@@ -165,15 +165,15 @@ func TestStaleWalletPaysNothingUntilItsOwnerAccepts(t *testing.T) {
 	w.receiveAll(t, l, l.give(w.Address(), 300, 10))
 	order := signed(must(w.PrepareRedeem(ctx, l, 10, time.Hour)))
 	l.before = func() error { return errLost }
-	w.Pay(ctx, l, issuer, 10)
+	w.Pay(ctx, l, stranger, 10)
 	l.before = nil
 	stale := w.image(t)
-	must(w.Pay(ctx, l, issuer, 10))
+	must(w.Pay(ctx, l, stranger, 10))
 	wantErrorIs(t, stale.Check(ctx, l), wallet.ErrStale)
 
 	stale, silent := stale.image(t), onlyOne{l, t, money.Ref{}}
 	for _, err := range []error{
-		errorOf(stale.Pay(ctx, silent, issuer, 1)), errorOf(stale.Merge(ctx, silent)), errorOf(stale.Submit(ctx, silent, order)), stale.Resume(ctx, silent),
+		errorOf(stale.Pay(ctx, silent, stranger, 1)), errorOf(stale.Merge(ctx, silent)), errorOf(stale.Submit(ctx, silent, order)), stale.Resume(ctx, silent),
 	} {
 		wantErrorIs(t, err, wallet.ErrStale)
 	}

@@ -51,7 +51,7 @@ func newHistory(t testing.TB, withMirror bool) *history {
 	h.request = must(create(t).NewRequest("rent", 250, time.Now().Add(24*time.Hour)))
 	must(w.PayRequest(ctx, l, h.request))
 	l.before = func() error { return errLost }
-	h.pending, _ = w.Pay(ctx, l, issuer, 30)
+	h.pending, _ = w.Pay(ctx, l, stranger, 30)
 	l.before = nil
 	h.books = must(booksOf(w))
 	check(w.Close())
@@ -312,7 +312,7 @@ func TestRowThatIsPutBackWhileTheStoreIsOpenIsNotActedOn(t *testing.T) {
 	old := balance()
 	w.receiveAll(t, l, l.give(w.Address(), 1, 100))
 	overwrite(w.path, balance(), old)
-	wantErrorIs(t, errorOf(w.Pay(t.Context(), onlyOne{l, t, money.Ref{}}, issuer, 1)), wallet.ErrDamaged)
+	wantErrorIs(t, errorOf(w.Pay(t.Context(), onlyOne{l, t, money.Ref{}}, stranger, 1)), wallet.ErrDamaged)
 }
 
 func TestRunningWalletFindsDamageToItsMirror(t *testing.T) {
@@ -331,7 +331,7 @@ func TestRunningWalletFindsDamageToItsMirror(t *testing.T) {
 		var reported error
 		w.store.Maintain(ctx, l, func(err error) { reported = err; stop() })
 		wantErrorIs(t, reported, wallet.ErrDamaged)
-		wantErrorIs(t, errorOf(w.Pay(t.Context(), l, issuer, 1)), wallet.ErrDamaged)
+		wantErrorIs(t, errorOf(w.Pay(t.Context(), l, stranger, 1)), wallet.ErrDamaged)
 	})
 }
 
@@ -340,7 +340,7 @@ func TestOpenStoreNoticesThatAFileWasOverwritten(t *testing.T) {
 		h := newHistory(t, true)
 		w, path := open(t, h.path), []string{h.path, h.mirror}[i%2]
 		check(os.WriteFile(path, h.older[path][:len(h.older[path])*(i/2)], 0o600)) // with nothing, or with an old copy
-		if _, err := w.Pay(t.Context(), onlyOne{h.ledger, t, money.Ref{}}, issuer, 1); err == nil || errors.Is(err, wallet.ErrPending) {
+		if _, err := w.Pay(t.Context(), onlyOne{h.ledger, t, money.Ref{}}, stranger, 1); err == nil || errors.Is(err, wallet.ErrPending) {
 			t.Errorf("got %v", err)
 		}
 	}
@@ -358,14 +358,14 @@ func TestSalvageAndTheReceiptsRecoverEverythingAfterOneLostPage(t *testing.T) {
 			s, _, err := wallet.Salvage(path, phrase, damaged, network, issuer, wallet.Options{})
 			w := adopt(t, path, must(s, err))
 			w.Resume(ctx, onlyOne{l, t, money.Ref{}})
-			wantErrorIs(t, errorOf(w.Pay(ctx, l, issuer, 1)), wallet.ErrStale)
+			wantErrorIs(t, errorOf(w.Pay(ctx, l, stranger, 1)), wallet.ErrStale)
 			wantErrorIs(t, w.Check(ctx, l), wallet.ErrStale)
 			check(errors.Join(w.Accept(), w.Resume(ctx, l)))
 			for i, r := range target.receipts {
 				w.NewRequest(fmt.Sprint(i), 100, time.Now().Add(time.Hour))
 				w.Receive(ctx, l, r)
 			}
-			wantBalance(t, l, w, 3001-250-heldBy(l, issuer))
+			wantBalance(t, l, w, 3001-250-heldBy(l, stranger))
 		}
 	}
 }
@@ -381,7 +381,7 @@ func salvageAfterBadRecords(t *testing.T, spareToo bool, wantLost uint64) {
 	for _, r := range receipts {
 		must(w.Receive(t.Context(), l, r))
 	}
-	must(w.Pay(t.Context(), l, issuer, 25))
+	must(w.Pay(t.Context(), l, stranger, 25))
 	mirror, path := w.store.Mirror(), filepath.Join(t.TempDir(), "new")
 	check(w.Close())
 	db := must(bolt.Open(copyOf(t, mirror), 0o600, nil))

@@ -31,7 +31,7 @@ func TestTornCommitsLoseNoCoin(t *testing.T) {
 			torn = tear(before, must(os.ReadFile(path)))
 			return errLost
 		}
-		w.Pay(t.Context(), l, issuer, 30)
+		w.Pay(t.Context(), l, stranger, 30)
 		kv.Commit = (*bolt.Tx).Commit
 		mirror := w.store.Mirror()
 		check(errors.Join(w.Close(), os.WriteFile(path, torn, 0o600)))
@@ -41,7 +41,7 @@ func TestTornCommitsLoseNoCoin(t *testing.T) {
 			w = restore(t, mirror)
 		}
 		check(w.Resume(t.Context(), l))
-		wantBalance(t, l, w, funded-heldBy(l, issuer))
+		wantBalance(t, l, w, funded-heldBy(l, stranger))
 		check(w.Close())
 	}
 }

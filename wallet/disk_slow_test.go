@@ -47,7 +47,7 @@ func TestEverythingAtOnceKeepsTheBalanceTrue(t *testing.T) {
 				w.receiveAll(t, l, receipts)
 				w.Merge(ctx, l)
 			case worker < 10:
-				w.Pay(ctx, l, issuer, 1+rand.N[uint64](50_000))
+				w.Pay(ctx, l, stranger, 1+rand.N[uint64](50_000))
 			default:
 				if p, err := w.PayRequest(ctx, l, requests[i]); err == nil || errors.Is(err, wallet.ErrPending) {
 					if r, _ := shop.Receive(t.Context(), l, receiptOf(p)); r.Paid() {

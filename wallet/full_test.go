@@ -19,7 +19,7 @@ func TestWalletTakesNoMoreThanItCanCount(t *testing.T) {
 	must(create(t).Submit(ctx, l, order))
 	wantError(t, errorOf(w.Submit(ctx, l, order)), "can hold")
 
-	must(w.Pay(ctx, l, issuer, money.MaxValue))
+	must(w.Pay(ctx, l, stranger, money.MaxValue))
 	must(w.Submit(ctx, l, order))
 	if b := must(w.Balance()); b.Coins != 128 || b.Spendable != 128*money.MaxValue {
 		t.Errorf("once it has room, the balance is %+v", b)

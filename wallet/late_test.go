@@ -93,8 +93,8 @@ func TestPaymentThatSettledIsNotReportedAsNotMade(t *testing.T) {
 			overwrite(w.path, balance, make([]byte, len(balance)))
 			return nil
 		}
-		if _, err := w.Pay(t.Context(), l, issuer, 30); errors.Is(err, wallet.ErrDamaged) {
-			t.Errorf("the payee has %d, and the error is ErrDamaged: %v", heldBy(l, issuer), err)
+		if _, err := w.Pay(t.Context(), l, stranger, 30); errors.Is(err, wallet.ErrDamaged) {
+			t.Errorf("the payee has %d, and the error is ErrDamaged: %v", heldBy(l, stranger), err)
 		}
 	})
 	t.Run("stale", func(t *testing.T) {
@@ -154,14 +154,14 @@ func TestOwnCancellationDoesNotMakeTheWalletStale(t *testing.T) {
 	l, ctx, w := newLedger(), t.Context(), create(t)
 	w.receiveAll(t, l, l.give(w.Address(), 1, 1000))
 	l.before = func() error { return errLost }
-	p, _ := w.Pay(ctx, l, issuer, 30)
+	p, _ := w.Pay(ctx, l, stranger, 30)
 	l.elapsed = 2 * time.Minute
 	link := slowLink{l, new([]byte)}
 	wantErrorIs(t, errorOf(w.Cancel(ctx, link, p.ID())), wallet.ErrPending)
 	l.before, l.elapsed = nil, 3*time.Minute
 	w.Resume(ctx, inOrder{l, p.Ref()})
 	cancellation := must(new(money.Payment).Decode(*link.held))
-	w.Pay(ctx, inOrder{l, cancellation}, issuer, 30) // which is left pending
+	w.Pay(ctx, inOrder{l, cancellation}, stranger, 30) // which is left pending
 	w.Resume(ctx, inOrder{l, cancellation})
 	w.Resume(ctx, l)
 	if err := w.Check(ctx, l); err != nil {

@@ -19,6 +19,7 @@ var (
 	network   = money.Network{3}
 	holders   = []money.PrivateKey{money.KeyFromSeed(money.Seed{1}), money.KeyFromSeed(money.Seed{2}), money.KeyFromSeed(money.Seed{3})}
 	issuer, _ = money.NewOwner(2, holders[0].Public(), holders[1].Public(), holders[2].Public())
+	stranger  = money.KeyFromSeed(money.Seed{4}).Owner() // a payee that has no wallet here
 	errLost   = errors.New("the connection was lost")
 )
 

@@ -28,9 +28,13 @@ const maxOrderCopies = 20_000
 // differ in nothing but their expiry, and a key holder signs them all at once.
 // All spend the same coins, so at most one can ever be confirmed.
 type Order struct {
-	file    orderFile
-	payment money.Payment // the first copy, unsigned
+	file     orderFile
+	payment  money.Payment // the first copy, unsigned
+	repeated bool
 }
+
+// Repeated reports whether an earlier call prepared the order, under the same key.
+func (o *Order) Repeated() bool { return o.repeated }
 
 type orderFile struct {
 	Version     int         `json:"version"`

@@ -61,8 +61,8 @@ func TestOrderIsNotReportedRejectedOnceItsOutcomeIsPruned(t *testing.T) {
 	if p := must(create(t).Submit(ctx, l, order)); !p.Result.Confirmed() {
 		t.Errorf("while its coins exist: got %v", p.Result)
 	}
-	must(first.Submit(ctx, l, signed(must(first.PrepareMint(ctx, l, issuer, 1, 0)))))
-	must(first.Pay(ctx, l, issuer, 500))
+	must(first.Submit(ctx, l, signed(must(first.PrepareMint(ctx, l, stranger, 1, 0)))))
+	must(first.Pay(ctx, l, stranger, 500))
 	if p := must(create(t).Submit(ctx, l, order)); p.Result.Final() {
 		t.Errorf("once its coins are spent: got %v", p.Result)
 	}
@@ -87,7 +87,7 @@ func TestMintIsCountedOnceByReceiptAndByOrder(t *testing.T) {
 	l, ctx, treasury, payee := newLedger(), t.Context(), create(t), create(t)
 	order := signed(must(treasury.PrepareMint(ctx, l, payee.Address(), 500, time.Hour)))
 	must(payee.Receive(ctx, l, receiptOf(must(treasury.Submit(ctx, l, order)))))
-	must(payee.Pay(ctx, l, issuer, 200))
+	must(payee.Pay(ctx, l, stranger, 200))
 	must(payee.Submit(ctx, l, order))
 	wantBalance(t, l, payee, 300)
 }

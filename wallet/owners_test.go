@@ -16,7 +16,7 @@ func TestNoOwnerSellsTwiceOnceTheStoreIsKnownToBeAnOldCopy(t *testing.T) {
 	receipt := l.give(must(shop.NewRequest("order-1", 50, time.Now().Add(time.Hour))).To, 1, 50)[0]
 	old := w.image(t)
 	must(shop.Receive(ctx, l, receipt))
-	must(w.Pay(ctx, l, issuer, 500))
+	must(w.Pay(ctx, l, stranger, 500))
 
 	wantErrorIs(t, old.Check(ctx, l), wallet.ErrStale)
 	shop = must(old.store.Wallet("shop"))
@@ -36,7 +36,7 @@ func TestOldCopyWhosePendingPaymentLeftNoChangeKnowsThatItIsStale(t *testing.T) 
 	old := w.image(t)
 	l.before = nil
 	check(w.Resume(ctx, l))
-	must(w.Pay(ctx, l, issuer, 1000))
+	must(w.Pay(ctx, l, stranger, 1000))
 
 	l.elapsed, l.pruned = time.Hour, true
 	old.Resume(ctx, l)

@@ -58,7 +58,7 @@ func TestAPaymentThatMergesSparesAPreparedOrder(t *testing.T) {
 	const ordered, paid = 100, money.MaxInputs + 1
 	w.receiveAll(t, l, l.give(w.Address(), ordered+paid, 1))
 	order := signed(must(w.PrepareRedeem(ctx, l, ordered, time.Hour)))
-	must(w.Pay(ctx, l, issuer, paid))
+	must(w.Pay(ctx, l, stranger, paid))
 	if p, err := w.Submit(ctx, l, order); !p.Result.Confirmed() {
 		t.Errorf("got %v, %v", p.Result, err)
 	}
@@ -73,7 +73,7 @@ func TestAPaymentWaitsForChangeRatherThanSpendAPreparedOrdersCoin(t *testing.T) 
 		release := make(chan struct{})
 		l.before = func() error { <-release; return nil }
 		for range 2 {
-			go func() { must(w.Pay(ctx, l, issuer, 100)) }()
+			go func() { must(w.Pay(ctx, l, stranger, 100)) }()
 			synctest.Wait()
 		}
 		close(release)
@@ -90,7 +90,7 @@ func TestAPaymentThatNeedsOneOrdersCoinSparesAnothers(t *testing.T) {
 	w.receiveAll(t, l, l.give(w.Address(), 2, 1000))
 	orders := []*wallet.Order{must(w.PrepareRedeem(ctx, l, 1000, time.Hour)), must(w.PrepareRedeem(ctx, l, 1000, time.Hour))}
 	w.receiveAll(t, l, l.give(w.Address(), 1, 300))
-	must(w.Pay(ctx, l, issuer, 1100))
+	must(w.Pay(ctx, l, stranger, 1100))
 	for _, order := range orders {
 		w.Submit(ctx, l, signed(order)) // one of the two is void
 	}

@@ -34,7 +34,7 @@ func TestSalvageKeepsTheCoinsOfAPendingCancellation(t *testing.T) {
 	l, ctx, w := newLedger(), t.Context(), mirrored(t)
 	w.receiveAll(t, l, l.give(w.Address(), 1, 1000))
 	l.before = func() error { return errLost }
-	p, _ := w.Pay(ctx, l, issuer, 30)
+	p, _ := w.Pay(ctx, l, stranger, 30)
 	w.Cancel(ctx, l, p.ID())
 	l.before, l.elapsed = nil, time.Hour
 	w.Resume(ctx, inOrder{l, p.Ref()})

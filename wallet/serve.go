@@ -34,9 +34,9 @@ type Handle interface {
 	NewRequest(reference string, amount uint64, expires time.Time) (Request, error)
 	Accept() error
 
-	Pay(ctx context.Context, c Cluster, to money.Owner, amount uint64) (Payment, error)
-	PayRequest(ctx context.Context, c Cluster, r Request) (Payment, error)
-	PayRefund(ctx context.Context, c Cluster, coin money.Coin, to money.Owner) (Payment, error)
+	Pay(ctx context.Context, c Cluster, to money.Owner, amount uint64, options ...PayOption) (Payment, error)
+	PayRequest(ctx context.Context, c Cluster, r Request, options ...PayOption) (Payment, error)
+	PayRefund(ctx context.Context, c Cluster, coin money.Coin, to money.Owner, options ...PayOption) (Payment, error)
 	Cancel(ctx context.Context, c Cluster, id money.ID) (Payment, error)
 	Receive(ctx context.Context, c Cluster, r Receipt) (Request, error)
 	Resume(ctx context.Context, c Cluster) error
@@ -58,6 +58,15 @@ type call struct {
 	Receipt       Receipt     `json:",omitzero"`
 	Coin          money.Coin  `json:",omitzero"`
 	ID            money.ID    `json:",omitzero"`
+	Key           *string     `json:",omitzero"`
+}
+
+// unasked is for an error that kept a call from its wallet, which alone knows whether the call is a repeat.
+func (k call) unasked(err error) error {
+	if k.Key != nil || k.Method == "PayRequest" || k.Method == "PayRefund" {
+		return maybePaid(err)
+	}
+	return err
 }
 
 type reply struct {
@@ -79,7 +88,7 @@ func replyOf(value any, err error) reply {
 		return reply{Value: value}
 	}
 	e := &flatError{Text: err.Error()}
-	for _, kind := range []error{ErrPending, ErrStale, ErrDamaged, ErrReceived, ErrMismatch, ErrDoubtful} {
+	for _, kind := range []error{ErrPending, ErrStale, ErrDamaged, ErrReceived, ErrMismatch, ErrDoubtful, ErrConflict, ErrMaybePaid} {
 		if errors.Is(err, kind) {
 			e.Kinds = append(e.Kinds, kind.Error())
 		}
@@ -234,12 +243,21 @@ func (s *Store) run(ctx context.Context, c Cluster, k call) (any, error) {
 	case "AddWallet":
 		_, err := s.AddWallet(k.Owner)
 		return nil, err
+	case "AddWalletExactly":
+		_, err := s.AddWalletExactly(k.Owner)
+		return nil, err
 	}
 	w, err := s.Wallet(k.Owner)
 	if err != nil {
-		return nil, err
+		return nil, k.unasked(err)
+	}
+	var options []PayOption
+	if k.Key != nil {
+		options = append(options, WithKey(*k.Key))
 	}
 	switch k.Method {
+	case "Name":
+		return w.name, nil
 	case "Balance":
 		return w.Balance()
 	case "Payments":
@@ -257,11 +275,11 @@ func (s *Store) run(ctx context.Context, c Cluster, k call) (any, error) {
 	case "Accept":
 		return nil, w.Accept()
 	case "Pay":
-		return w.Pay(ctx, c, k.To, k.Amount)
+		return w.Pay(ctx, c, k.To, k.Amount, options...)
 	case "PayRequest":
-		return w.PayRequest(ctx, c, k.Request)
+		return w.PayRequest(ctx, c, k.Request, options...)
 	case "PayRefund":
-		return w.PayRefund(ctx, c, k.Coin, k.To)
+		return w.PayRefund(ctx, c, k.Coin, k.To, options...)
 	case "Cancel":
 		return w.Cancel(ctx, c, k.ID)
 	case "Receive":

@@ -17,7 +17,7 @@ func TestWalletThatKnowsItIsStaleDoesNotSellTwiceForOneReceipt(t *testing.T) {
 	receipt := l.give(must(w.NewRequest("order-1", 50, time.Now().Add(time.Hour))).To, 1, 50)[0]
 	old := w.image(t)
 	must(w.Receive(ctx, l, receipt))
-	must(w.Pay(ctx, l, issuer, 500))
+	must(w.Pay(ctx, l, stranger, 500))
 
 	wantErrorIs(t, old.Check(ctx, l), wallet.ErrStale)
 	if request, err := old.Receive(ctx, l, receipt); err == nil && request.Paid() {
@@ -35,7 +35,7 @@ func TestStaleWalletDoesNotTakeAReceiptForItsAddressAsNew(t *testing.T) {
 	receipt := l.give(w.Address(), 1, 50)[0]
 	old := w.image(t)
 	must(w.Receive(ctx, l, receipt))
-	must(w.Pay(ctx, l, issuer, 500))
+	must(w.Pay(ctx, l, stranger, 500))
 
 	wantErrorIs(t, old.Check(ctx, l), wallet.ErrStale)
 	if _, err := old.Receive(ctx, l, receipt); err == nil {
@@ -58,7 +58,7 @@ func TestOldReceiptThatIsFirstShownAfterAcceptDoesNotSellTwice(t *testing.T) {
 			w.receiveAll(t, l, []wallet.Receipt{sale, tip})
 			must(must(w.store.Wallet("alice")).Receive(ctx, l, alices))
 			w.Receive(ctx, l, excess)
-			must(w.PayRefund(ctx, l, excess.Coin, issuer))
+			must(w.PayRefund(ctx, l, excess.Coin, stranger))
 
 			switch w = old; loss {
 			case "a salvage":
@@ -76,7 +76,7 @@ func TestOldReceiptThatIsFirstShownAfterAcceptDoesNotSellTwice(t *testing.T) {
 				wantErrorIs(t, errorOf(w.Receive(ctx, l, r)), wallet.ErrDoubtful)
 			}
 			wantErrorIs(t, errorOf(must(w.store.AddWallet("alice")).Receive(ctx, l, alices)), wallet.ErrDoubtful)
-			wantError(t, errorOf(w.PayRefund(ctx, l, excess.Coin, issuer)), "may have been paid")
+			wantError(t, errorOf(w.PayRefund(ctx, l, excess.Coin, stranger)), "may have been paid")
 			if !must(w.Receive(ctx, l, l.give(request("order-3"), 1, 50)[0])).Paid() {
 				t.Error("a new payment does not pay its request")
 			}
@@ -148,7 +148,7 @@ func TestStaleWalletDoubtsItsRefundsBeforeAccept(t *testing.T) {
 	receipt := l.give(must(w.NewRequest("order-1", 50, time.Now().Add(time.Hour))).To, 1, 60)[0]
 	wantErrorIs(t, errorOf(w.Receive(ctx, l, receipt)), wallet.ErrMismatch)
 	old := w.image(t)
-	must(w.PayRefund(ctx, l, receipt.Coin, issuer))
+	must(w.PayRefund(ctx, l, receipt.Coin, stranger))
 	wantErrorIs(t, old.Check(ctx, l), wallet.ErrStale)
 	if r := must(old.Refunds())[0]; !r.Doubtful {
 		t.Errorf("a refund that has been paid is listed as owed: %+v", r)

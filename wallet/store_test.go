@@ -63,7 +63,7 @@ func TestNoKeyIsInTheFileAndNothingInTheMirrorCanBeRead(t *testing.T) {
 	grandmother := must(w.store.AddWallet("grandmother"))
 	receipts := l.give(grandmother.Address(), 1, 5)
 	must(grandmother.Receive(t.Context(), l, receipts[0]))
-	must(grandmother.Pay(t.Context(), l, issuer, 1))
+	must(grandmother.Pay(t.Context(), l, stranger, 1))
 	check(w.Close())
 
 	file, mirror := must(os.ReadFile(w.path)), must(os.ReadFile(options.Mirror))
@@ -90,7 +90,7 @@ func TestOwnersAreKeptApart(t *testing.T) {
 	l, w := newLedger(), create(t)
 	ann, anna := testWallet{Wallet: must(w.store.AddWallet("ann"))}, testWallet{Wallet: must(w.store.AddWallet("anna"))}
 	anna.receiveAll(t, l, l.give(anna.Address(), 3, 10))
-	wantError(t, errorOf(ann.Pay(t.Context(), l, issuer, 1)), "cannot spend")
+	wantError(t, errorOf(ann.Pay(t.Context(), l, stranger, 1)), "cannot spend")
 	must(ann.Receive(t.Context(), l, receiptOf(must(anna.Pay(t.Context(), l, ann.Address(), 12)))))
 	wantBalance(t, l, ann, 12)
 	wantBalance(t, l, anna, 18)
@@ -113,7 +113,7 @@ func TestPhraseAndMirrorRestoreEverything(t *testing.T) {
 	must(w.Receive(ctx, l, receipt))
 	var left string // the mirror at the instant that a payment settles
 	l.after = func() error { left = copyOf(t, mirror); return errLost }
-	w.Pay(ctx, l, issuer, 30)
+	w.Pay(ctx, l, stranger, 30)
 	l.after = nil
 
 	wrong := filepath.Join(t.TempDir(), "wrong")
@@ -134,7 +134,7 @@ func TestOldCopyCatchesUpFromTheMirror(t *testing.T) {
 	l, w := newLedger(), mirrored(t)
 	w.receiveAll(t, l, l.give(w.Address(), 1, 1_000_000))
 	backups := []string{copyOf(t, w.path), copyOf(t, w.path)}
-	must(w.Pay(t.Context(), l, issuer, 1))
+	must(w.Pay(t.Context(), l, stranger, 1))
 	wantError(t, errorOf(wallet.Open(backups[0], wallet.Options{})), "another command is using")
 	check(w.Close())
 

@@ -51,7 +51,7 @@ func TestPaymentIsNotSentUnlessEachFileWasSynced(t *testing.T) {
 			if err := failSyncs(must(filepath.EvalSymlinks([]string{w.path, w.path, w.store.Mirror()}[i]))); err != nil {
 				t.Fatal("this test needs seccomp filters: ", err)
 			}
-			_, err := w.Pay(t.Context(), onlyOne{l, t, money.Ref{}}, issuer, 30)
+			_, err := w.Pay(t.Context(), onlyOne{l, t, money.Ref{}}, stranger, 30)
 			wantErrorIs(t, err, unix.EIO)
 			wantErrorIs(t, err, wallet.ErrPending)
 		})

@@ -50,7 +50,7 @@ func TestPayoutThatWasInterruptedDoesNotBeginLater(t *testing.T) {
 		}
 		return nil
 	}
-	go func() { done <- errorOf(w.Pay(t.Context(), l, issuer, 1)) }()
+	go func() { done <- errorOf(w.Pay(t.Context(), l, stranger, 1)) }()
 	<-sent
 	till := must(must(wallet.Connect(w.path, "")).Wallet(wallet.DefaultOwner))
 	ctx, interrupt := context.WithCancel(t.Context())

@@ -184,9 +184,9 @@ func TestFailedWriteNeverHidesOrSendsAnUnsavedPayment(t *testing.T) {
 				}
 				return nil
 			}
-			wantErrorIs(t, errorOf(w.Pay(t.Context(), l, issuer, 30)), wallet.ErrPending)
+			wantErrorIs(t, errorOf(w.Pay(t.Context(), l, stranger, 30)), wallet.ErrPending)
 			kv.Commit = (*bolt.Tx).Commit
-			if _, err := w.Pay(t.Context(), l, issuer, 5); err == nil || errors.Is(err, wallet.ErrPending) {
+			if _, err := w.Pay(t.Context(), l, stranger, 5); err == nil || errors.Is(err, wallet.ErrPending) {
 				t.Errorf("paying after a failed write: got %v", err)
 			}
 
@@ -208,9 +208,9 @@ func TestStaleCopySaysSoAndKeepsEveryRecord(t *testing.T) {
 	w := funded(t, l, 100)
 	spent := receiptOf(must(w.Pay(ctx, l, w.Address(), 70)))
 	payer, checker := w.image(t), w.image(t)
-	must(w.Pay(ctx, l, issuer, 70))
+	must(w.Pay(ctx, l, stranger, 70))
 
-	p, err := payer.Pay(ctx, l, issuer, 90)
+	p, err := payer.Pay(ctx, l, stranger, 90)
 	if wantErrorIs(t, err, wallet.ErrStale); p.Result.Reason != api.Reason_REASON_INPUT_ABSENT {
 		t.Errorf("got %v", p.Result)
 	}
@@ -229,7 +229,7 @@ func TestOwnChangeIsNoPayment(t *testing.T) {
 	l, ctx := newLedger(), t.Context()
 	w := funded(t, l, 1000)
 	l.after = func() error { return errLost }
-	p, _ := w.Pay(ctx, l, issuer, 10)
+	p, _ := w.Pay(ctx, l, stranger, 10)
 	l.after = nil
 	change := wallet.Receipt{Ref: p.Ref(), Coin: p.Coin(p.ID(), 1)}
 	wantError(t, errorOf(w.Receive(ctx, l, change)), "made itself")
@@ -273,7 +273,7 @@ func TestPaymentsAtOnceDoNotRaceForCoins(t *testing.T) {
 	count := func(step int) { mu.Lock(); inFlight += step; most = max(most, inFlight); mu.Unlock() }
 	l.before = func() error { count(1); time.Sleep(50 * time.Millisecond); count(-1); return nil }
 	inParallel(payments, func(int) {
-		if p, err := w.Pay(t.Context(), l, issuer, 10); err != nil || !p.Result.Confirmed() {
+		if p, err := w.Pay(t.Context(), l, stranger, 10); err != nil || !p.Result.Confirmed() {
 			t.Errorf("got %v, %v", p.Result, err)
 		}
 	})
@@ -287,11 +287,11 @@ func TestAnyAffordableAmountIsPaid(t *testing.T) {
 	l, w := newLedger(), create(t)
 	w.receiveAll(t, l, l.give(w.Address(), 6000, 10))
 	for _, amount := range []uint64{10_250, 49_749} {
-		if p := must(w.Pay(t.Context(), l, issuer, amount)); !p.Result.Confirmed() || receiptOf(p).Coin.Value != amount {
+		if p := must(w.Pay(t.Context(), l, stranger, amount)); !p.Result.Confirmed() || receiptOf(p).Coin.Value != amount {
 			t.Errorf("paying %d: %v", amount, p.Result)
 		}
 	}
-	wantError(t, errorOf(w.Pay(t.Context(), l, issuer, 2)), "cannot spend 2")
+	wantError(t, errorOf(w.Pay(t.Context(), l, stranger, 2)), "cannot spend 2")
 	wantBalance(t, l, w, 1)
 }
 
@@ -299,7 +299,7 @@ func TestFailedMergeIsNotReportedAsAPendingPayment(t *testing.T) {
 	l, w := newLedger(), create(t)
 	w.receiveAll(t, l, l.give(w.Address(), 1100, 1))
 	l.after = func() error { return errLost }
-	if _, err := w.Pay(t.Context(), l, issuer, 1100); err == nil || errors.Is(err, wallet.ErrPending) {
+	if _, err := w.Pay(t.Context(), l, stranger, 1100); err == nil || errors.Is(err, wallet.ErrPending) {
 		t.Errorf("got %v", err)
 	}
 	l.after = nil
@@ -311,7 +311,7 @@ func TestMaintainMergesAndFinishesForEveryOwner(t *testing.T) {
 	l, w := newLedger(), create(t)
 	w.receiveAll(t, l, l.give(w.Address(), 1, 100))
 	l.after = func() error { return errLost }
-	w.Pay(t.Context(), l, issuer, 30)
+	w.Pay(t.Context(), l, stranger, 30)
 	l.after = nil
 
 	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
@@ -335,7 +335,7 @@ func FuzzParseReceipt(f *testing.F) {
 	f.Add(wallet.Receipt{Coin: money.GenesisAuthority(network, issuer)}.String())
 	f.Add(wallet.Receipt{}.String())
 	f.Fuzz(func(t *testing.T, text string) {
-		if r, err := wallet.ParseReceipt(text); err == nil && (r.String() != text || r.Coin.Value > money.MaxValue) {
+		if r, err := wallet.ParseReceipt(text); err == nil && (r.String() != wallet.CleanWord(text) || r.Coin.Value > money.MaxValue) {
 			t.Fatalf("accepted %+v", r)
 		}
 	})

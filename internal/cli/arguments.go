@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -24,7 +25,7 @@ func takes(n int) cobra.PositionalArgs {
 }
 
 func parseAmount(text string) (uint64, error) {
-	amount, err := strconv.ParseUint(text, 10, 56)
+	amount, err := strconv.ParseUint(strings.TrimSpace(text), 10, 56)
 	if err != nil || amount == 0 {
 		return 0, fmt.Errorf("%q is not an amount: write a whole number of minor units, from 1 to 2^56-1", text)
 	}

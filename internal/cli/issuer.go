@@ -38,34 +38,41 @@ func issuerCommand() *cobra.Command {
 func mintCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "mint AMOUNT", Short: "Prepare an order to create money"}
 	address := cmd.Flags().String("to", "", "the address that gets the money (default the wallet's own)")
-	return withOrder(cmd, func(ctx context.Context, p treasurer, amount uint64, validFor time.Duration) (_ *wallet.Order, err error) {
+	return withOrder(cmd, func(ctx context.Context, p treasurer, amount uint64, validFor time.Duration, options []wallet.PayOption) (_ *wallet.Order, err error) {
 		to := p.wallet.Address()
-		if *address != "" {
-			if to, err = money.ParseAddress(*address); err != nil {
+		if cmd.Flags().Changed("to") { // an empty address, as from a variable that is not set, is a slip
+			if to, err = wallet.ParseAddress(*address); err != nil {
 				return nil, err
 			}
 		}
-		return p.wallet.PrepareMint(ctx, p.cluster, to, amount, validFor)
+		return p.wallet.PrepareMint(ctx, p.cluster, to, amount, validFor, options...)
 	})
 }
 
 func redeemCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "redeem AMOUNT", Short: "Prepare an order to destroy some of a wallet's money"}
-	return withOrder(cmd, func(ctx context.Context, p treasurer, amount uint64, validFor time.Duration) (*wallet.Order, error) {
-		return p.wallet.PrepareRedeem(ctx, p.cluster, amount, validFor)
+	return withOrder(cmd, func(ctx context.Context, p treasurer, amount uint64, validFor time.Duration, options []wallet.PayOption) (*wallet.Order, error) {
+		return p.wallet.PrepareRedeem(ctx, p.cluster, amount, validFor, options...)
 	})
 }
 
 // withOrder makes cmd prepare an order, and either save it or, in a trial, sign and submit it.
-func withOrder(cmd *cobra.Command, prepare func(context.Context, treasurer, uint64, time.Duration) (*wallet.Order, error)) *cobra.Command {
+func withOrder(cmd *cobra.Command, prepare func(context.Context, treasurer, uint64, time.Duration, []wallet.PayOption) (*wallet.Order, error)) *cobra.Command {
 	cmd.Long, cmd.Args = cmd.Short+".\n\n"+ceremonyHelp, takes(1)
 	path := cmd.Flags().String("order", "", "a new file for the order")
 	validFor := cmd.Flags().Duration("valid-for", 24*time.Hour, "how long the key holders have to sign and submit the order")
 	trialKeys := cmd.Flags().StringArray("trial-key", nil, "sign with this key file and submit at once, which only a trial should do; give one for each holder")
 	cmd.MarkFlagsOneRequired("order", "trial-key")
 	cmd.MarkFlagsMutuallyExclusive("order", "trial-key")
-	cmd.PreRunE = func(*cobra.Command, []string) error { return checkNewOrder(*path) } // before a redeem holds any coin
-	return withTreasurer(cmd, func(ctx context.Context, p treasurer, args []string) error {
+	paying := addPaying(cmd)
+	cmd.PreRunE = func(*cobra.Command, []string) error { // before a redeem holds any coin
+		if _, err := wallet.ReadOrder(*path); err == nil && *paying.key != "" {
+			return nil // it may be this key's own order
+		}
+		return checkNewOrder(*path)
+	}
+	withTreasurer(cmd, func(ctx context.Context, p treasurer, args []string) error {
+		options := paying.begin()
 		amount, err := parseAmount(args[0])
 		if err != nil {
 			return err
@@ -73,18 +80,21 @@ func withOrder(cmd *cobra.Command, prepare func(context.Context, treasurer, uint
 		if *path == "" {
 			*validFor = 0
 		}
-		order, err := prepare(ctx, p, amount, *validFor)
+		order, err := prepare(ctx, p, amount, *validFor, options)
 		if err != nil {
 			return err
 		}
 		if *path != "" {
-			return saveNewOrder(p.out, order, *path)
+			err = saveNewOrder(p.out, order, *path)
+		} else if err = signOrder(order, *trialKeys...); err == nil {
+			return p.report(p.wallet.Submit(ctx, p.cluster, order, options...))
 		}
-		if err := signOrder(order, *trialKeys...); err != nil {
-			return err
+		if err != nil && order.Repeated() {
+			return fmt.Errorf("%w\nThe key has an order already, and %w", err, wallet.ErrMaybePaid)
 		}
-		return p.report(p.wallet.Submit(ctx, p.cluster, order))
+		return err
 	})
+	return paying.withExitCodes(never)
 }
 
 func checkNewOrder(path string) error {
@@ -103,7 +113,11 @@ func checkNewOrder(path string) error {
 	return os.Remove(temp.Name())
 }
 
+// saveNewOrder leaves alone a file that has the same order, since that may have been signed.
 func saveNewOrder(out *printer, order *wallet.Order, path string) error {
+	if there, err := wallet.ReadOrder(path); err == nil && order.Merge(there) == nil {
+		return printOrder(out, order, path)
+	}
 	if err := checkNewOrder(path); err != nil {
 		return err
 	}
@@ -114,12 +128,19 @@ func saveOrder(out *printer, order *wallet.Order, path string) error {
 	if err := order.Save(path); err != nil {
 		return err
 	}
+	return printOrder(out, order, path)
+}
+
+func printOrder(out *printer, order *wallet.Order, path string) error {
 	have, need := len(order.Signers()), order.Issuer().Threshold()
 	next := fmt.Sprintf("Next, a key holder runs: kestrel issuer sign %s --key KEY", path)
 	if have >= need {
 		next = fmt.Sprintf("Next, with the cluster and wallet that prepared it: kestrel issuer submit %s", path)
 	}
 	summary := map[string]any{"order": path, "digest": digestOf(order), "signatures": have, "needed": need, "expires": order.Expires().UTC()}
+	if order.Repeated() {
+		summary["repeated"], next = true, "This is a repeat: the key had this order already, and it settles at most once.\n"+next
+	}
 	return out.print(summary, "%s has %d of the %d signatures that it needs. Its digest is %s.\n%s", path, have, need, digestOf(order), next)
 }
 
@@ -234,7 +255,10 @@ func submitCommand() *cobra.Command {
 		Short: "Settle an order, with the signatures from each of its files",
 		Args:  cobra.MinimumNArgs(1),
 	}
-	return withTreasurer(cmd, func(ctx context.Context, p treasurer, paths []string) error {
+	cmd.Long = cmd.Short + `. If it has settled already,
+from this wallet or another, the command says so and sends nothing.`
+	paying := addPaying(cmd)
+	withTreasurer(cmd, func(ctx context.Context, p treasurer, paths []string) error {
 		order, err := wallet.ReadOrder(paths[0])
 		if err != nil {
 			return err
@@ -248,6 +272,7 @@ func submitCommand() *cobra.Command {
 				return fmt.Errorf("%s and %s: %w", paths[0], path, err)
 			}
 		}
-		return p.report(p.wallet.Submit(ctx, p.cluster, order))
+		return p.report(p.wallet.Submit(ctx, p.cluster, order, paying.begin()...))
 	})
+	return paying.withExitCodes(always)
 }

@@ -98,7 +98,7 @@ func requestsCommand() *cobra.Command {
 			if r.Paid() {
 				paidBy = r.PaidBy.String()
 			}
-			b.rows = append(b.rows, []any{r.Reference, r.Amount, stateOf(r), time.Unix(r.Expiry, 0).UTC().Format(time.RFC3339), paidBy})
+			b.rows = append(b.rows, []any{r.Reference, money.JSONAmountOf(r.Amount), stateOf(r), time.Unix(r.Expiry, 0).UTC().Format(time.RFC3339), paidBy})
 		}
 		return b, err
 	})
@@ -113,7 +113,7 @@ func receiptsCommand() *cobra.Command {
 		receipts, err := w.Receipts()
 		b := book{columns: []string{"time", "amount", "reference", "coin", "mismatch"}}
 		for _, r := range receipts {
-			b.rows = append(b.rows, []any{r.Time.Format(time.RFC3339), r.Coin.Value, r.Reference, nameOf(r.Coin), r.Mismatch})
+			b.rows = append(b.rows, []any{r.Time.Format(time.RFC3339), money.JSONAmountOf(r.Coin.Value), r.Reference, nameOf(r.Coin), r.Mismatch})
 		}
 		return b, err
 	})
@@ -129,7 +129,7 @@ func refundsCommand() *cobra.Command {
 			if r.Payment != nil {
 				by = r.Payment.ID().String()
 			}
-			b.rows = append(b.rows, []any{r.Time.Format(time.RFC3339), r.Coin.Value, r.Reference, refundState(r), nameOf(r.Coin), by, r.Mismatch})
+			b.rows = append(b.rows, []any{r.Time.Format(time.RFC3339), money.JSONAmountOf(r.Coin.Value), r.Reference, refundState(r), nameOf(r.Coin), by, r.Mismatch})
 		}
 		return b, err
 	})
@@ -153,19 +153,23 @@ func refundCommand() *cobra.Command {
 		Short: `Pay back a coin that "refunds" lists, at most once, to an address that its payer has given`,
 		Args:  takes(2),
 	}
-	return withPayer(cmd, func(ctx context.Context, p payer, args []string) error {
-		to, err := money.ParseAddress(args[1])
-		if err != nil {
-			return err
-		}
+	cmd.Long = cmd.Short + "."
+	paying := addPaying(cmd)
+	withPayer(cmd, func(ctx context.Context, p payer, args []string) error {
 		refunds, err := p.wallet.Refunds()
 		if err != nil {
 			return err
 		}
-		i := slices.IndexFunc(refunds, func(r wallet.Refund) bool { return nameOf(r.Coin) == args[0] })
+		options := paying.begin()
+		to, err := wallet.ParseAddress(args[1])
+		if err != nil {
+			return err
+		}
+		i := slices.IndexFunc(refunds, func(r wallet.Refund) bool { return nameOf(r.Coin) == pastedID(args[0]) })
 		if i < 0 {
 			return fmt.Errorf("this wallet owes no refund for %q: copy the coin from kestrel wallet refunds", args[0])
 		}
-		return p.report(p.wallet.PayRefund(ctx, p.cluster, refunds[i].Coin, to))
+		return p.report(p.wallet.PayRefund(ctx, p.cluster, refunds[i].Coin, to, options...))
 	})
+	return paying.withExitCodes(always)
 }

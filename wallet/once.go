@@ -1,0 +1,210 @@
+package wallet
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"kestrel.example/kestrel/money"
+)
+
+// This file has the rule by which nothing is paid twice. A call can name what it pays for, in two ways: by a
+// key of its caller's, and by a debt, which is a request or a refund. Each name has a row, which is written
+// in the same commit as the payment that it names, and so before that is sent. A later call with that name
+//
+//   - gets the first payment, if it asks for the same thing;
+//   - gets [ErrConflict], if it asks for something else;
+//   - gets [ErrMaybePaid], if the wallet cannot read the row or may have lost it.
+
+var (
+	// ErrConflict means that a key, a request or a refund has been used for a payment with other contents.
+	ErrConflict = errors.New("nothing more was paid")
+	// ErrMaybePaid means that this call has paid nothing, but that the wallet cannot say
+	// whether an earlier call has paid for the same key, request, refund or order.
+	ErrMaybePaid = errors.New("it may have been paid earlier")
+)
+
+// A PayOption changes a call that pays, mints or redeems.
+type PayOption func(*payOptions)
+
+type payOptions struct{ key *string }
+
+// WithKey names a payment by a key that the caller chooses, such as an invoice's number. A wallet pays at most once
+// for each key, through any crash. A repeat returns the first payment as it now stands, even a rejected one,
+// with [Payment.Repeated] set. The same key with other contents gives [ErrConflict].
+//
+// A key is up to 128 bytes of printable text. Surrounding space and the encoding of accents do not count.
+func WithKey(key string) PayOption { return func(o *payOptions) { o.key = &key } }
+
+func gatherOptions(options []PayOption) (o payOptions) {
+	for _, option := range options {
+		option(&o)
+	}
+	return o
+}
+
+// A callerKey is a key, and what a call asks for under it. It is zero for a call that has none.
+type callerKey struct {
+	Name  string `json:"name"`
+	Terms terms  `json:"terms"`
+}
+
+// terms are the contents of a call. Two calls ask for the same thing exactly if these are equal.
+type terms struct {
+	Kind   money.Kind  `json:"kind"`
+	To     money.Owner `json:"to,omitzero"`
+	Amount uint64      `json:"amount"`
+	// Request is the reference of the request that the call pays, if any. Refund is the coin that it pays back.
+	Request string     `json:"request,omitempty"`
+	Refund  money.Coin `json:"refund,omitzero"`
+}
+
+// termsOf returns as much of a call's terms as its payment shows.
+func termsOf(p money.Payment) terms {
+	t := terms{Kind: p.Kind, Amount: p.Amount}
+	if receipt, ok := (Payment{Payment: p}).Receipt(); ok {
+		t.To, t.Amount = receipt.Coin.Owner, receipt.Coin.Value
+	}
+	return t
+}
+
+func (t terms) String() string {
+	text := fmt.Sprintf("a %s of %d", t.Kind, t.Amount)
+	if t.Kind != money.Redeem {
+		text += " to " + t.To.String()
+	}
+	if t.Request != "" {
+		text += fmt.Sprintf(", for the request %q", t.Request)
+	}
+	if t.Refund.Value != 0 {
+		text += fmt.Sprintf(", to refund payment %s", t.Refund.Payment)
+	}
+	return text
+}
+
+func keyFor(t terms, options []PayOption) (callerKey, error) {
+	given := gatherOptions(options).key
+	if given == nil {
+		return callerKey{}, nil
+	}
+	name := normalName(*given)
+	return callerKey{name, t}, checkName("a payment's key", name)
+}
+
+// A keyUse is the row of a caller's key.
+type keyUse struct {
+	Terms terms     `json:"terms"`
+	Ref   money.Ref `json:"ref"` // for an order, that of its first copy
+	// Order is the unsigned order, if it was prepared under the key.
+	Order *orderFile `json:"order,omitempty"`
+}
+
+// keyUse returns what a key has been used for, which must be what the call asks for.
+func (a account) keyUse(k callerKey) (use keyUse, used bool, _ error) {
+	used = k.Name != "" && load(a.tx, a.key(keyTable, []byte(k.Name)), &use)
+	if used && use.Terms != k.Terms {
+		return use, true, fmt.Errorf("%w: the key %q belongs to %s: give each payment a key of its own", ErrConflict, k.Name, use.Terms)
+	}
+	return use, used, nil
+}
+
+// useKey binds a key to a payment, for good.
+func (a account) useKey(k callerKey, ref money.Ref, order *orderFile) {
+	if row := a.key(keyTable, []byte(k.Name)); k.Name != "" && a.tx.Get(row) == nil {
+		save(a.tx, row, keyUse{k.Terms, ref, order})
+	}
+}
+
+// A debt is a request or a refund. Unlike a key, it is paid afresh if its payment was rejected.
+type debt interface {
+	// latest returns the debt's last payment, if any, and what that was asked to do.
+	latest(account) (s saved, asked terms, found bool)
+	// checkUnpaid returns [ErrMaybePaid] if the account may have lost a payment of the debt, or any other reason not to pay it.
+	checkUnpaid(account, Cluster) error
+	// note writes the row that names a new payment, and returns that row's key.
+	note(account, money.Ref) []byte
+}
+
+// payOnce makes a transfer, unless its key or its debt has one already. It may have either, both or neither.
+func (w *Wallet) payOnce(ctx context.Context, c Cluster, t terms, latestExpiry int64, d debt, options []PayOption) (Payment, error) {
+	key, err := keyFor(t, options)
+	if err := cmp.Or(err, checkAmount(t.Amount)); err != nil {
+		return Payment{}, err
+	}
+	badPayee := w.checkPayable(t.To) // outside the transaction, for which all other calls wait
+	var repeated bool
+	knownUnpaid := key.Name == "" && d == nil
+	p, err := w.pay(ctx, c, t.Amount, func(a account) (s saved, err error) {
+		if s, repeated, err = a.paidFor(key, d, t); err != nil || repeated {
+			return s, err
+		}
+		if err := a.mayPay(); err != nil {
+			return saved{}, err
+		}
+		knownUnpaid = true
+		if d != nil {
+			err = d.checkUnpaid(a, c)
+		}
+		if err := cmp.Or(err, badPayee); err != nil {
+			return saved{}, err
+		}
+		tries := s.Try
+		if s, err = w.planTransfer(a, c.Info(), t.To, t.Amount, latestExpiry); err != nil {
+			return saved{}, err
+		}
+		if d != nil {
+			s.For, s.Try = d.note(a, s.Ref), tries+1
+		}
+		s.Key = key
+		a.useKey(key, s.Ref, nil)
+		return s, nil
+	})
+	p.Repeated = repeated && p.Inputs != nil
+	if repeated || !knownUnpaid {
+		err = maybePaid(err)
+	}
+	return p, err
+}
+
+// paidFor returns the payment that a call repeats. If it repeats none, it returns the debt's last rejected payment, if any.
+func (a account) paidFor(key callerKey, d debt, t terms) (_ saved, repeated bool, _ error) {
+	use, used, err := a.keyUse(key)
+	if err != nil {
+		return saved{}, false, err
+	}
+	if used {
+		first, found := a.payment(use.Ref)
+		if !found {
+			return saved{}, false, errLostBySalvage
+		}
+		return first, true, nil
+	}
+	if d == nil {
+		return saved{}, false, nil
+	}
+	earlier, asked, found := d.latest(a)
+	if !found || !earlier.mayHavePaid() {
+		return earlier, false, nil
+	}
+	if asked != t {
+		p := earlier.decode()
+		return saved{}, false, fmt.Errorf("%w: this has a payment already, with other contents: %s, at %s (payment %s: %s). To pay more, pay the address",
+			ErrConflict, asked, p.Saved.UTC().Format(time.RFC3339), p.ID(), p.Result)
+	}
+	a.useKey(key, earlier.Ref, nil)
+	return earlier, true, nil
+}
+
+var errLostBySalvage = fmt.Errorf("%w, by a payment that a salvage could not match to it: ask the payee, and if nothing came, pay its address", ErrMaybePaid)
+
+// maybePaid is for the error of a call that may be a repeat, and has not found out.
+func maybePaid(err error) error {
+	for _, clear := range []error{nil, ErrPending, ErrConflict, ErrMaybePaid} {
+		if errors.Is(err, clear) {
+			return err
+		}
+	}
+	return fmt.Errorf("nothing was paid now, but %w: %w", ErrMaybePaid, err)
+}
