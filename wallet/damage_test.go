@@ -128,12 +128,16 @@ func (h harm) apply(sound, older []byte) []byte {
 // judge harms one file. Whatever then opens must show exactly what the sound wallet showed, and sign
 // nothing new. Whatever refuses must name a remedy, and the file that was not harmed must have everything.
 func (h *history) judge(t *testing.T, target string, harm harm) (noticed bool) {
-	for path, content := range h.files {
-		if path == target {
-			content = harm.apply(content, h.older[path])
+	lay := func() {
+		for path, content := range h.files {
+			if path == target {
+				content = harm.apply(content, h.older[path])
+			}
+			removeAll(filepath.Join(filepath.Dir(path), "*")) // and so whatever an earlier mend has left
+			check(os.WriteFile(path, content, 0o600))
 		}
-		check(os.WriteFile(path, content, 0o600))
 	}
+	lay()
 	fresh := filepath.Join(filepath.Dir(h.path), "fresh")
 	defer os.Remove(fresh)
 	whole := func(s *wallet.Store, err error) bool {
@@ -155,13 +159,18 @@ func (h *history) judge(t *testing.T, target string, harm harm) (noticed bool) {
 		return true
 	}
 	restore := func() bool { return whole(wallet.Restore(fresh, phrase, wallet.Options{Mirror: h.mirror})) }
-	if target == h.mirror {
-		if whole(wallet.Open(h.path, wallet.Options{})) { // which has written to the mirror
-			check(os.WriteFile(h.mirror, harm.apply(h.files[h.mirror], h.older[h.mirror]), 0o600))
+	opens := func() bool {
+		s, err := wallet.Open(h.path, wallet.Options{})
+		if errors.Is(err, wallet.ErrMended) && !(whole(wallet.Open(h.path, wallet.Options{})) && restore() && os.Remove(fresh) == nil) {
+			t.Errorf("%+v: it is not whole after %v", harm, err)
 		}
+		return whole(s, err)
+	}
+	noticed = !opens()
+	if target == h.mirror {
+		lay() // since opening has written to the mirror
 		return !restore()
 	}
-	noticed = !whole(wallet.Open(h.path, wallet.Options{}))
 	if h.mirror != "" && !restore() {
 		t.Errorf("%+v: harm to the store has spread to the mirror", harm)
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -111,21 +110,7 @@ func (o *Order) verifySignatures() error {
 // Save writes the order to a file, in place of any that is there. It leaves
 // either the old file or the new, whenever the power fails.
 func (o *Order) Save(path string) error {
-	dir, name := filepath.Split(path) // filepath.Dir would go up from a symbolic link by the text alone
-	dir += "."
-	temp, err := os.CreateTemp(dir, name+".*.tmp")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(temp.Name())
-	_, err = temp.Write(append(must(json.MarshalIndent(o.file, "", "  ")), '\n'))
-	if err := errors.Join(err, temp.Sync(), temp.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(temp.Name(), path); err != nil {
-		return err
-	}
-	return kv.SyncDir(dir)
+	return kv.WriteFile(path, append(must(json.MarshalIndent(o.file, "", "  ")), '\n'))
 }
 
 // Payment returns what a key holder agrees to by signing, but for the expiry.

@@ -102,6 +102,8 @@ func TestUnfinishedMirrorIsNotTakenForALaterOneAtItsPath(t *testing.T) {
 	check(os.Rename(second, second+".aside"))
 	check(must(wallet.Open(backup, wallet.Options{Mirror: second})).Close())
 	check(os.Remove(second))
+	wantError(t, errorOf(wallet.Open(w.path, wallet.Options{Mirror: second + ".aside"})), "old copy of the wallet")
+	removeAll(filepath.Join(filepath.Dir(w.path), "*.current")) // so that only the first mirror's mark can tell
 
 	wantError(t, errorOf(wallet.Open(w.path, wallet.Options{Mirror: second + ".aside"})), "another copy of the wallet has since used")
 	wantError(t, errorOf(wallet.Restore(filepath.Join(t.TempDir(), "new"), phrase, wallet.Options{Mirror: second + ".aside"})), "cut short")

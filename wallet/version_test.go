@@ -13,12 +13,15 @@ import (
 	"kestrel.example/kestrel/wallet"
 )
 
+func versionFourFile() []byte {
+	return must(io.ReadAll(must(gzip.NewReader(bytes.NewReader(must(os.ReadFile("testdata/version-4.wallet.gz")))))))
+}
+
 // versionFour opens a store that the code of version 4 wrote. It has made a sale, and paid a refund of 60 and a request for 7.
 // A payment of 300 and its cancellation are pending. The ledger holds the coins that the store lists.
 func versionFour(t *testing.T) (*ledger, testWallet, wallet.Request) {
 	path := filepath.Join(t.TempDir(), "old")
-	unpacked := must(gzip.NewReader(bytes.NewReader(must(os.ReadFile("testdata/version-4.wallet.gz")))))
-	check(os.WriteFile(path, must(io.ReadAll(unpacked)), 0o600))
+	check(os.WriteFile(path, versionFourFile(), 0o600))
 	l, w := newLedger(), open(t, path)
 	for _, r := range must(w.Receipts()) {
 		l.unspent[r.Coin] = true

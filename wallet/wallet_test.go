@@ -61,10 +61,12 @@ func adopt(t testing.TB, path string, s *wallet.Store) testWallet {
 	return testWallet{must(s.Wallet(wallet.DefaultOwner)), s, path}
 }
 
+// create makes a wallet without a mirror, so that its copies know nothing of each other.
 func create(t testing.TB) testWallet { return createWith(t, wallet.NewPhrase(), wallet.Options{}) }
 
 func createWith(t testing.TB, phrase string, options wallet.Options) testWallet {
 	path := filepath.Join(t.TempDir(), "test.wallet")
+	options.NoMirror = options.Mirror == ""
 	return adopt(t, path, must(wallet.Create(path, phrase, network, issuer, options)))
 }
 

@@ -43,15 +43,12 @@ func run(ctx context.Context, dir, address string) error {
 	}
 	defer cluster.Close()
 
-	// A real shop would give the store a passphrase and a mirror, and write down the phrase.
-	path := filepath.Join(dir, "shop.wallet")
-	store, err := wallet.Open(path, wallet.Options{})
-	if errors.Is(err, os.ErrNotExist) {
-		store, err = wallet.Create(path, wallet.NewPhrase(), config.Network, cluster.Info().Issuer, wallet.Options{})
-	}
+	// A real shop would give the store a passphrase, and put its mirror on another disk.
+	till, err := wallet.OpenOrCreate(filepath.Join(dir, "shop.wallet"), config.Network, cluster.Info().Issuer)
 	if err != nil {
 		return err
 	}
+	store := till.Store()
 	defer store.Close()
 	go store.Maintain(ctx, cluster, func(err error) { log.Print(err) })
 	go func() { // so that the "kestrel wallet" commands work while the shop has the file open
@@ -59,10 +56,6 @@ func run(ctx context.Context, dir, address string) error {
 			log.Print(err)
 		}
 	}()
-	till, err := store.Wallet(wallet.DefaultOwner)
-	if err != nil {
-		return err
-	}
 
 	listener, err := net.Listen("tcp", address)
 	if err != nil {

@@ -158,6 +158,26 @@ func SyncDir(path string) error {
 	return errors.Join(dir.Sync(), dir.Close())
 }
 
+// WriteFile writes a private file, in place of any that is there. It leaves
+// either the old file or the new, whenever the power fails.
+func WriteFile(path string, content []byte) error {
+	dir, name := filepath.Split(path) // filepath.Dir would go up from a symbolic link by the text alone
+	dir += "."
+	temp, err := os.CreateTemp(dir, name+".*.tmp")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(temp.Name())
+	_, err = temp.Write(content)
+	if err := errors.Join(err, temp.Sync(), temp.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(temp.Name(), path); err != nil {
+		return err
+	}
+	return SyncDir(dir)
+}
+
 func (f *file) damage(cause any) error {
 	return fmt.Errorf("%s %w (%v): %s", f.path, ErrDamaged, cause, f.remedy)
 }

@@ -159,25 +159,19 @@ func TestMarkThatARestoreReliedOnSurvivesDamageToAMetaPage(t *testing.T) {
 	wantError(t, restoreFrom(t, first), "was replaced")
 }
 
-func TestOlderProgramsMarkCountsByItsPath(t *testing.T) {
+// Bug 199. The store is killed just after it has marked the first mirror, and the second is lost.
+func TestAThirdMirrorFollowsAnUnfinishedChange(t *testing.T) {
+	store, first, second := twoMirrors(t)
+	wantError(t, crashAfter(markingOld, func() error { return use(store, second) }), "crash")
+	must(0, os.Remove(second))
+	must(0, use(store, second+".third"))
+	wantError(t, restoreFrom(t, first), "was replaced")
+	must(0, restoreFrom(t, second+".third"))
+}
+
+func TestAMarkThatNamesNoLineageIsAnothers(t *testing.T) {
 	store, first, second := twoMirrors(t)
 	wantError(t, crashAfter(namingNew, func() error { return use(store, second) }), "crash")
 	editHead(first, func(h *head) { h.ReplacedBy = second + ".another" })
 	wantError(t, use(store, ""), "another copy of the wallet has since used")
-	editHead(first, func(h *head) { h.ReplacedBy = second })
-	must(0, use(store, ""))
-}
-
-func TestOneMirrorRestoresWhileAnOlderProgramsChangeIsFinished(t *testing.T) {
-	for writes, err := 1, errCrash; err != nil; writes++ {
-		store, first, second := twoMirrors(t)
-		wantError(t, crashAfter(namingNew, func() error { return use(store, second) }), "crash")
-		editHead(second, func(h *head) { h.Replaces = "" })
-		if err = crashAfter(writes, func() error { return use(store, "") }); err != nil && !errors.Is(err, errCrash) {
-			t.Fatal(err)
-		}
-		if a, b := restoreFrom(t, first), restoreFrom(t, second); (a == nil) == (b == nil) {
-			t.Errorf("after %d writes, the old mirror gave %v, and the new one %v", writes, a, b)
-		}
-	}
 }

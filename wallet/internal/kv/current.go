@@ -1,0 +1,83 @@
+package kv
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+)
+
+// A store cannot mark a mirror that is away when it is replaced. If that mirror returns, an old copy of the store would
+// take it for the latest history. So a store that has changed its mirror keeps a note of the current one, in a small
+// sealed file that an old copy finds too. The note is safe before the new mirror takes its first change.
+type note struct {
+	Mirror  string
+	Lineage lineage
+}
+
+var noteContext = []byte("current mirror")
+
+// notePaths returns where the notes on a lineage are: beside the store, and in the directory
+// where it began. They are named after its first mirror, so the store's own name does not matter.
+func (db *DB) notePaths(l lineage) (paths []string) {
+	words := strings.Fields(string(l))
+	if len(words) == 0 {
+		return nil
+	}
+	for _, dir := range slices.Compact([]string{filepath.Dir(db.store.realPath()), db.state.Home}) {
+		paths = append(paths, filepath.Join(dir, "kestrel-"+words[1]+".current"))
+	}
+	return paths
+}
+
+// readNote returns the zero note if there is none.
+func (db *DB) readNote(path string) (n note, _ error) {
+	sealed, err := os.ReadFile(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return n, nil
+	} else if err != nil {
+		return n, err
+	}
+	text, err := Unseal(db.keys.State, sealed, noteContext)
+	if err != nil {
+		return n, fmt.Errorf("%s, which names the current mirror, cannot be read: remove it, once you are sure that you have the latest wallet file or mirror", path)
+	}
+	return n, json.Unmarshal(text, &n)
+}
+
+// checkCurrent fails if a note names a mirror that is neither the one with this lineage nor one before it.
+func (db *DB) checkCurrent(l lineage) error {
+	for _, path := range db.notePaths(l) {
+		n, err := db.readNote(path)
+		if err != nil {
+			return err
+		}
+		if !l.includes(n.Lineage) {
+			return fmt.Errorf(`this is an old copy of the wallet, from before it went on to the mirror %s, as %s shows: do not use it, and run "kestrel wallet restore --mirror" with that mirror, to a new file. If that mirror is lost, run "kestrel wallet restore --salvage" with the latest file that you have`, n.Mirror, path)
+		}
+	}
+	return nil
+}
+
+// noteCurrent writes any note that is missing or behind.
+func (db *DB) noteCurrent() error {
+	current := note{db.state.Mirror, db.state.Position.Lineage}
+	if len(strings.Fields(string(current.Lineage))) <= 2 {
+		return nil // it has had no other mirror
+	}
+	for _, path := range db.notePaths(current.Lineage) {
+		n, err := db.readNote(path)
+		if err == nil && n != current {
+			err = WriteFile(path, Seal(db.keys.State, must(json.Marshal(current)), noteContext))
+		}
+		// A store works in a directory to which it may add no file.
+		if err != nil && !errors.Is(err, os.ErrPermission) && !errors.Is(err, syscall.EROFS) {
+			return fmt.Errorf("noting which mirror is current: %w", err)
+		}
+	}
+	return nil
+}
