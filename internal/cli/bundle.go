@@ -24,7 +24,7 @@ With no --host, it writes only the two public files, which is what a provider ne
 	host := cmd.Flags().String("host", "", "the host, as the change named it")
 	dir := cmd.Flags().String("out", "", "the directory to write to (default bundles/HOST beside the cluster file)")
 	offline := cmd.Flags().String("offline", "", "the directory with the authority's key and the coin key (default offline beside the cluster file)")
-	units, out := addUnitFlags(cmd), addPrinter(cmd)
+	anchors, units, out := addNewAnchorsFlag(cmd), addUnitFlags(cmd), addPrinter(cmd)
 	cmd.MarkFlagsOneRequired("host", "out")
 	return asOperator(cmd, func(o operator, _ []string) error {
 		c := o.cluster
@@ -37,6 +37,9 @@ With no --host, it writes only the two public files, which is what a provider ne
 			return err
 		}
 		for _, node := range nodes {
+			if err := anchors.bundle(cmd, o, bundle, node); err != nil {
+				return err
+			}
 			if err := units.write(bundle, node, *host); err != nil {
 				return err
 			}

@@ -2,7 +2,9 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -24,6 +26,7 @@ type initOptions struct {
 	need           cluster.Need
 	hostMemoryGiB  int32
 	units          *unitFlags
+	anchors        siteAnchors
 }
 
 func initCommand() *cobra.Command {
@@ -42,8 +45,12 @@ validators, coordinators and shards, and keeps any of those that you give. It
 refuses if the hosts could not carry that load with two sites down.
 
 With --hosts, each host gets a bundle in bundles/HOST, which has no other host's
-secret. With --site, which suits a trial, all nodes' files stay in one directory.`,
-		Example: `  kestrel init --dir cluster --hosts hosts.txt --issuer-key KEY1 --issuer-key KEY2 --issuer-key KEY3
+secret. With --site, which suits a trial, all nodes' files stay in one directory.
+
+A cluster that is no trial needs --anchors. A site can change its choice with "kestrel anchors".
+` + anchorChoices,
+		Example: `  kestrel init --dir cluster --hosts hosts.txt --anchors /mnt/anchors/kestrel \
+    --issuer-key KEY1 --issuer-key KEY2 --issuer-key KEY3
   kestrel init --dir cluster --hosts hosts.txt --trial-issuer-keys 3 \
     --rate 170000 --coins 800000000 --host-cores 8 --host-memory-gib 32
   kestrel init --dir cluster --trial-issuer-keys 3 \
@@ -58,6 +65,9 @@ secret. With --site, which suits a trial, all nodes' files stay in one directory
 			handOut := "Give each host cluster.toml, ca.pem and its own directories in nodes/"
 			if o.hosts.file != "" {
 				handOut = "Move each directory in bundles/ to its host"
+			}
+			if slices.ContainsFunc(o.anchors[:], cluster.AnchorPlace.Separate) {
+				handOut += ",\n     and there make the directory for anchors, for the replicas' user alone"
 			}
 			_, err = fmt.Fprintf(cmd.OutOrStdout(), initNextSteps, c.Genesis.Network, len(c.Nodes), c.Dir(),
 				c.Layout().Validators, c.Genesis.Coordinators, c.Genesis.Shards, c.Leaders.Placement, handOut)
@@ -106,6 +116,7 @@ func (o *initOptions) addFlags(cmd *cobra.Command) {
 	flags.StringSliceVar(&plan.Leaders.Ranking, "ranking", cluster.DefaultRanking, "the sites in the order in which they should lead")
 	flags.Int32Var(&o.shardMemoryGiB, "shard-memory-gib", 8, "memory for each shard replica; 0 for no limit")
 	flags.Int64Var(&plan.Tunables.AuditEverySeconds, "audit-every-seconds", cluster.DefaultAuditEverySeconds, "the time between scheduled audits; -1 for only on demand")
+	flags.Var(&o.anchors, "anchors", "where replicas keep their anchors; add SITE=PLACE for a site that differs (required, but a trial's default is memory)")
 	o.units = addUnitFlags(cmd)
 	cmd.MarkFlagsOneRequired("dir")
 	cmd.MarkFlagsOneRequired("hosts", "site")
@@ -123,6 +134,9 @@ func (o *initOptions) create(flags *pflag.FlagSet) (*cluster.Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
+	if len(o.issuerKeys) > 0 && !o.anchors.complete() {
+		return nil, errors.New("choose where every site keeps its anchors, with --anchors DIR, --anchors data or --anchors memory\n\n" + anchorChoices)
+	}
 	c, err := cluster.Create(o.dir, plan)
 	if err != nil {
 		return nil, err
@@ -134,7 +148,11 @@ func (o *initOptions) create(flags *pflag.FlagSet) (*cluster.Cluster, error) {
 		}
 	}
 	for node, endpoint := range c.Nodes {
-		if err := o.units.write(cmp.Or(bundles[endpoint.Host], c), node, endpoint.Host); err != nil {
+		bundle := cmp.Or(bundles[endpoint.Host], c)
+		if err := bundle.BundleAnchorPlace(node, cmp.Or(o.anchors[node.Site], cluster.AnchorsInMemory)); err != nil {
+			return nil, err
+		}
+		if err := o.units.write(bundle, node, endpoint.Host); err != nil {
 			return nil, err
 		}
 	}

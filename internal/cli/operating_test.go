@@ -36,6 +36,7 @@ func TestFiveMovedSitesStartAgainOnceTheOperatorVouches(t *testing.T) {
 		c.check(os.RemoveAll(dir))
 		c.check(os.Rename(dir+".new", dir))
 	}
+	c.check(c.CutPower(replicas...)) // or their anchors would show that the copies are current
 	c.check(c.Restart(replicas...))
 	if got := c.outcomes(c.passOn(coins[10:11]), 5*time.Second); got["confirmed"] > 0 {
 		t.Fatal("copies settled a payment on nobody's word")

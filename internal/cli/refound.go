@@ -28,6 +28,7 @@ Without --hosts or --site, the new replicas go to the hosts of the old ones.`,
 		Args: cobra.NoArgs,
 	}
 	where, units, out := addPlacement(cmd), addUnitFlags(cmd), addPrinter(cmd)
+	anchors := addNewAnchorsFlag(cmd)
 	dir := cmd.Flags().String("out", "", "one directory to write all five replicas to (default bundles/HOST beside the cluster file)")
 	offline := cmd.Flags().String("offline", "", "the directory with the authority's key and the coin key (default offline beside the cluster file)")
 	return asOperator(cmd, func(o operator, _ []string) error {
@@ -77,6 +78,9 @@ Without --hosts or --site, the new replicas go to the hosts of the old ones.`,
 		for _, node := range replicas {
 			start[node] = first.Nodes[node]
 			bundle, err := keys.WriteFounder(c, node, cmp.Or(*dir, c.BundleDir(start[node].Host)))
+			if err == nil {
+				err = anchors.bundle(cmd, o, bundle, node)
+			}
 			if err == nil {
 				err = units.write(bundle, node, start[node].Host)
 			}

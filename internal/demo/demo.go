@@ -148,7 +148,7 @@ type controls struct {
 	heal  [protocol.Sites]func()
 }
 
-// StopSite makes a site vanish without a word to the others, as a power cut would.
+// StopSite cuts a site off and kills its processes. Its machines stay up, so any three sites can go on.
 func (c *controls) StopSite(site protocol.Site) error {
 	if c.heal[site] == nil {
 		c.heal[site] = c.sites.WAN.Isolate(wan.Sites(site))

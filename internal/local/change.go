@@ -58,7 +58,7 @@ func (c *Cluster) Begin(ctx context.Context, args ...string) (job health.Job, er
 	if err := json.Unmarshal(output, &job); err != nil {
 		return job, err
 	}
-	if _, err := c.Kestrel(ctx, "bundle", "--host", Host, "--out", c.Config.Dir()); err != nil {
+	if _, err := c.Kestrel(ctx, "bundle", "--host", Host, "--out", c.Config.Dir(), "--anchors", string(c.Anchors)); err != nil {
 		return job, err
 	}
 	for c.learnMap(ctx); c.Config.Map().Version < job.Number; c.learnMap(ctx) {

@@ -6,6 +6,7 @@
 package local
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,6 +34,8 @@ type Options struct {
 	Plan cluster.Plan
 	// Prepare, if set, runs once between a cluster's creation and its first start.
 	Prepare func(*cluster.Cluster) error
+	// Anchors is where a new cluster's replicas keep their anchors. By default that is in memory.
+	Anchors cluster.AnchorPlace
 	Network wan.Network
 	// DelayLine has the network work on real packets. The program must have called [wan.EnterPrivateNetwork].
 	DelayLine bool
@@ -46,10 +49,13 @@ type Cluster struct {
 	WAN    *wan.Shaper
 	Admin  *admin.Client // it goes round the shaper, and so sees both sides of a cut
 	Fresh  bool          // the cluster was created by this Start
+	// Anchors is where its replicas keep their anchors.
+	Anchors cluster.AnchorPlace
 	// Starts, while it is locked, keeps every process from starting, so that a stopped node's disk can be changed.
 	Starts sync.Mutex
 
 	replicaThreads int
+	linked         bool        // the cluster is this program's to run, and so are its anchors in memory
 	stopFollowing  func()      // the map
 	held           []io.Closer // the directory's lock and the ports' reservations
 
@@ -118,11 +124,14 @@ func (c *Cluster) setUp(options Options) error {
 		return err
 	}
 	if c.Fresh {
-		err = c.create(dir, plan, options.Prepare)
+		err = c.create(dir, plan, options)
 	} else {
 		err = c.carryOn(plan)
 	}
 	if err != nil {
+		return err
+	}
+	if c.Anchors, err = c.Config.AnchorPlace(protocol.Node{Role: protocol.Coordinator}); err != nil {
 		return err
 	}
 	operator, err := c.Config.Credential(protocol.Operator, "")
@@ -155,15 +164,21 @@ func (c *Cluster) lock(dir string) error {
 	return nil
 }
 
-func (c *Cluster) create(dir string, plan cluster.Plan, prepare func(*cluster.Cluster) error) (err error) {
+func (c *Cluster) create(dir string, plan cluster.Plan, options Options) (err error) {
 	if err := cluster.Claim(dir); err != nil {
 		return err
 	}
 	if c.Config, err = cluster.Create(dir, plan); err != nil {
 		return err
 	}
-	if prepare != nil {
-		if err := prepare(c.Config); err != nil {
+	c.linkAnchors()
+	for node := range c.Config.Nodes {
+		if err := c.Config.BundleAnchorPlace(node, cmp.Or(options.Anchors, cluster.AnchorsInMemory)); err != nil {
+			return err
+		}
+	}
+	if options.Prepare != nil {
+		if err := options.Prepare(c.Config); err != nil {
 			return err
 		}
 	}
@@ -178,11 +193,12 @@ func (c *Cluster) carryOn(plan cluster.Plan) error {
 	if c.Config.Shaper == "" {
 		return fmt.Errorf("%s is of a real cluster, not one made to run on this machine: use another directory", c.Config.Path())
 	}
+	c.linkAnchors()
 	c.Config.Nodes, c.Config.Shaper = plan.Nodes, plan.Shaper
 	return c.Config.Save()
 }
 
-// Close kills every node, which loses nothing that was confirmed. It leaves the directory.
+// Close cuts the power of every node, which loses nothing that was confirmed. It leaves the directory.
 func (c *Cluster) Close() {
 	c.mu.Lock()
 	c.closed = true
@@ -192,6 +208,9 @@ func (c *Cluster) Close() {
 		c.Kill(c.EveryNode()...)
 		c.WAN.Close()
 		c.Admin.Close()
+	}
+	if c.linked {
+		c.forgetAnchors()
 	}
 	for _, closer := range c.held {
 		closer.Close()

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol/health"
 	"kestrel.example/kestrel/internal/replica/storage"
 )
@@ -13,7 +14,8 @@ import (
 // A meteredDir is a data directory that times the syncs of its files.
 type meteredDir struct {
 	*storage.Dir
-	path string
+	path    string
+	anchors cluster.AnchorPlace
 
 	syncs    atomic.Uint64
 	syncTime atomic.Int64
@@ -47,7 +49,7 @@ func (d *meteredDir) measureRoom() {
 // report gives the room as it was at the last report, since a disk that hangs must not keep the node from answering.
 func (d *meteredDir) report() *health.Disk {
 	go d.measureRoom()
-	return &health.Disk{FreeBytes: d.free.Load(), Syncs: d.syncs.Load(), SyncSeconds: time.Duration(d.syncTime.Load()).Seconds()}
+	return &health.Disk{Anchors: string(d.anchors), FreeBytes: d.free.Load(), Syncs: d.syncs.Load(), SyncSeconds: time.Duration(d.syncTime.Load()).Seconds()}
 }
 
 type meteredFile struct {

@@ -106,7 +106,7 @@ func (c *Cluster) Wanted(node protocol.Node) (wanted []uint64) {
 	for _, entry := range entries {
 		_, suffix, _ := strings.Cut(entry.Name(), ".")
 		generation, _ := strconv.ParseUint(suffix, 10, 64)
-		if entry.Name() != nodeDir(node, generation) {
+		if entry.Name() != NodeDir(node, generation) {
 			continue
 		}
 		wanted, latest = append(wanted, generation), max(latest, generation)
@@ -124,14 +124,31 @@ func (c *Cluster) Wanted(node protocol.Node) (wanted []uint64) {
 
 // nodeFile returns a path in a node's directory, which is nodes/NAME or nodes/NAME.GENERATION.
 func (c *Cluster) nodeFile(node protocol.Node, name string) string {
-	generation, chosen := c.generations[node]
-	if !chosen {
-		generation = c.Endpoint(node).Generation
-	}
-	return filepath.Join(c.Dir(), "nodes", nodeDir(node, generation), name)
+	return filepath.Join(c.Dir(), "nodes", NodeDir(node, c.generation(node)), name)
 }
 
-func nodeDir(node protocol.Node, generation uint64) string {
+// generation returns that of a node whose files c uses.
+func (c *Cluster) generation(node protocol.Node) uint64 {
+	if generation, chosen := c.generations[node]; chosen {
+		return generation
+	}
+	return c.Endpoint(node).Generation
+}
+
+// NodesHere lists the nodes that have a directory beside the cluster file.
+func (c *Cluster) NodesHere() (nodes []protocol.Node) {
+	entries, _ := os.ReadDir(filepath.Join(c.Dir(), "nodes")) // the caller says that there are none
+	for _, entry := range entries {
+		name, _, _ := strings.Cut(entry.Name(), ".")
+		if node, err := protocol.ParseNode(name); err == nil && !slices.Contains(nodes, node) {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+// NodeDir returns the name of the directory of one generation of a node.
+func NodeDir(node protocol.Node, generation uint64) string {
 	if generation == 0 {
 		return node.String()
 	}
