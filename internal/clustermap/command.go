@@ -36,6 +36,7 @@ const (
 	Move      Verb = "move"       // Endpoints
 	CallOff   Verb = "call-off"   // Job
 	Accept    Verb = "accept"     // Provider and Serial
+	List      Verb = "list"       // Role, Name and Serial, of an auditor or an operator
 	Revoke    Verb = "revoke"     // Provider, Serial or both
 	Limit     Verb = "limit"      // Provider and Amount
 	LimitDust Verb = "limit-dust" // Provider and Amount
@@ -57,6 +58,7 @@ type Command struct {
 	Endpoints map[protocol.Node]Endpoint `json:"endpoints,omitzero"`
 	Job       uint64                     `json:"job,omitzero"`
 	Provider  string                     `json:"provider,omitzero"`
+	Name      string                     `json:"name,omitzero"`
 	Serial    string                     `json:"serial,omitzero"`
 	Amount    int                        `json:"amount,omitzero"`
 	Seconds   int64                      `json:"seconds,omitzero"`
@@ -148,7 +150,7 @@ func (m *Map) Apply(c Command) (*Map, error) {
 	switch {
 	case bytes.Equal(changed, unchanged):
 		return nil, errors.New("there is nothing to change")
-	case len(changed) > MaxBytes/2 && (c.Verb == Add || c.Verb == Move || c.Verb == Accept):
+	case len(changed) > MaxBytes/2 && (c.Verb == Add || c.Verb == Move || c.Verb == Accept || c.Verb == List):
 		return nil, errors.New("the map is too large to take more")
 	case next.Epoch() != m.Epoch():
 		return nil, errors.New("the map has used all the versions of its epoch: run `kestrel change refound-map`")
@@ -203,7 +205,7 @@ func (c Command) carryOut(m *Map) (err error) {
 		_, err = m.Move(c.Endpoints, reports)
 	case CallOff:
 		_, err = m.CallOff(c.Job, c.Facts)
-	case Accept, Revoke:
+	case Accept, List, Revoke:
 		err = c.changeCredentials(m)
 	case Limit:
 		err = m.Limit(c.Provider, c.Amount)

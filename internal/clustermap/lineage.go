@@ -12,9 +12,7 @@ import (
 )
 
 const (
-	// epochVersions is how many version numbers each epoch has. An epoch is the life of one founding
-	// of the map. So a later epoch has higher versions, and with them higher generations and goals.
-	epochVersions = 1_000_000_000
+	epochVersions = roll.EpochVersions
 	// maxAncestors is how many of its predecessors a version names.
 	maxAncestors = 64
 )
@@ -65,7 +63,7 @@ func (m *Map) Roll() roll.Roll {
 		}
 	}
 	slices.Sort(serials)
-	return roll.Roll{Version: m.Version, Serials: slices.Compact(serials)}
+	return roll.Roll{Version: m.Version, FoundedFrom: m.FoundedFrom, Serials: slices.Compact(serials)}
 }
 
 // Extends reports whether m is old, or follows from it. If old is too far back to be

@@ -98,6 +98,7 @@ func (m *Map) Refound(replicas map[protocol.Node]Endpoint, now time.Time, others
 		}
 		if last := lastChange(other.Changes); last > lastChange(next.Changes) && EpochOf(last) <= other.Epoch() {
 			next.Changes = lastOf(append(next.Changes, Change{"joined", last}), maxChanges)
+			next.keepAsLongAs(other)
 		}
 	}
 	for name, provider := range next.Providers {
@@ -105,6 +106,7 @@ func (m *Map) Refound(replicas map[protocol.Node]Endpoint, now time.Time, others
 		next.Providers[name] = provider
 	}
 	next.Version, next.Ancestors, next.MadeAt = FirstVersion(epoch+1), nil, now.UTC()
+	next.FoundedFrom = cmp.Or(m.FoundedFrom, m.Version)
 	for _, job := range next.UnderWay() {
 		maps.DeleteFunc(job.To, func(n protocol.Node, _ Endpoint) bool { return n.Role == protocol.Map })
 	}

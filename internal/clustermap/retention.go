@@ -52,11 +52,7 @@ func (m *Map) retain(seconds, now int64) error {
 	if least := LeastRetentionDays * m.daySeconds(); seconds != 0 && (seconds < least || seconds > MostRetentionDays*daySeconds) {
 		return fmt.Errorf("outcomes must be kept for at least %s, and for at most %d days or else for ever", Period(least), MostRetentionDays)
 	}
-	if pending := m.PendingCut(); pending != nil {
-		if _, err := m.CallOff(pending.Number, Facts{}); err != nil {
-			return err
-		}
-	}
+	m.callOffCut()
 	switch kept := m.Topology.Retention.Seconds; {
 	case seconds == 0:
 		m.Topology.Retention = protocol.Retention{}
@@ -69,6 +65,21 @@ func (m *Map) retain(seconds, now int64) error {
 		m.leaveToWait(job, m.daySeconds())
 	}
 	return nil
+}
+
+func (m *Map) callOffCut() {
+	if job := m.PendingCut(); job != nil {
+		job.CalledOff = true
+		job.goOn(Done)
+	}
+}
+
+// keepAsLongAs is for a map that is joined with a fork on which an operator gave later commands. It must delete nothing that those would keep.
+func (m *Map) keepAsLongAs(fork *Map) {
+	m.callOffCut()
+	if ours, theirs := m.Topology.Retention.Seconds, fork.Topology.Retention.Seconds; ours != 0 && (theirs == 0 || theirs > ours) {
+		m.Topology.Retention = fork.Topology.Retention
+	}
 }
 
 // countDown carries out a [Wait]. The command names what it leaves, so a copy of it counts nothing.

@@ -114,6 +114,10 @@ func (c Cluster) Diagnose(reports []Report) Status {
 	s := Status{Groups: arrange(c.Nodes, reports), Problems: []Problem{}, Jobs: []Job{}}
 	s.addUp(reports)
 	s.countSpareSites()
+	if len(c.OtherMap) > 0 { // such a node refuses any that has been added or moved since the fork
+		rest := slices.DeleteFunc(slices.Clone(reports), func(r Report) bool { return slices.Contains(c.OtherMap, r.Node.String()) })
+		s.SitesToSpare = min(s.SitesToSpare, (&Status{Groups: arrange(c.Nodes, rest)}).sitesToSpare())
+	}
 	s.findProblems(c, reports)
 	s.conclude(len(reports) > 0)
 	return s

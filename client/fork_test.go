@@ -1,5 +1,3 @@
-//go:build findings
-
 package client_test
 
 import (
@@ -9,7 +7,7 @@ import (
 	"kestrel.example/kestrel/internal/clustermap"
 )
 
-// Bug 198. Site e holds the map of a founding that failed, which lacks the validators that have since moved at the other four sites.
+// Site e holds the map of a founding that failed, which lacks the validators that have since moved at the other four sites.
 func TestAClientStartsThoughOneSiteHoldsAFailedFounding(t *testing.T) {
 	sites, config := startWithThief(t)
 	give(signedList(17, sites, mapReplicas(0, 1, 2)), sites[:4]...)
