@@ -32,6 +32,9 @@ With no --host, it writes only the two public files, which is what a provider ne
 		if m.Version == 0 {
 			return fmt.Errorf("cannot read the map: %w", err)
 		}
+		if cmd.Flags().Changed("host") && !c.HasHost(*host) {
+			return fmt.Errorf("no node runs or is awaited on a host named %q: write it as `kestrel map` does", *host)
+		}
 		bundle, nodes, err := c.WriteBundle(*host, cmp.Or(*dir, c.BundleDir(*host)), cmp.Or(*offline, c.OfflineDir()))
 		if err != nil {
 			return err

@@ -289,7 +289,7 @@ func (o operator) change(ctx context.Context, dryRun bool, command clustermap.Co
 	if err != nil {
 		return nil, 0, err
 	}
-	command.Token, command.Caller = "dry run", clustermap.Caller{Role: o.id.Role, Name: o.id.Name, Serial: o.id.Serial}
+	command.Token, command.Caller = "dry run", callerOf(o.id)
 	command.Facts.Now = time.Now()
 	next, err := m.Apply(command)
 	return next, m.Version + 1, err

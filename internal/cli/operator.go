@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/ops/admin"
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/ops/pki"
@@ -29,6 +30,15 @@ type operator struct {
 
 // asOperator makes cmd run as an operator of the cluster that --cluster names.
 func asOperator(cmd *cobra.Command, run func(o operator, args []string) error) *cobra.Command {
+	return asOperatorBy(cmd, func(c *cluster.Cluster, path string, _ []string) (*pki.Credential, error) {
+		return c.Credential(protocol.Operator, path)
+	}, run)
+}
+
+// A signIn finds an operator's credential, given the value of --credential and the command's arguments.
+type signIn func(c *cluster.Cluster, path string, args []string) (*pki.Credential, error)
+
+func asOperatorBy(cmd *cobra.Command, signIn signIn, run func(o operator, args []string) error) *cobra.Command {
 	path := addClusterFlag(cmd)
 	credentialPath := cmd.Flags().String("credential", "", "an operator's credential (default credentials/operator-default.pem beside the cluster file)")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
@@ -39,7 +49,7 @@ func asOperator(cmd *cobra.Command, run func(o operator, args []string) error) *
 		if notice := c.Ignored(); notice != "" {
 			cmd.PrintErrln(notice)
 		}
-		credential, err := c.Credential(protocol.Operator, *credentialPath)
+		credential, err := signIn(c, *credentialPath, args)
 		if err != nil {
 			return err
 		}
@@ -50,14 +60,22 @@ func asOperator(cmd *cobra.Command, run func(o operator, args []string) error) *
 	return cmd
 }
 
+// newestKnown returns a map for a command that only reads, even if no replica can vouch that it is current.
+func (o operator) newestKnown(cmd *cobra.Command) (*clustermap.Map, error) {
+	m, err := o.nodes.Latest(cmd.Context())
+	if m.Version > 0 && err != nil {
+		cmd.PrintErrf("This may not be the newest version: %v.\n", err)
+		return m, nil
+	}
+	return m, err
+}
+
 func mapCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "map", Short: "Print the cluster's map as JSON: its nodes, providers and jobs", Args: cobra.NoArgs}
+	cmd := &cobra.Command{Use: "map", Short: "Print the cluster's map as JSON: its nodes, credentials and jobs", Args: cobra.NoArgs}
 	return asOperator(cmd, func(o operator, _ []string) error {
-		m, err := o.nodes.Latest(cmd.Context())
-		if m.Version == 0 {
+		m, err := o.newestKnown(cmd)
+		if err != nil {
 			return err
-		} else if err != nil {
-			cmd.PrintErrf("This may not be the newest version: %v.\n", err)
 		}
 		text, _ := json.MarshalIndent(m, "", "  ")
 		_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s\n", text)

@@ -155,14 +155,22 @@ func NodeDir(node protocol.Node, generation uint64) string {
 	return fmt.Sprint(node, ".", generation)
 }
 
+// CheckHolder returns an error unless [Cluster.Issue] takes a role and a name.
+func CheckHolder(role protocol.Role, name string) error {
+	if role.IsNode() {
+		return fmt.Errorf("a %s is a node, and gets its credential in its host's bundle: use provider, auditor or operator", role)
+	}
+	if !clustermap.CallerName.MatchString(name) {
+		return fmt.Errorf("%q is not a name: use up to 63 lower-case letters, digits and hyphens", name)
+	}
+	return nil
+}
+
 // Issue writes a new credential for a provider, auditor or operator to path. A
 // provider's works only once the map accepts it.
 func (c *Cluster) Issue(authority *pki.Authority, role protocol.Role, name, path string) (pki.Identity, error) {
-	if role.IsNode() {
-		return pki.Identity{}, fmt.Errorf("a %s is a node, and gets its credential in its host's bundle: use provider, auditor or operator", role)
-	}
-	if !clustermap.CallerName.MatchString(name) {
-		return pki.Identity{}, fmt.Errorf("%q is not a name: use up to 63 lower-case letters, digits and hyphens", name)
+	if err := CheckHolder(role, name); err != nil {
+		return pki.Identity{}, err
 	}
 	credential, err := authority.Issue(role, name)
 	if err != nil {

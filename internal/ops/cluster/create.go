@@ -98,7 +98,7 @@ func (o Offline) StartWith(c *Cluster, minted uint64) error {
 			return fmt.Errorf("%w: only a new cluster can be funded", err)
 		}
 	}
-	for _, path := range []string{c.AuthorityPath(), filepath.Join(c.OfflineDir(), coinKeyName), filepath.Join(c.Dir(), "credentials"), filepath.Join(c.Dir(), "nodes")} {
+	for _, path := range []string{c.AuthorityPath(), filepath.Join(c.OfflineDir(), coinKeyName), c.CredentialsDir(), filepath.Join(c.Dir(), "nodes")} {
 		if err := os.RemoveAll(path); err != nil {
 			return err
 		}
@@ -201,6 +201,8 @@ func (c *Cluster) writeSecrets(first *clustermap.Map, coinKeys *coinkey.Keys, tr
 		id, err := c.Issue(authority, role, DefaultName, c.CredentialPath(role, DefaultName))
 		if errs = append(errs, err); role == protocol.Provider {
 			first.Accept(id.Name, id.Serial)
+		} else {
+			first.Callers = append(first.Callers, clustermap.Caller{Role: role, Name: id.Name, Serial: id.Serial})
 		}
 	}
 	offline := Offline{authority, coinKeys}

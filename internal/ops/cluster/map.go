@@ -74,6 +74,19 @@ func (c *Cluster) HostOf(node protocol.Node, generation uint64) Endpoint {
 	return Endpoint{}
 }
 
+// HasHost reports whether some node runs or is awaited on a host.
+func (c *Cluster) HasHost(host string) bool {
+	m := c.Map()
+	for _, nodes := range []map[protocol.Node]Endpoint{m.Nodes, m.Arriving()} {
+		for node, endpoint := range nodes {
+			if endpoint.Host == host || c.Resolve(node, endpoint).Host == host {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // Resolve lets the cluster file correct an address in the map. Only a move changes an address
 // there, and a move makes a new generation. So where the two differ about one generation, an
 // operator has edited the file, which is how to renumber hosts while the cluster is stopped.

@@ -43,9 +43,12 @@ func (c *Cluster) OfflineDir() string { return filepath.Join(c.Dir(), "offline")
 // AuthorityPath returns where [Create] leaves the authority's key.
 func (c *Cluster) AuthorityPath() string { return filepath.Join(c.OfflineDir(), authorityName) }
 
+// CredentialsDir returns where callers' credentials are issued to by default.
+func (c *Cluster) CredentialsDir() string { return filepath.Join(c.Dir(), "credentials") }
+
 // CredentialPath returns where a provider's, auditor's or operator's credential is issued to.
 func (c *Cluster) CredentialPath(role protocol.Role, name string) string {
-	return filepath.Join(c.Dir(), "credentials", fmt.Sprintf("%s-%s.pem", role, name))
+	return filepath.Join(c.CredentialsDir(), fmt.Sprintf("%s-%s.pem", role, name))
 }
 
 // TrialIssuerKeyPath returns the path of the i'th generated issuer key, counting from 0.
