@@ -16,7 +16,7 @@ func TestAnotherLogsFilesAreDamage(t *testing.T) {
 	g.crash(g.c)
 	g.Run(time.Second)
 	g.crash(g.nodes...)
-	for name, content := range g.b.backUp() {
+	for name, content := range g.b.backUp().files {
 		if strings.HasSuffix(name, storage.SegmentSuffix) {
 			storage.WriteFile(g.c.host.Disk.FS(), name, content)
 		}

@@ -45,3 +45,13 @@ func TestRandomFaultsWithSlowLoads(t *testing.T) {
 		})
 	}
 }
+
+// With durable anchors no operator is ever needed.
+func TestRandomFaultsWithDurableAnchors(t *testing.T) {
+	for _, seed := range randomFaultSeeds() {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			runRandomFaults(t, seed)
+		})
+	}
+}

@@ -19,14 +19,18 @@ var (
 
 var onceFailed = []uint64{34, 85, 262, 395, 549, 598, 860, 2047}
 
-// TestRandomFaults throws faults at a group, heals it, and requires that it recovers
-// with every entry that was ever applied.
-func TestRandomFaults(t *testing.T) {
+func randomFaultSeeds() []uint64 {
 	seeds := slices.Clone(onceFailed)
 	for i := range *seedCount {
 		seeds = append(seeds, *firstSeed+i)
 	}
-	for _, seed := range seeds {
+	return seeds
+}
+
+// TestRandomFaults throws faults at a group, heals it, and requires that it recovers
+// with every entry that was ever applied.
+func TestRandomFaults(t *testing.T) {
+	for _, seed := range randomFaultSeeds() {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			runRandomFaults(t, seed)
@@ -87,6 +91,9 @@ func (g *group) injectRandomFaults(confined bool) (corrupted map[file]bool) {
 	}
 	s.narrate("all is healed")
 	s.idle, s.Conditions = false, world.Conditions{}
+	if !s.a.host.Disk.DurableAnchors {
+		s.vouchForLostDisks(func(n *node) bool { return s.lost[n.host.Node.Site] })
+	}
 	s.awaitProgress(10 * time.Second)
 	s.awaitHealth(30*time.Second, s.nodes...)
 	return s.corrupted

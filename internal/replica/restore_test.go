@@ -9,16 +9,22 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/kestrel/internal/lab/world"
 	"kestrel.example/kestrel/internal/replica/storage"
 )
 
-// backUp reads all of a node's files.
-func (n *node) backUp() map[string][]byte {
-	backup := map[string][]byte{}
+// A backup is of a whole host, so it has any durable anchors too.
+type backup struct {
+	files   map[string][]byte
+	anchors world.Anchors
+}
+
+func (n *node) backUp() backup {
+	b := backup{map[string][]byte{}, n.host.Disk.SaveDurableAnchors()}
 	for _, name := range n.host.Disk.Files() {
-		backup[name] = n.host.Disk.Content(name)
+		b.files[name] = n.host.Disk.Content(name)
 	}
-	return backup
+	return b
 }
 
 // A restorer puts a backup back into the directory that it came from, as one of the usual tools does.
@@ -37,8 +43,11 @@ var restorers = map[string]restorer{
 	"tar":            {},
 }
 
-func (n *node) restoreWith(tool string, backup map[string][]byte) {
-	how, dir, present := restorers[tool], n.host.Disk.FS(), n.backUp()
+func (n *node) restoreWith(tool string, b backup) {
+	how, dir, backup, present := restorers[tool], n.host.Disk.FS(), b.files, n.backUp().files
+	if !n.host.Up() {
+		n.host.Disk.RestoreDurableAnchors(b.anchors)
+	}
 	for _, name := range n.host.Disk.Files() {
 		if _, kept := backup[name]; !kept && how.deletes {
 			dir.Remove(name)
@@ -73,7 +82,7 @@ func TestABackupThatLacksOneEntryDoesNotPoll(t *testing.T) {
 				g.crash(g.d, g.e)
 				backup, before := g.c.backUp(), len(g.history)
 				if missesMark {
-					maps.DeleteFunc(backup, func(name string, _ []byte) bool { return strings.HasPrefix(name, storage.MarkPrefix) })
+					maps.DeleteFunc(backup.files, func(name string, _ []byte) bool { return strings.HasPrefix(name, storage.MarkPrefix) })
 				}
 				g.a.host.Do(func() { g.a.toy.propose(0) })
 				g.await(time.Second, "the commit", func() bool { return len(g.history) > before })
@@ -215,7 +224,7 @@ func TestABackupThatIsRestoredUnderARunningReplicaIsNoticed(t *testing.T) {
 				g.start(g.nodes...)
 				g.Run(3 * time.Second)
 				backup := g.c.backUp()
-				maps.DeleteFunc(backup, func(name string, _ []byte) bool { return missesMarks && strings.HasPrefix(name, storage.MarkPrefix) })
+				maps.DeleteFunc(backup.files, func(name string, _ []byte) bool { return missesMarks && strings.HasPrefix(name, storage.MarkPrefix) })
 				g.c.host.Do(g.c.SaveSoon)
 				g.Run(3 * time.Second)
 				g.c.restoreWith(tool, backup)
