@@ -94,7 +94,7 @@ const (
 	Reason_REASON_EXPIRED Reason = 201
 	// The bytes are not the canonical encoding of a payment.
 	Reason_REASON_MALFORMED Reason = 301
-	// The first byte is not the protocol version.
+	// The first byte is 0 or 2, which will never be a format of payments.
 	Reason_REASON_WRONG_VERSION Reason = 302
 	// The payment names another network.
 	Reason_REASON_WRONG_NETWORK Reason = 303
@@ -135,6 +135,9 @@ const (
 	// The operator has removed outcomes this old. The payment may have been
 	// confirmed, and no retry will tell: look up its coins instead.
 	Reason_REASON_TOO_OLD_TO_SAY Reason = 407
+	// The first byte is 3 or more, which names a later format of payments that this validator does not take yet.
+	// Unless the cluster is being upgraded to that format, the bytes are not a payment.
+	Reason_REASON_FORMAT_NOT_IN_USE Reason = 408
 )
 
 // Enum value maps for Reason.
@@ -165,6 +168,7 @@ var (
 		405: "REASON_SHARD_STALLED",
 		406: "REASON_SHARD_FULL",
 		407: "REASON_TOO_OLD_TO_SAY",
+		408: "REASON_FORMAT_NOT_IN_USE",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":         0,
@@ -192,6 +196,7 @@ var (
 		"REASON_SHARD_STALLED":       405,
 		"REASON_SHARD_FULL":          406,
 		"REASON_TOO_OLD_TO_SAY":      407,
+		"REASON_FORMAT_NOT_IN_USE":   408,
 	}
 )
 
@@ -1451,7 +1456,7 @@ const file_kestrel_v1_provider_proto_rawDesc = "" +
 	"\x10ANSWER_CONFIRMED\x10\x01\x12\x13\n" +
 	"\x0fANSWER_REJECTED\x10\x02\x12\x12\n" +
 	"\x0eANSWER_INVALID\x10\x03\x12\x14\n" +
-	"\x10ANSWER_TRY_AGAIN\x10\x04*\x87\x05\n" +
+	"\x10ANSWER_TRY_AGAIN\x10\x04*\xa6\x05\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eREASON_SETTLED\x10d\x12\x18\n" +
@@ -1477,7 +1482,8 @@ const file_kestrel_v1_provider_proto_rawDesc = "" +
 	"\x12REASON_UNAVAILABLE\x10\x94\x03\x12\x19\n" +
 	"\x14REASON_SHARD_STALLED\x10\x95\x03\x12\x16\n" +
 	"\x11REASON_SHARD_FULL\x10\x96\x03\x12\x1a\n" +
-	"\x15REASON_TOO_OLD_TO_SAY\x10\x97\x03*p\n" +
+	"\x15REASON_TOO_OLD_TO_SAY\x10\x97\x03\x12\x1d\n" +
+	"\x18REASON_FORMAT_NOT_IN_USE\x10\x98\x03*p\n" +
 	"\tCoinState\x12\x1a\n" +
 	"\x16COIN_STATE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12COIN_STATE_UNSPENT\x10\x01\x12\x15\n" +

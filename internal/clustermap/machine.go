@@ -8,6 +8,7 @@ import (
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/env"
 	"kestrel.example/kestrel/internal/protocol/health"
+	"kestrel.example/kestrel/internal/protocol/release"
 	"kestrel.example/kestrel/internal/protocol/wire"
 	"kestrel.example/kestrel/internal/replica/statemachine"
 	"kestrel.example/kestrel/internal/replica/storage"
@@ -68,6 +69,7 @@ func (m *Machine) Save() storage.Save {
 
 func (*Machine) Lead(uint64)             {}
 func (*Machine) Follow()                 {}
+func (*Machine) SetLevel(release.Level)  {}
 func (*Machine) Close()                  {}
 func (*Machine) Describe(*health.Report) {}
 

@@ -35,6 +35,9 @@ var (
 // The swap's hashes are not checked, since that takes the coin key. If they are
 // worth more or less than the order says, the next audit does not balance.
 func (l *ledger) checkOrder(issuer *Issuer, swap *protocol.Swap) (change protocol.Supply, err error) {
+	if l.record.Level().LacksFormatOf(swap.Order) { // a replica of the release before could not read it
+		return change, errNoOrder
+	}
 	var p money.Payment
 	ref, err := p.Decode(swap.Order)
 	if err != nil || p.Network != issuer.Network || p.Kind != money.Mint && p.Kind != money.Redeem {

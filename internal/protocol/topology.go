@@ -8,6 +8,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"kestrel.example/kestrel/internal/protocol/release"
 	"kestrel.example/kestrel/internal/protocol/wire"
 )
 
@@ -22,6 +23,8 @@ type Topology struct {
 
 	Goal      Goal      `json:"goal"`
 	Retention Retention `json:"retention,omitzero"`
+	// Level is that of the formats which nodes may write and send. It never falls.
+	Level release.Level `json:"level,omitzero"`
 }
 
 // A Retention says how long coordinators keep outcomes. The zero value keeps them for ever.
@@ -123,7 +126,7 @@ func (t *Topology) Has(n Node) bool {
 // ErrNotInMap refuses a frame from a group that is new, or has been removed. It is no sign of ill will.
 var ErrNotInMap = errors.New("its group is not in this node's map of the cluster")
 
-// Admit returns an error unless the one node may send the frame to the other, and is of a group
+// Admit returns an error unless the one node may send the frame to the other at this level, and is of a group
 // in the topology. The replicas of a new group may talk to each other before it is listed.
 func (t *Topology) Admit(from, to Node, frame []byte) error {
 	if kind := KindOf(frame); from.Site >= Sites || !kind.Allowed(from, to) {
@@ -131,6 +134,9 @@ func (t *Topology) Admit(from, to Node, frame []byte) error {
 	}
 	if !t.Has(from) && from.At(to.Site) != to {
 		return fmt.Errorf("%s: %w", from, ErrNotInMap)
+	}
+	if level := LevelOf(frame); level > t.Level {
+		return fmt.Errorf("%s sent a frame of level %d, and this node's copy of the map is still at level %d", from, level, t.Level)
 	}
 	return nil
 }

@@ -15,6 +15,7 @@ import (
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/ops/pki"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/release"
 	"kestrel.example/kestrel/internal/protocol/wire"
 	"kestrel.example/kestrel/internal/timing"
 )
@@ -37,10 +38,11 @@ func isRefusal(err error) bool {
 }
 
 // A hello is what the dialler says once TLS is up, and the listener repeats with
-// its own version and genesis. Those two come first in every version.
+// its own version, genesis and levels. The first two come first in every version.
 type hello struct {
 	version uint8
 	genesis [32]byte
+	levels  release.Levels // at which its program works
 	lane    protocol.Lane
 	link    uint64
 	joins   bool // the stripe is not its link's first
@@ -49,6 +51,7 @@ type hello struct {
 func (h *hello) code(c *wire.Codec) {
 	c.Version(h.version)
 	c.Fixed(h.genesis[:])
+	wire.Numbers(c, &h.levels.Oldest, &h.levels.Newest)
 	wire.UpTo(c, &h.lane, protocol.Lanes-1)
 	wire.Number(c, &h.link)
 	c.Bools(&h.joins)
@@ -61,7 +64,7 @@ func (h hello) encode() []byte {
 	return b
 }
 
-// readHello reads a hello, and refuses it unless it is of our version and genesis.
+// readHello reads a hello, and refuses it unless it is of our version and genesis, and has a level in common with us.
 func readHello(r io.Reader, genesis [32]byte) (h hello, err error) {
 	var b [1 + math.MaxUint8]byte
 	if _, err := io.ReadFull(r, b[:1]); err != nil {
@@ -73,18 +76,21 @@ func readHello(r io.Reader, genesis [32]byte) (h hello, err error) {
 	}
 	h.version = protocol.Version
 	if err := wire.Unmarshal(body, h.code); errors.Is(err, wire.ErrVersion) {
-		return h, refusal{fmt.Errorf("it speaks version %d, and this node %d: run the same release on both", body[0], protocol.Version)}
+		return h, refusal{fmt.Errorf("it speaks version %d, and this node %d, so the two cannot run side by side: run the same release on both, by the full restart in docs/upgrading.md", body[0], protocol.Version)}
 	} else if err != nil {
 		return h, refusal{errors.New("its greeting is malformed")}
 	}
 	if h.genesis != genesis {
 		return h, refusal{errors.New("its genesis differs from this node's: give both the same cluster file")}
 	}
+	if !h.levels.Overlaps(release.Own()) {
+		return h, refusal{fmt.Errorf("its release works at %s, and this node's at %s: run the same release on both, and skip no level when you upgrade", h.levels, release.Own())}
+	}
 	return h, nil
 }
 
 func (t *Transport) sayHello(c *conn, h hello) error {
-	h.version, h.genesis = protocol.Version, t.genesis
+	h.version, h.genesis, h.levels = protocol.Version, t.genesis, release.Own()
 	return c.writeAtOnce(h.encode())
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"kestrel.example/kestrel/internal/protocol/release"
 	"kestrel.example/kestrel/internal/protocol/wire"
 )
 
@@ -21,17 +22,21 @@ func Encode(usualBytes int, code func(*wire.Codec)) []byte {
 	return binary.LittleEndian.AppendUint64(entry, xxhash.Sum64(entry))
 }
 
-// Decode is the inverse of [Encode], for an entry whose first byte is the version of its format. One of
-// another format gives [wire.ErrVersion], unless its checksum shows that it is only that byte which has changed.
-func Decode(entry []byte, version byte, code func(*wire.Codec)) error {
-	intact := isIntact(entry, version)
-	switch {
-	case intact && entry[0] == version:
-		return wire.Unmarshal(entry[:len(entry)-checksumBytes], code)
-	case intact || len(entry) == 0 || entry[0] == version:
+// Decode is the inverse of [Encode], for an entry that begins with a [Request]. One of an unknown
+// format gives [wire.ErrVersion], unless its checksum shows that it is only its first byte which has changed.
+func Decode(entry []byte, code func(*wire.Codec)) error {
+	if len(entry) == 0 {
 		return errChecksum
 	}
-	return wire.Unmarshal(entry, func(c *wire.Codec) { c.Version(version) })
+	if isIntact(entry, entry[0]) {
+		return wire.Unmarshal(entry[:len(entry)-checksumBytes], code)
+	}
+	for format := byte(wire.BaseFormat); format <= wire.BaseFormat+byte(release.Newest); format++ {
+		if entry[0] == format || isIntact(entry, format) {
+			return errChecksum
+		}
+	}
+	return wire.Unmarshal(entry, new(Request).Code)
 }
 
 // isIntact reports whether an entry would match its checksum, if its first byte were version.

@@ -18,7 +18,7 @@ func (c *setClock) Now() time.Duration { return c.now }
 // The validator does not take the other replies for answers, so it would blame a leader that gave up its excuse for them.
 func TestOnlyAnAnswerEndsALeadersHoldOnAPayment(t *testing.T) {
 	clock, validator := &setClock{now: time.Minute}, protocol.Node{Role: protocol.Validator}
-	s := &Server{env: clock, askers: map[protocol.Node]asker{}}
+	s := &Server{env: env.NewSender(clock), askers: map[protocol.Node]asker{}}
 	s.noteRequest(validator, new(protocol.Submit))
 	clock.now += 2 * heldAfter
 	for _, kind := range []protocol.Kind{protocol.KindAuditBegun, protocol.KindPlacement, protocol.KindView} {

@@ -7,9 +7,15 @@
 //
 // # Changing a format
 //
-// A record is all that one call of [Marshal] or [Codec.Record] writes. To give a
-// record a field that an older release may safely ignore, put it last, inside
-// [Codec.Added]:
+// A codec has the level (package release) of the frame, log entry or checkpoint that it
+// codes. A new field goes anywhere, inside a test of [Codec.Since]:
+//
+//	if c.Since(release.Stamps) {
+//		c.Fixed(s.Stamp[:])
+//	}
+//
+// A record is all that one call of [Marshal] or [Codec.Record] writes. A field that an older
+// release may safely ignore needs no level, if it comes last in a record, inside [Codec.Added]:
 //
 //	func (m *Leading) Code(c *wire.Codec) {
 //		wire.Number(c, &m.Term)
@@ -20,15 +26,16 @@
 // The items of a list are not records, so that they cost nothing extra. To give
 // each of them a field, add a second list to the record that holds them.
 //
-// Any other change needs a new [Codec.Version], which an older reader refuses.
-// That includes every field that changes the effect of a log entry, since a
-// replica that skipped it would come to differ from its peers.
+// Nothing in a log entry or a state machine may gain a field that way. Replicas compare
+// hashes of those bytes, so two releases would seem to differ.
 package wire
 
 import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+
+	"kestrel.example/kestrel/internal/protocol/release"
 )
 
 var (
@@ -43,13 +50,17 @@ var (
 type Codec struct {
 	data     []byte // what has been written, or what is left to read
 	reading  bool
+	level    release.Level
 	err      error
 	addedEnd int // while writing: where the record's last added fields end, or 0
 }
 
 // Marshal appends to dst the record that code describes.
-func Marshal(dst []byte, code func(*Codec)) []byte {
-	c := Codec{data: dst}
+func Marshal(dst []byte, code func(*Codec)) []byte { return MarshalAt(release.Base, dst, code) }
+
+// MarshalAt is [Marshal] for a record of some level.
+func MarshalAt(level release.Level, dst []byte, code func(*Codec)) []byte {
+	c := Codec{data: dst, level: level}
 	code(&c)
 	c.requireAddedLast()
 	return c.data
@@ -57,8 +68,11 @@ func Marshal(dst []byte, code func(*Codec)) []byte {
 
 // Unmarshal fills in the record that code describes, which must be all of data.
 // Fields that are bytes alias data.
-func Unmarshal(data []byte, code func(*Codec)) error {
-	c := Codec{data: data, reading: true}
+func Unmarshal(data []byte, code func(*Codec)) error { return UnmarshalAt(release.Base, data, code) }
+
+// UnmarshalAt is [Unmarshal] for a record of some level.
+func UnmarshalAt(level release.Level, data []byte, code func(*Codec)) error {
+	c := Codec{data: data, reading: true, level: level}
 	code(&c)
 	for c.More() { // skip what later releases added
 		c.Require(len(c.takeRecord()) > 0)
@@ -99,13 +113,13 @@ const recordLengthBytes = 4
 // although others follow it.
 func (c *Codec) Record(code func(*Codec)) {
 	if c.reading {
-		if err := Unmarshal(c.takeRecord(), code); err != nil {
+		if err := UnmarshalAt(c.level, c.takeRecord(), code); err != nil {
 			c.fail(err)
 		}
 		return
 	}
 	start := len(c.data) + recordLengthBytes
-	c.data = Marshal(binary.BigEndian.AppendUint32(c.data, 0), code)
+	c.data = MarshalAt(c.level, binary.BigEndian.AppendUint32(c.data, 0), code)
 	binary.BigEndian.PutUint32(c.data[start-recordLengthBytes:], uint32(len(c.data)-start))
 }
 
