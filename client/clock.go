@@ -35,22 +35,28 @@ func (c *Client) checkClock(ctx context.Context, told time.Duration) time.Durati
 	if told.Abs() <= clockTolerance && !c.clockInDoubt.Load() && !c.windowIsShort() {
 		return told
 	}
-	offsets := c.readClocks(ctx)
+	clocks := c.readClocks(ctx)
+	offsets := clocks.offsets()
 	if len(offsets) == 0 {
 		return told
 	}
 	offset := median(offsets)
-	if agreeing(offsets) <= len(c.config.Sites)/2 {
+	if agreeing(offsets, clockTolerance) <= len(c.config.Sites)/2 {
 		offset = c.arbitrate(ctx, offsets, offset)
 	}
-	return c.refine(ctx, offsets, offset)
+	return c.refine(ctx, clocks, offset)
 }
 
-// refine corrects an offset by a few seconds, if the admission window is short and no majority of the sites' times is near it.
-// Those times cannot say how to correct so small an error, since a site may be wrong or its answer late. So the cluster is asked.
-func (c *Client) refine(ctx context.Context, offsets []time.Duration, offset time.Duration) time.Duration {
-	tooFar := func(told time.Duration) bool { return (told - offset).Abs() > c.bearableError() }
-	if !c.windowIsShort() || len(slices.DeleteFunc(slices.Clone(offsets), tooFar)) > len(c.config.Sites)/2 {
+// refine corrects an offset by a few seconds, if the admission window is short. It goes by the sites' times where a majority of them
+// show the error, which costs the provider nothing. Only if no majority is near the result is the cluster asked.
+func (c *Client) refine(ctx context.Context, told readings, offset time.Duration) time.Duration {
+	if !c.windowIsShort() {
+		return offset
+	}
+	majority := len(c.config.Sites)/2 + 1
+	offset = told.correct(offset, majority)
+	tooFar := func(told time.Duration) bool { return (told - offset).Abs() > max(c.bearableError(), time.Second) }
+	if len(slices.DeleteFunc(told.offsets(), tooFar)) >= majority {
 		return offset
 	}
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
@@ -132,52 +138,83 @@ func (c *Client) followClock(ctx context.Context) {
 	if !c.clockInDoubt.Swap(false) {
 		return
 	}
-	offsets := c.readClocks(ctx)
+	clocks := c.readClocks(ctx)
+	offsets := clocks.offsets()
 	if len(offsets) <= len(c.config.Sites)/2 {
 		return
 	}
 	present, offset := time.Duration(c.clockOffset.Load()), median(offsets)
-	if agreeing(offsets) <= len(c.config.Sites)/2 {
+	if agreeing(offsets, clockTolerance) <= len(c.config.Sites)/2 {
 		offset = c.arbitrate(ctx, offsets, present)
 	}
 	if (offset - present).Abs() <= clockStep {
 		offset = present
 	}
-	c.clockOffset.Store(int64(c.refine(ctx, offsets, offset)))
+	c.clockOffset.Store(int64(c.refine(ctx, clocks, offset)))
 }
 
-// readClocks returns the sites' offsets, once a majority of them agree or the time is up.
-func (c *Client) readClocks(ctx context.Context) (offsets []time.Duration) {
+// A reading is one site's time, as an offset from ours. The site rounds down, and its answer takes
+// time to come. So its true offset is greater, by up to a second and the length of the call.
+type reading struct{ offset, took time.Duration }
+
+type readings []reading
+
+func (all readings) offsets() []time.Duration {
+	return all.sorted(func(r reading) time.Duration { return r.offset })
+}
+
+func (all readings) sorted(value func(reading) time.Duration) (values []time.Duration) {
+	for _, r := range all {
+		values = append(values, value(r))
+	}
+	slices.Sort(values)
+	return values
+}
+
+// correct moves an offset if a majority of the sites' clocks are surely ahead of it, or surely behind. It goes to the nearest of those, so two wrong clocks cannot take it past the truth.
+func (all readings) correct(offset time.Duration, majority int) time.Duration {
+	if len(all) < majority {
+		return offset
+	}
+	if offset > all.sorted(func(r reading) time.Duration { return r.offset + r.took + time.Second })[majority-1] {
+		return all.sorted(func(r reading) time.Duration { return r.offset + r.took })[majority-1]
+	}
+	return max(offset, all.offsets()[len(all)-majority])
+}
+
+// readClocks returns the sites' times, once a majority of them agree well enough for the admission window, or the time is up.
+func (c *Client) readClocks(ctx context.Context) (told readings) {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	sites := c.validators()
-	readings := make(chan *time.Duration, len(sites))
+	answers := make(chan *reading, len(sites))
 	for _, site := range sites {
-		go func() { readings <- askAny(ctx, site, c.readClock) }()
+		go func() { answers <- askAny(ctx, site, c.readClock) }()
 	}
 	for range sites {
-		if offset := <-readings; offset != nil {
-			offsets = append(offsets, *offset)
+		if r := <-answers; r != nil {
+			told = append(told, *r)
 		}
-		if agreeing(offsets) > len(sites)/2 {
+		if agreeing(told.offsets(), min(clockTolerance, c.bearableError()+time.Second)) > len(sites)/2 {
 			break
 		}
 	}
-	return offsets
+	return told
 }
 
-func (c *Client) readClock(ctx context.Context, v validator) *time.Duration {
+func (c *Client) readClock(ctx context.Context, v validator) *reading {
+	asked := time.Now()
 	info, err := c.fetchInfo(ctx, v)
 	if err != nil {
 		return nil
 	}
-	return &info.ClockOffset
+	return &reading{info.ClockOffset, time.Since(asked)}
 }
 
 // agreeing returns how many of the offsets are near their median.
-func agreeing(offsets []time.Duration) (n int) {
+func agreeing(offsets []time.Duration, tolerance time.Duration) (n int) {
 	for _, offset := range offsets {
-		if (offset - median(offsets)).Abs() <= clockTolerance {
+		if (offset - median(offsets)).Abs() <= tolerance {
 			n++
 		}
 	}

@@ -98,13 +98,20 @@ func (d tardy) Outcomes(ctx context.Context, r *connect.Request[api.OutcomesRequ
 	return stub{}.Outcomes(ctx, r)
 }
 
+// A tardyAndMute validator's time shows no small error, and it answers no question.
+type tardyAndMute struct{ tardy }
+
+func (d tardyAndMute) Outcomes(ctx context.Context, r *connect.Request[api.OutcomesRequest]) (*connect.Response[api.OutcomesResponse], error) {
+	return mute{d.stub}.Outcomes(ctx, r)
+}
+
 func TestASmallErrorIsLeftAloneUnlessTheWindowIsShortAndTheClusterShowsIt(t *testing.T) {
 	for name, test := range map[string]struct {
 		window, wrongBy time.Duration
 		wrap            func(stub) apiconnect.ProviderServiceClient
 	}{
 		"the default window": {5 * time.Minute, -8 * time.Second, func(s stub) apiconnect.ProviderServiceClient { return s }},
-		"no leader":          {4 * time.Second, -8 * time.Second, func(s stub) apiconnect.ProviderServiceClient { return mute{s} }},
+		"no leader":          {4 * time.Second, -time.Second, func(s stub) apiconnect.ProviderServiceClient { return tardyAndMute{tardy{s}} }},
 		"late answers":       {4 * time.Second, 0, func(s stub) apiconnect.ProviderServiceClient { return tardy{s} }},
 	} {
 		synctest.Test(t, func(t *testing.T) {

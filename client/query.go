@@ -50,7 +50,8 @@ func (i Info) Expiry() int64 {
 	if i.offset != nil {
 		i.ClockOffset += time.Duration(i.offset.Load()) - i.offsetThen
 	}
-	return time.Now().Add(i.ClockOffset + i.AdmissionWindow/2).Unix()
+	// The half is rounded up, since the time is rounded down both by the site that tells it and here.
+	return time.Now().Add(i.ClockOffset + (i.AdmissionWindow / 2).Round(time.Second)).Unix()
 }
 
 // Info returns the terms that the cluster gave at Dial, and the latest clock offset. If it turns out that revoked validators gave them, the true ones take their place.

@@ -1,5 +1,3 @@
-//go:build findings
-
 package client
 
 import (
@@ -55,4 +53,37 @@ func TestAShortWindowUpsetsNoClient(t *testing.T) {
 			}
 		})
 	})
+}
+
+// An unasked validator fails the test if it is asked anything that the provider must pay for.
+type unasked struct {
+	stub
+	t *testing.T
+}
+
+func (u unasked) Outcomes(ctx context.Context, r *connect.Request[api.OutcomesRequest]) (*connect.Response[api.OutcomesResponse], error) {
+	u.t.Error("the client spent the provider's allowance on questions")
+	return u.stub.Outcomes(ctx, r)
+}
+
+func TestThreeRightClocksCorrectASmallErrorInOneRoundAtNoCost(t *testing.T) {
+	const window = 4 * time.Second
+	for _, skew := range []time.Duration{-time.Hour, -3 * time.Second, 0, 3 * time.Second, time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			c := stubbed(t, slices.Repeat([][]stub{{{}}}, money.Sites)...)
+			for i, site := range c.validators() {
+				site[0].provider = unasked{stub{delay: time.Millisecond}, t}
+				if i < 2 {
+					site[0].provider = unasked{stub{skew: skew}, t}
+				}
+			}
+			for wrongBy := -clockStep; wrongBy <= clockStep; wrongBy += 700 * time.Millisecond {
+				time.Sleep(130 * time.Millisecond) // to another part of the second
+				if left := errorAfterARound(t.Context(), withWindow(c, window, wrongBy)); left.Abs() >= window/2 {
+					t.Errorf("with two clocks off by %v, an error of %v became %v", skew, wrongBy, left)
+				}
+			}
+			time.Sleep(time.Minute) // for the answers that nobody awaits
+		})
+	}
 }
