@@ -17,6 +17,7 @@ import (
 
 	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/api/apiconnect"
+	"kestrel.example/kestrel/internal/dial"
 	"kestrel.example/kestrel/internal/timing"
 )
 
@@ -80,9 +81,18 @@ type distant struct{}
 
 type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
 
+// sharedDialer remembers the validators' addresses for all the clients of a process, so a new one can start when no name server is left.
+var sharedDialer = dial.New(nil, nil)
+
+func dialByDefault(ctx context.Context, network, address string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	return sharedDialer.DialContext(ctx, network, address)
+}
+
 func dialer(dial dialFunc) dialFunc {
 	if dial == nil {
-		dial = (&net.Dialer{Timeout: stepTimeout}).DialContext
+		dial = dialByDefault
 	}
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := dial(ctx, network, address)

@@ -53,7 +53,7 @@ func NewClient(of *cluster.Cluster, credential *pki.Credential) *Client {
 	c := &Client{
 		Adopt: func(m *clustermap.Map) { of.Adopt(m) }, cluster: of, credential: credential,
 		notary: cluster.Notary{Network: of.Genesis.Network, Trust: credential.Trust},
-		dial:   new(net.Dialer).DialContext, transports: map[protocol.Node]*http.Transport{},
+		dial:   of.DirectDialer(), transports: map[protocol.Node]*http.Transport{},
 	}
 	if self, err := credential.Node(); err == nil {
 		c.dial = of.Dialer(self)

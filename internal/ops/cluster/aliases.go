@@ -3,11 +3,11 @@ package cluster
 import (
 	"context"
 	"fmt"
-	"net"
 	"sync"
 	"time"
 
 	"kestrel.example/kestrel/internal/clustermap"
+	"kestrel.example/kestrel/internal/dial"
 	"kestrel.example/kestrel/internal/protocol"
 )
 
@@ -15,7 +15,7 @@ import (
 const lookupTimeout = 5 * time.Second
 
 // lookupHost is replaced by tests.
-var lookupHost = net.DefaultResolver.LookupHost
+var lookupHost = dial.LookupHost
 
 // checkAddresses is [clustermap.CheckSites] for the addresses that the hosts have here, so it knows an alias for what it is.
 // The map cannot make this check, since its replicas must all decide alike. It passes over a name that does not resolve.
