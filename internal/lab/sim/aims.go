@@ -45,7 +45,7 @@ func (s *selector) atGroup(strike func(...*node)) { strike(pick(s.Rand, s.cluste
 
 // atSoundGroup strikes a group whose replicas are all ready, with sound disks and memories, and stay where they are.
 func (s *selector) atSoundGroup(strike func(...*node)) {
-	unsound := func(v *node) bool { return !v.ready() || v.forgotten() != intact || v.log.group.badMemory != nil }
+	unsound := func(v *node) bool { return !v.ready() || v.unsound() || v.log.group.badMemory != nil }
 	for _, group := range shuffled(s.Rand, s.cluster.groups) {
 		if len(group) == protocol.Sites && !slices.ContainsFunc(group, unsound) {
 			strike(group...)

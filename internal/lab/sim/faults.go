@@ -26,6 +26,7 @@ type injection struct {
 // These are also parts of other faults, or left in place for good.
 var (
 	powerCut     = injection{kind: fault.Vanish, inject: downAfter((*node).Crash)}
+	killed       = injection{kind: fault.Kill, inject: downAfter((*node).Kill)}
 	pause        = injection{kind: fault.Pause, inject: each(freeze)}
 	isolation    = injection{kind: fault.Isolate, inject: cutting(world.Links.BothWays)}
 	slowSyncs    = injection{kind: fault.SlowDisk, disk: true, inject: each(slowDisk)}
@@ -38,7 +39,7 @@ var (
 	splitByMap   = injection{kind: "split-by-map", aim: (*selector).atSwap, inject: splitAcrossASwap}
 	staleMap     = injection{kind: "stale-map", inject: each(withholdMaps)}
 	forkedLog    = injection{kind: "fork-log", aim: (*selector).atLeader, inject: forkLog}
-	wipedDisk    = injection{kind: fault.Wipe, disk: true, forgets: evident, inject: downAfter(func(v *node) { v.Disk.Wipe() })}
+	wipedDisk    = injection{kind: fault.Wipe, disk: true, forgets: evident, inject: downAfter(wipe)}
 	restoredDisk = injection{kind: fault.RestoreBackup, disk: true, forgets: evident, inject: downAfter(restore)}
 	revertedDisk = injection{kind: fault.RollBack, disk: true, forgets: traceless, inject: downAfter(rollBack)}
 )
@@ -48,6 +49,18 @@ var (
 var damagedCheckpoints = injection{kind: "damage-most-checkpoints", disk: true, aim: (*selector).atSoundGroup, inject: damageMostCheckpoints}
 
 const damagedEvery = 7
+
+// staleSites go to the edge of the first rule in model.go. They need a sound group, so they are in no drawn mix.
+// One seed in staleEvery has them often, and the others never.
+var staleSites = []injection{
+	{kind: "clone-and-part", aim: (*selector).atSoundGroup, inject: cloneAndPart},
+	{kind: "clone-after-a-word", aim: (*selector).atSoundGroup, inject: cloneAfterWord},
+	{kind: "roll-back-two-holders", aim: (*selector).atSoundGroup, inject: withTwoBehind(revertTwoHolders)},
+	{kind: "roll-back-beside-two-unmounted", aim: (*selector).atSoundGroup, inject: withTwoBehind(revertBesideUnmounted)},
+	{kind: "unmount-most", aim: (*selector).atSoundGroup, inject: missMounts},
+}
+
+const staleEvery = 4
 
 // brokenLinks are the partial faults that lose frames.
 var brokenLinks = []injection{
@@ -89,7 +102,7 @@ var narrowFaults = []injection{
 var injections = slices.Concat([]injection{
 	powerCut, pause, isolation, wipedDisk, restoredDisk,
 	{kind: "blackout", aim: (*selector).atMostSites, inject: powerCut.inject},
-	{kind: fault.Kill, inject: downAfter((*node).Kill)},
+	killed,
 	{kind: fault.Stop, disk: true, inject: each(stopInOrder)},
 	{kind: "power-cut-at-a-write", disk: true, inject: each(crashAtWrite)},
 	{kind: "power-cut-in-a-restart", disk: true, inject: each(crashInRestart)},
@@ -104,6 +117,11 @@ var injections = slices.Concat([]injection{
 	missedNews,
 
 	revertedDisk,
+	{kind: "roll-back-without-a-reboot", disk: true, forgets: traceless, inject: downAfter(withoutReboot(rollBack))},
+	{kind: "restore-without-a-reboot", disk: true, forgets: evident, inject: downAfter(withoutReboot(restore))},
+	{kind: "unmount", disk: true, forgets: evident, inject: each(unmountAny)},
+	{kind: "clone", disk: true, inject: cloneAtRandom},
+	{kind: "reboot-and-vouch", disk: true, inject: each(rebootAndVouch)},
 	{kind: fault.Damage, disk: true, forgets: evident, inject: damaging((*world.Disk).Corrupt, settledBytes)},
 	{kind: "damage-end-of-log", disk: true, forgets: traceless, inject: damaging((*world.Disk).Corrupt, liveSegmentBytes)},
 	{kind: "read-error", disk: true, inject: each(failReads)},
@@ -118,7 +136,7 @@ var injections = slices.Concat([]injection{
 
 // Faults lists the names that [Options.With] takes.
 func Faults() (kinds []fault.Kind) {
-	for _, f := range injections {
+	for _, f := range slices.Concat(injections, staleSites) {
 		kinds = append(kinds, f.kind)
 	}
 	return append(kinds, damagedCheckpoints.kind, loneHolder.kind, staleMap.kind, splitByMap.kind) // the last two give every run the real map
@@ -167,13 +185,24 @@ func (n *injector) holdDown(v *node, harm func(*node)) (undo func()) {
 	}
 }
 
+func wipe(v *node)     { v.Disk.Wipe() }
 func restore(v *node)  { v.Disk.Restore(v.oldImage()); v.holdImage() }
 func rollBack(v *node) { v.Disk.RollBack(v.oldImage()); v.holdImage() }
 
 // backUp keeps an image of a sound disk, to go back to later.
 func (n *node) backUp() {
 	if n.Node.Role != protocol.Validator && n.forgotten() == intact {
-		n.images = append(n.images, n.Disk.Image())
+		n.images, n.log.records = append(n.images, n.Disk.Image()), 0
+	}
+}
+
+// imageIsCurrent reports whether the newest image may have all of the log. It can hold one record that was synced later.
+func (n *node) imageIsCurrent() bool { return n.log.records <= 1 }
+
+// keepOnlyNewImage backs a sound disk up, and drops the older images, which the peers would know for what they are.
+func (n *node) keepOnlyNewImage() {
+	if n.backUp(); n.forgotten() == intact {
+		n.images = n.images[len(n.images)-1:]
 	}
 }
 

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"math/bits"
+
 	"github.com/cespare/xxhash/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -17,7 +19,7 @@ import (
 //   - A committed entry is on three disks, and stays on them.
 //   - Logs agree. An index and a term name one entry with one predecessor, and
 //     no log calls another entry committed than the one that was.
-//   - A term has one leader.
+//   - A term has one leader, in one life of its process.
 //   - A log has at most one change of members that it does not call committed. With two, its
 //     replica could stand among members whose majority need not meet that of the present ones.
 //   - A replica whose disk is sound keeps its identity, finds no damage and logs no error.
@@ -32,10 +34,19 @@ import (
 type groupLog struct {
 	entries   map[storage.Position]*logEntry
 	committed []*logEntry // by index; nil where the group was founded
-	leaders   map[uint64]*node
+	leaders   map[uint64]life
+	newest    storage.Position    // of all those entries
+	disks     [protocol.Sites]int // that each site has had
+	lostVoter bool                // a host has lost or changed its identity
 	// endedTerms has the terms that were ended on purpose, by the message that was logged.
 	endedTerms map[string]map[uint64]bool
 	badMemory  *node // the one replica that may have it, or nil
+}
+
+// A life is one run of a node's process.
+type life struct {
+	*node
+	number int
 }
 
 type logEntry struct {
@@ -43,20 +54,25 @@ type logEntry struct {
 	previous       storage.Position
 	hash           uint64
 	changesMembers bool
-	holders        uint64 // a byte for each site, with a bit for each of its hosts
+	holders        [protocol.Sites]uint32 // with a bit for each disk that the site has had
 }
 
 func newGroupLog() *groupLog {
 	return &groupLog{
-		entries: map[storage.Position]*logEntry{}, leaders: map[uint64]*node{},
+		entries: map[storage.Position]*logEntry{}, leaders: map[uint64]life{},
 		endedTerms: map[string]map[uint64]bool{evictionMessage: {}, stepDownMessage: {}, handOverMessage: {}},
 	}
 }
 
-// disks counts the two hosts of a replica that moves as one.
+func (g *groupLog) newDisk(site protocol.Site) replicaLog {
+	g.disks[site]++
+	return replicaLog{group: g, bit: bits.RotateLeft32(1, g.disks[site])}
+}
+
+// disks counts all those of one site as one: the two hosts of a replica that moves, or a clone and its original.
 func (e *logEntry) disks() (sites int) {
-	for holders := e.holders; holders != 0; holders >>= 8 {
-		sites += min(int(holders&0xff), 1)
+	for _, holders := range e.holders {
+		sites += int(min(holders, 1))
 	}
 	return sites
 }
@@ -68,9 +84,11 @@ func (g *groupLog) isCommitted(e *logEntry) bool {
 // A replicaLog is what has been seen of one replica.
 type replicaLog struct {
 	group    *groupLog
+	bit      uint32      // of its disk, among the holders of an entry
 	synced   []*logEntry // by index; nil where unknown, or in a checkpoint
 	compared int         // how many of those have been compared with the committed ones
 	mustHold int         // how many entries were committed when the process started
+	records  int         // synced since the last backup
 	identity uint64
 	// unformatted is a new host that was stopped before it had made its first identity.
 	// It takes what it finds for damage, as a wiped replica does.
@@ -84,6 +102,7 @@ func (n *node) saved(name string, content []byte, offset int) {
 		if len(n.log.group.committed) == 0 { // the founding record
 			n.log.group.committed = make([]*logEntry, record.Run.After.Index+1)
 		}
+		n.log.records++
 		n.replaceEntries(record)
 		n.compareCommitted(int(record.State.Commit))
 		n.countOpenChanges(int(record.State.Commit))
@@ -99,7 +118,7 @@ func (n *node) replaceEntries(record storage.Record) {
 	var replaced []*logEntry
 	for _, e := range l.synced[kept:] {
 		if e != nil && n.forgot <= refetchable {
-			e.holders &^= n.holderBit()
+			e.holders[n.Node.Site] &^= l.bit
 			replaced = append(replaced, e)
 		}
 	}
@@ -117,11 +136,20 @@ func (n *node) replaceEntries(record storage.Record) {
 	}
 }
 
-func (n *node) holderBit() uint64 { return 1 << (8*int(n.Node.Site) + n.moves%8) }
+// last returns the position of the last entry that was synced, if that is known.
+func (l *replicaLog) last() (at storage.Position) {
+	if n := len(l.synced); n > 0 && l.synced[n-1] != nil {
+		at = l.synced[n-1].Position
+	}
+	return at
+}
 
 // hold notes that the node's disk durably has an entry, which follows a position.
 func (n *node) hold(after storage.Position, entry storage.Entry) *logEntry {
-	next := logEntry{storage.Position{Index: after.Index + 1, Term: entry.Term}, after, xxhash.Sum64(entry.Data) + uint64(entry.Kind), consensus.Kind(entry.Kind) == raftpb.EntryConfChangeV2, 0}
+	next := logEntry{
+		Position: storage.Position{Index: after.Index + 1, Term: entry.Term}, previous: after,
+		hash: xxhash.Sum64(entry.Data) + uint64(entry.Kind), changesMembers: consensus.Kind(entry.Kind) == raftpb.EntryConfChangeV2,
+	}
 	e := n.log.group.entries[next.Position]
 	if e == nil {
 		e = new(next)
@@ -129,7 +157,9 @@ func (n *node) hold(after storage.Position, entry storage.Entry) *logEntry {
 	} else if e.hash != next.hash || e.previous != after {
 		n.sim.violate("%s saved an entry at %v that differs from a peer's, or follows another", n, e.Position)
 	}
-	e.holders |= n.holderBit()
+	if e.holders[n.Node.Site] |= n.log.bit; n.log.group.newest.Before(e.Position) {
+		n.log.group.newest = e.Position
+	}
 	return e
 }
 
@@ -182,12 +212,13 @@ func (n *node) observe() {
 	c, l, r := n.sim, &n.log, n.server().ReplicaReport()
 	l.group.commit(n, r)
 	if r.State == health.Leading {
-		if other := l.group.leaders[r.Term]; other == nil {
-			l.group.leaders[r.Term] = n
-		} else if other != n {
+		if other := l.group.leaders[r.Term]; other.node == nil {
+			l.group.leaders[r.Term] = life{n, n.lives}
+		} else if other != (life{n, n.lives}) {
 			c.violate("%s and %s have both led term %d", other, n, r.Term)
 		}
 	}
+	l.group.lostVoter = l.group.lostVoter || r.Identity != l.identity && (l.identity != 0 || n.forgot == evident)
 	if r.Damaged && n.mayHaveReadDamage && n.forgot == intact {
 		n.mayHaveReadDamage = false
 		n.forget(evident)
@@ -223,6 +254,9 @@ func (g *groupLog) commit(n *node, r health.Replica) {
 	known := uint64(len(g.committed))
 	if r.Committed >= known && r.CommittedTerm != r.Term && r.CommittedTerm != n.log.term {
 		n.sim.violate("%s has committed index %d of term %d by counting in term %d", n, r.Committed, r.CommittedTerm, r.Term)
+	}
+	if r.Committed < known && g.committed[r.Committed] != nil && g.committed[r.Committed].Term != r.CommittedTerm {
+		n.sim.violate("%s has committed index %d of term %d, but %v was committed before", n, r.Committed, r.CommittedTerm, g.committed[r.Committed].Position)
 	}
 	n.log.term = r.Term
 	for uint64(len(g.committed)) <= r.Committed {

@@ -36,7 +36,7 @@ func TestACommitNeedsThreeDisksThatDurablyHoldTheEntry(t *testing.T) {
 		r, log := newRun(1, Options{}), newGroupLog()
 		var nodes []*node
 		for site := range protocol.Site(protocol.Majority) {
-			n := &node{Host: r.Add(source.Node.At(site), nil), sim: r.simulation, log: replicaLog{group: log}}
+			n := &node{Host: r.Add(source.Node.At(site), nil), sim: r.simulation, log: log.newDisk(site)}
 			n.Disk.Saved, nodes = n.saved, append(nodes, n)
 		}
 		write(nodes[0].Disk).Sync()

@@ -311,6 +311,9 @@ func (k *keeper) addHost(old *node) *node {
 	n.moves, n.images = old.moves+1, []world.Image{n.Disk.Image()}
 	at := slices.IndexFunc(c.groups, func(group []*node) bool { return group[0].log.group == old.log.group })
 	c.groups[at] = append(c.groups[at], n)
+	if !c.healed && c.Chance(c.plan.copiedHosts) && c.mayDouble(old) {
+		c.giveCopy(old, n)
+	}
 	return n
 }
 

@@ -18,7 +18,7 @@ import (
 var anOperator = clustermap.Caller{Role: protocol.Operator, Name: "operator", Serial: "1"}
 
 // A drama is a small cluster on the reference network, with the real map and 20 payments a second.
-// It has no faults but those that its test makes. Set SIM_TRACE to see it.
+// It has no faults but those that its test makes. With an even seed it has no durable anchors. Set SIM_TRACE to see it.
 type drama struct {
 	*testing.T
 	*run
@@ -32,6 +32,9 @@ func newDrama(t *testing.T, seed uint64, change func(*plan)) drama {
 	p.conditions.Straggling, p.ratedRate, p.coordinator = 0, 0, coordinator.Limits{}
 	// As at the peak, a second of entries is more than a replica keeps in memory, and its disk keeps far more.
 	p.replica = replica.Limits{TailBytes: 2 << 10}
+	if seed%2 == 0 {
+		p.memoryAnchors = everySite
+	}
 	if change != nil {
 		change(&p)
 	}

@@ -26,8 +26,9 @@ type plan struct {
 	conditions         world.Conditions
 	siteBytesPerSecond int // that each site can send to the others; zero if there is no limit
 	syncTime           time.Duration
-	processor          world.Processor // of each replica
-	linuxCache         bool            // see [world.Disk.CachesFailedWrites]
+	processor          world.Processor  // of each replica
+	memoryAnchors      protocol.SiteSet // the sites that have no durable anchors
+	linuxCache         bool             // see [world.Disk.CachesFailedWrites]
 
 	// ratedRate is the payments a second for which the cluster is sized, or zero for production's.
 	ratedRate int
@@ -52,6 +53,7 @@ type plan struct {
 	spareShards, spareCoordinators int     // groups that those may add
 	realMap                        bool    // the changes are commands to the real map
 	lostNumbers                    float64 // the share of the numbers in leaders' reports to the map that read as zero
+	copiedHosts                    float64 // the share of the new hosts of moves that are given a copy of the data
 	wrongClocks                    []int   // the sites whose clocks may go wrong
 }
 
@@ -75,6 +77,7 @@ func drawPlan(w *world.World, needsMap bool) plan {
 		},
 		siteBytesPerSecond: pick(r, 0, spread(r, 1<<20, 20<<20)),
 		linuxCache:         w.Chance(0.5),
+		memoryAnchors:      pick(r, 0, 0, everySite, everySite, protocol.SiteSet(r.Uint32())&everySite),
 		syncTime:           spread(r, 200*time.Microsecond, 20*time.Millisecond),
 		window:             time.Duration(3+r.IntN(3)) * time.Second,
 		shortestExpiry:     2 * time.Second,
@@ -94,7 +97,7 @@ func drawPlan(w *world.World, needsMap bool) plan {
 		p.changes, p.spareShards, p.spareCoordinators = spread(r, 2, 12), pick(r, 0, 1, 1, 2), pick(r, 0, 1, 1, 2)
 	} else if needsMap || w.Chance(0.6) { // its jobs take longer
 		p.realMap, p.changes, p.faultTime = true, spread(r, 4, 25), p.faultTime+4*time.Second
-		p.lostNumbers = pick(r, 0, 0.3)
+		p.lostNumbers, p.copiedHosts = pick(r, 0, 0.3), pick(r, 0, 0, 0.5)
 	}
 	if w.Chance(0.5) {
 		p.verifiedRate, p.shrinkage = float64(spread(r, 2000, 50_000)), float64(spread(r, 1, 100))

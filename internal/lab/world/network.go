@@ -23,6 +23,7 @@ type Network struct {
 	// Refused, if set, hears of each frame that its receiver refused.
 	Refused func(from, to protocol.Node, frame []byte, err error)
 
+	routes      []*Route
 	impairments []*impairment
 	bottlenecks []*Bottleneck
 	filtered    action // the arrival of the frame that Filter is looking at
@@ -68,9 +69,9 @@ func (w *World) send(from *Host, name protocol.Node, frame []byte, wait time.Dur
 	}
 	to := w.byName[name]
 	if w.Directory != nil {
-		to = w.Directory.Find(from, name)
+		to = w.Directory.Find(from.passesFor(), name)
 	}
-	if to == nil {
+	if to = w.route(from, to); to == nil {
 		return
 	}
 	name, w.filtered = to.Node, action{from: from, to: to, frame: frame}
