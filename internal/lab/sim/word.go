@@ -10,7 +10,7 @@ import (
 
 const (
 	trueWordPath       = "an unproven replica was given a true word"
-	cloneAfterWordPath = "a clone's nonce was older than the entry that dated a word"
+	cloneAfterWordPath = "a clone was proven after a word that an uncommitted entry had dated"
 )
 
 // vouch gives a replica the operator's word, if that is true: its disk has not gone back, and no copy of it has acted in its place.
@@ -46,8 +46,8 @@ func (c *cluster) vouchWhereDue() bool {
 	return true
 }
 
-// cloneAfterWord has a true word dated by an entry that never commits. The replica is then cloned, and the clone's nonce is logged
-// by the leader of the term before, which has yet to notice its successor. That nonce commits, and the two copies are parted.
+// cloneAfterWord has a true word dated by an entry that never commits. The replica is then cloned, and the clone asks the leader
+// of the term before for its nonce, in case that one has yet to step down. The clone is proven in a third term, and the two copies are parted.
 func cloneAfterWord(n *injector, victims []*node) func() {
 	const longest = 10 * time.Second
 	victims = shuffled(n.Rand, victims)
@@ -86,7 +86,7 @@ func cloneAfterWord(n *injector, victims []*node) func() {
 	next(func() bool { return slices.ContainsFunc(rest, elected) }, func() {
 		i := slices.IndexFunc(rest, elected)
 		rest[0], rest[i] = rest[i], rest[0]
-		heardBy := n.Now() + n.Between(50*time.Millisecond, 200*time.Millisecond)
+		heardBy := n.Now() + spread(n.Rand, 10*time.Millisecond, 200*time.Millisecond)
 		carries = within(rest[0], vouched)
 		next(func() bool { return n.Now() > heardBy }, func() {
 			vouched.vouch()
