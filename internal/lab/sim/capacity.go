@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"kestrel.example/kestrel/internal/protocol"
@@ -18,6 +19,8 @@ const (
 	spareFactor = 2
 	// backlogFrames is more than come while a noisy host is stopped. Real sockets hold those too.
 	backlogFrames = 2048
+	// rehearsedPayments is enough for rehearsals to agree within 2%. With a sixteenth of them they were 7% apart.
+	rehearsedPayments = 40_000
 )
 
 // A capacity is the rate of payments at which a cluster's links, or its replicas' processors, are full.
@@ -67,6 +70,14 @@ type demand struct {
 	busy      map[protocol.Role]time.Duration // with frames, whatever their size
 }
 
+// rehearsals has, for each capacity, the function that rehearses it once. That takes seconds, and no seed has a part in it.
+var rehearsals sync.Map
+
+func (c capacity) demand() demand {
+	rehearse, _ := rehearsals.LoadOrStore(c, sync.OnceValue(c.rehearse))
+	return rehearse.(func() demand)()
+}
+
 // rehearse measures the demand of a cluster that has no limits, at the rate of the capacity.
 // So the capacity stays true when the protocol changes.
 func (c capacity) rehearse() demand {
@@ -84,21 +95,22 @@ func (c capacity) rehearse() demand {
 	for _, n := range r.cluster.nodes {
 		n.Processor.Bytes, n.Processor.Busy = 0, 0
 	}
-	r.Run(time.Second)
+	seconds := max(1, int(rehearsedPayments/c.rate))
+	r.Run(time.Duration(seconds) * time.Second)
 	d := demand{bytes: map[protocol.Role]int{}, busy: map[protocol.Role]time.Duration{}}
 	for _, uplink := range r.cluster.uplinks {
-		d.siteBytes = max(d.siteBytes, uplink.Carried)
+		d.siteBytes = max(d.siteBytes, uplink.Carried/seconds)
 	}
 	for _, n := range r.cluster.nodes {
 		role := n.Node.Role
-		d.bytes[role], d.busy[role] = max(d.bytes[role], n.Processor.Bytes), max(d.busy[role], n.Processor.Busy)
+		d.bytes[role], d.busy[role] = max(d.bytes[role], n.Processor.Bytes/seconds), max(d.busy[role], n.Processor.Busy/time.Duration(seconds))
 	}
 	return d
 }
 
 // impose limits a cluster's links and processors.
 func (c capacity) impose(cluster *cluster) {
-	d, links, processors := c.rehearse(), 1, spareFactor
+	d, links, processors := c.demand(), 1, spareFactor
 	if c.processors {
 		links, processors = processors, links
 	}

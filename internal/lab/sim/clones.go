@@ -24,6 +24,7 @@ const (
 	originalReturnPath = "an original took over from a proven clone"
 	cloneStaysPath     = "a clone replaced its original"
 	copiedHostPath     = "a move's new host was given a copy of the data"
+	refusedCopyPath    = "a new host refused a copy of the data"
 )
 
 // A cloning is second machines that run beside some replicas, under the same names.
@@ -237,11 +238,19 @@ func (k *cloning) partAt(side protocol.SiteSet) {
 }
 
 // giveCopy is an operator who puts a copy of a moving replica's data on its new host, to save time.
-// The site is stale for as long as both hosts run.
+// The site is stale for as long as both hosts have that data.
 func (c *cluster) giveCopy(old, arriving *node) {
 	c.reach(copiedHostPath)
 	c.tracef("%s is given a copy of the data", arriving)
 	arriving.copyDisk(old, pick(c.Rand, byBlocks, byFiles))
-	old.double, arriving.double = &double{acts: true}, &double{acts: true}
-	c.when(func() bool { return old.retired || arriving.retired }, func() { old.endDouble(); arriving.endDouble() })
+	old.double, arriving.double, arriving.givenCopy = &double{acts: true}, &double{acts: true}, true
+	c.when(func() bool { return old.retired || arriving.retired || !arriving.givenCopy }, func() { old.endDouble(); arriving.endDouble() })
+}
+
+// emptyCopy does what a new host tells its operator, when it finds that it has been given a copy.
+func (n *node) emptyCopy() {
+	n.sim.reach(refusedCopyPath)
+	n.forget(evident)
+	withoutReboot(wipe)(n)
+	n.images, n.givenCopy = []world.Image{n.Disk.Image()}, false
 }

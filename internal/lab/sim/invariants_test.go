@@ -4,7 +4,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"kestrel.example/kestrel/internal/lab/check"
 	"kestrel.example/kestrel/internal/lab/world"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/replica/storage"
@@ -45,6 +47,38 @@ func TestACommitNeedsThreeDisksThatDurablyHoldTheEntry(t *testing.T) {
 		log.commit(nodes[0], *source.inspect().Replica)
 		if said := strings.Join(r.result.Violations, "\n"); c.alarm != (said != "") || c.alarm && !strings.HasSuffix(said, "which is on 2 disks") {
 			t.Errorf("the third disk %s, and the violations are %q", c.third, said)
+		}
+	}
+}
+
+// Every disk goes back to before a confirmed payment, which is beyond the fault model. The audit still balances.
+// Both the invariants and the clients' history must show the harm, each without the other.
+func TestTheCheckersCatchALossThatLeavesTheAuditBalanced(t *testing.T) {
+	for _, rule := range []check.Rule{check.Saved, check.SpentOnce} {
+		d := newDrama(t, 0, nil)
+		d.expect("settle every payment", patience, d.traffic.stop())
+		replicas := slices.Concat(d.cluster.groups...)
+		for _, n := range replicas {
+			n.keepOnlyNewImage()
+		}
+		d.expect("confirm a payment", patience, d.traffic.probe())
+		restart := d.vanish(0, 1, 2, 3, 4)
+		revertedDisk.inject(d.injector, replicas)()
+		d.World.Run(time.Second) // a heartbeat still in flight would be evidence
+		if restart(); rule == check.SpentOnce {
+			d.RunUntil(patience, d.traffic.probe())
+		}
+		d.RunUntil(patience, d.traffic.finalReads())
+
+		if len(d.result.Violations) == 0 || !strings.Contains(d.result.Violations[0], "was committed") {
+			t.Errorf("the invariants found %q", d.result.Violations)
+		}
+		report := d.checker.Finish()
+		broke := func(rule check.Rule) bool {
+			return slices.ContainsFunc(report.Examples, func(v check.Violation) bool { return v.Rule == rule })
+		}
+		if !broke(rule) || broke(check.Balanced) || report.Audits == 0 {
+			t.Errorf("after %d audits the history should break the rule that %s, and shows %v", report.Audits, rule, report.Examples)
 		}
 	}
 }
