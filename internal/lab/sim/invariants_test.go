@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/lab/check"
+	"kestrel.example/kestrel/internal/lab/workload"
 	"kestrel.example/kestrel/internal/lab/world"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/replica/storage"
@@ -63,14 +64,17 @@ func TestTheCheckersCatchALossThatLeavesTheAuditBalanced(t *testing.T) {
 		}
 		d.expect("confirm a payment", patience, d.traffic.probe())
 		restart := d.vanish(0, 1, 2, 3, 4)
-		revertedDisk.inject(d.injector, replicas)()
+		d.injector.inflict(revertedDisk, replicas, 0)
 		d.World.Run(time.Second) // a heartbeat still in flight would be evidence
 		if restart(); rule == check.SpentOnce {
-			d.RunUntil(patience, d.traffic.probe())
+			for range 300 { // each picks one of some twenty payments
+				d.traffic.do(workload.SpendAgain)
+			}
+			d.RunUntil(patience, d.traffic.idle)
 		}
 		d.RunUntil(patience, d.traffic.finalReads())
 
-		if len(d.result.Violations) == 0 || !strings.Contains(d.result.Violations[0], "was committed") {
+		if len(d.result.Violations) == 0 || !strings.Contains(d.result.Violations[0], "committed") {
 			t.Errorf("the invariants found %q", d.result.Violations)
 		}
 		report := d.checker.Finish()

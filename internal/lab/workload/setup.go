@@ -58,7 +58,9 @@ func FinalReads(n int) Behaviour {
 	return func(a *Action) {
 		old := slices.Clone(a.g.old)
 		a.g.Random.Shuffle(len(old), func(i, j int) { old[i], old[j] = old[j], old[i] })
-		inBatches(a, old[:min(n, len(old))], 2*coinsPerRead, func(p *Payment) {
+		repeated := old[:min(n, len(old))]
+		a.readAll(distinct(coinsOf(repeated))) // first, since a repeat would pay again what the cluster had lost
+		inBatches(a, repeated, 2*coinsPerRead, func(p *Payment) {
 			if !p.abandoned {
 				a.send(a.g.anyone(), p, nil)
 			}
@@ -68,16 +70,24 @@ func FinalReads(n int) Behaviour {
 		for holder, stored := range a.g.ledger.all() {
 			coins = append(coins, a.restore(holder, stored)...)
 		}
-		for _, p := range old {
-			coins = append(append(coins, p.inputs...), p.outputs...)
-		}
-		seen := map[check.Coin]bool{}
-		a.readAll(slices.DeleteFunc(coins, func(c *coin) (again bool) {
-			again, seen[c.name] = seen[c.name], true
-			return again
-		}))
+		a.readAll(distinct(append(coins, coinsOf(old)...)))
 		a.then(func() { a.insist(func(again func()) { a.audit(a.g.anyone(), again) }) })
 	}
+}
+
+func coinsOf(payments []*Payment) (coins []*coin) {
+	for _, p := range payments {
+		coins = append(append(coins, p.inputs...), p.outputs...)
+	}
+	return coins
+}
+
+func distinct(coins []*coin) []*coin {
+	seen := map[check.Coin]bool{}
+	return slices.DeleteFunc(coins, func(c *coin) (again bool) {
+		again, seen[c.name] = seen[c.name], true
+		return again
+	})
 }
 
 // SampleReads ends a history that was cut into parts. It looks up n of the coins
