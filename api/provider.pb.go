@@ -330,7 +330,8 @@ type InfoResponse struct {
 	Limits *Limits `protobuf:"bytes,5,opt,name=limits,proto3" json:"limits,omitempty"`
 	// A payment is admitted only in this many seconds before its expiry.
 	AdmissionWindowSeconds uint32 `protobuf:"varint,6,opt,name=admission_window_seconds,json=admissionWindowSeconds,proto3" json:"admission_window_seconds,omitempty"`
-	// The validator's clock, in Unix seconds.
+	// The time from which to reckon an expiry, in Unix seconds. It is the validator's
+	// clock, or the cluster's agreed time if that is further on.
 	ServerTime int64 `protobuf:"varint,7,opt,name=server_time,json=serverTime,proto3" json:"server_time,omitempty"`
 	// The validator that answered, such as validator-0-a.
 	Node string `protobuf:"bytes,8,opt,name=node,proto3" json:"node,omitempty"`

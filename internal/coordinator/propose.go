@@ -8,6 +8,7 @@ type proposer struct {
 	committed int   // of those
 	time      int64 // the latest log time that has been proposed
 	changedAt int   // the count of proposed entries that includes the latest change
+	pruner    pruner
 }
 
 // keepTime moves log time up to what three replicas' clocks have reached.
@@ -40,8 +41,8 @@ func (p *proposer) propose() {
 	if p.next.time != 0 || p.next.change != nil {
 		p.checkSettings()
 	}
-	if kept := p.topology.Retention; kept.Seconds > 0 {
-		p.next.pruneBefore = max(0, p.next.time-kept.Seconds)
+	if p.next.time != 0 {
+		p.next.pruneBefore = p.pruner.advance(&p.next, p.topology.Retention, p.now)
 	}
 	p.next.term = p.term
 	p.next.request = p.ledger.record.Propose(len(p.next.admit.refs)+len(p.next.asked) > 0)

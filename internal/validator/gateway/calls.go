@@ -40,7 +40,7 @@ func (s providerService) Info(context.Context, *connect.Request[api.InfoRequest]
 		Issuer:                 s.issuer.String(),
 		Limits:                 api.PublishedLimits(),
 		AdmissionWindowSeconds: uint32(s.config.Cluster.Genesis.AdmissionWindowSeconds),
-		ServerTime:             time.Now().Unix(),
+		ServerTime:             time.Now().Add(s.config.Core.ClockLead()).Unix(),
 		Node:                   s.config.Self.String(),
 		Address:                addressOf(s.config.Self),
 		Validators:             validators,
@@ -206,7 +206,7 @@ func (q outcomeQuestions) start(w *worker, j *intake.Job) {
 	from, extra := guard.Keep(j.From), 0.0
 	for i := range refs {
 		refs[i] = w.checker.Question(q.refs[from.Get()+i])
-		extra += intake.AgeSurcharge(refs[i], j.Arrived)
+		extra += w.queue.AgeSurcharge(refs[i], j.Arrived)
 	}
 	w.checker.Check()
 	w.queue.ChargeExtra(j, extra, time.Now())

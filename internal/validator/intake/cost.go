@@ -46,7 +46,10 @@ const (
 )
 
 // AgeSurcharge returns the surcharge for a payment or a question that came after its expiry.
-func AgeSurcharge(ref protocol.Ref, arrived time.Time) float64 {
+func (q *Queue) AgeSurcharge(ref protocol.Ref, arrived time.Time) float64 {
+	if q.ClockLead != nil {
+		arrived = arrived.Add(q.ClockLead())
+	}
 	if ref.Expiry < arrived.Unix() {
 		return oldOutcomeSurcharge
 	}
@@ -168,7 +171,7 @@ func (q *Queue) ChargeExtra(j *Job, price float64, now time.Time) {
 func (q *Queue) Settled(j *Job, i int, ref protocol.Ref, a protocol.Answer, now func() time.Time) {
 	price := j.Price(i)
 	q.Await(j, -int(price))
-	extra := AgeSurcharge(ref, j.Arrived)
+	extra := q.AgeSurcharge(ref, j.Arrived)
 	if a.Final() {
 		extra += WasteSurcharge * float64(q.repeats.answered(&ref.Tag))
 	}
