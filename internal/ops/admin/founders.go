@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync"
+	"time"
 
 	"kestrel.example/kestrel/internal/base/sleep"
 	"kestrel.example/kestrel/internal/ops/cluster"
@@ -19,6 +21,12 @@ import (
 // A replica of genesis is founded from a bundle, which may be unpacked any number of times. So each unpacking has a token,
 // and may found its replica only once three of the four peers have recorded that token. A peer records one token for each site, for good.
 // Any two such sets share two peers, so a second founding is refused even if one of them has lost its disk too.
+//
+// More may have lost theirs. So a replica that votes leaves a record with all four peers, at every start, and a founder also waits a little
+// for its fourth answer. Two peers that have kept their records then stop a second founding, and so does one that can be reached.
+
+// foundedToken is recorded for a replica that votes, by a peer that lacks its true token. No unpacking has it.
+const foundedToken = "founded"
 
 // maxTokenBytes bounds a founder's token, which is a hash in hexadecimal.
 const maxTokenBytes = 64
@@ -53,22 +61,38 @@ func record(path string, token []byte) (first bool, err error) {
 }
 
 // ClaimFromPeers asks the other replicas of a group of genesis whether the holder of a token
-// may found this one. It asks until three have agreed, or one has refused.
+// may found this one. It asks until one has refused, or three have agreed and each has had its time to answer.
 func (c *Client) ClaimFromPeers(ctx context.Context, self protocol.Node, token string) (granted bool, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	answers := make(chan bool, protocol.Sites)
-	for site := range protocol.Site(protocol.Sites) {
-		if site != self.Site {
-			go c.claimFrom(ctx, self.At(site), token, answers)
-		}
+	type word struct {
+		site protocol.Site
+		verdict
 	}
-	for range protocol.Majority {
-		select {
-		case agrees := <-answers:
-			if !agrees {
-				return false, nil
+	words := make(chan word)
+	for _, peer := range peersOf(self) {
+		go func() {
+			for v := silent; v == silent; sleep.For(ctx, retryPause) {
+				v = c.offerToken(ctx, peer, token)
+				select {
+				case words <- word{peer.Site, v}:
+				case <-ctx.Done():
+					return
+				}
 			}
+		}()
+	}
+	var agreed, tried protocol.SiteSet
+	for patience := time.After(attemptTimeout); agreed.Len() < protocol.Majority || patience != nil && tried.Len() < protocol.Sites-1; {
+		select {
+		case w := <-words:
+			if tried |= protocol.SetOf(w.site); w.verdict == refuses {
+				return false, nil
+			} else if w.verdict == agrees {
+				agreed |= protocol.SetOf(w.site)
+			}
+		case <-patience:
+			patience = nil
 		case <-ctx.Done():
 			return false, ctx.Err()
 		}
@@ -76,17 +100,45 @@ func (c *Client) ClaimFromPeers(ctx context.Context, self protocol.Node, token s
 	return true, nil
 }
 
-func (c *Client) claimFrom(ctx context.Context, peer protocol.Node, token string, answers chan<- bool) {
-	for {
-		attempt, cancel := context.WithTimeout(ctx, RequestTimeout)
-		_, _, err := c.do(attempt, call{node: peer, method: http.MethodPost, path: "/founders", body: []byte(token)}.once())
-		cancel()
-		if refused, _ := errors.AsType[refusal](err); err == nil || refused.status == http.StatusConflict {
-			answers <- err == nil
-			return
-		}
-		if !sleep.For(ctx, retryPause) {
-			return
+// SayFounded returns when all four peers have a record that this replica has been founded, or ctx ends.
+func (c *Client) SayFounded(ctx context.Context, self protocol.Node) {
+	var telling sync.WaitGroup
+	for _, peer := range peersOf(self) {
+		telling.Go(func() {
+			for c.offerToken(ctx, peer, foundedToken) == silent && sleep.For(ctx, attemptTimeout) {
+			}
+		})
+	}
+	telling.Wait()
+}
+
+func peersOf(self protocol.Node) (peers []protocol.Node) {
+	for site := range protocol.Site(protocol.Sites) {
+		if site != self.Site {
+			peers = append(peers, self.At(site))
 		}
 	}
+	return peers
+}
+
+// A verdict is what a peer says to a token.
+type verdict int
+
+const (
+	silent verdict = iota
+	agrees
+	refuses
+)
+
+func (c *Client) offerToken(ctx context.Context, peer protocol.Node, token string) verdict {
+	ctx, cancel := context.WithTimeout(ctx, RequestTimeout)
+	defer cancel()
+	_, _, err := c.do(ctx, call{node: peer, method: http.MethodPost, path: "/founders", body: []byte(token)}.once())
+	switch refused, _ := errors.AsType[refusal](err); {
+	case err == nil:
+		return agrees
+	case refused.status == http.StatusConflict:
+		return refuses
+	}
+	return silent
 }
