@@ -1,6 +1,6 @@
 # 198. After a founding of the map has failed, clients refuse validators that were moved or added since
 
-Open. 2027-01-06.
+Mended. 2027-01-08. It also has the number 220.
 
 ## How it showed
 
@@ -13,17 +13,20 @@ A client goes by the signed roll of validators that has the highest version. The
 
 ## Fix
 
-None has been tried. One site's roll must be enough to shut out a thief ([bug 97](97-two-revoked-validators.md)), and a roll does not say which version it was founded from. If it did, a client could spare the validators of later generations. That changes what the map signs.
-Running `refound-map` again ends the fork, and clients then start.
+The roll of an epoch's first version names the version that it was founded from, and shuts out no validator of a later generation. It still shuts out every replica of the old map.
+The epoch's second version shows that the founding succeeded, so its roll is an ordinary one. The status counts no node on the other side of a fork towards the sites to spare.
+
+We considered ignoring a first version's roll altogether. A client that starts would then have no proof against [two revoked validators](97-two-revoked-validators.md) until the map next changed.
 
 ## Tests
 
-`TestAClientStartsThoughOneSiteHoldsAFailedFounding` has the build tag `findings`, and is expected to fail.
+`TestAClientStartsThoughOneSiteHoldsAFailedFounding`, `TestTheRollOfAFoundingShutsOutOnlyWhomItCouldKnow` and `TestASiteOnTheOtherSideOfAForkIsNoSpare`.
 
 ## Cost
 
-None.
+A first version that the first release signed names no such version. Until that map next changes, its roll shuts out only validators that never moved.
+Clients of the first release still refuse later validators until `refound-map` has been run again.
 
 ## Attack
 
-There is no fix to attack.
+Nobody has attacked the fix yet.
