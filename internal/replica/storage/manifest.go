@@ -31,6 +31,8 @@ type Manifest struct {
 	// writer vouched for the directory. A copy is not original even if it was written over a later
 	// manifest, because each manifest is a new file. If there is no later one, only [LogIsOriginal] can tell.
 	Original bool
+	// Copied says that its writer vouched for the directory, but that the file is another than the one written. Writing ignores it.
+	Copied bool
 	// Damage is what is wrong with one of the two copies, if anything. Writing ignores it.
 	Damage error
 }
@@ -118,7 +120,7 @@ func ReadManifest(dir FS) (Manifest, error) {
 		return Manifest{}, fmt.Errorf("reading the manifest: %w", err)
 	}
 	identity, err := dir.Identity(ManifestName)
-	m.Original = identity == written
+	m.Original, m.Copied = identity == written, identity != written && written != ""
 	return m, err
 }
 
