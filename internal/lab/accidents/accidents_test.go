@@ -30,6 +30,12 @@ var scenes = [][]string{
 	{"seeded-move"},
 	{"late-mount", "LATE=0.06"},
 	{"late-mount", "LATE=2"},
+	{"changed-addresses"},
+	{"lost-name-servers", "LOST=c"},
+	{"lost-name-servers", "LOST=c", "BANK_KNOWS=1"},
+	{"lost-name-servers", "LOST=c e"},
+	{"lost-name-servers", "LOST=c e", "BANK_KNOWS=1"},
+	{"stalled-log"},
 }
 
 // Each scene says what it does, and judges the result itself.

@@ -86,15 +86,18 @@ await_health() { # await_health MACHINE SECONDS
 		revive && sleep 0.5
 	done
 }
+host_of() { echo "10.88.0.$((16#$1 - 9))"; } # host_of SITE; a scene may replace this, and the next
+before_nodes() { :; }
 found() { # one validator, coordinator, shard and map at each site, and otherwise the default settings
 	local m node
 	"$K" init --dir cluster --trial-issuer-keys 3 --shards 1 --coordinators 1 --validators 1 "$@" \
-		--site a=10.88.0.1 --site b=10.88.0.2 --site c=10.88.0.3 --site d=10.88.0.4 --site e=10.88.0.5 >/dev/null || void "init failed"
+		$(for m in a b c d e; do echo --site "$m=$(host_of $m)"; done) >/dev/null || void "init failed"
 	for m in a b c d e; do
 		mkdir -p $m/nodes $m/disk && cp cluster/{cluster.toml,ca.pem} $m && mv cluster/nodes/*-$m $m/nodes
 		truncate -s "${DISK:-256M}" $m.img && mkfs.ext4 -q -m 0 $m.img && attach $m && boot $m $m && plug left $m
 		for node in $(ls $m/nodes); do [[ ! -d $m/nodes/$node/data ]] || on $m mv "host/nodes/$node/data" "host/disk/$node"; done
 	done
+	before_nodes
 	start a b c d e
 	await_health a 60 || void "the new cluster did not become healthy"
 	new_wallets issuer
