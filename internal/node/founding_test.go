@@ -27,6 +27,7 @@ type founders struct {
 var founder = protocol.Node{Role: protocol.Shard}
 
 func newFounders(t *testing.T) *founders {
+	t.Setenv("RUNTIME_DIRECTORY", t.TempDir()) // for the anchors
 	f := &founders{t: t}
 	plan := cluster.Plan{Layout: protocol.Layout{Validators: 1, Coordinators: 1, Shards: 1}, Nodes: map[protocol.Node]cluster.Endpoint{}}
 	for i, node := range cluster.FirstNodes(plan.Layout) {

@@ -25,6 +25,7 @@ func must[T any](value T, err error) T {
 
 // claimant returns a new replica whose process has stopped while it waited for the map's answer to its claim.
 func claimant(t *testing.T) (*node, storage.FS) {
+	t.Setenv("RUNTIME_DIRECTORY", t.TempDir()) // for the anchors
 	var hosts []cluster.Host
 	for site := range protocol.Site(protocol.Sites) {
 		hosts = append(hosts, cluster.Host{Site: site, Name: "localhost"})

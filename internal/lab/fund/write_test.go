@@ -16,6 +16,7 @@ import (
 
 func declared(t *testing.T, coins int64) (*cluster.Cluster, []protocol.Node) {
 	t.Helper()
+	t.Setenv("RUNTIME_DIRECTORY", t.TempDir()) // for the anchors
 	plan := cluster.Plan{Layout: protocol.Layout{Validators: 1, Coordinators: 1, Shards: 2, PartBits: 2}}
 	var hosts []cluster.Host
 	for site := range protocol.Site(protocol.Sites) {

@@ -41,7 +41,7 @@ func TestABlobWhoseInodeIsCorruptIsMendedAndSwept(t *testing.T) {
 	}
 	path := filepath.Join(t.TempDir(), blob.Name())
 	check(t, os.WriteFile(path, content, 0o600))
-	self := exec.Command("strace", "-f", "-o", os.DevNull, "-P", path, "-e", "inject=%file:error=EBADMSG", os.Args[0], "-test.run=^"+t.Name()+"$")
+	self := exec.Command("strace", "-f", "-o", os.DevNull, "-P", path, "-P", blob.Name(), "-e", "inject=%file:error=EBADMSG", os.Args[0], "-test.run=^"+t.Name()+"$")
 	self.Env = append(os.Environ(), inside+"="+filepath.Dir(path))
 	if output, err := self.CombinedOutput(); err != nil {
 		t.Errorf("%v: %.500s", err, output)
