@@ -1,10 +1,31 @@
 package health
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 
 	"kestrel.example/kestrel/internal/protocol"
 )
+
+// anchorsInMemory is the place for anchors that a reboot empties.
+const anchorsInMemory = "memory"
+
+// Reboots says what restarting machines would do to payments.
+type Reboots struct {
+	Sites []SiteReboot `json:"sites"`
+	// WouldWait lists the smallest sets of sites after whose reboot together some group would wait, even once they were back.
+	WouldWait [][]string `json:"would_wait"`
+	// Advice says the same for a person.
+	Advice []string `json:"advice"`
+}
+
+// A SiteReboot is one site's choice of anchors, and whether it can be rebooted now.
+type SiteReboot struct {
+	Site      string   `json:"site"`
+	Anchors   []string `json:"anchors"` // none if the site is silent, and several if its replicas differ
+	MayReboot bool     `json:"may_reboot"`
+}
 
 // AnchorPlaces lists, for each site, the places in which the replicas among some reports keep their anchors.
 func AnchorPlaces(reports []Report) (places [protocol.Sites][]string) {
@@ -16,12 +37,91 @@ func AnchorPlaces(reports []Report) (places [protocol.Sites][]string) {
 	return places
 }
 
-// ProvenSites returns the sites at which a node's group has a proven voter, by some reports.
-func ProvenSites(reports []Report, node protocol.Node) (sites protocol.SiteSet) {
-	for _, r := range reports {
-		if r.Node.At(node.Site) == node && r.Replica != nil && r.Replica.Proven() {
-			sites |= protocol.SetOf(r.Node.Site)
+// DurableAnchors reports whether the replica's anchor outlives a reboot.
+func (d *Disk) DurableAnchors() bool {
+	return d != nil && d.Anchors != "" && d.Anchors != anchorsInMemory
+}
+
+// MayReboot reports whether payments would go on while some sites were down together, and no group would wait once they were back.
+func (s *Status) MayReboot(sites protocol.SiteSet) bool {
+	return s.Settling && s.survives(sites) && !s.wouldWait(sites)
+}
+
+// wouldWait reports whether a group that can decide now could not after some sites had rebooted together.
+func (s *Status) wouldWait(sites protocol.SiteSet) bool {
+	return slices.ContainsFunc(s.Groups, func(g Group) bool { return g.voting.canDecide() && !g.voting.afterReboot(sites).canDecide() })
+}
+
+func (s *Status) judgeReboots(reports []Report) {
+	s.Reboots = Reboots{WouldWait: [][]string{}, Advice: []string{}}
+	places := AnchorPlaces(reports)
+	var needed, inMemory protocol.SiteSet
+	for site := range protocol.Site(protocol.Sites) {
+		one := protocol.SetOf(site)
+		may := s.MayReboot(one)
+		s.Reboots.Sites = append(s.Reboots.Sites, SiteReboot{site.String(), append([]string{}, places[site]...), may})
+		if !may && s.Settling {
+			needed |= one
+		}
+		if slices.Contains(places[site], anchorsInMemory) {
+			inMemory |= one
 		}
 	}
-	return sites
+	var waiting []string
+	for _, sites := range s.smallestThatWait() {
+		s.Reboots.WouldWait = append(s.Reboots.WouldWait, siteNames(sites))
+		waiting = append(waiting, strings.Join(siteNames(sites), "+"))
+	}
+	s.advise("Anchors: %s.", describePlaces(places))
+	s.advise("Do not reboot %s now: payments need every one of them.", sitesPhrase(needed, "or"))
+	if len(waiting) > 0 {
+		s.advise("After any of these reboots, payments would wait for the absent sites or for your word: %s.", strings.Join(waiting, ", "))
+	} else if s.Settling {
+		s.advise("While a site is away, a power cut at %s can make payments wait for that site or for your word.", sitesPhrase(inMemory, "or"))
+	}
+}
+
+// advise adds a sentence about something, unless that is empty.
+func (s *Status) advise(sentence, about string) {
+	if about != "" {
+		s.Reboots.Advice = append(s.Reboots.Advice, fmt.Sprintf(sentence, about))
+	}
+}
+
+func (s *Status) smallestThatWait() (sets []protocol.SiteSet) {
+	for sites := range allSites + 1 { // in which each set comes after its subsets
+		if s.wouldWait(sites) && !slices.ContainsFunc(sets, func(smaller protocol.SiteSet) bool { return smaller&^sites == 0 }) {
+			sets = append(sets, sites)
+		}
+	}
+	return sets
+}
+
+func describePlaces(places [protocol.Sites][]string) string {
+	var parts []string
+	for _, place := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(places[:]...)))) {
+		sites := protocol.SetOf(sitesWhere(func(site protocol.Site) bool { return slices.Contains(places[site], place) })...)
+		parts = append(parts, fmt.Sprintf("%q at %s", place, sitesPhrase(sites, "and")))
+	}
+	return strings.Join(parts, "; ")
+}
+
+func siteNames(sites protocol.SiteSet) []string {
+	names := []string{}
+	for _, site := range sitesWhere(sites.Has) {
+		names = append(names, site.String())
+	}
+	return names
+}
+
+// sitesPhrase returns words like "site a" or "sites a, b or c", and none for no site.
+func sitesPhrase(sites protocol.SiteSet, conjunction string) string {
+	switch names := siteNames(sites); len(names) {
+	case 0:
+		return ""
+	case 1:
+		return "site " + names[0]
+	default:
+		return fmt.Sprintf("sites %s %s %s", strings.Join(names[:len(names)-1], ", "), conjunction, names[len(names)-1])
+	}
 }

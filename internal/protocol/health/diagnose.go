@@ -28,6 +28,9 @@ type Status struct {
 	Problems     []Problem `json:"problems"` // worst first
 	MapVersion   uint64    `json:"map_version"`
 	Jobs         []Job     `json:"jobs"` // the changes under way
+	// Waits lists the groups that wait for absent sites, or for the operator's word.
+	Waits   []ProofWait `json:"waits"`
+	Reboots Reboots     `json:"reboots,omitzero"`
 
 	Groups        []Group `json:"groups"`
 	Coins         int64   `json:"coins"`
@@ -74,6 +77,7 @@ type Group struct {
 	first   protocol.Node           // the member at site a
 	members [protocol.Sites]*Report // nil where there was no answer
 	leader  *Report
+	voting  voting
 	passed  bool // test payments have settled there since the reports were made
 }
 
@@ -111,7 +115,7 @@ type Cluster struct {
 
 // Diagnose judges the cluster by the reports of those of its nodes that answered.
 func (c Cluster) Diagnose(reports []Report) Status {
-	s := Status{Groups: arrange(c.Nodes, reports), Problems: []Problem{}, Jobs: []Job{}}
+	s := Status{Groups: arrange(c.Nodes, reports), Problems: []Problem{}, Jobs: []Job{}, Waits: []ProofWait{}}
 	s.addUp(reports)
 	s.countSpareSites()
 	if len(c.OtherMap) > 0 { // such a node refuses any that has been added or moved since the fork
@@ -119,6 +123,7 @@ func (c Cluster) Diagnose(reports []Report) Status {
 		s.SitesToSpare = min(s.SitesToSpare, (&Status{Groups: arrange(c.Nodes, rest)}).sitesToSpare())
 	}
 	s.findProblems(c, reports)
+	s.judgeReboots(reports)
 	s.conclude(len(reports) > 0)
 	return s
 }
@@ -126,7 +131,7 @@ func (c Cluster) Diagnose(reports []Report) Status {
 // Unasked is the status of a cluster that could not be asked. It says nothing of payments.
 func Unasked(why error) Status {
 	problem := Problem{Degraded, why.Error(), "Ask again with an operator's credential that has not been revoked."}
-	return Status{Level: Degraded, Summary: "The cluster could not be asked how it is.", Problems: []Problem{problem}, Jobs: []Job{}, Groups: []Group{}}
+	return Status{Level: Degraded, Summary: "The cluster could not be asked how it is.", Problems: []Problem{problem}, Jobs: []Job{}, Waits: []ProofWait{}, Groups: []Group{}}
 }
 
 func arrange(nodes []protocol.Node, reports []Report) []Group {
@@ -155,6 +160,7 @@ func newGroup(first protocol.Node, byNode map[protocol.Node]*Report, passed bool
 			g.leader = r
 		}
 	}
+	g.voting = votingOf(g.members)
 	for site, r := range g.members {
 		g.States[site] = g.stateOf(r)
 	}

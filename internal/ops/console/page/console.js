@@ -121,6 +121,7 @@ function draw(state) {
   byId("problems").replaceChildren(
     ...status.problems.map((problem) => element("li", problem.level, element("strong", "", problem.what), " ", problem.remedy)),
   );
+  write("reboots", status.reboots?.advice.join(" ") ?? "");
   plot(byId("rate-plot"), history, ["refused", "try_again", "confirmed"]);
   plot(byId("wait-plot"), history, ["p50_ms", "p99_ms"], (sample) => sample.p99_ms > 0);
 }
