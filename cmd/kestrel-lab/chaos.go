@@ -59,6 +59,8 @@ else may pay meanwhile.`,
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the faults and the load (default: a fresh one)")
 	flags.StringVar(&options.Dir, "dir", "", "new directory for the history and logs (default: a temporary one, kept only on failure)")
 	flags.StringVar(&clusterFile, "cluster", "", "cluster file of a running cluster, instead of starting one")
+	flags.Var(&options.Anchors, "anchors", "where the replicas keep their anchors (default memory, with which the run also plays the operator who vouches after reboots)")
+	cmd.MarkFlagsMutuallyExclusive("anchors", "cluster")
 	// Turn this on when a program reads the result. It is off because a person usually does. No gain was measured, and the journal has
 	// no entry on it.
 	flags.BoolVar(&asJSON, "json", false, "print the verdict as one JSON object")

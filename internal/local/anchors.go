@@ -41,8 +41,12 @@ func (c *Cluster) linkAnchors() {
 	_ = errors.Join(os.RemoveAll(link), os.Symlink(c.Config.Path(), link))
 }
 
-// forgetAnchors empties the memory of the cluster's machines, since its directory may be removed at any time once it has stopped.
+// forgetAnchors removes those that are outside the cluster's directory, which may be removed at any time once the cluster has stopped.
+// Its next start has all five sites, and so needs none.
 func (c *Cluster) forgetAnchors() {
 	c.linked = false
 	_ = storage.RemoveAnchors(storage.MemoryAnchors(), c.Config.AnchorPrefix()) // they only take room
+	if c.Anchors.Separate() {
+		_ = storage.RemoveAnchors(string(c.Anchors), c.Config.AnchorPrefix())
+	}
 }

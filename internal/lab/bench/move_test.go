@@ -4,6 +4,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"slices"
@@ -38,8 +39,7 @@ func TestTwoSecondsHoldInTheMiddleOfAMove(t *testing.T) {
 		"one-process": func(t *testing.T, c *local.Cluster) { c.Kill(sourceLeader(c)) },
 		"hand-over":   func(t *testing.T, c *local.Cluster) { c.Stop(sourceLeader(c)) },
 		"power-cut": func(t *testing.T, c *local.Cluster) {
-			c.Kill(c.Config.AllNodes()...)
-			if err := c.Restart(c.Config.AllNodes()...); err != nil {
+			if err := errors.Join(c.CutPower(c.Config.AllNodes()...), c.Restart(c.Config.AllNodes()...)); err != nil {
 				t.Error(err)
 			}
 		},

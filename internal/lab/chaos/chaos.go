@@ -52,6 +52,8 @@ type Options struct {
 	Rate     int
 	Duration time.Duration
 	Seed     uint64
+	// Anchors is where a local cluster keeps its anchors. By default that is in memory.
+	Anchors cluster.AnchorPlace
 	// Dir gets the history, and a local cluster's files and logs.
 	Dir      string
 	Progress io.Writer
@@ -128,6 +130,7 @@ func startLocal(ctx context.Context, o Options, layout protocol.Layout, placemen
 	return local.Start(ctx, local.Options{
 		Dir:     filepath.Join(o.Dir, "cluster"),
 		Network: wan.Reference,
+		Anchors: o.Anchors,
 		Plan: cluster.Plan{
 			Layout:                 layout,
 			AdmissionWindowSeconds: admissionWindowSeconds,

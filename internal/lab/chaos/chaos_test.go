@@ -12,6 +12,7 @@ import (
 	"kestrel.example/kestrel/internal/cli"
 	"kestrel.example/kestrel/internal/lab/seed"
 	"kestrel.example/kestrel/internal/local"
+	"kestrel.example/kestrel/internal/ops/cluster"
 )
 
 func TestMain(m *testing.M) {
@@ -22,7 +23,7 @@ func TestMain(m *testing.M) {
 // mustPass runs a fresh seed at a rate that suits the machine.
 func mustPass(t *testing.T, run func(Options) (Result, error)) Result {
 	t.Helper()
-	o := Options{Rate: 15 * runtime.NumCPU(), Duration: 10 * time.Second, Seed: seed.Next(), Progress: t.Output()}
+	o := Options{Rate: 15 * runtime.NumCPU(), Duration: 10 * time.Second, Seed: seed.Next(), Anchors: cluster.AnchorsWithData, Progress: t.Output()}
 	result, err := InTempDir(o, run)
 	if err != nil || result.Violations > 0 {
 		t.Fatalf("%v\n%v", err, result)
@@ -71,6 +72,18 @@ func TestPromisesHoldWhileTheClusterChanges(t *testing.T) {
 
 func TestProvidersAreChangedWhileTwoSitesAreOut(t *testing.T) {
 	mustPass(t, func(o Options) (Result, error) { return runLocal(t.Context(), o, (*script).changeProviderAmidFaults) })
+}
+
+// With durable anchors nobody helps. With anchors in memory, the operator gives the word that the status asks for.
+func TestThreeSitesResumeAfterAPowerCutAtAllFive(t *testing.T) {
+	for _, anchors := range []cluster.AnchorPlace{cluster.AnchorsWithData, cluster.AnchorsInMemory} {
+		t.Run(string(anchors), func(t *testing.T) {
+			mustPass(t, func(o Options) (Result, error) {
+				o.Anchors = anchors
+				return runLocal(t.Context(), o, (*script).blackout)
+			})
+		})
+	}
 }
 
 var changes = flag.Int("changes", 2, "how many changes TestPromisesHoldWhileTheClusterChanges makes")

@@ -149,6 +149,7 @@ func (s *script) majorityReturns(repairs []func()) {
 	repairAll(repairs)
 	s.load.history.Majority(check.Held)
 	s.say("the majority is back")
+	defer s.onCall()()
 	s.awaitAnswers()
 }
 

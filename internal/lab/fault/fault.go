@@ -47,7 +47,7 @@ const (
 // These faults test that answers stay right. Their victim is any node or any site.
 const (
 	Kill             Kind = "kill"              // The victim is killed, and its peers see its connections close.
-	Vanish           Kind = "vanish"            // The victim is killed, and its peers see nothing.
+	Vanish           Kind = "vanish"            // The victim loses power, and its peers see nothing.
 	Stop             Kind = "stop"              // The victim is asked to hand over and exit.
 	Pause            Kind = "pause"             // The victim is frozen.
 	Isolate          Kind = "isolate"           // Nothing reaches the victim or leaves it, not even for providers.
