@@ -1,4 +1,4 @@
-//go:build privileged
+//go:build privileged && (long || race)
 
 // Recent kernels refuse a filter on a TCP socket to a process without CAP_NET_ADMIN.
 

@@ -5,7 +5,6 @@ package chaos
 import (
 	"flag"
 	"os"
-	"runtime"
 	"testing"
 	"time"
 
@@ -20,10 +19,10 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-// mustPass runs a fresh seed at a rate that suits the machine.
+// mustPass runs a fresh seed at a fixed rate. With the race detector that takes about four cores.
 func mustPass(t *testing.T, run func(Options) (Result, error)) Result {
 	t.Helper()
-	o := Options{Rate: 15 * runtime.NumCPU(), Duration: 10 * time.Second, Seed: seed.Next(), Anchors: cluster.AnchorsWithData, Progress: t.Output()}
+	o := Options{Rate: 480, Duration: 10 * time.Second, Seed: seed.Next(), Anchors: cluster.AnchorsWithData, Progress: t.Output()}
 	result, err := InTempDir(o, run)
 	if err != nil || result.Violations > 0 {
 		t.Fatalf("%v\n%v", err, result)

@@ -18,9 +18,10 @@ func requirePass(t *testing.T, r Result) {
 	}
 }
 
+// In CI these are the first of the 320 seeds that the step "sim" runs.
 func TestFreshSeedsPass(t *testing.T) {
 	first, workers := seed.Next(), runtime.GOMAXPROCS(0)
-	summary := RunMany(t.Context(), Options{}, first, 4*workers, workers, func(r Result, _ *Summary) { requirePass(t, r) })
+	summary := RunMany(t.Context(), Options{}, first, 8, workers, func(r Result, _ *Summary) { requirePass(t, r) })
 	t.Logf("%d seeds from %d: %d confirmed, %d faults", summary.Seeds, first, summary.Confirmed, summary.Faults)
 }
 

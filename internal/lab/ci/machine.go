@@ -1,0 +1,62 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"strings"
+)
+
+// A machine is what the jobs run on.
+type machine struct {
+	cpus       []int // that this process may use
+	memoryGB   float64
+	privileged bool // it may make namespaces and loop devices
+	idleClass  bool // it has Linux's class for threads that give way to all others
+}
+
+func thisMachine() machine {
+	return machine{
+		cpus:       allowedCPUs(),
+		memoryGB:   memoryGB(),
+		privileged: exec.Command("unshare", "--net", "--mount", "losetup", "--find").Run() == nil,
+		idleClass:  exec.Command("chrt", "--idle", "0", "true").Run() == nil,
+	}
+}
+
+func (m machine) lacksRoot() string {
+	if m.privileged {
+		return ""
+	}
+	return "it needs root on Linux, to make namespaces and loop devices"
+}
+
+func (m machine) lacksCores(cores int) string {
+	if len(m.cpus) >= cores {
+		return ""
+	}
+	return fmt.Sprintf("its load needs %d cores", cores)
+}
+
+// wrapper returns the commands that put a job in its lane.
+func (m machine) wrapper(j *job) []string {
+	threads := fmt.Sprintf("GOMAXPROCS=%.0f", j.cores)
+	switch {
+	case j.lane == computing && m.idleClass:
+		return []string{"env", threads, "chrt", "--idle", "0"}
+	case j.lane == computing:
+		return []string{"env", threads, "nice", "-n", "19"}
+	}
+	var command []string
+	if j.lane == quiet && runtime.GOOS == "linux" {
+		command = []string{"taskset", "-c", strings.ReplaceAll(strings.Trim(fmt.Sprint(j.cpus), "[]"), " ", ",")}
+	}
+	switch {
+	case os.Geteuid() != 0:
+		return command
+	case j.lane == loaded:
+		return append(command, "nice", "-n", "-20")
+	}
+	return append(command, "nice", "-n", "-5")
+}

@@ -1,0 +1,110 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"golang.org/x/sys/cpu"
+
+	"kestrel.example/kestrel/internal/lab/seed"
+)
+
+func printJobs(out io.Writer, jobs []*job) error {
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "seconds\tcore-seconds\tcores\tlane\tjob")
+	for _, j := range inOrder(jobs) {
+		lane := [...]string{computing: "computing", live: "live", loaded: "loaded", quiet: "quiet"}[j.lane]
+		fmt.Fprintf(table, "%.0f\t%.0f\t%.1f\t%s\t%s\n", j.usual.seconds, j.usual.coreSeconds, j.cores, lane, j)
+	}
+	return table.Flush()
+}
+
+var progressLine = regexp.MustCompile(`(?m)^ *(=== (RUN|PAUSE|CONT)|--- PASS:) .*\n`)
+
+func printResult(out io.Writer, j *job, began time.Time) {
+	times := fmt.Sprintf("%.0f s, %.0f core-s, at %.0f s", j.spent.seconds, j.spent.coreSeconds, time.Since(began).Seconds())
+	switch {
+	case j.err == errNoProgram: // the build has said why
+	case j.err != nil:
+		fmt.Fprintf(out, "%sFAIL %s (%s): %v\n", progressLine.ReplaceAllString(j.output, ""), j, times, j.err)
+	case j.loud:
+		fmt.Fprintf(out, "%sok   %s (%s)\n", j.output, j, times)
+	default:
+		fmt.Fprintf(out, "ok   %s (%s)\n", j, times)
+	}
+}
+
+// printSummary returns the number of jobs that failed.
+func printSummary(out io.Writer, jobs []*job, m machine, seedUsed string, began time.Time) (failed int) {
+	fmt.Fprintln(out, "== summary")
+	printSteps(out, jobs, m, began)
+	if cpu.X86.HasAVX512IFMA {
+		fmt.Fprintln(out, "This processor has AVX-512 IFMA, so vector code can run.")
+	} else {
+		fmt.Fprintln(out, "NOT RUN: vector code, since this processor lacks AVX-512 IFMA")
+	}
+	for _, j := range jobs {
+		if j.lacks != "" {
+			fmt.Fprintf(out, "NOT RUN: %s, since %s\n", j, j.lacks)
+		}
+		for _, match := range skipped.FindAllStringSubmatch(j.output, -1) {
+			fmt.Fprintf(out, "NOT RUN: %s %s, which skipped itself\n", j.step, match[1])
+		}
+	}
+	for _, j := range jobs {
+		if j.err == nil {
+			continue
+		}
+		failed++
+		switch {
+		case j.err == errNoProgram:
+		case j.step == "build":
+			fmt.Fprintf(out, "FAILED: %s\n", j)
+		default:
+			again := []string{seed.Variable + "=" + seedUsed, ".ci/run", j.step}
+			if _, test, found := strings.Cut(j.name, " "); found && j.judge != nil {
+				test, _, _ = strings.Cut(test, "/")
+				again = append(again, test)
+			} else if j.step != "planted" {
+				for _, match := range failedOne.FindAllStringSubmatch(j.output, -1) {
+					again = append(again, match[1])
+				}
+			}
+			fmt.Fprintf(out, "FAILED: %s\n  to repeat it: %s\n", j, strings.Join(again, " "))
+		}
+	}
+	return failed
+}
+
+func printSteps(out io.Writer, jobs []*job, m machine, began time.Time) {
+	ran := slices.DeleteFunc(slices.Clone(jobs), func(j *job) bool { return j.began.IsZero() })
+	slices.SortFunc(ran, func(a, b *job) int { return a.began.Compare(b.began) })
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', tabwriter.AlignRight)
+	fmt.Fprintln(table, "step\tjobs\tfailed\tfrom, s\tto, s\tlongest job, s\tcore-seconds\t")
+	var total float64
+	for i, first := range ran {
+		if slices.ContainsFunc(ran[:i], func(j *job) bool { return j.step == first.step }) {
+			continue
+		}
+		var count, failed int
+		var to, longest, coreSeconds float64
+		for _, j := range ran {
+			if j.step != first.step {
+				continue
+			}
+			if count++; j.err != nil {
+				failed++
+			}
+			to, longest, coreSeconds = max(to, j.ended.Sub(began).Seconds()), max(longest, j.spent.seconds), coreSeconds+j.spent.coreSeconds
+		}
+		total += coreSeconds
+		fmt.Fprintf(table, "%s\t%d\t%d\t%.0f\t%.0f\t%.0f\t%.0f\t\n", first.step, count, failed, first.began.Sub(began).Seconds(), to, longest, coreSeconds)
+	}
+	table.Flush()
+	fmt.Fprintf(out, "The jobs took %.0f core-seconds, which is %.0f%% of %d cores.\n", total, 100*total/time.Since(began).Seconds()/float64(len(m.cpus)), len(m.cpus))
+}

@@ -1,0 +1,159 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"slices"
+)
+
+// A lane is a way to share the cores.
+type lane int
+
+const (
+	// computing jobs read no real clock. They get only the cores that nothing else wants, and so keep all of them busy.
+	computing lane = iota
+	// live jobs have real deadlines. On average they use half of the cores at most, which leaves room for their bursts.
+	live
+	// loaded jobs are live ones that hold every payment to the 30 s, at a fixed rate. A validator verifies
+	// at 10 more niceness than it was started with, so they start at the highest priority.
+	loaded
+	// quiet jobs hold payments to the two seconds. They come last, when the disk is quiet too, and each has cores to itself.
+	quiet
+)
+
+const (
+	// A computing job gets a thread for each threadSeconds of its work, so that none is left to run alone at the end.
+	threadSeconds = 120
+	// A live job that mostly sleeps still counts for this much, since starting a cluster takes several cores.
+	leastLiveCores = 1
+)
+
+// expect looks up a job's usual cost, and decides from that how many cores it counts for.
+func (j *job) expect(known costs, m machine) {
+	j.usual = known.of(j)
+	switch {
+	case j.cores > 0:
+	case j.lane == computing:
+		j.cores = math.Ceil(j.usual.coreSeconds / threadSeconds)
+	default:
+		j.cores = j.usual.coreSeconds / max(j.usual.seconds, 1)
+	}
+	j.cores = min(max(j.cores, leastLiveCores), float64(len(m.cpus)))
+}
+
+// length is how long a job should take. The time that a computing job took before depends on what else was running.
+func (j *job) length() float64 {
+	if j.lane == computing {
+		return j.usual.coreSeconds
+	}
+	return j.usual.seconds
+}
+
+var errNoProgram = errors.New("its program did not build")
+
+// schedule runs the jobs, each as soon as there is room for it, and the longest first. It reports them one at a time, as they end.
+func schedule(ctx context.Context, m machine, jobs []*job, run, report func(*job)) {
+	s := scheduler{machine: m, waiting: inOrder(jobs)}
+	ended := make(chan *job)
+	for {
+		for j := s.next(); j != nil && ctx.Err() == nil; j = s.next() {
+			s.start(j)
+			go func() {
+				if j.after != nil && j.after.err != nil {
+					j.err = errNoProgram
+				} else {
+					run(j)
+				}
+				ended <- j
+			}()
+		}
+		if len(s.running) == 0 {
+			if len(s.waiting) > 0 && ctx.Err() == nil {
+				panic("ci: an idle machine has no room for " + s.waiting[0].String())
+			}
+			return
+		}
+		j := <-ended
+		s.running = without(s.running, j)
+		report(j)
+	}
+}
+
+// inOrder returns the jobs that can run here. Builds come first, in the order of the jobs that need them.
+func inOrder(jobs []*job) []*job {
+	checks := slices.DeleteFunc(slices.Clone(jobs), func(j *job) bool { return j.step == "build" || j.lacks != "" })
+	slices.SortStableFunc(checks, func(a, b *job) int { return cmp.Compare(b.length(), a.length()) })
+	var builds []*job
+	for _, j := range checks {
+		for j = j.after; j != nil && !slices.Contains(builds, j); j = j.after {
+			builds = append(builds, j)
+		}
+	}
+	return append(builds, checks...)
+}
+
+type scheduler struct {
+	machine
+	waiting, running []*job
+}
+
+// next returns a job that may start now, if there is one. None overtakes a job of its kind that waits for cores,
+// or small jobs would keep a large one waiting until the end.
+func (s *scheduler) next() *job {
+	full := map[lane]bool{}
+	for _, j := range s.waiting {
+		kind := j.lane
+		if kind == loaded {
+			kind = live
+		}
+		switch {
+		case full[kind], slices.Contains(s.running, j.after), slices.Contains(s.waiting, j.after), !s.hasMemoryFor(j):
+		case s.hasCoresFor(j):
+			return j
+		default:
+			full[kind] = true
+		}
+	}
+	return nil
+}
+
+// hasMemoryFor keeps half of the memory spare, since only the largest process of each job was measured.
+func (s *scheduler) hasMemoryFor(j *job) bool {
+	total := j.usual.memoryGB
+	for _, r := range s.running {
+		total += r.usual.memoryGB
+	}
+	return total <= s.memoryGB/2 || len(s.running) == 0
+}
+
+func (s *scheduler) hasCoresFor(j *job) bool {
+	var used [quiet + 1]float64
+	for _, r := range s.running {
+		used[r.lane] += r.cores
+	}
+	cores, usedLive := float64(len(s.cpus)), used[live]+used[loaded]
+	switch j.lane {
+	case computing:
+		return used[computing]+j.cores <= cores
+	case quiet:
+		othersWait := slices.ContainsFunc(s.waiting, func(w *job) bool { return w.lane != quiet })
+		return !othersWait && usedLive == 0 && used[computing] <= cores/4 && used[quiet]+j.cores <= cores
+	default:
+		return usedLive == 0 || usedLive+j.cores <= cores/2
+	}
+}
+
+func (s *scheduler) start(j *job) {
+	if j.lane == quiet {
+		j.cpus = slices.DeleteFunc(slices.Clone(s.cpus), func(cpu int) bool {
+			return slices.ContainsFunc(s.running, func(r *job) bool { return slices.Contains(r.cpus, cpu) })
+		})[:int(j.cores)]
+	}
+	s.waiting, s.running = without(s.waiting, j), append(s.running, j)
+}
+
+func without(jobs []*job, j *job) []*job {
+	return slices.DeleteFunc(jobs, func(other *job) bool { return other == j })
+}

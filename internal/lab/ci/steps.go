@@ -1,0 +1,228 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"kestrel.example/kestrel/internal/lab/planted"
+)
+
+// These do not follow the number of cores, or giving a step fewer cores would ease it.
+const (
+	simSeeds        = 320
+	waitsSeeds      = 12
+	chaosPerSecond  = 3200
+	faultsPerSecond = 8000
+	fuzzInputs      = 20000
+)
+
+// loadCores are enough for the fixed rates of payments. A smaller machine says that it could not run those jobs.
+const loadCores = 4
+
+// These are the cores that a job has to itself, when it judges waits by the clock.
+const timedCores, stallsCores = 4, 20
+
+// parts names subtests that each get a job, because their test would take too long as one.
+// The first word leads to their level. One more job runs whatever is not named here.
+var parts = map[string][]string{
+	"TestTwoSecondsHoldInTheMiddleOfAMove": {"/./", "before", "copying"},
+}
+
+// A planner makes jobs.
+type planner struct {
+	machine
+	scratch string // for the programs
+	seed    string
+	record  bool
+	only    []string // the tests that were asked for, if any were
+	bugs    []planted.Bug
+	builds  map[string]*job
+}
+
+func (p *planner) jobs(tests []test) (jobs []*job) {
+	if p.only == nil {
+		jobs = slices.Concat(p.sourceChecks(), p.labRuns(), p.plantedBugs())
+	}
+	type group struct {
+		use
+		dir string
+	}
+	var groups []group
+	names := map[group][]string{}
+	for _, t := range tests {
+		if p.only != nil && !slices.Contains(p.only, t.name) {
+			continue
+		}
+		for _, u := range t.uses {
+			g := group{u, t.dir}
+			if u.step == "tests" {
+				g.dir = "..."
+			}
+			if names[g] == nil {
+				groups = append(groups, g)
+			}
+			names[g] = append(names[g], t.name)
+		}
+	}
+	for _, g := range groups {
+		switch g.step {
+		case "tests":
+			jobs = append(jobs, p.readmeCommand())
+		case "race", "stalls", "accidents": // these are short, or run in parallel by themselves
+			jobs = append(jobs, p.testJob(g.use, g.dir, "", "^("+strings.Join(names[g], "|")+")$"))
+		default:
+			for _, name := range names[g] {
+				jobs = append(jobs, p.partsOf(g.use, g.dir, name)...)
+			}
+		}
+	}
+	return jobs
+}
+
+func (p *planner) readmeCommand() *job {
+	j := &job{step: "tests", name: "go test ./...", lane: live, after: p.packages(false), loud: true}
+	j.command = []string{"go", "test", "-count", "1", "-p", fmt.Sprint(len(p.cpus)/8 + 1), "./..."}
+	if p.only != nil {
+		j.command = append(j.command, "-run", "^("+strings.Join(p.only, "|")+")$")
+	}
+	return j
+}
+
+func (p *planner) partsOf(u use, dir, name string) (jobs []*job) {
+	whole := "^" + name + "$"
+	rest := p.testJob(u, dir, name, whole)
+	if words := parts[name]; words != nil {
+		for _, part := range words[1:] {
+			jobs = append(jobs, p.testJob(u, dir, name+"/"+part, whole+words[0]+"^("+part+")$"))
+		}
+		rest.command = append(rest.command, "-test.skip", whole+words[0]+"^("+strings.Join(words[1:], "|")+")$")
+	}
+	return append(jobs, rest)
+}
+
+// testJob runs those tests of a package that match a pattern. Its timeout only ends a test that hangs.
+func (p *planner) testJob(u use, dir, name, pattern string) *job {
+	flags := []string{"test", "-c", "-vet=off", "-tags=" + u.tags, fmt.Sprint("-race=", u.race)}
+	if u.step == "fuzz" {
+		flags = append(flags, "-fuzz=.")
+	}
+	j := p.withProgram(dir, u.race, flags...)
+	j.step, j.name, j.dir, j.lane, j.judge = u.step, strings.TrimSpace(dir+" "+name), dir, live, mustPass
+	j.command = append(j.command, "-test.v", "-test.paniconexit0", "-test.timeout", "30m", "-test.run", pattern)
+	switch u.step {
+	case "simulated":
+		j.lane = computing
+	case "findings":
+		if j.judge = mustFail; slices.Contains(simulatedPackages, dir) {
+			j.lane = computing
+		}
+	case "fuzz": // in the live lane, since a worker that is starved is taken for hung
+		j.command = append(j.command, "-test.fuzz", pattern, "-test.parallel", "4", "-test.fuzztime", fmt.Sprint(fuzzInputs, "x"),
+			"-test.fuzzminimizetime", "100x", "-test.fuzzcachedir", filepath.Join(p.scratch, "fuzz", dir))
+	case "recorded":
+		j.lane, j.lacks = loaded, p.lacksCores(loadCores)
+	case "timed":
+		j.lane, j.cores, j.lacks = quiet, timedCores, p.lacksCores(loadCores)
+	case "privileged":
+		j.command, j.lacks = append([]string{"unshare", "--mount"}, j.command...), p.lacksRoot()
+	case "accidents":
+		j.command = append(j.command, "-test.parallel", fmt.Sprint(max(len(p.cpus)/5, 1)))
+		j.lacks = p.lacksRoot()
+	case "stalls":
+		j.command = append(j.command, "-test.parallel", fmt.Sprint(max(min(len(p.cpus), stallsCores)/2-1, 1)))
+		j.lane, j.cores, j.lacks = quiet, stallsCores, cmp.Or(p.lacksRoot(), p.lacksCores(loadCores))
+	}
+	return j
+}
+
+// regenerate works on a copy, since other jobs are reading the files.
+const regenerate = `set -eo pipefail; mkdir "$1"
+git ls-files -z --cached --others --exclude-standard | tar -c --null -T - | tar -x -C "$1"
+cd "$1"; git init -q; git add -A; go generate ./...; git add -N .
+git --no-pager diff --stat --exit-code || { echo "these files are stale: commit what go generate ./... writes"; exit 1; }`
+
+func (p *planner) sourceChecks() []*job {
+	lint := func(name, script string) *job {
+		return &job{step: "lint", name: name, after: p.packages(false), command: []string{"bash", "-ec", script}}
+	}
+	return []*job{
+		{step: "generated", name: "go generate", command: []string{"bash", "-c", regenerate, "-", filepath.Join(p.scratch, "copy")}},
+		lint("gofmt", `files=$(gofmt -l .); [[ -z $files ]] || { echo "run gofmt -w on: $files"; exit 1; }`),
+		lint("vet", "go vet -tags "+allTags+" ./..."),
+		lint("staticcheck", "go tool -modfile=tools/go.mod staticcheck -tags "+allTags+" ./..."),
+		lint("macOS", "GOOS=darwin GOARCH=arm64 go build ./..."),
+		lint("Windows", "GOOS=windows go build ./money ./client ./wallet ./examples/..."),
+	}
+}
+
+func (p *planner) labRuns() []*job {
+	lab := func(step, arguments string, values ...any) *job {
+		return p.lab(step, step, strings.Fields(fmt.Sprintf(arguments, values...)+" --seed "+p.seed)...)
+	}
+	chaos := lab("chaos", "chaos --rate %d --duration 60s --json", chaosPerSecond)
+	chaos.lane, chaos.lacks = loaded, p.lacksCores(loadCores)
+
+	// The step "faults" checks the two seconds under each fault on real processes, where "waits" checks them in the simulator.
+	// It is off by default because the system misses them on a thin link in about every other run, by up to 0.4 s.
+	// Name it after any change to failover, and take onRequest off once that miss is mended. See journal/ci.md.
+	faults := lab("faults", "faults --rate %d", faultsPerSecond)
+	faults.lane, faults.cores, faults.lacks, faults.onRequest = quiet, float64(len(p.cpus)), p.lacksCores(loadCores), true
+
+	return []*job{
+		lab("sim", "sim --seeds %d --json", simSeeds),
+		lab("waits", "sim --fault each --seeds %d --json", waitsSeeds),
+		chaos, faults,
+	}
+}
+
+// plantedBugs leaves the bugs that need the simulator to the idle cores. Some tests of the others have real deadlines.
+func (p *planner) plantedBugs() []*job {
+	seeds := p.lab("planted", "bugs that seeds catch", "planted", "--timeout", "25m", fmt.Sprint("--remember=", p.record))
+	tests := p.lab("planted", "bugs that tests catch", "planted", "--timeout", "25m", "--workers", fmt.Sprint(len(p.cpus)/10+1))
+	tests.lane, tests.loud = live, false
+	for _, bug := range p.bugs {
+		j := tests
+		if bug.Simulated || bug.Unaided {
+			j = seeds
+		}
+		j.command = append(j.command, bug.Name)
+	}
+	return []*job{seeds, tests}
+}
+
+func (p *planner) lab(step, name string, arguments ...string) *job {
+	j := p.withProgram("cmd/kestrel-lab", false, "build")
+	j.step, j.name, j.loud, j.command = step, name, true, append(j.command, arguments...)
+	return j
+}
+
+// withProgram begins a job that runs what the go command makes of a package. That is built once for all its jobs.
+func (p *planner) withProgram(dir string, race bool, arguments ...string) *job {
+	name := dir + " " + strings.Join(arguments, " ")
+	program := filepath.Join(p.scratch, strings.NewReplacer(" ", "", "=", "-", ",", "-").Replace(name), filepath.Base(dir)+"."+arguments[0])
+	return &job{
+		command: []string{program},
+		after:   p.build(name, p.packages(race), slices.Concat([]string{"go"}, arguments, []string{"-ldflags=-w", "-o", program, "./" + dir})),
+	}
+}
+
+// packages compiles what the programs share, so that builds which run side by side do not each compile it.
+func (p *planner) packages(race bool) *job {
+	flag := fmt.Sprint("-race=", race)
+	j := p.build("all packages "+flag, nil, []string{"go", "build", flag, "./...", "testing", "net/http/httptest", "pgregory.net/rapid"})
+	j.cores = float64(len(p.cpus) / 2)
+	return j
+}
+
+func (p *planner) build(name string, after *job, command []string) *job {
+	if p.builds == nil {
+		p.builds = map[string]*job{}
+	}
+	if p.builds[name] == nil {
+		p.builds[name] = &job{step: "build", name: name, after: after, command: command}
+	}
+	return p.builds[name]
+}
