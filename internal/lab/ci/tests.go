@@ -21,7 +21,7 @@ const allTags = "long,tooling,timed,privileged,stalls,findings"
 // simulatedPackages have a simulated clock, so a busy machine cannot fail their tests. A simulated world runs one
 // goroutine at a time, so the race detector can find nothing in it, and takes 16 times as long.
 // Only racedWorlds, which runs several worlds at once, has the detector.
-var simulatedPackages = []string{"internal/replica", "internal/lab/scale", "internal/lab/sim", "internal/lab/story"}
+var simulatedPackages = []string{"internal/replica", "internal/lab/model", "internal/lab/scale", "internal/lab/sim", "internal/lab/story"}
 
 const racedWorlds = "TestWorldsShareNothing"
 
