@@ -12,6 +12,8 @@ import (
 
 	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/client"
+	"kestrel.example/kestrel/internal/lab/memnet"
+	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/money"
 )
 
@@ -28,7 +30,7 @@ func dial(t testing.TB, config client.Config) *client.Client {
 }
 
 func start(t testing.TB) (fakeCluster, client.Config) {
-	sites, config := startFakeCluster()
+	sites, config := startFakeClusterFor(t, protocol.Validator)
 	t.Cleanup(sites.stop)
 	return sites, config
 }
@@ -127,31 +129,33 @@ func TestEveryPaymentIsAnsweredOnceThroughTheLossOfTwoSites(t *testing.T) {
 		"with resets": func(s *fakeSite) { s.server.Listener.Close(); s.server.CloseClientConnections() },
 	} {
 		t.Run(name, func(t *testing.T) {
-			sites, config := start(t)
-			c := dial(t, config)
-			var answered sync.WaitGroup // panics at one answer too many
-			ticker := time.NewTicker(10 * time.Millisecond)
-			defer ticker.Stop()
-			for round := range 120 {
-				<-ticker.C
-				if round == 40 {
-					lose(sites[0])
-					lose(sites[1])
-				}
-				for range 20 {
-					answered.Add(1)
-					err := c.Send(client.Request{Payment: retail, Deadline: time.Now().Add(2 * time.Second), Done: func(r client.Result) {
-						if !r.Confirmed() || round > 40 && r.Site < "c" {
-							t.Errorf("round %d: %v from site %q", round, r, r.Site)
+			memnet.Run(t, func(t *testing.T) {
+				sites, config := start(t)
+				c := dial(t, config)
+				var answered sync.WaitGroup // panics at one answer too many
+				ticker := time.NewTicker(10 * time.Millisecond)
+				defer ticker.Stop()
+				for round := range 120 {
+					<-ticker.C
+					if round == 40 {
+						lose(sites[0])
+						lose(sites[1])
+					}
+					for range 20 {
+						answered.Add(1)
+						err := c.Send(client.Request{Payment: retail, Deadline: time.Now().Add(2 * time.Second), Done: func(r client.Result) {
+							if !r.Confirmed() || round > 40 && r.Site < "c" {
+								t.Errorf("round %d: %v from site %q", round, r, r.Site)
+							}
+							answered.Done()
+						}})
+						if err != nil {
+							t.Fatal(err)
 						}
-						answered.Done()
-					}})
-					if err != nil {
-						t.Fatal(err)
 					}
 				}
-			}
-			answered.Wait()
+				answered.Wait()
+			})
 		})
 	}
 }
@@ -163,21 +167,23 @@ func refuseAll(sites fakeCluster, reason api.Reason) {
 }
 
 func TestObserveSeesEachTryAgain(t *testing.T) {
-	sites, config := start(t)
-	refuseAll(sites, api.Reason_REASON_OVERLOADED)
-	c, done := dial(t, config), make(chan client.Result)
-	var seen []client.Result
-	err := c.Send(client.Request{Payment: retail, Done: func(r client.Result) { done <- r }, Observe: func(r client.Result) {
-		if seen = append(seen, r); len(seen) == 3 {
-			refuseAll(sites, api.Reason_REASON_INPUT_ABSENT)
+	memnet.Run(t, func(t *testing.T) {
+		sites, config := start(t)
+		refuseAll(sites, api.Reason_REASON_OVERLOADED)
+		c, done := dial(t, config), make(chan client.Result)
+		var seen []client.Result
+		err := c.Send(client.Request{Payment: retail, Done: func(r client.Result) { done <- r }, Observe: func(r client.Result) {
+			if seen = append(seen, r); len(seen) == 3 {
+				refuseAll(sites, api.Reason_REASON_INPUT_ABSENT)
+			}
+		}})
+		if err != nil {
+			t.Fatal(err)
 		}
-	}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	if r := <-done; r.String() != "rejected (input absent)" || len(seen) != 4 || c.Stats().TryAgains != 3 {
-		t.Errorf("got %v after %v", r, seen)
-	}
+		if r := <-done; r.String() != "rejected (input absent)" || len(seen) != 4 || c.Stats().TryAgains != 3 {
+			t.Errorf("got %v after %v", r, seen)
+		}
+	})
 }
 
 func TestMemoryIsBoundedAndCloseAnswersTheRest(t *testing.T) {
@@ -203,14 +209,16 @@ func TestMemoryIsBoundedAndCloseAnswersTheRest(t *testing.T) {
 }
 
 func TestSubmitExplainsWhyItGaveUp(t *testing.T) {
-	sites, config := start(t)
-	refuseAll(sites, api.Reason_REASON_SHARD_STALLED)
-	ctx, cancel := context.WithTimeout(t.Context(), 1500*time.Millisecond)
-	defer cancel()
-	r, err := dial(t, config).Submit(ctx, retail)
-	if r.Final() || !errors.Is(err, context.DeadlineExceeded) || !strings.Contains(err.Error(), "shard stalled") {
-		t.Errorf("got %v, %v", r, err)
-	}
+	memnet.Run(t, func(t *testing.T) {
+		sites, config := start(t)
+		refuseAll(sites, api.Reason_REASON_SHARD_STALLED)
+		ctx, cancel := context.WithTimeout(t.Context(), 1500*time.Millisecond)
+		defer cancel()
+		r, err := dial(t, config).Submit(ctx, retail)
+		if r.Final() || !errors.Is(err, context.DeadlineExceeded) || !strings.Contains(err.Error(), "shard stalled") {
+			t.Errorf("got %v, %v", r, err)
+		}
+	})
 }
 
 func TestOversizedPaymentIsInvalid(t *testing.T) {

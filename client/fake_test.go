@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
+	"testing"
 	"time"
 
 	"connectrpc.com/connect"
@@ -15,6 +16,7 @@ import (
 	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/api/apiconnect"
 	"kestrel.example/kestrel/client"
+	"kestrel.example/kestrel/internal/lab/memnet"
 	"kestrel.example/kestrel/internal/ops/pki"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/money"
@@ -22,7 +24,7 @@ import (
 
 var network = money.Network{7}
 
-// A fakeSite is a validator on a real socket. It confirms every payment, unless told otherwise.
+// A fakeSite is a validator with real TLS and HTTP/2. It confirms every payment, unless told otherwise.
 type fakeSite struct {
 	apiconnect.UnimplementedProviderServiceHandler
 	server   *httptest.Server
@@ -41,6 +43,11 @@ func startFakeCluster() (fakeCluster, client.Config) { return startFakeClusterAs
 
 // startFakeClusterAs gives the sites the certificates of some role.
 func startFakeClusterAs(role protocol.Role) (fakeCluster, client.Config) {
+	return startFakeClusterFor(nil, role)
+}
+
+// startFakeClusterFor puts the sites on a test's own network, if it has one.
+func startFakeClusterFor(t testing.TB, role protocol.Role) (fakeCluster, client.Config) {
 	var sites fakeCluster
 	authority, _ := pki.NewAuthority("test") // these fail only if the system has no randomness
 	provider, _ := authority.Issue(protocol.Provider, "first-bank")
@@ -59,6 +66,12 @@ func startFakeClusterAs(role protocol.Role) (fakeCluster, client.Config) {
 				handler.ServeHTTP(w, r)
 			}
 		}))
+		site.server.Listener.Close()
+		listener, err := memnet.Listen(t)
+		if err != nil {
+			panic(err)
+		}
+		site.server.Listener = listener
 		site.server.EnableHTTP2 = true
 		site.server.Config.ErrorLog = slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)
 		site.server.TLS = node.ServerConfig()
@@ -67,8 +80,9 @@ func startFakeClusterAs(role protocol.Role) (fakeCluster, client.Config) {
 		sites, byAddress[address] = append(sites, site), site
 		config.Sites = append(config.Sites, client.Site{Name: name, Validators: []string{address}})
 	}
+	dial := memnet.Dialer(t)
 	config.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		conn, err := dial(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}

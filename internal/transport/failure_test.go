@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kestrel.example/kestrel/internal/lab/memnet"
 	"kestrel.example/kestrel/internal/protocol"
 )
 
@@ -28,69 +29,73 @@ func TestAPeerThatRestartsIsDialledUnasked(t *testing.T) {
 }
 
 func TestAFailoverWaitsForNoHandshake(t *testing.T) {
-	b := newTestbed(t)
-	var noDials atomic.Bool
-	adjust := func(t *Transport) {
-		t.idleAfter = time.Second
-		dial := t.dial
-		t.dial = func(ctx context.Context, network, address string) (net.Conn, error) {
-			if noDials.Load() {
-				return nil, net.ErrClosed
+	memnet.Run(t, func(t *testing.T) {
+		b := newTestbed(t)
+		var noDials atomic.Bool
+		adjust := func(t *Transport) {
+			t.idleAfter = time.Second
+			dial := t.dial
+			t.dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+				if noDials.Load() {
+					return nil, net.ErrClosed
+				}
+				return dial(ctx, network, address)
 			}
-			return dial(ctx, network, address)
 		}
-	}
-	from, leader, follower := b.start(coordinatorA, adjust), b.start(shardA, adjust), b.start(shardB, adjust)
-	pay := func() {
-		from.Send(shardA, numbered(protocol.KindOrders, 1, 1000))
-		leader.expect(coordinatorA, numbered(protocol.KindOrders, 1, 1000))
-	}
-	eventually(t, "the follower stood by", func() bool { pay(); return follower.connections() == 1 })
+		from, leader, follower := b.start(coordinatorA, adjust), b.start(shardA, adjust), b.start(shardB, adjust)
+		pay := func() {
+			from.Send(shardA, numbered(protocol.KindOrders, 1, 1000))
+			leader.expect(coordinatorA, numbered(protocol.KindOrders, 1, 1000))
+		}
+		eventually(t, "the follower stood by", func() bool { pay(); return follower.connections() == 1 })
 
-	follower.mu.RLock()
-	broken := follower.receivers[route{coordinatorA, protocol.Loose}]
-	follower.mu.RUnlock()
-	broken.close()
-	eventually(t, "a broken link was opened again", func() bool {
-		pay()
 		follower.mu.RLock()
-		defer follower.mu.RUnlock()
-		return follower.receivers[route{coordinatorA, protocol.Loose}] != broken
-	})
+		broken := follower.receivers[route{coordinatorA, protocol.Loose}]
+		follower.mu.RUnlock()
+		broken.close()
+		eventually(t, "a broken link was opened again", func() bool {
+			pay()
+			follower.mu.RLock()
+			defer follower.mu.RUnlock()
+			return follower.receivers[route{coordinatorA, protocol.Loose}] != broken
+		})
 
-	noDials.Store(true)
-	for start := time.Now(); time.Since(start) < 5*from.idleAfter/2; time.Sleep(10 * time.Millisecond) {
-		pay()
-	}
-	follower.Send(coordinatorA, numbered(protocol.KindLeading, 2, 10))
-	from.expect(shardB, numbered(protocol.KindLeading, 2, 10))
-	from.Send(shardB, numbered(protocol.KindOrders, 3, 1000))
-	follower.expect(coordinatorA, numbered(protocol.KindOrders, 3, 1000))
-	if n := follower.connections(); n != 1 {
-		t.Errorf("standing by cost %d connections, want 1", n)
-	}
-	eventually(t, "idle nodes had no connections", func() bool { return from.connections()+leader.connections()+follower.connections() == 0 })
+		noDials.Store(true)
+		for start := time.Now(); time.Since(start) < 5*from.idleAfter/2; time.Sleep(10 * time.Millisecond) {
+			pay()
+		}
+		follower.Send(coordinatorA, numbered(protocol.KindLeading, 2, 10))
+		from.expect(shardB, numbered(protocol.KindLeading, 2, 10))
+		from.Send(shardB, numbered(protocol.KindOrders, 3, 1000))
+		follower.expect(coordinatorA, numbered(protocol.KindOrders, 3, 1000))
+		if n := follower.connections(); n != 1 {
+			t.Errorf("standing by cost %d connections, want 1", n)
+		}
+		eventually(t, "idle nodes had no connections", func() bool { return from.connections()+leader.connections()+follower.connections() == 0 })
+	})
 }
 
 func TestTheStripesThatStandByFollowTheTraffic(t *testing.T) {
-	b := newTestbed(t)
-	adjust := func(t *Transport) {
-		t.gauge = func(net.Conn) reading { return reading{roomBytes: maxPieceBytes, roundTrip: longPath} }
-		t.idleAfter = 1200 * time.Millisecond
-	}
-	from, leader := b.start(coordinatorA, adjust), b.start(shardA, adjust)
-	shardFollower, coordinatorFollower := b.start(shardB, adjust), b.start(coordinatorA.At(1), adjust)
-	standBy := func(frameBytes, stripes int) func() bool {
-		return func() bool {
-			from.Send(shardA, numbered(protocol.KindOrders, 1, frameBytes))
-			leader.expect(coordinatorA, numbered(protocol.KindOrders, 1, frameBytes))
-			time.Sleep(10 * time.Millisecond)
-			return shardFollower.connections() == stripes && coordinatorFollower.connections() == stripes
+	memnet.Run(t, func(t *testing.T) {
+		b := newTestbed(t)
+		adjust := func(t *Transport) {
+			t.gauge = func(net.Conn) reading { return reading{roomBytes: maxPieceBytes, roundTrip: longPath} }
+			t.idleAfter = 1200 * time.Millisecond
 		}
-	}
-	eventually(t, "a trickle had one stripe ready at each follower", standBy(100, 1))
-	eventually(t, "a flood had all of them ready", standBy(50_000, lanes[protocol.Loose].readyStripes))
-	eventually(t, "a trickle had one again", standBy(100, 1))
+		from, leader := b.start(coordinatorA, adjust), b.start(shardA, adjust)
+		shardFollower, coordinatorFollower := b.start(shardB, adjust), b.start(coordinatorA.At(1), adjust)
+		standBy := func(frameBytes, stripes int) func() bool {
+			return func() bool {
+				from.Send(shardA, numbered(protocol.KindOrders, 1, frameBytes))
+				leader.expect(coordinatorA, numbered(protocol.KindOrders, 1, frameBytes))
+				time.Sleep(10 * time.Millisecond)
+				return shardFollower.connections() == stripes && coordinatorFollower.connections() == stripes
+			}
+		}
+		eventually(t, "a trickle had one stripe ready at each follower", standBy(100, 1))
+		eventually(t, "a flood had all of them ready", standBy(50_000, lanes[protocol.Loose].readyStripes))
+		eventually(t, "a trickle had one again", standBy(100, 1))
+	})
 }
 
 // A stallable connection can be made to keep what is written to it, as if its packets were lost.

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/kestrel/internal/lab/memnet"
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol"
 )
@@ -45,7 +46,7 @@ func newTestbed(t testing.TB) *testbed {
 	b := &testbed{TB: t, listeners: map[protocol.Node]net.Listener{}}
 	nodes := map[protocol.Node]cluster.Endpoint{}
 	for i, node := range cluster.FirstNodes(layout) {
-		listener := must(net.Listen("tcp", "127.0.0.1:0"))
+		listener := must(memnet.Listen(t))
 		t.Cleanup(func() { listener.Close() })
 		endpoint := cluster.Endpoint{Host: "127.0.0.1", PeerPort: listener.Addr().(*net.TCPAddr).Port, AdminPort: 1 + i}
 		if node.Role == protocol.Validator {
@@ -86,6 +87,7 @@ func (b *testbed) start(self protocol.Node, adjust ...func(*Transport)) *peer {
 		Deliver: func(from protocol.Node, frame []byte) { p.received <- delivery{from, frame} },
 		Log:     slog.New(slog.NewTextHandler(p, nil)),
 	})
+	p.dial = memnet.Dialer(b.TB)
 	for _, f := range adjust {
 		f(p.Transport)
 	}

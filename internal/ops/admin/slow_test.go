@@ -11,32 +11,35 @@ import (
 
 	"kestrel.example/kestrel/internal/base/sleep"
 	"kestrel.example/kestrel/internal/clustermap"
+	"kestrel.example/kestrel/internal/lab/memnet"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/health"
 )
 
 // Each new connection takes longer to open than an exchange may take on the reference network.
 func TestAVersionIsSignedThoughRoundTripsAreLong(t *testing.T) {
-	const trip = attemptTimeout + PollInterval/5
-	b := newBed(t)
-	b.start(1, 2, 3)
-	c := b.client(must(b.cluster.NodeCredential(mapAt(0))))
-	dial := c.dial
-	c.dial = func(ctx context.Context, network, address string) (net.Conn, error) {
-		if !sleep.For(ctx, trip) {
-			return nil, ctx.Err()
+	memnet.Run(t, func(t *testing.T) {
+		const trip = attemptTimeout + PollInterval/5
+		b := newBed(t)
+		b.start(1, 2, 3)
+		c := b.client(must(b.cluster.NodeCredential(mapAt(0))))
+		dial := c.dial
+		c.dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+			if !sleep.For(ctx, trip) {
+				return nil, ctx.Err()
+			}
+			return dial(ctx, network, address)
 		}
-		return dial(ctx, network, address)
-	}
-	keeper := &Keeper{Replica: bedReplica{b, 0}, Client: c, RoundTrip: func() time.Duration { return trip }}
-	command, operator := acceptBank, must(b.cluster.Credential(protocol.Operator, ""))
-	command.Token, command.Caller = "token", clustermap.Caller{Role: operator.Role, Name: operator.Name, Serial: operator.Serial}
-	if err := keeper.execute(t.Context(), command); err != nil {
-		t.Fatal(err)
-	}
-	if _, made := c.cluster.Map().Made("token"); !made {
-		t.Error("the version was not signed")
-	}
+		keeper := &Keeper{Replica: bedReplica{b, 0}, Client: c, RoundTrip: func() time.Duration { return trip }}
+		command, operator := acceptBank, must(b.cluster.Credential(protocol.Operator, ""))
+		command.Token, command.Caller = "token", clustermap.Caller{Role: operator.Role, Name: operator.Name, Serial: operator.Serial}
+		if err := keeper.execute(t.Context(), command); err != nil {
+			t.Fatal(err)
+		}
+		if _, made := c.cluster.Map().Made("token"); !made {
+			t.Error("the version was not signed")
+		}
+	})
 }
 
 // The validator says "try again" at first, and then takes five round trips to answer.

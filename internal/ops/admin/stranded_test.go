@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/clustermap"
+	"kestrel.example/kestrel/internal/lab/memnet"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/health"
 )
@@ -20,7 +21,7 @@ func (b *bed) adopted(m *clustermap.Map, c *Client) *Client {
 
 // serveAs opens the admin port of a node that runs no replica of the map, and tells some callers where that is.
 func (b *bed) serveAs(c *Client, callers ...*Client) {
-	self, l := must(c.credential.Node()), must(net.Listen("tcp", "127.0.0.1:0"))
+	self, l := must(c.credential.Node()), must(memnet.Listen(b.T))
 	for _, caller := range callers {
 		at := caller.cluster.Nodes[self]
 		at.AdminPort = l.Addr().(*net.TCPAddr).Port
@@ -64,10 +65,12 @@ func TestANodeLearnsTheMapFromOneThatMovedWhileItWasAway(t *testing.T) {
 
 // The replicas of the map take connections and never answer. Only the shard at site c is running.
 func TestASurveyFindsTheMapThoughItsReplicasHang(t *testing.T) {
-	b := newBed(t)
-	operator, newest := b.operator(), b.cluster.Map().Next()
-	b.serveAs(b.adopted(newest, b.client(b.credential(self, 0))), operator)
-	if m, reports, _ := operator.Survey(t.Context(), 2*attemptTimeout); m.Version != newest.Version || len(reports) != 1 {
-		t.Errorf("the survey goes by version %d, with the reports %+v", m.Version, reports)
-	}
+	memnet.Run(t, func(t *testing.T) {
+		b := newBed(t)
+		operator, newest := b.operator(), b.cluster.Map().Next()
+		b.serveAs(b.adopted(newest, b.client(b.credential(self, 0))), operator)
+		if m, reports, _ := operator.Survey(t.Context(), 2*attemptTimeout); m.Version != newest.Version || len(reports) != 1 {
+			t.Errorf("the survey goes by version %d, with the reports %+v", m.Version, reports)
+		}
+	})
 }
