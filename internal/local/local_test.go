@@ -67,7 +67,9 @@ func TestASiteVanishesAndReturns(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	site := c.Leaders(t.Context())[0].Site
+	var leaders []protocol.Node // which leave out any node that takes a second to answer
+	eventually(t, "both groups showed a leader", func() bool { leaders = c.Leaders(t.Context()); return len(leaders) == 2 })
+	site := leaders[0].Site
 	lost := c.At(site)
 	alive := c.Usage(lost...)
 

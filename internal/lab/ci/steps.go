@@ -23,12 +23,12 @@ const (
 const loadCores = 4
 
 // These are the cores that a job has to itself, when it judges waits by the clock.
-const timedCores, stallsCores = 4, 20
+const timedCores, stallsCores, coresPerCluster = 4, 15, 3
 
 // parts names subtests that each get a job, because their test would take too long as one.
-// The first word leads to their level. One more job runs whatever is not named here.
+// One more job runs whatever is not named here.
 var parts = map[string][]string{
-	"TestTwoSecondsHoldInTheMiddleOfAMove": {"/./", "before", "copying"},
+	"TestTwoSecondsHoldInTheMiddleOfAMove": {"two-sites", "one-process", "hand-over"},
 }
 
 // A planner makes jobs.
@@ -44,7 +44,7 @@ type planner struct {
 
 func (p *planner) jobs(tests []test) (jobs []*job) {
 	if p.only == nil {
-		jobs = slices.Concat(p.sourceChecks(), p.labRuns(), p.plantedBugs())
+		jobs = slices.Concat(p.sourceChecks(), p.labRuns(), p.outsideChecks(), p.plantedBugs())
 	}
 	type group struct {
 		use
@@ -95,10 +95,10 @@ func (p *planner) partsOf(u use, dir, name string) (jobs []*job) {
 	whole := "^" + name + "$"
 	rest := p.testJob(u, dir, name, whole)
 	if words := parts[name]; words != nil {
-		for _, part := range words[1:] {
-			jobs = append(jobs, p.testJob(u, dir, name+"/"+part, whole+words[0]+"^("+part+")$"))
+		for _, part := range words {
+			jobs = append(jobs, p.testJob(u, dir, name+"/"+part, whole+"/^("+part+")$"))
 		}
-		rest.command = append(rest.command, "-test.skip", whole+words[0]+"^("+strings.Join(words[1:], "|")+")$")
+		rest.command = append(rest.command, "-test.skip", whole+"/^("+strings.Join(words, "|")+")$")
 	}
 	return append(jobs, rest)
 }
@@ -132,7 +132,7 @@ func (p *planner) testJob(u use, dir, name, pattern string) *job {
 		j.command = append(j.command, "-test.parallel", fmt.Sprint(max(len(p.cpus)/5, 1)))
 		j.lacks = p.lacksRoot()
 	case "stalls":
-		j.command = append(j.command, "-test.parallel", fmt.Sprint(max(min(len(p.cpus), stallsCores)/2-1, 1)))
+		j.command = append(j.command, "-test.parallel", fmt.Sprint(max(min(len(p.cpus), stallsCores)/coresPerCluster, 1)))
 		j.lane, j.cores, j.lacks = quiet, stallsCores, cmp.Or(p.lacksRoot(), p.lacksCores(loadCores))
 	}
 	return j
@@ -176,6 +176,18 @@ func (p *planner) labRuns() []*job {
 		lab("waits", "sim --fault each --seeds %d --json", waitsSeeds),
 		chaos, faults,
 	}
+}
+
+// outsideChecks are the plans of the independent checker that once lost coins.
+func (p *planner) outsideChecks() (jobs []*job) {
+	for _, plan := range []string{"overwritten", "resynced", "spare,unseen"} {
+		j := p.withProgram("independent", false, "build")
+		j.step, j.name, j.loud = "independent", plan, true
+		j.command = append(j.command, "--duration", "2m", "--rate", "150", "--seed", p.seed, "--plan", plan)
+		j.lane, j.cores, j.lacks = quiet, coresPerCluster, cmp.Or(p.lacksRoot(), p.lacksCores(coresPerCluster))
+		jobs = append(jobs, j)
+	}
+	return jobs
 }
 
 // plantedBugs leaves the bugs that need the simulator to the idle cores. Some tests of the others have real deadlines.

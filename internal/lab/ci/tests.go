@@ -65,7 +65,7 @@ func findTests(root string) (tests []test, err error) {
 			})
 			if t.uses != nil {
 				tests = append(tests, t)
-			} else if build.Default.GOOS == "linux" && build.Default.GOARCH == "amd64" && !isForAnotherSystem(file, path) {
+			} else if !isForSomeSystems(file, path) {
 				return fmt.Errorf("no step runs %s: give %s one of the build tags in CONTRIBUTING.md", name, path)
 			}
 		}
@@ -74,11 +74,11 @@ func findTests(root string) (tests []test, err error) {
 	return tests, err
 }
 
-var anotherSystem = regexp.MustCompile(`darwin|windows|arm64|!linux|!amd64|!unix`)
+var systemName = regexp.MustCompile(`linux|darwin|windows|unix|amd64|arm64`)
 
-func isForAnotherSystem(file *ast.File, path string) bool {
-	return anotherSystem.MatchString(filepath.Base(path)) || slices.ContainsFunc(file.Comments, func(c *ast.CommentGroup) bool {
-		return constraint.IsGoBuild(c.List[0].Text) && anotherSystem.MatchString(c.List[0].Text)
+func isForSomeSystems(file *ast.File, path string) bool {
+	return systemName.MatchString(filepath.Base(path)) || slices.ContainsFunc(file.Comments, func(c *ast.CommentGroup) bool {
+		return constraint.IsGoBuild(c.List[0].Text) && systemName.MatchString(c.List[0].Text)
 	})
 }
 

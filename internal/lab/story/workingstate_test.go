@@ -261,7 +261,7 @@ func flipAndWatch(d *busyDay, w workingState, path string, try int, random *rand
 	d.World.Run(time.Duration(random.IntN(2000)) * time.Millisecond)
 	for ; len(d.values(w, path)[path]) == 0; d.World.Run(time.Millisecond) {
 		if d.Now() > until {
-			d.Skip("the field did not come into use again")
+			d.Fatal("the field did not come into use again, so no bit of it was flipped")
 		}
 	}
 	values := d.values(w, path)[path]
