@@ -68,9 +68,9 @@ With --seeds alone the first seed is fresh. With both flags it is --seed.`,
 	flags.IntVar(&o.seeds, "seeds", 1, "how many seeds to run")
 	flags.Uint64Var(&o.seed, "seed", 0, "the first seed (default: a fresh one)")
 	flags.StringVar((*string)(&o.Fault), "fault", "", "time the payments through this one fault; \"each\" takes the twelve in turn, and \"recovery\" the other five")
-	// This shows waits that the stand-in client hides: under `thin`, 7 of 32 seeds took over two seconds. It is off because the twelve
-	// faults' limits were set without it. Use it to judge a change to clients or to overload. See journal/simulator.md and
-	// journal/ci.md.
+	// This shows waits that the stand-in client hides: under `thin`, 7 of 32 seeds took over two seconds. It is off, also in CI's
+	// step "waits", because that miss would fail about one run in five by chance. Use it to judge a change to clients, failover
+	// or overload, and make it the default once `thin` keeps the two seconds. See journal/ci.md.
 	flags.BoolVar(&o.Whole, "whole", false, "give the twelve timed faults real clients, and work that takes time")
 	flags.StringSliceVar(&o.with, "with", nil, "have these of the random faults often, even if they are not in the usual mix")
 	flags.Float64Var(&o.Size, "size", 0, "the size of a burst or outage, as a multiple of the named one (default: drawn, up to 2)")
