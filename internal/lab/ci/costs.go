@@ -17,7 +17,7 @@ const (
 type cost struct{ seconds, coreSeconds, memoryGB float64 }
 
 // smallCost is assumed of a job that is not in the file, and a job that costs no more is left out of it.
-var smallCost = cost{seconds: 10, coreSeconds: 10, memoryGB: 0.5}
+var smallCost = cost{seconds: 10, coreSeconds: 15, memoryGB: 0.5}
 
 // costs are indexed by a job's step and name.
 type costs map[string]cost

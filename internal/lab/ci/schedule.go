@@ -14,7 +14,7 @@ type lane int
 const (
 	// computing jobs read no real clock. They get only the cores that nothing else wants, and so keep all of them busy.
 	computing lane = iota
-	// live jobs have real deadlines. On average they use half of the cores at most, which leaves room for their bursts.
+	// live jobs have real deadlines. On average they use two thirds of the cores at most, which leaves room for their bursts.
 	live
 	// loaded jobs are live ones that hold every payment to the 30 s, at a fixed rate. A validator verifies
 	// at 10 more niceness than it was started with, so they start at the highest priority.
@@ -141,7 +141,7 @@ func (s *scheduler) hasCoresFor(j *job) bool {
 		othersWait := slices.ContainsFunc(s.waiting, func(w *job) bool { return w.lane != quiet })
 		return !othersWait && usedLive == 0 && used[computing] <= cores/4 && used[quiet]+j.cores <= cores
 	default:
-		return usedLive == 0 || usedLive+j.cores <= cores/2
+		return usedLive == 0 || usedLive+j.cores <= cores*2/3
 	}
 }
 

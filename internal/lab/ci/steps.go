@@ -192,7 +192,7 @@ func (p *planner) outsideChecks() (jobs []*job) {
 
 // plantedBugs leaves the bugs that need the simulator to the idle cores. Some tests of the others have real deadlines.
 func (p *planner) plantedBugs() []*job {
-	seeds := p.lab("planted", "bugs that seeds catch", "planted", "--timeout", "25m", fmt.Sprint("--remember=", p.record))
+	seeds := p.lab("planted", "bugs that seeds catch", "planted", "--timeout", "25m", "--workers", fmt.Sprint(len(p.cpus)/8+1), fmt.Sprint("--remember=", p.record))
 	tests := p.lab("planted", "bugs that tests catch", "planted", "--timeout", "25m", "--workers", fmt.Sprint(len(p.cpus)/10+1))
 	tests.lane, tests.loud = live, false
 	for _, bug := range p.bugs {
