@@ -1,5 +1,3 @@
-//go:build findings
-
 package replica
 
 import (
@@ -7,7 +5,7 @@ import (
 	"time"
 )
 
-// What is left of bug 118. The holder's link needs 21 s to carry its log even once.
+// Bug 118. The holder's link needs 21 s to carry its log even once.
 func TestThreeSoundSitesDoNotWaitLongForAFaultyHoldersLog(t *testing.T) {
 	waitForAFaultyHolder(t, "thin", 250, 10*time.Second)
 }
