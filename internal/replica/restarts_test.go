@@ -115,6 +115,28 @@ func TestTheAnchorInMemoryShowsThatADurableOneHasGoneBack(t *testing.T) {
 	}
 }
 
+// Bug 234. Three sites reboot, and start on old copies because their disks are not mounted. The disks are then mounted, with no reboot.
+func TestBarredDirectoriesLeaveNoEvidenceAgainstTheRightOnes(t *testing.T) {
+	g := newGroup(t)
+	old, right := map[*node]world.Image{}, map[*node]world.Image{}
+	for _, n := range g.nodes[:3] {
+		old[n] = n.host.Disk.Image()
+	}
+	g.Run(time.Second)
+	g.crash(g.nodes...)
+	for _, n := range g.nodes[:3] {
+		right[n] = n.host.Disk.Image()
+		n.host.Disk.Restore(old[n])
+	}
+	g.start(g.nodes...)
+	g.requireStall(5 * time.Second)
+	for _, n := range g.nodes[:3] {
+		n.revertVolume(right[n])
+	}
+	g.start(g.nodes...)
+	g.awaitProgress(5 * time.Second)
+}
+
 func TestAPowerCutAndALostDiskNeedTheWordOrDurableAnchors(t *testing.T) {
 	for name, lose := range map[string]func(*node){
 		"empty":   func(n *node) { n.host.Disk.Wipe() },

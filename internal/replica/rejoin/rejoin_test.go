@@ -21,12 +21,12 @@ var (
 )
 
 // begin starts a life whose log has ten committed entries, among them the earlier incarnation's nonce.
-func begin(proof storage.Proof, isCopy bool) *State {
+func begin(proof storage.Proof) *State {
 	v := peers.NewView(self, life)
 	end := storage.Position{Index: 10, Term: 2}
 	v.Own.Log = peers.Log{Term: 2, DurableTerm: 2, Last: end, Commit: end, Acked: end.Index}
 	v.Nonces = peers.Nonces{{ID: self, Incarnation: earlier, At: kept.Since}}
-	s := New(&v, proof, isCopy, func() uint64 { return drawn }, slog.New(slog.DiscardHandler))
+	s := New(&v, proof, func() uint64 { return drawn }, slog.New(slog.DiscardHandler))
 	s.Step()
 	return s
 }
@@ -64,17 +64,15 @@ func requireSince(t *testing.T, s *State, when string, want storage.Position) {
 var unproven storage.Position
 
 func TestAKeptProofCountsAtOnceAndAsksForNothing(t *testing.T) {
-	for _, isCopy := range []bool{false, true} { // a directory may be moved within its running host
-		s := begin(kept, isCopy)
-		requireSince(t, s, "at the start", kept.Since)
-		if s.Status().Asks || s.Barred() || s.Proof() != kept {
-			t.Errorf("the status is %+v, and the proof %+v", s.Status(), s.Proof())
-		}
+	s := begin(kept)
+	requireSince(t, s, "at the start", kept.Since)
+	if s.Status().Asks || s.Barred() || s.Proof() != kept {
+		t.Errorf("the status is %+v, and the proof %+v", s.Status(), s.Proof())
 	}
 }
 
 func TestOnlyOurOwnNonceEndsRecovery(t *testing.T) {
-	s := begin(storage.Proof{}, true)
+	s := begin(storage.Proof{Barred: true})
 	s.wait(time.Hour, 2)
 	s.logNonce(peers.FoundingID(3), life)
 	s.logNonce(self, clone)
@@ -94,7 +92,7 @@ func TestANonceProvesOnlyOnceItIsCommittedAndSavedWithItsTerm(t *testing.T) {
 		"the sync":   func(l *peers.Log) { l.Acked-- },
 		"the term":   func(l *peers.Log) { l.Term++ },
 	} {
-		s := begin(storage.Proof{}, false)
+		s := begin(storage.Proof{})
 		own := &s.view.Own
 		at := s.logNonce(self, life)
 		own.Commit, own.Acked = at, at.Index
@@ -105,7 +103,7 @@ func TestANonceProvesOnlyOnceItIsCommittedAndSavedWithItsTerm(t *testing.T) {
 }
 
 func TestAnotherIncarnationsNonceFencesBeforeItCommits(t *testing.T) {
-	s := begin(kept, false)
+	s := begin(kept)
 	at := s.logNonce(self, clone)
 	requireSince(t, s, "after the clone's nonce", unproven)
 	if got := s.Status(); got.Incarnation != drawn || got.LastNonce != at {
@@ -114,11 +112,11 @@ func TestAnotherIncarnationsNonceFencesBeforeItCommits(t *testing.T) {
 }
 
 func TestADurableAnchorCountsOnlyAfterANonceHasHadItsTime(t *testing.T) {
-	s := begin(rebooted, false)
+	s := begin(rebooted)
 	s.wait(time.Hour, 1)
 	s.wait(nonceTime/2, 2)
 	requireSince(t, s, "just after it has reached a majority", unproven)
-	s = begin(s.Proof(), false)
+	s = begin(s.Proof())
 	requireSince(t, s, "after a kill", unproven)
 	s.wait(nonceTime, 2)
 	requireSince(t, s, "when no nonce has come", kept.Since)
@@ -127,24 +125,19 @@ func TestADurableAnchorCountsOnlyAfterANonceHasHadItsTime(t *testing.T) {
 	}
 }
 
-func TestADurableAnchorProvesNeitherACopyNorAnUnprovenReplica(t *testing.T) {
-	for name, s := range map[string]*State{
-		"copy":               begin(rebooted, true),
-		"copy, once vouched": begin(storage.Proof{Rebooted: true, Vouched: true}, true),
-		"unproven":           begin(storage.Proof{Rebooted: true}, false),
-	} {
-		s.wait(time.Hour, 2)
-		s.logNonce(self, life)
-		requireSince(t, s, name+":", unproven)
-	}
+func TestADurableAnchorDoesNotProveAReplicaThatWasUnproven(t *testing.T) {
+	s := begin(storage.Proof{Rebooted: true})
+	s.wait(time.Hour, 2)
+	s.logNonce(self, life)
+	requireSince(t, s, "with an uncommitted nonce", unproven)
 }
 
 // claimants returns a replica that relies on its durable anchor, and one for each form of the word.
 func claimants() map[string]*State {
-	durable, vouched := begin(rebooted, false), begin(storage.Proof{}, false)
+	durable, vouched := begin(rebooted), begin(storage.Proof{})
 	durable.wait(nonceTime, 2)
 	vouched.Vouch()
-	return map[string]*State{"durable": durable, "word": vouched, "word while stopped": begin(storage.Proof{Vouched: true}, false)}
+	return map[string]*State{"durable": durable, "word": vouched, "word while stopped": begin(storage.Proof{Vouched: true})}
 }
 
 func TestAClaimFollowsItsNonceInAndOutOfTheLog(t *testing.T) {
@@ -171,7 +164,7 @@ func TestALaterNonceEndsEveryClaim(t *testing.T) {
 
 func TestTheWordOutranksOnlyTheNoncesThatPeersAlreadyHold(t *testing.T) {
 	const lastBoot = 19
-	s := begin(storage.Proof{}, false)
+	s := begin(storage.Proof{})
 	s.view.Peers[0].Named = lastBoot
 	s.Vouch()
 	at := s.logNonce(self, lastBoot)
@@ -183,15 +176,15 @@ func TestTheWordOutranksOnlyTheNoncesThatPeersAlreadyHold(t *testing.T) {
 
 func TestEvidenceEndsAProofAndOutranksTheWord(t *testing.T) {
 	remembered := func(seen peers.Progress) *State {
-		s := begin(kept, false)
+		s := begin(kept)
 		s.Hear(&peers.Peer{Heartbeat: peers.Heartbeat{Furthest: seen}})
 		return s
 	}
-	refounded := begin(kept, false)
+	refounded := begin(kept)
 	refounded.view.Own.Last = storage.Origin
 	refounded.Hear(&peers.Peer{Heartbeat: peers.Heartbeat{Files: peers.Files{Founders: protocol.SetOf(self.Site())}}})
 	for name, s := range map[string]*State{
-		"a copy":        begin(storage.Proof{}, true),
+		"a copy":        begin(storage.Proof{Barred: true}),
 		"a later index": remembered(peers.Progress{ID: self, Life: earlier, Term: 2, Index: 11}),
 		"a later term":  remembered(peers.Progress{ID: self, Life: earlier, Term: 3, Index: 10}),
 		"a founder":     refounded,
@@ -214,7 +207,7 @@ func TestEvidenceEndsAProofAndOutranksTheWord(t *testing.T) {
 }
 
 func TestARequestIsPassedOnOnlyForAPeerThatHasNoLeader(t *testing.T) {
-	v := begin(kept, false).view
+	v := begin(kept).view
 	v.Leader, v.Own.HasLeader = peers.FoundingID(0), true
 	p := &v.Peers[3]
 	p.ID, p.Term, p.AnsweredAt = peers.FoundingID(3), v.Own.Term, v.Now

@@ -21,6 +21,8 @@ type Proof struct {
 	Rebooted bool
 	// Vouched says that an operator has vouched for the directory while its replica was stopped.
 	Vouched bool
+	// Barred says that there is evidence against the log, whose records the anchor must therefore not name.
+	Barred bool
 }
 
 // Claim adds an incarnation to the claims.

@@ -13,7 +13,7 @@ var someProof = storage.Proof{Incarnation: 7, Since: storage.Origin}
 func reopen(t *testing.T, dir storage.FS) (log *storage.Log, wentBack bool) {
 	t.Helper()
 	log = must(storage.OpenLog(dir, storage.Owner{}, 1<<20))
-	if err := log.Anchor("anchor", func() error { wentBack = true; return nil }); err != nil {
+	if err := log.Anchor("anchor", false, func() error { wentBack = true; return nil }); err != nil {
 		t.Fatal(err)
 	}
 	return log, wentBack
