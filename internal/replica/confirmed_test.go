@@ -24,6 +24,7 @@ func (g *group) awaitWitnesses(limit time.Duration) {
 // No disk or memory is ever wrong. c is slow to save one checkpoint, so the leader's log begins after c's last.
 // d and e return just as a and b are lost. They ask c for what a's log required, though c's own log follows on from what c has.
 func TestTwoSitesThatReturnAsTheLeaderIsLostBecomeWitnesses(t *testing.T) {
+	withDurableAnchors(t)
 	for _, lives := range []time.Duration{50, 100, 200, 400, 800, 1600, 2400} {
 		lives *= time.Millisecond
 		t.Run(lives.String(), func(t *testing.T) {
@@ -52,6 +53,7 @@ func TestTwoSitesThatReturnAsTheLeaderIsLostBecomeWitnesses(t *testing.T) {
 
 // Only a and b are ever faulty. While d and e are away, b's log is damaged and it asks c for a newer checkpoint.
 func TestADamagedPeerCostsNobodyItsConfirmedCheckpoint(t *testing.T) {
+	withDurableAnchors(t)
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			g := foundGroup(t, seed, smallLimits)

@@ -11,6 +11,7 @@ import (
 // Two sites return beside the only replica that has a state, whenever the other two may have failed.
 // If that state went wrong at the last moment, the copies are still right.
 func TestCopiesOfTheLastStateAreWitnesses(t *testing.T) {
+	withDurableAnchors(t)
 	for i := range *seedCount {
 		g := foundGroup(t, *firstSeed+i, Limits{LogBytes: 8 << 10, ChunkBytes: 1 << 10})
 		g.start(g.nodes...)

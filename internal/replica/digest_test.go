@@ -46,6 +46,7 @@ func TestALeaderThatIsOutvotedTwoToOneHandsOver(t *testing.T) {
 }
 
 func TestInATieNobodyIsASourceUntilOneIsWiped(t *testing.T) {
+	withDurableAnchors(t)
 	g := newGroup(t)
 	g.crash(g.d, g.e)
 	g.Run(pastTheLog)
@@ -102,6 +103,7 @@ func outvoteCIn(g *group) *group {
 
 // c's log has room for all of this test. With a full one it would build its state again, which does end a verdict.
 func TestAVerdictOutlivesEqualDigestsAndARestart(t *testing.T) {
+	withDurableAnchors(t)
 	g := newGroup(t)
 	g.limits = smallLimits.orDefaults()
 	g.limits.LogBytes *= 8
@@ -197,6 +199,7 @@ func TestTwoReplicasThatGoWrongAlikeOutvoteNobodyForGood(t *testing.T) {
 }
 
 func TestAnUnconfirmedCopyIsNoWitness(t *testing.T) {
+	withDurableAnchors(t)
 	g := newGroup(t)
 	g.crash(g.d, g.e)
 	g.Run(pastTheLog)
@@ -218,6 +221,7 @@ func TestAnUnconfirmedCopyIsNoWitness(t *testing.T) {
 
 // e's log is damaged beyond the others' checkpoints, so it asks c for a newer one just when nothing can commit.
 func TestAPeersRequestCostsNoConfirmedCheckpointThatOthersCanUse(t *testing.T) {
+	withDurableAnchors(t)
 	g := foundGroup(t, 1, Limits{LogBytes: 8 << 10, ChunkBytes: 1 << 10})
 	g.start(g.nodes...)
 	g.Run(2 * time.Second)
@@ -237,6 +241,7 @@ func TestAPeersRequestCostsNoConfirmedCheckpointThatOthersCanUse(t *testing.T) {
 
 // One checkpoint could not wait. The next ones, which come faster than checks do, must wait again.
 func TestCheckpointsAreConfirmedAgainAfterOneThatCouldNotWait(t *testing.T) {
+	withDurableAnchors(t)
 	g := foundGroup(t, 1, Limits{LogBytes: 8 << 10, CheckpointBytes: 100, ChunkBytes: 1 << 10})
 	g.start(g.nodes...)
 	g.Run(2 * time.Second)

@@ -146,6 +146,7 @@ func TestAFillingReplicaIsTheLastChoiceOfLeader(t *testing.T) {
 }
 
 func TestAFillingReplicaLeadsWhenNoOtherCanAndThenMakesWay(t *testing.T) {
+	withDurableAnchors(t)
 	g := longHistory(t)
 	g.wipeAndRejoin(g.d, g.e)
 	g.crash(g.c)

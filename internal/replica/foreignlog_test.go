@@ -10,6 +10,7 @@ import (
 
 // While c is down, the files of another log are copied over its own. They are longer, and c's manifest and marks stay.
 func TestAnotherLogsFilesAreDamage(t *testing.T) {
+	withDurableAnchors(t)
 	g := foundGroup(t, 1, Limits{})
 	g.start(g.nodes...)
 	g.Run(2 * time.Second)
@@ -22,7 +23,7 @@ func TestAnotherLogsFilesAreDamage(t *testing.T) {
 		}
 	}
 	g.start(g.c, g.d, g.e)
-	g.requireStall(3 * pollTime)
+	g.requireStall(3 * restartTime)
 	g.require(g.c.Report().Damaged, "c has taken b's log, and b's votes, for its own")
 	g.start(g.a, g.b)
 	g.awaitHealth(20*time.Second, g.nodes...)

@@ -12,8 +12,9 @@ import (
 )
 
 // Bug 121. Only b and c are faulty. Of what they send to the others, only b's pre-votes arrive, so they get two terms ahead, and c votes for b there.
-// Then c's disk goes back, and it polls while b is cut off. That poll's election is in the very term in which c has voted.
+// Then c's disk goes back, and b is cut off. The next election is in the very term in which c has voted.
 func TestAForgottenVoteElectsNoSecondLeader(t *testing.T) {
+	withDurableAnchors(t)
 	for seed := range uint64(20) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			g := newSeededGroup(t, seed)
@@ -45,7 +46,7 @@ func TestAForgottenVoteElectsNoSecondLeader(t *testing.T) {
 			g.drop(func(from, to *node, _ message) bool {
 				return (to == g.e || to == g.b) && from != g.b && from != g.e && from.own().Term > term+1
 			})
-			g.await(10*time.Second, "the poll's election", func() bool {
+			g.await(10*time.Second, "an election", func() bool {
 				return slices.ContainsFunc([]*node{g.a, g.c, g.d}, func(n *node) bool { return n.own().Stands })
 			})
 			g.Run(30 * time.Millisecond)

@@ -20,10 +20,11 @@ func foundedAgain(t *testing.T) *group {
 	return g
 }
 
-func TestAReplicaThatIsFoundedAgainDoesNotPoll(t *testing.T) {
+func TestAReplicaThatIsFoundedAgainIsBarred(t *testing.T) {
+	withDurableAnchors(t)
 	g := foundedAgain(t)
 	g.start(g.c, g.d, g.e)
-	g.requireStall(5 * pollTime)
+	g.requireStall(5 * restartTime)
 	g.start(g.a)
 	g.awaitHealth(5*time.Second, g.c)
 }
@@ -36,7 +37,7 @@ func TestAReplicaThatIsFoundedAgainStaysBarredThroughARestart(t *testing.T) {
 		g.start(g.c, g.d, g.e)
 		g.Run(after)
 		g.restart(g.c)
-		g.requireStall(5 * pollTime)
+		g.requireStall(5 * restartTime)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 // No disk loses anything. Two leaders fail in turn, so d waits longer before it stands than e, which restarts. e is moving, and so would hand
 // over to d as soon as it has won. But d stands with no pre-vote, so b, which is recovering and behind, may not vote for it. Then e would win again.
 func TestALeaderDoesNotHandOverBeforeItsMajorityHasRecovered(t *testing.T) {
+	withDurableAnchors(t)
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { winAsAnOldHost(t, seed, false) })
 		// Without offers nobody else gets e's log before the election, so e is sure to win.

@@ -78,17 +78,20 @@ func waitForAFaultyHolder(t *testing.T, fault string, entries int, limit time.Du
 
 // Bug 118.
 func TestThreeSoundSitesDoNotWaitLongForALogBehindAFlappingLink(t *testing.T) {
+	withDurableAnchors(t)
 	waitForAFaultyHolder(t, "flapping", 250, 10*time.Second)
 }
 
 // Bug 118. The link carries one copy of the shorter log in 3 s, and of the longer in 21. Heartbeats take a quarter of it.
 func TestALogCrossesItsHoldersThinLinkAboutOnce(t *testing.T) {
+	withDurableAnchors(t)
 	waitForAFaultyHolder(t, "thin", 40, 10*time.Second)
 	waitForAFaultyHolder(t, "thin", 250, 42*time.Second)
 }
 
 // The three that fetch a log share its pieces, but none of them may have to wait for another.
 func TestAFaultyPeerDoesNotSlowTheFetchingOfALog(t *testing.T) {
+	withDurableAnchors(t)
 	for _, slow := range []protocol.Site{1, 4} {
 		g := foundGroup(t, 1, Limits{})
 		g.start(g.nodes...)

@@ -10,6 +10,7 @@ import (
 
 // Sites d and e are away, and c's memory is wrong, so c's log is the third copy of all that commits. It must not drop that.
 func TestAnOutvotedReplicaKeepsTheThirdCopyOfTheLog(t *testing.T) {
+	withDurableAnchors(t)
 	g := foundGroup(t, 1, Limits{LogBytes: 4 << 10, ChunkBytes: 1 << 10})
 	g.start(g.nodes...)
 	g.Run(2 * time.Second)
@@ -25,6 +26,7 @@ func TestAnOutvotedReplicaKeepsTheThirdCopyOfTheLog(t *testing.T) {
 
 // Sites d and e are away, and c's memory goes wrong again as soon as its state has been built. Its log is still the third copy of all that commits.
 func TestAReplicaWhoseMemoryStaysWrongKeepsTheThirdCopyOfTheLog(t *testing.T) {
+	withDurableAnchors(t)
 	g := foundGroup(t, 1, Limits{LogBytes: 4 << 10, ChunkBytes: 1 << 10})
 	g.start(g.nodes...)
 	g.Run(2 * time.Second)
@@ -42,6 +44,7 @@ func TestAReplicaWhoseMemoryStaysWrongKeepsTheThirdCopyOfTheLog(t *testing.T) {
 
 // As above, with the two disks lost at any moment, and with damage to c's log or checkpoint. Payments go on until then, and c's log stays short.
 func TestAnOutvotedReplicaRenewsItsCopyFromAPeer(t *testing.T) {
+	withDurableAnchors(t)
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint(*firstSeed+seed), func(t *testing.T) {
 			t.Parallel()
@@ -83,6 +86,7 @@ func TestAnOutvotedReplicaRenewsItsCopyFromAPeer(t *testing.T) {
 
 // No peer's checkpoint reaches c, so its own, and all the log after that, must stay.
 func TestAnOutvotedReplicaThatCanFetchNothingKeepsItsWholeLog(t *testing.T) {
+	withDurableAnchors(t)
 	g := foundGroup(t, 1, Limits{LogBytes: 4 << 10, ChunkBytes: 1 << 10})
 	g.start(g.nodes...)
 	g.Run(2 * time.Second)

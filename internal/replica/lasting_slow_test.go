@@ -15,8 +15,9 @@ import (
 )
 
 // Two faulty sites: the entries of a and b are lost, and each restarts once, which makes it forget
-// that it has failed as the leader. c restarts too, so d and e need its poll to elect anyone else.
+// that it has failed as the leader. c restarts too, so d and e need its vote to elect anyone else.
 func TestTwoSitesWhoseEntriesAreLostDoNotLeadInTurn(t *testing.T) {
+	withDurableAnchors(t)
 	for _, bAt := range []time.Duration{0, time.Second, 5 * time.Second} {
 		for aAt := 500 * time.Millisecond; aAt < 6*time.Second; aAt += 500 * time.Millisecond {
 			g := newGroup(t)
@@ -36,6 +37,7 @@ func TestTwoSitesWhoseEntriesAreLostDoNotLeadInTurn(t *testing.T) {
 // A run dense in disk losses, after which two sites stay faulty FOR GOOD in some way,
 // while the other three are healthy and connected. Those three must go on committing.
 func TestThreeSoundSitesGoOnWhileTwoStayFaulty(t *testing.T) {
+	withDurableAnchors(t)
 	kinds := strings.Split(*lastingKinds, ",")
 	for i := range *seedCount {
 		seed := *firstSeed + i

@@ -24,6 +24,7 @@ func TestAnOutvotedReplicaWithAShortLogIsRepaired(t *testing.T) {
 // it writes that down. Then a loses its disk, or vanishes while b restarts, and the two return.
 // The only right state is b's, and the only other opinion is of a replica that knows itself to be wrong.
 func TestAReplicaThatKnowsItIsWrongDisputesNoOtherState(t *testing.T) {
+	withDurableAnchors(t)
 	for name, lose := range map[string]func(g *group){
 		"a-is-wiped":                func(g *group) { g.wipe(g.a) },
 		"a-vanishes-and-b-restarts": func(g *group) { g.crash(g.a); g.Run(time.Second); g.restart(g.b) },

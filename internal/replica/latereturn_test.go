@@ -23,6 +23,7 @@ func lateReturn(t *testing.T, missedBytes, bytesPerSecond int) *group {
 
 // a and b have machines, and c is the third disk while it loads its own. Once it has caught up, entries should commit as usual.
 func TestAGroupCommitsSteadilyOnTheDiskOfAReplicaThatLoads(t *testing.T) {
+	withDurableAnchors(t)
 	for seed := range uint64(5) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			g := foundGroup(t, seed, Limits{})
@@ -78,6 +79,7 @@ func missSmallEntries(t *testing.T, bytes int) *group {
 
 // The slowest speed is what each of 13 groups gets of a link of 27 Mbit/s. A chunk then takes two seconds.
 func TestAReturningMajorityIsSentEachByteAboutOnce(t *testing.T) {
+	withDurableAnchors(t)
 	const missedBytes = 4 << 20
 	for _, bytesPerSecond := range []int{256 << 10, 1 << 20, 4 << 20} {
 		g := missSmallEntries(t, missedBytes)

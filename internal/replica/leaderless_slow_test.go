@@ -9,6 +9,7 @@ import (
 
 // Two sites are away, a third fails, and the two return with states that take half a minute to load.
 func TestAMajorityCommitsWhileItsStatesAreStillLoading(t *testing.T) {
+	withDurableAnchors(t)
 	g := missLog(t, 100<<20, func(g *group) []*node { return []*node{g.d, g.e} })
 	missed := len(g.history)
 	g.crash(g.c)

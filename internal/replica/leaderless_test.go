@@ -11,6 +11,7 @@ import (
 )
 
 func TestWhatWaitsForAStateToLoadIsBounded(t *testing.T) {
+	withDurableAnchors(t)
 	g := newGroup(t)
 	g.crash(g.c, g.d, g.e)
 	g.e.loadTime = time.Hour
@@ -40,6 +41,7 @@ func TestARestartedReplicaThatCannotReachTheLeaderRecoversThroughItsPeers(t *tes
 // The simulator's seed 107056 at 6cd69ac. The only hosts with the newest log are the two of a replica that
 // moves. The old one has lost its vote, and the map has yet to put the new one in service, so neither may lead.
 func TestALogThatOnlyAMovingReplicaHoldsIsPassedOn(t *testing.T) {
+	withDurableAnchors(t)
 	for _, away := range []time.Duration{3 * time.Second, pastTheLog} {
 		m := newMove(t, 1, 3)
 		g := m.g
@@ -62,11 +64,12 @@ func TestALogThatOnlyAMovingReplicaHoldsIsPassedOn(t *testing.T) {
 // The simulator's seed 1095633 at f4573d5. Only e has the leader's last entries, and it cannot lead, since it is still loading.
 // It has heard the leader step down, and the other two have not.
 func TestEntriesThatOnlyALoadingReplicaHoldsArePassedOn(t *testing.T) {
+	withDurableAnchors(t)
 	g := newGroup(t)
 	g.crash(g.b, g.d, g.e)
 	g.e.loadTime = time.Hour
 	g.start(g.e)
-	g.awaitProgress(5 * time.Second) // so e has recovered, by a poll
+	g.awaitProgress(5 * time.Second) // so e has recovered
 	g.start(g.d)
 	g.awaitHealth(5*time.Second, g.d)
 	leader := g.nodes[slices.IndexFunc(g.nodes, (*node).leads)]
@@ -82,6 +85,7 @@ func TestEntriesThatOnlyALoadingReplicaHoldsArePassedOn(t *testing.T) {
 // The simulator's seeds 1098491, 1012055, 1028562 and 1053888 at f4573d5. c's log is damaged while the majority needs it.
 // If a or b gave up its confirmed checkpoint for c's sake, the copies that d and e take afterwards would be no witnesses.
 func TestADamagedReplicaThatTheMajorityNeedsCostsNoConfirmedCheckpoint(t *testing.T) {
+	withDurableAnchors(t)
 	for lead := range time.Duration(12) {
 		g := foundGroup(t, 1, Limits{LogBytes: 8 << 10, ChunkBytes: 1 << 10})
 		g.start(g.nodes...)
@@ -103,6 +107,7 @@ func TestADamagedReplicaThatTheMajorityNeedsCostsNoConfirmedCheckpoint(t *testin
 
 // The simulator's seed 107541 at 6cd69ac. b and c outvote a, and then b loses its disk. d and e need a checkpoint.
 func TestAnOutvotedStateDisputesNoOther(t *testing.T) {
+	withDurableAnchors(t)
 	for _, condemned := range []bool{false, true} {
 		g := newGroup(t)
 		g.crash(g.d, g.e)
@@ -125,6 +130,7 @@ func TestAnOutvotedStateDisputesNoOther(t *testing.T) {
 
 // As above, but b's disk is lost before it has given an opinion.
 func TestATieEndsByGoingBackToConfirmedCheckpoints(t *testing.T) {
+	withDurableAnchors(t)
 	g := newGroup(t)
 	g.crash(g.d, g.e)
 	g.Run(pastTheLog)
@@ -181,6 +187,7 @@ func TestAReplicaThatHasDroppedItsCheckpointAcknowledgesNothing(t *testing.T) {
 // The simulator's seed 309 at 80376ef. The source's link becomes so thin that its heartbeats come too late to count, while
 // the pieces that were asked for keep arriving.
 func TestASourceWhosePiecesOnlyTrickleInIsLeft(t *testing.T) {
+	withDurableAnchors(t)
 	g := foundGroup(t, 1, Limits{LogBytes: 64 << 10, ChunkBytes: 2 << 10})
 	g.archiveBytes = 40 << 10
 	g.start(g.nodes...)
@@ -202,6 +209,7 @@ func TestASourceWhosePiecesOnlyTrickleInIsLeft(t *testing.T) {
 
 // Bug 65. The only replica that is up to date may not lead, and its log no longer reaches the other two.
 func TestACheckpointIsFetchedFromAPeerThatMayNotLead(t *testing.T) {
+	withDurableAnchors(t)
 	g := newGroup(t)
 	g.crash(g.d, g.e)
 	g.Run(3 * pastTheLog)

@@ -11,7 +11,8 @@ import (
 
 // The leader's site loses the log's lane, and a second site is faulty too. The three sound sites restart. The first has
 // the newest log after each election that it wins, if only by the entry that begins its term. It must not win them all.
-func TestALeaderWithoutTheLogsLaneDoesNotWinEveryPoll(t *testing.T) {
+func TestALeaderWithoutTheLogsLaneDoesNotWinEveryElection(t *testing.T) {
+	withDurableAnchors(t)
 	for name, second := range map[string]func(*group){
 		"down":             func(g *group) { g.crash(g.b) },
 		"loading":          func(g *group) { g.b.loadTime = time.Hour; g.restart(g.b) },

@@ -23,6 +23,7 @@ func TestAGroupDoesNotWaitForALoadBesideASiteThatGetsNoEntries(t *testing.T) {
 
 // A leader waits for a follower that says that it is gaining. One that loads may say so only while that is all that holds it up.
 func TestAReplicaThatLoadsIsGainingOnlyIfEntriesComeOrItHasNoRoom(t *testing.T) {
+	withDurableAnchors(t)
 	for _, getsEntries := range []bool{false, true} {
 		g := newGroup(t)
 		g.crash(g.c, g.d, g.e)

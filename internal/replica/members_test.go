@@ -39,9 +39,10 @@ func TestTwoWipedSitesTakeNewIdentities(t *testing.T) {
 }
 
 func TestAnEmptyDiskDoesNotVote(t *testing.T) {
+	withDurableAnchors(t)
 	g := forgetfulC(t)
 	g.wipe(g.c)
-	g.requireStall(3 * pollTime)
+	g.requireStall(3 * restartTime)
 	g.start(g.a)
 	g.awaitHealth(5*time.Second, g.a, g.c, g.d, g.e)
 }
@@ -65,7 +66,8 @@ func TestTheLeaderDiesInMidSwap(t *testing.T) {
 }
 
 // Three replicas have recovered, but one of them is no voter among the old members.
-func TestASwapNeedsThePollOfARestartedLeader(t *testing.T) {
+func TestASwapNeedsTheVoteOfARestartedLeader(t *testing.T) {
+	withDurableAnchors(t)
 	g := newGroup(t)
 	g.crash(g.d)
 	g.wipe(g.e)
@@ -78,10 +80,11 @@ func TestASwapNeedsThePollOfARestartedLeader(t *testing.T) {
 	})
 	g.restart(g.a)
 	g.Filter = nil
-	g.awaitHealth(3*pollTime, g.a, g.e)
+	g.awaitHealth(3*restartTime, g.a, g.e)
 }
 
 func TestOnlyOneSurvivorKnowsThatTheSwapIsComplete(t *testing.T) {
+	withDurableAnchors(t)
 	g := newGroup(t)
 	g.idle = true
 	g.Run(2 * time.Second)

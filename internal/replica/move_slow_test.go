@@ -29,6 +29,7 @@ func TestAMoveOutlastsAPowerCutAtAnyWriteOfTheNewHost(t *testing.T) {
 // Two other sites are lost for good at any moment of a move, of the leader or of a follower.
 // In every other run, one of the replica's hosts restarts too.
 func TestTrap38AnyTwoSitesCanBeLostAtEveryMomentOfAMove(t *testing.T) {
+	withDurableAnchors(t)
 	for i := range 4 * *seedCount {
 		t.Run(fmt.Sprint(*firstSeed+i), func(t *testing.T) {
 			t.Parallel()

@@ -227,6 +227,7 @@ func TestTheOldHostVotesAgainIfTheNewOneIsLost(t *testing.T) {
 
 // The new host has the vote, and two sites are down, when it fails to read its manifest for a while.
 func TestANewHostGivesUpItsIdentityOnlyIfItCanBeSpared(t *testing.T) {
+	withDurableAnchors(t)
 	m := newMove(t, 1, 3)
 	g, unreadable := m.g, false
 	wrapFS = func(n *node, dir storage.FS) storage.FS {

@@ -48,6 +48,7 @@ func (m *move) followTheRealMap() {
 // No disk loses anything, and at most two sites are ever away. The new host alone has the newest log, and may not lead
 // until the map puts it in service. The map waits for it to vote, and after a restart it cannot vote until there is a leader.
 func TestANewHostThatRestartsWithTheOnlyWholeLogIsPutInService(t *testing.T) {
+	withDurableAnchors(t)
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			m, heal := swapWithoutDAndE(t, seed)
@@ -65,6 +66,7 @@ func TestANewHostThatRestartsWithTheOnlyWholeLogIsPutInService(t *testing.T) {
 
 // The new host has the vote, and with a and b lost it holds the last copy of some entries. For five seconds it cannot read its manifest.
 func TestANewHostThatHasTheVoteOutlastsAPassingReadError(t *testing.T) {
+	withDurableAnchors(t)
 	m, heal := swapWithoutDAndE(t, 1)
 	g, identity := m.g, m.to.id()
 	g.Run(300 * time.Millisecond)

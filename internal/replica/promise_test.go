@@ -72,6 +72,7 @@ func TestASuccessorAppliesWhatWasCommittedBeforeItLeads(t *testing.T) {
 
 // A heartbeat must not acknowledge what is not synced.
 func TestAHeartbeatAcknowledgesOnlyWhatIsSynced(t *testing.T) {
+	withDurableAnchors(t)
 	g := newGroup(t)
 	for _, n := range g.nodes[1:] {
 		n.host.Disk.SyncTime = 1500 * time.Millisecond

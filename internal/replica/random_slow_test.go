@@ -48,6 +48,7 @@ func TestRandomFaultsWithSlowLoads(t *testing.T) {
 
 // With durable anchors no operator is ever needed.
 func TestRandomFaultsWithDurableAnchors(t *testing.T) {
+	withDurableAnchors(t)
 	for _, seed := range randomFaultSeeds() {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -89,6 +89,7 @@ func TestAReplicaThatGoesOnSavingKeepsWhatItFetches(t *testing.T) {
 // Only c is ever faulty: its memory goes wrong, it saves that state, and it is restarting just as a and b return.
 // So the one log that leads on from their right states is away for a few seconds.
 func TestRightStatesWaitForTheOnlyLogThatLeadsOnFromThem(t *testing.T) {
+	withDurableAnchors(t)
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			g := newSeededGroup(t, seed)
@@ -139,6 +140,7 @@ func TestARunningReplicaWithAShortLogMendsAFileOfItsOwn(t *testing.T) {
 
 // The same wrong state is copied while a and b are away, for far longer than the log usually lasts.
 func TestTheLogOutlastsTheAbsenceOfEverySecondOpinion(t *testing.T) {
+	withDurableAnchors(t)
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			g := newSeededGroup(t, seed)

@@ -11,7 +11,7 @@ import (
 
 // Two faulty sites: the leader a has lost its links to d and e, and c's disk takes three seconds over a write.
 // So a commits, but slowly. If d and e were running all along, they and b evict it within a second.
-// They must do so too if they have restarted, and so have to poll before they may complain.
+// They must do so too if they have restarted, and so have to be proven before they may complain.
 func TestRestartedReplicasReplaceASlowLeaderThatTheyCannotHear(t *testing.T) {
 	for name, restart := range map[string]bool{"running": false, "restarted": true} {
 		t.Run(name, func(t *testing.T) {
@@ -30,7 +30,7 @@ func TestRestartedReplicasReplaceASlowLeaderThatTheyCannotHear(t *testing.T) {
 }
 
 // Two faulty sites: e is dead, and the leader a has lost its link to d and sends everything three seconds late. If d
-// was running all along, b, c and d evict a. If d has restarted, it must poll first, though it does not hear a.
+// was running all along, b, c and d evict a. If d has restarted, it must be proven first, though it does not hear a.
 func TestARestartedReplicaHelpsToEvictALateLeaderThatItCannotHear(t *testing.T) {
 	for name, restart := range map[string]bool{"running": false, "restarted": true} {
 		t.Run(name, func(t *testing.T) {

@@ -9,7 +9,8 @@ import (
 
 // docs/guarantees.md: a directory that was restored from a backup refuses to vote until three others are up.
 // The limits are those of production, so no checkpoint is saved between the backup and the restore.
-func TestABackupThatIsRestoredOverItsOwnDirectoryDoesNotPoll(t *testing.T) {
+func TestABackupThatIsRestoredOverItsOwnDirectoryIsBarred(t *testing.T) {
+	withDurableAnchors(t)
 	for tool := range restorers {
 		for name, stopped := range map[string]bool{"running": false, "stopped": true} {
 			t.Run(tool+"/backed-up-while-"+name, func(t *testing.T) {

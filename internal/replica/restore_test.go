@@ -70,7 +70,8 @@ func (n *node) restoreWith(tool string, b backup) {
 
 // The backup lacks a single entry, which c acknowledged just before it lost power. It
 // may also lack the marks, which can be renamed while the directory is being read.
-func TestABackupThatLacksOneEntryDoesNotPoll(t *testing.T) {
+func TestABackupThatLacksOneEntryIsBarred(t *testing.T) {
+	withDurableAnchors(t)
 	for tool := range restorers {
 		for _, missesMark := range []bool{false, true} {
 			t.Run(fmt.Sprint(tool, "/misses-the-mark=", missesMark), func(t *testing.T) {
@@ -91,7 +92,7 @@ func TestABackupThatLacksOneEntryDoesNotPoll(t *testing.T) {
 				g.idle = false
 				for range 2 { // the first start must not make the files its own
 					g.restart(g.c, g.d, g.e)
-					g.requireStall(3 * pollTime)
+					g.requireStall(3 * restartTime)
 				}
 				g.start(g.a, g.b)
 				g.awaitHealth(10*time.Second, g.nodes...)
@@ -120,6 +121,7 @@ func TestACrashWhileARestoredBackupIsOpenedDoesNotLiftItsBar(t *testing.T) {
 
 // The power fails at each step of an append in turn.
 func TestNoPowerCutMakesAnOriginalLookLikeACopy(t *testing.T) {
+	withDurableAnchors(t)
 	g := newGroup(t)
 	g.crash(g.d, g.e)
 	for step := range 40 {
@@ -133,6 +135,7 @@ func TestNoPowerCutMakesAnOriginalLookLikeACopy(t *testing.T) {
 
 // c acknowledges half a minute of entries while it loads its machine. Then a backup from before is restored over its directory.
 func TestABackupFromBeforeALongLoadIsNoticedWhenItIsRestored(t *testing.T) {
+	withDurableAnchors(t)
 	for tool := range restorers {
 		t.Run(tool, func(t *testing.T) {
 			g := foundGroup(t, 1, Limits{})
@@ -160,6 +163,7 @@ func TestABackupFromBeforeALongLoadIsNoticedWhenItIsRestored(t *testing.T) {
 
 // The same, but c is busy for half a minute with one checkpoint.
 func TestABackupFromBeforeALongSaveIsNoticedWhenItIsRestored(t *testing.T) {
+	withDurableAnchors(t)
 	for tool := range restorers {
 		t.Run(tool, func(t *testing.T) {
 			slow := false
@@ -242,6 +246,7 @@ func TestABackupThatIsRestoredUnderARunningReplicaIsNoticed(t *testing.T) {
 
 // docs/guarantees.md: the loss of one mark does no harm. It is lost again and again, at the only three sites that are up.
 func TestRunningReplicasPutBackAMarkThatIsRemoved(t *testing.T) {
+	withDurableAnchors(t)
 	g := newGroup(t)
 	g.crash(g.d, g.e)
 	for round := range 6 {

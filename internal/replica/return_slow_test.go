@@ -15,7 +15,8 @@ import (
 // Several groups catch up over each site's link, so each may get only a megabyte a second.
 // The guarantees allow 2 s + bytes ÷ speed. This allows twice that.
 func TestCatchingUpKeepsToTheSpeedOfASlowLink(t *testing.T) {
-	// A peer that lacks less than 16 MiB is also offered the log during the poll.
+	withDurableAnchors(t)
+	// A peer that lacks less than 16 MiB is also offered the log during the election.
 	for _, c := range []struct{ missedMiB, mibPerSecond int }{{10, 1}, {20, 1}, {40, 2}, {80, 4}} {
 		t.Run(fmt.Sprint(c.missedMiB, " MiB at ", c.mibPerSecond), func(t *testing.T) {
 			g := lateReturn(t, c.missedMiB<<20, c.mibPerSecond<<20)
@@ -30,6 +31,7 @@ func TestCatchingUpKeepsToTheSpeedOfASlowLink(t *testing.T) {
 
 // Two sites have the whole state, so all that the group needs of a third is its disk.
 func TestAGroupDoesNotWaitForAReturningReplicaToLoad(t *testing.T) {
+	withDurableAnchors(t)
 	const missedBytes, bytesPerSecond = 200 << 20, 50 << 20
 	g := lateReturn(t, missedBytes, bytesPerSecond)
 	g.d.loadTime, g.e.loadTime = 30*time.Second, 30*time.Second

@@ -35,6 +35,7 @@ func damageApart(rng *rand.Rand, nodes []*node) {
 }
 
 func TestEveryReplicaLacksAnotherCommittedEntry(t *testing.T) {
+	withDurableAnchors(t)
 	for seed := range uint64(6) {
 		for _, up := range []int{3, 5} {
 			t.Run(fmt.Sprint(seed, up), func(t *testing.T) {

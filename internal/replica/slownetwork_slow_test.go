@@ -12,6 +12,7 @@ import (
 
 // Bug 120. Every round trip is long, and no site is faulty apart from those that are lost. c must come to vote, in a group that commits.
 func TestReplicasReturnThoughEveryRoundTripIsLong(t *testing.T) {
+	withDurableAnchors(t)
 	for name, fault := range map[string]func(g *group){
 		"five return":  func(g *group) { g.restart(g.nodes...) },
 		"three return": func(g *group) { g.crash(g.nodes...); g.start(g.b, g.c, g.d) },

@@ -6,7 +6,8 @@ import (
 )
 
 // Bug 120. Each process is stopped for 600 ms at a time, at its own moments, so no two answers stay under a second old for long.
-func TestAPollEndsThoughEveryProcessKeepsBeingStopped(t *testing.T) {
+func TestARestartEndsThoughEveryProcessKeepsBeingStopped(t *testing.T) {
+	withDurableAnchors(t)
 	for seed := range uint64(6) {
 		g := newSeededGroup(t, seed)
 		for _, n := range g.nodes {

@@ -13,6 +13,7 @@ import (
 
 // Two sites are away, a third fails, and the two return. Each site sends and receives at 50 MB/s.
 func TestAFollowerThatTheMajorityNeedsCatchesUpAtTheSpeedOfItsLink(t *testing.T) {
+	withDurableAnchors(t)
 	const missedBytes, bytesPerSecond = 200 << 20, 50 << 20
 	g := missLog(t, missedBytes, func(g *group) []*node { return []*node{g.d, g.e} })
 	g.crash(g.c)
@@ -29,6 +30,7 @@ func TestAFollowerThatTheMajorityNeedsCatchesUpAtTheSpeedOfItsLink(t *testing.T)
 
 // The follower that is asked first has a link a twentieth as fast as the others'.
 func TestLogIsNotPulledOverAThinLink(t *testing.T) {
+	withDurableAnchors(t)
 	const missedBytes, bytesPerSecond = 100 << 20, 50 << 20
 	for _, awaited := range []bool{true, false} {
 		g := missLog(t, missedBytes, func(g *group) []*node { return []*node{g.c} })
@@ -48,6 +50,7 @@ func TestLogIsNotPulledOverAThinLink(t *testing.T) {
 }
 
 func TestACheckpointThatTheMajorityNeedsComesAtTheSpeedOfTheLink(t *testing.T) {
+	withDurableAnchors(t)
 	const blobBytes, bytesPerSecond = 4 << 20, 20 << 20
 	g := foundGroup(t, 1, Limits{LogBytes: 64 << 10})
 	g.archiveBytes = blobBytes

@@ -131,6 +131,7 @@ func TestALaggingFollowerIsServedFromTheLog(t *testing.T) {
 }
 
 func TestAReplicaFarBehindIsNeededForTheQuorum(t *testing.T) {
+	withDurableAnchors(t)
 	g := newGroup(t)
 	g.Run(pastTheLog)
 	g.crash(g.c)
@@ -366,6 +367,7 @@ func (g *group) requireMended(limit time.Duration) {
 }
 
 func TestALeaderWithADamagedLogSavesPastTheDamage(t *testing.T) {
+	withDurableAnchors(t)
 	g := newGroup(t)
 	heal := g.isolate(g.e)
 	g.Run(5 * time.Second)
@@ -379,6 +381,7 @@ func TestALeaderWithADamagedLogSavesPastTheDamage(t *testing.T) {
 
 // Nobody keeps up, so no other can lead.
 func TestALeaderWithADamagedLogAndNoSuccessorSendsFollowersToACheckpoint(t *testing.T) {
+	withDurableAnchors(t)
 	g := newGroup(t)
 	heal := g.isolate(g.d, g.e)
 	g.Run(5 * time.Second)

@@ -53,6 +53,7 @@ func TestAnyOneFileHarmedAtThreeSites(t *testing.T) {
 
 // The source of a checkpoint that the group is waiting for has a thin link. Another is idle and well.
 func TestACheckpointThatTheGroupNeedsIsNotFetchedOverAThinLink(t *testing.T) {
+	withDurableAnchors(t)
 	took, fetched := map[bool]time.Duration{}, map[bool]time.Duration{}
 	for _, thin := range []bool{false, true} {
 		g := foundGroup(t, 1, Limits{LogBytes: 64 << 10, ChunkBytes: 64 << 10})
@@ -70,7 +71,7 @@ func TestACheckpointThatTheGroupNeedsIsNotFetchedOverAThinLink(t *testing.T) {
 		began := g.Now()
 		g.progresses(10 * time.Minute)
 		took[thin] = g.Now() - began
-		g.await(10*time.Minute, "c's vote", g.c.votes) // the group may have gone on without it, by a poll
+		g.await(10*time.Minute, "c's vote", g.c.votes) // the group may have gone on without it
 		fetched[thin] = g.Now() - began
 		t.Log("thin:", thin, "source:", g.c.source, "stopped for", took[thin], "fetched in", fetched[thin])
 	}

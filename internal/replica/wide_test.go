@@ -119,6 +119,7 @@ func (w *wide) lasting(n *node, undo func()) {
 // Faults strike a group, in every other run while a replica moves. Two sites are then lost for good, or none.
 // The rest must commit, and must have a leader and a follower that are witnesses, as payments need.
 func TestRandomFaultsLeaveTwoWitnesses(t *testing.T) {
+	withDurableAnchors(t)
 	t.Run("no-harm", func(t *testing.T) { runWide(t, nil, 11446, 12088, 12249) })
 	// At most two sites' disks or memories are harmed at a time.
 	t.Run("harm", func(t *testing.T) {

@@ -51,7 +51,7 @@ func TestALongerLogWithAnotherRecordIsBehindItsAnchor(t *testing.T) {
 		replaceAll(t, other, 2, bytes)
 		disk.KeepsMemory = true
 		disk.RollBack(clone.Image())
-		if log, wentBack := reopen(t, disk.FS()); !wentBack || log.Proof() != (storage.Proof{}) {
+		if log, wentBack := reopen(t, disk.FS()); !wentBack || log.Proof() != (storage.Proof{Barred: true}) {
 			t.Errorf("the clone's log %q passes, with the proof %v", bytes, log.Proof())
 		}
 	}
