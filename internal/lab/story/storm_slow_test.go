@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// Two sites are lost just as the last leaders restart, so every group needs a poll.
+// Two sites are lost just as the last leaders restart, so every group needs their votes.
 func TestDoubtEndsSoonAfterLeadersStopDying(t *testing.T) {
 	const length = 24 * time.Second
 	defer func() { clusterSeed = 1 }()
