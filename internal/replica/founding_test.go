@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/kestrel/internal/lab/world"
 	"kestrel.example/kestrel/internal/replica/storage"
 )
 
@@ -15,6 +16,7 @@ func foundedAgain(t *testing.T) *group {
 	g.crash(g.a, g.b, g.c)
 	g.Run(time.Second)
 	g.c.host.Disk.Wipe()
+	g.c.host.Disk.RestoreDurableAnchors(world.Anchors{}) // so only the peers know
 	err := Create(g.c.host.Disk.FS(), g.c.host.Node, testGenesis, storage.Checkpoint{Head: []byte("0")})
 	g.require(err == nil, "founding c again: %v", err)
 	return g
@@ -31,6 +33,7 @@ func TestAReplicaThatIsFoundedAgainIsBarred(t *testing.T) {
 
 // It can record its bar only once it has loaded its state. Had it taken entries by then, it would pass for a replica that has run.
 func TestAReplicaThatIsFoundedAgainStaysBarredThroughARestart(t *testing.T) {
+	withDurableAnchors(t)
 	for after := 50 * time.Millisecond; after < 2*time.Second; after += after / 2 {
 		g := foundedAgain(t)
 		g.c.loadTime = time.Second

@@ -163,6 +163,7 @@ func TestOnlyCommittedEntriesArePulledWithoutALeader(t *testing.T) {
 // c has dropped its checkpoint to fetch a newer one, when it finds that e has all the log that it missed. Were it
 // to acknowledge that, what came before would be on only two of the three disks that commit, with no disk lost.
 func TestAReplicaThatHasDroppedItsCheckpointAcknowledgesNothing(t *testing.T) {
+	withDurableAnchors(t) // or c would not count in any case
 	g := newGroup(t)
 	g.limits.LogBytes = 64 << 20
 	g.restart(g.e)

@@ -226,7 +226,8 @@ func TestAKilledFollowerOfAQuietGroupLearnsTheLastCommit(t *testing.T) {
 	g := newGroup(t)
 	g.idle = true
 	g.Run(10 * time.Second)
-	g.keepEntriesFrom(g.c)
+	g.drop(func(from, to *node, m message) bool { return to == g.c && (from != g.a || isEntries(m)) })
+	g.Run(time.Second)
 	commit := g.a.own().Commit
 	g.killAndStart(g.c)
 	g.require(g.c.own().Commit.Before(commit), "c had saved the last commit")

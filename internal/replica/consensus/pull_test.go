@@ -51,3 +51,30 @@ func TestOnlyTheCommitOfAnEntryThatWeLackShowsThatWeAreNotNeeded(t *testing.T) {
 		}
 	}
 }
+
+func TestAPeerThatIsPullingIsOfferedNoCommittedEntries(t *testing.T) {
+	for _, pulling := range []bool{false, true} {
+		n, entries := newLoneNode(t), entriesAfter(origin, 2, 3)
+		entries.Commit = entries.Run.Last().Index
+		n.take(0, entries)
+		p := &n.view.Peers[2]
+		p.Term, p.Last, p.First, p.Behind = 2, origin, true, pulling
+		if n.offerLog(p); (len(n.sent[2]) == 0) != pulling {
+			t.Errorf("it is pulling: %t, and was sent %v", pulling, n.sent[2])
+		}
+	}
+}
+
+func TestAReplicaIsNeededWhileItsLeaderIsStuckHoweverManySeemWell(t *testing.T) {
+	for _, delay := range []time.Duration{0, 2 * time.Second} {
+		n := newLoneNode(t)
+		n.Publish()
+		for p := range n.view.Others {
+			p.ID, p.HeardAt, p.AnsweredAt = peers.FoundingID(p.Site), n.view.Now, n.view.Now
+		}
+		n.view.Peers[0].Leads, n.view.Peers[0].Delay = true, delay
+		if n.puller.needed() != (delay > 0) {
+			t.Errorf("the leader's entries have waited %v, and the replica is needed: %t", delay, n.puller.needed())
+		}
+	}
+}
