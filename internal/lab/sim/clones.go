@@ -234,7 +234,19 @@ func (k *cloning) partAt(side protocol.SiteSet) {
 		}
 		return slices.ContainsFunc(k.originals, func(v *node) bool { return v.Node.At(from.Site) == from && v.Node.At(to.Site) == to })
 	})
+	if k.Chance(0.7) {
+		k.restartPeersOutside(side)
+	}
 	k.After(time.Second, func() { k.traffic.act(6) })
+}
+
+// restartPeersOutside makes the peers on the originals' side forget how far the clones have come. Otherwise they
+// would bar the originals, and the fence would go untested. They stay down until the clones' last frames have passed.
+func (k *cloning) restartPeersOutside(side protocol.SiteSet) {
+	peers := slices.DeleteFunc(slices.Clone(k.cluster.nodes), func(n *node) bool {
+		return side.Has(n.Node.Site) || !slices.ContainsFunc(k.originals, func(v *node) bool { return v.log.group == n.log.group }) || slices.Contains(k.originals, n)
+	})
+	k.strike(killed, peers, k.Between(50*time.Millisecond, time.Second))
 }
 
 // giveCopy is an operator who puts a copy of a moving replica's data on its new host, to save time.

@@ -19,7 +19,7 @@ import (
 //   - A committed entry is on three disks, and stays on them.
 //   - Logs agree. An index and a term name one entry with one predecessor, and
 //     no log calls another entry committed than the one that was.
-//   - A term has one leader, in one life of its process.
+//   - A term has one leader, in one life of its process. It has every entry that was committed in an earlier term.
 //   - A log has at most one change of members that it does not call committed. With two, its
 //     replica could stand among members whose majority need not meet that of the present ones.
 //   - A replica whose disk is sound keeps its identity, finds no damage and logs no error.
@@ -136,10 +136,10 @@ func (n *node) replaceEntries(record storage.Record) {
 	}
 }
 
-// last returns the position of the last entry that was synced, if that is known.
-func (l *replicaLog) last() (at storage.Position) {
-	if n := len(l.synced); n > 0 && l.synced[n-1] != nil {
-		at = l.synced[n-1].Position
+// lastOf returns the position of the last of some entries, if that is known.
+func lastOf(entries []*logEntry) (at storage.Position) {
+	if n := len(entries); n > 0 && entries[n-1] != nil {
+		at = entries[n-1].Position
 	}
 	return at
 }
@@ -154,6 +154,9 @@ func (n *node) hold(after storage.Position, entry storage.Entry) *logEntry {
 	if e == nil {
 		e = new(next)
 		n.log.group.entries[e.Position] = e
+		if last := lastOf(n.log.group.committed); last.Term < e.Term && e.Index <= last.Index {
+			n.sim.violate("%s saved %v, whose leader lacked the committed entry %v", n, e.Position, last)
+		}
 	} else if e.hash != next.hash || e.previous != after {
 		n.sim.violate("%s saved an entry at %v that differs from a peer's, or follows another", n, e.Position)
 	}

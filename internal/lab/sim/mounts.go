@@ -73,7 +73,7 @@ func missMounts(n *injector, victims []*node) func() {
 	if len(victims) == protocol.Sites && !n.cluster.healed {
 		n.reach(mostUnmountedPath)
 		f := pick(n.Rand, unmountMost(wipe), unmountMost(restoreFounded), unmountMost(wipe, restoreFounded))
-		n.inflict(f, shuffled(n.Rand, victims)[:pick(n.Rand, 3, 3, 4, 5)], n.Between(time.Second, 5*time.Second))
+		n.inflict(f, shuffled(n.Rand, victims)[:pick(n.Rand, 3, 3, 4, 5, 5)], n.Between(time.Second, 5*time.Second))
 	}
 	return func() {}
 }

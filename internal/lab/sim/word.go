@@ -77,7 +77,7 @@ func cloneAfterWord(n *injector, victims []*node) func() {
 			}
 		})
 	}
-	elected := func(v *node) bool { return v.log.last().Term > old.log.last().Term }
+	elected := func(v *node) bool { return lastOf(v.log.synced).Term > lastOf(old.log.synced).Term }
 
 	carries = func(from, to *world.Host, lane protocol.Lane) bool {
 		return from != old.Host && to != old.Host && lane != protocol.Ordered && lane != protocol.Bulk
