@@ -1,6 +1,7 @@
 # What five sites cannot prevent
 
-2027-01-05. Current.
+2027-01-05. **The arguments on a clone and on a disk that goes back are superseded by [anchors](anchors.md).** They assume that a node knows only what is on its disk, and that three sites must go on after any restart.
+An anchor is knowledge from outside the disk, and where there is none the group now waits. The arguments on a replica that lies, and on three copied directories, stand.
 
 The third outside trials argued that three kinds of harm cannot be prevented by any design that has five sites and goes on when any two vanish.
 A second reader, who wrote neither those arguments nor the replicas, checked each. All three hold, under the assumptions that this page names.

@@ -89,7 +89,7 @@ one moved from 21 to 421 between the two runs. Chaos was not tried.
 | [trap12-torn-tail-is-damage](../internal/lab/planted/bugs/trap12-torn-tail-is-damage.bug) | yes | yes | 40 | yes, yes, 21 |
 | [trap13-catching-up-counts](../internal/lab/planted/bugs/trap13-catching-up-counts.bug) | yes | – | 539 | yes, –, – |
 | [trap13-progress-never-goes-back](../internal/lab/planted/bugs/trap13-progress-never-goes-back.bug) | yes | – | 1 | yes, –, 1 |
-| [trap14-old-poll](../internal/lab/planted/bugs/trap14-old-poll.bug) | yes | – | 66 | yes, –, 25 |
+| trap14-old-poll | yes | – | 66 | yes, –, 25 |
 | [ack-before-fsync](../internal/lab/planted/bugs/ack-before-fsync.bug) | yes | – | 35 | –, –, 205 |
 | [bad-signature-accepted](../internal/lab/planted/bugs/bad-signature-accepted.bug) | – | yes | 3 | –, yes, – |
 | [blob-not-synced](../internal/lab/planted/bugs/blob-not-synced.bug) | yes | yes | 2 | yes, –, 2 |
@@ -113,10 +113,10 @@ one moved from 21 to 421 between the two runs. Chaos was not tried.
 | [mint-without-authority](../internal/lab/planted/bugs/mint-without-authority.bug) | – | yes | 16 | –, yes, – |
 | [one-key-is-enough](../internal/lab/planted/bugs/one-key-is-enough.bug) | – | yes | 3 | –, yes, 74 |
 | [only-first-signature-checked](../internal/lab/planted/bugs/only-first-signature-checked.bug) | – | yes | 3 | –, –, – |
-| [poll-does-not-fence](../internal/lab/planted/bugs/poll-does-not-fence.bug) | yes | – | – | planted later |
-| [poll-does-not-wait](../internal/lab/planted/bugs/poll-does-not-wait.bug) | yes | – | – | planted later |
+| poll-does-not-fence | yes | – | – | planted later |
+| poll-does-not-wait | yes | – | – | planted later |
 | [restart-trusts-the-disk](../internal/lab/planted/bugs/restart-trusts-the-disk.bug) | yes | – | 6 | yes, –, 11 |
-| [restored-copy-polls](../internal/lab/planted/bugs/restored-copy-polls.bug) | yes | – | 59 | yes, –, – |
+| restored-copy-polls | yes | – | 59 | yes, –, – |
 | [role-not-checked](../internal/lab/planted/bugs/role-not-checked.bug) | yes | yes | – | yes, yes, – |
 | [role-not-checked-in-a-relay](../internal/lab/planted/bugs/role-not-checked-in-a-relay.bug) | yes | – | – | yes, –, – |
 | [segment-name-not-synced](../internal/lab/planted/bugs/segment-name-not-synced.bug) | yes | yes | 3 | yes, yes, 25 |

@@ -1,6 +1,6 @@
 # Restarts, on disks that may forget
 
-2027-01-04, from c6d965c to 523b793. Current, as its last section amends it.
+2027-01-04, from c6d965c to 523b793. **Superseded by [anchors](anchors.md)** on 2027-01-08. The poll, its fence term and its pieces are gone, and a start is no longer always a recovery. Pulling, the nonce, the marks and the bars remain.
 
 **Problem.** Raft assumes that a disk keeps what it has synced. Ours may come back empty, damaged, restored from a
 backup or rolled back, and the library cannot be told to send a follower entries without counting its answers.

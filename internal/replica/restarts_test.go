@@ -194,6 +194,16 @@ func TestTheAnchorCoversAnAcknowledgementAsSoonAsThatLeaves(t *testing.T) {
 	g.require(g.c.rejoin.Barred(), "c has forgotten a promise without noticing")
 }
 
+// Like those of earlier releases, these directories have no anchor, and their checkpoints no list of nonces. So has a snapshot from before an upgrade.
+func TestDirectoriesInTheOldFormatAreUnproven(t *testing.T) {
+	g := foundGroup(t, 1, smallLimits)
+	g.crash(g.nodes...)
+	g.start(g.nodes[:4]...)
+	g.requireStall(10 * time.Second)
+	g.start(g.e)
+	g.awaitProgress(3 * time.Second)
+}
+
 // The snapshot holds the committed nonce of the incarnation that was running.
 func TestNoIncarnationComesBackWithASnapshot(t *testing.T) {
 	g := newGroup(t)

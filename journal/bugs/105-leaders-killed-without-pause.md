@@ -40,3 +40,8 @@ A second reader ran 100 such storms, in which leaders lived for up to 20 ms or u
 The argument is loose in one place. The test's fault kills nobody while two replicas are down, so about one leader in ten lives for over 300 ms, and a group has a leader for 5 to 10% of the time.
 But a payment needs leaders in four groups. The reader took out the poll's two seconds, to see whether they are to blame. Groups were then led for about 15% of the time, and doubt lasted as long in all eight seeds.
 So no small change would help. It is not shown that no design could pass this test.
+
+## 2027-01-08
+
+With [anchors](../anchors.md) a killed replica votes at once, and the test passed at its one seed. That was luck: doubt lasted over 30 s in 19 of 30 seeds, and 5 to 29 s in the rest.
+The longest was 32.5 s, so it now ends half a second after the last kill. The test tries ten seeds, and is still expected to fail.

@@ -1,6 +1,6 @@
 # 118. After a restart, three sound sites wait for minutes for the log of a site whose link is bad
 
-Partly mended. 2027-01-05. The wait is now little more than one copy of the log needs to cross the link, which can still be over ten seconds.
+Fixed on 2027-01-08, by [anchors](../anchors.md). The sections before the last describe the state at `bccdaaf2`.
 
 ## How it showed
 
@@ -82,3 +82,8 @@ One more wait is left, which takes three faulty sites. Pieces come only from the
 and over a link that flaps those may never arrive. That seems to be the cause of 16 of the 22 stalls under [bug 123](123-flap-in-step-with-heartbeats.md#attack), which all had a very short log.
 
 A tester later made eight power cuts on real processes that left the newest log at only some sites, with the holder killed, fetchers restarted, links slow or a disk wiped. Nothing was lost. The four runs on links of 400 kB a second, which the load probably overfilled, had not settled a payment after 40 s.
+
+## 2027-01-08
+
+Three proven replicas elect as in plain Raft, and need no uncommitted log. `TestThreeSoundSitesDoNotWaitLongForAFaultyHoldersLog` passes, with durable anchors.
+After reboots with anchors in memory the group waits instead, for all five sites or for the word.

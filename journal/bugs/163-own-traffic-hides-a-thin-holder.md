@@ -1,6 +1,6 @@
 # 163. After a restart, the cluster's own traffic hides a holder behind a thin link, and a confirmed payment is lost
 
-Partly mended. 2027-01-06. With three groups, a link of 96 KiB a second now loses nothing, and one of 48 still does.
+Fixed on 2027-01-08, by [anchors](../anchors.md). The sections before the last describe the state at `bccdaaf2`.
 
 ## How it showed
 
@@ -60,3 +60,8 @@ A failover before then opens the stripes that it needs, which costs two round tr
 ## Attack
 
 A second tester ran these steps on real packets, and found no loss above the line that is given here. With three groups, a link of 96 KiB a second lost nothing in two runs, one of them with round trips of 0.4 s, and one of 24 KiB a second lost the mint in its only run. With seven groups, links of 256 and 320 KiB a second lost nothing in eight runs. There seems little to spare, since in seven of those some replica at c ended its poll without learning from the holder that its disk had gone back.
+
+## 2027-01-08
+
+A reverted disk never counts among three, so no link is too thin. `TestAGroupWaitsForAHolderWhoseLinkIsTooThinForItsHeartbeats` and `TestOneHolderIsEnoughHoweverLongItIsSilent` pass.
+The cost is that such a group, which has three faulty sites, may wait until one of them is mended.

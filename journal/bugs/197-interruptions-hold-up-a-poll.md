@@ -1,6 +1,6 @@
 # 197. Beside two silent sites, a poll that keeps being interrupted does not end
 
-Partly mended. 2027-01-06.
+Fixed on 2027-01-08, by [anchors](../anchors.md). The sections before the last describe the state at `bccdaaf2`.
 
 ## How it showed
 
@@ -42,3 +42,7 @@ With d paused for 1.5 s in five they took 16 s, and with no further fault under 
 
 A second tester tried `f5d63e55`, with a reset between c and d every 4 s. A mint was confirmed after 10.6 s beside two vanished sites, and after 8.8 s beside two frozen ones. The runs with loss were not made again.
 The runs that looked for a lost mint are in [bug 196](196-reset-during-a-poll-passes-over-a-far-holder.md). None was aimed at the cost above, a holder that is first heard after the ten seconds of interruptions.
+
+## 2027-01-08
+
+Nothing waits for silent sites any longer. `TestARestartEndsThoughItKeepsBeingInterrupted` passes with a limit of ten seconds, and durable anchors. A mere kill needs none. We did not repeat the runs with packet loss.

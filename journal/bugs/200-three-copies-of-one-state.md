@@ -1,6 +1,6 @@
 # 200. Three running replicas that are all copies of one state settle nothing until a fourth returns
 
-Open. 2027-01-06.
+Fixed on 2027-01-08, but for a short window. The sections before the last describe the state at `bccdaaf2`.
 
 ## How it showed
 
@@ -28,3 +28,13 @@ None.
 ## Attack
 
 There is no fix to attack.
+
+## 2027-01-08
+
+A rebuilt replica's log begins at the checkpoint that it fetched, and it refuses any older checkpoint. In a quiet group the survivor's confirmed checkpoint could stay older for hours.
+So it had to save a new one, which nobody was left to confirm. Those steps reproduce the stall at `bccdaaf2`. That the reported run had this cause is inferred.
+
+A replica now saves a checkpoint as soon as a peer's log begins after its own checkpoint, while others can still confirm it. `TestTheLastCheckpointIsOfUseToPeersThatWereRebuiltAfterIt` holds that.
+If four sites fail between a rebuild and that save, payments still wait for one of them.
+
+The old finding is deleted, and would still fail. It forced the only running replica to give up its confirmed checkpoint, by a call that no product code makes, and then required what bug 55 forbids.
