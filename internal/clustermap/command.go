@@ -10,6 +10,7 @@ import (
 
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/health"
+	"kestrel.example/kestrel/internal/protocol/release"
 	"kestrel.example/kestrel/internal/protocol/wire"
 )
 
@@ -39,6 +40,7 @@ const (
 	List      Verb = "list"       // Role, Name and Serial, of an auditor or an operator
 	Revoke    Verb = "revoke"     // Provider, Serial or both
 	Limit     Verb = "limit"      // Provider and Amount
+	Finalise  Verb = "finalise"   // Level and Without
 	LimitDust Verb = "limit-dust" // Provider and Amount
 	Retain    Verb = "retain"     // Seconds and At
 	Wait      Verb = "wait"       // Job and Seconds; the map's leader says how much is left of a cut's wait
@@ -64,6 +66,8 @@ type Command struct {
 	Seconds   int64                      `json:"seconds,omitzero"`
 	At        int64                      `json:"at,omitzero"`    // the Unix time on the caller's clock
 	After     uint64                     `json:"after,omitzero"` // the version for which the facts were gathered
+	Level     release.Level              `json:"level,omitzero"`
+	Without   protocol.SiteSet           `json:"without,omitzero"` // the sites that are excused
 
 	// The map's leader fills in the rest, whatever the caller sent.
 	Caller Caller `json:"caller"`
@@ -100,13 +104,13 @@ func DecodeCommand(text []byte) (c Command, err error) {
 	if c.Format > format {
 		return c, fmt.Errorf("the command has an %w: run the release that wrote it", wire.ErrVersion)
 	}
-	return c, err
+	return c, cmp.Or(err, checkFields(text))
 }
 
 // NeedsReports reports whether the command is judged by the nodes' reports.
 func (c Command) NeedsReports() bool {
 	_, _, ofANode := protocol.HolderOf(c.Serial)
-	return c.Verb == Remove || c.Verb == Move || c.Verb == CallOff || c.Verb == Advance || c.Verb == Revoke && ofANode
+	return c.Verb == Finalise || c.Verb == Remove || c.Verb == Move || c.Verb == CallOff || c.Verb == Advance || c.Verb == Revoke && ofANode
 }
 
 // Made returns a version that has the effect of the command with a token, if that was carried
@@ -133,6 +137,9 @@ func (m *Map) Apply(c Command) (*Map, error) {
 	if err := c.authorize(m); err != nil {
 		return nil, err
 	}
+	if err := m.allows(c); err != nil {
+		return nil, err
+	}
 	// The reports may be from before commands that came first, so a node that is now revoked or replaced counts as silent.
 	c.Facts.Reports = slices.DeleteFunc(slices.Clone(c.Facts.Reports), func(r health.Report) bool {
 		generation := m.Nodes[r.Node].Generation
@@ -157,6 +164,9 @@ func (m *Map) Apply(c Command) (*Map, error) {
 	}
 	next.MadeAt = c.Facts.Now.UTC()
 	if err := errors.Join(next.Check(), next.keeps(m)); err != nil {
+		return nil, err
+	}
+	if err := next.allows(next); err != nil {
 		return nil, err
 	}
 	return next, nil
@@ -209,6 +219,8 @@ func (c Command) carryOut(m *Map) (err error) {
 		err = c.changeCredentials(m)
 	case Limit:
 		err = m.Limit(c.Provider, c.Amount)
+	case Finalise:
+		err = m.finalise(c.Level, c.Without, c.Facts)
 	case LimitDust:
 		err = m.LimitDust(c.Provider, c.Amount)
 	case Retain:

@@ -49,6 +49,9 @@ func (m *Machine) Apply(entry []byte) {
 		return
 	}
 	if next, err := m.current.Apply(command); err == nil {
+		if err := checkKnown(next.Topology.Level); err != nil {
+			panic(err)
+		}
 		m.current = next
 	}
 }

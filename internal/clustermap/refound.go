@@ -31,6 +31,9 @@ func (s Succession) Check() error {
 // checkWork returns an error if the new version lacks what a job has done to the groups in the old one.
 func (s Succession) checkWork() error {
 	m, other := s.New, s.Old
+	if m.Topology.Level < other.Topology.Level {
+		return fmt.Errorf("version %d lacks the rise to level %d", m.Version, other.Topology.Level)
+	}
 	dropped := func(shard uint16) bool { return shard >= m.NextShard && !slices.Contains(m.Topology.Shards, shard) }
 	if slices.ContainsFunc(other.Topology.Shards, dropped) || m.NextShard < other.NextShard ||
 		len(m.Topology.Coordinators) < len(other.Topology.Coordinators) || m.Topology.Goal.Number < other.Topology.Goal.Number {

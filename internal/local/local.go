@@ -59,9 +59,10 @@ type Cluster struct {
 	stopFollowing  func()      // the map
 	held           []io.Closer // the directory's lock and the ports' reservations
 
-	mu      sync.Mutex
-	lives   map[protocol.Node][]*process // each node's processes; one that is moving has two running
-	crashes []error
+	mu       sync.Mutex
+	lives    map[protocol.Node][]*process // each node's processes; one that is moving has two running
+	programs map[protocol.Node]string     // see [Cluster.Install]
+	crashes  []error
 	// oldCrashes is how many of them came before the last Restart.
 	oldCrashes int
 	closed     bool

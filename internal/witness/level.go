@@ -26,7 +26,7 @@ func (r *Record) Begin(request Request) error {
 		return fmt.Errorf("it is of level %d, and follows one of level %d", request.Level, r.Level())
 	case request.Level > r.Level():
 		r.level.Set(request.Level)
-		r.Note(func(c *wire.Codec) { c.Format(&request.Level) })
+		r.Note(func(c *wire.Codec) { wire.Number(c, &request.Level) })
 	}
 	return nil
 }

@@ -43,6 +43,7 @@ type Client struct {
 	dial       cluster.DialFunc
 	heard      atomic.Uint32 // the sites at which some admin port has ever answered a question for the map
 	fence      fence
+	later      atomic.Pointer[cluster.LaterMapError]
 
 	mu         sync.Mutex
 	transports map[protocol.Node]*http.Transport
@@ -200,13 +201,16 @@ func isForbidden(err error) bool {
 
 // Survey spends up to half of the time on learning the newest map, and returns that with its nodes' reports.
 // If the map's replicas cannot vouch for it, and the reports name a later version, it fetches that and takes as long again.
-// The error says that the nodes refuse the client's credential, so that the lack of their reports means nothing.
+// The error says that the nodes refuse the client's credential, so that the lack of their reports means nothing, or that this program is too old.
 func (c *Client) Survey(ctx context.Context, timeout time.Duration) (*clustermap.Map, []health.Report, error) {
 	first, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	learning, stop := context.WithTimeout(first, timeout/2)
 	defer stop()
 	m, unvouched := c.Latest(learning)
+	if err := c.outdated(); err != nil {
+		return m, nil, err
+	}
 	reports, err := c.gather(first, m.Nodes)
 	if unvouched == nil {
 		return m, reports, err

@@ -94,7 +94,7 @@ func (n Notary) DecodeCopy(text []byte, held *clustermap.Map) (*clustermap.Map, 
 	}
 	m, err := clustermap.Decode(signed.Map)
 	if err != nil {
-		return nil, err
+		return nil, n.unreadable(signed, hash, held, err)
 	}
 	if held == nil {
 		held = m

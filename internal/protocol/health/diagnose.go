@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/release"
 )
 
 // A Level says how bad something is.
@@ -31,6 +32,9 @@ type Status struct {
 	// Waits lists the groups that wait for absent sites, or for the operator's word.
 	Waits   []ProofWait `json:"waits"`
 	Reboots Reboots     `json:"reboots,omitzero"`
+
+	ClusterLevel release.Level `json:"cluster_level"` // that the map holds
+	Releases     []Release     `json:"releases"`
 
 	Groups        []Group `json:"groups"`
 	Coins         int64   `json:"coins"`
@@ -116,6 +120,7 @@ type Cluster struct {
 // Diagnose judges the cluster by the reports of those of its nodes that answered.
 func (c Cluster) Diagnose(reports []Report) Status {
 	s := Status{Groups: arrange(c.Nodes, reports), Problems: []Problem{}, Jobs: []Job{}, Waits: []ProofWait{}}
+	s.Releases = Releases(reports)
 	s.addUp(reports)
 	s.countSpareSites()
 	if len(c.OtherMap) > 0 { // such a node refuses any that has been added or moved since the fork
@@ -131,7 +136,7 @@ func (c Cluster) Diagnose(reports []Report) Status {
 // Unasked is the status of a cluster that could not be asked. It says nothing of payments.
 func Unasked(why error) Status {
 	problem := Problem{Degraded, why.Error(), "Ask again with an operator's credential that has not been revoked."}
-	return Status{Level: Degraded, Summary: "The cluster could not be asked how it is.", Problems: []Problem{problem}, Jobs: []Job{}, Waits: []ProofWait{}, Groups: []Group{}}
+	return Status{Level: Degraded, Summary: "The cluster could not be asked how it is.", Problems: []Problem{problem}, Jobs: []Job{}, Waits: []ProofWait{}, Groups: []Group{}, Releases: []Release{}}
 }
 
 func arrange(nodes []protocol.Node, reports []Report) []Group {

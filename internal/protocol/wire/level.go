@@ -18,8 +18,10 @@ func (c *Codec) Since(level release.Level) bool { return c.level >= level }
 // Format codes the first byte of a log entry or a checkpoint, which gives the level of all that follows.
 // It fails with [ErrVersion] on reading a level that this program does not know.
 func (c *Codec) Format(level *release.Level) {
-	format := BaseFormat + *level
-	if Number(c, &format); format < BaseFormat || format > BaseFormat+release.Newest {
+	first := [1]byte{BaseFormat + byte(*level)}
+	c.Fixed(first[:])
+	format := release.Level(first[0])
+	if format < BaseFormat || format > BaseFormat+release.Newest {
 		if !c.reading {
 			panic(fmt.Sprintf("wire: this program cannot write level %d", *level))
 		}

@@ -2,7 +2,6 @@ package consensus
 
 import (
 	pb "go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/wire"
@@ -137,9 +136,8 @@ func (n *Node) UpdateMembers() {
 // applyChange reads only our own account of the change, and translates it again,
 // because the library panics at a change that makes no sense.
 func (n *Node) applyChange(data []byte) (known bool) {
-	var proposed pb.ConfChangeV2
-	var ch change
-	if proto.Unmarshal(data, &proposed) != nil || wire.Unmarshal(proposed.Context, ch.code) != nil {
+	ch, known := parseChange(data)
+	if !known {
 		return false
 	}
 	if next, cc := ch.apply(n.members.Members); cc != nil {
