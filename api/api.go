@@ -27,6 +27,10 @@ const (
 // HeartbeatInterval is the longest that a live server leaves a stream silent.
 const HeartbeatInterval = 100 * time.Millisecond
 
+// ClockLeadHeader comes with an answer to Info whose time is ahead of the host's clock, and says by how many seconds.
+// It is not a field of the answer, since clients compare the sites' answers, even in the fields that they do not know.
+const ClockLeadHeader = "Kestrel-Clock-Lead-Seconds"
+
 // TicketPrefix begins every ticket.
 const TicketPrefix = "kestrel-ticket-"
 

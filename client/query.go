@@ -26,6 +26,9 @@ type Info struct {
 	AdmissionWindow time.Duration
 	// ClockOffset is how far the cluster's clock was ahead of ours when Info was called, to a few seconds.
 	ClockOffset time.Duration
+	// ClockLead is how far the cluster's clock is ahead of its own hosts'. It is zero, unless wrong clocks at three sites have
+	// once put it there. Add it to a time of day to get an expiry.
+	ClockLead time.Duration
 	// Home is the name of the client's home site.
 	Home string
 
@@ -58,6 +61,7 @@ func (i Info) Expiry() int64 {
 func (c *Client) Info() Info {
 	info, offset := *c.info.Load(), time.Duration(c.clockOffset.Load())
 	info.ClockOffset, info.offset, info.offsetThen = offset, &c.clockOffset, offset
+	info.ClockLead = time.Duration(c.leads.agreed.Load())
 	return info
 }
 

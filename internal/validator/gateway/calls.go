@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"strconv"
 	"context"
 	"errors"
 	"sync"
@@ -33,20 +34,25 @@ func (s providerService) Info(context.Context, *connect.Request[api.InfoRequest]
 			validators = append(validators, &api.ValidatorAddress{Site: n.Site.String(), Address: addressOf(n), Serial: n.Serial(generation)})
 		}
 	}
-	return connect.NewResponse(&api.InfoResponse{
+	lead := s.config.Core.ClockLead()
+	response := connect.NewResponse(&api.InfoResponse{
 		Network:                s.network.String(),
 		ProtocolVersion:        money.Version,
 		KeyVersion:             uint32(s.config.Keys.Latest()),
 		Issuer:                 s.issuer.String(),
 		Limits:                 api.PublishedLimits(),
 		AdmissionWindowSeconds: uint32(s.config.Cluster.Genesis.AdmissionWindowSeconds),
-		ServerTime:             time.Now().Add(s.config.Core.ClockLead()).Unix(),
+		ServerTime:             time.Now().Add(lead).Unix(),
 		Node:                   s.config.Self.String(),
 		Address:                addressOf(s.config.Self),
 		Validators:             validators,
 		MapVersion:             m.Version,
 		Roll:                   s.rolls.of(m),
-	}), nil
+	})
+	if lead > 0 {
+		response.Header().Set(api.ClockLeadHeader, strconv.Itoa(int(lead/time.Second)))
+	}
+	return response, nil
 }
 
 // rolls keeps the roll of the latest map, since making it takes a hash of the whole map.
