@@ -1,6 +1,6 @@
 # 190. A short admission window still upsets a provider with a very low limit, and one of a second upsets any
 
-Open. 2027-01-06.
+Mended. 2027-01-08.
 
 ## How it showed
 
@@ -20,16 +20,19 @@ In the second case the time is rounded down twice, by the site that tells it and
 
 ## Fix
 
-None has been tried. The client could ask one question at a time, and halve the range with each. The cluster file could refuse a window of one second.
+The sites' times cost the provider nothing, and each bounds that site's offset to within a second and the length of the call. If three sites are surely ahead of the client's offset, or surely behind, it moves to the nearest of them.
+It asks questions only if no three sites are near the result. Asking one at a time was not tried, since the provider's own expired payments would still have used up its allowance.
+
+`Info.Expiry` rounds half of the window up. No window is refused, so every cluster file that opened before still does.
 
 ## Tests
 
-`TestAShortWindowUpsetsNoClient` has both cases. It has the build tag `findings`, and is expected to fail.
+`TestAShortWindowUpsetsNoClient` has both cases, and `TestThreeRightClocksCorrectASmallErrorInOneRoundAtNoCost` adds two wrong clocks. Neither case was run again on real processes.
 
 ## Cost
 
-None.
+A client that hears fewer than three right clocks still needs its questions to be answered.
 
 ## Attack
 
-There is no fix to attack.
+No second tester has attacked the fix.
