@@ -27,4 +27,4 @@ A caller that sent fields of its own must stop. A missing `index` or `keyVersion
 
 ## Attack
 
-No second tester has attacked the fix.
+The first fix allowed the issuer a value of 0 only at index 0. A run of `chaos` then never ended its final reads, since one of its cheats looks up an authority coin at index 1. Any index is now allowed.

@@ -1,9 +1,9 @@
 package gateway
 
 import (
-	"strconv"
 	"context"
 	"errors"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -129,10 +129,10 @@ func (s providerService) Coins(ctx context.Context, r *connect.Request[api.Coins
 	return connect.NewResponse(&api.CoinsResponse{States: states}), nil
 }
 
-// parseCoin refuses a value of 0, which is how a missing one reads, unless the coin could be the issuer's authority coin.
+// parseCoin refuses a value of 0, which is how a missing one reads, unless the owner is the issuer, whose authority coin has that value.
 func (g *Gateway) parseCoin(message *api.Coin) (money.Coin, error) {
 	coin, err := message.Parse()
-	if err == nil && coin.Value == 0 && (coin.Owner != g.issuer || coin.Index != 0) {
+	if err == nil && coin.Value == 0 && coin.Owner != g.issuer {
 		err = errors.New(`the field "value" is missing, or 0: only the issuer's authority coin is worth nothing`)
 	}
 	return coin, err

@@ -41,7 +41,6 @@ func TestAMissingOrUnknownFieldIsRefusedByName(t *testing.T) {
 		{apiconnect.ProviderServiceCoinsProcedure, `{"coins": [{"payment": HEX, "owner": OWNER, "amount": 5}]}`, "amount"},
 		{apiconnect.ProviderServiceCoinsProcedure, `{"coins": [{"payment": HEX, "owner": OWNER, "value": 5, "idx": 1}]}`, "idx"},
 		{apiconnect.ProviderServiceCoinsProcedure, `{"coins": [{"payment": HEX, "owner": OWNER}]}`, "value"},
-		{apiconnect.ProviderServiceCoinsProcedure, `{"coins": [{"payment": HEX, "owner": ISSUER, "index": 1}]}`, "value"},
 		{apiconnect.ProviderServiceCoinsProcedure, `{"coins": [{"payment": HEX, "value": 5}]}`, "owner"},
 		{apiconnect.ProviderServiceCoinsProcedure, `{"coins": [{"owner": OWNER, "value": 5}]}`, "payment"},
 		{apiconnect.ProviderServiceInfoProcedure, `{"verbose": true}`, "verbose"},
@@ -85,10 +84,10 @@ func TestAFieldThatIsMissingFromProtobufIsRefusedByName(t *testing.T) {
 
 func TestAFieldWhoseZeroIsValidMayBeLeftOut(t *testing.T) {
 	r := newRig(t)
-	message := fmt.Sprintf(byteOrderMark+`{"coins": [{"payment": "%s", "owner": "%s"}, {"payment": "%[1]s", "owner": "%[3]s", "key_version": 0, "value": 5}]}`+"\r\n", money.ID{1}, r.issuer, payer.Owner())
+	message := fmt.Sprintf(byteOrderMark+`{"coins": [{"payment": "%s", "owner": "%s"}, {"payment": "%[1]s", "owner": "%[2]s", "index": 1}, {"payment": "%[1]s", "owner": "%[3]s", "key_version": 0, "value": 5}]}`+"\r\n", money.ID{1}, r.issuer, payer.Owner())
 	response := must(r.as(protocol.Provider).Post(r.url+apiconnect.ProviderServiceCoinsProcedure, "application/json", strings.NewReader(message)))
-	if answer := wholeAnswer(response); strings.Count(answer, "COIN_STATE_ABSENT") != 2 {
-		t.Errorf("questions about an authority coin and a first output got %s", answer)
+	if answer := wholeAnswer(response); strings.Count(answer, "COIN_STATE_ABSENT") != 3 {
+		t.Errorf("questions about two authority coins and a first output got %s", answer)
 	}
 }
 
