@@ -1,6 +1,7 @@
 package local
 
 import (
+	"encoding/json"
 	"errors"
 	"io/fs"
 	"os"
@@ -42,11 +43,55 @@ func (c *Cluster) linkAnchors() {
 }
 
 // forgetAnchors removes those that are outside the cluster's directory, which may be removed at any time once the cluster has stopped.
-// Its next start has all five sites, and so needs none.
 func (c *Cluster) forgetAnchors() {
 	c.linked = false
 	_ = storage.RemoveAnchors(storage.MemoryAnchors(), c.Config.AnchorPrefix()) // they only take room
 	if c.Anchors.Separate() {
 		_ = storage.RemoveAnchors(string(c.Anchors), c.Config.AnchorPrefix())
 	}
+}
+
+// A stopped cluster's anchors wait in its own directory, so that stopping it is no reboot, and removing it leaves nothing behind.
+// They are the body of a manifest, which tells a copy or a restored backup from the original. Their names tie them to this boot.
+func (c *Cluster) openSavedAnchors() (*storage.Dir, error) {
+	return storage.OpenDir(filepath.Join(c.Config.Dir(), "memory"))
+}
+
+// saveAnchors puts a copy of the anchors in memory there, once every node has stopped.
+func (c *Cluster) saveAnchors() error {
+	if _, err := os.Stat(c.Config.Path()); err != nil { // the directory has been removed already
+		return err
+	}
+	memory, anchors := os.DirFS(storage.MemoryAnchors()), map[string][]byte{}
+	names, _ := fs.Glob(memory, c.Config.AnchorPrefix()+"*.*")
+	for _, name := range names {
+		anchors[name], _ = fs.ReadFile(memory, name) // an empty anchor is as good as none
+	}
+	saved, err := c.openSavedAnchors()
+	if err != nil {
+		return err
+	}
+	defer saved.Close()
+	body, _ := json.Marshal(anchors)
+	return storage.WriteManifest(saved, storage.Manifest{Body: body, Original: true})
+}
+
+// restoreAnchors moves them back before any node starts. It keeps any anchor that has been written since.
+func (c *Cluster) restoreAnchors() error {
+	saved, err := c.openSavedAnchors()
+	if err != nil {
+		return err
+	}
+	defer saved.Close()
+	var anchors map[string][]byte
+	if m, err := storage.ReadManifest(saved); err != nil || !m.Original || json.Unmarshal(m.Body, &anchors) != nil || !c.linked {
+		return nil // the nodes start as after a reboot
+	}
+	for name, content := range anchors {
+		path := filepath.Join(storage.MemoryAnchors(), filepath.Base(name))
+		if _, missing := os.Lstat(path); missing != nil {
+			err = errors.Join(err, os.WriteFile(path, content, 0o600))
+		}
+	}
+	return errors.Join(err, saved.Remove(storage.ManifestName))
 }

@@ -195,11 +195,14 @@ func (c *Cluster) carryOn(plan cluster.Plan) error {
 		return fmt.Errorf("%s is of a real cluster, not one made to run on this machine: use another directory", c.Config.Path())
 	}
 	c.linkAnchors()
+	if err := c.restoreAnchors(); err != nil {
+		return err
+	}
 	c.Config.Nodes, c.Config.Shaper = plan.Nodes, plan.Shaper
 	return c.Config.Save()
 }
 
-// Close cuts the power of every node, which loses nothing that was confirmed. It leaves the directory.
+// Close kills every node, which loses nothing that was confirmed. It leaves the directory.
 func (c *Cluster) Close() {
 	c.mu.Lock()
 	c.closed = true
@@ -209,6 +212,9 @@ func (c *Cluster) Close() {
 		c.Kill(c.EveryNode()...)
 		c.WAN.Close()
 		c.Admin.Close()
+	}
+	if c.linked && c.WAN != nil {
+		_ = c.saveAnchors() // without them, the next start is as after a reboot
 	}
 	if c.linked {
 		c.forgetAnchors()
