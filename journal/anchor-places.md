@@ -32,7 +32,7 @@ That is why the change is a command, which holds the replicas stopped. For the s
 **`data` is the node's directory, and not the data directory.** The data stays one flat directory, and an anchor beside it still shows a data disk that was not mounted.
 A backup of the host carries that anchor along, so a durable anchor never proves a directory that is a copy.
 
-**A separate device** is judged by its device number. That catches a missing mount above the data's own file system. It cannot see two volumes that one snapshot covers, which is what the operator asserts.
+**A separate device** is judged by its device number. That cannot see two volumes that one snapshot covers, which is what the operator asserts.
 
 **New replicas** take what their site's other replicas report, and the command says so. If those are silent or differ, they get `memory`.
 Remembering the choice of `init` was simpler, but would hand out `data` after a site had withdrawn it.
