@@ -129,6 +129,7 @@ func (h harm) apply(sound, older []byte) []byte {
 // nothing new. Whatever refuses must name a remedy, and the file that was not harmed must have everything.
 func (h *history) judge(t *testing.T, target string, harm harm) (noticed bool) {
 	lay := func() {
+		onAnotherMachine()
 		for path, content := range h.files {
 			if path == target {
 				content = harm.apply(content, h.older[path])

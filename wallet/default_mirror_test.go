@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	bolt "go.etcd.io/bbolt"
 
@@ -17,6 +18,19 @@ func removeAll(pattern string) {
 		check(os.Remove(path))
 	}
 }
+
+// The tests make thousands of wallets, so they have a cache directory of their own.
+func TestMain(m *testing.M) {
+	cache := must(os.MkdirTemp("", "cache"))
+	defer os.RemoveAll(cache)
+	for _, variable := range []string{"XDG_CACHE_HOME", "HOME", "LocalAppData"} {
+		check(os.Setenv(variable, cache))
+	}
+	m.Run()
+}
+
+// onAnotherMachine forgets how far every wallet has come.
+func onAnotherMachine() { check(os.RemoveAll(filepath.Join(must(os.UserCacheDir()), "kestrel"))) }
 
 func withDefaults(t *testing.T, path string) testWallet {
 	return adopt(t, path, must(wallet.Create(path, phrase, network, issuer, wallet.Options{})))
@@ -41,6 +55,34 @@ func TestByDefaultOneLostOrOldFileLosesNothing(t *testing.T) {
 	check(os.Remove(wallet.DefaultMirror(path)))
 	wantError(t, errorOf(wallet.Open(path, wallet.Options{})), "kestrel wallet mirror")
 	wantBalance(t, l, adopt(t, path, must(wallet.Open(path, wallet.Options{Mirror: path + ".new"}))), 7)
+}
+
+func TestAWalletWhoseDirectoryIsPutBackIsStale(t *testing.T) {
+	l, ctx := newLedger(), t.Context()
+	w, bill := withDefaults(t, filepath.Join(t.TempDir(), "w")), must(create(t).NewRequest("bill", 5, time.Now().Add(time.Hour)))
+	sale := l.give(must(w.NewRequest("order-17", 250, time.Now().Add(time.Hour))).To, 1, 250)[0]
+	store, mirror := copyOf(t, w.path), copyOf(t, w.store.Mirror())
+	w.receiveAll(t, l, l.give(w.Address(), 1, 5))
+	must(w.PayRequest(ctx, l, bill))
+	must(w.Receive(ctx, l, sale))
+	check(errors.Join(w.Close(), os.Rename(store, w.path), os.Rename(mirror, w.store.Mirror())))
+
+	w = open(t, w.path)
+	wantErrorIs(t, errorOf(w.Receive(ctx, l, sale)), wallet.ErrDoubtful)
+	wantErrorIs(t, errorOf(w.PayRequest(ctx, l, bill)), wallet.ErrMaybePaid)
+	wantErrorIs(t, w.Check(ctx, l), wallet.ErrStale)
+	check(errors.Join(w.Accept(), w.Close()))
+	wantBalance(t, l, open(t, w.path), 250)
+}
+
+func TestTryingABackupLeavesTheLatestCopyAlone(t *testing.T) {
+	l, w := newLedger(), mirrored(t)
+	old := copyOf(t, w.store.Mirror())
+	w.earn(t, l, 7)
+	for backup, want := range map[string]error{old: wallet.ErrStale, copyOf(t, w.store.Mirror()): nil} {
+		wantErrorIs(t, restore(t, backup).Check(t.Context(), l), want)
+	}
+	wantBalance(t, l, open(t, w.path), 7)
 }
 
 func TestAStoreFromBeforeDefaultMirrorsStartsOne(t *testing.T) {

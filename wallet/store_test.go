@@ -161,9 +161,11 @@ func TestWalletRefusesAMirrorThatIsNotItsHistory(t *testing.T) {
 	check(os.Rename(oldMirror, mirror))
 	wantError(t, errorOf(wallet.Open(w.path, wallet.Options{})), "old copy")
 
+	onAnotherMachine()
 	fork := open(t, oldFile) // it makes the old mirror as long as the true one
 	fork.receiveAll(t, l, l.give(fork.Address(), 1, 9))
 	check(fork.Close())
+	onAnotherMachine()
 	wantError(t, errorOf(wallet.Open(w.path, wallet.Options{})), "old copy")
 
 	check(os.Remove(mirror))

@@ -24,35 +24,35 @@ var noteContext = []byte("current mirror")
 // notePaths returns where the notes on a lineage are: beside the store, and in the directory
 // where it began. They are named after its first mirror, so the store's own name does not matter.
 func (db *DB) notePaths(l lineage) (paths []string) {
-	words := strings.Fields(string(l))
-	if len(words) == 0 {
+	if l == "" {
 		return nil
 	}
 	for _, dir := range slices.Compact([]string{filepath.Dir(db.store.realPath()), db.state.Home}) {
-		paths = append(paths, filepath.Join(dir, "kestrel-"+words[1]+".current"))
+		paths = append(paths, filepath.Join(dir, "kestrel-"+l.first()+".current"))
 	}
 	return paths
 }
 
-// readNote returns the zero note if there is none.
-func (db *DB) readNote(path string) (n note, _ error) {
+// readSealed leaves a note as it is if there is no file.
+func (db *DB) readSealed(path string, note any) error {
 	sealed, err := os.ReadFile(path)
 	if errors.Is(err, os.ErrNotExist) {
-		return n, nil
+		return nil
 	} else if err != nil {
-		return n, err
+		return err
 	}
 	text, err := Unseal(db.keys.State, sealed, noteContext)
 	if err != nil {
-		return n, fmt.Errorf("%s, which names the current mirror, cannot be read: remove it, once you are sure that you have the latest wallet file or mirror", path)
+		return fmt.Errorf("%s, which names the current mirror, cannot be read: remove it, once you are sure that you have the latest wallet file or mirror", path)
 	}
-	return n, json.Unmarshal(text, &n)
+	return json.Unmarshal(text, note)
 }
 
 // checkCurrent fails if a note names a mirror that is neither the one with this lineage nor one before it.
 func (db *DB) checkCurrent(l lineage) error {
 	for _, path := range db.notePaths(l) {
-		n, err := db.readNote(path)
+		var n note
+		err := db.readSealed(path, &n)
 		if err != nil {
 			return err
 		}
@@ -70,8 +70,9 @@ func (db *DB) noteCurrent() error {
 		return nil // it has had no other mirror
 	}
 	for _, path := range db.notePaths(current.Lineage) {
-		n, err := db.readNote(path)
-		if err == nil && n != current {
+		var n note
+		err := db.readSealed(path, &n)
+		if err == nil && n.Lineage != current.Lineage {
 			err = WriteFile(path, Seal(db.keys.State, must(json.Marshal(current)), noteContext))
 		}
 		// A store works in a directory to which it may add no file.
