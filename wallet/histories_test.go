@@ -325,7 +325,7 @@ func salvageOf(t *testing.T, rows map[string][]byte) testWallet {
 		return nil
 	}))
 	check(db.Close())
-	store, _, err := wallet.Salvage(path, knownPhrase, damaged, network, issuer, wallet.Options{})
+	store, _, err := wallet.Salvage(path, knownPhrase, damaged, network, issuer, wallet.Options{NoMirror: true})
 	return adopt(t, path, must(store, err))
 }
 

@@ -73,7 +73,7 @@ func (o *overlap) goBack() {
 	var old testWallet
 	if len(o.copies) == 0 || o.oneIn(5) {
 		path := filepath.Join(o.t.TempDir(), "keys")
-		old = adopt(o.t, path, must(wallet.RestoreKeys(path, knownPhrase, network, issuer, wallet.Options{})))
+		old = adopt(o.t, path, must(wallet.RestoreKeys(path, knownPhrase, network, issuer, wallet.Options{NoMirror: true})))
 	} else {
 		old = open(o.t, copyOf(o.t, pick(o.story, o.copies)))
 	}

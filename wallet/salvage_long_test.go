@@ -56,7 +56,7 @@ func (h *trade) afterEachLostPage(t *testing.T, judge func(l *ledger, w testWall
 			l.unspent, l.outcomes = maps.Clone(h.ledger.unspent), maps.Clone(h.ledger.outcomes)
 			damaged, path := filepath.Join(t.TempDir(), "damaged"), filepath.Join(t.TempDir(), "new")
 			check(os.WriteFile(damaged, harm{kind: 5, page: uint16(page)}.apply(sound, nil), 0o600))
-			s, _, err := wallet.Salvage(path, phrase, damaged, network, issuer, wallet.Options{})
+			s, _, err := wallet.Salvage(path, phrase, damaged, network, issuer, wallet.Options{NoMirror: true})
 			w := adopt(t, path, must(s, err))
 			w.Resume(ctx, l)
 			w.Check(ctx, l)

@@ -1,6 +1,6 @@
 # 199. A mark that an older program left can keep a wallet from starting a third mirror
 
-Open. 2027-01-06.
+Closed by removing what it depended on. 2027-01-08.
 
 ## How it showed
 
@@ -13,11 +13,12 @@ The older mark names its successor only by a path. `replacedByAnother` compares 
 
 ## Fix
 
-None has been tried. The store would have to remember the path of every mirror that it has begun since the old one. We keep the fix for bug 194, since without it a wallet could sell twice.
+The older program was never released, and bccdaaf2 always writes a lineage in its mark. So the code that finished an older program's change of mirror, which was the fix of bug 194, is gone.
+A mark with no lineage now always counts as another copy's. That cannot sell twice, and a store that meets one in mid-change still opens once the old mirror is renamed.
 
 ## Tests
 
-`TestAThirdMirrorFollowsAnOlderProgramsUnfinishedChange` has the build tag `findings`, and is expected to fail.
+`TestAThirdMirrorFollowsAnUnfinishedChange` runs the same kill and loss with the mark that released programs write. `TestAMarkThatNamesNoLineageIsAnothers` keeps the refusal.
 
 ## Cost
 
@@ -25,4 +26,4 @@ None.
 
 ## Attack
 
-There is no fix to attack.
+Nobody but its author has tried the change yet.
