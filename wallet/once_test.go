@@ -132,6 +132,12 @@ func TestAKeyMintsAndRedeemsOnce(t *testing.T) {
 	if l.supply() != 75 {
 		t.Errorf("the supply is %d", l.supply())
 	}
+
+	l.before = func() error { return errLost }
+	pending := signed(must(w.PrepareMint(ctx, l, w.Address(), 5, 0)))
+	wantErrorIs(t, errorOf(w.Submit(ctx, l, pending)), wallet.ErrPending)
+	check(w.Close())
+	wantErrorIs(t, errorOf(w.Submit(ctx, l, pending)), wallet.ErrMaybePaid)
 }
 
 func TestASalvagedKeyPaysNothingAgain(t *testing.T) {

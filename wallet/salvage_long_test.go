@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -17,18 +18,18 @@ import (
 
 // A trade is a merchant's history, with all the kinds of record that a salvage has to rebuild.
 type trade struct {
-	ledger             *ledger
-	files              map[string][]byte
-	sales, mismatches  []wallet.Receipt // every second mismatch has been refunded
-	bills              []wallet.Request // all paid
-	customer, supplier money.Owner
+	ledger            *ledger
+	files             map[string][]byte
+	sales, mismatches []wallet.Receipt // every second mismatch has been refunded
+	bills             []wallet.Request // all paid
+	customer          money.Owner
 }
 
 const sale, overpaid, bill = 50, 60, 7
 
 func newTrade(t *testing.T) *trade {
 	l, ctx, w := newLedger(), t.Context(), mirrored(t)
-	h := &trade{ledger: l, customer: money.GenerateKey().Owner(), supplier: money.GenerateKey().Owner()}
+	h := &trade{ledger: l, customer: money.GenerateKey().Owner()}
 	w.receiveAll(t, l, l.give(w.Address(), 1, 100_000))
 	for i := range 20 {
 		to := must(w.NewRequest(fmt.Sprint(i), sale, time.Now().Add(time.Hour))).To
@@ -40,7 +41,7 @@ func newTrade(t *testing.T) *trade {
 		if i%2 == 0 {
 			must(w.PayRefund(ctx, l, receipt.Coin, h.customer))
 		}
-		h.bills = append(h.bills, wallet.Request{Network: network, To: h.supplier, Amount: bill, Reference: fmt.Sprint(i), Expiry: time.Now().Add(time.Hour).Unix()})
+		h.bills = append(h.bills, wallet.Request{Network: network, To: money.GenerateKey().Owner(), Amount: bill, Reference: fmt.Sprint(i), Expiry: time.Now().Add(time.Hour).Unix()})
 		must(w.PayRequest(ctx, l, h.bills[i]))
 	}
 	h.files = map[string][]byte{"store": must(os.ReadFile(w.path)), "mirror": must(os.ReadFile(w.store.Mirror()))}
@@ -112,14 +113,16 @@ func TestSalvagedWalletDoesNotPayARequestWhosePaymentItStillHas(t *testing.T) {
 	h.afterEachLostPage(t, func(l *ledger, w testWallet) string {
 		kept := 0
 		for _, p := range must(w.Payments()) {
-			if p.Result.Confirmed() && p.Outputs[0].Owner == h.supplier {
+			if p.Result.Confirmed() && slices.ContainsFunc(h.bills, func(r wallet.Request) bool { return p.Outputs[0].Owner == r.To }) {
 				kept++
 			}
 		}
+		var paid uint64
 		for _, request := range h.bills {
 			w.PayRequest(t.Context(), l, request)
+			paid += heldBy(l, request.To)
 		}
-		if again := int(heldBy(l, h.supplier)/bill) - len(h.bills); again > len(h.bills)-kept {
+		if again := int(paid/bill) - len(h.bills); again > len(h.bills)-kept {
 			return fmt.Sprintf("%d requests were paid again, though it lists the payments of %d of the %d", again, kept, len(h.bills))
 		}
 		return ""
