@@ -1,7 +1,9 @@
 // Write leaves a killed cluster and its wallets in a directory, with told.json, which says what their users were told.
 // It builds only inside the tree of bccdaaf2.
 //
-//	write PATH_OF_KESTREL DIRECTORY
+//	write PATH_OF_KESTREL DIRECTORY [volume]
+//
+// With "volume", it waits for one of the moments, 68 minutes apart, at which sealed outcomes are bound into a volume.
 package main
 
 import (
@@ -84,6 +86,12 @@ func main() {
 	must(kestrel("credential", "issue", "provider", "closed-bank"))
 	must(kestrel("credential", "revoke", "closed-bank"))
 
+	const volumeSeconds, lead = 4096, 8
+	if wantVolume() {
+		time.Sleep(time.Duration(volumeSeconds-(time.Now().Unix()+lead)%volumeSeconds) * time.Second)
+		ctx, cancel = context.WithTimeout(context.Background(), 5*time.Minute)
+		defer cancel()
+	}
 	loading, stop := context.WithCancel(ctx)
 	l := load{loading, must(c.Config.Connect(ctx, protocol.Provider, "", 0)), key}
 	var running sync.WaitGroup
@@ -131,11 +139,16 @@ func useWallets(loader money.Owner) money.Coin {
 	return must(wallet.ParseReceipt(issue("mint", "400000", "--to", loader.String()))).Coin
 }
 
+func wantVolume() bool { return slices.Contains(os.Args[3:], "volume") }
+
 // sealed reports whether there have been payments enough for checkpoints, and every coordinator replica has sealed some.
 func sealed(ctx context.Context, c *local.Cluster) bool {
 	mu.Lock()
 	enough := len(told.Payments) > 2000
 	mu.Unlock()
+	if wantVolume() && len(must(filepath.Glob(os.Args[2]+"/nodes/*/data/volume-*.blob"))) < 2*protocol.Sites {
+		return false
+	}
 	return enough && count(ctx, c, func(r health.Report) bool { return r.Coordinator != nil && r.Coordinator.SealedBytes > 0 }) == 2*protocol.Sites
 }
 
