@@ -3,9 +3,12 @@
 package released
 
 import (
+	"context"
 	"os/exec"
 	"path/filepath"
 	"testing"
+
+	"kestrel.example/kestrel/internal/local"
 )
 
 // buildRelease builds kestrel and testdata/write from the repository's history, and returns their directory.
@@ -38,22 +41,25 @@ func TestOneRestartUpgradesAClusterOfTheRelease(t *testing.T) {
 
 func TestTheReleasedProgramIsAClientOfAnUpgradedCluster(t *testing.T) {
 	released := written(t)
-	start(t, released.dir)
-	wantService(t, released, minted, redeemed)
+	ctx, c := start(t, released.dir)
+	wantService(ctx, t, c, released, minted, redeemed)
 }
 
 func TestTheReleasedProgramIsAClientOfANewCluster(t *testing.T) {
 	released := program{t, buildRelease(t) + "/kestrel", t.TempDir()}
-	start(t, released.dir)
+	ctx, c := start(t, released.dir)
 	released.wallet("issuer", "create", "--no-passphrase")
-	wantService(t, released, 0, 0)
+	wantService(ctx, t, c, released, 0, 0)
 }
 
 // wantService has the released program mint, sell, redeem and audit, with credentials that today's has issued.
-func wantService(t *testing.T, released program, minted, redeemed uint64) {
+func wantService(ctx context.Context, t *testing.T, c *local.Cluster, released program, minted, redeemed uint64) {
 	operator := todays(t, released.dir)
 	operator.run("credential", "issue", "provider", "new-bank", "--out", "bank.pem")
 	operator.run("credential", "issue", "auditor", "new-auditor", "--out", "auditor.pem")
+	if err := c.AwaitMap(ctx); err != nil {
+		t.Fatal(err)
+	}
 
 	released.issue("mint", "700")
 	released.wallet("stall", "create", "--no-passphrase")

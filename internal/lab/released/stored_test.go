@@ -36,6 +36,12 @@ func unpack(t *testing.T) string {
 func start(t *testing.T, dir string) (context.Context, *local.Cluster) {
 	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)
 	t.Cleanup(cancel)
+	t.Cleanup(func() {
+		if t.Failed() {
+			ends, _ := exec.Command("sh", "-c", `tail -n 25 "$0"/logs/*`, dir).CombinedOutput()
+			t.Logf("%s", ends)
+		}
+	})
 	layout := protocol.Layout{Validators: 1, Coordinators: 1, Shards: 2, PartBits: 4}
 	c, err := local.Start(ctx, local.Options{Dir: dir, Plan: cluster.Plan{Layout: layout}})
 	if err != nil {

@@ -2,6 +2,7 @@
 # A scene sources this file, and is run as SCENE PATH_OF_KESTREL. It exits with 0 (holds), 1 (broken) or 2 (no verdict).
 # Each machine has its own network, /run, /dev/shm and boot id. Its cluster directory (credentials, keys, map.json and
 # founder-*) is on the host's disk. The replicas' data directories, and nothing else, are on a block device of its own.
+# Anchors are in memory or, with DURABLE=1, on a disk of the machine that is never reverted or cloned.
 # Every process, mount and device ends with the script. KEEP=1 keeps the working directory, which has the nodes' logs.
 set -uo pipefail
 if [[ -z ${W:-} || $$ != 1 ]]; then
@@ -13,7 +14,7 @@ if [[ -z ${W:-} || $$ != 1 ]]; then
 	exit $code
 fi
 K=$1
-cd "$W" && mkdir host logs wallets || exit 2
+cd "$W" && mkdir host anchors logs wallets || exit 2
 declare -A holder=() pids=()
 say() { printf '%4ds  %s\n' $SECONDS "$*"; }
 holds() { echo "HOLDS: $*"; exit 0; }
@@ -35,10 +36,10 @@ boot() { # boot MACHINE SITE: a fresh /run, /dev/shm and boot id, that site's ad
 	unshare --net --mount sleep infinity &
 	holder[$m]=$! && disown
 	until [[ $(<"/proc/${holder[$m]}/comm") == sleep ]]; do sleep 0.02; done
-	cat /proc/sys/kernel/random/uuid >"$m.boot"
+	cat /proc/sys/kernel/random/uuid >"$m.boot" && mkdir -p -m 700 "$m.anchors"
 	ip link add "to-$m" up type veth peer name eth0 address "02:00:00:00:00:0$n" netns "${holder[$m]}" &&
 		on "$m" sh -ec "mount -t tmpfs tmpfs /run; mount -t tmpfs tmpfs /dev/shm; mount --bind $m.boot /proc/sys/kernel/random/boot_id
-			mount --bind $m host; mount $(<"$m.dev") host/disk
+			mount --bind $m.anchors anchors; mount --bind $m host; mount $(<"$m.dev") host/disk
 			ip link set lo up; ip link set eth0 up; ip address add 10.88.0.$n/24 dev eth0
 			for i in 1 2 3 4 5; do ip neighbour add 10.88.0.\$i lladdr 02:00:00:00:00:0\$i dev eth0; done" || void "cannot boot $m"
 }
@@ -90,7 +91,7 @@ host_of() { echo "10.88.0.$((16#$1 - 9))"; } # host_of SITE; a scene may replace
 before_nodes() { :; }
 found() { # one validator, coordinator, shard and map at each site, and otherwise the default settings
 	local m node
-	"$K" init --dir cluster --trial-issuer-keys 3 --shards 1 --coordinators 1 --validators 1 "$@" \
+	"$K" init --dir cluster --trial-issuer-keys 3 --shards 1 --coordinators 1 --validators 1 ${DURABLE:+--anchors "$W/anchors"} "$@" \
 		$(for m in a b c d e; do echo --site "$m=$(host_of $m)"; done) >/dev/null || void "init failed"
 	for m in a b c d e; do
 		mkdir -p $m/nodes $m/disk && cp cluster/{cluster.toml,ca.pem} $m && mv cluster/nodes/*-$m $m/nodes
