@@ -40,6 +40,8 @@ type planner struct {
 	only    []string // the tests that were asked for, if any were
 	bugs    []planted.Bug
 	builds  map[string]*job
+	// firstFuzzer compiles the standard library as fuzzing needs it, so the other fuzzers' builds wait for it.
+	firstFuzzer *job
 }
 
 func (p *planner) jobs(tests []test) (jobs []*job) {
@@ -106,10 +108,13 @@ func (p *planner) partsOf(u use, dir, name string) (jobs []*job) {
 // testJob runs those tests of a package that match a pattern. Its timeout only ends a test that hangs.
 func (p *planner) testJob(u use, dir, name, pattern string) *job {
 	flags := []string{"test", "-c", "-vet=off", "-tags=" + u.tags, fmt.Sprint("-race=", u.race)}
+	var j *job
 	if u.step == "fuzz" {
-		flags = append(flags, "-fuzz=.")
+		j = p.withProgram(dir, p.firstFuzzer, append(flags, "-fuzz=.")...)
+		p.firstFuzzer = cmp.Or(p.firstFuzzer, j.after)
+	} else {
+		j = p.withProgram(dir, p.packages(u.race), flags...)
 	}
-	j := p.withProgram(dir, u.race, flags...)
 	j.step, j.name, j.dir, j.lane, j.judge = u.step, strings.TrimSpace(dir+" "+name), dir, live, mustPass
 	j.command = append(j.command, "-test.v", "-test.paniconexit0", "-test.timeout", "30m", "-test.run", pattern)
 	switch u.step {
@@ -181,7 +186,7 @@ func (p *planner) labRuns() []*job {
 // outsideChecks are the plans of the independent checker that once lost coins.
 func (p *planner) outsideChecks() (jobs []*job) {
 	for _, plan := range []string{"overwritten", "resynced", "spare,unseen"} {
-		j := p.withProgram("independent", false, "build")
+		j := p.withProgram("independent", p.packages(false), "build")
 		j.step, j.name, j.loud = "independent", plan, true
 		j.command = append(j.command, "--duration", "2m", "--rate", "150", "--seed", p.seed, "--plan", plan)
 		j.lane, j.cores, j.lacks = quiet, coresPerCluster, cmp.Or(p.lacksRoot(), p.lacksCores(coresPerCluster))
@@ -206,18 +211,18 @@ func (p *planner) plantedBugs() []*job {
 }
 
 func (p *planner) lab(step, name string, arguments ...string) *job {
-	j := p.withProgram("cmd/kestrel-lab", false, "build")
+	j := p.withProgram("cmd/kestrel-lab", p.packages(false), "build")
 	j.step, j.name, j.loud, j.command = step, name, true, append(j.command, arguments...)
 	return j
 }
 
 // withProgram begins a job that runs what the go command makes of a package. That is built once for all its jobs.
-func (p *planner) withProgram(dir string, race bool, arguments ...string) *job {
+func (p *planner) withProgram(dir string, after *job, arguments ...string) *job {
 	name := dir + " " + strings.Join(arguments, " ")
 	program := filepath.Join(p.scratch, strings.NewReplacer(" ", "", "=", "-", ",", "-").Replace(name), filepath.Base(dir)+"."+arguments[0])
 	return &job{
 		command: []string{program},
-		after:   p.build(name, p.packages(race), slices.Concat([]string{"go"}, arguments, []string{"-ldflags=-w", "-o", program, "./" + dir})),
+		after:   p.build(name, after, slices.Concat([]string{"go"}, arguments, []string{"-ldflags=-w", "-o", program, "./" + dir})),
 	}
 }
 
