@@ -231,36 +231,39 @@ func (d *busyDay) auditOn() {
 
 func TestNoFlippedBitInTheWorkingStateChangesAnOutcomeOrStopsWork(t *testing.T) {
 	const searchFor = 6 * time.Second
-	scout, paths := newBusyDay(t), make([]map[string][]reflect.Value, len(workingStates))
-	for i := range paths {
-		paths[i] = map[string][]reflect.Value{}
+	// Every busy day is the same until a bit is flipped, so one of them shows when each field is in use.
+	scout, lastUse := newBusyDay(t), make([]map[string]time.Duration, len(workingStates))
+	for i := range lastUse {
+		lastUse[i] = map[string]time.Duration{}
 	}
 	for until := scout.Now() + searchFor; scout.Now() < until; scout.World.Run(time.Millisecond) {
 		for i, w := range workingStates {
-			maps.Copy(paths[i], scout.values(w, ""))
+			for path := range scout.values(w, "") {
+				lastUse[i][path] = scout.Now()
+			}
 		}
 	}
 	for i, w := range workingStates {
-		for _, path := range slices.Sorted(maps.Keys(paths[i])) {
+		for _, path := range slices.Sorted(maps.Keys(lastUse[i])) {
 			for try := range *flipsPerField {
 				t.Run(fmt.Sprintf("%s/%s/%d", w.name, path, try), func(t *testing.T) {
 					t.Parallel()
 					name := fnv.New64a()
 					name.Write([]byte(t.Name()))
-					flipAndWatch(newBusyDay(t), w, path, try, rand.New(rand.NewPCG(name.Sum64(), 0)), searchFor)
+					flipAndWatch(newBusyDay(t), w, path, try, rand.New(rand.NewPCG(name.Sum64(), 0)), lastUse[i][path])
 				})
 			}
 		}
 	}
 }
 
-func flipAndWatch(d *busyDay, w workingState, path string, try int, random *rand.Rand, searchFor time.Duration) {
+func flipAndWatch(d *busyDay, w workingState, path string, try int, random *rand.Rand, lastUse time.Duration) {
 	defer d.Close()
-	host, until := d.Host(w.node), d.Now()+searchFor
+	host := d.Host(w.node)
 	host.SurvivesPanics, host.Failed = true, func(err error) { d.Log(err); d.After(time.Second, func() { host.Start() }) }
-	d.World.Run(time.Duration(random.IntN(2000)) * time.Millisecond)
+	d.World.Run(min(time.Duration(random.IntN(2000))*time.Millisecond, lastUse-d.Now()))
 	for ; len(d.values(w, path)[path]) == 0; d.World.Run(time.Millisecond) {
-		if d.Now() > until {
+		if d.Now() > lastUse {
 			d.Fatal("the field did not come into use again, so no bit of it was flipped")
 		}
 	}
