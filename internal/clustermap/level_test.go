@@ -1,6 +1,7 @@
 package clustermap
 
 import (
+	"slices"
 	"bytes"
 	"errors"
 	"reflect"
@@ -187,6 +188,11 @@ func TestASiteMayRestartOnlyWhileTheOthersCanBeCountedOn(t *testing.T) {
 		if u := r.PlanUpgrade(c.target, sitesNamed(c.without), reports); u.Next != c.next || u.Site != c.site {
 			t.Errorf("%+v: got %s %s", c, u.Next, u.Site)
 		}
+	}
+	r := upgradedRig(t)
+	r.silent = slices.DeleteFunc(r.AllNodes(), func(n protocol.Node) bool { return n.Site != 4 && n != named("shard-0-a") })
+	if u := r.PlanUpgrade(newProgram, 0, r.reports()); u.Site != "e" {
+		t.Errorf("site e is lost, and the wait is for site %s", u.Site)
 	}
 	if r := newRig(t); r.PlanUpgrade(newProgram, 0, r.reports()).Next != RestartAll {
 		t.Error("a release without levels may be upgraded one site at a time")

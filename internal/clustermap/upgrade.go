@@ -99,9 +99,12 @@ func (m *Map) PlanUpgrade(target health.Program, without protocol.SiteSet, repor
 		if u.Sites[site] = s; s.Excused {
 			continue
 		}
-		if s.Lack == "" {
+		switch {
+		case s.Lack == "":
 			sound |= protocol.SetOf(site)
-		} else {
+		case len(s.Releases) == 0: // the others may be waiting for it
+			lacking = slices.Insert(lacking, 0, site)
+		default:
 			lacking = append(lacking, site)
 		}
 		if slices.ContainsFunc(s.Releases, func(r health.Release) bool { return r.Program != target }) {

@@ -15,6 +15,7 @@ import (
 	"kestrel.example/kestrel/internal/ops/coinkey"
 	"kestrel.example/kestrel/internal/ops/pki"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/release"
 	"kestrel.example/kestrel/money"
 )
 
@@ -54,6 +55,7 @@ type Plan struct {
 // firstMap returns the first version of a cluster's map, which has yet to list any credential.
 func (p Plan) firstMap(c *Cluster) *clustermap.Map {
 	first := c.Map().Next()
+	first.Topology.Level = release.Newest
 	first.Providers[DefaultName] = clustermap.Provider{PaymentsPerSecond: p.ProviderLimit}
 	first.TrialDaySeconds = p.TrialDaySeconds
 	if p.RetentionSeconds != 0 {

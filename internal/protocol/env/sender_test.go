@@ -10,11 +10,12 @@ import (
 
 type setClock struct {
 	Env
-	now time.Duration
+	now  time.Duration
+	sent int
 }
 
 func (c *setClock) Now() time.Duration         { return c.now }
-func (c *setClock) Send(protocol.Node, []byte) {}
+func (c *setClock) Send(protocol.Node, []byte) { c.sent++ }
 
 func TestASenderBeginsFiveSecondsAfterTheLevelRises(t *testing.T) {
 	clock := new(setClock)

@@ -7,7 +7,7 @@
 //   - It writes and sends nothing above the cluster's level, so until that rises the release before can take its place.
 //   - The level at which something was written decides what it means. The map, the release and the clock do not.
 //
-// docs/architecture.md says how to add a format.
+// CONTRIBUTING.md says how to add a format.
 package release
 
 import (
