@@ -1,10 +1,10 @@
 package clustermap
 
 import (
-	"slices"
 	"bytes"
 	"errors"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 

@@ -54,6 +54,7 @@ const lostSite, sleepingSite protocol.Site = 3, 4
 
 func (u upgrader) upgradeAndLoseASite() {
 	u.restartNextSite(u.next)
+	u.awaitHealth()
 	u.run(u.next, 1, "which would stop at level", "upgrade", "finalise")
 	u.fail(u.Change(u.ctx, "drain-shard", "1")) // the two releases carry out a job together
 	repair := u.begin(fault.Vanish, u.injector.Site(lostSite))
