@@ -18,6 +18,9 @@ import (
 // allTags are the build tags that put a test in a step. CONTRIBUTING.md explains them.
 const allTags = "long,tooling,timed,privileged,stalls,findings"
 
+// innerTag marks the tests that a long test of package nextlevel runs, inside the release that it builds.
+const innerTag = "nextlevel"
+
 // simulatedPackages have a simulated clock, so a busy machine cannot fail their tests. A simulated world runs one
 // goroutine at a time, so the race detector can find nothing in it, and takes 16 times as long.
 // Only racedWorlds, which runs several worlds at once, has the detector.
@@ -54,18 +57,18 @@ func findTests(root string) (tests []test, err error) {
 		if err != nil {
 			return err
 		}
+		builds := func(tags string) bool {
+			context := build.Default
+			context.BuildTags = strings.Split(tags, ",")
+			matches, _ := context.MatchFile(filepath.Split(path)) // it has just been parsed
+			return matches
+		}
 		dir, err := filepath.Rel(root, filepath.Dir(path))
 		for _, name := range testsIn(file) {
 			t := test{dir: dir, name: name}
-			t.uses = t.classify(func(tags string) bool {
-				context := build.Default
-				context.BuildTags = strings.Split(tags, ",")
-				matches, _ := context.MatchFile(filepath.Split(path)) // it has just been parsed
-				return matches
-			})
-			if t.uses != nil {
+			if t.uses = t.classify(builds); t.uses != nil {
 				tests = append(tests, t)
-			} else if !isForSomeSystems(file, path) {
+			} else if !builds(innerTag) && !isForSomeSystems(file, path) {
 				return fmt.Errorf("no step runs %s: give %s one of the build tags in CONTRIBUTING.md", name, path)
 			}
 		}
