@@ -1,4 +1,4 @@
-//go:build long && findings
+//go:build long
 
 package sim
 
@@ -11,7 +11,7 @@ import (
 )
 
 // Bug 75. Two sites return after two minutes, and make a majority only once their scarce processors have applied what they missed.
-// Any change shifts which seeds miss the 30 s, so ten are tried. Each takes minutes, so they run side by side.
+// Each seed takes minutes, so they run side by side.
 func TestDoubtEndsInTimeAfterALateReturnWithScarceProcessors(t *testing.T) {
 	for seed := range hardestSeeds(10) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
