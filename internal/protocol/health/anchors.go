@@ -73,7 +73,7 @@ func (s *Status) judgeReboots(reports []Report) {
 		waiting = append(waiting, strings.Join(siteNames(sites), "+"))
 	}
 	s.advise("Anchors: %s.", describePlaces(places))
-	s.advise("Do not reboot %s now: payments need every one of them.", sitesPhrase(needed, "or"))
+	s.advise("Do not reboot %s now: payments would stop meanwhile.", sitesPhrase(needed, "or"))
 	if len(waiting) > 0 {
 		s.advise("After any of these reboots, payments would wait for the absent sites or for your word: %s.", strings.Join(waiting, ", "))
 	} else if s.Settling {
