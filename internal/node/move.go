@@ -19,6 +19,12 @@ func (n *node) place() place { return place{n.Self, n.credential.Generation} }
 // inService reports whether this is the host at which the map has the node.
 func (p place) inService(m *clustermap.Map) bool { return m.Nodes[p.node].Generation == p.generation }
 
+// isNew reports whether this host came after the one in service. One that the map has replaced or removed did not.
+func (p place) isNew(m *clustermap.Map) bool {
+	at, listed := m.Nodes[p.node]
+	return listed && p.generation > at.Generation
+}
+
 // swapping reports whether the map wants the node's new host to take the old one's vote.
 func (p place) swapping(m *clustermap.Map) bool {
 	job := m.JobOf(p.node)
