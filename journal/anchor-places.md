@@ -64,6 +64,9 @@ The offline form rewrites both anchors as vouched for. Removing them would lift 
 The status works out the rule again from the reports. A risk is no fault, so `reboots` never changes the level. `may_reboot` is stricter than "no wait afterwards": payments must also go on while the site is down.
 A replica that is about to rely on its durable anchor counts as proven there, or the status would ask for a word during the second in which none is needed.
 
+Our first version counted every replica that answered the operator. A chaos run then waited for 31 s with no advice: one proven site was cut off from its peers, one was dead, and a third had rebooted.
+A replica now counts only if it is linked to one that is linked to a majority.
+
 ## Measured
 
 All five sites lose power under the chaos load, at 45 payments a second, and three return. The longest wait from their return was 2.7 s with `data`.

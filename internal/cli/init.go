@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -135,7 +134,7 @@ func (o *initOptions) create(flags *pflag.FlagSet) (*cluster.Cluster, error) {
 		return nil, err
 	}
 	if len(o.issuerKeys) > 0 && !o.anchors.complete() {
-		return nil, errors.New("choose where every site keeps its anchors, with --anchors DIR, --anchors data or --anchors memory\n\n" + anchorChoices)
+		return nil, fmt.Errorf("choose where every site keeps its anchors, with --anchors DIR, --anchors data or --anchors memory\n\n%s", anchorChoices)
 	}
 	c, err := cluster.Create(o.dir, plan)
 	if err != nil {

@@ -165,7 +165,7 @@ func newGroup(first protocol.Node, byNode map[protocol.Node]*Report, passed bool
 			g.leader = r
 		}
 	}
-	g.voting = votingOf(g.members)
+	g.voting = g.countVotes()
 	for site, r := range g.members {
 		g.States[site] = g.stateOf(r)
 	}

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -18,7 +19,7 @@ const riskOfTheWord = "Kestrel cannot check your word, and a false one can lose 
 // A ProofWait is some groups that can decide nothing, since they have neither three proven voters nor all five sites, and what would end that.
 type ProofWait struct {
 	Groups []string `json:"groups"`
-	// Away names the sites that are silent, or have started without their disks.
+	// Away names the sites that are silent or cut off, or have started without their disks.
 	Away []string `json:"away"`
 	// VouchFor names the sites that would take the operator's word, and WordsNeeded says for how many it is needed.
 	VouchFor    []string `json:"vouch_for"`
@@ -29,25 +30,42 @@ type ProofWait struct {
 
 // voting is how a group's members count under the restart rule of package rejoin.
 type voting struct {
-	answering protocol.SiteSet
-	present   protocol.SiteSet // those that have a vote
-	proven    protocol.SiteSet // those that are proven, or may be in a moment without anybody's help
-	barred    protocol.SiteSet
-	durable   protocol.SiteSet // those whose anchors outlive a reboot
+	inTouch protocol.SiteSet
+	present protocol.SiteSet // those that have a vote
+	proven  protocol.SiteSet // those that are proven, or may be in a moment without anybody's help
+	barred  protocol.SiteSet
+	durable protocol.SiteSet // those whose anchors outlive a reboot
 }
 
-func votingOf(members [protocol.Sites]*Report) voting {
-	where := func(test func(*Report) bool) protocol.SiteSet {
-		return protocol.SetOf(sitesWhere(func(site protocol.Site) bool {
-			return members[site] != nil && members[site].Replica != nil && test(members[site])
-		})...)
+func (g *Group) replicasWhere(test func(*Report) bool) protocol.SiteSet {
+	return protocol.SetOf(sitesWhere(func(site protocol.Site) bool {
+		r := g.members[site]
+		return r != nil && r.Replica != nil && test(r)
+	})...)
+}
+
+// inTouch returns the replicas that answer, but for any that are cut off from a majority. Those are away, although we can ask them.
+func (g *Group) inTouch() protocol.SiteSet {
+	var sites protocol.SiteSet
+	answering := g.replicasWhere(func(*Report) bool { return true })
+	for _, site := range sitesWhere(answering.Has) {
+		around := g.replicasWhere(func(r *Report) bool { return r.Node.Site == site || g.linked(site, r.Node.Site) })
+		if around.Len() >= protocol.Majority {
+			sites |= around | g.replicasWhere(func(r *Report) bool { return r.Replica.State == Loading })
+		}
 	}
+	return cmp.Or(sites, answering)
+}
+
+func (g *Group) countVotes() voting {
+	inTouch := g.inTouch()
+	where := func(test func(*Report) bool) protocol.SiteSet { return inTouch & g.replicasWhere(test) }
 	return voting{
-		answering: where(func(*Report) bool { return true }),
-		present:   where(func(r *Report) bool { return !r.Replica.Empty }),
-		proven:    where(func(r *Report) bool { return !r.Replica.Empty && (!r.Replica.Unproven || r.Replica.Rebooted) }),
-		barred:    where(func(r *Report) bool { return !r.Replica.Empty && r.Replica.Barred != "" }),
-		durable:   where(func(r *Report) bool { return r.Disk.DurableAnchors() }),
+		inTouch: inTouch,
+		present: where(func(r *Report) bool { return !r.Replica.Empty }),
+		proven:  where(func(r *Report) bool { return !r.Replica.Empty && (!r.Replica.Unproven || r.Replica.Rebooted) }),
+		barred:  where(func(r *Report) bool { return !r.Replica.Empty && r.Replica.Barred != "" }),
+		durable: where(func(r *Report) bool { return r.Disk.DurableAnchors() }),
 	}
 }
 
@@ -79,7 +97,7 @@ func ProvenSites(reports []Report, node protocol.Node) (sites protocol.SiteSet) 
 // awaitsProof reports whether a majority of the group runs, and yet cannot recover by itself.
 // Members that are hidden from us alone may be at work, which test payments or a leader would show.
 func (g *Group) awaitsProof() bool {
-	return g.voting.answering.Len() >= protocol.Majority && !g.voting.canDecide() && !(g.passed && g.settles()) && !g.hearsALeader()
+	return g.voting.inTouch.Len() >= protocol.Majority && !g.voting.canDecide() && !(g.passed && g.settles()) && !g.hearsALeader()
 }
 
 // findWaitsForProof makes one problem of all the groups that wait for the same sites.
@@ -107,7 +125,7 @@ func (s *Status) findWaitsForProof() {
 func (v voting) remedy() string {
 	var ways []string
 	if v.fiveWouldDo() {
-		ways = append(ways, fmt.Sprintf("It is safest to bring back %s with the original disks. An empty disk does not count, so check the mounts.", sitesPhrase(v.away(), "and")))
+		ways = append(ways, fmt.Sprintf("It is safest to bring back %s with the original disks. An empty disk does not count, so check the mounts, and also the links.", sitesPhrase(v.away(), "and")))
 	}
 	enough := v.vouchable().Len() >= v.wordsNeeded()
 	if v.vouchable() != 0 && (enough || v.barred != 0) {

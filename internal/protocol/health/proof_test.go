@@ -7,7 +7,7 @@ import (
 )
 
 // sceneOf has a letter for each site. Its replicas are p: proven, D: proven with durable anchors, u: unproven,
-// r: about to rely on durable anchors, b: barred, e: empty, or -: silent.
+// r: about to rely on durable anchors, b: barred, e: empty, x: proven but cut off, or -: silent.
 func sceneOf(sites string) scene {
 	s, led := healthyScene(), strings.Count(sites, "p")+strings.Count(sites, "D") >= 3
 	for name, r := range s {
@@ -22,10 +22,13 @@ func sceneOf(sites string) scene {
 		if kind == 'D' || kind == 'r' {
 			r.Disk.Anchors = "/mnt/anchors"
 		}
+		if kind == 'x' {
+			r.Links.Down = allSites
+		}
 		if kind == 'b' {
 			r.Replica.Barred = "it is a copy"
 		}
-		r.Replica.Unproven, r.Replica.Rebooted, r.Replica.Empty = kind != 'p' && kind != 'D', kind == 'r', kind == 'e'
+		r.Replica.Unproven, r.Replica.Rebooted, r.Replica.Empty = !strings.ContainsRune("pDx", rune(kind)), kind == 'r', kind == 'e'
 		if r.Replica.Unproven || !led {
 			r.Ready, r.Replica.State = false, Recovering
 		}
@@ -36,6 +39,7 @@ func sceneOf(sites string) scene {
 func TestAWaitForProofNamesTheSitesAndTheCommand(t *testing.T) {
 	for _, test := range []struct{ sites, wait, says, never string }{
 		{"ppu--", "[d e] [c] 1 []", "bring back sites d and e|run `kestrel vouch --site c --current-and-only-copy`|can lose confirmed payments", "catches up by itself"},
+		{"xp-pu", "[a c] [e] 1 []", "bring back sites a and c|run `kestrel vouch --site e", "catches up by itself"},
 		{"uuuu-", "[e] [a b c d] 3 []", "bring back site e|any 3 of `kestrel vouch --site a", "catches up by itself"},
 		{"ppuee", "[d e] [c] 1 []", "bring back sites d and e|check the mounts", "catches up by itself"},
 		{"ppb--", "[d e] [] 1 [c]", "bring back sites d and e|Barred, because it is a copy: coordinator-0-c|kestrel vouch --name", VouchForSite},
