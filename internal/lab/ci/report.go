@@ -24,7 +24,8 @@ func printJobs(out io.Writer, jobs []*job) error {
 	return table.Flush()
 }
 
-var progressLine = regexp.MustCompile(`(?m)^ *(=== (RUN|PAUSE|CONT)|--- PASS:) .*\n`)
+// progressLine matches what a job that failed has said of the tests that passed, and of the planted bugs that were caught.
+var progressLine = regexp.MustCompile(`(?m)^ *(=== (RUN|PAUSE|CONT)|--- PASS:|[a-z0-9-]+  +caught ) .*\n`)
 
 func printResult(out io.Writer, j *job, began time.Time) {
 	times := fmt.Sprintf("%.0f s, %.0f core-s, at %.0f s", j.spent.seconds, j.spent.coreSeconds, time.Since(began).Seconds())

@@ -195,14 +195,15 @@ func (p *planner) outsideChecks() (jobs []*job) {
 	return jobs
 }
 
-// plantedBugs leaves the bugs that need the simulator to the idle cores. Some tests of the others have real deadlines.
+// plantedBugs leaves the bugs that are caught on a simulated clock to the idle cores. Some tests of the others have real deadlines.
 func (p *planner) plantedBugs() []*job {
-	seeds := p.lab("planted", "bugs that seeds catch", "planted", "--timeout", "25m", "--workers", fmt.Sprint(len(p.cpus)/8+1), fmt.Sprint("--remember=", p.record))
-	tests := p.lab("planted", "bugs that tests catch", "planted", "--timeout", "25m", "--workers", fmt.Sprint(len(p.cpus)/10+1))
-	tests.lane, tests.loud = live, false
+	seeds := p.lab("planted", "bugs in simulations", "planted", "--timeout", "25m", "--workers", fmt.Sprint(len(p.cpus)/4+1), fmt.Sprint("--remember=", p.record))
+	tests := p.lab("planted", "other bugs", "planted", "--timeout", "25m", "--workers", fmt.Sprint(len(p.cpus)/10+1))
+	tests.lane, tests.loud, seeds.loud = live, false, false
+	isLive := func(t planted.Test) bool { return !slices.Contains(simulatedPackages, filepath.Clean(t.Package)) }
 	for _, bug := range p.bugs {
 		j := tests
-		if bug.Simulated || bug.Unaided {
+		if bug.Simulated || bug.Unaided || !slices.ContainsFunc(bug.CaughtBy, isLive) {
 			j = seeds
 		}
 		j.command = append(j.command, bug.Name)
