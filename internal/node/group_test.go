@@ -45,3 +45,14 @@ func TestOneSurvivorStopsASecondFoundingThoughItMissedTheFirst(t *testing.T) {
 		t.Errorf("founded is %t, and the error %v", founded, err)
 	}
 }
+
+// The other two refuse connections, so there is no answer to wait for.
+func TestTwoPeersFoundNoReplicaThoughTheOthersAreKnownToBeDown(t *testing.T) {
+	f := newFounders(t)
+	f.open(1, 2)
+	f.ports[3].Close()
+	f.ports[4].Close()
+	if founded, err := f.start(f.unpack(f.FoundingText(founder)), time.Second); founded || err == nil {
+		t.Errorf("founded is %t, and the error %v", founded, err)
+	}
+}
