@@ -7,7 +7,7 @@ This page has the verdicts of 2027-01-08. "Planned" means that it needs a featur
 |---|---|---|
 | A reverted disk, a clone or a false `vouch` spends a coin twice. | A loss. | The restart rule is replaced: bugs 201 to 205. Its own limits stay. |
 | A disk ignores fsync. | A loss. | It stays. No program can tell. |
-| The check on founding is lost once three sites are installed again. | Wrong answers. | Mended: [bug 252](bugs/252-second-founding.md). Four sites with only their first bundles, cut off from the fifth, still cannot be told from a new cluster. |
+| The check on founding is lost once three sites are installed again. | Wrong answers. | Mended: [bug 252](bugs/252-second-founding.md). Four sites with only their first bundles and no anchors, cut off from the fifth, still cannot be told from a new cluster. |
 | That check does not cover a map that is founded again. | No. | The map holds no money, and nodes refuse a version that does not follow from their signed copies. |
 | The provider `default` has no limit. | A leak. | Mended. A production cluster gives it 1,000 a second at each validator. |
 | `init` accepts two sites on one host. | A wrong status. | Mended, by name and by address. Two addresses of one machine still pass. |
