@@ -151,7 +151,7 @@ func TestANewHostGetsNoVoteWhileItOnlyCopies(t *testing.T) {
 	g.start(m.to)
 	g.await(3*time.Second, "the copy", m.copied)
 	g.Run(3 * time.Second)
-	g.require(!g.a.members().Votes(m.to.id()), "the new host has a vote")
+	g.require(m.to.host.Up() && !g.a.members().Votes(m.to.id()), "the new host was given a vote")
 	g.crash(m.to, g.a, g.b)
 	g.awaitProgress(2 * time.Second)
 }

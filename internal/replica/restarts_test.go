@@ -318,6 +318,14 @@ func TestANewHostRefusesACopyOfTheOldHostsDirectory(t *testing.T) {
 	}
 }
 
+// A host that the map has just retired is out of service too, and may still think that it votes. Its node stops it, with no error.
+func TestARetiredHostIsNotTakenForACopy(t *testing.T) {
+	g := newGroup(t)
+	g.c.host.Do(func() { g.c.SetArriving(true) })
+	g.Run(time.Second)
+	g.require(g.c.failed == nil, "c ended with %v", g.c.failed)
+}
+
 // Bug 223. The library panics if a leader is made to send itself entries.
 func TestALeaderIgnoresHeartbeatsWithItsOwnIdentity(t *testing.T) {
 	g := newGroup(t)
