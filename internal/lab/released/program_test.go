@@ -42,6 +42,8 @@ func (p program) try(input string, args ...string) (r reply, err error) {
 	var complaint bytes.Buffer
 	cmd := exec.CommandContext(p.t.Context(), p.path, append(args, "--json")...)
 	cmd.Dir, cmd.Env, cmd.Stdin, cmd.Stderr = p.dir, append(os.Environ(), commandVariable+"=1"), strings.NewReader(input), &complaint
+	// With the last run's cache directory, the stored wallets would know that they are old copies.
+	cmd.Env = append(cmd.Env, "XDG_CACHE_HOME="+p.dir, "HOME="+p.dir)
 	if slices.ContainsFunc(args, func(arg string) bool { return strings.HasPrefix(arg, "alice") }) {
 		cmd.Env = append(cmd.Env, "KESTREL_WALLET_PASSPHRASE=correct horse")
 	}
