@@ -149,6 +149,7 @@ func (n *node) copyDisk(of *node, how copying) {
 		n.Disk.Restore(of.oldImage())
 	case withAnchor:
 		n.Disk.RollBack(of.Disk.Image())
+		n.log.promises = of.log.promises
 		n.Disk.RestoreDurableAnchors(of.Disk.SaveDurableAnchors())
 	}
 	n.holdImage()

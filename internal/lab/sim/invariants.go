@@ -6,6 +6,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"kestrel.example/kestrel/internal/lab/world"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/health"
 	"kestrel.example/kestrel/internal/replica/consensus"
@@ -23,7 +24,7 @@ import (
 //   - A log has at most one change of members that it does not call committed. With two, its
 //     replica could stand among members whose majority need not meet that of the present ones.
 //   - A replica whose disk is sound keeps its identity, finds no damage and logs no error.
-//   - A replica whose disk has forgotten does not vote until it has caught up.
+//   - A replica whose log has lost its end does not vote until it has caught up.
 //   - Replicas that have applied the same entries have the same state, unless one has bad memory.
 //     Only that one is ever outvoted.
 //
@@ -89,11 +90,43 @@ type replicaLog struct {
 	compared int         // how many of those have been compared with the committed ones
 	mustHold int         // how many entries were committed when the process started
 	records  int         // synced since the last backup
+	promises
 	identity uint64
 	// unformatted is a new host that was stopped before it had made its first identity.
 	// It takes what it finds for damage, as a wiped replica does.
 	unformatted bool
 	term        uint64 // as last observed
+}
+
+// promises says whether a log still has all that its replica has synced. A fault may have harmed only other files.
+type promises struct {
+	lastWrite write
+	broken    bool // a start has found that write gone, and the replica has not recovered since
+}
+
+// A write is some bytes of a log that were synced together.
+type write struct {
+	file          string
+	offset, bytes int
+	hash          uint64
+}
+
+// isOn reports whether a disk can still give the bytes back.
+func (w write) isOn(d *world.Disk) bool {
+	defer func(failing int) { d.FailReads = failing }(d.FailReads)
+	d.FailReads = 0
+	file, err := d.FS().Open(w.file)
+	if err != nil {
+		return false
+	}
+	content := make([]byte, w.bytes)
+	_, err = file.ReadAt(content, int64(w.offset))
+	return err == nil && xxhash.Sum64(content) == w.hash
+}
+
+// noteStart works out whether a process that starts now must catch up before it votes, and how far.
+func (l *replicaLog) noteStart(d *world.Disk, forgot forgetting) {
+	l.mustHold, l.broken = len(l.group.committed), forgot > refetchable && (l.broken || !l.lastWrite.isOn(d))
 }
 
 // saved takes in the bytes of a file that have just become durable.
@@ -103,6 +136,7 @@ func (n *node) saved(name string, content []byte, offset int) {
 			n.log.group.committed = make([]*logEntry, record.Run.After.Index+1)
 		}
 		n.log.records++
+		n.log.lastWrite = write{name, offset, len(content) - offset, xxhash.Sum64(content[offset:])}
 		n.replaceEntries(record)
 		n.compareCommitted(int(record.State.Commit))
 		n.countOpenChanges(int(record.State.Commit))
@@ -236,7 +270,8 @@ func (n *node) observe() {
 	case r.Outvoted && l.group.badMemory != n:
 		c.violate("%s is outvoted, though its memory is sound", n)
 	case n.forgot > refetchable:
-		if has := max(len(l.synced), int(r.Committed)+1); r.Votes() && len(n.damage) == 0 && has < l.mustHold {
+		l.broken = l.broken || l.identity != 0 && r.Identity != l.identity // it has given up its log
+		if has := max(len(l.synced), int(r.Committed)+1); l.broken && r.Votes() && len(n.damage) == 0 && has < l.mustHold {
 			c.violate("%s votes with a log that ends at %d, though %d was committed before it started", n, has-1, l.mustHold-1)
 		}
 		n.forgotten()

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -83,6 +84,36 @@ func TestTheCheckersCatchALossThatLeavesTheAuditBalanced(t *testing.T) {
 		}
 		if !broke(rule) || broke(check.Balanced) || report.Audits == 0 {
 			t.Errorf("after %d audits the history should break the rule that %s, and shows %v", report.Audits, rule, report.Examples)
+		}
+	}
+}
+
+// A replica that has kept its log may follow a deposed leader like any other, as in seed 39100674 (bug 237).
+func TestOnlyALogThatHasLostItsEndMustCatchUpBeforeItVotes(t *testing.T) {
+	inLastWrite := func(harm func(*world.Disk, string, int)) func(*node) {
+		return func(n *node) { harm(n.Disk, n.log.lastWrite.file, n.log.lastWrite.offset) }
+	}
+	for name, c := range map[string]struct {
+		harm  func(*node)
+		alarm bool
+	}{
+		"a damaged copy of the manifest": {func(n *node) { n.Disk.Corrupt(storage.ManifestName, 0) }, false},
+		"a lost manifest":                {func(n *node) { n.Disk.FS().Remove(storage.ManifestName) }, true},
+		"a damaged last record":          {inLastWrite((*world.Disk).Corrupt), true},
+		"an unreadable last record":      {inLastWrite((*world.Disk).BreakSector), true},
+		"a wipe":                         {wipe, true},
+		"a revert":                       {rollBack, true},
+		"a revert and a restart":         {func(n *node) { rollBack(n); n.revive(); n.sim.Run(50 * time.Millisecond); n.Kill() }, true},
+	} {
+		d := newDrama(t, 1, nil)
+		n := d.replica(protocol.Shard, 0)
+		n.Kill()
+		n.forget(evident)
+		c.harm(n)
+		n.revive()
+		n.log.mustHold = math.MaxInt // as if it voted too soon
+		if voted := d.RunUntil(patience, n.ready); !voted || c.alarm != (len(d.result.Violations) > 0) {
+			t.Errorf("after %s the replica voted: %t, and the violations are %q", name, voted, d.result.Violations)
 		}
 	}
 }

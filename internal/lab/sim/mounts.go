@@ -32,6 +32,7 @@ func (n *node) unmount(standIn func(*node)) (mount func()) {
 	n.double = &double{}
 	n.forget(evident)
 	n.perhapsReboot(standIn)
+	promises, empty := n.log.promises, len(n.Disk.Files()) == 0
 	n.sim.After(0, n.revive) // once the other victims have lost their disks too
 	return func() {
 		if n.sim.reach(trueDiskPath); n.ready() {
@@ -40,7 +41,9 @@ func (n *node) unmount(standIn func(*node)) (mount func()) {
 		n.forget(traceless)
 		n.perhapsReboot(func(*node) { n.Disk.RollBack(disk) })
 		n.holdImage()
-		n.damage = damage
+		if n.damage = damage; empty { // another identity has made the promises since
+			n.log.promises = promises
+		}
 		n.endDouble()
 		n.sim.After(0, n.revive)
 	}
