@@ -34,6 +34,7 @@ func TestABundleThatIsUnpackedAgainSpendsNoCoinTwice(t *testing.T) {
 			}})
 			unpack := func(nodes []protocol.Node) {
 				r.Kill(r.EveryNode()...)
+				ok(r.CutPower(nodes...)) // a machine that is installed again has no anchors
 				for _, n := range nodes {
 					dir := filepath.Dir(r.Config.DataDir(n))
 					ok(os.RemoveAll(dir))
