@@ -95,6 +95,9 @@ func (c *Cluster) Await(ctx context.Context, job uint64) error {
 func (c *Cluster) AwaitMap(ctx context.Context) error {
 	c.learnMap(ctx)
 	version := c.Config.Map().Version
+	for _, r := range c.Reports(ctx) { // the copy that answered first may be an old one
+		version = max(version, r.MapVersion)
+	}
 	for slices.ContainsFunc(c.Reports(ctx), func(r health.Report) bool { return r.MapVersion < version }) && ctx.Err() == nil {
 		sleep.For(ctx, readyPoll)
 	}
