@@ -15,10 +15,6 @@ import (
 
 // scenes lists each script with the variables that choose its form, longest first.
 var scenes = [][]string{
-	{"restarts", "LAB=kestrel-lab"},
-	{"restarts"},
-	{"restarts", "DURABLE=1"},
-	{"restarts", "DURABLE=1", "ROUNDS=reboot swap reboot", "LIMIT_MS=30000"},
 	{"reverted-disk"},
 	{"reverted-disk", "REBOOT=1"},
 	{"reverted-disk", "AWAY=down"},
@@ -34,16 +30,12 @@ var scenes = [][]string{
 	{"seeded-move"},
 	{"late-mount", "LATE=0.06"},
 	{"late-mount", "LATE=2"},
-	{"changed-addresses"},
-	{"lost-name-servers", "LOST=c"},
-	{"lost-name-servers", "LOST=c", "BANK_KNOWS=1"},
-	{"lost-name-servers", "LOST=c e"},
-	{"lost-name-servers", "LOST=c e", "BANK_KNOWS=1"},
-	{"stalled-log"},
 }
 
+func TestAnAccidentCostsNoPayment(t *testing.T) { play(t, scenes) }
+
 // Each scene says what it does, and judges the result itself.
-func TestAnAccidentCostsNoPayment(t *testing.T) {
+func play(t *testing.T, scenes [][]string) {
 	programs := t.TempDir()
 	if output, err := exec.Command("go", "build", "-o", programs, "../../../cmd/...").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, output)

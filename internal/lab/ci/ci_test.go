@@ -30,6 +30,7 @@ func TestBuildTagsPutATestInItsSteps(t *testing.T) {
 		{"wallet", "privileged", "privileged"},
 		{"wallet", "privileged && (long || race)", "privileged+detector"},
 		{"wallet", "stalls", "accidents"},
+		{"wallet", "stalls && timed", "accidents"},
 		{"wallet", "lnog", "no step runs TestIt"},
 		{"internal/lab/stalls", "stalls", "stalls"},
 		{"internal/lab/chaos", "long || race", "recorded+detector"},

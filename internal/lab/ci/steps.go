@@ -23,7 +23,11 @@ const (
 const loadCores = 4
 
 // These are the cores that a job has to itself, when it judges waits by the clock.
-const timedCores, stallsCores, coresPerCluster = 4, 15, 3
+const (
+	timedCores                    = 4
+	stallsCores, coresPerCluster  = 12, 3
+	accidentsCores, coresPerScene = 6, 2
+)
 
 // parts names subtests that each get a job, because their test would take too long as one.
 // One more job runs whatever is not named here.
@@ -134,8 +138,11 @@ func (p *planner) testJob(u use, dir, name, pattern string) *job {
 	case "privileged":
 		j.command, j.lacks = append([]string{"unshare", "--mount"}, j.command...), p.lacksRoot()
 	case "accidents":
-		j.command = append(j.command, "-test.parallel", fmt.Sprint(max(len(p.cpus)/5, 1)))
-		j.lacks = p.lacksRoot()
+		scenes := len(p.cpus) / 6
+		if strings.HasSuffix(u.tags, ",timed") {
+			j.name, j.lane, j.cores, scenes = dir+",timed", quiet, accidentsCores, min(len(p.cpus), accidentsCores)/coresPerScene
+		}
+		j.command, j.lacks = append(j.command, "-test.parallel", fmt.Sprint(max(scenes, 1))), p.lacksRoot()
 	case "stalls":
 		j.command = append(j.command, "-test.parallel", fmt.Sprint(max(min(len(p.cpus), stallsCores)/coresPerCluster, 1)))
 		j.lane, j.cores, j.lacks = quiet, stallsCores, cmp.Or(p.lacksRoot(), p.lacksCores(loadCores))

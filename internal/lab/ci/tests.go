@@ -129,10 +129,10 @@ func (t test) classify(builds func(tags string) bool) (uses []use) {
 		}
 		return uses
 	}
-	for _, tag := range []string{"timed", "findings", "privileged", "stalls"} {
+	for _, tag := range []string{"timed", "findings", "privileged", "stalls", "stalls,timed"} {
 		if tags := usual + "," + tag; builds(tags) {
-			step := tag
-			if tag == "stalls" && t.dir != "internal/lab/stalls" {
+			step, _, _ := strings.Cut(tag, ",")
+			if step == "stalls" && t.dir != "internal/lab/stalls" {
 				step = "accidents"
 			}
 			return []use{{step, tags, builds(tag+",race") && !builds(tag)}}
