@@ -1,6 +1,6 @@
 # Quick tests for everyone, and the rest in CI
 
-2027-01-05, at 8e34e9f. Current.
+2027-01-05, at 8e34e9f. The last section, "Twenty minutes", describes today's design.
 
 **Problem.** `go test ./...` is the README's second command. On two cores of a busy machine it took 13 minutes and 16 GB, and two of
 the chaos tests failed. CI ran its steps one after another, and drew its seeds at random,
@@ -160,3 +160,48 @@ With three clusters under the race detector on four cores, two tests also failed
 
 2027-01-06. At 29f30df, `go test ./...` passed with an empty build cache on two cores, with 2.1 GB at most. But it took 625 s, while five clusters filled the machine's other cores.
 We moved fourteen of the slowest simulated tests, unchanged, under the tag `long || tooling`. CI still runs each of them with the race detector and without.
+
+## Twenty minutes
+
+2027-01-08. **Problem.** `.ci/run` took 58 minutes on 32 cores. A review put 16,000 core-seconds on the race detector in simulated tests, and 6,600 on building each planted bug.
+Its six lanes were fixed lists of steps, so `long` ran four tests at once for 19 minutes, and `timed` and `stalls` then took ten more. Rates and seed counts followed the number of cores.
+
+We first fixed those at their values for 32 cores. The figures below come from four cores of a busy machine, and from the idle time of its others.
+
+| change | what it gains by itself |
+|---|---|
+| No race detector where a world runs one goroutine. `TestWorldsShareNothing` keeps it. | 28 sampled tests took 9 s in place of 143. |
+| One build for most planted bugs | 1,140 core-seconds in place of about 6,600 |
+| The seeds that last caught a planted bug are tried first. | The search took 6,050 core-seconds, of which we put a third on one bug that it missed. Fresh seeds need about 140 runs. The gain is not measured, and shrinks with each change to the simulator. |
+| Programs with the race detector do not sleep for a second as they exit. | `TestProvidersChangeOnceForAllSites` took 12 s and 43 core-seconds, in place of 23 and 67. Its cluster burns three cores while it waits. |
+| The other fuzzers' builds wait for the first. | Four that began together each spent about 40 core-seconds, and a later one 3. |
+| The twelve cases of a fault in a move are four jobs. | One case takes 36 s and under two cores. Writing its coins held up another program's fsync for at most 73 ms. |
+| The ten seeds of a late return run side by side. | They take 870 core-seconds, which had been on one thread. |
+
+| way to schedule | verdict |
+|---|---|
+| Fixed lanes, each pinned to its cores | Not built. A lane that ends early leaves its cores idle, and each new test shifts the balance. Pinning would also take away the spare cores that a cluster needs in a burst, as in [bug 87](bugs/87-recovery-test-in-ci.md). |
+| **A job for each test, longest first, by recorded costs** | Taken: `internal/lab/ci`. Simulations run in the idle class. Real clusters share all cores, up to a mean load. Jobs that judge short waits come last, each pinned to its own cores. |
+
+Apart from the restart rule's new model, which counts as simulated, the new program finds the same tests as the script did, with the same use of the race detector.
+A model of the schedule gave 28 minutes if real clusters may load half of the cores, 23 for two thirds, and 21 for three quarters, which we took.
+It assumed 10,000 core-seconds of computing, 19,000 with real deadlines, and 3,500 on quiet cores. Most of the second figure was estimated from a sample.
+The last phase cannot be shorter than the plan `spare,unseen`, which takes 273 s.
+
+We had guessed that the simulated tests were the bulk of the work. But 151 of them took 2,000 core-seconds together, and only the flips of the working state, at about 2,900, and the late return took much more.
+
+**Tests that failed by chance.** We read the causes from the code, and reproduced none of these failures.
+
+| tests | cause | mend |
+|---|---|---|
+| Three of `client`, and one of `admin` | A stall of the machine passes a deadline of 0.5 to 2 s, or causes one more resend. | A fake clock, and a network in memory (`internal/lab/memnet`). Five tests that only slept, for 19 s in all, have them too. |
+| `TestASiteVanishesAndReturns` | It took the first leader from a list that is empty if no node answers within a second. | It waits for the list. |
+| Three of `attack` | They judge processor time, or a wait of 2 s, beside other clusters. A copy also counts as dust if its look-up takes over half a second. | They are `timed`. |
+| `TestTheClusterRecoversByItself`, `TestKilledWalletLosesNoCoinAndCountsNoneTwice` | Too few cores | Unchanged. The schedule counts the cores that they use. |
+| `TestADirectoryCarriesOnButRunsOnlyOnce` | Not found | Unchanged |
+
+Three clusters with the race detector on four cores failed three tests of `cli`. We ran two of those alone, and they passed. So a cost that is recorded too low can still fail a run.
+
+The test of the working state had been skipping at least 25 flips, in fields that only a move uses: its random wait outlasted the move. The wait now ends at the field's last use.
+
+**`sim --whole`.** Seeds 1 to 12 passed with it, for 114 core-seconds in place of 80. It stays off, as does the step `faults`, since nothing has been done about the misses under `thin` above.

@@ -60,7 +60,7 @@ A follower also forgot, when the term changed, for how long its entries had been
 
 Two sites that return after two minutes must apply what they missed before they can make a majority with a third. With scarce processors that takes over 20 s.
 In `--fault late-return --load 0.68 --seed 51100014`, at e4df687, payments stayed in doubt for 30.9 s after the return, which misses the 30 s. Two like it took 23.4 and 23.6 s.
-At 0.8 we saw 31.5 s, and at 0.4 at most 24.0 s. No fix was tried. `TestDoubtEndsInTimeAfterALateReturnWithScarceProcessors` is expected to fail. Its ten seeds last gave 25.2 to 34.2 s, and two passed 30.
+At 0.8 we saw 31.5 s, and at 0.4 at most 24.0 s. No fix was tried. The ten seeds of `TestDoubtEndsInTimeAfterALateReturnWithScarceProcessors` gave 25.2 to 34.2 s, and two passed 30. Since anchors replaced the poll they give 16 to 19 s, and the test must pass.
 
 The outside check also saw three sound sites take 12 s, when replicas restarted in a move and two sites were lost ([r86](../promises.md#every-run)). Its machine was very busy. We count that here, but have not shown that scarce processors were the cause.
 
