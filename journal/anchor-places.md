@@ -69,7 +69,7 @@ A replica now counts only if it is linked to one that is linked to a majority.
 
 ## Measured
 
-All five sites lose power under the chaos load, at 45 payments a second, and three return. The longest wait from their return was 2.7 s with `data`.
-With `memory` it was 2.5 s, with a script that gave the word as soon as the status asked. Those are single runs on three shared cores.
+All five sites lose power under the chaos load, at about 490 payments a second, and three return. The longest wait from their return was 3.3 s with `data`.
+With `memory` it was 3.2 s, with a script that gave the word as soon as the status asked. Those are single runs on three shared cores.
 
-We have not tried a real reboot, systemd, a container or macOS. The units are checked only as text, and the code for macOS is only compiled.
+We have not tried a real reboot, systemd, a container or macOS. The units have only been read by `systemd-analyze verify`, and the code for macOS is only compiled.
