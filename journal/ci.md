@@ -184,8 +184,8 @@ We first fixed those at their values for 32 cores. The figures below come from f
 | **A job for each test, longest first, by recorded costs** | Taken: `internal/lab/ci`. Simulations run in the idle class. Real clusters share all cores, up to a mean load. Jobs that judge short waits come last, each pinned to its own cores. |
 
 Apart from the restart rule's new model, which counts as simulated, the new program finds the same tests as the script did, with the same use of the race detector.
-A model of the schedule gave 28 minutes if real clusters may load half of the cores, 23 for two thirds, and 21 for three quarters, which we took.
-It assumed 10,000 core-seconds of computing, 19,000 with real deadlines, and 3,500 on quiet cores. Most of the second figure was estimated from a sample.
+A model of the schedule gave 29 minutes if real clusters may load half of the cores, 24 for two thirds, and 22 for three quarters, which we took.
+It assumed 10,000 core-seconds of computing, 20,000 with real deadlines, and 3,500 on quiet cores. Most of the second figure was estimated from a sample.
 The last phase cannot be shorter than the plan `spare,unseen`, which takes 273 s.
 
 We had guessed that the simulated tests were the bulk of the work. But 151 of them took 2,000 core-seconds together, and only the flips of the working state, at about 2,900, and the late return took much more.
