@@ -23,3 +23,18 @@ func TestAnOriginalThatItsCloneHasBarredFindsNoDamage(t *testing.T) {
 	speedUp()
 	d.expect("prove the original again", patience, func() bool { return !original.stale() })
 }
+
+// Bug 239. An operator who saw it ready could restore two more sites, and a power cut would then leave three barred.
+func TestARestoredReplicaIsReadyOnlyOnceItsBarIsOffItsDisk(t *testing.T) {
+	d := newDrama(t, 0, nil)
+	n := d.replica(protocol.Map, 0)
+	d.expect("settle every payment", patience, d.traffic.stop())
+	n.slowDown(time.Second)
+	d.injector.inflict(restoredDisk, []*node{n}, 0)
+	d.expect("prove the restored replica", patience, n.ready)
+	n.Crash()
+	n.revive()
+	if why := n.inspect().Replica.Barred; why != "" {
+		t.Errorf("it was ready, and after a reboot it is barred: %s", why)
+	}
+}

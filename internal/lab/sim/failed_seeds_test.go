@@ -35,6 +35,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"a flip spoiled every repeat":            {7010796},
 		"a whole log was called forgetful":       {39100674},
 		"a leader pushed a long inherited end":   {39100531},
+		"ready before its bar was lifted":        {39102422},
 	} {
 		t.Run(bug, func(t *testing.T) {
 			t.Parallel()
