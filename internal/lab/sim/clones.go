@@ -161,6 +161,7 @@ func (k *cloning) keepOne(v, clone *node) {
 		k.reach(cloneStaysPath)
 		k.tracef("%s is replaced by its clone", v)
 		v.SwapDisks(clone.Host)
+		v.log.group.lostVoter = v.log.group.lostVoter || clone.log.identity != v.log.identity
 		v.log, v.forgot, v.damage = clone.log, clone.forgot, nil
 	} else if clone.ready() {
 		k.reach(originalReturnPath)
