@@ -36,6 +36,8 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"a whole log was called forgetful":       {39100674},
 		"a leader pushed a long inherited end":   {39100531},
 		"ready before its bar was lifted":        {39102422},
+		"a clone took a voter away unnoticed":    {39103397},
+		"a report met a flipped bit":             {39103776},
 	} {
 		t.Run(bug, func(t *testing.T) {
 			t.Parallel()

@@ -191,7 +191,9 @@ func (k *keeper) gather(nodes map[protocol.Node]clustermap.Endpoint, within time
 				if report.Leads() {
 					k.loseNumbers(reflect.ValueOf(&report))
 				}
-				*reports = append(*reports, report)
+				if n.Up() {
+					*reports = append(*reports, report)
+				}
 			}
 		})
 	}
