@@ -338,3 +338,112 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | the tests of bugs [174](bugs/174-small-clock-error-and-a-short-window.md), [175](bugs/175-two-mirrors-restore.md) and [176](bugs/176-mirror-under-a-symbolic-link.md) | had the build tag `findings`, and had to fail | are in other files with no tag, and must pass | The bugs were mended. | As strict. Their bodies are unchanged. |
 | fourteen simulated tests of `sim`, `story` and `replica` | run in `go test ./...` | have the tag `long \|\| tooling`, in files named `_slow_test.go` | The quick tests took too long ([ci.md](ci.md#the-quick-tests-a-third-time)). Their text is the same. | As strict in CI. The text of all fourteen is unchanged, the step `simulated` runs each with the race detector and without, and the planted bugs that rely on six of them are built with `long`. A plain `go test ./...` checks less, since it no longer runs them. |
 | `TestAPollEndsThoughItKeepsBeingInterrupted` | has its steps and its limit of 25 s in its body | calls `interruptPoll` with 25 s | The test of what is left of [bug 197](bugs/197-interruptions-hold-up-a-poll.md) needs the same steps with a limit of ten seconds. | As strict. The faults, their times and the limit are the same. It shows only that the poll ends, and the test that holds it to ten seconds is expected to fail. |
+
+## Since bccdaaf2
+
+2027-01-08. The first four columns are the authors', but for the last four rows, which a second reader added. That reader wrote none of the changes,
+and read their diffs, with those of the rigs, the fault model and CI. "By design" means that the new restart rule gives that up on purpose.
+The second reader's own two changes, in the second row and the holder's row, only add runs and take help away.
+
+| test | old form | new form | reason | second reader's verdict |
+|---|---|---|---|---|
+| `TestARestartedReplicaPollsThoughALatePeerAlwaysHasALeader`, `TestAPollWaitsForAHolderWhoseConnectionsAreStillOpening`, `TestAPollEndsAsSoonAsASilentPeerHasHadTimeToConnect`, `TestAPollThatIsInterruptedGivesAHolderTimeToConnectAgain`, `TestAPollEndsThoughALinkKeepsBreakingForAMoment`, `TestFollowersThatPollEvictALeaderWhoseEntriesAreLost`, `TestAReplicaThatIsFoundedAgainDoesNotPoll`, `TestAPollWaitsForAHolderWhoseLinkIsTooThinForItsHeartbeats`, `TestRecoveredReplicasWaitForAHolderThatThePollCannotHear`, `TestAPollEndsBesideAHolderWhoseRepliesAreLostToAFlap`, `TestAPollEndsInTimeBesideAHolderThatLosesMostFrames`, `TestAPollWaitsForAHolderWhoseLinkFlapsInStepWithItsHeartbeats`, `TestAPollWaitsForAHolderWhoseRoundTripsTakeSeconds`, `TestARecoveredReplicaWaitsForAHolderThoughItHasNotHeardOfThePoll`, `TestAPollEndsInTimeBesideAHolderThatReadsItsFramesLate`, `TestAPollEndsThoughItKeepsBeingInterrupted`, `TestALeaderWithoutTheLogsLaneDoesNotWinEveryPoll`, `TestASwapNeedsThePollOfARestartedLeader`, `TestTrap14AnOldPollElectsNoStaleLog`, `TestTrap14AnOldPollDoesNotBlockForEver`, `TestAPollWaitsForSlowAnswers`, `TestAPollsAnswerIsAPromise`, `TestARestoredCopyDoesNotPoll`, `TestAReplicaRememberedFurtherAlongDoesNotPoll`, `TestAPollCountsAHolderWithASlowDisk`, `TestAPollCountsAHolderThatIsACopy`, `TestALateHeartbeatDoesNotTakeAHolderOutOfThePoll`, `TestABackupThatIsRestoredOverItsOwnDirectoryDoesNotPoll`, `TestABackupThatLacksOneEntryDoesNotPoll`, `TestAPollWaitsForAHolderWithAVeryThinLink`, `TestAPollWaitsForAHolderWhoseLinkTheGroupItselfHasFilled`, `TestAPollWaitsForAHolderThatIsStillPassingItsLogOn`, `TestAPollWaitsForAHolderWhoseOffersKeepComing`, `TestAPollEndsThoughEveryProcessKeepsBeingStopped`, `TestAHolderThatCanAnswerPassesItsLogOn`, `TestHeartbeatsLeaveRoomForAHoldersLog` | Their names spoke of the poll. | Renamed, in the same order: `TestARestartedReplicaCountsThoughALatePeerAlwaysHasALeader`, `TestAGroupWaitsForAHolderWhoseConnectionsAreStillOpening`, `TestARebootBesideTwoSilentSitesDoesNotWaitForThem`, `TestAGroupThatIsInterruptedStillWaitsForAHolder`, `TestARestartEndsThoughALinkKeepsBreakingForAMoment`, `TestFollowersEvictAFirstLeaderWhoseEntriesAreLost`, `TestAReplicaThatIsFoundedAgainIsBarred`, `TestAGroupWaitsForAHolderWhoseLinkIsTooThinForItsHeartbeats`, `TestProvenReplicasWaitForAHolderThatARevertedOneCannotHear`, `TestARestartEndsBesideAHolderWhoseRepliesAreLostToAFlap`, `TestARestartEndsInTimeBesideAHolderThatLosesMostFrames`, `TestAGroupWaitsForAHolderWhoseLinkFlapsInStepWithItsHeartbeats`, `TestAGroupWaitsForAHolderWhoseRoundTripsTakeSeconds`, `TestASiteThatLagsHelpsNoRevertedReplicaToElect`, `TestARestartEndsInTimeBesideAHolderThatReadsItsFramesLate`, `TestARestartEndsThoughItKeepsBeingInterrupted`, `TestALeaderWithoutTheLogsLaneDoesNotWinEveryElection`, `TestASwapNeedsTheVoteOfARestartedLeader`, `TestTrap14OldAnswersElectNoStaleLog`, `TestTrap14AnOldAnswerDoesNotBlockForEver`, `TestAGroupWaitsForAHolderThatStartsLate`, `TestAForgottenAcknowledgementAndALateOneLoseNoEntry`, `TestARestoredCopyIsBarred`, `TestAReplicaRememberedFurtherAlongIsBarred`, `TestAHolderWithASlowDiskLosesNoEntry`, `TestAHolderThatIsACopyLosesNoEntry`, `TestALateHeartbeatHidesNoHolder`, `TestABackupThatIsRestoredOverItsOwnDirectoryIsBarred`, `TestABackupThatLacksOneEntryIsBarred`, `TestAGroupWaitsForAHolderWithAVeryThinLink`, `TestAGroupWaitsForAHolderWhoseLinkItHasFilled`, `TestAGroupWaitsForAHolderThatIsStillPassingItsLogOn`, `TestAGroupWaitsForAHolderWhoseOffersKeepComing`, `TestARestartEndsThoughEveryProcessKeepsBeingStopped`, `TestAGroupWaitsForAHolderThatCannotPassItsLogOn`, `TestAGroupWaitsForAHolderWhoseHeartbeatsFillItsLink`. `pollTime` is `restartTime`, still 2 s, and `interruptPoll` is inlined. | The poll is gone. Any other change to one of these has its own row below. | Names only. Judged in the rows below. |
+| `TestABackupFromBeforeALongLoadIsNoticedWhenItIsRestored`, `TestABackupFromBeforeALongSaveIsNoticedWhenItIsRestored`, `TestABackupThatIsRestoredOverItsOwnDirectoryDoesNotPoll`, `TestABackupThatLacksOneEntryDoesNotPoll`, `TestACheckpointIsFetchedFromAPeerThatMayNotLead`, `TestACheckpointThatTheGroupNeedsIsNotFetchedOverAThinLink`, `TestACheckpointThatTheMajorityNeedsComesAtTheSpeedOfTheLink`, `TestADamagedPeerCostsNobodyItsConfirmedCheckpoint`, `TestADamagedReplicaIsStillOneOfJustThree`, `TestADamagedReplicaThatTheMajorityNeedsCostsNoConfirmedCheckpoint`, `TestAFailedFsyncIsAsACrash`, `TestAFailedSyncOfAnyFileLeavesNoHole`, `TestAFaultyPeerDoesNotSlowTheFetchingOfALog`, `TestAFillingReplicaLeadsWhenNoOtherCanAndThenMakesWay`, `TestAFollowerThatTheMajorityNeedsCatchesUpAtTheSpeedOfItsLink`, `TestAForgottenVoteElectsNoSecondLeader`, `TestAGroupCommitsSteadilyOnTheDiskOfAReplicaThatLoads`, `TestAGroupDoesNotWaitForAReturningReplicaToLoad`, `TestAHeartbeatAcknowledgesOnlyWhatIsSynced`, `TestALeaderDoesNotHandOverBeforeItsMajorityHasRecovered`, `TestALeaderThatWaitsForItsMajorityStaysThoughItIsBlamed`, `TestALeaderWithADamagedLogAndNoSuccessorSendsFollowersToACheckpoint`, `TestALeaderWithADamagedLogSavesPastTheDamage`, `TestALeaderWithoutTheLogsLaneDoesNotWinEveryPoll`, `TestALogCrossesItsHoldersThinLinkAboutOnce`, `TestALogThatOnlyAMovingReplicaHoldsIsPassedOn`, `TestAMajorityCommitsWhileItsStatesAreStillLoading`, `TestAMajorityThatHasMissedLittleReturnsAtTheSpeedOfItsLinks`, `TestANewHostGivesUpItsIdentityOnlyIfItCanBeSpared`, `TestANewHostThatHasTheVoteOutlastsAPassingReadError`, `TestANewHostThatRestartsWithTheOnlyWholeLogIsPutInService`, `TestAPeersRequestCostsNoConfirmedCheckpointThatOthersCanUse`, `TestAPollEndsAsSoonAsASilentPeerHasHadTimeToConnect`, `TestAPollEndsBesideAHolderWhoseRepliesAreLostToAFlap`, `TestAPollEndsInTimeBesideAHolderThatLosesMostFrames`, `TestAPollEndsInTimeBesideAHolderThatReadsItsFramesLate`, `TestAPollEndsThoughALinkKeepsBreakingForAMoment`, `TestAPollEndsThoughEveryProcessKeepsBeingStopped`, `TestAPollEndsThoughItKeepsBeingInterrupted`, `TestAPollThatIsInterruptedGivesAHolderTimeToConnectAgain`, `TestAPollWaitsForAHolderThatIsStillPassingItsLogOn`, `TestAPollWaitsForAHolderWhoseConnectionsAreStillOpening`, `TestAPollWaitsForAHolderWithAVeryThinLink`, `TestAPollWaitsForSlowAnswers`, `TestAReplicaFarBehindIsNeededForTheQuorum`, `TestAReplicaIsNotWellWhileItsBarIsBeingWritten`, `TestAReplicaRememberedFurtherAlongDoesNotPoll`, `TestAReplicaThatIsFoundedAgainDoesNotPoll`, `TestAReplicaThatKnowsItIsWrongDisputesNoOtherState`, `TestAReplicaThatLoadsIsGainingOnlyIfEntriesComeOrItHasNoRoom`, `TestAReplicaWhoseMemoryStaysWrongKeepsTheThirdCopyOfTheLog`, `TestARestartBesideAHalfCutSiteDoesNotStopTheGroup`, `TestARestartedReplicaPollsThoughALatePeerAlwaysHasALeader`, `TestAReturningMajorityIsSentEachByteAboutOnce`, `TestASiteThatIsWipedAgainAndAgainSpoilsNoElection`, `TestASourceWhosePiecesOnlyTrickleInIsLeft`, `TestASwapNeedsThePollOfARestartedLeader`, `TestATieEndsByGoingBackToConfirmedCheckpoints`, `TestAVerdictOutlivesEqualDigestsAndARestart`, `TestAnEmptyDiskDoesNotVote`, `TestAnOutvotedReplicaKeepsTheThirdCopyOfTheLog`, `TestAnOutvotedReplicaRenewsItsCopyFromAPeer`, `TestAnOutvotedReplicaThatCanFetchNothingKeepsItsWholeLog`, `TestAnOutvotedStateDisputesNoOther`, `TestAnUnconfirmedCopyIsNoWitness`, `TestAnotherLogsFilesAreDamage`, `TestCatchingUpKeepsToTheSpeedOfASlowLink`, `TestCheckpointsAreConfirmedAgainAfterOneThatCouldNotWait`, `TestCopiesOfTheLastStateAreWitnesses`, `TestEntriesThatOnlyALoadingReplicaHoldsArePassedOn`, `TestEveryReplicaLacksAnotherCommittedEntry`, `TestInATieNobodyIsASourceUntilOneIsWiped`, `TestLogIsNotPulledOverAThinLink`, `TestNoIdentityIsGivenUpBesideVotersThatLackAFile`, `TestNoPowerCutMakesAnOriginalLookLikeACopy`, `TestOnlyAReplicaThatCannotReadItsPromisesTakesANewIdentity`, `TestOnlyOneSurvivorKnowsThatTheSwapIsComplete`, `TestRandomFaultsLeaveTwoWitnesses`, `TestRecoveredReplicasWaitForAHolderThatThePollCannotHear`, `TestReplicasReturnThoughEveryRoundTripIsLong`, `TestRightStatesWaitForTheOnlyLogThatLeadsOnFromThem`, `TestRunningReplicasPutBackAMarkThatIsRemoved`, `TestTheLogOutlastsTheAbsenceOfEverySecondOpinion`, `TestTheNewestLogKeepsRestarting`, `TestThreeSoundSitesDoNotWaitLongForAFaultyHoldersLog`, `TestThreeSoundSitesDoNotWaitLongForALogBehindAFlappingLink`, `TestThreeSoundSitesGoOnBesideSitesWithSeveralFaults`, `TestThreeSoundSitesGoOnWhileTwoStayFaulty`, `TestTrap12TornTailsAreNotDamage`, `TestTrap14AnOldPollDoesNotBlockForEver`, `TestTrap14AnOldPollElectsNoStaleLog`, `TestTrap38AnyTwoSitesCanBeLostAtEveryMomentOfAMove`, `TestTrap40ALeaderWaitsForTheFollowersThatItNeeds`, `TestTwoSitesDeadAndAThirdRestarts`, `TestTwoSitesThatReturnAsTheLeaderIsLostBecomeWitnesses`, `TestTwoSitesWhoseEntriesAreLostDoNotLeadInTurn`, `TestWhatWaitsForAStateToLoadIsBounded`, `TestAPollWaitsForAHolderWhoseOffersKeepComing`, `TestAHolderWithAThinLinkIsNotTakenForFaulty` | They reboot a site while another is away, faulty or has lost its disk, and require progress. | The same steps, seeds and limits, with `withDurableAnchors(t)` as their first line. | With anchors in memory such a group now waits by design. `TestARebootBesideTwoLostSitesWaitsForTheWordOrAThirdProvenSite`, `TestAPowerCutNeedsAllFiveOrTheWordOrDurableAnchors` and `TestAPowerCutAndALostDiskNeedTheWordOrDurableAnchors` hold that wait. | **Laxer by design, and partly without cause.** With the default anchors these groups no longer go on unaided. But the move also made each reverted disk show itself, and left none of these faults tested with anchors in memory. That part is restored: `TestATrueWordDoesWhatDurableAnchorsDo` runs every one again with anchors in memory and true words, at the same limits, and all pass. |
+| `backUp`, `restoreWith`, `TestABackupThatLacksOneEntryDoesNotPoll`, `TestABackupThatIsRestoredOverItsOwnDirectoryDoesNotPoll`, `TestABackupFromBeforeALongLoadIsNoticedWhenItIsRestored`, `TestABackupFromBeforeALongSaveIsNoticedWhenItIsRestored` | A backup had the directory's files. | It also has the durable anchors, and a restore puts those back. | So the marks stay the only evidence, as before, and a durable anchor does not make these tests easier. | As strict. The anchor that comes back with the backup would prove it, so only the marks can bar it. |
+| `TestRandomFaults`, `TestSameSeedSameRun`, `TestRandomFaultsWithEarlyCommits`, `TestRandomFaultsWithSlowLoads`, `TestRandomFaultsDuringFills`, `TestRandomFaultsWithReplays`, `injectRandomFaults` | After the healing, progress within 10 s, unaided. | The same seeds, faults and limits. After the healing an operator gives true words, but only while a voter's disk is lost and fewer than three are proven. | An empty disk now counts as away. The new `TestRandomFaultsWithDurableAnchors` runs `TestRandomFaults`' seeds with no operator. | **Laxer by design,** in progress only. The word comes after the healing, and only in the state in which the design waits. The checks of safety are the same. |
+| `TestACopyRaisesNoFence`, `TestAHolderThatHasBeenAnsweringMayBeLateButNotEverLater`, `TestALateFirstAnswerInTheTermOfTheFenceIsNoPromise`, `TestALateHeartbeatDoesNotShortenAnAnswersTimeInThePoll`, `TestALeaderRecoversOnlyOnceItsLogIsOnItsDisk`, `TestAPeerThatFallsSilentDoesNotMakeAPollWaitTwice`, `TestAPeerThatIsAheadAgainHasTimeToDeliverAgain`, `TestAPollBeginsBesideAStuckLeaderThatDoesNotHearUs`, `TestAPollBeginsBesideLeadersThatTakeTurnsAtCommittingNothing`, `TestAPollEndsRecoveryOnlyWithTheLeadersLogOnDisk`, `TestAPollNeedsTwoAnswersAndWaitsForTheRest`, `TestAVoteNeedsARecentPreVoteForTheSameCandidateAndTerm`, `TestEvidenceOfAnOldDiskBarsAPoll`, `TestPiecesStandInForTheHeartbeatsThatTheyCrowdOut`, `TestThereIsNoPollWhileAPeerHasALeader`, `TestThreePeersGetTimeToElectAndThenArePolled`, `TestWhatAPeerKnewToBeCommittedIsNeverPassedOver`, `older`, `TestARecoveredReplicaWaitsForANewerLogOnlyIfAPollMayHaveForgottenIt` | Unit tests of the poll and its fence term, in package rejoin. | Deleted. The package has eleven new unit tests; evidence is in `TestEvidenceEndsAProofAndOutranksTheWord`. | The mechanism is gone. The faults (late, silent, thin and stuck peers, forgotten votes) stay in the group tests of holder_test.go, connecting_test.go, slowdelivery*_test.go, lasting*_test.go and forgottenvote_test.go. | Gone with the mechanism. The group tests with these faults remain. |
+| `TestOnlyOurOwnNonceEndsRecovery` | On the old interface of rejoin. | Rewritten for the new one: others' nonces prove nothing, and its own does. | Nonces now name an identity and an incarnation. | Stricter: it also refuses a clone's nonce. |
+| `TestACandidateThatHasFailedTakesALogInPieces`, `TestPiecesAreTakenOfAShorterSpanThanWasAskedFor`, `sampleFrames` | Pieces of a log, and their two messages. | Deleted. | Pieces served only the poll. | Gone with the mechanism. What pieces achieved is given up: see the holder's six tests below. |
+| `TestAPreVoteIsGrantedOnlyOnceTheCandidatesTermIsSaved`, `TestAPollApprovesACandidateWhosePreVoteIsIgnored`, `TestALeaderThatCannotCommitSoonMakesRoomForAPoll`, `TestNoFlapKeepsStepWithTheHeartbeatsOfAPoll` | The poll's rules for pre-votes, leaders and heartbeats. | Deleted. | Those rules are gone. Their faults stay in `TestAForgottenVoteElectsNoSecondLeader`, `TestTwoSitesWhoseEntriesAreLostDoNotLeadInTurn` and `TestAGroupWaitsForAHolderWhoseLinkFlapsInStepWithItsHeartbeats`. | Gone with the mechanism, but the last had a use beyond the poll: see the holder's six tests below. |
+| `TestAContactFollowsTheDialsToItsPeer`, `TestAContactLastsForAsLongAsItsPeerMayNeed`, `TestALinkThatOpensEarlyInAPollRenewsTheOtherContacts`, `TestALinkThatOpensRenewsTheContactOfAPeerThatIsOnItsWay`, `TestALinkThatOpensRenewsNoContact`, `TestContactsBeginAgainWhenTheNodeComesIntoTouchWithAMajority`, `TestARealPollGivesSilentPeersTimeToConnect` | The transport told the poll how long a peer might still be connecting, and a real poll waited 4 s. | Deleted. | No wait enters safety now. Slow connections stay in connecting_test.go, and a real kill beside two absent sites in the scene `restarts` of lab/accidents. | Gone with the mechanism. They held the length of a wait on which nothing now rests. |
+| `TestAPollEndsAsSoonAsASilentPeerHasHadTimeToConnect`, `TestAPollWaitsForAHolderWhoseConnectionsAreStillOpening`, `TestAPollThatIsInterruptedGivesAHolderTimeToConnectAgain`, `TestAPollEndsThoughALinkKeepsBreakingForAMoment`, `connectFor`, `giveTimeToConnect` | They told the replicas that a peer was still connecting. | That hint is removed. Faults and limits are the same. | The hint served only the poll. | As strict: the replicas know less, and the limits are the same. |
+| `TestAPollEndsThoughItKeepsBeingInterrupted`, `TestAPollThatKeepsBeingInterruptedEndsWithinTenSeconds` | 25 s, and a finding with 10 s (bug 197). | One test, with 10 s. | The bug is mended. | Stricter in its limit. It now has durable anchors, or the word. |
+| `TestThreeSoundSitesDoNotWaitLongForAFaultyHoldersLog` | A finding (bug 118). | It has no tag, and passes. | The bug is mended. | Stricter: it must pass. It has durable anchors, or the word. |
+| `TestAPollWaitsForAHolderWhoseLinkIsTooThinForItsHeartbeats`, `TestAPollWaitsForAHolderWhoseLinkFlapsInStepWithItsHeartbeats`, `TestAPollWaitsForAHolderWhoseRoundTripsTakeSeconds`, `TestNoFormOfAHoldersFaultLosesAnEntry`, `TestAHolderThatCanAnswerPassesItsLogOn`, `TestHeartbeatsLeaveRoomForAHoldersLog` | a is lost, c has gone back and the holder b has a bad link. No entry may be lost, and the group had to go on without a. The first was a finding (bug 163). | The same faults last five minutes, in which no entry may be lost. Then a returns, the sound disks get the word, and the group must go on in 10 s with every entry. | **Weaker in liveness.** Three sites are faulty, for which no progress is promised, and a reverted disk no longer votes. The pieces that carried a log over such links went with the poll. | **Laxer by design** while a is away: a reverted disk no longer counts. With durable anchors b, d and e are proven, and most forms still commit nothing in five minutes, since pieces are gone. Safety is tested for longer. **The word had no cause** once all five were up. It is taken out of four of the six, which pass without it. The link of 4 KiB a second still needs it, and so does the flap in step with the heartbeats, which is a fault of the product: see below. |
+| `TestAPollsAnswerIsAPromise` | Progress within 5 s with the reverted replica's vote. | 5 s pass; health is required after the healing. | A reverted replica no longer makes a majority. | **Laxer by design.** No vote now comes, so the late entry is never delivered, and the test's second half acts only if the rule wrongly counts c and d. |
+| `TestTheNewestLogKeepsRestarting` | The leader had to keep a's end of the log, which was never committed. | Only progress, and no lost committed entry, are required. | Three proven sites may drop an uncommitted end, as in plain Raft. | **Laxer by design.** The dropped entries were never committed. |
+| `TestTrap14AnOldPollElectsNoStaleLog`, `TestALateHeartbeatDoesNotTakeAHolderOutOfThePoll`, `TestARestartBesideAHalfCutSiteDoesNotStopTheGroup` | They read the poll's fence term. | That check, or message, is removed. | There is no fence term. | As strict in what they protect. The removed checks showed only that the poll had begun. |
+| `TestARestoredCopyDoesNotPoll` | After a power cut, a, b and a copy stall, and go on with d. | The same, and all of them get the word, which the copy must refuse. | After a power cut four sites need the word. | As strict in safety, and it adds that the word lifts no bar. Its progress needs the word, by design. |
+| `TestLimitABlockLevelCloneInAPartitionMakesASecondLeader`, `TestLimitBothSidesOfABlockLevelCloneCommit`, `TestLimitADiskThatGoesBackWithoutATraceLosesEntriesWhileTwoSitesAreAway` | They required the harm to happen. | `TestOnlyOneSideOfABlockLevelCloneCommits` and `TestADiskThatGoesBackWithoutATraceLosesNothingWhileTwoSitesAreAway` make the same faults, and forbid it. | The limits are gone. | Stricter. |
+| `TestLimitThreeOldCopiesAreTheSameAsThreeCurrentOnes` | Three rebooted sites ran on unaided. | They get the word first. | The new rule. The limit, a false word, stays. | As strict: it records the same limit. |
+| `TestTrap40ALeaderWaitsForTheFollowersThatItNeeds`, `TestALeaderThatWaitsForItsMajorityStaysThoughItIsBlamed` | The poll forced the election that they examine. | They wait one second, in which the leader steps down. | No poll forces one. | As strict. That wait comes before the part that is measured. |
+| `TestFollowersThatWillAcknowledgeNothingAreNoMajority`, `TestALeaderNamesNoSuccessorWhileItsMajorityIsRecovering`, `newRig`, `newLoneNode` | Followers were recovering, with the poll's flags. | In the first they are barred too. The rigs drop the poll's flags, and set a proof. | Unbarred, all five could commit. | As strict for the new rule. |
+| `TestThreeSitesHaveAWitnessThoughTwoHaveCopiedTheThird` | The finding of bug 200. It forced an unconfirmed checkpoint by `SaveNow`, which no product code calls. | Replaced by `TestTheLastCheckpointIsOfUseToPeersThatWereRebuiltAfterIt`, which has the reported steps. | **The old test would still fail:** it demands what `TestAnUnconfirmedCopyIsNoWitness` forbids (bug 55). The bug's file says what is left. | **Narrower.** The old test was an open finding, so nothing that passed is lost, and it did contradict bug 55. The new one is not as strict: it gives the survivor a minute to have a checkpoint confirmed. The stall that is left, when four sites fail before that, has no test that shows it as open. |
+| `TestALoneHolderBehindAPoorLinkLosesNoEntry` | It also required that the simulator's fault model allow no further fault. | That check is removed. | Any fault may now strike beside two reverted disks, which is stricter. | Stricter. |
+| `TestAChangeOfTheReplicasMessagesRaisesTheVersion`, `TestAChangeOfTheMessagesRaisesTheVersion` | Version 11. | The new version and hash. | The messages changed. | As strict. |
+| `TestDoubtEndsThoughEveryNewLeaderIsKilled` | The finding of bug 105, at seed 1. | Seeds 1 to 10, with the same limit. It still fails, as a finding should. | Seed 1 now passes by luck; 19 of 30 seeds fail. | **Laxer as a finding:** one failure in ten seeds is now enough. A fix has more seeds to pass. |
+| `TestAReplicaThatHasDroppedItsCheckpointAcknowledgesNothing`, `foundedAgain`, `TestAReplicaRememberedFurtherAlongDoesNotPoll`, `TestAnOfferedLogIsTakenOnlyIfNewerAndIsNotAcknowledged`, `TestANewHostGetsNoVoteWhileItOnlyCopies` | Under the new rule they passed even with their planted bugs. | In order: durable anchors; the anchors are wiped too; the anchors go back too; c's term is raised, as the poll did; one more assertion. | Stricter: each catches its planted bug again. | Stricter, as the row says. |
+| `puller-is-also-offered-the-log`, `loading-replica-is-not-needed-by-a-stuck-leader`, `restart-trusts-the-disk` | Caught by a group test that no longer reaches that clause. | Caught by two new unit tests, and by `TestADiskThatGoesBackWithoutATraceLosesNothingWhileTwoSitesAreAway`. The group tests stay. | The new rule took those runs another way. | **Narrower** for the first two: a unit test shows that the clause is there, and no longer that a group needs it. As strict for the third. |
+| `acks-outlive-their-term`, `any-nonce-vouches`, `identity-given-up-though-needed`, `leads-before-it-has-caught-up`, `new-host-gives-up-its-identity-at-once`, `reopening-trusts-a-shorter-log`, `founded-again-replica-polls`, `restored-copy-polls`, `trap14-old-poll` | Planted in the old code. | Refitted. The last three are now `founded-again-replica-counts`, `restored-copy-is-not-barred` and `trap14-two-answers-prove`. | The code moved. | As strict, each for the new rule. The second and the last are other faults of the same kind. |
+| `TestACheckpointIsFetchedFasterThanTheLogGrowsThoughRoundTripsVary` | A limit of 32.8 s. | 16.4 s, from the promised rate. It takes 9.6 s. | Stricter: its planted bug took 19.0 s, and so passed. | Stricter. |
+| `TestAReplicaThatIsFoundedAgainStaysBarredThroughARestart` | No anchors. | Durable anchors. | Stricter: with anchors in memory the group would stall even without the bar. | Stricter. |
+| `moveCInAPartition` | Site e lost power. | Its process is killed. | Stricter: after a reboot e would be unproven, and could not help the replaced host to elect. | Stricter. |
+| `replaceEntries`, `restore`, `rollBack` | A disk held an entry only once a sync had covered it. | It also holds the entries of an image that was put on it. The holder's bit is computed in `holderBit`. | Bug 233: a backup has unsynced writes, which are durable once restored. `TestACommitNeedsThreeDisksThatDurablyHoldTheEntry` shows that three true cases still raise the alarm. | Laxer only where it was wrong: an image's entries are on the disk. Each is still compared with its peers' copies. |
+| `allows`, `dispensable`, `atSoundGroup`, `mayLeaveOneHolder`, `faulty` | At most two forgetful disks in a group; beside a traceless one, at most two faults of any kind. | At most two *stale* sites, which now includes clones and unmounted disks; any other fault may strike beside them. Up to five may be unmounted if every stand-in shows it. | The restart rule's bound. The model only got wider. | Stricter. |
+| `healMajority` | No operator. | After the healing an operator gives true words each second, only while a voter may be away (two sites left faulty, or a host of that group has lost its identity), and only to replicas with memory anchors or that have had a clone or stand-in. | The design makes those groups wait for the word. The limits on time are unchanged. | **Laxer by design, and a little beyond it.** The operator does not count the proven voters first, and one lost identity keeps it on call for the rest of the run. So a replica that is wrongly slow to be proven can be rescued. Runs with durable anchors, and `TestThreeSitesThatKeptTheirMemoryNeverWait`, have no such help. Safety is judged as before. |
+| `leaveOneHolder`, `withTwoBehind` | One function; the two that lag lose power. | Its first half is shared with two new scenarios; the two that lag lose power or are killed. Same times. | Killed ones stay proven, which is the harder case. | As strict or stricter. |
+| `rehearse`, `impose` | Capacity was sized from one second of load. | From 40,000 payments (16 s at the named load), once for each capacity. | Eight one-second rehearsals were 7.3% apart; 16-second ones 1.6%. The mean is the same (243.6 against 244.4 kB/s). | As strict on average, by the author's figures, which were not measured again. The limits are the same. |
+| `disks`, `observe`, `commit` | A term has one leading host. | It has one leading life, and a commit index is compared with what was committed before. A clone's disk counts with its site. | Stricter. | Stricter. |
+| `FinalReads` | Repeated 40 old payments, and then looked their coins up. | Looks them up before the repeat too. | Bug 235: the repeat paid a lost payment again, and so hid the loss. | Stricter. |
+| `observe`, `revive` ("votes with a log that ends at") | Any replica whose disk had been harmed had to hold all that was committed before its start, before it voted. | Only one whose last synced bytes could not be read back at some start since it was sound, or that changed its identity. | Bug 237: a whole log beside one damaged copy of the manifest stays proven, and may follow a deposed leader. `TestOnlyALogThatHasLostItsEndMustCatchUpBeforeItVotes` shows six true cases still raise the alarm. | **Laxer by design.** A log that has all that it synced has broken no promise, and the new rule lets it vote. The checker reads the disk and not the anchor, a lost end stays counted through restarts, and the checks of committed entries are untouched. |
+| `TestInitFoundsACluster` | Founded a cluster with `--issuer-key` and no `--anchors`. | Gives `--anchors data` too. | A production cluster must now choose. `TestInitMakesAProductionClusterChooseItsAnchors` checks the refusal. | As strict. |
+| `TestFiveMovedSitesStartAgainOnceTheOperatorVouches` | Copied the directories, and restarted the processes. | Also removes the anchors in memory, as a reboot does. Every assertion stays. | An anchor in memory now proves an exact copy, so without a reboot there is rightly no wait. | As strict. |
+| `TestABlobWhoseInodeIsCorruptIsMendedAndSwept` | strace failed every call on the blob's full path. | It also fails every call on the bare name. | Files are now opened relative to the locked directory, so the fault would no longer strike. | As strict. |
+| `TestTwoSecondsHoldInTheMiddleOfAMove` | Its "power-cut" killed the processes. | It also removes the anchors in memory. | A kill no longer imitates a reboot. This is stricter. | Stricter. |
+| `TestPromisesHoldUnderFaults`, `TestPromisesHoldWhileTheClusterChanges`, `TestProvidersAreChangedWhileTwoSitesAreOut`, `TestExistingClusterSurvivesFaultsFromOutside`, `TestTheClusterRecoversByItself`, `TestRollingRestartKeepsEveryPaymentUnderTwoSeconds`, `TestPromisesHoldWhileRangesNeverStopMoving`, `TestPromisesHoldWhileSitesNeverStopMoving`, `TestTwoSitesThatAreLostForGoodInAMoveAreReplaced` | The faults `vanish`, `two-sites` and `roll-back` killed processes. | They also remove the anchors in memory, and these clusters have `--anchors data`. No operator helps, and no limit has changed. | They bring back only three sites after power cuts, which is now promised with durable anchors. `TestThreeSitesResumeAfterAPowerCutAtAllFive` also covers `memory` with the word. | **Laxer by design.** Their `roll-back` now meets an anchor that shows it, and none of the nine has the default anchors. Those are left to CI's step `chaos`, which gives the word when the status asks, to the new test, and to the scenes of `lab/accidents`. |
+| `TestABundleThatIsUnpackedAgainSpendsNoCoinTwice` | Imitated a fresh installation by replacing the node directories. | Also removes those nodes' anchors in memory. Every assertion stays. | The anchors remembered the run that the test wants forgotten, and rightly barred every founder. Without them there is less evidence, so this is no laxer. | As strict. |
+| `barred-replica-raises-a-fence`, `deaf-leader-is-never-stuck`, `early-fence-is-not-raised-again`, `failed-candidate-takes-no-log`, `fence-waits-for-the-silent`, `hand-overs-put-off-the-poll`, `hearing-three-is-a-quorum`, `heartbeats-crowd-out-a-holders-log`, `heartbeats-keep-step-with-a-flap`, `interrupted-poll-does-not-wait-for-connections`, `late-heartbeat-ages-an-answer`, `late-heartbeat-erases-an-answer`, `late-holder-waits-to-be-asked`, `leader-keeps-a-poll-waiting`, `new-identity-polls-at-once`, `no-poll-beside-a-stuck-leader`, `only-the-poller-waits-for-a-holder`, `pieces-are-no-answer`, `pieces-are-not-shared`, `pieces-keep-step-with-a-flap`, `pieces-keep-to-a-lost-beginning`, `pieces-take-the-lane-of-the-log`, `poll-does-not-allow-for-stalls`, `poll-does-not-fence`, `poll-does-not-wait-for-a-first-answer`, `poll-does-not-wait-for-connections`, `poll-does-not-wait`, `poll-gives-up-on-a-holder-that-answers`, `poll-gives-up-on-a-holder-that-is-connecting`, `poll-gives-up-on-a-holder-that-it-has-slowed`, `poll-has-no-slack`, `poll-passes-over-a-commit`, `poll-recovers-before-the-log`, `recovered-majority-waits-for-a-holder`, `undelivered-log-objects-for-ever`, `voter-waits-only-if-it-hears-the-poll` | Planted bugs. | Deleted. | Each broke the poll, its fence term, its pieces or its wait for connections, and that code is gone. | Gone with the mechanism. |
+| `pre-vote-is-granted-from-memory`, `pre-vote-leaves-no-trace` | Planted bugs in the rule that kept a candidate within one term of its voters' disks. | Deleted. | That rule served the poll's fence term, and went with it. | Gone with the mechanism. |
+| `leader-recovers-unsynced`, `founded-again-replica-takes-entries-first` | Planted bugs. | Deleted. | Winning an election no longer ends recovery, and a barred replica no longer keeps its log empty. Only a committed nonce proves either. | Gone with the mechanism. |
+| `any-nonce-vouches`, `heartbeats-are-never-padded`, `identity-given-up-though-needed`, `leads-before-it-has-caught-up`, `new-host-gives-up-its-identity-at-once`, `no-wait-for-a-loading-site`, `pulled-entries-are-pushed-again`, `recovering-followers-prop-up-a-leader`, `restart-trusts-the-disk`, `successor-is-not-handed-the-log`, `turns-run-out-without-a-quorum` | Planted bugs. | The same faults, fitted to the new text. The same tests must catch them. | The restart rule moved the text. | As strict where the text alone moved. `any-nonce-vouches` and `restart-trusts-the-disk` were changed again, and are judged above. |
+| `copy-is-held-against-its-original`, `restored-copy-polls`, `restarted-leader-stands-first` | Caught by TestUntouchedOriginalsVoteAgainAfterTheirCopiesHaveRun, TestARestoredCopyDoesNotPoll and a test of the poll. | Refitted. Caught by the new `TestAnUnprovenReplicasProgressIsNotHeldAgainstItsIdentity`, `TestThreeRestoredCopiesStopTheGroupThoughAllFiveAreUp` and `TestTheLastLeaderIsGivenNoPreVoteOutOfItsTurn`. | Under the new rule the first two scenarios, which stay, end the same way with the bug as without. The third test went with the poll. | **Narrower** for the first and third, which only unit tests now catch. As strict for the second. |
+| `trap14-old-poll` | A replica went by its first poll in every election. Both of trap 14's stories caught it. | A replica trusts its disk once two peers have answered. The story of the stale log catches it. | No poll is left to grow old, and so none can block for ever. Both stories stay. | As strict in safety. The story of blocking has no planted bug now. |
+| CI: the tests of `replica`, `lab/scale`, `lab/sim` and `lab/story` | The quick ones, and those tagged `race` or `tooling`, ran with the race detector. | All still run, without it. The new `TestWorldsShareNothing` runs four worlds at once with it. | A world runs one goroutine at a time, so the detector could find only state that worlds share, at 16 times the cost. Lost: a race between parallel subtests of the `replica` and `story` rigs themselves. | **Laxer, for time.** The argument holds for the product: a world's work runs as coroutines, which the detector sees as ordered. What the row calls lost is lost. |
+| CI: the planted bugs | A build for each bug. Seeds were searched from 1. | Bugs that change only functions' bodies share one build, with a switch in the overlay. The seeds that last caught a bug are tried first. | Speed. Each named test must still pass without the bug and fail with it. Three of the first 1,000 seeds, or one of 2,000, must still fail only with it. | As strict: the same thresholds, and a remembered seed must lie in the same range. |
+| CI: the property tests | A random seed. | The seed of the tree. | A failure can be repeated. | As strict: each tree still meets new cases. |
+| CI: rates and seed counts | They followed the number of cores. | Fixed at their values for 32 cores. Under four cores, the jobs with a fixed rate are reported as not run. | Giving a job fewer cores must not ease it. | As strict. |
+| CI: `timed` and `stalls` | One timed test at a time, then eight scenes at once, on all cores. | Side by side after all other real clusters, beside simulations in the idle class, each timed test on 4 cores of its own, and five scenes at once on 15. | Speed. The limits are the same, on fewer cores. | As strict or harder. The limits are the same, with less machine. |
+| CI: programs with the race detector | Each slept for a second as it exited. | They exit at once. | It halves the tests that run many commands. Races are still reported, and still fail the program. | Slightly laxer: a race in a goroutine that outlives the program's end has no second in which to show. |
+| `mustPass`, and so `TestPromisesHoldUnderFaults`, `TestTheClusterRecoversByItself` and four more in `chaos` | 15 payments a second for each core. | 480 a second. | That was CI's rate. | As strict. |
+| `TestFreshSeedsPass` | Four seeds for each core. | Eight seeds. | In CI its 128 seeds were the first of the 320 that the step `sim` runs with the same options. | As strict in CI. A plain `go test` runs fewer seeds. |
+| `TestPowerCutsLoseNoCoinAndCountNoneTwice` | CI asked for 50 kills. | Its default of 100. | Privileged tests are found by their tag. | Stricter. |
+| `TestSilenceIsNoticedOnBusyAndIdleLinks`, `TestOnTheDelayLineANewConnectionStartsSlowly`, `TestOnTheDelayLineRulesActOnPackets` | CI named them, with the race detector. | Their tag asks for the detector. | Likewise. | As strict. |
+| `TestObserveSeesEachTryAgain`, `TestSubmitExplainsWhyItGaveUp`, `TestEveryPaymentIsAnsweredOnceThroughTheLossOfTwoSites`, `TestAnOperatorSeesAVersionWhoseOnlyHolderHasGone`, `TestASurveyFindsTheMapThoughItsReplicasHang`, `TestAVersionIsSignedThoughRoundTripsAreLong`, `TestAFailoverWaitsForNoHandshake`, `TestTheStripesThatStandByFollowTheTraffic`, `TestAFarPeerIsDialledPatientlyAgainSoonAfterARefusal`, and their rigs | Real sockets and the real clock. | The same bodies and limits, with real TLS over a network in memory, on the clock of `testing/synctest`. The rigs' other tests keep real sockets. | A stall of the machine could pass a deadline in the first four. The others mostly slept. | **Slightly laxer:** on that clock computing takes no time, and no kernel socket is involved, so their deadlines hold only the logic's own waits. The bodies are unchanged. |
+| `TestASiteVanishesAndReturns` | It took the first leader from one round of reports, which has a second. | It waits until both leaders have reported. | On a busy machine the list could be empty. | As strict. |
+| `TestLimitedProviderCannotFillTheCores`, `TestOneCustomerCannotUseUpItsProvidersSmallChange`, `TestAStrangersHandshakeIsCheapWhateverItOffers` | In the step `long`, beside other clusters. | Moved unchanged to `timed`. The first keeps the race detector. | They judge processor time, or a wait of 2 s. | As strict. Their text is unchanged. |
+| `flipAndWatch`, and so `TestNoFlippedBitInTheWorkingStateChangesAnOutcomeOrStopsWork` | It skipped a field that did not come into use. | It fails. The random wait before a flip now ends no later than the field's last use. | Stricter: at least 25 flips, in the fields of a move, had been skipped unseen. They now run and pass. | Stricter. |
+| `TestDoubtEndsInTimeAfterALateReturnWithScarceProcessors` | Ten seeds in turn, until one failed. | The same ten, side by side. It is no longer tagged `findings`, and must pass: doubt now lasts 16 to 19 s. | Each takes 100 core-seconds, so in turn they could outlast CI. | Stricter. |
+| `TestRevocationDismissesIdleConnectionsOfThatCredentialAlone` | opens each connection with a `Submit` of no bytes | with a `Submit` of one byte; the assertions are the same | A `Submit` without a payment is now `invalid_argument` (bug 208). | As strict. |
+| `TestAChangeOfTheMessagesRaisesTheVersion`, `samples` | version 12 | version 13, with a sample of `LogTime` | One new message (bug 219). | As strict. |
+| `TestAShortWindowUpsetsNoClient`, `sparing` | tagged `findings`, in clock_findings_test.go | the same text, untagged, in clock_limited_test.go | Bug 190 is mended. | Stricter: it must pass. |
+| `TestASmallErrorIsLeftAloneUnlessTheWindowIsShortAndTheClusterShowsIt` | case "no leader": five prompt, right sites and no answers to questions must leave an error of 8 s | the sites' times come 3 s late, so they show nothing; unanswered questions must still leave the error (1 s) exactly as it is. The old set-up must now be *corrected*, which `TestThreeRightClocksCorrectASmallErrorInOneRoundAtNoCost` demands. | The old case demanded bug 190: a client whose questions are refused stayed wrong, though all five sites told it the time. | As strict. The old case demanded the bug. Both halves now have a test. |
+| `TestOnlyAnAnswerEndsALeadersHoldOnAPayment` | Built its server with a bare clock. | Wraps that clock in `env.NewSender`. | The field has that type now. No assertion has changed. | As strict. |
+| `TestRedeemThatSettlesLateKeepsItsChangeOnAClusterThatPrunes`, `TestNothingSettledIsReportedRejectedOnceItsOutputsAreSpent`, `TestSettledOrderIsNotReportedRejectedAfterRetention` | retention of 5 s in the cluster file | the same 5 s in the first map | the setting has moved | As strict. |
+| `TestAFlippedBitInWhatIsPrunedMakesNoConfirmedPaymentExpired` | retention in the coordinator's limits | the same period in its topology | the setting has moved | As strict. |
+| `retainAndRepent` (plan `retention` of independent) | 20 s in two sites' files, then in all, then in none | the files say 1 s, which must do nothing; 20 s and then "forever" are set by `kestrel change retention`, in a trial with `--trial-day-seconds 2`; same wipe, kills, timing and checker | the setting has moved; stricter, since an outcome deleted by a file now breaks the check | As strict or stricter. |
+| `TestAClientStartsThoughOneSiteHoldsAFailedFounding` | tagged `findings` | untagged, same body | bug 198 is mended | Stricter: it must pass. |
+| `two-peers-found-a-replica` | lowered the count in `for range protocol.Majority` | lowers the same count in the loop that replaces it | refitted; a new test with two closed ports catches it, since a founder now waits 2 s for silent peers, which outlasts the old test (kept unchanged) | As strict. |
+| `TestAThirdMirrorFollowsAnOlderProgramsUnfinishedChange`, `TestOlderProgramsMarkCountsByItsPath`, `TestOneMirrorRestoresWhileAnOlderProgramsChangeIsFinished` | A change of mirror that a program from before the release left halfway is finished. The first failed (bug 199). | Deleted. `TestAThirdMirrorFollowsAnUnfinishedChange` runs the first one's kill with the mark that released programs write. `TestAMarkThatNamesNoLineageIsAnothers` keeps the second one's refusal. | The code served only programs older than bccdaaf2, and is gone. Their marks are still refused. | **Laxer, on purpose.** A change of mirror that a program from before `bccdaaf2` left halfway is now refused, where `bccdaaf2` could finish it. The third test has no successor. |
+| `TestFullDiskLosesNoCoin` | Skipped unless `SMALL_DISK` named a file system. | Tagged `privileged`, and mounts its own of the same size. The body is the same. | CI finds such tests by their tag. | As strict. |
+| `judge` | Rewrote the two files before each harm, and harmed the mirror again if opening had written to it. | Also clears their directories, and always lays both files again before it restores from a harmed mirror. After `ErrMended`, both the store and a restore must be whole. | Opening now mends a file, and leaves a note that would refuse the files which the next round puts back. Every earlier assertion stays. | As strict or stricter. |
+| `versionFour` | Unpacked the old store itself. | Calls `versionFourFile`, which has the same three checks. | A second test needs the bytes. | As strict. |
+| `TestUnfinishedMirrorIsNotTakenForALaterOneAtItsPath` | The first mirror's mark refuses the store. | The note of the current mirror refuses it. The note is then removed, and the old assertions follow unchanged. | The note now speaks first. | Stricter. |
+| `FuzzParseReceipt` | An accepted text equals the receipt's own. | It does so once white space and invisible characters are dropped. | Pasted receipts are now accepted. | Laxer only as the new behaviour requires. It relies on the product's own `CleanWord`. |
+| `createWith` | `Options{}` gave no mirror. | It sets `NoMirror` unless a mirror is named. | The tests that use it keep their workload, in which copies know nothing of each other. Other calls with `Options{}` now get the default mirror. | As strict. Most of the old tests therefore do not meet the new default mirror. |
+| every test in `wallet/` that paid or minted to `issuer` | The payee was the issuer's address. | It is `stranger`, one key with no wallet. | The wallet now refuses the issuer's address. | As strict. |
+| `wallet-refund-paid-twice`, `wallet-forked-mirror-accepted`, `wallet-refund-paid-twice.bug`, `wallet-forked-mirror-accepted.bug` | Replaced conditions in `PayRefund` and `checkHistory`. | Replace the same conditions in `paidFor` and `mirror.has`. The same tests catch them. | The text moved. | As strict. |
+| `TestWalletRefusesAMirrorThatIsNotItsHistory` | An old store and old mirror make a fork on the same machine. | The fork is made as if on another machine, by clearing the cache directory. `judge` does the same before it puts both files back. No assertion changes. | On one machine, two old files are now found stale. | As strict. |
+| `salvageOf`, and the calls of `RestoreKeys` and `Salvage` in `wallet/{histories,overlap,salvage_long}_test.go` | `Options{}` gave no mirror. | `Options{NoMirror: true}`. | The random histories go back to old copies of a store that has no mirror. This keeps that workload. | As strict. |
+| `newTrade`, `TestSalvagedWalletDoesNotPayARequestWhosePaymentItStillHas` | Twenty requests shared one address. | Each has its own, and the test sums over them. The bound is the same. | A request is now known by its address, so the second was refused. With one address the test could no longer fail. | As strict. |
+| `wallet-doubtful-refund-is-paid`, `wallet-doubtful-refund-is-paid.bug` | `if false` | `if o.Doubtful && false` | The same bug, but it must still use the variable to compile. | As strict. |
+| `TestMirrorThatWasReplacedIsRefused` | Opens the backup. | First removes both notes. | Otherwise the notes refuse it, and the planted bug `wallet-old-mirror-not-marked` was missed. | As strict. |
+| `TestNoTypeHasTooManyMethods` | No type had over 50 methods. | Deleted. | Types were bent to fit the number. | **Laxer, on purpose.** It tested style, and no behaviour. |
+| `bench --local` with the fault `late-return` | No anchors. | Durable anchors, unless told otherwise. | Only a rebooted site makes its majority. | **Laxer by design:** with anchors in memory that cluster waits. |
+| `TestSeedsThatOnceFailed` | Each seed replayed the run in which it had failed, until the simulator changed. | The same seeds and two more. | The plan has new draws, and the mix new faults. | As many runs, but the old seeds are now only ordinary ones. |
+| `sources`, `TestEachRoleMaySendOnlyItsOwnMessages` | Every Go file had a layer. No `LogTime`. | Files under `testdata` have none. Coordinators may send `LogTime`. | New test programs, and a new message. | As strict for the product. |
+
+### What a laxer test hid
+
+After a power cut, a fifth site should complete the five though its link flaps. It does not if the link is down for 25 ms in every 50, in step with the heartbeats, as in [bug 123](bugs/123-flap-in-step-with-heartbeats.md).
+With all five up and no word, 8 of the holder test's 10 phases committed nothing in five minutes. With no other fault than the power cut, 37 of 50 runs missed the limits of `TestAllFiveRecoverThoughOneIsFaulty`.
+No entry was lost, and the word ends the wait.
