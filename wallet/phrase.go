@@ -46,7 +46,7 @@ func phraseOf(entropy []byte) string {
 
 // seedOf checks a phrase, and returns its seed. Its errors never quote a word of the secret.
 func seedOf(phrase string) (seed, error) {
-	list, words := strings.Fields(englishWords), strings.Fields(strings.ToLower(phrase))
+	list, words := strings.Fields(englishWords), strings.FieldsFunc(strings.ToLower(phrase), isInvisible)
 	if len(words) != PhraseWords {
 		return nil, fmt.Errorf("that is not a recovery phrase: it has %d words, and needs %d", len(words), PhraseWords)
 	}

@@ -88,7 +88,7 @@ func replyOf(value any, err error) reply {
 		return reply{Value: value}
 	}
 	e := &flatError{Text: err.Error()}
-	for _, kind := range []error{ErrPending, ErrStale, ErrDamaged, ErrReceived, ErrMismatch, ErrDoubtful, ErrConflict, ErrMaybePaid} {
+	for _, kind := range []error{ErrPending, ErrStale, ErrDamaged, ErrMended, ErrReceived, ErrMismatch, ErrDoubtful, ErrConflict, ErrMaybePaid} {
 		if errors.Is(err, kind) {
 			e.Kinds = append(e.Kinds, kind.Error())
 		}

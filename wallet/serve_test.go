@@ -23,6 +23,12 @@ func storeToServe(t *testing.T) *Store {
 	return s
 }
 
+func TestACallerOfAServedStoreCanTellThatItWasMended(t *testing.T) {
+	if err := replyOf(nil, ErrMended).Error; !errors.Is(err, ErrMended) {
+		t.Errorf("the reply has the kinds %q", err.Kinds)
+	}
+}
+
 // The neighbour could be another wallet, or this one's mirror.
 func TestServeRemovesNoFileBesideTheStore(t *testing.T) {
 	ended, end := context.WithCancel(t.Context())

@@ -1,9 +1,12 @@
 package wallet
 
 import (
+	"bytes"
 	"errors"
 	"io/fs"
 	"os"
+	"path/filepath"
+	"slices"
 
 	"kestrel.example/kestrel/money"
 	"kestrel.example/kestrel/wallet/internal/kv"
@@ -26,7 +29,27 @@ func OpenOrCreate(path string, network money.Network, issuer money.Owner) (*Wall
 	return w, nil
 }
 
-func phraseFileOf(store string) string { return store + ".phrase" }
+const phraseSuffix = ".phrase"
+
+func phraseFileOf(store string) string { return store + phraseSuffix }
+
+// openPhraseFile returns the file in which [OpenOrCreate] left the phrase of a store that has no passphrase yet, or "".
+// It goes by the contents, since the store may have been renamed or moved.
+func (s *Store) openPhraseFile() string {
+	if _, err := unlock(s.db.Header(), ""); err != nil {
+		return ""
+	}
+	for _, dir := range slices.Compact(s.db.Dirs()) {
+		names, _ := fs.Glob(os.DirFS(dir), "*"+phraseSuffix)
+		for _, name := range names {
+			text, _ := os.ReadFile(filepath.Join(dir, name))
+			if seed, _ := seedOf(string(text)); bytes.Equal(seed, s.seed) {
+				return filepath.Join(dir, name)
+			}
+		}
+	}
+	return ""
+}
 
 func restoreOrCreate(path string, network money.Network, issuer money.Owner) (*Store, error) {
 	_, mirrorIsLeft := Options{}.forNewStore(path)

@@ -13,7 +13,9 @@ import (
 	"kestrel.example/kestrel/wallet"
 )
 
+// versionFourFile returns the stored wallet, of whose other copies this machine then knows nothing.
 func versionFourFile() []byte {
+	onAnotherMachine()
 	return must(io.ReadAll(must(gzip.NewReader(bytes.NewReader(must(os.ReadFile("testdata/version-4.wallet.gz")))))))
 }
 

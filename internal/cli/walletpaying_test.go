@@ -233,6 +233,18 @@ func (c counter) lostFile() {
 	c.give("phone", 200_000)
 	c.run("", "wallet pay + --wallet @phone "+c.wallet("cafe")+" 350")
 	c.must(os.Remove(filepath.Join(c.dir, "phone")))
+	if _, err := c.try("", "wallet balance --wallet @phone"); err == nil || !strings.Contains(err.Error(), `"kestrel wallet restore" with the same --wallet`) {
+		c.t.Errorf("the owner of a lost file is told: %v", err)
+	}
+	var said strings.Builder
+	root := Root()
+	root.SetArgs([]string{"wallet", "restore", "--cluster", c.Config.Path(), "--no-passphrase", "--wallet", filepath.Join(c.dir, "another")})
+	root.SetIn(strings.NewReader(phrase))
+	root.SetOut(&said)
+	root.SetErr(&said)
+	if c.must(root.ExecuteContext(c.t.Context())); !strings.Contains(said.String(), "only the keys are restored") {
+		c.t.Errorf("a restore that read no mirror said: %s", &said)
+	}
 	c.run(phrase, "wallet restore + --no-passphrase --wallet @phone")
 	c.wantBalance("phone", 199_650.0)
 }

@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 )
 
@@ -48,8 +47,10 @@ func (db *DB) readSealed(path string, note any) error {
 	return json.Unmarshal(text, note)
 }
 
-// checkCurrent fails if a note names a mirror that is neither the one with this lineage nor one before it.
-func (db *DB) checkCurrent(l lineage) error {
+// checkCurrent looks for a note that names a mirror which is neither a position's nor one before it. It fails if that mirror has all
+// the history up to the position. If not, each copy may have what the other lacks, so this one is only behind, and its owner chooses.
+func (db *DB) checkCurrent(at position) error {
+	l := at.Lineage
 	for _, path := range db.notePaths(l) {
 		var n note
 		err := db.readSealed(path, &n)
@@ -57,23 +58,26 @@ func (db *DB) checkCurrent(l lineage) error {
 			return err
 		}
 		if !l.includes(n.Lineage) {
+			db.behind = true
+		}
+		if at.precedes(n.Lineage) {
 			return fmt.Errorf(`this is an old copy of the wallet, from before it went on to the mirror %s, as %s shows: do not use it, and run "kestrel wallet restore --mirror" with that mirror, to a new file. If that mirror is lost, run "kestrel wallet restore --salvage" with the latest file that you have`, n.Mirror, path)
 		}
 	}
 	return nil
 }
 
-// noteCurrent writes any note that is missing or behind.
+// noteCurrent writes any note that is missing or out of date. A store that is behind writes none, since that would turn the latest copy away.
 func (db *DB) noteCurrent() error {
 	current := note{db.state.Mirror, db.state.Position.Lineage}
-	if len(strings.Fields(string(current.Lineage))) <= 2 {
-		return nil // it has had no other mirror
+	if db.behind || current.Lineage.mirrors() < 2 {
+		return nil
 	}
 	for _, path := range db.notePaths(current.Lineage) {
 		var n note
 		err := db.readSealed(path, &n)
 		if err == nil && n.Lineage != current.Lineage {
-			err = WriteFile(path, Seal(db.keys.State, must(json.Marshal(current)), noteContext))
+			err = writeFileFor(db.store.path, path, Seal(db.keys.State, must(json.Marshal(current)), noteContext))
 		}
 		// A store works in a directory to which it may add no file.
 		if err != nil && !errors.Is(err, os.ErrPermission) && !errors.Is(err, syscall.EROFS) {

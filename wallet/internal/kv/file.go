@@ -160,7 +160,10 @@ func SyncDir(path string) error {
 
 // WriteFile writes a private file, in place of any that is there. It leaves
 // either the old file or the new, whenever the power fails.
-func WriteFile(path string, content []byte) error {
+func WriteFile(path string, content []byte) error { return writeFileFor("", path, content) }
+
+// writeFileFor is [WriteFile] for a file that belongs with a store: see [giveOwnerOf].
+func writeFileFor(store, path string, content []byte) error {
 	dir, name := filepath.Split(path) // filepath.Dir would go up from a symbolic link by the text alone
 	dir += "."
 	temp, err := os.CreateTemp(dir, name+".*.tmp")
@@ -168,6 +171,7 @@ func WriteFile(path string, content []byte) error {
 		return err
 	}
 	defer os.Remove(temp.Name())
+	giveOwnerOf(store, temp)
 	_, err = temp.Write(content)
 	if err := errors.Join(err, temp.Sync(), temp.Close()); err != nil {
 		return err

@@ -42,6 +42,7 @@ func MendStore(path string, unlock func(header []byte) (Keys, error)) error {
 	}
 	defer os.Remove(next)
 	defer db.Close() // until then, the mirror's lock keeps out any other process
+	giveOwnerOf(path, db.store.raw)
 	db.state.Home = last.Home
 	if _, err := os.Stat(last.Mirror); err != nil {
 		return err // or a new and empty mirror would be started
@@ -57,7 +58,7 @@ func MendStore(path string, unlock func(header []byte) (Keys, error)) error {
 	})
 	aside := asideName(path)
 	if err == nil {
-		err = errors.Join(WriteFile(aside, content), db.store.Close())
+		err = errors.Join(writeFileFor(path, aside, content), db.store.Close())
 	}
 	if err == nil {
 		err = errors.Join(os.Rename(next, path), SyncDir(filepath.Dir(path)))

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"path/filepath"
@@ -45,6 +46,29 @@ func (db *DB) settle() {
 	if _, err := os.Stat(db.state.Home + "/."); err != nil || db.state.Home == "" {
 		db.state.Home = filepath.Dir(db.store.realPath())
 	}
+}
+
+func (db *DB) mirrorIsBeside() bool {
+	return sameFile(filepath.Dir(db.state.Mirror), filepath.Dir(db.store.realPath()))
+}
+
+// noteBeside records that the mirror lies beside the store, so that the two can be moved together.
+func (db *DB) noteBeside() error {
+	if db.state.Beside || !db.mirrorIsBeside() {
+		return nil
+	}
+	db.state.Beside = true
+	return db.saveState()
+}
+
+// Dirs returns the directories in which the store and its mirror are, and the one in which it began. They may be the same.
+func (db *DB) Dirs() (dirs []string) {
+	db.exclusively(func() error {
+		store := db.store.realPath()
+		dirs = []string{filepath.Dir(store), filepath.Dir(cmp.Or(db.state.Mirror, store)), cmp.Or(db.state.Home, filepath.Dir(store))}
+		return nil
+	})
+	return dirs
 }
 
 // movedMirror returns where the mirror is now, if it lay beside the store and has been moved or renamed with it. Otherwise it returns "".
