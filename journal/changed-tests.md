@@ -348,7 +348,7 @@ The second reader's own two changes, in the second row and the holder's row, onl
 | test | old form | new form | reason | second reader's verdict |
 |---|---|---|---|---|
 | `TestARestartedReplicaPollsThoughALatePeerAlwaysHasALeader`, `TestAPollWaitsForAHolderWhoseConnectionsAreStillOpening`, `TestAPollEndsAsSoonAsASilentPeerHasHadTimeToConnect`, `TestAPollThatIsInterruptedGivesAHolderTimeToConnectAgain`, `TestAPollEndsThoughALinkKeepsBreakingForAMoment`, `TestFollowersThatPollEvictALeaderWhoseEntriesAreLost`, `TestAReplicaThatIsFoundedAgainDoesNotPoll`, `TestAPollWaitsForAHolderWhoseLinkIsTooThinForItsHeartbeats`, `TestRecoveredReplicasWaitForAHolderThatThePollCannotHear`, `TestAPollEndsBesideAHolderWhoseRepliesAreLostToAFlap`, `TestAPollEndsInTimeBesideAHolderThatLosesMostFrames`, `TestAPollWaitsForAHolderWhoseLinkFlapsInStepWithItsHeartbeats`, `TestAPollWaitsForAHolderWhoseRoundTripsTakeSeconds`, `TestARecoveredReplicaWaitsForAHolderThoughItHasNotHeardOfThePoll`, `TestAPollEndsInTimeBesideAHolderThatReadsItsFramesLate`, `TestAPollEndsThoughItKeepsBeingInterrupted`, `TestALeaderWithoutTheLogsLaneDoesNotWinEveryPoll`, `TestASwapNeedsThePollOfARestartedLeader`, `TestTrap14AnOldPollElectsNoStaleLog`, `TestTrap14AnOldPollDoesNotBlockForEver`, `TestAPollWaitsForSlowAnswers`, `TestAPollsAnswerIsAPromise`, `TestARestoredCopyDoesNotPoll`, `TestAReplicaRememberedFurtherAlongDoesNotPoll`, `TestAPollCountsAHolderWithASlowDisk`, `TestAPollCountsAHolderThatIsACopy`, `TestALateHeartbeatDoesNotTakeAHolderOutOfThePoll`, `TestABackupThatIsRestoredOverItsOwnDirectoryDoesNotPoll`, `TestABackupThatLacksOneEntryDoesNotPoll`, `TestAPollWaitsForAHolderWithAVeryThinLink`, `TestAPollWaitsForAHolderWhoseLinkTheGroupItselfHasFilled`, `TestAPollWaitsForAHolderThatIsStillPassingItsLogOn`, `TestAPollWaitsForAHolderWhoseOffersKeepComing`, `TestAPollEndsThoughEveryProcessKeepsBeingStopped`, `TestAHolderThatCanAnswerPassesItsLogOn`, `TestHeartbeatsLeaveRoomForAHoldersLog` | Their names spoke of the poll. | Renamed, in the same order: `TestARestartedReplicaCountsThoughALatePeerAlwaysHasALeader`, `TestAGroupWaitsForAHolderWhoseConnectionsAreStillOpening`, `TestARebootBesideTwoSilentSitesDoesNotWaitForThem`, `TestAGroupThatIsInterruptedStillWaitsForAHolder`, `TestARestartEndsThoughALinkKeepsBreakingForAMoment`, `TestFollowersEvictAFirstLeaderWhoseEntriesAreLost`, `TestAReplicaThatIsFoundedAgainIsBarred`, `TestAGroupWaitsForAHolderWhoseLinkIsTooThinForItsHeartbeats`, `TestProvenReplicasWaitForAHolderThatARevertedOneCannotHear`, `TestARestartEndsBesideAHolderWhoseRepliesAreLostToAFlap`, `TestARestartEndsInTimeBesideAHolderThatLosesMostFrames`, `TestAGroupWaitsForAHolderWhoseLinkFlapsInStepWithItsHeartbeats`, `TestAGroupWaitsForAHolderWhoseRoundTripsTakeSeconds`, `TestASiteThatLagsHelpsNoRevertedReplicaToElect`, `TestARestartEndsInTimeBesideAHolderThatReadsItsFramesLate`, `TestARestartEndsThoughItKeepsBeingInterrupted`, `TestALeaderWithoutTheLogsLaneDoesNotWinEveryElection`, `TestASwapNeedsTheVoteOfARestartedLeader`, `TestTrap14OldAnswersElectNoStaleLog`, `TestTrap14AnOldAnswerDoesNotBlockForEver`, `TestAGroupWaitsForAHolderThatStartsLate`, `TestAForgottenAcknowledgementAndALateOneLoseNoEntry`, `TestARestoredCopyIsBarred`, `TestAReplicaRememberedFurtherAlongIsBarred`, `TestAHolderWithASlowDiskLosesNoEntry`, `TestAHolderThatIsACopyLosesNoEntry`, `TestALateHeartbeatHidesNoHolder`, `TestABackupThatIsRestoredOverItsOwnDirectoryIsBarred`, `TestABackupThatLacksOneEntryIsBarred`, `TestAGroupWaitsForAHolderWithAVeryThinLink`, `TestAGroupWaitsForAHolderWhoseLinkItHasFilled`, `TestAGroupWaitsForAHolderThatIsStillPassingItsLogOn`, `TestAGroupWaitsForAHolderWhoseOffersKeepComing`, `TestARestartEndsThoughEveryProcessKeepsBeingStopped`, `TestAGroupWaitsForAHolderThatCannotPassItsLogOn`, `TestAGroupWaitsForAHolderWhoseHeartbeatsFillItsLink`. `pollTime` is `restartTime`, still 2 s, and `interruptPoll` is inlined. | The poll is gone. Any other change to one of these has its own row below. | Names only. Judged in the rows below. |
-| `TestABackupFromBeforeALongLoadIsNoticedWhenItIsRestored`, `TestABackupFromBeforeALongSaveIsNoticedWhenItIsRestored`, `TestABackupThatIsRestoredOverItsOwnDirectoryDoesNotPoll`, `TestABackupThatLacksOneEntryDoesNotPoll`, `TestACheckpointIsFetchedFromAPeerThatMayNotLead`, `TestACheckpointThatTheGroupNeedsIsNotFetchedOverAThinLink`, `TestACheckpointThatTheMajorityNeedsComesAtTheSpeedOfTheLink`, `TestADamagedPeerCostsNobodyItsConfirmedCheckpoint`, `TestADamagedReplicaIsStillOneOfJustThree`, `TestADamagedReplicaThatTheMajorityNeedsCostsNoConfirmedCheckpoint`, `TestAFailedFsyncIsAsACrash`, `TestAFailedSyncOfAnyFileLeavesNoHole`, `TestAFaultyPeerDoesNotSlowTheFetchingOfALog`, `TestAFillingReplicaLeadsWhenNoOtherCanAndThenMakesWay`, `TestAFollowerThatTheMajorityNeedsCatchesUpAtTheSpeedOfItsLink`, `TestAForgottenVoteElectsNoSecondLeader`, `TestAGroupCommitsSteadilyOnTheDiskOfAReplicaThatLoads`, `TestAGroupDoesNotWaitForAReturningReplicaToLoad`, `TestAHeartbeatAcknowledgesOnlyWhatIsSynced`, `TestALeaderDoesNotHandOverBeforeItsMajorityHasRecovered`, `TestALeaderThatWaitsForItsMajorityStaysThoughItIsBlamed`, `TestALeaderWithADamagedLogAndNoSuccessorSendsFollowersToACheckpoint`, `TestALeaderWithADamagedLogSavesPastTheDamage`, `TestALeaderWithoutTheLogsLaneDoesNotWinEveryPoll`, `TestALogCrossesItsHoldersThinLinkAboutOnce`, `TestALogThatOnlyAMovingReplicaHoldsIsPassedOn`, `TestAMajorityCommitsWhileItsStatesAreStillLoading`, `TestAMajorityThatHasMissedLittleReturnsAtTheSpeedOfItsLinks`, `TestANewHostGivesUpItsIdentityOnlyIfItCanBeSpared`, `TestANewHostThatHasTheVoteOutlastsAPassingReadError`, `TestANewHostThatRestartsWithTheOnlyWholeLogIsPutInService`, `TestAPeersRequestCostsNoConfirmedCheckpointThatOthersCanUse`, `TestAPollEndsAsSoonAsASilentPeerHasHadTimeToConnect`, `TestAPollEndsBesideAHolderWhoseRepliesAreLostToAFlap`, `TestAPollEndsInTimeBesideAHolderThatLosesMostFrames`, `TestAPollEndsInTimeBesideAHolderThatReadsItsFramesLate`, `TestAPollEndsThoughALinkKeepsBreakingForAMoment`, `TestAPollEndsThoughEveryProcessKeepsBeingStopped`, `TestAPollEndsThoughItKeepsBeingInterrupted`, `TestAPollThatIsInterruptedGivesAHolderTimeToConnectAgain`, `TestAPollWaitsForAHolderThatIsStillPassingItsLogOn`, `TestAPollWaitsForAHolderWhoseConnectionsAreStillOpening`, `TestAPollWaitsForAHolderWithAVeryThinLink`, `TestAPollWaitsForSlowAnswers`, `TestAReplicaFarBehindIsNeededForTheQuorum`, `TestAReplicaIsNotWellWhileItsBarIsBeingWritten`, `TestAReplicaRememberedFurtherAlongDoesNotPoll`, `TestAReplicaThatIsFoundedAgainDoesNotPoll`, `TestAReplicaThatKnowsItIsWrongDisputesNoOtherState`, `TestAReplicaThatLoadsIsGainingOnlyIfEntriesComeOrItHasNoRoom`, `TestAReplicaWhoseMemoryStaysWrongKeepsTheThirdCopyOfTheLog`, `TestARestartBesideAHalfCutSiteDoesNotStopTheGroup`, `TestARestartedReplicaPollsThoughALatePeerAlwaysHasALeader`, `TestAReturningMajorityIsSentEachByteAboutOnce`, `TestASiteThatIsWipedAgainAndAgainSpoilsNoElection`, `TestASourceWhosePiecesOnlyTrickleInIsLeft`, `TestASwapNeedsThePollOfARestartedLeader`, `TestATieEndsByGoingBackToConfirmedCheckpoints`, `TestAVerdictOutlivesEqualDigestsAndARestart`, `TestAnEmptyDiskDoesNotVote`, `TestAnOutvotedReplicaKeepsTheThirdCopyOfTheLog`, `TestAnOutvotedReplicaRenewsItsCopyFromAPeer`, `TestAnOutvotedReplicaThatCanFetchNothingKeepsItsWholeLog`, `TestAnOutvotedStateDisputesNoOther`, `TestAnUnconfirmedCopyIsNoWitness`, `TestAnotherLogsFilesAreDamage`, `TestCatchingUpKeepsToTheSpeedOfASlowLink`, `TestCheckpointsAreConfirmedAgainAfterOneThatCouldNotWait`, `TestCopiesOfTheLastStateAreWitnesses`, `TestEntriesThatOnlyALoadingReplicaHoldsArePassedOn`, `TestEveryReplicaLacksAnotherCommittedEntry`, `TestInATieNobodyIsASourceUntilOneIsWiped`, `TestLogIsNotPulledOverAThinLink`, `TestNoIdentityIsGivenUpBesideVotersThatLackAFile`, `TestNoPowerCutMakesAnOriginalLookLikeACopy`, `TestOnlyAReplicaThatCannotReadItsPromisesTakesANewIdentity`, `TestOnlyOneSurvivorKnowsThatTheSwapIsComplete`, `TestRandomFaultsLeaveTwoWitnesses`, `TestRecoveredReplicasWaitForAHolderThatThePollCannotHear`, `TestReplicasReturnThoughEveryRoundTripIsLong`, `TestRightStatesWaitForTheOnlyLogThatLeadsOnFromThem`, `TestRunningReplicasPutBackAMarkThatIsRemoved`, `TestTheLogOutlastsTheAbsenceOfEverySecondOpinion`, `TestTheNewestLogKeepsRestarting`, `TestThreeSoundSitesDoNotWaitLongForAFaultyHoldersLog`, `TestThreeSoundSitesDoNotWaitLongForALogBehindAFlappingLink`, `TestThreeSoundSitesGoOnBesideSitesWithSeveralFaults`, `TestThreeSoundSitesGoOnWhileTwoStayFaulty`, `TestTrap12TornTailsAreNotDamage`, `TestTrap14AnOldPollDoesNotBlockForEver`, `TestTrap14AnOldPollElectsNoStaleLog`, `TestTrap38AnyTwoSitesCanBeLostAtEveryMomentOfAMove`, `TestTrap40ALeaderWaitsForTheFollowersThatItNeeds`, `TestTwoSitesDeadAndAThirdRestarts`, `TestTwoSitesThatReturnAsTheLeaderIsLostBecomeWitnesses`, `TestTwoSitesWhoseEntriesAreLostDoNotLeadInTurn`, `TestWhatWaitsForAStateToLoadIsBounded`, `TestAPollWaitsForAHolderWhoseOffersKeepComing`, `TestAHolderWithAThinLinkIsNotTakenForFaulty` | They reboot a site while another is away, faulty or has lost its disk, and require progress. | The same steps, seeds and limits, with `withDurableAnchors(t)` as their first line. | With anchors in memory such a group now waits by design. `TestARebootBesideTwoLostSitesWaitsForTheWordOrAThirdProvenSite`, `TestAPowerCutNeedsAllFiveOrTheWordOrDurableAnchors` and `TestAPowerCutAndALostDiskNeedTheWordOrDurableAnchors` hold that wait. | **Laxer by design, and partly without cause.** With the default anchors these groups no longer go on unaided. But the move also made each reverted disk show itself, and left none of these faults tested with anchors in memory. That part is restored: `TestATrueWordDoesWhatDurableAnchorsDo` runs every one again with anchors in memory and true words, at the same limits, and all pass. |
+| `TestABackupFromBeforeALongLoadIsNoticedWhenItIsRestored`, `TestABackupFromBeforeALongSaveIsNoticedWhenItIsRestored`, `TestABackupThatIsRestoredOverItsOwnDirectoryDoesNotPoll`, `TestABackupThatLacksOneEntryDoesNotPoll`, `TestACheckpointIsFetchedFromAPeerThatMayNotLead`, `TestACheckpointThatTheGroupNeedsIsNotFetchedOverAThinLink`, `TestACheckpointThatTheMajorityNeedsComesAtTheSpeedOfTheLink`, `TestADamagedPeerCostsNobodyItsConfirmedCheckpoint`, `TestADamagedReplicaIsStillOneOfJustThree`, `TestADamagedReplicaThatTheMajorityNeedsCostsNoConfirmedCheckpoint`, `TestAFailedFsyncIsAsACrash`, `TestAFailedSyncOfAnyFileLeavesNoHole`, `TestAFaultyPeerDoesNotSlowTheFetchingOfALog`, `TestAFillingReplicaLeadsWhenNoOtherCanAndThenMakesWay`, `TestAFollowerThatTheMajorityNeedsCatchesUpAtTheSpeedOfItsLink`, `TestAForgottenVoteElectsNoSecondLeader`, `TestAGroupCommitsSteadilyOnTheDiskOfAReplicaThatLoads`, `TestAGroupDoesNotWaitForAReturningReplicaToLoad`, `TestAHeartbeatAcknowledgesOnlyWhatIsSynced`, `TestALeaderDoesNotHandOverBeforeItsMajorityHasRecovered`, `TestALeaderThatWaitsForItsMajorityStaysThoughItIsBlamed`, `TestALeaderWithADamagedLogAndNoSuccessorSendsFollowersToACheckpoint`, `TestALeaderWithADamagedLogSavesPastTheDamage`, `TestALeaderWithoutTheLogsLaneDoesNotWinEveryPoll`, `TestALogCrossesItsHoldersThinLinkAboutOnce`, `TestALogThatOnlyAMovingReplicaHoldsIsPassedOn`, `TestAMajorityCommitsWhileItsStatesAreStillLoading`, `TestAMajorityThatHasMissedLittleReturnsAtTheSpeedOfItsLinks`, `TestANewHostGivesUpItsIdentityOnlyIfItCanBeSpared`, `TestANewHostThatHasTheVoteOutlastsAPassingReadError`, `TestANewHostThatRestartsWithTheOnlyWholeLogIsPutInService`, `TestAPeersRequestCostsNoConfirmedCheckpointThatOthersCanUse`, `TestAPollEndsAsSoonAsASilentPeerHasHadTimeToConnect`, `TestAPollEndsBesideAHolderWhoseRepliesAreLostToAFlap`, `TestAPollEndsInTimeBesideAHolderThatLosesMostFrames`, `TestAPollEndsInTimeBesideAHolderThatReadsItsFramesLate`, `TestAPollEndsThoughALinkKeepsBreakingForAMoment`, `TestAPollEndsThoughEveryProcessKeepsBeingStopped`, `TestAPollEndsThoughItKeepsBeingInterrupted`, `TestAPollThatIsInterruptedGivesAHolderTimeToConnectAgain`, `TestAPollWaitsForAHolderThatIsStillPassingItsLogOn`, `TestAPollWaitsForAHolderWhoseConnectionsAreStillOpening`, `TestAPollWaitsForAHolderWithAVeryThinLink`, `TestAPollWaitsForSlowAnswers`, `TestAReplicaFarBehindIsNeededForTheQuorum`, `TestAReplicaIsNotWellWhileItsBarIsBeingWritten`, `TestAReplicaRememberedFurtherAlongDoesNotPoll`, `TestAReplicaThatIsFoundedAgainDoesNotPoll`, `TestAReplicaThatKnowsItIsWrongDisputesNoOtherState`, `TestAReplicaThatLoadsIsGainingOnlyIfEntriesComeOrItHasNoRoom`, `TestAReplicaWhoseMemoryStaysWrongKeepsTheThirdCopyOfTheLog`, `TestARestartBesideAHalfCutSiteDoesNotStopTheGroup`, `TestARestartedReplicaPollsThoughALatePeerAlwaysHasALeader`, `TestAReturningMajorityIsSentEachByteAboutOnce`, `TestASiteThatIsWipedAgainAndAgainSpoilsNoElection`, `TestASourceWhosePiecesOnlyTrickleInIsLeft`, `TestASwapNeedsThePollOfARestartedLeader`, `TestATieEndsByGoingBackToConfirmedCheckpoints`, `TestAVerdictOutlivesEqualDigestsAndARestart`, `TestAnEmptyDiskDoesNotVote`, `TestAnOutvotedReplicaKeepsTheThirdCopyOfTheLog`, `TestAnOutvotedReplicaRenewsItsCopyFromAPeer`, `TestAnOutvotedReplicaThatCanFetchNothingKeepsItsWholeLog`, `TestAnOutvotedStateDisputesNoOther`, `TestAnUnconfirmedCopyIsNoWitness`, `TestAnotherLogsFilesAreDamage`, `TestCatchingUpKeepsToTheSpeedOfASlowLink`, `TestCheckpointsAreConfirmedAgainAfterOneThatCouldNotWait`, `TestCopiesOfTheLastStateAreWitnesses`, `TestEntriesThatOnlyALoadingReplicaHoldsArePassedOn`, `TestEveryReplicaLacksAnotherCommittedEntry`, `TestInATieNobodyIsASourceUntilOneIsWiped`, `TestLogIsNotPulledOverAThinLink`, `TestNoIdentityIsGivenUpBesideVotersThatLackAFile`, `TestNoPowerCutMakesAnOriginalLookLikeACopy`, `TestOnlyAReplicaThatCannotReadItsPromisesTakesANewIdentity`, `TestOnlyOneSurvivorKnowsThatTheSwapIsComplete`, `TestRandomFaultsLeaveTwoWitnesses`, `TestRecoveredReplicasWaitForAHolderThatThePollCannotHear`, `TestReplicasReturnThoughEveryRoundTripIsLong`, `TestRightStatesWaitForTheOnlyLogThatLeadsOnFromThem`, `TestRunningReplicasPutBackAMarkThatIsRemoved`, `TestTheLogOutlastsTheAbsenceOfEverySecondOpinion`, `TestTheNewestLogKeepsRestarting`, `TestThreeSoundSitesDoNotWaitLongForAFaultyHoldersLog`, `TestThreeSoundSitesDoNotWaitLongForALogBehindAFlappingLink`, `TestThreeSoundSitesGoOnBesideSitesWithSeveralFaults`, `TestThreeSoundSitesGoOnWhileTwoStayFaulty`, `TestTrap12TornTailsAreNotDamage`, `TestTrap14AnOldPollDoesNotBlockForEver`, `TestTrap14AnOldPollElectsNoStaleLog`, `TestTrap38AnyTwoSitesCanBeLostAtEveryMomentOfAMove`, `TestTrap40ALeaderWaitsForTheFollowersThatItNeeds`, `TestTwoSitesDeadAndAThirdRestarts`, `TestTwoSitesThatReturnAsTheLeaderIsLostBecomeWitnesses`, `TestTwoSitesWhoseEntriesAreLostDoNotLeadInTurn`, `TestWhatWaitsForAStateToLoadIsBounded`, `TestAPollWaitsForAHolderWhoseOffersKeepComing`, `TestAHolderWithAThinLinkIsNotTakenForFaulty` | They reboot a site while another is away, faulty or has lost its disk, and require progress. | The same steps, seeds and limits, with `withDurableAnchors(t)` as their first line. | With anchors in memory such a group now waits by design. `TestARebootBesideTwoLostSitesWaitsForTheWordOrAThirdProvenSite`, `TestAPowerCutNeedsAllFiveOrTheWordOrDurableAnchors` and `TestAPowerCutAndALostDiskNeedTheWordOrDurableAnchors` hold that wait. | **Laxer by design, and partly without cause.** With the default anchors these groups no longer go on unaided. But the move also made each reverted disk show itself, and left none of these faults tested with anchors in memory. That part is restored: `TestATrueWordDoesWhatDurableAnchorsDo` runs every one again with anchors in memory and true words, at the same limits, and all pass. With `restart-trusts-the-disk` planted, four such tests that were tried all passed with durable anchors, and three of them fail in the new form. |
 | `backUp`, `restoreWith`, `TestABackupThatLacksOneEntryDoesNotPoll`, `TestABackupThatIsRestoredOverItsOwnDirectoryDoesNotPoll`, `TestABackupFromBeforeALongLoadIsNoticedWhenItIsRestored`, `TestABackupFromBeforeALongSaveIsNoticedWhenItIsRestored` | A backup had the directory's files. | It also has the durable anchors, and a restore puts those back. | So the marks stay the only evidence, as before, and a durable anchor does not make these tests easier. | As strict. The anchor that comes back with the backup would prove it, so only the marks can bar it. |
 | `TestRandomFaults`, `TestSameSeedSameRun`, `TestRandomFaultsWithEarlyCommits`, `TestRandomFaultsWithSlowLoads`, `TestRandomFaultsDuringFills`, `TestRandomFaultsWithReplays`, `injectRandomFaults` | After the healing, progress within 10 s, unaided. | The same seeds, faults and limits. After the healing an operator gives true words, but only while a voter's disk is lost and fewer than three are proven. | An empty disk now counts as away. The new `TestRandomFaultsWithDurableAnchors` runs `TestRandomFaults`' seeds with no operator. | **Laxer by design,** in progress only. The word comes after the healing, and only in the state in which the design waits. The checks of safety are the same. |
 | `TestACopyRaisesNoFence`, `TestAHolderThatHasBeenAnsweringMayBeLateButNotEverLater`, `TestALateFirstAnswerInTheTermOfTheFenceIsNoPromise`, `TestALateHeartbeatDoesNotShortenAnAnswersTimeInThePoll`, `TestALeaderRecoversOnlyOnceItsLogIsOnItsDisk`, `TestAPeerThatFallsSilentDoesNotMakeAPollWaitTwice`, `TestAPeerThatIsAheadAgainHasTimeToDeliverAgain`, `TestAPollBeginsBesideAStuckLeaderThatDoesNotHearUs`, `TestAPollBeginsBesideLeadersThatTakeTurnsAtCommittingNothing`, `TestAPollEndsRecoveryOnlyWithTheLeadersLogOnDisk`, `TestAPollNeedsTwoAnswersAndWaitsForTheRest`, `TestAVoteNeedsARecentPreVoteForTheSameCandidateAndTerm`, `TestEvidenceOfAnOldDiskBarsAPoll`, `TestPiecesStandInForTheHeartbeatsThatTheyCrowdOut`, `TestThereIsNoPollWhileAPeerHasALeader`, `TestThreePeersGetTimeToElectAndThenArePolled`, `TestWhatAPeerKnewToBeCommittedIsNeverPassedOver`, `older`, `TestARecoveredReplicaWaitsForANewerLogOnlyIfAPollMayHaveForgottenIt` | Unit tests of the poll and its fence term, in package rejoin. | Deleted. The package has eleven new unit tests; evidence is in `TestEvidenceEndsAProofAndOutranksTheWord`. | The mechanism is gone. The faults (late, silent, thin and stuck peers, forgotten votes) stay in the group tests of holder_test.go, connecting_test.go, slowdelivery*_test.go, lasting*_test.go and forgottenvote_test.go. | Gone with the mechanism. The group tests with these faults remain. |
