@@ -127,11 +127,12 @@ func (users addresses) take(node protocol.Node, endpoint Endpoint) error {
 	return nil
 }
 
-var hostName = regexp.MustCompile(`^[A-Za-z0-9]([A-Za-z0-9._-]{0,251}[A-Za-z0-9])?$`)
+// HostName matches the names that the map takes for a host.
+var HostName = regexp.MustCompile(`^[A-Za-z0-9]([A-Za-z0-9._-]{0,251}[A-Za-z0-9])?$`)
 
 func (e Endpoint) check(node protocol.Node) error {
 	field := "nodes." + node.String()
-	if net.ParseIP(e.Host) == nil && !hostName.MatchString(e.Host) {
+	if net.ParseIP(e.Host) == nil && !HostName.MatchString(e.Host) {
 		return fmt.Errorf("%s.host: is %q: write a host name or an IP address, without a port", field, e.Host)
 	}
 	var apiErr error
