@@ -57,7 +57,7 @@ func (m *Map) retain(seconds, now int64) error {
 	case seconds == 0:
 		m.Topology.Retention = protocol.Retention{}
 	case kept != 0 && seconds >= kept:
-		m.Topology.Retention = protocol.Retention{Seconds: seconds, From: now}
+		m.Topology.Retention.Seconds = seconds // a later From, by a clock that is ahead, would delete outcomes with no wait
 	default:
 		job := &Job{Number: m.Version, What: "delete outcomes that are older than " + Period(seconds), Nodes: []protocol.Node{}, Step: Waiting}
 		m.addJob(job)

@@ -47,6 +47,21 @@ func TestOnlyALongerRetentionTakesEffectAtOnce(t *testing.T) {
 	}
 }
 
+// Bug 294. Coordinators delete at once whatever expired before From less Seconds, if log time allows.
+func TestALongerRetentionDeletesNothingThoughEveryClockIsAhead(t *testing.T) {
+	r := newRig(t)
+	for r.want("", operator, r.keeping(30)); r.PendingCut() != nil; {
+		r.want("", mapLeader, r.nextWait())
+	}
+	before := r.Topology.Retention
+	r.now = r.now.AddDate(1, 0, 0)
+	r.want("", operator, r.keeping(30))
+	r.want("", operator, r.keeping(90))
+	if after := r.Topology.Retention; after.From-after.Seconds > before.From-before.Seconds {
+		t.Errorf("a longer period deletes what expired before %v", time.Unix(after.From-after.Seconds, 0))
+	}
+}
+
 func TestNothingShortensTheWaitOfACut(t *testing.T) {
 	r := newRig(t)
 	command := r.keeping(7)

@@ -2,6 +2,7 @@ package story
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -180,4 +181,48 @@ func TestALeapOfLogTimePrunesNoOutcomeEarly(t *testing.T) {
 	b.expectOutcome(p, protocol.Confirmed)
 	runUntil(due + keptSeconds*time.Second/4)
 	b.expectOutcome(p, protocol.Pruned)
+}
+
+// Bug 293.
+func TestALongerRetentionHoldsWhileLogTimeIsAhead(t *testing.T) {
+	const short, long = 2 * windowSeconds, 4 * windowSeconds
+	for _, order := range [][]string{{"leap", "lengthen"}, {"lengthen", "elect", "leap"}, {"leap", "lengthen", "elect"}} {
+		t.Run(strings.Join(order, ","), func(t *testing.T) {
+			s := newStage(t)
+			in, from := s.coinAt(left), s.agreed
+			leader, topology := s.open(in), new(protocol.Topology)
+			keep := func(seconds int64) {
+				topology = new(layout.Topology())
+				topology.Retention = protocol.Retention{Seconds: seconds, From: from}
+				leader.SetTopology(topology)
+			}
+			keep(short)
+			p := leader.payment(coins{in}, coins{s.coinAt(right)})
+			leader.submit(p)
+			s.settle(leader)
+			s.expect(p, protocol.Confirmed)
+			runUntil := func(trueTime int64) {
+				for s.agreed-s.lead < trueTime {
+					s.settle(leader)
+					s.agreed = from + s.lead + int64(s.now/time.Second)
+				}
+			}
+			for _, step := range order {
+				switch runUntil(s.agreed - s.lead + 1); step {
+				case "leap":
+					s.lead = int64(year / time.Second)
+					s.agreed += s.lead
+				case "lengthen":
+					keep(long)
+				case "elect":
+					leader = leader.successor()
+					leader.SetTopology(topology)
+				}
+			}
+			runUntil(p.Expiry + long - short/4)
+			leader.expectOutcome(p, protocol.Confirmed)
+			runUntil(p.Expiry + long + short/4)
+			leader.expectOutcome(p, protocol.Pruned)
+		})
+	}
 }
