@@ -38,6 +38,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"ready before its bar was lifted":        {39102422},
 		"a clone took a voter away unnoticed":    {39103397},
 		"a report met a flipped bit":             {39103776},
+		"a follower repeated old blame":          {39103105},
 	} {
 		t.Run(bug, func(t *testing.T) {
 			t.Parallel()
