@@ -437,6 +437,9 @@ The second reader's own two changes, in the second row and the holder's row, onl
 | `newTrade`, `TestSalvagedWalletDoesNotPayARequestWhosePaymentItStillHas` | Twenty requests shared one address. | Each has its own, and the test sums over them. The bound is the same. | A request is now known by its address, so the second was refused. With one address the test could no longer fail. | As strict. |
 | `wallet-doubtful-refund-is-paid`, `wallet-doubtful-refund-is-paid.bug` | `if false` | `if o.Doubtful && false` | The same bug, but it must still use the variable to compile. | As strict. |
 | `TestMirrorThatWasReplacedIsRefused` | Opens the backup. | First removes both notes. | Otherwise the notes refuse it, and the planted bug `wallet-old-mirror-not-marked` was missed. | As strict. |
+| `inspect`, `gather` | A panic while a replica made its report ended the whole run. | On the one host with a flipped bit it stops that process, as a panic in any other call already did. Elsewhere it still ends the run. | Seed 39103776: the report now reads a guarded value. | Laxer only where it was wrong: a process with bad memory may stop. The same change calls the operator when a clone has replaced an identity, which is a lost voter. |
+| `versionFour` | Opened a fresh copy of the stored wallet. | The same, after `versionFourFile` has emptied the tests' own cache directory. No assertion changed. | Each test's copy would otherwise be known, rightly, as an old copy of the test's before (bug 284). | As strict. |
+| `TestOverlappingGeneratorsSeeEachOthersOrders`, `TestTheBooksAgreeAfterLargeMovesAmidFaults` | ran in the step `long` | runs in `timed`, with the same text | A generator has 5 s to prepare, and missed that by 1.2 s beside CI's builds. | The same faults and limits, on a quieter machine. The second moved only because it shares the file. |
 | `TestNoTypeHasTooManyMethods` | No type had over 50 methods. | Deleted. | Types were bent to fit the number. | **Laxer, on purpose.** It tested style, and no behaviour. |
 | `bench --local` with the fault `late-return` | No anchors. | Durable anchors, unless told otherwise. | Only a rebooted site makes its majority. | **Laxer by design:** with anchors in memory that cluster waits. |
 | `TestSeedsThatOnceFailed` | Each seed replayed the run in which it had failed, until the simulator changed. | The same seeds and two more. | The plan has new draws, and the mix new faults. | As many runs, but the old seeds are now only ordinary ones. |
