@@ -6,6 +6,8 @@ import (
 	"os/exec"
 	"runtime"
 	"strings"
+
+	"kestrel.example/kestrel/internal/ed25519x8"
 )
 
 // A machine is what the jobs run on.
@@ -14,6 +16,7 @@ type machine struct {
 	memoryGB   float64
 	privileged bool // it may make namespaces and loop devices
 	idleClass  bool // it has Linux's class for threads that give way to all others
+	vectorUnit bool // it can run the kernels of package ed25519x8
 }
 
 func thisMachine() machine {
@@ -22,6 +25,7 @@ func thisMachine() machine {
 		memoryGB:   memoryGB(),
 		privileged: exec.Command("unshare", "--net", "--mount", "losetup", "--find").Run() == nil,
 		idleClass:  exec.Command("chrt", "--idle", "0", "true").Run() == nil,
+		vectorUnit: ed25519x8.Supported(),
 	}
 }
 
@@ -30,6 +34,13 @@ func (m machine) lacksRoot() string {
 		return ""
 	}
 	return "it needs root on Linux, to make namespaces and loop devices"
+}
+
+func (m machine) lacksVectorUnit() string {
+	if m.vectorUnit {
+		return ""
+	}
+	return "this processor lacks AVX-512 IFMA"
 }
 
 func (m machine) lacksCores(cores int) string {

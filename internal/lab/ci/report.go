@@ -9,8 +9,6 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"golang.org/x/sys/cpu"
-
 	"kestrel.example/kestrel/internal/lab/seed"
 )
 
@@ -44,10 +42,10 @@ func printResult(out io.Writer, j *job, began time.Time) {
 func printSummary(out io.Writer, jobs []*job, m machine, seedUsed string, began time.Time) (failed int) {
 	fmt.Fprintln(out, "== summary")
 	printSteps(out, jobs, m, began)
-	if cpu.X86.HasAVX512IFMA {
+	if m.vectorUnit {
 		fmt.Fprintln(out, "This processor has AVX-512 IFMA, so vector code can run.")
 	} else {
-		fmt.Fprintln(out, "NOT RUN: vector code, since this processor lacks AVX-512 IFMA")
+		fmt.Fprintf(out, "NOT RUN: the verifier of eight signatures at a time, since %s. Only its proofs can run here, and every other test used the library.\n", m.lacksVectorUnit())
 	}
 	for _, j := range jobs {
 		if j.lacks != "" {

@@ -167,6 +167,7 @@ func (p *planner) sourceChecks() []*job {
 		lint("staticcheck", "go tool -modfile=tools/go.mod staticcheck -tags "+allTags+" ./..."),
 		lint("macOS", "GOOS=darwin GOARCH=arm64 go build ./..."),
 		lint("Windows", "GOOS=windows go build ./money ./client ./wallet ./examples/..."),
+		lint("arm64", "GOOS=linux GOARCH=arm64 go build ./money"),
 	}
 }
 
@@ -206,16 +207,20 @@ func (p *planner) outsideChecks() (jobs []*job) {
 func (p *planner) plantedBugs() []*job {
 	seeds := p.lab("planted", "bugs in simulations", "planted", "--timeout", "25m", "--workers", fmt.Sprint(len(p.cpus)/4+1), fmt.Sprint("--remember=", p.record))
 	tests := p.lab("planted", "other bugs", "planted", "--timeout", "25m", "--workers", fmt.Sprint(len(p.cpus)/10+1))
+	vector := p.lab("planted", "bugs in vector code", "planted", "--timeout", "25m", "--workers", "1")
 	tests.lane, tests.loud, seeds.loud = live, false, false
+	vector.loud, vector.lacks = false, p.lacksVectorUnit()
 	isLive := func(t planted.Test) bool { return !slices.Contains(simulatedPackages, filepath.Clean(t.Package)) }
 	for _, bug := range p.bugs {
 		j := tests
-		if bug.Simulated || bug.Unaided || !slices.ContainsFunc(bug.CaughtBy, isLive) {
+		if bug.NeedsVectorUnit() {
+			j = vector
+		} else if bug.Simulated || bug.Unaided || !slices.ContainsFunc(bug.CaughtBy, isLive) {
 			j = seeds
 		}
 		j.command = append(j.command, bug.Name)
 	}
-	return []*job{seeds, tests}
+	return []*job{seeds, tests, vector}
 }
 
 func (p *planner) lab(step, name string, arguments ...string) *job {

@@ -29,6 +29,7 @@ import (
 	"io/fs"
 	"path"
 	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -49,6 +50,13 @@ type Bug struct {
 	// Unaided says that the simulator must also find it with no flags.
 	Unaided bool
 	edits   []edit
+}
+
+// NeedsVectorUnit reports whether the bug is in code that runs only on a processor with AVX-512 IFMA.
+func (b Bug) NeedsVectorUnit() bool {
+	return slices.ContainsFunc(b.edits, func(e edit) bool {
+		return path.Dir(e.file) == "internal/ed25519x8" || e.file == "money/lanes.go"
+	})
 }
 
 // A Test is one test function.
