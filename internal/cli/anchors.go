@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -84,7 +85,8 @@ func anchorsCommand() *cobra.Command {
 		Use:   "anchors DIR|data|memory",
 		Short: "Change where this host's replicas keep their anchors",
 		Long: `Change where the replicas whose directories are beside the cluster file keep their anchors.
-Stop them, run this on their host, and start them again. Do one site at a time.
+Stop them, run this on their host, and start them again. Do one site at a time: replicas
+that leave "data" or a directory count again only once the other sites have proven them.
 
 ` + anchorChoices,
 		Example: "  kestrel anchors /mnt/anchors/kestrel --cluster /var/lib/kestrel/cluster.toml --systemd",
@@ -148,14 +150,14 @@ func checkAnchorPlace(c *cluster.Cluster, replica protocol.Node, place cluster.A
 }
 
 // dropDurableAnchors removes a replica's anchors from the place that it is leaving. A snapshot of this moment names that place,
-// and would be proven by them. The anchor in memory stays, and carries the proof over.
+// and would be proven by them. The anchor in memory stays, as evidence.
 func dropDurableAnchors(c *cluster.Cluster, replica protocol.Node, next cluster.AnchorPlace) error {
 	old, err := c.AnchorPlace(replica)
 	if err != nil || old == next || old == cluster.AnchorsInMemory {
 		return err
 	}
-	if _, err := os.Stat(string(old)); old.Separate() && err != nil {
-		return err
+	if found, _ := fs.Glob(os.DirFS(string(old)), c.OwnAnchorPrefix(replica)+"*"); old.Separate() && len(found) == 0 {
+		return fmt.Errorf("%s has none, as if its device were not mounted", old)
 	}
 	return storage.RemoveAnchors(c.DurableAnchors(replica, old), c.OwnAnchorPrefix(replica))
 }

@@ -149,3 +149,15 @@ func TestASiteThatChangesItsPlaceLeavesNoAnchorInTheOld(t *testing.T) {
 		}
 	}
 }
+
+func TestASiteThatLeavesAnUnmountedDeviceIsToldOfItsOldAnchors(t *testing.T) {
+	t.Chdir(t.TempDir())
+	wantComplaint(t, initSmall+"--trial-issuer-keys 2 --anchors "+t.TempDir(), "")
+	root, told := Root(), new(strings.Builder)
+	root.SetArgs([]string{"anchors", "memory", "--site", "b"})
+	root.SetOut(io.Discard)
+	root.SetErr(told)
+	if err := root.ExecuteContext(t.Context()); err != nil || !strings.Contains(told.String(), "old anchor of shard-0-b could not be removed") {
+		t.Errorf("got %v, and %q", err, told)
+	}
+}

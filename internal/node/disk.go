@@ -1,6 +1,7 @@
 package node
 
 import (
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -20,8 +21,9 @@ type meteredDir struct {
 	syncs    atomic.Uint64
 	syncTime atomic.Int64
 
-	free      atomic.Int64 // in bytes, as last read
-	measuring atomic.Bool
+	free       atomic.Int64 // in bytes, as last read
+	unanchored atomic.Bool  // as last read too
+	measuring  atomic.Bool
 }
 
 func (d *meteredDir) Create(name string) (storage.File, error) { return d.meter(d.Dir.Create(name)) }
@@ -34,7 +36,7 @@ func (d *meteredDir) meter(file storage.File, err error) (storage.File, error) {
 	return meteredFile{file, d}, nil
 }
 
-// measureRoom reads how much room is free, unless an earlier reading has yet to end.
+// measureRoom reads how much room is free, and whether the place for anchors can be used, unless an earlier reading has yet to end.
 func (d *meteredDir) measureRoom() {
 	if d.measuring.Swap(true) {
 		return
@@ -44,12 +46,13 @@ func (d *meteredDir) measureRoom() {
 	if unix.Statfs(d.path, &fs) == nil {
 		d.free.Store(int64(fs.Bavail) * int64(fs.Bsize))
 	}
+	d.unanchored.Store(d.anchors != cluster.AnchorsInMemory && storage.CheckAnchorDir(d.DurableAnchors, os.Geteuid()) != nil)
 }
 
 // report gives the room as it was at the last report, since a disk that hangs must not keep the node from answering.
 func (d *meteredDir) report() *health.Disk {
 	go d.measureRoom()
-	return &health.Disk{Anchors: string(d.anchors), FreeBytes: d.free.Load(), Syncs: d.syncs.Load(), SyncSeconds: time.Duration(d.syncTime.Load()).Seconds()}
+	return &health.Disk{Anchors: string(d.anchors), AnchorsUnusable: d.unanchored.Load(), FreeBytes: d.free.Load(), Syncs: d.syncs.Load(), SyncSeconds: time.Duration(d.syncTime.Load()).Seconds()}
 }
 
 type meteredFile struct {

@@ -25,6 +25,7 @@ func TestMain(m *testing.M) {
 
 // unpack returns a directory with the stored cluster and wallets.
 func unpack(t *testing.T) string {
+	t.Setenv("RUNTIME_DIRECTORY", t.TempDir()) // every unpacking has the same identities, and would meet the others' anchors
 	dir := t.TempDir()
 	if output, err := exec.Command("tar", "-xzf", "testdata/bccdaaf2.tar.gz", "-C", dir).CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, output)

@@ -39,7 +39,7 @@ func AnchorPlaces(reports []Report) (places [protocol.Sites][]string) {
 
 // DurableAnchors reports whether the replica's anchor outlives a reboot.
 func (d *Disk) DurableAnchors() bool {
-	return d != nil && d.Anchors != "" && d.Anchors != anchorsInMemory
+	return d != nil && d.Anchors != "" && d.Anchors != anchorsInMemory && !d.AnchorsUnusable
 }
 
 // MayReboot reports whether payments would go on while some sites were down together, and no group would wait once they were back.

@@ -137,7 +137,7 @@ func (v voting) remedy() string {
 		if len(commands) > v.wordsNeeded() {
 			which = fmt.Sprint("any ", v.wordsNeeded(), " of ", which)
 		}
-		ways = append(ways, "If you know that a site's disks were not reverted, restored or cloned, you can give your word for it: run "+which+".", riskOfTheWord)
+		ways = append(ways, "If you know that a site's disks were not reverted or restored, and that no clone or standby has run in their place, you can give your word for it: run "+which+".", riskOfTheWord)
 	}
 	if !enough && v.barred != 0 {
 		ways = append(ways, "See below for the barred directories at "+sitesPhrase(v.barred, "and")+".")

@@ -90,3 +90,11 @@ func TestTheStatusSaysWhichRebootsWouldMakePaymentsWait(t *testing.T) {
 		}
 	}
 }
+
+func TestAnchorsWhoseDirectoryHasGoneAreNotCountedOn(t *testing.T) {
+	s := sceneOf("DDD--")
+	s["shard-0-c"].Disk.AnchorsUnusable = true
+	if status := s.diagnose(); fmt.Sprint(status.Reboots.WouldWait) != "[[c]]" || !strings.Contains(fmt.Sprint(status.Problems), "anchors is missing on shard-0-c") {
+		t.Errorf("got %+v and %+v", status.Reboots, status.Problems)
+	}
+}

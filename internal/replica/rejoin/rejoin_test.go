@@ -219,3 +219,16 @@ func TestARequestIsPassedOnOnlyForAPeerThatHasNoLeader(t *testing.T) {
 		t.Error("it is passed on though the peer has a leader")
 	}
 }
+
+func TestAFenceIsEvidenceOnlyIfTheNonceCannotBeOurOwn(t *testing.T) {
+	states, often := claimants(), rebooted
+	for boot := range uint64(len(often.Claims)) {
+		often.Claim(101 + 2*boot)
+	}
+	states["kept"], states["too many boots"], states["word, and a kill"] = begin(kept), begin(often), begin(states["word"].Proof())
+	for name, s := range states {
+		if s.logNonce(self, clone); s.Barred() != (name == "kept" || name == "durable") || s.Barred() != (s.Evidence() != "") {
+			t.Errorf("%s: barred is %t, because %q", name, s.Barred(), s.Evidence())
+		}
+	}
+}

@@ -107,3 +107,26 @@ func TestTrap24ADurableAnchorThatIsMovedAwayIsPutBack(t *testing.T) {
 		t.Errorf("after a reboot the proof is %v", log.Proof())
 	}
 }
+
+func TestBothAnchorsStayCurrentWhileTheDurableOnesDirectoryIsAway(t *testing.T) {
+	for _, reboots := range []bool{false, true} {
+		dir, away := anchoredDir(t), filepath.Join(t.TempDir(), "away")
+		log := anchoredLog(t, dir)
+		check(t, log.SetProof(someProof))
+		check(t, os.Rename(dir.DurableAnchors, away))
+		check(t, log.CheckPresent())
+		replaceAll(t, log, 2, "a")
+		replaceAll(t, log, 3, "b")
+		log.Close()
+
+		check(t, os.Rename(away, dir.DurableAnchors))
+		if reboots {
+			check(t, os.RemoveAll(storage.MemoryAnchors()))
+		}
+		log = anchoredLog(t, dir)
+		if proof := log.Proof(); proof.Since != someProof.Since || proof.Rebooted != reboots {
+			t.Errorf("with reboots %t, the proof is %v", reboots, proof)
+		}
+		log.Close()
+	}
+}

@@ -21,9 +21,14 @@ type Proof struct {
 	Rebooted bool
 	// Vouched says that an operator has vouched for the directory while its replica was stopped.
 	Vouched bool
+	// ByWord says that it rests on the operator's word, so there may be earlier incarnations that it does not know.
+	ByWord bool
 	// Barred says that there is evidence against the log, whose records the anchor must therefore not name.
 	Barred bool
 }
+
+// ClaimsAll reports whether a later nonce that the proof does not claim must be that of another copy of the directory.
+func (p *Proof) ClaimsAll() bool { return !p.ByWord && p.Claims[maxClaims-1] == 0 }
 
 // Claim adds an incarnation to the claims.
 func (p *Proof) Claim(incarnation uint64) {
