@@ -1,0 +1,70 @@
+package replica
+
+import (
+	"time"
+
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/replica/peers"
+	"kestrel.example/kestrel/internal/timing"
+)
+
+// Callers' reports on the leader reach package leadership through this file.
+
+// Blame says that the leader, which may be this replica, is not delivering, however well its log commits.
+// It makes way for another, unless changes of leader have not been helping.
+func (r *Replica) Blame() {
+	if !r.suspended {
+		r.refresh()
+		r.leadership.Blame()
+	}
+}
+
+// Unanswered says that a site's validator gets no answers from the leader, which may amount to blame.
+// If we lead, asking has the sites from which we have lately had requests.
+func (r *Replica) Unanswered(site protocol.Site, asking protocol.SiteSet) {
+	if !r.suspended {
+		r.refresh()
+		r.leadership.Unanswered(site, asking)
+	}
+}
+
+// Unechoed says that the leader does not echo the trials that we pass on to it, which may amount to blame.
+func (r *Replica) Unechoed() {
+	if !r.suspended {
+		r.refresh()
+		r.leadership.Unechoed()
+	}
+}
+
+// SetUnwitnessed says how long the machine has had results that it may not act on until a follower bears them out.
+// A leader that has waited longer than a payment may take blames itself; see [Replica.Blame].
+func (r *Replica) SetUnwitnessed(waited time.Duration) { r.unwitnessed = waited }
+
+// Prompt reports whether we lead, and no entry has waited long.
+func (r *Replica) Prompt() bool {
+	return r.leading.Get() && max(r.view.Own.Delay, r.unwitnessed) < peers.CalmInterval
+}
+
+// SetShards says which shards a coordinator's replica can use. A leader makes way for a follower that reaches one which it cannot.
+// While it is beside the leaders of all of them, it does not return to the preferred site.
+func (r *Replica) SetShards(shards peers.Shards) { r.view.Own.Shards = shards }
+
+// LeadersShards returns what the leader, which may be this replica, says of the shards. A follower that
+// reads its heartbeats long after they were sent gets nothing, or it would go on blaming shards that have long been well.
+func (r *Replica) LeadersShards() peers.Shards {
+	if r.view.Own.Leads {
+		return r.view.Own.Shards
+	}
+	if site, _, known := r.Leader(); known && r.view.Now-r.view.Peers[site].AnsweredAt < timing.Recover+r.view.Slack {
+		return r.view.Peers[site].Shards
+	}
+	return peers.Shards{}
+}
+
+// InTheWay is [leadership.State.InTheWay].
+func (r *Replica) InTheWay() protocol.ShardSet {
+	if r.suspended {
+		return 0
+	}
+	return r.leadership.InTheWay()
+}
