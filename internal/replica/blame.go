@@ -42,21 +42,21 @@ func (r *Replica) SetUnwitnessed(waited time.Duration) { r.unwitnessed = waited 
 
 // Prompt reports whether we lead, and no entry has waited long.
 func (r *Replica) Prompt() bool {
-	return r.leading.Get() && max(r.view.Own.Delay, r.unwitnessed) < peers.CalmInterval
+	return r.leading.Get() && max(r.self.Delay, r.unwitnessed) < peers.CalmInterval
 }
 
 // SetShards says which shards a coordinator's replica can use. A leader makes way for a follower that reaches one which it cannot.
 // While it is beside the leaders of all of them, it does not return to the preferred site.
-func (r *Replica) SetShards(shards peers.Shards) { r.view.Own.Shards = shards }
+func (r *Replica) SetShards(shards peers.Shards) { r.self.Shards = shards }
 
 // LeadersShards returns what the leader, which may be this replica, says of the shards. A follower that
 // reads its heartbeats long after they were sent gets nothing, or it would go on blaming shards that have long been well.
 func (r *Replica) LeadersShards() peers.Shards {
-	if r.view.Own.Leads {
-		return r.view.Own.Shards
+	if r.self.Leads {
+		return r.self.Shards
 	}
-	if site, _, known := r.Leader(); known && r.view.Now-r.view.Peers[site].AnsweredAt < timing.Recover+r.view.Slack {
-		return r.view.Peers[site].Shards
+	if site, _, known := r.Leader(); known && r.table.Now-r.table.Peers[site].AnsweredAt < timing.Recover+r.slack() {
+		return r.table.Peers[site].Shards
 	}
 	return peers.Shards{}
 }

@@ -82,7 +82,7 @@ func TestASaveThatIsOfferedUnconfirmedMakesNoWitness(t *testing.T) {
 	g.crash(g.d, g.e)
 	g.Run(pastTheLog)
 	g.await(10*time.Second, "enough records at the end of b's log, after c's last save", func() bool {
-		return bytes.Count(g.b.host.Disk.Content(g.b.activeSegment()), []byte("KLG\x02")) >= 24 && g.c.view.Own.Saved+24 < g.c.own().Applied && len(g.c.files("rolling")) == 1
+		return bytes.Count(g.b.host.Disk.Content(g.b.activeSegment()), []byte("KLG\x02")) >= 24 && g.c.self.Saved+24 < g.c.own().Applied && len(g.c.files("rolling")) == 1
 	})
 	g.crash(g.a, g.b)
 	g.c.toy.skew++

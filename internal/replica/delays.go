@@ -4,8 +4,8 @@ import "time"
 
 // These are the times that a replica measures for its callers, who set their windows and timeouts by them.
 
-// SharedDelay is [peers.View.SharedDelay].
-func (r *Replica) SharedDelay() time.Duration { return r.view.SharedDelay() }
+// SharedDelay is [peers.Table.SharedDelay].
+func (r *Replica) SharedDelay() time.Duration { return r.table.SharedDelay() }
 
 // RoundTrip is [leadership.State.RoundTrip].
 func (r *Replica) RoundTrip() time.Duration {

@@ -32,7 +32,7 @@ func TestAForgottenVoteElectsNoSecondLeader(t *testing.T) {
 				s, _ := m.(*consensus.Signal)
 				return faulty(from) && !faulty(to) && (s == nil || s.Type != pb.MsgPreVote || from != g.b) && from.own().Term > term
 			})
-			ahead := g.RunUntil(3*time.Second, func() bool { return g.c.own().DurableTerm == term+2 && g.c.view.Vote == g.b.id() })
+			ahead := g.RunUntil(3*time.Second, func() bool { return g.c.own().DurableTerm == term+2 && g.c.status.Vote == g.b.id() })
 			if !ahead {
 				t.Fatal("b did not get two terms ahead")
 			}

@@ -8,7 +8,7 @@ import (
 
 // Links says which peers have lately echoed a heartbeat. It allows for an idle group's slow heartbeats, and for a stall.
 func (r *Replica) Links() (links health.Links) {
-	for p := range r.view.Others {
+	for p := range r.table.Others {
 		if r.env.Now()-p.AnsweredAt > timing.GiveUp {
 			links.Down |= protocol.SetOf(p.Site)
 		} else {

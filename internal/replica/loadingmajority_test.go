@@ -35,6 +35,6 @@ func TestAReplicaThatLoadsIsGainingOnlyIfEntriesComeOrItHasNoRoom(t *testing.T) 
 		}
 		g.Run(time.Minute)
 		g.requireStall(time.Second)
-		g.require(g.e.view.Own.Gaining == getsEntries, "e gets entries: %t; it is gaining: %t", getsEntries, !getsEntries)
+		g.require(g.e.self.Gaining == getsEntries, "e gets entries: %t; it is gaining: %t", getsEntries, !getsEntries)
 	}
 }

@@ -18,15 +18,15 @@ func (r *Replica) stepProof() {
 		r.anchored = proof
 	}
 	if own := r.rejoin.Status(); own.Asks {
-		r.proposeNonce(&rejoin.NonceRequest{ID: r.view.Own.ID, Incarnation: own.Incarnation, Seen: own.LastNonce})
+		r.proposeNonce(&rejoin.NonceRequest{ID: r.self.ID, Incarnation: own.Incarnation, Seen: own.LastNonce})
 	}
 }
 
 // proposeNonce waits until the nonce could commit, since it fences the earlier incarnation even before then.
 func (r *Replica) proposeNonce(request *rejoin.NonceRequest) {
-	v := &r.view
+	v := &r.table
 	without := func(p *peers.Peer) bool { return v.Heard(p, timing.GiveUp) && !p.Recovering && p.ID != request.ID }
-	if v.Own.Leads && !r.leadership.HandingOver() && (v.Quorum(!v.Own.Recovering, without) || v.AllFive()) {
+	if r.self.Leads && !r.leadership.HandingOver() && (v.Quorum(!r.self.Recovering, without) || v.AllFive(r.self.Rejoin)) {
 		r.raft.Quorum.ProposeNonce(request.ID, request.Incarnation, request.Seen)
 	}
 }

@@ -329,7 +329,7 @@ func TestARetiredHostIsNotTakenForACopy(t *testing.T) {
 // Bug 223. The library panics if a leader is made to send itself entries.
 func TestALeaderIgnoresHeartbeatsWithItsOwnIdentity(t *testing.T) {
 	g := newGroup(t)
-	otherHost, h := g.a.host.Node, g.b.view.Own
+	otherHost, h := g.a.host.Node, g.b.self
 	otherHost.OtherHost, h.ID = true, g.a.id()
 	for range 10 {
 		g.a.host.Do(func() {
@@ -338,7 +338,7 @@ func TestALeaderIgnoresHeartbeatsWithItsOwnIdentity(t *testing.T) {
 		})
 		g.Run(100 * time.Millisecond)
 	}
-	for p := range g.a.view.Hosts {
+	for p := range g.a.table.Hosts {
 		g.require(p.ID != g.a.id(), "a takes itself for a peer")
 	}
 }

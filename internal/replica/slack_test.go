@@ -41,8 +41,8 @@ func TestTwoSlowSitesGiveTheOthersNoSlack(t *testing.T) {
 	g := newGroup(t)
 	g.delay(g.d, g.e)
 	g.Run(10 * time.Second)
-	g.require(g.d.view.Own.Slack > 0, "d has not noticed")
-	g.require(g.a.view.Own.Slack == 0 && g.b.view.Own.Slack == 0 && g.c.view.Own.Slack == 0, "the quick majority has slack")
+	g.require(g.d.self.Slack > 0, "d has not noticed")
+	g.require(g.a.self.Slack == 0 && g.b.self.Slack == 0 && g.c.self.Slack == 0, "the quick majority has slack")
 }
 
 func TestACutLinkIsNotASlowOne(t *testing.T) {
@@ -53,7 +53,7 @@ func TestACutLinkIsNotASlowOne(t *testing.T) {
 		heal()
 		g.Run(2 * time.Second)
 		for _, n := range g.nodes {
-			g.require(n.view.Own.Slack == 0, "%s has a slack of %v", n, n.view.Own.Slack)
+			g.require(n.self.Slack == 0, "%s has a slack of %v", n, n.self.Slack)
 		}
 	}
 }

@@ -57,7 +57,7 @@ func (c *earlyCommit) carried(self peers.ID) bool {
 }
 
 // WantEarlyCommits says that somebody is waiting for the entries that we apply.
-func (n *Node) WantEarlyCommits() { n.earlyCommit.wantedUntil = n.View.Now + wantedFor }
+func (n *Node) WantEarlyCommits() { n.earlyCommit.wantedUntil = n.Table.Now + wantedFor }
 
 func (c *earlyCommit) hear(p *peers.Peer) {
 	if trip := &c.trips[p.Host]; *trip == 0 {
@@ -69,7 +69,7 @@ func (c *earlyCommit) hear(p *peers.Peer) {
 
 // wanted returns the sites from which we want an [Ack] for each write.
 func (c *earlyCommit) wanted(at logState) (sites protocol.SiteSet) {
-	v := c.View
+	v := c.Table
 	if v.Now >= c.wantedUntil || at.leader == 0 || at.leads() {
 		return 0
 	}
@@ -77,7 +77,7 @@ func (c *earlyCommit) wanted(at logState) (sites protocol.SiteSet) {
 	for p := range v.Others {
 		acks := p.Term == at.term && p.HasLeader && !p.Leads && p.Voter && !p.Recovering && !p.CatchingUp
 		way := p.LeaderTrip + c.trips[p.Site]
-		if !v.Own.WantsAcks.Has(p.Site) {
+		if !c.published.WantsAcks.Has(p.Site) {
 			way += switchMargin
 		}
 		if acks && v.InTouch(p) && way < quickest {
@@ -101,7 +101,7 @@ func (c *earlyCommit) synced(at logState, index uint64, queuedAt time.Duration) 
 
 // tell sends our furthest acknowledgement to the followers that want it.
 func (c *earlyCommit) tell(at logState) {
-	v := c.View
+	v := c.Table
 	ack := c.heard.acks[at.id.Site()]
 	for p := range v.Others {
 		if ack.Index > 0 && p.WantsAcks.Has(at.id.Site()) && v.Heard(p, peers.TouchTimeout) {
@@ -112,7 +112,7 @@ func (c *earlyCommit) tell(at logState) {
 
 // step sends an acknowledgement that was held back, and returns when to step again.
 func (c *earlyCommit) step(at logState) time.Duration {
-	if c.tellAt > c.View.Now {
+	if c.tellAt > c.Table.Now {
 		return c.tellAt
 	}
 	if c.tellAt > 0 && at.leads() && !c.carried(at.id) {

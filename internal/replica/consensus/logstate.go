@@ -37,6 +37,6 @@ func (at logState) leads() bool { return at.role == raft.StateLeader }
 func (at logState) shared() uint64 { return max(at.matched, at.commit) }
 
 // lacksCommitOf reports whether a peer that is in touch has committed an entry that our log lacks.
-func (at logState) lacksCommitOf(v *peers.View, p *peers.Peer) bool {
-	return v.Answers(p) && p.Commit.Index > at.shared() && !at.tail.has(p.Commit) && !at.leads()
+func (at logState) lacksCommitOf(c *Config, p *peers.Peer) bool {
+	return c.answers(p) && p.Commit.Index > at.shared() && !at.tail.has(p.Commit) && !at.leads()
 }

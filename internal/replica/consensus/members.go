@@ -73,24 +73,25 @@ func (ch change) apply(m peers.Members) (peers.Members, *pb.ConfChangeV2) {
 
 // nextChange returns the step that brings the members closer to the identities
 // that the leader hears from.
-func nextChange(v *peers.View) (change, bool) {
+func (c *Config) nextChange() (change, bool) {
+	v := c.Table
 	if v.Members.Joint() {
-		return change{step: endSwap, id: v.Own.ID}, true
+		return change{step: endSwap, id: v.Self}, true
 	}
 	for p := range v.Others {
 		// A replica's new host is made a voter only once the map says that its move cannot be called off.
-		if other := v.OtherHost(p.Site); v.Answers(other) && (other.Moving || v.Members.Voters.Has(other.ID)) {
+		if other := v.OtherHost(p.Site); c.answers(other) && (other.Moving || v.Members.Voters.Has(other.ID)) {
 			p = other
 		} else if p.Moving {
 			continue
 		}
 		switch learner := v.Members.Learners[p.Site]; {
-		case !v.Answers(p) || p.MapVersion < v.Members.MovedIn[p.Site]:
+		case !c.answers(p) || p.MapVersion < v.Members.MovedIn[p.Site]:
 		case learner != 0 && learner != p.ID:
 			return change{step: dropLearner, id: learner}, true
 		case learner == 0 && v.Members.Voters[p.Site] != p.ID:
 			return change{step: addLearner, id: p.ID}, true
-		case learner == p.ID && mayPromote(v, p):
+		case learner == p.ID && c.mayPromote(p):
 			swap := change{step: beginSwap, id: learner}
 			if p.Moving || v.Members.MovedIn[p.Site] != 0 { // or a move that was called off could be made again
 				swap.mapVersion = p.MapVersion
@@ -104,14 +105,15 @@ func nextChange(v *peers.View) (change, bool) {
 // mayPromote reports whether a learner may become a voter. If it is filling, three voters
 // must hold what it lacks. Otherwise an operator who wiped one site after another, each
 // as soon as the last was voting again, could wipe the last copy of the archive.
-func mayPromote(v *peers.View, learner *peers.Peer) bool {
+func (c *Config) mayPromote(learner *peers.Peer) bool {
+	v := c.Table
 	holders := v.Count(func(p *peers.Peer) bool {
-		return v.Members.Voters.Has(p.ID) && v.Follows(p) && p.Whole && p.Fitness != peers.Unable
+		return v.Members.Voters.Has(p.ID) && c.follows(p) && p.Whole && p.Fitness != peers.Unable
 	})
-	if v.Own.Whole {
+	if c.Input.Whole() {
 		holders++
 	}
-	return v.Follows(learner) && (!learner.Filling || holders >= protocol.Majority)
+	return c.follows(learner) && (!learner.Filling || holders >= protocol.Majority)
 }
 
 // UpdateMembers is for a leader that has applied an entry of its term. It proposes one
@@ -120,7 +122,7 @@ func (n *Node) UpdateMembers() {
 	if n.reported < max(n.applied.Index, n.term.replication.changeIndex) { // the library would refuse another
 		return
 	}
-	ch, ok := nextChange(n.View)
+	ch, ok := n.nextChange()
 	if !ok {
 		return
 	}

@@ -11,9 +11,9 @@ import (
 
 // Only site 1 still has the entries that we lack, and its large frames are lost.
 func TestTheEndsOfAnswersDoNotPutOffACheckpoint(t *testing.T) {
-	v := peers.NewView(peers.FoundingID(0), 1)
-	v.Members, v.Own.Last = peers.FoundingMembers(), storage.Position{Index: 10, Term: 1}
-	c := puller{Config: &Config{View: &v}, unanswered: urgentPulls}
+	v := peers.NewTable(peers.FoundingID(0), 1)
+	v.Members = peers.FoundingMembers()
+	c := puller{Config: &Config{Table: &v, Input: proof{}, published: peers.Log{Last: storage.Position{Index: 10, Term: 1}}}, unanswered: urgentPulls}
 	end := &Entries{Part: LastOfPull, Run: storage.Run{After: storage.Position{Index: 15, Term: 1}}}
 	if c.arrived(1, end, false); c.unanswered != urgentPulls {
 		t.Error("entries that leave a gap counted as an answer")
@@ -25,9 +25,9 @@ func TestTheEndsOfAnswersDoNotPutOffACheckpoint(t *testing.T) {
 
 // A peer that is little further than we are answers at once, however much it is asked for and however thin its link.
 func TestShortAnswersDoNotMakePullsGrow(t *testing.T) {
-	v := peers.NewView(peers.FoundingID(0), 1)
+	v := peers.NewTable(peers.FoundingID(0), 1)
 	var last Pull
-	c := puller{Config: &Config{View: &v, ChunkBytes: 512 << 10, Send: func(_ protocol.Host, m Message) { last = *m.(*Pull) }}}
+	c := puller{Config: &Config{Table: &v, Input: proof{}, ChunkBytes: 512 << 10, Send: func(_ protocol.Host, m Message) { last = *m.(*Pull) }}}
 	c.chooser.Take(0, 1)
 	for range 20 {
 		c.pull(logState{trips: new([protocol.Hosts]time.Duration)}, true, time.Second)
@@ -42,10 +42,10 @@ func TestShortAnswersDoNotMakePullsGrow(t *testing.T) {
 // Bug 73. A commit of entries that we hold may have been made with our own disk, and so does not show that the group can do without us.
 func TestOnlyTheCommitOfAnEntryThatWeLackShowsThatWeAreNotNeeded(t *testing.T) {
 	for commit, needed := range map[uint64]bool{10: true, 11: false} {
-		v := peers.NewView(peers.FoundingID(0), 1)
-		v.Members, v.Own.Last.Index = peers.FoundingMembers(), 10
-		c := puller{Config: &Config{View: &v}, sparedAt: peers.LongAgo}
-		c.hear(v.Hear(&peers.Heartbeat{ID: peers.FoundingID(1), Log: peers.Log{Commit: storage.Position{Index: commit}}}))
+		v := peers.NewTable(peers.FoundingID(0), 1)
+		v.Members = peers.FoundingMembers()
+		c := puller{Config: &Config{Table: &v, Input: proof{}, published: peers.Log{Last: storage.Position{Index: 10}}}, sparedAt: peers.LongAgo}
+		c.hear(v.Hear(&peers.Heartbeat{ID: peers.FoundingID(1), Log: peers.Log{Commit: storage.Position{Index: commit}}}, 0))
 		if c.needed() != needed {
 			t.Errorf("with a log that ends at 10 and a commit at %d, it is needed: %t", commit, !needed)
 		}

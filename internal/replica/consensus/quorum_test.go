@@ -16,9 +16,9 @@ var others = []protocol.Site{0, 2, 3, 4}
 
 // hearUnproven takes the heartbeat of an unproven peer, whose life and incarnation have one name.
 func (n *loneNode) hearUnproven(site protocol.Site, name, acked uint64) {
-	h := &peers.Heartbeat{ID: peers.FoundingID(site), Stamp: peers.Stamp{Life: name}, Echo: n.view.Own.Stamp}
+	h := &peers.Heartbeat{ID: peers.FoundingID(site), Stamp: peers.Stamp{Life: name}, Echo: peers.Stamp{Life: n.view.Life}}
 	h.Term, h.Acked, h.Recovering, h.Incarnation = n.hard.Term, acked, true, name
-	n.Hear(n.view.Hear(h))
+	n.Hear(n.view.Hear(h, 0))
 	n.Step(true)
 	n.sync()
 }
@@ -35,7 +35,7 @@ func (n *loneNode) stand() {
 }
 
 func (n *loneNode) takeVote(site protocol.Site, life uint64, since storage.Position) {
-	n.take(site, &Signal{Type: pb.MsgVoteResp, From: peers.FoundingID(site), To: n.id, Term: n.hard.Term, At: since, Life: n.view.Own.Stamp.Life, VoterLife: life})
+	n.take(site, &Signal{Type: pb.MsgVoteResp, From: peers.FoundingID(site), To: n.id, Term: n.hard.Term, At: since, Life: n.view.Life, VoterLife: life})
 }
 
 // takeNonce gives the node a log whose only entry, of term 2, is a nonce with these fields.
@@ -122,7 +122,8 @@ func TestAVoteIsRepeatedAfterTheDirectoryIsOpenedAgain(t *testing.T) {
 	request := &Signal{Type: pb.MsgVote, From: leader, To: n.id, Term: 2, At: origin, Life: 5}
 	n.take(0, request)
 	n.sync()
-	n.Node = New(n.Config, Start{Log: n.Log(), State: n.hard, Tail: storage.Run{After: origin}, Members: peers.FoundingMembers()})
+	status, _ := n.Publish()
+	n.Node = New(n.Config, Start{Log: n.Log(), State: n.hard, Tail: storage.Run{After: origin}, Members: peers.FoundingMembers(), VotedLife: status.VotedLife})
 	n.sent[0] = nil
 	n.take(0, request)
 	if !slices.ContainsFunc(n.sent[0], func(m Message) bool { s, ok := m.(*Signal); return ok && !s.Reject && s.Life == request.Life }) {

@@ -31,11 +31,11 @@ func (c *supplier) serve(at logState, p *peers.Peer, m *Pull) {
 	} else if at.leads() {
 		through = at.tail.lastIndex()
 	}
-	repeated := s.last == *m && c.View.Now-s.at < pullPause/2 // the network sent it twice
+	repeated := s.last == *m && c.Table.Now-s.at < pullPause/2 // the network sent it twice
 	if m.After > through || s.reading || repeated {
 		return
 	}
-	s.last, s.at = *m, c.View.Now
+	s.last, s.at = *m, c.Table.Now
 	maxBytes, header := min(m.MaxBytes, c.pullBytes()), Entries{Leader: leader, Term: at.term, Commit: at.commit, Asked: m.After}
 	if m.After >= at.tail.base.Index {
 		after := m.After

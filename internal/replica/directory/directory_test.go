@@ -159,7 +159,7 @@ func (stoppedClock) Now() time.Duration { return 0 }
 // The next save must wait for the one that is held, and that for a check, even if the held one is too old for the peer.
 func TestAPeerThatNeedsANewerCheckpointBringsACheck(t *testing.T) {
 	for _, atLeast := range []uint64{8, 14} {
-		d := &Directory{env: stoppedClock{}, host: idleHost{}, state: running, peers: group{view: new(peers.NewView(0, 0))}}
+		d := &Directory{env: stoppedClock{}, host: idleHost{}, state: running, peers: group{view: new(peers.NewTable(0, 0))}}
 		d.digests.confirmedAt, d.held = 1, &saved{checkpoint: checkpoint{at: storage.Position{Index: 8}}}
 		if d.CheckWanted() {
 			t.Fatal("a check is wanted for a save that nobody needs")

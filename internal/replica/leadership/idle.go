@@ -13,6 +13,7 @@ import (
 
 // Work notes that the leader has proposed an entry for which somebody is waiting.
 func (s *State) Work() {
+	s.look()
 	if s.leading != nil {
 		s.leading.busyAt = s.view.Now
 	}
@@ -28,7 +29,7 @@ func (s *State) idle() bool {
 
 // needsNothing reports whether a follower needs nothing of us, its leader.
 func (s *State) needsNothing(p *peers.Peer) bool {
-	return s.view.KeepsUp(p) && p.Voter && !p.WantsHeartbeats && p.Fitness == peers.Willing
+	return s.view.keepsUp(p) && p.Voter && !p.WantsHeartbeats && p.Fitness == peers.Willing
 }
 
 // leaderPause returns the pause that our leader has announced.

@@ -36,6 +36,15 @@ func canVote(h *peers.Heartbeat) bool { return !h.Barred && !h.Hung() }
 // RoundTrip returns the round trip to the quickest majority, or zero if that has never been measured. It includes a write, if those are slow.
 func (s *State) RoundTrip() time.Duration { return s.slack.trip + s.slack.disks/writesAllowed }
 
+// Slack returns what timeouts are lengthened by, while the round trips of every majority are long.
+func (s *State) Slack() time.Duration { return s.slack.agreed }
+
+func (s *State) answers(p *peers.Peer) bool { return s.view.Answers(p, s.slack.agreed) }
+
+func (s *State) follows(p *peers.Peer) bool {
+	return s.view.Follows(p, &s.view.Own.Log, s.slack.agreed)
+}
+
 // own returns the slack that our own round trips call for, or -1 if we do not know yet.
 func (s *slack) own(now time.Duration) time.Duration {
 	if !s.known {
@@ -46,7 +55,7 @@ func (s *slack) own(now time.Duration) time.Duration {
 
 // sample goes by our quickest majority, so that two slow sites delay no failover. It
 // leaves out round trips that span a stall of our own, and those so long that they were outages.
-func (s *slack) sample(v *peers.View, stalledAt time.Duration) {
+func (s *slack) sample(v *Input, stalledAt time.Duration) {
 	measured := func(p *peers.Peer) bool {
 		return p.RoundTrip > 0 && p.RoundTrip < maxSlack && p.HeardAt > stalledAt+peers.HeartbeatInterval && v.Heard(p, peers.TouchTimeout)
 	}
@@ -78,6 +87,5 @@ func (s *slack) sample(v *peers.View, stalledAt time.Duration) {
 			s.agreed = min(s.agreed, p.Slack)
 		}
 	}
-	v.Slack = s.agreed // for the other parts
-	s.disks = min(max(writesAllowed*(v.MajorityWriteTime()-allowance), 0), maxSlack)
+	s.disks = min(max(writesAllowed*(v.MajorityWriteTime(&v.Own.Log)-allowance), 0), maxSlack)
 }

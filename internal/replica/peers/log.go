@@ -40,25 +40,25 @@ type Log struct {
 func (l *Log) Hung() bool { return !l.Leads && l.Delay >= TouchTimeout }
 
 // KeepsUp reports whether a peer follows us, as the leader, and is not far behind.
-func (v *View) KeepsUp(p *Peer) bool {
-	return v.InTouch(p) && v.Heard(p, CalmInterval) && p.Term == v.Own.Term && !p.Recovering && !p.CatchingUp &&
-		p.Applied >= v.Own.PushBase.Index
+func (t *Table) KeepsUp(p *Peer, own *Log) bool {
+	return t.InTouch(p) && t.Heard(p, CalmInterval) && p.Term == own.Term && !p.Recovering && !p.CatchingUp &&
+		p.Applied >= own.PushBase.Index
 }
 
-// Follows is [View.KeepsUp] on a network of any speed. On a slow one every heartbeat is older than the
+// Follows is [Table.KeepsUp] on a network of any speed. On a slow one every heartbeat is older than the
 // entries that we push, so we go by the peer's word that it is not behind.
-func (v *View) Follows(p *Peer) bool {
-	return v.KeepsUp(p) || v.Slack > 0 && v.Answers(p) && p.Term == v.Own.Term && p.HasLeader && !p.Recovering && !p.Behind && p.Applied >= p.PushBase.Index
+func (t *Table) Follows(p *Peer, own *Log, slack time.Duration) bool {
+	return t.KeepsUp(p, own) || slack > 0 && t.Answers(p, slack) && p.Term == own.Term && p.HasLeader && !p.Recovering && !p.Behind && p.Applied >= p.PushBase.Index
 }
 
 // CatchUpRate returns the bytes a second below which a replica that is behind never paces its fetching: half as many again as the
 // log grows by. With less it might never catch up, and any delay that varies looks like a queue. The leader sends it nothing
 // meanwhile, so most of this is no new traffic. If the leader is not heard, its followers tell how fast the log grows.
-func (v *View) CatchUpRate() int {
+func (t *Table) CatchUpRate() int {
 	growth := 0
-	for p := range v.Others {
+	for p := range t.Others {
 		switch {
-		case !v.Heard(p, TouchTimeout):
+		case !t.Heard(p, TouchTimeout):
 		case p.Leads:
 			return p.Throughput * 3 / 2
 		case p.Ready && !p.Behind:

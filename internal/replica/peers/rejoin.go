@@ -31,23 +31,23 @@ func (p Progress) Exceeds(other Progress) bool { return p.Term > other.Term || p
 
 // Everyone reports whether all the other voters meet a condition, and a quorum of the voters, who may include us, is not barred.
 // No other identity stands in for a voter: an empty directory says no more of what that voter holds than silence does.
-func (v *View) Everyone(meets func(*Peer) bool) bool {
-	for _, roster := range [...]Roster{v.Members.Voters, v.Members.Outgoing} {
+func (t *Table) Everyone(own Rejoin, meets func(*Peer) bool) bool {
+	for _, roster := range [...]Roster{t.Members.Voters, t.Members.Outgoing} {
 		for _, id := range roster {
-			if p := v.Find(id); id != 0 && id != v.Own.ID && (p.ID != id || !meets(p)) {
+			if p := t.Find(id); id != 0 && id != t.Self && (p.ID != id || !meets(p)) {
 				return false
 			}
 		}
 	}
-	return v.Quorum(!v.Own.Barred, func(p *Peer) bool { return !p.Barred })
+	return t.Quorum(!own.Barred, func(p *Peer) bool { return !p.Barred })
 }
 
 // ProvenQuorum reports whether the voters that last said that they are proven, counting us, are a quorum.
-func (v *View) ProvenQuorum() bool {
-	return v.Quorum(!v.Own.Recovering, func(p *Peer) bool { return !p.Recovering })
+func (t *Table) ProvenQuorum(own Rejoin) bool {
+	return t.Quorum(!own.Recovering, func(p *Peer) bool { return !p.Recovering })
 }
 
 // AllFive reports whether the group has too few proven voters for a quorum, but all five sites have lately answered.
-func (v *View) AllFive() bool {
-	return !v.ProvenQuorum() && v.Everyone(func(p *Peer) bool { return v.Now-p.AnsweredAt < timing.Recover })
+func (t *Table) AllFive(own Rejoin) bool {
+	return !t.ProvenQuorum(own) && t.Everyone(own, func(p *Peer) bool { return t.Now-p.AnsweredAt < timing.Recover })
 }

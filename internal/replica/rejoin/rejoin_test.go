@@ -20,18 +20,24 @@ var (
 	rebooted = storage.Proof{Since: kept.Since, Named: earlier, Rebooted: true}
 )
 
+// A rig is a state, and the input that a test gives it.
+type rig struct {
+	*State
+	view *Input
+}
+
 // begin starts a life whose log has ten committed entries, among them the earlier incarnation's nonce.
-func begin(proof storage.Proof) *State {
-	v := peers.NewView(self, life)
+func begin(proof storage.Proof) *rig {
+	v := Input{Table: new(peers.NewTable(self, life))}
 	end := storage.Position{Index: 10, Term: 2}
-	v.Own.Log = peers.Log{Term: 2, DurableTerm: 2, Last: end, Commit: end, Acked: end.Index}
+	v.Own = peers.Log{Term: 2, DurableTerm: 2, Last: end, Commit: end, Acked: end.Index}
 	v.Nonces = peers.Nonces{{ID: self, Incarnation: earlier, At: kept.Since}}
-	s := New(&v, proof, func() uint64 { return drawn }, slog.New(slog.DiscardHandler))
+	s := &rig{New(func() Input { return v }, proof, func() uint64 { return drawn }, slog.New(slog.DiscardHandler)), &v}
 	s.Step()
 	return s
 }
 
-func (s *State) logNonce(id peers.ID, incarnation uint64) storage.Position {
+func (s *rig) logNonce(id peers.ID, incarnation uint64) storage.Position {
 	v := s.view
 	v.Own.Last.Index++
 	v.Nonces = append(v.Nonces, peers.Nonce{ID: id, Incarnation: incarnation, At: v.Own.Last})
@@ -39,14 +45,14 @@ func (s *State) logNonce(id peers.ID, incarnation uint64) storage.Position {
 	return v.Own.Last
 }
 
-func (s *State) commit() {
+func (s *rig) commit() {
 	own := &s.view.Own
 	own.Commit, own.Acked = own.Last, own.Last.Index
 	s.Step()
 }
 
 // wait lets time pass while so many peers answer.
-func (s *State) wait(d time.Duration, answering int) {
+func (s *rig) wait(d time.Duration, answering int) {
 	for host := range answering {
 		s.view.Peers[host].AnsweredAt = s.view.Now
 	}
@@ -54,7 +60,7 @@ func (s *State) wait(d time.Duration, answering int) {
 	s.Step()
 }
 
-func requireSince(t *testing.T, s *State, when string, want storage.Position) {
+func requireSince(t *testing.T, s *rig, when string, want storage.Position) {
 	t.Helper()
 	if got := s.Status(); got.Since != want || got.Recovering != (want == unproven) {
 		t.Fatalf("%s the status is %+v, and the replica should be proven since %v", when, got, want)
@@ -96,7 +102,7 @@ func TestANonceProvesOnlyOnceItIsCommittedAndSavedWithItsTerm(t *testing.T) {
 		own := &s.view.Own
 		at := s.logNonce(self, life)
 		own.Commit, own.Acked = at, at.Index
-		spoil(&own.Log)
+		spoil(own)
 		s.Step()
 		requireSince(t, s, "without "+lacking, unproven)
 	}
@@ -133,11 +139,11 @@ func TestADurableAnchorDoesNotProveAReplicaThatWasUnproven(t *testing.T) {
 }
 
 // claimants returns a replica that relies on its durable anchor, and one for each form of the word.
-func claimants() map[string]*State {
+func claimants() map[string]*rig {
 	durable, vouched := begin(rebooted), begin(storage.Proof{})
 	durable.wait(nonceTime, 2)
 	vouched.Vouch()
-	return map[string]*State{"durable": durable, "word": vouched, "word while stopped": begin(storage.Proof{Vouched: true})}
+	return map[string]*rig{"durable": durable, "word": vouched, "word while stopped": begin(storage.Proof{Vouched: true})}
 }
 
 func TestAClaimFollowsItsNonceInAndOutOfTheLog(t *testing.T) {
@@ -175,7 +181,7 @@ func TestTheWordOutranksOnlyTheNoncesThatPeersAlreadyHold(t *testing.T) {
 }
 
 func TestEvidenceEndsAProofAndOutranksTheWord(t *testing.T) {
-	remembered := func(seen peers.Progress) *State {
+	remembered := func(seen peers.Progress) *rig {
 		s := begin(kept)
 		s.Hear(&peers.Peer{Heartbeat: peers.Heartbeat{Furthest: seen}})
 		return s
@@ -183,7 +189,7 @@ func TestEvidenceEndsAProofAndOutranksTheWord(t *testing.T) {
 	refounded := begin(kept)
 	refounded.view.Own.Last = storage.Origin
 	refounded.Hear(&peers.Peer{Heartbeat: peers.Heartbeat{Files: peers.Files{Founders: protocol.SetOf(self.Site())}}})
-	for name, s := range map[string]*State{
+	for name, s := range map[string]*rig{
 		"a copy":        begin(storage.Proof{Barred: true}),
 		"a later index": remembered(peers.Progress{ID: self, Life: earlier, Term: 2, Index: 11}),
 		"a later term":  remembered(peers.Progress{ID: self, Life: earlier, Term: 3, Index: 10}),
@@ -207,8 +213,8 @@ func TestEvidenceEndsAProofAndOutranksTheWord(t *testing.T) {
 }
 
 func TestARequestIsPassedOnOnlyForAPeerThatHasNoLeader(t *testing.T) {
-	v := begin(kept).view
-	v.Leader, v.Own.HasLeader = peers.FoundingID(0), true
+	v := *begin(kept).view
+	v.Leader = peers.FoundingID(0)
 	p := &v.Peers[3]
 	p.ID, p.Term, p.AnsweredAt = peers.FoundingID(3), v.Own.Term, v.Now
 	p.Rejoin = peers.Rejoin{Asks: true, Incarnation: life, LastNonce: kept.Since}

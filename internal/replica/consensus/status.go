@@ -1,0 +1,78 @@
+package consensus
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"kestrel.example/kestrel/internal/replica/peers"
+)
+
+// An Input is all that a [Node] is told by the other parts of its replica.
+type Input interface {
+	// Proof says whether our vote and our acknowledgements count as one of three.
+	Proof() peers.Rejoin
+	// HasLeader reports whether our heartbeats say that we have lately heard a leader.
+	HasLeader() bool
+	// Whole reports whether we have all of a checkpoint.
+	Whole() bool
+	// Slack is what timeouts are lengthened by, while the round trips of every majority are long.
+	Slack() time.Duration
+}
+
+// A Status is what a [Node] tells the other parts of its replica, beyond its section of the heartbeat.
+type Status struct {
+	Members peers.Members
+	Nonces  peers.Nonces // of our log, committed or not
+
+	Vote          peers.ID      // whom we voted for in our term, or 0
+	VotedLife     uint64        // that candidate's life, or 0 if an earlier life of ours voted
+	Leader        peers.ID      // of our term, or 0 if none is known
+	LeaderHeardAt time.Duration // when its last heartbeat or entry arrived
+
+	// Full says that as many entries wait to be applied as may, so that we ask for no more.
+	Full bool
+}
+
+// Publish returns the node's status, and its section of the next heartbeat.
+func (n *Node) Publish() (Status, peers.Log) {
+	now, t, base := n.Table.Now, &n.term, n.tail.base
+	if onDisk := n.LogBase(); onDisk.Index < base.Index {
+		base = onDisk
+	}
+	n.published = peers.Log{
+		Term:        n.hard.Term,
+		DurableTerm: n.writer.durable.Term,
+		Last:        n.tail.last(),
+		Commit:      n.tail.at(n.hard.Commit),
+		Applied:     n.applied.Index,
+		Acked:       max(t.acked, n.applied.Index),
+		Base:        base,
+		PushBase:    n.tail.at(n.term.replication.pushBase(n)),
+		Leads:       n.leads(),
+		Stands:      n.role == raft.StateCandidate,
+		Voter:       n.members.Votes(n.id),
+		CatchingUp:  n.puller.goal == leadersLog,
+		WriteTime:   n.writer.times.usual,
+		Throughput:  n.throughput.bytesPerSecond(),
+		WantsAcks:   n.earlyCommit.wanted(n.logState()),
+		LeaderTrip:  n.earlyCommit.trips[t.leader.Site()],
+	}
+	finished, waiting := t.unapplied.longest(n.applied.Index, now)
+	if n.published.Delay = waiting; !n.leads() {
+		n.slowest.add(max(finished, waiting), now) // a wait that a new term cuts short must still count in its election
+		n.published.Delay = max(waiting, n.writer.delay(), n.slowest.at(now))
+	}
+	return Status{
+		Members: n.members.Members, Nonces: n.tail.nonces,
+		Vote: peers.ID(n.hard.Vote), VotedLife: t.votedLife,
+		Leader: t.leader, LeaderHeardAt: t.heardAt,
+		Full: n.tail.bytes(n.applied.Index, n.hard.Commit) > n.puller.neededRoomBytes(),
+	}, n.published
+}
+
+func (c *Config) answers(p *peers.Peer) bool { return c.Table.Answers(p, c.Input.Slack()) }
+
+func (c *Config) follows(p *peers.Peer) bool {
+	return c.Table.Follows(p, &c.published, c.Input.Slack())
+}

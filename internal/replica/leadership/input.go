@@ -1,0 +1,26 @@
+package leadership
+
+import (
+	"time"
+
+	"kestrel.example/kestrel/internal/replica/peers"
+)
+
+// An Input is all that this package is told of its replica. It is a copy, apart from the table, which it only reads.
+type Input struct {
+	*peers.Table
+	// Own is our own heartbeat. We judge ourselves by it as the peers do, so that all agree on whose turn it is.
+	Own peers.Heartbeat
+
+	Leader        peers.ID      // of our term, or 0 if none is known
+	LeaderHeardAt time.Duration // when its last heartbeat or entry arrived
+	Full          bool          // as many entries wait to be applied as may, so we ask for no more
+	OutOfTurn     bool          // it is another group's turn to return to its preferred site
+}
+
+// look takes a fresh input. Every exported method that reads the input begins with it.
+func (s *State) look() { *s.view = s.input() }
+
+func (v *Input) allFive() bool { return v.AllFive(v.Own.Rejoin) }
+
+func (v *Input) keepsUp(p *peers.Peer) bool { return v.KeepsUp(p, &v.Own.Log) }
