@@ -23,7 +23,7 @@ func (c *Coordinator) sumAtRest() guard.Sum {
 	if l == nil {
 		return 0
 	}
-	sum := guard.Shallow(l).And(guard.Sum(c.term)).And(c.ledger.record.Sum()).And(l.intake.queue.Sum())
+	sum := guard.Shallow(l).And(guard.Sum(c.term)).And(c.ledger.record.Sum()).And(l.intake.queueSum())
 	sum = sum.And(guard.Items(l.links.byShard)).And(guard.Items(l.auditing.shards)).And(guard.Items(l.intake.arrivals.byValidator))
 	// The lists of audits are short, and a change waits only for the next step.
 	sum = sum.And(guard.Items(l.auditing.queue)).And(guard.Items(l.auditing.questions))
