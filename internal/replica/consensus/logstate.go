@@ -26,7 +26,7 @@ type logState struct {
 
 func (n *Node) logState() logState {
 	return logState{
-		id: n.id, leader: n.term.leader, role: n.role, term: n.hard.Term, commit: n.hard.Commit, applied: n.applied.Index,
+		id: n.id, leader: n.term.leader, role: n.role, term: n.hard.Term, commit: n.hard.Commit, applied: n.applier.applied.Index,
 		matched: n.term.matched, last: n.tail.last(), tail: n.tail, members: &n.members.Members, trips: &n.earlyCommit.trips,
 	}
 }

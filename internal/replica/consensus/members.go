@@ -119,7 +119,7 @@ func (c *Config) mayPromote(learner *peers.Peer) bool {
 // UpdateMembers is for a leader that has applied an entry of its term. It proposes one
 // change at a time.
 func (n *Node) UpdateMembers() {
-	if n.reported < max(n.applied.Index, n.term.replication.changeIndex) { // the library would refuse another
+	if n.applier.reported < max(n.applier.applied.Index, n.term.replication.changeIndex) { // the library would refuse another
 		return
 	}
 	ch, ok := n.nextChange()
@@ -143,7 +143,7 @@ func (n *Node) applyChange(data []byte) (known bool) {
 		return false
 	}
 	if next, cc := ch.apply(n.members.Members); cc != nil {
-		n.members.Members, n.writer.commitDue = next, n.applied.Index
+		n.members.Members, n.writer.commitDue = next, n.applier.applied.Index
 		n.raft.ApplyConfChange(cc)
 		n.drain()
 		n.Logger.Info("members changed", "voters", next.Voters.IDs(), "learners", next.Learners.IDs(), "swapping", next.Joint())

@@ -45,8 +45,8 @@ func (n *Node) Publish() (Status, peers.Log) {
 		DurableTerm: n.writer.durable.Term,
 		Last:        n.tail.last(),
 		Commit:      n.tail.at(n.hard.Commit),
-		Applied:     n.applied.Index,
-		Acked:       max(t.acked, n.applied.Index),
+		Applied:     n.applier.applied.Index,
+		Acked:       max(t.acked, n.applier.applied.Index),
 		Base:        base,
 		PushBase:    n.tail.at(n.term.replication.pushBase(n)),
 		Leads:       n.leads(),
@@ -54,11 +54,11 @@ func (n *Node) Publish() (Status, peers.Log) {
 		Voter:       n.members.Votes(n.id),
 		CatchingUp:  n.puller.goal == leadersLog,
 		WriteTime:   n.writer.times.usual,
-		Throughput:  n.throughput.bytesPerSecond(),
+		Throughput:  n.applier.throughput.bytesPerSecond(),
 		WantsAcks:   n.earlyCommit.wanted(n.logState()),
 		LeaderTrip:  n.earlyCommit.trips[t.leader.Site()],
 	}
-	finished, waiting := t.unapplied.longest(n.applied.Index, now)
+	finished, waiting := t.unapplied.longest(n.applier.applied.Index, now)
 	if n.published.Delay = waiting; !n.leads() {
 		n.slowest.add(max(finished, waiting), now) // a wait that a new term cuts short must still count in its election
 		n.published.Delay = max(waiting, n.writer.delay(), n.slowest.at(now))
@@ -67,7 +67,7 @@ func (n *Node) Publish() (Status, peers.Log) {
 		Members: n.members.Members, Nonces: n.tail.nonces,
 		Vote: peers.ID(n.hard.Vote), VotedLife: t.votedLife,
 		Leader: t.leader, LeaderHeardAt: t.heardAt,
-		Full: n.tail.bytes(n.applied.Index, n.hard.Commit) > n.puller.neededRoomBytes(),
+		Full: n.tail.bytes(n.applier.applied.Index, n.hard.Commit) > n.puller.neededRoomBytes(),
 	}, n.published
 }
 
