@@ -160,7 +160,7 @@ func (stoppedClock) Now() time.Duration { return 0 }
 func TestAPeerThatNeedsANewerCheckpointBringsACheck(t *testing.T) {
 	for _, atLeast := range []uint64{8, 14} {
 		d := &Directory{env: stoppedClock{}, host: idleHost{}, state: running, peers: group{view: new(peers.NewTable(0, 0))}}
-		d.digests.confirmedAt, d.held = 1, &saved{checkpoint: checkpoint{at: storage.Position{Index: 8}}}
+		d.digests.confirmedAt, d.saver.held = 1, &saved{checkpoint: checkpoint{at: storage.Position{Index: 8}}}
 		if d.CheckWanted() {
 			t.Fatal("a check is wanted for a save that nobody needs")
 		}
