@@ -118,3 +118,14 @@ func TestACredentialThatTheMapDoesNotListWorksAndCanBeRevoked(t *testing.T) {
 	c.refused("credential revoke --certificate "+filepath.Join(initTrial(t), "credentials", "operator-default.pem"), "another cluster")
 	c.refused("credential revoke --certificate "+c.Config.Path(), "holds no certificate")
 }
+
+// Bug 296.
+func TestAProvidersCredentialWorksAsSoonAsItIsIssued(t *testing.T) {
+	c := startChanging(t, smallest)
+	for _, name := range []string{"first", "second", "third"} {
+		c.run("credential issue provider " + name)
+		if sites := c.admitting(name); sites != "abcde" {
+			t.Errorf("the %s provider is let in at %q", name, sites)
+		}
+	}
+}
