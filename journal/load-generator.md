@@ -19,7 +19,7 @@ holds it. The generator needs a key for each wallet that it first touches, and a
 The first column would be 570 core-seconds for the keys, and up to five cores at the payday peak. So holder *n*'s secret
 is `first + n*step`, each public key is the last plus one point, and 256 share an inversion. Nonces are made the same
 way. Such signatures give the keys away, which costs nothing where the seed is public anyway. They pass the standard
-library's `ed25519.Verify`, no two share a nonce, and a validator does the same work for them as for any other. The
+library's `ed25519.Verify`, no two shared a nonce ([they now do](cheaper-lab.md)), and a validator does the same work for them as for any other. The
 price is that these keys cannot be put in a `wallet`, which wants a seed.
 
 `kestrel-lab fund` wrote one shard of 100 million coins, out of 800 million, in 2 min 8 s on four cores that were
