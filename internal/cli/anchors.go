@@ -134,6 +134,8 @@ that leave "data" or a directory count again only once the other sites have prov
 		next := "Start them again."
 		if units.wanted {
 			next = "Install the units in " + filepath.Join(c.Dir(), "systemd") + ", run `systemctl daemon-reload`, and start them again."
+		} else if place.Separate() {
+			next += " Under systemd, first run this with --systemd, since their units must let them write there."
 		}
 		return out.print(map[string]any{"anchors": place, "nodes": replicas}, "The place for the anchors of %s is now %s. %s", plural(len(replicas), "replica"), place, next)
 	}

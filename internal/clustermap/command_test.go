@@ -266,3 +266,13 @@ func TestCommandsThatShareTheirReportsLeaveAValidator(t *testing.T) {
 		t.Error("every validator is revoked or leaving")
 	}
 }
+
+// Bug 297. After an upgrade the map lacks every operator's credential, and there may be only one.
+func TestAnOperatorCanListItsOwnCredentialButNotRevokeIt(t *testing.T) {
+	r := newRig(t)
+	r.want("", operator, Command{Verb: List, Role: operator.Role, Name: operator.Name, Serial: operator.Serial})
+	if holder, _ := r.Holder(operator.Serial); holder != operator {
+		t.Errorf("the map lists %v", holder)
+	}
+	r.want("the credential in use", operator, Command{Verb: Revoke, Serial: operator.Serial})
+}
