@@ -64,6 +64,20 @@ A durable anchor is used one second after two peers have answered. That time dec
 
 ## What it costs
 
+bccdaaf2 and 13ca27b8 ran in turn on one 32-core EPYC without AVX-512 IFMA, with real packets:
+`kestrel-lab bench --local --workload retail --rate 170000 --duration 20s [--anchors PLACE]`. † marks a run from which the host took over a core.
+
+| | bccdaaf2 | anchors in memory | durable anchors (`data`) |
+|---|---|---|---|
+| server CPU, µs | 83.0†, 87.3, 87.8 | 83.1†, 88.3, 86.7 | 87.0, 89.1, 86.2 |
+| p50, ms | 218†, 172, 161 | 199†, 167, 160 | 183, 170, 170 |
+| p99, ms | 784†, 560, 566 | 666†, 614, 563 | 694, 576, **1,376** |
+| longest wait, s | 1.5†, 0.69, 0.68 | 1.4†, 0.76, 0.67 | 0.81, 0.68, **2.4** |
+
+An anchor in memory costs nothing that these runs can show. A durable one is a third sync for each append, and added up to 10 ms to the median.
+Its third run had an election with no fault, and 20,702 payments took over two seconds. We did not trace that. All replicas share one disk there.
+No answer was wrong or missing.
+
 On real processes, with two sites away, 16 rounds of kills, pauses and partitions of the other three each settled within 1.3 s.
 
 A group waits if a site is away and fewer than three voters are proven. The poll's pieces are gone too. So if one site is lost, one is reverted, and the last holder's link cannot carry its log, the group waits for one of the three.
