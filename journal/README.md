@@ -2,7 +2,7 @@
 
 The journal records each design decision: the problem, what we tried and measured, what we chose, and where we guessed wrong.
 For how things stand now, read [the architecture](../docs/architecture.md), [the performance page](../docs/performance.md) and
-**[the known issues](../README.md#known-issues)**.
+**[the known issues](../docs/known-issues.md)**.
 
 Each file is headed with its date, its commits, and whether it is current or what has replaced it. "Current" means that the decision
 still stands. The figures and names are those of the commits in the heading, and are not kept up to date.

@@ -1,6 +1,6 @@
 # Bugs, and what found them
 
-2027-01-04 onwards, from de256ee. Current. Tests changed after b6a3db1 are in [changed tests](changed-tests.md), and what is not mended is in [the known issues](../README.md#known-issues).
+2027-01-04 onwards, from de256ee. Current. Tests changed after b6a3db1 are in [changed tests](changed-tests.md), and what is not mended is in [the known issues](../docs/known-issues.md).
 
 ## Fault tests that were changed
 

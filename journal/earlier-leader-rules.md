@@ -153,7 +153,7 @@ link a follower that fell behind did not catch up in two minutes.
 
 ## Going on beside two faulty sites
 
-2027-01-04, from 80b2c93 to cd181f4. Its limits are those of b6a3db1. [The known issues](../README.md#known-issues) are the present ones.
+2027-01-04, from 80b2c93 to cd181f4. Its limits are those of b6a3db1. [The known issues](../docs/known-issues.md) are the present ones.
 
 **Problem.** With two sites partly faulty for good, a few seeds in 1,000 of the simulator missed the 10 s bound. Under
 the named faults, `thin` held payments for up to 28 s and `black-hole` for 23 s, against a bound of two. All figures here are

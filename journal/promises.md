@@ -32,7 +32,7 @@ These are the promises that are broken, and why.
 | P49 | [Bug 150](bugs/150-false-alarm-on-a-slow-network.md): the status is critical while every payment settles, when three sites have no file descriptor free (r122) or syncs are slow (r91). Its test shows only a slow network. | `TestAValidatorWaitsForItsAnswerThoughRoundTripsPassASecond` |
 | P49 | **This is listed under bug 150, but its cause is unknown, and no test shows it.** One status was critical 0.9 s after two sites were killed beside two wrong clocks, although every payment was settling (r135). | The plan `clocks`. |
 
-[The known issues](../README.md#known-issues) also list bugs that no plan here provokes: 101, 151, 158, 163, 180, 181, 190, 197, 198 and 199. A verdict of *kept* below does not speak against them.
+[The known issues](../docs/known-issues.md) also list bugs that no plan here provokes: 101, 151, 158, 163, 180, 181, 190, 197, 198 and 199. A verdict of *kept* below does not speak against them.
 In particular, 158 breaks P20, 151 breaks P38, 180 and 197 break P7, and 198 breaks P50.
 
 Earlier checks found bugs [122](bugs/122-another-logs-files.md), [129](bugs/129-failed-stat-stops-a-replica.md), [131](bugs/131-rankings-that-differ.md) and [146](bugs/146-node-dies-with-its-logs-reader.md), among others.

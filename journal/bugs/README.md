@@ -2,7 +2,7 @@
 
 Each file says how a bug showed, what caused it, how it was mended, which test shows it, what the fix cost, and what a second reader's attack on the fix found.
 Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones were found while mending those. Earlier bugs are in [one table](../bugs.md).
-[The README](../../README.md#known-issues) lists what is still open, worst first.
+[The known issues](../../docs/known-issues.md) list what is still open, worst first.
 
 | | what happens | state |
 |---|---|---|
