@@ -22,6 +22,7 @@ type job struct {
 	lacks      string                                // why this machine cannot run it
 	onRequest  bool                                  // it runs only if its step is named
 	loud       bool                                  // its output is printed even if it passes
+	yields     bool                                  // it is live, but mostly computes, and so gives way to the clusters
 	lane       lane
 	cores      float64 // that it counts for in its lane
 	usual      cost

@@ -66,6 +66,8 @@ func (m machine) wrapper(j *job) []string {
 	switch {
 	case os.Geteuid() != 0:
 		return command
+	case j.yields: // as a live validator's workers do
+		return append(command, "nice", "-n", "5")
 	case j.lane == loaded:
 		return append(command, "nice", "-n", "-20")
 	}

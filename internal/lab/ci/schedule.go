@@ -137,7 +137,7 @@ func (s *scheduler) hasCoresFor(j *job) bool {
 	cores, usedLive := float64(len(s.cpus)), used[live]+used[loaded]
 	switch j.lane {
 	case computing:
-		return used[computing]+j.cores <= cores
+		return used[computing] < cores // a thread too many costs nothing, and a large job must not keep the others waiting
 	case quiet:
 		liveWait := slices.ContainsFunc(s.waiting, func(w *job) bool { return w.lane == live || w.lane == loaded })
 		return !liveWait && usedLive == 0 && used[quiet]+j.cores <= cores

@@ -129,6 +129,7 @@ func (p *planner) testJob(u use, dir, name, pattern string) *job {
 			j.lane = computing
 		}
 	case "fuzz": // in the live lane, since a worker that is starved is taken for hung
+		j.yields = true
 		j.command = append(j.command, "-test.fuzz", pattern, "-test.parallel", "4", "-test.fuzztime", fmt.Sprint(fuzzInputs, "x"),
 			"-test.fuzzminimizetime", "100x", "-test.fuzzcachedir", filepath.Join(p.scratch, "fuzz", dir))
 	case "recorded":
