@@ -104,7 +104,7 @@ func sized(name string, lane lane, cores, seconds float64) *job {
 func TestLongJobsStartFirstAndQuietOnesLastOnCoresOfTheirOwn(t *testing.T) {
 	one, other := sized("one", quiet, 2, 500), sized("other", quiet, 2, 400)
 	got := play(t, 4, sized("short", live, 2, 10), sized("long", live, 2, 100), sized("sums", computing, 4, 150), one, other, sized("third", quiet, 2, 1))
-	if want := "map[long:0 one:110 other:110 short:100 sums:0 third:510]"; fmt.Sprint(got) != want {
+	if want := "map[long:0 one:150 other:150 short:100 sums:0 third:550]"; fmt.Sprint(got) != want {
 		t.Errorf("the jobs began at %v, not at %v", got, want)
 	}
 	if all := slices.Concat(one.cpus, other.cpus); !slices.Equal(all, []int{0, 1, 2, 3}) {

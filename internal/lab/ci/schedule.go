@@ -14,13 +14,13 @@ type lane int
 const (
 	// computing jobs read no real clock. They get only the cores that nothing else wants, and so keep all of them busy.
 	computing lane = iota
-	// live jobs have real deadlines. On average they use three quarters of the cores at most, which leaves room for their bursts.
+	// live jobs have real deadlines. On average they use five eighths of the cores at most, which leaves room for their bursts.
 	live
 	// loaded jobs are live ones that hold every payment to the 30 s, at a fixed rate. A validator verifies
 	// at 10 more niceness than it was started with, so they start at the highest priority.
 	loaded
-	// quiet jobs hold payments to the two seconds. They come after the live ones, when the disk is quiet too.
-	// Each has cores of its own, which computing jobs use only while it leaves them idle.
+	// quiet jobs hold payments to the two seconds. Each has cores of its own. They come after all others,
+	// since even work on idle cores makes timers and syncs late.
 	quiet
 )
 
@@ -139,10 +139,10 @@ func (s *scheduler) hasCoresFor(j *job) bool {
 	case computing:
 		return used[computing] < cores // a thread too many costs nothing, and a large job must not keep the others waiting
 	case quiet:
-		liveWait := slices.ContainsFunc(s.waiting, func(w *job) bool { return w.lane == live || w.lane == loaded })
-		return !liveWait && usedLive == 0 && used[quiet]+j.cores <= cores
+		othersWait := slices.ContainsFunc(s.waiting, func(w *job) bool { return w.lane != quiet })
+		return !othersWait && usedLive+used[computing] == 0 && used[quiet]+j.cores <= cores
 	default:
-		return usedLive == 0 || usedLive+j.cores <= cores*3/4
+		return usedLive == 0 || usedLive+j.cores <= cores*5/8
 	}
 }
 

@@ -24,10 +24,13 @@ const loadCores = 4
 
 // These are the cores that a job has to itself, when it judges waits by the clock.
 const (
-	timedCores                    = 4
+	timedCores, independentCores  = 8, 5
 	stallsCores, coresPerCluster  = 12, 3
 	accidentsCores, coresPerScene = 6, 2
 )
+
+// loadedPackages have long tests that keep up a rate of payments.
+var loadedPackages = []string{"internal/lab/attack", "internal/lab/bench", "internal/lab/chaos"}
 
 // parts names subtests that each get a job, because their test would take too long as one.
 // One more job runs whatever is not named here.
@@ -132,6 +135,10 @@ func (p *planner) testJob(u use, dir, name, pattern string) *job {
 		j.yields = true
 		j.command = append(j.command, "-test.fuzz", pattern, "-test.parallel", "4", "-test.fuzztime", fmt.Sprint(fuzzInputs, "x"),
 			"-test.fuzzminimizetime", "100x", "-test.fuzzcachedir", filepath.Join(p.scratch, "fuzz", dir))
+	case "long":
+		if slices.Contains(loadedPackages, dir) {
+			j.lane = loaded
+		}
 	case "recorded":
 		j.lane, j.lacks = loaded, p.lacksCores(loadCores)
 	case "timed":
@@ -198,7 +205,7 @@ func (p *planner) outsideChecks() (jobs []*job) {
 		j := p.withProgram("independent", p.packages(false), "build")
 		j.step, j.name, j.loud = "independent", plan, true
 		j.command = append(j.command, "--duration", "2m", "--rate", "150", "--seed", p.seed, "--plan", plan)
-		j.lane, j.cores, j.lacks = quiet, coresPerCluster, cmp.Or(p.lacksRoot(), p.lacksCores(coresPerCluster))
+		j.lane, j.cores, j.lacks = quiet, independentCores, cmp.Or(p.lacksRoot(), p.lacksCores(loadCores))
 		jobs = append(jobs, j)
 	}
 	return jobs
