@@ -16,6 +16,9 @@ import (
 // cloneOffset is how far above its original's ports a clone listens.
 const cloneOffset = 250
 
+// clonesMachine stands for the site of the machine on which clones run, whose memory is its own.
+const clonesMachine = 'x'
+
 // runClone copies a replica's files, and runs the copy beside it until ctx ends. The clone can reach the replica's peers.
 func (s diskSpoiler) runClone(ctx context.Context, m *member) error {
 	l := s.cluster
@@ -35,7 +38,7 @@ func (s diskSpoiler) runClone(ctx context.Context, m *member) error {
 	}
 	defer logs.Close()
 	cmd := exec.CommandContext(ctx, l.program, "node", "--cluster", file, "--name", m.name, "--data", data)
-	cmd.Stderr, cmd.Env = logs, append(os.Environ(), "GOMAXPROCS=2")
+	cmd.Stderr, cmd.Env = logs, append(os.Environ(), "GOMAXPROCS=2", l.onMachine(clonesMachine))
 	if err := cmd.Start(); err != nil {
 		return err
 	}

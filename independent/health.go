@@ -22,11 +22,16 @@ type status struct {
 	SitesToSpare int `json:"sites_to_spare"`
 	MapVersion   int `json:"map_version"`
 	Jobs         []jobStatus
+	Waits        []wait
 	Groups       []struct {
 		Name   string
 		States []string
 	}
 	asked Moment
+}
+
+type wait struct {
+	VouchFor []string `json:"vouch_for"`
 }
 
 type jobStatus struct {

@@ -91,7 +91,7 @@ func (s diskSpoiler) vouch(site string) {
 	members := s.cluster.replicas(site)
 	defer s.cluster.killNow(members)()
 	for _, m := range members {
-		said, err := command(s.ctx, s.cluster.program, "vouch", "--cluster", filepath.Join(m.home, m.name+".toml"), "--name", m.name, "--current-and-only-copy")
+		said, err := s.cluster.vouchForDirectory(m, "--cluster", filepath.Join(m.home, m.name+".toml"))
 		if err != nil {
 			said = []byte(lastLine(err.Error()))
 		}

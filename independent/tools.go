@@ -128,7 +128,7 @@ func (t toolUser) revokeNode(role string) func() error {
 	}
 }
 
-// moveDirectories follows "Directories that were moved" in docs/operating.md. Until the operator has vouched for the three
+// moveDirectories follows "Directories that were moved" in docs/operating.md, with reboots. Until the operator has vouched for the three
 // copies, promise 8 wants nothing decided. Afterwards they are the only sites up, so payments must settle on them alone.
 func (t toolUser) moveDirectories() (err error) {
 	order := t.ranked()
@@ -144,17 +144,21 @@ func (t toolUser) moveDirectories() (err error) {
 				return
 			}
 		}
+		err = t.cluster.reboot(moved)
 		t.cluster.start(t.cluster.at(sites))
 		sleep(t.cluster.ctx, t.hold)
 		t.cluster.terminate(t.cluster.at(sites))
 		for _, m := range t.cluster.replicas(moved) {
-			_, vouchErr := command(t.cluster.ctx, t.cluster.program, "vouch", "--cluster", t.cluster.file,
-				"--name", m.name, "--data", m.disk(), "--current-and-only-copy")
+			_, vouchErr := t.cluster.vouchForDirectory(m, "--cluster", t.cluster.file, "--data", m.disk())
 			err = errors.Join(err, vouchErr)
 		}
 	})
 	t.cluster.record.tried(err == nil, "vouching for the copies at sites %s ended with %v", moved, err)
 	t.cluster.start(t.cluster.at(moved))
+	t.cluster.during(drawn, "the status may ask for the word for sites "+moved, func() {
+		asked, vouchErr := t.cluster.vouchIfAsked(moved)
+		t.cluster.record.tried(vouchErr == nil, "the status asked for the word for sites %q, and giving it ended with %v", asked, vouchErr)
+	})
 	t.cluster.during(majorityKept, "only sites "+moved+" restarted, on the copies", func() { sleep(t.cluster.ctx, t.hold) })
 	t.cluster.start(t.cluster.at(others))
 	return err
