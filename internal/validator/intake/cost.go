@@ -13,6 +13,9 @@ import (
 // This file is the cost model. Whatever a provider makes the cluster do has a price,
 // counted in ordinary payments. Each price is charged, as soon as it is known, both
 // to the provider's rate limit (an [allowance]) and to its fair share (a [record]).
+//
+// One table serves every processor, since a provider cannot know which it will meet.
+// journal/signatures.md compares each price with its cost, with and without AVX-512 IFMA.
 
 // The prices of traffic, which are charged before anything is decoded.
 const (
@@ -39,7 +42,8 @@ func itemPrice(bytes int) float64 { return max(float64(bytes)/ordinaryBytes, 1) 
 // retry that the coordinator made costs the payment's price again.
 const (
 	// WasteSurcharge multiplies the price of a payment that moved no money: one
-	// that was badly signed, was rejected, or had been answered here before.
+	// that was badly signed, was rejected, or had been answered here before. The
+	// dearest is a forgery that the library verifies singly, at 2.4 times a good payment.
 	WasteSurcharge = 2
 	// oldOutcomeSurcharge is for a payment past its expiry, whose outcome is read from a disk.
 	oldOutcomeSurcharge = 4
@@ -59,9 +63,9 @@ func (q *Queue) AgeSurcharge(ref protocol.Ref, arrived time.Time) float64 {
 const (
 	// leastTraffic lets a provider with a very low limit still keep streams open and be refused.
 	leastTraffic = 64
-	// trafficPerCore is the limit on the traffic of a caller that has no other. It is
-	// about twice the bytes of the payments that a core can verify in a second.
-	trafficPerCore = 8000
+	// trafficPerCore is the limit on the traffic of a caller that has no other. It is the bytes of about
+	// 120,000 purchases a second, which is more than a core can take even with AVX-512 IFMA.
+	trafficPerCore = 12_000
 	// TrafficBurst lets any provider send a message of the largest size at once.
 	TrafficBurst = 2 * api.MaxRequestBytes * BytePrice
 	// LongestPause is how soon a connection that is not being read notices a new limit.
