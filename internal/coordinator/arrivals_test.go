@@ -8,22 +8,22 @@ import (
 	"kestrel.example/kestrel/internal/protocol"
 )
 
-// One validator fills a batch every 10 ms, and the other sends on the beat until it stops.
-func TestABatchWaitsForEveryValidatorUntilHalfAnIntervalAfterTheBeat(t *testing.T) {
+// One validator sends every 10 ms, and the other every 40 ms until it stops.
+func TestABatchGoesOnTheBeatOfTheLongestInterval(t *testing.T) {
 	const ms = time.Millisecond
 	a, replies := arrivals{byValidator: make([]arrival, 2)}, make([]protocol.Answers, 2)
 	var closed []time.Duration
 	for now := 40 * ms; now <= 210*ms; now += ms {
 		if now%(10*ms) == 0 {
-			a.add(0, now)
+			a.add(0, now, 10*ms)
 		}
 		if now%(40*ms) == 0 && now <= 120*ms {
 			for range 3 {
-				a.add(1, now)
+				a.add(1, now, 40*ms)
 			}
 		}
 		if a.byValidator[0].payments > 0 && (a.missing == 0 || now >= a.closedAt+a.patience()) {
-			a.closeBatch(now, now, replies)
+			a.closeBatch(now, now, 20*ms, replies)
 			closed = append(closed, now/ms)
 		}
 	}

@@ -108,7 +108,7 @@ func (g *gateway) work() {
 		late[i].Shed()
 	}
 	if part.Last {
-		g.queue.Postpone(g.dispatcher.Postponement())
+		g.queue.Postpone(g.dispatcher.Postponement(part.Interval))
 	}
 	before := len(g.batch)
 	for i := range part.Jobs {

@@ -93,7 +93,7 @@ func (c *fakeCore) EarlyRefusal(*protocol.Swap) protocol.Answer {
 
 func (c *fakeCore) Flush() {}
 
-func (c *fakeCore) Postponement() time.Duration { return 0 }
+func (c *fakeCore) Postponement(time.Duration) time.Duration { return 0 }
 
 func (c *fakeCore) Shed(ref *protocol.Ref) float64 {
 	return float64(c.shedPercent[layout.HomeOf(&ref.Tag)].Load()) / 100
