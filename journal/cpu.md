@@ -6,7 +6,7 @@ The aim was 40 µs on `retail` and 60 µs on `pairs`, at 170,000 payments a seco
 `retail` went from 104 to 67 and then to about 56, and `pairs` from 116 to 88 and then to 76.
 [The last step](#from-67-to-56) and [what limits it](#what-limits-it) come further down, and then
 [a second profile](#a-second-profile-after-the-path-was-shortened), taken after later work had raised the cost again.
-[The last part](#quick-while-cores-are-idle-and-cheap-when-they-are-short) has the design of bccdaaf2, and [one interval](one-interval.md) has today's.
+[The last part](#quick-while-cores-are-idle-and-cheap-when-they-are-short) has today's design and figures.
 
 Unless a line says otherwise, a figure is from an otherwise idle 32-core AMD EPYC virtual machine, in runs of 10 to
 15 s of
@@ -303,7 +303,7 @@ A fifth of that went on checking each Prepare's hashes when it was first sent an
 
 ## Quick while cores are idle, and cheap when they are short
 
-2027-01-05, at 2181a59. The common beats and the single thread are current. [One interval](one-interval.md) has replaced the rest.
+2027-01-05, at 2181a59. Current.
 
 **Problem.** Shorter waits and less CPU pull against each other, and the aims for both were missed. So the waits are now judged with cores to
 spare, and the CPU with the servers on 16 cores, as a ratio to d15d0f1 on the same cores. That ratio was 1.18 in one pair of runs at 44ce921.
