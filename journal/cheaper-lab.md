@@ -19,7 +19,7 @@ of a busy Zen 5 one, where times swing by a fifth.
 | The generator records its history without allocating, takes 8,192 nonces in turn, sleeps for 4 ms and not 1, and touches its heap first. These four were timed only together. | 13.0, 14.0, 14.1 µs in the generator | 10.4, 9.8, 9.5 |
 | `--ahead` makes and signs all payments before the load. | 13 µs in the generator | 0.8 |
 
-With those, and servers that send fewer messages, the benchmark took 17 to 20 µs, or 9 with `--ahead`. Q then carried 350,000 payments a second for
+With those, and [a trial of servers that send fewer messages](one-interval.md), the benchmark took 17 to 20 µs, or 9 with `--ahead`. Q then carried 350,000 payments a second for
 three seconds, and gave out at 450,000.
 
 The longer sleep adds about 1.5 ms to the median wait, by arithmetic. Repeated nonces cost a validator what fresh ones do, but would flatter one that

@@ -303,7 +303,7 @@ A fifth of that went on checking each Prepare's hashes when it was first sent an
 
 ## Quick while cores are idle, and cheap when they are short
 
-2027-01-05, at 2181a59. Current.
+2027-01-05, at 2181a59. Current. [One interval for all loads](one-interval.md) was tried later, and lost.
 
 **Problem.** Shorter waits and less CPU pull against each other, and the aims for both were missed. So the waits are now judged with cores to
 spare, and the CPU with the servers on 16 cores, as a ratio to d15d0f1 on the same cores. That ratio was 1.18 in one pair of runs at 44ce921.
