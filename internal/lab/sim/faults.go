@@ -139,7 +139,7 @@ func Faults() (kinds []fault.Kind) {
 	for _, f := range slices.Concat(injections, staleSites) {
 		kinds = append(kinds, f.kind)
 	}
-	return append(kinds, damagedCheckpoints.kind, loneHolder.kind, staleMap.kind, splitByMap.kind) // the last two give every run the real map
+	return append(kinds, damagedCheckpoints.kind, loneHolder.kind, strandedSwap.kind, staleMap.kind, splitByMap.kind) // the last two give every run the real map
 }
 
 func only(faults []injection, kinds []fault.Kind) []injection {

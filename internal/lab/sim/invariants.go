@@ -222,14 +222,18 @@ func (n *node) compareCommitted(commit int) {
 	}
 }
 
-func (n *node) countOpenChanges(commit int) {
-	open := 0
-	for _, e := range n.log.synced[min(commit+1, len(n.log.synced)):] {
+// changesFrom counts the changes of members that have been synced at an index or after it.
+func (l *replicaLog) changesFrom(index int) (changes int) {
+	for _, e := range l.synced[min(index, len(l.synced)):] {
 		if e != nil && e.changesMembers {
-			open++
+			changes++
 		}
 	}
-	if open > 1 {
+	return changes
+}
+
+func (n *node) countOpenChanges(commit int) {
+	if open := n.log.changesFrom(commit + 1); open > 1 {
 		n.sim.violate("%s has saved %d changes of members beyond its commit index, %d", n, open, commit)
 	}
 }
