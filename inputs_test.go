@@ -86,7 +86,7 @@ func writtenBy(node ast.Node) []ast.Expr {
 	return nil
 }
 
-// inTable reports whether an expression is reached through a pointer to the table, or to one of its peers.
+// inTable reports whether an expression is reached through a pointer to the table, to one of its peers, or to a heartbeat.
 func inTable(info *types.Info, e ast.Expr) bool {
 	switch e := ast.Unparen(e).(type) {
 	case *ast.IndexExpr:
@@ -113,5 +113,6 @@ func passesThroughTable(selection *types.Selection) bool {
 }
 
 func pointsIntoTable(t types.Type) bool {
-	return t.String() == "*"+peersPackage+".Table" || t.String() == "*"+peersPackage+".Peer"
+	name, _ := strings.CutPrefix(t.String(), "*"+peersPackage+".")
+	return name == "Table" || name == "Peer" || name == "Heartbeat"
 }

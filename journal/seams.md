@@ -31,7 +31,8 @@ We wrote or refitted 42 planted bugs. All build, and the 36 that need no seeds a
 ## What it costs
 
 **The simulator takes about 14% more processor time.** Twelve seeds took 21.2 to 24.5 s before, and 24.0 to 28.0 s after, in four alternating pairs on a shared machine. We did not measure a real node.
-We guessed that the copy of our own heartbeat in leadership's input was the cause. With a pointer in its place they took 24.1 and 25.0 s, beside 24.0 s for the copy, so the copy stays.
+We guessed that the copy of our own heartbeat in leadership's input was the cause. With a pointer in its place they took 24.1 and 25.0 s, beside 24.0 s for the copy, so that does not explain it.
+But in a short profile of three tests of one group, the pointer took the making of that input from 11% of the time to 3.5%. So we kept the pointer, and checked that last step with twelve seeds only. The rest of the cost has not been found.
 
 ## What is left
 

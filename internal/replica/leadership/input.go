@@ -6,11 +6,11 @@ import (
 	"kestrel.example/kestrel/internal/replica/peers"
 )
 
-// An Input is all that this package is told of its replica. It is a copy, apart from the table, which it only reads.
+// An Input is all that this package is told of its replica. It only reads the table and the heartbeat.
 type Input struct {
 	*peers.Table
 	// Own is our own heartbeat. We judge ourselves by it as the peers do, so that all agree on whose turn it is.
-	Own peers.Heartbeat
+	Own *peers.Heartbeat
 
 	Leader        peers.ID      // of our term, or 0 if none is known
 	LeaderHeardAt time.Duration // when its last heartbeat or entry arrived

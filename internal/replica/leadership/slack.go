@@ -70,7 +70,7 @@ func (s *slack) sample(v *Input, stalledAt time.Duration) {
 		trip := trips[protocol.Majority-2]
 		// A near site that cannot vote makes no majority quick. If no majority can vote just now, we go by all that we hear.
 		votersWithin := func(limit time.Duration) bool {
-			return v.Quorum(canVote(&v.Own), func(p *peers.Peer) bool { return measured(p) && canVote(&p.Heartbeat) && p.RoundTrip <= limit })
+			return v.Quorum(canVote(v.Own), func(p *peers.Peer) bool { return measured(p) && canVote(&p.Heartbeat) && p.RoundTrip <= limit })
 		}
 		if i := slices.IndexFunc(trips, votersWithin); i >= 0 && trips[i] > suitedTrip {
 			trip = max(trip, trips[i])
