@@ -9,7 +9,7 @@
 | [273](bugs/273-an-abandoned-anchor-proves-a-snapshot.md) | A coin was spent twice after a failed device for anchors, and one revert. | fixed |
 | [274](bugs/274-the-word-revives-a-fenced-original.md) | A coin was spent twice after a return from a standby, with a word that was true as it was then worded. | fixed |
 | [275](bugs/275-anchors-vanish-in-silence.md) | A replica ran with no anchors, and the status called them durable. | fixed |
-| [276](bugs/276-the-status-misses-a-new-hosts-vote.md) | The status leaves out one way to end a wait during a move. | open |
+| [276](bugs/276-the-status-misses-a-new-hosts-vote.md) | The status leaves out one way to end a wait during a move. | fixed |
 
 Neither loss was in the counting. Both were ways for an old state to come back with a proof.
 

@@ -1,6 +1,6 @@
 # 276. During a wait, the status calls a moving site away although its new host has the vote
 
-Open. 2027-01-08.
+Fixed. 2027-01-08.
 
 ## How it showed
 
@@ -11,6 +11,15 @@ The status listed c as away, and left it out of the sites that would take the wo
 
 The status asks only the hosts that the map has in service. The old host knows that it has lost its vote.
 
-## Why it is open
+## Fix
 
-The same reports decide whether a change may begin or be called off, so a new host's cannot simply stand in for the old one's. The count of votes needs a list of its own.
+While payments are stopped or a group waits, the status asks the new hosts too. One that has a vote stands in for an old host that is silent or has none.
+It does so only in the count of votes, since the members' reports also decide whether a change may begin or be called off.
+
+## Tests
+
+`TestAWaitCountsTheVoteOfAMovesNewHost`, on made-up reports. The run on real processes was not repeated.
+
+## Cost
+
+Such a status waits up to one more timeout for a new host that is silent. Its table still shows the old host.

@@ -7,6 +7,7 @@ import (
 
 	"kestrel.example/kestrel/internal/base/sleep"
 	"kestrel.example/kestrel/internal/clustermap"
+	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/health"
 	"kestrel.example/kestrel/internal/timing"
 )
@@ -21,6 +22,7 @@ const (
 // A Surveyor finds the cluster's map, and the reports of the nodes that answer in time.
 type Surveyor interface {
 	Survey(ctx context.Context, timeout time.Duration) (*clustermap.Map, []health.Report, error)
+	GatherAt(ctx context.Context, endpoints map[protocol.Node]clustermap.Endpoint) []health.Report
 }
 
 // Assess surveys the cluster and judges it. One survey cannot tell a hand-over of leadership from a group that is
@@ -36,6 +38,11 @@ func Assess(ctx context.Context, nodes Surveyor, timeout time.Duration) (health.
 			return health.Unasked(err), nil, err
 		}
 		status := m.Diagnose(reports)
+		if !status.Settling || len(status.Waits) > 0 { // a vote that seems lost may be at a move's new host
+			limited, cancel := context.WithTimeout(ctx, timeout)
+			status = m.Diagnose(reports, nodes.GatherAt(limited, m.Arriving())...)
+			cancel()
+		}
 		elections, critical := status.Elections()
 		lasting := critical && wasCritical
 		for _, e := range elections {

@@ -47,6 +47,10 @@ func (f *fakeCluster) Survey(ctx context.Context, _ time.Duration) (*clustermap.
 	return m, reports, nil
 }
 
+func (*fakeCluster) GatherAt(context.Context, map[protocol.Node]clustermap.Endpoint) []health.Report {
+	return nil
+}
+
 func (f *fakeCluster) set(site protocol.Site, down bool) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()

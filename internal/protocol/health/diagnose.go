@@ -80,6 +80,7 @@ type Group struct {
 
 	first   protocol.Node           // the member at site a
 	members [protocol.Sites]*Report // nil where there was no answer
+	holders [protocol.Sites]*Report // the members, but for any whose vote has passed to its new host
 	leader  *Report
 	voting  voting
 	passed  bool // test payments have settled there since the reports were made
@@ -115,11 +116,16 @@ type Cluster struct {
 	LacksMap, OtherMap []string
 	Revoked            []string // the nodes that are shut out, and so are silent
 	StuckJobs          []string // those that have long got no further
+	// Arrivals are the reports of the new hosts of nodes that are moving. They enter only the count of votes.
+	Arrivals []Report
 }
 
 // Diagnose judges the cluster by the reports of those of its nodes that answered.
 func (c Cluster) Diagnose(reports []Report) Status {
 	s := Status{Groups: arrange(c.Nodes, reports), Problems: []Problem{}, Jobs: []Job{}, Waits: []ProofWait{}}
+	for i := range s.Groups {
+		s.Groups[i].countVotes(c.Arrivals)
+	}
 	s.Releases = Releases(reports)
 	s.addUp(reports)
 	s.countSpareSites()
@@ -165,7 +171,6 @@ func newGroup(first protocol.Node, byNode map[protocol.Node]*Report, passed bool
 			g.leader = r
 		}
 	}
-	g.voting = g.countVotes()
 	for site, r := range g.members {
 		g.States[site] = g.stateOf(r)
 	}

@@ -39,7 +39,7 @@ type voting struct {
 
 func (g *Group) replicasWhere(test func(*Report) bool) protocol.SiteSet {
 	return protocol.SetOf(sitesWhere(func(site protocol.Site) bool {
-		r := g.members[site]
+		r := g.holders[site]
 		return r != nil && r.Replica != nil && test(r)
 	})...)
 }
@@ -49,7 +49,7 @@ func (g *Group) inTouch() protocol.SiteSet {
 	var sites protocol.SiteSet
 	answering := g.replicasWhere(func(*Report) bool { return true })
 	for _, site := range sitesWhere(answering.Has) {
-		around := g.replicasWhere(func(r *Report) bool { return r.Node.Site == site || g.linked(site, r.Node.Site) })
+		around := g.replicasWhere(func(r *Report) bool { return r.Node.Site == site || g.holdersLinked(site, r.Node.Site) })
 		if around.Len() >= protocol.Majority {
 			sites |= around | g.replicasWhere(func(r *Report) bool { return r.Replica.State == Loading })
 		}
@@ -57,12 +57,31 @@ func (g *Group) inTouch() protocol.SiteSet {
 	return cmp.Or(sites, answering)
 }
 
-func (g *Group) countVotes() voting {
+// holdersLinked goes by a new host's own word, since what its peers say of that site concerns the old host.
+func (g *Group) holdersLinked(a, b protocol.Site) bool {
+	switch {
+	case g.holders[a] != g.members[a]:
+		return !g.holders[a].Links.Down.Has(b)
+	case g.holders[b] != g.members[b]:
+		return !g.holders[b].Links.Down.Has(a)
+	}
+	return g.linked(a, b)
+}
+
+func (r *Report) hasVote() bool { return r != nil && r.Replica != nil && !r.Replica.Empty }
+
+func (g *Group) countVotes(arrivals []Report) {
+	g.holders = g.members
+	for _, r := range arrivals {
+		if site := r.Node.Site; r.Node == g.first.At(site) && r.hasVote() && !r.Replica.opening() && !g.members[site].hasVote() {
+			g.holders[site] = &r
+		}
+	}
 	inTouch := g.inTouch()
 	where := func(test func(*Report) bool) protocol.SiteSet { return inTouch & g.replicasWhere(test) }
-	return voting{
+	g.voting = voting{
 		inTouch: inTouch,
-		present: where(func(r *Report) bool { return !r.Replica.Empty }),
+		present: where((*Report).hasVote),
 		proven:  where(func(r *Report) bool { return !r.Replica.Empty && (!r.Replica.Unproven || r.Replica.Rebooted) }),
 		barred:  where(func(r *Report) bool { return !r.Replica.Empty && r.Replica.Barred != "" }),
 		durable: where(func(r *Report) bool { return r.Disk.DurableAnchors() }),
@@ -155,7 +174,7 @@ func (s *Status) findBarred() {
 	names := map[kind][]string{}
 	for _, g := range s.Groups {
 		for _, site := range sitesWhere(g.voting.barred.Has) {
-			k := kind{g.members[site].Replica.Barred, !g.voting.canDecide()}
+			k := kind{g.holders[site].Replica.Barred, !g.voting.canDecide()}
 			if names[k] = append(names[k], g.first.At(site).String()); len(names[k]) == 1 {
 				kinds = append(kinds, k)
 			}
