@@ -12,6 +12,8 @@ type selector struct {
 	*simulation
 	cluster *cluster
 	traffic *traffic
+
+	awaitsPause bool // see atPausingShard
 }
 
 // An aim chooses the victims of a fault, now or later, and calls strike with them.

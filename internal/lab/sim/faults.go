@@ -50,6 +50,18 @@ var damagedCheckpoints = injection{kind: "damage-most-checkpoints", disk: true, 
 
 const damagedEvery = 7
 
+// A rareFault is in no drawn mix. One ordinary seed in every so many has it often, and the others never.
+type rareFault struct {
+	injection
+	every uint64
+}
+
+var rareFaults = []rareFault{strandedSwap, stalledPause, lossInASwap}
+
+func (r *simulation) has(f rareFault) bool {
+	return slices.Contains(r.With, f.kind) || r.ordinary && r.Fault == "" && r.result.Seed%f.every == f.every-1
+}
+
 // staleSites go to the edge of the first rule in model.go. They need a sound group, so they are in no drawn mix.
 // One seed in staleEvery has them often, and the others never.
 var staleSites = []injection{
@@ -139,7 +151,10 @@ func Faults() (kinds []fault.Kind) {
 	for _, f := range slices.Concat(injections, staleSites) {
 		kinds = append(kinds, f.kind)
 	}
-	return append(kinds, damagedCheckpoints.kind, loneHolder.kind, strandedSwap.kind, staleMap.kind, splitByMap.kind) // the last two give every run the real map
+	for _, f := range rareFaults {
+		kinds = append(kinds, f.kind)
+	}
+	return append(kinds, damagedCheckpoints.kind, loneHolder.kind, staleMap.kind, splitByMap.kind) // the last two give every run the real map
 }
 
 func only(faults []injection, kinds []fault.Kind) []injection {

@@ -34,7 +34,7 @@ func (o *operator) start() {
 		}
 	})
 	verbs := drawMix(r.Rand, o.addShards, o.addShards, o.drain, o.drain, o.addCoordinator, o.callOff, o.moveReplica, o.moveSite)
-	if r.Chance(0.5) { // a move waits while any replica of its group is unwell, so few are finished beside other jobs
+	if r.has(lossInASwap) || !r.has(stalledPause) && r.Chance(0.5) { // a move waits while any replica of its group is unwell, so few are finished beside other jobs
 		verbs = drawMix(r.Rand, o.moveReplica, o.moveSite, o.moveSite)
 	}
 	o.give(verbs, r.plan.changes)

@@ -8,10 +8,13 @@ import (
 	"kestrel.example/kestrel/internal/protocol"
 )
 
-// strandedSwap needs a sound group, so it is in no drawn mix. One seed in strandedSwapEvery has it often, and the others never.
-var strandedSwap = injection{kind: "strand-a-swap", aim: (*selector).atSoundGroup, inject: strandSwap}
+var (
+	strandedSwap = rareFault{injection{kind: "strand-a-swap", aim: (*selector).atSoundGroup, inject: strandSwap}, 13}
+	lossInASwap  = rareFault{injection{kind: "lose-two-sites-in-a-swap", aim: (*selector).atSwap, inject: loseTwoInASwap}, 19}
+)
 
-const strandedSwapEvery = 13
+// A swap takes three changes of members. The first adds a learner.
+const swapBegun, swapEnded = 2, 3
 
 const strandedSwapPath = "a leader alone logged the end of a swap"
 
@@ -20,7 +23,6 @@ const strandedSwapPath = "a leader alone logged the end of a swap"
 // Whoever is to succeed it can learn of the commit from nothing but the log that it is offered.
 func strandSwap(n *injector, group []*node) func() {
 	const longest = 5 * time.Second
-	const swapBegun, swapEnded = 2, 3 // changes of members; the first adds a learner
 	at := slices.IndexFunc(group, (*node).leads)
 	if at < 0 {
 		return func() {}
@@ -45,6 +47,23 @@ func strandSwap(n *injector, group []*node) func() {
 			n.strike(killed, leader, time.Millisecond)
 			sendEntries()
 		})
+	})
+	return func() {}
+}
+
+// loseTwoInASwap dooms the leader's site and another, just as that leader logs the end of a moving replica's swap.
+// The next election then needs the votes of both the old host and the new.
+func loseTwoInASwap(n *injector, group []*node) func() {
+	from := len(group[0].log.group.committed)
+	moving := group[max(slices.IndexFunc(group, func(v *node) bool { return v.local.swapping() }), 0)].Node.Site
+	n.every(time.Millisecond, func() bool {
+		at := slices.IndexFunc(group, func(v *node) bool { return v.Node.Site != moving && v.log.changesFrom(from) == swapEnded && v.leads() })
+		if at >= 0 && !n.cluster.healed {
+			leading := int(group[at].Node.Site)
+			others := slices.DeleteFunc(n.Rand.Perm(protocol.Sites), func(site int) bool { return site == leading || site == int(moving) })
+			n.doomed = []int{leading, others[0]}
+		}
+		return at < 0 && !n.cluster.healed
 	})
 	return func() {}
 }
