@@ -1,18 +1,126 @@
 # The promises, and how each last fared
 
-2027-01-06. Current.
+2027-01-08. Current.
 
-This page holds the frozen list of promises. Its text is unchanged, and the last three columns of each table are added. The check was made from outside,
+This page holds the promises made since `f4573d5`, and the frozen list of the earlier ones. That list's text is unchanged, and the last three columns of each table are added. The check was made from outside,
 by someone who wrote none of the product's code and did not read it. It ran [`independent/`](../independent/README.md), with every node as its own process on one machine.
 
-**The latest check was of commit `29f30df8`.** It finished 36 of the 40 lines of [the list of plans](../independent/README.md#running-every-plan), once each and with fresh seeds (r115 to r150).
-Its time ran out for the other four (r151 to r153). An author of the product then ran those with the same checker (r154 to r157), so every plan has run at that commit. **No product code has changed since.**
+**The latest check was of commits `31c8472f` to `52d0649d`,** which have the restart rule with anchors. Product code went on changing during it and after it, so it must be made again.
+Its 23 runs of plans recorded 912,426 payments, 5,241,783 answers, 4,802,618 look-ups and 4,439 audits. **No payment was lost, no coin was spent twice, and no final answer was wrong.**
+The promises of time were broken, and one run decided payments where its plan expects none: see [what it leaves open](#what-this-check-leaves-open). No run went above 600 payments a second.
+
+## The new promises
+
+These were taken from the documents alone. **U** is `docs/upgrading.md`, and the other sources are as in [the frozen list](#the-frozen-list).
+*Kept* means only that the evidence named did not contradict the promise. *In part* means that the rest was not tried.
+
+| | promise | where | conditions | bears on | verdict | evidence |
+|---|---|---|---|---|---|---|
+| P59 | No confirmed payment is lost, and no coin is spent twice, while at most two sites have gone back in time or been cloned, however long the others are away or slow. | G A disk that goes back | No durable anchor goes back with its data, no snapshot includes memory, and no operator's word is false. | P2, P13, P18 | kept | One revert, and two in a reboot, with both kinds of anchor (r158, r160 to r162, r179). Clones only as in P65. |
+| P60 | A group decides with three proven replicas, or else with all five sites. No timeout ends that wait. A working group proves its other replicas within seconds. | G; O Anchors | A site with an empty disk counts as away. | P6, P7, P14 | kept | Three and four sites decided nothing in spells of 12 s (r160, r161, r179). |
+| P61 | A kill, a pause or a partition costs no proof. With two sites away, payments go on within ten seconds of the other three's return. | G faults |  | P7 | **broken** | No proof was lost, but restarts cost up to 13.4 s on shared cores (r162, r163). |
+| P62 | With durable anchors, any three sites resume within 30 s of a reboot's end. With anchors in memory, they resume once the absent sites are back, or the operator has vouched for three sites. That needs no majority. | G; O When payments wait |  | P7, P14 | kept, but see P7 | r161 and r179. In r160 the word was taken, and payments then took over 40 s. |
+| P63 | A replica with evidence against its directory is barred, and three such stop their group. A word for the site lifts no bar. A barred replica of a working group is brought up to date with no help. | G; O When payments wait |  | P13, P24 | in doubt | Kept in r162, r168, r170 and r175. In r181, old files beside current logs barred nobody. A word for a barred site was not tried. |
+| P64 | An exact copy of a directory is proven by its anchor in memory, or by three other replicas. Three sites that move and reboot in one stop go on once the operator has vouched for each directory. | O Directories that were moved | With a site away, the word for the site may be needed too. | P18, P24 | kept | r166 and r170. |
+| P65 | Of a clone and its original only one counts, even in a partition, and payments go on. The one that is displaced logs a warning. | G A cloned machine | The clone has neither the memory nor a durable anchor. | P2, P24 | kept in part | r159 has copies of files, with no partition. Clones of a device were not tried. |
+| P66 | The status names the sites for which a group waits, and those to vouch for. `--may-reboot` exits with 0 only if payments would go on, and no group would wait afterwards. | S; O Restarts |  | P49, P50 | kept in part | It named the right sites (r160, r168, r178, r179). `--may-reboot` was not tried. |
+| P67 | `kestrel anchors` changes one site's choice while the others go on. A replica refuses a directory for anchors that is missing, is a link, or is on the data's device. | O Anchors |  | P48 | kept in part | r161. The refusals were not tried. |
+| P68 | A cluster of bccdaaf2 opens whole after one restart of all nodes. Providers, wallets and auditors can keep their programs. `node --check` writes nothing. | U | The first start needs five sites, or the word for three. There is no way back. | P48 | kept in part | r178, and an old wallet by hand. Nobody looked whether `--check` writes. |
+| P69 | A release with levels is installed one site at a time while payments go on, and can be rolled back until it is finalised. Finalising is refused unless every node works at the new level. A node of the wrong release exits with 78, and harms no data. | U | No level is skipped. | P46 to P48 | not tried | There is only one level so far. |
+| P70 | Only the map sets a retention period, and no host's file. It is at least seven days. A shorter one first waits a day, whatever any clock says, and can be called off. No outcome is deleted early. | C Set how long; G §4 |  | P5, P29 | kept in part | r174. By hand, one day was refused, and a leap of a year did not end the wait. Calling off was not tried. |
+| P71 | If three sites' clocks run ahead, no outcome changes or is pruned early, and payments settle again within seconds of the correction. | G faults; Pr Time | The client takes its expiries from `serverTime`. | P17, P30 | kept | By hand, with no load. |
+| P72 | The map lists auditors' and operators' credentials too. A serial that no known credential has is refused, and nothing changes. A new provider may send 1,000 payments a second to each validator. | O Providers | The first provider of a trial has no limit. | P43, P45 | kept in part | By hand. The limit was not tried. |
+| P73 | A name server is needed only to find a host that is new, or whose address has changed. | O Deploying |  | P10 | not tried | Every run used addresses. |
+| P74 | Signatures are judged by ZIP-215 on every processor. If the vector unit and the library disagree, the validator raises an alert and uses the library alone. | Pr; O Alerts |  | P31 | kept in part | Rule 4 held in every run. Odd signatures and a disagreement were not tried. |
+| P75 | A wallet pays or mints at most once for each idempotency key, whatever happened to an earlier call. A repeat finishes the first payment and returns it. One with other contents is refused. | W Paying at most once | The wallet has not lost its history. | P51, P52 | kept | By hand. |
+| P76 | The exit codes are true: 0 and 5 have paid, 1 has not, 4 is not yet known, and 6 is a conflict. | W Paying |  | P51 | kept in part | By hand, for 0, 4 and 6. |
+| P77 | A store has a mirror by default, and an old store catches up from it. If both are put back, the wallet knows that it is stale. A damaged file is mended from the other, and that is reported once. | W A stale wallet, A damaged file | The user's cache directory is not put back too. | P53, P54 | kept in part | By hand, an old store caught up. The rest was not tried. |
+
+They change these frozen promises.
+
+- **Stronger.** P2 and P13 now hold for reverted and cloned disks. P17 gains a cure for three wrong clocks, P51 gains keys, and P54 covers a store and mirror that are both put back. P29's period can no longer come from a host's file.
+- **Weaker, by decision.** After a reboot beside an absent site, P7 and P14 hold only with durable anchors.
+- **Different.** P18 says that a copied directory does not vote until three others are up, and P24 that a clone made by copying files is refused. An exact copy now counts at once, and a clone can take its original's place.
+
+## The frozen promises in the latest check
+
+| verdict | promises | evidence |
+|---|---|---|
+| kept | P1 to P5, P10, P12, P14, P25, P26, P28, P29, P31, P32 | Rules 1 to 7 and 20 held in every run, and every payment had its answer in the end. |
+| kept, as changed above | P13, P18, P24 | r158 to r162, r166 to r168, r171, r173 and r175. Three old directories still stop a group. |
+| **broken** as the checker counts | P6 | Only in r181, whose expectation is probably out of date. |
+| kept | P17 | r165. |
+| kept in part | P11, P15, P16, P19, P27, P33, P35, P37 to P39, P41, P43, P50, P51, P54 | Only what the plans below and the trial by hand touch, at low rates. |
+| **broken** | P7, P34, P49 | r160: doubt lasted 174 s, audits did not finish, and the status was critical with no fault injected, though payments really were stalling. |
+| **broken** | P30 | r160: one payment was called too early within its window. None was admitted outside its window. |
+| **broken** | P9, P21 | Two seconds were passed in many runs, also with no fault. Ten were passed in r160, and r162 to r164. |
+| **broken** | P47 | r168: three barred replicas of the map waited for an operator, as P63 says. |
+| not tried | P8, P20, P22, P23, P36, P40, P42, P44 to P46, P48, P52, P53, P55 to P58 | |
+
+## What this check leaves open
+
+**A cluster that was short of processors settled almost nothing for three minutes (r160).** At 100 payments a second it had needed over 30 s to clear the backlog of a short outage. The stall began when two sites were then killed, before any reboot. One shard went from term 6 to term 14 in 45 s,
+as its leaders stepped down or handed over. It lasted through the reboot and the operator's word, and ended by itself about 45 s after all five sites were back. Three of its four cores were also running builds and benchmarks,
+and the host took about a quarter of each. That fits [bug 75](bugs/75-scarce-processors.md), but the cause has not been shown. On cores that nobody else used, the plan kept every rule (r179).
+
+**Three sound sites took 12.7 to 28 s (r162 to r164),** also on cores that other work was using. Once that had ended, `restarts` cost 3.1 s, and 5.4 s with the released program (r176, r177). That is one run of each, with different seeds. `disks` and `random` were not run again.
+
+**The map stayed stopped, with three replicas barred (r168).** The plan restores three sites from backups, and then puts their first directories back. The map was idle, so its backups were exact copies. Their anchors proved them, and they elected a leader.
+That made the first directories old, and they were barred when they came back. The documents say so, and the plan was wrong: it now changes the map after the backup. But an operator who undoes a mistaken restore at three sites would meet the same.
+
+**Three sites decided 2,044 payments where the plan `mixed` expects none (r181).** One of them had been given its old manifest, checkpoint and marks, but kept its current logs. The other two had been away. Nothing was lost, and the status, which said that payments settled, was right.
+The documents now say that a replica whose log matches its anchor is proven, so the plan is probably out of date. It has not been changed, and still fails. First somebody must show that an old manifest takes back nothing that a replica has promised.
+
+## The runs of the latest check
+
+Each is `go run ./independent --duration 2m` with these arguments, in its own network namespace. [The earlier table](#every-run) explains the rules. *Three sound* is the slowest payment beside three sound sites.
+Three clusters ran at a time, at first on four cores each, and from the middle of r162 to r164 on twelve between them. **Other work used those cores too, heavily until r164 and lightly until r170.** The load average reached 302.
+
+| | commit | arguments | payments | late | rules | longest doubt, s | three sound, s | over 2 s | notes |
+|---|---|---|---|---|---|---|---|---|---|
+| r158 | `31c8472f` | `--plan reverted --rate 80 --seed 973660105` | 10,483 | 388ms | 12 broken | 11.9 | 5.8 | 5 of 2,344 | No wrong answer, where r146 spent four coins twice. Five payments took up to 2.3 s with no fault. |
+| r159 | `31c8472f` | `--plan clones --rate 150 --seed 400880960` | 42,404 | 348ms | 12 broken | 12.2 | 6.4 | 175 of 14,513 | No clone came to lead. |
+| r160 | `31c8472f` | `--plan reboots --rate 100 --seed 260013685` | 49,593 | 5.669s | 9 11 15 21 22 23 broken; 12 missed | 174.2 | 165.0 | 10,123 of 15,693 | [It stalled for three minutes.](#what-this-check-leaves-open) Rule 21 is one "too early" during that stall, which is not a final answer. |
+| r161 | `68338730` | `--plan anchored --rate 100 --seed 815298194` | 25,182 | 1.209s | 12 broken | 13.3 | 7.0 | 119 of 6,341 | Three rebooted sites settled two payments in a row 13.8 s after their start. |
+| r162 | `68338730` | `--plan disks --rate 150 --seed 222633965` | 72,242 | 596ms | 11 broken; 12 missed | 14.0 | 13.4 | 725 of 27,761 | The 13.4 s came after a stop of all five sites. With one checkpoint left, payments went on in 3.4 s, where r124 took 40 s. |
+| r163 | `68338730` | `--plan restarts --rate 200 --seed 4439558` | 71,397 | 557ms | 11 12 broken | 16.8 | 12.7 | 2,754 of 18,523 |  |
+| r164 | `68338730` | `--plan random --rate 600 --examine --seed 25659650` | 146,223 | 1.194s | 11 broken; 12 missed | 28.8 | 28.1 | 18,693 of 74,054 | The worst waits came before its cores were pooled. |
+| r165 | `d6f3b475` | `--plan clocks --rate 300 --examine --seed 770245661` | 70,864 | 140ms | 12 missed | 12.5 | 4.2 | 200 of 35,469 |  |
+| r166 | `a860646f` | `--plan copied --rate 150 --seed 420474586` | 12,106 | 365ms | all kept | 11.2 | 3.0 | 0 of 3,148 | Payments went on with no operator, where r157 stopped. |
+| r167 | `a860646f` | `--plan vouched --rate 100 --seed 103843548` | 16,842 | 316ms | all kept | 11.5 | 3.7 | 0 of 3,054 | `vouch` refused the half-copied logs, and accepted directories that had been emptied and had fetched an old checkpoint. Nothing was decided on those. |
+| r168 | `a860646f` | `--plan unpacked,running-marks,remounted,redeployed --rate 100 --seed 906369594` | 45,014 | 193ms | 10 broken | 12.1 | 2.6 | 0 of 15,738 | [The map stayed stopped](#what-this-check-leaves-open), so the last two steps did not run. |
+| r169 | `a860646f` | `--plan swaps --rate 300 --seed 342869964` | 90,051 | 421ms | all kept | 11.8 | 4.0 | 0 of 31,211 |  |
+| r170 | `a860646f` | `--plan tools --rate 150 --seed 211147924` | 27,185 | 123ms | 14 not exercised | 12.0 | 2.4 | 0 of 12,116 | Its moves have no faults in the middle. |
+| r171 | `a860646f` | `--plan scrambled --rate 100 --seed 766381362` | 18,904 | 92ms | all kept | 11.7 | 2.5 | 0 of 3,985 |  |
+| r172 | `a860646f` | `--plan holders --rate 100 --seed 691197479` | 12,434 | 103ms | all kept | 11.3 | 2.6 | 0 of 2,376 | The faulty holder cost 2.2 s, where r144 took 19.6 s. |
+| r173 | `cc9cc686` | `--plan ghosts --rate 100 --seed 403556480` | 23,269 | 137ms | all kept | 12.1 | 2.0 | 0 of 11,188 |  |
+| r174 | `cc9cc686` | `--plan retention --rate 100 --seed 917809234` | 17,742 | 298ms | all kept | 11.9 | 3.1 | 0 of 7,330 |  |
+| r175 | `cc9cc686` | `--plan redeployed --rate 100 --seed 184371359` | 18,217 | 131ms | all kept | 11.4 | 1.4 | 0 of 2,634 | The plan as it was mended after r168. |
+| r176 | `cc9cc686` | `--plan restarts --rate 200 --seed 985037233` | 59,715 | 161ms | 12 missed | 11.5 | 3.1 | 33 of 12,525 | To compare with r177, which it overlapped. |
+| r177 | `bccdaaf2` | `--plan restarts --rate 200 --seed 317853717` | 60,960 | 107ms | 12 missed | 11.7 | 5.4 | 297 of 14,410 | The released program, as a control. |
+| r179 | `cc9cc686` | `--plan reboots --rate 100 --seed 797268432` | 21,453 | 148ms | all kept | 10.9 | 1.5 | 0 of 3,086 | To learn whether the stall of r160 needs scarce processors. It does not replace that run. |
+| r180 | `52d0649d` | `--plan resynced --rate 150 --seed 585599842` | 14,799 | 162ms | all kept | 11.5 | 2.6 | 0 of 3,192 |  |
+| r181 | `52d0649d` | `--plan mixed --rate 150 --seed 619595000` | 27,066 | 142ms | 8 15 broken | 11.5 | 2.0 | 0 of 4,653 | [A site with current logs and old other files counted.](#what-this-check-leaves-open) |
+| r182 | `52d0649d` | `--plan linked --rate 100 --log-kept-bytes 1048576 --seed 665724609` | 19,241 | 94ms | all kept | 11.4 | 1.9 | 0 of 2,523 |  |
+
+**The upgrade (r178).** A cluster of `bccdaaf2`, with 20 nodes and no delay, was upgraded to `cc9cc686` by one restart, under `--cluster --rate 100 --duration 70s --examine --seed 405566806`. Four sites decided nothing, five were healthy in 2.2 s,
+and two were then killed. Its 11,041 payments kept every rule that applies, but for rule 10, which was not exercised since no single group was stopped.
+
+**CI** ran three plans at `9808ed29` with the seed 3339834803, beside all its other tests. `overwritten` kept every rule, `spare,unseen` missed rule 12, and `resynced` missed that and broke rule 11, with 15.0 s.
+
+**By hand,** at `68338730`, 20 nodes ran with no delay and no load. Forty payments with keys were each killed after 9 to 165 ms and repeated, and the balance fell by exactly their sum. A repeat paid nothing more after a timeout,
+nor from an old copy of the store. Three sites' clocks were then a year ahead for 14 s. A payment settled within two seconds of the correction, and so did one from the released wallet, and others after a restart of all nodes and the loss of two sites.
+
+## The check of `29f30df8`
+
+**The rest of this page is from before the anchors, and its last check was of commit `29f30df8`.** It finished 36 of the 40 lines of [the list of plans](../independent/README.md#running-every-plan), once each and with fresh seeds (r115 to r150).
+Its time ran out for the other four (r151 to r153). An author of the product then ran those with the same checker (r154 to r157), so every plan has run at that commit.
 Just before it, twelve runs tried `09ccde6f`, most with new combinations of plans and flags (r103 to r114). None of those gave a wrong answer. No failed run was repeated to make it pass.
 
 *Broken* means that a record contradicts the promise as it is frozen, even where a document now excepts the case. *Kept* means only that the evidence named did not.
 A name such as r124 is a row of [the table of runs](#every-run). *By hand* means `kestrel` commands against a small cluster of real processes, at an earlier commit. Those trials were not repeated.
 *The wallets' run* is [a separate trial](#the-wallets-run) of the wallet and the Go client.
-*In all* is over the 35 finished runs of the latest check other than r146, with 2,253,997 payments, 10,791,460 answers, 10,455,827 look-ups and 8,576 audits. **None of those gave a wrong answer.** Run r146 reverts a disk to show a limit, and did give wrong answers.
+*In all* is over the 35 finished runs of this check other than r146, with 2,253,997 payments, 10,791,460 answers, 10,455,827 look-ups and 8,576 audits. **None of those gave a wrong answer.** Run r146 reverts a disk to show a limit, and did give wrong answers.
 
 These are the promises that are broken, and why.
 
@@ -41,6 +149,8 @@ Earlier checks found bugs [122](bugs/122-another-logs-files.md), [129](bugs/129-
 so the waits are longer than a quiet machine would give. A busy machine excuses no wrong answer.
 
 ## What the latest check left open
+
+This is as it stood at `29f30df8`.
 
 **A shard settled nothing for 40 s, although three of its replicas were running (r124).** Two sites were down, and two others restarted without their checkpoint files. Both fetched the fifth site's checkpoint within five seconds.
 The three then handed the lead to one another every two seconds, and that shard's payments waited until the two dead sites returned. No answer was wrong. The same step took 3.3 s in r103.
