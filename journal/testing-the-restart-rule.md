@@ -80,10 +80,29 @@ We then took every disk back to before a payment, so that the audit still balanc
 | 74b9c401 | 2,500 from 39100000 | 3 | [237](bugs/237-checker-took-a-whole-log-for-forgetful.md), [238](bugs/238-leader-pushed-a-long-uncommitted-end.md), [239](bugs/239-ready-before-its-bar-was-lifted.md) |
 | 74b9c401 | 24 with `--fault each` | 0 | the longest wait was 1.37 s |
 | 85c62a8b | 1,453 from 39102500 | 3 | [240](bugs/240-follower-repeated-old-blame.md), and two faults of the simulator |
+| d6f3b475 | 127 from 39200000 | 0 | |
+| drafts of [three new faults](bugs/326-simulator-seldom-reached-three-planted-bugs.md) | 60 from 1 with `strand-a-swap`, 100 from 39300000 with `lose-two-sites-in-a-swap`, and 100 from 39310000 with `stall-a-pause` | 0 | |
+| 52d0649d | 50 from 39320000 with `stall-a-pause` | 0 | |
+| 52d0649d | 624 from 39400000 | 0 |  |
 
 In seed 39103397 a clone with a new identity replaced a voter, and the simulated operator did not know that the word was due. In seed 39103776 a replica rightly stopped over a flipped bit while it made a report, and that stopped the simulator too.
 
 No seed of these sweeps lost an entry or gave a wrong answer. They are not 5,000 clean seeds on one tree: about one seed in 600 found something, to the end.
+
+## The planted bugs
+
+At d6f3b475 and just after, their tests caught all 323 bugs that name only tests on a simulated clock. Another 25 must also fail three of the simulator's first 1,000 seeds.
+Three of those needed [better-aimed faults](bugs/326-simulator-seldom-reached-three-planted-bugs.md). These are the thinnest margins that remain, at 52d0649d.
+
+| planted bug | ordinary seeds that caught it |
+|---|---|
+| `stale-term-ack` | 3 of 274 |
+| `checkpoint-reopens-paused-ranges` | at least 3 of the first 288 |
+| `trap32-votes-need-no-witness` | 3 of 143 |
+| `trap15-earlier-term-counted` | 4 of 158 |
+| `install-keeps-conflicting-tail` | at least 3 of the first 110 |
+
+A bug that one seed in 100 catches is missed after one change of timing in 370. At one seed in 200, it is missed after one change in eight.
 
 ## The rehearsal
 
