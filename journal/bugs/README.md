@@ -83,7 +83,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [115](115-load-beside-a-lost-lane.md) | Beside a site that gets no entries, a group waits for restarted replicas to load | mended |
 | [116](116-tall-burst-costs-leaders.md) | A tall burst at the peak costs leaders, though nothing has failed | mended |
 | [117](117-large-uncommitted-tail.md) | After a power cut, a group sends one replica's large uncommitted log ten times over before it commits | mended |
-| [118](118-poll-waits-for-a-faulty-holder.md) | After a restart, three sound sites wait for minutes for the log of a site whose link is bad | **partly mended** |
+| [118](118-poll-waits-for-a-faulty-holder.md) | After a restart, three sound sites wait for minutes for the log of a site whose link is bad | mended |
 | [119](119-burst-evicts-a-shards-leader.md) | A burst on thin links evicts a shard's leader about once in ten | mended |
 | [120](120-restart-on-a-slow-network.md) | On a slow network, a restart stops a group for good | mended |
 | [121](121-forgotten-vote-is-cast-again.md) | A replica whose disk has gone back votes twice in one term, and two leaders commit | mended |
@@ -127,7 +127,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [159](159-log-is-never-compacted.md) | After an old file of the log was empty or could not be opened, the log is never compacted again | mended |
 | [160](160-quiet-shard-restarts-slowly.md) | A shard that has had light traffic for hours restarts slowly | mended |
 | [162](162-poll-ends-before-connections-open.md) | A poll ends before a far holder's connections have opened, and a confirmed payment is lost | mended |
-| [163](163-own-traffic-hides-a-thin-holder.md) | After a restart, the cluster's own traffic hides a holder behind a thin link, and a confirmed payment is lost | **partly mended** |
+| [163](163-own-traffic-hides-a-thin-holder.md) | After a restart, the cluster's own traffic hides a holder behind a thin link, and a confirmed payment is lost | mended |
 | [164](164-segment-cut-between-records.md) | An old file of the log that is cut exactly between two records counts as lost promises | mended |
 | [165](165-abandoned-mirror-is-trusted.md) | A change of mirror that is killed leaves a mirror that a restore trusts | mended |
 | [166](166-too-old-passes-for-cancelled.md) | A payment that is too old to say passes for cancelled, or for rejected | mended |
@@ -154,14 +154,67 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [187](187-founding-from-the-rival-that-answers-first.md) | The map is founded again from the rival that answers first, which takes back a revocation | mended |
 | [188](188-fence-holds-back-a-revocation.md) | After a founding is given up, a confirmed revocation has no effect for a minute | mended |
 | [189](189-founding-waits-for-a-quiet-map.md) | Founding the map again never ends while a node hangs and the map keeps changing | mended |
-| [190](190-short-window-still-upsets-some-clients.md) | A short admission window still upsets a provider with a very low limit, and one of a second upsets any | **open** |
+| [190](190-short-window-still-upsets-some-clients.md) | A short admission window still upsets a provider with a very low limit, and one of a second upsets any | mended |
 | [191](191-unseen-mirror-is-taken-for-gone.md) | An old mirror that cannot be looked at is taken for gone, and two mirrors restore | mended |
 | [192](192-missed-empty-commit-is-never-made.md) | After a kill between two commits, one bad bit takes a sale back in silence | mended |
 | [193](193-unwritable-order-holds-a-coin.md) | A redeem whose order cannot be written holds a coin | mended |
 | [194](194-older-programs-change-of-mirror.md) | A change of mirror that an older program left halfway ends with two wallets, or with no mirror that restores | mended |
 | [195](195-failed-founding-brings-back-a-shard.md) | A founding of the map that failed brings back a shard that was drained | mended |
 | [196](196-reset-during-a-poll-passes-over-a-far-holder.md) | One reset of all connections during a poll passes over a far holder | mended |
-| [197](197-interruptions-hold-up-a-poll.md) | Beside two silent sites, a poll that keeps being interrupted does not end | **partly mended** |
-| [198](198-failed-founding-shuts-out-validators.md) | After a founding of the map has failed, clients refuse validators that were moved or added since | **open** |
-| [199](199-older-programs-mark-shuts-a-store.md) | A mark that an older program left can keep a wallet from starting a third mirror | **open** |
-| [200](200-three-copies-of-one-state.md) | Three running replicas that are all copies of one state settle nothing until a fourth returns | **open** |
+| [197](197-interruptions-hold-up-a-poll.md) | Beside two silent sites, a poll that keeps being interrupted does not end | mended |
+| [198](198-failed-founding-shuts-out-validators.md) | After a founding of the map has failed, clients refuse validators that were moved or added since | mended |
+| [199](199-older-programs-mark-shuts-a-store.md) | A mark that an older program left can keep a wallet from starting a third mirror | mended |
+| [200](200-three-copies-of-one-state.md) | Three running replicas that are all copies of one state settle nothing until a fourth returns | mended |
+| [201](201-reverted-disk.md) | A reverted disk loses a payment, and its coin is spent twice | mended |
+| [202](202-cloned-machine.md) | A cloned machine lets both sides of a partition confirm a spend | mended |
+| [203](203-standby-from-backup.md) | A standby that is restored from a backup votes beside its original | mended |
+| [204](204-missing-mounts.md) | Old directories beneath missing mounts elect a leader | mended |
+| [205](205-empty-disks-complete-the-five.md) | One reverted disk beside two unmounted ones loses a payment | mended |
+| [206](206-a-disk-that-is-mounted-late.md) | A disk that is mounted late is written over | mended |
+| [207](207-one-hosts-retention.md) | One host's file deletes the outcomes at all five sites | mended |
+| [208](208-missing-field-gets-a-final-answer.md) | A question with a missing or misnamed field gets a final, wrong answer | mended |
+| [209](209-pasted-request-is-paid-again.md) | A request is paid again when it is pasted a little differently | mended |
+| [210](210-a-script-pays-twice.md) | A script cannot tell paid from unpaid, and a refund to another address is called confirmed | mended |
+| [211](211-old-wallet-file.md) | An old wallet file passes its check, and then sells and pays twice | mended |
+| [212](212-wallet-checks-read-the-cache.md) | The wallet's checks read the page cache | mended |
+| [213](213-unspendable-payee.md) | The wallet pays to a key that cannot exist, and to the issuer's address | mended |
+| [214](214-mistyped-serial.md) | A mistyped serial is reported as revoked | mended |
+| [215](215-example-calls-a-paid-coin-rejected.md) | The JavaScript example, run again, calls a paid coin rejected | mended |
+| [216](216-settled-redeem-is-ordered-again.md) | The issuer is told to make a settled redeem again | mended |
+| [217](217-names-and-large-amounts.md) | One name gives two owners, and JavaScript rounds large amounts | mended |
+| [218](218-proxy-may-cache-unspent.md) | A proxy may cache "unspent" | mended |
+| [219](219-clocks-ahead-stop-payments.md) | Three clocks that are far ahead stop payments for as long as their error | mended |
+| [221](221-every-connection-needs-a-name-server.md) | Every new connection needs a name server | mended |
+| [222](222-stalled-log-freezes-leaders.md) | A log collector that stalls freezes each new leader | mended |
+| [223](223-seeded-move.md) | A move whose new host was given a copy of the data panics the leaders | mended |
+| [224](224-try-again-pages-nobody.md) | "Try again" to every payment pages nobody | mended |
+| [225](225-vote-forgotten-at-a-reopening.md) | A replica that has fetched a checkpoint does not repeat its vote | mended |
+| [226](226-loading-holder-offers-nothing.md) | After a restart of a whole group, a holder that is loading offers its log to nobody | mended |
+| [227](227-slow-candidate-goes-on.md) | A successor that finds itself slow during its pre-vote stands all the same | mended |
+| [233](233-checker-missed-a-write-in-a-backup.md) | The simulator reported an entry as committed on two disks, though three held it | mended |
+| [234](234-old-directory-barred-the-true-disk.md) | After a reboot with missing mounts, the true disks were barred when they came back | mended |
+| [235](235-final-repeat-hid-a-lost-payment.md) | The final reads of a history could pay a lost payment again, and so hide its loss | mended |
+| [236](236-scrub-took-a-new-bar-for-damage.md) | A replica that barred itself could report damage on a sound disk | mended |
+| [237](237-checker-took-a-whole-log-for-forgetful.md) | The simulator demanded a catch-up of a replica that had forgotten nothing | mended |
+| [238](238-leader-pushed-a-long-uncommitted-end.md) | A leader that all five had to follow choked its link with a long uncommitted end | mended |
+| [239](239-ready-before-its-bar-was-lifted.md) | A restored replica said that it was ready while its disk still held its bar | mended |
+| [240](240-follower-repeated-old-blame.md) | An overloaded follower repeated old blame, and kept the shards' leaders changing | mended |
+| [251](251-one-hosts-memory-limit.md) | One host's memory limit refuses the whole cluster's payments | mended |
+| [252](252-second-founding.md) | A replica can be founded twice if a surviving peer missed its first founding | mended |
+| [253](253-mistyped-names-pass.md) | Other commands succeed for a mistyped name | mended |
+| [273](273-an-abandoned-anchor-proves-a-snapshot.md) | A durable anchor that a site has given up proves a snapshot of that moment | mended |
+| [274](274-the-word-revives-a-fenced-original.md) | The status asks for the word for a host whose standby has confirmed payments | mended |
+| [275](275-anchors-vanish-in-silence.md) | A replica whose directory for anchors has gone drops both anchors, and the status still calls them durable | mended |
+| [276](276-the-status-misses-a-new-hosts-vote.md) | During a wait, the status calls a moving site away although its new host has the vote | **open** |
+| [283](283-a-backup-turns-the-wallet-away.md) | Looking at a backup turns the current wallet away | mended |
+| [284](284-a-backup-from-before-the-mirror.md) | A backup from before the first mirror sells twice | mended |
+| [285](285-root-locks-the-wallets-user-out.md) | One command by root locks a wallet's user out | mended |
+| [286](286-a-passphrase-beside-the-open-phrase.md) | A passphrase is set while the recovery phrase lies beside the store | mended |
+| [287](287-no-home-no-note.md) | A job with no $HOME pays twice after its directory is put back | mended |
+| [288](288-the-way-back-from-a-lost-file.md) | The commands lead away from the money of a lost wallet file | mended |
+| [293](293-longer-retention-ignored-after-a-leap.md) | A longer retention is ignored while log time is ahead | mended |
+| [294](294-longer-retention-deletes-at-once.md) | A longer retention, set while the clocks are ahead, deletes every outcome at once | mended |
+| [295](295-hosts-file-misread.md) | Two hosts with no comma between them become one | mended |
+| [296](296-new-provider-is-denied.md) | A provider is denied just after its credential is issued | mended |
+| [297](297-operator-cannot-list-itself.md) | An operator cannot list its own credential | mended |
+| [305](305-a-flap-keeps-step-with-all-five.md) | A link that flaps in step with a replica's frames keeps all five from electing | mended |
