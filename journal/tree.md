@@ -46,7 +46,7 @@ transport or the client, so for renames there the evidence is the compiler and t
 
 ## Methods
 
-`size_test.go` allows a type 50 methods. It counts those of embedded types, and the functions of the type's package that
+`size_test.go`, which has since been deleted, allowed a type 50 methods. It counts those of embedded types, and the functions of the type's package that
 take it as their first argument. It does not look at types in test files. Four types failed it when it was written.
 
 | type | had | remedy |

@@ -205,7 +205,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [273](273-an-abandoned-anchor-proves-a-snapshot.md) | A durable anchor that a site has given up proves a snapshot of that moment | mended |
 | [274](274-the-word-revives-a-fenced-original.md) | The status asks for the word for a host whose standby has confirmed payments | mended |
 | [275](275-anchors-vanish-in-silence.md) | A replica whose directory for anchors has gone drops both anchors, and the status still calls them durable | mended |
-| [276](276-the-status-misses-a-new-hosts-vote.md) | During a wait, the status calls a moving site away although its new host has the vote | **open** |
+| [276](276-the-status-misses-a-new-hosts-vote.md) | During a wait, the status calls a moving site away although its new host has the vote | mended |
 | [283](283-a-backup-turns-the-wallet-away.md) | Looking at a backup turns the current wallet away | mended |
 | [284](284-a-backup-from-before-the-mirror.md) | A backup from before the first mirror sells twice | mended |
 | [285](285-root-locks-the-wallets-user-out.md) | One command by root locks a wallet's user out | mended |
@@ -218,3 +218,4 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [296](296-new-provider-is-denied.md) | A provider is denied just after its credential is issued | mended |
 | [297](297-operator-cannot-list-itself.md) | An operator cannot list its own credential | mended |
 | [305](305-a-flap-keeps-step-with-all-five.md) | A link that flaps in step with a replica's frames keeps all five from electing | mended |
+| [326](326-simulator-seldom-reached-three-planted-bugs.md) | The simulator seldom reached three of its planted bugs | mended |
