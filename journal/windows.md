@@ -74,7 +74,7 @@ to load their coins and fetch a minute of log. We did not find out why the oldes
 ### What was still missed
 
 - **`late-return` misses 30 s,** and we made one run at full load where three were asked for. No fault of a site meets the aim of 1.2 s.
-- **A step from idle to the peak is slower than without windows.** At e84aafc the p99 of a one-minute benchmark was 349, 334 and 349 ms, against 248, 164 and 166 at b6a3db1. It [still sets that p99](../docs/performance.md#on-one-machine).
+- **A step from idle to the peak is slower than without windows.** At e84aafc the p99 of a one-minute benchmark was 349, 334 and 349 ms, against 248, 164 and 166 at b6a3db1. It [still sets that p99](runs/up-to-bccdaaf2.md#on-one-machine).
 - **Long overload is no quicker.** Elections went from 8 to 12 to none, and a third fewer payments waited over 2 s. But the longest wait is the same, and the median is nearly three times as long.
 - **With little to spare, the simulator still has relapses.** With scarce links, the named faults cost no eviction. A burst twice as large, at 0.8 of the capacity, cost two. With scarce processors
   it is worse: at 0.8 a burst cost 14 evictions and 56 s, and at 0.68 `one-port` has cost up to 45 s. Of 40 runs with drawn sizes and loads that ended before their sweep was killed, six failed.

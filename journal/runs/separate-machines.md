@@ -10,7 +10,7 @@ The last was traced to one validator's gate, which refused payments wrongly. Com
 six shards and 800 million coins. One more machine at each site generated load. The network was `reference`, with 1,500-byte packets. Traffic went through
 tunnels on the machines' own cores, which carry about 800 Mbit/s. The machines shared their hosts, and we replaced none of them.
 
-**The commands** are those of [the performance page](../../docs/performance.md#on-separate-machines-1). Each generator ran
+**The commands** are those of [the performance page](../../docs/performance.md#on-separate-machines). Each generator ran
 `kestrel-lab bench --cluster FILE --site SITE --start-at T --workload payday --rate RATE/5 --duration D`, with `--follow` at all sites but one.
 A run that included one of the five faults of recovery also had `--patient --dependent 0.1`. We made the faults with signals, and with the kernel's
 traffic control and routing rules. "Loses power" means that the processes were killed, the machine fell silent and its files left the page cache. Unsynced writes
