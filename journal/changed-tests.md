@@ -343,7 +343,7 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 
 2027-01-08. The first four columns are the authors', but for the last four rows, which a second reader added. That reader wrote none of the changes,
 and read their diffs, with those of the rigs, the fault model and CI. "By design" means that the new restart rule gives that up on purpose.
-The second reader's own two changes, in the second row and the holder's row, only add runs and take help away.
+That reader's own two changes, in the second row and the holder's row, are judged among the [later changes](#later-changes).
 
 | test | old form | new form | reason | second reader's verdict |
 |---|---|---|---|---|
@@ -449,4 +449,34 @@ The second reader's own two changes, in the second row and the holder's row, onl
 
 After a power cut, a fifth site should complete the five though its link flaps. It does not if the link is down for 25 ms in every 50, in step with the heartbeats, as in [bug 123](bugs/123-flap-in-step-with-heartbeats.md).
 With all five up and no word, 8 of the holder test's 10 phases committed nothing in five minutes. With no other fault than the power cut, 37 of 50 runs missed the limits of `TestAllFiveRecoverThoughOneIsFaulty`.
-No entry was lost, and the word ends the wait.
+No entry was lost, and the word ends the wait. It is now mended, as [bug 305](bugs/305-a-flap-keeps-step-with-all-five.md).
+
+### Later changes
+
+Another reader wrote these rows from the diffs. That reader made none of the changes but the last two.
+
+| test | old form | new form | reason | second reader's verdict |
+|---|---|---|---|---|
+| `TestATrueWordDoesWhatDurableAnchorsDo`, `vouchIfTrue`, `hasDurableAnchors`, `open` | Tests that ask for durable anchors ran only with them. | Each runs again with anchors in memory and an operator. | The default was untested. | Stricter: it only adds runs. But it restores less than its row above says. The operator vouches as each life begins, and then every 200 ms, needed or not. So these runs test safety beside a traceless revert, and hardly a sound replica's recovery by its nonce. |
+| `awaitWithA`, `TestAGroupWaitsForAHolderThatCannotPassItsLogOn`, `TestAGroupWaitsForAHolderWhoseHeartbeatsFillItsLink`, `TestNoFormOfAHoldersFaultLosesAnEntry`, `TestAGroupWaitsForAHolderWhoseRoundTripsTakeSeconds` | Once a returned, progress in 10 s with the word. | No word. The limits are 10 s, 10 s, 30 minutes, and five round trips, or 11 to 18 s. | Five sites need no operator. | Stricter for the first two tests. **Laxer by design in time** for the others, since all five must now use the poor link. The 30 minutes are the limit of `bccdaaf2`, and the slowest of 24 seeds takes 6.8 s. The last had 10 s there, and now takes 8.3, 11.4 and 13.8 s. |
+| `AwaitMap` | Waited for the version that it had learned. | Waits for the newest that any node reports. | It could return before a validator knew a new provider. | As strict: it now does what its comment says. Users met the same gap, which is [bug 296](bugs/296-new-provider-is-denied.md) and has its own test. |
+| `hasCoresFor`, `wrapper`, `testJob`, `outsideChecks`, `TestLongJobsStartFirstAndQuietOnesLastOnCoresOfTheirOwn` | Jobs that judge two seconds ran beside simulations, on 4 cores, or 3 for the independent check. Live jobs had up to 3/4 of the cores. | They run after all others, on 8 and 5. Live jobs have 5/8. The long tests of `attack`, `bench` and `chaos` get the highest priority, and fuzzers a lower one. | Other jobs made timers and syncs late. | **Laxer by design, in the conditions only.** No limit, rate, fault or seed changed. A pass says less about a busy host. A machine with three cores now reports the independent check as not run. |
+| `plantedBugs`, `plantedCommand`, `printSummary` | Every planted bug was tried. | Those in the vector code are tried only where it can run. Elsewhere the summary says so. | It needs AVX-512 IFMA. | As strict: all of those bugs are new. |
+| `TestOverlappingGeneratorsSeeEachOthersOrders`, `TestTheBooksAgreeAfterLargeMovesAmidFaults` | Both had moved to the step `timed`. | The first has a file of its own there, and the second is back in `long`. | Only the first needed quiet cores. | The first is laxer by design, in its conditions only. The second is as strict. |
+| `newLoneNode`, `newScripted`, `newRig`, `begin`, and the tests under `internal/replica` that used `peers.View` | They named the view's fields. | They name the same values where these now live. | The view is gone. | As strict. No limit, seed or assertion changed. |
+| `TestAVoteIsRepeatedAfterTheDirectoryIsOpenedAgain` | The new Raft node read the voted life from the view. | The test hands it over. | Likewise. | As strict, together with the new `TestAReplicaThatFetchesACheckpointStillKnowsWhichLifeHasItsVote`, which checks that the replica does so. |
+| The planted bugs whose text moved in `internal/replica` and `internal/coordinator` | The old names and files. | The new ones. | The code moved. | As strict, by their diffs: each is the same fault, and names the same tests. The reader's run of them was cut short, so it is for CI to show that all are still caught. |
+| `trap38-old-host-stops-voting-early`, `trap39-offer-without-its-commit-index` | Had to fail seeds with `stale-map`, and with `miss-and-return`. | With `lose-two-sites-in-a-swap`, and with `strand-a-swap`. The second must also fail a new test. | By the author's count, the old faults now catch them in 1 seed of 126, and 2 of 100. | **Laxer by design** in that one demand, since each new fault is aimed at its bug. The named tests and the unaided find are still demanded. The remembered seeds only set the order of a search. |
+| `Run`, `play`, `newInjector`, `healMajority`, `dispensable`, `countOpenChanges`, and the simulated operator's `start` | No rare faults. | One ordinary seed in 13, 17 and 19 has each of three new ones. The last can end the time of faults early, and lose two sites for good. | Those moments were seldom reached. | Stricter on the whole. The invariants and limits are the same. The seeds that are affected, about one in six, are other runs than before. |
+| `stage`, `tick`, `clock` | Coordinators had a host clock of zero. | They have the agreed time. | Bug 293. | As strict. |
+| `extremeFrames` | No `LogTime`. | It is forged too. | A new message. | Stricter. |
+| `TestRepeatsAreAnsweredAlikeAndSurcharged`, `jobOf`, `worst`, `startWith`, `startLoad`, `keepSubmitting`, `layers` | The old fields and packages. | A payment has a size, alarms are also in a list, benchmarks share a rig, a new test may choose the longer interval, and two new packages have layers. | The code changed. | As strict. |
+| `unpack`, and the archive of `bccdaaf2` | Unpackings shared their anchors. | Each has its own. The archive was written again, with a volume. | They met one another's anchors. | As strict: the assertions are the same, and an upgrade begins with no anchors. The reader did not look into the archive. |
+| `NewDirectRecorder`, `Begin`, `Reserve` | A generator's history was recorded without a lock. | With one, and with room taken ahead. | It allocates less. | As strict. The checker's rules are the same. |
+| `Sign`, `shortestSleep`, `WarmHeap`, in the load generator | A fresh nonce for each signature, and sleeps from 1 ms. | Nonces in turn, sleeps from 4 ms, and a heap that is touched first. | A cheaper generator. | As strict, while no validator remembers a signature's point. Lateness still counts towards the wait. `--ahead` is new, and a local run refuses it beside a fault. |
+| The delay line of `internal/local/wan` | Packet by packet. | Up to 64 KiB at once, each millisecond. | A cheaper line. | As strict in delay and loss: each packet is still lost, capped and blocked by itself, and none comes early. **Laxer by design in processor time,** since the kernel handles fewer packets. Rates from before and after do not compare. |
+| `spawn`, `runClone`, `vouch`, in the independent check | All nodes shared one memory. | Each site, and the clones, have their own. | A site could not be rebooted. | Stricter: a clone no longer meets its original's lock or anchor. |
+| `moveDirectories` | Three copied sites settled alone after `vouch --name`. | They also reboot, and get `vouch --site` if the status asks. | The new rule, and its manual. | **Laxer by design.** It allows a second word, and up to 30 s before the span in which a majority is held to settle. Until the first word, nothing may be decided, as before. |
+| `outnumber` | Only payments made the backups old. | A change of the map makes the map's old too. | Exact copies of an idle map were rightly proven. | As strict: every expectation is the same, and all the backups are now old, as the step assumes. |
+| `TestAGroupWaitsForAHolderWhoseLinkFlapsInStepWithItsHeartbeats` | It still had the word. | No word, and the same 10 s. It takes up to 2.4 s. | Bug 305 is mended. | It had become **laxer without cause.** This change is the reader's own. |
+| `fakeCluster` | No `GatherAt`. | One that returns nothing. | Bug 276. | The reader's own. No assertion changed. |
