@@ -465,7 +465,7 @@ Another reader wrote these rows from the diffs. That reader made none of the cha
 | `TestOverlappingGeneratorsSeeEachOthersOrders`, `TestTheBooksAgreeAfterLargeMovesAmidFaults` | Both had moved to the step `timed`. | The first has a file of its own there, and the second is back in `long`. | Only the first needed quiet cores. | The first is laxer by design, in its conditions only. The second is as strict. |
 | `newLoneNode`, `newScripted`, `newRig`, `begin`, and the tests under `internal/replica` that used `peers.View` | They named the view's fields. | They name the same values where these now live. | The view is gone. | As strict. No limit, seed or assertion changed. |
 | `TestAVoteIsRepeatedAfterTheDirectoryIsOpenedAgain` | The new Raft node read the voted life from the view. | The test hands it over. | Likewise. | As strict, together with the new `TestAReplicaThatFetchesACheckpointStillKnowsWhichLifeHasItsVote`, which checks that the replica does so. |
-| The planted bugs whose text moved in `internal/replica` and `internal/coordinator` | The old names and files. | The new ones. | The code moved. | As strict, by their diffs: each is the same fault, and names the same tests. The reader's run of them was cut short, so it is for CI to show that all are still caught. |
+| The planted bugs whose text moved in `internal/replica` and `internal/coordinator` | The old names and files. | The new ones. | The code moved. | As strict, by their diffs: each is the same fault, and names the same tests. The reader saw three of them caught, and a run of 28 was cut short. So it is for CI to show that all still are. |
 | `trap38-old-host-stops-voting-early`, `trap39-offer-without-its-commit-index` | Had to fail seeds with `stale-map`, and with `miss-and-return`. | With `lose-two-sites-in-a-swap`, and with `strand-a-swap`. The second must also fail a new test. | By the author's count, the old faults now catch them in 1 seed of 126, and 2 of 100. | **Laxer by design** in that one demand, since each new fault is aimed at its bug. The named tests and the unaided find are still demanded. The remembered seeds only set the order of a search. |
 | `Run`, `play`, `newInjector`, `healMajority`, `dispensable`, `countOpenChanges`, and the simulated operator's `start` | No rare faults. | One ordinary seed in 13, 17 and 19 has each of three new ones. The last can end the time of faults early, and lose two sites for good. | Those moments were seldom reached. | Stricter on the whole. The invariants and limits are the same. The seeds that are affected, about one in six, are other runs than before. |
 | `stage`, `tick`, `clock` | Coordinators had a host clock of zero. | They have the agreed time. | Bug 293. | As strict. |

@@ -69,7 +69,20 @@ and the host took about a quarter of each. That fits [bug 75](bugs/75-scarce-pro
 That made the first directories old, and they were barred when they came back. The documents say so, and the plan was wrong: it now changes the map after the backup. But an operator who undoes a mistaken restore at three sites would meet the same.
 
 **Three sites decided 2,044 payments where the plan `mixed` expects none (r181).** One of them had been given its old manifest, checkpoint and marks, but kept its current logs. The other two had been away. Nothing was lost, and the status, which said that payments settled, was right.
-The documents now say that a replica whose log matches its anchor is proven, so the plan is probably out of date. It has not been changed, and still fails. First somebody must show that an old manifest takes back nothing that a replica has promised.
+The documents now say that a replica whose log matches its anchor is proven, so the plan is probably out of date. It has not been changed, and still fails.
+
+A second reader then went through the manifest's fields, by reading alone, and found the plan out of date. That site had forgotten no entry and no vote, so the three were a true majority.
+
+| what an old manifest might take back | what happens |
+|---|---|
+| A vote, a term or an entry | Nothing. They are in the log, whose last record the anchor names. |
+| The identity | The log's checksums and the anchor's name depend on it. Under an older one the log reads as damaged, and the replica has no vote. |
+| The members and the nonces | The log replays them. If it no longer reaches back to that checkpoint, the replica is as after damage to old entries: it has no state until it fetches one. |
+| A bar | A barred log's anchor holds no proof, and the old marks bar it again. A manifest that alone is overwritten in place can lift a bar, but leaves the replica unproven. |
+| The record of founders | It is taken back, until a peer that has it is heard. That weakens one guard against a second founding. The peers' records of first starts lie outside the data directory, and stay. |
+| A verdict of outvoted | It is taken back, together with the state. A confirmed checkpoint is right. An unconfirmed one is no witness until another origin's digest agrees. |
+
+The last row leaves a narrow risk, which was not tried. A backup may hold a wrong, unconfirmed checkpoint from just before its verdict, and a wrong state can give the right digest again. A bar would not help, since the peers lift it whatever the state is. So a restore of the whole directory has that risk too.
 
 ## The runs of the latest check
 
