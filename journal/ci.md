@@ -205,3 +205,15 @@ Three clusters with the race detector on four cores failed three tests of `cli`.
 The test of the working state had been skipping at least 25 flips, in fields that only a move uses: its random wait outlasted the move. The wait now ends at the field's last use.
 
 **`sim --whole`.** Seeds 1 to 12 passed with it, for 114 core-seconds in place of 80. It stays off, as does the step `faults`, since nothing has been done about the misses under `thin` above.
+
+## The first full runs of the new schedule
+
+**The first took 1,613 s, beside other work, and 13 jobs failed.** Four of those came from a planted bug that no longer fitted, and a new message that a test did not yet forge.
+The other nine were deadlines of real processes, while timers were up to half a second late. It showed three mistakes in the schedule.
+
+- Work at idle priority is not free. Jobs that judge two seconds failed beside it, on cores of their own. They now wait until all else has ended, and have eight cores, or five for the independent checker.
+- One simulation that counted for 25 cores kept all the others waiting for 18 minutes, since the next needed ten. That lane may now overfill.
+- Fuzzers outranked the validators' workers. They now give way, and the long tests that keep up a rate have the highest priority.
+
+With those changes, on the idle machine and with a new seed, every job passed. The quiet jobs took 388 s, and the others 1,011 s in a run of their own.
+**That is 23 minutes, and the aim is 20.** The others take 26,000 core-seconds, which no schedule fits into less than 13.6 minutes. The test of flipped bits in the working state is the largest of them.

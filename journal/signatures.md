@@ -66,6 +66,19 @@ A lone payment gains nothing, and a lone forgery is dearer, since it meets both 
 The whole cluster's went from 95.9 to 94.7, so that run shows no gain for the cluster; the other nodes' share, whose code is the same, ranged from 60 to 70 µs.
 In the earlier trials on Zen 5, the check fell from 22.8 to 6.3 µs, and validators saved 17 to 20 µs a payment.
 
+Later the change and its parent ran in turn on the same Xeon while it was idle, with
+`kestrel-lab bench --local --workload retail --rate 170000 --duration 15s`. No answer was wrong or missing.
+
+| | fb080e4e | 74255eb9 |
+|---|---|---|
+| server CPU, µs | 78.4, 80.9, 76.0 | 63.9, 66.4, 57.4 |
+| of that, validators | 35.6, 36.2, 34.2 | 21.5, 21.7, 19.1 |
+| p50, ms | 144, 146, 144 | 150, 143, 138 |
+| p99, ms | 557, 490, 458 | **1,088, 742,** 480 |
+| longest wait, s | 0.68, 0.61, 0.67 | **1.20, 0.88,** 0.61 |
+
+So it gains about 14 µs. The tail was worse in two runs of three, which we did not trace.
+
 ## The distance from the roofline
 
 A signature takes 1,337 multiplications and 1,014 squares, of 56 and 36 IFMA instructions with their reductions. Over eight lanes, that is 13,900 instructions for each.
