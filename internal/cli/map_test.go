@@ -440,7 +440,15 @@ func TestARevokedNodeIsShutOutUntilItIsMoved(t *testing.T) {
 			_, err := c.Kestrel(c.ctx, "change", "move-replica", name, local.Host, "--dry-run")
 			return err == nil
 		})
-		c.check(c.Change(c.ctx, "move-replica", name, local.Host))
+		// The map's leader makes a survey of its own, and just three replicas are left. It rightly refuses if one is late.
+		c.await(name+" is moved", func() bool {
+			err := c.Change(c.ctx, "move-replica", name, local.Host)
+			if err != nil && strings.Contains(err.Error(), "are sound, so it cannot spare") {
+				return false
+			}
+			c.check(err)
+			return true
+		})
 	}
 	c.await("the cluster is whole", func() bool { return c.Whole(c.ctx) })
 }
