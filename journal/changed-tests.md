@@ -480,3 +480,4 @@ Another reader wrote these rows from the diffs. That reader made none of the cha
 | `outnumber` | Only payments made the backups old. | A change of the map makes the map's old too. | Exact copies of an idle map were rightly proven. | As strict: every expectation is the same, and all the backups are now old, as the step assumes. |
 | `TestAGroupWaitsForAHolderWhoseLinkFlapsInStepWithItsHeartbeats` | It still had the word. | No word, and the same 10 s. It takes up to 2.4 s. | Bug 305 is mended. | It had become **laxer without cause.** This change is the reader's own. |
 | `fakeCluster` | No `GatherAt`. | One that returns nothing. | Bug 276. | The reader's own. No assertion changed. |
+| `TestARevokedNodeIsShutOutUntilItIsMoved` | Once a dry run passed, the move had to succeed at the first try. | The move is repeated while it is refused for too few sound replicas, within the test's same two minutes. | One such refusal in three full CI runs. The dry run and the map's leader make separate surveys, and just three replicas are left. | **Laxer,** says a further reader, who ran nothing. The old demand was wrong: a dry run binds no later survey, and the rule in `maySwap` and `sound` is that of `bccdaaf2`. But a late report is plausible, not shown: a replica that is lagging, not ready or no witness gives the same words, so a fault is not ruled out. Any number of refusals now pass unexamined, even if the leader wrongly misses a sound replica for a minute. To be as strict, it must allow them for a few seconds only, and show which replica was not sound, and why. |
