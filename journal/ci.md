@@ -217,3 +217,6 @@ The other nine were deadlines of real processes, while timers were up to half a 
 
 With those changes, on the idle machine and with a new seed, every job passed. The quiet jobs took 388 s, and the others 1,011 s in a run of their own.
 **That is 23 minutes, and the aim is 20.** The others take 26,000 core-seconds, which no schedule fits into less than 13.6 minutes. The test of flipped bits in the working state is the largest of them.
+
+The next full run failed `TestARevokedNodeIsShutOutUntilItIsMoved`: the map's leader refused a move that a dry run had just allowed. We do not know which replica it found unsound, or why.
+The second reader found the first mend of that test laxer, since it took such refusals for two minutes in silence. As that reader advised, it now takes them for three seconds, and logs the status.
