@@ -1,6 +1,6 @@
 # How batches are sized
 
-2027-01-04, from a7eddbe to 8ef65bb. The second part is current, but [its intervals and its way of aligning validators have changed](cpu.md#quick-while-cores-are-idle-and-cheap-when-they-are-short).
+2027-01-04, from a7eddbe to 8ef65bb. The second part is current, but [its intervals](one-interval.md) and [its way of aligning validators](cpu.md#quick-while-cores-are-idle-and-cheap-when-they-are-short) have changed.
 
 Each stage first gathered work on a timer of its own. Now only the validator does.
 

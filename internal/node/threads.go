@@ -13,9 +13,6 @@ const (
 	loadPeriod = 2 * timing.Tick
 	// One thread is not enough for a process that uses more than fullShare of a core.
 	fullShare = 0.7
-	// A replica that writes its log quickWrites times in a loadPeriod is on the shortest batch interval. So cores are
-	// idle, and it is better to be quick: on one thread, each fsync holds up the loop for a millisecond or two.
-	quickWrites = int(loadPeriod/pace.ShortestInterval) * 3 / 4
 	// A process keeps its threads for keptFor after it last needed them.
 	keptFor = 3 * loadPeriod
 )
@@ -30,7 +27,6 @@ type threads struct {
 
 	narrow      bool
 	longJobs    int // that are running, and would hold up the loop if they shared its thread
-	briefJobs   int // that have begun since the last measurement
 	neededUntil time.Duration
 
 	timer      pace.Timer
@@ -48,10 +44,10 @@ func (t *threads) adjust(now time.Duration) {
 	}
 	if t.timer.Due(now, loadPeriod) {
 		used := t.used()
-		if float64(used-t.usedAt) > fullShare*float64(now-t.at) || t.briefJobs >= quickWrites {
+		if float64(used-t.usedAt) > fullShare*float64(now-t.at) {
 			t.neededUntil = now + keptFor
 		}
-		t.at, t.usedAt, t.briefJobs = now, used, 0
+		t.at, t.usedAt = now, used
 	}
 	if t.longJobs > 0 { // one often follows another
 		t.neededUntil = max(t.neededUntil, now+loadPeriod)

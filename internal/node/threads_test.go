@@ -32,20 +32,6 @@ func TestAReplicaHasOneThreadUntilItsLoadNeedsMore(t *testing.T) {
 	}
 }
 
-func TestAReplicaOnTheQuickestBeatHasAllItsThreads(t *testing.T) {
-	for beat, want := range map[time.Duration]int{10 * time.Millisecond: 4, 20 * time.Millisecond: 1} {
-		count := 4
-		th := threads{set: func(n int) { count = n }, used: func() time.Duration { return 0 }, most: count}
-		for now := time.Duration(0); now < time.Second; now += beat {
-			th.briefJobs++
-			th.adjust(now)
-		}
-		if count != want {
-			t.Errorf("with a write every %v there are %d threads, want %d", beat, count, want)
-		}
-	}
-}
-
 type resting struct{}
 
 func (resting) Receive(protocol.Node, []byte) error { return nil }

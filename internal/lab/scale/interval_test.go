@@ -14,7 +14,7 @@ import (
 func TestValidatorsComeToShareEachBatchWithoutWaiting(t *testing.T) {
 	const perValidator, shards = 1000, 2
 	c := newTrial(t, protocol.Layout{Validators: 2, Coordinators: 1, Shards: shards}, cluster.Gathered, 4*perValidator*10*coinsEach)
-	interval, _ := pace.BatchIntervals(shards)
+	interval := pace.BatchInterval(shards)
 	for _, node := range c.layout.Nodes(protocol.Validator) {
 		c.After(c.Between(0, interval), func() { c.keepSubmitting(c.Host(node), perValidator, interval) })
 	}

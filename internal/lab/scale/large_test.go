@@ -17,7 +17,6 @@ func BenchmarkLarge(b *testing.B) {
 		for _, placement := range cluster.Placements {
 			b.Run(fmt.Sprintf("%d-%d-%d-%s", layout.Validators, layout.Coordinators, layout.Shards, placement), func(b *testing.B) {
 				t := newTrial(b, layout, placement, settledCoinsFor(rate))
-				t.longBeat = true
 				busy, most := t.measureSettledLoad(rate), map[protocol.Role]int{}
 				for node, frames := range busy.byNode {
 					most[node.Role] = max(most[node.Role], frames)

@@ -15,7 +15,7 @@ func BenchmarkSteadyWaits(b *testing.B) {
 	for _, placement := range cluster.Placements {
 		b.Run(string(placement), func(b *testing.B) {
 			t := newTrial(b, protocol.Layout{Validators: 1, Coordinators: 5, Shards: 5}, placement, rate*seconds*coinsEach)
-			interval, _ := pace.BatchIntervals(t.layout.Shards)
+			interval := pace.BatchInterval(t.layout.Shards)
 			for _, node := range t.layout.Nodes(protocol.Validator) {
 				t.After(t.Between(0, interval), func() { t.keepSubmitting(t.Host(node), rate/protocol.Sites, interval) })
 			}

@@ -98,10 +98,11 @@ func (c *client) send(raw []byte, swap *protocol.Swap, heard func(*world.Host, p
 }
 
 func (c *client) tick() {
+	accepted := len(c.inbox)
 	c.sender.Accept(c.inbox)
 	c.inbox = nil
 	c.sender.Tick(c.world.Now())
-	c.world.After(sender.TickInterval, c.tick)
+	c.world.After(c.sender.NextInterval(accepted), c.tick)
 }
 
 // dial makes a call, which takes three round trips to open.

@@ -12,7 +12,7 @@ import (
 const (
 	// A call takes no more once both its socket, which holds so many of the largest batches, and its queue are full.
 	socketBatches, queuedBatches = 8, 32
-	// flushTime is how long an answer waits for others to share its response.
+	// flushTime is the least that an answer waits for others to share its response.
 	flushTime = time.Millisecond
 	// heartbeatTime leaves a margin below what the API promises, as the real gateway does.
 	heartbeatTime = api.HeartbeatInterval * 4 / 5
@@ -37,6 +37,9 @@ type submitCall struct {
 	flow     *intake.Flow
 	outbox   *intake.Outbox
 	received uint64 // payments
+
+	respondedAt time.Duration
+	flushing    bool // a response is about to be sent
 }
 
 func sizeOf(batch *api.SubmitStreamRequest) int {
@@ -122,7 +125,13 @@ func (c *submitCall) read() {
 func (c *submitCall) flush() {
 	select {
 	case <-c.outbox.Ready():
-		c.client.world.After(flushTime, func() { c.serve(c.respond) })
+		if !c.flushing {
+			c.flushing = true
+			c.client.world.After(max(flushTime, c.respondedAt+intake.ResponseGap-c.client.world.Now()), func() {
+				c.flushing = false
+				c.serve(c.respond)
+			})
+		}
 	default:
 	}
 }
@@ -138,6 +147,7 @@ func (c *submitCall) beat() {
 func (c *submitCall) respond() {
 	response := new(api.SubmitStreamResponse)
 	c.outbox.DrainTo(response)
+	c.respondedAt = c.client.world.Now()
 	c.flush() // for any answers that did not fit
 	c.client.world.After(c.oneWay, func() {
 		if !c.ended {

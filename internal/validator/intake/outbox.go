@@ -3,6 +3,7 @@ package intake
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/internal/protocol"
@@ -11,6 +12,9 @@ import (
 
 // promptReceipts is how many payments may be read before the caller is told so at once.
 const promptReceipts = 256
+
+// ResponseGap is the least time from one of a stream's responses to the next that brings news, so that answers share them.
+const ResponseGap = 10 * time.Millisecond
 
 // Reasons translates the core's answers for providers.
 var Reasons = [...]api.Reason{
