@@ -1,0 +1,30 @@
+package replica
+
+import (
+	"log/slog"
+
+	"kestrel.example/kestrel/internal/replica/leadership"
+	"kestrel.example/kestrel/internal/replica/peers"
+)
+
+// An electionLog logs a replica's part in an election. A replica that is cut off asks for
+// pre-votes for as long as that lasts, so only its first request is logged.
+type electionLog struct {
+	asked   bool   // since it last had a leader
+	stoodIn uint64 // a term
+}
+
+func (l *electionLog) ask(log *slog.Logger, term uint64) {
+	if !l.asked {
+		l.asked = true
+		log.Info(AskingMessage, "term", term)
+	}
+}
+
+func (l *electionLog) observe(log *slog.Logger, own *peers.Heartbeat, state *leadership.State) {
+	l.asked = l.asked && !state.HasLeader()
+	if own.Stands && own.Term != l.stoodIn {
+		l.stoodIn = own.Term
+		log.Info(StandingMessage, "term", own.Term)
+	}
+}
