@@ -39,7 +39,7 @@ func mergeCommand() *cobra.Command {
 					return err
 				}
 			}
-			return printSummary(cmd.OutOrStdout(), record, asJSON)
+			return printSummary(cmd.OutOrStdout(), record, asJSON, false)
 		},
 	}
 	// Turn this on when a program reads the result. It is off because a person usually does. No gain was measured, and the journal has
@@ -49,7 +49,7 @@ func mergeCommand() *cobra.Command {
 	// Turn this on to find when a wait happened. It is off to keep the output short. No gain was measured, and the journal has no
 	// entry on it.
 	cmd.Flags().BoolVar(&table, "table", false, "print a table with a line for each second to standard error")
-	cmd.Flags().StringSliceVar(&logs, "logs", nil, "the replicas' logs, from which to count elections and evictions")
+	cmd.Flags().StringSliceVar(&logs, "logs", nil, "the replicas' logs, from which to count elections and evictions, and to make the timelines")
 	cmd.Flags().Float64SliceVar(&trouble, "trouble", nil, "when a fault began and when it ended, in Unix seconds; for an outage, when the majority was lost and when it returned")
 	return cmd
 }
@@ -102,13 +102,18 @@ func writeSeries(path string, record *figures.Record) error {
 }
 
 // printSummary fails, after printing, if an answer was wrong.
-func printSummary(out io.Writer, record *figures.Record, asJSON bool) error {
+func printSummary(out io.Writer, record *figures.Record, asJSON, brief bool) error {
 	summary, encoder := record.Summary(), json.NewEncoder(out)
 	if !asJSON {
 		encoder.SetIndent("", "  ")
 	}
-	if err := encoder.Encode(summary); err != nil || summary.WrongAnswers == 0 {
+	if brief {
+		summary.PrintBrief(out)
+	} else if err := encoder.Encode(summary); err != nil {
 		return err
 	}
-	return fmt.Errorf("%d answers were wrong: see wrong_examples", summary.WrongAnswers)
+	if summary.WrongAnswers > 0 {
+		return fmt.Errorf("%d answers were wrong, such as these: %q", summary.WrongAnswers, summary.WrongExamples)
+	}
+	return nil
 }

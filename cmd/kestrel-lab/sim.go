@@ -67,7 +67,7 @@ With --seeds alone the first seed is fresh. With both flags it is --seed.`,
 	flags := cmd.Flags()
 	flags.IntVar(&o.seeds, "seeds", 1, "how many seeds to run")
 	flags.Uint64Var(&o.seed, "seed", 0, "the first seed (default: a fresh one)")
-	flags.StringVar((*string)(&o.Fault), "fault", "", "time the payments through this one fault; \"each\" takes the twelve in turn, and \"recovery\" the other five")
+	flags.StringVar((*string)(&o.Fault), "fault", "", "time the payments through this one fault; \"each\" takes the twelve in turn, \"machine\" the three that strike one machine, and \"recovery\" the other five")
 	// This shows waits that the stand-in client hides: under `thin`, 7 of 32 seeds took over two seconds. It is off, also in CI's
 	// step "waits", because that miss would fail about one run in five by chance. Use it to judge a change to clients, failover
 	// or overload, and make it the default once `thin` keeps the two seconds. See journal/ci.md.
@@ -89,7 +89,7 @@ func (o simOptions) run(ctx context.Context, out, progress io.Writer) error {
 	if o.seeds < 1 {
 		return fmt.Errorf("--seeds is %d: give 1 or more", o.seeds)
 	}
-	if known := slices.Concat(slices.Sorted(maps.Keys(sim.FaultLists)), fault.Timed, fault.Recovery); o.Fault != "" && !slices.Contains(known, o.Fault) {
+	if known := slices.Concat(slices.Sorted(maps.Keys(sim.FaultLists)), fault.Timed, fault.OfPartOfASite, fault.Recovery); o.Fault != "" && !slices.Contains(known, o.Fault) {
 		return fmt.Errorf("--fault is %q: give one of %v", o.Fault, known)
 	}
 	for _, name := range o.with {
@@ -142,6 +142,9 @@ func (o simOptions) reporter(progress io.Writer) func(sim.Result, *sim.Summary) 
 		if r.Recovery != nil && (o.Fault != "" || len(r.Violations) > 0) {
 			fmt.Fprintf(progress, "seed %d: %s\n", r.Seed, r.Recovery)
 		}
+		if r.SoundLeadersEvicted > 0 {
+			fmt.Fprintf(progress, "seed %d: %d sound leaders were evicted after %s began\n", r.Seed, r.SoundLeadersEvicted, r.Fault)
+		}
 		if len(r.Violations) > 0 {
 			text := strings.Join(r.Violations, "\n")
 			if len(s.FailedSeeds) > simExamples {
@@ -164,7 +167,11 @@ func (o simOptions) printSummary(out io.Writer, s sim.Summary) {
 		}
 	}
 	for _, kind := range slices.Sorted(maps.Keys(s.LongestWaitMS)) {
-		fmt.Fprintf(out, "longest wait %5d ms through %s\n", s.LongestWaitMS[kind], kind)
+		fmt.Fprintf(out, "longest wait %5d ms through %s", s.LongestWaitMS[kind], kind)
+		if evicted := s.SoundLeadersEvicted[kind]; evicted > 0 {
+			fmt.Fprintf(out, ", and %d sound leaders were evicted", evicted)
+		}
+		fmt.Fprintln(out)
 	}
 	fmt.Fprintf(out, "%d violations in %d seeds from %d: %d payments confirmed, %d faults, %d audits, %.0f s simulated\n",
 		s.Violations, s.Seeds, s.FirstSeed, s.Confirmed, s.Faults, s.Audits, s.SimulatedSeconds)

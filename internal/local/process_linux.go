@@ -28,14 +28,14 @@ func usageOf(pid int) (Usage, error) {
 		n, _ := strconv.ParseInt(string(fields[number-firstAfterName]), 10, 64)
 		return n
 	}
-	return Usage{time.Duration(field(userTicks)+field(systemTicks)) * tick, writtenBy(pid), field(residentPages) * int64(os.Getpagesize())}, nil
-}
-
-// writtenBy returns 0 if the kernel keeps no account of it.
-func writtenBy(pid int) (written int64) {
-	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/io", pid))
-	if _, rest, ok := bytes.Cut(text, []byte("\nwrite_bytes:")); ok {
-		fmt.Sscan(string(rest), &written)
+	io, _ := os.ReadFile(fmt.Sprintf("/proc/%d/io", pid)) // the kernel may keep no such account
+	count := func(name string) (n int64) {
+		_, rest, _ := bytes.Cut(io, []byte("\n"+name+":"))
+		fmt.Sscan(string(rest), &n)
+		return n
 	}
-	return written
+	return Usage{
+		CPU: time.Duration(field(userTicks)+field(systemTicks)) * tick, ResidentBytes: field(residentPages) * int64(os.Getpagesize()),
+		WrittenBytes: count("write_bytes"), WriteCalls: count("syscw"),
+	}, nil
 }

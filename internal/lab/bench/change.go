@@ -15,7 +15,10 @@ import (
 )
 
 // Changes lists the changes that a run can make to a local cluster.
-var Changes = []string{"add-shard", "drain-shard", "add-coordinator", "add-validator", "move-replica"}
+var Changes = []string{"add-shard", "drain-shard", "add-coordinator", "add-validator", "move-replica", restart}
+
+// restart is the change that restarts each site in turn, as an upgrade does.
+const restart = "restart"
 
 // changeLimit is how long a change is waited for.
 const changeLimit = 5 * time.Minute
@@ -30,6 +33,13 @@ func (s *script) makeChange(ctx context.Context, change string, at time.Time, be
 	}
 	ctx, cancel := context.WithTimeout(ctx, changeLimit)
 	defer cancel()
+	s.locked(func() { s.change.BeganS = time.Since(s.StartAt).Round(time.Millisecond).Seconds() })
+	if change == restart {
+		if s.restartSites(ctx, noteBegun) {
+			s.noteDone(change, at)
+		}
+		return
+	}
 	args := []string{change}
 	switch change {
 	case "drain-shard":
@@ -54,8 +64,39 @@ func (s *script) makeChange(ctx context.Context, change string, at time.Time, be
 			return
 		}
 	}
+	s.noteDone(change, at)
+}
+
+func (s *script) noteDone(change string, began time.Time) {
 	s.mark(change + " is done")
-	s.locked(func() { s.change = figures.Change{Done: true, TookS: figures.Round(time.Since(at).Seconds())} })
+	s.locked(func() { s.change.Done, s.change.TookS = true, figures.Round(time.Since(began).Seconds()) })
+}
+
+// restartSites follows docs/upgrading.md: a site restarts only when all five are whole, and the one
+// that leads most goes last. The run's fault begins once the first site is back, and the rest go on
+// whenever that rule lets them. It reports whether all have restarted and are whole.
+func (s *script) restartSites(ctx context.Context, firstIsBack func()) bool {
+	for _, site := range slices.Backward(s.mostLeading(ctx)) {
+		s.mark(fmt.Sprint("site ", site, " restarts"))
+		nodes := s.local.At(site)
+		s.local.Stop(nodes...)
+		if err := s.local.Restart(nodes...); err != nil {
+			s.injector.Fail(err)
+			return false
+		}
+		if !s.awaitWhole(ctx, changeLimit) {
+			return false
+		}
+		firstIsBack()
+		select {
+		case <-s.struck:
+		case <-ctx.Done():
+		}
+		if !s.local.Whole(ctx) && !s.awaitWhole(ctx, changeLimit) {
+			return false
+		}
+	}
+	return true
 }
 
 // isNewHome reports whether a node is of an added coordinator that has settled payments.

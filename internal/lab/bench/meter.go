@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/base/sleep"
+	"kestrel.example/kestrel/internal/ed25519x8"
 	"kestrel.example/kestrel/internal/lab/bench/figures"
 	"kestrel.example/kestrel/internal/local"
 	"kestrel.example/kestrel/internal/local/wan"
@@ -18,8 +19,6 @@ import (
 )
 
 const megabyte, bytesPerMbit = 1e6, 1e6 / 8
-
-var roles = []protocol.Role{protocol.Validator, protocol.Coordinator, protocol.Shard, protocol.Map}
 
 // A meter measures a local cluster's nodes from when it is made, as the kernel sees them.
 type meter struct {
@@ -39,10 +38,19 @@ func newMeter(ctx context.Context, c *local.Cluster, mark func(string)) *meter {
 	m := &meter{cluster: c, mark: mark, before: map[protocol.Role]local.Usage{}, terms: map[protocol.Node]uint64{}}
 	m.sentBefore = m.sent()
 	m.countElections(c.Reports(ctx))
-	for _, role := range roles {
+	for _, role := range m.roles() {
 		m.before[role] = m.usage(role)
 	}
 	return m
+}
+
+func (m *meter) roles() (roles []protocol.Role) {
+	for _, node := range m.cluster.EveryNode() {
+		if !slices.Contains(roles, node.Role) {
+			roles = append(roles, node.Role)
+		}
+	}
+	return roles
 }
 
 func (m *meter) usage(role protocol.Role) local.Usage {
@@ -88,14 +96,15 @@ func (m *meter) countElections(reports []health.Report) int64 {
 // sample adds a row at the end of each second: each role's sums over all five sites.
 func (m *meter) sample(ctx context.Context, start time.Time) {
 	last, lastSent, lastElections := maps.Clone(m.before), m.sentBefore, int64(0)
-	stalls := watchStalls(ctx, m.cluster.Config.Dir())
+	stalls, lastStolen := watchStalls(ctx, m.cluster.Config.Dir()), stolen()
 	for sleep.Until(ctx, start.Add(time.Duration(len(m.rows)+1)*time.Second)) {
-		sent := m.sent()
+		sent, nowStolen := m.sent(), stolen()
 		row := figures.Row{
 			"busiest_site_mbit":        figures.Round(float64(slices.Max(minus(sent, lastSent))) / bytesPerMbit),
 			figures.MachineStallColumn: float64(stalls.take().Milliseconds()),
+			figures.StealColumn:        figures.Round((nowStolen - lastStolen).Seconds()),
 		}
-		for _, role := range roles {
+		for _, role := range m.roles() {
 			usage := m.usage(role)
 			row[role.String()+"_cores"] = figures.Round((usage.CPU - last[role].CPU).Seconds())
 			row[role.String()+"_memory_mb"] = figures.Round(float64(usage.ResidentBytes) / megabyte)
@@ -108,7 +117,7 @@ func (m *meter) sample(ctx context.Context, start time.Time) {
 		elections := m.countElections(m.cluster.Reports(brief))
 		cancel()
 		row["elections"] = float64(elections - lastElections)
-		lastSent, lastElections = sent, elections
+		lastSent, lastElections, lastStolen = sent, elections, nowStolen
 		m.rows = append(m.rows, row)
 	}
 }
@@ -129,10 +138,14 @@ func (m *meter) diskBytes(role protocol.Role) (total int64) {
 // servers returns what has been used so far. Its bytes for each coin are the worst replica's.
 func (m *meter) servers(ctx context.Context) *figures.Servers {
 	reports := m.cluster.Reports(ctx)
-	s := &figures.Servers{CPUSeconds: map[string]float64{}, SiteBytes: minus(m.sent(), m.sentBefore), Elections: m.countElections(reports)}
-	for _, role := range roles {
+	s := &figures.Servers{
+		CPUSeconds: map[string]float64{}, WriteCalls: map[string]int64{}, IFMA: ed25519x8.Supported(),
+		SiteBytes: minus(m.sent(), m.sentBefore), Elections: m.countElections(reports),
+	}
+	for _, role := range m.roles() {
 		usage := m.usage(role)
 		s.CPUSeconds[role.String()] = (usage.CPU - m.before[role].CPU).Seconds()
+		s.WriteCalls[role.String()] = usage.WriteCalls - m.before[role].WriteCalls
 		s.WrittenBytes += usage.WrittenBytes - m.before[role].WrittenBytes
 	}
 	for _, report := range reports {

@@ -186,10 +186,10 @@ func (p *planner) labRuns() []*job {
 	chaos := lab("chaos", "chaos --rate %d --duration 60s --json", chaosPerSecond)
 	chaos.lane, chaos.lacks = loaded, p.lacksCores(loadCores)
 
-	// The step "faults" checks the two seconds under each fault on real processes, where "waits" checks them in the simulator.
-	// It is off by default because the system misses them on a thin link in about every other run, by up to 0.4 s.
+	// The step "faults" checks the longest wait under each fault on real processes, where "waits" checks it in the simulator.
+	// It is off by default because the system misses even two seconds on a thin link in about every other run.
 	// Name it after any change to failover, and take onRequest off once that miss is mended. See journal/ci.md.
-	faults := lab("faults", "faults --rate %d", faultsPerSecond)
+	faults := lab("faults", "faults --rate %d --duration 30s", faultsPerSecond)
 	faults.lane, faults.cores, faults.lacks, faults.onRequest = quiet, float64(len(p.cpus)), p.lacksCores(loadCores), true
 
 	return []*job{

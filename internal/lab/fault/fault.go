@@ -11,6 +11,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"kestrel.example/kestrel/internal/protocol"
 )
 
 // A Kind is the name of one kind of fault.
@@ -33,6 +35,40 @@ const (
 	SlowDisk      Kind = "slow-disk"      // The leader's disk does 20 operations a second.
 	Leaky         Kind = "leaky"          // The leader loses 5% of its packets.
 )
+
+// These faults strike only part of a site, and so leave leaders at two sites. For them each site
+// has two machines: one runs the nodes whose groups have even numbers, and the other the rest.
+const (
+	LateMachine   Kind = "late-machine"    // [Late], for one machine of the site that leads most.
+	ThinMachine   Kind = "thin-machine"    // [Thin], likewise.
+	CutOffMachine Kind = "cut-off-machine" // [CutOff], likewise. It cannot reach its own site's other machine either.
+	PartialCut    Kind = "partial-cut"     // Of the two sites that lead most, one is cut off from one machine at every other site, and the second from the other machine.
+)
+
+// BusyHost is other work that takes a fifth of the cores, which all the nodes share.
+const BusyHost Kind = "busy-host"
+
+// BusyShare is the share of the cores that [BusyHost] takes.
+const BusyShare = 0.2
+
+// A Machine is one of a site's two machines.
+type Machine uint16
+
+// MachineOf returns the machine that a run with a seed strikes. Seeds take the two in turn, if both run a replica.
+func MachineOf(seed uint64, layout protocol.Layout) Machine {
+	return Machine(seed % uint64(min(max(layout.Coordinators, layout.Shards), 2)))
+}
+
+// Runs reports whether a node is on this machine of its site.
+func (m Machine) Runs(node protocol.Node) bool { return Machine(node.Group%2) == m }
+
+// CutsPartly reports whether [PartialCut] at two sites parts two nodes. The first site is cut off from m.
+func (m Machine) CutsPartly(first, second protocol.Site, a, b protocol.Node) bool {
+	cuts := func(at, other protocol.Node) bool {
+		return at.Site == first && m.Runs(other) || at.Site == second && !m.Runs(other)
+	}
+	return a.Site != b.Site && a.Role != protocol.Provider && b.Role != protocol.Provider && (cuts(a, b) || cuts(b, a))
+}
 
 // These faults test whether the cluster recovers by itself. Under them, one payment in ten
 // waits for another's confirmation, and clients keep every payment until it expires.
@@ -68,13 +104,19 @@ var OnOneMachine = []Kind{TwoSites, Wipe, CutOff, Late, Thin, Mute, BlackHole, S
 // Timed lists the twelve faults through which the two seconds are promised.
 var Timed = slices.Concat(OnOneMachine, []Kind{Starved, SlowDisk, Leaky})
 
+// OfAMachine lists the faults that strike one machine of the leading site.
+var OfAMachine = []Kind{LateMachine, ThinMachine, CutOffMachine}
+
+// OfPartOfASite lists those, and [PartialCut].
+var OfPartOfASite = append(slices.Clone(OfAMachine), PartialCut)
+
 // Recovery lists the five faults that test whether the cluster recovers by itself.
 var Recovery = []Kind{Burst, Noisy, OnePort, Outage, LateReturn}
 
 // Sites returns how many sites a fault of this kind is aimed at.
 func (k Kind) Sites() int {
 	switch k {
-	case TwoSites:
+	case TwoSites, PartialCut:
 		return 2
 	case Outage, LateReturn:
 		return 3

@@ -28,9 +28,11 @@ type Summary struct {
 	LongestDoubtMS   int64  `json:"longest_doubt_ms"`
 	LongestDoubtSeed uint64 `json:"longest_doubt_seed"`
 	// LongestWaitMS is that of the timed runs, by their fault.
-	LongestWaitMS    map[fault.Kind]int64 `json:"longest_wait_ms,omitempty"`
-	SimulatedSeconds float64              `json:"simulated_seconds"`
-	FailedSeeds      []uint64             `json:"failed_seeds,omitempty"`
+	LongestWaitMS map[fault.Kind]int64 `json:"longest_wait_ms,omitempty"`
+	// SoundLeadersEvicted sums [Result.SoundLeadersEvicted], by fault.
+	SoundLeadersEvicted map[fault.Kind]int `json:"sound_leaders_evicted,omitempty"`
+	SimulatedSeconds    float64            `json:"simulated_seconds"`
+	FailedSeeds         []uint64           `json:"failed_seeds,omitempty"`
 	// Paths counts the seeds that reached each path.
 	Paths Paths `json:"paths"`
 }
@@ -49,6 +51,7 @@ func (s *Summary) add(r Result, o Options) {
 		s.LongestWaitMS[r.Fault] = max(s.LongestWaitMS[r.Fault], r.Recovery.LongestWait.Milliseconds())
 	} else if r.Fault != "" {
 		s.LongestWaitMS[r.Fault] = max(s.LongestWaitMS[r.Fault], r.Report.LongestWaitMS)
+		s.SoundLeadersEvicted[r.Fault] += r.SoundLeadersEvicted
 	}
 	s.SimulatedSeconds += r.Simulated.Round(time.Second).Seconds()
 	if len(r.Violations) > 0 {
@@ -62,7 +65,7 @@ func (s *Summary) add(r Result, o Options) {
 // RunMany simulates count seeds from first on, workers at a time, or as many as
 // it can before ctx ends. It calls ended after each, from one goroutine at a time.
 func RunMany(ctx context.Context, o Options, first uint64, count, workers int, ended func(Result, *Summary)) Summary {
-	summary := Summary{FirstSeed: first, Paths: Paths{}, LongestWaitMS: map[fault.Kind]int64{}}
+	summary := Summary{FirstSeed: first, Paths: Paths{}, LongestWaitMS: map[fault.Kind]int64{}, SoundLeadersEvicted: map[fault.Kind]int{}}
 	var (
 		started atomic.Int64
 		mu      sync.Mutex

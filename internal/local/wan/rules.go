@@ -28,12 +28,17 @@ type ruleSet struct {
 // Cut silently stops what one party sends to another, but not the replies, until
 // heal is called. Even a process's death is not heard across a cut.
 func (s *Shaper) Cut(from, to Party) (heal func()) {
-	return s.add(&rule{applies: between(from, to), cut: true})
+	return s.CutWhere(between(from, to))
+}
+
+// CutWhere is [Shaper.Cut] for the paths that pass a test.
+func (s *Shaper) CutWhere(cut func(from, to protocol.Node) bool) (heal func()) {
+	return s.add(&rule{applies: cut, cut: true})
 }
 
 // Isolate cuts a party off from all others, both ways, until heal is called.
 func (s *Shaper) Isolate(p Party) (heal func()) {
-	return s.add(&rule{applies: func(a, b protocol.Node) bool { return p(a) != p(b) }, cut: true})
+	return s.CutWhere(func(a, b protocol.Node) bool { return p(a) != p(b) })
 }
 
 // LoseLargePackets loses every packet of more than packetBytes that one party sends

@@ -2,8 +2,8 @@ package figures
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
-	"maps"
 	"os"
 	"slices"
 	"time"
@@ -27,14 +27,26 @@ type LeaderChanges struct {
 	Evictions int `json:"evictions"`
 }
 
-// ReadLogs sets [Record.Leadership] from the replicas' logs. Several replicas log the
-// same eviction, so each group's term counts once, at the earliest of them.
+// An Event is a line of a replica's log about a change of leader.
+type Event struct {
+	At      time.Duration `json:"at_ns"` // from the start of the load
+	Message string        `json:"msg"`
+	Node    protocol.Node `json:"node"`
+	Term    uint64        `json:"term,omitzero"`
+	Why     string        `json:"why,omitempty"`
+}
+
+type groupTerm struct {
+	group protocol.Node
+	term  uint64
+}
+
+func (e Event) groupTerm() groupTerm { return groupTerm{e.Node.At(0), e.Term} }
+
+// ReadLogs sets [Record.Events] and [Record.Leadership] from the replicas' logs. Several replicas log
+// the same step, such as an eviction, so it counts once in each group's term, at the earliest of them.
 func (r *Record) ReadLogs(paths ...string) error {
-	type groupTerm struct {
-		group protocol.Node
-		term  uint64
-	}
-	times := map[string]map[groupTerm]time.Duration{replica.EvictingMessage: {}, replica.LeadingMessage: {}}
+	var events []Event
 	for _, path := range paths {
 		text, err := os.ReadFile(path)
 		if err != nil {
@@ -43,25 +55,41 @@ func (r *Record) ReadLogs(paths ...string) error {
 		for line := range bytes.Lines(text) {
 			var entry struct {
 				Time time.Time
-				Msg  string
-				Node protocol.Node
-				Term uint64
+				Event
 			}
-			if json.Unmarshal(line, &entry) != nil || times[entry.Msg] == nil || entry.Node.Role == protocol.Map {
-				continue
-			}
-			key, at := groupTerm{entry.Node.At(0), entry.Term}, entry.Time.Sub(r.Start)
-			if earlier, seen := times[entry.Msg][key]; !seen || at < earlier {
-				times[entry.Msg][key] = at
+			if json.Unmarshal(line, &entry) == nil && stepNames[entry.Message] != "" && entry.Node.Role != protocol.Map {
+				entry.At = entry.Time.Sub(r.Start)
+				events = append(events, entry.Event)
 			}
 		}
 	}
-	underLoad := func(message string) []time.Duration {
-		end := max(time.Duration(r.Seconds())*time.Second, r.All.sum().LastAnswer)
-		return slices.DeleteFunc(slices.Sorted(maps.Values(times[message])), func(at time.Duration) bool { return at < 0 || at > end })
+	slices.SortStableFunc(events, func(a, b Event) int { return cmp.Compare(a.At, b.At) })
+	type step struct {
+		groupTerm
+		message string
 	}
-	r.Leadership = &Leadership{Evictions: underLoad(replica.EvictingMessage), Elections: underLoad(replica.LeadingMessage)}
+	end := max(time.Duration(r.Seconds())*time.Second, r.All.sum().LastAnswer)
+	seen, latestTerm := map[step]bool{}, map[protocol.Node]uint64{}
+	r.Events, r.Leadership = nil, new(Leadership)
+	for _, e := range events {
+		e.Term = cmp.Or(e.Term, latestTerm[e.Node]) // a coordinator's own lines name none
+		latestTerm[e.Node] = e.Term
+		if key := (step{e.groupTerm(), e.Message}); !seen[key] && e.At <= end {
+			seen[key], r.Events = true, append(r.Events, e)
+			r.Leadership.count(e)
+		}
+	}
 	return nil
+}
+
+func (l *Leadership) count(e Event) {
+	switch {
+	case e.At < 0:
+	case e.Message == replica.EvictingMessage:
+		l.Evictions = append(l.Evictions, e.At)
+	case e.Message == replica.LeadingMessage:
+		l.Elections = append(l.Elections, e.At)
+	}
 }
 
 func (r *Record) leaderChanges() *LeaderChanges {

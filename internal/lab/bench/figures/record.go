@@ -14,6 +14,8 @@ import (
 	"os"
 	"slices"
 	"time"
+
+	"kestrel.example/kestrel/internal/protocol"
 )
 
 // Version is the version of a saved [Record].
@@ -33,6 +35,7 @@ type Record struct {
 	Parts     map[string]*Series `json:"parts,omitempty"`      // some of All, again under a name
 	Arrivals  []Arrivals         `json:"arrivals"`             // by the second in which they came
 	TryAgains map[string]int64   `json:"try_agains,omitempty"` // by reason
+	Steps     []Step             `json:"steps,omitempty"`
 
 	Wrong         int64    `json:"wrong"`
 	WrongExamples []string `json:"wrong_examples,omitempty"`
@@ -42,15 +45,17 @@ type Record struct {
 	Rivals   Series `json:"rivals,omitempty"` // winners and losers
 	Extra    Extra  `json:"extra"`
 
-	Audits       []Audit     `json:"audits,omitempty"`
-	Marks        []Mark      `json:"marks,omitempty"`
-	GeneratorCPU float64     `json:"generator_cpu_seconds"`
-	Servers      *Servers    `json:"servers,omitempty"`
-	Recovery     *Recovery   `json:"recovery,omitempty"`
-	Trouble      *Trouble    `json:"trouble,omitempty"`
-	Leadership   *Leadership `json:"leadership,omitempty"`
-	Change       *Change     `json:"change,omitempty"`
-	Resources    []Row       `json:"resources,omitempty"` // of a local cluster, by second
+	Audits       []Audit         `json:"audits,omitempty"`
+	Marks        []Mark          `json:"marks,omitempty"`
+	GeneratorCPU float64         `json:"generator_cpu_seconds"`
+	Servers      *Servers        `json:"servers,omitempty"`
+	Recovery     *Recovery       `json:"recovery,omitempty"`
+	Trouble      *Trouble        `json:"trouble,omitempty"`
+	Victims      []protocol.Node `json:"victims,omitempty"` // of the trouble
+	Leadership   *Leadership     `json:"leadership,omitempty"`
+	Events       []Event         `json:"events,omitempty"`
+	Change       *Change         `json:"change,omitempty"`
+	Resources    []Row           `json:"resources,omitempty"` // of a local cluster, by second
 }
 
 // A Phase is a stretch of one workload at one rate.
@@ -111,7 +116,9 @@ type Mark struct {
 // Servers is what the nodes of a local cluster used under the load.
 type Servers struct {
 	CPUSeconds        map[string]float64 `json:"cpu_seconds"` // by role
+	WriteCalls        map[string]int64   `json:"write_calls"` // by role
 	WrittenBytes      int64              `json:"written_bytes"`
+	IFMA              bool               `json:"ifma"`
 	ShardBytesPerCoin float64            `json:"shard_bytes_per_coin"`
 	SiteBytes         []int64            `json:"site_bytes"` // sent to other sites, by site
 	Elections         int64              `json:"elections"`
@@ -124,12 +131,15 @@ type Recovery struct {
 	// WholeAfterS is the longest time from the end of a fault until its sites were whole.
 	WholeAfterS float64 `json:"whole_after_s"`
 	Faults      int     `json:"faults"`
+	// Struck names what the last of them struck.
+	Struck string `json:"struck,omitempty"`
 }
 
 // Change says how a change to a local cluster went.
 type Change struct {
-	Done  bool    `json:"change_done"`
-	TookS float64 `json:"change_took_s"`
+	Done   bool    `json:"change_done"`
+	BeganS float64 `json:"change_began_s"` // from the start of the load
+	TookS  float64 `json:"change_took_s"`
 }
 
 // Part returns the series with a name.
@@ -193,6 +203,9 @@ func (r *Record) Merge(other *Record) error {
 		sum := at(&r.Arrivals, second)
 		sum.Confirmed += arrivals.Confirmed
 		sum.TryAgains += arrivals.TryAgains
+	}
+	for i, step := range other.Steps {
+		at(&r.Steps, i).add(step)
 	}
 	for reason, count := range other.TryAgains {
 		r.NoteTryAgains(reason, count)

@@ -14,6 +14,8 @@ import (
 type Summary struct {
 	Seed uint64 `json:"seed"`
 	Stretch
+	// MaxUnstalledMS is the longest wait, after the time for which the whole machine stalled meanwhile is taken off.
+	MaxUnstalledMS  float64          `json:"max_unstalled_ms"`
 	WrongAnswers    int64            `json:"wrong_answers"`
 	WrongExamples   []string         `json:"wrong_examples,omitempty"`
 	AuditBalanced   bool             `json:"audit_balanced"` // there was a final audit, and no audit failed to balance
@@ -21,7 +23,9 @@ type Summary struct {
 	TryAgainReasons map[string]int64 `json:"try_again_reasons,omitempty"`
 
 	*ServerCost
+	*Host
 	*LeaderChanges
+	*Failover
 	*Aftermath
 	*Recovery
 	*Change
@@ -66,6 +70,17 @@ type ServerCost struct {
 	ShardBytesPerCoin float64            `json:"shard_bytes_per_coin"`
 	BytesBetweenSites float64            `json:"bytes_between_sites_per_payment"`
 	BusiestSiteBytes  float64            `json:"busiest_site_bytes_per_payment"`
+	// These two count the system calls write and writev and their kin, to sockets and files alike. They are for each second, not each payment.
+	WritesPerS       float64            `json:"server_writes_per_s"`
+	WritesPerSByRole map[string]float64 `json:"server_writes_per_s_by_role"`
+}
+
+// Host describes the machine of a local cluster.
+type Host struct {
+	IFMA bool `json:"avx512_ifma"`
+	// These are the cores that a virtual machine's host took for other work, on average and in the worst second.
+	StealCores      float64 `json:"steal_cores"`
+	WorstStealCores float64 `json:"worst_second_steal_cores"`
 }
 
 // Generator shows whether the figures describe the cluster or the generator.
@@ -101,9 +116,12 @@ func (r *Record) Summary() Summary {
 		s.Rivals = new(r.Rivals.latency())
 	}
 	if r.Servers != nil {
-		s.ServerCost = r.Servers.cost(s.Payments - s.Unanswered)
+		s.ServerCost, s.Host = r.Servers.cost(s.Payments-s.Unanswered, r.Seconds()), r.host()
 	}
-	s.LeaderChanges = r.leaderChanges()
+	s.LeaderChanges, s.MaxUnstalledMS = r.leaderChanges(), r.longestUnstalledMS()
+	if r.Leadership != nil {
+		s.Failover = r.failover()
+	}
 	if r.Trouble != nil {
 		s.Aftermath = r.aftermath()
 	}
@@ -163,11 +181,16 @@ func (s Series) latency() Latency {
 	}
 }
 
-func (s *Servers) cost(confirmed int64) *ServerCost {
+func (s *Servers) cost(confirmed int64, seconds int) *ServerCost {
 	cost := &ServerCost{
 		CPUMicrosByRole: map[string]float64{}, WrittenBytes: per(float64(s.WrittenBytes), confirmed),
-		ShardBytesPerCoin: Round(s.ShardBytesPerCoin),
+		ShardBytesPerCoin: Round(s.ShardBytesPerCoin), WritesPerSByRole: map[string]float64{},
 	}
+	var calls int64
+	for role, count := range s.WriteCalls {
+		cost.WritesPerSByRole[role], calls = per(float64(count), int64(seconds)), calls+count
+	}
+	cost.WritesPerS = per(float64(calls), int64(seconds))
 	var between int64
 	for _, bytes := range s.SiteBytes {
 		between += bytes
@@ -175,9 +198,9 @@ func (s *Servers) cost(confirmed int64) *ServerCost {
 	}
 	cost.BytesBetweenSites = per(float64(between), confirmed)
 	var total float64
-	for role, seconds := range s.CPUSeconds {
-		cost.CPUMicrosByRole[role] = per(seconds*1e6, confirmed)
-		total += seconds
+	for role, used := range s.CPUSeconds {
+		cost.CPUMicrosByRole[role] = per(used*1e6, confirmed)
+		total += used
 	}
 	cost.CPUMicros = per(total*1e6, confirmed)
 	return cost
@@ -225,19 +248,27 @@ const UnixColumn = "unix"
 // milliseconds of each second the machine itself kept its programs waiting.
 const MachineStallColumn = "machine_stall_ms"
 
-// LateSeconds lists the seconds in which a payment came due that waited longer than
-// [Promised], after the time for which the whole machine stalled meanwhile is taken off.
-func (r *Record) LateSeconds() (late []int) {
+// StealColumn is the column of [Record.Resources] that says how many cores a virtual machine's host took for other work.
+const StealColumn = "steal_cores"
+
+func (r *Record) longestUnstalledMS() (longest float64) {
 	for second := range r.All {
 		waitMS := r.All[second].QuantileMS(1)
 		for _, row := range window(r.Resources, second, second+2+int(waitMS/1000)) {
 			waitMS -= row[MachineStallColumn]
 		}
-		if waitMS > milliseconds(Promised) {
-			late = append(late, second)
-		}
+		longest = max(longest, Round(waitMS))
 	}
-	return late
+	return longest
+}
+
+func (r *Record) host() *Host {
+	h, sum := &Host{IFMA: r.Servers.IFMA}, 0.0
+	for _, row := range r.Resources {
+		sum, h.WorstStealCores = sum+row[StealColumn], max(h.WorstStealCores, row[StealColumn])
+	}
+	h.StealCores = per(sum, int64(len(r.Resources)))
+	return h
 }
 
 // PrintSeries prints the run as a table with a line for each second. Waits belong
