@@ -68,3 +68,19 @@ func (r *Replica) InTheWay() protocol.ShardSet {
 	}
 	return r.leadership.InTheWay()
 }
+
+// TakeEviction returns, once, the site of a leader that this replica has found to be evicted.
+func (r *Replica) TakeEviction() (site protocol.Site, evicted bool) {
+	if r.suspended {
+		return 0, false
+	}
+	return r.leadership.TakeEviction()
+}
+
+// EvictedElsewhere is [leadership.State.EvictedElsewhere].
+func (r *Replica) EvictedElsewhere(site protocol.Site, follow bool) {
+	if !r.suspended {
+		r.refresh()
+		r.leadership.EvictedElsewhere(site, follow)
+	}
+}

@@ -38,6 +38,12 @@ const (
 	GiveUp = Settle + Failover
 )
 
+// Stretch lengthens a timeout that waits for so many round trips, by what each takes beyond [RoundTrip].
+// Replicas measure that time for their group, and tell it to whoever probes them.
+func Stretch(timeout time.Duration, trips int, measured time.Duration) time.Duration {
+	return timeout + time.Duration(trips)*(min(max(measured, RoundTrip), LongestRoundTrip)-RoundTrip)
+}
+
 // Backoff returns how long to wait after some failures in a row. That is first after none, and doubles with each, up to most.
 func Backoff(first, most time.Duration, failures int) time.Duration {
 	wait := first

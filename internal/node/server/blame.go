@@ -129,3 +129,16 @@ func (s *Server) blame(groups []protocol.Node, ourselves bool) {
 		s.replica.Blame()
 	}
 }
+
+// tellOfEviction has the groups of the other role leave a site together with ours. Each replica tells those at its own site.
+func (s *Server) tellOfEviction() {
+	site, evicted := s.replica.TakeEviction()
+	if !evicted || !s.topology.Has(s.Self) {
+		return
+	}
+	for _, node := range s.topology.Nodes(protocol.Coordinator, protocol.Shard) {
+		if protocol.KindEvicted.Allowed(s.Self, node) {
+			s.sendDirect(node, &protocol.Evicted{Site: site})
+		}
+	}
+}

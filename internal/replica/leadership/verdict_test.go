@@ -1,0 +1,77 @@
+package leadership
+
+import (
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/replica/peers"
+)
+
+// The traps are those of the design for failover; see journal/one-verdict.md.
+
+func TestAnOverdueHeartbeatAddsToTheDebt(t *testing.T) {
+	complains := func(silence time.Duration) time.Duration {
+		s := newRig(1)
+		leader := s.says[0]
+		s.says[0] = nil
+		s.pass(silence)
+		s.says[0], s.trips[0], s.says[2].Complaint, s.says[3].Complaint = leader, 350*ms, term, term
+		return s.until(time.Minute, Evict)
+	}
+	if alone, afterSilence := complains(0), complains(340*ms); afterSilence > alone-100*ms {
+		t.Errorf("a late leader was evicted after %v, and after %v if it had been silent first", alone, afterSilence)
+	}
+}
+
+func TestAComplaintOutlastsItsCause(t *testing.T) {
+	s := newRig(1)
+	s.says[0].Delay = time.Second
+	for s.view.Own.Complaint == 0 {
+		s.pass(10 * ms)
+	}
+	s.says[0].Delay = 0
+	if s.pass(250 * ms); s.view.Own.Complaint != term {
+		t.Error("it was withdrawn before the other followers could add theirs")
+	}
+	if s.pass(250 * ms); s.view.Own.Complaint != 0 {
+		t.Error("it was never withdrawn")
+	}
+}
+
+func TestFailoverTrap10LosingTheLeaderIsNoComplaint(t *testing.T) {
+	s := newRig(1)
+	s.says[0] = nil
+	for _, h := range s.says[2:] {
+		h.HasLeader = false
+	}
+	s.says[2].Complaint, s.says[3].Complaint = term, term
+	if took := s.until(5*time.Second, Evict); took < 5*time.Second {
+		t.Errorf("a silence of %v counted as the third complaint", took)
+	}
+}
+
+func TestAnotherGroupsEvictionEndsALeaderThereThatHasSomeDebt(t *testing.T) {
+	for _, c := range []struct {
+		site      protocol.Site
+		delay     time.Duration
+		complains bool
+	}{{0, 220 * ms, true}, {0, 100 * ms, false}, {2, 220 * ms, false}} {
+		s := newRig(1)
+		s.says[0].Delay = c.delay
+		s.pass(2 * peers.HeartbeatInterval)
+		s.EvictedElsewhere(c.site, true)
+		if s.pass(10 * ms); (s.view.Own.Complaint != 0) != c.complains || s.blamed() {
+			t.Errorf("%+v: our complaint is %d, and blamed is %t", c, s.view.Own.Complaint, s.blamed())
+		}
+	}
+}
+
+func TestOnlyAShardFollowsAnEvictionWithoutDebt(t *testing.T) {
+	for _, follow := range []bool{false, true} {
+		s := newRig(0)
+		if s.EvictedElsewhere(0, follow); (s.until(time.Second, HandOver) < time.Second) != follow {
+			t.Errorf("it should have handed over: %t", follow)
+		}
+	}
+}
