@@ -20,13 +20,3 @@ func (r *Replica) measuredTrip() time.Duration {
 	}
 	return r.leadership.RoundTrip()
 }
-
-// Queued returns how much longer a leader's oldest entry has waited than it would in an idle log.
-// What delays all replicas alike, as when their machines are short of cores, does not count.
-func (r *Replica) Queued() time.Duration {
-	t, own := &r.table, &r.self
-	if !own.Leads || own.Delay == 0 {
-		return 0
-	}
-	return min(max(own.Delay-t.LeastTrip()-2*t.MajorityWriteTime(&own.Log)-2*t.SharedDelay(), 0), timing.GiveUp)
-}

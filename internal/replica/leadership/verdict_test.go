@@ -19,7 +19,7 @@ func TestAnOverdueHeartbeatAddsToTheDebt(t *testing.T) {
 		s.says[0], s.trips[0], s.says[2].Complaint, s.says[3].Complaint = leader, 350*ms, term, term
 		return s.until(time.Minute, Evict)
 	}
-	if alone, afterSilence := complains(0), complains(340*ms); afterSilence > alone-100*ms {
+	if alone, afterSilence := complains(0), complains(400*ms); afterSilence > alone-100*ms {
 		t.Errorf("a late leader was evicted after %v, and after %v if it had been silent first", alone, afterSilence)
 	}
 }

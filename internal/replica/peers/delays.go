@@ -19,12 +19,6 @@ func (t *Table) SharedDelay() time.Duration {
 	return second
 }
 
-// LeastTrip returns the shortest time in which two followers have lately answered.
-func (t *Table) LeastTrip() time.Duration {
-	_, second := t.leastOfFollowers((*Peer).LeastTrip)
-	return second
-}
-
 // DiskDelay returns the second least of the times that the followers take to save or apply an entry. Any leader would wait that long.
 func (t *Table) DiskDelay() time.Duration {
 	_, second := t.leastOfFollowers(func(p *Peer) time.Duration { return p.Delay })
