@@ -943,9 +943,12 @@ type SubmitStreamResponse struct {
 	Numbers []uint64 `protobuf:"varint,1,rep,packed,name=numbers,proto3" json:"numbers,omitempty"`
 	Reasons []Reason `protobuf:"varint,2,rep,packed,name=reasons,proto3,enum=kestrel.v1.Reason" json:"reasons,omitempty"`
 	// How many of the stream's payments the validator has read so far. The rest are still on their way.
-	Received      uint64 `protobuf:"varint,3,opt,name=received,proto3" json:"received,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Received uint64 `protobuf:"varint,3,opt,name=received,proto3" json:"received,omitempty"`
+	// A hint, or 0: in how many microseconds the validator closes its next batch. A caller that gathers
+	// payments shortens their wait by sending them just before then.
+	BatchClosesInUs uint32 `protobuf:"varint,4,opt,name=batch_closes_in_us,json=batchClosesInUs,proto3" json:"batch_closes_in_us,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SubmitStreamResponse) Reset() {
@@ -995,6 +998,13 @@ func (x *SubmitStreamResponse) GetReasons() []Reason {
 func (x *SubmitStreamResponse) GetReceived() uint64 {
 	if x != nil {
 		return x.Received
+	}
+	return 0
+}
+
+func (x *SubmitStreamResponse) GetBatchClosesInUs() uint32 {
+	if x != nil {
+		return x.BatchClosesInUs
 	}
 	return 0
 }
@@ -1426,11 +1436,12 @@ const file_kestrel_v1_provider_proto_rawDesc = "" +
 	"\x13SubmitStreamRequest\x12\x1a\n" +
 	"\bpayments\x18\x01 \x03(\fR\bpayments\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\rR\x05ageMs\x12\x18\n" +
-	"\apadding\x18\x03 \x01(\fR\apadding\"z\n" +
+	"\apadding\x18\x03 \x01(\fR\apadding\"\xa7\x01\n" +
 	"\x14SubmitStreamResponse\x12\x18\n" +
 	"\anumbers\x18\x01 \x03(\x04R\anumbers\x12,\n" +
 	"\areasons\x18\x02 \x03(\x0e2\x12.kestrel.v1.ReasonR\areasons\x12\x1a\n" +
-	"\breceived\x18\x03 \x01(\x04R\breceived\"5\n" +
+	"\breceived\x18\x03 \x01(\x04R\breceived\x12+\n" +
+	"\x12batch_closes_in_us\x18\x04 \x01(\rR\x0fbatchClosesInUs\"5\n" +
 	"\x03Ref\x12\x16\n" +
 	"\x06expiry\x18\x01 \x01(\x03R\x06expiry\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\tR\x06digest\"6\n" +

@@ -147,6 +147,7 @@ func (c *submitCall) beat() {
 func (c *submitCall) respond() {
 	response := new(api.SubmitStreamResponse)
 	c.outbox.DrainTo(response)
+	response.BatchClosesInUs = uint32(c.gateway.queue.UntilClose(c.gateway.cluster.wall()).Microseconds())
 	c.respondedAt = c.client.world.Now()
 	c.flush() // for any answers that did not fit
 	c.client.world.After(c.oneWay, func() {

@@ -14,7 +14,7 @@ import (
 const promptReceipts = 256
 
 // ResponseGap is the least time from one of a stream's responses to the next that brings news, so that answers share them.
-const ResponseGap = 10 * time.Millisecond
+const ResponseGap = 3 * time.Millisecond
 
 // Reasons translates the core's answers for providers.
 var Reasons = [...]api.Reason{
