@@ -188,3 +188,27 @@ func FuzzAVerifierAgreesWithTheLibrary(f *testing.F) {
 		compare(t, &v, follow(t, recipes[:min(len(recipes), 17*recipeBytes)], first))
 	})
 }
+
+// A fresh verifier tries one equation for so many signatures. The fuzzer's bytes are hidden among good ones.
+func FuzzAnEquationAgreesWithTheLibrary(f *testing.F) {
+	good := signedID{alice.Sign(message), message}
+	f.Add(slices.Concat(good.Key[:], good.Bytes[:], message[:]), []byte{}, uint8(0))
+	for spoil := range byte(9) {
+		f.Add([]byte{}, []byte{0, 3, 0x81, 7, 1, 0, 8, 255, 7, 0, 0, 0, 2, 1, spoil, 0}, 16*spoil)
+	}
+	f.Fuzz(func(t *testing.T, raw, recipes []byte, place uint8) {
+		raw = slices.Concat(raw, make([]byte, 128))
+		first := signedID{money.Signature{Key: money.PublicKey(raw), Bytes: [64]byte(raw[32:])}, money.ID(raw[96:])}
+		odd := follow(t, recipes[:min(len(recipes), 9*recipeBytes)], first)
+		var v money.Verifier
+		batch := slices.Insert(slices.Repeat([]signedID{good}, 255), int(place), odd...)
+		for _, c := range batch {
+			v.Add(c.id, []money.Signature{c.Signature})
+		}
+		for i, valid := range v.Verify() {
+			if c := batch[i]; valid != (c == good || c.Verify(c.id)) || money.VerifiersDisagreed() {
+				t.Fatalf("signature %d, %v: the verifier says %t", i, c, valid)
+			}
+		}
+	})
+}

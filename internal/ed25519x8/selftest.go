@@ -22,13 +22,29 @@ var known, _ = hex.DecodeString("3b6a27bcceb6a42d62a3a8d02a6f0d73653215771de243a
 // Honest traffic has no forgeries, so nothing else would show a lane that passes everything.
 func (v *Verifier) SelfTest() {
 	for _, good := range []mask{0x55, 0xaa} {
-		var claims [Lanes]Claim
-		for lane := range claims {
-			claims[lane] = Claim{Key: [32]byte(known), Signature: [64]byte(known[32:])}
-			claims[lane].Message[lane] = byte(^good >> lane & 1)
-		}
-		stopUnless(v.verify(claims[:]) == good)
+		stopUnless(v.verify(knownClaims(good)) == good)
 	}
+}
+
+// selfTestEquations is how often an [Equation] tests itself, beginning with its first use. That costs under 0.4%.
+const selfTestEquations = 256
+
+// selfTest stops the process unless true claims hold, and one forgery spoils them. The equation must be empty.
+func (e *Equation) selfTest() {
+	for _, good := range []mask{allLanes, allLanes &^ (1 << (e.uses / selfTestEquations % Lanes))} {
+		e.add(knownClaims(good))
+		stopUnless(e.Holds() == (good == allLanes))
+	}
+}
+
+// knownClaims returns a claim for each lane, which is true in some and forged in the others.
+func knownClaims(good mask) []Claim {
+	claims := make([]Claim, Lanes)
+	for lane := range claims {
+		claims[lane] = Claim{Key: [32]byte(known), Signature: [64]byte(known[32:])}
+		claims[lane].Message[lane] = byte(^good >> lane & 1)
+	}
+	return claims
 }
 
 func (t *baseTable) freshSum() uint32 {

@@ -3,7 +3,8 @@
 //
 // The rules are those of ZIP-215. A signature (R, s) by the key A is valid if A and R are on the
 // curve, s is below the order L of the base point B, and 8(sB - R - kA) = 0, where k is the hash of R, A and the
-// message. Each lane decides that by itself. Nothing is random, and a bad signature costs what a good one does.
+// message. In a [Verifier] each lane decides that by itself. Nothing is random, and a bad signature costs what a
+// good one does. An [Equation] takes half the time, but says only whether all of many signatures are valid.
 //
 // The time that this package takes depends on its inputs, so it must never be given a secret.
 package ed25519x8
@@ -33,16 +34,20 @@ type Claim struct {
 	Message   [32]byte
 }
 
+// A reader turns up to eight claims into points and scalars. An empty lane gets the claim of all zeros, which is true.
+type reader struct {
+	hashed  [3]wides // R, A and the message
+	digest  [2]wides
+	k, s    wides
+	decoder decoder
+	points  [2]point // A and R
+}
+
 // A Verifier is the memory in which one goroutine verifies. No call depends on what an earlier one left there.
 type Verifier struct {
 	// Every field but the last is a whole number of cache lines, and the allocator aligns the first.
-	hashed   [3]wides // R, A and the message
-	digest   [2]wides
-	k, s     wides
-	fraction fraction
-
-	decoder   decoder
-	points    [2]point // A and R
+	reader
+	fraction  fraction
 	sum       point
 	multiples [2][9][Lanes]row // of A and R, from 0 to 8
 
@@ -74,7 +79,7 @@ func (v *Verifier) verify(claims []Claim) (passed mask) {
 	return v.decide()
 }
 
-func (v *Verifier) load(claims []Claim) {
+func (v *reader) load(claims []Claim) {
 	for lane := range Lanes {
 		c := &Claim{}
 		if lane < len(claims) {
@@ -87,8 +92,8 @@ func (v *Verifier) load(claims []Claim) {
 	}
 }
 
-func (v *Verifier) decide() (passed mask) {
-	var odd [2]mask
+// split sets k, and the y of both points. It returns the lanes in which each x is odd, and those whose s is below L.
+func (v *reader) split() (odd [2]mask, passed mask) {
 	for lane := range Lanes {
 		for i := range odd {
 			encoded := v.hashed[1-i].get(lane)
@@ -98,22 +103,35 @@ func (v *Verifier) decide() (passed mask) {
 		passed |= maskIf(v.s.get(lane).below(order), lane)
 	}
 	mulAddScalars(&v.k, &v.digest[1], twoTo256, &v.digest[0])
+	return odd, passed
+}
+
+func (v *Verifier) decide() mask {
+	odd, passed := v.split()
 
 	// With k = ±r/t, the equation becomes 8(tsB - tR ∓ rA) = 0. The minus signs go into the points.
 	negative := v.fraction.find(&v.k)
 	mulAddScalars(&v.s, &v.s, &v.fraction.t, zeros)
 	passed &= v.decoder.decode(&v.points, [2]mask{odd[0] ^ ^negative, ^odd[1]})
 	v.combine(&v.fraction.r, &v.fraction.t, &v.s)
-	for range 3 {
-		double(&v.sum)
-	}
-	return passed & v.sum.isIdentity()
+	return passed & v.sum.hasSmallOrder()
 }
+
+// hasSmallOrder returns the lanes in which 8p is the identity. It spoils p.
+func (p *point) hasSmallOrder() mask {
+	for range 3 {
+		double(p)
+	}
+	return p.isIdentity()
+}
+
+// halves has 128 in each byte. Once it is added to a number, each byte is 128 more than a digit from -128 to 127.
+const halves = 0x8080808080808080
 
 // combine sets v.sum to a*points[0] + b*points[1] + c*B. All three share one run of doublings,
 // which is as long as the longest a or b. The scalars must be below 2^254.
 func (v *Verifier) combine(a, b, c *wides) {
-	const eights, halves = 0x8888888888888888, 0x8080808080808080
+	const eights = 0x8888888888888888
 	digits := [2]int{32, 32}
 	v.sum.setIdentity()
 	for i, scalars := range [2]*wides{a, b} {
