@@ -70,10 +70,18 @@ func (p *Payment) repeatsInput() bool {
 		payment ID
 		index   uint16
 	}
-	if len(p.Inputs) == 1 {
+	const fewInputs = 16 // which are quicker to compare in pairs
+	if len(p.Inputs) <= fewInputs {
+		for i := range p.Inputs {
+			for j := range i {
+				if a, b := &p.Inputs[i], &p.Inputs[j]; a.Index == b.Index && a.Payment == b.Payment {
+					return true
+				}
+			}
+		}
 		return false
 	}
-	seen := make(map[name]struct{}, len(p.Inputs)) // on the stack, for the usual few
+	seen := make(map[name]struct{}, len(p.Inputs))
 	for i := range p.Inputs {
 		seen[name{p.Inputs[i].Payment, p.Inputs[i].Index}] = struct{}{}
 	}

@@ -261,3 +261,26 @@ func BenchmarkDecodeAndCheck(b *testing.B) {
 		decodeAndCheck(b, &p, raw)
 	}
 }
+
+// Few inputs are compared in one way, and many in another.
+func TestARepeatedInputIsFoundAmongAnyNumber(t *testing.T) {
+	for n := 2; n < 40; n++ {
+		p := money.Payment{Outputs: []money.Output{{Owner: alice.Owner(), Value: uint64(n)}}}
+		for i := range n { // each shares its payment with some, and its index with others
+			p.Inputs = append(p.Inputs, money.Coin{Payment: money.ID{31: byte(i % 5)}, Index: uint16(i / 5), Output: money.Output{Value: 1}})
+		}
+		if err := p.CheckUnsigned(p.Network, alice.Owner()); err != nil {
+			t.Fatalf("%d different inputs: %v", n, err)
+		}
+		for i := range n {
+			for j := range i {
+				old := p.Inputs[i]
+				p.Inputs[i].Payment, p.Inputs[i].Index, p.Inputs[i].KeyVersion = p.Inputs[j].Payment, p.Inputs[j].Index, 1
+				if err := p.CheckUnsigned(p.Network, alice.Owner()); money.ReasonOf(err) != money.RepeatedInput {
+					t.Fatalf("inputs %d and %d of %d are the same: %v", j, i, n, err)
+				}
+				p.Inputs[i] = old
+			}
+		}
+	}
+}

@@ -52,24 +52,30 @@ func (p *Payment) appendBody(dst []byte) []byte {
 // slices, so that it seldom allocates, and keeps no reference to raw. Its error
 // is an [*Error]. A payment that decodes has yet to pass [Payment.Check].
 func (p *Payment) Decode(raw []byte) (Ref, error) {
+	body, err := p.decode(raw)
+	if err != nil {
+		return Ref{}, err
+	}
+	return Ref{p.Expiry, hashOf(bodyDomain, body)}, nil
+}
+
+// decode returns the part of raw that the payment's digest covers.
+func (p *Payment) decode(raw []byte) (body []byte, err error) {
 	if len(raw) > MaxPaymentBytes {
-		return Ref{}, invalid(TooLarge, "the payment has %d bytes and the limit is %d: split it", len(raw), MaxPaymentBytes)
+		return nil, invalid(TooLarge, "the payment has %d bytes and the limit is %d: split it", len(raw), MaxPaymentBytes)
 	}
 	r := reader{rest: raw}
 	p.Network = r.network()
 	p.Expiry = int64(r.uint64())
-	body := r.rest
+	body = r.rest
 	r.body(p)
 	body = body[:len(body)-len(r.rest)]
 	p.Signatures = resize(p.Signatures, r.count("signatures", MaxSignatures, signatureBytes))
 	for i := range p.Signatures {
-		r.fill(p.Signatures[i].Key[:])
-		r.fill(p.Signatures[i].Bytes[:])
+		s := &p.Signatures[i]
+		s.Key, s.Bytes = r.bytes32(), [len(s.Bytes)]byte(r.next(len(s.Bytes)))
 	}
-	if err := r.end(); err != nil {
-		return Ref{}, err
-	}
-	return Ref{p.Expiry, hashOf(bodyDomain, body)}, nil
+	return body, r.end()
 }
 
 func resize[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }
@@ -101,29 +107,24 @@ func (r *reader) end() error {
 	return r.err
 }
 
-func (r *reader) fill(dst []byte) {
-	if r.has(len(dst)) {
-		r.rest = r.rest[copy(dst, r.rest):]
+// next returns the next n bytes, or zeros if there are too few.
+func (r *reader) next(n int) (field []byte) {
+	if len(r.rest) < n {
+		return r.endedBefore(n)
 	}
+	field, r.rest = r.rest[:n], r.rest[n:]
+	return field
 }
 
-func (r *reader) uint8() uint8 {
-	var b [1]byte
-	r.fill(b[:])
-	return b[0]
+func (r *reader) endedBefore(n int) []byte {
+	r.has(n)
+	return make([]byte, n)
 }
 
-func (r *reader) uint16() uint16 {
-	var b [2]byte
-	r.fill(b[:])
-	return binary.BigEndian.Uint16(b[:])
-}
-
-func (r *reader) uint64() uint64 {
-	var b [8]byte
-	r.fill(b[:])
-	return binary.BigEndian.Uint64(b[:])
-}
+func (r *reader) uint8() uint8      { return r.next(1)[0] }
+func (r *reader) uint16() uint16    { return binary.BigEndian.Uint16(r.next(2)) }
+func (r *reader) uint64() uint64    { return binary.BigEndian.Uint64(r.next(8)) }
+func (r *reader) bytes32() [32]byte { return [32]byte(r.next(32)) }
 
 func (r *reader) count(what string, limit, minItemBytes int) int {
 	n := int(r.uint16())
@@ -136,12 +137,11 @@ func (r *reader) count(what string, limit, minItemBytes int) int {
 	return n
 }
 
-func (r *reader) network() (network Network) {
+func (r *reader) network() Network {
 	if version := r.uint8(); version != Version {
 		r.fail(WrongVersion, "the payment is in format %d: write it in format %d", version, Version)
 	}
-	r.fill(network[:])
-	return network
+	return r.bytes32()
 }
 
 func (r *reader) body(p *Payment) {
@@ -159,7 +159,7 @@ func (r *reader) body(p *Payment) {
 }
 
 func (r *reader) coin(c *Coin) {
-	r.fill(c.Payment[:])
+	c.Payment = r.bytes32()
 	c.Index = r.uint16()
 	r.output(&c.Output)
 }
@@ -167,19 +167,19 @@ func (r *reader) coin(c *Coin) {
 func (r *reader) output(o *Output) {
 	o.KeyVersion = r.uint8()
 	o.Value = r.uint64()
-	o.Owner = r.owner()
+	r.owner(&o.Owner)
 }
 
-func (r *reader) owner() (o Owner) {
+func (r *reader) owner(o *Owner) {
 	switch kind := r.uint8(); kind {
 	case ownerSingle:
-		r.fill(o.single[:])
+		o.single, o.shared = r.bytes32(), ""
 	case ownerShared:
-		o.shared = r.sharedOwner()
+		*o = Owner{shared: r.sharedOwner()}
 	default:
+		*o = Owner{}
 		r.fail(Malformed, "%d is not a type of owner", kind)
 	}
-	return o
 }
 
 func (r *reader) sharedOwner() string {
@@ -190,7 +190,7 @@ func (r *reader) sharedOwner() string {
 	}
 	var last, key PublicKey
 	for i := range n {
-		r.fill(key[:])
+		key = r.bytes32()
 		if i > 0 && last.compare(key) >= 0 {
 			r.fail(Malformed, "an owner's keys must be distinct, and in ascending order")
 		}

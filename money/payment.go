@@ -75,9 +75,14 @@ type Ref struct {
 
 // ID returns the id of the payment to which r refers.
 func (r Ref) ID(network Network) ID {
-	b := append(make([]byte, 0, len(network)+8+len(r.Digest)), network[:]...)
-	b = binary.BigEndian.AppendUint64(b, uint64(r.Expiry))
-	return hashOf(idDomain, append(b, r.Digest[:]...))
+	return sha256.Sum256(r.appendMessage(make([]byte, 0, len(idDomain)+len(network)+8+len(r.Digest)), &network))
+}
+
+// appendMessage appends what the id is the hash of.
+func (r *Ref) appendMessage(dst []byte, network *Network) []byte {
+	dst = append(append(dst, idDomain...), network[:]...)
+	dst = binary.BigEndian.AppendUint64(dst, uint64(r.Expiry))
+	return append(dst, r.Digest[:]...)
 }
 
 // Ref encodes and hashes the payment.
@@ -111,6 +116,9 @@ func (p *Payment) AddSignature(s Signature) {
 }
 
 func (p *Payment) findSignature(key PublicKey) (int, bool) {
+	if len(p.Signatures) > 0 && p.Signatures[0].Key == key { // as it usually is
+		return 0, true
+	}
 	return slices.BinarySearchFunc(p.Signatures, key, func(s Signature, key PublicKey) int { return s.Key.compare(key) })
 }
 

@@ -236,18 +236,19 @@ func (q coinQuestions) Refuse(i int, _ api.Reason) {
 }
 
 func (q coinQuestions) start(w *worker, j *intake.Job) {
-	var hashes []protocol.Hash
-	var asked []guard.Value[int]
+	hashes, asked := make([]protocol.Hash, j.To-j.From), make([]guard.Value[int], 0, j.To-j.From)
 	for i := j.From; i < j.To; i++ {
-		if hash, err := w.hasher.Hash(&q.coins[i]); err == nil {
-			hashes, asked = append(hashes, hash), append(asked, guard.Keep(i))
+		if w.hasher.Queue(&hashes[len(asked)], &q.coins[i]) == nil {
+			asked = append(asked, guard.Keep(i))
 		} else {
 			// This validator lacks the coin's key version. Another may have it, and
 			// an owner who was told "absent" would give the coin up.
 			q.answers.put(i, api.CoinState_COIN_STATE_TRY_AGAIN)
 		}
 	}
+	w.hasher.Flush()
 	w.hasher.Check()
+	hashes = hashes[:len(asked)]
 	w.queue.Await(j, len(hashes))
 	w.config.Core.Lookup(hashes, func(i int, state protocol.CoinState) {
 		w.queue.Await(j, -1)

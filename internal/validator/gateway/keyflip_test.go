@@ -27,7 +27,12 @@ func TestAWorkerWhoseKeysHaveChangedAsksNothing(t *testing.T) {
 			}()
 			w := r.newWorker()
 			for _, hasher := range []reflect.Value{reflect.ValueOf(w.hasher), reflect.ValueOf(w.checker).Elem().FieldByName("hasher")} {
-				*(*byte)(unsafe.Add(hasher.Elem().FieldByName("tag").Elem().UnsafePointer(), 40)) ^= 1 // in a round key
+				cipher := hasher.Elem().FieldByName("tag").Elem()
+				roundKeys := cipher.FieldByName("rounds").Addr()
+				if library := cipher.FieldByName("library"); !library.IsNil() {
+					roundKeys = library.Elem()
+				}
+				*(*byte)(unsafe.Add(roundKeys.UnsafePointer(), 40)) ^= 1
 			}
 			q.start(w, &intake.Job{To: 1})
 		})

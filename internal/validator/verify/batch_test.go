@@ -23,9 +23,7 @@ func BenchmarkBatchSizes(b *testing.B) {
 				c := newChecker()
 				for b.Loop() {
 					for batch := range slices.Chunk(payments, size) {
-						for _, raw := range batch {
-							c.Add(raw, nil)
-						}
+						c.AddAll(batch, func(int, *Reduced) bool { return true })
 						c.Verify(n)
 					}
 				}

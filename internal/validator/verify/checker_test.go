@@ -170,10 +170,14 @@ func FuzzOnlyValidPaymentsBecomeSwaps(f *testing.F) {
 }
 
 func BenchmarkAllButSignatures(b *testing.B) {
-	c, raw := newChecker(), purchase(0, alice).Encode()
-	b.ReportAllocs()
-	for b.Loop() {
-		c.Add(raw, func(*protocol.Swap) bool { return false })
+	for _, together := range []int{1, runPayments} {
+		c, raws := newChecker(), slices.Repeat([][]byte{purchase(0, alice).Encode()}, together)
+		b.Run(fmt.Sprint(together), func(b *testing.B) {
+			b.ReportAllocs()
+			for i := 0; i < b.N; i += together {
+				c.AddAll(raws, func(int, *Reduced) bool { return false })
+			}
+		})
 	}
 }
 

@@ -13,17 +13,30 @@ import (
 // A worker's keys lie in memory for as long as the validator runs. The checker may stop.
 func TestAFlippedBitInAKeyChangesNoSwap(t *testing.T) {
 	hasher := func(c *Checker) reflect.Value { return reflect.ValueOf(c.hasher).Elem() }
-	roundKeys := func(block reflect.Value) *byte { return (*byte)(unsafe.Add(block.Elem().UnsafePointer(), 40)) }
+	version := func(c *Checker) reflect.Value { return hasher(c).FieldByName("versions").Index(0) }
+	roundKeys := func(cipher reflect.Value) *byte {
+		if library := cipher.Elem().FieldByName("library"); !library.IsNil() {
+			return (*byte)(unsafe.Add(library.Elem().UnsafePointer(), 40))
+		}
+		return (*byte)(unsafe.Add(cipher.Elem().FieldByName("rounds").Addr().UnsafePointer(), 40))
+	}
+	// The lanes have their own copy of the key, where there are any.
+	laneKey := func(c *Checker, offset int) *byte {
+		if keyed := version(c).FieldByName("name").Elem().FieldByName("keyed"); !keyed.IsNil() {
+			return (*byte)(unsafe.Add(keyed.UnsafePointer(), offset))
+		}
+		return new(byte)
+	}
 	for name, at := range map[string]func(c *Checker) *byte{
 		"tag": func(c *Checker) *byte { return roundKeys(hasher(c).FieldByName("tag")) },
-		"pad": func(c *Checker) *byte {
-			return roundKeys(hasher(c).FieldByName("versions").Index(0).FieldByName("pad"))
-		},
+		"pad": func(c *Checker) *byte { return roundKeys(version(c).FieldByName("pad")) },
 		"name": func(c *Checker) *byte {
-			mac := hasher(c).FieldByName("versions").Index(0).FieldByName("name").Elem().Elem()
+			mac := version(c).FieldByName("name").Elem().FieldByName("library").Elem().Elem()
 			return (*byte)(unsafe.Add(mac.FieldByName("ipad").UnsafePointer(), 8))
 		},
-		"network": func(c *Checker) *byte { return &c.network[0] },
+		"the inner key of one lane": func(c *Checker) *byte { return laneKey(c, 8) },
+		"the outer key of one lane": func(c *Checker) *byte { return laneKey(c, 512+12) },
+		"network":                   func(c *Checker) *byte { return &c.network[0] },
 	} {
 		t.Run(name, func(t *testing.T) {
 			defer func() {
