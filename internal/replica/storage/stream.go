@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	streamBufferBytes = 32 << 10
+	streamBufferBytes = 256 << 10
 	// maxUnsyncedBytes bounds what a file other than the log leaves unsynced, and so
 	// how long a sync of the log can wait behind it.
 	maxUnsyncedBytes = 1 << 20
