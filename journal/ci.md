@@ -220,3 +220,4 @@ With those changes, on the idle machine and with a new seed, every job passed. T
 
 The next full run failed `TestARevokedNodeIsShutOutUntilItIsMoved`: the map's leader refused a move that a dry run had just allowed. We do not know which replica it found unsound, or why.
 The second reader found the first mend of that test laxer, since it took such refusals for two minutes in silence. As that reader advised, it now takes them for three seconds, and logs the status.
+The test has since got its first form back, and the product was mended: see [bug 380](bugs/380-one-survey-refuses-a-sound-move.md).

@@ -440,17 +440,7 @@ func TestARevokedNodeIsShutOutUntilItIsMoved(t *testing.T) {
 			_, err := c.Kestrel(c.ctx, "change", "move-replica", name, local.Host, "--dry-run")
 			return err == nil
 		})
-		// The map's leader makes a survey of its own, and just three replicas are left. It rightly refuses if one is late.
-		allowed := time.Now()
-		c.await(name+" is moved", func() bool {
-			err := c.Change(c.ctx, "move-replica", name, local.Host)
-			if err != nil && strings.Contains(err.Error(), "are sound, so it cannot spare") && time.Since(allowed) < 3*time.Second {
-				t.Logf("%v: %+v", err, c.Config.Map().Diagnose(c.Reports(c.ctx)))
-				return false
-			}
-			c.check(err)
-			return true
-		})
+		c.check(c.Change(c.ctx, "move-replica", name, local.Host))
 	}
 	c.await("the cluster is whole", func() bool { return c.Whole(c.ctx) })
 }

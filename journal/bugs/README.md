@@ -219,3 +219,4 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [297](297-operator-cannot-list-itself.md) | An operator cannot list its own credential | mended |
 | [305](305-a-flap-keeps-step-with-all-five.md) | A link that flaps in step with a replica's frames keeps all five from electing | mended |
 | [326](326-simulator-seldom-reached-three-planted-bugs.md) | The simulator seldom reached three of its planted bugs | mended |
+| [380](380-one-survey-refuses-a-sound-move.md) | One misleading survey refused a sound move | mended |
