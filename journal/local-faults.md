@@ -123,3 +123,39 @@ wait of 31 s. The outside trials had 6 to 15 evictions and 12 to 19 s on the rel
 - **Evictions are counted from the logs,** since a counter in a node's report is lost when the node is killed.
 - **The chaos test shortens the long absences** to its admission window of 8 s. Its small log has moved on by then.
   With `one-port` it found 644 payments in doubt for over 30 s in its first run, at b6a3db1. That is finding 39 of the outside trials.
+
+## A timeline, and faults of one machine
+
+2027-01-08. Runs from here on are rated for their rate. Earlier local runs had no rating, so compare them with `--rating none`.
+
+A longest wait did not say where the time had gone. And on fifteen machines the worst waits came when one machine failed and left leaders
+at two sites, which no local fault did.
+
+### The timeline
+
+It comes from the nodes' ordinary logs and the generator's answers in tenths of a second. So it needs no special build, and `merge --logs --trouble` makes it for separate machines too.
+Three lines were added to the logs: the first request for pre-votes, the candidacy, and a new coordinator's first confirmation.
+
+- A draft had counters inside the coordinator, behind an environment variable. We left them out, since they would change with every design of flow control.
+- The first confirmation cannot be read off the clients' answers, because a late leader goes on confirming while it is replaced.
+- At first a wait belonged to the timeline in which it ended. A fault that stopped all payments until its end then showed no wait at all. It now belongs where it reached 500 ms.
+
+### The faults
+
+Each site is taken for two machines, with the even and the odd groups. These are the first figures, with the leaders' rules and flow control of 4625184b.
+The real runs are single ones of 6 s, on three cores of a busy machine with AVX-512 IFMA, so they show that the faults work and little more.
+
+| fault | simulator with `--whole`, worst wait | real packets, longest wait |
+|---|---|---|
+| `late-machine` | 1.14 s in 2 seeds | not run |
+| `thin-machine` | **3.25 s** in 2 seeds (seed 7) | 1.99 s at 10,000 a second |
+| `cut-off-machine` | 1.25 s in 2 seeds | not run |
+| `partial-cut` | **2.29 s** in 3 seeds, two of them over 2 s | **4.15 s** at 3,000 a second, with the fault only 2 s long |
+| `busy-host` | | 0.38 s at 3,000 a second |
+| `--change restart` with `two-sites` | | 1.82 s at 3,000 a second, as the leading site restarted |
+
+No sound leader was evicted in any of them. Four clusters that we ran at once on those three cores overloaded them, and gave no usable figure.
+
+A rolling restart waits while a site is lost, as an operator must. Two sites that vanish while a third is restarting would leave no majority, so that case begins the fault between two restarts.
+
+`kestrel-lab faults` now holds the table of bounds. It cannot judge how quickly an overload is refused, because the generator does not time refusals.

@@ -43,7 +43,7 @@ type Timeline struct {
 	// BacklogGoneMS is when the first backlog's last payment was answered. A backlog is of the tenths of a
 	// second whose payments had a p99 of 500 ms or more, and ends at two seconds that have no such tenth.
 	BacklogGoneMS *int64 `json:"backlog_gone_ms,omitempty"`
-	// These describe the longest wait that ended in the timeline.
+	// These describe its longest wait. A wait belongs to the timeline in which it reached 500 ms, or else ended.
 	LongestDueMS      int64  `json:"longest_due_ms"`
 	LongestAnsweredMS int64  `json:"longest_answered_ms"`
 	LongestSite       string `json:"longest_site"`
@@ -151,7 +151,7 @@ func (t *Timeline) addWaits(r *Record, from, to time.Duration) {
 	var longest Wait
 	lastSlow := -1
 	for i, step := range r.Steps {
-		if answered := step.Longest.Answered; answered < from || answered >= to {
+		if when := min(step.Longest.Answered, step.Longest.Due+calmP99MS*time.Millisecond); when < from || when >= to {
 			continue
 		}
 		longest = longer(longest, step.Longest)
