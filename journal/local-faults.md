@@ -143,13 +143,13 @@ Three lines were added to the logs: the first request for pre-votes, the candida
 ### The faults
 
 Each site is taken for two machines, with the even and the odd groups. These are the first figures, with the leaders' rules and flow control of 4625184b.
-The real runs are single ones of 6 s, on three cores of a busy machine with AVX-512 IFMA, so they show that the faults work and little more.
+The real runs are single ones of 4 to 6 s, on three cores of a busy machine with AVX-512 IFMA, so they show that the faults work and little more.
 
 | fault | simulator with `--whole`, worst wait | real packets, longest wait |
 |---|---|---|
-| `late-machine` | 1.14 s in 2 seeds | not run |
+| `late-machine` | 1.14 s in 2 seeds | 1.30 s at 3,000 a second |
 | `thin-machine` | **3.25 s** in 2 seeds (seed 7) | 1.99 s at 10,000 a second |
-| `cut-off-machine` | 1.25 s in 2 seeds | not run |
+| `cut-off-machine` | 1.25 s in 2 seeds | 0.99 s at 3,000 a second |
 | `partial-cut` | **2.29 s** in 3 seeds, two of them over 2 s | **4.15 s** at 3,000 a second, with the fault only 2 s long |
 | `busy-host` | | 0.38 s at 3,000 a second |
 | `--change restart` with `two-sites` | | 1.82 s at 3,000 a second, as the leading site restarted |
@@ -159,3 +159,4 @@ No sound leader was evicted in any of them. Four clusters that we ran at once on
 A rolling restart waits while a site is lost, as an operator must. Two sites that vanish while a third is restarting would leave no majority, so that case begins the fault between two restarts.
 
 `kestrel-lab faults` now holds the table of bounds. It cannot judge how quickly an overload is refused, because the generator does not time refusals.
+That case gives each payment up after two seconds, and counts only those that settled by then. In its one run, 9,000 a second met links that carry 4,500. Only 2,412 settled, and a leader was evicted.
