@@ -2,7 +2,7 @@ package hot
 
 import "unsafe"
 
-// fetch starts to bring two addresses into the cache, and does not wait for them.
+// Fetch starts to bring two addresses into the cache, and does not wait for them.
 //
 //go:noescape
-func fetch(first, second unsafe.Pointer)
+func Fetch(first, second unsafe.Pointer)

@@ -1,7 +1,7 @@
 #include "textflag.h"
 
-// func fetch(first, second unsafe.Pointer)
-TEXT ·fetch(SB), NOSPLIT, $0-16
+// func Fetch(first, second unsafe.Pointer)
+TEXT ·Fetch(SB), NOSPLIT, $0-16
 	MOVQ       first+0(FP), AX
 	MOVQ       second+8(FP), BX
 	PREFETCHT0 (AX)

@@ -4,8 +4,8 @@ package hot
 
 import "unsafe"
 
-// fetch brings two addresses into the cache. Its result keeps the reads from being
+// Fetch brings two addresses into the cache. Its result keeps the reads from being
 // optimised away.
 //
 //go:noinline
-func fetch(first, second unsafe.Pointer) byte { return *(*byte)(first) + *(*byte)(second) }
+func Fetch(first, second unsafe.Pointer) byte { return *(*byte)(first) + *(*byte)(second) }

@@ -30,7 +30,7 @@ func each(t *testing.T, table *Table[record], first, end int, do func(*record) (
 		for i := range batch {
 			batch[i] = random(first + i)
 		}
-		table.Expect(batch...)
+		table.Prefetch(batch)
 		for i := range batch {
 			if _, got := do(&batch[i]); got != want {
 				t.Fatalf("record %d: got %v", first+i, got)
