@@ -164,8 +164,8 @@ func TestMemoryAndJournalStayLevel(t *testing.T) {
 			diskBytes += blob.Size
 		}
 		const most = perSecond * (windowSeconds + bucketSeconds)
-		if journal := diskBytes - s.SealedBytes(); s.Live() > most || len(s.unsaved.close()) > 0 || journal <= 0 || journal > most*putBytes+100 {
-			t.Fatalf("second %d: %d outcomes live, %d chunks unsaved, %d bytes of journal", now, s.Live(), len(s.unsaved.close()), journal)
+		if journal := diskBytes - s.SealedBytes(); s.Live() > most || len(s.unsaved) > 0 || journal <= 0 || journal > most*putBytes+100 {
+			t.Fatalf("second %d: %d outcomes live, %d runs unsaved, %d bytes of journal", now, s.Live(), len(s.unsaved), journal)
 		}
 		if s.SealedBytes() > (keptSeconds+bucketSeconds)*perSecond*18 {
 			t.Fatalf("second %d: %d bytes sealed, so pruning frees none", now, s.SealedBytes())

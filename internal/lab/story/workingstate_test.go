@@ -41,7 +41,7 @@ type workingState struct {
 
 var workingStates = []workingState{
 	{"coordinator", protocol.Node{Role: protocol.Coordinator, Site: leadingSite}, []string{"leader", "term", "Limits", "topology", "ledger.record", "ledger.batches", "ledger.moves", "ledger.goal"}},
-	{"ledger", protocol.Node{Role: protocol.Coordinator, Site: leadingSite}, []string{"ledger.admitted", "ledger.owners", "ledger.homes", "ledger.time", "ledger.audits"}},
+	{"ledger", protocol.Node{Role: protocol.Coordinator, Site: leadingSite}, []string{"ledger.admitted", "ledger.waiting", "ledger.owners", "ledger.homes", "ledger.time", "ledger.audits"}},
 	{"second coordinator", protocol.Node{Role: protocol.Coordinator, Group: 1, Site: leadingSite}, []string{"leader.copying", "leader.proposer"}},
 	{"follower", protocol.Node{Role: protocol.Coordinator, Site: 0}, []string{"ledger.batches"}},
 	{"source", protocol.Node{Role: protocol.Shard, Group: right, Site: leadingSite}, []string{"leader", "record"}},
