@@ -2,6 +2,9 @@ package witness
 
 import (
 	"fmt"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
 
 	"kestrel.example/kestrel/internal/protocol/release"
 	"kestrel.example/kestrel/internal/protocol/wire"
@@ -31,7 +34,20 @@ func (r *Record) Begin(request Request) error {
 	return nil
 }
 
-// Marshal encodes a machine's state at the group's level, for a checkpoint or a digest.
-func (r *Record) Marshal(state func(*wire.Codec)) []byte {
-	return wire.MarshalAt(r.Level(), nil, state)
+// Marshal encodes a machine's state at the group's level, for a checkpoint.
+func (r *Record) Marshal(state func(*wire.Codec)) []byte { return slices.Clone(r.encode(state)) }
+
+// DigestOf returns a checksum of what [Record.Marshal] would.
+func (r *Record) DigestOf(state func(*wire.Codec)) uint64 { return xxhash.Sum64(r.encode(state)) }
+
+// maxScratchBytes bounds the memory that is kept for encoding. It is several times the batches in flight at the peak.
+const maxScratchBytes = 16 << 20
+
+// encode returns bytes that hold until it is next called.
+func (r *Record) encode(code func(*wire.Codec)) []byte {
+	encoded := wire.MarshalAt(r.Level(), r.scratch, code)
+	if cap(encoded) <= maxScratchBytes {
+		r.scratch = encoded[:0]
+	}
+	return encoded
 }

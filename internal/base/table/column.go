@@ -11,8 +11,8 @@ import (
 // A search is a chain of cache misses: the part, its list of index pages, the buckets, its list of record pages, and the
 // record. Here each link is taken for a stride of records at once, so that the misses overlap, and nothing is worked out twice.
 
-// stride is how many searches wait for memory together.
-const stride = 32
+// stride is how many searches wait for memory together. Packing a part needs as many as it has gaps.
+const stride = maxHoles
 
 // Absent stands for the position of a record that is not there.
 const Absent = ^uint32(0)

@@ -62,6 +62,9 @@ func Items[T any](items []T) Sum {
 // It does not look into maps, strings, functions or interfaces.
 func Deep[T any](v *T) Sum { return shapeOf(reflect.TypeFor[T]()).sum(unsafe.Pointer(v), 1) }
 
+// bytesAt may span values that are neighbours only by chance.
+//
+//go:nocheckptr
 func bytesAt(at unsafe.Pointer, n uintptr) Sum {
 	return Sum(xxhash.Sum64(unsafe.Slice((*byte)(at), n)))
 }
@@ -105,20 +108,36 @@ func (s *shape) addReferences(t reflect.Type, offset uintptr) {
 	}
 }
 
-// sum covers n values that lie side by side.
+// sum covers n values that lie side by side. Lists that follow each other in memory, as the hashes of a batch do, are summed as one.
 func (s *shape) sum(first unsafe.Pointer, n int) Sum {
 	if first == nil || n == 0 {
 		return 0
 	}
 	sum := bytesAt(first, uintptr(n)*s.size)
-	for _, r := range s.references {
-		for i := range uintptr(n) {
+	var run unsafe.Pointer
+	var runBytes uintptr
+	for i := uintptr(0); i < uintptr(n) && len(s.references) > 0; i++ {
+		for _, r := range s.references {
 			at, items := unsafe.Add(first, i*s.size+r.offset), 1
 			if r.isSlice {
 				items = len(*(*[]byte)(at))
 			}
-			sum = sum.And(r.to.sum(*(*unsafe.Pointer)(at), items))
+			switch to := *(*unsafe.Pointer)(at); {
+			case to == nil || items == 0:
+			case len(r.to.references) > 0:
+				sum = sum.And(r.to.sum(to, items))
+			case uintptr(to) == uintptr(run)+runBytes:
+				runBytes += uintptr(items) * r.to.size
+			default:
+				if run != nil {
+					sum = sum.And(bytesAt(run, runBytes))
+				}
+				run, runBytes = to, uintptr(items)*r.to.size
+			}
 		}
+	}
+	if run != nil {
+		sum = sum.And(bytesAt(run, runBytes))
 	}
 	return sum
 }
