@@ -22,3 +22,10 @@ The 30 MiB more at a restart is about the size of the one buffer into which blob
 
 A shard at its limit opens with each merge and closes with the next split, so its alert looks back five minutes.
 `TestAFullShardRaisesAnAlarmAndOpensOnceCoinsAreMerged` follows one through filling, a restart and merging, on real processes.
+
+## The cgroup's limit
+
+2027-01-08. The five replicas hold the same coins. So if containers allowed less than the cluster file said, the kernels would kill all five at one size, and again at each start.
+A replica now takes the lower of the two limits when it starts, and the group goes by the middle one of those, as before. Refusing to start was the other option. It would
+turn a slip that still leaves room into an outage. The limit is read by `automemlimit`, which knows both versions of cgroups and the limits of parents.
+A cgroup that several nodes share is counted in full by each. The choice has a unit test. We did not fill a shard under a real cgroup.

@@ -1,7 +1,11 @@
 package node
 
 import (
+	"errors"
+	"math"
 	"runtime/debug"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
 
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/shard"
@@ -25,6 +29,24 @@ func shareMemory(limitBytes int64) shardMemory {
 	}
 	reserve := min(limitBytes/2, shardReserveBytes)
 	return shardMemory{limitBytes - reserve, max(reserve, leastReserveBytes)}
+}
+
+// shardLimitBytes returns the memory limit of the node's cluster file, or that of its cgroup if that is lower. The five replicas hold
+// the same coins, so kernels that were left to enforce the lower limit would kill all of them at once, and again at every start.
+func (n *node) shardLimitBytes(fromCgroup func() (uint64, error)) int64 {
+	own := n.Cluster.Tunables.ShardMemoryLimitBytes
+	cgroup, err := fromCgroup()
+	switch {
+	case errors.Is(err, memlimit.ErrNoLimit), errors.Is(err, memlimit.ErrNoCgroup), errors.Is(err, memlimit.ErrCgroupsNotSupported):
+	case err != nil:
+		n.Log.Warn("cannot read the cgroup's memory limit: make sure that shard_memory_limit_bytes is no higher", "error", err)
+	case own == 0 && cgroup < math.MaxInt64:
+		return int64(cgroup)
+	case cgroup < uint64(own):
+		n.Log.Warn("the cgroup allows less memory than shard_memory_limit_bytes, so the shard goes by the cgroup's limit", "bytes", cgroup)
+		return int64(cgroup)
+	}
+	return own
 }
 
 // limits give an audit's view half of the reserve.
