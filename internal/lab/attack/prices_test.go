@@ -42,6 +42,7 @@ func BenchmarkWhatHasAPrice(b *testing.B) {
 	connection := r.http("")
 	connection.Timeout = 0
 	provider := apiconnect.NewProviderServiceClient(connection, "https://"+r.api(validatorB))
+	inJSON := apiconnect.NewProviderServiceClient(connection, "https://"+r.api(validatorB), connect.WithProtoJSON())
 	post := func(c *http.Client, method, body string) {
 		if answer := r.post(c, method, "application/json", []byte(body)); !strings.HasPrefix(answer, "200") {
 			b.Error(answer)
@@ -55,6 +56,43 @@ func BenchmarkWhatHasAPrice(b *testing.B) {
 			}
 			must(provider.Outcomes(b.Context(), connect.NewRequest(&api.OutcomesRequest{Refs: refs})))
 		})
+	}
+	// These check every answer. They ask about the purchases, once those have settled.
+	var refs []*api.Ref
+	var made []*api.Coin
+	for _, raw := range good[:api.MaxRequestItems] {
+		var p money.Payment
+		ref := must(p.Decode(raw))
+		refs, made = append(refs, api.NewRef(ref)), append(made, api.NewCoin(p.Coin(ref.ID(p.Network), 0)))
+	}
+	expect := func(right bool) {
+		if !right {
+			b.Error("an answer is wrong")
+		}
+	}
+	outcomes := func(c apiconnect.ProviderServiceClient, calls, each int) func() {
+		return func() {
+			inTurns(calls, func() {
+				got := must(c.Outcomes(b.Context(), connect.NewRequest(&api.OutcomesRequest{Refs: refs[rand.N(len(refs)-each+1):][:each]}))).Msg.Outcomes
+				expect(len(got) == each && !slices.ContainsFunc(got, func(o *api.Outcome) bool { return o.Reason != api.Reason_REASON_SETTLED }))
+			})
+		}
+	}
+	lookUp := func(c apiconnect.ProviderServiceClient, calls, each int) func() {
+		return func() {
+			inTurns(calls, func() {
+				got := must(c.Coins(b.Context(), connect.NewRequest(&api.CoinsRequest{Coins: made[rand.N(len(made)-each+1):][:each]}))).Msg.States
+				expect(slices.Equal(got, slices.Repeat([]api.CoinState{api.CoinState_COIN_STATE_UNSPENT}, each)))
+			})
+		}
+	}
+	submit := func(c apiconnect.ProviderServiceClient, calls int) func() {
+		return func() {
+			inTurns(calls, func() {
+				got := must(c.Submit(b.Context(), connect.NewRequest(&api.SubmitRequest{Payment: good[rand.N(len(good))]})))
+				expect(got.Msg.Reason == api.Reason_REASON_SETTLED)
+			})
+		}
 	}
 	// cores returns what the validator and the cluster use while something is done, and for how many seconds.
 	cores := func(do func()) (validator, all, seconds float64) {
@@ -74,6 +112,16 @@ func BenchmarkWhatHasAPrice(b *testing.B) {
 		{"repeat", payments, func() { r.stream(provider, good, 100, api.Reason_REASON_SETTLED) }},
 		{"rejection", payments, func() { r.stream(provider, rivals, 100, api.Reason_REASON_INPUT_ABSENT) }},
 		{"question", payments, func() { ask(r.c.Info().Expiry()) }},
+		{"Submit of a repeat", 5000, submit(provider, 5000)},
+		{"Submit of a repeat in JSON", 5000, submit(inJSON, 5000)},
+		{"Outcomes of 1", 5000, outcomes(provider, 5000, 1)},
+		{"Outcomes of 1 in JSON", 5000, outcomes(inJSON, 5000, 1)},
+		{"outcome among 2048", callers * 2048, outcomes(provider, callers, 2048)},
+		{"outcome among 1024 in JSON", callers * 1024, outcomes(inJSON, callers, 1024)},
+		{"Coins of 1", 5000, lookUp(provider, 5000, 1)},
+		{"Coins of 1 in JSON", 5000, lookUp(inJSON, 5000, 1)},
+		{"coin among 2048", callers * 2048, lookUp(provider, callers, 2048)},
+		{"coin among 1024 in JSON", callers * 1024, lookUp(inJSON, callers, 1024)},
 		{"call of Info", 20_000, func() { inTurns(20_000, func() { post(connection, "Info", "{}") }) }},
 		{"message", 200_000, func() { r.stream(provider, make([][]byte, 200_000), 1, api.InvalidReason(money.Malformed)) }},
 		{"4096 bytes of JSON", 30_000, func() { inTurns(300, func() { post(connection, "Submit", padded) }) }},
@@ -96,9 +144,10 @@ func BenchmarkWhatHasAPrice(b *testing.B) {
 	}
 }
 
-// inTurns has twenty callers do something n times between them.
+const callers = 100
+
+// inTurns has many callers do something n times between them.
 func inTurns(n int, do func()) {
-	const callers = 20
 	var all sync.WaitGroup
 	for range callers {
 		all.Go(func() {

@@ -15,17 +15,20 @@ import (
 // to the provider's rate limit (an [allowance]) and to its fair share (a [record]).
 //
 // One table serves every processor, since a provider cannot know which it will meet.
-// journal/signatures.md compares each price with its cost, with and without AVX-512 IFMA.
+// journal/validator-cpu.md compares each price with its cost, with and without AVX-512 IFMA.
 
-// The prices of traffic, which are charged before anything is decoded.
+// The prices of traffic, which are charged before anything is decoded. A call costs about four payments, but a provider
+// must be able to reach its limit with a call for each. So a unit of traffic buys about 250 µs of a validator's time, at most.
 const (
-	// BytePrice is for each byte read from a connection. It is what JSON costs to decode, and
+	// BytePrice is for each byte read from a connection. It is more than JSON costs to decode, and
 	// lets a provider send eight times its limit and still have the excess refused promptly.
 	BytePrice = 1.0 / 4096
 	// CallPrice is for each call.
-	CallPrice = 1.0 / 8
+	CallPrice = 1.0 / 2
+	// InfoPrice is for a call of Info besides, whose answer is large.
+	InfoPrice = 1.0 / 2
 	// ConnectionPrice is for the handshake, and for what was read before the caller was known.
-	ConnectionPrice = 4
+	ConnectionPrice = 12
 )
 
 // MessagePrice is the price of reading one message of a stream, even if all its items are refused.
@@ -64,7 +67,7 @@ const (
 	// leastTraffic lets a provider with a very low limit still keep streams open and be refused.
 	leastTraffic = 64
 	// trafficPerCore is the limit on the traffic of a caller that has no other. It is the bytes of about
-	// 120,000 purchases a second, which is more than a core can take even with AVX-512 IFMA.
+	// 120,000 purchases a second, which is about what a core can take with AVX-512 IFMA.
 	trafficPerCore = 12_000
 	// TrafficBurst lets any provider send a message of the largest size at once.
 	TrafficBurst = 2 * api.MaxRequestBytes * BytePrice
