@@ -22,8 +22,7 @@ import (
 // providerService implements [apiconnect.ProviderServiceHandler].
 type providerService struct{ *Gateway }
 
-func (s providerService) Info(ctx context.Context, _ *connect.Request[api.InfoRequest]) (*connect.Response[api.InfoResponse], error) {
-	s.chargeTraffic(callOf(ctx).account, intake.InfoPrice)
+func (s providerService) Info(context.Context, *connect.Request[api.InfoRequest]) (*connect.Response[api.InfoResponse], error) {
 	c, m := s.config.Cluster, s.config.Cluster.Map()
 	addressOf := func(n protocol.Node) string {
 		endpoint := c.Resolve(n, m.Nodes[n])

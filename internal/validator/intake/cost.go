@@ -23,10 +23,10 @@ const (
 	// BytePrice is for each byte read from a connection. It is more than JSON costs to decode, and
 	// lets a provider send eight times its limit and still have the excess refused promptly.
 	BytePrice = 1.0 / 4096
-	// CallPrice is for each call.
+	// CallPrice is for a call of any method but Info.
 	CallPrice = 1.0 / 2
-	// InfoPrice is for a call of Info besides, whose answer is large.
-	InfoPrice = 1.0 / 2
+	// InfoPrice is for a call of Info, whose answer is large.
+	InfoPrice = 1
 	// ConnectionPrice is for the handshake, and for what was read before the caller was known.
 	ConnectionPrice = 12
 )
