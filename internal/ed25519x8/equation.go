@@ -12,6 +12,9 @@ const (
 	// MaxEquationClaims keeps an equation's points in the second-level cache.
 	MaxEquationClaims = 2048
 
+	// AddClaims is how many claims [Equation.Add] decodes side by side.
+	AddClaims = 2 * Lanes
+
 	maxDigit = 128
 	// coefficientBytes is the length of each claim's random coefficient.
 	coefficientBytes = 16
@@ -30,7 +33,7 @@ const (
 // Its zero value is empty, and is for one goroutine at a time. It takes a megabyte.
 type Equation struct {
 	// The fields down to rows are each a whole number of cache lines, and the allocator aligns the first.
-	reader
+	readers        [2]reader
 	running, total point
 	atLeast        [maxDigit + 1]point // see addWindows
 	scalars        [MaxEquationClaims / Lanes]struct{ k, s wides }
@@ -38,7 +41,7 @@ type Equation struct {
 	// The sum has a term for each point: -A and -R of the first claim, then those of the second, and so on.
 	rows   [maxTerms]row
 	digits [32 / Lanes][maxTerms]uint64 // of its scalar, in base 256 and with 128 added to each
-	order  [maxTerms][Lanes]uint16      // see sort
+	order  [Lanes][maxTerms]uint16      // see sort
 	random [MaxEquationClaims * coefficientBytes]byte
 
 	claims    int  // counting empty lanes
@@ -53,25 +56,42 @@ func (e *Equation) Add(claims []Claim) {
 			e.selfTest()
 		}
 	}
-	for some := range slices.Chunk(claims, Lanes) {
+	for some := range slices.Chunk(claims, AddClaims) {
 		e.add(some)
 	}
 }
 
 func (e *Equation) add(claims []Claim) {
-	e.load(claims)
-	hash(&e.digest, &e.hashed)
-	odd, sound := e.split()
-	sound &= e.decoder.decode(&e.points, [2]mask{^odd[0], ^odd[1]})
-	e.malformed = e.malformed || sound != allLanes
+	readers := e.readers[:(len(claims)+Lanes-1)/Lanes]
+	var odd [len(e.readers)][2]mask
+	var sound [len(e.readers)]mask
+	var ladders [len(e.readers)]*ladder
+	for i := range readers {
+		r := &readers[i]
+		r.load(claims[i*Lanes:])
+		hash(&r.digest, &r.hashed)
+		odd[i], sound[i] = r.split()
+		r.decoder.begin()
+		ladders[i] = &r.decoder.ladder
+	}
+	raise(ladders[:len(readers)]...)
+	for i := range readers {
+		r := &readers[i]
+		sound[i] &= r.decoder.finish(&r.points, [2]mask{^odd[i][0], ^odd[i][1]})
+		e.malformed = e.malformed || sound[i] != allLanes
+		e.keep(r)
+	}
+}
+
+func (e *Equation) keep(r *reader) {
 	kept := &e.scalars[e.claims/Lanes]
-	kept.k, kept.s = e.k, e.s
-	for i := range e.points {
+	kept.k, kept.s = r.k, r.s
+	for i := range r.points {
 		var rows [Lanes]*row
 		for lane := range rows {
 			rows[lane] = &e.rows[2*(e.claims+lane)+i]
 		}
-		saveRows(&e.points[i], &rows)
+		saveRows(&r.points[i], &rows)
 	}
 	e.claims += Lanes
 }
@@ -157,26 +177,36 @@ func (e *Equation) sum(terms int) {
 // A lane adds up the points in order of their digits' size, the largest first. On the way it notes, for each d, the sum
 // of those whose digit is at least d. A point with digit d is in d of those sums, so together they are the window's.
 func (e *Equation) addWindows(digits []uint64, stride int) {
-	ends := e.sort(digits, stride)
+	var ends [Lanes][maxDigit + 1]uint16
+	var digit [Lanes]int // the size whose end comes next
+	for lane := range ends {
+		sort(&e.order[lane], &ends[lane], digits, stride, uint(8*lane))
+		digit[lane] = maxDigit
+	}
 	e.running.setIdentity()
 	var rows [Lanes]*row
-	var noted [Lanes]int // how many of its sums
-	for step, left := 0, Lanes*maxDigit; ; step++ {
-		var negate mask
-		for lane := range rows {
-			for ; noted[lane] < maxDigit && int(ends[lane][maxDigit-noted[lane]]) == step; noted[lane]++ {
-				e.atLeast[maxDigit-noted[lane]].copyLane(&e.running, lane)
-				left--
+	for step := 0; ; {
+		pause := maxTerms
+		for lane := range digit {
+			for ; digit[lane] > 0 && int(ends[lane][digit[lane]]) == step; digit[lane]-- {
+				e.atLeast[digit[lane]].copyLane(&e.running, lane)
+			}
+			if digit[lane] > 0 {
+				pause = min(pause, int(ends[lane][digit[lane]]))
 			}
 		}
-		if left == 0 {
+		if pause == maxTerms {
 			break
 		}
-		for lane, term := range &e.order[step] {
-			rows[lane] = &e.rows[term>>1]
-			negate |= mask(term&1) << lane
+		for ; step < pause; step++ {
+			var negate mask
+			for lane := range rows {
+				term := e.order[lane][step]
+				rows[lane] = &e.rows[term>>1]
+				negate |= mask(term&1) << lane
+			}
+			addAffineRows(&e.running, &rows, negate)
 		}
-		addAffineRows(&e.running, &rows, negate)
 	}
 	var saved [Lanes]row
 	rows = rowsOf(&saved)
@@ -186,28 +216,27 @@ func (e *Equation) addWindows(digits []uint64, stride int) {
 	}
 }
 
-// sort lists the terms for each lane in e.order, from the largest digit to the smallest. An entry is twice the term's
-// number, and one more if its digit is negative. It returns, for each lane and each d, how many have a digit of size d or more.
-func (e *Equation) sort(digits []uint64, stride int) (ends [Lanes][maxDigit + 1]uint16) {
+// sort lists one window's terms in order, from the largest digit to the smallest. An entry is twice the term's
+// number, and one more if its digit is negative. It sets each ends[d] to how many have a digit of size d or more.
+func sort(order *[maxTerms]uint16, ends *[maxDigit + 1]uint16, digits []uint64, stride int, shift uint) {
+	shift &= 63
+	var next [256]uint16 // for each digit, first how many terms have it, and then where the next of them goes
 	for term := 0; term < len(digits); term += stride {
-		for lane, word := 0, digits[term]; lane < Lanes; lane, word = lane+1, word>>8 {
-			ends[lane][abs(int(uint8(word))-maxDigit)]++
-		}
+		next[uint8(digits[term]>>shift)]++
 	}
-	for lane := range ends {
-		var start uint16
-		for d := maxDigit; d >= 0; d-- {
-			ends[lane][d], start = start, start+ends[lane][d]
+	var end uint16
+	for d := maxDigit; d >= 0; d-- {
+		next[maxDigit-d], end = end, end+next[maxDigit-d]
+		if d > 0 && d < maxDigit {
+			next[maxDigit+d], end = end, end+next[maxDigit+d]
 		}
+		ends[d] = end
 	}
 	for term := 0; term < len(digits); term += stride {
-		for lane, word := 0, digits[term]; lane < Lanes; lane, word = lane+1, word>>8 {
-			next := &ends[lane][abs(int(uint8(word))-maxDigit)]
-			e.order[*next][lane] = uint16(2*term) | uint16(^uint8(word)>>7)
-			*next++
-		}
+		digit := uint8(digits[term] >> shift)
+		order[next[digit]] = uint16(2*term) | uint16(^digit>>7)
+		next[digit]++
 	}
-	return ends
 }
 
 func (p *point) copyLane(from *point, lane int) {

@@ -68,32 +68,50 @@ func (e *element) isZero() mask {
 	return zero
 }
 
-// squareAndMul sets out to a^(2^n) * b, where n > 0 and out is not b.
-func (out *pair) squareAndMul(a *pair, n int, b *pair) {
-	squareBoth(out, a)
-	for range n - 1 {
-		squareBoth(out, out)
-	}
-	out.mul(out, b)
-}
-
 func (out *pair) mul(a, b *pair) {
 	mul(&out[0], &a[0], &b[0])
 	mul(&out[1], &a[1], &b[1])
 }
 
-// powerForRoot sets out to a^((p-5)/8). In binary, that exponent is 250 ones, a zero and a one.
-func (out *pair) powerForRoot(a *pair, scratch *[3]pair) {
-	s, t, u := &scratch[0], &scratch[1], &scratch[2]
-	s.squareAndMul(a, 1, a)   // 2 ones
-	t.squareAndMul(s, 2, s)   // 4
-	s.squareAndMul(t, 1, a)   // 5
-	t.squareAndMul(s, 5, s)   // 10
-	u.squareAndMul(t, 10, t)  // 20
-	t.squareAndMul(u, 5, s)   // 25
-	s.squareAndMul(t, 25, t)  // 50
-	u.squareAndMul(s, 50, s)  // 100
-	s.squareAndMul(u, 25, t)  // 125
-	t.squareAndMul(s, 125, s) // 250
-	out.squareAndMul(t, 2, a)
+// A ladder is a pair, the room to work in, and then that pair to the power (p-5)/8.
+type ladder [5]pair
+
+// The places in a ladder.
+const (
+	base = iota
+	tempS
+	tempT
+	tempU
+	raised
+)
+
+// powerSteps each set out to a^(2^n) * b. In binary, the exponent that they reach is 250 ones, a zero and a one.
+var powerSteps = [...]struct{ out, a, n, b int }{
+	{tempS, base, 1, base},     // 2 ones
+	{tempT, tempS, 2, tempS},   // 4
+	{tempS, tempT, 1, base},    // 5
+	{tempT, tempS, 5, tempS},   // 10
+	{tempU, tempT, 10, tempT},  // 20
+	{tempT, tempU, 5, tempS},   // 25
+	{tempS, tempT, 25, tempT},  // 50
+	{tempU, tempS, 50, tempS},  // 100
+	{tempS, tempU, 25, tempT},  // 125
+	{tempT, tempS, 125, tempS}, // 250
+	{raised, tempT, 2, base},
+}
+
+// raise climbs some ladders. Each square waits for the one before it, so two ladders take under one and a half times as long as one.
+func raise(ladders ...*ladder) {
+	for _, step := range &powerSteps {
+		from := step.a
+		for range step.n {
+			for _, p := range ladders {
+				squareBoth(&p[step.out], &p[from])
+			}
+			from = step.out
+		}
+		for _, p := range ladders {
+			p[step.out].mul(&p[step.out], &p[step.b])
+		}
+	}
 }

@@ -17,30 +17,39 @@ func (p *point) isIdentity() mask {
 // A decoder finds two points in each lane from their encodings. As ZIP-215 requires,
 // it takes a y that is not below p, and an x of zero with either sign.
 type decoder struct {
-	x, y, u, v, uv pair
-	scratch        [3]pair
+	y, u, v pair
+	ladder  ladder
 }
 
 // decode returns the lanes in which both points exist. It takes their y from d.y,
 // and odd says in which lanes each x is to be odd. The points have denominators of 1.
 func (d *decoder) decode(points *[2]point, odd [2]mask) mask {
-	// x² = u/v. If that has a root, then u(uv)^((p-5)/8) is a root of either it or its negative.
+	d.begin()
+	raise(&d.ladder)
+	return d.finish(points, odd)
+}
+
+// begin is the part of decode before the power. x² = u/v. If that has a root, then u(uv)^((p-5)/8) is a root of either it or its negative.
+func (d *decoder) begin() {
 	squareBoth(&d.u, &d.y)
-	for i := range points {
+	for i := range d.u {
 		mul(&d.v[i], &d.u[i], curveD)
 		add(&d.v[i], &d.v[i], one)
 		sub(&d.u[i], &d.u[i], one)
 	}
-	d.uv.mul(&d.u, &d.v)
-	d.x.powerForRoot(&d.uv, &d.scratch)
-	d.x.mul(&d.x, &d.u)
-	vxx, t := &d.scratch[0], &d.scratch[1][0]
-	squareBoth(vxx, &d.x)
+	d.ladder[base].mul(&d.u, &d.v)
+}
+
+// finish is the part of decode after the power.
+func (d *decoder) finish(points *[2]point, odd [2]mask) mask {
+	roots, vxx, t := &d.ladder[raised], &d.ladder[tempS], &d.ladder[tempT][0]
+	roots.mul(roots, &d.u)
+	squareBoth(vxx, roots)
 	vxx.mul(vxx, &d.v)
 
 	exist := allLanes
 	for i := range points {
-		p, x := &points[i], &d.x[i]
+		p, x := &points[i], &roots[i]
 		sub(t, &vxx[i], &d.u[i])
 		isRoot := t.isZero()
 		add(t, &vxx[i], &d.u[i])
@@ -76,11 +85,14 @@ func rowsOf(lanes *[Lanes]row) (rows [Lanes]*row) {
 
 // divide makes p's denominators 1. The inverse of a is a^(p-2), and p-2 is 8(p-5)/8 + 3.
 func (p *point) divide() {
-	var inverse pair
-	denominators := pair{p.g, p.f}
-	inverse.powerForRoot(&denominators, new([3]pair))
-	inverse.squareAndMul(&inverse, 2, &denominators)
-	inverse.squareAndMul(&inverse, 1, &denominators)
+	w := ladder{base: {p.g, p.f}}
+	raise(&w)
+	inverse := &w[raised]
+	squareBoth(inverse, inverse)
+	for range 2 {
+		squareBoth(inverse, inverse)
+		inverse.mul(inverse, &w[base])
+	}
 	mul(&p.e, &p.e, &inverse[0])
 	mul(&p.h, &p.h, &inverse[1])
 	p.f, p.g = *one, *one

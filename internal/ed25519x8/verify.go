@@ -150,7 +150,7 @@ func (v *Verifier) combine(a, b, c *wides) {
 		c.get(lane).add(wide{halves, halves, halves, halves}).put(&v.bytes[lane])
 	}
 
-	base := &baseMultiples().rows
+	table := &baseMultiples().rows
 	for place := max(digits[0], digits[1]) - 1; ; place-- {
 		for i := range digits {
 			if place < digits[i] {
@@ -158,8 +158,8 @@ func (v *Verifier) combine(a, b, c *wides) {
 			}
 		}
 		if place < 32 && place%2 == 0 {
-			v.addBaseMultiple(&base[0], place/2)
-			v.addBaseMultiple(&base[1], place/2+16)
+			v.addBaseMultiple(&table[0], place/2)
+			v.addBaseMultiple(&table[1], place/2+16)
 		}
 		if place == 0 {
 			return
