@@ -67,7 +67,7 @@ func addNewAnchorsFlag(cmd *cobra.Command) *siteAnchors {
 
 // bundle gives a new replica the place that the flag names, or else the one that its site has chosen.
 func (a *siteAnchors) bundle(cmd *cobra.Command, o operator, bundle *cluster.Cluster, replica protocol.Node) error {
-	if site := replica.Site; a[site] == "" && replica.Role != protocol.Validator {
+	if site := replica.Site; a[site] == "" && replica.Role.HasLog() {
 		ctx, cancel := context.WithTimeout(cmd.Context(), surveyTimeout)
 		defer cancel()
 		if places := health.AnchorPlaces(o.nodes.GatherSite(ctx, site))[site]; len(places) == 1 && a[site].Set(places[0]) == nil {
@@ -107,7 +107,7 @@ that leave "data" or a directory count again only once the other sites have prov
 			return err
 		}
 		replicas := slices.DeleteFunc(c.NodesHere(), func(n protocol.Node) bool {
-			return n.Role == protocol.Validator || *site != "" && *site != n.Site.String() || *name != "" && *name != n.String()
+			return !n.Role.HasLog() || *site != "" && *site != n.Site.String() || *name != "" && *name != n.String()
 		})
 		if len(replicas) == 0 {
 			return fmt.Errorf("%s has no such replica: run this on the replicas' host, and check --cluster, --site and --name", filepath.Join(c.Dir(), "nodes"))

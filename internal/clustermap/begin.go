@@ -25,6 +25,7 @@ const (
 func (m *Map) NewNodes(role protocol.Role, groups int) ([]protocol.Node, error) {
 	first := map[protocol.Role]int{
 		protocol.Validator: int(m.NextValidator), protocol.Coordinator: len(m.Topology.Coordinators), protocol.Shard: int(m.NextShard),
+		protocol.Checker: int(m.NextChecker),
 	}[role]
 	for node := range m.Nodes {
 		if node.Role == role {
@@ -106,19 +107,24 @@ func (m *Map) shrinkGoal(going []uint16, reports []health.Report) error {
 
 // RemoveValidator begins to remove the validator with a number from every site.
 func (m *Map) RemoveValidator(group uint16, reports []health.Report) (*Job, error) {
-	job, err := m.beginRemoval("remove", Leaving, protocol.Validator, group)
+	return m.removeEverywhere(protocol.Validator, group, reports)
+}
+
+// removeEverywhere begins to remove a validator or a checker from every site, if each keeps another that is ready.
+func (m *Map) removeEverywhere(role protocol.Role, group uint16, reports []health.Report) (*Job, error) {
+	job, err := m.beginRemoval("remove", Leaving, role, group)
 	if err != nil {
 		return nil, err
 	}
 	var served protocol.SiteSet
 	for _, node := range m.InService() {
-		if node.Role == protocol.Validator && isReady(node, reports) {
+		if node.Role == role && !m.stamping(node) && isReady(node, reports) {
 			served |= protocol.SetOf(node.Site)
 		}
 	}
 	for site := range protocol.Site(protocol.Sites) {
 		if !served.Has(site) {
-			return nil, fmt.Errorf("site %s would have no validator that is ready: add or mend one first", site)
+			return nil, fmt.Errorf("site %s would have no %s that is ready: add or mend one first", site, role)
 		}
 	}
 	return job, nil
@@ -163,7 +169,7 @@ func maySwap(node protocol.Node, status health.Status) error {
 	if slices.Contains(sound, node.Site) {
 		needed = protocol.Sites
 	}
-	if node.Role != protocol.Validator && len(sound) < needed {
+	if node.Role.HasLog() && len(sound) < needed {
 		return fmt.Errorf("only %d replicas of %s are sound, so it cannot spare %s: mend the others first", len(sound), health.GroupName(node), node)
 	}
 	return nil
@@ -224,7 +230,7 @@ func (m *Map) CallOff(number uint64, facts Facts) (*Job, error) {
 	switch {
 	case job.CalledOff || job.Step == Done:
 		return nil, fmt.Errorf("job %d has nothing left to call off", number)
-	case job.Step == Starting:
+	case job.Step == Starting || job.Step == Stamping:
 		m.remove(job)
 	case job.Step == Swapping && mayHaveTheVote(job, m.Diagnose(facts.Reports), facts):
 		return nil, fmt.Errorf("job %d is too far on to be called off, since a new host may already have its replica's vote: wait for it", number)

@@ -33,7 +33,7 @@ type Verb string
 // The verbs, each with the fields of [Command] that it reads. All but the last three are for operators.
 const (
 	Add       Verb = "add"        // Endpoints, of the nodes that [Map.NewNodes] names
-	Remove    Verb = "remove"     // Role and Group, of a shard or a validator
+	Remove    Verb = "remove"     // Role and Group, of a shard, a validator or a checker
 	Move      Verb = "move"       // Endpoints
 	CallOff   Verb = "call-off"   // Job
 	Accept    Verb = "accept"     // Provider and Serial
@@ -203,10 +203,10 @@ func (c Command) carryOut(m *Map) (err error) {
 		switch c.Role {
 		case protocol.Shard:
 			_, err = m.DrainShard(c.Group, reports)
-		case protocol.Validator:
-			_, err = m.RemoveValidator(c.Group, reports)
+		case protocol.Validator, protocol.Checker:
+			_, err = m.removeEverywhere(c.Role, c.Group, reports)
 		default:
-			err = errors.New("only shards and validators can be removed")
+			err = errors.New("only shards, validators and checkers can be removed")
 		}
 	case Move:
 		if err := c.checkFree(m); err != nil {
@@ -245,7 +245,7 @@ func (c Command) carryOut(m *Map) (err error) {
 func (c Command) checkNew(m *Map) error {
 	nodes := sorted(c.Endpoints)
 	if len(nodes) == 0 || nodes[0].Role == protocol.Map {
-		return errors.New("name new validators, coordinators or shards")
+		return errors.New("name new validators, checkers, coordinators or shards")
 	}
 	role, groups := nodes[0].Role, len(nodes)/protocol.Sites
 	next, err := m.NewNodes(role, groups)

@@ -57,7 +57,7 @@ func (e Endpoint) Ports() []int {
 	return []int{e.PeerPort, e.AdminPort, e.APIPort}
 }
 
-// CheckNodes requires a group of each role, a node of each group at every site, and ports of its own for each node.
+// CheckNodes requires a group of each role but that of checker, a node of each group at every site, and ports of its own for each node.
 func CheckNodes(nodes map[protocol.Node]Endpoint) error {
 	users, roles := addresses{}, map[protocol.Role]bool{}
 	for _, node := range sorted(nodes) {
@@ -81,6 +81,7 @@ func CheckNodes(nodes map[protocol.Node]Endpoint) error {
 
 // CheckSites returns an error if a new endpoint would have a host serve one more site than it does, since its loss would
 // count as theirs together. A trial cluster keeps the shared hosts that it was founded with, and may use loopback freely.
+// It also applies [CheckCheckers].
 func CheckSites(added map[protocol.Node]Endpoint, inUse ...map[protocol.Node]Endpoint) error {
 	served := map[string]protocol.SiteSet{}
 	for _, nodes := range inUse {
@@ -98,7 +99,7 @@ func CheckSites(added map[protocol.Node]Endpoint, inUse ...map[protocol.Node]End
 		}
 		served[endpoint.machine()] |= protocol.SetOf(node.Site)
 	}
-	return nil
+	return CheckCheckers(added, inUse...)
 }
 
 // machine is the same for all spellings of one name or of one address.

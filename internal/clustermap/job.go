@@ -36,12 +36,13 @@ type Job struct {
 // A Step is how far a job has come.
 type Step string
 
-// New groups are Starting and then, unless they are validators, Announcing and Spreading. A shard that is to
-// go is Draining, and a validator Leaving. Nodes that move are Copying, Swapping, and then Joining. A [Cut] is Waiting.
+// New nodes are Starting. Then groups are Announcing and Spreading, and checkers are Stamping. A shard that is to
+// go is Draining, and a validator or a checker Leaving. Nodes that move are Copying, Swapping, and then Joining. A [Cut] is Waiting.
 const (
 	Starting   Step = "starting"   // until all five nodes of each new group are ready
 	Announcing Step = "announcing" // until every node that answers knows of them
 	Spreading  Step = "spreading"  // until the groups have reached the goal
+	Stamping   Step = "stamping"   // until validators have had time to use them, and then stamps are required
 	Draining   Step = "draining"   // likewise, and then the shard is removed
 	Leaving    Step = "leaving"    // until providers have had time to learn of it
 	Copying    Step = "copying"    // until each new process has caught up with its group
@@ -117,7 +118,7 @@ func (m *Map) Arriving() map[protocol.Node]Endpoint {
 // AwaitsFounder reports whether a node is a new replica that no process has been allowed to found.
 func (m *Map) AwaitsFounder(node protocol.Node) bool {
 	job := m.JobOf(node)
-	return job != nil && job.Step == Starting && node.Role != protocol.Validator && job.Founders[node] == ""
+	return job != nil && job.Step == Starting && node.Role.HasLog() && job.Founders[node] == ""
 }
 
 // Founder returns the token of the process that may found a replica, if its group is still starting.

@@ -34,6 +34,9 @@ func (s Succession) checkWork() error {
 	if m.Topology.Level < other.Topology.Level {
 		return fmt.Errorf("version %d lacks the rise to level %d", m.Version, other.Topology.Level)
 	}
+	if other.Topology.Stamped && !m.Topology.Stamped {
+		return fmt.Errorf("version %d lacks the need for stamps", m.Version)
+	}
 	dropped := func(shard uint16) bool { return shard >= m.NextShard && !slices.Contains(m.Topology.Shards, shard) }
 	if slices.ContainsFunc(other.Topology.Shards, dropped) || m.NextShard < other.NextShard ||
 		len(m.Topology.Coordinators) < len(other.Topology.Coordinators) || m.Topology.Goal.Number < other.Topology.Goal.Number {
@@ -53,7 +56,7 @@ func (s Succession) checkWork() error {
 // wasRemoved reports whether m lacks a node whose group's number will never be given out again.
 func wasRemoved(node protocol.Node, m *Map) bool {
 	_, has := m.Nodes[node]
-	return !has && (node.Role == protocol.Shard && node.Group < m.NextShard || node.Role == protocol.Validator && node.Group < m.NextValidator)
+	return !has && node.Group < map[protocol.Role]uint16{protocol.Shard: m.NextShard, protocol.Validator: m.NextValidator, protocol.Checker: m.NextChecker}[node.Role]
 }
 
 func (s Succession) lostRevocations() []string {

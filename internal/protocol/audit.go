@@ -83,6 +83,7 @@ type View struct {
 	NextPiece   int  // the first of part To that it does not hold
 	Gone        bool // this replica will never have the view
 	Plus, Minus []byte
+	Owned       int // how many of the parts that it ends are of ranges which the shard owns
 }
 
 func (*View) Kind() Kind   { return KindView }
@@ -94,6 +95,7 @@ func (m *View) Code(c *wire.Codec) {
 	c.Bools(&m.Gone)
 	c.Packed(&m.Plus, HashBytes)
 	c.Packed(&m.Minus, HashBytes)
+	wire.UpTo(c, &m.Owned, maxParts)
 }
 
 // Tallied replies to [TallyAsk] with the tally of the parts read so far.
@@ -103,6 +105,7 @@ type Tallied struct {
 	NextPiece int  // how far that part has been read, which only shows progress
 	Gone      bool // the replica will never have the view
 	Tally     Tally
+	Owned     int // the sum of [View.Owned]
 }
 
 func (*Tallied) Kind() Kind { return KindTallied }
@@ -114,14 +117,18 @@ func (m *Tallied) Code(c *wire.Codec) {
 	c.Bools(&m.Gone)
 	wire.Numbers(c, &m.Tally.Value.Hi, &m.Tally.Value.Lo)
 	wire.Numbers(c, &m.Tally.Coins, &m.Tally.Worthless, &m.Tally.Unreadable)
+	wire.UpTo(c, &m.Owned, maxParts)
 }
 
 // SupplyAsk asks a coordinator what was minted and redeemed in a cut. It is
 // sent only after every shard's view has been read.
-type SupplyAsk struct{ Number uint64 }
+type SupplyAsk struct {
+	Number uint64
+	Nonce  uint64 // drawn after that, and echoed in each [OwnSupply]
+}
 
 func (*SupplyAsk) Kind() Kind           { return KindSupplyAsk }
-func (m *SupplyAsk) Code(c *wire.Codec) { wire.Number(c, &m.Number) }
+func (m *SupplyAsk) Code(c *wire.Codec) { wire.Numbers(c, &m.Number, &m.Nonce) }
 
 // Supply replies to [SupplyAsk].
 type Supply struct {
@@ -139,6 +146,19 @@ func (m *Supply) Code(c *wire.Codec) {
 // Add adds another supply's amounts to m's.
 func (m *Supply) Add(other Supply) {
 	m.Minted, m.Redeemed = m.Minted.Plus(other.Minted), m.Redeemed.Plus(other.Redeemed)
+}
+
+// An OwnSupply is one replica's answer to a [SupplyAsk] that its leader has put in the log, as it does from the level of stamps on.
+type OwnSupply struct {
+	Supply
+	Nonce uint64
+}
+
+func (*OwnSupply) Kind() Kind { return KindOwnSupply }
+
+func (m *OwnSupply) Code(c *wire.Codec) {
+	m.Supply.Code(c)
+	wire.Number(c, &m.Nonce)
 }
 
 // AuditEnd withdraws a request. The next audit begins once all that shared this one are withdrawn.

@@ -9,7 +9,7 @@ import (
 
 // A release from before the kind would hang up on its sender.
 func TestEveryKindAfterTheBaseLevelsHasALevel(t *testing.T) {
-	const baseKinds = 36
+	const baseKinds = 41
 	for kind, later := range laterKinds {
 		if (later.level == release.Base) != (kind < baseKinds) || kind > 0 && later.level < laterKinds[kind-1].level || laterKinds[later.revises].revises != 0 {
 			t.Errorf("kind %d has level %d: a new kind comes last, needs a row in laterKinds, and may revise only a message's first kind", kind, later.level)

@@ -20,6 +20,9 @@ type Topology struct {
 	Validators   []uint16 `json:"validators"`
 	Coordinators []uint16 `json:"coordinators"`
 	Shards       []uint16 `json:"shards"`
+	Checkers     []uint16 `json:"checkers,omitzero" level:"1"`
+	// Stamped says that coordinators take only swaps which a checker has stamped. It is never taken back.
+	Stamped bool `json:"stamped,omitzero" level:"1"`
 
 	Goal      Goal      `json:"goal"`
 	Retention Retention `json:"retention,omitzero"`
@@ -79,10 +82,14 @@ func (l Layout) Topology() Topology {
 		}
 		return groups
 	}
-	return Topology{
+	t := Topology{
 		Validators: upTo(l.Validators), Coordinators: upTo(l.Coordinators), Shards: upTo(l.Shards),
 		Goal: Goal{Shards: upTo(l.Shards), Coordinators: l.Coordinators},
 	}
+	if l.Checkers > 0 {
+		t.Checkers, t.Stamped, t.Level = upTo(l.Checkers), true, release.Stamps
+	}
+	return t
 }
 
 // Groups returns the groups of a role.
@@ -94,6 +101,8 @@ func (t *Topology) Groups(role Role) []uint16 {
 		return t.Coordinators
 	case Shard:
 		return t.Shards
+	case Checker:
+		return t.Checkers
 	case Map:
 		return []uint16{0}
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -46,6 +47,10 @@ func (c *Cluster) WriteBundle(host, dir, offline string) (*Cluster, []protocol.N
 	if err != nil {
 		return nil, nil, err
 	}
+	if host == "" && c.Shaper == "" { // it is for callers, whose programs may be too old to know of checkers
+		maps.DeleteFunc(bundle.Nodes, isChecker)
+		return bundle, nil, bundle.Save()
+	}
 	var nodes []protocol.Node
 	arriving := bundle.Map().Arriving()
 	for _, node := range bundle.AllNodes() {
@@ -83,7 +88,7 @@ func (c *Cluster) startBundle(dir string) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(filepath.Join(dir, "nodes"), 0o755); err != nil { // two users pass through it, each to its own nodes' directories
+	if err := os.MkdirAll(filepath.Join(dir, "nodes"), 0o755); err != nil { // several users pass through it, each to its own nodes' directories
 		return nil, err
 	}
 	return bundle, errors.Join(ReplaceFile(bundle.CAPath(), certificate, 0o644), bundle.Save())

@@ -8,7 +8,7 @@
 // gets only its own:
 //
 //	cluster.toml, ca.pem      public
-//	nodes/NAME/               one node's credential, copy of the map and data; a validator's coin key, a coordinator's tag key
+//	nodes/NAME/               one node's credential, copy of the map and data; a validator's or checker's coin key, a coordinator's tag key
 //	credentials/              of providers, auditors and operators
 //	offline/                  the certificate authority, the coin key, and any trial issuer keys
 package cluster
@@ -48,12 +48,14 @@ type Cluster struct {
 	generations map[protocol.Node]uint64 // see RunAs
 }
 
-// Layout returns the shape that the cluster had at genesis, with the validators of the file.
+// Layout returns the shape that the cluster had at genesis, with the validators and checkers of the file.
 func (c *Cluster) Layout() protocol.Layout {
 	layout := protocol.Layout{Coordinators: c.Genesis.Coordinators, Shards: c.Genesis.Shards, PartBits: c.Genesis.PartBits}
 	for node := range c.Nodes {
 		if node.Role == protocol.Validator {
 			layout.Validators = max(layout.Validators, int(node.Group)+1)
+		} else if node.Role == protocol.Checker {
+			layout.Checkers = max(layout.Checkers, int(node.Group)+1)
 		}
 	}
 	return layout

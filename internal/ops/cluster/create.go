@@ -96,7 +96,7 @@ func Create(dir string, plan Plan) (*Cluster, error) {
 // Every credential names the genesis, so it makes them all again, under a new authority.
 func (o Offline) StartWith(c *Cluster, minted uint64) error {
 	for node := range c.Nodes {
-		if _, err := os.Stat(filepath.Join(c.DataDir(node), FoundingMarker)); err != nil && node.Role != protocol.Validator {
+		if _, err := os.Stat(filepath.Join(c.DataDir(node), FoundingMarker)); err != nil && node.Role.HasLog() {
 			return fmt.Errorf("%w: only a new cluster can be funded", err)
 		}
 	}
@@ -132,7 +132,7 @@ const UnfinishedMarker = "unfinished"
 func Claim(dir string) error {
 	marker := filepath.Join(dir, UnfinishedMarker)
 	if _, err := os.Stat(marker); err == nil {
-		for _, name := range []string{FileName, "ca.pem", "offline", "credentials", "nodes", ".new-*"} { // the last are drafts
+		for _, name := range []string{FileName, checkersName, "ca.pem", "offline", "credentials", "nodes", ".new-*"} { // the last are drafts
 			left, _ := fs.Glob(os.DirFS(dir), name)
 			for _, name := range left {
 				if err := os.RemoveAll(filepath.Join(dir, name)); err != nil {

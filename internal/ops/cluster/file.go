@@ -36,7 +36,7 @@ func Load(path string) (*Cluster, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	c.path = path
-	return c, nil
+	return c, c.loadCheckers()
 }
 
 func parse(text []byte) (*Cluster, error) {
@@ -52,8 +52,12 @@ func (c *Cluster) Save() error {
 	if err := c.check(); err != nil {
 		return err
 	}
+	listed, err := c.saveCheckers()
+	if err != nil {
+		return err
+	}
 	var text bytes.Buffer
-	if err := fileTemplate.Execute(&text, c); err != nil {
+	if err := fileTemplate.Execute(&text, listed); err != nil {
 		return err
 	}
 	return ReplaceFile(c.path, text.Bytes(), 0o644)

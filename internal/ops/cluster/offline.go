@@ -60,7 +60,7 @@ func (o Offline) WriteFounder(c *Cluster, node protocol.Node, dir string) (*Clus
 // writeFounder is writeNode for a node whose group is founded from its first bundles.
 func (o Offline) writeFounder(bundle *Cluster, node protocol.Node) error {
 	err := o.writeNode(bundle, node, bundle.Endpoint(node), mapName)
-	if node.Role == protocol.Validator {
+	if !node.Role.HasLog() {
 		return err
 	}
 	return errors.Join(err, pki.WriteSecret(filepath.Join(bundle.DataDir(node), FoundingMarker), []byte(bundle.FoundingText(node))))
@@ -76,7 +76,7 @@ func (o Offline) writeNode(bundle *Cluster, node protocol.Node, at Endpoint, cop
 		return err
 	}
 	switch node.Role {
-	case protocol.Validator:
+	case protocol.Validator, protocol.Checker:
 		err = pki.WriteSecret(bundle.coinKeyPath(node), o.coinKeys.Marshal())
 	case protocol.Coordinator:
 		err = pki.WriteSecret(bundle.tagKeyPath(node), o.coinKeys.TagKey().Marshal())

@@ -101,7 +101,7 @@ func (c *Cluster) Credential(role protocol.Role, path string) (*pki.Credential, 
 	return credential, nil
 }
 
-// CoinKeys reads a validator's copy of the coin keys. It refuses any but those
+// CoinKeys reads a validator's or a checker's copy of the coin keys. It refuses any but those
 // of genesis, with which the validator would reject good payments for ever.
 func (c *Cluster) CoinKeys(validator protocol.Node) (*coinkey.Keys, error) {
 	return c.readCoinKeys(c.coinKeyPath(validator))

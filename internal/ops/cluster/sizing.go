@@ -31,6 +31,7 @@ type cost struct {
 // that of a leader, since any replica may have to lead. The shards count each payment once among them.
 var costs = map[protocol.Role]cost{
 	protocol.Validator:   {0.3, 25},
+	protocol.Checker:     {0.05, 7},
 	protocol.Coordinator: {0.4, 7},
 	protocol.Shard:       {0.4, 7},
 	protocol.Map:         {0.02, 0},
@@ -97,6 +98,7 @@ func (n Need) validators(hosts []Host) int {
 func (n Need) cores(layout protocol.Layout, role protocol.Role) float64 {
 	sharing := map[protocol.Role]int{
 		protocol.Validator: layout.Validators * protocol.Majority, protocol.Coordinator: layout.Coordinators, protocol.Shard: layout.Shards, protocol.Map: 1,
+		protocol.Checker: min(layout.Checkers, layout.Validators) * protocol.Majority, // a validator keeps to one
 	}
 	return costs[role].fixedCores + costs[role].microsPerPayment/1e6*float64(n.PaymentsPerSecond)/float64(sharing[role])
 }

@@ -2,6 +2,7 @@ package pki
 
 import (
 	"crypto"
+	"crypto/hkdf"
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/x509"
@@ -47,4 +48,15 @@ func (t Trust) Signer(text, certificate, signature []byte) (Identity, error) {
 		return Identity{}, err
 	}
 	return identityOf(leaf)
+}
+
+// DeriveKey returns a secret that only the holder of this credential can work out, and that tells nothing of its private key.
+func (c *Credential) DeriveKey(purpose string) (key [32]byte, err error) {
+	private, err := x509.MarshalPKCS8PrivateKey(c.pair.PrivateKey)
+	if err != nil {
+		return key, err
+	}
+	derived, err := hkdf.Key(sha256.New, private, nil, purpose, len(key))
+	copy(key[:], derived)
+	return key, err
 }

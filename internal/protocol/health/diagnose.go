@@ -116,6 +116,7 @@ type Cluster struct {
 	LacksMap, OtherMap []string
 	Revoked            []string // the nodes that are shut out, and so are silent
 	StuckJobs          []string // those that have long got no further
+	Unstamped          bool     // coordinators do not yet require stamps
 	// Arrivals are the reports of the new hosts of nodes that are moving. They enter only the count of votes.
 	Arrivals []Report
 }
@@ -203,7 +204,7 @@ func (g *Group) stateOf(r *Report) string {
 	return r.Replica.State
 }
 
-func (g *Group) replicated() bool { return g.first.Role != protocol.Validator }
+func (g *Group) replicated() bool { return g.first.Role.HasLog() }
 
 // settles reports whether payments need the group's majority. They do without the map's.
 func (g *Group) settles() bool { return g.replicated() && g.first.Role != protocol.Map }
@@ -311,7 +312,7 @@ func (s *Status) addUp(reports []Report) {
 
 func (s *Status) servingSites() []protocol.Site {
 	return sitesWhere(func(site protocol.Site) bool {
-		return slices.ContainsFunc(s.Groups, func(g Group) bool { return !g.replicated() && g.sound(site) })
+		return slices.ContainsFunc(s.Groups, func(g Group) bool { return g.first.Role == protocol.Validator && g.sound(site) })
 	})
 }
 

@@ -41,9 +41,9 @@ func (g *Group) reachedBy(r *Report, leaders []protocol.Site, lost protocol.Site
 
 // survives reports whether payments would go on with some sites lost. Each coordinator needs a candidate that reaches every shard, since
 // a leader that does not makes way for one that does. Some validator at which payments settle must reach all of those candidates.
-// And a client must be able to start.
+// And a client must be able to start, and some checker must be left.
 func (s *Status) survives(lost protocol.SiteSet) bool {
-	if (s.listingSites() &^ lost).Len() < protocol.Majority {
+	if (s.listingSites()&^lost).Len() < protocol.Majority || !s.canStamp(lost) {
 		return false
 	}
 	var validators []*Report

@@ -25,7 +25,7 @@ func (r *Refusals) Note(answer protocol.Answer, arrived time.Duration, now func(
 		if !r.confirmed.Load() {
 			r.confirmed.Store(true)
 		}
-	case protocol.Unavailable, protocol.ShardStalled:
+	case protocol.Unavailable, protocol.ShardStalled, protocol.Unstamped:
 		if r.over(arrived) {
 			r.began.Store(int64(arrived))
 		}

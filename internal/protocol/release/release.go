@@ -22,6 +22,8 @@ type Level uint8
 const (
 	// Base is the level of a map that names none.
 	Base Level = iota
+	// Stamps brings checkers, and the need for their stamps.
+	Stamps
 
 	levelCount
 )

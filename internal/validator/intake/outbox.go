@@ -28,6 +28,7 @@ var Reasons = [...]api.Reason{
 	protocol.Unavailable:  api.Reason_REASON_UNAVAILABLE,
 	protocol.ShardStalled: api.Reason_REASON_SHARD_STALLED,
 	protocol.ShardFull:    api.Reason_REASON_SHARD_FULL,
+	protocol.Unstamped:    api.Reason_REASON_UNAVAILABLE,
 }
 
 // An Outbox holds a stream's answers until they are sent. Putting never blocks.

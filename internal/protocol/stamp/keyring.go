@@ -1,0 +1,111 @@
+package stamp
+
+import (
+	"crypto/subtle"
+	"slices"
+	"time"
+
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/env"
+	"kestrel.example/kestrel/internal/timing"
+)
+
+// A key is asked for again after soonestAsk, and ever less often while its checker is silent.
+const soonestAsk, latestAsk = timing.RoundTrip, timing.Failover
+
+// A Keyring is the checkers' keys, as one coordinator replica has them. The zero value has none.
+type Keyring struct {
+	slots  []slot
+	byName map[protocol.Node]int
+	wanted bool // some slot may be
+}
+
+// A slot is for one generation of a checker.
+type slot struct {
+	checker    protocol.Node
+	generation uint64
+	nonce      uint64  // which no earlier generation has been sent
+	sealer     *Sealer // nil until the key has come
+	wanted     bool
+	askAt      time.Duration
+	asked      int // times, since the last answer
+}
+
+// Follow keeps the keys of some checkers, if their generations are what they were, and forgets all others.
+func (k *Keyring) Follow(e env.Env, checkers []protocol.Node, generationOf func(protocol.Node) uint64) {
+	old := k.slots
+	k.slots, k.byName, k.wanted = nil, map[protocol.Node]int{}, true
+	for i, checker := range checkers {
+		s := slot{checker: checker, generation: generationOf(checker), wanted: true}
+		if at := slices.IndexFunc(old, func(o slot) bool { return o.checker == checker && o.generation == s.generation }); at >= 0 {
+			s = old[at]
+		} else {
+			s.nonce = e.Random()
+		}
+		k.slots, k.byName[checker] = append(k.slots, s), i
+	}
+}
+
+// Step asks for the keys that are wanted, and returns when to call it again.
+func (k *Keyring) Step(now time.Duration, send func(protocol.Node, protocol.Message)) (wake time.Duration) {
+	wake = env.Never
+	for i := 0; k.wanted && i < len(k.slots); i++ {
+		s := &k.slots[i]
+		if !s.wanted {
+			continue
+		}
+		if now >= s.askAt {
+			s.askAt, s.asked = now+timing.Backoff(soonestAsk, latestAsk, s.asked/8), s.asked+1
+			send(s.checker, &protocol.KeyAsk{Nonce: s.nonce})
+		}
+		wake = min(wake, s.askAt)
+	}
+	k.wanted = wake != env.Never
+	return wake
+}
+
+// Take takes a checker's answer.
+func (k *Keyring) Take(from protocol.Node, m *protocol.Key) {
+	if at, known := k.byName[from]; known && k.slots[at].nonce == m.Nonce {
+		s := &k.slots[at]
+		s.sealer, s.wanted, s.asked = (*Key)(&m.Secret).NewSealer(), false, 0
+	}
+}
+
+// Lacks lists the checkers whose keys have yet to come.
+func (k *Keyring) Lacks() (checkers []protocol.Node) {
+	for _, s := range k.slots {
+		if s.sealer == nil {
+			checkers = append(checkers, s.checker)
+		}
+	}
+	return checkers
+}
+
+// A Verdict is what a keyring makes of a swap's stamp.
+type Verdict uint8
+
+// The verdicts.
+const (
+	Good    Verdict = iota + 1
+	Unknown         // there is none, or it names a key that is not here
+	Wrong           // its key gives another seal, so the validator or the checker is stolen or faulty
+)
+
+// Check judges a swap's stamp. Any validator can name any checker, so a stamp that fails only has that key asked for again.
+func (k *Keyring) Check(swap *protocol.Swap) Verdict {
+	checker, named := swap.Stamp.Checker()
+	at, known := k.byName[checker]
+	if !named || !known {
+		return Unknown
+	}
+	s, seal, verdict := &k.slots[at], swap.Stamp.Seal(), Unknown
+	if s.sealer != nil && [keyNameBytes]byte(seal[:]) == s.sealer.name {
+		if right := s.sealer.Seal(swap); subtle.ConstantTimeCompare(right[:], seal[:]) == 1 {
+			return Good
+		}
+		verdict = Wrong
+	}
+	s.wanted, k.wanted = true, true
+	return verdict
+}

@@ -1,0 +1,24 @@
+package checker
+
+import (
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/validator/verify"
+)
+
+// VerifierOf returns the verifier that judges payments as a validator does.
+func VerifierOf(v *verify.Checker) Verifier {
+	return func(payments [][]byte, groupSize int) ([]protocol.Swap, []bool) {
+		passed := make([]bool, len(payments))
+		v.AddAll(payments, func(i int, r *verify.Reduced) bool {
+			passed[i] = r.Err == nil
+			return true
+		})
+		swaps, signed := v.Verify(groupSize)
+		for i := range passed {
+			if passed[i] {
+				passed[i], signed = signed[0], signed[1:]
+			}
+		}
+		return swaps, passed
+	}
+}
