@@ -31,8 +31,10 @@ interrupting a command ends only the watching. docs/changing.md has the procedur
 		addGroupsCommand(protocol.Shard, "Add shards, and spread the coins over them"),
 		addGroupsCommand(protocol.Coordinator, "Add coordinators, and give them their share of new payments"),
 		addGroupsCommand(protocol.Validator, "Add validators at every site"),
+		addGroupsCommand(protocol.Checker, "Add checkers at every site, and have coordinators require their stamps for good"),
 		removeCommand("drain-shard", "Move a shard's coins to the others, and remove it", protocol.Shard),
 		removeCommand("remove-validator", "Remove the validator with this number from every site", protocol.Validator),
+		removeCommand("remove-checker", "Remove the checker with this number from every site", protocol.Checker),
 		moveReplicaCommand(), moveSiteCommand(), retentionCommand(), callOffCommand(), watchCommand(), refoundCommand(),
 	)
 	return cmd
@@ -73,7 +75,12 @@ func addGroupsCommand(role protocol.Role, short string) *cobra.Command {
 		Long:  short + ".\nWithout --hosts or --site, the new nodes go to the hosts that already run this role.",
 		Args:  cobra.NoArgs,
 	}
-	count, where := cmd.Flags().Int("count", 1, "how many to add"), addPlacement(cmd)
+	usual := 1
+	if role == protocol.Checker {
+		usual = cluster.DefaultCheckers
+		cmd.Long += "\nThe first checkers go to the coordinators' hosts. No host may run both a checker and a validator."
+	}
+	count, where := cmd.Flags().Int("count", usual, "how many to add"), addPlacement(cmd)
 	return asJob(cmd, func(c *cluster.Cluster, m *clustermap.Map, _ []string) (clustermap.Command, error) {
 		nodes, err := m.NewNodes(role, *count)
 		if err != nil {
@@ -98,7 +105,7 @@ func removeCommand(name, short string, role protocol.Role) *cobra.Command {
 func moveReplicaCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "move-replica NODE HOST",
-		Short:   "Move a replica or a validator to another host of its site",
+		Short:   "Move a replica, a validator or a checker to another host of its site",
 		Example: "  kestrel change move-replica shard-3-b b4.example",
 		Args:    takes(2),
 	}

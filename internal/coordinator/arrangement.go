@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/release"
 	"kestrel.example/kestrel/internal/protocol/wire"
 )
 
@@ -19,6 +20,8 @@ type arrangement struct {
 	// owners is exact in the group that moves ranges, apart from the moves under way. The others log a copy (owners.go).
 	owners protocol.Owners
 	moves  []protocol.Move // under way, all with the number that follows that of owners
+
+	needsStamps bool // for good; see stamps.go
 }
 
 // A change is the part of a log entry that alters the arrangement. Zero fields alter nothing.
@@ -29,6 +32,8 @@ type change struct {
 	ended     []ending
 	handovers protocol.Handovers // that other groups have made
 	handOver  protocol.Handovers // that this group makes here, if their expiries are far enough off
+
+	needsStamps bool
 }
 
 // An ending says how a move has ended, at both of its shards.
@@ -46,6 +51,7 @@ func (a *arrangement) apply(c *change, group uint16, latestExpiry int64) error {
 	if err := cmp.Or(a.check(c), a.checkPlan(c, group, latestExpiry)); err != nil {
 		return err
 	}
+	a.needsStamps = a.needsStamps || c.needsStamps
 	if c.goal.Number > a.goal.Number {
 		a.goal = c.goal
 	}
@@ -134,6 +140,9 @@ func (a *arrangement) code(c *wire.Codec) {
 	a.homes.Handovers.Code(c)
 	a.owners.Code(c)
 	wire.Slice(c, &a.moves, 4, (*protocol.Move).Code)
+	if c.Since(release.Stamps) {
+		c.Bools(&a.needsStamps)
+	}
 }
 
 func (ch *change) code(c *wire.Codec) {
@@ -146,14 +155,18 @@ func (ch *change) code(c *wire.Codec) {
 	})
 	ch.handovers.Code(c)
 	ch.handOver.Code(c)
+	if c.Since(release.Stamps) {
+		c.Bools(&ch.needsStamps)
+	}
 }
 
-// followMap proposes to log a new goal. That is all that a coordinator takes from the cluster's map
+// followMap proposes to log a new goal, and the need for stamps. That is all that a coordinator takes from the cluster's map
 // into its log, and no goal changes an outcome: ranges and payments go only to groups that answer.
 func (l *leader) followMap() {
 	if t := l.topology; t.Goal.Number > l.ledger.goal.Number && t.GoalFits() && !l.proposer.changing() {
 		l.proposer.change().goal = t.Goal
 	}
+	l.logNeedForStamps()
 }
 
 // progress reports what is left of the work for the latest goal.

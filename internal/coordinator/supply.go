@@ -32,8 +32,7 @@ var (
 // fixes the tag, the tag and expiry fix the home, and a group confirms one tag and
 // expiry at most once. So an order is counted once, whoever replays it and where.
 //
-// The swap's hashes are not checked, since that takes the coin key. If they are
-// worth more or less than the order says, the next audit does not balance.
+// The swap's hashes are not checked here, since that takes the coin key. Its stamp binds them to the order.
 func (l *ledger) checkOrder(issuer *Issuer, swap *protocol.Swap) (change protocol.Supply, err error) {
 	if l.record.Level().LacksFormatOf(swap.Order) { // a replica of the release before could not read it
 		return change, errNoOrder

@@ -48,7 +48,7 @@ func (c *Cluster) Kestrel(ctx context.Context, args ...string) ([]byte, error) {
 // arguments, writes the bundle for any new nodes, and starts them.
 func (c *Cluster) Begin(ctx context.Context, args ...string) (job health.Job, err error) {
 	args = slices.Concat([]string{"change"}, args, []string{"--json", "--no-wait"})
-	if verb := args[1]; verb != "drain-shard" && verb != "remove-validator" && verb != "call-off" {
+	if verb := args[1]; verb != "drain-shard" && verb != "remove-validator" && verb != "remove-checker" && verb != "call-off" {
 		args = append(args, "--base-port", strconv.Itoa(c.SparePort()))
 	}
 	output, err := c.Kestrel(ctx, args...)

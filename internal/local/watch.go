@@ -79,6 +79,11 @@ func (c *Cluster) lack(reports []health.Report) string {
 			return node.String() + " is not ready"
 		}
 	}
+	for _, r := range reports {
+		if r.Coordinator != nil && slices.ContainsFunc(r.Coordinator.LacksKeys, c.Running) {
+			return r.Node.String() + " lacks a checker's key"
+		}
+	}
 	if led, groups := len(LeadersIn(reports)), len(c.Config.NodesOf(protocol.Coordinator, protocol.Shard))/protocol.Sites; led < groups {
 		return fmt.Sprintf("only %d of %d groups have a leader", led, groups)
 	}

@@ -10,7 +10,6 @@ import (
 	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/node/roles"
 	"kestrel.example/kestrel/internal/ops/cluster"
-	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/replica/storage"
 )
 
@@ -22,7 +21,7 @@ type Checked struct {
 	Map     *clustermap.Map // the node's own copy
 	DataDir string
 	Anchors cluster.AnchorPlace
-	State   *roles.Replayed // nil for a validator
+	State   *roles.Replayed // nil for a validator or a checker
 }
 
 // Check reads all that a node would start from, and replays its log. It writes nothing, takes no lock and opens no port, so the node may be running.
@@ -37,7 +36,7 @@ func Check(options Options) (found Checked, err error) {
 	if err := cmp.Or(n.Cluster.CheckGenesis(n.credential), found.Map.CheckLevel()); err != nil {
 		return found, err
 	}
-	if n.Self.Role == protocol.Validator {
+	if n.Self.Role.HasCoinKey() {
 		_, err := n.Cluster.CoinKeys(n.Self)
 		return found, err
 	}

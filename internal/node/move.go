@@ -8,7 +8,7 @@ import (
 )
 
 // A place says which of a node's hosts a process is. There are two while the node moves. A replica's new
-// host runs at once, beside the old one. A validator's waits, since it has no state to fetch.
+// host runs at once, beside the old one. A validator's or a checker's waits, since it has no state to fetch.
 type place struct {
 	node       protocol.Node
 	generation uint64
@@ -40,7 +40,10 @@ func (n *node) reserve(at clustermap.Endpoint) error {
 	if _, err := n.Cluster.CoinKeys(n.Self); err != nil {
 		return err
 	}
-	for _, port := range []int{at.APIPort, at.PeerPort} {
+	for _, port := range at.Ports() {
+		if port == at.AdminPort {
+			continue
+		}
 		l, err := at.Listen(port)
 		if err != nil {
 			return err
@@ -57,9 +60,9 @@ func (n *node) release() {
 	}
 }
 
-// waits reports whether the process is a validator's new host, which the map has yet to put in service.
+// waits reports whether the process is a validator's or a checker's new host, which the map has yet to put in service.
 func (n *node) waits() bool {
-	return n.Self.Role == protocol.Validator && !n.place().inService(n.Cluster.Map())
+	return n.Self.Role.HasCoinKey() && !n.place().inService(n.Cluster.Map())
 }
 
 // awaitPlace returns once the process may start.

@@ -185,7 +185,15 @@ func (k *Keeper) gather(ctx context.Context, m *clustermap.Map, withReports bool
 // trim leaves out the validators' counters, which no command needs, and any report that is still too long.
 func trim(reports []health.Report, eachBytes int) (kept []health.Report) {
 	for _, r := range reports {
-		r.Validator = nil
+		if v := r.Validator; v != nil {
+			if r.Validator = nil; v.Checker != "" {
+				r.Validator = &health.Validator{Checker: v.Checker}
+			}
+		}
+		if c := r.Coordinator; c != nil { // these grow with what a thief sends
+			r.Coordinator = new(*c)
+			r.Coordinator.LacksKeys, r.Coordinator.BadStamps, r.Coordinator.Dust = nil, nil, nil
+		}
 		if text, err := json.Marshal(r); err == nil && len(text) <= eachBytes {
 			kept = append(kept, r)
 		}

@@ -18,7 +18,7 @@ func (s *Status) canStamp(lost protocol.SiteSet) bool {
 func (s *Status) findStampTrouble(c Cluster, reports []Report) {
 	if c.Unstamped {
 		s.note(Degraded, []string{"one validator"}, "Coordinators require no stamps, so whoever takes %s can steal or make money.",
-			"Run `kestrel change add-checker --count 2`, after `kestrel upgrade finalise` if that is still to do.")
+			"Run `kestrel change add-checker`, after `kestrel upgrade finalise` if that is still to do.")
 	} else if !s.canStamp(0) {
 		s.stop([]string{"checker"}, "No %s answers.", "Every payment needs one. Start the checkers, of any site.")
 	}

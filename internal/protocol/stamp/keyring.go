@@ -34,7 +34,7 @@ type slot struct {
 // Follow keeps the keys of some checkers, if their generations are what they were, and forgets all others.
 func (k *Keyring) Follow(e env.Env, checkers []protocol.Node, generationOf func(protocol.Node) uint64) {
 	old := k.slots
-	k.slots, k.byName, k.wanted = nil, map[protocol.Node]int{}, true
+	k.slots, k.byName, k.wanted = nil, map[protocol.Node]int{}, len(checkers) > 0
 	for i, checker := range checkers {
 		s := slot{checker: checker, generation: generationOf(checker), wanted: true}
 		if at := slices.IndexFunc(old, func(o slot) bool { return o.checker == checker && o.generation == s.generation }); at >= 0 {
@@ -46,22 +46,19 @@ func (k *Keyring) Follow(e env.Env, checkers []protocol.Node, generationOf func(
 	}
 }
 
-// Step asks for the keys that are wanted, and returns when to call it again.
-func (k *Keyring) Step(now time.Duration, send func(protocol.Node, protocol.Message)) (wake time.Duration) {
-	wake = env.Never
-	for i := 0; k.wanted && i < len(k.slots); i++ {
+// Wants reports whether [Keyring.Ask] may have anything to do.
+func (k *Keyring) Wants() bool { return k.wanted }
+
+// Ask asks for those of the keys that are wanted whose turn it is.
+func (k *Keyring) Ask(now time.Duration, send func(protocol.Node, protocol.Message)) {
+	k.wanted = false
+	for i := range k.slots {
 		s := &k.slots[i]
-		if !s.wanted {
-			continue
-		}
-		if now >= s.askAt {
+		if k.wanted = k.wanted || s.wanted; s.wanted && now >= s.askAt {
 			s.askAt, s.asked = now+timing.Backoff(soonestAsk, latestAsk, s.asked/8), s.asked+1
 			send(s.checker, &protocol.KeyAsk{Nonce: s.nonce})
 		}
-		wake = min(wake, s.askAt)
 	}
-	k.wanted = wake != env.Never
-	return wake
 }
 
 // Take takes a checker's answer.

@@ -140,10 +140,10 @@ func (r *rig) kill(lost func(protocol.Node) bool) {
 	}
 }
 
-func TestSharedAuditIsReadOnceAndEvenlyAtFourSites(t *testing.T) {
+func TestSharedAuditIsReadTwiceAndEvenlyAtFourSites(t *testing.T) {
 	r := newRig(t)
 	r.audit(layout.Nodes(protocol.Validator)...)
-	if quarter := r.viewBytes() / 4; !slices.Equal(slices.Sorted(slices.Values(r.bytesAt[:])), []int{0, quarter, quarter, quarter, quarter}) {
+	if half := r.viewBytes() / 2; !slices.Equal(slices.Sorted(slices.Values(r.bytesAt[:])), []int{0, half, half, half, half}) {
 		t.Errorf("the sites read %v bytes, of %d", r.bytesAt, r.viewBytes())
 	}
 }

@@ -13,7 +13,7 @@ import (
 
 const (
 	// viewBytesPerSecond bounds what a validator reads of one shard, which leaves
-	// the replica time for payments. Four sites then read 100 million coins in 8 s.
+	// the replica time for payments. Four sites then read 100 million coins twice in 16 s.
 	viewBytesPerSecond = 100 << 20
 	// notReadyPause is the wait before asking again for a view that was not there.
 	notReadyPause = 40 * time.Millisecond
@@ -123,6 +123,7 @@ func (a *Auditor) add(j *job, m *protocol.View, nextAskAt time.Duration) {
 	a.env.Go(func() { tally = a.Tally(m.Plus).Minus(a.Tally(m.Minus)) }, func() {
 		j.change(func() {
 			j.Next, j.NextPiece, j.pieces = m.To, m.NextPiece, j.pieces.Plus(tally)
+			j.Owned += min(m.Owned, m.To-m.From)
 			if j.NextPiece == 0 {
 				j.Tally, j.pieces = j.Tally.Plus(j.pieces), protocol.Tally{}
 			}

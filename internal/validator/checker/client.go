@@ -264,7 +264,9 @@ func (c *Client) ponged(now time.Duration, k *candidate, took time.Duration) {
 	}
 	switch in := c.current; {
 	case now < k.doubtedUntil:
-	case in.late && in.pinged > 1, now < in.doubtedUntil, c.better(k) && now-k.calmSince >= calmTime:
+	case in.late && in.pinged > 1, now < in.doubtedUntil:
+		c.current, c.wake = c.best(nil), 0
+	case c.better(k) && now-k.calmSince >= calmTime:
 		c.current, c.wake = k, 0
 	}
 }

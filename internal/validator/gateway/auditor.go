@@ -98,7 +98,7 @@ func (a *auditor) record(r audit.Result) *api.Audit {
 		log.Info("the audit balances")
 	} else {
 		a.mismatches++
-		log.Error("the audit does not balance", "worthless", r.Unspent.Worthless, "unreadable", r.Unspent.Unreadable)
+		log.Error("the audit does not balance", "worthless", r.Unspent.Worthless, "unreadable", r.Unspent.Unreadable, "doubt", r.Doubt)
 	}
 	return a.last
 }

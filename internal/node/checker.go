@@ -1,0 +1,49 @@
+package node
+
+import (
+	"context"
+	"runtime"
+	"time"
+
+	"kestrel.example/kestrel/internal/clustermap"
+	"kestrel.example/kestrel/internal/protocol/health"
+	"kestrel.example/kestrel/internal/validator/checker"
+	"kestrel.example/kestrel/internal/validator/verify"
+	"kestrel.example/kestrel/money"
+)
+
+// StampKeyPurpose names the key that a checker derives from its credential.
+const StampKeyPurpose = "kestrel/1/stamp"
+
+type checkerRole struct {
+	*checker.Checker
+	*node
+}
+
+func (n *node) openChecker(context.Context) (role, error) {
+	keys, err := n.Cluster.CoinKeys(n.Self)
+	if err != nil {
+		return nil, err
+	}
+	config := checker.Config{Self: n.Self}
+	if config.Key, err = n.credential.DeriveKey(StampKeyPurpose); err != nil {
+		return nil, err
+	}
+	for range runtime.GOMAXPROCS(0) {
+		config.Verifiers = append(config.Verifiers, checker.VerifierOf(verify.NewChecker(n.Cluster.Genesis.Network, n.Cluster.Genesis.Issuer(), keys)))
+	}
+	return checkerRole{checker.New(n.loop, config), n}, nil
+}
+
+func (r checkerRole) follow(m *clustermap.Map) { r.SetTopology(&m.Topology) }
+
+func (r checkerRole) report() health.Report {
+	counts := ask(r.loop, r.Report)
+	counts.VerifiersDisagreed = money.VerifiersDisagreed()
+	return health.Report{Node: r.Self, Ready: true, Clock: time.Now(), Checker: &counts}
+}
+
+func (r checkerRole) serve(ctx context.Context) error {
+	<-ctx.Done()
+	return nil
+}

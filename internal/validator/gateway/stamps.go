@@ -1,0 +1,91 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+// A checker is sent a batch's payments as they are gathered, so it verifies them while the validator does.
+// Each stamp then goes on the swap that the validator itself has derived, and only if that passed here too.
+
+// maxUnstampedBatches is how many may wait for their stamps. Then the workers wait, and
+// payments stay in the queue, where a slow checker is dealt with like a want of cores.
+const maxUnstampedBatches = 8
+
+// stamping is the requests for one batch's stamps.
+type stamping struct {
+	unsent [][]byte
+	bytes  int // of those
+	asked  []askedStamps
+}
+
+type askedStamps struct {
+	payments int
+	reply    chan []protocol.Stamp
+}
+
+func (s *stamping) add(payment []byte) {
+	s.unsent, s.bytes = append(s.unsent, payment), s.bytes+len(payment)
+}
+
+func (w *worker) awaitRoom(ctx context.Context) {
+	select {
+	case w.unstamped <- struct{}{}:
+	case <-ctx.Done():
+	}
+}
+
+// askForStamps sends the payments that have gathered, if they have so many bytes.
+func (w *worker) askForStamps(groupSize, leastBytes int) {
+	if s := &w.stamps; s.bytes >= leastBytes {
+		reply := make(chan []protocol.Stamp, 1)
+		w.config.Core.Stamp(s.unsent, groupSize, func(stamps []protocol.Stamp) { reply <- stamps })
+		*s = stamping{unsent: make([][]byte, 0, len(s.unsent)), asked: append(s.asked, askedStamps{len(s.unsent), reply})}
+	}
+}
+
+// joinStamps submits the swaps of those of a batch's payments that passed, once their stamps have come. The worker does not wait.
+func (w *worker) joinStamps(swaps []protocol.Swap, tickets []ticket, passed []bool) {
+	asked := w.stamps.asked
+	w.stamps.asked = nil
+	if slices.ContainsFunc(asked, func(a askedStamps) bool { return len(a.reply) == 0 }) {
+		go w.submitStamped(swaps, tickets, passed, asked)
+	} else {
+		w.submitStamped(swaps, tickets, passed, asked)
+	}
+}
+
+func (g *Gateway) submitStamped(swaps []protocol.Swap, tickets []ticket, passed []bool, asked []askedStamps) {
+	next, kept := 0, 0
+	for _, a := range asked {
+		stamps, refused := <-a.reply, protocol.Stamp{}
+		for i, good := range passed[:a.payments] {
+			if !good {
+				continue
+			}
+			swap, t := &swaps[next], tickets[next]
+			if next++; stamps != nil {
+				swap.Stamp = stamps[i]
+			}
+			if stamps == nil || swap.Stamp.Seal() != (protocol.Seal{}) {
+				swaps[kept], tickets[kept] = *swap, t
+				kept++
+				continue
+			}
+			refused, t.dust = swap.Stamp, 0 // it was never charged
+			g.settled(t, swap.Ref, protocol.Unstamped)
+		}
+		if checker, named := refused.Checker(); named {
+			g.config.Log.Error("a checker has refused a good payment: it or this validator is stolen or faulty", "checker", checker)
+			g.config.Core.Doubt(refused)
+		}
+		passed = passed[a.payments:]
+	}
+	select {
+	case <-g.unstamped:
+	default: // the gateway has stopped
+	}
+	g.submitAll(swaps[:kept], tickets[:kept])
+}
