@@ -206,7 +206,7 @@ func (c Command) carryOut(m *Map) (err error) {
 		case protocol.Validator, protocol.Checker:
 			_, err = m.removeEverywhere(c.Role, c.Group, reports)
 		default:
-			err = errors.New("only shards, validators and checkers can be removed")
+			err = errors.New("only shards and validators can be removed, and spare checkers")
 		}
 	case Move:
 		if err := c.checkFree(m); err != nil {

@@ -1,7 +1,7 @@
 package checker
 
 import (
-	"crypto/rand"
+	"encoding/binary"
 	"slices"
 
 	"kestrel.example/kestrel/internal/ops/coinkey"
@@ -50,7 +50,7 @@ func (m *TestMaker) Make(mostShards int, expiry int64) (payments []TestPayment) 
 	verifier := VerifierOf(verify.NewChecker(m.Network, m.Issuer, m.Keys))
 	for _, shard := range shards {
 		for len(inputs[shard]) < testInputs {
-			rand.Read(coin.Payment[:])
+			binary.BigEndian.PutUint64(coin.Payment[:], binary.BigEndian.Uint64(coin.Payment[:])+1)
 			if on := shardOf(coin); len(inputs[on]) < testInputs {
 				inputs[on] = append(inputs[on], coin)
 			}
