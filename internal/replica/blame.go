@@ -45,28 +45,27 @@ func (r *Replica) Prompt() bool {
 	return r.leading.Get() && max(r.self.Delay, r.unwitnessed) < peers.CalmInterval
 }
 
-// SetShards says which shards a coordinator's replica can use. A leader makes way for a follower that reaches one which it cannot.
-// While it is beside the leaders of all of them, it does not return to the preferred site.
-func (r *Replica) SetShards(shards peers.Shards) { r.self.Shards = shards }
-
-// LeadersShards returns what the leader, which may be this replica, says of the shards. A follower that
-// reads its heartbeats long after they were sent gets nothing, or it would go on blaming shards that have long been well.
-func (r *Replica) LeadersShards() peers.Shards {
-	if r.self.Leads {
-		return r.self.Shards
-	}
-	if site, _, known := r.Leader(); known && r.table.Now-r.table.Peers[site].AnsweredAt < timing.Recover+r.slack() {
-		return r.table.Peers[site].Shards
-	}
-	return peers.Shards{}
+// OnTime is [leadership.State.OnTime].
+func (r *Replica) OnTime() bool {
+	return !r.suspended && r.unwitnessed < timing.Stretch(peers.CalmInterval, 2, r.RoundTrip()) && r.leadership.OnTime()
 }
 
-// InTheWay is [leadership.State.InTheWay].
-func (r *Replica) InTheWay() protocol.ShardSet {
-	if r.suspended {
-		return 0
+// SetShards gives a coordinator's replica its [peers.Heartbeat.Overdue], and says whether it is beside the leaders of all
+// the shards. While it is, it does not return to the preferred site.
+func (r *Replica) SetShards(overdue protocol.ShardSet, beside bool) {
+	r.self.Overdue, r.beside = overdue, beside
+}
+
+// Overdue returns the shards for which the leader, which may be this replica, has waited too long. A follower that
+// reads its heartbeats long after they were sent gets none, or it would go on blaming shards that have long been well.
+func (r *Replica) Overdue() protocol.ShardSet {
+	if r.self.Leads {
+		return r.self.Overdue
 	}
-	return r.leadership.InTheWay()
+	if site, _, known := r.Leader(); known && r.table.Now-r.table.Peers[site].AnsweredAt < timing.Recover+r.slack() {
+		return r.table.Peers[site].Overdue
+	}
+	return 0
 }
 
 // TakeEviction returns, once, the site of a leader that this replica has found to be evicted.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/lab/world"
-	"kestrel.example/kestrel/internal/replica/peers"
 )
 
 // Bug 240. A follower repeats its leader's blame of a shard. One that read old heartbeats kept the shards' leaders changing.
@@ -16,11 +15,11 @@ func TestAFollowerIgnoresWhatItsLeaderSaidOfTheShardsLongAgo(t *testing.T) {
 	follower := group[slices.IndexFunc(group, func(n *node) bool { return !n.leads() })]
 	r := follower.server().Replica()
 	pause.inject(d.injector, d.cluster.groups[1])
-	d.expect("miss its shard", patience, func() bool { return r.LeadersShards().Unreached != 0 })
+	d.expect("miss its shard", patience, func() bool { return r.Overdue() != 0 })
 	d.Delay(world.To(follower.Node), 15*time.Second)
 	d.World.Run(15 * time.Second)
 	known := d.RunUntil(patience, func() bool { _, _, known := r.Leader(); return known })
-	if !known || r.LeadersShards() != (peers.Shards{}) {
-		t.Errorf("the follower hears its leader: %t, and takes it to say %+v", known, r.LeadersShards())
+	if !known || r.Overdue() != 0 {
+		t.Errorf("the follower hears its leader: %t, and takes it to say %+v", known, r.Overdue())
 	}
 }

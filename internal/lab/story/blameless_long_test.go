@@ -276,12 +276,18 @@ func TestOneSiteThatGetsNoAnswersDisturbsNoMove(t *testing.T) {
 	r.expectNoElection(bothCoordinators, func() { r.World.Run(3500 * time.Millisecond) })
 }
 
-// Probes pass, so only a trial with orders shows that no other leader of the coordinator would do better.
-func TestAShardThatGetsNoOrdersMovesNoCoordinator(t *testing.T) {
+// Probes pass, so nobody can tell whose fault it is. The coordinator leaves with the shard, once.
+func TestAShardThatGetsNoOrdersMovesACoordinatorOnlyOnce(t *testing.T) {
 	r := newGatheredCluster(t)
 	r.Filter = func(_, to protocol.Node, frame []byte) bool {
 		kind := protocol.KindOf(frame)
 		return to.Site != leadingSite || kind != protocol.KindOrders && kind != protocol.KindRelay
 	}
-	r.expectNoElection(bothCoordinators, func() { r.requirePayment(1, 2500*time.Millisecond) })
+	before := [...]uint64{r.termOf(protocol.Coordinator, 0), r.termOf(protocol.Coordinator, 1)}
+	r.requirePayment(1, 1200*time.Millisecond)
+	for group, term := range before {
+		if n := r.termOf(protocol.Coordinator, uint16(group)) - term; n > 1 {
+			t.Errorf("coordinator %d had %d elections", group, n)
+		}
+	}
 }

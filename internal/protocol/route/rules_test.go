@@ -71,25 +71,6 @@ func TestOnlyAnUnknownLeaderIsLookedForAtOnce(t *testing.T) {
 	}
 }
 
-func TestAGroupPassesOnlyByARunOfTrialsThatIsStillGoingOn(t *testing.T) {
-	r := newRig(nil)
-	r.now = time.Minute
-	pass := func(d time.Duration) bool {
-		for range d / route.WatchInterval {
-			r.hear(1, protocol.Leading{Site: 1, Term: 5, Passed: true})
-			r.wait(route.WatchInterval, true)
-		}
-		return r.Try(r.now, 0, nil, func(protocol.Node, protocol.Message) {})
-	}
-	if once, run := pass(route.WatchInterval), pass(time.Second); once || !run || r.OutOfReach(0) {
-		t.Errorf("passed after one trial: %t; after a second of them: %t; out of reach: %t", once, run, r.OutOfReach(0))
-	}
-	r.wait(time.Second, false)
-	if stale, again := pass(0), pass(route.WatchInterval); stale || again {
-		t.Errorf("passed a second after the last trial: %t; and after one more: %t", stale, again)
-	}
-}
-
 // Answers are lost at the leader's site and at site 0, and probes are not.
 func TestFollowersAreTriedInTurnWhileAPromptLeaderAnswersOnlyProbes(t *testing.T) {
 	prompt := protocol.Leading{Site: 1, Term: 5, Prompt: true}
@@ -155,22 +136,23 @@ func TestAnAnswerByAnEarlierWaySparesTheLeader(t *testing.T) {
 	}
 }
 
-// A path that loses only large frames would pass a small probe, and then lose the real work.
-func TestARunOfTrialsBeginsWithAFrameThatNoPacketHolds(t *testing.T) {
-	sent := 0
-	route.NewTable(protocol.Shard, 0).Try(time.Minute, 0, &protocol.Orders{}, func(_ protocol.Node, m protocol.Message) { sent = len(protocol.Encode(m)) })
-	if sent < protocol.JumboBytes {
-		t.Errorf("the first trial has %d bytes", sent)
-	}
-}
-
-func TestANewLeaderIsTriedAtOnce(t *testing.T) {
-	r, sent := newRig(nil), 0
-	try := func() { r.Try(r.now, 0, nil, func(protocol.Node, protocol.Message) { sent++ }) }
-	try()
-	r.hear(2, protocol.Leading{Site: 2, Term: 6})
-	try()
-	if try(); sent != 2 {
-		t.Errorf("%d trials were sent", sent)
+func TestAWaitIsInVainOnlyWhileTheGroupKeepsSayingThatItIsOnTime(t *testing.T) {
+	onTime, late := protocol.Leading{OnTime: true}, protocol.Leading{Site: 1, Term: 5}
+	for name, c := range map[string]struct {
+		answers map[protocol.Site]protocol.Leading
+		inVain  bool
+	}{
+		"a follower says so":        {map[protocol.Site]protocol.Leading{2: onTime}, true},
+		"its leader says otherwise": {map[protocol.Site]protocol.Leading{1: late, 2: onTime}, false},
+		"it has no majority":        {map[protocol.Site]protocol.Leading{0: {}, 2: {}}, false},
+		"it is silent":              {nil, false},
+	} {
+		r := newRig(c.answers)
+		for r.now < time.Second && !r.InVain(r.now, 0, true) {
+			r.wait(route.WatchInterval, true)
+		}
+		if (r.now < time.Second) != c.inVain || r.now < 300*time.Millisecond || r.InVain(r.now, 0, false) {
+			t.Errorf("%s: the wait ended after %v", name, r.now)
+		}
 	}
 }

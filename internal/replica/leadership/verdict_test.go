@@ -75,3 +75,26 @@ func TestOnlyAShardFollowsAnEvictionWithoutDebt(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAGroupWhoseLeaderCouldAnswerIsOnTime(t *testing.T) {
+	for name, fault := range map[string]func(*rig){
+		"its log stands still": func(s *rig) { s.says[0].Delay = time.Second },
+		"its leader is silent": func(s *rig) { s.says[0] = nil; s.pass(electionTimeout) },
+		"its leader is new":    func(s *rig) { s.replaceLeader(2) },
+	} {
+		s := newRig(1)
+		before := s.OnTime()
+		fault(s)
+		if s.pass(20 * ms); !before || s.OnTime() {
+			t.Errorf("%s: on time was %t, and is %t", name, before, s.OnTime())
+		}
+	}
+}
+
+func TestAPreferredSiteThatHearsNothingOfAShardIsNotHandedTheLead(t *testing.T) {
+	s := newStandIn()
+	s.says[1].Overdue = protocol.ShardSetOf(0)
+	if took := s.until(time.Minute, HandOver); took < time.Minute {
+		t.Errorf("it handed over after %v", took)
+	}
+}
