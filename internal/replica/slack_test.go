@@ -41,8 +41,8 @@ func TestTwoSlowSitesGiveTheOthersNoSlack(t *testing.T) {
 	g := newGroup(t)
 	g.delay(g.d, g.e)
 	g.Run(10 * time.Second)
-	g.require(g.d.self.Slack > 0, "d has not noticed")
-	g.require(g.a.self.Slack == 0 && g.b.self.Slack == 0 && g.c.self.Slack == 0, "the quick majority has slack")
+	g.require(g.d.self.MajorityTrip > time.Second, "d has not noticed")
+	g.require(max(g.a.self.MajorityTrip, g.b.self.MajorityTrip, g.c.self.MajorityTrip) <= 400*time.Millisecond, "the quick majority has slack")
 }
 
 func TestACutLinkIsNotASlowOne(t *testing.T) {
@@ -53,7 +53,7 @@ func TestACutLinkIsNotASlowOne(t *testing.T) {
 		heal()
 		g.Run(2 * time.Second)
 		for _, n := range g.nodes {
-			g.require(n.self.Slack == 0, "%s has a slack of %v", n, n.self.Slack)
+			g.require(n.self.MajorityTrip <= 400*time.Millisecond, "%s has a round trip of %v", n, n.self.MajorityTrip)
 		}
 	}
 }

@@ -82,13 +82,13 @@ func (s *Server) notePassedOn(from protocol.Node, request protocol.Message) {
 		return
 	}
 	u, now := &s.unechoed, s.env.Now()
-	if u.term != term || now-u.lastAt > timing.Failover {
+	if u.term != term || now-u.lastAt > timing.Stretch(timing.Failover, 2, s.replica.RoundTrip()) {
 		*u = unechoed{term: term, since: now}
 	}
 	if trial.Bytes < u.bytes {
 		return
 	}
-	if u.bytes, u.lastAt = trial.Bytes, now; now-u.since > timing.Failover+2*s.replica.RoundTrip() {
+	if u.bytes, u.lastAt = trial.Bytes, now; now-u.since > timing.Stretch(timing.Failover, 4, s.replica.RoundTrip()) {
 		s.replica.Unechoed()
 	}
 }

@@ -37,10 +37,10 @@ func (t *Table) Sent(group uint16, frame []byte) {
 // Overdue notes that some request to a group has waited so long that it is being repeated or given up.
 func (t *Table) Overdue(now time.Duration, group uint16) {
 	r := t.route(group)
-	r.tryUntil = now + timing.GiveUp + timing.Failover // each change of way sends the requests again, so the next may be given up unrepeated
+	r.tryUntil = now + timing.GiveUp + r.muteAfter() // each change of way sends the requests again, so the next may be given up unrepeated
 	for i := range r.kinds {
 		k := &r.kinds[i]
-		if k.largest <= k.Bytes || k.Bytes == 0 && now-k.since < muteAfter {
+		if k.largest <= k.Bytes || k.Bytes == 0 && now-k.since < r.muteAfter() {
 			continue
 		}
 		if k.Bytes == 0 {
@@ -55,7 +55,7 @@ func (t *Table) Overdue(now time.Duration, group uint16) {
 func (t *Table) sendTrials(now time.Duration, group uint16, send func(protocol.Node, protocol.Message)) (failing bool) {
 	r := t.route(group)
 	// While no answer at all comes, small probes will find a way, and cost less.
-	served := now-r.quietSince < muteAfter
+	served := now-r.quietSince < r.muteAfter()
 	for i := range r.kinds {
 		k := &r.kinds[i]
 		if now >= r.tryUntil {
@@ -64,8 +64,8 @@ func (t *Table) sendTrials(now time.Duration, group uint16, send func(protocol.N
 		if k.Bytes == 0 {
 			continue
 		}
-		failed := now-k.since >= lostAfter
-		if failing = failing || failed; !(served || r.answersProbes(now)) || !k.timer.Due(now, lostAfter) {
+		failed := now-k.since >= r.lostAfter()
+		if failing = failing || failed; !(served || r.answersProbes(now)) || !k.timer.Due(now, r.lostAfter()) {
 			continue
 		}
 		for site := range protocol.Site(protocol.Sites) {
@@ -77,7 +77,7 @@ func (t *Table) sendTrials(now time.Duration, group uint16, send func(protocol.N
 	return failing
 }
 
-func (r *route) answersProbes(now time.Duration) bool { return now-r.openAt < lostAfter }
+func (r *route) answersProbes(now time.Duration) bool { return now-r.openAt < r.lostAfter() }
 
 // echoed takes the echo of a trial. It reports whether that has come by another way, while the present one has long failed it.
 func (r *route) echoed(now time.Duration, from protocol.Site, echo protocol.Trial) (better bool) {
@@ -86,7 +86,7 @@ func (r *route) echoed(now time.Duration, from protocol.Site, echo protocol.Tria
 		if k.Bytes == 0 || k.Trial != echo {
 			continue
 		}
-		if better = from != r.via && now-max(k.since, r.excusedAt) > muteAfter; better || from == r.via {
+		if better = from != r.via && now-max(k.since, r.excusedAt) > r.muteAfter(); better || from == r.via {
 			if k.largest <= k.Bytes {
 				k.largest = 0
 			}

@@ -8,19 +8,16 @@ import (
 	"kestrel.example/kestrel/internal/replica/peers"
 )
 
-// The timeouts of this package suit round trips of up to a little over electionTimeout. With longer ones
-// every leader would be unseated before it had committed anything, so slack is added to them.
-// It fades steadily, and the most is gone in demotionTime.
+// Every timeout that waits for another site follows one measured time: the round trip of the quickest majority, and a write.
+// Each replica tells its own in its heartbeats, and all go by the least, since that one could lead promptly. A long one fades steadily.
 //
-// They also suit disks that write within the allowance. If a majority's are slower, every leader would be replaced before it
-// had answered anybody. So whatever waits for a write gets slack for that. A silence does not, since heartbeats wait for no disk.
+// The timeouts of this package suit round trips of up to a little over electionTimeout, and writes within the allowance.
+// With longer ones every leader would be unseated before it had answered anybody, so slack is added to them.
+// A silence gets none for slow disks, since heartbeats wait for no disk.
 type slack struct {
-	peak   time.Duration // the most that our own round trips have lately called for
-	peakAt time.Duration
-	trip   time.Duration // to our quickest majority, when that was last measured
-	known  bool          // we have measured the round trips to a majority
-	disks  time.Duration // what the disks of the quickest majority call for
-	agreed time.Duration // the least that any voter calls for, since that one could lead promptly
+	peak, peakAt  time.Duration // of our own round trips
+	trip, write   time.Duration // of the group
+	agreed, disks time.Duration // what those two call for
 }
 
 // writesAllowed is for how many writes the slack of the disks leaves room. An entry that just misses a write waits for two,
@@ -33,8 +30,8 @@ const suitedTrip = electionTimeout + suspectAfter
 // canVote reports whether a replica could use a vote, if it has one, without the help of a leader or an operator.
 func canVote(h *peers.Heartbeat) bool { return !h.Barred && !h.Hung() }
 
-// RoundTrip returns the round trip to the quickest majority, or zero if that has never been measured. It includes a write, if those are slow.
-func (s *State) RoundTrip() time.Duration { return s.slack.trip + s.slack.disks/writesAllowed }
+// RoundTrip returns the time of the quickest majority's round trip and a write, or zero if that has never been measured.
+func (s *State) RoundTrip() time.Duration { return s.slack.trip + s.slack.write }
 
 // Slack returns what timeouts are lengthened by, while the round trips of every majority are long.
 func (s *State) Slack() time.Duration { return s.slack.agreed }
@@ -45,12 +42,9 @@ func (s *State) follows(p *peers.Peer) bool {
 	return s.view.Follows(p, &s.view.Own.Log, s.slack.agreed)
 }
 
-// own returns the slack that our own round trips call for, or -1 if we do not know yet.
+// own returns our own round trip, or zero if we do not know it yet.
 func (s *slack) own(now time.Duration) time.Duration {
-	if !s.known {
-		return -1
-	}
-	return max(s.peak-(now-s.peakAt)/(demotionTime/maxSlack), 0)
+	return max(s.peak-(now-s.peakAt)/(2*demotionTime/maxSlack), min(s.peak, 1))
 }
 
 // sample goes by our quickest majority, so that two slow sites delay no failover. It
@@ -75,17 +69,16 @@ func (s *slack) sample(v *Input, stalledAt time.Duration) {
 		if i := slices.IndexFunc(trips, votersWithin); i >= 0 && trips[i] > suitedTrip {
 			trip = max(trip, trips[i])
 		}
-		// Twice the excess leaves room for a round trip that is worse than any so far.
-		if needed := min(2*(trip-suitedTrip), maxSlack); needed > s.own(v.Now) {
-			s.peak, s.peakAt = needed, v.Now
+		if trip = min(trip, suitedTrip+maxSlack/2); trip > s.own(v.Now) {
+			s.peak, s.peakAt = trip, v.Now
 		}
-		s.known, s.trip = true, trip
 	}
-	s.agreed = max(s.own(v.Now), 0)
+	s.trip, s.write = s.own(v.Now), v.MajorityWriteTime(&v.Own.Log)
 	for p := range v.Others {
-		if p.Slack >= 0 && p.Voter && canVote(&p.Heartbeat) && v.Heard(p, peers.TouchTimeout) {
-			s.agreed = min(s.agreed, p.Slack)
+		if p.MajorityTrip > 0 && p.Voter && canVote(&p.Heartbeat) && v.Heard(p, peers.TouchTimeout) {
+			s.trip = min(s.trip, p.MajorityTrip)
 		}
 	}
-	s.disks = min(max(writesAllowed*(v.MajorityWriteTime(&v.Own.Log)-allowance), 0), maxSlack)
+	s.agreed = 2 * max(s.trip-suitedTrip, 0) // which leaves room for a round trip that is worse than any so far
+	s.disks = min(max(writesAllowed*(s.write-allowance), 0), maxSlack)
 }

@@ -20,7 +20,7 @@ type Leadership struct {
 	Fitness         Fitness
 	Rank            int              // of its site, in its own copy of the ranking
 	Reach           protocol.SiteSet // the peers that it is in touch with
-	Slack           time.Duration    // what its own round trips would add to timeouts; negative if unknown
+	MajorityTrip    time.Duration    // its round trip to its quickest majority, or a longer one of late; zero if unknown
 	Stall           time.Duration    // how late its loop has lately been for its timers
 	Slowdown        time.Duration    // see [Table.Slowdown]; more if it keeps being stopped
 	Complaint       uint64           // the last term whose leader it found too slow, or did not hear
