@@ -28,17 +28,8 @@ func (s *State) idle() bool {
 }
 
 // needsNothing reports whether a follower needs nothing of us, its leader.
-func (s *State) needsNothing(p *peers.Peer) bool {
+func (s *leader) needsNothing(p *peers.Peer) bool {
 	return s.view.keepsUp(p) && p.Voter && !p.WantsHeartbeats && p.Fitness == peers.Willing
-}
-
-// leaderPause returns the pause that our leader has announced.
-func (s *State) leaderPause() time.Duration {
-	v := s.view
-	if p := &v.Peers[v.Leader.Site()]; v.Leader != 0 && p.Leads && p.Term == v.Own.Term {
-		return p.Pause()
-	}
-	return 0
 }
 
 // nextTick returns when to take the next sample. In an idle group a follower takes it

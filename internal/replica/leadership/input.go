@@ -19,9 +19,6 @@ type Input struct {
 	OutOfTurn     bool          // it is another group's turn to return to its preferred site
 }
 
-// look takes a fresh input. Every exported method that reads the input begins with it.
-func (s *State) look() { *s.view = s.input() }
-
 func (v *Input) allFive() bool { return v.AllFive(v.Own.Rejoin) }
 
 func (v *Input) keepsUp(p *peers.Peer) bool { return v.KeepsUp(p, &v.Own.Log) }

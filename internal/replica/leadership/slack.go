@@ -31,14 +31,14 @@ const suitedTrip = electionTimeout + suspectAfter
 func canVote(h *peers.Heartbeat) bool { return !h.Barred && !h.Hung() }
 
 // RoundTrip returns the time of the quickest majority's round trip and a write, or zero if that has never been measured.
-func (s *State) RoundTrip() time.Duration { return s.slack.trip + s.slack.write }
+func (s *clock) RoundTrip() time.Duration { return s.slack.trip + s.slack.write }
 
 // Slack returns what timeouts are lengthened by, while the round trips of every majority are long.
-func (s *State) Slack() time.Duration { return s.slack.agreed }
+func (s *clock) Slack() time.Duration { return s.slack.agreed }
 
-func (s *State) answers(p *peers.Peer) bool { return s.view.Answers(p, s.slack.agreed) }
+func (s *clock) answers(p *peers.Peer) bool { return s.view.Answers(p, s.slack.agreed) }
 
-func (s *State) follows(p *peers.Peer) bool {
+func (s *clock) follows(p *peers.Peer) bool {
 	return s.view.Follows(p, &s.view.Own.Log, s.slack.agreed)
 }
 

@@ -1,0 +1,83 @@
+package leadership
+
+import (
+	"time"
+
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/replica/peers"
+	"kestrel.example/kestrel/internal/timing"
+)
+
+// blame is what others have said of the leader. Its log may commit on time while its callers wait in vain.
+type blame struct {
+	*history
+	blamedUntil, unechoedUntil time.Duration
+	unansweredUntil            [protocol.Sites]time.Duration
+}
+
+// Blame notes word from outside the group that its leader is not delivering.
+func (s *blame) Blame() {
+	s.look()
+	if s.mayBeBlamed() {
+		s.blamedUntil = s.view.Now + electionTimeout
+	}
+}
+
+// Unanswered notes that a site's validator gets no answers from the leader. The fault may be that site's own, and a
+// validator cannot make way as another group's leader can. So this counts as blame once three sites say it, since one of those is sound.
+// It also does if we lead and no other site is asking, since a needless change then delays nobody.
+func (s *blame) Unanswered(site protocol.Site, asking protocol.SiteSet) {
+	s.look()
+	if !s.mayBeBlamed() {
+		return
+	}
+	s.unansweredUntil[site] = s.view.Now + timing.GiveUp
+	var sites protocol.SiteSet
+	for site, until := range s.unansweredUntil {
+		if s.view.Now < until {
+			sites |= protocol.SetOf(protocol.Site(site))
+		}
+	}
+	if sites.Len() >= protocol.Majority || s.view.Own.Leads && asking&^sites == 0 {
+		s.Blame()
+	}
+}
+
+// Unechoed notes that the leader loses requests which we get and pass on, or loses its echoes of them. That may be our own
+// fault, so it counts as blame once two other followers say it too, or complain of the leader.
+func (s *blame) Unechoed() {
+	s.look()
+	v := s.view
+	s.unechoedUntil = v.Now + timing.Failover
+	agrees := func(p *peers.Peer) bool {
+		return p.Term == v.Own.Term && (p.Unechoed || p.Complaint == p.Term) && v.Heard(p, peers.TouchTimeout)
+	}
+	if v.Count(agrees) >= protocol.Majority-1 {
+		s.Blame()
+	}
+}
+
+// mayBeBlamed is false in a leader's first moments, when any word is about its predecessor.
+func (s *blame) mayBeBlamed() bool {
+	return s.HasLeader() && s.view.Now-s.patience.changedAt > timing.Stretch(peers.CalmInterval, 2, s.RoundTrip())
+}
+
+// OnTime reports whether the group has a leader that may be blamed, and whose log commits on time. Whoever still waits in vain
+// for such a group has a reason to change leaders. A slow log is for the followers to judge, and a lost majority no change would mend.
+func (s *blame) OnTime() bool {
+	s.look()
+	v := s.view
+	delay := v.Peers[v.Leader.Site()].Delay
+	if v.Own.Leads {
+		delay = v.Own.Delay
+	}
+	return s.mayBeBlamed() && delay < timing.Stretch(peers.CalmInterval, 2, s.RoundTrip())
+}
+
+// blamed reports whether we have just had such word, or a peer has.
+func (s *blame) blamed() bool {
+	v := s.view
+	current := func(p *peers.Peer) bool { return p.Term == v.Own.Term && v.Heard(p, leaseTimeout) }
+	return v.Now < s.blamedUntil || v.Count(func(p *peers.Peer) bool { return p.Blames && current(p) }) > 0 ||
+		v.Count(func(p *peers.Peer) bool { return p.Unechoed && current(p) }) >= protocol.Majority
+}

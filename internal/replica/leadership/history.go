@@ -1,0 +1,84 @@
+package leadership
+
+import (
+	"slices"
+	"time"
+
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/replica/peers"
+	"kestrel.example/kestrel/internal/timing"
+)
+
+// A history is what a replica remembers of its group's leaders.
+type history struct {
+	*clock
+	Config
+	lastLeader   leaderTerm // the last term known to have had a leader
+	patience     patience
+	demotedUntil [protocol.Sites]time.Duration // a site has failed as the leader, and stands last until then
+	handBacks    int                           // by us to the preferred site, since it last kept the leadership for long
+}
+
+// A leaderTerm is a term and its leader.
+type leaderTerm struct {
+	term    uint64
+	leader  protocol.Site
+	heardAt time.Duration
+	pause   time.Duration // by how much it then said that its next heartbeat would be late; see idle.go
+	over    bool          // we have heard that it has ended
+	evicted bool
+	planned bool // its leader has named a successor
+}
+
+// settle is told whether the leader is now behind, or blamed.
+func (s *history) settle(late bool) {
+	v, last := s.view, &s.lastLeader
+	s.patience.sample(v.Now, late)
+	if s.rank(last.leader) == 0 && v.Now-s.patience.changedAt > demotionTime+s.probation() {
+		s.handBacks = 0
+	}
+}
+
+// HasLeader reports whether we lead, or have lately heard from the leader.
+func (s *history) HasLeader() bool {
+	s.look()
+	return s.hasLeader(s.stretch(electionTimeout))
+}
+
+func (s *history) hasLeader(within time.Duration) bool {
+	v := s.view
+	return v.Own.Leads || v.Leader != 0 && v.Now-v.LeaderHeardAt < s.leaderPause()+within
+}
+
+// leaderPause returns the pause that our leader has announced.
+func (s *history) leaderPause() time.Duration {
+	v := s.view
+	if p := &v.Peers[v.Leader.Site()]; v.Leader != 0 && p.Leads && p.Term == v.Own.Term {
+		return p.Pause()
+	}
+	return 0
+}
+
+func (s *history) demote(site protocol.Site, failedAt time.Duration) {
+	s.demotedUntil[site] = max(s.demotedUntil[site], failedAt+demotionTime)
+}
+
+func (s *history) demoted(site protocol.Site) bool { return s.view.Now < s.demotedUntil[site] }
+
+// probation returns how long the preferred site must be well before it is handed back the
+// leadership. That doubles each time, for a site that keeps losing it again.
+func (s *history) probation() time.Duration {
+	return timing.Backoff(steadyTime, peers.Never, s.handBacks)
+}
+
+// stretch returns a timeout with what slack and patience add to it. So stretch(0) is that addition alone.
+func (s *history) stretch(timeout time.Duration) time.Duration {
+	return timeout + s.slack.agreed + s.patience.extraWait()
+}
+
+// inTouch is [peers.Table.InTouch] with its timeout stretched.
+func (s *history) inTouch(p *peers.Peer) bool {
+	return s.view.Now-p.AnsweredAt < s.stretch(peers.TouchTimeout)
+}
+
+func (s *history) rank(site protocol.Site) int { return slices.Index(s.Ranking[:], site) }
