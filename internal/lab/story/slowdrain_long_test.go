@@ -72,3 +72,8 @@ func drainUnderLoad(t *testing.T, trip time.Duration, changeLeaders bool) {
 		t.Errorf("%d moves were called off", len(calledOff))
 	}
 }
+
+// Bug 151. A new leader has timed no chunks, so its pause must go by the round trip of its group.
+func TestADrainUnderLoadEndsOnASlowNetworkThoughEachMoveHasANewLeader(t *testing.T) {
+	drainUnderLoad(t, 400*time.Millisecond, true)
+}

@@ -9,11 +9,6 @@ import (
 	"kestrel.example/kestrel/internal/protocol"
 )
 
-// This is what is left of bug 158.
-func TestALeaderThatCannotReachAShardMakesWayThoughRoundTripsPassASecond(t *testing.T) {
-	blockOneShard(t, 1100*time.Millisecond)
-}
-
 // This is what is left of bug 150. The status goes by such first answers, and so calls the cluster critical.
 func TestAValidatorWaitsForItsAnswerThoughRoundTripsPassASecond(t *testing.T) {
 	r := newSlowCluster(t, 1500*time.Millisecond)
@@ -21,9 +16,4 @@ func TestAValidatorWaitsForItsAnswerThoughRoundTripsPassASecond(t *testing.T) {
 	if r.submit(swap) != protocol.Confirmed && r.pay(r.coins[2:3], coins{r.coinAt(left, 100)}) != protocol.Confirmed {
 		t.Error("two payments in a row were told to try again")
 	}
-}
-
-// This is what is left of bug 151. A new leader has timed no chunks, so its first pause has only the usual limit.
-func TestADrainUnderLoadEndsOnASlowNetworkThoughEachMoveHasANewLeader(t *testing.T) {
-	drainUnderLoad(t, 400*time.Millisecond, true)
 }

@@ -76,3 +76,8 @@ func TestALeaderThatIsStoppingHandsOverOnASlowNetwork(t *testing.T) {
 		})
 	}
 }
+
+// Bug 158.
+func TestALeaderThatCannotReachAShardMakesWayThoughRoundTripsPassASecond(t *testing.T) {
+	blockOneShard(t, 1100*time.Millisecond)
+}

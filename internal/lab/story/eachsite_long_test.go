@@ -1,4 +1,4 @@
-//go:build long && findings
+//go:build long
 
 package story
 
@@ -11,8 +11,7 @@ import (
 	"kestrel.example/kestrel/internal/timing"
 )
 
-// Bug 94. Both faulty sites lead the coordinator and then the shards, which makes four steps of two or three seconds.
-// Which seeds pass ten changes with the code, so this looks for the first.
+// Bug 94. Both faulty sites may lead the coordinator and the shards. Unless those leave together, that takes over ten seconds.
 func TestALargePaymentSettlesInTimeThoughEachFaultySiteLeadsEachGroup(t *testing.T) {
 	defer func() { clusterSeed = 1 }()
 	for clusterSeed = 1; clusterSeed <= 200; clusterSeed++ {

@@ -1,4 +1,4 @@
-//go:build long && findings
+//go:build long
 
 package replica
 
