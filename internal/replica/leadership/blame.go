@@ -57,6 +57,19 @@ func (s *blame) Unechoed() {
 	}
 }
 
+// demoteDeaf is called as a leader makes way. If three followers get requests which it loses, the fourth loses them too.
+func (s *blame) demoteDeaf() {
+	v := s.view
+	if count(v.Own.Unechoed)+v.Count(func(p *peers.Peer) bool { return p.Unechoed }) < protocol.Majority {
+		return
+	}
+	for p := range v.Others {
+		if !p.Unechoed {
+			s.demote(p.Site, v.Now)
+		}
+	}
+}
+
 // mayBeBlamed is false in a leader's first moments, when any word is about its predecessor.
 func (s *blame) mayBeBlamed() bool {
 	return s.HasLeader() && s.view.Now-s.patience.changedAt > timing.Stretch(peers.CalmInterval, 2, s.RoundTrip())
