@@ -72,10 +72,10 @@ func (s *blame) demoteDeaf() {
 
 // mayBeBlamed is false in a leader's first moments, when any word is about its predecessor.
 func (s *blame) mayBeBlamed() bool {
-	return s.HasLeader() && s.view.Now-s.patience.changedAt > timing.Stretch(peers.CalmInterval, 2, s.RoundTrip())
+	return s.HasLeader() && s.view.Now-s.patience.changedAt > timing.Stretch(electionTimeout, 2, s.RoundTrip())
 }
 
-// OnTime reports whether the group has a leader that may be blamed, and whose log commits on time. Whoever still waits in vain
+// OnTime reports whether the group has a leader whose log commits on time. Whoever still waits in vain
 // for such a group has a reason to change leaders. A slow log is for the followers to judge, and a lost majority no change would mend.
 func (s *blame) OnTime() bool {
 	s.look()
@@ -84,7 +84,7 @@ func (s *blame) OnTime() bool {
 	if v.Own.Leads {
 		delay = v.Own.Delay
 	}
-	return s.mayBeBlamed() && delay < timing.Stretch(peers.CalmInterval, 2, s.RoundTrip())
+	return s.HasLeader() && delay < timing.Stretch(peers.CalmInterval, 2, s.RoundTrip())
 }
 
 // blamed reports whether we have just had such word, or a peer has.

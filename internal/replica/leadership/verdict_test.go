@@ -60,7 +60,7 @@ func TestAnotherGroupsEvictionEndsALeaderThereThatHasSomeDebt(t *testing.T) {
 		s := newRig(1)
 		s.says[0].Delay = c.delay
 		s.pass(2 * peers.HeartbeatInterval)
-		s.EvictedElsewhere(c.site, true)
+		s.EvictedElsewhere(c.site, false)
 		if s.pass(10 * ms); (s.view.Own.Complaint != 0) != c.complains || s.blamed() {
 			t.Errorf("%+v: our complaint is %d, and blamed is %t", c, s.view.Own.Complaint, s.blamed())
 		}
@@ -69,9 +69,9 @@ func TestAnotherGroupsEvictionEndsALeaderThereThatHasSomeDebt(t *testing.T) {
 
 func TestOnlyAShardFollowsAnEvictionWithoutDebt(t *testing.T) {
 	for _, follow := range []bool{false, true} {
-		s := newRig(0)
-		if s.EvictedElsewhere(0, follow); (s.until(time.Second, HandOver) < time.Second) != follow {
-			t.Errorf("it should have handed over: %t", follow)
+		s := newRig(1)
+		if s.EvictedElsewhere(0, follow); s.Status().Blames != follow {
+			t.Errorf("it should have blamed the leader: %t", follow)
 		}
 	}
 }
@@ -80,7 +80,6 @@ func TestOnlyAGroupWhoseLeaderCouldAnswerIsOnTime(t *testing.T) {
 	for name, fault := range map[string]func(*rig){
 		"its log stands still": func(s *rig) { s.says[0].Delay = time.Second },
 		"its leader is silent": func(s *rig) { s.says[0] = nil; s.pass(electionTimeout) },
-		"its leader is new":    func(s *rig) { s.replaceLeader(2) },
 	} {
 		s := newRig(1)
 		before := s.OnTime()
@@ -96,5 +95,15 @@ func TestAPreferredSiteThatHearsNothingOfAShardIsNotHandedTheLead(t *testing.T) 
 	s.says[1].Overdue = protocol.ShardSetOf(0)
 	if took := s.until(time.Minute, HandOver); took < time.Minute {
 		t.Errorf("it handed over after %v", took)
+	}
+}
+
+func TestAFollowerThatLosesWhatItsLeaderLosesStandsLast(t *testing.T) {
+	s := newRig(2)
+	s.Unechoed()
+	s.says[3].Unechoed, s.says[4].Unechoed = true, true
+	s.says[0].Fitness, s.says[0].Successor = peers.Demoted, peers.FoundingID(3)
+	if s.pass(20 * ms); !s.demoted(1) || s.demoted(3) {
+		t.Errorf("the deaf site is demoted: %t, and a sound one: %t", s.demoted(1), s.demoted(3))
 	}
 }
