@@ -17,7 +17,7 @@ const (
 	keptFor = 3 * loadPeriod
 )
 
-// threads keeps a replica on one thread for as long as that is enough. With more, each hand-over between the goroutines
+// threads keeps a node on one thread for as long as that is enough. With more, each hand-over between the goroutines
 // that read, decide, write and send wakes a sleeping core, which costs more than the work that is handed over.
 // Only the loop's goroutine may use it. Its zero value leaves the number of threads alone.
 type threads struct {
@@ -37,6 +37,9 @@ func processThreads() threads {
 	return threads{set: func(n int) { runtime.GOMAXPROCS(n) }, used: processorTime, most: runtime.GOMAXPROCS(0)}
 }
 
+// need has the next call of adjust give the process all its threads, however little it has used.
+func (t *threads) need(now time.Duration) { t.neededUntil = now + keptFor }
+
 // adjust gives the process one thread or all.
 func (t *threads) adjust(now time.Duration) {
 	if t.most <= 1 {
@@ -45,7 +48,7 @@ func (t *threads) adjust(now time.Duration) {
 	if t.timer.Due(now, loadPeriod) {
 		used := t.used()
 		if float64(used-t.usedAt) > fullShare*float64(now-t.at) {
-			t.neededUntil = now + keptFor
+			t.need(now)
 		}
 		t.at, t.usedAt = now, used
 	}

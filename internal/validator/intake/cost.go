@@ -75,6 +75,9 @@ const (
 	LongestPause = time.Second
 )
 
+// Cores is how many the process may use. It is read at the start, since a node keeps to one thread while that is enough.
+var Cores = runtime.GOMAXPROCS(0)
+
 // An allowance is what one provider may still spend at this validator. Its limit
 // applies to work and to traffic separately, so that a provider who sends too much
 // still gets as many payments settled as its limit says.
@@ -91,7 +94,7 @@ func (a *allowance) set(perSecond float64, now time.Time) {
 	defer a.mu.Unlock()
 	a.limited = perSecond > 0
 	a.work.Set(perSecond, perSecond, now)
-	traffic := max(cmp.Or(perSecond, float64(runtime.GOMAXPROCS(0)*trafficPerCore)), leastTraffic)
+	traffic := max(cmp.Or(perSecond, float64(Cores*trafficPerCore)), leastTraffic)
 	a.traffic.Set(traffic, traffic/4+TrafficBurst, now)
 }
 
