@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -80,4 +81,29 @@ func TestFailoverTrap11NoPhaseOfABlackoutCausesAnElection(t *testing.T) {
 		g.Run(time.Second)
 		g.require(g.a.leads() && len(g.terms) == 1, "at phase %v there was an election", phase)
 	}
+}
+
+// Their debts for it have lapsed, and the other two are too few.
+func TestFollowersThatHaveLongNotHeardTheLeaderComplain(t *testing.T) {
+	g := newGroup(t)
+	out := world.From(g.a.host.Node)
+	g.Cut(out.Towards(g.d.host.Node.Site, g.e.host.Node.Site))
+	g.Run(3 * time.Second)
+	g.Delay(out, 200*time.Millisecond)
+	g.await(2*time.Second, "another to lead", g.ledWithout(g.a))
+}
+
+// Patience excuses it a debt, so its entries must not count as word from it.
+func TestAThirdLeaderWhoseHeartbeatsStopIsReplacedToo(t *testing.T) {
+	g := newGroup(t)
+	leader := g.a
+	for range 2 {
+		heal := g.Isolate(leader.host.Node)
+		g.await(3*time.Second, "another to lead", g.ledWithout(leader))
+		heal()
+		g.Run(300 * time.Millisecond)
+		leader = g.nodes[slices.IndexFunc(g.nodes, (*node).leads)]
+	}
+	g.drop(func(from, _ *node, m message) bool { return from == leader && is[*peers.Heartbeat](m) })
+	g.await(3*time.Second, "another to lead", g.ledWithout(leader))
 }
