@@ -70,26 +70,37 @@ func (s *Shard) holdGroup(b *batch, first int) []bool {
 // gather fills the columns from the next group of shares, and returns the keys of their locks.
 func (s *Shard) gather(b *batch, first int) []hot.Key {
 	c, firstKey := &s.columns, len(b.locks.keys)
-	keys, in, out, clear := b.locks.keys, c.inputs.emptied(), c.outputs.emptied(), c.clear[:0]
-	open, partBits := s.ranges.open, s.Layout.PartBits
+	keys, open, partBits := b.locks.keys, s.ranges.open, s.Layout.PartBits
+	c.inputs.empty()
+	c.outputs.empty()
+	c.clear = c.clear[:0]
 	for i := first; i < len(b.Shares) && len(keys)-firstKey < groupHashes; i++ {
-		share, place := &b.Shares[i], uint32(i-first)
-		ok := len(s.reserved) == 0 || !s.reserved.bar(share, b.Rank(i))
-		for j := range share.Inputs {
-			h := &share.Inputs[j]
-			keys, in.hashes, in.shares, ok = append(keys, h.Key()), append(in.hashes, *h), append(in.shares, place), ok && open[h.Part(partBits)]
-		}
-		for j := range share.Outputs {
-			h := &share.Outputs[j]
-			keys, out.hashes, out.shares, ok = append(keys, h.Key()), append(out.hashes, *h), append(out.shares, place), ok && open[h.Part(partBits)]
-		}
-		b.locks.firsts, clear = append(b.locks.firsts, uint32(len(keys))), append(clear, ok)
+		share := &b.Shares[i]
+		keys = c.inputs.add(share.Inputs, i-first, keys)
+		keys = c.outputs.add(share.Outputs, i-first, keys)
+		b.locks.firsts = append(b.locks.firsts, uint32(len(keys)))
+		c.clear = append(c.clear, len(s.reserved) == 0 || !s.reserved.bar(share, b.Rank(i)))
 	}
-	b.locks.keys, c.inputs, c.outputs, c.clear = keys, in, out, clear
+	for _, column := range [...]*column{&c.inputs, &c.outputs} {
+		for i := range column.hashes {
+			if !open[column.hashes[i].Part(partBits)] {
+				c.clear[column.shares[i]] = false
+			}
+		}
+	}
+	b.locks.keys = keys
 	return keys[firstKey:]
 }
 
-func (c column) emptied() column { return column{c.hashes[:0], c.shares[:0], c.swapped} }
+// add appends some hashes of a share to the column, and their keys to a list.
+func (c *column) add(hashes []protocol.Hash, share int, keys []hot.Key) []hot.Key {
+	for i := range hashes {
+		c.hashes, c.shares, keys = append(c.hashes, hashes[i]), append(c.shares, uint32(share)), append(keys, hashes[i].Key())
+	}
+	return keys
+}
+
+func (c *column) empty() { c.hashes, c.shares = c.hashes[:0], c.shares[:0] }
 
 // swap leaves in a column only the hashes of shares that are clear so far, and has those removed or added. A share is not clear if that fails.
 func (c *column) swap(clear []bool, all func([]protocol.Hash, []bool)) {

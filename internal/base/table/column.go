@@ -14,6 +14,9 @@ import (
 // stride is how many searches wait for memory together. Packing a part needs as many as it has gaps.
 const stride = maxHoles
 
+// cachedParts is how many parts stay in the cache while a column is worked through.
+const cachedParts = 256
+
 // Absent stands for the position of a record that is not there.
 const Absent = ^uint32(0)
 
@@ -55,12 +58,23 @@ func (t *Table[R]) AddAll(records []R, added []bool) {
 	var searches [stride]search
 	for done := 0; done < len(records); {
 		next := t.aimAll(&searches, records[done:])
+		for i := 0; i < len(next); i += 2 {
+			hot.Fetch(t.nextRecord(next[i].part), t.nextRecord(next[min(i+1, len(next)-1)].part))
+		}
 		for i, moves := 0, t.moves; i < len(next) && t.moves == moves; i++ {
 			next[i].compare()
 			_, added[done] = t.add(&next[i], &records[done])
 			done++
 		}
 	}
+}
+
+// nextRecord returns the address that a part's next addition will write, unless that needs a new page.
+func (t *Table[R]) nextRecord(p *part) unsafe.Pointer {
+	if position := p.nextPosition(); int(position/t.pageRecords()) < len(p.records) {
+		return unsafe.Pointer(t.record(p, position))
+	}
+	return unsafe.Pointer(p)
 }
 
 // Prefetch brings into the processor's cache what finding or removing the records one by one will read.
@@ -79,7 +93,9 @@ func (t *Table[R]) aimAll(all *[stride]search, records []R) []search {
 	for i := range searches {
 		s := &searches[i]
 		s.part, s.key = &t.parts[t.PartOf(&records[i])], Key(&records[i])
-		hot.Fetch(unsafe.Pointer(s.part), unsafe.Pointer(&s.part.holes[maxHoles/2]))
+		if len(t.parts) > cachedParts {
+			hot.Fetch(unsafe.Pointer(s.part), unsafe.Pointer(&s.part.holes[maxHoles/2]))
+		}
 	}
 	for i := range searches {
 		searches[i].aim(&t.pool)
@@ -92,8 +108,9 @@ func (t *Table[R]) compareAll(searches []search) {
 	for i := range searches {
 		s := &searches[i]
 		if s.compare(); s.tagged != 0 {
-			if b, slot := s.first(s.tagged); b.get(slot)^s.tag < s.part.end {
-				record := unsafe.Pointer(t.record(s.part, b.get(slot)^s.tag))
+			b, slot := s.first(s.tagged)
+			if position := b.get(slot) ^ s.tag; position < s.part.end {
+				record := unsafe.Pointer(t.record(s.part, position))
 				hot.Fetch(record, record)
 			}
 		}
