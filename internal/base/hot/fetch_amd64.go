@@ -2,7 +2,7 @@ package hot
 
 import "unsafe"
 
-// Fetch starts to bring two addresses into the cache, and does not wait for them.
+// fetch starts to bring addresses into the cache, and does not wait for them.
 //
 //go:noescape
-func Fetch(first, second unsafe.Pointer)
+func fetch(addresses []unsafe.Pointer)

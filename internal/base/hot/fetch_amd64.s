@@ -1,9 +1,18 @@
 #include "textflag.h"
 
-// func Fetch(first, second unsafe.Pointer)
-TEXT ·Fetch(SB), NOSPLIT, $0-16
-	MOVQ       first+0(FP), AX
-	MOVQ       second+8(FP), BX
-	PREFETCHT0 (AX)
-	PREFETCHT0 (BX)
+// func fetch(addresses []unsafe.Pointer)
+TEXT ·fetch(SB), NOSPLIT, $0-24
+	MOVQ addresses_base+0(FP), AX
+	MOVQ addresses_len+8(FP), CX
+	LEAQ (AX)(CX*8), CX
+
+next:
+	CMPQ       AX, CX
+	JEQ        done
+	MOVQ       (AX), DX
+	PREFETCHT0 (DX)
+	ADDQ       $8, AX
+	JMP        next
+
+done:
 	RET

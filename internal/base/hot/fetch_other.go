@@ -4,8 +4,13 @@ package hot
 
 import "unsafe"
 
-// Fetch brings two addresses into the cache. Its result keeps the reads from being
-// optimised away.
+// fetch brings addresses into the cache. Its loop is so short that the reads
+// overlap, and its result keeps them from being optimised away.
 //
 //go:noinline
-func Fetch(first, second unsafe.Pointer) byte { return *(*byte)(first) + *(*byte)(second) }
+func fetch(addresses []unsafe.Pointer) (sum byte) {
+	for _, address := range addresses {
+		sum += *(*byte)(address)
+	}
+	return sum
+}
