@@ -10,14 +10,12 @@ import (
 
 // A validator repeats no payment that is younger than the backlog. So one that was lost must come to be older.
 func TestALineForTheProcessorIsReportedWithABoundedAge(t *testing.T) {
-	in := intake{common: new(common), queue: window.New[*request](window.Config{}, 0, 0)}
-	for _, c := range []struct{ crowdedFor, want time.Duration }{{timing.Tick, 0}, {time.Second, time.Second}, {time.Minute, timing.GiveUp}} {
-		for in.now < c.crowdedFor {
-			in.now += timing.Tick
-			in.queue.Take(in.now, in.now, 0)
-		}
-		if age, supplied := in.backlog(); age != c.want || supplied != c.want {
-			t.Errorf("after %v the backlog is %v old, and supplied is %v", c.crowdedFor, age, supplied)
+	const perSecond = 1 << 20
+	in := intake{common: new(common), queue: window.New[*request](window.Config{}, 0, window.Legacy{Usual: perSecond})}
+	for _, c := range []struct{ line, want time.Duration }{{timing.Tick, 0}, {time.Second, time.Second}, {time.Minute, timing.GiveUp}} {
+		in.crowded = int(perSecond * c.line.Seconds())
+		if age := in.describeQueue().Backlog; age != c.want {
+			t.Errorf("with a line of %v the backlog is %v old", c.line, age)
 		}
 	}
 }

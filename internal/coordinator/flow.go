@@ -22,7 +22,6 @@ type (
 	queue         = window.Queue[*request]
 	queuedPayment = window.Payment[*request]
 	flight        = window.Flight
-	paths         = window.Paths
 )
 
 // usualSwapBytes is the size of a swap with two inputs and two outputs.
@@ -30,19 +29,21 @@ const usualSwapBytes = 154
 
 func newQueue(c *common) *queue {
 	rated := c.Limits.RatedPerSecond * usualSwapBytes / len(c.topology.Coordinators)
-	return window.New[*request](window.Config{LeastBytes: c.Limits.LeastWindowBytes, RatedPerSecond: rated, Discount: c.discount}, c.now, c.usual)
+	return window.New[*request](window.Config{LeastBytes: c.Limits.LeastWindowBytes, RatedPerSecond: rated}, c.now, window.Legacy{Usual: c.usual, Discount: c.discount})
 }
 
-// noteDelays tells the windows of waits that no path has caused.
-func (in *intake) noteDelays(clock statemachine.Clock) {
-	in.queue.NoteSharedDelay(clock.SharedDelay)
-	if !clock.Crowded {
-		in.queue.Emptied()
-	}
+func (in *intake) noteConditions(clock statemachine.Clock) {
+	in.crowded = clock.Crowded
+	in.queue.Note(window.Conditions{IdleTrip: clock.IdleTrip, Shards: len(in.topology.Shards), Crowded: clock.Crowded})
 }
 
 // noteArrival counts every copy of a payment, whether or not it joins the queue.
-func (in *intake) noteArrival(swap *protocol.Swap) { in.queue.Received(swap.Bytes()) }
+func (in *intake) noteArrival(m *protocol.Submit) { in.queue.Received(m.Bytes()) }
+
+// noteLeader takes the replica from which a shard's votes have come.
+func (in *intake) noteLeader(shard protocol.Node) {
+	in.queue.NoteLeader(window.Shard(shard.Group), shard.Site != in.Self.Site)
+}
 
 // load returns what the next attempt counts for in the windows. A retry's hashes go into the log as well as to the shards.
 func (req *request) load() int {
@@ -56,29 +57,34 @@ func (in *intake) queued(req *request) window.Payment[*request] {
 	return window.Payment[*request]{Item: req, Bytes: req.load(), Paths: in.links.pathsOf(&req.swap)}
 }
 
+// A spend is eight bytes of a payment's first coin, and eight of its tag.
+type spend struct{ coin, tag uint64 }
+
+// spendSlots is how many spends are remembered. A coin that is wanted many times stays among them.
+const spendSlots = 1 << 12
+
 // enqueue queues new payments that have waited since the given time. While there is a backlog, one that wants the
-// same first coin as an earlier one counts as younger by [Limits.StallAfter]. It could only be voted busy, and a flood of such would delay all others.
-func (in *intake) enqueue(since time.Duration, fresh []window.Payment[*request]) {
-	if !in.queue.Holding() || len(in.wanted) > in.Limits.Payments {
-		in.wanted = nil
+// same first coin as a recent one counts as younger by [Limits.StallAfter]. It could only be voted busy, and a flood of such would delay all others.
+func (in *intake) enqueue(since time.Duration, fresh []queuedPayment) {
+	if !in.queue.Holding() {
 		in.queue.Add(since, fresh)
 		return
 	}
-	if in.wanted == nil {
-		in.wanted = map[uint64]bool{}
+	if in.spends == nil {
+		in.spends = make([]spend, spendSlots)
 	}
-	var rivals []window.Payment[*request]
-	fresh = slices.DeleteFunc(fresh, func(p window.Payment[*request]) bool {
-		coin := binary.LittleEndian.Uint64(p.Item.swap.Inputs[0][:])
-		rival := in.wanted[coin]
-		if rival {
-			rivals = append(rivals, p)
+	var rivals []queuedPayment
+	in.queue.Add(since, slices.DeleteFunc(fresh, func(p queuedPayment) bool {
+		next := spend{binary.LittleEndian.Uint64(p.Item.swap.Inputs[0][8:]), binary.LittleEndian.Uint64(p.Item.swap.Tag[8:])}
+		last := &in.spends[next.coin%spendSlots]
+		if last.coin != next.coin || last.tag == next.tag {
+			*last = next
+			return false
 		}
-		in.wanted[coin] = true
-		return rival
-	})
-	in.queue.Add(since, fresh)
-	in.queue.Add(since+in.Limits.StallAfter, rivals)
+		rivals = append(rivals, p)
+		return true
+	}))
+	in.queue.Defer(since+in.Limits.StallAfter, rivals)
 }
 
 // pathsOf returns the paths to the shards that a swap is now thought to touch.
@@ -93,7 +99,7 @@ func (l *links) pathsOf(swap *protocol.Swap) (paths window.Paths) {
 
 // takeDue returns the retries that start now, by rank, and the first attempts. Retries wait for no window,
 // since they hold reservations. A predecessor's first attempts hold none and may be many, as may payments that have long been blocked. So those go to the head of the queue.
-func (rn *runner) takeDue(wall time.Duration, busy window.Paths) [2][]*request {
+func (rn *runner) takeDue() [2][]*request {
 	var retries []*request
 	var unreserved []window.Payment[*request]
 	for _, req := range rn.resting.take(rn.now, rn.links.touchesStalled) {
@@ -104,7 +110,7 @@ func (rn *runner) takeDue(wall time.Duration, busy window.Paths) [2][]*request {
 		}
 	}
 	rn.intake.queue.AddFirst(rn.now, unreserved)
-	first := slices.DeleteFunc(rn.intake.queue.Take(rn.now, wall, busy), func(req *request) bool {
+	first := slices.DeleteFunc(rn.intake.queue.Take(rn.now, nil), func(req *request) bool {
 		if req.retries > 0 {
 			retries = append(retries, req)
 		}
@@ -121,7 +127,7 @@ func (in *intake) refuseStalled() (retries []*request) {
 		switch {
 		case !in.links.touchesStalled(&req.swap):
 			return false
-		case req.retries > 0:
+		case req.retries > 0 || req.stranded:
 			req.unreserved, retries = true, append(retries, req)
 		default:
 			in.tell(req, protocol.ShardStalled)
@@ -140,79 +146,66 @@ func (rn *runner) chargeWindows(r *run) {
 	}
 	r.flight.Set(rn.intake.queue.Launch(rn.now, window.Log, total))
 	for _, p := range r.participants {
+		load := 0
 		for _, i := range p.attemptOf {
-			p.load += r.attempts[i].request.load()
+			load += r.attempts[i].request.load()
 		}
-		p.flight.Set(rn.intake.queue.Launch(rn.now, window.Shard(p.shard), p.load))
+		p.flight.Set(rn.intake.queue.Launch(rn.now, window.Shard(p.shard), load))
+	}
+}
+
+// chargeInherited counts a predecessor's batch as in flight to its shards. Those are
+// the oldest payments, and any may need another attempt. So younger ones must not take their room.
+func (rn *runner) chargeInherited(r *run, b *batch) {
+	for _, p := range r.participants {
+		p.flight.Set(rn.intake.queue.Launch(rn.now, window.Shard(p.shard), usualSwapBytes*len(p.attemptOf)*b.open/len(b.refs)))
 	}
 }
 
 // tellSuccessor puts in an Admit what the next leader's windows begin with.
 func (rn *runner) tellSuccessor(a *admit) {
-	a.usual, a.discount = min(rn.intake.queue.Usual(), math.MaxInt32), min(rn.intake.queue.Discount(), math.MaxInt32)
+	legacy := rn.intake.queue.Legacy()
+	a.usual, a.discount = min(legacy.Usual, math.MaxInt32), min(legacy.Discount, math.MaxInt32)
 }
 
 // complete frees a window's room, once the log has applied a batch's Admit, or a shard has voted on it.
 func (rn *runner) complete(f flight) { rn.intake.queue.Land(rn.now, f) }
 
-// resendLost repeats the orders that are thought to be lost, oldest first, and a little faster than the usual load.
-// Sent all at once they would make a shard's new leader late. It returns the shards that still have some to come.
-func (rn *runner) resendLost() (busy window.Paths) {
-	repeated := false
-	perSecond := max(rn.intake.queue.Usual()*3/2, rn.Limits.LeastWindowBytes*int(time.Second/resendAhead))
-	for _, r := range rn.runs {
-		for _, p := range r.participants {
-			p.lost = p.lost && !p.answered()
-			switch k := &rn.links.byShard[p.shard]; {
-			case !p.lost:
-			case k.resentUntil > rn.now+resendAhead:
-				busy |= window.Shard(p.shard)
-			default:
-				if p.askedAt < k.ledSince {
-					p.askedAt = rn.now
-				}
-				if !p.voted {
-					k.resentUntil = max(k.resentUntil, rn.now) + time.Duration(p.load)*time.Second/time.Duration(perSecond)
-				} else if r.decided() {
-					r.resolveAll(p)
-				}
-				p.lost, repeated = false, repeated || p.resends > 0
-				p.check()
-				p.prepareSum.Check(guard.Deep(&p.Prepare))
-				rn.links.send(p)
-			}
-		}
-	}
-	if repeated {
-		rn.links.serial++ // so that later orders follow, whose answer will show if these are lost too
-	}
-	return busy
-}
-
 func (in *intake) anyQueued() bool { return !in.queue.Empty() }
 
-// hasBacklog reports whether the windows are holding payments back.
-func (in *intake) hasBacklog() bool { return in.queue.Holding() }
+// hasBacklog reports whether payments are waiting for the windows, or for the processor.
+func (in *intake) hasBacklog() bool { return in.queue.Holding() || in.lineTime() > timing.Tick }
 
-// backlog returns the age of the oldest payment that has to wait, and the age from which enough do to keep us busy. Those that wait for
-// the processor count too, or validators would send them again, and the copies would wait in the same line.
-func (in *intake) backlog() (age, supplied time.Duration) {
-	if crowded := in.queue.Crowded(); crowded > 0 {
-		age = max(in.queue.Backlog(in.now), in.latestAge+min(crowded, timing.GiveUp))
-		return age, age
+// lineTime returns about how long the payments that wait for the processor will take.
+func (in *intake) lineTime() time.Duration { return in.queue.TimeFor(in.crowded) }
+
+// describeQueue returns what every answer says of the queue. The payments that wait for the
+// processor count too, or validators would send them again, and the copies would wait in the same line.
+func (in *intake) describeQueue() protocol.Answers {
+	wait, on := in.queue.Wait(in.now)
+	m := protocol.Answers{Backlog: in.queue.Backlog(in.now), Wait: wait, Full: in.shardsOn(on)}
+	if on&window.Log != 0 {
+		m.Full = math.MaxUint64
 	}
-	return in.queue.Backlog(in.now), in.queue.Supplied(in.now)
+	if line := in.lineTime(); line > timing.Tick {
+		m.Backlog = max(m.Backlog, in.latestAge+min(line, timing.GiveUp))
+	}
+	return m
 }
 
 // shortfall reports whether the group has fallen far short of its rating, and which shards held it back.
 func (in *intake) shortfall() (shards protocol.ShardSet, fellShort bool) {
 	short := in.queue.Short()
-	for shard := range uint16(len(in.links.byShard)) {
-		if short&window.Shard(shard) != 0 {
+	return in.shardsOn(short), short != 0
+}
+
+func (in *intake) shardsOn(paths window.Paths) (shards protocol.ShardSet) {
+	for shard := uint16(0); paths != 0 && int(shard) < len(in.links.byShard); shard++ {
+		if paths&window.Shard(shard) != 0 {
 			shards |= protocol.ShardSetOf(shard)
 		}
 	}
-	return shards, short != 0
+	return shards
 }
 
 func (in *intake) queueSum() guard.Sum { return in.queue.Sum() }

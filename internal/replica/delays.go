@@ -8,8 +8,8 @@ import (
 
 // These are the times that a replica measures for its callers, who set their windows and timeouts by them.
 
-// SharedDelay is [peers.Table.SharedDelay].
-func (r *Replica) SharedDelay() time.Duration { return r.table.SharedDelay() }
+// IdleTrip is [peers.Table.IdleTrip].
+func (r *Replica) IdleTrip() time.Duration { return r.table.IdleTrip(&r.self) }
 
 // RoundTrip returns the time of a majority's round trip and a write, or [timing.RoundTrip] if that is longer.
 func (r *Replica) RoundTrip() time.Duration { return max(r.measuredTrip(), timing.RoundTrip) }

@@ -14,8 +14,9 @@ func stepAmidLoss(seed uint64) (longest time.Duration) {
 	const perTick, parcelBytes, resend, lossShare = 100, 2600, 60 * ms, 0.2 // 13 MB a second
 	random := rand.New(rand.NewPCG(seed, 0))
 	paths, trips := [...]Paths{Log, Shard(0), Shard(1)}, [...]time.Duration{42 * ms, 68 * ms, 68 * ms}
-	start := time.Minute + time.Duration(random.Int64N(int64(epoch)))
-	q := New[time.Duration](Config{LeastBytes: 128 << 10}, start, 0)
+	start := time.Minute + time.Duration(random.Int64N(int64(time.Second)))
+	q := New[time.Duration](Config{LeastBytes: 128 << 10}, start, Legacy{})
+	q.Note(Conditions{IdleTrip: trips[0], Shards: 2})
 	var flights []landing
 	var lastLanding [len(paths)]time.Duration
 	for now := start; now < start+10*time.Second; now += tick {
@@ -24,7 +25,7 @@ func stepAmidLoss(seed uint64) (longest time.Duration) {
 			q.Land(flights[0].at, flights[0].Flight)
 		}
 		q.Add(now, slices.Repeat([]Payment[time.Duration]{{now, parcelBytes, Shard(0) | Shard(1)}}, perTick))
-		started := q.Take(now, now, 0)
+		started := q.Take(now, nil)
 		if len(started) == 0 {
 			continue
 		}

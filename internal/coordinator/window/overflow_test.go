@@ -25,8 +25,9 @@ func burstOnAThinLink(seed uint64) (mostDebt, drained time.Duration) {
 	}
 	random := rand.New(rand.NewPCG(seed, 0))
 	paths, trips := [...]Paths{Log, Shard(0), Shard(1)}, [...]time.Duration{43 * ms, 76 * ms, 76 * ms}
-	burstAt := time.Minute + time.Duration(random.Int64N(int64(dipInterval/tick)))*tick
-	q := New[bool](Config{LeastBytes: 128 << 10}, burstAt-15*time.Second, 0)
+	burstAt := time.Minute + time.Duration(random.Int64N(int64(3*time.Second/tick)))*tick
+	q := New[bool](Config{LeastBytes: 128 << 10}, burstAt-15*time.Second, Legacy{})
+	q.Note(Conditions{IdleTrip: trips[0], Shards: 2})
 	var flights [len(paths)][]*flight
 	var debts [len(paths)]time.Duration
 	var freeAt time.Duration
@@ -37,7 +38,7 @@ func burstOnAThinLink(seed uint64) (mostDebt, drained time.Duration) {
 				n = burstPerTick
 			}
 			q.Add(now, slices.Repeat([]Payment[bool]{{n == burstPerTick, pieceBytes, Shard(0) | Shard(1)}}, n/2+random.IntN(n+1)))
-			started := q.Take(now, now, 0)
+			started := q.Take(now, nil)
 			if slices.Contains(started, true) {
 				drained = now - burstAt
 			}

@@ -32,12 +32,12 @@ func TestTheSuccessorOfALeaderThatFellShortIsExpectedToDeliverLess(t *testing.T)
 	r := quietRig(60_000, 25_000)
 	r.blamedAfter(70_000, time.Minute)
 	first := r.senders[0]
-	cfg := Config{LeastBytes: 100 * paymentBytes, RatedPerSecond: first.config.RatedPerSecond, Discount: first.Discount()}
-	r.senders[0] = &sender{Queue: New[payment](cfg, r.now, first.Usual())}
+	legacy := first.Legacy()
+	r.senders[0] = &sender{Queue: New[payment](first.config, r.now, legacy)}
 	if took := r.blamedAfter(70_000, 10*time.Second); took < 10*time.Second {
 		t.Errorf("the successor fell short too, after %v", took)
 	}
-	if r.offer(100, 15*time.Minute); r.senders[0].Discount() > cfg.Discount/10 {
+	if r.offer(100, 15*time.Minute); r.senders[0].Legacy().Discount > legacy.Discount/10 {
 		t.Error("the group never returns to its rating")
 	}
 }
@@ -45,7 +45,7 @@ func TestTheSuccessorOfALeaderThatFellShortIsExpectedToDeliverLess(t *testing.T)
 // crowdedFor takes in so many payments a second while more wait for the processor, and returns how long it takes to be blamed.
 func (r *rig) crowdedFor(limit time.Duration, perSecond int) (took time.Duration) {
 	q := r.senders[0]
-	for r.crowded = true; took < limit && q.Short() == 0; took += tick {
+	for r.crowded = 1000; took < limit && q.Short() == 0; took += tick {
 		q.Received(perSecond * paymentBytes / int(time.Second/tick))
 		r.offer(min(perSecond, 3_000), tick) // any others are replays
 	}
@@ -64,26 +64,26 @@ func TestALeaderWhoseProcessorCannotTakeInTheUsualLoadFallsShort(t *testing.T) {
 // Validators' batches arrive together, so one is often waiting just when a batch leaves.
 func TestALineThatEmptiesBetweenBatchesIsNoShortfall(t *testing.T) {
 	r := quietRig(10_000, 25_000)
-	r.crowded = true
+	r.crowded = 100
 	for range time.Minute / tick {
-		r.senders[0].Emptied()
+		r.senders[0].Note(Conditions{})
 		if r.offer(3_000, tick); r.senders[0].Short() != 0 {
 			t.Fatal("the leader was blamed")
 		}
 	}
 }
 
+// The age of the line would lag behind its length, so it is counted in bytes.
 func TestALineThatDoesNotEmptyIsABacklog(t *testing.T) {
 	r := warmRig(1)
-	r.crowded = true
-	if r.offer(10_000, 200*ms); r.senders[0].Crowded() != 0 {
-		t.Error("a moment's wait counts")
-	}
-	if r.offer(10_000, 800*ms); r.senders[0].Crowded() != time.Second {
-		t.Errorf("after a second it counts for %v", r.senders[0].Crowded())
-	}
-	r.crowded = false
-	if r.offer(10_000, tick); r.senders[0].Crowded() != 0 {
-		t.Error("it still counts once the line has emptied")
+	for _, c := range []struct {
+		crowded int
+		want    time.Duration
+	}{{400, 0}, {10_000, time.Second}, {0, 0}} {
+		r.crowded = c.crowded
+		r.offer(10_000, tick)
+		if wait, on := r.senders[0].Wait(r.now); (wait-c.want).Abs() > c.want/10 || (on == Log) != (c.want > 0) {
+			t.Errorf("a line of %d payments counts for %v, on paths %b", c.crowded, wait, on)
+		}
 	}
 }

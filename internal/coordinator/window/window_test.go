@@ -20,9 +20,9 @@ type rig struct {
 	roundTrips [2]time.Duration // of each shard, beyond the link's queue
 	freeAt     time.Duration    // when the link's queue will be empty
 
-	logSaves    time.Duration // of those round trips
-	sharedDelay time.Duration
-	crowded     bool // payments always wait for the processor
+	logSaves        time.Duration // of those round trips
+	idleTrip, noise time.Duration // as the followers measure it, and its error
+	crowded         int           // payments that wait for the processor
 
 	longestQueue   time.Duration
 	debt, mostDebt time.Duration    // as a follower would add up the queue beyond its leader's allowance
@@ -45,9 +45,9 @@ type landing struct {
 }
 
 func newRig(senders, ratedPerSecond int) *rig {
-	r := &rig{now: time.Minute, perSecond: 25_000, roundTrips: [2]time.Duration{60 * ms, 60 * ms}}
+	r := &rig{now: time.Minute, perSecond: 25_000, roundTrips: [2]time.Duration{60 * ms, 60 * ms}, logSaves: 20 * ms, idleTrip: 40 * ms}
 	for range senders {
-		r.senders = append(r.senders, &sender{Queue: New[payment](Config{LeastBytes: 100 * paymentBytes, RatedPerSecond: ratedPerSecond * paymentBytes}, r.now, 0)})
+		r.senders = append(r.senders, &sender{Queue: New[payment](Config{LeastBytes: 100 * paymentBytes, RatedPerSecond: ratedPerSecond * paymentBytes}, r.now, Legacy{})})
 	}
 	return r
 }
@@ -84,12 +84,9 @@ func (r *rig) step(s *sender) {
 		}
 		return f.at <= r.now
 	})
-	s.NoteSharedDelay(r.sharedDelay)
-	if !r.crowded {
-		s.Emptied()
-	}
+	s.Note(Conditions{IdleTrip: r.idleTrip + r.noise, Shards: 2, Crowded: r.crowded * paymentBytes})
 	var started [2]int
-	for _, p := range s.Take(r.now, r.now, 0) {
+	for _, p := range s.Take(r.now, nil) {
 		started[p.shard]++
 		r.longestWait[p.shard] = max(r.longestWait[p.shard], r.now-p.dueAt)
 	}
@@ -126,7 +123,7 @@ func TestTrap41ABacklogLeavesAtTheSpeedOfTheLinkAndBuildsNoQueueThere(t *testing
 
 func TestALongerRoundTripHoldsNothingBack(t *testing.T) {
 	r := warmRig(1)
-	r.roundTrips = [2]time.Duration{360 * ms, 360 * ms}
+	r.roundTrips, r.logSaves, r.idleTrip = [2]time.Duration{360 * ms, 360 * ms}, 120*ms, 240*ms
 	if r.offer(10_000, 10*time.Second); r.longestWait[0] > 100*ms {
 		t.Errorf("a payment waited for %v", r.longestWait[0])
 	}
@@ -172,13 +169,13 @@ func TestAGroupThatIsRatedTooHighlySoonExpectsLess(t *testing.T) {
 }
 
 func TestTheOldestStartFirst(t *testing.T) {
-	q := New[string](Config{LeastBytes: 3}, 0, 0)
+	q := New[string](Config{LeastBytes: 3}, 0, Legacy{})
 	one := func(name string) []Payment[string] { return []Payment[string]{{name, 1, Shard(0)}} }
 	q.Add(30, one("young"))
 	q.Add(10, one("old"))
 	q.Add(20, one("middling"))
 	q.AddFirst(40, one("inherited"))
-	if got, want := q.Take(40, epoch/2, 0), []string{"inherited", "old", "middling"}; !slices.Equal(got, want) || q.Backlog(50) != 20 {
+	if got, want := q.Take(40, nil), []string{"inherited", "old", "middling"}; !slices.Equal(got, want) || q.Backlog(50) != 20 {
 		t.Errorf("%v started, and the oldest that is left is %v old", got, q.Backlog(50))
 	}
 }
@@ -200,7 +197,7 @@ func TestASuccessorIsToldTheUsualLoadFromBeforeAnOutage(t *testing.T) {
 	r := warmRig(1)
 	r.roundTrips = [2]time.Duration{time.Hour, time.Hour}
 	r.offer(10_000, 4*time.Second)
-	if usual := r.senders[0].Usual() / paymentBytes; usual < 8_500 {
+	if usual := r.senders[0].Legacy().Usual / paymentBytes; usual < 8_500 {
 		t.Errorf("it would expect %d payments a second", usual)
 	}
 }
@@ -224,8 +221,8 @@ func TestADelayThatTheFollowersShareIsNotTakenForAQueue(t *testing.T) {
 	r.offer(10_000, 10*time.Second)
 	for i := range 8 * time.Second / tick {
 		extra := 100*ms + (i%50-25).Abs()*6*ms
-		r.roundTrips, r.sharedDelay = [2]time.Duration{60*ms + extra, 60*ms + extra}, extra/4
-		r.logSaves = extra - r.sharedDelay
+		r.roundTrips, r.idleTrip = [2]time.Duration{60*ms + extra, 60*ms + extra}, 40*ms+extra/4
+		r.logSaves = r.roundTrips[0] - r.idleTrip
 		r.offer(40_000, tick)
 	}
 	if started := 8*40_000 - r.senders[0].bytes/paymentBytes; started < 8*r.perSecond*4/5 {
@@ -238,7 +235,7 @@ func TestNoiseBetweenTheFollowersAllowsNoLongerQueue(t *testing.T) {
 		r := warmRig(1)
 		r.offer(610_000, time.Second)
 		for i := range 20 * time.Second / tick {
-			r.sharedDelay = noise
+			r.noise = noise
 			if r.offer(10_000, tick); i == 200 { // it has found out what the link carries
 				r.forget()
 			}
@@ -250,55 +247,11 @@ func TestNoiseBetweenTheFollowersAllowsNoLongerQueue(t *testing.T) {
 	}
 }
 
-// Whatever queue a dip leaves passes for part of the round trip, and the next queue stands on top of it.
-func TestADipEmptiesALongQueue(t *testing.T) {
-	r := warmRig(2)
-	r.offer(610_000, time.Second)
-	r.offer(10_000, 9*time.Second+dipInterval-(r.now%dipInterval))
-	r.freeAt += 100 * ms
-	least := time.Hour
-	for range longQueue / tick {
-		r.offer(10_000, tick)
-		least = min(least, r.freeAt-r.now)
-	}
-	if least > tick {
-		t.Errorf("a queue of %v was left", least)
-	}
-}
-
 // The load comes all at once, and the backlog of its first moments never quite goes.
 func TestTheUsualLoadIsLearntDuringABacklog(t *testing.T) {
 	r := newRig(1, 0)
 	r.offer(25_000, 6*time.Second)
-	if usual := r.senders[0].Usual() / paymentBytes; !r.waiting() || usual < 10_000 {
+	if usual := r.senders[0].Legacy().Usual / paymentBytes; !r.waiting() || usual < 10_000 {
 		t.Errorf("a successor would expect %d payments a second; payments still wait: %t", usual, r.waiting())
-	}
-}
-
-func TestAFullQueueSaysFromWhatAgeItHasEnough(t *testing.T) {
-	q := New[int](Config{}, 0, 0)
-	*q.path(Log) = path{rate: 10 / queueTime.Seconds(), fullAt: 1} // ten bytes are enough
-	for since := range 5 * time.Second / time.Second {
-		q.Add(since*time.Second, []Payment[int]{{Bytes: 4}})
-		q.left = q.bytes
-		want := 8 * time.Second // that of the third
-		if since < 2 {
-			want = 0
-		}
-		if got := q.Supplied(10 * time.Second); got != want {
-			t.Errorf("with %d bytes waiting it says %v", q.bytes, got)
-		}
-	}
-}
-
-// A path that was found full has carried little for a while. It need not pass its old rate before it is probed again.
-func TestAFullPathThatHasSlowedIsProbedOnceItGainsRoom(t *testing.T) {
-	p, now := path{rate: 1000, fullAt: 1000}, time.Minute
-	for _, rate := range []float64{200, 400} {
-		p.rate, p.heldAt, now = rate, now, now+settling
-		p.judge(now, 0)
-	}
-	if p.full() {
-		t.Error("its rate has doubled with no queue, and it still counts as full")
 	}
 }

@@ -136,7 +136,7 @@ func (g *gateway) screen(j *intake.Job) {
 		switch refusal := g.dispatcher.EarlyRefusal(r.swaps[i]); {
 		case refusal != 0:
 			r.Refuse(i, intake.Reasons[refusal])
-		case j.TurnsAway(g.dispatcher.Shed(&r.swaps[i].Ref), g.cluster.Rand.Float64):
+		case j.TurnsAway(g.dispatcher.Shed(r.swaps[i]), g.cluster.Rand.Float64):
 			r.Refuse(i, api.Reason_REASON_OVERLOADED)
 		default:
 			g.batch = append(g.batch, ticket{j, i})

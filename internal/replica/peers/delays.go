@@ -1,22 +1,27 @@
 package peers
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"kestrel.example/kestrel/internal/protocol"
 )
 
-// Slowdown returns the least by which any of our round trips to the followers is longer than it has lately been.
-func (t *Table) Slowdown() time.Duration {
-	least, _ := t.leastOfFollowers(func(p *Peer) time.Duration { return p.RoundTrip - p.leastTrip.Get() })
-	return least
+// FollowerTrip returns our round trip to the second quickest follower, or zero if we hear no two.
+func (t *Table) FollowerTrip() time.Duration {
+	_, second := t.leastOfFollowers(func(p *Peer) time.Duration { return p.RoundTrip })
+	return second
 }
 
-// SharedDelay returns the second least of the followers' slowdowns. While two followers are sound, two faulty sites cannot raise it.
-func (t *Table) SharedDelay() time.Duration {
-	_, second := t.leastOfFollowers(func(p *Peer) time.Duration { return p.Slowdown })
-	return second
+// IdleTrip returns how long a leader's log would take over an entry if it had no other, or zero if that is not known.
+// Its own round trips include the queue on its link, so they count only as far as the followers have as long ones among themselves.
+func (t *Table) IdleTrip(own *Heartbeat) time.Duration {
+	_, theirs := t.leastOfFollowers(func(p *Peer) time.Duration { return p.Trip })
+	if own.Trip == 0 {
+		return 0
+	}
+	return min(own.Trip, cmp.Or(theirs, own.Trip)) + 2*t.MajorityWriteTime(&own.Log)
 }
 
 // DiskDelay returns the second least of the times that the followers take to save or apply an entry. Any leader would wait that long.

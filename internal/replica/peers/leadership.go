@@ -22,7 +22,7 @@ type Leadership struct {
 	Reach           protocol.SiteSet // the peers that it is in touch with
 	MajorityTrip    time.Duration    // its round trip to its quickest majority, or a longer one of late; zero if unknown
 	Stall           time.Duration    // how late its loop has lately been for its timers
-	Slowdown        time.Duration    // see [Table.Slowdown]; more if it keeps being stopped
+	Trip            time.Duration    // see [Table.FollowerTrip]; more if it keeps being stopped
 	Complaint       uint64           // the last term whose leader it found too slow, or did not hear
 	Successor       ID               // from a leader: who should stand as soon as it holds the whole log
 }

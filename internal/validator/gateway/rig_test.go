@@ -95,8 +95,8 @@ func (c *fakeCore) Flush() {}
 
 func (c *fakeCore) Postponement(time.Duration) time.Duration { return 0 }
 
-func (c *fakeCore) Shed(ref *protocol.Ref) float64 {
-	return float64(c.shedPercent[layout.HomeOf(&ref.Tag)].Load()) / 100
+func (c *fakeCore) Shed(swap *protocol.Swap) float64 {
+	return float64(c.shedPercent[layout.HomeOf(&swap.Tag)].Load()) / 100
 }
 
 var layout = protocol.Layout{Validators: 1, Coordinators: 2, Shards: 2, PartBits: 4}
