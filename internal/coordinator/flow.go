@@ -15,7 +15,7 @@ import (
 
 // This file makes every call to package window, which decides when a payment starts, and never how it ends.
 // The intake offers work ([intake.enqueue]). The runner takes it ([runner.takeDue]), counts it as in
-// flight ([runner.chargeWindows]), and says when each part has arrived ([runner.complete]).
+// flight ([runner.chargeWindows]), and says when each part has arrived ([runner.committed], [runner.voted]).
 
 // The other files only carry these.
 type (
@@ -39,11 +39,6 @@ func (in *intake) noteConditions(clock statemachine.Clock) {
 
 // noteArrival counts every copy of a payment, whether or not it joins the queue.
 func (in *intake) noteArrival(m *protocol.Submit) { in.queue.Received(m.Bytes()) }
-
-// noteLeader takes the replica from which a shard's votes have come.
-func (in *intake) noteLeader(shard protocol.Node) {
-	in.queue.NoteLeader(window.Shard(shard.Group), shard.Site != in.Self.Site)
-}
 
 // load returns what the next attempt counts for in the windows. A retry's hashes go into the log as well as to the shards.
 func (req *request) load() int {
@@ -168,8 +163,13 @@ func (rn *runner) tellSuccessor(a *admit) {
 	a.usual, a.discount = min(legacy.Usual, math.MaxInt32), min(legacy.Discount, math.MaxInt32)
 }
 
-// complete frees a window's room, once the log has applied a batch's Admit, or a shard has voted on it.
-func (rn *runner) complete(f flight) { rn.intake.queue.Land(rn.now, f) }
+// committed frees a batch's room in the log's window.
+func (rn *runner) committed(r *run) { rn.intake.queue.Committed(rn.now, r.flight.Get()) }
+
+// voted frees its room in one shard's.
+func (rn *runner) voted(p *participant) {
+	rn.intake.queue.Land(rn.now, p.flight.Get(), rn.links.byShard[p.shard].queued)
+}
 
 func (in *intake) anyQueued() bool { return !in.queue.Empty() }
 

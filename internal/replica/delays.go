@@ -11,6 +11,12 @@ import (
 // IdleTrip is [peers.Table.IdleTrip].
 func (r *Replica) IdleTrip() time.Duration { return r.table.IdleTrip(&r.self) }
 
+// Queued returns how much longer a leader's entries take than they would in an idle log. Its round
+// trips count too, since requests wait for a busy leader before they are entries, and so do heartbeats.
+func (r *Replica) Queued() time.Duration {
+	return min(max(r.status.CommitTime, r.self.Delay, r.table.FollowerTrip(), r.IdleTrip())-r.IdleTrip(), timing.GiveUp)
+}
+
 // RoundTrip returns the time of a majority's round trip and a write, or [timing.RoundTrip] if that is longer.
 func (r *Replica) RoundTrip() time.Duration { return max(r.measuredTrip(), timing.RoundTrip) }
 

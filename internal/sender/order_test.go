@@ -51,3 +51,16 @@ func TestALongBacklogOfRefusedPaymentsGoesAheadOfNewOnes(t *testing.T) {
 	m.run(5*time.Second, 0)
 	m.expectWithin(t, ordinary, 3*time.Second)
 }
+
+// A burst leaves three seconds of work, so some payments are late in any order. If new ones passed them, they would wait for 15 s (bug 63).
+func TestABacklogOfOverTwoSecondsGoesAheadOfNewPayments(t *testing.T) {
+	const capacity = 10_000
+	m := newModel()
+	m.limit(capacity, allSites)
+	m.luck = 80 * time.Millisecond
+	m.run(3*time.Second, capacity*19/20, ordinary)
+	m.run(3*time.Second, 2*capacity, ordinary)
+	m.run(15*time.Second, capacity*19/20, ordinary)
+	m.run(8*time.Second, 0)
+	m.expectWithin(t, ordinary, 5*time.Second)
+}

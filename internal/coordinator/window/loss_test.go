@@ -22,7 +22,7 @@ func stepAmidLoss(seed uint64) (longest time.Duration) {
 	for now := start; now < start+10*time.Second; now += tick {
 		slices.SortStableFunc(flights, func(a, b landing) int { return int(a.at - b.at) })
 		for ; len(flights) > 0 && flights[0].at <= now; flights = flights[1:] {
-			q.Land(flights[0].at, flights[0].Flight)
+			q.Land(flights[0].at, flights[0].Flight, flights[0].queued)
 		}
 		q.Add(now, slices.Repeat([]Payment[time.Duration]{{now, parcelBytes, Shard(0) | Shard(1)}}, perTick))
 		started := q.Take(now, nil)
@@ -38,7 +38,7 @@ func stepAmidLoss(seed uint64) (longest time.Duration) {
 				}
 			}
 			lastLanding[i] = max(lastLanding[i], at)
-			flights = append(flights, landing{q.Launch(now, path, len(started)*parcelBytes), lastLanding[i]})
+			flights = append(flights, landing{q.Launch(now, path, len(started)*parcelBytes), lastLanding[i], lastLanding[i] - now - trips[i]})
 		}
 	}
 	return longest

@@ -60,7 +60,7 @@ func burstOnAThinLink(seed uint64) (mostDebt, drained time.Duration) {
 				}
 			}
 			for ; len(flights[i]) > 0 && flights[i][0].unsent == 0 && flights[i][0].landAt <= now; flights[i] = flights[i][1:] {
-				q.Land(now, flights[i][0].Flight)
+				q.Land(now, flights[i][0].Flight, now-flights[i][0].at-trips[i])
 			}
 			if now%(50*ms) == 0 && now > burstAt {
 				excess := -trips[i] - allowed

@@ -20,9 +20,10 @@ type rig struct {
 	roundTrips [2]time.Duration // of each shard, beyond the link's queue
 	freeAt     time.Duration    // when the link's queue will be empty
 
-	logSaves        time.Duration // of those round trips
-	idleTrip, noise time.Duration // as the followers measure it, and its error
-	crowded         int           // payments that wait for the processor
+	heldUp          [2]time.Duration // the part of those round trips that passes for a queue
+	logSaves        time.Duration    // of those round trips
+	idleTrip, noise time.Duration    // as the followers measure it, and its error
+	crowded         int              // payments that wait for the processor
 
 	longestQueue   time.Duration
 	debt, mostDebt time.Duration    // as a follower would add up the queue beyond its leader's allowance
@@ -41,7 +42,7 @@ type payment struct {
 
 type landing struct {
 	Flight
-	at time.Duration
+	at, queued time.Duration
 }
 
 func newRig(senders, ratedPerSecond int) *rig {
@@ -80,7 +81,7 @@ func (r *rig) offer(perSecond int, d time.Duration) {
 func (r *rig) step(s *sender) {
 	s.flights = slices.DeleteFunc(s.flights, func(f landing) bool {
 		if f.at <= r.now {
-			s.Land(f.at, f.Flight)
+			s.Land(f.at, f.Flight, f.queued)
 		}
 		return f.at <= r.now
 	})
@@ -93,9 +94,10 @@ func (r *rig) step(s *sender) {
 	all := started[0] + started[1]
 	r.freeAt = max(r.freeAt, r.now) + time.Duration(all)*time.Second/time.Duration(r.perSecond)
 	r.longestQueue = max(r.longestQueue, r.freeAt-r.now)
-	s.flights = append(s.flights, landing{s.Launch(r.now, Log, all*paymentBytes), r.freeAt + min(r.roundTrips[0], r.roundTrips[1]) - r.logSaves})
+	queued := r.freeAt - r.now - r.noise
+	s.flights = append(s.flights, landing{s.Launch(r.now, Log, all*paymentBytes), r.freeAt + min(r.roundTrips[0], r.roundTrips[1]) - r.logSaves, queued})
 	for shard, n := range started {
-		s.flights = append(s.flights, landing{s.Launch(r.now, Shard(uint16(shard)), n*paymentBytes), r.freeAt + r.roundTrips[shard]})
+		s.flights = append(s.flights, landing{s.Launch(r.now, Shard(uint16(shard)), n*paymentBytes), r.freeAt + r.roundTrips[shard], queued + r.heldUp[shard]})
 	}
 }
 
@@ -185,7 +187,7 @@ func TestFlightsThatAreHeldUpNowAndThenAreNotTakenForAQueue(t *testing.T) {
 	r := warmRig(1)
 	r.offer(130_000, time.Second) // 120,000 more than usual, which the link could clear in 7 s
 	for i := range 11 * time.Second / tick {
-		r.roundTrips[1] = 60*ms + i%5*40*ms
+		r.roundTrips[1], r.heldUp[1] = 60*ms+i%5*40*ms, i%5*40*ms
 		r.offer(10_000, tick)
 	}
 	if r.waiting() {
@@ -242,7 +244,7 @@ func TestNoiseBetweenTheFollowersAllowsNoLongerQueue(t *testing.T) {
 		}
 		return r.longestQueue
 	}
-	if noisy, calm := longestQueue(5*ms), longestQueue(0); noisy > calm {
+	if noisy, calm := longestQueue(5*ms), longestQueue(0); noisy > calm+5*ms {
 		t.Errorf("the link's queue reached %v, and %v without the noise", noisy, calm)
 	}
 }

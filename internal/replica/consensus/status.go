@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -22,8 +23,9 @@ type Input interface {
 
 // A Status is what a [Node] tells the other parts of its replica, beyond its section of the heartbeat.
 type Status struct {
-	Members peers.Members
-	Nonces  peers.Nonces // of our log, committed or not
+	CommitTime time.Duration // how long the latest entry of this term took until it was applied
+	Members    peers.Members
+	Nonces     peers.Nonces // of our log, committed or not
 
 	Vote          peers.ID      // whom we voted for in our term, or 0
 	VotedLife     uint64        // that candidate's life, or 0 if an earlier life of ours voted
@@ -59,6 +61,7 @@ func (n *Node) Publish() (Status, peers.Log) {
 		LeaderTrip:  n.earlyCommit.trips[t.leader.Site()],
 	}
 	finished, waiting := t.unapplied.longest(n.applier.applied.Index, now)
+	t.commitTime = cmp.Or(finished, t.commitTime)
 	if n.published.Delay = waiting; !n.leads() {
 		n.slowest.add(max(finished, waiting), now) // a wait that a new term cuts short must still count in its election
 		n.published.Delay = max(waiting, n.writer.delay(), n.slowest.at(now))
@@ -66,7 +69,7 @@ func (n *Node) Publish() (Status, peers.Log) {
 	return Status{
 		Members: n.members.Members, Nonces: n.tail.nonces,
 		Vote: peers.ID(n.hard.Vote), VotedLife: t.votedLife,
-		Leader: t.leader, LeaderHeardAt: t.heardAt,
+		Leader: t.leader, LeaderHeardAt: t.heardAt, CommitTime: t.commitTime,
 		Full: n.tail.bytes(n.applier.applied.Index, n.hard.Commit) > n.puller.neededRoomBytes(),
 	}, n.published
 }

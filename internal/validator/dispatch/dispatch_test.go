@@ -45,6 +45,7 @@ func TestOnlyTheGroupThatFallsBehindIsSpared(t *testing.T) {
 		d.Submit(swaps, func(int, protocol.Answer) {}, nil)
 		answers := &protocol.Answers{Replies: unsent[group][:answered]}
 		unsent[group] = unsent[group][answered:]
+		answers.Wait, answers.Full = step*time.Duration(len(unsent[group])/answered), protocol.ShardSetOf(0)
 		if err := d.Receive(protocol.Node{Role: protocol.Coordinator, Group: group}, protocol.Encode(answers)); err != nil {
 			t.Error(err)
 		}
@@ -53,7 +54,9 @@ func TestOnlyTheGroupThatFallsBehindIsSpared(t *testing.T) {
 		host.Do(func() { offer(0, each); offer(1, each/2) })
 		w.Run(step)
 	}
-	if first, second := d.Shed(&protocol.Ref{}), d.Shed(&protocol.Ref{Tag: protocol.Tag{1 << 7}}); first != 0 || second < 0.5 {
+	other := swap
+	other.Tag[0] = 1 << 7
+	if first, second := d.Shed(&swap), d.Shed(&other); first != 0 || second < 0.5 {
 		t.Errorf("the groups are spared %v and %v", first, second)
 	}
 }

@@ -25,7 +25,7 @@ func TestMovedPaymentsDoNotWaitBehindALeadersYoungerOnes(t *testing.T) {
 		return true
 	}
 	answer := func() {
-		m := &protocol.Answers{Replies: replies, Backlog: leadersOldest, Supplied: leadersOldest}
+		m := &protocol.Answers{Replies: replies, Backlog: leadersOldest, Wait: leadersOldest}
 		replies = nil
 		w.Deliver(protocol.Node{Role: protocol.Coordinator}, host.Node, protocol.Encode(m))
 		w.Run(step)

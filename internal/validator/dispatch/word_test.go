@@ -10,7 +10,7 @@ import (
 	"kestrel.example/kestrel/internal/protocol"
 )
 
-// The leader's word on what it has waiting may be late, wrong or absurd. It may pace the payments, but must strand none.
+// The leader's word on what it has waiting may be late, wrong or absurd. It must strand no payment.
 func TestNoWordOfALeaderStrandsAPayment(t *testing.T) {
 	const step, bursts = 20 * time.Millisecond, 10
 	ages := []time.Duration{0, 1, step, 500 * time.Millisecond, 2 * time.Second, math.MaxInt64, -1, math.MinInt64}
@@ -51,7 +51,7 @@ func TestNoWordOfALeaderStrandsAPayment(t *testing.T) {
 				})
 			}
 			n, word := min(perStep, len(queue)), ages[words[random.IntN(len(words))]]
-			m := &protocol.Answers{Replies: append(queue[:n:n], protocol.Reply{Answer: protocol.Confirmed}), Backlog: word, Supplied: word}
+			m := &protocol.Answers{Replies: append(queue[:n:n], protocol.Reply{Answer: protocol.Confirmed}), Backlog: word, Wait: word}
 			queue = queue[n:]
 			w.Deliver(protocol.Node{Role: protocol.Coordinator}, host.Node, protocol.Encode(m))
 			w.Run(step)
