@@ -1,0 +1,48 @@
+package dispatch_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/timing"
+)
+
+// The validator has sent nothing before, and what it holds came in any order.
+func TestANewLeaderIsSentAWholeBacklogOldestFirst(t *testing.T) {
+	b := newBench(t)
+	for i, age := range []time.Duration{0, time.Second, time.Second / 2} {
+		swaps := slices.Repeat([]protocol.Swap{swap}, 1000)
+		for j := range swaps {
+			swaps[j].Tag[4], swaps[j].Tag[5], swaps[j].Tag[6] = byte(i), byte(j), byte(j>>8)
+		}
+		b.host.Do(func() { b.d.SubmitOld(swaps, age, func(int, protocol.Answer) {}, nil) })
+	}
+	b.Run(timing.Tick)
+	var ages []time.Duration
+	b.Filter = func(_, to protocol.Node, frame []byte) bool {
+		if m, _ := protocol.Decode(frame); m.Kind() == protocol.KindSubmit {
+			ages = append(ages, slices.Repeat([]time.Duration{-m.(*protocol.Submit).Age}, len(m.(*protocol.Submit).Swaps))...)
+		}
+		return to == b.host.Node
+	}
+	b.hear(protocol.Node{Role: protocol.Coordinator, Site: 1}, &protocol.Leading{Site: 1, Term: 2})
+	if b.Run(timing.Tick); len(ages) != 3000 || !slices.IsSorted(ages) || -ages[0] < time.Second {
+		t.Errorf("%d payments were sent, with the ages %v", len(ages), slices.Compact(ages))
+	}
+}
+
+func TestAQueueForOneShardHasNoOtherPaymentRefused(t *testing.T) {
+	for full, refused := range map[uint16]bool{0: true, 1: false} {
+		b := newBench(t)
+		b.submit()
+		for wait := time.Second; wait < 3*time.Second; wait += timing.Tick {
+			b.hear(protocol.Node{Role: protocol.Coordinator}, &protocol.Answers{Wait: wait, Full: protocol.ShardSetOf(full)})
+			b.Run(timing.Tick)
+		}
+		if shed := b.d.Shed(&swap); (shed > 0) != refused {
+			t.Errorf("with a queue for shard %d, a payment at shard 0 is refused with the chance %v", full, shed)
+		}
+	}
+}
