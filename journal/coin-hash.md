@@ -1,6 +1,6 @@
 # The coin hash
 
-2027-01-04, from 68171d4 to ce3d5ed. Current.
+2027-01-04, from 68171d4 to ce3d5ed. Current, but the same functions are now [computed in lanes](validator-cpu.md).
 
 ## The problem
 
