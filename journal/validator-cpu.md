@@ -25,7 +25,27 @@ Profiles are from `perf record -e cpu-clock` on three seconds of `kestrel-lab be
 | one thread while that is enough | validators at 100,000 a second, one run of a sketch, µs | 10.2 | 7.8 |
 | no low priority, with the threads left alone (not kept) | the same | 10.2 | 9.9 |
 
-@@CLUSTER@@
+## Whole clusters
+
+These ran in turn on twelve cores, for 5 s at 120,000 a second, in this order. The host took up to 6 core-seconds from those in which we looked.
+The later commit also has others' changes to replicas and to the timing of batches. Neither has checkers.
+
+| | validators, µs | all servers, µs | p99, ms |
+|---|---|---|---|
+| 4625184b | 14.9 | 48.7 | 672 |
+| 14f52046 | 9.3 | 35.7 | 429 |
+| 4625184b | 14.3 | 45.1 | 461 |
+| 14f52046 | **19.7** | **76.2** | **6,656** |
+| 14f52046 | 9.9 | 37.9 | 474 |
+| 14f52046 | 8.8 | 33.6 | 416 |
+| 4625184b | 12.4 | 38.1 | 448 |
+| 14f52046 | 9.2 | 35.9 | 426 |
+
+The fourth run was overloaded. The map, which does no work for payments, took over twice its usual time too, so we suspect the host. We had not recorded what it took, and have not shown that.
+
+Single runs at 80,000 a second gave validators 12.0 µs on `retail`, 9.7 on `payday`, 14.1 on `conflict` and 13.5 on `pairs`. As a part of the shards' time, that is 0.67, 0.72, 0.84 and 0.88.
+`conflict` checks 9% more payments than settle, and `pairs` has a second signature. The noise allows no closer comparison.
+
 ## The distance from the roofline
 
 This profile is at 170,000 a second. The twelve cores were nearly full, which made each kernel a third to a half slower than in its benchmark.
@@ -99,7 +119,8 @@ Then the workers of low priority take over, and overload is met as before. We gu
 | a connection, with one `Info` | 2,430 | 2,420 | 4 | **12** |
 
 **The worst is the call itself,** which costs a validator as much as sixteen payments in a stream. Most of that is `net/http`'s goroutines and system calls.
-Making a handler for each call was 18 µs of it, so a caller's small calls now share one. @@SHARED@@
+Making a handler for each call was 18 µs of it, so a caller's small calls now share one. A later run gave 77 and 105 µs for `Submit`,
+but `Info`, which had not changed, also fell by a fifth. So the gain is within the noise.
 
 A call's price cannot reach its cost, since a provider may reach its limit with a call for each payment. So that sets the rate for all traffic: a unit buys about 250 µs
 of a validator's time, whatever it is spent on. Before, it bought 1,600 µs of `Info`, 1,000 of other calls or 600 of handshakes.
