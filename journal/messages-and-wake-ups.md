@@ -65,7 +65,9 @@ A trace of every frame showed three waits that knew nothing of each other.
 | A batch grows to 1.5 MiB while the workers keep up. At 384 KiB it closed early from 29,000 payments a second at a validator, and the rest could miss the coordinator's batch. | up to 40 ms for that rest |
 | A response waits at most 3 ms after the last, and not 10. | about 5 ms |
 
-Together they took each second's median from 205 to 218 ms to 186 to 191, in one run each. They were not timed apart.
+Together they took each second's median from 205 to 218 ms to 186 to 191, in one run each. That was at 24,000 a second at each validator, where the size of a batch plays no part.
+With one validator at 34,000 a second, four seconds' medians were 186 to 193 ms with the larger batch and 191 to 201 without. With IFMA off they were 206 to 222, against 206 to 213.
+So a larger batch gains a little where signatures are cheap, and loses a little where they are not.
 
 BBR spreads each large frame over about 11 ms, and a payment is in two such frames. Cutting each over four warm connections might save 14 ms, for about 0.6 µs. That was not built.
 
@@ -88,6 +90,28 @@ Padding saves about 200 ms over the two hops, or 300 at 1% loss. It costs up to 
 or a follower pads with at most half as many bytes as its own traffic has, so a leader and a quiet node send none. Without BBR an idle window closes again, and the padding gains nothing.
 
 With eight such trials on four cores, every link opened all the stripes that it may, and frames were seconds late. A link cannot tell a want of cores from a full window, and the handshakes make it worse.
+
+## At the peak
+
+These changes alone, on top of 083f952d, ran in turn with that commit at 170,000 a second. The machine was a quiet 32-core EPYC **without IFMA**, and both had the earlier flow control.
+The host took two cores from the first run before. No answer was wrong.
+
+| | before | with these changes |
+|---|---|---|
+| `retail` for 12 s from idle: server CPU, µs | 71.8, 58.4, 59.0 | 58.9, 59.6, 58.1 |
+| p50, ms | 286, 250, 248 | **256, 256, 261** |
+| p99, ms | 966, 474, 640 | **560, 701, 710** |
+| write calls a second | 11,558, 11,078, 11,336 | **12,314, 12,453, 12,699** |
+| `payday --site-mbit 1224 --fault two-sites` for 9 s: longest wait, s | 7.0; twice some were given up after 8 | 3.8, 2.3, 3.1 |
+| payments over 2 s | 991,228, 230,760, 676,715 | 223,369, 3,189, 9,130 |
+
+**So on that machine the calm run shows no gain in CPU, and its median is about 8 ms worse.** We suspect the larger batch, whose signatures one worker verifies. The failover is much better, but the fault came
+before the start's backlog had gone, and we did not time the padding apart. Direct writes take three calls for a record, and the shorter gap makes more responses.
+
+With three groups of each kind, one run of 8 s made 16,352 write calls a second. **The aim of 12,000 is missed.** By a trace at lower rates, a group makes 1,200 to 1,600, and a validator about 800, of which 200 are
+the heartbeats of clients' spare streams.
+
+A step from idle still meets cold connections, since padding follows the traffic. A validator's first Submits are up to 300 ms late, while its link opens more stripes. Keeping eight ready to each leader was not timed.
 
 ## Tried and left out
 
