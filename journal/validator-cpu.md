@@ -43,6 +43,17 @@ The later commit also has others' changes to replicas and to the timing of batch
 
 The fourth run was overloaded. The map, which does no work for payments, took over twice its usual time too, so we suspect the host. We had not recorded what it took, and have not shown that.
 
+Later runs, of 40599569, also have the coordinators' one queue. The host took 2 to 8 core-seconds from each, and 1.2 cores on average from the last.
+
+| rate, on twelve cores | validators, µs | all servers, µs | p99, ms |
+|---|---|---|---|
+| 120,000, twice | 9.6, 9.1 | 37.6, 35.4 | 398, 410 |
+| 60,000, with the vector unit off | 26.1 | 57.8 | 315 |
+| 170,000, which is about all that those cores carry | 9.2 | 37.0 | **2,163** |
+| the same under the profiler: ten elections, and a quarter of the rate confirmed | 18.8 | 59.7 | **10,342** |
+
+**So 7 µs is not shown.** The best whole run gave 8.2, and none was on a quiet machine.
+
 Single runs at 80,000 a second gave validators 12.0 µs on `retail`, 9.7 on `payday`, 14.1 on `conflict` and 13.5 on `pairs`. As a part of the shards' time, that is 0.67, 0.72, 0.84 and 0.88.
 `conflict` checks 9% more payments than settle, and `pairs` has a second signature. The noise allows no closer comparison.
 
