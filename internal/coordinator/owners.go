@@ -30,7 +30,7 @@ func (c *copying) watch() {
 	if c.Self.Group == protocol.AuditGroup || !doubtful || c.now < c.askAt {
 		return
 	}
-	c.askAt, c.way = c.now+retellAfter, c.way.Next()
+	c.askAt, c.way = c.now+c.stretch(retellAfter, 1), c.way.Next()
 	for _, group := range c.topology.Coordinators {
 		// A new group starts from the table of genesis. If that names a shard that is gone, any other group's copy will do.
 		if group == protocol.AuditGroup || missing && group != c.Self.Group {

@@ -85,7 +85,7 @@ func (h *rehoming) watch() {
 	if h.now < h.tellAt || len(untold) == 0 {
 		return
 	}
-	h.tellAt, h.way = h.now+retellAfter, h.way.Next()
+	h.tellAt, h.way = h.now+h.stretch(retellAfter, 1), h.way.Next()
 	for _, group := range untold {
 		h.out.PostBy(h.way, protocol.Coordinator, group, &protocol.HandedOver{Handovers: h.ledger.homes.Handovers.By(h.Self.Group)})
 	}

@@ -81,3 +81,12 @@ func TestALeaderThatIsStoppingHandsOverOnASlowNetwork(t *testing.T) {
 func TestALeaderThatCannotReachAShardMakesWayThoughRoundTripsPassASecond(t *testing.T) {
 	blockOneShard(t, 1100*time.Millisecond)
 }
+
+// Bug 150. The status goes by such first answers.
+func TestAValidatorWaitsForItsAnswerThoughRoundTripsPassASecond(t *testing.T) {
+	r := newSlowCluster(t, 1500*time.Millisecond)
+	swap := r.swap(r.coins[1:2], coins{r.coinAt(left, 100)})
+	if r.submit(swap) != protocol.Confirmed && r.pay(r.coins[2:3], coins{r.coinAt(left, 100)}) != protocol.Confirmed {
+		t.Error("two payments in a row were told to try again")
+	}
+}

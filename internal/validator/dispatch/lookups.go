@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/timing"
 	"kestrel.example/kestrel/internal/witness/guard"
 )
 
@@ -113,7 +114,7 @@ func (d *Dispatcher) resendLookups(shard uint16) {
 func (d *Dispatcher) watchLookups(now time.Duration) {
 	waiting := map[uint16]bool{}
 	d.lookups = slices.DeleteFunc(d.lookups, func(q *lookup) bool {
-		if now-q.madeAt >= giveUpAfter && q.left > 0 {
+		if now-q.madeAt >= timing.Stretch(giveUpAfter, giveUpTrips, d.shards.RoundTrip(q.shard)) && q.left > 0 {
 			d.doubtPlacement()
 			for i := range q.indexes {
 				d.tell(q, i, protocol.CoinUnknown)
