@@ -82,6 +82,7 @@ type action struct {
 
 	from, to *Host // if set, the frame arrives
 	frame    []byte
+	at       time.Duration // when it began to wait for a busy process
 }
 
 func (w *World) perform(a action) {
