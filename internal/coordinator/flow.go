@@ -153,7 +153,7 @@ func (rn *runner) chargeWindows(r *run) {
 // the oldest payments, and any may need another attempt. So younger ones must not take their room.
 func (rn *runner) chargeInherited(r *run, b *batch) {
 	for _, p := range r.participants {
-		p.flight.Set(rn.intake.queue.Launch(rn.now, window.Shard(p.shard), usualSwapBytes*len(p.attemptOf)*b.open/len(b.refs)))
+		p.flight.Set(rn.intake.queue.Reserve(rn.now, window.Shard(p.shard), usualSwapBytes*len(p.attemptOf)*b.open/len(b.refs)))
 	}
 }
 
