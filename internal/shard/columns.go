@@ -17,7 +17,7 @@ import (
 // it first changes none of their votes. Each other share is left as it was found, and is then voted on by itself, in its turn.
 
 // groupHashes is about how many hashes are held together. More would leave the nearest cache.
-const groupHashes = 1024
+const groupHashes = 256
 
 // columns is the hashes of a group of shares, and how far each has come.
 type columns struct {

@@ -30,62 +30,56 @@ type stride struct {
 
 // FindAll sets the position of each record.
 func (t *Table[R]) FindAll(records []R, positions []uint32) {
-	t.walk(records, false, func(first int, searches []search) int {
+	var next stride
+	for done := 0; done < len(records); {
+		searches := t.aimAll(&next, records[done:])
+		t.compareAll(&next.burst, searches)
 		for i := range searches {
-			_, _, positions[first+i] = t.confirm(&searches[i].probe, searches[i].part, &records[first+i])
+			_, _, positions[done] = t.confirm(&searches[i].probe, searches[i].part, &records[done])
+			done++
 		}
-		return len(searches)
-	})
+	}
 }
 
 // RemoveAll removes the records that are there, and sets the position that each had.
 func (t *Table[R]) RemoveAll(records []R, positions []uint32) {
-	// The tags as they were compared stay true enough, since a removal puts no tag anywhere.
-	t.walk(records, false, func(first int, searches []search) (i int) {
-		for moves := t.moves; i < len(searches) && t.moves == moves; i++ {
-			positions[first+i] = t.remove(&searches[i], &records[first+i])
+	var next stride
+	for done := 0; done < len(records); {
+		searches := t.aimAll(&next, records[done:])
+		t.compareAll(&next.burst, searches) // which stays true enough, since a removal puts no tag anywhere
+		for i, moves := 0, t.moves; i < len(searches) && t.moves == moves; i++ {
+			positions[done] = t.remove(&searches[i], &records[done])
+			done++
 		}
-		return i
-	})
+	}
 }
 
 // AddAll adds the records that are not there, and sets which those were.
 func (t *Table[R]) AddAll(records []R, added []bool) {
-	t.walk(records, true, func(first int, searches []search) (i int) {
-		for moves := t.moves; i < len(searches) && t.moves == moves; i++ {
-			searches[i].compare()
-			_, added[first+i] = t.add(&searches[i], &records[first+i])
+	var next stride
+	for done := 0; done < len(records); {
+		searches := t.aimAll(&next, records[done:])
+		for i := range searches {
+			searches[i].position = searches[i].part.nextPosition()
 		}
-		return i
-	})
+		t.fetchRecords(&next.burst, searches)
+		for i, moves := 0, t.moves; i < len(searches) && t.moves == moves; i++ {
+			searches[i].compare()
+			_, added[done] = t.add(&searches[i], &records[done])
+			done++
+		}
+	}
 }
 
 // Prefetch brings into the processor's cache what finding or removing the records one by one will read.
 func (t *Table[R]) Prefetch(records []R) {
-	if !t.pool.onHeap() { // so small a table stays in the cache anyway
-		t.walk(records, false, func(_ int, searches []search) int { return len(searches) })
+	if t.pool.onHeap() { // so small a table stays in the cache anyway
+		return
 	}
-}
-
-// walk gives the records' searches to use, a stride at a time. That returns how many it has used, which is all unless buckets have moved.
-// While the records of one stride are fetched, the next is aimed. While that one's buckets are fetched, the first is used.
-func (t *Table[R]) walk(records []R, adding bool, use func(first int, searches []search) int) {
-	this, next := new(stride), new(stride)
-	searches := t.aimAll(this, records)
-	for done := 0; done < len(records); this, next = next, this {
-		if adding {
-			for i := range searches {
-				searches[i].position = searches[i].part.nextPosition()
-			}
-			t.fetchRecords(&this.burst, searches)
-		} else {
-			t.compareAll(&this.burst, searches)
-		}
-		following, moves := t.aimAll(next, records[done+len(searches):]), t.moves
-		if done += use(done, searches); t.moves != moves {
-			following = t.aimAll(next, records[done:])
-		}
-		searches = following
+	for next := new(stride); len(records) > 0; {
+		searches := t.aimAll(next, records)
+		t.compareAll(&next.burst, searches)
+		records = records[len(searches):]
 	}
 }
 
