@@ -75,3 +75,13 @@ By itself that took five replicas of 133 million fresh coins from 19 or 20 s to 
 We aged 133 million coins by a whole round of 59 million swaps, which left 6 GB of files. Five processes then loaded them at once at 5d069a7f, with four threads each, on twelve cores and one disk.
 The files were not cached, but two of the five read the same ones. **That took 11.3 to 11.5 s, and 17.7 to 18.7 s in the first try.** In that try half of the processor time went on the first touch of memory, which we infer that
 the virtual machine had never had from its host. Neither figure includes replaying the log or an election. The table took 36.6 bytes a coin, and the loading process 38.9.
+
+One shard and one coordinator then ran `retail` at 85,000 a second at ecaa4012, on 32 cores without IFMA. Every answer was right, and both audits balanced.
+
+| coins, and length | taken by the host, core-seconds | µs a payment: all, shard | p99, ms | resident bytes a coin |
+|---|---|---|---|---|
+| 3 million, 25 s | 0.1 | 49.4, 13.1 | 357 | |
+| 100 million, 45 s | **985** | 97.6, 29.3 | **29,696**, with two elections | **38.9** |
+
+The second run says nothing of speed, since even the validators cost nearly twice as much. We do not know why the host stalled, or whether the large set brought that on, and did not repeat the run.
+By the benchmark above, 20 million coins add about 1 µs a payment to applying. **Ten minutes with 100 million coins, and a timed restart of five aged replicas under load, remain to be run.**
