@@ -39,6 +39,9 @@ Run it once, on a machine that you trust. Each site's nodes are shared out among
 its hosts. Give the issuer's public keys, so that no two private keys are ever
 in one place; only a trial should have them generated here.
 
+No host may run both a validator and a checker, except in a trial. Checkers go to hosts that
+are named for them, or else with the coordinators. If need be, a site's last host runs no validator.
+
 With --rate, --coins, --host-cores and --host-memory-gib, it chooses the numbers of
 validators, coordinators and shards, and keeps any of those that you give. It
 refuses if the hosts could not carry that load with two sites down.
@@ -69,7 +72,7 @@ A cluster that is no trial needs --anchors. A site can change its choice with "k
 				handOut += ",\n     and there make the directory for anchors, for the replicas' user alone"
 			}
 			_, err = fmt.Fprintf(cmd.OutOrStdout(), initNextSteps, c.Genesis.Network, len(c.Nodes), c.Dir(),
-				c.Layout().Validators, c.Genesis.Coordinators, c.Genesis.Shards, c.Leaders.Placement, handOut)
+				c.Layout().Validators, c.Layout().Checkers, c.Genesis.Coordinators, c.Genesis.Shards, c.Leaders.Placement, handOut)
 			return err
 		},
 	}
@@ -78,7 +81,7 @@ A cluster that is no trial needs --anchors. A site can change its choice with "k
 }
 
 const initNextSteps = `Founded network %s with %d nodes in %s.
-At each site: validators %d, coordinators %d, shards %d. Leaders are %s.
+At each site: validators %d, checkers %d, coordinators %d, shards %d. Leaders are %s.
 
 Next:
   1. %s.
@@ -98,6 +101,7 @@ func (o *initOptions) addFlags(cmd *cobra.Command) {
 	flags.IntVar(&o.need.HostCores, "host-cores", 0, "with --rate: the cores of each host")
 	flags.Int32Var(&o.hostMemoryGiB, "host-memory-gib", 0, "with --rate: the memory of each host")
 	flags.IntVar(&plan.Layout.Validators, "validators", 2, "validators at each site")
+	flags.IntVar(&plan.Layout.Checkers, "checkers", cluster.DefaultCheckers, "checkers at each site; every payment needs one")
 	flags.IntVar(&plan.Layout.Coordinators, "coordinators", protocol.Sites, "coordinator groups; spread leaders need a multiple of five")
 	flags.IntVar(&plan.Layout.Shards, "shards", 8, "shard groups")
 	flags.IntVar(&plan.Layout.PartBits, "part-bits", 14, "coins are cut into 2^N ranges, which shards share out and can hand on (fixed for ever)")
@@ -171,6 +175,12 @@ func (o *initOptions) completePlan(flags *pflag.FlagSet) (plan cluster.Plan, err
 	hosts, err := o.hosts.read()
 	if err != nil {
 		return plan, err
+	}
+	if plan.Layout.Checkers < 1 || plan.Layout.Checkers > clustermap.MaxGroups {
+		return plan, fmt.Errorf("--checkers is %d: use a number from 1 to %d, since no payment settles without one", plan.Layout.Checkers, clustermap.MaxGroups)
+	}
+	if len(plan.IssuerKeys) > 0 {
+		hosts = cluster.KeepHostsForCheckers(hosts)
 	}
 	if flags.Changed("rate") {
 		if err := o.size(flags, &plan, hosts); err != nil {

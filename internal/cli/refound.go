@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -24,20 +23,26 @@ func refoundCommand() *cobra.Command {
 		Long: `Take the newest copy of the map that any node has, give it five new replicas, and hand it to every
 node. Any old replica that still runs then stops. Write a bundle for each new replica's host, to be
 unpacked there once, and print the replicas. Payments go on throughout. This needs the offline keys.
-Without --hosts or --site, the new replicas go to the hosts of the old ones.`,
+Without --hosts or --site, the new replicas go to the hosts of the old ones.
+A copy that only one site has, and that replaced replicas have signed, is named and left out.`,
 		Args: cobra.NoArgs,
 	}
 	where, units, out := addPlacement(cmd), addUnitFlags(cmd), addPrinter(cmd)
 	anchors := addNewAnchorsFlag(cmd)
 	dir := cmd.Flags().String("out", "", "one directory to write all five replicas to (default bundles/HOST beside the cluster file)")
 	offline := cmd.Flags().String("offline", "", "the directory with the authority's key and the coin key (default offline beside the cluster file)")
+	join := cmd.Flags().UintSlice("join", nil, "also believe the copy with this version, which an earlier run left out")
 	return asOperator(cmd, func(o operator, _ []string) error {
 		c := o.cluster
+		var named []uint64
+		for _, version := range *join {
+			named = append(named, uint64(version))
+		}
 		keys, err := cluster.ReadOffline(cmp.Or(*offline, c.OfflineDir()), c)
 		if err := errors.Join(err, units.check()); err != nil {
 			return err
 		}
-		latest, sites := latestSeen(cmd.Context(), o)
+		latest, sites := latestSeen(cmd.Context(), o, named)
 		if sites < protocol.Majority || c.Map().Version == 0 {
 			return fmt.Errorf("nodes answer at %d sites, so the newest copy of the map may be out of reach: bring back three sites first", sites)
 		}
@@ -47,7 +52,7 @@ Without --hosts or --site, the new replicas go to the hosts of the old ones.`,
 		}
 		fenced, cancel := context.WithTimeout(cmd.Context(), admin.FenceTime/2) // the rest is for the nodes to pass the new map on
 		defer cancel()
-		copies, err := lastCopies(fenced, c, keys, latest)
+		copies, err := lastCopies(fenced, c, keys, latest, named)
 		if err != nil {
 			return err
 		}
@@ -64,6 +69,12 @@ Without --hosts or --site, the new replicas go to the hosts of the old ones.`,
 			if err := (clustermap.Succession{Old: m, New: first}).Check(); err != nil {
 				return fmt.Errorf("the map has forked, and versions %d and %d cannot be joined: %w. Version %d is on %v, and version %d on %v: see docs/changing.md",
 					newest.Version, m.Version, err, newest.Version, copies.Holders[newest], m.Version, copies.Holders[m])
+			}
+		}
+		for _, m := range copies.Doubted {
+			if err := (clustermap.Succession{Old: m, New: first}).Check(); err != nil {
+				cmd.PrintErrf("Left out version %d, which is only on %v, and is signed by replicas that are no longer in service: %v.\n"+
+					"It may be forged. If you know it to be true, run the command again with --join %[1]d.\n", m.Version, copies.Holders[m], err)
 			}
 		}
 		if err := keys.SignFirst(c, first); err != nil {
@@ -94,31 +105,23 @@ Without --hosts or --site, the new replicas go to the hosts of the old ones.`,
 	})
 }
 
-// latestSeen adopts the newest map that it can. It returns the highest version that it saw, adopted or not, and how many sites answered.
-func latestSeen(ctx context.Context, o operator) (*clustermap.Map, int) {
-	var mu sync.Mutex
-	seen := o.cluster.Map()
-	o.nodes.Adopt = func(m *clustermap.Map) {
-		mu.Lock()
-		defer mu.Unlock()
-		if o.cluster.Adopt(m); m.Version > seen.Version {
-			seen = m
-		}
-	}
-	sites := o.nodes.LatestOfAll(ctx).Len()
-	return seen, sites
+// latestSeen adopts the map that has gone furthest. It returns the highest version that it believes, and how many sites answered.
+func latestSeen(ctx context.Context, o operator, named []uint64) (*clustermap.Map, int) {
+	copies, sites := o.nodes.RecentCopies(ctx, named...)
+	o.cluster.Adopt(clustermap.Furthest(copies.Maps))
+	return slices.MaxFunc(copies.Maps, func(a, b *clustermap.Map) int { return cmp.Compare(a.Version, b.Version) }), sites.Len()
 }
 
 // lastCopies reads every node's copy again as a replica of the epoch after the latest, which fences the replicas that answer:
 // for [admin.FenceTime] they sign no more. So an old map that still works can confirm no change that the result lacks.
-func lastCopies(ctx context.Context, c *cluster.Cluster, keys cluster.Offline, latest *clustermap.Map) (admin.Copies, error) {
+func lastCopies(ctx context.Context, c *cluster.Cluster, keys cluster.Offline, latest *clustermap.Map, named []uint64) (admin.Copies, error) {
 	credential, err := keys.Successor(latest)
 	if err != nil {
 		return admin.Copies{}, err
 	}
 	nodes := admin.NewClient(c, credential)
 	defer nodes.Close()
-	copies, sites := nodes.AllCopies(ctx)
+	copies, sites := nodes.AllCopies(ctx, named...)
 	if sites.Len() < protocol.Majority {
 		return copies, fmt.Errorf("nodes at only %d sites answer a credential from these keys: check that they are this cluster's offline keys, and run the command again", sites.Len())
 	}

@@ -33,7 +33,7 @@ const maxShards = 6
 
 // plan has the fewest nodes with which a payment can span shards.
 var plan = cluster.Plan{
-	Layout:   protocol.Layout{Validators: 1, Coordinators: 1, Shards: 2, PartBits: 4},
+	Layout:   protocol.Layout{Validators: 1, Checkers: cluster.DefaultCheckers, Coordinators: 1, Shards: 2, PartBits: 4},
 	Tunables: cluster.Tunables{AuditEverySeconds: 5},
 }
 

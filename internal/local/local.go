@@ -30,7 +30,7 @@ type Options struct {
 	// Dir holds the cluster's files, and each node's log in logs/. If it already
 	// holds a cluster, that one carries on, and Plan and Prepare are not used.
 	Dir string
-	// Plan needs only its Layout. Its Nodes and Shaper are filled in here.
+	// Plan needs only its Layout, which gets a checker for each site if it has none. Its Nodes and Shaper are filled in here.
 	Plan cluster.Plan
 	// Prepare, if set, runs once between a cluster's creation and its first start.
 	Prepare func(*cluster.Cluster) error
@@ -111,6 +111,7 @@ func (c *Cluster) setUp(options Options) error {
 		}
 		nodes = c.Config.Map().Nodes
 	} else if c.Fresh = errors.Is(err, fs.ErrNotExist); c.Fresh {
+		plan.Layout.Checkers = cmp.Or(plan.Layout.Checkers, 1)
 		for _, node := range cluster.FirstNodes(plan.Layout) {
 			nodes[node] = cluster.Endpoint{}
 		}

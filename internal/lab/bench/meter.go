@@ -108,7 +108,7 @@ func (m *meter) sample(ctx context.Context, start time.Time) {
 			usage := m.usage(role)
 			row[role.String()+"_cores"] = figures.Round((usage.CPU - last[role].CPU).Seconds())
 			row[role.String()+"_memory_mb"] = figures.Round(float64(usage.ResidentBytes) / megabyte)
-			if role != protocol.Validator {
+			if role.HasLog() {
 				row[role.String()+"_disk_mb"] = figures.Round(float64(m.diskBytes(role)) / megabyte)
 			}
 			last[role] = usage

@@ -98,7 +98,7 @@ func runLocal(ctx context.Context, o Options, faults func(*script)) (Result, err
 
 func (o *Options) layout() protocol.Layout {
 	groups := 2 + o.Rate/paymentsPerGroup
-	return protocol.Layout{Validators: 1, Coordinators: groups, Shards: groups, PartBits: 4}
+	return protocol.Layout{Validators: 1, Checkers: cluster.DefaultCheckers, Coordinators: groups, Shards: groups, PartBits: 4}
 }
 
 func runLayout(ctx context.Context, o Options, layout protocol.Layout, faults func(*script)) (Result, error) {

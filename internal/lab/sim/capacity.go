@@ -33,7 +33,7 @@ type capacity struct {
 }
 
 func drawCapacity(r *rand.Rand, rate float64) capacity {
-	layout := protocol.Layout{Validators: 1, Coordinators: pick(r, 1, 2), Shards: pick(r, 2, 2, 3), PartBits: 6}
+	layout := protocol.Layout{Validators: 1, Checkers: 2, Coordinators: pick(r, 1, 2), Shards: pick(r, 2, 2, 3), PartBits: 6}
 	c := capacity{rate, layout, r.IntN(3) == 0, spareFactor * rate}
 	if !c.processors && r.IntN(3) > 0 {
 		c.validators *= 4
@@ -119,7 +119,7 @@ func (c capacity) impose(cluster *cluster) {
 	}
 	for _, n := range cluster.nodes {
 		n.BacklogFrames = backlogFrames
-		if role := n.Node.Role; role != protocol.Validator {
+		if role := n.Node.Role; role.HasLog() {
 			n.Processor.BytesPerSecond = int(float64(processors*d.bytes[role]) / (time.Second - d.busy[role]).Seconds())
 		}
 	}

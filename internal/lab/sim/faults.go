@@ -206,7 +206,7 @@ func rollBack(v *node) { v.Disk.RollBack(v.oldImage()); v.holdImage() }
 
 // backUp keeps an image of a sound disk, to go back to later.
 func (n *node) backUp() {
-	if n.Node.Role != protocol.Validator && n.forgotten() == intact {
+	if n.Node.Role.HasLog() && n.forgotten() == intact {
 		n.images, n.log.records = append(n.images, n.Disk.Image()), 0
 	}
 }

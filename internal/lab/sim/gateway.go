@@ -157,9 +157,9 @@ func (g *gateway) submit() {
 		if len(tickets) == 0 {
 			continue
 		}
-		swaps := make([]protocol.Swap, len(tickets))
+		swaps, payments := make([]protocol.Swap, len(tickets)), make([][]byte, len(tickets))
 		for i, t := range tickets {
-			swaps[i] = *t.request().swaps[t.index]
+			swaps[i], payments[i] = *t.request().swaps[t.index], t.request().payments[t.index]
 		}
 		settled := func(i int, a protocol.Answer) {
 			t := tickets[i]
@@ -170,6 +170,9 @@ func (g *gateway) submit() {
 			t := tickets[i]
 			g.queue.ChargeExtra(t.job, float64(retries)*t.job.Price(t.index), g.cluster.wall())
 		}
-		g.host.Do(func() { g.dispatcher.SubmitOld(swaps, time.Duration(steps)*intake.AgeStep, settled, retried) })
+		submit := func(reply func(int, protocol.Answer)) {
+			g.dispatcher.SubmitOld(swaps, time.Duration(steps)*intake.AgeStep, reply, retried)
+		}
+		g.host.Do(func() { stamp(g.dispatcher, payments, swaps, settled, submit) })
 	}
 }

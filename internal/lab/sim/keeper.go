@@ -44,7 +44,7 @@ func newKeeper(c *cluster) *keeper {
 	c.Directory = k
 	first := c.plan.layout.Topology()
 	endpoints := map[protocol.Node]clustermap.Endpoint{}
-	for _, name := range first.Nodes(protocol.Validator, protocol.Coordinator, protocol.Shard, protocol.Map) {
+	for _, name := range first.Nodes(protocol.NodeRoles...) {
 		endpoints[name] = endpointOf(name, "first")
 	}
 	k.latest = clustermap.New(c.plan.layout, endpoints)
@@ -280,9 +280,9 @@ func (k *keeper) addProcesses() {
 		var added []*node
 		switch {
 		case k.hosts[process{job.Nodes[0], job.Number}] != nil:
-		case job.Step == clustermap.Starting && job.Nodes[0].Role == protocol.Validator:
+		case job.Step == clustermap.Starting && !job.Nodes[0].Role.HasLog():
 			for _, name := range job.Nodes {
-				added = append(added, c.addValidator(name))
+				added = append(added, c.addWithoutLog(name))
 			}
 		case job.Step == clustermap.Starting:
 			for names := range slices.Chunk(job.Nodes, protocol.Sites) {
@@ -304,8 +304,8 @@ func (k *keeper) addProcesses() {
 // addHost gives a node a second host.
 func (k *keeper) addHost(old *node) *node {
 	c := k.cluster
-	if old.Node.Role == protocol.Validator {
-		n := c.addValidator(old.Node)
+	if !old.Node.Role.HasLog() {
+		n := c.addWithoutLog(old.Node)
 		n.moves = old.moves + 1
 		return n
 	}

@@ -61,13 +61,18 @@ func (n *node) report() health.Report {
 	l := &n.local
 	r := health.Report{Node: n.Node, Clock: n.sim.wall().Add(n.ClockError)}
 	if d, validator := n.Process().(*dispatch.Dispatcher); validator {
-		r.Ready = d.Ready()
+		if r.Ready = d.Ready(); len(l.topology.Checkers) > 0 {
+			r.Validator = new(health.Validator)
+			r.Validator.Checker, _ = d.Checkers().Report()
+		}
+	} else if n.Node.Role == protocol.Checker {
+		r.Ready = true
 	} else {
 		r = n.inspect()
 		r.Ready = r.Ready && r.Replica.Witness
 	}
 	if r.Copy == nil && !l.inService() {
-		r.Copy = &health.Copy{Complete: n.Node.Role == protocol.Validator}
+		r.Copy = &health.Copy{Complete: !n.Node.Role.HasLog()}
 	}
 	r.MapVersion, r.MapHash = l.version.Version, l.hash
 	return r

@@ -38,7 +38,7 @@ func (o *operator) start() {
 		verbs = drawMix(r.Rand, o.moveReplica, o.moveSite, o.moveSite)
 	}
 	o.give(verbs, r.plan.changes)
-	o.give(drawMix(r.Rand, o.addValidator, o.removeValidator, o.removeValidator, o.moveValidator, o.acceptProvider, o.limitProvider, o.revokeProvider), spread(r.Rand, 1, r.plan.changes))
+	o.give(drawMix(r.Rand, o.addValidator, o.removeValidator, o.removeValidator, o.moveValidator, o.addChecker, o.changeChecker, o.acceptProvider, o.limitProvider, o.revokeProvider), spread(r.Rand, 1, r.plan.changes))
 }
 
 // A verb makes a command for a version of the map, if there is occasion for one.
@@ -151,7 +151,7 @@ func (o *operator) moveReplica(m *clustermap.Map) (clustermap.Command, bool) {
 
 func (o *operator) moveSite(m *clustermap.Map) (clustermap.Command, bool) {
 	site := protocol.Site(o.sim.Rand.IntN(protocol.Sites))
-	return o.move(slices.DeleteFunc(m.Topology.Nodes(protocol.Validator, protocol.Coordinator, protocol.Shard, protocol.Map), func(n protocol.Node) bool {
+	return o.move(slices.DeleteFunc(m.Topology.Nodes(protocol.NodeRoles...), func(n protocol.Node) bool {
 		return n.Site != site || m.JobOf(n) != nil
 	}))
 }

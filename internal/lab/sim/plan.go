@@ -62,6 +62,7 @@ func drawPlan(w *world.World, needsMap bool) plan {
 	p := plan{
 		layout: protocol.Layout{
 			Validators:   pick(r, 1, 1, 1, 2),
+			Checkers:     pick(r, 1, 1, 2),
 			Coordinators: pick(r, 1, 1, 1, 2, 2, 3),
 			Shards:       pick(r, 1, 2, 2, 2, 3, 4),
 			PartBits:     2 + r.IntN(3),

@@ -137,7 +137,8 @@ func (p *provider) Submit(from workload.Caller, payment *workload.Payment, deadl
 		p.tracef("payment %d goes to %s", payment.ID, v.Node)
 		call(p, v, 1,
 			func(d *dispatch.Dispatcher, reply func(int, protocol.Answer)) {
-				d.Submit([]protocol.Swap{*swap}, reply, nil)
+				swaps := []protocol.Swap{*swap}
+				stamp(d, [][]byte{payment.Raw}, swaps, reply, func(reply func(int, protocol.Answer)) { d.Submit(swaps, reply, nil) })
 			},
 			func(_ int, a protocol.Answer) {
 				outcome = p.translate(payment, v, a)
@@ -182,7 +183,7 @@ var answerNames = [...]string{
 	protocol.Confirmed: "confirmed", protocol.InputAbsent: "input absent", protocol.Expired: "expired",
 	protocol.Pruned: "pruned", protocol.Undecided: "undecided", protocol.TooEarly: "too early",
 	protocol.Overloaded: "overloaded", protocol.Unavailable: "unavailable",
-	protocol.ShardStalled: "shard stalled", protocol.ShardFull: "shard full",
+	protocol.ShardStalled: "shard stalled", protocol.ShardFull: "shard full", protocol.Unstamped: "unstamped",
 }
 
 func (p *provider) translate(payment *workload.Payment, v *world.Host, a protocol.Answer) check.Answer {

@@ -97,14 +97,66 @@ func TestReadingEveryCopyEndsThoughTheMapKeepsChanging(t *testing.T) {
 	operator, node := b.operator(), b.client(b.credential(protocol.Node{Role: protocol.Validator}, 0))
 	b.serveAs(node, operator)
 	node.cluster.Adopt(b.revoking(node.cluster.Map(), "a"))
+	operator.cluster.Adopt(b.cluster.Map())
 	rounds := 0
-	operator.Adopt = func(m *clustermap.Map) {
-		operator.cluster.Adopt(m)
-		if rounds++; rounds < 5 {
-			node.cluster.Adopt(b.revoking(m, fmt.Sprint(rounds)))
-		}
+	enough := func(asked, furthest *clustermap.Map) bool {
+		rounds++
+		node.cluster.Adopt(b.revoking(node.cluster.Map(), fmt.Sprint(rounds)))
+		return sameNodes(asked, furthest)
 	}
-	if operator.LatestOfAll(t.Context()); rounds > 1 {
+	if operator.copies(t.Context(), nil, enough); rounds > 1 {
 		t.Errorf("it asked the same nodes %d times", rounds)
+	}
+}
+
+// Three replicas have been moved, or replaced by a founding. A thief has their old credentials, and the validator at site e.
+func TestTrapD21ReplacedReplicasNeitherBlockNorSteerAFounding(t *testing.T) {
+	for _, refounded := range []bool{false, true} {
+		b := newBed(t)
+		for _, l := range b.listeners {
+			l.Close()
+		}
+		first := b.cluster.Map()
+		sound := b.refounded(first, 1)
+		if !refounded {
+			sound = first.Next()
+			for site := range protocol.Site(protocol.Majority) {
+				at := sound.Nodes[mapAt(site)]
+				at.Generation = sound.Version
+				sound.Nodes[mapAt(site)] = at
+			}
+			sound = b.revoking(sound, "abc")
+		}
+		forged := first
+		for i := range 5 {
+			forged = b.revoking(forged, fmt.Sprint("f", i))
+		}
+		reader := b.client(b.credential(mapAt(0), clustermap.FirstVersion(2)))
+		for site, m := range map[protocol.Site]*clustermap.Map{0: sound, 1: sound, 4: forged} {
+			c := b.client(b.credential(protocol.Node{Role: protocol.Validator, Site: site}, 0))
+			c.cluster.Adopt(m)
+			b.serveAs(c, reader)
+		}
+		read := func(named ...uint64) (copies Copies) {
+			var sites protocol.SiteSet
+			for tries := 0; sites.Len() < 3 && tries < 15; tries++ { // on a busy machine an answer may come too late
+				copies, sites = reader.AllCopies(t.Context(), named...)
+			}
+			return copies
+		}
+		copies := read()
+		from := clustermap.Furthest(copies.Maps)
+		next := must(from.Refound(from.Nodes, time.Unix(3, 0), copies.Maps...))
+		if from.Version != sound.Version || !next.Admits(protocol.Operator, "victim", "f0") || len(copies.Doubted) != 1 {
+			t.Errorf("it starts from version %d, revokes %v, and doubts %d copies", from.Version, next.Revoked, len(copies.Doubted))
+		}
+		for _, m := range copies.Maps {
+			if err := (clustermap.Succession{Old: m, New: next}).Check(); err != nil {
+				t.Error(err)
+			}
+		}
+		if len(read(forged.Version).Doubted) != 0 {
+			t.Error("it leaves out a copy that the operator has named")
+		}
 	}
 }
