@@ -42,7 +42,7 @@ func TestLoadTLSReadsTheFilesThatAnOperatorHandsOver(t *testing.T) {
 }
 
 func TestNoOtherNodePassesForAValidator(t *testing.T) {
-	for _, role := range []protocol.Role{protocol.Validator, protocol.Coordinator, protocol.Shard} {
+	for _, role := range []protocol.Role{protocol.Validator, protocol.Coordinator, protocol.Shard, protocol.Checker} {
 		sites, config := startFakeClusterAs(role)
 		c, err := client.Dial(t.Context(), config)
 		if err == nil {

@@ -82,17 +82,19 @@ func (absent absences) hasMajority(group, lost string) bool {
 }
 
 // survives reports whether payments could go on among some groups, once some more sites are lost. They do not need the map,
-// but a client needs validators at three sites to start.
+// but a client needs validators at three sites to start. Any one checker will do.
 func (absent absences) survives(groups []string, lost string) bool {
-	validators := ""
+	validators, checkers, stamped := "", "", false
 	for _, group := range groups {
 		if strings.HasPrefix(group, "validator") {
 			validators += absent.running(group, lost)
+		} else if strings.HasPrefix(group, "checker") {
+			checkers, stamped = checkers+absent.running(group, lost), true
 		} else if group != "map-0" && !absent.hasMajority(group, lost) {
 			return false
 		}
 	}
-	return len(except(sites, validators)) <= 2
+	return len(except(sites, validators)) <= 2 && (checkers != "" || !stamped)
 }
 
 // sitesToSpare is the most that a true status can have.

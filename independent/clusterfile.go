@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strconv"
+	"strings"
 )
 
 // A node is one line of the cluster file's [nodes], or one entry of the map's.
@@ -114,3 +115,6 @@ func (c *clusterFile) issuer() (*owner, error) {
 	}
 	return newOwner(c.issuerThreshold, keys...), nil
 }
+
+// isReplica reports whether the node is neither a validator nor a checker.
+func (n node) isReplica() bool { return n.APIPort == 0 && !strings.HasPrefix(n.group, "checker") }

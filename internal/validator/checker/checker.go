@@ -21,6 +21,8 @@ const (
 	maxQueuedBytes = 4 << 20
 	// longestWait is how long a request may wait. By then its validator has asked several others.
 	longestWait = timing.Repeat
+	// backlogBytes is more than one core works off in a few milliseconds.
+	backlogBytes = 2 * protocol.MaxCheckBytes
 	// leastRequestBytes is what a request counts for at the least, in a queue and in a validator's share.
 	leastRequestBytes = 4 << 10
 )
@@ -148,7 +150,11 @@ func (c *Checker) start(from protocol.Node, m *protocol.Check) {
 	last := len(c.idle) - 1
 	w, reply, good := c.idle[last], &protocol.Checked{ID: m.ID, Seals: make([]protocol.Seal, len(m.Payments))}, 0
 	c.idle = c.idle[:last]
-	c.env.Go(func() {
+	run := c.env.GoBriefly // waking another core costs a fifth as much as the work, so that waits for a backlog
+	if slices.ContainsFunc(c.queues, func(q *queue) bool { return q.bytes > backlogBytes }) {
+		run = c.env.Go
+	}
+	run(func() {
 		swaps, passed := w.verify(m.Payments, m.GroupSize)
 		for i := range reply.Seals {
 			if passed[i] {

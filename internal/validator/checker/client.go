@@ -18,7 +18,7 @@ import (
 const (
 	// RequestBytes is how much a caller should gather for one request while more is to come. That is enough for
 	// signatures to be at their cheapest, and little enough for the last request of a batch to take about 2 ms.
-	RequestBytes = protocol.MaxCheckBytes / 2
+	RequestBytes = protocol.MaxCheckBytes * 3 / 4
 
 	// patience is how long a checker may take beyond the round trip to it.
 	patience = timing.Tick
