@@ -22,13 +22,15 @@ func TestGuaranteesNameOnlyTestsThatExist(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	document, err := os.ReadFile("docs/guarantees.md")
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, name := range regexp.MustCompile(`Test[A-Z]\w+`).FindAllString(string(document), -1) {
-		if !strings.Contains(tests.String(), "\nfunc "+name+"(") {
-			t.Errorf("docs/guarantees.md relies on %s, which no longer exists", name)
+	for _, path := range []string{"docs/guarantees.md", "docs/security.md"} {
+		document, err := os.ReadFile(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, name := range regexp.MustCompile(`Test[A-Z]\w+`).FindAllString(string(document), -1) {
+			if !strings.Contains(tests.String(), "\nfunc "+name+"(") {
+				t.Errorf("%s relies on %s, which no longer exists", path, name)
+			}
 		}
 	}
 }

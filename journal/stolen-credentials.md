@@ -7,7 +7,7 @@ coordinators believed the amount that a validator wrote into a swap. With a coor
 all payments, and another all audits, and no restart helped. `kestrel init` also scheduled no audits unless asked to.
 
 Nodes are still trusted not to lie. The aim here was narrower: money that the issuer did not sign for must show, and
-one frame must not do lasting harm to progress. [The guarantees](../docs/guarantees.md#what-a-stolen-credential-can-do)
+one frame must not do lasting harm to progress. [The page on security](../docs/security.md#what-a-stolen-credential-can-do)
 list what is left.
 
 ## The supply

@@ -62,7 +62,7 @@ func TestInitWritesEachHostABundleWithOnlyItsOwnNodes(t *testing.T) {
 	for pattern, want := range map[string]string{
 		"c/*":                       "bundles ca.pem cluster.toml credentials offline",
 		"c/bundles/a2/*":            "ca.pem cluster.toml nodes systemd",
-		"c/bundles/a2/nodes/*":      "coordinator-0-a map-0-a shard-0-a",
+		"c/bundles/a2/nodes/*":      "checker-0-a checker-1-a coordinator-0-a map-0-a shard-0-a",
 		"c/bundles/a1/nodes/*/*":    "coin.key credential.pem map.json",
 		"c/bundles/a1/systemd/a1/*": "kestrel-validator-0-a.service",
 	} {

@@ -36,7 +36,7 @@ func TestStatusOfAClusterThatIsNotRunning(t *testing.T) {
 	}
 	text, _ = kestrel("status", "--cluster", file, "--json")
 	var status health.Status
-	if err := json.Unmarshal([]byte(text), &status); err != nil || status.Level != health.Critical || len(status.Groups) != 4 {
+	if err := json.Unmarshal([]byte(text), &status); err != nil || status.Level != health.Critical || len(status.Groups) != 4+cluster.DefaultCheckers {
 		t.Errorf("got %v and %s", err, text)
 	}
 }

@@ -1,6 +1,7 @@
 package clustermap
 
 import (
+	"cmp"
 	"fmt"
 
 	"kestrel.example/kestrel/internal/protocol"
@@ -37,11 +38,21 @@ func (m *Map) stamping(node protocol.Node) bool {
 }
 
 // CheckCheckers returns an error if some new endpoints would put a checker and a validator on one host, since whoever took that
-// could make money. A trial cluster may use loopback freely, and one that was founded with such a host may have more.
+// could make money. A site's only host is exempt, since it holds the replicas' credentials too, and so is loopback.
+// A cluster that already has another such host may have more.
 func CheckCheckers(added map[protocol.Node]Endpoint, inUse ...map[protocol.Node]Endpoint) error {
+	var first [protocol.Sites]string
+	var several protocol.SiteSet
+	for _, nodes := range append(inUse, added) {
+		for node, at := range nodes {
+			if first[node.Site] = cmp.Or(first[node.Site], at.machine()); first[node.Site] != at.machine() {
+				several |= protocol.SetOf(node.Site)
+			}
+		}
+	}
 	runs := map[string]protocol.Role{}
 	meets := func(node protocol.Node, at Endpoint) bool {
-		if !node.Role.HasCoinKey() || at.IsLoopback() {
+		if !node.Role.HasCoinKey() || at.IsLoopback() || !several.Has(node.Site) {
 			return false
 		}
 		other := runs[at.machine()]

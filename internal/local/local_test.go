@@ -162,8 +162,8 @@ func TestNoNodeOutlivesAKilledParent(t *testing.T) {
 		}
 		return strings.Count(string(list), "node --cluster "+dir)
 	}
-	if got := nodes(); got != 20 {
-		t.Fatalf("%d nodes are running, want 20", got)
+	if got := nodes(); got != 25 {
+		t.Fatalf("%d nodes are running, want 25", got)
 	}
 	parent.Process.Kill()
 	parent.Wait()
