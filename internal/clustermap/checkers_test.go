@@ -85,8 +85,33 @@ func TestTrapD6NothingTurnsStampsOffOrRemovesTheLastCheckers(t *testing.T) {
 func TestTrapD17NoChangePutsACheckerAndAValidatorOnOneHost(t *testing.T) {
 	r := newRig(t)
 	r.Topology.Level = release.Stamps
+	elsewhere := r.Nodes[named("shard-0-a")] // since a site's only host is exempt
+	elsewhere.Host = "inner-a"
+	r.Nodes[named("shard-0-a")] = elsewhere
 	r.want("both a validator and a checker", operator, Command{Verb: Add, Endpoints: r.place(must(r.NewNodes(protocol.Checker, 1))...)})
 	r.addCheckers()
 	r.want("both a validator and a checker", operator, Command{Verb: Move, Endpoints: r.place(named("checker-0-a"))})
 	r.want("both a validator and a checker", operator, Command{Verb: Move, Endpoints: map[protocol.Node]Endpoint{named("validator-0-a"): {Host: "INNER-a", PeerPort: 1, AdminPort: 2, APIPort: 3}}})
+}
+
+// Diagnose judges a rig that has no checkers without the warning about that, which would hide what a test looks for.
+func (r *rig) Diagnose(reports []health.Report, arrivals ...health.Report) health.Status {
+	if len(r.Topology.Checkers) > 0 {
+		return r.Map.Diagnose(reports, arrivals...)
+	}
+	return r.diagnose(false, reports, arrivals)
+}
+
+func TestTheStatusWarnsUntilStampsAreRequired(t *testing.T) {
+	r := newRig(t)
+	r.Topology.Level = release.Stamps
+	for _, want := range []bool{true, false} {
+		problems := fmt.Sprint(r.Map.Diagnose(r.reports()).Problems)
+		if strings.Contains(problems, "add-checker") != want {
+			t.Errorf("with %d checkers, the problems are %s", len(r.Topology.Checkers), problems)
+		}
+		if want {
+			r.addCheckers()
+		}
+	}
 }
