@@ -150,7 +150,7 @@ func TestProvidersChangeOnceForAllSites(t *testing.T) {
 
 	// With no replica of the map at all, every node restarts from its own copy.
 	c.Kill(c.Config.AllNodes()...)
-	c.check(c.Restart(c.Config.NodesOf(protocol.Validator, protocol.Coordinator, protocol.Shard)...))
+	c.check(c.Restart(c.Config.NodesOf(protocol.Validator, protocol.Checker, protocol.Coordinator, protocol.Shard)...))
 	c.check(c.WaitReady(c.ctx))
 	if bank, status := c.admitting("bank"), c.status(); bank != "" || !status.Settling || status.Level != health.Degraded {
 		t.Fatalf("without the map, the revoked provider is let in at %q, and the status is %+v", bank, status)
