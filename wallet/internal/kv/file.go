@@ -3,6 +3,7 @@ package kv
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -20,7 +21,14 @@ var ErrDamaged = errors.New("is damaged or has been altered")
 // Commit is replaced by tests, to make a write fail.
 var Commit = (*bolt.Tx).Commit
 
-const lockTimeout = time.Second
+const (
+	lockTimeout = time.Second
+	// A file grows by a sixteenth at a time, within these bounds. Each step costs a sync.
+	leastGrowthBytes, mostGrowthBytes = 16 << 10, 16 << 20
+)
+
+// maxCheckedBytes is the largest file that is read from end to end when it is opened, which takes about a tenth of a second. Tests lower it.
+var maxCheckedBytes int64 = 32 << 20
 
 // A file is a bbolt database that this process has locked: a store or a mirror.
 type file struct {
@@ -28,6 +36,7 @@ type file struct {
 	path      string
 	raw       *os.File // which bbolt owns
 	pageBytes int
+	isLarge   bool   // when it was opened: see [maxCheckedBytes]
 	commits   uint64 // bbolt's number for the last commit that we found or made
 	remedy    string // what its owner should do if it is damaged
 }
@@ -80,17 +89,21 @@ func createFile(path, remedy string) (*file, error) {
 	return f, f.prepare()
 }
 
-// openFile checks a file's pages before it lets bbolt read them.
+// openFile checks a file's pages before it lets bbolt read them, unless it is large.
 func openFile(path, remedy string) (*file, error) {
 	f := newFile(path, remedy)
 	if info, err := os.Stat(path); err == nil && info.Size() == 0 {
 		return nil, f.damage("it is empty; if its creation was cut short, just remove it")
+	} else if err == nil {
+		f.isLarge = info.Size() > maxCheckedBytes
 	}
 	if err := f.lock(0, true); err != nil {
 		return nil, err
 	}
 	pages, err := f.pages()
-	if err == nil {
+	if err == nil && f.isLarge {
+		err = f.checkLength(pages)
+	} else if err == nil {
 		err = f.checkPages(pages)
 	}
 	if err := errors.Join(err, f.Close()); err != nil {
@@ -106,9 +119,10 @@ func openFile(path, remedy string) (*file, error) {
 func (f *file) lock(create int, readOnly bool) (err error) {
 	defer f.catchDamage(&err)()
 	f.DB, err = bolt.Open(f.path, 0o600, &bolt.Options{
-		Timeout:      lockTimeout,
-		ReadOnly:     readOnly,
-		FreelistType: bolt.FreelistMapType,
+		Timeout:         lockTimeout,
+		ReadOnly:        readOnly,
+		FreelistType:    bolt.FreelistMapType,
+		InitialMmapSize: f.mappedBytes(readOnly),
 		OpenFile: func(name string, flag int, mode os.FileMode) (_ *os.File, err error) {
 			f.raw, err = os.OpenFile(name, flag&^os.O_CREATE|create, mode)
 			return f.raw, err
@@ -122,8 +136,30 @@ func (f *file) lock(create int, readOnly bool) (err error) {
 	case err != nil:
 		return fmt.Errorf("opening %s: %w", f.path, err)
 	}
-	f.pageBytes = f.Info().PageSize
+	f.pageBytes, f.AllocSize = f.Info().PageSize, leastGrowthBytes
 	return nil
+}
+
+// mappedBytes leaves room to grow, because mapping a file anew waits for every reader, and [DB.Verify] reads for long.
+func (f *file) mappedBytes(readOnly bool) int {
+	const room = 16 << 30
+	if readOnly || runtime.GOOS == "windows" || math.MaxInt < room { // Windows would make the file that long
+		return 0
+	}
+	var size int64
+	if info, err := os.Stat(f.path); err == nil {
+		size = info.Size()
+	}
+	return int(room + 2*size)
+}
+
+// checkAllPages makes up for a check that opening left out. No commit may be under way.
+func (f *file) checkAllPages() error {
+	pages, err := f.pages()
+	if err != nil {
+		return err
+	}
+	return f.checkPages(pages)
 }
 
 // prepare readies a locked file for use, or else closes it.
@@ -210,9 +246,13 @@ func (f *file) isAt(path string) bool {
 func (f *file) checkUnreplaced() error {
 	pages, err := f.pages()
 	if err == nil && (!f.isAt(f.path) || pages.commits != f.commits) {
-		return fmt.Errorf("%s has been moved, replaced or overwritten while in use: stop whatever did that, and open the wallet again", f.path)
+		return f.errReplaced()
 	}
 	return err
+}
+
+func (f *file) errReplaced() error {
+	return fmt.Errorf("%s has been moved, replaced or overwritten while in use: stop whatever did that, and open the wallet again", f.path)
 }
 
 func (f *file) view(read func(*bolt.Tx) error) (err error) {
@@ -225,6 +265,7 @@ func (f *file) view(read func(*bolt.Tx) error) (err error) {
 
 func (f *file) commit(tx *bolt.Tx) error {
 	f.commits++
+	f.AllocSize = int(min(max(tx.Size()/16, leastGrowthBytes), mostGrowthBytes)) / f.pageBytes * f.pageBytes
 	return Commit(tx)
 }
 

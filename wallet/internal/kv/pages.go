@@ -68,11 +68,9 @@ func (f *file) meta(i int) (pages, error) {
 // a search can find every key. The pages must not be reused meanwhile.
 func (f *file) checkPages(p pages) (err error) {
 	defer f.catchDamage(&err)()
-	info, err := f.raw.Stat()
-	if err != nil {
+	if err := f.checkLength(p); err != nil {
 		return err
 	}
-	require(p.count <= uint64(info.Size())/uint64(f.pageBytes), "it has been cut short")
 	w := walk{file: f, seen: make([]bool, p.count)}
 	w.claim(0)
 	w.claim(1)
@@ -88,6 +86,14 @@ func (f *file) checkPages(p pages) (err error) {
 		w.claim(native.Uint64(free[8*i:]))
 	}
 	return nil
+}
+
+func (f *file) checkLength(p pages) error {
+	info, err := f.raw.Stat()
+	if err == nil && p.count > uint64(info.Size())/uint64(f.pageBytes) {
+		return f.damage("it has been cut short")
+	}
+	return err
 }
 
 // A walk visits a file's pages. It panics at damage, also by indexing out of range.

@@ -28,9 +28,12 @@ func cacheDir() (string, error) {
 // seenPath returns where this machine notes how far the mirror has come, or "".
 func (db *DB) seenPath() string {
 	dir, err := cacheDir()
-	first := db.state.Position.Lineage.first()
-	if err != nil || first == "" {
+	if err != nil {
 		return ""
+	}
+	first := db.state.Position.Lineage.first()
+	if !db.state.Position.Lineage.isNamed() { // so that a copy from before the first mirror finds the note too
+		first = db.phraseName()
 	}
 	return filepath.Join(dir, "kestrel", "wallets", first)
 }
@@ -40,7 +43,9 @@ func (db *DB) seenPath() string {
 func (db *DB) checkSeen(opened position) error {
 	db.seen = db.seenPath()
 	var seen position
-	if db.readSealed(db.seen, &seen) != nil || seen.Number == 0 {
+	unread := db.readSealed(db.seen, &seen) != nil || seen.Number == 0
+	onlyLookedAt := !db.state.Position.Lineage.isNamed() && seen.Lineage.isNamed() && seen.Lineage.mirrors() == 0 // a copy from before our first mirror
+	if unread || onlyLookedAt {
 		db.noteSeen(opened)
 		return nil
 	}
@@ -49,7 +54,9 @@ func (db *DB) checkSeen(opened position) error {
 	}
 	return db.mirror.view(func(tx *bolt.Tx) error {
 		db.behind = !db.mirror.has(tx, seen)
-		db.noteSeen(db.state.Position)
+		if db.state.Position.Number != db.state.Converted {
+			db.noteSeen(db.state.Position)
+		}
 		return nil
 	})
 }

@@ -3,91 +3,144 @@ package kv
 import (
 	"bytes"
 	"iter"
-	"slices"
-
-	bolt "go.etcd.io/bbolt"
+	"strings"
 )
 
-// A Tx reads the map and, within [DB.Update], writes it. The keys that it yields are
-// good only until the transaction ends. A panic in a transaction is reported as
-// damage to the file, which is how to give up on a value that cannot be decoded.
+// A Tx reads the map and, within an update, writes it. Do not change the bytes that it returns. A panic
+// in a transaction is reported as damage to the file, which is how to give up on a value that cannot be decoded.
 type Tx struct {
-	data *bolt.Bucket
-	keys Keys
+	db     *DB
+	layers []*rows // the backlog, newest first, which db.mu guards
+	newest *layer
+	tree   tree
+	root   branch
 
-	// These are set only within an update.
-	rows    *rowSet
-	version uint64
-	writes  []write
-}
+	own     rows              // what it has written
+	below   map[string][]byte // what it has found beneath that
+	section *section          // the last that it read, if any
 
-type write struct {
-	key, value []byte
-	replaced   []byte // sealed, or nil
+	isAlone bool
+	others  []*part // see [Tx.Also]
 }
 
 // Get returns a key's value, or nil.
-func (t *Tx) Get(key []byte) []byte { return t.unseal(key, t.data.Get(key)) }
-
-func (t *Tx) unseal(key, sealed []byte) []byte {
-	t.requireLatest(key, sealed)
-	if sealed == nil {
-		return nil
+func (t *Tx) Get(key []byte) []byte {
+	if r, written := t.own.Get(string(key)); written {
+		return r.value
 	}
-	value, _, ok := t.keys.unsealRow(key, sealed)
-	require(ok, "a row's seal is broken")
+	return t.getBelow(key)
+}
+
+func (t *Tx) getBelow(key []byte) []byte {
+	value, known := t.below[string(key)]
+	if !known {
+		name := string(key)
+		if value, known = t.getWaiting(name); !known {
+			s := t.takeSection(name)
+			if i := s.from(name); i < len(s.rows) && string(s.rows[i].key) == name {
+				value = t.db.keys.open(s.rows[i])
+			}
+			t.keepSection(s)
+		}
+		t.below[name] = value
+	}
 	return value
 }
 
-func (t *Tx) requireLatest(key, sealed []byte) {
-	require(t.rows == nil || t.rows.isLatest(key, sealed), "a row is not the one that was last written")
-}
-
-// Set gives a key a value, and keeps both slices. An empty value deletes the key.
-func (t *Tx) Set(key, value []byte) {
-	var sealed []byte
-	if len(value) > 0 {
-		sealed = t.keys.sealRow(key, value, t.version)
-	}
-	t.writes = append(t.writes, write{key, value, t.put(key, sealed)})
-}
-
-func (t *Tx) put(key, sealed []byte) (replaced []byte) {
-	replaced = t.data.Get(key)
-	t.requireLatest(key, replaced)
-	t.rows.replace(key, replaced, sealed)
-	if sealed == nil {
-		must(0, t.data.Delete(key))
-	} else {
-		must(0, t.data.Put(key, sealed))
-	}
-	return replaced
-}
-
-func (t *Tx) rollBackTo(writes int) {
-	for _, w := range slices.Backward(t.writes[writes:]) {
-		t.put(w.key, w.replaced)
-	}
-	t.writes = t.writes[:writes]
-}
-
-// written yields each key that was written, once, with the last value that it was given.
-func (t *Tx) written(yield func(key, value []byte) bool) {
-	seen := make(map[string]bool, len(t.writes))
-	for _, w := range slices.Backward(t.writes) {
-		if !seen[string(w.key)] && !yield(w.key, w.value) {
-			return
+func (t *Tx) getWaiting(key string) (value []byte, found bool) {
+	t.db.mu.RLock()
+	defer t.db.mu.RUnlock()
+	for _, l := range t.layers {
+		if r, found := l.Get(key); found {
+			return r.value, true
 		}
-		seen[string(w.key)] = true
 	}
+	return nil, false
 }
 
-// Ascend yields the keys with a prefix, from prefix+from upwards. Do not write meanwhile.
+// takeSection returns the checked section that would hold a key. Give it back with [Tx.keepSection].
+func (t *Tx) takeSection(key string) *section {
+	s := t.section
+	if t.section = nil; s != nil && s.holds(key) {
+		return s
+	} else if s == nil {
+		s = sectionPool.Get().(*section)
+	}
+	t.tree.read(t.tree.find(t.root, key), s)
+	return s
+}
+
+func (t *Tx) keepSection(s *section) {
+	if t.section != nil {
+		sectionPool.Put(t.section)
+	}
+	t.section = s
+}
+
+// Set gives a key a value, and keeps that slice. An empty value deletes the key. No key may begin with a zero byte.
+func (t *Tx) Set(key, value []byte) {
+	if len(value) == 0 {
+		value = nil
+	}
+	t.own.Set(string(key), row{value, t.getBelow(key) == nil}) // which also finds damage before the mirror has the change
+}
+
+// HasWritten reports whether the transaction has set any key.
+func (t *Tx) HasWritten() bool { return t.own.Len() > 0 }
+
+// Ascend yields the keys with a prefix, from prefix+from upwards. Do not write under that prefix meanwhile.
 func (t *Tx) Ascend(prefix, from []byte) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
-		c := t.data.Cursor()
-		for k, v := c.Seek(slices.Concat(prefix, from)); k != nil && bytes.HasPrefix(k, prefix) && yield(k, t.unseal(k, v)); {
-			k, v = c.Next()
+		start := string(prefix) + string(from)
+		waiting := t.nextWaiting(string(prefix), start)
+		// yieldWaiting yields the backlog's rows up to a key of the file, or all of them for nil. hidden says that one has that key.
+		yieldWaiting := func(last []byte) (hidden, goOn bool) {
+			for waiting.key != "" && (last == nil || waiting.key <= string(last)) {
+				if waiting.value != nil && !yield([]byte(waiting.key), waiting.value) {
+					return false, false
+				}
+				hidden, waiting = waiting.key == string(last), t.nextWaiting(string(prefix), waiting.key+"\x00")
+			}
+			return hidden, true
+		}
+		for r := range t.inPlace(string(prefix), start) {
+			if hidden, goOn := yieldWaiting(r.key); !goOn || !hidden && !yield(bytes.Clone(r.key), t.db.keys.open(r)) {
+				return
+			}
+		}
+		yieldWaiting(nil)
+	}
+}
+
+// inPlace yields the file's rows that have a prefix, from a key upwards.
+func (t *Tx) inPlace(prefix, from string) iter.Seq[sealedRow] {
+	return func(yield func(sealedRow) bool) {
+		for more := true; more; {
+			s := t.takeSection(from)
+			for _, r := range s.rows[s.from(from):] {
+				if more = len(r.key) >= len(prefix) && string(r.key[:len(prefix)]) == prefix && yield(r); !more {
+					break
+				}
+			}
+			from, more = s.high, more && s.high != "" && strings.HasPrefix(s.high, prefix)
+			t.keepSection(s)
 		}
 	}
+}
+
+// nextWaiting returns the first row from a key upwards that has a prefix and is not in place. Its key is "" if there is none.
+func (t *Tx) nextWaiting(prefix, from string) (first edit) {
+	consider := func(key string, r row) bool {
+		if strings.HasPrefix(key, prefix) && (first.key == "" || key < first.key) { // of equal keys, the newest came first
+			first.key, first.value = key, r.value
+		}
+		return false
+	}
+	t.own.Ascend(from, consider)
+	t.db.mu.RLock()
+	defer t.db.mu.RUnlock()
+	for _, l := range t.layers {
+		l.Ascend(from, consider)
+	}
+	return first
 }
