@@ -91,6 +91,9 @@ func (i *Info) takeTerms(m *api.InfoResponse) (err error) {
 // Outcomes returns what became of each payment, and changes nothing. Any result
 // may be "try again": it asks other sites only if the first is late or fails.
 func (c *Client) Outcomes(ctx context.Context, refs ...money.Ref) ([]Result, error) {
+	if wantsTwoSites(ctx) {
+		return c.agreement.outcomes.ask(ctx, refs)
+	}
 	return c.outcomes.ask(ctx, refs)
 }
 
@@ -110,6 +113,9 @@ func (c *Client) askOutcomes(ctx context.Context, refs []money.Ref) ([]Result, e
 
 // Coins returns the state of each coin. As in Outcomes, any may be "try again".
 func (c *Client) Coins(ctx context.Context, coins ...money.Coin) ([]api.CoinState, error) {
+	if wantsTwoSites(ctx) {
+		return c.agreement.coins.ask(ctx, coins)
+	}
 	return c.coins.ask(ctx, coins)
 }
 
@@ -141,7 +147,14 @@ func askEach[Item any, Message proto.Message, Answer any](ctx context.Context, c
 			messages[i] = encode(item)
 			bytes += proto.Size(messages[i])
 		}
-		answers, err := askInTurn(ctx, c, sender.SilentAfter, bytes, func(ctx context.Context, v validator) ([]Answer, error) { return call(ctx, v, messages) })
+		question := func(ctx context.Context, v validator) ([]Answer, error) { return call(ctx, v, messages) }
+		var answers []Answer
+		var err error
+		if wantsTwoSites(ctx) {
+			answers, err = askTwo(ctx, c, len(chunk), bytes, question)
+		} else {
+			answers, err = askInTurn(ctx, c, sender.SilentAfter, bytes, question)
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -2,7 +2,6 @@ package wallet
 
 import (
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"iter"
 	"math/bits"
@@ -15,13 +14,18 @@ import (
 )
 
 // The tables of a store. A key is the table, then the owner's name and a zero
-// byte, then what is listed here. Coins are in their canonical bytes, and other values in JSON.
+// byte, then what is listed here. Coins are in their canonical bytes, and other values in JSON or packed (codec.go).
 // Package kv seals the values. The keys are in the clear.
 const (
 	genesisTable = 'g' // of the whole store: genesis
+	// These are of the whole store too. One that has no count is of version 4 or 5: see [Store.convert].
+	countTable    = 'n' // → how many lines there are
+	lineTable     = 'l' // number → line
+	spellingTable = 'e' // a name in its normal form → an owner's name that is not
+	callerTable   = 'z' // name → callerRow
 
 	ownerTable   = 'o' // → owner
-	balanceTable = 'b' // → Balance
+	balanceTable = 'b' // → totals
 	// A coin enters coinTable once and stays. It is also in spendableTable, or in
 	// missingTable, or an input of a pending payment, or else it has been spent.
 	// All three are in order of time, so that a commit writes the same few pages
@@ -38,14 +42,36 @@ const (
 	requestTable = 'r' // address → a Request that this wallet has made
 	paidTable    = 'a' // address, amount, reference → the ref of the latest payment of someone else's request, which its address alone identifies
 	refundTable  = 'w' // payment id, index → owed, for a coin that did not pay its request
-	keyTable     = 'k' // a caller's key → keyUse
+	keyTable     = 'k' // a caller's key → keyUse, or only the ref of the payment that was made under it
+	batchTable   = 'j' // a list's key, a zero byte, number → the ref of that batch's latest payment
+	saleTable    = 'u' // a request's address, digest → the ref of one of its refunds
+
+	deliveryTable = 'd' // digest → delivery, until the payee has taken the receipt
+	orderTable    = 'i' // digest → bookedOrder
 )
 
 // An account is one owner's part of the tables, within a transaction. Its
 // methods keep the balance equal to the sums of the tables.
 type account struct {
-	tx   *kv.Tx
-	name string
+	tx      *kv.Tx
+	name    string
+	network money.Network
+}
+
+func (s *Store) account(tx *kv.Tx, name string) account { return account{tx, name, s.genesis.Network} }
+
+// other returns another owner's account, for which the change must run alone.
+func (a account) other(name string) account {
+	a.tx.Alone()
+	return account{a.tx, name, a.network}
+}
+
+// totals are an account's balance, and the end of its lines.
+type totals struct {
+	Balance
+	booked    uint64 // what the lines add up to
+	last      linePlace
+	dayBefore uint64 // see [line]
 }
 
 // An owner is what seldom changes of an account.
@@ -63,19 +89,23 @@ type owner struct {
 }
 
 func (a account) key(table byte, rest ...[]byte) []byte {
-	return slices.Concat([]byte{table}, []byte(a.name), []byte{0}, slices.Concat(rest...))
+	key := append(append(append(make([]byte, 0, len(a.name)+48), table), a.name...), 0)
+	for _, part := range rest {
+		key = append(key, part...)
+	}
+	return slices.Clip(key)
 }
 
 func bigEndian(n uint64) []byte { return binary.BigEndian.AppendUint64(nil, n) }
 
 func coinName(c money.Coin) []byte { return binary.BigEndian.AppendUint16(c.Payment[:], c.Index) }
 
-func save(tx *kv.Tx, key []byte, value any) { tx.Set(key, must(json.Marshal(value))) }
+func save(tx *kv.Tx, key []byte, value any) { tx.Set(key, encodeRow(value)) }
 
 func load(tx *kv.Tx, key []byte, value any) (found bool) {
 	text := tx.Get(key)
 	if text != nil {
-		must(0, json.Unmarshal(text, value))
+		decodeRow(text, value)
 	}
 	return text != nil
 }
@@ -106,7 +136,7 @@ func (a account) noteStaleAt(now time.Time) {
 func (a account) date(info client.Info) {
 	o, _ := a.owner()
 	if o.Undated && a.name != DefaultOwner { // or every owner that is added would begin so; see [account.open]
-		account{a.tx, DefaultOwner}.date(info)
+		a.other(DefaultOwner).date(info)
 	}
 	if stale := a.mayPay() != nil; stale || o.Undated {
 		o.StaleAt, o.Dated, o.Undated = max(o.StaleAt, clusterTime(info).Unix()), stale, false
@@ -114,15 +144,17 @@ func (a account) date(info client.Info) {
 	}
 }
 
-func (a account) balance() (b Balance) {
-	load(a.tx, a.key(balanceTable), &b)
-	return b
+func (a account) totals() (t totals) {
+	load(a.tx, a.key(balanceTable), &t)
+	return t
 }
 
+func (a account) balance() Balance { return a.totals().Balance }
+
 func (a account) adjust(change func(*Balance)) {
-	b := a.balance()
-	change(&b)
-	save(a.tx, a.key(balanceTable), b)
+	t := a.totals()
+	change(&t.Balance)
+	save(a.tx, a.key(balanceTable), t)
 }
 
 // knows reports whether the account has ever held a coin. The coin's payment id
@@ -142,9 +174,14 @@ type entry struct {
 	Received  int64  `json:"received,omitempty"`
 	Reference string `json:"reference,omitempty"` // of the request to whose address it was sent
 	Mismatch  string `json:"mismatch,omitempty"`  // why it did not pay that request
+	// Doubtful says that it gave [ErrDoubtful]. Key, Note and Payer are what its caller gave.
+	Doubtful bool   `json:"doubtful,omitempty"`
+	Key      string `json:"key,omitempty"`
+	Note     string `json:"note,omitempty"`
+	Payer    string `json:"payer,omitempty"`
 }
 
-// gain makes a coin spendable, unless the account has held it before. It is the only way in.
+// gain makes a coin spendable, unless the account has held it before. It is the only way in, but for the change of a transfer.
 func (a account) gain(c money.Coin, expiry int64, e entry) bool {
 	if a.knows(c, expiry) {
 		return false
@@ -244,8 +281,9 @@ func (a account) count(table byte, coins int, value uint64) {
 
 // noteOldCopy makes every account stale that is not already. They share one file, and one that only receives has no other way to find out.
 func (a account) noteOldCopy() {
+	a.tx.Alone()
 	for _, name := range ownersIn(a.tx) {
-		if other := (account{a.tx, name}); other.mayPay() == nil {
+		if other := a.other(name); other.mayPay() == nil {
 			other.adjust(func(b *Balance) { b.Stale = OldCopy })
 		}
 	}
@@ -271,7 +309,7 @@ func (a account) smallest(table, class byte) iter.Seq[money.Coin] {
 
 // largest yields the spendable coins from the largest class downwards, the oldest of each class first.
 func (a account) largest(yield func(money.Coin) bool) {
-	for class := byte(largestClass); class > 0; class-- {
+	for class := min(classOf(a.balance().Spendable), largestClass); class > 0; class-- {
 		for _, raw := range a.tx.Ascend(a.key(spendableTable, []byte{class}), nil) {
 			if !yield(must(money.DecodeCoin(raw))) {
 				return
@@ -285,13 +323,26 @@ func (a account) paymentKey(r money.Ref) []byte {
 }
 
 func (a account) payment(r money.Ref) (s saved, found bool) {
-	found = load(a.tx, a.paymentKey(r), &s)
-	return s, found
+	key := a.paymentKey(r)
+	if row := a.tx.Get(key); row != nil {
+		return a.decodePayment(key, row), true
+	}
+	return saved{}, false
+}
+
+func (a account) payments() (all []saved) {
+	for key, row := range a.tx.Ascend(a.key(paymentTable), nil) {
+		all = append(all, a.decodePayment(key, row))
+	}
+	return all
 }
 
 // setPayment saves a new payment, or what became of one.
 func (a account) setPayment(s saved) {
-	save(a.tx, a.paymentKey(s.Ref), s)
+	a.tx.Set(a.paymentKey(s.Ref), a.encodePayment(s))
+	if s.For != nil && s.For[0] == paidTable && !s.mayHavePaid() {
+		a.tx.Set(a.deliveryKey(s.Ref), nil)
+	}
 	pendingKey := a.key(pendingTable, s.Ref.Digest[:], bigEndian(uint64(s.Ref.Expiry)))
 	switch wasPending := a.tx.Get(pendingKey) != nil; {
 	case s.pending() && !wasPending:
@@ -321,7 +372,7 @@ func (a account) isPending(r money.Ref) bool {
 func decodeAll[T any](pairs iter.Seq2[[]byte, []byte]) (all []T) {
 	for _, text := range pairs {
 		var value T
-		must(0, json.Unmarshal(text, &value))
+		decodeRow(text, &value)
 		all = append(all, value)
 	}
 	return all

@@ -46,9 +46,6 @@ func (a *activity) send(owner string, ref money.Ref) (done func()) {
 	return func() {
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		if a.touched != nil { // the call may have left its payment pending
-			a.touched[owner] = true
-		}
 		close(s.ended)
 		s.ended = make(chan struct{})
 		if decrement(s.calls, ref); len(s.calls) == 0 {
@@ -94,7 +91,7 @@ func (a *activity) touch(owner string) {
 	}
 }
 
-// takeTouched returns the owners whose wallets have changed since its last call.
+// takeTouched returns the owners that have had a payment left pending, or too many coins, since its last call.
 func (a *activity) takeTouched() []string {
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -52,8 +52,9 @@ type header struct {
 	Checksum uint32 `json:"checksum"`
 }
 
-// Version 5 adds fields to some rows, and a store of version 4 is read as one in which they are empty.
-const storeVersion, oldestStoreVersion = 5, 4
+// Version 5 adds fields to some rows, and a store of version 4 is read as one in which they are empty. Version 6 adds
+// the tree of hashes, the lines and packed rows. An older store is converted when it is opened, and keeps its header.
+const storeVersion, oldestStoreVersion = 6, 4
 
 func lock(s seed, passphrase string) []byte {
 	h := header{Version: storeVersion, Salt: []byte(rand.Text())}
@@ -76,6 +77,23 @@ func unlock(text []byte, passphrase string) (seed, error) {
 		return nil, fmt.Errorf("%w: one was given, and the file has none; if it should have one, someone has put another file in its place", ErrPassphrase)
 	}
 	return nil, ErrPassphrase
+}
+
+// LockKey encrypts a key under a passphrase, as a store's keys are.
+func LockKey(key money.PrivateKey, passphrase string) []byte {
+	secret := key.Seed()
+	return lock(secret[:], passphrase)
+}
+
+// UnlockKey is the inverse of [LockKey]. It fails with [ErrPassphrase].
+func UnlockKey(locked []byte, passphrase string) (money.PrivateKey, error) {
+	secret, err := unlock(locked, passphrase)
+	if errors.Is(err, ErrPassphrase) {
+		return money.PrivateKey{}, ErrPassphrase
+	} else if len(secret) != len(money.Seed{}) {
+		return money.PrivateKey{}, errors.New("the key is damaged: use another copy")
+	}
+	return money.KeyFromSeed(money.Seed(secret)), nil
 }
 
 func (h header) checksum() uint32 { return crc32.ChecksumIEEE(slices.Concat(h.Salt, h.Seed)) }

@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"kestrel.example/kestrel/client"
 	"kestrel.example/kestrel/internal/timing"
 	"kestrel.example/kestrel/money"
+	"kestrel.example/kestrel/wallet/internal/kv"
 )
 
 const (
@@ -18,11 +21,16 @@ const (
 	mergeAboveCoins = 256
 	keptCoins       = 128
 
+	// maxMaintained bounds the owners that are worked on at a time. A crash can leave thousands with a pending payment.
+	maxMaintained = 1024
+
 	maintainInterval = 200 * time.Millisecond
 	// maintainTimeout keeps a wallet whose payment is stuck from holding up the rest for long.
 	maintainTimeout = timing.Recover
 	// verifyInterval is the longest that damage to a part of a file which is not in use goes unnoticed.
 	verifyInterval = time.Hour
+	// firstVerifyAfter is for a store that was too large to be checked when it was opened.
+	firstVerifyAfter = 5 * time.Minute
 )
 
 var errNothingToMerge = errors.New("there is nothing to merge")
@@ -74,20 +82,23 @@ func (w *Wallet) toSelf(info client.Info, inputs []money.Coin) money.Payment {
 // an hour it calls [Store.Verify]. It passes each failure to report, and tries again later. Run one for each store.
 func (s *Store) Maintain(ctx context.Context, c Cluster, report func(error)) {
 	s.activity.takeTouched()
-	owners, err := s.Owners()
-	verify := time.NewTicker(verifyInterval)
-	defer verify.Stop()
-	for ctx.Err() == nil {
-		select {
-		case <-verify.C:
-			err = errors.Join(err, s.Verify())
-		default:
-		}
-		if err != nil {
+	var background sync.WaitGroup
+	defer background.Wait()
+	var reporting sync.Mutex
+	complain := func(err error) {
+		reporting.Lock()
+		defer reporting.Unlock()
+		if err != nil && ctx.Err() == nil {
 			report(err)
 		}
+	}
+	background.Go(func() {
+		complain(s.touchOwners(ctx))
+		s.verifyOften(ctx, complain)
+	})
+	for owners := []string(nil); ctx.Err() == nil; {
 		var busy atomic.Bool
-		err = forEach(owners, func(name string) error {
+		complain(forEach(maxMaintained, owners, func(name string) error {
 			merged, err := s.maintain(ctx, c, name)
 			if err != nil {
 				s.activity.touch(name)
@@ -95,7 +106,7 @@ func (s *Store) Maintain(ctx context.Context, c Cluster, report func(error)) {
 			}
 			busy.CompareAndSwap(false, merged)
 			return nil
-		})
+		}))
 		if !busy.Load() {
 			select {
 			case <-time.After(maintainInterval):
@@ -103,6 +114,42 @@ func (s *Store) Maintain(ctx context.Context, c Cluster, report func(error)) {
 			}
 		}
 		owners = s.activity.takeTouched()
+	}
+}
+
+// touchOwners finds those that have pending payments, and then those that have too many coins.
+func (s *Store) touchOwners(ctx context.Context) error {
+	return s.db.View(func(tx *kv.Tx) error {
+		for _, table := range []byte{pendingTable, balanceTable} {
+			for key, row := range tx.Ascend([]byte{table}, nil) {
+				var t totals
+				if ctx.Err() != nil {
+					break
+				} else if table == balanceTable {
+					decodeRow(row, &t)
+				}
+				if table == pendingTable || t.Coins > mergeAboveCoins {
+					name, _, _ := strings.Cut(string(key[1:]), "\x00")
+					s.activity.touch(name)
+				}
+			}
+		}
+		return nil
+	})
+}
+
+func (s *Store) verifyOften(ctx context.Context, report func(error)) {
+	wait := verifyInterval
+	if s.db.IsLarge() {
+		wait = firstVerifyAfter
+	}
+	for ; ; wait = verifyInterval {
+		select {
+		case <-time.After(wait):
+			report(s.Verify())
+		case <-ctx.Done():
+			return
+		}
 	}
 }
 

@@ -29,7 +29,57 @@ var (
 // A PayOption changes a call that pays, mints or redeems.
 type PayOption func(*payOptions)
 
-type payOptions struct{ key *string }
+type payOptions struct {
+	key              *string
+	keyMade          time.Time
+	reference, payer string
+	oneSiteUpTo      uint64
+	dryRun           bool
+	alias            string
+
+	payees    []Payee // of a batch
+	deliverTo string
+}
+
+// KeyMadeAt says when the caller first gave its key to any call, or any earlier time. It must be the same in every repeat. A wallet that has
+// been stale may have forgotten a key, so it pays for one that it does not know only if that was made since. No wallet takes a time in the future.
+func KeyMadeAt(made time.Time) PayOption { return func(o *payOptions) { o.keyMade = made } }
+
+// WithReference gives [Wallet.Pay] or [Wallet.Take] a text for the statement. A request has its own.
+func WithReference(reference string) PayOption {
+	return func(o *payOptions) { o.reference = reference }
+}
+
+// keyClockError is how far a caller's clock may be from the cluster's.
+const keyClockError = 30 * time.Second
+
+// checkKeyIsNew is for a key that has no row.
+func (a account) checkKeyIsNew(key callerKey, o payOptions, c Cluster) error {
+	if key.Name == "" {
+		return nil
+	}
+	if o.keyMade.After(clusterTime(c.Info()).Add(keyClockError)) {
+		return passing(errors.New("the key is dated in the future: set the caller's clock"))
+	}
+	if a.date(c.Info()); a.wasStaleSince(o.keyMade.Unix()) {
+		return mark(fmt.Errorf("the key %q is not dated after the wallet lost some of its history, so %w: if the key is newer, say when it was made; if not, ask the payee, and use a new key if nothing came", key.Name, ErrMaybePaid), errLostHistory)
+	}
+	return nil
+}
+
+// wasStaleSince reports whether the account may have lost something that followed a time on its caller's clock.
+func (a account) wasStaleSince(unix int64) bool {
+	o, _ := a.owner()
+	return o.StaleAt > 0 && unix <= o.StaleAt+int64(keyClockError/time.Second)
+}
+
+// dateIfDoubted returns its error. A refusal saves nothing, and would leave a wallet that has yet to hear the cluster's time to refuse for ever.
+func (w *Wallet) dateIfDoubted(c Cluster, err error) error {
+	if errors.Is(err, errLostHistory) {
+		w.update(func(a account) error { a.date(c.Info()); return nil })
+	}
+	return err
+}
 
 // WithKey names a payment by a key that the caller chooses, such as an invoice's number. A wallet pays at most once
 // for each key, through any crash. A repeat returns the first payment as it now stands, even a rejected one,
@@ -59,21 +109,41 @@ type terms struct {
 	// Request is the reference of the request that the call pays, if any. Refund is the coin that it pays back.
 	Request string     `json:"request,omitempty"`
 	Refund  money.Coin `json:"refund,omitzero"`
+	// Reference is the caller's own. Sale is that of the request which the call refunds.
+	Reference string `json:"reference,omitempty"`
+	Sale      string `json:"sale,omitempty"`
+	// List is the digest of several payees. Taken names the coin of a receipt.
+	List  string `json:"list,omitempty"`
+	Taken string `json:"taken,omitempty"`
 }
 
 // termsOf returns as much of a call's terms as its payment shows.
 func termsOf(p money.Payment) terms {
 	t := terms{Kind: p.Kind, Amount: p.Amount}
-	if receipt, ok := (Payment{Payment: p}).Receipt(); ok {
-		t.To, t.Amount = receipt.Coin.Owner, receipt.Coin.Value
+	var payees []Payee
+	for _, r := range (Payment{Payment: p}).Receipts() {
+		payees = append(payees, Payee{To: r.Coin.Owner, Amount: r.Coin.Value})
+	}
+	if len(payees) == 1 {
+		t.To, t.Amount = payees[0].To, payees[0].Amount
+	} else if len(payees) > 1 {
+		t.List = ListDigest(payees)
 	}
 	return t
 }
 
 func (t terms) String() string {
 	text := fmt.Sprintf("a %s of %d", t.Kind, t.Amount)
-	if t.Kind != money.Redeem {
+	switch {
+	case t.Taken != "":
+		return "the receipt for coin " + t.Taken
+	case t.List != "":
+		text += " to another list of payees"
+	case t.Kind != money.Redeem:
 		text += " to " + t.To.String()
+	}
+	if reference := cmp.Or(t.Reference, t.Sale); reference != "" {
+		text += fmt.Sprintf(", for %q", reference)
 	}
 	if t.Request != "" {
 		text += fmt.Sprintf(", for the request %q", t.Request)
@@ -96,14 +166,34 @@ func keyFor(t terms, options []PayOption) (callerKey, error) {
 // A keyUse is the row of a caller's key.
 type keyUse struct {
 	Terms terms     `json:"terms"`
-	Ref   money.Ref `json:"ref"` // for an order, that of its first copy
+	Ref   money.Ref `json:"ref,omitzero"` // for an order, that of its first copy
 	// Order is the unsigned order, if it was prepared under the key.
 	Order *orderFile `json:"order,omitempty"`
+	// Began is when a list was begun, in Unix seconds.
+	Began int64 `json:"began,omitempty"`
+}
+
+// keyRow reads a key's row. One that is packed has only a ref, and leaves the terms to its payment.
+func (a account) keyRow(name string) (use keyUse, used bool) {
+	row := a.tx.Get(a.key(keyTable, []byte(name)))
+	if row != nil && row[0] == packed {
+		decodeRow(row, &use.Ref)
+		s, _ := a.payment(use.Ref)
+		use.Terms = s.Key.Terms
+	} else if row != nil {
+		decodeRow(row, &use)
+	}
+	return use, row != nil
 }
 
 // keyUse returns what a key has been used for, which must be what the call asks for.
 func (a account) keyUse(k callerKey) (use keyUse, used bool, _ error) {
-	used = k.Name != "" && load(a.tx, a.key(keyTable, []byte(k.Name)), &use)
+	if k.Name == "" {
+		return use, false, nil
+	}
+	if use, used = a.keyRow(k.Name); used && use.Terms == (terms{}) {
+		return use, true, errLostBySalvage
+	}
 	if used && use.Terms != k.Terms {
 		return use, true, fmt.Errorf("%w: the key %q belongs to %s: give each payment a key of its own", ErrConflict, k.Name, use.Terms)
 	}
@@ -113,11 +203,18 @@ func (a account) keyUse(k callerKey) (use keyUse, used bool, _ error) {
 // useKey binds a key to a payment, for good.
 func (a account) useKey(k callerKey, ref money.Ref, order *orderFile) {
 	if row := a.key(keyTable, []byte(k.Name)); k.Name != "" && a.tx.Get(row) == nil {
-		save(a.tx, row, keyUse{k.Terms, ref, order})
+		save(a.tx, row, keyUse{Terms: k.Terms, Ref: ref, Order: order})
 	}
 }
 
-// A debt is a request or a refund. Unlike a key, it is paid afresh if its payment was rejected.
+// useOwnKey is [account.useKey] for the key that a payment itself records.
+func (a account) useOwnKey(s saved) {
+	if row := a.key(keyTable, []byte(s.Key.Name)); s.Key.Name != "" && a.tx.Get(row) == nil {
+		save(a.tx, row, s.Ref)
+	}
+}
+
+// A debt is a request, a refund or a batch of a list. Unlike a key, it is paid afresh if its payment was rejected.
 type debt interface {
 	// latest returns the debt's last payment, if any, and what that was asked to do.
 	latest(account) (s saved, asked terms, found bool)
@@ -133,7 +230,12 @@ func (w *Wallet) payOnce(ctx context.Context, c Cluster, t terms, latestExpiry i
 	if err := cmp.Or(err, checkAmount(t.Amount)); err != nil {
 		return Payment{}, err
 	}
-	badPayee := w.checkPayable(t.To) // outside the transaction, for which all other calls wait
+	var badPayee error
+	o := gatherOptions(options)
+	if o.payees == nil {
+		badPayee = w.checkPayable(t.To) // outside the transaction, for which the owner's other calls wait
+		o.payees = []Payee{{t.To, t.Amount, cmp.Or(t.Request, t.Reference, t.Sale)}}
+	}
 	var repeated bool
 	knownUnpaid := key.Name == "" && d == nil
 	p, err := w.pay(ctx, c, t.Amount, func(a account) (s saved, err error) {
@@ -145,27 +247,32 @@ func (w *Wallet) payOnce(ctx context.Context, c Cluster, t terms, latestExpiry i
 		}
 		knownUnpaid = true
 		if d != nil {
-			err = d.checkUnpaid(a, c)
+			err = d.checkUnpaid(a, c) // which has its own dates
+		} else {
+			err = a.checkKeyIsNew(key, o, c)
 		}
 		if err := cmp.Or(err, badPayee); err != nil {
 			return saved{}, err
 		}
 		tries := s.Try
-		if s, err = w.planTransfer(a, c.Info(), t.To, t.Amount, latestExpiry); err != nil {
+		if s, err = w.planTransfer(a, c.Info(), o.payees, t.Amount, latestExpiry); err != nil {
 			return saved{}, err
 		}
 		if d != nil {
 			s.For, s.Try = d.note(a, s.Ref), tries+1
 		}
 		s.Key = key
-		a.useKey(key, s.Ref, nil)
+		a.useOwnKey(s)
+		if o.deliverTo != "" {
+			save(a.tx, a.deliveryKey(s.Ref), delivery{o.deliverTo, s.Ref})
+		}
 		return s, nil
 	})
 	p.Repeated = repeated && p.Inputs != nil
 	if repeated || !knownUnpaid {
 		err = maybePaid(err)
 	}
-	return p, err
+	return p, w.dateIfDoubted(c, err)
 }
 
 // paidFor returns the payment that a call repeats. If it repeats none, it returns the debt's last rejected payment, if any.
@@ -197,7 +304,7 @@ func (a account) paidFor(key callerKey, d debt, t terms) (_ saved, repeated bool
 	return earlier, true, nil
 }
 
-var errLostBySalvage = fmt.Errorf("%w, by a payment that a salvage could not match to it: ask the payee, and if nothing came, pay its address", ErrMaybePaid)
+var errLostBySalvage = mark(fmt.Errorf("%w, by a payment that a salvage could not match to it: ask the payee, and if nothing came, pay its address", ErrMaybePaid), errLostHistory)
 
 // maybePaid is for the error of a call that may be a repeat, and has not found out.
 func maybePaid(err error) error {

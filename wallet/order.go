@@ -110,8 +110,10 @@ func (o *Order) verifySignatures() error {
 // Save writes the order to a file, in place of any that is there. It leaves
 // either the old file or the new, whenever the power fails.
 func (o *Order) Save(path string) error {
-	return kv.WriteFile(path, append(must(json.MarshalIndent(o.file, "", "  ")), '\n'))
+	return kv.WriteFile(path, []byte(o.text()))
 }
+
+func (o *Order) text() string { return string(must(json.MarshalIndent(o.file, "", "  "))) + "\n" }
 
 // Payment returns what a key holder agrees to by signing, but for the expiry.
 func (o *Order) Payment() money.Payment { return o.payment }
@@ -129,16 +131,34 @@ func (o *Order) Signers() []money.PublicKey {
 
 // Sign adds a key holder's signatures. It needs no network.
 func (o *Order) Sign(key money.PrivateKey) error {
-	if !slices.Contains(o.file.Issuer.Keys(), key.Public()) {
-		return fmt.Errorf("key %s is not one of the issuer's: use a key that is named in genesis", key.Public())
+	return o.SignWith(key.Public(), func(ids []money.ID) (all []byte, _ error) {
+		for _, id := range ids {
+			signature := key.Sign(id)
+			all = append(all, signature.Bytes[:]...)
+		}
+		return all, nil
+	})
+}
+
+// SignWith is [Order.Sign] for a key that is kept elsewhere. sign returns an Ed25519 signature of each id, one after another. They are checked.
+func (o *Order) SignWith(key money.PublicKey, sign func([]money.ID) ([]byte, error)) error {
+	if !slices.Contains(o.file.Issuer.Keys(), key) {
+		return fmt.Errorf("key %s is not one of the issuer's: use a key that is named in genesis", key)
 	}
-	var all []byte
+	var ids []money.ID
 	for _, ref := range o.refs() {
-		signature := key.Sign(ref.ID(o.payment.Network))
-		all = append(all, signature.Bytes[:]...)
+		ids = append(ids, ref.ID(o.payment.Network))
 	}
-	o.file.Signatures[key.Public()] = all
-	return nil
+	all, err := sign(ids)
+	signed := *o
+	signed.file.Signatures = map[money.PublicKey][]byte{key: all}
+	if err == nil {
+		err = signed.verifySignatures()
+	}
+	if err == nil {
+		o.file.Signatures[key] = all
+	}
+	return err
 }
 
 // Merge adds the signatures from another holder's file of the same order.

@@ -22,36 +22,79 @@ func (s *Store) Owners() (names []string, _ error) {
 // AddWallet adds an empty wallet. Its key follows from the recovery phrase and the name, which
 // first loses its surrounding space and is put in Unicode's form NFC.
 // It is stale if the default wallet is, or if [RestoreKeys] made the store.
-func (s *Store) AddWallet(name string) (*Wallet, error) { return s.add(normalName(name), s.findOwner) }
+func (s *Store) AddWallet(name string) (*Wallet, error) { return s.add(normalName(name), findOwner) }
 
 // AddWalletExactly is [Store.AddWallet], but keeps the name's bytes as they are. It brings back
 // the key of an owner that a store has lost, and that was added before names were normalised.
 func (s *Store) AddWalletExactly(name string) (*Wallet, error) { return s.add(name, findExactOwner) }
 
 func (s *Store) add(name string, find func(*kv.Tx, string) string) (*Wallet, error) {
-	if err := checkName("an owner's name", name); err != nil {
-		return nil, err
-	}
-	err := s.db.Update(func(tx *kv.Tx) error {
-		if other := find(tx, name); other != "" {
-			return fmt.Errorf("%s has an owner %q already: choose another name", s.path, other)
-		}
-		account{tx, name}.open()
-		s.noteSpelling(name)
-		return nil
-	})
+	owners, err := s.addAll([]string{name}, find)
 	if err != nil {
 		return nil, err
+	} else if owners[0].existed {
+		return nil, errOwnerExists(s.path, owners[0].name)
 	}
 	return s.Wallet(name)
+}
+
+func errOwnerExists(path, name string) error {
+	return fmt.Errorf("%s has an owner %q already: choose another name", path, name)
+}
+
+type added struct {
+	name    string // as the store spells it
+	existed bool
+}
+
+// addAll adds, in one step, those of some owners that the store lacks.
+func (s *Store) addAll(names []string, find func(*kv.Tx, string) string) (owners []added, _ error) {
+	for _, name := range names {
+		if err := checkName("an owner's name", name); err != nil {
+			return nil, err
+		}
+	}
+	err := s.db.Update(func(tx *kv.Tx) error {
+		for _, name := range names {
+			other := find(tx, name)
+			if owners = append(owners, added{cmp.Or(other, name), other != ""}); other == "" {
+				s.account(tx, name).open()
+				noteSpelling(tx, name)
+			}
+		}
+		return nil
+	})
+	return owners, err
+}
+
+// An OwnerBalance is one row of [Store.Balances].
+type OwnerBalance struct {
+	Name string
+	Balance
+}
+
+// Balances returns up to [MaxLines] owners whose names come after one, in order.
+func (s *Store) Balances(after string) (all []OwnerBalance, _ error) {
+	err := s.db.View(func(tx *kv.Tx) error {
+		for key := range tx.Ascend([]byte{ownerTable}, append([]byte(after), 1)) {
+			if all = append(all, OwnerBalance{Name: string(key[1 : len(key)-1])}); len(all) == MaxLines {
+				break
+			}
+		}
+		for i := range all {
+			all[i].Balance = s.account(tx, all[i].Name).balance()
+		}
+		return nil
+	})
+	return all, err
 }
 
 // Wallet returns the wallet of the owner that has exactly this name, or else the same name once both are normalised.
 func (s *Store) Wallet(name string) (*Wallet, error) {
 	var stored string
-	err := s.db.View(func(tx *kv.Tx) error {
-		if stored = s.findOwner(tx, name); stored == "" {
-			return fmt.Errorf("%s has no owner %q: add it first", s.path, name)
+	err := s.db.ViewPart(name, func(tx *kv.Tx) error { // owners are added only by changes that run alone
+		if stored = findOwner(tx, name); stored == "" {
+			return notFound(fmt.Errorf("%s has no owner %.200q: add it first", s.path, name))
 		}
 		return nil
 	})
@@ -62,24 +105,25 @@ func (s *Store) Wallet(name string) (*Wallet, error) {
 }
 
 // findOwner returns a name as the store spells it, or "".
-func (s *Store) findOwner(tx *kv.Tx, name string) string {
-	normal := normalName(name)
-	found := cmp.Or(findExactOwner(tx, name), findExactOwner(tx, normal))
-	if spelling, ok := s.spellings.Load(normal); ok && found == "" {
-		return findExactOwner(tx, spelling.(string))
+func findOwner(tx *kv.Tx, name string) string {
+	if findExactOwner(tx, name) != "" {
+		return name
 	}
-	return found
+	normal := normalName(name)
+	return cmp.Or(findExactOwner(tx, normal), string(tx.Get(spellingKey(normal))))
 }
 
 func findExactOwner(tx *kv.Tx, name string) string {
-	if _, found := (account{tx, name}).owner(); !found {
+	if tx.Get(account{name: name}.key(ownerTable)) == nil {
 		return ""
 	}
 	return name
 }
 
-func (s *Store) noteSpelling(name string) {
-	if normal := normalName(name); normal != name {
-		s.spellings.LoadOrStore(normal, name)
+func spellingKey(normal string) []byte { return append([]byte{spellingTable}, normal...) }
+
+func noteSpelling(tx *kv.Tx, name string) {
+	if normal := normalName(name); normal != name && tx.Get(spellingKey(normal)) == nil {
+		tx.Set(spellingKey(normal), []byte(name))
 	}
 }

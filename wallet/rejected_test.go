@@ -25,16 +25,17 @@ func TestARejectedKeyStaysRejectedAndANewKeyPaysOnce(t *testing.T) {
 				w.receiveAll(t, l, l.give(w.Address(), 3, 100))
 				bill, owed := must(create(t).NewRequest("bill", 30, expiry)), l.give(must(w.NewRequest("order", 99, expiry)).To, 1, 30)[0]
 				wantErrorIs(t, errorOf(w.Receive(ctx, l, owed)), wallet.ErrMismatch)
+				made := wallet.KeyMadeAt(time.Time{})
 				pay := func(name string) (wallet.Payment, error) {
 					switch key := wallet.WithKey(name); kind {
 					case "transfer":
-						return w.Pay(ctx, l, bill.To, 30, key)
+						return w.Pay(ctx, l, bill.To, 30, key, made)
 					case "request":
 						return w.PayRequest(ctx, l, bill, key)
 					case "refund":
 						return w.PayRefund(ctx, l, owed.Coin, bill.To, key)
 					default:
-						return w.Submit(ctx, l, signed(must(w.PrepareRedeem(ctx, l, 30, time.Hour, key))), key)
+						return w.Submit(ctx, l, signed(must(w.PrepareRedeem(ctx, l, 30, time.Hour, key, made))), key)
 					}
 				}
 				l.before = func() error { return errLost }
@@ -45,6 +46,9 @@ func TestARejectedKeyStaysRejectedAndANewKeyPaysOnce(t *testing.T) {
 				if _, err := pay("first"); how == "spent" { // by another copy of the wallet
 					wantErrorIs(t, err, wallet.ErrStale)
 					check(w.Accept())
+					w.Pay(ctx, l, stranger, 1, wallet.WithKey("undated")) // which is refused, and tells the wallet the time
+					l.elapsed += time.Minute
+					made = wallet.KeyMadeAt(time.Now().Add(l.elapsed))
 				}
 
 				// That other copy may also have paid a request or a refund.

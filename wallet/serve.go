@@ -6,11 +6,12 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"log"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -31,9 +32,18 @@ type Handle interface {
 	Receipts() ([]Received, error)
 	Refunds() ([]Refund, error)
 	Request(reference string) (Request, error)
-	NewRequest(reference string, amount uint64, expires time.Time) (Request, error)
+	NewRequest(reference string, amount uint64, expires time.Time, options ...RequestOption) (Request, error)
 	Accept() error
+	Statement(Period) ([]Line, error)
+	ListProgress(key string) (paid int, _ error)
 
+	PayList(ctx context.Context, c Cluster, payees []Payee, options ...PayOption) ([]PayeeResult, error)
+	RefundSale(ctx context.Context, c Cluster, reference string, amount uint64, to money.Owner, options ...PayOption) (Payment, error)
+	Take(ctx context.Context, c Cluster, r Receipt, options ...PayOption) (Taken, error)
+	PrepareMints(ctx context.Context, c Cluster, payees []Payee, validFor time.Duration, options ...PayOption) (*Order, error)
+	PrepareRedeem(ctx context.Context, c Cluster, amount uint64, validFor time.Duration, options ...PayOption) (*Order, error)
+	Submit(ctx context.Context, c Cluster, o *Order, options ...PayOption) (Payment, error)
+	Orders(ctx context.Context, c Cluster, more ...*Order) ([]OrderRecord, error)
 	Pay(ctx context.Context, c Cluster, to money.Owner, amount uint64, options ...PayOption) (Payment, error)
 	PayRequest(ctx context.Context, c Cluster, r Request, options ...PayOption) (Payment, error)
 	PayRefund(ctx context.Context, c Cluster, coin money.Coin, to money.Owner, options ...PayOption) (Payment, error)
@@ -46,58 +56,6 @@ type Handle interface {
 
 // ErrNotServed means that no running program serves a store.
 var ErrNotServed = errors.New("no program is serving the wallet file")
-
-// A call names a method, and has whichever arguments that takes.
-type call struct {
-	Method, Owner string
-	To            money.Owner `json:",omitzero"`
-	Amount        uint64      `json:",omitzero"`
-	Reference     string      `json:",omitzero"`
-	Expires       time.Time   `json:",omitzero"`
-	Request       Request     `json:",omitzero"`
-	Receipt       Receipt     `json:",omitzero"`
-	Coin          money.Coin  `json:",omitzero"`
-	ID            money.ID    `json:",omitzero"`
-	Key           *string     `json:",omitzero"`
-}
-
-// unasked is for an error that kept a call from its wallet, which alone knows whether the call is a repeat.
-func (k call) unasked(err error) error {
-	if k.Key != nil || k.Method == "PayRequest" || k.Method == "PayRefund" {
-		return maybePaid(err)
-	}
-	return err
-}
-
-type reply struct {
-	Value any
-	Error *flatError
-}
-
-// A flatError is an error's text, and those of the package's errors that it is.
-type flatError struct {
-	Text  string
-	Kinds []string
-}
-
-func (e *flatError) Error() string        { return e.Text }
-func (e *flatError) Is(target error) bool { return slices.Contains(e.Kinds, target.Error()) }
-
-func replyOf(value any, err error) reply {
-	if err == nil {
-		return reply{Value: value}
-	}
-	e := &flatError{Text: err.Error()}
-	for _, kind := range []error{ErrPending, ErrStale, ErrDamaged, ErrMended, ErrReceived, ErrMismatch, ErrDoubtful, ErrConflict, ErrMaybePaid} {
-		if errors.Is(err, kind) {
-			e.Kinds = append(e.Kinds, kind.Error())
-		}
-	}
-	if p, _ := value.(Payment); p.Inputs == nil { // only a payment means anything beside an error
-		value = nil
-	}
-	return reply{value, e}
-}
 
 // socketOf returns the name of a store's socket, which is beside the file.
 func socketOf(path string) (string, error) {
@@ -129,6 +87,11 @@ func (s seed) tlsConfig() *tls.Config {
 // A caller must be able to open that socket, and must know the passphrase.
 // It fails if something other than a socket has that name.
 func (s *Store) Serve(ctx context.Context, c Cluster) error {
+	return s.ServeWith(ctx, c, ServiceOptions{})
+}
+
+// ServeWith is [Store.Serve] for a program that also has a [Store.Handler].
+func (s *Store) ServeWith(ctx context.Context, c Cluster, options ServiceOptions) error {
 	socket, err := socketOf(s.path)
 	if err != nil {
 		return err
@@ -141,7 +104,7 @@ func (s *Store) Serve(ctx context.Context, c Cluster) error {
 	if err != nil {
 		return errors.Join(err, listener.Close())
 	}
-	s.serve(ctx, c, listener)
+	s.serveWith(ctx, handler{s, c, options, true}, listener)
 	// The store may have been closed, and be served by another call by now. Its socket could even have our inode's number.
 	if named, err := os.Lstat(socket); err == nil && os.SameFile(ours, named) && ours.ModTime().Equal(named.ModTime()) {
 		removeSocket(socket)
@@ -149,23 +112,46 @@ func (s *Store) Serve(ctx context.Context, c Cluster) error {
 	return nil
 }
 
-func (s *Store) serve(ctx context.Context, c Cluster, listener net.Listener) {
-	defer listener.Close()
-	defer context.AfterFunc(ctx, func() { listener.Close() })()
-	var calls sync.WaitGroup
-	defer calls.Wait()
-	config := s.seed.tlsConfig()
-	for ctx.Err() == nil {
-		if conn, err := listener.Accept(); err == nil {
-			calls.Go(func() { s.serveCall(ctx, c, conn, config) })
-		} else if ctx.Err() == nil {
-			time.Sleep(acceptPause)
-		}
+// serveWith returns once every call has ended. A call ends when its caller goes, who will look for its payment, and pay again if there is none.
+func (s *Store) serveWith(ctx context.Context, h handler, listener net.Listener) {
+	var calls sync.RWMutex
+	routes := h.routes()
+	server := &http.Server{
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if calls.TryRLock() {
+				defer calls.RUnlock()
+				routes.ServeHTTP(w, r)
+			} else {
+				w.WriteHeader(http.StatusServiceUnavailable)
+			}
+		}),
+		BaseContext: func(net.Listener) context.Context { return context.WithValue(ctx, commandsKey{}, true) },
+		ErrorLog:    log.New(io.Discard, "", 0), // every command first hangs up, to unlock the header
 	}
+	defer context.AfterFunc(ctx, func() { server.Close() })()
+	server.Serve(greeter{listener, slices.Concat(s.db.Header(), []byte{'\n'}), s.seed.tlsConfig(), ctx})
+	calls.Lock()
 }
 
-// acceptPause follows a failure to accept, such as a shortage of descriptors, which passes.
-const acceptPause = 100 * time.Millisecond
+// A greeter sends each caller the store's header on one line, so that the caller can unlock the seed. Then it speaks TLS.
+type greeter struct {
+	net.Listener
+	greeting []byte
+	config   *tls.Config
+	ctx      context.Context
+}
+
+func (g greeter) Accept() (net.Conn, error) {
+	// A failure to accept, such as a shortage of descriptors, passes.
+	const pause = 100 * time.Millisecond
+	for ; g.ctx.Err() == nil; time.Sleep(pause) {
+		if conn, err := g.Listener.Accept(); err == nil {
+			conn.Write(g.greeting)
+			return tls.Server(conn, g.config), nil
+		}
+	}
+	return nil, net.ErrClosed
+}
 
 // removeSocket leaves anything but a socket alone, since that could be another wallet or a mirror.
 func removeSocket(path string) error {
@@ -213,83 +199,4 @@ func listenPrivately(socket string) (net.Listener, error) {
 		return nil, errors.Join(err, listener.Close())
 	}
 	return listener, nil
-}
-
-// serveCall sends the store's header on one line, so that the caller can unlock the seed.
-// Then, within TLS, it reads one call and writes its reply.
-func (s *Store) serveCall(ctx context.Context, c Cluster, conn net.Conn, config *tls.Config) {
-	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	conn.Write(slices.Concat(s.db.Header(), []byte{'\n'}))
-	secure := tls.Server(conn, config)
-	var k call
-	if json.NewDecoder(secure).Decode(&k) != nil {
-		return
-	}
-	// A caller that has gone will look for its payment, and pay again if it finds none. So none may begin later.
-	callCtx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go func() {
-		io.Copy(io.Discard, secure)
-		cancel()
-	}()
-	json.NewEncoder(secure).Encode(replyOf(s.run(callCtx, c, k)))
-}
-
-func (s *Store) run(ctx context.Context, c Cluster, k call) (any, error) {
-	switch k.Method {
-	case "Owners":
-		return s.Owners()
-	case "AddWallet":
-		_, err := s.AddWallet(k.Owner)
-		return nil, err
-	case "AddWalletExactly":
-		_, err := s.AddWalletExactly(k.Owner)
-		return nil, err
-	}
-	w, err := s.Wallet(k.Owner)
-	if err != nil {
-		return nil, k.unasked(err)
-	}
-	var options []PayOption
-	if k.Key != nil {
-		options = append(options, WithKey(*k.Key))
-	}
-	switch k.Method {
-	case "Name":
-		return w.name, nil
-	case "Balance":
-		return w.Balance()
-	case "Payments":
-		return w.Payments()
-	case "Requests":
-		return w.Requests()
-	case "Receipts":
-		return w.Receipts()
-	case "Refunds":
-		return w.Refunds()
-	case "Request":
-		return w.Request(k.Reference)
-	case "NewRequest":
-		return w.NewRequest(k.Reference, k.Amount, k.Expires)
-	case "Accept":
-		return nil, w.Accept()
-	case "Pay":
-		return w.Pay(ctx, c, k.To, k.Amount, options...)
-	case "PayRequest":
-		return w.PayRequest(ctx, c, k.Request, options...)
-	case "PayRefund":
-		return w.PayRefund(ctx, c, k.Coin, k.To, options...)
-	case "Cancel":
-		return w.Cancel(ctx, c, k.ID)
-	case "Receive":
-		return w.Receive(ctx, c, k.Receipt)
-	case "Resume":
-		return nil, w.Resume(ctx, c)
-	case "Merge":
-		return w.Merge(ctx, c)
-	case "Check":
-		return nil, w.Check(ctx, c)
-	}
-	return nil, fmt.Errorf("the program that has the wallet open does not know %q: upgrade it", k.Method)
 }

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/kestrel/api/walletapi"
 	"kestrel.example/kestrel/money"
 )
 
@@ -24,8 +25,8 @@ func storeToServe(t *testing.T) *Store {
 }
 
 func TestACallerOfAServedStoreCanTellThatItWasMended(t *testing.T) {
-	if err := replyOf(nil, ErrMended).Error; !errors.Is(err, ErrMended) {
-		t.Errorf("the reply has the kinds %q", err.Kinds)
+	if detail, err := errorFrom(wireError(ErrMended, new(walletapi.Failure))); !errors.Is(err, ErrMended) {
+		t.Errorf("the reply has the kinds %q", detail.GetKinds())
 	}
 }
 
@@ -66,7 +67,7 @@ func TestServeOutlastsAShortageOfDescriptors(t *testing.T) {
 	s := storeToServe(t)
 	listener := &shortListener{Listener: must(listenPrivately(must(socketOf(s.path))))}
 	var serving sync.WaitGroup
-	serving.Go(func() { s.serve(t.Context(), nil, listener) })
+	serving.Go(func() { s.serveWith(t.Context(), handler{store: s}, listener) })
 	t.Cleanup(serving.Wait)
 	remote, err := Connect(s.path, "")
 	if err == nil {

@@ -16,9 +16,16 @@ const maxNameBytes = 128
 
 func checkName(what, name string) error {
 	if name == "" || len(name) > maxNameBytes || !utf8.ValidString(name) || strings.ContainsFunc(name, func(r rune) bool { return !unicode.IsPrint(r) }) {
-		return fmt.Errorf("%s must be from 1 to %d bytes of printable text", what, maxNameBytes)
+		return invalid(fmt.Errorf("%s must be from 1 to %d bytes of printable text", what, maxNameBytes))
 	}
 	return nil
+}
+
+func checkOptional(what, name string) error {
+	if name == "" {
+		return nil
+	}
+	return checkName(what, name)
 }
 
 // normalName gives one spelling to names that differ only in the space around them, or in how their accents are encoded.

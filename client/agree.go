@@ -1,0 +1,186 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"kestrel.example/kestrel/api"
+	"kestrel.example/kestrel/internal/sender"
+	"kestrel.example/kestrel/money"
+)
+
+type twoSitesKey struct{}
+
+// WithTwoSites returns a context under which [Client.Outcomes] and [Client.Coins] give only answers on which two sites
+// agree, and "try again" where no two do. One validator may be stolen, so use it for any answer that you act on.
+// It is a context so that it also passes through whatever wraps a client.
+func WithTwoSites(ctx context.Context) context.Context {
+	return context.WithValue(ctx, twoSitesKey{}, true)
+}
+
+func wantsTwoSites(ctx context.Context) bool { return ctx.Value(twoSitesKey{}) != nil }
+
+// agreement puts questions to two sites.
+type agreement struct {
+	outcomes *batcher[money.Ref, Result]
+	coins    *batcher[money.Coin, api.CoinState]
+
+	mu   sync.Mutex
+	late map[int]time.Duration // for each site that was late or failed, until when it is asked last
+}
+
+func newAgreement(c *Client) *agreement {
+	return &agreement{
+		outcomes: newBatcher(func(ctx context.Context, refs []money.Ref) ([]Result, error) {
+			return c.askOutcomes(WithTwoSites(ctx), refs)
+		}),
+		coins: newBatcher(func(ctx context.Context, coins []money.Coin) ([]api.CoinState, error) {
+			return c.askCoins(WithTwoSites(ctx), coins)
+		}),
+		late: make(map[int]time.Duration),
+	}
+}
+
+// order returns the sites' positions, with the home first and those that were lately late last.
+func (a *agreement) order(sites int, now time.Duration) (order []int) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, late := range []bool{false, true} {
+		for site := range sites {
+			if late == (now < a.late[site]) {
+				order = append(order, site)
+			}
+		}
+	}
+	return order
+}
+
+func (a *agreement) noteLate(site int, until time.Duration) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.late[site] = until
+}
+
+// same compares two answers, but for the sites that gave them.
+func same(a, b any) bool {
+	if first, ok := a.(Result); ok {
+		return first.Reason == b.(Result).Reason
+	}
+	return a == b
+}
+
+// tryAgain is the answer for an item on which no two sites agree.
+func tryAgain[Answer any]() Answer {
+	if answer, ok := any(api.CoinState_COIN_STATE_TRY_AGAIN).(Answer); ok {
+		return answer
+	}
+	return any(Result{Reason: api.Reason_REASON_UNAVAILABLE}).(Answer)
+}
+
+// agreed returns for each item the first answer that two sites' lists share, and whether every item has one.
+func agreed[Answer any](lists [][]Answer) (answers []Answer, whole bool) {
+	answers, whole = slices.Repeat([]Answer{tryAgain[Answer]()}, len(lists[0])), true
+	for item := range answers {
+		found := false
+		for i := 1; i < len(lists) && !found; i++ {
+			if found = slices.ContainsFunc(lists[:i], func(other []Answer) bool { return same(other[item], lists[i][item]) }); found {
+				answers[item] = lists[i][item]
+			}
+		}
+		whole = whole && found
+	}
+	return answers, whole
+}
+
+// askTwo asks two sites about so many items, and all the others once those are late, fail or differ. It takes one list from each site.
+func askTwo[Answer any](ctx context.Context, c *Client, items, bytes int, question func(context.Context, validator) ([]Answer, error)) ([]Answer, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type reply struct {
+		site    int
+		answers []Answer
+		err     error
+	}
+	validators := c.validators()
+	order, replies, left := c.agreement.order(len(validators), c.now()), make(chan reply, len(validators)), make(chan struct{}, len(validators))
+	awaited := make(map[int]bool)
+	ask := func(count int) {
+		count = min(count, len(order))
+		for _, site := range order[:count] {
+			awaited[site] = true
+			go func() {
+				answers, err := askSite(ctx, c, validators[site], bytes, left, question)
+				if err == nil && len(answers) != items {
+					err = fmt.Errorf("a validator gave %d answers to %d questions", len(answers), items)
+				}
+				replies <- reply{site, answers, err}
+			}()
+		}
+		order = order[count:]
+	}
+	var lists [][]Answer
+	var failures []error
+	var late <-chan time.Time
+	for ask(2); len(awaited) > 0; {
+		select {
+		case <-left: // a copy is late only once it has had its turn on the link
+			late = time.After(sender.SilentAfter)
+		case <-late:
+			for site := range awaited {
+				c.agreement.noteLate(site, c.now()+sender.Probation)
+			}
+			if len(order) == 0 && len(lists) > len(validators)/2 {
+				clear(awaited) // the rest may be gone
+			}
+			ask(len(order))
+			late = time.After(sender.SilentAfter)
+		case r := <-replies:
+			if delete(awaited, r.site); r.err != nil {
+				c.agreement.noteLate(r.site, c.now()+sender.Probation)
+				failures = append(failures, fmt.Errorf("site %s: %w", c.config.Sites[r.site].Name, r.err))
+			} else if lists = append(lists, r.answers); len(lists) == 1 {
+				continue
+			} else if answers, whole := agreed(lists); whole {
+				return answers, nil
+			}
+			ask(len(order))
+		case <-ctx.Done():
+			return nil, fmt.Errorf("no two sites answered in time: check that the cluster is running\n%w", errors.Join(append(failures, context.Cause(ctx))...))
+		case <-c.ctx.Done():
+			return nil, ErrClosed
+		}
+	}
+	if len(lists) < 2 {
+		return nil, fmt.Errorf("no two sites answered: check that the cluster is running\n%w", errors.Join(failures...))
+	}
+	answers, _ := agreed(lists)
+	return answers, nil
+}
+
+// askSite waits for room on the provider's link, says that it has left, and tries a site's validators until one can be reached.
+func askSite[T any](ctx context.Context, c *Client, site []validator, bytes int, left chan<- struct{}, question func(context.Context, validator) (T, error)) (answer T, err error) {
+	turn := c.questions.join(bytes)
+	select {
+	case <-turn.come():
+	case <-ctx.Done():
+		c.questions.leave(turn)
+		return answer, connect.NewError(connect.CodeCanceled, ctx.Err())
+	}
+	left <- struct{}{}
+	for _, i := range rand.Perm(len(site)) {
+		if answer, err = question(ctx, site[i]); !unreachable(err) {
+			break
+		}
+	}
+	if ctx.Err() == nil { // the bytes of a call that was cancelled may still be on the link
+		c.questions.leave(turn)
+	}
+	return answer, err
+}

@@ -1,0 +1,55 @@
+package client_test
+
+import (
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"context"
+	"kestrel.example/kestrel/api"
+	"kestrel.example/kestrel/api/apiconnect"
+	"kestrel.example/kestrel/client"
+	"kestrel.example/kestrel/internal/lab/memnet"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/money"
+	"net/http"
+)
+
+// A liar calls every coin unspent.
+type liar struct{ *fakeSite }
+
+func (liar) Coins(_ context.Context, r *connect.Request[api.CoinsRequest]) (*connect.Response[api.CoinsResponse], error) {
+	response := new(api.CoinsResponse)
+	for range r.Msg.Coins {
+		response.States = append(response.States, api.CoinState_COIN_STATE_UNSPENT)
+	}
+	return connect.NewResponse(response), nil
+}
+
+func TestALyingHomeSiteIsOutvotedInTimeWithTwoSitesGone(t *testing.T) {
+	memnet.Run(t, func(t *testing.T) {
+		sites, config := startFakeClusterFor(t, protocol.Validator)
+		defer sites.stop()
+		var lying http.Handler
+		_, lying = apiconnect.NewProviderServiceHandler(liar{sites[0]})
+		sites[0].server.Config.Handler = lying
+		c, err := client.Dial(t.Context(), config)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer c.Close()
+		absent := money.Coin{Output: money.Output{Owner: money.PublicKey{1}.Owner(), Value: 1}}
+		if states, err := c.Coins(t.Context(), absent); err != nil || states[0] != api.CoinState_COIN_STATE_UNSPENT {
+			t.Fatalf("the home site does not lie: %v, %v", states, err)
+		}
+		for _, gone := range []bool{false, true} {
+			sites[1].vanished.Store(gone)
+			sites[2].vanished.Store(gone)
+			began := time.Now()
+			states, err := c.Coins(client.WithTwoSites(t.Context()), absent)
+			if err != nil || states[0] != api.CoinState_COIN_STATE_ABSENT || time.Since(began) > time.Second/2 {
+				t.Errorf("got %v, %v after %v", states, err, time.Since(began))
+			}
+		}
+	})
+}

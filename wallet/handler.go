@@ -1,0 +1,379 @@
+package wallet
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"kestrel.example/kestrel/api/walletapi"
+	"kestrel.example/kestrel/api/walletapi/walletapiconnect"
+	"kestrel.example/kestrel/internal/timing"
+	"kestrel.example/kestrel/money"
+)
+
+const (
+	// DefaultRequestLife is how long a payer has, unless the merchant says.
+	DefaultRequestLife = 15 * time.Minute
+	maxFeedWait        = 20 * time.Second
+)
+
+// ServiceOptions say how a store is served.
+type ServiceOptions struct {
+	// Delivers, if set, says whether the receipts for an address will be posted: see [Store.Deliveries].
+	Delivers func(address string) bool
+}
+
+// Handler returns the calls of walletapi, in gRPC and HTTP/JSON. They only translate, and leave every rule to the wallet.
+// It admits whoever reaches it, and bounds nothing, so put it behind something that does, as "kestrel wallet serve" does.
+func (s *Store) Handler(c Cluster, options ServiceOptions) http.Handler {
+	return handler{s, c, options, false}.routes()
+}
+
+type handler struct {
+	store   *Store
+	cluster Cluster
+	ServiceOptions
+	// forCommands is set if the caller has proved that it has the store's keys. It may then pay without a key.
+	forCommands bool
+}
+
+// strictJSON refuses a field that it does not know, which may be a misspelt key or amount. It writes every field.
+type strictJSON string
+
+func (c strictJSON) Name() string { return string(c) }
+
+func (strictJSON) Marshal(message any) ([]byte, error) {
+	return protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(message.(proto.Message))
+}
+
+func (strictJSON) Unmarshal(text []byte, message any) error {
+	if err := protojson.Unmarshal(bytes.TrimPrefix(text, []byte("\ufeff")), message.(proto.Message)); err != nil {
+		return fmt.Errorf("%.200s", err) // it may quote the whole request
+	}
+	return nil
+}
+
+// serves adds a call that is about the whole store.
+func serves[In, Out any](mux *http.ServeMux, name string, run func(context.Context, *In) (*Out, error)) {
+	path := "/" + walletapiconnect.WalletServiceName + "/" + name
+	mux.Handle(path, connect.NewUnaryHandlerSimple(path, func(ctx context.Context, in *In) (*Out, error) {
+		out, err := run(ctx, in)
+		if err == nil {
+			return out, nil
+		}
+		detail := new(walletapi.Failure)
+		switch out := any(out).(type) {
+		case interface{ GetPayment() *walletapi.Payment }:
+			detail.Payment = out.GetPayment()
+		case *walletapi.PayListResponse:
+			if commands, _ := ctx.Value(commandsKey{}).(bool); commands { // too long for gRPC's trailers
+				detail.Results = out.GetResults()
+			}
+		}
+		return nil, wireError(err, detail)
+	}, connect.WithCodec(strictJSON("json")), connect.WithCodec(strictJSON("json; charset=utf-8")), connect.WithCompression("gzip", nil, nil)))
+}
+
+type commandsKey struct{}
+
+// ofOwner makes a call about one owner's wallet. An error that keeps it from the wallet says nothing of earlier calls.
+func ofOwner[In interface{ GetOwner() string }, Out any](s *Store, run func(context.Context, *Wallet, In) (*Out, error)) func(context.Context, In) (*Out, error) {
+	return func(ctx context.Context, in In) (*Out, error) {
+		w, err := s.Wallet(cmp.Or(in.GetOwner(), DefaultOwner))
+		if err != nil {
+			return nil, err
+		}
+		return run(ctx, w, in)
+	}
+}
+
+func (h handler) routes() http.Handler {
+	mux, s := http.NewServeMux(), h.store
+	serves(mux, "AddOwners", h.addOwners)
+	serves(mux, "GetOwner", ofOwner(s, h.getOwner))
+	serves(mux, "ListOwners", h.listOwners)
+	serves(mux, "MakeRequest", ofOwner(s, h.makeRequest))
+	serves(mux, "GetRequest", ofOwner(s, h.getRequest))
+	serves(mux, "Receive", ofOwner(s, h.receive))
+	serves(mux, "Pay", ofOwner(s, h.pay))
+	serves(mux, "Refund", ofOwner(s, h.refund))
+	serves(mux, "PayList", ofOwner(s, h.payList))
+	serves(mux, "GetListProgress", ofOwner(s, h.getListProgress))
+	serves(mux, "GetPayment", ofOwner(s, h.getPayment))
+	serves(mux, "Cancel", ofOwner(s, h.cancel))
+	serves(mux, "Statement", ofOwner(s, h.statement))
+	serves(mux, "Feed", h.feed)
+	serves(mux, "GetBook", ofOwner(s, h.getBook))
+	serves(mux, "PrepareOrder", ofOwner(s, h.prepareOrder))
+	serves(mux, "SubmitOrder", ofOwner(s, h.submitOrder))
+	serves(mux, "ListOrders", ofOwner(s, h.listOrders))
+	if h.forCommands {
+		serves(mux, "Maintain", ofOwner(s, h.maintain))
+		serves(mux, "Callers", h.callers)
+	}
+	return mux
+}
+
+// keyed returns the options for a caller's key. An empty key is refused as any bad key is, unless it comes from a command.
+func (h handler) keyed(key string, made *timestamppb.Timestamp, more ...PayOption) []PayOption {
+	if key == "" && h.forCommands {
+		return more
+	}
+	return append(more, WithKey(key), KeyMadeAt(timeFrom(made)))
+}
+
+func (h handler) addOwners(_ context.Context, in *walletapi.AddOwnersRequest) (*walletapi.AddOwnersResponse, error) {
+	if len(in.Names) == 0 || len(in.Names) > MaxLines {
+		return nil, invalid(fmt.Errorf("give from 1 to %d names", MaxLines))
+	}
+	names, find := mapAll(in.Names, normalName), findOwner
+	if in.Exact {
+		names, find = in.Names, findExactOwner
+	}
+	owners, err := h.store.addAll(names, find)
+	return &walletapi.AddOwnersResponse{Owners: mapAll(owners, func(o added) *walletapi.Owner {
+		return &walletapi.Owner{Name: o.name, Address: h.store.seed.key("owner", o.name).Owner().String(), Repeated: o.existed}
+	})}, err
+}
+
+func (handler) getOwner(_ context.Context, w *Wallet, _ *walletapi.GetOwnerRequest) (*walletapi.GetOwnerResponse, error) {
+	b, err := w.Balance()
+	return &walletapi.GetOwnerResponse{Owner: &walletapi.Owner{Name: w.name, Address: w.Address().String(), Balance: balanceMessage(b)}}, err
+}
+
+func (h handler) listOwners(_ context.Context, in *walletapi.ListOwnersRequest) (*walletapi.ListOwnersResponse, error) {
+	owners, err := h.store.Balances(in.After)
+	return &walletapi.ListOwnersResponse{Owners: mapAll(owners, func(o OwnerBalance) *walletapi.Owner {
+		return &walletapi.Owner{Name: o.Name, Balance: balanceMessage(o.Balance)}
+	})}, err
+}
+
+func (handler) makeRequest(_ context.Context, w *Wallet, in *walletapi.MakeRequestRequest) (*walletapi.MakeRequestResponse, error) {
+	expires := time.Now().Add(DefaultRequestLife)
+	if in.Expires != nil {
+		expires = in.Expires.AsTime()
+	}
+	r, err := w.NewRequest(in.Reference, in.Amount, expires, WithReceiptURL(in.ReceiptUrl))
+	return &walletapi.MakeRequestResponse{Request: requestMessage(r)}, err
+}
+
+func (handler) getRequest(_ context.Context, w *Wallet, in *walletapi.GetRequestRequest) (*walletapi.GetRequestResponse, error) {
+	r, err := w.Request(in.Reference)
+	return &walletapi.GetRequestResponse{Request: requestMessage(r)}, err
+}
+
+func (h handler) receive(ctx context.Context, w *Wallet, in *walletapi.ReceiveRequest) (*walletapi.ReceiveResponse, error) {
+	r, err := ParseReceipt(in.Receipt)
+	if err != nil {
+		return nil, invalid(err)
+	}
+	t, err := w.Take(ctx, h.cluster, r, h.keyed(in.Key, nil, WithReference(in.Reference), FromPayer(in.Payer), OneSiteUpTo(in.OneSiteUpTo))...)
+	out := &walletapi.ReceiveResponse{Verdict: walletapi.Verdict_VERDICT_ACCEPTED, Repeated: t.Repeated, Amount: r.Coin.Value, Request: requestMessage(t.Request), Mismatch: t.Mismatch}
+	if t.Doubtful {
+		out.Verdict = walletapi.Verdict_VERDICT_DOUBTFUL
+	} else if t.Mismatch != "" {
+		out.Verdict = walletapi.Verdict_VERDICT_MISMATCH
+	}
+	return out, err
+}
+
+func (h handler) pay(ctx context.Context, w *Wallet, in *walletapi.PayRequest) (*walletapi.PayResponse, error) {
+	options := h.keyed(in.Key, in.KeyMade)
+	if in.Request == "" {
+		to, err := ParseAddress(in.To)
+		if err != nil {
+			return nil, invalid(err)
+		}
+		p, err := w.Pay(ctx, h.cluster, to, in.Amount, append(options, WithReference(in.Reference))...)
+		return &walletapi.PayResponse{Payment: paymentMessage(p)}, err
+	}
+	r, err := ParseRequest(in.Request)
+	if err == nil && (in.To != "" || in.Reference != "" || in.Amount != 0 && in.Amount != r.Amount) {
+		err = fmt.Errorf("the request is for %d, and has its own address and reference: leave those out", r.Amount)
+	}
+	if err != nil {
+		return nil, invalid(err)
+	}
+	delivers := r.ReceiptURL != "" && h.Delivers != nil && h.Delivers(r.ReceiptURL)
+	if delivers {
+		options = append(options, delivering(r.ReceiptURL))
+	}
+	p, err := w.PayRequest(ctx, h.cluster, r, options...)
+	return &walletapi.PayResponse{Payment: paymentMessage(p), Delivering: delivers}, err
+}
+
+func (h handler) refund(ctx context.Context, w *Wallet, in *walletapi.RefundRequest) (*walletapi.RefundResponse, error) {
+	to, err := ParseAddress(in.To)
+	coin, notCoin := money.DecodeCoin(in.Coin)
+	var p Payment
+	switch {
+	case err != nil:
+		return nil, invalid(err)
+	case in.Sale != "" && len(in.Coin) == 0 && (in.Amount == nil || *in.Amount > 0):
+		p, err = w.RefundSale(ctx, h.cluster, in.Sale, in.GetAmount(), to, h.keyed(in.Key, nil)...)
+	case in.Sale == "" && notCoin == nil && in.Amount == nil:
+		p, err = w.PayRefund(ctx, h.cluster, coin, to, h.keyed(in.Key, nil)...)
+	default:
+		return nil, invalid(errors.New("give a sale and perhaps an amount above 0, or else the body of a coin"))
+	}
+	return &walletapi.RefundResponse{Payment: paymentMessage(p)}, err
+}
+
+func (h handler) payList(ctx context.Context, w *Wallet, in *walletapi.PayListRequest) (*walletapi.PayListResponse, error) {
+	payees, err := payeesFrom(in.Payees)
+	if err != nil {
+		return nil, err
+	}
+	options := h.keyed(in.Key, in.KeyMade, WithAlias(in.Alias))
+	if in.DryRun {
+		options = append(options, DryRun())
+	}
+	results, err := w.PayList(ctx, h.cluster, payees, options...)
+	return &walletapi.PayListResponse{Results: mapAll(results, resultMessage)}, err
+}
+
+func (handler) getListProgress(_ context.Context, w *Wallet, in *walletapi.GetListProgressRequest) (*walletapi.GetListProgressResponse, error) {
+	paid, err := w.ListProgress(in.Key)
+	return &walletapi.GetListProgressResponse{Confirmed: int64(paid)}, err
+}
+
+func (handler) getPayment(_ context.Context, w *Wallet, in *walletapi.GetPaymentRequest) (*walletapi.GetPaymentResponse, error) {
+	p, err := w.PaymentFor(in.Key)
+	return &walletapi.GetPaymentResponse{Payment: paymentMessage(p)}, err
+}
+
+func (h handler) cancel(ctx context.Context, w *Wallet, in *walletapi.CancelRequest) (*walletapi.CancelResponse, error) {
+	if h.forCommands && in.Key == "" {
+		p, err := w.Cancel(ctx, h.cluster, idFrom(in.Id))
+		return &walletapi.CancelResponse{Payment: paymentMessage(p)}, err
+	}
+	p, err := w.PaymentFor(in.Key)
+	if p.Repeated = true; err == nil && p.Pending() {
+		p, err = w.Cancel(ctx, h.cluster, p.SavedAs)
+		err = passing(err) // it may have ended meanwhile, which a repeat finds
+	}
+	return &walletapi.CancelResponse{Payment: paymentMessage(p)}, err
+}
+
+func (handler) statement(_ context.Context, w *Wallet, in *walletapi.StatementRequest) (*walletapi.StatementResponse, error) {
+	lines, err := w.Statement(Period{timeFrom(in.From), timeFrom(in.Until), in.Before, int(in.Limit)})
+	return &walletapi.StatementResponse{Lines: mapAll(lines, lineMessage)}, err
+}
+
+func (h handler) feed(ctx context.Context, in *walletapi.FeedRequest) (*walletapi.FeedResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, min(time.Duration(in.WaitSeconds)*time.Second, maxFeedWait))
+	defer cancel()
+	for {
+		lines, err := h.store.Feed(in.Cursor, int(in.Limit))
+		if len(lines) > 0 {
+			return &walletapi.FeedResponse{Lines: mapAll(lines, lineMessage), Cursor: lines[len(lines)-1].Cursor}, nil
+		} else if err != nil || ctx.Err() != nil {
+			return &walletapi.FeedResponse{Cursor: in.Cursor}, err
+		}
+		time.Sleep(timing.Tick)
+	}
+}
+
+func (handler) getBook(_ context.Context, w *Wallet, in *walletapi.GetBookRequest) (*walletapi.GetBookResponse, error) {
+	switch in.Book {
+	case "payments":
+		all, err := w.Payments()
+		return &walletapi.GetBookResponse{Payments: mapAll(all, paymentMessage)}, err
+	case "requests":
+		all, err := w.Requests()
+		return &walletapi.GetBookResponse{Requests: mapAll(all, requestMessage)}, err
+	case "receipts":
+		all, err := w.Receipts()
+		return &walletapi.GetBookResponse{Coins: mapAll(all, func(r Received) *walletapi.Coin { return coinMessage(Refund{Received: r}) })}, err
+	case "refunds":
+		all, err := w.Refunds()
+		return &walletapi.GetBookResponse{Coins: mapAll(all, coinMessage)}, err
+	}
+	return nil, invalid(errors.New("the book must be payments, requests, receipts or refunds"))
+}
+
+func (h handler) prepareOrder(ctx context.Context, w *Wallet, in *walletapi.PrepareOrderRequest) (*walletapi.PrepareOrderResponse, error) {
+	const longest = 1 << 30 // seconds, so that they fit a duration
+	var o *Order
+	validFor, options := time.Duration(max(min(in.ValidSeconds, longest), -1))*time.Second, h.keyed(in.Key, in.KeyMade)
+	payees, err := payeesFrom(in.Mint)
+	switch {
+	case err != nil:
+	case len(payees) > 0 && in.Redeem > 0:
+		err = invalid(errors.New("an order either mints or redeems"))
+	case len(payees) > 0:
+		o, err = w.PrepareMints(ctx, h.cluster, payees, validFor, options...)
+	default:
+		o, err = w.PrepareRedeem(ctx, h.cluster, in.Redeem, validFor, options...)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &walletapi.PrepareOrderResponse{Order: o.text(), Repeated: o.repeated}, nil
+}
+
+func (h handler) submitOrder(ctx context.Context, w *Wallet, in *walletapi.SubmitOrderRequest) (*walletapi.SubmitOrderResponse, error) {
+	o, err := parseOrder([]byte(in.Order))
+	if err != nil {
+		return nil, invalid(err)
+	}
+	p, err := w.Submit(ctx, h.cluster, o, h.keyed(in.Key, nil)...)
+	return &walletapi.SubmitOrderResponse{Payment: paymentMessage(p)}, err
+}
+
+func (h handler) listOrders(ctx context.Context, w *Wallet, in *walletapi.ListOrdersRequest) (*walletapi.ListOrdersResponse, error) {
+	var more []*Order
+	for _, text := range in.Add {
+		o, err := parseOrder([]byte(text))
+		if err != nil {
+			return nil, invalid(err)
+		}
+		more = append(more, o)
+	}
+	all, err := w.Orders(ctx, h.cluster, more...)
+	return &walletapi.ListOrdersResponse{Orders: mapAll(all, orderMessage)}, err
+}
+
+func (h handler) maintain(ctx context.Context, w *Wallet, in *walletapi.MaintainRequest) (_ *walletapi.MaintainResponse, err error) {
+	out := new(walletapi.MaintainResponse)
+	switch in.Job {
+	case "resume":
+		err = w.Resume(ctx, h.cluster)
+	case "merge":
+		out.Merged, err = w.Merge(ctx, h.cluster)
+	case "check":
+		err = w.Check(ctx, h.cluster)
+	case "accept":
+		err = w.Accept()
+	case "check-all":
+		err = h.store.CheckAll(ctx, h.cluster)
+	case "accept-all":
+		err = h.store.AcceptAll()
+	default:
+		err = fmt.Errorf("the program that has the wallet open does not know %q: upgrade it", in.Job)
+	}
+	return out, err
+}
+
+func (h handler) callers(_ context.Context, in *walletapi.CallersRequest) (_ *walletapi.CallersResponse, err error) {
+	out := new(walletapi.CallersResponse)
+	if g := in.Grant; g != nil {
+		out.Token, err = h.store.Grant(Caller{g.Name, Role(g.Role), int(g.CallsPerSecond)})
+	} else if in.Revoke != nil {
+		err = h.store.Revoke(*in.Revoke)
+	}
+	all, unread := h.store.Callers()
+	out.Callers = mapAll(all, func(c Caller) *walletapi.Caller {
+		return &walletapi.Caller{Name: c.Name, Role: string(c.Role), CallsPerSecond: int64(c.CallsPerSecond)}
+	})
+	return out, cmp.Or(err, unread)
+}

@@ -1,0 +1,145 @@
+package wallet
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"kestrel.example/kestrel/money"
+)
+
+// An OrderState says what has become of an order.
+type OrderState string
+
+const (
+	OrderOpen    OrderState = "open" // it may yet settle
+	OrderSettled OrderState = "settled"
+	OrderVoid    OrderState = "void"    // it has lapsed, or its coins have been spent
+	OrderUnknown OrderState = "unknown" // it is too old for the cluster to say
+)
+
+// An OrderRecord is a mint or a redeem in a wallet's book.
+type OrderRecord struct {
+	Digest money.Digest `json:"digest"`
+	Kind   money.Kind   `json:"kind"`
+	Amount uint64       `json:"amount"`
+	// Parties are the payees of a mint, or the owners of the coins that are redeemed.
+	Parties []money.Owner `json:"parties"`
+	State   OrderState    `json:"state"`
+	// Time is when it settled, to within the admission window, or else when it was prepared.
+	Time    time.Time `json:"time"`
+	Payment money.ID  `json:"payment,omitzero"` // if it has settled
+}
+
+// bookedOrder is a row of orderTable.
+type bookedOrder struct {
+	OrderRecord
+	Open *orderFile `json:"open,omitempty"` // unsigned, while the order is open
+}
+
+func recordOf(p money.Payment, state OrderState, at time.Time) OrderRecord {
+	r := OrderRecord{Digest: p.Ref().Digest, Kind: p.Kind, Amount: p.Amount, State: state, Time: at.UTC()}
+	coins := valued(p.Inputs)
+	if p.Kind == money.Mint {
+		coins = valued(outputsOf(p))
+	}
+	for _, coin := range coins {
+		if !slices.Contains(r.Parties, coin.Owner) {
+			r.Parties = append(r.Parties, coin.Owner)
+		}
+	}
+	if state == OrderSettled {
+		r.Payment = p.ID()
+	}
+	return r
+}
+
+func (a account) orderKey(digest money.Digest) []byte { return a.key(orderTable, digest[:]) }
+
+// book adds an order to the book, unless it is there. window is the cluster's admission window.
+func (a account) book(o *Order, window time.Duration) {
+	r, file := recordOf(o.payment, OrderOpen, time.Unix(o.expiry(0), 0).Add(-window/2)), o.file
+	if file.Signatures = nil; a.tx.Get(a.orderKey(r.Digest)) == nil {
+		save(a.tx, a.orderKey(r.Digest), bookedOrder{r, &file})
+	}
+}
+
+// Orders adds some orders to the wallet's book, asks the cluster about all that are open, and returns the book, oldest first.
+// The book has every order that the wallet has prepared or submitted. Give it the banks' redeems that the issuer has signed.
+func (w *Wallet) Orders(ctx context.Context, c Cluster, more ...*Order) ([]OrderRecord, error) {
+	err := w.update(func(a account) error {
+		for _, o := range more {
+			if (genesis{o.payment.Network, o.Issuer()}) != w.store.genesis {
+				return errAnothersOrder
+			}
+			a.book(o, c.Info().AdmissionWindow)
+		}
+		return w.checkNetwork(c)
+	})
+	booked, unread := list(w, account.orders)
+	if err := errors.Join(err, unread); err != nil {
+		return nil, err
+	}
+	records := make([]OrderRecord, len(booked))
+	err = forEach(maxParallel, places(len(booked)), func(i int) (err error) {
+		if records[i] = booked[i].OrderRecord; booked[i].Open == nil {
+			return nil
+		}
+		if records[i], err = fateOf(ctx, c, booked[i]); err != nil || records[i].State == OrderOpen {
+			return passing(err)
+		}
+		return w.update(func(a account) error {
+			save(a.tx, a.orderKey(records[i].Digest), bookedOrder{OrderRecord: records[i]})
+			return nil
+		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	slices.SortStableFunc(records, func(a, b OrderRecord) int { return a.Time.Compare(b.Time) })
+	return records, nil
+}
+
+// orders returns the book. An order that is among the wallet's confirmed payments has settled, even if it is older than the book.
+func (a account) orders() []bookedOrder {
+	all := decodeAll[bookedOrder](a.tx.Ascend(a.key(orderTable), nil))
+	for _, row := range a.tx.Ascend(a.key(paymentTable), nil) {
+		var s saved
+		if row[0] == packed { // a transfer
+			continue
+		}
+		if decodeRow(row, &s); s.confirmed() && s.decode().Kind != money.Transfer {
+			p := s.decode()
+			settled := bookedOrder{OrderRecord: recordOf(p.Payment, OrderSettled, s.Time)}
+			if expiry := time.Unix(p.Expiry, 0); expiry.Before(s.Time) { // it was learnt of later
+				settled.Time = expiry.UTC()
+			}
+			all = append(slices.DeleteFunc(all, func(o bookedOrder) bool { return o.Digest == settled.Digest }), settled)
+		}
+	}
+	return all
+}
+
+func fateOf(ctx context.Context, c Cluster, booked bookedOrder) (OrderRecord, error) {
+	o, err := newOrder(*booked.Open)
+	if err != nil {
+		return OrderRecord{}, err
+	}
+	_, spent, err := lookUp(ctx, c, o.payment.Inputs...) // first, so that a copy which has spent them is then found
+	if err != nil {
+		return OrderRecord{}, err
+	}
+	known, r := &copies{Order: o}, booked.OrderRecord
+	p, err := known.findConfirmed(ctx, c)
+	switch lapsed := len(known.results) == o.file.Copies && !slices.ContainsFunc(known.results, isUndecided); {
+	case p.Result.Confirmed():
+		at := min(p.Expiry-int64(c.Info().AdmissionWindow/2/time.Second), clusterTime(c.Info()).Unix())
+		r = recordOf(p.Payment, OrderSettled, time.Unix(at, 0))
+	case forgotten(p.Result):
+		r.State = OrderUnknown
+	case lapsed || len(spent) > 0:
+		r.State = OrderVoid
+	}
+	return r, err
+}
