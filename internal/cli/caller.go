@@ -28,19 +28,30 @@ func addCaller(cmd *cobra.Command, role protocol.Role, timeout time.Duration) *c
 	return c
 }
 
-// call connects to the cluster and does some work there, within the timeout.
-func (c *caller) call(ctx context.Context, work func(context.Context, *client.Client) error) error {
+func (c *caller) withTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeoutCause(ctx, c.timeout, fmt.Errorf("gave up after %s: see what kestrel status says", c.timeout))
+}
+
+// connect connects to the cluster, within the timeout.
+func (c *caller) connect(ctx context.Context) (*client.Client, error) {
 	home, err := protocol.ParseSite(c.site)
 	if err != nil {
-		return fmt.Errorf("--site: %w", err)
+		return nil, fmt.Errorf("--site: %w", err)
 	}
 	config, err := cluster.Load(*c.clusterPath)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	ctx, cancel := context.WithTimeoutCause(ctx, c.timeout, fmt.Errorf("gave up after %s: see what kestrel status says", c.timeout))
+	ctx, cancel := c.withTimeout(ctx)
 	defer cancel()
-	connected, err := config.Connect(ctx, c.role, c.credential, home)
+	return config.Connect(ctx, c.role, c.credential, home)
+}
+
+// call connects to the cluster and does some work there, within the timeout.
+func (c *caller) call(ctx context.Context, work func(context.Context, *client.Client) error) error {
+	ctx, cancel := c.withTimeout(ctx)
+	defer cancel()
+	connected, err := c.connect(ctx)
 	if err != nil {
 		return err
 	}

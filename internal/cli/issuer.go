@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrel.example/kestrel/internal/ops/pki"
+	"kestrel.example/kestrel/internal/paylist"
 	"kestrel.example/kestrel/money"
 	"kestrel.example/kestrel/wallet"
 )
@@ -31,36 +32,55 @@ submitting it again teaches any other wallet that coin.`
 
 func issuerCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "issuer", Short: "Make the issuer's keys, and sign and submit its orders", Long: ceremonyHelp}
-	cmd.AddCommand(keygenCommand(), signCommand(), submitCommand())
+	cmd.AddCommand(keygenCommand(), publicKeyCommand(), signCommand(), submitCommand(), ordersCommand(), reportCommand())
 	return cmd
 }
 
 func mintCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "mint AMOUNT", Short: "Prepare an order to create money"}
+	cmd := &cobra.Command{Use: "mint (AMOUNT | --list FILE)", Short: "Prepare an order to create money"}
 	address := cmd.Flags().String("to", "", "the address that gets the money (default the wallet's own)")
-	return withOrder(cmd, func(ctx context.Context, p treasurer, amount uint64, validFor time.Duration, options []wallet.PayOption) (_ *wallet.Order, err error) {
-		to := p.wallet.Address()
-		if cmd.Flags().Changed("to") { // an empty address, as from a variable that is not set, is a slip
-			if to, err = wallet.ParseAddress(*address); err != nil {
-				return nil, err
-			}
+	listPath, readList := cmd.Flags().String("list", "", "a CSV file of up to 1,023 addresses and amounts, as for wallet pay-list"), addListFormat(cmd)
+	cmd.MarkFlagsMutuallyExclusive("to", "list")
+	withOrder(cmd, func(ctx context.Context, p payer, args []string, validFor time.Duration, options []wallet.PayOption) (_ *wallet.Order, err error) {
+		list := paylist.List{Payees: []wallet.Payee{{To: p.wallet.Address()}}}
+		if len(args) == 0 {
+			list, err = readList(*listPath)
+		} else {
+			list.Payees[0].Amount, err = parseAmount(args[0])
 		}
-		return p.wallet.PrepareMint(ctx, p.cluster, to, amount, validFor, options...)
+		if err == nil && cmd.Flags().Changed("to") { // an empty address, as from a variable that is not set, is a slip
+			list.Payees[0].To, err = wallet.ParseAddress(*address)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return p.wallet.PrepareMints(ctx, p.cluster, list.Payees, validFor, options...)
 	})
+	cmd.Args = func(cmd *cobra.Command, args []string) error {
+		if cmd.Flags().Changed("list") {
+			return takes(0)(cmd, args)
+		}
+		return takes(1)(cmd, args)
+	}
+	return cmd
 }
 
 func redeemCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "redeem AMOUNT", Short: "Prepare an order to destroy some of a wallet's money"}
-	return withOrder(cmd, func(ctx context.Context, p treasurer, amount uint64, validFor time.Duration, options []wallet.PayOption) (*wallet.Order, error) {
+	return withOrder(cmd, func(ctx context.Context, p payer, args []string, validFor time.Duration, options []wallet.PayOption) (*wallet.Order, error) {
+		amount, err := parseAmount(args[0])
+		if err != nil {
+			return nil, err
+		}
 		return p.wallet.PrepareRedeem(ctx, p.cluster, amount, validFor, options...)
 	})
 }
 
 // withOrder makes cmd prepare an order, and either save it or, in a trial, sign and submit it.
-func withOrder(cmd *cobra.Command, prepare func(context.Context, treasurer, uint64, time.Duration, []wallet.PayOption) (*wallet.Order, error)) *cobra.Command {
+func withOrder(cmd *cobra.Command, prepare func(context.Context, payer, []string, time.Duration, []wallet.PayOption) (*wallet.Order, error)) *cobra.Command {
 	cmd.Long, cmd.Args = cmd.Short+".\n\n"+ceremonyHelp, takes(1)
 	path := cmd.Flags().String("order", "", "a new file for the order")
-	validFor := cmd.Flags().Duration("valid-for", 24*time.Hour, "how long the key holders have to sign and submit the order")
+	validFor := addValidFor(cmd, 24*time.Hour, "how long the key holders have to sign and submit the order")
 	trialKeys := cmd.Flags().StringArray("trial-key", nil, "sign with this key file and submit at once, which only a trial should do; give one for each holder")
 	cmd.MarkFlagsOneRequired("order", "trial-key")
 	cmd.MarkFlagsMutuallyExclusive("order", "trial-key")
@@ -71,16 +91,12 @@ func withOrder(cmd *cobra.Command, prepare func(context.Context, treasurer, uint
 		}
 		return checkNewOrder(*path)
 	}
-	withTreasurer(cmd, func(ctx context.Context, p treasurer, args []string) error {
+	withPayer(cmd, func(ctx context.Context, p payer, args []string) error {
 		options := paying.begin()
-		amount, err := parseAmount(args[0])
-		if err != nil {
-			return err
-		}
 		if *path == "" {
 			*validFor = 0
 		}
-		order, err := prepare(ctx, p, amount, *validFor, options)
+		order, err := prepare(ctx, p, args, *validFor, options)
 		if err != nil {
 			return err
 		}
@@ -107,7 +123,7 @@ func checkNewOrder(path string) error {
 	dir, name := filepath.Split(path)
 	temp, err := os.CreateTemp(dir+".", name+".*.tmp") // as [wallet.Order.Save] will
 	if err != nil {
-		return fmt.Errorf("choose another name or directory for the order: %w", err)
+		return fmt.Errorf("choose another name or directory for the file: %w", err)
 	}
 	temp.Close()
 	return os.Remove(temp.Name())
@@ -163,30 +179,17 @@ func signOrder(order *wallet.Order, keyPaths ...string) error {
 	return nil
 }
 
-func keygenCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "keygen FILE",
-		Short: "Make one holder's key, and print the public half for kestrel init",
-		Args:  takes(1),
-	}
-	out := addPrinter(cmd)
-	cmd.RunE = func(_ *cobra.Command, args []string) error {
-		key := money.GenerateKey()
-		if err := pki.WriteSigningKey(args[0], key); err != nil {
-			return err
-		}
-		return out.print(map[string]any{"key_file": args[0], "public_key": key.Public()}, "%s", key.Public())
-	}
-	return cmd
-}
-
 func signCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "sign ORDER", Short: "Show an order and add one holder's signature, with no network", Args: takes(1)}
 	keyPath := cmd.Flags().String("key", "", "the holder's key file")
 	// This lets a script sign. It is off so that a holder reads what is signed. Use it only if the order was checked in another way.
 	// No gain was measured. See journal/issuer-orders.md.
 	yes := cmd.Flags().Bool("yes", false, "sign without asking")
-	cmd.MarkFlagsOneRequired("key")
+	signer := cmd.Flags().String("signer", "", "a program that signs in its place: it reads messages and writes their Ed25519 signatures, each as a line of hexadecimal")
+	publicKey := cmd.Flags().String("public-key", "", "the signer's public key, which is also given to it as its argument")
+	cmd.MarkFlagsOneRequired("key", "signer")
+	cmd.MarkFlagsMutuallyExclusive("key", "signer")
+	cmd.MarkFlagsRequiredTogether("signer", "public-key")
 	out := addPrinter(cmd)
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		order, err := wallet.ReadOrder(args[0])
@@ -197,7 +200,13 @@ func signCommand() *cobra.Command {
 		if !*yes && !agrees(cmd, "sign") {
 			return errors.New("nothing was signed")
 		}
-		if err := signOrder(order, *keyPath); err != nil {
+		var key money.PrivateKey
+		if *signer != "" {
+			err = signOutside(cmd, order, *signer, *publicKey)
+		} else if key, err = readHolderKey(cmd, *keyPath); err == nil {
+			err = order.Sign(key)
+		}
+		if err != nil {
 			return err
 		}
 		return saveOrder(out, order, args[0])
@@ -258,7 +267,7 @@ func submitCommand() *cobra.Command {
 	cmd.Long = cmd.Short + `. If it has settled already,
 from this wallet or another, the command says so and sends nothing.`
 	paying := addPaying(cmd)
-	withTreasurer(cmd, func(ctx context.Context, p treasurer, paths []string) error {
+	withPayer(cmd, func(ctx context.Context, p payer, paths []string) error {
 		order, err := wallet.ReadOrder(paths[0])
 		if err != nil {
 			return err

@@ -3,7 +3,9 @@ package cli
 import (
 	"context"
 	"encoding/csv"
+	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -21,30 +23,51 @@ type book struct {
 	rows    [][]any
 }
 
-// withBook makes cmd print a table. With --json, the rows are under the command's name.
-func withBook(cmd *cobra.Command, read func(wallet.Handle) (book, error)) *cobra.Command {
-	cmd.Args = cobra.NoArgs
+// addBook returns a function that prints a table as the command's flags say, unless it is given an error. With --json, the rows are under the command's name.
+func addBook(cmd *cobra.Command) func(*printer, book, error) error {
 	// Turn this on when a spreadsheet reads the list. It is off because a person usually does. No gain was measured, and the journal
 	// has no entry on it.
 	asCSV := cmd.Flags().Bool("csv", false, "print comma-separated values, after a row of headings")
-	withWallet(cmd, func(w wallet.Handle, out *printer, _ []string) error {
-		b, err := read(w)
+	return func(out *printer, b book, err error) error {
 		switch {
 		case err != nil:
 			return err
+		case out.json && *asCSV:
+			return errors.New("give --csv or --json, and not both")
 		case out.json:
 			return out.print(map[string]any{cmd.Name(): b.objects()}, "")
 		case *asCSV:
-			return csv.NewWriter(cmd.OutOrStdout()).WriteAll(b.cells(defuseFormula))
+			return b.writeCSV(cmd.OutOrStdout())
 		}
-		table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
-		for _, row := range b.cells(strings.TrimSpace) {
-			fmt.Fprintln(table, strings.Join(row, "\t"))
-		}
-		return table.Flush()
+		return b.writeText(cmd.OutOrStdout())
+	}
+}
+
+// withBook makes cmd print a table of one wallet's.
+func withBook(cmd *cobra.Command, read func(wallet.Handle) (book, error)) *cobra.Command {
+	cmd.Args = cobra.NoArgs
+	printBook := addBook(cmd)
+	return withWallet(cmd, func(w wallet.Handle, out *printer, _ []string) error {
+		b, err := read(w)
+		return printBook(out, b, err)
 	})
-	cmd.MarkFlagsMutuallyExclusive("csv", "json")
-	return cmd
+}
+
+func (b book) writeCSV(to io.Writer) error {
+	return csv.NewWriter(to).WriteAll(b.cells(func(value any) string {
+		if text, ok := value.(keptAsText); ok {
+			return text.inCSV()
+		}
+		return defuseFormula(fmt.Sprint(value))
+	}))
+}
+
+func (b book) writeText(to io.Writer) error {
+	table := tabwriter.NewWriter(to, 0, 0, 2, ' ', 0)
+	for _, row := range b.cells(func(value any) string { return strings.TrimSpace(fmt.Sprint(value)) }) {
+		fmt.Fprintln(table, strings.Join(row, "\t"))
+	}
+	return table.Flush()
 }
 
 func (b book) objects() []map[string]any {
@@ -58,12 +81,12 @@ func (b book) objects() []map[string]any {
 	return objects
 }
 
-func (b book) cells(tidy func(string) string) [][]string {
+func (b book) cells(write func(any) string) [][]string {
 	lines := [][]string{b.columns}
 	for _, row := range b.rows {
 		line := make([]string, len(row))
 		for i, value := range row {
-			line[i] = tidy(fmt.Sprint(value))
+			line[i] = write(value)
 		}
 		lines = append(lines, line)
 	}

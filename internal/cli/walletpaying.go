@@ -37,23 +37,26 @@ var errForgotten = errors.New("the payment may have settled, but it is too old f
 
 // A payingCommand is one that takes a caller's key, and whose exit code says what became of its payment.
 type payingCommand struct {
-	cmd *cobra.Command
-	key *string
+	cmd  *cobra.Command
+	key  *string
+	made dateFlag
 	// reached is set once the command has its wallet and its cluster. From then on, the wallet says what is known.
 	reached bool
 }
 
 func addPaying(cmd *cobra.Command) *payingCommand {
-	return &payingCommand{cmd: cmd, key: cmd.Flags().String(keyFlag, "", "your own name for this payment, such as an invoice's number, for which the wallet pays at most once")}
+	c := &payingCommand{cmd: cmd, key: cmd.Flags().String(keyFlag, "", "your own name for this payment, such as an invoice's number, for which the wallet pays at most once")}
+	cmd.Flags().Var(&c.made, "key-made", "when you first used that key, or earlier, which a wallet that has lost history needs to know")
+	return c
 }
 
 // begin returns the options for the wallet's call.
 func (c *payingCommand) begin() []wallet.PayOption {
 	c.reached = true
 	if !c.cmd.Flags().Changed(keyFlag) { // an empty key, as from a variable that is not set, goes on to be refused
-		return nil
+		return []wallet.PayOption{wallet.KeyMadeAt(c.made.Time)}
 	}
-	return []wallet.PayOption{wallet.WithKey(*c.key)}
+	return []wallet.PayOption{wallet.WithKey(*c.key), wallet.KeyMadeAt(c.made.Time)}
 }
 
 // withExitCodes wraps the command's RunE. repeatable says whether some arguments name a payment even without a key.

@@ -1,0 +1,187 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"kestrel.example/kestrel/client"
+	"kestrel.example/kestrel/internal/base/sleep"
+	"kestrel.example/kestrel/internal/paylist"
+	"kestrel.example/kestrel/money"
+	"kestrel.example/kestrel/wallet"
+)
+
+const (
+	maxTextBytes = 128 << 20
+	listTimeout  = 10 * time.Minute
+
+	listHelp = `The file is CSV, with columns headed "address" and "amount", and "reference" if you
+wish. Other columns, a title above and a total below are allowed. The whole file is
+checked first, and every bad or ambiguous line is named.`
+)
+
+// readText reads a file that a person has saved, in UTF-8 or UTF-16.
+func readText(path string) (string, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return "", err
+	}
+	defer file.Close()
+	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(encoding.Nop.NewDecoder())), maxTextBytes+1))
+	if len(text) > maxTextBytes {
+		return "", fmt.Errorf("it has more than %d MiB: split it", maxTextBytes>>20)
+	}
+	return string(text), err
+}
+
+// addListFormat returns a function that reads a list as the command's flags say.
+func addListFormat(cmd *cobra.Command) func(path string) (paylist.List, error) {
+	decimals := cmd.Flags().Uint8("decimals", 0, "the list's amounts are in a larger unit, which has so many decimals (default whole minor units)")
+	mark := cmd.Flags().String("decimal-mark", "", `"." or ",", for a list with amounts such as 1.250`)
+	return func(path string) (list paylist.List, _ error) {
+		format := paylist.Format{Decimals: -1, Mark: *mark}
+		if cmd.Flags().Changed("decimals") {
+			format.Decimals = int(*decimals)
+		}
+		if !slices.Contains([]string{"", ".", ","}, *mark) {
+			return list, errors.New(`--decimal-mark must be "." or ","`)
+		}
+		text, err := readText(path)
+		if err == nil {
+			list, err = paylist.Parse(text, format, money.Owner{})
+		}
+		if err != nil {
+			return list, fmt.Errorf("%s cannot be used, and nothing was done with it now:\n%w", path, err)
+		}
+		return list, nil
+	}
+}
+
+func payListCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "pay-list FILE", Short: "Pay each line of a list once, and write its outcome and receipt", Args: takes(1)}
+	cmd.Long = cmd.Short + ".\n\n" + listHelp + `
+
+After any failure, run it again: it pays only the lines that are unpaid. Without a
+key, a list is known by its contents, and its file's name cannot be used for another.
+So give a key to pay the same list again, such as next month.`
+	readList, paying := addListFormat(cmd), addPaying(cmd)
+	// This shows what would be paid. It is off because the command's job is to pay. Use it before a large list. See journal/bank-service.md.
+	dryRun := cmd.Flags().Bool("dry-run", false, "check the list and the balance, and say what is paid already, but pay nothing")
+	outPath := cmd.Flags().String("out", "", "the file for each line's outcome and receipt (default the list's name with .paid.csv added)")
+	var list paylist.List
+	cmd.PreRunE = func(_ *cobra.Command, args []string) (err error) {
+		if list, err = readList(args[0]); err != nil || *dryRun {
+			return err
+		}
+		*outPath = cmp.Or(*outPath, args[0]+".paid.csv")
+		return checkOutcomesFile(*outPath)
+	}
+	withPayer(cmd, func(ctx context.Context, p payer, args []string) error {
+		options, key := paying.begin(), *paying.key
+		if !cmd.Flags().Changed(keyFlag) {
+			key = "list " + wallet.ListDigest(list.Payees)
+			options = append(options, wallet.WithKey(key), wallet.WithAlias(fmt.Sprintf("file %.28s %s", strings.ToValidUTF8(filepath.Base(args[0]), "?"), shortHash(filepath.Base(args[0])))))
+		}
+		if *dryRun {
+			options = append(options, wallet.DryRun())
+		}
+		stop := showListProgress(ctx, cmd, p.wallet, key, len(list.Payees))
+		results, err := p.wallet.PayList(ctx, p.cluster, list.Payees, options...)
+		if stop(); results == nil || err != nil && !errors.Is(err, wallet.ErrPending) && !slices.ContainsFunc(results, func(r wallet.PayeeResult) bool { return r.Reason != 0 }) {
+			return err
+		}
+		unseen := reportList(p.out, list, results, *outPath, *dryRun)
+		if err == nil && unseen != nil && !*dryRun {
+			return exitError{fmt.Errorf("every line is paid, but run it again for the receipts: %w", unseen), exitPaidUnseen}
+		}
+		return errors.Join(err, unseen)
+	})
+	timeout := cmd.Flags().Lookup("timeout")
+	timeout.DefValue = listTimeout.String()
+	timeout.Value.Set(timeout.DefValue)
+	return paying.withExitCodes(always)
+}
+
+func showListProgress(ctx context.Context, cmd *cobra.Command, w wallet.Handle, key string, lines int) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var showing sync.WaitGroup
+	showing.Go(func() {
+		for sleep.For(ctx, time.Second) {
+			if paid, err := w.ListProgress(key); err == nil {
+				cmd.PrintErrf("%d of %d lines are paid\n", paid, lines)
+			}
+		}
+	})
+	return func() { cancel(); showing.Wait() }
+}
+
+var outcomeColumns = []string{"line", "address", "amount", "reference", "outcome", "receipt"}
+
+// checkOutcomesFile refuses to replace any file but one of outcomes, which a repeat can write again.
+func checkOutcomesFile(path string) error {
+	text, err := readText(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return checkNewOrder(path)
+	} else if err == nil && !strings.HasPrefix(text, strings.Join(outcomeColumns, ",")) {
+		return fmt.Errorf("%s exists, and is not a file of outcomes: choose another with --out", path)
+	}
+	return err
+}
+
+func reportList(out *printer, list paylist.List, results []wallet.PayeeResult, path string, dryRun bool) error {
+	b, paid, earlier := book{columns: outcomeColumns}, 0, 0
+	for i, r := range results {
+		p, outcome, receipt := list.Payees[i], "unpaid", ""
+		switch result := (client.Result{Reason: r.Reason}); {
+		case result.Confirmed():
+			if outcome, receipt, paid = "paid", r.Receipt.String(), paid+1; r.Repeated {
+				earlier++
+			}
+		case r.Reason != 0 && !result.Final():
+			outcome = "not yet known"
+		}
+		b.rows = append(b.rows, []any{list.Lines[i], p.To, p.Amount, keptAsText(p.Reference), outcome, receipt})
+	}
+	summary := map[string]any{"lines": len(results), "total": money.JSONAmountOf(list.Total), "paid": paid, "paid_earlier": earlier}
+	text := fmt.Sprintf("The list has %s, which add up to %d minor units.", plural(len(results), "line"), list.Total)
+	if dryRun {
+		return out.print(summary, "%s %d are paid already. This was a dry run, and paid nothing.", text, paid)
+	}
+	if earlier == len(results) {
+		summary["repeated"], text = true, text+" This is a repeat, and nothing more was paid. To pay it again, give a new --"+keyFlag+"."
+	}
+	summary["out"] = path
+	err := replaceFile(path, b.writeCSV)
+	if err != nil {
+		return err
+	}
+	return out.print(summary, "%s\n%d are paid, %d of them by an earlier run. The receipts are in %s.", text, paid, earlier, path)
+}
+
+// replaceFile writes a private file, and leaves either the old one or the new.
+func replaceFile(path string, write func(io.Writer) error) error {
+	dir, name := filepath.Split(path)
+	temp, err := os.CreateTemp(dir+".", name+".*.tmp")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(temp.Name())
+	if err := errors.Join(write(temp), temp.Sync(), temp.Close()); err != nil {
+		return err
+	}
+	return os.Rename(temp.Name(), path)
+}

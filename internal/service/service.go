@@ -1,0 +1,234 @@
+// Package service is the network side of "kestrel wallet serve": who may call, how much, and where receipts are posted.
+// It admits nobody without a token, and has no rule about money. Those are all in package wallet.
+package service
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"kestrel.example/kestrel/api/walletapi/walletapiconnect"
+	"kestrel.example/kestrel/internal/base/listen"
+	"kestrel.example/kestrel/wallet"
+)
+
+const maxConnections = 16_384
+
+// A size bounds one kind of call.
+type size struct {
+	bodyBytes int64
+	atOnce    int
+	timeout   time.Duration
+}
+
+var (
+	// small has room for three seconds of calls at 10,000 a second. Receipts have places of their own, since strangers' banks hand them in.
+	small    = size{16 << 10, 32_768, 30 * time.Second}
+	handedIn = size{16 << 10, 4096, 30 * time.Second}
+	pages    = size{16 << 10, 64, 30 * time.Second}
+	large    = size{64 << 20, 4, 10 * time.Minute}
+)
+
+// A route is a call's size, and the roles that may make it.
+type route struct {
+	size  size
+	roles []wallet.Role
+}
+
+var (
+	payers   = []wallet.Role{wallet.RolePay}
+	readers  = []wallet.Role{wallet.RolePay, wallet.RoleRead}
+	watchers = []wallet.Role{wallet.RolePay, wallet.RoleRead, wallet.RoleWatch}
+
+	calls = map[string]route{
+		"Pay": {small, payers}, "Refund": {small, payers}, "Receive": {small, payers}, "Cancel": {small, payers}, "MakeRequest": {small, payers},
+		"PayList": {large, payers}, "AddOwners": {large, payers}, "PrepareOrder": {large, payers}, "SubmitOrder": {large, payers}, "ListOrders": {large, payers},
+		"GetOwner": {small, readers}, "GetRequest": {small, readers}, "GetPayment": {small, readers},
+		"GetListProgress": {pages, readers}, "ListOwners": {pages, readers}, "Statement": {pages, readers}, "Feed": {pages, readers}, "GetBook": {large, readers},
+	}
+)
+
+// Options describe a service.
+type Options struct {
+	Store   *wallet.Store
+	Cluster wallet.Cluster
+	TLS     *tls.Config // which a listener needs unless it is on loopback
+	Hosts   Hosts
+	Log     *slog.Logger
+}
+
+type server struct {
+	Options
+	places   map[size]chan struct{}
+	limiters sync.Map // a *rate.Limiter for each wallet.Caller
+	seconds  *prometheus.HistogramVec
+}
+
+// Listen refuses an address beyond this host without TLS, which would show tokens to the network.
+func Listen(address string, hasTLS bool) (net.Listener, error) {
+	resolved, err := net.ResolveTCPAddr("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	if !hasTLS && !resolved.IP.IsLoopback() {
+		return nil, fmt.Errorf("other hosts could reach %s: give --tls-cert and --tls-key, or listen on 127.0.0.1", address)
+	}
+	return net.Listen("tcp", resolved.String())
+}
+
+// Run serves until ctx ends. It also serves the commands, finishes pending payments, merges coins and delivers receipts.
+func Run(ctx context.Context, listener net.Listener, o Options) error {
+	s := &server{Options: o, places: make(map[size]chan struct{})}
+	for _, kind := range []size{small, handedIn, pages, large} {
+		s.places[kind] = make(chan struct{}, kind.atOnce)
+	}
+	s.seconds = prometheus.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "kestrel_wallet_call_seconds", Help: "How long calls took, by their HTTP status or gRPC code.", Buckets: []float64{.01, .05, .1, .25, .5, 1, 2, 5, 30},
+	}, []string{"call", "code"})
+	d, metrics := newDeliverer(o), prometheus.NewRegistry()
+	metrics.MustRegister(s.seconds, d.waiting, d.posts, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "kestrel_wallet_calls_open", Help: "Ordinary calls under way."}, func() float64 { return float64(len(s.places[small])) }))
+
+	serving := wallet.ServiceOptions{Delivers: o.Hosts.lists}
+	mux, api := http.NewServeMux(), o.Store.Handler(o.Cluster, serving)
+	for name, r := range calls {
+		mux.Handle("/"+walletapiconnect.WalletServiceName+"/"+name, s.guard(name, r, api))
+	}
+	mux.Handle("POST /receipts/{owner}", s.guard("receipts", route{handedIn, []wallet.Role{wallet.RolePay, wallet.RoleDeliver}}, http.HandlerFunc(s.takeReceipt)))
+	mux.Handle("GET /metrics", s.guard("metrics", route{small, watchers}, promhttp.HandlerFor(metrics, promhttp.HandlerOpts{})))
+	mux.Handle("GET /health", s.guard("health", route{small, watchers}, http.HandlerFunc(s.health)))
+	mux.Handle("/", s.guard("unknown", route{small, append(watchers, wallet.RoleDeliver)}, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		refuse(w, r, connect.CodeUnimplemented, "there is no call %.40q here", path.Base(r.URL.Path))
+	})))
+	web := &http.Server{Handler: mux, TLSConfig: o.TLS, Protocols: new(http.Protocols), HTTP2: &http.HTTP2Config{MaxConcurrentStreams: 4096}, ErrorLog: slog.NewLogLogger(o.Log.Handler(), slog.LevelDebug)}
+	web.Protocols.SetHTTP1(true)
+	web.Protocols.SetHTTP2(true)
+	web.Protocols.SetUnencryptedHTTP2(true)
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		return listen.ServeHTTP(ctx, web, listener, listen.Limits{Strangers: maxConnections / 4, Admitted: maxConnections})
+	})
+	group.Go(func() error { return o.Store.ServeWith(ctx, o.Cluster, serving) })
+	group.Go(func() error { d.run(ctx); return nil })
+	group.Go(func() error {
+		o.Store.Maintain(ctx, o.Cluster, func(err error) { o.Log.Warn("work in the background failed", "error", fmt.Sprintf("%.1000s", err)) })
+		return nil
+	})
+	group.Go(func() error { // only opening the store again can mend it, so end, and let a supervisor do that
+		for o.Store.Err() == nil {
+			select {
+			case <-ctx.Done():
+				return nil
+			case <-time.After(time.Second):
+			}
+		}
+		return o.Store.Err()
+	})
+	return group.Wait()
+}
+
+var errorWriter = connect.NewErrorWriter()
+
+func refuse(w http.ResponseWriter, r *http.Request, code connect.Code, format string, args ...any) {
+	errorWriter.Write(w, r, connect.NewError(code, fmt.Errorf(format, args...)))
+}
+
+type callerKey struct{}
+
+// guard passes on a call whose token has one of the route's roles, within its caller's rate and its size's bounds.
+func (s *server) guard(name string, allowed route, next http.Handler) http.Handler {
+	serve := func(w http.ResponseWriter, r *http.Request) {
+		scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+		caller, known := s.Store.CallerOf(strings.TrimSpace(token))
+		if !known || !strings.EqualFold(scheme, "Bearer") {
+			listen.ConnOf(r).TurnAway(w)
+			refuse(w, r, connect.CodeUnauthenticated, `send the header "Authorization: Bearer TOKEN", with a token from kestrel wallet grant`)
+			return
+		}
+		listen.ConnOf(r).Admit(caller.Name, nil)
+		switch {
+		case !slices.Contains(allowed.roles, caller.Role):
+			refuse(w, r, connect.CodePermissionDenied, "the role %s may not make this call", caller.Role)
+			return
+		case r.ContentLength > allowed.size.bodyBytes:
+			refuse(w, r, connect.CodeInvalidArgument, "the call has more than %d bytes", allowed.size.bodyBytes)
+			return
+		case !s.limiterOf(caller).Allow():
+			refuse(w, r, connect.CodeResourceExhausted, "this caller may make %d calls a second: wait, and repeat the call", caller.CallsPerSecond)
+			return
+		}
+		select {
+		case s.places[allowed.size] <- struct{}{}:
+			defer func() { <-s.places[allowed.size] }()
+		default:
+			refuse(w, r, connect.CodeResourceExhausted, "%d such calls are under way: wait, and repeat the call", allowed.size.atOnce)
+			return
+		}
+		ctx, cancel := context.WithTimeout(context.WithValue(r.Context(), callerKey{}, caller), allowed.size.timeout)
+		defer cancel()
+		r = r.WithContext(ctx)
+		r.Body = http.MaxBytesReader(w, r.Body, allowed.size.bodyBytes)
+		next.ServeHTTP(w, r)
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		began, noted, control := time.Now(), &statusWriter{w, http.StatusOK}, http.NewResponseController(w)
+		end := began.Add(allowed.size.timeout + listen.SilenceTimeout) // so that a caller who stalls gives up its place
+		control.SetReadDeadline(end)
+		control.SetWriteDeadline(end)
+		serve(noted, r)
+		code := strconv.Itoa(noted.status)
+		if grpc := w.Header()[http.TrailerPrefix+"Grpc-Status"]; len(grpc) > 0 {
+			code = "grpc-" + grpc[0]
+		}
+		s.seconds.WithLabelValues(name, code).Observe(time.Since(began).Seconds())
+	})
+}
+
+func (s *server) limiterOf(c wallet.Caller) *rate.Limiter {
+	limiter, found := s.limiters.Load(c)
+	if !found {
+		limiter, _ = s.limiters.LoadOrStore(c, rate.NewLimiter(rate.Limit(c.CallsPerSecond), c.CallsPerSecond))
+	}
+	return limiter.(*rate.Limiter)
+}
+
+type statusWriter struct {
+	http.ResponseWriter
+	status int
+}
+
+func (w *statusWriter) WriteHeader(status int) {
+	w.status = status
+	w.ResponseWriter.WriteHeader(status)
+}
+
+func (w *statusWriter) Flush() { http.NewResponseController(w.ResponseWriter).Flush() }
+
+// health succeeds if a payment could be made now.
+func (s *server) health(w http.ResponseWriter, r *http.Request) {
+	ctx, cancel := context.WithTimeout(r.Context(), 3*time.Second)
+	defer cancel()
+	if err := errors.Join(s.Store.Err(), s.Store.Ready(ctx, s.Cluster)); err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	fmt.Fprintln(w, "healthy")
+}

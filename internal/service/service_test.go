@@ -1,0 +1,136 @@
+package service
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/api"
+	"kestrel.example/kestrel/client"
+	"kestrel.example/kestrel/money"
+	"kestrel.example/kestrel/wallet"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// obliging is a cluster that confirms every payment, and finds every coin.
+type obliging struct{}
+
+func (obliging) Info() client.Info { return client.Info{AdmissionWindow: 5 * time.Minute} }
+
+func (obliging) Submit(context.Context, []byte) (client.Result, error) {
+	return client.Result{Reason: api.Reason_REASON_SETTLED}, nil
+}
+
+func (obliging) Outcomes(_ context.Context, refs ...money.Ref) ([]client.Result, error) {
+	return slices.Repeat([]client.Result{{Reason: api.Reason_REASON_SETTLED}}, len(refs)), nil
+}
+
+func (obliging) Coins(_ context.Context, coins ...money.Coin) ([]api.CoinState, error) {
+	return slices.Repeat([]api.CoinState{api.CoinState_COIN_STATE_UNSPENT}, len(coins)), nil
+}
+
+// start serves a wallet that has money. call returns the status and the body.
+func start(t *testing.T, hosts Hosts) (_ *wallet.Wallet, call func(token, name, body string) (int, string)) {
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	w := must(wallet.OpenOrCreate(filepath.Join(t.TempDir(), "w"), money.Network{}, money.GenerateKey().Owner()))
+	must(w.Receive(t.Context(), obliging{}, wallet.Receipt{Coin: money.Coin{Payment: money.Ref{}.ID(money.Network{}), Output: money.Output{Owner: w.Address(), Value: 100}}}))
+	listener := must(Listen("127.0.0.1:0", false))
+	var running sync.WaitGroup
+	running.Go(func() {
+		if err := Run(t.Context(), listener, Options{Store: w.Store(), Cluster: obliging{}, Hosts: hosts, Log: slog.New(slog.DiscardHandler)}); err != nil {
+			t.Error(err)
+		}
+	})
+	t.Cleanup(func() { running.Wait(); w.Close() })
+	return w, func(token, name, body string) (int, string) {
+		method, path := http.MethodPost, "/kestrel.wallet.v1.WalletService/"+name
+		if body == "" {
+			method, path = http.MethodGet, name
+		}
+		request := must(http.NewRequest(method, "http://"+listener.Addr().String()+path, strings.NewReader(body)))
+		request.Header = http.Header{"Content-Type": {"application/json"}, "Authorization": {"Bearer " + token}}
+		response := must(http.DefaultClient.Do(request))
+		defer response.Body.Close()
+		return response.StatusCode, string(must(io.ReadAll(response.Body)))
+	}
+}
+
+func grant(w *wallet.Wallet, name string, role wallet.Role, perSecond int) string {
+	return must(w.Store().Grant(wallet.Caller{Name: name, Role: role, CallsPerSecond: perSecond}))
+}
+
+func TestOnlyATokenWithTheRightRoleIsLetIn(t *testing.T) {
+	w, call := start(t, nil)
+	pay, read, gone, slow := grant(w, "a", wallet.RolePay, 100), grant(w, "b", wallet.RoleRead, 100), grant(w, "c", wallet.RolePay, 100), grant(w, "d", wallet.RoleWatch, 1)
+	must(0, w.Store().Revoke("c"))
+	to := `"to": "` + money.GenerateKey().Owner().String() + `"`
+	payment := `{"key": "k", "amount": 5, ` + to + `}`
+	for i, test := range []struct {
+		token, name, body string
+		want              int
+	}{
+		{"", "Pay", payment, 401}, {gone, "Pay", payment, 401}, {"", "/health", "", 401}, {"", "/metrics", "", 401}, {read, "Pay", payment, 403},
+		{grant(w, "e", wallet.RoleDeliver, 100), "GetOwner", "{}", 403}, {pay, "Callers", "{}", 501}, {pay, "Maintain", "{}", 501},
+		{pay, "Pay", `{"amount": 5, ` + to + `}`, 400}, {pay, "Pay", `{"key": "k", "amount": 5, "ownr": "x", ` + to + `}`, 400}, {pay, "Pay", strings.Repeat(" ", 20_000) + payment, 400},
+		{pay, "Pay", payment, 200}, {pay, "Pay", payment, 200}, {pay, "Pay", strings.Replace(payment, "5", "6", 1), 409},
+		{read, "GetOwner", `{"owner": "x"}`, 404}, {read, "/health", "", 200}, {slow, "/metrics", "", 200},
+	} {
+		if got, said := call(test.token, test.name, test.body); got != test.want {
+			t.Errorf("call %d, of %s: got %d, want %d: %s", i, test.name, got, test.want, said)
+		}
+	}
+	for status := 200; status != 429; status, _ = call(slow, "/health", "") { // which ends only if the limit is kept
+	}
+	if b := must(w.Balance()); b.Spendable != 95 {
+		t.Errorf("the balance is %+v", b)
+	}
+	if _, err := Listen(":0", false); err == nil {
+		t.Error("it listens on every address without TLS")
+	}
+}
+
+func TestReceiptsGoOnlyToListedHosts(t *testing.T) {
+	other := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Error("a host that is not listed was called") }))
+	defer other.Close()
+	var posts atomic.Int32
+	taken := make(chan string, 10)
+	listed := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if posts.Add(1) == 1 {
+			http.Redirect(w, r, other.URL, http.StatusTemporaryRedirect)
+		} else {
+			taken <- r.Header.Get("Authorization") + string(must(io.ReadAll(r.Body)))
+		}
+	}))
+	defer listed.Close()
+	w, call := start(t, must(ParseHosts("# a bank\r\n"+listed.URL+"/ secret\r\n")))
+	token := grant(w, "a", wallet.RolePay, 100)
+	for _, host := range []string{other.URL, listed.URL} {
+		r := wallet.Request{To: money.GenerateKey().Owner(), Amount: 5, Reference: "tea", Expiry: 1 << 40, ReceiptURL: host + "/receipts/shop"}
+		if status, said := call(token, "Pay", `{"key": "`+host+`", "request": "`+r.URI()+`"}`); status != 200 || strings.HasSuffix(said, "true}") != (host == listed.URL) {
+			t.Fatal(status, said)
+		}
+	}
+	select {
+	case got := <-taken:
+		if !strings.HasPrefix(got, `Bearer secret{"receipt":"kesr1`) {
+			t.Errorf("the host got %s", got)
+		}
+	case <-time.After(20 * time.Second):
+		t.Error("the receipt was not posted again")
+	}
+}
