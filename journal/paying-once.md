@@ -29,4 +29,4 @@ So a call that can be a repeat says "not paid" only once it has read the key's r
 
 ## What is left
 
-A key has no date. A wallet that has lost history, and whose owner has accepted that, pays a key that it has forgotten.
+A key has no date. A wallet that has lost history, and whose owner has accepted that, paid a key that it had forgotten, until [bug 405](bugs/405-a-forgotten-key-pays-again.md) let callers date their keys.

@@ -58,33 +58,45 @@ function post([, host, port], method, message) {
   return new Promise((resolve, reject) => request(options, resolve).on("error", reject).end(JSON.stringify(message))).then(json);
 }
 
-// call sends the same message to one validator after another, until the reply will do.
+// call sends a message to one validator, and to all the others if that has given no reply that will do within 600 ms.
+// Two sites can be gone, so one more copy would not be enough.
 async function call(method, message, willDo) {
-  let reply;
-  for (let i = 0; i < 20; i++) {
-    reply = await post(validators[i % validators.length], method, message).catch((error) => ({ error: error.message }));
-    if (willDo(reply)) return reply;
+  let last, done;
+  const ask = async (validator) => {
+    const reply = (last = await post(validator, method, message).catch((error) => ({ error: error.message })));
+    return willDo(reply) ? reply : Promise.reject();
+  };
+  for (let i = 0; i < 8; i++) {
+    const late = sleep(600);
+    const reply = await Promise.any(validators.map((validator, n) => (n === 0 ? ask(validator) : late.then(() => done || ask(validator))))).catch(() => {});
+    if (reply) return (done = reply);
     await sleep(Math.random() * Math.min(50 * 2 ** i, 2000));
   }
-  console.error(`Not yet known: run this again. ${method} got no final answer; the last was ${JSON.stringify(reply)}`);
+  console.error(`Not yet known: run this again. ${method} got no final answer; the last was ${JSON.stringify(last)}`);
   process.exit(3);
 }
 
-// agreedTime returns the median of the validators' clocks. By one that is wrong, the
-// payment would be expired or too early. Our own clock breaks a tie.
-async function agreedTime() {
-  const replies = await Promise.all(validators.map((validator) => post(validator, "Info", {}).catch(() => ({}))));
-  const times = replies.filter((reply) => reply.serverTime).map((reply) => Number(reply.serverTime));
+// agreedInfo returns a validator's terms, with the median of the validators' clocks. By one that is wrong, the payment would be
+// expired or too early. It waits only until three clocks agree. Our own clock breaks a tie.
+async function agreedInfo() {
+  const replies = [];
+  await new Promise((enough) => Promise.allSettled(validators.map(async (validator) => {
+    const reply = await post(validator, "Info", {});
+    if (reply.network) replies.push(reply);
+    if (replies.filter((other) => Math.abs(other.serverTime - reply.serverTime) <= 2).length >= 3) enough();
+  })).then(enough));
+  if (replies.length === 0) replies.push(await call("Info", {}, (reply) => reply.network));
+  const times = replies.map((reply) => Number(reply.serverTime));
   if (times.length % 2 === 0) times.push(Math.floor(Date.now() / 1000));
-  return times.toSorted((a, b) => a - b)[(times.length - 1) / 2];
+  return { ...replies[0], time: times.toSorted((a, b) => a - b)[(times.length - 1) / 2] };
 }
 
 // sign returns a new payment of the whole coin, and the payee's receipt for it.
 async function sign(coin) {
-  const info = await call("Info", {}, (reply) => reply.network);
+  const info = await agreedInfo();
   if (info.protocolVersion !== 1) throw new Error(`the cluster speaks version ${info.protocolVersion}`);
   const output = { key_version: info.keyVersion ?? 0, owner: payee, value: coin.value };
-  const expiry = (await agreedTime()) + Math.ceil(info.admissionWindowSeconds / 2);
+  const expiry = info.time + Math.ceil(info.admissionWindowSeconds / 2);
   const { bytes, digest, id } = signPayment(info.network, { expiry, nonce: 0, kind: 0, amount: 0, inputs: [coin], outputs: [output] }, [key]);
   return { payee, payment: bytes.toString("base64"), receipt: writeReceipt(expiry, digest, { payment: id, index: 0, ...output }) };
 }

@@ -22,7 +22,8 @@ Starting a mirror is no longer noted as a change. Otherwise trying the new progr
 
 ## Cost
 
-A new passphrase gives a new header. So a backup is still missed if the passphrase was changed between it and the first mirror.
+A new passphrase gives a new header, so at first a backup was still missed if the passphrase was changed between it and the first mirror. A new store now has a random name, and one of bccdaaf2 a name from its
+keys (`TestABackupFromBeforeTheFirstMirrorAndAnotherPassphraseIsStale`). So two stores of bccdaaf2 with one phrase count as copies of each other.
 
 ## Attack
 

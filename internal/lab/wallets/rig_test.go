@@ -25,6 +25,9 @@ func TestMain(m *testing.M) {
 	if os.Getenv(victimVariable) != "" {
 		beVictim(os.Args[1], os.Args[2], os.Args[3])
 	}
+	if os.Getenv(serviceVariable) != "" {
+		beService()
+	}
 	m.Run()
 }
 

@@ -1,0 +1,29 @@
+# A wallet that can serve a bank
+
+## The problem
+
+A bank that did not use Go had nothing safe to run. A service for it must make 10,000 payments a second for a million owners, open in 5 s, and grow by at most 1 KB for each.
+The wallet read both its files to open, kept 50 bytes of memory for every row, ran all changes one at a time, and wrote about eleven pages at random for each payment.
+
+## The choices
+
+The options that lost were weighed by estimate, and were not built. The chosen ones were built together, so no gain was measured by itself.
+
+| question | chosen | instead of | why |
+|---|---|---|---|
+| How is a missing row noticed without reading all? | A tree of hashes over sections of up to 32 rows. | Reading the file in the background. | No key could be called new until that had ended, and the memory would still grow. |
+| How are random pages avoided? | A log in the store, and a backlog that each commit sweeps a little. | Pebble, or rows in order of owner. | One file, its salvage and the mirror stay as they were. A quiet store sweeps everything at once, as before. |
+| How do changes use many cores? | One lock for each owner. The few that touch others run again, alone. | A pipeline with one thread of logic. | That thread would need about 100 µs for a payment. |
+| How is a statement found? | Each line names its owner's last, and its last from an earlier day. | An index by owner and time. | That costs a random page and 90 bytes. The links give pages newest first. |
+| What names a line of a list? | The key names the whole list, and batches follow from its sorted lines. | A key for each line, by its number or contents. | Editing the file between two runs could then pay someone twice. |
+| Where are callers' tokens? | In the store. | In a file beside it. | Whoever could write that file could spend without the passphrase. |
+| How does the wallet ask for two sites? | By a value in the context. | By further methods of the client. | A wrapper that lacked them would lose the protection in silence. |
+
+Every payment now asks two sites for its outcome after the first answer, which adds a round of consensus and two questions. The questions share requests. Counting the first answer as one of the two would save one.
+`--one-site-up-to` saves only a receipt's second question, and that gain was not measured.
+
+`--dry-run`, `--all` and `keygen --encrypt` are off because they change what a command does, and have no gain to measure.
+
+## What failed
+
+The first version let a change take the lock on the lines after it had chosen its layers of the backlog. It then missed newer layers, and 2,000 updates counted to 1,801. `TestUpdatesOfDifferentPartsLoseNothing` found that.
