@@ -204,7 +204,7 @@ Three clusters with the race detector on four cores failed three tests of `cli`.
 
 The test of the working state had been skipping at least 25 flips, in fields that only a move uses: its random wait outlasted the move. The wait now ends at the field's last use.
 
-**`sim --whole`.** Seeds 1 to 12 passed with it, for 114 core-seconds in place of 80. It stays off, as does the step `faults`, since nothing has been done about the misses under `thin` above.
+**`sim --whole`.** Seeds 1 to 12 passed with it, for 114 core-seconds in place of 80. It is on since [the verdict on slow leaders](one-verdict.md) changed. Until then it stayed off, as does the step `faults`, since nothing has been done about the misses under `thin` above.
 
 ## The first full runs of the new schedule
 

@@ -1,6 +1,6 @@
 # 151. Under load, with round trips of 0.3 to 0.4 s, a drain's moves are called off again and again
 
-Partly mended. 2027-01-06.
+Mended. 2027-01-06.
 
 ## How it showed
 
@@ -36,3 +36,8 @@ We then traced it. The source's leader was blamed and replaced during nearly eve
 We tried two cures. Letting the limit go by the group's own round trip, which a new leader knows, made that test pass. But the tester's plan still had three of four moves called off, on a starved machine,
 and `TestSlowLinksMoveNoLeader` then failed with three needless elections, so we took it out. Letting a shard leave an order unanswered through more repeats did not stop such elections.
 Our guess is that orders which wait at a paused range count as the shard's silence. If so, that must be mended first.
+
+## 2027-01-08
+
+A pause now goes by [the group's measured round trip](../one-verdict.md), which a new leader knows. Our guess about the needless elections was wrong: the source repeated chunks every 400 ms whatever the network,
+and after ten repeats blamed the destination. Those repeats now follow the round trip too. Both tests must pass. The tester's plan was not run again on real processes.

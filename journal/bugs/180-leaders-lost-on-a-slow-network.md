@@ -28,3 +28,19 @@ None.
 ## Attack
 
 There is no fix to attack.
+
+## 2027-01-08
+
+With [timeouts that follow the round trip](../one-verdict.md), the test's seed takes 31.7 s. We traced it, and what is left is nearly all messages, of 1.5 s each on average, even within a site.
+
+| step | seconds |
+|---|---|
+| until the leaders are killed | 2 |
+| their last frames arrive, and a silence outlasts the jitter of one second | at least 2.5 |
+| pre-votes, votes and a first commit: three round trips to a majority | 9.6 |
+| the inquiry, its commit, a witness and the votes | 7.8 |
+| the same for the retry | 7.8 |
+| the answer | 1.5 |
+| in all | 31.2 |
+
+The first three rows took 14.7 s in the trace. The rest is calculated. So no timeout could reach 30 s: only fewer rounds could, and this is a floor of the design.

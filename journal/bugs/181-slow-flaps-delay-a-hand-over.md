@@ -1,6 +1,6 @@
 # 181. Beside a site whose link comes and goes, a leader that cannot reach another site is late to hand over
 
-Open. 2027-01-06.
+Mended. 2027-01-06.
 
 ## How it showed
 
@@ -28,3 +28,7 @@ None.
 ## Attack
 
 There is no fix to attack.
+
+## 2027-01-08
+
+The leader now keeps one timer for each site that a follower reaches and it does not. All ten runs take under 20 s, and the test must pass.

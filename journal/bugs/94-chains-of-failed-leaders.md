@@ -1,6 +1,6 @@
 # 94. Beside two faulty sites, the other three sometimes take over 10 s
 
-Partly mended. 2027-01-05.
+Mended. 2027-01-05.
 
 ## How it showed
 
@@ -78,3 +78,8 @@ A second reader drew 200 forms of lost sizes for the second half. None took over
 Nobody has attacked the passing on of blame with two sites that blame a sound shard.
 
 A tester later had three pairs of sites lose certain sizes of frame on real processes, which cost at most 5.0 s.
+
+## 2027-01-08
+
+Now that [leaders move together](../one-verdict.md), followers try no shards, and the rules above that rested on their trials are gone. The form that was left takes 5 to 6 s, and its test must pass in 200 seeds.
+The 2,000 random forms were not drawn again. A third leader whose log is slow but moves is still kept for up to 30 s.

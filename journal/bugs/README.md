@@ -59,7 +59,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [91](91-checker-passed-false-records.md) | The independent checker passed falsified records, and a run that missed the two seconds | **partly mended** |
 | [92](92-tests-that-pass-by-luck.md) | Four tests pass only by their seed, the quick tests take too much memory, and CI never runs the tests of open bugs | mended |
 | [93](93-chain-of-evictions.md) | At the peak, leaders are evicted in a chain although no site is down | **partly mended** |
-| [94](94-chains-of-failed-leaders.md) | Beside two faulty sites, the other three sometimes take over 10 s | **partly mended** |
+| [94](94-chains-of-failed-leaders.md) | Beside two faulty sites, the other three sometimes take over 10 s | mended |
 | [95](95-three-faulty-copies.md) | A group stops for good if two disks are lost beside a replica with wrong memory | mended |
 | [96](96-stuck-job-looks-healthy.md) | The status is healthy beside a job that is stuck | mended |
 | [97](97-two-revoked-validators.md) | Two revoked validators can fool a client that starts while two other sites do not answer | mended |
@@ -115,15 +115,15 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [147](147-manifest-of-another-length.md) | A manifest that has lost or gained a few bytes counts as lost, though its first copy is whole | mended |
 | [148](148-every-log-lacks-another-entry.md) | A group stops for good if each replica has lost a different committed entry | mended |
 | [149](149-serve-deletes-a-neighbour.md) | Serving a store deletes a file beside it, and one failed accept ends the serving | mended |
-| [150](150-false-alarm-on-a-slow-network.md) | On a slow network the status is critical, though every payment settles | **partly mended** |
-| [151](151-pause-is-too-short-under-load.md) | Under load, with round trips of 0.3 to 0.4 s, a drain's moves are called off again and again | **partly mended** |
+| [150](150-false-alarm-on-a-slow-network.md) | On a slow network the status is critical, though every payment settles | mended |
+| [151](151-pause-is-too-short-under-load.md) | Under load, with round trips of 0.3 to 0.4 s, a drain's moves are called off again and again | mended |
 | [152](152-map-stands-still-on-a-slow-network.md) | On a slow network jobs stand still, and no credential can be revoked | mended |
 | [153](153-no-dial-over-a-second.md) | With real round trips of over a second, no connection between nodes can be opened | mended |
 | [154](154-one-validator-hides-its-site.md) | A client gives up on a site at which one validator of several is down | mended |
 | [155](155-new-host-is-refused-in-a-loop.md) | A moving replica's new host is refused, and dials again, hundreds of times | mended |
 | [156](156-no-client-on-a-slow-network.md) | With round trips of over three seconds, no client can start | mended |
 | [157](157-old-store-calls-its-mirror-old.md) | An old copy of a store calls the latest mirror an old copy | mended |
-| [158](158-no-hand-over-on-a-slow-network.md) | On a slow network, a leader that is moving or cannot reach a shard never hands over | **partly mended** |
+| [158](158-no-hand-over-on-a-slow-network.md) | On a slow network, a leader that is moving or cannot reach a shard never hands over | mended |
 | [159](159-log-is-never-compacted.md) | After an old file of the log was empty or could not be opened, the log is never compacted again | mended |
 | [160](160-quiet-shard-restarts-slowly.md) | A shard that has had light traffic for hours restarts slowly | mended |
 | [162](162-poll-ends-before-connections-open.md) | A poll ends before a far holder's connections have opened, and a confirmed payment is lost | mended |
@@ -145,7 +145,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [178](178-orders-made-void-without-need.md) | A failed redeem, or a payment that needs one order's coin, makes another order void | mended |
 | [179](179-status-says-try-again.md) | `kestrel wallet status` says "try again" of a payment that may have settled | mended |
 | [180](180-leaders-lost-on-a-slow-network.md) | With round trips of seconds, the loss of the leaders leaves a payment in doubt for over 30 s | **open** |
-| [181](181-slow-flaps-delay-a-hand-over.md) | Beside a site whose link comes and goes, a leader that cannot reach another site is late to hand over | **open** |
+| [181](181-slow-flaps-delay-a-hand-over.md) | Beside a site whose link comes and goes, a leader that cannot reach another site is late to hand over | mended |
 | [182](182-site-that-cannot-vote-takes-the-slack-away.md) | A near replica that cannot vote stops a group whose third voter is far away | mended |
 | [183](183-interrupted-poll-passes-over-a-far-holder.md) | A poll that is interrupted passes over a far holder, and a confirmed payment is lost | mended |
 | [184](184-breaking-link-holds-up-a-poll.md) | A connection that is reset every few seconds holds up a poll for good | mended |

@@ -194,7 +194,7 @@ func (p *planner) labRuns() []*job {
 
 	return []*job{
 		lab("sim", "sim --seeds %d --json", simSeeds),
-		lab("waits", "sim --fault each --seeds %d --json", waitsSeeds),
+		lab("waits", "sim --fault each --whole --seeds %d --json", waitsSeeds),
 		chaos, faults,
 	}
 }
