@@ -92,8 +92,10 @@ func (s *Store) Maintain(ctx context.Context, c Cluster, report func(error)) {
 			report(err)
 		}
 	}
+	scanned := make(chan struct{}, 1) // ends the first wait, which only a large store sits out
 	background.Go(func() {
 		complain(s.touchOwners(ctx))
+		scanned <- struct{}{}
 		s.verifyOften(ctx, complain)
 	})
 	for owners := []string(nil); ctx.Err() == nil; {
@@ -110,6 +112,7 @@ func (s *Store) Maintain(ctx context.Context, c Cluster, report func(error)) {
 		if !busy.Load() {
 			select {
 			case <-time.After(maintainInterval):
+			case <-scanned:
 			case <-ctx.Done():
 			}
 		}
