@@ -15,7 +15,7 @@ import (
 )
 
 // Changes lists the changes that a run can make to a local cluster.
-var Changes = []string{"add-shard", "drain-shard", "add-coordinator", "add-validator", "move-replica", restart}
+var Changes = []string{"add-shard", "drain-shard", "add-coordinator", "add-validator", "move-replica", restart, backUp}
 
 // restart is the change that restarts each site in turn, as an upgrade does.
 const restart = "restart"
@@ -31,9 +31,14 @@ func (s *script) makeChange(ctx context.Context, change string, at time.Time, be
 	if !sleep.Until(ctx, at) {
 		return
 	}
+	run := ctx
 	ctx, cancel := context.WithTimeout(ctx, changeLimit)
 	defer cancel()
 	s.locked(func() { s.change.BeganS = time.Since(s.StartAt).Round(time.Millisecond).Seconds() })
+	if change == backUp {
+		s.beginBackup(ctx, run, at, noteBegun)
+		return
+	}
 	if change == restart {
 		if s.restartSites(ctx, noteBegun) {
 			s.noteDone(change, at)

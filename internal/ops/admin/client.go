@@ -2,6 +2,7 @@ package admin
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -37,13 +38,14 @@ type Client struct {
 	// AskPeer, if set, asks a node for its copy at its peer port. Give the answer to [Client.Take].
 	AskPeer func(protocol.Node)
 
-	cluster    *cluster.Cluster
-	credential *pki.Credential
-	notary     cluster.Notary
-	dial       cluster.DialFunc
-	heard      atomic.Uint32 // the sites at which some admin port has ever answered a question for the map
-	fence      fence
-	later      atomic.Pointer[cluster.LaterMapError]
+	cluster     *cluster.Cluster
+	credential  *pki.Credential
+	notary      cluster.Notary
+	dial        cluster.DialFunc
+	heard       atomic.Uint32 // the sites at which some admin port has ever answered a question for the map
+	fence       fence
+	connections int // to one node, at most; or every poll of a paused node would leave one waiting
+	later       atomic.Pointer[cluster.LaterMapError]
 
 	mu         sync.Mutex
 	transports map[protocol.Node]*http.Transport
@@ -54,7 +56,7 @@ func NewClient(of *cluster.Cluster, credential *pki.Credential) *Client {
 	c := &Client{
 		Adopt: func(m *clustermap.Map) { of.Adopt(m) }, cluster: of, credential: credential,
 		notary: cluster.Notary{Network: of.Genesis.Network, Trust: credential.Trust},
-		dial:   of.DirectDialer(), transports: map[protocol.Node]*http.Transport{},
+		dial:   of.DirectDialer(), transports: map[protocol.Node]*http.Transport{}, connections: 2,
 	}
 	if self, err := credential.Node(); err == nil {
 		c.dial = of.Dialer(self)
@@ -75,7 +77,8 @@ func (c *Client) transport(n protocol.Node) *http.Transport {
 			TLSClientConfig:     c.credential.ClientConfigFor(n),
 			TLSHandshakeTimeout: RequestTimeout,
 			IdleConnTimeout:     idleTimeout,
-			MaxConnsPerHost:     2, // or every poll of a paused node would leave a connection waiting
+			MaxConnsPerHost:     c.connections,
+			MaxIdleConnsPerHost: c.connections,
 		}
 	}
 	return c.transports[n]
@@ -83,13 +86,14 @@ func (c *Client) transport(n protocol.Node) *http.Transport {
 
 // A call is one request to one node.
 type call struct {
-	node   protocol.Node
-	at     cluster.Endpoint // by default, where the map has the node
-	api    bool             // whether to call the providers' port, and not the admin port
-	method string           // by default GET
-	path   string
-	header http.Header
-	body   []byte
+	node     protocol.Node
+	at       cluster.Endpoint // by default, where the map has the node
+	api      bool             // whether to call the providers' port, and not the admin port
+	method   string           // by default GET
+	path     string
+	header   http.Header
+	body     []byte
+	maxBytes int64 // of the answer; by default the most that a map has
 }
 
 func (r call) to(node protocol.Node) call {
@@ -141,7 +145,7 @@ func (c *Client) do(ctx context.Context, r call) (body []byte, header http.Heade
 	if r.api && response.TLS.PeerCertificates[0].VerifyHostname(at.Host) != nil { // providers know it by its host alone
 		return nil, nil, fmt.Errorf("the certificate of %s is not for %s", r.node, at.Host)
 	}
-	if body, err = io.ReadAll(io.LimitReader(response.Body, clustermap.MaxBytes)); err != nil {
+	if body, err = io.ReadAll(io.LimitReader(response.Body, cmp.Or(r.maxBytes, clustermap.MaxBytes))); err != nil {
 		return nil, nil, fmt.Errorf("asking %s: %w", r.node, err)
 	}
 	if response.StatusCode >= http.StatusMultipleChoices {

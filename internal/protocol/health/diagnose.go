@@ -42,6 +42,9 @@ type Status struct {
 	OldestDoubtMS int64   `json:"oldest_doubt_ms"`
 	LastAudit     *Audit  `json:"last_audit,omitempty"`
 
+	Backups []Backup `json:"backups,omitempty"`
+	Notes   []string `json:"notes,omitempty"` // advice that does not change the level
+
 	hindered bool // some payments are refused, though others settle
 }
 

@@ -28,6 +28,9 @@ func (s *Summary) PrintBrief(out io.Writer) {
 	}
 	if s.Change != nil {
 		fmt.Fprintf(out, "; change done %t in %.1f s", s.Done, s.TookS)
+		if s.BackupBehindS > 0 {
+			fmt.Fprintf(out, ", and at most %.1f s behind", s.BackupBehindS)
+		}
 	}
 	fmt.Fprintln(out)
 	s.Failover.Print(out)

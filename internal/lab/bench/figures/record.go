@@ -140,6 +140,9 @@ type Change struct {
 	Done   bool    `json:"change_done"`
 	BeganS float64 `json:"change_began_s"` // from the start of the load
 	TookS  float64 `json:"change_took_s"`
+	// BackupBehindS is the most that the store of a backup lacked, and BackupVerifyS how long it then took to verify.
+	BackupBehindS float64 `json:"backup_behind_s,omitzero"`
+	BackupVerifyS float64 `json:"backup_verify_s,omitzero"`
 }
 
 // Part returns the series with a name.

@@ -1,0 +1,156 @@
+package admin
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"io"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"kestrel.example/kestrel/internal/base/strict"
+	"kestrel.example/kestrel/internal/ops/cluster"
+	"kestrel.example/kestrel/internal/ops/pki"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/health"
+)
+
+const (
+	// backupsName is the file in which a replica of the map lists the backups that it has heard from.
+	backupsName    = "backups.json"
+	maxBackups     = 8
+	maxStatusBytes = 4 << 10
+	// sharedAlarmTime is how long the alarm lasts when two backups have been heard to use one credential.
+	sharedAlarmTime = time.Minute
+)
+
+// A BackupStatus is what a backup says of itself.
+type BackupStatus struct {
+	Store    string    `json:"store"` // is drawn at random when a store is begun
+	BehindMS int64     `json:"behind_ms"`
+	BaseAt   time.Time `json:"base_at,omitzero"`
+	Troubles []string  `json:"troubles,omitempty"`
+}
+
+// backupsHeard is what a replica of the map has been told by backups. Their names outlive its process, so that
+// one which has stopped is never taken for one that was never begun. Only the revocation of its credential ends that.
+type backupsHeard struct {
+	port Port
+
+	saving sync.Mutex
+	mu     sync.Mutex
+	all    []*heardBackup
+}
+
+type heardBackup struct {
+	Name   string `json:"name"`
+	Serial string `json:"serial"`
+
+	status      BackupStatus
+	at          time.Time
+	formerStore string
+	sharedUntil time.Time
+	saved       bool
+}
+
+func newBackupsHeard(p Port) *backupsHeard {
+	h := &backupsHeard{port: p}
+	if p.Credential.Role != protocol.Map {
+		return h
+	}
+	text, err := os.ReadFile(h.path())
+	if err == nil {
+		err = json.Unmarshal(text, &h.all)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		p.Log.Warn("the list of backups is unreadable, so this node will not miss one that has stopped", "error", err)
+	}
+	h.all = slices.DeleteFunc(h.all, func(b *heardBackup) bool { return b == nil })
+	for _, b := range h.all {
+		b.at, b.saved = time.Now(), true
+	}
+	return h
+}
+
+func (h *backupsHeard) path() string {
+	self, _ := h.port.Credential.Node()
+	return filepath.Join(filepath.Dir(h.port.Cluster.DataDir(self)), backupsName)
+}
+
+func (h *backupsHeard) dropRevoked() {
+	h.all = slices.DeleteFunc(h.all, func(b *heardBackup) bool { return !h.port.Cluster.Map().Admits(protocol.Backup, b.Name, b.Serial) })
+}
+
+// addTo returns a report with the backups in it.
+func (h *backupsHeard) addTo(report health.Report) health.Report {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.dropRevoked()
+	for _, b := range h.all {
+		troubles := slices.Clip(b.status.Troubles)
+		if time.Now().Before(b.sharedUntil) {
+			troubles = append(troubles, "two backups use this credential, so neither can be watched: issue another")
+		}
+		report.Backups = append(report.Backups, health.Backup{
+			Name: b.Name, Serial: b.Serial, SilentMS: time.Since(b.at).Milliseconds(), BehindMS: b.status.BehindMS, BaseAt: b.status.BaseAt, Troubles: troubles,
+		})
+	}
+	return report
+}
+
+func (h *backupsHeard) serve(w http.ResponseWriter, r *http.Request) {
+	var status BackupStatus
+	text, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxStatusBytes))
+	if strict.Refused(w, cmp.Or(err, strict.JSON(text, &status), strict.Query(r, nil), strict.Require("store", status.Store != ""))) {
+		return
+	}
+	id, _ := pki.Peer(r.TLS)
+	b, saved, err := h.hear(id, status)
+	if err == nil && !saved {
+		err = h.save(b)
+	}
+	failed(w, err)
+}
+
+func (h *backupsHeard) hear(id pki.Identity, status BackupStatus) (_ *heardBackup, saved bool, _ error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.dropRevoked()
+	i := slices.IndexFunc(h.all, func(b *heardBackup) bool { return b.Serial == id.Serial })
+	if i < 0 {
+		if i = len(h.all); i >= maxBackups {
+			return nil, false, errors.New("too many backups have been begun: revoke the credentials of those that have ended")
+		}
+		h.all = append(h.all, &heardBackup{Name: id.Name, Serial: id.Serial})
+	}
+	b := h.all[i]
+	if status.Store != b.status.Store {
+		if status.Store == b.formerStore {
+			b.sharedUntil = time.Now().Add(sharedAlarmTime)
+		}
+		b.formerStore = b.status.Store
+	}
+	b.status, b.at = status, time.Now()
+	return b, b.saved, nil
+}
+
+// save does not hold up reports, whatever the disk does.
+func (h *backupsHeard) save(b *heardBackup) error {
+	if !h.saving.TryLock() {
+		return errors.New("the list of backups is being saved")
+	}
+	defer h.saving.Unlock()
+	h.mu.Lock()
+	text, err := json.Marshal(h.all)
+	h.mu.Unlock()
+	err = cmp.Or(err, cluster.ReplaceFile(h.path(), text, 0o600))
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	b.saved = err == nil
+	return err
+}

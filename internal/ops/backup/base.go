@@ -1,0 +1,244 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrel.example/kestrel/internal/base/sleep"
+	"kestrel.example/kestrel/internal/ops/admin"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/replica/directory"
+	"kestrel.example/kestrel/internal/timing"
+)
+
+const (
+	// groupsAtOnce is how many groups' checkpoints are copied at a time.
+	groupsAtOnce = 4
+	// borrowPatience is how long a replica may take to save and confirm a checkpoint.
+	borrowPatience = 2 * timing.Recover
+	auditTimeout   = 10 * time.Minute
+	// closingPatience is how long the log is awaited up to an index that only one replica claims to have applied.
+	closingPatience = 5 * shipInterval
+	// A base that has failed is tried again after a pause, which doubles up to longestBasePause.
+	longestBasePause = 5 * time.Minute
+)
+
+var errChanged = errors.New("a log began afresh, or the map's groups changed, meanwhile")
+
+// takeBases takes a base whenever the newest is old, or is no longer enough.
+func (s *shipper) takeBases(ctx context.Context) {
+	var last *Base
+	if ref := s.state().Base; ref.Number != 0 {
+		var err error
+		if last, err = s.reader.base(ctx, ref); isDamage(err) {
+			s.noteDamage(err)
+		}
+	}
+	files := newCopier(s, last)
+	for failures := 0; sleep.For(ctx, timing.Backoff(pollInterval, longestBasePause, failures)); {
+		state, groups := s.state(), groupsOf(s.Cluster.Map())
+		fits := last != nil && slices.Equal(groups, slices.SortedFunc(maps.Keys(last.Groups), Group.Compare))
+		if fits && state.Gap == "" && !s.distrusts.Load() && time.Since(state.Base.At) < s.BaseEvery {
+			continue
+		}
+		if s.distrusts.Swap(false) {
+			files.distrust()
+			last = nil // so that it is tried again if this fails
+		}
+		switch base, err := s.takeBase(ctx, files); {
+		case err == nil:
+			last, files, failures = base, newCopier(s, base), 0
+			s.troubles.end(baseFails)
+		case errors.Is(err, errChanged) || ctx.Err() != nil:
+		default:
+			if failures++; failures > 1 { // one may well meet an election
+				s.troubles.raise(baseFails, fmt.Errorf("taking a base: %w", err))
+			} else {
+				s.Log.Warn("a base has failed: trying again", "error", err)
+			}
+		}
+	}
+}
+
+// A beginning is how the logs stood when a base began.
+type beginning struct {
+	Record
+	streams  map[Group]*stream
+	restarts int
+}
+
+// shipsAll reports whether the logs that are being shipped are exactly those of the map. The caller holds the lock.
+func (s *shipper) shipsAll() bool {
+	groups := groupsOf(s.Cluster.Map())
+	return len(groups) == len(s.streams) && !slices.ContainsFunc(groups, func(g Group) bool { return s.streams[g] == nil || s.streams[g].currentAt.IsZero() })
+}
+
+// takeBase copies the checkpoints, then runs an audit, and then waits for the logs. Those are being shipped from before the checkpoints.
+func (s *shipper) takeBase(ctx context.Context, files *copier) (*Base, error) {
+	var began *beginning
+	s.locked(func() {
+		if s.shipsAll() {
+			began = &beginning{s.next, maps.Clone(s.streams), s.restarts}
+			began.Logs = maps.Clone(began.Logs)
+		}
+	})
+	if began == nil {
+		return nil, errChanged
+	}
+	base := &Base{Groups: map[Group]BaseGroup{}, Previous: began.Base}
+	var mu sync.Mutex
+	copying, copyingCtx := errgroup.WithContext(ctx)
+	copying.SetLimit(groupsAtOnce)
+	for group, st := range began.streams {
+		copying.Go(func() error {
+			checkpoints, err := st.copyCheckpoints(copyingCtx, files, began)
+			mu.Lock()
+			defer mu.Unlock()
+			base.Groups[group] = BaseGroup{Checkpoints: checkpoints}
+			return err
+		})
+	}
+	err := copying.Wait()
+	if err == nil {
+		base.Audit, err = s.audit(ctx)
+	}
+	if err == nil {
+		err = s.close(ctx, began, base)
+	}
+	if err == nil {
+		err = s.putSetup(ctx, s.Cluster.Map()) // again, in case the last has been damaged
+	}
+	if err != nil {
+		return nil, err
+	}
+	object, err := s.putObject(ctx, began.Number, encode(base))
+	if err != nil {
+		return nil, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.shipsAll() || s.restarts != began.restarts || !maps.Equal(s.streams, began.streams) {
+		return nil, errChanged
+	}
+	s.next.Base, s.next.Gap = BaseRef{object.Number, time.Now().UTC(), object.Sum}, ""
+	maps.DeleteFunc(s.next.Logs, func(_ Group, log Log) bool { return log.Ended })
+	s.Log.Info("a base is complete", "base", object.Number, "audit", base.Audit)
+	return base, nil
+}
+
+// copyCheckpoints copies those of two sites. It draws them afresh for each base, so that no one site can spoil every base.
+func (st *stream) copyCheckpoints(ctx context.Context, files *copier, began *beginning) (copied [2]Checkpoint, failure error) {
+	replicas, least := st.answering(), began.Logs[st.group].Last.Index
+	rand.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
+	if i := slices.IndexFunc(replicas, func(r replica) bool { return r.Leads }); i >= 0 {
+		replicas[i], replicas[len(replicas)-1] = replicas[len(replicas)-1], replicas[i]
+	}
+	count, failure := 0, errors.New("fewer than two of its replicas answer")
+	for _, r := range replicas {
+		loan, err := st.borrow(ctx, r.Host, least)
+		if err == nil {
+			copied[count], err = files.copyCheckpoint(ctx, r.Host, loan, began.Number)
+		}
+		if err != nil {
+			failure = err
+		} else if count++; count == len(copied) {
+			return copied, nil
+		}
+	}
+	return copied, fmt.Errorf("copying the checkpoints of %s: %w", st.group, failure)
+}
+
+// borrow waits for a checkpoint from which the stored log leads on.
+func (st *stream) borrow(ctx context.Context, h admin.Host, least uint64) (directory.Loan, error) {
+	ctx, cancel := context.WithTimeout(ctx, borrowPatience)
+	defer cancel()
+	for {
+		asking, cancel := context.WithTimeout(ctx, askTimeout)
+		loan, err := st.Nodes.Borrow(asking, h, least)
+		silent := asking.Err() != nil
+		if cancel(); err == nil {
+			if loan.At.Index < least || len(loan.Blobs) == 0 || !await(ctx, func() bool { return st.appliedByTwo() >= loan.At.Index }) {
+				err = fmt.Errorf("%s has lent a checkpoint at entry %d, which is not one that was asked for", h.Node, loan.At.Index)
+			}
+			return loan, err
+		}
+		if silent || !slices.ContainsFunc(st.answering(), func(r replica) bool { return r.Host == h }) || !sleep.For(ctx, pollInterval/2) {
+			return loan, err
+		}
+	}
+}
+
+func (st *stream) appliedByTwo() uint64 {
+	if applied := ascending(st.answering(), func(r replica) uint64 { return r.Applied }); len(applied) >= 2 {
+		return applied[len(applied)-2]
+	}
+	return 0
+}
+
+// await reports whether a condition came true before ctx ended.
+func await(ctx context.Context, condition func() bool) bool {
+	for !condition() {
+		if !sleep.For(ctx, timing.Tick) {
+			return false
+		}
+	}
+	return true
+}
+
+// audit has some validator run one. Only [Verify] can tell whether the number that it gives is true.
+func (s *shipper) audit(ctx context.Context) (number uint64, failure error) {
+	validators := s.Cluster.NodesOf(protocol.Validator)
+	rand.Shuffle(len(validators), func(i, j int) { validators[i], validators[j] = validators[j], validators[i] })
+	for _, validator := range validators {
+		var st *stream
+		s.locked(func() { st = s.streams[Group{protocol.Coordinator, protocol.AuditGroup}] })
+		replicas := st.answering()
+		beside := slices.IndexFunc(replicas, func(r replica) bool { return r.Site == validator.Site })
+		if beside < 0 {
+			continue
+		}
+		// An audit may take minutes, so it is the replica at the validator's site that shows whether that has vanished.
+		asking, cancel := context.WithTimeout(replicas[beside].answers, auditTimeout)
+		audited, err := s.Nodes.Audit(asking, admin.Host{Node: validator, Endpoint: s.Cluster.Endpoint(validator)})
+		if cancel(); err == nil && audited.Balanced {
+			return audited.Number, nil
+		}
+		failure = cmp.Or(err, fmt.Errorf("audit %d, run by %s, did not balance", audited.Number, validator))
+	}
+	return 0, cmp.Or(ctx.Err(), failure, errors.New("no site answers that could run an audit"))
+}
+
+// close waits until every log is stored beyond the end of the audit, and notes how far that is. A shard's view can be read only
+// once it has resolved all that came before the marker, and a coordinator's supply once it has decided the orders of the cut.
+func (s *shipper) close(ctx context.Context, began *beginning, base *Base) error {
+	auditedAt := time.Now()
+	for group, st := range began.streams {
+		var removed bool
+		if !await(ctx, func() (stored bool) {
+			s.locked(func() { stored, removed = st.currentAt.After(auditedAt), !st.removedAt.IsZero() })
+			return stored || removed
+		}) || removed {
+			return cmp.Or(ctx.Err(), errChanged)
+		}
+		claimed := slices.Max(append(ascending(st.answering(), func(r replica) uint64 { return r.Applied }), 0))
+		g := base.Groups[group]
+		least := max(g.Checkpoints[0].At.Index, g.Checkpoints[1].At.Index)
+		if !await(ctx, func() bool {
+			g.Closing = s.state().Logs[group].Last.Index
+			return g.Closing >= claimed || time.Since(auditedAt) >= closingPatience
+		}) || g.Closing < least {
+			return cmp.Or(ctx.Err(), errChanged)
+		}
+		base.Groups[group] = g
+	}
+	return nil
+}

@@ -1,0 +1,338 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"kestrel.example/kestrel/internal/base/sleep"
+	"kestrel.example/kestrel/internal/clustermap"
+	"kestrel.example/kestrel/internal/ops/admin"
+	"kestrel.example/kestrel/internal/ops/cluster"
+	"kestrel.example/kestrel/internal/ops/pki"
+	"kestrel.example/kestrel/internal/ops/store"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/wire"
+	"kestrel.example/kestrel/internal/replica/directory"
+	"kestrel.example/kestrel/internal/replica/storage"
+	"kestrel.example/kestrel/internal/timing"
+)
+
+const (
+	// shipInterval is the time between runs of one log. Replicas are asked how far they are, and the index is written, twice as often.
+	shipInterval = time.Second
+	pollInterval = shipInterval / 2
+	// askTimeout bounds a small request to a node.
+	askTimeout = timing.GiveUp
+	// quietInterval is the time between records while nothing is new.
+	quietInterval = timing.Recover
+	// maxUnlistedRuns bounds those that wait for a record.
+	maxUnlistedRuns = 4096
+	// maxDamagedEnd is how many records at the end of the index may be unreadable, in a store that is carried on.
+	maxDamagedEnd = 64
+
+	// DefaultBaseEvery and DefaultBytesPerSecond suit the peak: 5 GB of checkpoints from two sites take under three minutes an hour.
+	DefaultBaseEvery      = time.Hour
+	DefaultBytesPerSecond = 64 << 20
+)
+
+// Nodes is what a backup asks of a cluster; see [admin.BackupClient].
+type Nodes interface {
+	Latest(context.Context) (*clustermap.Map, error)
+	KeepLog(ctx context.Context, h admin.Host, stored uint64) (directory.Span, error)
+	Run(ctx context.Context, h admin.Host, form admin.Form, after, through uint64) ([]byte, error)
+	Borrow(ctx context.Context, h admin.Host, least uint64) (directory.Loan, error)
+	Piece(ctx context.Context, h admin.Host, form admin.Form, blob storage.Blob, number int64) ([]byte, error)
+	Audit(context.Context, admin.Host) (admin.Audited, error)
+	Tell(context.Context, admin.Host, admin.BackupStatus) error
+}
+
+// A Config says what is shipped where.
+type Config struct {
+	Cluster    *cluster.Cluster // which adopts the maps that Nodes finds
+	Credential *pki.Credential
+	Nodes      Nodes
+	Store      store.Store
+	Log        *slog.Logger
+
+	BaseEvery      time.Duration
+	BytesPerSecond int // at which checkpoints are copied, and at which the store is read back. Logs have no limit.
+}
+
+// A shipper is one run of a backup.
+type shipper struct {
+	Config
+	reader   Reader
+	began    time.Time
+	limiter  *rate.Limiter
+	troubles troubles
+	fail     func(error)
+	working  sync.WaitGroup
+
+	mu      sync.Mutex
+	next    Record // gathers what has been stored since the last record was begun
+	written Record // the last that is durable
+	streams map[Group]*stream
+	// restarts counts the times that a log has begun afresh. A base must see none.
+	restarts int
+
+	// distrusts says that damage has been found, so that the next base must read whatever it would share with the last.
+	distrusts atomic.Bool
+}
+
+// Ship runs a backup until ctx ends. Once it has begun, it ends by itself only if it must not go on. All else is an alarm in the cluster's status.
+func Ship(outer context.Context, cfg Config) error {
+	ctx, fail := context.WithCancelCause(outer)
+	s := &shipper{
+		Config: cfg, reader: Reader{cfg.Store, cfg.Credential.Trust, cfg.Cluster.Genesis.Digest()}, began: time.Now(), fail: fail,
+		limiter: rate.NewLimiter(rate.Limit(cfg.BytesPerSecond), admin.PieceBytes), troubles: troubles{log: cfg.Log}, streams: map[Group]*stream{},
+	}
+	if err := s.resume(ctx); err != nil {
+		fail(err)
+	} else {
+		s.Log.Info("backup started", "record", s.next.Number, "base", s.next.Base.Number)
+		for _, work := range []func(context.Context){s.followMap, s.writeIndex, s.takeBases, s.readBack} {
+			s.working.Go(func() { work(ctx) })
+		}
+		for site := range protocol.Site(protocol.Sites) {
+			s.working.Go(func() { s.tell(ctx, protocol.Node{Role: protocol.Map, Site: site}) })
+		}
+	}
+	if s.working.Wait(); outer.Err() != nil {
+		return nil
+	}
+	return context.Cause(ctx)
+}
+
+// resume takes up the index at its last record that can be read.
+func (s *shipper) resume(ctx context.Context) error {
+	numbers, err := s.reader.numbers(ctx, indexFolder)
+	if err != nil || len(numbers) == 0 {
+		s.next = Record{Store: rand.Text(), Number: 1, Logs: map[Group]Log{}}
+		return err
+	}
+	last := numbers[len(numbers)-1]
+	for _, number := range slices.Backward(numbers[max(len(numbers)-maxDamagedEnd, 0):]) {
+		var record storedRecord
+		if record, err = s.reader.record(ctx, number); isDamage(err) {
+			s.noteDamage(err)
+			continue
+		} else if err != nil {
+			return err
+		}
+		s.written, s.next = record.Record, record.Record
+		s.next.Number, s.next.Runs, s.next.Logs, s.next.Previous = last+1, nil, maps.Clone(record.Logs), Sum{}
+		if number == last {
+			s.next.Previous = record.sum
+		}
+		s.adoptStoredMap(ctx, record.Setup.Map)
+		return nil
+	}
+	return fmt.Errorf("%w. If this is another cluster's store, name this one's own, or a new one", err)
+}
+
+// adoptStoredMap finds nodes that have moved since the cluster file was written. Without it, the file is all there is.
+func (s *shipper) adoptStoredMap(ctx context.Context, ref Ref) {
+	if text, err := s.reader.object(ctx, ref); err == nil {
+		if m, err := (cluster.Notary{Network: s.Cluster.Genesis.Network, Trust: s.Credential.Trust}).DecodeCopy(text, nil); err == nil {
+			s.Cluster.Adopt(m)
+		}
+	}
+}
+
+// state returns a copy of the record that is gathering.
+func (s *shipper) state() Record {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	record := s.next
+	record.Logs = maps.Clone(record.Logs)
+	return record
+}
+
+func (s *shipper) locked(do func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	do()
+}
+
+var errTaken = errors.New("the name is taken by other content")
+
+// putOnce stores an object, unless an earlier try has.
+func (r Reader) putOnce(ctx context.Context, name string, content []byte) error {
+	limited, cancel := context.WithTimeoutCause(ctx, storeTimeout, errStoreTimeout)
+	defer cancel()
+	err := r.Store.Put(limited, name, content)
+	if !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	if stored, err := r.get(ctx, name); err != nil || bytes.Equal(stored, content) {
+		return err
+	}
+	return errTaken
+}
+
+// put stores an object, however long that takes. It fails only if ctx ends, or with errTaken.
+func (s *shipper) put(ctx context.Context, name string, content []byte) error {
+	for {
+		err := s.reader.putOnce(ctx, name, content)
+		if err == nil || errors.Is(err, errTaken) || ctx.Err() != nil {
+			return err
+		}
+		if s.troubles.raise(storeFails, fmt.Errorf("the store does not take %s: %w", name, err)); !sleep.For(ctx, shipInterval) {
+			return ctx.Err()
+		}
+	}
+}
+
+// putObject stores an object under the name of its content.
+func (s *shipper) putObject(ctx context.Context, number uint64, content []byte) (Ref, error) {
+	ref := Ref{number, sha256.Sum256(content)}
+	err := s.put(ctx, ref.String(), content)
+	if errors.Is(err, errTaken) {
+		s.noteDamage(&Damage{ref.String(), "its content does not match its name"})
+		err = cmp.Or(s.Store.Delete(ctx, ref.String()), s.put(ctx, ref.String(), content))
+	}
+	return ref, err
+}
+
+func (s *shipper) noteDamage(err error) {
+	s.troubles.raise(storeDamaged, err)
+	s.distrusts.Store(true)
+}
+
+// writeIndex is the only writer of the index.
+func (s *shipper) writeIndex(ctx context.Context) {
+	for writtenAt := (time.Time{}); sleep.For(ctx, pollInterval); {
+		record, due := s.closeRecord(time.Since(writtenAt) >= quietInterval)
+		if !due {
+			continue
+		}
+		name := numbered(indexFolder, record.Number)
+		text, err := sign(s.Credential, s.reader.Ledger, name, record)
+		if err == nil {
+			err = s.put(ctx, name, text)
+		}
+		if errors.Is(err, errTaken) {
+			err = fmt.Errorf("another backup has written %s: give each backup a store or a prefix of its own", name)
+		}
+		if err != nil {
+			s.fail(err)
+			return
+		}
+		writtenAt = time.Now()
+		s.locked(func() { s.written, s.next.Previous = record, sha256.Sum256(text) })
+	}
+}
+
+// closeRecord returns the next record, if it has anything new or is wanted anyway.
+func (s *shipper) closeRecord(anyway bool) (_ Record, due bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	next, last := &s.next, &s.written
+	if next.Setup.MapVersion == 0 {
+		return Record{}, false
+	}
+	currentAt := time.Now()
+	for _, group := range groupsOf(s.Cluster.Map()) {
+		if s.streams[group] == nil {
+			currentAt = time.Time{}
+		}
+	}
+	for _, st := range s.streams {
+		if st.currentAt.Before(currentAt) {
+			currentAt = st.currentAt
+		}
+	}
+	if currentAt.After(next.CurrentAt) {
+		next.CurrentAt = currentAt.UTC()
+	}
+	if !anyway && maps.Equal(next.Logs, last.Logs) && next.Setup == last.Setup && next.Base == last.Base && next.Gap == last.Gap {
+		last.CurrentAt = next.CurrentAt // since the store lacks nothing
+		return Record{}, false
+	}
+	record := *next
+	next.Number, next.Runs, next.Logs = next.Number+1, nil, maps.Clone(next.Logs)
+	return record, true
+}
+
+// followMap stores each version of the map that it sees, and has a stream for each of its groups.
+func (s *shipper) followMap(ctx context.Context) {
+	var storing sync.Mutex // the store must not hold up the following
+	for ok := true; ok; ok = sleep.For(ctx, shipInterval) {
+		m, err := s.Nodes.Latest(ctx)
+		switch {
+		case errors.Is(err, wire.ErrVersion) || m.Version == 0 && admin.IsFinal(err):
+			s.fail(err)
+		case m.Version == 0 || admin.IsFinal(err):
+			s.troubles.raise(nodesFail, fmt.Errorf("no node gives the map: %w", err))
+		default:
+			s.followGroups(ctx, m)
+			if m.Version > s.state().Setup.MapVersion && storing.TryLock() {
+				s.working.Go(func() {
+					defer storing.Unlock()
+					if err := s.putSetup(ctx, m); err != nil && ctx.Err() == nil {
+						s.troubles.raise(storeFails, err)
+					}
+				})
+			}
+		}
+	}
+}
+
+func (s *shipper) putSetup(ctx context.Context, m *clustermap.Map) error {
+	file, fileErr := os.ReadFile(s.Cluster.Path())
+	authority, authorityErr := os.ReadFile(s.Cluster.CAPath())
+	if err := cmp.Or(fileErr, authorityErr); err != nil {
+		return err
+	}
+	setup, number := Setup{MapVersion: m.Version}, s.state().Number
+	for ref, content := range map[*Ref][]byte{&setup.Map: cluster.EncodeCopy(m), &setup.ClusterFile: file, &setup.Authority: authority} {
+		var err error
+		if *ref, err = s.putObject(ctx, number, content); err != nil {
+			return err
+		}
+	}
+	s.locked(func() {
+		if setup.MapVersion >= s.next.Setup.MapVersion {
+			s.next.Setup = setup
+		}
+	})
+	return nil
+}
+
+// tell keeps one replica of the map informed.
+func (s *shipper) tell(ctx context.Context, node protocol.Node) {
+	for sleep.For(ctx, shipInterval) {
+		asking, cancel := context.WithTimeout(ctx, askTimeout)
+		_ = s.Nodes.Tell(asking, admin.Host{Node: node, Endpoint: s.Cluster.Endpoint(node)}, s.status()) // a node that hears nothing says so
+		cancel()
+	}
+}
+
+func (s *shipper) status() admin.BackupStatus {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	status := admin.BackupStatus{Store: s.next.Store, BaseAt: s.written.Base.At, Troubles: s.troubles.list()}
+	status.BehindMS = time.Since(cmp.Or(s.written.CurrentAt, s.began)).Milliseconds()
+	if gap := cmp.Or(s.next.Gap, s.written.Gap); gap != "" {
+		status.Troubles = append(slices.DeleteFunc(status.Troubles, func(t string) bool { return t == gap }), gap+", so the store is of no use for later payments until the next base")
+	}
+	if age := time.Since(status.BaseAt); !status.BaseAt.IsZero() && age > 2*max(s.BaseEvery, DefaultBaseEvery) {
+		status.Troubles = append(status.Troubles, fmt.Sprintf("its newest base is %s old", age.Round(time.Minute)))
+	}
+	return status
+}

@@ -1,0 +1,287 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"kestrel.example/kestrel/internal/base/sleep"
+	"kestrel.example/kestrel/internal/clustermap"
+	"kestrel.example/kestrel/internal/ops/admin"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/replica/directory"
+	"kestrel.example/kestrel/internal/replica/storage"
+	"kestrel.example/kestrel/internal/timing"
+)
+
+const (
+	// gapPatience is how long entries that most replicas have dropped are asked for, in case two others still have them.
+	gapPatience = 5 * shipInterval
+	// A replica whose run has failed or been slow is asked last for a while.
+	slowRun  = timing.Settle
+	shunTime = time.Minute
+)
+
+// A stream ships one group's log. All but the group and the shipper is under the shipper's lock.
+type stream struct {
+	*shipper
+	group     Group
+	replicas  [protocol.Sites]replica
+	currentAt time.Time // see [Record.CurrentAt]
+	removedAt time.Time // when the map was first seen without the group
+}
+
+// A replica is how one of a group's five last answered.
+type replica struct {
+	admin.Host
+	directory.Span
+	askedAt      time.Time // for that answer; zero if it gave none
+	took         time.Duration
+	shunnedUntil time.Time
+	// answers ends when the replica falls silent, so that no transfer waits for a site that has vanished.
+	answers context.Context
+}
+
+// followGroups starts a stream for each new group, and tells the others where their replicas are now.
+func (s *shipper) followGroups(ctx context.Context, m *clustermap.Map) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	groups := groupsOf(m)
+	for _, group := range groups {
+		if s.streams[group] == nil {
+			st := &stream{shipper: s, group: group}
+			s.streams[group] = st
+			s.working.Go(func() { st.run(ctx) })
+		}
+		for site := range protocol.Site(protocol.Sites) {
+			s.streams[group].replicas[site].Host = admin.Host{Node: group.at(site), Endpoint: m.Nodes[group.at(site)]}
+		}
+	}
+	for group, st := range s.streams {
+		if !slices.Contains(groups, group) && st.removedAt.IsZero() {
+			st.removedAt = time.Now()
+		}
+	}
+	for group, log := range s.next.Logs {
+		if s.streams[group] == nil && !log.Ended {
+			s.endLog(group, false)
+		}
+	}
+}
+
+// endLog records that a group has left the map. The caller holds the lock.
+func (s *shipper) endLog(group Group, whole bool) {
+	log := s.next.Logs[group]
+	if log.Ended = true; !whole {
+		s.noteGap(fmt.Sprintf("%s was removed before its log had been copied beyond entry %d", group, log.Last.Index))
+	}
+	s.next.Logs[group] = log
+	delete(s.streams, group)
+}
+
+// noteGap is for a caller that holds the lock.
+func (s *shipper) noteGap(what string) {
+	if s.restarts++; s.next.Base.Number != 0 {
+		s.troubles.raise(logGap, errors.New(what)) // so that it is seen, however soon the next base comes
+		s.next.Gap = cmp.Or(s.next.Gap, what)
+	}
+}
+
+func (st *stream) run(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	var polling sync.WaitGroup
+	defer polling.Wait()
+	defer cancel()
+	for site := range protocol.Site(protocol.Sites) {
+		polling.Go(func() { st.poll(ctx, site) })
+	}
+	movedAt := time.Now()
+	// All streams keep to one beat, so that their runs share a record.
+	for sleep.Until(ctx, time.Now().Truncate(shipInterval).Add(shipInterval)) && !st.hasEnded() {
+		for more := true; more && ctx.Err() == nil; {
+			var err error
+			if more, err = st.step(ctx, time.Since(movedAt) >= gapPatience); err == nil {
+				movedAt = time.Now()
+			} else if time.Since(movedAt) >= gapPatience+shipInterval && ctx.Err() == nil {
+				st.troubles.raise(nodesFail, fmt.Errorf("copying the log of %s: %w", st.group, err))
+			}
+		}
+	}
+}
+
+// hasEnded ends the stream of a group that has been removed, once all its log is stored or its replicas have surely gone.
+func (st *stream) hasEnded() bool {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	whole := st.currentAt.After(st.removedAt)
+	if st.removedAt.IsZero() || !whole && time.Since(st.removedAt) < 2*admin.LingerTime {
+		return false
+	}
+	st.endLog(st.group, whole)
+	return true
+}
+
+// poll keeps asking a replica how far it is, and tells it how much of its log is still needed.
+func (st *stream) poll(ctx context.Context, site protocol.Site) {
+	r, silence := &st.replicas[site], func() {}
+	defer func() { silence() }()
+	for ok := true; ok; ok = sleep.For(ctx, pollInterval) {
+		var host admin.Host
+		var stored uint64
+		st.locked(func() { host, stored = r.Host, st.written.Logs[st.group].Last.Index })
+		askedAt := time.Now()
+		asking, cancel := context.WithTimeout(ctx, askTimeout)
+		stop := time.AfterFunc(shipInterval, silence)
+		span, err := st.Nodes.KeepLog(asking, host, stored)
+		cancel()
+		if stop.Stop(); err != nil {
+			silence()
+			askedAt = time.Time{}
+		}
+		st.locked(func() {
+			if r.Span, r.askedAt, r.took = span, askedAt, time.Since(askedAt); err == nil && (r.answers == nil || r.answers.Err() != nil) {
+				r.answers, silence = context.WithCancel(ctx)
+			}
+		})
+	}
+}
+
+// answering returns the replicas that answer, the best source first. The leader's link is the one that payments fill.
+func (st *stream) answering() (replicas []replica) {
+	st.locked(func() { replicas = slices.Clone(st.replicas[:]) })
+	now := time.Now()
+	cost := func(r replica) time.Duration {
+		if now.Before(r.shunnedUntil) {
+			return r.took + 2*askTimeout
+		} else if r.Leads {
+			return r.took + askTimeout
+		}
+		return r.took
+	}
+	replicas = slices.DeleteFunc(replicas, func(r replica) bool { return r.askedAt.IsZero() || r.answers.Err() != nil })
+	slices.SortStableFunc(replicas, func(a, b replica) int { return cmp.Compare(cost(a), cost(b)) })
+	return replicas
+}
+
+func ascending(replicas []replica, of func(replica) uint64) (values []uint64) {
+	for _, r := range replicas {
+		values = append(values, of(r))
+	}
+	slices.Sort(values)
+	return values
+}
+
+// step stores one run, and reports whether there is more to store now. It goes by no one replica's word of where the log begins or ends.
+func (st *stream) step(ctx context.Context, outOfPatience bool) (more bool, err error) {
+	replicas := st.answering()
+	if len(replicas) < 2 {
+		return false, errors.New("fewer than two of its replicas answer")
+	}
+	start := ascending(replicas, func(r replica) uint64 { return r.Base })[min(protocol.Majority, len(replicas))-1]
+	through := ascending(replicas, func(r replica) uint64 { return r.Applied })[len(replicas)-2]
+	state := st.state()
+	log, begun := state.Logs[st.group]
+	if !begun {
+		log = st.begin(start)
+	}
+	if len(state.Runs) >= maxUnlistedRuns {
+		return false, nil
+	}
+	if log.Last.Index < through {
+		run, content, err := st.fetch(ctx, replicas, log, through)
+		if err != nil && outOfPatience && log.Last.Index < start && len(replicas) >= protocol.Majority {
+			st.begin(start)
+			return true, nil
+		} else if err != nil {
+			return false, err
+		}
+		if run.Object, err = st.putObject(ctx, state.Number, content); err != nil {
+			return false, err
+		}
+		log = Log{Last: run.Last, Run: run.Object.Sum}
+		st.locked(func() { st.next.Runs, st.next.Logs[st.group] = append(st.next.Runs, run), log })
+	}
+	if log.Last.Index >= through && len(replicas) >= protocol.Majority { // two alone may be cut off from the rest
+		st.locked(func() {
+			st.currentAt = slices.MinFunc(replicas, func(a, b replica) int { return a.askedAt.Compare(b.askedAt) }).askedAt
+		})
+	}
+	return log.Last.Index < through, nil
+}
+
+// begin has the log go on after an index. That leaves a gap, unless it is where the log of a new group begins.
+func (st *stream) begin(after uint64) Log {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	if stored := max(st.next.Logs[st.group].Last.Index, storage.Origin.Index); stored < after {
+		st.noteGap(fmt.Sprintf("the replicas of %s dropped entries %d to %d before they had been copied", st.group, stored+1, after))
+	}
+	st.next.Logs[st.group] = Log{Last: storage.Position{Index: after}}
+	return st.next.Logs[st.group]
+}
+
+// fetch returns the next run, once a second site has given the same sum.
+func (st *stream) fetch(ctx context.Context, replicas []replica, log Log, through uint64) (Run, []byte, error) {
+	after := log.Last.Index
+	replicas = slices.DeleteFunc(slices.Clone(replicas), func(r replica) bool { return r.Base > after || r.Applied <= after })
+	if len(replicas) < 2 {
+		return Run{}, nil, fmt.Errorf("fewer than two replicas have entry %d", after+1)
+	}
+	applied := ascending(replicas, func(r replica) uint64 { return r.Applied })
+	through = min(through, applied[len(applied)-2])
+	var failure error
+	for _, source := range replicas {
+		content, err := st.read(ctx, source, admin.Content, after, through)
+		if err != nil {
+			failure = err
+			continue
+		}
+		sum := sha256.Sum256(content)
+		for _, second := range replicas {
+			if second.Site == source.Site {
+				continue
+			}
+			theirs, err := st.read(ctx, second, admin.Sum, after, through)
+			if err == nil && bytes.Equal(theirs, sum[:]) {
+				run, err := storage.ParseRun(content)
+				if err != nil || len(run.Entries) == 0 || run.After.Index != after || log.Last.Term != 0 && run.After != log.Last {
+					err = fmt.Errorf("the log of %s does not lead on from entry %d in the store: the cluster has gone back to old disks", st.group, after)
+					st.troubles.raise(sitesDiffer, err)
+				}
+				return Run{Group: st.group, After: run.After, Last: run.Last(), Sites: [2]protocol.Site{source.Site, second.Site}, Previous: log.Run}, content, err
+			} else if err == nil {
+				err = fmt.Errorf("the logs of %s and %s differ after entry %d: one of them is faulty or stolen", source.Node, second.Node, after)
+				st.troubles.raise(sitesDiffer, err)
+			}
+			failure = err
+		}
+		st.shun(source)
+	}
+	return Run{}, nil, failure
+}
+
+// read asks one replica. That it has yet to apply all the entries is no fault of its own.
+func (st *stream) read(ctx context.Context, r replica, form admin.Form, after, through uint64) ([]byte, error) {
+	timeout := admin.TransferTimeout
+	if form == admin.Sum || !time.Now().Before(r.shunnedUntil) { // a slow link gets its time once no better is left
+		timeout = askTimeout
+	}
+	asking, cancel := context.WithTimeout(r.answers, timeout)
+	defer cancel()
+	began := time.Now()
+	content, err := st.Nodes.Run(asking, r.Host, form, after, through)
+	if time.Since(began) >= slowRun {
+		st.shun(r)
+	}
+	return content, cmp.Or(ctx.Err(), err)
+}
+
+func (st *stream) shun(r replica) {
+	st.locked(func() { st.replicas[r.Site].shunnedUntil = time.Now().Add(shunTime) })
+}

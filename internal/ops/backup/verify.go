@@ -1,0 +1,300 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"kestrel.example/kestrel/internal/coordinator"
+	"kestrel.example/kestrel/internal/ops/cluster"
+	"kestrel.example/kestrel/internal/ops/coinkey"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/health"
+	"kestrel.example/kestrel/internal/shard"
+)
+
+// Verified is what [Verify] has found.
+type Verified struct {
+	Base      BaseRef
+	Audit     uint64
+	CurrentAt time.Time // see [Record.CurrentAt]
+	Groups    []Replayed
+	// Replays says that the base and the logs since are whole, and that the cut balances.
+	Replays          bool
+	Unspent          protocol.Tally // at the cut
+	Minted, Redeemed protocol.Sum
+	Objects          int // that were read
+	// Problems names all that is wrong, also with older bases.
+	Problems []error
+}
+
+// Replayed says how one group's replay went.
+type Replayed struct {
+	Group   Group    `json:"group"`
+	Sites   []string `json:"sites"` // whose checkpoints agree; none for a group that was added since
+	From    uint64   `json:"from"`
+	Through uint64   `json:"through"`
+	Refused int      `json:"refused_entries"`
+}
+
+// Verify reads every object that the store should have. It then replays each group from a base to the end of its log, and balances the
+// audit's cut. The base is the newest if its number is zero. It changes nothing, and needs neither the cluster nor its authority.
+func Verify(ctx context.Context, r Reader, c *cluster.Cluster, keys *coinkey.Keys, base uint64, progress func(string)) (Verified, error) {
+	v := &verifier{replayer: replayer{r, c, keys}, progress: progress, checked: map[Ref]bool{}, ranges: make([]int, c.Layout().Ranges())}
+	records, err := v.checkIndex(ctx)
+	if err != nil {
+		return v.Verified, err
+	}
+	histories, err := v.checkBases(ctx, records, base)
+	if err != nil {
+		return v.Verified, errors.Join(append(v.Problems, err)...)
+	}
+	v.Minted.Lo, v.Replays = c.Genesis.Minted, histories != nil
+	for _, h := range histories {
+		progress(fmt.Sprint("replaying ", h.group))
+		if err := v.replayGroup(ctx, h); err != nil {
+			v.fail(fmt.Errorf("%s cannot be replayed from base %d: %w", h.group, v.Base.Number, err))
+		}
+	}
+	if v.Replays {
+		v.balance(histories)
+	}
+	return v.Verified, context.Cause(ctx)
+}
+
+type verifier struct {
+	replayer
+	Verified
+	progress func(string)
+	checked  map[Ref]bool
+
+	unreadable uint64   // the last record that is
+	audited    []uint16 // the shards that the audit read, by the log that numbered it
+	ranges     []int    // how often each is in the cut
+	homes      int      // the most that any coordinator knows of
+}
+
+func (v *verifier) fail(err error) { v.Replays, v.Problems = false, append(v.Problems, err) }
+
+// note keeps damage as a problem. Any other error ends the work, since the rest would fail alike.
+func (v *verifier) note(err error) error {
+	if isDamage(err) {
+		v.Problems = append(v.Problems, err)
+		return nil
+	}
+	return err
+}
+
+// check reads those of some objects that have not been read.
+func (v *verifier) check(ctx context.Context, refs []Ref) error {
+	refs = slices.DeleteFunc(refs, func(ref Ref) bool {
+		defer func() { v.checked[ref] = true }()
+		return v.checked[ref]
+	})
+	for _, err := range inOrder(len(refs), 4*readAhead, func(i int) ([]byte, error) { return v.object(ctx, refs[i]) }) {
+		if v.Objects++; v.Objects%1000 == 0 {
+			v.progress(fmt.Sprint("read ", v.Objects, " objects"))
+		}
+		if err := v.note(err); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkIndex reads the records and all that they list. It returns those that can be read, without their tables of logs.
+func (v *verifier) checkIndex(ctx context.Context) (records []Record, _ error) {
+	numbers, err := v.numbers(ctx, indexFolder)
+	if err != nil {
+		return nil, err
+	} else if len(numbers) == 0 {
+		return nil, ErrNoBase
+	}
+	first, err := v.firstKept(ctx)
+	if err := v.note(err); err != nil {
+		return nil, err
+	}
+	var refs []Ref
+	number, last := first, numbers[len(numbers)-1]
+	for record, err := range v.records(ctx, first, last) {
+		if err != nil {
+			v.unreadable = number
+		} else {
+			record.Logs, refs = nil, append(refs, record.Setup.refs()...)
+			for _, run := range record.Runs {
+				refs = append(refs, run.Object)
+			}
+			records = append(records, record)
+		}
+		if number++; v.note(err) != nil {
+			return nil, err
+		}
+	}
+	if len(records) == 0 {
+		return nil, errors.Join(append(v.Problems[:min(len(v.Problems), 1)], errors.New("no record of the index can be read: is this another cluster's store?"))...)
+	}
+	v.CurrentAt = records[len(records)-1].CurrentAt
+	v.Objects += len(records)
+	return records, v.check(ctx, refs)
+}
+
+// checkBases reads every base that is kept, and returns what the wanted one's groups are to be replayed from, if it can be read.
+func (v *verifier) checkBases(ctx context.Context, records []Record, wanted uint64) (histories []*history, _ error) {
+	var refs []BaseRef
+	for _, record := range records {
+		if record.Base.Number >= records[0].Number && !slices.Contains(refs, record.Base) {
+			refs = append(refs, record.Base)
+		}
+	}
+	if newest := records[len(records)-1].Base; newest.Number == 0 {
+		return nil, ErrNoBase
+	} else if !slices.Contains(refs, newest) { // its first records are lost
+		refs = append(refs, newest)
+	}
+	at := slices.IndexFunc(refs, func(ref BaseRef) bool { return ref.Number == wanted })
+	if wanted == 0 {
+		at = len(refs) - 1
+	} else if at < 0 {
+		return nil, fmt.Errorf("the store has no base %d: `kestrel backup status` lists those that it has", wanted)
+	}
+	v.Base = refs[at]
+	for _, ref := range refs {
+		base, err := v.base(ctx, ref)
+		if err == nil {
+			err = v.checkFiles(ctx, base.files())
+			if ref == v.Base {
+				v.Audit, histories = base.Audit, v.histories(base, records)
+			}
+		}
+		if err := v.note(err); err != nil {
+			return nil, err
+		}
+	}
+	return histories, nil
+}
+
+func (v *verifier) checkFiles(ctx context.Context, files []File) error {
+	files = slices.DeleteFunc(files, func(f File) bool { return v.checked[f.Pieces] })
+	var all []Ref
+	for pieces, err := range inOrder(len(files), recordsAhead, func(i int) ([]Ref, error) { return v.pieces(ctx, files[i]) }) {
+		if all = append(all, pieces...); v.note(err) != nil {
+			return err
+		}
+	}
+	for _, file := range files {
+		v.checked[file.Pieces] = true
+	}
+	v.Objects += len(files)
+	return v.check(ctx, all)
+}
+
+// histories returns none if the logs since the base are not whole.
+func (v *verifier) histories(base *Base, records []Record) []*history {
+	byGroup := map[Group]*history{}
+	for group, g := range base.Groups {
+		byGroup[group] = &history{group: group, BaseGroup: g}
+	}
+	for _, record := range records {
+		if record.Base.Number >= v.Base.Number && record.Gap != "" {
+			v.fail(fmt.Errorf("the log since base %d has a gap: %s", v.Base.Number, record.Gap))
+			return nil
+		}
+		for _, run := range record.Runs {
+			if record.Number < v.Base.Number {
+				break
+			} else if byGroup[run.Group] == nil {
+				byGroup[run.Group] = &history{group: run.Group}
+			}
+			byGroup[run.Group].runs = append(byGroup[run.Group].runs, run)
+		}
+	}
+	if v.unreadable >= v.Base.Number {
+		v.fail(fmt.Errorf("the index since base %d is not whole", v.Base.Number))
+		return nil
+	}
+	return slices.SortedFunc(maps.Values(byGroup), func(a, b *history) int { return a.group.Compare(b.group) })
+}
+
+func (v *verifier) replayGroup(ctx context.Context, h *history) (err error) {
+	defer stopped(&err)
+	p, err := v.start(ctx, h)
+	if err != nil {
+		return err
+	}
+	defer p.Close()
+	done := Replayed{Group: h.group, From: p.at.Index, Sites: []string{}}
+	if p.saves = true; h.Closing != 0 {
+		done.Sites = []string{h.Checkpoints[0].Site.String(), h.Checkpoints[1].Site.String()}
+		if p.Audits() >= v.Audit {
+			return fmt.Errorf("its checkpoints are not from before audit %d: the validator that named it is faulty or stolen", v.Audit)
+		}
+		switch m := p.machine.(type) {
+		case shard.Replay:
+			err = v.readCut(ctx, p, m)
+		case coordinator.Replay:
+			err = v.readSupply(ctx, p, m)
+		}
+	}
+	if err == nil {
+		err = p.advance(ctx, math.MaxUint64, func() error { return nil })
+	}
+	var report health.Report
+	p.Describe(&report)
+	done.Through, done.Refused = p.at.Index, report.RefusedEntries
+	v.Groups = append(v.Groups, done)
+	return err
+}
+
+// readCut adds up a shard's view, at the first entry at which an audit could have read it.
+func (v *verifier) readCut(ctx context.Context, p *replay, s shard.Replay) error {
+	hasher, needed := v.keys.NewHasher(), slices.Contains(v.audited, p.history.group.Number)
+	err := p.advance(ctx, p.history.Closing, func() error {
+		needed = needed && !s.ReadCut(v.Audit, func(cut shard.CutRange) {
+			v.Unspent = v.Unspent.Plus(hasher.Tally(cut.Plus)).Minus(hasher.Tally(cut.Minus))
+			v.ranges[cut.Range]++
+		})
+		return nil
+	})
+	if err == nil && needed {
+		return fmt.Errorf("its log has no view of audit %d by entry %d, where the base ends", v.Audit, p.history.Closing)
+	}
+	return err
+}
+
+// readSupply adds what a coordinator minted and redeemed in the cut.
+func (v *verifier) readSupply(ctx context.Context, p *replay, c coordinator.Replay) error {
+	numbers := p.history.group.Number == protocol.AuditGroup
+	supply, _ := c.Supply(v.Audit)
+	err := p.advance(ctx, p.history.Closing, func() error {
+		if now, known := c.Supply(v.Audit); known {
+			supply = now
+		}
+		if numbers && v.audited == nil && c.Audits() == v.Audit {
+			v.audited = c.Shards()
+		}
+		return nil
+	})
+	if err == nil && numbers && v.audited == nil {
+		return fmt.Errorf("its log has no audit %d by entry %d, where the base ends: the validator that named it is faulty or stolen", v.Audit, p.history.Closing)
+	}
+	v.Minted, v.Redeemed, v.homes = v.Minted.Plus(supply.Minted), v.Redeemed.Plus(supply.Redeemed), max(v.homes, supply.Homes)
+	return err
+}
+
+func (v *verifier) balance(histories []*history) {
+	for home := range uint16(v.homes) {
+		if !slices.ContainsFunc(histories, func(h *history) bool { return h.group == Group{protocol.Coordinator, home} }) {
+			v.fail(fmt.Errorf("the store has no log of coordinator-%d, which is a home", home))
+		}
+	}
+	if r := slices.IndexFunc(v.ranges, func(count int) bool { return count != 1 }); r >= 0 {
+		v.fail(fmt.Errorf("range %d is in the cut of audit %d %d times, and not once", r, v.Audit, v.ranges[r]))
+	} else if !v.Unspent.Balances(v.Minted, v.Redeemed) {
+		v.fail(fmt.Errorf("THE CUT OF AUDIT %d DOES NOT BALANCE: it holds %s, with %d worthless coins and %d unreadable hashes; %s was minted and %s redeemed",
+			v.Audit, v.Unspent.Value.Big(), v.Unspent.Worthless, v.Unspent.Unreadable, v.Minted.Big(), v.Redeemed.Big()))
+	}
+}
