@@ -163,7 +163,7 @@ func NodeDir(node protocol.Node, generation uint64) string {
 // CheckHolder returns an error unless [Cluster.Issue] takes a role and a name.
 func CheckHolder(role protocol.Role, name string) error {
 	if role.IsNode() {
-		return fmt.Errorf("a %s is a node, and gets its credential in its host's bundle: use provider, auditor, operator or backup", role)
+		return fmt.Errorf("a %s is a node, and gets its credential in its host's bundle: use provider, auditor or operator, or else backup", role)
 	}
 	if !clustermap.CallerName.MatchString(name) {
 		return fmt.Errorf("%q is not a name: use up to 63 lower-case letters, digits and hyphens", name)
