@@ -42,7 +42,7 @@ func fixedPayments(n int) (raws [][]byte) {
 			signer = oddSigners[random.IntN(len(oddSigners))]
 		}
 		for j := range inputs {
-			p.Inputs = append(p.Inputs, money.Coin{Index: uint16(j), Output: money.Output{KeyVersion: uint8(random.IntN(400)/133), Value: uint64(outputs) << 40, Owner: owner(signer)}})
+			p.Inputs = append(p.Inputs, money.Coin{Index: uint16(j), Output: money.Output{KeyVersion: uint8(random.IntN(400) / 133), Value: uint64(outputs) << 40, Owner: owner(signer)}})
 			source.Read(p.Inputs[j].Payment[:])
 		}
 		for range outputs {
