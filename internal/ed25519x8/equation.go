@@ -49,6 +49,9 @@ type Equation struct {
 	uses      uint
 }
 
+// Len returns how many of the [MaxEquationClaims] are taken up.
+func (e *Equation) Len() int { return e.claims }
+
 // Add decodes claims, which is two fifths of the work. Each call takes up a multiple of eight of the [MaxEquationClaims].
 func (e *Equation) Add(claims []Claim) {
 	if e.claims == 0 && len(claims) > 0 {

@@ -220,3 +220,4 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [305](305-a-flap-keeps-step-with-all-five.md) | A link that flaps in step with a replica's frames keeps all five from electing | mended |
 | [326](326-simulator-seldom-reached-three-planted-bugs.md) | The simulator seldom reached three of its planted bugs | mended |
 | [380](380-one-survey-refuses-a-sound-move.md) | One misleading survey refused a sound move | mended |
+| [420](420-flipped-count-passes-a-forgery.md) | One flipped bit in a count passed a forgery | mended |
