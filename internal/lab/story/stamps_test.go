@@ -287,12 +287,13 @@ func TestTrapD19AStolenShardReplicaHidesMoneyFromNoAudit(t *testing.T) {
 	for lost := range 2 {
 		for site := range protocol.Site(protocol.Sites - 2*lost) {
 			thief := protocol.Node{Role: protocol.Shard, Group: layout.ShardOf(&coin), Site: site}
+			earlier := lies
 			result := r.auditBeside(thief, func(_ protocol.Node, m protocol.Message) {
 				if view, is := m.(*protocol.View); is && view.From <= part && part < view.To {
 					view.Minus, lies = append(view.Minus, coin[:]...), lies+1
 				}
 			})
-			if result.Balanced() || result.Unspent.Value.Lo != 1000+1e6 {
+			if result.Balanced() || result.Unspent.Value.Lo != 1000+1e6 || lies > earlier && result.Doubt == "" {
 				t.Errorf("beside %s, with %d sites lost, the audit finds %+v", thief, 2*lost, result)
 			}
 		}
