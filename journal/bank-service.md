@@ -24,6 +24,19 @@ Every payment now asks two sites for its outcome after the first answer, which a
 
 `--dry-run`, `--all` and `keygen --encrypt` are off because they change what a command does, and have no gain to measure.
 
+## The runs
+
+Each was run once, on three cores with AVX-512 IFMA, while other work had the rest of the machine and its disk.
+
+| run | result |
+|---|---|
+| `BenchmarkWalletAlone`, 50,000 owners, 160,000 payments, no HTTP or cluster | 6,065 a second. The one thread that commits took about 55 µs of CPU for each. The store grew by 937 bytes for each, and the mirror by 2,072. It opened in 6 ms. |
+| `BenchmarkService` on `reference`, 20,000 owners, with the cluster and the load on the same cores: payrolls | 20,000 in 2.8 s, and 200,000 in 10.5 s. |
+| the same: starting until the first answer, and a statement of three lines | 0.2 to 0.7 s, also after a kill; 2 ms. |
+| the same: 1,500 payments a second for 6 s | **Overloaded:** p99 1.7 s, and 30 over 2 s. With two sites gone, p99 6.3 s, and 6,968 over 2 s. The service took about 1 ms of CPU for each, its start included. |
+
+So 10,000 a second on eight cores, two seconds without two sites, and a million owners have not been shown. In the short runs the store grew by 2.2 to 2.8 KB for each payment, probably because its log and spare pages grow first.
+
 ## What failed
 
 The first version let a change take the lock on the lines after it had chosen its layers of the backlog. It then missed newer layers, and 2,000 updates counted to 1,801. `TestUpdatesOfDifferentPartsLoseNothing` found that.

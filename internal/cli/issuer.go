@@ -123,7 +123,7 @@ func checkNewOrder(path string) error {
 	dir, name := filepath.Split(path)
 	temp, err := os.CreateTemp(dir+".", name+".*.tmp") // as [wallet.Order.Save] will
 	if err != nil {
-		return fmt.Errorf("choose another name or directory for the file: %w", err)
+		return fmt.Errorf("choose another name or directory for the order: %w", err)
 	}
 	temp.Close()
 	return os.Remove(temp.Name())

@@ -135,7 +135,10 @@ var outcomeColumns = []string{"line", "address", "amount", "reference", "outcome
 func checkOutcomesFile(path string) error {
 	text, err := readText(path)
 	if errors.Is(err, os.ErrNotExist) {
-		return checkNewOrder(path)
+		if err := errors.Unwrap(checkNewOrder(path)); err != nil {
+			return fmt.Errorf("choose another file with --out: %w", err)
+		}
+		return nil
 	} else if err == nil && !strings.HasPrefix(text, strings.Join(outcomeColumns, ",")) {
 		return fmt.Errorf("%s exists, and is not a file of outcomes: choose another with --out", path)
 	}
