@@ -27,7 +27,7 @@ func TestABaseCountsOnlyOnceTheLogsAreStoredBeyondItsAudit(t *testing.T) {
 		base := must(r.reader().base(context.Background(), r.newest().Base))
 		for _, h := range r.wantWhole() {
 			if a, b := h.Checkpoints[0], h.Checkpoints[1]; h.Closing < base.Audit || base.Audit < max(a.At.Index, b.At.Index) || a.Site == b.Site || a.Site == 4 || b.Site == 4 {
-				t.Errorf("%s has checkpoints of %s at %d and %s at %d, an audit at %d, and closes at %d", h.group, a.Site, a.At.Index, b.Site, b.At.Index, base.Audit, h.Closing)
+				r.t.Errorf("%s has checkpoints of %s at %d and %s at %d, an audit at %d, and closes at %d", h.group, a.Site, a.At.Index, b.Site, b.At.Index, base.Audit, h.Closing)
 			}
 		}
 		time.Sleep(5 * second)
@@ -35,7 +35,7 @@ func TestABaseCountsOnlyOnceTheLogsAreStoredBeyondItsAudit(t *testing.T) {
 		r.wantTrouble("")
 		r.set(func() {
 			if kept := r.kept[firstShard.at(2)]; kept > r.newest().Logs[firstShard].Last.Index || kept+30 < r.applied() {
-				t.Errorf("a replica at entry %d is told to keep what follows %d", r.applied(), kept)
+				r.t.Errorf("a replica at entry %d is told to keep what follows %d", r.applied(), kept)
 			}
 		})
 	})
@@ -52,11 +52,11 @@ func TestShippingStaysUnderFiveSecondsBehindWhileTwoSitesVanish(t *testing.T) {
 			r.wantCurrent()
 		}
 		if r.wantWhole(); !r.newest().Base.At.After(vanishedAt) {
-			t.Error("three sites gave no base")
+			r.t.Error("three sites gave no base")
 		}
 		r.set(func() { r.silent = protocol.SetOf(0, 1, 2) })
 		if time.Sleep(15 * second); r.status().BehindMS < 12000 {
-			t.Errorf("with two sites, which may be cut off from the rest, it claims to be %d ms behind", r.status().BehindMS)
+			r.t.Errorf("with two sites, which may be cut off from the rest, it claims to be %d ms behind", r.status().BehindMS)
 		}
 	})
 }
@@ -85,14 +85,14 @@ func TestAGapRaisesAnAlarmAndBringsANewBase(t *testing.T) {
 			time.Sleep(second / 10)
 		}
 		if _, err := r.problems(r.reader()); err == nil || !strings.Contains(err.Error(), "dropped entries") {
-			t.Errorf("with a gap since the only base, a check gives %v", err)
+			r.t.Errorf("with a gap since the only base, a check gives %v", err)
 		}
 		for len(r.status().Troubles) == 0 && r.newest().Base == old {
 			time.Sleep(second / 10)
 		}
 		r.wantTrouble("dropped entries")
 		if time.Sleep(10 * second); r.newest().Base == old {
-			t.Error("there is no new base")
+			r.t.Error("there is no new base")
 		}
 		r.wantWhole()
 		r.wantTrouble("dropped entries")
@@ -110,7 +110,7 @@ func TestAStoreThatIsFullOrHangsRaisesAnAlarmAndLosesNothing(t *testing.T) {
 		r.wantTrouble("no space")
 		r.store.setHook(func(ctx context.Context, _ string) (bool, error) { <-ctx.Done(); return true, ctx.Err() })
 		if time.Sleep(15 * second); r.status().BehindMS < 15000 {
-			t.Errorf("it says that it is %d ms behind", r.status().BehindMS)
+			r.t.Errorf("it says that it is %d ms behind", r.status().BehindMS)
 		}
 		r.store.setHook(nil)
 		time.Sleep(storeTimeout + 5*second)
@@ -139,7 +139,7 @@ func TestShippingCanBeKilledAtEveryWrite(t *testing.T) {
 			}
 			kill()
 			if _, err := r.problems(r.reader()); err != nil && !errors.Is(err, ErrNoBase) {
-				t.Fatalf("killed at write %d: %v", write/2, err)
+				r.t.Fatalf("killed at write %d: %v", write/2, err)
 			}
 			r.store.setHook(nil)
 			kill = r.ship(time.Hour)
@@ -166,7 +166,7 @@ func TestEveryMissingOrAlteredObjectIsNamed(t *testing.T) {
 				}
 				// Without its last record, an index is that of a backup which stopped a moment before.
 				if _, err := r.problems(reader); (err == nil || !strings.Contains(err.Error(), name)) && (name != last || altered != nil) {
-					t.Errorf("with %d of the %d bytes of %s, a check gives %v", len(altered), len(content), name, err)
+					r.t.Errorf("with %d of the %d bytes of %s, a check gives %v", len(altered), len(content), name, err)
 				}
 			}
 		}
@@ -186,7 +186,7 @@ func TestDamageRaisesAnAlarmAndTheNextBaseSharesNoDamagedFile(t *testing.T) {
 		time.Sleep(20 * second)
 		r.wantTrouble("it is missing")
 		if bases := must(r.reader().Bases(context.Background(), r.newest())); len(bases) != 2 {
-			t.Errorf("there are %d bases", len(bases))
+			r.t.Errorf("there are %d bases", len(bases))
 		}
 		must(Prune(context.Background(), r.reader(), r.credential, time.Now()))
 		r.wantWhole()
@@ -198,7 +198,7 @@ func TestAFileIsFetchedOnceButNeverTakenOnOneSitesWordForAnother(t *testing.T) {
 		kill := r.ship(2 * second)
 		time.Sleep(30 * second)
 		if kill(); r.fetched["volume-1-to-2"] != 2 {
-			t.Errorf("the two groups' volumes were fetched %d times", r.fetched["volume-1-to-2"])
+			r.t.Errorf("the two groups' volumes were fetched %d times", r.fetched["volume-1-to-2"])
 		}
 
 		// A thief's file, with the name and checksum of the true one, is in the last base.
@@ -206,7 +206,7 @@ func TestAFileIsFetchedOnceButNeverTakenOnOneSitesWordForAnother(t *testing.T) {
 		forged := Ref{1, Sum{1}}
 		files := newCopier(r.shipper(), &Base{Groups: map[Group]BaseGroup{firstShard: {Checkpoints: [2]Checkpoint{{Site: 0, Files: []File{{h.Blobs[0], forged}}}}}}})
 		if cp := must(files.copyCheckpoint(context.Background(), hostOf(firstShard, 1), h, 99)); cp.Files[0].Pieces == forged {
-			t.Error("the checkpoint of site b has the file that site a gave")
+			r.t.Error("the checkpoint of site b has the file that site a gave")
 		}
 	})
 }
@@ -217,8 +217,8 @@ func TestPruningSparesWhatABaseUnderWaySharesAndCanBeKilled(t *testing.T) {
 		time.Sleep(6 * second)
 		for range 60 {
 			time.Sleep(second / 3)
-			if pruned := must(Prune(context.Background(), r.reader(), r.credential, time.Now())); len(pruned.Kept) != 1 {
-				t.Fatalf("it kept %v", pruned.Kept)
+			if pruned, err := Prune(context.Background(), r.reader(), r.credential, time.Now()); err != nil || len(pruned.Kept) != 1 {
+				r.t.Fatalf("it kept %v: %v", pruned.Kept, err)
 			}
 			r.wantWhole()
 		}
@@ -229,7 +229,7 @@ func TestPruningSparesWhatABaseUnderWaySharesAndCanBeKilled(t *testing.T) {
 		whole := r.store.clone()
 		removable := must(Prune(context.Background(), r.reader(), nil, time.Now())).Removed
 		if removable == 0 || len(r.store.objects) != len(whole.objects) {
-			t.Fatalf("a dry run would remove %d objects, and has left %d of %d", removable, len(r.store.objects), len(whole.objects))
+			r.t.Fatalf("a dry run would remove %d objects, and has left %d of %d", removable, len(r.store.objects), len(whole.objects))
 		}
 		for changes := int64(0); changes < int64(removable); changes += 1 + changes {
 			var made atomic.Int64
@@ -241,13 +241,13 @@ func TestPruningSparesWhatABaseUnderWaySharesAndCanBeKilled(t *testing.T) {
 				return true, nil
 			})
 			if _, err := Prune(context.Background(), r.reader(), r.credential, time.Now()); err == nil {
-				t.Fatal("it was not killed")
+				r.t.Fatal("it was not killed")
 			}
 			r.wantWhole()
 			r.store.setHook(nil)
 			must(Prune(context.Background(), r.reader(), r.credential, time.Now()))
 			if r.wantWhole(); len(r.store.objects) != len(whole.objects)-removable+1 {
-				t.Errorf("killed after %d changes and run again, it leaves %d objects of %d", changes, len(r.store.objects), len(whole.objects))
+				r.t.Errorf("killed after %d changes and run again, it leaves %d objects of %d", changes, len(r.store.objects), len(whole.objects))
 			}
 		}
 
@@ -255,7 +255,7 @@ func TestPruningSparesWhatABaseUnderWaySharesAndCanBeKilled(t *testing.T) {
 		lost := must(r.reader().pieces(context.Background(), must(r.reader().base(context.Background(), r.newest().Base)).files()[0]))[0].String()
 		delete(r.store.objects, lost)
 		if _, err := Prune(context.Background(), r.reader(), r.credential, time.Now()); err == nil || !strings.Contains(err.Error(), lost) || len(r.store.objects) != len(whole.objects)-1 {
-			t.Errorf("with the newest base damaged, it gives %v and leaves %d objects of %d", err, len(r.store.objects), len(whole.objects))
+			r.t.Errorf("with the newest base damaged, it gives %v and leaves %d objects of %d", err, len(r.store.objects), len(whole.objects))
 		}
 	})
 }
@@ -269,7 +269,7 @@ func TestAStoreTakesOneBackupOfOneCluster(t *testing.T) {
 		second := r.ship(time.Hour)
 		time.Sleep(time.Minute)
 		if errs := []error{first(), second()}; (errs[0] == nil) == (errs[1] == nil) || !strings.Contains(errors.Join(errs...).Error(), "another backup") {
-			t.Errorf("two backups in one store end with %v", errs)
+			r.t.Errorf("two backups in one store end with %v", errs)
 		}
 		r.wantWhole()
 	})
@@ -278,7 +278,7 @@ func TestAStoreTakesOneBackupOfOneCluster(t *testing.T) {
 		kill := r.ship(time.Hour)
 		time.Sleep(6 * second)
 		if err := kill(); err == nil || !slices.Equal(slices.Sorted(maps.Keys(r.store.objects)), slices.Sorted(maps.Keys(other.objects))) {
-			t.Errorf("a backup in another cluster's store ends with %v", err)
+			r.t.Errorf("a backup in another cluster's store ends with %v", err)
 		}
 	})
 }
@@ -293,10 +293,10 @@ func TestGroupsThatComeAndGoAreShippedFromTheirStartToTheirEnd(t *testing.T) {
 			time.Sleep(second / 10)
 		}
 		if histories := r.wantWhole(); r.newest().Base != old || len(histories) != 3 || histories[2].runs[0].After != storage.Origin {
-			t.Fatalf("the first base has %d histories", len(histories))
+			r.t.Fatalf("the first base has %d histories", len(histories))
 		}
 		if time.Sleep(10 * second); r.wantWhole()[2].Closing == 0 {
-			t.Error("no base has the shard that was added")
+			r.t.Error("no base has the shard that was added")
 		}
 
 		r.setShards(1)
@@ -305,10 +305,10 @@ func TestGroupsThatComeAndGoAreShippedFromTheirStartToTheirEnd(t *testing.T) {
 			time.Sleep(second / 10)
 		}
 		if newest := r.newest(); newest.Logs[firstShard].Last.Index < removedAt || newest.Gap != "" {
-			t.Errorf("a shard was removed at entry %d, and its log is %+v; the gap is %q", removedAt, newest.Logs[firstShard], newest.Gap)
+			r.t.Errorf("a shard was removed at entry %d, and its log is %+v; the gap is %q", removedAt, newest.Logs[firstShard], newest.Gap)
 		}
 		if time.Sleep(10 * second); len(r.wantWhole()) != 2 {
-			t.Error("the newest base has the shard that was removed")
+			r.t.Error("the newest base has the shard that was removed")
 		}
 
 		kill()
