@@ -35,7 +35,7 @@ func TestValidatorsComeToShareEachBatchWithoutWaiting(t *testing.T) {
 		return true
 	}
 	c.Run(time.Second)
-	if want := int(time.Second / interval); batches < want*9/10 || batches > want+1 || longestWait > interval/10 {
+	if want := int(time.Second / interval); batches < want*9/10 || batches > want+1 || longestWait > 2*time.Millisecond {
 		t.Errorf("%d batches in a second, want %d; a Submit waited up to %v", batches, want, longestWait)
 	}
 }
