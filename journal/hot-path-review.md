@@ -14,6 +14,57 @@ Tests that compare columns with single steps use the new code on both sides. So 
 
 Nothing differed.
 
+The author's three fuzz targets, for the equation, the lanes of SHA-256 and payments in company, each ran for 30 seconds on three cores. That is about 15,000 inputs for the first and the last.
+
 ## What was found
 
 - [Bug 420](bugs/420-flipped-count-passes-a-forgery.md): one flipped bit in a count passed a forgery.
+- One test's bound had doubled along with the batch interval, and no test lost two sites without a rating any more. Both have their old forms again.
+
+We found no loss, and no wrong answer on a sound machine.
+
+## Signatures and hashes, by reading
+
+- The coefficients come from the operating system, after the claims are fixed, and afresh for each equation. An empty lane holds a true claim.
+- The factor 8 is applied to the sum, so points of small or mixed order count as they do alone. An s that is too large, or a point off the curve, fails the equation before it is summed.
+- `addWindows` takes `maxTerms` to mean "no more digits". A full equation has just that many terms, but eight of them always have a zero digit, so no end is that large.
+- The shortcut in `findSignature` would change a verdict if signatures could be out of order. That is refused first.
+- One forgery in 16,384 signatures takes the equation's gain from all providers at a worker. The forger pays only for its own payment.
+  But the cost is then what every signature cost before the equation, and a failed equation wastes at most about 5% more. So we left it, as a known issue.
+
+## Columns, by reading
+
+- A share is held early only if none of its hashes comes earlier in its group, and reservations go by whole hashes. So no earlier share can change its vote.
+- A Resolve frees its locks before it returns, and so before any Prepare of the same entry.
+- The table counts every step that can move a bucket: a new index, and a new page while its pool is on the heap.
+- The checks on memory are as strong as before, with one exception. If a bit flips in a held share's hash and the share is then kept, the state is right, and nothing notices.
+  Before, a lock stayed behind and the digest showed it. That hash can still spoil one replica's view for one audit, which now reads each part at two sites.
+
+## Direct writes
+
+No test had cut the power under a replica's log on a real file system: the simulator's disk knows nothing of direct writes. Two new ones do, in the step `privileged`.
+
+| | ext4 | XFS | btrfs |
+|---|---|---|---|
+| 40 power cuts amid appends of up to 1.3 MB | nothing lost | nothing lost | nothing lost |
+| the disk fills 8 times | a clear error, and nothing lost | the same | the same |
+
+With the log's sync taken out, the first test fails at its first cut. A third test appends on ramfs, which refuses direct writes. CI cuts the power of ext4 alone, and `-filesystem` chooses another.
+The cut stops the file system, and not the device. So it does not show that a device's own cache is flushed, which `fdatasync` does as before.
+
+## Flow control and leadership, by reading alone
+
+- An inherited payment whose attempt has failed is admitted again as a first attempt, with no hashes in the log. The ledger still holds it as waiting, so it cannot expire or get a second outcome.
+  A later leader treats it as any first attempt. "Undecided" is said of it only after this leader has seen the predecessor's attempt fail. Without a copy it is withdrawn, and by then it holds no coin.
+- Every flight lands before its batch can finish, so no window leaks. An empty path always has room.
+- A request for a pre-vote now raises the term to the candidate's own, as its heartbeat would. A term of zero is refused when it is decoded, and the limit on terms applies.
+- A follower that has granted a pre-vote drops its leader's entries for a round trip, which is the same as losing them.
+- The end of the log is offered sooner. Only the sender's rule has changed, and an offer could always arrive at any time.
+- Package `rejoin`, and the counting of votes and acknowledgements, are unchanged.
+
+## Not tried
+
+- Any processor but this one, and the assembly of the field arithmetic, which has not changed.
+- A device that fails a direct write, or loses its cache.
+- Old checkpoints beyond those in `internal/lab/released`. The new loaders were read against the old ones.
+- Whole clusters under load, and any timing.

@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -39,12 +40,17 @@ func newRealDisk(t *testing.T) realDisk {
 	d := realDisk{filepath.Join(t.TempDir(), "image"), t.TempDir()}
 	run(t, "truncate", "--size=320M", d.image)
 	run(t, "mkfs."+*fileSystem, "-q", d.image)
-	run(t, "mount", "-o", "loop", d.image, d.path)
+	d.mount(t, "-o", "loop", d.image)
+	return d
+}
+
+// mount mounts a new file system until the test ends, and gives it an empty log.
+func (d realDisk) mount(t *testing.T, arguments ...string) {
+	run(t, slices.Concat([]string{"mount"}, arguments, []string{d.path})...)
 	t.Cleanup(func() { unix.Unmount(d.path, unix.MNT_DETACH) })
 	dir := must(storage.OpenDir(d.path))
 	defer dir.Close()
 	check(t, storage.CreateLog(dir, storage.Owner{}, storage.Origin))
-	return d
 }
 
 // cutPower stops the file system at once. It loses whatever has not reached the device.
@@ -147,4 +153,17 @@ func TestALargeAppendToAFullDiskFailsAndSpoilsNothing(t *testing.T) {
 	}
 	check(t, ballast.Truncate(0))
 	d.reopen(t, after, saved, func(*storage.Log) {})
+}
+
+func TestLargeAppendsAreKeptWhereDirectWritesAreRefused(t *testing.T) {
+	d := realDisk{path: t.TempDir()}
+	d.mount(t, "-t", "ramfs", "none")
+	if _, err := os.OpenFile(filepath.Join(d.path, "probe"), os.O_CREATE|os.O_WRONLY|unix.O_DIRECT, 0o600); err == nil {
+		t.Skip("this kernel's ramfs takes direct writes")
+	}
+	saved, left := storage.Origin.Index, 20
+	d.reopen(t, saved, saved, func(log *storage.Log) {
+		saved = must(appendWhile(log, func() bool { left--; return left > 0 }))
+	})
+	d.reopen(t, storage.Origin.Index, saved, func(*storage.Log) {})
 }
