@@ -15,6 +15,8 @@ Tests that compare columns with single steps use the new code on both sides. So 
 Nothing differed.
 
 The author's three fuzz targets, for the equation, the lanes of SHA-256 and payments in company, each ran for 30 seconds on three cores. That is about 15,000 inputs for the first and the last.
+The second failed at the moment when its time ran out, and saved no input. We had not kept its message. Go's fuzzer has a known race at its deadline, which fits.
+With a count in place of a time, as in CI, it passed its saved inputs and 500,000 more.
 
 ## What was found
 
