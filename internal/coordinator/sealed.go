@@ -33,25 +33,33 @@ type read struct {
 }
 
 func (in *intake) readSealed(ref protocol.Ref, w waiter) {
-	if len(in.reads) >= in.Limits.DiskReads {
+	queue := &in.reads
+	if in.ledger.outcomes.InVolume(ref) {
+		queue = &in.volumeReads
+	}
+	if len(*queue) >= in.Limits.DiskReads {
 		in.reply(w, ref.Tag, protocol.Overloaded)
 		return
 	}
 	r := read{waiter: w, do: in.ledger.outcomes.Read(ref)}
 	r.tag.Set(ref.Tag)
-	in.reads = append(in.reads, r)
+	*queue = append(*queue, r)
 }
 
-// startReads hands the oldest reads to jobs.
+// startReads hands the oldest reads to jobs. Volumes get only one, since they may be in an archive that is slow or hangs.
 func (in *intake) startReads() {
-	for ; in.readers < maxReaders && len(in.reads) > 0; in.readers++ {
-		n := min(len(in.reads), readsPerJob)
-		in.startReader(in.reads[:n])
-		in.reads = in.reads[n:]
+	if in.readers < maxReaders && !in.readingVolumes && len(in.volumeReads) > 0 {
+		in.readingVolumes = true
+		in.startReader(&in.volumeReads, func() { in.readingVolumes = false })
+	}
+	for in.readers < maxReaders && len(in.reads) > 0 {
+		in.startReader(&in.reads, func() {})
 	}
 }
 
-func (in *intake) startReader(reads []read) {
+func (in *intake) startReader(queue *[]read, done func()) {
+	reads := (*queue)[:min(len(*queue), readsPerJob)]
+	*queue, in.readers = (*queue)[len(reads):], in.readers+1
 	in.out.Work = append(in.out.Work, statemachine.Work{
 		Run: func() {
 			for i := range reads {
@@ -62,6 +70,7 @@ func (in *intake) startReader(reads []read) {
 		},
 		Done: func() {
 			in.readers--
+			done()
 			for _, r := range reads {
 				in.reply(r.waiter, r.tag.Get(), in.answerFrom(r))
 			}
@@ -75,6 +84,8 @@ func (in *intake) answerFrom(r read) protocol.Answer {
 	switch {
 	case errors.Is(r.err, outcome.ErrChanged):
 		in.out.Wrong = r.err
+		return protocol.Unavailable
+	case errors.Is(r.err, storage.ErrAway):
 		return protocol.Unavailable
 	case r.err != nil:
 		// A save may have bound the file into a volume and removed it, which is no damage.

@@ -85,7 +85,7 @@ func (b *backupSource) ReadPiece(ctx context.Context, backup string, blob storag
 	}
 	dir, err := borrow(b, func(r replicaRole, l directory.Lender) (storage.FS, error) {
 		r.loop.Go(func() { <-ctx.Done() }, func() {}) // as a long job, the request does not share the loop's thread
-		return r.dir, l.Renew(backup, blob)
+		return r.files, l.Renew(backup, blob)
 	})
 	if err != nil {
 		return err

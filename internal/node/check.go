@@ -48,6 +48,9 @@ func Check(options Options) (found Checked, err error) {
 	if found.Anchors, err = n.checkAnchorPlace(found.DataDir); err != nil {
 		return found, err
 	}
+	if _, err := n.Cluster.ArchiveFolder(n.Self); err != nil {
+		return found, err
+	}
 	for range checkTries {
 		dir := storage.OpenReadOnly(found.DataDir)
 		*found.State, err = roles.Replay(dir, config)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 
+	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/wire"
 	"kestrel.example/kestrel/internal/replica/storage"
 )
@@ -27,6 +28,12 @@ const (
 
 // IsVolume reports whether a sealed file is a volume, rather than one bucket.
 func IsVolume(blob storage.Blob) bool { return strings.HasPrefix(blob.Label, volumePrefix) }
+
+// InVolume reports whether [Store.Read] would search a volume for a payment.
+func (s *Store) InVolume(ref protocol.Ref) bool {
+	i, sealed := s.findSealed(s.bucketOf(ref.Expiry))
+	return sealed && IsVolume(s.sealed[i].Blob)
+}
 
 // volumeFront returns all that comes before the buckets in their volume.
 func volumeFront(buckets []sealedBlob) []byte {

@@ -31,7 +31,8 @@ func (d *Directory) Inspect() (Machine, Contents, error) {
 	}
 	lacks := func(blob storage.Blob) bool {
 		_, found := slices.BinarySearch(names, blob.Name())
-		return !found
+		_, moved := slices.BinarySearch(names, blob.Name()+storage.ArchivedSuffix)
+		return !found && !moved
 	}
 	c, err := read(dir, cfg)
 	switch {

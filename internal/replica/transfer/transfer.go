@@ -239,7 +239,7 @@ func (f *Fetcher) check(wanted *download) {
 	}, func() {
 		f.checking, wanted.recheck = false, false
 		switch {
-		case err == nil:
+		case err == nil, errors.Is(err, storage.ErrAway): // which a copy would not mend
 			f.remove(func(other *download) bool { return other == wanted })
 		case !wanted.missing && slices.Contains(f.downloads, wanted):
 			f.cfg.Log.Error("a file is missing or damaged: asking the peers for it", "damage", err)

@@ -1,0 +1,79 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"kestrel.example/kestrel/internal/ops/cluster"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/replica/storage"
+)
+
+func archiveCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "archive DIR",
+		Short: "Have this host's coordinators move old outcomes to a cheaper file system",
+		Long: `Set the archive_dir of the coordinators whose directories are beside the cluster file, and make a folder for each in DIR.
+Stop them, run this on their host, and start them again. Outcomes begin to move once the last upgrade is finalised.
+A coordinator whose folder is new fetches from its peers whatever its earlier one held, unless you copy that first.`,
+		Example: "  kestrel archive /mnt/archive --cluster /var/lib/kestrel/cluster.toml --systemd",
+		Args:    cobra.ExactArgs(1),
+	}
+	path, units, out := addClusterFlag(cmd), addUnitFlags(cmd), addPrinter(cmd)
+	name := cmd.Flags().String("name", "", "change only this replica, like coordinator-0-a")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		dir := filepath.Clean(strings.TrimSpace(args[0]))
+		if info, err := os.Stat(dir); !filepath.IsAbs(dir) || err != nil || !info.IsDir() {
+			return fmt.Errorf("%+q is not the absolute path of a directory: mount the archive, or make the directory", args[0])
+		}
+		c, err := cluster.Load(*path)
+		if err := cmp.Or(err, units.check()); err != nil {
+			return err
+		}
+		replicas := slices.DeleteFunc(c.NodesHere(), func(n protocol.Node) bool {
+			return n.Role != protocol.Coordinator || *name != "" && *name != n.String()
+		})
+		if len(replicas) == 0 {
+			return fmt.Errorf("%s has no such coordinator: run this on the coordinators' host, and check --cluster and --name", filepath.Join(c.Dir(), "nodes"))
+		}
+		stopped, err := holdStopped(c, replicas)
+		if err != nil {
+			return fmt.Errorf("nothing has changed: %w", err)
+		}
+		defer stopped.release()
+		if err := stopped.each(func(n protocol.Node, host string) error {
+			if err := makeArchiveFolder(c, n, dir); err != nil {
+				return err
+			}
+			if err := c.SetArchive(n, dir); err != nil {
+				return err
+			}
+			return units.write(c, n, host)
+		}); err != nil {
+			return fmt.Errorf("%w: mend that, and run the command again", err)
+		}
+		next := "Start them again. Under systemd, first run this with --systemd, since their units must let them write there."
+		if units.wanted {
+			next = "Install the units in " + filepath.Join(c.Dir(), "systemd") + ", run `systemctl daemon-reload`, and start them again."
+		}
+		return out.print(map[string]any{"archive_dir": dir, "nodes": replicas}, "The archive of %s is now in %s. %s", plural(len(replicas), "replica"), dir, next)
+	}
+	return cmd
+}
+
+// makeArchiveFolder gives the folder to the owner of the replica's directory, so root may run the command.
+func makeArchiveFolder(c *cluster.Cluster, replica protocol.Node, dir string) error {
+	folder := c.ArchiveFolderIn(dir, replica)
+	home, homeErr := os.Stat(filepath.Dir(c.DataDir(replica)))
+	if err := errors.Join(homeErr, storage.MakeDir(folder)); err != nil || storage.OwnerOf(home) == os.Geteuid() {
+		return err
+	}
+	return os.Chown(folder, storage.OwnerOf(home), -1)
+}

@@ -1,0 +1,68 @@
+package story
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/internal/coordinator"
+	"kestrel.example/kestrel/internal/node/roles"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/replica/storage"
+)
+
+// An awayDir is a directory whose volumes have their sizes, but cannot be read while the archive is away.
+type awayDir struct {
+	storage.FS
+	away *bool
+}
+
+type awayFile struct{ storage.File }
+
+func (d awayDir) Open(name string) (storage.File, error) {
+	file, err := d.FS.Open(name)
+	if err == nil && *d.away && strings.HasPrefix(name, "volume-") && strings.HasSuffix(name, storage.BlobSuffix) {
+		return awayFile{file}, nil
+	}
+	return file, err
+}
+
+func (awayFile) ReadAt([]byte, int64) (int, error) { return 0, storage.ErrAway }
+
+func TestAnArchiveThatIsAwayGivesTryAgainAndIsNotFetched(t *testing.T) {
+	r := newClusterWith(t, roles.Config{Coordinator: coordinator.Limits{BucketSeconds: 1, VolumeBuckets: 2}})
+	old := r.swap(r.coins[1:2], coins{r.coin(100)})
+	r.expect(old, protocol.Confirmed)
+	home := protocol.Node{Role: protocol.Coordinator, Group: layout.HomeOf(&old.Tag)}
+	save := func(times int) {
+		for range times {
+			r.expect(r.swapAt(home), protocol.InputAbsent)
+			r.World.Run(30 * time.Second)
+		}
+	}
+	save(10)
+
+	away := true
+	r.mount = func(dir storage.FS) storage.FS { return awayDir{dir, &away} }
+	r.Filter = func(_, _ protocol.Node, frame []byte) bool {
+		if protocol.KindOf(frame) == protocol.KindRaftBulk && strings.Contains(string(frame), "volume-") {
+			t.Error("a volume is being fetched")
+		}
+		return true
+	}
+	r.Host(home).Kill()
+	if err := r.Host(home).Start(); err != nil {
+		t.Fatal(err)
+	}
+	if !r.RunUntil(2*time.Minute, func() bool { return r.member(home).Leads() }) {
+		t.Fatal("the first site does not lead again")
+	}
+	r.expect(old, protocol.Unavailable)
+	before := r.member(home).Report().Coordinator.SealedBytes
+	save(5) // in which the scrub also meets the volumes
+	if report := r.member(home).Report(); !report.Ready || report.Coordinator.SealedBytes <= before {
+		t.Errorf("ready is %t, and %d bytes were sealed before and %d after", report.Ready, before, report.Coordinator.SealedBytes)
+	}
+	away = false
+	r.expect(old, protocol.Confirmed)
+}

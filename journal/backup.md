@@ -1,0 +1,33 @@
+# Shipping a backup, and the archive of old outcomes
+
+2027-01-08. The five replicas were the only copies, and sealed outcomes fill every coordinator's disk by 147 GB a day. [The review](restore-review.md) of the design
+says what shipping must store. This is what was built of it, and where that differs. The restore is not built.
+
+## Choices
+
+| question | chosen | rejected, and why |
+|---|---|---|
+| How do files outlast a copy (B15)? | The directory keeps a lent checkpoint's files out of its sweep, for two minutes after each read. | Opening them all takes a descriptor for each of thousands of volumes. Hard links need a second directory, which `storage.FS` lacks. |
+| What is an object? | A piece of 4 MiB, or a run of up to 8 MiB. A file is a list of its pieces' SHA-256. | Whole files of up to 4 GiB need streams, multipart uploads and timeouts that follow progress. With 0.1% loss one connection carries under 1 MB/s by Mathis's formula, so pieces must go side by side anyway. |
+| How does pruning spare a base under way (B16)? | Each name begins with the number of the index record at which its work began. New work uses only new names and those of the newest base. | With names of content alone, a backup can store an object again just before `prune` deletes it. A grace period would rest on two hosts' clocks, and a lock can be left behind. |
+| Which records does a base need? | It asks for checkpoints later than what is stored, so it needs only records from its own number on. | A quiet group's checkpoint may be days old, and pruning would have to keep the whole index back to it. |
+| When is the audit run? | After the copies. A site that fails is then replaced by another. | An audit just after borrowing shortens a replay by minutes, but any failed copy needs a new audit. |
+| Who has an alarm when the backup is dead? | Replicas of the map save the names of backups that have spoken, until those are revoked. | Memory alone turns a dead backup into one "never begun" at the next restart. A command to the map would need a majority, and a level. |
+| Which site is believed? | The second highest applied index, the third lowest start of the log, and the second freshest report. | The extremes, which one stolen replica chooses. |
+
+A file's name has a checksum that a thief can forge. So a stored file stands for another site's only once that site has given the same SHA-256, or two have.
+`verify` compares a keyed sum of SHA-256 over a shard's coins, and the SHA-256 of each bucket of outcomes, wherever a replica has it.
+
+The first version ended the alarm for a gap with the next base. In a test that came within two seconds, and the alarm was never shown. It now lasts two minutes at least.
+
+## The archive
+
+The setting is in the replica's own directory, as that for anchors is, so no cluster file gains a key. A volume is still bound on the main disk, and moves afterwards.
+It leaves a stub with its size. A start and a sweep then touch only the main disk, and a read that hangs is left behind after three seconds.
+Writing volumes straight to the archive was rejected, since binding is part of a checkpoint, and any error of a write stops the process.
+A probe tells a bad file, which is fetched again, from a bad archive, which is not.
+
+## Figures
+
+Two cores with IFMA, shared by all the nodes, the load, the backup and a compiler: `kestrel-lab bench --local --workload payday --rate 1000 --duration 9s --change backup`.
+The first base took 6 s, and `verify` replayed it and balanced. No answer was wrong. Waits on so crowded a machine say nothing.
