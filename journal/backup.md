@@ -20,6 +20,8 @@ A file's name has a checksum that a thief can forge. So a stored file stands for
 
 The first version ended the alarm for a gap with the next base. In a test that came within two seconds, and the alarm was never shown. It now lasts two minutes at least.
 
+Closing a base first took one group after another, and read the replicas' newest claims each time. So each group added a second, which a test found by chance. All now close together.
+
 ## The archive
 
 The setting is in the replica's own directory, as that for anchors is, so no cluster file gains a key. A volume is still bound on the main disk, and moves afterwards.

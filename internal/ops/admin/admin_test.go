@@ -40,6 +40,7 @@ func serve(t *testing.T, ready bool) string {
 		Node: self, Ready: ready, Disk: &health.Disk{}, Replica: &health.Replica{State: "leading"}, Coordinator: &health.Coordinator{BadStamps: []health.BadStamp{{Validator: self, Checker: self}}}, Shard: &health.Shard{Coins: 7},
 		Validator: &health.Validator{LastAudit: &health.Audit{}, Providers: map[string]health.Provider{"bank": {Shed: 3}}},
 		Unreached: []protocol.Node{self},
+		Backups:   []health.Backup{{Name: "default"}},
 	}
 	report.Validator.Waits.Add(90*time.Millisecond, 2)
 	l := must(net.Listen("tcp", "127.0.0.1:0"))

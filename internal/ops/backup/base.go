@@ -220,25 +220,30 @@ func (s *shipper) audit(ctx context.Context) (number uint64, failure error) {
 // close waits until every log is stored beyond the end of the audit, and notes how far that is. A shard's view can be read only
 // once it has resolved all that came before the marker, and a coordinator's supply once it has decided the orders of the cut.
 func (s *shipper) close(ctx context.Context, began *beginning, base *Base) error {
-	auditedAt := time.Now()
-	for group, st := range began.streams {
-		var removed bool
-		if !await(ctx, func() (stored bool) {
-			s.locked(func() { stored, removed = st.currentAt.After(auditedAt), !st.removedAt.IsZero() })
-			return stored || removed
-		}) || removed {
-			return cmp.Or(ctx.Err(), errChanged)
+	auditedAt, claimed := time.Now(), map[Group]uint64{}
+	var failure error
+	closed := await(ctx, func() bool {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		closed := true
+		for group, st := range began.streams {
+			if _, known := claimed[group]; !known && st.currentAt.After(auditedAt) {
+				claimed[group] = st.claimed
+			}
+			g := base.Groups[group]
+			g.Closing = s.next.Logs[group].Last.Index
+			base.Groups[group] = g
+			if !st.removedAt.IsZero() {
+				failure = errChanged
+			}
+			goal, known := claimed[group]
+			closed = closed && known && g.Closing >= max(g.Checkpoints[0].At.Index, g.Checkpoints[1].At.Index) &&
+				(g.Closing >= goal || time.Since(auditedAt) >= closingPatience)
 		}
-		claimed := slices.Max(append(ascending(st.answering(), func(r replica) uint64 { return r.Applied }), 0))
-		g := base.Groups[group]
-		least := max(g.Checkpoints[0].At.Index, g.Checkpoints[1].At.Index)
-		if !await(ctx, func() bool {
-			g.Closing = s.state().Logs[group].Last.Index
-			return g.Closing >= claimed || time.Since(auditedAt) >= closingPatience
-		}) || g.Closing < least {
-			return cmp.Or(ctx.Err(), errChanged)
-		}
-		base.Groups[group] = g
+		return closed || failure != nil
+	})
+	if !closed {
+		return ctx.Err()
 	}
-	return nil
+	return failure
 }

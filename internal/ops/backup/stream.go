@@ -34,6 +34,7 @@ type stream struct {
 	group     Group
 	replicas  [protocol.Sites]replica
 	currentAt time.Time // see [Record.CurrentAt]
+	claimed   uint64    // the most that any one replica said it had applied by then
 	removedAt time.Time // when the map was first seen without the group
 }
 
@@ -184,7 +185,8 @@ func (st *stream) step(ctx context.Context, outOfPatience bool) (more bool, err 
 		return false, errors.New("fewer than two of its replicas answer")
 	}
 	start := ascending(replicas, func(r replica) uint64 { return r.Base })[min(protocol.Majority, len(replicas))-1]
-	through := ascending(replicas, func(r replica) uint64 { return r.Applied })[len(replicas)-2]
+	applied := ascending(replicas, func(r replica) uint64 { return r.Applied })
+	through := applied[len(applied)-2]
 	state := st.state()
 	log, begun := state.Logs[st.group]
 	if !begun {
@@ -209,6 +211,7 @@ func (st *stream) step(ctx context.Context, outOfPatience bool) (more bool, err 
 	}
 	if log.Last.Index >= through && len(replicas) >= protocol.Majority { // two alone may be cut off from the rest
 		st.locked(func() {
+			st.claimed = applied[len(applied)-1]
 			st.currentAt = slices.MinFunc(replicas, func(a, b replica) int { return a.askedAt.Compare(b.askedAt) }).askedAt
 		})
 	}

@@ -291,6 +291,11 @@ func (v *verifier) balance(histories []*history) {
 			v.fail(fmt.Errorf("the store has no log of coordinator-%d, which is a home", home))
 		}
 	}
+	for _, number := range v.audited {
+		if !slices.ContainsFunc(histories, func(h *history) bool { return h.group == Group{protocol.Shard, number} && h.Closing != 0 }) {
+			v.fail(fmt.Errorf("the base has no checkpoint of shard-%d, which its audit read", number))
+		}
+	}
 	if r := slices.IndexFunc(v.ranges, func(count int) bool { return count != 1 }); r >= 0 {
 		v.fail(fmt.Errorf("range %d is in the cut of audit %d %d times, and not once", r, v.Audit, v.ranges[r]))
 	} else if !v.Unspent.Balances(v.Minted, v.Redeemed) {
