@@ -105,6 +105,7 @@ type rig struct {
 	credential *pki.Credential
 	store      *memory
 	began      time.Time
+	roundTrip  time.Duration
 
 	mu      sync.Mutex
 	dropped uint64           // the replicas' logs begin after this entry
@@ -143,7 +144,7 @@ func (r *rig) reach(ctx context.Context, h admin.Host) (lies bool, _ error) {
 	if r.set(func() { silent, lies = r.silent.Has(h.Site), r.liars.Has(h.Site) }); silent {
 		<-ctx.Done()
 	}
-	time.Sleep(time.Duration(1+h.Site) * time.Millisecond)
+	time.Sleep(r.roundTrip + time.Duration(1+h.Site)*time.Millisecond)
 	return lies, ctx.Err()
 }
 

@@ -257,8 +257,8 @@ func (s *shipper) closeRecord(anyway bool) (_ Record, due bool) {
 			currentAt = st.currentAt
 		}
 	}
-	if currentAt.After(next.CurrentAt) {
-		next.CurrentAt = currentAt.UTC()
+	if !currentAt.IsZero() { // even if it is earlier, or a clock that had once been ahead would hide any lag
+		next.CurrentAt = currentAt
 	}
 	if !anyway && maps.Equal(next.Logs, last.Logs) && next.Setup == last.Setup && next.Base == last.Base && next.Gap == last.Gap {
 		last.CurrentAt = next.CurrentAt // since the store lacks nothing

@@ -318,3 +318,12 @@ func TestGroupsThatComeAndGoAreShippedFromTheirStartToTheirEnd(t *testing.T) {
 		r.wantTrouble("shard-1 was removed")
 	})
 }
+
+func TestASlowNetworkOnlyDelaysABackup(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.roundTrip = 1500 * time.Millisecond
+		r.ship(time.Hour)
+		time.Sleep(time.Minute)
+		r.wantWhole()
+	})
+}

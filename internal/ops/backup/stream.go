@@ -135,10 +135,15 @@ func (st *stream) poll(ctx context.Context, site protocol.Site) {
 	for ok := true; ok; ok = sleep.For(ctx, pollInterval) {
 		var host admin.Host
 		var stored uint64
-		st.locked(func() { host, stored = r.Host, st.written.Logs[st.group].Last.Index })
+		patience := shipInterval
+		st.locked(func() {
+			if host, stored = r.Host, st.written.Logs[st.group].Last.Index; !r.askedAt.IsZero() {
+				patience = max(patience, 2*r.took)
+			}
+		})
 		askedAt := time.Now()
 		asking, cancel := context.WithTimeout(ctx, askTimeout)
-		stop := time.AfterFunc(shipInterval, silence)
+		stop := time.AfterFunc(patience, silence)
 		span, err := st.Nodes.KeepLog(asking, host, stored)
 		cancel()
 		if stop.Stop(); err != nil {

@@ -70,7 +70,7 @@ type verifier struct {
 	replayer
 	Verified
 	progress func(string)
-	checked  map[Ref]bool
+	checked  map[Ref]bool // says whether each is sound; a list of pieces is only if those are
 
 	unreadable uint64   // the last record that is
 	audited    []uint16 // the shards that the audit read, by the log that numbered it
@@ -92,10 +92,15 @@ func (v *verifier) note(err error) error {
 // check reads those of some objects that have not been read.
 func (v *verifier) check(ctx context.Context, refs []Ref) error {
 	refs = slices.DeleteFunc(refs, func(ref Ref) bool {
-		defer func() { v.checked[ref] = true }()
-		return v.checked[ref]
+		sound, seen := v.checked[ref]
+		v.checked[ref] = sound
+		return seen
 	})
-	for _, err := range inOrder(len(refs), 4*readAhead, func(i int) ([]byte, error) { return v.object(ctx, refs[i]) }) {
+	for ref, err := range inOrder(len(refs), 4*readAhead, func(i int) (Ref, error) {
+		_, err := v.object(ctx, refs[i])
+		return refs[i], err
+	}) {
+		v.checked[ref] = err == nil
 		if v.Objects++; v.Objects%1000 == 0 {
 			v.progress(fmt.Sprint("read ", v.Objects, " objects"))
 		}
@@ -178,22 +183,32 @@ func (v *verifier) checkBases(ctx context.Context, records []Record, wanted uint
 }
 
 func (v *verifier) checkFiles(ctx context.Context, files []File) error {
-	files = slices.DeleteFunc(files, func(f File) bool { return v.checked[f.Pieces] })
-	var all []Ref
+	files = slices.DeleteFunc(files, func(f File) bool {
+		_, seen := v.checked[f.Pieces]
+		return seen
+	})
+	var lists [][]Ref
+	var unreadable []bool
 	for pieces, err := range inOrder(len(files), recordsAhead, func(i int) ([]Ref, error) { return v.pieces(ctx, files[i]) }) {
-		if all = append(all, pieces...); v.note(err) != nil {
+		if lists, unreadable = append(lists, pieces), append(unreadable, err != nil); v.note(err) != nil {
 			return err
 		}
 	}
-	for _, file := range files {
-		v.checked[file.Pieces] = true
-	}
 	v.Objects += len(files)
-	return v.check(ctx, all)
+	err := v.check(ctx, slices.Concat(lists...))
+	for i, file := range files {
+		v.checked[file.Pieces] = !unreadable[i] && !slices.ContainsFunc(lists[i], func(piece Ref) bool { return !v.checked[piece] })
+	}
+	return err
 }
 
-// histories returns none if the logs since the base are not whole.
+// histories returns none if the base, or the logs since, are not whole.
 func (v *verifier) histories(base *Base, records []Record) []*history {
+	files := base.files() // of which a replay reads no sealed one, though a restore needs them all
+	if i := slices.IndexFunc(files, func(f File) bool { return !v.checked[f.Pieces] }); i >= 0 {
+		v.fail(fmt.Errorf("base %d lacks its file %s", v.Base.Number, files[i].Name()))
+		return nil
+	}
 	byGroup := map[Group]*history{}
 	for group, g := range base.Groups {
 		byGroup[group] = &history{group: group, BaseGroup: g}

@@ -103,6 +103,10 @@ func TestVerifyFindsWhatAStolenNodeHasPutInABase(t *testing.T) {
 		"an earlier audit":     {func(f forger) { f.base.Audit-- }, "not from before audit"},
 		"a later audit":        {func(f forger) { f.base.Audit += 100 }, "has no audit"},
 		"a shard that is lost": {func(f forger) { delete(f.base.Groups, firstShard) }, "shard-0"},
+		"a sealed file that is lost": {func(f forger) {
+			files := f.base.Groups[auditGroup].Checkpoints[0].Files
+			must(0, f.Store.Delete(ctx, must(f.pieces(ctx, files[slices.IndexFunc(files, isSealed)]))[0].String()))
+		}, "lacks its file sealed-"},
 		"a base that ends too soon": {func(f forger) {
 			g := f.base.Groups[firstShard]
 			g.Closing = max(g.Checkpoints[0].At.Index, g.Checkpoints[1].At.Index)
