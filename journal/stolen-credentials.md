@@ -8,7 +8,7 @@ all payments, and another all audits, and no restart helped. `kestrel init` also
 
 Nodes are still trusted not to lie. The aim here was narrower: money that the issuer did not sign for must show, and
 one frame must not do lasting harm to progress. [The page on security](../docs/security.md#what-a-stolen-credential-can-do)
-list what is left.
+lists what is left, now that there are [stamps](stamps.md).
 
 ## The supply
 

@@ -12,6 +12,7 @@ import (
 // Trap A7. Package nextlevel runs this inside a release that has a later verb, and a later field.
 func TestNextLevelContentIsRefusedUntilTheLevelRises(t *testing.T) {
 	r := upgradedRig(t)
+	r.Topology.Level = release.Oldest
 	r.Accept("bank", "a")
 	for _, c := range []Command{{Verb: "motto"}, {Verb: "motto", Motto: "x"}, {Verb: Limit, Provider: "bank", Amount: 5, Motto: "x"}} {
 		r.want("needs level", operator, c)

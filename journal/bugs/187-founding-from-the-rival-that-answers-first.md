@@ -34,3 +34,6 @@ A second tester made a revocation that only sites d and e held, founded the map 
 The status called that only "out of date", but a node's log said to run `refound-map`. One run joined both revocations, and the cluster was healthy. The command also chose the right copy in the runs that [bug 186](186-failed-founding-takes-effect-later.md) tells of.
 
 A fork that cannot be joined was not tried, nor was giving up a copy. By the code, a thief with three replaced replicas' credentials and one node in service can also make the command refuse, for as long as that node answers.
+
+Since [stamps](../stamps.md), the command uses a copy only if nodes at two sites hold it, or if those copies know its signers. That ends both attacks
+while two sites' other nodes answer (`TestTrapD21ReplacedReplicasNeitherBlockNorSteerAFounding`).

@@ -19,12 +19,12 @@ An audit showed whole hashes, and a hash is all that a swap needs. The site that
   `KestrelSiteAuditOverdue` fires if one site's audits are stalled.
 - A validator's unit has a user of its own. The units have still not been run under systemd.
 
-A stolen validator can still make money, which an audit then shows, and take the coins that it has seen. Ending that needs a second site to check every payment, which is a new protocol.
+A stolen validator could still make money, which an audit then showed, and take the coins that it had seen. [Stamps](../stamps.md) have since ended that.
 
 ## Tests
 
 `TestAStolenValidatorCannotTakeCoinsThatItHasNotSeen`, `TestAStolenValidatorCannotHideMoneyFromEveryAudit` and `TestAValidatorRunsAsAnotherUserThanTheReplicasOnItsHost` failed before the fix.
-`TestKnownLimitStolenValidatorTakesACoinThatItHasSeenAndTheAuditBalances` carries out the theft that is left.
+`TestAStolenValidatorCanNeitherTakeACoinNorMakeMoney` tries the theft that was left.
 
 ## Cost
 

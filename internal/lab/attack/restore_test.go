@@ -39,7 +39,7 @@ func TestDirectoriesThatAreRestoredInPlaceSpendNoCoinTwice(t *testing.T) {
 					p.Sign(key)
 					return r.submit(p, patience).Confirmed()
 				}
-				replicas := slices.DeleteFunc(r.At(scene.restored...), func(n protocol.Node) bool { return n.Role == protocol.Validator })
+				replicas := slices.DeleteFunc(r.At(scene.restored...), func(n protocol.Node) bool { return !n.Role.HasLog() })
 				copyAll := func(from, to func(protocol.Node) string) {
 					for _, n := range replicas {
 						if output, err := exec.Command(command[0], append(command[1:], from(n)+"/.", to(n))...).CombinedOutput(); err != nil {
@@ -76,7 +76,7 @@ func TestAReplicaThatStartsShortOfDescriptorsStopsOnSIGTERM(t *testing.T) {
 	r := start(t, cluster.Plan{Layout: small}, wan.None)
 	r.Kill(r.EveryNode()...)
 	var all sync.WaitGroup
-	for i, n := range slices.DeleteFunc(r.EveryNode(), func(n protocol.Node) bool { return n.Role == protocol.Validator }) {
+	for i, n := range slices.DeleteFunc(r.EveryNode(), func(n protocol.Node) bool { return !n.Role.HasLog() }) {
 		limit := 8 + i
 		node := exec.Command("sh", "-c", fmt.Sprintf(`ulimit -n %d && exec "$0" "$@"`, limit),
 			must(os.Executable()), "node", "--cluster", r.Config.Path(), "--name", n.String())

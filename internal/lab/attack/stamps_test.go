@@ -177,22 +177,27 @@ func TestTrapD6PaymentsGoOnWithoutASitesCheckersAndStopWithoutAny(t *testing.T) 
 	r := start(t, cluster.Plan{Layout: small}, wan.None)
 	key := money.GenerateKey()
 	coins := r.mint(key.Owner(), 2, 1000)
-	pay := func(coin money.Coin, patience time.Duration) api.Answer {
+	var payments []*money.Payment
+	for _, coin := range coins {
 		p := r.payment([]money.Coin{coin}, coin.Output)
 		p.Sign(key)
+		payments = append(payments, p)
+	}
+	pay := func(p *money.Payment, patience time.Duration) api.Answer {
 		return r.submit(p, patience).Reason.Answer()
 	}
 	checkers := r.Config.NodesOf(protocol.Checker)
 	r.Pause(checkers[1])
-	if r.Kill(checkers[2:]...); pay(coins[0], 20*time.Second) != api.Answer_ANSWER_CONFIRMED {
+	if r.Kill(checkers[2:]...); pay(payments[0], 20*time.Second) != api.Answer_ANSWER_CONFIRMED {
 		t.Error("one checker is not enough")
 	}
 	r.Kill(checkers...)
-	if answer := pay(coins[1], 3*time.Second); answer == api.Answer_ANSWER_CONFIRMED || answer == api.Answer_ANSWER_REJECTED {
+	if answer := pay(payments[1], 3*time.Second); answer == api.Answer_ANSWER_CONFIRMED || answer == api.Answer_ANSWER_REJECTED {
 		t.Errorf("with no checker a payment is %v", answer)
 	}
 	r.wantAlarm("No checker answers")
-	if ok(r.Restart(checkers[4])); pay(coins[1], 20*time.Second) != api.Answer_ANSWER_CONFIRMED {
-		t.Error("payments do not settle once a checker is back")
+	ok(r.Restart(checkers[4]))
+	if answer := pay(payments[1], 20*time.Second); answer != api.Answer_ANSWER_CONFIRMED { // the same one, since it is in doubt
+		t.Errorf("once a checker is back, the payment is %v", answer)
 	}
 }

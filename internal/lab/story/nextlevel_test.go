@@ -67,6 +67,7 @@ func TestNextLevelIsReachedInAnyOrderWithNoDifference(t *testing.T) {
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			r, random := newClusterWith(t, roles.Config{Replica: replica.Limits{CheckpointBytes: 4 << 10}}), rand.New(rand.NewPCG(seed, 0))
+			r.showLevel(release.Oldest, everyNode...)
 			r.payRound()
 			r.wantGroupsAt(release.Oldest)
 			asleep := protocol.Site(1 + random.IntN(protocol.Sites-1))

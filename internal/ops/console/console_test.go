@@ -15,7 +15,7 @@ import (
 	"kestrel.example/kestrel/internal/protocol/health"
 )
 
-var layout = protocol.Layout{Validators: 1, Coordinators: 1, Shards: 2}
+var layout = protocol.Layout{Validators: 1, Checkers: 1, Coordinators: 1, Shards: 2}
 
 // A fakeCluster confirms 100 payments a second at each site, and is led from the first site that is up.
 type fakeCluster struct {
@@ -77,6 +77,8 @@ func (f *fakeCluster) Gather(context.Context) (reports []health.Report) {
 		switch n.Role {
 		case protocol.Validator:
 			r.Replica, r.Validator = nil, &validator
+		case protocol.Checker:
+			r.Replica, r.Checker = nil, new(health.Checker)
 		case protocol.Coordinator:
 			r.Coordinator = &health.Coordinator{InDoubt: 12, OldestDoubtMS: 85}
 		}

@@ -1,0 +1,48 @@
+# Stamps, as built
+
+2027-01-08. Current. [The review](stamps-review.md) has the traps, and [the page on security](../docs/security.md) says what is promised.
+
+One stolen validator could take any coin that it had seen, and make money ([bug 84](bugs/84-stolen-validator.md)). Now a checker verifies each payment
+again, and coordinators take only swaps that it has stamped. These are the choices that the review left open, or that we changed.
+
+| choice | why |
+|---|---|
+| Coordinator replicas ask for keys, with a nonce for each generation of a checker's credential. | A key that a revoked credential sent is then never taken for its successor's, and a checker need not track who has its key. |
+| The checkers' messages are of the base level. | No sender falls back to an older form after a rise of the level, so trap D15 cannot arise. Only the map's need for stamps has a level. |
+| A request that waits 50 ms beyond its round trip is copied to the next checker, and the first answer counts. | It covers dead, hung and slow checkers with one rule. |
+| A validator keeps to one checker, which keeps to one thread until it has a backlog. | Requests stay large. Waking another core cost a fifth as much as the work. |
+| An audit reads each stretch at two sites. | Leaving one site out shows a stolen replica's money only in one audit of five. Audits now read twice as much. |
+| The question about the supply goes through the log, and each replica answers for itself. | Two sites' answers are then of the same cut, and neither is relayed. |
+| A site's only host may run both a validator and a checker. | We first refused that, as trap D17 asks, which broke the documented `kestrel init`. Such a host holds the replicas' credentials anyway. |
+| Callers' cluster files name no checker. | Released programs refuse a file with an unknown role. |
+
+## Measured
+
+Retail on the reference network, on one machine with 32 AMD cores **without IFMA**. Three runs each of 15 seconds, at 170,000 payments a second.
+
+| | 1d51ddeb, no checkers | ecae1d80 |
+|---|---|---|
+| median, ms | 245, 254, 258 | 259, 262, 266 |
+| p99, ms | 419, 432, 438 | 483, 486, 522 |
+| checker, µs a payment | | 26.6 to 27.0 |
+| validator, µs a payment | 28.7 to 29.5 | 30.2 to 30.8 |
+| all servers, µs a payment | 54.5 to 59.4 | 83.9 to 85.3 |
+
+So the median rose by about 8 ms, against an aim of 5. The aim of 7 µs is for processors with IFMA, and was not measured at this rate. `kestrel init --rate` assumes it.
+
+Six runs at 50,000 a second stopped or killed checkers one after another, and restored none. No payment was told to try again, or had a wrong answer.
+The longest wait of a calm second was about 340 ms, and up to 421.
+
+| what failed | longest wait, ms |
+|---|---|
+| one checker hung, or was killed | 335 to 453 |
+| then both of a site's hung | 507 to 580 |
+| then both of the next site's were killed | 599 to 711 |
+
+The last is 260 to 370 ms more than a calm second, against an aim of 300 for one site's.
+
+## Left
+
+- Validator and checker share their code, so one bug in it fools both.
+- A stolen validator can ignore its providers' limits and rations. Coordinators count each validator's dust, and refuse none.
+- A stolen replica can still make money. An audit shows it, unless the thief leads a coordinator and hides it among orders that it decides.
