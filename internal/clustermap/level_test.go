@@ -18,7 +18,7 @@ const nextLevel = release.Newest + 1
 
 var (
 	oldProgram = health.Program{Release: "old"}
-	newProgram = health.Program{Release: "new", Levels: release.Levels{Newest: 1}}
+	newProgram = health.Program{Release: "new", Levels: release.Own()}
 )
 
 // upgradedRig is at the base level, and all its nodes work at the next too.

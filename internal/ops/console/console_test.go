@@ -129,7 +129,7 @@ func TestOtherSitesCanNeitherReadNorPress(t *testing.T) {
 	}
 	send(t, http.MethodGet, url+"/sites/a/stop", nil)
 	send(t, http.MethodPost, url+"/sites/b/stop", nil)
-	if reports := cluster.Gather(t.Context()); len(reports) != 16 || reports[0].Node.Site != 0 {
+	if reports := cluster.Gather(t.Context()); len(reports) != 20 || reports[0].Node.Site != 0 {
 		t.Errorf("only site b should be down, and %d nodes are up", len(reports))
 	}
 }
