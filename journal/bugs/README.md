@@ -221,3 +221,4 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [326](326-simulator-seldom-reached-three-planted-bugs.md) | The simulator seldom reached three of its planted bugs | mended |
 | [380](380-one-survey-refuses-a-sound-move.md) | One misleading survey refused a sound move | mended |
 | [420](420-flipped-count-passes-a-forgery.md) | One flipped bit in a count passed a forgery | mended |
+| [421](421-crowded-keys-look-absent.md) | Keys that crowded one home could look absent | mended |
