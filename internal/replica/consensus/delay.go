@@ -1,11 +1,29 @@
 package consensus
 
 import (
+	"cmp"
 	"math"
 	"time"
 
 	"kestrel.example/kestrel/internal/replica/peers"
 )
+
+// delays times a replica's work on its log. They outlast a term, since a slow follower is still slow in the election.
+type delays struct {
+	unapplied  waits
+	commitTime time.Duration // see [Status.CommitTime]
+	slowest    peak          // of the times that we have lately taken to save or apply
+}
+
+// measure returns [peers.Log.Delay]. It is told how far we have applied, and how long the present write has taken.
+func (d *delays) measure(now time.Duration, applied uint64, leads bool, writing time.Duration) time.Duration {
+	finished, waiting := d.unapplied.longest(applied, now)
+	if d.commitTime = cmp.Or(finished, d.commitTime); leads {
+		return waiting
+	}
+	d.slowest.add(max(finished, waiting), now) // a wait that a new term cuts short must still count in its election
+	return max(waiting, writing, d.slowest.at(now))
+}
 
 // waits remembers when the log reached each of a rising series of indexes.
 type waits struct{ marks []mark }

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"cmp"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -62,16 +61,11 @@ func (n *Node) Publish() (Status, peers.Log) {
 		WantsAcks:   n.earlyCommit.wanted(n.logState()),
 		LeaderTrip:  n.earlyCommit.trips[t.leader.Site()],
 	}
-	finished, waiting := t.unapplied.longest(n.applier.applied.Index, now)
-	t.commitTime = cmp.Or(finished, t.commitTime)
-	if n.published.Delay = waiting; !n.leads() {
-		n.slowest.add(max(finished, waiting), now) // a wait that a new term cuts short must still count in its election
-		n.published.Delay = max(waiting, n.writer.delay(), n.slowest.at(now))
-	}
+	n.published.Delay = n.delays.measure(now, n.applier.applied.Index, n.leads(), n.writer.delay())
 	return Status{
 		Members: n.members.Members, Nonces: n.tail.nonces,
 		Vote: peers.ID(n.hard.Vote), VotedLife: t.votedLife,
-		Leader: t.leader, LeaderHeardAt: t.heardAt, CommitTime: t.commitTime,
+		Leader: t.leader, LeaderHeardAt: t.heardAt, CommitTime: n.delays.commitTime,
 		Full: n.tail.bytes(n.applier.applied.Index, n.hard.Commit) > n.puller.neededRoomBytes(),
 	}, n.published
 }
