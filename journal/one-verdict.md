@@ -25,6 +25,23 @@ The real runs are `payday` at 20,000 a second with `--site-mbit 150`, on five co
 
 In the simulator with `--whole`, seeds 101 and 102 of the twelve faults took 0.47 to 1.41 s. In seeds 1 to 10, `starved` took 1.03 to 1.26 s, and `thin` 1.21 to 1.69 s.
 
+## At the peak
+
+These are `payday` at 170,000 a second with `--site-mbit 1224`, for 9 s, at 14635954 and its parent, on a 32-core EPYC without AVX-512 IFMA. The host took at most half a core on average.
+Checkers were on, and a payment took 92 to 106 µs. No answer was wrong or missing, and no sound leader was evicted. **Every run misses its bound.**
+
+| fault | last group is led, s | longest wait, s | bound |
+|---|---|---|---|
+| `late-machine` | 0.99, 1.01, 0.84 | 2.20, 2.83, 1.75 | 1.5 |
+| `thin-machine` | 1.04, 1.06, 0.98 | 2.59, 3.11, 2.48 | 1.5 |
+| `cut-off-machine` | 0.70, 0.52, 0.55 | 1.98, 1.92, 1.81 | 1.5 |
+| `two-sites`, with spread leaders | 0.72, 0.74, 0.67 | 2.52, 2.78, 2.84 | 2 |
+
+So most of each wait comes after the election. In six of the nine runs with one faulty machine, the longest wait was at the site whose validator is on that machine, and began within 160 ms of the fault.
+We suspect the time that a client takes to leave such a validator, and did not trace it.
+
+On five cores at 20,000 a second, one run each, `noisy` took 0.89 s and `busy-host` 0.67 s, with no election.
+
 ## Where we left the design
 
 - **An eviction still raises the term.** The design had a follower ignore the leader, and raise the term only 300 ms later. That is needed only if silence can be a complaint.
@@ -50,6 +67,7 @@ A fault between one coordinator and one shard now moves every shard at that site
 ## What is left
 
 - A heartbeat still has about 70 fields, where the aim was 35. Its link and the restart rule need 19, the log 18 and the files 17, so deleting rules for leaders cannot get there.
+- `consensus.Node` gave up only `following` and `delays`. It still has 38 methods, since most of them feed the Raft library. Ten seeds gave the same trace hash before and after.
 - The rules for leaders did not shrink. Trials went, but notices of evictions, the measured round trip and the split of `leadership.State` added more lines than that.
 
 ## The traps
