@@ -66,8 +66,8 @@ A fault between one coordinator and one shard now moves every shard at that site
 
 ## What is left
 
-- A heartbeat still has about 70 fields, where the aim was 35. Its link and the restart rule need 19, the log 18 and the files 17, so deleting rules for leaders cannot get there.
-- `consensus.Node` gave up only `following` and `delays`. It still has 38 methods, since most of them feed the Raft library. Ten seeds gave the same trace hash before and after.
+- A heartbeat still has 70 fields, where the aim was 35. Its link and the restart rule have 21, the log 17 and the files 16, so deleting rules for leaders cannot get there.
+- `consensus.Node` gave up only `following` and `delays`. It still has 40 methods, since most of them feed the Raft library. Ten seeds gave the same trace hash before and after.
 - The rules for leaders did not shrink. Trials went, but notices of evictions, the measured round trip and the split of `leadership.State` added more lines than that.
 
 ## The traps
