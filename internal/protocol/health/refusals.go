@@ -1,6 +1,9 @@
 package health
 
 import (
+	"cmp"
+	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -47,4 +50,14 @@ func (r *Refusals) Lasted(now time.Duration) time.Duration {
 		return 0
 	}
 	return time.Duration(r.latest.Load() - r.began.Load())
+}
+
+// commonestFirst lists each failure once. The status shows only the first few, and a way that is
+// blocked fails at every validator, whereas a moment's stall makes all ways fail at some.
+func commonestFirst(failures []string) []string {
+	counts := map[string]int{}
+	for _, failure := range failures {
+		counts[failure]++
+	}
+	return slices.SortedFunc(maps.Keys(counts), func(a, b string) int { return cmp.Or(counts[b]-counts[a], cmp.Compare(a, b)) })
 }
