@@ -1,10 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -27,6 +29,20 @@ func WithTwoSites(ctx context.Context) context.Context {
 
 func wantsTwoSites(ctx context.Context) bool { return ctx.Value(twoSitesKey{}) != nil }
 
+// giverKey is the key of a context's *string, in which [notingGiver] puts the site whose certificate an answer came under.
+type giverKey struct{}
+
+type notingGiver struct{ http.RoundTripper }
+
+// RoundTrip implements [http.RoundTripper].
+func (n notingGiver) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := n.RoundTripper.RoundTrip(request)
+	if giver, wanted := request.Context().Value(giverKey{}).(*string); wanted && err == nil {
+		*giver = siteOf(response.TLS.PeerCertificates[0])
+	}
+	return response, err
+}
+
 // agreement puts questions to two sites.
 type agreement struct {
 	outcomes *batcher[money.Ref, Result]
@@ -48,17 +64,14 @@ func newAgreement(c *Client) *agreement {
 	}
 }
 
-// order returns the sites' positions, with the home first and those that were lately late last.
+// order returns the sites' positions, with the home first and the one that was most recently late last.
 func (a *agreement) order(sites int, now time.Duration) (order []int) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for _, late := range []bool{false, true} {
-		for site := range sites {
-			if late == (now < a.late[site]) {
-				order = append(order, site)
-			}
-		}
+	for site := range sites {
+		order = append(order, site)
 	}
+	slices.SortStableFunc(order, func(x, y int) int { return cmp.Compare(max(a.late[x], now), max(a.late[y], now)) })
 	return order
 }
 
@@ -84,14 +97,32 @@ func tryAgain[Answer any]() Answer {
 	return any(Result{Reason: api.Reason_REASON_UNAVAILABLE}).(Answer)
 }
 
-// agreed returns for each item the first answer that two sites' lists share, and whether every item has one.
+// isRefusal reports whether an answer says nothing of its item.
+func isRefusal[Answer any](answer Answer) bool {
+	if r, ok := any(answer).(Result); ok {
+		return r.WorthRetrying() && r.Reason != api.Reason_REASON_UNDECIDED
+	}
+	return any(answer) == api.CoinState_COIN_STATE_TRY_AGAIN
+}
+
+// shares reports whether a list has any of the agreed answers that is no refusal.
+func shares[Answer any](list, answers []Answer) bool {
+	for item, answer := range answers {
+		if !isRefusal(answer) && same(list[item], answer) {
+			return true
+		}
+	}
+	return false
+}
+
+// agreed returns for each item an answer that two sites' lists share, which is a refusal only if they share no other. It also returns whether every item has one.
 func agreed[Answer any](lists [][]Answer) (answers []Answer, whole bool) {
 	answers, whole = slices.Repeat([]Answer{tryAgain[Answer]()}, len(lists[0])), true
 	for item := range answers {
 		found := false
-		for i := 1; i < len(lists) && !found; i++ {
-			if found = slices.ContainsFunc(lists[:i], func(other []Answer) bool { return same(other[item], lists[i][item]) }); found {
-				answers[item] = lists[i][item]
+		for i := 1; i < len(lists) && isRefusal(answers[item]); i++ {
+			if slices.ContainsFunc(lists[:i], func(other []Answer) bool { return same(other[item], lists[i][item]) }) {
+				answers[item], found = lists[i][item], true
 			}
 		}
 		whole = whole && found
@@ -99,12 +130,14 @@ func agreed[Answer any](lists [][]Answer) (answers []Answer, whole bool) {
 	return answers, whole
 }
 
-// askTwo asks two sites about so many items, and all the others once those are late, fail or differ. It takes one list from each site.
+// askTwo asks two sites about so many items, and all the others once those are late, fail, differ or refuse everything.
+// It takes one list from each site that certificates name, however many addresses a thief answers at.
 func askTwo[Answer any](ctx context.Context, c *Client, items, bytes int, question func(context.Context, validator) ([]Answer, error)) ([]Answer, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type reply struct {
 		site    int
+		giver   string
 		answers []Answer
 		err     error
 	}
@@ -116,16 +149,18 @@ func askTwo[Answer any](ctx context.Context, c *Client, items, bytes int, questi
 		for _, site := range order[:count] {
 			awaited[site] = true
 			go func() {
-				answers, err := askSite(ctx, c, validators[site], bytes, left, question)
+				var giver string
+				answers, err := askSite(context.WithValue(ctx, giverKey{}, &giver), c, validators[site], bytes, left, question)
 				if err == nil && len(answers) != items {
 					err = fmt.Errorf("a validator gave %d answers to %d questions", len(answers), items)
 				}
-				replies <- reply{site, answers, err}
+				replies <- reply{site, giver, answers, err}
 			}()
 		}
 		order = order[count:]
 	}
 	var lists [][]Answer
+	heard := make(map[string]reply)
 	var failures []error
 	var late <-chan time.Time
 	for ask(2); len(awaited) > 0; {
@@ -142,12 +177,22 @@ func askTwo[Answer any](ctx context.Context, c *Client, items, bytes int, questi
 			ask(len(order))
 			late = time.After(sender.SilentAfter)
 		case r := <-replies:
+			if _, twice := heard[r.giver]; twice && r.err == nil {
+				r.err = fmt.Errorf("its certificate is of site %s, which has answered already", r.giver)
+			}
 			if delete(awaited, r.site); r.err != nil {
 				c.agreement.noteLate(r.site, c.now()+sender.Probation)
 				failures = append(failures, fmt.Errorf("site %s: %w", c.config.Sites[r.site].Name, r.err))
-			} else if lists = append(lists, r.answers); len(lists) == 1 {
+			} else if heard[r.giver], lists = r, append(lists, r.answers); len(lists) == 1 {
 				continue
-			} else if answers, whole := agreed(lists); whole {
+			} else if answers, whole := agreed(lists); whole && shares(answers, answers) {
+				for _, r := range heard { // a site that was late while a leader was replaced goes before those that are gone
+					until := c.now() + sender.Probation
+					if shares(r.answers, answers) {
+						until = 0
+					}
+					c.agreement.noteLate(r.site, until)
+				}
 				return answers, nil
 			}
 			ask(len(order))

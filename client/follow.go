@@ -433,7 +433,7 @@ func (c *Client) useValidators(addressesAt func(Site) []string) {
 		})
 		for _, address := range addresses {
 			if !slices.ContainsFunc(all[i], func(v validator) bool { return v.address == address }) {
-				v := newValidator(&sharedConn{client: c, address: address}, site.Name, address)
+				v := newValidator(notingGiver{&sharedConn{client: c, address: address}}, site.Name, address)
 				v.life, v.retire = context.WithCancel(c.ctx)
 				if all[i] = append(all[i], v); c.started {
 					c.startLinks(v, len(addresses))
