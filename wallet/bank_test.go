@@ -137,3 +137,13 @@ func TestAnOlderStoreGetsItsStatement(t *testing.T) {
 		t.Errorf("the balance is %+v, and the lines are %+v", b, lines)
 	}
 }
+
+func TestAListIsNotPaidAgainUnderItsAlias(t *testing.T) {
+	l, ctx, list := newLedger(), t.Context(), []wallet.Payee{{To: stranger, Amount: 5}}
+	w := funded(t, l, 100)
+	must(w.PayList(ctx, l, list, wages, wallet.WithAlias("contents")))
+	wantErrorIs(t, errorOf(w.PayList(ctx, l, list, wallet.WithKey("contents"))), wallet.ErrConflict)
+	wantError(t, errorOf(w.PayList(ctx, l, []wallet.Payee{{To: stranger, Amount: 6}}, wages)), "would pay all its lines again")
+	must(w.PayList(ctx, l, list, wallet.WithKey("next month"), wallet.WithAlias("contents")))
+	wantBalance(t, l, w, 90)
+}

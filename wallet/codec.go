@@ -150,6 +150,7 @@ func (a account) transferFields(p *packer, s *saved, transfer *money.Payment) {
 	number(p, &s.Reserved)
 	number(p, &s.Change)
 	number(p, &s.Try)
+	s.Delivers = p.flag(s.Delivers)
 	number(p, &transfer.Nonce)
 	var payer money.Owner
 	each(p, &transfer.Inputs, func(c *money.Coin) {

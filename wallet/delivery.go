@@ -44,6 +44,16 @@ type delivery struct {
 
 func (a account) deliveryKey(ref money.Ref) []byte { return a.key(deliveryTable, ref.Digest[:]) }
 
+// addDelivery reports whether it has given a payment its one delivery, which a repeat may be the first to ask for. The caller saves the payment.
+func (a account) addDelivery(s *saved, address string) bool {
+	if address == "" || s.Delivers || !s.mayHavePaid() {
+		return false
+	}
+	s.Delivers = true
+	save(a.tx, a.deliveryKey(s.Ref), delivery{address, s.Ref})
+	return true
+}
+
 // Deliveries returns up to so many receipts that are still to be delivered. A pending payment has none yet.
 // It asks wanted about every one first.
 func (s *Store) Deliveries(wanted func(address string, ref money.Ref) bool, most int) (all []Delivery, _ error) {

@@ -208,7 +208,7 @@ func (h handler) pay(ctx context.Context, w *Wallet, in *walletapi.PayRequest) (
 		options = append(options, delivering(r.ReceiptURL))
 	}
 	p, err := w.PayRequest(ctx, h.cluster, r, options...)
-	return &walletapi.PayResponse{Payment: paymentMessage(p), Delivering: delivers}, err
+	return &walletapi.PayResponse{Payment: paymentMessage(p), Delivering: delivers && stateOf(p.Result.Reason) != walletapi.State_STATE_REJECTED}, err
 }
 
 func (h handler) refund(ctx context.Context, w *Wallet, in *walletapi.RefundRequest) (*walletapi.RefundResponse, error) {

@@ -95,8 +95,8 @@ func readLine(tx *kv.Tx, number uint64) (l line, found bool) {
 	return l, row != nil
 }
 
-// linesPart is the part of the store that has the lines. No owner has that name.
-const linesPart = "\x00"
+// linesPart is the part of the store that has the lines.
+const linesPart = "lines"
 
 // post writes some lines. Call it last in a change, since it holds up those of other owners.
 func (a account) post(lines ...line) {

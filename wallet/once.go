@@ -171,6 +171,8 @@ type keyUse struct {
 	Order *orderFile `json:"order,omitempty"`
 	// Began is when a list was begun, in Unix seconds.
 	Began int64 `json:"began,omitempty"`
+	// AliasOf is the key of the list that has this one as its alias.
+	AliasOf string `json:"alias_of,omitempty"`
 }
 
 // keyRow reads a key's row. One that is packed has only a ref, and leaves the terms to its payment.
@@ -195,7 +197,11 @@ func (a account) keyUse(k callerKey) (use keyUse, used bool, _ error) {
 		return use, true, errLostBySalvage
 	}
 	if used && use.Terms != k.Terms {
-		return use, true, fmt.Errorf("%w: the key %q belongs to %s: give each payment a key of its own", ErrConflict, k.Name, use.Terms)
+		advice := "give each payment a key of its own"
+		if use.Began != 0 {
+			advice = "if this is that list with corrections, a new key would pay all its lines again, so finish it as it was, and then pay only what is still owed; if it is another list, give it a key of its own"
+		}
+		return use, true, fmt.Errorf("%w: the key %q belongs to %s: %s", ErrConflict, k.Name, use.Terms, advice)
 	}
 	return use, used, nil
 }
@@ -240,6 +246,9 @@ func (w *Wallet) payOnce(ctx context.Context, c Cluster, t terms, latestExpiry i
 	knownUnpaid := key.Name == "" && d == nil
 	p, err := w.pay(ctx, c, t.Amount, func(a account) (s saved, err error) {
 		if s, repeated, err = a.paidFor(key, d, t); err != nil || repeated {
+			if repeated && a.addDelivery(&s, o.deliverTo) {
+				a.setPayment(s)
+			}
 			return s, err
 		}
 		if err := a.mayPay(); err != nil {
@@ -263,9 +272,7 @@ func (w *Wallet) payOnce(ctx context.Context, c Cluster, t terms, latestExpiry i
 		}
 		s.Key = key
 		a.useOwnKey(s)
-		if o.deliverTo != "" {
-			save(a.tx, a.deliveryKey(s.Ref), delivery{o.deliverTo, s.Ref})
-		}
+		a.addDelivery(&s, o.deliverTo)
 		return s, nil
 	})
 	p.Repeated = repeated && p.Inputs != nil

@@ -46,7 +46,7 @@ type PayeeResult struct {
 // DryRun makes [Wallet.PayList] check everything and say what is paid already, but save and pay nothing.
 func DryRun() PayOption { return func(o *payOptions) { o.dryRun = true } }
 
-// WithAlias gives a list a second key, which is refused if it belongs to anything else. It does not make a list a repeat.
+// WithAlias gives a list a second key, which is refused if it belongs to anything else. It does not make a list a repeat, and no list can have it as its key afterwards.
 func WithAlias(key string) PayOption { return func(o *payOptions) { o.alias = key } }
 
 // sortedPayees returns the places of some payees in an order that does not depend on their own.
@@ -245,6 +245,9 @@ var errDryRun = errors.New("a dry run")
 func (a account) beginList(c Cluster, key callerKey, o payOptions, batches []*batch, results []PayeeResult) (open []*batch, knownNew bool, _ error) {
 	alias := callerKey{normalName(o.alias), key.Terms}
 	use, used, err := a.keyUse(key)
+	if err == nil && use.AliasOf != "" {
+		err = fmt.Errorf("%w: this list has been begun under the key %q: repeat the key that you gave to finish it, or give a new one to pay all its lines again", ErrConflict, use.AliasOf)
+	}
 	if err == nil && !used {
 		_, _, err = a.keyUse(alias)
 		err = cmp.Or(err, a.mayPay(), a.checkKeyIsNew(key, o, c))
@@ -271,11 +274,13 @@ func (a account) beginList(c Cluster, key callerKey, o payOptions, batches []*ba
 	if b := a.balance(); (!used || o.dryRun) && b.Spendable+b.Change < owed {
 		return nil, knownNew, b.shortOf(owed)
 	}
-	for _, k := range []callerKey{key, alias} {
-		if row := a.key(keyTable, []byte(k.Name)); k.Name != "" && a.tx.Get(row) == nil {
-			save(a.tx, row, keyUse{Terms: k.Terms, Began: use.Began})
+	bind := func(name, aliasOf string) {
+		if row := a.key(keyTable, []byte(name)); name != "" && a.tx.Get(row) == nil {
+			save(a.tx, row, keyUse{Terms: key.Terms, Began: use.Began, AliasOf: aliasOf})
 		}
 	}
+	bind(key.Name, "")
+	bind(alias.Name, key.Name)
 	return open, knownNew, nil
 }
 

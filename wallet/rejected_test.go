@@ -46,7 +46,7 @@ func TestARejectedKeyStaysRejectedAndANewKeyPaysOnce(t *testing.T) {
 				if _, err := pay("first"); how == "spent" { // by another copy of the wallet
 					wantErrorIs(t, err, wallet.ErrStale)
 					check(w.Accept())
-					w.Pay(ctx, l, stranger, 1, wallet.WithKey("undated")) // which is refused, and tells the wallet the time
+					wantErrorIs(t, errorOf(w.Pay(ctx, l, stranger, 1, wallet.WithKey("undated"))), wallet.ErrMaybePaid) // which tells the wallet the time
 					l.elapsed += time.Minute
 					made = wallet.KeyMadeAt(time.Now().Add(l.elapsed))
 				}

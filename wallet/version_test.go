@@ -10,7 +10,10 @@ import (
 	"testing"
 	"time"
 
+	bolt "go.etcd.io/bbolt"
+
 	"kestrel.example/kestrel/wallet"
+	"kestrel.example/kestrel/wallet/internal/kv"
 )
 
 // versionFourFile returns the stored wallet, of whose other copies this machine then knows nothing.
@@ -57,4 +60,50 @@ func TestSalvagedStoreOfVersionFourPaysNothingAgain(t *testing.T) {
 	check(w.Accept())
 	wantError(t, errorOf(w.PayRequest(t.Context(), l, rent)), "may have been paid")
 	wantError(t, errorOf(w.PayRefund(t.Context(), l, must(w.Refunds())[0].Coin, rent.To)), "may have been paid")
+}
+
+func TestATransferOfVersionFourThatLosesToItsCancellationMakesNobodyStale(t *testing.T) {
+	l, w, _ := versionFour(t)
+	pending := must(w.Payments())[2:]
+	l.after = func() error { // the cancellation has settled, and the wallet has yet to hear
+		l.after = nil
+		must(wallet.ResumeOne(w.Wallet, t.Context(), l, pending[0].Ref()))
+		return nil
+	}
+	must(wallet.ResumeOne(w.Wallet, t.Context(), l, pending[1].Ref()))
+	check(w.store.CheckAll(t.Context(), l))
+	wantBalance(t, l, w, 3043)
+}
+
+// A write that is lost is a full disk. One that lands and is the last is a kill.
+func TestAConversionThatIsCutShortAtAnyWriteGoesOn(t *testing.T) {
+	defer func() { kv.Commit = (*bolt.Tx).Commit }()
+	_, whole, _ := versionFour(t)
+	for _, lands := range []bool{false, true} {
+		for last, cut := 1, true; cut; last++ {
+			path, writes := filepath.Join(t.TempDir(), "old"), 0
+			check(os.WriteFile(path, versionFourFile(), 0o600))
+			kv.Commit = func(tx *bolt.Tx) error {
+				if writes++; writes < last {
+					return tx.Commit()
+				} else if writes == last && lands {
+					check(tx.Commit())
+				}
+				return errLost
+			}
+			s, err := wallet.Open(path, wallet.Options{})
+			if kv.Commit, cut = (*bolt.Tx).Commit, err != nil; !cut {
+				check(s.Close())
+			}
+			if s, err = wallet.Open(path, wallet.Options{}); err != nil { // this store also starts its first mirror, for which the error has the remedy
+				wantError(t, err, "was cut short, so the wallet may have gone on without it: rename it")
+				check(os.Rename(wallet.DefaultMirror(path), path+".aside"))
+				s = must(wallet.Open(path, wallet.Options{}))
+			}
+			w := adopt(t, path, s)
+			if b, lines := must(w.Balance()), must(w.store.Feed("", 0)); b != must(whole.Balance()) || len(lines) != len(must(whole.store.Feed("", 0))) {
+				t.Errorf("after write %d, the balance is %+v, with %d lines", last, b, len(lines))
+			}
+		}
+	}
 }

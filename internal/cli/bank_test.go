@@ -65,6 +65,11 @@ func (d *runningDemo) payAList() {
 	d.expect(pay, "paid_earlier", 2.0)
 	d.write("list.csv", strings.Replace(list, ";5;", ";7;", 1))
 	d.refuse(pay, "nothing more was paid")
+	d.refuse("wallet pay-list @list.csv.paid.csv --wallet @alice.wallet", "file of outcomes")
+	d.write("bonus.csv", strings.Replace(list, ";5;", ";8;", 1))
+	bonus := strings.Replace(pay, "list.csv", "bonus.csv", 1)
+	d.expect(bonus+" --idempotency-key bonus", "paid", 2.0)
+	d.refuse(bonus, `under the key "bonus"`)
 	var statement strings.Builder
 	outcomes, err := os.ReadFile(d.path("list.csv.paid.csv"))
 	err = errors.Join(err, execute(d.t.Context(), "", &statement, "wallet", "statement", "--csv", "--from", "2000-01-01", "--wallet", d.path("alice.wallet")))

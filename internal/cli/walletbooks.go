@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -53,12 +54,16 @@ func withBook(cmd *cobra.Command, read func(wallet.Handle) (book, error)) *cobra
 	})
 }
 
+// laterFormula matches what begins a formula in a spreadsheet that splits lines at semicolons.
+var laterFormula = regexp.MustCompile(`;([\s"]*[-+=@])`)
+
 func (b book) writeCSV(to io.Writer) error {
 	return csv.NewWriter(to).WriteAll(b.cells(func(value any) string {
+		cell := defuseFormula(fmt.Sprint(value))
 		if text, ok := value.(keptAsText); ok {
-			return text.inCSV()
+			cell = text.inCSV()
 		}
-		return defuseFormula(fmt.Sprint(value))
+		return laterFormula.ReplaceAllString(cell, ";'$1")
 	}))
 }
 

@@ -92,8 +92,10 @@ So give a key to pay the same list again, such as next month.`
 	}
 	withPayer(cmd, func(ctx context.Context, p payer, args []string) error {
 		options, key := paying.begin(), *paying.key
-		if !cmd.Flags().Changed(keyFlag) {
-			key = "list " + wallet.ListDigest(list.Payees)
+		if contents := "list " + wallet.ListDigest(list.Payees); cmd.Flags().Changed(keyFlag) {
+			options = append(options, wallet.WithAlias(contents)) // or a repeat that forgets the key would pay it all again
+		} else {
+			key = contents
 			options = append(options, wallet.WithKey(key), wallet.WithAlias(fmt.Sprintf("file %.28s %s", strings.ToValidUTF8(filepath.Base(args[0]), "?"), shortHash(filepath.Base(args[0])))))
 		}
 		if *dryRun {

@@ -108,6 +108,9 @@ func table(text string) (layout, []row, error) {
 	for _, delimiter := range ",;\t|" {
 		rows, unread := rowsOf(text, delimiter)
 		for i := 0; i < len(rows) && !hasAddress(rows[i]); i++ {
+			if slices.Contains(rows[i].cells, "outcome") && slices.Contains(rows[i].cells, "receipt") {
+				return layout{}, nil, errors.New("it is a file of outcomes, whose lines may be paid already: give the list that it was written for")
+			}
 			if l, found, err := layoutOf(rows[i]); found {
 				return l, rows[i+1:], cmp.Or(err, unread)
 			}

@@ -41,3 +41,11 @@ func TestEveryDoubtfulLineIsNamed(t *testing.T) {
 		}
 	}
 }
+
+// Its apostrophes would make it a new list, and a loop over *.csv meets it.
+func TestAFileOfOutcomesIsNoList(t *testing.T) {
+	_, err := Parse(named.Replace("line,address,amount,reference,outcome,receipt\n2,ANN,5,'007,paid,kesr1\n"), Format{}, money.Owner{})
+	if err == nil || !strings.Contains(err.Error(), "outcomes") {
+		t.Errorf("got %v", err)
+	}
+}

@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"crypto/tls"
 	"io"
 	"log/slog"
 	"net/http"
@@ -132,5 +133,63 @@ func TestReceiptsGoOnlyToListedHosts(t *testing.T) {
 		}
 	case <-time.After(20 * time.Second):
 		t.Error("the receipt was not posted again")
+	}
+}
+
+func TestARepeatThatSaysDeliveringDeliversOnce(t *testing.T) {
+	taken := make(chan bool, 10)
+	host := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { taken <- true }))
+	defer host.Close()
+	w, call := start(t, must(ParseHosts(host.URL)))
+	token := grant(w, "a", wallet.RolePay, 100)
+	r := wallet.Request{To: money.GenerateKey().Owner(), Amount: 5, Reference: "tea", Expiry: 1 << 40, ReceiptURL: host.URL}
+	must(w.PayRequest(t.Context(), obliging{}, r, wallet.WithKey("k"))) // as before the host was listed
+	repeat := func() {
+		if status, said := call(token, "Pay", `{"key": "k", "request": "`+r.URI()+`"}`); status != 200 || !strings.HasSuffix(said, "true}") {
+			t.Fatal(status, said)
+		}
+	}
+	waiting := func() int {
+		return len(must(w.Store().Deliveries(func(string, money.Ref) bool { return true }, 10)))
+	}
+	repeat()
+	select {
+	case <-taken:
+	case <-time.After(20 * time.Second):
+		t.Fatal("the receipt was not posted")
+	}
+	for waiting() > 0 {
+		time.Sleep(time.Millisecond)
+	}
+	if repeat(); waiting() > 0 {
+		t.Error("a receipt that was taken is to be posted again")
+	}
+}
+
+func TestWithTLSNothingIsServedInTheClear(t *testing.T) {
+	model := httptest.NewTLSServer(nil) // for its certificate, and a client that trusts it
+	defer model.Close()
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	w := must(wallet.OpenOrCreate(filepath.Join(t.TempDir(), "w"), money.Network{}, money.GenerateKey().Owner()))
+	listener, token := must(Listen("127.0.0.1:0", true)), grant(w, "a", wallet.RoleWatch, 100)
+	var running sync.WaitGroup
+	running.Go(func() {
+		must(0, Run(t.Context(), listener, Options{Store: w.Store(), Cluster: obliging{}, TLS: &tls.Config{Certificates: model.TLS.Certificates}, Log: slog.New(slog.DiscardHandler)}))
+	})
+	t.Cleanup(func() { running.Wait(); w.Close() })
+	for _, test := range []struct {
+		scheme, token string
+		want          int
+	}{{"https", token, 200}, {"https", "", 401}, {"http", token, 400}} {
+		request := must(http.NewRequest(http.MethodGet, test.scheme+"://"+listener.Addr().String()+"/health", nil))
+		request.Header.Set("Authorization", "Bearer "+test.token)
+		response, err := model.Client().Do(request)
+		if err != nil && test.scheme == "http" { // the refusal may come as a reset
+			continue
+		}
+		if must(0, err); response.StatusCode != test.want {
+			t.Errorf("%+v: got %d", test, response.StatusCode)
+		}
+		response.Body.Close()
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"sync"
 	"testing"
+	"time"
 
 	bolt "go.etcd.io/bbolt"
 )
@@ -222,4 +223,29 @@ func TestALogWithAnotherCopysRecordIsDamage(t *testing.T) {
 	}))
 	must(0, errors.Join(ours.Close(), theirs.Close()))
 	wantError(t, use(images[0], ""), "another copy's")
+}
+
+// The name of a first part can come from a stranger. If it took a second part's lock, these three would wait for one another.
+func TestAPartThatIsNamedLikeASecondOneHoldsUpNothing(t *testing.T) {
+	db, nothing, done := openStore(t, newStore(t, "")), func(*Tx) error { return nil }, make(chan error, 3)
+	go func() {
+		done <- db.UpdatePart("ann", func(tx *Tx) error {
+			go func() { done <- db.Update(nothing) }()
+			for db.alone.TryRLock() {
+				db.alone.RUnlock()
+			}
+			go func() { done <- db.ViewPart("total", nothing) }()
+			time.Sleep(20 * time.Millisecond)
+			tx.Also("total")
+			return nil
+		})
+	}()
+	for range 3 {
+		select {
+		case err := <-done:
+			must(0, err)
+		case <-time.After(20 * time.Second):
+			t.Fatal("the store hangs")
+		}
+	}
 }

@@ -22,22 +22,18 @@ var openDevice = openDirect
 
 // CheckDevices compares the store and the mirror, as they are on their devices, with the page cache, which is all that other
 // checks read. Call it once those have passed. It writes again whatever a device has lost, and then returns [ErrMended].
-func (db *DB) CheckDevices() error { return db.checkDevices(true) }
-
-// CheckSmallDevices is [DB.CheckDevices] for the files that were checked when they were opened.
-func (db *DB) CheckSmallDevices() error { return db.checkDevices(false) }
-
-func (db *DB) checkDevices(largeToo bool) (err error) {
-	files := []*file{db.store}
-	if db.mirror != nil {
-		files = append(files, db.mirror.file)
-	}
-	for _, f := range files {
-		if largeToo || !f.isLarge {
-			err = errors.Join(err, db.checkDevice(f))
-		}
+func (db *DB) CheckDevices() (err error) {
+	for _, f := range db.files() {
+		err = errors.Join(err, db.checkDevice(f))
 	}
 	return err
+}
+
+func (db *DB) files() []*file {
+	if db.mirror == nil {
+		return []*file{db.store}
+	}
+	return []*file{db.store, db.mirror.file}
 }
 
 func (db *DB) checkDevice(f *file) error {

@@ -27,16 +27,13 @@ const (
 	leastGrowthBytes, mostGrowthBytes = 16 << 10, 16 << 20
 )
 
-// maxCheckedBytes is the largest file that is read from end to end when it is opened, which takes about a tenth of a second. Tests lower it.
-var maxCheckedBytes int64 = 32 << 20
-
 // A file is a bbolt database that this process has locked: a store or a mirror.
 type file struct {
 	*bolt.DB
 	path      string
 	raw       *os.File // which bbolt owns
 	pageBytes int
-	isLarge   bool   // when it was opened: see [maxCheckedBytes]
+	isLarge   bool   // it was not read through when it was opened: see unread.go
 	commits   uint64 // bbolt's number for the last commit that we found or made
 	remedy    string // what its owner should do if it is damaged
 }
@@ -94,9 +91,8 @@ func openFile(path, remedy string) (*file, error) {
 	f := newFile(path, remedy)
 	if info, err := os.Stat(path); err == nil && info.Size() == 0 {
 		return nil, f.damage("it is empty; if its creation was cut short, just remove it")
-	} else if err == nil {
-		f.isLarge = info.Size() > maxCheckedBytes
 	}
+	f.isLarge = f.exceeds(maxCheckedBytes) && !f.isSuspect()
 	if err := f.lock(0, true); err != nil {
 		return nil, err
 	}
@@ -219,6 +215,7 @@ func writeFileFor(store, path string, content []byte) error {
 }
 
 func (f *file) damage(cause any) error {
+	f.suspect()
 	return fmt.Errorf("%s %w (%v): %s", f.path, ErrDamaged, cause, f.remedy)
 }
 

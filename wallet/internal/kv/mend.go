@@ -20,6 +20,16 @@ func errMendedFrom(source string) error {
 	return fmt.Errorf("has been restored from %s: %w", source, ErrMended)
 }
 
+// maxMendedBytes bounds the memory of a mend, which holds the damaged file. The owner of a larger one is told the remedy.
+const maxMendedBytes = 2 << 30
+
+func readToMend(path string) ([]byte, error) {
+	if newFile(path, "").exceeds(maxMendedBytes) {
+		return nil, errors.New("it is too large to mend")
+	}
+	return os.ReadFile(path)
+}
+
 // asideName is where a damaged file is kept.
 func asideName(path string) string { return path + ".damaged-" + rand.Text()[:8] }
 
@@ -27,7 +37,7 @@ func asideName(path string) string { return path + ".damaged-" + rand.Text()[:8]
 // The store's header and one of its states must still be readable. After any other error the store is as it was.
 func MendStore(path string, unlock func(header []byte) (Keys, error)) error {
 	path = newFile(path, "").realPath()
-	content, err := os.ReadFile(path)
+	content, err := readToMend(path)
 	if err != nil {
 		return err
 	}
@@ -102,7 +112,7 @@ func (db *DB) mendMirror(damage error) error {
 	if info, err := os.Lstat(path); err != nil || !info.Mode().IsRegular() || db.state.Retiring != nil {
 		return damage
 	}
-	if content, err := os.ReadFile(path); err != nil || !db.endsWithStore(content) {
+	if content, err := readToMend(path); err != nil || !db.endsWithStore(content) {
 		return damage
 	}
 	if db.mirror != nil {

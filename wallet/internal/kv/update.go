@@ -33,12 +33,18 @@ func later(a, b *group) *group {
 // A part is the rows that one name stands for, such as an owner's. What those are is up to the caller.
 type part struct {
 	sync.Mutex
-	name  string
+	name  partName
 	users int    // guarded by db.partsMu
 	last  *group // the latest that wrote to it
 }
 
-func (db *DB) usePart(name string) *part {
+// Locks are taken in this order: a first part, db.alone, second parts. So no name, whoever chooses it, may lead to both kinds.
+type partName struct {
+	text     string
+	isSecond bool
+}
+
+func (db *DB) usePart(name partName) *part {
 	db.partsMu.Lock()
 	defer db.partsMu.Unlock()
 	p := db.parts[name]
@@ -58,9 +64,9 @@ func (db *DB) leavePart(p *part) {
 	}
 }
 
-// Also locks a second part for the rest of an update, which must not have read it, and must then write to it. That part must never be the first of any.
-func (t *Tx) Also(name string) {
-	if !t.isAlone && !slices.ContainsFunc(t.others, func(p *part) bool { return p.name == name }) {
+// Also locks a second part for the rest of an update, which must not have read it, and must then write to it. No first part may stand for its rows.
+func (t *Tx) Also(text string) {
+	if name := (partName{text, true}); !t.isAlone && !slices.ContainsFunc(t.others, func(p *part) bool { return p.name == name }) {
 		p := t.db.usePart(name)
 		p.Lock()
 		t.others = append(t.others, p)
@@ -114,7 +120,7 @@ func (db *DB) UpdatePart(name string, change func(*Tx) error) error {
 func (db *DB) ViewPart(name string, read func(*Tx) error) error { return db.inPart(name, false, read) }
 
 func (db *DB) inPart(name string, writes bool, do func(*Tx) error) error {
-	p := db.usePart(name)
+	p := db.usePart(partName{name, false})
 	defer db.leavePart(p) // only after the wait, so that the next user finds p.last
 	p.Lock()
 	db.alone.RLock()
