@@ -1,6 +1,6 @@
 # The wallet
 
-2027-01-04 and 05, from 6591347 on. Current, as its later parts amend the earlier ones. Each part's heading says what it replaces.
+2027-01-04 and 05, from 6591347 on. Current, as its later parts amend the earlier ones. Each part's heading says what it replaces. [The bank's service](bank-service.md) has since changed how the store is checked and written.
 
 ## A wallet that can serve a merchant
 

@@ -220,5 +220,13 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [305](305-a-flap-keeps-step-with-all-five.md) | A link that flaps in step with a replica's frames keeps all five from electing | mended |
 | [326](326-simulator-seldom-reached-three-planted-bugs.md) | The simulator seldom reached three of its planted bugs | mended |
 | [380](380-one-survey-refuses-a-sound-move.md) | One misleading survey refused a sound move | mended |
+| [405](405-a-forgotten-key-pays-again.md) | A key that a wallet has forgotten pays again | mended |
+| [406](406-an-owners-name-hangs-the-wallet.md) | An owner's name in a call hangs the whole wallet | mended |
+| [407](407-a-list-is-paid-twice.md) | Three slips pay a whole list twice | mended |
+| [408](408-a-large-mirror-rots-unseen.md) | Damage to a large mirror goes unseen, and damage that was seen is forgotten | mended |
+| [409](409-a-receipt-is-never-delivered.md) | The service says that it delivers a receipt, and never does | mended |
+| [410](410-two-sites-are-one-thief-or-no-answer.md) | Two sites' word can be one thief's, or no answer | mended |
+| [411](411-an-old-cancellation-makes-a-wallet-stale.md) | A cancellation of version 4 makes a sound wallet stale | mended |
+| [412](412-a-formula-after-a-semicolon.md) | A reference can put a formula in a statement, after a semicolon | mended |
 | [420](420-flipped-count-passes-a-forgery.md) | One flipped bit in a count passed a forgery | mended |
 | [421](421-crowded-keys-look-absent.md) | Keys that crowded one home could look absent | mended |
