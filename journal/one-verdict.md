@@ -25,6 +25,9 @@ The real runs are `payday` at 20,000 a second with `--site-mbit 150`, on five co
 
 In the simulator with `--whole`, seeds 101 and 102 of the twelve faults took 0.47 to 1.41 s. In seeds 1 to 10, `starved` took 1.03 to 1.26 s, and `thin` 1.21 to 1.69 s.
 
+At 637ed39d, seeds 201 to 203 took at most 1.15 s under `late-machine`, 1.43 under `thin-machine`, 1.26 under `cut-off-machine`, 1.37 under `starved`, 1.19 under `slow-disk` and 0.61 under `leaky`.
+**`partial-cut` took 1.81, 1.62 and 2.04 s, and so can miss two seconds.** It needs an election, and then a wait in vain and a hand-over.
+
 ## At the peak
 
 These are `payday` at 170,000 a second with `--site-mbit 1224`, for 9 s, at 14635954 and its parent, on a 32-core EPYC without AVX-512 IFMA. The host took at most half a core on average.
