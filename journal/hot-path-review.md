@@ -1,6 +1,6 @@
 # A review of the hot path
 
-2027-01-08. A reader who wrote none of it looked for losses and wrong answers in the work on speed.
+2027-01-08. A reader who wrote none of it looked for losses and wrong answers in the work on speed, and then for thefts that [stamps](stamps.md) do not stop.
 
 ## What was compared with the release
 
@@ -21,9 +21,10 @@ With a count in place of a time, as in CI, it passed its saved inputs and 500,00
 ## What was found
 
 - [Bug 420](bugs/420-flipped-count-passes-a-forgery.md): one flipped bit in a count passed a forgery.
+- [Bug 421](bugs/421-crowded-keys-look-absent.md): a thief with the coin key could crowd the map of held hashes until one looked free. Our first reading missed it, since it took keys to be random.
 - One test's bound had doubled along with the batch interval, and no test lost two sites without a rating any more. Both have their old forms again.
 
-We found no loss, and no wrong answer on a sound machine.
+In the work on speed we found no loss, and no wrong answer without a fault of memory or a stolen key.
 
 ## Signatures and hashes, by reading
 
@@ -64,9 +65,30 @@ The cut stops the file system, and not the device. So it does not show that a de
 - The end of the log is offered sooner. Only the sender's rule has changed, and an offer could always arrive at any time.
 - Package `rejoin`, and the counting of votes and acknowledgements, are unchanged.
 
+## Further thefts
+
+These ran on real processes, with all of one validator's files, or a checker's credential. They are in `internal/lab/attack/replay_test.go`.
+
+| attempt | result |
+|---|---|
+| a stamped mint without its order, which the supply would not count | refused |
+| a stamped mint and a stamped payment, sent again, twice in a frame, by way of every site, with the greatest age | each counts once |
+| a truly signed and stamped spend of a coin that was spent, or of one whose value was raised | rejected |
+| forgeries, empty and cut payments among 300 in a request for stamps, in groups of 0 to 65,535 | each seal stays with its payment, and no bad one gets a seal |
+| status, profiles, the map's signature, the backup's files, test payments and vouching at each role's admin port, as a validator and as a checker | all refused |
+
+Reading found more than running did.
+
+- Bug 421, above. It needs no forged stamp, only the freedom to choose hashes. **Whatever takes hashes or tags to be random must be read again with `coin.key` stolen.**
+  The tables of coins and outcomes stay right under crowding, but grow their index until it fits. We did not work out what that could cost.
+- The client told two sites apart by address. Another reader found and mended that at the same time, as [bug 410](bugs/410-two-sites-are-one-thief-or-no-answer.md). Our own test of it failed before that mend, and passed after.
+- The page on security said that a stamp covers the coordinator. It does not, and need not, since the tag chooses the home.
+  The page also lacked two limits that the first review had named: tags that collide, and money that a coordinator's leader hides among its orders. It now has them.
+
 ## Not tried
 
 - Any processor but this one, and the assembly of the field arithmetic, which has not changed.
 - A device that fails a direct write, or loses its cache.
 - Old checkpoints beyond those in `internal/lab/released`. The new loaders were read against the old ones.
 - Whole clusters under load, and any timing.
+- A theft while `add-checker` is under way, the theft of bug 421 on a cluster, and floods by a stolen validator.
