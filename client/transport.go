@@ -17,6 +17,7 @@ import (
 
 	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/api/apiconnect"
+	"kestrel.example/kestrel/internal/bbr"
 	"kestrel.example/kestrel/internal/dial"
 	"kestrel.example/kestrel/internal/timing"
 )
@@ -96,10 +97,14 @@ func dialer(dial dialFunc) dialFunc {
 	}
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := dial(ctx, network, address)
-		if tcp, ok := conn.(*net.TCPConn); ok && ctx.Value(distant{}) == true {
-			keepWarm(tcp)
+		tcp, ok := conn.(*net.TCPConn)
+		if err != nil || !ok {
+			return conn, err
 		}
-		return conn, err
+		if ctx.Value(distant{}) == true { // BBR remembers a path's capacity while the connection is idle
+			bbr.Use(tcp)
+		}
+		return bbr.Restarting(tcp), nil
 	}
 }
 

@@ -10,6 +10,5 @@ import "net"
 func tune(net.Conn)             {}
 func tuneListener(net.Listener) {}
 func probeWhileIdle(net.Conn)   {}
-func restartPacing(net.Conn)    {}
 
 func kernelGauge(net.Conn) reading { return reading{roomBytes: maxPieceBytes} }
