@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -43,8 +44,9 @@ No host may run both a validator and a checker, except in a trial. Checkers go t
 are named for them, or else with the coordinators. If need be, a site's last host runs no validator.
 
 With --rate, --coins, --host-cores and --host-memory-gib, it chooses the numbers of
-validators, coordinators and shards, and keeps any of those that you give. It
-refuses if the hosts could not carry that load with two sites down.
+validators, checkers, coordinators and shards, and keeps any of those that you give.
+With --site-mbit too, it spreads the leaders if one site could not send every log. It
+says what each site needs to carry that load with two sites down, and refuses if they lack it.
 
 With --hosts, each host gets a bundle in bundles/HOST, which has no other host's
 secret. With --site, which suits a trial, all nodes' files stay in one directory.
@@ -72,7 +74,7 @@ A cluster that is no trial needs --anchors. A site can change its choice with "k
 				handOut += ",\n     and there make the directory for anchors, for the replicas' user alone"
 			}
 			_, err = fmt.Fprintf(cmd.OutOrStdout(), initNextSteps, c.Genesis.Network, len(c.Nodes), c.Dir(),
-				c.Layout().Validators, c.Layout().Checkers, c.Genesis.Coordinators, c.Genesis.Shards, c.Leaders.Placement, handOut)
+				c.Layout().Validators, c.Layout().Checkers, c.Genesis.Coordinators, c.Genesis.Shards, c.Leaders.Placement, o.siteNeeds(c), handOut)
 			return err
 		},
 	}
@@ -82,7 +84,7 @@ A cluster that is no trial needs --anchors. A site can change its choice with "k
 
 const initNextSteps = `Founded network %s with %d nodes in %s.
 At each site: validators %d, checkers %d, coordinators %d, shards %d. Leaders are %s.
-
+%s
 Next:
   1. %s.
      Keep no copy: a replica that founds its group twice can lose payments.
@@ -90,6 +92,16 @@ Next:
   3. Hand out credentials/.
   4. For each node, on its host: kestrel node --cluster cluster.toml --name NAME
 `
+
+// siteNeeds returns the lines that say what each site must have, if a rate was given.
+func (o *initOptions) siteNeeds(c *cluster.Cluster) string {
+	if o.need.PaymentsPerSecond == 0 {
+		return ""
+	}
+	site := o.need.Site(c.Layout(), c.Leaders.Placement)
+	return fmt.Sprintf("To carry the peak with two sites lost, each site needs %d cores, %d GiB of memory and %d Mbit/s to the others.\n"+
+		"A whole day at the peak adds up to %d GB to its disks.\n", site.Cores, site.MemoryGiB, site.Mbit, site.DailyDiskGB)
+}
 
 func (o *initOptions) addFlags(cmd *cobra.Command) {
 	flags, plan := cmd.Flags(), &o.plan
@@ -100,6 +112,9 @@ func (o *initOptions) addFlags(cmd *cobra.Command) {
 	flags.Int64Var(&o.need.Coins, "coins", 0, "with --rate: the unspent coins that the cluster must hold")
 	flags.IntVar(&o.need.HostCores, "host-cores", 0, "with --rate: the cores of each host")
 	flags.Int32Var(&o.hostMemoryGiB, "host-memory-gib", 0, "with --rate: the memory of each host")
+	// This counts a signature at under half the cost. It is off because a host without IFMA would then be overloaded. See journal/sizing.md.
+	flags.BoolVar(&o.need.IFMA, "host-ifma", false, "with --rate: all hosts of validators and checkers have AVX-512 IFMA")
+	flags.IntVar(&o.need.SiteMbit, "site-mbit", 0, "with --rate: what each site can send to the others, in Mbit/s (default: no limit)")
 	flags.IntVar(&plan.Layout.Validators, "validators", 2, "validators at each site")
 	flags.IntVar(&plan.Layout.Checkers, "checkers", cluster.DefaultCheckers, "checkers at each site; every payment needs one")
 	flags.IntVar(&plan.Layout.Coordinators, "coordinators", protocol.Sites, "coordinator groups; spread leaders need a multiple of five")
@@ -186,6 +201,8 @@ func (o *initOptions) completePlan(flags *pflag.FlagSet) (plan cluster.Plan, err
 		if err := o.size(flags, &plan, hosts); err != nil {
 			return plan, err
 		}
+	} else if flags.Changed("host-ifma") || flags.Changed("site-mbit") {
+		return plan, errors.New("--host-ifma and --site-mbit only help to choose a layout: give --rate too")
 	}
 	if plan.Nodes, err = plan.Leaders.Place(plan.Layout, hosts, o.basePort); err != nil {
 		return plan, err
@@ -202,13 +219,16 @@ func (o *initOptions) completePlan(flags *pflag.FlagSet) (plan cluster.Plan, err
 
 // size chooses those parts of a plan's layout that no flag has given.
 func (o *initOptions) size(flags *pflag.FlagSet, plan *cluster.Plan, hosts []cluster.Host) (err error) {
-	need, layout := o.need, &plan.Layout
+	need, layout := &o.need, &plan.Layout
 	need.HostMemoryBytes, need.ShardMemoryBytes = int64(o.hostMemoryGiB)<<30, plan.Tunables.ShardMemoryLimitBytes
 	need.AdmissionWindowSeconds = plan.AdmissionWindowSeconds
-	for name, count := range map[string]*int{"validators": &layout.Validators, "coordinators": &layout.Coordinators, "shards": &layout.Shards} {
+	for name, count := range map[string]*int{"validators": &layout.Validators, "checkers": &layout.Checkers, "coordinators": &layout.Coordinators, "shards": &layout.Shards} {
 		if !flags.Changed(name) {
 			*count = 0
 		}
+	}
+	if !flags.Changed("leaders") {
+		plan.Leaders.Placement = need.Placement()
 	}
 	plan.Tunables.PeakPaymentsPerSecond = int64(need.PaymentsPerSecond)
 	*layout, err = need.Layout(*layout, plan.Leaders, hosts)

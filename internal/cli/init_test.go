@@ -97,3 +97,31 @@ func TestInitChoosesALayoutForARate(t *testing.T) {
 		t.Errorf("the layout is %+v, for %d payments a second", got, c.Tunables.PeakPaymentsPerSecond)
 	}
 }
+
+func TestInitSpreadsLeadersOverThinLinksAndSaysWhatASiteNeeds(t *testing.T) {
+	t.Chdir(t.TempDir())
+	line := "init --dir c --trial-issuer-keys 2 --site-mbit 600"
+	for _, site := range "abcde" {
+		line += strings.ReplaceAll(" --site ?=?1,?2,?3", "?", string(site))
+	}
+	const sized = " --rate 170000 --coins 800000000 --host-cores 8 --host-memory-gib 32 --host-ifma"
+	for more, complaint := range map[string]string{
+		"":                            "give --rate too",
+		sized + " --leaders gathered": "need 1166 Mbit/s from a site with gathered leaders, or 447 with spread ones, and a site can send 600",
+		sized + " --site-mbit 400":    "a site can send 400",
+		sized + " --site-mbit -1":     "above zero",
+	} {
+		if err := execute(t.Context(), "", io.Discard, strings.Fields(line+more)...); err == nil || !strings.Contains(err.Error(), complaint) {
+			t.Errorf("with%s: got %v, want %q", more, err, complaint)
+		}
+	}
+	var out strings.Builder
+	if err := execute(t.Context(), "", &out, strings.Fields(line+sized)...); err != nil {
+		t.Fatal(err)
+	}
+	for _, want := range []string{"coordinators 5, shards 6. Leaders are spread.", "needs 11 cores, 56 GiB of memory and 447 Mbit/s", "up to 529 GB"} {
+		if !strings.Contains(out.String(), want) {
+			t.Errorf("init did not say %q, but:\n%s", want, &out)
+		}
+	}
+}

@@ -19,30 +19,37 @@ type Need struct {
 	HostMemoryBytes        int64
 	ShardMemoryBytes       int64 // for each shard replica; 0 for no limit but the host's
 	AdmissionWindowSeconds int64
+	IFMA                   bool // the hosts' processors have AVX-512 IFMA
+	SiteMbit               int  // that each site can send the others in a second; 0 if that is no limit
 }
 
 // A cost is the processor time of one node, with that of its host's kernel and network.
 type cost struct {
 	fixedCores       float64 // at any steady load: its frames, fsyncs and wake-ups
 	microsPerPayment float64 // that the node, or its group, handles
+	microsWithIFMA   float64
 }
 
-// costs are those of the retail workload on separate machines; journal/runs/scale.md has the runs. A replica's is
+// costs are those of the retail workload; journal/sizing.md derives them. A replica's is
 // that of a leader, since any replica may have to lead. The shards count each payment once among them.
 var costs = map[protocol.Role]cost{
-	protocol.Validator:   {0.3, 25},
-	protocol.Checker:     {0.05, 7},
-	protocol.Coordinator: {0.4, 7},
-	protocol.Shard:       {0.4, 7},
-	protocol.Map:         {0.02, 0},
+	protocol.Validator:   {0.3, 25, 11},
+	protocol.Checker:     {0.1, 19, 7},
+	protocol.Coordinator: {0.3, 6, 6},
+	protocol.Shard:       {0.3, 6, 6},
+	protocol.Map:         {0.02, 0, 0},
 }
 
+// sentBytes is what the busiest site sends the others for each payment, whether or not two are lost.
+var sentBytes = map[Placement]float64{Gathered: 600, Spread: 230}
+
+// GroupRate is the most payments a second for each group of a kind, however large the hosts. A replica's
+// logic runs on one goroutine, and this is about half of what that can do, so that a backlog soon clears.
+const GroupRate = 150_000
+
 const (
-	// busiestShare is how much of a host's cores the peak may take. The rest is for the backlog of a failover.
+	// busiestShare is how much of a host's cores, or of a site's link, the peak may take. The rest is for the backlog of a failover.
 	busiestShare = 0.7
-	// groupRate is the most payments a second for each group of a kind, however large the hosts.
-	// A replica's logic runs on one goroutine.
-	groupRate = 90_000
 
 	// A shard replica takes coinBytes for each coin, and baseBytes more. So does any other node, for its queues.
 	coinBytes, baseBytes = 42, 1 << 30
@@ -50,7 +57,44 @@ const (
 	coinsShare = 0.8
 	// outcomeBytes is what a coordinator replica takes for each payment of an admission window.
 	outcomeBytes = 48
+	// sealedBytes is the most that it then takes on disk.
+	sealedBytes = 36
+
+	gib = 1 << 30
 )
+
+// Placement returns the usual placement of leaders, unless one site's link could not carry that.
+func (n Need) Placement() Placement {
+	if n.linkCarries(DefaultPlacement) {
+		return DefaultPlacement
+	}
+	return Spread
+}
+
+func (n Need) linkCarries(p Placement) bool { return n.SiteMbit == 0 || n.mbit(p) <= n.SiteMbit }
+
+func (n Need) mbit(p Placement) int {
+	return roundUp(float64(n.PaymentsPerSecond) * sentBytes[p] * 8 / 1e6 / busiestShare)
+}
+
+// A SiteNeed is what each site must have, so that any three can carry the peak and clear a backlog.
+type SiteNeed struct {
+	Cores, MemoryGiB int
+	Mbit             int // a second, to the other sites
+	DailyDiskGB      int // for the outcomes of a whole day at the peak
+}
+
+// Site returns what a layout needs at each site.
+func (n Need) Site(layout protocol.Layout, p Placement) SiteNeed {
+	var cores, bytes float64
+	for _, node := range FirstNodes(layout) {
+		if node.Site == 0 {
+			cores, bytes = cores+n.cores(layout, node.Role), bytes+n.bytes(layout, node.Role)
+		}
+	}
+	daily := float64(n.PaymentsPerSecond) * clustermap.Day.Seconds() * sealedBytes
+	return SiteNeed{roundUp(cores / busiestShare), roundUp(bytes / gib), n.mbit(p), roundUp(daily / 1e9)}
+}
 
 // Layout fills in those of a layout's numbers of nodes that are zero. It chooses the fewest groups that carry the
 // need, since each has a fixed cost. It returns an error that says what is lacking if the nodes do not fit the hosts.
@@ -58,6 +102,9 @@ func (n Need) Layout(layout protocol.Layout, leaders Leaders, hosts []Host) (pro
 	shardRoom := min(cmp.Or(n.ShardMemoryBytes, n.HostMemoryBytes), n.HostMemoryBytes) - baseBytes
 	if n.PaymentsPerSecond < 1 || n.Coins < 1 || n.HostCores < 1 || n.AdmissionWindowSeconds < 1 || shardRoom <= 0 {
 		return layout, fmt.Errorf("a layout takes a rate, coins, cores and a window above zero, and more than %d GiB for a host and for a shard", baseBytes>>30)
+	}
+	if n.SiteMbit < 0 {
+		return layout, fmt.Errorf("a site cannot send %d Mbit/s: give a number above zero", n.SiteMbit)
 	}
 	coordinators := n.groups(protocol.Coordinator)
 	if leaders.Placement == Spread {
@@ -70,6 +117,7 @@ func (n Need) Layout(layout protocol.Layout, leaders Leaders, hosts []Host) (pro
 		return layout, fmt.Errorf("that takes %d coordinators and %d shards, and a cluster has at most %d of each", layout.Coordinators, layout.Shards, clustermap.MaxGroups)
 	}
 	layout.Validators = cmp.Or(layout.Validators, n.validators(hosts))
+	layout.Checkers = cmp.Or(layout.Checkers, n.checkers(layout.Validators))
 	return layout, n.check(layout, leaders, hosts)
 }
 
@@ -78,7 +126,7 @@ func roundUp(x float64) int { return int(math.Ceil(x)) }
 // groups returns how many groups of a role carry the rate, if no replica may need more than a host has.
 func (n Need) groups(role protocol.Role) int {
 	spare := busiestShare*float64(n.HostCores) - costs[role].fixedCores - costs[protocol.Map].fixedCores
-	return roundUp(float64(n.PaymentsPerSecond) / min(groupRate, spare*1e6/costs[role].microsPerPayment))
+	return roundUp(float64(n.PaymentsPerSecond) / min(GroupRate, spare*1e6/n.micros(role)))
 }
 
 // validators returns how many each site should have: one on each host that may run one, so that they share the work
@@ -94,13 +142,26 @@ func (n Need) validators(hosts []Host) int {
 	return max(min(slices.Min(able[:]), max(useful, 2)), 1)
 }
 
+// checkers returns how many each site should have, so that none takes over half of a host. A validator uses only one.
+func (n Need) checkers(validators int) int {
+	all := n.cores(protocol.Layout{Validators: 1, Checkers: 1}, protocol.Checker)
+	return max(min(roundUp(2*all/busiestShare/float64(n.HostCores)), validators), DefaultCheckers)
+}
+
+func (n Need) micros(role protocol.Role) float64 {
+	if n.IFMA {
+		return costs[role].microsWithIFMA
+	}
+	return costs[role].microsPerPayment
+}
+
 // cores returns what one node needs at the peak, when only three sites are up.
 func (n Need) cores(layout protocol.Layout, role protocol.Role) float64 {
 	sharing := map[protocol.Role]int{
 		protocol.Validator: layout.Validators * protocol.Majority, protocol.Coordinator: layout.Coordinators, protocol.Shard: layout.Shards, protocol.Map: 1,
 		protocol.Checker: min(layout.Checkers, layout.Validators) * protocol.Majority, // a validator keeps to one
 	}
-	return costs[role].fixedCores + costs[role].microsPerPayment/1e6*float64(n.PaymentsPerSecond)/float64(sharing[role])
+	return costs[role].fixedCores + n.micros(role)/1e6*float64(n.PaymentsPerSecond)/float64(sharing[role])
 }
 
 // bytes returns the memory that one node needs.
@@ -116,10 +177,13 @@ func (n Need) bytes(layout protocol.Layout, role protocol.Role) float64 {
 	return 0
 }
 
-// check places a layout's nodes, and returns an error if that gives a host or a group too much.
+// check places a layout's nodes, and returns an error if that gives a link, a host or a group too much.
 func (n Need) check(layout protocol.Layout, leaders Leaders, hosts []Host) error {
-	const gib = 1 << 30
-	if least := roundUp(float64(n.PaymentsPerSecond) / groupRate); min(layout.Coordinators, layout.Shards) < least {
+	if !n.linkCarries(leaders.Placement) {
+		return fmt.Errorf("%d payments a second need %d Mbit/s from a site with gathered leaders, or %d with spread ones, and a site can send %d",
+			n.PaymentsPerSecond, n.mbit(Gathered), n.mbit(Spread), n.SiteMbit)
+	}
+	if least := roundUp(float64(n.PaymentsPerSecond) / GroupRate); min(layout.Coordinators, layout.Shards) < least {
 		return fmt.Errorf("%d payments a second need at least %d coordinators and as many shards", n.PaymentsPerSecond, least)
 	}
 	if bytes := n.bytes(layout, protocol.Shard); n.ShardMemoryBytes > 0 && bytes > float64(n.ShardMemoryBytes) {
