@@ -244,8 +244,8 @@ func FuzzPieces(f *testing.F) {
 	log := []byte{byte(protocol.KindRaftLog), 1, 2}
 	f.Add(whole(log...))
 	twice := sumOf(append(log, log...))
-	f.Add(piece{0, 3, log, twice}.append(piece{2, 0, log, sumOf(log)}.append(piece{1, 0, log, twice}.append(nil))))
-	f.Add(piece{0, 6, make([]byte, 3), twice}.append(piece{1, 0, log, twice}.append(nil)))
+	f.Add(piece{0, 3, log, twice, nil}.append(piece{2, 0, log, sumOf(log), nil}.append(piece{1, 0, log, twice, nil}.append(nil))))
+	f.Add(piece{0, 6, make([]byte, 3), twice, nil}.append(piece{1, 0, log, twice, nil}.append(nil)))
 	f.Add(whole(byte(protocol.KindOrders)))
 	f.Add(whole(standingBy...))
 	f.Add(whole(append(standBy, 255)...))

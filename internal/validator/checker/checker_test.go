@@ -131,6 +131,26 @@ func TestTrapD14ACheckerThatFailsCostsOneShortWait(t *testing.T) {
 	}
 }
 
+func TestCheckersThatAreAllSlowAreSentFewCopies(t *testing.T) {
+	r := newRig(t)
+	usual, sent := r.Latency, 0
+	r.Latency = func(from, to protocol.Node) time.Duration {
+		if from.Role == protocol.Checker {
+			return usual(from, to) + 3*patience
+		}
+		return usual(from, to)
+	}
+	r.Filter = func(from, _ protocol.Node, frame []byte) bool {
+		if m, _ := protocol.Decode(frame); from == validator && len(m.(*protocol.Check).Payments) > 0 {
+			sent++
+		}
+		return true
+	}
+	if waits, _ := r.load(10 * time.Second); sent > len(waits)*5/4 {
+		t.Errorf("%d requests were sent %d times", len(waits), sent)
+	}
+}
+
 func TestTrapD3AValidatorLeavesACheckerThatWasWrong(t *testing.T) {
 	r := newRig(t)
 	_, given := r.load(time.Second)

@@ -14,6 +14,8 @@ import (
 // A validator keeps to one checker. A request that has waited too long is copied to the next, the first answer
 // counts, and the validator keeps to whichever gave it. So a checker that is dead, hung or only slow costs one short wait.
 // The validator goes back to a better one once that has answered its pings promptly for a while.
+//
+// While a checker goes on answering, only one late request is copied at a time. All may be short of cores alike, and copies would add to that.
 
 const (
 	// RequestBytes is how much a caller should gather for one request while more is to come. That is enough for
@@ -22,6 +24,8 @@ const (
 
 	// patience is how long a checker may take beyond the round trip to it.
 	patience = timing.Tick
+	// trialEvery is how often a checker that is late, but at work, has one of its requests copied. It delays no copy by more than that.
+	trialEvery = timing.Repeat
 	// giveUpAfter is how long a request may take in all, beyond two round trips to the checker that it went to first.
 	giveUpAfter = timing.Failover
 	// A checker is pinged at busyPings while it is unknown, or better than the one in use, and otherwise at quietPings, which keeps its link open.
@@ -53,6 +57,9 @@ type candidate struct {
 	heard     bool
 	late      bool          // with its latest request or ping
 	calmSince time.Duration // when it last ceased to be late
+
+	workingUntil time.Duration // its latest answer with stamps shows that it is at work until then
+	nextTrial    time.Duration
 
 	pings  [4]ping // the latest first
 	pinged int     // since its last answer
@@ -223,6 +230,9 @@ func (c *Client) Receive(from protocol.Node, m *protocol.Checked) error {
 	if k == nil || m.ID == 0 {
 		return nil
 	}
+	if len(m.Seals) > 0 {
+		k.workingUntil = now + patience + k.trip
+	}
 	for i, p := range k.pings {
 		if p.id == m.ID {
 			k.pings[i].id = 0
@@ -298,15 +308,16 @@ func (c *Client) Step() time.Duration {
 			overdue = append(overdue, r)
 			return true
 		}
-		if now >= r.copyAt {
+		if now >= c.copyDue(r) {
 			r.asked[len(r.asked)-1].late = true
 			if next := c.best(r.asked); !slices.Contains(r.asked, c.current) {
 				c.ask(now, r, c.current)
 			} else {
+				c.current.nextTrial = now + trialEvery
 				c.ask(now, r, cmp.Or(next, c.current))
 			}
 		}
-		c.wake = min(c.wake, r.copyAt, r.giveUpAt)
+		c.wake = min(c.wake, c.copyDue(r), r.giveUpAt)
 		return false
 	})
 	for _, r := range overdue {
@@ -314,6 +325,14 @@ func (c *Client) Step() time.Duration {
 		c.end(r)
 	}
 	return c.wake
+}
+
+// copyDue returns when a request is next to be copied.
+func (c *Client) copyDue(r *request) time.Duration {
+	if k := c.current; slices.Contains(r.asked, k) {
+		return max(r.copyAt, min(k.workingUntil, k.nextTrial, r.copyAt+trialEvery))
+	}
+	return r.copyAt
 }
 
 // ping sends a checker an empty request if one is due, and returns when the next is.
