@@ -33,8 +33,8 @@ type cost struct {
 // costs are those of the retail workload; journal/sizing.md derives them. A replica's is
 // that of a leader, since any replica may have to lead. The shards count each payment once among them.
 var costs = map[protocol.Role]cost{
-	protocol.Validator:   {0.3, 25, 11},
-	protocol.Checker:     {0.1, 19, 7},
+	protocol.Validator:   {0.3, 28, 11},
+	protocol.Checker:     {0.1, 26, 7},
 	protocol.Coordinator: {0.3, 6, 6},
 	protocol.Shard:       {0.3, 6, 6},
 	protocol.Map:         {0.02, 0, 0},

@@ -1,0 +1,37 @@
+# How many groups, and what a site needs
+
+2027-01-08. Current. It replaces the costs in [the journal of large clusters](runs/scale.md#what-a-node-costs).
+
+**Problem.** `kestrel init` and the benchmark gave a group 90,000 payments a second, though a replica now does far less for each. They knew nothing of links or of IFMA,
+and counted a checker at a quarter of what it takes without IFMA.
+
+## Costs
+
+These are µs for each payment that a node or its group handles, from single runs of `retail` on one machine. The first column is from twelve busy Zen 5 cores at 170,000 to 280,000 a second.
+The second is from 32 older EPYC threads at 170,000, which were over half full, so that most shared a core.
+
+| | with IFMA | without | `init` takes, with and without |
+|---|---|---|---|
+| validator | 7.0 to 8.8 | 29 to 30 | 11 and 28, and 0.3 cores |
+| checker | 4.6 to 5.5 | 25 to 26 | 7 and 26, and 0.1 cores |
+| coordinator's leader | 2.9 | not timed apart | 6, and 0.3 cores |
+| shard's leader | 2.5 | not timed apart | 6, and 0.3 cores |
+
+On separate machines the kernel and the network added about 3 µs to each node, and `init` still allows for that.
+None of this has been measured on separate machines again.
+
+The leading site sent 594 bytes a payment. With spread leaders an earlier run gave 205, and `init` takes 230.
+
+## Groups
+
+One coordinator and one shard carried 280,000 a second for 8 s on the twelve cores, at 21.8 µs a payment with no checkers. A group now gets at most 150,000, which is about half of that.
+
+We also tried one coordinator at the brief's peak, with two shards, on the 32 threads. Each figure is from one run.
+
+| coordinators | replicas' µs a payment | write calls a second | calm p50, p99, ms | `payday` and `two-sites`: longest wait, s |
+|---|---|---|---|---|
+| 2 | 25.6 | 12,960 | 238, 384 | 1.88, and the host took 0.7 cores |
+| 1 | 22.4 | 10,876 | 254, 389 | 1.66 |
+
+So one saves about 3 µs, and costs about 16 ms. Its leader takes twice as long over a batch, and its frames are twice as likely to lose a packet.
+The wait is the main job's number, so the peak keeps two.
