@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"math"
+	"os"
 	"runtime/debug"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
@@ -63,15 +64,30 @@ func (m shardMemory) boundHeap() {
 	}
 }
 
-// ballastBytes is about a second of a busy validator's or coordinator's garbage.
-const ballastBytes = 32 << 20
+const (
+	// ballastBytes is about a second of a busy validator's or coordinator's garbage.
+	ballastBytes = 32 << 20
+	// validatorGCPercent is by how much a validator's heap may grow between collections. The buffers of ended calls are found
+	// a cycle late, and are up to half of that growth. So with Go's usual 100, callers could make the heap four times what they hold, and with this twice.
+	validatorGCPercent = 50
+)
+
+// boundGarbage has the collector run as a role needs, unless the operator has set GOGC.
+func boundGarbage(role protocol.Role) {
+	if role == protocol.Validator && os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(validatorGCPercent)
+	}
+}
 
 // ballast returns memory to keep and never touch. The collector counts it as in
 // use, and so no longer runs many times a second on a small heap. A shard does
 // without, because its memory is what coins cost.
 func ballast(role protocol.Role) []byte {
-	if role == protocol.Shard {
+	switch role {
+	case protocol.Shard:
 		return nil
+	case protocol.Validator:
+		return make([]byte, ballastBytes*100/validatorGCPercent)
 	}
 	return make([]byte, ballastBytes)
 }
