@@ -17,6 +17,7 @@ import (
 //
 // It costs frames, so a follower asks only while the leader is waiting for it to bear out
 // entries, and then asks only the leader and the one follower whose word will reach it first.
+// It also asks while the group is idle. That costs almost nothing, and the next payments would else wait until it had asked.
 
 const (
 	// wantedFor is how long one call of [Node.WantEarlyCommits] lasts.
@@ -60,6 +61,9 @@ func (c *earlyCommit) carried(self peers.ID) bool {
 func (n *Node) WantEarlyCommits() { n.earlyCommit.wantedUntil = n.Table.Now + wantedFor }
 
 func (c *earlyCommit) hear(p *peers.Peer) {
+	if p.Leads && p.Idle {
+		c.wantedUntil = c.Table.Now + wantedFor
+	}
 	if trip := &c.trips[p.Host]; *trip == 0 {
 		*trip = p.RoundTrip
 	} else if p.RoundTrip > 0 {
