@@ -33,3 +33,6 @@ A probe tells a bad file, which is fetched again, from a bad archive, which is n
 
 Two cores with IFMA, shared by all the nodes, the load, the backup and a compiler: `kestrel-lab bench --local --workload payday --rate 1000 --duration 9s --change backup`.
 The first base took 6 s, and `verify` replayed it and balanced. No answer was wrong. Waits on so crowded a machine say nothing.
+
+Two later runs, with a million and four million coins, shared those cores with a CI run of higher priority, at a load average of 180. The second never got past its first audit,
+before any backup began, and the first confirmed almost nothing. Nothing has been measured at the peak, or with checkpoints of gigabytes.
