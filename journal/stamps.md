@@ -28,7 +28,8 @@ Retail on the reference network, on one machine with 32 AMD cores **without IFMA
 | validator, µs a payment | 28.7 to 29.5 | 30.2 to 30.8 |
 | all servers, µs a payment | 54.5 to 59.4 | 83.9 to 85.3 |
 
-So the median rose by about 8 ms, against an aim of 5. The aim of 7 µs is for processors with IFMA, and was not measured at this rate. `kestrel init --rate` assumes it.
+So the median rose by about 8 ms, against an aim of 5. The aim of 7 µs is for processors with IFMA, and `kestrel init --rate` assumes it.
+On three shared cores with IFMA, checkers took 6.5, 7.1 and 7.5 µs when one site had 20,000 payments a second, and 9.3 when five sites shared them. The peak was not run with IFMA.
 
 Six runs at 50,000 a second stopped or killed checkers one after another, and restored none. No payment was told to try again, or had a wrong answer.
 The longest wait of a calm second was about 340 ms, and up to 421.
