@@ -55,9 +55,18 @@ func (l *links) sealLocator() {
 
 func (l *links) checkLocator() { l.locatorSum.Check(guard.Items(l.locator.Shards)) }
 
-func (req *request) seal() { req.sum = guard.Deep(&req.swap) }
+func (req *request) seal() { req.sum = sumOfSwap(&req.swap) }
 
-func (req *request) check() { req.sum.Check(guard.Deep(&req.swap)) }
+func (req *request) check() { req.sum.Check(sumOfSwap(&req.swap)) }
+
+// sumOfSwap covers what [guard.Deep] would, without a look-up of the type for each payment.
+func sumOfSwap(s *protocol.Swap) guard.Sum {
+	sum := guard.Shallow(s).And(guard.Items(s.Inputs)).And(guard.Items(s.Outputs))
+	if s.Issuing() {
+		return sum.And(guard.Items(s.Order))
+	}
+	return sum
+}
 
 func (r *run) seal() { r.sum = guard.Shallow(&r.head) }
 

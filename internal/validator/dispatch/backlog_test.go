@@ -46,3 +46,27 @@ func TestAQueueForOneShardHasNoOtherPaymentRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestALookUpIsNotRepeatedWhileItsShardAnswersEarlierOnes(t *testing.T) {
+	const lookups = 10
+	b, shard := newBench(t), protocol.Node{Role: protocol.Shard}
+	var ids []uint64
+	filter := b.Filter
+	b.Filter = func(from, to protocol.Node, frame []byte) bool {
+		if m, _ := protocol.Decode(frame); m.Kind() == protocol.KindLookup && !isTrial(frame) {
+			ids = append(ids, m.(*protocol.Lookup).ID)
+		}
+		return filter(from, to, frame)
+	}
+	b.lookUp()
+	for range lookups - 1 {
+		b.host.Do(func() { b.d.Lookup(swap.Inputs, func(int, protocol.CoinState) { b.replies++ }) })
+	}
+	for i := range lookups {
+		b.Run(timing.Repeat)
+		b.hear(shard, &protocol.Coins{ID: ids[i], States: []protocol.CoinState{protocol.CoinUnspent}})
+	}
+	if b.Run(timing.RoundTrip); len(ids) != lookups || b.replies != lookups {
+		t.Errorf("%d look-ups took %d frames, and had %d replies", lookups, len(ids), b.replies)
+	}
+}

@@ -20,6 +20,7 @@ type lookup struct {
 	left           int
 	reply          func(int, protocol.CoinState)
 	madeAt, sentAt time.Duration
+	nextAt         time.Duration // when its shard answered the look-up before it
 }
 
 func (q *lookup) freshSum() guard.Sum { return guard.Sum(q.ID).And(guard.Items(q.Hashes)) }
@@ -88,6 +89,12 @@ func (d *Dispatcher) takeCoins(shard uint16, m *protocol.Coins) error {
 	if len(m.States) != len(q.Hashes) {
 		return errors.New("the answer to a look-up does not fit the question")
 	}
+	for _, later := range d.lookups[at+1:] {
+		if later.shard == shard && later.left > 0 { // its turn has yet to come, and so has that of any after it
+			later.nextAt = d.env.Now()
+			break
+		}
+	}
 	for i, state := range m.States {
 		if state != protocol.CoinUnknown {
 			d.tell(q, i, state)
@@ -112,7 +119,7 @@ func (d *Dispatcher) resendLookups(shard uint16) {
 }
 
 func (d *Dispatcher) watchLookups(now time.Duration) {
-	waiting := map[uint16]bool{}
+	waiting, movedAt := map[uint16]bool{}, map[uint16]time.Duration{}
 	d.lookups = slices.DeleteFunc(d.lookups, func(q *lookup) bool {
 		if now-q.madeAt >= timing.Stretch(giveUpAfter, giveUpTrips, d.shards.RoundTrip(q.shard)) && q.left > 0 {
 			d.doubtPlacement()
@@ -120,7 +127,11 @@ func (d *Dispatcher) watchLookups(now time.Duration) {
 				d.tell(q, i, protocol.CoinUnknown)
 			}
 		}
-		if q.left > 0 && now-q.sentAt >= resendAfter {
+		// While a shard works through earlier look-ups, a copy would only lengthen its queue.
+		if q.left > 0 {
+			movedAt[q.shard] = max(movedAt[q.shard], q.nextAt)
+		}
+		if q.left > 0 && now-max(q.sentAt, movedAt[q.shard]) >= resendAfter {
 			d.shards.Overdue(now, q.shard)
 			d.sendLookup(q)
 		}
