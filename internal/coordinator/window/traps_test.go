@@ -1,6 +1,7 @@
 package window
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -105,5 +106,64 @@ func TestOnlyThoseWhoWouldWaitAreToldOfAWait(t *testing.T) {
 	r.offer(10_000, 5*time.Second)
 	if wait, on := r.senders[0].Wait(r.now); wait < time.Second || on != Shard(1) {
 		t.Errorf("beside a silent shard the wait is %v, on paths %b", wait, on)
+	}
+}
+
+// failOver has a new leader follow a second without one. It returns that second's payments, a tick at a time.
+func (r *rig) failOver(perSecond int) (backlog [][]Payment[payment]) {
+	for end := r.now + time.Second; r.now < end; r.now += tick {
+		due := make([]Payment[payment], perSecond/int(time.Second/tick))
+		for i := range due {
+			due[i] = Payment[payment]{payment{r.now, uint16(i % 2)}, paymentBytes, Shard(uint16(i % 2))}
+		}
+		backlog = append(backlog, due)
+	}
+	r.senders[0] = &sender{Queue: New[payment](r.senders[0].config, r.now, r.senders[0].Legacy())}
+	return backlog
+}
+
+// A third of the backlog has moved to a validator that had sent almost nothing, and comes later than the rest.
+func TestAValidatorThatHoldsTheOldestPaymentsIsNotKeptToItsPastRate(t *testing.T) {
+	const load = 16_000
+	for _, capacity := range []int{16_400, 17_600, 20_000} {
+		r := newRig(1, 0)
+		r.perSecond = capacity
+		r.offer(load, 10*time.Second)
+		r.forget()
+		backlog := r.failOver(load)
+		for _, due := range backlog {
+			r.senders[0].Add(due[0].Item.dueAt, slices.Clone(due[len(due)/3:]))
+		}
+		r.offer(load, 100*ms)
+		for _, due := range backlog {
+			r.senders[0].Add(due[0].Item.dueAt, due[:len(due)/3])
+		}
+		r.offer(load, 29*time.Second)
+		if wait := slices.Max(r.longestWait[:]) + r.longestQueue + r.roundTrips[0]; wait > 2*time.Second {
+			t.Errorf("with room for %d a second, a payment waited up to %v", capacity, wait)
+		}
+	}
+}
+
+// It takes payments in only half as fast again as they come.
+func TestAWholeBacklogThatComesAtOnceUnseatsNoNewLeader(t *testing.T) {
+	const load = 10_000
+	r := quietRig(load, 25_000)
+	r.offer(load, 10*time.Second)
+	line := r.failOver(load)
+	for s, next := r.senders[0], 0; next < 300; next++ {
+		line = append(line, slices.Repeat([]Payment[payment]{{payment{r.now, 0}, paymentBytes, Shard(0)}, {payment{r.now, 1}, paymentBytes, Shard(1)}}, load/100))
+		for range min(1+next%2, len(line)) {
+			s.Received(len(line[0]) * paymentBytes)
+			s.Add(line[0][0].Item.dueAt, line[0])
+			line = line[1:]
+		}
+		r.crowded = len(line) * load / 50
+		if r.offer(0, tick); s.Short() != 0 || r.mostDebt > 0 {
+			t.Fatalf("after %d batches it is blamed for paths %b, and its debt has reached %v", next, s.Short(), r.mostDebt)
+		}
+	}
+	if len(line) > 0 || r.waiting() {
+		t.Error("payments still wait")
 	}
 }
