@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/witness/guard"
 )
 
