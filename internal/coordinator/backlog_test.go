@@ -14,8 +14,8 @@ func TestALineForTheProcessorIsReportedWithABoundedAge(t *testing.T) {
 	in := intake{common: new(common), queue: window.New[*request](window.Config{}, 0, window.Legacy{Usual: perSecond})}
 	for _, c := range []struct{ line, want time.Duration }{{timing.Tick, 0}, {time.Second, time.Second}, {time.Minute, timing.GiveUp}} {
 		in.crowded = int(perSecond * c.line.Seconds())
-		if age := in.describeQueue().Backlog; age != c.want {
-			t.Errorf("with a line of %v the backlog is %v old", c.line, age)
+		if m, _ := in.describeQueue(); m.Backlog != c.want {
+			t.Errorf("with a line of %v the backlog is %v old", c.line, m.Backlog)
 		}
 	}
 }

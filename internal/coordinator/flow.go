@@ -22,6 +22,7 @@ type (
 	queue         = window.Queue[*request]
 	queuedPayment = window.Payment[*request]
 	flight        = window.Flight
+	queueVerdict  = window.Verdict
 )
 
 // usualSwapBytes is the size of a swap with two inputs and two outputs.
@@ -181,16 +182,20 @@ func (in *intake) lineTime() time.Duration { return in.queue.TimeFor(in.crowded)
 
 // describeQueue returns what every answer says of the queue. The payments that wait for the
 // processor count too, or validators would send them again, and the copies would wait in the same line.
-func (in *intake) describeQueue() protocol.Answers {
+// A long queue is news even to a validator that is due no answer.
+func (in *intake) describeQueue() (m protocol.Answers, long bool) {
 	wait, on := in.queue.Wait(in.now)
-	m := protocol.Answers{Backlog: in.queue.Backlog(in.now), Wait: wait, Full: in.shardsOn(on)}
+	m = protocol.Answers{Backlog: in.queue.Backlog(in.now), Full: in.shardsOn(on)}
+	if in.overload.Overloaded(in.now, wait) {
+		m.Wait = wait
+	}
 	if on&window.Log != 0 {
 		m.Full = math.MaxUint64
 	}
 	if line := in.lineTime(); line > timing.Tick {
 		m.Backlog = max(m.Backlog, in.latestAge+min(line, timing.GiveUp))
 	}
-	return m
+	return m, wait > timing.Repeat
 }
 
 // shortfall reports whether the group has fallen far short of its rating, and which shards held it back.
