@@ -15,7 +15,7 @@ It found no way to lose a coin in the store, its log or its shared commits.
 | [411](bugs/411-an-old-cancellation-makes-a-wallet-stale.md) | A cancellation of version 4 could make a sound wallet stale. |
 | [412](bugs/412-a-formula-after-a-semicolon.md) | A reference could put a formula after a semicolon. |
 
-The tests of 406 to 411 were each seen to fail with the fix taken out, but for the part of 407 about a file of outcomes.
+The tests of 406 to 411 were each seen to fail with the fix taken out, but of 407 only the part about the alias.
 The planted bug `wallet-invalid-is-final` had become harmless, since every answer now goes to two sites. It plants the same fault another way.
 
 For 408, reading every large file at each opening would break the five seconds to open. A note of the last check in the cache directory would do so in every container. The time is in the store's own state instead.
