@@ -121,6 +121,7 @@ func (s restarter) churnEveryNode() error {
 		var all sync.WaitGroup
 		s.churn(ctx, s.cluster.replicas(sites), 10_000, &all)
 		s.churn(ctx, s.cluster.of("validator-", sites), 20_000, &all)
+		s.churn(ctx, s.cluster.of("checker-", sites), 20_000, &all)
 		all.Wait()
 		s.withoutSites(shuffled(s.rng, sites)[:2])
 	})

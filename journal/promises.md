@@ -9,6 +9,29 @@ by someone who wrote none of the product's code and did not read it. It ran [`in
 Its 23 runs of plans recorded 912,426 payments, 5,241,783 answers, 4,802,618 look-ups and 4,439 audits. **No payment was lost, no coin was spent twice, and no final answer was wrong.**
 The promises of time were broken, and one run decided payments where its plan expects none: see [what it leaves open](#what-this-check-leaves-open). No run went above 600 payments a second.
 
+## Checkers, the backup and the bank's service
+
+These too were taken from the documents alone. **Se** is `docs/security.md`, **Ba** is `docs/backup.md`, **Sv** is `docs/service.md` and **I** is `docs/issuer.md`.
+
+| | promise | where | conditions | bears on | verdict | evidence |
+|---|---|---|---|---|---|---|
+| P78 | A checker that dies or hangs delays a payment, and fails none. Validators ask other sites' checkers, and any one is enough. | Se Stamps | | P9, P10, P12 | @78 |
+| P79 | A coordinator takes no swap without a stamp. With no checker left, providers are told to try again. | Se Stamps; G faults | The cluster has checkers. | P6, P49 | @79 |
+| P80 | One stolen validator, or one stolen checker, can neither take a coin nor make or destroy money. A checker cannot have a payment rejected. A stamp's key ends when its credential is revoked, and no command turns stamps off. | Se | Not both, and no replica. | P43, P44 | not tried | This check forges no frames. |
+| P81 | Checkers are added, moved and removed while payments go on. A site's last cannot be removed. A cluster without any gets them while it runs, and its status warns until then. | C checkers; Se | | P37 to P39 | @81 |
+| P82 | An audit reads every range, and the supply, at two sites, so one stolen validator or replica cannot hide a false coin. | Se | It does not show a coin that changed hands. | P4, P34 | not tried | No node lied. |
+| P83 | Payments never wait for a backup. It may be killed at any time, and carries on where the store ends. It stores only log that two sites agree on. | Ba | A stop that outlasts `log_kept_bytes`, or a replica's restart, can leave a gap. | P9 | @83 |
+| P84 | A store holds every coin at an audit's cut, and all the log since. `verify` proves that, names each object that is missing or altered, and changes nothing. | Ba Checking | A store that lost its very end looks like one that stopped. **Nothing can be restored from it yet.** | P1, P4 | @84 |
+| P85 | `prune` never removes the newest base, and removes nothing if an object of one that stays is missing. | Ba Checking | | | @85 |
+| P86 | The status is degraded while a backup is silent, behind, without a base, or has found damage, a gap or differing logs. The store holds no key. No host but the store's is contacted. | Ba Alarms | A backup has been begun. | P49 | not tried | |
+| P87 | Each owner's key pays once, ever. A repeat returns the first result with `repeated` set, through any crash, and other contents get 409. A confirmed payment has settled. | Sv Paying once | The store or its mirror is current. | P51, P75 | @87 |
+| P88 | A receipt is accepted under one key only, and on two sites' word. | Sv Paying once | | P52 | @88 |
+| P89 | The feed gives all owners' saved lines in one order, and a stored cursor misses none and repeats none. A payment has its line once it is confirmed, with the running balance. | Sv Statements | After a loss of history it gives `data_loss`. | | @89 |
+| P90 | Every call needs a token with the right role, and a revocation works at once. Any address but loopback needs TLS. Callers are held to the stated limits. | Sv Callers, Limits | | P42, P45 | not tried | |
+| P91 | A receipt is posted until it is taken, through restarts, only to listed hosts, and by no redirect or proxy. | Sv Delivering | | | not tried | |
+| P92 | A list pays nothing unless every line is sound and the money is there. Run again, it pays only the unpaid lines. An edited list is refused. A statement's text stays text in a spreadsheet. | Sv Lists, Statements | Without a key, a list that is edited and renamed is new. | P75 | not tried | |
+| P93 | The issuer's report exits with 1 unless it agrees with an audit. Every holder's signature is checked before it is saved. | I | | P26 | not tried | |
+
 ## The new promises
 
 These were taken from the documents alone. **U** is `docs/upgrading.md`, and the other sources are as in [the frozen list](#the-frozen-list).
