@@ -170,7 +170,7 @@ func (b *bank) open(file string) (serve []string, _ error) {
 	return []string{"wallet", "serve", "--cluster", l.file, "--wallet", file, "--listen", b.address}, nil
 }
 
-// runBank trades under faults at all five sites, while the service is killed and its store is put back from old copies.
+// runBank trades under random faults, while the service is killed and its store is put back from old copies.
 // Every customer then pays all that it has to the bank, which shows that the balances are real coins.
 func (s *stage) runBank() error {
 	l := s.cluster
@@ -222,7 +222,10 @@ func (s *stage) runBank() error {
 		rng := s.fork()
 		tellers.Go(func() { b.trade(trading, rng, teller) })
 	}
-	s.last = "faults at all five sites, beside a service that is killed"
+	s.last = "faults at two sites and then at five, beside a service that is killed"
+	atFirst, widen := context.WithTimeout(trading, 7*s.hold)
+	defer widen()
+	s.storm(atFirst, s.fork(), s.ranked()[:2], 3*time.Second)
 	s.storm(trading, s.fork(), sites, 3*time.Second)
 	err = s.recover()
 	tellers.Wait()
