@@ -5,9 +5,9 @@
 This page holds the promises made since `f4573d5`, and the frozen list of the earlier ones. That list's text is unchanged, and the last three columns of each table are added. The check was made from outside,
 by someone who wrote none of the product's code and did not read it. It ran [`independent/`](../independent/README.md), with every node as its own process on one machine.
 
-**The latest check was of commits `31c8472f` to `52d0649d`,** which have the restart rule with anchors. Product code went on changing during it and after it, so it must be made again.
-Its 23 runs of plans recorded 912,426 payments, 5,241,783 answers, 4,802,618 look-ups and 4,439 audits. **No payment was lost, no coin was spent twice, and no final answer was wrong.**
-The promises of time were broken, and one run decided payments where its plan expects none: see [what it leaves open](#what-this-check-leaves-open). No run went above 600 payments a second.
+**The latest check was of commits `14635954`, `1759333a` and `77cc34ab`,** which have checkers, the backup, the bank's service, and the new rules for flow and for leaders. Product code went on changing after it, so it must be made again.
+Its 10 runs recorded 654,268 payments, 2,496,754 answers, 2,005,262 look-ups and 1,433 audits, besides the bank's calls. **No payment was lost, no coin was spent twice, and no final answer was wrong.**
+The promises of time were broken whenever cores were short, and [audits are slow](bugs/435-audits-are-slow-beside-two-absent-sites.md) beside two absent sites. No run went above 4,250 payments a second.
 
 ## Checkers, the backup and the bank's service
 
@@ -15,22 +15,61 @@ These too were taken from the documents alone. **Se** is `docs/security.md`, **B
 
 | | promise | where | conditions | bears on | verdict | evidence |
 |---|---|---|---|---|---|---|
-| P78 | A checker that dies or hangs delays a payment, and fails none. Validators ask other sites' checkers, and any one is enough. | Se Stamps | | P9, P10, P12 | @78 |
-| P79 | A coordinator takes no swap without a stamp. With no checker left, providers are told to try again. | Se Stamps; G faults | The cluster has checkers. | P6, P49 | @79 |
+| P78 | A checker that dies or hangs delays a payment, and fails none. Validators ask other sites' checkers, and any one is enough. | Se Stamps | | P9, P10, P12 | kept | One checker was enough, also for new leaders (r184). Losing two sites' checkers cost 1.4 s on shared cores. |
+| P79 | A coordinator takes no swap without a stamp. With no checker left, providers are told to try again. | Se Stamps; G faults | The cluster has checkers. | P6, P49 | kept in part | With no checker nothing was decided, and the status was critical (r184). No swap was forged. |
 | P80 | One stolen validator, or one stolen checker, can neither take a coin nor make or destroy money. A checker cannot have a payment rejected. A stamp's key ends when its credential is revoked, and no command turns stamps off. | Se | Not both, and no replica. | P43, P44 | not tried | This check forges no frames. |
-| P81 | Checkers are added, moved and removed while payments go on. A site's last cannot be removed. A cluster without any gets them while it runs, and its status warns until then. | C checkers; Se | | P37 to P39 | @81 |
+| P81 | Checkers are added, moved and removed while payments go on. A site's last cannot be removed. A cluster without any gets them while it runs, and its status warns until then. | C checkers; Se | | P37 to P39 | kept in part | One was moved under faults, five added and five removed (r188). The refusal, and a cluster without any, were not tried. |
 | P82 | An audit reads every range, and the supply, at two sites, so one stolen validator or replica cannot hide a false coin. | Se | It does not show a coin that changed hands. | P4, P34 | not tried | No node lied. |
-| P83 | Payments never wait for a backup. It may be killed at any time, and carries on where the store ends. It stores only log that two sites agree on. | Ba | A stop that outlasts `log_kept_bytes`, or a replica's restart, can leave a gap. | P9 | @83 |
-| P84 | A store holds every coin at an audit's cut, and all the log since. `verify` proves that, names each object that is missing or altered, and changes nothing. | Ba Checking | A store that lost its very end looks like one that stopped. **Nothing can be restored from it yet.** | P1, P4 | @84 |
-| P85 | `prune` never removes the newest base, and removes nothing if an object of one that stays is missing. | Ba Checking | | | @85 |
+| P83 | Payments never wait for a backup. It may be killed at any time, and carries on where the store ends. It stores only log that two sites agree on. | Ba | A stop that outlasts `log_kept_bytes`, or a replica's restart, can leave a gap. | P9 | kept in part | It carried on after five kills, beside random faults (r185). That run was too starved to show that payments never wait. No logs differed. |
+| P84 | A store holds every coin at an audit's cut, and all the log since. `verify` proves that, names each object that is missing or altered, and changes nothing. | Ba Checking | A store that lost its very end looks like one that stopped. **Nothing can be restored from it yet.** | P1, P4 | kept in part | The store verified, and its cut agreed with the clients' record by rule 6. Three flipped bits were found (r185). The log after the cut is judged only by `verify`. S3 was not tried. |
+| P85 | `prune` never removes the newest base, and removes nothing if an object of one that stays is missing. | Ba Checking | | | kept in part | The store verified after 562 objects were pruned (r185). It had one base, and no object was missing. |
 | P86 | The status is degraded while a backup is silent, behind, without a base, or has found damage, a gap or differing logs. The store holds no key. No host but the store's is contacted. | Ba Alarms | A backup has been begun. | P49 | not tried | |
-| P87 | Each owner's key pays once, ever. A repeat returns the first result with `repeated` set, through any crash, and other contents get 409. A confirmed payment has settled. | Sv Paying once | The store or its mirror is current. | P51, P75 | @87 |
-| P88 | A receipt is accepted under one key only, and on two sites' word. | Sv Paying once | | P52 | @88 |
-| P89 | The feed gives all owners' saved lines in one order, and a stored cursor misses none and repeats none. A payment has its line once it is confirmed, with the running balance. | Sv Statements | After a loss of history it gives `data_loss`. | | @89 |
+| P87 | Each owner's key pays once, ever. A repeat returns the first result with `repeated` set, through any crash, and other contents get 409. A confirmed payment has settled. | Sv Paying once | The store or its mirror is current. | P51, P75 | kept | Two copies of every call, and replays with and without changes, through kills and old stores (r183). Every balance was then spent. |
+| P88 | A receipt is accepted under one key only, and on two sites' word. | Sv Paying once | | P52 | kept in part | Two takers raced for every receipt, and one won (r183). No site lied. |
+| P89 | The feed gives all owners' saved lines in one order, and a stored cursor misses none and repeats none. A payment has its line once it is confirmed, with the running balance. | Sv Statements | After a loss of history it gives `data_loss`. | | kept | The feed had exactly the lines of the answers, with true balances, through every kill (r183). |
 | P90 | Every call needs a token with the right role, and a revocation works at once. Any address but loopback needs TLS. Callers are held to the stated limits. | Sv Callers, Limits | | P42, P45 | not tried | |
 | P91 | A receipt is posted until it is taken, through restarts, only to listed hosts, and by no redirect or proxy. | Sv Delivering | | | not tried | |
 | P92 | A list pays nothing unless every line is sound and the money is there. Run again, it pays only the unpaid lines. An edited list is refused. A statement's text stays text in a spreadsheet. | Sv Lists, Statements | Without a key, a list that is edited and renamed is new. | P75 | not tried | |
 | P93 | The issuer's report exits with 1 unless it agrees with an audit. Every holder's signature is checked before it is saved. | I | | P26 | not tried | |
+
+## The runs with checkers
+
+Each is `go run ./independent --duration 2m` with these arguments. *Shared* means that two clusters had four cores between them, beside the end of a run of CI. That was our mistake: one cluster needs 2.3 to 3.2 cores.
+The others had four cores, or what the note says. [The earlier table](#every-run) explains the rules and the columns. Rule 24 is the bank's.
+
+| | commit | arguments | payments | late | rules | longest doubt, s | three sound, s | notes |
+|---|---|---|---|---|---|---|---|---|
+| r183 | `14635954` | `--plan bank --rate 40 --seed 262510775` |  |  | all kept |  |  | Shared. 334 orders. The service was killed 12 times, and its store put back 6 times. |
+| r184 | `14635954` | `--plan checkers --rate 200 --seed 611036279` | 35,620 | 1.136s | 12 broken | 12.8 | 6.2 | Shared. Nothing was decided with no checker. |
+| r185 | `14635954` | `--plan backup --rate 200 --seed 165374976` | 48,664 | 1.537s | 11 12 15 broken | 21.6 | 14.6 | Shared. The backup was killed 5 times. Three flipped bits were each found. |
+| r186 | `14635954` | `--plan reverted,cloned --rate 150 --seed 149951846` | 34,827 | 4.485s | 9 11 12 15 23 broken | 39.7 | 36.9 | Shared, and the most starved. Ordinary payments expired in a wait of 37 s. |
+| r187 | `14635954` | `--plan mixed --rate 100 --seed 490132712` | 41,345 | 980ms | 10 11 broken; 12 missed | 28.8 | 24.8 | Shared. The site that kept its logs counted, but only 29 of 1,299 payments were confirmed in its 12 s. |
+| r188 | `1759333a` | `--plan new-checkers --rate 100 --seed 453705179` | 22,704 | 1.66s | 11 12 15 broken | 21.1 | 15.3 | Shared. All three jobs ended. |
+| r189 | `1759333a` | `--plan peak --rate 2500 --sized-for 4250 --examine --seed 382458954` | 396,426 | 453ms | 23 broken | 15.7 | 2.8 | [Bug 435](bugs/435-audits-are-slow-beside-two-absent-sites.md). 4,250 a second while two sites were killed, which cost 1.5 s. Two wiped sites rebuilt in 29 s. |
+| r190 | `1759333a` | `--plan storm --rate 150 --examine --chains --seed 850473145` | 34,800 | 486ms | all kept | 11.9 | 3.0 |  |
+| r191 | `77cc34ab` | `--plan resynced --rate 150 --seed 44129819` | 15,456 | 407ms | all kept | 11.7 | 3.4 | On three cores, of which it used 2.3. |
+| r192 | `77cc34ab` | `--plan mixed --rate 100 --seed 195547521` | 24,426 | 232ms | all kept | 11.5 | 2.1 | To learn whether r187 failed for want of cores. It does not replace that run. |
+
+**The plan `mixed` was wrong, and has been replaced.** A site that gets its old files back but keeps its logs and anchors has forgotten nothing, and the operating guide calls it proven.
+That step now demands that payments go on, with every earlier answer. A new step does the same in a reboot, which loses the anchors, and demands that nothing is decided. Both held in r192.
+
+These are the verdicts on the earlier promises, at those commits.
+
+| verdict | promises | evidence |
+|---|---|---|
+| kept | P1 to P6, P10, P12 to P14, P25, P26, P28 to P32, P59 | Rules 1 to 8, 20 and 21 held in every run, through kills, pauses, cuts, restarts, wipes, reverts and clones. No run loses unsynced writes. |
+| kept in part | P11, P15, P18 to P20, P24, P27, P33, P35, P37, P39, P41, P47, P50 to P52, P54, P60, P63, P65, P75, P77 | Only what those plans touch. Of the changes to a cluster, only those of checkers were tried. |
+| **broken** on shared cores | P7, P9, P21, P49, P61 | Doubt lasted 40 s, and three sound sites took 37 s (r186). The status was critical with no fault injected (r185, r186, r188). That fits [bug 75](bugs/75-scarce-processors.md). |
+| **broken** | P34 | r189, which is bug 435, and r186. |
+| not tried | P8, P16, P17, P22, P23, P36, P38, P40, P42 to P46, P48, P53, P55 to P58, P62, P64, P66 to P74, P76 | |
+
+## The check of the anchors
+
+Up to [the check of `29f30df8`](#the-check-of-29f30df8), what follows is from before the checkers, and *the latest check* is this one.
+
+**That check was of commits `31c8472f` to `52d0649d`,** which have the restart rule with anchors. Product code went on changing during it and after it, so it must be made again.
+Its 23 runs of plans recorded 912,426 payments, 5,241,783 answers, 4,802,618 look-ups and 4,439 audits. **No payment was lost, no coin was spent twice, and no final answer was wrong.**
+The promises of time were broken, and one run decided payments where its plan expects none: see [what it leaves open](#what-this-check-leaves-open). No run went above 600 payments a second.
 
 ## The new promises
 
