@@ -135,7 +135,7 @@ func backupStatusCommand() *cobra.Command {
 		} else if unsound == nil && len(bases) == 0 {
 			unsound = backup.ErrNoBase
 		}
-		text := describeCurrent(newest.CurrentAt)
+		text := describeCurrent(newest.WholeUpTo())
 		for _, base := range bases {
 			text += fmt.Sprintf("\nBase %d was completed at %s.", base.Number, base.At.Format(time.RFC3339))
 		}
@@ -145,8 +145,8 @@ func backupStatusCommand() *cobra.Command {
 			text += fmt.Sprintf("\nThe log of %s ends at entry %d.", group, ends[group])
 		}
 		return errors.Join(unsound, out.print(map[string]any{
-			"current_at": newest.CurrentAt, "bases": append([]backup.BaseRef{}, bases...), "logs": ends, "gap": newest.Gap, "map_version": newest.Setup.MapVersion,
-		}, "%s", text))
+			"current_at": newest.WholeUpTo(), "bases": append([]backup.BaseRef{}, bases...), "logs": ends, "gap": newest.Gap, "map_version": newest.Setup.MapVersion,
+		}, "%s\nThat is the index's word. Only `kestrel backup verify` finds objects that are missing or damaged.", text))
 	})
 }
 

@@ -84,6 +84,14 @@ func (s *shipper) shipsAll() bool {
 
 // takeBase copies the checkpoints, then runs an audit, and then waits for the logs. Those are being shipped from before the checkpoints.
 func (s *shipper) takeBase(ctx context.Context, files *copier) (*Base, error) {
+	var ready bool
+	if s.locked(func() { ready = s.shipsAll() }); !ready {
+		return nil, errChanged
+	}
+	// The last setup may have been damaged, so none of this base's records may name it.
+	if err := s.putSetup(ctx, s.Cluster.Map()); err != nil {
+		return nil, err
+	}
 	var began *beginning
 	s.locked(func() {
 		if s.shipsAll() {
@@ -113,9 +121,6 @@ func (s *shipper) takeBase(ctx context.Context, files *copier) (*Base, error) {
 	}
 	if err == nil {
 		err = s.close(ctx, began, base)
-	}
-	if err == nil {
-		err = s.putSetup(ctx, s.Cluster.Map()) // again, in case the last has been damaged
 	}
 	if err != nil {
 		return nil, err

@@ -136,6 +136,14 @@ type Record struct {
 	Gap string `json:"gap,omitempty"`
 }
 
+// WholeUpTo returns the moment up to which the store has all payments. It is zero if the logs do not lead on from a base.
+func (r Record) WholeUpTo() time.Time {
+	if r.Base.Number == 0 || r.Gap != "" {
+		return time.Time{}
+	}
+	return r.CurrentAt
+}
+
 // A Run lists a stretch of one group's log, as [storage.AppendRun] writes it.
 type Run struct {
 	Group    Group            `json:"group"`

@@ -21,7 +21,7 @@ import (
 type Verified struct {
 	Base      BaseRef
 	Audit     uint64
-	CurrentAt time.Time // see [Record.CurrentAt]
+	CurrentAt time.Time // see [Record.WholeUpTo]
 	Groups    []Replayed
 	// Replays says that the base and the logs since are whole, and that the cut balances.
 	Replays          bool
@@ -142,7 +142,7 @@ func (v *verifier) checkIndex(ctx context.Context) (records []Record, _ error) {
 	if len(records) == 0 {
 		return nil, errors.Join(append(v.Problems[:min(len(v.Problems), 1)], errors.New("no record of the index can be read: is this another cluster's store?"))...)
 	}
-	v.CurrentAt = records[len(records)-1].CurrentAt
+	v.CurrentAt = records[len(records)-1].WholeUpTo()
 	v.Objects += len(records)
 	return records, v.check(ctx, refs)
 }
