@@ -88,7 +88,10 @@ type commandsKey struct{}
 // ofOwner makes a call about one owner's wallet. An error that keeps it from the wallet says nothing of earlier calls.
 func ofOwner[In interface{ GetOwner() string }, Out any](s *Store, run func(context.Context, *Wallet, In) (*Out, error)) func(context.Context, In) (*Out, error) {
 	return func(ctx context.Context, in In) (*Out, error) {
-		w, err := s.Wallet(cmp.Or(in.GetOwner(), DefaultOwner))
+		if in.GetOwner() == "" { // or a caller that lost its customer's name would spend the bank's own coins
+			return nil, invalid(fmt.Errorf("the call names no owner: give one, or %q for the store's first", DefaultOwner))
+		}
+		w, err := s.Wallet(in.GetOwner())
 		if err != nil {
 			return nil, err
 		}

@@ -79,7 +79,7 @@ func TestOnlyATokenWithTheRightRoleIsLetIn(t *testing.T) {
 	w, call := start(t, nil)
 	pay, read, gone, slow := grant(w, "a", wallet.RolePay, 100), grant(w, "b", wallet.RoleRead, 100), grant(w, "c", wallet.RolePay, 100), grant(w, "d", wallet.RoleWatch, 1)
 	must(0, w.Store().Revoke("c"))
-	to := `"to": "` + money.GenerateKey().Owner().String() + `"`
+	to := `"owner": "default", "to": "` + money.GenerateKey().Owner().String() + `"`
 	payment := `{"key": "k", "amount": 5, ` + to + `}`
 	for i, test := range []struct {
 		token, name, body string
@@ -88,6 +88,7 @@ func TestOnlyATokenWithTheRightRoleIsLetIn(t *testing.T) {
 		{"", "Pay", payment, 401}, {gone, "Pay", payment, 401}, {"", "/health", "", 401}, {"", "/metrics", "", 401}, {read, "Pay", payment, 403},
 		{grant(w, "e", wallet.RoleDeliver, 100), "GetOwner", "{}", 403}, {pay, "Callers", "{}", 501}, {pay, "Maintain", "{}", 501},
 		{pay, "Pay", `{"amount": 5, ` + to + `}`, 400}, {pay, "Pay", `{"key": "k", "amount": 5, "ownr": "x", ` + to + `}`, 400}, {pay, "Pay", strings.Repeat(" ", 20_000) + payment, 400},
+		{pay, "Pay", strings.Replace(payment, `"default"`, `""`, 1), 400},
 		{pay, "Pay", payment, 200}, {pay, "Pay", payment, 200}, {pay, "Pay", strings.Replace(payment, "5", "6", 1), 409},
 		{read, "GetOwner", `{"owner": "x"}`, 404}, {read, "/health", "", 200}, {slow, "/metrics", "", 200},
 	} {
@@ -122,7 +123,7 @@ func TestReceiptsGoOnlyToListedHosts(t *testing.T) {
 	token := grant(w, "a", wallet.RolePay, 100)
 	for _, host := range []string{other.URL, listed.URL} {
 		r := wallet.Request{To: money.GenerateKey().Owner(), Amount: 5, Reference: "tea", Expiry: 1 << 40, ReceiptURL: host + "/receipts/shop"}
-		if status, said := call(token, "Pay", `{"key": "`+host+`", "request": "`+r.URI()+`"}`); status != 200 || strings.HasSuffix(said, "true}") != (host == listed.URL) {
+		if status, said := call(token, "Pay", `{"owner": "default", "key": "`+host+`", "request": "`+r.URI()+`"}`); status != 200 || strings.HasSuffix(said, "true}") != (host == listed.URL) {
 			t.Fatal(status, said)
 		}
 	}
@@ -145,7 +146,7 @@ func TestARepeatThatSaysDeliveringDeliversOnce(t *testing.T) {
 	r := wallet.Request{To: money.GenerateKey().Owner(), Amount: 5, Reference: "tea", Expiry: 1 << 40, ReceiptURL: host.URL}
 	must(w.PayRequest(t.Context(), obliging{}, r, wallet.WithKey("k"))) // as before the host was listed
 	repeat := func() {
-		if status, said := call(token, "Pay", `{"key": "k", "request": "`+r.URI()+`"}`); status != 200 || !strings.HasSuffix(said, "true}") {
+		if status, said := call(token, "Pay", `{"owner": "default", "key": "k", "request": "`+r.URI()+`"}`); status != 200 || !strings.HasSuffix(said, "true}") {
 			t.Fatal(status, said)
 		}
 	}

@@ -196,7 +196,7 @@ func BenchmarkService(t *testing.B) {
 	lines := must(call[walletapi.StatementResponse](ctx, b, "Statement", &walletapi.StatementRequest{Owner: customer(1), From: timestamppb.New(began.AddDate(0, 0, -1))})).Lines
 	fmt.Printf("a day's statement of %d lines took %v\n", len(lines), time.Since(began))
 	for text := range strings.SplitSeq(*payrolls, ",") {
-		in, lines := &walletapi.PayListRequest{Key: text}, 0
+		in, lines := &walletapi.PayListRequest{Owner: wallet.DefaultOwner, Key: text}, 0
 		must(fmt.Sscan(text, &lines))
 		for i := range lines {
 			in.Payees = append(in.Payees, &walletapi.Payee{To: b.addresses[i%len(b.addresses)].String(), Amount: 1 + rand.N[uint64](500_000), Reference: fmt.Sprint("wages ", i)})
