@@ -14,7 +14,7 @@ that cost 8 to 16 s on the lossy network. A prototype with one queue and a windo
 - **One rule sizes a window.** A flight that lands shows a rate. The window is that rate, times what the trip would have been with 50 ms of queue in the log. Each log's leader says what that queue is, against the round trips among its followers.
   That is the time by which they judge it, and our own queue is not in it. So dips, jitter and the shared delay are gone.
 - **A window has two floors.** The rating opens it, until its log has been late. The usual load always has room, so a thin leader falls behind.
-- **A queue is overloaded** if it has been too long for 1.2 s, and is no shorter. That is 45 lines in place of package `overload`. The leader says which shards are full, and only their payments are refused.
+- **A queue is overloaded** if it has been too long for 1.2 s, and is no shorter. That is 45 lines in place of package `overload`. The leader gives that verdict, says which shards are full, and only their payments are refused.
 - **A client keeps 7.5 s of work in order,** and not two. Beyond that the payments that it held join the backlog. They used to be sent all at once, which was why longer orders had failed their test.
 - **A stranded payment is tried again like a first attempt,** without hashes in the log. A successor's inquiries take their batches' room in the windows, so they go first and alone.
 
@@ -55,5 +55,61 @@ Aiming at 55 or 60 ms cost 15 and 41 leaders. Judging flights over a longer span
 | With full links everywhere, nothing settled for 2.5 s. | The usual load had put 470 ms into a thin leader, and its successor was sent it all again. | At most six queues. Five hid the second leader, and eight or more missed the test's limits, so this is fitted too. |
 | On real processes a shard's quickest flights took 110 to 170 ms, where we had allowed 75. | Encoding, applying and the witness are in the trip, and are no queue. | The shard's own word, as the design had said. Our first form went by trips alone. |
 | After a burst at 0.8 of the capacity, one client of five waited 14 to 20 s. | While its payments were refused, its backlog seemed to be many seconds of work, so it gave up their order. | It goes by its best recent rate. |
+| One client still waited 14 s. | Each validator judged overload for itself. The first to refuse stopped the queue from growing, and then refused alone. | The leader gives one verdict. |
+| With scarce processors, batches swung from 13 to 180% of the load. | A window left over an idle trip, though the real one was three times as long. | It leaves over two thirds of the real trip. Three backlogs went in 33 to 46 s, and not 39 to 48. |
+| With full links, the second leaders were evicted after one second or after three, by chance. | Their first votes came just after the shard had counted as stalled, so the whole queue was refused, and they had nothing to be late with. | A new leader has 0.75 s more. Three of four variants of the window then passed, against none. So that test still hangs on little. |
 
-RUNS
+## A burst's tail
+
+These are the longest waits and the backlogs' lengths, in seconds, of `sim --fault burst --size 1 --load 0.8`. Seeds 2, 4 and 6 have scarce processors.
+
+| seed | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|
+| before | 11.9, 35 | 7.5, 31 | 12.3, 32 | 13.2, 24 | 10.5, 28 |
+| one queue, and 7.5 s kept in order | 9.5, 40 | 14.0, 29 | 19.9, 42 | 5.8, 25 | 6.0, 42 |
+| the client's best rate | 8.8, 45 | 14.3, 31 | 6.2, 49 | 5.8, 25 | 6.0, 42 |
+| one verdict | 5.8, 41 | 5.4, 28 | 6.3, 48 | | 5.7, 39 |
+| spread over the real trip | 6.2, 38 | 5.1, 29 | **6.2, 46** | | 5.7, 33 |
+
+**The tail is about half as long, but with scarce processors the backlog lasts longer.** In the last run of seed 4 the leaders also handed over for a shortfall, which misses the burst's bound.
+Allowing less for what a trip takes outside the log made that worse, and counting the wait for a witness as a queue changed nothing.
+
+## At the peak
+
+These are `bench --local --workload payday --rate 170000 --site-mbit 1224` for 9 s, on a 32-core EPYC without IFMA. Each figure is one run's longest wait in seconds, and every run is here.
+† marks a run from which the host took over a core. No answer was wrong. Other work landed between the columns, so they show no change's gain by itself. The last two have checkers, and the machine then had few cores to spare.
+
+| | by trips alone | the log's own queue | as first landed | with checkers | last, with BBR's restarts |
+|---|---|---|---|---|---|
+| no fault: p50 and p99, ms | 371, 618† | 288, 576 | 395, 752† | | 310, 563† |
+| the same without a rating | | | | | 290, 688† |
+| `--wan lossy` | 38† | 2.29 | 2.48† | | 1.80† |
+| `two-sites` | no end in 70 s† | 1.69 | 1.68 | 1.78 | 2.60† |
+| `cut-off` | 2.04† | 1.79 | 2.06† | 1.82 | 3.10† |
+| `late` | 8.5† | 1.93 | 2.06† | | 4.41† |
+| `thin` | 7.7† | 2.29 | 2.40† | 2.42 | 2.38† |
+| server CPU, µs | 74 to 179 | 57 to 63 | | | 91 to 120 |
+
+**So 1.5 s is missed under every fault, and the calm bounds too.** In the first column the host took up to eleven cores. Offered 120,000 a second on links that carry 64,000, the last settled 65,000, with no election.
+
+Traces show where the time goes, and little of it is spent in the queue.
+
+- A new leader's first flights take 200 to 450 ms on cold connections, so it starts about two thirds of the load in its first 700 ms.
+- The longest wait is mostly at one site, whose validator has 35,000 to 48,000 payments unanswered. Under loss the leader's queue was empty meanwhile, so that validator's connections are the limit.
+- A client that leaves its validator took 450 ms to move 13,000 payments over its spare streams.
+
+We tried to open a successor's windows further, once each with checkers. No form was clearly better, so we kept the first.
+
+| | `thin` | `two-sites` | `cut-off` |
+|---|---|---|---|
+| as built | 2.42 | 1.78 | 1.82 |
+| inquiries take no room | 4.43 | 1.82 | 2.14† |
+| 275 ms of the load for 1.5 s | 2.28 | 1.70 | 1.86 |
+| both | 2.35 | 1.60 | 1.77 |
+
+## What is left
+
+- **A rating that is far too high can still cost leaders** on real packets ([bug 335](bugs/335-burst-under-a-high-rating.md)).
+- A link that thins to 70% while all is quiet is noticed within 6 s. A test once asked for 1 s, which a leader that may deliver three quarters of its rating cannot meet.
+- At 60,000 a second a profile gave the coordinator's leader 2.3 µs a payment, of which 0.7 went on stamps and orders, and the dispatcher 1 µs. Requests have since been allocated in blocks, which we did not time.
+  Each still has a checksum of its own, since a batch takes them from many frames.

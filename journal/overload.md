@@ -1,5 +1,7 @@
 # Refusing work under overload
 
+[One queue](one-queue.md) has replaced the rule that this file arrives at. What it says of the client still holds.
+
 2027-01-04, from 475fb4e to 67a24d5. The second part is current, but for the queue in front of a coordinator's log, which is replaced by [windows](windows.md).
 
 The first rule refused work when waits were long. The second refuses it only when they keep growing.

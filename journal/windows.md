@@ -1,6 +1,6 @@
 # Keeping queues out of the logs
 
-2027-01-05, from eee7e34 on. Current, as its later part amends the earlier one. Each part's heading says what it replaces.
+2027-01-05, from eee7e34 on. Replaced by [one queue](one-queue.md), apart from the usual load and shortfall. Its later part amends the earlier one. Each part's heading says what it replaces.
 
 ## Windows in front of the logs
 

@@ -106,6 +106,11 @@ The last series was at 9cbbce9, with three runs of each fault. The host held bac
 for 25 s, in four runs, and 1.9 and 3.7 times the validators' in two. In every five seconds of backlog at least 82% of the capacity settled, and no leader changed. Payments there do not expire, and no host stalls,
 so that does not cover [the starved outage of bug 87](87-recovery-test-in-ci.md), in which expired payments brought look-ups.
 
+## With one queue
+
+2027-01-08. [One queue](../one-queue.md) replaced the outbox, the gate's rule and how the windows are sized, and has the later runs. A client now keeps 7.5 s of work in order,
+so `TestABacklogOfOverTwoSecondsGoesAheadOfNewPayments` passes. On a quiet host the silent faults and `late` took 1.6 to 1.9 s, and `thin` 2.3 to 2.4. The list below is from before that.
+
 ## What is still open
 
 At the peak on one machine, a fault often costs more than two seconds, and `thin` always did. No answer is wrong. Give a cluster more room than that: this one clears a backlog only a quarter faster than the load comes.
