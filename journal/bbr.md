@@ -37,6 +37,8 @@ The host took at most 0.1 cores unless it says otherwise. The second column also
 
 We did not time the reuse of buffers by itself. A profile gave 0.3 µs for what it removes.
 
+An idle cluster of two groups of each kind took 0.50 cores apart from checkers, and bccdaaf2 took 0.55 beside it. That was on a busy Zen 5 machine, with the providers' streams open.
+
 ## What is left
 
 **The calm aims of 200 and 350 ms are missed** on that machine. With no network between the sites the median was 81 ms, with IFMA. The round trip to the leaders adds 39 on average, and consensus with its witness 65.
