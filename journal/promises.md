@@ -6,7 +6,7 @@ This page holds the promises made since `f4573d5`, and the frozen list of the ea
 by someone who wrote none of the product's code and did not read it. It ran [`independent/`](../independent/README.md), with every node as its own process on one machine.
 
 **The latest check was of commits `14635954`, `1759333a` and `77cc34ab`,** which have checkers, the backup, the bank's service, and the new rules for flow and for leaders. Product code went on changing after it, so it must be made again.
-Its 10 runs recorded 654,268 payments, 2,496,754 answers, 2,005,262 look-ups and 1,433 audits, besides the bank's calls. **No payment was lost, no coin was spent twice, and no final answer was wrong.**
+Its 13 runs recorded 699,412 payments, 2,740,647 answers, 2,286,088 look-ups and 1,764 audits, besides the bank's calls. **No payment was lost, no coin was spent twice, and no final answer was wrong.**
 The promises of time were broken whenever cores were short, and [audits are slow](bugs/435-audits-are-slow-beside-two-absent-sites.md) beside two absent sites. No run went above 4,250 payments a second.
 
 ## Checkers, the backup and the bank's service
@@ -15,8 +15,8 @@ These too were taken from the documents alone. **Se** is `docs/security.md`, **B
 
 | | promise | where | conditions | bears on | verdict | evidence |
 |---|---|---|---|---|---|---|
-| P78 | A checker that dies or hangs delays a payment, and fails none. Validators ask other sites' checkers, and any one is enough. | Se Stamps | | P9, P10, P12 | kept | One checker was enough, also for new leaders (r184). Losing two sites' checkers cost 1.4 s on shared cores. |
-| P79 | A coordinator takes no swap without a stamp. With no checker left, providers are told to try again. | Se Stamps; G faults | The cluster has checkers. | P6, P49 | kept in part | With no checker nothing was decided, and the status was critical (r184). No swap was forged. |
+| P78 | A checker that dies or hangs delays a payment, and fails none. Validators ask other sites' checkers, and any one is enough. | Se Stamps | | P9, P10, P12 | kept | One checker was enough, also for new leaders (r184, r195). Losing two sites' checkers left every wait under 0.4 s, and under 1.5 s on shared cores. |
+| P79 | A coordinator takes no swap without a stamp. With no checker left, providers are told to try again. | Se Stamps; G faults | The cluster has checkers. | P6, P49 | kept in part | With no checker nothing was decided, and the status was critical (r184, r195). No swap was forged. |
 | P80 | One stolen validator, or one stolen checker, can neither take a coin nor make or destroy money. A checker cannot have a payment rejected. A stamp's key ends when its credential is revoked, and no command turns stamps off. | Se | Not both, and no replica. | P43, P44 | not tried | This check forges no frames. |
 | P81 | Checkers are added, moved and removed while payments go on. A site's last cannot be removed. A cluster without any gets them while it runs, and its status warns until then. | C checkers; Se | | P37 to P39 | kept in part | One was moved under faults, five added and five removed (r188). The refusal, and a cluster without any, were not tried. |
 | P82 | An audit reads every range, and the supply, at two sites, so one stolen validator or replica cannot hide a false coin. | Se | It does not show a coin that changed hands. | P4, P34 | not tried | No node lied. |
@@ -24,9 +24,9 @@ These too were taken from the documents alone. **Se** is `docs/security.md`, **B
 | P84 | A store holds every coin at an audit's cut, and all the log since. `verify` proves that, names each object that is missing or altered, and changes nothing. | Ba Checking | A store that lost its very end looks like one that stopped. **Nothing can be restored from it yet.** | P1, P4 | kept in part | The store verified, and its cut agreed with the clients' record by rule 6. Three flipped bits were found (r185). The log after the cut is judged only by `verify`. S3 was not tried. |
 | P85 | `prune` never removes the newest base, and removes nothing if an object of one that stays is missing. | Ba Checking | | | kept in part | The store verified after 562 objects were pruned (r185). It had one base, and no object was missing. |
 | P86 | The status is degraded while a backup is silent, behind, without a base, or has found damage, a gap or differing logs. The store holds no key. No host but the store's is contacted. | Ba Alarms | A backup has been begun. | P49 | not tried | |
-| P87 | Each owner's key pays once, ever. A repeat returns the first result with `repeated` set, through any crash, and other contents get 409. A confirmed payment has settled. | Sv Paying once | The store or its mirror is current. | P51, P75 | kept | Two copies of every call, and replays with and without changes, through kills and old stores (r183). Every balance was then spent. |
-| P88 | A receipt is accepted under one key only, and on two sites' word. | Sv Paying once | | P52 | kept in part | Two takers raced for every receipt, and one won (r183). No site lied. |
-| P89 | The feed gives all owners' saved lines in one order, and a stored cursor misses none and repeats none. A payment has its line once it is confirmed, with the running balance. | Sv Statements | After a loss of history it gives `data_loss`. | | kept | The feed had exactly the lines of the answers, with true balances, through every kill (r183). |
+| P87 | Each owner's key pays once, ever. A repeat returns the first result with `repeated` set, through any crash, and other contents get 409. A confirmed payment has settled. | Sv Paying once | The store or its mirror is current. | P51, P75 | kept | Two copies of every call, and replays with and without changes, through kills and old stores (r183, r194). Every balance was then spent. |
+| P88 | A receipt is accepted under one key only, and on two sites' word. | Sv Paying once | | P52 | kept in part | Two takers raced for every receipt, and one won (r183, r194). No site lied. |
+| P89 | The feed gives all owners' saved lines in one order, and a stored cursor misses none and repeats none. A payment has its line once it is confirmed, with the running balance. | Sv Statements | After a loss of history it gives `data_loss`. | | kept | The feed had exactly the lines of the answers, with true balances, through every kill (r183, r194). |
 | P90 | Every call needs a token with the right role, and a revocation works at once. Any address but loopback needs TLS. Callers are held to the stated limits. | Sv Callers, Limits | | P42, P45 | not tried | |
 | P91 | A receipt is posted until it is taken, through restarts, only to listed hosts, and by no redirect or proxy. | Sv Delivering | | | not tried | |
 | P92 | A list pays nothing unless every line is sound and the money is there. Run again, it pays only the unpaid lines. An edited list is refused. A statement's text stays text in a spreadsheet. | Sv Lists, Statements | Without a key, a list that is edited and renamed is new. | P75 | not tried | |
@@ -49,6 +49,9 @@ The others had four cores, or what the note says. [The earlier table](#every-run
 | r190 | `1759333a` | `--plan storm --rate 150 --examine --chains --seed 850473145` | 34,800 | 486ms | all kept | 11.9 | 3.0 |  |
 | r191 | `77cc34ab` | `--plan resynced --rate 150 --seed 44129819` | 15,456 | 407ms | all kept | 11.7 | 3.4 | On three cores, of which it used 2.3. |
 | r192 | `77cc34ab` | `--plan mixed --rate 100 --seed 195547521` | 24,426 | 232ms | all kept | 11.5 | 2.1 | To learn whether r187 failed for want of cores. It does not replace that run. |
+| r193 | `77cc34ab` | `--plan reverted,cloned --rate 100 --seed 845098186` | 17,584 | 990ms | all kept | 11.7 | 4.5 | On three cores, which it shared for a while. It does not replace r186. |
+| r194 | `77cc34ab` | `--plan bank --rate 300 --seed 563957423` |  |  | all kept |  |  | On seven busy cores. 7,871 orders. The service was killed 14 times, and its store put back 7 times. |
+| r195 | `77cc34ab` | `--plan checkers --rate 200 --seed 17670046` | 27,560 | 84ms | all kept | 11.5 | 1.5 | On seven cores. It does not replace r184. |
 
 **The plan `mixed` was wrong, and has been replaced.** A site that gets its old files back but keeps its logs and anchors has forgotten nothing, and the operating guide calls it proven.
 That step now demands that payments go on, with every earlier answer. A new step does the same in a reboot, which loses the anchors, and demands that nothing is decided. Both held in r192.
