@@ -34,7 +34,7 @@ and numbered their *findings*. The design listed mistakes to avoid, and those ar
 - [The independent check](independent-check.md) judges each promise from what clients sent and were told.
 - [The promises](promises.md) is the frozen list of them, with the latest verdict on each.
 - [A review of the protocol](protocol-review.md) was made by someone who wrote none of it.
-- Second readers have tried [the restart rule](anchors-review.md), [the wallet](wallet-review.md), [the operator's work](operations-review.md), [the hot path and the stamps](hot-path-review.md) and [the bank's service](service-review.md).
+- Second readers have tried [the restart rule](anchors-review.md), [the wallet](wallet-review.md), [the operator's work](operations-review.md), [the hot path and the stamps](hot-path-review.md), [the bank's service](service-review.md) and [the backup](backup-review.md).
 - The designs of [the stamps](stamps-review.md) and [the restore](restore-review.md) were reviewed before they were built.
 - [The documents' caveats](caveats.md) each have a verdict.
 - [What five sites cannot prevent](five-sites.md) checks the three arguments that no design could do better.

@@ -38,8 +38,6 @@ Five later runs, with a million coins or four, gave no figures. The machine's lo
 Two never got past the audit before the load, and one had no backup, so the backup was not the cause of those three.
 A sixth, at 200 a second with a million coins, had its base in 8.3 s, was at most 1.9 s behind, and verified in 0.5 s. The worst second's p99 rose from 0.35 s to 1.25 s during that base, on those two cores.
 Nothing has been measured at the peak, or with checkpoints of gigabytes.
-Two later runs, with a million and four million coins, shared those cores with a CI run of higher priority, at a load average of 180. The second never got past its first audit,
-before any backup began, and the first confirmed almost nothing. Nothing has been measured at the peak, or with checkpoints of gigabytes.
 
 ## A start on the restore
 
