@@ -481,3 +481,85 @@ Another reader wrote these rows from the diffs. That reader made none of the cha
 | `TestAGroupWaitsForAHolderWhoseLinkFlapsInStepWithItsHeartbeats` | It still had the word. | No word, and the same 10 s. It takes up to 2.4 s. | Bug 305 is mended. | It had become **laxer without cause.** This change is the reader's own. |
 | `fakeCluster` | No `GatherAt`. | One that returns nothing. | Bug 276. | The reader's own. No assertion changed. |
 | `TestARevokedNodeIsShutOutUntilItIsMoved` | Once a dry run passed, the move had to succeed at the first try. | The move is repeated while it is refused for too few sound replicas, within the test's same two minutes. | One such refusal in three full CI runs. The dry run and the map's leader make separate surveys, and just three replicas are left. | **Laxer,** says a further reader, who ran nothing. The old demand was wrong: a dry run binds no later survey, and the rule in `maySwap` and `sound` is that of `bccdaaf2`. But a late report is plausible, not shown: a replica that is lagging, not ready or no witness gives the same words, so a fault is not ruled out. Any number of refusals now pass unexamined, even if the leader wrongly misses a sound replica for a minute. To be as strict, it must allow them for a few seconds only, and show which replica was not sound, and why. |
+
+### With the one queue, checkers, the service and the backup
+
+The authors wrote the first four columns, except where a row says otherwise. Each verdict is by a model that read the diff and did not write the change.
+
+| test | old form | new form | reason | second reader's verdict |
+|---|---|---|---|---|
+| `BenchmarkApply` | One input and one output a share, warm caches, a mean. | Shares of uneven size, cold caches, a median; it checks the size of the set to a twentieth, since some spends meet staged coins. | It hid the cost of mispredicted branches. It is a benchmark, and `TestColumnsGiveTheVotesAndTheStateOfOneShareAtATime` checks the results. | **Laxer**, with cause: it no longer checks the exact size of the set or the number of locks. It is a benchmark, and `TestCarelessOrdersGiveWhatTheFirstReleaseGave` now checks both, through the digest. |
+| `TestNoFlippedBitInTheWorkingStateChangesAnOutcomeOrStopsWork` | Reached the payments between attempts through `ledger.admitted`. | Also flips `ledger.waiting`. | Those payments have a map of their own. | As strict. The shard's new list of locks is under `groups`, which it flips too. |
+| `TestMapAgreesWithGosOwnAsItGrowsAndShrinks` `TestNoFlippedBitMakesAKeyLookAbsent` | The emptied map had at most `8*minSlots` slots, which was 128. | At most 128; the flipped key is found by the new `find`. | The map is a ring behind an index. `TestNoFlippedBitOfTheIndexMakesAKeyLookAbsent` flips every bit of that index. | As strict: the same 128 slots and the same 256 flips. |
+| `TestMemoryAndJournalStayLevel`, and the planted bugs whose text moved in `hot`, `witness`, `outcome` and the ledger | The old names. | The new ones. | The code moved. The second reader wrote this row. | As strict, by their diffs: each is the same fault, and names the same tests. |
+| `serve` (ops/admin) | its report had no backup | it has one | so that the two new metrics are exported; eases nothing | As strict. |
+| `newClusterWith` (lab/story) | gave a replica its disk | may first wrap it, if a story sets `mount` | for `TestAnArchiveThatIsAwayGivesTryAgainAndIsNotFetched`; unset for all others | As strict: no other story sets it. |
+| `TestVerifyFindsWhatAStolenNodeHasPutInABase` | nine cases | ten | a sealed file that is lost; stricter | As strict: stricter. |
+| `reach` (ops/backup) | answered in 1 to 5 ms | adds `roundTrip`, which is zero but in the new test | for `TestASlowNetworkOnlyDelaysABackup` | As strict: it is zero in every older test. |
+| `TestARejectedKeyStaysRejectedAndANewKeyPaysOnce` | ignored the undated call's error | requires `ErrMaybePaid` | An assertion was added. | As strict: stricter. |
+| `TestABanksDayAgainstTheDemo` | | also refuses a file of outcomes, and a list whose key is forgotten | Assertions were added (bug 407). | As strict: stricter. |
+| the planted bug `wallet-invalid-is-final` | left "invalid" unmarked | takes "invalid" as the outcome | Every answer is now put to two sites, so the old edit changed nothing. The new one plants the same fault, and the same test catches it. | As strict, by reading: the fault and the test are the same. I did not run it. |
+| `TestSharedAuditIsReadOnceAndEvenlyAtFourSites` | Four sites each read exactly a quarter of the views. | `TestSharedAuditIsReadTwiceAndEvenlyAtFourSites`: each reads exactly half. | Every part is now read at two sites (trap D19). | As strict: the shares are still exact. |
+| `TestEntryOfAnotherVersionStopsTheCoordinator` | An entry of the format after the base level's stops the coordinator. | An entry of the format after the newest does. | The first is now a known format. | As strict: it is the first unknown format, as before. |
+| `TestEveryKindAfterTheBaseLevelsHasALevel`, `TestAChangeOfTheMessagesRaisesTheVersion`, `TestEachRoleMaySendOnlyItsOwnMessages` | 36 base kinds, and seven roles. | 41 kinds, a new digest of the samples, and the checker's rows. | No release speaks version 13 yet, so the messages of stamps and of the second supply need no level. | As strict. |
+| `TestKnownLimitStolenValidatorTakesACoinThatItHasSeenAndTheAuditBalances` | A stolen validator took a coin | Replaced by `TestAStolenValidatorCanNeitherTakeACoinNorMakeMoney` | The theft now fails | Goes with its mechanism. The new test tries the same theft. |
+| `TestMoneyMadeByAStolenValidatorUnbalancesTheNextScheduledAudit` `TestAStolenValidatorCannotTakeCoinsThatItHasNotSeen` `TestOrderThatTheIssuerDidNotSignIsRefused` `TestReplayedOrderIsCountedOnce` `TestKnownLimitStolenShardForgesVotesAndOnlyTheAuditNotices` | The forger held a validator's files | It also holds a checker's, and stamps its swaps. The first is renamed `TestKnownLimitMoneyMadeWithAValidatorAndACheckerUnbalancesTheNextScheduledAudit` | Otherwise the missing stamp would stop the attack before the rule under test | As strict: the thief is stronger, and the assertions are the same. |
+| `TestAStolenValidatorCannotHideMoneyFromEveryAudit` | One scheduled audit had to show the money | No audit may balance | Stricter: each stretch is read at two sites | As strict: stricter. |
+| `TestReadingEveryCopyEndsThoughTheMapKeepsChanging` | Called LatestOfAll | Calls copies, with the same bounds | LatestOfAll is gone | As strict: the map still changes in each round, and one round is still the limit. |
+| `TestNoNodeOutlivesAKilledParent` `TestStatusOfAClusterThatIsNotRunning` `TestInitWritesEachHostABundleWithOnlyItsOwnNodes` | Counted or listed nodes | Count or list the checkers too | Checkers are on by default | As strict: the counts are still exact. |
+| clustermap's rig (`TestTheStatusSaysWhichNodesDoNotAgreeOnTheMap` and others that want no problem) | Diagnosed a map without checkers | The same, less the new warning about stamps | `TestTheStatusWarnsUntilStampsAreRequired` tests that warning | As strict: only the new warning is left out. |
+| `TestTrapD17NoChangePutsACheckerAndAValidatorOnOneHost` `TestTrapD17ANewClusterKeepsItsCheckersFromItsValidators` | New this round | A site's only host may run both | init's documented command lines must keep working | **Laxer** than the trap, with cause: a site with one host gets no protection from stamps against whoever takes that host. The page on security says so. |
+| independent (helpers) | Every node but a validator was a replica | Checkers are not replicas, and have a fault scope of their own | New role | As strict for replicas and validators. **Laxer by design** in one way: it expects no progress while every checker is down. |
+| `TestRulesAndDashboardUseOnlyMetricsThatExist` `TestGuaranteesNameOnlyTestsThatExist` | | The sample report has a bad stamp; docs/security.md is read too | Wider | As strict: wider. |
+| `TestProvidersChangeOnceForAllSites` | Restarted every role but the map | Restarts the checkers too | New role | As strict. |
+| `TestDirectoriesThatAreRestoredInPlaceSpendNoCoinTwice`, `TestAReplicaThatStartsShortOfDescriptorsStopsOnSIGTERM` | Every node but a validator was a replica | Every node with a log is | Checkers have no data | As strict: the same replicas as before. |
+| `TestNextLevelIsReachedInAnyOrderWithNoDifference`, `TestNextLevelContentIsRefusedUntilTheLevelRises` | Began at level 0, which was the next release's oldest | Begin at release.Oldest | Stamps took level 1, so the next release's oldest is 1 | As strict: it is the same step, from the next release's oldest level. |
+| `TestTrapD19AStolenShardReplicaHidesMoneyFromNoAudit` | | Also wants the audit to name the difference | Stricter; a planted bug got past it | As strict: stricter. |
+| `TestTrapD6PaymentsGoOnWithoutASitesCheckersAndStopWithoutAny` | Once a checker was back, sent a second payment of the coin whose first payment was still in doubt | Sends the same payment again, which must be confirmed | The first may settle, and then the second is rightly rejected. Failed so in the CI. Limits and timing unchanged. | As strict. The old test was wrong: it made two rivals, and a rejection of the second is right. The limits are the same, and it still needs a confirmation once a checker is back. |
+| `TestOtherSitesCanNeitherReadNorPress`, console's fake cluster | 16 nodes up, no checkers | 20, with checkers | Without them the page says degraded | As strict. |
+| The simulator's `drawPlan` and its plans of capacity | No checkers. | One or two at each site. | Checkers are on by default. The second reader wrote this row. | As strict in its rules. One more number is drawn, so every seed is now another run. |
+| `newProgram` in `internal/clustermap` | Worked up to level 1. | Has this release's own levels. | The second reader wrote this row. | As strict. |
+| `bench.Local` (used by the tests of `internal/lab/bench`), and CI's step `faults` | The local cluster had no rating. A fault that a change delayed was cut short, and its start was noted after the injector returned. | The cluster is rated at the run's highest rate, as `kestrel init` does; `--rating none` is the old form, and is a case of `kestrel-lab faults`. The fault always lasts a third of the run, and is timed from when it is struck. | Real clusters have a rating. | As strict: neither test has a bound on waits, their assertions are the same, and the fault can only be longer. No test was left that lost sites without a rating, so the reader gave `TestAFundedClusterSettlesEveryWorkloadAndLosesTwoSites` its old form again. |
+| CI's step `faults` | Each run was judged against 2 s. | Against 1.5 s, with the same rate, length (now given as `--duration 30s`), cap and allowance for the machine's stalls. | The bound of the project's target. Stricter. | As strict, and stricter in the bound. The stalls are taken off by the same sum, and it now also wants every payment answered. |
+| `TestARevokedNodeIsShutOutUntilItIsMoved` | It took a move that was refused for too few sound replicas for up to three seconds. | Its first form: the move must succeed at the first try. | Bug 380. The operator's client now has the map survey twice before a refusal is final. Stricter. | As strict: stricter, since no refusal is allowed. |
+| `bed` in `internal/ops/admin` | Every port gave an empty report. | A test may supply reports. The default is the same. | For `TestOneMisleadingSurveyRefusesNoMove`. | As strict. |
+| `TestADipEmptiesALongQueue`, `TestAFullQueueSaysFromWhatAgeItHasEnough`, `TestAFullPathThatHasSlowedIsProbedOnceItGainsRoom`, `TestTheRateDoublesUntilTheCoordinatorHasEnough`, `TestOnlyPaymentsThatAreNoOlderThanTheLeadersAreHeldBack`, `usedOutbox`, `released`, and the four of package overload: `queue`, `run`, `TestQueueIsFullOnlyIfWaitAndSizeBothKeepRising`, `TestLimitIsLiftedWhenItIsNotInUseOrDoesNoGood`, `TestAVerdictOutlastsALullButNotACalm`, `TestAPeriodInWhichNothingLeftIsNotJudged` | unit tests of dips, the outbox and package overload | deleted | Their mechanisms are gone. The gate's tests keep the scenarios of overload. | Goes with its mechanism. All are among the ten that the findings let go. |
+| `TestANewLeaderIsSentOnlyTheOldestOfABacklog`, `TestAValidatorThatHoldsTheOldestPaymentsIsNotKeptToItsPastRate`, `sharedLeader` | The outbox sent a new leader its oldest half second, and held back no validator with older payments. | The second keeps its name and its 2 s, against the real window. The first is `TestANewLeaderIsSentAWholeBacklogOldestFirst`, `TestAWholeBacklogThatComesAtOnceUnseatsNoNewLeader` and `TestANewLeaderStartsABacklogFasterThanTheLoadCame` | There is no outbox: a validator holds nothing back, and the leader's queue orders by age. The bound on what waits at the leader went with it. | As strict, now that both scenarios are back (990fe6dc): the same 2 s with 2.5%, 10% and 25% to spare, and a crowded new leader is not blamed. The bound on the leader's queue goes with its mechanism. |
+| `rig`, `newRig`, `step`, `landing`, `crowdedFor`, `stepAmidLoss`, `burstOnAThinLink`, `TestALongerRoundTripHoldsNothingBack`, `TestFlightsThatAreHeldUpNowAndThenAreNotTakenForAQueue`, `TestADelayThatTheFollowersShareIsNotTakenForAQueue`, `TestTheOldestStartFirst`, `TestASuccessorIsToldTheUsualLoadFromBeforeAnOutage`, `TestTheUsualLoadIsLearntDuringABacklog`, `TestTheSuccessorOfALeaderThatFellShortIsExpectedToDeliverLess`, `TestALineThatEmptiesBetweenBatchesIsNoShortfall` | The window's models gave it only trips. | They also give the idle trip and each log's queue, in which resends count as a queue. The rig's log takes two thirds as long as its shards (40 ms, and 240 on the longer path), where it was as slow. Limits and seeds are unchanged. | The window now goes by those. | As strict. In `TestALongerRoundTripHoldsNothingBack` the log also became 120 ms quicker, so I ran the package at 14635954 with all the old trips put back: every one of these tests passes with them too. |
+| `TestNoiseBetweenTheFollowersAllowsNoLongerQueue` | 5 ms of noise allowed no longer queue. | It allows one that is 5 ms longer. **Laxer by that.** | Noise was weighted eightfold, and so needed a dead band. It now counts once. | **Laxer**: the limit rose by 5 ms, which is the whole of the noise, and its planted bug `noise-opens-the-windows` went. It would still catch noise that is amplified. Small. |
+| `TestALineThatDoesNotEmptyIsABacklog`, `TestALineForTheProcessorIsReportedWithABoundedAge` | A line counted for as long as it had stood. | It counts for the time that its bytes will take, with the same bound. | Its age lags behind its length. | As strict in the scenario: a line counts, an empty one does not, and the bound is still `timing.GiveUp`. The second is now right to a tenth, where it was exact, since it is an estimate. |
+| `crowd`, `offer`, `TestOnlyTheGroupThatFallsBehindIsSpared`, `TestMovedPaymentsDoNotWaitBehindALeadersYoungerOnes`, `TestNoWordOfALeaderStrandsAPayment`, `fakeCore`, `Shed` | The gate timed the answers. | The modelled leader tells it the wait. Limits are unchanged. | The gate now goes by that word. | As strict in limits and loads, which are unchanged. But the leader in `crowd` is a model that reports no wait for a long path or a stalled shard, so those cases now test the gate alone; `TestOnlyThoseWhoWouldWaitAreToldOfAWait` and `TestAQueueForOneShardHasNoOtherPaymentRefused` cover the other half. |
+| `TestADelayIsSharedOnlyIfEveryLinkBetweenFollowersHasIt`, `TestALeadersMachineLearnsOfADelayThatAllItsFollowersShare`, `watcher`, `TestAFollowerThatKeepsBeingStoppedAllowsItsLeaderMore` | They checked the shared delay. | They check the idle trip in the same cases, and three more. | It replaces the shared delay. | As strict. The tolerances are the same. |
+| `TestALateJobThatIsLeftBehindIsRefusedHoweverSmall` | named overload.LongestWait | names lateWait, which is as long | renamed | As strict. Both are 2 s. |
+| `TestABacklogOfOverTwoSecondsGoesAheadOfNewPayments` | a finding that failed | an ordinary test, unchanged | bug 63 | As strict. The body is the same, and it must now pass. |
+| `tell` | The crowd gave the gate every wait. | It gives it only those of an overloaded queue, by the real `window.Verdict`. Limits are unchanged. | The verdict moved to the leader. | As strict. The loads and limits are the same, and the verdict is the real one. (The bug `shared-delay-is-a-queue` now names `TestAWindowFillsItsPathWhateverTheTrip`; its old test is unchanged.) |
+| `TestABurstEvictsNobody` (its `burst.sh`) | The cluster had no rating until the benchmark began to rate it at its highest rate, which here is the burst: 2.7 times what the links carry. | `--rating none`, as when the test was written. Limits, load and timing are unchanged. | A change of default had changed its workload. With that rating the burst does evict leaders (3 of 3 runs), which stays open as bug 335. | As strict as it was written, since the benchmark gave no rating then. But it passes only without one: the same burst with a rating that is too high evicts leaders, and that stays open (bug 335). |
+| `TestAFlippedVerdictPassesNoForgery` | Eight forgeries had their verdicts as soon as they were added, and then two were flipped. | The test asks for those verdicts (`checkWaiting`) before it flips the same two. | A verifier now holds up to 128 signatures back for one equation. Same flips and same assertion. | As strict. |
+| `TestAFlippedBitInAKeyChangesNoSwap`, `TestAWorkerWhoseKeysHaveChangedAsksNothing` | Flipped a bit in the library's AES round keys and HMAC key. | Flip the same bits where the keys now lie. The first also flips one lane's inner and outer key. | `coinkey` keeps its own round keys, and the lanes have a copy of the HMAC key. Same assertions. | As strict: the same offsets in the keys, and two more flips. |
+| `BenchmarkAllButSignatures`, `BenchmarkBatchSizes` | Added payments one at a time. | Add them together, as the gateway does. | They assert nothing. | As strict: they assert nothing. |
+| `BenchmarkWhatHasAPrice`, and the planted bugs `dust-is-free`, `hash-omits-later-keys` and `trap01-repeated-input` | Twenty callers, and the old text. | A hundred callers, more cases, and the new text. | The code moved. The second reader wrote this row. | As strict, by their diffs. |
+| `TestABatchGrowsLargerWhenCoresAreShortUnlessThereIsABacklog`, `TestTheIntervalIsQuickOnlyWhileCoresAreIdle`, `TestTheIntervalIsShortOnlyUnderLoad`, `TestAReplicaOnTheQuickestBeatHasAllItsThreads`, `TestEachBatchIntervalDividesTheNextLonger` | Unit tests of the short batch intervals. | Gone; the last has no 5 ms interval. | There is one interval. | Goes with its mechanism. The test of the intervals keeps its check for the two that remain. |
+| `TestAReceiverRebuildsOnePieceOfEachFrameInAnyOrderAndKeepsNothing`, `TestFramesPassAnyOneStripeThatIsHeldUp`, `TestOnlyAQuickBeatHasParity` | Unit tests of parity. | Gone. | There is no parity. | Goes with its mechanism. All three called parity's own functions. |
+| `TestValidatorsComeToShareEachBatchWithoutWaiting` | Batches every 20 ms, and a Submit waited at most a tenth of that. | Every 40 ms, and at most 2 ms. | There is one interval. The second reader wrote this row. | The bound had become 4 ms, which was **laxer without cause.** The reader put it back, and the test passes. |
+| `startLoad`, `keepSubmitting`, and so `TestChangeThatIsSpentAtOnceNeedsNoRetry` and `TestAnIdleClusterSendsLittleAndWakesAtOnce` | Their validators closed a batch every 20 ms. | Every 40 ms. | So do real validators now. The second reader wrote this row. | Goes with its mechanism. The rates and bounds are the same, though change is now spent later, which leaves its Resolve more time. |
+| `FuzzPieces` | One seed had a piece of parity. | That piece is an ordinary one. | There is no parity. The second reader wrote this row. | Goes with its mechanism. |
+| `TestOnlyATokenWithTheRightRoleIsLetIn`, and the other tests of the service | Calls with no owner. | They name the owner `default`, and one more has an empty owner refused. | An empty owner is refused. | As strict: the calls name the same owner as before, and one refusal is added. |
+| `TestEveryKindAfterTheBaseLevelsHasALevel`, `samples`, `extremeFrames`, `TestAChangeOfTheMessagesRaisesTheVersion`, `TestAChangeOfTheReplicasMessagesRaisesTheVersion` | 35 base kinds, and the hashes of the old messages. | The kind `Evicted` is added to each, and the hashes follow the new fields. | No release with levels exists yet, so messages may change. | As strict. The released program has version 11, so 13 may still change. The count is now 41, with the five kinds of the checkers. |
+| `TestALeaderPassesOverAFollowerThatLacksAShard`, `TestALeaderThatLacksOneShardMakesWayForAFollowerThatLacksAnother`, `TestWhatAFailedLeaderLackedDoesNotKeepItsSuccessor`, `TestALeaderIsSlowToTradeShardsWithAFollowerThatHasFailed`, `TestALeaderIsSlowToMakeWayForAShardThatThreeSitesLack`, `TestAShardThatThreeSitesLackCountsAgainstNoFollower`, `TestABlamedLeaderIsSlowToMakeWayWhileThreeFollowersLackAShard`, `TestAGroupPassesOnlyByARunOfTrialsThatIsStillGoingOn`, `TestARunOfTrialsBeginsWithAFrameThatNoPacketHolds`, `TestANewLeaderIsTriedAtOnce` | Unit tests of followers' trials of shards, and of choosing a successor by them. | Gone, with eight planted bugs. The stories of whole clusters beside those faults are unchanged. | No follower tries a shard any more. | Goes with its mechanism. No story lost a limit or a seed. Ten planted bugs went, not eight: also `own-stall-counts-against-a-shard` and `lossy-links-count-as-reach`, whose rules went and whose tests stay unchanged. |
+| `TestAShardThatGetsNoOrdersMovesNoCoordinator` | Beside a site that gets no orders, a payment settles in 2.5 s, and no coordinator has an election. | `TestAShardThatGetsNoOrdersMovesACoordinatorOnlyOnce`: 1.2 s, and at most one election for each coordinator. **Laxer** in the elections, and stricter in the wait. | A coordinator now leaves with such a shard, by design. | **Laxer**: a sound coordinator may now have one election where it could have none. The wait is stricter (1.2 s for 2.5), and the fault is the same. |
+| `TestACoordinatorReturnsToThePreferredSiteOnlyAfterAShard`, `TestAFollowerIgnoresWhatItsLeaderSaidOfTheShardsLongAgo` | They used the heartbeat's section on shards. | The same checks, by `Input.Beside` and `Replica.Overdue`. | That section is gone. | As strict. The faults and times are the same. |
+| `TestASlowSiteHasNoSlackWhileAQuickOneCouldLead`, `TestOurOwnStallIsNoSlowLink`, `TestASlowNetworksSlackIsAddedToTheAllowance`, `TestOnlySitesThatCanVoteMakeAMajorityQuick`, `TestTwoSlowSitesGiveTheOthersNoSlack`, `TestACutLinkIsNotASlowOne`, `newRig` | They read or set the heartbeat's slack. | They use its round trip. No slack is a round trip of at most 400 ms, and the rig's peers now say 50 ms where they said no slack. | The heartbeat carries the measured time, from which the slack follows. | As strict. 400 ms is the round trip at which slack begins. |
+| `TestALargePaymentSettlesInTimeThoughEachFaultySiteLeadsEachGroup`, `TestASlowlyFlappingPeerDoesNotHideOneThatTheLeaderCannotReach`, `TestALeaderThatCannotReachAShardMakesWayThoughRoundTripsPassASecond`, `TestADrainUnderLoadEndsOnASlowNetworkThoughEachMoveHasANewLeader` | Findings, expected to fail. | The same bodies, and they must pass. | Bugs 94, 181, 158 and 151 are mended. | As strict. The bodies and seeds are the same, and they must now pass. |
+| `TestAValidatorWaitsForItsAnswerThoughRoundTripsPassASecond` | A finding, expected to fail. | The same body, and it must pass. | Bug 150 is mended. | As strict. The body is the same, and it must now pass. |
+| `proof` | The input of the tests of package consensus. | It also has `Suspects`, which is false. | The interface gained it. | As strict. |
+| `TestAValidatorThatNoLongerRepeatsStillSendsTrials`, `TestSpentCoinThatAShardsLeaderStillHoldsIsConfirmedNowhere` | Each caught a planted bug, by its timing. | Both are unchanged. Their bugs now name `TestAPaymentThatIsGivenUpUnrepeatedStartsATrial` and `TestATestimonyBearsOutNoLaterEntry`. | They no longer caught them. | As strict: the tests and the bugs' edits are unchanged, and each bug names a test that is aimed at it. But `testimony-covers-later-entries` is a safety bug that only a unit test now catches, and no whole cluster. I did not run the bugs. |
+| `TestALateCandidateDoesNotSplitTheVote`, `TestASlowLeaderThatTwoFollowersCannotHearIsReplaced`, `TestALeaderWhoseHeartbeatsStopIsReplacedThoughItsEntriesArrive` | Each caught a planted bug. | All are unchanged. Their bugs now name other tests, two of them new. | A second rule now covers each of these cases. | As strict. The three tests and the bugs' edits are unchanged. I did not run the bugs. |
+| The independent check's plan `mixed`, `oldDiskAmongTheAbsent` | A site that got its old files back but kept its logs and anchors, beside two that had been away, had to decide nothing. | That site must count: payments must go on, and every earlier answer must hold. A new fourth step does the same in a reboot, and wants nothing decided. The other two steps are unchanged. | The test was wrong: docs/operating.md says that a replica whose log matches its anchor is proven, and that site has forgotten nothing. | As strict: every earlier answer is still checked, and the old expectation stays for the case in which the site has lost its proof. |
+| `examined`, and the independent check's plan `restarts` | The honest record had no bank. Checkers were not churned. | It has honest books too, so that rule 24 is judged. Checkers are churned with every other node. | New rule, new role. | Stricter. |
+| `TestACallerOfAServedStoreCanTellThatItWasMended` | passed `ErrMended` through `replyOf` | passes it through `wireError` and `errorFrom` | The socket now carries the service's calls. It is as strict, and also covers the way back. | As strict: it still requires `ErrMended` to reach a caller, and now through both ends. |
+| `TestServeOutlastsAShortageOfDescriptors` | called `serve` | calls `serveWith` | The function was renamed. Nothing else changed. | As strict: only the call changed. |
+| `TestARejectedKeyStaysRejectedAndANewKeyPaysOnce` | after `Accept`, any new key paid | the new key is dated a minute after `Accept`, and an undated one is tried first and must pay nothing | An undated key may be one that the wallet has forgotten (bug 405). Every assertion is kept. | As strict: the dated key stands where any new key stood, by the rule of bug 405, and every assertion is kept. Nothing checked the undated call, though the row says so; the second reader added that assertion. |
+| `TestMain` in internal/lab/wallets | | also becomes the service when its variable is set | The new test kills that process. | As strict: an addition. |
+| `TestOnlySpareConnectionsAskForBBR` | reads the congestion control from the connection that the dialer returns | reads it from the socket beneath that, with the same expectations | the dialer now wraps the socket, to restart BBR | As strict. |
+| `FuzzPieces` (the seeds in transport/refusal_test.go) | pieces of four fields | the same pieces, with a fifth field that is nil | a piece may now hold a borrowed buffer | As strict. |
+| `TestABatchClosesAtOnceAfterAQuietSpellAndThenOnceAnInterval` | 32 KiB a millisecond closed batches between the beats. | That rate closes them only on the beats, and four times that rate closes them between the beats as before. | A batch may now grow to four times the size while the workers keep up. | As strict: the times of the batches are still exact, on both sides of the new limit. |

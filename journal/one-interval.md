@@ -1,7 +1,6 @@
 # One batch interval, and fewer messages
 
-2027-01-08. **It came back with [one queue](one-queue.md).** At first it was built, timed and removed, since [faults cost more with it](#why-it-lost). [Quick while cores are idle](cpu.md#quick-while-cores-are-idle-and-cheap-when-they-are-short) stays.
-Only the client's list of deadlines and the gateway's decoder were kept.
+2027-01-08. **It came back with [one queue](one-queue.md).** At first it was built, timed and removed, since [faults cost more with it](#why-it-lost).
 
 ## The problem
 

@@ -231,3 +231,9 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [412](412-a-formula-after-a-semicolon.md) | A reference can put a formula in a statement, after a semicolon | mended |
 | [420](420-flipped-count-passes-a-forgery.md) | One flipped bit in a count passed a forgery | mended |
 | [421](421-crowded-keys-look-absent.md) | Keys that crowded one home could look absent | mended |
+| [430](430-copies-swamp-the-checkers.md) | Copies swamp the checkers | mended |
+| [431](431-garbage-of-ended-calls.md) | Ended calls make a validator's heap four times what is held | mended |
+| [432](432-no-early-commit-after-idle.md) | The first payments after a quiet spell have no early commit | mended |
+| [435](435-audits-are-slow-beside-two-absent-sites.md) | Audits are slow beside two sites that are dead or rebuilding | open |
+| [445](445-backup-status-claims-all-payments.md) | `backup status` claims all payments of a store with a gap, or with no base | mended |
+| [446](446-new-base-keeps-a-damaged-map.md) | The base that follows damage still needs the damaged map | mended |
