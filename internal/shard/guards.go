@@ -58,7 +58,12 @@ func (st step) sum() guard.Sum {
 	return guard.Deep(st.order).And(guard.Deep(st.chunk)).And(sumOfNode(st.from))
 }
 
-func (o *ownership) seal() { o.sum, o.openSum = guard.Deep(&o.move), guard.Items(o.open) }
+func (o *ownership) seal() {
+	o.sum, o.openSum, o.placesSum = guard.Deep(&o.move), guard.Items(o.open), guard.Items(o.places)
+}
+
+// checkPlaces keeps a replica from showing an audit other ranges than its peers do.
+func (o *ownership) checkPlaces() { o.placesSum.Check(guard.Items(o.places)) }
 
 // checkOpen keeps a replica from voting yes where its peers vote moved.
 func (o *ownership) checkOpen() { o.openSum.Check(guard.Items(o.open)) }

@@ -55,11 +55,12 @@ type ownership struct {
 	places []protocol.Forward // by range: this shard, or the last owner that it knows of
 	open   []bool             // by range: owned and not paused
 
-	move    protocol.Move
-	stage   protocol.Stage
-	copy    incoming  // if this is the move's destination
-	sum     guard.Sum // of the move; its stage has a witness
-	openSum guard.Sum
+	move      protocol.Move
+	stage     protocol.Stage
+	copy      incoming  // if this is the move's destination
+	sum       guard.Sum // of the move; its stage has a witness
+	openSum   guard.Sum
+	placesSum guard.Sum
 }
 
 // incoming is how much of a stream has been applied.
