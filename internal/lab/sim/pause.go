@@ -29,9 +29,9 @@ func stallPause(n *injector, source []*node) func() {
 	for _, v := range source {
 		n.After(n.Between(lasts/10, lasts/5), func() {
 			v.Do(func() { v.server().Replica().SaveSoon() })
-			before := slices.Clone(v.Disk.Content(storage.ManifestName))
+			before := manifestOf(v)
 			n.every(10*time.Millisecond, func() bool {
-				saved := !slices.Equal(before, v.Disk.Content(storage.ManifestName))
+				saved := !slices.Equal(before, manifestOf(v))
 				if saved && !v.leads() && n.Chance(0.6) {
 					n.strike(killed, []*node{v}, time.Millisecond)
 				}
@@ -40,6 +40,14 @@ func stallPause(n *injector, source []*node) func() {
 		})
 	}
 	return func() {}
+}
+
+// manifestOf returns nil if another fault has just wiped the disk.
+func manifestOf(v *node) []byte {
+	if !slices.Contains(v.Disk.Files(), storage.ManifestName) {
+		return nil
+	}
+	return v.Disk.Content(storage.ManifestName)
 }
 
 // atPausingShard strikes the next shard that is ordered to pause some ranges.
