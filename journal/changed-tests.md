@@ -563,3 +563,4 @@ The authors wrote the first four columns, except where a row says otherwise. Eac
 | `TestOnlySpareConnectionsAskForBBR` | reads the congestion control from the connection that the dialer returns | reads it from the socket beneath that, with the same expectations | the dialer now wraps the socket, to restart BBR | As strict. |
 | `FuzzPieces` (the seeds in transport/refusal_test.go) | pieces of four fields | the same pieces, with a fifth field that is nil | a piece may now hold a borrowed buffer | As strict. |
 | `TestABatchClosesAtOnceAfterAQuietSpellAndThenOnceAnInterval` | 32 KiB a millisecond closed batches between the beats. | That rate closes them only on the beats, and four times that rate closes them between the beats as before. | A batch may now grow to four times the size while the workers keep up. | As strict: the times of the batches are still exact, on both sides of the new limit. |
+| `stallPause` | It read the manifest of a disk that another fault had wiped, and the simulator panicked (seed 1295561125). | A missing manifest reads as empty. | A fault of the simulator. | As strict. Nothing differs while the manifest exists, and a wipe may now add a kill. |

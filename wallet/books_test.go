@@ -194,3 +194,13 @@ func TestOldPassphraseLeavesNoTrace(t *testing.T) {
 	wantErrorIs(t, errorOf(wallet.Open(w.path, wallet.Options{})), wallet.ErrPassphrase)
 	wantBalance(t, l, adopt(t, w.path, must(wallet.Open(w.path, wallet.Options{Passphrase: decomposed}))), 100)
 }
+
+func TestEveryOwnerCanBeCheckedAndAcceptedWhileTheFileIsServed(t *testing.T) {
+	l := newLedger()
+	w, stop := served(t, l, "")
+	defer stop()
+	remote := must(wallet.Connect(w.path, ""))
+	if err := errors.Join(remote.CheckAll(t.Context(), l), remote.AcceptAll()); err != nil {
+		t.Error(err)
+	}
+}
