@@ -51,3 +51,4 @@ and numbered their *findings*. The design listed mistakes to avoid, and those ar
 - [Faults, recovery and growth on separate machines](runs/separate-machines.md), from f4573d5 on.
 - [The figures that bccdaaf2 published](runs/up-to-bccdaaf2.md).
 - [The peak, before and after the fixes for lost data](runs/after-the-restart-rule.md).
+- [The peak, before and after the one queue](runs/after-the-one-queue.md).
