@@ -4,10 +4,12 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"kestrel.example/kestrel/internal/base/table"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/replica/storage"
+	"kestrel.example/kestrel/internal/witness"
 )
 
 // A Replay is a shard that follows a stored log, away from any cluster. It never leads.
@@ -65,4 +67,61 @@ func (r Replay) ReadCut(audit uint64, read func(CutRange)) bool {
 		read(CutRange{part, plus, undo.added})
 	}
 	return true
+}
+
+// A Voted is a batch's first Prepare, which is the one that decided its votes.
+type Voted struct {
+	Coordinator uint16
+	Batch       protocol.BatchID
+	Shares      []protocol.Share // one is empty if it was resolved before the checkpoint
+	Votes       []protocol.Vote  // none if the vote was "never"
+	Number      uint64           // the shard's audit number when it voted
+}
+
+// A Resolved is a Resolve of a batch on which the shard had voted.
+type Resolved struct {
+	Coordinator uint16
+	protocol.Resolve
+}
+
+// OpenBatches returns the batches that no horizon has closed. Their shares are in the checkpoint, and not in the log after it.
+func (r Replay) OpenBatches() (open []Voted) {
+	for coordinator, g := range r.groups {
+		for _, b := range g.batches {
+			open = append(open, Voted{uint16(coordinator), b.Batch, slices.Clone(b.Shares), b.votes, b.number})
+		}
+	}
+	return open
+}
+
+// Watch applies an entry, and returns what that did to batches. It gives the shares of every vote, not only of those that were yes.
+func (r Replay) Watch(encoded []byte) (voted []Voted, resolved []Resolved) {
+	var e entry
+	if witness.Decode(encoded, e.code) != nil || e.request.Level < r.record.Level() || e.check(&r.ranges) != nil {
+		e = entry{} // as the shard will refuse it
+	}
+	for _, l := range e.orders {
+		g := r.group(l.from.Group)
+		for _, resolve := range l.orders.Resolves {
+			if _, known := g.find(resolve.Batch); known {
+				resolved = append(resolved, Resolved{l.from.Group, resolve})
+			}
+		}
+		for _, prepare := range l.orders.Prepares {
+			_, known := g.find(prepare.Batch)
+			if !known && !slices.ContainsFunc(voted, func(v Voted) bool { return v.Coordinator == l.from.Group && v.Batch == prepare.Batch }) {
+				voted = append(voted, Voted{Coordinator: l.from.Group, Batch: prepare.Batch, Shares: prepare.Shares})
+			}
+		}
+	}
+	r.Apply(encoded)
+	stored := voted[:0]
+	for _, v := range voted { // but for those that a horizon had closed, or has at once
+		g := r.group(v.Coordinator)
+		if at, known := g.find(v.Batch); known {
+			v.Votes, v.Number = g.batches[at].votes, g.batches[at].number
+			stored = append(stored, v)
+		}
+	}
+	return stored, resolved
 }

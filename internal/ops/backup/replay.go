@@ -53,8 +53,9 @@ type replayer struct {
 type replay struct {
 	machine
 	replayer
-	history *history
-	at      storage.Position
+	applyCommand func(entry []byte) // to the machine
+	history      *history
+	at           storage.Position
 	// saves is false while the machine's files may yet be read, since a save's are thrown away.
 	saves   bool
 	unsaved int
@@ -80,6 +81,7 @@ func (r replayer) open(ctx context.Context, h *history, from Checkpoint) (_ *rep
 	if err != nil {
 		return nil, fmt.Errorf("loading the checkpoint of %s: %w", self, err)
 	}
+	p.applyCommand = p.Apply
 	return p, nil
 }
 
@@ -131,7 +133,7 @@ func (p *replay) apply(entry storage.Entry) error {
 	case kind != consensus.Command || len(entry.Data) == 0:
 		return nil
 	}
-	p.Apply(entry.Data)
+	p.applyCommand(entry.Data)
 	effects := p.Step(statemachine.Clock{})
 	if p.unsaved += len(entry.Data); p.saves && (p.unsaved >= unsavedBytes || effects.Save) {
 		save := p.Save()

@@ -44,7 +44,12 @@ type Replayed struct {
 // Verify reads every object that the store should have. It then replays each group from a base to the end of its log, and balances the
 // audit's cut. The base is the newest if its number is zero. It changes nothing, and needs neither the cluster nor its authority.
 func Verify(ctx context.Context, r Reader, c *cluster.Cluster, keys *coinkey.Keys, base uint64, progress func(string)) (Verified, error) {
-	v := &verifier{replayer: replayer{r, c, keys}, progress: progress, checked: map[Ref]bool{}, ranges: make([]int, c.Layout().Ranges())}
+	return Follow(ctx, r, c, keys, base, progress, nobody{})
+}
+
+// Follow is [Verify] with a follower.
+func Follow(ctx context.Context, r Reader, c *cluster.Cluster, keys *coinkey.Keys, base uint64, progress func(string), f Follower) (Verified, error) {
+	v := &verifier{replayer: replayer{r, c, keys}, follower: f, progress: progress, checked: map[Ref]bool{}, ranges: make([]int, c.Layout().Ranges())}
 	records, err := v.checkIndex(ctx)
 	if err != nil {
 		return v.Verified, err
@@ -69,6 +74,7 @@ func Verify(ctx context.Context, r Reader, c *cluster.Cluster, keys *coinkey.Key
 type verifier struct {
 	replayer
 	Verified
+	follower Follower
 	progress func(string)
 	checked  map[Ref]bool // says whether each is sound; a list of pieces is only if those are
 
@@ -242,6 +248,13 @@ func (v *verifier) replayGroup(ctx context.Context, h *history) (err error) {
 	}
 	defer p.Close()
 	done := Replayed{Group: h.group, From: p.at.Index, Sites: []string{}}
+	var end func()
+	switch m := p.machine.(type) {
+	case shard.Replay:
+		p.applyCommand, end = v.follower.Shard(h.group.Number, m)
+	case coordinator.Replay:
+		p.applyCommand, end = v.follower.Coordinator(h.group.Number, m)
+	}
 	if p.saves = true; h.Closing != 0 {
 		done.Sites = []string{h.Checkpoints[0].Site.String(), h.Checkpoints[1].Site.String()}
 		if p.Audits() >= v.Audit {
@@ -257,6 +270,7 @@ func (v *verifier) replayGroup(ctx context.Context, h *history) (err error) {
 	if err == nil {
 		err = p.advance(ctx, math.MaxUint64, func() error { return nil })
 	}
+	end()
 	var report health.Report
 	p.Describe(&report)
 	done.Through, done.Refused = p.at.Index, report.RefusedEntries
@@ -271,6 +285,7 @@ func (v *verifier) readCut(ctx context.Context, p *replay, s shard.Replay) error
 		needed = needed && !s.ReadCut(v.Audit, func(cut shard.CutRange) {
 			v.Unspent = v.Unspent.Plus(hasher.Tally(cut.Plus)).Minus(hasher.Tally(cut.Minus))
 			v.ranges[cut.Range]++
+			v.follower.Cut(cut)
 		})
 		return nil
 	})
