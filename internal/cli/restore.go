@@ -18,7 +18,7 @@ import (
 	"kestrel.example/kestrel/money"
 )
 
-func restoreCommand() *cobra.Command {
+func restoreLedgerCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "restore", Short: "Work out a ledger from a backup"}
 	cmd.AddCommand(planRestoreCommand())
 	return cmd
