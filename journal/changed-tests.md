@@ -564,3 +564,4 @@ The authors wrote the first four columns, except where a row says otherwise. Eac
 | `FuzzPieces` (the seeds in transport/refusal_test.go) | pieces of four fields | the same pieces, with a fifth field that is nil | a piece may now hold a borrowed buffer | As strict. |
 | `TestABatchClosesAtOnceAfterAQuietSpellAndThenOnceAnInterval` | 32 KiB a millisecond closed batches between the beats. | That rate closes them only on the beats, and four times that rate closes them between the beats as before. | A batch may now grow to four times the size while the workers keep up. | As strict: the times of the batches are still exact, on both sides of the new limit. |
 | `stallPause` | It read the manifest of a disk that another fault had wiped, and the simulator panicked (seed 1295561125). | A missing manifest reads as empty. | A fault of the simulator. | As strict. Nothing differs while the manifest exists, and a wipe may now add a kill. |
+| `splitWithNoMajority` | It held the split until the status must have noticed. | The same wait, in `holdUntilNoticed`, which the faults of checkers share. | One copy of that wait. The second reader wrote this row. | As strict: the times are the same. |
