@@ -14,7 +14,7 @@ import (
 	"connectrpc.com/connect"
 
 	"kestrel.example/kestrel/api"
-	"kestrel.example/kestrel/internal/sender"
+	"kestrel.example/kestrel/internal/provider/sender"
 	"kestrel.example/kestrel/money"
 )
 

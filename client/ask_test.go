@@ -6,7 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"kestrel.example/kestrel/internal/sender"
+	"kestrel.example/kestrel/internal/provider/sender"
 )
 
 func TestAQuestionGoesRoundASilentHomeAndLaterOnesFollowItForAWhile(t *testing.T) {

@@ -18,8 +18,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrel.example/kestrel/api"
-	"kestrel.example/kestrel/internal/roll"
-	"kestrel.example/kestrel/internal/timing"
+	"kestrel.example/kestrel/internal/base/timing"
+	"kestrel.example/kestrel/internal/provider/roll"
 	"kestrel.example/kestrel/money"
 )
 

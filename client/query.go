@@ -12,7 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kestrel.example/kestrel/api"
-	"kestrel.example/kestrel/internal/sender"
+	"kestrel.example/kestrel/internal/provider/sender"
 	"kestrel.example/kestrel/money"
 )
 

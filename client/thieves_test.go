@@ -13,7 +13,7 @@ import (
 	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/client"
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/internal/roll"
+	"kestrel.example/kestrel/internal/provider/roll"
 	"kestrel.example/kestrel/money"
 )
 

@@ -17,9 +17,9 @@ import (
 
 	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/api/apiconnect"
-	"kestrel.example/kestrel/internal/bbr"
-	"kestrel.example/kestrel/internal/dial"
-	"kestrel.example/kestrel/internal/timing"
+	"kestrel.example/kestrel/internal/base/bbr"
+	"kestrel.example/kestrel/internal/base/dial"
+	"kestrel.example/kestrel/internal/base/timing"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"kestrel.example/kestrel/internal/sender"
-	"kestrel.example/kestrel/internal/timing"
+	"kestrel.example/kestrel/internal/base/timing"
+	"kestrel.example/kestrel/internal/provider/sender"
 )
 
 // heldAtMost is how long a question that has no answer counts as being on the link. By then it is waiting at a

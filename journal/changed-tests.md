@@ -52,8 +52,8 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `changeAmidFaults`, in the chaos test | one outage during a move | the faults of any other change | Finding 30. | Stricter: a move now meets two lost sites, a lost majority and blackouts, though a fault is no longer always aimed at the moving site. |
 | the planted bug `moved-replica-keeps-its-identity` | | deleted | The code is deleted. | Sound: the code that it patched is gone, and a new host now gets its identity by the path that empty-disk-keeps-its-identity covers. |
 | `boot`, in the tests of `replica` | one function | two | So that a test can rename hosts. | Unchanged in effect. |
-| The client's model tests, from `TestHealthyTrafficStaysAtHomeAndIsSentOnce` to `TestProvidersShareTheSurvivingValidators` | in `client` | in `internal/sender` | The code has moved. | As strict: the same scenes, workloads and limits under new names, driven through the Link interface; the model validators also report how many copies they have read, as real ones now do. |
-| The gateway's `fakeCore`, and `imports_test.go` | | take an age; list `internal/sender` | The same. | As strict: they follow the new signature and the new package, and check the same things. |
+| The client's model tests, from `TestHealthyTrafficStaysAtHomeAndIsSentOnce` to `TestProvidersShareTheSurvivingValidators` | in `client` | in `internal/provider/sender` | The code has moved. | As strict: the same scenes, workloads and limits under new names, driven through the Link interface; the model validators also report how many copies they have read, as real ones now do. |
+| The gateway's `fakeCore`, and `imports_test.go` | | take an age; list `internal/provider/sender` | The same. | As strict: they follow the new signature and the new package, and check the same things. |
 | `rangesOwned`, in `TestShardsAreAddedThroughTheLossOfTwoSitesAndDrained` | counts whichever leaders answer, just after the cluster was ready | waits for one gathering with one leader for each shard | It failed once on a very busy machine, with the ranges of only one shard. The logs were lost. We infer, and have not shown, that the other's leader was changing. | As strict about ownership: it compares the same counts, from one gathering in which each shard of the map has exactly one leader; it no longer fails merely because a leader was changing at that instant, which it never meant to check. |
 | the rigs of `TestDiagnosis` and of package `clustermap` | replicas report no `Witness` | healthy ones do | The status now reads that field. | As strict: their healthy replicas now report the new field as real healthy ones do, no expectation changed, and three cases were added for when it is false or the state is outvoted. |
 | the three tests of `chaos/longmove_test.go`; one [went back for a while](cluster-map.md#what-is-left) | tag `findings` | tag `long` | Issue 21. | Unchanged but for its build tag, now that it passes. |
@@ -86,7 +86,7 @@ have changed since b6a3db1. Earlier changes are in [bugs.md](bugs.md).
 | `TestTwoSitesThatAreLostForGoodInAMoveAreReplaced`, and the logs of two other tests of moves | count rounds in the map | count them in the coordinators' reports | The same. | Unchanged in effect, the same count from another source. |
 | `TestTwoSecondsHoldInTheMiddleOfAMove` | tagged `findings` | tagged `long && timed` | It passes. | Unchanged, and now run by CI. |
 | `TestRangesAreNotReadyToPauseWhileManyChangesWait` | | sets the same field in another way | | Unchanged in effect. |
-| The planted bug `dropped-probe` | patched `client` | patches `internal/sender` | The code has moved. | Ported: the same bug in the moved code, caught by the same test. |
+| The planted bug `dropped-probe` | patched `client` | patches `internal/provider/sender` | The code has moved. | Ported: the same bug in the moved code, caught by the same test. |
 | `TestALeaderThatDrainsABacklogStays`, `TestALeaderThatCarriesMoreThanUsualIsNotEvictedForItsQueue` | a backlog put straight into one group's log | the same backlog offered to a whole simulated cluster | The window now keeps a backlog out of the log, and load no longer excuses a leader. | As strict for payments: the same 1.2 s and 1.2 times for 3 s, proof that a queue formed, no election, and now in every group with all confirmed. They no longer cover a backlog put straight into a log, which by design now evicts. |
 | `TestTrap13CatchingUpIsNotAcknowledging` (its fault) | the restarted replica hears all its peers | it hears only the leader | It would now end the stall by a poll, which is right. | As strict: the same stall of 3 s and the same assertions, and its planted bug is still caught. The added cut only keeps the stall that its assertions need. |
 | `newStage`; `timedPlan` and `plan` in the simulator | no window | an unbounded window on the stage; a least window that shrinks with the other limits | The window is new. | Unchanged in effect: the stories still start all that they submit, and no fault or bound changes. |

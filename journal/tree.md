@@ -92,7 +92,7 @@ counted under the folder that holds them now.
 | `internal/node` | 909 | 1,384 | following the map, moving to another host |
 | `internal/transport` | 1,182 | 1,617 | [connections that follow the traffic](connections.md#connections-that-follow-the-traffic-and-the-path) |
 | `client` | 1,664 | 2,011 | [routing by results](client-retries.md#routing-by-results), learning of new validators |
-| `cmd`, `examples`, `money`, `api`, `internal/demo` | 2,301 | 2,618 | the `faults` command, an example shop |
+| `cmd`, `examples`, `money`, `api`, `internal/local/demo` | 2,301 | 2,618 | the `faults` command, an example shop |
 | `independent` | 2,908 | 2,908 | |
 | all | 39,328 | 54,181 | |
 
@@ -147,7 +147,7 @@ The trace hash on seeds 1 to 40 was 1249910886854912449 before and after. Some t
 ## Lengths of time
 
 At f4573d5 the product wrote down 200 lengths of time, and many were the same length under other names: three seconds for a validator to give up
-appeared in four packages. Package [`timing`](../internal/timing/timing.go) now names four, and derives three more. A timeout is meant to be written as a multiple
+appeared in four packages. Package [`timing`](../internal/base/timing/timing.go) now names four, and derives three more. A timeout is meant to be written as a multiple
 of one of them only if it would have to change with it, though a few such multiples are mere conveniences. The count was 109 at 0b4f4d8.
 It fell mostly because literals became multiples, which are not counted, and not because timers were deleted. Nearly all values are unchanged.
 

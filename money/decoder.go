@@ -3,7 +3,7 @@ package money
 import (
 	"slices"
 
-	"kestrel.example/kestrel/internal/sha256x16"
+	"kestrel.example/kestrel/internal/crypto/sha256x16"
 )
 
 // A Decoder decodes many payments at once, and hashes them side by side.

@@ -16,7 +16,7 @@ import (
 
 	"kestrel.example/kestrel/api/walletapi"
 	"kestrel.example/kestrel/api/walletapi/walletapiconnect"
-	"kestrel.example/kestrel/internal/timing"
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/money"
 )
 

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/client"
-	"kestrel.example/kestrel/internal/timing"
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/money"
 	"kestrel.example/kestrel/wallet/internal/kv"
 )

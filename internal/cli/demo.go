@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrel.example/kestrel/internal/demo"
+	"kestrel.example/kestrel/internal/local/demo"
 )
 
 func demoCommand() *cobra.Command {

@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrel.example/kestrel/internal/ops/pki"
-	"kestrel.example/kestrel/internal/paylist"
+	"kestrel.example/kestrel/internal/provider/paylist"
 	"kestrel.example/kestrel/money"
 	"kestrel.example/kestrel/wallet"
 )

@@ -20,7 +20,7 @@ import (
 
 	"kestrel.example/kestrel/client"
 	"kestrel.example/kestrel/internal/base/sleep"
-	"kestrel.example/kestrel/internal/paylist"
+	"kestrel.example/kestrel/internal/provider/paylist"
 	"kestrel.example/kestrel/money"
 	"kestrel.example/kestrel/wallet"
 )

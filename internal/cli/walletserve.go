@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/internal/service"
+	"kestrel.example/kestrel/internal/provider/service"
 	"kestrel.example/kestrel/wallet"
 )
 

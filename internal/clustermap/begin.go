@@ -7,9 +7,9 @@ import (
 	"slices"
 	"strings"
 
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/health"
-	"kestrel.example/kestrel/internal/timing"
 )
 
 const (

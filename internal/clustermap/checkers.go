@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"fmt"
 
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/internal/timing"
 )
 
 // stampNotice is how long validators have to find new checkers, and coordinators to fetch their keys.

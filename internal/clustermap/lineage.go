@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/internal/roll"
+	"kestrel.example/kestrel/internal/provider/roll"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/coordinator/window"
-	"kestrel.example/kestrel/internal/timing"
 )
 
 // A validator repeats no payment that is younger than the backlog. So one that was lost must come to be older.

@@ -6,11 +6,11 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/coordinator/window"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/replica/statemachine"
-	"kestrel.example/kestrel/internal/timing"
-	"kestrel.example/kestrel/internal/witness/guard"
+	"kestrel.example/kestrel/internal/replica/witness/guard"
 )
 
 // This file makes every call to package window, which decides when a payment starts, and never how it ends.

@@ -2,7 +2,7 @@ package coordinator
 
 import (
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/internal/witness/guard"
+	"kestrel.example/kestrel/internal/replica/witness/guard"
 )
 
 // No witness can bear out what only the leader has, so that is guarded in two ways (package guard).

@@ -7,7 +7,7 @@ import (
 
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/release"
-	"kestrel.example/kestrel/internal/witness"
+	"kestrel.example/kestrel/internal/replica/witness"
 	"kestrel.example/kestrel/money"
 )
 

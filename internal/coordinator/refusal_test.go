@@ -11,7 +11,7 @@ import (
 	"kestrel.example/kestrel/internal/protocol/wire"
 	"kestrel.example/kestrel/internal/replica/statemachine"
 	"kestrel.example/kestrel/internal/replica/storage"
-	"kestrel.example/kestrel/internal/witness"
+	"kestrel.example/kestrel/internal/replica/witness"
 )
 
 func openEmpty(t *testing.T) *Coordinator {

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/replica/statemachine"
-	"kestrel.example/kestrel/internal/timing"
 )
 
 // How a coordinator is added, and why that is safe

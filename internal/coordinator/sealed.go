@@ -9,7 +9,7 @@ import (
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/replica/statemachine"
 	"kestrel.example/kestrel/internal/replica/storage"
-	"kestrel.example/kestrel/internal/witness/guard"
+	"kestrel.example/kestrel/internal/replica/witness/guard"
 )
 
 const (

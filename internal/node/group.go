@@ -10,11 +10,11 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/base/sleep"
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/ops/admin"
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/shard"
-	"kestrel.example/kestrel/internal/timing"
 )
 
 // limitPoll is the time between a shard replica's questions about its peers' limits, which change only when they restart.

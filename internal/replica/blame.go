@@ -3,9 +3,9 @@ package replica
 import (
 	"time"
 
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/replica/peers"
-	"kestrel.example/kestrel/internal/timing"
 )
 
 // Callers' reports on the leader reach package leadership through this file.

@@ -3,7 +3,7 @@ package replica
 import (
 	"time"
 
-	"kestrel.example/kestrel/internal/timing"
+	"kestrel.example/kestrel/internal/base/timing"
 )
 
 // These are the times that a replica measures for its callers, who set their windows and timeouts by them.

@@ -1,9 +1,9 @@
 package replica
 
 import (
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/health"
-	"kestrel.example/kestrel/internal/timing"
 )
 
 // Links says which peers have lately echoed a heartbeat. It allows for an idle group's slow heartbeats, and for a stall.

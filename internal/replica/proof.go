@@ -1,9 +1,9 @@
 package replica
 
 import (
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/replica/peers"
 	"kestrel.example/kestrel/internal/replica/rejoin"
-	"kestrel.example/kestrel/internal/timing"
 )
 
 // This file connects package rejoin to the log and to the anchor.

@@ -3,10 +3,10 @@ package replica
 import (
 	"time"
 
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/env"
 	"kestrel.example/kestrel/internal/replica/peers"
-	"kestrel.example/kestrel/internal/timing"
 )
 
 // maxHeldFrames bounds what waits for the next moment. When that many wait, they go at once.

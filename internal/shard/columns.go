@@ -6,7 +6,7 @@ import (
 
 	"kestrel.example/kestrel/internal/base/hot"
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/internal/witness/guard"
+	"kestrel.example/kestrel/internal/replica/witness/guard"
 )
 
 // This file holds and frees the hashes of many shares together, a column at a time. [Shard.vote] says what the votes must be.

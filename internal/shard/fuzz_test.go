@@ -10,7 +10,7 @@ import (
 	"kestrel.example/kestrel/internal/protocol/wire"
 	"kestrel.example/kestrel/internal/replica/statemachine"
 	"kestrel.example/kestrel/internal/replica/storage"
-	"kestrel.example/kestrel/internal/witness"
+	"kestrel.example/kestrel/internal/replica/witness"
 )
 
 var fuzzConfig = Config{Layout: protocol.Layout{Coordinators: 1, Shards: 1}, Log: slog.New(slog.DiscardHandler)}

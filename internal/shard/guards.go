@@ -2,7 +2,7 @@ package shard
 
 import (
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/internal/witness/guard"
+	"kestrel.example/kestrel/internal/replica/witness/guard"
 )
 
 // No witness can bear out what waits in the leader's memory: orders and steps before their entry,

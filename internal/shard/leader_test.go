@@ -5,7 +5,7 @@ import (
 
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/replica/storage"
-	"kestrel.example/kestrel/internal/witness"
+	"kestrel.example/kestrel/internal/replica/witness"
 )
 
 // In each case coordinator 1 holds a coin. One entry then has coordinator 0's attempt on it, and after that the Resolve that frees it.

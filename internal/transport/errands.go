@@ -9,9 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/internal/timing"
 )
 
 // The transport answers two questions by itself, for any node. Like the notices of standby.go, their frames are of kind 0.

@@ -12,12 +12,12 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/base/listen"
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/ops/pki"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/release"
 	"kestrel.example/kestrel/internal/protocol/wire"
-	"kestrel.example/kestrel/internal/timing"
 )
 
 const (

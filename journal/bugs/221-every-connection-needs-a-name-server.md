@@ -16,7 +16,7 @@ Nodes, commands and clients share [one dialler](../dialling.md), which remembers
 
 ## Tests
 
-The scenes `lost-name-servers` and `changed-addresses`, which fail at bccdaaf2, and the tests of `internal/dial`.
+The scenes `lost-name-servers` and `changed-addresses`, which fail at bccdaaf2, and the tests of `internal/base/dial`.
 
 ## Cost
 

@@ -16,7 +16,7 @@ The client takes their list of validators, and would believe their answers about
 Counting answers cannot mend this. Two thieves who call the third site revoked look just like two honest sites beside one thief. Demanding three equal answers,
 or giving way to any dissent, would let one thief keep every client from starting while two sites are lost. So the honest site now brings evidence that no thief can forge.
 
-The hash of a version of the map now covers its *roll* separately: the serials of the validators and the map's replicas that it accepts (`internal/roll`).
+The hash of a version of the map now covers its *roll* separately: the serials of the validators and the map's replicas that it accepts (`internal/provider/roll`).
 So the three signatures that make a version count also prove its roll, to someone who may not see the rest. `Info` gives the signed roll. The client keeps the newest that any site shows,
 leaves out the answers of validators that it shuts out, and refuses those from then on. A thief can show only an older roll, or none.
 

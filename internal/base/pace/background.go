@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"kestrel.example/kestrel/internal/timing"
+	"kestrel.example/kestrel/internal/base/timing"
 )
 
 // Background traffic, such as a replica's catching up, should take only what live traffic

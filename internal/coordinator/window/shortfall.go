@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"kestrel.example/kestrel/internal/timing"
+	"kestrel.example/kestrel/internal/base/timing"
 )
 
 // A queue in front of the log hides a leader that became slow while it had little to do, or whose processor takes payments in too

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/base/pace"
-	"kestrel.example/kestrel/internal/timing"
+	"kestrel.example/kestrel/internal/base/timing"
 )
 
 const (

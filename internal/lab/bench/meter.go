@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/base/sleep"
-	"kestrel.example/kestrel/internal/ed25519x8"
+	"kestrel.example/kestrel/internal/crypto/ed25519x8"
 	"kestrel.example/kestrel/internal/lab/bench/figures"
 	"kestrel.example/kestrel/internal/local"
 	"kestrel.example/kestrel/internal/local/wan"

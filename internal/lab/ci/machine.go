@@ -7,7 +7,7 @@ import (
 	"runtime"
 	"strings"
 
-	"kestrel.example/kestrel/internal/ed25519x8"
+	"kestrel.example/kestrel/internal/crypto/ed25519x8"
 )
 
 // A machine is what the jobs run on.

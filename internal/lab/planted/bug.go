@@ -55,7 +55,7 @@ type Bug struct {
 // NeedsVectorUnit reports whether the bug is in code that runs only on a processor with AVX-512 IFMA.
 func (b Bug) NeedsVectorUnit() bool {
 	return slices.ContainsFunc(b.edits, func(e edit) bool {
-		return path.Dir(e.file) == "internal/ed25519x8" || e.file == "money/lanes.go"
+		return path.Dir(e.file) == "internal/crypto/ed25519x8" || e.file == "money/lanes.go"
 	})
 }
 

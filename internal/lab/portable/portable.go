@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"kestrel.example/kestrel/internal/ed25519x8"
+	"kestrel.example/kestrel/internal/crypto/ed25519x8"
 )
 
 const vectorUnitOff = "cpu.avx512dq=off"

@@ -9,7 +9,7 @@ import (
 	"kestrel.example/kestrel/internal/lab/world"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/env"
-	"kestrel.example/kestrel/internal/sender"
+	"kestrel.example/kestrel/internal/provider/sender"
 	"kestrel.example/kestrel/internal/validator/dispatch"
 	"kestrel.example/kestrel/internal/validator/intake"
 )

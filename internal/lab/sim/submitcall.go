@@ -5,7 +5,7 @@ import (
 
 	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/internal/sender"
+	"kestrel.example/kestrel/internal/provider/sender"
 	"kestrel.example/kestrel/internal/validator/intake"
 )
 

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/local/wan"
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/internal/timing"
 )
 
 // payBesideTwoSizes sends a large payment while the leading site and the next each lose large requests, of different sizes. Small payments go on at two other sites.

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/local/wan"
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/internal/timing"
 )
 
 // Bug 94. Both faulty sites may lead the coordinator and the shards. Unless those leave together, that takes over ten seconds.

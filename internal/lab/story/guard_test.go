@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/internal/witness/guard"
+	"kestrel.example/kestrel/internal/replica/witness/guard"
 )
 
 // The stories in this file flip a bit that no witness could find. A long one in workingstate_test.go flips every such field.

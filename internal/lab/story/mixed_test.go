@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/local/wan"
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/internal/timing"
 	"kestrel.example/kestrel/internal/validator/dispatch"
 )
 

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/internal/timing"
 	"kestrel.example/kestrel/internal/validator/audit"
 	"kestrel.example/kestrel/internal/validator/dispatch"
 )

@@ -13,8 +13,8 @@ import (
 	"kestrel.example/kestrel/internal/base/table"
 	"kestrel.example/kestrel/internal/local/wan"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/replica/witness/guard"
 	"kestrel.example/kestrel/internal/validator/dispatch"
-	"kestrel.example/kestrel/internal/witness/guard"
 )
 
 // In the stories of this file one replica's memory is wrong, where it once was the only word for an answer or an entry.

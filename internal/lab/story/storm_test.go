@@ -3,10 +3,10 @@ package story
 import (
 	"time"
 
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/lab/world"
 	"kestrel.example/kestrel/internal/local/wan"
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/internal/timing"
 	"kestrel.example/kestrel/internal/validator/dispatch"
 )
 

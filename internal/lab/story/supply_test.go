@@ -9,7 +9,7 @@ import (
 	"kestrel.example/kestrel/internal/ops/coinkey"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/wire"
-	"kestrel.example/kestrel/internal/witness"
+	"kestrel.example/kestrel/internal/replica/witness"
 	"kestrel.example/kestrel/money"
 )
 

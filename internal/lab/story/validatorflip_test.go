@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/replica/witness/guard"
 	"kestrel.example/kestrel/internal/validator/dispatch"
-	"kestrel.example/kestrel/internal/witness/guard"
 )
 
 // A bit flips in the hash of an output, while the verified payment waits at its validator for the next batch.

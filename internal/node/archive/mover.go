@@ -16,8 +16,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"kestrel.example/kestrel/internal/base/sleep"
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/replica/storage"
-	"kestrel.example/kestrel/internal/timing"
 )
 
 const (

@@ -3,8 +3,8 @@ package server
 import (
 	"time"
 
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/internal/timing"
 )
 
 // A leader can commit its log on time, and yet lose one sort of request or answer. Only those who wait for it

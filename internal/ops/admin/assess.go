@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/base/sleep"
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/health"
-	"kestrel.example/kestrel/internal/timing"
 )
 
 const (

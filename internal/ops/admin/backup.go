@@ -10,11 +10,11 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/base/strict"
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/ops/pki"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/replica/directory"
 	"kestrel.example/kestrel/internal/replica/storage"
-	"kestrel.example/kestrel/internal/timing"
 )
 
 const (

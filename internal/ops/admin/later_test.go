@@ -13,7 +13,7 @@ import (
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/release"
 	"kestrel.example/kestrel/internal/protocol/wire"
-	"kestrel.example/kestrel/internal/roll"
+	"kestrel.example/kestrel/internal/provider/roll"
 )
 
 // signedLater returns a copy of a version as the next release would write it, with a level and a field that this one lacks.

@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/base/strict"
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/health"
-	"kestrel.example/kestrel/internal/timing"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/base/strict"
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/protocol/health"
-	"kestrel.example/kestrel/internal/timing"
 )
 
 const (

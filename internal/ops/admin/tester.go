@@ -14,10 +14,10 @@ import (
 
 	"kestrel.example/kestrel/internal/base/sleep"
 	"kestrel.example/kestrel/internal/base/strict"
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/health"
-	"kestrel.example/kestrel/internal/timing"
 )
 
 // A Tester is a [Surveyor] that also has every ready validator send test payments. Reports alone

@@ -14,10 +14,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kestrel.example/kestrel/internal/base/sleep"
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/ops/admin"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/replica/directory"
-	"kestrel.example/kestrel/internal/timing"
 )
 
 const (

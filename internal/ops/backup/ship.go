@@ -20,6 +20,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"kestrel.example/kestrel/internal/base/sleep"
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/ops/admin"
 	"kestrel.example/kestrel/internal/ops/cluster"
@@ -29,7 +30,6 @@ import (
 	"kestrel.example/kestrel/internal/protocol/wire"
 	"kestrel.example/kestrel/internal/replica/directory"
 	"kestrel.example/kestrel/internal/replica/storage"
-	"kestrel.example/kestrel/internal/timing"
 )
 
 const (

@@ -12,12 +12,12 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/base/sleep"
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/ops/admin"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/replica/directory"
 	"kestrel.example/kestrel/internal/replica/storage"
-	"kestrel.example/kestrel/internal/timing"
 )
 
 const (

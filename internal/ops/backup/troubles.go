@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"kestrel.example/kestrel/internal/timing"
+	"kestrel.example/kestrel/internal/base/timing"
 )
 
 // A trouble is a kind of alarm. The status shows the latest of each kind.

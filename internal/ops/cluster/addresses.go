@@ -11,8 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"kestrel.example/kestrel/internal/base/dial"
 	"kestrel.example/kestrel/internal/clustermap"
-	"kestrel.example/kestrel/internal/dial"
 	"kestrel.example/kestrel/internal/protocol"
 )
 

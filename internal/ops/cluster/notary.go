@@ -10,7 +10,7 @@ import (
 	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/ops/pki"
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/internal/roll"
+	"kestrel.example/kestrel/internal/provider/roll"
 	"kestrel.example/kestrel/money"
 )
 

@@ -20,7 +20,7 @@ import (
 	"io"
 	"strings"
 
-	"kestrel.example/kestrel/internal/witness/guard"
+	"kestrel.example/kestrel/internal/replica/witness/guard"
 )
 
 const (

@@ -18,10 +18,10 @@ import (
 
 	"kestrel.example/kestrel/internal/base/listen"
 	"kestrel.example/kestrel/internal/base/strict"
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/ops/admin"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/health"
-	"kestrel.example/kestrel/internal/timing"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"os"
 
-	"kestrel.example/kestrel/internal/roll"
+	"kestrel.example/kestrel/internal/provider/roll"
 )
 
 // ReadHolder returns whose certificate comes first in a PEM file, if the authority issued it.

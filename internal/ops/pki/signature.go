@@ -10,7 +10,7 @@ import (
 	"fmt"
 	"os"
 
-	"kestrel.example/kestrel/internal/roll"
+	"kestrel.example/kestrel/internal/provider/roll"
 )
 
 // A Trust is the public half of a cluster's authority.

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"kestrel.example/kestrel/internal/timing"
+	"kestrel.example/kestrel/internal/base/timing"
 )
 
 // maxBackupLag is how far a backup may be behind, or how long it may be silent. It is twice what a sound one keeps to.

@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/internal/timing"
 )
 
 // promisedWait is the time within which a payment should settle.

@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/base/pace"
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/internal/timing"
 )
 
 // Answers to some requests say nothing of others, which may be larger or of another kind. And a request that is overdue

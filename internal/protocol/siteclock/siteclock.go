@@ -15,9 +15,9 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/base/pace"
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/env"
-	"kestrel.example/kestrel/internal/timing"
 )
 
 const (

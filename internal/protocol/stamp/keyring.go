@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/env"
-	"kestrel.example/kestrel/internal/timing"
 )
 
 // A key is asked for again after soonestAsk, and ever less often while its checker is silent.

@@ -3,9 +3,9 @@ package leadership
 import (
 	"time"
 
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/replica/peers"
-	"kestrel.example/kestrel/internal/timing"
 )
 
 // blame is what others have said of the leader. Its log may commit on time while its callers wait in vain.

@@ -3,7 +3,7 @@ package leadership
 import (
 	"time"
 
-	"kestrel.example/kestrel/internal/timing"
+	"kestrel.example/kestrel/internal/base/timing"
 )
 
 // On hosts whose cores are shared or scarce, every replica is stopped now and then, each at its own moments. A leader that has just

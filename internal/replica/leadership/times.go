@@ -1,8 +1,8 @@
 package leadership
 
 import (
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/replica/peers"
-	"kestrel.example/kestrel/internal/timing"
 )
 
 // These are the lengths of time that are this package's own. It also uses two of package timing. Whatever has lasted for

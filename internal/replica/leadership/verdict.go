@@ -3,9 +3,9 @@ package leadership
 import (
 	"time"
 
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/replica/peers"
-	"kestrel.example/kestrel/internal/timing"
 )
 
 // A verdict is how a replica judges its leader, and how fit it finds each site to lead.

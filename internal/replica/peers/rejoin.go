@@ -1,8 +1,8 @@
 package peers
 
 import (
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/replica/storage"
-	"kestrel.example/kestrel/internal/timing"
 )
 
 // Rejoin is the section that package rejoin fills in.

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/internal/witness/guard"
+	"kestrel.example/kestrel/internal/replica/witness/guard"
 )
 
 func TestAFlippedBitInATallyUnbalancesNoAudit(t *testing.T) {

@@ -9,11 +9,11 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/env"
 	"kestrel.example/kestrel/internal/protocol/health"
 	"kestrel.example/kestrel/internal/protocol/stamp"
-	"kestrel.example/kestrel/internal/timing"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/env"
-	"kestrel.example/kestrel/internal/timing"
 )
 
 // A validator keeps to one checker. A request that has waited too long is copied to the next, the first answer

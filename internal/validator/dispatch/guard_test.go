@@ -7,7 +7,7 @@ import (
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/env"
 	"kestrel.example/kestrel/internal/replica/storage"
-	"kestrel.example/kestrel/internal/witness/guard"
+	"kestrel.example/kestrel/internal/replica/witness/guard"
 )
 
 // expectStop runs f on a dispatcher that has no peers, and demands that a guard stops it.

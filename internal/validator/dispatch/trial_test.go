@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/internal/timing"
 )
 
 // The payment before it waited so long in the leader's queue that this one is given up before it is due to be repeated.

@@ -11,10 +11,10 @@ import (
 
 	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/internal/base/sleep"
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/health"
-	"kestrel.example/kestrel/internal/timing"
 	"kestrel.example/kestrel/internal/validator/audit"
 )
 

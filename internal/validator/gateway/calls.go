@@ -14,8 +14,8 @@ import (
 	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/replica/witness/guard"
 	"kestrel.example/kestrel/internal/validator/intake"
-	"kestrel.example/kestrel/internal/witness/guard"
 	"kestrel.example/kestrel/money"
 )
 

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/api"
-	"kestrel.example/kestrel/internal/ed25519x8"
+	"kestrel.example/kestrel/internal/crypto/ed25519x8"
 	"kestrel.example/kestrel/internal/lab/portable"
 	"kestrel.example/kestrel/internal/validator/intake"
 )

@@ -10,8 +10,8 @@ import (
 
 	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/replica/witness/guard"
 	"kestrel.example/kestrel/internal/validator/intake"
-	"kestrel.example/kestrel/internal/witness/guard"
 	"kestrel.example/kestrel/money"
 )
 

@@ -6,8 +6,8 @@ import (
 	"unsafe"
 
 	"kestrel.example/kestrel/api"
+	"kestrel.example/kestrel/internal/replica/witness/guard"
 	"kestrel.example/kestrel/internal/validator/intake"
-	"kestrel.example/kestrel/internal/witness/guard"
 	"kestrel.example/kestrel/money"
 )
 

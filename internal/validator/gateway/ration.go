@@ -7,12 +7,12 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/api"
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/internal/timing"
+	"kestrel.example/kestrel/internal/replica/witness/guard"
 	"kestrel.example/kestrel/internal/validator/intake"
 	"kestrel.example/kestrel/internal/validator/verify"
-	"kestrel.example/kestrel/internal/witness/guard"
 	"kestrel.example/kestrel/money"
 )
 

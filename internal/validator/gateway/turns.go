@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"kestrel.example/kestrel/internal/timing"
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/validator/intake"
 )
 

@@ -7,7 +7,7 @@ import (
 
 	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/internal/witness/guard"
+	"kestrel.example/kestrel/internal/replica/witness/guard"
 )
 
 // promptReceipts is how many payments may be read before the caller is told so at once.

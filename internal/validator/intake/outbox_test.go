@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"kestrel.example/kestrel/api"
-	"kestrel.example/kestrel/internal/witness/guard"
+	"kestrel.example/kestrel/internal/replica/witness/guard"
 )
 
 func TestAnswersThatFillSeveralResponsesAreEachSentOnce(t *testing.T) {

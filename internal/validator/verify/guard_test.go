@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"kestrel.example/kestrel/internal/witness/guard"
+	"kestrel.example/kestrel/internal/replica/witness/guard"
 )
 
 // A good payment and a forged one wait for their batch to close. The checker may stop.

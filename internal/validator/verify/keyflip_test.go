@@ -7,7 +7,7 @@ import (
 	"unsafe"
 
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/internal/witness/guard"
+	"kestrel.example/kestrel/internal/replica/witness/guard"
 )
 
 // A worker's keys lie in memory for as long as the validator runs. The checker may stop.

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/api"
-	"kestrel.example/kestrel/internal/timing"
+	"kestrel.example/kestrel/internal/base/timing"
 )
 
 // What a final answer earns, in resends.

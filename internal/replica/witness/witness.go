@@ -28,7 +28,7 @@ import (
 	"kestrel.example/kestrel/internal/protocol/release"
 	"kestrel.example/kestrel/internal/protocol/wire"
 	"kestrel.example/kestrel/internal/replica/statemachine"
-	"kestrel.example/kestrel/internal/witness/guard"
+	"kestrel.example/kestrel/internal/replica/witness/guard"
 )
 
 // maxQuestionEntries bounds the applied entries on which a leader awaits a testimony. The oldest is then forgotten.

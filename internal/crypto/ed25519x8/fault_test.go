@@ -3,7 +3,7 @@ package ed25519x8_test
 import (
 	"testing"
 
-	"kestrel.example/kestrel/internal/ed25519x8"
+	"kestrel.example/kestrel/internal/crypto/ed25519x8"
 	"kestrel.example/kestrel/money"
 )
 

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/api"
-	"kestrel.example/kestrel/internal/timing"
+	"kestrel.example/kestrel/internal/base/timing"
 )
 
 // backOff returns how long a payment that is told to try again first waits. The waits double

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/api"
-	"kestrel.example/kestrel/internal/timing"
+	"kestrel.example/kestrel/internal/base/timing"
 )
 
 // Validators are chosen by one measure, their lag. A probe is one payment that is sent to

@@ -20,7 +20,7 @@ import (
 
 	"kestrel.example/kestrel/internal/base/sleep"
 	"kestrel.example/kestrel/internal/base/strict"
-	"kestrel.example/kestrel/internal/timing"
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/money"
 	"kestrel.example/kestrel/wallet"
 )

@@ -14,7 +14,7 @@ import (
 	"net/netip"
 	"time"
 
-	"kestrel.example/kestrel/internal/timing"
+	"kestrel.example/kestrel/internal/base/timing"
 )
 
 // nextAddressAfter is how long one address is tried alone, as in RFC 8305.

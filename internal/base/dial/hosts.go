@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"kestrel.example/kestrel/internal/timing"
+	"kestrel.example/kestrel/internal/base/timing"
 )
 
 const (
