@@ -9,6 +9,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"reflect"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"testing"
@@ -29,6 +30,9 @@ import (
 
 // Most payments are past the point at which a field matters, so it is flipped in up to so many at once.
 const flipsAtOnce = 8
+
+// The days run side by side on idle cores, where each collection waits long for all their threads to stop.
+const flipsGCPercent = 400
 
 var flipsPerField = flag.Int("flips", 2, "how many times each field of the working state is flipped")
 
@@ -230,6 +234,7 @@ func (d *busyDay) auditOn() {
 }
 
 func TestNoFlippedBitInTheWorkingStateChangesAnOutcomeOrStopsWork(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(flipsGCPercent))
 	const searchFor = 6 * time.Second
 	// Every busy day is the same until a bit is flipped, so one of them shows when each field is in use.
 	scout, lastUse := newBusyDay(t), make([]map[string]time.Duration, len(workingStates))
