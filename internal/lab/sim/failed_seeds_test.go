@@ -33,7 +33,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"a request took a dead detour":           {1006354, 1083040, 1097527, 1099489},
 		"a held save waited for no check":        {7050908},
 		"a flip spoiled every repeat":            {7010796},
-		"a whole log was called forgetful":       {39100674},
+		"a whole log was called forgetful":       {39100674, 220213045357494},
 		"a leader pushed a long inherited end":   {39100531},
 		"ready before its bar was lifted":        {39102422},
 		"a clone took a voter away unnoticed":    {39103397},

@@ -287,6 +287,9 @@ func (n *node) observe() {
 		c.violate("%s found damage, though its disk is sound", n)
 	}
 	l.identity, l.unformatted = r.Identity, false
+	if n.double != nil && !r.Empty {
+		n.double.voted = true
+	}
 }
 
 // commit takes in a replica's commit index. Whoever reports an index first has counted

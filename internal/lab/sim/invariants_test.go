@@ -117,3 +117,33 @@ func TestOnlyALogThatHasLostItsEndMustCatchUpBeforeItVotes(t *testing.T) {
 		}
 	}
 }
+
+// A true disk that comes back is such a log, though an empty stand-in has had another identity meanwhile (bug 460).
+func TestATrueDiskThatComesBackMustCatchUpFirstOnlyIfItHasLostSomething(t *testing.T) {
+	for name, c := range map[string]struct {
+		away  time.Duration
+		harm  func(*node)
+		alarm bool
+	}{
+		"a short absence":        {time.Millisecond, func(*node) {}, false},
+		"a lost manifest":        {time.Millisecond, func(n *node) { n.Disk.FS().Remove(storage.ManifestName) }, true},
+		"a damaged last record":  {time.Millisecond, func(n *node) { n.Disk.Corrupt(n.log.lastWrite.file, n.log.lastWrite.offset) }, true},
+		"a stand-in that joined": {10 * time.Second, func(*node) {}, true},
+	} {
+		d := newDrama(t, 1, nil)
+		n := d.replica(protocol.Shard, 0)
+		identity := n.log.identity
+		mount := n.unmount(wipe)
+		if !d.RunUntil(patience, func() bool { return n.log.identity != identity }) {
+			t.Fatal("the stand-in took no identity of its own")
+		}
+		n.sim.Run(c.away)
+		mount()
+		c.harm(n)
+		n.revive()
+		n.log.mustHold = math.MaxInt // as if it voted too soon
+		if voted := d.RunUntil(patience, n.ready); !voted || c.alarm != (len(d.result.Violations) > 0) {
+			t.Errorf("after %s the replica voted: %t, and the violations are %q", name, voted, d.result.Violations)
+		}
+	}
+}

@@ -28,7 +28,7 @@ func (n *node) perhapsReboot(harm func(*node)) { pick(n.sim.Rand, harm, withoutR
 // unmount restarts a node on a stand-in for its true disk: the empty or old directory beneath the mount.
 // When the true disk comes back, whatever the stand-in has saved is gone.
 func (n *node) unmount(standIn func(*node)) (mount func()) {
-	disk, damage := n.Disk.Image(), slices.Clone(n.damage)
+	disk, damage, identity := n.Disk.Image(), slices.Clone(n.damage), n.log.identity
 	n.double = &double{}
 	n.forget(evident)
 	n.perhapsReboot(standIn)
@@ -43,6 +43,9 @@ func (n *node) unmount(standIn func(*node)) (mount func()) {
 		n.holdImage()
 		if n.damage = damage; empty { // another identity has made the promises since
 			n.log.promises = promises
+		}
+		if empty && !n.double.voted { // and none of them has counted
+			n.log.identity = identity
 		}
 		n.endDouble()
 		n.sim.After(0, n.revive)
