@@ -9,7 +9,7 @@
 // The time that this package takes depends on its inputs, so it must never be given a secret.
 package ed25519x8
 
-//go:generate go run ./gen
+//go:generate go run ../gen
 
 import (
 	"math/bits"

@@ -10,7 +10,7 @@ import (
 	"testing"
 )
 
-const assemblyFile = "../kernels_amd64.s"
+const assemblyFile = "../ed25519x8/kernels_amd64.s"
 
 // proveAgain runs the second proof. That is made of Python's assertions, which -I keeps the environment from turning off.
 func proveAgain(t *testing.T, file string) (string, error) {

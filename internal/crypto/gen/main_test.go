@@ -10,7 +10,7 @@ import (
 // The proofs say nothing about assembly that was edited, or made by an older generator.
 func TestTheKernelsAreThoseThatAreProved(t *testing.T) {
 	for name, want := range generate() {
-		if got, err := os.ReadFile("../" + name); err != nil || !bytes.Equal(got, want) {
+		if got, err := os.ReadFile("../ed25519x8/" + name); err != nil || !bytes.Equal(got, want) {
 			t.Errorf("%s is out of date: run go generate ./...", name)
 		}
 	}
