@@ -4,8 +4,11 @@ import (
 	"testing"
 
 	"kestrel.example/kestrel/internal/crypto/ed25519x8"
+	"kestrel.example/kestrel/internal/lab/portable"
 	"kestrel.example/kestrel/money"
 )
+
+func TestTheSameWithAVX2(t *testing.T) { portable.RunWithAVX2(t, ".") }
 
 // The library bears out a batch's first failure, which says nothing of the second. The verifier may stop.
 func TestAForgeryDoesNotHideABrokenLane(t *testing.T) {

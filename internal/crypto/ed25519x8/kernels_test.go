@@ -53,7 +53,7 @@ type source struct{ *rand.Rand }
 
 func start(t testing.TB) source {
 	if !Supported() {
-		t.Skip("this processor has no AVX-512 IFMA")
+		t.Skip("this processor has no AVX2")
 	}
 	n := seed.Next()
 	t.Logf("%s=%d", seed.Variable, n)

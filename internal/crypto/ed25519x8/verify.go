@@ -1,5 +1,5 @@
 // Package ed25519x8 verifies eight Ed25519 signatures side by side, one in each lane of the
-// AVX-512 registers, on processors that have the 52-bit multiplier (IFMA).
+// vector registers. It needs AVX2, and is three times as quick with the 52-bit multiplier of AVX-512 (IFMA).
 //
 // The rules are those of ZIP-215. A signature (R, s) by the key A is valid if A and R are on the
 // curve, s is below the order L of the base point B, and 8(sB - R - kA) = 0, where k is the hash of R, A and the
@@ -9,11 +9,11 @@
 // The time that this package takes depends on its inputs, so it must never be given a secret.
 package ed25519x8
 
-//go:generate go run ../gen
-
 import (
 	"math/bits"
+	"os"
 	"slices"
+	"strings"
 	"sync"
 
 	"golang.org/x/sys/cpu"
@@ -22,10 +22,18 @@ import (
 // Lanes is how many signatures are verified at once. Fewer take just as long.
 const Lanes = 8
 
+var (
+	// hasIFMA chooses the kernels. Both sets keep the same numbers in memory.
+	hasIFMA = cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VL && cpu.X86.HasAVX512IFMA
+	// One setting turns off all our vector code on every host, also on those that have no AVX-512 for it to hide.
+	turnedOff = slices.Contains(strings.Split(os.Getenv("GODEBUG"), ","), "cpu.avx512dq=off")
+)
+
 // Supported reports whether this processor can run a [Verifier].
-func Supported() bool {
-	return haveKernels && cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VL && cpu.X86.HasAVX512IFMA
-}
+func Supported() bool { return haveKernels && cpu.X86.HasAVX2 && !turnedOff }
+
+// UsesIFMA reports whether it does so with the quicker kernels.
+func UsesIFMA() bool { return Supported() && hasIFMA }
 
 // A Claim says that a key has signed a message.
 type Claim struct {

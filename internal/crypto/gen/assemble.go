@@ -7,7 +7,7 @@ import (
 	"strings"
 )
 
-// An instruction has its arguments in the assembler's order, so only the first may be in memory.
+// An instruction has its arguments in the assembler's order.
 type instruction struct {
 	result  *word  // nil for a store
 	op      string // with any operands that come before the arguments
@@ -16,19 +16,43 @@ type instruction struct {
 	inPlace bool   // the result overwrites the last argument
 }
 
+// The kernel that is being made. No kernel has a branch that depends on its data.
 var (
-	program   []instruction    // of the kernel that is being made; no kernel has a branch
-	constants map[uint64]*word // of that kernel
-	pool      []uint64         // the constants of all kernels
+	target    *unit
+	program   []instruction
+	constants map[uint64]*word
+	emitted   map[operation]*word
+	laneMask  *word // for AVX2: all ones in the lanes of the kernel's mask
 )
+
+// pool is the constants of all the kernels of one file.
+var pool []uint64
+
+type operation struct {
+	op   string
+	args [3]*word
+}
+
+func beginKernel(u *unit) {
+	target, program, constants, emitted = u, nil, map[uint64]*word{}, map[operation]*word{}
+	laneMask = load(maskPointer, 0, ones(64))
+}
 
 func record(i instruction) *word {
 	program = append(program, i)
 	return i.result
 }
 
+// emit makes no instruction for a result that is a constant, or that an earlier one has worked out.
 func emit(result *word, op string, args ...*word) *word {
-	return record(instruction{result: result, op: op, args: args})
+	if result.min.Cmp(result.max) == 0 {
+		return constant(result.min)
+	}
+	key := operation{op: op}
+	if copy(key.args[:], args); emitted[key] == nil {
+		emitted[key] = record(instruction{result: result, op: op, args: args})
+	}
+	return emitted[key]
 }
 
 func emitInPlace(result *word, op string, args ...*word) *word {
@@ -41,7 +65,7 @@ func constant(n *big.Int) *word {
 		pool = append(pool, key)
 	}
 	if constants[key] == nil {
-		w.home, w.constant = fmt.Sprintf("constants<>+%d(SB)", 8*slices.Index(pool, key)), true
+		w.home, w.constant = fmt.Sprintf("constants<>+%d(SB)", target.constantBytes*slices.Index(pool, key)), true
 		constants[key] = w
 	}
 	return constants[key]
@@ -51,19 +75,19 @@ func constant(n *big.Int) *word {
 // so a kernel must have done with it before any store that may overwrite it. The proofs do not see that.
 func load(pointer string, i int, max *big.Int) *word {
 	w := unknown(max)
-	w.home = fmt.Sprintf("%d(%s)", 64*i, pointer)
+	w.home = fmt.Sprintf("%d(%s)", wordBytes*i, pointer)
 	return w
 }
 
 func store(pointer string, i int, w *word, max *big.Int) {
 	require(w.max.Cmp(max) <= 0, "%#x is stored where at most %#x is expected", w.max, max)
-	record(instruction{op: "VMOVDQU64", args: []*word{w}, after: fmt.Sprintf("%d(%s)", 64*i, pointer)})
+	record(instruction{op: target.move, args: []*word{w}, after: fmt.Sprintf("%d(%s)", wordBytes*i, pointer)})
 }
 
 // An assembler gives each word a register. When none is free, it evicts the word that is needed last.
 type assembler struct {
 	text      strings.Builder
-	registers [32]*word
+	registers []*word
 	spills    []*word // on the stack, at R14
 	reading   []*word // the arguments of the instruction that is being assembled, whose slots it may yet read
 }
@@ -73,18 +97,18 @@ func (a *assembler) line(format string, args ...any) { fmt.Fprintf(&a.text, "\t"
 func dead(w *word) bool { return w == nil || len(w.uses) == 0 }
 
 func (a *assembler) freeRegister() int {
-	if r := slices.IndexFunc(a.registers[:], dead); r >= 0 {
+	if r := slices.IndexFunc(a.registers, dead); r >= 0 {
 		return r
 	}
-	w := slices.MaxFunc(a.registers[:], func(v, w *word) int { return v.uses[0] - w.uses[0] })
+	w := slices.MaxFunc(a.registers, func(v, w *word) int { return v.uses[0] - w.uses[0] })
 	r := w.register
 	if w.home == "" {
 		slot := slices.IndexFunc(a.spills, func(v *word) bool { return dead(v) && !slices.Contains(a.reading, v) })
 		if slot < 0 {
 			slot, a.spills = len(a.spills), append(a.spills, nil)
 		}
-		a.spills[slot], w.home = w, fmt.Sprintf("%d(R14)", 64*slot)
-		a.line("VMOVDQU64 Z%d, %s", r, w.home)
+		a.spills[slot], w.home = w, fmt.Sprintf("%d(R14)", target.bytes*slot)
+		a.line("%s %s, %s", target.move, target.register(r), w.home)
 	}
 	w.register, a.registers[r] = -1, nil
 	return r
@@ -95,18 +119,46 @@ func (a *assembler) copy(w *word) int {
 	r := a.freeRegister()
 	switch {
 	case w.max.Sign() == 0:
-		a.line("VPXORQ X%d, X%[1]d, X%[1]d", r)
+		a.line("%s X%d, X%[2]d, X%[2]d", target.xor, r)
 	case w.register >= 0:
-		a.line("VMOVDQA64 Z%d, Z%d", w.register, r)
-	case w.constant:
+		a.line("%s %s, %s", target.copy, target.register(w.register), target.register(r))
+	case !w.whole():
 		a.line("VPBROADCASTQ %s, Z%d", w.home, r)
 	default:
-		a.line("VMOVDQU64 %s, Z%d", w.home, r)
+		a.line("%s %s, %s", target.move, w.home, target.register(r))
 	}
 	return r
 }
 
 func (a *assembler) assign(w *word, r int) { w.register, a.registers[r] = r, w }
+
+// whole reports whether w's home holds all its lanes.
+func (w *word) whole() bool { return !w.constant || target.constantBytes == target.bytes }
+
+// nextUse returns the instruction that reads w after the present one.
+func (w *word) nextUse() int {
+	if len(w.uses) == 1 {
+		return len(program)
+	}
+	return w.uses[1]
+}
+
+// memoryArgument returns which argument may be in memory, or -1.
+func (in instruction) memoryArgument() int {
+	switch {
+	case in.result == nil:
+		return -1
+	case in.op == "VBLENDVPD":
+		return 1
+	}
+	return 0
+}
+
+// staysInMemory reports whether w is in no register, and is not worth one. AVX2 has too few to keep a word long.
+func (w *word) staysInMemory() bool {
+	const soon = 24 // instructions
+	return w.register < 0 && w.whole() && (len(w.uses) == 1 || target == avx2 && w.nextUse()-w.uses[0] > soon)
+}
 
 func (a *assembler) assemble(in instruction) {
 	a.reading = in.args
@@ -114,16 +166,20 @@ func (a *assembler) assemble(in instruction) {
 	if in.inPlace {
 		args = args[:len(args)-1]
 	}
+	if target == avx2 && slices.Contains([]string{"VPADDQ", "VPMULUDQ", "VPAND"}, op) && args[1].register < 0 &&
+		(args[0].register >= 0 || args[0].nextUse() < args[1].nextUse()) {
+		args = []*word{args[1], args[0]}
+	}
 	var operands []string
 	for i, w := range args {
-		if w.register < 0 && i == 0 && in.result != nil && len(w.uses) == 1 && !w.constant {
+		if i == in.memoryArgument() && w.staysInMemory() {
 			operands = append(operands, w.home)
 			continue
 		}
 		if w.register < 0 {
 			a.assign(w, a.copy(w))
 		}
-		operands = append(operands, fmt.Sprint("Z", w.register))
+		operands = append(operands, target.register(w.register))
 	}
 	if in.inPlace {
 		last := in.args[len(args)]
@@ -142,7 +198,7 @@ func (a *assembler) assemble(in instruction) {
 			r = a.freeRegister()
 		}
 		a.assign(in.result, r)
-		operands = append(operands, fmt.Sprint("Z", r))
+		operands = append(operands, target.register(r))
 	}
 	a.line("%s %s", op, strings.Join(operands, ", "))
 }
@@ -158,12 +214,12 @@ func assemble() (text string, stackBytes int) {
 			}
 		}
 	}
-	var a assembler
+	a := assembler{registers: make([]*word, target.registers)}
 	for _, in := range slices.Backward(needed) {
 		a.assemble(in)
 	}
 	if len(a.spills) == 0 {
 		return a.text.String(), 0
 	}
-	return "\tLEAQ 63(SP), R14\n\tANDQ $-64, R14\n" + a.text.String(), 64 * (len(a.spills) + 1)
+	return "\tLEAQ 63(SP), R14\n\tANDQ $-64, R14\n" + a.text.String(), target.bytes*len(a.spills) + 64
 }

@@ -1,9 +1,6 @@
 package main
 
-import (
-	"fmt"
-	"math/big"
-)
+import "math/big"
 
 // An element is a number modulo p = 2^255 - 19, in five limbs that weigh 2^51 times more each.
 //
@@ -86,6 +83,9 @@ func (c *columns) fold() element {
 }
 
 func (e element) mul(f element) element {
+	if target == avx2 {
+		return e.mulByHalves(f)
+	}
 	c := newColumns()
 	for i := range e {
 		for j := range f {
@@ -103,6 +103,9 @@ func (e element) mul(f element) element {
 
 // square takes each product of two different limbs once, and doubles it.
 func (e element) square() element {
+	if target == avx2 {
+		return e.squareByHalves()
+	}
 	c := newColumns()
 	for i := range e {
 		for j := range i {
@@ -135,60 +138,5 @@ func loadElement(pointer string, n int) element {
 func (e element) store(pointer string, n int) {
 	for i, limb := range e.carry() {
 		store(pointer, 5*n+i, limb, maxLimb)
-	}
-}
-
-// rowRegisters point at one row for each lane. A row holds one lane's limbs side by side, so each
-// lane can take another row of a table. Rows are turned into words four limbs at a time.
-var rowRegisters = [8]string{"SI", "DI", "R8", "R9", "R10", "R11", "R12", "R13"}
-
-func shuffle(op string, args ...*word) *word {
-	for _, w := range args {
-		require(w.max.Cmp(maxLimb) <= 0, "%#x is too much for a row", w.max)
-	}
-	return emit(unknown(maxLimb), op, args...)
-}
-
-// A rowReader returns the elements of the rows in turn.
-type rowReader struct {
-	offset int
-	ready  []*word
-}
-
-func (r *rowReader) next() element {
-	for ; len(r.ready) < 5; r.offset += 32 {
-		var z [4]*word
-		for i, lane := range [4]int{0, 1, 4, 5} {
-			z[i] = shuffle(fmt.Sprintf("VBROADCASTI64X4 %d(%s),", r.offset, rowRegisters[lane]))
-			z[i] = shuffle(fmt.Sprintf("VINSERTI64X4 $1, %d(%s),", r.offset, rowRegisters[lane+2]), z[i])
-		}
-		even, evenAbove := shuffle("VPUNPCKLQDQ", z[1], z[0]), shuffle("VPUNPCKLQDQ", z[3], z[2])
-		odd, oddAbove := shuffle("VPUNPCKHQDQ", z[1], z[0]), shuffle("VPUNPCKHQDQ", z[3], z[2])
-		for _, op := range []string{"VSHUFI64X2 $0x88,", "VSHUFI64X2 $0xdd,"} {
-			r.ready = append(r.ready, shuffle(op, evenAbove, even), shuffle(op, oddAbove, odd))
-		}
-	}
-	e := element(r.ready)
-	r.ready = r.ready[5:]
-	return e
-}
-
-// A rowWriter is the inverse of a rowReader. It must be given four elements.
-type rowWriter rowReader
-
-func (r *rowWriter) put(e element) {
-	e = e.carry()
-	for r.ready = append(r.ready, e[:]...); len(r.ready) >= 4; r.ready, r.offset = r.ready[4:], r.offset+32 {
-		for parity, unpack := range []string{"VPUNPCKLQDQ", "VPUNPCKHQDQ"} {
-			first, second := shuffle(unpack, r.ready[1], r.ready[0]), shuffle(unpack, r.ready[3], r.ready[2])
-			for half, op := range []string{"VSHUFI64X2 $0x44,", "VSHUFI64X2 $0xee,"} {
-				two := shuffle(op, second, first)
-				two = shuffle("VSHUFI64X2 $0xd8,", two, two)
-				for i := range 2 {
-					to := fmt.Sprintf("%d(%s)", r.offset, rowRegisters[4*half+2*i+parity])
-					record(instruction{op: fmt.Sprintf("VEXTRACTI64X4 $%d,", i), args: []*word{two}, after: to})
-				}
-			}
-		}
 	}
 }

@@ -1,146 +1,114 @@
-// Gen writes the vector kernels of package ed25519x8, and fails unless it can prove
+// Gen writes the vector kernels of the packages beside it, and fails unless it can prove
 // that their modular arithmetic is right for all inputs. word.go says how.
 package main
+
+//go:generate go run .
 
 import (
 	"fmt"
 	"log"
-	"math/big"
 	"os"
+	"path"
+	"slices"
 	"strings"
 )
 
-// A kernel's pointers arrive in these registers, in order. Besides them it may
-// take rows, which go to rowRegisters, and lastly a mask of lanes, which goes to K1.
-const first, second, third, fourth = "AX", "BX", "CX", "DX"
-
-var kernels = []struct {
+// A kernel is one function of the assembly.
+type kernel struct {
 	name, parameters, comment string
 	body                      func()
-}{
-	{"add", "out, a, b *element", "sets out to a+b.", func() { loadElement(second, 0).add(loadElement(third, 0)).store(first, 0) }},
-	{"sub", "out, a, b *element", "sets out to a-b.", func() { loadElement(second, 0).sub(loadElement(third, 0)).store(first, 0) }},
-	{"mul", "out, a, b *element", "sets out to a*b.", func() { loadElement(second, 0).mul(loadElement(third, 0)).store(first, 0) }},
-	{"squareBoth", "out, a *pair", "squares two elements, which keeps the multipliers busier than one would.", func() {
-		a, b := loadElement(second, 0).square(), loadElement(second, 1).square()
-		a.store(first, 0)
-		b.store(first, 1)
-	}},
-	{"choose", "out, a, b *element, lanes mask", "sets out to a in some lanes, and to b in the others.", func() {
-		chooseElement(loadElement(second, 0), loadElement(third, 0)).store(first, 0)
-	}},
-	{"double", "p *point", "doubles p.", double},
-	{"addRows", "p *point, rows *[Lanes]*row, negate mask", "adds a row to each lane of p, or subtracts it.", func() { addRows(false) }},
-	{"addAffineRows", "p *point, rows *[Lanes]*row, negate mask", "is addRows for rows whose Z is 1.", func() { addRows(true) }},
-	{"saveRows", "p *point, rows *[Lanes]*row", "writes each lane of p to a row.", saveRows},
-	{"hash", "out *[2]wides, in *[3]wides", "sets out to the SHA-512 of 96 bytes.", hash},
-	{"mulAddScalars", "out, a, b, c *wides", "sets out to a*b+c modulo L. The result is below 2^254, and zero comes out as L.", mulAddScalars},
-	{"euclid", "r, t *[2]wides", "takes up to ten steps of Euclid's algorithm on r, and does the same to t.", euclid},
 }
 
-// A point is kept as two fractions, x = e/g and y = h/f. Its extended coordinates are X = ef, Y = gh, Z = fg
-// and T = eh, and each formula works out only those that it needs. The formulas are those of Hisil, Wong, Carter and
-// Dawson, "Twisted Edwards Curves Revisited". On this curve they have no exceptions, not even for points of small order.
-func loadPoint() (e, f, g, h element) {
-	return loadElement(first, 0), loadElement(first, 1), loadElement(first, 2), loadElement(first, 3)
+// A library is one package's kernels, and the units for which they are written.
+// If there are two, the package's variable hasIFMA chooses between them.
+type library struct {
+	name    string
+	kernels []kernel
+	units   []*unit
 }
 
-func double() {
-	e, f, g, h := loadPoint()
-	x, y, z := e.mul(f), g.mul(h), f.mul(g)
-	sum := x.add(y).carry()
-	x, y = x.carry(), y.carry()
-	xx := x.square()
-	z = z.carry()
-	yy := y.square()
-	zz := z.square()
-	g, h = yy.sub(xx), yy.add(xx)
-	g.store(first, 2)
-	h.store(first, 3)
-	ss := sum.square()
-	zz.add(zz).sub(g).store(first, 1)
-	ss.sub(h).store(first, 0)
+var libraries = []library{
+	{"ed25519x8", ed25519Kernels, []*unit{ifma, avx2}},
 }
 
-// A row holds Y+X, Y-X, 2dT and 2Z. Negating it exchanges the first two, and negates the third.
-func addRows(affine bool) {
-	var row rowReader
-	e, f, g, h := loadPoint()
-	sum2, difference2 := row.next(), row.next()
-	sum2, difference2 = chooseElement(difference2, sum2), chooseElement(sum2, difference2)
-	z := f.mul(g)
-	x, y := e.mul(f), g.mul(h)
-	t2 := row.next()
-	t2 = chooseElement(t2.negate(), t2)
-	t := e.mul(h)
-	sum, difference := y.add(x).carry(), y.sub(x).carry()
-	d := z.add(z)
-	if !affine {
-		d = z.carry().mul(row.next())
+// on reports whether a unit has the kernel. If not, its package has a Go function whose name ends in InGo.
+func (k kernel) on(u *unit) bool {
+	return u == ifma || !slices.Contains([]string{"hash", "euclid"}, k.name)
+}
+
+func (k kernel) arguments() (names []string) {
+	for parameter := range strings.SplitSeq(k.parameters, ", ") {
+		names = append(names, strings.Fields(parameter)[0])
 	}
-	c := t.carry().mul(t2)
-	b := sum.mul(sum2)
-	d.sub(c).store(first, 1)
-	a := difference.mul(difference2)
-	d.add(c).store(first, 2)
-	b.sub(a).store(first, 0)
-	b.add(a).store(first, 3)
+	return names
 }
 
-func saveRows() {
-	d := times(number(-121665), new(big.Int).ModInverse(number(121666), p))
-	twiceD := each(func(i int) *word { return constant(limbOf(new(big.Int).Mod(plus(d, d), p), i, 51)) })
-	var row rowWriter
-	e, f, g, h := loadPoint()
-	t, x, y := e.mul(h), e.mul(f), g.mul(h)
-	t = t.carry().mul(twiceD)
-	row.put(y.add(x))
-	row.put(y.sub(x))
-	z := f.mul(g)
-	row.put(t)
-	row.put(z.add(z))
+func (k kernel) call(u *unit) string {
+	suffix := "InGo"
+	if k.on(u) {
+		suffix = u.name
+	}
+	return fmt.Sprintf("%s%s(%s)", k.name, suffix, strings.Join(k.arguments(), ", "))
 }
 
-// prologue returns the instructions that fetch a kernel's arguments, and the arguments' size.
-func prologue(parameters string) (text string, bytes int) {
-	pointers := []string{first, second, third, fourth}
-	for i, parameter := range strings.Split(parameters, ", ") {
-		name, kind, _ := strings.Cut(parameter, " ")
-		if kind == "mask" {
-			return text + fmt.Sprintf("\tMOVBLZX %s+%d(FP), DX\n\tKMOVB DX, K1\n", name, bytes), bytes + 1
+const header = "// Code generated by internal/crypto/gen. DO NOT EDIT.\n\n//go:build %s\n\n%s\n"
+
+func (l library) assemblyFile(u *unit) string {
+	return path.Join("..", l.name, "kernels_"+strings.ToLower(u.name)+"_amd64.s")
+}
+
+func (l library) assembly(u *unit) []byte {
+	pool = nil
+	code := fmt.Appendf(nil, header, "amd64 && !purego", `#include "textflag.h"`)
+	for _, k := range l.kernels {
+		if !k.on(u) {
+			continue
 		}
-		text += fmt.Sprintf("\tMOVQ %s+%d(FP), %s\n", name, bytes, pointers[i])
-		if name == "rows" {
-			for lane, register := range rowRegisters {
-				text += fmt.Sprintf("\tMOVQ %d(%s), %s\n", 8*lane, pointers[i], register)
+		beginKernel(u)
+		k.body()
+		body, stackBytes := assemble()
+		body, argumentBytes := u.wrap(k, body)
+		code = fmt.Appendf(code, "\nTEXT ·%s%s(SB), 0, $%d-%d\n%s\tVZEROUPPER\n\tRET\n", k.name, u.name, stackBytes, argumentBytes, body)
+	}
+	return append(code, u.data()...)
+}
+
+func (l library) declarations() []byte {
+	code := fmt.Appendf(nil, header, "amd64 && !purego", "package "+l.name+"\n\nconst haveKernels = true")
+	for _, k := range l.kernels {
+		body := k.call(ifma)
+		if len(l.units) > 1 {
+			body = fmt.Sprintf("if hasIFMA {\n\t\t%s\n\t} else {\n\t\t%s\n\t}", body, k.call(avx2))
+		}
+		code = fmt.Appendf(code, "\n// %s %s\nfunc %[1]s(%[3]s) {\n\t%s\n}\n", k.name, k.comment, k.parameters, body)
+		for _, u := range l.units {
+			if k.on(u) {
+				code = fmt.Appendf(code, "\n//go:noescape\nfunc %s%s(%s)\n", k.name, u.name, k.parameters)
 			}
 		}
-		bytes += 8
 	}
-	return text, bytes
+	return code
+}
+
+func (l library) stubs() []byte {
+	code := fmt.Appendf(nil, header, "!amd64 || purego", "package "+l.name+"\n\nconst haveKernels = false")
+	code = fmt.Appendf(code, "\nconst noKernels = \"%s does not support this processor\"\n", l.name)
+	for _, k := range l.kernels {
+		code = fmt.Appendf(code, "\nfunc %s(%s) { panic(noKernels) }\n", k.name, k.parameters)
+	}
+	return code
 }
 
 func generate() map[string][]byte {
-	const header = "// Code generated by go run ./gen. DO NOT EDIT.\n\n//go:build %s\n\n%s\n"
-	code := fmt.Appendf(nil, header, "amd64 && !purego", `#include "textflag.h"`)
-	declarations := fmt.Appendf(nil, header, "amd64 && !purego", "package ed25519x8")
-	stubs := fmt.Appendf(nil, header, "!amd64 || purego", "package ed25519x8")
-	declarations = append(declarations, "\nconst haveKernels = true\n"...)
-	stubs = append(stubs, "\nconst haveKernels = false\n\nconst noKernels = \"ed25519x8 does not support this processor\"\n"...)
-	for _, k := range kernels {
-		program, constants = nil, map[uint64]*word{}
-		k.body()
-		fetch, argumentBytes := prologue(k.parameters)
-		body, stackBytes := assemble()
-		code = fmt.Appendf(code, "\nTEXT ·%s(SB), 0, $%d-%d\n%s%s\tVZEROUPPER\n\tRET\n", k.name, stackBytes, argumentBytes, fetch, body)
-		declarations = fmt.Appendf(declarations, "\n// %s %s\n//\n//go:noescape\nfunc %[1]s(%[3]s)\n", k.name, k.comment, k.parameters)
-		stubs = fmt.Appendf(stubs, "\nfunc %s(%s) { panic(noKernels) }\n", k.name, k.parameters)
+	files := map[string][]byte{}
+	for _, l := range libraries {
+		files[path.Join("..", l.name, "kernels_amd64.go")] = l.declarations()
+		files[path.Join("..", l.name, "kernels_other.go")] = l.stubs()
+		for _, u := range l.units {
+			files[l.assemblyFile(u)] = l.assembly(u)
+		}
 	}
-	for i, n := range pool {
-		code = fmt.Appendf(code, "\nDATA constants<>+%d(SB)/8, $%#x", 8*i, n)
-	}
-	code = fmt.Appendf(code, "\nGLOBL constants<>(SB), RODATA|NOPTR, $%d\n", 8*len(pool))
-	return map[string][]byte{"kernels_amd64.s": code, "kernels_amd64.go": declarations, "kernels_other.go": stubs}
+	return files
 }
 
 func main() {

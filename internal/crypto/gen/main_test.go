@@ -10,21 +10,22 @@ import (
 // The proofs say nothing about assembly that was edited, or made by an older generator.
 func TestTheKernelsAreThoseThatAreProved(t *testing.T) {
 	for name, want := range generate() {
-		if got, err := os.ReadFile("../ed25519x8/" + name); err != nil || !bytes.Equal(got, want) {
+		if got, err := os.ReadFile(name); err != nil || !bytes.Equal(got, want) {
 			t.Errorf("%s is out of date: run go generate ./...", name)
 		}
 	}
 }
 
 func TestFalseClaimsAreNotProved(t *testing.T) {
-	defer func(before []uint64) { pool = before }(pool)
-	constants = map[uint64]*word{}
+	beginKernel(ifma)
 	a, b := loadElement(first, 0), loadElement(second, 0)
 	for name, mistake := range map[string]func(){
 		"a sum is multiplied without a carry": func() { a.add(b).mul(b) },
 		"a product is stored without a carry": func() { store(first, 0, a.mul(b)[0], maxLimb) },
 		"a difference may be negative":        func() { a[0].sub(b[0]) },
 		"a word overflows":                    func() { a[0].shiftLeft(13) },
+		"a factor has over 32 bits":           func() { a[0].high(18).mul32(b[0].low(8)) },
+		"halves of a product are multiplied":  func() { a.mulByHalves(b).squareByHalves() },
 		// Only one limb in 2^34 would show this in a test.
 		"a rare carry is dropped": func() { element{a[0].low(51), a[1], a[2], a[3], a[4]}.proved("copy", a.shadow()) },
 	} {
@@ -41,7 +42,7 @@ func TestFalseClaimsAreNotProved(t *testing.T) {
 
 // An instruction reads a spilled word for the last time, and its result needs a register when none is free.
 func TestASpillDoesNotOverwriteAWordThatIsYetToBeRead(t *testing.T) {
-	program = nil
+	beginKernel(ifma)
 	var words []*word
 	for i := range 33 {
 		words = append(words, load(second, i, maxLimb).shiftLeft(1))

@@ -6,10 +6,10 @@ import (
 	"math/big"
 )
 
-// A word is one 64-bit number in each of eight lanes, and what is known about it.
+// A word is one 64-bit number in each lane, and what is known about it.
 //
 // All modular arithmetic is made of the methods of this type, and each one
-// proves that it loses no bit: nothing wraps, and no factor of a 52-bit multiplication is wider.
+// proves that it loses no bit: nothing wraps, and no factor is wider than the multiplier.
 //
 // Since nothing wraps, every word is a polynomial in the kernel's inputs and in the quotients
 // that shifts and multiplications split off. The shadow is that polynomial's value at a random point,
@@ -20,7 +20,7 @@ type word struct {
 	shadow   *big.Int
 
 	home     string // where it is in memory, if it is
-	constant bool   // its home holds one lane, which must be broadcast
+	constant bool   // its home is in the pool
 	register int    // or -1
 	uses     []int  // the instructions that have yet to read it
 }
@@ -84,6 +84,9 @@ func split(shadow *big.Int, n uint) (quotient, remainder *big.Int) {
 }
 
 func (a *word) add(b *word) *word {
+	if a.max.Sign() == 0 {
+		return b
+	}
 	return emit(newWord(plus(a.min, b.min), plus(a.max, b.max), plus(a.shadow, b.shadow)), "VPADDQ", b, a)
 }
 
@@ -111,8 +114,19 @@ func (a *word) high(n uint) *word {
 
 // low returns the low n bits.
 func (a *word) low(n uint) *word {
+	if a.max.BitLen() <= int(n) {
+		return a
+	} else if a.constant {
+		return constant(limbOf(a.max, 0, n))
+	}
 	_, remainder := split(a.shadow, n)
-	return emit(newWord(number(0), ones(n), remainder), "VPANDQ", constant(ones(n)), a)
+	return emit(newWord(number(0), ones(n), remainder), target.and, constant(ones(n)), a)
+}
+
+// mul32 returns all of a*b. The processor would silently drop the bits of a factor above the 32nd.
+func (a *word) mul32(b *word) *word {
+	require(a.max.BitLen() <= 32 && b.max.BitLen() <= 32, "the factors %#x and %#x must fit in 32 bits", a.max, b.max)
+	return emit(newWord(times(a.min, b.min), times(a.max, b.max), times(a.shadow, b.shadow)), "VPMULUDQ", b, a)
 }
 
 // product is where the processor would silently drop the bits of a factor above the 52nd.
@@ -123,6 +137,10 @@ func product(x, y *word) (high, low *big.Int) {
 
 // addLow returns a plus the low 52 bits of x*y.
 func (a *word) addLow(x, y *word) *word {
+	if target == avx2 {
+		_, low := productByHalves(x, y)
+		return a.add(low)
+	}
 	_, low := product(x, y)
 	most := ones(52)
 	if whole := times(x.max, y.max); whole.Cmp(most) <= 0 {
@@ -133,6 +151,10 @@ func (a *word) addLow(x, y *word) *word {
 
 // addHigh returns a plus the high 52 bits of x*y.
 func (a *word) addHigh(x, y *word) *word {
+	if target == avx2 {
+		high, _ := productByHalves(x, y)
+		return a.add(high)
+	}
 	high, _ := product(x, y)
 	return emitInPlace(newWord(a.min, plus(a.max, above(times(x.max, y.max), 52)), plus(a.shadow, high)), "VPMADD52HUQ", y, x, a)
 }
@@ -142,6 +164,9 @@ func choose(a, b *word) *word {
 	most := a.max
 	if b.max.Cmp(most) > 0 {
 		most = b.max
+	}
+	if target == avx2 {
+		return emit(unknown(most), "VBLENDVPD", laneMask, a, b)
 	}
 	return record(instruction{result: unknown(most), op: "VPBLENDMQ", args: []*word{a, b}, after: "K1"})
 }

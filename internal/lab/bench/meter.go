@@ -139,7 +139,7 @@ func (m *meter) diskBytes(role protocol.Role) (total int64) {
 func (m *meter) servers(ctx context.Context) *figures.Servers {
 	reports := m.cluster.Reports(ctx)
 	s := &figures.Servers{
-		CPUSeconds: map[string]float64{}, WriteCalls: map[string]int64{}, IFMA: ed25519x8.Supported(),
+		CPUSeconds: map[string]float64{}, WriteCalls: map[string]int64{}, IFMA: ed25519x8.UsesIFMA(),
 		SiteBytes: minus(m.sent(), m.sentBefore), Elections: m.countElections(reports),
 	}
 	for _, role := range m.roles() {

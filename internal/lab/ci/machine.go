@@ -16,7 +16,7 @@ type machine struct {
 	memoryGB   float64
 	privileged bool // it may make namespaces and loop devices
 	idleClass  bool // it has Linux's class for threads that give way to all others
-	vectorUnit bool // it can run the kernels of package ed25519x8
+	vectorUnit bool // it can run all the kernels in internal/crypto
 }
 
 func thisMachine() machine {
@@ -25,7 +25,7 @@ func thisMachine() machine {
 		memoryGB:   memoryGB(),
 		privileged: exec.Command("unshare", "--net", "--mount", "losetup", "--find").Run() == nil,
 		idleClass:  exec.Command("chrt", "--idle", "0", "true").Run() == nil,
-		vectorUnit: ed25519x8.Supported(),
+		vectorUnit: ed25519x8.UsesIFMA(),
 	}
 }
 

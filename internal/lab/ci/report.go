@@ -45,7 +45,7 @@ func printSummary(out io.Writer, jobs []*job, m machine, seedUsed string, began 
 	if m.vectorUnit {
 		fmt.Fprintln(out, "This processor has AVX-512 IFMA, so vector code can run.")
 	} else {
-		fmt.Fprintf(out, "NOT RUN: the verifier of eight signatures at a time, since %s. Only its proofs can run here, and every other test used the library.\n", m.lacksVectorUnit())
+		fmt.Fprintf(out, "NOT RUN: the verifiers' kernels for IFMA, since %s. Only their proofs can run here, and every other test used AVX2 or the libraries.\n", m.lacksVectorUnit())
 	}
 	for _, j := range jobs {
 		if j.lacks != "" {

@@ -52,7 +52,7 @@ type Bug struct {
 	edits   []edit
 }
 
-// NeedsVectorUnit reports whether the bug is in code that runs only on a processor with AVX-512 IFMA.
+// NeedsVectorUnit reports whether the bug is in vector code, which only a processor with AVX-512 IFMA can run in full.
 func (b Bug) NeedsVectorUnit() bool {
 	return slices.ContainsFunc(b.edits, func(e edit) bool {
 		return path.Dir(e.file) == "internal/crypto/ed25519x8" || e.file == "money/lanes.go"
