@@ -249,3 +249,24 @@ func TestOnlyTheIdentityIsTheIdentity(t *testing.T) {
 		}
 	}
 }
+
+// BenchmarkKernels reports the time for eight lanes.
+func BenchmarkKernels(b *testing.B) {
+	start(b)
+	e := new(Equation) // on the heap, which is aligned
+	rows := rowsOf((*[Lanes]row)(e.rows[:]))
+	for _, k := range []struct {
+		name string
+		run  func()
+	}{
+		{"four powers", func() { raise(&e.readers[0].decoder.ladder, &e.readers[1].decoder.ladder) }},
+		{"addAffineRows", func() { addAffineRows(&e.running, &rows, 0) }},
+		{"double", func() { double(&e.running) }},
+	} {
+		b.Run(k.name, func(b *testing.B) {
+			for b.Loop() {
+				k.run()
+			}
+		})
+	}
+}

@@ -33,13 +33,23 @@ func (e element) shifted() element {
 	return each(func(i int) *word { return e[i].low(51 - lowBits).shiftLeft(lowBits).add(over[i]) })
 }
 
-// mulByHalves takes 100 products. Two upper halves weigh 2^52 together, and so count twice in the next limb.
+// mulByHalves takes 75 products, by Karatsuba's method. Two upper halves weigh 2^52 together, and so count twice in the next limb.
 func (e element) mulByHalves(f element) element {
 	low, high := func(i int) *word { return e[i].low(lowBits) }, func(i int) *word { return e[i].high(lowBits) }
+	none := element(zeros(5))
+	lows := none.addNarrowProduct(low, each(func(i int) *word { return f[i].low(lowBits) }))
+	highs := none.addNarrowProduct(high, each(func(i int) *word { return f[i].high(lowBits) }))
+	middle := lows.add(highs).negate()
 	fLow, fHigh := f.halves()
-	sum := element(zeros(5)).addNarrowProduct(low, fHigh).addNarrowProduct(high, fLow).shifted()
-	sum = sum.addNarrowProduct(low, fLow).addNarrowProduct(func(i int) *word { return high(i).add(high(i)) }, fHigh.turned())
-	return sum.proved("product", times(e.shadow(), f.shadow()))
+	middle = middle.addNarrowProduct(func(i int) *word { return low(i).add(high(i)) }, fLow.add(fHigh))
+	return each(func(i int) *word {
+		j := (i + 4) % 5
+		over := highs[j].add(highs[j]).add(middle[j].high(51 - lowBits))
+		if i == 0 {
+			over = over.shiftLeft(4).add(over).add(over.add(over))
+		}
+		return middle[i].low(51 - lowBits).shiftLeft(lowBits).add(lows[i]).add(over)
+	}).proved("product", times(e.shadow(), f.shadow()))
 }
 
 // squareByHalves takes 55 products. Half 2i is the lower one of limb i.
