@@ -148,6 +148,8 @@ func (in instruction) memoryArgument() int {
 	switch {
 	case in.result == nil:
 		return -1
+	case target == avx2 && len(in.args) == 1: // the assembler would take a shift of memory from AVX-512
+		return -1
 	case in.op == "VBLENDVPD":
 		return 1
 	}

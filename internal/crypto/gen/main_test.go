@@ -2,7 +2,12 @@ package main
 
 import (
 	"bytes"
+	"encoding/hex"
 	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 )
@@ -60,5 +65,38 @@ func TestASpillDoesNotOverwriteAWordThatIsYetToBeRead(t *testing.T) {
 	before, _, found := strings.Cut(text, "VPADDQ "+spilled.home)
 	if !found || strings.Count(before, ", "+spilled.home) != 1 {
 		t.Errorf("%s must be written once, and then read:\n%s", spilled.home, text)
+	}
+}
+
+// The assembler silently uses AVX-512's encoding for operands that AVX2 does not allow. That shows on no processor which has both.
+func TestTheKernelsForAVX2NeedNoAVX512(t *testing.T) {
+	const prefixOfAVX512 = 0x62
+	dir := t.TempDir()
+	text := bytes.Replace(libraries[0].assembly(avx2), []byte("#include"), []byte("#define RODATA 8\n#define NOPTR 16\n//"), 1)
+	if err := os.WriteFile(filepath.Join(dir, "kernels.s"), text, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	assembler := exec.CommandContext(t.Context(), "go", "tool", "asm", "-S", "-p", "kernels", "kernels.s")
+	assembler.Dir, assembler.Env = dir, append(os.Environ(), "GOARCH=amd64")
+	listing, err := assembler.CombinedOutput()
+	if err != nil {
+		t.Fatalf("%v\n%s", err, listing)
+	}
+	dump, vector := regexp.MustCompile(`(?m)^\t0x\w+((?: \w\w){1,16}) `), regexp.MustCompile(`(?m)^\t0x\w+ (\d+) \(.*\)\tV.*`)
+	seen := 0
+	for function := range strings.SplitSeq(string(listing), " STEXT ") {
+		var code []byte
+		for _, line := range dump.FindAllStringSubmatch(function, -1) {
+			code, _ = hex.AppendDecode(code, []byte(strings.ReplaceAll(line[1], " ", "")))
+		}
+		for _, line := range vector.FindAllStringSubmatch(function, -1) {
+			seen++
+			if at, _ := strconv.Atoi(line[1]); code[at] == prefixOfAVX512 {
+				t.Errorf("this needs AVX-512: %s", line[0])
+			}
+		}
+	}
+	if want := bytes.Count(text, []byte("\tV")); seen != want {
+		t.Errorf("the listing has %d of %d vector instructions", seen, want)
 	}
 }
