@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"time"
 
 	"kestrel.example/kestrel/api"
@@ -146,20 +145,17 @@ func (g *gateway) screen(j *intake.Job) {
 
 // submit hands the batch to the dispatcher, the oldest payments first.
 func (g *gateway) submit() {
-	var byAge [intake.MaxAge/intake.AgeStep + 1][]ticket
-	for _, t := range g.batch {
+	tickets, swaps := g.batch, make([]protocol.Swap, len(g.batch))
+	for i, t := range tickets {
 		g.queue.Await(t.job, int(t.job.Price(t.index)))
-		steps := t.request().age / intake.AgeStep
-		byAge[steps] = append(byAge[steps], t)
+		swaps[i] = *t.request().swaps[t.index]
 	}
 	g.batch = nil
-	for steps, tickets := range slices.Backward(byAge[:]) {
-		if len(tickets) == 0 {
-			continue
-		}
-		swaps, payments := make([]protocol.Swap, len(tickets)), make([][]byte, len(tickets))
+	age := func(t ticket) time.Duration { return t.request().age + g.cluster.wall().Sub(t.job.Arrived) }
+	intake.ByAge(swaps, tickets, age, func(swaps []protocol.Swap, tickets []ticket, age time.Duration) {
+		payments := make([][]byte, len(tickets))
 		for i, t := range tickets {
-			swaps[i], payments[i] = *t.request().swaps[t.index], t.request().payments[t.index]
+			payments[i] = t.request().payments[t.index]
 		}
 		settled := func(i int, a protocol.Answer) {
 			t := tickets[i]
@@ -171,8 +167,8 @@ func (g *gateway) submit() {
 			g.queue.ChargeExtra(t.job, float64(retries)*t.job.Price(t.index), g.cluster.wall())
 		}
 		submit := func(reply func(int, protocol.Answer)) {
-			g.dispatcher.SubmitOld(swaps, time.Duration(steps)*intake.AgeStep, reply, retried)
+			g.dispatcher.SubmitOld(swaps, age, reply, retried)
 		}
 		g.host.Do(func() { stamp(g.dispatcher, payments, swaps, settled, submit) })
-	}
+	})
 }
