@@ -56,8 +56,9 @@ type Validator struct {
 	trustedAfter time.Duration // the end of its probation
 	failing      bool          // it has given no final answer since it last failed
 
-	// These two are renewed at each tick.
-	stream *Stream // one that can take a batch, or nil
+	// These are renewed at each tick.
+	delay  time.Duration // the longest of its streams; see [transit.delay]
+	stream *Stream       // one that can take a batch, or nil
 	lag    time.Duration
 }
 
@@ -107,13 +108,14 @@ func (r *Validator) measure(now time.Duration) {
 
 // A router keeps the records, and chooses the stream for each batch.
 type router struct {
-	random  Random
-	now     time.Duration // of the tick or event in hand
-	streams []*Stream
-	records []*Validator  // of every validator that has had a stream
-	homes   []*Validator  // those of them at the home site
-	usual   time.Duration // the median lag, or tolerance if that is more
-	turn    int
+	random     Random
+	now        time.Duration // of the tick or event in hand
+	streams    []*Stream
+	records    []*Validator  // of every validator that has had a stream
+	homes      []*Validator  // those of them at the home site
+	usual      time.Duration // the median lag, or tolerance if that is more
+	usualDelay time.Duration // the median delay
+	turn       int
 
 	probeUntil, nextProbe time.Duration
 }
@@ -146,7 +148,7 @@ func (r *router) forget(gone *Validator) {
 // measure renews the lags, and decides whether probes are needed.
 func (r *router) measure() {
 	for _, v := range r.records {
-		v.stream = nil
+		v.stream, v.delay = nil, 0
 		if r.now > r.probeUntil && !v.home {
 			v.average, v.failing = 0, v.failing && r.now < v.trustedAfter // it is out of date, and must not narrow the choice when home fails
 		}
@@ -157,28 +159,49 @@ func (r *router) measure() {
 		if s.canSend(r.now) {
 			s.record.stream = s
 		}
+		s.record.delay = max(s.record.delay, s.transit.delay(r.now))
 		troubled = troubled || s.older(r.now-lateAfter) != nil
 	}
-	lags := make([]time.Duration, 0, len(r.records))
-	for _, v := range r.records {
-		if v.stream != nil {
-			lags = append(lags, v.lag)
-		}
-		troubled = troubled || v.home && v.lag > tolerance
-	}
-	r.usual = tolerance
-	if len(lags) > 0 {
-		slices.Sort(lags)
-		r.usual = max(lags[(len(lags)-1)/2], tolerance)
-	}
+	troubled = troubled || slices.ContainsFunc(r.homes, func(v *Validator) bool { return v.lag > tolerance })
+	r.usual = max(r.median(func(v *Validator) time.Duration { return v.lag }), tolerance)
+	r.usualDelay = r.median(func(v *Validator) time.Duration { return v.delay })
 	if troubled {
 		r.probeUntil = r.now + probeFor
 	}
 }
 
+// median returns the middle one of some measure, among the validators that can take a batch.
+func (r *router) median(measure func(*Validator) time.Duration) time.Duration {
+	all := make([]time.Duration, 0, len(r.records))
+	for _, v := range r.records {
+		if v.stream != nil {
+			all = append(all, measure(v))
+		}
+	}
+	if slices.Sort(all); len(all) == 0 {
+		return 0
+	}
+	return all[(len(all)-1)/2]
+}
+
+// amiss reports whether any payment has waited for longer than a busy cluster takes.
+func (r *router) amiss() bool {
+	return slices.ContainsFunc(r.streams, func(s *Stream) bool { return s.older(r.now-2*lateAfter) != nil })
+}
+
+// clogged reports whether the way to a validator has become slow, while the ways to most are prompt.
+// No probe can show that until there is a leader, and a fault that strikes a validator has often struck the leader too.
+func (r *router) clogged(s *Stream) bool {
+	return r.usualDelay <= 2*tolerance && s.record.delay-r.usualDelay > 4*tolerance
+}
+
 // excess returns how far a stream lags beyond what is usual.
 func (r *router) excess(s *Stream) time.Duration {
-	return max(s.record.lag, s.silence(r.now)-api.HeartbeatInterval) - r.usual
+	excess := max(s.record.lag, s.silence(r.now)-api.HeartbeatInterval) - r.usual
+	if r.clogged(s) {
+		return max(excess, s.record.delay)
+	}
+	return excess
 }
 
 // homeFirst picks the stream for new payments. The validators at home take turns, and the

@@ -13,6 +13,7 @@ type transit struct {
 	bytes     int
 	roundTrip time.Duration // the least time in which it has learnt that a batch was read, or 0
 	readAt    time.Duration // when it last learnt that
+	took      time.Duration // how long that took
 }
 
 type sentBatch struct {
@@ -30,13 +31,23 @@ func (t *transit) add(now time.Duration, end uint64, bytes int) {
 func (t *transit) arrived(now time.Duration, copies uint64) (bytes int) {
 	for ; len(t.batches) > 0 && t.batches[0].end <= copies; t.batches = t.batches[1:] {
 		bytes, t.readAt = bytes+t.batches[0].bytes, now
-		took := now - t.batches[0].sent
-		if t.roundTrip == 0 || took < t.roundTrip {
-			t.roundTrip = took
+		if t.took = now - t.batches[0].sent; t.roundTrip == 0 || t.took < t.roundTrip {
+			t.roundTrip = t.took
 		}
 	}
 	t.bytes -= bytes
 	return bytes
+}
+
+// delay returns how much longer than its quickest the validator now takes to say that it has read a batch.
+func (t *transit) delay(now time.Duration) (delay time.Duration) {
+	if now-t.readAt <= lateAfter {
+		delay = t.took
+	}
+	if len(t.batches) > 0 {
+		delay = max(delay, now-t.batches[0].sent)
+	}
+	return max(delay-t.roundTrip, 0)
 }
 
 // overdue returns by how long the validator is overdue in reading its next batch, over the slowest link
@@ -108,10 +119,10 @@ func (w *window) forQuestions() int { return max(w.room, w.bytes/4, 1) }
 // A new connection takes several round trips to reach its speed, which a failover cannot spare.
 func (w *window) warm(r *router, batchBytes int) {
 	padding := batchBytes / 2
-	if r.now < w.nextWarm || r.now <= r.probeUntil || w.size < float64(batchBytes) || w.room < padding {
+	if r.now < w.nextWarm || r.amiss() || w.size < float64(batchBytes) || w.room < padding {
 		return
 	}
-	w.nextWarm = r.now + lateAfter
+	w.nextWarm = r.now + lateAfter/2
 	for _, s := range r.streams {
 		if !s.record.home && !s.padded && s.canSend(r.now) {
 			s.padded = true
