@@ -13,7 +13,7 @@ func TestABatchGoesOnTheBeatOfTheLongestInterval(t *testing.T) {
 	const ms = time.Millisecond
 	a, replies := arrivals{byValidator: make([]arrival, 2)}, make([]protocol.Answers, 2)
 	var closed []time.Duration
-	for now := 40 * ms; now <= 210*ms; now += ms {
+	for now := 40 * ms; now <= 250*ms; now += ms {
 		if now%(10*ms) == 0 {
 			a.add(0, now, 10*ms)
 		}
@@ -27,7 +27,7 @@ func TestABatchGoesOnTheBeatOfTheLongestInterval(t *testing.T) {
 			closed = append(closed, now/ms)
 		}
 	}
-	if want := []time.Duration{40, 80, 120, 180, 190, 200, 210}; !slices.Equal(closed, want) {
+	if want := []time.Duration{40, 80, 120, 180, 220, 230, 240, 250}; !slices.Equal(closed, want) {
 		t.Errorf("batches went at %d ms, want %d", closed, want)
 	}
 }

@@ -58,6 +58,7 @@ type Validator struct {
 
 	// These are renewed at each tick.
 	delay  time.Duration // the longest of its streams; see [transit.delay]
+	reads  bool          // it has lately read a batch, so that delay is known
 	stream *Stream       // one that can take a batch, or nil
 	lag    time.Duration
 }
@@ -148,7 +149,7 @@ func (r *router) forget(gone *Validator) {
 // measure renews the lags, and decides whether probes are needed.
 func (r *router) measure() {
 	for _, v := range r.records {
-		v.stream, v.delay = nil, 0
+		v.stream, v.delay, v.reads = nil, 0, false
 		if r.now > r.probeUntil && !v.home {
 			v.average, v.failing = 0, v.failing && r.now < v.trustedAfter // it is out of date, and must not narrow the choice when home fails
 		}
@@ -160,11 +161,17 @@ func (r *router) measure() {
 			s.record.stream = s
 		}
 		s.record.delay = max(s.record.delay, s.transit.delay(r.now))
+		s.record.reads = s.record.reads || r.now-s.transit.readAt <= 2*lateAfter
 		troubled = troubled || s.older(r.now-lateAfter) != nil
 	}
 	troubled = troubled || slices.ContainsFunc(r.homes, func(v *Validator) bool { return v.lag > tolerance })
 	r.usual = max(r.median(func(v *Validator) time.Duration { return v.lag }), tolerance)
-	r.usualDelay = r.median(func(v *Validator) time.Duration { return v.delay })
+	r.usualDelay = r.median(func(v *Validator) time.Duration {
+		if !v.reads {
+			return Never
+		}
+		return v.delay
+	})
 	if troubled {
 		r.probeUntil = r.now + probeFor
 	}
@@ -191,8 +198,9 @@ func (r *router) amiss() bool {
 
 // clogged reports whether the way to a validator has become slow, while the ways to most are prompt.
 // No probe can show that until there is a leader, and a fault that strikes a validator has often struck the leader too.
+// One that is not heard at all may only have paused, and has until [SilentAfter].
 func (r *router) clogged(s *Stream) bool {
-	return r.usualDelay <= 2*tolerance && s.record.delay-r.usualDelay > 4*tolerance
+	return r.usualDelay <= 2*tolerance && s.record.delay-r.usualDelay > 4*tolerance && s.silence(r.now) <= lateAfter
 }
 
 // excess returns how far a stream lags beyond what is usual.

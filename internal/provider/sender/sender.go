@@ -247,7 +247,7 @@ func (d *Sender) watch(s *Stream) {
 	// Probes take only one of a validator's streams, so no lag shows that another has ceased to deliver.
 	silent := !s.inTouch(d.now)
 	switch excess := d.excess(s); {
-	case !silent && (d.window.room <= 0 || d.usual > 2*tolerance && !d.clogged(s)):
+	case !silent && (d.window.room <= 0 || !d.clogged(s) && d.usual > 2*tolerance):
 		// Our own link is full, or most validators have queues. A copy would only wait behind the rest, and double the work.
 		if excess > tolerance {
 			d.evacuate(s, Probation, silent)

@@ -13,7 +13,6 @@ type transit struct {
 	bytes     int
 	roundTrip time.Duration // the least time in which it has learnt that a batch was read, or 0
 	readAt    time.Duration // when it last learnt that
-	took      time.Duration // how long that took
 }
 
 type sentBatch struct {
@@ -31,23 +30,21 @@ func (t *transit) add(now time.Duration, end uint64, bytes int) {
 func (t *transit) arrived(now time.Duration, copies uint64) (bytes int) {
 	for ; len(t.batches) > 0 && t.batches[0].end <= copies; t.batches = t.batches[1:] {
 		bytes, t.readAt = bytes+t.batches[0].bytes, now
-		if t.took = now - t.batches[0].sent; t.roundTrip == 0 || t.took < t.roundTrip {
-			t.roundTrip = t.took
+		took := now - t.batches[0].sent
+		if t.roundTrip == 0 || took < t.roundTrip {
+			t.roundTrip = took
 		}
 	}
 	t.bytes -= bytes
 	return bytes
 }
 
-// delay returns how much longer than its quickest the validator now takes to say that it has read a batch.
-func (t *transit) delay(now time.Duration) (delay time.Duration) {
-	if now-t.readAt <= lateAfter {
-		delay = t.took
+// delay returns how much longer than its quickest the validator has taken over the oldest batch that it has yet to read.
+func (t *transit) delay(now time.Duration) time.Duration {
+	if len(t.batches) == 0 {
+		return 0
 	}
-	if len(t.batches) > 0 {
-		delay = max(delay, now-t.batches[0].sent)
-	}
-	return max(delay-t.roundTrip, 0)
+	return max(now-t.batches[0].sent-t.roundTrip, 0)
 }
 
 // overdue returns by how long the validator is overdue in reading its next batch, over the slowest link

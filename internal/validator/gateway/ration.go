@@ -31,8 +31,7 @@ const (
 
 	// maxOpenCharges bounds one provider's charged payments that have had no final answer here.
 	maxOpenCharges = 1 << 16
-	// askPatience is the longest that a payment waits to learn whether it is a copy of one that has settled.
-	// It outlasts a round of consensus. During an election the payment is better off waiting at the coordinator.
+	// askPatience is the longest that a refusal waits to learn whether its payment has settled. It outlasts a round of consensus.
 	askPatience = timing.Repeat
 )
 
@@ -86,6 +85,7 @@ type charge struct {
 	copies int // that await their answers here
 	// abandoned is when a copy last went without an answer, so that it may yet settle. It is zero if none has.
 	abandoned time.Time
+	attempted bool // see [ration.attempted]
 }
 
 func (r *ration) set(perDay float64, now time.Time) {
@@ -132,14 +132,25 @@ func (r *ration) answered(ref protocol.Ref, answer protocol.Answer, now time.Tim
 	}
 }
 
-// end gives back a charge's coins, unless the payment was confirmed. The caller holds the lock.
+// attempted notes that a payment had not settled before our copy came.
+func (r *ration) attempted(ref protocol.Ref) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if c, charged := r.open[ref]; charged {
+		c.attempted = true
+		r.open[ref] = c
+	}
+}
+
+// end gives back a charge's coins, unless a copy of ours may have had the payment confirmed. If later
+// copies were charged, one wallet could use up its provider's ration. The caller holds the lock.
 func (r *ration) end(ref protocol.Ref, answer protocol.Answer) {
-	coins := r.open[ref].coins
+	c := r.open[ref]
 	delete(r.open, ref)
-	if answer == protocol.Confirmed {
-		r.confirmed += uint64(coins)
+	if answer == protocol.Confirmed && (c.attempted || !c.abandoned.IsZero()) {
+		r.confirmed += uint64(c.coins)
 	} else {
-		r.coins.Spend(-float64(coins), time.Time{})
+		r.coins.Spend(-float64(c.coins), time.Time{})
 	}
 }
 
@@ -174,9 +185,17 @@ func (r *ration) report() uint64 {
 	return r.confirmed
 }
 
-// submitRationed submits payments that add dust. It first asks whether they have settled already, at any
-// validator, since a copy adds nothing. If copies were charged, one wallet could use up its provider's ration.
-func (g *Gateway) submitRationed(swaps []protocol.Swap, tickets []ticket) {
+// chargeDust reports whether the provider's ration allows a payment that adds dust.
+func (g *Gateway) chargeDust(t ticket, ref protocol.Ref) bool {
+	r, now := &t.submission().account.ration, time.Now()
+	if overdue := r.overdue(now, time.Duration(g.config.Cluster.Genesis.AdmissionWindowSeconds)*time.Second); overdue != nil {
+		g.config.Core.Ask(overdue, func(i int, a protocol.Answer) { r.learn(overdue[i], a) })
+	}
+	return r.take(ref, t.dust, t.value, now)
+}
+
+// refuseDust refuses payments for which the ration has no room. It first asks whether they have settled already, since a copy adds nothing.
+func (g *Gateway) refuseDust(swaps []protocol.Swap, tickets []ticket) {
 	type outcome struct {
 		index  int
 		answer protocol.Answer
@@ -198,25 +217,14 @@ gathering:
 		}
 	}
 
-	now, window := time.Now(), time.Duration(g.config.Cluster.Genesis.AdmissionWindowSeconds)*time.Second
-	kept := 0
 	for i, t := range tickets {
-		account := t.submission().account
-		if overdue := account.ration.overdue(now, window); overdue != nil {
-			g.config.Core.Ask(overdue, func(i int, a protocol.Answer) { account.ration.learn(overdue[i], a) })
-		}
-		switch answer := known[i].Get(); {
-		case answer.Final() || answer == protocol.Pruned:
+		if answer := known[i].Get(); answer.Final() || answer == protocol.Pruned {
 			t.dust = 0 // this copy was never charged
 			g.settled(t, refs[i], answer)
-		case !account.ration.take(refs[i], t.dust, t.value, now):
+		} else {
 			g.queue.Await(t.job, -int(t.price()))
-			account.Limited.Add(1)
+			t.submission().account.Limited.Add(1)
 			t.answer(api.Reason_REASON_RATE_LIMITED)
-		default:
-			swaps[kept], tickets[kept] = swaps[i], t
-			kept++
 		}
 	}
-	g.submitByAge(swaps[:kept], tickets[:kept])
 }

@@ -43,7 +43,7 @@ func (c *fakeCore) Submit(swaps []protocol.Swap, age time.Duration, reply func(i
 	defer c.mu.Unlock()
 	for i := len(swaps) - 1; i >= 0; i-- { // replies need not be in order
 		c.ages = append(c.ages, age)
-		if c.retries > 0 {
+		if c.retries > 0 || swaps[i].AddsInBulk() && !c.settled[swaps[i].Ref] {
 			retried(i, c.retries)
 		}
 		if c.tryAgain != 0 {
