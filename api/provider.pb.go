@@ -92,6 +92,9 @@ const (
 	Reason_REASON_INPUT_ABSENT Reason = 200
 	// The payment expired before it was admitted.
 	Reason_REASON_EXPIRED Reason = 201
+	// The ledger was restored from a backup, and does not have this payment. It has
+	// no effect, and never will, even if it was confirmed before the restore.
+	Reason_REASON_LOST_IN_RESTORE Reason = 202
 	// The bytes are not the canonical encoding of a payment.
 	Reason_REASON_MALFORMED Reason = 301
 	// The first byte is 0 or 2, which will never be a format of payments.
@@ -147,6 +150,7 @@ var (
 		100: "REASON_SETTLED",
 		200: "REASON_INPUT_ABSENT",
 		201: "REASON_EXPIRED",
+		202: "REASON_LOST_IN_RESTORE",
 		301: "REASON_MALFORMED",
 		302: "REASON_WRONG_VERSION",
 		303: "REASON_WRONG_NETWORK",
@@ -175,6 +179,7 @@ var (
 		"REASON_SETTLED":             100,
 		"REASON_INPUT_ABSENT":        200,
 		"REASON_EXPIRED":             201,
+		"REASON_LOST_IN_RESTORE":     202,
 		"REASON_MALFORMED":           301,
 		"REASON_WRONG_VERSION":       302,
 		"REASON_WRONG_NETWORK":       303,
@@ -1468,12 +1473,13 @@ const file_kestrel_v1_provider_proto_rawDesc = "" +
 	"\x10ANSWER_CONFIRMED\x10\x01\x12\x13\n" +
 	"\x0fANSWER_REJECTED\x10\x02\x12\x12\n" +
 	"\x0eANSWER_INVALID\x10\x03\x12\x14\n" +
-	"\x10ANSWER_TRY_AGAIN\x10\x04*\xa6\x05\n" +
+	"\x10ANSWER_TRY_AGAIN\x10\x04*\xc3\x05\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eREASON_SETTLED\x10d\x12\x18\n" +
 	"\x13REASON_INPUT_ABSENT\x10\xc8\x01\x12\x13\n" +
-	"\x0eREASON_EXPIRED\x10\xc9\x01\x12\x15\n" +
+	"\x0eREASON_EXPIRED\x10\xc9\x01\x12\x1b\n" +
+	"\x16REASON_LOST_IN_RESTORE\x10\xca\x01\x12\x15\n" +
 	"\x10REASON_MALFORMED\x10\xad\x02\x12\x19\n" +
 	"\x14REASON_WRONG_VERSION\x10\xae\x02\x12\x19\n" +
 	"\x14REASON_WRONG_NETWORK\x10\xaf\x02\x12\x15\n" +

@@ -84,7 +84,7 @@ func (c *Client) bound(ctx context.Context, offset, reach time.Duration) time.Du
 		switch expires := time.Unix(refs[i].Expiry+1, 0); r.Reason {
 		case api.Reason_REASON_UNDECIDED:
 			offset = min(offset, expires.Sub(asked))
-		case api.Reason_REASON_EXPIRED, api.Reason_REASON_TOO_OLD_TO_SAY:
+		case api.Reason_REASON_EXPIRED, api.Reason_REASON_LOST_IN_RESTORE, api.Reason_REASON_TOO_OLD_TO_SAY:
 			offset = max(offset, time.Until(expires))
 		default: // "try again" bounds nothing
 		}
@@ -113,7 +113,7 @@ func (c *Client) arbitrate(ctx context.Context, offsets []time.Duration, fallbac
 		switch r.Reason {
 		case api.Reason_REASON_UNDECIDED:
 			return candidates[i]
-		case api.Reason_REASON_EXPIRED, api.Reason_REASON_TOO_OLD_TO_SAY:
+		case api.Reason_REASON_EXPIRED, api.Reason_REASON_LOST_IN_RESTORE, api.Reason_REASON_TOO_OLD_TO_SAY:
 		default:
 			return fallback
 		}

@@ -37,6 +37,9 @@ func (s Succession) checkWork() error {
 	if other.Topology.Stamped && !m.Topology.Stamped {
 		return fmt.Errorf("version %d lacks the need for stamps", m.Version)
 	}
+	if ours, theirs := m.Topology.Restores, other.Topology.Restores; !slices.Equal(ours[:min(len(ours), len(theirs))], theirs) {
+		return fmt.Errorf("version %d is not of the ledger that the last restore built", m.Version)
+	}
 	dropped := func(shard uint16) bool { return shard >= m.NextShard && !slices.Contains(m.Topology.Shards, shard) }
 	if slices.ContainsFunc(other.Topology.Shards, dropped) || m.NextShard < other.NextShard ||
 		len(m.Topology.Coordinators) < len(other.Topology.Coordinators) || m.Topology.Goal.Number < other.Topology.Goal.Number {

@@ -40,6 +40,9 @@ func Check(options Options) (found Checked, err error) {
 		_, err := n.Cluster.CoinKeys(n.Self)
 		return found, err
 	}
+	if n.restore, err = n.Cluster.RestoreOf(n.Self); err != nil {
+		return found, err
+	}
 	config, err := n.roleConfig()
 	if err != nil {
 		return found, err

@@ -25,7 +25,7 @@ func (n *node) talkToPeers(ctx context.Context, r replicaRole) {
 	if n.Self.Role == protocol.Shard {
 		go n.agreeOnLimit(ctx, r)
 	}
-	for n.credential.Generation == 0 && sleep.For(ctx, admin.PollInterval) {
+	for n.credential.Generation == n.restore.Version && sleep.For(ctx, admin.PollInterval) {
 		if ask(r.loop, r.Report).Ready {
 			n.admin.SayFounded(ctx, n.Self)
 			return

@@ -26,6 +26,8 @@ type Topology struct {
 
 	Goal      Goal      `json:"goal"`
 	Retention Retention `json:"retention,omitzero"`
+	// Restores lists the foundings of the cluster from a backup, oldest first.
+	Restores []Restore `json:"restores,omitzero" level:"1"`
 	// Level is that of the formats which nodes may write and send. It never falls.
 	Level release.Level `json:"level,omitzero"`
 }

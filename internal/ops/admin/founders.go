@@ -18,7 +18,7 @@ import (
 	"kestrel.example/kestrel/internal/protocol"
 )
 
-// A replica of genesis is founded from a bundle, which may be unpacked any number of times. So each unpacking has a token,
+// A replica of genesis, or of a restore, is founded from a bundle, which may be unpacked any number of times. So each unpacking has a token,
 // and may found its replica only once three of the four peers have recorded that token. A peer records one token for each site, for good.
 // Any two such sets share two peers, so a second founding is refused even if one of them has lost its disk too.
 //
@@ -42,7 +42,8 @@ func (p Port) serveFounder(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	first := false
-	if p.Credential.Generation == 0 { // a replica that has moved has left its records behind
+	restore, err := p.Cluster.RestoreOf(self)
+	if err == nil && p.Credential.Generation == restore.Version && id.Generation >= restore.Version { // a replica that has moved has left its records behind
 		first, err = record(filepath.Join(filepath.Dir(p.Cluster.DataDir(self)), "founder-"+peer.Site.String()), token)
 	}
 	if err != nil {

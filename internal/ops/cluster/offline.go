@@ -75,6 +75,9 @@ func (o Offline) writeNode(bundle *Cluster, node protocol.Node, at Endpoint, cop
 	if err := credential.Save(bundle.nodeCredentialPath(node)); err != nil {
 		return err
 	}
+	if err := bundle.writeRestore(node); err != nil {
+		return err
+	}
 	switch node.Role {
 	case protocol.Validator, protocol.Checker:
 		err = pki.WriteSecret(bundle.coinKeyPath(node), o.coinKeys.Marshal())

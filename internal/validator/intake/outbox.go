@@ -29,6 +29,8 @@ var Reasons = [...]api.Reason{
 	protocol.ShardStalled: api.Reason_REASON_SHARD_STALLED,
 	protocol.ShardFull:    api.Reason_REASON_SHARD_FULL,
 	protocol.Unstamped:    api.Reason_REASON_UNAVAILABLE,
+
+	protocol.LostInRestore: api.Reason_REASON_LOST_IN_RESTORE,
 }
 
 // An Outbox holds a stream's answers until they are sent. Putting never blocks.
