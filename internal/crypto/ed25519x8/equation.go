@@ -8,7 +8,7 @@ import (
 
 const (
 	// MinEquationClaims is the number below which a [Verifier] is quicker than an [Equation].
-	MinEquationClaims = 128
+	MinEquationClaims = 48
 	// MaxEquationClaims keeps an equation's points in the second-level cache.
 	MaxEquationClaims = 2048
 
@@ -40,8 +40,8 @@ type Equation struct {
 
 	// The sum has a term for each point: -A and -R of the first claim, then those of the second, and so on.
 	rows   [maxTerms]row
-	digits [32 / Lanes][maxTerms]uint64 // of its scalar, in base 256 and with 128 added to each
-	order  [Lanes][maxTerms]uint16      // see sort
+	digits [maxWords][maxTerms]uint64 // of its scalar; see layout
+	order  [Lanes][maxTerms]uint16    // see sort
 	random [MaxEquationClaims * coefficientBytes]byte
 
 	claims    int  // counting empty lanes
@@ -107,71 +107,75 @@ func (e *Equation) Holds() bool {
 		return false
 	}
 	rand.Read(e.random[:claims*coefficientBytes])
-	e.sum(e.weigh(claims))
+	l := layoutFor(claims)
+	e.sum(l, e.weigh(l, claims))
 	return e.total.hasSmallOrder() == allLanes
 }
 
 // weigh sets the digits of all terms from the random bytes, adds the terms of the base point, and returns the number of terms.
-func (e *Equation) weigh(claims int) (terms int) {
-	// The random bytes are the digits of z as they stand, so z is their number less the 128 in each.
-	offset := order.add(wide{w0: halves, w1: halves}.negate())
+func (e *Equation) weigh(l *layout, claims int) (terms int) {
+	// The random bytes are the digits of z as they stand, so z is their number less the bias.
+	offset := order.add(wide{w0: l.bias.w0, w1: l.bias.w1}.negate())
 	var z, zk, zs wides
 	for first := 0; first < claims; first += Lanes {
 		for lane := range Lanes {
 			random := e.random[(first+lane)*coefficientBytes:]
-			low, high := binary.LittleEndian.Uint64(random), binary.LittleEndian.Uint64(random[8:])
-			z.set(lane, wide{w0: low, w1: high}.add(offset))
-			r := 2*(first+lane) + 1
-			e.digits[0][r], e.digits[1][r] = low, high
+			biased := wide{w0: binary.LittleEndian.Uint64(random), w1: binary.LittleEndian.Uint64(random[8:])}
+			z.set(lane, biased.add(offset))
+			e.setTerm(2*(first+lane)+1, biased, l.bits[:l.shortWords])
 		}
 		kept := &e.scalars[first/Lanes]
 		mulAddScalars(&zk, &z, &kept.k, zeros)
 		mulAddScalars(&zs, &z, &kept.s, &zs)
-		e.setDigits(first, &zk)
+		e.setDigits(l, first, &zk)
 	}
 	// Each lane has its own part of Σ zs. So B takes the place of A in eight more claims, whose R counts no times.
-	e.setDigits(claims, &zs)
+	e.setDigits(l, claims, &zs)
 	for a := 2 * claims; a < 2*(claims+Lanes); a += 2 {
 		e.rows[a], e.rows[a+1] = baseMultiples().rows[0][1], baseMultiples().rows[0][0]
-		e.digits[0][a+1], e.digits[1][a+1] = halves, halves
+		e.setTerm(a+1, l.bias, l.bits[:l.shortWords])
 	}
 	return 2 * (claims + Lanes)
 }
 
 // setDigits takes the scalars of eight claims' A, which must be below 2^254.
-func (e *Equation) setDigits(first int, scalars *wides) {
+func (e *Equation) setDigits(l *layout, first int, scalars *wides) {
 	for lane := range Lanes {
-		n, a := scalars.get(lane).add(wide{halves, halves, halves, halves}), 2*(first+lane)
-		e.digits[0][a], e.digits[1][a], e.digits[2][a], e.digits[3][a] = n.w0, n.w1, n.w2, n.w3
+		e.setTerm(2*(first+lane), scalars.get(lane).add(l.bias), l.bits)
+	}
+}
+
+// setTerm cuts a term's scalar into words, once the bias has been added. What a word has above its eight digits is never read.
+func (e *Equation) setTerm(term int, n wide, words []uint) {
+	for word, bits := range words {
+		e.digits[word][term] = n.w0
+		down, up := Lanes*bits, 64-Lanes*bits
+		n = wide{n.w0>>down | n.w1<<up, n.w1>>down | n.w2<<up, n.w2>>down | n.w3<<up, n.w3 >> down}
 	}
 }
 
 // sum sets every lane of e.total to the sum of the terms, by Pippenger's method. A window is
-// one place of all the scalars' digits. Each lane takes every eighth window, and then the lanes are added up.
-func (e *Equation) sum(terms int) {
-	e.total.setIdentity()
-	for word := len(e.digits) - 1; word >= 0; word-- {
+// one place of all the scalars' digits. Each lane takes every eighth window, and then the windows are added up.
+func (e *Equation) sum(l *layout, terms int) {
+	var sums [maxWords][Lanes]row
+	for word, bits := range l.bits {
 		stride := 1
-		if word >= coefficientBytes/Lanes { // no R has these digits
+		if word >= l.shortWords { // no R has these digits
 			stride = 2
 		}
-		e.addWindows(e.digits[word][:terms], stride)
-		for i := 0; i < 8*Lanes && word > 0; i++ {
-			double(&e.total)
-		}
+		e.total.setIdentity()
+		e.addWindows(e.digits[word][:terms], stride, bits)
+		saveRows(&e.total, new(rowsOf(&sums[word])))
 	}
-	var sums [Lanes]row
-	rows := rowsOf(&sums)
-	saveRows(&e.total, &rows)
 	e.total.setIdentity()
-	for lane := Lanes - 1; lane >= 0; lane-- {
-		for range 8 {
-			double(&e.total)
+	for word, bits := range slices.Backward(l.bits) {
+		for lane := Lanes - 1; lane >= 0; lane-- {
+			for range bits {
+				double(&e.total)
+			}
+			r := &sums[word][lane]
+			addRows(&e.total, &[Lanes]*row{r, r, r, r, r, r, r, r}, 0)
 		}
-		for i := range rows {
-			rows[i] = &sums[lane]
-		}
-		addRows(&e.total, &rows, 0)
 	}
 }
 
@@ -179,12 +183,13 @@ func (e *Equation) sum(terms int) {
 //
 // A lane adds up the points in order of their digits' size, the largest first. On the way it notes, for each d, the sum
 // of those whose digit is at least d. A point with digit d is in d of those sums, so together they are the window's.
-func (e *Equation) addWindows(digits []uint64, stride int) {
+func (e *Equation) addWindows(digits []uint64, stride int, bits uint) {
+	largest := 1 << (bits - 1)
 	var ends [Lanes][maxDigit + 1]uint16
 	var digit [Lanes]int // the size whose end comes next
 	for lane := range ends {
-		sort(&e.order[lane], &ends[lane], digits, stride, uint(8*lane))
-		digit[lane] = maxDigit
+		sort(&e.order[lane], &ends[lane], digits, stride, bits, bits*uint(lane))
+		digit[lane] = largest
 	}
 	e.running.setIdentity()
 	var rows [Lanes]*row
@@ -213,7 +218,7 @@ func (e *Equation) addWindows(digits []uint64, stride int) {
 	}
 	var saved [Lanes]row
 	rows = rowsOf(&saved)
-	for d := 1; d <= maxDigit; d++ {
+	for d := 1; d <= largest; d++ {
 		saveRows(&e.atLeast[d], &rows)
 		addRows(&e.total, &rows, 0)
 	}
@@ -221,23 +226,23 @@ func (e *Equation) addWindows(digits []uint64, stride int) {
 
 // sort lists one window's terms in order, from the largest digit to the smallest. An entry is twice the term's
 // number, and one more if its digit is negative. It sets each ends[d] to how many have a digit of size d or more.
-func sort(order *[maxTerms]uint16, ends *[maxDigit + 1]uint16, digits []uint64, stride int, shift uint) {
-	shift &= 63
+func sort(order *[maxTerms]uint16, ends *[maxDigit + 1]uint16, digits []uint64, stride int, bits, shift uint) {
+	shift, sign, all := shift&63, (bits-1)&7, uint8(1<<bits-1)
 	var next [256]uint16 // for each digit, first how many terms have it, and then where the next of them goes
 	for term := 0; term < len(digits); term += stride {
-		next[uint8(digits[term]>>shift)]++
+		next[uint8(digits[term]>>shift)&all]++
 	}
 	var end uint16
-	for d := maxDigit; d >= 0; d-- {
-		next[maxDigit-d], end = end, end+next[maxDigit-d]
-		if d > 0 && d < maxDigit {
-			next[maxDigit+d], end = end, end+next[maxDigit+d]
+	for zero, d := 1<<sign, 1<<sign; d >= 0; d-- {
+		next[zero-d], end = end, end+next[zero-d]
+		if d > 0 && d < zero {
+			next[zero+d], end = end, end+next[zero+d]
 		}
 		ends[d] = end
 	}
 	for term := 0; term < len(digits); term += stride {
-		digit := uint8(digits[term] >> shift)
-		order[next[digit]] = uint16(2*term) | uint16(^digit>>7)
+		digit := uint8(digits[term]>>shift) & all
+		order[next[digit]] = uint16(2*term) | uint16(digit>>sign^1)
 		next[digit]++
 	}
 }

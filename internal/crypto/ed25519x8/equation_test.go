@@ -74,27 +74,30 @@ func TestErrorsDoNotCancelInAnEquation(t *testing.T) {
 // Random coefficients seldom have digits that are all alike, all zero, or all as large as they can be.
 func TestTheSumIsRightForAnyDigits(t *testing.T) {
 	s, e := start(t), new(Equation)
-	for round := range 40 {
+	for n := range 40 * len(layouts) {
+		l, round := layouts[n/40], n%40
 		claims := s.claims(Lanes*(1+s.IntN(3)), func(s source) Claim { return s.flipped(s.unusual()) })
 		claims = slices.DeleteFunc(claims, func(c Claim) bool { e.Add([]Claim{c}); malformed := e.malformed; e.Holds(); return malformed })
 		e.Add(claims)
-		digits := []byte{0, 1, 127, 128, 129, 255}
-		for i := range e.claims * coefficientBytes {
-			e.random[i] = digits[[]int{round % len(digits), s.IntN(len(digits))}[min(round/len(digits), 1)]]
-		}
 		want := edwards25519.NewIdentityPoint()
 		for i, c := range claims {
-			z := new(big.Int)
-			for _, digit := range slices.Backward(e.random[i*coefficientBytes:][:coefficientBytes]) {
-				z = plus(z.Lsh(z, 8), big.NewInt(int64(digit)-128))
+			z, biased := new(big.Int), new(big.Int)
+			for _, bits := range slices.Backward(l.bits[:l.shortWords]) {
+				zero := int64(1) << (bits - 1)
+				digits := []int64{0, 1, zero - 1, zero, zero + 1, 2*zero - 1}
+				for range Lanes {
+					digit := digits[[]int{round % len(digits), s.IntN(len(digits))}[min(round/len(digits), 1)]]
+					z, biased = plus(z.Lsh(z, bits), big.NewInt(digit-zero)), plus(biased.Lsh(biased, bits), big.NewInt(digit))
+				}
 			}
+			slices.Reverse(biased.FillBytes(e.random[i*coefficientBytes:][:coefficientBytes]))
 			kept := &e.scalars[i/Lanes]
 			k, response := scalarOf(kept.k.get(i%Lanes).big()), scalarOf(kept.s.get(i%Lanes).big())
 			p := new(edwards25519.Point).VarTimeDoubleScalarBaseMult(k.Negate(k), must(new(edwards25519.Point).SetBytes(c.Key[:])), response)
 			p.Subtract(p, must(new(edwards25519.Point).SetBytes(c.Signature[:32])))
 			want.Add(want, p.ScalarMult(scalarOf(z), p))
 		}
-		e.sum(e.weigh(e.claims))
+		e.sum(l, e.weigh(l, e.claims))
 		e.claims = 0
 		for range 3 {
 			double(&e.total)
@@ -134,7 +137,7 @@ func TestAFlippedBitInAConstantStopsTheFirstEquation(t *testing.T) {
 // BenchmarkEquation reports the time for each signature. Every key is another.
 func BenchmarkEquation(b *testing.B) {
 	claims, e := start(b).claims(MaxEquationClaims, source.honest), new(Equation)
-	for _, size := range []int{64, 128, 256, 512, 1024, MaxEquationClaims} {
+	for _, size := range []int{32, MinEquationClaims, 64, 128, 256, 512, 1024, MaxEquationClaims} {
 		b.Run(fmt.Sprint(size), func(b *testing.B) {
 			for i := 0; i < b.N; i += size {
 				if !holds(e, claims[i%len(claims):][:size]) {

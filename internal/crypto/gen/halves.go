@@ -10,7 +10,12 @@ func (e element) halves() (low, high element) {
 	return each(func(i int) *word { return e[i].low(lowBits) }), each(func(i int) *word { return e[i].high(lowBits) })
 }
 
-func times19(w *word) *word { return w.mul32(constant(number(19))) }
+func times19(w *word) *word {
+	if w.max.BitLen() > 32 {
+		return w.shiftLeft(4).add(w).add(w.add(w))
+	}
+	return w.mul32(constant(number(19)))
+}
 
 // turned returns e times 2^51. 2^255 is 19.
 func (e element) turned() element { return element{times19(e[4]), e[0], e[1], e[2], e[3]} }
@@ -27,10 +32,11 @@ func (e element) addNarrowProduct(a func(i int) *word, b element) element {
 	return e
 }
 
-// shifted returns e times 2^lowBits, with limbs that leave room for a product to be added.
-func (e element) shifted() element {
-	over := each(func(i int) *word { return e[i].high(51 - lowBits) }).turned()
-	return each(func(i int) *word { return e[i].low(51 - lowBits).shiftLeft(lowBits).add(over[i]) })
+// join returns even + odd*2^lowBits + next*2^51. It asks for each of even's limbs when it needs it.
+func join(even func(i int) *word, odd, next element) element {
+	over := each(func(i int) *word { return next[i].add(odd[i].high(51 - lowBits)) }).turned()
+	rest := each(func(i int) *word { return odd[i].low(51 - lowBits).shiftLeft(lowBits).add(over[i]) })
+	return each(func(i int) *word { return even(i).add(rest[i]) })
 }
 
 // mulByHalves takes 75 products, by Karatsuba's method. Two upper halves weigh 2^52 together, and so count twice in the next limb.
@@ -42,14 +48,7 @@ func (e element) mulByHalves(f element) element {
 	middle := lows.add(highs).negate()
 	fLow, fHigh := f.halves()
 	middle = middle.addNarrowProduct(func(i int) *word { return low(i).add(high(i)) }, fLow.add(fHigh))
-	return each(func(i int) *word {
-		j := (i + 4) % 5
-		over := highs[j].add(highs[j]).add(middle[j].high(51 - lowBits))
-		if i == 0 {
-			over = over.shiftLeft(4).add(over).add(over.add(over))
-		}
-		return middle[i].low(51 - lowBits).shiftLeft(lowBits).add(lows[i]).add(over)
-	}).proved("product", times(e.shadow(), f.shadow()))
+	return join(func(i int) *word { return lows[i] }, middle, highs.add(highs)).proved("product", times(e.shadow(), f.shadow()))
 }
 
 // squareByHalves takes 55 products. Half 2i is the lower one of limb i.
@@ -84,8 +83,8 @@ func (e element) squareByHalves() element {
 		}
 		return sum
 	}
-	odd := each(func(i int) *word { return column(2*i + 1) }).shifted()
-	return each(func(i int) *word { return column(2 * i).add(odd[i]) }).proved("square", times(e.shadow(), e.shadow()))
+	odd := each(func(i int) *word { return column(2*i + 1) })
+	return join(func(i int) *word { return column(2 * i) }, odd, element(zeros(5))).proved("square", times(e.shadow(), e.shadow()))
 }
 
 // productByHalves returns what IFMA would: the bits of x*y above the 52nd, and the others.
