@@ -29,6 +29,7 @@ type library struct {
 
 var libraries = []library{
 	{"ed25519x8", ed25519Kernels, []*unit{ifma, avx2}},
+	{"p256x8", p256Kernels, []*unit{ifma}},
 }
 
 // on reports whether a unit has the kernel. If not, its package has a Go function whose name ends in InGo.

@@ -61,21 +61,23 @@ func ripple(limbs []*word) {
 	}
 }
 
+// foldLimbs replaces each limb after the fifth by that many times its weight modulo a prime. It returns six.
+func foldLimbs(limbs []*word, modulus *big.Int) []*word {
+	sum, high := slices.Concat(limbs[:5], zeros(1)), limbs[5:]
+	ripple(high)
+	for i, limb := range high {
+		addProduct(sum, limb, scalarConstant(new(big.Int).Mod(power(52*uint(5+i)), modulus)))
+	}
+	return sum
+}
+
 func mulAddScalars() {
 	a, b, c := loadWide(second, 0), loadWide(third, 0), loadWide(fourth, 0)
 	sum, factor := append(recut(c, 64, 52), zeros(5)...), recut(b, 64, 52)
 	for i, limb := range recut(a, 64, 52) {
 		addProduct(sum[i:], limb, factor)
 	}
-	// Each limb after the fifth is replaced by that many times its weight modulo L.
-	for range 2 {
-		high := sum[5:]
-		ripple(high)
-		sum = slices.Concat(sum[:5], zeros(1))
-		for i, limb := range high {
-			addProduct(sum, limb, scalarConstant(new(big.Int).Mod(power(52*uint(5+i)), order)))
-		}
-	}
+	sum = foldLimbs(foldLimbs(sum, order), order)
 	// What is left above bit 252 now fits in one limb. L is 2^252 + δ, so that part counts as -δ times itself.
 	ripple(sum)
 	excess, owed := sum[4].high(44).add(sum[5].shiftLeft(8)), zeros(5)

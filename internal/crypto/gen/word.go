@@ -13,7 +13,7 @@ import (
 //
 // Since nothing wraps, every word is a polynomial in the kernel's inputs and in the quotients
 // that shifts and multiplications split off. The shadow is that polynomial's value at a random point,
-// modulo both primes. Two different polynomials of degree 2 agree there with a chance of 2^-251.
+// modulo all the primes. Two different polynomials of degree 2 agree there with a chance of 2^-251.
 // So if the shadows obey an equation, the words obey it for all inputs, however rare their carries.
 type word struct {
 	min, max *big.Int
@@ -33,12 +33,13 @@ func minus(a, b *big.Int) *big.Int      { return new(big.Int).Sub(a, b) }
 func times(a, b *big.Int) *big.Int      { return new(big.Int).Mul(a, b) }
 func above(a *big.Int, n uint) *big.Int { return new(big.Int).Rsh(a, n) }
 
-// The two primes: the size of the field, and the order of the base point.
+// The primes of Ed25519: the size of its field, and the order of the base point.
 var (
 	p        = minus(power(255), number(19))
 	order, _ = new(big.Int).SetString("1000000000000000000000000000000014def9dea2f79cd65812631a5cf5d3ed", 16)
-	both     = times(p, order)
 )
+
+var primes = times(times(p, order), times(nistP, nistOrder))
 
 func require(ok bool, format string, args ...any) {
 	if !ok {
@@ -61,14 +62,14 @@ func prove(what string, got, want, modulus *big.Int) {
 
 func newWord(min, max, shadow *big.Int) *word {
 	require(min.Sign() >= 0 && max.BitLen() <= 64, "a word from %#x to %#x may wrap", min, max)
-	return &word{min: min, max: max, shadow: new(big.Int).Mod(shadow, both), register: -1}
+	return &word{min: min, max: max, shadow: new(big.Int).Mod(shadow, primes), register: -1}
 }
 
 // unknown returns a word of which only a bound is known.
 func unknown(max *big.Int) *word { return newWord(number(0), max, randomShadow()) }
 
 func randomShadow() *big.Int {
-	n, _ := rand.Int(rand.Reader, both) // the system's reader does not fail
+	n, _ := rand.Int(rand.Reader, primes) // the system's reader does not fail
 	return n
 }
 
@@ -141,6 +142,9 @@ func (a *word) addLow(x, y *word) *word {
 		_, low := productByHalves(x, y)
 		return a.add(low)
 	}
+	if y.max.Sign() == 0 {
+		return a
+	}
 	_, low := product(x, y)
 	most := ones(52)
 	if whole := times(x.max, y.max); whole.Cmp(most) <= 0 {
@@ -154,6 +158,9 @@ func (a *word) addHigh(x, y *word) *word {
 	if target == avx2 {
 		high, _ := productByHalves(x, y)
 		return a.add(high)
+	}
+	if times(x.max, y.max).BitLen() <= 52 {
+		return a
 	}
 	high, _ := product(x, y)
 	return emitInPlace(newWord(a.min, plus(a.max, above(times(x.max, y.max), 52)), plus(a.shadow, high)), "VPMADD52HUQ", y, x, a)

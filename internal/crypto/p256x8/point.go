@@ -1,0 +1,126 @@
+package p256x8
+
+import "sync"
+
+// A point is a point of the curve in each lane, whose coordinates are x/z² and y/z³.
+type point struct{ x, y, z residue }
+
+// A row is one lane of a point. Only saveRows writes one.
+type row [16]uint64
+
+// The lengths of the digits by which the key and the base point are multiplied. Each divides numberBits.
+const keyBits, baseBits = 5, 10
+
+// digits is a scalar in which a bit counts +1 if it is set, and -1 if not. However the
+// bits are grouped, each digit is then odd. So no lane ever has to add the point at infinity.
+type digits number
+
+// digitsOf returns digits that are k or -k modulo n.
+func digitsOf(k number, negate bool) (d digits) {
+	if !k.odd() {
+		k = k.plus(order)
+	}
+	// The bits of d stand for 2d - (2^260 - 1). So d is k with a one put before it, and its last bit dropped.
+	above := uint64(1)
+	for i := len(k) - 1; i >= 0; i-- {
+		d[i], above = k[i]>>1|above<<(limbBits-1), k[i]&1
+		if negate {
+			d[i] ^= limbMask
+		}
+	}
+	return d
+}
+
+// at returns the digit that begins at some bit: it is 2*index + 1, or the negative of that.
+func (d *digits) at(place, bits uint) (index uint64, negative bool) {
+	limb, shift := place/limbBits, place%limbBits
+	word := d[limb] >> shift
+	if shift+bits > limbBits {
+		word |= d[limb+1] << (limbBits - shift)
+	}
+	flip := word>>(bits-1)&1 - 1
+	return (word ^ flip) & (1<<(bits-1) - 1), flip != 0
+}
+
+// combine replaces v.sum, which is the key, with the sum of a multiple of the base point and one of the key.
+func (v *Verifier) combine(ofBase, ofKey *[Lanes]digits) {
+	v.sum.tabulate(v.multiples[:])
+	base := &baseMultiples().rows
+	var rows [Lanes]*row
+	for place := uint(numberBits - keyBits); ; place -= keyBits {
+		var negate mask
+		for lane := range rows {
+			index, negative := ofKey[lane].at(place, keyBits)
+			rows[lane], negate = &v.multiples[index][lane], negate|maskIf(negative, lane)
+		}
+		if place == numberBits-keyBits {
+			v.sum.setRows(&rows, negate)
+		} else {
+			addRows(&v.sum, &rows, negate)
+		}
+		if negate = 0; place%baseBits == 0 {
+			for lane := range rows {
+				index, negative := ofBase[lane].at(place, baseBits)
+				rows[lane], negate = &base[index], negate|maskIf(negative, lane)
+			}
+			addRows(&v.sum, &rows, negate)
+		}
+		if place == 0 {
+			return
+		}
+		for range keyBits {
+			double(&v.sum)
+		}
+	}
+}
+
+// setRows sets each lane of p to a row, or to its negative.
+func (p *point) setRows(rows *[Lanes]*row, negate mask) {
+	for lane, r := range rows {
+		y := number(r[5:])
+		if negate.has(lane) {
+			y, _ = prime.minus(y.modulo(prime))
+		}
+		p.x.set(lane, number(r[:]))
+		p.y.set(lane, y)
+		p.z.set(lane, number(r[10:]))
+	}
+}
+
+// tabulate sets row j of each lane to 2j+1 times p. It spoils p.
+func (p *point) tabulate(table [][Lanes]row) {
+	var saved [Lanes]row
+	step, twice := rowsOf(&table[0]), rowsOf(&saved)
+	saveRows(p, &step)
+	double(p)
+	saveRows(p, &twice)
+	for j := 1; j < len(table); j, step = j+1, twice {
+		addRows(p, &step, 0)
+		saveRows(p, new(rowsOf(&table[j])))
+	}
+}
+
+func rowsOf(lanes *[Lanes]row) (rows [Lanes]*row) {
+	for lane := range rows {
+		rows[lane] = &lanes[lane]
+	}
+	return rows
+}
+
+// A baseTable holds G, 3G, 5G and so on.
+type baseTable struct {
+	rows [1 << (baseBits - 1)]row
+	sum  uint32
+}
+
+var baseMultiples = sync.OnceValue(func() *baseTable {
+	table, g := new(baseTable), point{*coordinate(curve.Gx), *coordinate(curve.Gy), *one}
+	lanes := make([][Lanes]row, len(table.rows))
+	g.tabulate(lanes)
+	for j := range lanes {
+		table.rows[j] = lanes[j][0]
+		stopUnless(table.rows[j] == lanes[j][Lanes-1])
+	}
+	table.sum = table.freshSum()
+	return table
+})
