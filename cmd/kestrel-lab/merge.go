@@ -14,13 +14,13 @@ import (
 )
 
 func mergeCommand() *cobra.Command {
-	var asJSON, table bool
+	var asJSON, table, brief bool
 	var seriesPath string
 	var logs []string
 	var trouble []float64
 	cmd := &cobra.Command{
 		Use:     "merge RECORD...",
-		Short:   "Combine the records that \"bench --out\" saved into one run's figures",
+		Short:   "Combine the records that \"bench --out\" and \"host\" saved into one run's figures",
 		Example: "  kestrel-lab merge a.json b.json c.json d.json e.json --json --series run.json",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, paths []string) error {
@@ -39,7 +39,7 @@ func mergeCommand() *cobra.Command {
 					return err
 				}
 			}
-			return printSummary(cmd.OutOrStdout(), record, asJSON, false)
+			return printSummary(cmd.OutOrStdout(), record, asJSON, brief)
 		},
 	}
 	// Turn this on when a program reads the result. It is off because a person usually does. No gain was measured, and the journal has
@@ -49,6 +49,9 @@ func mergeCommand() *cobra.Command {
 	// Turn this on to find when a wait happened. It is off to keep the output short. No gain was measured, and the journal has no
 	// entry on it.
 	cmd.Flags().BoolVar(&table, "table", false, "print a table with a line for each second to standard error")
+	// This is off because it leaves figures out. Use it to see where a long wait went. It has no gain to measure. See journal/local-faults.md.
+	cmd.Flags().BoolVar(&brief, "brief", false, "print the main figures and the timelines in a few lines, as bench does")
+	cmd.MarkFlagsMutuallyExclusive("brief", "json")
 	cmd.Flags().StringSliceVar(&logs, "logs", nil, "the replicas' logs, from which to count elections and evictions, and to make the timelines")
 	cmd.Flags().Float64SliceVar(&trouble, "trouble", nil, "when a fault began and when it ended, in Unix seconds; for an outage, when the majority was lost and when it returned")
 	return cmd
@@ -70,10 +73,15 @@ func addFromOutside(record *figures.Record, logs []string, trouble []float64) er
 }
 
 func readRecords(paths []string) (merged *figures.Record, _ error) {
+	var hosts []*figures.HostRecord
 	for _, path := range paths {
 		text, err := os.ReadFile(path)
 		if err != nil {
 			return nil, err
+		}
+		if host := new(figures.HostRecord); json.Unmarshal(text, host) == nil && host.Host != "" {
+			hosts = append(hosts, host)
+			continue
 		}
 		record, err := figures.Parse(text)
 		if err == nil && merged != nil {
@@ -83,6 +91,14 @@ func readRecords(paths []string) (merged *figures.Record, _ error) {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
 		merged = record
+	}
+	if merged == nil {
+		return nil, errors.New("these are all hosts' records: add those of the generators")
+	}
+	for _, host := range hosts {
+		if err := merged.AddHost(host); err != nil {
+			return nil, err
+		}
 	}
 	return merged, nil
 }

@@ -25,6 +25,8 @@ import (
 	"kestrel.example/kestrel/internal/protocol"
 )
 
+var errNoMain = errors.New("this program cannot be run as a node: call local.Main first in main or TestMain")
+
 // Options describe a local cluster.
 type Options struct {
 	// Dir holds the cluster's files, and each node's log in logs/. If it already
@@ -72,7 +74,7 @@ type Cluster struct {
 // ready or ctx ends. After that ctx has no effect.
 func Start(ctx context.Context, options Options) (*Cluster, error) {
 	if !mainCalled {
-		return nil, errors.New("this program cannot be run as a node: call local.Main first in main or TestMain")
+		return nil, errNoMain
 	}
 	c := &Cluster{replicaThreads: options.ReplicaThreads, lives: map[protocol.Node][]*process{}}
 	err := c.setUp(options)
@@ -210,8 +212,12 @@ func (c *Cluster) Close() {
 	c.mu.Unlock()
 	if c.WAN != nil {
 		c.stopFollowing()
-		c.Kill(c.EveryNode()...)
+	}
+	c.Kill(c.EveryNode()...)
+	if c.WAN != nil {
 		c.WAN.Close()
+	}
+	if c.Admin != nil {
 		c.Admin.Close()
 	}
 	if c.linked && c.WAN != nil {

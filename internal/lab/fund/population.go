@@ -129,9 +129,13 @@ func (p *Population) CoinsOf(holder *Holder) int {
 
 // Coin returns one of the coins that a holder starts with.
 func (p *Population) Coin(holder *Holder, index int) money.Coin {
+	return p.coin(holder, holder.Key.Owner(), index)
+}
+
+func (p *Population) coin(holder *Holder, owner money.Owner, index int) money.Coin {
 	coin := money.Coin{Payment: p.salt, Index: uint16(index)}
 	binary.BigEndian.PutUint32(coin.Payment[:], holder.Number)
-	coin.Output = money.Output{KeyVersion: money.FirstKeyVersion, Owner: holder.Key.Owner(), Value: MeanValue}
+	coin.Output = money.Output{KeyVersion: money.FirstKeyVersion, Owner: owner, Value: MeanValue}
 	// Coins differ from the mean in pairs, so the total needs no adding up.
 	if index|1 < p.CoinsOf(holder) {
 		offset := uint64(binary.BigEndian.Uint32(holder.Key[:])) * uint64(index/2+1) % (MeanValue / 2)

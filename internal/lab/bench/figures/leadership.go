@@ -101,7 +101,7 @@ func (r *Record) leaderChanges() *LeaderChanges {
 		changes.Elections, changes.Evictions = int64(len(r.Leadership.Elections)), len(r.Leadership.Evictions)
 	}
 	if r.Servers != nil {
-		changes.Elections = r.Servers.Elections
+		changes.Elections = max(changes.Elections, r.Servers.Elections)
 	}
 	return changes
 }

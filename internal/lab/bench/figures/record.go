@@ -52,10 +52,11 @@ type Record struct {
 	Recovery     *Recovery       `json:"recovery,omitempty"`
 	Trouble      *Trouble        `json:"trouble,omitempty"`
 	Victims      []protocol.Node `json:"victims,omitempty"` // of the trouble
+	Faults       []Fault         `json:"faults,omitempty"`  // that hosts made
 	Leadership   *Leadership     `json:"leadership,omitempty"`
 	Events       []Event         `json:"events,omitempty"`
 	Change       *Change         `json:"change,omitempty"`
-	Resources    []Row           `json:"resources,omitempty"` // of a local cluster, by second
+	Resources    []Row           `json:"resources,omitempty"` // of the servers, by second
 }
 
 // A Phase is a stretch of one workload at one rate.
@@ -113,7 +114,7 @@ type Mark struct {
 	Label  string  `json:"label"`
 }
 
-// Servers is what the nodes of a local cluster used under the load.
+// Servers is what a cluster's nodes used under the load.
 type Servers struct {
 	CPUSeconds        map[string]float64 `json:"cpu_seconds"` // by role
 	WriteCalls        map[string]int64   `json:"write_calls"` // by role

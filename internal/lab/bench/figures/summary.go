@@ -275,15 +275,18 @@ func (r *Record) host() *Host {
 // to the second in which their payments were due.
 func (r *Record) PrintSeries(out io.Writer) {
 	columns := []string{"second", "confirmed", "try_agains", "p50_ms", "p99_ms", "max_ms"}
-	if r.Servers != nil {
-		columns = append(columns, "busiest_site_mbit")
+	addIfMeasured := func(names ...string) {
+		for _, name := range names {
+			if slices.ContainsFunc(r.Resources, func(row Row) bool { _, measured := row[name]; return measured }) {
+				columns = append(columns, name)
+			}
+		}
 	}
+	addIfMeasured("busiest_site_mbit")
 	if r.Servers != nil || r.Leadership != nil {
 		columns = append(columns, "elections", "evictions")
 	}
-	if r.Servers != nil {
-		columns = append(columns, MachineStallColumn)
-	}
+	addIfMeasured(MachineStallColumn, "most_"+SentColumn, "most_"+BusyColumn, "most_"+StealColumn, "unready")
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', tabwriter.AlignRight)
 	defer table.Flush()
 	fmt.Fprintln(table, strings.Join(columns, "\t")+"\ttime\t")

@@ -1,6 +1,8 @@
 package figures
 
 import (
+	"cmp"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -82,6 +84,13 @@ func (r *Record) failover() *Failover {
 		moments = append(moments, moment{"fault", r.Trouble.Began}, moment{"end", r.Trouble.Ended})
 		f.SoundLeadersEvicted = r.soundLeadersEvicted()
 	}
+	for _, fault := range r.Faults {
+		moments = append(moments, moment{fmt.Sprint(fault.Began, " ", fault.Name, " at ", fault.Struck), fault.Began})
+		if fault.Ended > fault.Began {
+			moments = append(moments, moment{"end", fault.Ended})
+		}
+	}
+	slices.SortStableFunc(moments, func(a, b moment) int { return cmp.Compare(a.at, b.at) })
 	moments = append(moments, moment{at: math.MaxInt64})
 	for i, m := range moments[:len(moments)-1] {
 		t := Timeline{From: m.name}
