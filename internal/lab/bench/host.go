@@ -85,7 +85,7 @@ func (r HostRun) Run(ctx context.Context, c *local.Cluster) (*figures.HostRecord
 	if err != nil {
 		return nil, err
 	}
-	record := &figures.HostRecord{Host: r.Host, Start: r.StartAt, Servers: figures.Servers{IFMA: ed25519x8.Supported()}}
+	record := &figures.HostRecord{Host: r.Host, Start: r.StartAt, Servers: figures.Servers{IFMA: ed25519x8.UsesIFMA()}}
 	var playing sync.WaitGroup
 	playing.Go(func() { record.Faults = r.play(ctx, host) })
 	r.measure(ctx, c, host.Uplink, record)

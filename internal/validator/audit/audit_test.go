@@ -176,3 +176,31 @@ func TestAnAuditAwaitsACoordinatorUntilItHasGivenItsSupply(t *testing.T) {
 		t.Error("it still awaits the supply, which has come")
 	}
 }
+
+func TestTwoAbsentSitesCostASmallAuditUnderASecond(t *testing.T) {
+	took := func(lost func(protocol.Node) bool) time.Duration {
+		r := newRig(t)
+		r.part = r.part[:protocol.HashBytes]
+		r.Latency = func(from, to protocol.Node) time.Duration {
+			if from.Site == to.Site {
+				return 100 * time.Microsecond
+			}
+			return 40 * time.Millisecond
+		}
+		r.kill(lost)
+		defer func() {
+			if r.bytesAcross > 0 {
+				t.Errorf("%d bytes went between sites", r.bytesAcross)
+			}
+		}()
+		return r.audit(caller)
+	}
+	calm := took(func(protocol.Node) bool { return false })
+	for _, absent := range []protocol.SiteSet{protocol.SetOf(1) | protocol.SetOf(2), protocol.SetOf(2) | protocol.SetOf(3), protocol.SetOf(2) | protocol.SetOf(4)} {
+		dead := took(func(n protocol.Node) bool { return absent.Has(n.Site) })
+		rebuilding := took(func(n protocol.Node) bool { return absent.Has(n.Site) && n.Role == protocol.Shard })
+		if max(dead, rebuilding) > calm+time.Second {
+			t.Errorf("it took %v in calm, %v with sites %v dead, and %v while they rebuild", calm, dead, absent, rebuilding)
+		}
+	}
+}
