@@ -177,6 +177,32 @@ func TestAnAuditAwaitsACoordinatorUntilItHasGivenItsSupply(t *testing.T) {
 	}
 }
 
+func TestASiteThatReadsSlowlyIsLeftHalfItsTimeAndRelieved(t *testing.T) {
+	r := newRig(t)
+	r.part = r.part[:protocol.HashBytes]
+	const slow, readTime = 3, 30 * time.Millisecond
+	usual, reads := r.Latency, 0
+	calm := r.audit(caller)
+
+	r = newRig(t)
+	r.part = r.part[:protocol.HashBytes]
+	r.Latency = func(from, to protocol.Node) time.Duration {
+		if from.Site == slow && to.Site == slow {
+			return readTime / 2
+		}
+		return usual(from, to)
+	}
+	r.Filter = func(_, to protocol.Node, _ []byte) bool {
+		if to == (protocol.Node{Role: protocol.Shard, Site: slow}) {
+			reads++
+		}
+		return true
+	}
+	if took := r.audit(caller); took > 2*calm || reads == 0 || time.Duration(reads)*readTime > took/2 {
+		t.Errorf("it took %v, against %v in calm, and the slow replica served %d reads", took, calm, reads)
+	}
+}
+
 func TestTwoAbsentSitesCostASmallAuditUnderASecond(t *testing.T) {
 	took := func(lost func(protocol.Node) bool) time.Duration {
 		r := newRig(t)

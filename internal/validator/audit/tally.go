@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -17,6 +18,8 @@ const (
 	viewBytesPerSecond = 100 << 20
 	// notReadyPause is the wait before asking again for a view that was not there.
 	notReadyPause = 40 * time.Millisecond
+	// longestRest bounds the pause after a read, so that a slow replica still makes progress.
+	longestRest = timing.Tick
 	// jobLease is how long a job outlives the last word from any auditor.
 	jobLease = timing.Failover
 	// maxJobs bounds the jobs for one shard. Further requests go unanswered.
@@ -28,6 +31,9 @@ const (
 type tallier struct {
 	jobs      [][]*job        // by shard
 	allowedAt []time.Duration // by shard: when the rate limit lets the next read begin
+	// freeAt is, by shard, when the replica at this site may be asked again. It gets one read at a time, and then a rest as long as
+	// that took. So the audit leaves payments half of whatever is scarcest, which may be the link, and puts no queue in their way.
+	freeAt []time.Duration
 }
 
 // A job tallies one stretch of a view, from one replica.
@@ -37,7 +43,8 @@ type job struct {
 	sum     guard.Sum      // of those two
 	auditor protocol.Node  // the last to ask, which is told as soon as the job ends
 	heardAt time.Duration  // from any auditor
-	askAt   time.Duration  // of the replica; never while a reply is being tallied, nor at the end
+	askedAt time.Duration
+	askAt   time.Duration // of the replica; never while a reply is being tallied, nor at the end
 }
 
 func (j *job) freshSum() guard.Sum { return guard.Shallow(&j.Tallied).And(guard.Shallow(&j.pieces)) }
@@ -63,7 +70,7 @@ func (a *Auditor) tallyAsked(from protocol.Node, m *protocol.TallyAsk) error {
 		return nil // this validator's map is stale, and the auditor will turn to another
 	}
 	for int(m.Shard) >= len(a.jobs) {
-		a.jobs, a.allowedAt = append(a.jobs, nil), append(a.allowedAt, 0)
+		a.jobs, a.allowedAt, a.freeAt = append(a.jobs, nil), append(a.allowedAt, 0), append(a.freeAt, 0)
 	}
 	jobs := a.jobs[m.Shard]
 	at := slices.IndexFunc(jobs, func(j *job) bool { return j.TallyAsk == *m })
@@ -84,15 +91,31 @@ func (a *Auditor) stepJobs(now time.Duration) time.Duration {
 	wake := env.Never
 	for shard := range a.jobs {
 		a.jobs[shard] = slices.DeleteFunc(a.jobs[shard], func(j *job) bool { return now-j.heardAt > jobLease })
+		slices.SortStableFunc(a.jobs[shard], func(x, y *job) int { return cmp.Compare(x.askedAt, y.askedAt) })
 		for _, j := range a.jobs[shard] {
-			if now >= j.askAt {
-				j.askAt = now + readerTimeout/2
+			if now >= a.dueAt(j) {
+				j.askedAt, j.askAt = now, now+readerTimeout/2
+				a.occupy(j, j.askAt)
 				a.send(j.Replica(), &protocol.ViewAsk{Number: j.Number, From: j.Next, To: j.To, Piece: j.NextPiece})
 			}
-			wake = min(wake, j.askAt)
+			wake = min(wake, a.dueAt(j))
 		}
 	}
 	return wake
+}
+
+func (a *Auditor) dueAt(j *job) time.Duration {
+	if j.Site != a.Self.Site {
+		return j.askAt
+	}
+	return max(j.askAt, a.freeAt[j.Shard])
+}
+
+// occupy keeps other jobs from a job's replica until a time. A read from afar occupies nothing, since it mostly waits for the round trip.
+func (a *Auditor) occupy(j *job, until time.Duration) {
+	if j.Site == a.Self.Site {
+		a.freeAt[j.Shard] = until
+	}
 }
 
 func (a *Auditor) takeView(from protocol.Node, m *protocol.View) {
@@ -105,10 +128,13 @@ func (a *Auditor) takeView(from protocol.Node, m *protocol.View) {
 		case from != j.Replica() || m.Number != j.Number || m.From != j.Next || m.Piece != j.NextPiece || m.To > j.To || j.askAt == env.Never:
 		case m.Gone:
 			j.change(func() { j.Gone, j.askAt = true, env.Never })
+			a.occupy(j, now)
 			a.report(j)
 		case m.To == m.From && m.NextPiece <= m.Piece:
 			j.askAt = now + notReadyPause
+			a.occupy(j, now)
 		default:
+			a.occupy(j, now+min(now-j.askedAt, longestRest))
 			allowedAt := &a.allowedAt[j.Shard]
 			*allowedAt = max(*allowedAt, now-notReadyPause) + time.Duration(m.Bytes())*time.Second/viewBytesPerSecond
 			a.add(j, m, *allowedAt)
