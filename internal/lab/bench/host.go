@@ -22,6 +22,9 @@ import (
 	"kestrel.example/kestrel/internal/protocol"
 )
 
+// aimTime is how long before a fault a host asks who leads. It allows for a node that does not answer.
+const aimTime = 1200 * time.Millisecond
+
 // A HostRun is one server's part in a run on separate machines. All hosts get the same times and faults.
 // They share nothing else, so their clocks must agree.
 type HostRun struct {
@@ -55,7 +58,7 @@ func ParseFaults(texts []string) (faults []PlannedFault, _ error) {
 		case start < free:
 			return nil, fmt.Errorf("%q begins too soon: list faults in order, and begin this one at %s or later", text, free)
 		default:
-			faults, free = append(faults, PlannedFault{kind, figures.Trouble{Began: start, Ended: start + length}}), start+length+inject.AimTime
+			faults, free = append(faults, PlannedFault{kind, figures.Trouble{Began: start, Ended: start + length}}), start+length+aimTime
 		}
 	}
 	return faults, nil
@@ -101,7 +104,7 @@ func (r HostRun) play(ctx context.Context, host *inject.Host) (made []figures.Fa
 		if time.Until(begin) > dialTime && sleep.Until(ctx, begin.Add(-dialTime)) {
 			host.Cluster.Reports(ctx) // so that no handshake makes this host see the leaders later than another does
 		}
-		sleep.Until(ctx, begin.Add(-inject.AimTime))
+		sleep.Until(ctx, begin.Add(-aimTime))
 		aimedAt, sentBefore := time.Now(), host.Uplink.Sent()
 		aim := host.Aim(f.Kind, host.Cluster.Leaders(ctx))
 		if !sleep.Until(ctx, begin) {

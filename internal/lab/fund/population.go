@@ -23,7 +23,7 @@ import (
 // Other sizes keep those proportions.
 const (
 	MinCoins = 10_000
-	MaxCoins = 2_000_000_000
+	MaxCoins = 8_000_000_000
 
 	// WalletCoins is how many coins each wallet starts with. Merchants hold the rest.
 	WalletCoins = 19

@@ -8,7 +8,6 @@ import (
 	"runtime"
 	"slices"
 	"strings"
-	"time"
 
 	"kestrel.example/kestrel/internal/lab/fault"
 	"kestrel.example/kestrel/internal/local/wan"
@@ -116,7 +115,7 @@ func (h *Host) Aim(kind fault.Kind, leaders []protocol.Node) Aim {
 func (h *Host) Start(ctx context.Context, f fault.Fault, a Aim, sentPerSecond float64) (end func()) {
 	switch f.Kind {
 	case fault.CutOff, fault.CutOffMachine, fault.PartialCut:
-		return h.harm(wan.Harm{Loss: 1}, func(other string) bool { return h.cuts(f.Kind, a, h.name, other) || h.cuts(f.Kind, a, other, h.name) })
+		return h.harm(wan.Harm{Loss: 1}, func(other string) bool { return h.parts(f.Kind, a, other) })
 	}
 	if !slices.Contains(a.hosts, h.name) || f.Kind == Outside {
 		return func() {}
@@ -144,6 +143,11 @@ func (h *Host) Start(ctx context.Context, f fault.Fault, a Aim, sentPerSecond fl
 		own = h.Victim(f.Kind, a.sites...)
 	}
 	return h.Injector.Start(ctx, f, own)
+}
+
+// parts reports whether a fault comes between this host and another.
+func (h *Host) parts(kind fault.Kind, a Aim, other string) bool {
+	return h.cuts(kind, a, h.name, other) || h.cuts(kind, a, other, h.name)
 }
 
 // cuts reports whether a fault cuts a host off from a server that it does not strike in the same way.
@@ -180,6 +184,3 @@ func (h *Host) harm(harm wan.Harm, to func(host string) bool) (end func()) {
 		}
 	}
 }
-
-// AimTime is how long before a fault a host asks who leads.
-const AimTime = 1200 * time.Millisecond

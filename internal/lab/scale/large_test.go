@@ -2,6 +2,7 @@ package scale
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 
@@ -13,7 +14,7 @@ import (
 // The count of frames hardly depends on the rate, so that is low.
 func BenchmarkLarge(b *testing.B) {
 	const rate = 100_000
-	for _, layout := range []protocol.Layout{{Validators: 1, Coordinators: 2, Shards: 2}, {Validators: 5, Coordinators: 15, Shards: 20}, {Validators: 35, Coordinators: 15, Shards: 30}} {
+	for _, layout := range []protocol.Layout{{Validators: 1, Coordinators: 2, Shards: 2}, {Validators: 5, Coordinators: 15, Shards: 20}, {Validators: 35, Coordinators: 15, Shards: 30}, fiveMillion, thousand} {
 		for _, placement := range cluster.Placements {
 			b.Run(fmt.Sprintf("%d-%d-%d-%s", layout.Validators, layout.Coordinators, layout.Shards, placement), func(b *testing.B) {
 				t := newTrial(b, layout, placement, settledCoinsFor(rate))
@@ -27,6 +28,12 @@ func BenchmarkLarge(b *testing.B) {
 				for name, frames := range busy.frames {
 					b.ReportMetric(float64(frames), name+"-frames/s")
 				}
+				peers := map[protocol.Node]int{}
+				for pair := range busy.pairs {
+					peers[pair[0]]++
+				}
+				b.ReportMetric(float64(len(busy.pairs)/2), "pairs")
+				b.ReportMetric(float64(slices.Max(slices.Collect(maps.Values(peers)))), "peers-of-one-node")
 				var bySite []int
 				for _, sent := range busy.bytes {
 					bySite = append(bySite, sum(sent[:]))

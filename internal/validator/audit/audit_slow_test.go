@@ -31,3 +31,20 @@ func TestDelayCostsAnAuditLittleMoreThanItLasts(t *testing.T) {
 		})
 	}
 }
+
+func TestTheAuditorOfSeventyShardsHandlesFewFrames(t *testing.T) {
+	defer func(usual protocol.Layout) { layout = usual }(layout)
+	layout = protocol.Layout{Validators: 50, Coordinators: 1, Shards: 70, PartBits: 10}
+	r, frames := newRig(t), 0
+	r.part = r.part[:protocol.HashBytes]
+	r.Filter = func(from, to protocol.Node, _ []byte) bool {
+		if (from == caller || to == caller) && from.Role == to.Role {
+			frames++
+		}
+		return true
+	}
+	took := r.audit(caller)
+	if perSecond := float64(frames) / took.Seconds(); perSecond > 15_000 || took > 2*time.Second {
+		t.Errorf("it took %v, with %.0f frames a second", took, perSecond)
+	}
+}

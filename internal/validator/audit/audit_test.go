@@ -177,7 +177,7 @@ func TestAnAuditAwaitsACoordinatorUntilItHasGivenItsSupply(t *testing.T) {
 	}
 }
 
-func TestASiteThatReadsSlowlyIsLeftHalfItsTimeAndRelieved(t *testing.T) {
+func TestASiteThatReadsSlowlyGetsOneReadAtATimeAndIsRelieved(t *testing.T) {
 	r := newRig(t)
 	r.part = r.part[:protocol.HashBytes]
 	const slow, readTime = 3, 30 * time.Millisecond
@@ -198,7 +198,7 @@ func TestASiteThatReadsSlowlyIsLeftHalfItsTimeAndRelieved(t *testing.T) {
 		}
 		return true
 	}
-	if took := r.audit(caller); took > 2*calm || reads == 0 || time.Duration(reads)*readTime > took/2 {
+	if took := r.audit(caller); took > 2*calm || reads == 0 || time.Duration(reads)*readTime > took {
 		t.Errorf("it took %v, against %v in calm, and the slow replica served %d reads", took, calm, reads)
 	}
 }

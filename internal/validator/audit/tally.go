@@ -18,8 +18,6 @@ const (
 	viewBytesPerSecond = 100 << 20
 	// notReadyPause is the wait before asking again for a view that was not there.
 	notReadyPause = 40 * time.Millisecond
-	// longestRest bounds the pause after a read, so that a slow replica still makes progress.
-	longestRest = timing.Tick
 	// jobLease is how long a job outlives the last word from any auditor.
 	jobLease = timing.Failover
 	// maxJobs bounds the jobs for one shard. Further requests go unanswered.
@@ -31,8 +29,8 @@ const (
 type tallier struct {
 	jobs      [][]*job        // by shard
 	allowedAt []time.Duration // by shard: when the rate limit lets the next read begin
-	// freeAt is, by shard, when the replica at this site may be asked again. It gets one read at a time, and then a rest as long as
-	// that took. So the audit leaves payments half of whatever is scarcest, which may be the link, and puts no queue in their way.
+	// freeAt is, by shard, when the replica at this site may be asked again. It gets one read at a time,
+	// so the audit slows down with the link between two hosts, and puts no queue on it for payments to wait in.
 	freeAt []time.Duration
 }
 
@@ -43,8 +41,8 @@ type job struct {
 	sum     guard.Sum      // of those two
 	auditor protocol.Node  // the last to ask, which is told as soon as the job ends
 	heardAt time.Duration  // from any auditor
-	askedAt time.Duration
-	askAt   time.Duration // of the replica; never while a reply is being tallied, nor at the end
+	askedAt time.Duration  // jobs take turns by this
+	askAt   time.Duration  // of the replica; never while a reply is being tallied, nor at the end
 }
 
 func (j *job) freshSum() guard.Sum { return guard.Shallow(&j.Tallied).And(guard.Shallow(&j.pieces)) }
@@ -134,7 +132,7 @@ func (a *Auditor) takeView(from protocol.Node, m *protocol.View) {
 			j.askAt = now + notReadyPause
 			a.occupy(j, now)
 		default:
-			a.occupy(j, now+min(now-j.askedAt, longestRest))
+			a.occupy(j, now)
 			allowedAt := &a.allowedAt[j.Shard]
 			*allowedAt = max(*allowedAt, now-notReadyPause) + time.Duration(m.Bytes())*time.Second/viewBytesPerSecond
 			a.add(j, m, *allowedAt)

@@ -68,7 +68,7 @@ type ServerCost struct {
 	CPUMicrosByRole   map[string]float64 `json:"server_cpu_us_by_role"`
 	WrittenBytes      float64            `json:"disk_bytes_per_payment"`
 	ShardBytesPerCoin float64            `json:"shard_bytes_per_coin"`
-	BytesBetweenSites float64            `json:"bytes_between_sites_per_payment"`
+	BytesBetweenSites float64            `json:"bytes_between_sites_per_payment"` // these two are 0 on separate machines
 	BusiestSiteBytes  float64            `json:"busiest_site_bytes_per_payment"`
 	// These two count the system calls write and writev and their kin, to sockets and files alike. They are for each second, not each payment.
 	WritesPerS       float64            `json:"server_writes_per_s"`
