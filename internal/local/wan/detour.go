@@ -45,7 +45,7 @@ func UplinkTo(peer netip.Addr) (Uplink, error) {
 // Sent returns the bytes that have left by it, or zero where the system does not say.
 func (u Uplink) Sent() int64 {
 	const sentField = 8 // after the device's name; see proc_net(5)
-	text, _ := os.ReadFile("/proc/net/dev")
+	text, _ := os.ReadFile("/proc/thread-self/net/dev")
 	for line := range strings.Lines(string(text)) {
 		name, counts, _ := strings.Cut(strings.TrimSpace(line), ":")
 		if fields := strings.Fields(counts); name == u.device && len(fields) > sentField {
