@@ -1,8 +1,8 @@
 // Package sha256x16 computes SHA-256 or its HMAC for sixteen short messages side by side,
-// one in each lane of the AVX-512 registers.
+// one in each lane of the AVX-512 registers. Without those it gives them in turn to the instructions for SHA, which spares the library's copying.
 //
 // The results are always those of crypto/sha256. That does the work itself on other
-// processors, for long messages, and when too few are waiting to be worth the lanes.
+// processors, and for long messages.
 // The time taken depends only on the messages' lengths.
 package sha256x16
 
@@ -17,7 +17,7 @@ import (
 const (
 	// Lanes is how many messages are hashed at once.
 	Lanes = 16
-	// leastLanes is the fewest messages that the lanes hash sooner than the library.
+	// leastLanes is the fewest messages that the lanes hash sooner than one at a time.
 	leastLanes = 4
 
 	blockBytes = sha256.BlockSize
@@ -42,16 +42,32 @@ type Hasher struct {
 	sums    [Lanes]*[sha256.Size]byte
 
 	library hash.Hash
-	keyed   *[2][8]word // for an HMAC: the states after its inner and its outer key
+	keyed   *[2]start // for an HMAC: the states after its inner and its outer key
 }
+
+// A start is the state before a message: in every lane, and as a hash is written.
+type start struct {
+	lanes  [8]word
+	single [sha256.Size]byte
+}
+
+func startOf(lanes [8]word) start {
+	s := start{lanes: lanes}
+	for i, w := range lanes {
+		binary.BigEndian.PutUint32(s.single[4*i:], w[0])
+	}
+	return s
+}
+
+var unkeyed = startOf(initialState)
 
 // NewHMAC returns a hasher that computes HMAC-SHA-256.
 func NewHMAC(key *[32]byte) *Hasher {
 	h := &Hasher{library: hmac.New(sha256.New, key[:])}
-	if !supported {
+	if !hasLanes && !hasSHA {
 		return h
 	}
-	h.keyed = new([2][8]word)
+	h.keyed = new([2]start)
 	for i, pad := range []byte{0x36, 0x5c} {
 		for lane := range h.lanes {
 			block := h.lanes[lane][:blockBytes]
@@ -60,9 +76,14 @@ func NewHMAC(key *[32]byte) *Hasher {
 				block[j] ^= pad
 			}
 		}
-		h.keyed[i] = initialState
-		transpose(&h.schedule, &h.lanes[0][0])
-		compress(&h.keyed[i], &h.schedule, &roundConstants, math.MaxUint16)
+		if hasLanes {
+			h.state = initialState
+			transpose(&h.schedule, &h.lanes[0][0])
+			compress(&h.state, &h.schedule, &roundConstants, math.MaxUint16)
+			h.keyed[i] = startOf(h.state)
+		} else {
+			compressSingle(&h.keyed[i].single, &unkeyed.single, &h.lanes[0][0], 1, &roundConstants)
+		}
 	}
 	return h
 }
@@ -74,7 +95,7 @@ func (h *Hasher) Buffer() []byte { return h.lanes[h.waiting][:0] }
 // The message is head and then tail, and is not kept.
 func (h *Hasher) Add(sum *[sha256.Size]byte, head, tail []byte) {
 	length, lane := len(head)+len(tail), &h.lanes[h.waiting]
-	if !supported || length > laneBytes-paddingBytes {
+	if !hasLanes && !hasSHA || length > laneBytes-paddingBytes {
 		h.hashAlone(sum, head, tail)
 		return
 	}
@@ -88,8 +109,10 @@ func (h *Hasher) Add(sum *[sha256.Size]byte, head, tail []byte) {
 
 // Flush writes the hashes of all the messages that wait.
 func (h *Hasher) Flush() {
-	if h.waiting >= leastLanes {
+	if hasLanes && h.waiting >= leastLanes {
 		h.hashInLanes()
+	} else if hasSHA {
+		h.hashInTurn()
 	} else {
 		for lane, sum := range h.sums[:h.waiting] {
 			h.hashAlone(sum, h.lanes[lane][:h.lengths[lane]], nil)
@@ -109,29 +132,58 @@ func (h *Hasher) hashAlone(sum *[sha256.Size]byte, head, tail []byte) {
 	h.library.Sum(sum[:0])
 }
 
-func (h *Hasher) hashInLanes() {
-	start, before := &initialState, 0
+// start returns the state before each message, and how many bytes have gone into it.
+func (h *Hasher) start() (_ *start, bytes int) {
 	if h.keyed != nil {
-		start, before = &h.keyed[0], blockBytes
+		return &h.keyed[0], blockBytes
 	}
+	return &unkeyed, 0
+}
+
+// pad ends a lane's message, which follows some bytes that have been hashed.
+func (h *Hasher) pad(lane, before, length int) (blocks int) {
+	blocks = (length + paddingBytes + blockBytes - 1) / blockBytes
+	padding := h.lanes[lane][length : blocks*blockBytes]
+	clear(padding)
+	padding[0] = 0x80
+	binary.BigEndian.PutUint64(padding[len(padding)-8:], 8*uint64(before+length))
+	return blocks
+}
+
+// hashInTurn takes each step for all the messages before the next, so that the processor can overlap them.
+func (h *Hasher) hashInTurn() {
+	start, before := h.start()
+	var blocks [Lanes]int
+	for lane, length := range h.lengths[:h.waiting] {
+		blocks[lane] = h.pad(lane, before, length)
+	}
+	if h.keyed != nil {
+		for lane := range h.waiting {
+			compressSingle((*[sha256.Size]byte)(h.lanes[lane][:]), &start.single, &h.lanes[lane][0], blocks[lane], &roundConstants)
+			blocks[lane] = h.pad(lane, blockBytes, sha256.Size)
+		}
+		start = &h.keyed[1]
+	}
+	for lane, sum := range h.sums[:h.waiting] {
+		compressSingle(sum, &start.single, &h.lanes[lane][0], blocks[lane], &roundConstants)
+	}
+}
+
+func (h *Hasher) hashInLanes() {
+	start, before := h.start()
 	var reaching [laneBytes / blockBytes]uint16 // for each block, the lanes that have it
 	for lane, length := range h.lengths[:h.waiting] {
-		blocks := (length + paddingBytes + blockBytes - 1) / blockBytes
-		padding := h.lanes[lane][length : blocks*blockBytes]
-		clear(padding)
-		padding[0] = 0x80
-		binary.BigEndian.PutUint64(padding[len(padding)-8:], 8*uint64(before+length))
-		for block := range blocks {
+		for block := range h.pad(lane, before, length) {
 			reaching[block] |= 1 << lane
 		}
 	}
-	h.state = *start
+	h.state = start.lanes
 	for block := 0; block < len(reaching) && reaching[block] != 0; block++ {
 		transpose(&h.schedule, &h.lanes[0][block*blockBytes])
 		compress(&h.state, &h.schedule, &roundConstants, reaching[block])
 	}
 	if h.keyed != nil {
-		*(*[8]word)(h.schedule[:8]), *(*[8]word)(h.schedule[8:]), h.state = h.state, outerPadding, h.keyed[1]
+		*(*[8]word)(h.schedule[:8]), *(*[8]word)(h.schedule[8:]), h.state = h.state, outerPadding, h.keyed[1].lanes
 		compress(&h.state, &h.schedule, &roundConstants, math.MaxUint16)
 	}
 	for lane, sum := range h.sums[:h.waiting] {

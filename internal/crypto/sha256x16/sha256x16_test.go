@@ -12,6 +12,8 @@ import (
 
 func TestTheSameWithoutTheVectorUnit(t *testing.T) { portable.Run(t, ".") }
 
+func TestTheSameWithAVX2(t *testing.T) { portable.RunWithAVX2(t, ".") }
+
 // compare hashes messages with and without a key. It uses each hasher twice, so that the lanes hold old bytes.
 func compare(t *testing.T, key [32]byte, messages [][]byte) {
 	t.Helper()
