@@ -30,7 +30,7 @@ var (
 )
 
 // Supported reports whether this processor can run a [Verifier].
-func Supported() bool { return haveKernels && cpu.X86.HasAVX2 && !turnedOff }
+func Supported() bool { return haveKernels && cpu.X86.HasAVX2 && cpu.X86.HasFMA && !turnedOff }
 
 // UsesIFMA reports whether it does so with the quicker kernels.
 func UsesIFMA() bool { return Supported() && hasIFMA }

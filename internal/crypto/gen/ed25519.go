@@ -47,7 +47,7 @@ func double() {
 	ss.sub(h).store(first, 0)
 }
 
-// A row holds Y+X, Y-X, 2dT and 2Z. Negating it exchanges the first two, and negates the third.
+// A row holds Y+X, Y-X, 2dT and 2Z. Negating it exchanges the first two, and negates the product with the third.
 func addRows(affine bool) {
 	var row rowReader
 	e, f, g, h := loadPoint()
@@ -56,8 +56,8 @@ func addRows(affine bool) {
 	z := f.mul(g)
 	x, y := e.mul(f), g.mul(h)
 	t2 := row.next()
-	t2 = chooseElement(t2.negate(), t2)
 	t := e.mul(h)
+	t = chooseElement(t.negate(), t)
 	sum, difference := y.add(x).carry(), y.sub(x).carry()
 	d := z.add(z)
 	if !affine {

@@ -84,7 +84,7 @@ func (c *columns) fold() element {
 
 func (e element) mul(f element) element {
 	if target == avx2 {
-		return e.mulByHalves(f)
+		return e.mulByFMA(f)
 	}
 	c := newColumns()
 	for i := range e {
@@ -104,7 +104,7 @@ func (e element) mul(f element) element {
 // square takes each product of two different limbs once, and doubles it.
 func (e element) square() element {
 	if target == avx2 {
-		return e.squareByHalves()
+		return e.squareByFMA()
 	}
 	c := newColumns()
 	for i := range e {

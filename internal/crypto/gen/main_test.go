@@ -25,13 +25,13 @@ func TestFalseClaimsAreNotProved(t *testing.T) {
 	beginKernel(ifma)
 	a, b := loadElement(first, 0), loadElement(second, 0)
 	for name, mistake := range map[string]func(){
-		"a sum is multiplied without a carry":          func() { a.add(b).mul(b) },
-		"a product is stored without a carry":          func() { store(first, 0, a.mul(b)[0], maxLimb) },
-		"a difference may be negative":                 func() { a[0].sub(b[0]) },
-		"a word overflows":                             func() { a[0].shiftLeft(13) },
-		"a factor has over 32 bits":                    func() { a[0].high(18).mul32(b[0].low(8)) },
-		"halves of a product are multiplied":           func() { a.mulByHalves(b).squareByHalves() },
-		"a sum of residues is squared without a carry": func() { loadResidue(first, 0).add(loadResidue(second, 0)).square() },
+		"a sum is multiplied without a carry":             func() { a.add(b).mul(b) },
+		"a product is stored without a carry":             func() { store(first, 0, a.mul(b)[0], maxLimb) },
+		"a difference may be negative":                    func() { a[0].sub(b[0]) },
+		"a word overflows":                                func() { a[0].shiftLeft(13) },
+		"a factor has over 32 bits":                       func() { a[0].high(18).mul32(b[0].low(8)) },
+		"floating point may round a product too coarsely": func() { a.mulByFMA(b.negate()) },
+		"a sum of residues is squared without a carry":    func() { loadResidue(first, 0).add(loadResidue(second, 0)).square() },
 		// Only one limb in 2^34 would show this in a test.
 		"a rare carry is dropped": func() { element{a[0].low(51), a[1], a[2], a[3], a[4]}.proved("copy", a.shadow()) },
 	} {

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"math"
 	"math/big"
 	"slices"
 )
@@ -99,8 +98,6 @@ func mulAddScalars() {
 	require(len(out) == 4 && out[3].max.BitLen() <= 62, "a scalar may reach 2^254")
 	storeWide(first, 0, out)
 }
-
-func float(f float64) *word { return constant(new(big.Int).SetUint64(math.Float64bits(f))) }
 
 // halves cuts a signed number into limbs of 32 bits, of which the last has the sign.
 func halves(words []*word) []*word {
