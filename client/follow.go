@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -109,7 +110,7 @@ func (c *Client) seekRolls() {
 			ctx, cancel := context.WithTimeout(c.ctx, firstAnswerTimeout)
 			defer cancel()
 			address := site.Validators[rand.N(len(site.Validators))]
-			conn, err := newTransport(c.config).NewClientConn(ctx, "https", address)
+			conn, err := newTransport(c.renewed()).NewClientConn(ctx, "https", address)
 			if err != nil {
 				return
 			}
@@ -217,7 +218,7 @@ func (c *Client) newerRoll(held roll.Roll, l *listing) roll.Roll {
 	if l == nil {
 		return held
 	}
-	return held.Newer(l.roll, c.config.Network, c.config.TLS.RootCAs)
+	return held.Newer(l.roll, c.config.Network, c.renewed().TLS.RootCAs)
 }
 
 // commonest adds up the answers of the validators that a roll does not shut out, and returns the list that most of them gave.
@@ -294,6 +295,8 @@ type roster struct {
 	list  *listing  // nil until the sites have agreed on one
 	roll  roll.Roll // the newest that any site has shown
 	conns map[*rosterConn]*x509.Certificate
+
+	latestTLS atomic.Pointer[tls.Config] // see [Client.FollowTLS]
 }
 
 func (r *roster) held() *listing {
@@ -371,7 +374,8 @@ func (r *roster) guard(t *http.Transport) {
 		}
 		ctx, cancel := context.WithTimeout(ctx, t.TLSHandshakeTimeout)
 		defer cancel()
-		config, conn := t.TLSClientConfig.Clone(), &rosterConn{raw, address, r}
+		config := r.tlsFor(t.TLSClientConfig)
+		conn := &rosterConn{Conn: raw, address: address, roster: r, shown: ownCertificate(config)}
 		if config.ServerName == "" {
 			config.ServerName, _, _ = net.SplitHostPort(address)
 		}
@@ -403,6 +407,9 @@ type rosterConn struct {
 	net.Conn
 	address string
 	roster  *roster
+
+	shown    []byte // our own certificate
+	outdated bool   // it is to be opened again with newer settings
 }
 
 func (c *rosterConn) Close() error {

@@ -69,10 +69,7 @@ func validatorsOnly(given *tls.Config) *tls.Config {
 
 // offerTicket adds the ticket of the caller's certificate to a handshake: see [api.Ticket].
 func offerTicket(config *tls.Config) {
-	if len(config.Certificates) == 0 || len(config.Certificates[0].Certificate) == 0 {
-		return
-	}
-	if leaf, err := x509.ParseCertificate(config.Certificates[0].Certificate[0]); err == nil {
+	if leaf, err := x509.ParseCertificate(ownCertificate(config)); err == nil {
 		config.NextProtos = []string{"h2", api.Ticket(leaf.SerialNumber.Text(16))}
 	}
 }

@@ -16,8 +16,8 @@ func bundleCommand() *cobra.Command {
 		Use:   "bundle [--host HOST]",
 		Short: "Write what a host needs to run the nodes that a change has given it",
 		Long: `Write the cluster file as it is now, the authority's certificate, and a directory for each
-node that a job awaits on the host. Print those nodes' names, one on each line. Unpack the
-bundle over the host's own cluster directory, if it has one. It replaces no node's files.
+node that a job awaits on the host. Print those nodes' names, one on each line. Move the
+bundle to the host, and give it to "kestrel unpack" there. It replaces no other node's files.
 With no --host, it writes only the two public files, which is what a provider needs.`,
 		Args: cobra.NoArgs,
 	}
@@ -69,7 +69,7 @@ func addUnitFlags(cmd *cobra.Command) *unitFlags {
 	// The units start each node, and give validators a user of their own. They are off because not every host has systemd. Ask for
 	// them if yours do. No gain was measured, as they have never been run under it. See journal/bugs/84-stolen-validator.md.
 	flags.BoolVar(&u.wanted, "systemd", false, "also write each host's systemd units, into systemd/HOST")
-	flags.StringVar(&u.dir, "install-dir", "/var/lib/kestrel", "where the units expect the cluster's files")
+	flags.StringVar(&u.dir, "install-dir", hostDir, "where the units expect the cluster's files")
 	flags.StringVar(&u.program, "install-program", "/usr/local/bin/kestrel", "where the units expect this program")
 	return u
 }

@@ -68,7 +68,7 @@ A cluster that is no trial needs --anchors. A site can change its choice with "k
 			}
 			handOut := "Give each host cluster.toml, ca.pem and its own directories in nodes/"
 			if o.hosts.file != "" {
-				handOut = "Move each directory in bundles/ to its host"
+				handOut = "Move each directory in bundles/ to its host, for `kestrel unpack`"
 			}
 			if slices.ContainsFunc(o.anchors[:], cluster.AnchorPlace.Separate) {
 				handOut += ",\n     and there make the directory for anchors, for the replicas' user alone"
@@ -135,6 +135,7 @@ func (o *initOptions) addFlags(cmd *cobra.Command) {
 	flags.Int32Var(&o.shardMemoryGiB, "shard-memory-gib", 8, "memory for each shard replica; 0 for no limit")
 	flags.Int64Var(&plan.Tunables.AuditEverySeconds, "audit-every-seconds", cluster.DefaultAuditEverySeconds, "the time between scheduled audits; -1 for only on demand")
 	flags.Var(&o.anchors, "anchors", "where replicas keep their anchors; add SITE=PLACE for a site that differs (required, but a trial's default is memory)")
+	addLifetime(cmd, &plan.AuthorityLifetime, "how long the certificate authority lasts, and so every credential")
 	o.units = addUnitFlags(cmd)
 	cmd.MarkFlagsOneRequired("dir")
 	cmd.MarkFlagsOneRequired("hosts", "site")

@@ -12,6 +12,7 @@ import (
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/ops/pki"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/health"
 )
 
 const (
@@ -52,6 +53,9 @@ func asOperatorBy(cmd *cobra.Command, signIn signIn, run func(o operator, args [
 		credential, err := signIn(c, *credentialPath, args)
 		if err != nil {
 			return err
+		}
+		if problem, due := health.AuthorityExpiry(credential.IssuerExpires, time.Now()); due && cmd.Name() != "status" && cmd.Parent().Name() != "authority" {
+			cmd.PrintErrln(problem.What, problem.Remedy)
 		}
 		nodes := admin.NewClient(c, credential)
 		defer nodes.Close()

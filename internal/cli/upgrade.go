@@ -146,10 +146,14 @@ func adviseUpgrade(u clustermap.Upgrade) string {
 	case clustermap.UpgradeDone:
 		return every + " runs this program, and there is nothing to finalise."
 	}
-	if u.Site == "" {
+	return adviseWait(u.Site, site.Lack)
+}
+
+func adviseWait(site, lack string) string {
+	if site == "" {
 		return "Wait until an excused site is back. With two sites away, a restart would stop payments."
 	}
-	return fmt.Sprintf("Wait for site %s: %s. If that site is lost, add --without %[1]s.", u.Site, site.Lack)
+	return fmt.Sprintf("Wait for site %s: %s. If that site is lost, add --without %[1]s.", site, lack)
 }
 
 // leftBehind names the nodes that have yet to restart, at a site where others have.

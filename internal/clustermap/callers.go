@@ -41,8 +41,8 @@ func (m *Map) Holder(serial string) (holder Caller, known bool) {
 // list notes an auditor's or an operator's credential. It never replaces an entry, or a thief could hide its own.
 func (m *Map) list(holder Caller) error {
 	_, _, ofANode := protocol.HolderOf(holder.Serial)
-	if ofANode || !slices.Contains([]protocol.Role{protocol.Auditor, protocol.Operator, protocol.Backup}, holder.Role) || !CallerName.MatchString(holder.Name) {
-		return errors.New("that is not the credential of an auditor, an operator or a backup")
+	if ofANode || !slices.Contains([]protocol.Role{protocol.Auditor, protocol.Operator, protocol.Backup, protocol.Monitor}, holder.Role) || !CallerName.MatchString(holder.Name) {
+		return errors.New("that is not the credential of an auditor, an operator, a backup or a monitor")
 	}
 	if listed, known := m.Holder(holder.Serial); known {
 		return fmt.Errorf("the map already lists that credential, for %s %q", listed.Role, listed.Name)

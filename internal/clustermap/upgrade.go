@@ -86,16 +86,25 @@ type SiteUpgrade struct {
 	Excused  bool             `json:"excused"`
 }
 
-// PlanUpgrade goes by the nodes' reports. A site may restart once all the others can be counted on, apart from those that are excused.
-// Three must remain. The site that leads most goes last, so that its groups are handed to the new release once.
+// PlanUpgrade is [Map.PlanRestarts] for the nodes that run another program than the target.
 func (m *Map) PlanUpgrade(target health.Program, without protocol.SiteSet, reports []health.Report) Upgrade {
-	u, status := Upgrade{Level: m.Topology.Level, Target: target}, m.Diagnose(reports)
+	u := m.PlanRestarts(without, reports, func(r health.Report) bool { return r.Program != target })
+	if u.Target = target; u.Next == UpgradeDone && target.Levels.Newest > u.Level {
+		u.Next = RaiseLevel
+	}
+	return u
+}
+
+// PlanRestarts goes by the nodes' reports. A site may restart once all the others can be counted on, apart from those that are excused.
+// Three must remain. The site that leads most goes last, so that its groups are handed to the new release once.
+func (m *Map) PlanRestarts(without protocol.SiteSet, reports []health.Report, needsOne func(health.Report) bool) Upgrade {
+	u, status := Upgrade{Level: m.Topology.Level}, m.Diagnose(reports)
 	var pending, lacking []protocol.Site
 	var sound protocol.SiteSet
 	for site := range protocol.Site(protocol.Sites) {
 		own := slices.DeleteFunc(slices.Clone(reports), func(r health.Report) bool { return r.Node.Site != site })
 		s := SiteUpgrade{Name: site.String(), Releases: health.Releases(own), Lack: status.Lack(site), Excused: without.Has(site)}
-		s.Leads = len(slices.DeleteFunc(own, func(r health.Report) bool { return !r.Leads() }))
+		s.Leads = len(slices.DeleteFunc(slices.Clone(own), func(r health.Report) bool { return !r.Leads() }))
 		if u.Sites[site] = s; s.Excused {
 			continue
 		}
@@ -107,7 +116,7 @@ func (m *Map) PlanUpgrade(target health.Program, without protocol.SiteSet, repor
 		default:
 			lacking = append(lacking, site)
 		}
-		if slices.ContainsFunc(s.Releases, func(r health.Release) bool { return r.Program != target }) {
+		if slices.ContainsFunc(own, needsOne) {
 			pending = append(pending, site)
 		}
 	}
@@ -125,8 +134,6 @@ func (m *Map) PlanUpgrade(target health.Program, without protocol.SiteSet, repor
 		u.Next, u.Site = AwaitSites, lacking[0].String()
 	case len(pending) > 0:
 		u.Next = AwaitSites
-	case target.Levels.Newest > u.Level:
-		u.Next = RaiseLevel
 	default:
 		u.Next = UpgradeDone
 	}

@@ -5,7 +5,10 @@ import (
 	"runtime"
 	"time"
 
+	"kestrel.example/kestrel/internal/base/sleep"
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/clustermap"
+	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/health"
 	"kestrel.example/kestrel/internal/validator/checker"
 	"kestrel.example/kestrel/internal/validator/verify"
@@ -43,7 +46,11 @@ func (r checkerRole) report() health.Report {
 	return health.Report{Node: r.Self, Ready: true, Clock: time.Now(), Checker: &counts}
 }
 
+// serve has the coordinators ask for the key again, since a new credential changes it. A follower would else learn of that only when it came to lead.
 func (r checkerRole) serve(ctx context.Context) error {
+	for pause := time.Duration(0); pause <= timing.Failover && sleep.For(ctx, pause); pause += timing.Repeat {
+		r.loop.do(func() { r.AnnounceKey(r.Cluster.NodesOf(protocol.Coordinator)) })
+	}
 	<-ctx.Done()
 	return nil
 }

@@ -15,10 +15,13 @@ import (
 )
 
 // Changes lists the changes that a run can make to a local cluster.
-var Changes = []string{"add-shard", "drain-shard", "add-coordinator", "add-validator", "move-replica", restart, backUp}
+var Changes = []string{"add-shard", "drain-shard", "add-coordinator", "add-validator", "move-replica", restart, rotateAuthority, backUp}
 
 // restart is the change that restarts each site in turn, as an upgrade does.
 const restart = "restart"
+
+// rotateAuthority is the change that replaces every certificate, with three rounds of restarts.
+const rotateAuthority = "rotate-authority"
 
 // changeLimit is how long a change is waited for.
 const changeLimit = 5 * time.Minute
@@ -41,6 +44,12 @@ func (s *script) makeChange(ctx context.Context, change string, at time.Time, be
 	}
 	if change == restart {
 		if s.restartSites(ctx, noteBegun) {
+			s.noteDone(change, at)
+		}
+		return
+	}
+	if change == rotateAuthority {
+		if s.rotate(ctx, noteBegun) {
 			s.noteDone(change, at)
 		}
 		return

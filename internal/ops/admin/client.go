@@ -40,7 +40,6 @@ type Client struct {
 
 	cluster     *cluster.Cluster
 	credential  *pki.Credential
-	notary      cluster.Notary
 	dial        cluster.DialFunc
 	heard       atomic.Uint32 // the sites at which some admin port has ever answered a question for the map
 	fence       fence
@@ -48,15 +47,15 @@ type Client struct {
 	later       atomic.Pointer[cluster.LaterMapError]
 
 	mu         sync.Mutex
+	shown      *pki.Credential // by the transports
 	transports map[protocol.Node]*http.Transport
 }
 
 // NewClient returns a client for an operator, or for a node.
 func NewClient(of *cluster.Cluster, credential *pki.Credential) *Client {
 	c := &Client{
-		Adopt: func(m *clustermap.Map) { of.Adopt(m) }, cluster: of, credential: credential,
-		notary: cluster.Notary{Network: of.Genesis.Network, Trust: credential.Trust},
-		dial:   of.DirectDialer(), transports: map[protocol.Node]*http.Transport{}, connections: 2,
+		Adopt: func(m *clustermap.Map) { of.Adopt(m) }, cluster: of, credential: credential, shown: credential,
+		dial: of.DirectDialer(), transports: map[protocol.Node]*http.Transport{}, connections: 2,
 	}
 	if self, err := credential.Node(); err == nil {
 		c.dial = of.Dialer(self)
@@ -64,9 +63,20 @@ func NewClient(of *cluster.Cluster, credential *pki.Credential) *Client {
 	return c
 }
 
+func (c *Client) notary() cluster.Notary {
+	return cluster.Notary{Network: c.cluster.Genesis.Network, Trust: c.credential.Latest().Trust}
+}
+
 func (c *Client) transport(n protocol.Node) *http.Transport {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if latest := c.credential.Latest(); latest != c.shown {
+		for _, transport := range c.transports {
+			transport.CloseIdleConnections()
+		}
+		clear(c.transports)
+		c.shown = latest
+	}
 	if c.transports[n] == nil {
 		c.transports[n] = &http.Transport{
 			DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
@@ -74,7 +84,7 @@ func (c *Client) transport(n protocol.Node) *http.Transport {
 				defer cancel()
 				return c.dial(ctx, network, address)
 			},
-			TLSClientConfig:     c.credential.ClientConfigFor(n),
+			TLSClientConfig:     c.shown.ClientConfigFor(n),
 			TLSHandshakeTimeout: RequestTimeout,
 			IdleConnTimeout:     idleTimeout,
 			MaxConnsPerHost:     c.connections,

@@ -63,7 +63,7 @@ func (c *Client) sift(seen Copies, own *clustermap.Map, named []uint64) Copies {
 	sifted := Copies{Holders: seen.Holders}
 	for _, m := range seen.Maps {
 		strangeTo := func(judge *clustermap.Map) bool {
-			return c.notary.SignedAt(m, judge, m.Signatures...).Len() < protocol.Majority
+			return c.notary().SignedAt(m, judge, m.Signatures...).Len() < protocol.Majority
 		}
 		// The reader's own copy can say nothing of the signers of an earlier epoch.
 		strange := slices.ContainsFunc(borneOut, strangeTo) || m.Epoch() >= own.Epoch() && strangeTo(own)
@@ -104,7 +104,7 @@ func (c *Client) addCopies(ctx context.Context, of *clustermap.Map, copies *Copi
 			body, _, err := c.do(ctx, call{node: node, at: at, path: path})
 			m := of
 			if err == nil && len(body) > 0 {
-				m, err = c.notary.DecodeCopy(body, nil)
+				m, err = c.notary().DecodeCopy(body, nil)
 			}
 			if err != nil {
 				return

@@ -182,9 +182,10 @@ func (k *Keeper) gather(ctx context.Context, m *clustermap.Map, withReports bool
 	return facts
 }
 
-// trim leaves out the validators' counters, which no command needs, and any report that is still too long.
+// trim leaves out the validators' counters and the lists of callers, which no command needs, and any report that is still too long.
 func trim(reports []health.Report, eachBytes int) (kept []health.Report) {
 	for _, r := range reports {
+		r.Certificates = nil
 		if v := r.Validator; v != nil {
 			if r.Validator = nil; v.Checker != "" {
 				r.Validator = &health.Validator{Checker: v.Checker}
@@ -224,7 +225,7 @@ func (k *Keeper) certify(ctx context.Context) {
 	var sites protocol.SiteSet
 	for range protocol.Sites {
 		signature := <-answers
-		if at := c.notary.SignedAt(m, held, signature); at&^sites != 0 {
+		if at := c.notary().SignedAt(m, held, signature); at&^sites != 0 {
 			sites, signed.Signatures = sites|at, append(signed.Signatures, signature)
 		}
 		if sites.Len() == protocol.Majority {
@@ -250,7 +251,7 @@ func (k *Keeper) serveSignature(w http.ResponseWriter, r *http.Request) {
 				http.Error(w, err.Error(), http.StatusServiceUnavailable)
 				return
 			}
-			signature, err := k.Client.notary.Sign(k.Client.credential, m.HashOf(version))
+			signature, err := k.Client.notary().Sign(k.Client.credential, m.HashOf(version))
 			if !k.Client.fence.sign(version) {
 				http.Error(w, "the map is being founded again", http.StatusServiceUnavailable)
 				return

@@ -247,7 +247,7 @@ func signedText(statement []byte) []byte { return append([]byte("kestrel backup\
 func sign(credential *pki.Credential, ledger Sum, name string, body any) ([]byte, error) {
 	s := signed{Statement: encode(statement{format, ledger, name, encode(body)})}
 	var err error
-	s.Certificate, s.Signature, err = credential.Sign(signedText(s.Statement))
+	s.Certificate, s.Signature, err = credential.Latest().Sign(signedText(s.Statement))
 	return encode(s), err
 }
 
@@ -260,7 +260,7 @@ func unsign(trust pki.Trust, ledger Sum, name string, text []byte, body any) err
 	if json.Unmarshal(text, &s) != nil || json.Unmarshal(s.Statement, &said) != nil {
 		return &Damage{name, "it cannot be parsed"}
 	}
-	switch signer, err := trust.Signer(signedText(s.Statement), s.Certificate, s.Signature); {
+	switch signer, err := trust.WithRetired().Signer(signedText(s.Statement), s.Certificate, s.Signature); {
 	case err != nil || signer.Role != protocol.Backup:
 		return &Damage{name, "it is not signed by a backup of this cluster"}
 	case said.Format != format:

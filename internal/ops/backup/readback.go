@@ -83,7 +83,9 @@ func (s *shipper) checkNewest(ctx context.Context, newest Record) error {
 	for _, ref := range newest.Setup.refs() {
 		err = errors.Join(err, s.reader.checkObject(ctx, ref, s.pace))
 	}
-	for record, recordErr := range s.reader.records(ctx, newest.Base.Number, newest.Number) {
+	reader := s.reader
+	reader.Trust = s.Credential.Latest().Trust
+	for record, recordErr := range reader.records(ctx, newest.Base.Number, newest.Number) {
 		err = errors.Join(err, recordErr)
 		for i := 0; i < len(record.Runs) && err == nil; i++ {
 			err = s.reader.checkObject(ctx, record.Runs[i].Object, s.pace)

@@ -148,7 +148,7 @@ func (s *shipper) resume(ctx context.Context) error {
 // adoptStoredMap finds nodes that have moved since the cluster file was written. Without it, the file is all there is.
 func (s *shipper) adoptStoredMap(ctx context.Context, ref Ref) {
 	if text, err := s.reader.object(ctx, ref); err == nil {
-		if m, err := (cluster.Notary{Network: s.Cluster.Genesis.Network, Trust: s.Credential.Trust}).DecodeCopy(text, nil); err == nil {
+		if m, err := (cluster.Notary{Network: s.Cluster.Genesis.Network, Trust: s.Credential.WithRetired()}).DecodeCopy(text, nil); err == nil {
 			s.Cluster.Adopt(m)
 		}
 	}

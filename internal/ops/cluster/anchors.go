@@ -90,10 +90,6 @@ func readPlace(path string) (AnchorPlace, error) {
 
 // BundleAnchorPlace puts the first choice for a node into its bundle. Only a replica has an anchor, and a node that has run keeps its choice.
 func (c *Cluster) BundleAnchorPlace(node protocol.Node, place AnchorPlace) error {
-	exists := func(path string) bool {
-		_, err := os.Stat(path)
-		return err == nil
-	}
 	unused := exists(c.nodeFile(node, bundleMapName)) && !exists(c.DataDir(node)) || exists(filepath.Join(c.DataDir(node), FoundingMarker))
 	if !node.Role.HasLog() || !unused {
 		return nil

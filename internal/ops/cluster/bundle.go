@@ -73,6 +73,12 @@ func (c *Cluster) WriteBundle(host, dir, offline string) (*Cluster, []protocol.N
 	return bundle, nodes, nil
 }
 
+// WriteClusterFile writes ca.pem and a cluster file into dir, with the nodes that the map has now.
+func (c *Cluster) WriteClusterFile(dir string) error {
+	_, err := c.startBundle(dir)
+	return err
+}
+
 // startBundle writes the public files into dir, with the nodes that the map has now.
 func (c *Cluster) startBundle(dir string) (*Cluster, error) {
 	m := c.Map()
@@ -163,7 +169,7 @@ func NodeDir(node protocol.Node, generation uint64) string {
 // CheckHolder returns an error unless [Cluster.Issue] takes a role and a name.
 func CheckHolder(role protocol.Role, name string) error {
 	if role.IsNode() {
-		return fmt.Errorf("a %s is a node, and gets its credential in its host's bundle: use provider, auditor or operator, or else backup", role)
+		return fmt.Errorf("a %s is a node, and gets its credential in its host's bundle: use provider, auditor or operator, or else backup or monitor", role)
 	}
 	if !clustermap.CallerName.MatchString(name) {
 		return fmt.Errorf("%q is not a name: use up to 63 lower-case letters, digits and hyphens", name)

@@ -45,8 +45,13 @@ type Cluster struct {
 
 	path        string
 	newest      atomic.Pointer[clustermap.Map]
+	saved       atomic.Pointer[clustermap.Map]
+	uses        pki.Uses
 	generations map[protocol.Node]uint64 // see RunAs
 }
+
+// Uses returns the record of callers that all the ports of this process share.
+func (c *Cluster) Uses() *pki.Uses { return &c.uses }
 
 // Layout returns the shape that the cluster had at genesis, with the validators and checkers of the file.
 func (c *Cluster) Layout() protocol.Layout {

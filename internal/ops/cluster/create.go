@@ -44,6 +44,7 @@ type Plan struct {
 	Leaders                Leaders
 	Tunables               Tunables
 	Shaper                 string
+	AuthorityLifetime      time.Duration
 
 	// The rest goes into the first version of the map.
 	ProviderLimit   int   // of the provider [DefaultName], in payments a second at each validator; 0: none
@@ -86,7 +87,7 @@ func Create(dir string, plan Plan) (*Cluster, error) {
 		return nil, err
 	}
 	c.path = filepath.Join(dir, FileName)
-	if err := c.writeSecrets(plan.firstMap(c), coinKeys, trialKeys); err != nil {
+	if err := c.writeSecrets(plan.firstMap(c), coinKeys, trialKeys, plan.AuthorityLifetime); err != nil {
 		return nil, err
 	}
 	return c, c.Save()
@@ -107,7 +108,7 @@ func (o Offline) StartWith(c *Cluster, minted uint64) error {
 	}
 	c.Genesis.Minted = minted
 	c.newest.Store(nil)
-	if err := c.writeSecrets(Plan{}.firstMap(c), o.coinKeys, nil); err != nil {
+	if err := c.writeSecrets(Plan{}.firstMap(c), o.coinKeys, nil, time.Until(o.authority.Expires())); err != nil {
 		return err
 	}
 	return c.Save()
@@ -186,8 +187,8 @@ func (p Plan) genesis(coinKeys *coinkey.Keys) (Genesis, error) {
 	return g, err
 }
 
-func (c *Cluster) writeSecrets(first *clustermap.Map, coinKeys *coinkey.Keys, trialKeys []money.PrivateKey) error {
-	authority, err := pki.NewAuthority(c.Genesis.authorityName())
+func (c *Cluster) writeSecrets(first *clustermap.Map, coinKeys *coinkey.Keys, trialKeys []money.PrivateKey, lifetime time.Duration) error {
+	authority, err := pki.NewAuthorityFor(c.Genesis.authorityName(), cmp.Or(lifetime, pki.DefaultLifetime))
 	if err != nil {
 		return err
 	}

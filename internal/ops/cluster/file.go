@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"text/template"
 
 	"github.com/pelletier/go-toml/v2"
@@ -103,7 +104,7 @@ func position(err *toml.DecodeError) string {
 	return fmt.Sprintf("line %d: %s", line, strings.Join(err.Key(), "."))
 }
 
-// ReplaceFile writes a file durably, so that a reader sees all of it or none.
+// ReplaceFile writes a file durably, so that a reader sees all of it or none. Root gives a secret to the owner of its directory.
 func ReplaceFile(path string, content []byte, mode os.FileMode) error {
 	file, err := os.CreateTemp(filepath.Dir(path), ".new-*")
 	if err != nil {
@@ -111,13 +112,22 @@ func ReplaceFile(path string, content []byte, mode os.FileMode) error {
 	}
 	defer os.Remove(file.Name())
 	_, err = file.Write(content)
+	if dir, unknown := os.Stat(filepath.Dir(path)); unknown == nil && mode == 0o600 && os.Geteuid() == 0 {
+		if owner := dir.Sys().(*syscall.Stat_t); owner.Uid != 0 {
+			err = errors.Join(err, file.Chown(int(owner.Uid), int(owner.Gid)))
+		}
+	}
 	if err := errors.Join(err, file.Chmod(mode), file.Sync(), file.Close()); err != nil {
 		return err
 	}
 	if err := os.Rename(file.Name(), path); err != nil {
 		return err
 	}
-	dir, err := os.Open(filepath.Dir(path))
+	return syncDir(filepath.Dir(path))
+}
+
+func syncDir(path string) error {
+	dir, err := os.Open(path)
 	if err != nil {
 		return err
 	}

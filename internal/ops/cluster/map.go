@@ -112,8 +112,12 @@ func (c *Cluster) ReadMap(node protocol.Node) (*clustermap.Map, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", c.mapPath(node), err)
 	}
+	c.saved.Store(m)
 	return m, nil
 }
+
+// SavedMap returns the copy that c has last read from a node's directory or written there, or nil.
+func (c *Cluster) SavedMap() *clustermap.Map { return c.saved.Load() }
 
 // readCopy returns the copy in a node's directory. It reads the bundle's copy first, since a running node removes that once it has saved its own.
 func readCopy(dir string) ([]byte, error) {
@@ -130,6 +134,7 @@ func (c *Cluster) WriteMap(node protocol.Node, m *clustermap.Map) error {
 	if err := ReplaceFile(c.mapPath(node), EncodeCopy(m), 0o600); err != nil {
 		return err
 	}
+	c.saved.Store(m)
 	_ = os.Remove(c.nodeFile(node, bundleMapName)) // if there is one, a node that loses its own copy should not go back to it
 	return nil
 }

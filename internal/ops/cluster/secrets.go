@@ -1,7 +1,9 @@
 package cluster
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 
 	"kestrel.example/kestrel/internal/ops/coinkey"
@@ -30,11 +32,14 @@ func (c *Cluster) Path() string { return c.path }
 func (c *Cluster) Dir() string { return filepath.Dir(c.path) }
 
 // CAPath returns the path of the authority's public certificate.
-func (c *Cluster) CAPath() string { return filepath.Join(c.Dir(), "ca.pem") }
+func (c *Cluster) CAPath() string { return filepath.Join(c.Dir(), trustName) }
 
 const (
-	authorityName = "authority.pem"
-	coinKeyName   = "coin.key"
+	authorityName  = "authority.pem"
+	coinKeyName    = "coin.key"
+	tagKeyName     = "tag.key"
+	credentialName = "credential.pem"
+	trustName      = "ca.pem"
 )
 
 // OfflineDir returns where [Create] leaves the keys that no running node needs.
@@ -65,18 +70,20 @@ func (c *Cluster) IssuerWalletPath() string {
 func (c *Cluster) DataDir(node protocol.Node) string { return c.nodeFile(node, "data") }
 
 func (c *Cluster) nodeCredentialPath(node protocol.Node) string {
-	return c.nodeFile(node, "credential.pem")
+	return c.nodeFile(node, credentialName)
 }
 
 func (c *Cluster) coinKeyPath(node protocol.Node) string { return c.nodeFile(node, coinKeyName) }
 
-func (c *Cluster) tagKeyPath(node protocol.Node) string { return c.nodeFile(node, "tag.key") }
+func (c *Cluster) tagKeyPath(node protocol.Node) string { return c.nodeFile(node, tagKeyName) }
 
 // NodeCredential reads a node's own credential.
 func (c *Cluster) NodeCredential(node protocol.Node) (*pki.Credential, error) {
 	path := c.nodeCredentialPath(node)
 	credential, err := pki.LoadCredential(path, c.CAPath())
-	if err != nil {
+	if errors.Is(err, pki.ErrExpired) || errors.Is(err, fs.ErrPermission) {
+		return nil, err
+	} else if err != nil {
 		return nil, fmt.Errorf("%w: check the node's name, and that this host has its bundle", err)
 	}
 	if holder, err := credential.Node(); err != nil || holder != node {

@@ -18,17 +18,45 @@ import (
 )
 
 const (
-	lifetime = 10 * 365 * 24 * time.Hour
-	// backdating keeps a new certificate valid at a site whose clock is behind.
+	// DefaultLifetime is how long an authority lasts, and so the certificates that it issues.
+	DefaultLifetime = 10 * 365 * 24 * time.Hour
+	// UnusedSerial is one that no certificate has.
+	UnusedSerial = "1"
+	// serialBytes is the random part of a caller's serial.
+	serialBytes = 14
+	// backdating keeps a new authority valid at a site whose clock is behind.
 	backdating = 30 * 24 * time.Hour
 )
 
 // An Authority signs a cluster's certificates. No node needs it.
-type Authority struct{ pair tls.Certificate }
+//
+// Those have its own dates, so none outlives it, and none depends on the clock of the machine that issued it.
+type Authority struct {
+	pair  tls.Certificate
+	until time.Time // when the certificates that it issues expire
+}
 
 // NewAuthority makes an authority with a fresh key. The label is only for people to read.
-func NewAuthority(label string) (*Authority, error) {
+func NewAuthority(label string) (*Authority, error) { return NewAuthorityFor(label, DefaultLifetime) }
+
+// NewAuthorityFor is [NewAuthority] with another lifetime.
+func NewAuthorityFor(label string, lifetime time.Duration) (*Authority, error) {
+	return newAuthority(label, time.Now().Add(-backdating), lifetime)
+}
+
+// Successor makes an authority to follow those of a trust. It has their name, which names the genesis, and begins later than they do.
+func (t Trust) Successor(lifetime time.Duration) (*Authority, error) {
+	from := slices.MaxFunc([]time.Time{time.Now().Add(-backdating), t.newest().NotBefore.Add(time.Second)}, time.Time.Compare)
+	if from.After(time.Now()) {
+		return nil, fmt.Errorf("this machine's clock says %s, which is before the present authority was made: set it", time.Now().Format(time.RFC3339))
+	}
+	return newAuthority(t.Label(), from, lifetime)
+}
+
+func newAuthority(label string, from time.Time, lifetime time.Duration) (*Authority, error) {
 	pair, err := newPair(&x509.Certificate{
+		NotBefore:             from,
+		NotAfter:              time.Now().Add(lifetime),
 		Subject:               pkix.Name{CommonName: label},
 		KeyUsage:              x509.KeyUsageCertSign,
 		BasicConstraintsValid: true,
@@ -38,7 +66,7 @@ func NewAuthority(label string) (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Authority{pair}, nil
+	return &Authority{pair, pair.Leaf.NotAfter}, nil
 }
 
 // LoadAuthority reads what [Authority.Save] wrote.
@@ -50,14 +78,28 @@ func LoadAuthority(path string) (*Authority, error) {
 	if !pair.Leaf.IsCA {
 		return nil, fmt.Errorf("%s is an ordinary credential: use the authority's file that `kestrel init` wrote", path)
 	}
-	return &Authority{pair}, nil
+	return &Authority{pair, pair.Leaf.NotAfter}, nil
 }
 
 // Save writes the authority's certificate and key to a new secret file.
 func (a *Authority) Save(path string) error { return savePair(path, a.pair) }
 
 // CertificatePEM returns the public certificate against which all others are checked.
-func (a *Authority) CertificatePEM() []byte { return certificatePEM(a.pair) }
+func (a *Authority) CertificatePEM() []byte { return a.Trust().PEM() }
+
+// Trust returns the trust of this authority alone.
+func (a *Authority) Trust() Trust { return newTrust([]*x509.Certificate{a.pair.Leaf}, nil) }
+
+// ID tells the authority from the cluster's others.
+func (a *Authority) ID() AuthorityID { return idOf(a.pair.Leaf.SubjectKeyId) }
+
+// Expires returns when the certificates that it issues do.
+func (a *Authority) Expires() time.Time { return a.until }
+
+// IssuingFor returns the same authority, whose certificates last no longer than some time from now.
+func (a *Authority) IssuingFor(lifetime time.Duration) *Authority {
+	return &Authority{a.pair, slices.MinFunc([]time.Time{a.until, time.Now().Add(lifetime).UTC().Truncate(time.Second)}, time.Time.Compare)}
+}
 
 // Issue makes a credential with a fresh key. Only a node's can serve, and then
 // under the node's name and under hosts.
@@ -71,14 +113,20 @@ func (a *Authority) IssueNode(node protocol.Node, generation uint64, host string
 }
 
 func (a *Authority) issue(role protocol.Role, name string, generation uint64, hosts []string) (*Credential, error) {
+	random := make([]byte, serialBytes)
+	rand.Read(random)
+	serial := fmt.Sprintf("%s%x", a.ID().serialPrefix(), random)
 	template := &x509.Certificate{
+		NotBefore:   a.pair.Leaf.NotBefore,
+		NotAfter:    a.until,
 		Subject:     pkix.Name{OrganizationalUnit: []string{role.String()}, CommonName: name},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
 	if node, err := protocol.ParseNode(name); err == nil && node.Role == role {
-		template.SerialNumber, _ = new(big.Int).SetString(node.Serial(generation), 16)
+		serial = node.Serial(generation)
 	}
+	template.SerialNumber, _ = new(big.Int).SetString(serial, 16)
 	if generation > 0 {
 		template.Subject.SerialNumber = fmt.Sprint(generation)
 	}
@@ -97,11 +145,7 @@ func (a *Authority) issue(role protocol.Role, name string, generation uint64, ho
 	if err != nil {
 		return nil, fmt.Errorf("issuing a certificate to %s: %w", name, err)
 	}
-	trust, err := newTrust(a.CertificatePEM())
-	if err != nil {
-		return nil, err
-	}
-	return newCredential(pair, trust)
+	return newCredential(pair, a.Trust())
 }
 
 // newPair makes a key and a certificate for it, which signs itself if signer is nil.
@@ -113,7 +157,6 @@ func newPair(template *x509.Certificate, signer *tls.Certificate) (tls.Certifica
 	if signer == nil {
 		signer = &tls.Certificate{Leaf: template, PrivateKey: key}
 	}
-	template.NotBefore, template.NotAfter = time.Now().Add(-backdating), time.Now().Add(lifetime)
 	der, err := x509.CreateCertificate(rand.Reader, template, signer.Leaf, key.Public(), signer.PrivateKey)
 	if err != nil {
 		return tls.Certificate{}, err
@@ -122,16 +165,21 @@ func newPair(template *x509.Certificate, signer *tls.Certificate) (tls.Certifica
 	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key, Leaf: leaf}, err
 }
 
-func certificatePEM(pair tls.Certificate) []byte {
-	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: pair.Leaf.Raw})
+func certificatePEM(certificate *x509.Certificate) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Raw})
+}
+
+func pairPEM(pair tls.Certificate) ([]byte, error) {
+	key, err := keyPEM(pair.PrivateKey)
+	return slices.Concat(certificatePEM(pair.Leaf), key), err
 }
 
 func savePair(path string, pair tls.Certificate) error {
-	key, err := keyPEM(pair.PrivateKey)
+	text, err := pairPEM(pair)
 	if err != nil {
 		return err
 	}
-	return WriteSecret(path, slices.Concat(certificatePEM(pair), key))
+	return WriteSecret(path, text)
 }
 
 func loadPair(path string) (tls.Certificate, error) {

@@ -30,13 +30,19 @@ func WriteSecret(path string, secret []byte) error {
 // ReadSecret reads a file, unless others than its owner could have done so too.
 func ReadSecret(path string) ([]byte, error) {
 	info, err := os.Stat(path)
-	if err != nil {
+	var secret []byte
+	if err == nil {
+		secret, err = os.ReadFile(path)
+	}
+	if errors.Is(err, os.ErrPermission) {
+		return nil, fmt.Errorf("%w: run this as the file's owner, or give its directory to this user with chown -R", err)
+	} else if err != nil {
 		return nil, fmt.Errorf("%w: copy this secret from where it was made", err)
 	}
 	if mode := info.Mode().Perm(); mode&0o077 != 0 {
 		return nil, fmt.Errorf("%s is a secret that other users can reach (mode %04o): run chmod 600 %[1]s", path, mode)
 	}
-	return os.ReadFile(path)
+	return secret, nil
 }
 
 // WriteSigningKey saves an Ed25519 key as a secret, in the form that

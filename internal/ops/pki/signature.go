@@ -6,32 +6,9 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/x509"
-	"errors"
-	"fmt"
-	"os"
 
 	"kestrel.example/kestrel/internal/provider/roll"
 )
-
-// A Trust is the public half of a cluster's authority.
-type Trust struct{ roots *x509.CertPool }
-
-// LoadTrust reads the authority's certificate.
-func LoadTrust(path string) (Trust, error) {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return Trust{}, fmt.Errorf("%w: copy the authority's certificate from where `kestrel init` wrote it", err)
-	}
-	return newTrust(text)
-}
-
-func newTrust(authorityPEM []byte) (Trust, error) {
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(authorityPEM) {
-		return Trust{}, errors.New("the authority's file holds no certificate")
-	}
-	return Trust{roots}, nil
-}
 
 // Sign returns the holder's certificate, and its signature of a text. The text must begin by
 // naming its purpose, so that it cannot be taken for anything that TLS has the same key sign.

@@ -61,11 +61,13 @@ func (k *Keyring) Ask(now time.Duration, send func(protocol.Node, protocol.Messa
 	}
 }
 
-// Take takes a checker's answer.
+// Take takes a checker's answer. Any other key from it says that it has restarted, perhaps with a renewed credential, so it is asked again.
 func (k *Keyring) Take(from protocol.Node, m *protocol.Key) {
 	if at, known := k.byName[from]; known && k.slots[at].nonce == m.Nonce {
 		s := &k.slots[at]
 		s.sealer, s.wanted, s.asked = (*Key)(&m.Secret).NewSealer(), false, 0
+	} else if known {
+		k.slots[at].wanted, k.wanted = true, true
 	}
 }
 

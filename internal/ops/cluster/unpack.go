@@ -1,0 +1,210 @@
+package cluster
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"kestrel.example/kestrel/internal/ops/pki"
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+// bundleNames is all that a bundle may hold, in the order in which it is removed. Without the first it is no bundle.
+var bundleNames = []string{trustName, FileName, checkersName, "nodes", "systemd"}
+
+// bundledNodeFiles is all that it may hold for a node, in the order in which that is installed. The last shows that the rest is there.
+var bundledNodeFiles = []string{coinKeyName, tagKeyName, mapName, bundleMapName, bundlePlaceName, "data/" + FoundingMarker, credentialName}
+
+// An Unpacking is a bundle that has been found to fit a host's cluster directory.
+type Unpacking struct {
+	Nodes     []BundledNode
+	NewTrust  bool // the host has another ca.pem now
+	from, dir string
+}
+
+// A BundledNode is one node's directory in a bundle.
+type BundledNode struct {
+	protocol.Node
+	Dir string // its name under nodes/
+	New bool   // the host has no credential for it
+}
+
+// OpenBundle checks a bundle against the directory that it is for, and changes nothing.
+func OpenBundle(from, dir string) (*Unpacking, error) {
+	u := &Unpacking{from: from, dir: dir}
+	if !exists(filepath.Join(from, trustName)) {
+		return nil, fmt.Errorf("there is no bundle in %s. A bundle is removed when it has been unpacked", from)
+	}
+	trust, err := pki.LoadTrust(filepath.Join(from, trustName))
+	if err := cmp.Or(err, u.checkContent()); err != nil {
+		return nil, err
+	}
+	if held, err := pki.LoadTrust(filepath.Join(dir, trustName)); err == nil {
+		if held.Label() != trust.Label() {
+			return nil, fmt.Errorf("%s is of another cluster than %s", from, dir)
+		} else if trust.Precedes(held) {
+			return nil, fmt.Errorf("%s is from before a step of `kestrel authority` that this host has had: remove it, and write the bundle again", from)
+		}
+		u.NewTrust = string(held.PEM()) != string(trust.PEM())
+	}
+	entries, _ := os.ReadDir(filepath.Join(from, "nodes")) // it may have none
+	for _, entry := range entries {
+		if err := u.addNode(entry.Name()); err != nil {
+			return nil, err
+		}
+	}
+	return u, u.checkOthers(trust)
+}
+
+func exists(path string) bool {
+	_, err := os.Lstat(path)
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// checkContent keeps a directory that is in use from being taken for a bundle, and so removed.
+func (u *Unpacking) checkContent() error {
+	from, _ := os.Stat(u.from)
+	if dir, err := os.Stat(u.dir); err == nil && os.SameFile(from, dir) {
+		return fmt.Errorf("%s is the cluster directory itself: put the bundle elsewhere", u.from)
+	}
+	return fs.WalkDir(os.DirFS(u.from), ".", func(path string, entry fs.DirEntry, err error) error {
+		parts := strings.SplitN(path, "/", 3)
+		strange := entry != nil && entry.IsDir() && path != "." && !slices.Contains(bundleNames, parts[0])
+		if strange || len(parts) == 3 && parts[0] == "nodes" && parts[2] != "data" && !slices.Contains(bundledNodeFiles, parts[2]) {
+			return fmt.Errorf("%s is no bundle, since it holds %s: name a directory that was written to bundles/HOST", u.from, path)
+		}
+		return err
+	})
+}
+
+func (u *Unpacking) addNode(name string) error {
+	source, home := filepath.Join(u.from, "nodes", name), filepath.Join(u.dir, "nodes", name)
+	credential, err := pki.LoadCredential(filepath.Join(source, credentialName), filepath.Join(u.from, trustName))
+	if err != nil {
+		return err
+	}
+	node, err := credential.Node()
+	if err != nil || NodeDir(node, credential.Generation) != name {
+		return fmt.Errorf("%s holds the credential of %s: write the bundle again", source, credential.Identity)
+	}
+	if _, err := readCopy(source); err != nil && !exists(home) {
+		return fmt.Errorf("the bundle renews %s, which is not in %s: take it to that node's host", name, u.dir)
+	}
+	u.Nodes = append(u.Nodes, BundledNode{node, name, !exists(filepath.Join(home, credentialName))})
+	return nil
+}
+
+// checkOthers refuses a bundle after which another of the host's nodes could not start.
+func (u *Unpacking) checkOthers(trust pki.Trust) error {
+	c, err := Load(filepath.Join(u.dir, FileName))
+	if err != nil {
+		if exists(filepath.Join(u.from, FileName)) {
+			return nil
+		}
+		return err
+	}
+	for _, node := range c.NodesHere() {
+		for _, generation := range c.Wanted(node) {
+			c.RunAs(node, generation)
+			m, unread := c.ReadMap(node)
+			bundled := slices.ContainsFunc(u.Nodes, func(n BundledNode) bool { return n.Dir == NodeDir(node, generation) })
+			if !u.NewTrust || bundled || unread == nil && !m.Knows(node, generation) {
+				continue
+			}
+			if _, err := trust.ReadHolder(c.nodeCredentialPath(node)); err != nil {
+				return fmt.Errorf("%s could not start with the bundle's ca.pem, and the bundle has no credential for it. Add one with `kestrel credential renew %s`. "+
+					"If that node no longer runs here, move %s away", NodeDir(node, generation), node, c.nodeFile(node, ""))
+			}
+		}
+	}
+	return nil
+}
+
+// An Owner is a user and a group, by number. -1 leaves a file with whoever makes it.
+type Owner struct{ User, Group int }
+
+// Install copies the bundle's files. A node that is there already gets only its credential, and keeps its owner.
+func (u *Unpacking) Install(owners map[protocol.Role]Owner) error {
+	nodes := filepath.Join(u.dir, "nodes")
+	for _, dir := range []string{u.dir, nodes} {
+		if !exists(dir) { // several users pass through it, whatever the umask
+			if err := cmp.Or(os.MkdirAll(dir, 0o755), os.Chmod(dir, 0o755)); err != nil {
+				return err
+			}
+		}
+	}
+	for _, name := range []string{trustName, FileName, checkersName} {
+		if err := u.copy(name, 0o644); err != nil {
+			return err
+		}
+	}
+	for _, node := range u.Nodes {
+		if err := u.installNode(node, owners[node.Role]); err != nil {
+			return err
+		}
+	}
+	for _, unit := range u.Units() {
+		if name, _ := filepath.Rel(u.from, unit); !exists(filepath.Join(u.dir, name)) { // `kestrel anchors` may have rewritten it
+			if err := cmp.Or(os.MkdirAll(filepath.Join(u.dir, filepath.Dir(name)), 0o755), u.copy(name, 0o644)); err != nil {
+				return err
+			}
+		}
+	}
+	return cmp.Or(syncDir(nodes), syncDir(filepath.Dir(u.dir)))
+}
+
+func (u *Unpacking) installNode(node BundledNode, owner Owner) error {
+	home := filepath.Join("nodes", node.Dir)
+	if !node.New {
+		return u.copy(filepath.Join(home, credentialName), 0o600)
+	}
+	for _, dir := range []string{home, filepath.Join(home, "data")} {
+		if path := filepath.Join(u.dir, dir); exists(filepath.Join(u.from, dir)) {
+			if err := cmp.Or(os.MkdirAll(path, 0o700), os.Lchown(path, owner.User, owner.Group)); err != nil {
+				return err
+			}
+		}
+	}
+	for _, name := range bundledNodeFiles {
+		if err := u.copy(filepath.Join(home, name), 0o600); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// copy installs a file, if the bundle has it.
+func (u *Unpacking) copy(name string, mode os.FileMode) error {
+	content, err := os.ReadFile(filepath.Join(u.from, name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return ReplaceFile(filepath.Join(u.dir, name), content, mode)
+}
+
+// Units returns the paths of the bundle's systemd units.
+func (u *Unpacking) Units() []string {
+	names, _ := fs.Glob(os.DirFS(u.from), "systemd/*/kestrel-*.service") // the pattern is good
+	for i, name := range names {
+		names[i] = filepath.Join(u.from, name)
+	}
+	return names
+}
+
+// RemoveBundle leaves no second copy of the nodes' secrets.
+func (u *Unpacking) RemoveBundle() error {
+	for _, name := range bundleNames {
+		if err := os.RemoveAll(filepath.Join(u.from, name)); err != nil {
+			return err
+		}
+	}
+	_ = os.Remove(u.from) // it may hold other files, or be a mount point
+	return nil
+}
