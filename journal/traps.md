@@ -41,3 +41,8 @@ go test ./internal/lab/story ./internal/replica -run 'Trap7[A-Z]' -v
 | 39 | A replica holds a whole swap, and stands under the members from before it. | Whoever passes on entries passes on their commit index. |
 | 38 | Two sites are lost between the old replica's last vote and the new one's first. | Both hosts vote until their joint swap has committed, and the map retires the old host last. |
 | 42 | A client's own full link looks like five slow sites, and its resends keep the link full. | It puts no more on the link than is delivered promptly, and takes every resend from one budget. |
+| C1 | A node's saved map, or a backup's index, bears old signatures, and is unreadable once the authority has changed. | `finish` waits until each node has saved a version that only new certificates signed. Stores are read with the retired authorities too. |
+| C2 | A new authority has another name, and no node starts with its credential. | A successor keeps the name. |
+| C3 | A bank is cut off, because it lacks the new authority or its new credential. | Nodes report the credentials in use, and the rotation names and waits for the old ones. |
+
+`TestTrapsC1ToC3TheAuthorityIsReplacedWhilePaymentsGoOn` has the last three, and `TestARetiredAuthorityCountsOnlyForWhatWasStored` the rule for stores. [The traps of upgrades](levels.md#what-the-tests-saw) are listed apart.

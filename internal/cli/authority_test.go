@@ -5,6 +5,7 @@ package cli
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -55,7 +56,7 @@ func (c changing) trust() pki.Trust {
 
 // One client pays throughout, a backup runs, and site e sleeps through the last two steps.
 func TestTrapsC1ToC3TheAuthorityIsReplacedWhilePaymentsGoOn(t *testing.T) {
-	c := startChanging(t, smallest)
+	c := startChangingFor(t, smallest, 6*time.Minute)
 	refusesOld, err := c.KeepOldCredentials()
 	c.check(err)
 	store, oldStore, bank := t.TempDir(), t.TempDir(), filepath.Join(t.TempDir(), "bank.pem")
@@ -171,6 +172,11 @@ func TestOnTheDayOfExpiryAllSayWhatToDoAndThatWorks(t *testing.T) {
 	c.wantConfirmed("before", before, 30*time.Second)
 	c.refused("authority replace", "kestrel authority replace "+string(c.trust().Issuing()))
 	c.run("authority replace --valid-for 20s " + string(c.trust().Issuing()))
+	authority, err := pki.LoadAuthority(c.Config.AuthorityPath())
+	c.check(err)
+	auditor := c.Config.CredentialPath(protocol.Auditor, "brief")
+	_, err = c.Config.Issue(authority, protocol.Auditor, "brief", auditor)
+	c.check(err)
 	c.Kill(c.Config.AllNodes()...)
 	c.check(c.Restart(c.Config.AllNodes()...))
 
@@ -180,7 +186,7 @@ func TestOnTheDayOfExpiryAllSayWhatToDoAndThatWorks(t *testing.T) {
 			return strings.Contains(string(text), advice)
 		})
 	}
-	for _, line := range []string{"status", "audit", "credential issue operator late", "authority begin", "node --check --name map-0-a"} {
+	for _, line := range []string{"status", "audit --credential " + auditor, "credential issue operator late", "authority begin", "node --check --name map-0-a"} {
 		c.refused(line, "kestrel authority replace")
 	}
 	replace := "authority replace " + string(c.trust().Issuing())
@@ -194,4 +200,19 @@ func TestOnTheDayOfExpiryAllSayWhatToDoAndThatWorks(t *testing.T) {
 	c.followRotation("", rotationDone)
 	c.wantConfirmed("afterwards", append(before, c.passOn(coins[5:10])...), time.Minute)
 	c.says("audit --json", `"balanced":true`)
+}
+
+func TestAnOperatorLearnsWhatBecameOfAPayment(t *testing.T) {
+	c := startChanging(t, smallest)
+	ref, _ := json.Marshal(c.first.Ref())
+	c.says("payment "+string(ref)+" --json", `"outcome":"confirmed","final":true,"home":"coordinator-0"`)
+	c.says(fmt.Sprint("payment --json ", c.first.ID(), " --expiry ", c.first.Expiry), `"outcome":"confirmed","final":true`)
+	c.refused(fmt.Sprint("payment ", c.first.ID(), " --expiry ", c.first.Expiry-3600), "the id or the expiry is wrong")
+	c.refused(fmt.Sprint("payment ", c.first.ID()), "needs --expiry")
+	c.refused(fmt.Sprintf(`payment {"digest":"%s"}`, c.first.Ref().Digest), `needs an "expiry"`)
+	for stage, name := range health.Stages {
+		if !slices.ContainsFunc(c.Reports(c.ctx), func(r health.Report) bool { return r.Validator != nil && r.Validator.Stages[stage].Total > 0 }) {
+			t.Errorf("no validator has timed the stage %q", name)
+		}
+	}
 }

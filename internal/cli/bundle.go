@@ -58,6 +58,9 @@ With no --host, it writes only the two public files, which is what a provider ne
 	})
 }
 
+// searchedProgram lets one unit serve both a host that has the package and one that has the archive's program.
+const searchedProgram = "kestrel"
+
 // unitFlags say whether to write systemd units, and for which paths.
 type unitFlags struct {
 	wanted       bool
@@ -67,15 +70,15 @@ type unitFlags struct {
 func addUnitFlags(cmd *cobra.Command) *unitFlags {
 	u, flags := new(unitFlags), cmd.Flags()
 	// The units start each node, and give validators a user of their own. They are off because not every host has systemd. Ask for
-	// them if yours do. No gain was measured, as they have never been run under it. See journal/bugs/84-stolen-validator.md.
+	// them if yours do. No gain was measured. See journal/installing.md.
 	flags.BoolVar(&u.wanted, "systemd", false, "also write each host's systemd units, into systemd/HOST")
 	flags.StringVar(&u.dir, "install-dir", hostDir, "where the units expect the cluster's files")
-	flags.StringVar(&u.program, "install-program", "/usr/local/bin/kestrel", "where the units expect this program")
+	flags.StringVar(&u.program, "install-program", searchedProgram, "the path of this program in the units; by default systemd looks in /usr/local/bin and /usr/bin")
 	return u
 }
 
 func (u *unitFlags) check() error {
-	if !filepath.IsAbs(u.dir) || !filepath.IsAbs(u.program) {
+	if !filepath.IsAbs(u.dir) || !filepath.IsAbs(u.program) && u.program != searchedProgram {
 		return fmt.Errorf("systemd cannot find %q or %q: give absolute paths", u.dir, u.program)
 	}
 	return nil

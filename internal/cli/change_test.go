@@ -37,7 +37,11 @@ type changing struct {
 // startChanging returns once there is money. When the test ends, it checks that every
 // payment was confirmed, that the first still is, and that an audit balances.
 func startChanging(t *testing.T, layout protocol.Layout) changing {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(t.Context()), 2*time.Minute)
+	return startChangingFor(t, layout, 2*time.Minute)
+}
+
+func startChangingFor(t *testing.T, layout protocol.Layout, limit time.Duration) changing {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(t.Context()), limit)
 	t.Cleanup(cancel)
 	running, err := local.Start(ctx, local.Options{Dir: t.TempDir(), Plan: cluster.Plan{Layout: layout, Tunables: cluster.Tunables{AuditEverySeconds: 1}}})
 	c := changing{cramped: &cramped{Cluster: running, t: t, ctx: ctx, key: money.GenerateKey()}}

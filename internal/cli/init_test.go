@@ -44,7 +44,7 @@ func TestInitFoundsACluster(t *testing.T) {
 		t.Errorf("the cluster is %+v", c)
 	}
 	unit, err := os.ReadFile("systemd/a2/kestrel-shard-0-a.service")
-	if want := `ExecStart="/usr/local/bin/kestrel" node --cluster "/var/lib/kestrel/cluster.toml" --name shard-0-a`; !strings.Contains(string(unit), want) {
+	if want := `ExecStart="kestrel" node --cluster "/var/lib/kestrel/cluster.toml" --name shard-0-a`; !strings.Contains(string(unit), want) {
 		t.Errorf("the unit is %q, with error %v; want it to have %s", unit, err, want)
 	}
 }

@@ -1,12 +1,14 @@
 package node
 
 import (
+	"context"
 	"os"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"kestrel.example/kestrel/internal/base/sleep"
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol/health"
 	"kestrel.example/kestrel/internal/replica/storage"
@@ -21,9 +23,10 @@ type meteredDir struct {
 	syncs    atomic.Uint64
 	syncTime atomic.Int64
 
-	free       atomic.Int64 // in bytes, as last read
+	free, size atomic.Int64 // in bytes, as last read
 	unanchored atomic.Bool  // as last read too
 	measuring  atomic.Bool
+	history    atomic.Pointer[health.Room]
 }
 
 func (d *meteredDir) Create(name string) (storage.File, error) { return d.meter(d.Dir.Create(name)) }
@@ -42,17 +45,38 @@ func (d *meteredDir) measureRoom() {
 		return
 	}
 	defer d.measuring.Store(false)
-	var fs unix.Statfs_t
-	if unix.Statfs(d.path, &fs) == nil {
-		d.free.Store(int64(fs.Bavail) * int64(fs.Bsize))
+	if free, size, err := roomAt(d.path); err == nil {
+		d.free.Store(free)
+		d.size.Store(size)
 	}
 	d.unanchored.Store(d.anchors != cluster.AnchorsInMemory && storage.CheckAnchorDir(d.DurableAnchors, os.Geteuid()) != nil)
+}
+
+func roomAt(path string) (freeBytes, sizeBytes int64, _ error) {
+	var fs unix.Statfs_t
+	err := unix.Statfs(path, &fs)
+	return int64(fs.Bavail) * int64(fs.Bsize), int64(fs.Blocks) * int64(fs.Bsize), err
+}
+
+// watchRoom keeps a history of the free room, until ctx ends.
+func (d *meteredDir) watchRoom(ctx context.Context) {
+	for history := (health.Room{d.free.Load()}); sleep.For(ctx, health.RoomInterval); {
+		d.measureRoom()
+		history = history.Add(d.free.Load())
+		d.history.Store(new(history))
+	}
 }
 
 // report gives the room as it was at the last report, since a disk that hangs must not keep the node from answering.
 func (d *meteredDir) report() *health.Disk {
 	go d.measureRoom()
-	return &health.Disk{Anchors: string(d.anchors), AnchorsUnusable: d.unanchored.Load(), FreeBytes: d.free.Load(), Syncs: d.syncs.Load(), SyncSeconds: time.Duration(d.syncTime.Load()).Seconds()}
+	disk := &health.Disk{Anchors: string(d.anchors), AnchorsUnusable: d.unanchored.Load(), FreeBytes: d.free.Load(), Syncs: d.syncs.Load(), SyncSeconds: time.Duration(d.syncTime.Load()).Seconds()}
+	disk.SizeBytes = d.size.Load()
+	if history := d.history.Load(); history != nil {
+		rate, watched := history.Trend()
+		disk.FillsBytesPerDay, disk.WatchedMS = rate, watched.Milliseconds()
+	}
+	return disk
 }
 
 type meteredFile struct {

@@ -176,7 +176,7 @@ func (t *testRuns) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	run := t.join(asked.shards, asked.expiry, asked.trip)
 	<-run.done
 	if !run.ran {
-		http.Error(w, "it is not running a validator", http.StatusServiceUnavailable)
+		http.Error(w, ErrNoValidator.Error(), http.StatusServiceUnavailable)
 		return
 	}
 	_ = json.NewEncoder(w).Encode(testResult{run.failed, t.port.Report().Validator.Confirmed}) // fails only if the caller has gone

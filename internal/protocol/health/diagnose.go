@@ -95,6 +95,7 @@ func GroupName(n protocol.Node) string { return fmt.Sprintf("%s-%d", n.Role, n.G
 // States that only a view of the whole cluster can tell, and a validator's two.
 const (
 	stateSilent      = "silent"
+	stateFull        = "full"
 	stateLagging     = "lagging"
 	stateStuck       = "stuck"
 	stateDeposed     = "deposed"
@@ -185,6 +186,8 @@ func (g *Group) stateOf(r *Report) string {
 	switch {
 	case r == nil:
 		return stateSilent
+	case r.Disk != nil && r.Disk.Full:
+		return stateFull
 	case r.Replica == nil && r.Ready:
 		return stateServing
 	case r.Replica == nil:

@@ -9,6 +9,20 @@ import (
 // between one round trip and the two seconds that a payment may take.
 var WaitBoundsMS = [...]int64{10, 25, 50, 75, 100, 125, 150, 200, 250, 300, 400, 600, 1000, 1500, 2000, 4000}
 
+// A Stage is one part of a payment's way, as its validator sees it.
+type Stage int
+
+// The stages, in order.
+const (
+	InQueue   Stage = iota // until a worker takes it
+	Verifying              // until its batch is complete and verified
+	Stamping               // from then until a checker's stamp is there
+	Settling               // from then until its coordinator has answered
+)
+
+// Stages names them.
+var Stages = [...]string{InQueue: "queue", Verifying: "verify", Stamping: "stamp", Settling: "settle"}
+
 // Waits is a histogram of waits.
 type Waits struct {
 	Counts [len(WaitBoundsMS) + 1]uint64 `json:"counts"` // the last has no upper bound

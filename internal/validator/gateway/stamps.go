@@ -3,8 +3,10 @@ package gateway
 import (
 	"context"
 	"slices"
+	"time"
 
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/health"
 )
 
 // A checker is sent a batch's payments as they are gathered, so it verifies them while the validator does.
@@ -58,6 +60,7 @@ func (w *worker) joinStamps(swaps []protocol.Swap, tickets []ticket, passed []bo
 }
 
 func (g *Gateway) submitStamped(swaps []protocol.Swap, tickets []ticket, passed []bool, asked []askedStamps) {
+	began := time.Now()
 	next, kept := 0, 0
 	for _, a := range asked {
 		stamps, refused := <-a.reply, protocol.Stamp{}
@@ -87,5 +90,6 @@ func (g *Gateway) submitStamped(swaps []protocol.Swap, tickets []ticket, passed 
 	case <-g.unstamped:
 	default: // the gateway has stopped
 	}
+	g.counters.stages.add(health.Stamping, began, next)
 	g.submitAll(swaps[:kept], tickets[:kept])
 }

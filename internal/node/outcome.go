@@ -1,0 +1,27 @@
+package node
+
+import (
+	"context"
+
+	"kestrel.example/kestrel/internal/ops/admin"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/validator/intake"
+	"kestrel.example/kestrel/money"
+)
+
+// outcome has a validator ask a payment's home, as it would for a provider.
+func (n *node) outcome(ctx context.Context, id money.ID, expiry int64) (admin.Outcome, error) {
+	v, ok := roleAs[*validatorRole](n)
+	if !ok {
+		return admin.Outcome{}, admin.ErrNoValidator
+	}
+	ref, answer := protocol.Ref{Tag: v.keys.NewHasher().Tag(id), Expiry: expiry}, make(chan protocol.Answer, 1)
+	core{v.Dispatcher, n.loop, &v.refusals}.Ask([]protocol.Ref{ref}, func(_ int, a protocol.Answer) { answer <- a })
+	select {
+	case a := <-answer:
+		_, homes := v.Placement()
+		return admin.Outcome{Reason: intake.Reasons[a], Home: homes.Of(&ref)}, nil
+	case <-ctx.Done():
+		return admin.Outcome{}, ctx.Err()
+	}
+}
