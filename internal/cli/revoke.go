@@ -105,7 +105,7 @@ func (o operator) readHolder(path string) (clustermap.Caller, error) {
 	if err != nil {
 		return clustermap.Caller{}, err
 	}
-	id, err := trust.ReadHolder(path)
+	id, err := trust.WithRetired().ReadHolder(path)
 	return callerOf(id), err
 }
 

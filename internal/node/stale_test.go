@@ -72,7 +72,7 @@ func TestAValidatorWhoseCertificateIsForAnotherHostGivesTheRemedy(t *testing.T) 
 		n := &node{Options: Options{Cluster: f.Cluster, Self: self, Log: slog.New(slog.NewTextHandler(log, nil))}, credential: must(f.NodeCredential(self))}
 		n.admin, n.loop = admin.NewClient(f.Cluster, n.credential), newLoop(n.Log, func(error) {})
 		must(n.openValidator(t.Context())).(*validatorRole).providers.Close()
-		if strings.Contains(log.String(), "kestrel change move-replica validator-0-a "+host) != complains {
+		if strings.Contains(log.String(), "kestrel credential renew validator-0-a") != complains {
 			t.Errorf("at %s it logs %q", host, log)
 		}
 	}

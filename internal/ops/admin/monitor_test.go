@@ -1,0 +1,25 @@
+package admin
+
+import (
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"kestrel.example/kestrel/internal/ops/cluster"
+	"kestrel.example/kestrel/internal/ops/pki"
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+func TestAMonitorCanOnlyReadMetricsAndHealth(t *testing.T) {
+	port := Port{Cluster: new(cluster.Cluster), Credential: must(authority.Issue(protocol.Map, "map-0-a"))}
+	for request, allowed := range map[string]bool{
+		"GET /metrics": true, "GET /healthz": true, "GET /readyz": true, "HEAD /readyz": true,
+		"GET /status": false, "GET /map": false, "GET /outcome": false, "GET /debug/pprof/heap": false, "GET /backup/log": false, "GET /metrics/../map": false,
+		"POST /map/commands": false, "POST /map/founders": false, "PUT /map": false, "POST /vouch": false, "POST /test-payments": false,
+	} {
+		method, path, _ := strings.Cut(request, " ")
+		if port.allows(pki.Identity{Role: protocol.Monitor, Name: "default"}, httptest.NewRequest(method, path, nil)) != allowed {
+			t.Errorf("%s should be allowed: %v", request, allowed)
+		}
+	}
+}
