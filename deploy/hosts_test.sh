@@ -52,7 +52,7 @@ status_says() { on o 'kestrel status || true' >status; cat status; grep -q "$1" 
 healthy() { await status_says '^HEALTHY'; }
 pay() { on o 'kestrel mint 100 --wallet issuer.wallet --trial-key offline/issuer-1.key --trial-key offline/issuer-2.key --timeout 60s --json >paid.json'; }
 unpack() { mv "o/root/cluster/bundles/${1}1.example" "$1/root/bundle" && on "$1" 'kestrel unpack bundle --systemd'; }
-install_package() { cp "$2" "$1/tmp/kestrel.deb" && on "$1" 'dpkg --ignore-depends=systemd -i /tmp/kestrel.deb >/dev/null'; }
+install_package() { cp "$2" "$1/tmp/kestrel.deb" && on "$1" 'dpkg --ignore-depends=systemd -i /tmp/kestrel.deb &>/tmp/said || { cat /tmp/said; exit 1; }'; }
 # roll COMMAND LAST STEP... restarts each site that the command's status names, after a step there, until the status says LAST.
 roll() {
   while on o "kestrel $1 status --wait --json" >next 2>said && [[ $(jq -r .next next) == restart ]]; do
