@@ -30,7 +30,7 @@ type raftInput struct{ r *Replica }
 
 func (in raftInput) Proof() peers.Rejoin  { return in.r.self.Rejoin }
 func (in raftInput) HasLeader() bool      { return in.r.self.HasLeader }
-func (in raftInput) Suspects() bool       { return in.r.self.WantsHeartbeats }
+func (in raftInput) Doubts() bool         { return in.r.leadership.Doubts() }
 func (in raftInput) Whole() bool          { return in.r.self.Whole }
 func (in raftInput) Slack() time.Duration { return in.r.slack() }
 

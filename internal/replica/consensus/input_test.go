@@ -13,4 +13,4 @@ func (p proof) Proof() peers.Rejoin { return peers.Rejoin(p) }
 func (proof) HasLeader() bool       { return false }
 func (proof) Whole() bool           { return false }
 func (proof) Slack() time.Duration  { return 0 }
-func (proof) Suspects() bool        { return false }
+func (proof) Doubts() bool          { return false }

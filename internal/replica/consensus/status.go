@@ -14,8 +14,8 @@ type Input interface {
 	Proof() peers.Rejoin
 	// HasLeader reports whether our heartbeats say that we have lately heard a leader.
 	HasLeader() bool
-	// Suspects reports whether they say that it is silent or slow.
-	Suspects() bool
+	// Doubts reports whether we have no leader, or it has fallen silent, or we complain of it.
+	Doubts() bool
 	// Whole reports whether we have all of a checkpoint.
 	Whole() bool
 	// Slack is what timeouts are lengthened by, while the round trips of every majority are long.

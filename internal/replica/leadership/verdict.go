@@ -101,6 +101,12 @@ func (s *verdict) TakeEviction() (site protocol.Site, evicted bool) {
 	return s.lastLeader.leader, evicted
 }
 
+// Doubts reports whether an election is under way or is likely: the leader has fallen silent, or we complain of it.
+func (s *verdict) Doubts() bool {
+	s.look()
+	return !s.hasLeader(suspectAfter+s.slack.agreed) || s.complaint == s.view.Own.Term
+}
+
 func (s *verdict) suspectsLeader() bool {
 	return !s.hasLeader(suspectAfter) || s.debts[s.lastLeader.leader] > 0
 }
