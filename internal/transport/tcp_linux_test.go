@@ -19,7 +19,7 @@ func TestRoomIsTheSmallestWindow(t *testing.T) {
 		"not being read":        {unix.TCPInfo{Snd_cwnd: 10, Snd_mss: 1000, Notsent_bytes: 10}, 0},
 		"held by the receiver":  {unix.TCPInfo{Snd_cwnd: 10, Snd_mss: 1000, Snd_wnd: 5000, Bytes_sent: 9000, Bytes_retrans: 1000, Bytes_acked: 7000}, 4000},
 		"near its send buffer":  {unix.TCPInfo{Snd_cwnd: 100, Snd_mss: 60_000, Snd_wnd: 8 << 20, Bytes_sent: maxUnacknowledgedBytes - 500}, 500},
-		"with its SYN answered": {unix.TCPInfo{Snd_cwnd: 10, Snd_mss: 1000, Snd_wnd: 5000, Bytes_acked: 1}, 5001},
+		"with its SYN answered": {unix.TCPInfo{Snd_cwnd: 10, Snd_mss: 1000, Snd_wnd: 5000, Bytes_acked: 1}, 5000},
 	} {
 		if got := room(&test.info); got >= test.want || got < test.want-50 {
 			t.Errorf("%s: room for %d bytes, want just under %d", what, got, test.want)
@@ -43,5 +43,16 @@ func TestAnUnusedConnectionHasAWideWindow(t *testing.T) {
 	}
 	if plain, tuned := bufferBytes(func(net.Listener) {}), bufferBytes(tuneListener); tuned <= plain && tuned < maxUnacknowledgedBytes {
 		t.Errorf("it starts with a buffer of %d bytes, and had %d untuned", tuned, plain)
+	}
+}
+
+// Bug 470: padding waits for this, and the kernel's counts made it -1.
+func TestAnIdleConnectionHasNothingInFlight(t *testing.T) {
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	c := must(net.Dial("tcp", listener.Addr().String()))
+	defer c.Close()
+	if r := kernelGauge(c); r.unackBytes != 0 || r.roomBytes < minWriteBytes {
+		t.Errorf("the kernel says %+v", r)
 	}
 }
