@@ -58,7 +58,7 @@ func TestAPeerThatIsPullingIsOfferedNoCommittedEntries(t *testing.T) {
 		entries.Commit = entries.Run.Last().Index
 		n.take(0, entries)
 		p := &n.view.Peers[2]
-		p.Term, p.Last, p.WantsHeartbeats, p.Fitness, p.Behind = 2, origin, true, peers.Willing, pulling
+		p.Term, p.Last, p.WantsLog, p.Behind = 2, origin, true, pulling
 		if n.offerLog(p); (len(n.sent[2]) == 0) != pulling {
 			t.Errorf("it is pulling: %t, and was sent %v", pulling, n.sent[2])
 		}

@@ -10,8 +10,9 @@ import (
 // Leadership is the section that package leadership fills in.
 type Leadership struct {
 	HasLeader       bool
-	WantsHeartbeats bool // its leader is silent or slow, so it wants fresh heartbeats from all, and the entries that it lacks
+	WantsHeartbeats bool // its leader is silent or slow, so it wants fresh heartbeats from all
 	Idle            bool // its group has had no work for a while, so its heartbeats come every CalmInterval
+	WantsLog        bool // its peers are to offer it the entries that it lacks, if they doubt the leader too
 	WantsSample     bool // from a leader: it is ready to hand over to the preferred site, if that can send a [Sample]
 	Blames          bool // it has just been told that the leader is not delivering
 	Unechoed        bool // it gets a validator's trials, and the leader does not echo them when it passes them on
