@@ -15,8 +15,8 @@ const (
 	paddingSequence = math.MaxUint64
 	// warmStripes is how many of a link's stripes are padded, and warmRounds how often each, unless it has room for warmBytes sooner.
 	warmStripes = 4
-	warmRounds  = 4
-	warmBytes   = 192 << 10
+	warmRounds  = 5
+	warmBytes   = maxPieceBytes
 	// Padding is at most one byte for each trafficPerPadding that a validator submits, or that a follower is sent of the log.
 	// So a leader, whose link is the fullest, sends none.
 	trafficPerPadding = 2
