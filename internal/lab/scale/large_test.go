@@ -17,6 +17,7 @@ func BenchmarkLarge(b *testing.B) {
 	for _, layout := range []protocol.Layout{{Validators: 1, Coordinators: 2, Shards: 2}, {Validators: 5, Coordinators: 15, Shards: 20}, {Validators: 35, Coordinators: 15, Shards: 30}, fiveMillion, thousand} {
 		for _, placement := range cluster.Placements {
 			b.Run(fmt.Sprintf("%d-%d-%d-%s", layout.Validators, layout.Coordinators, layout.Shards, placement), func(b *testing.B) {
+				layout.Checkers = 0 // each talks only to its validators, whose gateways are not simulated here
 				t := newTrial(b, layout, placement, settledCoinsFor(rate))
 				busy, most := t.measureSettledLoad(rate), map[protocol.Role]int{}
 				for node, frames := range busy.byNode {
