@@ -1,6 +1,6 @@
 # 435. Audits are slow beside two sites that are dead or rebuilding
 
-Open. 2027-01-08. No answer is wrong, and every audit balanced.
+Mended. 2027-01-08. No answer is wrong, and every audit balanced.
 
 ## How it showed
 
@@ -10,7 +10,16 @@ No audit passed the rule's 30 s. Payments stayed under two seconds.
 
 ## Cause
 
-It has not been shown. Each range is now read at two sites, so more readings begin at a site that cannot answer, and may wait out its timeout in turn. Nobody has timed the released program in this plan.
+Each stretch of a shard found out for itself that a site was absent, by waiting over a second, and could then move to the other absent site and wait again.
+A caller waits for up to two audits, which multiplied that.
+
+## The fix
+
+Once two sites have finished a stretch of a shard, any site that is still far from that half a second later is passed by, for all of that shard's stretches. It takes two, since one may lie.
+We first counted the sites that had begun to read (`2c910a7a`). Counting those that have finished also relieves a site that is only slow.
+
+`TestTwoAbsentSitesCostASmallAuditUnderASecond` simulates it. Two absent sites added 1.2 to 2.4 s, and now add 0.7 to 0.8.
+A large set still takes up to twice as long with two sites absent, since two sites may have to do the reading of four.
 
 ## To see it again
 
