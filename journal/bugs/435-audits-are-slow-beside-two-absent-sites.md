@@ -19,6 +19,7 @@ Once two sites have finished a stretch of a shard, any site that is still far fr
 We first counted the sites that had begun to read (`2c910a7a`). Counting those that have finished also relieves a site that is only slow.
 
 `TestTwoAbsentSitesCostASmallAuditUnderASecond` simulates it. Two absent sites added 1.2 to 2.4 s, and now add 0.7 to 0.8.
+The run below then kept rule 23, on a busy machine: of 126 calls at sound sites none gave up, and the slowest took 5.3 s.
 A large set still takes up to twice as long with two sites absent, since two sites may have to do the reading of four.
 
 ## To see it again
