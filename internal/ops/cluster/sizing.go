@@ -26,15 +26,15 @@ type Need struct {
 // A cost is the processor time of one node, with that of its host's kernel and network.
 type cost struct {
 	fixedCores       float64 // at any steady load: its frames, fsyncs and wake-ups
-	microsPerPayment float64 // that the node, or its group, handles
+	microsPerPayment float64 // that the node, or its group, handles, with AVX2
 	microsWithIFMA   float64
 }
 
 // costs are those of the retail workload; journal/sizing.md derives them. A replica's is
 // that of a leader, since any replica may have to lead. The shards count each payment once among them.
 var costs = map[protocol.Role]cost{
-	protocol.Validator:   {0.3, 28, 11},
-	protocol.Checker:     {0.1, 26, 7},
+	protocol.Validator:   {0.3, 17, 11},
+	protocol.Checker:     {0.1, 13, 7},
 	protocol.Coordinator: {0.3, 6, 6},
 	protocol.Shard:       {0.3, 6, 6},
 	protocol.Map:         {0.02, 0, 0},
