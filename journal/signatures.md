@@ -1,6 +1,6 @@
 # Verifying eight signatures at a time
 
-2027-01-08. It follows [the first design](verification-and-shedding.md), which processors without AVX-512 IFMA still use. [The manual](../docs/signatures.md) lists the proofs and the checks at run time.
+2027-01-08. It follows [the first design](verification-and-shedding.md), which processors without [AVX2](avx2.md) still use. [The manual](../docs/signatures.md) lists the proofs and the checks at run time.
 Its choice against one equation, and its prices, are [replaced](validator-cpu.md).
 
 ## The problem

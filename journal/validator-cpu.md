@@ -1,6 +1,6 @@
 # A validator's CPU for each payment
 
-2027-01-08. Current. It replaces the choice against one equation, and the prices, in [the journal on signatures](signatures.md).
+2027-01-08. Current. It replaces the choice against one equation, and the prices, in [the journal on signatures](signatures.md). Its pause after a forgery is [replaced](avx2.md#forgeries).
 
 ## The problem
 

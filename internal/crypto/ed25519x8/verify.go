@@ -1,5 +1,5 @@
 // Package ed25519x8 verifies eight Ed25519 signatures side by side, one in each lane of the
-// vector registers. It needs AVX2, and is three times as quick with the 52-bit multiplier of AVX-512 (IFMA).
+// vector registers. It needs AVX2 and FMA, and is three times as quick with the 52-bit multiplier of AVX-512 (IFMA).
 //
 // The rules are those of ZIP-215. A signature (R, s) by the key A is valid if A and R are on the
 // curve, s is below the order L of the base point B, and 8(sB - R - kA) = 0, where k is the hash of R, A and the

@@ -15,7 +15,7 @@ import (
 // to the provider's rate limit (an [allowance]) and to its fair share (a [record]).
 //
 // One table serves every processor, since a provider cannot know which it will meet.
-// journal/validator-cpu.md compares each price with its cost, with and without AVX-512 IFMA.
+// journal/validator-cpu.md compares each price with its cost with AVX-512 IFMA, and journal/avx2.md without.
 
 // The prices of traffic, which are charged before anything is decoded. A call costs about four payments, but a provider
 // must be able to reach its limit with a call for each. So a unit of traffic buys about 250 µs of a validator's time, at most.
@@ -46,7 +46,7 @@ func itemPrice(bytes int) float64 { return max(float64(bytes)/ordinaryBytes, 1) 
 const (
 	// WasteSurcharge multiplies the price of a payment that moved no money: one
 	// that was badly signed, was rejected, or had been answered here before. The
-	// dearest is a forgery that the library verifies singly, at 2.4 times a good payment.
+	// dearest cost the cluster under twice what a good payment does, and a validator four times.
 	WasteSurcharge = 2
 	// oldOutcomeSurcharge is for a payment past its expiry, whose outcome is read from a disk.
 	oldOutcomeSurcharge = 4
