@@ -5,6 +5,7 @@ import (
 	"os"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -27,6 +28,31 @@ var directBuffers = sync.Pool{New: func() any {
 	return &b
 }}
 
+// writes is what an open file keeps for its writes.
+type writes struct {
+	cachedBytes atomic.Int64 // that have gone through the page cache since the file last left it
+
+	opening sync.Once
+	direct  *os.File // the same file, for direct writes; nil if it takes none
+}
+
+// direct opens the very same file again, whatever has become of its name.
+func (f osFile) direct() *os.File {
+	f.writes.opening.Do(func() {
+		if fd, err := unix.Open("/proc/self/fd/"+strconv.Itoa(int(f.Fd())), unix.O_WRONLY|unix.O_DIRECT|unix.O_CLOEXEC, 0); err == nil {
+			f.writes.direct = os.NewFile(uintptr(fd), f.Name())
+		}
+	})
+	return f.writes.direct
+}
+
+func (f osFile) Close() error {
+	if f.writes.opening.Do(func() {}); f.writes.direct != nil {
+		f.writes.direct.Close()
+	}
+	return f.File.Close()
+}
+
 // WriteAt sends the whole pages of a large write straight to the device, and only its two ends through the page cache.
 // No page goes both ways, and the file gets the same bytes and length as from an ordinary write. It is durable only after Sync.
 func (f osFile) WriteAt(b []byte, offset int64) (n int, err error) {
@@ -41,22 +67,21 @@ func (f osFile) WriteAt(b []byte, offset int64) (n int, err error) {
 		}
 	}
 	rest, err := f.File.WriteAt(b[n:], offset+int64(n))
+	f.writes.cachedBytes.Add(int64(rest))
 	return n + rest, err
 }
 
 // writeDirect writes whole pages. It stops early with no error where the system or the file system takes no direct write.
 func (f osFile) writeDirect(pages []byte, offset int64) (n int, err error) {
-	// This opens the very same file, whatever has become of its name.
-	fd, err := unix.Open("/proc/self/fd/"+strconv.Itoa(int(f.Fd())), unix.O_WRONLY|unix.O_DIRECT|unix.O_CLOEXEC, 0)
-	if err != nil {
+	direct := f.direct()
+	if direct == nil {
 		return 0, nil
 	}
-	defer unix.Close(fd)
 	buffer := directBuffers.Get().(*[]byte)
 	defer directBuffers.Put(buffer)
 	for n < len(pages) {
 		size := copy(*buffer, pages[n:])
-		written, err := unix.Pwrite(fd, (*buffer)[:size], offset+int64(n))
+		written, err := unix.Pwrite(int(direct.Fd()), (*buffer)[:size], offset+int64(n))
 		if errors.Is(err, unix.EINVAL) || errors.Is(err, unix.EINTR) {
 			break
 		} else if err != nil {
