@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"time"
 
@@ -45,6 +46,9 @@ func (w *worker) askForStamps(groupSize, leastBytes int) {
 		reply := make(chan []protocol.Stamp, 1)
 		w.config.Core.Stamp(s.unsent, groupSize, func(stamps []protocol.Stamp) { reply <- stamps })
 		*s = stamping{unsent: make([][]byte, 0, len(s.unsent)), asked: append(s.asked, askedStamps{len(s.unsent), reply})}
+		// On one thread, the request would else leave only after the validator's own work.
+		w.config.Core.Flush()
+		runtime.Gosched()
 	}
 }
 
