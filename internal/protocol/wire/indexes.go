@@ -36,6 +36,14 @@ func Indexes(c *Codec, list *[]uint32, limit uint32) {
 }
 
 func (c *Codec) appendIndexes(list []uint32, limit uint32) []uint32 {
+	most := 0 // each index takes a bit besides the lowest of its number
+	for _, b := range c.data {
+		if b == 0 || most > int(limit) {
+			break
+		}
+		most += bits.OnesCount8(b >> 1)
+	}
+	list = slices.Grow(list, most)
 	for next := uint64(0); ; {
 		var token uint32
 		if Number(c, &token); token == 0 {
@@ -70,10 +78,12 @@ func Grouped[T comparable](c *Codec, items *[]T, limit uint32, index func(*T) *u
 				return
 			}
 			code(&item, c)
-			*items = slices.Grow(*items, len(indexes))
-			for _, *at = range indexes {
-				*items = append(*items, item)
+			list := slices.Grow(*items, len(indexes))
+			for _, i := range indexes {
+				list = append(list, item) // and then the index, since to copy what has just been changed stalls the processor
+				*index(&list[len(list)-1]) = i
 			}
+			*items = list
 		}
 	}
 	for rest := *items; len(rest) > 0; {

@@ -34,6 +34,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"kestrel.example/kestrel/internal/protocol/release"
 )
@@ -62,6 +63,14 @@ func Marshal(dst []byte, code func(*Codec)) []byte { return MarshalAt(release.Ba
 func MarshalAt(level release.Level, dst []byte, code func(*Codec)) []byte {
 	c := Codec{data: dst, level: level}
 	code(&c)
+	return c.Written()
+}
+
+// Begin makes the codec append a record to dst. With [Codec.Written] it does what [Marshal] does, and allocates nothing.
+func (c *Codec) Begin(dst []byte) { *c = Codec{data: dst} }
+
+// Written returns the result.
+func (c *Codec) Written() []byte {
 	c.requireAddedLast()
 	return c.data
 }
@@ -126,7 +135,7 @@ func (c *Codec) Record(code func(*Codec)) {
 func (c *Codec) takeRecord() []byte {
 	var length [recordLengthBytes]byte
 	c.Fixed(length[:])
-	return c.take(int(binary.BigEndian.Uint32(length[:])))
+	return c.Take(int(binary.BigEndian.Uint32(length[:])))
 }
 
 // Added codes one or more fields that a record gained in some release. Only
@@ -147,8 +156,11 @@ func (c *Codec) requireAddedLast() {
 	}
 }
 
-// take reads exactly n bytes, or fails.
-func (c *Codec) take(n int) []byte {
+// Unread returns what is left to read, so that a long list can be read without a call for each field. [Codec.Take] then passes over it.
+func (c *Codec) Unread() []byte { return c.data }
+
+// Take reads exactly n bytes, or fails.
+func (c *Codec) Take(n int) []byte {
 	if n < 0 || n > len(c.data) {
 		c.fail(ErrMalformed)
 		return nil
@@ -214,7 +226,7 @@ func (c *Codec) Bools(flags ...*bool) {
 // Fixed codes bytes whose number both sides know, such as those of an array.
 func (c *Codec) Fixed(b []byte) {
 	if c.reading {
-		copy(b, c.take(len(b)))
+		copy(b, c.Take(len(b)))
 	} else {
 		c.data = append(c.data, b...)
 	}
@@ -233,7 +245,7 @@ func (c *Codec) Packed(b *[]byte, itemBytes int) {
 // Sized is [Codec.Bytes] for n bytes, whose length has been coded already.
 func (c *Codec) Sized(b *[]byte, n int) {
 	if c.reading {
-		*b = c.take(n)
+		*b = c.Take(n)
 	} else {
 		c.Fixed(*b)
 	}
@@ -257,25 +269,46 @@ func Last[T any](c *Codec, v *T, appendTo func([]byte, T) []byte, parse func([]b
 		return
 	}
 	var err error
-	*v, err = parse(c.take(len(c.data)))
+	*v, err = parse(c.Take(len(c.data)))
 	c.Require(err == nil)
 }
 
 // Slice codes a length and then each item. An item takes at least minBytes, which
 // keeps a false length from claiming much more memory than the input has.
 func Slice[T any](c *Codec, items *[]T, minBytes int, code func(*T, *Codec)) {
+	for i := range Length(c, items, minBytes) {
+		code(&(*items)[i], c)
+	}
+}
+
+// Length is the first half of [Slice]. It returns the items, for the caller to code.
+func Length[T any](c *Codec, items *[]T, minBytes int) []T {
 	n := len(*items)
 	if UpTo(c, &n, len(c.data)/minBytes); c.reading {
 		if *items = nil; n > 0 {
 			*items = make([]T, n)
 		}
 	}
-	for i := range *items {
-		code(&(*items)[i], c)
-	}
+	return *items
 }
 
 // Enums codes a list of integers from 0 to limit.
 func Enums[T Integer](c *Codec, items *[]T, limit T) {
-	Slice(c, items, 1, func(item *T, c *Codec) { UpTo(c, item, limit) })
+	list := Length(c, items, 1)
+	if !c.reading {
+		data := slices.Grow(c.data, len(list))
+		for _, item := range list {
+			data = binary.AppendUvarint(data, uint64(item))
+		}
+		c.data = data
+		return
+	}
+	small := 0 // items that take one byte each, as nearly all do
+	for data, most := c.data, min(uint64(limit), 0x7f); small < min(len(list), len(data)) && uint64(data[small]) <= most; small++ {
+		list[small] = T(data[small])
+	}
+	c.Take(small)
+	for i := small; i < len(list); i++ {
+		UpTo(c, &list[i], limit)
+	}
 }
