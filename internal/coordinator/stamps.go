@@ -33,12 +33,16 @@ type alarm struct {
 	at time.Duration
 }
 
-// stamped reports whether a validator's swap may be looked at.
-func (c *common) stamped(from protocol.Node, swap *protocol.Swap) bool {
+// judgeStamps returns the verdict on each swap's stamp, or nil if none is needed.
+func (c *common) judgeStamps(swaps []protocol.Swap) []stamp.Verdict {
 	if !c.topology.Stamped && !c.ledger.needsStamps {
-		return true
+		return nil
 	}
-	verdict := c.Keys.Check(swap)
+	return c.Keys.CheckAll(swaps)
+}
+
+// stamped reports whether a validator's swap may be looked at.
+func (c *common) stamped(from protocol.Node, swap *protocol.Swap, verdict stamp.Verdict) bool {
 	if verdict == stamp.Wrong {
 		checker, _ := swap.Stamp.Checker()
 		c.raiseAlarm(health.BadStamp{Validator: from, Checker: checker})

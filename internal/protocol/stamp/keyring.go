@@ -84,27 +84,46 @@ func (k *Keyring) Lacks() (checkers []protocol.Node) {
 // A Verdict is what a keyring makes of a swap's stamp.
 type Verdict uint8
 
-// The verdicts.
+// The verdicts. No flipped bit makes one into another.
 const (
-	Good    Verdict = iota + 1
+	Good    Verdict = 1 << iota
 	Unknown         // there is none, or it names a key that is not here
 	Wrong           // its key gives another seal, so the validator or the checker is stolen or faulty
 )
 
 // Check judges a swap's stamp. Any validator can name any checker, so a stamp that fails only has that key asked for again.
-func (k *Keyring) Check(swap *protocol.Swap) Verdict {
-	checker, named := swap.Stamp.Checker()
-	at, known := k.byName[checker]
-	if !named || !known {
-		return Unknown
-	}
-	s, seal, verdict := &k.slots[at], swap.Stamp.Seal(), Unknown
-	if s.sealer != nil && [keyNameBytes]byte(seal[:]) == s.sealer.name {
-		if right := s.sealer.Seal(swap); subtle.ConstantTimeCompare(right[:], seal[:]) == 1 {
-			return Good
+func (k *Keyring) Check(swap *protocol.Swap) Verdict { return k.CheckAll([]protocol.Swap{*swap})[0] }
+
+// CheckAll is [Keyring.Check] for each of some swaps. Neighbours that name one checker are judged together.
+func (k *Keyring) CheckAll(swaps []protocol.Swap) []Verdict {
+	verdicts := slices.Repeat([]Verdict{Unknown}, len(swaps))
+	for from, to := 0, 0; from < len(swaps); from = to {
+		checker, named := swaps[from].Stamp.Checker()
+		for to++; to < len(swaps); to++ {
+			if next, alsoNamed := swaps[to].Stamp.Checker(); next != checker || alsoNamed != named {
+				break
+			}
 		}
-		verdict = Wrong
+		if at, known := k.byName[checker]; named && known {
+			k.judge(&k.slots[at], swaps[from:to], verdicts[from:to])
+		}
 	}
-	s.wanted, k.wanted = true, true
-	return verdict
+	return verdicts
+}
+
+func (k *Keyring) judge(s *slot, swaps []protocol.Swap, verdicts []Verdict) {
+	var rights []protocol.Seal
+	if s.sealer != nil {
+		rights = s.sealer.SealAll(swaps)
+	}
+	for i := range swaps {
+		if seal := swaps[i].Stamp.Seal(); s.sealer != nil && [keyNameBytes]byte(seal[:]) == s.sealer.name {
+			if right := &rights[i]; subtle.ConstantTimeCompare(right[:], seal[:]) == 1 {
+				verdicts[i] = Good
+				continue
+			}
+			verdicts[i] = Wrong
+		}
+		s.wanted, k.wanted = true, true
+	}
 }

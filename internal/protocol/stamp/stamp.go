@@ -12,10 +12,9 @@
 package stamp
 
 import (
-	"crypto/hmac"
 	"crypto/sha256"
-	"hash"
 
+	"kestrel.example/kestrel/internal/crypto/sha256x16"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/wire"
 )
@@ -29,24 +28,30 @@ const keyNameBytes = 2
 // A Sealer applies one key, for one goroutine at a time.
 type Sealer struct {
 	name [keyNameBytes]byte
-	mac  hash.Hash
-
-	// Arguments of interface methods escape, so their buffers live here.
-	encoded []byte
-	sum     [sha256.Size]byte
+	mac  *sha256x16.Hasher
 }
 
 // NewSealer returns a new sealer for the key.
 func (k *Key) NewSealer() *Sealer {
 	name := sha256.Sum256(k[:])
-	return &Sealer{name: [keyNameBytes]byte(name[:]), mac: hmac.New(sha256.New, k[:])}
+	return &Sealer{name: [keyNameBytes]byte(name[:]), mac: sha256x16.NewHMAC((*[32]byte)(k))}
 }
 
 // Seal returns the seal of a swap.
-func (s *Sealer) Seal(swap *protocol.Swap) (seal protocol.Seal) {
-	s.encoded = wire.Marshal(s.encoded[:0], swap.Code)
-	s.mac.Reset()
-	s.mac.Write(s.encoded)
-	copy(seal[copy(seal[:], s.name[:]):], s.mac.Sum(s.sum[:0]))
-	return seal
+func (s *Sealer) Seal(swap *protocol.Swap) protocol.Seal { return s.SealAll([]protocol.Swap{*swap})[0] }
+
+// SealAll returns the seals of some swaps, which it hashes side by side.
+func (s *Sealer) SealAll(swaps []protocol.Swap) []protocol.Seal {
+	sums, seals := make([][sha256.Size]byte, len(swaps)), make([]protocol.Seal, len(swaps))
+	var c wire.Codec
+	for i := range swaps {
+		c.Begin(s.mac.Buffer())
+		swaps[i].Code(&c)
+		s.mac.Add(&sums[i], c.Written(), nil)
+	}
+	s.mac.Flush()
+	for i := range seals {
+		copy(seals[i][copy(seals[i][:], s.name[:]):], sums[i][:])
+	}
+	return seals
 }

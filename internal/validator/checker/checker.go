@@ -156,9 +156,10 @@ func (c *Checker) start(from protocol.Node, m *protocol.Check) {
 	}
 	run(func() {
 		swaps, passed := w.verify(m.Payments, m.GroupSize)
+		seals := w.sealer.SealAll(swaps)
 		for i := range reply.Seals {
 			if passed[i] {
-				reply.Seals[i], good = w.sealer.Seal(&swaps[good]), good+1
+				reply.Seals[i], good = seals[good], good+1
 			}
 		}
 	}, func() {
