@@ -96,7 +96,8 @@ func (m *Map) PlanUpgrade(target health.Program, without protocol.SiteSet, repor
 }
 
 // PlanRestarts goes by the nodes' reports. A site may restart once all the others can be counted on, apart from those that are excused.
-// Three must remain. The site that leads most goes last, so that its groups are handed to the new release once.
+// One that has only just started cannot, or the delays of the restarts would add up. Three must remain.
+// The site that leads most goes last, so that its groups are handed to the new release once.
 func (m *Map) PlanRestarts(without protocol.SiteSet, reports []health.Report, needsOne func(health.Report) bool) Upgrade {
 	u, status := Upgrade{Level: m.Topology.Level}, m.Diagnose(reports)
 	var pending, lacking []protocol.Site
@@ -105,6 +106,9 @@ func (m *Map) PlanRestarts(without protocol.SiteSet, reports []health.Report, ne
 		own := slices.DeleteFunc(slices.Clone(reports), func(r health.Report) bool { return r.Node.Site != site })
 		s := SiteUpgrade{Name: site.String(), Releases: health.Releases(own), Lack: status.Lack(site), Excused: without.Has(site)}
 		s.Leads = len(slices.DeleteFunc(slices.Clone(own), func(r health.Report) bool { return !r.Leads() }))
+		if s.Lack == "" && slices.ContainsFunc(reports, needsOne) && slices.ContainsFunc(own, func(r health.Report) bool { return r.JustStarted }) {
+			s.Lack = "it has only just started"
+		}
 		if u.Sites[site] = s; s.Excused {
 			continue
 		}

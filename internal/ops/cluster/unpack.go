@@ -18,7 +18,7 @@ import (
 var bundleNames = []string{trustName, FileName, checkersName, "nodes", "systemd"}
 
 // bundledNodeFiles is all that it may hold for a node, in the order in which that is installed. The last shows that the rest is there.
-var bundledNodeFiles = []string{coinKeyName, tagKeyName, mapName, bundleMapName, bundlePlaceName, "data/" + FoundingMarker, credentialName}
+var bundledNodeFiles = []string{coinKeyName, tagKeyName, mapName, bundleMapName, bundlePlaceName, restoreName, "data/" + FoundingMarker, credentialName}
 
 // An Unpacking is a bundle that has been found to fit a host's cluster directory.
 type Unpacking struct {
