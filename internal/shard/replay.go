@@ -49,12 +49,17 @@ type CutRange struct {
 
 // ReadCut passes each range that the shard owns to read, which must not keep it. It does nothing, and
 // reports false, unless the shard has the audit's view, and has resolved all that came before the marker.
+// Audit 0 stands for a first checkpoint, to which no entry has been applied.
 func (r Replay) ReadCut(audit uint64, read func(CutRange)) bool {
-	if r.number != audit || r.view == nil || !r.cutSettled() {
+	v := r.view
+	if audit == 0 && r.record.Entries() == 0 {
+		v = &view{undo: make([]undo, r.Layout.Ranges())}
+	}
+	if r.number != audit || v == nil || !r.cutSettled() {
 		return false
 	}
 	var plus []byte
-	for part, undo := range r.view.undo {
+	for part, undo := range v.undo {
 		if !r.ranges.owns(uint16(part)) {
 			continue
 		}

@@ -65,3 +65,6 @@ func (s sealedBlob) eachBucket(dir storage.FS, visit func(number int64, write fu
 	}
 	return nil
 }
+
+// SealedBefore returns the latest expiry that [Store.SealBefore] has been given.
+func (s *Store) SealedBefore() int64 { return s.sealBefore }

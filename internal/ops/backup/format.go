@@ -18,6 +18,7 @@
 //	index/NUMBER                  a [Record], about one a second
 //	objects/THOUSANDS/NUMBER-SUM  a run of log, a piece of a file, a list of such pieces, a [Base], or part of a [Setup]
 //	pruned/NUMBER                 says that the records before this one were removed on purpose
+//	builds/                       what package restore has built from it
 package backup
 
 import (
@@ -126,6 +127,9 @@ type Record struct {
 	Store    string `json:"store"` // is drawn at random with the first record
 	Number   uint64 `json:"number"`
 	Previous Sum    `json:"previous,omitzero"` // of the record before, as it is stored; zero if that could not be read
+	// Build is that of the restore which founded the cluster, if any. A restored log starts again, so a store holds only one.
+	Build string    `json:"build,omitempty"`
+	At    time.Time `json:"at,omitzero"` // when it was written
 	// CurrentAt is a moment up to which the store has all that two sites had applied, in every group.
 	CurrentAt time.Time     `json:"current_at,omitzero"`
 	Runs      []Run         `json:"runs,omitempty"`

@@ -1,39 +1,19 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"log/slog"
+	"iter"
 	"math"
 	"slices"
 
 	"kestrel.example/kestrel/internal/coordinator"
-	"kestrel.example/kestrel/internal/ops/cluster"
-	"kestrel.example/kestrel/internal/ops/coinkey"
 	"kestrel.example/kestrel/internal/protocol"
-	"kestrel.example/kestrel/internal/protocol/health"
-	"kestrel.example/kestrel/internal/protocol/wire"
-	"kestrel.example/kestrel/internal/replica/consensus"
-	"kestrel.example/kestrel/internal/replica/statemachine"
 	"kestrel.example/kestrel/internal/replica/storage"
 	"kestrel.example/kestrel/internal/shard"
 )
-
-// unsavedBytes is how much log is applied between saves, which only free memory.
-const unsavedBytes = 32 << 20
-
-// A machine is a [shard.Replay] or a [coordinator.Replay].
-type machine interface {
-	Apply(entry []byte)
-	Step(statemachine.Clock) statemachine.Effects
-	Save() storage.Save
-	Describe(*health.Report)
-	Audits() uint64
-	Close()
-}
 
 // A history is one group's part of a base, and the log since. A group that was added later has no checkpoints.
 type history struct {
@@ -45,19 +25,15 @@ type history struct {
 // A replayer loads the cluster's real state machines from a store, and applies the stored logs to them.
 type replayer struct {
 	Reader
-	cluster *cluster.Cluster
-	keys    *coinkey.Keys
+	machines Machines
 }
 
 // A replay is one machine on its way along a log.
 type replay struct {
-	machine
+	Player
 	replayer
 	history *history
 	at      storage.Position
-	// saves is false while the machine's files may yet be read, since a save's are thrown away.
-	saves   bool
-	unsaved int
 }
 
 func (r replayer) open(ctx context.Context, h *history, from Checkpoint) (_ *replay, err error) {
@@ -67,48 +43,60 @@ func (r replayer) open(ctx context.Context, h *history, from Checkpoint) (_ *rep
 		return nil, err
 	}
 	p := &replay{replayer: r, history: h, at: from.At}
-	self, genesis, log := h.group.at(from.Site), &r.cluster.Genesis, slog.New(slog.DiscardHandler)
 	if h.group.Role == protocol.Shard {
-		p.machine, err = shard.OpenReplay(dir, cp, shard.Config{Self: self, Layout: r.cluster.Layout(), Log: log})
+		p.Machine, err = shard.OpenReplay(dir, cp, r.machines.Shard(h.group.Number))
 	} else {
-		p.machine, err = coordinator.OpenReplay(dir, cp, coordinator.Config{
-			Self: self, Layout: r.cluster.Layout(), Log: log,
-			Issuer: coordinator.Issuer{Network: genesis.Network, Owner: genesis.Issuer(), Tag: r.keys.TagKey().Tag},
-			Limits: coordinator.Limits{WindowSeconds: genesis.AdmissionWindowSeconds, BucketSeconds: genesis.OutcomeBucketSeconds},
-		})
+		p.Machine, err = coordinator.OpenReplay(dir, cp, r.machines.Coordinator(h.group.Number))
 	}
 	if err != nil {
-		return nil, fmt.Errorf("loading the checkpoint of %s: %w", self, err)
+		return nil, fmt.Errorf("loading the checkpoint of %s: %w", h.group.at(from.Site), err)
 	}
 	return p, nil
 }
 
 // advance applies the stored entries up to an index, or all of them, and calls after after each.
 func (p *replay) advance(ctx context.Context, through uint64, after func() error) error {
-	runs := slices.DeleteFunc(slices.Clone(p.history.runs), func(r Run) bool { return r.Last.Index <= p.at.Index || r.After.Index >= through })
-	for run, err := range inOrder(len(runs), readAhead, func(i int) (storage.Run, error) { return p.run(ctx, runs[i]) }) {
+	for entry, err := range p.entries(ctx, p.history.runs, p.at, through) {
 		if err != nil {
 			return err
-		} else if run.After.Index > p.at.Index {
-			return fmt.Errorf("the store lacks entries %d to %d", p.at.Index+1, run.After.Index)
 		}
-		if _, run = run.Cut(int(p.at.Index - run.After.Index)); run.After != p.at {
-			return fmt.Errorf("the log does not lead on from entry %d of term %d", p.at.Index, p.at.Term)
+		p.at = storage.Position{Index: p.at.Index + 1, Term: entry.Term}
+		if err := p.Play(entry); err != nil {
+			return fmt.Errorf("entry %d: %w", p.at.Index, err)
 		}
-		for _, entry := range run.Entries[:min(uint64(len(run.Entries)), through-p.at.Index)] {
-			p.at = storage.Position{Index: p.at.Index + 1, Term: entry.Term}
-			if err := p.apply(entry); err != nil {
-				return fmt.Errorf("entry %d: %w", p.at.Index, err)
-			}
-			if err := after(); err != nil {
-				return err
-			}
+		if err := after(); err != nil {
+			return err
 		}
-	}
-	if p.at.Index < through && through != math.MaxUint64 {
-		return fmt.Errorf("the store lacks entries %d to %d", p.at.Index+1, through)
 	}
 	return nil
+}
+
+// entries yields those of some runs that come after a position, and up to an index or to their end.
+func (r Reader) entries(ctx context.Context, runs []Run, at storage.Position, through uint64) iter.Seq2[storage.Entry, error] {
+	runs = slices.DeleteFunc(slices.Clone(runs), func(r Run) bool { return r.Last.Index <= at.Index || r.After.Index >= through })
+	return func(yield func(storage.Entry, error) bool) {
+		for run, err := range inOrder(len(runs), readAhead, func(i int) (storage.Run, error) { return r.run(ctx, runs[i]) }) {
+			if err == nil && run.After.Index > at.Index {
+				err = fmt.Errorf("the store lacks entries %d to %d", at.Index+1, run.After.Index)
+			} else if err == nil {
+				if _, run = run.Cut(int(at.Index - run.After.Index)); run.After != at {
+					err = fmt.Errorf("the log does not lead on from entry %d of term %d", at.Index, at.Term)
+				}
+			}
+			if err != nil {
+				yield(storage.Entry{}, err)
+				return
+			}
+			for _, entry := range run.Entries[:min(uint64(len(run.Entries)), through-at.Index)] {
+				if at = (storage.Position{Index: at.Index + 1, Term: entry.Term}); !yield(entry, nil) {
+					return
+				}
+			}
+		}
+		if at.Index < through && through != math.MaxUint64 {
+			yield(storage.Entry{}, fmt.Errorf("the store lacks entries %d to %d", at.Index+1, through))
+		}
+	}
 }
 
 func (r Reader) run(ctx context.Context, listed Run) (storage.Run, error) {
@@ -123,33 +111,11 @@ func (r Reader) run(ctx context.Context, listed Run) (storage.Run, error) {
 	return run, nil
 }
 
-// apply lets the machine refuse an entry, as every replica did.
-func (p *replay) apply(entry storage.Entry) error {
-	switch kind := consensus.Kind(entry.Kind); {
-	case !consensus.Knows(kind, entry.Data):
-		return fmt.Errorf("it has an %w: run the release that wrote it", wire.ErrVersion)
-	case kind != consensus.Command || len(entry.Data) == 0:
-		return nil
+func (g *BaseGroup) inOrder() (earlier, later Checkpoint) {
+	if g.Checkpoints[0].At.Index > g.Checkpoints[1].At.Index {
+		return g.Checkpoints[1], g.Checkpoints[0]
 	}
-	p.Apply(entry.Data)
-	effects := p.Step(statemachine.Clock{})
-	if p.unsaved += len(entry.Data); p.saves && (p.unsaved >= unsavedBytes || effects.Save) {
-		save := p.Save()
-		if _, err := save.Write(newStoredDir(context.Background(), Reader{}, nil)); err != nil {
-			return err
-		}
-		save.Done()
-		p.unsaved = 0
-	}
-	return errors.Join(effects.Broken, effects.Wrong)
-}
-
-// stopped turns a machine's panic into an error. It stops so at an entry of a later release, or on a state that a thief has made.
-func stopped(err *error) {
-	if cause := recover(); cause != nil {
-		stop, _ := cause.(error)
-		*err = fmt.Errorf("its state machine has stopped: %w", cmp.Or(stop, fmt.Errorf("%v", cause)))
-	}
+	return g.Checkpoints[0], g.Checkpoints[1]
 }
 
 // start returns the group's machine at the later of its two checkpoints, once both have been shown to lead to the same contents there.
@@ -158,10 +124,7 @@ func (r replayer) start(ctx context.Context, h *history) (*replay, error) {
 	if h.Closing == 0 {
 		return r.open(ctx, h, Checkpoint{At: storage.Origin})
 	}
-	earlier, later := h.Checkpoints[0], h.Checkpoints[1]
-	if earlier.At.Index > later.At.Index {
-		earlier, later = later, earlier
-	}
+	earlier, later := h.inOrder()
 	if earlier.Site == later.Site {
 		return nil, errors.New("both of its checkpoints are from one site")
 	}
@@ -183,7 +146,7 @@ func (r replayer) start(ctx context.Context, h *history) (*replay, error) {
 			return nil, err
 		}
 		if err = p.advance(ctx, later.At.Index, func() error { return nil }); err == nil {
-			switch m := p.machine.(type) {
+			switch m := p.Machine.(type) {
 			case shard.Replay:
 				contents[i] = m.Contents(key)
 			case coordinator.Replay:

@@ -265,6 +265,7 @@ func (s *shipper) closeRecord(anyway bool) (_ Record, due bool) {
 		return Record{}, false
 	}
 	record := *next
+	record.At = time.Now().UTC()
 	next.Number, next.Runs, next.Logs = next.Number+1, nil, maps.Clone(next.Logs)
 	return record, true
 }
@@ -279,6 +280,8 @@ func (s *shipper) followMap(ctx context.Context) {
 			s.fail(err)
 		case m.Version == 0 || admin.IsFinal(err):
 			s.troubles.raise(nodesFail, fmt.Errorf("no node gives the map: %w", err))
+		case !s.isOfStore(m):
+			s.fail(errRestored)
 		default:
 			s.followGroups(ctx, m)
 			if m.Version > s.state().Setup.MapVersion && storing.TryLock() {
@@ -293,7 +296,23 @@ func (s *shipper) followMap(ctx context.Context) {
 	}
 }
 
+var errRestored = errors.New("the cluster has been restored, and this store has the logs of another founding: keep it, and name a new store or prefix")
+
+// isOfStore reports whether a map is of the build that the store holds. A new store takes that of the first map.
+func (s *shipper) isOfStore(m *clustermap.Map) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	build := m.Topology.LastRestore().Build
+	if s.next.Number == 1 && len(s.streams) == 0 {
+		s.next.Build = build
+	}
+	return s.next.Build == build
+}
+
 func (s *shipper) putSetup(ctx context.Context, m *clustermap.Map) error {
+	if !s.isOfStore(m) {
+		return errRestored
+	}
 	file, fileErr := os.ReadFile(s.Cluster.Path())
 	authority, authorityErr := os.ReadFile(s.Cluster.CAPath())
 	if err := cmp.Or(fileErr, authorityErr); err != nil {

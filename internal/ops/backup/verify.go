@@ -44,7 +44,7 @@ type Replayed struct {
 // Verify reads every object that the store should have. It then replays each group from a base to the end of its log, and balances the
 // audit's cut. The base is the newest if its number is zero. It changes nothing, and needs neither the cluster nor its authority.
 func Verify(ctx context.Context, r Reader, c *cluster.Cluster, keys *coinkey.Keys, base uint64, progress func(string)) (Verified, error) {
-	v := &verifier{replayer: replayer{r, c, keys}, progress: progress, checked: map[Ref]bool{}, ranges: make([]int, c.Layout().Ranges())}
+	v := &verifier{replayer: replayer{r, MachinesOf(c, keys)}, keys: keys, progress: progress, checked: map[Ref]bool{}, ranges: make([]int, c.Layout().Ranges())}
 	records, err := v.checkIndex(ctx)
 	if err != nil {
 		return v.Verified, err
@@ -69,6 +69,7 @@ func Verify(ctx context.Context, r Reader, c *cluster.Cluster, keys *coinkey.Key
 type verifier struct {
 	replayer
 	Verified
+	keys     *coinkey.Keys
 	progress func(string)
 	checked  map[Ref]bool // says whether each is sound; a list of pieces is only if those are
 
@@ -235,19 +236,19 @@ func (v *verifier) histories(base *Base, records []Record) []*history {
 }
 
 func (v *verifier) replayGroup(ctx context.Context, h *history) (err error) {
-	defer stopped(&err)
+	defer Stopped(&err)
 	p, err := v.start(ctx, h)
 	if err != nil {
 		return err
 	}
 	defer p.Close()
 	done := Replayed{Group: h.group, From: p.at.Index, Sites: []string{}}
-	if p.saves = true; h.Closing != 0 {
+	if p.Saves = true; h.Closing != 0 {
 		done.Sites = []string{h.Checkpoints[0].Site.String(), h.Checkpoints[1].Site.String()}
 		if p.Audits() >= v.Audit {
 			return fmt.Errorf("its checkpoints are not from before audit %d: the validator that named it is faulty or stolen", v.Audit)
 		}
-		switch m := p.machine.(type) {
+		switch m := p.Machine.(type) {
 		case shard.Replay:
 			err = v.readCut(ctx, p, m)
 		case coordinator.Replay:

@@ -81,15 +81,7 @@ func (c *Cluster) WriteClusterFile(dir string) error {
 
 // startBundle writes the public files into dir, with the nodes that the map has now.
 func (c *Cluster) startBundle(dir string) (*Cluster, error) {
-	m := c.Map()
-	bundle := &Cluster{
-		Version: c.Version, Shaper: c.Shaper, Genesis: c.Genesis, Leaders: c.Leaders, Tunables: c.Tunables,
-		Nodes: map[protocol.Node]Endpoint{}, path: filepath.Join(dir, FileName),
-	}
-	for node, endpoint := range m.Nodes {
-		bundle.Nodes[node] = c.Resolve(node, endpoint)
-	}
-	bundle.Adopt(m)
+	bundle := c.At(dir)
 	certificate, err := os.ReadFile(c.CAPath())
 	if err != nil {
 		return nil, err

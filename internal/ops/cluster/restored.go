@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 
 	"kestrel.example/kestrel/internal/base/strict"
 	"kestrel.example/kestrel/internal/protocol"
@@ -47,4 +48,34 @@ func (c *Cluster) writeRestore(node protocol.Node) error {
 		return err
 	}
 	return ReplaceFile(c.nodeFile(node, restoreName), text, 0o644)
+}
+
+// DestroyCredential durably removes a node's, so that the node can never reach another again.
+func (c *Cluster) DestroyCredential(node protocol.Node) error {
+	dir, err := os.Open(c.nodeFile(node, ""))
+	if err != nil {
+		return err
+	}
+	return errors.Join(os.RemoveAll(c.nodeCredentialPath(node)), dir.Sync(), dir.Close())
+}
+
+// At returns the cluster as a bundle in a directory would have it, with the nodes that the map has now. It writes nothing.
+func (c *Cluster) At(dir string) *Cluster {
+	m := c.Map()
+	bundle := &Cluster{
+		Version: c.Version, Shaper: c.Shaper, Genesis: c.Genesis, Leaders: c.Leaders, Tunables: c.Tunables,
+		Nodes: map[protocol.Node]Endpoint{}, path: filepath.Join(dir, FileName),
+	}
+	for node, endpoint := range m.Nodes {
+		bundle.Nodes[node] = c.Resolve(node, endpoint)
+	}
+	bundle.Adopt(m)
+	return bundle
+}
+
+// SaveNodesOfMap writes those nodes into the cluster file.
+func (c *Cluster) SaveNodesOfMap() error {
+	own := c.At(c.Dir())
+	own.path = c.path
+	return own.Save()
 }

@@ -1,0 +1,246 @@
+package restore
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrel.example/kestrel/internal/coordinator/outcome"
+	"kestrel.example/kestrel/internal/ops/backup"
+	"kestrel.example/kestrel/internal/ops/cluster"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/replica/directory"
+	"kestrel.example/kestrel/internal/replica/storage"
+)
+
+// draftFolder is where a bundle's nodes are written. Each moves into the bundle once it is whole.
+const draftFolder = ".fetching"
+
+// A Delivery says which bundles to write.
+type Delivery struct {
+	Host string // or all, if it is empty
+	Out  string // by default, bundles/HOST beside the cluster file
+	// Archive, if set, is where coordinators' volumes go, in the place of their data directories.
+	Archive string
+	Anchors [protocol.Sites]cluster.AnchorPlace
+}
+
+// A Fetched is one node's directory in a bundle.
+type Fetched struct {
+	Node   protocol.Node    `json:"node"`
+	Host   string           `json:"host"`
+	Bundle *cluster.Cluster `json:"-"`
+	Path   string           `json:"bundle"`
+	// Kept says that the bundle had it already, and Empty that its checkpoint has been fetched before, so it will copy its peers' state.
+	Kept  bool `json:"kept,omitempty"`
+	Empty bool `json:"empty,omitempty"`
+
+	draft *cluster.Cluster
+	token []byte
+}
+
+func (f *Fetched) home() string      { return filepath.Dir(f.Bundle.DataDir(f.Node)) }
+func (f *Fetched) draftHome() string { return filepath.Dir(f.draft.DataDir(f.Node)) }
+
+type fetching struct {
+	*Desk
+	Delivery
+	*build
+	name      string // of the build
+	keys      cluster.Offline
+	registers [2]register
+	copied    atomic.Int64
+}
+
+// Fetch writes the bundles of the last build, and brings the cluster file up to date. It may be killed, and run again.
+//
+// Founding a replica twice would make it forget its promises, and bring spent coins back. So only one bundle ever gets a replica's first
+// checkpoint, and the replica's peers let only one unpacking of that bundle use it.
+func (d *Desk) Fetch(ctx context.Context, to Delivery) (name string, nodes []*Fetched, err error) {
+	f, c := &fetching{Desk: d, Delivery: to}, d.Cluster
+	if f.keys, err = cluster.ReadOffline(d.Offline, c); err != nil {
+		return "", nil, fmt.Errorf("%w. Run this where offline/ is, or name that with --offline", err)
+	}
+	if f.registers, err = d.registers(); err != nil {
+		return "", nil, err
+	}
+	if f.build, err = d.readBuild(ctx, func(listing) bool { return true }); err != nil {
+		return "", nil, err
+	}
+	first, err := d.notary().DecodeCopy(f.Map, nil)
+	if err != nil {
+		return "", nil, err
+	}
+	c.Adopt(first)
+	f.name = first.Topology.LastRestore().Build
+	if nodes, err = f.startDrafts(ctx); err != nil {
+		return "", nil, err
+	}
+	fresh := slices.DeleteFunc(slices.Clone(nodes), func(n *Fetched) bool { return n.Kept })
+	if err := f.copyAll(ctx, fresh); err != nil { // first, so that a build which is damaged can still be replaced
+		return "", nil, err
+	}
+	for _, r := range slices.Backward(f.registers[:]) {
+		if err := r.take(ctx, f.name); err != nil {
+			return "", nil, err
+		}
+	}
+	for _, n := range fresh {
+		if err := f.finish(ctx, n); err != nil {
+			return "", nil, fmt.Errorf("%s: %w", n.Node, err)
+		}
+	}
+	for _, n := range nodes {
+		if _, _, err := c.WriteBundle(n.Host, n.Path, d.Offline); err != nil {
+			return "", nil, err
+		}
+		if err := os.RemoveAll(n.draft.Dir()); err != nil {
+			return "", nil, err
+		}
+		os.Remove(filepath.Dir(n.draft.Dir())) // unless another host's is there
+	}
+	return f.name, nodes, c.SaveNodesOfMap()
+}
+
+func (f *fetching) startDrafts(ctx context.Context) (nodes []*Fetched, err error) {
+	c, drafts := f.Cluster, map[string]*cluster.Cluster{}
+	for _, node := range c.AllNodes() {
+		n := &Fetched{Node: node, Host: c.Endpoint(node).Host}
+		if f.Host != "" && f.Host != n.Host {
+			continue
+		}
+		n.Path = cmp.Or(f.Out, c.BundleDir(n.Host))
+		if drafts[n.Host] == nil {
+			if drafts[n.Host], _, err = c.WriteBundle(n.Host, filepath.Join(n.Path, draftFolder, n.Host), f.Offline); err != nil {
+				return nil, err
+			}
+		}
+		n.Bundle, n.draft = c.At(n.Path), drafts[n.Host]
+		_, missing := os.Stat(n.home())
+		if n.Kept, nodes = missing == nil, append(nodes, n); n.Kept || !node.Role.HasLog() {
+			continue
+		}
+		if n.token, err = tokenIn(n.draftHome() + ".token"); err != nil {
+			return nil, err
+		}
+		for _, r := range f.registers {
+			token, err := r.Get(ctx, f.founderName(node))
+			if n.Empty = n.Empty || err == nil && string(token) != string(n.token); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return nil, err
+			}
+		}
+	}
+	if len(nodes) == 0 {
+		return nil, fmt.Errorf("the build has no node on a host named %q: write it as `kestrel restore build` did", f.Host)
+	}
+	return nodes, nil
+}
+
+func (f *fetching) founderName(node protocol.Node) string {
+	return path.Join(foundersFolder, f.name, node.String())
+}
+
+// tokenIn returns the random text of a file, which it first writes unless a run that was killed has.
+func tokenIn(path string) ([]byte, error) {
+	token, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		token = []byte(rand.Text())
+		err = cluster.ReplaceFile(path, token, 0o600)
+	}
+	return token, err
+}
+
+func (f *fetching) copyAll(ctx context.Context, nodes []*Fetched) error {
+	var total int64
+	filesOf := func(n *Fetched) []backup.File { return f.Groups[backup.Group{Role: n.Node.Role, Number: n.Node.Group}] }
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(n *Fetched) bool { return n.Empty || len(filesOf(n)) == 0 })
+	for _, n := range nodes {
+		for _, file := range filesOf(n) {
+			total += file.Size
+		}
+	}
+	defer f.showProgress(ctx, func() string { return fmt.Sprintf("copied %d of %d MiB", f.copied.Load()>>20, total>>20) })()
+	copying, ctx := errgroup.WithContext(ctx)
+	copying.SetLimit(2 * runtime.GOMAXPROCS(0))
+	for _, n := range nodes {
+		copying.Go(func() error { return f.copyCheckpoint(ctx, n, filesOf(n)) })
+	}
+	return copying.Wait()
+}
+
+func (f *fetching) copyCheckpoint(ctx context.Context, n *Fetched, files []backup.File) error {
+	data, err := storage.OpenDir(n.draft.DataDir(n.Node))
+	if err != nil {
+		return err
+	}
+	defer data.Close()
+	volumes := data
+	if f.Archive != "" && n.Node.Role == protocol.Coordinator {
+		if volumes, err = storage.OpenDir(n.draft.ArchiveFolderIn(f.Archive, n.Node)); err != nil {
+			return err
+		}
+		defer volumes.Close()
+	}
+	_, cp, err := f.Store.NewLog(backup.Group{}, files).Open(ctx)
+	if err != nil {
+		return err
+	}
+	for _, file := range files[:len(cp.Blobs)] {
+		to := data
+		if outcome.IsVolume(file.Blob) {
+			to = volumes
+		}
+		if storage.FindBlob(to, file.Blob) != nil {
+			if err := f.Store.CopyFile(ctx, file, to); err != nil {
+				return err
+			}
+		}
+		f.copied.Add(file.Size)
+	}
+	return cmp.Or(volumes.Sync(), directory.WriteFirst(data, n.Node, f.Cluster.Genesis.Ledger(f.name), cp))
+}
+
+// finish gives a node its credential, and moves it into the bundle.
+func (f *fetching) finish(ctx context.Context, n *Fetched) error {
+	for i := 0; i < len(f.registers) && n.token != nil && !n.Empty; i++ {
+		first, err := f.registers[i].putOnce(ctx, f.founderName(n.Node), n.token)
+		if n.Empty = !first; err != nil {
+			return err
+		}
+	}
+	data := n.draft.DataDir(n.Node)
+	left, _ := filepath.Glob(filepath.Join(n.draftHome(), "*.*")) // by a run that was killed
+	for _, path := range append(left, filepath.Join(data, cluster.FoundingMarker)) {
+		if err := os.RemoveAll(path); err != nil {
+			return err
+		}
+	}
+	_, err := f.keys.WriteFounder(f.Cluster, n.Node, n.draft.Dir())
+	if err == nil {
+		err = n.draft.BundleAnchorPlace(n.Node, f.Anchors[n.Node.Site])
+	}
+	if err == nil && f.Archive != "" && n.Node.Role == protocol.Coordinator {
+		err = cmp.Or(storage.MakeDir(n.draft.ArchiveFolderIn(f.Archive, n.Node)), n.draft.SetArchive(n.Node, f.Archive))
+	}
+	if err == nil && n.Empty {
+		err = os.RemoveAll(data)
+	}
+	if err := cmp.Or(err, os.MkdirAll(filepath.Dir(n.home()), 0o755)); err != nil {
+		return err
+	}
+	if err := os.Rename(n.draftHome(), n.home()); err != nil {
+		return err
+	}
+	return os.RemoveAll(n.draftHome() + ".token")
+}

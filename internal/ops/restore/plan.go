@@ -1,0 +1,357 @@
+package restore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kestrel.example/kestrel/internal/base/sleep"
+	"kestrel.example/kestrel/internal/clustermap"
+	"kestrel.example/kestrel/internal/ops/backup"
+	"kestrel.example/kestrel/internal/ops/cluster"
+	"kestrel.example/kestrel/internal/ops/store"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/money"
+)
+
+// progressInterval is the time between lines of progress.
+const progressInterval = 2 * time.Second
+
+// A Desk is what the operator restores with.
+type Desk struct {
+	Cluster  *cluster.Cluster
+	Store    backup.Reader
+	Offline  string // the directory
+	Progress func(string)
+}
+
+// Options say what to restore from.
+type Options struct {
+	Base      uint64   // its number, or 0 for the newest
+	EndBefore []string // damaged objects; see [backup.Reader.OpenSource]
+	// FromBuild takes a build that was fetched in the place of a base, for a restored cluster that never had a backup.
+	FromBuild string
+
+	Records    string // a directory with those of retired nodes, if any
+	Destroyed  Nodes
+	Distrusted Nodes            // count as retired, but their logs and maps are not believed
+	Vouched    protocol.SiteSet // whose disks have not gone back, on the operator's word
+
+	Claims string // a directory with providers' files, if any
+	Chosen []money.ID
+}
+
+// A Plan is what a build would make.
+type Plan struct {
+	Base      uint64    `json:"base"`
+	CurrentAt time.Time `json:"current_at"` // up to which the store has all payments
+	Logs      []LogPlan `json:"logs"`
+	Report
+	// Unfenced are the old groups that could still settle, for which a build is refused.
+	Unfenced []string `json:"unfenced"`
+	Notes    []string `json:"notes"`
+}
+
+// A LogPlan says where one group's log ends.
+type LogPlan struct {
+	Group    backup.Group `json:"group"`
+	Stored   uint64       `json:"stored"` // the index of the backup's last entry
+	StoredAt time.Time    `json:"stored_at"`
+	Kept     int          `json:"kept"` // how many more entries a retired replica has
+	Keeper   string       `json:"keeper,omitempty"`
+	Complete bool         `json:"complete"`
+}
+
+// A planning is the gathering of what a ledger is worked out from.
+type planning struct {
+	*Desk
+	Options
+	Plan
+	source   *backup.Source
+	replaces string // the build whose ledger this is
+	records  []*record
+	maps     []*clustermap.Map
+	newest   *clustermap.Map
+	input    Input
+}
+
+// Plan works out the ledger, and changes nothing.
+func (d *Desk) Plan(ctx context.Context, o Options) (Plan, error) {
+	p, err := d.gather(ctx, o)
+	if err != nil {
+		return Plan{}, err
+	}
+	if _, err := d.listed(ctx, p.replaces); errors.Is(err, ErrRestored) {
+		p.Notes = append(p.Notes, err.Error())
+	} else if err != nil {
+		return Plan{}, err
+	}
+	ledger := NewLedger(p.input)
+	defer ledger.Close()
+	err = p.work(ctx, ledger)
+	return p.Plan, err
+}
+
+func (d *Desk) registers() (both [2]register, _ error) {
+	path, err := filepath.Abs(d.Offline)
+	if err != nil {
+		return both, err
+	}
+	offline, err := store.Open(path, store.S3Options{}, false)
+	return [2]register{{offline, d.Offline}, {d.Store.Store, "the store"}}, err
+}
+
+// listed returns the builds of both registers, or [ErrRestored].
+func (d *Desk) listed(ctx context.Context, replaces string) (all []listing, _ error) {
+	both, err := d.registers()
+	for i := 0; i < len(both) && err == nil; i++ {
+		var more []listing
+		more, err = both[i].allows(ctx, replaces)
+		all = append(all, more...)
+	}
+	return all, err
+}
+
+func (d *Desk) notary() cluster.Notary {
+	return cluster.Notary{Network: d.Cluster.Genesis.Network, Trust: d.Store.Trust.WithRetired()}
+}
+
+// gather reads all that is small, so that a slip is refused before the long work.
+func (d *Desk) gather(ctx context.Context, o Options) (*planning, error) {
+	keys, err := d.Cluster.OfflineCoinKeys(d.Offline)
+	if err != nil {
+		return nil, fmt.Errorf("%w. Run this where offline/ is, or name that with --offline", err)
+	}
+	p := &planning{Desk: d, Options: o}
+	p.input = Input{Machines: backup.MachinesOf(d.Cluster, keys), Keys: keys, Minted: d.Cluster.Genesis.Minted, Chosen: o.Chosen, Now: time.Now()}
+	for _, step := range []func(context.Context) error{p.openSource, p.openRecords, p.openLogs, p.openClaims} {
+		if err := step(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return p, nil
+}
+
+func (p *planning) openSource(ctx context.Context) (err error) {
+	var signed []byte
+	if p.FromBuild != "" {
+		b, err := p.readBuild(ctx, func(l listing) bool { return l.Build == p.FromBuild && l.fate == fetched })
+		if err != nil {
+			return err
+		}
+		p.source, p.replaces, signed = b.asSource(p.Store), p.FromBuild, b.Map
+	} else {
+		if p.source, err = p.Store.OpenSource(ctx, p.Options.Base, p.EndBefore); err != nil {
+			return err
+		}
+		if signed, err = p.Store.Object(ctx, p.source.Newest.Setup.Map); err != nil {
+			return err
+		}
+		p.replaces = p.source.Newest.Build
+	}
+	p.Plan.Base, p.CurrentAt, p.input.Audit = p.source.Base.Number, p.source.Newest.WholeUpTo(), p.source.Audit
+	p.newest, err = p.notary().DecodeCopy(signed, nil)
+	p.maps = []*clustermap.Map{p.newest}
+	return err
+}
+
+// filesIn lists those of a directory and of the directories in it, but for hidden ones, which are drafts or a desktop's own.
+func filesIn(dir string) (paths []string, _ error) {
+	if dir == "" {
+		return nil, nil
+	}
+	if info, err := os.Stat(dir); err != nil || !info.IsDir() {
+		return []string{dir}, err
+	}
+	err := fs.WalkDir(os.DirFS(dir), ".", func(name string, entry fs.DirEntry, err error) error {
+		switch hidden := err == nil && name != "." && strings.HasPrefix(entry.Name(), "."); {
+		case hidden && entry.IsDir():
+			return fs.SkipDir
+		case err == nil && !hidden && !entry.IsDir():
+			paths = append(paths, filepath.Join(dir, name))
+		}
+		return err
+	})
+	if err == nil && len(paths) == 0 {
+		err = fmt.Errorf("%s has no files: put them there, or leave out the flag that names it", dir)
+	}
+	return paths, err
+}
+
+func (p *planning) openRecords(context.Context) error {
+	paths, err := filesIn(p.Records)
+	if err != nil {
+		return err
+	}
+	stored := p.newest
+	for _, path := range paths {
+		r, err := openRecord(path, p.notary().Trust)
+		if err != nil {
+			return err
+		}
+		if r.Ledger != p.Cluster.Genesis.Ledger(p.replaces) {
+			return fmt.Errorf("%s is from another founding of the cluster than this backup is: take it away, or name that founding's store", path)
+		}
+		p.records = append(p.records, r)
+		m, err := p.notary().DecodeCopy(r.Map, stored) // which an old copy may fail
+		if err == nil && !p.Distrusted.Has(r.node) && m.Topology.LastRestore().Build == p.replaces {
+			p.maps = append(p.maps, m)
+		}
+	}
+	p.newest = clustermap.Furthest(p.maps)
+	for _, node := range p.newest.AllNodes() {
+		if !p.newest.Knows(node, p.newest.Nodes[node].Generation) {
+			p.note("%s is revoked. If its host was stolen, name new hosts for site %s.", node, node.Site)
+		}
+	}
+	return nil
+}
+
+func (p *planning) note(format string, args ...any) {
+	p.Notes = append(p.Notes, fmt.Sprintf(format, args...))
+}
+
+// groups lists those of the store's logs, of the map, and of the records.
+func (p *planning) groups() (groups []backup.Group) {
+	for _, log := range p.source.Logs {
+		groups = append(groups, log.Group)
+	}
+	nodes := p.newest.AllNodes()
+	for _, r := range p.records {
+		nodes = append(nodes, r.node)
+	}
+	for _, node := range nodes {
+		_, listed := p.newest.Nodes[node]
+		if node.Role == protocol.Coordinator || node.Role == protocol.Shard && (listed || node.Group >= p.newest.NextShard) {
+			groups = append(groups, backup.Group{Role: node.Role, Number: node.Group})
+		}
+	}
+	slices.SortFunc(groups, backup.Group.Compare)
+	return slices.Compact(groups)
+}
+
+func (p *planning) storedLog(group backup.Group) *backup.StoredLog {
+	if at := slices.IndexFunc(p.source.Logs, func(l *backup.StoredLog) bool { return l.Group == group }); at >= 0 {
+		return p.source.Logs[at]
+	}
+	return p.Store.NewLog(group, nil)
+}
+
+func (p *planning) openLogs(ctx context.Context) error {
+	p.Unfenced = unfenced(p.newest, p.groups(), p.records, &p.Destroyed)
+	for _, group := range p.groups() {
+		stored := p.storedLog(group)
+		log := &Log{Group: group, Stored: stored.Entries(ctx), Length: stored.Last.Index - stored.From.At.Index, StoredAt: stored.At}
+		survivors, err := p.survivors(stored)
+		if err == nil {
+			log.Tail, err = TailOf(stored.Last, survivors, p.Vouched)
+		}
+		if err == nil {
+			log.Dir, log.Checkpoint, err = stored.Open(ctx)
+		}
+		if err != nil {
+			return err
+		}
+		told := LogPlan{Group: group, Stored: stored.Last.Index, StoredAt: stored.At, Kept: len(log.Entries), Complete: log.Complete}
+		if told.Kept > 0 {
+			told.Keeper = log.Keeper.String()
+		}
+		if stored.Ended != "" {
+			p.CurrentAt = time.Time{}
+			p.note("The stored log of %s ends at entry %d, since %s.", group, told.Stored, stored.Ended)
+		}
+		if withWord, _ := TailOf(stored.Last, survivors, ^protocol.SiteSet(0)); withWord.Complete && !log.Complete {
+			p.note("The log of %s would be complete, but retired replicas have lost their anchors. If their disks have not gone back, give --vouch with their sites.", group)
+		}
+		p.input.Logs, p.Logs = append(p.input.Logs, log), append(p.Logs, told)
+	}
+	return nil
+}
+
+func (p *planning) survivors(stored *backup.StoredLog) (survivors []*Survivor, _ error) {
+	for _, r := range p.records {
+		switch {
+		case r.node.Role != stored.Group.Role || r.node.Group != stored.Group.Number || p.Distrusted.Has(r.node):
+		case r.Remains == nil:
+			p.note("%s has no log: %s.", r.node, r.Unreadable)
+		case !p.newest.Knows(r.node, r.generation):
+			p.note("The log in %s is not believed, since the map has revoked or replaced its node.", r.path)
+		default:
+			log, err := r.readFrom(stored.Last.Index)
+			if err != nil {
+				return nil, err
+			}
+			if survivors = append(survivors, &Survivor{r.node, r.Remains, log}); log.After.Index > stored.Last.Index {
+				p.note("The log of %s begins after entry %d, and the backup's ends at %d, so it is of no use.", r.node, log.After.Index, stored.Last.Index)
+			}
+		}
+	}
+	return survivors, nil
+}
+
+func (p *planning) openClaims(context.Context) error {
+	paths, err := filesIn(p.Options.Claims)
+	if err != nil {
+		return err
+	}
+	joined, err := p.newest.ForRestore(0, p.input.Now, p.maps...) // which has every copy's revocations
+	if err != nil {
+		return err
+	}
+	var reading errgroup.Group
+	reading.SetLimit(runtime.GOMAXPROCS(0))
+	p.input.Claims = make([]ClaimFile, len(paths))
+	for i, path := range paths {
+		reading.Go(func() (err error) {
+			p.input.Claims[i], err = openClaims(path, p.Cluster.Genesis.Network, p.notary().Trust, joined)
+			return err
+		})
+	}
+	return reading.Wait()
+}
+
+// work checks the base beside the replay. If both fail it names the base, which is then the cause.
+func (p *planning) work(ctx context.Context, ledger *Ledger) error {
+	defer p.showProgress(ctx, ledger.Progress)()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	var checking errgroup.Group
+	for _, log := range p.source.Logs {
+		checking.Go(func() error {
+			err := log.Check(ctx, p.input.Machines)
+			if err == nil || errors.Is(err, context.Canceled) {
+				return nil // whatever ended ctx is returned below
+			}
+			stop()
+			return fmt.Errorf("%s cannot be restored from base %d: %w. Try an older one with --base", log.Group, p.Plan.Base, err)
+		})
+	}
+	err := ledger.Work(ctx)
+	p.Report = ledger.Report
+	return cmp.Or(checking.Wait(), err, ctx.Err())
+}
+
+func (d *Desk) showProgress(ctx context.Context, say func() string) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		for sleep.For(ctx, progressInterval) {
+			d.Progress(say())
+		}
+	}()
+	return func() {
+		cancel()
+		<-ended
+	}
+}

@@ -1,0 +1,156 @@
+package restore
+
+import (
+	"encoding/hex"
+	"slices"
+
+	"kestrel.example/kestrel/internal/coordinator"
+	"kestrel.example/kestrel/internal/ops/backup"
+	"kestrel.example/kestrel/internal/ops/coinkey"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/money"
+)
+
+// A Report says what a restored ledger has, and what it lacks.
+type Report struct {
+	Redone   int              `json:"redone"` // payments since the cut
+	Coins    int64            `json:"coins"`
+	Supply   money.JSONAmount `json:"supply"` // the value of those
+	Minted   money.JSONAmount `json:"minted"`
+	Redeemed money.JSONAmount `json:"redeemed"`
+	Orders   []OrderReport    `json:"orders"` // of the issuer's, among those redone
+
+	// Lost are the proven payments that cannot be redone.
+	Lost []PaymentReport `json:"lost"`
+	// UnclaimedShares are what shards have of confirmed payments that neither their homes' logs nor any claim has.
+	UnclaimedShares []PaymentReport `json:"unclaimed_shares"`
+	// Span has the expiries of all payments that may be lost, known or not. It is empty if none is.
+	Span    protocol.Span `json:"span"`
+	LogTime int64         `json:"log_time"` // that the new cluster starts at
+
+	// OnOneSitesWord lists, under each retired replica, the proven payments that rest on entries which no other site has.
+	OnOneSitesWord map[protocol.Node][]PaymentReport `json:"on_one_sites_word"`
+
+	// Providers counts every claim. Claims lists those to which the logs gave no outcome.
+	Providers map[string]map[Verdict]int `json:"providers"`
+	Claims    []ClaimReport              `json:"claims"`
+}
+
+// A PaymentReport is what the logs know of a payment, which does not include its id.
+type PaymentReport struct {
+	Tag     string           `json:"tag,omitempty"`
+	Expiry  int64            `json:"expiry,omitempty"`
+	Inputs  money.JSONAmount `json:"inputs"` // the value of those that are known
+	Outputs money.JSONAmount `json:"outputs"`
+	Verdict Verdict          `json:"verdict,omitempty"`
+}
+
+// A ClaimReport says what has become of a claim.
+type ClaimReport struct {
+	ID        string   `json:"id"`
+	Providers []string `json:"providers"`
+	Proven    bool     `json:"proven"`
+	PaymentReport
+}
+
+// An OrderReport is for comparing with the issuer's books.
+type OrderReport struct {
+	ID       string           `json:"id"`
+	Minted   money.JSONAmount `json:"minted"`
+	Redeemed money.JSONAmount `json:"redeemed"`
+}
+
+func amount(s protocol.Sum) money.JSONAmount {
+	if s.Hi == 0 {
+		return money.JSONAmountOf(s.Lo)
+	}
+	return money.JSONAmount(s.Big().String())
+}
+
+func (r *Report) count(provider string, verdict Verdict, count int) {
+	if r.Providers == nil {
+		r.Providers = map[string]map[Verdict]int{}
+	}
+	if r.Providers[provider] == nil {
+		r.Providers[provider] = map[Verdict]int{}
+	}
+	r.Providers[provider][verdict] += count
+}
+
+func (p *payment) report(hasher *coinkey.Hasher) PaymentReport {
+	var in, out protocol.Tally
+	values := hasher.AppendValues(nil, p.hashes)
+	addUp(&in, values[:p.ins])
+	addUp(&out, values[p.ins:])
+	r := PaymentReport{Expiry: p.Expiry, Inputs: amount(in.Value), Outputs: amount(out.Value), Verdict: p.verdict}
+	if p.Tag != (protocol.Tag{}) {
+		r.Tag = hex.EncodeToString(p.Tag[:])
+	}
+	return r
+}
+
+func (w *Ledger) noteOrder(o *coordinator.Order) {
+	var p money.Payment
+	ref, _ := p.Decode(o.Bytes) // its home has
+	w.Report.Orders = append(w.Report.Orders, OrderReport{ref.ID(p.Network).String(), amount(o.Change.Minted), amount(o.Change.Redeemed)})
+}
+
+// noteDoubts lists the payments of a step whose Admit, or one of whose Prepares, is one replica's word.
+func (w *Ledger) noteDoubts(s *step) {
+	note := func(keeper protocol.Node, touches func(*payment) bool) {
+		if w.Report.OnOneSitesWord == nil {
+			w.Report.OnOneSitesWord = map[protocol.Node][]PaymentReport{}
+		}
+		hasher := w.Keys.NewHasher()
+		for i := range s.proven {
+			if p := &s.proven[i]; touches(p) {
+				w.Report.OnOneSitesWord[keeper] = append(w.Report.OnOneSitesWord[keeper], p.report(hasher))
+			}
+		}
+	}
+	if s.batch.Doubted {
+		note(s.home.log.Keeper, func(*payment) bool { return true })
+	}
+	for i, part := range s.parts {
+		if part == nil || !part.Doubted {
+			continue
+		}
+		of, touching := s.batch.Parts[i], map[protocol.Tag]bool{}
+		for _, attempt := range of.Attempts {
+			touching[s.batch.Refs[attempt].Tag] = true
+		}
+		log := slices.IndexFunc(w.Logs, func(l *Log) bool { return l.Group == backup.Group{Role: protocol.Shard, Number: of.Shard} })
+		note(w.Logs[log].Keeper, func(p *payment) bool { return touching[p.Tag] })
+	}
+}
+
+// describe fills in what is lost, and what became of the claims.
+func (w *Ledger) describe(claims []*claim) {
+	r, hasher, claimed := &w.Report, w.Keys.NewHasher(), map[held]bool{}
+	for _, c := range claims {
+		told := ClaimReport{c.id.String(), c.providers, c.proven, c.report(hasher)}
+		told.Verdict = c.result()
+		r.Claims = append(r.Claims, told)
+		for _, provider := range c.providers {
+			r.count(provider, told.Verdict, 1)
+		}
+		for i := 0; i < len(c.hashes) && (c.proven || c.verdict == Redone); i++ {
+			claimed[held{c.hashes[i], i >= c.ins}] = true
+		}
+	}
+	for _, p := range w.sortedUnredone() {
+		r.Lost = append(r.Lost, p.report(hasher))
+	}
+	for _, share := range w.kept {
+		if p := (payment{hashes: slices.Concat(share.Inputs, share.Outputs), ins: len(share.Inputs)}); !claimed[held{p.hashes[0], p.ins == 0}] {
+			r.UnclaimedShares = append(r.UnclaimedShares, p.report(hasher))
+		}
+	}
+	incomplete := slices.ContainsFunc(w.Logs, func(l *Log) bool { return !l.Complete }) || slices.ContainsFunc(w.homes, func(h *home) bool { return !h.log.Complete })
+	if incomplete || len(r.Lost)+len(r.UnclaimedShares) > 0 {
+		r.Span = protocol.Span{From: r.LogTime, Before: r.LogTime}
+		for _, h := range w.homes {
+			r.Span.From = max(min(r.Span.From, h.SealedBefore()), 0)
+		}
+	}
+}
