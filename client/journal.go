@@ -1,20 +1,20 @@
 package client
 
 import (
-	"bufio"
-	"bytes"
 	"cmp"
 	"encoding/base64"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
-	"iter"
 	"os"
 	"path/filepath"
 	"strconv"
 	"sync"
 	"time"
+
+	"kestrel.example/kestrel/money"
 )
 
 const (
@@ -26,14 +26,23 @@ const (
 	journalFileSpan = time.Hour
 	// maxUnwrittenBytes is how far the disk may fall behind. Beyond it new payments are refused.
 	maxUnwrittenBytes = 256 << 20
-	journalPattern    = "confirmed-*.journal"
+	journalPattern    = "payments-*.journal"
+	// unansweredAfter is how long a payment may wait before it is kept without its answer.
+	unansweredAfter = 2 * time.Second
+)
+
+// The kinds of line in a journal.
+const (
+	lineConfirmed  = 'C'
+	lineUnanswered = 'U'
+	lineTold       = 'T' // has a ref, and not a payment
 )
 
 // ErrJournal means that the journal cannot be written. The payment was not sent. Earlier ones wait in memory until it can.
 var ErrJournal = errors.New("the journal of confirmed payments cannot be written: mend its disk, and send this payment again")
 
 // A journal keeps confirmed payments in a directory, which several clients may share. Each file has
-// one writer, and a line for each payment: the Unix time of its confirmation, a space, and its bytes in base64.
+// one writer. A line has its kind, the Unix time, and a payment in base64.
 type journal struct {
 	dir         string
 	stop, ended chan struct{}
@@ -41,6 +50,7 @@ type journal struct {
 	openedAt    time.Time
 
 	mu        sync.Mutex
+	sent      []*sending // oldest first
 	unwritten []byte
 	failure   error
 }
@@ -54,20 +64,62 @@ func openJournal(dir string) (*journal, error) {
 	return j, nil
 }
 
-// noting returns a callback that adds the payment to the journal if it is confirmed, and then calls done.
+// A sending is a payment that the journal has yet to keep or forget.
+type sending struct {
+	payment  []byte
+	at       time.Time
+	answered bool
+}
+
+// noting returns a callback that notes the payment's result, and then calls done.
 func (j *journal) noting(payment []byte, done func(Result)) func(Result) {
 	if j == nil {
 		return done
 	}
+	s := &sending{payment: payment, at: time.Now()}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.sent = append(j.sent, s)
 	return func(r Result) {
-		if r.Confirmed() {
-			j.mu.Lock()
-			line := append(strconv.AppendInt(j.unwritten, time.Now().Unix(), 10), ' ')
-			j.unwritten = append(base64.StdEncoding.AppendEncode(line, payment), '\n')
-			j.mu.Unlock()
+		j.mu.Lock()
+		if s.answered = r.Final(); r.Confirmed() {
+			j.add(lineConfirmed, payment)
 		}
+		j.mu.Unlock()
 		if done != nil {
 			done(r)
+		}
+	}
+}
+
+// noteOutcomes keeps the confirmations that a question has brought, in case they are of payments that had no answer.
+func (j *journal) noteOutcomes(refs []money.Ref, results []Result) {
+	if j == nil {
+		return
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	for i, r := range results {
+		if r.Confirmed() && j.failure == nil {
+			j.add(lineTold, appendRef(nil, refs[i]))
+		}
+	}
+}
+
+func appendRef(to []byte, ref money.Ref) []byte {
+	return append(binary.BigEndian.AppendUint64(to, uint64(ref.Expiry)), ref.Digest[:]...)
+}
+
+func (j *journal) add(kind byte, value []byte) {
+	line := append(strconv.AppendInt(append(j.unwritten, kind, ' '), time.Now().Unix(), 10), ' ')
+	j.unwritten = append(base64.StdEncoding.AppendEncode(line, value), '\n')
+}
+
+// noteUnanswered keeps the payments that were sent before some time, and have no final answer. One that spends such a payment's output may be confirmed first.
+func (j *journal) noteUnanswered(before time.Time) {
+	for ; len(j.sent) > 0 && !j.sent[0].at.After(before); j.sent[0], j.sent = nil, j.sent[1:] {
+		if !j.sent[0].answered && j.failure == nil {
+			j.add(lineUnanswered, j.sent[0].payment)
 		}
 	}
 }
@@ -101,12 +153,14 @@ func (j *journal) run() {
 	defer close(j.ended)
 	var lines []byte
 	for last := false; !last; {
+		patience := unansweredAfter
 		select {
 		case <-time.After(journalInterval):
 		case <-j.stop:
-			last = true
+			last, patience = true, 0
 		}
 		j.mu.Lock()
+		j.noteUnanswered(time.Now().Add(-patience))
 		lines, j.unwritten = append(lines, j.unwritten...), j.unwritten[:0]
 		j.mu.Unlock()
 		err := j.write(lines)
@@ -168,49 +222,6 @@ func (j *journal) removeOld() {
 	for _, name := range names {
 		if info, err := os.Stat(filepath.Join(j.dir, name)); err == nil && time.Since(info.ModTime()) > JournalKept {
 			os.Remove(filepath.Join(j.dir, name)) // it only takes room
-		}
-	}
-}
-
-// ErrJournalLine marks a line of a journal that is damaged. The lines after it can still be read.
-var ErrJournalLine = errors.New("the line is damaged")
-
-// ReadJournal yields the bytes of the payments in a [Config.Journal] that were confirmed from some time on. Clients may be writing to it.
-func ReadJournal(dir string, since time.Time) iter.Seq2[[]byte, error] {
-	return func(yield func([]byte, error) bool) {
-		entries, err := os.ReadDir(dir)
-		if err != nil {
-			yield(nil, err)
-			return
-		}
-		for _, entry := range entries {
-			if ours, _ := filepath.Match(journalPattern, entry.Name()); ours && !readJournalFile(filepath.Join(dir, entry.Name()), since, yield) {
-				return
-			}
-		}
-	}
-}
-
-func readJournalFile(path string, since time.Time, yield func([]byte, error) bool) (goOn bool) {
-	file, err := os.Open(path)
-	if err != nil {
-		return yield(nil, err)
-	}
-	defer file.Close()
-	lines := bufio.NewReader(file)
-	for number := 1; ; number++ {
-		line, err := lines.ReadBytes('\n')
-		if err != nil {
-			return err == io.EOF || yield(nil, err) // a line without an end was torn, or is being written
-		}
-		digits, encoded, _ := bytes.Cut(bytes.TrimSpace(line), []byte(" "))
-		at, timeErr := strconv.ParseInt(string(digits), 10, 64)
-		payment, err := base64.StdEncoding.AppendDecode(nil, encoded)
-		if timeErr != nil || err != nil || len(payment) == 0 {
-			payment, err = nil, fmt.Errorf("%s: line %d: %w", path, number, ErrJournalLine)
-		}
-		if (err != nil || at >= since.Unix()) && !yield(payment, err) {
-			return false
 		}
 	}
 }

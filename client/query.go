@@ -90,7 +90,8 @@ func (i *Info) takeTerms(m *api.InfoResponse) (err error) {
 
 // Outcomes returns what became of each payment, and changes nothing. Any result
 // may be "try again": it asks other sites only if the first is late or fails.
-func (c *Client) Outcomes(ctx context.Context, refs ...money.Ref) ([]Result, error) {
+func (c *Client) Outcomes(ctx context.Context, refs ...money.Ref) (results []Result, _ error) {
+	defer func() { c.journal.noteOutcomes(refs, results) }()
 	if wantsTwoSites(ctx) {
 		return c.agreement.outcomes.ask(ctx, refs)
 	}

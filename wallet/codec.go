@@ -181,7 +181,7 @@ func (a account) transferFields(p *packer, s *saved, transfer *money.Payment) {
 }
 
 func (a account) encodePayment(s saved) []byte {
-	if p := s.decode().Payment; p.Kind == money.Transfer && s.Cancels == nil && s.Rivals == nil && s.Reason != api.Reason_REASON_UNSPECIFIED {
+	if p := s.decode().Payment; p.Kind == money.Transfer && s.Cancels == nil && s.Rivals == nil && !s.Undone && s.Reason != api.Reason_REASON_UNSPECIFIED {
 		unpacked := s
 		row := pack(func(into *packer) { a.transferFields(into, &unpacked, &p) })
 		if unpacked.Key == s.Key { // a refund's terms say more than its outputs

@@ -119,6 +119,8 @@ func (h handler) routes() http.Handler {
 	serves(mux, "PrepareOrder", ofOwner(s, h.prepareOrder))
 	serves(mux, "SubmitOrder", ofOwner(s, h.submitOrder))
 	serves(mux, "ListOrders", ofOwner(s, h.listOrders))
+	serves(mux, "Claims", h.claims)
+	serves(mux, "Recheck", h.recheck)
 	if h.forCommands {
 		serves(mux, "Maintain", ofOwner(s, h.maintain))
 		serves(mux, "Callers", h.callers)

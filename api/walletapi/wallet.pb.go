@@ -3230,6 +3230,358 @@ func (x *Caller) GetCallsPerSecond() int64 {
 	return 0
 }
 
+type ClaimsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The earliest expiry that is wanted.
+	Since *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=since,proto3" json:"since,omitempty"`
+	// Empty at first, and then the last response's next.
+	Cursor        string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClaimsRequest) Reset() {
+	*x = ClaimsRequest{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[49]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClaimsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClaimsRequest) ProtoMessage() {}
+
+func (x *ClaimsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[49]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClaimsRequest.ProtoReflect.Descriptor instead.
+func (*ClaimsRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{49}
+}
+
+func (x *ClaimsRequest) GetSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
+func (x *ClaimsRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+type ClaimsResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Claims []*Claim               `protobuf:"bytes,1,rep,name=claims,proto3" json:"claims,omitempty"`
+	// Empty if there are no more.
+	Next          string `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClaimsResponse) Reset() {
+	*x = ClaimsResponse{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClaimsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClaimsResponse) ProtoMessage() {}
+
+func (x *ClaimsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClaimsResponse.ProtoReflect.Descriptor instead.
+func (*ClaimsResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{50}
+}
+
+func (x *ClaimsResponse) GetClaims() []*Claim {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
+}
+
+func (x *ClaimsResponse) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
+}
+
+type Claim struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The signed bytes.
+	Payment []byte `protobuf:"bytes,1,opt,name=payment,proto3" json:"payment,omitempty"`
+	// It is pending, and not confirmed.
+	Unanswered    bool `protobuf:"varint,2,opt,name=unanswered,proto3" json:"unanswered,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Claim) Reset() {
+	*x = Claim{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[51]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Claim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Claim) ProtoMessage() {}
+
+func (x *Claim) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[51]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Claim.ProtoReflect.Descriptor instead.
+func (*Claim) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{51}
+}
+
+func (x *Claim) GetPayment() []byte {
+	if x != nil {
+		return x.Payment
+	}
+	return nil
+}
+
+func (x *Claim) GetUnanswered() bool {
+	if x != nil {
+		return x.Unanswered
+	}
+	return false
+}
+
+type RecheckRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These are as for Claims.
+	Since         *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=since,proto3" json:"since,omitempty"`
+	Cursor        string                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecheckRequest) Reset() {
+	*x = RecheckRequest{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecheckRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecheckRequest) ProtoMessage() {}
+
+func (x *RecheckRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecheckRequest.ProtoReflect.Descriptor instead.
+func (*RecheckRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *RecheckRequest) GetSince() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Since
+	}
+	return nil
+}
+
+func (x *RecheckRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+type RecheckResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A repeat gives the same again.
+	Losses        []*Loss `protobuf:"bytes,1,rep,name=losses,proto3" json:"losses,omitempty"`
+	Next          string  `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecheckResponse) Reset() {
+	*x = RecheckResponse{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecheckResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecheckResponse) ProtoMessage() {}
+
+func (x *RecheckResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecheckResponse.ProtoReflect.Descriptor instead.
+func (*RecheckResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{53}
+}
+
+func (x *RecheckResponse) GetLosses() []*Loss {
+	if x != nil {
+		return x.Losses
+	}
+	return nil
+}
+
+func (x *RecheckResponse) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
+}
+
+type Loss struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Owner   string                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	Payment string                 `protobuf:"bytes,2,opt,name=payment,proto3" json:"payment,omitempty"`
+	// The owner was the payee, and has lost the amount. Otherwise it was the payer, and has its coins back.
+	Received      bool   `protobuf:"varint,3,opt,name=received,proto3" json:"received,omitempty"`
+	Amount        uint64 `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
+	Reference     string `protobuf:"bytes,5,opt,name=reference,proto3" json:"reference,omitempty"`
+	Key           string `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Loss) Reset() {
+	*x = Loss{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Loss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Loss) ProtoMessage() {}
+
+func (x *Loss) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Loss.ProtoReflect.Descriptor instead.
+func (*Loss) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{54}
+}
+
+func (x *Loss) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *Loss) GetPayment() string {
+	if x != nil {
+		return x.Payment
+	}
+	return ""
+}
+
+func (x *Loss) GetReceived() bool {
+	if x != nil {
+		return x.Received
+	}
+	return false
+}
+
+func (x *Loss) GetAmount() uint64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *Loss) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
+func (x *Loss) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
 type CallersRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Grant         *Caller                `protobuf:"bytes,1,opt,name=grant,proto3" json:"grant,omitempty"`
@@ -3240,7 +3592,7 @@ type CallersRequest struct {
 
 func (x *CallersRequest) Reset() {
 	*x = CallersRequest{}
-	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[49]
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3252,7 +3604,7 @@ func (x *CallersRequest) String() string {
 func (*CallersRequest) ProtoMessage() {}
 
 func (x *CallersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[49]
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3265,7 +3617,7 @@ func (x *CallersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallersRequest.ProtoReflect.Descriptor instead.
 func (*CallersRequest) Descriptor() ([]byte, []int) {
-	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{49}
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *CallersRequest) GetGrant() *Caller {
@@ -3293,7 +3645,7 @@ type CallersResponse struct {
 
 func (x *CallersResponse) Reset() {
 	*x = CallersResponse{}
-	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[50]
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3305,7 +3657,7 @@ func (x *CallersResponse) String() string {
 func (*CallersResponse) ProtoMessage() {}
 
 func (x *CallersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[50]
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3318,7 +3670,7 @@ func (x *CallersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallersResponse.ProtoReflect.Descriptor instead.
 func (*CallersResponse) Descriptor() ([]byte, []int) {
-	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{50}
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *CallersResponse) GetCallers() []*Caller {
@@ -3556,7 +3908,31 @@ const file_kestrel_wallet_v1_wallet_proto_rawDesc = "" +
 	"\x06Caller\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12(\n" +
-	"\x10calls_per_second\x18\x03 \x01(\x03R\x0ecallsPerSecond\"i\n" +
+	"\x10calls_per_second\x18\x03 \x01(\x03R\x0ecallsPerSecond\"Y\n" +
+	"\rClaimsRequest\x120\n" +
+	"\x05since\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"V\n" +
+	"\x0eClaimsResponse\x120\n" +
+	"\x06claims\x18\x01 \x03(\v2\x18.kestrel.wallet.v1.ClaimR\x06claims\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"A\n" +
+	"\x05Claim\x12\x18\n" +
+	"\apayment\x18\x01 \x01(\fR\apayment\x12\x1e\n" +
+	"\n" +
+	"unanswered\x18\x02 \x01(\bR\n" +
+	"unanswered\"Z\n" +
+	"\x0eRecheckRequest\x120\n" +
+	"\x05since\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\"V\n" +
+	"\x0fRecheckResponse\x12/\n" +
+	"\x06losses\x18\x01 \x03(\v2\x17.kestrel.wallet.v1.LossR\x06losses\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"\x9a\x01\n" +
+	"\x04Loss\x12\x14\n" +
+	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x18\n" +
+	"\apayment\x18\x02 \x01(\tR\apayment\x12\x1a\n" +
+	"\breceived\x18\x03 \x01(\bR\breceived\x12\x16\n" +
+	"\x06amount\x18\x04 \x01(\x04R\x06amount\x12\x1c\n" +
+	"\treference\x18\x05 \x01(\tR\treference\x12\x10\n" +
+	"\x03key\x18\x06 \x01(\tR\x03key\"i\n" +
 	"\x0eCallersRequest\x12/\n" +
 	"\x05grant\x18\x01 \x01(\v2\x19.kestrel.wallet.v1.CallerR\x05grant\x12\x1b\n" +
 	"\x06revoke\x18\x02 \x01(\tH\x00R\x06revoke\x88\x01\x01B\t\n" +
@@ -3574,7 +3950,7 @@ const file_kestrel_wallet_v1_wallet_proto_rawDesc = "" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10VERDICT_ACCEPTED\x10\x01\x12\x14\n" +
 	"\x10VERDICT_MISMATCH\x10\x02\x12\x14\n" +
-	"\x10VERDICT_DOUBTFUL\x10\x032\xd1\r\n" +
+	"\x10VERDICT_DOUBTFUL\x10\x032\xf2\x0e\n" +
 	"\rWalletService\x12V\n" +
 	"\tAddOwners\x12#.kestrel.wallet.v1.AddOwnersRequest\x1a$.kestrel.wallet.v1.AddOwnersResponse\x12S\n" +
 	"\bGetOwner\x12\".kestrel.wallet.v1.GetOwnerRequest\x1a#.kestrel.wallet.v1.GetOwnerResponse\x12Y\n" +
@@ -3597,7 +3973,9 @@ const file_kestrel_wallet_v1_wallet_proto_rawDesc = "" +
 	"\fPrepareOrder\x12&.kestrel.wallet.v1.PrepareOrderRequest\x1a'.kestrel.wallet.v1.PrepareOrderResponse\x12\\\n" +
 	"\vSubmitOrder\x12%.kestrel.wallet.v1.SubmitOrderRequest\x1a&.kestrel.wallet.v1.SubmitOrderResponse\x12Y\n" +
 	"\n" +
-	"ListOrders\x12$.kestrel.wallet.v1.ListOrdersRequest\x1a%.kestrel.wallet.v1.ListOrdersResponse\x12S\n" +
+	"ListOrders\x12$.kestrel.wallet.v1.ListOrdersRequest\x1a%.kestrel.wallet.v1.ListOrdersResponse\x12M\n" +
+	"\x06Claims\x12 .kestrel.wallet.v1.ClaimsRequest\x1a!.kestrel.wallet.v1.ClaimsResponse\x12P\n" +
+	"\aRecheck\x12!.kestrel.wallet.v1.RecheckRequest\x1a\".kestrel.wallet.v1.RecheckResponse\x12S\n" +
 	"\bMaintain\x12\".kestrel.wallet.v1.MaintainRequest\x1a#.kestrel.wallet.v1.MaintainResponse\x12P\n" +
 	"\aCallers\x12!.kestrel.wallet.v1.CallersRequest\x1a\".kestrel.wallet.v1.CallersResponseB'Z%kestrel.example/kestrel/api/walletapib\x06proto3"
 
@@ -3614,7 +3992,7 @@ func file_kestrel_wallet_v1_wallet_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_wallet_v1_wallet_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_kestrel_wallet_v1_wallet_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_kestrel_wallet_v1_wallet_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
 var file_kestrel_wallet_v1_wallet_proto_goTypes = []any{
 	(State)(0),                      // 0: kestrel.wallet.v1.State
 	(Verdict)(0),                    // 1: kestrel.wallet.v1.Verdict
@@ -3667,96 +4045,110 @@ var file_kestrel_wallet_v1_wallet_proto_goTypes = []any{
 	(*MaintainRequest)(nil),         // 48: kestrel.wallet.v1.MaintainRequest
 	(*MaintainResponse)(nil),        // 49: kestrel.wallet.v1.MaintainResponse
 	(*Caller)(nil),                  // 50: kestrel.wallet.v1.Caller
-	(*CallersRequest)(nil),          // 51: kestrel.wallet.v1.CallersRequest
-	(*CallersResponse)(nil),         // 52: kestrel.wallet.v1.CallersResponse
-	(*timestamppb.Timestamp)(nil),   // 53: google.protobuf.Timestamp
+	(*ClaimsRequest)(nil),           // 51: kestrel.wallet.v1.ClaimsRequest
+	(*ClaimsResponse)(nil),          // 52: kestrel.wallet.v1.ClaimsResponse
+	(*Claim)(nil),                   // 53: kestrel.wallet.v1.Claim
+	(*RecheckRequest)(nil),          // 54: kestrel.wallet.v1.RecheckRequest
+	(*RecheckResponse)(nil),         // 55: kestrel.wallet.v1.RecheckResponse
+	(*Loss)(nil),                    // 56: kestrel.wallet.v1.Loss
+	(*CallersRequest)(nil),          // 57: kestrel.wallet.v1.CallersRequest
+	(*CallersResponse)(nil),         // 58: kestrel.wallet.v1.CallersResponse
+	(*timestamppb.Timestamp)(nil),   // 59: google.protobuf.Timestamp
 }
 var file_kestrel_wallet_v1_wallet_proto_depIdxs = []int32{
 	2,  // 0: kestrel.wallet.v1.Owner.balance:type_name -> kestrel.wallet.v1.Balance
-	53, // 1: kestrel.wallet.v1.Request.expires:type_name -> google.protobuf.Timestamp
+	59, // 1: kestrel.wallet.v1.Request.expires:type_name -> google.protobuf.Timestamp
 	0,  // 2: kestrel.wallet.v1.Payment.state:type_name -> kestrel.wallet.v1.State
-	53, // 3: kestrel.wallet.v1.Payment.saved:type_name -> google.protobuf.Timestamp
+	59, // 3: kestrel.wallet.v1.Payment.saved:type_name -> google.protobuf.Timestamp
 	5,  // 4: kestrel.wallet.v1.Failure.payment:type_name -> kestrel.wallet.v1.Payment
 	8,  // 5: kestrel.wallet.v1.Failure.results:type_name -> kestrel.wallet.v1.PayeeResult
 	0,  // 6: kestrel.wallet.v1.PayeeResult.state:type_name -> kestrel.wallet.v1.State
-	53, // 7: kestrel.wallet.v1.Line.time:type_name -> google.protobuf.Timestamp
-	53, // 8: kestrel.wallet.v1.Coin.time:type_name -> google.protobuf.Timestamp
+	59, // 7: kestrel.wallet.v1.Line.time:type_name -> google.protobuf.Timestamp
+	59, // 8: kestrel.wallet.v1.Coin.time:type_name -> google.protobuf.Timestamp
 	5,  // 9: kestrel.wallet.v1.Coin.refund:type_name -> kestrel.wallet.v1.Payment
 	3,  // 10: kestrel.wallet.v1.AddOwnersResponse.owners:type_name -> kestrel.wallet.v1.Owner
 	3,  // 11: kestrel.wallet.v1.GetOwnerResponse.owner:type_name -> kestrel.wallet.v1.Owner
 	3,  // 12: kestrel.wallet.v1.ListOwnersResponse.owners:type_name -> kestrel.wallet.v1.Owner
-	53, // 13: kestrel.wallet.v1.MakeRequestRequest.expires:type_name -> google.protobuf.Timestamp
+	59, // 13: kestrel.wallet.v1.MakeRequestRequest.expires:type_name -> google.protobuf.Timestamp
 	4,  // 14: kestrel.wallet.v1.MakeRequestResponse.request:type_name -> kestrel.wallet.v1.Request
 	4,  // 15: kestrel.wallet.v1.GetRequestResponse.request:type_name -> kestrel.wallet.v1.Request
 	1,  // 16: kestrel.wallet.v1.ReceiveResponse.verdict:type_name -> kestrel.wallet.v1.Verdict
 	4,  // 17: kestrel.wallet.v1.ReceiveResponse.request:type_name -> kestrel.wallet.v1.Request
-	53, // 18: kestrel.wallet.v1.PayRequest.key_made:type_name -> google.protobuf.Timestamp
+	59, // 18: kestrel.wallet.v1.PayRequest.key_made:type_name -> google.protobuf.Timestamp
 	5,  // 19: kestrel.wallet.v1.PayResponse.payment:type_name -> kestrel.wallet.v1.Payment
 	5,  // 20: kestrel.wallet.v1.RefundResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	53, // 21: kestrel.wallet.v1.PayListRequest.key_made:type_name -> google.protobuf.Timestamp
+	59, // 21: kestrel.wallet.v1.PayListRequest.key_made:type_name -> google.protobuf.Timestamp
 	7,  // 22: kestrel.wallet.v1.PayListRequest.payees:type_name -> kestrel.wallet.v1.Payee
 	8,  // 23: kestrel.wallet.v1.PayListResponse.results:type_name -> kestrel.wallet.v1.PayeeResult
 	5,  // 24: kestrel.wallet.v1.GetPaymentResponse.payment:type_name -> kestrel.wallet.v1.Payment
 	5,  // 25: kestrel.wallet.v1.CancelResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	53, // 26: kestrel.wallet.v1.StatementRequest.from:type_name -> google.protobuf.Timestamp
-	53, // 27: kestrel.wallet.v1.StatementRequest.until:type_name -> google.protobuf.Timestamp
+	59, // 26: kestrel.wallet.v1.StatementRequest.from:type_name -> google.protobuf.Timestamp
+	59, // 27: kestrel.wallet.v1.StatementRequest.until:type_name -> google.protobuf.Timestamp
 	9,  // 28: kestrel.wallet.v1.StatementResponse.lines:type_name -> kestrel.wallet.v1.Line
 	9,  // 29: kestrel.wallet.v1.FeedResponse.lines:type_name -> kestrel.wallet.v1.Line
 	5,  // 30: kestrel.wallet.v1.GetBookResponse.payments:type_name -> kestrel.wallet.v1.Payment
 	4,  // 31: kestrel.wallet.v1.GetBookResponse.requests:type_name -> kestrel.wallet.v1.Request
 	10, // 32: kestrel.wallet.v1.GetBookResponse.coins:type_name -> kestrel.wallet.v1.Coin
-	53, // 33: kestrel.wallet.v1.PrepareOrderRequest.key_made:type_name -> google.protobuf.Timestamp
+	59, // 33: kestrel.wallet.v1.PrepareOrderRequest.key_made:type_name -> google.protobuf.Timestamp
 	7,  // 34: kestrel.wallet.v1.PrepareOrderRequest.mint:type_name -> kestrel.wallet.v1.Payee
 	5,  // 35: kestrel.wallet.v1.SubmitOrderResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	53, // 36: kestrel.wallet.v1.OrderRecord.time:type_name -> google.protobuf.Timestamp
+	59, // 36: kestrel.wallet.v1.OrderRecord.time:type_name -> google.protobuf.Timestamp
 	45, // 37: kestrel.wallet.v1.ListOrdersResponse.orders:type_name -> kestrel.wallet.v1.OrderRecord
-	50, // 38: kestrel.wallet.v1.CallersRequest.grant:type_name -> kestrel.wallet.v1.Caller
-	50, // 39: kestrel.wallet.v1.CallersResponse.callers:type_name -> kestrel.wallet.v1.Caller
-	11, // 40: kestrel.wallet.v1.WalletService.AddOwners:input_type -> kestrel.wallet.v1.AddOwnersRequest
-	13, // 41: kestrel.wallet.v1.WalletService.GetOwner:input_type -> kestrel.wallet.v1.GetOwnerRequest
-	15, // 42: kestrel.wallet.v1.WalletService.ListOwners:input_type -> kestrel.wallet.v1.ListOwnersRequest
-	17, // 43: kestrel.wallet.v1.WalletService.MakeRequest:input_type -> kestrel.wallet.v1.MakeRequestRequest
-	19, // 44: kestrel.wallet.v1.WalletService.GetRequest:input_type -> kestrel.wallet.v1.GetRequestRequest
-	21, // 45: kestrel.wallet.v1.WalletService.Receive:input_type -> kestrel.wallet.v1.ReceiveRequest
-	23, // 46: kestrel.wallet.v1.WalletService.Pay:input_type -> kestrel.wallet.v1.PayRequest
-	25, // 47: kestrel.wallet.v1.WalletService.Refund:input_type -> kestrel.wallet.v1.RefundRequest
-	27, // 48: kestrel.wallet.v1.WalletService.PayList:input_type -> kestrel.wallet.v1.PayListRequest
-	29, // 49: kestrel.wallet.v1.WalletService.GetListProgress:input_type -> kestrel.wallet.v1.GetListProgressRequest
-	31, // 50: kestrel.wallet.v1.WalletService.GetPayment:input_type -> kestrel.wallet.v1.GetPaymentRequest
-	33, // 51: kestrel.wallet.v1.WalletService.Cancel:input_type -> kestrel.wallet.v1.CancelRequest
-	35, // 52: kestrel.wallet.v1.WalletService.Statement:input_type -> kestrel.wallet.v1.StatementRequest
-	37, // 53: kestrel.wallet.v1.WalletService.Feed:input_type -> kestrel.wallet.v1.FeedRequest
-	39, // 54: kestrel.wallet.v1.WalletService.GetBook:input_type -> kestrel.wallet.v1.GetBookRequest
-	41, // 55: kestrel.wallet.v1.WalletService.PrepareOrder:input_type -> kestrel.wallet.v1.PrepareOrderRequest
-	43, // 56: kestrel.wallet.v1.WalletService.SubmitOrder:input_type -> kestrel.wallet.v1.SubmitOrderRequest
-	46, // 57: kestrel.wallet.v1.WalletService.ListOrders:input_type -> kestrel.wallet.v1.ListOrdersRequest
-	48, // 58: kestrel.wallet.v1.WalletService.Maintain:input_type -> kestrel.wallet.v1.MaintainRequest
-	51, // 59: kestrel.wallet.v1.WalletService.Callers:input_type -> kestrel.wallet.v1.CallersRequest
-	12, // 60: kestrel.wallet.v1.WalletService.AddOwners:output_type -> kestrel.wallet.v1.AddOwnersResponse
-	14, // 61: kestrel.wallet.v1.WalletService.GetOwner:output_type -> kestrel.wallet.v1.GetOwnerResponse
-	16, // 62: kestrel.wallet.v1.WalletService.ListOwners:output_type -> kestrel.wallet.v1.ListOwnersResponse
-	18, // 63: kestrel.wallet.v1.WalletService.MakeRequest:output_type -> kestrel.wallet.v1.MakeRequestResponse
-	20, // 64: kestrel.wallet.v1.WalletService.GetRequest:output_type -> kestrel.wallet.v1.GetRequestResponse
-	22, // 65: kestrel.wallet.v1.WalletService.Receive:output_type -> kestrel.wallet.v1.ReceiveResponse
-	24, // 66: kestrel.wallet.v1.WalletService.Pay:output_type -> kestrel.wallet.v1.PayResponse
-	26, // 67: kestrel.wallet.v1.WalletService.Refund:output_type -> kestrel.wallet.v1.RefundResponse
-	28, // 68: kestrel.wallet.v1.WalletService.PayList:output_type -> kestrel.wallet.v1.PayListResponse
-	30, // 69: kestrel.wallet.v1.WalletService.GetListProgress:output_type -> kestrel.wallet.v1.GetListProgressResponse
-	32, // 70: kestrel.wallet.v1.WalletService.GetPayment:output_type -> kestrel.wallet.v1.GetPaymentResponse
-	34, // 71: kestrel.wallet.v1.WalletService.Cancel:output_type -> kestrel.wallet.v1.CancelResponse
-	36, // 72: kestrel.wallet.v1.WalletService.Statement:output_type -> kestrel.wallet.v1.StatementResponse
-	38, // 73: kestrel.wallet.v1.WalletService.Feed:output_type -> kestrel.wallet.v1.FeedResponse
-	40, // 74: kestrel.wallet.v1.WalletService.GetBook:output_type -> kestrel.wallet.v1.GetBookResponse
-	42, // 75: kestrel.wallet.v1.WalletService.PrepareOrder:output_type -> kestrel.wallet.v1.PrepareOrderResponse
-	44, // 76: kestrel.wallet.v1.WalletService.SubmitOrder:output_type -> kestrel.wallet.v1.SubmitOrderResponse
-	47, // 77: kestrel.wallet.v1.WalletService.ListOrders:output_type -> kestrel.wallet.v1.ListOrdersResponse
-	49, // 78: kestrel.wallet.v1.WalletService.Maintain:output_type -> kestrel.wallet.v1.MaintainResponse
-	52, // 79: kestrel.wallet.v1.WalletService.Callers:output_type -> kestrel.wallet.v1.CallersResponse
-	60, // [60:80] is the sub-list for method output_type
-	40, // [40:60] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	59, // 38: kestrel.wallet.v1.ClaimsRequest.since:type_name -> google.protobuf.Timestamp
+	53, // 39: kestrel.wallet.v1.ClaimsResponse.claims:type_name -> kestrel.wallet.v1.Claim
+	59, // 40: kestrel.wallet.v1.RecheckRequest.since:type_name -> google.protobuf.Timestamp
+	56, // 41: kestrel.wallet.v1.RecheckResponse.losses:type_name -> kestrel.wallet.v1.Loss
+	50, // 42: kestrel.wallet.v1.CallersRequest.grant:type_name -> kestrel.wallet.v1.Caller
+	50, // 43: kestrel.wallet.v1.CallersResponse.callers:type_name -> kestrel.wallet.v1.Caller
+	11, // 44: kestrel.wallet.v1.WalletService.AddOwners:input_type -> kestrel.wallet.v1.AddOwnersRequest
+	13, // 45: kestrel.wallet.v1.WalletService.GetOwner:input_type -> kestrel.wallet.v1.GetOwnerRequest
+	15, // 46: kestrel.wallet.v1.WalletService.ListOwners:input_type -> kestrel.wallet.v1.ListOwnersRequest
+	17, // 47: kestrel.wallet.v1.WalletService.MakeRequest:input_type -> kestrel.wallet.v1.MakeRequestRequest
+	19, // 48: kestrel.wallet.v1.WalletService.GetRequest:input_type -> kestrel.wallet.v1.GetRequestRequest
+	21, // 49: kestrel.wallet.v1.WalletService.Receive:input_type -> kestrel.wallet.v1.ReceiveRequest
+	23, // 50: kestrel.wallet.v1.WalletService.Pay:input_type -> kestrel.wallet.v1.PayRequest
+	25, // 51: kestrel.wallet.v1.WalletService.Refund:input_type -> kestrel.wallet.v1.RefundRequest
+	27, // 52: kestrel.wallet.v1.WalletService.PayList:input_type -> kestrel.wallet.v1.PayListRequest
+	29, // 53: kestrel.wallet.v1.WalletService.GetListProgress:input_type -> kestrel.wallet.v1.GetListProgressRequest
+	31, // 54: kestrel.wallet.v1.WalletService.GetPayment:input_type -> kestrel.wallet.v1.GetPaymentRequest
+	33, // 55: kestrel.wallet.v1.WalletService.Cancel:input_type -> kestrel.wallet.v1.CancelRequest
+	35, // 56: kestrel.wallet.v1.WalletService.Statement:input_type -> kestrel.wallet.v1.StatementRequest
+	37, // 57: kestrel.wallet.v1.WalletService.Feed:input_type -> kestrel.wallet.v1.FeedRequest
+	39, // 58: kestrel.wallet.v1.WalletService.GetBook:input_type -> kestrel.wallet.v1.GetBookRequest
+	41, // 59: kestrel.wallet.v1.WalletService.PrepareOrder:input_type -> kestrel.wallet.v1.PrepareOrderRequest
+	43, // 60: kestrel.wallet.v1.WalletService.SubmitOrder:input_type -> kestrel.wallet.v1.SubmitOrderRequest
+	46, // 61: kestrel.wallet.v1.WalletService.ListOrders:input_type -> kestrel.wallet.v1.ListOrdersRequest
+	51, // 62: kestrel.wallet.v1.WalletService.Claims:input_type -> kestrel.wallet.v1.ClaimsRequest
+	54, // 63: kestrel.wallet.v1.WalletService.Recheck:input_type -> kestrel.wallet.v1.RecheckRequest
+	48, // 64: kestrel.wallet.v1.WalletService.Maintain:input_type -> kestrel.wallet.v1.MaintainRequest
+	57, // 65: kestrel.wallet.v1.WalletService.Callers:input_type -> kestrel.wallet.v1.CallersRequest
+	12, // 66: kestrel.wallet.v1.WalletService.AddOwners:output_type -> kestrel.wallet.v1.AddOwnersResponse
+	14, // 67: kestrel.wallet.v1.WalletService.GetOwner:output_type -> kestrel.wallet.v1.GetOwnerResponse
+	16, // 68: kestrel.wallet.v1.WalletService.ListOwners:output_type -> kestrel.wallet.v1.ListOwnersResponse
+	18, // 69: kestrel.wallet.v1.WalletService.MakeRequest:output_type -> kestrel.wallet.v1.MakeRequestResponse
+	20, // 70: kestrel.wallet.v1.WalletService.GetRequest:output_type -> kestrel.wallet.v1.GetRequestResponse
+	22, // 71: kestrel.wallet.v1.WalletService.Receive:output_type -> kestrel.wallet.v1.ReceiveResponse
+	24, // 72: kestrel.wallet.v1.WalletService.Pay:output_type -> kestrel.wallet.v1.PayResponse
+	26, // 73: kestrel.wallet.v1.WalletService.Refund:output_type -> kestrel.wallet.v1.RefundResponse
+	28, // 74: kestrel.wallet.v1.WalletService.PayList:output_type -> kestrel.wallet.v1.PayListResponse
+	30, // 75: kestrel.wallet.v1.WalletService.GetListProgress:output_type -> kestrel.wallet.v1.GetListProgressResponse
+	32, // 76: kestrel.wallet.v1.WalletService.GetPayment:output_type -> kestrel.wallet.v1.GetPaymentResponse
+	34, // 77: kestrel.wallet.v1.WalletService.Cancel:output_type -> kestrel.wallet.v1.CancelResponse
+	36, // 78: kestrel.wallet.v1.WalletService.Statement:output_type -> kestrel.wallet.v1.StatementResponse
+	38, // 79: kestrel.wallet.v1.WalletService.Feed:output_type -> kestrel.wallet.v1.FeedResponse
+	40, // 80: kestrel.wallet.v1.WalletService.GetBook:output_type -> kestrel.wallet.v1.GetBookResponse
+	42, // 81: kestrel.wallet.v1.WalletService.PrepareOrder:output_type -> kestrel.wallet.v1.PrepareOrderResponse
+	44, // 82: kestrel.wallet.v1.WalletService.SubmitOrder:output_type -> kestrel.wallet.v1.SubmitOrderResponse
+	47, // 83: kestrel.wallet.v1.WalletService.ListOrders:output_type -> kestrel.wallet.v1.ListOrdersResponse
+	52, // 84: kestrel.wallet.v1.WalletService.Claims:output_type -> kestrel.wallet.v1.ClaimsResponse
+	55, // 85: kestrel.wallet.v1.WalletService.Recheck:output_type -> kestrel.wallet.v1.RecheckResponse
+	49, // 86: kestrel.wallet.v1.WalletService.Maintain:output_type -> kestrel.wallet.v1.MaintainResponse
+	58, // 87: kestrel.wallet.v1.WalletService.Callers:output_type -> kestrel.wallet.v1.CallersResponse
+	66, // [66:88] is the sub-list for method output_type
+	44, // [44:66] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_wallet_v1_wallet_proto_init() }
@@ -3765,14 +4157,14 @@ func file_kestrel_wallet_v1_wallet_proto_init() {
 		return
 	}
 	file_kestrel_wallet_v1_wallet_proto_msgTypes[23].OneofWrappers = []any{}
-	file_kestrel_wallet_v1_wallet_proto_msgTypes[49].OneofWrappers = []any{}
+	file_kestrel_wallet_v1_wallet_proto_msgTypes[55].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_wallet_v1_wallet_proto_rawDesc), len(file_kestrel_wallet_v1_wallet_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   51,
+			NumMessages:   57,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -77,6 +77,10 @@ const (
 	// WalletServiceListOrdersProcedure is the fully-qualified name of the WalletService's ListOrders
 	// RPC.
 	WalletServiceListOrdersProcedure = "/kestrel.wallet.v1.WalletService/ListOrders"
+	// WalletServiceClaimsProcedure is the fully-qualified name of the WalletService's Claims RPC.
+	WalletServiceClaimsProcedure = "/kestrel.wallet.v1.WalletService/Claims"
+	// WalletServiceRecheckProcedure is the fully-qualified name of the WalletService's Recheck RPC.
+	WalletServiceRecheckProcedure = "/kestrel.wallet.v1.WalletService/Recheck"
 	// WalletServiceMaintainProcedure is the fully-qualified name of the WalletService's Maintain RPC.
 	WalletServiceMaintainProcedure = "/kestrel.wallet.v1.WalletService/Maintain"
 	// WalletServiceCallersProcedure is the fully-qualified name of the WalletService's Callers RPC.
@@ -119,6 +123,10 @@ type WalletServiceClient interface {
 	SubmitOrder(context.Context, *connect.Request[walletapi.SubmitOrderRequest]) (*connect.Response[walletapi.SubmitOrderResponse], error)
 	// ListOrders adds orders to an owner's book of them, and brings that up to date.
 	ListOrders(context.Context, *connect.Request[walletapi.ListOrdersRequest]) (*connect.Response[walletapi.ListOrdersResponse], error)
+	// Claims gives some of all owners' confirmed and pending payments, for a restore of the cluster. It needs no cluster.
+	Claims(context.Context, *connect.Request[walletapi.ClaimsRequest]) (*connect.Response[walletapi.ClaimsResponse], error)
+	// Recheck undoes, for some owners, the payments that a restore of the cluster has lost, and lists them.
+	Recheck(context.Context, *connect.Request[walletapi.RecheckRequest]) (*connect.Response[walletapi.RecheckResponse], error)
 	// Maintain and Callers are only for the commands, which prove that they have the passphrase.
 	Maintain(context.Context, *connect.Request[walletapi.MaintainRequest]) (*connect.Response[walletapi.MaintainResponse], error)
 	Callers(context.Context, *connect.Request[walletapi.CallersRequest]) (*connect.Response[walletapi.CallersResponse], error)
@@ -243,6 +251,18 @@ func NewWalletServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(walletServiceMethods.ByName("ListOrders")),
 			connect.WithClientOptions(opts...),
 		),
+		claims: connect.NewClient[walletapi.ClaimsRequest, walletapi.ClaimsResponse](
+			httpClient,
+			baseURL+WalletServiceClaimsProcedure,
+			connect.WithSchema(walletServiceMethods.ByName("Claims")),
+			connect.WithClientOptions(opts...),
+		),
+		recheck: connect.NewClient[walletapi.RecheckRequest, walletapi.RecheckResponse](
+			httpClient,
+			baseURL+WalletServiceRecheckProcedure,
+			connect.WithSchema(walletServiceMethods.ByName("Recheck")),
+			connect.WithClientOptions(opts...),
+		),
 		maintain: connect.NewClient[walletapi.MaintainRequest, walletapi.MaintainResponse](
 			httpClient,
 			baseURL+WalletServiceMaintainProcedure,
@@ -278,6 +298,8 @@ type walletServiceClient struct {
 	prepareOrder    *connect.Client[walletapi.PrepareOrderRequest, walletapi.PrepareOrderResponse]
 	submitOrder     *connect.Client[walletapi.SubmitOrderRequest, walletapi.SubmitOrderResponse]
 	listOrders      *connect.Client[walletapi.ListOrdersRequest, walletapi.ListOrdersResponse]
+	claims          *connect.Client[walletapi.ClaimsRequest, walletapi.ClaimsResponse]
+	recheck         *connect.Client[walletapi.RecheckRequest, walletapi.RecheckResponse]
 	maintain        *connect.Client[walletapi.MaintainRequest, walletapi.MaintainResponse]
 	callers         *connect.Client[walletapi.CallersRequest, walletapi.CallersResponse]
 }
@@ -372,6 +394,16 @@ func (c *walletServiceClient) ListOrders(ctx context.Context, req *connect.Reque
 	return c.listOrders.CallUnary(ctx, req)
 }
 
+// Claims calls kestrel.wallet.v1.WalletService.Claims.
+func (c *walletServiceClient) Claims(ctx context.Context, req *connect.Request[walletapi.ClaimsRequest]) (*connect.Response[walletapi.ClaimsResponse], error) {
+	return c.claims.CallUnary(ctx, req)
+}
+
+// Recheck calls kestrel.wallet.v1.WalletService.Recheck.
+func (c *walletServiceClient) Recheck(ctx context.Context, req *connect.Request[walletapi.RecheckRequest]) (*connect.Response[walletapi.RecheckResponse], error) {
+	return c.recheck.CallUnary(ctx, req)
+}
+
 // Maintain calls kestrel.wallet.v1.WalletService.Maintain.
 func (c *walletServiceClient) Maintain(ctx context.Context, req *connect.Request[walletapi.MaintainRequest]) (*connect.Response[walletapi.MaintainResponse], error) {
 	return c.maintain.CallUnary(ctx, req)
@@ -418,6 +450,10 @@ type WalletServiceHandler interface {
 	SubmitOrder(context.Context, *connect.Request[walletapi.SubmitOrderRequest]) (*connect.Response[walletapi.SubmitOrderResponse], error)
 	// ListOrders adds orders to an owner's book of them, and brings that up to date.
 	ListOrders(context.Context, *connect.Request[walletapi.ListOrdersRequest]) (*connect.Response[walletapi.ListOrdersResponse], error)
+	// Claims gives some of all owners' confirmed and pending payments, for a restore of the cluster. It needs no cluster.
+	Claims(context.Context, *connect.Request[walletapi.ClaimsRequest]) (*connect.Response[walletapi.ClaimsResponse], error)
+	// Recheck undoes, for some owners, the payments that a restore of the cluster has lost, and lists them.
+	Recheck(context.Context, *connect.Request[walletapi.RecheckRequest]) (*connect.Response[walletapi.RecheckResponse], error)
 	// Maintain and Callers are only for the commands, which prove that they have the passphrase.
 	Maintain(context.Context, *connect.Request[walletapi.MaintainRequest]) (*connect.Response[walletapi.MaintainResponse], error)
 	Callers(context.Context, *connect.Request[walletapi.CallersRequest]) (*connect.Response[walletapi.CallersResponse], error)
@@ -538,6 +574,18 @@ func NewWalletServiceHandler(svc WalletServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(walletServiceMethods.ByName("ListOrders")),
 		connect.WithHandlerOptions(opts...),
 	)
+	walletServiceClaimsHandler := connect.NewUnaryHandler(
+		WalletServiceClaimsProcedure,
+		svc.Claims,
+		connect.WithSchema(walletServiceMethods.ByName("Claims")),
+		connect.WithHandlerOptions(opts...),
+	)
+	walletServiceRecheckHandler := connect.NewUnaryHandler(
+		WalletServiceRecheckProcedure,
+		svc.Recheck,
+		connect.WithSchema(walletServiceMethods.ByName("Recheck")),
+		connect.WithHandlerOptions(opts...),
+	)
 	walletServiceMaintainHandler := connect.NewUnaryHandler(
 		WalletServiceMaintainProcedure,
 		svc.Maintain,
@@ -588,6 +636,10 @@ func NewWalletServiceHandler(svc WalletServiceHandler, opts ...connect.HandlerOp
 			walletServiceSubmitOrderHandler.ServeHTTP(w, r)
 		case WalletServiceListOrdersProcedure:
 			walletServiceListOrdersHandler.ServeHTTP(w, r)
+		case WalletServiceClaimsProcedure:
+			walletServiceClaimsHandler.ServeHTTP(w, r)
+		case WalletServiceRecheckProcedure:
+			walletServiceRecheckHandler.ServeHTTP(w, r)
 		case WalletServiceMaintainProcedure:
 			walletServiceMaintainHandler.ServeHTTP(w, r)
 		case WalletServiceCallersProcedure:
@@ -671,6 +723,14 @@ func (UnimplementedWalletServiceHandler) SubmitOrder(context.Context, *connect.R
 
 func (UnimplementedWalletServiceHandler) ListOrders(context.Context, *connect.Request[walletapi.ListOrdersRequest]) (*connect.Response[walletapi.ListOrdersResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.wallet.v1.WalletService.ListOrders is not implemented"))
+}
+
+func (UnimplementedWalletServiceHandler) Claims(context.Context, *connect.Request[walletapi.ClaimsRequest]) (*connect.Response[walletapi.ClaimsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.wallet.v1.WalletService.Claims is not implemented"))
+}
+
+func (UnimplementedWalletServiceHandler) Recheck(context.Context, *connect.Request[walletapi.RecheckRequest]) (*connect.Response[walletapi.RecheckResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.wallet.v1.WalletService.Recheck is not implemented"))
 }
 
 func (UnimplementedWalletServiceHandler) Maintain(context.Context, *connect.Request[walletapi.MaintainRequest]) (*connect.Response[walletapi.MaintainResponse], error) {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"math/bits"
 
 	"github.com/cespare/xxhash/v2"
@@ -53,6 +54,7 @@ type life struct {
 type logEntry struct {
 	storage.Position
 	previous       storage.Position
+	entry          storage.Entry // only in a run that ends in a restore
 	hash           uint64
 	changesMembers bool
 	holders        [protocol.Sites]uint32 // with a bit for each disk that the site has had
@@ -186,7 +188,9 @@ func (n *node) hold(after storage.Position, entry storage.Entry) *logEntry {
 	}
 	e := n.log.group.entries[next.Position]
 	if e == nil {
-		e = new(next)
+		if e = new(next); n.sim.Restore {
+			e.entry = storage.Entry{Term: entry.Term, Kind: entry.Kind, Data: bytes.Clone(entry.Data)}
+		}
 		n.log.group.entries[e.Position] = e
 		if last := lastOf(n.log.group.committed); last.Term < e.Term && e.Index <= last.Index {
 			n.sim.violate("%s saved %v, whose leader lacked the committed entry %v", n, e.Position, last)

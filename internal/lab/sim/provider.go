@@ -28,6 +28,7 @@ type provider struct {
 	clients   []*client // by site, if the run has real ones; they send the payments that have no deadline
 	checker   *verify.Checker
 	confirmed map[*workload.Payment]bool
+	rejected  map[*workload.Payment]bool
 	swaps     map[*workload.Payment]*protocol.Swap // nil if the bytes are invalid
 }
 
@@ -35,7 +36,7 @@ func newProvider(r *run) *provider {
 	g := r.genesis
 	p := &provider{
 		simulation: r.simulation, cluster: r.cluster, traffic: r.traffic, checker: verify.NewChecker(g.network, g.issuer, g.keys),
-		confirmed: map[*workload.Payment]bool{}, swaps: map[*workload.Payment]*protocol.Swap{},
+		confirmed: map[*workload.Payment]bool{}, rejected: map[*workload.Payment]bool{}, swaps: map[*workload.Payment]*protocol.Swap{},
 	}
 	if r.plan.verifiedRate > 0 {
 		p.clients = newClients(r.cluster)
@@ -184,6 +185,7 @@ var answerNames = [...]string{
 	protocol.Pruned: "pruned", protocol.Undecided: "undecided", protocol.TooEarly: "too early",
 	protocol.Overloaded: "overloaded", protocol.Unavailable: "unavailable",
 	protocol.ShardStalled: "shard stalled", protocol.ShardFull: "shard full", protocol.Unstamped: "unstamped",
+	protocol.LostInRestore: "lost in the restore",
 }
 
 func (p *provider) translate(payment *workload.Payment, v *world.Host, a protocol.Answer) check.Answer {
@@ -197,6 +199,8 @@ func (p *provider) translate(payment *workload.Payment, v *world.Host, a protoco
 	p.Mix(uint64(payment.ID)<<8 | uint64(a))
 	if a == protocol.Confirmed && p.Fault == "" {
 		p.confirmed[payment] = true
+	} else if a.Final() && p.Restore {
+		p.rejected[payment] = true
 	}
 	if !a.Final() {
 		return check.TryAgain

@@ -62,6 +62,7 @@ var (
 		"PayList": {large, payers}, "AddOwners": {large, payers}, "PrepareOrder": {large, payers}, "SubmitOrder": {large, payers}, "ListOrders": {large, payers},
 		"GetOwner": {small, readers}, "GetRequest": {small, readers}, "GetPayment": {small, readers},
 		"GetListProgress": {pages, readers}, "ListOwners": {pages, readers}, "Statement": {pages, readers}, "Feed": {pages, readers}, "GetBook": {large, readers},
+		"Claims": {large, payers}, "Recheck": {large, payers}, // a pending payment's claim can be sent
 	}
 )
 

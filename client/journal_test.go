@@ -1,0 +1,71 @@
+package client
+
+import (
+	"errors"
+	"maps"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kestrel.example/kestrel/api"
+	"kestrel.example/kestrel/money"
+)
+
+func journalled(nonce uint64) money.Payment {
+	output := money.Output{Owner: money.KeyFromSeed(money.Seed{1}).Owner(), Value: 1}
+	return money.Payment{Kind: money.Transfer, Nonce: nonce, Inputs: []money.Coin{{Output: output}}, Outputs: []money.Output{output}}
+}
+
+// claimedIn says of each nonce whether its payment is claimed as confirmed.
+func claimedIn(dir string, since time.Time) (confirmed map[uint64]bool, damaged int) {
+	confirmed = map[uint64]bool{}
+	for claim, err := range ReadJournal(dir, since) {
+		var p money.Payment
+		if p.Decode(claim.Payment); err != nil {
+			damaged++
+		} else {
+			confirmed[p.Nonce] = confirmed[p.Nonce] || !claim.Unanswered
+		}
+	}
+	return confirmed, damaged
+}
+
+func TestTheJournalKeepsWhatARestoreMayNeed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir, settled := t.TempDir(), Result{Reason: api.Reason_REASON_SETTLED}
+		old := filepath.Join(dir, "payments-old.journal")
+		os.WriteFile(old, nil, 0o600)
+		os.Chtimes(old, time.Time{}, time.Now().Add(-JournalKept-time.Minute))
+		os.WriteFile(filepath.Join(dir, "payments-torn.journal"), []byte("C 99999999999 !\nC 9"), 0o600)
+		j, _ := openJournal(dir)
+		defer j.close()
+		send := func(nonce uint64) func(Result) { return j.noting(new(journalled(nonce)).Encode(), nil) }
+		send(1)(settled)
+		send(2)(Result{Reason: api.Reason_REASON_INPUT_ABSENT})
+		send(3)
+		send(4)(Result{Reason: api.Reason_REASON_UNAVAILABLE})
+		j.noteOutcomes([]money.Ref{new(journalled(4)).Ref()}, []Result{settled})
+		late := send(5)
+		time.Sleep(2 * unansweredAfter)
+
+		away := dir + ".away" // the disk fails for a while
+		os.Rename(dir, away)
+		time.Sleep(journalFileSpan)
+		late(settled)
+		if time.Sleep(time.Second); !errors.Is(j.err(), ErrJournal) {
+			t.Errorf("without its disk the journal says %v", j.err())
+		}
+		os.Rename(away, dir)
+		time.Sleep(time.Second)
+
+		got, damaged := claimedIn(dir, time.Time{})
+		if _, missing := os.Stat(old); j.err() != nil || missing == nil || damaged != 1 || !maps.Equal(got, map[uint64]bool{1: true, 3: false, 4: true, 5: true}) {
+			t.Errorf("the journal has %v and %d damaged lines, says %v, and its old file is: %v", got, damaged, j.err(), missing)
+		}
+		if got, _ := claimedIn(dir, time.Now().Add(-time.Minute)); len(got) != 1 {
+			t.Errorf("the last minute has %v", got)
+		}
+	})
+}

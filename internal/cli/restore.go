@@ -1,0 +1,224 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math/big"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"kestrel.example/kestrel/internal/ops/backup"
+	"kestrel.example/kestrel/internal/ops/cluster"
+	"kestrel.example/kestrel/internal/ops/restore"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/money"
+)
+
+func restoreLedgerCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "restore",
+		Short: "End a cluster that has lost a group's majority for good, and found another from its backup",
+		Long:  "The steps are retire, plan, build and fetch. Each may be killed and run again. Follow docs/restore.md.",
+	}
+	cmd.AddCommand(retireCommand(), planRestoreCommand(), buildRestoreCommand(), fetchRestoreCommand())
+	return cmd
+}
+
+func retireCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "retire --out DIR --for-good",
+		Short: "End this host's stopped nodes for good, and write out their logs",
+		Long: `Run it on every host that survives, as the nodes' user, and before any reboot. It bars each data directory, destroys
+each node's credential, and writes a signed record for each node. Carry those to where offline/ is.
+Nothing undoes it. The records have coins' whole hashes, so guard them as you do the backup.`,
+		Args: cobra.NoArgs,
+	}
+	path, out, flags := addClusterFlag(cmd), addPrinter(cmd), cmd.Flags()
+	var only restore.Nodes
+	flags.Var(&only, "name", "retire only these nodes (default all that have a directory beside the cluster file)")
+	dir := flags.String("out", "", "the directory for the records")
+	data := flags.String("data", "", "with one --name: its data directory (default nodes/NAME/data beside the cluster file)")
+	// It is off because a group of which three replicas are retired can only be restored. Give it once you have decided to. See journal/restore.md.
+	sure := flags.Bool("for-good", false, "say that you know that these nodes can never run again")
+	cmd.MarkFlagRequired("out")
+	cmd.RunE = func(*cobra.Command, []string) error {
+		c, err := cluster.Load(*path)
+		if err != nil {
+			return err
+		}
+		nodes := slices.DeleteFunc(c.NodesHere(), func(n protocol.Node) bool { return flags.Changed("name") && !only.Has(n) })
+		switch absent := slices.ContainsFunc(only.Named, func(n protocol.Node) bool { return !slices.Contains(nodes, n) }); {
+		case len(nodes) == 0 || absent:
+			return fmt.Errorf("%s has no such node: run this on the node's host, and check --cluster and --name", filepath.Join(c.Dir(), "nodes"))
+		case *data != "" && len(nodes) > 1:
+			return errors.New("--data is one replica's: say whose with --name")
+		case !*sure:
+			return fmt.Errorf("nothing has changed: this would end %v for good, so read `kestrel restore retire --help`, and then give --for-good", nodes)
+		}
+		stopped, err := holdStopped(c, nodes)
+		if err != nil {
+			return fmt.Errorf("nothing has changed: %w", err)
+		}
+		defer stopped.release()
+		retired, text := []restore.Retired{}, ""
+		for _, held := range stopped.held {
+			c.RunAs(held.node, held.generation)
+			done, failure := restore.Retire(c, held.node, *data, *dir)
+			if failure != nil {
+				err = errors.Join(err, fmt.Errorf("%s: %w", held.node, failure))
+				continue
+			}
+			retired, text = append(retired, done), text+fmt.Sprintf("%s is retired.", done.Node)
+			if done.Unreadable != "" {
+				text += fmt.Sprintf(" It has no log: %s.", done.Unreadable)
+			}
+			text += "\n"
+		}
+		return errors.Join(err, out.print(map[string]any{"retired": retired}, "%sCarry the %s in %s to where offline/ is.", text, plural(len(retired), "record"), *dir))
+	}
+	return cmd
+}
+
+// atDesk makes cmd work with a backup's store and the offline keys.
+func atDesk(cmd *cobra.Command, run func(*restore.Desk) error) *cobra.Command {
+	offline := cmd.Flags().String("offline", "", "the directory with the authority's key and the coin key (default offline beside the cluster file)")
+	return onBackupStore(cmd, "from", func(c *cluster.Cluster, r backup.Reader) error {
+		err := run(&restore.Desk{Cluster: c, Store: r, Offline: cmp.Or(*offline, c.OfflineDir()), Progress: func(step string) { cmd.PrintErrln(step) }})
+		if _, damaged := errors.AsType[*backup.Damage](err); damaged {
+			return fmt.Errorf("%w\nUse the other backup's store, or see \"If the store is damaged\" in docs/restore.md", err)
+		}
+		return err
+	})
+}
+
+// addRestoreOptions adds the flags that plan and build share.
+func addRestoreOptions(cmd *cobra.Command) func() (restore.Options, error) {
+	var o restore.Options
+	var vouched restore.Nodes
+	flags := cmd.Flags()
+	flags.StringVar(&o.Records, "retired", "", "a directory with the records that kestrel restore retire wrote")
+	flags.Var(&o.Destroyed, "destroyed", "give your word that these sites or nodes are destroyed, and can never run again")
+	flags.Var(&o.Distrusted, "distrust", "believe nothing in the records of these sites or nodes, but that they are retired")
+	flags.Var(&vouched, "vouch", "give your word that the retired replicas of these sites, which have lost their anchors, had disks that had not gone back")
+	flags.StringVar(&o.Claims, "claims", "", "a directory with the files that providers wrote with kestrel wallet claims")
+	chosen := flags.StringSlice("choose", nil, "the id of a claim that beats its rivals, or of a claimed order that the issuer's books have")
+	flags.Uint64Var(&o.Base, "base", 0, "the number of the base to start from (default the newest)")
+	flags.StringArrayVar(&o.EndBefore, "end-before", nil, "a damaged run of log or record of the index, before which the store is taken to end")
+	flags.StringVar(&o.FromBuild, "from-build", "", "start from this build, for a restored cluster that was lost before it had a backup")
+	cmd.MarkFlagsMutuallyExclusive("from-build", "base")
+	cmd.MarkFlagsMutuallyExclusive("from-build", "end-before")
+	return func() (restore.Options, error) {
+		o.Vouched, o.Chosen, o.FromBuild = vouched.Sites, make([]money.ID, len(*chosen)), pastedID(o.FromBuild)
+		for i, text := range *chosen {
+			if err := o.Chosen[i].UnmarshalText([]byte(pastedID(text))); err != nil {
+				return o, fmt.Errorf("--choose: %w", err)
+			}
+		}
+		if len(vouched.Named) > 0 {
+			return o, errors.New("--vouch: name whole sites")
+		}
+		return o, nil
+	}
+}
+
+func planRestoreCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "plan --from STORE",
+		Short:   "Work out the restored ledger, and say what would be lost",
+		Long:    "It changes nothing. It needs the coin key, and about three times the memory of one site's replicas. Long lists are cut short, except with --json.",
+		Example: "  kestrel restore plan --from file:///mnt/backup/kestrel --retired records --destroyed a,b,c --claims claims",
+	}
+	out, options := addPrinter(cmd), addRestoreOptions(cmd)
+	return atDesk(cmd, func(d *restore.Desk) error {
+		o, err := options()
+		if err != nil {
+			return err
+		}
+		plan, err := d.Plan(cmd.Context(), o)
+		if err != nil {
+			return err
+		}
+		return out.print(plan, "%s", describePlan(plan))
+	})
+}
+
+func buildRestoreCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "build --from STORE --supply N",
+		Short: "Work out the restored ledger, and write the new cluster's first checkpoints to the store",
+		Long: `It is refused until three replicas of every group are retired or destroyed. Kestrel cannot check that a node is
+destroyed. If that is false, the old cluster can come back, and every coin be spent twice.
+
+Until the first fetch, you may build again, as for a claim that comes late. After it, this ledger is never built again.
+Sites that --hosts or --site do not name keep their hosts and ports.`,
+		Example: "  kestrel restore build --from file:///mnt/backup/kestrel --retired records --destroyed a,b,c --claims claims --supply 1000000 --hosts new-hosts",
+	}
+	out, options, where := addPrinter(cmd), addRestoreOptions(cmd), addPlacement(cmd)
+	supply := cmd.Flags().String("supply", "", "all that was minted less all that was redeemed, by the issuer's own books")
+	cmd.MarkFlagRequired("supply")
+	return atDesk(cmd, func(d *restore.Desk) error {
+		o, err := options()
+		hosts, hostsErr := where.read()
+		if err := cmp.Or(err, hostsErr); err != nil {
+			return err
+		}
+		booked, ok := new(big.Int).SetString(strings.TrimSpace(*supply), 10)
+		if !ok {
+			return fmt.Errorf("--supply: %q is not an amount: write a whole number of minor units", *supply)
+		}
+		built, err := d.Build(cmd.Context(), o, restore.Terms{Supply: money.JSONAmount(booked.String()), Hosts: hosts, BasePort: where.basePort})
+		if err != nil {
+			return err
+		}
+		return out.print(built, "%s\n\nThis is build %s. Its nodes are:%s\nNext, run kestrel restore fetch.", describePlan(built.Plan), built.Build, listEndpoints(built.Nodes))
+	})
+}
+
+func fetchRestoreCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "fetch --from STORE --anchors PLACE",
+		Short: "Write each host's bundle of the last build",
+		Long: `Write the bundles, and bring the cluster file up to date. Move each bundle to its host, keep no copy, and start its nodes.
+From now on this ledger is never built again. Only one bundle ever gets a replica's first checkpoint.
+In any later one that replica is empty, and copies its peers' state.
+
+` + anchorChoices,
+		Example: "  kestrel restore fetch --from file:///mnt/backup/kestrel --anchors /mnt/anchors/kestrel --host a1.example",
+	}
+	var to restore.Delivery
+	out, units, flags := addPrinter(cmd), addUnitFlags(cmd), cmd.Flags()
+	flags.StringVar(&to.Host, "host", "", "write only this host's bundle (default all)")
+	flags.StringVar(&to.Out, "out", "", "the directory to write to (default bundles/HOST beside the cluster file)")
+	flags.StringVar(&to.Archive, "archive", "", "the archive of the coordinators, as for kestrel archive; their volumes go there, and not into the bundle")
+	flags.Var((*siteAnchors)(&to.Anchors), "anchors", "where the replicas keep their anchors, as for kestrel init")
+	return atDesk(cmd, func(d *restore.Desk) error {
+		if err := units.check(); err != nil {
+			return err
+		} else if !(*siteAnchors)(&to.Anchors).complete() {
+			return errors.New("give --anchors for every site.\n\n" + anchorChoices)
+		} else if to.Archive != "" && !filepath.IsAbs(to.Archive) {
+			return errors.New("--archive: give an absolute path")
+		}
+		build, nodes, err := d.Fetch(cmd.Context(), to)
+		if err != nil {
+			return err
+		}
+		text := ""
+		for _, n := range nodes {
+			if err := units.write(n.Bundle, n.Node, n.Host); err != nil {
+				return err
+			}
+			text += fmt.Sprintf("\n  %s, for %s, is in %s", n.Node, n.Host, n.Path)
+			if n.Kept {
+				text += " already"
+			} else if n.Empty {
+				text += ", and is empty, since it has been fetched before"
+			}
+		}
+		return out.print(map[string]any{"build": build, "nodes": nodes}, "Fetched build %s. Move each bundle to its host, keep no copy, and start its nodes. A group starts once four sites run.%s", build, text)
+	})
+}

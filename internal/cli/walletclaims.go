@@ -1,0 +1,168 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"kestrel.example/kestrel/client"
+	"kestrel.example/kestrel/internal/ops/cluster"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/money"
+	"kestrel.example/kestrel/wallet"
+)
+
+// recheckTimeout allows for a bank's million owners.
+const recheckTimeout = time.Hour
+
+func addSince(cmd *cobra.Command) func() (time.Time, error) {
+	text := cmd.Flags().String("since", "", "the time that the operator has named, like 2027-01-08T12:00:00Z, or a period like 48h")
+	cmd.MarkFlagRequired("since")
+	return func() (time.Time, error) {
+		for _, layout := range []string{time.RFC3339, time.DateOnly} {
+			if at, err := time.Parse(layout, strings.TrimSpace(*text)); err == nil && at.After(time.Now()) {
+				return at, fmt.Errorf("--since: %s is in the future", at.Format(time.RFC3339))
+			} else if err == nil {
+				return at, nil
+			}
+		}
+		seconds, err := parsePeriod(*text)
+		if err != nil {
+			return time.Time{}, fmt.Errorf("--since: %q is neither a time like 2027-01-08T12:00:00Z nor a period like 48h", *text)
+		}
+		return time.Unix(time.Now().Unix()-cmp.Or(seconds, time.Now().Unix()), 0), nil
+	}
+}
+
+func claimsCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "claims --since TIME --out FILE",
+		Short: "Write the payments that a restore of the cluster may need, for its operator",
+		Long: `Write every owner's confirmed and pending payments to a file, signed with the provider's credential. It needs no cluster.
+The file shows amounts and addresses, so send it only to the operator. A payment that nobody claims may be lost.`,
+		Args: cobra.NoArgs,
+	}
+	path, since, flags := addClusterFlag(cmd), addSince(cmd), cmd.Flags()
+	credentialPath := flags.String("credential", "", "the provider's credential (default credentials/provider-default.pem beside the cluster file)")
+	journal := flags.String("journal", "", "take the payments from this directory, which a program has as its client's Journal, and not from a wallet")
+	to := flags.String("out", "", "the file to write, which must not exist")
+	cmd.MarkFlagRequired("out")
+	write := func(list func(time.Time) iter.Seq2[client.Claim, error]) error {
+		from, err := since()
+		if err != nil {
+			return err
+		}
+		c, err := cluster.Load(*path)
+		if err != nil {
+			return err
+		}
+		credential, err := c.Credential(protocol.Provider, *credentialPath)
+		if err != nil {
+			return err
+		}
+		count, err := writeClaims(*to, c.ClientConfig(credential, 0), list(from))
+		if err != nil {
+			return err
+		}
+		asJSON, _ := flags.GetBool("json")
+		return (&printer{cmd, asJSON}).print(map[string]any{"path": *to, "claims": count}, "Wrote %s to %s. Send it to the operator.", plural(count, "claim"), *to)
+	}
+	fromWallet := withStore(cmd, func(s walletFile, _ *printer, _ []string) error {
+		return write(func(from time.Time) iter.Seq2[client.Claim, error] { return claimsOf(s, from) })
+	}).RunE
+	cmd.MarkFlagsMutuallyExclusive("journal", "wallet")
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		if *journal == "" {
+			return fromWallet(cmd, args)
+		}
+		var damage error
+		err := write(func(from time.Time) iter.Seq2[client.Claim, error] {
+			return func(yield func(client.Claim, error) bool) {
+				for claim, err := range client.ReadJournal(*journal, from) {
+					if errors.Is(err, client.ErrJournalLine) {
+						cmd.PrintErrln(err)
+						damage = errors.New("the file lacks the payments of the damaged lines: send it, and tell the operator so")
+					} else if !yield(claim, err) {
+						return
+					}
+				}
+			}
+		})
+		return cmp.Or(err, damage)
+	}
+	return cmd
+}
+
+func claimsOf(s walletFile, since time.Time) iter.Seq2[client.Claim, error] {
+	return func(yield func(client.Claim, error) bool) {
+		for cursor, more := "", true; more; more = cursor != "" {
+			claims, next, err := s.Claims(since, cursor)
+			if cursor = next; err != nil {
+				yield(client.Claim{}, err)
+				return
+			}
+			for _, claim := range claims {
+				if !yield(claim, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func writeClaims(path string, config client.Config, list iter.Seq2[client.Claim, error]) (count int, _ error) {
+	if _, err := os.Lstat(path); err == nil { // it may be a wallet
+		return 0, fmt.Errorf("%s exists: choose another name", path)
+	}
+	draft, err := os.CreateTemp(filepath.Dir(path), ".claims-*")
+	if err != nil {
+		return 0, err
+	}
+	defer os.Remove(draft.Name())
+	count, err = client.WriteClaims(draft, config, list)
+	if err := cmp.Or(err, draft.Sync(), draft.Close()); err != nil {
+		return 0, err
+	}
+	return count, os.Rename(draft.Name(), path)
+}
+
+func recheckCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "recheck --since TIME",
+		Short: "After a restore of the cluster, undo and list every owner's payments that it has lost",
+		Long: `A payer gets the coins of a lost payment back, and a payee loses its coin, and finds its request unpaid.
+Each change is an adjustment in the owner's statement. Run again, it lists the same losses, and changes nothing.`,
+		Args: cobra.NoArgs,
+	}
+	since, provider, printBook := addSince(cmd), addCaller(cmd, protocol.Provider, recheckTimeout), addBook(cmd)
+	return withStore(cmd, func(s walletFile, out *printer, _ []string) error {
+		from, err := since()
+		if err != nil {
+			return err
+		}
+		w, err := s.Wallet(wallet.DefaultOwner)
+		if err != nil {
+			return err
+		}
+		b := book{columns: []string{"owner", "lost", "amount", "reference", "key", "payment"}}
+		err = provider.callFor(cmd.Context(), w, func(ctx context.Context, c wallet.Cluster) (err error) {
+			for cursor, more := "", true; more && err == nil; more = cursor != "" {
+				var losses []wallet.Loss
+				losses, cursor, err = s.Recheck(ctx, c, from, cursor)
+				for _, l := range losses {
+					b.rows = append(b.rows, []any{keptAsText(l.Owner), map[bool]string{true: "received", false: "paid"}[l.Received], money.JSONAmountOf(l.Amount), keptAsText(l.Reference), keptAsText(l.Key), l.Payment.String()})
+				}
+			}
+			return err
+		})
+		return printBook(out, b, err)
+	})
+}

@@ -1,0 +1,25 @@
+//go:build long
+
+package sim
+
+import (
+	"testing"
+
+	"kestrel.example/kestrel/internal/lab/seed"
+)
+
+func TestADisasterAmidFaultsIsRestored(t *testing.T) {
+	first, paths := seed.Next(), Paths{}
+	for seed := first; seed < first+40; seed++ {
+		result := Run(seed, Options{Restore: true})
+		if len(result.Violations) > 0 {
+			t.Fatalf("kestrel-lab sim --restore --seed %d: %q", seed, result.Violations)
+		}
+		for path, count := range result.Paths {
+			paths[path] += count
+		}
+	}
+	if paths["a complete log"] == 0 || paths["a claim: redone"] == 0 {
+		t.Errorf("no log was complete, or no claim was needed: %v", paths)
+	}
+}
