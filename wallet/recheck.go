@@ -221,7 +221,7 @@ func (w *Wallet) lostPayments(ctx context.Context, c Cluster, since time.Time, s
 // undo records that a confirmed payment is lost, unless another call has, and takes back those of its inputs that exist.
 func (a account) undo(m madePayment, unspent map[money.Coin]bool) {
 	s, _ := a.payment(m.saved.Ref)
-	if !s.confirmed() || s.decode().ID() != m.payment.ID() {
+	if !s.confirmed() || s.decode().Expiry != m.payment.Expiry {
 		return
 	}
 	s.Reason, s.Undone = api.Reason_REASON_LOST_IN_RESTORE, true

@@ -14,10 +14,6 @@ func main() {
 		Use:   "kestrel-lab",
 		Short: "Measure Kestrel and try to break it",
 	}
-<<<<<<< HEAD
-	root.AddCommand(benchCommand(), faultsCommand(), simCommand(), chaosCommand(), checkCommand(), plantedCommand(), mergeCommand(), plotCommand(), initCommand(), fundCommand(), hostCommand())
-=======
-	root.AddCommand(benchCommand(), faultsCommand(), simCommand(), chaosCommand(), drillCommand(), checkCommand(), plantedCommand(), mergeCommand(), plotCommand(), initCommand(), fundCommand())
->>>>>>> b40c150b (restore: the commands, the wallet's claims and recheck, the drill and the simulator)
+	root.AddCommand(benchCommand(), faultsCommand(), simCommand(), chaosCommand(), drillCommand(), checkCommand(), plantedCommand(), mergeCommand(), plotCommand(), initCommand(), fundCommand(), hostCommand())
 	cli.Main(root)
 }

@@ -9,11 +9,10 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/coordinator"
-	"kestrel.example/kestrel/internal/lab/check"
 	"kestrel.example/kestrel/internal/lab/workload"
 	"kestrel.example/kestrel/internal/lab/world"
 	"kestrel.example/kestrel/internal/ops/backup"
-	"kestrel.example/kestrel/internal/ops/restore"
+	restoring "kestrel.example/kestrel/internal/ops/restore"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/provider/claims"
 	"kestrel.example/kestrel/internal/replica"
@@ -102,7 +101,7 @@ func (r *run) playRestore(p *provider) {
 	r.result.Report.Confirmed = len(p.confirmed)
 	r.tracef("DISASTER, with %s", d.claims)
 	in := d.input(d.retire())
-	ledger := restore.NewLedger(in)
+	ledger := restoring.NewLedger(in)
 	defer ledger.Close()
 	if err := ledger.Work(context.Background()); err != nil {
 		r.violate("the restore failed: %v", err)
@@ -120,9 +119,9 @@ func (r *run) playRestore(p *provider) {
 }
 
 // retire stops every node, destroys some, and retires the replicas of the rest whose disks still work.
-func (d *disaster) retire() map[backup.Group][]*restore.Survivor {
+func (d *disaster) retire() map[backup.Group][]*restoring.Survivor {
 	sites, one := d.Rand.Perm(protocol.Sites)[:pick(d.Rand, 2, 3, 3, 5)], pick(d.Rand, d.cluster.groups...)[0]
-	onlyOne, survivors := len(sites) == protocol.Majority && d.Chance(0.5), map[backup.Group][]*restore.Survivor{}
+	onlyOne, survivors := len(sites) == protocol.Majority && d.Chance(0.5), map[backup.Group][]*restoring.Survivor{}
 	for _, n := range d.cluster.nodes {
 		n.heldDown++
 		if n.Kill(); n.log.group == nil || n.retired || slices.Contains(sites, int(n.Node.Site)) && (!onlyOne || groupOf(n) == groupOf(one)) {
@@ -139,7 +138,7 @@ func (d *disaster) retire() map[backup.Group][]*restore.Survivor {
 			kept, err = log.Read(first.Index, last.Index, 1<<40)
 		}
 		if log.Close(); err == nil {
-			survivors[groupOf(n)] = append(survivors[groupOf(n)], &restore.Survivor{Node: n.Node, Remains: &remains, Log: kept})
+			survivors[groupOf(n)] = append(survivors[groupOf(n)], &restoring.Survivor{Node: n.Node, Remains: &remains, Log: kept})
 		}
 	}
 	return survivors
@@ -150,9 +149,9 @@ func newDisk() storage.FS {
 	return world.New(0).Add(protocol.Node{Role: protocol.Shard}, nil).Disk.FS()
 }
 
-func (d *disaster) input(survivors map[backup.Group][]*restore.Survivor) restore.Input {
+func (d *disaster) input(survivors map[backup.Group][]*restoring.Survivor) restoring.Input {
 	g, b, logs := d.genesis, pick(d.Rand, d.bases...), d.logs()
-	in := restore.Input{Keys: g.keys, Minted: g.totals().Minted, Audit: b.audit, Now: d.wall().Add(soundClockError + time.Second)}
+	in := restoring.Input{Keys: g.keys, Minted: g.totals().Minted, Audit: b.audit, Now: d.wall().Add(soundClockError + time.Second)}
 	in.Machines = backup.Machines{Layout: d.plan.layout, Issuer: coordinator.Issuer{Network: g.network, Owner: g.issuer, Tag: g.keys.TagKey().Tag}, Limits: d.plan.coordinator}
 	in.Out = func(group backup.Group) storage.FS { return d.built[group] }
 	for _, group := range slices.SortedFunc(maps.Keys(logs), backup.Group.Compare) {
@@ -165,13 +164,13 @@ func (d *disaster) input(survivors map[backup.Group][]*restore.Survivor) restore
 		if end > first {
 			stored = committed[end-1].Position
 		}
-		tail, err := restore.TailOf(stored, survivors[group], 0)
+		tail, err := restoring.TailOf(stored, survivors[group], 0)
 		if err != nil {
 			d.violate("the survivors of %s: %v", group, err)
 		}
 		d.checkTail(group, tail, committed[end:])
 		d.built[group] = newDisk()
-		in.Logs = append(in.Logs, &restore.Log{
+		in.Logs = append(in.Logs, &restoring.Log{
 			Group: group, Dir: d.built[group], Checkpoint: d.checkpoint(in.Machines, group, committed[first:from]), Tail: tail,
 			Stored: func(yield func(storage.Entry, error) bool) {
 				for i := from; i < end && yield(committed[i].entry, nil); i++ {
@@ -189,7 +188,7 @@ func (d *disaster) input(survivors map[backup.Group][]*restore.Survivor) restore
 			claimed = append(claimed, claims.Claim{Payment: p.Raw, Unanswered: !confirmed && d.claims == claimTruly})
 		}
 	}
-	in.Claims = []restore.ClaimFile{{Provider: "default", Read: func(take func(claims.Claim) error) (err error) {
+	in.Claims = []restoring.ClaimFile{{Provider: "default", Read: func(take func(claims.Claim) error) (err error) {
 		for _, claim := range claimed {
 			err = cmp.Or(err, take(claim))
 		}
@@ -205,7 +204,7 @@ func (d *disaster) payments() []*workload.Payment {
 }
 
 // checkTail compares what the survivors add to a log with what was really committed.
-func (d *disaster) checkTail(group backup.Group, tail restore.Tail, committed []*logEntry) {
+func (d *disaster) checkTail(group backup.Group, tail restoring.Tail, committed []*logEntry) {
 	if tail.Complete {
 		d.reach("a complete log")
 	}

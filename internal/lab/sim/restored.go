@@ -7,7 +7,7 @@ import (
 
 	"kestrel.example/kestrel/internal/lab/check"
 	"kestrel.example/kestrel/internal/lab/workload"
-	"kestrel.example/kestrel/internal/ops/restore"
+	restoring "kestrel.example/kestrel/internal/ops/restore"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/release"
 	"kestrel.example/kestrel/internal/replica/storage"
@@ -17,7 +17,7 @@ import (
 )
 
 // foundAgain returns a run, in a world of its own, whose cluster starts from a ledger. It may have fewer shards than genesis had.
-func (d *disaster) foundAgain(ledger *restore.Ledger) *run {
+func (d *disaster) foundAgain(ledger *restoring.Ledger) *run {
 	t := d.plan.layout.Topology()
 	if len(t.Shards) > 1 && d.Chance(0.5) {
 		t.Shards = t.Shards[1:]
@@ -94,7 +94,7 @@ func insist[Item, Answer any](r *run, items []Item, clear func(Answer) bool, ask
 }
 
 // checkRestored asks the new cluster about every payment, and compares that with the answers of the old one. From the payments that it confirms follow its coins.
-func (d *disaster) checkRestored(ledger *restore.Ledger) {
+func (d *disaster) checkRestored(ledger *restoring.Ledger) {
 	r := d.foundAgain(ledger)
 	defer func() {
 		d.result.Violations = append(d.result.Violations, r.result.Violations...)

@@ -79,3 +79,12 @@ func (c *Cluster) SaveNodesOfMap() error {
 	own.path = c.path
 	return own.Save()
 }
+
+// TestamentPath returns where a retired node keeps its last word.
+func (c *Cluster) TestamentPath(node protocol.Node) string { return c.nodeFile(node, "retired.json") }
+
+// Retired reports whether a node has been, for a restore. No new credential undoes that.
+func (c *Cluster) Retired(node protocol.Node) bool {
+	_, err := os.Lstat(c.TestamentPath(node))
+	return err == nil
+}

@@ -12,6 +12,8 @@ import (
 
 	"kestrel.example/kestrel/internal/ops/pki"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/replica/directory"
+	"kestrel.example/kestrel/internal/replica/storage"
 )
 
 // bundleNames is all that a bundle may hold, in the order in which it is removed. Without the first it is no bundle.
@@ -19,6 +21,9 @@ var bundleNames = []string{trustName, FileName, checkersName, "nodes", "systemd"
 
 // bundledNodeFiles is all that it may hold for a node, in the order in which that is installed. The last shows that the rest is there.
 var bundledNodeFiles = []string{coinKeyName, tagKeyName, mapName, bundleMapName, bundlePlaceName, restoreName, "data/" + FoundingMarker, credentialName}
+
+// bundledBlobs matches the files of a restored replica's first checkpoint, which are installed before those.
+const bundledBlobs = "data/*" + storage.BlobSuffix
 
 // An Unpacking is a bundle that has been found to fit a host's cluster directory.
 type Unpacking struct {
@@ -75,7 +80,7 @@ func (u *Unpacking) checkContent() error {
 	return fs.WalkDir(os.DirFS(u.from), ".", func(path string, entry fs.DirEntry, err error) error {
 		parts := strings.SplitN(path, "/", 3)
 		strange := entry != nil && entry.IsDir() && path != "." && !slices.Contains(bundleNames, parts[0])
-		if strange || len(parts) == 3 && parts[0] == "nodes" && parts[2] != "data" && !slices.Contains(bundledNodeFiles, parts[2]) {
+		if blob, _ := filepath.Match("nodes/*/"+bundledBlobs, path); strange || !blob && len(parts) == 3 && parts[0] == "nodes" && parts[2] != "data" && !slices.Contains(bundledNodeFiles, parts[2]) {
 			return fmt.Errorf("%s is no bundle, since it holds %s: name a directory that was written to bundles/HOST", u.from, path)
 		}
 		return err
@@ -113,7 +118,7 @@ func (u *Unpacking) checkOthers(trust pki.Trust) error {
 			c.RunAs(node, generation)
 			m, unread := c.ReadMap(node)
 			bundled := slices.ContainsFunc(u.Nodes, func(n BundledNode) bool { return n.Dir == NodeDir(node, generation) })
-			if !u.NewTrust || bundled || unread == nil && !m.Knows(node, generation) {
+			if !u.NewTrust || bundled || c.Retired(node) || unread == nil && !m.Knows(node, generation) {
 				continue
 			}
 			if _, err := trust.ReadHolder(c.nodeCredentialPath(node)); err != nil {
@@ -170,7 +175,8 @@ func (u *Unpacking) installNode(node BundledNode, owner Owner) error {
 			}
 		}
 	}
-	for _, name := range bundledNodeFiles {
+	blobs, _ := fs.Glob(os.DirFS(filepath.Join(u.from, home)), bundledBlobs) // the pattern is good
+	for _, name := range append(blobs, bundledNodeFiles...) {
 		if err := u.copy(filepath.Join(home, name), 0o600); err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"io/fs"
 	"log/slog"
 	"maps"
 	"os"
@@ -183,6 +184,24 @@ func TestTrapB24ASecondFetchGivesEmptyReplicas(t *testing.T) {
 	}
 }
 
+func TestUnpackInstallsAllOfABundle(t *testing.T) {
+	d := newDesk(t).base()
+	must(d.afresh().Build(t.Context(), allDestroyed, wholeSupply))
+	to := d.delivery("bundle")
+	to.Archive = filepath.Join(d.dir, "archive")
+	_, _, err := d.afresh().Fetch(t.Context(), to)
+	host, owners := filepath.Join(d.dir, "host"), map[protocol.Role]cluster.Owner{}
+	for _, role := range protocol.NodeRoles {
+		owners[role] = cluster.Owner{User: -1, Group: -1}
+	}
+	check(errors.Join(err, must(cluster.OpenBundle(to.Out, host)).Install(owners)))
+	for _, pattern := range []string{"*", "nodes/*/*", "nodes/*/*/*"} {
+		if got, want := must(fs.Glob(os.DirFS(host), pattern)), must(fs.Glob(os.DirFS(to.Out), pattern)); !slices.Equal(got, want) {
+			t.Errorf("the host has %v, and the bundle %v", got, want)
+		}
+	}
+}
+
 // A failingStore takes so many writes. It reports the last as lost, though it has landed.
 type failingStore struct {
 	store.Store
@@ -318,6 +337,9 @@ func TestTrapB18ARetiredNodeNeverRunsAgain(t *testing.T) {
 	}
 	if _, err := c.NodeCredential(shardA); !errors.Is(err, os.ErrNotExist) {
 		t.Errorf("its credential is left: %v", err)
+	}
+	if err := node.Run(ctx, node.Options{Cluster: c, Self: shardA, Log: slog.New(slog.DiscardHandler)}); !errors.Is(err, directory.ErrRetired) {
+		t.Errorf("starting it gives %v", err)
 	}
 	dir, _, err := node.OpenDir(c, shardA, c.DataDir(shardA))
 	check(errors.Join(err, replica.Vouch(dir), dir.Close()))

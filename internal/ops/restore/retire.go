@@ -26,11 +26,10 @@ import (
 
 // A retired node leaves a record, which is a file that the operator carries away, since no node may reach the store.
 // Its first line is a signed [testament], in JSON. The stretches of log that this lists follow, end to end.
+// The node's directory keeps a copy of that line, from which the record can be written again.
 const (
 	recordFormat = 1
-	RecordSuffix = ".retired"
-	// testamentName is a copy of the first line in the node's directory, from which the record can be written again.
-	testamentName = "retired.json"
+	recordSuffix = ".retired"
 
 	stretchBytes      = 8 << 20
 	maxStretchBytes   = 1 << 30
@@ -80,7 +79,7 @@ func Retire(c *cluster.Cluster, self protocol.Node, dataDir, out string) (done R
 		return done, err
 	}
 	home := filepath.Dir(c.DataDir(self))
-	first, unsaved := os.ReadFile(filepath.Join(home, testamentName))
+	first, unsaved := os.ReadFile(c.TestamentPath(self))
 	credential, err := c.NodeCredential(self)
 	if err != nil && (unsaved != nil || !errors.Is(err, fs.ErrNotExist)) {
 		return done, err
@@ -109,7 +108,7 @@ func Retire(c *cluster.Cluster, self protocol.Node, dataDir, out string) (done R
 			t.Map = cluster.EncodeCopy(m)
 		}
 		if first, err = t.sign(credential, log); err == nil {
-			err = cluster.ReplaceFile(filepath.Join(home, testamentName), first, 0o600)
+			err = cluster.ReplaceFile(c.TestamentPath(self), first, 0o600)
 		}
 		if err != nil {
 			return done, err
@@ -121,9 +120,9 @@ func Retire(c *cluster.Cluster, self protocol.Node, dataDir, out string) (done R
 	var signed signedTestament
 	t = testament{}
 	if err := cmp.Or(json.Unmarshal(first, &signed), json.Unmarshal(signed.Testament, &t)); err != nil {
-		return done, fmt.Errorf("%s: %w", filepath.Join(home, testamentName), err)
+		return done, fmt.Errorf("%s: %w", c.TestamentPath(self), err)
 	}
-	done = Retired{Node: self, Record: filepath.Join(out, filepath.Base(home)+RecordSuffix), Unreadable: t.Unreadable}
+	done = Retired{Node: self, Record: filepath.Join(out, filepath.Base(home)+recordSuffix), Unreadable: t.Unreadable}
 	if t.Remains != nil {
 		done.LastEntry = t.Remains.Last.Index
 	}

@@ -12,7 +12,7 @@ import (
 const retiredMark = "the retired "
 
 // ErrRetired is the error of a replica that is started on a retired directory.
-var ErrRetired = errors.New("the data directory has been retired for a restore, and can never be used again: start the node from the bundle that `kestrel restore fetch` writes")
+var ErrRetired = errors.New("this directory has been retired for a restore, and can never be used again: start the node from the bundle that `kestrel restore fetch` writes")
 
 func (m *manifest) codeOwner(c *wire.Codec) {
 	text := m.owner
