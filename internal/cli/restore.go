@@ -44,6 +44,8 @@ Nothing undoes it. The records have coins' whole hashes, so guard them as you do
 	data := flags.String("data", "", "with one --name: its data directory (default nodes/NAME/data beside the cluster file)")
 	// It is off because a group of which three replicas are retired can only be restored. Give it once you have decided to. See journal/restore.md.
 	sure := flags.Bool("for-good", false, "say that you know that these nodes can never run again")
+	// It is off because a disk that is only unmounted may hold the last payments, and could not give them afterwards. See journal/restore.md.
+	lost := flags.Bool("lost-disks", false, "also retire replicas whose data directories are empty")
 	cmd.MarkFlagRequired("out")
 	cmd.RunE = func(*cobra.Command, []string) error {
 		c, err := cluster.Load(*path)
@@ -67,7 +69,10 @@ Nothing undoes it. The records have coins' whole hashes, so guard them as you do
 		retired, text := []restore.Retired{}, ""
 		for _, held := range stopped.held {
 			c.RunAs(held.node, held.generation)
-			done, failure := restore.Retire(c, held.node, *data, *dir)
+			if own, err := c.RestoreOf(held.node); err == nil && own.Version < c.Map().Topology.LastRestore().Version && !only.Has(held.node) {
+				continue // it is left from before an earlier restore
+			}
+			done, failure := restore.Retire(c, held.node, *data, *dir, *lost)
 			if failure != nil {
 				err = errors.Join(err, fmt.Errorf("%s: %w", held.node, failure))
 				continue

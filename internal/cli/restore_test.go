@@ -34,7 +34,8 @@ func TestTheRestoresCommandsWorkAfterARotationOfTheAuthority(t *testing.T) {
 	for _, step := range [][2]string{
 		{"restore retire --out DIR/records", "give --for-good"},
 		{"restore retire --out DIR/records --for-good --name shard-7-a", "no such node"},
-		{"restore retire --out DIR/records --for-good --name d,e", "Carry the 10 records"},
+		{"restore retire --out DIR/records --for-good --name d,e", "give --lost-disks"},
+		{"restore retire --out DIR/records --for-good --name d,e --lost-disks", "Carry the 10 records"},
 		{"wallet claims --journal DIR --since 48h --out DIR/claims", "Wrote 0 claims"},
 		{"wallet claims --journal DIR --since 48h --out DIR/claims", "choose another name"},
 		{"wallet claims --journal DIR --since yesterday --out DIR/more", "neither a time"},

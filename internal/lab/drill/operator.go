@@ -57,7 +57,7 @@ func (op *operator) restore(ctx context.Context) error {
 		sources = append(sources, "--destroyed", site.String())
 	}
 	if records := filepath.Join(op.dir, "records"); len(op.destroyed) < protocol.Sites {
-		if err := op.run(ctx, nil, "restore", "retire", "--out", records, "--for-good"); err != nil {
+		if err := op.run(ctx, nil, "restore", "retire", "--out", records, "--for-good", "--lost-disks"); err != nil {
 			return err
 		}
 		sources = append(sources, "--retired", records)

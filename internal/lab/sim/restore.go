@@ -80,7 +80,7 @@ func (d *disaster) takeBase() bool {
 			}
 		})
 	})
-	return true
+	return len(d.bases) < 8
 }
 
 func (r *run) playRestore(p *provider) {

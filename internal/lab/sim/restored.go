@@ -29,7 +29,7 @@ func (d *disaster) foundAgain(ledger *restoring.Ledger) *run {
 	t.Restores = []protocol.Restore{{Lost: ledger.Report.Span}}
 	r := newRun(d.result.Seed, d.Options)
 	r.plan, r.genesis, r.result.Paths = d.plan, d.genesis, d.result.Paths
-	r.plan.fullSite = -1
+	r.plan.fullSite, r.plan.coordinator.DiskReads, r.plan.shard.LookupHashes, r.plan.siteBytesPerSecond = -1, 0, 0, 0 // it is asked about everything at once
 	if t.Stamped = ledger.NeedsStamps(); t.Stamped && len(t.Checkers) == 0 {
 		t.Checkers, r.plan.layout.Checkers = []uint16{0}, 1
 	}
@@ -114,6 +114,7 @@ func (d *disaster) checkRestored(ledger *restoring.Ledger) {
 		p := payments[i]
 		stands := now == protocol.Confirmed || now == protocol.Pruned && d.provider.confirmed[p]
 		switch {
+		case now == 0: // as insist has reported
 		case d.provider.confirmed[p] && !stands && (now != protocol.LostInRestore || d.claims == claimTruly):
 			r.violate("with %s, payment %d was confirmed, and is now %s", d.claims, p.ID, answerNames[now])
 		case d.provider.rejected[p] && stands && (whole || d.claims != claimAll):

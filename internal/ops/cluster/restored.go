@@ -31,7 +31,12 @@ func (c *Cluster) RestoreOf(node protocol.Node) (r protocol.Restore, _ error) {
 	path := c.nodeFile(node, restoreName)
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return c.Map().Topology.LastRestore(), nil
+		for _, listed := range c.Map().Topology.Restores {
+			if listed.Version <= c.generation(node) {
+				r = listed
+			}
+		}
+		return r, nil
 	} else if err == nil {
 		err = strict.JSON(text, &r)
 	}

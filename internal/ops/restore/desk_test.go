@@ -325,14 +325,14 @@ func TestTrapB18ARetiredNodeNeverRunsAgain(t *testing.T) {
 	c, o := d.Cluster, restore.Options{Records: filepath.Join(d.dir, "records"), Destroyed: restore.Nodes{Sites: 0b11000}}
 	d.found(shardA)
 	for _, self := range slices.DeleteFunc(c.AllNodes(), func(n protocol.Node) bool { return n.Site != 0 || n == shardA }) {
-		must(restore.Retire(c, self, "", o.Records))
+		must(restore.Retire(c, self, "", o.Records, true))
 	}
 	wantError[restore.Built](t, "are left: shard-0, at sites a, b, c")(d.Build(ctx, o, wholeSupply))
 
-	done := must(restore.Retire(c, shardA, "", o.Records))
+	done := must(restore.Retire(c, shardA, "", o.Records, false))
 	record := must(os.ReadFile(done.Record))
 	check(os.Remove(done.Record))
-	if must(restore.Retire(c, shardA, "", o.Records)); !slices.Equal(record, must(os.ReadFile(done.Record))) || done.Unreadable != "" {
+	if must(restore.Retire(c, shardA, "", o.Records, false)); !slices.Equal(record, must(os.ReadFile(done.Record))) || done.Unreadable != "" {
 		t.Errorf("a second run writes another record, or it is %+v", done)
 	}
 	if _, err := c.NodeCredential(shardA); !errors.Is(err, os.ErrNotExist) {
@@ -363,7 +363,7 @@ func TestTrapB25AnOldDiskDoesNotOpenInTheNewCluster(t *testing.T) {
 	bundle := must(cluster.Load(filepath.Join(d.dir, "bundle", cluster.FileName)))
 	wantError[node.Checked](t, "the data directory belongs to")(node.Check(node.Options{Cluster: bundle, Self: shardA, DataDir: d.Cluster.DataDir(shardA), Log: slog.New(slog.DiscardHandler)}))
 	o := restore.Options{Records: filepath.Join(d.dir, "records")}
-	must(restore.Retire(bundle, shardA, "", o.Records))
+	must(restore.Retire(bundle, shardA, "", o.Records, true))
 	wantError[restore.Plan](t, "another founding")(d.Plan(t.Context(), o))
 }
 

@@ -73,7 +73,8 @@ type Retired struct {
 //
 // The record shows that the node can never run, so it comes last. The data directory is barred before it is read. The credential
 // is destroyed too, since a replica that is wiped would else join its group again under a new identity.
-func Retire(c *cluster.Cluster, self protocol.Node, dataDir, out string) (done Retired, err error) {
+// After that nothing more can be signed, so a replica whose directory is empty is refused, unless its disk is known to be lost.
+func Retire(c *cluster.Cluster, self protocol.Node, dataDir, out string, diskMayBeLost bool) (done Retired, err error) {
 	restore, err := c.RestoreOf(self)
 	if err := cmp.Or(err, storage.MakeDir(out)); err != nil {
 		return done, err
@@ -94,7 +95,9 @@ func Retire(c *cluster.Cluster, self protocol.Node, dataDir, out string) (done R
 		defer dir.Close()
 		var remains replica.Remains
 		remains, log, err = replica.Retire(dir, replica.Config{Self: self, Genesis: t.Ledger, Log: slog.New(slog.DiscardHandler)})
-		if errors.Is(err, directory.ErrEmpty) || errors.Is(err, storage.ErrDamaged) {
+		if errors.Is(err, directory.ErrEmpty) && !diskMayBeLost && credential != nil {
+			return done, fmt.Errorf("it is not retired, since %w: mount its disk, or give --data. If the disk is lost, give --lost-disks", err)
+		} else if errors.Is(err, directory.ErrEmpty) || errors.Is(err, storage.ErrDamaged) {
 			t.Unreadable = err.Error()
 		} else if err != nil {
 			return done, err
