@@ -47,20 +47,20 @@ type disaster struct {
 	provider *provider
 	bases    []base
 	claims   string
+	known    map[backup.Group]*groupLog
 	built    map[backup.Group]storage.FS // has the files of the base, and of the build
 }
 
 func groupOf(n *node) backup.Group { return backup.Group{Role: n.Node.Role, Number: n.Node.Group} }
 
-// logs returns that of every coordinator and shard that there has ever been.
+// logs returns that of every coordinator and shard that there has been at any call, since a backup keeps a removed group's.
 func (d *disaster) logs() map[backup.Group]*groupLog {
-	logs := map[backup.Group]*groupLog{}
 	for _, n := range d.cluster.nodes {
 		if n.log.group != nil && n.Node.Role != protocol.Map {
-			logs[groupOf(n)] = n.log.group
+			d.known[groupOf(n)] = n.log.group
 		}
 	}
-	return logs
+	return d.known
 }
 
 func (d *disaster) committed() map[backup.Group]int {
@@ -85,6 +85,7 @@ func (d *disaster) takeBase() bool {
 
 func (r *run) playRestore(p *provider) {
 	d := &disaster{run: r, provider: p, claims: pick(r.Rand, claimTruly, claimTruly, claimNothing, claimAll), built: map[backup.Group]storage.FS{}}
+	d.known = map[backup.Group]*groupLog{}
 	r.cluster.start()
 	r.Run(r.plan.warmUp)
 	r.traffic.start()
@@ -94,7 +95,14 @@ func (r *run) playRestore(p *provider) {
 	}
 	r.injector.start()
 	r.changer.start()
-	r.RunUntil(r.Between(0, r.plan.faultTime), func() bool { return r.injector.doomed != nil })
+	nodes := 0
+	r.RunUntil(r.Between(0, r.plan.faultTime), func() bool {
+		if len(r.cluster.nodes) != nodes {
+			nodes = len(r.cluster.nodes)
+			d.logs()
+		}
+		return r.injector.doomed != nil
+	})
 	if len(r.result.Violations) > 0 {
 		return
 	}
