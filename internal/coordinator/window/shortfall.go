@@ -9,18 +9,22 @@ import (
 
 // A queue in front of the log hides a leader that became slow while it had little to do, or whose processor takes payments in too
 // slowly: its log is on time while they wait. The shortfall is the time that is lost meanwhile, against three quarters of
-// the rating or of the usual load. A path that is silent adds nothing, since its leader is judged by its own followers.
+// the usual load, or of as much of the rating as is offered. A path that is silent adds nothing, since its leader is judged by its own followers.
 //
 // The rating may be wrong. So the successor of a leader that fell short is rated at a third as much,
 // and the group returns to its rating only over minutes.
 type shortfall struct {
 	discount float64 // see [Legacy]
+	offered  float64 // bytes a second, over about [offeredMemory]
 	lost     time.Duration
 	blamed   Paths // that have held payments back while that time was lost
 
 	received int  // bytes, since the last batch
 	emptied  bool // at some moment since then, no more were waiting to be taken in
 }
+
+// offeredMemory spans a few batches.
+const offeredMemory = 2 * timing.Tick
 
 // Received notes that payments of so many bytes have been taken in. Copies count too, since they are no fault of the leader's.
 func (q *Queue[T]) Received(bytes int) { q.shortfall.received += bytes }
@@ -31,10 +35,15 @@ func (q *Queue[T]) rated() float64 {
 
 // countShortfall is told the paths that hold payments back, and have a queue. One pause of our own is no shortfall.
 func (q *Queue[T]) countShortfall(elapsed time.Duration, jammed Paths) {
-	s, elapsed := &q.shortfall, min(elapsed, 2*timing.Tick)
+	s, expected := &q.shortfall, q.rated()
+	if s.emptied { // or we cannot know what is offered
+		expected = min(expected, s.offered)
+	}
+	s.offered *= math.Exp(-float64(elapsed) / float64(offeredMemory))
+	elapsed = min(elapsed, 2*timing.Tick)
 	s.discount *= math.Exp(-float64(elapsed) / float64(20*usualMemory))
 	worth := func(bytes int) time.Duration {
-		return time.Duration(min(float64(bytes)/(0.75*max(q.rated(), q.usual, 1)), 1) * float64(time.Second))
+		return time.Duration(min(float64(bytes)/(0.75*max(expected, q.usual, 1)), 1) * float64(time.Second))
 	}
 	switch {
 	case jammed != 0:
