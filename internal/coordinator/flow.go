@@ -172,6 +172,9 @@ func (rn *runner) voted(p *participant) {
 	rn.intake.queue.Land(rn.now, p.flight.Get(), rn.links.byShard[p.shard].queued)
 }
 
+// relinked notes that the way to a shard's leader has changed.
+func (rn *runner) relinked(shard uint16) { rn.intake.queue.Forgive(window.Shard(shard)) }
+
 func (in *intake) anyQueued() bool { return !in.queue.Empty() }
 
 // hasBacklog reports whether payments are waiting for the windows, or for the processor.

@@ -23,8 +23,8 @@ type shortfall struct {
 	emptied  bool // at some moment since then, no more were waiting to be taken in
 }
 
-// offeredMemory spans a few batches.
-const offeredMemory = 2 * timing.Tick
+// offeredMemory is over a batch interval.
+const offeredMemory = timing.Tick
 
 // Received notes that payments of so many bytes have been taken in. Copies count too, since they are no fault of the leader's.
 func (q *Queue[T]) Received(bytes int) { q.shortfall.received += bytes }
@@ -57,6 +57,13 @@ func (q *Queue[T]) countShortfall(elapsed time.Duration, jammed Paths) {
 	}
 	if s.lost, s.received, s.emptied = min(max(s.lost, 0), 2*q.mayLose()), 0, false; s.lost == 0 {
 		s.blamed = 0
+	}
+}
+
+// Forgive forgets the shortfall if a path that has caused it has a new leader, which must not be blamed for the last.
+func (q *Queue[T]) Forgive(on Paths) {
+	if s := &q.shortfall; s.blamed&on != 0 {
+		s.lost, s.blamed = 0, 0
 	}
 }
 

@@ -31,9 +31,9 @@ func TestAWindowFillsItsPathWhateverTheTrip(t *testing.T) {
 	}
 }
 
-func TestARatedGroupTakesAStepFromNoLoadAtOnce(t *testing.T) {
+func TestAQuietGroupSoonTakesAStepToItsRating(t *testing.T) {
 	r := quietRig(17_000, 25_000)
-	if r.offer(17_000, 5*time.Second); r.longestWait[0] > 0 {
+	if r.offer(17_000, 5*time.Second); r.longestWait[0] > 250*ms {
 		t.Errorf("a payment waited for %v", r.longestWait[0])
 	}
 }
@@ -49,12 +49,12 @@ func TestANewLeaderStartsABacklogFasterThanTheLoadCame(t *testing.T) {
 
 // An old log may also name a usual load that is tiny.
 func TestNoRatingLetsABurstMakeALeaderLate(t *testing.T) {
-	for rated, mostDebt := range map[int]time.Duration{0: 0, 1_700: 0, 17_000: 0, 70_000: 400 * ms} {
+	for _, rated := range []int{0, 1_700, 17_000, 70_000, 170_000} {
 		r := newRig(1, rated)
 		r.senders[0].Queue = New[payment](r.senders[0].config, r.now, Legacy{Usual: 1})
 		r.offer(10_000, 3*time.Second)
 		r.offer(70_000, time.Second)
-		if r.offer(10_000, 4*time.Second); r.waiting() || r.mostDebt > mostDebt {
+		if r.offer(10_000, 4*time.Second); r.waiting() || r.mostDebt > 0 {
 			t.Errorf("rated at %d, the debt reached %v; payments still wait: %t", rated, r.mostDebt, r.waiting())
 		}
 	}
