@@ -11,8 +11,8 @@ import (
 // slowly: its log is on time while they wait. The shortfall is the time that is lost meanwhile, against three quarters of
 // the usual load, or of as much of the rating as is offered. A path that is silent adds nothing, since its leader is judged by its own followers.
 //
-// The rating may be wrong. So the successor of a leader that fell short is rated at a third as much,
-// and the group returns to its rating only over minutes.
+// The rating may be wrong, or all sites may be as slow. So a third as much is expected of the successor
+// of a leader that fell short, and the group returns to its full expectation only over minutes.
 type shortfall struct {
 	discount float64 // see [Legacy]
 	offered  float64 // bytes a second, over about [offeredMemory]
@@ -29,21 +29,26 @@ const offeredMemory = timing.Tick
 // Received notes that payments of so many bytes have been taken in. Copies count too, since they are no fault of the leader's.
 func (q *Queue[T]) Received(bytes int) { q.shortfall.received += bytes }
 
-func (q *Queue[T]) rated() float64 {
-	return max(float64(q.config.RatedPerSecond)-q.shortfall.discount, 0)
+// utmost returns the most that a leader could be held to, in bytes a second, if none had fallen short.
+func (q *Queue[T]) utmost() float64 { return max(float64(q.config.RatedPerSecond), q.usual) }
+
+// expected returns what this leader is held to. One that cannot read all that it is offered does not know how much that is.
+func (q *Queue[T]) expected() float64 {
+	most := max(q.utmost()-q.shortfall.discount, 0)
+	if q.conditions.Crowded > 0 && !q.shortfall.emptied {
+		return most
+	}
+	return min(most, max(q.shortfall.offered, q.usual))
 }
 
 // countShortfall is told the paths that hold payments back, and have a queue. One pause of our own is no shortfall.
 func (q *Queue[T]) countShortfall(elapsed time.Duration, jammed Paths) {
-	s, expected := &q.shortfall, q.rated()
-	if s.emptied { // or we cannot know what is offered
-		expected = min(expected, s.offered)
-	}
+	s, expected := &q.shortfall, q.expected()
 	s.offered *= math.Exp(-float64(elapsed) / float64(offeredMemory))
 	elapsed = min(elapsed, 2*timing.Tick)
 	s.discount *= math.Exp(-float64(elapsed) / float64(20*usualMemory))
 	worth := func(bytes int) time.Duration {
-		return time.Duration(min(float64(bytes)/(0.75*max(expected, q.usual, 1)), 1) * float64(time.Second))
+		return time.Duration(min(float64(bytes)/(0.75*max(expected, 1)), 1) * float64(time.Second))
 	}
 	switch {
 	case jammed != 0:
@@ -81,7 +86,7 @@ func (q *Queue[T]) Short() Paths {
 // nextDiscount rises before the leader is blamed, so that it is in the log by then.
 func (q *Queue[T]) nextDiscount() int {
 	if q.shortfall.lost > q.mayLose()/2 {
-		return q.config.RatedPerSecond - int(q.rated()/3)
+		return int(q.utmost() - q.expected()/3)
 	}
 	return int(q.shortfall.discount)
 }

@@ -82,12 +82,12 @@ type call struct {
 }
 
 type request struct {
-	id               uint64
-	frame            []byte
-	call             *call
-	stamps           []protocol.Stamp // its part of the call's
-	asked            []*candidate
-	copyAt, giveUpAt time.Duration
+	id                       uint64
+	frame                    []byte
+	call                     *call
+	stamps                   []protocol.Stamp // its part of the call's
+	asked                    []*candidate
+	madeAt, copyAt, giveUpAt time.Duration
 }
 
 // NewClient returns a client that knows no checker until it has a topology.
@@ -147,7 +147,7 @@ func (c *Client) Stamp(payments [][]byte, groupSize int, reply func([]protocol.S
 			bytes += len(payments[to])
 		}
 		c.nextID, whole.left = c.nextID+1, whole.left+1
-		r := &request{id: c.nextID, call: whole, stamps: whole.stamps[from:to], giveUpAt: now + giveUpAfter + 2*c.current.trip}
+		r := &request{id: c.nextID, call: whole, stamps: whole.stamps[from:to], madeAt: now, giveUpAt: now + giveUpAfter + 2*c.current.trip}
 		r.frame = c.env.Encode(&protocol.Check{ID: r.id, GroupSize: groupSize, Payments: payments[from:to]})
 		c.requests = append(c.requests, r)
 		c.ask(now, r, c.current)
@@ -231,7 +231,7 @@ func (c *Client) Receive(from protocol.Node, m *protocol.Checked) error {
 		return nil
 	}
 	if len(m.Seals) > 0 {
-		k.workingUntil = now + patience + k.trip
+		k.workingUntil = max(k.workingUntil, now+patience+k.trip)
 	}
 	for i, p := range k.pings {
 		if p.id == m.ID {
@@ -247,6 +247,7 @@ func (c *Client) Receive(from protocol.Node, m *protocol.Checked) error {
 	if len(m.Seals) != len(r.stamps) {
 		return errors.New("a checker's answer does not fit the question")
 	}
+	k.workingUntil = max(k.workingUntil, now+min(now-r.madeAt, trialEvery)) // when cores are short, answers are slow and come in lumps
 	for i, seal := range m.Seals {
 		r.stamps[i] = protocol.NewStamp(from, seal)
 	}
