@@ -1,6 +1,6 @@
 # 335. Under a rating that is far too high, a burst costs leaders
 
-Open. 2027-01-08.
+Mended. 2027-01-08.
 
 ## How it showed
 
@@ -13,10 +13,11 @@ The links carry about 7,500 payments a second. In three runs of three, two to fi
 [A window begins open](../one-queue.md), with room for the rating over one trip and its queue. Here that is 350 ms of the link, and it leaves before any word of a queue comes back.
 The router holds less, and the packets that it drops hold the shards' logs up for long enough to cost their leaders. The simulator's links drop nothing, so `TestTrap41ARatingThatIsFarTooHighCostsLittle` passes.
 
-## What to do
+## Fix
 
-Set `peak_payments_per_second` no higher than the links and cores can carry, or leave it at 0. A cure might trust the rating only up to a few times a load that has been steady for some seconds. We have not tried that.
+[No rating opens a window](../after-the-election.md#windows-without-the-rating) any more. Four runs then had no eviction, and waits of 2.4, 2.8, 2.9 and 4.3 s. Two without a rating took 2.4 and 2.5 s.
+In the run of 4.3 s the leaders were still moving to the preferred site when the burst came. Two later runs shared a disk that was so busy that flights took 250 to 600 ms with no queue. They had evictions, and waits of 4.6 and 6.0 s.
 
 ## Tests
 
-`TestABurstEvictsNobody` has no rating. With `--rating 20000` in its script it fails.
+`TestABurstEvictsNobody` now runs with the rating of 20,000. `TestNoRatingLetsABurstMakeALeaderLate` allows no lateness at ratings of up to seven times the link.

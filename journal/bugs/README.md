@@ -219,7 +219,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [297](297-operator-cannot-list-itself.md) | An operator cannot list its own credential | mended |
 | [305](305-a-flap-keeps-step-with-all-five.md) | A link that flaps in step with a replica's frames keeps all five from electing | mended |
 | [326](326-simulator-seldom-reached-three-planted-bugs.md) | The simulator seldom reached three of its planted bugs | mended |
-| [335](335-burst-under-a-high-rating.md) | Under a rating that is far too high, a burst costs leaders | **open** |
+| [335](335-burst-under-a-high-rating.md) | Under a rating that is far too high, a burst costs leaders | mended |
 | [380](380-one-survey-refuses-a-sound-move.md) | One misleading survey refused a sound move | mended |
 | [405](405-a-forgotten-key-pays-again.md) | A key that a wallet has forgotten pays again | mended |
 | [406](406-an-owners-name-hangs-the-wallet.md) | An owner's name in a call hangs the whole wallet | mended |

@@ -9,7 +9,7 @@ import (
 
 // A queue in front of the log hides a leader that became slow while it had little to do, or whose processor takes payments in too
 // slowly: its log is on time while they wait. The shortfall is the time that is lost meanwhile, against three quarters of
-// the usual load, or of as much of the rating as is offered. A path that is silent or late adds nothing, since its leader is judged by its own followers.
+// the usual load, or of as much of the rating as is offered. A path that is silent or very late adds nothing, since its leader is judged by its own followers.
 //
 // The rating may be wrong, or all sites may be as slow. So a third as much is expected of the successor
 // of a leader that fell short, and the group returns to its full expectation only over minutes.
