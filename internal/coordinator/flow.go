@@ -173,7 +173,7 @@ func (rn *runner) voted(p *participant) {
 }
 
 // relinked notes that the way to a shard's leader has changed.
-func (rn *runner) relinked(shard uint16) { rn.intake.queue.Forgive(window.Shard(shard)) }
+func (rn *runner) relinked(shard uint16) { rn.intake.queue.Forgive(rn.now, window.Shard(shard)) }
 
 func (in *intake) anyQueued() bool { return !in.queue.Empty() }
 

@@ -9,7 +9,7 @@ import (
 
 // A queue in front of the log hides a leader that became slow while it had little to do, or whose processor takes payments in too
 // slowly: its log is on time while they wait. The shortfall is the time that is lost meanwhile, against three quarters of
-// the usual load, or of as much of the rating as is offered. A path that is silent or very late adds nothing, since its leader is judged by its own followers.
+// the usual load, or of as much of the rating as is offered. A path that is silent adds nothing, since its leader is judged by its own followers.
 //
 // The rating may be wrong, or all sites may be as slow. So a third as much is expected of the successor
 // of a leader that fell short, and the group returns to its full expectation only over minutes.
@@ -65,8 +65,10 @@ func (q *Queue[T]) countShortfall(elapsed time.Duration, jammed Paths) {
 	}
 }
 
-// Forgive forgets the shortfall if a path that has caused it has a new leader, which must not be blamed for the last.
-func (q *Queue[T]) Forgive(on Paths) {
+// Forgive notes that a path has a new leader, which must not be blamed for the last. Nor is it blamed before its followers have had
+// time to judge it, since they send the groups to different sites if a second leader is slow too.
+func (q *Queue[T]) Forgive(now time.Duration, on Paths) {
+	q.path(on).clearAt = now + 2*timing.Settle
 	if s := &q.shortfall; s.blamed&on != 0 {
 		s.lost, s.blamed = 0, 0
 	}
