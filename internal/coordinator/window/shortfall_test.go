@@ -87,3 +87,19 @@ func TestALineThatDoesNotEmptyIsABacklog(t *testing.T) {
 		}
 	}
 }
+
+// All sites may have become as slow, and then no number of hand-overs would help.
+func TestTheUsualLoadIsDiscountedToo(t *testing.T) {
+	r := warmRig(1)
+	r.crowdedFor(time.Minute, 4_000)
+	r.senders[0] = &sender{Queue: New[payment](r.senders[0].config, r.now, r.senders[0].Legacy())}
+	if took := r.crowdedFor(10*time.Second, 4_000); took < 10*time.Second {
+		t.Errorf("the successor fell short too, after %v", took)
+	}
+}
+
+func TestARatingTenTimesTooHighCostsNoLeaderThatKeepsUp(t *testing.T) {
+	if took := quietRig(240_000, 25_000).blamedAfter(24_000, 10*time.Second); took < 10*time.Second {
+		t.Errorf("it was blamed after %v", took)
+	}
+}

@@ -54,6 +54,7 @@ type Validator struct {
 	average      time.Duration // of its lags
 	probes       []*Payment    // that it has yet to answer
 	trustedAfter time.Duration // the end of its probation
+	settledAt    time.Duration // when it last gave a final answer
 	failing      bool          // it has given no final answer since it last failed
 
 	// These are renewed at each tick.
@@ -77,7 +78,7 @@ func (r *Validator) answered(now time.Duration, p *Payment, result api.Result) {
 	if result.Reason == api.Reason_REASON_UNAVAILABLE {
 		r.fail(now)
 	} else if result.Final() && result.Answer() != api.Answer_ANSWER_INVALID { // which it can say by itself
-		r.failing = false
+		r.failing, r.settledAt = false, now
 	}
 	if !p.probe {
 		return

@@ -160,3 +160,24 @@ func TestPaymentsThatAreNearlyOutOfTimeMoveSooner(t *testing.T) {
 	m.run(time.Second, 0)
 	m.expectWithin(t, ordinary, 1500*time.Millisecond)
 }
+
+// Its heartbeats still come, and no probe settles anywhere.
+func TestPaymentsLeaveACloggedWayBeforeThereIsALeader(t *testing.T) {
+	m := thinModel(100 << 20)
+	m.run(2*time.Second, 5000, purchase)
+	m.sites[0].deaf = true
+	m.judge = func(string, []byte) api.Reason { return 0 }
+	if m.run(600*time.Millisecond, 5000, purchase); m.sites[0].older(m.clock-2*lateAfter) != nil || m.counters.Moved.Load() > 1200 {
+		t.Errorf("%d payments were moved, of about 1000 that it could have had", m.counters.Moved.Load())
+	}
+}
+
+func TestSpareStreamsAreWarmedThoughWaitsAreLongEnoughForProbes(t *testing.T) {
+	m := thinModel(100 << 20)
+	for _, s := range m.sites {
+		s.delay = lateAfter
+	}
+	if m.run(3*time.Second, 20_000, purchase); !m.sites[1].padded {
+		t.Error("the first was not padded")
+	}
+}

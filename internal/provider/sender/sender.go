@@ -246,7 +246,11 @@ func (d *Sender) watch(s *Stream) {
 	}
 	// Probes take only one of a validator's streams, so no lag shows that another has ceased to deliver.
 	silent := !s.inTouch(d.now)
-	switch excess := d.excess(s); {
+	excess := d.excess(s)
+	if d.now-s.record.settledAt <= lateAfter && !d.clogged(s) {
+		excess -= (d.budget.gauge.meanWait - d.budget.gauge.shortest) / 2 // in a backlog its payments wait at the leader, and so would their copies
+	}
+	switch {
 	case !silent && (d.window.room <= 0 || !d.clogged(s) && d.usual > 2*tolerance):
 		// Our own link is full, or most validators have queues. A copy would only wait behind the rest, and double the work.
 		if excess > tolerance {
