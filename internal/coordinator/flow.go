@@ -189,7 +189,7 @@ func (in *intake) lineTime() time.Duration { return in.queue.TimeFor(in.crowded)
 func (in *intake) describeQueue() (m protocol.Answers, long bool) {
 	wait, on := in.queue.Wait(in.now)
 	m = protocol.Answers{Backlog: in.queue.Backlog(in.now), Full: in.shardsOn(on)}
-	if in.overload.Overloaded(in.now, wait) {
+	if in.overload.Overloaded(in.now, wait, in.queue.Bytes()) {
 		m.Wait = wait
 	}
 	if on&window.Log != 0 {

@@ -239,3 +239,4 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [446](446-new-base-keeps-a-damaged-map.md) | The base that follows damage still needs the damaged map | mended |
 | [455](455-a-flipped-owner-spoils-an-audit.md) | A flipped bit in a range's owner spoils an audit | mended |
 | [460](460-true-disk-called-forgetful.md) | The simulator demanded a catch-up of a true disk that had forgotten nothing | mended |
+| [480](480-growing-queue-is-never-overloaded.md) | A new leader's queue can grow for ever without counting as overloaded | mended |

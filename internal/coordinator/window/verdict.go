@@ -21,8 +21,9 @@ type Verdict struct {
 	answered, gapUntil time.Duration
 }
 
-// Overloaded takes the wait in the queue, whenever the leader answers any payment.
-func (v *Verdict) Overloaded(now, wait time.Duration) bool {
+// Overloaded takes the wait in the queue and its length, whenever the leader answers any payment. Only the length
+// shows whether it is growing, since the wait also falls while a new leader gathers speed.
+func (v *Verdict) Overloaded(now, wait time.Duration, length int) bool {
 	if now-v.answered > gap {
 		v.gapUntil = now + gapMemory
 	}
@@ -30,5 +31,5 @@ func (v *Verdict) Overloaded(now, wait time.Duration) bool {
 	if v.answered = now; now < v.gapUntil {
 		harmless *= 2
 	}
-	return v.overload.Watch(now, wait, wait.Seconds(), pace.ShortWait, harmless)
+	return v.overload.Watch(now, wait, float64(length), pace.ShortWait, harmless)
 }

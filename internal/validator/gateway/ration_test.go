@@ -87,3 +87,27 @@ func TestPaymentsAfterOneWithDustGetTheirOwnAnswers(t *testing.T) {
 		}
 	}
 }
+
+func TestAPaymentAfterOneThatTheRationRefusesGetsItsOwnAnswer(t *testing.T) {
+	r := newRig(t)
+	r.limit(0, 10)
+	p := r.payment()
+	got := r.streamAll([][]byte{r.split(100, 1).Encode(), p.Encode()})
+	r.core.mu.Lock()
+	defer r.core.mu.Unlock()
+	settled := r.core.settled[protocol.Ref{Tag: r.config.Keys.NewHasher().Tag(p.ID()), Expiry: p.Expiry}]
+	if got[0] != api.Reason_REASON_RATE_LIMITED || got[1] != api.Reason_REASON_SETTLED || !settled {
+		t.Errorf("they got %v, and the second has settled: %t", got, settled)
+	}
+}
+
+func TestCopiesOfAPayrollThatHasSettledAreFree(t *testing.T) {
+	r := newRig(t)
+	payroll := r.split(100, 5000)
+	for range 3 {
+		r.streamAll([][]byte{payroll.Encode()})
+	}
+	if got := r.account().ration.report(); got != uint64(dustAdded(payroll)) {
+		t.Errorf("%d coins were charged", got)
+	}
+}
