@@ -204,7 +204,7 @@ In any later one that replica is empty, and copies its peers' state.
 		if err := units.check(); err != nil {
 			return err
 		} else if !(*siteAnchors)(&to.Anchors).complete() {
-			return errors.New("give --anchors for every site.\n\n" + anchorChoices)
+			return fmt.Errorf("give --anchors for every site.\n\n%s", anchorChoices)
 		} else if to.Archive != "" && !filepath.IsAbs(to.Archive) {
 			return errors.New("--archive: give an absolute path")
 		}
