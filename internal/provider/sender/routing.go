@@ -116,6 +116,7 @@ type router struct {
 	records    []*Validator  // of every validator that has had a stream
 	homes      []*Validator  // those of them at the home site
 	usual      time.Duration // the median lag, or tolerance if that is more
+	usualAt    time.Duration // when that last rose
 	usualDelay time.Duration // the median delay
 	turn       int
 
@@ -166,7 +167,12 @@ func (r *router) measure() {
 		troubled = troubled || s.older(r.now-lateAfter) != nil
 	}
 	troubled = troubled || slices.ContainsFunc(r.homes, func(v *Validator) bool { return v.lag > tolerance })
-	r.usual = max(r.median(func(v *Validator) time.Duration { return v.lag }), tolerance)
+	// After an election all answer their old probes at about the same time, and the last two must not seem far behind meanwhile.
+	if usual := max(r.median(func(v *Validator) time.Duration { return v.lag }), tolerance); usual >= r.usual {
+		r.usual, r.usualAt = usual, r.now
+	} else if r.now-r.usualAt > lateAfter {
+		r.usual = usual
+	}
 	r.usualDelay = r.median(func(v *Validator) time.Duration {
 		if !v.reads {
 			return Never

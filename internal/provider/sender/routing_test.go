@@ -181,3 +181,21 @@ func TestSpareStreamsAreWarmedThoughWaitsAreLongEnoughForProbes(t *testing.T) {
 		t.Error("the first was not padded")
 	}
 }
+
+// A leader that was about to go has answered an old probe through one validator only.
+func TestTheLastToAnswerAnOldProbeKeepsItsPayments(t *testing.T) {
+	m := newModel()
+	m.judge = func(string, []byte) api.Reason { return 0 }
+	probe := &Payment{probe: true, settledAt: m.clock}
+	for _, s := range m.sites[:4] {
+		s.record.probes = []*Payment{probe}
+	}
+	m.run(800*time.Millisecond, 1000, ordinary)
+	for _, s := range slices.Backward(m.sites[:4]) {
+		s.record.answered(m.clock, probe, api.Result{Reason: settled})
+		m.run(50*time.Millisecond, 1000, ordinary)
+	}
+	if moved := m.counters.Moved.Load(); moved > 0 {
+		t.Errorf("%d payments were sent twice", moved)
+	}
+}
