@@ -105,7 +105,7 @@ func (t *Table[R]) aimAll(next *stride, records []R) []search {
 		}
 		burst.Fetch()
 	}
-	for i := range searches {
+	for i := aimQuickly(searches, t.pool.regions); i < len(searches); i++ {
 		if s := &searches[i]; s.aim(&t.pool) {
 			burst.Add(unsafe.Pointer(s.buckets[0]))
 			burst.Add(unsafe.Pointer(s.buckets[1]))
@@ -117,7 +117,12 @@ func (t *Table[R]) aimAll(next *stride, records []R) []search {
 
 // compareAll compares the searches' tags, and starts to fetch the records that they lead to.
 func (t *Table[R]) compareAll(burst *hot.Burst, searches []search) {
-	found := false
+	if compareAll(searches) {
+		t.fetchRecords(burst, searches)
+	}
+}
+
+func compareAllPortably(searches []search) (found bool) {
 	for i := range searches {
 		s := &searches[i]
 		if s.compare(); s.tagged == 0 {
@@ -127,9 +132,7 @@ func (t *Table[R]) compareAll(burst *hot.Burst, searches []search) {
 			s.position, found = b.get(slot)^s.tag, true
 		}
 	}
-	if found {
-		t.fetchRecords(burst, searches)
-	}
+	return found
 }
 
 // fetchRecords takes the last two links, for the searches whose positions have a page.
