@@ -21,9 +21,11 @@ const groupHashes = 256
 
 // columns is the hashes of a group of shares, and how far each has come.
 type columns struct {
-	clear           []bool // by share
-	locked          []bool // by hash
-	inputs, outputs column
+	clear           []bool  // by share
+	locked          []bool  // by hash
+	places          []place // likewise
+	all             column
+	inputs, outputs column // the two halves of that
 }
 
 type column struct {
@@ -68,39 +70,54 @@ func (s *Shard) holdGroup(b *batch, first int) []bool {
 }
 
 // gather fills the columns from the next group of shares, and returns the keys of their locks.
+//
+// The processor cannot predict the lengths of a share's lists. So the hashes are first only listed, four at a time, and then copied in one loop.
 func (s *Shard) gather(b *batch, first int) []hot.Key {
-	c, firstKey := &s.columns, len(b.locks.keys)
-	keys, open, partBits := b.locks.keys, s.ranges.open, s.Layout.PartBits
-	c.inputs.empty()
-	c.outputs.empty()
-	c.clear = c.clear[:0]
-	for i := first; i < len(b.Shares) && len(keys)-firstKey < groupHashes; i++ {
-		share := &b.Shares[i]
-		keys = c.inputs.add(share.Inputs, i-first, keys)
-		keys = c.outputs.add(share.Outputs, i-first, keys)
-		b.locks.firsts = append(b.locks.firsts, uint32(len(keys)))
-		c.clear = append(c.clear, len(s.reserved) == 0 || !s.reserved.bar(share, b.Rank(i)))
+	c, firstKey, shares := &s.columns, len(b.locks.keys), b.Shares[first:]
+	places, firsts, taken, inputs := c.places[:0], b.locks.firsts, 0, 0
+	for ; taken < len(shares) && len(places) < groupHashes; taken++ {
+		places = appendPlaces(places, place(taken)<<shareShift, len(shares[taken].Inputs))
+		places = appendPlaces(places, place(taken)<<shareShift|isOutput, len(shares[taken].Outputs))
+		firsts, inputs = append(firsts, uint32(firstKey+len(places))), inputs+len(shares[taken].Inputs)
 	}
-	for _, column := range [...]*column{&c.inputs, &c.outputs} {
-		for i := range column.hashes {
-			if !open[column.hashes[i].Part(partBits)] {
-				c.clear[column.shares[i]] = false
-			}
+	c.places, b.locks.firsts, c.clear = places, firsts, sized(c.clear, taken)
+	for i := range c.clear {
+		c.clear[i] = len(s.reserved) == 0 || !s.reserved.bar(&shares[i], b.Rank(first+i))
+	}
+	b.locks.keys = slices.Grow(b.locks.keys, len(places))[:firstKey+len(places)]
+	c.all = column{sized(c.all.hashes, len(places)), sized(c.all.shares, len(places)), sized(c.all.swapped, len(places))}
+	c.inputs, c.outputs = c.all.cut(0, inputs), c.all.cut(inputs, len(places))
+	keys, all, next, open, partBits := b.locks.keys[firstKey:], c.all, [2]int{0, inputs}, s.ranges.open, s.Layout.PartBits
+	for i, p := range places {
+		share, kind := &shares[p>>shareShift], p/isOutput%2
+		h := &(*[...]*[]protocol.Hash{&share.Inputs, &share.Outputs}[kind])[p%isOutput]
+		keys[i], all.shares[next[kind]] = h.Key(), uint32(p>>shareShift)
+		value := *h // or the copy would be a call, in case the two overlap
+		all.hashes[next[kind]] = value
+		if next[kind]++; !open[h.Part(partBits)] {
+			c.clear[p>>shareShift] = false
 		}
-	}
-	b.locks.keys = keys
-	return keys[firstKey:]
-}
-
-// add appends some hashes of a share to the column, and their keys to a list.
-func (c *column) add(hashes []protocol.Hash, share int, keys []hot.Key) []hot.Key {
-	for i := range hashes {
-		c.hashes, c.shares, keys = append(c.hashes, hashes[i]), append(c.shares, uint32(share)), append(keys, hashes[i].Key())
 	}
 	return keys
 }
 
-func (c *column) empty() { c.hashes, c.shares = c.hashes[:0], c.shares[:0] }
+// A place names a hash by its share's place in a group, its list, and its own place in that.
+type place uint64
+
+const shareShift, isOutput = 32, 1 << 31
+
+// appendPlaces appends n places, from the first on.
+func appendPlaces(places []place, first place, n int) []place {
+	for end := len(places) + n; ; first += 4 {
+		if places = append(places, first, first+1, first+2, first+3); len(places) >= end {
+			return places[:end]
+		}
+	}
+}
+
+func (c *column) cut(from, to int) column {
+	return column{c.hashes[from:to], c.shares[from:to], c.swapped[from:to]}
+}
 
 // swap leaves in a column only the hashes of shares that are clear so far, and has those removed or added. A share is not clear if that fails.
 func (c *column) swap(clear []bool, all func([]protocol.Hash, []bool)) {
@@ -151,7 +168,7 @@ func (s *Shard) putBack(b *batch, first int) {
 	}
 }
 
-func sized(flags []bool, n int) []bool { return slices.Grow(flags[:0], n)[:n] }
+func sized[T any](list []T, n int) []T { return slices.Grow(list[:0], n)[:n] }
 
 // A lockList is the keys of a batch's hashes in order, by which a Resolve frees them without reading the shares' hashes again.
 type lockList struct {

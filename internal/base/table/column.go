@@ -59,9 +59,17 @@ func (t *Table[R]) AddAll(records []R, added []bool) {
 	var next stride
 	for done := 0; done < len(records); {
 		searches := t.aimAll(&next, records[done:])
+		compareAll(searches)
 		for i := range searches {
-			searches[i].position = searches[i].part.nextPosition()
+			s := &searches[i]
+			if s.position = s.part.nextPosition(); s.free == 0 && s.buckets[0] != nil {
+				var way probe
+				s.part.index.aimKick(&way, &t.pool, s.numbers[0], s.tag, 0)
+				next.burst.Add(unsafe.Pointer(way.buckets[0]))
+				next.burst.Add(unsafe.Pointer(way.buckets[1]))
+			}
 		}
+		next.burst.Fetch()
 		t.fetchRecords(&next.burst, searches)
 		for i, moves := 0, t.moves; i < len(searches) && t.moves == moves; i++ {
 			searches[i].compare()
@@ -137,7 +145,7 @@ func compareAllPortably(searches []search) (found bool) {
 
 // fetchRecords takes the last two links, for the searches whose positions have a page.
 func (t *Table[R]) fetchRecords(burst *hot.Burst, searches []search) {
-	if !t.listsAreCached() {
+	if !t.pool.onHeap() {
 		for i := range searches {
 			if s := &searches[i]; int(s.position/t.pageRecords()) < len(s.part.records) {
 				burst.Add(unsafe.Pointer(&s.part.records[s.position/t.pageRecords()]))
