@@ -59,17 +59,9 @@ func (t *Table[R]) AddAll(records []R, added []bool) {
 	var next stride
 	for done := 0; done < len(records); {
 		searches := t.aimAll(&next, records[done:])
-		compareAll(searches)
 		for i := range searches {
-			s := &searches[i]
-			if s.position = s.part.nextPosition(); s.free == 0 && s.buckets[0] != nil {
-				var way probe
-				s.part.index.aimKick(&way, &t.pool, s.numbers[0], s.tag, 0)
-				next.burst.Add(unsafe.Pointer(way.buckets[0]))
-				next.burst.Add(unsafe.Pointer(way.buckets[1]))
-			}
+			searches[i].position = searches[i].part.nextPosition()
 		}
-		next.burst.Fetch()
 		t.fetchRecords(&next.burst, searches)
 		for i, moves := 0, t.moves; i < len(searches) && t.moves == moves; i++ {
 			searches[i].compare()
@@ -113,7 +105,7 @@ func (t *Table[R]) aimAll(next *stride, records []R) []search {
 		}
 		burst.Fetch()
 	}
-	for i := aimQuickly(searches, t.pool.regions); i < len(searches); i++ {
+	for i := range searches {
 		if s := &searches[i]; s.aim(&t.pool) {
 			burst.Add(unsafe.Pointer(s.buckets[0]))
 			burst.Add(unsafe.Pointer(s.buckets[1]))
@@ -125,12 +117,7 @@ func (t *Table[R]) aimAll(next *stride, records []R) []search {
 
 // compareAll compares the searches' tags, and starts to fetch the records that they lead to.
 func (t *Table[R]) compareAll(burst *hot.Burst, searches []search) {
-	if compareAll(searches) {
-		t.fetchRecords(burst, searches)
-	}
-}
-
-func compareAllPortably(searches []search) (found bool) {
+	found := false
 	for i := range searches {
 		s := &searches[i]
 		if s.compare(); s.tagged == 0 {
@@ -140,7 +127,9 @@ func compareAllPortably(searches []search) (found bool) {
 			s.position, found = b.get(slot)^s.tag, true
 		}
 	}
-	return found
+	if found {
+		t.fetchRecords(burst, searches)
+	}
 }
 
 // fetchRecords takes the last two links, for the searches whose positions have a page.
