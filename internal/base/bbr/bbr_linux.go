@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"kestrel.example/kestrel/internal/base/rawio"
 )
 
 // stateOpen is the kernel's TCP_CA_Open: no packet seems to be lost.
@@ -16,7 +18,7 @@ func Use(c *net.TCPConn) { control(c, func(fd int) { choose(fd, "bbr") }) }
 // restartIf restarts BBR if the connection's path passes a test, and reports whether it passed.
 func restartIf(c *net.TCPConn, test func(path) bool) (passed bool) {
 	control(c, func(fd int) {
-		info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+		info, err := rawio.TCPInfo(fd)
 		passed = err == nil && test(path{
 			roundTrip: time.Duration(info.Rtt) * time.Microsecond, leastRoundTrip: time.Duration(info.Min_rtt) * time.Microsecond,
 			window: int(info.Snd_cwnd), recovering: info.Ca_state != stateOpen,
