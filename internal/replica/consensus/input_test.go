@@ -3,6 +3,7 @@ package consensus
 import (
 	"time"
 
+	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/replica/peers"
 )
 
@@ -14,3 +15,5 @@ func (proof) HasLeader() bool       { return false }
 func (proof) Whole() bool           { return false }
 func (proof) Slack() time.Duration  { return 0 }
 func (proof) Doubts() bool          { return false }
+
+func (proof) LeftToPull(protocol.Site) bool { return false }
