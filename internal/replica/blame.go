@@ -76,6 +76,9 @@ func (r *Replica) TakeEviction() (site protocol.Site, evicted bool) {
 	return r.leadership.TakeEviction()
 }
 
+// CutOff is [leadership.State.CutOff].
+func (r *Replica) CutOff() bool { return !r.suspended && r.self.Voter && r.leadership.CutOff() }
+
 // EvictedElsewhere is [leadership.State.EvictedElsewhere].
 func (r *Replica) EvictedElsewhere(site protocol.Site, follow bool) {
 	if !r.suspended {

@@ -133,12 +133,25 @@ func (s *Server) blame(groups []protocol.Node, ourselves bool) {
 // tellOfEviction has the groups of the other role leave a site together with ours. Each replica tells those at its own site.
 func (s *Server) tellOfEviction() {
 	site, evicted := s.replica.TakeEviction()
-	if !evicted || !s.topology.Has(s.Self) {
+	cutOff := !evicted && s.replica.CutOff() && s.cutOffTimer.Due(s.env.Now(), timing.Tick)
+	if cutOff {
+		site = s.Self.Site
+	}
+	if !evicted && !cutOff || !s.topology.Has(s.Self) {
 		return
 	}
 	for _, node := range s.topology.Nodes(protocol.Coordinator, protocol.Shard) {
 		if protocol.KindEvicted.Allowed(s.Self, node) {
-			s.sendDirect(node, &protocol.Evicted{Site: site})
+			s.sendDirect(node, &protocol.Evicted{Site: site, CutOff: cutOff})
 		}
+	}
+}
+
+func (s *Server) takeEviction(from protocol.Node, m *protocol.Evicted) {
+	switch {
+	case !m.CutOff:
+		s.replica.EvictedElsewhere(m.Site, from.Role == protocol.Coordinator)
+	case s.Leads():
+		s.replica.Blame()
 	}
 }

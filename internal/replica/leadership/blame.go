@@ -87,6 +87,17 @@ func (s *blame) OnTime() bool {
 	return s.HasLeader() && delay < timing.Stretch(peers.CalmInterval, 2, s.RoundTrip())
 }
 
+// CutOff reports whether we have just lost all four peers, for longer than a blackout that is put up with. The
+// leaders of other groups at our site then probably cannot work with ours, and need not wait in vain to learn that.
+func (s *blame) CutOff() bool {
+	s.look()
+	v, silence := s.view, s.stretch(peers.CalmInterval+peers.HeartbeatInterval)
+	heard := func(within time.Duration) bool {
+		return v.Count(func(p *peers.Peer) bool { return v.Heard(p, within) }) > 0
+	}
+	return !heard(silence) && heard(silence+timing.Failover/2) && !s.stalled() && v.Now-s.stalledAt > silence
+}
+
 // blamed reports whether we have just had such word, or a peer has.
 func (s *blame) blamed() bool {
 	v := s.view
