@@ -17,8 +17,8 @@ const (
 	warmStripes = 4
 	warmRounds  = 5
 	warmBytes   = maxPieceBytes
-	// Padding is at most one byte for each trafficPerPadding that a validator submits, or that a follower is sent of the log.
-	// So a leader, whose link is the fullest, sends none.
+	// Padding is at most one byte for each trafficPerPadding that a node sends of payments, or is sent of the log.
+	// So a shard's leader, which sends most, adds none.
 	trafficPerPadding = 2
 	// leastPaddingBytes must be earned in one [watchInterval], so a quiet node sends none either.
 	leastPaddingBytes = 8 << 10
