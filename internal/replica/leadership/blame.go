@@ -95,7 +95,7 @@ func (s *blame) CutOff() bool {
 	heard := func(within time.Duration) bool {
 		return v.Count(func(p *peers.Peer) bool { return v.Heard(p, within) }) > 0
 	}
-	return !heard(silence) && heard(silence+timing.Failover/2) && !s.stalled() && v.Now-s.stalledAt > silence
+	return !heard(silence) && heard(silence+timing.Failover) && !s.stalled() && v.Now-s.stalledAt > silence
 }
 
 // blamed reports whether we have just had such word, or a peer has.
