@@ -3,7 +3,6 @@ package replica
 import (
 	"time"
 
-	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/replica/leadership"
 	"kestrel.example/kestrel/internal/replica/peers"
 	"kestrel.example/kestrel/internal/replica/rejoin"
@@ -34,8 +33,6 @@ func (in raftInput) HasLeader() bool      { return in.r.self.HasLeader }
 func (in raftInput) Doubts() bool         { return in.r.leadership.Doubts() }
 func (in raftInput) Whole() bool          { return in.r.self.Whole }
 func (in raftInput) Slack() time.Duration { return in.r.slack() }
-
-func (in raftInput) LeftToPull(site protocol.Site) bool { return in.r.leadership.LeftToPull(site) }
 
 // slack is [leadership.State.Slack], or zero until the log has first been opened.
 func (r *Replica) slack() time.Duration {

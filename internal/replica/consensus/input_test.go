@@ -3,7 +3,6 @@ package consensus
 import (
 	"time"
 
-	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/replica/peers"
 )
 
@@ -15,5 +14,3 @@ func (proof) HasLeader() bool       { return false }
 func (proof) Whole() bool           { return false }
 func (proof) Slack() time.Duration  { return 0 }
 func (proof) Doubts() bool          { return false }
-
-func (proof) LeftToPull(protocol.Site) bool { return false }

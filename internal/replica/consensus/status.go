@@ -5,7 +5,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/replica/peers"
 )
 
@@ -17,8 +16,6 @@ type Input interface {
 	HasLeader() bool
 	// Doubts reports whether we have no leader, or it has fallen silent, or we complain of it.
 	Doubts() bool
-	// LeftToPull reports whether we, as the leader, should push nothing to a site, which then pulls from the other followers.
-	LeftToPull(protocol.Site) bool
 	// Whole reports whether we have all of a checkpoint.
 	Whole() bool
 	// Slack is what timeouts are lengthened by, while the round trips of every majority are long.
