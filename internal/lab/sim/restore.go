@@ -86,6 +86,8 @@ func (d *disaster) takeBase() bool {
 func (r *run) playRestore(p *provider) {
 	d := &disaster{run: r, provider: p, claims: pick(r.Rand, claimTruly, claimTruly, claimNothing, claimAll), built: map[backup.Group]storage.FS{}}
 	d.known = map[backup.Group]*groupLog{}
+	faulty := r.Conditions // the faults begin after the first base, since only a healed network owes an audit
+	r.Conditions.Loss, r.Conditions.Straggling = min(faulty.Loss, healedLoss), min(faulty.Straggling, healedLoss)
 	r.cluster.start()
 	r.Run(r.plan.warmUp)
 	r.traffic.start()
@@ -93,6 +95,7 @@ func (r *run) playRestore(p *provider) {
 	if !r.await("finish an audit", patience, func() bool { return len(d.bases) > 0 }) {
 		return
 	}
+	r.Conditions = faulty
 	r.injector.start()
 	r.changer.start()
 	nodes := 0
