@@ -36,3 +36,17 @@ The test of the day of expiry found that `reissue` could not recognise a file of
 So these runs do not show that the pause gains anything by itself. We kept it because the backlog of one restart lasts two seconds, even in the third run.
 In the second, the restart of a site that led nothing cut the rate to about 110,000 a second for over ten seconds. We did not find whether that was the machine or the window.
 In the third, each such site cost a p99 of 0.64 to 0.85 s, and the longest wait came when the leading site stopped.
+
+The same command, with that pause, on another machine with 32 threads and no IFMA. Its host took cores from four of the runs, and two of those had fallen behind before any site restarted.
+No answer was wrong, every audit balanced, and after each rotation every port refused the old authority's credential.
+
+| change | cores that the host took | longest wait | over 2 s | unanswered |
+|---|---|---|---|---|
+| `restart` | 0.3 | 1.40 s | 0 | 0 |
+| `restart` | **7.4** | | 3.9 million | 780,755 |
+| `restart` | **7.9** | | 4.7 million | 763,396 |
+| `rotate-authority` | 0 | 1.54 s | 0 | 0 |
+| `rotate-authority` | **2.6** | 2.57 s | 30,643 | 0 |
+| `rotate-authority` | **5.6** | | 7.2 million | 2,865,574 |
+
+So a restart misses its aim of 1 s, and one run is too few to show that a rotation keeps to 2 s. In both quiet runs the longest wait was at the leading site, as that stopped.
