@@ -57,8 +57,13 @@ func (c *Cluster) WaitReady(ctx context.Context) error {
 	c.mu.Lock()
 	known := c.oldCrashes
 	c.mu.Unlock()
+	var last []health.Report // that the deadline did not cut short
 	for {
-		lack := c.lack(c.Reports(ctx))
+		reports := c.Reports(ctx)
+		if ctx.Err() == nil || last == nil {
+			last = reports
+		}
+		lack := c.lack(reports)
 		if crashes := c.Crashes(); len(crashes) > known {
 			return crashes[known]
 		}
@@ -66,18 +71,30 @@ func (c *Cluster) WaitReady(ctx context.Context) error {
 			return nil
 		}
 		if !sleep.For(ctx, readyPoll) {
-			return fmt.Errorf("%s (%w): see the logs in %s", lack, ctx.Err(), c.Config.Dir())
+			return fmt.Errorf("%s (%w): see the logs in %s%s", c.lack(last), ctx.Err(), c.Config.Dir(), c.logsOfUnready(last))
 		}
 	}
 }
 
+func (c *Cluster) unready(reports []health.Report) []protocol.Node {
+	return slices.DeleteFunc(slices.Clone(c.Config.AllNodes()), func(node protocol.Node) bool {
+		return !c.Running(node) || slices.ContainsFunc(reports, func(r health.Report) bool { return r.Node == node && r.Ready })
+	})
+}
+
+// logsOfUnready quotes the ends of a few logs, since a test that fails removes them.
+func (c *Cluster) logsOfUnready(reports []health.Report) (text []byte) {
+	nodes := c.unready(reports)
+	for _, node := range nodes[:min(len(nodes), protocol.Sites)] {
+		text = fmt.Appendf(text, "\nThe log of %s ends:\n%s", node, tail(c.LogPath(node)))
+	}
+	return text
+}
+
 // lack says what keeps the cluster from being ready, if anything does.
 func (c *Cluster) lack(reports []health.Report) string {
-	for _, node := range c.Config.AllNodes() {
-		ready := func(r health.Report) bool { return r.Node == node && r.Ready }
-		if c.Running(node) && !slices.ContainsFunc(reports, ready) {
-			return node.String() + " is not ready"
-		}
+	if nodes := c.unready(reports); len(nodes) > 0 {
+		return nodes[0].String() + " is not ready"
 	}
 	for _, r := range reports {
 		if r.Coordinator != nil && slices.ContainsFunc(r.Coordinator.LacksKeys, c.Running) {
