@@ -1,7 +1,7 @@
 # Shipping a backup, and the archive of old outcomes
 
 2027-01-08. The five replicas were the only copies, and sealed outcomes fill every coordinator's disk by 147 GB a day. [The review](restore-review.md) of the design
-says what shipping must store. This is what was built of it, and where that differs. The restore is not built.
+says what shipping must store. This is what was built of it, and where that differs. [The restore](restore.md) came later.
 
 ## Choices
 
@@ -38,9 +38,3 @@ Five later runs, with a million coins or four, gave no figures. The machine's lo
 Two never got past the audit before the load, and one had no backup, so the backup was not the cause of those three.
 A sixth, at 200 a second with a million coins, had its base in 8.3 s, was at most 1.9 s behind, and verified in 0.5 s. The worst second's p99 rose from 0.35 s to 1.25 s during that base, on those two cores.
 Nothing has been measured at the peak, or with checkpoints of gigabytes.
-
-## A start on the restore
-
-The commit "restore: plan, which joins the logs, screens claims and redoes whole payments in memory" is in the history, and not in the tree, since half a restore is of no use.
-It has `restore plan` and signed claims, with tests of B4, B7, B21 and B22. It lacks `retire`, `build`, `fetch`, the wallet's claims, the drill and a review.
-It holds every payment since the base in memory, on one core, so the bound of five minutes needs a join that streams.

@@ -46,3 +46,37 @@ go test ./internal/lab/story ./internal/replica -run 'Trap7[A-Z]' -v
 | C3 | A bank is cut off, because it lacks the new authority or its new credential. | Nodes report the credentials in use, and the rotation names and waits for the old ones. |
 
 `TestTrapsC1ToC3TheAuthorityIsReplacedWhilePaymentsGoOn` has the last three, and `TestARetiredAuthorityCountsOnlyForWhatWasStored` the rule for stores. [The traps of upgrades](levels.md#what-the-tests-saw) are listed apart.
+
+## Backup and restore
+
+[The review](restore-review.md) explains B13 to B28, and deleted B2. A test's name begins with `TestTrapB` and the number, unless it is given here. They are in `internal/ops/restore`, `internal/lab/drill`, `internal/replica` and `wallet`.
+
+| trap | what would go wrong | the rule that prevents it |
+|---|---|---|
+| B1 | A confirmed payment that was lost reads as expired. | In the map's span of expiries, validators say `REASON_LOST_IN_RESTORE`. |
+| B3 | Hosts fetch two builds that differ by a claim, so its input and output both exist. | Only one build of a ledger is ever fetched. |
+| B4 | A claim comes before its parent, or a false one displaces a proven payment. | A claim waits for its inputs, and only fills gaps. |
+| B5 | A wallet keeps the confirmation of a lost payment. | `recheck` undoes it. |
+| B6 | A lost redeem brings coins back, and the audit balances. | The supply, and any unproven order, need the issuer's word. |
+| B7 | A batch that is open in a checkpoint is missed, or a replay votes anew against a confirmation. | Shares are taken from the checkpoint too, and a logged confirmation wins. |
+| B8 | A log is replayed across a gap. | It ends there. |
+| B9 | An old node joins the new cluster. | Links name the build. B25's test has this. |
+| B10 | A sealed file is left out, so its payments read as expired. | `build` refuses. B16's test has this. |
+| B11 | A cluster that has changed, or been restored, cannot be restored. | Groups come from the map and the logs, and audits are numbered afresh. |
+| B12 | A missing archive reads as expired. | It gives "try again": `TestAnArchiveThatIsAwayGivesTryAgainAndIsNotFetched`. |
+| B13 | A stolen follower's checkpoint balances, with another coin. | Two sites' checkpoints are replayed to one index, and compared. |
+| B14 | A base ends before its cut can be read. | `TestABaseCountsOnlyOnceTheLogsAreStoredBeyondItsAudit`, `TestABaseThatIsNoCutIsRefused`. |
+| B15 | A checkpoint's files vanish during the copy. | A lent checkpoint is not swept. |
+| B16 | Lost objects look like an older backup. | The index is chained, and every damaged object is named. |
+| B17 | A shard that came after the base has no log. | It is shipped and replayed from its origin. |
+| B18 | The old cluster comes back. | `retire` destroys the credential and marks the directory. `build` needs three of each group gone. |
+| B19 | A log that lacks committed entries is called complete. | It must have been able to win an election among proven replicas. |
+| B20 | A stolen survivor forges a tail. | Records are signed, one site's word is listed, and a node can be distrusted. |
+| B21 | An input counts twice, or half a payment balances by chance. | Every part is required, and inputs go one at a time. |
+| B22 | A rejected payment is redone on its yes votes. | A logged failure wins. |
+| B23 | A payment that is not redone stays confirmed. | Outcomes start from the base's. |
+| B24 | Three hosts start from their bundles again, and spent coins are back. | One bundle gets a replica's state, and its peers let it start from that once. |
+| B25 | An old directory opens in the new cluster. | Manifests name the build. |
+| B26 | Two copies of `offline/`, or two stores, allow two builds. | Both record each build. |
+| B27 | Ranges go back to their owners of genesis. | Every range gets a move's number. |
+| B28 | The new map keeps a job, a generation or too short a retention. | It drops them all. |

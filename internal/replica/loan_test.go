@@ -1,0 +1,30 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/internal/replica/directory"
+)
+
+func TestTrapB15ALentCheckpointOutlivesLaterOnes(t *testing.T) {
+	g := newGroup(t)
+	borrow := func(least uint64) (loan directory.Loan) {
+		g.await(10*time.Second, "a loan", func() bool {
+			var err error
+			loan, err = g.a.Lender().Lend("backup", least)
+			return err == nil
+		})
+		g.Run(2 * pastTheLog)
+		return loan
+	}
+	g.Run(time.Second)
+	first := borrow(10)
+	head := first.Blobs[len(first.Blobs)-1]
+	g.require(g.a.head() != head, "no later checkpoint was saved")
+	for _, blob := range first.Blobs {
+		g.require(g.a.sound(blob) && g.a.Lender().Renew("backup", blob) == nil, "%v is not kept", blob)
+	}
+	borrow(first.At.Index + 1)
+	g.require(!g.a.sound(head), "a loan that has been replaced is kept still")
+}

@@ -1,0 +1,45 @@
+# The restore
+
+2027-01-08. A group that lost three disks stopped for good, though [a backup](backup.md) had nearly all of it. This is what was built after [the review](restore-review.md),
+and where it differs. [The manual](../docs/restore.md) has the steps, and [the traps](traps.md#backup-and-restore) their tests.
+
+## The join streams
+
+Ten minutes of the peak are 102 million payments, so none may stay in memory. Each stage below has its own goroutines, and a bounded queue before it.
+
+1. Each group's log is replayed by its real state machine. A *follower* of it notes what became of each batch, and hands the batch on once it has closed.
+2. One goroutine pairs a coordinator's batch with its shards' parts. It reads a shard's log only until that has the part, or its horizon has closed the batch.
+3. All cores join the shares into payments, read their values and check their balance.
+4. One goroutine applies them to the coins. A payment whose input is missing waits under that hash.
+5. Each home stores and seals its outcomes, through the `decide` of a running coordinator. So whatever an order does to the ledger is carried over.
+
+Claims are read afterwards. Nearly all have an outcome by then, so only the rest are verified, by the validators' own checker.
+
+| coins | payments | `build` | `fetch`, five sites |
+|---|---|---|---|
+| 10 million | 10.2 million | 11.1 s | 3.1 s |
+| 30 million | 30.6 million | 30.6 s | 6.7 s |
+
+Those are one run each of `kestrel-lab drill restore-time --coins N --payments N`, on 18 cores, with two coordinators, four shards and a store in the page cache.
+A line through them gives 2 minutes for the bound's 100 million, against the 5 allowed. With no flags the command measures that. Its logs are made up, and it has no claims.
+
+In drills at 2,000 a second, payments resumed after 5.5 to 6 s. With all five sites destroyed and `--no-claims`, the last 1.4 s of confirmed payments were lost. With claims, no drill has lost one.
+
+## Choices
+
+| question | chosen | rejected, and why |
+|---|---|---|
+| Who lets a replica be a founder, once (B24)? | Its peers, as at genesis. Also, only the first fetch of a replica has its state. | The map, as the review proposed. Its own replicas come from the same bundles, so they could be founded again too. The price is that a group first needs four sites. |
+| May one build again, as for a late claim (B3, B26)? | Until the first fetch. Each build gets one fate, `fetched` or `dropped`, by a write that fails if there is one, in the store and in `offline/`. | One build only: a slip in the flags would then need a whole second restore. |
+| What if a provider never had an answer? | It claims the payment as `unanswered`, which is redone only if a log proves it, or a confirmed payment spent its output. | Leaving it out loses the confirmed payments of its payee, who may have asked for itself. Redoing them all revives rejected ones. |
+| Does the client keep a journal? | Only with `Config.Journal`. | A library cannot choose a directory for its caller, and the wallet has the bytes already. |
+
+`retire` needs `--for-good` since it cannot be undone, and `--lost-disks` since an empty directory may only be a missing mount.
+`sim --restore` is apart from the ordinary runs because it ends amid the faults, and so does not check healing.
+
+## What went wrong
+
+- The first draft took a confirmed share with no Admit as a rival of every claim on its inputs. If the share had no outputs, it so refuted its own payment's claim.
+- The first drill of a second restore failed. `retire` tripped over the directories that the first had left on the same hosts.
+- Two seeds of the simulator failed through faults of its own. In 56 its stand-in for the backup forgot a removed shard's log, and the restore rightly refused the base.
+  In 327 it demanded an audit while a tenth of all frames were lost, which no other run does. Both were mended, and about 1,000 seeds then passed.
