@@ -37,4 +37,7 @@ The first base took 6 s, and `verify` replayed it and balanced. No answer was wr
 Five later runs, with a million coins or four, gave no figures. The machine's load average was 80 to 180, and a CI run of higher priority had those cores for part of the time.
 Two never got past the audit before the load, and one had no backup, so the backup was not the cause of those three.
 A sixth, at 200 a second with a million coins, had its base in 8.3 s, was at most 1.9 s behind, and verified in 0.5 s. The worst second's p99 rose from 0.35 s to 1.25 s during that base, on those two cores.
-Nothing has been measured at the peak, or with checkpoints of gigabytes.
+
+Three runs at the peak (`--rate 170000 --duration 30s`) had 32 threads without IFMA, of which 6.1, 10.5 and 7.4 were stolen. They confirmed 170,000, 145,000 and 170,000 a second,
+with a p99 of 1.4, 12.1 and 0.9 s. Each base replayed and balanced, and no answer was wrong. That misses the p99 of 0.4 s.
+No run lacked a backup, so they do not show how much of it the backup caused. Nothing has been measured with checkpoints of gigabytes.
