@@ -53,6 +53,7 @@ type journal struct {
 	sent      []*sending // oldest first
 	unwritten []byte
 	failure   error
+	failed    int // the bytes of lines that wait for another try
 }
 
 func openJournal(dir string) (*journal, error) {
@@ -100,7 +101,7 @@ func (j *journal) noteOutcomes(refs []money.Ref, results []Result) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	for i, r := range results {
-		if r.Confirmed() && j.failure == nil {
+		if r.Confirmed() && j.failed+len(j.unwritten) <= maxUnwrittenBytes {
 			j.add(lineTold, appendRef(nil, refs[i]))
 		}
 	}
@@ -118,7 +119,7 @@ func (j *journal) add(kind byte, value []byte) {
 // noteUnanswered keeps the payments that were sent before some time, and have no final answer. One that spends such a payment's output may be confirmed first.
 func (j *journal) noteUnanswered(before time.Time) {
 	for ; len(j.sent) > 0 && !j.sent[0].at.After(before); j.sent[0], j.sent = nil, j.sent[1:] {
-		if !j.sent[0].answered && j.failure == nil {
+		if !j.sent[0].answered {
 			j.add(lineUnanswered, j.sent[0].payment)
 		}
 	}
@@ -170,7 +171,7 @@ func (j *journal) run() {
 			j.openedAt = time.Time{} // its last line may be torn, so the next try takes a new file
 		}
 		j.mu.Lock()
-		j.failure = err
+		j.failure, j.failed = err, len(lines)
 		j.mu.Unlock()
 	}
 	j.endFile()

@@ -69,3 +69,23 @@ func TestTheJournalKeepsWhatARestoreMayNeed(t *testing.T) {
 		}
 	})
 }
+
+// Bug 575.
+func TestAJournalWhoseDiskFailsStillKeepsThePaymentsUnderWay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir, settled := filepath.Join(t.TempDir(), "journal"), Result{Reason: api.Reason_REASON_SETTLED}
+		j, _ := openJournal(dir)
+		defer j.close()
+		os.Rename(dir, dir+".away")
+		time.Sleep(journalFileSpan)
+		j.noting(new(journalled(1)).Encode(), nil)
+		j.noting(new(journalled(2)).Encode(), nil)(settled)
+		time.Sleep(2 * unansweredAfter)
+		j.noteOutcomes([]money.Ref{new(journalled(1)).Ref()}, []Result{settled})
+		os.Rename(dir+".away", dir)
+		time.Sleep(time.Second)
+		if got, _ := claimedIn(dir, time.Time{}); !maps.Equal(got, map[uint64]bool{1: true, 2: true}) {
+			t.Errorf("the journal has %v", got)
+		}
+	})
+}

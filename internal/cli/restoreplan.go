@@ -81,10 +81,14 @@ func describePlan(p restore.Plan) string {
 		return fmt.Sprintf("expiry %s, with %s: %s", unixTime(r.Expiry), values(r), r.Verdict)
 	})
 	listIn(t, "SHARDS' PARTS OF CONFIRMED PAYMENTS THAT ARE LOST, since nobody has claimed them", p.UnclaimedShares, values)
+	if p.Span != (protocol.Span{}) {
+		listIn(t, "PROVIDERS THAT HAVE SENT NO CLAIMS, and whose last payments may be lost", p.Silent, asItIs)
+	}
 	listIn(t, "Notes", p.Notes, asItIs)
 	listIn(t, "A BUILD IS REFUSED until three replicas of each of these are retired or destroyed", p.Unfenced, asItIs)
 
 	t.line("\nAfter %s, the ledger balances: the supply is %s, in %s.", plural(p.Redone, "redone payment"), p.Supply, plural(int(p.Coins), "coin"))
+	t.line("The new cluster's clock starts at %s, and can never go back.", unixTime(p.LogTime))
 	if p.Span == (protocol.Span{}) {
 		t.WriteString("No confirmed payment is lost.")
 	} else {

@@ -134,6 +134,9 @@ func (s *shipper) resume(ctx context.Context) error {
 		} else if err != nil {
 			return err
 		}
+		if s.restoredSince(record.Setup.MapVersion) {
+			return errRestored
+		}
 		s.written, s.next = record.Record, record.Record
 		s.next.Number, s.next.Runs, s.next.Logs, s.next.Previous = last+1, nil, maps.Clone(record.Logs), Sum{}
 		if number == last {
@@ -143,6 +146,17 @@ func (s *shipper) resume(ctx context.Context) error {
 		return nil
 	}
 	return fmt.Errorf("%w. If this is another cluster's store, name this one's own, or a new one", err)
+}
+
+// restoredSince reports whether the cluster file is of a restore that came after a version of the map.
+// That version would hide the new nodes. Only a restore founds any but the map's with the first version of an epoch.
+func (s *shipper) restoredSince(version uint64) bool {
+	for node, at := range s.Cluster.Nodes {
+		if node.Role != protocol.Map && at.Generation > version && at.Generation == clustermap.FirstVersion(clustermap.EpochOf(at.Generation)) {
+			return true
+		}
+	}
+	return false
 }
 
 // adoptStoredMap finds nodes that have moved since the cluster file was written. Without it, the file is all there is.

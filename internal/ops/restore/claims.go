@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/ops/pki"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/provider/claims"
@@ -31,8 +30,8 @@ type ClaimFile struct {
 	Read     func(take func(claims.Claim) error) error
 }
 
-// openClaims reads a file through, and checks that one of the map's providers has signed it.
-func openClaims(path string, network money.Network, trust pki.Trust, m *clustermap.Map) (f ClaimFile, _ error) {
+// openClaims reads a file through, and checks that a provider has signed it. Its credential may be newer than any map that is left.
+func openClaims(path string, network money.Network, trust pki.Trust, revoked []string) (f ClaimFile, _ error) {
 	f.Read = func(take func(claims.Claim) error) error {
 		file, err := os.Open(path)
 		if err != nil {
@@ -44,7 +43,7 @@ func openClaims(path string, network money.Network, trust pki.Trust, m *clusterm
 		if err == nil {
 			signer, err = trust.Holder(certificate)
 		}
-		if err == nil && (signer.Role != protocol.Provider || !m.Admits(signer.Role, signer.Name, signer.Serial)) {
+		if err == nil && (signer.Role != protocol.Provider || slices.Contains(revoked, signer.Serial)) {
 			err = fmt.Errorf("%s has signed it, with a credential that is revoked or is not a provider's", signer)
 		}
 		if f.Provider = signer.Name; err != nil {

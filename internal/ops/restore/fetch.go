@@ -78,9 +78,9 @@ func (d *Desk) Fetch(ctx context.Context, to Delivery) (name string, nodes []*Fe
 	if f.build, err = d.readBuild(ctx, func(listing) bool { return true }); err != nil {
 		return "", nil, err
 	}
-	first, err := d.notary().DecodeCopy(f.Map, nil)
+	first, err := d.presentNotary().DecodeCopy(f.Map, nil) // as the nodes will
 	if err != nil {
-		return "", nil, err
+		return "", nil, fmt.Errorf("no node could read the build's map (%w): if the authority has been replaced since it was built, build again", err)
 	}
 	c.Adopt(first)
 	f.name = first.Topology.LastRestore().Build

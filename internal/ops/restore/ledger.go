@@ -127,6 +127,11 @@ func (w *Ledger) Work(ctx context.Context) error {
 	}
 	now := w.Now.Unix()
 	for _, h := range w.homes {
+		// An offline machine has no time service. Both log time and the backup's clock must say that it is wrong.
+		if reached := min(h.end.time, h.log.StoredAt.Unix()); now < reached && w.Audit != 0 {
+			return fmt.Errorf("this machine's clock says %s, but the cluster was still running at %s: set it right, since it decides which claims can be true",
+				w.Now.UTC().Format(time.RFC3339), time.Unix(reached, 0).UTC().Format(time.RFC3339))
+		}
 		h.Learn(w.placement.Handovers)
 		w.Report.LogTime = max(w.Report.LogTime, max(now+h.end.lead, h.end.time)+w.Machines.Limits.WindowSeconds+1)
 		for _, tag := range h.end.between {

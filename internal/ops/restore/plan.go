@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -19,6 +20,7 @@ import (
 	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/ops/backup"
 	"kestrel.example/kestrel/internal/ops/cluster"
+	"kestrel.example/kestrel/internal/ops/pki"
 	"kestrel.example/kestrel/internal/ops/store"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/money"
@@ -59,7 +61,9 @@ type Plan struct {
 	Report
 	// Unfenced are the old groups that could still settle, for which a build is refused.
 	Unfenced []string `json:"unfenced"`
-	Notes    []string `json:"notes"`
+	// Silent are the providers from which there is no file of claims.
+	Silent []string `json:"silent"`
+	Notes  []string `json:"notes"`
 }
 
 // A LogPlan says where one group's log ends.
@@ -78,7 +82,8 @@ type planning struct {
 	Options
 	Plan
 	source   *backup.Source
-	replaces string // the build whose ledger this is
+	replaces string    // the build whose ledger this is
+	signers  pki.Trust // of records and claims
 	records  []*record
 	maps     []*clustermap.Map
 	newest   *clustermap.Map
@@ -126,6 +131,11 @@ func (d *Desk) notary() cluster.Notary {
 	return cluster.Notary{Network: d.Cluster.Genesis.Network, Trust: d.Store.Trust.WithRetired()}
 }
 
+// presentNotary takes no signature under a retired authority.
+func (d *Desk) presentNotary() cluster.Notary {
+	return cluster.Notary{Network: d.Cluster.Genesis.Network, Trust: d.Store.Trust}
+}
+
 // gather reads all that is small, so that a slip is refused before the long work.
 func (d *Desk) gather(ctx context.Context, o Options) (*planning, error) {
 	keys, err := d.Cluster.OfflineCoinKeys(d.Offline)
@@ -161,7 +171,11 @@ func (p *planning) openSource(ctx context.Context) (err error) {
 	}
 	p.Plan.Base, p.CurrentAt, p.input.Audit = p.source.Base.Number, p.source.Newest.WholeUpTo(), p.source.Audit
 	p.newest, err = p.notary().DecodeCopy(signed, nil)
-	p.maps = []*clustermap.Map{p.newest}
+	p.maps, p.signers = []*clustermap.Map{p.newest}, p.Store.Trust
+	// A retired authority may have been stolen. It counts only if the stored map is from before its successor was in use.
+	if _, earlier := p.presentNotary().DecodeCopy(signed, nil); earlier != nil {
+		p.signers = p.signers.WithRetired()
+	}
 	return err
 }
 
@@ -195,7 +209,7 @@ func (p *planning) openRecords(context.Context) error {
 	}
 	stored := p.newest
 	for _, path := range paths {
-		r, err := openRecord(path, p.notary().Trust)
+		r, err := openRecord(path, p.signers)
 		if err != nil {
 			return err
 		}
@@ -203,7 +217,7 @@ func (p *planning) openRecords(context.Context) error {
 			return fmt.Errorf("%s is from another founding of the cluster than this backup is: take it away, or name that founding's store", path)
 		}
 		p.records = append(p.records, r)
-		m, err := p.notary().DecodeCopy(r.Map, stored) // which an old copy may fail
+		m, err := cluster.Notary{Network: p.Cluster.Genesis.Network, Trust: p.signers}.DecodeCopy(r.Map, stored) // which an old copy may fail
 		if err == nil && !p.Distrusted.Has(r.node) && m.Topology.LastRestore().Build == p.replaces {
 			p.maps = append(p.maps, m)
 		}
@@ -313,11 +327,17 @@ func (p *planning) openClaims(context.Context) error {
 	p.input.Claims = make([]ClaimFile, len(paths))
 	for i, path := range paths {
 		reading.Go(func() (err error) {
-			p.input.Claims[i], err = openClaims(path, p.Cluster.Genesis.Network, p.notary().Trust, joined)
+			p.input.Claims[i], err = openClaims(path, p.Cluster.Genesis.Network, p.signers, joined.Revoked)
 			return err
 		})
 	}
-	return reading.Wait()
+	err = reading.Wait()
+	for _, name := range slices.Sorted(maps.Keys(joined.Providers)) {
+		if len(joined.Providers[name].Serials) > 0 && !slices.ContainsFunc(p.input.Claims, func(f ClaimFile) bool { return f.Provider == name }) {
+			p.Silent = append(p.Silent, name)
+		}
+	}
+	return err
 }
 
 // work checks the base beside the replay. If both fail it names the base, which is then the cause.

@@ -150,7 +150,22 @@ func (w *Ledger) describe(claims []*claim) {
 	if incomplete || len(r.Lost)+len(r.UnclaimedShares) > 0 {
 		r.Span = protocol.Span{From: r.LogTime, Before: r.LogTime}
 		for _, h := range w.homes {
-			r.Span.From = max(min(r.Span.From, h.SealedBefore()), 0)
+			r.Span.From = min(r.Span.From, max(h.SealedBefore(), w.earliestExpiryAt(h)))
 		}
 	}
+}
+
+// earliestExpiryAt returns the first that a known handover gives to a group which was added.
+// A handover that no log has is later than the end of its maker's log, where the span has begun already.
+func (w *Ledger) earliestExpiryAt(h *home) int64 {
+	if int(h.number) < w.placement.Founders {
+		return 0
+	}
+	earliest := w.Report.LogTime
+	for _, handover := range w.placement.Handovers {
+		if handover.Into > h.number {
+			earliest = min(earliest, handover.Expiry)
+		}
+	}
+	return earliest
 }
