@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -74,11 +75,18 @@ func WriteFile(dir FS, name string, chunks ...[]byte) error {
 		return err
 	}
 	defer file.Close()
-	w := &syncingWriter{file: file}
+	size := 0
+	for _, chunk := range chunks {
+		size += len(chunk)
+	}
+	w := bufio.NewWriterSize(&syncingWriter{file: file}, min(size, maxUnsyncedBytes)) // one write for each sync, and all of whole pages
 	for _, chunk := range chunks {
 		if _, err := w.Write(chunk); err != nil {
 			return err
 		}
+	}
+	if err := w.Flush(); err != nil {
+		return err
 	}
 	if err := file.Sync(); err != nil {
 		return err

@@ -77,17 +77,23 @@ func (f osFile) writeDirect(pages []byte, offset int64) (n int, err error) {
 	if direct == nil {
 		return 0, nil
 	}
-	buffer := directBuffers.Get().(*[]byte)
-	defer directBuffers.Put(buffer)
+	var buffer *[]byte
+	if uintptr(unsafe.Pointer(unsafe.SliceData(pages)))%uintptr(cachePageBytes) != 0 {
+		buffer = directBuffers.Get().(*[]byte)
+		defer directBuffers.Put(buffer)
+	}
 	for n < len(pages) {
-		size := copy(*buffer, pages[n:])
-		written, err := unix.Pwrite(int(direct.Fd()), (*buffer)[:size], offset+int64(n))
+		piece := pages[n:min(n+mostDirectBytes, len(pages))]
+		if buffer != nil {
+			piece = append((*buffer)[:0], piece...)
+		}
+		written, err := unix.Pwrite(int(direct.Fd()), piece, offset+int64(n))
 		if errors.Is(err, unix.EINVAL) || errors.Is(err, unix.EINTR) {
 			break
 		} else if err != nil {
 			return n, err
 		}
-		if n += written; written < size {
+		if n += written; written < len(piece) {
 			break
 		}
 	}
