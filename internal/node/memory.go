@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"os"
+	"runtime"
 	"runtime/debug"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
@@ -70,10 +71,13 @@ const (
 	// validatorGCPercent is by how much a validator's heap may grow between collections. The buffers of ended calls are found
 	// a cycle late, and are up to half of that growth. So with Go's usual 100, callers could make the heap four times what they hold, and with this twice.
 	validatorGCPercent = 50
+	// heapSampleBytes are allocated between the samples of the heap's profile. With Go's 512 KiB, nearly every large frame has its stack traced.
+	heapSampleBytes = 4 << 20
 )
 
 // boundGarbage has the collector run as a role needs, unless the operator has set GOGC.
 func boundGarbage(role protocol.Role) {
+	runtime.MemProfileRate = heapSampleBytes
 	if role == protocol.Validator && os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(validatorGCPercent)
 	}
