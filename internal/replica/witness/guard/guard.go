@@ -12,7 +12,7 @@ import (
 	"sync"
 	"unsafe"
 
-	"github.com/zeebo/xxh3"
+	"github.com/cespare/xxhash/v2"
 )
 
 // ErrChanged is what a failed check panics with.
@@ -66,7 +66,7 @@ func Deep[T any](v *T) Sum { return shapeOf(reflect.TypeFor[T]()).sum(unsafe.Poi
 //
 //go:nocheckptr
 func bytesAt(at unsafe.Pointer, n uintptr) Sum {
-	return Sum(xxh3.Hash(unsafe.Slice((*byte)(at), n)))
+	return Sum(xxhash.Sum64(unsafe.Slice((*byte)(at), n)))
 }
 
 // A shape says where the slices and pointers of a type are, so that summing needs no reflection.
