@@ -206,9 +206,7 @@ func TestAnOperatorLearnsWhatBecameOfAPayment(t *testing.T) {
 	c := startChanging(t, smallest)
 	ref, _ := json.Marshal(c.first.Ref())
 	c.says("payment "+string(ref)+" --json", `"outcome":"confirmed","final":true,"home":"coordinator-0"`)
-	c.says(fmt.Sprint("payment --json ", c.first.ID(), " --expiry ", c.first.Expiry), `"outcome":"confirmed","final":true`)
-	c.refused(fmt.Sprint("payment ", c.first.ID(), " --expiry ", c.first.Expiry-3600), "the id or the expiry is wrong")
-	c.refused(fmt.Sprint("payment ", c.first.ID()), "needs --expiry")
+	c.refused(fmt.Sprint("payment ", c.first.ID()), "give the ref")
 	c.refused(fmt.Sprintf(`payment {"digest":"%s"}`, c.first.Ref().Digest), `needs an "expiry"`)
 	for stage, name := range health.Stages {
 		if !slices.ContainsFunc(c.Reports(c.ctx), func(r health.Report) bool { return r.Validator != nil && r.Validator.Stages[stage].Total > 0 }) {

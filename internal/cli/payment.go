@@ -1,10 +1,10 @@
 package cli
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"strconv"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -28,7 +28,7 @@ type inquiry struct {
 	Home    string       `json:"home,omitempty"`
 	Answers []siteAnswer `json:"answers"`
 
-	bound bool // the id was derived from the expiry
+	checked bool // an id came with the ref, and fits it
 }
 
 type siteAnswer struct {
@@ -37,35 +37,34 @@ type siteAnswer struct {
 	TookMS    int64         `json:"took_ms"`
 }
 
-const (
-	outcomeUnknown  = "unknown"
-	outcomeNotFound = "not found with this expiry"
-)
+const outcomeUnknown = "unknown"
 
 func paymentCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "payment RECEIPT | REF | ID --expiry TIME",
+		Use:   "payment RECEIPT | REF",
 		Short: "Say what became of a payment",
 		Long: `Ask a validator at each site, as an operator. It changes nothing, and exits with 0 if two sites give one final outcome.
-Name the payment by its receipt, or by the "ref" that wallets and the API give in JSON, or by its id and its expiry.
+Name the payment by its receipt, or by the "ref" that wallets and the API give in JSON.
 The cluster keeps no amounts, parties or timings. The metric kestrel_stage_seconds shows where payments wait.`,
 		Example: `  kestrel payment '{"expiry": 1799430000, "digest": "HEX"}'`,
 		Args:    takes(1),
 	}
-	out, expiry := addPrinter(cmd), cmd.Flags().String("expiry", "", "with an id: the payment's expiry, in Unix seconds or RFC 3339")
+	out := addPrinter(cmd)
 	return asOperator(cmd, func(o operator, args []string) error {
-		q, err := readInquiry(strings.TrimSpace(args[0]), strings.TrimSpace(*expiry), o.cluster.Genesis.Network)
+		ref, id, err := readRef(strings.TrimSpace(args[0]))
 		if err != nil {
 			return err
+		}
+		q := inquiry{ID: ref.ID(o.cluster.Genesis.Network), Expiry: ref.Expiry, checked: id != money.ID{}}
+		if q.checked && id != q.ID {
+			return errors.New("that is damaged, or of another cluster, since its id does not follow from its ref: copy it again")
 		}
 		if _, err := o.nodes.Latest(cmd.Context()); admin.IsFinal(err) {
 			return err
 		}
-		q.judge(o.nodes.Outcomes(cmd.Context(), q.ID, q.Expiry))
+		q.judge(o.nodes.Outcomes(cmd.Context(), ref))
 		if err := out.print(q, "%s", q); err != nil || q.Final {
 			return err
-		} else if q.Outcome == outcomeNotFound {
-			return errors.New("either it expired and never settled, or the id or the expiry is wrong: its receipt or its ref would tell")
 		} else if q.Outcome == outcomeUnknown {
 			return errors.New("no two sites agree, or two contradict each other: see `kestrel status`")
 		}
@@ -73,46 +72,34 @@ The cluster keeps no amounts, parties or timings. The metric kestrel_stage_secon
 	})
 }
 
-func readInquiry(text, expiry string, network money.Network) (q inquiry, err error) {
-	if q.ID.UnmarshalText([]byte(strings.ToLower(text))) == nil {
-		if at, err := time.Parse(time.RFC3339, expiry); err == nil {
-			expiry = fmt.Sprint(at.Unix())
-		}
-		if q.Expiry, err = strconv.ParseInt(expiry, 10, 64); err != nil || q.Expiry <= 0 {
-			return q, errors.New("outcomes are kept by expiry, so an id needs --expiry, like 1799430000 or 2027-01-08T17:40:00Z")
-		}
-		return q, nil
+// readRef takes a receipt, a ref in JSON, or any object that has one. It also returns the payment's id, if the text has that.
+func readRef(text string) (_ money.Ref, id money.ID, _ error) {
+	if new(money.ID).UnmarshalText([]byte(strings.ToLower(text))) == nil {
+		return money.Ref{}, id, fmt.Errorf("an id does not say where its outcome is kept: have the provider run `kestrel wallet status %s --json`, and give the ref in that", text)
 	}
-	ref, err := readRef(text)
-	if err == nil && expiry != "" {
-		err = errors.New("--expiry is only for an id: a receipt or a ref has its own")
-	}
-	return inquiry{ID: ref.ID(network), Expiry: ref.Expiry, bound: true}, err
-}
-
-// readRef takes a receipt, a ref in JSON, or any object that has one.
-func readRef(text string) (money.Ref, error) {
 	if !strings.HasPrefix(text, "{") {
 		receipt, err := wallet.ParseReceipt(text)
 		if err != nil {
-			err = fmt.Errorf("that is no ref, no id of 64 hexadecimal digits, and no receipt: %w", err)
+			err = fmt.Errorf("that is no ref, and no receipt: %w", err)
 		}
-		return receipt.Ref, err
+		return receipt.Ref, receipt.Coin.Payment, err
 	}
 	var given struct {
+		ID     money.ID
 		Expiry json.Number
 		Digest money.Digest
 		Ref    json.RawMessage
 	}
 	err := json.Unmarshal([]byte(text), &given)
 	if err == nil && given.Ref != nil {
-		return readRef(string(given.Ref))
+		ref, id, err := readRef(string(given.Ref))
+		return ref, cmp.Or(given.ID, id), err
 	}
 	expiry, _ := given.Expiry.Int64() // which is 0 if it is missing
 	if err != nil || expiry <= 0 || given.Digest == (money.Digest{}) {
-		return money.Ref{}, errors.Join(errors.New(`a ref needs an "expiry" in Unix seconds, and a "digest" in hexadecimal`), err)
+		return money.Ref{}, id, errors.Join(errors.New(`a ref needs an "expiry" in Unix seconds, and a "digest" in hexadecimal`), err)
 	}
-	return money.Ref{Expiry: expiry, Digest: given.Digest}, nil
+	return money.Ref{Expiry: expiry, Digest: given.Digest}, given.ID, nil
 }
 
 // judge believes two sites, since one validator may be stolen. A final answer outweighs any other.
@@ -125,9 +112,6 @@ func (q *inquiry) judge(bySite [protocol.Sites]*admin.Outcome) {
 		}
 		result := api.Result{Reason: o.Reason}
 		words, final := result.String(), result.Final()
-		if !q.bound && (o.Reason == api.Reason_REASON_EXPIRED || o.Reason == api.Reason_REASON_LOST_IN_RESTORE) {
-			words, final = outcomeNotFound, false
-		}
 		q.Answers = append(q.Answers, siteAnswer{o.Validator, words, o.Took.Milliseconds()})
 		if sites[words]++; sites[words] == 2 && (final || !q.Final) {
 			if q.Outcome, q.Final, q.Home = words, final, health.GroupName(protocol.Node{Role: protocol.Coordinator, Group: o.Home}); final {
@@ -151,5 +135,9 @@ func (q inquiry) String() string {
 		fmt.Fprintf(w, "\n%s:\t%s, after %d ms", a.Validator, a.Outcome, a.TookMS)
 	}
 	w.Flush()
+	unheardOf := func(reason api.Reason) bool { return q.Outcome == api.Result{Reason: reason}.String() }
+	if !q.checked && (unheardOf(api.Reason_REASON_EXPIRED) || unheardOf(api.Reason_REASON_LOST_IN_RESTORE)) {
+		text.WriteString("\nA mistyped ref gets that answer too, so compare the payment's id.")
+	}
 	return text.String()
 }

@@ -9,13 +9,14 @@ import (
 	"kestrel.example/kestrel/money"
 )
 
-// outcome has a validator ask a payment's home, as it would for a provider.
-func (n *node) outcome(ctx context.Context, id money.ID, expiry int64) (admin.Outcome, error) {
+// outcome has a validator ask a payment's home, as it would for a provider. The answer goes to all who wait for
+// that id, so the id must be derived here from the expiry: with another expiry, they would be told that it had expired.
+func (n *node) outcome(ctx context.Context, of money.Ref) (admin.Outcome, error) {
 	v, ok := roleAs[*validatorRole](n)
 	if !ok {
 		return admin.Outcome{}, admin.ErrNoValidator
 	}
-	ref, answer := protocol.Ref{Tag: v.keys.NewHasher().Tag(id), Expiry: expiry}, make(chan protocol.Answer, 1)
+	ref, answer := protocol.Ref{Tag: v.keys.NewHasher().Tag(of.ID(n.Cluster.Genesis.Network)), Expiry: of.Expiry}, make(chan protocol.Answer, 1)
 	core{v.Dispatcher, n.loop, &v.refusals}.Ask([]protocol.Ref{ref}, func(_ int, a protocol.Answer) { answer <- a })
 	select {
 	case a := <-answer:

@@ -28,18 +28,16 @@ type Outcome struct {
 var ErrNoValidator = errors.New("it is not running a validator")
 
 func (p Port) serveOutcome(w http.ResponseWriter, r *http.Request) {
-	var id money.ID
-	var expiry int64
-	err := strict.OnlyQuery(r, strict.Fields{"id": func(text string) error { return id.UnmarshalText([]byte(text)) }, "expiry": strict.Number(&expiry)})
-	if !strict.Refused(w, err, strict.Require("id", id != money.ID{}), strict.Require("expiry", expiry > 0)) {
-		outcome, err := p.Outcome(r.Context(), id, expiry)
+	var ref money.Ref
+	err := strict.OnlyQuery(r, strict.Fields{"digest": func(text string) error { return ref.Digest.UnmarshalText([]byte(text)) }, "expiry": strict.Number(&ref.Expiry)})
+	if !strict.Refused(w, err, strict.Require("digest", ref.Digest != money.Digest{}), strict.Require("expiry", ref.Expiry > 0)) {
+		outcome, err := p.Outcome(r.Context(), ref)
 		answerJSON(w, outcome, err)
 	}
 }
 
 // Outcomes asks every validator about a payment, and returns one answer from each site that gives any, and a final one if it can.
-// Nothing binds the id to the expiry, so with a wrong expiry a confirmed payment is called expired.
-func (c *Client) Outcomes(ctx context.Context, id money.ID, expiry int64) (bySite [protocol.Sites]*Outcome) {
+func (c *Client) Outcomes(ctx context.Context, ref money.Ref) (bySite [protocol.Sites]*Outcome) {
 	ctx, cancel := context.WithTimeout(ctx, commandTimeout)
 	defer cancel()
 	var mu sync.Mutex
@@ -47,7 +45,7 @@ func (c *Client) Outcomes(ctx context.Context, id money.ID, expiry int64) (bySit
 	for _, node := range c.cluster.NodesOf(protocol.Validator) {
 		asking.Go(func() {
 			began := time.Now()
-			body, _, err := c.do(ctx, call{node: node, path: fmt.Sprintf("/outcome?id=%s&expiry=%d", id, expiry)})
+			body, _, err := c.do(ctx, call{node: node, path: fmt.Sprintf("/outcome?digest=%s&expiry=%d", ref.Digest, ref.Expiry)})
 			outcome := &Outcome{Validator: node, Took: time.Since(began)}
 			if err != nil || json.Unmarshal(body, outcome) != nil {
 				return
