@@ -104,9 +104,12 @@ func position(err *toml.DecodeError) string {
 	return fmt.Sprintf("line %d: %s", line, strings.Join(err.Key(), "."))
 }
 
+// unfinishedPrefix begins the name of a file that [ReplaceFile] is writing, or was when it was killed.
+const unfinishedPrefix = ".new-"
+
 // ReplaceFile writes a file durably, so that a reader sees all of it or none. Root gives a secret to the owner of its directory.
 func ReplaceFile(path string, content []byte, mode os.FileMode) error {
-	file, err := os.CreateTemp(filepath.Dir(path), ".new-*")
+	file, err := os.CreateTemp(filepath.Dir(path), unfinishedPrefix+"*")
 	if err != nil {
 		return err
 	}

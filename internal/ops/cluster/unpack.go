@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -37,6 +38,8 @@ type BundledNode struct {
 	protocol.Node
 	Dir string // its name under nodes/
 	New bool   // the host has no credential for it
+
+	generation uint64
 }
 
 // OpenBundle checks a bundle against the directory that it is for, and changes nothing.
@@ -54,6 +57,8 @@ func OpenBundle(from, dir string) (*Unpacking, error) {
 			return nil, fmt.Errorf("%s is of another cluster than %s", from, dir)
 		} else if trust.Precedes(held) {
 			return nil, fmt.Errorf("%s is from before a step of `kestrel authority` that this host has had: remove it, and write the bundle again", from)
+		} else if !exists(filepath.Join(dir, FileName)) {
+			return nil, fmt.Errorf("%s has no %s, and so looks like a bundle itself: name the bundle first, and the host's directory with --into", dir, FileName)
 		}
 		u.NewTrust = string(held.PEM()) != string(trust.PEM())
 	}
@@ -63,7 +68,7 @@ func OpenBundle(from, dir string) (*Unpacking, error) {
 			return nil, err
 		}
 	}
-	return u, u.checkOthers(trust)
+	return u, cmp.Or(u.checkHost(), u.checkOthers(trust))
 }
 
 func exists(path string) bool {
@@ -78,12 +83,15 @@ func (u *Unpacking) checkContent() error {
 		return fmt.Errorf("%s is the cluster directory itself: put the bundle elsewhere", u.from)
 	}
 	return fs.WalkDir(os.DirFS(u.from), ".", func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || strings.HasPrefix(entry.Name(), unfinishedPrefix) {
+			return err
+		}
 		parts := strings.SplitN(path, "/", 3)
-		strange := entry != nil && entry.IsDir() && path != "." && !slices.Contains(bundleNames, parts[0])
+		strange := entry.IsDir() && path != "." && !slices.Contains(bundleNames, parts[0])
 		if blob, _ := filepath.Match("nodes/*/"+bundledBlobs, path); strange || !blob && len(parts) == 3 && parts[0] == "nodes" && parts[2] != "data" && !slices.Contains(bundledNodeFiles, parts[2]) {
 			return fmt.Errorf("%s is no bundle, since it holds %s: name a directory that was written to bundles/HOST", u.from, path)
 		}
-		return err
+		return nil
 	})
 }
 
@@ -98,9 +106,67 @@ func (u *Unpacking) addNode(name string) error {
 		return fmt.Errorf("%s holds the credential of %s: write the bundle again", source, credential.Identity)
 	}
 	if _, err := readCopy(source); err != nil && !exists(home) {
-		return fmt.Errorf("the bundle renews %s, which is not in %s: take it to that node's host", name, u.dir)
+		return fmt.Errorf("the bundle renews %s, which is not in %s: take it to that node's host. If this is that host, and has lost its disk, make %s first", name, u.dir, home)
 	}
-	u.Nodes = append(u.Nodes, BundledNode{node, name, !exists(filepath.Join(home, credentialName))})
+	isNew := !exists(filepath.Join(home, credentialName))
+	if own := ownFile(home, source); isNew && own != "" {
+		return fmt.Errorf("%s may have run here, since there is %s, and this bundle would take it back to its first start: "+
+			"remove every copy of the bundle, and use `kestrel credential renew %s`", name, own, node)
+	}
+	u.Nodes = append(u.Nodes, BundledNode{node, name, isNew, credential.Generation})
+	return nil
+}
+
+// ownFile returns a file in a node's directory that did not come from its first bundle, or "" if there is none or the bundle only renews it.
+func ownFile(home, source string) string {
+	first, err := readCopy(source)
+	if err != nil {
+		return ""
+	}
+	if held, err := readCopy(home); err == nil && !bytes.Equal(held, first) {
+		return filepath.Join(home, mapName)
+	}
+	for _, pattern := range []string{"*", "data/*"} {
+		names, _ := fs.Glob(os.DirFS(home), pattern) // the pattern is good
+		for _, name := range names {
+			base := filepath.Base(name)
+			ofTheDisk := name == "data" || base == "lost+found" || strings.HasPrefix(base, ".")
+			if !ofTheDisk && !exists(filepath.Join(source, name)) {
+				return filepath.Join(home, name)
+			}
+		}
+	}
+	return ""
+}
+
+// checkHost refuses a new node if the directory has nodes, and all of them are another host's.
+func (u *Unpacking) checkHost() error {
+	if !exists(filepath.Join(u.from, FileName)) {
+		return nil
+	}
+	bundle, err := Load(filepath.Join(u.from, FileName))
+	if err != nil {
+		return err
+	}
+	var here []string
+	for node, at := range bundle.Nodes {
+		if exists(filepath.Join(u.dir, "nodes", NodeDir(node, at.Generation), credentialName)) {
+			here = append(here, at.Host)
+		}
+	}
+	for _, node := range u.Nodes {
+		if !node.New || len(here) == 0 {
+			continue
+		}
+		bundle.RunAs(node.Node, node.generation)
+		if m, err := bundle.ReadMap(node.Node); err == nil { // the file lacks a node that is being moved
+			bundle.Adopt(m)
+		}
+		if host := bundle.HostOf(node.Node, node.generation).Host; host != "" && !slices.Contains(here, host) {
+			return fmt.Errorf("%s is for %s, but %s has the nodes of %s: take the bundle to its host. If those are one machine, give it one name in your cluster file, and write the bundle again",
+				node.Dir, host, u.dir, slices.Min(here))
+		}
+	}
 	return nil
 }
 
@@ -122,8 +188,8 @@ func (u *Unpacking) checkOthers(trust pki.Trust) error {
 				continue
 			}
 			if _, err := trust.ReadHolder(c.nodeCredentialPath(node)); err != nil {
-				return fmt.Errorf("%s could not start with the bundle's ca.pem, and the bundle has no credential for it. Add one with `kestrel credential renew %s`. "+
-					"If that node no longer runs here, move %s away", NodeDir(node, generation), node, c.nodeFile(node, ""))
+				return fmt.Errorf("%s could not start with the bundle's ca.pem, and the bundle has no credential for it. Add one with `kestrel credential renew %s`, "+
+					"or run `kestrel authority replace` again with --map if that wrote the bundle. If that node no longer runs here, move %s away", NodeDir(node, generation), node, c.nodeFile(node, ""))
 			}
 		}
 	}
@@ -143,7 +209,7 @@ func (u *Unpacking) Install(owners map[protocol.Role]Owner) error {
 			}
 		}
 	}
-	for _, name := range []string{trustName, FileName, checkersName} {
+	for _, name := range []string{checkersName, FileName, trustName} {
 		if err := u.copy(name, 0o644); err != nil {
 			return err
 		}
