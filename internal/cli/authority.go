@@ -119,15 +119,32 @@ func (r *rotator) mayStep() error {
 	return nil
 }
 
+// checkNext returns an error unless the authority that `begin` made can still issue.
+func (r *rotator) checkNext() error {
+	next, err := cluster.IssuingAuthority(r.offline, r.trust.Reissue())
+	if err == nil && time.Now().After(next.Expires()) {
+		return fmt.Errorf("authority %s has expired", next.ID())
+	}
+	return err
+}
+
+// begin also makes another authority in place of one that is lost or has expired before it issued anything. `finish` retires that with the old one.
 func (r *rotator) begin(validFor time.Duration) (string, error) {
 	switch r.Step {
+	case pki.Steady:
+		if err := r.mayStep(); err != nil {
+			return "", err
+		}
 	case pki.Begun:
-		return "The rotation had begun already, so there is no other new authority.", nil
+		if r.checkNext() == nil {
+			return "The rotation had begun already, so there is no other new authority.", nil
+		}
 	case pki.Reissued:
 		return "", errors.New("nothing was changed: a rotation is under way, and is past this step. See `kestrel authority status`")
 	}
-	if err := r.mayStep(); err != nil {
-		return "", err
+	expires := time.Now().Add(validFor)
+	if _, soon := health.AuthorityExpiry(expires, time.Now()); soon && expires.Before(r.Expires) {
+		return "", errors.New("nothing was changed: the new authority would expire sooner than the present one, and be due for a rotation at once. Check --valid-for")
 	}
 	if _, err := cluster.IssuingAuthority(r.offline, r.trust); err != nil {
 		return "", fmt.Errorf("nothing was changed: %w. If the key is lost, use `kestrel authority replace`", err)
@@ -147,6 +164,9 @@ func reissue(ctx context.Context, r *rotator) (string, error) {
 		return "", errNotBegun
 	}
 	if r.Step == pki.Begun {
+		if err := r.checkNext(); err != nil {
+			return "", fmt.Errorf("nothing was changed: %w. Or make another with `kestrel authority begin`", err)
+		}
 		if err := r.mayStep(); err != nil {
 			return "", err
 		}
@@ -251,7 +271,8 @@ func replaceAuthorityCommand() *cobra.Command {
 		Long: `It asks no node, and writes bundles that trust only the new authority. Payments stop until three sites have restarted
 with those, and providers have their new credentials from "kestrel authority reissue".
 ID is that of the authority to replace, so that running the command again only writes the bundles again. Without it, the command says which that is.
-The nodes are those of the cluster file. If any has been added or moved since that was written, give --map.`,
+The nodes are those of the cluster file. Give --map if any has been added, moved or revoked since that was written,
+or if the file came from "kestrel bundle --out", which leaves out the checkers.`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	path, out, offline := addClusterFlag(cmd), addPrinter(cmd), addOfflineFlag(cmd)

@@ -71,7 +71,7 @@ func (o operator) publishDrafts(ctx context.Context) (paths []string, _ error) {
 	for _, draft := range drafts {
 		path := filepath.Join(draftsDir(o.cluster), draft.Name())
 		credential, err := pki.LoadCredential(path, o.cluster.CAPath())
-		if err != nil || slices.Contains(o.cluster.Map().Revoked, credential.Serial) { // as when its writing was interrupted
+		if err != nil || !o.isWanted(credential) { // its writing may have been interrupted
 			if err := os.Remove(path); err != nil {
 				return nil, err
 			}
@@ -91,6 +91,17 @@ func (o operator) publishDrafts(ctx context.Context) (paths []string, _ error) {
 		}
 	}
 	return paths, os.Remove(draftsDir(o.cluster))
+}
+
+// isWanted reports whether the map lists a draft and admits it, or else whether its holder is still owed one. The holder may have been revoked since it was written.
+func (o operator) isWanted(draft *pki.Credential) bool {
+	m := o.cluster.Map()
+	if _, listed := m.Holder(draft.Serial); listed || slices.Contains(m.Revoked, draft.Serial) {
+		return m.Admits(draft.Role, draft.Name, draft.Serial)
+	}
+	return slices.ContainsFunc(oldCredentials(o.credentials(m), draft.Issuer, nil), func(old oldCredential) bool {
+		return old.State == notReissued && old.Role == draft.Role && old.Name == draft.Name
+	})
 }
 
 // replaceOperator writes a default operator's credential that needs no cluster, unless there is one that works.

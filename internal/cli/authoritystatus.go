@@ -237,18 +237,23 @@ func (r *rotation) String() string {
 }
 
 func (r *rotation) advice() string {
-	flags, lack := "", ""
+	var flags string
+	var site siteRotation
 	for _, s := range r.Sites {
 		if s.Excused {
 			flags += " --without " + s.Name
 		}
 		if s.Name == r.Site {
-			lack = s.Lack
+			site = s
 		}
 	}
 	switch r.Next {
 	case restartSite:
-		return fmt.Sprintf("Unpack the bundles of site %s, and restart its nodes now.", r.Site)
+		advice := fmt.Sprintf("Unpack the bundles of site %s, and restart its nodes now.", r.Site)
+		if slices.ContainsFunc(r.reports, func(report health.Report) bool { return report.Node.Site.String() == r.Site && !lacksTrust(report, r.trust) }) {
+			advice += " These nodes are left: " + strings.Trim(fmt.Sprint(site.Left), "[]") + "."
+		}
+		return advice
 	case awaitCallers:
 		return fmt.Sprintf("Wait until these have ca.pem and use their new credentials, since a restart could cut them off: %s. "+
 			"To go on without one, revoke its old credential.", r.callersWhose(stillUsed))
@@ -257,7 +262,7 @@ func (r *rotation) advice() string {
 	case rotationDone:
 		return "No rotation is under way."
 	case awaitSites:
-		return adviseWait(r.Site, lack)
+		return adviseWait(r.Site, site.Lack)
 	}
 	return "Wait: no node answers."
 }

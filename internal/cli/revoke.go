@@ -59,7 +59,7 @@ it a new credential. The map refuses to revoke a node unless three other sites c
 			err = fmt.Errorf("the map has no provider or node %q, so nothing was revoked: see `kestrel credential list`, and give --serial for an auditor or an operator", c.Provider)
 		}
 		c.Serial = holder.Serial
-		return c, revoked(holder, m), err
+		return c, revoked(holder, m) + stillAdmitted(holder, m), err
 	})
 }
 
@@ -93,6 +93,20 @@ func revoked(holder clustermap.Caller, m *clustermap.Map) string {
 		return fmt.Sprintf("The credential %s of %s %q was already shut out.", holder.Serial, holder.Role, holder.Name)
 	}
 	return fmt.Sprintf("Revoked the credential %s of %s %q.", holder.Serial, holder.Role, holder.Name)
+}
+
+// stillAdmitted names a holder's other credentials. During a rotation, each has two.
+func stillAdmitted(holder clustermap.Caller, m *clustermap.Map) string {
+	var serials []string
+	for _, other := range m.Credentials() {
+		if same := other.Role == holder.Role && other.Name == holder.Name; same && other != holder && m.Admits(other.Role, other.Name, other.Serial) {
+			serials = append(serials, other.Serial)
+		}
+	}
+	if len(serials) == 0 {
+		return ""
+	}
+	return " It can still call with " + strings.Join(serials, ", ") + "."
 }
 
 func callerOf(id pki.Identity) clustermap.Caller {

@@ -28,7 +28,11 @@ func (c *Cluster) SaveTrust(trust pki.Trust) error {
 }
 
 // NextAuthority makes the successor of the authorities in a trust, and saves it in a directory like offline/.
+// It never takes up a key that an earlier run has left there, since a thief of the directory has that too.
 func NextAuthority(offline string, trust pki.Trust, lifetime time.Duration) (*pki.Authority, error) {
+	if !exists(offline) {
+		return nil, fmt.Errorf("there is no directory %s: name it with --offline. If it is lost, make it, and copy %s into it from any validator", offline, coinKeyName)
+	}
 	for _, name := range []string{authorityName, nextAuthorityName} {
 		if other, err := pki.LoadAuthority(filepath.Join(offline, name)); err == nil && other.Trust().Label() != trust.Label() {
 			return nil, fmt.Errorf("%s has another cluster's keys: name this one's with --offline", offline)
@@ -41,13 +45,10 @@ func NextAuthority(offline string, trust pki.Trust, lifetime time.Duration) (*pk
 		return nil, err
 	}
 	path := filepath.Join(offline, nextAuthorityName)
-	if earlier, err := pki.LoadAuthority(path); err == nil && trust.Reissue().Precedes(earlier.Trust()) && time.Now().Before(earlier.Expires()) {
-		return earlier, nil // another copy of ca.pem may have it already
-	}
 	if err := os.RemoveAll(path); err != nil {
 		return nil, err
 	}
-	return next, next.Save(path)
+	return next, errors.Join(next.Save(path), syncDir(offline))
 }
 
 // IssuingAuthority reads the key of the authority that issues in a trust.

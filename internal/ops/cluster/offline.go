@@ -16,9 +16,13 @@ type Offline struct {
 	coinKeys  *coinkey.Keys
 }
 
-// ReadOffline reads a cluster's offline keys from a directory.
+// ReadOffline reads a cluster's offline keys from a directory. It refuses a copy from before a rotation.
 func ReadOffline(dir string, c *Cluster) (Offline, error) {
-	authority, err := pki.LoadAuthority(filepath.Join(dir, authorityName))
+	trust, err := c.Trust()
+	if err != nil {
+		return Offline{}, err
+	}
+	authority, err := IssuingAuthority(dir, trust)
 	if err != nil {
 		return Offline{}, err
 	}
