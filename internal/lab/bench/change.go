@@ -86,13 +86,11 @@ func (s *script) noteDone(change string, began time.Time) {
 	s.locked(func() { s.change.Done, s.change.TookS = true, figures.Round(time.Since(began).Seconds()) })
 }
 
-// restartSites follows docs/upgrading.md: a site restarts only when all five are whole and none has only just started, and the one
+// restartSites follows docs/operating.md: a site restarts only when all five are whole, and the one
 // that leads most goes last. The run's fault begins once the first site is back, and the rest go on
 // whenever that rule lets them. It reports whether all have restarted and are whole.
 func (s *script) restartSites(ctx context.Context, firstIsBack func()) bool {
 	for _, site := range slices.Backward(s.mostLeading(ctx)) {
-		for slices.ContainsFunc(s.local.Reports(ctx), func(r health.Report) bool { return r.JustStarted }) && sleep.For(ctx, wholePoll) {
-		}
 		s.mark(fmt.Sprint("site ", site, " restarts"))
 		nodes := s.local.At(site)
 		s.local.Stop(nodes...)
