@@ -40,7 +40,7 @@ Every answer that they ever held is then checked, with every coin and an audit.`
 	flags.Uint64Var(&o.Seed, "seed", 0, "seed of the disaster and the load (default: a fresh one)")
 	flags.StringVar(&o.Disaster, "disaster", "", fmt.Sprintf("one of %v (default: drawn from the seed)", drill.Disasters))
 	flags.IntVar(&o.Again, "again", 0, "how many more times to destroy and restore the restored cluster")
-	// This shows what the backup alone saves. It is off because the drill then need not keep every payment. See journal/restore.md.
+	// This shows what the backup alone saves. It is off because the drill then need not keep every payment. Use it to count what a backup's lag loses. See journal/restore.md.
 	flags.BoolVar(&o.NoClaims, "no-claims", false, "restore without the providers' claims")
 	// Turn this on when a program reads the result. It is off because a person usually does. No gain was measured, and the journal has no entry on it.
 	asJSON := flags.Bool("json", false, "print the verdict as one JSON object")

@@ -72,6 +72,7 @@ With --seeds alone the first seed is fresh. With both flags it is --seed.`,
 	// step "waits", because that miss would fail about one run in five by chance. Use it to judge a change to clients, failover
 	// or overload, and make it the default once `thin` keeps the two seconds. See journal/ci.md.
 	flags.BoolVar(&o.Whole, "whole", false, "give the twelve timed faults real clients, and work that takes time")
+	// This tries a restore from the middle of every sort of fault.
 	// It is off because such a run does not check how a cluster heals. A long test runs it. Use it after a change to the restore, or to what a log means. See journal/restore.md.
 	flags.BoolVar(&o.Restore, "restore", false, "end each run in a disaster amid its faults, restore the cluster, and check every answer")
 	cmd.MarkFlagsMutuallyExclusive("restore", "fault")

@@ -187,6 +187,7 @@ func authorityStatusCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	out, excused := addPrinter(cmd), addWithoutFlag(cmd, "a `site` that is lost, and is not to be waited for")
+	// This saves a loop around the command. It is off so that a look never blocks. Use it between two sites' restarts. See journal/certificates.md.
 	wait := cmd.Flags().Bool("wait", false, "wait until there is something to do, or the rotation is done")
 	return asOperator(cmd, func(o operator, _ []string) error {
 		without, err := excused()

@@ -112,7 +112,8 @@ func (o *initOptions) addFlags(cmd *cobra.Command) {
 	flags.Int64Var(&o.need.Coins, "coins", 0, "with --rate: the unspent coins that the cluster must hold")
 	flags.IntVar(&o.need.HostCores, "host-cores", 0, "with --rate: the cores of each host")
 	flags.Int32Var(&o.hostMemoryGiB, "host-memory-gib", 0, "with --rate: the memory of each host")
-	// This counts a signature at under half the cost. It is off because a host without IFMA would then be overloaded. See journal/sizing.md.
+	// This counts a signature at under half the cost. It is off because a host without IFMA would then be overloaded.
+	// Use it if all those hosts have avx512ifma in /proc/cpuinfo. See journal/sizing.md.
 	flags.BoolVar(&o.need.IFMA, "host-ifma", false, "with --rate: all hosts of validators and checkers have AVX-512 IFMA")
 	flags.IntVar(&o.need.SiteMbit, "site-mbit", 0, "with --rate: what each site can send to the others, in Mbit/s (default: no limit)")
 	flags.IntVar(&plan.Layout.Validators, "validators", 2, "validators at each site")

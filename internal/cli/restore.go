@@ -42,9 +42,10 @@ Nothing undoes it. The records have coins' whole hashes, so guard them as you do
 	flags.Var(&only, "name", "retire only these nodes (default all that have a directory beside the cluster file)")
 	dir := flags.String("out", "", "the directory for the records")
 	data := flags.String("data", "", "with one --name: its data directory (default nodes/NAME/data beside the cluster file)")
-	// It is off because a group of which three replicas are retired can only be restored. Give it once you have decided to. See journal/restore.md.
+	// This lets the command act. It is off because a group of which three replicas are retired can only be restored. Give it once you have decided to. See journal/restore.md.
 	sure := flags.Bool("for-good", false, "say that you know that these nodes can never run again")
-	// It is off because a disk that is only unmounted may hold the last payments, and could not give them afterwards. See journal/restore.md.
+	// This lets a replica with no data count as retired. It is off because a disk that is only unmounted may hold the last payments,
+	// and could not give them afterwards. Use it once you know that the disk is gone. See journal/restore.md.
 	lost := flags.Bool("lost-disks", false, "also retire replicas whose data directories are empty")
 	cmd.MarkFlagRequired("out")
 	cmd.RunE = func(*cobra.Command, []string) error {

@@ -34,7 +34,7 @@ It refuses a bundle of another cluster or of an earlier step, and one after whic
 		Args:    takes(1),
 	}
 	dir := cmd.Flags().String("into", hostDir, "the host's cluster directory")
-	// This saves copying and enabling each unit. It is off because not every host has systemd. See journal/installing.md.
+	// This saves copying and enabling each unit. It is off because not every host has systemd. Use it if yours does, and the bundle has units. See journal/installing.md.
 	systemd := cmd.Flags().Bool("systemd", false, "also install the new nodes' units, and start them")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		u, err := cluster.OpenBundle(args[0], *dir)

@@ -23,6 +23,8 @@ func serveCommand() *cobra.Command {
 	path, provider, flags := addWalletFlag(cmd), addCaller(cmd, protocol.Provider, paymentTimeout), cmd.Flags()
 	address := flags.String("listen", "127.0.0.1:7300", "where to listen; any address but loopback needs TLS")
 	certificate, key := flags.String("tls-cert", "", "the service's certificate chain, in PEM"), flags.String("tls-key", "", "its private key, in PEM")
+	// This hands receipts to payees' banks. It is off because a request, which anyone can write, names the host to call.
+	// Use it for the banks that have given you a token. See journal/bank-service.md.
 	hostsPath := flags.String("deliver-to", "", `a file of the hosts to which receipts may be posted, each on a line such as "https://bank.example TOKEN"`)
 	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	cmd.RunE = func(*cobra.Command, []string) (err error) {

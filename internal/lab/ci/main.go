@@ -23,7 +23,9 @@ import (
 )
 
 func main() {
+	// This shows where the time goes. It is off because it checks nothing. Use it to choose a step. See journal/ci.md.
 	list := flag.Bool("list", false, "print the jobs with their usual costs, and run none")
+	// This lets later runs start the longest jobs first. It is off because it writes to the source tree. Use it after adding a slow test. See journal/ci.md.
 	record := flag.Bool("record", false, "write down what each job cost, and which seeds caught the planted bugs, to speed up later runs")
 	flag.Usage = func() {
 		fmt.Fprintln(os.Stderr, "usage: .ci/run [--list] [--record] [STEP...] [TEST...]")
