@@ -33,7 +33,7 @@ The test of the day of expiry found that `reissue` could not recognise a file of
 | with three seconds more between sites | 17.0 s | 3.4 million |
 | the same, on a later commit that used 47 µs of CPU a payment in place of 56 | 1.57 s | 0 |
 
-So these runs do not show that the pause gains anything by itself. We kept it because the backlog of one restart lasts two seconds, even in the third run.
+So these runs do not show that the pause gains anything by itself. `kestrel upgrade status` keeps it, though [the bench does not](operator-trial.md#the-pause-between-sites), because the backlog of one restart lasts two seconds, even in the third run.
 In the second, the restart of a site that led nothing cut the rate to about 110,000 a second for over ten seconds. We did not find whether that was the machine or the window.
 In the third, each such site cost a p99 of 0.64 to 0.85 s, and the longest wait came when the leading site stopped.
 

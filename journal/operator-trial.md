@@ -1,0 +1,3 @@
+# The manual, as a new operator meets it
+
+## The pause between sites
