@@ -114,8 +114,8 @@ func TestOldOutcomesMoveToAnArchiveAndOutliveItsFaults(t *testing.T) {
 	c.check(os.Rename(archive, archive+".away"))
 	c.Kill(coordinators...)
 	c.check(c.Restart(coordinators...))
-	c.awaitProblem("The archive of")
 	c.wantConfirmed("without the archive", c.passOn(coins[:1]), time.Minute)
+	c.awaitProblem("The archive of") // which fails on a critical status, as is right while no coordinator has started
 	if got := answer(); got != api.Answer_ANSWER_TRY_AGAIN || onMainDisks() > 0 {
 		t.Errorf("without the archive the answer is %s, and the main disks have %d volumes", got, onMainDisks())
 	}

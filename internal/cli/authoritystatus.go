@@ -251,7 +251,9 @@ func (r *rotation) advice() string {
 	switch r.Next {
 	case restartSite:
 		advice := fmt.Sprintf("Unpack the bundles of site %s, and restart its nodes now.", r.Site)
-		if slices.ContainsFunc(r.reports, func(report health.Report) bool { return report.Node.Site.String() == r.Site && !lacksTrust(report, r.trust) }) {
+		if slices.ContainsFunc(r.reports, func(report health.Report) bool {
+			return report.Node.Site.String() == r.Site && !lacksTrust(report, r.trust)
+		}) {
 			advice += " These nodes are left: " + strings.Trim(fmt.Sprint(site.Left), "[]") + "."
 		}
 		return advice
