@@ -240,3 +240,15 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [455](455-a-flipped-owner-spoils-an-audit.md) | A flipped bit in a range's owner spoils an audit | mended |
 | [460](460-true-disk-called-forgetful.md) | The simulator demanded a catch-up of a true disk that had forgotten nothing | mended |
 | [480](480-growing-queue-is-never-overloaded.md) | A new leader's queue can grow for ever without counting as overloaded | mended |
+| [580](580-operators-question-rejects-a-payment.md) | An operator's mistyped question has a provider told that a good payment is rejected | mended |
+| [581](581-damaged-receipt-is-called-rejected.md) | `kestrel payment` calls a confirmed payment rejected if its receipt is damaged | mended |
+| [582](582-reissue-admits-a-revoked-provider.md) | `authority reissue` can let a revoked provider in again | mended |
+| [583](583-unpack-takes-a-node-back.md) | `kestrel unpack` takes a node that has lost its credential back to its first start | mended |
+| [584](584-unpack-takes-another-hosts-bundle.md) | `kestrel unpack` takes another host's bundle, or takes a host's directory for a bundle | mended |
+| [585](585-killed-step-spoils-a-bundle.md) | A step of a rotation that is killed spoils a bundle, even once it is run again | mended |
+| [586](586-rotation-cannot-go-on.md) | A slip at `authority begin` can be mended only by stopping payments | mended |
+| [587](587-old-offline-directory-is-used.md) | An old or mistyped `offline/` is used without a word | mended |
+| [588](588-stolen-key-replaces-a-stolen-key.md) | A stolen authority can be replaced by a key that was stolen with it | mended |
+| [589](589-monitor-displaces-an-operator.md) | A monitor can close an operator's connections | mended |
+| [590](590-upgraded-host-lacks-the-target.md) | After an upgrade from bccdaaf2, the manual's rotation never ends | mended |
+| [591](591-revoked-holder-has-another-credential.md) | A holder that is revoked by serial during a rotation can still call, and nothing says so | mended |
