@@ -1,0 +1,43 @@
+//go:build long
+
+package scale
+
+import (
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/internal/ops/cluster"
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+func TestOneSlowShardMovesNoOtherSpreadLeader(t *testing.T) {
+	const rate, seconds = 50_000, 12
+	r := newTrial(t, protocol.Layout{Validators: 1, Coordinators: 5, Shards: 5}, cluster.Spread, seconds*rate*coinsEach)
+	r.startLoad(rate)
+	r.Run(settling)
+	slow := protocol.Node{Role: protocol.Shard}
+	before := r.Host(slow).Processor.Bytes
+	r.Run(time.Second)
+	needed := r.Host(slow).Processor.Bytes - before
+	for site := range protocol.Site(protocol.Sites) {
+		r.Host(slow.At(site)).Processor.BytesPerSecond = needed * 3 / 4
+	}
+	led := map[protocol.Node]protocol.SiteSet{}
+	r.Filter = func(from, to protocol.Node, frame []byte) bool {
+		if kind := protocol.KindOf(frame); from.Role != to.Role && (kind == protocol.KindOrders || kind == protocol.KindVotes) {
+			led[from.At(0)] |= protocol.SetOf(from.Site)
+		}
+		return true
+	}
+	confirmed := r.confirmed
+	r.Run(8 * time.Second)
+	perSecond := (r.confirmed - confirmed) / 8
+	if t.Log(perSecond, "payments a second settled"); perSecond > rate*3/4 || perSecond < rate/5 {
+		t.Error("the shard did not set the pace")
+	}
+	for group, sites := range led {
+		if group != slow && sites.Len() > 1 {
+			t.Errorf("the group of %s was led from %d sites", group, sites.Len())
+		}
+	}
+}
