@@ -20,7 +20,7 @@ func TestOneSlowShardMovesNoOtherSpreadLeader(t *testing.T) {
 	r.Run(time.Second)
 	needed := r.Host(slow).Processor.Bytes - before
 	for site := range protocol.Site(protocol.Sites) {
-		r.Host(slow.At(site)).Processor.BytesPerSecond = needed * 3 / 4
+		r.Host(slow.At(site)).Processor.BytesPerSecond = needed / 2
 	}
 	led := map[protocol.Node]protocol.SiteSet{}
 	r.Filter = func(from, to protocol.Node, frame []byte) bool {
