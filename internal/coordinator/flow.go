@@ -202,9 +202,9 @@ func (in *intake) describeQueue() (m protocol.Answers, long bool) {
 }
 
 // shortfall reports whether the group has fallen far short of its rating, and which shards held it back.
-func (in *intake) shortfall() (shards protocol.ShardSet, own bool) {
+func (in *intake) shortfall() (shards protocol.ShardSet, fellShort bool) {
 	short := in.queue.Short()
-	return in.shardsOn(short), short&window.Log != 0
+	return in.shardsOn(short), short != 0
 }
 
 func (in *intake) shardsOn(paths window.Paths) (shards protocol.ShardSet) {

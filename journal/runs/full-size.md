@@ -9,3 +9,4 @@ whole machine's link or cores, and all its sites share one kernel. The smallest 
 machines of 32 GiB, and one machine at each site for its providers.
 
 The second run asks whether an audit that reads shards from another host still delays payments, and what the changes to elections and windows gained.
+The third asks whether the least that `kestrel init` accepts, two machines at each site, meets the brief too. The fourth repeats the second with the day's last code.

@@ -1,4 +1,4 @@
-//go:build long
+//go:build findings
 
 package scale
 
@@ -10,6 +10,7 @@ import (
 	"kestrel.example/kestrel/internal/protocol"
 )
 
+// This shows journal/bugs/501-one-slow-shard-moves-every-coordinator.md.
 func TestOneSlowShardMovesNoOtherSpreadLeader(t *testing.T) {
 	const rate, seconds = 50_000, 12
 	r := newTrial(t, protocol.Layout{Validators: 1, Coordinators: 5, Shards: 5}, cluster.Spread, seconds*rate*coinsEach)
