@@ -33,8 +33,8 @@ type cost struct {
 // costs are those of the retail workload; journal/sizing.md derives them. A replica's is
 // that of a leader, since any replica may have to lead. The shards count each payment once among them.
 var costs = map[protocol.Role]cost{
-	protocol.Validator:   {0.3, 17, 11},
-	protocol.Checker:     {0.1, 13, 7},
+	protocol.Validator:   {0.3, 21, 15},
+	protocol.Checker:     {0.1, 14, 8},
 	protocol.Coordinator: {0.3, 6, 6},
 	protocol.Shard:       {0.3, 6, 6},
 	protocol.Map:         {0.02, 0, 0},
@@ -45,7 +45,7 @@ var sentBytes = map[Placement]float64{Gathered: 600, Spread: 230}
 
 // GroupRate is the most payments a second for each group of a kind, however large the hosts. A replica's
 // logic runs on one goroutine, and this is about half of what that can do, so that a backlog soon clears.
-const GroupRate = 150_000
+const GroupRate = 100_000
 
 const (
 	// busiestShare is how much of a host's cores, or of a site's link, the peak may take. The rest is for the backlog of a failover.
