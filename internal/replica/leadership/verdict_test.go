@@ -107,3 +107,34 @@ func TestAFollowerThatLosesWhatItsLeaderLosesStandsLast(t *testing.T) {
 		t.Errorf("the deaf site is demoted: %t, and a sound one: %t", s.demoted(1), s.demoted(3))
 	}
 }
+
+func TestDelaysAddOnlyWhileTheLeadersEntriesAreHeldUpToo(t *testing.T) {
+	for _, lacking := range []uint64{0, 6} {
+		s := newRig(1)
+		leader := s.says[0]
+		leader.Delay, leader.Last.Index, s.trips[0] = 150*ms, lacking, 130*ms
+		for range 3 {
+			s.says[0] = leader
+			s.pass(10 * ms)
+			s.says[0] = nil
+			s.pass(190 * ms)
+		}
+		if complains := s.view.Own.Complaint == term; complains != (lacking > 0) {
+			t.Errorf("lacking %d entries, it complains: %v", lacking, complains)
+		}
+	}
+}
+
+func TestAReplicaIsCutOffJustAfterItHasLostAllItsPeers(t *testing.T) {
+	s := newRig(1)
+	s.says[0], s.says[2], s.says[3] = nil, nil, nil
+	if s.pass(600 * ms); s.CutOff() {
+		t.Error("it still hears one peer")
+	}
+	s.says[4] = nil
+	for i, want := range []bool{false, true, true, false} {
+		if s.pass(400 * ms); s.CutOff() != want {
+			t.Errorf("after %d ms it is cut off: %v", 400*(i+1), !want)
+		}
+	}
+}
