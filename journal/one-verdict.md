@@ -53,7 +53,7 @@ On five cores at 20,000 a second, one run each, `noisy` took 0.89 s and `busy-ho
   They send the usual small probes, and the shard's replicas say whether their log is on time. Nobody compares followers by it.
 - **Timeouts are not pure multiples of the round trip.** Each is its usual length, and so many times the excess over 100 ms. With trips of four seconds, three of them would be 12 s of silence, where we wait for 6.
 - **Patience stays.** One number that doubles [cannot pass two tests at once](who-leads.md#patience-does-not-simply-double).
-- **Connections were padded already** ([`warm.go`](../internal/transport/warm.go)).
+- **We took connections to be padded already.** [They were not](ready-successor.md).
 
 ## What failed, and what we did not try
 
