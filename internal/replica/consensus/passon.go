@@ -37,7 +37,7 @@ func (r *replication) flush() {
 				marked := *first.entries
 				marked.PassTo = protocol.SetOf(to.Site)
 				r.parcels[at].entries, r.parcels[second].entries = &marked, nil
-				r.followers[to.Host].passedUntil = r.node.Table.Now + timing.Repeat
+				r.followers[to.Host].passedUntil = r.node.Table.Now + timing.RoundTrip
 			}
 		}
 	}
@@ -55,7 +55,7 @@ func (r *replication) flush() {
 func (r *replication) passers() (near []*peers.Peer) {
 	n, v := r.node, r.node.Table
 	r.backlog = r.backlog || n.tail.bytes(n.hard.Commit, n.tail.lastIndex()) > n.ChunkBytes
-	if !r.backlog || v.Now-n.roleAt > passOnFor || v.Now-max(n.pushed.addedAt, n.roleAt) > peers.CalmInterval {
+	if !r.backlog || v.Now-n.roleAt > passOnFor || v.Now-max(n.pushed.addedAt, n.roleAt) > 2*timing.RoundTrip {
 		return nil
 	}
 	for p := range v.Others {
