@@ -45,6 +45,7 @@ Pulling gained nothing by itself, and passing on was not timed without it.
 ## What failed, and what we did not try
 
 - **Pushing nothing to the site that failed,** for two seconds (977601c2 to 019b0dbd). One run of `late` took 1,391 ms. But it hid a second full link until the windows had shrunk to fit, and the groups never scattered. With one second, the lump came at its end.
+- **Passing on for a fixed three seconds,** which is what the table timed. On simulated links that carry 0.6 of the need, waits held at 1.6 s, and each leader was then evicted too late to scatter. It now goes on while the link has a queue.
 - **Levelling the followers of a slow leader too.** We suspected its traffic when a test of full links failed, and narrowed it. That was not the cause, but the traces showed up to three copies of each entry.
 - **Always adding a heartbeat's age** evicted `thin` at 583 to 600 ms when replayed on one trace, against 591 to 707 for the rule that we kept. It counts a sound leader's queue twice.
 - **Passing entries on at all times** would halve the leader's link and end [bug 93](bugs/93-chain-of-evictions.md). We did not try it. A commit would wait for both of two lossy paths, and not for two of four, and a thin leader would be found later.

@@ -3,6 +3,7 @@ package consensus
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/protocol"
@@ -15,8 +16,32 @@ import (
 // Entries that are passed on are taken as those of a pull are, and are acknowledged to the leader as usual. It is not done at other
 // times, since a lost packet then holds up two followers, and since a leader with a thin link should be replaced.
 
-// passOnFor is how long into a term entries are passed on.
-const passOnFor = timing.GiveUp
+// Entries are passed on for leastPassing into a term, and then while the leader's link has a queue of fullLink, up to mostPassing.
+const leastPassing, mostPassing, fullLink = timing.GiveUp, 3 * timing.Recover, timing.Tick / 2
+
+// passing says whether a term's entries are passed on.
+type passing struct {
+	backlog  bool          // more than a chunk has been uncommitted at once
+	idleTrip time.Duration // to the followers, as the term began
+	until    time.Duration
+}
+
+func newPassing(v *peers.Table) passing {
+	return passing{idleTrip: v.FollowerTrip(), until: v.Now + leastPassing}
+}
+
+// due is false while nothing commits, since those who pass entries on may be the cause.
+func (p *passing) due(n *Node) bool {
+	v := n.Table
+	if v.Now >= min(p.until, n.roleAt+mostPassing) {
+		return false
+	}
+	if v.FollowerTrip() > p.idleTrip+fullLink {
+		p.until = max(p.until, v.Now+peers.CalmInterval)
+	}
+	p.backlog = p.backlog || n.tail.bytes(n.hard.Commit, n.tail.lastIndex()) > n.ChunkBytes
+	return p.backlog && v.Now-max(n.pushed.addedAt, n.roleAt) <= 2*timing.RoundTrip
+}
 
 // A parcel is entries that are about to be sent to a follower.
 type parcel struct {
@@ -51,11 +76,10 @@ func (r *replication) flush() {
 }
 
 // passers returns the followers that we hear, if entries are now to be passed on. The first two do that for the others.
-// They are the nearest, leaving out the last leader. While nothing commits, they may be the cause, and so none is returned.
+// They are the nearest, leaving out the last leader.
 func (r *replication) passers() (near []*peers.Peer) {
 	n, v := r.node, r.node.Table
-	r.backlog = r.backlog || n.tail.bytes(n.hard.Commit, n.tail.lastIndex()) > n.ChunkBytes
-	if !r.backlog || v.Now-n.roleAt > passOnFor || v.Now-max(n.pushed.addedAt, n.roleAt) > 2*timing.RoundTrip {
+	if !r.passing.due(n) {
 		return nil
 	}
 	for p := range v.Others {
