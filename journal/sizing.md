@@ -12,19 +12,20 @@ The second is from 32 older EPYC threads at 170,000, which were over half full, 
 
 | | with IFMA | without | `init` takes, with and without |
 |---|---|---|---|
-| validator | 7.0 to 8.8 | 29 to 30 | 11 and 28, and 0.3 cores |
-| checker | 4.6 to 5.5 | 25 to 26 | 7 and 26, and 0.1 cores |
+| validator | 7.0 to 8.8 | 29 to 30 | 15 and 21, and 0.3 cores |
+| checker | 4.6 to 5.5 | 25 to 26 | 8 and 14, and 0.1 cores |
 | coordinator's leader | 2.9 | not timed apart | 6, and 0.3 cores |
 | shard's leader | 2.5 | not timed apart | 6, and 0.3 cores |
 
 On separate machines the kernel and the network added about 3 µs to each node, and `init` still allows for that.
-None of this has been measured on separate machines again.
+The second column is from before the kernels for AVX2, with which a validator takes 15 to 17 µs and a checker 13.
+[On separate machines](runs/millions.md) with IFMA, a host with only a validator used 1.15 cores for 60,000 a second, so `init` now allows 4 µs more for that role, and 1 more for a checker. Its figures for leaders held.
 
 The leading site sent 594 bytes a payment. With spread leaders an earlier run gave 205, and `init` takes 230.
 
 ## Groups
 
-One coordinator and one shard carried 280,000 a second for 8 s on the twelve cores, at 21.8 µs a payment with no checkers. A group now gets at most 150,000, which is about half of that.
+One coordinator and one shard carried 280,000 a second for 8 s on the twelve cores, at 21.8 µs a payment with no checkers. On shared virtual machines a leader was full at about 200,000, and the p99 passed 1 s at 150,000. So a group gets at most 100,000.
 
 We also tried one coordinator at the brief's peak, with two shards, on the 32 threads. Each figure is from one run.
 

@@ -7,3 +7,66 @@
 1. Does twice the layout carry at least 1.8 times the rate? One 32-core machine gives out at about 450,000 a second, which the smallest layout with spread leaders
    passes. That layout has five groups of each kind on 80 cores, so the question takes 160 cores, and generators.
 2. If so, do 400 cores carry 3.5 million a second for five minutes, with a billion coins and through the loss of two sites?
+
+**The first was not shown, so the second was not run.** By the costs below, 3.5 million a second does not fit 400 such cores with two sites lost.
+
+## Method
+
+Machines had four cores with AVX-512 IFMA, and shared their hosts, which took a fifth to a third as much processor time as the servers used. Their traffic went through tunnels on their own cores.
+The network was `reference`, with **packets of up to 60,000 bytes**. The load was `retail`, from 15 or 20 more machines, in rising steps of 5 to 8 s. Leaders were spread, and a shard had 40 million coins.
+No host ran both a validator and a checker. Each figure is from one run. No answer was wrong, and every audit balanced, but we did not wait for the audit of the third run.
+One generator's record is missing from the first and the third, so their settled rates and costs are scaled by 15/14.
+
+## Doubling
+
+| | commit, processor | cores | validators a site, coordinators, shards | p50 / p99 in ms, at thousands a second | most settled in a step | at the highest step | elections |
+|---|---|---|---|---|---|---|---|
+| 1 | `72bc37c3`, Zen 5 | 80 | 2, 5, 5 | 300: 202 / 262; 450: 230 / 368; **600: 306 / 586** | 583,000 | 207,000 of 900,000 | 59 |
+| 2 | the same | 160 | 4, 10, 10 | 600, from idle: 376 / 2,944; 900: 360 / 1,344 | 848,000 | 567,000 of 2,400,000 | 275 |
+| 3 | the same | 160 | 3, 5, 5 | 600: 237 / 477; 750: 323 / 1,030 | 961,000 | 859,000 of 1,200,000 | 9 |
+| 4 | `019b0dbd`, Zen 4 | 80 | 2, 5, 5 | 300: 237 / 493; 400: 269 / 870; **500: 270 / 509**; 600: 525 / 1,869 | 678,000 | 622,000 of 800,000 | 8 |
+| 5 | the same | 160 | 4, 10, 10 | **600: 272 / 614**; 800: 323 / 1,229; 1,000: 341 / 1,133 | 989,000 | 908,000 of 1,600,000 | 69 |
+
+At the later commit, doubling gave **1.2 times** the rate with a p99 under 1 s, and **1.46 times** the most that was settled. It gave twice the rate at which nothing was refused, which is too kind a measure.
+
+Three things stand in the way.
+
+- **Leaders move when any one machine is slow,** and a larger cluster always has such a machine. That is [bug 501](../bugs/501-one-slow-shard-moves-every-coordinator.md). In run 5, the steps that missed 1 s each had hand-overs.
+- **A coordinator's leader is full at about 200,000 a second.** Its one goroutine took 4.6 µs a payment in run 3. So more cores need more groups.
+- **More groups cost more for each payment.** With 100,000 a second for each group:
+
+| µs a payment | validators | checkers | coordinators | shards | all four | with the kernel and the tunnels |
+|---|---|---|---|---|---|---|
+| run 1, at 600,000 | 11.1 | 5.5 | 9.3 | 16.0 | 42 | 63 |
+| run 4, at 500,000 | 12.2 | 7.8 | 11.4 | 21.2 | 53 | 76 |
+| run 5, at 1,000,000 | 14.7 | 8.0 | 13.9 | 24.2 | 61 | 88 |
+
+A cluster gave out when its busiest machine used three cores of four, and the average one two. At 63 to 88 µs, 3.5 million a second uses 220 to 310 cores, and so needs 440 to 620 with all five sites up.
+That leaves out the further cost of 35 groups of each kind.
+
+**The generators** took 19 to 25 µs a payment with the real client, so 3.5 million a second needs about 35 machines of four cores. Making and checking a payment is 7 µs of that on a quiet core, and no part of it is over a seventh.
+They were never the limit before the cluster was overloaded, so we left them.
+
+## Spread leaders on one machine
+
+Five groups of each kind ran `payday` at 100,000 a second with `two-sites`, twice, on 18 cores at `ecebbe67`. The loss cost 1.50 and 1.56 s.
+The sites' return then overloaded the machine, which was nearly full before, and waits reached **16 and 23 s**. `late` and `thin` were not run.
+
+## The largest layouts, simulated
+
+`BenchmarkLarge` and `BenchmarkMapAndStatus` in `internal/lab/scale` give these. The load is 100,000 a second with few coins, since the counts hardly depend on either. Every payment was confirmed.
+
+| | five million a second | 1,000 small machines |
+|---|---|---|
+| validators and checkers a site, coordinators, shards | 20, 10, 50, 50 | 50, 29, 50, 70 |
+| p50 / p99, ms | 169 / 220 | 186 / 229 |
+| frames a second: in all; at the busiest node | 266,000; 4,200 | 383,000; 6,200 |
+| pairs of nodes that exchange frames; the most peers of one node | 4,500; 74 | 7,600; 124 |
+| pings for one `kestrel status`; the most from one node | 89,500; 254 | 152,400; 354 |
+| the diagnosis of all reports | 31 ms | 95 ms |
+| the map, of at most 8 MiB | 64 kB | 98 kB |
+
+The auditor of 70 shards handles under 15,000 frames a second (`TestTheAuditorOfSeventyShardsHandlesFewFrames`). By the rate limit, four billion coins in 50 shards take 13 s; 400 million in ten took 10 s in run 5.
+
+**Sockets are not simulated.** A machine with seven nodes held 4,000 in run 2, and one with six held 2,300 in run 1. They grow with the groups, so expect some thousands for each coordinator replica.
+`kestrel status` took 2.9 s for the 145 nodes of run 5. Shards whose numbers are 63 apart share a window, so beyond that a slow shard holds back one other.
