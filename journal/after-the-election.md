@@ -18,7 +18,7 @@ The fault began after five seconds, and the run ended three later. **Each figure
 | A successor read up to 50,000 held payments, for about 100 ms, before it sent its inquiries. | It sends them first. | Not timed by itself. |
 | A busy client never warmed its spare streams, since it waited for a time without probes, and at the peak some wait always exceeds 250 ms. | It warms them unless a wait exceeds 500 ms. | Moved payments reached their validators in 40 to 200 ms, against 170 to 340. |
 | Under `thin-machine`, payments left the struck validator at 1250 ms or never. No probe shows a lag while there is no leader. | A way is *clogged* if its receipts are 200 ms later than most others'. | They left from 430 ms. |
-| After an election, clients moved 18,000 to 40,000 payments from sound validators, whose probes stood behind a backlog. | Half of the present queueing is not held against a validator that is answering. | See the last section. |
+| After an election, clients moved 18,000 to 40,000 payments from sound validators, whose probes stood behind a backlog. | Half of the present queueing is not held against a validator that is answering. | Not shown by itself. One run of `thin` still moved 29,000 at once, since three validators answered an old probe just before the other two. The median lag now falls only after 250 ms, and the next run moved none then. |
 | A shard's new leader was sent a whole window as one entry. In the simulator, on full links, its first vote came after 0.8 to 1.7 s. | One batch goes in each message. | 0.15 s. |
 
 The trace also showed that padded connections were cold, and that shards were led 200 to 400 ms after the coordinators. Those were mended in the transport and the replica.
@@ -40,7 +40,17 @@ The longer queue that was put up with below the rating went too.
 
 **That costs a step from idle to the peak about 100 ms.** Its longest wait was 594 to 801 ms with the open window, and 597 to 784 without. In two pairs of runs in turn it was 611 and 594, against 751 and 784. Cold connections cause most of either.
 
-We also tried pacing a new leader at 1.25 times the usual load, so that answers would not queue behind its first flights. `thin` took 1.97 and 1.94 s with that, and 1.88 and 2.81 without, the last while the host took 1.6 cores. We left it out.
+## Pacing the backlog
+
+A new leader's window swung between 2.4 and 8 MB, since a path with no queue is probed for more. That overflowed the router, and entries and answers then took 100 to 250 ms longer.
+So a path that is full, or has just had a failover, is sent 1.25 times the usual load, or at most that much more than it delivers.
+
+On the 18 threads we could see no gain: `thin` took 1.97 and 1.94 s with it, and 1.88 and 2.81 without. These are whole runs of 12 s on a quiet machine of 32 threads without IFMA, in turn.
+
+| `thin`, longest wait in s | | | |
+|---|---|---|---|
+| by the window alone | 1.79 | 1.64 | 1.71 |
+| paced, and probed again after half a second | 1.63 | 1.58 | 1.49 |
 
 ## Hand-overs that helped nobody
 
@@ -49,8 +59,12 @@ A leader that falls short hands over, and takes the shards along. When every sit
 - A leader is held only to as much of the rating as it is offered.
 - A third as much is expected of its successor. That used to apply to the rating alone, and not to the usual load.
 - A window that is still growing fast is no shortfall.
-- A shard's new leader is left to its followers for four seconds. `TestLeadersThatFillTwoLinksInTurnScatter` had passed or failed by a race between their eviction, which scatters the groups, and this hand-over, which does not.
+- A shard's new leader is left to its followers for four seconds. A coordinator whose own log was jammed too leaves with the old one. `TestLeadersThatFillTwoLinksInTurnScatter` had passed or failed by a race between their eviction, which scatters the groups, and this hand-over, which does not.
   Leaving out any late log failed instead: at 150 ms a thin leader was never replaced, and at 300 ms the race remained.
 - A shard's silence is judged with the noise allowed for. Under `noisy`, three stops in a row had passed for a blocked way.
 
 Short of cores, validators also sent checkers each payment twice, since a gap of 50 ms in the answers passed for a dead checker. The gap may now be as long as the last answer took, up to 250 ms.
+A new leader's queue could also grow without counting as overloaded ([bug 480](bugs/480-growing-queue-is-never-overloaded.md)).
+
+With all that, 11 threads were offered the peak from idle, with the generator on them too. Each group handed over once, and 20,000 to 30,000 a second settled for five seconds.
+Once the queue's refusals had freed the cores, 30,000 to 100,000 did. **So it recovers, but its first seconds are poor.** In them validators verify all that comes, and clients move up to 130,000 payments a second between them.

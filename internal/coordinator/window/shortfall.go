@@ -69,7 +69,10 @@ func (q *Queue[T]) countShortfall(elapsed time.Duration, jammed Paths) {
 // time to judge it, since they send the groups to different sites if a second leader is slow too.
 func (q *Queue[T]) Forgive(now time.Duration, on Paths) {
 	q.path(on).clearAt = now + 2*timing.Settle
-	if s := &q.shortfall; s.blamed&on != 0 {
+	switch s := &q.shortfall; {
+	case s.lost > q.mayLose()/3 && q.path(Log).jammed(q.aims(0), now): // our own log shares whatever ailed it, so we go too
+		s.lost, s.blamed = 2*q.mayLose(), Log
+	case s.blamed&on != 0:
 		s.lost, s.blamed = 0, 0
 	}
 }

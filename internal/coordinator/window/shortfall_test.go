@@ -103,3 +103,13 @@ func TestARatingTenTimesTooHighCostsNoLeaderThatKeepsUp(t *testing.T) {
 		t.Errorf("it was blamed after %v", took)
 	}
 }
+
+// Another coordinator at the thin site has fallen short first, and has taken the shards along.
+func TestALeaderThatIsFallingShortLeavesWithItsShards(t *testing.T) {
+	r := quietRig(10_000, 2_500)
+	r.offer(10_000, 500*ms)
+	before := r.senders[0].Short()
+	if r.senders[0].Forgive(r.now, Shard(0)); before != 0 || r.senders[0].Short() != Log {
+		t.Errorf("it blamed paths %b, and then %b", before, r.senders[0].Short())
+	}
+}
