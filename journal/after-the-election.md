@@ -43,14 +43,20 @@ The longer queue that was put up with below the rating went too.
 ## Pacing the backlog
 
 A new leader's window swung between 2.4 and 8 MB, since a path with no queue is probed for more. That overflowed the router, and entries and answers then took 100 to 250 ms longer.
-So a path that is full, or has just had a failover, is sent 1.25 times the usual load, or at most that much more than it delivers.
+So for three seconds after a failover, a path is sent 1.25 times the usual load, or at most that much more than it delivers.
 
 On the 18 threads we could see no gain: `thin` took 1.97 and 1.94 s with it, and 1.88 and 2.81 without. These are whole runs of 12 s on a quiet machine of 32 threads without IFMA, in turn.
 
-| `thin`, longest wait in s | | | |
-|---|---|---|---|
-| by the window alone | 1.79 | 1.64 | 1.71 |
-| paced, and probed again after half a second | 1.63 | 1.58 | 1.49 |
+| longest wait, s | `thin` | `thin-machine` |
+|---|---|---|
+| by the window alone | 1.79, 1.64, 1.71 | |
+| any full path is paced, and probed again after half a second | 1.63, 1.58, 1.49 | |
+| and not for three seconds after a failover | 1.74, 1.51, 1.51 | 1.77, 1.51, 1.67 |
+| **only those three seconds are paced,** and a flight's own bytes are left out of its rate | 1.58, 1.59, 1.70 | 1.43, 1.48, 1.38 |
+
+The first two rows ran in turn, as did the last two. **`thin` still misses 1.5 s.** Its last group is led at 0.93 to 1.04 s. The oldest payments then need an inquiry, a second attempt and an answer, which
+take about 150, 190 and 100 ms where an idle network would allow 90, 90 and 35. In two of the three runs the longest wait was that of a later payment, which met a full link.
+In four of the six runs of `thin-machine`, 58,000 to 121,000 copies were told to try again. We did not trace that.
 
 ## Hand-overs that helped nobody
 
@@ -68,3 +74,20 @@ A new leader's queue could also grow without counting as overloaded ([bug 480](b
 
 With all that, 11 threads were offered the peak from idle, with the generator on them too. Each group handed over once, and 20,000 to 30,000 a second settled for five seconds.
 Once the queue's refusals had freed the cores, 30,000 to 100,000 did. **So it recovers, but its first seconds are poor.** In them validators verify all that comes, and clients move up to 130,000 payments a second between them.
+
+## The other cases
+
+Each is one run, made at some point during this work, and none lasted as long as its case in `kestrel-lab` does. Q marks the quiet machine.
+
+| case | result |
+|---|---|
+| no rating; one that is ten times too high (Q) | No election. In seconds 9 to 11, p50 was 234 to 259 ms and p99 344 to 386, as with the right one. |
+| `noisy` for 4 s; `busy-host` | 0.93 and 0.73 s, with no election |
+| `burst` at 100,000 a second | The backlog was gone in 8 s, with no eviction. The longest wait was 4.9 s. |
+| `one-port` at 100,000 a second | 2.4 s, with no eviction |
+| 120,000 a second on links that carry about 64,000 | 55,000 to 69,000 settled in each full second, with no election. |
+| `move-replica`; `add-validator` (Q) | 0.74 and 0.73 s |
+| `add-shard` with 2 million coins | **9.6 s, and four evictions** |
+
+That last cluster has only 32 ranges, so about a fifth of all payments meet one that is paused. They are retried in every round, outside the windows and with their hashes in the log, which we think fills the link. We did not trace it.
+Sending them through the windows like stranded payments is the next thing to try.

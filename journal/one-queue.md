@@ -1,6 +1,6 @@
 # One queue, and windows that go by each log's own queue
 
-2027-01-08. Current. It replaces how [the windows](windows.md) were sized, the validators' outbox, and [the rule for overload](overload.md).
+2027-01-08. Current. It replaces how [the windows](windows.md) were sized, the validators' outbox, and [the rule for overload](overload.md). [After the election](after-the-election.md) amends it: no rating opens a window now.
 
 ## The problem
 
