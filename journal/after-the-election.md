@@ -44,6 +44,7 @@ The longer queue that was put up with below the rating went too.
 
 A new leader's window swung between 2.4 and 8 MB, since a path with no queue is probed for more. That overflowed the router, and entries and answers then took 100 to 250 ms longer.
 So for three seconds after a failover, a path is sent 1.25 times the usual load, or at most that much more than it delivers.
+That does not apply after a shortfall against a rating far above the usual load, where it cost a simulated step two seconds.
 
 On the 18 threads we could see no gain: `thin` took 1.97 and 1.94 s with it, and 1.88 and 2.81 without. These are whole runs of 12 s on a quiet machine of 32 threads without IFMA, in turn.
 
