@@ -38,7 +38,8 @@ type BackupStatus struct {
 }
 
 // backupsHeard is what a replica of the map has been told by backups. Their names outlive its process, so that
-// one which has stopped is never taken for one that was never begun. Only the revocation of its credential ends that.
+// one which has stopped is never taken for one that was never begun. Only the revocation of its credential ends that,
+// or its going on with another: the same name and the same store make the same backup.
 type backupsHeard struct {
 	port Port
 
@@ -50,6 +51,7 @@ type backupsHeard struct {
 type heardBackup struct {
 	Name   string `json:"name"`
 	Serial string `json:"serial"`
+	Store  string `json:"store"`
 
 	status      BackupStatus
 	at          time.Time
@@ -121,6 +123,9 @@ func (h *backupsHeard) hear(id pki.Identity, status BackupStatus) (_ *heardBacku
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.dropRevoked()
+	h.all = slices.DeleteFunc(h.all, func(b *heardBackup) bool {
+		return b.Serial != id.Serial && b.Name == id.Name && b.Store == status.Store
+	})
 	i := slices.IndexFunc(h.all, func(b *heardBackup) bool { return b.Serial == id.Serial })
 	if i < 0 {
 		if i = len(h.all); i >= maxBackups {
@@ -135,7 +140,8 @@ func (h *backupsHeard) hear(id pki.Identity, status BackupStatus) (_ *heardBacku
 		}
 		b.formerStore = b.status.Store
 	}
-	b.status, b.at = status, time.Now()
+	b.saved = b.saved && b.Store == status.Store
+	b.Store, b.status, b.at = status.Store, status, time.Now()
 	return b, b.saved, nil
 }
 
