@@ -143,11 +143,18 @@ func adviseUpgrade(u clustermap.Upgrade) string {
 	case clustermap.RestartSite:
 		return fmt.Sprintf("Site %s may restart with this program now.%s", u.Site, leftBehind(site, u.Target))
 	case clustermap.RaiseLevel:
+		if len(u.OldBackups) > 0 {
+			return every + " runs this program. " + adviseBackups(u)
+		}
 		return fmt.Sprintf("%s runs this program. You can still roll back, until you run `kestrel upgrade finalise%s`.", every, flags)
 	case clustermap.UpgradeDone:
 		return every + " runs this program, and there is nothing to finalise."
 	}
 	return adviseWait(u.Site, site.Lack)
+}
+
+func adviseBackups(u clustermap.Upgrade) string {
+	return fmt.Sprintf("These backups would stop at level %d, so restart them with this program first: %s.", u.Target.Levels.Newest, strings.Join(u.OldBackups, ", "))
 }
 
 func adviseWait(site, lack string) string {
@@ -208,6 +215,9 @@ It is refused unless every node says that it works at that level, or is at a sit
 				}
 			}
 			return out.print(result, "Nothing was changed: the cluster is already at level %d, which is this program's own.", u.Level)
+		}
+		if len(u.OldBackups) > 0 {
+			return errors.New("nothing was changed. " + adviseBackups(u) + " If one has ended for good, revoke its credential")
 		}
 		ctx, cancel := context.WithTimeout(cmd.Context(), changeTimeout)
 		defer cancel()

@@ -19,3 +19,17 @@ func TestNoSiteRestartsJustAfterAnother(t *testing.T) {
 		t.Errorf("with none left, it says %s %s", u.Next, u.Site)
 	}
 }
+
+// Bug 593.
+func TestAnUpgradeNamesTheBackupsThatItWouldStop(t *testing.T) {
+	r, next := newRig(t), newProgram
+	next.Levels.Newest++
+	reports := r.reports()
+	for i := range reports {
+		reports[i].Program = next
+		reports[i].Backups = []health.Backup{{Name: "old", Serial: "a", Program: newProgram}, {Name: "upgraded", Serial: "b", Program: next}, {Name: "ended", Serial: "c"}}
+	}
+	if u := r.PlanUpgrade(next, 0, reports); len(u.OldBackups) != 1 || u.OldBackups[0] != "old" {
+		t.Errorf("it names %v", u.OldBackups)
+	}
+}

@@ -75,6 +75,8 @@ type Upgrade struct {
 	Next   UpgradeStep                 `json:"next"`
 	// Site is the one to restart, or to wait for. It is empty if the wait is for an excused site to return.
 	Site string `json:"site,omitempty"`
+	// OldBackups names those that run a program which would stop at the target's level.
+	OldBackups []string `json:"old_backups,omitempty"`
 }
 
 // A SiteUpgrade is one site's part in that.
@@ -91,6 +93,11 @@ func (m *Map) PlanUpgrade(target health.Program, without protocol.SiteSet, repor
 	u := m.PlanRestarts(without, reports, func(r health.Report) bool { return r.Program != target })
 	if u.Target = target; u.Next == UpgradeDone && target.Levels.Newest > u.Level {
 		u.Next = RaiseLevel
+	}
+	for _, b := range m.Diagnose(reports).Backups {
+		if b.Program.Release != "" && !b.Program.WorksAt(target.Levels.Newest) { // it is not known of one that has been silent since the restarts
+			u.OldBackups = append(u.OldBackups, b.Name)
+		}
 	}
 	return u
 }

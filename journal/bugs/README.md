@@ -253,3 +253,4 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [590](590-upgraded-host-lacks-the-target.md) | After an upgrade from bccdaaf2, the manual's rotation never ends | mended |
 | [591](591-revoked-holder-has-another-credential.md) | A holder that is revoked by serial during a rotation can still call, and nothing says so | mended |
 | [592](592-running-backup-is-called-silent.md) | A backup that runs is called silent for most of a rotation | mended |
+| [593](593-finalising-stops-the-backups.md) | An upgrade that follows the manual stops the backups | mended |

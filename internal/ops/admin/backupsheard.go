@@ -35,6 +35,8 @@ type BackupStatus struct {
 	BehindMS int64     `json:"behind_ms"`
 	BaseAt   time.Time `json:"base_at,omitzero"`
 	Troubles []string  `json:"troubles,omitempty"`
+
+	Program health.Program `json:"program,omitzero"`
 }
 
 // backupsHeard is what a replica of the map has been told by backups. Their names outlive its process, so that
@@ -99,7 +101,7 @@ func (h *backupsHeard) addTo(report health.Report) health.Report {
 			troubles = append(troubles, "two backups use this credential, so neither can be watched: issue another")
 		}
 		report.Backups = append(report.Backups, health.Backup{
-			Name: b.Name, Serial: b.Serial, SilentMS: time.Since(b.at).Milliseconds(), BehindMS: b.status.BehindMS, BaseAt: b.status.BaseAt, Troubles: troubles,
+			Name: b.Name, Serial: b.Serial, SilentMS: time.Since(b.at).Milliseconds(), BehindMS: b.status.BehindMS, BaseAt: b.status.BaseAt, Troubles: troubles, Program: b.status.Program,
 		})
 	}
 	return report

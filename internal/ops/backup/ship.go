@@ -27,6 +27,7 @@ import (
 	"kestrel.example/kestrel/internal/ops/pki"
 	"kestrel.example/kestrel/internal/ops/store"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/health"
 	"kestrel.example/kestrel/internal/protocol/wire"
 	"kestrel.example/kestrel/internal/replica/directory"
 	"kestrel.example/kestrel/internal/replica/storage"
@@ -359,7 +360,7 @@ func (s *shipper) tell(ctx context.Context, node protocol.Node) {
 func (s *shipper) status() admin.BackupStatus {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	status := admin.BackupStatus{Store: s.next.Store, BaseAt: s.written.Base.At, Troubles: s.troubles.list()}
+	status := admin.BackupStatus{Store: s.next.Store, BaseAt: s.written.Base.At, Troubles: s.troubles.list(), Program: health.OwnProgram()}
 	status.BehindMS = time.Since(cmp.Or(s.written.CurrentAt, s.began)).Milliseconds()
 	if gap := cmp.Or(s.next.Gap, s.written.Gap); gap != "" {
 		status.Troubles = append(slices.DeleteFunc(status.Troubles, func(t string) bool { return t == gap }), gap+", so the store is of no use for later payments until the next base")

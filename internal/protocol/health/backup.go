@@ -24,6 +24,7 @@ type Backup struct {
 	// BaseAt is when its newest base was completed, if it has one.
 	BaseAt   time.Time `json:"base_at,omitzero"`
 	Troubles []string  `json:"troubles,omitempty"`
+	Program  Program   `json:"program,omitzero"`
 }
 
 // Behind returns how much of the cluster's work the store may lack now.
