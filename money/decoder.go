@@ -1,15 +1,11 @@
 package money
 
-import (
-	"slices"
-
-	"kestrel.example/kestrel/internal/crypto/sha256x16"
-)
+import "slices"
 
 // A Decoder decodes many payments at once, and hashes them side by side.
 // Its zero value is ready for use, by one goroutine at a time.
 type Decoder struct {
-	hasher  *sha256x16.Hasher
+	hasher  *treeHasher
 	decoded []Decoded
 
 	// The payments' slices are cut from these.
@@ -32,7 +28,7 @@ type Decoded struct {
 // them. The decoder keeps no reference to raws, but does keep about four times their size in memory.
 func (d *Decoder) Decode(raws [][]byte) []Decoded {
 	if d.hasher == nil {
-		d.hasher = new(sha256x16.Hasher)
+		d.hasher = new(treeHasher)
 	}
 	bytes := 0
 	for _, raw := range raws {
@@ -53,9 +49,14 @@ func (d *Decoder) Decode(raws [][]byte) []Decoded {
 			continue
 		}
 		inputs, outputs, signatures = cutOff(&p.Inputs), cutOff(&p.Outputs), cutOff(&p.Signatures)
-		d.hasher.Add((*[32]byte)(&result.digest), append(d.hasher.Buffer(), bodyDomain...), body)
+		if p.Format == Format3 {
+			d.hasher.queue(p, &result.digest)
+		} else {
+			d.hasher.Add((*[32]byte)(&result.digest), append(d.hasher.Buffer(), bodyDomain...), body)
+		}
 	}
-	d.hasher.Flush()
+	d.hasher.hashQueued()
+	d.hasher.reset()
 	for i := range d.decoded {
 		if result := &d.decoded[i]; result.Err == nil {
 			ref := Ref{result.Payment.Expiry, result.digest}

@@ -14,14 +14,25 @@ const (
 
 // Encode returns the payment's canonical bytes.
 func (p *Payment) Encode() []byte {
-	const fixedBytes = 64
+	const fixedBytes = 82
 	size := fixedBytes + len(p.Inputs)*minCoinBytes + len(p.Outputs)*minOutputBytes + len(p.Signatures)*signatureBytes
 	return p.Append(make([]byte, 0, size))
 }
 
 // Append appends the payment's canonical bytes to dst.
 func (p *Payment) Append(dst []byte) []byte {
-	dst = append(dst, Version)
+	if dst = p.appendWithoutLineage(dst); p.hasLineage() {
+		dst = p.Lineage.append(dst)
+	}
+	return dst
+}
+
+func (p *Payment) hasLineage() bool { return p.Format == Format3 && p.Kind != Transfer }
+
+func (p *Payment) appendWithoutLineage(dst []byte) []byte {
+	if dst = append(dst, p.Format.Byte()); p.Format == Format3 {
+		dst = append(append(dst, byte(p.countP256())), p.Secret[:]...)
+	}
 	dst = append(dst, p.Network[:]...)
 	dst = binary.BigEndian.AppendUint64(dst, uint64(p.Expiry))
 	dst = p.appendBody(dst)
@@ -30,10 +41,24 @@ func (p *Payment) Append(dst []byte) []byte {
 		dst = append(dst, p.Signatures[i].Key[:]...)
 		dst = append(dst, p.Signatures[i].Bytes[:]...)
 	}
+	if p.Format == Format3 {
+		dst = append(dst, byte(len(p.Consents)))
+		for i := range p.Consents {
+			dst = p.Consents[i].append(dst)
+		}
+	}
 	return dst
 }
 
 func (p *Payment) appendBody(dst []byte) []byte {
+	dst = p.appendUpToOutputs(dst)
+	for i := range p.Outputs {
+		dst = p.Outputs[i].append(dst)
+	}
+	return dst
+}
+
+func (p *Payment) appendUpToOutputs(dst []byte) []byte {
 	dst = binary.BigEndian.AppendUint64(dst, p.Nonce)
 	dst = append(dst, byte(p.Kind))
 	dst = binary.BigEndian.AppendUint64(dst, p.Amount)
@@ -41,11 +66,7 @@ func (p *Payment) appendBody(dst []byte) []byte {
 	for i := range p.Inputs {
 		dst = p.Inputs[i].Append(dst)
 	}
-	dst = binary.BigEndian.AppendUint16(dst, uint16(len(p.Outputs)))
-	for i := range p.Outputs {
-		dst = p.Outputs[i].append(dst)
-	}
-	return dst
+	return binary.BigEndian.AppendUint16(dst, uint16(len(p.Outputs)))
 }
 
 // Decode replaces p with the payment in raw, and returns its Ref. It reuses p's
@@ -56,26 +77,58 @@ func (p *Payment) Decode(raw []byte) (Ref, error) {
 	if err != nil {
 		return Ref{}, err
 	}
+	if p.Format == Format3 {
+		return p.Ref(), nil
+	}
 	return Ref{p.Expiry, hashOf(bodyDomain, body)}, nil
 }
 
-// decode returns the part of raw that the payment's digest covers.
+// decode returns the part of raw that is the payment's body.
 func (p *Payment) decode(raw []byte) (body []byte, err error) {
 	if len(raw) > MaxPaymentBytes {
 		return nil, invalid(TooLarge, "the payment has %d bytes and the limit is %d: split it", len(raw), MaxPaymentBytes)
 	}
 	r := reader{rest: raw}
-	p.Network = r.network()
+	if body = r.withoutLineage(p); p.hasLineage() {
+		p.Lineage = r.lineage()
+	}
+	return body, r.end()
+}
+
+func (r *reader) withoutLineage(p *Payment) (body []byte) {
+	var p256 uint8
+	p.Secret, p.Consents, p.Lineage = Secret{}, p.Consents[:0], nil
+	if p.Format = r.format(); p.Format == Format3 {
+		p256, p.Secret = r.uint8(), Secret(r.next(len(p.Secret)))
+	}
+	p.Network = r.bytes32()
 	p.Expiry = int64(r.uint64())
-	body = r.rest
-	r.body(p)
-	body = body[:len(body)-len(r.rest)]
+	body = r.body(p)
 	p.Signatures = resize(p.Signatures, r.count("signatures", MaxSignatures, signatureBytes))
 	for i := range p.Signatures {
 		s := &p.Signatures[i]
 		s.Key, s.Bytes = r.bytes32(), [len(s.Bytes)]byte(r.next(len(s.Bytes)))
 	}
-	return body, r.end()
+	if p.Format == Format3 {
+		r.consents(p, int(p256))
+	}
+	return body
+}
+
+// consents takes the number of P-256 signatures that the payment has stated, and has been priced by.
+func (r *reader) consents(p *Payment, p256 int) {
+	n := int(r.uint8())
+	if n > MaxConsents {
+		r.fail(TooLarge, "the payment has %d consents and the limit is %d: split it", n, MaxConsents)
+		return
+	}
+	p.Consents = resize(p.Consents, n)
+	for i := 0; i < n && r.err == nil; i++ {
+		r.consent(&p.Consents[i])
+	}
+	if p.countP256() != p256 {
+		r.fail(Malformed, "the second byte must be the number of P-256 signatures")
+	}
 }
 
 func resize[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }
@@ -137,14 +190,23 @@ func (r *reader) count(what string, limit, minItemBytes int) int {
 	return n
 }
 
-func (r *reader) network() Network {
-	if version := r.uint8(); version != Version {
-		r.fail(WrongVersion, "the payment is in format %d: write it in format %d", version, Version)
+// since returns what has been read since the rest was start.
+func (r *reader) since(start []byte) []byte { return start[:len(start)-len(r.rest)] }
+
+func (r *reader) format() Format {
+	version := r.uint8()
+	if version == Format3.Byte() {
+		return Format3
 	}
-	return r.bytes32()
+	if version != Format1.Byte() {
+		r.fail(WrongVersion, "the payment is in format %d: write it in format 1 or 3", version)
+	}
+	return Format1
 }
 
-func (r *reader) body(p *Payment) {
+// body returns the bytes that it has read.
+func (r *reader) body(p *Payment) []byte {
+	start := r.rest
 	p.Nonce = r.uint64()
 	p.Kind = Kind(r.uint8())
 	p.Amount = r.uint64()
@@ -156,6 +218,7 @@ func (r *reader) body(p *Payment) {
 	for i := range p.Outputs {
 		r.output(&p.Outputs[i])
 	}
+	return r.since(start)
 }
 
 func (r *reader) coin(c *Coin) {
@@ -199,5 +262,5 @@ func (r *reader) sharedOwner() string {
 	if r.err != nil {
 		return ""
 	}
-	return string(start[:len(start)-len(r.rest)])
+	return string(r.since(start))
 }

@@ -11,23 +11,24 @@ type Reason uint8
 // The reasons for which a payment is invalid.
 const (
 	Malformed         Reason = iota + 1 // not the canonical bytes of any payment
-	WrongVersion                        // a format other than Version
+	WrongVersion                        // no [Format]
 	WrongNetwork                        // made for another cluster
 	TooLarge                            // too many bytes, inputs, outputs or signatures
 	NoInputs                            // a payment must spend something, or it could be replayed
 	RepeatedInput                       // one coin is spent twice
 	BadValue                            // a value or amount is zero or too large, or a sum overflows
 	Unbalanced                          // inputs and minted differ from outputs and redeemed
-	BadAuthority                        // a mint does not pass on the issuer's authority coin
+	BadAuthority                        // an order does not pass on the authority coin of the issuer to whom its lineage leads
 	MissingSignature                    // an owner, or the issuer, has not signed
 	UnneededSignature                   // a signature by a key that has no say in the payment
 	BadSignature                        // a signature does not verify
 	UnknownKeyVersion                   // a coin names a key that validators don't have; only they can tell
+	BadExpiry                           // the expiry is outside the bounds of a clause that the payment relies on
 )
 
 var reasonNames = [...]string{
 	"valid", "malformed", "wrong version", "wrong network", "too large", "no inputs", "repeated input", "bad value",
-	"unbalanced", "bad authority", "missing signature", "unneeded signature", "bad signature", "unknown key version",
+	"unbalanced", "bad authority", "missing signature", "unneeded signature", "bad signature", "unknown key version", "bad expiry",
 }
 
 func (r Reason) String() string {

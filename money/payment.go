@@ -7,8 +7,21 @@ import (
 	"slices"
 )
 
-// Version is the first byte of every payment.
+// Version is the version of the providers' protocol. It never rises: a new encoding or rule takes a new [Format].
 const Version = 1
+
+// A Format is an encoding of payments, with its rules.
+type Format uint8
+
+const (
+	// Format1 is taken by every cluster.
+	Format1 Format = iota
+	// Format3 adds conditions, successions, and excerpts that hide the rest of a payment. There is no format 2.
+	Format3
+)
+
+// Byte returns the first byte of a payment in this format.
+func (f Format) Byte() byte { return [...]byte{Format1: 1, Format3: 3}[f] }
 
 // The limits of one payment.
 const (
@@ -16,6 +29,7 @@ const (
 	MaxOutputs      = 1024
 	MaxSignatures   = 1024
 	MaxPaymentBytes = 256 << 10 // enough for the three limits above, with owners of one key
+	MaxConsents     = 32
 )
 
 // usualBodyBytes is room for the body of most payments.
@@ -27,6 +41,13 @@ const (
 	idDomain      = "kestrel/1/id"
 	genesisDomain = "kestrel/1/genesis"
 	addressDomain = "kestrel/1/address"
+
+	conditionDomain = "kestrel/1/condition"
+	headDomain      = "kestrel/1/head"
+	saltDomain      = "kestrel/1/salt"
+	leafDomain      = "kestrel/1/leaf"
+	nodeDomain      = "kestrel/1/node"
+	treeDomain      = "kestrel/1/tree"
 )
 
 // A Kind says what a payment does to the supply of money.
@@ -39,18 +60,22 @@ const (
 	// value zero, and its first output the next one, so a replay is a double spend.
 	Mint
 	// A Redeem removes its amount. The issuer signs it as well as the owners.
+	// In format 3 it passes on the authority coin, as a mint does.
 	Redeem
+	// A Succession, in format 3, passes the authority coin to a new issuer, and does nothing else. Both issuers sign it.
+	Succession
 )
 
 func (k Kind) String() string {
-	if k > Redeem {
+	if k > Succession {
 		return fmt.Sprintf("kind %d", uint8(k))
 	}
-	return [...]string{"transfer", "mint", "redeem"}[k]
+	return [...]string{"transfer", "mint", "redeem", "succession"}[k]
 }
 
 // A Payment consumes its inputs and creates its outputs, wholly or not at all.
 type Payment struct {
+	Format  Format
 	Network Network
 	// Expiry, in Unix seconds, ends the window in which the cluster admits the payment.
 	Expiry int64
@@ -63,6 +88,15 @@ type Payment struct {
 	Outputs []Output
 	// Signatures are in ascending order of key, as [Payment.AddSignature] keeps them.
 	Signatures []Signature
+
+	// The rest is only in format 3.
+
+	// Secret must be random, or the holder of an [Excerpt] can test guesses at the rest of the payment.
+	Secret Secret `json:",omitzero"`
+	// Consents are in ascending order of their conditions' keys, as [Payment.AddConsent] keeps them.
+	Consents []Consent `json:",omitempty"`
+	// Lineage, in an order, leads to the owner of the first input.
+	Lineage *Lineage `json:",omitempty"`
 }
 
 // A Ref is what it takes to ask about a payment. The id is derived from it, so
@@ -87,6 +121,11 @@ func (r *Ref) appendMessage(dst []byte, network *Network) []byte {
 
 // Ref encodes and hashes the payment.
 func (p *Payment) Ref() Ref {
+	if p.Format == Format3 {
+		ref := Ref{Expiry: p.Expiry}
+		p.withTree(func(t *tree) { ref.Digest = *t.digest })
+		return ref
+	}
 	return Ref{p.Expiry, hashOf(bodyDomain, p.appendBody(make([]byte, 0, usualBodyBytes)))}
 }
 

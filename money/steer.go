@@ -1,6 +1,9 @@
 package money
 
-import "encoding/binary"
+import (
+	"crypto/sha256"
+	"encoding/binary"
+)
 
 // Sites is the number of a network's data centres. They are numbered from 0, and named "a" to "e".
 const Sites = 5
@@ -15,9 +18,21 @@ func (p *Payment) Steer(site int) Ref {
 	if site < 0 || site >= Sites {
 		panic("money: no such site")
 	}
-	for body := p.appendBody(make([]byte, 0, usualBodyBytes)); ; p.Nonce++ {
-		binary.BigEndian.PutUint64(body, p.Nonce)
-		if ref := (Ref{p.Expiry, hashOf(bodyDomain, body)}); ref.ID(p.Network).Site() == site {
+	var root [32]byte
+	message, nonceAt := make([]byte, 0, usualBodyBytes), len(bodyDomain)
+	if p.Format == Format3 {
+		p.withTree(func(t *tree) { root = t.root() })
+		message, nonceAt = p.appendHead(message), len(headDomain)+len(p.Secret)
+	} else {
+		message = p.appendBody(append(message, bodyDomain...))
+	}
+	for ; ; p.Nonce++ {
+		binary.BigEndian.PutUint64(message[nonceAt:], p.Nonce)
+		ref := Ref{p.Expiry, sha256.Sum256(message)}
+		if p.Format == Format3 {
+			ref.Digest = hashPair(treeDomain, ref.Digest, root)
+		}
+		if ref.ID(p.Network).Site() == site {
 			return ref
 		}
 	}
