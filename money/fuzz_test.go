@@ -3,14 +3,15 @@ package money_test
 import (
 	"bytes"
 	"math/big"
+	"slices"
 	"testing"
 
 	"kestrel.example/kestrel/money"
 )
 
 func FuzzDecode(f *testing.F) {
-	for _, r := range rules {
-		if raw := r.payment().Encode(); len(raw) < 1000 {
+	for _, r := range slices.Concat(rules, rules3) {
+		if raw := r.payment().Encode(); len(raw) < 2000 {
 			f.Add(raw)
 		}
 	}

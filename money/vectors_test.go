@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"flag"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -15,8 +16,6 @@ import (
 // This saves writing the vectors by hand. It is off so that a change of bytes fails the test. Use it only when the format is meant
 // to change. It has no gain to measure. See journal/payment-bytes.md.
 var update = flag.Bool("update", false, "rewrite the published test vectors")
-
-const vectorsPath = "../docs/test-vectors.json"
 
 type keyVector struct {
 	Seed      money.Seed      `json:"seed"`
@@ -93,6 +92,41 @@ func TestPublishedVectorsAreCurrent(t *testing.T) {
 	good[len(good)-40]++
 	v.add("altered signature", nil, good)
 
+	checkPublished(t, "../docs/test-vectors.json", v)
+}
+
+func TestPublishedVectorsOfFormat3AreCurrent(t *testing.T) {
+	type valid struct {
+		paymentVector
+		Secret   money.Secret `json:"secret"`
+		Excerpts []string     `json:"excerpts"`
+	}
+	var v vectors
+	var payments []valid
+	for _, r := range rules3 {
+		p := r.payment()
+		if v.add(r.name, p, p.Encode()); r.want != 0 {
+			continue
+		}
+		whole := valid{paymentVector: v.Payments[len(payments)], Secret: p.Secret}
+		for _, e := range p.Excerpts(0, len(p.Outputs)) {
+			whole.Excerpts = append(whole.Excerpts, hex.EncodeToString(e.Append(nil)))
+		}
+		payments = append(payments, whole)
+	}
+	for _, k := range slices.Concat(by(alice, bob, carol), holders, heirs) {
+		v.Keys = append(v.Keys, keyVector{k.Seed(), k.Public(), k.Owner()})
+	}
+	checkPublished(t, "../docs/test-vectors-3.json", map[string]any{
+		"network": network, "issuer": issuer, "keys": v.Keys, "payments": payments, "invalid": v.Invalid,
+		"p256": map[string]any{
+			"private_key": hex.EncodeToString(sure(phoneKey.Bytes())), "public_key": sure(money.P256KeyOf(phoneKey.Public())),
+			"first_salt": money.Secret{1}, "condition": phone, "address": phone.Owner(),
+		},
+	})
+}
+
+func checkPublished(t *testing.T, vectorsPath string, v any) {
 	want, err := json.MarshalIndent(v, "", "  ")
 	if want = append(want, '\n'); err == nil && *update {
 		err = os.WriteFile(vectorsPath, want, 0o644)
