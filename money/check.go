@@ -27,7 +27,7 @@ func (p *Payment) Verify(network Network, issuer Owner) error {
 		}
 	}
 	for _, claim := range p.AppendP256Claims(nil, id) {
-		if !holds(claim) {
+		if !claim.Valid() {
 			return invalid(BadSignature, "the signature by the P-256 key %x is not over this payment's id", claim.Key)
 		}
 	}

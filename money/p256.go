@@ -72,13 +72,6 @@ func SignP256(key crypto.Signer, message []byte) (P256Signature, error) {
 	return P256SignatureOf(der)
 }
 
-// A P256Claim says that a key has signed a message with some SHA-256.
-type P256Claim struct {
-	Key       [33]byte
-	Signature [64]byte
-	Digest    [32]byte
-}
-
 // AppendP256Claims appends a claim for each of the payment's P-256 signatures.
 func (p *Payment) AppendP256Claims(dst []P256Claim, id ID) []P256Claim {
 	for i := range p.Consents {
@@ -98,21 +91,6 @@ func (p *Payment) countP256() (n int) {
 		}
 	}
 	return n
-}
-
-func holds(c P256Claim) bool {
-	key, err := P256Key(c.Key).ECDSA()
-	return err == nil && ecdsa.Verify(key, c.Digest[:], new(big.Int).SetBytes(c.Signature[:32]), new(big.Int).SetBytes(c.Signature[32:]))
-}
-
-// A P256Verifier checks many P-256 signatures at once. Its zero value is ready for use, by one goroutine at a time.
-type P256Verifier struct{}
-
-// Verify writes each claim's verdict to the same place in valid.
-func (v *P256Verifier) Verify(claims []P256Claim, valid []bool) {
-	for i := range claims {
-		valid[i] = holds(claims[i])
-	}
 }
 
 // p256Weight is as many bytes of ordinary payments as take about as long to check as one P-256 signature.

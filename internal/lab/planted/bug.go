@@ -55,7 +55,8 @@ type Bug struct {
 // NeedsVectorUnit reports whether the bug is in vector code, which only a processor with AVX-512 IFMA can run in full.
 func (b Bug) NeedsVectorUnit() bool {
 	return slices.ContainsFunc(b.edits, func(e edit) bool {
-		return slices.Contains([]string{"internal/crypto/ed25519x8", "internal/crypto/p256x8"}, path.Dir(e.file)) || e.file == "money/lanes.go"
+		return slices.Contains([]string{"internal/crypto/ed25519x8", "internal/crypto/p256x8"}, path.Dir(e.file)) ||
+			slices.Contains([]string{"money/lanes.go", "money/p256lanes.go"}, e.file)
 	})
 }
 
