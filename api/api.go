@@ -22,6 +22,7 @@ import (
 const (
 	MaxRequestItems = 4096
 	MaxRequestBytes = 1 << 20
+	MaxProofs = 64
 )
 
 // HeartbeatInterval is the longest that a live server leaves a stream silent.
@@ -100,6 +101,7 @@ func NewCoin(c money.Coin) *Coin {
 		KeyVersion: uint32(c.KeyVersion),
 		Owner:      c.Owner.String(),
 		Value:      c.Value,
+ Authority: c.Value == 0,
 	}
 }
 
@@ -111,4 +113,20 @@ func (x *Coin) Parse() (money.Coin, error) {
 	c := money.Coin{Index: uint16(x.GetIndex()), Output: money.Output{KeyVersion: uint8(x.GetKeyVersion()), Value: x.GetValue()}}
 	err := cmp.Or(parseField("payment", x.GetPayment(), c.Payment.UnmarshalText), parseField("owner", x.GetOwner(), c.Owner.UnmarshalText))
 	return c, err
+}
+
+// NewAttestation returns the message for a.
+func NewAttestation(a money.Attestation) *Attestation {
+	return &Attestation{Coordinator: uint32(a.Coordinator), Site: uint32(a.Site), Restores: a.Restores, Signature: a.Signature[:]}
+}
+
+// Parse returns the proof's attestations.
+func (x *Proof) Parse() (all []money.Attestation, _ error) {
+	for i, a := range x.GetAttestations() {
+		if i >= money.Sites || a.Coordinator > math.MaxUint16 || a.Site >= money.Sites || len(a.Signature) != len(money.P256Signature{}) {
+			return nil, fmt.Errorf("attestation %d of a proof is malformed", i)
+		}
+		all = append(all, money.Attestation{Coordinator: uint16(a.Coordinator), Site: uint8(a.Site), Restores: a.Restores, Signature: money.P256Signature(a.Signature)})
+	}
+	return all, nil
 }

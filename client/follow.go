@@ -155,6 +155,10 @@ func (c *Client) learnValidators(ctx context.Context, limit time.Duration) *api.
 		if next := *terms; next.takeTerms(agreed.InfoResponse) == nil {
 			c.info.Store(&next)
 		}
+	} else if terms != nil {
+		if next := *terms; next.takeChanges(agreed.InfoResponse) == nil {
+			c.info.Store(&next)
+		}
 	}
 	c.roster.hold(agreed)
 	return agreed.InfoResponse

@@ -19,7 +19,10 @@ import (
 // Info is what a payer needs to know of a network.
 type Info struct {
 	Network money.Network
-	Issuer  money.Owner
+	// Issuer is the first, which genesis names. Successor is the one that the operator expects now, or zero if it has never named one.
+	Issuer, Successor money.Owner
+	// Format is the newest that the cluster takes.
+	Format money.Format
 	// KeyVersion is the one to give new outputs.
 	KeyVersion uint8
 	// AdmissionWindow is how long before its expiry a payment can be admitted.
@@ -57,7 +60,7 @@ func (i Info) Expiry() int64 {
 	return time.Now().Add(i.ClockOffset + (i.AdmissionWindow / 2).Round(time.Second)).Unix()
 }
 
-// Info returns the terms that the cluster gave at Dial, and the latest clock offset. If it turns out that revoked validators gave them, the true ones take their place.
+// Info returns the terms that the cluster gave at Dial, and the latest format, successor and clock offset. If it turns out that revoked validators gave them, the true ones take their place.
 func (c *Client) Info() Info {
 	info, offset := *c.info.Load(), time.Duration(c.clockOffset.Load())
 	info.ClockOffset, info.offset, info.offsetThen = offset, &c.clockOffset, offset
@@ -85,6 +88,17 @@ func (c *Client) fetchInfo(ctx context.Context, v validator) (Info, error) {
 func (i *Info) takeTerms(m *api.InfoResponse) (err error) {
 	i.KeyVersion, i.AdmissionWindow = uint8(m.KeyVersion), time.Duration(m.AdmissionWindowSeconds)*time.Second
 	i.Issuer, err = money.ParseAddress(m.Issuer)
+	return errors.Join(err, i.takeChanges(m))
+}
+
+// takeChanges takes the terms that the operator can change.
+func (i *Info) takeChanges(m *api.InfoResponse) (err error) {
+	if i.Format, i.Successor = money.Format1, (money.Owner{}); slices.Contains(m.PaymentFormats, uint32(money.Format3.Byte())) {
+		i.Format = money.Format3
+	}
+	if m.ExpectedIssuer != "" {
+		i.Successor, err = money.ParseAddress(m.ExpectedIssuer)
+	}
 	return err
 }
 

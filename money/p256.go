@@ -41,6 +41,12 @@ func (k P256Key) ECDSA() (*ecdsa.PublicKey, error) {
 	return ecdsa.ParseUncompressedPublicKey(elliptic.P256(), whole[:])
 }
 
+// Verify reports whether k has signed a message, with ECDSA and SHA-256. For many signatures, a [P256Verifier] is quicker.
+func (k P256Key) Verify(message []byte, s P256Signature) bool {
+	claim := P256Claim{Key: k, Signature: s, Digest: sha256.Sum256(message)}
+	return claim.Valid()
+}
+
 // MarshalText returns k in hexadecimal.
 func (k P256Key) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, k[:]), nil }
 

@@ -12,6 +12,7 @@ import (
 	"kestrel.example/kestrel/internal/protocol/health"
 	"kestrel.example/kestrel/internal/protocol/release"
 	"kestrel.example/kestrel/internal/protocol/wire"
+"kestrel.example/kestrel/money"
 )
 
 // These bounds keep a faulty tool, or a thief, from making the map too large to work from.
@@ -43,6 +44,7 @@ const (
 	Finalise  Verb = "finalise"   // Level and Without
 	LimitDust Verb = "limit-dust" // Provider and Amount
 	Retain    Verb = "retain"     // Seconds and At
+	ExpectIssuer Verb = "expect-issuer" // Issuer
 	Wait      Verb = "wait"       // Job and Seconds; the map's leader says how much is left of a cut's wait
 	Claim     Verb = "claim"      // a new replica asks for the right to found its place in its group
 	Advance   Verb = "advance"    // After; the map's leader takes the jobs as far as the facts allow
@@ -68,6 +70,7 @@ type Command struct {
 	After     uint64                     `json:"after,omitzero"` // the version for which the facts were gathered
 	Level     release.Level              `json:"level,omitzero"`
 	Without   protocol.SiteSet           `json:"without,omitzero"` // the sites that are excused
+	Issuer money.Owner `json:"issuer,omitzero" level:"1"`
 
 	// The map's leader fills in the rest, whatever the caller sent.
 	Caller Caller `json:"caller"`
@@ -225,6 +228,8 @@ func (c Command) carryOut(m *Map) (err error) {
 		err = m.LimitDust(c.Provider, c.Amount)
 	case Retain:
 		err = m.retain(c.Seconds, min(c.At, c.Facts.Now.Unix())) // so one clock that is ahead deletes nothing early
+	case ExpectIssuer:
+		m.Topology.Issuer, err = c.Issuer, c.Issuer.Check()
 	case Wait:
 		err = m.countDown(c.Job, c.Seconds)
 	case Claim:

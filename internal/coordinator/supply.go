@@ -12,11 +12,11 @@ import (
 // supplyNumbers is how many audit numbers the supply is kept apart for.
 const supplyNumbers = 16
 
-// An Issuer is what it takes to check an order, which is a mint or a redeem.
+// An Issuer is what it takes to check an order, which is a mint, a redeem or a succession.
 // It must be the same on every replica.
 type Issuer struct {
 	Network money.Network
-	Owner   money.Owner
+	Owner   money.Owner // of genesis
 	Tag     func(money.ID) protocol.Tag
 }
 
@@ -39,14 +39,14 @@ func (l *ledger) checkOrder(issuer *Issuer, swap *protocol.Swap) (change protoco
 	}
 	var p money.Payment
 	ref, err := p.Decode(swap.Order)
-	if err != nil || p.Network != issuer.Network || p.Kind != money.Mint && p.Kind != money.Redeem {
+	if err != nil || p.Network != issuer.Network || !issuer.isOrder(&p) {
 		return change, errNoOrder
 	}
 	id := ref.ID(p.Network)
 	if swap.Tag != issuer.Tag(id) || swap.Expiry != p.Expiry || !l.isHome(&swap.Ref) {
 		return change, errOrderReplayed
 	}
-	if !issuer.signed(id, p.Signatures) {
+	if !issuer.signed(id, &p) {
 		return change, errOrderUnsigned
 	}
 	if p.Kind == money.Mint {
@@ -57,16 +57,33 @@ func (l *ledger) checkOrder(issuer *Issuer, swap *protocol.Swap) (change protoco
 	return change, nil
 }
 
-// signed reports whether enough of the issuer's keys have signed an id. Each key counts once.
-func (i *Issuer) signed(id money.ID, signatures []money.Signature) bool {
+// isOrder also follows the lineage of one in format 3.
+func (i *Issuer) isOrder(p *money.Payment) bool {
+	if p.Format == money.Format1 {
+		return p.Kind == money.Mint || p.Kind == money.Redeem
+	}
+	return p.Kind != money.Transfer && p.CheckUnsigned(i.Network, i.Owner) == nil
+}
+
+// signed reports whether an order has the signatures of every issuer that it concerns.
+func (i *Issuer) signed(id money.ID, p *money.Payment) bool {
+	if p.Format == money.Format1 {
+		return signedBy(i.Owner, id, p.Signatures)
+	}
+	from, to := p.Inputs[0].Owner, p.Outputs[0].Owner
+	return signedBy(from, id, p.Signatures) && (to == from || signedBy(to, id, p.Signatures)) && p.Lineage.VerifySignatures() == nil
+}
+
+// signedBy reports whether enough of an owner's keys have signed an id. Each key counts once.
+func signedBy(owner money.Owner, id money.ID, signatures []money.Signature) bool {
 	signers := 0
-	for _, key := range i.Owner.Keys() {
+	for _, key := range owner.Keys() {
 		at := slices.IndexFunc(signatures, func(s money.Signature) bool { return s.Key == key })
 		if at >= 0 && signatures[at].Verify(id) {
 			signers++
 		}
 	}
-	return signers >= i.Owner.Threshold()
+	return signers >= owner.Threshold()
 }
 
 // A supply is what confirmed payments minted and redeemed, by their audit

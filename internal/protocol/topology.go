@@ -10,6 +10,7 @@ import (
 
 	"kestrel.example/kestrel/internal/protocol/release"
 	"kestrel.example/kestrel/internal/protocol/wire"
+"kestrel.example/kestrel/money"
 )
 
 // A Topology is the part of the cluster's map that validators, coordinators and shards act on.
@@ -26,6 +27,8 @@ type Topology struct {
 
 	Goal      Goal      `json:"goal"`
 	Retention Retention `json:"retention,omitzero"`
+	// Issuer is the one that the operator expects, or zero for that of genesis. A new order that would leave any other must wait.
+	Issuer money.Owner `json:"issuer,omitzero" level:"1"`
 	// Restores lists the foundings of the cluster from a backup, oldest first.
 	Restores []Restore `json:"restores,omitzero" level:"1"`
 	// Level is that of the formats which nodes may write and send. It never falls.

@@ -8,6 +8,7 @@ import (
 	"crypto/x509"
 
 	"kestrel.example/kestrel/internal/provider/roll"
+"kestrel.example/kestrel/money"
 )
 
 // Sign returns the holder's certificate, and its signature of a text. The text must begin by
@@ -16,6 +17,17 @@ func (c *Credential) Sign(text []byte) (certificate, signature []byte, err error
 	digest := sha256.Sum256(text)
 	signature, err = c.pair.PrivateKey.(crypto.Signer).Sign(rand.Reader, digest[:], crypto.SHA256)
 	return c.pair.Leaf.Raw, signature, err
+}
+
+// Attest is [Credential.Sign] for a [money.Statement].
+func (c *Credential) Attest(statement []byte) (money.P256Signature, error) {
+	return money.SignP256(c.pair.PrivateKey.(crypto.Signer), statement)
+}
+
+// ProofKey returns the key that verifies what [Credential.Attest] signs, or zero if the certificate's is of another kind.
+func (c *Credential) ProofKey() money.P256Key {
+	key, _ := money.P256KeyOf(c.pair.Leaf.PublicKey)
+	return key
 }
 
 // Signer returns who signed a text. It does not read the clock, since a signature stays good when its certificate has expired.

@@ -3,6 +3,8 @@ package health
 import (
 	"fmt"
 	"time"
+
+"kestrel.example/kestrel/money"
 )
 
 const (
@@ -26,6 +28,8 @@ type Certificates struct {
 	Trusted       []string  `json:"trusted"`
 	// MapIssuers are those of the certificates that have signed the copy of the map on its disk.
 	MapIssuers []string `json:"map_issuers"`
+	// ProofKey is that of a coordinator's certificate, with which it attests payments.
+	ProofKey money.P256Key `json:"proof_key,omitzero"`
 	// Callers has, by serial, the callers' credentials that it has let in since it started.
 	Callers map[string]Use `json:"callers,omitempty"`
 }

@@ -4,7 +4,7 @@ package release
 const firstLaterPaymentFormat = 3
 
 // paymentFormats gives each later format of payments its level. A new rule of validity takes a new format.
-var paymentFormats = map[byte]Level{}
+var paymentFormats = map[byte]Level{3: Stamps}
 
 // LacksFormatOf reports whether a payment is in a format that a higher level may have, even one that this program does not know.
 // Such a payment must not be called invalid, since that answer is final.

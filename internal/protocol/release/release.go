@@ -22,7 +22,7 @@ type Level uint8
 const (
 	// Base is the level of a map that names none.
 	Base Level = iota
-	// Stamps brings checkers, and the need for their stamps.
+	// Stamps brings checkers and the need for their stamps, payments in format 3, and proofs.
 	Stamps
 
 	levelCount

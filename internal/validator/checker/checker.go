@@ -14,6 +14,7 @@ import (
 	"kestrel.example/kestrel/internal/protocol/env"
 	"kestrel.example/kestrel/internal/protocol/health"
 	"kestrel.example/kestrel/internal/protocol/stamp"
+"kestrel.example/kestrel/money"
 )
 
 const (
@@ -101,7 +102,11 @@ func (c *Checker) Receive(from protocol.Node, frame []byte) error {
 	case *protocol.KeyAsk:
 		c.send(from, &protocol.Key{Nonce: m.Nonce, Secret: c.key})
 	case *protocol.Check:
-		c.enqueue(from, queued{m, max(len(frame), leastRequestBytes), c.env.Now()})
+		weight := len(frame)
+		for _, payment := range m.Payments {
+			weight += money.Weight(payment) - len(payment)
+		}
+		c.enqueue(from, queued{m, max(weight, leastRequestBytes), c.env.Now()})
 	}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 
 	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/protocol"
+"kestrel.example/kestrel/money"
 	"kestrel.example/kestrel/internal/protocol/env"
 )
 
@@ -144,7 +145,7 @@ func (c *Client) Stamp(payments [][]byte, groupSize int, reply func([]protocol.S
 	now, whole := c.env.Now(), &call{stamps: make([]protocol.Stamp, len(payments)), reply: reply}
 	for from, to := 0, 0; from < len(payments); from = to {
 		for bytes := 0; to < len(payments) && bytes < protocol.MaxCheckBytes && to-from < protocol.MaxCheckPayments; to++ {
-			bytes += len(payments[to])
+			bytes += money.Weight(payments[to])
 		}
 		c.nextID, whole.left = c.nextID+1, whole.left+1
 		r := &request{id: c.nextID, call: whole, stamps: whole.stamps[from:to], madeAt: now, giveUpAt: now + giveUpAfter + 2*c.current.trip}

@@ -22,7 +22,6 @@ import (
 const auditRetryPause = timing.Failover
 
 // An auditor runs audits, on demand and on schedule, and remembers the last.
-// It implements [apiconnect.AuditServiceHandler].
 type auditor struct {
 	core Core
 	log  *slog.Logger

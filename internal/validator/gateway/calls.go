@@ -48,7 +48,11 @@ func (s providerService) Info(context.Context, *connect.Request[api.InfoRequest]
 		Validators:             validators,
 		MapVersion:             m.Version,
 		Roll:                   s.rolls.of(m),
+		PaymentFormats: paymentFormats(m.Topology.Level),
 	})
+	if expected := m.Topology.Issuer; expected != (money.Owner{}) {
+		response.Msg.ExpectedIssuer = expected.String()
+	}
 	if lead > 0 {
 		response.Header().Set(api.ClockLeadHeader, strconv.Itoa(int(lead/time.Second)))
 	}
@@ -129,10 +133,10 @@ func (s providerService) Coins(ctx context.Context, r *connect.Request[api.Coins
 	return connect.NewResponse(&api.CoinsResponse{States: states}), nil
 }
 
-// parseCoin refuses a value of 0, which is how a missing one reads, unless the owner is the issuer, whose authority coin has that value.
+// parseCoin refuses a value of 0, which is how a missing one reads, unless the coin is said to be an authority coin, or is the first issuer's.
 func (g *Gateway) parseCoin(message *api.Coin) (money.Coin, error) {
 	coin, err := message.Parse()
-	if err == nil && coin.Value == 0 && coin.Owner != g.issuer {
+	if err == nil && coin.Value == 0 && coin.Owner != g.issuer && !message.Authority {
 		err = errors.New(`the field "value" is missing, or 0: only the issuer's authority coin is worth nothing`)
 	}
 	return coin, err

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/protocol"
+"kestrel.example/kestrel/money"
 	"kestrel.example/kestrel/internal/protocol/health"
 )
 
@@ -20,7 +21,7 @@ const maxUnstampedBatches = 8
 // stamping is the requests for one batch's stamps.
 type stamping struct {
 	unsent [][]byte
-	bytes  int // of those
+	bytes  int // the weight of those
 	asked  []askedStamps
 }
 
@@ -30,7 +31,7 @@ type askedStamps struct {
 }
 
 func (s *stamping) add(payment []byte) {
-	s.unsent, s.bytes = append(s.unsent, payment), s.bytes+len(payment)
+	s.unsent, s.bytes = append(s.unsent, payment), s.bytes+money.Weight(payment)
 }
 
 func (w *worker) awaitRoom(ctx context.Context) {

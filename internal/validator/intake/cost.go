@@ -37,8 +37,11 @@ func MessagePrice(items int) float64 { return 1.0/16 + float64(items)/256 }
 // ordinaryBytes is the size of a purchase with three inputs, a payee and change.
 const ordinaryBytes = 512
 
+// ProofBytes is what the proof of a payment counts for. Five replicas each look the payment up, perhaps on a disk, and sign.
+const ProofBytes = 16 * ordinaryBytes
+
 // itemPrice is the price of a payment or question, which is charged before it is
-// queued. Size is a fair measure of the signatures and coins that a payment holds.
+// queued. A payment counts for its weight: see money.Weight.
 func itemPrice(bytes int) float64 { return max(float64(bytes)/ordinaryBytes, 1) }
 
 // The surcharges, which are charged when the answer is known. Besides these, each
