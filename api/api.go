@@ -22,7 +22,7 @@ import (
 const (
 	MaxRequestItems = 4096
 	MaxRequestBytes = 1 << 20
-	MaxProofs = 64
+	MaxProofs       = 64
 )
 
 // HeartbeatInterval is the longest that a live server leaves a stream silent.
@@ -101,7 +101,7 @@ func NewCoin(c money.Coin) *Coin {
 		KeyVersion: uint32(c.KeyVersion),
 		Owner:      c.Owner.String(),
 		Value:      c.Value,
- Authority: c.Value == 0,
+		Authority:  c.Value == 0,
 	}
 }
 

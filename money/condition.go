@@ -120,6 +120,14 @@ func (c *Condition) kind() conditionType {
 	return conditionType(c.raw[beforeTerms-1])
 }
 
+// P256Key returns the condition's key, or zero if it has clauses.
+func (c Condition) P256Key() (key P256Key) {
+	if c.kind() == p256Condition {
+		copy(key[:], c.raw[beforeTerms:])
+	}
+	return key
+}
+
 // Clauses returns the condition's clauses, or none if it is a P-256 key.
 func (c Condition) Clauses() []Clause {
 	if c.kind() != clausesCondition {

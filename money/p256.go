@@ -82,9 +82,7 @@ func SignP256(key crypto.Signer, message []byte) (P256Signature, error) {
 func (p *Payment) AppendP256Claims(dst []P256Claim, id ID) []P256Claim {
 	for i := range p.Consents {
 		if c := &p.Consents[i]; c.Condition.kind() == p256Condition {
-			claim := P256Claim{Signature: c.Signature, Digest: sha256.Sum256(id[:])}
-			copy(claim.Key[:], c.Condition.raw[beforeTerms:])
-			dst = append(dst, claim)
+			dst = append(dst, P256Claim{Key: c.Condition.P256Key(), Signature: c.Signature, Digest: sha256.Sum256(id[:])})
 		}
 	}
 	return dst

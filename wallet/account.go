@@ -46,6 +46,9 @@ const (
 	batchTable   = 'j' // a list's key, a zero byte, number → the ref of that batch's latest payment
 	saleTable    = 'u' // a request's address, digest → the ref of one of its refunds
 
+	tokenTable      = 't' // payment id, index → takenToken
+	spentTokenTable = 'v' // payment id, index, clause → the ref of the latest payment that spends a reservation
+
 	deliveryTable = 'd' // digest → delivery, until the payee has taken the receipt
 	orderTable    = 'i' // digest → bookedOrder
 )
@@ -77,7 +80,10 @@ type totals struct {
 // An owner is what seldom changes of an account.
 type owner struct {
 	// Authority is the latest of the issuer's authority coins that this wallet knows of, if any.
-	Authority *money.Coin `json:"authority,omitempty"`
+	Authority *money.Coin    `json:"authority,omitempty"`
+	Lineage   *money.Lineage `json:"lineage,omitempty"` // of its owner
+	// Device is the condition that owns the account's coins, if its key is in a device.
+	Device money.Condition `json:"device,omitzero"`
 	// StaleAt is the last time, in Unix seconds, at which the wallet was known to be stale. It may lack anything from before then.
 	StaleAt int64 `json:"stale_at,omitempty"`
 	// Dated says that the wallet is stale, and that StaleAt has been moved on by the cluster's clock. Undated says that
@@ -117,9 +123,9 @@ func (a account) owner() (o owner, found bool) {
 
 func (a account) setOwner(o owner) { save(a.tx, a.key(ownerTable), o) }
 
-func (a account) setAuthority(coin money.Coin) {
+func (a account) setAuthority(next money.Authority) {
 	o, _ := a.owner()
-	o.Authority = &coin
+	o.Authority, o.Lineage = &next.Coin, next.Lineage
 	a.setOwner(o)
 }
 
@@ -261,7 +267,8 @@ func (a account) count(table byte, coins int, value uint64) {
 	if coins == 0 {
 		return
 	}
-	if table == missingTable && coins > 0 && a.mayPay() == nil {
+	alarms := table == missingTable && coins > 0 && !a.hasDevice()
+	if alarms && a.mayPay() == nil {
 		defer a.noteOldCopy()
 	}
 	a.adjust(func(b *Balance) {
@@ -271,7 +278,7 @@ func (a account) count(table byte, coins int, value uint64) {
 		}
 		b.Missing += value
 		switch {
-		case coins > 0 && b.Stale == NotStale:
+		case alarms && b.Stale == NotStale:
 			b.Stale = CoinsMissing
 		case b.Missing == 0 && b.Stale == CoinsMissing:
 			b.Stale = NotStale
@@ -326,6 +333,16 @@ func (a account) payment(r money.Ref) (s saved, found bool) {
 	key := a.paymentKey(r)
 	if row := a.tx.Get(key); row != nil {
 		return a.decodePayment(key, row), true
+	}
+	return saved{}, false
+}
+
+// findPayment reads the keys of all the account's payments.
+func (a account) findPayment(wanted func(money.Ref) bool) (saved, bool) {
+	for key, row := range a.tx.Ascend(a.key(paymentTable), nil) {
+		if wanted(refAt(key[len(key)-refBytes:])) {
+			return a.decodePayment(key, row), true
+		}
 	}
 	return saved{}, false
 }

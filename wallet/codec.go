@@ -172,6 +172,12 @@ func (a account) transferFields(p *packer, s *saved, transfer *money.Payment) {
 		s.For = paysRequest
 	}
 	text(p, &s.Key.Name)
+	if p.reading && len(p.bytes) > 0 {
+		transfer.Format = money.Format3
+	}
+	if transfer.Format == money.Format3 {
+		p.fixed(transfer.Secret[:])
+	}
 	if s.Time = time.Unix(0, nanoseconds); s.Key.Name != "" {
 		s.Key.Terms = terms{To: first.Owner, Amount: first.Value, Reference: s.reference(0)}
 		if s.For != nil {
@@ -181,7 +187,8 @@ func (a account) transferFields(p *packer, s *saved, transfer *money.Payment) {
 }
 
 func (a account) encodePayment(s saved) []byte {
-	if p := s.decode().Payment; p.Kind == money.Transfer && s.Cancels == nil && s.Rivals == nil && !s.Undone && s.Reason != api.Reason_REASON_UNSPECIFIED {
+	p := s.decode().Payment
+	if plain := p.Kind == money.Transfer && len(p.Consents) == 0 && s.Reserves == (money.Condition{}); plain && s.Cancels == nil && s.Rivals == nil && !s.Undone && s.Reason != api.Reason_REASON_UNSPECIFIED {
 		unpacked := s
 		row := pack(func(into *packer) { a.transferFields(into, &unpacked, &p) })
 		if unpacked.Key == s.Key { // a refund's terms say more than its outputs
@@ -196,8 +203,7 @@ func (a account) decodePayment(key, row []byte) (s saved) {
 		decodeRow(row, &s)
 		return s
 	}
-	ref := key[len(key)-refBytes:]
-	s.Ref = money.Ref{Expiry: int64(binary.BigEndian.Uint64(ref)), Digest: money.Digest(ref[8:])}
+	s.Ref = refAt(key[len(key)-refBytes:])
 	transfer := money.Payment{Network: a.network, Expiry: s.Ref.Expiry}
 	unpack(row, func(p *packer) { a.transferFields(p, &s, &transfer) })
 	s.Bytes, s.References = transfer.Encode(), slices.Clip(s.References)

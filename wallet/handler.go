@@ -79,6 +79,10 @@ func serves[In, Out any](mux *http.ServeMux, name string, run func(context.Conte
 				detail.Results = out.GetResults()
 			}
 		}
+		if errors.Is(err, ErrUnsigned) && detail.Payment != nil && ctx.Value(commandsKey{}) == nil {
+			detail.Payment.State = walletapi.State_STATE_UNSIGNED
+			return out, nil
+		}
 		return nil, wireError(err, detail)
 	}, connect.WithCodec(strictJSON("json")), connect.WithCodec(strictJSON("json; charset=utf-8")), connect.WithCompression("gzip", nil, nil)))
 }
@@ -121,6 +125,13 @@ func (h handler) routes() http.Handler {
 	serves(mux, "ListOrders", ofOwner(s, h.listOrders))
 	serves(mux, "Claims", h.claims)
 	serves(mux, "Recheck", h.recheck)
+	serves(mux, "RecoverAuthority", ofOwner(s, h.recoverAuthority))
+	serves(mux, "Sign", ofOwner(s, h.sign))
+	serves(mux, "Prove", ofOwner(s, h.prove))
+	serves(mux, "Reserve", ofOwner(s, h.reserve))
+	serves(mux, "TakeToken", ofOwner(s, h.takeToken))
+	serves(mux, "Capture", ofOwner(s, h.capture))
+	serves(mux, "Reclaim", ofOwner(s, h.reclaim))
 	if h.forCommands {
 		serves(mux, "Maintain", ofOwner(s, h.maintain))
 		serves(mux, "Callers", h.callers)
@@ -144,9 +155,13 @@ func (h handler) addOwners(_ context.Context, in *walletapi.AddOwnersRequest) (*
 	if in.Exact {
 		names, find = in.Names, findExactOwner
 	}
-	owners, err := h.store.addAll(names, find)
+	device, err := ParseDeviceKey(in.GetDeviceKey())
+	if in.DeviceKey != nil && (err != nil || len(names) > 1) {
+		return nil, cmp.Or(err, invalid(errors.New("a device's key is for one owner: give one name")))
+	}
+	owners, err := h.store.addAll(names, find, device)
 	return &walletapi.AddOwnersResponse{Owners: mapAll(owners, func(o added) *walletapi.Owner {
-		return &walletapi.Owner{Name: o.name, Address: h.store.seed.key("owner", o.name).Owner().String(), Repeated: o.existed}
+		return &walletapi.Owner{Name: o.name, Address: h.store.wallet(o.name, o.device).Address().String(), Repeated: o.existed}
 	})}, err
 }
 
@@ -313,8 +328,14 @@ func (h handler) prepareOrder(ctx context.Context, w *Wallet, in *walletapi.Prep
 	payees, err := payeesFrom(in.Mint)
 	switch {
 	case err != nil:
-	case len(payees) > 0 && in.Redeem > 0:
-		err = invalid(errors.New("an order either mints or redeems"))
+	case len(payees) > 0 && in.Redeem > 0, in.Successor != "" && (len(payees) > 0 || in.Redeem > 0):
+		err = invalid(errors.New("an order either mints or redeems, or names a successor"))
+	case in.Successor != "":
+		var successor money.Owner
+		if successor, err = ParseAddress(in.Successor); err != nil {
+			return nil, invalid(err)
+		}
+		o, err = w.PrepareSuccession(ctx, h.cluster, successor, validFor, options...)
 	case len(payees) > 0:
 		o, err = w.PrepareMints(ctx, h.cluster, payees, validFor, options...)
 	default:

@@ -23,11 +23,15 @@ const (
 	LineReceived LineKind = "received"
 	LineMinted   LineKind = "minted"
 	LineRedeemed LineKind = "redeemed"
+	// LineReserved is for money that is set aside for a merchant. What the merchant gives back is received, and what the payer takes back is reclaimed.
+	LineReserved  LineKind = "reserved"
+	LineCaptured  LineKind = "captured"
+	LineReclaimed LineKind = "reclaimed"
 	// LineAdjusted is for coins that were found missing or came back, and for whatever else no payment explains.
 	LineAdjusted LineKind = "adjusted"
 )
 
-var lineKinds = []LineKind{LinePaid, LineReceived, LineMinted, LineRedeemed, LineAdjusted}
+var lineKinds = []LineKind{LinePaid, LineReceived, LineMinted, LineRedeemed, LineAdjusted, LineReserved, LineCaptured, LineReclaimed}
 
 // A Line is one change to what an owner holds.
 type Line struct {
@@ -43,7 +47,7 @@ type Line struct {
 	Counterparty string
 	Key          string   // the caller's, if any
 	Payment      money.ID // zero for an adjustment
-	Receipt      string   // for the payee of a line that is paid
+	Receipt      string   // for the payee of a line that is paid; the token, if it is reserved
 }
 
 // ErrCursor means that a cursor is not one of this store's.
@@ -147,11 +151,15 @@ func linesOf(s saved, p money.Payment, own money.Owner, at int64) (lines []line)
 			lines = append(lines, l)
 		}
 	}
-	switch p.Kind {
-	case money.Mint:
+	switch kind, taken, spendsReserved := (Payment{Payment: p}).SpendsReservation(); {
+	case p.Kind == money.Mint:
 		add(line{kind: LineMinted, in: mintedFor(p, own)})
-	case money.Redeem:
+	case p.Kind == money.Redeem:
 		add(line{kind: LineRedeemed, out: p.Amount})
+	case spendsReserved:
+		add(line{kind: kind, in: taken})
+	case s.Reserves != money.Condition{}:
+		add(line{kind: LineReserved, out: p.Outputs[0].Value})
 	default:
 		for i, o := range p.Outputs {
 			if o.Owner != own {
@@ -216,6 +224,8 @@ func (r *lineReader) expand(l line) Line {
 		if l.kind == LinePaid {
 			coin := r.payment.Coin(r.id, int(l.output))
 			whole.Reference, whole.Counterparty, whole.Receipt = r.saved.reference(int(l.output)), coin.Owner.String(), Receipt{l.ref, coin}.String()
+		} else if t, reserves := (Payment{Payment: r.payment, Reserves: r.saved.Reserves}).Token(); reserves {
+			whole.Reference, whole.Counterparty, whole.Receipt = r.saved.reference(0), t.Merchant().String(), t.String()
 		}
 	}
 	return whole

@@ -40,7 +40,7 @@ var errNothingToMerge = errors.New("there is nothing to merge")
 func (w *Wallet) Merge(ctx context.Context, c Cluster) (merged bool, _ error) {
 	return w.merge(ctx, c, func(a account) []money.Coin {
 		coins := a.balance().Coins
-		if coins <= mergeAboveCoins {
+		if coins <= mergeAboveCoins || w.hasDevice() {
 			return nil
 		}
 		return gather(without(a.held(clusterTime(c.Info())), a.smallest(spendableTable, 0)), min(coins-keptCoins+1, money.MaxInputs), money.MaxValue)

@@ -99,6 +99,12 @@ func paymentMessage(p Payment) *walletapi.Payment {
 	if receipt, ok := p.Receipt(); ok && p.Result.Confirmed() {
 		m.Receipt = receipt.String()
 	}
+	if full, ok := p.FullReceipt(); ok && p.Result.Confirmed() {
+		m.FullReceipt = full.String()
+	}
+	if token, ok := p.Token(); ok {
+		m.Token, m.Receipt, m.FullReceipt = token.String(), "", ""
+	}
 	if p.SavedAs != id {
 		m.SavedAs = p.SavedAs.String()
 	}
@@ -111,6 +117,8 @@ func paymentFrom(m *walletapi.Payment) (p Payment) {
 	}
 	p = Payment{Result: client.Result{Reason: api.Reason(m.Reason)}, Saved: timeFrom(m.Saved), SavedAs: idFrom(cmp.Or(m.SavedAs, m.Id)), Repeated: m.Repeated, References: m.References}
 	p.Decode(m.Body)
+	token, _ := ParseToken(m.Token)
+	p.Reserves = token.condition
 	return p
 }
 
@@ -176,8 +184,8 @@ func orderMessage(r OrderRecord) *walletapi.OrderRecord {
 
 func orderFrom(m *walletapi.OrderRecord) OrderRecord {
 	r := OrderRecord{money.Digest(idFrom(m.Digest)), money.Mint, m.Amount, nil, OrderState(m.State), timeFrom(m.Time), idFrom(m.Payment)}
-	if m.Kind == money.Redeem.String() {
-		r.Kind = money.Redeem
+	for r.Kind < money.Succession && r.Kind.String() != m.Kind {
+		r.Kind++
 	}
 	r.Parties = mapAll(m.Parties, func(address string) money.Owner { o, _ := money.ParseAddress(address); return o })
 	return r
@@ -191,6 +199,7 @@ var failureKinds = []struct {
 	code connect.Code
 }{
 	{"pending", ErrPending, connect.CodeUnavailable},
+	{"unsigned", ErrUnsigned, connect.CodeUnavailable},
 	{"conflict", ErrConflict, connect.CodeAlreadyExists},
 	{"lost history", errLostHistory, connect.CodeDataLoss},
 	{"maybe paid", ErrMaybePaid, connect.CodeUnavailable},
@@ -205,6 +214,8 @@ var failureKinds = []struct {
 	{"stale", ErrStale, connect.CodeFailedPrecondition},
 	{"damaged", ErrDamaged, connect.CodeUnavailable},
 	{"mended", ErrMended, connect.CodeUnavailable},
+	{"shows all", ErrShowsAll, connect.CodeFailedPrecondition},
+	{"captured", ErrCaptured, connect.CodeFailedPrecondition},
 	{"mismatch", ErrMismatch, connect.CodeFailedPrecondition},
 	{"doubtful", ErrDoubtful, connect.CodeFailedPrecondition},
 }

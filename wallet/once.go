@@ -115,6 +115,8 @@ type terms struct {
 	// List is the digest of several payees. Taken names the coin of a receipt.
 	List  string `json:"list,omitempty"`
 	Taken string `json:"taken,omitempty"`
+	// Reserves says that the call makes or takes a reservation.
+	Reserves bool `json:"reserves,omitempty"`
 }
 
 // termsOf returns as much of a call's terms as its payment shows.
@@ -124,7 +126,9 @@ func termsOf(p money.Payment) terms {
 	for _, r := range (Payment{Payment: p}).Receipts() {
 		payees = append(payees, Payee{To: r.Coin.Owner, Amount: r.Coin.Value})
 	}
-	if len(payees) == 1 {
+	if p.Kind == money.Succession {
+		t.To = p.Outputs[0].Owner
+	} else if len(payees) == 1 {
 		t.To, t.Amount = payees[0].To, payees[0].Amount
 	} else if len(payees) > 1 {
 		t.List = ListDigest(payees)
@@ -137,6 +141,8 @@ func (t terms) String() string {
 	switch {
 	case t.Taken != "":
 		return "the receipt for coin " + t.Taken
+	case t.Reserves:
+		text = fmt.Sprintf("a reservation of %d for %s", t.Amount, t.To)
 	case t.List != "":
 		text += " to another list of payees"
 	case t.Kind != money.Redeem:
@@ -263,8 +269,11 @@ func (w *Wallet) payOnce(ctx context.Context, c Cluster, t terms, latestExpiry i
 		if err := cmp.Or(err, badPayee); err != nil {
 			return saved{}, err
 		}
-		tries := s.Try
-		if s, err = w.planTransfer(a, c.Info(), o.payees, t.Amount, latestExpiry); err != nil {
+		tries, plan := s.Try, w.planTransfer
+		if t.Reserves {
+			plan = w.planReservation
+		}
+		if s, err = plan(a, c.Info(), o.payees, t.Amount, latestExpiry); err != nil {
 			return saved{}, err
 		}
 		if d != nil {

@@ -19,7 +19,7 @@ const orderVersion = 1
 // default admission window it allows for over two weeks.
 const maxOrderCopies = 20_000
 
-// An Order is a mint or a redeem that travels, as a file, between the issuer's
+// An Order is a mint, a redeem or a succession that travels, as a file, between the issuer's
 // key holders. It holds no secret.
 //
 // A payment can be admitted for a few minutes only, and gathering signatures
@@ -37,7 +37,7 @@ func (o *Order) Repeated() bool { return o.repeated }
 
 type orderFile struct {
 	Version     int         `json:"version"`
-	Issuer      money.Owner `json:"issuer"`
+	Issuer      money.Owner `json:"issuer"` // of genesis
 	Payment     []byte      `json:"payment"`
 	Copies      int         `json:"copies"`
 	StepSeconds uint16      `json:"step_seconds"` // from one copy's expiry to the next
@@ -82,7 +82,7 @@ func newOrder(file orderFile) (*Order, error) {
 	if _, err := o.payment.Decode(file.Payment); err != nil {
 		return nil, err
 	}
-	if o.payment.Kind == money.Transfer || len(o.payment.Signatures) > 0 {
+	if o.payment.Kind == money.Transfer || len(o.payment.Signatures)+len(o.payment.Consents) > 0 {
 		return nil, errors.New("its payment is not an unsigned mint or redeem")
 	}
 	if err := o.payment.CheckUnsigned(o.payment.Network, file.Issuer); err != nil {
@@ -94,7 +94,7 @@ func newOrder(file orderFile) (*Order, error) {
 func (o *Order) verifySignatures() error {
 	var verifier money.Verifier
 	for key, all := range o.file.Signatures {
-		if !slices.Contains(o.file.Issuer.Keys(), key) || len(all) != o.file.Copies*signatureBytes {
+		if !slices.Contains(o.holders(), key) || len(all) != o.file.Copies*signatureBytes {
 			return fmt.Errorf("key %s is not the issuer's, or has not signed every copy", key)
 		}
 		for i, ref := range o.refs() {
@@ -119,14 +119,51 @@ func (o *Order) text() string { return string(must(json.MarshalIndent(o.file, ""
 func (o *Order) Payment() money.Payment { return o.payment }
 
 // Issuer returns the owner whose keys are to sign.
-func (o *Order) Issuer() money.Owner { return o.file.Issuer }
+func (o *Order) Issuer() money.Owner {
+	if o.payment.PassesAuthority() {
+		return o.payment.Inputs[0].Owner
+	}
+	return o.file.Issuer
+}
+
+// Successor returns the owner whose keys must sign too, if the order is a succession, or else zero.
+func (o *Order) Successor() (successor money.Owner) {
+	if o.payment.Kind == money.Succession {
+		successor = o.payment.Outputs[0].Owner
+	}
+	return successor
+}
+
+// holders returns the keys that may sign, in ascending order.
+func (o *Order) holders() []money.PublicKey {
+	keys := o.Issuer().Keys()
+	if o.payment.Kind == money.Succession {
+		keys = append(keys, o.Successor().Keys()...)
+	}
+	slices.SortFunc(keys, func(a, b money.PublicKey) int { return slices.Compare(a[:], b[:]) })
+	return slices.Compact(keys)
+}
+
+// Progress returns how many signatures the order has, and how many it needs. In a
+// succession a holder who stays counts for both issuers, and none counts beyond an issuer's need.
+func (o *Order) Progress() (have, need int) {
+	if o.payment.Kind != money.Succession {
+		return len(o.Signers()), o.Issuer().Threshold()
+	}
+	for _, issuer := range []money.Owner{o.Issuer(), o.Successor()} {
+		have, need = have+min(len(slices.DeleteFunc(issuer.Keys(), o.lacks)), issuer.Threshold()), need+issuer.Threshold()
+	}
+	return have, need
+}
+
+func (o *Order) lacks(key money.PublicKey) bool { return o.file.Signatures[key] == nil }
 
 // Expires returns the expiry of the last copy, after which the order is void.
 func (o *Order) Expires() time.Time { return time.Unix(o.expiry(o.file.Copies-1), 0) }
 
 // Signers returns the issuer's keys that have signed, in ascending order.
 func (o *Order) Signers() []money.PublicKey {
-	return slices.DeleteFunc(o.file.Issuer.Keys(), func(k money.PublicKey) bool { return o.file.Signatures[k] == nil })
+	return slices.DeleteFunc(o.holders(), o.lacks)
 }
 
 // Sign adds a key holder's signatures. It needs no network.
@@ -142,8 +179,8 @@ func (o *Order) Sign(key money.PrivateKey) error {
 
 // SignWith is [Order.Sign] for a key that is kept elsewhere. sign returns an Ed25519 signature of each id, one after another. They are checked.
 func (o *Order) SignWith(key money.PublicKey, sign func([]money.ID) ([]byte, error)) error {
-	if !slices.Contains(o.file.Issuer.Keys(), key) {
-		return fmt.Errorf("key %s is not one of the issuer's: use a key that is named in genesis", key)
+	if !slices.Contains(o.holders(), key) {
+		return fmt.Errorf("key %s is not one of the issuer's: use a present holder's key", key)
 	}
 	var ids []money.ID
 	for _, ref := range o.refs() {

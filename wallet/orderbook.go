@@ -19,12 +19,12 @@ const (
 	OrderUnknown OrderState = "unknown" // it is too old for the cluster to say
 )
 
-// An OrderRecord is a mint or a redeem in a wallet's book.
+// An OrderRecord is an order in a wallet's book.
 type OrderRecord struct {
 	Digest money.Digest `json:"digest"`
 	Kind   money.Kind   `json:"kind"`
 	Amount uint64       `json:"amount"`
-	// Parties are the payees of a mint, or the owners of the coins that are redeemed.
+	// Parties are the payees of a mint, the owners of the coins that are redeemed, or the successor.
 	Parties []money.Owner `json:"parties"`
 	State   OrderState    `json:"state"`
 	// Time is when it settled, to within the admission window, or else when it was prepared.
@@ -43,6 +43,8 @@ func recordOf(p money.Payment, state OrderState, at time.Time) OrderRecord {
 	coins := valued(p.Inputs)
 	if p.Kind == money.Mint {
 		coins = valued(outputsOf(p))
+	} else if p.Kind == money.Succession {
+		coins = outputsOf(p)
 	}
 	for _, coin := range coins {
 		if !slices.Contains(r.Parties, coin.Owner) {
@@ -70,7 +72,7 @@ func (a account) book(o *Order, window time.Duration) {
 func (w *Wallet) Orders(ctx context.Context, c Cluster, more ...*Order) ([]OrderRecord, error) {
 	err := w.update(func(a account) error {
 		for _, o := range more {
-			if (genesis{o.payment.Network, o.Issuer()}) != w.store.genesis {
+			if (genesis{o.payment.Network, o.file.Issuer}) != w.store.genesis {
 				return errAnothersOrder
 			}
 			a.book(o, c.Info().AdmissionWindow)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"kestrel.example/kestrel/money"
 	"kestrel.example/kestrel/wallet/internal/kv"
 )
 
@@ -22,14 +23,18 @@ func (s *Store) Owners() (names []string, _ error) {
 // AddWallet adds an empty wallet. Its key follows from the recovery phrase and the name, which
 // first loses its surrounding space and is put in Unicode's form NFC.
 // It is stale if the default wallet is, or if [RestoreKeys] made the store.
-func (s *Store) AddWallet(name string) (*Wallet, error) { return s.add(normalName(name), findOwner) }
+func (s *Store) AddWallet(name string) (*Wallet, error) {
+	return s.add(normalName(name), findOwner, money.P256Key{})
+}
 
 // AddWalletExactly is [Store.AddWallet], but keeps the name's bytes as they are. It brings back
 // the key of an owner that a store has lost, and that was added before names were normalised.
-func (s *Store) AddWalletExactly(name string) (*Wallet, error) { return s.add(name, findExactOwner) }
+func (s *Store) AddWalletExactly(name string) (*Wallet, error) {
+	return s.add(name, findExactOwner, money.P256Key{})
+}
 
-func (s *Store) add(name string, find func(*kv.Tx, string) string) (*Wallet, error) {
-	owners, err := s.addAll([]string{name}, find)
+func (s *Store) add(name string, find func(*kv.Tx, string) string, device money.P256Key) (*Wallet, error) {
+	owners, err := s.addAll([]string{name}, find, device)
 	if err != nil {
 		return nil, err
 	} else if owners[0].existed {
@@ -45,22 +50,31 @@ func errOwnerExists(path, name string) error {
 type added struct {
 	name    string // as the store spells it
 	existed bool
+	device  money.Condition
 }
 
-// addAll adds, in one step, those of some owners that the store lacks.
-func (s *Store) addAll(names []string, find func(*kv.Tx, string) string) (owners []added, _ error) {
+// addAll adds, in one step, those of some owners that the store lacks. The key is their device's, or zero.
+func (s *Store) addAll(names []string, find func(*kv.Tx, string) string, key money.P256Key) (owners []added, _ error) {
+	device, err := deviceOf(key)
+	if err != nil {
+		return nil, err
+	}
 	for _, name := range names {
 		if err := checkName("an owner's name", name); err != nil {
 			return nil, err
 		}
 	}
-	err := s.db.Update(func(tx *kv.Tx) error {
+	err = s.db.Update(func(tx *kv.Tx) error {
 		for _, name := range names {
 			other := find(tx, name)
-			if owners = append(owners, added{cmp.Or(other, name), other != ""}); other == "" {
-				s.account(tx, name).open()
+			a := s.account(tx, cmp.Or(other, name))
+			if other == "" {
+				a.open(device)
 				noteSpelling(tx, name)
+			} else if key != (money.P256Key{}) && a.device() != device {
+				return errOwnerExists(s.path, other)
 			}
+			owners = append(owners, added{a.name, other != "", a.device()})
 		}
 		return nil
 	})
@@ -92,16 +106,22 @@ func (s *Store) Balances(after string) (all []OwnerBalance, _ error) {
 // Wallet returns the wallet of the owner that has exactly this name, or else the same name once both are normalised.
 func (s *Store) Wallet(name string) (*Wallet, error) {
 	var stored string
+	var device money.Condition
 	err := s.db.ViewPart(name, func(tx *kv.Tx) error { // owners are added only by changes that run alone
 		if stored = findOwner(tx, name); stored == "" {
 			return notFound(fmt.Errorf("%s has no owner %.200q: add it first", s.path, name))
 		}
+		device = s.account(tx, stored).device() // which never changes
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	return &Wallet{store: s, name: stored, key: s.seed.key("owner", stored)}, nil
+	return s.wallet(stored, device), nil
+}
+
+func (s *Store) wallet(name string, device money.Condition) *Wallet {
+	return &Wallet{s, name, s.seed.key("owner", name), device}
 }
 
 // findOwner returns a name as the store spells it, or "".

@@ -231,7 +231,7 @@ func (a account) undo(m madePayment, unspent map[money.Coin]bool) {
 		switch {
 		case !unspent[coin]:
 		case coin.Value == 0:
-			a.setAuthority(coin)
+			a.setAuthority(money.Authority{Coin: coin, Lineage: m.payment.Lineage})
 		case s.Reserved > 0 || len(s.Rivals) > 0: // and so they were the wallet's own
 			a.put(spendableTable, coin)
 		}

@@ -52,6 +52,15 @@ type Handle interface {
 	Resume(ctx context.Context, c Cluster) error
 	Merge(ctx context.Context, c Cluster) (merged bool, _ error)
 	Check(ctx context.Context, c Cluster) error
+
+	Sign(ctx context.Context, c Cluster, id money.ID, signature money.P256Signature) (Payment, error)
+	Prove(ctx context.Context, c Cluster, receipt string, showAll bool) (FullReceipt, error)
+	Reserve(ctx context.Context, c Cluster, merchant money.Owner, amount uint64, until time.Time, options ...PayOption) (Payment, error)
+	TakeToken(ctx context.Context, c Cluster, t Token, neededUntil time.Time, options ...PayOption) (repeated bool, _ error)
+	Capture(ctx context.Context, c Cluster, t Token, amount uint64) (Payment, error)
+	Reclaim(ctx context.Context, c Cluster, t Token, captured uint64) (Reclaimed, error)
+	PrepareSuccession(ctx context.Context, c Cluster, successor money.Owner, validFor time.Duration, options ...PayOption) (*Order, error)
+	RecoverAuthority(ctx context.Context, c Cluster, candidates []money.Authority) (issuer money.Owner, _ error)
 }
 
 // ErrNotServed means that no running program serves a store.

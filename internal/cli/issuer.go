@@ -27,12 +27,13 @@ never meet:
 
 Holders may sign one file in turn, or a copy each. An order settles at most
 once, however often it is submitted. The wallet that submits a mint remembers
-the authority coin that the next mint must spend. Keep the last mint's order:
-submitting it again teaches any other wallet that coin.`
+the authority coin that the next mint must spend. Any other wallet learns that
+coin from "kestrel issuer recover", or by submitting the last order again.`
 
 func issuerCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "issuer", Short: "Make the issuer's keys, and sign and submit its orders", Long: ceremonyHelp}
-	cmd.AddCommand(keygenCommand(), publicKeyCommand(), signCommand(), submitCommand(), ordersCommand(), reportCommand())
+	cmd.AddCommand(keygenCommand(), publicKeyCommand(), signCommand(), submitCommand(), ordersCommand(), reportCommand(),
+		issuerAddressCommand(), expectCommand(), succeedCommand(), recoverCommand())
 	return cmd
 }
 
@@ -148,7 +149,7 @@ func saveOrder(out *printer, order *wallet.Order, path string) error {
 }
 
 func printOrder(out *printer, order *wallet.Order, path string) error {
-	have, need := len(order.Signers()), order.Issuer().Threshold()
+	have, need := order.Progress()
 	next := fmt.Sprintf("Next, a key holder runs: kestrel issuer sign %s --key KEY", path)
 	if have >= need {
 		next = fmt.Sprintf("Next, with the cluster and wallet that prepared it: kestrel issuer submit %s", path)
@@ -221,7 +222,14 @@ func describeOrder(order *wallet.Order) string {
 	line := func(label, format string, args ...any) {
 		fmt.Fprintf(&b, "  %-10s"+format+"\n", append([]any{label}, args...)...)
 	}
-	fmt.Fprintf(&b, "An order to %s %d, once\n", strings.ToUpper(p.Kind.String()), p.Amount)
+	if p.Kind == money.Succession {
+		fmt.Fprintf(&b, "An order to HAND OVER THE RIGHT TO MINT, for good, to any %d of these keys\n", order.Successor().Threshold())
+		for _, key := range order.Successor().Keys() {
+			line("new key", "%s", key)
+		}
+	} else {
+		fmt.Fprintf(&b, "An order to %s %d, once\n", strings.ToUpper(p.Kind.String()), p.Amount)
+	}
 	line("network", "%s", p.Network)
 	line("digest", "%s", digestOf(order))
 	line("void at", "%s", order.Expires().UTC().Format(time.RFC3339))

@@ -59,7 +59,7 @@ func ordersCommand() *cobra.Command {
 
 // settled returns what the orders that settled in a span of time minted and redeemed. A zero end is none.
 func settled(records []wallet.OrderRecord, from, end time.Time) (minted, redeemed *big.Int, within []wallet.OrderRecord) {
-	sums := map[money.Kind]*big.Int{money.Mint: new(big.Int), money.Redeem: new(big.Int)}
+	sums := map[money.Kind]*big.Int{money.Mint: new(big.Int), money.Redeem: new(big.Int), money.Succession: new(big.Int)}
 	for _, r := range records {
 		if r.State == wallet.OrderSettled && !r.Time.Before(from) && (end.IsZero() || r.Time.Before(end)) {
 			sums[r.Kind].Add(sums[r.Kind], new(big.Int).SetUint64(r.Amount))

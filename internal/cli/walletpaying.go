@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -90,6 +91,8 @@ func withExitCode(err error) error {
 func (p payer) report(payment wallet.Payment, err error) error {
 	switch {
 	case payment.Result.Confirmed():
+	case errors.Is(err, wallet.ErrUnsigned):
+		err = fmt.Errorf("%w\nBefore %s, run: kestrel wallet sign %s SIGNATURE", err, time.Unix(payment.Expiry, 0).UTC().Format(time.RFC3339), payment.ID())
 	case errors.Is(err, wallet.ErrPending):
 		err = fmt.Errorf("%w\nDo not pay again: run kestrel wallet status to finish this one", err)
 	case err != nil:
@@ -103,6 +106,9 @@ func (p payer) report(payment wallet.Payment, err error) error {
 		return err // the program that has the wallet open did not say which payment it made
 	}
 	view := viewOf(payment)
+	if errors.Is(err, wallet.ErrUnsigned) {
+		view.Unsigned = payment.Encode()
+	}
 	signal.Ignore(syscall.SIGPIPE) // which would end the process before it could say that it has paid
 	unseen := p.out.print(view, "%s", view)
 	if !payment.Result.Confirmed() {

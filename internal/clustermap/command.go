@@ -12,7 +12,7 @@ import (
 	"kestrel.example/kestrel/internal/protocol/health"
 	"kestrel.example/kestrel/internal/protocol/release"
 	"kestrel.example/kestrel/internal/protocol/wire"
-"kestrel.example/kestrel/money"
+	"kestrel.example/kestrel/money"
 )
 
 // These bounds keep a faulty tool, or a thief, from making the map too large to work from.
@@ -33,21 +33,21 @@ type Verb string
 
 // The verbs, each with the fields of [Command] that it reads. All but the last three are for operators.
 const (
-	Add       Verb = "add"        // Endpoints, of the nodes that [Map.NewNodes] names
-	Remove    Verb = "remove"     // Role and Group, of a shard, a validator or a checker
-	Move      Verb = "move"       // Endpoints
-	CallOff   Verb = "call-off"   // Job
-	Accept    Verb = "accept"     // Provider and Serial
-	List      Verb = "list"       // Role, Name and Serial, of an auditor or an operator
-	Revoke    Verb = "revoke"     // Provider, Serial or both
-	Limit     Verb = "limit"      // Provider and Amount
-	Finalise  Verb = "finalise"   // Level and Without
-	LimitDust Verb = "limit-dust" // Provider and Amount
-	Retain    Verb = "retain"     // Seconds and At
+	Add          Verb = "add"           // Endpoints, of the nodes that [Map.NewNodes] names
+	Remove       Verb = "remove"        // Role and Group, of a shard, a validator or a checker
+	Move         Verb = "move"          // Endpoints
+	CallOff      Verb = "call-off"      // Job
+	Accept       Verb = "accept"        // Provider and Serial
+	List         Verb = "list"          // Role, Name and Serial, of an auditor or an operator
+	Revoke       Verb = "revoke"        // Provider, Serial or both
+	Limit        Verb = "limit"         // Provider and Amount
+	Finalise     Verb = "finalise"      // Level and Without
+	LimitDust    Verb = "limit-dust"    // Provider and Amount
+	Retain       Verb = "retain"        // Seconds and At
 	ExpectIssuer Verb = "expect-issuer" // Issuer
-	Wait      Verb = "wait"       // Job and Seconds; the map's leader says how much is left of a cut's wait
-	Claim     Verb = "claim"      // a new replica asks for the right to found its place in its group
-	Advance   Verb = "advance"    // After; the map's leader takes the jobs as far as the facts allow
+	Wait         Verb = "wait"          // Job and Seconds; the map's leader says how much is left of a cut's wait
+	Claim        Verb = "claim"         // a new replica asks for the right to found its place in its group
+	Advance      Verb = "advance"       // After; the map's leader takes the jobs as far as the facts allow
 )
 
 // A Command is an entry of the map's log, and the only way to change the map.
@@ -70,7 +70,7 @@ type Command struct {
 	After     uint64                     `json:"after,omitzero"` // the version for which the facts were gathered
 	Level     release.Level              `json:"level,omitzero"`
 	Without   protocol.SiteSet           `json:"without,omitzero"` // the sites that are excused
-	Issuer money.Owner `json:"issuer,omitzero" level:"1"`
+	Issuer    money.Owner                `json:"issuer,omitzero" level:"1"`
 
 	// The map's leader fills in the rest, whatever the caller sent.
 	Caller Caller `json:"caller"`

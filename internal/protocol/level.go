@@ -10,10 +10,10 @@ var laterKinds = [kindCount]struct {
 	level   release.Level
 	revises Kind // zero for a new message
 }{
-	KindProofAsk: {level: release.Stamps},
-	KindProofs: {level: release.Stamps},
+	KindProofAsk:     {level: release.Stamps},
+	KindProofs:       {level: release.Stamps},
 	KindAuthorityAsk: {level: release.Stamps},
-	KindAuthorities: {level: release.Stamps},
+	KindAuthorities:  {level: release.Stamps},
 }
 
 // LevelOf returns the level that a node needs to take a frame.

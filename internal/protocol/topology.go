@@ -10,7 +10,7 @@ import (
 
 	"kestrel.example/kestrel/internal/protocol/release"
 	"kestrel.example/kestrel/internal/protocol/wire"
-"kestrel.example/kestrel/money"
+	"kestrel.example/kestrel/money"
 )
 
 // A Topology is the part of the cluster's map that validators, coordinators and shards act on.

@@ -7,7 +7,7 @@ import (
 
 	"kestrel.example/kestrel/internal/base/sleep"
 	"kestrel.example/kestrel/internal/ops/pki"
-"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/health"
 )
 
@@ -17,8 +17,8 @@ const expiryLogInterval = time.Hour
 func (p Port) certificates() *health.Certificates {
 	c := &health.Certificates{Issuer: string(p.Credential.Issuer), IssuerExpires: p.Credential.IssuerExpires, Callers: p.Cluster.Uses().All()}
 	if p.Credential.Role == protocol.Coordinator {
-c.ProofKey = p.Credential.ProofKey()
-}
+		c.ProofKey = p.Credential.ProofKey()
+	}
 	for _, id := range p.Credential.Active() {
 		c.Trusted = append(c.Trusted, string(id))
 	}

@@ -8,7 +8,7 @@ import (
 	"crypto/x509"
 
 	"kestrel.example/kestrel/internal/provider/roll"
-"kestrel.example/kestrel/money"
+	"kestrel.example/kestrel/money"
 )
 
 // Sign returns the holder's certificate, and its signature of a text. The text must begin by

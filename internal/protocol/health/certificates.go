@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-"kestrel.example/kestrel/money"
+	"kestrel.example/kestrel/money"
 )
 
 const (

@@ -60,6 +60,8 @@ var (
 	calls = map[string]route{
 		"Pay": {small, payers}, "Refund": {small, payers}, "Receive": {small, payers}, "Cancel": {small, payers}, "MakeRequest": {small, payers},
 		"PayList": {large, payers}, "AddOwners": {large, payers}, "PrepareOrder": {large, payers}, "SubmitOrder": {large, payers}, "ListOrders": {large, payers},
+		"Sign": {small, payers}, "Reserve": {small, payers}, "TakeToken": {small, payers}, "Capture": {small, payers},
+		"Reclaim": {pages, payers}, "Prove": {pages, payers}, "RecoverAuthority": {large, payers},
 		"GetOwner": {small, readers}, "GetRequest": {small, readers}, "GetPayment": {small, readers},
 		"GetListProgress": {pages, readers}, "ListOwners": {pages, readers}, "Statement": {pages, readers}, "Feed": {pages, readers}, "GetBook": {large, readers},
 		"Claims": {large, payers}, "Recheck": {large, payers}, // a pending payment's claim can be sent

@@ -14,7 +14,7 @@ import (
 	"kestrel.example/kestrel/internal/protocol/env"
 	"kestrel.example/kestrel/internal/protocol/health"
 	"kestrel.example/kestrel/internal/protocol/stamp"
-"kestrel.example/kestrel/money"
+	"kestrel.example/kestrel/money"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 
 	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/protocol"
-"kestrel.example/kestrel/money"
 	"kestrel.example/kestrel/internal/protocol/env"
+	"kestrel.example/kestrel/money"
 )
 
 // A validator keeps to one checker. A request that has waited too long is copied to the next, the first answer

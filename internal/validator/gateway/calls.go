@@ -48,7 +48,7 @@ func (s providerService) Info(context.Context, *connect.Request[api.InfoRequest]
 		Validators:             validators,
 		MapVersion:             m.Version,
 		Roll:                   s.rolls.of(m),
-		PaymentFormats: paymentFormats(m.Topology.Level),
+		PaymentFormats:         paymentFormats(m.Topology.Level),
 	})
 	if expected := m.Topology.Issuer; expected != (money.Owner{}) {
 		response.Msg.ExpectedIssuer = expected.String()

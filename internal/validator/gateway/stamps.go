@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/protocol"
-"kestrel.example/kestrel/money"
 	"kestrel.example/kestrel/internal/protocol/health"
+	"kestrel.example/kestrel/money"
 )
 
 // A checker is sent a batch's payments as they are gathered, so it verifies them while the validator does.
