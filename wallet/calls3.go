@@ -1,7 +1,9 @@
 package wallet
 
 import (
+	"cmp"
 	"context"
+	"encoding/hex"
 	"errors"
 	"time"
 

@@ -6,7 +6,7 @@ import { dirname } from "node:path";
 import { checkServerIdentity } from "node:tls";
 import { json } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
-import { coinOfReceipt, keyFromSeed, signPayment, writeReceipt } from "./kestrel.mjs";
+import { coinOfReceipt, deviceKeyFromPEM, keyFromSeed, signPayment, writeReceipt } from "./kestrel.mjs";
 
 const [keyFile, dir] = process.argv.slice(2);
 const receipt = process.argv[4]?.trim();
@@ -37,7 +37,8 @@ async function readOrCreate(file, makeText) {
   return readFileSync(file, "utf8").trim();
 }
 
-const key = keyFromSeed(await readOrCreate(keyFile, () => randomBytes(32).toString("hex")));
+const keyText = await readOrCreate(keyFile, () => randomBytes(32).toString("hex"));
+const key = keyText.includes("PRIVATE KEY") ? await deviceKeyFromPEM(keyText) : keyFromSeed(keyText);
 if (!dir) {
   console.log(key.address);
   process.exit(0);
@@ -97,7 +98,9 @@ async function sign(coin) {
   if (info.protocolVersion !== 1) throw new Error(`the cluster speaks version ${info.protocolVersion}`);
   const output = { key_version: info.keyVersion ?? 0, owner: payee, value: coin.value };
   const expiry = info.time + Math.ceil(info.admissionWindowSeconds / 2);
-  const { bytes, digest, id } = signPayment(info.network, { expiry, nonce: 0, kind: 0, amount: 0, inputs: [coin], outputs: [output] }, [key]);
+  const secret = info.paymentFormats?.includes(3) && randomBytes(16).toString("hex");
+  if (key.condition && !secret) throw new Error("the cluster takes no P-256 signatures until its upgrade is finalised");
+  const { bytes, digest, id } = await signPayment(info.network, { secret, expiry, nonce: 0, kind: 0, amount: 0, inputs: [coin], outputs: [output] }, [key]);
   return { payee, payment: bytes.toString("base64"), receipt: writeReceipt(expiry, digest, { payment: id, index: 0, ...output }) };
 }
 

@@ -40,3 +40,25 @@ func TestTheJavaScriptExampleMayBeRunAgain(t *testing.T) {
 	}
 	d.expect("wallet receive"+atDemo+" --wallet @bob.wallet "+first, "received", 40.0)
 }
+
+// This test needs Node and OpenSSL.
+func TestTheJavaScriptExamplePaysWithAP256KeyThroughWebCrypto(t *testing.T) {
+	d := startDemo(t, t.TempDir())
+	output := func(program string, args ...string) string {
+		var complaints strings.Builder
+		cmd := exec.CommandContext(t.Context(), program, args...)
+		cmd.Stderr = &complaints
+		out, err := cmd.Output()
+		if err != nil {
+			t.Fatalf("%s: %v: %s", program, err, &complaints)
+		}
+		return strings.TrimSpace(string(out))
+	}
+	const script = "../../examples/javascript/pay.mjs"
+	output("openssl", "ecparam", "-name", "prime256v1", "-genkey", "-out", d.path("js.key"))
+	output("openssl", "ec", "-in", d.path("js.key"), "-pubout", "-out", d.path("js.pem"))
+	address := output("node", script, d.path("js.key"))
+	d.expect("wallet add phone --device-key @js.pem --wallet @bob.wallet", "address", address)
+	coin := d.run("wallet pay" + atDemo + " --wallet @alice.wallet " + address + " 40")["receipt"].(string)
+	d.expect("wallet receive"+atDemo+" --wallet @bob.wallet "+output("node", script, d.path("js.key"), d.dir, coin, d.address("bob")), "received", 40.0)
+}

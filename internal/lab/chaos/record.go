@@ -20,6 +20,7 @@ import (
 	"kestrel.example/kestrel/internal/lab/workload"
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/release"
 )
 
 const (
@@ -133,6 +134,7 @@ func (r *recording) newGenerator(issuer *clients.Issuer) (*workload.Generator, e
 		Expiry: func() int64 { return time.Now().Add(lifetime).Unix() },
 		Signer: population.NewSigner(r.Seed), Payees: slices.Collect(population.Holders(0, payees)),
 		Issuer: issuer.Owner, IssuerKeys: issuer.Keys, History: r.history, Remembered: oldPayments,
+		BothFormats: r.config.Map().Topology.Level >= release.Stamps,
 	}
 	for i := 0; i < payees; i += 16 {
 		config.Payees[i] = workload.TwoOfThree

@@ -89,7 +89,7 @@ func newLoad(ctx context.Context, c *cluster.Cluster, population *fund.Populatio
 		g, mix := workload.New(workload.Config{
 			Cluster: loop, Random: rand.New(rand.NewPCG(population.Seed, uint64(i))), Network: c.Genesis.Network,
 			Expiry: func() int64 { return time.Now().Add(l.providers[0].Info().ClockOffset + lifetime).Unix() },
-			Signer: population.NewSigner(population.Seed + uint64(i)), Payees: holders,
+			Signer: population.NewSigner(population.Seed + uint64(i)), Payees: holders, BothFormats: l.providers[0].Info().Format == money.Format3,
 			Issuer: c.Genesis.Issuer(), IssuerKeys: issuerKeys[:c.Genesis.IssuerThreshold],
 			History: check.NewRecorder(check.Header{Start: time.Now()}, time.Now, noHistory{}), Remembered: 4096,
 		}), plain

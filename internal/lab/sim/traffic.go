@@ -6,6 +6,7 @@ import (
 
 	"kestrel.example/kestrel/internal/lab/check"
 	"kestrel.example/kestrel/internal/lab/workload"
+	"kestrel.example/kestrel/internal/protocol/release"
 )
 
 // finalRepeats is how many settled payments are asked about again at the end.
@@ -26,6 +27,7 @@ func (t *traffic) connect(cluster workload.Cluster, remembered int) {
 		Cluster: cluster, Random: r.Rand, Network: g.network,
 		Expiry:          func() int64 { return r.wall().Add(r.Between(r.plan.shortestExpiry, r.plan.window)).Unix() },
 		AdmissionWindow: r.plan.window,
+		BothFormats:     r.plan.layout.Topology().Level >= release.Stamps,
 
 		Signer: g.population.NewSigner(r.Rand.Uint64()),
 		Payees: append(slices.Clone(g.holders), workload.TwoOfThree), Merchants: g.merchants,
@@ -45,7 +47,7 @@ func (t *traffic) unusual() (all []func()) {
 		workload.Chain, workload.PayTooSoon, workload.PayEverywhere, workload.WalkAway, workload.LoseReply,
 		workload.PayNearExpiry, workload.PayEarly, workload.SpendAgain, workload.SpendAnyCoin, workload.Forge, workload.Cheat,
 		workload.Mint, workload.MintOnAnyAuthority, workload.RaceMints, workload.AuditAmidIssuing,
-		workload.Revisit, workload.Revisit, workload.Revisit, workload.Watch,
+		workload.Revisit, workload.Revisit, workload.Revisit, workload.Watch, workload.PayByPhone, workload.RaceForReservation,
 	} {
 		all = append(all, func() { t.do(b) })
 	}

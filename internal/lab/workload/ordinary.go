@@ -32,6 +32,7 @@ var Named = map[string]Behaviour{
 	"payday":   payday,
 	"conflict": conflict,
 	"pairs":    pairs,
+	"mixed":    mixed,
 }
 
 // Extra holds the kinds of traffic that settle nothing. Each is made from an old payment.

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"encoding/binary"
 	"math"
 	"slices"
 	"sync"
@@ -49,6 +50,7 @@ type coin struct {
 	name   check.Coin
 	place  place // where the ledger is to keep it
 	spent  bool
+	consent
 }
 
 func valueOf(coins []*coin) (total uint64) {
@@ -144,7 +146,9 @@ func (a *Action) sign(p *Payment) *Payment {
 	p.Ref = a.g.Steer(m)
 	id := p.Ref.ID(m.Network)
 	for i, c := range p.inputs {
-		if !slices.ContainsFunc(p.inputs[:i], func(earlier *coin) bool { return earlier.holder.Number == c.holder.Number }) {
+		if c.condition != nil {
+			a.g.addConsent(m, id, c)
+		} else if !slices.ContainsFunc(p.inputs[:i], func(earlier *coin) bool { return earlier.holder.Number == c.holder.Number }) {
 			a.g.addSignatures(m, id, &c.holder)
 		}
 	}
@@ -167,6 +171,11 @@ func (g *Generator) unsigned(p *Payment) *money.Payment {
 	}
 	for _, c := range p.inputs {
 		m.Inputs = append(m.Inputs, c.Coin)
+	}
+	// A redeem in format 3 would be a rival of the mints.
+	if g.onlyFormat3 || p.inputs[0].condition != nil || g.BothFormats && m.Nonce%2 == 1 && p.Kind != money.Redeem {
+		m.Format = money.Format3
+		binary.BigEndian.PutUint64(m.Secret[:], m.Nonce)
 	}
 	for _, c := range p.outputs {
 		m.Outputs = append(m.Outputs, c.Output)

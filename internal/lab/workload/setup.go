@@ -66,7 +66,7 @@ func FinalReads(n int) Behaviour {
 			}
 			a.ask(a.g.anyone(), p, nil)
 		})
-		coins := slices.Clone(a.g.authorities)
+		coins := slices.Concat(a.g.authorities, a.g.ledger.phones, a.g.ledger.reserved)
 		for holder, stored := range a.g.ledger.all() {
 			coins = append(coins, a.restore(holder, stored)...)
 		}

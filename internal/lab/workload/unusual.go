@@ -42,6 +42,8 @@ var Chaos = Mix{
 	{35, 0, Revisit},
 	{5, 0, RaceMints},
 	{5, 1, RedeemLittle},
+	{10, 2, PayByPhone},
+	{10, 2, RaceForReservation},
 }
 
 // Draw returns a random behaviour, and how many payments it should confirm.
@@ -192,7 +194,7 @@ var PayEarly = with(1, func(a *Action, coins []*coin) {
 // one is locked for a moment, and must be released.
 var SpendAgain = with(1, func(a *Action, coins []*coin) {
 	a.withOld(func(old *Payment) {
-		if old.Outcome == check.Confirmed && old.inputs[0].Value > 0 && old.inputs[0].name != coins[0].name {
+		if old.Outcome == check.Confirmed && old.inputs[0].isPlain() && old.inputs[0].name != coins[0].name {
 			a.settle(a.g.transfer(1, coins[0], a.borrow(old.inputs[0])), nil)
 		}
 	})
@@ -201,11 +203,14 @@ var SpendAgain = with(1, func(a *Action, coins []*coin) {
 // SpendAnyCoin pairs a good coin with one that may be unspent, spent, on its way or never made.
 var SpendAnyCoin = with(1, func(a *Action, coins []*coin) {
 	a.withOld(func(old *Payment) {
-		if c := a.g.anyCoinOf(old); !old.bad && c.Value > 0 && c.name != coins[0].name {
+		if c := a.g.anyCoinOf(old); !old.bad && c.isPlain() && c.name != coins[0].name {
 			a.settle(a.g.transfer(2, coins[0], a.borrow(c)), func([]*coin) { a.g.stolen[c.name] = true })
 		}
 	})
 })
+
+// isPlain reports whether any transfer may spend the coin.
+func (c *coin) isPlain() bool { return c.Value > 0 && c.condition == nil }
 
 func (g *Generator) anyCoinOf(p *Payment) *coin {
 	return pick(g.Random, slices.Concat(p.inputs, p.outputs)...)

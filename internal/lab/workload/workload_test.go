@@ -147,7 +147,7 @@ func play(t *testing.T, seed uint64, bug string) (check.Report, [32]byte) {
 	header := check.Header{Start: m.now, DoubtLimit: 10 * time.Second, Opening: check.Totals{Coins: 1}}
 	checker, holders := check.New(header), slices.Collect(population.Holders(0, 8))
 	g := New(Config{
-		Cluster: m, Random: random, Expiry: func() int64 { return m.now.Add(window / 2).Unix() }, AdmissionWindow: window,
+		Cluster: m, Random: random, Expiry: func() int64 { return m.now.Add(window / 2).Unix() }, AdmissionWindow: window, BothFormats: true,
 		Signer: population.NewSigner(seed), Payees: append(holders[:4:4], TwoOfThree), Merchants: holders[4:],
 		Issuer: m.issuer.Owner(), IssuerKeys: []money.PrivateKey{m.issuer},
 		History: check.NewRecorder(header, m.Now, checker), Remembered: 100, Stagger: time.Duration(seed%2) * 200 * time.Millisecond,

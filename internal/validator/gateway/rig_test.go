@@ -138,7 +138,7 @@ func newRig(t testing.TB) *rig {
 	core := &fakeCore{audits: make(chan audit.Result, 1), settled: map[protocol.Ref]bool{}, unspent: map[protocol.Hash]bool{}}
 	g := New(Config{
 		Cluster: c, Self: self, Credential: must(c.NodeCredential(self)), Keys: must(c.CoinKeys(self)),
-		Core: core, Log: slog.New(slog.DiscardHandler),
+		Core: core, Replicas: eagerReplicas{}, Log: slog.New(slog.DiscardHandler),
 	})
 	l, served := must(net.Listen("tcp", "127.0.0.1:0")), make(chan error)
 	go func() { served <- g.Serve(t.Context(), l) }()

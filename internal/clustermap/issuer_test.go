@@ -1,0 +1,24 @@
+package clustermap
+
+import (
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/money"
+)
+
+// Traps A7, C7 and C16.
+func TestTheExpectedIssuerNeedsItsLevelAndRealKeysAndOutlivesAFounding(t *testing.T) {
+	r, expect := upgradedRig(t), Command{Verb: ExpectIssuer, Issuer: money.GenerateKey().Owner()}
+	r.want("needs level 1", operator, expect)
+	r.want("", operator, Command{Verb: Finalise, Level: 1})
+	r.want("not the public half", operator, Command{Verb: ExpectIssuer, Issuer: money.PublicKey{1}.Owner()})
+	r.want("not the public half", operator, Command{Verb: ExpectIssuer})
+	before := r.Map
+	r.want("", operator, expect)
+	for _, from := range []*Map{before, r.Map} {
+		if founded, err := from.Refound(r.Nodes, time.Now(), r.Map); founded.Topology.Issuer != expect.Issuer {
+			t.Errorf("founded from version %d, it expects %s: %v", from.Version, founded.Topology.Issuer, err)
+		}
+	}
+}
