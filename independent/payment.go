@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"crypto/ecdsa"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/base32"
@@ -31,6 +32,9 @@ type owner struct {
 	encoded []byte
 	address string
 	signers []ed25519.PrivateKey
+	// condition is set if the owner's one key is the hash of that. It is the phone's key, or else a clause of the signers'.
+	condition []byte
+	phone     *ecdsa.PrivateKey
 }
 
 func publicKey(key ed25519.PrivateKey) []byte { return key[ed25519.SeedSize:] }
@@ -47,9 +51,12 @@ func newOwner(threshold int, keys ...ed25519.PrivateKey) *owner {
 	for _, key := range keys {
 		encoded = append(encoded, publicKey(key)...)
 	}
+	return &owner{encoded: encoded, address: addressOfOwner(encoded), signers: keys[:threshold]}
+}
+
+func addressOfOwner(encoded []byte) string {
 	sum := hash("address", encoded)
-	text := base32.StdEncoding.WithPadding(base32.NoPadding).EncodeToString(slices.Concat(encoded, sum[:4]))
-	return &owner{encoded, "kes1" + strings.ToLower(text), keys[:threshold]}
+	return "kes1" + strings.ToLower(base32.StdEncoding.WithPadding(base32.NoPadding).EncodeToString(slices.Concat(encoded, sum[:4])))
 }
 
 type output struct {
@@ -77,7 +84,8 @@ type draft struct {
 	amount  uint64
 	inputs  []coin
 	outputs []output
-	site    byte // where alone it is to be sent, if anywhere; this is not encoded
+	secret  []byte // which puts a transfer in format 3
+	site    byte   // where alone it is to be sent, if anywhere; this is not encoded
 }
 
 // signed is a payment ready to send.
@@ -101,10 +109,14 @@ func (d draft) sign(network []byte, others ...ed25519.PrivateKey) signed {
 		keys = append(keys, in.owner.signers...)
 	}
 	b = be.AppendUint16(b, uint16(len(d.outputs)))
+	headEnd := len(b)
 	for _, out := range d.outputs {
 		b = out.appendTo(b)
 	}
 	digest := hash("body", b[bodyStart:])
+	if d.secret != nil {
+		digest = d.treeDigest(b[bodyStart:headEnd])
+	}
 	id := hash("id", b[1:bodyStart], digest[:])
 
 	slices.SortFunc(keys, byPublicKey)
@@ -112,6 +124,9 @@ func (d draft) sign(network []byte, others ...ed25519.PrivateKey) signed {
 	b = be.AppendUint16(b, uint16(len(keys)))
 	for _, key := range keys {
 		b = append(append(b, publicKey(key)...), ed25519.Sign(key, id[:])...)
+	}
+	if d.secret != nil {
+		b = d.inFormat3(b[1:], id)
 	}
 	return signed{id, digest, b}
 }

@@ -33,3 +33,16 @@ func TestEncodingMatchesATestVector(t *testing.T) {
 		}
 	}
 }
+
+func TestFormat3MatchesATestVector(t *testing.T) {
+	vectors, err := os.ReadFile("../docs/test-vectors-3.json")
+	key := func(b byte) *owner { return newOwner(1, ed25519.NewKeyFromSeed(bytes.Repeat([]byte{b}, 32))) }
+	share := output{0, 20, key(2)}
+	five := draft{
+		expiry: 1_800_000_000, nonce: 5, secret: []byte{0x5e, 15: 0xc2}, outputs: []output{share, share, share, share, share},
+		inputs: []coin{{output{0, 70, key(1)}, [32]byte{9}, CoinRef{}}, {output{0, 30, key(1)}, [32]byte{9}, CoinRef{Index: 1}}},
+	}.sign([]byte{0xc0, 0x1d, 31: 0})
+	if !bytes.Contains(vectors, []byte(`"`+hex.EncodeToString(five.bytes)+`"`)) {
+		t.Errorf("%x is not among the test vectors (%v)", five.bytes, err)
+	}
+}

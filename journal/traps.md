@@ -80,3 +80,29 @@ go test ./internal/lab/story ./internal/replica -run 'Trap7[A-Z]' -v
 | B26 | Two copies of `offline/`, or two stores, allow two builds. | Both record each build. |
 | B27 | Ranges go back to their owners of genesis. | Every range gets a move's number. |
 | B28 | The new map keeps a job, a generation or too short a retention. | It drops them all. |
+
+## Format 3, the succession and proofs
+
+[The review](format-review.md) explains F10 to F16 and C10 to C16. Most tests have their trap's name: `go test ./... -run 'Traps?(C|E|F)[0-9]'`.
+
+| trap | what would go wrong | the rule, or the test if it has another name |
+|---|---|---|
+| F1, F10 | A time lock opens a window early. | A clause bounds the expiry. Its maker adds the window, and a merchant checks that. |
+| F2 | A late capture and a reclaim both pay. | They spend one coin, and each wallet believes only its outcome. |
+| F3 | The payer gets no receipt for the rest. | Nothing in a capture is random. |
+| F4 | Reserved money is counted, taken twice, or lost with its condition. | It is in no balance. The condition is saved with its payment. |
+| F5 | Wallets refuse a condition's address. | Its salt is counted up until the hash is a point. |
+| F6, F8, F12 | One form of ECDSA is refused, or a consent rides along. | `TestRulesOfFormat3`; `TestPublishedVectorsAreCurrent` |
+| F7, F11 | P-256 signatures take others' turns. | They are stated, bounded and priced before decoding. |
+| F9 | A payee guesses the change. | Not prevented, and so not tested: the protocol says so. |
+| F13 | Two trees have one root, or a path two readings. | A leaf has its index, and that fixes the path. |
+| F14, F16, C7 | A released wallet fails after the upgrade. | `TestFormat3WorksOnAnUpgradedClusterWhileTwoSitesFail` |
+| C4 | A mint in doubt at a succession never ends. | Only a new order waits for the operator's consent. |
+| C5 | A former issuer mints at a home whose map is old. | Its coin is gone. |
+| C6, C15 | The authority coin is lost with a wallet. | Each ledger keeps the last four, and tells an auditor. |
+| C10 to C14 | A lineage is swapped or too long, a holder counts twice, a frame is dropped, or a successor cannot find its coin. | See the review. |
+| C16, A7 | The consent comes before its level, or is forgotten. | `TestTheExpectedIssuerNeedsItsLevelAndRealKeysAndOutlivesAFounding` |
+| E1 | A proof's payee or amount is altered. | The id is worked out from them. |
+| E2, E3 | A lost payment, or old disks, prove something. | Only published keys count, at two sites, outside later restores' spans. |
+| E4 | A replica signs for what is not confirmed. | It derives the tag, and reads its own state. |
+| E5 | Proofs delay payments. | They are priced, and signed beside the loop. |

@@ -40,6 +40,14 @@ func (l *leader) passing(a money.Authority, in protocol.Hash, to money.Owner, si
 	return swap, left
 }
 
+// ends submits a payment, lets it settle, and checks its answer.
+func (l *leader) ends(swap protocol.Swap, want protocol.Answer) {
+	l.Helper()
+	l.submit(swap)
+	l.settle(l)
+	l.expect(swap, want)
+}
+
 func (l *leader) toHeir(in protocol.Hash) (protocol.Swap, money.Authority) {
 	return l.passing(firstAuthority, in, heir.Owner(), heir, issuerKeys[0], issuerKeys[1])
 }
@@ -70,22 +78,22 @@ func TestTrapC5AFormerIssuerMintsNothingAtAnyHome(t *testing.T) {
 	first, spare := s.coinAt(left), s.coinAt(left)
 	a, other := s.open(first, spare).awaiting(money.Owner{}), s.elect(1).awaiting(money.Owner{})
 	mint := a.order(money.Mint, 70, coins{first}, coins{s.coinAt(left)})
-	a.expectOutcome(mint, protocol.Confirmed)
+	a.ends(mint, protocol.Confirmed)
 	succession, next := a.toHeir(mint.Outputs[0])
 	a.submit(succession)
 	s.expect(succession, protocol.TooEarly)
-	a.awaiting(heir.Owner()).expectOutcome(succession, protocol.Confirmed)
+	a.awaiting(heir.Owner()).ends(succession, protocol.Confirmed)
 
-	a.expectOutcome(mint, protocol.Confirmed)
+	a.ends(mint, protocol.Confirmed)
 	for _, kind := range []money.Kind{money.Mint, money.Redeem} {
 		late := a.order(kind, 5, coins{spare}, nil)
 		a.submit(late)
 		s.expect(late, protocol.TooEarly)
 	}
-	other.expectOutcome(other.order(money.Mint, 5, mint.Outputs, nil), protocol.InputAbsent) // though its map is old
+	other.ends(other.order(money.Mint, 5, mint.Outputs, nil), protocol.InputAbsent) // though its map is old
 
 	heirs, _ := other.passing(next, succession.Outputs[0], heir.Owner(), heir)
-	other.awaiting(heir.Owner()).expectOutcome(heirs, protocol.Confirmed)
+	other.awaiting(heir.Owner()).ends(heirs, protocol.Confirmed)
 	a.expectSupply(70, 0)
 	other.expectSupply(500, 0)
 }
@@ -101,7 +109,7 @@ func TestTrapC4AMintInDoubtEndsAlthoughASuccessorIsExpected(t *testing.T) {
 	topology := layout.Topology()
 	topology.Issuer = heir.Owner()
 	b.SetTopology(&topology)
-	b.expectOutcome(mint, protocol.Confirmed)
+	b.ends(mint, protocol.Confirmed)
 	b.expectSupply(70, 0)
 }
 
@@ -116,7 +124,7 @@ func TestTrapC13AnOrderBeforeItsLevelWaitsAndSparesItsFrame(t *testing.T) {
 	s.settle(a)
 	s.expect(mint, protocol.TooEarly)
 	s.expect(beside, protocol.Confirmed)
-	a.awaiting(money.Owner{}).expectOutcome(mint, protocol.Confirmed)
+	a.awaiting(money.Owner{}).ends(mint, protocol.Confirmed)
 }
 
 func TestACoordinatorFollowsALineageItself(t *testing.T) {
@@ -146,12 +154,12 @@ func TestTrapC6EveryReplicaKnowsTheLastAuthorityCoins(t *testing.T) {
 	a := s.open(first).awaiting(heir.Owner())
 	order, last := a.toHeir(first)
 	for range 2 * protocol.KeptAuthorities {
-		a.expectOutcome(order, protocol.Confirmed)
+		a.ends(order, protocol.Confirmed)
 		order, last = a.passing(last, order.Outputs[0], heir.Owner(), heir)
 	}
-	a.expectOutcome(order, protocol.Confirmed)
+	a.ends(order, protocol.Confirmed)
 	rejected, _ := a.passing(last, first, heir.Owner(), heir)
-	a.expectOutcome(rejected, protocol.InputAbsent)
+	a.ends(rejected, protocol.InputAbsent)
 	b := a.successor() // which has been through a checkpoint
 	s.must(b.Receive(s.now, validator, new(protocol.AuthorityAsk)))
 	for _, answer := range []protocol.Message{b.Step(s.tick()).Local[0].Message, s.poll(0, new(protocol.AuthorityAsk))} {
@@ -184,8 +192,8 @@ func TestTrapE4AReplicaAttestsOnlyWhatItHasAsConfirmed(t *testing.T) {
 	a.submit(swaps[0])
 	a.commit()
 	check("with the first admitted")
-	a.expectOutcome(swaps[0], protocol.Confirmed)
-	a.expectOutcome(swaps[1], protocol.InputAbsent)
+	a.ends(swaps[0], protocol.Confirmed)
+	a.ends(swaps[1], protocol.InputAbsent)
 	want[0] = sha512.Sum512(money.Statement(issuer.Network, 0, refs[0].ID(issuer.Network)))
 	check("once they are decided")
 	s.agreed += 3 * windowSeconds
