@@ -304,6 +304,87 @@ func (x *LastAuditResponse) GetAudit() *Audit {
 	return nil
 }
 
+type AuthoritiesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuthoritiesRequest) Reset() {
+	*x = AuthoritiesRequest{}
+	mi := &file_kestrel_v1_audit_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuthoritiesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuthoritiesRequest) ProtoMessage() {}
+
+func (x *AuthoritiesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_audit_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuthoritiesRequest.ProtoReflect.Descriptor instead.
+func (*AuthoritiesRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_audit_proto_rawDescGZIP(), []int{5}
+}
+
+type AuthoritiesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each is an authority coin's bytes, followed by its lineage's. None is checked, and at most one is unspent.
+	Authorities   [][]byte `protobuf:"bytes,1,rep,name=authorities,proto3" json:"authorities,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuthoritiesResponse) Reset() {
+	*x = AuthoritiesResponse{}
+	mi := &file_kestrel_v1_audit_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuthoritiesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuthoritiesResponse) ProtoMessage() {}
+
+func (x *AuthoritiesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_audit_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuthoritiesResponse.ProtoReflect.Descriptor instead.
+func (*AuthoritiesResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_audit_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *AuthoritiesResponse) GetAuthorities() [][]byte {
+	if x != nil {
+		return x.Authorities
+	}
+	return nil
+}
+
 var File_kestrel_v1_audit_proto protoreflect.FileDescriptor
 
 const file_kestrel_v1_audit_proto_rawDesc = "" +
@@ -328,10 +409,14 @@ const file_kestrel_v1_audit_proto_rawDesc = "" +
 	"\x05audit\x18\x01 \x01(\v2\x11.kestrel.v1.AuditR\x05audit\"\x12\n" +
 	"\x10LastAuditRequest\"<\n" +
 	"\x11LastAuditResponse\x12'\n" +
-	"\x05audit\x18\x01 \x01(\v2\x11.kestrel.v1.AuditR\x05audit2\xa4\x01\n" +
+	"\x05audit\x18\x01 \x01(\v2\x11.kestrel.v1.AuditR\x05audit\"\x14\n" +
+	"\x12AuthoritiesRequest\"7\n" +
+	"\x13AuthoritiesResponse\x12 \n" +
+	"\vauthorities\x18\x01 \x03(\fR\vauthorities2\xf9\x01\n" +
 	"\fAuditService\x12E\n" +
 	"\bRunAudit\x12\x1b.kestrel.v1.RunAuditRequest\x1a\x1c.kestrel.v1.RunAuditResponse\x12M\n" +
-	"\tLastAudit\x12\x1c.kestrel.v1.LastAuditRequest\x1a\x1d.kestrel.v1.LastAuditResponse\"\x03\x90\x02\x01B\x1dZ\x1bkestrel.example/kestrel/apib\x06proto3"
+	"\tLastAudit\x12\x1c.kestrel.v1.LastAuditRequest\x1a\x1d.kestrel.v1.LastAuditResponse\"\x03\x90\x02\x01\x12S\n" +
+	"\vAuthorities\x12\x1e.kestrel.v1.AuthoritiesRequest\x1a\x1f.kestrel.v1.AuthoritiesResponse\"\x03\x90\x02\x01B\x1dZ\x1bkestrel.example/kestrel/apib\x06proto3"
 
 var (
 	file_kestrel_v1_audit_proto_rawDescOnce sync.Once
@@ -345,23 +430,27 @@ func file_kestrel_v1_audit_proto_rawDescGZIP() []byte {
 	return file_kestrel_v1_audit_proto_rawDescData
 }
 
-var file_kestrel_v1_audit_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_kestrel_v1_audit_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_kestrel_v1_audit_proto_goTypes = []any{
-	(*Audit)(nil),             // 0: kestrel.v1.Audit
-	(*RunAuditRequest)(nil),   // 1: kestrel.v1.RunAuditRequest
-	(*RunAuditResponse)(nil),  // 2: kestrel.v1.RunAuditResponse
-	(*LastAuditRequest)(nil),  // 3: kestrel.v1.LastAuditRequest
-	(*LastAuditResponse)(nil), // 4: kestrel.v1.LastAuditResponse
+	(*Audit)(nil),               // 0: kestrel.v1.Audit
+	(*RunAuditRequest)(nil),     // 1: kestrel.v1.RunAuditRequest
+	(*RunAuditResponse)(nil),    // 2: kestrel.v1.RunAuditResponse
+	(*LastAuditRequest)(nil),    // 3: kestrel.v1.LastAuditRequest
+	(*LastAuditResponse)(nil),   // 4: kestrel.v1.LastAuditResponse
+	(*AuthoritiesRequest)(nil),  // 5: kestrel.v1.AuthoritiesRequest
+	(*AuthoritiesResponse)(nil), // 6: kestrel.v1.AuthoritiesResponse
 }
 var file_kestrel_v1_audit_proto_depIdxs = []int32{
 	0, // 0: kestrel.v1.RunAuditResponse.audit:type_name -> kestrel.v1.Audit
 	0, // 1: kestrel.v1.LastAuditResponse.audit:type_name -> kestrel.v1.Audit
 	1, // 2: kestrel.v1.AuditService.RunAudit:input_type -> kestrel.v1.RunAuditRequest
 	3, // 3: kestrel.v1.AuditService.LastAudit:input_type -> kestrel.v1.LastAuditRequest
-	2, // 4: kestrel.v1.AuditService.RunAudit:output_type -> kestrel.v1.RunAuditResponse
-	4, // 5: kestrel.v1.AuditService.LastAudit:output_type -> kestrel.v1.LastAuditResponse
-	4, // [4:6] is the sub-list for method output_type
-	2, // [2:4] is the sub-list for method input_type
+	5, // 4: kestrel.v1.AuditService.Authorities:input_type -> kestrel.v1.AuthoritiesRequest
+	2, // 5: kestrel.v1.AuditService.RunAudit:output_type -> kestrel.v1.RunAuditResponse
+	4, // 6: kestrel.v1.AuditService.LastAudit:output_type -> kestrel.v1.LastAuditResponse
+	6, // 7: kestrel.v1.AuditService.Authorities:output_type -> kestrel.v1.AuthoritiesResponse
+	5, // [5:8] is the sub-list for method output_type
+	2, // [2:5] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
 	2, // [2:2] is the sub-list for extension extendee
 	0, // [0:2] is the sub-list for field type_name
@@ -378,7 +467,7 @@ func file_kestrel_v1_audit_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_audit_proto_rawDesc), len(file_kestrel_v1_audit_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

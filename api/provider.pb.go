@@ -111,7 +111,7 @@ const (
 	Reason_REASON_BAD_VALUE Reason = 307
 	// What comes in differs from what goes out.
 	Reason_REASON_UNBALANCED Reason = 308
-	// A mint does not pass on the issuer's authority coin.
+	// An order does not pass on the authority coin of the issuer to whom its lineage leads.
 	Reason_REASON_BAD_AUTHORITY Reason = 309
 	// An input's owner, or the issuer, has not signed.
 	Reason_REASON_MISSING_SIGNATURE Reason = 310
@@ -121,9 +121,11 @@ const (
 	Reason_REASON_BAD_SIGNATURE Reason = 312
 	// A coin names a key version that the network does not have.
 	Reason_REASON_UNKNOWN_KEY_VERSION Reason = 313
+	// The expiry is outside the bounds of a clause that the payment relies on.
+	Reason_REASON_BAD_EXPIRY Reason = 314
 	// The payment that was asked about has no outcome so far.
 	Reason_REASON_UNDECIDED Reason = 400
-	// The expiry is further off than the admission window.
+	// The expiry is further off than the admission window, or an order would leave another issuer than the operator expects.
 	Reason_REASON_TOO_EARLY Reason = 401
 	// A queue is full. Back off.
 	Reason_REASON_OVERLOADED Reason = 402
@@ -164,6 +166,7 @@ var (
 		311: "REASON_UNNEEDED_SIGNATURE",
 		312: "REASON_BAD_SIGNATURE",
 		313: "REASON_UNKNOWN_KEY_VERSION",
+		314: "REASON_BAD_EXPIRY",
 		400: "REASON_UNDECIDED",
 		401: "REASON_TOO_EARLY",
 		402: "REASON_OVERLOADED",
@@ -193,6 +196,7 @@ var (
 		"REASON_UNNEEDED_SIGNATURE":  311,
 		"REASON_BAD_SIGNATURE":       312,
 		"REASON_UNKNOWN_KEY_VERSION": 313,
+		"REASON_BAD_EXPIRY":          314,
 		"REASON_UNDECIDED":           400,
 		"REASON_TOO_EARLY":           401,
 		"REASON_OVERLOADED":          402,
@@ -326,11 +330,11 @@ type InfoResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The network's id in hexadecimal. Every payment names it.
 	Network string `protobuf:"bytes,1,opt,name=network,proto3" json:"network,omitempty"`
-	// The first byte of every payment.
+	// Always 1. See payment_formats.
 	ProtocolVersion uint32 `protobuf:"varint,2,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	// The key version to give new outputs.
 	KeyVersion uint32 `protobuf:"varint,3,opt,name=key_version,json=keyVersion,proto3" json:"key_version,omitempty"`
-	// The address of the issuer, who signs mints and redeems.
+	// The address of the first issuer, which genesis names.
 	Issuer string  `protobuf:"bytes,4,opt,name=issuer,proto3" json:"issuer,omitempty"`
 	Limits *Limits `protobuf:"bytes,5,opt,name=limits,proto3" json:"limits,omitempty"`
 	// A payment is admitted only in this many seconds before its expiry.
@@ -347,9 +351,13 @@ type InfoResponse struct {
 	// Of two lists of validators, the one with the higher version is the newer.
 	MapVersion uint64 `protobuf:"varint,11,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	// Proves which validators have been revoked, replaced or removed. It is absent while the validator has no copy of the map.
-	Roll          *SignedRoll `protobuf:"bytes,12,opt,name=roll,proto3" json:"roll,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Roll *SignedRoll `protobuf:"bytes,12,opt,name=roll,proto3" json:"roll,omitempty"`
+	// The first bytes that a payment may have. If the list is empty, that is 1 alone.
+	PaymentFormats []uint32 `protobuf:"varint,13,rep,packed,name=payment_formats,json=paymentFormats,proto3" json:"payment_formats,omitempty"`
+	// The address of the issuer that the operator expects, if it has ever named one.
+	ExpectedIssuer string `protobuf:"bytes,14,opt,name=expected_issuer,json=expectedIssuer,proto3" json:"expected_issuer,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *InfoResponse) Reset() {
@@ -464,6 +472,20 @@ func (x *InfoResponse) GetRoll() *SignedRoll {
 		return x.Roll
 	}
 	return nil
+}
+
+func (x *InfoResponse) GetPaymentFormats() []uint32 {
+	if x != nil {
+		return x.PaymentFormats
+	}
+	return nil
+}
+
+func (x *InfoResponse) GetExpectedIssuer() string {
+	if x != nil {
+		return x.ExpectedIssuer
+	}
+	return ""
 }
 
 // SignedRoll lists the certificates that one version of the cluster's map accepts, of validators and of the map's own replicas.
@@ -1218,8 +1240,10 @@ type Coin struct {
 	Index      uint32 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	KeyVersion uint32 `protobuf:"varint,3,opt,name=key_version,json=keyVersion,proto3" json:"key_version,omitempty"`
 	// The owner's address.
-	Owner         string `protobuf:"bytes,4,opt,name=owner,proto3" json:"owner,omitempty"`
-	Value         uint64 `protobuf:"varint,5,opt,name=value,proto3" json:"value,omitempty"`
+	Owner string `protobuf:"bytes,4,opt,name=owner,proto3" json:"owner,omitempty"`
+	Value uint64 `protobuf:"varint,5,opt,name=value,proto3" json:"value,omitempty"`
+	// Says that the value of 0 is meant.
+	Authority     bool `protobuf:"varint,6,opt,name=authority,proto3" json:"authority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1287,6 +1311,13 @@ func (x *Coin) GetValue() uint64 {
 		return x.Value
 	}
 	return 0
+}
+
+func (x *Coin) GetAuthority() bool {
+	if x != nil {
+		return x.Authority
+	}
+	return false
 }
 
 type CoinsRequest struct {
@@ -1378,13 +1409,219 @@ func (x *CoinsResponse) GetStates() []CoinState {
 	return nil
 }
 
+type ProofsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Refs          []*Ref                 `protobuf:"bytes,1,rep,name=refs,proto3" json:"refs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProofsRequest) Reset() {
+	*x = ProofsRequest{}
+	mi := &file_kestrel_v1_provider_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProofsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProofsRequest) ProtoMessage() {}
+
+func (x *ProofsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_provider_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProofsRequest.ProtoReflect.Descriptor instead.
+func (*ProofsRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ProofsRequest) GetRefs() []*Ref {
+	if x != nil {
+		return x.Refs
+	}
+	return nil
+}
+
+type ProofsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each reference, in order.
+	Proofs        []*Proof `protobuf:"bytes,1,rep,name=proofs,proto3" json:"proofs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProofsResponse) Reset() {
+	*x = ProofsResponse{}
+	mi := &file_kestrel_v1_provider_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProofsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProofsResponse) ProtoMessage() {}
+
+func (x *ProofsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_provider_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProofsResponse.ProtoReflect.Descriptor instead.
+func (*ProofsResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ProofsResponse) GetProofs() []*Proof {
+	if x != nil {
+		return x.Proofs
+	}
+	return nil
+}
+
+// Proof proves a payment if it has good attestations from two sites. Fewer say nothing of the payment.
+type Proof struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Attestations  []*Attestation         `protobuf:"bytes,1,rep,name=attestations,proto3" json:"attestations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Proof) Reset() {
+	*x = Proof{}
+	mi := &file_kestrel_v1_provider_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Proof) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Proof) ProtoMessage() {}
+
+func (x *Proof) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_provider_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Proof.ProtoReflect.Descriptor instead.
+func (*Proof) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Proof) GetAttestations() []*Attestation {
+	if x != nil {
+		return x.Attestations
+	}
+	return nil
+}
+
+// Attestation is the word of one replica of a payment's coordinator. docs/format3.md says how to check one.
+type Attestation struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Coordinator uint32                 `protobuf:"varint,1,opt,name=coordinator,proto3" json:"coordinator,omitempty"`
+	// From 0, for site a.
+	Site uint32 `protobuf:"varint,2,opt,name=site,proto3" json:"site,omitempty"`
+	// How often the cluster had been restored from a backup.
+	Restores uint32 `protobuf:"varint,3,opt,name=restores,proto3" json:"restores,omitempty"`
+	// ECDSA's r and s, in 64 bytes.
+	Signature     []byte `protobuf:"bytes,4,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Attestation) Reset() {
+	*x = Attestation{}
+	mi := &file_kestrel_v1_provider_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Attestation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Attestation) ProtoMessage() {}
+
+func (x *Attestation) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_provider_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Attestation.ProtoReflect.Descriptor instead.
+func (*Attestation) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Attestation) GetCoordinator() uint32 {
+	if x != nil {
+		return x.Coordinator
+	}
+	return 0
+}
+
+func (x *Attestation) GetSite() uint32 {
+	if x != nil {
+		return x.Site
+	}
+	return 0
+}
+
+func (x *Attestation) GetRestores() uint32 {
+	if x != nil {
+		return x.Restores
+	}
+	return 0
+}
+
+func (x *Attestation) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 var File_kestrel_v1_provider_proto protoreflect.FileDescriptor
 
 const file_kestrel_v1_provider_proto_rawDesc = "" +
 	"\n" +
 	"\x19kestrel/v1/provider.proto\x12\n" +
 	"kestrel.v1\"\r\n" +
-	"\vInfoRequest\"\xcc\x03\n" +
+	"\vInfoRequest\"\x9e\x04\n" +
 	"\fInfoResponse\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\tR\anetwork\x12)\n" +
 	"\x10protocol_version\x18\x02 \x01(\rR\x0fprotocolVersion\x12\x1f\n" +
@@ -1403,7 +1640,9 @@ const file_kestrel_v1_provider_proto_rawDesc = "" +
 	"validators\x12\x1f\n" +
 	"\vmap_version\x18\v \x01(\x04R\n" +
 	"mapVersion\x12*\n" +
-	"\x04roll\x18\f \x01(\v2\x16.kestrel.v1.SignedRollR\x04roll\"z\n" +
+	"\x04roll\x18\f \x01(\v2\x16.kestrel.v1.SignedRollR\x04roll\x12'\n" +
+	"\x0fpayment_formats\x18\r \x03(\rR\x0epaymentFormats\x12'\n" +
+	"\x0fexpected_issuer\x18\x0e \x01(\tR\x0eexpectedIssuer\"z\n" +
 	"\n" +
 	"SignedRoll\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x1d\n" +
@@ -1456,24 +1695,36 @@ const file_kestrel_v1_provider_proto_rawDesc = "" +
 	"\boutcomes\x18\x01 \x03(\v2\x13.kestrel.v1.OutcomeR\boutcomes\"a\n" +
 	"\aOutcome\x12*\n" +
 	"\x06answer\x18\x01 \x01(\x0e2\x12.kestrel.v1.AnswerR\x06answer\x12*\n" +
-	"\x06reason\x18\x02 \x01(\x0e2\x12.kestrel.v1.ReasonR\x06reason\"\x83\x01\n" +
+	"\x06reason\x18\x02 \x01(\x0e2\x12.kestrel.v1.ReasonR\x06reason\"\xa1\x01\n" +
 	"\x04Coin\x12\x18\n" +
 	"\apayment\x18\x01 \x01(\tR\apayment\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x1f\n" +
 	"\vkey_version\x18\x03 \x01(\rR\n" +
 	"keyVersion\x12\x14\n" +
 	"\x05owner\x18\x04 \x01(\tR\x05owner\x12\x14\n" +
-	"\x05value\x18\x05 \x01(\x04R\x05value\"6\n" +
+	"\x05value\x18\x05 \x01(\x04R\x05value\x12\x1c\n" +
+	"\tauthority\x18\x06 \x01(\bR\tauthority\"6\n" +
 	"\fCoinsRequest\x12&\n" +
 	"\x05coins\x18\x01 \x03(\v2\x10.kestrel.v1.CoinR\x05coins\">\n" +
 	"\rCoinsResponse\x12-\n" +
-	"\x06states\x18\x01 \x03(\x0e2\x15.kestrel.v1.CoinStateR\x06states*u\n" +
+	"\x06states\x18\x01 \x03(\x0e2\x15.kestrel.v1.CoinStateR\x06states\"4\n" +
+	"\rProofsRequest\x12#\n" +
+	"\x04refs\x18\x01 \x03(\v2\x0f.kestrel.v1.RefR\x04refs\";\n" +
+	"\x0eProofsResponse\x12)\n" +
+	"\x06proofs\x18\x01 \x03(\v2\x11.kestrel.v1.ProofR\x06proofs\"D\n" +
+	"\x05Proof\x12;\n" +
+	"\fattestations\x18\x01 \x03(\v2\x17.kestrel.v1.AttestationR\fattestations\"}\n" +
+	"\vAttestation\x12 \n" +
+	"\vcoordinator\x18\x01 \x01(\rR\vcoordinator\x12\x12\n" +
+	"\x04site\x18\x02 \x01(\rR\x04site\x12\x1a\n" +
+	"\brestores\x18\x03 \x01(\rR\brestores\x12\x1c\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignature*u\n" +
 	"\x06Answer\x12\x16\n" +
 	"\x12ANSWER_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10ANSWER_CONFIRMED\x10\x01\x12\x13\n" +
 	"\x0fANSWER_REJECTED\x10\x02\x12\x12\n" +
 	"\x0eANSWER_INVALID\x10\x03\x12\x14\n" +
-	"\x10ANSWER_TRY_AGAIN\x10\x04*\xc3\x05\n" +
+	"\x10ANSWER_TRY_AGAIN\x10\x04*\xdb\x05\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eREASON_SETTLED\x10d\x12\x18\n" +
@@ -1492,7 +1743,8 @@ const file_kestrel_v1_provider_proto_rawDesc = "" +
 	"\x18REASON_MISSING_SIGNATURE\x10\xb6\x02\x12\x1e\n" +
 	"\x19REASON_UNNEEDED_SIGNATURE\x10\xb7\x02\x12\x19\n" +
 	"\x14REASON_BAD_SIGNATURE\x10\xb8\x02\x12\x1f\n" +
-	"\x1aREASON_UNKNOWN_KEY_VERSION\x10\xb9\x02\x12\x15\n" +
+	"\x1aREASON_UNKNOWN_KEY_VERSION\x10\xb9\x02\x12\x16\n" +
+	"\x11REASON_BAD_EXPIRY\x10\xba\x02\x12\x15\n" +
 	"\x10REASON_UNDECIDED\x10\x90\x03\x12\x15\n" +
 	"\x10REASON_TOO_EARLY\x10\x91\x03\x12\x16\n" +
 	"\x11REASON_OVERLOADED\x10\x92\x03\x12\x18\n" +
@@ -1506,13 +1758,14 @@ const file_kestrel_v1_provider_proto_rawDesc = "" +
 	"\x16COIN_STATE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12COIN_STATE_UNSPENT\x10\x01\x12\x15\n" +
 	"\x11COIN_STATE_ABSENT\x10\x02\x12\x18\n" +
-	"\x14COIN_STATE_TRY_AGAIN\x10\x032\xfd\x02\n" +
+	"\x14COIN_STATE_TRY_AGAIN\x10\x032\xc3\x03\n" +
 	"\x0fProviderService\x12>\n" +
 	"\x04Info\x12\x17.kestrel.v1.InfoRequest\x1a\x18.kestrel.v1.InfoResponse\"\x03\x90\x02\x01\x12D\n" +
 	"\x06Submit\x12\x19.kestrel.v1.SubmitRequest\x1a\x1a.kestrel.v1.SubmitResponse\"\x03\x90\x02\x02\x12U\n" +
 	"\fSubmitStream\x12\x1f.kestrel.v1.SubmitStreamRequest\x1a .kestrel.v1.SubmitStreamResponse(\x010\x01\x12J\n" +
 	"\bOutcomes\x12\x1b.kestrel.v1.OutcomesRequest\x1a\x1c.kestrel.v1.OutcomesResponse\"\x03\x90\x02\x01\x12A\n" +
-	"\x05Coins\x12\x18.kestrel.v1.CoinsRequest\x1a\x19.kestrel.v1.CoinsResponse\"\x03\x90\x02\x01B\x1dZ\x1bkestrel.example/kestrel/apib\x06proto3"
+	"\x05Coins\x12\x18.kestrel.v1.CoinsRequest\x1a\x19.kestrel.v1.CoinsResponse\"\x03\x90\x02\x01\x12D\n" +
+	"\x06Proofs\x12\x19.kestrel.v1.ProofsRequest\x1a\x1a.kestrel.v1.ProofsResponse\"\x03\x90\x02\x01B\x1dZ\x1bkestrel.example/kestrel/apib\x06proto3"
 
 var (
 	file_kestrel_v1_provider_proto_rawDescOnce sync.Once
@@ -1527,7 +1780,7 @@ func file_kestrel_v1_provider_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_provider_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_kestrel_v1_provider_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_kestrel_v1_provider_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_kestrel_v1_provider_proto_goTypes = []any{
 	(Answer)(0),                  // 0: kestrel.v1.Answer
 	(Reason)(0),                  // 1: kestrel.v1.Reason
@@ -1549,6 +1802,10 @@ var file_kestrel_v1_provider_proto_goTypes = []any{
 	(*Coin)(nil),                 // 17: kestrel.v1.Coin
 	(*CoinsRequest)(nil),         // 18: kestrel.v1.CoinsRequest
 	(*CoinsResponse)(nil),        // 19: kestrel.v1.CoinsResponse
+	(*ProofsRequest)(nil),        // 20: kestrel.v1.ProofsRequest
+	(*ProofsResponse)(nil),       // 21: kestrel.v1.ProofsResponse
+	(*Proof)(nil),                // 22: kestrel.v1.Proof
+	(*Attestation)(nil),          // 23: kestrel.v1.Attestation
 }
 var file_kestrel_v1_provider_proto_depIdxs = []int32{
 	8,  // 0: kestrel.v1.InfoResponse.limits:type_name -> kestrel.v1.Limits
@@ -1564,21 +1821,26 @@ var file_kestrel_v1_provider_proto_depIdxs = []int32{
 	1,  // 10: kestrel.v1.Outcome.reason:type_name -> kestrel.v1.Reason
 	17, // 11: kestrel.v1.CoinsRequest.coins:type_name -> kestrel.v1.Coin
 	2,  // 12: kestrel.v1.CoinsResponse.states:type_name -> kestrel.v1.CoinState
-	3,  // 13: kestrel.v1.ProviderService.Info:input_type -> kestrel.v1.InfoRequest
-	9,  // 14: kestrel.v1.ProviderService.Submit:input_type -> kestrel.v1.SubmitRequest
-	11, // 15: kestrel.v1.ProviderService.SubmitStream:input_type -> kestrel.v1.SubmitStreamRequest
-	14, // 16: kestrel.v1.ProviderService.Outcomes:input_type -> kestrel.v1.OutcomesRequest
-	18, // 17: kestrel.v1.ProviderService.Coins:input_type -> kestrel.v1.CoinsRequest
-	4,  // 18: kestrel.v1.ProviderService.Info:output_type -> kestrel.v1.InfoResponse
-	10, // 19: kestrel.v1.ProviderService.Submit:output_type -> kestrel.v1.SubmitResponse
-	12, // 20: kestrel.v1.ProviderService.SubmitStream:output_type -> kestrel.v1.SubmitStreamResponse
-	15, // 21: kestrel.v1.ProviderService.Outcomes:output_type -> kestrel.v1.OutcomesResponse
-	19, // 22: kestrel.v1.ProviderService.Coins:output_type -> kestrel.v1.CoinsResponse
-	18, // [18:23] is the sub-list for method output_type
-	13, // [13:18] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	13, // 13: kestrel.v1.ProofsRequest.refs:type_name -> kestrel.v1.Ref
+	22, // 14: kestrel.v1.ProofsResponse.proofs:type_name -> kestrel.v1.Proof
+	23, // 15: kestrel.v1.Proof.attestations:type_name -> kestrel.v1.Attestation
+	3,  // 16: kestrel.v1.ProviderService.Info:input_type -> kestrel.v1.InfoRequest
+	9,  // 17: kestrel.v1.ProviderService.Submit:input_type -> kestrel.v1.SubmitRequest
+	11, // 18: kestrel.v1.ProviderService.SubmitStream:input_type -> kestrel.v1.SubmitStreamRequest
+	14, // 19: kestrel.v1.ProviderService.Outcomes:input_type -> kestrel.v1.OutcomesRequest
+	18, // 20: kestrel.v1.ProviderService.Coins:input_type -> kestrel.v1.CoinsRequest
+	20, // 21: kestrel.v1.ProviderService.Proofs:input_type -> kestrel.v1.ProofsRequest
+	4,  // 22: kestrel.v1.ProviderService.Info:output_type -> kestrel.v1.InfoResponse
+	10, // 23: kestrel.v1.ProviderService.Submit:output_type -> kestrel.v1.SubmitResponse
+	12, // 24: kestrel.v1.ProviderService.SubmitStream:output_type -> kestrel.v1.SubmitStreamResponse
+	15, // 25: kestrel.v1.ProviderService.Outcomes:output_type -> kestrel.v1.OutcomesResponse
+	19, // 26: kestrel.v1.ProviderService.Coins:output_type -> kestrel.v1.CoinsResponse
+	21, // 27: kestrel.v1.ProviderService.Proofs:output_type -> kestrel.v1.ProofsResponse
+	22, // [22:28] is the sub-list for method output_type
+	16, // [16:22] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_v1_provider_proto_init() }
@@ -1592,7 +1854,7 @@ func file_kestrel_v1_provider_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_provider_proto_rawDesc), len(file_kestrel_v1_provider_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   17,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

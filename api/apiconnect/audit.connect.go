@@ -37,6 +37,9 @@ const (
 	AuditServiceRunAuditProcedure = "/kestrel.v1.AuditService/RunAudit"
 	// AuditServiceLastAuditProcedure is the fully-qualified name of the AuditService's LastAudit RPC.
 	AuditServiceLastAuditProcedure = "/kestrel.v1.AuditService/LastAudit"
+	// AuditServiceAuthoritiesProcedure is the fully-qualified name of the AuditService's Authorities
+	// RPC.
+	AuditServiceAuthoritiesProcedure = "/kestrel.v1.AuditService/Authorities"
 )
 
 // AuditServiceClient is a client for the kestrel.v1.AuditService service.
@@ -46,6 +49,8 @@ type AuditServiceClient interface {
 	RunAudit(context.Context, *connect.Request[api.RunAuditRequest]) (*connect.Response[api.RunAuditResponse], error)
 	// LastAudit returns the last audit that this validator ran, if it has run one.
 	LastAudit(context.Context, *connect.Request[api.LastAuditRequest]) (*connect.Response[api.LastAuditResponse], error)
+	// Authorities returns what the last few orders at each coordinator have left, for an issuer that has lost its wallet.
+	Authorities(context.Context, *connect.Request[api.AuthoritiesRequest]) (*connect.Response[api.AuthoritiesResponse], error)
 }
 
 // NewAuditServiceClient constructs a client for the kestrel.v1.AuditService service. By default, it
@@ -72,13 +77,21 @@ func NewAuditServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		authorities: connect.NewClient[api.AuthoritiesRequest, api.AuthoritiesResponse](
+			httpClient,
+			baseURL+AuditServiceAuthoritiesProcedure,
+			connect.WithSchema(auditServiceMethods.ByName("Authorities")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // auditServiceClient implements AuditServiceClient.
 type auditServiceClient struct {
-	runAudit  *connect.Client[api.RunAuditRequest, api.RunAuditResponse]
-	lastAudit *connect.Client[api.LastAuditRequest, api.LastAuditResponse]
+	runAudit    *connect.Client[api.RunAuditRequest, api.RunAuditResponse]
+	lastAudit   *connect.Client[api.LastAuditRequest, api.LastAuditResponse]
+	authorities *connect.Client[api.AuthoritiesRequest, api.AuthoritiesResponse]
 }
 
 // RunAudit calls kestrel.v1.AuditService.RunAudit.
@@ -91,6 +104,11 @@ func (c *auditServiceClient) LastAudit(ctx context.Context, req *connect.Request
 	return c.lastAudit.CallUnary(ctx, req)
 }
 
+// Authorities calls kestrel.v1.AuditService.Authorities.
+func (c *auditServiceClient) Authorities(ctx context.Context, req *connect.Request[api.AuthoritiesRequest]) (*connect.Response[api.AuthoritiesResponse], error) {
+	return c.authorities.CallUnary(ctx, req)
+}
+
 // AuditServiceHandler is an implementation of the kestrel.v1.AuditService service.
 type AuditServiceHandler interface {
 	// RunAudit audits a cut that is taken after the call begins. The error
@@ -98,6 +116,8 @@ type AuditServiceHandler interface {
 	RunAudit(context.Context, *connect.Request[api.RunAuditRequest]) (*connect.Response[api.RunAuditResponse], error)
 	// LastAudit returns the last audit that this validator ran, if it has run one.
 	LastAudit(context.Context, *connect.Request[api.LastAuditRequest]) (*connect.Response[api.LastAuditResponse], error)
+	// Authorities returns what the last few orders at each coordinator have left, for an issuer that has lost its wallet.
+	Authorities(context.Context, *connect.Request[api.AuthoritiesRequest]) (*connect.Response[api.AuthoritiesResponse], error)
 }
 
 // NewAuditServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -120,12 +140,21 @@ func NewAuditServiceHandler(svc AuditServiceHandler, opts ...connect.HandlerOpti
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	auditServiceAuthoritiesHandler := connect.NewUnaryHandler(
+		AuditServiceAuthoritiesProcedure,
+		svc.Authorities,
+		connect.WithSchema(auditServiceMethods.ByName("Authorities")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/kestrel.v1.AuditService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case AuditServiceRunAuditProcedure:
 			auditServiceRunAuditHandler.ServeHTTP(w, r)
 		case AuditServiceLastAuditProcedure:
 			auditServiceLastAuditHandler.ServeHTTP(w, r)
+		case AuditServiceAuthoritiesProcedure:
+			auditServiceAuthoritiesHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -141,4 +170,8 @@ func (UnimplementedAuditServiceHandler) RunAudit(context.Context, *connect.Reque
 
 func (UnimplementedAuditServiceHandler) LastAudit(context.Context, *connect.Request[api.LastAuditRequest]) (*connect.Response[api.LastAuditResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.AuditService.LastAudit is not implemented"))
+}
+
+func (UnimplementedAuditServiceHandler) Authorities(context.Context, *connect.Request[api.AuthoritiesRequest]) (*connect.Response[api.AuthoritiesResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.AuditService.Authorities is not implemented"))
 }

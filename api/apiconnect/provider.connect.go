@@ -45,6 +45,8 @@ const (
 	ProviderServiceOutcomesProcedure = "/kestrel.v1.ProviderService/Outcomes"
 	// ProviderServiceCoinsProcedure is the fully-qualified name of the ProviderService's Coins RPC.
 	ProviderServiceCoinsProcedure = "/kestrel.v1.ProviderService/Coins"
+	// ProviderServiceProofsProcedure is the fully-qualified name of the ProviderService's Proofs RPC.
+	ProviderServiceProofsProcedure = "/kestrel.v1.ProviderService/Proofs"
 )
 
 // ProviderServiceClient is a client for the kestrel.v1.ProviderService service.
@@ -63,6 +65,8 @@ type ProviderServiceClient interface {
 	Outcomes(context.Context, *connect.Request[api.OutcomesRequest]) (*connect.Response[api.OutcomesResponse], error)
 	// Coins says which of some coins are unspent. Each look-up is linearizable.
 	Coins(context.Context, *connect.Request[api.CoinsRequest]) (*connect.Response[api.CoinsResponse], error)
+	// Proofs has the coordinators' replicas sign for those of up to 64 payments that are confirmed.
+	Proofs(context.Context, *connect.Request[api.ProofsRequest]) (*connect.Response[api.ProofsResponse], error)
 }
 
 // NewProviderServiceClient constructs a client for the kestrel.v1.ProviderService service. By
@@ -110,6 +114,13 @@ func NewProviderServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		proofs: connect.NewClient[api.ProofsRequest, api.ProofsResponse](
+			httpClient,
+			baseURL+ProviderServiceProofsProcedure,
+			connect.WithSchema(providerServiceMethods.ByName("Proofs")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -120,6 +131,7 @@ type providerServiceClient struct {
 	submitStream *connect.Client[api.SubmitStreamRequest, api.SubmitStreamResponse]
 	outcomes     *connect.Client[api.OutcomesRequest, api.OutcomesResponse]
 	coins        *connect.Client[api.CoinsRequest, api.CoinsResponse]
+	proofs       *connect.Client[api.ProofsRequest, api.ProofsResponse]
 }
 
 // Info calls kestrel.v1.ProviderService.Info.
@@ -147,6 +159,11 @@ func (c *providerServiceClient) Coins(ctx context.Context, req *connect.Request[
 	return c.coins.CallUnary(ctx, req)
 }
 
+// Proofs calls kestrel.v1.ProviderService.Proofs.
+func (c *providerServiceClient) Proofs(ctx context.Context, req *connect.Request[api.ProofsRequest]) (*connect.Response[api.ProofsResponse], error) {
+	return c.proofs.CallUnary(ctx, req)
+}
+
 // ProviderServiceHandler is an implementation of the kestrel.v1.ProviderService service.
 type ProviderServiceHandler interface {
 	// Info describes the network. It needs no majority, and an auditor may call it too.
@@ -163,6 +180,8 @@ type ProviderServiceHandler interface {
 	Outcomes(context.Context, *connect.Request[api.OutcomesRequest]) (*connect.Response[api.OutcomesResponse], error)
 	// Coins says which of some coins are unspent. Each look-up is linearizable.
 	Coins(context.Context, *connect.Request[api.CoinsRequest]) (*connect.Response[api.CoinsResponse], error)
+	// Proofs has the coordinators' replicas sign for those of up to 64 payments that are confirmed.
+	Proofs(context.Context, *connect.Request[api.ProofsRequest]) (*connect.Response[api.ProofsResponse], error)
 }
 
 // NewProviderServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -206,6 +225,13 @@ func NewProviderServiceHandler(svc ProviderServiceHandler, opts ...connect.Handl
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	providerServiceProofsHandler := connect.NewUnaryHandler(
+		ProviderServiceProofsProcedure,
+		svc.Proofs,
+		connect.WithSchema(providerServiceMethods.ByName("Proofs")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/kestrel.v1.ProviderService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case ProviderServiceInfoProcedure:
@@ -218,6 +244,8 @@ func NewProviderServiceHandler(svc ProviderServiceHandler, opts ...connect.Handl
 			providerServiceOutcomesHandler.ServeHTTP(w, r)
 		case ProviderServiceCoinsProcedure:
 			providerServiceCoinsHandler.ServeHTTP(w, r)
+		case ProviderServiceProofsProcedure:
+			providerServiceProofsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -245,4 +273,8 @@ func (UnimplementedProviderServiceHandler) Outcomes(context.Context, *connect.Re
 
 func (UnimplementedProviderServiceHandler) Coins(context.Context, *connect.Request[api.CoinsRequest]) (*connect.Response[api.CoinsResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.ProviderService.Coins is not implemented"))
+}
+
+func (UnimplementedProviderServiceHandler) Proofs(context.Context, *connect.Request[api.ProofsRequest]) (*connect.Response[api.ProofsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.ProviderService.Proofs is not implemented"))
 }

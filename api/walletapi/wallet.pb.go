@@ -34,6 +34,8 @@ const (
 	State_STATE_PENDING State = 3
 	// It may have settled, but is too old for the cluster to say. Ask the payee.
 	State_STATE_UNKNOWN State = 4
+	// From a call that pays: it is pending, and waits for the owner's device to sign its id. Call Sign.
+	State_STATE_UNSIGNED State = 5
 )
 
 // Enum value maps for State.
@@ -44,6 +46,7 @@ var (
 		2: "STATE_REJECTED",
 		3: "STATE_PENDING",
 		4: "STATE_UNKNOWN",
+		5: "STATE_UNSIGNED",
 	}
 	State_value = map[string]int32{
 		"STATE_UNSPECIFIED": 0,
@@ -51,6 +54,7 @@ var (
 		"STATE_REJECTED":    2,
 		"STATE_PENDING":     3,
 		"STATE_UNKNOWN":     4,
+		"STATE_UNSIGNED":    5,
 	}
 )
 
@@ -410,7 +414,11 @@ type Payment struct {
 	Body       []byte   `protobuf:"bytes,7,opt,name=body,proto3" json:"body,omitempty"`
 	References []string `protobuf:"bytes,8,rep,name=references,proto3" json:"references,omitempty"`
 	// The id that it had while it was pending, if that was another.
-	SavedAs       string `protobuf:"bytes,9,opt,name=saved_as,json=savedAs,proto3" json:"saved_as,omitempty"`
+	SavedAs string `protobuf:"bytes,9,opt,name=saved_as,json=savedAs,proto3" json:"saved_as,omitempty"`
+	// A longer receipt, with which the payee can prove the payment. Wallets of the first release cannot read it.
+	FullReceipt string `protobuf:"bytes,10,opt,name=full_receipt,json=fullReceipt,proto3" json:"full_receipt,omitempty"`
+	// Takes the place of both receipts in a reservation.
+	Token         string `protobuf:"bytes,11,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -504,6 +512,20 @@ func (x *Payment) GetReferences() []string {
 func (x *Payment) GetSavedAs() string {
 	if x != nil {
 		return x.SavedAs
+	}
+	return ""
+}
+
+func (x *Payment) GetFullReceipt() string {
+	if x != nil {
+		return x.FullReceipt
+	}
+	return ""
+}
+
+func (x *Payment) GetToken() string {
+	if x != nil {
+		return x.Token
 	}
 	return ""
 }
@@ -704,7 +726,7 @@ type Line struct {
 	Cursor string                 `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	Owner  string                 `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
 	Time   *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=time,proto3" json:"time,omitempty"`
-	// One of paid, received, minted, redeemed and adjusted.
+	// One of paid, received, minted, redeemed, reserved, captured, reclaimed and adjusted.
 	Kind    string `protobuf:"bytes,4,opt,name=kind,proto3" json:"kind,omitempty"`
 	PaidIn  uint64 `protobuf:"varint,5,opt,name=paid_in,json=paidIn,proto3" json:"paid_in,omitempty"`
 	PaidOut uint64 `protobuf:"varint,6,opt,name=paid_out,json=paidOut,proto3" json:"paid_out,omitempty"`
@@ -715,7 +737,7 @@ type Line struct {
 	Counterparty string `protobuf:"bytes,9,opt,name=counterparty,proto3" json:"counterparty,omitempty"`
 	Key          string `protobuf:"bytes,10,opt,name=key,proto3" json:"key,omitempty"`
 	Payment      string `protobuf:"bytes,11,opt,name=payment,proto3" json:"payment,omitempty"`
-	// For the payee of a line that is paid.
+	// For the payee of a line that is paid. The token, if it is reserved.
 	Receipt       string `protobuf:"bytes,12,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -933,7 +955,9 @@ type AddOwnersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Names []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
 	// Keep the names' spaces and the encoding of their accents.
-	Exact         bool `protobuf:"varint,2,opt,name=exact,proto3" json:"exact,omitempty"`
+	Exact bool `protobuf:"varint,2,opt,name=exact,proto3" json:"exact,omitempty"`
+	// For one owner whose key is in a device: the P-256 public key, in PEM, hexadecimal or base 64.
+	DeviceKey     *string `protobuf:"bytes,3,opt,name=device_key,json=deviceKey,proto3,oneof" json:"device_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -980,6 +1004,13 @@ func (x *AddOwnersRequest) GetExact() bool {
 		return x.Exact
 	}
 	return false
+}
+
+func (x *AddOwnersRequest) GetDeviceKey() string {
+	if x != nil && x.DeviceKey != nil {
+		return *x.DeviceKey
+	}
+	return ""
 }
 
 type AddOwnersResponse struct {
@@ -2648,9 +2679,10 @@ type PrepareOrderRequest struct {
 	Key          string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	KeyMade      *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=key_made,json=keyMade,proto3" json:"key_made,omitempty"`
 	ValidSeconds int64                  `protobuf:"varint,4,opt,name=valid_seconds,json=validSeconds,proto3" json:"valid_seconds,omitempty"`
-	// Give the payees of a mint, or else the amount of a redeem.
+	// Give the payees of a mint, the amount of a redeem, or the address of the issuer's successor.
 	Mint          []*Payee `protobuf:"bytes,5,rep,name=mint,proto3" json:"mint,omitempty"`
 	Redeem        uint64   `protobuf:"varint,6,opt,name=redeem,proto3" json:"redeem,omitempty"`
+	Successor     string   `protobuf:"bytes,7,opt,name=successor,proto3" json:"successor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2725,6 +2757,13 @@ func (x *PrepareOrderRequest) GetRedeem() uint64 {
 		return x.Redeem
 	}
 	return 0
+}
+
+func (x *PrepareOrderRequest) GetSuccessor() string {
+	if x != nil {
+		return x.Successor
+	}
+	return ""
 }
 
 type PrepareOrderResponse struct {
@@ -2886,7 +2925,7 @@ func (x *SubmitOrderResponse) GetPayment() *Payment {
 type OrderRecord struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Digest string                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
-	// Either mint or redeem.
+	// One of mint, redeem and succession.
 	Kind    string   `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
 	Amount  uint64   `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
 	Parties []string `protobuf:"bytes,4,rep,name=parties,proto3" json:"parties,omitempty"`
@@ -3687,6 +3726,810 @@ func (x *CallersResponse) GetToken() string {
 	return ""
 }
 
+type SignRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Owner string                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	Id    string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	// ECDSA with SHA-256 of the id's 32 bytes. In DER or as 64 bytes, in hexadecimal or base 64.
+	Signature     string `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignRequest) Reset() {
+	*x = SignRequest{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[57]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignRequest) ProtoMessage() {}
+
+func (x *SignRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[57]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignRequest.ProtoReflect.Descriptor instead.
+func (*SignRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{57}
+}
+
+func (x *SignRequest) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *SignRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *SignRequest) GetSignature() string {
+	if x != nil {
+		return x.Signature
+	}
+	return ""
+}
+
+type SignResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Payment       *Payment               `protobuf:"bytes,1,opt,name=payment,proto3" json:"payment,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SignResponse) Reset() {
+	*x = SignResponse{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[58]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SignResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SignResponse) ProtoMessage() {}
+
+func (x *SignResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[58]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SignResponse.ProtoReflect.Descriptor instead.
+func (*SignResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{58}
+}
+
+func (x *SignResponse) GetPayment() *Payment {
+	if x != nil {
+		return x.Payment
+	}
+	return nil
+}
+
+type ProveRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Owner string                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	// A full receipt, or any receipt of a payment that the owner has made.
+	Receipt string `protobuf:"bytes,2,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// Prove a payment in format 1 too, although that shows all its inputs and outputs.
+	ShowAll       bool `protobuf:"varint,3,opt,name=show_all,json=showAll,proto3" json:"show_all,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProveRequest) Reset() {
+	*x = ProveRequest{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[59]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProveRequest) ProtoMessage() {}
+
+func (x *ProveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[59]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProveRequest.ProtoReflect.Descriptor instead.
+func (*ProveRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{59}
+}
+
+func (x *ProveRequest) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *ProveRequest) GetReceipt() string {
+	if x != nil {
+		return x.Receipt
+	}
+	return ""
+}
+
+func (x *ProveRequest) GetShowAll() bool {
+	if x != nil {
+		return x.ShowAll
+	}
+	return false
+}
+
+type ProveResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Proof         string                 `protobuf:"bytes,1,opt,name=proof,proto3" json:"proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProveResponse) Reset() {
+	*x = ProveResponse{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[60]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProveResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProveResponse) ProtoMessage() {}
+
+func (x *ProveResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[60]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProveResponse.ProtoReflect.Descriptor instead.
+func (*ProveResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{60}
+}
+
+func (x *ProveResponse) GetProof() string {
+	if x != nil {
+		return x.Proof
+	}
+	return ""
+}
+
+type ReserveRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Owner   string                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	Key     string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	KeyMade *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=key_made,json=keyMade,proto3" json:"key_made,omitempty"`
+	// The merchant's address.
+	To            string                 `protobuf:"bytes,4,opt,name=to,proto3" json:"to,omitempty"`
+	Amount        uint64                 `protobuf:"varint,5,opt,name=amount,proto3" json:"amount,omitempty"`
+	Reference     string                 `protobuf:"bytes,6,opt,name=reference,proto3" json:"reference,omitempty"`
+	Until         *timestamppb.Timestamp `protobuf:"bytes,7,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReserveRequest) Reset() {
+	*x = ReserveRequest{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[61]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReserveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReserveRequest) ProtoMessage() {}
+
+func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[61]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReserveRequest.ProtoReflect.Descriptor instead.
+func (*ReserveRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{61}
+}
+
+func (x *ReserveRequest) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *ReserveRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *ReserveRequest) GetKeyMade() *timestamppb.Timestamp {
+	if x != nil {
+		return x.KeyMade
+	}
+	return nil
+}
+
+func (x *ReserveRequest) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *ReserveRequest) GetAmount() uint64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *ReserveRequest) GetReference() string {
+	if x != nil {
+		return x.Reference
+	}
+	return ""
+}
+
+func (x *ReserveRequest) GetUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Until
+	}
+	return nil
+}
+
+type ReserveResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Payment       *Payment               `protobuf:"bytes,1,opt,name=payment,proto3" json:"payment,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReserveResponse) Reset() {
+	*x = ReserveResponse{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[62]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReserveResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReserveResponse) ProtoMessage() {}
+
+func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[62]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReserveResponse.ProtoReflect.Descriptor instead.
+func (*ReserveResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{62}
+}
+
+func (x *ReserveResponse) GetPayment() *Payment {
+	if x != nil {
+		return x.Payment
+	}
+	return nil
+}
+
+type TakeTokenRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Owner string                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	Key   string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Token string                 `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
+	// A reservation that ends before this is refused.
+	NeededUntil   *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=needed_until,json=neededUntil,proto3" json:"needed_until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TakeTokenRequest) Reset() {
+	*x = TakeTokenRequest{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[63]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TakeTokenRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TakeTokenRequest) ProtoMessage() {}
+
+func (x *TakeTokenRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[63]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TakeTokenRequest.ProtoReflect.Descriptor instead.
+func (*TakeTokenRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{63}
+}
+
+func (x *TakeTokenRequest) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *TakeTokenRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *TakeTokenRequest) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+func (x *TakeTokenRequest) GetNeededUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.NeededUntil
+	}
+	return nil
+}
+
+type TakeTokenResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Amount uint64                 `protobuf:"varint,1,opt,name=amount,proto3" json:"amount,omitempty"`
+	Until  *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=until,proto3" json:"until,omitempty"`
+	// An earlier call with the same key took the token.
+	Repeated      bool `protobuf:"varint,3,opt,name=repeated,proto3" json:"repeated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TakeTokenResponse) Reset() {
+	*x = TakeTokenResponse{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[64]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TakeTokenResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TakeTokenResponse) ProtoMessage() {}
+
+func (x *TakeTokenResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[64]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TakeTokenResponse.ProtoReflect.Descriptor instead.
+func (*TakeTokenResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{64}
+}
+
+func (x *TakeTokenResponse) GetAmount() uint64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *TakeTokenResponse) GetUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Until
+	}
+	return nil
+}
+
+func (x *TakeTokenResponse) GetRepeated() bool {
+	if x != nil {
+		return x.Repeated
+	}
+	return false
+}
+
+type CaptureRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Owner string                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	Token string                 `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	// It must be given. 0 releases the reservation.
+	Amount        *uint64 `protobuf:"varint,3,opt,name=amount,proto3,oneof" json:"amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CaptureRequest) Reset() {
+	*x = CaptureRequest{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[65]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CaptureRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CaptureRequest) ProtoMessage() {}
+
+func (x *CaptureRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[65]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CaptureRequest.ProtoReflect.Descriptor instead.
+func (*CaptureRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{65}
+}
+
+func (x *CaptureRequest) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *CaptureRequest) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+func (x *CaptureRequest) GetAmount() uint64 {
+	if x != nil && x.Amount != nil {
+		return *x.Amount
+	}
+	return 0
+}
+
+type CaptureResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its receipt, if any, is for the rest.
+	Payment       *Payment `protobuf:"bytes,1,opt,name=payment,proto3" json:"payment,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CaptureResponse) Reset() {
+	*x = CaptureResponse{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[66]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CaptureResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CaptureResponse) ProtoMessage() {}
+
+func (x *CaptureResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[66]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CaptureResponse.ProtoReflect.Descriptor instead.
+func (*CaptureResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{66}
+}
+
+func (x *CaptureResponse) GetPayment() *Payment {
+	if x != nil {
+		return x.Payment
+	}
+	return nil
+}
+
+type ReclaimRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Owner string                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	Token string                 `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	// How much the merchant has captured, if any.
+	Captured      uint64 `protobuf:"varint,3,opt,name=captured,proto3" json:"captured,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReclaimRequest) Reset() {
+	*x = ReclaimRequest{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[67]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReclaimRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReclaimRequest) ProtoMessage() {}
+
+func (x *ReclaimRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[67]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReclaimRequest.ProtoReflect.Descriptor instead.
+func (*ReclaimRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{67}
+}
+
+func (x *ReclaimRequest) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *ReclaimRequest) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+func (x *ReclaimRequest) GetCaptured() uint64 {
+	if x != nil {
+		return x.Captured
+	}
+	return 0
+}
+
+type ReclaimResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Amount uint64                 `protobuf:"varint,1,opt,name=amount,proto3" json:"amount,omitempty"`
+	// The wallet had that already.
+	Repeated bool `protobuf:"varint,2,opt,name=repeated,proto3" json:"repeated,omitempty"`
+	// The owner's own, unless the merchant gave the money back.
+	Payment       *Payment `protobuf:"bytes,3,opt,name=payment,proto3" json:"payment,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReclaimResponse) Reset() {
+	*x = ReclaimResponse{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[68]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReclaimResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReclaimResponse) ProtoMessage() {}
+
+func (x *ReclaimResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[68]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReclaimResponse.ProtoReflect.Descriptor instead.
+func (*ReclaimResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{68}
+}
+
+func (x *ReclaimResponse) GetAmount() uint64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *ReclaimResponse) GetRepeated() bool {
+	if x != nil {
+		return x.Repeated
+	}
+	return false
+}
+
+func (x *ReclaimResponse) GetPayment() *Payment {
+	if x != nil {
+		return x.Payment
+	}
+	return nil
+}
+
+type RecoverAuthorityRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Owner string                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	// As kestrel.v1.AuditService gives them.
+	Authorities   [][]byte `protobuf:"bytes,2,rep,name=authorities,proto3" json:"authorities,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoverAuthorityRequest) Reset() {
+	*x = RecoverAuthorityRequest{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[69]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoverAuthorityRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoverAuthorityRequest) ProtoMessage() {}
+
+func (x *RecoverAuthorityRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[69]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoverAuthorityRequest.ProtoReflect.Descriptor instead.
+func (*RecoverAuthorityRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{69}
+}
+
+func (x *RecoverAuthorityRequest) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *RecoverAuthorityRequest) GetAuthorities() [][]byte {
+	if x != nil {
+		return x.Authorities
+	}
+	return nil
+}
+
+type RecoverAuthorityResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Issuer        string                 `protobuf:"bytes,1,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoverAuthorityResponse) Reset() {
+	*x = RecoverAuthorityResponse{}
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[70]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoverAuthorityResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoverAuthorityResponse) ProtoMessage() {}
+
+func (x *RecoverAuthorityResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_wallet_v1_wallet_proto_msgTypes[70]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoverAuthorityResponse.ProtoReflect.Descriptor instead.
+func (*RecoverAuthorityResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_wallet_v1_wallet_proto_rawDescGZIP(), []int{70}
+}
+
+func (x *RecoverAuthorityResponse) GetIssuer() string {
+	if x != nil {
+		return x.Issuer
+	}
+	return ""
+}
+
 var File_kestrel_wallet_v1_wallet_proto protoreflect.FileDescriptor
 
 const file_kestrel_wallet_v1_wallet_proto_rawDesc = "" +
@@ -3712,7 +4555,7 @@ const file_kestrel_wallet_v1_wallet_proto_rawDesc = "" +
 	"\aexpires\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\x12\x17\n" +
 	"\apaid_by\x18\x05 \x01(\tR\x06paidBy\x12\x18\n" +
 	"\aaddress\x18\x06 \x01(\tR\aaddress\x12\x1a\n" +
-	"\bdoubtful\x18\a \x01(\bR\bdoubtful\"\x98\x02\n" +
+	"\bdoubtful\x18\a \x01(\bR\bdoubtful\"\xd1\x02\n" +
 	"\aPayment\x12.\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x18.kestrel.wallet.v1.StateR\x05state\x12\x1a\n" +
 	"\brepeated\x18\x02 \x01(\bR\brepeated\x12\x0e\n" +
@@ -3724,7 +4567,10 @@ const file_kestrel_wallet_v1_wallet_proto_rawDesc = "" +
 	"\n" +
 	"references\x18\b \x03(\tR\n" +
 	"references\x12\x19\n" +
-	"\bsaved_as\x18\t \x01(\tR\asavedAs\"\x8f\x01\n" +
+	"\bsaved_as\x18\t \x01(\tR\asavedAs\x12!\n" +
+	"\ffull_receipt\x18\n" +
+	" \x01(\tR\vfullReceipt\x12\x14\n" +
+	"\x05token\x18\v \x01(\tR\x05token\"\x8f\x01\n" +
 	"\aFailure\x12\x14\n" +
 	"\x05kinds\x18\x01 \x03(\tR\x05kinds\x124\n" +
 	"\apayment\x18\x02 \x01(\v2\x1a.kestrel.wallet.v1.PaymentR\apayment\x128\n" +
@@ -3759,10 +4605,13 @@ const file_kestrel_wallet_v1_wallet_proto_rawDesc = "" +
 	"\treference\x18\x04 \x01(\tR\treference\x12\x1a\n" +
 	"\bmismatch\x18\x05 \x01(\tR\bmismatch\x122\n" +
 	"\x06refund\x18\x06 \x01(\v2\x1a.kestrel.wallet.v1.PaymentR\x06refund\x12\x1a\n" +
-	"\bdoubtful\x18\a \x01(\bR\bdoubtful\">\n" +
+	"\bdoubtful\x18\a \x01(\bR\bdoubtful\"q\n" +
 	"\x10AddOwnersRequest\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x14\n" +
-	"\x05exact\x18\x02 \x01(\bR\x05exact\"E\n" +
+	"\x05exact\x18\x02 \x01(\bR\x05exact\x12\"\n" +
+	"\n" +
+	"device_key\x18\x03 \x01(\tH\x00R\tdeviceKey\x88\x01\x01B\r\n" +
+	"\v_device_key\"E\n" +
 	"\x11AddOwnersResponse\x120\n" +
 	"\x06owners\x18\x01 \x03(\v2\x18.kestrel.wallet.v1.OwnerR\x06owners\"'\n" +
 	"\x0fGetOwnerRequest\x12\x14\n" +
@@ -3870,14 +4719,15 @@ const file_kestrel_wallet_v1_wallet_proto_rawDesc = "" +
 	"\x0fGetBookResponse\x126\n" +
 	"\bpayments\x18\x01 \x03(\v2\x1a.kestrel.wallet.v1.PaymentR\bpayments\x126\n" +
 	"\brequests\x18\x02 \x03(\v2\x1a.kestrel.wallet.v1.RequestR\brequests\x12-\n" +
-	"\x05coins\x18\x03 \x03(\v2\x17.kestrel.wallet.v1.CoinR\x05coins\"\xdf\x01\n" +
+	"\x05coins\x18\x03 \x03(\v2\x17.kestrel.wallet.v1.CoinR\x05coins\"\xfd\x01\n" +
 	"\x13PrepareOrderRequest\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x125\n" +
 	"\bkey_made\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\akeyMade\x12#\n" +
 	"\rvalid_seconds\x18\x04 \x01(\x03R\fvalidSeconds\x12,\n" +
 	"\x04mint\x18\x05 \x03(\v2\x18.kestrel.wallet.v1.PayeeR\x04mint\x12\x16\n" +
-	"\x06redeem\x18\x06 \x01(\x04R\x06redeem\"H\n" +
+	"\x06redeem\x18\x06 \x01(\x04R\x06redeem\x12\x1c\n" +
+	"\tsuccessor\x18\a \x01(\tR\tsuccessor\"H\n" +
 	"\x14PrepareOrderResponse\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\tR\x05order\x12\x1a\n" +
 	"\brepeated\x18\x02 \x01(\bR\brepeated\"R\n" +
@@ -3939,18 +4789,70 @@ const file_kestrel_wallet_v1_wallet_proto_rawDesc = "" +
 	"\a_revoke\"\\\n" +
 	"\x0fCallersResponse\x123\n" +
 	"\acallers\x18\x01 \x03(\v2\x19.kestrel.wallet.v1.CallerR\acallers\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\tR\x05token*m\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\"Q\n" +
+	"\vSignRequest\x12\x14\n" +
+	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x1c\n" +
+	"\tsignature\x18\x03 \x01(\tR\tsignature\"D\n" +
+	"\fSignResponse\x124\n" +
+	"\apayment\x18\x01 \x01(\v2\x1a.kestrel.wallet.v1.PaymentR\apayment\"Y\n" +
+	"\fProveRequest\x12\x14\n" +
+	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x18\n" +
+	"\areceipt\x18\x02 \x01(\tR\areceipt\x12\x19\n" +
+	"\bshow_all\x18\x03 \x01(\bR\ashowAll\"%\n" +
+	"\rProveResponse\x12\x14\n" +
+	"\x05proof\x18\x01 \x01(\tR\x05proof\"\xe7\x01\n" +
+	"\x0eReserveRequest\x12\x14\n" +
+	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x125\n" +
+	"\bkey_made\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\akeyMade\x12\x0e\n" +
+	"\x02to\x18\x04 \x01(\tR\x02to\x12\x16\n" +
+	"\x06amount\x18\x05 \x01(\x04R\x06amount\x12\x1c\n" +
+	"\treference\x18\x06 \x01(\tR\treference\x120\n" +
+	"\x05until\x18\a \x01(\v2\x1a.google.protobuf.TimestampR\x05until\"G\n" +
+	"\x0fReserveResponse\x124\n" +
+	"\apayment\x18\x01 \x01(\v2\x1a.kestrel.wallet.v1.PaymentR\apayment\"\x8f\x01\n" +
+	"\x10TakeTokenRequest\x12\x14\n" +
+	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +
+	"\x05token\x18\x03 \x01(\tR\x05token\x12=\n" +
+	"\fneeded_until\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\vneededUntil\"y\n" +
+	"\x11TakeTokenResponse\x12\x16\n" +
+	"\x06amount\x18\x01 \x01(\x04R\x06amount\x120\n" +
+	"\x05until\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x05until\x12\x1a\n" +
+	"\brepeated\x18\x03 \x01(\bR\brepeated\"d\n" +
+	"\x0eCaptureRequest\x12\x14\n" +
+	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\x12\x1b\n" +
+	"\x06amount\x18\x03 \x01(\x04H\x00R\x06amount\x88\x01\x01B\t\n" +
+	"\a_amount\"G\n" +
+	"\x0fCaptureResponse\x124\n" +
+	"\apayment\x18\x01 \x01(\v2\x1a.kestrel.wallet.v1.PaymentR\apayment\"X\n" +
+	"\x0eReclaimRequest\x12\x14\n" +
+	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\x12\x1a\n" +
+	"\bcaptured\x18\x03 \x01(\x04R\bcaptured\"{\n" +
+	"\x0fReclaimResponse\x12\x16\n" +
+	"\x06amount\x18\x01 \x01(\x04R\x06amount\x12\x1a\n" +
+	"\brepeated\x18\x02 \x01(\bR\brepeated\x124\n" +
+	"\apayment\x18\x03 \x01(\v2\x1a.kestrel.wallet.v1.PaymentR\apayment\"Q\n" +
+	"\x17RecoverAuthorityRequest\x12\x14\n" +
+	"\x05owner\x18\x01 \x01(\tR\x05owner\x12 \n" +
+	"\vauthorities\x18\x02 \x03(\fR\vauthorities\"2\n" +
+	"\x18RecoverAuthorityResponse\x12\x16\n" +
+	"\x06issuer\x18\x01 \x01(\tR\x06issuer*\x81\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fSTATE_CONFIRMED\x10\x01\x12\x12\n" +
 	"\x0eSTATE_REJECTED\x10\x02\x12\x11\n" +
 	"\rSTATE_PENDING\x10\x03\x12\x11\n" +
-	"\rSTATE_UNKNOWN\x10\x04*d\n" +
+	"\rSTATE_UNKNOWN\x10\x04\x12\x12\n" +
+	"\x0eSTATE_UNSIGNED\x10\x05*d\n" +
 	"\aVerdict\x12\x17\n" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10VERDICT_ACCEPTED\x10\x01\x12\x14\n" +
 	"\x10VERDICT_MISMATCH\x10\x02\x12\x14\n" +
-	"\x10VERDICT_DOUBTFUL\x10\x032\xf2\x0e\n" +
+	"\x10VERDICT_DOUBTFUL\x10\x032\xc2\x13\n" +
 	"\rWalletService\x12V\n" +
 	"\tAddOwners\x12#.kestrel.wallet.v1.AddOwnersRequest\x1a$.kestrel.wallet.v1.AddOwnersResponse\x12S\n" +
 	"\bGetOwner\x12\".kestrel.wallet.v1.GetOwnerRequest\x1a#.kestrel.wallet.v1.GetOwnerResponse\x12Y\n" +
@@ -3966,14 +4868,21 @@ const file_kestrel_wallet_v1_wallet_proto_rawDesc = "" +
 	"\x0fGetListProgress\x12).kestrel.wallet.v1.GetListProgressRequest\x1a*.kestrel.wallet.v1.GetListProgressResponse\x12Y\n" +
 	"\n" +
 	"GetPayment\x12$.kestrel.wallet.v1.GetPaymentRequest\x1a%.kestrel.wallet.v1.GetPaymentResponse\x12M\n" +
-	"\x06Cancel\x12 .kestrel.wallet.v1.CancelRequest\x1a!.kestrel.wallet.v1.CancelResponse\x12V\n" +
+	"\x06Cancel\x12 .kestrel.wallet.v1.CancelRequest\x1a!.kestrel.wallet.v1.CancelResponse\x12G\n" +
+	"\x04Sign\x12\x1e.kestrel.wallet.v1.SignRequest\x1a\x1f.kestrel.wallet.v1.SignResponse\x12J\n" +
+	"\x05Prove\x12\x1f.kestrel.wallet.v1.ProveRequest\x1a .kestrel.wallet.v1.ProveResponse\x12P\n" +
+	"\aReserve\x12!.kestrel.wallet.v1.ReserveRequest\x1a\".kestrel.wallet.v1.ReserveResponse\x12V\n" +
+	"\tTakeToken\x12#.kestrel.wallet.v1.TakeTokenRequest\x1a$.kestrel.wallet.v1.TakeTokenResponse\x12P\n" +
+	"\aCapture\x12!.kestrel.wallet.v1.CaptureRequest\x1a\".kestrel.wallet.v1.CaptureResponse\x12P\n" +
+	"\aReclaim\x12!.kestrel.wallet.v1.ReclaimRequest\x1a\".kestrel.wallet.v1.ReclaimResponse\x12V\n" +
 	"\tStatement\x12#.kestrel.wallet.v1.StatementRequest\x1a$.kestrel.wallet.v1.StatementResponse\x12G\n" +
 	"\x04Feed\x12\x1e.kestrel.wallet.v1.FeedRequest\x1a\x1f.kestrel.wallet.v1.FeedResponse\x12P\n" +
 	"\aGetBook\x12!.kestrel.wallet.v1.GetBookRequest\x1a\".kestrel.wallet.v1.GetBookResponse\x12_\n" +
 	"\fPrepareOrder\x12&.kestrel.wallet.v1.PrepareOrderRequest\x1a'.kestrel.wallet.v1.PrepareOrderResponse\x12\\\n" +
 	"\vSubmitOrder\x12%.kestrel.wallet.v1.SubmitOrderRequest\x1a&.kestrel.wallet.v1.SubmitOrderResponse\x12Y\n" +
 	"\n" +
-	"ListOrders\x12$.kestrel.wallet.v1.ListOrdersRequest\x1a%.kestrel.wallet.v1.ListOrdersResponse\x12M\n" +
+	"ListOrders\x12$.kestrel.wallet.v1.ListOrdersRequest\x1a%.kestrel.wallet.v1.ListOrdersResponse\x12k\n" +
+	"\x10RecoverAuthority\x12*.kestrel.wallet.v1.RecoverAuthorityRequest\x1a+.kestrel.wallet.v1.RecoverAuthorityResponse\x12M\n" +
 	"\x06Claims\x12 .kestrel.wallet.v1.ClaimsRequest\x1a!.kestrel.wallet.v1.ClaimsResponse\x12P\n" +
 	"\aRecheck\x12!.kestrel.wallet.v1.RecheckRequest\x1a\".kestrel.wallet.v1.RecheckResponse\x12S\n" +
 	"\bMaintain\x12\".kestrel.wallet.v1.MaintainRequest\x1a#.kestrel.wallet.v1.MaintainResponse\x12P\n" +
@@ -3992,163 +4901,199 @@ func file_kestrel_wallet_v1_wallet_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_wallet_v1_wallet_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_kestrel_wallet_v1_wallet_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
+var file_kestrel_wallet_v1_wallet_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
 var file_kestrel_wallet_v1_wallet_proto_goTypes = []any{
-	(State)(0),                      // 0: kestrel.wallet.v1.State
-	(Verdict)(0),                    // 1: kestrel.wallet.v1.Verdict
-	(*Balance)(nil),                 // 2: kestrel.wallet.v1.Balance
-	(*Owner)(nil),                   // 3: kestrel.wallet.v1.Owner
-	(*Request)(nil),                 // 4: kestrel.wallet.v1.Request
-	(*Payment)(nil),                 // 5: kestrel.wallet.v1.Payment
-	(*Failure)(nil),                 // 6: kestrel.wallet.v1.Failure
-	(*Payee)(nil),                   // 7: kestrel.wallet.v1.Payee
-	(*PayeeResult)(nil),             // 8: kestrel.wallet.v1.PayeeResult
-	(*Line)(nil),                    // 9: kestrel.wallet.v1.Line
-	(*Coin)(nil),                    // 10: kestrel.wallet.v1.Coin
-	(*AddOwnersRequest)(nil),        // 11: kestrel.wallet.v1.AddOwnersRequest
-	(*AddOwnersResponse)(nil),       // 12: kestrel.wallet.v1.AddOwnersResponse
-	(*GetOwnerRequest)(nil),         // 13: kestrel.wallet.v1.GetOwnerRequest
-	(*GetOwnerResponse)(nil),        // 14: kestrel.wallet.v1.GetOwnerResponse
-	(*ListOwnersRequest)(nil),       // 15: kestrel.wallet.v1.ListOwnersRequest
-	(*ListOwnersResponse)(nil),      // 16: kestrel.wallet.v1.ListOwnersResponse
-	(*MakeRequestRequest)(nil),      // 17: kestrel.wallet.v1.MakeRequestRequest
-	(*MakeRequestResponse)(nil),     // 18: kestrel.wallet.v1.MakeRequestResponse
-	(*GetRequestRequest)(nil),       // 19: kestrel.wallet.v1.GetRequestRequest
-	(*GetRequestResponse)(nil),      // 20: kestrel.wallet.v1.GetRequestResponse
-	(*ReceiveRequest)(nil),          // 21: kestrel.wallet.v1.ReceiveRequest
-	(*ReceiveResponse)(nil),         // 22: kestrel.wallet.v1.ReceiveResponse
-	(*PayRequest)(nil),              // 23: kestrel.wallet.v1.PayRequest
-	(*PayResponse)(nil),             // 24: kestrel.wallet.v1.PayResponse
-	(*RefundRequest)(nil),           // 25: kestrel.wallet.v1.RefundRequest
-	(*RefundResponse)(nil),          // 26: kestrel.wallet.v1.RefundResponse
-	(*PayListRequest)(nil),          // 27: kestrel.wallet.v1.PayListRequest
-	(*PayListResponse)(nil),         // 28: kestrel.wallet.v1.PayListResponse
-	(*GetListProgressRequest)(nil),  // 29: kestrel.wallet.v1.GetListProgressRequest
-	(*GetListProgressResponse)(nil), // 30: kestrel.wallet.v1.GetListProgressResponse
-	(*GetPaymentRequest)(nil),       // 31: kestrel.wallet.v1.GetPaymentRequest
-	(*GetPaymentResponse)(nil),      // 32: kestrel.wallet.v1.GetPaymentResponse
-	(*CancelRequest)(nil),           // 33: kestrel.wallet.v1.CancelRequest
-	(*CancelResponse)(nil),          // 34: kestrel.wallet.v1.CancelResponse
-	(*StatementRequest)(nil),        // 35: kestrel.wallet.v1.StatementRequest
-	(*StatementResponse)(nil),       // 36: kestrel.wallet.v1.StatementResponse
-	(*FeedRequest)(nil),             // 37: kestrel.wallet.v1.FeedRequest
-	(*FeedResponse)(nil),            // 38: kestrel.wallet.v1.FeedResponse
-	(*GetBookRequest)(nil),          // 39: kestrel.wallet.v1.GetBookRequest
-	(*GetBookResponse)(nil),         // 40: kestrel.wallet.v1.GetBookResponse
-	(*PrepareOrderRequest)(nil),     // 41: kestrel.wallet.v1.PrepareOrderRequest
-	(*PrepareOrderResponse)(nil),    // 42: kestrel.wallet.v1.PrepareOrderResponse
-	(*SubmitOrderRequest)(nil),      // 43: kestrel.wallet.v1.SubmitOrderRequest
-	(*SubmitOrderResponse)(nil),     // 44: kestrel.wallet.v1.SubmitOrderResponse
-	(*OrderRecord)(nil),             // 45: kestrel.wallet.v1.OrderRecord
-	(*ListOrdersRequest)(nil),       // 46: kestrel.wallet.v1.ListOrdersRequest
-	(*ListOrdersResponse)(nil),      // 47: kestrel.wallet.v1.ListOrdersResponse
-	(*MaintainRequest)(nil),         // 48: kestrel.wallet.v1.MaintainRequest
-	(*MaintainResponse)(nil),        // 49: kestrel.wallet.v1.MaintainResponse
-	(*Caller)(nil),                  // 50: kestrel.wallet.v1.Caller
-	(*ClaimsRequest)(nil),           // 51: kestrel.wallet.v1.ClaimsRequest
-	(*ClaimsResponse)(nil),          // 52: kestrel.wallet.v1.ClaimsResponse
-	(*Claim)(nil),                   // 53: kestrel.wallet.v1.Claim
-	(*RecheckRequest)(nil),          // 54: kestrel.wallet.v1.RecheckRequest
-	(*RecheckResponse)(nil),         // 55: kestrel.wallet.v1.RecheckResponse
-	(*Loss)(nil),                    // 56: kestrel.wallet.v1.Loss
-	(*CallersRequest)(nil),          // 57: kestrel.wallet.v1.CallersRequest
-	(*CallersResponse)(nil),         // 58: kestrel.wallet.v1.CallersResponse
-	(*timestamppb.Timestamp)(nil),   // 59: google.protobuf.Timestamp
+	(State)(0),                       // 0: kestrel.wallet.v1.State
+	(Verdict)(0),                     // 1: kestrel.wallet.v1.Verdict
+	(*Balance)(nil),                  // 2: kestrel.wallet.v1.Balance
+	(*Owner)(nil),                    // 3: kestrel.wallet.v1.Owner
+	(*Request)(nil),                  // 4: kestrel.wallet.v1.Request
+	(*Payment)(nil),                  // 5: kestrel.wallet.v1.Payment
+	(*Failure)(nil),                  // 6: kestrel.wallet.v1.Failure
+	(*Payee)(nil),                    // 7: kestrel.wallet.v1.Payee
+	(*PayeeResult)(nil),              // 8: kestrel.wallet.v1.PayeeResult
+	(*Line)(nil),                     // 9: kestrel.wallet.v1.Line
+	(*Coin)(nil),                     // 10: kestrel.wallet.v1.Coin
+	(*AddOwnersRequest)(nil),         // 11: kestrel.wallet.v1.AddOwnersRequest
+	(*AddOwnersResponse)(nil),        // 12: kestrel.wallet.v1.AddOwnersResponse
+	(*GetOwnerRequest)(nil),          // 13: kestrel.wallet.v1.GetOwnerRequest
+	(*GetOwnerResponse)(nil),         // 14: kestrel.wallet.v1.GetOwnerResponse
+	(*ListOwnersRequest)(nil),        // 15: kestrel.wallet.v1.ListOwnersRequest
+	(*ListOwnersResponse)(nil),       // 16: kestrel.wallet.v1.ListOwnersResponse
+	(*MakeRequestRequest)(nil),       // 17: kestrel.wallet.v1.MakeRequestRequest
+	(*MakeRequestResponse)(nil),      // 18: kestrel.wallet.v1.MakeRequestResponse
+	(*GetRequestRequest)(nil),        // 19: kestrel.wallet.v1.GetRequestRequest
+	(*GetRequestResponse)(nil),       // 20: kestrel.wallet.v1.GetRequestResponse
+	(*ReceiveRequest)(nil),           // 21: kestrel.wallet.v1.ReceiveRequest
+	(*ReceiveResponse)(nil),          // 22: kestrel.wallet.v1.ReceiveResponse
+	(*PayRequest)(nil),               // 23: kestrel.wallet.v1.PayRequest
+	(*PayResponse)(nil),              // 24: kestrel.wallet.v1.PayResponse
+	(*RefundRequest)(nil),            // 25: kestrel.wallet.v1.RefundRequest
+	(*RefundResponse)(nil),           // 26: kestrel.wallet.v1.RefundResponse
+	(*PayListRequest)(nil),           // 27: kestrel.wallet.v1.PayListRequest
+	(*PayListResponse)(nil),          // 28: kestrel.wallet.v1.PayListResponse
+	(*GetListProgressRequest)(nil),   // 29: kestrel.wallet.v1.GetListProgressRequest
+	(*GetListProgressResponse)(nil),  // 30: kestrel.wallet.v1.GetListProgressResponse
+	(*GetPaymentRequest)(nil),        // 31: kestrel.wallet.v1.GetPaymentRequest
+	(*GetPaymentResponse)(nil),       // 32: kestrel.wallet.v1.GetPaymentResponse
+	(*CancelRequest)(nil),            // 33: kestrel.wallet.v1.CancelRequest
+	(*CancelResponse)(nil),           // 34: kestrel.wallet.v1.CancelResponse
+	(*StatementRequest)(nil),         // 35: kestrel.wallet.v1.StatementRequest
+	(*StatementResponse)(nil),        // 36: kestrel.wallet.v1.StatementResponse
+	(*FeedRequest)(nil),              // 37: kestrel.wallet.v1.FeedRequest
+	(*FeedResponse)(nil),             // 38: kestrel.wallet.v1.FeedResponse
+	(*GetBookRequest)(nil),           // 39: kestrel.wallet.v1.GetBookRequest
+	(*GetBookResponse)(nil),          // 40: kestrel.wallet.v1.GetBookResponse
+	(*PrepareOrderRequest)(nil),      // 41: kestrel.wallet.v1.PrepareOrderRequest
+	(*PrepareOrderResponse)(nil),     // 42: kestrel.wallet.v1.PrepareOrderResponse
+	(*SubmitOrderRequest)(nil),       // 43: kestrel.wallet.v1.SubmitOrderRequest
+	(*SubmitOrderResponse)(nil),      // 44: kestrel.wallet.v1.SubmitOrderResponse
+	(*OrderRecord)(nil),              // 45: kestrel.wallet.v1.OrderRecord
+	(*ListOrdersRequest)(nil),        // 46: kestrel.wallet.v1.ListOrdersRequest
+	(*ListOrdersResponse)(nil),       // 47: kestrel.wallet.v1.ListOrdersResponse
+	(*MaintainRequest)(nil),          // 48: kestrel.wallet.v1.MaintainRequest
+	(*MaintainResponse)(nil),         // 49: kestrel.wallet.v1.MaintainResponse
+	(*Caller)(nil),                   // 50: kestrel.wallet.v1.Caller
+	(*ClaimsRequest)(nil),            // 51: kestrel.wallet.v1.ClaimsRequest
+	(*ClaimsResponse)(nil),           // 52: kestrel.wallet.v1.ClaimsResponse
+	(*Claim)(nil),                    // 53: kestrel.wallet.v1.Claim
+	(*RecheckRequest)(nil),           // 54: kestrel.wallet.v1.RecheckRequest
+	(*RecheckResponse)(nil),          // 55: kestrel.wallet.v1.RecheckResponse
+	(*Loss)(nil),                     // 56: kestrel.wallet.v1.Loss
+	(*CallersRequest)(nil),           // 57: kestrel.wallet.v1.CallersRequest
+	(*CallersResponse)(nil),          // 58: kestrel.wallet.v1.CallersResponse
+	(*SignRequest)(nil),              // 59: kestrel.wallet.v1.SignRequest
+	(*SignResponse)(nil),             // 60: kestrel.wallet.v1.SignResponse
+	(*ProveRequest)(nil),             // 61: kestrel.wallet.v1.ProveRequest
+	(*ProveResponse)(nil),            // 62: kestrel.wallet.v1.ProveResponse
+	(*ReserveRequest)(nil),           // 63: kestrel.wallet.v1.ReserveRequest
+	(*ReserveResponse)(nil),          // 64: kestrel.wallet.v1.ReserveResponse
+	(*TakeTokenRequest)(nil),         // 65: kestrel.wallet.v1.TakeTokenRequest
+	(*TakeTokenResponse)(nil),        // 66: kestrel.wallet.v1.TakeTokenResponse
+	(*CaptureRequest)(nil),           // 67: kestrel.wallet.v1.CaptureRequest
+	(*CaptureResponse)(nil),          // 68: kestrel.wallet.v1.CaptureResponse
+	(*ReclaimRequest)(nil),           // 69: kestrel.wallet.v1.ReclaimRequest
+	(*ReclaimResponse)(nil),          // 70: kestrel.wallet.v1.ReclaimResponse
+	(*RecoverAuthorityRequest)(nil),  // 71: kestrel.wallet.v1.RecoverAuthorityRequest
+	(*RecoverAuthorityResponse)(nil), // 72: kestrel.wallet.v1.RecoverAuthorityResponse
+	(*timestamppb.Timestamp)(nil),    // 73: google.protobuf.Timestamp
 }
 var file_kestrel_wallet_v1_wallet_proto_depIdxs = []int32{
 	2,  // 0: kestrel.wallet.v1.Owner.balance:type_name -> kestrel.wallet.v1.Balance
-	59, // 1: kestrel.wallet.v1.Request.expires:type_name -> google.protobuf.Timestamp
+	73, // 1: kestrel.wallet.v1.Request.expires:type_name -> google.protobuf.Timestamp
 	0,  // 2: kestrel.wallet.v1.Payment.state:type_name -> kestrel.wallet.v1.State
-	59, // 3: kestrel.wallet.v1.Payment.saved:type_name -> google.protobuf.Timestamp
+	73, // 3: kestrel.wallet.v1.Payment.saved:type_name -> google.protobuf.Timestamp
 	5,  // 4: kestrel.wallet.v1.Failure.payment:type_name -> kestrel.wallet.v1.Payment
 	8,  // 5: kestrel.wallet.v1.Failure.results:type_name -> kestrel.wallet.v1.PayeeResult
 	0,  // 6: kestrel.wallet.v1.PayeeResult.state:type_name -> kestrel.wallet.v1.State
-	59, // 7: kestrel.wallet.v1.Line.time:type_name -> google.protobuf.Timestamp
-	59, // 8: kestrel.wallet.v1.Coin.time:type_name -> google.protobuf.Timestamp
+	73, // 7: kestrel.wallet.v1.Line.time:type_name -> google.protobuf.Timestamp
+	73, // 8: kestrel.wallet.v1.Coin.time:type_name -> google.protobuf.Timestamp
 	5,  // 9: kestrel.wallet.v1.Coin.refund:type_name -> kestrel.wallet.v1.Payment
 	3,  // 10: kestrel.wallet.v1.AddOwnersResponse.owners:type_name -> kestrel.wallet.v1.Owner
 	3,  // 11: kestrel.wallet.v1.GetOwnerResponse.owner:type_name -> kestrel.wallet.v1.Owner
 	3,  // 12: kestrel.wallet.v1.ListOwnersResponse.owners:type_name -> kestrel.wallet.v1.Owner
-	59, // 13: kestrel.wallet.v1.MakeRequestRequest.expires:type_name -> google.protobuf.Timestamp
+	73, // 13: kestrel.wallet.v1.MakeRequestRequest.expires:type_name -> google.protobuf.Timestamp
 	4,  // 14: kestrel.wallet.v1.MakeRequestResponse.request:type_name -> kestrel.wallet.v1.Request
 	4,  // 15: kestrel.wallet.v1.GetRequestResponse.request:type_name -> kestrel.wallet.v1.Request
 	1,  // 16: kestrel.wallet.v1.ReceiveResponse.verdict:type_name -> kestrel.wallet.v1.Verdict
 	4,  // 17: kestrel.wallet.v1.ReceiveResponse.request:type_name -> kestrel.wallet.v1.Request
-	59, // 18: kestrel.wallet.v1.PayRequest.key_made:type_name -> google.protobuf.Timestamp
+	73, // 18: kestrel.wallet.v1.PayRequest.key_made:type_name -> google.protobuf.Timestamp
 	5,  // 19: kestrel.wallet.v1.PayResponse.payment:type_name -> kestrel.wallet.v1.Payment
 	5,  // 20: kestrel.wallet.v1.RefundResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	59, // 21: kestrel.wallet.v1.PayListRequest.key_made:type_name -> google.protobuf.Timestamp
+	73, // 21: kestrel.wallet.v1.PayListRequest.key_made:type_name -> google.protobuf.Timestamp
 	7,  // 22: kestrel.wallet.v1.PayListRequest.payees:type_name -> kestrel.wallet.v1.Payee
 	8,  // 23: kestrel.wallet.v1.PayListResponse.results:type_name -> kestrel.wallet.v1.PayeeResult
 	5,  // 24: kestrel.wallet.v1.GetPaymentResponse.payment:type_name -> kestrel.wallet.v1.Payment
 	5,  // 25: kestrel.wallet.v1.CancelResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	59, // 26: kestrel.wallet.v1.StatementRequest.from:type_name -> google.protobuf.Timestamp
-	59, // 27: kestrel.wallet.v1.StatementRequest.until:type_name -> google.protobuf.Timestamp
+	73, // 26: kestrel.wallet.v1.StatementRequest.from:type_name -> google.protobuf.Timestamp
+	73, // 27: kestrel.wallet.v1.StatementRequest.until:type_name -> google.protobuf.Timestamp
 	9,  // 28: kestrel.wallet.v1.StatementResponse.lines:type_name -> kestrel.wallet.v1.Line
 	9,  // 29: kestrel.wallet.v1.FeedResponse.lines:type_name -> kestrel.wallet.v1.Line
 	5,  // 30: kestrel.wallet.v1.GetBookResponse.payments:type_name -> kestrel.wallet.v1.Payment
 	4,  // 31: kestrel.wallet.v1.GetBookResponse.requests:type_name -> kestrel.wallet.v1.Request
 	10, // 32: kestrel.wallet.v1.GetBookResponse.coins:type_name -> kestrel.wallet.v1.Coin
-	59, // 33: kestrel.wallet.v1.PrepareOrderRequest.key_made:type_name -> google.protobuf.Timestamp
+	73, // 33: kestrel.wallet.v1.PrepareOrderRequest.key_made:type_name -> google.protobuf.Timestamp
 	7,  // 34: kestrel.wallet.v1.PrepareOrderRequest.mint:type_name -> kestrel.wallet.v1.Payee
 	5,  // 35: kestrel.wallet.v1.SubmitOrderResponse.payment:type_name -> kestrel.wallet.v1.Payment
-	59, // 36: kestrel.wallet.v1.OrderRecord.time:type_name -> google.protobuf.Timestamp
+	73, // 36: kestrel.wallet.v1.OrderRecord.time:type_name -> google.protobuf.Timestamp
 	45, // 37: kestrel.wallet.v1.ListOrdersResponse.orders:type_name -> kestrel.wallet.v1.OrderRecord
-	59, // 38: kestrel.wallet.v1.ClaimsRequest.since:type_name -> google.protobuf.Timestamp
+	73, // 38: kestrel.wallet.v1.ClaimsRequest.since:type_name -> google.protobuf.Timestamp
 	53, // 39: kestrel.wallet.v1.ClaimsResponse.claims:type_name -> kestrel.wallet.v1.Claim
-	59, // 40: kestrel.wallet.v1.RecheckRequest.since:type_name -> google.protobuf.Timestamp
+	73, // 40: kestrel.wallet.v1.RecheckRequest.since:type_name -> google.protobuf.Timestamp
 	56, // 41: kestrel.wallet.v1.RecheckResponse.losses:type_name -> kestrel.wallet.v1.Loss
 	50, // 42: kestrel.wallet.v1.CallersRequest.grant:type_name -> kestrel.wallet.v1.Caller
 	50, // 43: kestrel.wallet.v1.CallersResponse.callers:type_name -> kestrel.wallet.v1.Caller
-	11, // 44: kestrel.wallet.v1.WalletService.AddOwners:input_type -> kestrel.wallet.v1.AddOwnersRequest
-	13, // 45: kestrel.wallet.v1.WalletService.GetOwner:input_type -> kestrel.wallet.v1.GetOwnerRequest
-	15, // 46: kestrel.wallet.v1.WalletService.ListOwners:input_type -> kestrel.wallet.v1.ListOwnersRequest
-	17, // 47: kestrel.wallet.v1.WalletService.MakeRequest:input_type -> kestrel.wallet.v1.MakeRequestRequest
-	19, // 48: kestrel.wallet.v1.WalletService.GetRequest:input_type -> kestrel.wallet.v1.GetRequestRequest
-	21, // 49: kestrel.wallet.v1.WalletService.Receive:input_type -> kestrel.wallet.v1.ReceiveRequest
-	23, // 50: kestrel.wallet.v1.WalletService.Pay:input_type -> kestrel.wallet.v1.PayRequest
-	25, // 51: kestrel.wallet.v1.WalletService.Refund:input_type -> kestrel.wallet.v1.RefundRequest
-	27, // 52: kestrel.wallet.v1.WalletService.PayList:input_type -> kestrel.wallet.v1.PayListRequest
-	29, // 53: kestrel.wallet.v1.WalletService.GetListProgress:input_type -> kestrel.wallet.v1.GetListProgressRequest
-	31, // 54: kestrel.wallet.v1.WalletService.GetPayment:input_type -> kestrel.wallet.v1.GetPaymentRequest
-	33, // 55: kestrel.wallet.v1.WalletService.Cancel:input_type -> kestrel.wallet.v1.CancelRequest
-	35, // 56: kestrel.wallet.v1.WalletService.Statement:input_type -> kestrel.wallet.v1.StatementRequest
-	37, // 57: kestrel.wallet.v1.WalletService.Feed:input_type -> kestrel.wallet.v1.FeedRequest
-	39, // 58: kestrel.wallet.v1.WalletService.GetBook:input_type -> kestrel.wallet.v1.GetBookRequest
-	41, // 59: kestrel.wallet.v1.WalletService.PrepareOrder:input_type -> kestrel.wallet.v1.PrepareOrderRequest
-	43, // 60: kestrel.wallet.v1.WalletService.SubmitOrder:input_type -> kestrel.wallet.v1.SubmitOrderRequest
-	46, // 61: kestrel.wallet.v1.WalletService.ListOrders:input_type -> kestrel.wallet.v1.ListOrdersRequest
-	51, // 62: kestrel.wallet.v1.WalletService.Claims:input_type -> kestrel.wallet.v1.ClaimsRequest
-	54, // 63: kestrel.wallet.v1.WalletService.Recheck:input_type -> kestrel.wallet.v1.RecheckRequest
-	48, // 64: kestrel.wallet.v1.WalletService.Maintain:input_type -> kestrel.wallet.v1.MaintainRequest
-	57, // 65: kestrel.wallet.v1.WalletService.Callers:input_type -> kestrel.wallet.v1.CallersRequest
-	12, // 66: kestrel.wallet.v1.WalletService.AddOwners:output_type -> kestrel.wallet.v1.AddOwnersResponse
-	14, // 67: kestrel.wallet.v1.WalletService.GetOwner:output_type -> kestrel.wallet.v1.GetOwnerResponse
-	16, // 68: kestrel.wallet.v1.WalletService.ListOwners:output_type -> kestrel.wallet.v1.ListOwnersResponse
-	18, // 69: kestrel.wallet.v1.WalletService.MakeRequest:output_type -> kestrel.wallet.v1.MakeRequestResponse
-	20, // 70: kestrel.wallet.v1.WalletService.GetRequest:output_type -> kestrel.wallet.v1.GetRequestResponse
-	22, // 71: kestrel.wallet.v1.WalletService.Receive:output_type -> kestrel.wallet.v1.ReceiveResponse
-	24, // 72: kestrel.wallet.v1.WalletService.Pay:output_type -> kestrel.wallet.v1.PayResponse
-	26, // 73: kestrel.wallet.v1.WalletService.Refund:output_type -> kestrel.wallet.v1.RefundResponse
-	28, // 74: kestrel.wallet.v1.WalletService.PayList:output_type -> kestrel.wallet.v1.PayListResponse
-	30, // 75: kestrel.wallet.v1.WalletService.GetListProgress:output_type -> kestrel.wallet.v1.GetListProgressResponse
-	32, // 76: kestrel.wallet.v1.WalletService.GetPayment:output_type -> kestrel.wallet.v1.GetPaymentResponse
-	34, // 77: kestrel.wallet.v1.WalletService.Cancel:output_type -> kestrel.wallet.v1.CancelResponse
-	36, // 78: kestrel.wallet.v1.WalletService.Statement:output_type -> kestrel.wallet.v1.StatementResponse
-	38, // 79: kestrel.wallet.v1.WalletService.Feed:output_type -> kestrel.wallet.v1.FeedResponse
-	40, // 80: kestrel.wallet.v1.WalletService.GetBook:output_type -> kestrel.wallet.v1.GetBookResponse
-	42, // 81: kestrel.wallet.v1.WalletService.PrepareOrder:output_type -> kestrel.wallet.v1.PrepareOrderResponse
-	44, // 82: kestrel.wallet.v1.WalletService.SubmitOrder:output_type -> kestrel.wallet.v1.SubmitOrderResponse
-	47, // 83: kestrel.wallet.v1.WalletService.ListOrders:output_type -> kestrel.wallet.v1.ListOrdersResponse
-	52, // 84: kestrel.wallet.v1.WalletService.Claims:output_type -> kestrel.wallet.v1.ClaimsResponse
-	55, // 85: kestrel.wallet.v1.WalletService.Recheck:output_type -> kestrel.wallet.v1.RecheckResponse
-	49, // 86: kestrel.wallet.v1.WalletService.Maintain:output_type -> kestrel.wallet.v1.MaintainResponse
-	58, // 87: kestrel.wallet.v1.WalletService.Callers:output_type -> kestrel.wallet.v1.CallersResponse
-	66, // [66:88] is the sub-list for method output_type
-	44, // [44:66] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	5,  // 44: kestrel.wallet.v1.SignResponse.payment:type_name -> kestrel.wallet.v1.Payment
+	73, // 45: kestrel.wallet.v1.ReserveRequest.key_made:type_name -> google.protobuf.Timestamp
+	73, // 46: kestrel.wallet.v1.ReserveRequest.until:type_name -> google.protobuf.Timestamp
+	5,  // 47: kestrel.wallet.v1.ReserveResponse.payment:type_name -> kestrel.wallet.v1.Payment
+	73, // 48: kestrel.wallet.v1.TakeTokenRequest.needed_until:type_name -> google.protobuf.Timestamp
+	73, // 49: kestrel.wallet.v1.TakeTokenResponse.until:type_name -> google.protobuf.Timestamp
+	5,  // 50: kestrel.wallet.v1.CaptureResponse.payment:type_name -> kestrel.wallet.v1.Payment
+	5,  // 51: kestrel.wallet.v1.ReclaimResponse.payment:type_name -> kestrel.wallet.v1.Payment
+	11, // 52: kestrel.wallet.v1.WalletService.AddOwners:input_type -> kestrel.wallet.v1.AddOwnersRequest
+	13, // 53: kestrel.wallet.v1.WalletService.GetOwner:input_type -> kestrel.wallet.v1.GetOwnerRequest
+	15, // 54: kestrel.wallet.v1.WalletService.ListOwners:input_type -> kestrel.wallet.v1.ListOwnersRequest
+	17, // 55: kestrel.wallet.v1.WalletService.MakeRequest:input_type -> kestrel.wallet.v1.MakeRequestRequest
+	19, // 56: kestrel.wallet.v1.WalletService.GetRequest:input_type -> kestrel.wallet.v1.GetRequestRequest
+	21, // 57: kestrel.wallet.v1.WalletService.Receive:input_type -> kestrel.wallet.v1.ReceiveRequest
+	23, // 58: kestrel.wallet.v1.WalletService.Pay:input_type -> kestrel.wallet.v1.PayRequest
+	25, // 59: kestrel.wallet.v1.WalletService.Refund:input_type -> kestrel.wallet.v1.RefundRequest
+	27, // 60: kestrel.wallet.v1.WalletService.PayList:input_type -> kestrel.wallet.v1.PayListRequest
+	29, // 61: kestrel.wallet.v1.WalletService.GetListProgress:input_type -> kestrel.wallet.v1.GetListProgressRequest
+	31, // 62: kestrel.wallet.v1.WalletService.GetPayment:input_type -> kestrel.wallet.v1.GetPaymentRequest
+	33, // 63: kestrel.wallet.v1.WalletService.Cancel:input_type -> kestrel.wallet.v1.CancelRequest
+	59, // 64: kestrel.wallet.v1.WalletService.Sign:input_type -> kestrel.wallet.v1.SignRequest
+	61, // 65: kestrel.wallet.v1.WalletService.Prove:input_type -> kestrel.wallet.v1.ProveRequest
+	63, // 66: kestrel.wallet.v1.WalletService.Reserve:input_type -> kestrel.wallet.v1.ReserveRequest
+	65, // 67: kestrel.wallet.v1.WalletService.TakeToken:input_type -> kestrel.wallet.v1.TakeTokenRequest
+	67, // 68: kestrel.wallet.v1.WalletService.Capture:input_type -> kestrel.wallet.v1.CaptureRequest
+	69, // 69: kestrel.wallet.v1.WalletService.Reclaim:input_type -> kestrel.wallet.v1.ReclaimRequest
+	35, // 70: kestrel.wallet.v1.WalletService.Statement:input_type -> kestrel.wallet.v1.StatementRequest
+	37, // 71: kestrel.wallet.v1.WalletService.Feed:input_type -> kestrel.wallet.v1.FeedRequest
+	39, // 72: kestrel.wallet.v1.WalletService.GetBook:input_type -> kestrel.wallet.v1.GetBookRequest
+	41, // 73: kestrel.wallet.v1.WalletService.PrepareOrder:input_type -> kestrel.wallet.v1.PrepareOrderRequest
+	43, // 74: kestrel.wallet.v1.WalletService.SubmitOrder:input_type -> kestrel.wallet.v1.SubmitOrderRequest
+	46, // 75: kestrel.wallet.v1.WalletService.ListOrders:input_type -> kestrel.wallet.v1.ListOrdersRequest
+	71, // 76: kestrel.wallet.v1.WalletService.RecoverAuthority:input_type -> kestrel.wallet.v1.RecoverAuthorityRequest
+	51, // 77: kestrel.wallet.v1.WalletService.Claims:input_type -> kestrel.wallet.v1.ClaimsRequest
+	54, // 78: kestrel.wallet.v1.WalletService.Recheck:input_type -> kestrel.wallet.v1.RecheckRequest
+	48, // 79: kestrel.wallet.v1.WalletService.Maintain:input_type -> kestrel.wallet.v1.MaintainRequest
+	57, // 80: kestrel.wallet.v1.WalletService.Callers:input_type -> kestrel.wallet.v1.CallersRequest
+	12, // 81: kestrel.wallet.v1.WalletService.AddOwners:output_type -> kestrel.wallet.v1.AddOwnersResponse
+	14, // 82: kestrel.wallet.v1.WalletService.GetOwner:output_type -> kestrel.wallet.v1.GetOwnerResponse
+	16, // 83: kestrel.wallet.v1.WalletService.ListOwners:output_type -> kestrel.wallet.v1.ListOwnersResponse
+	18, // 84: kestrel.wallet.v1.WalletService.MakeRequest:output_type -> kestrel.wallet.v1.MakeRequestResponse
+	20, // 85: kestrel.wallet.v1.WalletService.GetRequest:output_type -> kestrel.wallet.v1.GetRequestResponse
+	22, // 86: kestrel.wallet.v1.WalletService.Receive:output_type -> kestrel.wallet.v1.ReceiveResponse
+	24, // 87: kestrel.wallet.v1.WalletService.Pay:output_type -> kestrel.wallet.v1.PayResponse
+	26, // 88: kestrel.wallet.v1.WalletService.Refund:output_type -> kestrel.wallet.v1.RefundResponse
+	28, // 89: kestrel.wallet.v1.WalletService.PayList:output_type -> kestrel.wallet.v1.PayListResponse
+	30, // 90: kestrel.wallet.v1.WalletService.GetListProgress:output_type -> kestrel.wallet.v1.GetListProgressResponse
+	32, // 91: kestrel.wallet.v1.WalletService.GetPayment:output_type -> kestrel.wallet.v1.GetPaymentResponse
+	34, // 92: kestrel.wallet.v1.WalletService.Cancel:output_type -> kestrel.wallet.v1.CancelResponse
+	60, // 93: kestrel.wallet.v1.WalletService.Sign:output_type -> kestrel.wallet.v1.SignResponse
+	62, // 94: kestrel.wallet.v1.WalletService.Prove:output_type -> kestrel.wallet.v1.ProveResponse
+	64, // 95: kestrel.wallet.v1.WalletService.Reserve:output_type -> kestrel.wallet.v1.ReserveResponse
+	66, // 96: kestrel.wallet.v1.WalletService.TakeToken:output_type -> kestrel.wallet.v1.TakeTokenResponse
+	68, // 97: kestrel.wallet.v1.WalletService.Capture:output_type -> kestrel.wallet.v1.CaptureResponse
+	70, // 98: kestrel.wallet.v1.WalletService.Reclaim:output_type -> kestrel.wallet.v1.ReclaimResponse
+	36, // 99: kestrel.wallet.v1.WalletService.Statement:output_type -> kestrel.wallet.v1.StatementResponse
+	38, // 100: kestrel.wallet.v1.WalletService.Feed:output_type -> kestrel.wallet.v1.FeedResponse
+	40, // 101: kestrel.wallet.v1.WalletService.GetBook:output_type -> kestrel.wallet.v1.GetBookResponse
+	42, // 102: kestrel.wallet.v1.WalletService.PrepareOrder:output_type -> kestrel.wallet.v1.PrepareOrderResponse
+	44, // 103: kestrel.wallet.v1.WalletService.SubmitOrder:output_type -> kestrel.wallet.v1.SubmitOrderResponse
+	47, // 104: kestrel.wallet.v1.WalletService.ListOrders:output_type -> kestrel.wallet.v1.ListOrdersResponse
+	72, // 105: kestrel.wallet.v1.WalletService.RecoverAuthority:output_type -> kestrel.wallet.v1.RecoverAuthorityResponse
+	52, // 106: kestrel.wallet.v1.WalletService.Claims:output_type -> kestrel.wallet.v1.ClaimsResponse
+	55, // 107: kestrel.wallet.v1.WalletService.Recheck:output_type -> kestrel.wallet.v1.RecheckResponse
+	49, // 108: kestrel.wallet.v1.WalletService.Maintain:output_type -> kestrel.wallet.v1.MaintainResponse
+	58, // 109: kestrel.wallet.v1.WalletService.Callers:output_type -> kestrel.wallet.v1.CallersResponse
+	81, // [81:110] is the sub-list for method output_type
+	52, // [52:81] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_kestrel_wallet_v1_wallet_proto_init() }
@@ -4156,15 +5101,17 @@ func file_kestrel_wallet_v1_wallet_proto_init() {
 	if File_kestrel_wallet_v1_wallet_proto != nil {
 		return
 	}
+	file_kestrel_wallet_v1_wallet_proto_msgTypes[9].OneofWrappers = []any{}
 	file_kestrel_wallet_v1_wallet_proto_msgTypes[23].OneofWrappers = []any{}
 	file_kestrel_wallet_v1_wallet_proto_msgTypes[55].OneofWrappers = []any{}
+	file_kestrel_wallet_v1_wallet_proto_msgTypes[65].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_wallet_v1_wallet_proto_rawDesc), len(file_kestrel_wallet_v1_wallet_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   57,
+			NumMessages:   71,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -62,6 +62,18 @@ const (
 	WalletServiceGetPaymentProcedure = "/kestrel.wallet.v1.WalletService/GetPayment"
 	// WalletServiceCancelProcedure is the fully-qualified name of the WalletService's Cancel RPC.
 	WalletServiceCancelProcedure = "/kestrel.wallet.v1.WalletService/Cancel"
+	// WalletServiceSignProcedure is the fully-qualified name of the WalletService's Sign RPC.
+	WalletServiceSignProcedure = "/kestrel.wallet.v1.WalletService/Sign"
+	// WalletServiceProveProcedure is the fully-qualified name of the WalletService's Prove RPC.
+	WalletServiceProveProcedure = "/kestrel.wallet.v1.WalletService/Prove"
+	// WalletServiceReserveProcedure is the fully-qualified name of the WalletService's Reserve RPC.
+	WalletServiceReserveProcedure = "/kestrel.wallet.v1.WalletService/Reserve"
+	// WalletServiceTakeTokenProcedure is the fully-qualified name of the WalletService's TakeToken RPC.
+	WalletServiceTakeTokenProcedure = "/kestrel.wallet.v1.WalletService/TakeToken"
+	// WalletServiceCaptureProcedure is the fully-qualified name of the WalletService's Capture RPC.
+	WalletServiceCaptureProcedure = "/kestrel.wallet.v1.WalletService/Capture"
+	// WalletServiceReclaimProcedure is the fully-qualified name of the WalletService's Reclaim RPC.
+	WalletServiceReclaimProcedure = "/kestrel.wallet.v1.WalletService/Reclaim"
 	// WalletServiceStatementProcedure is the fully-qualified name of the WalletService's Statement RPC.
 	WalletServiceStatementProcedure = "/kestrel.wallet.v1.WalletService/Statement"
 	// WalletServiceFeedProcedure is the fully-qualified name of the WalletService's Feed RPC.
@@ -77,6 +89,9 @@ const (
 	// WalletServiceListOrdersProcedure is the fully-qualified name of the WalletService's ListOrders
 	// RPC.
 	WalletServiceListOrdersProcedure = "/kestrel.wallet.v1.WalletService/ListOrders"
+	// WalletServiceRecoverAuthorityProcedure is the fully-qualified name of the WalletService's
+	// RecoverAuthority RPC.
+	WalletServiceRecoverAuthorityProcedure = "/kestrel.wallet.v1.WalletService/RecoverAuthority"
 	// WalletServiceClaimsProcedure is the fully-qualified name of the WalletService's Claims RPC.
 	WalletServiceClaimsProcedure = "/kestrel.wallet.v1.WalletService/Claims"
 	// WalletServiceRecheckProcedure is the fully-qualified name of the WalletService's Recheck RPC.
@@ -111,18 +126,32 @@ type WalletServiceClient interface {
 	GetPayment(context.Context, *connect.Request[walletapi.GetPaymentRequest]) (*connect.Response[walletapi.GetPaymentResponse], error)
 	// Cancel tries to take back a pending payment. That is then rejected, unless it has settled first.
 	Cancel(context.Context, *connect.Request[walletapi.CancelRequest]) (*connect.Response[walletapi.CancelResponse], error)
+	// Sign gives a payment the signature of its owner's device, and settles it.
+	Sign(context.Context, *connect.Request[walletapi.SignRequest]) (*connect.Response[walletapi.SignResponse], error)
+	// Prove gives a proof of payment, which anyone can check without the cluster.
+	Prove(context.Context, *connect.Request[walletapi.ProveRequest]) (*connect.Response[walletapi.ProveResponse], error)
+	// Reserve sets money aside for a merchant. Hand the merchant the payment's token, once that is confirmed.
+	Reserve(context.Context, *connect.Request[walletapi.ReserveRequest]) (*connect.Response[walletapi.ReserveResponse], error)
+	// TakeToken checks with two sites that money is reserved for the owner, and takes each token once.
+	TakeToken(context.Context, *connect.Request[walletapi.TakeTokenRequest]) (*connect.Response[walletapi.TakeTokenResponse], error)
+	// Capture takes some of that money, or none, and gives the payer the rest.
+	Capture(context.Context, *connect.Request[walletapi.CaptureRequest]) (*connect.Response[walletapi.CaptureResponse], error)
+	// Reclaim brings back what is left of the owner's reservation.
+	Reclaim(context.Context, *connect.Request[walletapi.ReclaimRequest]) (*connect.Response[walletapi.ReclaimResponse], error)
 	// Statement gives one owner's lines, newest first.
 	Statement(context.Context, *connect.Request[walletapi.StatementRequest]) (*connect.Response[walletapi.StatementResponse], error)
 	// Feed gives all owners' lines after a cursor, oldest first.
 	Feed(context.Context, *connect.Request[walletapi.FeedRequest]) (*connect.Response[walletapi.FeedResponse], error)
 	// GetBook gives the whole of one of an owner's books. For a long history, use Statement.
 	GetBook(context.Context, *connect.Request[walletapi.GetBookRequest]) (*connect.Response[walletapi.GetBookResponse], error)
-	// PrepareOrder returns an unsigned mint or redeem, as the text of its file.
+	// PrepareOrder returns an unsigned mint, redeem or succession, as the text of its file.
 	PrepareOrder(context.Context, *connect.Request[walletapi.PrepareOrderRequest]) (*connect.Response[walletapi.PrepareOrderResponse], error)
 	// SubmitOrder settles a signed order.
 	SubmitOrder(context.Context, *connect.Request[walletapi.SubmitOrderRequest]) (*connect.Response[walletapi.SubmitOrderResponse], error)
 	// ListOrders adds orders to an owner's book of them, and brings that up to date.
 	ListOrders(context.Context, *connect.Request[walletapi.ListOrdersRequest]) (*connect.Response[walletapi.ListOrdersResponse], error)
+	// RecoverAuthority teaches the owner's wallet the present authority coin.
+	RecoverAuthority(context.Context, *connect.Request[walletapi.RecoverAuthorityRequest]) (*connect.Response[walletapi.RecoverAuthorityResponse], error)
 	// Claims gives some of all owners' confirmed and pending payments, for a restore of the cluster. It needs no cluster.
 	Claims(context.Context, *connect.Request[walletapi.ClaimsRequest]) (*connect.Response[walletapi.ClaimsResponse], error)
 	// Recheck undoes, for some owners, the payments that a restore of the cluster has lost, and lists them.
@@ -215,6 +244,42 @@ func NewWalletServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(walletServiceMethods.ByName("Cancel")),
 			connect.WithClientOptions(opts...),
 		),
+		sign: connect.NewClient[walletapi.SignRequest, walletapi.SignResponse](
+			httpClient,
+			baseURL+WalletServiceSignProcedure,
+			connect.WithSchema(walletServiceMethods.ByName("Sign")),
+			connect.WithClientOptions(opts...),
+		),
+		prove: connect.NewClient[walletapi.ProveRequest, walletapi.ProveResponse](
+			httpClient,
+			baseURL+WalletServiceProveProcedure,
+			connect.WithSchema(walletServiceMethods.ByName("Prove")),
+			connect.WithClientOptions(opts...),
+		),
+		reserve: connect.NewClient[walletapi.ReserveRequest, walletapi.ReserveResponse](
+			httpClient,
+			baseURL+WalletServiceReserveProcedure,
+			connect.WithSchema(walletServiceMethods.ByName("Reserve")),
+			connect.WithClientOptions(opts...),
+		),
+		takeToken: connect.NewClient[walletapi.TakeTokenRequest, walletapi.TakeTokenResponse](
+			httpClient,
+			baseURL+WalletServiceTakeTokenProcedure,
+			connect.WithSchema(walletServiceMethods.ByName("TakeToken")),
+			connect.WithClientOptions(opts...),
+		),
+		capture: connect.NewClient[walletapi.CaptureRequest, walletapi.CaptureResponse](
+			httpClient,
+			baseURL+WalletServiceCaptureProcedure,
+			connect.WithSchema(walletServiceMethods.ByName("Capture")),
+			connect.WithClientOptions(opts...),
+		),
+		reclaim: connect.NewClient[walletapi.ReclaimRequest, walletapi.ReclaimResponse](
+			httpClient,
+			baseURL+WalletServiceReclaimProcedure,
+			connect.WithSchema(walletServiceMethods.ByName("Reclaim")),
+			connect.WithClientOptions(opts...),
+		),
 		statement: connect.NewClient[walletapi.StatementRequest, walletapi.StatementResponse](
 			httpClient,
 			baseURL+WalletServiceStatementProcedure,
@@ -251,6 +316,12 @@ func NewWalletServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(walletServiceMethods.ByName("ListOrders")),
 			connect.WithClientOptions(opts...),
 		),
+		recoverAuthority: connect.NewClient[walletapi.RecoverAuthorityRequest, walletapi.RecoverAuthorityResponse](
+			httpClient,
+			baseURL+WalletServiceRecoverAuthorityProcedure,
+			connect.WithSchema(walletServiceMethods.ByName("RecoverAuthority")),
+			connect.WithClientOptions(opts...),
+		),
 		claims: connect.NewClient[walletapi.ClaimsRequest, walletapi.ClaimsResponse](
 			httpClient,
 			baseURL+WalletServiceClaimsProcedure,
@@ -280,28 +351,35 @@ func NewWalletServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 
 // walletServiceClient implements WalletServiceClient.
 type walletServiceClient struct {
-	addOwners       *connect.Client[walletapi.AddOwnersRequest, walletapi.AddOwnersResponse]
-	getOwner        *connect.Client[walletapi.GetOwnerRequest, walletapi.GetOwnerResponse]
-	listOwners      *connect.Client[walletapi.ListOwnersRequest, walletapi.ListOwnersResponse]
-	makeRequest     *connect.Client[walletapi.MakeRequestRequest, walletapi.MakeRequestResponse]
-	getRequest      *connect.Client[walletapi.GetRequestRequest, walletapi.GetRequestResponse]
-	receive         *connect.Client[walletapi.ReceiveRequest, walletapi.ReceiveResponse]
-	pay             *connect.Client[walletapi.PayRequest, walletapi.PayResponse]
-	refund          *connect.Client[walletapi.RefundRequest, walletapi.RefundResponse]
-	payList         *connect.Client[walletapi.PayListRequest, walletapi.PayListResponse]
-	getListProgress *connect.Client[walletapi.GetListProgressRequest, walletapi.GetListProgressResponse]
-	getPayment      *connect.Client[walletapi.GetPaymentRequest, walletapi.GetPaymentResponse]
-	cancel          *connect.Client[walletapi.CancelRequest, walletapi.CancelResponse]
-	statement       *connect.Client[walletapi.StatementRequest, walletapi.StatementResponse]
-	feed            *connect.Client[walletapi.FeedRequest, walletapi.FeedResponse]
-	getBook         *connect.Client[walletapi.GetBookRequest, walletapi.GetBookResponse]
-	prepareOrder    *connect.Client[walletapi.PrepareOrderRequest, walletapi.PrepareOrderResponse]
-	submitOrder     *connect.Client[walletapi.SubmitOrderRequest, walletapi.SubmitOrderResponse]
-	listOrders      *connect.Client[walletapi.ListOrdersRequest, walletapi.ListOrdersResponse]
-	claims          *connect.Client[walletapi.ClaimsRequest, walletapi.ClaimsResponse]
-	recheck         *connect.Client[walletapi.RecheckRequest, walletapi.RecheckResponse]
-	maintain        *connect.Client[walletapi.MaintainRequest, walletapi.MaintainResponse]
-	callers         *connect.Client[walletapi.CallersRequest, walletapi.CallersResponse]
+	addOwners        *connect.Client[walletapi.AddOwnersRequest, walletapi.AddOwnersResponse]
+	getOwner         *connect.Client[walletapi.GetOwnerRequest, walletapi.GetOwnerResponse]
+	listOwners       *connect.Client[walletapi.ListOwnersRequest, walletapi.ListOwnersResponse]
+	makeRequest      *connect.Client[walletapi.MakeRequestRequest, walletapi.MakeRequestResponse]
+	getRequest       *connect.Client[walletapi.GetRequestRequest, walletapi.GetRequestResponse]
+	receive          *connect.Client[walletapi.ReceiveRequest, walletapi.ReceiveResponse]
+	pay              *connect.Client[walletapi.PayRequest, walletapi.PayResponse]
+	refund           *connect.Client[walletapi.RefundRequest, walletapi.RefundResponse]
+	payList          *connect.Client[walletapi.PayListRequest, walletapi.PayListResponse]
+	getListProgress  *connect.Client[walletapi.GetListProgressRequest, walletapi.GetListProgressResponse]
+	getPayment       *connect.Client[walletapi.GetPaymentRequest, walletapi.GetPaymentResponse]
+	cancel           *connect.Client[walletapi.CancelRequest, walletapi.CancelResponse]
+	sign             *connect.Client[walletapi.SignRequest, walletapi.SignResponse]
+	prove            *connect.Client[walletapi.ProveRequest, walletapi.ProveResponse]
+	reserve          *connect.Client[walletapi.ReserveRequest, walletapi.ReserveResponse]
+	takeToken        *connect.Client[walletapi.TakeTokenRequest, walletapi.TakeTokenResponse]
+	capture          *connect.Client[walletapi.CaptureRequest, walletapi.CaptureResponse]
+	reclaim          *connect.Client[walletapi.ReclaimRequest, walletapi.ReclaimResponse]
+	statement        *connect.Client[walletapi.StatementRequest, walletapi.StatementResponse]
+	feed             *connect.Client[walletapi.FeedRequest, walletapi.FeedResponse]
+	getBook          *connect.Client[walletapi.GetBookRequest, walletapi.GetBookResponse]
+	prepareOrder     *connect.Client[walletapi.PrepareOrderRequest, walletapi.PrepareOrderResponse]
+	submitOrder      *connect.Client[walletapi.SubmitOrderRequest, walletapi.SubmitOrderResponse]
+	listOrders       *connect.Client[walletapi.ListOrdersRequest, walletapi.ListOrdersResponse]
+	recoverAuthority *connect.Client[walletapi.RecoverAuthorityRequest, walletapi.RecoverAuthorityResponse]
+	claims           *connect.Client[walletapi.ClaimsRequest, walletapi.ClaimsResponse]
+	recheck          *connect.Client[walletapi.RecheckRequest, walletapi.RecheckResponse]
+	maintain         *connect.Client[walletapi.MaintainRequest, walletapi.MaintainResponse]
+	callers          *connect.Client[walletapi.CallersRequest, walletapi.CallersResponse]
 }
 
 // AddOwners calls kestrel.wallet.v1.WalletService.AddOwners.
@@ -364,6 +442,36 @@ func (c *walletServiceClient) Cancel(ctx context.Context, req *connect.Request[w
 	return c.cancel.CallUnary(ctx, req)
 }
 
+// Sign calls kestrel.wallet.v1.WalletService.Sign.
+func (c *walletServiceClient) Sign(ctx context.Context, req *connect.Request[walletapi.SignRequest]) (*connect.Response[walletapi.SignResponse], error) {
+	return c.sign.CallUnary(ctx, req)
+}
+
+// Prove calls kestrel.wallet.v1.WalletService.Prove.
+func (c *walletServiceClient) Prove(ctx context.Context, req *connect.Request[walletapi.ProveRequest]) (*connect.Response[walletapi.ProveResponse], error) {
+	return c.prove.CallUnary(ctx, req)
+}
+
+// Reserve calls kestrel.wallet.v1.WalletService.Reserve.
+func (c *walletServiceClient) Reserve(ctx context.Context, req *connect.Request[walletapi.ReserveRequest]) (*connect.Response[walletapi.ReserveResponse], error) {
+	return c.reserve.CallUnary(ctx, req)
+}
+
+// TakeToken calls kestrel.wallet.v1.WalletService.TakeToken.
+func (c *walletServiceClient) TakeToken(ctx context.Context, req *connect.Request[walletapi.TakeTokenRequest]) (*connect.Response[walletapi.TakeTokenResponse], error) {
+	return c.takeToken.CallUnary(ctx, req)
+}
+
+// Capture calls kestrel.wallet.v1.WalletService.Capture.
+func (c *walletServiceClient) Capture(ctx context.Context, req *connect.Request[walletapi.CaptureRequest]) (*connect.Response[walletapi.CaptureResponse], error) {
+	return c.capture.CallUnary(ctx, req)
+}
+
+// Reclaim calls kestrel.wallet.v1.WalletService.Reclaim.
+func (c *walletServiceClient) Reclaim(ctx context.Context, req *connect.Request[walletapi.ReclaimRequest]) (*connect.Response[walletapi.ReclaimResponse], error) {
+	return c.reclaim.CallUnary(ctx, req)
+}
+
 // Statement calls kestrel.wallet.v1.WalletService.Statement.
 func (c *walletServiceClient) Statement(ctx context.Context, req *connect.Request[walletapi.StatementRequest]) (*connect.Response[walletapi.StatementResponse], error) {
 	return c.statement.CallUnary(ctx, req)
@@ -392,6 +500,11 @@ func (c *walletServiceClient) SubmitOrder(ctx context.Context, req *connect.Requ
 // ListOrders calls kestrel.wallet.v1.WalletService.ListOrders.
 func (c *walletServiceClient) ListOrders(ctx context.Context, req *connect.Request[walletapi.ListOrdersRequest]) (*connect.Response[walletapi.ListOrdersResponse], error) {
 	return c.listOrders.CallUnary(ctx, req)
+}
+
+// RecoverAuthority calls kestrel.wallet.v1.WalletService.RecoverAuthority.
+func (c *walletServiceClient) RecoverAuthority(ctx context.Context, req *connect.Request[walletapi.RecoverAuthorityRequest]) (*connect.Response[walletapi.RecoverAuthorityResponse], error) {
+	return c.recoverAuthority.CallUnary(ctx, req)
 }
 
 // Claims calls kestrel.wallet.v1.WalletService.Claims.
@@ -438,18 +551,32 @@ type WalletServiceHandler interface {
 	GetPayment(context.Context, *connect.Request[walletapi.GetPaymentRequest]) (*connect.Response[walletapi.GetPaymentResponse], error)
 	// Cancel tries to take back a pending payment. That is then rejected, unless it has settled first.
 	Cancel(context.Context, *connect.Request[walletapi.CancelRequest]) (*connect.Response[walletapi.CancelResponse], error)
+	// Sign gives a payment the signature of its owner's device, and settles it.
+	Sign(context.Context, *connect.Request[walletapi.SignRequest]) (*connect.Response[walletapi.SignResponse], error)
+	// Prove gives a proof of payment, which anyone can check without the cluster.
+	Prove(context.Context, *connect.Request[walletapi.ProveRequest]) (*connect.Response[walletapi.ProveResponse], error)
+	// Reserve sets money aside for a merchant. Hand the merchant the payment's token, once that is confirmed.
+	Reserve(context.Context, *connect.Request[walletapi.ReserveRequest]) (*connect.Response[walletapi.ReserveResponse], error)
+	// TakeToken checks with two sites that money is reserved for the owner, and takes each token once.
+	TakeToken(context.Context, *connect.Request[walletapi.TakeTokenRequest]) (*connect.Response[walletapi.TakeTokenResponse], error)
+	// Capture takes some of that money, or none, and gives the payer the rest.
+	Capture(context.Context, *connect.Request[walletapi.CaptureRequest]) (*connect.Response[walletapi.CaptureResponse], error)
+	// Reclaim brings back what is left of the owner's reservation.
+	Reclaim(context.Context, *connect.Request[walletapi.ReclaimRequest]) (*connect.Response[walletapi.ReclaimResponse], error)
 	// Statement gives one owner's lines, newest first.
 	Statement(context.Context, *connect.Request[walletapi.StatementRequest]) (*connect.Response[walletapi.StatementResponse], error)
 	// Feed gives all owners' lines after a cursor, oldest first.
 	Feed(context.Context, *connect.Request[walletapi.FeedRequest]) (*connect.Response[walletapi.FeedResponse], error)
 	// GetBook gives the whole of one of an owner's books. For a long history, use Statement.
 	GetBook(context.Context, *connect.Request[walletapi.GetBookRequest]) (*connect.Response[walletapi.GetBookResponse], error)
-	// PrepareOrder returns an unsigned mint or redeem, as the text of its file.
+	// PrepareOrder returns an unsigned mint, redeem or succession, as the text of its file.
 	PrepareOrder(context.Context, *connect.Request[walletapi.PrepareOrderRequest]) (*connect.Response[walletapi.PrepareOrderResponse], error)
 	// SubmitOrder settles a signed order.
 	SubmitOrder(context.Context, *connect.Request[walletapi.SubmitOrderRequest]) (*connect.Response[walletapi.SubmitOrderResponse], error)
 	// ListOrders adds orders to an owner's book of them, and brings that up to date.
 	ListOrders(context.Context, *connect.Request[walletapi.ListOrdersRequest]) (*connect.Response[walletapi.ListOrdersResponse], error)
+	// RecoverAuthority teaches the owner's wallet the present authority coin.
+	RecoverAuthority(context.Context, *connect.Request[walletapi.RecoverAuthorityRequest]) (*connect.Response[walletapi.RecoverAuthorityResponse], error)
 	// Claims gives some of all owners' confirmed and pending payments, for a restore of the cluster. It needs no cluster.
 	Claims(context.Context, *connect.Request[walletapi.ClaimsRequest]) (*connect.Response[walletapi.ClaimsResponse], error)
 	// Recheck undoes, for some owners, the payments that a restore of the cluster has lost, and lists them.
@@ -538,6 +665,42 @@ func NewWalletServiceHandler(svc WalletServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(walletServiceMethods.ByName("Cancel")),
 		connect.WithHandlerOptions(opts...),
 	)
+	walletServiceSignHandler := connect.NewUnaryHandler(
+		WalletServiceSignProcedure,
+		svc.Sign,
+		connect.WithSchema(walletServiceMethods.ByName("Sign")),
+		connect.WithHandlerOptions(opts...),
+	)
+	walletServiceProveHandler := connect.NewUnaryHandler(
+		WalletServiceProveProcedure,
+		svc.Prove,
+		connect.WithSchema(walletServiceMethods.ByName("Prove")),
+		connect.WithHandlerOptions(opts...),
+	)
+	walletServiceReserveHandler := connect.NewUnaryHandler(
+		WalletServiceReserveProcedure,
+		svc.Reserve,
+		connect.WithSchema(walletServiceMethods.ByName("Reserve")),
+		connect.WithHandlerOptions(opts...),
+	)
+	walletServiceTakeTokenHandler := connect.NewUnaryHandler(
+		WalletServiceTakeTokenProcedure,
+		svc.TakeToken,
+		connect.WithSchema(walletServiceMethods.ByName("TakeToken")),
+		connect.WithHandlerOptions(opts...),
+	)
+	walletServiceCaptureHandler := connect.NewUnaryHandler(
+		WalletServiceCaptureProcedure,
+		svc.Capture,
+		connect.WithSchema(walletServiceMethods.ByName("Capture")),
+		connect.WithHandlerOptions(opts...),
+	)
+	walletServiceReclaimHandler := connect.NewUnaryHandler(
+		WalletServiceReclaimProcedure,
+		svc.Reclaim,
+		connect.WithSchema(walletServiceMethods.ByName("Reclaim")),
+		connect.WithHandlerOptions(opts...),
+	)
 	walletServiceStatementHandler := connect.NewUnaryHandler(
 		WalletServiceStatementProcedure,
 		svc.Statement,
@@ -572,6 +735,12 @@ func NewWalletServiceHandler(svc WalletServiceHandler, opts ...connect.HandlerOp
 		WalletServiceListOrdersProcedure,
 		svc.ListOrders,
 		connect.WithSchema(walletServiceMethods.ByName("ListOrders")),
+		connect.WithHandlerOptions(opts...),
+	)
+	walletServiceRecoverAuthorityHandler := connect.NewUnaryHandler(
+		WalletServiceRecoverAuthorityProcedure,
+		svc.RecoverAuthority,
+		connect.WithSchema(walletServiceMethods.ByName("RecoverAuthority")),
 		connect.WithHandlerOptions(opts...),
 	)
 	walletServiceClaimsHandler := connect.NewUnaryHandler(
@@ -624,6 +793,18 @@ func NewWalletServiceHandler(svc WalletServiceHandler, opts ...connect.HandlerOp
 			walletServiceGetPaymentHandler.ServeHTTP(w, r)
 		case WalletServiceCancelProcedure:
 			walletServiceCancelHandler.ServeHTTP(w, r)
+		case WalletServiceSignProcedure:
+			walletServiceSignHandler.ServeHTTP(w, r)
+		case WalletServiceProveProcedure:
+			walletServiceProveHandler.ServeHTTP(w, r)
+		case WalletServiceReserveProcedure:
+			walletServiceReserveHandler.ServeHTTP(w, r)
+		case WalletServiceTakeTokenProcedure:
+			walletServiceTakeTokenHandler.ServeHTTP(w, r)
+		case WalletServiceCaptureProcedure:
+			walletServiceCaptureHandler.ServeHTTP(w, r)
+		case WalletServiceReclaimProcedure:
+			walletServiceReclaimHandler.ServeHTTP(w, r)
 		case WalletServiceStatementProcedure:
 			walletServiceStatementHandler.ServeHTTP(w, r)
 		case WalletServiceFeedProcedure:
@@ -636,6 +817,8 @@ func NewWalletServiceHandler(svc WalletServiceHandler, opts ...connect.HandlerOp
 			walletServiceSubmitOrderHandler.ServeHTTP(w, r)
 		case WalletServiceListOrdersProcedure:
 			walletServiceListOrdersHandler.ServeHTTP(w, r)
+		case WalletServiceRecoverAuthorityProcedure:
+			walletServiceRecoverAuthorityHandler.ServeHTTP(w, r)
 		case WalletServiceClaimsProcedure:
 			walletServiceClaimsHandler.ServeHTTP(w, r)
 		case WalletServiceRecheckProcedure:
@@ -701,6 +884,30 @@ func (UnimplementedWalletServiceHandler) Cancel(context.Context, *connect.Reques
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.wallet.v1.WalletService.Cancel is not implemented"))
 }
 
+func (UnimplementedWalletServiceHandler) Sign(context.Context, *connect.Request[walletapi.SignRequest]) (*connect.Response[walletapi.SignResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.wallet.v1.WalletService.Sign is not implemented"))
+}
+
+func (UnimplementedWalletServiceHandler) Prove(context.Context, *connect.Request[walletapi.ProveRequest]) (*connect.Response[walletapi.ProveResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.wallet.v1.WalletService.Prove is not implemented"))
+}
+
+func (UnimplementedWalletServiceHandler) Reserve(context.Context, *connect.Request[walletapi.ReserveRequest]) (*connect.Response[walletapi.ReserveResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.wallet.v1.WalletService.Reserve is not implemented"))
+}
+
+func (UnimplementedWalletServiceHandler) TakeToken(context.Context, *connect.Request[walletapi.TakeTokenRequest]) (*connect.Response[walletapi.TakeTokenResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.wallet.v1.WalletService.TakeToken is not implemented"))
+}
+
+func (UnimplementedWalletServiceHandler) Capture(context.Context, *connect.Request[walletapi.CaptureRequest]) (*connect.Response[walletapi.CaptureResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.wallet.v1.WalletService.Capture is not implemented"))
+}
+
+func (UnimplementedWalletServiceHandler) Reclaim(context.Context, *connect.Request[walletapi.ReclaimRequest]) (*connect.Response[walletapi.ReclaimResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.wallet.v1.WalletService.Reclaim is not implemented"))
+}
+
 func (UnimplementedWalletServiceHandler) Statement(context.Context, *connect.Request[walletapi.StatementRequest]) (*connect.Response[walletapi.StatementResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.wallet.v1.WalletService.Statement is not implemented"))
 }
@@ -723,6 +930,10 @@ func (UnimplementedWalletServiceHandler) SubmitOrder(context.Context, *connect.R
 
 func (UnimplementedWalletServiceHandler) ListOrders(context.Context, *connect.Request[walletapi.ListOrdersRequest]) (*connect.Response[walletapi.ListOrdersResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.wallet.v1.WalletService.ListOrders is not implemented"))
+}
+
+func (UnimplementedWalletServiceHandler) RecoverAuthority(context.Context, *connect.Request[walletapi.RecoverAuthorityRequest]) (*connect.Response[walletapi.RecoverAuthorityResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.wallet.v1.WalletService.RecoverAuthority is not implemented"))
 }
 
 func (UnimplementedWalletServiceHandler) Claims(context.Context, *connect.Request[walletapi.ClaimsRequest]) (*connect.Response[walletapi.ClaimsResponse], error) {
