@@ -8,7 +8,6 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync"
-	"time"
 
 	"kestrel.example/kestrel/internal/lab/fund"
 	"kestrel.example/kestrel/money"
