@@ -70,7 +70,7 @@ func (s *stage) poll(group uint16, question protocol.Polled) protocol.Message {
 		effects.Work[0].Done()
 		effects = c.Step(s.tick())
 	}
-	return overTheWire(effects.Local[0].Message)
+	return overTheWire(effects.Local[len(effects.Local)-1].Message)
 }
 
 func TestTrapC5AFormerIssuerMintsNothingAtAnyHome(t *testing.T) {
