@@ -101,7 +101,6 @@ func NewCoin(c money.Coin) *Coin {
 		KeyVersion: uint32(c.KeyVersion),
 		Owner:      c.Owner.String(),
 		Value:      c.Value,
-		Authority:  c.Value == 0,
 	}
 }
 

@@ -135,13 +135,20 @@ func (c *Client) Coins(ctx context.Context, coins ...money.Coin) ([]api.CoinStat
 }
 
 func (c *Client) askCoins(ctx context.Context, coins []money.Coin) ([]api.CoinState, error) {
-	return askEach(ctx, c, coins, api.NewCoin, func(ctx context.Context, v validator, coins []*api.Coin) ([]api.CoinState, error) {
+	return askEach(ctx, c, coins, coinMessage, func(ctx context.Context, v validator, coins []*api.Coin) ([]api.CoinState, error) {
 		response, err := v.provider.Coins(ctx, connect.NewRequest(&api.CoinsRequest{Coins: coins}))
 		if err != nil {
 			return nil, err
 		}
 		return response.Msg.States, nil
 	})
+}
+
+// coinMessage means every field of a coin, even a value of 0.
+func coinMessage(coin money.Coin) *api.Coin {
+	m := api.NewCoin(coin)
+	m.Authority = coin.Value == 0
+	return m
 }
 
 // itemsPerQuestion keeps a request within api.MaxRequestBytes, even if every

@@ -53,6 +53,7 @@ func TestTrapsF11AndF16Format3ComesWithItsLevelAndIsPricedByItsWeight(t *testing
 
 func TestTrapC14ASuccessorCanLookUpItsAuthorityCoin(t *testing.T) {
 	coin := api.NewCoin(money.Coin{Output: money.Output{Owner: money.GenerateKey().Owner()}})
+	coin.Authority = true
 	must(newRig(t).provider().Coins(t.Context(), connect.NewRequest(&api.CoinsRequest{Coins: []*api.Coin{coin}})))
 }
 
