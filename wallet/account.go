@@ -23,6 +23,7 @@ const (
 	lineTable     = 'l' // number → line
 	spellingTable = 'e' // a name in its normal form → an owner's name that is not
 	callerTable   = 'z' // name → callerRow
+	deviceTable   = 'x' // a device's address, as text → deviceRow
 
 	ownerTable   = 'o' // → owner
 	balanceTable = 'b' // → totals

@@ -25,7 +25,7 @@ var ErrUnsigned = errors.New("it waits for the device's signature of its id")
 var errDevice = errors.New("an owner whose key is in a device cannot do that: use an owner whose key the wallet holds")
 
 // AddDevice is [Store.AddWallet] for an owner whose P-256 key is in a device. Its address
-// follows from that key alone, so any other store or program can take over, given the receipts.
+// follows from that key alone, so any other store or program can take over, given the receipts. No two owners of one store can have the same key.
 func (s *Store) AddDevice(name string, key money.P256Key) (*Wallet, error) {
 	return s.add(normalName(name), findOwner, key)
 }
@@ -42,6 +42,25 @@ func deviceOf(key money.P256Key) (money.Condition, error) {
 func (a account) device() money.Condition {
 	o, _ := a.owner()
 	return o.Device
+}
+
+// A deviceRow keeps two owners from sharing an address, at which both could receive one coin.
+type deviceRow struct {
+	Owner  string          `json:"owner"`
+	Device money.Condition `json:"device"`
+}
+
+func deviceKey(device money.Condition) []byte {
+	return append([]byte{deviceTable}, device.Owner().String()...)
+}
+
+// setDevice does nothing with the zero condition. Its change must run alone.
+func (a account) setDevice(device money.Condition) {
+	if o, _ := a.owner(); device != (money.Condition{}) {
+		o.Device = device
+		a.setOwner(o)
+		save(a.tx, deviceKey(device), deviceRow{a.name, device})
+	}
 }
 
 // hasDevice also means that coins may be spent without the store, and so are no sign that it is an old copy.

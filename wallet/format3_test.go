@@ -86,14 +86,14 @@ func reserved(t *testing.T) (l *upgraded, payer, merchant testWallet, token wall
 func TestTrapF4AReservationIsInNeitherBalanceAndIsTakenOnce(t *testing.T) {
 	l, payer, merchant, token := reserved(t)
 	ctx := t.Context()
-	wantError(t, errorOf(create(t).TakeToken(ctx, l, token, time.Time{})), "this wallet is")
+	wantError(t, errorOf(create(t).TakeToken(ctx, l, token, time.Now())), "this wallet is")
 	wantError(t, errorOf(merchant.TakeToken(ctx, l, token, time.Now().Add(2*time.Hour))), "ends too soon")
 	for _, want := range []bool{false, true} {
-		if must(merchant.TakeToken(ctx, l, token, time.Time{}, wallet.WithKey("pump 1"))) != want {
+		if must(merchant.TakeToken(ctx, l, token, time.Now(), wallet.WithKey("pump 1"))) != want {
 			t.Error("it does not know its own repeat")
 		}
 	}
-	wantErrorIs(t, errorOf(merchant.image(t).TakeToken(ctx, l, token, time.Time{}, wallet.WithKey("pump 2"))), wallet.ErrReceived)
+	wantErrorIs(t, errorOf(merchant.image(t).TakeToken(ctx, l, token, time.Now(), wallet.WithKey("pump 2"))), wallet.ErrReceived)
 	wantError(t, errorOf(wallet.ParseReceipt(token.String())), "not a receipt")
 	wantBooks(t, payer, 40, "minted reserved")
 	wantBooks(t, merchant, 0, "")
@@ -143,7 +143,7 @@ func TestTrapF1AMerchantRefusesATokenWithAnyOtherClauses(t *testing.T) {
 		for _, owner := range []money.Owner{condition.Owner(), stranger} {
 			token, err := wallet.ParseToken(wallet.TokenText(l.give(owner, 1, 5)[0], condition))
 			if err == nil {
-				_, err = merchant.TakeToken(t.Context(), l, token, time.Time{})
+				_, err = merchant.TakeToken(t.Context(), l, token, time.Now())
 			}
 			if (err == nil) != (i == 0 && owner != stranger) {
 				t.Errorf("clauses %d: %v", i, err)
@@ -300,7 +300,7 @@ func TestTheServiceReservesForADeviceAndProvesIt(t *testing.T) {
 	call("Receive", "", `{"owner": "ann", "key": "in", "receipt": "%s"}`, l.give(ann, 1, 100)[0])
 	unsigned := call("Reserve", "", `{"owner": "ann", "key": "fuel", "to": "%s", "amount": 60, "until": "%s"}`, bank.Address(), time.Now().Add(time.Hour).Format(time.RFC3339)).Payment
 	signed := call("Sign", "", `{"owner": "ann", "id": "%s", "signature": "%x"}`, unsigned.ID, must(money.SignP256(key, unsigned.ID[:]))).Payment
-	taken := call("TakeToken", "", `{"owner": "default", "key": "pump", "token": "%s"}`, signed.Token)
+	taken := call("TakeToken", "", `{"owner": "default", "key": "pump", "token": "%s", "neededUntil": "%s"}`, signed.Token, time.Now().Add(time.Minute).Format(time.RFC3339))
 	call("Capture", "invalid_argument", `{"owner": "default", "token": "%s"}`, signed.Token)
 	capture := call("Capture", "", `{"owner": "default", "token": "%s", "amount": 45}`, signed.Token).Payment
 	rest := call("Reclaim", "", `{"owner": "ann", "token": "%s", "captured": 45}`, signed.Token)
@@ -363,7 +363,7 @@ func FuzzParseWords(f *testing.F) {
 		f.Add(raw[:len(raw)-4])
 	}
 	f.Fuzz(func(t *testing.T, raw []byte) {
-		receipt, token := wallet.CheckedWord("kesr2", raw), wallet.CheckedWord("kest1", raw)
+		receipt, token := wallet.CheckedWord("kesr2", raw), wallet.CheckedWord("kesv1", raw)
 		if r, err := wallet.ParseFullReceipt(receipt); err == nil && r.String() != receipt {
 			t.Fatal("one receipt has two forms")
 		}

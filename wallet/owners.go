@@ -68,8 +68,13 @@ func (s *Store) addAll(names []string, find func(*kv.Tx, string) string, key mon
 		for _, name := range names {
 			other := find(tx, name)
 			a := s.account(tx, cmp.Or(other, name))
+			var first deviceRow
+			if key != (money.P256Key{}) && load(tx, deviceKey(device), &first) && first.Owner != a.name {
+				return fmt.Errorf("the owner %q has that device's key already: give each owner a key of its own", first.Owner)
+			}
 			if other == "" {
-				a.open(device)
+				a.open()
+				a.setDevice(device)
 				noteSpelling(tx, name)
 			} else if key != (money.P256Key{}) && a.device() != device {
 				return errOwnerExists(s.path, other)

@@ -125,6 +125,9 @@ func (w *Wallet) recheck(ctx context.Context, c Cluster, since time.Time, spans 
 				loss.Amount += coin.Value
 			}
 		}
+		if _, taken, _ := (Payment{Payment: m.payment}).SpendsReservation(); taken > 0 {
+			loss.Received, loss.Amount = true, taken
+		}
 		inputs, losses = append(inputs, m.payment.Inputs...), append(losses, loss)
 	}
 	for _, h := range absent {

@@ -58,6 +58,9 @@ type takenToken struct {
 // some time. It succeeds at most once for each reservation, and then gives [ErrReceived], unless [WithKey] shows the call to be a repeat.
 // A wallet that may have taken the token in history that it has lost gives [ErrDoubtful].
 func (w *Wallet) TakeToken(ctx context.Context, c Cluster, t Token, neededUntil time.Time, options ...PayOption) (repeated bool, _ error) {
+	if neededUntil.IsZero() {
+		return false, invalid(errors.New("say by when you will have captured, or the payer could choose a deadline that passes while you serve it"))
+	}
 	coin, info := t.receipt.Coin, c.Info()
 	key, err := keyFor(terms{Amount: coin.Value, Taken: fmt.Sprintf("%s:%d", coin.Payment, coin.Index), Reserves: true}, options)
 	if err := cmp.Or(err, w.checkToken(c, t, t.merchant)); err != nil {
@@ -203,7 +206,10 @@ func (w *Wallet) findRest(ctx context.Context, c Cluster, t Token, captured uint
 		coins, refs[r.Coin] = append(coins, r.Coin), r.Ref
 	}
 	known, err := read(w, func(a account) bool {
-		return slices.ContainsFunc(coins, func(coin money.Coin) bool { return a.checkUnseen(Receipt{refs[coin], coin}, w.Address()) != nil })
+		return slices.ContainsFunc(coins, func(coin money.Coin) bool {
+			seen := a.checkUnseen(Receipt{refs[coin], coin}, w.Address())
+			return seen != nil && !errors.Is(seen, ErrMismatch) // which marks the rest of a capture that a restore has lost
+		})
 	})
 	if found.Repeated = known; known || err != nil {
 		return found, err

@@ -63,7 +63,8 @@ func (w *Wallet) presentAuthority(ctx context.Context, c Cluster) (money.Authori
 		return authority, err
 	}
 	unspent, _, err := lookUp(ctx, c, authority.Coin)
-	if err == nil && len(unspent) == 0 {
+	// A succession that was submitted again from a file with too few signatures leaves a lineage that does not hold.
+	if g := w.store.genesis; err == nil && (len(unspent) == 0 || authority.Verify(g.Network, g.Issuer) != nil) {
 		err = fmt.Errorf(`%s does not know the latest mint: use the wallet that submitted it, or submit that order again from this one, or run "kestrel issuer recover"`, w.store.path)
 	}
 	return authority, err

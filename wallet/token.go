@@ -9,7 +9,7 @@ import (
 	"kestrel.example/kestrel/money"
 )
 
-const tokenPrefix = "kest1"
+const tokenPrefix = "kesv1"
 
 // A Token stands for a reservation, which is a coin with two clauses: the merchant may spend it
 // up to a deadline, and the payer from then on. It gives nobody else the power to spend.

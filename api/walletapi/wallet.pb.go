@@ -4079,7 +4079,7 @@ type TakeTokenRequest struct {
 	Owner string                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
 	Key   string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	Token string                 `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
-	// A reservation that ends before this is refused.
+	// By when the merchant will have captured, which must be given. A reservation that ends sooner is refused.
 	NeededUntil   *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=needed_until,json=neededUntil,proto3" json:"needed_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

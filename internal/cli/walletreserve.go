@@ -83,6 +83,7 @@ func takeTokenCommand() *cobra.Command {
 	cmd := reservationCommand("take-token TOKEN", "Check that money is reserved for you, and that the token has not been shown before", 1)
 	var until deadlineFlag
 	cmd.Flags().Var(&until, "until", "by when you will have captured; a reservation that ends sooner is refused")
+	cmd.MarkFlagsOneRequired("until")
 	return withToken(cmd, func(ctx context.Context, p payer, t wallet.Token, _ []string) error {
 		if _, err := p.wallet.TakeToken(ctx, p.cluster, t, until.end()); err != nil {
 			return err

@@ -102,7 +102,7 @@ func (s shell) reserve() {
 		return s.get("token", "kestrel wallet reserve %s 60 --until %s"+payer, s.get("address", "kestrel wallet address"+shop), until)
 	}
 	captured, released, lapsing := reserve("1h"), reserve("2h"), reserve("8s")
-	s.get("", "kestrel wallet take-token %[1]s"+shop+"; kestrel wallet capture %[1]s 45"+shop+"; kestrel wallet reclaim %[1]s --captured 45"+payer, captured)
+	s.get("", "kestrel wallet take-token %[1]s --until 10m"+shop+"; kestrel wallet capture %[1]s 45"+shop+"; kestrel wallet reclaim %[1]s --captured 45"+payer, captured)
 	s.refused("still reserved", "kestrel wallet reclaim %s"+payer, released)
 	s.get("", "kestrel wallet release %[1]s"+shop+"; kestrel wallet reclaim %[1]s"+payer, released)
 	s.get("", "for i in $(seq 60); do kestrel wallet reclaim %s"+payer+" && exit; sleep 1; done; exit 1", lapsing)

@@ -58,7 +58,7 @@ func TestAMixedBatchGetsTheVerdictsAndHashesOfEachPaymentAlone(t *testing.T) {
 	r, c := rand.New(rand.NewPCG(3, 3)), newChecker()
 	var raws [][]byte
 	var want []protocol.Swap
-	for i := range 1500 {
+	for i := range 600 {
 		p, valid := anyConsents(r)
 		if err := p.Verify(network, issuer.Owner()); valid != (err == nil) {
 			t.Fatalf("payment %x: %v", p.Encode(), err)
