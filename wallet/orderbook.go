@@ -70,10 +70,16 @@ func (a account) book(o *Order, window time.Duration) {
 // Orders adds some orders to the wallet's book, asks the cluster about all that are open, and returns the book, oldest first.
 // The book has every order that the wallet has prepared or submitted. Give it the banks' redeems that the issuer has signed.
 func (w *Wallet) Orders(ctx context.Context, c Cluster, more ...*Order) ([]OrderRecord, error) {
+	void := map[money.Digest]bool{}
 	err := w.update(func(a account) error {
 		for _, o := range more {
 			if (genesis{o.payment.Network, o.file.Issuer}) != w.store.genesis {
 				return errAnothersOrder
+			}
+			var before bookedOrder
+			if key := a.orderKey(o.payment.Ref().Digest); load(a.tx, key, &before) && before.State == OrderVoid {
+				a.tx.Set(key, nil) // a restore of the cluster may have brought its coins back
+				void[before.Digest] = true
 			}
 			a.book(o, c.Info().AdmissionWindow)
 		}
@@ -90,6 +96,8 @@ func (w *Wallet) Orders(ctx context.Context, c Cluster, more ...*Order) ([]Order
 		}
 		if records[i], err = fateOf(ctx, c, booked[i]); err != nil || records[i].State == OrderOpen {
 			return passing(err)
+		} else if records[i].State == OrderUnknown && void[records[i].Digest] {
+			records[i].State = OrderVoid
 		}
 		return w.update(func(a account) error {
 			save(a.tx, a.orderKey(records[i].Digest), bookedOrder{OrderRecord: records[i]})

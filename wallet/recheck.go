@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -35,7 +36,7 @@ type Loss struct {
 
 // Recheck is for after a restore of the cluster. It finds the payments, among those that expire from some time on, that the restore has lost.
 // It gives their payers the inputs back, drops their outputs, and marks their requests as unpaid. It returns every such loss, also those
-// that were found before. Call it with "", and then with each next cursor until that is "".
+// that were found before. It first finishes any pending payment that holds such a coin. Call it with "", and then with each next cursor until that is "".
 func (s *Store) Recheck(ctx context.Context, c Cluster, since time.Time, cursor string) (losses []Loss, next string, _ error) {
 	owners, err := s.Balances(cursor)
 	if err != nil {
@@ -47,7 +48,7 @@ func (s *Store) Recheck(ctx context.Context, c Cluster, since time.Time, cursor 
 	if err := forEach(maxMaintained, places(len(owners)), func(i int) error {
 		w, err := s.Wallet(owners[i].Name)
 		if err == nil {
-			byOwner[i], _, err = w.recheck(ctx, c, since, spans)
+			byOwner[i], err = w.recheckAll(ctx, c, since, spans)
 		}
 		return err
 	}); err != nil {
@@ -103,16 +104,98 @@ type madePayment struct {
 	payment money.Payment
 }
 
-// recheck returns the wallet's losses, and the coins that it had from them.
-func (w *Wallet) recheck(ctx context.Context, c Cluster, since time.Time, spans *lostSpans) (losses []Loss, gone map[money.Coin]bool, _ error) {
+// recheckAll is [Store.Recheck] for one owner.
+func (w *Wallet) recheckAll(ctx context.Context, c Cluster, since time.Time, spans *lostSpans) ([]Loss, error) {
 	if err := w.checkNetwork(c); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
+	if err := errors.Join(w.finishHolders(ctx, c, since, spans), w.unbookLost(ctx, c, since)); err != nil {
+		return nil, err
+	}
+	losses, _, err := w.recheck(ctx, c, since, spans, nil)
+	reserved, unclear := w.lostReservations(ctx, c, since)
+	return append(losses, reserved...), errors.Join(err, unclear)
+}
+
+// lostReservations returns those whose tokens the wallet has taken. They were in no balance, but the merchant counts on them.
+func (w *Wallet) lostReservations(ctx context.Context, c Cluster, since time.Time) (losses []Loss, _ error) {
+	var refs []money.Ref
+	taken, err := list(w, func(a account) (taken []Loss) {
+		for _, row := range decodeAll[takenToken](a.tx.Ascend(a.key(tokenTable), nil)) {
+			if r := must(ParseToken(row.Token)).receipt; r.Ref.Expiry >= since.Unix() {
+				refs, taken = append(refs, r.Ref), append(taken, Loss{Owner: w.name, Payment: r.Coin.Payment, Received: true, Amount: r.Coin.Value, Key: row.Key})
+			}
+		}
+		return taken
+	})
+	reasons, unclear := clearOutcomes(ctx, c, refs)
+	for i, reason := range reasons {
+		if reason == api.Reason_REASON_LOST_IN_RESTORE {
+			losses = append(losses, taken[i])
+		}
+	}
+	return losses, errors.Join(err, unclear)
+}
+
+// finishHolders finishes each pending payment of a received coin that is absent. Until then it may be what has spent the coin.
+func (w *Wallet) finishHolders(ctx context.Context, c Cluster, since time.Time, spans *lostSpans) error {
+	holders, err := read(w, func(a account) map[money.Coin][]money.Ref {
+		holders := map[money.Coin][]money.Ref{}
+		for _, ref := range a.pending(nil) {
+			s, _ := a.payment(ref)
+			for _, coin := range s.decode().Inputs {
+				holders[coin] = append(holders[coin], ref)
+			}
+		}
+		return holders
+	})
+	if err != nil || len(holders) == 0 {
+		return err
+	}
+	absent, err := w.absentReceipts(ctx, c, since, spans)
+	for _, h := range absent {
+		for _, ref := range holders[h.Coin] {
+			if p, err := w.resume(ctx, c, ref); p.Pending() || err != nil && !errors.Is(err, ErrStale) {
+				return passing(fmt.Errorf("a pending payment holds a coin that may be lost, and is not finished (%v): try again", err))
+			}
+		}
+	}
+	return err
+}
+
+// unbookLost takes the orders that a restore has lost out of the book. The wallet has no payment of those that others have submitted.
+func (w *Wallet) unbookLost(ctx context.Context, c Cluster, since time.Time) error {
+	window := int64(c.Info().AdmissionWindow / time.Second)
+	settled, err := list(w, func(a account) (refs []money.Ref) {
+		for _, o := range decodeAll[bookedOrder](a.tx.Ascend(a.key(orderTable), nil)) {
+			// The book lacks the expiry, but has the id that follows from it.
+			for expiry := max(o.Time.Unix(), since.Unix()); o.State == OrderSettled && expiry <= o.Time.Unix()+2*window; expiry++ {
+				if ref := (money.Ref{Expiry: expiry, Digest: o.Digest}); ref.ID(a.network) == o.Payment {
+					refs = append(refs, ref)
+				}
+			}
+		}
+		return refs
+	})
+	reasons, unclear := clearOutcomes(ctx, c, settled)
+	for i, reason := range reasons {
+		if reason == api.Reason_REASON_LOST_IN_RESTORE && err == nil {
+			err = w.update(func(a account) error { a.tx.Set(a.orderKey(settled[i].Digest), nil); return nil })
+		}
+	}
+	return errors.Join(err, unclear)
+}
+
+// recheck returns the wallet's losses, and the coins that it had from them. The caller may know of some that none of its payments has spent.
+func (w *Wallet) recheck(ctx context.Context, c Cluster, since time.Time, spans *lostSpans, missing []money.Coin) (losses []Loss, gone map[money.Coin]bool, _ error) {
 	absent, err := w.absentReceipts(ctx, c, since, spans) // first, so that whichever payment has spent one is then found
 	if err != nil {
 		return nil, nil, err
 	}
 	lost, spent, err := w.lostPayments(ctx, c, since.Add(-c.Info().AdmissionWindow), spans)
+	for _, coin := range missing {
+		delete(spent, coin)
+	}
 	if absent = slices.DeleteFunc(absent, func(h heldCoin) bool { return spent[h.Coin] }); err != nil || len(absent)+len(lost) == 0 {
 		return nil, nil, err
 	}
@@ -141,11 +224,17 @@ func (w *Wallet) recheck(ctx context.Context, c Cluster, since time.Time, spans 
 	for _, coin := range unspent {
 		back[coin] = true
 	}
+	for _, m := range lost { // a time that is given too late must not make the wallet stale
+		unexplained := m.saved.confirmed() && slices.ContainsFunc(m.payment.Inputs, func(c money.Coin) bool { return !back[c] && !gone[c] })
+		if earlier := time.Unix(m.payment.Expiry, 0).Add(-ownRecheck); unexplained && earlier.Before(since) {
+			return w.recheck(ctx, c, earlier, spans, missing)
+		}
+	}
 	return losses, gone, w.update(func(a account) error {
 		a.take(spendableTable, slices.Collect(maps.Keys(gone))...)
 		a.take(missingTable, slices.Collect(maps.Keys(gone))...)
 		for _, m := range lost {
-			a.undo(m, back)
+			a.undo(m, back, gone, w.Address())
 		}
 		for _, h := range absent {
 			a.disown(h)
@@ -222,7 +311,8 @@ func (w *Wallet) lostPayments(ctx context.Context, c Cluster, since time.Time, s
 }
 
 // undo records that a confirmed payment is lost, unless another call has, and takes back those of its inputs that exist.
-func (a account) undo(m madePayment, unspent map[money.Coin]bool) {
+// One that neither exists nor has gone with another lost payment is missing: another copy of the wallet has had it back, and spent it.
+func (a account) undo(m madePayment, unspent, gone map[money.Coin]bool, own money.Owner) {
 	s, _ := a.payment(m.saved.Ref)
 	if !s.confirmed() || s.decode().Expiry != m.payment.Expiry {
 		return
@@ -231,12 +321,14 @@ func (a account) undo(m madePayment, unspent map[money.Coin]bool) {
 	a.setPayment(s)
 	a.tx.Set(a.orderKey(s.Ref.Digest), nil)
 	for _, coin := range a.unclaimed(s, m.payment.Inputs) {
-		switch {
-		case !unspent[coin]:
-		case coin.Value == 0:
+		switch _, requested := a.request(coin.Owner); {
+		case coin.Value == 0 && unspent[coin]:
 			a.setAuthority(money.Authority{Coin: coin, Lineage: m.payment.Lineage})
-		case s.Reserved > 0 || len(s.Rivals) > 0: // and so they were the wallet's own
+		case coin.Value == 0 || s.Reserved == 0 && coin.Owner != own && !requested:
+		case unspent[coin]:
 			a.put(spendableTable, coin)
+		case !gone[coin]:
+			a.put(missingTable, coin)
 		}
 	}
 }
@@ -257,11 +349,17 @@ func (a account) disown(h heldCoin) {
 	save(a.tx, a.coinKey(h.Coin, h.expiry), h.entry)
 }
 
+// hasLost reports whether [account.disown] has had a receipt's coin.
+func (a account) hasLost(r Receipt) bool {
+	var e entry
+	return load(a.tx, a.coinKey(r.Coin, r.Ref.Expiry), &e) && e.Mismatch == lostMark
+}
+
 // notLost returns those of some absent coins that no restore has lost, and which another copy of the wallet must therefore have spent.
 func (w *Wallet) notLost(ctx context.Context, c Cluster, absent []money.Coin) ([]money.Coin, error) {
 	if len(absent) == 0 {
 		return nil, nil
 	}
-	_, gone, err := w.recheck(ctx, c, clusterTime(c.Info()).Add(-ownRecheck), new(lostSpans))
+	_, gone, err := w.recheck(ctx, c, clusterTime(c.Info()).Add(-ownRecheck), new(lostSpans), absent)
 	return slices.Collect(without(gone, slices.Values(absent))), err
 }
