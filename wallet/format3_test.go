@@ -202,7 +202,7 @@ func TestAProofOutlastsItsCoinAndShowsOneLine(t *testing.T) {
 	wantErrorIs(t, errorOf(payer.Prove(ctx, l, old.String(), false)), wallet.ErrShowsAll)
 	must(must(payer.Prove(ctx, l, old.String(), true)).Verify(&l.keys))
 
-	r := must(payer.PayList(ctx, l, []wallet.Payee{{To: stranger, Amount: 7}, {To: payee.Address(), Amount: 30}, {To: stranger, Amount: 8}}))[1].Receipt
+	r := must(payer.PayList(ctx, l, []wallet.Payee{{To: stranger, Amount: 7}, {To: payee.Address(), Amount: 30}, {To: stranger, Amount: 8}}, wallet.WithKey("wages")))[1].Receipt
 	wantError(t, errorOf(payee.Prove(ctx, l, r.String(), true)), "full receipt")
 	more := r
 	more.Coin.Value++

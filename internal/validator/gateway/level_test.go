@@ -13,9 +13,14 @@ import (
 	"kestrel.example/kestrel/money"
 )
 
+func (r *rig) at(level release.Level) *rig {
+	r.changeMap(func(m *clustermap.Map) error { m.Topology.Level = level; return nil })
+	return r
+}
+
 // A validator of the next release may confirm the same bytes, and "invalid" is final.
 func TestTrapA6ALaterFormatOfPaymentsIsNeverCalledInvalid(t *testing.T) {
-	r := newRig(t)
+	r := newRig(t).at(release.Base)
 	for format, want := range map[byte]api.Reason{
 		0: api.Reason_REASON_WRONG_VERSION, 2: api.Reason_REASON_WRONG_VERSION,
 		3: api.Reason_REASON_FORMAT_NOT_IN_USE, 255: api.Reason_REASON_FORMAT_NOT_IN_USE,
@@ -33,14 +38,16 @@ func TestTrapA6ALaterFormatOfPaymentsIsNeverCalledInvalid(t *testing.T) {
 }
 
 func TestTrapsF11AndF16Format3ComesWithItsLevelAndIsPricedByItsWeight(t *testing.T) {
-	r := newRig(t)
+	r := newRig(t).at(release.Base)
 	formats := func() []uint32 {
 		return must(r.provider().Info(t.Context(), connect.NewRequest(&api.InfoRequest{}))).Msg.PaymentFormats
 	}
 	if got := formats(); got != nil {
 		t.Errorf("at the base level it lists %v", got)
 	}
-	r.changeMap(func(m *clustermap.Map) error { m.Topology.Level = release.Stamps; return nil })
+	if got := must(submit(t.Context(), r.at(release.Stamps).provider(), []byte{4})); got.Reason != api.Reason_REASON_FORMAT_NOT_IN_USE {
+		t.Errorf("format 4 got %v", got)
+	}
 	if got := must(submit(t.Context(), r.provider(), []byte{3})); got.Reason != api.Reason_REASON_MALFORMED || !slices.Equal(formats(), []uint32{1, 3}) {
 		t.Errorf("got %v, and the formats %v", got, formats())
 	}
@@ -75,7 +82,6 @@ func (eagerReplicas) Poll(group uint16, question protocol.Polled, heard func(pro
 
 func TestTrapE5ProofsAreBoundedAndPriced(t *testing.T) {
 	r, request := newRig(t), new(api.ProofsRequest)
-	r.changeMap(func(m *clustermap.Map) error { m.Topology.Level = release.Stamps; return nil })
 	for i := range byte(api.MaxProofs + 1) {
 		request.Refs = append(request.Refs, api.NewRef(money.Ref{Expiry: 1, Digest: money.Digest{i}}))
 	}
