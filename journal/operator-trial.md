@@ -16,7 +16,8 @@ On loopback, ten directories stood for the hosts. `wallet serve` made about one 
 | certificates, on loopback | Two renewals. A rotation, with a site asleep through two steps. `replace`, `refound-map`, `reissue` and `finish`. New validators. | Of 392 calls to pay, only three failed, all during `replace`. The service, the backup and the console needed no restart, and the store verified. **The backup was called silent** ([592](bugs/592-running-backup-is-called-silent.md)). |
 | five hosts under systemd | bccdaaf2 by its own manual, and the upgrade by the page's commands. Checkers, a rotation, and a host that lost its disk and all its credentials. This script came after the reading. | The audit balanced. The one site that took the page's earlier steps was stuck ([590](bugs/590-upgraded-host-lacks-the-target.md)). |
 
-About 25 commands were mistyped or out of order, and each was refused with a reason. `begin`, `reissue`, `finish` and `finalise` were each killed three to six times, and then ran to their ends.
+Once 592 and 593 were mended, a fourth cluster was upgraded and taken through `reissue`, and its backup stayed healthy.
+Over 30 commands were mistyped or out of order, and each was refused with a reason. `begin`, `reissue`, `finish` and `finalise` were each killed three to six times, and then ran to their ends.
 
 ## What the reading found
 
