@@ -84,7 +84,11 @@ func TestARetiredAuthoritySignsNoClaimOrRecordOnceTheClusterHasLeftIt(t *testing
 func TestNothingIsBuiltOrFetchedUnderARetiredAuthority(t *testing.T) {
 	d, ctx := newDesk(t).base(), t.Context()
 	must(d.afresh().Build(ctx, allDestroyed, wholeSupply))
+	oldKeys := copyDir(d.Offline, filepath.Join(d.dir, "old"))
 	d.replaceAuthority()
+	stale := d.afresh()
+	stale.Offline = oldKeys
+	wantError[restore.Built](t, "use the latest copies")(stale.Build(ctx, allDestroyed, wholeSupply))
 	name, _, err := d.afresh().Fetch(ctx, d.delivery("early"))
 	wantError[string](t, "since it was built")(name, err)
 
