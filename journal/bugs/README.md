@@ -240,6 +240,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [455](455-a-flipped-owner-spoils-an-audit.md) | A flipped bit in a range's owner spoils an audit | mended |
 | [460](460-true-disk-called-forgetful.md) | The simulator demanded a catch-up of a true disk that had forgotten nothing | mended |
 | [480](480-growing-queue-is-never-overloaded.md) | A new leader's queue can grow for ever without counting as overloaded | mended |
+| [481](481-backlog-drains-at-a-trickle.md) | A client's backlog drains at a trickle once the path has become longer | mended |
 | [580](580-operators-question-rejects-a-payment.md) | An operator's mistyped question has a provider told that a good payment is rejected | mended |
 | [581](581-damaged-receipt-is-called-rejected.md) | `kestrel payment` calls a confirmed payment rejected if its receipt is damaged | mended |
 | [582](582-reissue-admits-a-revoked-provider.md) | `authority reissue` can let a revoked provider in again | mended |

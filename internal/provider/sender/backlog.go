@@ -136,6 +136,7 @@ type gauge struct {
 	answers            int           // how many are in the mean
 	observedAt         time.Duration
 	overloadedUntil    time.Duration
+	sparse             bool // we are sending far less than has lately been settled, so no long wait is of our making
 }
 
 func (g *gauge) observe(now, wait time.Duration, result api.Result, retry bool) {
@@ -158,6 +159,9 @@ func (g *gauge) observe(now, wait time.Duration, result api.Result, retry bool) 
 func (g *gauge) spare(now time.Duration) float64 {
 	if now < g.overloadedUntil {
 		return 0
+	}
+	if g.sparse {
+		return 1
 	}
 	return max(1-float64(g.meanWait-g.shortest)/float64(fullQueue), 0)
 }

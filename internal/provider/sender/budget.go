@@ -121,6 +121,7 @@ func (u *budget) release(now, elapsed time.Duration, send drain) {
 	u.offered *= math.Exp(-elapsed.Seconds() / briefTrouble.Seconds())
 	u.answered *= math.Exp(-elapsed.Seconds() / longestHold.Seconds())
 	u.mostAnswered = max(u.answered, u.mostAnswered*math.Exp(-elapsed.Seconds()/pathMemory.Seconds()))
+	u.gauge.sparse = u.answered < u.mostAnswered/3
 	u.trickle += u.minPerSecond * elapsed.Seconds()
 	left := int(u.trickle)
 	u.trickle -= float64(left)

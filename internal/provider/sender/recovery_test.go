@@ -77,3 +77,19 @@ func TestAPaymentLeavesAConnectionThatIsHeardButNotRead(t *testing.T) {
 	m.run(time.Second, 0)
 	m.expectWithin(t, purchase, 10*time.Second)
 }
+
+// Bug 481. The leaders have ended up at two sites, and no new payments come.
+func TestALongerPathDoesNotKeepABacklogToATrickle(t *testing.T) {
+	m := newModel()
+	m.run(3*time.Second, 20_000, ordinary)
+	working := m.judge
+	m.judge = func(string, []byte) api.Reason { return stalled }
+	m.run(3*time.Second, 20_000, ordinary)
+	m.judge = working
+	for _, s := range m.sites {
+		s.delay = 2 * lateAfter
+	}
+	if m.run(6*time.Second, 0); m.counters.Pending.Load() > 45_000 {
+		t.Errorf("%d of 60000 payments still wait", m.counters.Pending.Load())
+	}
+}
