@@ -180,6 +180,9 @@ func (in *intake) anyQueued() bool { return !in.queue.Empty() }
 // hasBacklog reports whether payments are waiting for the windows, or for the processor.
 func (in *intake) hasBacklog() bool { return in.queue.Holding() || in.lineTime() > timing.Tick }
 
+// hasLongBacklog reports whether the oldest of those is late already.
+func (in *intake) hasLongBacklog() bool { return in.queue.Backlog(in.now) > timing.Repeat }
+
 // lineTime returns about how long the payments that wait for the processor will take.
 func (in *intake) lineTime() time.Duration { return in.queue.TimeFor(in.crowded) }
 
