@@ -91,4 +91,8 @@ Each is one run, made at some point during this work, and none lasted as long as
 | `add-shard` with 2 million coins | **9.6 s, and four evictions** |
 
 That last cluster has only 32 ranges, so about a fifth of all payments meet one that is paused. They are retried in every round, outside the windows and with their hashes in the log, which we think fills the link. We did not trace it.
-Sending them through the windows like stranded payments is the next thing to try.
+With the usual 5.1 million coins, leaders changed too, and payments were refused for the 20 s until we stopped the run.
+
+The rounds followed one another without a break, so a backlog never drained. The next round now waits while payments queue, for up to 5 s. In one more run, which we stopped with 28 of 42 ranges moved, no leader changed.
+Each round cost a p99 of 0.7 to 1.1 s. But one stall of over a second, whose cause we do not know, led to refusals for two seconds. **So `add-shard` is not shown to keep two seconds.**
+Sending the retries through the windows, like stranded payments, is the next thing to try.
