@@ -42,6 +42,19 @@ These runs have the fault's end, on a quiet EPYC of 32 threads without IFMA. The
 
 Pulling gained nothing by itself, and passing on was not timed without it.
 
+Our only runs of the final code, at 3da46103, were on such a machine while its host took many cores. **All but one miss their bounds,** and three fell far behind the load. No answer was wrong.
+
+| fault | longest wait, s | cores taken, on average | sound leaders evicted |
+|---|---|---|---|
+| `thin` | 3.96, 1.66 | 2.6, 5.5 | 1, 0 |
+| `thin-machine` | 9.34, 1.68 | 7.3, 2.1 | 0, 0 |
+| `stutter` | 2.52, 2.86 | 6.4, 5.1 | 0, 0 |
+| `cut-off-machine` | 12.7, 1.52 | 8.5, 3.0 | 2, 0 |
+| `black-hole` | 1.17, 1.75 | 1.3, 5.7 | 0, 0 |
+| `two-sites`, with spread leaders | 18.1, 2.01 | 7.2, 4.1 | 0, 0 |
+
+On the 18 threads, once each and at earlier commits, `wipe` took 1.16 s, `mute` 1.00, `stutter` 1.66, `thin-machine` 1.68, and spread leaders 1.72. `lossy` took 0.80, with no election in 8 s.
+
 ## What failed, and what we did not try
 
 - **Pushing nothing to the site that failed,** for two seconds (977601c2 to 019b0dbd). One run of `late` took 1,391 ms. But it hid a second full link until the windows had shrunk to fit, and the groups never scattered. With one second, the lump came at its end.
