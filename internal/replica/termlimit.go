@@ -21,6 +21,8 @@ func (l *termLimit) admits(own uint64, m message) bool {
 		term = m.Term
 	case *consensus.Entries:
 		term = m.Term
+	case *consensus.LogOffer:
+		term = m.Term
 	}
 	allowed := protocol.Towards(max(own, l.reached), term)
 	if allowed < term {

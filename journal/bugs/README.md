@@ -255,3 +255,4 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [591](591-revoked-holder-has-another-credential.md) | A holder that is revoked by serial during a rotation can still call, and nothing says so | mended |
 | [592](592-running-backup-is-called-silent.md) | A backup that runs is called silent for most of a rotation | mended |
 | [593](593-finalising-stops-the-backups.md) | An upgrade that follows the manual stops the backups | mended |
+| [610](610-offer-without-its-term.md) | An offered log told of a commit without its term | mended |
