@@ -32,6 +32,25 @@ func TestDelayCostsAnAuditLittleMoreThanItLasts(t *testing.T) {
 	}
 }
 
+func TestAnAuditSlowsDownWhilePaymentsAreLateAndStillEnds(t *testing.T) {
+	took := func(wait time.Duration) time.Duration {
+		r := newRig(t)
+		var note func()
+		note = func() {
+			for _, node := range layout.Nodes(protocol.Validator) {
+				host := r.Host(node)
+				host.Do(func() { host.Process().(validator).NoteWait(wait) })
+			}
+			r.After(200*time.Millisecond, note)
+		}
+		note()
+		return r.audit(caller)
+	}
+	if prompt, late := took(300*time.Millisecond), took(time.Second); late < 3*prompt || late > 5*prompt {
+		t.Errorf("it took %v beside prompt payments, and %v beside late ones", prompt, late)
+	}
+}
+
 func TestTheAuditorOfSeventyShardsHandlesFewFrames(t *testing.T) {
 	defer func(usual protocol.Layout) { layout = usual }(layout)
 	layout = protocol.Layout{Validators: 50, Coordinators: 1, Shards: 70, PartBits: 10}

@@ -16,6 +16,8 @@ const (
 	// viewBytesPerSecond bounds what a validator reads of one shard, which leaves
 	// the replica time for payments. Four sites then read 100 million coins twice in 16 s.
 	viewBytesPerSecond = 100 << 20
+	// While payments take over latePayment, reading is slower by yieldFactor. It must not stop, or an overloaded cluster could not be audited.
+	latePayment, yieldFactor = timing.Failover / 2, 4
 	// notReadyPause is the wait before asking again for a view that was not there.
 	notReadyPause = 40 * time.Millisecond
 	// jobLease is how long a job outlives the last word from any auditor.
@@ -32,6 +34,15 @@ type tallier struct {
 	// freeAt is, by shard, when the replica at this site may be asked again. It gets one read at a time,
 	// so the audit slows down with the link between two hosts, and puts no queue on it for payments to wait in.
 	freeAt []time.Duration
+
+	yieldsUntil time.Duration
+}
+
+// NoteWait is told how long the validator's oldest payment has waited. A backlog needs the cores and links that reading takes.
+func (a *Auditor) NoteWait(wait time.Duration) {
+	if wait > latePayment {
+		a.yieldsUntil = a.env.Now() + timing.Failover
+	}
 }
 
 // A job tallies one stretch of a view, from one replica.
@@ -133,8 +144,11 @@ func (a *Auditor) takeView(from protocol.Node, m *protocol.View) {
 			a.occupy(j, now)
 		default:
 			a.occupy(j, now)
-			allowedAt := &a.allowedAt[j.Shard]
-			*allowedAt = max(*allowedAt, now-notReadyPause) + time.Duration(m.Bytes())*time.Second/viewBytesPerSecond
+			allowedAt, cost := &a.allowedAt[j.Shard], time.Duration(m.Bytes())*time.Second/viewBytesPerSecond
+			if now < a.yieldsUntil {
+				cost *= yieldFactor
+			}
+			*allowedAt = max(*allowedAt, now-notReadyPause) + cost
 			a.add(j, m, *allowedAt)
 		}
 	}
