@@ -40,3 +40,18 @@ So 10,000 a second on eight cores, two seconds without two sites, and a million 
 ## What failed
 
 The first version let a change take the lock on the lines after it had chosen its layers of the backlog. It then missed newer layers, and 2,000 updates counted to 1,801. `TestUpdatesOfDifferentPartsLoseNothing` found that.
+
+## Eight cores
+
+2027-01-08, at 2f1c014b. The service had eight cores of its own, and the cluster and the callers ten. Each case ran once.
+
+With 200,000 owners it opened in 0.24 s, and payrolls of 20,000 and 200,000 took 3.3 and 10.3 s. **At 10,000 single payments a second it collapsed:** the median wait was 20 s, the longest 36 s, and each took 2.7 ms of CPU.
+
+| trial | what it showed |
+|---|---|
+| 256 calls for each connection, in place of 4,096 | net/http looks at every open call for each frame that it sends. That fell from 15% of the CPU to between 2 and 5%. |
+| Growing a call's stack at once | Copying stacks had taken 5%. |
+| Only as many transactions at once as there are cores | The commit's share of the CPU rose from about 4 to 10%, so it had probably been waiting for locks. |
+| Huge pages beneath the heap | Nothing. Page faults took 16%, and had taken 12%. |
+
+With all of these it still fell behind at 7,000 a second, with under six of its cores busy. So something waits, and we have not found what. The trials are in the history, and none is in the tree.

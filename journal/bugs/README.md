@@ -239,8 +239,25 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [446](446-new-base-keeps-a-damaged-map.md) | The base that follows damage still needs the damaged map | mended |
 | [455](455-a-flipped-owner-spoils-an-audit.md) | A flipped bit in a range's owner spoils an audit | mended |
 | [460](460-true-disk-called-forgetful.md) | The simulator demanded a catch-up of a true disk that had forgotten nothing | mended |
+| [470](470-padding-never-ran.md) | Spare connections were never padded | mended |
+| [471](471-look-ups-fill-a-thin-link.md) | A flood of look-ups unseats a shard's leaders on a thin link | mended |
 | [480](480-growing-queue-is-never-overloaded.md) | A new leader's queue can grow for ever without counting as overloaded | mended |
 | [481](481-backlog-drains-at-a-trickle.md) | A client's backlog drains at a trickle once the path has become longer | mended |
+| [495](495-avx2-kernels-need-avx512.md) | The kernels for AVX2 needed AVX-512 | mended |
+| [500](500-audit-fills-the-link-between-two-hosts.md) | An audit fills the link between two hosts, and payments wait over two seconds | mended |
+| [501](501-one-slow-shard-moves-every-coordinator.md) | With spread leaders, one slow shard moves every coordinator | **open** |
+| [565](565-slow-desk-clock-loses-claims.md) | A slow clock at the restore refuses true claims | mended |
+| [566](566-span-from-1970.md) | A coordinator that had yet to start made the span of lost payments begin in 1970 | mended |
+| [567](567-retired-authority-signs-records.md) | A retired authority could sign records and claims | mended |
+| [568](568-fetch-under-a-retired-authority.md) | The only fetch could be spent on bundles that no node can use | mended |
+| [569](569-new-provider-cannot-claim.md) | A provider whose credential was newer than the stored map could not claim | mended |
+| [570](570-backup-runs-on-in-the-old-store.md) | After a restore, a backup to the old store ran on and stored nothing | mended |
+| [571](571-pending-payment-hides-a-lost-sale.md) | A pending payment hid a lost sale from the recheck | mended |
+| [572](572-lost-coin-said-to-be-owed-back.md) | A lost coin was said to be kept, and owed back to its payer | mended |
+| [573](573-undoing-drops-inputs.md) | Undoing a lost payment could drop its inputs without a word | mended |
+| [574](574-book-keeps-a-lost-redeem.md) | The issuer's book kept a bank's redeem that a restore had lost | mended |
+| [575](575-journal-drops-lines-while-its-disk-fails.md) | While its disk failed, the client's journal dropped the payments that had no answer | mended |
+| [576](576-recheck-and-reservations.md) | A recheck missed a lost reservation, and a lost capture hid the rest of the next | mended |
 | [580](580-operators-question-rejects-a-payment.md) | An operator's mistyped question has a provider told that a good payment is rejected | mended |
 | [581](581-damaged-receipt-is-called-rejected.md) | `kestrel payment` calls a confirmed payment rejected if its receipt is damaged | mended |
 | [582](582-reissue-admits-a-revoked-provider.md) | `authority reissue` can let a revoked provider in again | mended |
@@ -255,4 +272,12 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [591](591-revoked-holder-has-another-credential.md) | A holder that is revoked by serial during a rotation can still call, and nothing says so | mended |
 | [592](592-running-backup-is-called-silent.md) | A backup that runs is called silent for most of a rotation | mended |
 | [593](593-finalising-stops-the-backups.md) | An upgrade that follows the manual stops the backups | mended |
+| [595](595-token-about-to-end.md) | A merchant takes a reservation that is about to end | mended |
+| [596](596-two-owners-share-a-device.md) | Two owners with one device both receive one coin | mended |
+| [597](597-salvage-spends-a-reservation.md) | A salvage puts a reserved coin into the merchant's balance | mended |
+| [598](598-salvage-forgets-a-device.md) | A salvage that loses one row drops all of a device's coins | mended |
+| [599](599-rest-after-a-restore.md) | `reclaim` says that money has come back which a restore has lost | mended |
+| [600](600-lost-capture-is-misreported.md) | `recheck` lists a lost capture as money paid | mended |
+| [601](601-lineage-from-an-unsigned-order.md) | An unsigned copy of a succession leaves a wallet unable to mint | mended |
+| [602](602-two-tokens-one-prefix.md) | A reservation's token begins like a caller's secret | mended |
 | [610](610-offer-without-its-term.md) | An offered log told of a commit without its term | mended |
