@@ -234,7 +234,8 @@ func (d *busyDay) auditOn() {
 }
 
 func TestNoFlippedBitInTheWorkingStateChangesAnOutcomeOrStopsWork(t *testing.T) {
-	defer debug.SetGCPercent(debug.SetGCPercent(flipsGCPercent))
+	usual := debug.SetGCPercent(flipsGCPercent)
+	t.Cleanup(func() { debug.SetGCPercent(usual) }) // after the parallel days
 	const searchFor = 6 * time.Second
 	// Every busy day is the same until a bit is flipped, so one of them shows when each field is in use.
 	scout, lastUse := newBusyDay(t), make([]map[string]time.Duration, len(workingStates))
