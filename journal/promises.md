@@ -9,6 +9,29 @@ by someone who wrote none of the product's code and did not read it. It ran [`in
 Its 13 runs recorded 699,412 payments, 2,740,647 answers, 2,286,088 look-ups and 1,764 audits, besides the bank's calls. **No payment was lost, no coin was spent twice, and no final answer was wrong.**
 The promises of time were broken whenever cores were short, and [audits are slow](bugs/435-audits-are-slow-beside-two-absent-sites.md) beside two absent sites. No run went above 4,250 payments a second.
 
+## The restore, certificates and format 3
+
+These were taken from the documents alone, as they were at `f6c84737`. **Re** is `docs/restore.md`, **Ce** is `docs/certificates.md`, **F3** is `docs/format3.md` and **Rt** is `docs/retail.md`.
+**None has been tried by this check.** `independent/` has no plan for a restore, a rotation, a proof or a succession. Its load now includes format 3, with P-256 keys and reservations, so its next runs will bear on P104.
+
+| | promise | where | conditions | verdict |
+|---|---|---|---|---|
+| P94 | A restore makes no money, whatever a log or a claim says. A payment is redone only whole, and only if it balances and all its inputs exist. | Re | Only `--supply` shows a lost redeem. | not tried |
+| P95 | A restore loses no confirmed payment, given true claims from every provider, or a backup that ran to the end and three retired replicas of every group. With the backup alone it loses the last few seconds, and what spent their outputs. | Re | For the second, the plan calls every log complete. A false claim can revive a payment that was rejected in the lost seconds. | not tried |
+| P96 | A retired directory never runs again. After the first fetch, the store and `offline/` refuse another build. Only one bundle gets a replica's state. | Re steps 1, 4, 5 | `--destroyed` is true. Nobody uses the other backup with a copy of `offline/`, or keeps bundles. | not tried |
+| P97 | Every command of a restore may be killed and run again, and a plan changes nothing. A missing or altered object is named, and stops it. A build is refused until three replicas of each group are retired or destroyed. | Re | The machine's clock is right. | not tried |
+| P98 | After a restore no older payment can settle. If anything may be lost, one that the ledger lacks gets `REASON_LOST_IN_RESTORE`, and is not called expired. Genesis, keys and callers stay. | Re step 6 | Time locks open and close early for ten windows. | not tried |
+| P99 | The wallet keeps its payments' bytes for two days. `recheck` lists the lost ones, gives payers their coins back, and marks requests as unpaid. None is made again under its old key. | Re step 6, Claims | A client's journal can lose its last 0.1 s in a crash. | not tried |
+| P100 | A renewed node has a new key, and keeps its ports and data. Payments go on. | Ce Renewing | The old certificate stays good. | not tried |
+| P101 | The authority is rotated while payments go on, also without a lost site. A step is refused until every node reports the one before, and may be interrupted and run again. After `finish`, nodes trust only the new authority. | Ce Rotating | Callers get their new files before the restarts of step 2. | not tried |
+| P102 | The service, the backup, the console and a client with `FollowTLS` take new files with no restart. The status waits for a caller that last used its old credential. A retired authority counts for reading a store, and for nothing else. | Ce Rotating | Its line stays in `ca.pem`. | not tried |
+| P103 | An authority that has expired, or is lost or stolen, is replaced with no old key and no running cluster. From 180 days before it expires, the status, the logs and an alert say so. | Ce | Payments stop until three sites have restarted. | not tried |
+| P104 | Either format spends what the other made, and coins, addresses and ids are as before. A condition's coin is spent only with its consent. A payment has at most 32, and each must hold and be needed. A clause holds only for an expiry within its bounds. | F3 | The upgrade is finalised. A clause opens one admission window early. | not tried |
+| P105 | A wallet keeps a phone's coins, and cannot spend them. Any wallet can pay that address. A payment that is not signed in half a window expires, and its coins are freed. | Rt A key in a phone |  | not tried |
+| P106 | Until its deadline only the merchant can spend a reservation, once, and then the payer can reclaim it. In a race exactly one is confirmed. `take-token` succeeds once, and `capture` returns the rest in the same payment. | Rt Reserving; G | The merchant can take all of it. The deadline waits for no outage. | not tried |
+| P107 | A proof needs two sites' word that its payment is confirmed. It is checked with no network, holds after the coin is spent, and shows no payer, input or other output. One for a payment in a later restore's span does not count. | Rt Proving; F3 Proofs | `keys.json` is the central bank's, and current. No thief has put a false confirmation in the ledger. A proof in format 1 shows everything. | not tried |
+| P108 | The issuer changes only with the signatures of the old holders and the new, and the operator's consent. A former issuer can mint nothing. From `expect` on, the present holders can sign only the change. | I Changing the holders; F3 Orders | No coordinator's leader is stolen. | not tried |
+
 ## Checkers, the backup and the bank's service
 
 These too were taken from the documents alone. **Se** is `docs/security.md`, **Ba** is `docs/backup.md`, **Sv** is `docs/service.md` and **I** is `docs/issuer.md`.
@@ -21,7 +44,7 @@ These too were taken from the documents alone. **Se** is `docs/security.md`, **B
 | P81 | Checkers are added, moved and removed while payments go on. A site's last cannot be removed. A cluster without any gets them while it runs, and its status warns until then. | C checkers; Se | | P37 to P39 | kept in part | One was moved under faults, five added and five removed (r188). The refusal, and a cluster without any, were not tried. |
 | P82 | An audit reads every range, and the supply, at two sites, so one stolen validator or replica cannot hide a false coin. | Se | It does not show a coin that changed hands. | P4, P34 | not tried | No node lied. |
 | P83 | Payments never wait for a backup. It may be killed at any time, and carries on where the store ends. It stores only log that two sites agree on. | Ba | A stop that outlasts `log_kept_bytes`, or a replica's restart, can leave a gap. | P9 | kept in part | It carried on after five kills, beside random faults (r185). That run was too starved to show that payments never wait. No logs differed. |
-| P84 | A store holds every coin at an audit's cut, and all the log since. `verify` proves that, names each object that is missing or altered, and changes nothing. | Ba Checking | A store that lost its very end looks like one that stopped. **Nothing can be restored from it yet.** | P1, P4 | kept in part | The store verified, and its cut agreed with the clients' record by rule 6. Three flipped bits were found (r185). The log after the cut is judged only by `verify`. S3 was not tried. |
+| P84 | A store holds every coin at an audit's cut, and all the log since. `verify` proves that, names each object that is missing or altered, and changes nothing. | Ba Checking | A store that lost its very end looks like one that stopped. | P1, P4 | kept in part | The store verified, and its cut agreed with the clients' record by rule 6. Three flipped bits were found (r185). The log after the cut is judged only by `verify`. S3 was not tried. |
 | P85 | `prune` never removes the newest base, and removes nothing if an object of one that stays is missing. | Ba Checking | | | kept in part | The store verified after 562 objects were pruned (r185). It had one base, and no object was missing. |
 | P86 | The status is degraded while a backup is silent, behind, without a base, or has found damage, a gap or differing logs. The store holds no key. No host but the store's is contacted. | Ba Alarms | A backup has been begun. | P49 | not tried | |
 | P87 | Each owner's key pays once, ever. A repeat returns the first result with `repeated` set, through any crash, and other contents get 409. A confirmed payment has settled. | Sv Paying once | The store or its mirror is current. | P51, P75 | kept | Two copies of every call, and replays with and without changes, through kills and old stores (r183, r194). Every balance was then spent. |
