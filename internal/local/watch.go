@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"syscall"
 	"time"
 
 	"kestrel.example/kestrel/internal/base/sleep"
@@ -82,10 +83,14 @@ func (c *Cluster) unready(reports []health.Report) []protocol.Node {
 	})
 }
 
-// logsOfUnready quotes the ends of a few logs, since a test that fails removes them.
+// logsOfUnready quotes the ends of a few logs, since a test that fails removes them. A node that has logged nothing is ended, so that it says where it hangs.
 func (c *Cluster) logsOfUnready(reports []health.Report) (text []byte) {
 	nodes := c.unready(reports)
 	for _, node := range nodes[:min(len(nodes), protocol.Sites)] {
+		if len(tail(c.LogPath(node))) == 0 {
+			send(syscall.SIGQUIT, c.processes(node))
+			time.Sleep(reportTimeout)
+		}
 		text = fmt.Appendf(text, "\nThe log of %s ends:\n%s", node, tail(c.LogPath(node)))
 	}
 	return text
