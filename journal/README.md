@@ -24,7 +24,7 @@ and numbered their *findings*. The design listed mistakes to avoid, and those ar
 | replication | [restarts](anchors.md), [where anchors live](anchor-places.md), [dialling](dialling.md), [damage and wrong states](damage.md), [fetching from a peer](choosing-a-source.md), [a log that waits for nothing](log-without-state.md), [voting before old outcomes are fetched](late-archive.md), [connections](connections.md), [one style of encoding](encoding.md) | [the poll](restart-rules.md) |
 | memory and disk | [the coin table](table-layout.md), [saving that table](checkpoint-scheme.md), [stalls on one disk](disk-stalls.md), [sealed outcomes](sealed-outcomes.md), [a shard near its limit](memory-limit.md), [the backup and the archive](backup.md) | [the log](log-format.md) |
 | changing the cluster | [the cluster's files and its map](cluster-map.md), [moving ranges](moving-ranges.md), [moving a replica](moving-a-replica.md), [upgrades by levels](levels.md), [certificates](certificates.md), [the release](installing.md), [the restore](restore.md), [one host's settings](settings.md), [listing credentials](credentials.md) | |
-| speed | [one batch interval](one-interval.md), [messages and wake-ups](messages-and-wake-ups.md), [BBR and batches](bbr.md), [a validator's CPU](validator-cpu.md), [batches as columns](columns.md), [signatures with AVX2](avx2.md), [P-256 in lanes](p256.md), [sizing](sizing.md), [slow audits](audits.md) | [CPU](cpu.md), [eight signatures at a time](signatures.md) |
+| speed | [one batch interval](one-interval.md), [messages and wake-ups](messages-and-wake-ups.md), [BBR and batches](bbr.md), [a validator's CPU](validator-cpu.md), [batches as columns](columns.md), [signatures with AVX2](avx2.md), [P-256 in lanes](p256.md), [a flat profile](a-flat-profile.md), [sizing](sizing.md), [slow audits](audits.md) | [CPU](cpu.md), [eight signatures at a time](signatures.md) |
 | measuring | [the load generator](load-generator.md), [a cheaper lab](cheaper-lab.md), [making faults on one machine](local-faults.md) | |
 | testing | [the simulator](simulator.md), [testing the restart rule](testing-the-restart-rule.md), [one workload for all tests](one-workload.md), [checking a history](checking-histories.md), [planted bugs](planted-bugs.md), [quick tests and CI](ci.md), [an attack on single machines](second-attack.md) | |
 | the code | [the layout of the tree, its words and its size](tree.md), [parts that own their state](seams.md) | |
@@ -35,7 +35,7 @@ and numbered their *findings*. The design listed mistakes to avoid, and those ar
 - [The promises](promises.md) is the frozen list of them, with the latest verdict on each.
 - [A review of the protocol](protocol-review.md) was made by someone who wrote none of it.
 - Second readers have tried [the restart rule](anchors-review.md), [the wallet](wallet-review.md), [the operator's work](operations-review.md), [the hot path and the stamps](hot-path-review.md), [the bank's service](service-review.md) and [the backup](backup-review.md).
-- Others have tried [the restore](restore-attack.md), [format 3](format-attack.md), and [an upgrade and a rotation from the manual](operator-trial.md).
+- Others have read [the changes to replication](replication-review.md), and tried [the restore](restore-attack.md), [format 3](format-attack.md), and [an upgrade and a rotation from the manual](operator-trial.md).
 - The designs of [the stamps](stamps-review.md), [format 3](format-review.md) and [the restore](restore-review.md) were reviewed before they were built.
 - [The documents' caveats](caveats.md) each have a verdict.
 - [What five sites cannot prevent](five-sites.md) checks the three arguments that no design could do better.
@@ -53,3 +53,4 @@ and numbered their *findings*. The design listed mistakes to avoid, and those ar
 - [The figures that bccdaaf2 published](runs/up-to-bccdaaf2.md).
 - [The peak, before and after the fixes for lost data](runs/after-the-restart-rule.md).
 - [The peak, before and after the one queue](runs/after-the-one-queue.md).
+- [The brief's full size](runs/full-size.md) and [millions of payments a second](runs/millions.md), on separate machines.

@@ -234,11 +234,12 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [430](430-copies-swamp-the-checkers.md) | Copies swamp the checkers | mended |
 | [431](431-garbage-of-ended-calls.md) | Ended calls make a validator's heap four times what is held | mended |
 | [432](432-no-early-commit-after-idle.md) | The first payments after a quiet spell have no early commit | mended |
-| [435](435-audits-are-slow-beside-two-absent-sites.md) | Audits are slow beside two sites that are dead or rebuilding | open |
+| [435](435-audits-are-slow-beside-two-absent-sites.md) | Audits are slow beside two sites that are dead or rebuilding | mended |
 | [445](445-backup-status-claims-all-payments.md) | `backup status` claims all payments of a store with a gap, or with no base | mended |
 | [446](446-new-base-keeps-a-damaged-map.md) | The base that follows damage still needs the damaged map | mended |
 | [455](455-a-flipped-owner-spoils-an-audit.md) | A flipped bit in a range's owner spoils an audit | mended |
 | [460](460-true-disk-called-forgetful.md) | The simulator demanded a catch-up of a true disk that had forgotten nothing | mended |
+| [461](461-node-hangs-at-its-start.md) | A node sometimes hangs before its first line of log | **open** |
 | [470](470-padding-never-ran.md) | Spare connections were never padded | mended |
 | [471](471-look-ups-fill-a-thin-link.md) | A flood of look-ups unseats a shard's leaders on a thin link | mended |
 | [480](480-growing-queue-is-never-overloaded.md) | A new leader's queue can grow for ever without counting as overloaded | mended |
@@ -246,6 +247,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [495](495-avx2-kernels-need-avx512.md) | The kernels for AVX2 needed AVX-512 | mended |
 | [500](500-audit-fills-the-link-between-two-hosts.md) | An audit fills the link between two hosts, and payments wait over two seconds | mended |
 | [501](501-one-slow-shard-moves-every-coordinator.md) | With spread leaders, one slow shard moves every coordinator | **open** |
+| [502](502-the-least-hardware-collapses.md) | The least hardware that `init` accepts collapses under faults, and its audit never ends | partly mended |
 | [565](565-slow-desk-clock-loses-claims.md) | A slow clock at the restore refuses true claims | mended |
 | [566](566-span-from-1970.md) | A coordinator that had yet to start made the span of lost payments begin in 1970 | mended |
 | [567](567-retired-authority-signs-records.md) | A retired authority could sign records and claims | mended |
