@@ -565,3 +565,45 @@ The authors wrote the first four columns, except where a row says otherwise. Eac
 | `TestABatchClosesAtOnceAfterAQuietSpellAndThenOnceAnInterval` | 32 KiB a millisecond closed batches between the beats. | That rate closes them only on the beats, and four times that rate closes them between the beats as before. | A batch may now grow to four times the size while the workers keep up. | As strict: the times of the batches are still exact, on both sides of the new limit. |
 | `stallPause` | It read the manifest of a disk that another fault had wiped, and the simulator panicked (seed 1295561125). | A missing manifest reads as empty. | A fault of the simulator. | As strict. Nothing differs while the manifest exists, and a wipe may now add a kill. |
 | `splitWithNoMajority` | It held the split until the status must have noticed. | The same wait, in `holdUntilNoticed`, which the faults of checkers share. | One copy of that wait. The second reader wrote this row. | As strict: the times are the same. |
+| `TestInitFoundsACluster` (the line of `internal/cli/init_test.go` on `ExecStart`) | wanted the path `/usr/local/bin/kestrel` | wants `kestrel`, which systemd looks up | one unit must serve the package and the archive; the test under real systemd runs it | As strict. It still pins the whole line, for a default that changed on purpose, and units of both forms ran under real systemd. |
+| `TestAValidatorWhoseCertificateIsForAnotherHostGivesTheRemedy` | wanted the remedy `move-replica` | wants `credential renew` | that is now the remedy, and keeps the ports | As strict. It still wants the exact command and node, and no complaint for the right host. |
+| `startChanging` | had its body, with a limit of 2 minutes | calls `startChangingFor` with the same 2 minutes; the body is unchanged there | the new test of a rotation restarts 14 sites, and needs its own limit | As strict. The body and the two minutes are unchanged for every earlier caller. |
+| `restartSites` (lab/bench/change.go) | restarted the next site as soon as all were whole | also waits until no node has been ready for under 3 s | `kestrel upgrade status` now does so; this is laxer, and came after a run of 9.5 s (journal/certificates.md) | **Laxer, and undone.** The timing changed after a bad run, and the test was not wrong: the manual's plain restart waits only for the status. The next run, with the pause, was worse (17.0 s). The bench has no pause again; `upgrade status` keeps its own. Figures taken with the pause are of the easier test. |
+| every test on the delay line (`openDevice` in `internal/local/wan`) | a lane for every eight cores | a lane for every two | A full lane added 100 ms or more to round trips that the network does not have (journal/a-flat-profile.md). Delays, losses and caps are unchanged, but tests with many cold connections get easier. | Agreed, and laxer in effect: the old lanes added a delay that no profile names. Only the count of lanes changed. It came after bad runs, so figures from before and after `086e6f80` cannot be compared, and that gain is not the product's. |
+| `TestAgesReachTheCoreAndAreCapped` | ages of exactly 0, 500 ms and 1 s | 0, 520 ms and 1 s, each plus at most the test's own running time | Claims are no longer rounded down, and the time in the validator counts. The cap is still checked. | Slightly laxer: three exact values became ranges as wide as the test's running time. That follows the new rule. A cap that is too high by less than that would pass. |
+| `TestAChangeOfTheMessagesRaisesTheVersion` | the old hash | the new hash | A Submit says when it was sent. It is not stored, and level 1 is not released. | As strict. The released version is 11, so 13 need not rise. Unreleased programs of version 13 from before and after the change must not share a cluster. |
+| `TestABatchGoesOnTheBeatOfTheLongestInterval` | a validator that stops is waited for in one batch | in two | Laxer on purpose: one that a lost packet kept out of a batch must be expected in the next. | Laxer in what the product may do: a validator that stops now holds up a second batch, for 40 ms. The test still pins every time exactly. |
+| `fakeCore` (gateway), and the guard test that called `submitRationed` | | The fake says which bulk payments it settled anew, as the real core now does. The guard test calls `refuseDust`. | Only refusals ask first now. No assertion changed. | As strict in its assertions. But the fake now supplies the word that a copy is free, so the gateway's tests no longer show that alone. `lab/story/bulk_test.go` was added for the coordinator's word. |
+| `TestARatedGroupTakesAStepFromNoLoadAtOnce` | no wait at a step to the rating | `TestAQuietGroupSoonTakesAStepToItsRating`: at most 250 ms | Laxer. Its mechanism, the window that a rating opens, was the cause of bug 335 and is gone. | **Laxer:** from no wait to 250 ms. The old test was not wrong. The product gave that behaviour up, in return for the next two rows. |
+| `TestNoRatingLetsABurstMakeALeaderLate` | a debt of 400 ms was allowed at 2.8 times the link | no debt, also at seven times | Stricter. | Agreed, stricter: one more rating, and no debt at any. |
+| `TestABurstEvictsNobody` | `--rating none` | the default rating, 2.7 times the link | Stricter: its first form again. | Agreed, stricter for the default. The script lost only that flag. A burst with no rating is now tried only in the unit test. |
+| the model coordinator in `dispatch/gate_test.go` | gave the verdict a wait | also gives that wait as the length | The verdict takes both now. The model behaves as before. | As strict: no assertion or load changed. The model gives a wait for a length, so only `window/verdict_test.go` tells the two apart. |
+| `FuzzDecode` | Seeds of format 1 under 1,000 bytes. | Also those of format 3, under 2,000. | An order with a lineage is longer. The checks are the same. | Stricter: every old seed stays. |
+| `TestPublishedVectorsAreCurrent` | Compared and wrote its file itself. | Calls `checkPublished`, which does the same. | The second file of vectors shares it. The first file is unchanged. | As strict. |
+| `newOwner` | Made its address itself. | Calls `addressOfOwner`. | Conditions' owners share that. | As strict. |
+| `TestTrapA6ALaterFormatOfPaymentsIsNeverCalledInvalid` | Ran at the rig's level, which is 1. | The same cases at level 0. | Level 1 now takes format 3. The test after it checks format 4 at level 1. | As strict at level 0. At level 1, a later format is checked by `Submit` alone, and not by a stream. |
+| `TestAChangeOfTheMessagesRaisesTheVersion` | Hashed every sample. | Hashes those of the base level, to the same hash. | `Version` never rises, and the four new messages have a level. Laxer: their encodings are not pinned. | As strict for the old messages. `TestTheMessagesOfLevel1KeepTheirEncodings` now pins the new ones. |
+| `TestEachRoleMaySendOnlyItsOwnMessages` | | Its table has the four new kinds. | They are new messages. | As strict. |
+| `Chaos`, `unusual`, `play`, `newLoad`, `newRig` | Only format 1. | About half of payments are in format 3, and phones and reservations are added, so a seed gives other traffic. The gateway's rig has fake replicas. | Issue 48 asks for the new kinds. No fault test was failing. | As strict: no limit, fault or check changed, and no behaviour went. The new ones are 2% of the chaos mix. An old seed no longer replays its run. |
+| `unmount`, `observe`, `double`, `TestSeedsThatOnceFailed` | A true disk that came back after an empty stand-in always had to catch up before it voted. | It must only if the stand-in became a voter, or it has lost something itself. One more seed. | A false alarm: [bug 460](bugs/460-true-disk-called-forgetful.md). | Agreed: not as strict, but laxer only in the false alarm. That is a true disk with its own identity and last write, after an empty stand-in that was never seen as a voter. The disk's own earlier loss still counts, since `promises` comes back with it, and the new test keeps three alarms. |
+| `extremeFrames` | It had no frame of four new kinds, so its test failed. | It has one of each. | Format 3 added those kinds. | Agreed, stricter: four frames were added, and no frame or check went. Read, not run. |
+| `TestRoomIsTheSmallestWindow` | A connection whose SYN was answered had room for just under 5,001 bytes of a window of 5,000. | 5,000. | It pinned bug 470. | Agreed, stricter by the one byte that was the bug. A new test asks a real socket. |
+| `TestAPeerThatIsPullingIsOfferedNoCommittedEntries`, `TestTrap39AnOfferedLogBringsItsCommitIndex`, `TestAnOfferedLogGetsPastALongRunOfSharedEntries`, `TestALargeOfferIsNotRepeatedForEachHeartbeat`, `TestTheFirstOfferIsSmall` | They set the heartbeat's `First`. | It is called `WantsLog`. | A rename only. | Agreed: a rename, and as strict. None of them had a peer in an earlier term, which is how [bug 610](bugs/610-offer-without-its-term.md) passed. |
+| `TestAChangeOfTheMessagesRaisesTheVersion` | One hash of version 13. | Another. | `Evicted` has a new field, and version 13 is not released. | As strict. The released version is 11. |
+| `TestANewLeaderSendsWhatAFollowerLacksWithoutBeingAsked` | It lost refusals and heartbeats. | It loses offers of the log too. | Followers now draw level by offers, so its planted bug passed. Stricter. | Agreed, stricter: more is lost, within the same 500 ms. |
+| `TestAChangeOfTheReplicasMessagesRaisesTheVersion` | One hash of version 13. | Another. | `Entries` has a new field, and version 13 is not released. | As strict. The released version is 11. |
+| `TestAnOperatorLearnsWhatBecameOfAPayment` | asked by id and expiry, with a right and a wrong expiry | wants an id to be refused, with advice | that form gave providers wrong answers, and is gone (bug 580); `TestAnOperatorsQuestionChangesNoProvidersAnswer` sends the wrong expiry | Agreed. Two checks went with the form that they tried, and the checks by ref are unchanged. The new test races its questions against ten payments, so it may miss a return of the bug, but cannot fail by chance. |
+| `TestOldOutcomesMoveToAnArchiveAndOutliveItsFaults` | wanted a status that is not critical the moment that all five killed coordinators had been spawned, and then a payment | the same two checks, with the payment first | the test was wrong: the status is rightly critical until three have started. It failed so in CI. Laxer only in that this moment is not judged | Agreed: the test was wrong, and only two lines changed places. Slightly laxer, since a status that stayed critical until the first confirmation would now pass. |
+| `TestAChangeOfTheReplicasMessagesRaisesTheVersion`, `sampleFrames` | One hash of version 13. | Another. | `LogOffer` has a new field (bug 610), and version 13 is not released. | As strict: the sample sets the new field, and the hash is still exact. |
+| every test that uses `bench --local` (`awaitPreferredLeaders`) | The load began once the cluster was ready. | It first waits up to 20 s for every leader to be at its preferred site. | `5c2dc0a4` keeps a start's hand-overs out of the run. The second reader added this row. | **Laxer:** hand-overs just after a start no longer meet load, or count as elections. A leader that never returns does not fail the wait. |
+| the layout of `bench --local` (`suit`) | As many groups as `kestrel init` chooses. | Still one for 150,000 payments a second, while `init` now gives one for 100,000. | `dd6adaed`. The second reader added this row. | The runs are unchanged. Both rules give two groups at 170,000, but at other rates the bench may have fewer than `init` would choose. |
+| `redeem` in `independent` | It redeemed whichever coin it drew. | It skips its turn if a condition owns the coin. | Such a redeem would have to spend the authority coin. The second reader added this row. | Slightly laxer: fewer redeems in a run, and none in format 3. No check changed. |
+| `layers` in `imports_test.go` | A provider's packages could not import `base/rawio`. | They can. | It now comes before `base/bbr`. The second reader added this row. | Laxer by that one package. |
+| `TestADisasterAmidFaultsIsRestored` (`playRestore`) | demanded a first audit under load with the plan's loss, of up to 10% | demands it with at most `healedLoss`; the plan's loss begins with the other faults | Laxer for that first audit. Seed 327 lost 10% for good and finished none; no other run owes progress then. The limit, the load and all checks of the restore are the same. | Agreed. Laxer for the first audit alone, and straggling is lowered with the loss. Not listed here, from before the test first landed: 24 seeds for 40, no demand that any claim is redone, at most 8 bases, and no bound on views or on the new cluster's reads. A run can thus pass without redoing a claim. |
+| `TestADisasterAmidFaultsIsRestored` (`disaster.logs`) | the stand-in backup forgot a removed shard's log (seed 56) | keeps it, as a real store does | A fault of the stand-in. No assertion changed. | Agreed, as strict. The kept log is still cut off at random. |
+| `TestInitSpreadsLeadersOverThinLinksAndSaysWhatASiteNeeds` | expects 11 cores | expects 12 | init now counts a validator at 15 µs and a checker at 8, as measured on separate machines | As strict: it still pins the exact advice. Its groups, memory and bandwidth are unchanged. |
+| `TestTheCommittedAssemblyIsProvedFromItsText`, `TestAKernelThatLacksAnInstructionIsNotProved`, `proveAgain`, `TestTheKernelsAreThoseThatAreProved`, `TestFalseClaimsAreNotProved`, `TestASpillDoesNotOverwriteAWordThatIsYetToBeRead` | They covered one file of assembly. A file that lacked an instruction had all its kernels proved. | They cover every generated file, and the script must name each kernel. Only the kernel that lacks the instruction is proved, and must fail. There are more false claims. | The generator writes several files. | Agreed, stricter. The script proves an intact kernel when given its name (run for `double`), so the failure comes from the missing instruction. The spill test still covers only IFMA. |
+| `portable.Run` | It started a process unless it was in the one with the vector unit off. | Nor does it in the one with AVX2 alone. | That would repeat its parent's run. | Agreed, as strict, unless the top process itself is started with AVX2 alone. |
+| `TestEquationsPauseAfterAForgeryAndThenResume` | No equation was tried for 16,384 signatures after any forgery. | `TestEquationsPauseWhileTheyWasteMoreThanTheySave`: a lone forgery causes no pause; failures that outweigh successes do, for exactly that long. It also checks the verdicts. | The rule changed, so that one forgery does not double everyone's cost. | Agreed. The rule is one of cost, and the test checks more, but it now drives `inLanes` and not `Verifier`. The pause is pinned to within one small batch, not exactly. |
+| `TestTheSumIsRightForAnyDigits` | 40 rounds of extreme digits of eight bits. | 40 rounds for each of three layouts of digits, of which the old one is one. Empty lanes keep random digits. | Small equations have shorter digits. | Agreed, stricter. The old digits and rounds are the third layout's. |
+| `avx2-kernel-needs-avx512` | The planted bug allowed a shift of a word in memory. | It allows a seventeenth register. The test is unchanged. | The kernels in floating point have no such shift, so the old patch changed no instruction. | Agreed, as strict. The unchanged test looks at every vector instruction's encoding. Read, not run. |
