@@ -102,3 +102,16 @@ func TestTwoSitesThatCannotSayDoNotSpeakForTheOthers(t *testing.T) {
 		wantAbsent(t, config)
 	})
 }
+
+func TestALiarIsOutvotedThoughItAnswersLast(t *testing.T) {
+	memnet.Run(t, func(t *testing.T) {
+		sites, config := startFakeClusterFor(t, protocol.Validator)
+		defer sites.stop()
+		_, lying := apiconnect.NewProviderServiceHandler(liar{sites[0]})
+		sites[0].server.Config.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			time.Sleep(10 * time.Millisecond)
+			lying.ServeHTTP(w, r)
+		})
+		wantAbsent(t, config)
+	})
+}
