@@ -54,3 +54,4 @@ and numbered their *findings*. The design listed mistakes to avoid, and those ar
 - [The peak, before and after the fixes for lost data](runs/after-the-restart-rule.md).
 - [The peak, before and after the one queue](runs/after-the-one-queue.md).
 - [The brief's full size](runs/full-size.md) and [millions of payments a second](runs/millions.md), on separate machines.
+- [The peak, before and after the work on failovers](runs/after-the-failover-work.md).
