@@ -29,7 +29,13 @@ import (
 	"kestrel.example/kestrel/wallet"
 )
 
-const maxConnections = 16_384
+const (
+	maxConnections = 16_384
+	// maxCallsPerConnection is low because net/http looks at every open call of a connection for each frame that it sends.
+	maxCallsPerConnection = 256
+	// callStackBytes is enough for a call that reaches the wallet's store.
+	callStackBytes = 20 << 10
+)
 
 // A size bounds one kind of call.
 type size struct {
@@ -117,7 +123,7 @@ func Run(ctx context.Context, listener net.Listener, o Options) error {
 	mux.Handle("/", s.guard("unknown", route{small, append(watchers, wallet.RoleDeliver)}, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		refuse(w, r, connect.CodeUnimplemented, "there is no call %.40q here", path.Base(r.URL.Path))
 	})))
-	web := &http.Server{Handler: mux, TLSConfig: o.TLS, Protocols: new(http.Protocols), HTTP2: &http.HTTP2Config{MaxConcurrentStreams: 4096}, ErrorLog: slog.NewLogLogger(o.Log.Handler(), slog.LevelDebug)}
+	web := &http.Server{Handler: mux, TLSConfig: o.TLS, Protocols: new(http.Protocols), HTTP2: &http.HTTP2Config{MaxConcurrentStreams: maxCallsPerConnection}, ErrorLog: slog.NewLogLogger(o.Log.Handler(), slog.LevelDebug)}
 	web.Protocols.SetHTTP1(true)
 	web.Protocols.SetHTTP2(true)
 	web.Protocols.SetUnencryptedHTTP2(true)
@@ -186,6 +192,7 @@ func (s *server) guard(name string, allowed route, next http.Handler) http.Handl
 		defer cancel()
 		r = r.WithContext(ctx)
 		r.Body = http.MaxBytesReader(w, r.Body, allowed.size.bodyBytes)
+		growStack(0)
 		next.ServeHTTP(w, r)
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -200,6 +207,14 @@ func (s *server) guard(name string, allowed route, next http.Handler) http.Handl
 		}
 		s.seconds.WithLabelValues(name, code).Observe(time.Since(began).Seconds())
 	})
+}
+
+// growStack has a new goroutine's stack copied once, while it is shallow, and not three times on its way down.
+//
+//go:noinline
+func growStack(i int) byte {
+	var frame [callStackBytes]byte
+	return frame[i]
 }
 
 func (s *server) limiterOf(c wallet.Caller) *rate.Limiter {

@@ -124,7 +124,9 @@ func (db *DB) inPart(name string, writes bool, do func(*Tx) error) error {
 	defer db.leavePart(p) // only after the wait, so that the next user finds p.last
 	p.Lock()
 	db.alone.RLock()
+	db.running <- struct{}{}
 	g, err := db.run(false, writes, do)
+	<-db.running
 	p.last = later(p.last, g)
 	g = later(p.last, db.lastAlone)
 	db.alone.RUnlock()
