@@ -9,7 +9,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"kestrel.example/kestrel/internal/base/table"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/provider/service"
 	"kestrel.example/kestrel/wallet"
@@ -17,9 +16,6 @@ import (
 
 // serviceGCPercent trades a few hundred megabytes at the peak for less of the collector's time, unless $GOGC is set.
 const serviceGCPercent = 400
-
-// serviceHeapBytes is what the heap reaches with the most calls that the service takes at once.
-const serviceHeapBytes = 3 << 30
 
 func serveCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "serve", Short: "Serve the wallet file to a bank's programs, in JSON over HTTP and in gRPC", Args: cobra.NoArgs}
@@ -51,7 +47,6 @@ func serveCommand() *cobra.Command {
 		if os.Getenv("GOGC") == "" {
 			debug.SetGCPercent(serviceGCPercent)
 		}
-		table.PreferHugeHeap(serviceHeapBytes)
 		if options.Store, err = openStore(cmd, *path, wallet.Options{}); err != nil {
 			return err
 		}
