@@ -42,7 +42,7 @@ These runs have the fault's end, on a quiet EPYC of 32 threads without IFMA. The
 
 Pulling gained nothing by itself, and passing on was not timed without it.
 
-Our only runs of the final code, at 3da46103, were on such a machine while its host took many cores. **All but one miss their bounds,** and three fell far behind the load. No answer was wrong.
+Our runs at 3da46103 were on such a machine while its host took many cores. **All but one miss their bounds,** and three fell far behind the load. No answer was wrong.
 
 | fault | longest wait, s | cores taken, on average | sound leaders evicted |
 |---|---|---|---|
@@ -54,6 +54,18 @@ Our only runs of the final code, at 3da46103, were on such a machine while its h
 | `two-sites`, with spread leaders | 18.1, 2.01 | 7.2, 4.1 | 0, 0 |
 
 On the 18 threads, once each and at earlier commits, `wipe` took 1.16 s, `mute` 1.00, `stutter` 1.66, `thin-machine` 1.68, and spread leaders 1.72. `lossy` took 0.80, with no election in 8 s.
+
+At 61b14ffe the host was quiet again. No answer was wrong, and no sound leader was evicted. **Three rows miss.**
+
+| case | longest wait, ms | bound |
+|---|---|---|
+| `stutter` | 1,510, 1,356, 1,426 | 1,500 |
+| `thin-machine` | 1,516, 1,396, 1,463 | 1,500 |
+| `two-sites`, with spread leaders | 1,492, 1,442, 1,665 | 2,000 |
+| `--change restart`, with no pause between sites | 2,534, 1,483, 2,194 | 2,000 |
+
+In each of those restarts, and in a traced one that took 1,953 ms, the last site handed its groups to two or three different sites. We suspect that the preferred ones were still catching up.
+In the trace, consensus then took 320 ms, and one coordinator started only the offered load for over two seconds, so its backlog stood. An earlier run took 23.5 s, of which the machine stalled for about 3. We could not repeat that.
 
 ## What failed, and what we did not try
 
