@@ -22,7 +22,7 @@ func TestGuaranteesNameOnlyTestsThatExist(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, path := range []string{"docs/guarantees.md", "docs/security.md"} {
+	for _, path := range []string{"docs/guarantees.md", "docs/security.md", "docs/reference/tests.md"} {
 		document, err := os.ReadFile(path)
 		if err != nil {
 			t.Fatal(err)
