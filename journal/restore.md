@@ -35,6 +35,8 @@ In drills at 2,000 a second, payments resumed after 5.5 to 6 s. With all five si
 | Does the client keep a journal? | Only with `Config.Journal`. | A library cannot choose a directory for its caller, and the wallet has the bytes already. |
 
 `retire` needs `--for-good` since it cannot be undone, and `--lost-disks` since an empty directory may only be a missing mount.
+`--destroyed`, `--vouch`, `--distrust` and `--choose` each give the plan a fact that no file can prove, so none has a default. `--base`, `--end-before` and `--from-build` set data aside, which the
+command never does unasked. `fetch --archive` needs a file system that only the operator can name. None of these has a gain in speed to measure.
 `sim --restore` is apart from the ordinary runs because it ends amid the faults, and so does not check healing.
 
 ## What went wrong

@@ -82,6 +82,8 @@ func withOrder(cmd *cobra.Command, prepare func(context.Context, payer, []string
 	cmd.Long, cmd.Args = cmd.Short+".\n\n"+ceremonyHelp, takes(1)
 	path := cmd.Flags().String("order", "", "a new file for the order")
 	validFor := addValidFor(cmd, 24*time.Hour, "how long the key holders have to sign and submit the order")
+	// This makes an order take one command. It is off because all the keys must then be on one machine, so use it only in a trial.
+	// No gain was measured. See journal/issuer-orders.md.
 	trialKeys := cmd.Flags().StringArray("trial-key", nil, "sign with this key file and submit at once, which only a trial should do; give one for each holder")
 	cmd.MarkFlagsOneRequired("order", "trial-key")
 	cmd.MarkFlagsMutuallyExclusive("order", "trial-key")

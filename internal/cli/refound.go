@@ -31,6 +31,8 @@ A copy that only one site has, and that replaced replicas have signed, is named 
 	anchors := addNewAnchorsFlag(cmd)
 	dir := cmd.Flags().String("out", "", "one directory to write all five replicas to (default bundles/HOST beside the cluster file)")
 	offline := cmd.Flags().String("offline", "", "the directory with the authority's key and the coin key (default offline beside the cluster file)")
+	// This keeps the changes in a copy that only one site holds. It is off because replaced replicas could have forged that copy.
+	// Use it only if you know the copy to be true. See journal/bugs/187-founding-from-the-rival-that-answers-first.md.
 	join := cmd.Flags().UintSlice("join", nil, "also believe the copy with this version, which an earlier run left out")
 	return asOperator(cmd, func(o operator, _ []string) error {
 		c := o.cluster

@@ -107,11 +107,21 @@ func addRestoreOptions(cmd *cobra.Command) func() (restore.Options, error) {
 	var vouched restore.Nodes
 	flags := cmd.Flags()
 	flags.StringVar(&o.Records, "retired", "", "a directory with the records that kestrel restore retire wrote")
+	// This allows a build although too few replicas could be retired. It is off because a false word lets coins be spent in both
+	// clusters. Use it for hosts that are gone, with all their snapshots. See journal/restore.md.
 	flags.Var(&o.Destroyed, "destroyed", "give your word that these sites or nodes are destroyed, and can never run again")
+	// This keeps a stolen replica's log out of the ledger. It is off because that log may be the only one with the last payments.
+	// Use it if the plan rests on the word of a host that may be stolen. See journal/restore.md.
 	flags.Var(&o.Distrusted, "distrust", "believe nothing in the records of these sites or nodes, but that they are retired")
+	// This lets the logs of rebooted hosts count as complete. It is off because a disk that went back would hide lost payments.
+	// Use it if the plan names replicas without anchors, and you know their disks' history. See journal/restore.md.
 	flags.Var(&vouched, "vouch", "give your word that the retired replicas of these sites, which have lost their anchors, had disks that had not gone back")
 	flags.StringVar(&o.Claims, "claims", "", "a directory with the files that providers wrote with kestrel wallet claims")
+	// This redoes a claim that the logs cannot settle. It is off because a wrong choice revives a payment that was never confirmed.
+	// Use it once the providers or the issuer have said which one was. See journal/restore.md.
 	chosen := flags.StringSlice("choose", nil, "the id of a claim that beats its rivals, or of a claimed order that the issuer's books have")
+	// These three allow a restore from a store that is damaged, or that has no base of the lost cluster. They are off because each
+	// sets aside what may be newer data. Use one only if there is no sound backup. See journal/restore.md.
 	flags.Uint64Var(&o.Base, "base", 0, "the number of the base to start from (default the newest)")
 	flags.StringArrayVar(&o.EndBefore, "end-before", nil, "a damaged run of log or record of the index, before which the store is taken to end")
 	flags.StringVar(&o.FromBuild, "from-build", "", "start from this build, for a restored cluster that was lost before it had a backup")
@@ -199,6 +209,8 @@ In any later one that replica is empty, and copies its peers' state.
 	out, units, flags := addPrinter(cmd), addUnitFlags(cmd), cmd.Flags()
 	flags.StringVar(&to.Host, "host", "", "write only this host's bundle (default all)")
 	flags.StringVar(&to.Out, "out", "", "the directory to write to (default bundles/HOST beside the cluster file)")
+	// This keeps old outcomes out of the bundles. It is off because only the operator has such a file system to name. Use it if
+	// the coordinators' own disks could not hold those outcomes. No gain was measured. See journal/restore.md.
 	flags.StringVar(&to.Archive, "archive", "", "the archive of the coordinators, as for kestrel archive; their volumes go there, and not into the bundle")
 	flags.Var((*siteAnchors)(&to.Anchors), "anchors", "where the replicas keep their anchors, as for kestrel init")
 	return atDesk(cmd, func(d *restore.Desk) error {

@@ -29,6 +29,8 @@ func upgradeCommand() *cobra.Command {
 
 // addWithoutFlag returns a function that reads the sites which are excused.
 func addWithoutFlag(cmd *cobra.Command, usage string) func() (protocol.SiteSet, error) {
+	// This lets the work go on while a site is lost. It is off because each restart then leaves no site to spare. Use it if the
+	// site will not be back soon. It has no gain to measure. See journal/levels.md.
 	names := cmd.Flags().StringSlice("without", nil, usage)
 	return func() (sites protocol.SiteSet, err error) {
 		for _, name := range *names {

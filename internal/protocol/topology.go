@@ -36,6 +36,9 @@ type Topology struct {
 }
 
 // A Retention says how long coordinators keep outcomes. The zero value keeps them for ever.
+//
+// A period stops the disks from growing by up to 36 bytes for each payment. None is set by default, because an older payment can
+// then get no final answer. Set one if the law and all providers can do without such answers. See journal/settings.md.
 type Retention struct {
 	Seconds int64 `json:"seconds"` // after a payment's expiry
 	From    int64 `json:"from"`    // a Unix time, no later than that at which it took effect

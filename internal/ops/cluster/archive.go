@@ -18,6 +18,8 @@ import (
 const archiveName = "archive.toml"
 
 type archiveFile struct {
+	// An archive takes nearly all of a coordinator's growth off its fast disk. There is none by default, because only the operator has
+	// a second file system to name. Set one unless a retention period bounds that growth. No gain was measured. See journal/backup.md.
 	Dir string `toml:"archive_dir" comment:"Where this replica keeps old outcomes, in a folder of its own. Set it with \"kestrel archive\"."`
 }
 
