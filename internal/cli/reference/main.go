@@ -60,7 +60,7 @@ func runnable(cmd *cobra.Command) (commands []*cobra.Command) {
 
 func writeMetrics(w io.Writer) {
 	fmt.Fprint(w, "# Metrics\n\n"+
-		"Every node serves `/metrics` on its admin port, to a caller with an operator's credential. Each metric below\n"+
+		"Every node serves `/metrics` on its admin port, to a caller with a monitor's or an operator's credential. Each metric below\n"+
 		"has the labels `role`, `group` (such as `shard-3`) and `site`. The usual `go_` and `process_` series are there too.\n\n"+
 		"| name | type | other labels | meaning |\n|---|---|---|---|\n")
 	for _, m := range admin.Metrics {

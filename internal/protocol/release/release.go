@@ -7,7 +7,29 @@
 //   - It writes and sends nothing above the cluster's level, so until that rises the release before can take its place.
 //   - The level at which something was written decides what it means. The map, the release and the clock do not.
 //
-// CONTRIBUTING.md says how to add a format.
+// # Adding a format
+//
+// Add a constant for a new level, unless there is one that has not been released. Below it is [Stamps], which is 1.
+//
+//   - Code a new field of a log entry, a checkpoint or a message inside `if c.Since(release.Stamps)`, and let its zero value
+//     mean what the old bytes did. Checkpoints and digests follow by themselves.
+//   - For a message that has such a field, also add a Kind, with a row in laterKinds that revises the message's first kind.
+//     Without that row the field is never sent. Senders and receivers need no change.
+//   - For a new message, add its Kind as usual, and a row in laterKinds. Send it by env.Sender, which loses it until the level allows it.
+//   - To change what an entry does, even to mend a bug, test `record.Level() >= release.Stamps`, and keep the old code for good.
+//     Never test the map, the release or the clock.
+//   - Write a new version of the files of a table or the log only once record.Level() allows it. Read both versions, and return
+//     wire.ErrVersion for any other.
+//   - Tag a new field of the map or a command `json:"name,omitzero" level:"1"`. A verb goes in laterVerbs. Any other type that
+//     gains a value needs a method Level, as Verb has.
+//   - To change what a command or a job does, or its words of progress, test m.Topology.Level.
+//   - To change a payment's encoding, or a rule of validity, take a new first byte, and list it in paymentFormats.
+//
+// Never raise LayoutVersion, protocol.Version or Info.protocolVersion, and add no key to cluster.toml.
+//
+// internal/lab/nextlevel/next.edits is a small example, from which the tests build a next release to upgrade to. Make it use
+// the level after yours, and run `go test -tags long ./internal/lab/nextlevel`. At each release, store a log of its map with
+// `go test ./internal/clustermap -run KeepTheirMeaning -write-log testdata/NAME.log.gz`.
 package release
 
 import (
