@@ -16,10 +16,13 @@ const maxParts = 1 << 16
 
 // AuditBegin asks for the next audit's number, which everyone who waits will share.
 // Repeating it keeps the request alive.
-type AuditBegin struct{ Nonce uint64 }
+type AuditBegin struct {
+	Nonce   uint64
+	Reading uint64 // the number that this request has been given, while that audit makes progress. A new leader lets it go on.
+}
 
 func (*AuditBegin) Kind() Kind           { return KindAuditBegin }
-func (m *AuditBegin) Code(c *wire.Codec) { wire.Number(c, &m.Nonce) }
+func (m *AuditBegin) Code(c *wire.Codec) { wire.Numbers(c, &m.Nonce, &m.Reading) }
 
 // AuditBegun replies to [AuditBegin]. Number is zero while the audit is queued.
 type AuditBegun struct {
