@@ -36,3 +36,19 @@ We also tried one coordinator at the brief's peak, with two shards, on the 32 th
 
 So one saves about 3 µs, and costs about 16 ms. Its leader takes twice as long over a batch, and its frames are twice as likely to lose a packet.
 The wait is the main job's number, so the peak keeps two.
+
+## Room for a backlog and an audit
+
+`init` let the peak take 70% of a host's cores, and counted no audit. The least that it accepted [collapsed](bugs/502-the-least-hardware-collapses.md).
+
+An audit reads every shard at a fixed rate, so its cores follow the number of shards, and its length their size. Four sites reading six shards took 8 to 20 cores in [three runs](runs/full-size.md).
+In the one without IFMA, shards took 7, validators 4 and the rest 6. So `init` adds 0.4 cores for each shard replica, and 0.3 for the validator that reads it.
+
+| the peak at full size, without IFMA | cores a site | two hosts of eight |
+|---|---|---|
+| as before | 11 | accepted |
+| with the audit | 15 | within their cores |
+| with the peak at half of the cores, and no audit | 15 | within their cores |
+| **with both** | **19** | refused |
+
+Half is what [larger clusters](runs/millions.md) used on average when they gave out. A host of one core then has next to nothing left for a shard's payments, so `init --rate` refuses it.

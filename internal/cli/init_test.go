@@ -119,7 +119,7 @@ func TestInitSpreadsLeadersOverThinLinksAndSaysWhatASiteNeeds(t *testing.T) {
 	if err := execute(t.Context(), "", &out, strings.Fields(line+sized)...); err != nil {
 		t.Fatal(err)
 	}
-	for _, want := range []string{"coordinators 5, shards 6. Leaders are spread.", "needs 12 cores, 56 GiB of memory and 447 Mbit/s", "up to 529 GB"} {
+	for _, want := range []string{"coordinators 5, shards 6. Leaders are spread.", "needs 20 cores, 56 GiB of memory and 447 Mbit/s", "up to 529 GB"} {
 		if !strings.Contains(out.String(), want) {
 			t.Errorf("init did not say %q, but:\n%s", want, &out)
 		}

@@ -1,6 +1,6 @@
 # 502. The least hardware that `init` accepts collapses under faults, and its audit never ends
 
-Partly mended. 2027-01-08. No answer was wrong.
+Mended. 2027-01-08. No answer was wrong.
 
 ## How it showed
 
@@ -14,9 +14,14 @@ One machine was only half as fast as the others.
 An audit starts again whenever the first coordinator changes leader. Fourteen numbers were used up and none finished, so the trouble kept the audit going, and the audit the trouble.
 Without the audit, the machines may still have been too few. That has not been run.
 
-## What was done, and what is left
+## The mend
 
 A validator now reads at a quarter of the rate while its oldest payment has waited over half a second (`TestAnAuditSlowsDownWhilePaymentsAreLateAndStillEnds`).
-In run 4, on three machines a site, `two-sites` and `partial-cut` kept two seconds during an audit. That audit had not finished after 97 s, when every node was killed. Run 3 has not been repeated.
+In run 4, on three machines a site, `two-sites` and `partial-cut` kept two seconds during an audit. That audit had not finished after 97 s, when every node was killed.
 
-`init` still accepts that layout, and an audit still starts again. The shards keep their views through a change of leader, so a new leader could let the audit go on.
+The shards keep their views through a change of leader, and it was the new leader that told them to drop those. Now an auditor says which audit it is reading, and a new leader lets that one go on
+(`TestAnAuditGoesOnThroughChangesOfLeader`). After five seconds without progress the auditor stops saying so, and gets a new number (`TestANewLeaderStartsAfreshIfTheViewsAreGone`).
+No cut rests on this, since shards end their own views when a range changes owner. A new caller who reaches the new leader first still begins the next audit, which the earlier callers join.
+To prevent that, every audit after an election would have to wait two seconds.
+
+`init` now [counts an audit and keeps more cores spare](../sizing.md#room-for-a-backlog-and-an-audit), so it refuses that layout (`TestThePeakNeedsThreeHostsOfEightCoresAtEachSite`). Run 3 has not been repeated.

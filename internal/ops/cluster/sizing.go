@@ -28,16 +28,17 @@ type cost struct {
 	fixedCores       float64 // at any steady load: its frames, fsyncs and wake-ups
 	microsPerPayment float64 // that the node, or its group, handles, with AVX2
 	microsWithIFMA   float64
+	auditCores       float64 // for each shard that it is, or reads. An audit reads all shards at once, at a fixed rate.
 }
 
 // costs are those of the retail workload; journal/sizing.md derives them. A replica's is
 // that of a leader, since any replica may have to lead. The shards count each payment once among them.
 var costs = map[protocol.Role]cost{
-	protocol.Validator:   {0.3, 21, 15},
-	protocol.Checker:     {0.1, 14, 8},
-	protocol.Coordinator: {0.3, 6, 6},
-	protocol.Shard:       {0.3, 6, 6},
-	protocol.Map:         {0.02, 0, 0},
+	protocol.Validator:   {0.3, 21, 15, 0.3},
+	protocol.Checker:     {0.1, 14, 8, 0},
+	protocol.Coordinator: {0.3, 6, 6, 0},
+	protocol.Shard:       {0.3, 6, 6, 0.4},
+	protocol.Map:         {0.02, 0, 0, 0},
 }
 
 // sentBytes is what the busiest site sends the others for each payment, whether or not two are lost.
@@ -48,8 +49,9 @@ var sentBytes = map[Placement]float64{Gathered: 600, Spread: 230}
 const GroupRate = 100_000
 
 const (
-	// busiestShare is how much of a host's cores, or of a site's link, the peak may take. The rest is for the backlog of a failover.
-	busiestShare = 0.7
+	// The peak may take coresShare of a host's cores, and linkShare of a site's link. The rest is for the backlog of a failover.
+	coresShare, linkShare = 0.5, 0.7
+	leastHostCores        = 2
 
 	// A shard replica takes coinBytes for each coin, and baseBytes more. So does any other node, for its queues.
 	coinBytes, baseBytes = 42, 1 << 30
@@ -74,10 +76,10 @@ func (n Need) Placement() Placement {
 func (n Need) linkCarries(p Placement) bool { return n.SiteMbit == 0 || n.mbit(p) <= n.SiteMbit }
 
 func (n Need) mbit(p Placement) int {
-	return roundUp(float64(n.PaymentsPerSecond) * sentBytes[p] * 8 / 1e6 / busiestShare)
+	return roundUp(float64(n.PaymentsPerSecond) * sentBytes[p] * 8 / 1e6 / linkShare)
 }
 
-// A SiteNeed is what each site must have, so that any three can carry the peak and clear a backlog.
+// A SiteNeed is what each site must have, so that any three can carry the peak and clear a backlog during an audit.
 type SiteNeed struct {
 	Cores, MemoryGiB int
 	Mbit             int // a second, to the other sites
@@ -89,11 +91,11 @@ func (n Need) Site(layout protocol.Layout, p Placement) SiteNeed {
 	var cores, bytes float64
 	for _, node := range FirstNodes(layout) {
 		if node.Site == 0 {
-			cores, bytes = cores+n.cores(layout, node.Role), bytes+n.bytes(layout, node.Role)
+			cores, bytes = cores+n.hostCores(layout, node.Role), bytes+n.bytes(layout, node.Role)
 		}
 	}
 	daily := float64(n.PaymentsPerSecond) * clustermap.Day.Seconds() * sealedBytes
-	return SiteNeed{roundUp(cores / busiestShare), roundUp(bytes / gib), n.mbit(p), roundUp(daily / 1e9)}
+	return SiteNeed{roundUp(cores), roundUp(bytes / gib), n.mbit(p), roundUp(daily / 1e9)}
 }
 
 // Layout fills in those of a layout's numbers of nodes that are zero. It chooses the fewest groups that carry the
@@ -102,6 +104,9 @@ func (n Need) Layout(layout protocol.Layout, leaders Leaders, hosts []Host) (pro
 	shardRoom := min(cmp.Or(n.ShardMemoryBytes, n.HostMemoryBytes), n.HostMemoryBytes) - baseBytes
 	if n.PaymentsPerSecond < 1 || n.Coins < 1 || n.HostCores < 1 || n.AdmissionWindowSeconds < 1 || shardRoom <= 0 {
 		return layout, fmt.Errorf("a layout takes a rate, coins, cores and a window above zero, and more than %d GiB for a host and for a shard", baseBytes>>30)
+	}
+	if n.HostCores < leastHostCores {
+		return layout, fmt.Errorf("a host needs at least %d cores, or an audit leaves its replica no time for a backlog", leastHostCores)
 	}
 	if n.SiteMbit < 0 {
 		return layout, fmt.Errorf("a site cannot send %d Mbit/s: give a number above zero", n.SiteMbit)
@@ -125,27 +130,28 @@ func roundUp(x float64) int { return int(math.Ceil(x)) }
 
 // groups returns how many groups of a role carry the rate, if no replica may need more than a host has.
 func (n Need) groups(role protocol.Role) int {
-	spare := busiestShare*float64(n.HostCores) - costs[role].fixedCores - costs[protocol.Map].fixedCores
+	spare := coresShare*(float64(n.HostCores)-costs[role].auditCores) - costs[role].fixedCores - costs[protocol.Map].fixedCores
 	return roundUp(float64(n.PaymentsPerSecond) / min(GroupRate, spare*1e6/n.micros(role)))
 }
 
 // validators returns how many each site should have: one on each host that may run one, so that they share the work
-// evenly. It is no more than would give each a core's work, unless that is under two, since each adds frames.
+// evenly. It is no more than would give each validatorCores of work, unless that is under two, since each adds frames.
 func (n Need) validators(hosts []Host) int {
+	const validatorCores = 0.7
 	var able [protocol.Sites]int
 	for _, h := range hosts {
 		if h.takes(protocol.Validator) {
 			able[h.Site]++
 		}
 	}
-	useful := roundUp(n.cores(protocol.Layout{Validators: 1}, protocol.Validator) / (busiestShare - costs[protocol.Validator].fixedCores))
+	useful := roundUp(n.cores(protocol.Layout{Validators: 1}, protocol.Validator) / (validatorCores - costs[protocol.Validator].fixedCores))
 	return max(min(slices.Min(able[:]), max(useful, 2)), 1)
 }
 
 // checkers returns how many each site should have, so that none takes over half of a host. A validator uses only one.
 func (n Need) checkers(validators int) int {
-	all := n.cores(protocol.Layout{Validators: 1, Checkers: 1}, protocol.Checker)
-	return max(min(roundUp(2*all/busiestShare/float64(n.HostCores)), validators), DefaultCheckers)
+	all := n.hostCores(protocol.Layout{Validators: 1, Checkers: 1}, protocol.Checker)
+	return max(min(roundUp(2*all/float64(n.HostCores)), validators), DefaultCheckers)
 }
 
 func (n Need) micros(role protocol.Role) float64 {
@@ -162,6 +168,15 @@ func (n Need) cores(layout protocol.Layout, role protocol.Role) float64 {
 		protocol.Checker: min(layout.Checkers, layout.Validators) * protocol.Majority, // a validator keeps to one
 	}
 	return costs[role].fixedCores + n.micros(role)/1e6*float64(n.PaymentsPerSecond)/float64(sharing[role])
+}
+
+// hostCores adds room for a backlog and for an audit.
+func (n Need) hostCores(layout protocol.Layout, role protocol.Role) float64 {
+	shards := 1.0
+	if role == protocol.Validator {
+		shards = float64(layout.Shards) / float64(layout.Validators)
+	}
+	return n.cores(layout, role)/coresShare + shards*costs[role].auditCores
 }
 
 // bytes returns the memory that one node needs.
@@ -201,7 +216,7 @@ func (n Need) check(layout protocol.Layout, leaders Leaders, hosts []Host) error
 	for _, node := range FirstNodes(layout) {
 		host := nodes[node].Host
 		d := byHost[host]
-		byHost[host] = demand{d.nodes + 1, d.cores + n.cores(layout, node.Role)/busiestShare, d.bytes + n.bytes(layout, node.Role)}
+		byHost[host] = demand{d.nodes + 1, d.cores + n.hostCores(layout, node.Role), d.bytes + n.bytes(layout, node.Role)}
 	}
 	for _, host := range slices.Sorted(maps.Keys(byHost)) {
 		if d := byHost[host]; d.cores > float64(n.HostCores) || d.bytes > float64(n.HostMemoryBytes) {

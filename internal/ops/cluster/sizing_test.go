@@ -43,10 +43,23 @@ func TestTheSizingTableIsWhatInitChooses(t *testing.T) {
 	}
 }
 
+// See journal/bugs/502-the-least-hardware-collapses.md. Three hosts have carried the peak through every fault.
+func TestThePeakNeedsThreeHostsOfEightCoresAtEachSite(t *testing.T) {
+	need := usualNeed(170_000)
+	for _, need.IFMA = range []bool{false, true} {
+		if hosts, _ := fewestHosts(t, need); hosts != 3 {
+			t.Errorf("with IFMA %t, the peak takes %d hosts at each site", need.IFMA, hosts)
+		}
+		if _, err := need.Layout(protocol.Layout{}, Leaders{Gathered, DefaultRanking}, KeepHostsForCheckers(hostsAtEachSite(3))); err != nil {
+			t.Errorf("with IFMA %t and a host for the checkers: %v", need.IFMA, err)
+		}
+	}
+}
+
 func TestSmallHostsGetMoreGroups(t *testing.T) {
 	need := usualNeed(500_000)
 	_, large := fewestHosts(t, need)
-	need.HostCores, need.HostMemoryBytes = 1, 4<<30
+	need.HostCores, need.HostMemoryBytes = 2, 4<<30
 	hosts := hostsAtEachSite(100)
 	for i := range hosts {
 		hosts[i].Roles = []protocol.Role{[]protocol.Role{protocol.Validator, protocol.Coordinator, protocol.Shard}[i%3]}
@@ -64,6 +77,7 @@ func TestALayoutThatCannotCarryTheNeedIsRefusedWithTheReason(t *testing.T) {
 		"need at least 2 coordinators":               func(_ *Need, l *protocol.Layout) { l.Coordinators = 1 },
 		"each of 2 shards needs":                     func(_ *Need, l *protocol.Layout) { l.Shards = 2 },
 		"at most 4096":                               func(n *Need, _ *protocol.Layout) { n.Coins <<= 20 },
+		"at least 2 cores":                           func(n *Need, _ *protocol.Layout) { n.HostCores = 1 },
 		"above zero":                                 func(n *Need, _ *protocol.Layout) { n.Coins = 0 },
 	} {
 		need, layout := usualNeed(170_000), protocol.Layout{}
