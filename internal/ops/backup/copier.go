@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
@@ -19,6 +20,8 @@ import (
 const (
 	piecesAtOnce = 2 // of one file
 	filesAtOnce  = admin.MaxPiecesAtOnce / piecesAtOnce
+	// While the logs are over lateLogs behind, each piece first waits for them, for up to longestYield. A base must end even if they never catch up.
+	lateLogs, longestYield = 3 * shipInterval, 5 * shipInterval
 )
 
 // A copier copies the files of one base, over as many tries as that takes. It fetches none that the store already has.
@@ -130,8 +133,19 @@ func (s *shipper) pace(ctx context.Context, bytes int) (err error) {
 	return err
 }
 
+// yieldToLogs leaves a full link, or a slow store, to the logs. Each of those has one request under way, and a base has dozens.
+func (s *shipper) yieldToLogs(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, longestYield)
+	defer cancel()
+	await(ctx, func() (current bool) {
+		s.locked(func() { current = s.written.CurrentAt.IsZero() || time.Since(s.written.CurrentAt) < lateLogs })
+		return current
+	})
+}
+
 func (c *copier) piece(ctx context.Context, h admin.Host, form admin.Form, blob storage.Blob, number int) ([]byte, error) {
 	size := int(min(admin.PieceBytes, blob.Size-int64(number)*admin.PieceBytes))
+	c.yieldToLogs(ctx)
 	if err := c.pace(ctx, size); err != nil { // a sum is paced too, since the replica must read and hash its piece
 		return nil, err
 	}
