@@ -73,8 +73,12 @@ A cluster that is no trial needs --anchors. A site can change its choice with "k
 			if slices.ContainsFunc(o.anchors[:], cluster.AnchorPlace.Separate) {
 				handOut += ",\n     and there make the directory for anchors, for the replicas' user alone"
 			}
+			start := "For each node, on its host: kestrel node --cluster cluster.toml --name NAME"
+			if o.hosts.file != "" && o.units.wanted {
+				start = "On each host, as root, start its nodes: kestrel unpack DIR --systemd"
+			}
 			_, err = fmt.Fprintf(cmd.OutOrStdout(), initNextSteps, c.Genesis.Network, len(c.Nodes), c.Dir(),
-				c.Layout().Validators, c.Layout().Checkers, c.Genesis.Coordinators, c.Genesis.Shards, c.Leaders.Placement, o.siteNeeds(c), handOut)
+				c.Layout().Validators, c.Layout().Checkers, c.Genesis.Coordinators, c.Genesis.Shards, c.Leaders.Placement, o.siteNeeds(c), handOut, start)
 			return err
 		},
 	}
@@ -90,7 +94,7 @@ Next:
      Keep no copy: a replica that founds its group twice can lose payments.
   2. Back up offline/, and take it off this machine. Without its coin.key no coin can ever be spent.
   3. Hand out credentials/.
-  4. For each node, on its host: kestrel node --cluster cluster.toml --name NAME
+  4. %s
 `
 
 // siteNeeds returns the lines that say what each site must have, if a rate was given.
