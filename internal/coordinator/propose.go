@@ -42,7 +42,7 @@ func (p *proposer) propose() {
 		p.checkSettings()
 	}
 	if p.next.time != 0 {
-		p.next.pruneBefore = p.pruner.advance(&p.next, p.topology.Retention, p.now, p.wall)
+		p.pruner.advance(&p.next, &p.ledger, p.topology.Retention, p.now, p.wall)
 	}
 	p.next.term = p.term
 	p.next.request = p.ledger.record.Propose(len(p.next.admit.refs)+len(p.next.asked) > 0)

@@ -8,6 +8,7 @@ import (
 
 	"kestrel.example/kestrel/internal/lab/world"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/release"
 	"kestrel.example/kestrel/internal/validator/dispatch"
 )
 
@@ -250,4 +251,38 @@ func TestALeadShrinksThroughRestartsAndTwoWrongClocks(t *testing.T) {
 			t.Errorf("with two clocks wrong by %v, the lead is %v and not %v", wrongBy, lead, want)
 		}
 	}
+}
+
+// Bug 681. The leader's own clock is ahead too, so only the log can tell a new leader how much time has been measured.
+func TestALongerRetentionHoldsWhileEveryClockIsAhead(t *testing.T) {
+	const short, long = 2 * windowSeconds, 4 * windowSeconds
+	s := newStage(t)
+	in, from := s.coinAt(left), s.agreed
+	keep := func(seconds int64) *protocol.Topology {
+		topology := layout.Topology()
+		topology.Retention = protocol.Retention{Seconds: seconds, From: from}
+		return &topology
+	}
+	leader := s.open(in)
+	leader.SetLevel(release.Stamps)
+	leader.SetTopology(keep(short))
+	p := leader.payment(coins{in}, coins{s.coinAt(right)})
+	leader.submit(p)
+	s.settle(leader)
+	s.expect(p, protocol.Confirmed)
+	runUntil := func(trueTime int64) {
+		for from+int64(s.now/time.Second) < trueTime {
+			s.agreed = from + int64((year+s.now)/time.Second)
+			s.settle(leader)
+		}
+	}
+	runUntil(p.Expiry + short/2)
+	leader.SetTopology(keep(long))
+	runUntil(p.Expiry + short)
+	leader = leader.successor()
+	leader.SetTopology(keep(long))
+	runUntil(p.Expiry + long - short/4)
+	leader.expectOutcome(p, protocol.Confirmed)
+	runUntil(p.Expiry + long + short/4)
+	leader.expectOutcome(p, protocol.Pruned)
 }
