@@ -112,7 +112,7 @@ func runBackupCommand() *cobra.Command {
 		defer lines.Flush()
 		return backup.Ship(cmd.Context(), backup.Config{
 			Cluster: c, Credential: credential, Nodes: nodes, Store: r.Store, Log: slog.New(slog.NewJSONHandler(lines, nil)),
-			BaseEvery: *every, BytesPerSecond: int(*mib) << 20,
+			Place: cmd.Flag("endpoint").Value.String() + " " + cmd.Flag("to").Value.String(), BaseEvery: *every, BytesPerSecond: int(*mib) << 20,
 		})
 	})
 }

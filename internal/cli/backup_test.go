@@ -109,6 +109,11 @@ func TestABackupFollowsAChangingClusterAndRaisesItsAlarms(t *testing.T) {
 	c.refused("backup verify --from "+place+" --base "+first, "has no base")
 
 	c.awaitProblem("is silent")
+	c.check(os.Rename(dir, dir+".unmounted")) // bug 683
+	c.refused("backup run --to "+place, "mount its file system")
+	c.check(os.Remove(dir))
+	c.check(os.Rename(dir+".unmounted", dir))
+
 	objects, err := filepath.Glob(filepath.Join(dir, "objects", "*", "*[^p]"))
 	c.check(err)
 	for _, object := range objects {

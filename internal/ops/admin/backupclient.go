@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -82,6 +83,9 @@ func (c BackupClient) Tell(ctx context.Context, h Host, status BackupStatus) err
 	text, err := json.Marshal(status)
 	if err == nil {
 		_, err = c.request(ctx, h, http.MethodPut, "status", text)
+	}
+	if refused, _ := errors.AsType[refusal](err); refused.status == http.StatusConflict {
+		return ErrOtherStore
 	}
 	return err
 }

@@ -31,13 +31,18 @@ const (
 
 // A BackupStatus is what a backup says of itself.
 type BackupStatus struct {
-	Store    string    `json:"store"` // is drawn at random when a store is begun
+	Store    string    `json:"store"`           // is drawn at random when a store is begun
+	Place    string    `json:"place,omitempty"` // a hash of the store's name
+	Empty    bool      `json:"empty,omitempty"` // the store has no record yet
 	BehindMS int64     `json:"behind_ms"`
 	BaseAt   time.Time `json:"base_at,omitzero"`
 	Troubles []string  `json:"troubles,omitempty"`
 
 	Program health.Program `json:"program,omitzero"`
 }
+
+// ErrOtherStore says that a backup has found nothing in the place where it had a store.
+var ErrOtherStore = errors.New("this backup has had another store in that place")
 
 // backupsHeard is what a replica of the map has been told by backups. Their names outlive its process, so that
 // one which has stopped is never taken for one that was never begun. Only the revocation of its credential ends that,
@@ -54,6 +59,7 @@ type heardBackup struct {
 	Name   string `json:"name"`
 	Serial string `json:"serial"`
 	Store  string `json:"store"`
+	Place  string `json:"place,omitempty"` // where it last had a store that was not empty
 
 	status      BackupStatus
 	at          time.Time
@@ -115,7 +121,10 @@ func (h *backupsHeard) serve(w http.ResponseWriter, r *http.Request) {
 	}
 	id, _ := pki.Peer(r.TLS)
 	b, saved, err := h.hear(id, status)
-	if err == nil && !saved {
+	if errors.Is(err, ErrOtherStore) {
+		http.Error(w, err.Error(), http.StatusConflict)
+		return
+	} else if err == nil && !saved {
 		err = h.save(b)
 	}
 	failed(w, err)
@@ -125,6 +134,9 @@ func (h *backupsHeard) hear(id pki.Identity, status BackupStatus) (_ *heardBacku
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.dropRevoked()
+	if status.Empty && slices.ContainsFunc(h.all, func(b *heardBackup) bool { return b.Name == id.Name && b.Place == status.Place }) {
+		return nil, false, ErrOtherStore
+	}
 	h.all = slices.DeleteFunc(h.all, func(b *heardBackup) bool {
 		return b.Serial != id.Serial && b.Name == id.Name && b.Store == status.Store
 	})
@@ -143,6 +155,9 @@ func (h *backupsHeard) hear(id pki.Identity, status BackupStatus) (_ *heardBacku
 		b.formerStore = b.status.Store
 	}
 	b.saved = b.saved && b.Store == status.Store
+	if !status.Empty && b.Place != status.Place {
+		b.Place, b.saved = status.Place, false
+	}
 	b.Store, b.status, b.at = status.Store, status, time.Now()
 	return b, b.saved, nil
 }

@@ -68,6 +68,7 @@ type Config struct {
 	Credential *pki.Credential
 	Nodes      Nodes
 	Store      store.Store
+	Place      string // of the store, as the operator has named it
 	Log        *slog.Logger
 
 	BaseEvery      time.Duration
@@ -110,7 +111,7 @@ func Ship(outer context.Context, cfg Config) error {
 			s.working.Go(func() { work(ctx) })
 		}
 		for site := range protocol.Site(protocol.Sites) {
-			s.working.Go(func() { s.tell(ctx, protocol.Node{Role: protocol.Map, Site: site}) })
+			s.working.Go(func() { s.tell(ctx, site) })
 		}
 	}
 	if s.working.Wait(); outer.Err() != nil {
@@ -124,6 +125,9 @@ func (s *shipper) resume(ctx context.Context) error {
 	numbers, err := s.reader.numbers(ctx, indexFolder)
 	if err != nil || len(numbers) == 0 {
 		s.next = Record{Store: rand.Text(), Number: 1, Logs: map[Group]Log{}}
+		if err == nil && s.hadStoreHere(ctx) {
+			err = errStoreGone
+		}
 		return err
 	}
 	last := numbers[len(numbers)-1]
@@ -147,6 +151,36 @@ func (s *shipper) resume(ctx context.Context) error {
 		return nil
 	}
 	return fmt.Errorf("%w. If this is another cluster's store, name this one's own, or a new one", err)
+}
+
+var errStoreGone = errors.New("the store is empty, but the cluster remembers that this backup has written to it: mount its file system. To begin afresh, name another directory or prefix")
+
+// hadStoreHere asks the map's replicas, and goes by most of the first three that answer. A store on a file
+// system that is not mounted looks empty, and one that was begun there would vanish under the mount.
+func (s *shipper) hadStoreHere(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	answers, status := make(chan error, protocol.Sites), s.status()
+	for site := range protocol.Site(protocol.Sites) {
+		s.working.Go(func() { answers <- s.Nodes.Tell(ctx, s.mapReplica(site), status) })
+	}
+	yes, no := 0, 0
+	for range protocol.Sites {
+		if err := <-answers; errors.Is(err, admin.ErrOtherStore) {
+			yes++
+		} else if err == nil {
+			no++
+		}
+		if yes+no == protocol.Majority {
+			break
+		}
+	}
+	return yes > no
+}
+
+func (s *shipper) mapReplica(site protocol.Site) admin.Host {
+	node := protocol.Node{Role: protocol.Map, Site: site}
+	return admin.Host{Node: node, Endpoint: s.Cluster.Endpoint(node)}
 }
 
 // restoredSince reports whether the cluster file is of a restore that came after a version of the map.
@@ -349,10 +383,10 @@ func (s *shipper) putSetup(ctx context.Context, m *clustermap.Map) error {
 }
 
 // tell keeps one replica of the map informed.
-func (s *shipper) tell(ctx context.Context, node protocol.Node) {
+func (s *shipper) tell(ctx context.Context, site protocol.Site) {
 	for sleep.For(ctx, shipInterval) {
 		asking, cancel := context.WithTimeout(ctx, askTimeout)
-		_ = s.Nodes.Tell(asking, admin.Host{Node: node, Endpoint: s.Cluster.Endpoint(node)}, s.status()) // a node that hears nothing says so
+		_ = s.Nodes.Tell(asking, s.mapReplica(site), s.status()) // a node that hears nothing says so
 		cancel()
 	}
 }
@@ -361,6 +395,7 @@ func (s *shipper) status() admin.BackupStatus {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	status := admin.BackupStatus{Store: s.next.Store, BaseAt: s.written.Base.At, Troubles: s.troubles.list(), Program: health.OwnProgram()}
+	status.Place, status.Empty = fmt.Sprintf("%x", sha256.Sum256([]byte(s.Place))), s.written.Number == 0
 	status.BehindMS = time.Since(cmp.Or(s.written.CurrentAt, s.began)).Milliseconds()
 	if gap := cmp.Or(s.next.Gap, s.written.Gap); gap != "" {
 		status.Troubles = append(slices.DeleteFunc(status.Troubles, func(t string) bool { return t == gap }), gap+", so the store is of no use for later payments until the next base")

@@ -35,7 +35,14 @@ type stream struct {
 	replicas  [protocol.Sites]replica
 	currentAt time.Time // see [Record.CurrentAt]
 	claimed   uint64    // the most that any one replica said it had applied by then
+	goal      goal      // the next that the stored log is to reach, if any
 	removedAt time.Time // when the map was first seen without the group
+}
+
+// A goal is how far a log must be stored to lack nothing that was committed by some time.
+type goal struct {
+	at             time.Time
+	index, claimed uint64
 }
 
 // A replica is how one of a group's five last answered.
@@ -214,13 +221,24 @@ func (st *stream) step(ctx context.Context, outOfPatience bool) (more bool, err 
 		log = Log{Last: run.Last, Run: run.Object.Sum}
 		st.locked(func() { st.next.Runs, st.next.Logs[st.group] = append(st.next.Runs, run), log })
 	}
-	if log.Last.Index >= through && len(replicas) >= protocol.Majority { // two alone may be cut off from the rest
-		st.locked(func() {
-			st.claimed = applied[len(applied)-1]
-			st.currentAt = slices.MinFunc(replicas, func(a, b replica) int { return a.askedAt.Compare(b.askedAt) }).askedAt
-		})
+	if len(replicas) >= protocol.Majority { // two alone may be cut off from the rest
+		// Any two may lag, so of three that answer only the furthest shows where the log ends, though its word alone stores nothing.
+		askedAt := slices.MinFunc(replicas, func(a, b replica) int { return a.askedAt.Compare(b.askedAt) }).askedAt
+		st.reach(log.Last.Index, goal{askedAt, max(through, applied[protocol.Majority-1]), applied[len(applied)-1]})
 	}
 	return log.Last.Index < through, nil
+}
+
+// reach notes how far the log is stored. A goal is kept until it is reached, since the newest may always be a little ahead.
+func (st *stream) reach(stored uint64, newest goal) {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	for _, g := range []goal{cmp.Or(st.goal, newest), newest} {
+		if st.goal = g; stored < min(g.index, newest.index) { // so a false goal ends with the lie
+			return
+		}
+		st.currentAt, st.claimed, st.goal = g.at, g.claimed, goal{}
+	}
 }
 
 // begin has the log go on after an index. That leaves a gap, unless it is where the log of a new group begins.

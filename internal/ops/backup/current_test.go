@@ -1,0 +1,54 @@
+package backup
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/internal/ops/admin"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/replica/directory"
+)
+
+// lagging is a cluster whose sites c and d are always one entry behind, and can be kept from going beyond some entry.
+type lagging struct {
+	*rig
+	stuckAt atomic.Uint64
+}
+
+func (l *lagging) KeepLog(ctx context.Context, h admin.Host, stored uint64) (directory.Span, error) {
+	span, err := l.rig.KeepLog(ctx, h, stored)
+	if h.Site == 2 || h.Site == 3 {
+		span.Applied = min(span.Applied-1, l.stuckAt.Load())
+	}
+	return span, err
+}
+
+// Bug 682. The backup cannot reach a and b, which go on settling payments with e.
+func TestABackupThatReachesOnlyOneCurrentReplicaSaysThatItIsBehind(t *testing.T) {
+	withRig(t, func(r *rig) {
+		const never = 1 << 40
+		nodes := &lagging{rig: r}
+		nodes.stuckAt.Store(never)
+		r.silent = protocol.SetOf(0, 1)
+		ctx, cancel := context.WithCancel(context.Background())
+		ended := make(chan error)
+		go func() {
+			ended <- Ship(ctx, Config{Cluster: r.Cluster, Credential: r.credential, Nodes: nodes, Store: r.store, Log: slog.New(slog.DiscardHandler), BaseEvery: time.Hour, BytesPerSecond: 1 << 20})
+		}()
+		defer func() { cancel(); <-ended }()
+		time.Sleep(20 * second)
+		r.wantCurrent()
+
+		nodes.stuckAt.Store(r.applied())
+		time.Sleep(20 * second)
+		if r.status().BehindMS < 19_000 || time.Since(r.newest().CurrentAt) < 19*second {
+			t.Errorf("it has stored nothing for 20 s, and claims to be %d ms behind", r.status().BehindMS)
+		}
+		nodes.stuckAt.Store(never)
+		time.Sleep(5 * second)
+		r.wantCurrent()
+	})
+}
