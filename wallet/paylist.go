@@ -8,6 +8,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -67,6 +68,50 @@ func sortedPayees(payees []Payee) (order []int, digest string) {
 func ListDigest(payees []Payee) string {
 	_, digest := sortedPayees(payees)
 	return digest
+}
+
+// ContentsKey returns a key for a list whose payer has given it none. Such a key does not say that the payer means a
+// new list. So [Wallet.PayList] refuses it if a list that is unfinished has paid any of the same lines.
+func ContentsKey(payees []Payee) string { return contentsKeyPrefix + ListDigest(payees) }
+
+const contentsKeyPrefix = "list "
+
+// checkNoCorrection refuses a new list that looks like a corrected copy of one that failed part of the way.
+func (a account) checkNoCorrection(batches []*batch) error {
+	lines, earlier := map[Payee]bool{}, map[string][]money.Ref{}
+	for _, b := range batches {
+		for _, payee := range b.payees {
+			lines[payee] = true
+		}
+	}
+	for row, text := range a.tx.Ascend(a.key(batchTable), nil) {
+		var ref money.Ref
+		decodeRow(text, &ref)
+		earlier[listOfBatch(row)] = append(earlier[listOfBatch(row)], ref)
+	}
+	for _, key := range slices.Sorted(maps.Keys(earlier)) {
+		var confirmed uint64
+		shared := 0
+		for _, ref := range earlier[key] {
+			s, found := a.payment(ref)
+			if !found || !s.mayHavePaid() {
+				continue
+			}
+			references := append(slices.Clip(s.References), "")
+			for i, output := range s.decode().Outputs[:max(len(s.References), 1)] {
+				if lines[Payee{output.Owner, output.Value, references[i]}] {
+					shared++
+				}
+				if s.confirmed() {
+					confirmed += output.Value
+				}
+			}
+		}
+		if use, _ := a.keyRow(key); shared > 0 && confirmed != use.Terms.Amount {
+			return fmt.Errorf("%w: %d of these lines are paid or pending in the unfinished list %q: finish that as it was, and then pay only what is still owed. To pay them again, give this list a key", ErrConflict, shared, key)
+		}
+	}
+	return nil
 }
 
 // Check returns why no wallet of an issuer's money would pay a payee. The issuer may be left zero.
@@ -251,6 +296,9 @@ func (a account) beginList(c Cluster, key callerKey, o payOptions, batches []*ba
 	if err == nil && !used {
 		_, _, err = a.keyUse(alias)
 		err = cmp.Or(err, a.mayPay(), a.checkKeyIsNew(key, o, c))
+		if err == nil && key.Name == contentsKeyPrefix+key.Terms.List {
+			err = a.checkNoCorrection(batches)
+		}
 		knownNew, use.Began = err == nil, clusterTime(c.Info()).Unix()
 	}
 	if err != nil {

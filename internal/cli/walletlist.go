@@ -92,7 +92,7 @@ So give a key to pay the same list again, such as next month.`
 	}
 	withPayer(cmd, func(ctx context.Context, p payer, args []string) error {
 		options, key := paying.begin(), *paying.key
-		if contents := "list " + wallet.ListDigest(list.Payees); cmd.Flags().Changed(keyFlag) {
+		if contents := wallet.ContentsKey(list.Payees); cmd.Flags().Changed(keyFlag) {
 			options = append(options, wallet.WithAlias(contents)) // or a repeat that forgets the key would pay it all again
 		} else {
 			key = contents

@@ -1,0 +1,28 @@
+package wallet_test
+
+import (
+	"testing"
+
+	"kestrel.example/kestrel/wallet"
+)
+
+// Bug 684.
+func TestACorrectedCopyOfAnUnfinishedListPaysNoLineAgain(t *testing.T) {
+	l, ctx := newLedger(), t.Context()
+	w := funded(t, l, 100)
+	pay := func(amounts ...uint64) error {
+		var list []wallet.Payee
+		for _, amount := range amounts {
+			list = append(list, wallet.Payee{To: stranger, Amount: amount})
+		}
+		return errorOf(w.PayList(ctx, l, list, wallet.WithKey(wallet.ContentsKey(list))))
+	}
+	l.after = func() error { return errLost }
+	wantErrorIs(t, pay(5, 6), wallet.ErrPending)
+	l.after = nil
+	wantError(t, pay(5, 7), "1 of these lines")
+	check(pay(5, 6))
+	wantBalance(t, l, w, 89)
+	check(pay(5, 7)) // which may be next month's
+	wantBalance(t, l, w, 77)
+}
