@@ -64,6 +64,9 @@ const (
 	// Bad is malformed, unbalanced or badly signed. A badly signed copy of a good
 	// payment is declared apart from it, with no outputs.
 	Bad
+	// Succession gives the authority coin to another issuer, and leaves the supply as it is. A mint that
+	// a former issuer gets through afterwards spends a coin twice, and one by a false heir spends a coin that was never made.
+	Succession
 )
 
 // MaxCoins bounds the inputs of a payment, and also its outputs.

@@ -41,12 +41,15 @@ func (p *plan) withSpares() protocol.Layout {
 }
 
 func (c *changer) start() {
-	if c.plan.changes == 0 {
+	if c.plan.changes == 0 && !c.plan.successions {
 		return
 	}
 	for _, n := range c.cluster.nodes {
 		lag := pick(c.Rand, 20*time.Millisecond, 20*time.Millisecond, 200*time.Millisecond, 3*time.Second)
 		c.After(0, func() { c.follow(n, lag) })
+	}
+	if c.plan.changes == 0 {
+		return
 	}
 	if c.Chance(0.5) { // early, because a new home gets its first payment only seconds later
 		c.setGoal("add coordinators")

@@ -49,16 +49,23 @@ func (o *operator) give(verbs []verb, moments int) {
 	r := o.sim
 	r.every(r.plan.faultTime/time.Duration(moments), func() bool {
 		for range pick(r.Rand, 1, 1, 2) {
-			if c, ok := pick(r.Rand, verbs...)(o.keeper.latest); ok && !o.stopped {
-				o.commands++
-				c.Token, c.Caller = fmt.Sprint(c.Verb, "#", o.commands), clustermap.Caller{Role: protocol.Operator, Name: "operator", Serial: "1"}
-				r.tracef("COMMAND %s: group %d, job %d, %d endpoints", c.Token, c.Group, c.Job, len(c.Endpoints))
-				o.traffic.act(pick(r.Rand, 0, 4))
-				o.send(c)
+			if c, ok := pick(r.Rand, verbs...)(o.keeper.latest); ok {
+				o.command(c)
 			}
 		}
 		return !o.stopped
 	})
+}
+
+// command gives one, unless the commands have ended.
+func (o *operator) command(c clustermap.Command) {
+	if r := o.sim; !o.stopped {
+		o.commands++
+		c.Token, c.Caller = fmt.Sprint(c.Verb, "#", o.commands), clustermap.Caller{Role: protocol.Operator, Name: "operator", Serial: "1"}
+		r.tracef("COMMAND %s: group %d, job %d, %d endpoints", c.Token, c.Group, c.Job, len(c.Endpoints))
+		o.traffic.act(pick(r.Rand, 0, 4))
+		o.send(c)
+	}
 }
 
 // send repeats a command until the operator hears that it was carried out, or gives up.

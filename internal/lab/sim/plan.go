@@ -54,6 +54,7 @@ type plan struct {
 	realMap                        bool    // the changes are commands to the real map
 	lostNumbers                    float64 // the share of the numbers in leaders' reports to the map that read as zero
 	copiedHosts                    float64 // the share of the new hosts of moves that are given a copy of the data
+	successions                    bool    // see issuer.go
 	wrongClocks                    []int   // the sites whose clocks may go wrong
 }
 

@@ -29,6 +29,7 @@ type provider struct {
 	checker   *verify.Checker
 	confirmed map[*workload.Payment]bool
 	rejected  map[*workload.Payment]bool
+	sent      []*workload.Payment                  // the valid ones
 	swaps     map[*workload.Payment]*protocol.Swap // nil if the bytes are invalid
 }
 
@@ -64,7 +65,7 @@ func (p *provider) swapOf(payment *workload.Payment) *protocol.Swap {
 	}
 	if _, err := p.checker.Add(payment.Raw, nil); err == nil {
 		if swaps, _ := p.checker.Verify(1); len(swaps) > 0 {
-			swap = &swaps[0]
+			swap, p.sent = &swaps[0], append(p.sent, payment)
 			if p.Trace != nil {
 				p.tracef("payment %d is a %v, with tag %x at coordinator %d", payment.ID, payment.Kind, swap.Tag[:4], p.plan.layout.HomeOf(&swap.Tag))
 			}

@@ -44,11 +44,10 @@ const (
 // A disaster is the end of such a run.
 type disaster struct {
 	*run
-	provider *provider
-	bases    []base
-	claims   string
-	known    map[backup.Group]*groupLog
-	built    map[backup.Group]storage.FS // has the files of the base, and of the build
+	bases  []base
+	claims string
+	known  map[backup.Group]*groupLog
+	built  map[backup.Group]storage.FS // has the files of the base, and of the build
 }
 
 func groupOf(n *node) backup.Group { return backup.Group{Role: n.Node.Role, Number: n.Node.Group} }
@@ -83,8 +82,8 @@ func (d *disaster) takeBase() bool {
 	return len(d.bases) < 8
 }
 
-func (r *run) playRestore(p *provider) {
-	d := &disaster{run: r, provider: p, claims: pick(r.Rand, claimTruly, claimTruly, claimNothing, claimAll), built: map[backup.Group]storage.FS{}}
+func (r *run) playRestore() {
+	d := &disaster{run: r, claims: pick(r.Rand, claimTruly, claimTruly, claimNothing, claimAll), built: map[backup.Group]storage.FS{}}
 	d.known = map[backup.Group]*groupLog{}
 	faulty := r.Conditions // the faults begin after the first base, since only a healed network owes an audit
 	r.Conditions.Loss, r.Conditions.Straggling = min(faulty.Loss, healedLoss), min(faulty.Straggling, healedLoss)
@@ -109,7 +108,7 @@ func (r *run) playRestore(p *provider) {
 	if len(r.result.Violations) > 0 {
 		return
 	}
-	r.result.Report.Confirmed = len(p.confirmed)
+	r.result.Report.Confirmed = len(r.provider.confirmed)
 	r.tracef("DISASTER, with %s", d.claims)
 	in := d.input(d.retire())
 	ledger := restoring.NewLedger(in)

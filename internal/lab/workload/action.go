@@ -173,7 +173,7 @@ func (g *Generator) learn(p *Payment, answer check.Answer) {
 		return
 	}
 	p.spendInputs()
-	if p.Kind == money.Mint {
+	if p.passesAuthority() {
 		g.authorities = append(g.authorities, p.outputs[0])
 	}
 	if g.History == nil {

@@ -46,10 +46,11 @@ func (g *Generator) output(holder *fund.Holder, value uint64) money.Output {
 // A coin is known to the cluster by its fields, and to the history by its name.
 type coin struct {
 	money.Coin
-	holder fund.Holder
-	name   check.Coin
-	place  place // where the ledger is to keep it
-	spent  bool
+	holder  fund.Holder
+	name    check.Coin
+	place   place // where the ledger is to keep it
+	spent   bool
+	lineage *money.Lineage // of an authority coin's owner
 	consent
 }
 
@@ -89,6 +90,8 @@ func (p *Payment) Authority() (c money.Coin, ok bool) {
 	}
 	return c, ok
 }
+
+func (p *Payment) passesAuthority() bool { return p.Kind != money.Transfer && p.inputs[0].Value == 0 }
 
 func (p *Payment) spendInputs() {
 	for _, c := range p.inputs {
@@ -134,7 +137,7 @@ func (g *Generator) transfer(n int, inputs ...*coin) *Payment {
 func (a *Action) mint(authority *coin, amount uint64) *Payment {
 	p := a.g.draft(a.borrow(authority))
 	p.Kind, p.Amount = money.Mint, amount
-	a.g.pay(p, &issuer, 0, notKept)
+	a.g.pay(p, &authority.holder, 0, notKept)
 	return p
 }
 
@@ -152,8 +155,13 @@ func (a *Action) sign(p *Payment) *Payment {
 			a.g.addSignatures(m, id, &c.holder)
 		}
 	}
-	if p.Kind == money.Redeem {
+	if p.Kind == money.Succession {
+		a.g.addSignatures(m, id, &p.outputs[0].holder)
+	} else if p.Kind == money.Redeem && !p.passesAuthority() {
 		a.g.addSignatures(m, id, &issuer)
+	}
+	if left, passes := m.Leaves(id); passes {
+		p.outputs[0].lineage = left.Lineage
 	}
 	for i, c := range p.outputs {
 		c.Coin = m.Coin(id, i)
@@ -167,13 +175,14 @@ func (g *Generator) unsigned(p *Payment) *money.Payment {
 	m := &g.scratch
 	*m = money.Payment{
 		Network: g.Network, Kind: p.Kind, Amount: p.Amount, Expiry: p.expiry, Nonce: g.Random.Uint64(),
-		Inputs: m.Inputs[:0], Outputs: m.Outputs[:0], Signatures: m.Signatures[:0],
+		Inputs: m.Inputs[:0], Outputs: m.Outputs[:0], Signatures: m.Signatures[:0], Lineage: p.inputs[0].lineage,
 	}
 	for _, c := range p.inputs {
 		m.Inputs = append(m.Inputs, c.Coin)
 	}
+	needsFormat3 := p.inputs[0].condition != nil || m.Lineage != nil || p.passesAuthority() && p.Kind != money.Mint
 	// A redeem in format 3 would be a rival of the mints.
-	if g.onlyFormat3 || p.inputs[0].condition != nil || g.BothFormats && m.Nonce%2 == 1 && p.Kind != money.Redeem {
+	if g.onlyFormat3 || needsFormat3 || g.BothFormats && m.Nonce%2 == 1 && p.Kind != money.Redeem {
 		m.Format = money.Format3
 		binary.BigEndian.PutUint64(m.Secret[:], m.Nonce)
 	}
@@ -201,7 +210,7 @@ func (a *Action) declare(p *Payment) *Payment {
 }
 
 func (a *Action) describe(p *Payment) *Payment {
-	kind := [...]check.Kind{money.Transfer: check.Transfer, money.Mint: check.Mint, money.Redeem: check.Redeem}[p.Kind]
+	kind := [...]check.Kind{money.Transfer: check.Transfer, money.Mint: check.Mint, money.Redeem: check.Redeem, money.Succession: check.Succession}[p.Kind]
 	if p.bad {
 		kind = check.Bad
 	}
