@@ -82,14 +82,16 @@ func restoreTimeCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.IntVar(&size.Coins, "coins", 100_000_000, "coins in the base")
 	flags.IntVar(&size.Payments, "payments", 102_000_000, "payments in the logs")
+	flags.IntVar(&size.Claims, "claims", 0, "claimed payments that the logs lack")
+	flags.IntVar(&size.OldClaims, "old-claims", 0, "claimed payments that were settled long before the logs end")
 	flags.IntVar(&size.Coordinators, "coordinators", 2, "groups of coordinators")
 	flags.IntVar(&size.Shards, "shards", 4, "groups of shards")
 	// Turn this on when a program reads the result. It is off because a person usually does. No gain was measured, and the journal has no entry on it.
 	asJSON := flags.Bool("json", false, "print the result as one JSON object")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		const mostGroups = 16
-		if size.Coins < drill.LeastTimedCoins || size.Payments < 1 || min(size.Coordinators, size.Shards) < 1 || max(size.Coordinators, size.Shards) > mostGroups {
-			return fmt.Errorf("give at least %d coins and one payment, and from 1 to %d groups of each kind", drill.LeastTimedCoins, mostGroups)
+		if size.Coins < drill.LeastTimedCoins || size.Payments < 1 || min(size.Claims, size.OldClaims) < 0 || min(size.Coordinators, size.Shards) < 1 || max(size.Coordinators, size.Shards) > mostGroups {
+			return fmt.Errorf("give at least %d coins and one payment, no negative number of claims, and from 1 to %d groups of each kind", drill.LeastTimedCoins, mostGroups)
 		}
 		dir, err := os.MkdirTemp("", "kestrel-drill-")
 		if err != nil {

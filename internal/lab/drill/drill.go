@@ -57,6 +57,7 @@ type Options struct {
 	Seed     uint64
 	Disaster string // by default, drawn from the seed
 	NoClaims bool
+	Store    string // under which the backups go, like s3://BUCKET; by default, Dir
 	// Tests may act at three points. Before runs beside the load, once the backup has a base, and the disaster waits for it.
 	// Fetched runs before the new cluster starts, and After once it has been checked.
 	Before, Fetched, After func(context.Context, *local.Cluster) error
@@ -124,7 +125,7 @@ func Restore(ctx context.Context, o Options) (_ Result, err error) {
 	}
 	defer d.load.close()
 	for round := range 1 + o.Again {
-		if err := d.round(ctx, filepath.Join(o.Dir, fmt.Sprint("restore-", round+1))); err != nil {
+		if err := d.round(ctx, fmt.Sprint("restore-", round+1)); err != nil {
 			return d.Result, errors.Join(append(d.cluster.Crashes(), err)...)
 		}
 	}
@@ -160,9 +161,9 @@ func (d *drill) start(ctx context.Context, funding fund.Plan) (*local.Cluster, e
 func partBitsFor(coins int64) int { return min(max(bits.Len64(uint64(coins>>14)), 4), 16) }
 
 // round takes a backup under load, destroys the cluster, restores it, and pays through the new one.
-func (d *drill) round(ctx context.Context, dir string) error {
-	op := &operator{drill: d, dir: dir, store: filepath.Join(dir, "backup")}
-	if err := op.issueBackupCredential(ctx); err != nil {
+func (d *drill) round(ctx context.Context, name string) error {
+	op := &operator{drill: d, dir: filepath.Join(d.Dir, name), store: cmp.Or(d.Store, d.Dir) + "/" + name + "/backup"}
+	if err := cmp.Or(os.MkdirAll(op.dir, 0o700), op.issueBackupCredential(ctx)); err != nil {
 		return err
 	}
 	var running sync.WaitGroup

@@ -2,6 +2,7 @@ package drill
 
 import (
 	"context"
+	"crypto/tls"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -66,7 +67,9 @@ func newLoad(ctx context.Context, c *cluster.Cluster, population *fund.Populatio
 	for site := protocol.Site(0); site < protocol.Sites && err == nil; site++ {
 		config := c.ClientConfig(credential, site)
 		config.Journal = journal
-		l.providers[site], err = client.Dial(ctx, config)
+		if l.providers[site], err = client.Dial(ctx, config); err == nil {
+			l.providers[site].FollowTLS(func() (*tls.Config, error) { return credential.Latest().ClientConfig(), nil })
+		}
 	}
 	if err == nil {
 		l.auditor, err = c.Connect(ctx, protocol.Auditor, "", 0)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"path/filepath"
 	"runtime/debug"
 	"slices"
 	"time"
@@ -34,7 +35,9 @@ const (
 // A Size is that of a backup whose restore is timed.
 type Size struct {
 	Coins        int `json:"coins"`
-	Payments     int `json:"payments"` // since the base
+	Payments     int `json:"payments"`   // since the base
+	Claims       int `json:"claims"`     // of payments that the logs lack
+	OldClaims    int `json:"old_claims"` // of payments that were settled long before
 	Coordinators int `json:"coordinators"`
 	Shards       int `json:"shards"`
 }
@@ -47,13 +50,13 @@ type Timing struct {
 }
 
 func (t Timing) String() string {
-	return fmt.Sprintf("%d coins and %d payments, with %d coordinators and %d shards: built in %.1f s, and fetched for all five sites in %.1f s", t.Coins, t.Payments, t.Coordinators, t.Shards, t.BuildS, t.FetchS)
+	return fmt.Sprintf("%d coins, %d payments and %d claims, with %d coordinators and %d shards: built in %.1f s, and fetched for all five sites in %.1f s", t.Coins, t.Payments, t.Claims+t.OldClaims, t.Coordinators, t.Shards, t.BuildS, t.FetchS)
 }
 
 // TimeRestore writes a backup of some size without running a cluster, and then times the real build and fetch.
 func TimeRestore(ctx context.Context, dir string, size Size, progress io.Writer) (Timing, error) {
 	layout := protocol.Layout{Validators: 1, Checkers: 1, Coordinators: size.Coordinators, Shards: size.Shards, PartBits: partBitsFor(int64(size.Coins))}
-	b, err := NewBackup(ctx, dir, layout, uint64(size.Coins)*coinValue)
+	b, err := NewBackup(ctx, dir, layout, uint64(size.allCoins())*coinValue)
 	if err != nil {
 		return Timing{}, err
 	}
@@ -63,13 +66,17 @@ func TimeRestore(ctx context.Context, dir string, size Size, progress io.Writer)
 	if t.Payments, err = writePeak(ctx, b, size); err != nil {
 		return t, err
 	}
+	from := restore.Options{Destroyed: restore.Nodes{Sites: ^protocol.SiteSet(0)}, Claims: filepath.Join(dir, "default.claims")}
+	if err := writeClaims(b, from.Claims, size); err != nil {
+		return t, err
+	}
 	debug.FreeOSMemory()
 	began := time.Now()
-	built, err := b.Build(ctx, restore.Options{Destroyed: restore.Nodes{Sites: ^protocol.SiteSet(0)}}, restore.Terms{Supply: money.JSONAmountOf(b.Cluster.Genesis.Minted)})
+	built, err := b.Build(ctx, from, restore.Terms{Supply: money.JSONAmountOf(b.Cluster.Genesis.Minted)})
 	if t.BuildS = time.Since(began).Round(time.Millisecond).Seconds(); err != nil {
 		return t, err
-	} else if built.Redone != t.Payments || built.Coins != int64(size.Coins)+1 {
-		return t, fmt.Errorf("the build has redone %d payments of %d, and has %d coins", built.Redone, t.Payments, built.Coins)
+	} else if built.Redone != t.Payments+size.Claims || built.Coins != int64(size.allCoins())+1 {
+		return t, fmt.Errorf("the build has redone %d payments of %d, and has %d coins", built.Redone, t.Payments+size.Claims, built.Coins)
 	}
 	var to restore.Delivery
 	for site := range to.Anchors {
@@ -150,13 +157,17 @@ func (p *peak) batch(home int, id protocol.BatchID, payments int, expiry int64, 
 // writePeak returns how many payments it has written, which is the next whole number of beats.
 func writePeak(ctx context.Context, b *Backup, size Size) (payments int, _ error) {
 	layout, genesis := b.Cluster.Layout(), &b.Cluster.Genesis
-	p := &peak{layout: layout, hasher: b.Keys.NewHasher(), slots: make([]protocol.Hash, size.Coins, size.Coins+1)}
+	p := &peak{layout: layout, hasher: b.Keys.NewHasher(), slots: make([]protocol.Hash, size.Coins, size.allCoins()+1)}
 	p.coin.Output = money.Output{KeyVersion: money.FirstKeyVersion, Owner: genesis.IssuerKeys[0].Owner(), Value: coinValue}
 	for i := range p.slots {
 		p.mint(&p.slots[i])
 	}
+	all := p.slots[:size.allCoins()]
+	for i := size.Coins; i < len(all); i++ {
+		_ = p.hasher.Queue(&all[i], new(claimedCoin(i-size.Coins))) // its value and key version are good
+	}
 	p.hasher.Flush()
-	coins := slices.Values(append(p.slots, protocol.Hash(genesis.AuthorityHash)))
+	coins := slices.Values(append(all, protocol.Hash(genesis.AuthorityHash)))
 	if err := b.PutBase(ctx, func(dir storage.FS, group backup.Group, _ protocol.Site) (storage.Checkpoint, error) {
 		return FirstCheckpoint(dir, layout, group, coins)
 	}); err != nil {

@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -313,7 +314,7 @@ func (p *planning) survivors(stored *backup.StoredLog) (survivors []*Survivor, _
 	return survivors, nil
 }
 
-func (p *planning) openClaims(context.Context) error {
+func (p *planning) openClaims(ctx context.Context) error {
 	paths, err := filesIn(p.Options.Claims)
 	if err != nil {
 		return err
@@ -322,12 +323,15 @@ func (p *planning) openClaims(context.Context) error {
 	if err != nil {
 		return err
 	}
+	var checked atomic.Int64
+	defer p.showProgress(ctx, func() string { return fmt.Sprintf("checked the signatures of %d of %d files of claims", checked.Load(), len(paths)) })()
 	var reading errgroup.Group
 	reading.SetLimit(runtime.GOMAXPROCS(0))
 	p.input.Claims = make([]ClaimFile, len(paths))
 	for i, path := range paths {
 		reading.Go(func() (err error) {
 			p.input.Claims[i], err = openClaims(path, p.Cluster.Genesis.Network, p.signers, joined.Revoked)
+			checked.Add(1)
 			return err
 		})
 	}
