@@ -35,7 +35,7 @@ The log's entries, and the rule of three sites, are unchanged. Nothing is sent w
 - **Time must run on.** If it stood still until the true time arrived, all payments would fall in one bucket that is never sealed, and none would ever expire. It runs at nine tenths, so an hour's error is gone in ten hours.
 - **All groups must follow.** My first plan had only validators learn log time. But groups run on different hosts, so one can leap alone, and then no expiry suits two of them. Each replica therefore tells the other groups' replicas too.
 - **Only within a site.** If a group believed another group's leader, one stolen replica could move every log. As it is, a thief can spoil only its own site's clock, which the rule of three already allows for.
-- **Pruning counts measured time.** The horizon moves by the leader's monotonic clock, from where the log has it. Time without a leader is never made up, so outcomes are kept that much longer.
+- **Pruning counts measured time.** The pruner's clock moves by the leader's monotonic clock, from where [the log has it](bugs/681-longer-retention-under-clocks-that-stay-ahead.md). Time without a leader is never made up, so outcomes are kept that much longer.
   Catching up at twice the speed would have let a leap halve the retention.
 - **A shop's request is dated by the time of day.** I missed that at first: payments to an address settled, but wallets called every request expired. So `Info` also tells the lead, and wallets add it to a request's expiry.
   It is a header, since a released client compares the sites' answers field by field, and their leads differ by a second.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -52,4 +53,21 @@ func TestALateFounderVotes(t *testing.T) {
 	g.crash(g.c)
 	g.start(g.d, g.e)
 	g.awaitProgress(5 * time.Second)
+}
+
+// Only two sites have kept their anchors, and the fifth site is away.
+func TestFourSitesThatAreFoundedAgainBesideTheirAnchorsDecideNothing(t *testing.T) {
+	withDurableAnchors(t)
+	g := newGroup(t)
+	g.crash(g.nodes...)
+	g.c.host.Disk.RestoreDurableAnchors(world.Anchors{})
+	g.d.host.Disk.RestoreDurableAnchors(world.Anchors{})
+	for _, n := range g.nodes[:4] {
+		n.host.Disk.Wipe()
+		err := Create(n.host.Disk.FS(), n.host.Node, testGenesis, storage.Checkpoint{Head: []byte("0")})
+		g.require(err == nil, "founding %s again: %v", n, err)
+	}
+	g.start(g.nodes[:4]...)
+	leads := func() bool { return slices.ContainsFunc(g.nodes, (*node).leads) }
+	g.require(!g.RunUntil(5*restartTime, leads), "four sites have founded a second group")
 }

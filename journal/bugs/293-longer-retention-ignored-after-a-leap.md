@@ -20,7 +20,7 @@ The leader's own clock must also find an outcome old enough. A clock that is beh
 
 ## Cost
 
-Outcomes are kept longer by any time in which the leader's clock is far behind. While log time and the leader's clock are both ahead, the old period can still apply.
+Outcomes are kept longer by any time in which the leader's clock is far behind. While log time and the leader's clock are both ahead, the old period could still apply, until [bug 681](681-longer-retention-under-clocks-that-stay-ahead.md) was mended.
 
 ## Attack
 
