@@ -45,3 +45,21 @@ command never does unasked. `fetch --archive` needs a file system that only the 
 - The first drill of a second restore failed. `retire` tripped over the directories that the first had left on the same hosts.
 - Two seeds of the simulator failed through faults of its own. In 56 its stand-in for the backup forgot a removed shard's log, and the restore rightly refused the base.
   In 327 it demanded an audit while a tenth of all frames were lost, which no other run does. Both were mended, and about 1,000 seeds then passed.
+
+## S3, rotations and many claims
+
+2027-01-08. None of these found a fault in the restore.
+
+- A drill of three lost sites restored from SeaweedFS, after a whole rotation of the authority that followed the backup's first base. It is now a test.
+- Two more restored from a directory after the first step of a rotation and after the second, and then finished it in the new cluster. `authority replace` was not tried.
+- `drill restore-time --claims N --old-claims M` adds one provider's file, of payments with one input and one output. These are single runs on one core with IFMA, with 100,000 coins.
+
+| claims | build |
+|---|---|
+| none | 0.2 s |
+| 20,000 that the logs lack | 0.5 s |
+| 200,000 that the logs lack | 4.0 s |
+| 2,000,000 that were settled long before | 12.7 s |
+
+So the five seconds that a backup may lack at the peak would cost 16 core-seconds. The hour of claims that the manual asks for would cost about an hour of one core, in the plan and again in the build.
+Files are read side by side, but each by one core, and twice. The first reading showed no progress, and now does.

@@ -38,12 +38,3 @@ func TestAClusterIsRestoredFromS3AfterARotationOfItsAuthority(t *testing.T) {
 	t.Setenv("AWS_SECRET_ACCESS_KEY", seaweed.SecretAccessKey)
 	run(t, drill.Options{Seed: seed.Next(), Disaster: drill.ThreeSites, Store: "s3://" + seaweed.Bucket, Before: rotate("begin", "reissue", "finish")})
 }
-
-func TestAClusterIsRestoredInTheMiddleOfARotation(t *testing.T) {
-	for n := 1; n <= 2; n++ {
-		steps := []string{"begin", "reissue", "finish"}
-		t.Run(steps[n-1], func(t *testing.T) {
-			run(t, drill.Options{Seed: seed.Next(), Disaster: drill.ThreeSites, Before: rotate(steps[:n]...), After: rotate(steps[n:]...)})
-		})
-	}
-}

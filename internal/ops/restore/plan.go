@@ -324,7 +324,9 @@ func (p *planning) openClaims(ctx context.Context) error {
 		return err
 	}
 	var checked atomic.Int64
-	defer p.showProgress(ctx, func() string { return fmt.Sprintf("checked the signatures of %d of %d files of claims", checked.Load(), len(paths)) })()
+	defer p.showProgress(ctx, func() string {
+		return fmt.Sprintf("checked the signatures of %d of %d files of claims", checked.Load(), len(paths))
+	})()
 	var reading errgroup.Group
 	reading.SetLimit(runtime.GOMAXPROCS(0))
 	p.input.Claims = make([]ClaimFile, len(paths))
