@@ -2,6 +2,7 @@ package wan
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -13,7 +14,8 @@ type rule struct {
 	applies func(from, to protocol.Node) bool
 
 	cut         bool
-	packetBytes int // larger packets are lost
+	packetBytes int     // larger packets are lost
+	loss        float64 // the share of packets that are lost
 	delay       time.Duration
 	link        *link
 }
@@ -46,6 +48,11 @@ func (s *Shaper) Isolate(p Party) (heal func()) {
 // packet delivers nothing more until heal is called.
 func (s *Shaper) LoseLargePackets(from, to Party, packetBytes int) (heal func()) {
 	return s.add(&rule{applies: between(from, to), packetBytes: packetBytes})
+}
+
+// Lose loses a share of the packets that one party sends to another, at random, until heal is called. A relay carries no packets, and loses nothing.
+func (s *Shaper) Lose(from, to Party, share float64) (heal func()) {
+	return s.add(&rule{applies: between(from, to), loss: share})
 }
 
 // Delay makes all that one party sends to another take longer, until heal is called.
@@ -86,6 +93,13 @@ type path struct{ from, to protocol.Node }
 func (set *ruleSet) blocks(p path, bytes int) bool {
 	return slices.ContainsFunc(set.rules, func(r *rule) bool {
 		return (r.cut || r.packetBytes > 0 && bytes > r.packetBytes) && r.applies(p.from, p.to)
+	})
+}
+
+// loses draws whether a packet is lost by chance on a path.
+func (set *ruleSet) loses(p path) bool {
+	return slices.ContainsFunc(set.rules, func(r *rule) bool {
+		return r.loss > 0 && rand.Float64() < r.loss && r.applies(p.from, p.to)
 	})
 }
 
