@@ -31,9 +31,8 @@ and keeps the nodes running for the last audit, until it is interrupted. Give th
 to "merge" with the generators', and the files in logs/ to its --logs.
 
 It makes the faults that "bench --help" lists down to partial-cut, and noisy. Here "the leader"
-is the machine that leads most, a second before the fault. There are four more:
+is the machine that leads most, a second before the fault. There are three more:
   starved   the leader shares its cores with eight busy loops a core
-  leaky     the leader loses 5% of the packets that it sends
   kill-all  every node is killed at once, and starts again when the fault ends
   outside   nothing: it marks the time of a fault that you make, such as a slow disk
 

@@ -83,6 +83,6 @@ func (r *Replica) CutOff() bool { return !r.suspended && r.self.Voter && r.leade
 func (r *Replica) EvictedElsewhere(site protocol.Site, follow bool) {
 	if !r.suspended {
 		r.refresh()
-		r.leadership.EvictedElsewhere(site, follow)
+		r.leadership.EvictedElsewhere(site, follow && !r.cfg.Spread)
 	}
 }

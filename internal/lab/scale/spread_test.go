@@ -1,4 +1,4 @@
-//go:build findings
+//go:build long
 
 package scale
 
@@ -10,7 +10,7 @@ import (
 	"kestrel.example/kestrel/internal/protocol"
 )
 
-// This shows journal/bugs/501-one-slow-shard-moves-every-coordinator.md.
+// Bug 501. The shard's new leader was still reading its backlog, and its followers said that it was on time.
 func TestOneSlowShardMovesNoOtherSpreadLeader(t *testing.T) {
 	const rate, seconds = 50_000, 12
 	r := newTrial(t, protocol.Layout{Validators: 1, Coordinators: 5, Shards: 5}, cluster.Spread, seconds*rate*coinsEach)

@@ -75,16 +75,18 @@ func (s *blame) mayBeBlamed() bool {
 	return s.HasLeader() && s.view.Now-s.patience.changedAt > timing.Stretch(electionTimeout, 2, s.RoundTrip())
 }
 
-// OnTime reports whether the group has a leader whose log commits on time. Whoever still waits in vain
-// for such a group has a reason to change leaders. A slow log is for the followers to judge, and a lost majority no change would mend.
+// OnTime reports whether the group has a leader that reads its messages and commits its log on time. Whoever still waits in vain
+// for such a group has a reason to change leaders. A busy leader is for its followers to judge, and a lost majority no change would mend.
 func (s *blame) OnTime() bool {
 	s.look()
-	v := s.view
-	delay := v.Peers[v.Leader.Site()].Delay
+	v, limit := s.view, timing.Stretch(2*allowance, 2, s.RoundTrip())
+	// Heartbeats wait for a busy leader in the same line as the requests that are not yet entries.
+	echoed := func(p *peers.Peer) bool { return v.Now-p.AnsweredAt < limit+p.Pause()+v.Own.Pause() }
 	if v.Own.Leads {
-		delay = v.Own.Delay
+		return v.Own.Delay < limit && v.Count(echoed) > 0
 	}
-	return s.HasLeader() && delay < timing.Stretch(peers.CalmInterval, 2, s.RoundTrip())
+	leader := &v.Peers[v.Leader.Site()]
+	return s.HasLeader() && leader.Delay < limit && echoed(leader)
 }
 
 // CutOff reports whether we have just lost all four peers, for longer than a blackout that is put up with. The
