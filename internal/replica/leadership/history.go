@@ -16,7 +16,7 @@ type history struct {
 	lastLeader   leaderTerm // the last term known to have had a leader
 	patience     patience
 	demotedUntil [protocol.Sites]time.Duration // a site has failed as the leader, and stands last until then
-	handBacks    int                           // by us to the preferred site, since it last kept the leadership for long
+	handBacks    int                           // to the preferred site, since it last kept the leadership for long
 }
 
 // A leaderTerm is a term and its leader.
@@ -61,6 +61,10 @@ func (s *history) leaderPause() time.Duration {
 
 func (s *history) demote(site protocol.Site, failedAt time.Duration) {
 	s.demotedUntil[site] = max(s.demotedUntil[site], failedAt+demotionTime)
+}
+
+func (s *history) demotedFor(site protocol.Site) time.Duration {
+	return max(s.demotedUntil[site]-s.view.Now, 0)
 }
 
 func (s *history) demoted(site protocol.Site) bool { return s.view.Now < s.demotedUntil[site] }
