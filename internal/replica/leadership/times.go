@@ -27,6 +27,8 @@ const (
 	commitTimeout = 7 * timing.Failover / 2
 	// maxSlack bounds what slow links add to a timeout, and so to a real failover; see slack.go.
 	maxSlack = 6 * timing.Failover
+	// StopWait is how long a leader that is stopping waits for the next site in the ranking to become fit.
+	StopWait = 2 * timing.Settle
 	// steadyTime is how long a better site must be well before it is handed the leadership.
 	steadyTime = timing.Recover
 	// demotionTime is how long a failure is held against a site, or against changing the leader.
