@@ -21,6 +21,7 @@ func (l *link) watch() {
 	}
 }
 
+// stuck looks at the stripes that are in use, and also counts their lost packets.
 func (l *link) stuck() bool {
 	return slices.ContainsFunc(l.openStripes(), func(s *stripe) bool {
 		if !s.watched.Swap(false) {
@@ -30,6 +31,7 @@ func (l *link) stuck() bool {
 		if r.unackBytes > 0 {
 			s.watched.Store(true)
 		}
+		l.transport.leaks[l.peer.Site].count(s, r)
 		return r.stuck
 	})
 }
