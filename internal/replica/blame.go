@@ -76,13 +76,21 @@ func (r *Replica) TakeEviction() (site protocol.Site, evicted bool) {
 	return r.leadership.TakeEviction()
 }
 
-// CutOff is [leadership.State.CutOff].
-func (r *Replica) CutOff() bool { return !r.suspended && r.self.Voter && r.leadership.CutOff() }
+// CutOff is [leadership.State.CutOff]. With gathered leaders, it also holds while we hand over because our links are lossy.
+func (r *Replica) CutOff() bool {
+	if r.suspended || !r.self.Voter {
+		return false
+	}
+	return r.leadership.CutOff() || !r.cfg.Spread && r.self.Successor != 0 && r.table.Lossy()
+}
 
 // EvictedElsewhere is [leadership.State.EvictedElsewhere].
 func (r *Replica) EvictedElsewhere(site protocol.Site, follow bool) {
 	if !r.suspended {
 		r.refresh()
-		r.leadership.EvictedElsewhere(site, follow && !r.cfg.Spread)
+		r.leadership.EvictedElsewhere(site, follow)
 	}
 }
+
+// Spread returns [Config.Spread].
+func (r *Replica) Spread() bool { return r.cfg.Spread }

@@ -130,7 +130,8 @@ func (s *Server) blame(groups []protocol.Node, ourselves bool) {
 	}
 }
 
-// tellOfEviction has the groups of the other role leave a site together with ours. Each replica tells those at its own site.
+// tellOfEviction has other groups leave a site together with ours. Each replica tells those at its own site.
+// Nearly every payment needs several groups, so changes of leader cost one pause if they coincide, and one each if they follow one another.
 func (s *Server) tellOfEviction() {
 	site, evicted := s.replica.TakeEviction()
 	cutOff := !evicted && s.replica.CutOff() && s.cutOffTimer.Due(s.env.Now(), timing.Tick)
@@ -141,7 +142,7 @@ func (s *Server) tellOfEviction() {
 		return
 	}
 	for _, node := range s.topology.Nodes(protocol.Coordinator, protocol.Shard) {
-		if protocol.KindEvicted.Allowed(s.Self, node) {
+		if protocol.KindEvicted.Allowed(s.Self, node) && (node.Role != s.Self.Role || !s.replica.Spread()) {
 			s.sendDirect(node, &protocol.Evicted{Site: site, CutOff: cutOff})
 		}
 	}
@@ -150,7 +151,7 @@ func (s *Server) tellOfEviction() {
 func (s *Server) takeEviction(from protocol.Node, m *protocol.Evicted) {
 	switch {
 	case !m.CutOff:
-		s.replica.EvictedElsewhere(m.Site, from.Role == protocol.Coordinator)
+		s.replica.EvictedElsewhere(m.Site, from.Role == protocol.Coordinator && !s.replica.Spread())
 	case s.Leads():
 		s.replica.Blame()
 	}
