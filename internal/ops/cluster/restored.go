@@ -8,6 +8,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 
 	"kestrel.example/kestrel/internal/base/strict"
 	"kestrel.example/kestrel/internal/protocol"
@@ -62,6 +64,18 @@ func (c *Cluster) DestroyCredential(node protocol.Node) error {
 		return err
 	}
 	return errors.Join(os.RemoveAll(c.nodeCredentialPath(node)), dir.Sync(), dir.Close())
+}
+
+// NodeFromBefore returns a node's directory in a bundle that has a credential from before the map's last restore, or "".
+func (c *Cluster) NodeFromBefore(bundle string) string {
+	names, _ := fs.Glob(os.DirFS(bundle), "nodes/*/"+credentialName) // the pattern is good
+	for _, name := range names {
+		_, suffix, _ := strings.Cut(filepath.Dir(name), ".")
+		if generation, _ := strconv.ParseUint(suffix, 10, 64); generation < c.Map().Topology.LastRestore().Version {
+			return filepath.Dir(name)
+		}
+	}
+	return ""
 }
 
 // At returns the cluster as a bundle in a directory would have it, with the nodes that the map has now. It writes nothing.

@@ -122,6 +122,10 @@ func (f *fetching) startDrafts(ctx context.Context) (nodes []*Fetched, err error
 		}
 		n.Path = cmp.Or(f.Out, c.BundleDir(n.Host))
 		if drafts[n.Host] == nil {
+			// It would go to the host with the new nodes. A directory that the operator names may be a host's own, which is not unpacked.
+			if old := c.NodeFromBefore(n.Path); old != "" && f.Out == "" {
+				return nil, fmt.Errorf("%s still has a bundle of the old cluster, with %s: destroy that bundle, and run this again", n.Path, old)
+			}
 			if drafts[n.Host], _, err = c.WriteBundle(n.Host, filepath.Join(n.Path, draftFolder, n.Host), f.Offline); err != nil {
 				return nil, err
 			}

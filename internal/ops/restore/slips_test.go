@@ -119,3 +119,23 @@ func TestThePlanNamesTheProvidersThatHaveSentNoClaims(t *testing.T) {
 		}
 	}
 }
+
+// Unpacking such a mixture would give a retired node its credential back (bug 710).
+func TestNothingIsFetchedIntoABundleOfTheOldCluster(t *testing.T) {
+	d, ctx := newDesk(t).base(), t.Context()
+	must(d.afresh().Build(ctx, allDestroyed, wholeSupply))
+	to, left := d.delivery(""), d.Cluster.BundleDir(d.Cluster.Endpoint(shardA).Host)
+	to.Out = ""
+	check(os.MkdirAll(filepath.Join(left, "nodes", shardA.String()), 0o700))
+	check(os.WriteFile(filepath.Join(left, "nodes", shardA.String(), "credential.pem"), nil, 0o600))
+	name, _, err := d.afresh().Fetch(ctx, to)
+	wantError[string](t, "destroy that bundle")(name, err)
+
+	check(os.RemoveAll(left))
+	for _, again := range []bool{false, true} {
+		_, nodes, err := d.afresh().Fetch(ctx, to)
+		if err != nil || slices.ContainsFunc(nodes, func(n *restore.Fetched) bool { return n.Empty || n.Kept != again }) {
+			t.Errorf("fetched %v: %v", nodes, err)
+		}
+	}
+}
