@@ -127,6 +127,11 @@ func TestStatementsAndTheFeedFollowTheBalance(t *testing.T) {
 		if _, err := funded(t, newLedger(), 1).store.Feed(feed[0].Cursor, 0); !errors.Is(err, wallet.ErrCursor) {
 			t.Errorf("another history's cursor gives %v", err)
 		}
+		for _, slip := range []string{"0", "null", feed[0].Cursor + "\n"} {
+			if _, err := funded(t, newLedger(), 1).store.Feed(slip, 0); err == nil || errors.Is(err, wallet.ErrCursor) {
+				t.Errorf("%q, which is no store's cursor, gives %v", slip, err)
+			}
+		}
 	})
 }
 

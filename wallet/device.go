@@ -77,7 +77,7 @@ func (w *Wallet) awaitsDevice(p money.Payment) bool {
 // ECDSA with SHA-256 of the id's 32 bytes. If the payment has an outcome already, Sign returns that.
 func (w *Wallet) Sign(ctx context.Context, c Cluster, id money.ID, signature money.P256Signature) (Payment, error) {
 	if !w.hasDevice() {
-		return Payment{}, errors.New("the wallet holds this owner's key, and signs by itself")
+		return Payment{}, fmt.Errorf("the wallet holds the key of %q, and signs for it by itself: name the owner whose key is in the device", w.name)
 	}
 	if !w.device.P256Key().Verify(id[:], signature) {
 		return Payment{}, invalid(errors.New("that is not the device's signature of this payment: sign the id's 32 bytes, and not its digits, with ECDSA and SHA-256"))

@@ -234,6 +234,9 @@ func (r *lineReader) expand(l line) Line {
 func lineAt(tx *kv.Tx, cursor string) (line, error) {
 	var place linePlace
 	fmt.Sscanf(cursor, "%d-%d", &place.number, &place.time)
+	if place.String() != cursor { // no store gave it, so it is no sign of lost history
+		return line{}, invalid(errors.New("that is not a cursor: give one exactly as it was returned, or none"))
+	}
 	if l, found := readLine(tx, place.number); found && l.linePlace.String() == cursor {
 		return l, nil
 	}
@@ -283,7 +286,7 @@ func (w *Wallet) Statement(period Period) ([]Line, error) {
 		if period.Before != "" {
 			l, err := lineAt(a.tx, period.Before)
 			if next = l.before; err != nil || l.owner != w.name {
-				next, badCursor = 0, ErrCursor
+				next, badCursor = 0, cmp.Or(err, invalid(errors.New("that cursor is of another owner's statement")))
 			}
 		}
 		for next != 0 && len(lines) < lineLimit(period.Limit) {

@@ -166,7 +166,7 @@ func keyFor(t terms, options []PayOption) (callerKey, error) {
 		return callerKey{}, nil
 	}
 	name := normalName(*given)
-	return callerKey{name, t}, checkName("a payment's key", name)
+	return callerKey{name, t}, checkName("the idempotency key", name)
 }
 
 // A keyUse is the row of a caller's key.

@@ -226,5 +226,8 @@ func (w *Wallet) findRest(ctx context.Context, c Cluster, t Token, captured uint
 		}
 		return found, nil
 	}
+	if captured == 0 {
+		return Reclaimed{}, ErrCaptured
+	}
 	return Reclaimed{}, fmt.Errorf("nothing is left from a capture of %d: %w", captured, ErrCaptured)
 }
