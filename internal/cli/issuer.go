@@ -241,7 +241,11 @@ func describeOrder(order *wallet.Order) string {
 	for _, output := range p.Outputs {
 		line("creates", "%s", describeOutput(output, "for"))
 	}
-	line("needs", "%d of %d keys", issuer.Threshold(), len(issuer.Keys()))
+	if p.Kind == money.Succession {
+		line("needs", "%d of the %d present keys, and %d of the new ones", issuer.Threshold(), len(issuer.Keys()), order.Successor().Threshold())
+	} else {
+		line("needs", "%d of %d keys", issuer.Threshold(), len(issuer.Keys()))
+	}
 	for _, key := range order.Signers() {
 		line("signed by", "%s", key)
 	}

@@ -92,9 +92,9 @@ func (p payer) report(payment wallet.Payment, err error) error {
 	switch {
 	case payment.Result.Confirmed():
 	case errors.Is(err, wallet.ErrUnsigned):
-		err = fmt.Errorf("%w\nBefore %s, run: kestrel wallet sign %s SIGNATURE", err, time.Unix(payment.Expiry, 0).UTC().Format(time.RFC3339), payment.ID())
+		err = fmt.Errorf("%w\nBefore %s, run: kestrel wallet sign %s SIGNATURE%s", err, time.Unix(payment.Expiry, 0).UTC().Format(time.RFC3339), payment.ID(), p.flags)
 	case errors.Is(err, wallet.ErrPending):
-		err = fmt.Errorf("%w\nDo not pay again: run kestrel wallet status to finish this one", err)
+		err = fmt.Errorf("%w\nDo not pay again: run kestrel wallet status%s to finish this one", err, p.flags)
 	case err != nil:
 		return err
 	case !payment.Result.Final():
