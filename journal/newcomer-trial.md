@@ -54,7 +54,7 @@ Whether the comments have each of those rules was not checked. These were put ba
 - that a `.phrase` file gives all the keys, what exit code 0 means with `--order`, and that the cluster would confirm a payment to an impossible key
 - what a replica with a full disk does, and the glossary's terms for requests, keys, reservations, proofs and claims
 
-The manual did not get shorter. What it repeats is mostly a definition that lets a page be read by itself. The rest is limits, formats and steps that still hold, so 22,000 words would need a smaller product, or their loss.
+The manual did not get shorter. A search for sentences that share half their words found ten pairs, nearly all of which let a page be read by itself. The rest is limits, formats and steps that still hold, so 22,000 words would need a smaller product, or their loss.
 
 ## Not tried
 
