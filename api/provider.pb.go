@@ -119,7 +119,7 @@ const (
 	Reason_REASON_UNNEEDED_SIGNATURE Reason = 311
 	// A signature does not verify.
 	Reason_REASON_BAD_SIGNATURE Reason = 312
-	// A coin names a key version that the network does not have.
+	// A coin names a key version that the network does not have. Only a cluster of the first release says this.
 	Reason_REASON_UNKNOWN_KEY_VERSION Reason = 313
 	// The expiry is outside the bounds of a clause that the payment relies on.
 	Reason_REASON_BAD_EXPIRY Reason = 314
@@ -143,6 +143,8 @@ const (
 	// The first byte is 3 or more, which names a later format of payments that this validator does not take yet.
 	// Unless the cluster is being upgraded to that format, the bytes are not a payment.
 	Reason_REASON_FORMAT_NOT_IN_USE Reason = 408
+	// A coin names a key version that is not in use yet, as far as this validator knows. Give new outputs the one that Info names.
+	Reason_REASON_KEY_VERSION_NOT_IN_USE Reason = 409
 )
 
 // Enum value maps for Reason.
@@ -176,36 +178,38 @@ var (
 		406: "REASON_SHARD_FULL",
 		407: "REASON_TOO_OLD_TO_SAY",
 		408: "REASON_FORMAT_NOT_IN_USE",
+		409: "REASON_KEY_VERSION_NOT_IN_USE",
 	}
 	Reason_value = map[string]int32{
-		"REASON_UNSPECIFIED":         0,
-		"REASON_SETTLED":             100,
-		"REASON_INPUT_ABSENT":        200,
-		"REASON_EXPIRED":             201,
-		"REASON_LOST_IN_RESTORE":     202,
-		"REASON_MALFORMED":           301,
-		"REASON_WRONG_VERSION":       302,
-		"REASON_WRONG_NETWORK":       303,
-		"REASON_TOO_LARGE":           304,
-		"REASON_NO_INPUTS":           305,
-		"REASON_REPEATED_INPUT":      306,
-		"REASON_BAD_VALUE":           307,
-		"REASON_UNBALANCED":          308,
-		"REASON_BAD_AUTHORITY":       309,
-		"REASON_MISSING_SIGNATURE":   310,
-		"REASON_UNNEEDED_SIGNATURE":  311,
-		"REASON_BAD_SIGNATURE":       312,
-		"REASON_UNKNOWN_KEY_VERSION": 313,
-		"REASON_BAD_EXPIRY":          314,
-		"REASON_UNDECIDED":           400,
-		"REASON_TOO_EARLY":           401,
-		"REASON_OVERLOADED":          402,
-		"REASON_RATE_LIMITED":        403,
-		"REASON_UNAVAILABLE":         404,
-		"REASON_SHARD_STALLED":       405,
-		"REASON_SHARD_FULL":          406,
-		"REASON_TOO_OLD_TO_SAY":      407,
-		"REASON_FORMAT_NOT_IN_USE":   408,
+		"REASON_UNSPECIFIED":            0,
+		"REASON_SETTLED":                100,
+		"REASON_INPUT_ABSENT":           200,
+		"REASON_EXPIRED":                201,
+		"REASON_LOST_IN_RESTORE":        202,
+		"REASON_MALFORMED":              301,
+		"REASON_WRONG_VERSION":          302,
+		"REASON_WRONG_NETWORK":          303,
+		"REASON_TOO_LARGE":              304,
+		"REASON_NO_INPUTS":              305,
+		"REASON_REPEATED_INPUT":         306,
+		"REASON_BAD_VALUE":              307,
+		"REASON_UNBALANCED":             308,
+		"REASON_BAD_AUTHORITY":          309,
+		"REASON_MISSING_SIGNATURE":      310,
+		"REASON_UNNEEDED_SIGNATURE":     311,
+		"REASON_BAD_SIGNATURE":          312,
+		"REASON_UNKNOWN_KEY_VERSION":    313,
+		"REASON_BAD_EXPIRY":             314,
+		"REASON_UNDECIDED":              400,
+		"REASON_TOO_EARLY":              401,
+		"REASON_OVERLOADED":             402,
+		"REASON_RATE_LIMITED":           403,
+		"REASON_UNAVAILABLE":            404,
+		"REASON_SHARD_STALLED":          405,
+		"REASON_SHARD_FULL":             406,
+		"REASON_TOO_OLD_TO_SAY":         407,
+		"REASON_FORMAT_NOT_IN_USE":      408,
+		"REASON_KEY_VERSION_NOT_IN_USE": 409,
 	}
 )
 
@@ -1724,7 +1728,7 @@ const file_kestrel_v1_provider_proto_rawDesc = "" +
 	"\x10ANSWER_CONFIRMED\x10\x01\x12\x13\n" +
 	"\x0fANSWER_REJECTED\x10\x02\x12\x12\n" +
 	"\x0eANSWER_INVALID\x10\x03\x12\x14\n" +
-	"\x10ANSWER_TRY_AGAIN\x10\x04*\xdb\x05\n" +
+	"\x10ANSWER_TRY_AGAIN\x10\x04*\xff\x05\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eREASON_SETTLED\x10d\x12\x18\n" +
@@ -1753,7 +1757,8 @@ const file_kestrel_v1_provider_proto_rawDesc = "" +
 	"\x14REASON_SHARD_STALLED\x10\x95\x03\x12\x16\n" +
 	"\x11REASON_SHARD_FULL\x10\x96\x03\x12\x1a\n" +
 	"\x15REASON_TOO_OLD_TO_SAY\x10\x97\x03\x12\x1d\n" +
-	"\x18REASON_FORMAT_NOT_IN_USE\x10\x98\x03*p\n" +
+	"\x18REASON_FORMAT_NOT_IN_USE\x10\x98\x03\x12\"\n" +
+	"\x1dREASON_KEY_VERSION_NOT_IN_USE\x10\x99\x03*p\n" +
 	"\tCoinState\x12\x1a\n" +
 	"\x16COIN_STATE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12COIN_STATE_UNSPENT\x10\x01\x12\x15\n" +

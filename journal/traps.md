@@ -100,6 +100,7 @@ go test ./internal/lab/story ./internal/replica -run 'Trap7[A-Z]' -v
 | C4 | A mint in doubt at a succession never ends. | Only a new order waits for the operator's consent. |
 | C5 | A former issuer mints at a home whose map is old. | Its coin is gone. |
 | C6, C15 | The authority coin is lost with a wallet. | Each ledger keeps the last four, and tells an auditor. |
+| C8, C9 | A node uses a coin key that the map does not have, or judges without one that it has. | `TestTrapC8ALaterVersionIsUsedOnlyIfItIsTheMaps`, and three named `TestTrapC9…` |
 | C10 to C14 | A lineage is swapped or too long, a holder counts twice, a frame is dropped, or a successor cannot find its coin. | See the review. |
 | C16, A7 | The consent comes before its level, or is forgotten. | `TestTheExpectedIssuerNeedsItsLevelAndRealKeysAndOutlivesAFounding` |
 | E1 | A proof's payee or amount is altered. | The id is worked out from them. |

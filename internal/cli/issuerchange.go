@@ -1,14 +1,20 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"kestrel.example/kestrel/client"
+	"kestrel.example/kestrel/internal/base/sleep"
 	"kestrel.example/kestrel/internal/clustermap"
+	"kestrel.example/kestrel/internal/ops/admin"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/health"
 	"kestrel.example/kestrel/money"
 	"kestrel.example/kestrel/wallet"
 )
@@ -60,6 +66,9 @@ issuer can mint and redeem no more. To call the change off, expect the present o
 		if err == nil {
 			m, _, err = o.change(cmd.Context(), *dryRun, clustermap.Command{Verb: clustermap.ExpectIssuer, Issuer: issuer})
 		}
+		if err == nil && !*dryRun {
+			err = o.awaitCoordinators(cmd.Context(), m.Version)
+		}
 		if err != nil {
 			return err
 		}
@@ -69,6 +78,22 @@ issuer can mint and redeem no more. To call the change off, expect the present o
 		}
 		return out.print(map[string]any{"issuer": issuer, "map_version": m.Version, "dry_run": *dryRun}, text, issuer.Threshold(), plural(len(issuer.Keys()), "key"))
 	})
+}
+
+// awaitCoordinators waits until every coordinator's replica that answers has a version of the map.
+func (o operator) awaitCoordinators(ctx context.Context, version uint64) error {
+	ctx, cancel := withChangeTimeout(ctx)
+	defer cancel()
+	for {
+		_, reports, err := o.nodes.Survey(ctx, surveyTimeout)
+		lags := func(r health.Report) bool { return r.Node.Role == protocol.Coordinator && r.MapVersion < version }
+		if cmp.Or(err, ctx.Err()) == nil && len(reports) > 0 && !slices.ContainsFunc(reports, lags) {
+			return nil
+		}
+		if !sleep.For(ctx, admin.PollInterval) {
+			return fmt.Errorf("the map has the change, but not every coordinator has heard of it: see `kestrel status`: %w", context.Cause(ctx))
+		}
+	}
 }
 
 func succeedCommand() *cobra.Command {

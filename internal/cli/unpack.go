@@ -28,7 +28,7 @@ func unpackCommand() *cobra.Command {
 		Use:   "unpack BUNDLE",
 		Short: "Install a bundle on its host, and remove it",
 		Long: `BUNDLE is a directory that another command wrote to bundles/HOST. As root, it gives each new node's files
-to the user of its role. A node that is on the host already gets its new credential, and nothing else.
+to the user of its role. A node that is on the host already gets its new credential or coin key, and nothing else.
 It refuses a bundle of another cluster or of an earlier step, and one after which a node could not start.`,
 		Example: "  kestrel unpack /root/a1.example --systemd",
 		Args:    takes(1),
@@ -103,13 +103,22 @@ func startUnits(ctx context.Context, paths []string) error {
 }
 
 func describeUnpacked(u *cluster.Unpacking, dir string, started bool) string {
+	const restart = "\nRestart each node that has a new credential or coin key, at one site at a time."
 	var nodes, next string
 	for _, node := range u.Nodes {
 		what := "is new: start it"
-		if !node.New {
-			what, next = "has its new credential", "\nRestart each node that has a new credential, at one site at a time."
-		} else if started {
+		switch {
+		case node.New && started:
 			what = "is new, and has been started"
+		case node.New:
+		case node.Renewed && node.NewCoinKey:
+			what, next = "has its new credential and coin key", restart
+		case node.Renewed:
+			what, next = "has its new credential", restart
+		case node.NewCoinKey:
+			what, next = "has its new coin key", restart
+		default:
+			what = "had that coin key already"
 		}
 		nodes += fmt.Sprintf("\n  %-20s %s", node.Dir, what)
 	}

@@ -45,6 +45,7 @@ const (
 	LimitDust    Verb = "limit-dust"    // Provider and Amount
 	Retain       Verb = "retain"        // Seconds and At
 	ExpectIssuer Verb = "expect-issuer" // Issuer
+	UseCoinKey   Verb = "use-coin-key"  // Amount, which is the version
 	Wait         Verb = "wait"          // Job and Seconds; the map's leader says how much is left of a cut's wait
 	Claim        Verb = "claim"         // a new replica asks for the right to found its place in its group
 	Advance      Verb = "advance"       // After; the map's leader takes the jobs as far as the facts allow
@@ -113,7 +114,7 @@ func DecodeCommand(text []byte) (c Command, err error) {
 // NeedsReports reports whether the command is judged by the nodes' reports.
 func (c Command) NeedsReports() bool {
 	_, _, ofANode := protocol.HolderOf(c.Serial)
-	return c.Verb == Finalise || c.Verb == Remove || c.Verb == Move || c.Verb == CallOff || c.Verb == Advance || c.Verb == Revoke && ofANode
+	return slices.Contains([]Verb{Finalise, UseCoinKey, Remove, Move, CallOff, Advance}, c.Verb) || c.Verb == Revoke && ofANode
 }
 
 // Made returns a version that has the effect of the command with a token, if that was carried
@@ -230,6 +231,8 @@ func (c Command) carryOut(m *Map) (err error) {
 		err = m.retain(c.Seconds, min(c.At, c.Facts.Now.Unix())) // so one clock that is ahead deletes nothing early
 	case ExpectIssuer:
 		m.Topology.Issuer, err = c.Issuer, c.Issuer.Check()
+	case UseCoinKey:
+		err = m.useCoinKey(c.Amount, reports)
 	case Wait:
 		err = m.countDown(c.Job, c.Seconds)
 	case Claim:

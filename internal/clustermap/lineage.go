@@ -78,10 +78,13 @@ func (m *Map) Extends(old *Map) bool {
 	return m.Version > old.Version && m.keeps(old) == nil
 }
 
-// keeps returns an error if m lacks a revocation of an older version or its need for stamps, or has an earlier level, generation or goal.
+// keeps returns an error if m lacks a revocation or a coin key of an older version, or its need for stamps, or has an earlier level, generation or goal.
 func (m *Map) keeps(old *Map) error {
 	if m.Topology.Level < old.Topology.Level {
 		return fmt.Errorf("version %d lowers the level", m.Version)
+	}
+	if !m.Topology.CoinKeys.Covers(old.Topology.CoinKeys) {
+		return fmt.Errorf("version %d takes back a coin key", m.Version)
 	}
 	if old.Topology.Stamped && !m.Topology.Stamped {
 		return fmt.Errorf("version %d does without stamps", m.Version)

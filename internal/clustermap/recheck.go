@@ -10,7 +10,7 @@ import (
 
 // The facts in a command are the word of the map's leader alone. With false ones, a version could remove a shard that
 // holds coins, or retire or revoke a group's majority, and neither can be undone. So before a replica signs a version
-// that takes a replica from a coordinator or a shard, it asks that group itself.
+// that takes a replica from a coordinator or a shard, it asks that group itself. It asks the holders of a new coin key too.
 //
 // A version that fails this is never signed, and neither is any after it. The nodes go on with the
 // last one that was, and the operator founds the map again from that.
@@ -42,6 +42,11 @@ func (m *Map) Reduces(held *Map) Reduction {
 // that is removed, and then the coordinators too.
 func (r Reduction) Witnesses() map[protocol.Node]Endpoint {
 	ask := map[protocol.Node]Endpoint{}
+	if r.addsCoinKey() {
+		for _, node := range r.held.CoinKeyHolders() {
+			ask[node] = r.held.Nodes[node]
+		}
+	}
 	for _, first := range r.groups {
 		for _, node := range groupOf(first.Role, first.Group) {
 			switch endpoint, kept := r.next.Nodes[node]; {
@@ -80,5 +85,5 @@ func (r Reduction) Check(reports []health.Report) error {
 			return fmt.Errorf("version %d removes %s, and the coordinators do not say that they have finished with it", m.Version, name)
 		}
 	}
-	return nil
+	return r.checkCoinKey(reports)
 }

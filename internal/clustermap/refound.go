@@ -34,6 +34,9 @@ func (s Succession) checkWork() error {
 	if m.Topology.Level < other.Topology.Level {
 		return fmt.Errorf("version %d lacks the rise to level %d", m.Version, other.Topology.Level)
 	}
+	if !m.Topology.CoinKeys.Covers(other.Topology.CoinKeys) {
+		return fmt.Errorf("version %d lacks a coin key that is in use", m.Version)
+	}
 	if other.Topology.Stamped && !m.Topology.Stamped {
 		return fmt.Errorf("version %d lacks the need for stamps", m.Version)
 	}

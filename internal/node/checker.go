@@ -21,6 +21,7 @@ const StampKeyPurpose = "kestrel/1/stamp"
 type checkerRole struct {
 	*checker.Checker
 	*node
+	coinKeys protocol.CoinKeys
 }
 
 func (n *node) openChecker(context.Context) (role, error) {
@@ -35,7 +36,7 @@ func (n *node) openChecker(context.Context) (role, error) {
 	for range runtime.GOMAXPROCS(0) {
 		config.Verifiers = append(config.Verifiers, checker.VerifierOf(verify.NewChecker(n.Cluster.Genesis.Network, n.Cluster.Genesis.Issuer(), keys)))
 	}
-	return checkerRole{checker.New(n.loop, config), n}, nil
+	return checkerRole{checker.New(n.loop, config), n, keys.Later()}, nil
 }
 
 func (r checkerRole) follow(m *clustermap.Map) { r.SetTopology(&m.Topology) }
@@ -43,7 +44,7 @@ func (r checkerRole) follow(m *clustermap.Map) { r.SetTopology(&m.Topology) }
 func (r checkerRole) report() health.Report {
 	counts := ask(r.loop, r.Report)
 	counts.VerifiersDisagreed = money.VerifiersDisagreed()
-	return health.Report{Node: r.Self, Ready: true, Clock: time.Now(), Checker: &counts}
+	return health.Report{Node: r.Self, Ready: true, Clock: time.Now(), Checker: &counts, CoinKeys: r.coinKeys}
 }
 
 // serve has the coordinators ask for the key again, since a new credential changes it. A follower would else learn of that only when it came to lead.

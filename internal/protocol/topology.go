@@ -29,6 +29,8 @@ type Topology struct {
 	Retention Retention `json:"retention,omitzero"`
 	// Issuer is the one that the operator expects, or zero for that of genesis. A new order that would leave any other must wait.
 	Issuer money.Owner `json:"issuer,omitzero" level:"1"`
+	// CoinKeys are the later versions of the coin key that are in use. The list only grows.
+	CoinKeys CoinKeys `json:"coin_keys,omitzero" level:"1"`
 	// Restores lists the foundings of the cluster from a backup, oldest first.
 	Restores []Restore `json:"restores,omitzero" level:"1"`
 	// Level is that of the formats which nodes may write and send. It never falls.

@@ -78,7 +78,7 @@ func (c *Cluster) RunsHere(node protocol.Node) bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-// A Delivery gives nodes the present ca.pem and new credentials, and nothing else. For a node that [Cluster.RunsHere]
+// A Delivery gives nodes the present ca.pem, new credentials and new coin keys. For a node that [Cluster.RunsHere]
 // it writes them in place, and for any other into its host's bundle.
 type Delivery struct {
 	Cluster *Cluster

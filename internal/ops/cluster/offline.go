@@ -26,7 +26,7 @@ func ReadOffline(dir string, c *Cluster) (Offline, error) {
 	if err != nil {
 		return Offline{}, err
 	}
-	keys, err := c.readCoinKeys(filepath.Join(dir, coinKeyName))
+	keys, err := c.OfflineCoinKeys(dir)
 	return Offline{authority, keys}, err
 }
 

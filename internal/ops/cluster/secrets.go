@@ -108,28 +108,6 @@ func (c *Cluster) Credential(role protocol.Role, path string) (*pki.Credential, 
 	return credential, nil
 }
 
-// CoinKeys reads a validator's or a checker's copy of the coin keys. It refuses any but those
-// of genesis, with which the validator would reject good payments for ever.
-func (c *Cluster) CoinKeys(validator protocol.Node) (*coinkey.Keys, error) {
-	return c.readCoinKeys(c.coinKeyPath(validator))
-}
-
-func (c *Cluster) readCoinKeys(path string) (*coinkey.Keys, error) {
-	const remedy = "copy the file from another validator of this cluster"
-	text, err := pki.ReadSecret(path)
-	if err != nil {
-		return nil, err
-	}
-	keys, err := coinkey.Parse(text)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w: %s", path, err, remedy)
-	}
-	if keys.Fingerprint() != c.Genesis.CoinKeyFingerprint {
-		return nil, fmt.Errorf("%s does not match genesis.coin_key_fingerprint in %s: %s", path, c.path, remedy)
-	}
-	return keys, nil
-}
-
 // TagKey reads a coordinator's copy of the tag key, and refuses any but that of genesis.
 func (c *Cluster) TagKey(coordinator protocol.Node) (coinkey.TagKey, error) {
 	const remedy = "copy the file from another coordinator of this cluster"

@@ -35,9 +35,11 @@ type Unpacking struct {
 
 // A BundledNode is one node's directory in a bundle.
 type BundledNode struct {
-	protocol.Node
-	Dir string // its name under nodes/
-	New bool   // the host has no credential for it
+	protocol.Node        // zero if the bundle has only its coin key
+	Dir           string // its name under nodes/
+	New           bool   // the host has no credential for it
+	// Renewed and NewCoinKey say what the bundle has for it.
+	Renewed, NewCoinKey bool
 
 	generation uint64
 }
@@ -97,6 +99,17 @@ func (u *Unpacking) checkContent() error {
 
 func (u *Unpacking) addNode(name string) error {
 	source, home := filepath.Join(u.from, "nodes", name), filepath.Join(u.dir, "nodes", name)
+	newKey, err := u.bringsCoinKey(name)
+	if err != nil {
+		return err
+	}
+	if files, _ := os.ReadDir(source); len(files) == 1 && files[0].Name() == coinKeyName {
+		if !exists(filepath.Join(home, credentialName)) {
+			return fmt.Errorf("the bundle has a coin key for %s, which is not in %s: take it to that node's host", name, u.dir)
+		}
+		u.Nodes = append(u.Nodes, BundledNode{Dir: name, NewCoinKey: newKey})
+		return nil
+	}
 	credential, err := pki.LoadCredential(filepath.Join(source, credentialName), filepath.Join(u.from, trustName))
 	if err != nil {
 		return err
@@ -113,7 +126,7 @@ func (u *Unpacking) addNode(name string) error {
 		return fmt.Errorf("%s may have run here, since there is %s, and this bundle would take it back to its first start: "+
 			"remove every copy of the bundle, and use `kestrel credential renew %s`", name, own, node)
 	}
-	u.Nodes = append(u.Nodes, BundledNode{node, name, isNew, credential.Generation})
+	u.Nodes = append(u.Nodes, BundledNode{Node: node, Dir: name, New: isNew, Renewed: true, NewCoinKey: newKey, generation: credential.Generation})
 	return nil
 }
 
@@ -183,7 +196,7 @@ func (u *Unpacking) checkOthers(trust pki.Trust) error {
 		for _, generation := range c.Wanted(node) {
 			c.RunAs(node, generation)
 			m, unread := c.ReadMap(node)
-			bundled := slices.ContainsFunc(u.Nodes, func(n BundledNode) bool { return n.Dir == NodeDir(node, generation) })
+			bundled := slices.ContainsFunc(u.Nodes, func(n BundledNode) bool { return n.Renewed && n.Dir == NodeDir(node, generation) })
 			if !u.NewTrust || bundled || c.Retired(node) || unread == nil && !m.Knows(node, generation) {
 				continue
 			}
@@ -199,7 +212,7 @@ func (u *Unpacking) checkOthers(trust pki.Trust) error {
 // An Owner is a user and a group, by number. -1 leaves a file with whoever makes it.
 type Owner struct{ User, Group int }
 
-// Install copies the bundle's files. A node that is there already gets only its credential, and keeps its owner.
+// Install copies the bundle's files. A node that is there already gets only its credential and coin key, and keeps its owner.
 func (u *Unpacking) Install(owners map[protocol.Role]Owner) error {
 	nodes := filepath.Join(u.dir, "nodes")
 	for _, dir := range []string{u.dir, nodes} {
@@ -231,11 +244,8 @@ func (u *Unpacking) Install(owners map[protocol.Role]Owner) error {
 
 func (u *Unpacking) installNode(node BundledNode, owner Owner) error {
 	home := filepath.Join("nodes", node.Dir)
-	if !node.New {
-		return u.copy(filepath.Join(home, credentialName), 0o600)
-	}
 	for _, dir := range []string{home, filepath.Join(home, "data")} {
-		if path := filepath.Join(u.dir, dir); exists(filepath.Join(u.from, dir)) {
+		if path := filepath.Join(u.dir, dir); node.New && exists(filepath.Join(u.from, dir)) {
 			if err := cmp.Or(os.MkdirAll(path, 0o700), os.Lchown(path, owner.User, owner.Group)); err != nil {
 				return err
 			}
@@ -243,11 +253,21 @@ func (u *Unpacking) installNode(node BundledNode, owner Owner) error {
 	}
 	blobs, _ := fs.Glob(os.DirFS(filepath.Join(u.from, home)), bundledBlobs) // the pattern is good
 	for _, name := range append(blobs, bundledNodeFiles...) {
+		if !node.takes(name) {
+			continue
+		}
 		if err := u.copy(filepath.Join(home, name), 0o600); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (n BundledNode) takes(file string) bool {
+	if file == coinKeyName {
+		return n.NewCoinKey
+	}
+	return n.New || file == credentialName
 }
 
 // copy installs a file, if the bundle has it.

@@ -13,13 +13,13 @@ package coinkey
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
 	"strings"
 
+	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/replica/witness/guard"
 )
 
@@ -36,13 +36,19 @@ type Keys struct {
 	tag      secret    // permanent, since a payment's home must never move
 	versions []secret  // indexed by a coin's key version
 	sum      guard.Sum // of those
+
+	later protocol.CoinKeys
+	inUse func() protocol.CoinKeys
 }
 
 func (k *Keys) freshSum() guard.Sum { return guard.Shallow(&k.tag).And(guard.Items(k.versions)) }
 
-// sealed returns the keys, with their checksum.
+// sealed returns the keys, with their checksum and fingerprints. All their versions may be used.
 func (k *Keys) sealed() *Keys {
-	k.sum = k.freshSum()
+	for version := 1; version < len(k.versions); version++ {
+		k.later = append(k.later, fmt.Sprintf("%x", k.fingerprintUpTo(version)))
+	}
+	k.sum, k.inUse = k.freshSum(), k.Later
 	return k
 }
 
@@ -87,12 +93,9 @@ func Parse(text []byte) (*Keys, error) {
 	return (&Keys{tag: secrets[0], versions: secrets[1:]}).sealed(), nil
 }
 
-// Latest returns the key version that new coins should take.
-func (k *Keys) Latest() uint8 { return uint8(len(k.versions) - 1) }
-
-// Fingerprint identifies the keys without revealing them. Genesis records it,
+// Fingerprint identifies the tag key and version 0 without revealing them. Genesis records it,
 // because a validator with other keys would reject good payments for ever.
-func (k *Keys) Fingerprint() [32]byte { return sha256.Sum256(k.Marshal()) }
+func (k *Keys) Fingerprint() [32]byte { return k.fingerprintUpTo(0) }
 
 // Format implements [fmt.Formatter], so that keys printed by mistake show only
 // their fingerprint.

@@ -184,6 +184,7 @@ func (p *planning) firstMap(listed []listing, terms Terms) (*clustermap.Map, err
 	if err != nil {
 		return nil, err
 	}
+	first.Topology.CoinKeys = p.input.Keys.Later() // the logs and claims may be later than the stored map
 	var moving []protocol.Node
 	for _, node := range first.AllNodes() {
 		first.Nodes[node] = p.Cluster.Resolve(node, p.newest.Nodes[node])

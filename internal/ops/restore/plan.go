@@ -150,7 +150,7 @@ func (d *Desk) gather(ctx context.Context, o Options) (*planning, error) {
 			return nil, err
 		}
 	}
-	return p, nil
+	return p, cluster.CheckOfflineCoinKeys(d.Offline, keys, p.newest.Topology.CoinKeys)
 }
 
 func (p *planning) openSource(ctx context.Context) (err error) {

@@ -118,6 +118,7 @@ type Cluster struct {
 	Ranges, RangesInFlight int
 	// LacksMap and OtherMap name the nodes that have had time to learn a newer map and have not, and those whose copy is of another line of versions.
 	LacksMap, OtherMap []string
+	LacksCoinKey       []string // the nodes that lack a version which is in use
 	Revoked            []string // the nodes that are shut out, and so are silent
 	StuckJobs          []string // those that have long got no further
 	Unstamped          bool     // coordinators do not yet require stamps

@@ -75,8 +75,8 @@ func (a *Auditor) tallyAsked(from protocol.Node, m *protocol.TallyAsk) error {
 	if m.To > a.parts() {
 		return fmt.Errorf("there is no part %d of shard %d", m.To, m.Shard)
 	}
-	if !a.topology.Has(m.Replica()) {
-		return nil // this validator's map is stale, and the auditor will turn to another
+	if !a.topology.Has(m.Replica()) || !a.CoinKeys.Covers(a.topology.CoinKeys) {
+		return nil // this validator's map or key file is stale, and the auditor will turn to another
 	}
 	for int(m.Shard) >= len(a.jobs) {
 		a.jobs, a.allowedAt, a.freeAt = append(a.jobs, nil), append(a.allowedAt, 0), append(a.freeAt, 0)

@@ -28,7 +28,7 @@ const (
 	leastRequestBytes = 4 << 10
 )
 
-// A Verifier returns, for each of some payments, whether it is valid, and the swaps of those that are.
+// A Verifier returns, for each of some payments, whether it is valid, and the swaps of those that are. It returns no verdicts if it cannot judge them all yet.
 type Verifier func(payments [][]byte, groupSize int) (swaps []protocol.Swap, passed []bool)
 
 // A Config says which checker this is.
@@ -162,13 +162,17 @@ func (c *Checker) start(from protocol.Node, m *protocol.Check) {
 	run(func() {
 		swaps, passed := w.verify(m.Payments, m.GroupSize)
 		seals := w.sealer.SealAll(swaps)
+		reply.Seals = reply.Seals[:len(passed)]
 		for i := range reply.Seals {
 			if passed[i] {
 				reply.Seals[i], good = seals[good], good+1
 			}
 		}
 	}, func() {
-		c.idle = append(c.idle, w)
+		if c.idle = append(c.idle, w); len(reply.Seals) == 0 {
+			c.counts.Dropped += uint64(len(m.Payments))
+			return
+		}
 		c.counts.Stamped, c.counts.Refused = c.counts.Stamped+uint64(good), c.counts.Refused+uint64(len(m.Payments)-good)
 		c.send(from, reply)
 	})

@@ -8,12 +8,16 @@ import (
 // VerifierOf returns the verifier that judges payments as a validator does.
 func VerifierOf(v *verify.Checker) Verifier {
 	return func(payments [][]byte, groupSize int) ([]protocol.Swap, []bool) {
-		passed := make([]bool, len(payments))
+		passed, lacksKey := make([]bool, len(payments)), false
 		v.AddAll(payments, func(i int, r *verify.Reduced) bool {
 			passed[i] = r.Err == nil
+			lacksKey = lacksKey || r.LacksKey()
 			return true
 		})
 		swaps, signed := v.Verify(groupSize)
+		if lacksKey {
+			return nil, nil
+		}
 		for i := range passed {
 			if passed[i] {
 				passed[i], signed = signed[0], signed[1:]
