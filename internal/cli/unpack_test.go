@@ -53,6 +53,9 @@ func TestUnpackTakesOnlyABundleThatFitsTheHost(t *testing.T) {
 	check(os.RemoveAll("ours/bundles/127.0.0.1/nodes/map-0-a"))
 	expect(bundle, "map-0-a could not start")
 	expect(replace, "had been replaced already")
+	check(os.WriteFile("host/nodes/shard-0-a/retired.json", nil, 0o600))
+	expect(bundle, "shard-0-a has been retired")
+	check(os.Remove("host/nodes/shard-0-a/retired.json"))
 	expect(bundle, "shard-0-a            has its new credential")
 
 	host, err := cluster.Load("host/cluster.toml")

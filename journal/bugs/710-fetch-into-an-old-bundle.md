@@ -11,7 +11,7 @@ The retired nodes still refused to start, so no money was at risk.
 ## Fix
 
 `fetch` refuses, before it records anything, while `bundles/HOST` has a credential from before the restore.
-It does not check a directory that `--out` names, since that may be a host's own. `unpack` would still install an old bundle that is given to it by itself.
+It does not check a directory that `--out` names, since that may be a host's own. `unpack` refuses any bundle for a node that has been retired.
 
 ## Tests
 

@@ -99,8 +99,10 @@ func (c *Cluster) SaveNodesOfMap() error {
 	return own.Save()
 }
 
+const testamentName = "retired.json"
+
 // TestamentPath returns where a retired node keeps its last word.
-func (c *Cluster) TestamentPath(node protocol.Node) string { return c.nodeFile(node, "retired.json") }
+func (c *Cluster) TestamentPath(node protocol.Node) string { return c.nodeFile(node, testamentName) }
 
 // Retired reports whether a node has been, for a restore. No new credential undoes that.
 func (c *Cluster) Retired(node protocol.Node) bool {

@@ -99,6 +99,9 @@ func (u *Unpacking) checkContent() error {
 
 func (u *Unpacking) addNode(name string) error {
 	source, home := filepath.Join(u.from, "nodes", name), filepath.Join(u.dir, "nodes", name)
+	if exists(filepath.Join(home, testamentName)) {
+		return fmt.Errorf("%s has been retired, so this bundle is of the cluster from before the restore: destroy it", name)
+	}
 	newKey, err := u.bringsCoinKey(name)
 	if err != nil {
 		return err
