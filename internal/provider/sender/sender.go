@@ -212,7 +212,7 @@ func (d *Sender) Tick(now time.Duration) {
 
 // steadyInterval is the time between ticks while payments keep coming, and none has to wait.
 // A message costs its validator as much as some tens of payments do.
-const steadyInterval = 3 * TickInterval
+const steadyInterval = 4 * TickInterval
 
 // NextInterval returns the time until the next tick, given how many payments were accepted for the last.
 // Steady ticks fall just before the home validator closes a batch, so that a payment does not wait for both.
