@@ -2,13 +2,15 @@ package transport
 
 import (
 	"math"
+	"slices"
 	"sync/atomic"
+	"time"
 
 	"kestrel.example/kestrel/internal/protocol"
 )
 
 // A connection that has carried nothing sends ten packets in its first round trip, and twice as many in each of the next.
-// A failover cannot spare those round trips. So a busy node pads the links that it keeps ready for one, once, and BBR
+// Neither a failover nor a step in the load can spare those. So a node that is busy, or rated to be, pads the links that it keeps ready, once, and BBR
 // remembers the window. Each write of padding fills the window and no more, so no frame waits behind it in the kernel.
 const (
 	// paddingSequence marks a piece that is no part of any frame.
@@ -17,52 +19,91 @@ const (
 	warmStripes = 4
 	warmRounds  = 5
 	warmBytes   = maxPieceBytes
-	// Padding is at most one byte for each trafficPerPadding that a node sends of payments, or is sent of the log.
+	// replyRounds is enough for answers and votes, which are far smaller than what they reply to.
+	replyRounds = 3
+	// Under load, padding is at most one byte for each trafficPerPadding that a node sends of payments, or is sent of the log.
 	// So a shard's leader, which sends most, adds none.
 	trafficPerPadding = 2
-	// leastPaddingBytes must be earned in one [watchInterval], so a quiet node sends none either.
+	// leastPaddingBytes must be earned in one [watchInterval], so a quiet node with a low rating sends none either.
 	leastPaddingBytes = 8 << 10
+	// Padding that no traffic has paid for begins with firstBurstBytes at once, and yields to a queue of over mostPaddingQueue.
+	firstBurstBytes, mostPaddingQueue = 64 << 10, 10 * time.Millisecond
 )
 
 var zeros [warmBytes]byte
 
-// A padding is how many bytes of it a node may send. That is negative after a write of more than was left.
-type padding struct{ bytes atomic.Int64 }
+// A padding is how many bytes of it a node may send.
+type padding struct {
+	earned, sent atomic.Int64 // bytes of traffic since the last call of spend: that earn padding, and that the node sent
 
-func (p *padding) earn(frame []byte) { p.bytes.Add(int64(len(frame) / trafficPerPadding)) }
+	// Only the transport's watcher uses these.
+	debt       int       // after a write of more than was left
+	burstBytes int       // the most that the rating may have it send at once
+	unjudged   []*stripe // whose padding has yet to show whether it met a queue
+}
 
-// spend has as many cold links padded as the traffic since the last call pays for.
-func (p *padding) spend(senders []*sender) {
-	left := p.bytes.Swap(0)
-	if left < leastPaddingBytes {
-		p.bytes.Add(min(left, 0))
+// spend has as many cold stripes padded as the traffic since the last call pays for, or else the part of the node's rated traffic that did not come.
+func (p *padding) spend(t *Transport, senders []*sender) {
+	earned, rated, spent := int(p.earned.Swap(0)), t.ratedBytes(watchInterval), p.debt
+	paid := earned / trafficPerPadding
+	most := max(paid, rated-earned-int(p.sent.Swap(0)))
+	if most < leastPaddingBytes {
 		return
 	}
-	for _, s := range senders {
-		if l := s.link.Load(); l != nil && left > 0 {
-			for _, stripe := range l.coldStripes() {
-				if r := l.transport.gauge(stripe.socket.Conn); r.roomBytes >= warmBytes {
-					stripe.paddings.Store(warmRounds)
-				} else if r.unackBytes == 0 && r.roomBytes >= minWriteBytes {
-					stripe.toPad.Store(int32(r.roomBytes))
-					left -= int64(r.roomBytes)
+	p.adjustBurst(t, rated)
+	for _, checkers := range [...]bool{false, true} { // those come last, since a site seldom loses both of its own
+		for _, sender := range senders {
+			l := sender.link.Load()
+			if l == nil || spent >= most || sender.checks.Load() != checkers {
+				continue
+			}
+			isPaid := paid >= leastPaddingBytes && spent < paid
+			for _, s := range l.coldStripes() {
+				if r := t.gauge(s.socket.Conn); r.roomBytes >= warmBytes {
+					s.paddings.Store(warmRounds)
+				} else if r.unackBytes == 0 && r.roomBytes >= minWriteBytes && (isPaid || spent-p.debt+r.roomBytes <= p.burstBytes) {
+					s.toPad.Store(int32(r.roomBytes))
+					spent, p.unjudged = spent+r.roomBytes, append(p.unjudged, s)
 					nudge(l.padDue)
 				}
 			}
 		}
 	}
-	p.bytes.Add(min(left, 0))
+	p.debt = max(spent-most, 0)
+}
+
+// adjustBurst keeps a rating that is too high from filling the link. Bursts shrink when they meet a queue, and otherwise grow.
+func (p *padding) adjustBurst(t *Transport, ratedBytes int) {
+	queued := 0 // stripes, less those that met none
+	p.unjudged = slices.DeleteFunc(p.unjudged, func(s *stripe) bool {
+		r := t.gauge(s.socket.Conn)
+		if r.roundTrip-r.leastTrip > mostPaddingQueue {
+			queued++
+		} else if r.unackBytes == 0 {
+			queued--
+		}
+		return r.unackBytes == 0
+	})
+	if queued > 0 {
+		p.burstBytes /= 4
+	} else {
+		p.burstBytes = min(p.burstBytes*3/2+leastPaddingBytes, max(ratedBytes, warmBytes))
+	}
 }
 
 // coldStripes returns those that have yet to be padded, if the link is one that a failover would fill.
 func (l *link) coldStripes() (cold []*stripe) {
 	busy := l.lane == protocol.Ordered || l.lane == protocol.Loose && l.wanted.Load() >= warmStripes
-	if !busy || l.mostKept < warmStripes { // or its path is short
+	stripes := l.openStripes()
+	if !busy || min(l.mostKept, len(stripes)) < warmStripes { // or its path is short, or slow to open them
 		return nil
 	}
-	stripes := l.openStripes()
-	for _, s := range stripes[:min(len(stripes), warmStripes)] {
-		if s.paddings.Load() < warmRounds {
+	rounds := int32(warmRounds)
+	if self := l.transport.config.Self; protocol.KindAnswers.Allowed(self, l.peer) || protocol.KindVotes.Allowed(self, l.peer) {
+		rounds = replyRounds
+	}
+	for _, s := range stripes[:warmStripes] {
+		if s.paddings.Load() < rounds {
 			cold = append(cold, s)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/lab/memnet"
 	"kestrel.example/kestrel/internal/protocol"
 )
@@ -72,4 +73,80 @@ func countWrites(t *Transport, written *atomic.Int64) {
 		c, err := dial(ctx, network, address)
 		return countedConn{c, written}, err
 	}
+}
+
+func TestAnIdleValidatorGetsReadyForItsRatingAndYieldsToAQueue(t *testing.T) {
+	const room = 100_000
+	for name, test := range map[string]struct {
+		rating           int64
+		queue            time.Duration
+		stripes, windows int
+	}{
+		"no rating":     {},
+		"a low rating":  {rating: 1000},
+		"a high rating": {rating: 170_000, stripes: warmStripes, windows: warmStripes * warmRounds},
+		"a queue":       {rating: 170_000, queue: timing.Tick, stripes: warmStripes, windows: warmStripes * warmRounds},
+	} {
+		t.Run(name, func(t *testing.T) {
+			memnet.Run(t, func(t *testing.T) {
+				var written atomic.Int64
+				b := newTestbed(t)
+				b.cluster.Tunables.PeakPaymentsPerSecond = test.rating
+				for site := range protocol.Site(protocol.Sites - 1) {
+					b.listeners[coordinatorA.At(site+1)].Close()
+				}
+				validator, coordinator := b.start(validatorA, func(t *Transport) {
+					countWrites(t, &written)
+					t.idleAfter = 3 * time.Second
+					t.gauge = func(net.Conn) reading {
+						return reading{roomBytes: room, roundTrip: longPath + test.queue, leastTrip: longPath}
+					}
+				}), b.start(coordinatorA)
+				time.Sleep(2 * time.Second)
+				if early := int(written.Load() / room); test.queue == 0 && early != test.windows || test.queue > 0 && early > test.windows/3 {
+					t.Errorf("it filled %d of %d windows in two seconds", early, test.windows)
+				}
+				time.Sleep(5 * validator.idleAfter)
+				if stripes, windows := validator.connections(), int(written.Load()/room); stripes != test.stripes || windows != test.windows {
+					t.Errorf("it has %d stripes and has filled %d windows, want %d and %d", stripes, windows, test.stripes, test.windows)
+				}
+				validator.Send(coordinatorA, numbered(protocol.KindSubmit, 1, 5*room))
+				coordinator.expect(validatorA, numbered(protocol.KindSubmit, 1, 5*room))
+			})
+		})
+	}
+}
+
+func TestOnlyABacklogThatOutlastsADialGetsMoreStripes(t *testing.T) {
+	memnet.Run(t, func(t *testing.T) {
+		const trip = 60 * time.Millisecond
+		var full atomic.Bool
+		b := newTestbed(t)
+		from, to := b.start(shardA, func(t *Transport) {
+			t.gauge = func(net.Conn) reading {
+				r := reading{roomBytes: maxPieceBytes, unackBytes: maxPieceBytes, awaitingAck: true, roundTrip: trip, leastTrip: trip}
+				if full.Load() {
+					r.roomBytes = 4 * minWriteBytes // too little of that window to be worth a write
+				}
+				return r
+			}
+		}), b.start(shardB)
+		stripesAfter := func(fullFor time.Duration) int {
+			full.Store(true)
+			from.Send(shardB, numbered(protocol.KindRaftLog, 1, 4*bytesPerNewStripe))
+			time.Sleep(fullFor)
+			full.Store(false)
+			to.expect(shardA, numbered(protocol.KindRaftLog, 1, 4*bytesPerNewStripe))
+			time.Sleep(trip)
+			return from.connections()
+		}
+		for range 3 {
+			if n := stripesAfter(3 * trip / 2); n != 1 {
+				t.Fatalf("short backlogs got %d stripes", n)
+			}
+		}
+		if n := stripesAfter(3 * trip); n < 4 {
+			t.Errorf("a long backlog got %d stripes", n)
+		}
+	})
 }
