@@ -1,0 +1,37 @@
+package leadership
+
+import (
+	"slices"
+
+	"kestrel.example/kestrel/internal/base/timing"
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/replica/peers"
+)
+
+// A leader at a faulty site blames those at sound ones, so the moves end only once all groups are led from sound sites at the same time.
+// Groups that each go by their own order can miss that for long. So once two moves have not helped, the time of day names one site for all.
+
+// meetingTime is how long each site is named. It is more than a leader is kept, so that every group can get there.
+const meetingTime = timing.Settle + timing.Failover/2
+
+// meeting returns the successor of a leader that is blamed, or nil if it should stay. It is told which followers could lead, and which it would choose itself.
+func (s *leader) meeting(able protocol.SiteSet, own *peers.Peer) *peers.Peer {
+	v, p := s.view, s.patience
+	if own == nil || p.changes < protocol.Sites-protocol.Majority || p.failures > 0 && p.evicted { // see [patience.scatters]
+		return own
+	}
+	var clocks []int64
+	for p := range v.Others {
+		if able.Has(p.Site) {
+			clocks = append(clocks, p.Wall)
+		}
+	}
+	slices.Sort(clocks)
+	for turn := uint64(clocks[len(clocks)/2] / meetingTime.Nanoseconds()); ; turn++ {
+		if site := protocol.Site(turn % protocol.Sites); site == v.Own.ID.Site() {
+			return nil
+		} else if able.Has(site) {
+			return &v.Peers[site]
+		}
+	}
+}
