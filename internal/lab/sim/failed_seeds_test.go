@@ -39,6 +39,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"a clone took a voter away unnoticed":    {39103397},
 		"a report met a flipped bit":             {39103776},
 		"a follower repeated old blame":          {39103105},
+		"a hopeless candidate kept standing":     {42300798999773, 37339968214326, 112031494975440},
 	} {
 		t.Run(bug, func(t *testing.T) {
 			t.Parallel()
