@@ -70,3 +70,9 @@ The auditor of 70 shards handles under 15,000 frames a second (`TestTheAuditorOf
 
 **Sockets are not simulated.** A machine with seven nodes held 4,000 in run 2, and one with six held 2,300 in run 1. They grow with the groups, so expect some thousands for each coordinator replica.
 `kestrel status` took 2.9 s for the 145 nodes of run 5. Shards whose numbers are 63 apart share a window, so beyond that a slow shard holds back one other.
+
+## A second try
+
+The first try's machines had four cores, and each leader shared one with several replicas, so the busiest machine gave out while the average one was half idle.
+The question now is whether doubling gives 1.8 times the rate once bug 501 is mended, if every machine has five cores, one coordinator replica, one shard replica, and a validator or a checker.
+The smallest layout with spread leaders then has 25 machines, and its double 50.
