@@ -50,7 +50,9 @@ They were never the limit before the cluster was overloaded, so we left them.
 ## Spread leaders on one machine
 
 Five groups of each kind ran `payday` at 100,000 a second with `two-sites`, twice, on 18 cores at `ecebbe67`. The loss cost 1.50 and 1.56 s.
-The sites' return then overloaded the machine, which was nearly full before, and waits reached **16 and 23 s**. `late` and `thin` were not run.
+The sites' return then overloaded the machine, which was nearly full before, and waits reached **16 and 23 s**.
+
+With bug 501 mended, at `e9ae920c` and on 20 cores, the longest waits were 1.43 s for `two-sites` and 1.77 for their return, 1.42 for `late`, and 1.68 for `thin`. Each is from one run, and in the last the host took 1.4 cores.
 
 ## The largest layouts, simulated
 
