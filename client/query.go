@@ -23,7 +23,7 @@ type Info struct {
 	Issuer, Successor money.Owner
 	// Format is the newest that the cluster takes.
 	Format money.Format
-	// KeyVersion is the one to give new outputs.
+	// KeyVersion is the one to give new outputs. It rises when the operator replaces a stolen key, so call [Client.Info] for each payment.
 	KeyVersion uint8
 	// AdmissionWindow is how long before its expiry a payment can be admitted.
 	AdmissionWindow time.Duration
@@ -60,7 +60,7 @@ func (i Info) Expiry() int64 {
 	return time.Now().Add(i.ClockOffset + (i.AdmissionWindow / 2).Round(time.Second)).Unix()
 }
 
-// Info returns the terms that the cluster gave at Dial, and the latest format, successor and clock offset. If it turns out that revoked validators gave them, the true ones take their place.
+// Info returns the terms that the cluster gave at Dial, and the latest format, key version, successor and clock offset. If it turns out that revoked validators gave them, the true ones take their place.
 func (c *Client) Info() Info {
 	info, offset := *c.info.Load(), time.Duration(c.clockOffset.Load())
 	info.ClockOffset, info.offset, info.offsetThen = offset, &c.clockOffset, offset
@@ -86,13 +86,14 @@ func (c *Client) fetchInfo(ctx context.Context, v validator) (Info, error) {
 }
 
 func (i *Info) takeTerms(m *api.InfoResponse) (err error) {
-	i.KeyVersion, i.AdmissionWindow = uint8(m.KeyVersion), time.Duration(m.AdmissionWindowSeconds)*time.Second
+	i.AdmissionWindow = time.Duration(m.AdmissionWindowSeconds) * time.Second
 	i.Issuer, err = money.ParseAddress(m.Issuer)
 	return errors.Join(err, i.takeChanges(m))
 }
 
 // takeChanges takes the terms that the operator can change.
 func (i *Info) takeChanges(m *api.InfoResponse) (err error) {
+	i.KeyVersion = uint8(m.KeyVersion)
 	if i.Format, i.Successor = money.Format1, (money.Owner{}); slices.Contains(m.PaymentFormats, uint32(money.Format3.Byte())) {
 		i.Format = money.Format3
 	}

@@ -10,6 +10,7 @@ import (
 
 	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/ops/cluster"
+	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/release"
 )
 
@@ -99,7 +100,10 @@ func activateCoinKeyCommand() *cobra.Command {
 		if inUse := len(m.Topology.CoinKeys); int(version) <= inUse {
 			return out.print(map[string]any{"version": inUse, "changed": false}, "Nothing was changed: new coins already take version %d.", inUse)
 		}
-		if _, _, err = o.change(cmd.Context(), false, clustermap.Command{Verb: clustermap.UseCoinKey, Amount: int(version)}); err != nil {
+		if m, _, err = o.change(cmd.Context(), false, clustermap.Command{Verb: clustermap.UseCoinKey, Amount: int(version)}); err != nil {
+			return err
+		}
+		if err := o.awaitMap(cmd.Context(), m.Version, protocol.Validator); err != nil {
 			return err
 		}
 		return out.print(map[string]any{"version": version, "changed": true}, "New coins now take version %d of the coin key. Older ones can still be spent.", version)

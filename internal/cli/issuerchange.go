@@ -67,7 +67,7 @@ issuer can mint and redeem no more. To call the change off, expect the present o
 			m, _, err = o.change(cmd.Context(), *dryRun, clustermap.Command{Verb: clustermap.ExpectIssuer, Issuer: issuer})
 		}
 		if err == nil && !*dryRun {
-			err = o.awaitCoordinators(cmd.Context(), m.Version)
+			err = o.awaitMap(cmd.Context(), m.Version, protocol.Coordinator)
 		}
 		if err != nil {
 			return err
@@ -80,18 +80,18 @@ issuer can mint and redeem no more. To call the change off, expect the present o
 	})
 }
 
-// awaitCoordinators waits until every coordinator's replica that answers has a version of the map.
-func (o operator) awaitCoordinators(ctx context.Context, version uint64) error {
+// awaitMap waits until every node of a role that answers has a version of the map.
+func (o operator) awaitMap(ctx context.Context, version uint64, role protocol.Role) error {
 	ctx, cancel := withChangeTimeout(ctx)
 	defer cancel()
 	for {
 		_, reports, err := o.nodes.Survey(ctx, surveyTimeout)
-		lags := func(r health.Report) bool { return r.Node.Role == protocol.Coordinator && r.MapVersion < version }
+		lags := func(r health.Report) bool { return r.Node.Role == role && r.MapVersion < version }
 		if cmp.Or(err, ctx.Err()) == nil && len(reports) > 0 && !slices.ContainsFunc(reports, lags) {
 			return nil
 		}
 		if !sleep.For(ctx, admin.PollInterval) {
-			return fmt.Errorf("the map has the change, but not every coordinator has heard of it: see `kestrel status`: %w", context.Cause(ctx))
+			return fmt.Errorf("the map has the change, but not every %s has heard of it: see `kestrel status`: %w", role, context.Cause(ctx))
 		}
 	}
 }

@@ -46,6 +46,9 @@ type Replayed struct {
 func Verify(ctx context.Context, r Reader, c *cluster.Cluster, keys *coinkey.Keys, base uint64, progress func(string)) (Verified, error) {
 	v := &verifier{replayer: replayer{r, MachinesOf(c, keys)}, keys: keys, progress: progress, checked: map[Ref]bool{}, ranges: make([]int, c.Layout().Ranges())}
 	records, err := v.checkIndex(ctx)
+	if err == nil {
+		err = v.checkKeys(ctx, c, records[len(records)-1].Setup.Map)
+	}
 	if err != nil {
 		return v.Verified, err
 	}
@@ -146,6 +149,16 @@ func (v *verifier) checkIndex(ctx context.Context) (records []Record, _ error) {
 	v.CurrentAt = records[len(records)-1].WholeUpTo()
 	v.Objects += len(records)
 	return records, v.check(ctx, refs)
+}
+
+// checkKeys refuses coin keys with which the store could not be restored. If the map is damaged, checkIndex has said so.
+func (v *verifier) checkKeys(ctx context.Context, c *cluster.Cluster, newestMap Ref) error {
+	signed, _ := v.object(ctx, newestMap)
+	m, err := cluster.Notary{Network: c.Genesis.Network, Trust: v.Trust.WithRetired()}.DecodeCopy(signed, nil)
+	if err == nil && !v.keys.Later().Covers(m.Topology.CoinKeys) {
+		return fmt.Errorf("this coin.key lacks version %d, which the stored coins need: use the latest offline/, or copy the file from a validator", len(m.Topology.CoinKeys))
+	}
+	return nil
 }
 
 // checkBases reads every base that is kept, and returns what the wanted one's groups are to be replayed from, if it can be read.

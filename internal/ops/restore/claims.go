@@ -98,7 +98,10 @@ func (w *Ledger) readClaims(ctx context.Context) ([]*claim, error) {
 		running.Go(func() error {
 			checker := verify.NewChecker(w.Machines.Issuer.Network, w.Machines.Issuer.Owner, w.Keys)
 			for l := range lots {
-				open, counts := w.judge(checker, l)
+				open, counts, err := w.judge(checker, l)
+				if err != nil {
+					return err
+				}
 				w.screened.Add(uint64(len(l.payments)))
 				mu.Lock()
 				for verdict, count := range counts {
@@ -133,13 +136,17 @@ func (f ClaimFile) deal(ctx context.Context, to chan<- lot) error {
 }
 
 // judge verifies the signatures only of the claims that the logs leave open, since the others change nothing.
-func (w *Ledger) judge(checker *verify.Checker, l lot) (open []*claim, counts map[Verdict]int) {
+// It fails for a confirmed one whose key version it lacks, which may have come into use after the last map that survives.
+func (w *Ledger) judge(checker *verify.Checker, l lot) (open []*claim, counts map[Verdict]int, err error) {
 	counts = map[Verdict]int{}
 	var queued []*claim
 	checker.AddAll(l.payments, func(i int, r *verify.Reduced) bool {
 		verdict := Invalid
 		if r.Err == nil {
 			verdict = w.logged(r.Swap.Ref)
+		} else if r.LacksKey() && !l.unanswered[i] {
+			err = fmt.Errorf("%s says that payment %s was confirmed, and this coin.key cannot judge it: %w. Use the latest offline/, or copy the file from a validator. "+
+				"If that version was never in use, the claim is false: ask for a file without it", l.provider, r.ID, r.Err)
 		}
 		if verdict != "" {
 			counts[verdict]++
@@ -162,7 +169,7 @@ func (w *Ledger) judge(checker *verify.Checker, l lot) (open []*claim, counts ma
 			w.mu.Unlock()
 		}
 	}
-	return open, counts
+	return open, counts, err
 }
 
 // logged returns the verdict on a claim that the logs leave nothing to do for, if so.

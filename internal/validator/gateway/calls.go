@@ -38,7 +38,7 @@ func (s providerService) Info(context.Context, *connect.Request[api.InfoRequest]
 	response := connect.NewResponse(&api.InfoResponse{
 		Network:                s.network.String(),
 		ProtocolVersion:        money.Version,
-		KeyVersion:             uint32(s.config.Keys.Latest()),
+		KeyVersion:             uint32(len(m.Topology.CoinKeys)), // even if this validator lacks it, since an older key may be stolen
 		Issuer:                 s.issuer.String(),
 		Limits:                 api.PublishedLimits(),
 		AdmissionWindowSeconds: uint32(s.config.Cluster.Genesis.AdmissionWindowSeconds),

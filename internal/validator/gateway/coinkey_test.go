@@ -25,3 +25,11 @@ func TestTrapC9AKeyVersionThatAValidatorLacksIsNeverCalledInvalid(t *testing.T) 
 		t.Errorf("once the others use it: %v", err)
 	}
 }
+
+func TestAValidatorThatLacksTheNewKeyDoesNotAdviseTheOldOne(t *testing.T) {
+	r := newRig(t)
+	r.changeMap(func(m *clustermap.Map) error { m.Topology.CoinKeys = protocol.CoinKeys{"the others'"}; return nil })
+	if info := must(r.provider().Info(t.Context(), connect.NewRequest(new(api.InfoRequest)))).Msg; info.KeyVersion != 1 {
+		t.Errorf("new coins are to take version %d", info.KeyVersion)
+	}
+}
