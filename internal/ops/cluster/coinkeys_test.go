@@ -37,6 +37,8 @@ func TestABundleAddsCoinKeysAndNeverReplacesOne(t *testing.T) {
 	deliver := func(keys *coinkey.Keys, to string) error {
 		d := Delivery{Cluster: newDesk(), Trust: trust}
 		want("", d.SendCoinKeys(node, keys))
+		killed := filepath.Join(d.Bundles[0], "nodes", NodeDir(node, 0), unfinishedPrefix+"1") // what an earlier run was writing
+		want("", os.WriteFile(killed, nil, 0o600))
 		u, err := OpenBundle(d.Bundles[0], to)
 		if err != nil {
 			return err

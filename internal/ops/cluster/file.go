@@ -107,6 +107,8 @@ func position(err *toml.DecodeError) string {
 // unfinishedPrefix begins the name of a file that [ReplaceFile] is writing, or was when it was killed.
 const unfinishedPrefix = ".new-"
 
+func isUnfinished(file os.DirEntry) bool { return strings.HasPrefix(file.Name(), unfinishedPrefix) }
+
 // ReplaceFile writes a file durably, so that a reader sees all of it or none. Root gives a secret to the owner of its directory.
 func ReplaceFile(path string, content []byte, mode os.FileMode) error {
 	file, err := os.CreateTemp(filepath.Dir(path), unfinishedPrefix+"*")

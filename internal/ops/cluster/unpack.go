@@ -85,7 +85,7 @@ func (u *Unpacking) checkContent() error {
 		return fmt.Errorf("%s is the cluster directory itself: put the bundle elsewhere", u.from)
 	}
 	return fs.WalkDir(os.DirFS(u.from), ".", func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || strings.HasPrefix(entry.Name(), unfinishedPrefix) {
+		if err != nil || isUnfinished(entry) {
 			return err
 		}
 		parts := strings.SplitN(path, "/", 3)
@@ -106,7 +106,8 @@ func (u *Unpacking) addNode(name string) error {
 	if err != nil {
 		return err
 	}
-	if files, _ := os.ReadDir(source); len(files) == 1 && files[0].Name() == coinKeyName {
+	files, _ := os.ReadDir(source)
+	if files = slices.DeleteFunc(files, isUnfinished); len(files) == 1 && files[0].Name() == coinKeyName {
 		if !exists(filepath.Join(home, credentialName)) {
 			return fmt.Errorf("the bundle has a coin key for %s, which is not in %s: take it to that node's host", name, u.dir)
 		}
