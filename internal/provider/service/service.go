@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/net/http2"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
@@ -124,6 +125,13 @@ func Run(ctx context.Context, listener net.Listener, o Options) error {
 	web.Protocols.SetHTTP1(true)
 	web.Protocols.SetHTTP2(true)
 	web.Protocols.SetUnencryptedHTTP2(true)
+	//lint:ignore SA1019 The usual scheduler looks at every open call of a connection for each frame, and thousands are open.
+	if err := http2.ConfigureServer(web, &http2.Server{NewWriteScheduler: http2.NewRandomWriteScheduler}); err != nil {
+		return err
+	}
+	if o.TLS == nil {
+		web.TLSConfig = nil // which that has filled in
+	}
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {

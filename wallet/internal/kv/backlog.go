@@ -9,7 +9,6 @@ import (
 	"sort"
 	"sync"
 
-	"github.com/tidwall/btree"
 	bolt "go.etcd.io/bbolt"
 )
 
@@ -37,17 +36,8 @@ const (
 
 var recentBucket = []byte("recent") // the log: records like a mirror's, sealed like rows
 
-// A row is a value that is not yet in its place. A nil value deletes the key.
-type row struct {
-	value []byte
-	// alone says that no older layer, nor the file, has a value for the key. Such a row can simply be dropped.
-	alone bool
-}
-
-type rows = btree.Map[string, row]
-
 type layer struct {
-	rows  *rows
+	rows  *tables
 	newer *layer // the one that became active after it, which db.mu guards
 
 	// These are set once it is frozen, and guarded by the token.
@@ -57,17 +47,7 @@ type layer struct {
 	swept   int
 }
 
-func newLayer() *layer { return &layer{rows: new(rows)} }
-
-func (l *layer) put(key string, r row) {
-	if old, has := l.rows.Set(key, r); has && old.alone != r.alone {
-		r.alone = old.alone
-		l.rows.Set(key, r)
-	}
-	if r.value == nil && r.alone {
-		l.rows.Delete(key)
-	}
-}
+func newLayer() *layer { return &layer{rows: new(tables)} }
 
 // replay adds the pairs of a record.
 func (l *layer) replay(record []byte) {
@@ -75,7 +55,7 @@ func (l *layer) replay(record []byte) {
 		if len(value) == 0 {
 			value = nil
 		}
-		l.rows.Set(string(key), row{value: value})
+		l.rows.put(string(key), row{value: value})
 	}
 }
 
@@ -176,13 +156,15 @@ type rewrite struct {
 func (db *DB) sweep(inner *bolt.Tx, most int) error {
 	frozen, t := db.frozen, db.treeIn(inner)
 	edits := make([]edit, 0, min(most, frozen.rows.Len()-frozen.swept))
-	frozen.rows.Ascend(frozen.next, func(key string, r row) bool {
-		edits, frozen.next = append(edits, edit{key: key, value: r.value}), key+"\x00"
-		return len(edits) < most
-	})
+	for key, r := range frozen.rows.from(frozen.next) {
+		if edits = append(edits, edit{key: key, value: r.value}); len(edits) >= most {
+			break
+		}
+	}
 	if frozen.swept += len(edits); len(edits) == 0 {
 		return nil
 	}
+	frozen.next = edits[len(edits)-1].key + "\x00"
 	root := span{branch: db.nextRoot}
 	rewrites := t.plan(root, edits, nil)
 	if err := db.hashSections(t, rewrites, frozen.version); err != nil {

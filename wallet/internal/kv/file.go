@@ -117,6 +117,7 @@ func (f *file) lock(create int, readOnly bool) (err error) {
 	f.DB, err = bolt.Open(f.path, 0o600, &bolt.Options{
 		Timeout:         lockTimeout,
 		ReadOnly:        readOnly,
+		NoStatistics:    true, // they take a lock in every transaction
 		FreelistType:    bolt.FreelistMapType,
 		InitialMmapSize: f.mappedBytes(readOnly),
 		OpenFile: func(name string, flag int, mode os.FileMode) (_ *os.File, err error) {

@@ -10,7 +10,7 @@ import (
 // in a transaction is reported as damage to the file, which is how to give up on a value that cannot be decoded.
 type Tx struct {
 	db     *DB
-	layers []*rows // the backlog, newest first, which db.mu guards
+	layers []*tables // the backlog, newest first
 	newest *layer
 	tree   tree
 	root   branch
@@ -48,10 +48,8 @@ func (t *Tx) getBelow(key []byte) []byte {
 }
 
 func (t *Tx) getWaiting(key string) (value []byte, found bool) {
-	t.db.mu.RLock()
-	defer t.db.mu.RUnlock()
 	for _, l := range t.layers {
-		if r, found := l.Get(key); found {
+		if r, found := l.get(key); found {
 			return r.value, true
 		}
 	}
@@ -77,7 +75,7 @@ func (t *Tx) keepSection(s *section) {
 	t.section = s
 }
 
-// Set gives a key a value, and keeps that slice. An empty value deletes the key. No key may begin with a zero byte.
+// Set gives a key a value, and keeps that slice. An empty value deletes the key. No key may be empty, or begin with a zero byte.
 func (t *Tx) Set(key, value []byte) {
 	if len(value) == 0 {
 		value = nil
@@ -130,17 +128,11 @@ func (t *Tx) inPlace(prefix, from string) iter.Seq[sealedRow] {
 
 // nextWaiting returns the first row from a key upwards that has a prefix and is not in place. Its key is "" if there is none.
 func (t *Tx) nextWaiting(prefix, from string) (first edit) {
-	consider := func(key string, r row) bool {
-		if strings.HasPrefix(key, prefix) && (first.key == "" || key < first.key) { // of equal keys, the newest came first
-			first.key, first.value = key, r.value
-		}
-		return false
-	}
-	t.own.Ascend(from, consider)
-	t.db.mu.RLock()
-	defer t.db.mu.RUnlock()
+	first = firstOf(&t.own, prefix, from)
 	for _, l := range t.layers {
-		l.Ascend(from, consider)
+		if e := l.first(prefix, from); e.key != "" && (first.key == "" || e.key < first.key) { // of equal keys, the newest came first
+			first = e
+		}
 	}
 	return first
 }

@@ -17,6 +17,7 @@ import (
 // A group is the updates that share a commit.
 type group struct {
 	number uint64
+	adding sync.Mutex // guards writes while the group is open
 	writes []edit
 	quiet  bool // see [DB.Convert]
 	done   chan struct{}
@@ -38,7 +39,7 @@ type part struct {
 	last  *group // the latest that wrote to it
 }
 
-// Locks are taken in this order: a first part, db.alone, second parts. So no name, whoever chooses it, may lead to both kinds.
+// Locks are taken in this order: a first part, db.running, db.alone, second parts. So no name, whoever chooses it, may lead to both kinds.
 type partName struct {
 	text     string
 	isSecond bool
@@ -93,9 +94,7 @@ func (db *DB) Update(change func(*Tx) error) error {
 	db.alone.Lock()
 	g, err := db.run(true, true, change)
 	db.lastAlone = later(db.lastAlone, g)
-	db.mu.RLock()
-	g = db.last
-	db.mu.RUnlock()
+	g = db.last.Load()
 	db.alone.Unlock()
 	return cmp.Or(db.await(g), err) // even a refusal may rest on a write that was not saved
 }
@@ -123,11 +122,13 @@ func (db *DB) inPart(name string, writes bool, do func(*Tx) error) error {
 	p := db.usePart(partName{name, false})
 	defer db.leavePart(p) // only after the wait, so that the next user finds p.last
 	p.Lock()
+	db.running <- struct{}{}
 	db.alone.RLock()
 	g, err := db.run(false, writes, do)
 	p.last = later(p.last, g)
 	g = later(p.last, db.lastAlone)
 	db.alone.RUnlock()
+	<-db.running
 	p.Unlock()
 	return cmp.Or(db.await(g), err)
 }
@@ -136,15 +137,15 @@ func (db *DB) inPart(name string, writes bool, do func(*Tx) error) error {
 func (db *DB) View(read func(*Tx) error) error {
 	var seen *group
 	err := db.transact(func(t *Tx) {
-		t.layers[0], seen = t.layers[0].Copy(), db.last
+		t.layers[0], seen = t.layers[0].snapshot(), db.last.Load()
 	}, read)
 	return cmp.Or(db.await(seen), err)
 }
 
 // run returns the group that a transaction's writes have joined, if any.
 func (db *DB) run(alone, writes bool, do func(*Tx) error) (joined *group, err error) {
-	var others *[]*part
 	err = db.transact(nil, func(t *Tx) (err error) {
+		defer t.unlockOthers() // before bbolt's transaction ends, which may wait for bbolt's locks
 		defer func() {
 			if cause := recover(); cause == errNotAlone {
 				err = errNotAlone
@@ -154,7 +155,7 @@ func (db *DB) run(alone, writes bool, do func(*Tx) error) (joined *group, err er
 				}
 			}
 		}()
-		if t.isAlone, others = alone, &t.others; !writes {
+		if t.isAlone = alone; !writes {
 			return do(t)
 		}
 		if err := db.Err(); err != nil {
@@ -166,13 +167,14 @@ func (db *DB) run(alone, writes bool, do func(*Tx) error) (joined *group, err er
 		joined, err = db.join(t)
 		return err
 	})
-	if others != nil {
-		for _, p := range *others {
-			p.Unlock()
-			db.leavePart(p)
-		}
-	}
 	return joined, err
+}
+
+func (t *Tx) unlockOthers() {
+	for _, p := range t.others {
+		p.Unlock()
+		t.db.leavePart(p)
+	}
 }
 
 // transact gives do the backlog and the commit of the file that goes with it. If atStart is set, it runs under db.mu.
@@ -229,22 +231,27 @@ func (db *DB) place(t *Tx, commit int) bool {
 	return commit >= db.previous.commit
 }
 
+// join adds a transaction's writes to the backlog and the open group. Those of different parts join side by side.
+// Whoever closes a group or copies a layer holds db.mu for writing, and so finds every transaction whole.
 func (db *DB) join(t *Tx) (*group, error) {
 	if !t.HasWritten() {
 		return nil, nil
 	}
-	db.mu.Lock()
-	defer db.mu.Unlock()
+	db.mu.RLock()
+	defer db.mu.RUnlock()
 	if db.broken != nil {
 		return nil, stopped{db.broken}
 	}
-	g := db.open
+	g, writes := db.open, make([]edit, 0, t.own.Len())
 	t.own.Scan(func(key string, r row) bool {
-		db.active.put(key, r)
-		g.writes = append(g.writes, edit{key: key, value: r.value})
+		db.active.rows.put(key, r)
+		writes = append(writes, edit{key: key, value: r.value})
 		return true
 	})
-	db.last = g
+	g.adding.Lock()
+	defer g.adding.Unlock()
+	g.writes = append(g.writes, writes...)
+	db.last.Store(g)
 	return g, nil
 }
 
