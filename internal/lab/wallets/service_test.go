@@ -8,17 +8,18 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"kestrel.example/kestrel/api"
@@ -37,6 +38,9 @@ var (
 	customers   = flag.Int("customers", 1_000_000, "how many owners the bank has")
 	payrolls    = flag.String("payrolls", "20000,200000", "how many lines each payroll has")
 	serviceCPUs = flag.String("service-cpus", "", "the cores of the service, as for taskset")
+	codec       = flag.String("codec", "", "grpc or json, for every call; or else each takes one at random")
+	connections = flag.Int("connections", 16, "how many connections the callers share")
+	overload    = flag.Int("overload", 0, "payments a second for a spell in which refused calls are not repeated, if any")
 )
 
 const serviceVariable = "KESTREL_WALLET_SERVICE"
@@ -77,24 +81,42 @@ func (r *rig) newBank(t testing.TB, owners, real int) *bank {
 	b.token = must(s.Grant(wallet.Caller{Name: "test", Role: wallet.RolePay, CallsPerSecond: 1_000_000}))
 	check(os.WriteFile(b.path+".hosts", fmt.Appendf(nil, "http://%s %s\n", b.address, b.token), 0o600))
 	wallets, receipts := make([]*wallet.Wallet, owners), make([]wallet.Receipt, owners)
-	inParallel(owners, 4000, func(i int) {
-		wallets[i] = must(s.AddWallet(customer(i)))
+	names := make([]string, owners)
+	for i := range names {
+		names[i] = customer(i)
+	}
+	door := httptest.NewServer(s.Handler(r.c, wallet.ServiceOptions{})) // which adds many owners at once
+	for some := range slices.Chunk(names, wallet.MaxLines) {
+		must(walletapiconnect.NewWalletServiceClient(door.Client(), door.URL).AddOwners(t.Context(), connect.NewRequest(&walletapi.AddOwnersRequest{Names: some})))
+	}
+	door.Close()
+	inParallel(owners, 64, func(i int) {
+		wallets[i] = must(s.Wallet(names[i]))
 		ref := money.Ref{Expiry: info.Expiry(), Digest: money.Digest(wallets[i].Address().Keys()[0])}
 		receipts[i] = wallet.Receipt{Ref: ref, Coin: money.Coin{Payment: ref.ID(info.Network), Output: money.Output{Owner: wallets[i].Address(), Value: each}}}
 	})
-	for some := range slices.Chunk(receipts[:real], money.MaxOutputs-1) {
-		p := money.Payment{Kind: money.Mint, Amount: each * uint64(len(some)), Inputs: []money.Coin{r.authority}, Outputs: []money.Output{r.authority.Output}}
-		for _, receipt := range some {
-			p.Outputs, b.addresses = append(p.Outputs, receipt.Coin.Output), append(b.addresses, receipt.Coin.Owner)
+	// Mints settle one after another, so one mint makes coins that transfers then split side by side.
+	splitter, shares := money.GenerateKey(), slices.Collect(slices.Chunk(receipts[:real], money.MaxOutputs-1))
+	mint := money.Payment{Kind: money.Mint, Amount: each * uint64(real), Inputs: []money.Coin{r.authority}, Outputs: []money.Output{r.authority.Output}}
+	for _, share := range shares {
+		mint.Outputs = append(mint.Outputs, money.Output{Owner: splitter.Owner(), Value: each * uint64(len(share))})
+	}
+	minted := r.settle(mint, must(r.Config.TrialIssuerKeys())...)
+	r.authority, b.funded = minted[0].Coin, mint.Amount
+	inParallel(len(shares), 32, func(i int) {
+		split := money.Payment{Inputs: []money.Coin{minted[1+i].Coin}}
+		for _, receipt := range shares[i] {
+			split.Outputs = append(split.Outputs, receipt.Coin.Output)
 		}
-		made := r.settle(p, must(r.Config.TrialIssuerKeys())...)
-		r.authority, b.funded = made[0].Coin, b.funded+p.Amount
-		copy(some, made[1:])
+		copy(shares[i], r.settle(split, splitter))
+	})
+	for _, receipt := range receipts[:real] {
+		b.addresses = append(b.addresses, receipt.Coin.Owner)
 	}
 	inParallel(owners, 4000, func(i int) { must(wallets[i].Receive(context.Background(), trusting{r.c}, receipts[i])) })
 	b.funded += r.fund(must(s.Wallet(wallet.DefaultOwner)), 1, 1<<50)
 	check(s.Close())
-	for range 16 {
+	for range *connections {
 		transport := &http.Transport{Protocols: new(http.Protocols)}
 		transport.Protocols.SetUnencryptedHTTP2(true)
 		b.clients = append(b.clients, &http.Client{Transport: transport})
@@ -104,12 +126,16 @@ func (r *rig) newBank(t testing.TB, owners, real int) *bank {
 }
 
 func inParallel(count, atOnce int, do func(int)) {
-	var group errgroup.Group
-	group.SetLimit(atOnce)
-	for i := range count {
-		group.Go(func() error { do(i); return nil })
+	var next atomic.Int64
+	var workers sync.WaitGroup
+	for range min(count, atOnce) {
+		workers.Go(func() {
+			for i := int(next.Add(1)); i <= count; i = int(next.Add(1)) {
+				do(i - 1)
+			}
+		})
 	}
-	group.Wait()
+	workers.Wait()
 }
 
 // start returns a function that waits until the service listens, and reports whether it does.
@@ -133,16 +159,28 @@ func (b *bank) stop(signal os.Signal) {
 	}
 }
 
-// call repeats a call until its answer is final, as docs/service.md says. It uses gRPC or JSON at random.
-func call[Out, In any](ctx context.Context, b *bank, name string, in *In) (*Out, error) {
-	option := []connect.ClientOption{connect.WithGRPC(), connect.WithProtoJSON()}[rand.N(2)]
+// callOnce uses gRPC or JSON at random, unless -codec names one.
+func callOnce[Out, In any](ctx context.Context, b *bank, name string, in *In) (*Out, error) {
+	option := connect.WithGRPC()
+	if *codec == "json" || *codec == "" && rand.N(2) == 0 {
+		option = connect.WithProtoJSON()
+	}
 	service := connect.NewClient[In, Out](b.clients[rand.N(len(b.clients))], "http://"+b.address+"/"+walletapiconnect.WalletServiceName+"/"+name, option)
+	request := connect.NewRequest(in)
+	request.Header().Set("Authorization", "Bearer "+b.token)
+	out, err := service.CallUnary(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return out.Msg, nil
+}
+
+// call repeats a call until its answer is final, as docs/service.md says.
+func call[Out, In any](ctx context.Context, b *bank, name string, in *In) (*Out, error) {
 	for {
-		request := connect.NewRequest(in)
-		request.Header().Set("Authorization", "Bearer "+b.token)
-		out, err := service.CallUnary(ctx, request)
+		out, err := callOnce[Out](ctx, b, name, in)
 		if err == nil {
-			return out.Msg, nil
+			return out, nil
 		}
 		if code := connect.CodeOf(err); ctx.Err() != nil || connect.IsWireError(err) && code != connect.CodeUnavailable && code != connect.CodeResourceExhausted {
 			return nil, fmt.Errorf("%s: %w", name, err)
@@ -151,8 +189,49 @@ func call[Out, In any](ctx context.Context, b *bank, name string, in *In) (*Out,
 	}
 }
 
+// offer has payments fall due at a fixed rate for -duration, each between two owners drawn at random. It returns the waits of those that
+// were confirmed, of the part of them whose owner had no other under way, and of those that were refused.
+func (b *bank) offer(perSecond int, pay func(*walletapi.PayRequest) (*walletapi.PayResponse, error)) (confirmed, alone, refused spread) {
+	var mu sync.Mutex
+	var payers sync.WaitGroup
+	underWay, began := make([]atomic.Int32, len(b.addresses)), time.Now()
+	for i := range int(duration.Seconds()) * perSecond {
+		due, from := began.Add(time.Duration(i)*time.Second/time.Duration(perSecond)), rand.N(len(b.addresses))
+		time.Sleep(time.Until(due))
+		isAlone := underWay[from].Add(1) == 1
+		payers.Go(func() {
+			out, err := pay(&walletapi.PayRequest{Owner: customer(from), Key: fmt.Sprintf("%016x", rand.Uint64()), To: b.addresses[rand.N(len(b.addresses))].String(), Amount: 1 + rand.N[uint64](5000)})
+			wait := time.Since(due)
+			underWay[from].Add(-1)
+			mu.Lock()
+			defer mu.Unlock()
+			if connect.CodeOf(err) == connect.CodeResourceExhausted {
+				refused = append(refused, wait)
+			} else if must(out, err).Payment.State != walletapi.State_STATE_CONFIRMED {
+				panic(out.Payment)
+			} else if confirmed = append(confirmed, wait); isAlone {
+				alone = append(alone, wait)
+			}
+		})
+	}
+	payers.Wait()
+	return confirmed, alone, refused
+}
+
+// A spread is the waits of some calls.
+type spread []time.Duration
+
+func (s spread) String() string {
+	if len(s) == 0 {
+		return "none"
+	}
+	slices.Sort(s)
+	quick, _ := slices.BinarySearch(s, 2*time.Second)
+	return fmt.Sprintf("%d with p50 %.3f s, p99 %.3f s, most %.3f s, %d over 2 s", len(s), s[len(s)/2].Seconds(), s[len(s)*99/100].Seconds(), s[len(s)-1].Seconds(), len(s)-quick)
+}
+
 // BenchmarkService measures the figures that docs/service.md gives, through "kestrel wallet serve" in a process of its own. It ignores b.N.
-// Payments fall due at a fixed rate, each from an owner drawn at random. They are run twice, and the second time two sites vanish halfway.
+// Single payments are run twice, and the second time two sites vanish halfway.
 func BenchmarkService(t *testing.B) {
 	r, ctx, count := start(t, must(wan.Named(*network))), t.Context(), int(duration.Seconds())**rate
 	b := r.newBank(t, *customers, min(*customers, count))
@@ -167,24 +246,12 @@ func BenchmarkService(t *testing.B) {
 		fmt.Printf("%s, %d owners in %d MiB answer after %.2f s\n", how, *customers, size()[0]>>20, time.Since(began).Seconds())
 	}
 	singles := func(title string, halfway func()) {
-		w, began, before := make([]time.Duration, count), time.Now(), size()
-		var payers sync.WaitGroup
+		before := size()
 		defer time.AfterFunc(*duration/2, halfway).Stop()
-		for i := range w {
-			due := began.Add(time.Duration(i) * time.Second / time.Duration(*rate))
-			time.Sleep(time.Until(due))
-			payers.Go(func() {
-				in := &walletapi.PayRequest{Owner: customer(rand.N(len(b.addresses))), Key: fmt.Sprintf("%016x", rand.Uint64()), To: b.addresses[rand.N(len(b.addresses))].String(), Amount: 1 + rand.N[uint64](5000)}
-				if p := must(call[walletapi.PayResponse](ctx, b, "Pay", in)).Payment; p.State != walletapi.State_STATE_CONFIRMED {
-					panic(p)
-				}
-				w[i] = time.Since(due)
-			})
-		}
-		payers.Wait()
-		slices.Sort(w)
-		quick, _ := slices.BinarySearch(w, 2*time.Second)
-		fmt.Printf("%s: %d a second for %v: p50 %v, p99 %v, most %v, %d over 2 s\n", title, *rate, *duration, w[count/2], w[count*99/100], w[count-1], count-quick)
+		all, alone, _ := b.offer(*rate, func(in *walletapi.PayRequest) (*walletapi.PayResponse, error) {
+			return call[walletapi.PayResponse](ctx, b, "Pay", in)
+		})
+		fmt.Printf("%s, %d a second: %v\n  those that needed no other's change: %v\n", title, *rate, all, alone)
 		b.stop(os.Kill)
 		cpu, after := b.process.ProcessState.UserTime()+b.process.ProcessState.SystemTime(), size()
 		fmt.Printf("  for each: %v of the service's CPU, %d bytes of the store and %d of the mirror\n", cpu/time.Duration(count), (after[0]-before[0])/int64(count), (after[1]-before[1])/int64(count))
@@ -215,6 +282,13 @@ func BenchmarkService(t *testing.B) {
 		}
 	}
 	restart("after the payrolls", os.Interrupt)
+	if began := time.Now(); *overload > 0 {
+		confirmed, _, refused := b.offer(*overload, func(in *walletapi.PayRequest) (*walletapi.PayResponse, error) {
+			return callOnce[walletapi.PayResponse](ctx, b, "Pay", in)
+		})
+		fmt.Printf("offered %d a second, it confirmed %.0f a second: %v\n  refused: %v\n", *overload, float64(len(confirmed))/time.Since(began).Seconds(), confirmed, refused)
+		restart("after the overload", os.Interrupt)
+	}
 	singles("while two sites vanish", func() {
 		first := local.LeadersIn(r.Reports(ctx))[0].Site
 		second := protocol.Site(0) //  the service's home, or else the next
