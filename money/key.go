@@ -5,7 +5,6 @@ import (
 	"encoding/hex"
 	"fmt"
 
-	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
 
@@ -23,9 +22,7 @@ func (k *PublicKey) UnmarshalText(text []byte) error { return unhex(k[:], text, 
 // Check returns an error unless k could have come from a private key. Anyone can sign
 // for a key of small order, such as the one of all zeros, and nobody for one off the curve.
 func (k PublicKey) Check() error {
-	var point curve.EdwardsPoint
-	compressed := curve.CompressedEdwardsY(k)
-	if _, err := point.SetCompressedY(&compressed); err != nil || point.IsSmallOrder() || !point.IsTorsionFree() {
+	if !k.hasPrimeOrder() {
 		return fmt.Errorf("%s is not the public half of any Ed25519 key", k)
 	}
 	return nil
