@@ -5,7 +5,6 @@ import (
 	"errors"
 	"iter"
 	"math/bits"
-	"slices"
 	"time"
 
 	"kestrel.example/kestrel/client"
@@ -96,11 +95,15 @@ type owner struct {
 }
 
 func (a account) key(table byte, rest ...[]byte) []byte {
-	key := append(append(append(make([]byte, 0, len(a.name)+48), table), a.name...), 0)
+	length := 1 + len(a.name) + 1
+	for _, part := range rest {
+		length += len(part)
+	}
+	key := append(append(append(make([]byte, 0, length), table), a.name...), 0)
 	for _, part := range rest {
 		key = append(key, part...)
 	}
-	return slices.Clip(key)
+	return key
 }
 
 func bigEndian(n uint64) []byte { return binary.BigEndian.AppendUint64(nil, n) }

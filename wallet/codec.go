@@ -21,7 +21,7 @@ type packer struct {
 }
 
 func pack(fields func(*packer)) []byte {
-	p := packer{bytes: append(make([]byte, 0, 64), packed)}
+	p := packer{bytes: append(make([]byte, 0, 96), packed)}
 	fields(&p)
 	return p.bytes
 }
@@ -96,7 +96,7 @@ func (p *packer) output(o *money.Output, usual money.Owner) {
 
 func (t *totals) fields(p *packer) {
 	for _, n := range []*uint64{&t.Spendable, &t.Reserved, &t.Change, &t.Missing, &t.booked, &t.last.number, &t.dayBefore} {
-		whole := bigEndian(*n) // so that the row keeps its length, and its page does not split
+		whole := binary.BigEndian.AppendUint64(make([]byte, 0, 8), *n) // so that the row keeps its length, and its page does not split
 		p.fixed(whole)
 		*n = binary.BigEndian.Uint64(whole)
 	}

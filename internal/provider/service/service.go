@@ -221,6 +221,7 @@ func (s *server) limiterOf(c wallet.Caller) *rate.Limiter {
 	return limiter.(*rate.Limiter)
 }
 
+// A statusWriter cannot flush, which would only cost each call of gRPC another write.
 type statusWriter struct {
 	http.ResponseWriter
 	status int
@@ -230,8 +231,6 @@ func (w *statusWriter) WriteHeader(status int) {
 	w.status = status
 	w.ResponseWriter.WriteHeader(status)
 }
-
-func (w *statusWriter) Flush() { http.NewResponseController(w.ResponseWriter).Flush() }
 
 // health succeeds if a payment could be made now.
 func (s *server) health(w http.ResponseWriter, r *http.Request) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"errors"
+	"math"
 	"runtime"
 	"slices"
 	"sort"
@@ -19,13 +20,15 @@ import (
 // The backlog is two layers. Updates go to the active one, while the frozen one is swept in order of its keys. Once that is done,
 // its part of the log is dropped. So replaying the log over the rows in place always gives the latest state.
 var (
-	// sweepRows is how many rows a commit sweeps, which takes some tens of milliseconds. Tests lower it.
-	sweepRows = 4096
+	// sweepRows is what every commit sweeps at least, which takes a few milliseconds. Tests lower it.
+	sweepRows = 2048
 	// maxBacklogRows bounds the backlog's memory, and the time to open a store after a crash. Beyond it, commits sweep more than they add.
-	maxBacklogRows = 400_000
+	maxBacklogRows = 800_000
 )
 
 const (
+	// sectionRows is what a sweep counts for each section that it changes, besides the rows, since that costs a page.
+	sectionRows = 15
 	// sharedSections is how many sections a sweep must change for it to use every core.
 	sharedSections = 64
 	// dataFill is how full bbolt leaves a page that it splits. Most of a wallet's rows come after their neighbours.
@@ -47,7 +50,7 @@ type layer struct {
 	swept   int
 }
 
-func newLayer() *layer { return &layer{rows: new(tables)} }
+func newLayer() *layer { return &layer{rows: newTables()} }
 
 // replay adds the pairs of a record.
 func (l *layer) replay(record []byte) {
@@ -101,7 +104,14 @@ func (db *DB) backlog() int {
 	return db.active.rows.Len() + db.frozen.rows.Len() - db.frozen.swept
 }
 
-// absorb makes a transaction hold some new records, whose rows are in the backlog. It sweeps up to so many rows.
+// sweepFor returns how much a commit of so many writes must sweep. It rises with the backlog, so that commits stay short
+// and even, and a busy store settles at a backlog in which enough rows share a page. The caller holds the token and db.mu.
+func (db *DB) sweepFor(writes int) int {
+	full := float64(db.backlog()) / float64(maxBacklogRows)
+	return sweepRows + int(float64(writes)*(1+sectionRows)*min(full*full, 2))
+}
+
+// absorb makes a transaction hold some new records, whose rows are in the backlog. It sweeps about so much: see [sectionRows].
 func (db *DB) absorb(inner *bolt.Tx, records [][]byte, most int) error {
 	frozen, s := db.frozen, &db.state
 	if err := db.sweep(inner, most); err != nil {
@@ -136,7 +146,7 @@ func (db *DB) absorbAll(inner *bolt.Tx) error {
 	db.mu.Lock()
 	db.freeze()
 	db.mu.Unlock()
-	return db.absorb(inner, nil, db.frozen.rows.Len())
+	return db.absorb(inner, nil, math.MaxInt)
 }
 
 // An edit is a row on its way to its place.
@@ -155,18 +165,12 @@ type rewrite struct {
 // sweep puts the frozen layer's next rows in their places, and leaves the new root in db.nextRoot.
 func (db *DB) sweep(inner *bolt.Tx, most int) error {
 	frozen, t := db.frozen, db.treeIn(inner)
-	edits := make([]edit, 0, min(most, frozen.rows.Len()-frozen.swept))
-	for key, r := range frozen.rows.from(frozen.next) {
-		if edits = append(edits, edit{key: key, value: r.value}); len(edits) >= most {
-			break
-		}
-	}
+	edits, rewrites := t.plan(db.nextRoot, frozen, most)
 	if frozen.swept += len(edits); len(edits) == 0 {
 		return nil
 	}
 	frozen.next = edits[len(edits)-1].key + "\x00"
 	root := span{branch: db.nextRoot}
-	rewrites := t.plan(root, edits, nil)
 	if err := db.hashSections(t, rewrites, frozen.version); err != nil {
 		return err
 	}
@@ -194,15 +198,21 @@ func (n node) share(parent span, edits []edit, visit func(span, []edit)) {
 	}
 }
 
-// plan appends a rewrite for each section that has edits, in order.
-func (t tree) plan(s span, edits []edit, rewrites []rewrite) []rewrite {
-	if len(edits) > 0 && s.link == nil {
-		return append(rewrites, rewrite{span: s, edits: edits})
+// plan returns a frozen layer's next rows, and a rewrite for each section that they fall in, in order.
+func (t tree) plan(root branch, frozen *layer, most int) (edits []edit, rewrites []rewrite) {
+	first := 0                                                         // of the last section's edits
+	edits = make([]edit, 0, min(most, frozen.rows.Len()-frozen.swept)) // the rewrites share it, so it must not move
+	for key, r := range frozen.rows.from(frozen.next) {
+		if len(edits)+len(rewrites)*sectionRows >= most {
+			break
+		}
+		if len(rewrites) == 0 || !rewrites[len(rewrites)-1].holds(key) {
+			rewrites, first = append(rewrites, rewrite{span: t.find(root, key)}), len(edits)
+		}
+		edits = append(edits, edit{key: key, value: r.value})
+		rewrites[len(rewrites)-1].edits = edits[first:]
 	}
-	if len(edits) > 0 {
-		t.node(s.branch).share(s, edits, func(child span, edits []edit) { rewrites = t.plan(child, edits, rewrites) })
-	}
-	return rewrites
+	return edits, rewrites
 }
 
 // rebuild returns the branches that replace one. It uses up the rewrites in the order of [tree.plan].

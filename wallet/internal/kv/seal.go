@@ -31,7 +31,10 @@ func Unseal(c cipher.AEAD, sealed, context []byte) ([]byte, error) {
 
 // sealRow binds a value to its key. The version lets [Salvage] tell a row from its older copies.
 func (k Keys) sealRow(key, value []byte, version uint64) []byte {
-	return Seal(k.Rows, append(binary.BigEndian.AppendUint64(nil, version), value...), key)
+	nonce := make([]byte, nonceBytes, nonceBytes+8+len(value)+k.Rows.Overhead())
+	rand.Read(nonce)
+	plain := append(binary.BigEndian.AppendUint64(nonce[nonceBytes:], version), value...)
+	return k.Rows.Seal(nonce, nonce, plain, key) // in place
 }
 
 func (k Keys) unsealRow(key, sealed []byte) (value []byte, version uint64, ok bool) {

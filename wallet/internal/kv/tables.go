@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"hash/maphash"
 	"iter"
 	"strings"
 	"sync"
@@ -26,12 +27,28 @@ type tables struct {
 		rows rows
 	}
 	count atomic.Int64
+	keys  *filter
+}
+
+func newTables() *tables { return &tables{keys: new(filter)} }
+
+// A filter is a Bloom filter. Most keys that are looked up are not in the backlog, and it says so with one read of memory and no lock.
+type filter [1 << 16]atomic.Uint64
+
+var filterSeed = maphash.MakeSeed()
+
+func (f *filter) place(key string) (word *atomic.Uint64, bits uint64) {
+	h := maphash.String(filterSeed, key)
+	return &f[uint16(h)], 1<<(h>>16&63) | 1<<(h>>22&63) | 1<<(h>>28&63)
 }
 
 // Len returns how many rows there are.
 func (ts *tables) Len() int { return int(ts.count.Load()) }
 
 func (ts *tables) get(key string) (row, bool) {
+	if word, bits := ts.keys.place(key); word.Load()&bits != bits {
+		return row{}, false
+	}
 	t := &ts.byFirstByte[key[0]]
 	t.Lock()
 	defer t.Unlock()
@@ -40,6 +57,8 @@ func (ts *tables) get(key string) (row, bool) {
 
 // put sets a key's value. What the key's first row said of the older layers stays true.
 func (ts *tables) put(key string, r row) {
+	word, bits := ts.keys.place(key)
+	word.Or(bits)
 	t := &ts.byFirstByte[key[0]]
 	t.Lock()
 	defer t.Unlock()
@@ -96,7 +115,7 @@ func (ts *tables) from(key string) iter.Seq2[string, row] {
 
 // snapshot returns a copy that no later put changes.
 func (ts *tables) snapshot() *tables {
-	copied := new(tables)
+	copied := &tables{keys: ts.keys}
 	for i := range ts.byFirstByte {
 		t := &ts.byFirstByte[i]
 		t.Lock()
