@@ -49,17 +49,22 @@ type treeHasher struct {
 	sha256x16.Hasher
 	trees []tree
 	nodes [][32]byte
+	// These are for [Payment.withTree], so that its payment need not be on the heap.
+	lent   Payment
+	digest Digest
 }
 
 var treeHashers = sync.Pool{New: func() any { return new(treeHasher) }}
 
 // withTree hashes one payment, and lends its tree to use.
 func (p *Payment) withTree(use func(*tree)) {
-	h, lent := treeHashers.Get().(*treeHasher), *p // so that p need not be on the heap
-	h.queue(&lent, new(Digest))
+	h := treeHashers.Get().(*treeHasher)
+	h.lent = *p
+	h.queue(&h.lent, &h.digest)
 	h.hashQueued()
 	use(&h.trees[0])
 	h.reset()
+	h.lent = Payment{}
 	treeHashers.Put(h)
 }
 
