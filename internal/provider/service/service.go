@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"path"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -21,16 +22,17 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-	"golang.org/x/net/http2"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
 	"kestrel.example/kestrel/api/walletapi/walletapiconnect"
 	"kestrel.example/kestrel/internal/base/listen"
 	"kestrel.example/kestrel/wallet"
 )
 
-const maxConnections = 16_384
+const (
+	maxConnections        = 16_384
+	maxCallsPerConnection = 8192
+)
 
 // A size bounds one kind of call.
 type size struct {
@@ -80,9 +82,10 @@ type Options struct {
 
 type server struct {
 	Options
-	places   map[size]chan struct{}
-	limiters sync.Map // a *rate.Limiter for each wallet.Caller
-	seconds  *prometheus.HistogramVec
+	places     map[size]chan struct{}
+	queue      *queue
+	allowances sync.Map // an *allowance for each wallet.Caller
+	seconds    *prometheus.HistogramVec
 }
 
 // Listen refuses an address beyond this host without TLS, which would show tokens to the network.
@@ -99,7 +102,7 @@ func Listen(address string, hasTLS bool) (net.Listener, error) {
 
 // Run serves until ctx ends. It also serves the commands, finishes pending payments, merges coins and delivers receipts.
 func Run(ctx context.Context, listener net.Listener, o Options) error {
-	s := &server{Options: o, places: make(map[size]chan struct{})}
+	s := &server{Options: o, places: make(map[size]chan struct{}), queue: newQueue(o.Store.IsBusy, queuedPerCore*runtime.GOMAXPROCS(0))}
 	for _, kind := range []size{small, handedIn, pages, large} {
 		s.places[kind] = make(chan struct{}, kind.atOnce)
 	}
@@ -121,21 +124,14 @@ func Run(ctx context.Context, listener net.Listener, o Options) error {
 	mux.Handle("/", s.guard("unknown", route{small, append(watchers, wallet.RoleDeliver)}, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		refuse(w, r, connect.CodeUnimplemented, "there is no call %.40q here", path.Base(r.URL.Path))
 	})))
-	web := &http.Server{Handler: mux, TLSConfig: o.TLS, Protocols: new(http.Protocols), HTTP2: &http.HTTP2Config{MaxConcurrentStreams: 4096}, ErrorLog: slog.NewLogLogger(o.Log.Handler(), slog.LevelDebug)}
-	web.Protocols.SetHTTP1(true)
-	web.Protocols.SetHTTP2(true)
-	web.Protocols.SetUnencryptedHTTP2(true)
-	//lint:ignore SA1019 The usual scheduler looks at every open call of a connection for each frame, and thousands are open.
-	if err := http2.ConfigureServer(web, &http2.Server{NewWriteScheduler: http2.NewRandomWriteScheduler}); err != nil {
+	web := &http.Server{Handler: mux, TLSConfig: o.TLS, ErrorLog: slog.NewLogLogger(o.Log.Handler(), slog.LevelDebug)}
+	if err := serveHTTP2(web); err != nil {
 		return err
-	}
-	if o.TLS == nil {
-		web.TLSConfig = nil // which that has filled in
 	}
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		return listen.ServeHTTP(ctx, web, listener, listen.Limits{Strangers: maxConnections / 4, Admitted: maxConnections})
+		return listen.ServeHTTP(ctx, web, bufferedListener{listener}, listen.Limits{Strangers: maxConnections / 4, Admitted: maxConnections})
 	})
 	group.Go(func() error { return o.Store.ServeWith(ctx, o.Cluster, serving) })
 	group.Go(func() error { d.run(ctx); return nil })
@@ -174,7 +170,16 @@ func (s *server) guard(name string, allowed route, next http.Handler) http.Handl
 			refuse(w, r, connect.CodeUnauthenticated, `send the header "Authorization: Bearer TOKEN", with a token from kestrel wallet grant`)
 			return
 		}
-		listen.ConnOf(r).Admit(caller.Name, nil)
+		rates := s.allowanceOf(caller)
+		if conn := listen.ConnOf(r); !conn.Admitted() {
+			if conn.Admit(caller.Name, rates.pause); r.ProtoMajor == 2 {
+				conn.Multiplex()
+			}
+		}
+		putOff := func(format string, limit int) {
+			rates.refusals.Reserve()
+			refuse(w, r, connect.CodeResourceExhausted, format+": wait, and repeat the call", limit)
+		}
 		switch {
 		case !slices.Contains(allowed.roles, caller.Role):
 			refuse(w, r, connect.CodePermissionDenied, "the role %s may not make this call", caller.Role)
@@ -182,21 +187,26 @@ func (s *server) guard(name string, allowed route, next http.Handler) http.Handl
 		case r.ContentLength > allowed.size.bodyBytes:
 			refuse(w, r, connect.CodeInvalidArgument, "the call has more than %d bytes", allowed.size.bodyBytes)
 			return
-		case !s.limiterOf(caller).Allow():
-			refuse(w, r, connect.CodeResourceExhausted, "this caller may make %d calls a second: wait, and repeat the call", caller.CallsPerSecond)
+		case !rates.calls.Allow():
+			putOff("this caller may make %d calls a second", caller.CallsPerSecond)
 			return
 		}
 		select {
 		case s.places[allowed.size] <- struct{}{}:
 			defer func() { <-s.places[allowed.size] }()
 		default:
-			refuse(w, r, connect.CodeResourceExhausted, "%d such calls are under way: wait, and repeat the call", allowed.size.atOnce)
+			putOff("%d such calls are under way", allowed.size.atOnce)
 			return
 		}
 		ctx, cancel := context.WithTimeout(context.WithValue(r.Context(), callerKey{}, caller), allowed.size.timeout)
 		defer cancel()
+		if !slices.Contains(allowed.roles, wallet.RoleWatch) && !s.queue.await(ctx) { // the metrics are needed most then
+			putOff("the service has more work than its cores or its disk can do, and %d calls are waiting", len(s.queue.places))
+			return
+		}
 		r = r.WithContext(ctx)
 		r.Body = http.MaxBytesReader(w, r.Body, allowed.size.bodyBytes)
+		growStack(false, 0)
 		next.ServeHTTP(w, r)
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -211,14 +221,6 @@ func (s *server) guard(name string, allowed route, next http.Handler) http.Handl
 		}
 		s.seconds.WithLabelValues(name, code).Observe(time.Since(began).Seconds())
 	})
-}
-
-func (s *server) limiterOf(c wallet.Caller) *rate.Limiter {
-	limiter, found := s.limiters.Load(c)
-	if !found {
-		limiter, _ = s.limiters.LoadOrStore(c, rate.NewLimiter(rate.Limit(c.CallsPerSecond), c.CallsPerSecond))
-	}
-	return limiter.(*rate.Limiter)
 }
 
 // A statusWriter cannot flush, which would only cost each call of gRPC another write.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	bolt "go.etcd.io/bbolt"
 )
@@ -19,7 +20,8 @@ type group struct {
 	number uint64
 	adding sync.Mutex // guards writes while the group is open
 	writes []edit
-	quiet  bool // see [DB.Convert]
+	led    atomic.Bool // some caller has undertaken to commit it
+	quiet  bool        // see [DB.Convert]
 	done   chan struct{}
 	err    error // set before done is closed
 }
@@ -122,7 +124,9 @@ func (db *DB) inPart(name string, writes bool, do func(*Tx) error) error {
 	p := db.usePart(partName{name, false})
 	defer db.leavePart(p) // only after the wait, so that the next user finds p.last
 	p.Lock()
+	db.unstarted.Add(1)
 	db.running <- struct{}{}
+	db.unstarted.Add(-1)
 	db.alone.RLock()
 	g, err := db.run(false, writes, do)
 	p.last = later(p.last, g)
@@ -131,6 +135,14 @@ func (db *DB) inPart(name string, writes bool, do func(*Tx) error) error {
 	<-db.running
 	p.Unlock()
 	return cmp.Or(db.await(g), err)
+}
+
+// maxAwaiting is half a second of updates at 10,000 payments a second.
+const maxAwaiting = 10_000
+
+// IsBusy reports whether enough transactions are waiting to keep the cores or the disk at work, so that more would only wait too.
+func (db *DB) IsBusy() bool {
+	return int(db.unstarted.Load()) > 4*cap(db.running) || db.awaiting.Load() > maxAwaiting
 }
 
 // View runs read on the state as it is when the call begins. Updates go on meanwhile.
@@ -260,26 +272,15 @@ func (db *DB) await(g *group) error {
 	if g == nil {
 		return nil
 	}
-	for !g.isDone() {
-		select {
-		case <-g.done:
-		case db.writing <- struct{}{}:
-			if !g.isDone() {
-				db.commitGroup()
-			}
-			<-db.writing
-		}
+	db.awaiting.Add(1)
+	defer db.awaiting.Add(-1)
+	if !g.led.Load() && !g.led.Swap(true) { // nobody else closes the group, so it is still the open one
+		db.writing <- struct{}{}
+		db.commitGroup()
+		<-db.writing
 	}
+	<-g.done
 	return g.err
-}
-
-func (g *group) isDone() bool {
-	select {
-	case <-g.done:
-		return true
-	default:
-		return false
-	}
 }
 
 func (db *DB) commitGroup() {
