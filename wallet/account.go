@@ -155,7 +155,14 @@ func (a account) date(info client.Info) {
 }
 
 func (a account) totals() (t totals) {
-	load(a.tx, a.key(balanceTable), &t)
+	row := a.tx.Get(a.key(balanceTable))
+	if row != nil && row[0] == packed { // without allocating, since a payment reads it a dozen times
+		t.fields(&packer{row[1:], true})
+	} else if row != nil {
+		old := new(totals)
+		decodeRow(row, old)
+		t = *old
+	}
 	return t
 }
 

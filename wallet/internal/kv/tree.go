@@ -104,11 +104,16 @@ func (n node) encode() (content []byte) {
 // A tree reads the rows of one commit. Its methods panic at damage.
 type tree struct {
 	data, nodes *bolt.Bucket // nil in a store that is being made
+	cursor      *bolt.Cursor // of data
 	loads       *atomic.Int64
 }
 
 func (db *DB) treeIn(tx *bolt.Tx) tree {
-	return tree{tx.Bucket(dataBucket), tx.Bucket(treeBucket), &db.loadedNodes}
+	t := tree{data: tx.Bucket(dataBucket), nodes: tx.Bucket(treeBucket), loads: &db.loadedNodes}
+	if t.data != nil {
+		t.cursor = t.data.Cursor()
+	}
+	return t
 }
 
 func (t tree) readNode(b branch) node {
@@ -188,8 +193,7 @@ func splitSealed(key, sealed []byte) sealedRow {
 func (t tree) read(at span, into *section) {
 	const changed = "a row has been changed, added, removed or put back"
 	into.span, into.rows, into.hashed = at, into.rows[:0], into.hashed[:0]
-	if t.data != nil {
-		c := t.data.Cursor()
+	if c := t.cursor; c != nil {
 		for key, sealed := c.Seek([]byte(at.low)); key != nil && (at.high == "" || string(key) < at.high); key, sealed = c.Next() {
 			require(len(into.rows) < maxSectionRows && len(key) <= bolt.MaxKeySize, changed)
 			r := splitSealed(key, sealed)

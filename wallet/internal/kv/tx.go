@@ -15,12 +15,33 @@ type Tx struct {
 	tree   tree
 	root   branch
 
-	own     rows              // what it has written
-	below   map[string][]byte // what it has found beneath that
-	section *section          // the last that it read, if any
+	own     rows       // what it has written
+	below   recentRows // what it has found beneath that
+	section *section   // the last that it read, if any
 
 	isAlone bool
 	others  []*part // see [Tx.Also]
+}
+
+// recentRows remembers the last few rows that a transaction has looked up, since it reads most of them several times.
+type recentRows struct {
+	keys   [12]string
+	values [12][]byte
+	count  int
+}
+
+func (r *recentRows) get(key []byte) (value []byte, known bool) {
+	for i := range min(r.count, len(r.keys)) {
+		if r.keys[i] == string(key) {
+			return r.values[i], true
+		}
+	}
+	return nil, false
+}
+
+func (r *recentRows) add(key string, value []byte) {
+	r.keys[r.count%len(r.keys)], r.values[r.count%len(r.keys)] = key, value
+	r.count++
 }
 
 // Get returns a key's value, or nil.
@@ -32,7 +53,7 @@ func (t *Tx) Get(key []byte) []byte {
 }
 
 func (t *Tx) getBelow(key []byte) []byte {
-	value, known := t.below[string(key)]
+	value, known := t.below.get(key)
 	if !known {
 		name := string(key)
 		if value, known = t.getWaiting(name); !known {
@@ -42,7 +63,7 @@ func (t *Tx) getBelow(key []byte) []byte {
 			}
 			t.keepSection(s)
 		}
-		t.below[name] = value
+		t.below.add(name, value)
 	}
 	return value
 }

@@ -204,7 +204,7 @@ func (db *DB) transact(atStart func(*Tx), do func(*Tx) error) error {
 			if inner.ID() < oldest {
 				return db.store.errReplaced()
 			}
-			t := &Tx{db: db, tree: db.treeIn(inner), below: make(map[string][]byte)}
+			t := &Tx{db: db, tree: db.treeIn(inner)}
 			lock.Lock()
 			if began = db.place(t, inner.ID()); began && atStart != nil {
 				atStart(t)
