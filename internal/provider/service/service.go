@@ -116,7 +116,7 @@ func Run(ctx context.Context, listener net.Listener, o Options) error {
 	serving := wallet.ServiceOptions{Delivers: o.Hosts.lists}
 	mux, api := http.NewServeMux(), o.Store.Handler(o.Cluster, serving)
 	for name, r := range calls {
-		mux.Handle("/"+walletapiconnect.WalletServiceName+"/"+name, s.guard(name, r, api))
+		mux.Handle("/"+walletapiconnect.WalletServiceName+"/"+name, s.guard(name, r, typed(api)))
 	}
 	mux.Handle("POST /receipts/{owner}", s.guard("receipts", route{handedIn, []wallet.Role{wallet.RolePay, wallet.RoleDeliver}}, http.HandlerFunc(s.takeReceipt)))
 	mux.Handle("GET /metrics", s.guard("metrics", route{small, watchers}, promhttp.HandlerFor(metrics, promhttp.HandlerOpts{})))
@@ -156,6 +156,18 @@ var errorWriter = connect.NewErrorWriter()
 
 func refuse(w http.ResponseWriter, r *http.Request, code connect.Code, format string, args ...any) {
 	errorWriter.Write(w, r, connect.NewError(code, fmt.Errorf(format, args...)))
+}
+
+// typed says what is wrong with a call whose type of content the API does not take, as curl sends by default.
+func typed(api http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		kind := strings.ToLower(r.Header.Get("Content-Type"))
+		if r.Method == http.MethodPost && !strings.HasPrefix(kind, "application/json") && !strings.HasPrefix(kind, "application/grpc") && !strings.HasPrefix(kind, "application/proto") {
+			refuse(w, r, connect.CodeInvalidArgument, `send the header "Content-Type: application/json", or use gRPC`)
+			return
+		}
+		api.ServeHTTP(w, r)
+	}
 }
 
 type callerKey struct{}
