@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"hash/maphash"
 	"maps"
 	"slices"
 	"sync"
@@ -10,10 +11,28 @@ import (
 
 // activity is what a store's goroutines are doing at the moment. None of it is saved.
 type activity struct {
+	owners [256]ownersActivity // so many that few payments meet at one lock
+
+	mu      sync.Mutex
+	touched map[string]bool // the owners that [Store.Maintain] has yet to look at; nil unless it runs
+}
+
+// An ownersActivity is that of some of the owners.
+type ownersActivity struct {
 	mu      sync.Mutex
 	paying  map[string]int      // for each owner, the calls of Pay that are under way
 	sending map[string]*sending // for each owner that has payments in flight
-	touched map[string]bool     // the owners that [Store.Maintain] has yet to look at; nil unless it runs
+}
+
+var activitySeed = maphash.MakeSeed()
+
+// lock locks the part that has an owner, and returns it.
+func (all *activity) lock(owner string) *ownersActivity {
+	a := &all.owners[maphash.String(activitySeed, owner)%uint64(len(all.owners))]
+	if a.mu.Lock(); a.paying == nil {
+		a.paying, a.sending = make(map[string]int), make(map[string]*sending)
+	}
+	return a
 }
 
 type sending struct {
@@ -22,8 +41,8 @@ type sending struct {
 }
 
 // pay notes a call of Pay, until done is called.
-func (a *activity) pay(owner string) (done func()) {
-	a.mu.Lock()
+func (all *activity) pay(owner string) (done func()) {
+	a := all.lock(owner)
 	defer a.mu.Unlock()
 	a.paying[owner]++
 	return func() {
@@ -34,8 +53,8 @@ func (a *activity) pay(owner string) (done func()) {
 }
 
 // send notes that a payment is in flight, until done is called.
-func (a *activity) send(owner string, ref money.Ref) (done func()) {
-	a.mu.Lock()
+func (all *activity) send(owner string, ref money.Ref) (done func()) {
+	a := all.lock(owner)
 	defer a.mu.Unlock()
 	s := a.sending[owner]
 	if s == nil {
@@ -60,16 +79,16 @@ func decrement[K comparable](counts map[K]int, key K) {
 	}
 }
 
-func (a *activity) isSending(owner string, ref money.Ref) bool {
-	a.mu.Lock()
+func (all *activity) isSending(owner string, ref money.Ref) bool {
+	a := all.lock(owner)
 	defer a.mu.Unlock()
 	return a.sending[owner] != nil && a.sending[owner].calls[ref] > 0
 }
 
 // nextEnd returns a channel that is closed when one of an owner's payments stops
 // being in flight, or nil if none is.
-func (a *activity) nextEnd(owner string) <-chan struct{} {
-	a.mu.Lock()
+func (all *activity) nextEnd(owner string) <-chan struct{} {
+	a := all.lock(owner)
 	defer a.mu.Unlock()
 	if s := a.sending[owner]; s != nil {
 		return s.ended
@@ -77,8 +96,8 @@ func (a *activity) nextEnd(owner string) <-chan struct{} {
 	return nil
 }
 
-func (a *activity) payers(owner string) int {
-	a.mu.Lock()
+func (all *activity) payers(owner string) int {
+	a := all.lock(owner)
 	defer a.mu.Unlock()
 	return a.paying[owner]
 }

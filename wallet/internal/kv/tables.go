@@ -15,6 +15,8 @@ type row struct {
 	value []byte
 	// alone says that no older layer, nor the file, has a value for the key. Such a row can simply be dropped.
 	alone bool
+	// shared says that its transaction wrote it after [Tx.Also].
+	shared bool
 }
 
 type rows = btree.Map[string, row]
@@ -32,21 +34,35 @@ type tables struct {
 
 func newTables() *tables { return &tables{keys: new(filter)} }
 
-// A filter is a Bloom filter. Most keys that are looked up are not in the backlog, and it says so with one read of memory and no lock.
+// A filter is a Bloom filter of keys and of their stems. Most that are looked up are not in the backlog, and it says so with one read of memory and no lock.
 type filter [1 << 16]atomic.Uint64
 
-var filterSeed = maphash.MakeSeed()
+var hashSeed = maphash.MakeSeed()
 
 func (f *filter) place(key string) (word *atomic.Uint64, bits uint64) {
-	h := maphash.String(filterSeed, key)
+	h := maphash.String(hashSeed, key)
 	return &f[uint16(h)], 1<<(h>>16&63) | 1<<(h>>22&63) | 1<<(h>>28&63)
 }
+
+func (f *filter) add(key string) {
+	if word, bits := f.place(key); word.Load()&bits != bits {
+		word.Or(bits)
+	}
+}
+
+func (f *filter) lacks(key string) bool {
+	word, bits := f.place(key)
+	return word.Load()&bits != bits
+}
+
+// stemOf returns a key up to its first zero byte, which for most rows is their table and owner. It is "" if there is none.
+func stemOf(key string) string { return key[:strings.IndexByte(key, 0)+1] }
 
 // Len returns how many rows there are.
 func (ts *tables) Len() int { return int(ts.count.Load()) }
 
 func (ts *tables) get(key string) (row, bool) {
-	if word, bits := ts.keys.place(key); word.Load()&bits != bits {
+	if key == "" || ts.keys.lacks(key) {
 		return row{}, false
 	}
 	t := &ts.byFirstByte[key[0]]
@@ -57,8 +73,8 @@ func (ts *tables) get(key string) (row, bool) {
 
 // put sets a key's value. What the key's first row said of the older layers stays true.
 func (ts *tables) put(key string, r row) {
-	word, bits := ts.keys.place(key)
-	word.Or(bits)
+	ts.keys.add(key)
+	ts.keys.add(stemOf(key))
 	t := &ts.byFirstByte[key[0]]
 	t.Lock()
 	defer t.Unlock()
@@ -76,6 +92,9 @@ func (ts *tables) put(key string, r row) {
 
 // first returns the first row from a key upwards that has a prefix, with which that key must begin. Its key is "" if there is none.
 func (ts *tables) first(prefix, from string) (found edit) {
+	if stem := stemOf(prefix); stem != "" && ts.keys.lacks(stem) {
+		return edit{}
+	}
 	rest := ts.byFirstByte[:]
 	if from != "" {
 		rest = rest[from[0]:]

@@ -101,7 +101,7 @@ func (t *Tx) Set(key, value []byte) {
 	if len(value) == 0 {
 		value = nil
 	}
-	t.own.Set(string(key), row{value, t.getBelow(key) == nil}) // which also finds damage before the mirror has the change
+	t.own.Set(string(key), row{value, t.getBelow(key) == nil, len(t.others) > 0}) // which also finds damage before the mirror has the change
 }
 
 // HasWritten reports whether the transaction has set any key.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"slices"
 	"strings"
 	"sync"
@@ -37,7 +38,7 @@ func later(a, b *group) *group {
 type part struct {
 	sync.Mutex
 	name  partName
-	users int    // guarded by db.partsMu
+	users int    // guarded by its partSet
 	last  *group // the latest that wrote to it
 }
 
@@ -47,23 +48,37 @@ type partName struct {
 	isSecond bool
 }
 
+// A partSet has some of the parts that are in use. There are many sets, so that few transactions meet at one lock.
+type partSet struct {
+	sync.Mutex
+	parts map[partName]*part
+}
+
+func (db *DB) setOf(name partName) *partSet {
+	return &db.parts[maphash.String(hashSeed, name.text)%uint64(len(db.parts))]
+}
+
 func (db *DB) usePart(name partName) *part {
-	db.partsMu.Lock()
-	defer db.partsMu.Unlock()
-	p := db.parts[name]
+	set := db.setOf(name)
+	set.Lock()
+	defer set.Unlock()
+	p := set.parts[name]
 	if p == nil {
-		p = &part{name: name}
-		db.parts[name] = p
+		if p = (&part{name: name}); set.parts == nil {
+			set.parts = make(map[partName]*part)
+		}
+		set.parts[name] = p
 	}
 	p.users++
 	return p
 }
 
 func (db *DB) leavePart(p *part) {
-	db.partsMu.Lock()
-	defer db.partsMu.Unlock()
+	set := db.setOf(p.name)
+	set.Lock()
+	defer set.Unlock()
 	if p.users--; p.users == 0 {
-		delete(db.parts, p.name)
+		delete(set.parts, p.name)
 	}
 }
 
@@ -187,6 +202,7 @@ func (t *Tx) unlockOthers() {
 		p.Unlock()
 		t.db.leavePart(p)
 	}
+	t.others = nil
 }
 
 // transact gives do the backlog and the commit of the file that goes with it. If atStart is set, it runs under db.mu.
@@ -256,14 +272,22 @@ func (db *DB) join(t *Tx) (*group, error) {
 	}
 	g, writes := db.open, make([]edit, 0, t.own.Len())
 	t.own.Scan(func(key string, r row) bool {
-		db.active.rows.put(key, r)
-		writes = append(writes, edit{key: key, value: r.value})
+		if writes = append(writes, edit{key: key, value: r.value}); r.shared {
+			db.active.rows.put(key, r)
+		}
 		return true
 	})
 	g.adding.Lock()
-	defer g.adding.Unlock()
 	g.writes = append(g.writes, writes...)
+	g.adding.Unlock()
 	db.last.Store(g)
+	t.unlockOthers() // for which every owner waits; the next to lock one joins this group after us, or a later one
+	t.own.Scan(func(key string, r row) bool {
+		if !r.shared {
+			db.active.rows.put(key, r)
+		}
+		return true
+	})
 	return g, nil
 }
 
