@@ -54,4 +54,4 @@ With 200,000 owners it opened in 0.24 s, and payrolls of 20,000 and 200,000 took
 | Only as many transactions at once as there are cores | The commit's share of the CPU rose from about 4 to 10%, so it had probably been waiting for locks. |
 | Huge pages beneath the heap | Nothing. Page faults took 16%, and had taken 12%. |
 
-With all of these it still fell behind at 7,000 a second, with under six of its cores busy. So something waits, and we have not found what. The trials are in the history, and none is in the tree.
+With all of these it still fell behind at 7,000 a second, with under six of its cores busy. So something waits, and we have not found what. The trials are in the history, and [a later entry](service-speed.md) has what waited.
