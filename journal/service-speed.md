@@ -22,7 +22,7 @@ Each row is one run of 9 to 15 s, with 60,000 to 150,000 owners, and includes th
 | none | 10,000 | collapse, with 3.8 cores busy | |
 | A lock for each table of the backlog; a bound on running transactions; the lines unlocked before bbolt's transaction ends; another scheduler for HTTP/2 | 10,000 | 7.3 cores busy, about 6,000 paid a second, and then a collapse | about 1,100 µs |
 | the same | 6,000 | p50 0.65 s, p99 1.2 s | 950 µs |
-| A sweep that is counted in pages, and rises with the backlog; a Bloom filter before the backlog; records that fill their pages; a payee's key checked by three powers; huge pages | 8,000 | p50 0.45 s, p99 0.78 s. A commit takes 12 ms, and a save 35. | 750 µs |
+| A sweep of 128 pages for each commit; a Bloom filter before the backlog; records that fill their pages; a payee's key checked by three powers; huge pages | 8,000 | p50 0.45 s, p99 0.78 s. A commit takes 12 ms, and a save 35. | 750 µs |
 | the same, without huge pages | 10,000 | 8,700 paid a second; p99 3.9 s | 810 µs |
 | Refusing once 8,192 transactions wait; growing a stack once; buffered reads | 10,000 | **Worse:** p99 19 s. A payment passes the store's queue four times, so they went round in waves of up to 29,000. | 1,050 µs |
 | New calls wait before the store, and are refused when that queue is full | 10,000 | 6,300 paid a second, while refused callers repeat every 50 ms | 980 µs |
@@ -38,6 +38,8 @@ Fuller records took the mirror from 2,330 bytes a payment to 1,870.
 - Huge pages under the heap left the allocator's share of the CPU as it was, 10.4% against 10.9%.
 - Spacing the client's shared questions evenly left their wait at 200 ms. A lone question takes 155, so a shared one probably waits for its slowest group. It is in the history, as "client: space shared questions evenly".
 - Buffered reads and yielding before small writes saved 10 µs at most.
+- The sweep was meant to rise with the backlog, but by a slip no commit used that rule, so the backlog had no bound. The linter found it, and no test had.
+  **Every run above swept too little,** and so understates the lasting cost. `TestScatteredWritesKeepTheBacklogWithinItsBound` is new.
 - We expected one serial section and then a fast service. Behind it was a flat profile.
 
 ## The roofline

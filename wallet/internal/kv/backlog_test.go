@@ -93,6 +93,28 @@ func TestABackloggedStoreAgreesWithAMapThroughCrashes(t *testing.T) {
 	}
 }
 
+// Each write falls in a section of its own, which is the most that a sweep can cost.
+func TestScatteredWritesKeepTheBacklogWithinItsBound(t *testing.T) {
+	const keys, writes = 10_000, 50
+	db := openStore(t, newStore(t, ""))
+	write := func(first, step int) {
+		must(0, db.Update(func(tx *Tx) error {
+			for i := first; i < keys; i += step {
+				tx.Set(fmt.Appendf(nil, "k%04d", i), []byte("paid"))
+			}
+			return nil
+		}))
+	}
+	lower(t, &sweepRows, 1)
+	lower(t, &maxBacklogRows, 100)
+	write(0, 1)
+	for round := range 30 {
+		if write(round*37%(keys/writes), keys/writes); db.backlog() > maxBacklogRows+writes {
+			t.Fatalf("after %d commits, %d rows are not in place", round+1, db.backlog())
+		}
+	}
+}
+
 // Each update moves a part's one row to the next key, and counts itself in a part that all share. No view may see half of one.
 func TestUpdatesOfDifferentPartsLoseNothing(t *testing.T) {
 	const parts, updates = 100, 20

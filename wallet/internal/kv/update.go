@@ -312,10 +312,7 @@ func (db *DB) commitGroup() {
 	g, err := db.open, db.broken
 	db.open = &group{number: g.number + 1, writes: make([]edit, 0, len(g.writes)), done: make(chan struct{})}
 	db.freeze()
-	most := sweepRows
-	if db.backlog() > maxBacklogRows {
-		most += 2 * len(g.writes)
-	}
+	most := db.sweepFor(len(g.writes))
 	db.mu.Unlock()
 
 	began := false
