@@ -16,6 +16,7 @@ import (
 type shortfall struct {
 	discount float64 // see [Legacy]
 	offered  float64 // bytes a second, over about [offeredMemory]
+	before   float64 // the usual load when payments last began to wait
 	lost     time.Duration
 	blamed   Paths // that have held payments back while that time was lost
 
@@ -23,8 +24,12 @@ type shortfall struct {
 	emptied  bool // at some moment since then, no more were waiting to be taken in
 }
 
-// offeredMemory is over a batch interval.
-const offeredMemory = timing.Tick
+const (
+	// offeredMemory is over a batch interval.
+	offeredMemory = timing.Tick
+	// burstLoss is about what is lost in a burst of one second, if the group can carry a third of it.
+	burstLoss = timing.Failover / 2
+)
 
 // Received notes that payments of so many bytes have been taken in. Copies count too, since they are no fault of the leader's.
 func (q *Queue[T]) Received(bytes int) { q.shortfall.received += bytes }
@@ -78,7 +83,18 @@ func (q *Queue[T]) Forgive(now time.Duration, on Paths) {
 }
 
 // mayLose returns the shortfall that is put up with. It grows while all machines are slow, since any leader would lose that time.
-func (q *Queue[T]) mayLose() time.Duration { return max(standsAfter, 5*q.conditions.IdleTrip) }
+func (q *Queue[T]) mayLose() time.Duration {
+	if q.mayBeABurst() {
+		return burstLoss + 5*q.conditions.IdleTrip
+	}
+	return max(standsAfter, 5*q.conditions.IdleTrip)
+}
+
+// mayBeABurst reports whether the leader delivers more than it usually did, and its backlog is only some seconds of that load.
+// A hand-over would then add half a second to every wait, for a load that may be over by the time that it is done.
+func (q *Queue[T]) mayBeABurst() bool {
+	return q.carried > q.shortfall.before && float64(q.Bytes()) < q.shortfall.before*usualMemory.Seconds()
+}
 
 // Short returns the paths to blame if the group has fallen far short, and otherwise none.
 func (q *Queue[T]) Short() Paths {
