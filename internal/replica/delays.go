@@ -11,6 +11,9 @@ import (
 // IdleTrip is [peers.Table.IdleTrip].
 func (r *Replica) IdleTrip() time.Duration { return r.table.IdleTrip(&r.self) }
 
+// FollowerTrip is [peers.Table.FollowerTrip].
+func (r *Replica) FollowerTrip() time.Duration { return r.table.FollowerTrip() }
+
 // Queued returns how much longer a leader's entries take than they would in an idle log. Its round
 // trips count too, since requests wait for a busy leader before they are entries, and so do heartbeats.
 func (r *Replica) Queued() time.Duration {
