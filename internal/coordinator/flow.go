@@ -35,7 +35,7 @@ func newQueue(c *common) *queue {
 
 func (in *intake) noteConditions(clock statemachine.Clock) {
 	in.crowded = clock.Crowded
-	in.queue.Note(window.Conditions{IdleTrip: clock.IdleTrip, Shards: len(in.topology.Shards), Crowded: clock.Crowded})
+	in.queue.Note(window.Conditions{IdleTrip: clock.IdleTrip, FollowerTrip: clock.FollowerTrip, Shards: len(in.topology.Shards), Crowded: clock.Crowded})
 }
 
 // noteArrival counts every copy of a payment, whether or not it joins the queue.
