@@ -113,3 +113,17 @@ func TestALeaderThatIsFallingShortLeavesWithItsShards(t *testing.T) {
 		t.Errorf("it blamed paths %b, and then %b", before, r.senders[0].Short())
 	}
 }
+
+// Bug 335. The link carries a third of the rating, which only a load that lasts may hold against the leader.
+func TestABurstWithinTheRatingCostsNoLeader(t *testing.T) {
+	for _, c := range []struct {
+		lasts  time.Duration
+		blamed bool
+	}{{time.Second, false}, {2 * time.Second, true}} {
+		r := newRig(1, 70_000)
+		r.offer(10_000, 10*time.Second)
+		if blamed := r.blamedAfter(70_000, c.lasts) < c.lasts || r.blamedAfter(10_000, 5*time.Second) < 5*time.Second; blamed != c.blamed {
+			t.Errorf("seven times the load for %v had the leader blamed: %t", c.lasts, blamed)
+		}
+	}
+}

@@ -23,6 +23,7 @@ type rig struct {
 	heldUp          [2]time.Duration // the part of those round trips that passes for a queue
 	logSaves        time.Duration    // of those round trips
 	idleTrip, noise time.Duration    // as the followers measure it, and its error
+	heartbeats      bool             // show the link's queue
 	crowded         int              // payments that wait for the processor
 
 	longestQueue   time.Duration
@@ -85,7 +86,11 @@ func (r *rig) step(s *sender) {
 		}
 		return f.at <= r.now
 	})
-	s.Note(Conditions{IdleTrip: r.idleTrip + r.noise, Shards: 2, Crowded: r.crowded * paymentBytes})
+	conditions := Conditions{IdleTrip: r.idleTrip + r.noise, Shards: 2, Crowded: r.crowded * paymentBytes}
+	if r.heartbeats {
+		conditions.FollowerTrip = r.idleTrip + max(r.freeAt-r.now, 0)
+	}
+	s.Note(conditions)
 	var started [2]int
 	for _, p := range s.Take(r.now, nil) {
 		started[p.shard]++
