@@ -94,10 +94,11 @@ func (l *links) pathsOf(swap *protocol.Swap) (paths window.Paths) {
 }
 
 // takeDue returns the retries that start now, by rank, and the first attempts. Retries wait for no window,
-// since they hold reservations. A predecessor's first attempts hold none and may be many, as may payments that have long been blocked. So those go to the head of the queue.
+// since they hold reservations. First attempts that a failover or a move has stranded hold none and may be many, as may payments that have long been blocked. So those go to the head of the queue.
 func (rn *runner) takeDue() [2][]*request {
 	var retries []*request
 	var unreserved []window.Payment[*request]
+	rn.resting.wake(rn.links.relocatedAt)
 	for _, req := range rn.resting.take(rn.now, rn.links.touchesStalled) {
 		if req.unreserved {
 			req.unreserved, unreserved = false, append(unreserved, rn.intake.queued(req))
