@@ -2,6 +2,7 @@ package window
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"kestrel.example/kestrel/internal/base/timing"
@@ -10,26 +11,30 @@ import (
 // A slow flight may have lost a packet by chance, or have met a full link. A window must grow through the first, but in the second
 // growth overflows the router, and TCP then stalls for long enough to have a sound leader evicted. Heartbeats tell the two apart.
 // They go to every follower over a connection of their own, so only a queue on the leader's link delays them all.
+// So does a want of cores, but that also makes the leader's own batches late.
 type uplink struct {
 	leastTrip time.Duration // of the heartbeats, of late
+	late      time.Duration // the most that a batch has lately been
 	fullUntil time.Duration
 }
 
 const (
 	// fullQueue is more than the jitter of an idle link, and a quarter of what a usual router holds.
 	fullQueue = 2 * leastQueue / 5
-	// fullMemory outlasts the lull that follows an overflow.
-	fullMemory = timing.Failover
+	// A link counts as full for fullGain times as long as it has had a queue, so one late heartbeat
+	// costs little. That is at most fullMemory, which outlasts the lull after an overflow.
+	fullGain, fullMemory = 4, timing.Failover
 )
 
-// watch takes the latest heartbeats' round trip. It shows no queue if the followers' among themselves are as long.
-func (u *uplink) watch(now, elapsed time.Duration, c Conditions) {
+// watch takes the latest heartbeats' round trip, and how late this batch is. There is no queue if the followers' round trips among themselves are as long.
+func (u *uplink) watch(now, elapsed, late time.Duration, c Conditions) {
 	if c.FollowerTrip == 0 {
 		return
 	}
 	u.leastTrip = min(cmp.Or(u.leastTrip, c.FollowerTrip), c.FollowerTrip)
-	if c.FollowerTrip > max(u.leastTrip+fullQueue, c.IdleTrip) {
-		u.fullUntil = now + fullMemory
+	u.late = max(time.Duration(float64(u.late)*math.Exp(-elapsed.Seconds()/standsAfter.Seconds())), min(late, standsAfter))
+	if c.FollowerTrip-2*u.late > max(u.leastTrip+fullQueue, c.IdleTrip+fullQueue/2) {
+		u.fullUntil = min(max(u.fullUntil, now)+fullGain*min(elapsed, timing.Tick), now+fullMemory)
 	}
 	u.leastTrip += time.Duration(float64(c.FollowerTrip-u.leastTrip) * min(elapsed.Seconds()/(3*usualMemory.Seconds()), 1)) // the way may have become longer
 }

@@ -19,18 +19,19 @@ func TestAFullLinkIsKeptBusyWithinWhatItsRouterHolds(t *testing.T) {
 
 func TestOnlyAQueueOfTheLeadersOwnMakesItsLinkFull(t *testing.T) {
 	for name, c := range map[string]struct {
-		trip, idle, lasts time.Duration
-		full              bool
+		late, trip, idle, lasts time.Duration
+		full                    bool
 	}{
-		"a queue":                {90 * ms, 50 * ms, time.Second, true},
-		"jitter":                 {55 * ms, 50 * ms, time.Second, false},
-		"a delay that all share": {200 * ms, 210 * ms, time.Second, false},
-		"a longer way":           {90 * ms, 50 * ms, time.Minute, false},
+		"a queue":                {0, 90 * ms, 50 * ms, time.Second, true},
+		"jitter":                 {0, 55 * ms, 50 * ms, time.Second, false},
+		"a delay that all share": {0, 200 * ms, 210 * ms, time.Second, false},
+		"a want of cores":        {30 * ms, 90 * ms, 50 * ms, time.Second, false},
+		"a longer way":           {0, 90 * ms, 50 * ms, time.Minute, false},
 	} {
 		var u uplink
-		u.watch(0, tick, Conditions{IdleTrip: 50 * ms, FollowerTrip: 40 * ms})
+		u.watch(0, tick, 0, Conditions{IdleTrip: 50 * ms, FollowerTrip: 40 * ms})
 		for now := tick; now <= c.lasts; now += tick {
-			u.watch(now, tick, Conditions{IdleTrip: c.idle, FollowerTrip: c.trip})
+			u.watch(now, tick, c.late, Conditions{IdleTrip: c.idle, FollowerTrip: c.trip})
 		}
 		if full := c.lasts < u.fullUntil; full != c.full {
 			t.Errorf("%s: the link counts as full: %t", name, full)
