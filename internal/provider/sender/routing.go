@@ -55,6 +55,7 @@ type Validator struct {
 	probes       []*Payment    // that it has yet to answer
 	trustedAfter time.Duration // the end of its probation
 	settledAt    time.Duration // when it last gave a final answer
+	patience     time.Duration // see [gauge.patience], as it was then
 	failing      bool          // it has given no final answer since it last failed
 
 	// These are renewed at each tick.

@@ -155,6 +155,7 @@ func (d *Sender) answered(s *Stream, number uint64, result api.Result) {
 	}
 	s.record.answered(d.now, p, result)
 	if !result.WorthRetrying() {
+		s.record.patience = d.budget.gauge.patience()
 		p.settledAt = min(p.settledAt, d.now)
 		if !p.finished {
 			d.budget.earn(d.now, p)
@@ -241,12 +242,13 @@ func (d *Sender) watch(s *Stream) {
 	if s.dead(d.now) {
 		s.link.HangUp()
 	}
-	if s.silence(d.now) > SilentAfter {
+	gone := s.silence(d.now) > SilentAfter+s.record.patience
+	if gone {
 		s.record.fail(d.now)
 	}
 	// Probes take only one of a validator's streams, so no lag shows that another has ceased to deliver.
-	silent := !s.inTouch(d.now)
-	excess := d.excess(s)
+	silent := gone || s.transit.overdue(d.now) > 0
+	excess := d.excess(s) - s.record.patience
 	if d.now-s.record.settledAt <= lateAfter && !d.clogged(s) {
 		excess -= (d.budget.gauge.meanWait - d.budget.gauge.shortest) / 2 // in a backlog its payments wait at the leader, and so would their copies
 	}
