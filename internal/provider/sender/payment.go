@@ -17,7 +17,7 @@ const (
 	paymentOverheadBytes = 192
 )
 
-// A Payment is a request on its way. Until it is finished, it has an alarm and
+// A Payment is a request on its way. Until it is finished, it has an alarm for its deadline, and
 // is in exactly one place: ready to send, in flight, backing off, or in a backlog.
 type Payment struct {
 	raw            []byte
@@ -35,7 +35,6 @@ type Payment struct {
 	repeat    bool          // it is only a probe: the copy of a payment that is confirmed
 	settledAt time.Duration // when the first final answer came, or Never
 
-	alarm         time.Duration // the deadline, or the end of a back-off if that is sooner
 	alarmIndex    int
 	before, after *Payment // in the line of [alarms]
 	finished      bool
@@ -66,18 +65,17 @@ type alarms struct {
 
 // soonest returns nil if there is no payment.
 func (a *alarms) soonest() *Payment {
-	if len(a.others) > 0 && (a.first == nil || a.others[0].alarm < a.first.alarm) {
+	if len(a.others) > 0 && (a.first == nil || a.others[0].deadline < a.first.deadline) {
 		return a.others[0]
 	}
 	return a.first
 }
 
-func (a *alarms) set(p *Payment, at time.Duration) {
-	a.remove(p)
-	switch p.alarm = min(at, p.deadline); {
+func (a *alarms) set(p *Payment) {
+	switch {
 	case a.last == nil:
 		a.first, a.last, p.alarmIndex = p, p, inLine
-	case a.last.alarm <= p.alarm:
+	case a.last.deadline <= p.deadline:
 		p.before, p.alarmIndex = a.last, inLine
 		a.last.after, a.last = p, p
 	default:
@@ -105,7 +103,7 @@ func (a *alarms) remove(p *Payment) {
 type alarmHeap []*Payment
 
 func (a alarmHeap) Len() int           { return len(a) }
-func (a alarmHeap) Less(i, j int) bool { return a[i].alarm < a[j].alarm }
+func (a alarmHeap) Less(i, j int) bool { return a[i].deadline < a[j].deadline }
 
 func (a alarmHeap) Swap(i, j int) {
 	a[i], a[j] = a[j], a[i]
@@ -123,6 +121,31 @@ func (a *alarmHeap) Pop() any {
 	p := (*a)[last]
 	(*a)[last], *a, p.alarmIndex = nil, (*a)[:last], noAlarm
 	return p
+}
+
+// backOffs holds the payments that are backing off, by the [TickInterval] in which that ends.
+// Under overload most payments pass through it, and a heap would take a good part of a core.
+type backOffs struct {
+	slots []queue
+	from  time.Duration // when the first slot ends
+}
+
+func (b *backOffs) add(now, wait time.Duration, p *Payment) {
+	if len(b.slots) == 0 {
+		b.from = now
+	}
+	at := int(max(now+wait-b.from+TickInterval-1, 0) / TickInterval)
+	b.slots = append(b.slots, make([]queue, max(at+1-len(b.slots), 0))...)
+	b.slots[at] = append(b.slots[at], p)
+}
+
+// end passes on the unfinished payments whose back-offs are over.
+func (b *backOffs) end(now time.Duration, ready func(*Payment)) {
+	for ; len(b.slots) > 0 && b.from <= now; b.slots, b.from = b.slots[1:], b.from+TickInterval {
+		for q := &b.slots[0]; q.peek() != nil; q.drop() {
+			ready(q.peek())
+		}
+	}
 }
 
 // A queue is payments in the order in which they are to be sent.

@@ -55,12 +55,13 @@ type Sender struct {
 	sendBy   time.Duration // the last moment to send for one of the home validator's batches
 	excused  bool          // the streams were not watched in the last tick
 
-	alarms  alarms
-	moved   byAge // taken off a stream, so older than any in fresh
-	fresh   queue
-	arrived int // in fresh, since the last tick
-	budget  budget
-	window  window
+	alarms   alarms
+	backOffs backOffs
+	moved    byAge // taken off a stream, so older than any in fresh
+	fresh    queue
+	arrived  int // in fresh, since the last tick
+	budget   budget
+	window   window
 
 	confirmed []byte // a payment for the next probe
 }
@@ -79,7 +80,7 @@ func (d *Sender) Accept(payments []*Payment) {
 		case len(p.raw) > money.MaxPaymentBytes: // it could break the stream for the others
 			d.finish(p, api.Result{Reason: api.Reason_REASON_TOO_LARGE})
 		default:
-			d.alarms.set(p, Never)
+			d.alarms.set(p)
 			d.fresh, d.arrived = append(d.fresh, p), d.arrived+1
 		}
 	}
@@ -177,7 +178,7 @@ func (d *Sender) answered(s *Stream, number uint64, result api.Result) {
 	if b.noteRefusal(d.now); result.Reason == api.Reason_REASON_OVERLOADED && b.size() > 0 {
 		refusals = 0 // it was refused by chance, and while it backed off a younger one would be sent in its place
 	}
-	d.alarms.set(p, d.now+backOff(d.random, refusals))
+	d.backOffs.add(d.now, backOff(d.random, refusals), p)
 }
 
 // Tick sends what is due. Call it again after [Sender.NextInterval].
@@ -227,14 +228,10 @@ func (d *Sender) NextInterval(accepted int) time.Duration {
 
 // expire handles the alarms up to a time: deadlines, and the ends of back-offs.
 func (d *Sender) expire(until time.Duration) {
-	for p := d.alarms.soonest(); p != nil && p.alarm <= until; p = d.alarms.soonest() {
-		if p.deadline <= until {
-			d.finish(p, p.latest)
-			continue
-		}
-		d.alarms.set(p, Never)
-		d.budget.backlogFor(d.now, p.latest.Reason).add(p)
+	for p := d.alarms.soonest(); p != nil && p.deadline <= until; p = d.alarms.soonest() {
+		d.finish(p, p.latest)
 	}
+	d.backOffs.end(until, func(p *Payment) { d.budget.backlogFor(d.now, p.latest.Reason).add(p) })
 }
 
 // watch takes the late payments off a stream that has fallen silent or far behind the others.
