@@ -61,7 +61,7 @@ func (b *backlog) policy() retryPolicy {
 // earn adds a share of what a final answer is worth, if the answer is to one of its own retries or to a first try.
 func (b *backlog) earn(now time.Duration, share float64, retry bool, g *gauge) {
 	earns := anyEarns
-	if retry || b.owed > 0 && b.waiting.size == 0 { // then the new payments that it has held back are all that is left of it
+	if retry {
 		b.settledAt = now
 		earns += g.spare(now) * (retryEarnsMost - anyEarns)
 	}
