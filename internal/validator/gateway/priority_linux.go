@@ -6,8 +6,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// workerNiceness gives a worker about a ninth as much of a contested core as an ordinary thread.
-const workerNiceness = 10
+// workerNiceness gives a worker about a thirtieth as much of a contested core as an ordinary thread. Its work is only
+// a tenth of what a payment costs. So with a ninth it would let in more than the replicas can carry, and starve their leaders.
+const workerNiceness = 15
 
 // lowerPriority adds workerNiceness to the calling goroutine, for the rest of its life.
 // If the system declines, overload costs more but every answer is the same.
