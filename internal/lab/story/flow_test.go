@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"testing"
 
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/protocol"
 )
 
@@ -48,5 +49,52 @@ func TestAStrandedPaymentIsTriedInANewBatchWithoutHashesInTheLog(t *testing.T) {
 	s.expectCoins(out)
 	if log := bytes.Join(s.logs[0], nil); bytes.Contains(log, in[:]) || bytes.Contains(log, out[:]) {
 		t.Error("the coordinator's log holds a hash")
+	}
+}
+
+// Tried in every round, with their hashes in the log, they would fill the leader's link.
+func TestPaymentsRestWhileTheirRangeIsPaused(t *testing.T) {
+	for name, calledOff := range map[string]bool{"until it has moved": false, "until the move is called off": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t)
+			s.coordinatorLimits.LeastWindowBytes = 2000
+			held := coins{s.coinAt(left)}
+			for len(held) < 22 {
+				held = append(held, s.coinBeside(held[0]))
+			}
+			a, m := s.open(held...), moveOf(1, held[0], left, right)
+			s.copyRanges(m)
+			s.orderMove(left, m, protocol.Paused)
+			parcels := s.parcels
+			round := func() { a.commit(); a.talk(left, right); s.parcels = nil }
+			var swaps []protocol.Swap
+			for _, in := range held {
+				swaps = append(swaps, a.payment(coins{in}, nil))
+			}
+			a.submit(swaps[1:]...)
+			for began := s.now; s.now-began < timing.Repeat; {
+				round()
+			}
+			if retries := describe(a).Coordinator.Retries; int(retries) != len(swaps)-1 {
+				t.Fatalf("%d payments failed %d attempts", len(swaps)-1, retries)
+			}
+			wait := timing.RoundTrip
+			if s.parcels = parcels; calledOff {
+				s.orderMove(left, m, protocol.CalledOff)
+				wait = timing.Repeat
+			} else {
+				s.carry()
+			}
+			a.submit(swaps[0])
+			for began := s.now; s.now-began < wait; {
+				round()
+			}
+			log := bytes.Join(s.logs[0], nil)
+			for _, swap := range swaps {
+				if s.expect(swap, protocol.Confirmed); bytes.Contains(log, swap.Inputs[0][:]) {
+					t.Fatal("the coordinator's log holds a hash")
+				}
+			}
+		})
 	}
 }
