@@ -25,11 +25,8 @@ type (
 	queueVerdict  = window.Verdict
 )
 
-// usualSwapBytes is the size of a swap with two inputs and two outputs.
-const usualSwapBytes = 154
-
 func newQueue(c *common) *queue {
-	rated := c.Limits.RatedPerSecond * usualSwapBytes / len(c.topology.Coordinators)
+	rated := c.Limits.RatedPerSecond * protocol.UsualSwapBytes / len(c.topology.Coordinators)
 	return window.New[*request](window.Config{LeastBytes: c.Limits.LeastWindowBytes, RatedPerSecond: rated}, c.now, window.Legacy{Usual: c.usual, Discount: c.discount})
 }
 
@@ -155,7 +152,7 @@ func (rn *runner) chargeWindows(r *run) {
 // the oldest payments, and any may need another attempt. So younger ones must not take their room.
 func (rn *runner) chargeInherited(r *run, b *batch) {
 	for _, p := range r.participants {
-		p.flight.Set(rn.intake.queue.Reserve(rn.now, window.Shard(p.shard), usualSwapBytes*len(p.attemptOf)*b.open/len(b.refs)))
+		p.flight.Set(rn.intake.queue.Reserve(rn.now, window.Shard(p.shard), protocol.UsualSwapBytes*len(p.attemptOf)*b.open/len(b.refs)))
 	}
 }
 
