@@ -35,3 +35,33 @@ func TestOnlyGatheredLeadersFollowAnEvictedCoordinator(t *testing.T) {
 		}
 	}
 }
+
+// Bug 630. The blame waits in a thin link's queue, and arrives after its leader has gone.
+func TestLateBlameSparesAShardsNextLeader(t *testing.T) {
+	r := newGatheredCluster(t)
+	var repeats []func()
+	r.Filter = func(from, to protocol.Node, frame []byte) bool {
+		message, _ := protocol.Decode(frame)
+		if probe, ok := message.(*protocol.Probe); ok && probe.Blames && to.Role == protocol.Shard {
+			repeats = append(repeats, func() {
+				r.Host(to).Do(func() {
+					if err := r.member(to).Receive(from, frame); err != nil {
+						t.Error(err)
+					}
+				})
+			})
+		}
+		kind := protocol.KindOf(frame)
+		return to.Role != protocol.Shard || to.Site != leadingSite || kind != protocol.KindOrders && kind != protocol.KindRelay
+	}
+	r.requirePayment(1, 3*time.Second)
+	r.Filter = nil
+	r.World.Run(time.Second)
+	before := r.ledFrom(successorSite)
+	for _, repeat := range repeats {
+		repeat()
+	}
+	if r.World.Run(time.Second); len(repeats) == 0 || before == 0 || r.ledFrom(successorSite) != before {
+		t.Errorf("after %d old frames, the successor leads %d groups of its %d", len(repeats), r.ledFrom(successorSite), before)
+	}
+}

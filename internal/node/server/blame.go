@@ -99,8 +99,9 @@ func (s *Server) notePassedBack(frame []byte) {
 	}
 }
 
-func (s *Server) takeBlame(from protocol.Node) {
-	switch _, _, led := s.replica.Leader(); {
+func (s *Server) takeBlame(from protocol.Node, blamedTerm uint64) {
+	switch _, term, led := s.replica.Leader(); {
+	case blamedTerm != 0 && blamedTerm < term: // that leader has gone
 	case !led && from.Role == s.Self.Role:
 		s.sendDirect(from, &protocol.Leading{Site: s.Self.Site})
 	case from.Role != protocol.Validator:
