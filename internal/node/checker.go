@@ -53,5 +53,6 @@ func (r checkerRole) serve(ctx context.Context) error {
 		r.loop.do(func() { r.AnnounceKey(r.Cluster.NodesOf(protocol.Coordinator)) })
 	}
 	<-ctx.Done()
+	time.Sleep(lingerTime) // validators that stop with us still need stamps for the payments that they have taken
 	return nil
 }
