@@ -76,12 +76,16 @@ func (r *Replica) TakeEviction() (site protocol.Site, evicted bool) {
 	return r.leadership.TakeEviction()
 }
 
-// CutOff is [leadership.State.CutOff]. With gathered leaders, it also holds while we hand over because our links are lossy.
-func (r *Replica) CutOff() bool {
+// SiteFails reports whether other groups' leaders should leave our site at once. They should if we are [leadership.State.CutOff].
+// Gathered ones also go with us as we hand over for our lossy links, or as a coordinator that is blamed. They may share its fault, and have been hidden by it.
+func (r *Replica) SiteFails() bool {
 	if r.suspended || !r.self.Voter {
 		return false
 	}
-	return r.leadership.CutOff() || !r.cfg.Spread && r.self.Successor != 0 && r.table.Lossy()
+	if r.self.Successor == 0 || r.cfg.Spread {
+		return r.leadership.CutOff()
+	}
+	return r.table.Lossy() || r.cfg.Self.Role == protocol.Coordinator && r.self.Fitness == peers.Demoted
 }
 
 // EvictedElsewhere is [leadership.State.EvictedElsewhere].

@@ -135,23 +135,23 @@ func (s *Server) blame(groups []protocol.Node, ourselves bool) {
 // Nearly every payment needs several groups, so changes of leader cost one pause if they coincide, and one each if they follow one another.
 func (s *Server) tellOfEviction() {
 	site, evicted := s.replica.TakeEviction()
-	cutOff := !evicted && s.replica.CutOff() && s.cutOffTimer.Due(s.env.Now(), timing.Tick)
-	if cutOff {
+	fails := !evicted && s.replica.SiteFails() && s.noticeTimer.Due(s.env.Now(), timing.Tick)
+	if fails {
 		site = s.Self.Site
 	}
-	if !evicted && !cutOff || !s.topology.Has(s.Self) {
+	if !evicted && !fails || !s.topology.Has(s.Self) {
 		return
 	}
 	for _, node := range s.topology.Nodes(protocol.Coordinator, protocol.Shard) {
 		if protocol.KindEvicted.Allowed(s.Self, node) && (node.Role != s.Self.Role || !s.replica.Spread()) {
-			s.sendDirect(node, &protocol.Evicted{Site: site, CutOff: cutOff})
+			s.sendDirect(node, &protocol.Evicted{Site: site, SiteFails: fails})
 		}
 	}
 }
 
 func (s *Server) takeEviction(from protocol.Node, m *protocol.Evicted) {
 	switch {
-	case !m.CutOff:
+	case !m.SiteFails:
 		s.replica.EvictedElsewhere(m.Site, from.Role == protocol.Coordinator && !s.replica.Spread())
 	case s.Leads():
 		s.replica.Blame()
