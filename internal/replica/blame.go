@@ -50,11 +50,8 @@ func (r *Replica) OnTime() bool {
 	return !r.suspended && r.unwitnessed < timing.Stretch(peers.CalmInterval, 2, r.RoundTrip()) && r.leadership.OnTime()
 }
 
-// SetShards gives a coordinator's replica its [peers.Heartbeat.Overdue], and says whether it is beside the leaders of all
-// the shards. While it is, it does not return to the preferred site.
-func (r *Replica) SetShards(overdue protocol.ShardSet, beside bool) {
-	r.self.Overdue, r.beside = overdue, beside
-}
+// SetOverdue gives a coordinator's replica its [peers.Heartbeat.Overdue].
+func (r *Replica) SetOverdue(overdue protocol.ShardSet) { r.self.Overdue = overdue }
 
 // Overdue returns the shards for which the leader, which may be this replica, has waited too long. A follower that
 // reads its heartbeats long after they were sent gets none, or it would go on blaming shards that have long been well.

@@ -1,11 +1,13 @@
 package story
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"kestrel.example/kestrel/internal/node/roles"
 	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/replica"
 )
 
 // ledFrom returns how many groups are led from a site.
@@ -63,5 +65,28 @@ func TestLateBlameSparesAShardsNextLeader(t *testing.T) {
 	}
 	if r.World.Run(time.Second); len(repeats) == 0 || before == 0 || r.ledFrom(successorSite) != before {
 		t.Errorf("after %d old frames, the successor leads %d groups of its %d", len(repeats), r.ledFrom(successorSite), before)
+	}
+}
+
+// The site's replicas start over a second, and all their probations end between two turns.
+func TestGroupsThatAreReadyReturnToThePreferredSiteTogether(t *testing.T) {
+	r := newClusterWith(t, roles.Config{Ranking: [protocol.Sites]protocol.Site{leadingSite, successorSite, 3, 0, 4}, Replica: replica.Limits{IdleAfter: time.Hour}})
+	groups := layout.Coordinators + layout.Shards
+	replicas := slices.DeleteFunc(layout.Nodes(protocol.Coordinator, protocol.Shard), func(n protocol.Node) bool { return n.Site != leadingSite })
+	for _, node := range replicas {
+		r.Host(node).Kill()
+	}
+	r.World.Run(2700 * time.Millisecond)
+	for _, node := range replicas {
+		if err := r.Host(node).Start(); err != nil {
+			t.Fatal(err)
+		}
+		r.World.Run(time.Second / time.Duration(groups))
+	}
+	if !r.RunUntil(20*time.Second, func() bool { return r.ledFrom(leadingSite) > 0 }) {
+		t.Fatal("no group returned")
+	}
+	if r.World.Run(150 * time.Millisecond); r.ledFrom(leadingSite) != groups {
+		t.Errorf("only %d of %d groups returned with the first", r.ledFrom(leadingSite), groups)
 	}
 }

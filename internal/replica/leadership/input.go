@@ -16,8 +16,7 @@ type Input struct {
 	LeaderHeardAt time.Duration // when its last heartbeat or entry arrived
 	Stopping      bool          // the process is to end as soon as we no longer lead
 	Full          bool          // as many entries wait to be applied as may, so we ask for no more
-	Beside        bool          // we are a coordinator, and every shard is led from our site
-	OutOfTurn     bool          // it is another group's turn to return to its preferred site
+	OutOfTurn     bool          // groups may not now return to their preferred sites
 }
 
 func (v *Input) allFive() bool { return v.AllFive(v.Own.Rejoin) }
