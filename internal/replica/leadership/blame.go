@@ -89,13 +89,13 @@ func (s *blame) OnTime() bool {
 	return s.HasLeader() && leader.Delay < limit && echoed(leader)
 }
 
-// CutOff reports whether we have just lost all four peers, for longer than a blackout that is put up with. The
+// CutOff reports whether we have just lost all four peers, or they us, for longer than a blackout that is put up with. The
 // leaders of other groups at our site then probably cannot work with ours, and need not wait in vain to learn that.
 func (s *blame) CutOff() bool {
 	s.look()
 	v, silence := s.view, s.stretch(peers.CalmInterval+peers.HeartbeatInterval)
 	heard := func(within time.Duration) bool {
-		return v.Count(func(p *peers.Peer) bool { return v.Heard(p, within) }) > 0
+		return v.Count(func(p *peers.Peer) bool { return v.Heard(p, within) && p.Held < within+leaseTimeout }) > 0
 	}
 	return !heard(silence) && heard(silence+timing.Failover) && !s.stalled() && v.Now-s.stalledAt > silence
 }
