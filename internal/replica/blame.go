@@ -85,6 +85,22 @@ func (r *Replica) SiteFails() bool {
 	return r.table.Lossy() || r.cfg.Self.Role == protocol.Coordinator && r.self.Fitness == peers.Demoted
 }
 
+// HoldsLeadersBack reports whether we are at the site that gathered leaders prefer, and could not lead now.
+func (r *Replica) HoldsLeadersBack() bool {
+	if r.cfg.Spread || r.cfg.Ranking[0] != r.cfg.Self.Site {
+		return false
+	}
+	return r.suspended || r.self.Fitness != peers.Willing || !r.self.Ready || r.self.Behind
+}
+
+// SiteUnfit is [leadership.State.SiteUnfit].
+func (r *Replica) SiteUnfit() {
+	if !r.suspended {
+		r.refresh()
+		r.leadership.SiteUnfit()
+	}
+}
+
 // EvictedElsewhere is [leadership.State.EvictedElsewhere].
 func (r *Replica) EvictedElsewhere(site protocol.Site, follow bool) {
 	if !r.suspended {

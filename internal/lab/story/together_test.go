@@ -68,7 +68,7 @@ func TestLateBlameSparesAShardsNextLeader(t *testing.T) {
 	}
 }
 
-// The site's replicas start over a second, and all their probations end between two turns.
+// The site's replicas start two seconds apart.
 func TestGroupsThatAreReadyReturnToThePreferredSiteTogether(t *testing.T) {
 	r := newClusterWith(t, roles.Config{Ranking: [protocol.Sites]protocol.Site{leadingSite, successorSite, 3, 0, 4}, Replica: replica.Limits{IdleAfter: time.Hour}})
 	groups := layout.Coordinators + layout.Shards
@@ -76,12 +76,12 @@ func TestGroupsThatAreReadyReturnToThePreferredSiteTogether(t *testing.T) {
 	for _, node := range replicas {
 		r.Host(node).Kill()
 	}
-	r.World.Run(2700 * time.Millisecond)
+	r.World.Run(time.Second)
 	for _, node := range replicas {
 		if err := r.Host(node).Start(); err != nil {
 			t.Fatal(err)
 		}
-		r.World.Run(time.Second / time.Duration(groups))
+		r.World.Run(2 * time.Second)
 	}
 	if !r.RunUntil(20*time.Second, func() bool { return r.ledFrom(leadingSite) > 0 }) {
 		t.Fatal("no group returned")

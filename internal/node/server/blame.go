@@ -131,26 +131,36 @@ func (s *Server) blame(groups []protocol.Node, ourselves bool) {
 	}
 }
 
-// tellOfEviction has other groups leave a site together with ours. Each replica tells those at its own site.
+// keepLeadersTogether has other groups leave a site together with ours, and return to the preferred one only with it.
 // Nearly every payment needs several groups, so changes of leader cost one pause if they coincide, and one each if they follow one another.
-func (s *Server) tellOfEviction() {
-	site, evicted := s.replica.TakeEviction()
-	fails := !evicted && s.replica.SiteFails() && s.noticeTimer.Due(s.env.Now(), timing.Tick)
-	if fails {
-		site = s.Self.Site
+func (s *Server) keepLeadersTogether() {
+	switch site, evicted := s.replica.TakeEviction(); {
+	case evicted:
+		s.tellOwnSite(&protocol.Evicted{Site: site})
+	case s.replica.SiteFails() && s.failsTimer.Due(s.env.Now(), timing.Tick):
+		s.tellOwnSite(&protocol.Evicted{Site: s.Self.Site, SiteFails: true})
+	case s.replica.HoldsLeadersBack() && s.unfitTimer.Due(s.env.Now(), timing.Failover/2):
+		s.replica.SiteUnfit()
+		s.tellOwnSite(&protocol.Evicted{Site: s.Self.Site, Unfit: true})
 	}
-	if !evicted && !fails || !s.topology.Has(s.Self) {
+}
+
+// tellOwnSite sends a notice to the other groups' replicas. Spread groups of one role have nothing to do with each other's leaders.
+func (s *Server) tellOwnSite(m *protocol.Evicted) {
+	if !s.topology.Has(s.Self) {
 		return
 	}
 	for _, node := range s.topology.Nodes(protocol.Coordinator, protocol.Shard) {
 		if protocol.KindEvicted.Allowed(s.Self, node) && (node.Role != s.Self.Role || !s.replica.Spread()) {
-			s.sendDirect(node, &protocol.Evicted{Site: site, SiteFails: fails})
+			s.sendDirect(node, m)
 		}
 	}
 }
 
 func (s *Server) takeEviction(from protocol.Node, m *protocol.Evicted) {
 	switch {
+	case m.Unfit:
+		s.replica.SiteUnfit()
 	case !m.SiteFails:
 		s.replica.EvictedElsewhere(m.Site, from.Role == protocol.Coordinator && !s.replica.Spread())
 	case s.Leads():
