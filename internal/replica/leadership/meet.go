@@ -17,7 +17,7 @@ const meetingTime = timing.Settle + timing.Failover/2
 // meeting returns the successor of a leader that is blamed, or nil if it should stay. It is told which followers could lead, and which it would choose itself.
 func (s *leader) meeting(able protocol.SiteSet, own *peers.Peer) *peers.Peer {
 	v, p := s.view, s.patience
-	if own == nil || p.changes < protocol.Sites-protocol.Majority || p.failures > 0 && p.evicted { // see [patience.scatters]
+	if own == nil || p.changes < protocol.Sites-protocol.Majority || p.evicted != 0 { // see [patience.scatters]
 		return own
 	}
 	var clocks []int64
