@@ -74,15 +74,12 @@ func (r *Replica) TakeEviction() (site protocol.Site, evicted bool) {
 }
 
 // SiteFails reports whether other groups' leaders should leave our site at once. They should if we are [leadership.State.CutOff].
-// Gathered ones also go with us as we hand over for our lossy links, or as a coordinator that is blamed. They may share its fault, and have been hidden by it.
+// Gathered ones also go with us as we hand over for our lossy links.
 func (r *Replica) SiteFails() bool {
 	if r.suspended || !r.self.Voter {
 		return false
 	}
-	if r.self.Successor == 0 || r.cfg.Spread {
-		return r.leadership.CutOff()
-	}
-	return r.table.Lossy() || r.cfg.Self.Role == protocol.Coordinator && r.self.Fitness == peers.Demoted
+	return r.leadership.CutOff() || !r.cfg.Spread && r.self.Successor != 0 && r.table.Lossy()
 }
 
 // HoldsLeadersBack reports whether we are at the site that gathered leaders prefer, and could not lead now.
