@@ -22,12 +22,7 @@ var (
 // watchAlarms wants no replica to differ from its peers, or to refuse an entry. Such a replica repairs itself,
 // so a bug that makes it differ would otherwise show in no answer.
 func (l *local) watchAlarms() {
-	config, err := l.credential("operator", "default")
-	if err != nil {
-		l.record.addMishap(fmt.Sprint("the alarms cannot be watched: ", err))
-		return
-	}
-	client := newHTTPClient(config)
+	client := l.monitor.connect()
 	var seen sync.Map
 	for sleep(l.ctx, 3*time.Second) {
 		for _, m := range l.at(sites) {

@@ -19,12 +19,11 @@ const (
 )
 
 func hash(purpose string, parts ...[]byte) [32]byte {
-	h := sha256.New()
-	h.Write([]byte("kestrel/1/" + purpose))
+	text := append(append(make([]byte, 0, 512), "kestrel/1/"...), purpose...)
 	for _, part := range parts {
-		h.Write(part)
+		text = append(text, part...)
 	}
-	return [32]byte(h.Sum(nil))
+	return sha256.Sum256(text)
 }
 
 // An owner can hold coins, and has enough keys to spend them.
@@ -84,8 +83,9 @@ type draft struct {
 	amount  uint64
 	inputs  []coin
 	outputs []output
-	secret  []byte // which puts a transfer in format 3
-	site    byte   // where alone it is to be sent, if anywhere; this is not encoded
+	secret  []byte                                         // which puts a transfer in format 3
+	site    byte                                           // where alone it is to be sent, if anywhere; this is not encoded
+	signer  func(key ed25519.PrivateKey, id []byte) []byte // if not the usual one
 }
 
 // signed is a payment ready to send.
@@ -122,8 +122,11 @@ func (d draft) sign(network []byte, others ...ed25519.PrivateKey) signed {
 	slices.SortFunc(keys, byPublicKey)
 	keys = slices.CompactFunc(keys, func(a, b ed25519.PrivateKey) bool { return byPublicKey(a, b) == 0 })
 	b = be.AppendUint16(b, uint16(len(keys)))
+	if d.signer == nil {
+		d.signer = ed25519.Sign
+	}
 	for _, key := range keys {
-		b = append(append(b, publicKey(key)...), ed25519.Sign(key, id[:])...)
+		b = append(append(b, publicKey(key)...), d.signer(key, id[:])...)
 	}
 	if d.secret != nil {
 		b = d.inFormat3(b[1:], id)

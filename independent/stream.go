@@ -5,12 +5,10 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,12 +26,21 @@ const (
 type sending struct {
 	payment *payment
 	asked   Moment
-	reason  chan string // gets the answer, or "" if the stream ends first
+	replies chan<- reply
 }
+
+// A reply is the answer to one copy. It has no reason if the stream ended first.
+type reply struct {
+	payment *payment
+	reason  string
+}
+
+func (c sending) answer(reason string) { c.replies <- reply{c.payment, reason} }
 
 // A stream keeps one SubmitStream call open to one validator, on a connection of its own.
 type stream struct {
 	*validator
+	encoding
 	queue     chan sending
 	close     func()
 	lastHeard atomic.Int64
@@ -46,13 +53,29 @@ func (s *stream) lagging() bool { return Moment(s.anyFinal.Load()-s.lastFinal.Lo
 
 func (s *stream) responding() bool { return now()-Moment(s.lastHeard.Load()) < silentAfter }
 
-func (s *stream) keepOpen(ctx context.Context, config *tls.Config) {
+// hopeless reports whether a copy should be given up, and another be sent elsewhere.
+func (s *stream) hopeless(asked Moment) bool {
+	waited := now() - asked
+	return !s.responding() || waited > 6*second || waited > second && s.lagging()
+}
+
+// offer queues a copy, if there is room.
+func (s *stream) offer(c sending) bool {
+	select {
+	case s.queue <- c:
+		return true
+	default:
+		return false
+	}
+}
+
+func (s *stream) keepOpen(ctx context.Context, provider *caller) {
 	for ctx.Err() == nil {
-		err := s.call(ctx, config)
+		err := s.call(ctx, provider.connect())
 		s.lastHeard.Store(0)
 		s.lastError.Store(&err)
 		for len(s.queue) > 0 {
-			(<-s.queue).reason <- ""
+			(<-s.queue).answer("")
 		}
 		sleep(ctx, 200*time.Millisecond)
 	}
@@ -65,9 +88,8 @@ type inFlight struct {
 	next   uint64
 }
 
-func (s *stream) call(ctx context.Context, config *tls.Config) error {
+func (s *stream) call(ctx context.Context, client *http.Client) error {
 	ctx, cancel := context.WithCancel(ctx)
-	client := newHTTPClient(config)
 	body, requests := io.Pipe()
 	context.AfterFunc(ctx, func() { body.Close() })
 	flight := &inFlight{copies: map[uint64]sending{}}
@@ -81,11 +103,11 @@ func (s *stream) call(ctx context.Context, config *tls.Config) error {
 		requests.Close()
 		client.CloseIdleConnections()
 		for _, c := range flight.copies {
-			c.reason <- ""
+			c.answer("")
 		}
 	}()
 
-	response, err := post(ctx, client, s.url+"ProviderService/SubmitStream", "application/connect+json", body)
+	response, err := post(ctx, client, s.url+"ProviderService/SubmitStream", s.contentType, body)
 	if err != nil {
 		return err
 	}
@@ -100,6 +122,8 @@ func (s *stream) call(ctx context.Context, config *tls.Config) error {
 }
 
 func (s *stream) write(ctx context.Context, w io.Writer, flight *inFlight) {
+	const headBytes = 5
+	message := make([]byte, headBytes)
 	for sleep(ctx, gatherFor) {
 		for len(s.queue) > 0 {
 			var payments [][]byte
@@ -112,9 +136,9 @@ func (s *stream) write(ctx context.Context, w io.Writer, flight *inFlight) {
 				size += len(c.payment.bytes)
 			}
 			flight.Unlock()
-			message, _ := json.Marshal(map[string][][]byte{"payments": payments})
-			envelope := binary.BigEndian.AppendUint32([]byte{0}, uint32(len(message)))
-			if _, err := w.Write(append(envelope, message...)); err != nil {
+			message = s.encode(message[:headBytes], payments)
+			binary.BigEndian.PutUint32(message[1:], uint32(len(message)-headBytes))
+			if _, err := w.Write(message); err != nil {
 				return
 			}
 		}
@@ -133,32 +157,27 @@ func (s *stream) readOne(r io.Reader, flight *inFlight) error {
 	if head[0] != 0 {
 		return fmt.Errorf("the stream was ended: %s", message)
 	}
-	var reply struct {
-		Numbers []json.Number
-		Reasons []string
-	}
-	if err := json.Unmarshal(message, &reply); err != nil {
+	numbers, reasons, err := s.decode(message)
+	if err != nil {
 		return err
 	}
-	if len(reply.Numbers) != len(reply.Reasons) {
+	if len(numbers) != len(reasons) {
 		return s.breach("a response's lists differ in length")
 	}
 	flight.Lock()
 	defer flight.Unlock()
-	for i, text := range reply.Numbers {
-		number, _ := text.Int64()
-		c, waiting := flight.copies[uint64(number)]
+	heard := now()
+	for i, number := range numbers {
+		c, waiting := flight.copies[number]
 		if !waiting {
 			return s.breach("a payment was answered twice, or without being sent")
 		}
-		delete(flight.copies, uint64(number))
-		reason := strings.TrimPrefix(reply.Reasons[i], "REASON_")
-		s.record.addAnswer(Answer{c.payment.number, s.site, false, reason, c.asked, now()})
-		if isFinal(reason) {
-			s.lastFinal.Store(int64(now()))
-			s.anyFinal.Store(s.lastFinal.Load())
+		delete(flight.copies, number)
+		s.record.addAnswer(Answer{c.payment.number, s.site, false, reasons[i], c.asked, heard})
+		if isFinal(reasons[i]) && s.lastFinal.Swap(int64(heard)) != int64(heard) {
+			s.anyFinal.Store(int64(heard))
 		}
-		c.reason <- reason
+		c.answer(reasons[i])
 	}
 	return nil
 }
