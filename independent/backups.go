@@ -15,6 +15,8 @@ import (
 	"time"
 )
 
+const longestLife = 8 * time.Second // of a command that is being killed
+
 // keepRunning runs a command of the program until ctx ends. While killing lasts, it is killed every few seconds and
 // started again, and meanwhile is called while it is down.
 func (l *local) keepRunning(ctx, killing context.Context, rng *rand.Rand, name string, meanwhile func(), args ...string) (kills int) {
@@ -27,7 +29,7 @@ func (l *local) keepRunning(ctx, killing context.Context, rng *rand.Rand, name s
 	for ; ctx.Err() == nil; kills++ {
 		life, end := context.WithCancel(ctx)
 		if killing.Err() == nil {
-			time.AfterFunc(between(rng, 1000, 8000), end)
+			time.AfterFunc(between(rng, 1000, int(longestLife.Milliseconds())), end)
 		}
 		cmd := l.tool(life, args...)
 		cmd.Stderr = logs
@@ -50,13 +52,58 @@ func (l *local) tool(ctx context.Context, args ...string) *exec.Cmd {
 }
 
 // An archivist makes the steps that keep and check a backup. It follows docs/backup.md.
-type archivist struct{ *stage }
+type archivist struct {
+	*stage
+	name string // of its credential and its store
+}
 
-func (s archivist) store() string { return filepath.Join(s.cluster.dir, "store") }
+func (s archivist) dir() string { return filepath.Join(s.cluster.dir, "store-"+s.name) }
+
+func (s archivist) store() string { return "file://" + s.dir() }
+
+func (s archivist) credential() string {
+	return filepath.Join(s.cluster.dir, "credentials", "backup-"+s.name+".pem")
+}
+
+// start runs the backup until stop is called, and kills it again and again for some time.
+func (s archivist) start(killedFor time.Duration) (stop func(), _ error) {
+	l := s.cluster
+	_, err := command(s.ctx, l.program, "credential", "issue", "backup", s.name, "--cluster", l.file)
+	if err = errors.Join(err, os.Mkdir(s.dir(), 0o700)); err != nil {
+		return nil, err
+	}
+	running, end := context.WithCancel(s.ctx)
+	killing, spare := context.WithTimeout(running, killedFor)
+	var backup sync.WaitGroup
+	rng := s.fork()
+	backup.Go(func() {
+		kills := l.keepRunning(running, killing, rng, "backup-"+s.name, func() {},
+			"backup", "run", "--cluster", l.file, "--credential", s.credential(), "--to", s.store(), "--base-every", "15s")
+		l.record.claimed(kills >= int(killedFor/longestLife), "the backup was killed %d times", kills)
+	})
+	return inTurn(spare, end, backup.Wait), nil
+}
+
+// awaitCurrent waits until the store has a base, and all the log from then until the call.
+func (s archivist) awaitCurrent() error {
+	for from := time.Now(); ; {
+		var store struct {
+			CurrentAt time.Time `json:"current_at"`
+			Gap       string
+		}
+		said, passed := s.ask("status")
+		if passed && json.Unmarshal([]byte(said), &store) == nil && store.Gap == "" && store.CurrentAt.After(from) {
+			return nil
+		}
+		if !sleep(s.ctx, 500*time.Millisecond) || time.Since(from) > recoveryLimit {
+			return errors.New("the backup has not caught up: " + said)
+		}
+	}
+}
 
 // ask runs a command on the store, and returns what it printed, on one line.
 func (s archivist) ask(args ...string) (said string, passed bool) {
-	text, err := s.cluster.tool(s.ctx, slices.Concat([]string{"backup"}, args, []string{"--cluster", s.cluster.file, "--from", "file://" + s.store(), "--json"})...).Output()
+	text, err := s.cluster.tool(s.ctx, slices.Concat([]string{"backup"}, args, []string{"--cluster", s.cluster.file, "--from", s.store(), "--json"})...).Output()
 	return strings.Join(strings.Fields(string(text)), " "), err == nil
 }
 
@@ -64,31 +111,21 @@ func (s archivist) ask(args ...string) (said string, passed bool) {
 // agree with what the clients were told. It must stay so when it is pruned, and no flipped bit in it may pass.
 func (s archivist) keepUnderFaults() error {
 	l := s.cluster
-	_, err := command(s.ctx, l.program, "credential", "issue", "backup", "default", "--cluster", l.file)
-	if err = errors.Join(err, os.Mkdir(s.store(), 0o700)); err != nil {
+	from := now()
+	stop, err := s.start(5 * s.hold)
+	if err != nil {
 		return err
 	}
-	running, stop := context.WithCancel(s.ctx)
 	defer stop()
-	killing, spare := context.WithCancel(running)
-	defer spare()
-	var backup sync.WaitGroup
-	rng, from := s.fork(), now()
-	backup.Go(func() {
-		kills := l.keepRunning(running, killing, rng, "backup", func() {}, "backup", "run", "--cluster", l.file, "--to", "file://"+s.store(), "--base-every", "15s")
-		l.record.claimed(kills > 1, "the backup was killed %d times", kills)
-	})
 	s.last = "faults at two sites, beside a backup that is killed"
 	storming, calm := context.WithTimeout(s.ctx, 5*s.hold)
 	defer calm()
 	s.storm(storming, s.fork(), s.ranked()[:2], 3*time.Second)
-	spare()
 	if err := s.recover(); err != nil {
 		return err
 	}
 	sleep(s.ctx, 3*s.hold)
 	stop()
-	backup.Wait()
 
 	life := span{from, now()}
 	for _, args := range [][]string{{"status"}, {"verify"}, {"prune", "--keep", "1s"}, {"verify"}} {
@@ -116,7 +153,7 @@ func (s archivist) noteCut(verified string, life span) error {
 // flipBits spoils some of the store's files, one at a time.
 func (s archivist) flipBits(count int) error {
 	var paths []string
-	err := filepath.WalkDir(s.store(), func(path string, entry fs.DirEntry, err error) error {
+	err := filepath.WalkDir(s.dir(), func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() && !strings.HasSuffix(path, ".tmp") {
 			paths = append(paths, path)
 		}
@@ -135,7 +172,7 @@ func (s archivist) flipBits(count int) error {
 		}
 		err = flip()
 		said, passed := s.ask("verify")
-		s.cluster.record.claimed(!passed, "with a bit flipped at byte %d of %s, verify passed: %v: %.300s", at, strings.TrimPrefix(path, s.store()), passed, said)
+		s.cluster.record.claimed(!passed, "with a bit flipped at byte %d of %s, verify passed: %v: %.300s", at, strings.TrimPrefix(path, s.dir()), passed, said)
 		err = errors.Join(err, flip())
 	}
 	return err

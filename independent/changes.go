@@ -25,8 +25,9 @@ type job struct {
 
 // An operator gives a local cluster commands, and starts and retires the nodes that they call for.
 type operator struct {
-	cluster *local
-	hosts   int // how many new hosts the moves have used
+	cluster   *local
+	hosts     int // how many new hosts the moves have used
+	published []SiteKey
 }
 
 // operate runs an operator's command until it is accepted.
@@ -156,15 +157,20 @@ func (o *operator) retire(members []*member) error {
 		case <-ctx.Done():
 			o.cluster.record.addMishap(fmt.Sprintf("%s was removed, but still ran at %v", m.name, now()))
 		}
-		o.cluster.mu.Lock()
-		m.retired = true
-		m.endHarm()
-		o.cluster.mu.Unlock()
-		o.cluster.kill([]*member{m})
-		m.closeRelays()
-		wipe(nil, m.disk())
+		o.cluster.dismiss(m)
 	}
 	return o.cluster.ctx.Err()
+}
+
+// dismiss ends a member for good.
+func (l *local) dismiss(m *member) {
+	l.mu.Lock()
+	m.retired = true
+	m.endHarm()
+	l.mu.Unlock()
+	l.kill([]*member{m})
+	m.closeRelays()
+	wipe(nil, m.disk())
 }
 
 func (o *operator) checkMap(added, removed []*member) error {

@@ -20,8 +20,7 @@ const cloneOffset = 250
 const clonesMachine = 'x'
 
 // runClone copies a replica's files, and runs the copy beside it until ctx ends. The clone can reach the replica's peers.
-func (s diskSpoiler) runClone(ctx context.Context, m *member) error {
-	l := s.cluster
+func (l *local) runClone(ctx context.Context, m *member) (led bool, _ error) {
 	data, file := m.disk()+".clone", filepath.Join(m.home, m.name+".clone.toml")
 	defer os.RemoveAll(data)
 	resume := l.pauseNow([]*member{m})
@@ -34,20 +33,17 @@ func (s diskSpoiler) runClone(ctx context.Context, m *member) error {
 	logs, logErr := os.OpenFile(filepath.Join(l.out, m.name+".clone.log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644)
 	text := strings.Replace(string(view), m.private().line(), clone.line(), 1)
 	if err := errors.Join(copyErr, viewErr, logErr, os.WriteFile(file, []byte(text), 0o644)); err != nil {
-		return err
+		return false, err
 	}
 	defer logs.Close()
-	cmd := exec.CommandContext(ctx, l.program, "node", "--cluster", file, "--name", m.name, "--data", data)
+	cmd := exec.CommandContext(ctx, m.program, "node", "--cluster", file, "--name", m.name, "--data", data)
 	cmd.Stderr, cmd.Env = logs, append(os.Environ(), "GOMAXPROCS=2", l.onMachine(clonesMachine))
 	if err := cmd.Start(); err != nil {
-		return err
+		return false, err
 	}
 	_ = cmd.Wait() // it may refuse to run, and is otherwise killed
 	written, err := os.ReadFile(logs.Name())
-	if leading.Match(written) {
-		l.record.claimed(false, "the clone of %s came to lead", m.name)
-	}
-	return err
+	return leading.Match(written), err
 }
 
 // cloneSite runs clones of one site's replicas, by its place among those that lead most. No group may have two leaders,
@@ -63,7 +59,12 @@ func (s diskSpoiler) cloneSite(place int) func() error {
 			defer s.cluster.record.harm(site)()
 			var all sync.WaitGroup
 			for i, m := range members {
-				all.Go(func() { errs[i] = s.runClone(ctx, m) })
+				all.Go(func() {
+					var led bool
+					if led, errs[i] = s.cluster.runClone(ctx, m); led {
+						s.cluster.record.claimed(false, "the clone of %s came to lead", m.name)
+					}
+				})
 			}
 			sleep(ctx, s.hold) // the pause for the copy may cost a leader
 			before, elected := s.load.confirmed.Load(), 0

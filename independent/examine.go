@@ -29,6 +29,10 @@ func examine(ctx context.Context, l *load) {
 		examiner.askEverySite, examiner.askEverySite, examiner.askEverySite, examiner.askEverySite, examiner.askEverySite,
 		examiner.overtake, examiner.overtake, examiner.sendLate, examiner.sendEarly, examiner.payWide, examiner.auditAnywhere,
 	}
+	if l.newForms {
+		scenes = append(scenes, examiner.proveRivals, examiner.proveRivals, examiner.raceForAReservation, examiner.raceForAReservation,
+			examiner.cheatConditions, examiner.consentMost)
+	}
 	slots := make(chan struct{}, 200)
 	for n := uint64(0); sleep(ctx, 80*time.Millisecond); n++ {
 		if l.idle.Load() || len(slots) == cap(slots) {
@@ -78,6 +82,7 @@ func (v *validator) submitOnce(p *payment) string {
 	}
 	reason := v.reasonOf(reply.Answer, reply.Reason)
 	v.record.addAnswer(Answer{p.number, v.site, false, reason, asked, now()})
+	p.heard(reason)
 	return reason
 }
 
@@ -138,7 +143,7 @@ func (e examiner) sendEarly(coins []coin) {
 func (e examiner) payExpiring(class string, coins []coin, in Moment) {
 	t := e.turn
 	d := t.transfer(t.rng, coins, len(coins))
-	d.expiry = int64((now() + in) / second)
+	d.expiry = int64((now()+in)/second) + t.lead.Load()
 	p := t.prepare(class, t.due, d)
 	t.conclude(p, t.settle(p))
 	t.keep(p)
@@ -189,7 +194,7 @@ func (l *ledger) admittedInTime(v *verdict) {
 	var early, late int
 	for n, p := range l.Payments {
 		f := l.fates[n]
-		if p.Class == tooEarly {
+		if p.Class == tooEarly || p.Class == reclaim {
 			if early++; f.reason == settled && f.at < p.Expiry-l.Window-clockSlack {
 				v.violate("payment %d was confirmed at %v, over %v s before its expiry at %v", n, f.at, l.Window, p.Expiry)
 			}
@@ -201,9 +206,16 @@ func (l *ledger) admittedInTime(v *verdict) {
 		}
 	}
 	for _, a := range l.Answers {
+		if l.Payments[a.Payment].Kind != kindTransfer && slices.Contains(l.Plans, "succession") {
+			continue // an order also waits for the operator's consent
+		}
 		if s := (span{a.Asked - soundLimit, a.At}); a.Reason == "TOO_EARLY" && l.Payments[a.Payment].Expiry < a.Asked+l.Window-timeSlack && l.faultsNear(s) == nil {
 			v.violate("payment %d was called too early at %v, well within its window and with no fault", a.Payment, a.At)
 		}
+	}
+	if len(l.Keys) > 0 {
+		v.need(l.count(capture, settled), "reservations that the merchant won")
+		v.need(l.count(reclaim, settled), "that the payer won")
 	}
 	v.need(early, "payments sent before their window")
 	v.need(late, "payments first sent just after their expiry")

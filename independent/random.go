@@ -20,11 +20,14 @@ type drawing struct {
 	others   string // the rest, in random order
 }
 
-// kinds are the faults to draw from. Each harms only its site, or links that have an end there.
-var kinds = []struct {
+// A faultKind harms only its site, or links that have an end there.
+type faultKind struct {
 	name   string
 	inject func(drawing)
-}{
+}
+
+// kinds are the faults to draw from.
+var kinds = []faultKind{
 	{"killed", func(d drawing) { d.down(d.cluster.at(d.site)) }},
 	{"partly killed", func(d drawing) { d.down(d.some()) }},
 	{"silently gone", func(d drawing) { defer d.cluster.partition(d.site)(); d.down(d.cluster.at(d.site)) }},
@@ -49,6 +52,29 @@ var kinds = []struct {
 	{"late", func(d drawing) { d.until(d.cluster.impair(late, d.site, d.others)) }},
 	{"thin", func(d drawing) { d.until(d.cluster.impair(thin, d.site, d.others)) }},
 	{"breaking connections", func(d drawing) { d.until(d.cluster.impair(resetting, d.site, d.others)) }},
+}
+
+// kindsInUpkeep are those of the plans in which the operator works. The others keep to kinds, so that a seed keeps its faults.
+var kindsInUpkeep = slices.Concat(kinds, slices.Repeat([]faultKind{{"reverted", drawing.reverted}, {"cloned", drawing.cloned}}, 2))
+
+// reverted may meet another fault that spoils the same disks, and what fails then is only more damage.
+func (d drawing) reverted() {
+	_ = reverted.backUp(d.cluster, d.site)
+	sleep(d.ctx, between(d.rng, 500, 3000))
+	d.spoiled(func(_ *rand.Rand, dir string) int {
+		_ = restore(dir, true)
+		return 0
+	})
+}
+
+func (d drawing) cloned() {
+	d.withBadDisks(func() {
+		var all sync.WaitGroup
+		for _, m := range d.cluster.replicas(d.site) {
+			all.Go(func() { _, _ = d.cluster.runClone(d.ctx, m) }) // it may take the place of an original that is down
+		}
+		all.Wait()
+	})
 }
 
 func (d drawing) until(repair func()) {
@@ -96,29 +122,38 @@ func (d drawing) restarting() {
 func (d drawing) spoiled(spoil func(*rand.Rand, string) int) {
 	members := d.cluster.replicas(d.site)
 	restart := d.cluster.killNow(members)
+	if !d.withBadDisks(func() {
+		for _, m := range members {
+			spoil(d.rng, m.disk())
+		}
+		d.until(restart)
+	}) {
+		d.until(restart)
+	}
+}
+
+// withBadDisks injects a fault after which the site must mend its disks, unless two sites have yet to mend theirs.
+func (d drawing) withBadDisks(inject func()) (injected bool) {
 	select {
 	case d.badDisks <- struct{}{}:
 	default:
-		log.Printf("  site %s is only killed, since two have bad disks", d.site)
-		d.until(restart)
-		return
+		log.Printf("  site %s keeps its disks, since two have bad ones", d.site)
+		return false
 	}
 	mended := d.cluster.record.harm(d.site)
-	for _, m := range members {
-		spoil(d.rng, m.disk())
-	}
-	d.until(restart)
+	inject()
 	go func() {
 		if d.cluster.await(patience, func(s *status) bool { return s.ready(d.cluster.replicas(d.site)) }) == nil {
 			mended()
 			<-d.badDisks
 		}
 	}()
+	return true
 }
 
 // draw begins a fault at a site, which lasts until ctx ends.
 func (s *stage) draw(ctx context.Context, rng *rand.Rand, site byte, running *sync.WaitGroup) {
-	kind := kinds[rng.IntN(len(kinds))]
+	kind := s.kinds[rng.IntN(len(s.kinds))]
 	d := drawing{cluster: s.cluster, badDisks: s.badDisks, ctx: ctx, site: string(site)}
 	d.rng, d.others = rand.New(rand.NewPCG(rng.Uint64(), 0)), shuffled(rng, except(sites, d.site))
 	running.Go(func() { s.cluster.during(drawn, fmt.Sprintf("site %c %s", site, kind.name), func() { kind.inject(d) }) })

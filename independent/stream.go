@@ -177,6 +177,7 @@ func (s *stream) readOne(r io.Reader, flight *inFlight) error {
 		if isFinal(reasons[i]) && s.lastFinal.Swap(int64(heard)) != int64(heard) {
 			s.anyFinal.Store(int64(heard))
 		}
+		c.payment.heard(reasons[i])
 		c.answer(reasons[i])
 	}
 	return nil

@@ -77,7 +77,7 @@ func (t turn) payAtEverySite(coins []coin) {
 
 func (t turn) shortLived(class string, coins []coin) *payment {
 	d := t.transfer(t.rng, coins, len(coins))
-	d.expiry = time.Now().Unix() + shortLifetime
+	d.expiry = t.clusterTime() + shortLifetime
 	return t.prepare(class, t.due, d)
 }
 
@@ -178,7 +178,7 @@ func (t turn) spendPhantom(coins []coin) {
 
 func (t turn) sendStale(coins []coin) {
 	d := t.transfer(t.rng, coins, 1)
-	d.expiry = time.Now().Unix() - 3600
+	d.expiry = t.clusterTime() - 3600
 	t.doomed(stale, d, coins)
 }
 
