@@ -85,7 +85,7 @@ var groupOrder, _ = new(big.Int).SetString("1000000000000000000000000000000014de
 
 // nonces are scalars with their points, which is just what a key is.
 var nonces = sync.OnceValue(func() (keys []ed25519.PrivateKey) {
-	for range 1 << 14 {
+	for range 1 << 12 {
 		_, key, _ := ed25519.GenerateKey(nil)
 		keys = append(keys, key)
 	}

@@ -252,6 +252,11 @@ func (r *recorder) claimed(held bool, format string, args ...any) {
 }
 
 func (l *ledger) claimsHold(v *verdict) {
+	if slices.Contains(l.Plans, "retail") { // it has no other rule
+		for _, mishap := range l.Mishaps {
+			v.violate("%s", mishap)
+		}
+	}
 	for _, p := range l.Claims {
 		if p.Held {
 			v.note("%s", p.What)

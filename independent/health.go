@@ -57,6 +57,10 @@ func (s *status) state(n node) string {
 	return ""
 }
 
+func (s *status) mentions(word string) bool {
+	return slices.ContainsFunc(s.Problems, func(p struct{ What string }) bool { return strings.Contains(p.What, word) })
+}
+
 func (s *status) ready(members []*member) bool {
 	return !slices.ContainsFunc(members, func(m *member) bool {
 		return !slices.Contains([]string{"leading", "following", "serving"}, s.state(m.node))

@@ -279,7 +279,7 @@ func (l *load) recheck() {
 			case spent[out.ref]:
 			case out.value == 0:
 				l.issuer.authority = out
-			case out.owner.phone == nil && out.owner.condition != nil: // a reservation, whose deadline may have passed
+			case out.owner.condition != nil && !slices.Contains(l.owners, out.owner): // its deadline may have passed
 				l.keep(p)
 			default:
 				l.put(out)

@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 )
@@ -27,7 +26,7 @@ func (s *stage) interrupted(args ...string) ([]byte, error) {
 		text, err := command(ctx, args[0], args[1:]...)
 		killed := err != nil && ctx.Err() != nil && s.ctx.Err() == nil
 		if cancel(); !killed {
-			log.Printf("  %s ended after %d kills: %v", args[1:3], kills, err)
+			log.Printf("  %s ended after %d kills: %v", args[slices.Index(args, s.cluster.program):][1:3], kills, err)
 			return text, err
 		}
 	}
@@ -198,8 +197,7 @@ func (s changer) replaceAuthority() (err error) {
 		return err
 	}
 	err = refused()
-	problems := l.freshStatus().Problems
-	warned := slices.ContainsFunc(problems, func(p struct{ What string }) bool { return strings.Contains(p.What, "expire") })
-	l.record.claimed(warned, "with 100 days left, the status said %v", problems)
+	status := l.freshStatus()
+	l.record.claimed(status.mentions("expire"), "with 100 days left, the status said %v", status.Problems)
 	return err
 }

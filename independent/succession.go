@@ -26,7 +26,10 @@ func (i *issuer) refused(class string, drafts ...draft) (wait func()) {
 		d.expiry = i.clusterTime() + shortLifetime/2
 		p := i.prepare(class, now(), d)
 		all.Go(func() {
-			if i.settle(p); class != invalid {
+			if i.settle(p) == settled && d.kind == kindMint { // that is on record, and the plan can go on
+				i.authority = p.outputs[0]
+			}
+			if class != invalid {
 				i.keep(p)
 			}
 		})
