@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 )
@@ -176,7 +177,7 @@ func (s changer) renewNodes() (err error) {
 func (s changer) replaceAuthority() (err error) {
 	l, refused := s.cluster, s.oldCredentialIsRefused()
 	s.spell("a replacement of the authority", 0, func(context.Context) {
-		id := s.progressOf("authority").Authority
+		id, from := s.progressOf("authority").Authority, now()
 		for _, site := range sites {
 			defer l.record.harm(string(site))()
 		}
@@ -192,6 +193,7 @@ func (s changer) replaceAuthority() (err error) {
 			err = errors.Join(err, stepErr, s.handOutFiles())
 		}
 		s.untilSettling()
+		l.record.add(func(r *Record) { r.Rests = append(r.Rests, Rest{from, now()}) }) // no client could call
 	})
 	if err != nil {
 		return err
@@ -199,5 +201,33 @@ func (s changer) replaceAuthority() (err error) {
 	err = refused()
 	status := l.freshStatus()
 	l.record.claimed(status.mentions("expire"), "with 100 days left, the status said %v", status.Problems)
+	return err
+}
+
+// addCoinKey brings in a second version under faults. The wallets then pay with coins of both.
+func (s changer) addCoinKey() (err error) {
+	l := s.cluster
+	if _, err := s.interrupted(l.program, "coin-key", "add", "1"); err != nil {
+		return err
+	}
+	var faults sync.WaitGroup
+	defer faults.Wait()
+	faults.Go(s.midJob(time.Second, 2*s.hold, s.ranked()[:1], false))
+	s.spell("a new coin key", 0, func(context.Context) {
+		_, refusal := command(s.ctx, l.program, "coin-key", "activate", "1", "--cluster", l.file)
+		l.record.claimed(refusal != nil, "a coin key that the nodes lacked was refused: %v", refusal != nil)
+		for _, site := range strings.Split(sites, "") {
+			members := slices.Concat(l.of("validator-", site), l.of("checker-", site))
+			l.terminate(members)
+			l.start(members)
+			sleep(s.ctx, time.Second)
+		}
+		_, err = s.operator.operate("coin-key", "activate", "1")
+	})
+	for deadline := now() + doubtLimit; err == nil && s.load.keyVersion() == 0 && now() < deadline && sleep(s.ctx, 50*time.Millisecond); {
+		info, _ := s.load.info() // one site's word is taken, so that others meet the new version early
+		s.load.coinKey.Store(uint32(info.KeyVersion))
+	}
+	l.record.claimed(s.load.keyVersion() == 1, "once it was activated, Info gave the key version %d", s.load.keyVersion())
 	return err
 }

@@ -186,7 +186,7 @@ func (t turn) sendStale(coins []coin) {
 func (t turn) sendInvalid(coins []coin) {
 	honest := t.transfer(t.rng, coins, 1)
 	bad, forge := honest, false
-	more := output{t.keyVersion, coins[0].value, t.owners[1]}
+	more := output{t.keyVersion(), coins[0].value, t.owners[1]}
 	switch t.rng.IntN(5) {
 	case 0:
 		forge = true
