@@ -34,7 +34,7 @@ func without[T any](all []T, unwanted func(T) bool) []T {
 // metRestore reports whether a payment could still settle when a cluster ended, or was made by its clock, and was answered by the next.
 func (r *Record) metRestore(p Payment, answered Moment) bool {
 	return slices.ContainsFunc(r.Restores, func(x Restore) bool {
-		return p.Expiry > x.Forgets-doubtLimit && p.Sent < x.Resumed && x.Ended < answered
+		return max(p.Sent, p.Expiry) > x.Forgets-doubtLimit && p.Sent < x.Resumed && x.Ended < answered
 	})
 }
 
