@@ -16,6 +16,7 @@ type history struct {
 	lastLeader   leaderTerm // the last term known to have had a leader
 	patience     patience
 	demotedUntil [protocol.Sites]time.Duration // a site has failed as the leader, and stands last until then
+	unfitUntil   [protocol.Sites]time.Duration // a site has handed over to a fitter one, which is remembered until then
 	handBacks    int                           // to the preferred site, since it last kept the leadership for long
 }
 
