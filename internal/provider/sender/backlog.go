@@ -133,7 +133,7 @@ const (
 // A gauge judges from the answers how much room the cluster has for retries.
 type gauge struct {
 	meanWait, shortest time.Duration // shortest is the least mean of late
-	standing           time.Duration // follows the waits, but too slowly for a failover's to show
+	standing           time.Duration // follows the waits' excess over lateAfter, but too slowly for a failover's to show
 	answers            int           // how many are in the mean
 	observedAt         time.Duration
 	overloadedUntil    time.Duration
@@ -147,8 +147,8 @@ func (g *gauge) observe(now, wait time.Duration, result api.Result, retry bool) 
 	case result.Confirmed(): // other answers may skip the queues
 		g.answers = min(g.answers+1, gaugeAnswers)
 		g.meanWait += (wait - g.meanWait) / time.Duration(g.answers)
-		step := min(now-g.observedAt, tolerance) * 2 / 5
-		g.standing = max(g.standing+min(max(wait-g.standing, -step), step), lateAfter)
+		step, standing := standingStep(min(now-g.observedAt, tolerance)), g.standingAt(now)
+		g.standing = min(max(wait-lateAfter, standing-step, 0), standing+step, Probation/4)
 		forgotten := min(float64(now-g.observedAt)/float64(pathMemory), 1)
 		g.shortest += time.Duration(forgotten * float64(g.meanWait-g.shortest))
 		g.observedAt = now
@@ -160,7 +160,14 @@ func (g *gauge) observe(now, wait time.Duration, result api.Result, retry bool) 
 
 // patience returns how much longer than usual a validator may lag or be silent, and keep its payments. While all payments wait
 // long, cores are probably short everywhere. Each validator then falls behind in turn, and copies would only make that worse.
-func (g *gauge) patience() time.Duration { return min(2*max(g.standing-lateAfter, 0), Probation/2) }
+func (g *gauge) patience(now time.Duration) time.Duration { return 2 * g.standingAt(now) }
+
+// standingAt counts a time without answers as one without long waits.
+func (g *gauge) standingAt(now time.Duration) time.Duration {
+	return max(g.standing-standingStep(max(now-g.observedAt-tolerance, 0)), 0)
+}
+
+func standingStep(elapsed time.Duration) time.Duration { return elapsed / 5 * 2 }
 
 // spare returns the room for retries, from 0 to 1.
 func (g *gauge) spare(now time.Duration) float64 {

@@ -28,3 +28,25 @@ func TestPaymentsStayWithValidatorsThatAreAllShortOfCores(t *testing.T) {
 		t.Error("payments still wait at a validator that has vanished")
 	}
 }
+
+// Bug 754.
+func TestLongWaitsThatAreOverDelayNoFailover(t *testing.T) {
+	for name, perSecond := range map[string]int{"idle": 0, "busy": 2000} {
+		t.Run(name, func(t *testing.T) {
+			m, late := newModel(), []byte{'l'}
+			delayAll := func(by time.Duration) {
+				for _, s := range m.sites {
+					s.delay = by
+				}
+			}
+			delayAll(3 * time.Second)
+			m.run(12*time.Second, 2000, purchase)
+			delayAll(0)
+			m.run(3*time.Second, perSecond, purchase)
+			m.sites[0].silent = true
+			m.run(100*time.Millisecond, 2000, late)
+			m.run(3*time.Second, 0)
+			m.expectWithin(t, late, SilentAfter+2*roundTrip)
+		})
+	}
+}

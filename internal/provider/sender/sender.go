@@ -156,7 +156,7 @@ func (d *Sender) answered(s *Stream, number uint64, result api.Result) {
 	}
 	s.record.answered(d.now, p, result)
 	if !result.WorthRetrying() {
-		s.record.patience = d.budget.gauge.patience()
+		s.record.patience = d.budget.gauge.patience(d.now)
 		p.settledAt = min(p.settledAt, d.now)
 		if !p.finished {
 			d.budget.earn(d.now, p)
@@ -239,13 +239,14 @@ func (d *Sender) watch(s *Stream) {
 	if s.dead(d.now) {
 		s.link.HangUp()
 	}
-	gone := s.silence(d.now) > SilentAfter+s.record.patience
+	patience := min(s.record.patience, d.budget.gauge.patience(d.now))
+	gone := s.silence(d.now) > SilentAfter+patience
 	if gone {
 		s.record.fail(d.now)
 	}
 	// Probes take only one of a validator's streams, so no lag shows that another has ceased to deliver.
 	silent := gone || s.transit.overdue(d.now) > 0
-	excess := d.excess(s) - s.record.patience
+	excess := d.excess(s) - patience
 	if d.now-s.record.settledAt <= lateAfter && !d.clogged(s) {
 		excess -= (d.budget.gauge.meanWait - d.budget.gauge.shortest) / 2 // in a backlog its payments wait at the leader, and so would their copies
 	}
