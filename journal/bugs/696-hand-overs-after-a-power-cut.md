@@ -1,6 +1,6 @@
 # 696. After a power cut on scarce processors, new leaders hand over again and again
 
-Open. 2027-01-08. No answer was wrong. It broke [P21](../promises.md), and is a case of [bug 75](75-scarce-processors.md).
+Partly mended. 2027-01-08. No answer was wrong. It broke [P21](../promises.md), and is a case of [bug 75](75-scarce-processors.md).
 
 ## How it showed
 
@@ -16,7 +16,15 @@ A run at `04dc3138` took 23 s in the same case, with fsyncs of a second.
 
 ## Cause
 
-Not shown. The first nine seconds are starvation. After them, new leaders seem to be blamed for waits that began before their terms, or for a shard that has no leader yet.
+The first nine seconds are starvation. Two of the nine leaders handed over 2.0 and 2.2 s after they had stood, before they had served any request. A third did so after 2.0 s, of which it had served 1.2.
+That fits the validators' rule, which blames a leader after two seconds without an answer or an excuse. They counted from a candidate's announcement, and a winner gave no excuse until its first entry had committed.
+Since it had served nobody, one validator's word was enough.
+
+The other six are not explained. Three shards left one site together, while two of them gave the coordinator no vote for 1.5 s. The logs do not say who blamed them.
+
+## Fix
+
+A candidate's answer to a probe now counts as an excuse, until a later term is known (`TestASlowElectionIsNotHeldAgainstItsWinner`). The run below has not been repeated with that.
 
 ## To see it again
 
