@@ -44,7 +44,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		t.Run(bug, func(t *testing.T) {
 			t.Parallel()
 			for _, seed := range seeds {
-				requirePass(t, Run(seed, Options{}))
+				requirePass(t, Run(seed, Options{oneIssuer: true}))
 			}
 		})
 	}
