@@ -1,6 +1,6 @@
 # 750. After long blame, groups miss one another again
 
-Mended. 2027-01-08. No answer was wrong.
+Partly mended. 2027-01-08. No answer was wrong.
 
 ## How it showed
 
@@ -13,8 +13,10 @@ Groups then skipped every second site, each at its own moments, and stayed at a 
 
 ## Fix
 
-A blamed leader is kept for two seconds, however many changes there have been. The same seeds of `TestGroupsMeetHoweverLongTheyHaveBlamedOneAnother` wait for 6.1 s at most.
+A blamed leader is kept for two seconds, however many changes there have been. That alone failed `TestTheLeadGoesRoundSlowlyWhileNoShardGetsOrders`, which allows twelve changes in the second minute.
+So after about a minute of changes, groups skip every second turn, and all skip the same ones. `TestGroupsMeetHoweverLongTheyHaveBlamedOneAnother` has the ten seeds.
 
-## Cost
+## What is left
 
-While no site can deliver, leaders go on changing every 2.5 s, and not every 5. On slow disks a leader is still kept longer, and we have not tried those with this fault.
+After a fault at three or more sites that has lasted over a minute, the two that stay faulty may be named one after the other, for 5 s each. Payments can then wait for a little over 10 s.
+No order of the sites avoids that with twelve changes a minute. On slow disks a leader is still kept for longer than a turn, and we have not tried those with this fault.

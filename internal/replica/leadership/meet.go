@@ -13,6 +13,9 @@ import (
 // meetingTime is how long each site is named. It is more than a leader is kept, so that every group can get there.
 const meetingTime = timing.Settle + timing.Failover/2
 
+// After fruitlessChanges, which take about a minute, the fault is not in the leaders. Groups then skip every second turn, and all skip the same ones.
+const fruitlessChanges = 5 * protocol.Sites
+
 // meeting returns the successor of a leader that is blamed, or nil if it should stay. It is told which followers could lead, and which it would choose itself.
 func (s *leader) meeting(able protocol.SiteSet, own *peers.Peer) *peers.Peer {
 	v, p := s.view, s.patience
@@ -20,7 +23,11 @@ func (s *leader) meeting(able protocol.SiteSet, own *peers.Peer) *peers.Peer {
 	if own == nil || !known || p.changes < protocol.Sites-protocol.Majority || p.evicted != 0 { // see [patience.scatters]
 		return own
 	}
-	for turn := uint64(agreed.UnixNano() / meetingTime.Nanoseconds()); ; turn++ {
+	turn := uint64(agreed.UnixNano() / meetingTime.Nanoseconds())
+	if p.changes >= fruitlessChanges {
+		turn -= turn % 2
+	}
+	for ; ; turn++ {
 		if site := protocol.Site(turn % protocol.Sites); site == v.Own.ID.Site() {
 			return nil
 		} else if able.Has(site) {
