@@ -1,7 +1,7 @@
 # The speed of the bank's service
 
 2027-01-08. [The service](bank-service.md) must make 10,000 single payments a second on eight cores. It collapsed there, with half of its cores idle.
-It no longer collapses, and now uses seven of them. **It still carries only about 8,000 a second.**
+It no longer collapses, and now uses seven of them. **It keeps a p99 under a second only up to about 7,000 a second.**
 
 ## What was serial
 
@@ -32,6 +32,34 @@ Each row is one run of 9 to 15 s, with 60,000 to 150,000 owners, and includes th
 
 Profiles give these gains by themselves, in µs for a payment: the key's check from 65 to 12, look-ups in the backlog from 54 to 18, commits from 136 to 85, and stacks from 22 to 8.
 Fuller records took the mirror from 2,330 bytes a payment to 1,870.
+
+## The targets
+
+These are of ddb049e1, with a million owners, of whom 72,000 paid. The machine was quiet, and had no IFMA. The service had eight virtual cores, and the rest 24. Each spell of payments lasted 12 s.
+
+| | bound | both codecs | gRPC | JSON |
+|---|---|---|---|---|
+| a payroll of 20,000 | 5 s | 2.0 s | 2.0 s | 2.3 s |
+| a payroll of 200,000 | 50 s | 7.2 s | 7.1 s | 9.3 s |
+| opening; the longest after a kill | 5 s | 0.28 s; 1.07 s | 0.25 s; 1.18 s | 0.26 s; 1.02 s |
+| a day's statement, of one or two lines | 100 ms | 2.1 ms | 2.2 ms | 1.7 ms |
+| p99 at **6,000** a second | 1 s at 10,000 | 0.83 s | 0.75 s | 0.75 s |
+| the same while two sites vanish: the longest, and how many of 72,000 took over 2 s | none | **3.27 s, 283** | **2.45 s, 17** | **2.58 s, 69** |
+| of those, how many had not waited for their owner's earlier payment | | 5 | 1 | 0 |
+| the mirror's growth for each payment | 1 KB | **1.9 KB** | **1.6 to 1.9 KB** | **1.6 to 1.9 KB** |
+
+At 10,000 a second, a build from before the last row of changes fell behind there. Its p99 was 17.7, 10.6 and 12.5 s, and it opened within 2.4 s after a kill. ddb049e1 was not run there at that rate.
+
+These are single runs of ddb049e1 on the busy machine.
+
+| offered, a second | owners | result |
+|---|---|---|
+| 7,000 for 35 s | 200,000 | p99 0.68 s, and none over 2 s. The store grew by 922 bytes for each, and the mirror by 1,848. |
+| 10,000 for 8 s | 80,000 | **p99 1.31 s,** and 9 over 2 s |
+| the same while two sites vanish | 80,000 | **13,999 over 2 s,** up to 4.5 s |
+| 20,000 for 8 s, not repeated | 80,000 | It confirmed 7,556 a second, with a p99 of 2.4 s. Refusals took 53 ms, with a p99 of 0.56 s. |
+
+In spells of about 10 s the store grew by up to 1.7 KB for each payment, probably because its log grows first. The mirror keeps both states of each payment, and keeps those twice, so only another format would bring it to 1 KB.
 
 ## What failed
 
@@ -64,6 +92,7 @@ A p99 of a second at 10,000 needs about 550 µs.
 
 ## What to try next
 
+- Replace the scheduler of HTTP/2 before Go 1.27, which ignores our choice unless it is built with the tag `http2legacy`.
 - **Put the owner before the table in each key.** A payment would read two or three sections in place of eleven, and the sweep would write half the pages. We estimate 125 µs. It changes the format.
 - Serve HTTP/2 without five hand-overs between goroutines for each call, or let one call carry many payments.
 - Let a payment spend the change of one that is under way. An owner with one coin now pays in turn, so three payments together take three times as long.
