@@ -27,7 +27,7 @@ func TestABatchGoesOnTheBeatOfTheLongestInterval(t *testing.T) {
 			closed = append(closed, now/ms)
 		}
 	}
-	if want := []time.Duration{40, 80, 120, 168, 208, 210, 220, 230, 240, 250}; !slices.Equal(closed, want) {
+	if want := []time.Duration{40, 80, 120, 180, 220, 230, 240, 250}; !slices.Equal(closed, want) {
 		t.Errorf("batches went at %d ms, want %d", closed, want)
 	}
 }

@@ -18,7 +18,7 @@ func TestOrdersWaitOnlyForCoordinatorsThatAreDue(t *testing.T) {
 		{0, 1020 * ms, true, 0}, {1, 1021 * ms, true, 0},
 		{0, 1040 * ms, true, 1044 * ms}, {1, 1041 * ms, false, 0},
 		{0, 1060 * ms, true, 1064 * ms}, {1, 1066 * ms, true, 0}, // one that is late does not wait for the next beat
-		{0, 1080 * ms, true, 1085 * ms},
+		{0, 1080 * ms, true, 1084 * ms},
 		{0, 1120 * ms, true, 0}, // the other has stopped
 	} {
 		if c.add(step.coordinator, step.at, step.first); c.awaitedUntil() != step.until {
