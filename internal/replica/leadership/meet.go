@@ -13,8 +13,8 @@ import (
 // meetingTime is how long each site is named. It is more than a leader is kept, so that every group can get there.
 const meetingTime = timing.Settle + timing.Failover/2
 
-// After fruitlessChanges, which take about a minute, the fault is not in the leaders. Groups then skip every second turn, and all skip the same ones.
-const fruitlessChanges = 5 * protocol.Sites
+// Once changes have not helped for fruitlessTime, the fault is not in the leaders. Groups then skip every second turn, and all skip the same ones.
+const fruitlessTime = 2 * demotionTime
 
 // meeting returns the successor of a leader that is blamed, or nil if it should stay. It is told which followers could lead, and which it would choose itself.
 func (s *leader) meeting(able protocol.SiteSet, own *peers.Peer) *peers.Peer {
@@ -24,7 +24,7 @@ func (s *leader) meeting(able protocol.SiteSet, own *peers.Peer) *peers.Peer {
 		return own
 	}
 	turn := uint64(agreed.UnixNano() / meetingTime.Nanoseconds())
-	if p.changes >= fruitlessChanges {
+	if v.Now-p.firstChangedAt >= fruitlessTime {
 		turn -= turn % 2
 	}
 	for ; ; turn++ {

@@ -42,7 +42,8 @@ func (s *verdict) observeSelf() {
 // judge takes the samples of a tick.
 func (s *verdict) judge() {
 	v := s.view
-	s.debts.sample(v, s.patience, s.slack.agreed+s.slack.disks+noiseWeight*s.noise.at(v.Now), s.stalledAt)
+	// The slack of the links counts twice, since an entry that is overtaken costs as many round trips again.
+	s.debts.sample(v, s.patience, 2*s.slack.agreed+s.slack.disks+noiseWeight*s.noise.at(v.Now), s.stalledAt)
 	if !s.othersLed(peers.CalmInterval) || s.HasLeader() || s.stalledAt == v.Now {
 		s.unledAt = v.Now
 	}
