@@ -19,9 +19,9 @@ import (
 
 const (
 	piecesAtOnce = 2 // of one file
-	filesAtOnce  = admin.MaxPiecesAtOnce / piecesAtOnce
+	filesAtOnce  = 2 // of one group. The logs share the link with all pieces that are under way.
 	// While the logs are over lateLogs behind, each piece first waits for them, for up to longestYield. A base must end even if they never catch up.
-	lateLogs, longestYield = 3 * shipInterval, 5 * shipInterval
+	lateLogs, longestYield = 5 * shipInterval / 2, 5 * shipInterval
 )
 
 // A copier copies the files of one base, over as many tries as that takes. It fetches none that the store already has.
