@@ -45,3 +45,23 @@ func TestLossesThatFollowTheLeadMoveItOnlyTwiceAndBack(t *testing.T) {
 	}
 	g.require(len(g.terms) == 4 && g.a.leads(), "the terms were %v", g.terms)
 }
+
+func TestThreeSitesThatAreAllLeakyOrAllStoppingKeepALeader(t *testing.T) {
+	for name, harm := range map[string]func(*node){
+		"leaky":    func(n *node) { n.leakTo(everySite) },
+		"stopping": func(n *node) { n.host.Do(n.HandOver) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newGroup(t)
+			g.crash(g.d, g.e)
+			g.Run(2 * time.Second)
+			for _, n := range g.nodes[:protocol.Majority] {
+				harm(n)
+				g.Run(time.Second)
+			}
+			terms := len(g.terms)
+			g.Run(time.Minute)
+			g.require(len(g.terms) == terms && g.c.leads(), "the terms were %v", g.terms)
+		})
+	}
+}
