@@ -14,7 +14,7 @@ Groups then skipped every second site, each at its own moments, and stayed at a 
 ## Fix
 
 A blamed leader is kept for two seconds, however many changes there have been. That alone failed `TestTheLeadGoesRoundSlowlyWhileNoShardGetsOrders`, which allows twelve changes in the second minute.
-So after about a minute of changes, groups skip every second turn, and all skip the same ones. `TestGroupsMeetHoweverLongTheyHaveBlamedOneAnother` has the ten seeds.
+So after a minute of changes, groups skip every second turn, and all skip the same ones. `TestGroupsMeetHoweverLongTheyHaveBlamedOneAnother` has the ten seeds.
 
 ## What is left
 
