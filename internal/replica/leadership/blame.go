@@ -12,7 +12,6 @@ import (
 type blame struct {
 	*history
 	blamedUntil, unechoedUntil time.Duration
-	busyUntil                  time.Duration // see OnTime
 	unansweredUntil            [protocol.Sites]time.Duration
 }
 
@@ -79,21 +78,15 @@ func (s *blame) mayBeBlamed() bool {
 // OnTime reports whether the group has a leader that reads its messages and commits its log on time. Whoever still waits in vain
 // for such a group has a reason to change leaders. A busy leader is for its followers to judge, and a lost majority no change would mend.
 func (s *blame) OnTime() bool {
-	if !s.HasLeader() {
-		return false
-	}
+	s.look()
 	v, limit := s.view, timing.Stretch(2*allowance, 2, s.RoundTrip())
 	// Heartbeats wait for a busy leader in the same line as the requests that are not yet entries.
 	echoed := func(p *peers.Peer) bool { return v.Now-p.AnsweredAt < limit+p.Pause()+v.Own.Pause() }
-	leader := &v.Peers[v.Leader.Site()]
-	reads, takes := echoed(leader), leader.RoundTrip/2+leader.Delay
 	if v.Own.Leads {
-		reads, takes = v.Count(echoed) > 0, v.FollowerTrip()/2+v.Own.Delay
+		return v.Own.Delay < limit && v.Count(echoed) > 0
 	}
-	if takes >= limit { // a busy leader works in lumps, and looks well between them
-		s.busyUntil = v.Now + timing.Failover
-	}
-	return reads && v.Now >= s.busyUntil
+	leader := &v.Peers[v.Leader.Site()]
+	return s.HasLeader() && leader.Delay < limit && echoed(leader)
 }
 
 // CutOff reports whether we have just lost all four peers, or they us, for longer than a blackout that is put up with. The
