@@ -15,7 +15,7 @@ so each change stops nearly all payments for about 300 ms, and changes in a row 
 ## Each change
 
 Runs are `payday` with real packets, and figures are the longest wait in ms. *Busy* is 20 threads with AVX-512 IFMA, beside other work. *Quiet* is a 32-thread EPYC without IFMA.
-No answer was wrong or missing in any run. The host took under a core on average.
+No answer was wrong or missing in any run. The host took under a core on average, unless a row says otherwise.
 
 | change | case | before | after |
 |---|---|---|---|
@@ -37,7 +37,19 @@ With `--wan lossy` at 150,000 a second for 25 s, no node reported a leak, and th
 
 ## Results
 
-RESULTS
+These are on the quiet machine at 2ce6888c and its parent, on fresh seeds. The first two rows are at 170,000 a second with `--site-mbit 1224`.
+The others have five spread groups of each kind at 100,000 a second, with no cap. No sound leader was evicted.
+
+| case | longest wait, ms | bound |
+|---|---|---|
+| `--change rotate-authority`, which took 54 to 60 s | 876, 788, 787 | 2,000 |
+| `leaky`, for 4 s | 951, 942, 1,064 | 1,500 |
+| `two-sites` | 1,100, 1,173, 1,308 | 2,000 |
+| `late` | 1,554, 1,515, 1,409 | 2,000 |
+| `thin`, while the host took 2.8, 0.4 and 1.1 cores | 1,552, 1,729, 1,668 | 2,000 |
+
+One pair of the spread runs took a minute longer than the others, and we did not find where.
+On the busy machine, earlier and once each, `thin` took 1,464 and `late` 1,672. `two-sites` took 1,267 there, but **2,316 as the sites returned.**
 
 ## What failed, and what we did not try
 
@@ -51,6 +63,7 @@ RESULTS
 ## What is left
 
 - `starved` has no new rule. Its 2.8 s on machines came four seconds into the fault, with leaders scattered, while the successors' host lost most of its cores. Finding it still takes 0.8 to 1.5 s there.
-- At 0.8 of the processors, even one return leaves a p99 of 0.9 s for over two seconds. `sim --fault one-port --seed 16894183172943` fails for that, and failed with 1.6 s before.
+- [An overload of the processors](bugs/501-one-slow-shard-moves-every-coordinator.md#what-is-left) can still move leaders.
+- At 0.8 of the processors, even one return leaves a p99 of 0.9 s for over two seconds. `sim --fault one-port --seed 16894183172943` failed for that when we last ran it, and with 1.6 s before these changes.
 - A thin site looks sound while it only follows, so it is still handed the lead again, at doubling intervals.
 - The heartbeat still has 70 fields. None of these rules added one, and none made one needless. Package `replica` grew again.
