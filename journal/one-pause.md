@@ -51,6 +51,8 @@ The others have five spread groups of each kind at 100,000 a second, with no cap
 One pair of the spread runs took a minute longer than the others, and we did not find where.
 On the busy machine, earlier and once each, `thin` took 1,464 and `late` 1,672. `two-sites` took 1,267 there, but **2,316 as the sites returned.**
 
+[On separate machines](runs/full-size.md), in one run at b6fce4cc, `leaky` took 702 ms, `thin` 1,281 and `starved` 1,919.
+
 ## What failed, and what we did not try
 
 - **Handing over for a leak, group by group,** was worse than staying: three hand-overs 300 ms apart stopped payments for a second. That showed us the rule.
@@ -65,5 +67,6 @@ On the busy machine, earlier and once each, `thin` took 1,464 and `late` 1,672. 
 - `starved` has no new rule. Its 2.8 s on machines came four seconds into the fault, with leaders scattered, while the successors' host lost most of its cores. Finding it still takes 0.8 to 1.5 s there.
 - [An overload of the processors](bugs/501-one-slow-shard-moves-every-coordinator.md#what-is-left) can still move leaders.
 - At 0.8 of the processors, even one return leaves a p99 of 0.9 s for over two seconds. `sim --fault one-port --seed 16894183172943` failed for that when we last ran it, and with 1.6 s before these changes.
+- A coordinator whose host lost over half of its cores for 15 s was never replaced in that last run, and payments waited 2.4 s.
 - A thin site looks sound while it only follows, so it is still handed the lead again, at doubling intervals.
 - The heartbeat still has 70 fields. None of these rules added one, and none made one needless. Package `replica` grew again.
