@@ -21,11 +21,15 @@ const clonesMachine = 'x'
 
 // runClone copies a replica's files, and runs the copy beside it until ctx ends. The clone can reach the replica's peers.
 func (l *local) runClone(ctx context.Context, m *member) (led bool, _ error) {
-	data, file := m.disk()+".clone", filepath.Join(m.home, m.name+".clone.toml")
-	defer os.RemoveAll(data)
+	home, err := os.MkdirTemp(l.dir, "clone-") // a node does not start from a directory in which it runs already
+	if err != nil {
+		return false, err
+	}
+	defer os.RemoveAll(home)
+	file := filepath.Join(home, "cluster.toml")
 	resume := l.pauseNow([]*member{m})
 	time.Sleep(100 * time.Millisecond) // a write that is under way ends
-	_, copyErr := command(l.ctx, "cp", "-a", m.disk(), data)
+	_, copyErr := command(l.ctx, "sh", "-c", `mkdir "$1/nodes" && cp "$2/ca.pem" "$1" && cp -a "$3" "$1/nodes"`, "sh", home, m.home, filepath.Dir(m.disk()))
 	resume()
 	clone := m.private()
 	clone.PeerPort, clone.AdminPort = clone.PeerPort+cloneOffset, clone.AdminPort+cloneOffset
@@ -36,13 +40,16 @@ func (l *local) runClone(ctx context.Context, m *member) (led bool, _ error) {
 		return false, err
 	}
 	defer logs.Close()
-	cmd := exec.CommandContext(ctx, m.program, "node", "--cluster", file, "--name", m.name, "--data", data)
+	cmd := exec.CommandContext(ctx, m.program, "node", "--cluster", file, "--name", m.name)
 	cmd.Stderr, cmd.Env = logs, append(os.Environ(), "GOMAXPROCS=2", l.onMachine(clonesMachine))
 	if err := cmd.Start(); err != nil {
 		return false, err
 	}
 	_ = cmd.Wait() // it may refuse to run, and is otherwise killed
 	written, err := os.ReadFile(logs.Name())
+	if !strings.Contains(string(written), "node started") {
+		err = errors.Join(err, fmt.Errorf("the clone of %s never started, so it tested nothing: %s", m.name, written))
+	}
 	return leading.Match(written), err
 }
 
