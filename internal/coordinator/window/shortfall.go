@@ -93,7 +93,12 @@ func (q *Queue[T]) mayLose() time.Duration {
 // mayBeABurst reports whether the leader delivers more than it usually did, and its backlog is only some seconds of that load.
 // A hand-over would then add half a second to every wait, for a load that may be over by the time that it is done.
 func (q *Queue[T]) mayBeABurst() bool {
-	return q.carried > q.shortfall.before && float64(q.Bytes()) < q.shortfall.before*usualMemory.Seconds()
+	return q.carried > q.shortfall.before && !q.leaps()
+}
+
+// leaps reports whether the backlog dwarfs the load from before it, so that only the rating says what the group can do.
+func (q *Queue[T]) leaps() bool {
+	return float64(q.Bytes()) >= q.shortfall.before*usualMemory.Seconds()
 }
 
 // Short returns the paths to blame if the group has fallen far short, and otherwise none.

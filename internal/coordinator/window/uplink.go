@@ -3,6 +3,8 @@ package window
 import (
 	"cmp"
 	"math"
+	"os"
+	"strings"
 	"time"
 
 	"kestrel.example/kestrel/internal/base/timing"
@@ -15,6 +17,7 @@ import (
 type uplink struct {
 	leastTrip time.Duration // of the heartbeats, of late
 	late      time.Duration // the most that a batch has lately been
+	brake     bool
 	fullUntil time.Duration
 }
 
@@ -33,8 +36,16 @@ func (u *uplink) watch(now, elapsed, late time.Duration, c Conditions) {
 	}
 	u.leastTrip = min(cmp.Or(u.leastTrip, c.FollowerTrip), c.FollowerTrip)
 	u.late = max(time.Duration(float64(u.late)*math.Exp(-elapsed.Seconds()/standsAfter.Seconds())), min(late, standsAfter))
+	if X("I") && c.FollowerTrip-2*u.late > max(u.leastTrip+fullQueue, c.IdleTrip) {
+		u.fullUntil = now + fullMemory
+	}
+	u.brake = c.FollowerTrip-2*u.late > max(u.leastTrip+fullQueue, c.IdleTrip+fullQueue/2)
 	if c.FollowerTrip-2*u.late > max(u.leastTrip+fullQueue, c.IdleTrip+fullQueue/2) {
-		u.fullUntil = min(max(u.fullUntil, now)+fullGain*min(elapsed, timing.Tick), now+fullMemory)
+		u.fullUntil = min(max(u.fullUntil, now)+map[bool]time.Duration{false: 4, true: 12}[X("G")]*min(elapsed, timing.Tick), now+fullMemory)
 	}
 	u.leastTrip += time.Duration(float64(c.FollowerTrip-u.leastTrip) * min(elapsed.Seconds()/(3*usualMemory.Seconds()), 1)) // the way may have become longer
 }
+
+var xs = os.Getenv("X")
+
+func X(s string) bool { return strings.Contains(xs, s) }
