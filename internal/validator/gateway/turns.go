@@ -23,6 +23,7 @@ func workerCount() int { return max(intake.Cores*4/5, 1) }
 // While the process is on one thread and keeps up, this goroutine is the worker. Otherwise the batches go
 // to workers that have a low priority, and a thread each. When cores are short, payments that are not yet verified can be
 // refused at little cost. A replica that falls behind holds up those already verified, and a leader that does is deposed.
+// A light load could starve no replica, so it is never made to wait for whatever else keeps the host busy.
 func (g *Gateway) work(ctx context.Context) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
@@ -42,7 +43,7 @@ func (g *Gateway) work(ctx context.Context) {
 		if behind && g.config.NeedThreads != nil {
 			g.config.NeedThreads()
 		}
-		if behind || runtime.GOMAXPROCS(0) > 1 {
+		if (behind || runtime.GOMAXPROCS(0) > 1) && !g.queue.Light() {
 			turns <- struct{}{}
 			<-gathered
 		} else {
