@@ -2,9 +2,7 @@ package transport
 
 import (
 	"math"
-	"os"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -39,7 +37,6 @@ type padding struct {
 	earned, sent atomic.Int64 // bytes of traffic since the last call of spend: that earn padding, and that the node sent
 
 	// Only the transport's watcher uses these.
-	yielded    bool
 	debt       int       // after a write of more than was left
 	burstBytes int       // the most that the rating may have it send at once
 	unjudged   []*stripe // whose padding has yet to show whether it met a queue
@@ -50,7 +47,7 @@ func (p *padding) spend(t *Transport, senders []*sender) {
 	earned, rated, spent := int(p.earned.Swap(0)), t.ratedBytes(watchInterval), p.debt
 	paid := earned / trafficPerPadding
 	most := max(paid, rated-earned-int(p.sent.Swap(0)))
-	if most < leastPaddingBytes || strings.Contains(os.Getenv("X"), "Z") {
+	if most < leastPaddingBytes {
 		return
 	}
 	p.adjustBurst(t, rated)
@@ -60,15 +57,10 @@ func (p *padding) spend(t *Transport, senders []*sender) {
 			if l == nil || spent >= most || sender.checks.Load() != checkers {
 				continue
 			}
-			isPaid := paid >= leastPaddingBytes && spent < paid
-			limit := p.burstBytes
-			if strings.Contains(os.Getenv("X"), "Y") {
-				isPaid, limit = false, max(limit, paid)
-			}
 			for _, s := range l.coldStripes() {
 				if r := t.gauge(s.socket.Conn); r.roomBytes >= warmBytes {
 					s.paddings.Store(warmRounds)
-				} else if r.unackBytes == 0 && r.roomBytes >= minWriteBytes && (isPaid || spent-p.debt+r.roomBytes <= limit) {
+				} else if r.unackBytes == 0 && r.roomBytes >= minWriteBytes && spent-p.debt+r.roomBytes <= max(p.burstBytes, paid) {
 					s.toPad.Store(int32(r.roomBytes))
 					spent, p.unjudged = spent+r.roomBytes, append(p.unjudged, s)
 					nudge(l.padDue)
@@ -92,9 +84,7 @@ func (p *padding) adjustBurst(t *Transport, ratedBytes int) {
 		return r.unackBytes == 0
 	})
 	if queued > 0 {
-		p.burstBytes, p.yielded = p.burstBytes/4, true
-	} else if p.yielded && queued == 0 && strings.Contains(os.Getenv("X"), "Y") {
-		p.burstBytes += leastPaddingBytes / 4
+		p.burstBytes /= 4
 	} else {
 		p.burstBytes = min(p.burstBytes*3/2+leastPaddingBytes, max(ratedBytes, warmBytes))
 	}
