@@ -3,8 +3,6 @@ package window
 import (
 	"cmp"
 	"math"
-	"os"
-	"strings"
 	"time"
 
 	"kestrel.example/kestrel/internal/base/timing"
@@ -17,16 +15,16 @@ import (
 type uplink struct {
 	leastTrip time.Duration // of the heartbeats, of late
 	late      time.Duration // the most that a batch has lately been
-	brake     bool
+	queued    bool          // by the latest heartbeats
 	fullUntil time.Duration
 }
 
 const (
 	// fullQueue is more than the jitter of an idle link, and a quarter of what a usual router holds.
 	fullQueue = 2 * leastQueue / 5
-	// A link counts as full for fullGain times as long as it has had a queue, so one late heartbeat
-	// costs little. That is at most fullMemory, which outlasts the lull after an overflow.
-	fullGain, fullMemory = 4, timing.Failover
+	// A link counts as full for fullGain times as long as it has had a queue, and at most
+	// for fullMemory, which outlasts the lull after an overflow.
+	fullGain, fullMemory = 12, timing.Failover
 )
 
 // watch takes the latest heartbeats' round trip, and how late this batch is. There is no queue if the followers' round trips among themselves are as long.
@@ -36,16 +34,8 @@ func (u *uplink) watch(now, elapsed, late time.Duration, c Conditions) {
 	}
 	u.leastTrip = min(cmp.Or(u.leastTrip, c.FollowerTrip), c.FollowerTrip)
 	u.late = max(time.Duration(float64(u.late)*math.Exp(-elapsed.Seconds()/standsAfter.Seconds())), min(late, standsAfter))
-	if X("I") && c.FollowerTrip-2*u.late > max(u.leastTrip+fullQueue, c.IdleTrip) {
-		u.fullUntil = now + fullMemory
-	}
-	u.brake = c.FollowerTrip-2*u.late > max(u.leastTrip+fullQueue, c.IdleTrip+fullQueue/2)
-	if c.FollowerTrip-2*u.late > max(u.leastTrip+fullQueue, c.IdleTrip+fullQueue/2) {
-		u.fullUntil = min(max(u.fullUntil, now)+map[bool]time.Duration{false: 4, true: 12}[X("G")]*min(elapsed, timing.Tick), now+fullMemory)
+	if u.queued = c.FollowerTrip-2*u.late > max(u.leastTrip+fullQueue, c.IdleTrip+fullQueue/2); u.queued {
+		u.fullUntil = min(max(u.fullUntil, now)+fullGain*min(elapsed, timing.Tick), now+fullMemory)
 	}
 	u.leastTrip += time.Duration(float64(c.FollowerTrip-u.leastTrip) * min(elapsed.Seconds()/(3*usualMemory.Seconds()), 1)) // the way may have become longer
 }
-
-var xs = os.Getenv("X")
-
-func X(s string) bool { return strings.Contains(xs, s) }

@@ -17,7 +17,7 @@ const (
 	// live jobs have real deadlines. On average they use five eighths of the cores at most, which leaves room for their bursts.
 	live
 	// loaded jobs are live ones that hold every payment to the 30 s, at a fixed rate. A validator verifies
-	// at 10 more niceness than it was started with, so they start at the highest priority.
+	// at 15 more niceness than it was started with, so they start at the highest priority.
 	loaded
 	// quiet jobs hold payments to the two seconds. Each has cores of its own. They come after all others,
 	// since even work on idle cores makes timers and syncs late.
