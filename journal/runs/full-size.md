@@ -9,7 +9,9 @@ whole machine's link or cores, and all its sites share one kernel. The smallest 
 machines of 32 GiB, and one machine at each site for its providers.
 
 The second run asks whether an audit that reads shards from another host still delays payments, and what the changes to elections and windows gained.
-The third asks whether the least that `kestrel init` accepts, two machines at each site, meets the brief too. The fourth repeats the second with the day's last code.
+The third asks whether the least that `kestrel init` accepts, two machines at each site, meets the brief too. The fourth repeats the second with later code.
+The fifth, on [the hour's machines](hour.md), asks what the changes to hand-overs gained. Its coordinators had machines of their own, so most faults struck only shards.
+The sixth therefore asks the same of three machines of eight cores, which is what `init` now chooses, and of the last changes to the windows.
 
 **No run kept two seconds through every fault.** All kept the limit on CPU, and resumed within 30 s of every node being killed. No answer was wrong, and every audit that finished balanced.
 

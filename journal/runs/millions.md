@@ -78,3 +78,18 @@ The auditor of 70 shards handles under 15,000 frames a second (`TestTheAuditorOf
 The first try's machines had four cores, and each leader shared one with several replicas, so the busiest machine gave out while the average one was half idle.
 The question now is whether doubling gives 1.8 times the rate once bug 501 is mended, if every machine has five cores, one coordinator replica, one shard replica, and a validator or a checker.
 The smallest layout with spread leaders then has 25 machines, and its double 50.
+
+**Doubling gave 1.3 to 1.6 times the rate, so 3.5 million a second was again not run.** The method was as above, on Zen 5, with 20 generators and steps of 10 s. The code was `2ce6888c` with
+"leadership: a leader that has just been busy is not on time". No answer was wrong, and every audit balanced.
+
+| | cores | validators a site, coordinators, shards | coins | p50 / p99 in ms, at thousands a second | most settled in a step | elections |
+|---|---|---|---|---|---|---|
+| 6 | 125 | 3, 5, 5 | 200 million | 800: 221 / 445; **1,000: 269 / 714**; 1,150: 290 / 1,830 | 1,109,000, at the highest step | 0 |
+| 7 | 250 | 6, 10, 10 | 400 million | **1,300: 274 / 502**; 1,600: 291 / 1,024; 1,800: 387 / 3,085 | 1,810,000 | 1, and 10 to reach the preferred sites |
+| 8 | 250 | 6, 20, 10 | a billion | **1,600: 302 / 826**; 1,800: 354 / 1,133; 2,000: 550 / 3,277 | 1,886,000 | 0 |
+
+- **Leaders now stay put under overload.** Still, run 8 settled only 1,590,000 a second when it was offered 2,300,000.
+- **The slowest coordinator's leader sets its site's rate.** In run 7, two leaders each took 1.2 cores for about 155,000 a second, while others took 0.9 for 180,000. Those two sites fell behind at 1.8 million, and site d kept up at 2.
+  More machines have a slower slowest one. Run 8 tested that with twice the coordinators on the same machines, which cut the p99 at 1.8 million to about a third.
+- **More groups cost more for each payment.** At 160,000 a second for each shard, the four roles took 43, 46 and 51 µs in the three runs. With the kernel and the tunnels, that was 68, 70 and 79.
+- Run 8 gave out when the machines that had both a shard's leader and a validator used nearly four of their five cores. `init` does not keep those two apart.
