@@ -1,6 +1,6 @@
 # After the election
 
-2027-01-08. Current. It amends [one queue](one-queue.md) and [the client's retries](client-retries.md).
+2027-01-08. Current. It amends [one queue](one-queue.md) and [the client's retries](client-retries.md). Later work is in [bug 335](bugs/335-burst-under-a-high-rating.md), [when cores are short](short-of-cores.md) and [paused ranges](paused-ranges.md).
 
 ## The problem
 

@@ -14,7 +14,7 @@ A payroll or a sweep has hundreds of hashes, so nearly all of those meet any pau
 Such a payment has no rival, so it now starts again like one that a failover has stranded. It has no rank, puts no hashes in the log, and waits at the head of the queue.
 At a busy leader it first rests until some range has a new owner, which newer payments' votes show. It rests for 400 ms at most, since a move may be called off. A quiet leader retries at once, as before. No message or stored format changes.
 
-Without the rest, the retries would have taken the windows from all other payments. Telling every coordinator of each pause would also save the first attempt, but needs a new message. We built neither.
+We did not build two other forms. Going through the windows without a rest would take their room from all other payments. Telling every coordinator of each pause would also save the first attempt, but needs a new message.
 
 ## Result
 

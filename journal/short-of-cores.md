@@ -21,14 +21,14 @@ confined the nodes to a few threads with `taskset`, and the generator to the oth
 
 ## Clients keep their payments
 
-Two thirds to nine tenths of the moves came from the rule for a *clogged* way, and most others from silence. A validator that gets no core for 200 ms looks like either, and each does in turn.
+From 57 to 98% of the moves came from the rule for a *clogged* way, and most others from silence. A validator that gets no core for 200 ms looks like either, and each does in turn.
 
 The client now follows the waits of its confirmations, by at most 0.4 s in each second in which answers come. Twice what that exceeds 250 ms is added to the lag and the silence that a validator is allowed.
 A failover has no answers, so it adds nothing. New payments still avoid a validator that lags, since that costs no work.
 
 Three threads were offered 100,000 a second, with both clients side by side. Moves fell from 211,000 to 8,600, and the copies in the busiest second from 212,000 to 129,000.
 **By itself that did not raise the rate,** which was 26,000 to 43,000 against 21,000 to 53,000, since in the second run the leaders changed.
-The price is that a site which vanishes during a backlog is left up to two seconds later.
+The price is that a site which vanishes during a backlog is left later: by up to two seconds as first built. A reviewer found that this never faded, and it is now capped and fades with time.
 
 ## Verification gives way
 

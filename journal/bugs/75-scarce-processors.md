@@ -64,6 +64,11 @@ At 0.8 we saw 31.5 s, and at 0.4 at most 24.0 s. No fix was tried. The ten seeds
 
 The outside check also saw three sound sites take 12 s, when replicas restarted in a move and two sites were lost ([r86](../promises.md#every-run)). Its machine was very busy. We count that here, but have not shown that scarce processors were the cause.
 
+## Overload on real processes
+
+Two feedback loops made a cluster that was short of cores settle a third of what it could. Clients moved payments between starved validators, and verification let in more than the leaders could carry.
+[Both are mended](../short-of-cores.md) for loads of up to about one and a half times the capacity. Twice the capacity has not been shown to keep 90%, and the simulated case under `noisy` is as it was.
+
 ## What a user would see, and what to do
 
 On hosts whose processors are about four fifths full, frequent short stalls cause waits of up to three seconds, and a backlog clears slowly. After a late return, doubt can last just over 30 s. A leader is seldom changed. No answer is wrong.
