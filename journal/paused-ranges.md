@@ -19,4 +19,4 @@ We did not build two other forms. Going through the windows without a rest would
 ## Result
 
 In one run of `bench --local --workload payday --rate 170000 --site-mbit 1224 --change add-shard`, 36 of 42 ranges had moved when we stopped it after 34 s.
-Each second's p99 was 0.33 to 0.72 s, and its median 221 to 269 ms. Nothing was refused, and no leader changed. We did not time the two parts apart. [The other runs](runs/changes-and-recovery.md) went to the end.
+Each second's p99 was 0.33 to 0.72 s, and its median 221 to 269 ms. Nothing was refused, and no leader changed. We did not time the two parts apart. One [run of `drain-shard`](runs/changes-and-recovery.md) went to its end, and only just kept two seconds.
