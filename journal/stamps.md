@@ -42,6 +42,26 @@ The longest wait of a calm second was about 340 ms, and up to 421.
 
 The last is 260 to 370 ms more than a calm second, against an aim of 300 for one site's.
 
+## Measured again at the peak
+
+These are `retail` at 170,000 a second, after [the work on the step from idle](from-idle.md), which also describes the machines Q and Z.
+
+**The median.** On Q, without IFMA, a layout with no checkers ran in turn with the usual one, for 8 s each. Medians were 194, 191 and 189 ms without, and 198, 200 and 198 with.
+So checkers add **4, 9 and 9 ms there, which misses the aim of 5.** That comparison was not run with IFMA. Traces on Z show that a batch waits 1 to 2 ms for its stamps at the median, which leaves out the coordinator's check and the longer frames.
+
+**Failures.** On Z, with IFMA, each run stopped or killed checkers every three seconds, at a different site each time, and restored none. Figures are that second's longest wait in ms, and the calm one is the median of six calm seconds'.
+No payment was told to try again, went unanswered or had a wrong answer, and there was no election.
+
+| | calm | one hung | one killed | both of a site's hung | both of another's killed | checkers' µs a payment |
+|---|---|---|---|---|---|---|
+| cold connections to other sites' checkers | 315 | 324 | 307 | **649** | 560 | 5.0 |
+| warm ones | 340 | 351 | 314 | 480 | 489 | 5.4 |
+| and the interval of 20 ms | 285 | 321 | 282 | 482 | 384 | 5.7 |
+| the same | 284 | 327 | 332 | 517 | 404 | 5.7 |
+| 8c6ae980, with the logs on disk | 300 | 320 | 282 | 423 | 405, and 426 in the next second | 6.1 |
+
+In the last three runs one checker cost at most 48 ms, against an aim of 150, and both of a site's at most 233, against 300. A cluster with no rating keeps cold connections, as in the first row.
+
 ## Left
 
 - Validator and checker share their code, so one bug in it fools both.
