@@ -11,9 +11,8 @@ machines of 32 GiB, and one machine at each site for its providers.
 The second run asks whether an audit that reads shards from another host still delays payments, and what the changes to elections and windows gained.
 The third asks whether the least that `kestrel init` accepts, two machines at each site, meets the brief too. The fourth repeats the second with later code.
 The fifth, on [the hour's machines](hour.md), asks what the changes to hand-overs gained. Its coordinators had machines of their own, so most faults struck only shards.
-The sixth therefore asks the same of three machines of eight cores, which is what `init` now chooses, and of the last changes to the windows.
 
-**No run kept two seconds through every fault.** All kept the limit on CPU, and resumed within 30 s of every node being killed. No answer was wrong, and every audit that finished balanced.
+**Only [the fifth run](#the-fifth-run) kept two seconds during every fault, and it missed them between two.** All kept the limit on CPU, and resumed within 30 s of every node being killed. No answer was wrong, and every audit that finished balanced.
 
 ## Method
 
@@ -68,3 +67,22 @@ Bold figures miss a requirement. \* marks a fault during a scheduled audit.
 - **Leaders keep returning to the preferred site,** 15 to 30 s after it failed. Each return cost up to 1.5 s.
 - **The least hardware that `init` accepts collapses.** That is [bug 502](../bugs/502-the-least-hardware-collapses.md).
 - **Shards are over half of the cost.** A follower takes 0.15 cores for a sixth of the load. Three larger shards were not tried.
+
+## The fifth run
+
+This was at `b6fce4cc`, on Zen 5, with the same load and faults. Only `late-machine` and the faults of whole sites struck a coordinator's leader, so it is **an easier test than the others**. The windows changed again afterwards.
+
+| | longest wait, ms | | | | |
+|---|---|---|---|---|---|
+| no fault | 610 | `stutter` | 1,260 | `cut-off-machine` | 1,086 |
+| `slow-disk` | 1,079 | 7 to 10 s after its end | **2,370** | `thin-machine` | 1,252 |
+| `late` | 1,067 | `slow-validator` | 1,926 | `late-machine` | 1,219 |
+| `thin` | 1,281 | `starved` | 1,919 | `two-sites` | 1,557 |
+| `mute` | 964 | `leaky` | 702 | `partial-cut` | 1,143 |
+| `black-hole` | 1,741 | `cut-off` | 1,535 | `wipe` | 1,324\* |
+
+Payments resumed 9 s after `kill-all`. In calm, the median second's p50 and p99 were 196 and 280 ms, and a payment took 11.8 + 10.2 + 28.7 = 51 µs, and 6.4 at checkers. There were 87 elections. An audit kept its number through `wipe`.
+
+- **The miss was of 163 payments.** From before the end of `stutter`, the host of another machine, which led a coordinator, took over half of its three cores for about 14 s.
+  That leader refused payments as overloaded, and was not replaced. The figure for `slow-validator` is the end of the same backlog.
+- Under `starved`, one of the machine's two shards was evicted after 1.6 s, and the other only after 5.6.

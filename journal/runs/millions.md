@@ -93,3 +93,19 @@ The smallest layout with spread leaders then has 25 machines, and its double 50.
   More machines have a slower slowest one. Run 8 tested that with twice the coordinators on the same machines, which cut the p99 at 1.8 million to about a third.
 - **More groups cost more for each payment.** At 160,000 a second for each shard, the four roles took 43, 46 and 51 µs in the three runs. With the kernel and the tunnels, that was 68, 70 and 79.
 - Run 8 gave out when the machines that had both a shard's leader and a validator used nearly four of their five cores. `init` does not keep those two apart.
+
+### Five minutes
+
+Run 8's layout was then offered 1.5 million a second for five minutes, after ten seconds at a million. Clients gave a payment up after 4 s. **The rate did not hold.** No answer was wrong, and the audit balanced.
+
+| seconds | settled a second | the median second's p50 / p99, ms | |
+|---|---|---|---|
+| 10 to 130 | 1,498,000 | about 280 / 470 | The longest wait was 2.5 s. |
+| 10 to 310 | 1,492,000 | 283 / 698 | The p99 of all was **3.5 s**. 30 million of 450 took over 2 s, and 2 million were given up. |
+| two sites lost: the first 15 | 945,000 | | |
+| and the next 20 | 1,134,000 | | |
+| the 53 after their return | 833,000 | | One shard was stopped throughout, which is [bug 661](../bugs/661-a-group-waits-for-a-lagging-replica.md). |
+
+From about second 160, the host of one coordinator's leader at site e took two of its machine's five cores. After second 200 the other sites' p99 was mostly under 1 s.
+That leader had been evicted at second 89, and was handed the group back at 131, because its site is preferred. The same kind of slow leader caused [the miss at full size](full-size.md#the-fifth-run).
+So the next step is to move a leader that stays overloaded while its followers have time to spare, and not to hand back to it. The best rate that has kept a p99 under 1 s is still that of a step of 10 s.
