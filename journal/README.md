@@ -15,12 +15,12 @@ and numbered their *findings*. The design listed mistakes to avoid, and those ar
 
 | about | current | replaced in part or in whole |
 |---|---|---|
-| money | [a payment's bytes](payment-bytes.md), [the coin hash](coin-hash.md), [minting with keys held apart](issuer-orders.md), [stolen credentials](stolen-credentials.md), [checkers and stamps](stamps.md), [format 3](format3.md) | |
-| the wallet | [the wallet](wallet.md), [paying at most once](paying-once.md), [a mirror by default](default-mirror.md), [the bank's service](bank-service.md) | |
+| money | [a payment's bytes](payment-bytes.md), [the coin hash](coin-hash.md), [minting with keys held apart](issuer-orders.md), [stolen credentials](stolen-credentials.md), [checkers and stamps](stamps.md), [format 3](format3.md), [a new coin key](coin-key.md) | |
+| the wallet | [the wallet](wallet.md), [paying at most once](paying-once.md), [a mirror by default](default-mirror.md), [the bank's service](bank-service.md) and [its speed](service-speed.md) | |
 | settling a payment | [the commit protocol](commit-protocol.md), [clocks that are ahead](clocks-ahead.md), [one round of consensus or two](rounds.md), [an Admit without hashes](hashless-admit.md), [trusting no one replica's memory](two-witnesses.md), [the size of batches](batch-interval.md), [payments that want the same coin](rivals.md) | [followers that answer](followers-answer.md) |
-| load | [one queue](one-queue.md), [after the election](after-the-election.md), [verifying signatures](verification-and-shedding.md) | [windows in front of the logs](windows.md), [refusing work](overload.md) |
+| load | [one queue](one-queue.md), [after the election](after-the-election.md), [the step from idle](from-idle.md), [scarce cores](short-of-cores.md), [paused ranges](paused-ranges.md), [verifying signatures](verification-and-shedding.md) | [windows in front of the logs](windows.md), [refusing work](overload.md) |
 | callers | [what callers may cost](doors.md), [the client's retries and routing](client-retries.md), [test payments, and whose word counts](test-payments.md) | |
-| leaders | [one verdict on a slow leader](one-verdict.md), [a successor that is ready](ready-successor.md) | [who leads](who-leads.md), [the earlier rules](earlier-leader-rules.md) |
+| leaders | [one verdict on a slow leader](one-verdict.md), [a successor that is ready](ready-successor.md), [one pause for all groups](one-pause.md) | [who leads](who-leads.md), [the earlier rules](earlier-leader-rules.md) |
 | replication | [restarts](anchors.md), [where anchors live](anchor-places.md), [dialling](dialling.md), [damage and wrong states](damage.md), [fetching from a peer](choosing-a-source.md), [a log that waits for nothing](log-without-state.md), [voting before old outcomes are fetched](late-archive.md), [connections](connections.md), [one style of encoding](encoding.md) | [the poll](restart-rules.md) |
 | memory and disk | [the coin table](table-layout.md), [saving that table](checkpoint-scheme.md), [stalls on one disk](disk-stalls.md), [sealed outcomes](sealed-outcomes.md), [a shard near its limit](memory-limit.md), [the backup and the archive](backup.md) | [the log](log-format.md) |
 | changing the cluster | [the cluster's files and its map](cluster-map.md), [moving ranges](moving-ranges.md), [moving a replica](moving-a-replica.md), [upgrades by levels](levels.md), [certificates](certificates.md), [the release](installing.md), [the restore](restore.md), [one host's settings](settings.md), [listing credentials](credentials.md) | |
@@ -31,11 +31,12 @@ and numbered their *findings*. The design listed mistakes to avoid, and those ar
 
 ## Checks
 
-- [The independent check](independent-check.md) judges each promise from what clients sent and were told.
+- [The independent check](independent-check.md) judges each promise from what clients sent and were told, also [at the peak and through a restore](checking-the-peak-and-restores.md).
 - [The promises](promises.md) is the frozen list of them, with the latest verdict on each.
 - [A review of the protocol](protocol-review.md) was made by someone who wrote none of it.
 - Second readers have tried [the restart rule](anchors-review.md), [the wallet](wallet-review.md), [the operator's work](operations-review.md), [the hot path and the stamps](hot-path-review.md), [the bank's service](service-review.md) and [the backup](backup-review.md).
 - Others have read [the changes to replication](replication-review.md), and tried [the restore](restore-attack.md), [format 3](format-attack.md), and [an upgrade and a rotation from the manual](operator-trial.md).
+- The last reviews were of [the coin key, audits, wallets and P-256](last-review.md), of [failover and flow control](failover-review.md), and [a newcomer's trial](newcomer-trial.md).
 - The designs of [the stamps](stamps-review.md), [format 3](format-review.md) and [the restore](restore-review.md) were reviewed before they were built.
 - [The documents' caveats](caveats.md) each have a verdict.
 - [What five sites cannot prevent](five-sites.md) checks the three arguments that no design could do better.
@@ -55,3 +56,4 @@ and numbered their *findings*. The design listed mistakes to avoid, and those ar
 - [The peak, before and after the one queue](runs/after-the-one-queue.md).
 - [The brief's full size](runs/full-size.md) and [millions of payments a second](runs/millions.md), on separate machines.
 - [The peak, before and after the work on failovers](runs/after-the-failover-work.md).
+- [An hour at full size](runs/hour.md), and [changes and recoveries under load](runs/changes-and-recovery.md).

@@ -607,3 +607,21 @@ The authors wrote the first four columns, except where a row says otherwise. Eac
 | `TestEquationsPauseAfterAForgeryAndThenResume` | No equation was tried for 16,384 signatures after any forgery. | `TestEquationsPauseWhileTheyWasteMoreThanTheySave`: a lone forgery causes no pause; failures that outweigh successes do, for exactly that long. It also checks the verdicts. | The rule changed, so that one forgery does not double everyone's cost. | Agreed. The rule is one of cost, and the test checks more, but it now drives `inLanes` and not `Verifier`. The pause is pinned to within one small batch, not exactly. |
 | `TestTheSumIsRightForAnyDigits` | 40 rounds of extreme digits of eight bits. | 40 rounds for each of three layouts of digits, of which the old one is one. Empty lanes keep random digits. | Small equations have shorter digits. | Agreed, stricter. The old digits and rounds are the third layout's. |
 | `avx2-kernel-needs-avx512` | The planted bug allowed a shift of a word in memory. | It allows a seventeenth register. The test is unchanged. | The kernels in floating point have no such shift, so the old patch changed no instruction. | Agreed, as strict. The unchanged test looks at every vector instruction's encoding. Read, not run. |
+| `newBank`, `inParallel`, `call` (helpers of `TestKilledServiceEndsWithExactBooks`), `BenchmarkService` | Owners were added singly, and funded by mints in turn. | They are added 10,000 at a time, and funded by one mint and parallel transfers. New flags `-codec`, `-connections`, `-overload`; their defaults keep the same traffic and retries. | Funding 100,000 owners took over 20 s. No check was changed. | As strict. Every owner gets the same real coin, and the retries are the same. |
+| `TestSeedsThatOnceFailed` | For some hours, its seeds that are 1 modulo 4 also changed the issuer. | None does, as when they were found. | Their workload had changed by accident. | As strict as it was at first. |
+| `TestANewCoinKeyIsAddedToAnUpgradedClusterAndOutlastsTwoSites`, `TestABundleAddsCoinKeysAndNeverReplacesOne` | the first waited for every node to have the map after `activate`; the second's bundles were clean | the first pays at once; each bundle has a temporary file | Both are stricter: bugs 730 and 732. | Stricter. |
+| `TestOneSlowShardMovesNoOtherSpreadLeader` | A finding, which had to fail. | The same body, as a long test that must pass. Its rig now tells replicas that leaders are spread, as a real node does. | Bug 501 is mended. | Stricter. The body is the same, and the rig sets `Spread` just as a node does. |
+| `TestOnlyTheOtherRoleAtTheSameSiteTellsOfAnEviction`, `TestOnlyAnotherGroupAtTheSameSiteTellsOfAnEviction` | Only the other role could tell of an eviction. | Any other shard or coordinator at the same site can. That allows more senders; notices between sites are still refused. | Gathered leaders of one role now leave a site together too. | Laxer by design: a stolen replica can now also tell its own role's other groups at its site. Every pair of roles is still checked, and nothing crosses sites. |
+| `TestAChangeOfTheMessagesRaisesTheVersion` | The hash of version 13's samples. | A new hash, and the same version. | `Leading` and a blaming `Probe` carry a term, and `Evicted` a flag. Version 13 is not released. | As strict. |
+| `TestGroupsReturnToThePreferredSiteOneAtATime`, `TestEveryGroupOfALargeClusterHasATurn`, `TestACoordinatorReturnsToThePreferredSiteOnlyAfterAShard` | Unit tests of each group's own turn, and of the coordinator's wait for a shard. | Gone with those two mechanisms. The story `TestGroupsThatAreReadyReturnToThePreferredSiteTogether` holds the opposite rule. | Returns one after another cost 0.91 s, and together 0.54. | Rightly gone, and so are their three planted bugs. The turn no longer depends on the group, so none can lack one. The new story has a planted bug. |
+| `TestEachGroupReturnsToThePreferredSiteAtItsOwnMoment`, `TestAGroupReturnsToThePreferredSiteOnlyInATurn` | The first name. | The second, with the same body. | Groups share their turn. | As strict. |
+| `TestGuaranteesNameOnlyTestsThatExist` | read guarantees.md and security.md | also reads docs/reference/tests.md | The names moved there, with those of signatures.md, which it did not check before. Stricter. | Stricter. |
+| `TestWhatTheExaminerHearsCanBreakAPromise` | Its honest record had to keep every rule, of which there were 24. | It must keep those 24. Rules 25 to 27 must be kept by honest records of their own, in the tests that lie to them. | That record has no restore, proof or succession. | As strict. The same 24 rules judge the same record, and the tests of the other three first require that their honest records are kept. |
+| The independent check's rules 3, 7, 9, 14 and 21, and its plan `backup` | No plan had a restore or a change of issuer. The backup's faults were of 24 kinds. | In a run with a restore, a payment that met it may expire early, a rejection may become `LOST_IN_RESTORE` (rule 25 allows that only then), and an abandoned payment's reads are not timed. In the plan `succession`, an order may be too early. The backup's faults also include reverts and clones, and it must be killed three times, not two. Runs of the earlier plans are judged as before. | The documents promise no more across a restore, and have an order wait for the operator. | As strict for the earlier plans. Each excuse needs a recorded restore, or the plan `succession`, and a `LOST_IN_RESTORE` in any other run breaks rule 25. A restore also counts as an outage for the rules on time. |
+| `exercise`, `hash`, `inBatches`, `loseTwoSitesAtPeak`, `mint`, `sendTo`, `settle`, in the independent check | Each had its own numbers. | The same numbers are in constants, or in functions that they call. The final reads have ten batches under way in place of eight, and more at the peak. An order that is too early is also asked about. | The plans for the peak and for a succession share them. | As strict in what is judged. But from twice 10,000 payments a second, only some turns keep the mixed workload: the rest are ordinary payments, and streams use protobuf. So such runs have a smaller share of rivals than before. |
+| `runClone`, `cloneSite`, in the independent check | A clone shared its original's node directory, and was refused at once, which passed. | It has a copy of that directory, and the step fails unless it starts. It still may not lead. | Bug 697. | Stricter: a clone that never starts now fails the step. |
+| `TestSeedsThatOnceFailed`, `TestABackupFollowsAChangingClusterAndRaisesItsAlarms`, the `Config` literal in `backup/verify_test.go`, and every fourth untimed seed of the simulator | | three more seeds; one more step (the store vanishes); one more field; those seeds also change the issuer and ask for proofs | Additions only. In those seeds the first issuer's ordinary mints and redeems expire once an heir is expected, so fewer of them are confirmed there. The planted bug `longer-retention-is-ignored-while-log-time-is-ahead` now breaks the logged clock, and names the new test. | Stricter. At first the seeds that once failed got that workload too, and the pruner's bound by the host's clock lost its planted bug. Both have been mended. |
+| `TestAChangeOfTheMessagesRaisesTheVersion` | pinned the samples' bytes | pins them with the new field of `AuditBegin` | Version 13 is not released, and the message is not stored. As strict. | As strict. |
+| `TestSmallHostsGetMoreGroups`, `TestALayoutThatCannotCarryTheNeedIsRefusedWithTheReason` | hosts of one core got a layout | hosts of two do, and one core is refused with its reason | With an audit counted, one core cannot carry a shard ([sizing](sizing.md)). | Laxer: `init --rate` now refuses hosts of one core at any rate and size, which it used to lay out. The test's other demands are the same. |
+| `TestInitSpreadsLeadersOverThinLinksAndSaysWhatASiteNeeds` | 12 cores a site | 20 | The sizing counts an audit, and keeps more spare. As strict. | As strict. It pins a new figure. |
+| `TestALongAuditFinishesThoughCallersKeepComing` | slowed the views itself | calls `slowViews`, which is the same code | Two new tests share it. Unchanged. | As strict. |

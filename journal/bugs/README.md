@@ -219,7 +219,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [297](297-operator-cannot-list-itself.md) | An operator cannot list its own credential | mended |
 | [305](305-a-flap-keeps-step-with-all-five.md) | A link that flaps in step with a replica's frames keeps all five from electing | mended |
 | [326](326-simulator-seldom-reached-three-planted-bugs.md) | The simulator seldom reached three of its planted bugs | mended |
-| [335](335-burst-under-a-high-rating.md) | Under a rating that is far too high, a burst costs leaders | mended |
+| [335](335-burst-under-a-high-rating.md) | Under a rating that is far too high, a burst costs leaders | mended for a burst |
 | [380](380-one-survey-refuses-a-sound-move.md) | One misleading survey refused a sound move | mended |
 | [405](405-a-forgotten-key-pays-again.md) | A key that a wallet has forgotten pays again | mended |
 | [406](406-an-owners-name-hangs-the-wallet.md) | An owner's name in a call hangs the whole wallet | mended |
@@ -246,8 +246,8 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [481](481-backlog-drains-at-a-trickle.md) | A client's backlog drains at a trickle once the path has become longer | mended |
 | [495](495-avx2-kernels-need-avx512.md) | The kernels for AVX2 needed AVX-512 | mended |
 | [500](500-audit-fills-the-link-between-two-hosts.md) | An audit fills the link between two hosts, and payments wait over two seconds | mended |
-| [501](501-one-slow-shard-moves-every-coordinator.md) | With spread leaders, one slow shard moves every coordinator | **open** |
-| [502](502-the-least-hardware-collapses.md) | The least hardware that `init` accepts collapses under faults, and its audit never ends | partly mended |
+| [501](501-one-slow-shard-moves-every-coordinator.md) | With spread leaders, one slow shard moves every coordinator | mended for a slow shard |
+| [502](502-the-least-hardware-collapses.md) | The least hardware that `init` accepts collapses under faults, and its audit never ends | that layout is refused |
 | [565](565-slow-desk-clock-loses-claims.md) | A slow clock at the restore refuses true claims | mended |
 | [566](566-span-from-1970.md) | A coordinator that had yet to start made the span of lost payments begin in 1970 | mended |
 | [567](567-retired-authority-signs-records.md) | A retired authority could sign records and claims | mended |
@@ -283,3 +283,29 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [601](601-lineage-from-an-unsigned-order.md) | An unsigned copy of a succession leaves a wallet unable to mint | mended |
 | [602](602-two-tokens-one-prefix.md) | A reservation's token begins like a caller's secret | mended |
 | [610](610-offer-without-its-term.md) | An offered log told of a commit without its term | mended |
+| [630](630-late-blame.md) | Blame that waits in a thin link unseats the shards' next leaders | mended |
+| [640](640-slow-drain-after-a-return.md) | With busy cores, the leaders' return leaves a backlog for over two seconds | **partly mended** |
+| [660](660-a-base-crowds-out-the-logs.md) | A base crowds the logs off the backup's link | mended |
+| [661](661-a-group-waits-for-a-lagging-replica.md) | With all five sites back, a group waits minutes for a replica that had fallen behind | **open** |
+| [680](680-pre-votes-counted-by-another-rule.md) | Pre-votes were counted by another rule than votes | mended |
+| [681](681-longer-retention-under-clocks-that-stay-ahead.md) | A longer retention is ignored while every clock is ahead | mended |
+| [682](682-backup-behind-lagging-replicas.md) | A backup calls itself current by the word of two replicas that lag | mended |
+| [683](683-new-store-under-a-mount.md) | A backup begins a new store on a file system that is not mounted | mended |
+| [684](684-corrected-list-pays-again.md) | A corrected copy of an unfinished list pays its lines again | mended |
+| [685](685-groups-move-out-of-step.md) | Groups that blame one another go round the sites out of step | mended |
+| [695](695-a-mint-after-expect.md) | The old holders could mint just after `issuer expect` | mended |
+| [696](696-hand-overs-after-a-power-cut.md) | After a power cut on scarce processors, new leaders hand over again and again | **partly mended** |
+| [697](697-the-checks-clones-never-started.md) | The independent check's clones never started | mended |
+| [698](698-a-wait-at-the-end-of-a-call-off.md) | Payments waited, and the status was critical, at the end of a call-off | **open** |
+| [710](710-fetch-into-an-old-bundle.md) | A restore mixed its nodes into a bundle of the old cluster | mended |
+| [711](711-advice-for-a-pending-payment.md) | The advice for a pending payment led to another owner's wallet | mended |
+| [712](712-a-mistyped-cursor-was-data-loss.md) | A mistyped cursor was reported as lost data | mended |
+| [730](730-running-clients-kept-the-stolen-coin-key.md) | Running clients went on using the old coin key | mended |
+| [731](731-restore-with-a-stale-coin-key.md) | A restore with a stale `offline/` dropped true claims | mended |
+| [732](732-killed-coin-key-add-spoiled-a-bundle.md) | A killed `coin-key add` spoiled a bundle | mended |
+| [750](750-long-blame-breaks-the-meeting.md) | After long blame, groups miss one another again | **partly mended** |
+| [751](751-wrong-clocks-name-the-site.md) | Two wrong clocks could name the site at which groups meet | mended |
+| [752](752-blame-lengthens-the-probation.md) | Long blame kept leaders from their preferred site for hours | mended |
+| [753](753-losses-that-follow-the-lead.md) | Lost packets that follow the load moved the lead every second | mended |
+| [754](754-patience-outlasts-the-overload.md) | After an overload, a client was slow to leave a lost site | mended |
+| [755](755-overtaken-entry-evicts-a-sound-leader.md) | With round trips of seconds, a sound leader was still evicted now and then | mended |
