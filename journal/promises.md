@@ -3,36 +3,103 @@
 2027-01-08. Current.
 
 This page holds the promises made since `f4573d5`, and the frozen list of the earlier ones. That list's text is unchanged, and the last three columns of each table are added. The check was made from outside,
-by someone who wrote none of the product's code and did not read it. It ran [`independent/`](../independent/README.md), with every node as its own process on one machine.
+by someone who wrote none of the product's code, and took the promises and the plans from the documents. It ran [`independent/`](../independent/README.md), with every node as its own process on one machine.
 
-**The latest check was of commits `14635954`, `1759333a` and `77cc34ab`,** which have checkers, the backup, the bank's service, and the new rules for flow and for leaders. Product code went on changing after it, so it must be made again.
-Its 13 runs recorded 699,412 payments, 2,740,647 answers, 2,286,088 look-ups and 1,764 audits, besides the bank's calls. **No payment was lost, no coin was spent twice, and no final answer was wrong.**
-The promises of time were broken whenever cores were short, and [audits are slow](bugs/435-audits-are-slow-beside-two-absent-sites.md) beside two absent sites. No run went above 4,250 payments a second.
+## The check of `f496aaf8`
+
+**This is the latest check, and is of the last commit that changed product code. It is incomplete.** Five runs finished. Six were *cut* by a limit on time, before their final reads, and the plan `bank` was not run.
+One of the five recorded and judged 20,416,059 payments, at up to 170,000 a second. **No record shows a coin spent twice, a wrong final answer, or a loss beyond what a restore from the backup alone may have.**
+A cut run cannot show that every coin was there at its end. The two seconds were broken.
+
+| verdict | promises | evidence |
+|---|---|---|
+| kept | P1 to P7, P10, P12 to P14, P21, P25, P26, P28 to P32, P49, P59, P61 | r203 to r206, through kills, pauses, cuts, wipes, a revert and clones. No run loses unsynced writes. |
+| kept | P75, P93, P99, P105, P106 | r207. For the races, also r208, r210 and r211. |
+| **broken** | P9 | At the peak, 88,574 of 18,550,529 payments took over two seconds (r203): see below. Under overlapping faults, others took up to 6.6 s (r204 to r213). |
+| kept in part | P8 | The rates, on one machine, with about a million coins and no lost packets (r203). |
+| kept in part, in runs that were cut | P68, P69, P78, P79, P81, P83 to P85, P94 to P98, P100 to P104, P107 to P109 | r208 to r213, and r207 for one restore and a wallet's proof. Damaged stores, S3, `--without` and an authority that has expired were not tried. |
+| kept in part | P11, P15, P18 to P20, P23, P24, P27, P33 to P35, P37 to P39, P41, P47, P48, P50 to P53, P60, P63, P65, P74, P76, P86, P90 to P92 | Only what those plans touch. |
+| not tried | P16, P17, P22, P36, P40, P42 to P46, P54 to P58, P62, P64, P66, P67, P70 to P73, P77, P80, P82, P87 to P89 | P87 and P89 were kept at `04dc3138`, and P88 in part (r202). |
+
+These were the longest waits of r203. No payment that was sent to every site took over two seconds in these spells, so much of each wait may be the check's own client, which is simpler than the Go client.
+
+| fault | rate | longest wait, s | over 2 s |
+|---|---|---|---|
+| none, but a shard had regained its majority five seconds before | 100,000 | 5.3 | 26,442 |
+| two sites are killed, and return | 170,000 | 6.6 | 4,617 |
+| the leaders are paused | 170,000 | 1.4 | 0 |
+| two sites are cut off | 170,000 | 4.7 | 4 |
+| two sites are wiped, and rebuild themselves in 17 s | 170,000 | 2.0 | 18 |
+| two other sites are then killed, and return | 170,000 | 4.7 | 57,493 |
+
+Each run is `go run ./independent --duration 2m` with these arguments. [An earlier table](#every-run) explains the columns. `OLD` is `bccdaaf2`, and `NEXT` is this commit with the edits of the next level.
+The peak had 32 cores, though another small cluster was using one. The other ten ran side by side, on three or four cores each, while its record was judged. The load average passed 300, so their waits say little.
+
+| | commit | arguments | payments | late | rules | longest doubt, s | three sound, s | over 2 s | notes |
+|---|---|---|---|---|---|---|---|---|---|
+| r203 | `f496aaf8` | `--plan payday --rate 100000 --sized-for 170000 --examine --seed 954895572` | 20,416,059 | 263ms | 12 broken | 13.0 | 9.4 | 88,574 of 18,550,529 | 170,000 a second for about 90 s. In its outages 631,920 payments were skipped for want of a free coin. |
+| r204 | `f496aaf8` | `--plan storm --rate 150 --examine --chains --seed 479454407` | 28,965 | 489ms | 12 missed | 16.1 | 3.6 | 76 of 12,366 |  |
+| r205 | `f496aaf8` | `--plan reverted,cloned --rate 100 --seed 289228491` | 17,982 | 297ms | 12 missed | 11.7 | 3.8 | 79 of 6,253 | The clones ran. |
+| r206 | `f496aaf8` | `--plan move --small --rate 100 --seed 855765510` | 17,294 | 970ms | 12 missed | 12.4 | 6.0 | 151 of 7,969 |  |
+| r207 | `f496aaf8` | `--plan retail --small --seed 314551617` |  |  | all kept |  |  |  | It ended with a restore that lost one sale. |
+| r208 | `f496aaf8` | `--plan coin-key,restore --format3 --small --rate 60 --seed 319677337` | 17,084 | 526ms | 1 9 25 broken; 12 missed | 13.5 | 3.9 | 16 of 5,892 | Cut. Every payment had been asked about again after the restore, and no confirmation was lost. |
+| r209 | `f496aaf8` | `--plan restore-alone,restore-retired --small --rate 60 --seed 895735173` | 12,580 | 670ms | 1 9 10 25 broken; 12 missed | 11.1 | 4.7 | 14 of 4,060 | Cut. The first restore took back 374 confirmations from after its backup had stopped, or just before. The second took back none. |
+| r210 | `f496aaf8` | `--plan rotation --format3 --small --rate 60 --seed 472704490` | 18,698 | 724ms | 1 9 10 26 broken; 12 missed; 8 15 not exercised | 12.3 | 7.2 | 65 of 8,142 | Cut after the third step, before the new keys were published. Judged again with the keys of the nodes' new certificates, rule 26 is kept. |
+| r211 | `f496aaf8` | `--plan succession,checkers --format3 --small --rate 60 --seed 47924917` | 18,449 | 202ms | 1 9 10 broken | 14.8 | 5.8 | 0 of 6,101 | Cut in its last step. |
+| r212 | `f496aaf8` | `--plan upgrade --small --rate 60 --kestrel OLD --upgrade-to THIS --upgrade-to NEXT --seed 956142547` | 16,191 | 384ms | 1 9 10 broken; 12 missed | 14.4 | 8.3 | 113 of 6,911 | Cut in its last step. |
+| r213 | `f496aaf8` | `--plan backup,certificates --small --rate 60 --seed 643876716` | 16,245 | 341ms | 1 9 broken; 12 missed | 14.3 | 6.6 | 183 of 6,514 | Cut after its last step. |
+
+A cut breaks rules 1, 9 and 10 by itself, since it leaves no final reads, open payments and an unwatched recovery. Rule 25 named one payment in each of r208 and r209, which we take for [a fault of the check](bugs/699-false-alarms-around-a-restore.md).
+
+While the new plans were being written, each ran to its final reads at least once, between `04dc3138` and this commit, and none broke rules 1 to 8. Those runs had three busy cores, and three sound sites took up to 23 s.
+They found bugs [695](bugs/695-a-mint-after-expect.md), [696](bugs/696-hand-overs-after-a-power-cut.md), [697](bugs/697-the-checks-clones-never-started.md) and [698](bugs/698-a-wait-at-the-end-of-a-call-off.md), and [some mistakes of the check](checking-the-peak-and-restores.md#the-checks-own-mistakes).
+A verdict of *kept* above does not speak against bug 696, which broke P21, or bug 698, which broke P49.
+
+## The check of `04dc3138`
+
+Its seven runs all finished, side by side. None lost a payment or gave a wrong answer. Two missed the two seconds under overlapping faults, which breaks P9.
+
+| | commit | arguments | payments | late | rules | longest doubt, s | three sound, s | over 2 s | notes |
+|---|---|---|---|---|---|---|---|---|---|
+| r196 | `04dc3138` | `--plan peak --rate 12000 --sized-for 20400 --examine --seed 978753232` | 1,456,109 | 126ms | all kept | 12.1 | 2.5 | 0 of 1,191,232 | 20,400 a second while two sites were killed. |
+| r197 | `04dc3138` | `--plan storm --rate 150 --examine --chains --seed 456805656` | 30,448 | 278ms | 12 missed | 12.5 | 3.5 | 74 of 12,360 |  |
+| r198 | `04dc3138` | `--plan reverted,cloned --rate 100 --seed 886721109` | 16,559 | 443ms | all kept | 11.7 | 2.8 | 0 of 5,570 | [Its clones never started.](bugs/697-the-checks-clones-never-started.md) |
+| r199 | `04dc3138` | `--plan checkers --rate 200 --seed 179043338` | 28,678 | 458ms | all kept | 12.0 | 3.4 | 0 of 8,803 |  |
+| r200 | `04dc3138` | `--plan mixed --rate 100 --seed 693905613` | 26,581 | 418ms | all kept | 11.6 | 4.4 | 0 of 5,414 |  |
+| r201 | `04dc3138` | `--plan backup --rate 200 --seed 493805931` | 30,461 | 466ms | 12 missed | 11.9 | 3.1 | 22 of 14,506 |  |
+| r202 | `04dc3138` | `--plan bank --rate 300 --seed 281819746` |  |  | all kept |  |  |  |  |
 
 ## The restore, certificates and format 3
 
 These were taken from the documents alone, as they were at `f6c84737`. **Re** is `docs/restore.md`, **Ce** is `docs/certificates.md`, **F3** is `docs/format3.md` and **Rt** is `docs/retail.md`.
-**None has been tried by this check.** `independent/` has no plan for a restore, a rotation, a proof or a succession. Its load now includes format 3, with P-256 keys and reservations, so its next runs will bear on P104.
+P109 was added at `f496aaf8`, and the verdicts are for that commit.
 
 | | promise | where | conditions | verdict |
 |---|---|---|---|---|
-| P94 | A restore makes no money, whatever a log or a claim says. A payment is redone only whole, and only if it balances and all its inputs exist. | Re | Only `--supply` shows a lost redeem. | not tried |
-| P95 | A restore loses no confirmed payment, given true claims from every provider, or a backup that ran to the end and three retired replicas of every group. With the backup alone it loses the last few seconds, and what spent their outputs. | Re | For the second, the plan calls every log complete. A false claim can revive a payment that was rejected in the lost seconds. | not tried |
-| P96 | A retired directory never runs again. After the first fetch, the store and `offline/` refuse another build. Only one bundle gets a replica's state. | Re steps 1, 4, 5 | `--destroyed` is true. Nobody uses the other backup with a copy of `offline/`, or keeps bundles. | not tried |
-| P97 | Every command of a restore may be killed and run again, and a plan changes nothing. A missing or altered object is named, and stops it. A build is refused until three replicas of each group are retired or destroyed. | Re | The machine's clock is right. | not tried |
-| P98 | After a restore no older payment can settle. If anything may be lost, one that the ledger lacks gets `REASON_LOST_IN_RESTORE`, and is not called expired. Genesis, keys and callers stay. | Re step 6 | Time locks open and close early for ten windows. | not tried |
-| P99 | The wallet keeps its payments' bytes for two days. `recheck` lists the lost ones, gives payers their coins back, and marks requests as unpaid. None is made again under its old key. | Re step 6, Claims | A client's journal can lose its last 0.1 s in a crash. | not tried |
-| P100 | A renewed node has a new key, and keeps its ports and data. Payments go on. | Ce Renewing | The old certificate stays good. | not tried |
-| P101 | The authority is rotated while payments go on, also without a lost site. A step is refused until every node reports the one before, and may be interrupted and run again. After `finish`, nodes trust only the new authority. | Ce Rotating | Callers get their new files before the restarts of step 2. | not tried |
-| P102 | The service, the backup, the console and a client with `FollowTLS` take new files with no restart. The status waits for a caller that last used its old credential. A retired authority counts for reading a store, and for nothing else. | Ce Rotating | Its line stays in `ca.pem`. | not tried |
-| P103 | An authority that has expired, or is lost or stolen, is replaced with no old key and no running cluster. From 180 days before it expires, the status, the logs and an alert say so. | Ce | Payments stop until three sites have restarted. | not tried |
-| P104 | Either format spends what the other made, and coins, addresses and ids are as before. A condition's coin is spent only with its consent. A payment has at most 32, and each must hold and be needed. A clause holds only for an expiry within its bounds. | F3 | The upgrade is finalised. A clause opens one admission window early. | not tried |
-| P105 | A wallet keeps a phone's coins, and cannot spend them. Any wallet can pay that address. A payment that is not signed in half a window expires, and its coins are freed. | Rt A key in a phone |  | not tried |
-| P106 | Until its deadline only the merchant can spend a reservation, once, and then the payer can reclaim it. In a race exactly one is confirmed. `take-token` succeeds once, and `capture` returns the rest in the same payment. | Rt Reserving; G | The merchant can take all of it. The deadline waits for no outage. | not tried |
-| P107 | A proof needs two sites' word that its payment is confirmed. It is checked with no network, holds after the coin is spent, and shows no payer, input or other output. One for a payment in a later restore's span does not count. | Rt Proving; F3 Proofs | `keys.json` is the central bank's, and current. No thief has put a false confirmation in the ledger. A proof in format 1 shows everything. | not tried |
-| P108 | The issuer changes only with the signatures of the old holders and the new, and the operator's consent. A former issuer can mint nothing. From `expect` on, the present holders can sign only the change. | I Changing the holders; F3 Orders | No coordinator's leader is stolen. | not tried |
+| P94 | A restore makes no money, whatever a log or a claim says. A payment is redone only whole, and only if it balances and all its inputs exist. | Re | Only `--supply` shows a lost redeem. | kept in part |
+| P95 | A restore loses no confirmed payment, given true claims from every provider, or a backup that ran to the end and three retired replicas of every group. With the backup alone it loses the last few seconds, and what spent their outputs. | Re | For the second, the plan calls every log complete. A false claim can revive a payment that was rejected in the lost seconds. | kept in part |
+| P96 | A retired directory never runs again. After the first fetch, the store and `offline/` refuse another build. Only one bundle gets a replica's state. | Re steps 1, 4, 5 | `--destroyed` is true. Nobody uses the other backup with a copy of `offline/`, or keeps bundles. | kept in part |
+| P97 | Every command of a restore may be killed and run again, and a plan changes nothing. A missing or altered object is named, and stops it. A build is refused until three replicas of each group are retired or destroyed. | Re | The machine's clock is right. | kept in part |
+| P98 | After a restore no older payment can settle. If anything may be lost, one that the ledger lacks gets `REASON_LOST_IN_RESTORE`, and is not called expired. Genesis, keys and callers stay. | Re step 6 | Time locks open and close early for ten windows. | kept in part |
+| P99 | The wallet keeps its payments' bytes for two days. `recheck` lists the lost ones, gives payers their coins back, and marks requests as unpaid. None is made again under its old key. | Re step 6, Claims | A client's journal can lose its last 0.1 s in a crash. | kept |
+| P100 | A renewed node has a new key, and keeps its ports and data. Payments go on. | Ce Renewing | The old certificate stays good. | kept in part |
+| P101 | The authority is rotated while payments go on, also without a lost site. A step is refused until every node reports the one before, and may be interrupted and run again. After `finish`, nodes trust only the new authority. | Ce Rotating | Callers get their new files before the restarts of step 2. | kept in part |
+| P102 | The service, the backup, the console and a client with `FollowTLS` take new files with no restart. The status waits for a caller that last used its old credential. A retired authority counts for reading a store, and for nothing else. | Ce Rotating | Its line stays in `ca.pem`. | kept in part |
+| P103 | An authority that has expired, or is lost or stolen, is replaced with no old key and no running cluster. From 180 days before it expires, the status, the logs and an alert say so. | Ce | Payments stop until three sites have restarted. | kept in part |
+| P104 | Either format spends what the other made, and coins, addresses and ids are as before. A condition's coin is spent only with its consent. A payment has at most 32, and each must hold and be needed. A clause holds only for an expiry within its bounds. | F3 | The upgrade is finalised. A clause opens one admission window early. | kept in part |
+| P105 | A wallet keeps a phone's coins, and cannot spend them. Any wallet can pay that address. A payment that is not signed in half a window expires, and its coins are freed. | Rt A key in a phone |  | kept |
+| P106 | Until its deadline only the merchant can spend a reservation, once, and then the payer can reclaim it. In a race exactly one is confirmed. `take-token` succeeds once, and `capture` returns the rest in the same payment. | Rt Reserving; G | The merchant can take all of it. The deadline waits for no outage. | kept |
+| P107 | A proof needs two sites' word that its payment is confirmed. It is checked with no network, holds after the coin is spent, and shows no payer, input or other output. One for a payment in a later restore's span does not count. | Rt Proving; F3 Proofs | `keys.json` is the central bank's, and current. No thief has put a false confirmation in the ledger. A proof in format 1 shows everything. | kept in part |
+| P108 | The issuer changes only with the signatures of the old holders and the new, and the operator's consent. A former issuer can mint nothing. From `expect` on, the present holders can sign only the change. | I Changing the holders; F3 Orders | No coordinator's leader is stolen. | kept in part |
+| P109 | A new coin key is added while payments go on. Activating it is refused while a node lacks it. Old coins keep their version, `Info` names the new one, and each command can be run again. | Ce A new coin key | All five sites are up. A restore needs every version. | kept in part |
 
 ## Checkers, the backup and the bank's service
+
+From here on, the verdicts are those of earlier checks.
+
+**This check was of commits `14635954`, `1759333a` and `77cc34ab`,** which have checkers, the backup, the bank's service, and the new rules for flow and for leaders.
+Its 13 runs recorded 699,412 payments, 2,740,647 answers, 2,286,088 look-ups and 1,764 audits, besides the bank's calls. **No payment was lost, no coin was spent twice, and no final answer was wrong.**
+The promises of time were broken whenever cores were short, and [audits are slow](bugs/435-audits-are-slow-beside-two-absent-sites.md) beside two absent sites. No run went above 4,250 payments a second.
 
 These too were taken from the documents alone. **Se** is `docs/security.md`, **Ba** is `docs/backup.md`, **Sv** is `docs/service.md` and **I** is `docs/issuer.md`.
 
