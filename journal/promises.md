@@ -7,19 +7,19 @@ by someone who wrote none of the product's code, and took the promises and the p
 
 ## The check of `f496aaf8`
 
-**This is the latest check, and is of the last commit that changed product code. It is incomplete.** Five runs finished. Six were *cut* by a limit on time, before their final reads, and the plan `bank` was not run.
-One of the five recorded and judged 20,416,059 payments, at up to 170,000 a second. **No record shows a coin spent twice, a wrong final answer, or a loss beyond what a restore from the backup alone may have.**
-A cut run cannot show that every coin was there at its end. The two seconds were broken.
+**This is the latest check, and is of the last commit that changed product code.** At the first attempt five runs finished, six were *cut* by a limit on time before their final reads, and one was not begun. Those seven then ran to their ends, with the same seeds.
+One run recorded and judged 20,416,059 payments, at up to 170,000 a second. **No record shows a coin spent twice, a wrong final answer, or a loss beyond what a restore from the backup alone may have.**
+The two seconds were broken. The checker also fails the restores' runs on rules 9 and 25, which we take for [its own fault](bugs/699-false-alarms-around-a-restore.md).
 
 | verdict | promises | evidence |
 |---|---|---|
-| kept | P1 to P7, P10, P12 to P14, P21, P25, P26, P28 to P32, P49, P59, P61 | r203 to r206, through kills, pauses, cuts, wipes, a revert and clones. No run loses unsynced writes. |
-| kept | P75, P93, P99, P105, P106 | r207. For the races, also r208, r210 and r211. |
+| kept | P1 to P7, P10, P12 to P14, P21, P25, P26, P28 to P32, P49, P59, P61 | r203 to r206 and r214 to r219, through kills, pauses, cuts, wipes, a revert and clones. No run loses unsynced writes. |
+| kept | P75, P78, P87, P89, P93, P95, P99, P100, P104 to P106, P108, P109 | r207, and r214 to r220. |
 | **broken** | P9 | At the peak, 88,574 of 18,550,529 payments took over two seconds (r203): see below. Under overlapping faults, others took up to 6.6 s (r204 to r213). |
 | kept in part | P8 | The rates, on one machine, with about a million coins and no lost packets (r203). |
-| kept in part, in runs that were cut | P68, P69, P78, P79, P81, P83 to P85, P94 to P98, P100 to P104, P107 to P109 | r208 to r213, and r207 for one restore and a wallet's proof. Damaged stores, S3, `--without` and an authority that has expired were not tried. |
+| kept in part | P68, P69, P79, P81, P83 to P85, P88, P94, P96 to P98, P101 to P103, P107 | r207, and r214 to r220. No node or log lied. Damaged stores, S3, `--without` and an authority that has expired were not tried. |
 | kept in part | P11, P15, P18 to P20, P23, P24, P27, P33 to P35, P37 to P39, P41, P47, P48, P50 to P53, P60, P63, P65, P74, P76, P86, P90 to P92 | Only what those plans touch. |
-| not tried | P16, P17, P22, P36, P40, P42 to P46, P54 to P58, P62, P64, P66, P67, P70 to P73, P77, P80, P82, P87 to P89 | P87 and P89 were kept at `04dc3138`, and P88 in part (r202). |
+| not tried | P16, P17, P22, P36, P40, P42 to P46, P54 to P58, P62, P64, P66, P67, P70 to P73, P77, P80, P82 | |
 
 These were the longest waits of r203. No payment that was sent to every site took over two seconds in these spells, so much of each wait may be the check's own client, which is simpler than the Go client.
 
@@ -51,6 +51,18 @@ The peak had 32 cores, though another small cluster was using one. The other ten
 
 A cut breaks rules 1, 9 and 10 by itself, since it leaves no final reads, open payments and an unwatched recovery. Rule 25 named one payment in each of r208 and r209, which we take for [a fault of the check](bugs/699-false-alarms-around-a-restore.md).
 
+These are the second attempts, side by side on four or five cores each. They do not replace the first.
+
+| | commit | arguments | payments | late | rules | longest doubt, s | three sound, s | over 2 s | notes |
+|---|---|---|---|---|---|---|---|---|---|
+| r214 | `f496aaf8` | `--plan coin-key,restore --format3 --small --rate 60 --seed 319677337` | 14,614 | 655ms | 25 broken; 12 missed | 12.5 | 2.8 | 2 of 4,673 | No confirmation was lost. Rule 25 is bug 699. |
+| r215 | `f496aaf8` | `--plan restore-alone,restore-retired --small --rate 60 --seed 895735173` | 11,993 | 105ms | 9 25 broken; 12 missed | 95.4 | 3.4 | 1 of 3,704 | The first restore took back 355 confirmations, and the second none. Rules 9 and 25, and the longest doubt, are bug 699. |
+| r216 | `f496aaf8` | `--plan rotation --format3 --small --rate 60 --seed 472704490` | 15,572 | 210ms | 12 missed | 13.5 | 2.8 | 1 of 5,559 |  |
+| r217 | `f496aaf8` | `--plan succession,checkers --format3 --small --rate 60 --seed 47924917` | 17,833 | 118ms | all kept | 15.5 | 3.9 | 0 of 5,165 |  |
+| r218 | `f496aaf8` | `--plan upgrade --small --rate 60 --kestrel OLD --upgrade-to THIS --upgrade-to NEXT --seed 956142547` | 13,551 | 133ms | 12 missed | 11.8 | 3.9 | 1 of 4,878 |  |
+| r219 | `f496aaf8` | `--plan backup,certificates --small --rate 60 --seed 643876716` | 15,098 | 320ms | 12 missed | 12.0 | 2.5 | 4 of 6,059 |  |
+| r220 | `f496aaf8` | `--plan bank --small --rate 300 --seed 729025051` |  |  | all kept |  |  |  | 3,663 orders. The service was killed 14 times, and its store put back 7 times. |
+
 While the new plans were being written, each ran to its final reads at least once, between `04dc3138` and this commit, and none broke rules 1 to 8. Those runs had three busy cores, and three sound sites took up to 23 s.
 They found bugs [695](bugs/695-a-mint-after-expect.md), [696](bugs/696-hand-overs-after-a-power-cut.md), [697](bugs/697-the-checks-clones-never-started.md) and [698](bugs/698-a-wait-at-the-end-of-a-call-off.md), and [some mistakes of the check](checking-the-peak-and-restores.md#the-checks-own-mistakes).
 A verdict of *kept* above does not speak against bug 696, which broke P21, or bug 698, which broke P49.
@@ -77,21 +89,21 @@ P109 was added at `f496aaf8`, and the verdicts are for that commit.
 | | promise | where | conditions | verdict |
 |---|---|---|---|---|
 | P94 | A restore makes no money, whatever a log or a claim says. A payment is redone only whole, and only if it balances and all its inputs exist. | Re | Only `--supply` shows a lost redeem. | kept in part |
-| P95 | A restore loses no confirmed payment, given true claims from every provider, or a backup that ran to the end and three retired replicas of every group. With the backup alone it loses the last few seconds, and what spent their outputs. | Re | For the second, the plan calls every log complete. A false claim can revive a payment that was rejected in the lost seconds. | kept in part |
+| P95 | A restore loses no confirmed payment, given true claims from every provider, or a backup that ran to the end and three retired replicas of every group. With the backup alone it loses the last few seconds, and what spent their outputs. | Re | For the second, the plan calls every log complete. A false claim can revive a payment that was rejected in the lost seconds. | kept |
 | P96 | A retired directory never runs again. After the first fetch, the store and `offline/` refuse another build. Only one bundle gets a replica's state. | Re steps 1, 4, 5 | `--destroyed` is true. Nobody uses the other backup with a copy of `offline/`, or keeps bundles. | kept in part |
 | P97 | Every command of a restore may be killed and run again, and a plan changes nothing. A missing or altered object is named, and stops it. A build is refused until three replicas of each group are retired or destroyed. | Re | The machine's clock is right. | kept in part |
 | P98 | After a restore no older payment can settle. If anything may be lost, one that the ledger lacks gets `REASON_LOST_IN_RESTORE`, and is not called expired. Genesis, keys and callers stay. | Re step 6 | Time locks open and close early for ten windows. | kept in part |
 | P99 | The wallet keeps its payments' bytes for two days. `recheck` lists the lost ones, gives payers their coins back, and marks requests as unpaid. None is made again under its old key. | Re step 6, Claims | A client's journal can lose its last 0.1 s in a crash. | kept |
-| P100 | A renewed node has a new key, and keeps its ports and data. Payments go on. | Ce Renewing | The old certificate stays good. | kept in part |
+| P100 | A renewed node has a new key, and keeps its ports and data. Payments go on. | Ce Renewing | The old certificate stays good. | kept |
 | P101 | The authority is rotated while payments go on, also without a lost site. A step is refused until every node reports the one before, and may be interrupted and run again. After `finish`, nodes trust only the new authority. | Ce Rotating | Callers get their new files before the restarts of step 2. | kept in part |
 | P102 | The service, the backup, the console and a client with `FollowTLS` take new files with no restart. The status waits for a caller that last used its old credential. A retired authority counts for reading a store, and for nothing else. | Ce Rotating | Its line stays in `ca.pem`. | kept in part |
 | P103 | An authority that has expired, or is lost or stolen, is replaced with no old key and no running cluster. From 180 days before it expires, the status, the logs and an alert say so. | Ce | Payments stop until three sites have restarted. | kept in part |
-| P104 | Either format spends what the other made, and coins, addresses and ids are as before. A condition's coin is spent only with its consent. A payment has at most 32, and each must hold and be needed. A clause holds only for an expiry within its bounds. | F3 | The upgrade is finalised. A clause opens one admission window early. | kept in part |
+| P104 | Either format spends what the other made, and coins, addresses and ids are as before. A condition's coin is spent only with its consent. A payment has at most 32, and each must hold and be needed. A clause holds only for an expiry within its bounds. | F3 | The upgrade is finalised. A clause opens one admission window early. | kept |
 | P105 | A wallet keeps a phone's coins, and cannot spend them. Any wallet can pay that address. A payment that is not signed in half a window expires, and its coins are freed. | Rt A key in a phone |  | kept |
 | P106 | Until its deadline only the merchant can spend a reservation, once, and then the payer can reclaim it. In a race exactly one is confirmed. `take-token` succeeds once, and `capture` returns the rest in the same payment. | Rt Reserving; G | The merchant can take all of it. The deadline waits for no outage. | kept |
 | P107 | A proof needs two sites' word that its payment is confirmed. It is checked with no network, holds after the coin is spent, and shows no payer, input or other output. One for a payment in a later restore's span does not count. | Rt Proving; F3 Proofs | `keys.json` is the central bank's, and current. No thief has put a false confirmation in the ledger. A proof in format 1 shows everything. | kept in part |
-| P108 | The issuer changes only with the signatures of the old holders and the new, and the operator's consent. A former issuer can mint nothing. From `expect` on, the present holders can sign only the change. | I Changing the holders; F3 Orders | No coordinator's leader is stolen. | kept in part |
-| P109 | A new coin key is added while payments go on. Activating it is refused while a node lacks it. Old coins keep their version, `Info` names the new one, and each command can be run again. | Ce A new coin key | All five sites are up. A restore needs every version. | kept in part |
+| P108 | The issuer changes only with the signatures of the old holders and the new, and the operator's consent. A former issuer can mint nothing. From `expect` on, the present holders can sign only the change. | I Changing the holders; F3 Orders | No coordinator's leader is stolen. | kept |
+| P109 | A new coin key is added while payments go on. Activating it is refused while a node lacks it. Old coins keep their version, `Info` names the new one, and each command can be run again. | Ce A new coin key | All five sites are up. A restore needs every version. | kept |
 
 ## Checkers, the backup and the bank's service
 
