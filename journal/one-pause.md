@@ -70,3 +70,5 @@ On the busy machine, earlier and once each, `thin` took 1,464 and `late` 1,672. 
 - A coordinator whose host lost over half of its cores for 15 s was never replaced in that last run, and payments waited 2.4 s.
 - A thin site looks sound while it only follows, so it is still handed the lead again, at doubling intervals.
 - The heartbeat still has 70 fields. None of these rules added one, and none made one needless. Package `replica` grew again.
+
+At f496aaf8, `--change restart` took 6,129, 988 and 1,244 ms, while the host took 3.7, 1.5 and 2.4 cores. Each run had four elections, and no wrong or missing answer.

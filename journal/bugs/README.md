@@ -297,6 +297,7 @@ Bugs 44 to 92 come from the third outside trials, of f4573d5. The later ones wer
 | [696](696-hand-overs-after-a-power-cut.md) | After a power cut on scarce processors, new leaders hand over again and again | **partly mended** |
 | [697](697-the-checks-clones-never-started.md) | The independent check's clones never started | mended |
 | [698](698-a-wait-at-the-end-of-a-call-off.md) | Payments waited, and the status was critical, at the end of a call-off | **open** |
+| [699](699-false-alarms-around-a-restore.md) | The independent check raises two false alarms around a restore | **open** |
 | [710](710-fetch-into-an-old-bundle.md) | A restore mixed its nodes into a bundle of the old cluster | mended |
 | [711](711-advice-for-a-pending-payment.md) | The advice for a pending payment led to another owner's wallet | mended |
 | [712](712-a-mistyped-cursor-was-data-loss.md) | A mistyped cursor was reported as lost data | mended |
