@@ -625,3 +625,4 @@ The authors wrote the first four columns, except where a row says otherwise. Eac
 | `TestSmallHostsGetMoreGroups`, `TestALayoutThatCannotCarryTheNeedIsRefusedWithTheReason` | hosts of one core got a layout | hosts of two do, and one core is refused with its reason | With an audit counted, one core cannot carry a shard ([sizing](sizing.md)). | Laxer: `init --rate` now refuses hosts of one core at any rate and size, which it used to lay out. The test's other demands are the same. |
 | `TestInitSpreadsLeadersOverThinLinksAndSaysWhatASiteNeeds` | 12 cores a site | 20 | The sizing counts an audit, and keeps more spare. As strict. | As strict. It pins a new figure. |
 | `TestALongAuditFinishesThoughCallersKeepComing` | slowed the views itself | calls `slowViews`, which is the same code | Two new tests share it. Unchanged. | As strict. |
+| `farPort`, `Accept`, in `TestOneSurvivorStopsASecondFoundingThoughItMissedTheFirst` | The survivor answered 50 ms late. | It answers 500 ms late. | On a busy disk the other three were slower still, so the test once missed its planted bug. | Stricter. The assertion is the same, and sound code still has 1.5 s to spare. |

@@ -72,3 +72,4 @@ On the busy machine, earlier and once each, `thin` took 1,464 and `late` 1,672. 
 - The heartbeat still has 70 fields. None of these rules added one, and none made one needless. Package `replica` grew again.
 
 At f496aaf8, `--change restart` took 6,129, 988 and 1,244 ms, while the host took 3.7, 1.5 and 2.4 cores. Each run had four elections, and no wrong or missing answer.
+Three more on a quiet host took 682, 685 and 725 ms, and `rotate-authority` then took 934, 756 and 748.

@@ -63,3 +63,8 @@ command never does unasked. `fetch --archive` needs a file system that only the 
 
 So the five seconds that a backup may lack at the peak would cost 16 core-seconds. The hour of claims that the manual asks for would cost about an hour of one core, in the plan and again in the build.
 Files are read side by side, but each by one core, and twice. The first reading showed no progress, and now does.
+
+## At full size
+
+At f496aaf8, on a quiet machine of 32 threads, 100 million coins and 102 million payments were built in 239.4 s and fetched in 26.0 s. A tenth of each took 14.6 and 2.9 s.
+These are single runs with no claims. Ten times the input took fifteen times as long, and we have not found why.

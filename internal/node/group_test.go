@@ -20,11 +20,11 @@ func TestNoOneHostsMemoryLimitIsTheGroups(t *testing.T) {
 	}
 }
 
-// A farPort answers later than the others.
+// A farPort answers later than the others, even if they wait for a busy disk.
 type farPort struct{ net.Listener }
 
 func (p farPort) Accept() (net.Conn, error) {
-	defer time.Sleep(50 * time.Millisecond)
+	defer time.Sleep(500 * time.Millisecond)
 	return p.Listener.Accept()
 }
 
