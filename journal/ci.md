@@ -221,3 +221,6 @@ With those changes, on the idle machine and with a new seed, every job passed. T
 The next full run failed `TestARevokedNodeIsShutOutUntilItIsMoved`: the map's leader refused a move that a dry run had just allowed. We do not know which replica it found unsound, or why.
 The second reader found the first mend of that test laxer, since it took such refusals for two minutes in silence. As that reader advised, it now takes them for three seconds, and logs the status.
 The test has since got its first form back, and the product was mended: see [bug 380](bugs/380-one-survey-refuses-a-sound-move.md).
+
+At 2c7206a8 every kind of job took about 30% more processor time than an hour before, and `TestShardsAreAddedThroughTheLossOfTwoSitesAndDrained` passed its two minutes in its last step. It had taken 67 s in that earlier run, and 26 s alone afterwards.
+We infer that it was starved, and have not changed it. Validators' workers had become five steps nicer, which put them below the fuzzers, so the fuzzers have followed. That is not shown to be the cause.

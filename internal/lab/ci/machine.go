@@ -67,7 +67,7 @@ func (m machine) wrapper(j *job) []string {
 	case os.Geteuid() != 0:
 		return command
 	case j.yields: // as a live validator's workers do
-		return append(command, "nice", "-n", "5")
+		return append(command, "nice", "-n", "10")
 	case j.lane == loaded:
 		return append(command, "nice", "-n", "-20")
 	}
