@@ -1,7 +1,12 @@
-// Package released tests that today's program opens, whole, what the released one stored, and serves its clients.
+// Package released tests that today's program opens, whole, what each released one stored, and serves its clients.
 //
-// testdata/bccdaaf2.tar.gz holds a cluster and wallets that the release wrote. They were killed under load, with
-// batches in doubt, sealed outcomes, a volume and a move under way. Never write that archive again: a later release adds its own.
-// It was made by testdata/write, built inside the release's tree. Its keys are good for nothing else, and its
-// certificates expire in January 2037.
+// Each archive in testdata holds a cluster and wallets that a release wrote. They were killed under load, with batches in doubt and sealed outcomes.
+//
+//   - bccdaaf2.tar.gz also has a volume, and a move under way.
+//   - 1bac1a95.tar.xz is at level 1. It also has a move under way, durable anchors, orders, lists, reservations, cancelled payments,
+//     a client's journal, a backup, claims, and the records of two retired sites.
+//   - 1bac1a95-upgraded.tar.xz was founded by bccdaaf2, and is upgraded but not finalised. It also has a journal, a backup and claims.
+//
+// Never write those archives again: a later release adds its own. They were made by testdata/write, built inside each release's tree.
+// Their keys are good for nothing else, and their certificates expire in January 2037.
 package released

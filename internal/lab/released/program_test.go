@@ -31,9 +31,13 @@ func todays(t *testing.T, dir string) program {
 // A reply has the fields that the tests read of any command's output.
 type reply struct {
 	Address, Answer, Receipt, URI, Level string
+	ID, Token                            string
+	Reserved                             uint64
+	Repeated                             bool
 	Spendable, Minted, Redeemed          uint64
 	Unspent                              uint64 `json:"unspent_value"`
-	Paid, Balanced                       bool
+	Balanced                             bool
+	Paid                                 any // whether a request is, or how many of a list's lines are
 	Payments                             []reply
 }
 

@@ -4,20 +4,27 @@ package released
 
 import (
 	"context"
+	"errors"
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
+	"kestrel.example/kestrel/internal/base/sleep"
 	"kestrel.example/kestrel/internal/local"
+	"kestrel.example/kestrel/internal/protocol"
 )
 
-// buildRelease builds kestrel and testdata/write from the repository's history, and returns their directory.
-func buildRelease(t *testing.T) string {
+// buildRelease is buildCommit for the first release.
+func buildRelease(t *testing.T) string { return buildCommit(t, "bccdaaf2") }
+
+// buildCommit builds kestrel and testdata/write from the repository's history, and returns their directory.
+func buildCommit(t *testing.T, commit string) string {
 	tree := t.TempDir()
-	const script = `git -C ../../.. archive bccdaaf2 | tar -x -C "$0"
+	const script = `git -C ../../.. archive "$1" | tar -x -C "$0"
 		cp -R testdata/write "$0/cmd"
-		go build -C "$0" -trimpath -o bin/ ./cmd/kestrel ./cmd/write`
-	if output, err := exec.CommandContext(t.Context(), "sh", "-ec", script, tree).CombinedOutput(); err != nil {
+		go build -C "$0" -tags "$1" -trimpath -o bin/ ./cmd/kestrel ./cmd/write`
+	if output, err := exec.CommandContext(t.Context(), "sh", "-ec", script, tree, commit).CombinedOutput(); err != nil {
 		t.Fatalf("%v (this test needs a clone with its history): %s", err, output)
 	}
 	return filepath.Join(tree, "bin")
@@ -50,6 +57,54 @@ func TestTheReleasedProgramIsAClientOfANewCluster(t *testing.T) {
 	ctx, c := start(t, released.dir)
 	released.wallet("issuer", "create", "--no-passphrase")
 	wantService(ctx, t, c, released, 0, 0)
+}
+
+func TestTheSecondReleaseIsAClientOfANewCluster(t *testing.T) {
+	released := program{t, buildCommit(t, "1bac1a95") + "/kestrel", t.TempDir()}
+	ctx, c := start(t, released.dir)
+	released.wallet("issuer", "create", "--no-passphrase")
+	wantService(ctx, t, c, released, 0, 0)
+
+	token := released.wallet("issuer", "reserve", released.wallet("stall", "address").Address, "50", "--until", "1h").Token
+	released.wallet("stall", "take-token", token, "--until", "10m")
+	released.wallet("issuer", "receive", released.wallet("stall", "capture", token, "20").Receipt)
+	released.wantBalance("stall", "default", 30+20)
+	released.wantBalance("issuer", "default", 700-30-9-20)
+
+	released.wallet("heir", "create", "--no-passphrase")
+	released.run("issuer", "recover", "--wallet", "heir.wallet")
+	released.run("mint", "4", "--wallet", "heir.wallet", "--trial-key", "offline/issuer-1.key", "--trial-key", "offline/issuer-2.key")
+	released.wantAudit(700+4, 9)
+}
+
+// Each site in turn goes from the second release to today's program. A payment settles while it is down, and again once it is back.
+func TestTheSecondReleaseIsUpgradedOneSiteAtATime(t *testing.T) {
+	released := program{t, buildCommit(t, "1bac1a95") + "/kestrel", t.TempDir()}
+	ctx, c := start(t, released.dir)
+	released.wallet("issuer", "create", "--no-passphrase")
+	resume := func(path string, nodes []protocol.Node) {
+		c.Install(path, nodes...)
+		if err := errors.Join(c.Restart(nodes...), c.WaitReady(ctx)); err != nil {
+			t.Fatal(err)
+		}
+		released.issue("mint", "1")
+	}
+	c.Kill(c.Config.AllNodes()...)
+	resume(released.path, c.Config.AllNodes())
+	for site := range protocol.Site(protocol.Sites) {
+		c.Stop(c.At(site)...)
+		todays(t, released.dir).run("credential", "issue", "provider", "bank-"+site.String())
+		released.issue("mint", "1")
+		resume("", c.At(site))
+		for _, operator := range []program{released, todays(t, released.dir)} {
+			for status, err := operator.try("", "status"); status.Level != "healthy"; status, err = operator.try("", "status") {
+				if !sleep.For(ctx, time.Second) {
+					t.Fatalf("with site %s upgraded, %s says: %v", site, operator.path, err)
+				}
+			}
+		}
+	}
+	released.wantAudit(1+2*protocol.Sites, 0)
 }
 
 // wantService has the released program mint, sell, redeem and audit, with credentials that today's has issued.

@@ -23,11 +23,13 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-// unpack returns a directory with the stored cluster and wallets.
-func unpack(t *testing.T) string {
+// unpack returns a directory with the cluster and wallets that bccdaaf2 stored.
+func unpack(t *testing.T) string { return unpackArchive(t, "bccdaaf2.tar.gz") }
+
+func unpackArchive(t *testing.T, name string) string {
 	t.Setenv("RUNTIME_DIRECTORY", t.TempDir()) // every unpacking has the same identities, and would meet the others' anchors
 	dir := t.TempDir()
-	if output, err := exec.Command("tar", "-xzf", "testdata/bccdaaf2.tar.gz", "-C", dir).CombinedOutput(); err != nil {
+	if output, err := exec.Command("tar", "-xf", "testdata/"+name, "-C", dir).CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, output)
 	}
 	return dir
@@ -57,8 +59,8 @@ func start(t *testing.T, dir string) (context.Context, *local.Cluster) {
 	return ctx, c
 }
 
-func TestTheStoredDataOfTheReleaseOpensWhole(t *testing.T) {
-	dir := unpack(t)
+// startUnpacked does what an operator does with files that have been moved, and starts the nodes.
+func startUnpacked(t *testing.T, dir string) (context.Context, *local.Cluster) {
 	kestrel := todays(t, dir)
 	config, err := cluster.Load(dir + "/" + cluster.FileName)
 	if err != nil {
@@ -69,7 +71,10 @@ func TestTheStoredDataOfTheReleaseOpensWhole(t *testing.T) {
 		kestrel.run("vouch", "--name", node.String(), "--current-and-only-copy")
 	}
 	kestrel.wallet("alice", "mirror", "alice.mirror")
+	return start(t, dir)
+}
 
-	ctx, c := start(t, dir)
+func TestTheStoredDataOfTheReleaseOpensWhole(t *testing.T) {
+	ctx, c := startUnpacked(t, unpack(t))
 	wantWhole(ctx, t, c)
 }

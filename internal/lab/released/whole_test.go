@@ -30,18 +30,25 @@ type record struct {
 	Phrase           string // Alice's
 	Request, Receipt string // of her purchase at the shop
 	UntakenGift      string // a receipt that Bob has yet to take
+	MintedLater      uint64 // besides minted
+	// Said has the output of some commands of 1bac1a95.
+	Said map[string]reply
 }
 
-// wantWhole checks all that testdata/write left, and then mints 5 and redeems 2.
-func wantWhole(ctx context.Context, t *testing.T, c *local.Cluster) {
-	var told record
-	text, err := os.ReadFile(filepath.Join(c.Config.Dir(), "told.json"))
+func readRecord(t *testing.T, dir string) (told record) {
+	text, err := os.ReadFile(filepath.Join(dir, "told.json"))
 	if err == nil {
 		err = json.Unmarshal(text, &told)
 	}
 	if err != nil {
 		t.Fatal(err)
 	}
+	return told
+}
+
+// wantWhole checks all that testdata/write left, and then mints 5 and redeems 2.
+func wantWhole(ctx context.Context, t *testing.T, c *local.Cluster) {
+	told := readRecord(t, c.Config.Dir())
 	provider, err := c.Config.Connect(ctx, protocol.Provider, "", 0)
 	if err != nil {
 		t.Fatal(err)
@@ -57,7 +64,7 @@ func wantWhole(ctx context.Context, t *testing.T, c *local.Cluster) {
 		}
 	}
 	wantLedger(ctx, t, provider, told)
-	kestrel.wantAudit(minted, redeemed)
+	kestrel.wantAudit(minted+told.MintedLater, redeemed)
 	if revoked, err := c.Config.Connect(ctx, protocol.Provider, c.Config.CredentialPath(protocol.Provider, "closed-bank"), 0); err == nil {
 		revoked.Close()
 		t.Error("a provider that was revoked is admitted again")
@@ -66,7 +73,7 @@ func wantWhole(ctx context.Context, t *testing.T, c *local.Cluster) {
 	wantWallets(t, kestrel, told)
 	kestrel.issue("mint", "5")
 	kestrel.issue("redeem", "2")
-	kestrel.wantAudit(minted+5, redeemed+2)
+	kestrel.wantAudit(minted+told.MintedLater+5, redeemed+2)
 }
 
 // settleDoubts sends again each payment that had no answer, and notes the answer.
@@ -140,7 +147,7 @@ func wantWallets(t *testing.T, kestrel program, told record) {
 	const alice = 50_000 - 400 - 2_500 - 300
 	kestrel.wantBalance("issuer", "default", 1_000_000-redeemed-50_000-900)
 	kestrel.wantBalance("shop", "Jose\u0301", 400)
-	if !kestrel.wallet("shop", "request", "order-1").Paid || kestrel.wallet("shop", "request", "order-2").Paid {
+	if kestrel.wallet("shop", "request", "order-1").Paid != true || kestrel.wallet("shop", "request", "order-2").Paid == true {
 		t.Error("want the shop's first order paid, and not its second")
 	}
 	if again := kestrel.wallet("alice", "pay", told.Request, "--yes"); again.Receipt != told.Receipt {

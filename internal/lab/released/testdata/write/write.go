@@ -1,5 +1,5 @@
 // Write leaves a killed cluster and its wallets in a directory, with told.json, which says what their users were told.
-// It builds only inside the tree of bccdaaf2.
+// It builds only inside the tree of a release, with that release's commit as a build tag.
 //
 //	write PATH_OF_KESTREL DIRECTORY [volume]
 //
@@ -19,9 +19,7 @@ import (
 
 	"kestrel.example/kestrel/api"
 	"kestrel.example/kestrel/client"
-	"kestrel.example/kestrel/internal/cli"
 	"kestrel.example/kestrel/internal/local"
-	"kestrel.example/kestrel/internal/local/wan"
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/health"
@@ -48,6 +46,8 @@ var (
 	told struct {
 		Payments                              []payment
 		Phrase, Request, Receipt, UntakenGift string
+		MintedLater                           uint64
+		Said                                  map[string]json.RawMessage
 	}
 )
 
@@ -62,55 +62,22 @@ func check(err error) {
 	}
 }
 
-// kestrel runs a command, and returns the strings that it printed. Only Alice's wallet has a passphrase.
-func kestrel(args ...string) (map[string]string, error) {
-	cmd := exec.Command(os.Args[1], append(args, "--json")...)
+// command prepares one of the release's. Only Alice's wallet has a passphrase.
+func command(args ...string) *exec.Cmd {
+	cmd := exec.Command(os.Args[1], args...)
 	cmd.Dir, cmd.Stderr = os.Args[2], os.Stderr
 	if slices.Contains(args, "alice.wallet") {
 		cmd.Env = append(os.Environ(), "KESTREL_WALLET_PASSPHRASE=correct horse")
 	}
-	output, err := cmd.Output()
+	return cmd
+}
+
+// kestrel runs a command, and returns the strings that it printed.
+func kestrel(args ...string) (map[string]string, error) {
+	output, err := command(append(args, "--json")...).Output()
 	var fields map[string]string
 	json.Unmarshal(output, &fields) // which passes over the numbers
 	return fields, err
-}
-
-func main() {
-	local.Main(cli.Kestrel)
-	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Minute)
-	defer cancel()
-	c := must(local.Start(ctx, local.Options{Dir: os.Args[2], Plan: plan, Network: must(wan.Named("reference"))}))
-	key := money.GenerateKey()
-	funds := useWallets(key.Owner())
-	must(kestrel("credential", "issue", "provider", "first-bank"))
-	must(kestrel("credential", "issue", "provider", "closed-bank"))
-	must(kestrel("credential", "revoke", "closed-bank"))
-
-	const volumeSeconds, lead = 4096, 8
-	if wantVolume() {
-		time.Sleep(time.Duration(volumeSeconds-(time.Now().Unix()+lead)%volumeSeconds) * time.Second)
-		ctx, cancel = context.WithTimeout(context.Background(), 5*time.Minute)
-		defer cancel()
-	}
-	loading, stop := context.WithCancel(ctx)
-	l := load{loading, must(c.Config.Connect(ctx, protocol.Provider, "", 0)), key}
-	var running sync.WaitGroup
-	for _, coin := range l.pay(60, []money.Coin{funds}, slices.Repeat([]uint64{eachPayer}, payers)...) {
-		running.Go(func() { l.keepPaying(coin) })
-	}
-	for !sealed(ctx, c) {
-		check(ctx.Err())
-		time.Sleep(100 * time.Millisecond)
-	}
-	holdAMove(ctx, c)
-	if _, err := kestrel("wallet", "pay", key.Owner().String(), "70", "--wallet", "bob.wallet", "--timeout", "3s"); err == nil {
-		log.Panic("Bob's payment was to stay pending")
-	}
-	c.Close()
-	stop()
-	running.Wait()
-	check(os.RemoveAll(filepath.Join(os.Args[2], "logs")))
-	check(os.WriteFile(filepath.Join(os.Args[2], "told.json"), must(json.Marshal(told)), 0o600))
 }
 
 // useWallets mints 1,400,000 and redeems 1,000. It returns a coin of 400,000 for the load.
