@@ -20,12 +20,22 @@ import (
 // A Claim is a payment that a provider lists for a restore: one that it saw confirmed, or one that had no answer.
 type Claim = claims.Claim
 
-// WriteClaims writes the file that the operator asks for before a restore, signed with the provider's credential. It needs no cluster.
+// WriteClaimsSince writes the file that the operator asks for before a restore, signed with the provider's credential. It needs no cluster.
+// The list must have every payment from some time until now, and the file says so.
+func WriteClaimsSince(w io.Writer, config Config, since time.Time, list iter.Seq2[Claim, error]) (count int, _ error) {
+	return writeClaims(w, config, claims.Period{Since: since.Unix(), Written: time.Now().Unix()}, list)
+}
+
+// WriteClaims is [WriteClaimsSince] for a list that may lack some payments. A restore redoes its claims, and still names the provider as one whose payments may be lost.
 func WriteClaims(w io.Writer, config Config, list iter.Seq2[Claim, error]) (count int, _ error) {
+	return writeClaims(w, config, claims.Period{}, list)
+}
+
+func writeClaims(w io.Writer, config Config, period claims.Period, list iter.Seq2[Claim, error]) (count int, _ error) {
 	if config.TLS == nil || len(config.TLS.Certificates) == 0 {
 		return 0, errors.New("client: Config.TLS has no certificate to sign claims with: give it the provider's, as LoadTLS does")
 	}
-	return claims.Write(w, config.Network, config.TLS.Certificates[0], list)
+	return claims.Write(w, config.Network, period, config.TLS.Certificates[0], list)
 }
 
 // ErrJournalLine marks a line of a journal that is damaged. The lines after it can still be read.
@@ -34,27 +44,35 @@ var ErrJournalLine = errors.New("the line is damaged")
 // ReadJournal yields the claims in a [Config.Journal] from some time on. Clients may be writing to it.
 func ReadJournal(dir string, since time.Time) iter.Seq2[Claim, error] {
 	return func(yield func(Claim, error) bool) {
-		unanswered := map[string]*Claim{} // by their refs
+		waiting := map[string]bool{} // the payments that have no later line of confirmation, and whether each is from that time on
 		for line, err := range journalLines(dir, since) {
-			var p money.Payment
-			if err != nil || line.kind == lineConfirmed {
-				if !yield(Claim{Payment: line.value}, err) {
-					return
-				}
-			} else if ref, err := p.Decode(line.value); err == nil && line.kind == lineUnanswered {
-				unanswered[string(appendRef(nil, ref))] = &Claim{Payment: line.value, Unanswered: true}
+			if line.kind == lineUnanswered {
+				waiting[string(line.value)] = waiting[string(line.value)] || line.recent
+			} else if line.kind == lineConfirmed {
+				delete(waiting, string(line.value))
+			}
+			if (err != nil || line.kind == lineConfirmed && line.recent) && !yield(Claim{Payment: line.value}, err) {
+				return
 			}
 		}
-		if len(unanswered) == 0 {
+		byRef := map[string]string{}
+		for payment := range waiting {
+			if ref, err := new(money.Payment).Decode([]byte(payment)); err == nil {
+				byRef[string(appendRef(nil, ref))] = payment
+			}
+		}
+		if len(byRef) == 0 {
 			return
 		}
 		for line := range journalLines(dir, since) {
-			if claim := unanswered[string(line.value)]; claim != nil && line.kind == lineTold {
-				claim.Unanswered = false
+			if payment, found := byRef[string(line.value)]; found && line.kind == lineTold {
+				if delete(byRef, string(line.value)); line.recent && !yield(Claim{Payment: []byte(payment)}, nil) {
+					return
+				}
 			}
 		}
-		for _, claim := range unanswered {
-			if !yield(*claim, nil) {
+		for _, payment := range byRef {
+			if waiting[payment] && !yield(Claim{Payment: []byte(payment), Unanswered: true}, nil) {
 				return
 			}
 		}
@@ -62,8 +80,9 @@ func ReadJournal(dir string, since time.Time) iter.Seq2[Claim, error] {
 }
 
 type journalLine struct {
-	kind  byte
-	value []byte
+	kind   byte
+	value  []byte
+	recent bool // it was written from the time that the reader has named
 }
 
 func journalLines(dir string, since time.Time) iter.Seq2[journalLine, error] {
@@ -96,12 +115,13 @@ func readJournalFile(path string, since time.Time, yield func(journalLine, error
 		line := journalLine{kind: text[0]}
 		digits, encoded, _ := bytes.Cut(bytes.TrimSpace(text[1:]), []byte(" "))
 		at, err := strconv.ParseInt(string(digits), 10, 64)
-		if err == nil && at < since.Unix() {
-			continue
-		} else if err == nil {
+		if line.recent = err != nil || at >= since.Unix(); err == nil {
 			line.value, err = base64.StdEncoding.AppendDecode(nil, encoded)
 		}
 		if err != nil || len(line.value) == 0 || line.kind != lineConfirmed && line.kind != lineUnanswered && line.kind != lineTold {
+			if !line.recent {
+				continue
+			}
 			line, err = journalLine{}, fmt.Errorf("%s: line %d: %w", path, number, ErrJournalLine)
 		}
 		if !yield(line, err) {

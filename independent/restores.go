@@ -44,10 +44,10 @@ type restorer struct {
 
 // A restorePlan is what `kestrel restore plan --json` prints.
 type restorePlan struct {
-	Logs   []struct{ Complete bool }
-	Redone int
-	Supply json.Number
-	Claims []struct{ ID string }
+	Logs             []struct{ Complete bool }
+	Redone           int
+	Supply, Redeemed json.Number
+	Claims           []struct{ ID string }
 }
 
 func (s restorer) archive() archivist { return archivist{s.stage, s.name} }
@@ -151,7 +151,7 @@ func (s restorer) restore(order string) error {
 	complete := !slices.ContainsFunc(plan.Logs, func(log struct{ Complete bool }) bool { return !log.Complete })
 	l.record.claimed(complete == (s.disaster == threeRetired), "with %s the plan redid %d payments, and called every log complete: %v", s.name, plan.Redone, complete)
 
-	supply := []string{"--supply", plan.Supply.String()} // rule 6 compares that with the issuer's orders
+	supply := []string{"--supply", plan.Supply.String(), "--redeemed", plan.Redeemed.String()} // rule 6 compares that with the issuer's orders
 	refused("with a wrong supply", sources, destroyed, []string{"--supply", "1"})
 	if s.disaster != threeRetired {
 		refused("that left three replicas of each group able to run", sources, supply)

@@ -164,17 +164,19 @@ func planRestoreCommand() *cobra.Command {
 
 func buildRestoreCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "build --from STORE --supply N",
+		Use:   "build --from STORE --supply N --redeemed N",
 		Short: "Work out the restored ledger, and write the new cluster's first checkpoints to the store",
 		Long: `It is refused until three replicas of every group are retired or destroyed. Kestrel cannot check that a node is
 destroyed. If that is false, the old cluster can come back, and every coin be spent twice.
 
 Until the first fetch, you may build again, as for a claim that comes late. After it, this ledger is never built again.
 Sites that --hosts or --site do not name keep their hosts and ports.`,
-		Example: "  kestrel restore build --from file:///mnt/backup/kestrel --retired records --destroyed a,b,c --claims claims --supply 1000000 --hosts new-hosts",
+		Example: "  kestrel restore build --from file:///mnt/backup/kestrel --retired records --destroyed a,b,c --claims claims --supply 1000000 --redeemed 5000 --hosts new-hosts",
 	}
 	out, options, where := addPrinter(cmd), addRestoreOptions(cmd), addPlacement(cmd)
-	supply := cmd.Flags().String("supply", "", "all that was minted less all that was redeemed, by the issuer's own books")
+	var terms restore.Terms
+	cmd.Flags().Var((*totalFlag)(&terms.Supply), "supply", "all that was minted less all that was redeemed, by the issuer's own books")
+	cmd.Flags().Var((*totalFlag)(&terms.Redeemed), "redeemed", "all that was ever redeemed, by those books; needed unless every log is complete, or nothing was ever redeemed")
 	cmd.MarkFlagRequired("supply")
 	return atDesk(cmd, func(d *restore.Desk) error {
 		o, err := options()
@@ -182,17 +184,29 @@ Sites that --hosts or --site do not name keep their hosts and ports.`,
 		if err := cmp.Or(err, hostsErr); err != nil {
 			return err
 		}
-		booked, ok := new(big.Int).SetString(strings.TrimSpace(*supply), 10)
-		if !ok {
-			return fmt.Errorf("--supply: %q is not an amount: write a whole number of minor units", *supply)
-		}
-		built, err := d.Build(cmd.Context(), o, restore.Terms{Supply: money.JSONAmount(booked.String()), Hosts: hosts, BasePort: where.basePort})
+		terms.Hosts, terms.BasePort = hosts, where.basePort
+		built, err := d.Build(cmd.Context(), o, terms)
 		if err != nil {
 			return err
 		}
 		return out.print(built, "%s\n\nThis is build %s. Its nodes are:%s\nNext, run kestrel restore fetch.", describePlan(built.Plan), built.Build, listEndpoints(built.Nodes))
 	})
 }
+
+// A totalFlag is a sum of amounts, of any size.
+type totalFlag money.JSONAmount
+
+func (f *totalFlag) Set(text string) error {
+	total, ok := new(big.Int).SetString(strings.TrimSpace(text), 10)
+	if !ok {
+		return fmt.Errorf("%q is not an amount: write a whole number of minor units", text)
+	}
+	*f = totalFlag(total.String())
+	return nil
+}
+
+func (f *totalFlag) String() string { return string(*f) }
+func (*totalFlag) Type() string     { return "amount" }
 
 func fetchRestoreCommand() *cobra.Command {
 	cmd := &cobra.Command{

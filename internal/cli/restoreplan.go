@@ -82,7 +82,7 @@ func describePlan(p restore.Plan) string {
 	})
 	listIn(t, "SHARDS' PARTS OF CONFIRMED PAYMENTS THAT ARE LOST, since nobody has claimed them", p.UnclaimedShares, values)
 	if p.Span != (protocol.Span{}) {
-		listIn(t, "PROVIDERS THAT HAVE SENT NO CLAIMS, and whose last payments may be lost", p.Silent, asItIs)
+		listIn(t, "PROVIDERS THAT HAVE SENT NO CLAIMS, or not all since "+unixTime(p.ClaimsSince)+", and whose last payments may be lost", p.Silent, asItIs)
 	}
 	listIn(t, "Notes", p.Notes, asItIs)
 	listIn(t, "A BUILD IS REFUSED until three replicas of each of these are retired or destroyed", p.Unfenced, asItIs)

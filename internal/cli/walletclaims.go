@@ -68,7 +68,7 @@ The file shows amounts and addresses, so send it only to the operator. A payment
 		if err != nil {
 			return err
 		}
-		count, err := writeClaims(*to, c.ClientConfig(credential, 0), list(from))
+		count, err := writeClaims(*to, c.ClientConfig(credential, 0), from, list(from))
 		if err != nil {
 			return err
 		}
@@ -118,7 +118,7 @@ func claimsOf(s walletFile, since time.Time) iter.Seq2[client.Claim, error] {
 	}
 }
 
-func writeClaims(path string, config client.Config, list iter.Seq2[client.Claim, error]) (count int, _ error) {
+func writeClaims(path string, config client.Config, since time.Time, list iter.Seq2[client.Claim, error]) (count int, _ error) {
 	if _, err := os.Lstat(path); err == nil { // it may be a wallet
 		return 0, fmt.Errorf("%s exists: choose another name", path)
 	}
@@ -127,7 +127,7 @@ func writeClaims(path string, config client.Config, list iter.Seq2[client.Claim,
 		return 0, err
 	}
 	defer os.Remove(draft.Name())
-	count, err = client.WriteClaims(draft, config, list)
+	count, err = client.WriteClaimsSince(draft, config, since, list)
 	if err := cmp.Or(err, draft.Sync(), draft.Close()); err != nil {
 		return 0, err
 	}

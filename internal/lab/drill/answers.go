@@ -140,20 +140,20 @@ func (a *answers) confirmedOrders() (ids []money.ID) {
 	return ids
 }
 
-// supply goes by the issuer's books, which learn from the plan what became of the orders that had no answer.
-func (a *answers) supply(total uint64, planned func(money.ID) bool) uint64 {
+// totals goes by the issuer's books, which learn from the plan what became of the orders that had no answer.
+func (a *answers) totals(planned func(money.ID) bool) (minted, redeemed uint64) {
 	a.locked(func() {
 		for ref, order := range a.orders {
 			if h := a.payments[ref]; h.confirmedAt.IsZero() && (len(h.rejections) > 0 || !planned(ref.ID(a.network))) {
 				continue
 			} else if order.Kind == money.Mint {
-				total += order.Amount
+				minted += order.Amount
 			} else {
-				total -= order.Amount
+				redeemed += order.Amount
 			}
 		}
 	})
-	return total
+	return minted, redeemed
 }
 
 func (r *Result) wrong(format string, args ...any) {

@@ -41,7 +41,7 @@ func writeClaims(b *Backup, path string, size Size) error {
 		p.Sign(claimant())
 		return p
 	}
-	_, err = claims.Write(file, genesis.Network, credential.ClientConfig().Certificates[0], func(yield func(claims.Claim, error) bool) {
+	_, err = claims.Write(file, genesis.Network, claims.Period{}, credential.ClientConfig().Certificates[0], func(yield func(claims.Claim, error) bool) {
 		more, old := true, passOn(claimedCoin(0), now.AddDate(0, 0, -1))
 		for i := 0; i < size.OldClaims && more; i++ {
 			old.Nonce++ // which spoils a signature that no restore verifies

@@ -23,10 +23,10 @@ type operator struct {
 
 // A plan is what the operator reads of `kestrel restore plan --json`.
 type plan struct {
-	Supply  json.Number
-	LogTime int64 `json:"log_time"`
-	Orders  []struct{ ID money.ID }
-	Claims  []struct{ Verdict string }
+	Supply, Redeemed json.Number
+	LogTime          int64 `json:"log_time"`
+	Orders           []struct{ ID money.ID }
+	Claims           []struct{ Verdict string }
 }
 
 func (op *operator) issueBackupCredential(ctx context.Context) error {
@@ -81,14 +81,15 @@ func (op *operator) restore(ctx context.Context) error {
 	if err := op.run(ctx, &p, slices.Concat([]string{"restore", "plan"}, sources)...); err != nil {
 		return err
 	}
-	supply := p.Supply.String() // without claims, the issuer can only accept that
+	supply, redeemed := p.Supply.String(), p.Redeemed.String() // without claims, the issuer can only accept that
 	if !op.NoClaims {
 		inDoubt := func(id money.ID) bool {
 			return slices.ContainsFunc(p.Orders, func(o struct{ ID money.ID }) bool { return o.ID == id })
 		}
-		supply = fmt.Sprint(op.load.answers.supply(c.Config.Genesis.Minted, inDoubt))
+		made, destroyed := op.load.answers.totals(inDoubt)
+		supply, redeemed = fmt.Sprint(c.Config.Genesis.Minted+made-destroyed), fmt.Sprint(destroyed)
 	}
-	if err := op.run(ctx, &p, slices.Concat([]string{"restore", "build", "--supply", supply}, sources)...); err != nil {
+	if err := op.run(ctx, &p, slices.Concat([]string{"restore", "build", "--supply", supply, "--redeemed", redeemed}, sources)...); err != nil {
 		return err
 	}
 	for _, claim := range p.Claims {

@@ -77,6 +77,8 @@ func (d *Desk) readBuild(ctx context.Context, wanted func(listing) bool) (*build
 type Terms struct {
 	// Supply is all that was minted less all that was redeemed, by the issuer's books. A lost redeem brings its coins back, which no audit would show.
 	Supply money.JSONAmount
+	// Redeemed is all that was redeemed, by those books. Without it a lost mint can hide a lost redeem. It may be empty only if none can be hidden so.
+	Redeemed money.JSONAmount
 	// Hosts are those of the sites whose nodes are placed afresh. The others keep their addresses.
 	Hosts    []cluster.Host
 	BasePort int
@@ -122,8 +124,8 @@ func (d *Desk) Build(ctx context.Context, o Options, terms Terms) (Built, error)
 	if err := p.work(ctx, ledger); err != nil {
 		return Built{}, err
 	}
-	if p.Supply != terms.Supply {
-		return Built{}, fmt.Errorf("the ledger's supply is %s, and not %s, so an order is lost or the books lack one: compare them with the orders that `kestrel restore plan` lists", p.Supply, terms.Supply)
+	if err := p.compareBooks(terms); err != nil {
+		return Built{}, err
 	}
 	if err := p.addHomes(first, ledger.Homes()); err != nil {
 		return Built{}, err

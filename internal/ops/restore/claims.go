@@ -26,12 +26,14 @@ const (
 
 // A ClaimFile is one provider's claims.
 type ClaimFile struct {
-	Provider string
-	Read     func(take func(claims.Claim) error) error
+	Path, Provider string
+	Covers         claims.Period
+	Read           func(take func(claims.Claim) error) error
 }
 
 // openClaims reads a file through, and checks that a provider has signed it. Its credential may be newer than any map that is left.
 func openClaims(path string, network money.Network, trust pki.Trust, revoked []string) (f ClaimFile, _ error) {
+	f.Path = path
 	f.Read = func(take func(claims.Claim) error) error {
 		file, err := os.Open(path)
 		if err != nil {
@@ -39,14 +41,14 @@ func openClaims(path string, network money.Network, trust pki.Trust, revoked []s
 		}
 		defer file.Close()
 		var signer pki.Identity
-		certificate, err := claims.Read(file, network, take)
+		read, err := claims.Read(file, network, take)
 		if err == nil {
-			signer, err = trust.Holder(certificate)
+			signer, err = trust.Holder(read.Signer)
 		}
 		if err == nil && (signer.Role != protocol.Provider || slices.Contains(revoked, signer.Serial)) {
 			err = fmt.Errorf("%s has signed it, with a credential that is revoked or is not a provider's", signer)
 		}
-		if f.Provider = signer.Name; err != nil {
+		if f.Provider, f.Covers = signer.Name, read.Covers; err != nil {
 			return fmt.Errorf("%s: %w. Ask the provider for another file, or take this one away", path, err)
 		}
 		return nil

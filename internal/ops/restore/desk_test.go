@@ -260,7 +260,7 @@ func TestPlanChangesNothingAndBuildChecksWhatItIsGiven(t *testing.T) {
 	d.writeClaims(o.Claims, protocol.Auditor, d.transfer(1, d.coinAt(0)))
 	wantError[restore.Plan](t, "is not a provider's")(d.Plan(ctx, o))
 
-	built := must(d.Build(ctx, allDestroyed, restore.Terms{Supply: "6393", Hosts: []cluster.Host{{Site: 0, Name: "127.0.0.9"}}}))
+	built := must(d.Build(ctx, allDestroyed, restore.Terms{Supply: "6393", Redeemed: "7", Hosts: []cluster.Host{{Site: 0, Name: "127.0.0.9"}}}))
 	if other := shardA.At(1); built.Nodes[shardA].Host != "127.0.0.9" || built.Nodes[other].PeerPort != d.Cluster.Nodes[other].PeerPort {
 		t.Errorf("the nodes are at %v", built.Nodes)
 	}

@@ -62,7 +62,7 @@ type Plan struct {
 	Report
 	// Unfenced are the old groups that could still settle, for which a build is refused.
 	Unfenced []string `json:"unfenced"`
-	// Silent are the providers from which there is no file of claims.
+	// Silent are the providers from which there is no file of claims, or one that may lack some.
 	Silent []string `json:"silent"`
 	Notes  []string `json:"notes"`
 }
@@ -364,6 +364,7 @@ func (p *planning) work(ctx context.Context, ledger *Ledger) error {
 	}
 	err := ledger.Work(ctx)
 	p.Report = ledger.Report
+	p.judgeClaimFiles()
 	return cmp.Or(checking.Wait(), err, ctx.Err())
 }
 

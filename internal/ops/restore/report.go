@@ -27,6 +27,8 @@ type Report struct {
 	// Span has the expiries of all payments that may be lost, known or not. It is empty if none is.
 	Span    protocol.Span `json:"span"`
 	LogTime int64         `json:"log_time"` // that the new cluster starts at
+	// ClaimsSince is the Unix time from which claims are needed, if Span is not empty.
+	ClaimsSince int64 `json:"claims_since"`
 
 	// OnOneSitesWord lists, under each retired replica, the proven payments that rest on entries which no other site has.
 	OnOneSitesWord map[protocol.Node][]PaymentReport `json:"on_one_sites_word"`
@@ -50,6 +52,7 @@ type ClaimReport struct {
 	ID        string   `json:"id"`
 	Providers []string `json:"providers"`
 	Proven    bool     `json:"proven"`
+	Order     bool     `json:"order"` // of the issuer's
 	PaymentReport
 }
 
@@ -128,7 +131,7 @@ func (w *Ledger) noteDoubts(s *step) {
 func (w *Ledger) describe(claims []*claim) {
 	r, hasher, claimed := &w.Report, w.Keys.NewHasher(), map[held]bool{}
 	for _, c := range claims {
-		told := ClaimReport{c.id.String(), c.providers, c.proven, c.report(hasher)}
+		told := ClaimReport{c.id.String(), c.providers, c.proven, c.order != nil, c.report(hasher)}
 		told.Verdict = c.result()
 		r.Claims = append(r.Claims, told)
 		for _, provider := range c.providers {
@@ -149,9 +152,12 @@ func (w *Ledger) describe(claims []*claim) {
 	incomplete := slices.ContainsFunc(w.Logs, func(l *Log) bool { return !l.Complete }) || slices.ContainsFunc(w.homes, func(h *home) bool { return !h.log.Complete })
 	if incomplete || len(r.Lost)+len(r.UnclaimedShares) > 0 {
 		r.Span = protocol.Span{From: r.LogTime, Before: r.LogTime}
+		var lead int64
 		for _, h := range w.homes {
 			r.Span.From = min(r.Span.From, max(h.SealedBefore(), w.earliestExpiryAt(h)))
+			lead = max(lead, h.end.lead)
 		}
+		r.ClaimsSince = max(r.Span.From-w.Machines.Limits.WindowSeconds-lead, 0) // since a client's journal goes by the time of confirmation
 	}
 }
 

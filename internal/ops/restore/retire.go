@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"time"
 
 	"kestrel.example/kestrel/internal/node"
 	"kestrel.example/kestrel/internal/ops/backup"
@@ -39,6 +40,7 @@ const (
 // A testament is a node's last word. Its certificate says which node, and which generation.
 type testament struct {
 	Format     int              `json:"format"`
+	At         time.Time        `json:"at,omitzero"`
 	Ledger     backup.Sum       `json:"ledger"`
 	Map        []byte           `json:"map,omitempty"`
 	Remains    *replica.Remains `json:"remains,omitempty"` // nil if it has no log that can be read
@@ -85,7 +87,7 @@ func Retire(c *cluster.Cluster, self protocol.Node, dataDir, out string, diskMay
 	if err != nil && (unsaved != nil || !errors.Is(err, fs.ErrNotExist)) {
 		return done, err
 	}
-	t := testament{Format: recordFormat, Ledger: c.Genesis.Ledger(restore.Build)}
+	t := testament{Format: recordFormat, At: time.Now().UTC(), Ledger: c.Genesis.Ledger(restore.Build)}
 	var log *storage.Log
 	if self.Role.HasLog() {
 		dir, _, err := node.OpenDir(c, self, cmp.Or(dataDir, c.DataDir(self)))

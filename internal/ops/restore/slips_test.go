@@ -20,7 +20,7 @@ import (
 func (d *desk) claimAs(authority *pki.Authority, provider string, p *pay) (restore.Options, *pki.Credential) {
 	credential, file := must(authority.Issue(protocol.Provider, provider)), must(os.CreateTemp(d.dir, "claims"))
 	defer file.Close()
-	must(client.WriteClaims(file, d.Cluster.ClientConfig(credential, 0), func(yield func(client.Claim, error) bool) { yield(client.Claim{Payment: p.raw}, nil) }))
+	must(client.WriteClaimsSince(file, d.Cluster.ClientConfig(credential, 0), time.Unix(0, 0), func(yield func(client.Claim, error) bool) { yield(client.Claim{Payment: p.raw}, nil) }))
 	return restore.Options{Claims: file.Name()}, credential
 }
 

@@ -3,10 +3,11 @@
 // It is text, so that any program can write one:
 //
 //	kestrel claims 1 NETWORK
+//	covers SINCE WRITTEN           which may be left out
 //	confirmed PAYMENT              or "unanswered PAYMENT", any number of times
 //	signed CERTIFICATE SIGNATURE
 //
-// The network is in hexadecimal, and the other values in base64. The signature is ECDSA, in ASN.1, by the key of
+// The network is in hexadecimal, the two times are in Unix seconds, and the other values in base64. The signature is ECDSA, in ASN.1, by the key of
 // the provider's credential. It is over the SHA-256 of all earlier lines, each ended by one line feed.
 package claims
 
@@ -33,7 +34,7 @@ import (
 )
 
 const (
-	confirmed, unanswered, signed = "confirmed", "unanswered", "signed"
+	covers, confirmed, unanswered, signed = "covers", "confirmed", "unanswered", "signed"
 
 	maxLineBytes = 2 * money.MaxPaymentBytes
 )
@@ -46,10 +47,21 @@ type Claim struct {
 	Unanswered bool
 }
 
+// A Period is that of which a file has all of its writer's payments, in Unix seconds. The zero value says nothing.
+type Period struct {
+	Since, Written int64
+}
+
+// A File is what one says besides its claims.
+type File struct {
+	Signer *x509.Certificate
+	Covers Period
+}
+
 func heading(network money.Network) []byte { return fmt.Appendf(nil, "kestrel claims 1 %s", network) }
 
 // Write writes a file, and returns how many claims it has.
-func Write(w io.Writer, network money.Network, credential tls.Certificate, claims iter.Seq2[Claim, error]) (count int, _ error) {
+func Write(w io.Writer, network money.Network, period Period, credential tls.Certificate, claims iter.Seq2[Claim, error]) (count int, _ error) {
 	key, canSign := credential.PrivateKey.(crypto.Signer)
 	if !canSign || len(credential.Certificate) == 0 {
 		return 0, errors.New("claims must be signed: give the provider's certificate and key")
@@ -57,6 +69,9 @@ func Write(w io.Writer, network money.Network, credential tls.Certificate, claim
 	hash := sha256.New()
 	out := bufio.NewWriter(io.MultiWriter(w, hash))
 	out.Write(append(heading(network), '\n')) // Flush returns any error
+	if period != (Period{}) {
+		fmt.Fprintln(out, covers, period.Since, period.Written)
+	}
 	var line []byte
 	for claim, err := range claims {
 		if err != nil {
@@ -81,12 +96,11 @@ func Write(w io.Writer, network money.Network, credential tls.Certificate, claim
 	return count, err
 }
 
-// Read passes each claim of a file to take, and returns the certificate whose key has signed them. The caller must check who issued that.
+// Read passes each claim of a file to take, and says who has signed them. The caller must check who issued that certificate.
 // After an error, none of the claims can be believed. It passes over blank lines, and whatever an editor adds at the ends of lines.
-func Read(r io.Reader, network money.Network, take func(Claim) error) (*x509.Certificate, error) {
+func Read(r io.Reader, network money.Network, take func(Claim) error) (f File, _ error) {
 	lines, hash := bufio.NewScanner(transform.NewReader(r, unicode.BOMOverride(transform.Nop))), sha256.New()
 	lines.Buffer(nil, maxLineBytes)
-	var signer *x509.Certificate
 	for number, begun := 1, false; lines.Scan(); number++ {
 		line := bytes.TrimSpace(lines.Bytes())
 		word, rest, _ := bytes.Cut(line, []byte(" "))
@@ -98,10 +112,14 @@ func Read(r io.Reader, network money.Network, take func(Claim) error) (*x509.Cer
 			err = fmt.Errorf("it is not %q, so this is no file of claims for this cluster", heading(network))
 		case !begun:
 			begun = true
-		case signer != nil:
+		case f.Signer != nil:
 			err = errors.New("it comes after the signature: keep each provider's claims in a file of their own")
 		case string(word) == signed:
-			signer, err = check(rest, hash.Sum(nil))
+			f.Signer, err = check(rest, hash.Sum(nil))
+		case string(word) == covers:
+			if _, err = fmt.Sscanln(string(rest), &f.Covers.Since, &f.Covers.Written); err != nil {
+				err = errors.New("it must have two times, in Unix seconds")
+			}
 		case string(word) == confirmed || string(word) == unanswered:
 			var payment []byte
 			if payment, err = base64.StdEncoding.AppendDecode(nil, rest); err == nil {
@@ -111,15 +129,15 @@ func Read(r io.Reader, network money.Network, take func(Claim) error) (*x509.Cer
 			err = errors.New("it is neither a claim nor the signature")
 		}
 		if err != nil {
-			return nil, fmt.Errorf("line %d: %w", number, err)
+			return File{}, fmt.Errorf("line %d: %w", number, err)
 		}
 		hash.Write(line)
 		hash.Write([]byte{'\n'})
 	}
-	if signer == nil || lines.Err() != nil {
-		return nil, cmp.Or(lines.Err(), errors.New("it ends without a signature, so it has been cut short"))
+	if f.Signer == nil || lines.Err() != nil {
+		return File{}, cmp.Or(lines.Err(), errors.New("it ends without a signature, so it has been cut short"))
 	}
-	return signer, nil
+	return f, nil
 }
 
 func check(text, digest []byte) (*x509.Certificate, error) {

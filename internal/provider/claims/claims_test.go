@@ -17,7 +17,7 @@ func signedFile(t testing.TB) string {
 	authority, _ := pki.NewAuthority("test")
 	credential, _ := authority.Issue(protocol.Provider, "bank")
 	var file strings.Builder
-	if _, err := Write(&file, money.Network{1}, credential.ClientConfig().Certificates[0], func(yield func(Claim, error) bool) { _ = yield(listed[0], nil) && yield(listed[1], nil) }); err != nil {
+	if _, err := Write(&file, money.Network{1}, Period{5, 9}, credential.ClientConfig().Certificates[0], func(yield func(Claim, error) bool) { _ = yield(listed[0], nil) && yield(listed[1], nil) }); err != nil {
 		t.Fatal(err)
 	}
 	return file.String()
@@ -28,11 +28,13 @@ func TestAFileSurvivesAnEditorAndNoChange(t *testing.T) {
 	for text, want := range map[string]string{
 		file: "",
 		"\ufeff" + strings.ReplaceAll(file, "\n", " \r\n") + "\r\n": "",
-		strings.TrimSpace(file):                             "",
-		strings.Replace(file, "unanswered", "confirmed", 1): "has been changed",
-		file[:strings.Index(file, "signed")]:                "cut short",
-		file + file:                                         "after the signature",
-		strings.Replace(file, "1 01", "1 02", 1):            "for this cluster",
+		strings.TrimSpace(file):                              "",
+		strings.Replace(file, "unanswered", "confirmed", 1):  "has been changed",
+		file[:strings.Index(file, "signed")]:                 "cut short",
+		strings.Replace(file, "covers 5", "covers 4", 1):     "has been changed",
+		strings.Replace(file, "covers 5", "covers today", 1): "two times",
+		file + file:                              "after the signature",
+		strings.Replace(file, "1 01", "1 02", 1): "for this cluster",
 	} {
 		var got []Claim
 		_, err := Read(strings.NewReader(text), money.Network{1}, func(c Claim) error { got = append(got, c); return nil })

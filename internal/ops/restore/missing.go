@@ -1,0 +1,68 @@
+package restore
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/provider/claims"
+)
+
+// The logs cannot show what came after their ends. This file asks whether the providers' files and the issuer's books account for that time.
+
+// judgeClaimFiles counts a provider as silent if any of its files may lack a payment that the logs lack too.
+func (p *planning) judgeClaimFiles() {
+	if p.Span == (protocol.Span{}) {
+		return
+	}
+	stopped, at := p.stoppedAt().Unix(), func(unix int64) string { return time.Unix(unix, 0).UTC().Format(time.RFC3339) }
+	for _, f := range p.input.Claims {
+		var lack string
+		switch {
+		case f.Covers == claims.Period{}:
+			lack = "does not say which time it covers"
+		case f.Covers.Written < stopped:
+			lack = fmt.Sprintf("was written at %s, and the cluster may have run until %s", at(f.Covers.Written), at(stopped))
+		case f.Covers.Since > p.ClaimsSince:
+			lack = "begins only at " + at(f.Covers.Since)
+		default:
+			continue
+		}
+		p.note("%s may lack claims, since it %s. Have %s write it again, with --since %s.", f.Path, lack, f.Provider, at(p.ClaimsSince))
+		p.Silent = append(p.Silent, f.Provider)
+	}
+	slices.Sort(p.Silent)
+	p.Silent = slices.Compact(p.Silent)
+}
+
+// stoppedAt returns when the first node was retired, since all are stopped before that. Without records, it knows only when the backup last heard of them.
+func (p *planning) stoppedAt() (at time.Time) {
+	for _, r := range p.records {
+		if at.IsZero() || !r.At.IsZero() && r.At.Before(at) {
+			at = r.At
+		}
+	}
+	for _, log := range p.Logs {
+		if log.StoredAt.After(at) {
+			at = log.StoredAt
+		}
+	}
+	return at
+}
+
+// compareBooks fails unless the ledger has all the orders that the issuer's books have. Both totals only grow, so no two lost orders can cancel out.
+func (p *planning) compareBooks(books Terms) error {
+	const advice = "so an order is lost or the books lack one: compare them with the orders that `kestrel restore plan` lists"
+	leftOut := slices.ContainsFunc(p.Report.Claims, func(c ClaimReport) bool { return c.Order && c.Verdict != Redone })
+	switch {
+	case p.Supply != books.Supply:
+		return fmt.Errorf("the ledger's supply is %s, and not %s, %s", p.Supply, books.Supply, advice)
+	case books.Redeemed != "" && p.Redeemed != books.Redeemed:
+		return fmt.Errorf("the ledger has redeemed %s, and not %s, %s", p.Redeemed, books.Redeemed, advice)
+	case books.Redeemed == "" && p.Span != protocol.Span{} && (p.Redeemed != "0" || leftOut):
+		return errors.New("a lost mint could hide a lost redeem from the supply: add --redeemed, with all that the issuer's books say was ever redeemed")
+	}
+	return nil
+}

@@ -1,0 +1,27 @@
+# 902. An old or short file of claims speaks for its provider
+
+Mended. 2027-01-09. K7 in the list of 1bac1a95.
+
+## How it showed
+
+An attack on the restore's design read it. A file from last week's rehearsal took its provider off the plan's list of those whose payments may be lost.
+An outside test of restores also suspected that the manual's hour was too short for a payment that had long been in doubt.
+
+## Cause
+
+A file did not say which time it covered, and the plan took any file for all of a provider's claims.
+
+## Fix
+
+A file has a signed line `covers SINCE WRITTEN`. The plan works out from when claims are needed, by the earliest expiry that the logs leave open, and prints that time.
+It names a provider if any of its files begins later, was written before the first node was retired or the backup last heard of a group, or lacks the line. Such a file's claims are still redone.
+The test is `TestAnOldOrShortFileOfClaimsDoesNotSpeakForItsProvider`.
+
+## Cost
+
+The restore of 1bac1a95 refuses a file with the new line, so the operator needs today's program. A retired node's record has one more field, its time.
+
+## What is left
+
+If every node is destroyed, nothing says when the cluster stopped, so a file that was written between the backup's end and that stop passes. Nor does anything list a provider's wallets.
+We thought of dating the stop by the latest claim. One provider could then make all others look short.
