@@ -2,14 +2,13 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
 	"os"
-	"path/filepath"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -21,12 +20,10 @@ const (
 	// JournalKept is how long a journal keeps a payment, as providers must.
 	JournalKept = 48 * time.Hour
 
-	// journalInterval is the time between syncs, and so about what a crash of this machine can cost.
+	// journalInterval is the time between tries of a disk that fails, and between looks for payments that wait too long.
 	journalInterval = 100 * time.Millisecond
-	journalFileSpan = time.Hour
 	// maxUnwrittenBytes is how far the disk may fall behind. Beyond it new payments are refused.
 	maxUnwrittenBytes = 256 << 20
-	journalPattern    = "payments-*.journal"
 	// unansweredAfter is how long a payment may wait before it is kept without its answer.
 	unansweredAfter = 2 * time.Second
 )
@@ -38,27 +35,31 @@ const (
 	lineTold       = 'T' // has a ref, and not a payment
 )
 
-// ErrJournal means that the journal cannot be written. The payment was not sent. Earlier ones wait in memory until it can.
+// ErrJournal means that the journal cannot be written. Until it can, no new payment is sent, and no confirmation is reported.
 var ErrJournal = errors.New("the journal of confirmed payments cannot be written: mend its disk, and send this payment again")
 
-// A journal keeps confirmed payments in a directory, which several clients may share. Each file has
-// one writer. A line has its kind, the Unix time, and a payment in base64.
+// A journal keeps confirmed payments in a directory, which several clients may share. A line has its kind, the Unix time, and a payment in base64.
+//
+// The caller hears of a confirmation only once the disk has that payment, and every earlier one that is unanswered, whose output it may spend.
+// Lines are numbered, so that an answer can wait for its own (held.go).
 type journal struct {
-	dir         string
+	files       journalFiles  // which only run uses
+	wanted      chan struct{} // somebody waits for a line
 	stop, ended chan struct{}
-	file        *os.File
-	openedAt    time.Time
 
 	mu        sync.Mutex
 	sent      []*sending // oldest first
 	unwritten []byte
+	newest    sending       // the last to be sent, of those that are confirmed
+	added     uint64        // the number of the last line
+	synced    uint64        // and of the last on disk
+	tried     chan struct{} // is closed after the next write, and replaced
 	failure   error
-	failed    int // the bytes of lines that wait for another try
 }
 
 func openJournal(dir string) (*journal, error) {
-	j := &journal{dir: dir, stop: make(chan struct{}), ended: make(chan struct{})}
-	if err := cmp.Or(os.MkdirAll(dir, 0o700), j.startFile()); err != nil {
+	j := &journal{files: journalFiles{dir: dir}, wanted: make(chan struct{}, 1), stop: make(chan struct{}), ended: make(chan struct{}), tried: make(chan struct{})}
+	if err := cmp.Or(os.MkdirAll(dir, 0o700), j.files.start()); err != nil {
 		return nil, fmt.Errorf("client: Config.Journal: %w", err)
 	}
 	go j.run()
@@ -70,41 +71,79 @@ type sending struct {
 	payment  []byte
 	at       time.Time
 	answered bool
+	line     uint64 // of its confirmation, once it has one
 }
 
-// noting returns a callback that notes the payment's result, and then calls done.
-func (j *journal) noting(payment []byte, done func(Result)) func(Result) {
-	if j == nil {
-		return done
-	}
-	s := &sending{payment: payment, at: time.Now()}
+// noting returns a function that notes each of a payment's results. That returns the line which a confirmation must wait for.
+func (j *journal) noting(payment []byte) func(Result) (line uint64) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
+	s := &sending{payment: payment, at: time.Now()}
 	j.sent = append(j.sent, s)
-	return func(r Result) {
+	return func(r Result) uint64 {
 		j.mu.Lock()
-		if s.answered = r.Final(); r.Confirmed() {
+		defer j.mu.Unlock()
+		if s.answered = s.answered || r.Final(); r.Confirmed() && s.line == 0 {
 			j.add(lineConfirmed, payment)
+			if s.line = j.want(); !s.at.Before(j.newest.at) {
+				j.newest = *s
+			}
 		}
-		j.mu.Unlock()
-		if done != nil {
-			done(r)
-		}
+		return s.line
 	}
 }
 
 // noteOutcomes keeps the confirmations that a question has brought, in case they are of payments that had no answer.
-func (j *journal) noteOutcomes(refs []money.Ref, results []Result) {
-	if j == nil {
-		return
-	}
+// It returns the line that they must wait for.
+func (j *journal) noteOutcomes(refs []money.Ref, results []Result) (line uint64) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
+	j.noteUnanswered(time.Now())
 	for i, r := range results {
-		if r.Confirmed() && j.failed+len(j.unwritten) <= maxUnwrittenBytes {
+		if r.Confirmed() {
 			j.add(lineTold, appendRef(nil, refs[i]))
 		}
 	}
+	return j.want()
+}
+
+// keepOutcomes returns once the confirmations among some results are on disk.
+func (j *journal) keepOutcomes(ctx context.Context, refs []money.Ref, results []Result) error {
+	if j == nil || !slices.ContainsFunc(results, Result.Confirmed) {
+		return nil
+	} else if err := j.err(); err != nil {
+		return err
+	}
+	line := j.noteOutcomes(refs, results)
+	for synced, tried := j.progress(); synced < line; synced, tried = j.progress() {
+		if err := j.err(); err != nil {
+			return err
+		}
+		select {
+		case <-tried:
+		case <-j.ended:
+			return ErrClosed
+		case <-ctx.Done():
+			return fmt.Errorf("the journal's disk is slow: %w", context.Cause(ctx))
+		}
+	}
+	return nil
+}
+
+// want has all lines written at once, and returns the number of the last.
+func (j *journal) want() uint64 {
+	select {
+	case j.wanted <- struct{}{}:
+	default:
+	}
+	return j.added
+}
+
+// progress returns the last line that is on disk, and a channel that is closed after the next write.
+func (j *journal) progress() (synced uint64, tried <-chan struct{}) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return j.synced, j.tried
 }
 
 func appendRef(to []byte, ref money.Ref) []byte {
@@ -114,6 +153,7 @@ func appendRef(to []byte, ref money.Ref) []byte {
 func (j *journal) add(kind byte, value []byte) {
 	line := append(strconv.AppendInt(append(j.unwritten, kind, ' '), time.Now().Unix(), 10), ' ')
 	j.unwritten = append(base64.StdEncoding.AppendEncode(line, value), '\n')
+	j.added++
 }
 
 // noteUnanswered keeps the payments that were sent before some time, and have no final answer. One that spends such a payment's output may be confirmed first.
@@ -152,77 +192,35 @@ func (j *journal) close() {
 
 func (j *journal) run() {
 	defer close(j.ended)
+	defer j.files.end()
 	var lines []byte
 	for last := false; !last; {
 		patience := unansweredAfter
 		select {
+		case <-j.wanted:
 		case <-time.After(journalInterval):
 		case <-j.stop:
 			last, patience = true, 0
 		}
 		j.mu.Lock()
 		j.noteUnanswered(time.Now().Add(-patience))
+		j.noteUnanswered(j.newest.at)
 		lines, j.unwritten = append(lines, j.unwritten...), j.unwritten[:0]
+		upTo, newest := j.added, j.newest.payment
 		j.mu.Unlock()
-		err := j.write(lines)
-		if err == nil {
-			lines = lines[:0]
-		} else {
-			j.openedAt = time.Time{} // its last line may be torn, so the next try takes a new file
+		if len(lines) == 0 {
+			continue
 		}
+		err := j.files.write(lines)
 		j.mu.Lock()
-		j.failure, j.failed = err, len(lines)
-		j.mu.Unlock()
-	}
-	j.endFile()
-}
-
-func (j *journal) write(lines []byte) error {
-	if len(lines) == 0 {
-		return nil
-	}
-	if time.Since(j.openedAt) >= journalFileSpan {
-		if err := j.startFile(); err != nil {
-			return err
+		if j.failure = err; err == nil {
+			lines, j.synced = lines[:0], upTo
 		}
-	}
-	if at, _ := j.file.Seek(0, io.SeekCurrent); at == 0 {
-		defer j.removeOld() // only once the cluster confirms again, however long it has been down
-	}
-	_, err := j.file.Write(lines)
-	return cmp.Or(err, j.file.Sync())
-}
-
-func (j *journal) startFile() (err error) {
-	j.endFile()
-	if j.file, err = os.CreateTemp(j.dir, journalPattern); err != nil {
-		return err
-	}
-	dir, err := os.Open(j.dir)
-	if err != nil {
-		return err
-	}
-	j.openedAt = time.Now()
-	_ = dir.Sync() // which not every system can do
-	return dir.Close()
-}
-
-func (j *journal) endFile() {
-	if j.file == nil {
-		return
-	}
-	info, err := j.file.Stat()
-	if j.file.Close(); err == nil && info.Size() == 0 {
-		os.Remove(j.file.Name())
-	}
-	j.file = nil
-}
-
-func (j *journal) removeOld() {
-	names, _ := fs.Glob(os.DirFS(j.dir), journalPattern)
-	for _, name := range names {
-		if info, err := os.Stat(filepath.Join(j.dir, name)); err == nil && time.Since(info.ModTime()) > JournalKept {
-			os.Remove(filepath.Join(j.dir, name)) // it only takes room
+		close(j.tried)
+		j.tried = make(chan struct{})
+		j.mu.Unlock()
+		if err == nil {
+			j.files.removeOld(newest)
 		}
 	}
 }

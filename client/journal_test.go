@@ -41,7 +41,7 @@ func TestTheJournalKeepsWhatARestoreMayNeed(t *testing.T) {
 		os.WriteFile(filepath.Join(dir, "payments-torn.journal"), []byte("C 99999999999 !\nC 9"), 0o600)
 		j, _ := openJournal(dir)
 		defer j.close()
-		send := func(nonce uint64) func(Result) { return j.noting(new(journalled(nonce)).Encode(), nil) }
+		send := func(nonce uint64) func(Result) uint64 { return j.noting(new(journalled(nonce)).Encode()) }
 		send(1)(settled)
 		send(2)(Result{Reason: api.Reason_REASON_INPUT_ABSENT})
 		send(3)
@@ -78,14 +78,79 @@ func TestAJournalWhoseDiskFailsStillKeepsThePaymentsUnderWay(t *testing.T) {
 		defer j.close()
 		os.Rename(dir, dir+".away")
 		time.Sleep(journalFileSpan)
-		j.noting(new(journalled(1)).Encode(), nil)
-		j.noting(new(journalled(2)).Encode(), nil)(settled)
+		j.noting(new(journalled(1)).Encode())
+		j.noting(new(journalled(2)).Encode())(settled)
 		time.Sleep(2 * unansweredAfter)
 		j.noteOutcomes([]money.Ref{new(journalled(1)).Ref()}, []Result{settled})
 		os.Rename(dir+".away", dir)
 		time.Sleep(time.Second)
 		if got, _ := claimedIn(dir, time.Time{}); !maps.Equal(got, map[uint64]bool{1: true, 2: true}) {
 			t.Errorf("the journal has %v", got)
+		}
+	})
+}
+
+// expiringNow returns a payment that a cluster with a right clock could confirm, when this host's clock is ahead by so much.
+func expiringNow(nonce uint64, ahead time.Duration) []byte {
+	p := journalled(nonce)
+	p.Expiry = time.Now().Add(-ahead).Unix()
+	return p.Encode()
+}
+
+func TestNeitherAnOutageNorAWrongClockRemovesClaims(t *testing.T) {
+	for name, ahead := range map[string]time.Duration{"an outage": 0, "a clock that leaps": 60 * time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				dir, settled := t.TempDir(), Result{Reason: api.Reason_REASON_SETTLED}
+				run := func(payment []byte, r Result) {
+					j, _ := openJournal(dir)
+					name := j.files.file.Name()
+					j.noting(payment)(r)
+					j.close()
+					os.Chtimes(name, time.Time{}, time.Now()) // by the test's clock
+				}
+				run(expiringNow(1, 0), settled)
+				time.Sleep(60 * time.Hour)
+				if run(expiringNow(2, ahead), Result{}); ahead != 0 {
+					run(expiringNow(3, ahead), settled)
+				}
+				if got, _ := claimedIn(dir, time.Time{}); !got[1] {
+					t.Errorf("the journal has only %v", got)
+				}
+				time.Sleep(ahead)
+				run(expiringNow(4, ahead), settled)
+				if got, _ := claimedIn(dir, time.Time{}); got[1] || !got[4] {
+					t.Errorf("after 60 hours by the cluster's clock, the journal has %v", got)
+				}
+			})
+		})
+	}
+}
+
+func TestAConfirmationIsKeptWithTheUnansweredPaymentsBeforeIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir := t.TempDir()
+		j, _ := openJournal(dir)
+		defer j.close()
+		j.noting(expiringNow(1, 0))
+		j.noting(expiringNow(2, 0))(Result{Reason: api.Reason_REASON_SETTLED})
+		synctest.Wait()
+		if got, _ := claimedIn(dir, time.Time{}); !maps.Equal(got, map[uint64]bool{1: false, 2: true}) {
+			t.Errorf("the journal has %v", got)
+		}
+	})
+}
+
+func TestAPaymentIsClaimedByTheTimeOfItsConfirmation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir := t.TempDir()
+		j, _ := openJournal(dir)
+		defer j.close()
+		j.noting(new(journalled(1)).Encode())
+		time.Sleep(3 * time.Hour)
+		err := j.keepOutcomes(t.Context(), []money.Ref{new(journalled(1)).Ref()}, []Result{{Reason: api.Reason_REASON_SETTLED}})
+		if got, _ := claimedIn(dir, time.Now().Add(-time.Hour)); err != nil || !got[1] {
+			t.Errorf("the last hour has %v, and the error is %v", got, err)
 		}
 	})
 }

@@ -105,12 +105,16 @@ func (i *Info) takeChanges(m *api.InfoResponse) (err error) {
 
 // Outcomes returns what became of each payment, and changes nothing. Any result
 // may be "try again": it asks other sites only if the first is late or fails.
-func (c *Client) Outcomes(ctx context.Context, refs ...money.Ref) (results []Result, _ error) {
-	defer func() { c.journal.noteOutcomes(refs, results) }()
+func (c *Client) Outcomes(ctx context.Context, refs ...money.Ref) ([]Result, error) {
+	ask := c.outcomes.ask
 	if wantsTwoSites(ctx) {
-		return c.agreement.outcomes.ask(ctx, refs)
+		ask = c.agreement.outcomes.ask
 	}
-	return c.outcomes.ask(ctx, refs)
+	results, err := ask(ctx, refs)
+	if err := c.journal.keepOutcomes(ctx, refs, results); err != nil {
+		return nil, err
+	}
+	return results, err
 }
 
 func (c *Client) askOutcomes(ctx context.Context, refs []money.Ref) ([]Result, error) {

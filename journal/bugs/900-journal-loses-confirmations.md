@@ -1,0 +1,41 @@
+# 900. The Go client's journal loses confirmed payments
+
+Mended, for a client that has a journal. 2027-01-09. X33 and K9 in the list of 1bac1a95.
+
+## How it showed
+
+A review of 1bac1a95 found the first three. The others were found while mending them.
+
+- One unanswered payment, in an outage of two days, removed the files of confirmations. So would a clock that leapt.
+- A confirmation was reported up to 0.1 s before the disk had it, and for as long as the disk failed.
+- `Close` dropped the error of the last write.
+- A journal whose directory was removed went on writing to the unlinked file.
+- A confirmation that came after the deadline reached `Observe`, and the journal kept the payment only as unanswered.
+- A payment that had waited since before `--since` was not claimed, though `Outcomes` confirmed it later.
+- A payment that `Send` had refused was kept as unanswered.
+
+## Cause
+
+The journal stood beside the answers, and not before them. Its files were removed by the host's clock, upon any line in a new file.
+
+## Fix
+
+One rule: the caller hears of a confirmation only once the disk has that payment, and every earlier one that is unanswered. `Done`, `Observe`, `Submit` and `Outcomes` all wait for their line, and the journal syncs as soon as somebody waits.
+A confirmation that cannot be kept becomes "try again" at its deadline or at `Close`, so the last write's error hides nothing.
+
+A file goes only after a confirmation, and only if it is 48 hours old both by the host's clock and by the expiries of confirmed payments.
+
+## Tests
+
+`TestAConfirmationIsInTheJournalBeforeItIsReported`, `TestAConfirmationThatCannotBeKeptIsNeverReported`, `TestAConfirmationIsReportedOnceTheJournalIsMended`, `TestAPaymentThatWasNotSentIsNotInTheJournal`,
+`TestNeitherAnOutageNorAWrongClockRemovesClaims`, `TestAConfirmationIsKeptWithTheUnansweredPaymentsBeforeIt` and `TestAPaymentIsClaimedByTheTimeOfItsConfirmation`.
+
+## Cost
+
+With a journal, each confirmation waits for one or two syncs of its disk. A payment that a later one overtakes is written twice. A client without a journal is unchanged.
+Writing every payment before it is sent would be simpler still, but doubles the files, or needs a kind of line that 1bac1a95 calls damaged.
+
+## What is left
+
+A client keeps no journal unless `Config.Journal` is set. Refusing to send without one would stop every program that keeps its own bytes, as the released manual allows.
+A directory by default would stop those that have no home, and write gigabytes an hour unasked. Neither has been built, so this half of K9 is open.
