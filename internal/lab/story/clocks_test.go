@@ -187,7 +187,7 @@ func TestALeapOfLogTimePrunesNoOutcomeEarly(t *testing.T) {
 // Bug 293.
 func TestALongerRetentionHoldsWhileLogTimeIsAhead(t *testing.T) {
 	const short, long = 2 * windowSeconds, 4 * windowSeconds
-	for _, order := range [][]string{{"leap", "lengthen"}, {"lengthen", "elect", "leap"}, {"leap", "lengthen", "elect"}} {
+	for _, order := range [][]string{{"leap", "lengthen"}, {"lengthen", "elect", "leap"}, {"leap", "lengthen", "elect"}, {"finalise", "leap", "lengthen", "elect"}} {
 		t.Run(strings.Join(order, ","), func(t *testing.T) {
 			s := newStage(t)
 			in, from := s.coinAt(left), s.agreed
@@ -208,8 +208,11 @@ func TestALongerRetentionHoldsWhileLogTimeIsAhead(t *testing.T) {
 					s.agreed = from + s.lead + int64(s.now/time.Second)
 				}
 			}
+			var forgotten int64 // the seconds that a leader at the base level cannot pass on
 			for _, step := range order {
 				switch runUntil(s.agreed - s.lead + 1); step {
+				case "finalise":
+					leader.SetLevel(release.Stamps)
 				case "leap":
 					s.lead = int64(year / time.Second)
 					s.agreed += s.lead
@@ -217,12 +220,14 @@ func TestALongerRetentionHoldsWhileLogTimeIsAhead(t *testing.T) {
 					keep(long)
 				case "elect":
 					leader = leader.successor()
-					leader.SetTopology(topology)
+					if leader.SetTopology(topology); order[0] != "finalise" {
+						forgotten = s.agreed - s.lead - from
+					}
 				}
 			}
 			runUntil(p.Expiry + long - short/4)
 			leader.expectOutcome(p, protocol.Confirmed)
-			runUntil(p.Expiry + long + short/4)
+			runUntil(p.Expiry + long + forgotten + short/4)
 			leader.expectOutcome(p, protocol.Pruned)
 		})
 	}

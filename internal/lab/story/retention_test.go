@@ -1,0 +1,60 @@
+package story
+
+import (
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/internal/protocol"
+	"kestrel.example/kestrel/internal/protocol/release"
+)
+
+func keeping(seconds, from int64) *protocol.Topology {
+	topology := layout.Topology()
+	topology.Retention = protocol.Retention{Seconds: seconds, From: from}
+	return &topology
+}
+
+// Every clock is a year ahead. The first leader's log has no record of the time that it measured.
+func TestALongerRetentionHoldsBeforeAndAcrossAFinalise(t *testing.T) {
+	const short, long = 2 * windowSeconds, 4 * windowSeconds
+	for _, level := range []release.Level{release.Base, release.Stamps} {
+		s := newStage(t)
+		in, from := s.coinAt(left), s.agreed
+		leader := s.open(in)
+		leader.SetTopology(keeping(short, from))
+		p := leader.payment(coins{in}, coins{s.coinAt(right)})
+		leader.submit(p)
+		s.settle(leader)
+		s.expect(p, protocol.Confirmed)
+		runUntil := func(trueTime int64) {
+			for s.settle(leader); from+int64(s.now/time.Second) < trueTime; s.settle(leader) {
+				s.agreed = from + int64((year+s.now)/time.Second)
+			}
+		}
+		elected := p.Expiry + short/2
+		runUntil(elected)
+		leader = leader.successor()
+		leader.SetLevel(level)
+		leader.SetTopology(keeping(long, from))
+		runUntil(p.Expiry + long - short/4)
+		leader.expectOutcome(p, protocol.Confirmed)
+		runUntil(p.Expiry + long + elected - from + short/4)
+		leader.expectOutcome(p, protocol.Pruned)
+	}
+}
+
+// The period was set while every clock was a year ahead. The hosts' have been corrected since, and log time cannot be.
+func TestARetentionThatIsDatedAheadPrunesNoOutcomeEarly(t *testing.T) {
+	s := newStage(t)
+	in := s.coinAt(left)
+	leader := s.open(in)
+	p := leader.payment(coins{in}, coins{s.coinAt(right)})
+	leader.submit(p)
+	s.settle(leader)
+	s.expect(p, protocol.Confirmed)
+	s.lead = int64(year / time.Second)
+	s.agreed += s.lead
+	leader.SetTopology(keeping(2*windowSeconds, s.agreed))
+	s.settle(leader)
+	leader.expectOutcome(p, protocol.Confirmed)
+}
