@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"os"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -13,6 +14,11 @@ import (
 	"kestrel.example/kestrel/internal/protocol/health"
 	"kestrel.example/kestrel/internal/replica/storage"
 )
+
+// syncFiles comes before a node promises anything, since an operator may just have copied its files to this disk.
+func (n *node) syncFiles() error {
+	return storage.SyncTrees(n.DataDir, filepath.Dir(n.Cluster.DataDir(n.Self)), n.Cluster.Path(), n.Cluster.CAPath())
+}
 
 // A meteredDir is a data directory that times the syncs of its files.
 type meteredDir struct {

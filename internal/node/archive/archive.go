@@ -7,6 +7,8 @@
 //     So does any failure for which the archive as a whole is to blame. Such a volume is not fetched again.
 //   - A volume that is missing or damaged in an archive that works is mended like any other file. It arrives in the data directory, and moves on.
 //   - A volume leaves the data directory only once its copy has been synced and read back.
+//   - A volume leaves the archive only if a checkpoint of this data directory has listed it, and a later one does not. The directory
+//     may be an old one that was started by mistake, so any other volume can be read, but gets no stub and is never removed.
 package archive
 
 import (
@@ -17,6 +19,7 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -58,7 +61,9 @@ type Dir struct {
 
 	mu      sync.Mutex
 	fetched map[string]int64 // see maxFetchedBytes
+	found   map[string]int64 // the sizes of the archive's volumes that have no stub
 	trouble error
+	lacking bool // see [Dir.LacksVolumes]
 }
 
 // New returns the directory of a process that runs until ctx ends. With no folder, nothing moves, and any volume that has is away.
@@ -90,6 +95,7 @@ func (d *Dir) List() ([]string, error) {
 	for i, name := range names {
 		names[i] = strings.TrimSuffix(name, storage.ArchivedSuffix)
 	}
+	d.locked(func() { names = slices.AppendSeq(names, maps.Keys(d.found)) })
 	slices.Sort(names)
 	return slices.Compact(names), err
 }
@@ -99,6 +105,9 @@ func (d *Dir) Open(name string) (storage.File, error) {
 	file, err := d.FS.Open(name)
 	if !errors.Is(err, fs.ErrNotExist) || !isVolume(name) {
 		return file, err
+	}
+	if size := d.sizeOfFound(name); size > 0 {
+		return &movedFile{dir: d, name: name, size: size}, nil
 	}
 	stub, err := d.FS.Open(name + storage.ArchivedSuffix)
 	if err != nil {
@@ -112,6 +121,23 @@ func (d *Dir) Open(name string) (storage.File, error) {
 		return nil, fmt.Errorf("the stub of %s is %w: %w", name, storage.ErrDamaged, err)
 	}
 	return &movedFile{dir: d, name: name, size: size}, nil
+}
+
+func (d *Dir) sizeOfFound(name string) (size int64) {
+	d.locked(func() { size = d.found[name] })
+	return size
+}
+
+// Adopt implements [storage.Adopter].
+func (d *Dir) Adopt(listed []storage.Blob) error {
+	for _, blob := range listed {
+		if size := d.sizeOfFound(blob.Name()); size > 0 {
+			if err := d.writeStub(blob.Name(), size); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // Create implements [storage.FS]. A volume that is being fetched waits for room, or a replica that has lost its archive would fill its disk.

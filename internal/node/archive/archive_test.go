@@ -165,3 +165,34 @@ func TestFetchingWaitsWhileVolumesCannotMove(t *testing.T) {
 	r.moveNow()
 	<-fetched
 }
+
+func TestAnOldDataDirectoryRemovesNothingFromTheArchive(t *testing.T) {
+	r := newRig(t)
+	must(0, storage.RemoveFiles(r.FS, func(string) bool { return true })) // as it was before the volume was made
+	sweep := func(listed ...storage.Blob) {
+		must(0, storage.SweepBlobs(r, listed))
+		r.moveNow()
+	}
+	for range 2 {
+		must(0, r.Reconcile())
+		r.wantMoved() // as a peer may read it
+		if sweep(); !exists(r.archived()) {
+			t.Fatal("a checkpoint that never had the volume has removed it")
+		}
+	}
+	sweep(r.volume)
+	if sweep(); exists(r.archived()) {
+		t.Error("the replica has caught up and pruned the volume, and the archive still has it")
+	}
+}
+
+func TestAnArchiveThatOnlyShowsItsFolderIsAway(t *testing.T) {
+	r := newRig(t)
+	must(0, errors.Join(os.RemoveAll(r.folder), os.WriteFile(r.folder, nil, 0o600))) // so that it is found, and nothing in it can be opened
+	go r.Run(func() bool { return false })
+	for deadline := time.Now().Add(time.Minute); !r.LacksVolumes() || r.Trouble() == ""; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("it lacks volumes: %t, and its trouble is %q", r.LacksVolumes(), r.Trouble())
+		}
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"slices"
 	"strconv"
@@ -45,11 +46,10 @@ func (d *Dir) Reconcile() error {
 			err = cmp.Or(err, d.FS.Remove(name))
 		}
 	}
-	for volume, size := range sizes {
-		if !has(volume) && !has(volume+storage.ArchivedSuffix) && !has(volume+droppedSuffix) {
-			err = cmp.Or(err, d.writeStub(volume, size))
-		}
-	}
+	maps.DeleteFunc(sizes, func(volume string, _ int64) bool {
+		return has(volume) || has(volume+storage.ArchivedSuffix) || has(volume+droppedSuffix)
+	})
+	d.locked(func() { d.found = sizes })
 	return cmp.Or(err, d.FS.Sync())
 }
 
@@ -70,7 +70,17 @@ func (d *Dir) listArchive() (map[string]int64, error) {
 }
 
 func (d *Dir) writeStub(volume string, size int64) error {
-	return storage.WriteFile(d.FS, volume+storage.ArchivedSuffix, strconv.AppendInt(nil, size, 10))
+	err := storage.WriteFile(d.FS, volume+storage.ArchivedSuffix, strconv.AppendInt(nil, size, 10))
+	if err == nil {
+		d.locked(func() { delete(d.found, volume) })
+	}
+	return err
+}
+
+// LacksVolumes reports whether some have moved to an archive that is away.
+func (d *Dir) LacksVolumes() (lacking bool) {
+	d.locked(func() { lacking = d.lacking })
+	return lacking
 }
 
 // Trouble says why volumes cannot be read or moved, or is empty.
@@ -88,34 +98,57 @@ func (d *Dir) Run(allowed func() bool) {
 	var moving sync.Mutex // which a move that hangs keeps, while the watch goes on
 	var moveErr error
 	limiter := rate.NewLimiter(moveBytesPerSecond, pieceBytes)
+	synced := false // the archive may be a copy that has just been made
 	for ok := true; ok; ok = sleep.For(d.ctx, moveInterval) {
 		away := d.watch()
 		if d.folder == "" && away == nil {
 			return
 		}
+		lacking := away != nil && len(d.moved()) > 0
 		d.locked(func() {
 			trouble := cmp.Or(away, moveErr)
 			if trouble != nil && d.trouble == nil {
 				d.log.Error("the archive fails", "error", trouble)
 			}
-			d.trouble = trouble
+			d.trouble, d.lacking = trouble, lacking
 		})
 		if away == nil && allowed() && moving.TryLock() {
 			go func() {
 				defer moving.Unlock()
-				err := d.moveAll(limiter)
+				var err error
+				if !synced {
+					err = storage.SyncTrees(d.folder)
+				}
+				if synced = err == nil; synced {
+					err = d.moveAll(limiter)
+				}
 				d.locked(func() { moveErr = err })
 			}()
 		}
 	}
 }
 
-// watch returns an error if the archive is away, and is needed.
-func (d *Dir) watch() error {
-	if d.folder == "" {
-		if names, _ := d.FS.List(); !slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, storage.ArchivedSuffix) }) {
-			return nil
+// moved lists the volumes that have stubs.
+func (d *Dir) moved() (volumes []string) {
+	names, _ := d.FS.List() // the replica meets any such error itself
+	for _, name := range names {
+		if volume, isStub := strings.CutSuffix(name, storage.ArchivedSuffix); isStub {
+			volumes = append(volumes, volume)
 		}
+	}
+	return volumes
+}
+
+// watch returns an error if the archive is away, and is needed. It reads from a volume, since a file system that has failed can still show its folders.
+func (d *Dir) watch() error {
+	if moved := d.moved(); len(moved) > 0 {
+		file := movedFile{dir: d, name: moved[0], size: 1}
+		file.DropCache()
+		if _, err := file.ReadAt(make([]byte, 1), 0); errors.Is(err, storage.ErrAway) {
+			return err
+		}
+	} else if d.folder == "" {
+		return nil
 	}
 	_, err := ask(d, func() (fs.FileInfo, error) { return os.Stat(d.folder) })
 	return err

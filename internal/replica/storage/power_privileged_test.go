@@ -167,3 +167,16 @@ func TestLargeAppendsAreKeptWhereDirectWritesAreRefused(t *testing.T) {
 	})
 	d.reopen(t, storage.Origin.Index, saved, func(*storage.Log) {})
 }
+
+func TestACopiedTreeThatIsSyncedSurvivesAPowerCut(t *testing.T) {
+	d, content := newRealDisk(t), entryAt(1).Data
+	path := filepath.Join(d.path, "node", "data", "copied")
+	check(t, errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, content, 0o600)))
+	check(t, storage.SyncTrees(filepath.Join(d.path, "node")))
+	check(t, d.cutPower())
+	run(t, "umount", d.path)
+	run(t, "mount", "-o", "loop", d.image, d.path)
+	if got, err := os.ReadFile(path); !slices.Equal(got, content) {
+		t.Errorf("%d of %d bytes are left: %v", len(got), len(content), err)
+	}
+}

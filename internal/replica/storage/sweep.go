@@ -26,6 +26,11 @@ func RemoveFiles(dir FS, unwanted func(name string) bool) error {
 // SweepBlobs removes the blobs that are not listed, whole or partial, and all
 // drafts but the [Assembly]. No blob or manifest may be being saved meanwhile.
 func SweepBlobs(dir FS, listed []Blob) error {
+	if adopter, ok := dir.(Adopter); ok {
+		if err := adopter.Adopt(listed); err != nil {
+			return err
+		}
+	}
 	keep := make(map[string]bool, len(listed))
 	for _, blob := range listed {
 		keep[blob.Name()] = true
