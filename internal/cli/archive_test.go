@@ -116,6 +116,7 @@ func TestOldOutcomesMoveToAnArchiveAndOutliveItsFaults(t *testing.T) {
 	c.check(c.Restart(coordinators...))
 	c.wantConfirmed("without the archive", c.passOn(coins[:1]), time.Minute)
 	c.awaitProblem("The archive of") // which fails on a critical status, as is right while no coordinator has started
+	c.await("no site counts as spare without its archive", func() bool { return c.status().SitesToSpare == 0 })
 	if got := answer(); got != api.Answer_ANSWER_TRY_AGAIN || onMainDisks() > 0 {
 		t.Errorf("without the archive the answer is %s, and the main disks have %d volumes", got, onMainDisks())
 	}

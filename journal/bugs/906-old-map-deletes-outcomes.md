@@ -1,0 +1,22 @@
+# 906. A coordinator with an old copy of the map deletes outcomes
+
+Mended. 2027-01-09.
+
+## How it showed
+
+An outside test of disks lengthened the retention, and restarted one coordinator with its earlier `map.json`. A node that cannot save its copy has the same file. That replica led before it had learned the map, and all five sites deleted outcomes by the old period.
+
+## Cause
+
+The retention is in the map, and a leader took its own copy for current.
+
+## Fix
+
+A node shows its coordinator the retention only while the copy is known to be current: three sites have answered since the start, and the map's replicas had a leader at the last two looks, a second apart.
+The test is `TestAnOldCopyOfTheMapDeletesNoOutcome`.
+
+Logging the period in each coordinator group would also do, and needs a new level.
+
+## Cost
+
+Outcomes are kept longer by any time in which their leader cannot reach the map, and by two seconds after each start. With a retention, each coordinator replica asks the map's five replicas once a second.
