@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -24,7 +25,9 @@ func refoundCommand() *cobra.Command {
 node. Any old replica that still runs then stops. Write a bundle for each new replica's host, to be
 unpacked there once, and print the replicas. Payments go on throughout. This needs the offline keys.
 Without --hosts or --site, the new replicas go to the hosts of the old ones.
-A copy that only one site has, and that replaced replicas have signed, is named and left out.`,
+A copy that only one site has, and that replaced replicas have signed, is named and left out.
+If the replicas have applied a later version than any that is signed, that is taken instead, provided that three
+of them agree on it and the groups bear it out. Otherwise the command refuses, and says what would be lost.`,
 		Args: cobra.NoArgs,
 	}
 	where, units, out := addPlacement(cmd), addUnitFlags(cmd), addPrinter(cmd)
@@ -34,6 +37,9 @@ A copy that only one site has, and that replaced replicas have signed, is named 
 	// This keeps the changes in a copy that only one site holds. It is off because replaced replicas could have forged that copy.
 	// Use it only if you know the copy to be true. See journal/bugs/187-founding-from-the-rival-that-answers-first.md.
 	join := cmd.Flags().UintSlice("join", nil, "also believe the copy with this version, which an earlier run left out")
+	// This gives up what the replicas have applied and nobody has signed. It is off because that may once have been confirmed.
+	// Use it if the map's leader acted on false reports, or too few replicas are left. See journal/bugs/880-replacing-the-authority-takes-the-map-back.md.
+	drop := cmd.Flags().Bool("drop-unsigned", false, "leave out any later version that the replicas have applied but not signed")
 	return asOperator(cmd, func(o operator, _ []string) error {
 		c := o.cluster
 		var named []uint64
@@ -52,13 +58,21 @@ A copy that only one site has, and that replaced replicas have signed, is named 
 		if _, err := where.place(c, c.Map(), replicas); err != nil { // before anything is fenced
 			return err
 		}
+		unsigned, latest, err := chooseUnsigned(cmd, o, latest, named, *drop)
+		if err != nil {
+			return err
+		}
 		fenced, cancel := context.WithTimeout(cmd.Context(), admin.FenceTime/2) // the rest is for the nodes to pass the new map on
 		defer cancel()
 		copies, err := lastCopies(fenced, c, keys, latest, named)
 		if err != nil {
 			return err
 		}
-		newest := clustermap.Furthest(copies.Maps)
+		signed := clustermap.Furthest(copies.Maps)
+		newest := signed
+		if unsigned != nil && unsigned.Follows(signed) {
+			newest = unsigned
+		}
 		endpoints, err := where.place(c, newest, replicas)
 		if err != nil {
 			return err
@@ -66,6 +80,9 @@ A copy that only one site has, and that replaced replicas have signed, is named 
 		first, err := newest.Refound(endpoints, time.Now(), copies.Maps...)
 		if err != nil {
 			return err
+		}
+		for _, name := range first.WithdrawRenewals(signed, keys.Issued) {
+			cmd.PrintErrf("Provider %q was given a credential while the nodes lacked its revocation. That one is revoked too.\n", name)
 		}
 		for _, m := range copies.Maps {
 			if err := (clustermap.Succession{Old: m, New: first}).Check(); err != nil {
@@ -112,6 +129,40 @@ func latestSeen(ctx context.Context, o operator, named []uint64) (*clustermap.Ma
 	copies, sites := o.nodes.RecentCopies(ctx, named...)
 	o.cluster.Adopt(clustermap.Furthest(copies.Maps))
 	return slices.MaxFunc(copies.Maps, func(a, b *clustermap.Map) int { return cmp.Compare(a.Version, b.Version) }), sites.Len()
+}
+
+// chooseUnsigned returns a version to found the map from that its replicas have applied and not signed, if there is one, and the latest
+// that is signed. It fails if the founding would lose something of such a version, unless the operator has chosen to drop that.
+func chooseUnsigned(cmd *cobra.Command, o operator, latest *clustermap.Map, named []uint64, drop bool) (unsigned, signed *clustermap.Map, _ error) {
+	ctx := cmd.Context()
+	applied := o.nodes.Applied(ctx)
+	if len(applied.After(o.cluster.Map())) > 0 { // which may have been signed since
+		latest, _ = latestSeen(ctx, o, named)
+	}
+	base, doubt := o.cluster.Map(), applied.Hidden
+	if agreed := applied.Agreed(); agreed != nil && agreed.Follows(base) && !drop {
+		asking, cancel := context.WithTimeout(ctx, surveyTimeout)
+		defer cancel()
+		if doubt = agreed.Reduces(base).CheckLate(o.nodes.GatherAt(asking, agreed.Nodes)); doubt == nil {
+			unsigned, base = agreed, agreed
+		}
+	}
+	var losses []string
+	for _, m := range applied.After(base) {
+		losses = append(losses, clustermap.Succession{Old: m, New: base}.Losses()...)
+	}
+	if len(losses) > 0 {
+		doubt = errors.Join(doubt, fmt.Errorf("the new map would lack %s", strings.Join(slices.Compact(slices.Sorted(slices.Values(losses))), ", ")))
+	}
+	switch {
+	case doubt == nil:
+	case drop:
+		cmd.PrintErrf("Dropping what is not signed, though %v. Make those changes again.\n", doubt)
+	default:
+		return nil, nil, fmt.Errorf("nothing was changed: replicas of the map have applied a later version than %d, which is not signed and cannot be taken:\n%w\n"+
+			"Bring back any replicas that are away, and run the command again. To give that version up, add --drop-unsigned, and then make its changes again", base.Version, doubt)
+	}
+	return unsigned, latest, nil
 }
 
 // lastCopies reads every node's copy again as a replica of the epoch after the latest, which fences the replicas that answer:

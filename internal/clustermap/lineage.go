@@ -78,6 +78,11 @@ func (m *Map) Extends(old *Map) bool {
 	return m.Version > old.Version && m.keeps(old) == nil
 }
 
+// Follows reports whether m is a later version of the same epoch, and extends old.
+func (m *Map) Follows(old *Map) bool {
+	return m.Version > old.Version && m.Epoch() == old.Epoch() && m.Extends(old)
+}
+
 // keeps returns an error if m lacks a revocation or a coin key of an older version, or its need for stamps, or has an earlier level, generation or goal.
 func (m *Map) keeps(old *Map) error {
 	if m.Topology.Level < old.Topology.Level {

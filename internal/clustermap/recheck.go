@@ -87,3 +87,20 @@ func (r Reduction) Check(reports []health.Report) error {
 	}
 	return r.checkCoinKey(reports)
 }
+
+// CheckLate is [Reduction.Check] for a version that may have taken effect long ago, so that the shards which it removes are gone.
+// In place of their word it needs that of the others' leaders, that they own every range. The reports are of that version's nodes.
+func (r Reduction) CheckLate(reports []health.Report) error {
+	m, all := r.next, len(r.groups)
+	r.groups = slices.DeleteFunc(slices.Clone(r.groups), func(first protocol.Node) bool { return m.Nodes[first] == Endpoint{} })
+	owned := 0
+	for _, group := range m.Topology.Shards {
+		if leader := leaderOf(protocol.Node{Role: protocol.Shard, Group: group}, reports); leader != nil && leader.Shard != nil {
+			owned += leader.Shard.Ranges
+		}
+	}
+	if len(r.groups) < all && owned != m.Ranges {
+		return fmt.Errorf("version %d removes a shard, and the leaders of the others say that they own %d of %d ranges", m.Version, owned, m.Ranges)
+	}
+	return r.Check(reports)
+}

@@ -28,6 +28,27 @@ func (s Succession) Check() error {
 	return s.checkWork()
 }
 
+// Losses names what the new version lacks of those things that must never be taken back.
+func (s Succession) Losses() (losses []string) {
+	for _, serial := range s.lostRevocations() {
+		if holder, known := s.New.Holder(serial); known {
+			serial = fmt.Sprintf("%s %q (serial %s)", holder.Role, holder.Name, serial)
+		}
+		losses = append(losses, "the revocation of "+serial)
+	}
+	old, kept := s.Old.Topology, s.New.Topology
+	if !kept.CoinKeys.Covers(old.CoinKeys) {
+		losses = append(losses, fmt.Sprintf("version %d of the coin key", len(old.CoinKeys)))
+	}
+	if kept.Level < old.Level {
+		losses = append(losses, fmt.Sprintf("the rise to level %d", old.Level))
+	}
+	if old.Stamped && !kept.Stamped {
+		losses = append(losses, "the need for stamps")
+	}
+	return losses
+}
+
 // checkWork returns an error if the new version lacks what a job has done to the groups in the old one.
 func (s Succession) checkWork() error {
 	m, other := s.New, s.Old

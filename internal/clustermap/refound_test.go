@@ -98,3 +98,17 @@ func TestAFailedFoundingBringsBackNoGroupThatWasRemoved(t *testing.T) {
 		}
 	}
 }
+
+func TestARevokedProviderKeepsNoCredentialThatAnOldVersionEarnedIt(t *testing.T) {
+	signed := newRig(t).Map
+	signed.Accept("thief", "a1")
+	signed.Accept("bank", "a2")
+	m := signed.Next()
+	must(0, m.Revoke("thief", ""))
+	m.Accept("thief", "b1")
+	m.Accept("bank", "b2")
+	names := m.WithdrawRenewals(signed, func(serial string) bool { return serial[0] == 'b' })
+	if len(names) != 1 || m.Admits(protocol.Provider, "thief", "b1") || !m.Admits(protocol.Provider, "bank", "b2") {
+		t.Errorf("it names %v, and the providers are %v", names, m.Providers)
+	}
+}

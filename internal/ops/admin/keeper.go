@@ -48,6 +48,8 @@ type Keeper struct {
 	RoundTrip func() time.Duration
 
 	objection atomic.Pointer[objection]
+	// caughtUpAt is the version at which the replica was first seen to have caught up, or 0. It signs none before that.
+	caughtUpAt atomic.Uint64
 }
 
 var (
@@ -88,6 +90,19 @@ func (k *Keeper) Run(ctx context.Context) {
 			k.execute(ctx, command)
 		}
 	}
+}
+
+// current returns the replica's version, or nil while it is still replaying its log. A node that has no copy, as after
+// a change of authority, takes any version that is signed. So to sign one that is only being passed would take the map back.
+func (k *Keeper) current() *clustermap.Map {
+	m, standing := k.Replica.Map()
+	if standing != clustermap.Alone {
+		k.caughtUpAt.CompareAndSwap(0, m.Version)
+	}
+	if from := k.caughtUpAt.Load(); m == nil || from == 0 || m.Version < from {
+		return nil
+	}
+	return m
 }
 
 // leading returns the replica's version if it may take commands.
@@ -205,8 +220,7 @@ func trim(reports []health.Report, eachBytes int) (kept []health.Report) {
 // certify collects three sites' signatures on the replica's latest version, unless the node's copy is as new.
 func (k *Keeper) certify(ctx context.Context) {
 	c := k.Client
-	m, _ := k.Replica.Map()
-	held := c.cluster.Map()
+	m, held := k.current(), c.cluster.Map()
 	if m == nil || m.Version <= held.Version {
 		return
 	}
@@ -245,7 +259,11 @@ func (k *Keeper) serveSignature(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := k.withTimeout(r.Context(), attemptTimeout, coldTrips)
 	defer cancel()
 	for {
-		m, _ := k.Replica.Map()
+		m := k.current()
+		if version < k.caughtUpAt.Load() {
+			http.Error(w, "that version is out of date", http.StatusServiceUnavailable)
+			return
+		}
 		if m != nil && m.HashOf(version) != nil && m.Extends(k.Client.cluster.Map()) {
 			if err := k.recheck(ctx, m); err != nil {
 				http.Error(w, err.Error(), http.StatusServiceUnavailable)

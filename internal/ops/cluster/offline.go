@@ -30,6 +30,9 @@ func ReadOffline(dir string, c *Cluster) (Offline, error) {
 	return Offline{authority, keys}, err
 }
 
+// Issued reports whether a serial is of the authority that issues now.
+func (o Offline) Issued(serial string) bool { return o.authority.ID().Issued(serial) }
+
 // Successor returns a credential of a replica of the map in the next epoch, with which to fence the present one.
 func (o Offline) Successor(m *clustermap.Map) (*pki.Credential, error) {
 	node := protocol.Node{Role: protocol.Map}
