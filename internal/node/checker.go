@@ -29,7 +29,7 @@ func (n *node) openChecker(context.Context) (role, error) {
 	if err != nil {
 		return nil, err
 	}
-	config := checker.Config{Self: n.Self}
+	config := checker.Config{Self: n.Self, CoinKeys: keys.Later()}
 	if config.Key, err = n.credential.DeriveKey(StampKeyPurpose); err != nil {
 		return nil, err
 	}

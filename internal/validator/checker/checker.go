@@ -35,6 +35,8 @@ type Verifier func(payments [][]byte, groupSize int) (swaps []protocol.Swap, pas
 type Config struct {
 	Self protocol.Node
 	Key  stamp.Key
+	// CoinKeys are the later versions of the coin key that the verifiers have.
+	CoinKeys protocol.CoinKeys
 	// Verifiers has one for each request that may be worked on at once.
 	Verifiers []Verifier
 }
@@ -44,6 +46,7 @@ type Checker struct {
 	env      *env.Sender
 	self     protocol.Node
 	key      stamp.Key
+	coinKeys protocol.CoinKeys
 	topology *protocol.Topology
 
 	idle   []worker
@@ -73,7 +76,7 @@ type queued struct {
 
 // New returns a checker, which admits nobody until it has a topology.
 func New(e env.Env, cfg Config) *Checker {
-	c := &Checker{env: env.NewSender(e), self: cfg.Self, key: cfg.Key, topology: new(protocol.Topology)}
+	c := &Checker{env: env.NewSender(e), self: cfg.Self, key: cfg.Key, coinKeys: cfg.CoinKeys, topology: new(protocol.Topology)}
 	for _, verify := range cfg.Verifiers {
 		c.idle = append(c.idle, worker{verify, cfg.Key.NewSealer()})
 	}
@@ -129,7 +132,9 @@ func (c *Checker) Step() time.Duration {
 	for len(c.idle) > 0 && len(c.queues) > 0 {
 		switch from, r := c.next(); {
 		case len(r.Payments) == 0:
-			c.send(from, &protocol.Checked{ID: r.ID})
+			if c.coinKeys.Covers(c.topology.CoinKeys) { // or validators would try it, and perhaps run out of time for one that has them
+				c.send(from, &protocol.Checked{ID: r.ID})
+			}
 		// A refusal is an alarm, and a format that this node's map has yet to allow is no cause for one.
 		case c.env.Now()-r.since > longestWait || slices.ContainsFunc(r.Payments, c.topology.Level.LacksFormatOf):
 			c.counts.Dropped += uint64(len(r.Payments))

@@ -45,7 +45,9 @@ func takeAll(payments [][]byte, _ int) ([]protocol.Swap, []bool) {
 	return make([]protocol.Swap, len(payments)), slices.Repeat([]bool{true}, len(payments))
 }
 
-func newRig(t *testing.T) *rig {
+func newRig(t *testing.T) *rig { return newRigOf(t, layout) }
+
+func newRigOf(t *testing.T, layout protocol.Layout) *rig {
 	r, topology := &rig{T: t, World: world.New(1)}, layout.Topology()
 	t.Cleanup(r.Close)
 	r.Latency = func(from, to protocol.Node) time.Duration {

@@ -35,8 +35,8 @@ const (
 	calmTime = timing.Settle
 	// A checker whose answer has been wrong comes last for leastDoubt, which doubles each time that it recurs within alarmTime.
 	leastDoubt, alarmTime = timing.Settle, time.Hour
-	// candidatesPerSite bounds the checkers that one validator knows, and so its pings.
-	candidatesPerSite = 2
+	// triesPerSite is how many checkers of one site a request goes to before it tries another site, since they may share a host.
+	triesPerSite = 2
 )
 
 // A Client gets stamps for one validator.
@@ -69,6 +69,8 @@ type candidate struct {
 	doubtedUntil, refusedAt time.Duration
 }
 
+func (k *candidate) silent() bool { return k.late && k.pinged > 1 }
+
 type ping struct {
 	id     uint64 // zero once it is answered
 	sentAt time.Duration
@@ -100,7 +102,7 @@ func NewClient(e env.Env, self protocol.Node) *Client {
 func (c *Client) SetTopology(t *protocol.Topology) {
 	old, first := c.candidates, max(slices.Index(t.Validators, c.self.Group), 0)
 	c.candidates, c.required = nil, t.Stamped
-	for i := range min(len(t.Checkers), candidatesPerSite) {
+	for i := range t.Checkers {
 		for site := range protocol.Site(protocol.Sites) {
 			k := &candidate{node: protocol.Node{Role: protocol.Checker, Group: t.Checkers[(first+i)%len(t.Checkers)], Site: site}}
 			if at := slices.IndexFunc(old, func(o *candidate) bool { return o.node == k.node }); at >= 0 {
@@ -135,6 +137,17 @@ func (c *Client) Report() (current string, refusedBy []protocol.Node) {
 	return current, refusedBy
 }
 
+// Answering lists the checkers that have answered, and have not since missed a ping. It is never nil.
+func (c *Client) Answering() []protocol.Node {
+	nodes := []protocol.Node{}
+	for _, k := range c.candidates {
+		if k.heard && !k.silent() {
+			nodes = append(nodes, k.node)
+		}
+	}
+	return nodes
+}
+
 // Stamp gets a stamp for each of some payments, and replies once, within a few seconds. A stamp is zero if no checker has answered,
 // and has a zero seal if one has refused. But while the cluster needs no stamps, the reply is nil unless all have come.
 func (c *Client) Stamp(payments [][]byte, groupSize int, reply func([]protocol.Stamp)) {
@@ -156,7 +169,7 @@ func (c *Client) Stamp(payments [][]byte, groupSize int, reply func([]protocol.S
 }
 
 func (c *Client) ask(now time.Duration, r *request, k *candidate) {
-	r.copyAt = now + timing.Backoff(patience, timing.Repeat, len(r.asked)/candidatesPerSite) + k.trip
+	r.copyAt = now + timing.Backoff(patience, timing.Repeat, len(r.asked)/triesPerSite) + k.trip
 	r.asked, c.wake = append(r.asked, k), min(c.wake, r.copyAt)
 	c.env.Send(k.node, r.frame)
 }
@@ -193,8 +206,13 @@ func (c *Client) find(node protocol.Node) *candidate {
 // best returns the checker to try next, apart from some, or nil if there is none.
 func (c *Client) best(except []*candidate) (best *candidate) {
 	now := c.env.Now()
+	var tried [protocol.Sites]int
+	for _, k := range except {
+		tried[k.node.Site]++
+	}
 	rank := func(k *candidate) (n int) {
-		if k.late && (k.pinged > 1 || k.node.Site != c.self.Site) { // one of our own may only have been held up for a moment
+		late := k.silent() || k.late && k.node.Site != c.self.Site // one of our own may only have been held up for a moment
+		if late || tried[k.node.Site] >= triesPerSite {
 			n = 1
 		}
 		if now < k.doubtedUntil {
@@ -276,7 +294,7 @@ func (c *Client) ponged(now time.Duration, k *candidate, took time.Duration) {
 	}
 	switch in := c.current; {
 	case now < k.doubtedUntil:
-	case in.late && in.pinged > 1, now < in.doubtedUntil:
+	case in.silent(), now < in.doubtedUntil:
 		c.current, c.wake = c.best(nil), 0
 	case c.better(k) && now-k.calmSince >= calmTime:
 		c.current, c.wake = k, 0
