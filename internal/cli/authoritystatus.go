@@ -33,6 +33,7 @@ type rotation struct {
 	trust   pki.Trust
 	m       *clustermap.Map
 	reports []health.Report
+	needed  bool // see [clustermap.Upgrade.Needed]
 }
 
 type siteRotation struct {
@@ -124,7 +125,7 @@ func (o operator) surveyRotation(ctx context.Context, without protocol.SiteSet) 
 	if r.trust, err = o.cluster.Trust(); err != nil {
 		return r, err
 	}
-	r.m, r.reports, err = o.nodes.Survey(ctx, surveyTimeout)
+	r.m, r.reports, err = o.nodes.SurveyWays(ctx, surveyTimeout)
 	if err := errors.Join(err, ctx.Err()); err != nil {
 		return r, err
 	} else if r.m.Version == 0 {
@@ -135,6 +136,7 @@ func (o operator) surveyRotation(ctx context.Context, without protocol.SiteSet) 
 		return r, errors.New("some nodes run a release that cannot change its authority: see `kestrel upgrade status`")
 	}
 	r.Step, r.Issuing, r.Expires, r.Next, r.Site = r.trust.Step(), r.trust.Issuing(), r.trust.IssuingExpires(), rotationMove(plan.Next), plan.Site
+	r.needed = plan.Needed
 	r.sortNodes(plan)
 	if r.Old = []oldCredential{}; r.Step == pki.Reissued || r.Step == pki.Steady && len(r.trust.Retired()) > 0 {
 		r.Old = oldCredentials(o.credentials(r.m), r.Issuing, r.reports)
@@ -265,7 +267,7 @@ func (r *rotation) advice() string {
 	case rotationDone:
 		return "No rotation is under way."
 	case awaitSites:
-		return adviseWait(r.Site, site.Lack)
+		return adviseWait(r.Site, site.Lack, r.needed)
 	}
 	return "Wait: no node answers."
 }

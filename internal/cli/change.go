@@ -297,7 +297,7 @@ func (o operator) change(ctx context.Context, dryRun bool, command clustermap.Co
 		return nil, 0, err
 	}
 	command.Token, command.Caller = "dry run", callerOf(o.id)
-	command.Facts.Now = time.Now()
+	command.Facts = clustermap.Facts{Now: time.Now(), Reports: m.Evidence(command, command.Facts.Reports)}
 	next, err := m.Apply(command)
 	return next, m.Version + 1, err
 }

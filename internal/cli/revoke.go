@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -58,9 +60,25 @@ it a new credential. The map refuses to revoke a node unless three other sites c
 		default:
 			err = fmt.Errorf("the map has no provider or node %q, so nothing was revoked: see `kestrel credential list`, and give --serial for an auditor or an operator", c.Provider)
 		}
-		c.Serial = holder.Serial
+		if c.Serial = holder.Serial; err == nil {
+			err = o.checkSpare(cmd.Context(), c)
+		}
 		return c, revoked(holder, m) + stillAdmitted(holder, m), err
 	})
+}
+
+// checkSpare refuses to revoke a node that the map would give up, if pings show that payments need it. The map's leader cannot ask for those.
+func (o operator) checkSpare(ctx context.Context, c clustermap.Command) error {
+	node, generation, ofANode := protocol.HolderOf(c.Serial)
+	if !ofANode {
+		return nil
+	}
+	m, reports, err := o.nodes.SurveyWays(ctx, surveyTimeout)
+	if status := m.Diagnose(reports); err != nil || m.Nodes[node].Generation != generation || !status.Needs(node, reports) {
+		return err
+	}
+	_, _, refusal := o.change(ctx, true, c) // which says more, if there is one
+	return cmp.Or(refusal, fmt.Errorf("payments would stop, so the cluster cannot spare %s: mend what `kestrel status` names first, or cut its host off", node))
 }
 
 // holder finds whose credential has the serial.

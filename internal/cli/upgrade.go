@@ -46,7 +46,7 @@ func addWithoutFlag(cmd *cobra.Command, usage string) func() (protocol.SiteSet, 
 
 // planUpgrade asks the nodes how far they are on the way to this program.
 func (o operator) planUpgrade(ctx context.Context, without protocol.SiteSet) (clustermap.Upgrade, error) {
-	m, reports, err := o.nodes.Survey(ctx, surveyTimeout)
+	m, reports, err := o.nodes.SurveyWays(ctx, surveyTimeout)
 	switch err = errors.Join(err, ctx.Err()); {
 	case err != nil:
 		return clustermap.Upgrade{}, err
@@ -152,14 +152,17 @@ func adviseUpgrade(u clustermap.Upgrade) string {
 	case clustermap.UpgradeDone:
 		return every + " runs this program, and there is nothing to finalise."
 	}
-	return adviseWait(u.Site, site.Lack)
+	return adviseWait(u.Site, site.Lack, u.Needed)
 }
 
 func adviseBackups(u clustermap.Upgrade) string {
 	return fmt.Sprintf("These backups would stop at level %d, so restart them with this program first: %s.", u.Target.Levels.Newest, strings.Join(u.OldBackups, ", "))
 }
 
-func adviseWait(site, lack string) string {
+func adviseWait(site, lack string, needed bool) string {
+	if needed {
+		return fmt.Sprintf("Wait: payments would stop without site %s. Mend what `kestrel status` names.", site)
+	}
 	if site == "" {
 		return "Wait until an excused site is back. With two sites away, a restart would stop payments."
 	}

@@ -15,6 +15,11 @@ func (m *Map) CoinKeyHolders() []protocol.Node {
 	return slices.DeleteFunc(m.AllNodes(), func(n protocol.Node) bool { return !n.Role.HasCoinKey() || !m.Knows(n, m.Nodes[n].Generation) })
 }
 
+// LacksCoinKey reports whether a running validator or checker lacks a version that is in use.
+func (m *Map) LacksCoinKey(r health.Report) bool {
+	return (r.Validator != nil || r.Checker != nil) && !r.CoinKeys.Covers(m.Topology.CoinKeys)
+}
+
 // useCoinKey puts the next version of the coin key to use, once all its holders report the same one.
 func (m *Map) useCoinKey(version int, reports []health.Report) error {
 	inUse := m.Topology.CoinKeys

@@ -40,7 +40,7 @@ type Step string
 // go is Draining, and a validator or a checker Leaving. Nodes that move are Copying, Swapping, and then Joining. A [Cut] is Waiting.
 const (
 	Starting   Step = "starting"   // until all five nodes of each new group are ready
-	Announcing Step = "announcing" // until every node that answers knows of them
+	Announcing Step = "announcing" // until every node that answers knows of them; but see [Map.Stragglers]
 	Spreading  Step = "spreading"  // until the groups have reached the goal
 	Stamping   Step = "stamping"   // until validators have had time to use them, and then stamps are required
 	Draining   Step = "draining"   // likewise, and then the shard is removed

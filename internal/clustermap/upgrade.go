@@ -75,6 +75,8 @@ type Upgrade struct {
 	Next   UpgradeStep                 `json:"next"`
 	// Site is the one to restart, or to wait for. It is empty if the wait is for an excused site to return.
 	Site string `json:"site,omitempty"`
+	// Needed says that the site is sound and is next, but that payments would stop without it.
+	Needed bool `json:"-"`
 	// OldBackups names those that run a program which would stop at the target's level.
 	OldBackups []string `json:"old_backups,omitempty"`
 }
@@ -103,7 +105,7 @@ func (m *Map) PlanUpgrade(target health.Program, without protocol.SiteSet, repor
 }
 
 // PlanRestarts goes by the nodes' reports. A site may restart once all the others can be counted on, apart from those that are excused.
-// One that has only just started cannot, or the delays of the restarts would add up. Three must remain.
+// One that has only just started cannot, or the delays of the restarts would add up. Three must remain, and payments must settle there.
 // The site that leads most goes last, so that its groups are handed to the new release once.
 func (m *Map) PlanRestarts(without protocol.SiteSet, reports []health.Report, needsOne func(health.Report) bool) Upgrade {
 	u, status := Upgrade{Level: m.Topology.Level}, m.Diagnose(reports)
@@ -132,15 +134,18 @@ func (m *Map) PlanRestarts(without protocol.SiteSet, reports []health.Report, ne
 		}
 	}
 	slices.SortStableFunc(pending, func(a, b protocol.Site) int { return cmp.Compare(u.Sites[a].Leads, u.Sites[b].Leads) })
-	next := slices.IndexFunc(pending, func(site protocol.Site) bool {
+	due := slices.DeleteFunc(slices.Clone(pending), func(site protocol.Site) bool {
 		othersLack := slices.ContainsFunc(lacking, func(other protocol.Site) bool { return other != site })
-		return !othersLack && (sound&^protocol.SetOf(site)).Len() >= protocol.Majority
+		return othersLack || (sound&^protocol.SetOf(site)).Len() < protocol.Majority
 	})
+	next := slices.IndexFunc(due, func(site protocol.Site) bool { return status.Spares(without | protocol.SetOf(site)) })
 	switch {
 	case slices.ContainsFunc(reports, func(r health.Report) bool { return r.Release == "" && !without.Has(r.Node.Site) }):
 		u.Next = RestartAll
 	case next >= 0:
-		u.Next, u.Site = RestartSite, pending[next].String()
+		u.Next, u.Site = RestartSite, due[next].String()
+	case len(due) > 0:
+		u.Next, u.Site, u.Needed = AwaitSites, due[0].String(), true
 	case len(lacking) > 0:
 		u.Next, u.Site = AwaitSites, lacking[0].String()
 	case len(pending) > 0:

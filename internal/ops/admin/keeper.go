@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -50,6 +51,8 @@ type Keeper struct {
 	objection atomic.Pointer[objection]
 	// caughtUpAt is the version at which the replica was first seen to have caught up, or 0. It signs none before that.
 	caughtUpAt atomic.Uint64
+
+	stragglers, hidden patience
 }
 
 var (
@@ -84,6 +87,9 @@ func (k *Keeper) Run(ctx context.Context) {
 		// If either fails, the next look or the next leader does it.
 		if m, err := k.leading(); err == nil && len(m.AtWork()) > 0 {
 			k.execute(ctx, clustermap.Command{Verb: clustermap.Advance, After: m.Version, Caller: caller})
+		} else {
+			k.stragglers.overdue(nil)
+			k.hidden.overdue(nil)
 		}
 		if command, due := wait.due(k.Client.cluster.Map()); due { // by the signed copy, which is what operators can see
 			command.Caller = caller
@@ -131,7 +137,7 @@ func (k *Keeper) execute(ctx context.Context, c clustermap.Command) error {
 		return err
 	}
 	if _, made := m.Made(c.Token); !made {
-		c.Facts = k.gather(ctx, m, c.NeedsReports())
+		c.Facts = k.gather(ctx, m, c)
 		err := k.commit(ctx, c)
 		// Three sites follow this leader, so one of them may do better.
 		if c.NeedsReports() && sitesOf(c.Facts.Reports).Len() < protocol.Majority && ctx.Err() == nil && k.MakeWay != nil {
@@ -182,19 +188,33 @@ func (k *Keeper) commit(ctx context.Context, c clustermap.Command) error {
 	}
 }
 
-func (k *Keeper) gather(ctx context.Context, m *clustermap.Map, withReports bool) (facts clustermap.Facts) {
-	if withReports {
+func (k *Keeper) gather(ctx context.Context, m *clustermap.Map, c clustermap.Command) (facts clustermap.Facts) {
+	if c.NeedsReports() {
 		ctx, cancel := k.withTimeout(ctx, attemptTimeout, coldTrips)
 		defer cancel()
 		arriving := m.Arriving()
 		eachBytes := maxFactsBytes / (len(m.Nodes) + len(arriving))
 		var gathering sync.WaitGroup
 		gathering.Go(func() { facts.Copies = trim(k.Client.GatherAt(ctx, arriving), eachBytes) })
-		facts.Reports = trim(k.Client.GatherAt(ctx, m.Nodes), eachBytes)
+		reports := k.Client.GatherAt(ctx, m.Nodes)
+		if c.Verb == clustermap.Advance {
+			reports = k.goRound(m, reports)
+		}
+		facts.Reports = trim(m.Evidence(c, reports), eachBytes)
 		gathering.Wait()
 	}
 	facts.Now = time.Now()
 	return facts
+}
+
+// goRound keeps the jobs from waiting for ever on nodes that are partly cut off. It leaves out the reports of those that have long
+// been [clustermap.Map.Stragglers], which then count as lost. If a node has long been hidden from this leader, another may reach it.
+func (k *Keeper) goRound(m *clustermap.Map, reports []health.Report) []health.Report {
+	if len(k.hidden.overdue(m.Hidden(reports))) > 0 && k.MakeWay != nil {
+		k.MakeWay()
+	}
+	lost := k.stragglers.overdue(m.Stragglers(reports))
+	return slices.DeleteFunc(reports, func(r health.Report) bool { return slices.Contains(lost, r.Node) })
 }
 
 // trim leaves out the validators' counters and the lists of callers, which no command needs, and any report that is still too long.

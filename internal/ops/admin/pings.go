@@ -13,6 +13,7 @@ import (
 
 	"kestrel.example/kestrel/internal/base/strict"
 	"kestrel.example/kestrel/internal/base/timing"
+	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/health"
 )
@@ -37,14 +38,51 @@ func (p Port) servePings(w http.ResponseWriter, r *http.Request) {
 	_ = json.NewEncoder(w).Encode(p.Unreached(ctx, nodes)) // fails only if the caller has gone
 }
 
-// ping has a node ping the replicas that it may come to depend on. If it gives no answer, none counts as reached.
-func (t *Tester) ping(ctx context.Context, from health.Report, reports []health.Report, trip time.Duration) (unreached []protocol.Node) {
-	nodes := from.MayNeed(reports)
+// SurveyWays is [Client.Survey], and then adds the nodes' pings to their reports, so that those show which sites can be spared.
+func (c *Client) SurveyWays(ctx context.Context, timeout time.Duration) (*clustermap.Map, []health.Report, error) {
+	m, reports, err := c.Survey(ctx, timeout)
+	if err == nil && len(reports) > 0 {
+		trip := medianTrip(reports)
+		ctx, cancel := context.WithTimeout(ctx, allowFor(pingTimeout, 2*coldTrips, trip)+timeout)
+		defer cancel()
+		c.pingAll(ctx, reports, trip).addTo(reports)
+	}
+	return m, reports, err
+}
+
+// pings has, for each node, those that it was asked to ping and those that gave no answer.
+type pings map[protocol.Node]*pingRound
+
+type pingRound struct{ pinged, unreached []protocol.Node }
+
+// pingAll has each node ping those that it may come to depend on.
+func (c *Client) pingAll(ctx context.Context, reports []health.Report, trip time.Duration) pings {
+	all := pings{}
+	var pinging sync.WaitGroup
+	for _, r := range reports {
+		own := &pingRound{pinged: r.MayNeed(reports)}
+		all[r.Node] = own
+		pinging.Go(func() { own.unreached = c.ping(ctx, r.Node, own.pinged, trip) })
+	}
+	pinging.Wait()
+	return all
+}
+
+func (p pings) addTo(reports []health.Report) {
+	for i, r := range reports {
+		if own := p[r.Node]; own != nil {
+			reports[i].NotePings(own.pinged, own.unreached)
+		}
+	}
+}
+
+// ping has one node ping some others. If it gives no answer, none counts as reached.
+func (c *Client) ping(ctx context.Context, from protocol.Node, nodes []protocol.Node, trip time.Duration) (unreached []protocol.Node) {
 	if len(nodes) == 0 {
 		return nil
 	}
 	list, _ := json.Marshal(nodes) // names always encode
-	body, _, err := t.do(ctx, call{node: from.Node, method: http.MethodPost, path: fmt.Sprintf("/pings?trip=%dms", trip.Milliseconds()), body: list})
+	body, _, err := c.do(ctx, call{node: from, method: http.MethodPost, path: fmt.Sprintf("/pings?trip=%dms", trip.Milliseconds()), body: list})
 	if err != nil || json.Unmarshal(body, &unreached) != nil {
 		return nodes
 	}
@@ -52,7 +90,7 @@ func (t *Tester) ping(ctx context.Context, from health.Report, reports []health.
 }
 
 // A wayWatch pings for the metrics, so that an alert can show a blocked way that no payment has yet needed.
-// Each scrape has it ping its own group, the next one that it may need, and those replicas that gave no answer the last time. So it keeps few connections open.
+// Each scrape has it ping its own group or its checkers, the next one that it may need, and those replicas that gave no answer the last time. So it keeps few connections open.
 type wayWatch struct {
 	port Port
 
@@ -64,7 +102,7 @@ type wayWatch struct {
 
 // report returns the node's report with the pings that have failed so far, and begins the next ones.
 func (w *wayWatch) report() health.Report {
-	r := w.port.Report()
+	r := withMapFacts(w.port.Report(), w.port.Cluster.Map())
 	if !r.Ready || w.port.Unreached == nil {
 		return r
 	}
@@ -77,9 +115,9 @@ func (w *wayWatch) report() health.Report {
 	role, needs := health.NeededBy(r.Node.Role)
 	groups := topology.Groups(role)
 	w.busy, w.turn = true, w.turn+1
-	go w.ping(slices.DeleteFunc(topology.Nodes(protocol.Coordinator, protocol.Shard), func(n protocol.Node) bool {
+	go w.ping(slices.DeleteFunc(topology.Nodes(protocol.Coordinator, protocol.Shard, protocol.Checker), func(n protocol.Node) bool {
 		next := needs && n.Role == role && n.Group == groups[(int(r.Node.Group)+w.turn)%len(groups)]
-		return !next && !health.SharesPayments(r.Node, n) && !slices.Contains(r.Unreached, n)
+		return !next && !r.AlwaysPings(n) && !slices.Contains(r.Unreached, n)
 	}))
 	return r
 }

@@ -57,13 +57,11 @@ func (t *Tester) Survey(ctx context.Context, timeout time.Duration) (*clustermap
 			r.Validator.Passed = shards == clustermap.MaxGroups && len(r.Validator.Blocked) == 0
 		})
 	}
-	unreached := make([][]protocol.Node, len(reports))
-	for i, r := range reports {
-		testing.Go(func() { unreached[i] = t.ping(limited, r, reports, trip) })
-	}
+	pings := t.pingAll(limited, reports, trip)
 	testing.Wait()
+	pings.addTo(reports)
 	passed := !slices.ContainsFunc(validators, func(r health.Report) bool { return len(r.Validator.Blocked) > 0 })
-	if passed && len(slices.Concat(unreached...)) == 0 {
+	if passed && !slices.ContainsFunc(reports, func(r health.Report) bool { return len(r.Unreached) > 0 }) {
 		t.passedAt = time.Now()
 	}
 	// Ask again, to see which replicas have kept up. If the tests failed, they have had their time already.
@@ -74,11 +72,9 @@ func (t *Tester) Survey(ctx context.Context, timeout time.Duration) (*clustermap
 			break
 		}
 	}
+	pings.addTo(reports)
 	// A validator that was stopped or removed meanwhile has failed its test for no other reason.
-	for i, r := range reports {
-		if at := slices.IndexFunc(before, func(asked health.Report) bool { return asked.Node == r.Node }); at >= 0 {
-			reports[i].Unreached = unreached[at]
-		}
+	for _, r := range reports {
 		if at := slices.IndexFunc(validators, func(tested health.Report) bool { return tested.Node == r.Node }); at >= 0 && r.Validator != nil && r.Ready {
 			r.Validator.Blocked, r.Validator.Passed = validators[at].Validator.Blocked, validators[at].Validator.Passed
 		}

@@ -44,7 +44,7 @@ func (d *Disk) DurableAnchors() bool {
 
 // MayReboot reports whether payments would go on while some sites were down together, and no group would wait once they were back.
 func (s *Status) MayReboot(sites protocol.SiteSet) bool {
-	return s.Settling && s.survives(sites) && !s.wouldWait(sites)
+	return s.Spares(sites) && !s.wouldWait(sites)
 }
 
 // wouldWait reports whether a group that can decide now could not after some sites had rebooted together.

@@ -46,6 +46,9 @@ type Status struct {
 	Notes   []string `json:"notes,omitempty"` // advice that does not change the level
 
 	hindered bool // some payments are refused, though others settle
+	cluster  Cluster
+	// unforked, if some nodes have another map, is the cluster without them. They refuse any node that has been added or moved since the fork.
+	unforked *Status
 }
 
 // A Problem is something wrong, and what to do about it.
@@ -128,17 +131,17 @@ type Cluster struct {
 
 // Diagnose judges the cluster by the reports of those of its nodes that answered.
 func (c Cluster) Diagnose(reports []Report) Status {
-	s := Status{Groups: arrange(c.Nodes, reports), Problems: []Problem{}, Jobs: []Job{}, Waits: []ProofWait{}}
+	s := Status{Groups: arrange(c.Nodes, reports), Problems: []Problem{}, Jobs: []Job{}, Waits: []ProofWait{}, cluster: c}
 	for i := range s.Groups {
 		s.Groups[i].countVotes(c.Arrivals)
 	}
 	s.Releases = Releases(reports)
 	s.addUp(reports)
-	s.countSpareSites()
-	if len(c.OtherMap) > 0 { // such a node refuses any that has been added or moved since the fork
+	if len(c.OtherMap) > 0 {
 		rest := slices.DeleteFunc(slices.Clone(reports), func(r Report) bool { return slices.Contains(c.OtherMap, r.Node.String()) })
-		s.SitesToSpare = min(s.SitesToSpare, (&Status{Groups: arrange(c.Nodes, rest)}).sitesToSpare())
+		s.unforked = &Status{Groups: arrange(c.Nodes, rest), cluster: c}
 	}
+	s.countSpareSites()
 	s.findProblems(c, reports)
 	s.judgeReboots(reports)
 	s.conclude(len(reports) > 0)
@@ -156,9 +159,7 @@ func arrange(nodes []protocol.Node, reports []Report) []Group {
 	for i := range reports {
 		byNode[reports[i].Node] = &reports[i]
 	}
-	// A validator may be stolen, so its word counts only if no other contradicts it.
-	passed := slices.ContainsFunc(reports, func(r Report) bool { return r.Validator != nil && r.Validator.Passed }) &&
-		!slices.ContainsFunc(reports, func(r Report) bool { return r.Validator.refuses() })
+	passed := testsPassed(reports)
 	var groups []Group
 	for _, n := range nodes {
 		if n.Site == 0 {
@@ -166,6 +167,21 @@ func arrange(nodes []protocol.Node, reports []Report) []Group {
 		}
 	}
 	return groups
+}
+
+// testsPassed reports whether test payments have settled at every coordinator and shard. A validator may be stolen,
+// so its word counts only if another site bears it out, or if no validator contradicts it.
+func testsPassed(reports []Report) bool {
+	var passing protocol.SiteSet
+	contradicted := false
+	for _, r := range reports {
+		if r.Validator.refuses() {
+			contradicted = true
+		} else if r.Validator != nil && r.Validator.Passed {
+			passing |= protocol.SetOf(r.Node.Site)
+		}
+	}
+	return passing.Len() > 1 || passing != 0 && !contradicted
 }
 
 func newGroup(first protocol.Node, byNode map[protocol.Node]*Report, passed bool) Group {
@@ -259,7 +275,8 @@ func (g *Group) sound(site protocol.Site) bool {
 // voters counts damaged members too, which vote for as long as they run, and those that are filling or are no witnesses.
 func (g *Group) voters() int {
 	return len(sitesWhere(func(site protocol.Site) bool {
-		return g.sound(site) || slices.Contains([]string{stateDamaged, stateFilling, stateOutvoted, stateUnconfirmed}, g.States[site]) || g.passed && g.States[site] == stateStuck
+		behind := g.States[site] == stateStuck || g.States[site] == stateLagging // or so it seems, from reports of different moments
+		return g.sound(site) || slices.Contains([]string{stateDamaged, stateFilling, stateOutvoted, stateUnconfirmed}, g.States[site]) || g.passed && behind
 	}))
 }
 

@@ -39,22 +39,28 @@ func (g *Group) reachedBy(r *Report, leaders []protocol.Site, lost protocol.Site
 	return len(leaders) > 0 && (len(r.Unreached) == 0 || !slices.ContainsFunc(leaders, shut))
 }
 
+// Spares reports whether payments would settle without some sites. Whatever says that a site may be stopped goes by this.
+func (s *Status) Spares(lost protocol.SiteSet) bool {
+	return s.Settling && s.survives(lost) && (s.unforked == nil || s.unforked.survives(lost))
+}
+
+// Needs reports whether payments could settle with a node, and not without it. It is false if
+// they could do without its whole site, so that a thief there cannot make the node seem needed.
+func (s *Status) Needs(node protocol.Node, reports []Report) bool {
+	rest := slices.DeleteFunc(slices.Clone(reports), func(r Report) bool { return r.Node == node })
+	without := Status{Groups: arrange(s.cluster.Nodes, rest), cluster: s.cluster}
+	return s.survives(0) && !without.survives(0) && !without.survives(protocol.SetOf(node.Site))
+}
+
 // survives reports whether payments would go on with some sites lost. Each coordinator needs a candidate that reaches every shard, since
 // a leader that does not makes way for one that does. Some validator at which payments settle must reach all of those candidates.
-// And a client must be able to start, and some checker must be left.
+// It must also reach a checker whose key they have, and both must have the coin key. And a client must be able to start.
 func (s *Status) survives(lost protocol.SiteSet) bool {
-	if (s.listingSites()&^lost).Len() < protocol.Majority || !s.canStamp(lost) {
+	if (s.listingSites() &^ lost).Len() < protocol.Majority {
 		return false
 	}
-	var validators []*Report
-	for _, g := range s.groupsOf(protocol.Validator) {
-		for site, r := range g.members {
-			if g.left(protocol.Site(site), lost) && !r.Validator.refuses() {
-				validators = append(validators, r)
-			}
-		}
-	}
-	shards := s.groupsOf(protocol.Shard)
+	validators := slices.DeleteFunc(s.judges(protocol.Validator, lost), func(r *Report) bool { return r.Validator.refuses() })
+	checkers, shards := s.judges(protocol.Checker, lost), s.groupsOf(protocol.Shard)
 	for _, g := range s.groupsOf(protocol.Coordinator) {
 		leaders := g.candidates(lost)
 		for _, shard := range shards {
@@ -62,8 +68,13 @@ func (s *Status) survives(lost protocol.SiteSet) bool {
 			leaders = slices.DeleteFunc(leaders, func(site protocol.Site) bool { return !shard.reachedBy(g.members[site], theirs, lost) })
 		}
 		validators = slices.DeleteFunc(validators, func(r *Report) bool { return !g.reachedBy(r, leaders, lost) })
+		for _, site := range leaders {
+			checkers = slices.DeleteFunc(checkers, func(r *Report) bool { return g.members[site].lacksKeyOf(r.Node) })
+		}
 	}
-	return len(validators) > 0
+	return slices.ContainsFunc(validators, func(v *Report) bool {
+		return !s.needsStamps() || slices.ContainsFunc(checkers, func(r *Report) bool { return v.Validator.Reaches(r.Node) })
+	})
 }
 
 // listingSites returns those at which a validator runs. A client that starts must get the list of validators from three.
@@ -101,7 +112,7 @@ func (s *Status) groupsOf(role protocol.Role) []Group {
 func (s *Status) sitesToSpare() int {
 	spare := protocol.Sites - protocol.Majority
 	for lost := range protocol.SiteSet(1 << protocol.Sites) {
-		if lost.Len() <= spare && !s.survives(lost) {
+		if lost.Len() <= spare && !s.Spares(lost) {
 			spare = lost.Len() - 1
 		}
 	}
@@ -119,12 +130,25 @@ func SharesPayments(a, b protocol.Node) bool {
 	return a.Role != protocol.Map && protocol.KindRaftLog.Allowed(a, b)
 }
 
+// AlwaysPings reports whether a node keeps a connection to another, so that a ping opens none.
+func (r Report) AlwaysPings(other protocol.Node) bool {
+	return SharesPayments(r.Node, other) || other.Role == protocol.Checker && r.Validator != nil && r.Validator.Checkers != nil
+}
+
+// NotePings adds to a report which of some nodes have answered no ping. That outweighs a validator's own word, which is older, and comes from small frames.
+func (r *Report) NotePings(pinged, unreached []protocol.Node) {
+	r.Unreached = unreached
+	if v := r.Validator; v != nil && v.Checkers != nil {
+		v.Checkers = slices.DeleteFunc(append(v.Checkers, pinged...), func(n protocol.Node) bool { return n.Role != protocol.Checker || slices.Contains(unreached, n) })
+	}
+}
+
 // MayNeed lists the ready replicas to which a ready node would send payments, were the leaders to change.
-// Those include its own group's, whose heartbeats fill no jumbo packet.
+// Those include its own group's, whose heartbeats fill no jumbo packet, and a validator's checkers.
 func (r Report) MayNeed(reports []Report) (nodes []protocol.Node) {
 	role, needs := NeededBy(r.Node.Role)
 	for _, other := range reports {
-		if r.Ready && other.Ready && (needs && other.Node.Role == role || SharesPayments(r.Node, other.Node)) {
+		if r.Ready && other.Ready && (needs && other.Node.Role == role || r.AlwaysPings(other.Node)) {
 			nodes = append(nodes, other.Node)
 		}
 	}

@@ -1,0 +1,65 @@
+package health
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"kestrel.example/kestrel/internal/protocol"
+)
+
+func TestASiteIsSpareOnlyIfPaymentsWouldGetStampsWithoutIt(t *testing.T) {
+	checkers := protocol.Layout{Checkers: 1}.Nodes(protocol.Checker)
+	reach := func(s scene, v Validator) {
+		for _, n := range layout.Nodes(protocol.Validator) {
+			s[n.String()].Validator = &v
+		}
+	}
+	for name, test := range map[string]struct {
+		change  func(scene)
+		keyless string
+		spare   int
+	}{
+		"all well":                     {spare: 2},
+		"one site's can be reached":    {change: func(s scene) { reach(s, Validator{Checkers: checkers[:1]}) }},
+		"two sites' can be reached":    {change: func(s scene) { reach(s, Validator{Checkers: checkers[:2]}) }, spare: 1},
+		"older validators all use one": {change: func(s scene) { reach(s, Validator{Checker: "checker-0-a"}) }},
+		"a coordinator has two keys":   {change: func(s scene) { s["coordinator-0-e"].Coordinator.LacksKeys = checkers[2:] }, spare: 1},
+		"two checkers have the key":    {keyless: "checker-0-c checker-0-d checker-0-e", spare: 1},
+		"one validator has the key":    {keyless: "validator-0-b validator-0-c validator-0-d validator-0-e"},
+	} {
+		s := healthyScene()
+		for _, n := range checkers {
+			s[n.String()] = &Report{Node: n, Ready: true, Checker: &Checker{}}
+		}
+		if reach(s, Validator{Checkers: checkers}); test.change != nil {
+			test.change(s)
+		}
+		var reports []Report
+		for _, r := range s {
+			reports = append(reports, *r)
+		}
+		got := Cluster{Nodes: append(layout.AllNodes(), checkers...), Ranges: 16, LacksCoinKey: strings.Fields(test.keyless)}.Diagnose(reports)
+		if !got.Settling || got.SitesToSpare != test.spare || got.MayReboot(protocol.SetOf(0)) != (test.spare > 0) || got.MayReboot(protocol.SetOf(0, 1)) != (test.spare > 1) {
+			t.Errorf("%s: %s %v", name, got.Summary, got.Reboots.Advice)
+		}
+	}
+}
+
+func TestTheStatusIsNotCriticalWhileTestPaymentsSettleAtTwoSites(t *testing.T) {
+	for name, change := range map[string]func(scene){
+		"they fail at two others":                         func(s scene) { s["validator-0-d"].Validator.Blocked = []string{"x"} },
+		"three sites' replicas have no descriptor for us": func(s scene) { s.lose("shard-0-c", "shard-0-d", "shard-0-e") },
+		"a leader's report is late":                       func(s scene) { s["shard-0-b"].Replica.Committed += 2 * maxLagEntries },
+	} {
+		s := healthyScene()
+		s["validator-0-a"].Validator.Passed, s["validator-0-e"].Validator.Blocked = true, []string{"x"}
+		if change(s); s.diagnose().Level != Critical {
+			t.Errorf("%s: one site's word outweighs that", name)
+		}
+		s["validator-0-b"].Validator.Passed = true
+		if got := s.diagnose(); got.Level != Degraded || strings.Contains(fmt.Sprint(got.Problems), "No majority") {
+			t.Errorf("%s: %s, %v", name, got.Level, got.Problems)
+		}
+	}
+}
