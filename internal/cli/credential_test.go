@@ -106,7 +106,9 @@ func TestACredentialThatTheMapDoesNotListWorksAndCanBeRevoked(t *testing.T) {
 
 	path, serial = issue("added", t.TempDir())
 	c.run("credential add " + path)
-	c.refused("credential add "+path, "already lists")
+	if text := c.run("credential add " + path); !strings.Contains(text, "already lists") {
+		t.Errorf("a repeat says %s", text)
+	}
 	c.wantListed("operator", "added", serial, "accepted")
 
 	path, serial = issue("lost", t.TempDir())

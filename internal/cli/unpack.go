@@ -111,12 +111,14 @@ func describeUnpacked(u *cluster.Unpacking, dir string, started bool) string {
 		case node.New && started:
 			what = "is new, and has been started"
 		case node.New:
-		case node.Renewed && node.NewCoinKey:
+		case node.Renewed && !node.HadCredential && node.NewCoinKey:
 			what, next = "has its new credential and coin key", restart
-		case node.Renewed:
+		case node.Renewed && !node.HadCredential:
 			what, next = "has its new credential", restart
 		case node.NewCoinKey:
 			what, next = "has its new coin key", restart
+		case node.HadCredential:
+			what = "had that credential already"
 		default:
 			what = "had that coin key already"
 		}

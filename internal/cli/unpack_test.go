@@ -3,6 +3,7 @@ package cli
 import (
 	"bytes"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -56,7 +57,9 @@ func TestUnpackTakesOnlyABundleThatFitsTheHost(t *testing.T) {
 	check(os.WriteFile("host/nodes/shard-0-a/retired.json", nil, 0o600))
 	expect(bundle, "shard-0-a has been retired")
 	check(os.Remove("host/nodes/shard-0-a/retired.json"))
+	check(exec.Command("cp", "-Rp", "ours/bundles/127.0.0.1", "again").Run())
 	expect(bundle, "shard-0-a            has its new credential")
+	expect("unpack --into host again", "shard-0-a            had that credential already")
 
 	host, err := cluster.Load("host/cluster.toml")
 	check(err)

@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"time"
 
+	"kestrel.example/kestrel/internal/base/sleep"
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/node/roles"
 	"kestrel.example/kestrel/internal/ops/admin"
@@ -48,6 +50,30 @@ func (n *node) adopt(m *clustermap.Map) {
 	n.Log.Debug("learned the map", "version", m.Version)
 	nudge(n.mapChanged)
 	nudge(n.unsaved)
+}
+
+// awaitAnyMap asks for a copy for a while. After a change of authority there is none until the map's replicas have caught up.
+func (n *node) awaitAnyMap(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, timing.Recover)
+	defer cancel()
+	for {
+		if m, err := n.admin.Latest(ctx); m.Version > 0 || admin.IsFinal(err) || !sleep.For(ctx, admin.PollInterval) {
+			return
+		}
+	}
+}
+
+// askIfCalledOff has a process that a job awaits look for a newer map before it opens a port. If the job was called off, the next one may have its ports.
+func (n *node) askIfCalledOff(ctx context.Context) {
+	if at, awaited := n.Cluster.Map().Arriving()[n.Self]; !awaited || at.Generation != n.credential.Generation {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, timing.Failover)
+	defer cancel()
+	n.admin.Latest(ctx) // without an answer it starts, since it may hold its replica's vote
+	if _, wanted := n.endpoint(); !wanted {
+		_ = n.saveMap() // or it asks again at its next start
+	}
 }
 
 // askForMap asks for a newer map at a node's peer port.

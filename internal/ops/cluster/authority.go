@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -133,4 +134,22 @@ func (d *Delivery) Reissue(node protocol.Node, authority *pki.Authority) error {
 		return nil
 	}
 	return d.Renew(node, authority)
+}
+
+// ReissueToNewHosts is [Delivery.Reissue] for the new host of each node that is being moved, which may hold its replica's vote.
+func (d *Delivery) ReissueToNewHosts(authority *pki.Authority) error {
+	m := d.Cluster.Map()
+	moved := m.Next() // as the map will be once the moves are done
+	maps.Copy(moved.Nodes, m.Arriving())
+	there := Delivery{Cluster: d.Cluster.At(d.Cluster.Dir()), Trust: d.Trust, Bundles: d.Bundles}
+	there.Cluster.Adopt(moved)
+	for node, at := range m.Arriving() {
+		if at != m.Nodes[node] && m.Knows(node, at.Generation) {
+			if err := there.Reissue(node, authority); err != nil {
+				return err
+			}
+		}
+	}
+	d.Bundles = there.Bundles
+	return nil
 }

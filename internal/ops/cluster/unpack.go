@@ -40,6 +40,7 @@ type BundledNode struct {
 	New           bool   // the host has no credential for it
 	// Renewed and NewCoinKey say what the bundle has for it.
 	Renewed, NewCoinKey bool
+	HadCredential       bool // the host has the bundle's credential already
 
 	generation uint64
 }
@@ -130,7 +131,12 @@ func (u *Unpacking) addNode(name string) error {
 		return fmt.Errorf("%s may have run here, since there is %s, and this bundle would take it back to its first start: "+
 			"remove every copy of the bundle, and use `kestrel credential renew %s`", name, own, node)
 	}
-	u.Nodes = append(u.Nodes, BundledNode{Node: node, Dir: name, New: isNew, Renewed: true, NewCoinKey: newKey, generation: credential.Generation})
+	held, _ := os.ReadFile(filepath.Join(home, credentialName)) // one that cannot be read is replaced
+	brought, err := os.ReadFile(filepath.Join(source, credentialName))
+	if err != nil {
+		return err
+	}
+	u.Nodes = append(u.Nodes, BundledNode{Node: node, Dir: name, New: isNew, Renewed: true, NewCoinKey: newKey, HadCredential: bytes.Equal(held, brought), generation: credential.Generation})
 	return nil
 }
 
