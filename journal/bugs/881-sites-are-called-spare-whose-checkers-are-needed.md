@@ -1,0 +1,31 @@
+# 881. The status calls a site spare whose checkers are the only ones that work
+
+Mended. 2027-01-09. It is X18 and X19 in the list of bugs at 1bac1a95, and broke A1 and A4.
+
+## How it showed
+
+An outside test of the operator's tools closed the checkers' ports at four sites to the validators. The status was healthy, and let site a reboot. Without it nothing settled.
+The same followed when three sites' checkers restarted without the coin key in use.
+
+## Cause
+
+The status counted every checker whose admin port answered. So did the guards on revocation and removal, and `upgrade status` did not ask what the status knew at all.
+
+## Fix
+
+`Status.Spares` is the one rule. Some validator must be left that reaches the coordinators, and a checker whose key they have, and both must have the coin key. The status has validators ping the checkers, and a validator's report lists those that answer it.
+
+- `sites_to_spare`, `--may-reboot`, `upgrade status` and `authority status` call that rule, with pings. `credential revoke` refuses a node that it shows to be needed.
+- The map's leader leaves validators and checkers that could not do the work out of the reports for a revocation or a removal. It counts a validator towards requiring stamps only if that reaches its own site's checker. See [the decision](../choosing-the-facts.md).
+- The alerts count the sites that have a validator, and a checker, that can do the work. PromQL cannot try every set of sites, so they do not see losses that take several blocked ways together. `KestrelWayBlocked` names each of those.
+
+The same rules paged `KestrelNoMajority` for six hours after a drain, and for checkers, which need no majority. They now go by the groups that the map has in service.
+
+## Tests
+
+`TestASiteIsSpareOnlyIfPaymentsWouldGetStampsWithoutIt`, `TestPaymentsSettleWithoutWhateverTheStatusCallsSpare`, `TestStampsAreNotRequiredWhileAllValidatorsDependOnOneSite`, and two cases in `deploy/alerts_test.yml`. Both of the tester's scripts hold.
+
+## Cost
+
+A status sends one more ping for each pair of a validator and a checker. `upgrade status`, `authority status` and the revocation of a node take three seconds longer while a way is blocked.
+A validator of 1bac1a95 names only the checker that it uses, so only that one counts for it.
