@@ -143,7 +143,8 @@ func chooseUnsigned(cmd *cobra.Command, o operator, latest *clustermap.Map, name
 	if agreed := applied.Agreed(); agreed != nil && agreed.Follows(base) && !drop {
 		asking, cancel := context.WithTimeout(ctx, surveyTimeout)
 		defer cancel()
-		if doubt = agreed.Reduces(base).CheckLate(o.nodes.GatherAt(asking, agreed.Nodes)); doubt == nil {
+		reduction := agreed.Reduces(base)
+		if doubt = reduction.CheckLate(o.nodes.GatherAt(asking, reduction.LateWitnesses())); doubt == nil {
 			unsigned, base = agreed, agreed
 		}
 	}

@@ -88,11 +88,25 @@ func (r Reduction) Check(reports []health.Report) error {
 	return r.checkCoinKey(reports)
 }
 
+// LateWitnesses is [Reduction.Witnesses] for [Reduction.CheckLate], which needs the other shards too, and any later holders of the coin key.
+func (r Reduction) LateWitnesses() map[protocol.Node]Endpoint {
+	ask := r.Witnesses()
+	for _, node := range r.next.Topology.Nodes(protocol.Shard, protocol.Validator, protocol.Checker) {
+		if at := r.next.Nodes[node]; r.next.Knows(node, at.Generation) {
+			ask[node] = at
+		}
+	}
+	return ask
+}
+
 // CheckLate is [Reduction.Check] for a version that may have taken effect long ago, so that the shards which it removes are gone.
-// In place of their word it needs that of the others' leaders, that they own every range. The reports are of that version's nodes.
+// If those are silent, it needs that of the others' leaders, that they own every range.
 func (r Reduction) CheckLate(reports []health.Report) error {
 	m, all := r.next, len(r.groups)
-	r.groups = slices.DeleteFunc(slices.Clone(r.groups), func(first protocol.Node) bool { return m.Nodes[first] == Endpoint{} })
+	r.groups = slices.DeleteFunc(slices.Clone(r.groups), func(first protocol.Node) bool {
+		answering := slices.DeleteFunc(slices.Clone(reports), func(report health.Report) bool { return report.Node.At(0) != first })
+		return m.Nodes[first] == Endpoint{} && len(answering) < protocol.Majority
+	})
 	owned := 0
 	for _, group := range m.Topology.Shards {
 		if leader := leaderOf(protocol.Node{Role: protocol.Shard, Group: group}, reports); leader != nil && leader.Shard != nil {

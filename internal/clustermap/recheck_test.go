@@ -133,3 +133,36 @@ func TestASignerThatLagsByAGoalLeavesItsOwnCopyAsItIs(t *testing.T) {
 		t.Errorf("its objection is %v, and its goal is now %+v", err, r.Topology.Goal)
 	}
 }
+
+func TestAFoundingTakesNoUnsignedVersionThatTheGroupsContradict(t *testing.T) {
+	r := newRig(t)
+	check := func(next *Map) error {
+		reduction := next.Reduces(r.Map)
+		ask := reduction.LateWitnesses()
+		return reduction.CheckLate(slices.DeleteFunc(r.reports(), func(report health.Report) bool { return ask[report.Node] != r.Nodes[report.Node] }))
+	}
+	revoked := r.Next()
+	for _, node := range groupOf(protocol.Shard, 0)[:3] {
+		revoked.addRevoked(node.Serial(0))
+	}
+	if check(revoked) == nil {
+		t.Error("a shard's majority is revoked")
+	}
+	must(r.DrainShard(1, r.reports()))
+	removed := r.Advance(r.facts())
+	r.change = func(report *health.Report) {
+		if report.Shard != nil {
+			report.Shard.Held = 1
+		}
+	}
+	if check(removed) == nil {
+		t.Error("a shard is removed that says it is not empty")
+	}
+	r.silent = groupOf(protocol.Shard, 1)
+	if err := check(removed); err != nil {
+		t.Errorf("once it is gone: %v", err)
+	}
+	if removed.Ranges++; check(removed) == nil {
+		t.Error("a silent shard is removed, though a range has no other owner")
+	}
+}
