@@ -4,6 +4,7 @@ package released
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -61,7 +62,26 @@ func TestTheBackupsOfTheSecondReleaseAreRestored(t *testing.T) {
 				wantBank(t, kestrel, told)
 			}
 			wantWallets(t, kestrel, told)
+			wantANewDiskToJoin(ctx, t, c)
 		})
+	}
+}
+
+// wantANewDiskToJoin leaves a replica only its credential, and starts it twice.
+func wantANewDiskToJoin(ctx context.Context, t *testing.T, c *local.Cluster) {
+	node := protocol.Node{Role: protocol.Shard, Group: 1, Site: 4}
+	c.Kill(node)
+	files, err := filepath.Glob(filepath.Dir(c.Config.DataDir(node)) + "/*")
+	for _, path := range files {
+		if filepath.Base(path) != "credential.pem" {
+			err = errors.Join(err, os.RemoveAll(path))
+		}
+	}
+	for range 2 {
+		if err := errors.Join(err, c.Restart(node), c.WaitReady(ctx)); err != nil {
+			t.Fatal(err)
+		}
+		c.Kill(node)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"kestrel.example/kestrel/internal/base/strict"
+	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/protocol"
 )
 
@@ -48,7 +49,13 @@ func (c *Cluster) RestoreOf(node protocol.Node) (r protocol.Restore, _ error) {
 	return r, nil
 }
 
-func (c *Cluster) writeRestore(node protocol.Node) error {
+// MayHaveLostRestore reports whether a node is late enough to be of a restored cluster, and has neither of the files that would say so.
+func (c *Cluster) MayHaveLostRestore(node protocol.Node) bool {
+	return clustermap.EpochOf(c.generation(node)) > 0 && !exists(c.nodeFile(node, restoreName)) && !exists(c.mapPath(node))
+}
+
+// KeepRestore writes the map's last restore into a node's directory, if there has been one.
+func (c *Cluster) KeepRestore(node protocol.Node) error {
 	r := c.Map().Topology.LastRestore()
 	text, err := json.Marshal(r)
 	if r.Build == "" || err != nil {
@@ -66,9 +73,9 @@ func (c *Cluster) DestroyCredential(node protocol.Node) error {
 	return errors.Join(os.RemoveAll(c.nodeCredentialPath(node)), dir.Sync(), dir.Close())
 }
 
-// NodeFromBefore returns a node's directory in a bundle that has a credential from before the map's last restore, or "".
+// NodeFromBefore returns a node's directory in a bundle that is from before the map's last restore, or "".
 func (c *Cluster) NodeFromBefore(bundle string) string {
-	names, _ := fs.Glob(os.DirFS(bundle), "nodes/*/"+credentialName) // the pattern is good
+	names, _ := fs.Glob(os.DirFS(bundle), "nodes/*/*") // the pattern is good
 	for _, name := range names {
 		_, suffix, _ := strings.Cut(filepath.Dir(name), ".")
 		if generation, _ := strconv.ParseUint(suffix, 10, 64); generation < c.Map().Topology.LastRestore().Version {

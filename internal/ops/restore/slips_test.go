@@ -139,3 +139,15 @@ func TestNothingIsFetchedIntoABundleOfTheOldCluster(t *testing.T) {
 		}
 	}
 }
+
+// Unpacking would call the whole bundle one of the old cluster's, and advise destroying it.
+func TestAFetchAddsNothingToABundleOfACoinKey(t *testing.T) {
+	d := newDesk(t).base()
+	must(d.afresh().Build(t.Context(), allDestroyed, wholeSupply))
+	to, home := d.delivery(""), filepath.Join(d.Cluster.BundleDir(d.Cluster.Nodes[shardA].Host), "nodes", "checker-0-a")
+	to.Out = ""
+	check(os.MkdirAll(home, 0o700))
+	check(os.WriteFile(filepath.Join(home, "coin.key"), nil, 0o600))
+	_, nodes, err := d.afresh().Fetch(t.Context(), to)
+	wantError[[]*restore.Fetched](t, "still has a bundle of the old cluster")(nodes, err)
+}

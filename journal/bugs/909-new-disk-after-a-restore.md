@@ -1,0 +1,19 @@
+# 909. After a restore, a replica on a new disk never joins
+
+Mended. 2027-01-09. No answer was wrong.
+
+## How it showed
+
+An outside test of the operator's tools gave a restored replica a new disk, with only the files that the manual lists. It stayed `joining`, and then exited at every start.
+
+## Cause
+
+With neither `restore.json` nor a map, the node took its cluster for the one of genesis, and wrote that into its new data directory.
+
+## Fix
+
+A node that has neither file, and whose generation is late enough to be a restored one, first fetches the map, and writes `restore.json` from it. `TestTheBackupsOfTheSecondReleaseAreRestored` ends with this case.
+
+## Cost
+
+Such a node exits if nobody gives it the map within ten seconds, and says which file to copy.
