@@ -78,6 +78,7 @@ func (d *meteredDir) report() *health.Disk {
 	go d.measureRoom()
 	disk := &health.Disk{Anchors: string(d.anchors), AnchorsUnusable: d.unanchored.Load(), FreeBytes: d.free.Load(), Syncs: d.syncs.Load(), SyncSeconds: time.Duration(d.syncTime.Load()).Seconds()}
 	disk.SizeBytes = d.size.Load()
+	disk.SyncSeconds += d.AnchorSyncTime().Seconds() // each follows one of the log's, and so is not counted again
 	if history := d.history.Load(); history != nil {
 		rate, watched := history.Trend()
 		disk.FillsBytesPerDay, disk.WatchedMS = rate, watched.Milliseconds()

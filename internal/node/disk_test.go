@@ -22,3 +22,23 @@ func TestAReplicaReportsThatItsDirectoryForAnchorsHasGone(t *testing.T) {
 		}
 	}
 }
+
+func TestADurableAnchorsSyncCountsInTheDisksTime(t *testing.T) {
+	t.Setenv("RUNTIME_DIRECTORY", t.TempDir())
+	locked, err := storage.OpenDir(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer locked.Close()
+	locked.DurableAnchors = t.TempDir()
+	dir := &meteredDir{Dir: locked}
+	memory, durable, err := dir.OpenAnchors("anchor")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer memory.Close()
+	defer durable.Close()
+	if err := durable.Sync(); err != nil || dir.report().SyncSeconds == 0 || dir.report().Syncs != 0 {
+		t.Errorf("the sync gives %v, and the report %+v", err, dir.report())
+	}
+}
