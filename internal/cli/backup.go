@@ -121,7 +121,7 @@ func backupStatusCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "status --from STORE",
 		Short: "List a store's bases, and say where its logs end",
-		Long:  "It reads only the end of the index and the list of bases, and needs no cluster. It exits with 1 if there is no base, or a gap since the newest.",
+		Long:  "It reads only the index since the newest base, the map and the list of bases, and needs no cluster. It exits with 1 if there is no base, or a gap since the newest.",
 	}
 	out := addPrinter(cmd)
 	return onBackupStore(cmd, "from", func(_ *cluster.Cluster, r backup.Reader) error {
@@ -130,12 +130,14 @@ func backupStatusCommand() *cobra.Command {
 			return err
 		}
 		bases, unsound := r.Bases(cmd.Context(), newest)
-		if unsound == nil && newest.Gap != "" {
-			unsound = fmt.Errorf("the log since the newest base has a gap: %s", newest.Gap)
-		} else if unsound == nil && len(bases) == 0 {
-			unsound = backup.ErrNoBase
+		var currentAt time.Time
+		gap := newest.Gap
+		source, err := r.SourceAt(cmd.Context(), newest)
+		if err == nil {
+			currentAt, gap, err = source.WholeUpTo(), source.Lacks, source.Err()
 		}
-		text := describeCurrent(newest.WholeUpTo())
+		unsound = cmp.Or(unsound, err)
+		text := describeCurrent(currentAt)
 		for _, base := range bases {
 			text += fmt.Sprintf("\nBase %d was completed at %s.", base.Number, base.At.Format(time.RFC3339))
 		}
@@ -145,7 +147,7 @@ func backupStatusCommand() *cobra.Command {
 			text += fmt.Sprintf("\nThe log of %s ends at entry %d.", group, ends[group])
 		}
 		return errors.Join(unsound, out.print(map[string]any{
-			"current_at": newest.WholeUpTo(), "bases": append([]backup.BaseRef{}, bases...), "logs": ends, "gap": newest.Gap, "map_version": newest.Setup.MapVersion,
+			"current_at": currentAt, "bases": append([]backup.BaseRef{}, bases...), "logs": ends, "gap": gap, "map_version": newest.Setup.MapVersion,
 		}, "%s\nThat is the index's word. Only `kestrel backup verify` finds objects that are missing or damaged.", text))
 	})
 }

@@ -44,7 +44,16 @@ func (s *shipper) takeBases(ctx context.Context) {
 		}
 	}
 	files := newCopier(s, last)
-	for failures := 0; sleep.For(ctx, timing.Backoff(pollInterval, longestBasePause, failures)); {
+	var triedAt time.Time
+	for failures, restarts := 0, 0; sleep.For(ctx, pollInterval); {
+		s.locked(func() {
+			if s.restarts != restarts { // the store is of no use after a gap, so earlier failures must not hold its base up
+				failures, restarts = 0, s.restarts
+			}
+		})
+		if time.Since(triedAt) < timing.Backoff(pollInterval, longestBasePause, failures) {
+			continue
+		}
 		state, groups := s.state(), groupsOf(s.Cluster.Map())
 		fits := last != nil && slices.Equal(groups, slices.SortedFunc(maps.Keys(last.Groups), Group.Compare))
 		if fits && state.Gap == "" && !s.distrusts.Load() && time.Since(state.Base.At) < s.BaseEvery {
@@ -54,7 +63,8 @@ func (s *shipper) takeBases(ctx context.Context) {
 			files.distrust()
 			last = nil // so that it is tried again if this fails
 		}
-		switch base, err := s.takeBase(ctx, files); {
+		base, err := s.takeBase(ctx, files)
+		switch triedAt = time.Now(); {
 		case err == nil:
 			last, files, failures = base, newCopier(s, base), 0
 			s.troubles.end(baseFails)
@@ -82,10 +92,28 @@ func (s *shipper) shipsAll() bool {
 	return len(groups) == len(s.streams) && !slices.ContainsFunc(groups, func(g Group) bool { return s.streams[g] == nil || s.streams[g].currentAt.IsZero() })
 }
 
+// changedSince reports whether a base can no longer count. The caller holds the lock.
+func (s *shipper) changedSince(began *beginning) bool {
+	return !s.shipsAll() || s.restarts != began.restarts || !maps.Equal(s.streams, began.streams)
+}
+
+// listsBreaks reports whether the index has every gap and every end of a log, which a new base would wipe from the record that is
+// gathering. The caller holds the lock.
+func (s *shipper) listsBreaks() bool {
+	for group, log := range s.next.Logs {
+		if log.Ended && log != s.written.Logs[group] {
+			return false
+		}
+	}
+	return s.next.Gap == s.written.Gap
+}
+
 // takeBase copies the checkpoints, then runs an audit, and then waits for the logs. Those are being shipped from before the checkpoints.
-func (s *shipper) takeBase(ctx context.Context, files *copier) (*Base, error) {
+func (s *shipper) takeBase(ctx context.Context, files *copier) (_ *Base, failure error) {
 	var ready bool
-	if s.locked(func() { ready = s.shipsAll() }); !ready {
+	var streams []*stream
+	s.locked(func() { ready, streams = s.shipsAll() && s.listsBreaks(), slices.Collect(maps.Values(s.streams)) })
+	if !ready || slices.ContainsFunc(streams, func(st *stream) bool { return len(st.answering()) < 2 }) { // which has its own alarm
 		return nil, errChanged
 	}
 	// The last setup may have been damaged, so none of this base's records may name it.
@@ -102,6 +130,20 @@ func (s *shipper) takeBase(ctx context.Context, files *copier) (*Base, error) {
 	if began == nil {
 		return nil, errChanged
 	}
+	ctx, abandon := context.WithCancelCause(ctx)
+	defer func() {
+		if failure != nil {
+			failure = cmp.Or(context.Cause(ctx), failure)
+		}
+		abandon(nil)
+	}()
+	s.working.Go(func() {
+		await(ctx, func() (changed bool) {
+			s.locked(func() { changed = s.changedSince(began) })
+			return changed
+		})
+		abandon(errChanged)
+	})
 	base := &Base{Groups: map[Group]BaseGroup{}, Previous: began.Base}
 	var mu sync.Mutex
 	copying, copyingCtx := errgroup.WithContext(ctx)
@@ -131,11 +173,11 @@ func (s *shipper) takeBase(ctx context.Context, files *copier) (*Base, error) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.shipsAll() || s.restarts != began.restarts || !maps.Equal(s.streams, began.streams) {
+	if s.changedSince(began) {
 		return nil, errChanged
 	}
 	s.next.Base, s.next.Gap = BaseRef{object.Number, time.Now().UTC(), object.Sum}, ""
-	maps.DeleteFunc(s.next.Logs, func(_ Group, log Log) bool { return log.Ended })
+	maps.DeleteFunc(s.next.Logs, func(group Group, _ Log) bool { return began.Logs[group].Ended })
 	s.Log.Info("a base is complete", "base", object.Number, "audit", base.Audit)
 	return base, nil
 }
@@ -230,7 +272,7 @@ func (s *shipper) close(ctx context.Context, began *beginning, base *Base) error
 	closed := await(ctx, func() bool {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		closed := true
+		closed := s.followedAt.After(auditedAt) // or else the audit may have read a shard that the base lacks
 		for group, st := range began.streams {
 			if _, known := claimed[group]; !known && st.currentAt.After(auditedAt) {
 				claimed[group] = st.claimed

@@ -130,7 +130,7 @@ type Record struct {
 	// Build is that of the restore which founded the cluster, if any. A restored log starts again, so a store holds only one.
 	Build string    `json:"build,omitempty"`
 	At    time.Time `json:"at,omitzero"` // when it was written
-	// CurrentAt is a moment up to which the store has all that two sites had applied, in every group.
+	// CurrentAt is a moment at which no group of the map had committed more than is stored. See [Source.WholeUpTo] for what that is worth.
 	CurrentAt time.Time     `json:"current_at,omitzero"`
 	Runs      []Run         `json:"runs,omitempty"`
 	Logs      map[Group]Log `json:"logs"`
@@ -138,14 +138,6 @@ type Record struct {
 	Base      BaseRef       `json:"base,omitzero"` // the newest
 	// Gap says what the logs lack since that base, if anything.
 	Gap string `json:"gap,omitempty"`
-}
-
-// WholeUpTo returns the moment up to which the store has all payments. It is zero if the logs do not lead on from a base.
-func (r Record) WholeUpTo() time.Time {
-	if r.Base.Number == 0 || r.Gap != "" {
-		return time.Time{}
-	}
-	return r.CurrentAt
 }
 
 // A Run lists a stretch of one group's log, as [storage.AppendRun] writes it.

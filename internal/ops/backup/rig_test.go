@@ -136,7 +136,9 @@ func (r *rig) set(change func()) {
 	change()
 }
 
-func (r *rig) applied() uint64 { return 2 + uint64(time.Since(r.began)/(100*time.Millisecond)) }
+func (r *rig) applied() uint64 { return r.appliedAt(time.Now()) }
+
+func (r *rig) appliedAt(t time.Time) uint64 { return 2 + uint64(t.Sub(r.began)/(100*time.Millisecond)) }
 
 // reach reports whether a host lies. It waits in vain for one that has vanished.
 func (r *rig) reach(ctx context.Context, h admin.Host) (lies bool, _ error) {
@@ -215,11 +217,13 @@ func (r *rig) Tell(_ context.Context, _ admin.Host, status admin.BackupStatus) e
 }
 
 // ship starts a backup, and returns a way to kill it, which gives the error with which it may have ended before.
-func (r *rig) ship(baseEvery time.Duration) (kill func() error) {
+func (r *rig) ship(baseEvery time.Duration) (kill func() error) { return r.shipFrom(r, baseEvery) }
+
+func (r *rig) shipFrom(nodes Nodes, baseEvery time.Duration) (kill func() error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	ended := make(chan error, 1)
 	go func() {
-		ended <- Ship(ctx, Config{Cluster: r.Cluster, Credential: r.credential, Nodes: r, Store: r.store, Log: slog.New(slog.DiscardHandler), BaseEvery: baseEvery, BytesPerSecond: 1 << 20})
+		ended <- Ship(ctx, Config{Cluster: r.Cluster, Credential: r.credential, Nodes: nodes, Store: r.store, Log: slog.New(slog.DiscardHandler), BaseEvery: baseEvery, BytesPerSecond: 1 << 20})
 	}()
 	kill = sync.OnceValue(func() error { cancel(); return <-ended })
 	r.t.Cleanup(func() { kill() })
@@ -289,10 +293,22 @@ func (r *rig) wantCurrent() {
 	}
 }
 
-func (r *rig) setShards(shards ...uint16) {
-	next := r.Map().Next()
-	next.Topology.Shards = shards
-	r.Adopt(next)
+func (r *rig) setShards(shards ...uint16) { r.Adopt(r.withShards(r.Map(), shards...)) }
+
+func (r *rig) withShards(m *clustermap.Map, shards ...uint16) *clustermap.Map {
+	next := m.Next()
+	for _, number := range next.Topology.Shards {
+		if !slices.Contains(shards, number) {
+			next.NextShard = max(next.NextShard, number+1)
+		}
+	}
+	next.Topology.Shards, next.Topology.Goal.Shards = shards, shards
+	maps.DeleteFunc(next.Nodes, func(n protocol.Node, _ cluster.Endpoint) bool { return !next.Topology.Has(n) })
+	for _, node := range next.Topology.Nodes(protocol.Shard) {
+		port := 30000 + 2*(int(node.Group)*protocol.Sites+int(node.Site))
+		next.Nodes[node] = cmp.Or(next.Nodes[node], cluster.Endpoint{Host: "localhost", PeerPort: port, AdminPort: port + 1})
+	}
+	return next
 }
 
 func hostOf(g Group, site protocol.Site) admin.Host { return admin.Host{Node: g.at(site)} }

@@ -89,6 +89,9 @@ type shipper struct {
 	next    Record // gathers what has been stored since the last record was begun
 	written Record // the last that is durable
 	streams map[Group]*stream
+	// followed is the map whose groups are accounted for. It was still the newest at followedAt, so no other group had worked by then.
+	followed   *clustermap.Map
+	followedAt time.Time
 	// restarts counts the times that a log has begun afresh. A base must see none.
 	restarts int
 
@@ -148,9 +151,21 @@ func (s *shipper) resume(ctx context.Context) error {
 			s.next.Previous = record.sum
 		}
 		s.adoptStoredMap(ctx, record.Setup.Map)
-		return nil
+		return s.followFromBase(ctx)
 	}
 	return fmt.Errorf("%w. If this is another cluster's store, name this one's own, or a new one", err)
+}
+
+// followFromBase has all changes of the map since the newest base accounted for again.
+func (s *shipper) followFromBase(ctx context.Context) (err error) {
+	if s.next.Base.Number == 0 {
+		return nil
+	}
+	if s.followed, err = s.reader.mapAtBase(ctx, s.next.Base); isDamage(err) {
+		s.noteDamage(err)
+		return nil
+	}
+	return err
 }
 
 var errStoreGone = errors.New("the store is empty, but the cluster remembers that this backup has written to it: mount its file system. To begin afresh, name another directory or prefix")
@@ -295,12 +310,7 @@ func (s *shipper) closeRecord(anyway bool) (_ Record, due bool) {
 	if next.Setup.MapVersion == 0 {
 		return Record{}, false
 	}
-	currentAt := time.Now()
-	for _, group := range groupsOf(s.Cluster.Map()) {
-		if s.streams[group] == nil {
-			currentAt = time.Time{}
-		}
-	}
+	currentAt := s.followedAt
 	for _, st := range s.streams {
 		if st.currentAt.Before(currentAt) {
 			currentAt = st.currentAt
@@ -322,7 +332,9 @@ func (s *shipper) closeRecord(anyway bool) (_ Record, due bool) {
 // followMap stores each version of the map that it sees, and has a stream for each of its groups.
 func (s *shipper) followMap(ctx context.Context) {
 	var storing sync.Mutex // the store must not hold up the following
-	for ok := true; ok; ok = sleep.For(ctx, shipInterval) {
+	confirmedAt := time.Now()
+	for ok := true; ok; ok = sleep.For(ctx, pollInterval) {
+		askedAt := time.Now()
 		m, err := s.Nodes.Latest(ctx)
 		switch {
 		case errors.Is(err, wire.ErrVersion) || m.Version == 0 && admin.IsFinal(err):
@@ -332,7 +344,12 @@ func (s *shipper) followMap(ctx context.Context) {
 		case !s.isOfStore(m):
 			s.fail(errRestored)
 		default:
-			s.followGroups(ctx, m)
+			if s.followGroups(ctx, m); err == nil {
+				confirmedAt = askedAt
+				s.locked(func() { s.followedAt = askedAt })
+			} else if time.Since(confirmedAt) > timing.Recover && ctx.Err() == nil {
+				s.troubles.raise(nodesFail, fmt.Errorf("it cannot tell whether groups have been added: %w", err))
+			}
 			if m.Version > s.state().Setup.MapVersion && storing.TryLock() {
 				s.working.Go(func() {
 					defer storing.Unlock()

@@ -19,6 +19,7 @@ type Source struct {
 	Base   BaseRef
 	Audit  uint64
 	Logs   []*StoredLog
+	Lacks  string // the first of the reasons, if any, for which it cannot be said to have all payments up to any time
 }
 
 // A StoredLog is one group's part of a [Source].
@@ -28,6 +29,8 @@ type StoredLog struct {
 	Last  storage.Position // up to which the entries lead on from there
 	At    time.Time        // when the last of them was listed
 	Ended string           // why the log ends before what the store lists, if it does
+	// Complete says that the group was drained and removed, and that all its log is here.
+	Complete bool
 
 	reader  Reader
 	history history
@@ -57,7 +60,17 @@ func (r Reader) OpenSource(ctx context.Context, wanted uint64, endBefore []strin
 	if err != nil {
 		return nil, err
 	}
-	s := &Source{Newest: newest.Record}
+	return r.sourceAt(ctx, newest.Record, wanted, unused)
+}
+
+// SourceAt returns the source that ends with a record, from that record's base.
+func (r Reader) SourceAt(ctx context.Context, newest Record) (*Source, error) {
+	return r.sourceAt(ctx, newest, 0, nil)
+}
+
+// sourceAt returns the source that ends with a record, and before some runs. It empties the set of their names.
+func (r Reader) sourceAt(ctx context.Context, newest Record, wanted uint64, unused map[string]bool) (_ *Source, err error) {
+	s := &Source{Newest: newest}
 	if s.Base, err = r.findBase(ctx, s.Newest, wanted); err != nil {
 		return nil, err
 	}
@@ -71,7 +84,7 @@ func (r Reader) OpenSource(ctx context.Context, wanted uint64, endBefore []strin
 		_, l.From = g.inOrder()
 		l.Last, l.At, l.history.BaseGroup, logs[group] = l.From.At, s.Base.At, g, l
 	}
-	for record, err := range r.records(ctx, s.Base.Number, last) {
+	for record, err := range r.records(ctx, s.Base.Number, newest.Number) {
 		if err != nil {
 			return nil, err
 		}
@@ -82,6 +95,10 @@ func (r Reader) OpenSource(ctx context.Context, wanted uint64, endBefore []strin
 			logs[run.Group].add(run, record.At, unused[run.Object.String()])
 			delete(unused, run.Object.String())
 		}
+		s.takeWord(record, logs)
+	}
+	if err := s.addUnseen(ctx, r, logs); err != nil {
+		return nil, err
 	}
 	for name := range unused {
 		return nil, fmt.Errorf("%s is neither a record of the index nor a run of log since base %d, so no log can end before it", name, s.Base.Number)

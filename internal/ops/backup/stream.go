@@ -81,6 +81,12 @@ func (s *shipper) followGroups(ctx context.Context, m *clustermap.Map) {
 			s.endLog(group, false)
 		}
 	}
+	for _, group := range RemovedBetween(cmp.Or(s.followed, m), m) {
+		if _, logged := s.next.Logs[group]; !logged && s.streams[group] == nil {
+			s.endLog(group, false)
+		}
+	}
+	s.followed = m
 }
 
 // endLog records that a group has left the map. The caller holds the lock.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -21,7 +20,7 @@ import (
 type Verified struct {
 	Base      BaseRef
 	Audit     uint64
-	CurrentAt time.Time // see [Record.WholeUpTo]
+	CurrentAt time.Time // see [Source.WholeUpTo]
 	Groups    []Replayed
 	// Replays says that the base and the logs since are whole, and that the cut balances.
 	Replays          bool
@@ -66,6 +65,9 @@ func Verify(ctx context.Context, r Reader, c *cluster.Cluster, keys *coinkey.Key
 	if v.Replays {
 		v.balance(histories)
 	}
+	if !v.Replays {
+		v.CurrentAt = time.Time{}
+	}
 	return v.Verified, context.Cause(ctx)
 }
 
@@ -76,10 +78,9 @@ type verifier struct {
 	progress func(string)
 	checked  map[Ref]bool // says whether each is sound; a list of pieces is only if those are
 
-	unreadable uint64   // the last record that is
-	audited    []uint16 // the shards that the audit read, by the log that numbered it
-	ranges     []int    // how often each is in the cut
-	homes      int      // the most that any coordinator knows of
+	audited []uint16 // the shards that the audit read, by the log that numbered it
+	ranges  []int    // how often each is in the cut
+	homes   int      // the most that any coordinator knows of
 }
 
 func (v *verifier) fail(err error) { v.Replays, v.Problems = false, append(v.Problems, err) }
@@ -128,34 +129,38 @@ func (v *verifier) checkIndex(ctx context.Context) (records []Record, _ error) {
 		return nil, err
 	}
 	var refs []Ref
-	number, last := first, numbers[len(numbers)-1]
-	for record, err := range v.records(ctx, first, last) {
-		if err != nil {
-			v.unreadable = number
-		} else {
+	for record, err := range v.records(ctx, first, numbers[len(numbers)-1]) {
+		if err == nil {
 			record.Logs, refs = nil, append(refs, record.Setup.refs()...)
 			for _, run := range record.Runs {
 				refs = append(refs, run.Object)
 			}
 			records = append(records, record)
 		}
-		if number++; v.note(err) != nil {
+		if v.note(err) != nil {
 			return nil, err
 		}
 	}
 	if len(records) == 0 {
 		return nil, errors.Join(append(v.Problems[:min(len(v.Problems), 1)], errors.New("no record of the index can be read: is this another cluster's store?"))...)
 	}
-	v.CurrentAt = records[len(records)-1].WholeUpTo()
 	v.Objects += len(records)
 	return records, v.check(ctx, refs)
 }
 
 // checkKeys refuses coin keys with which the store could not be restored. If the map is damaged, checkIndex has said so.
 func (v *verifier) checkKeys(ctx context.Context, c *cluster.Cluster, newestMap Ref) error {
-	signed, _ := v.object(ctx, newestMap)
+	if !v.checked[newestMap] {
+		return nil
+	}
+	signed, err := v.object(ctx, newestMap)
+	if err != nil {
+		return err
+	}
 	m, err := cluster.Notary{Network: c.Genesis.Network, Trust: v.Trust.WithRetired()}.DecodeCopy(signed, nil)
-	if err == nil && !v.keys.Later().Covers(m.Topology.CoinKeys) {
+	if err != nil {
+		return fmt.Errorf("no restore could use the stored map: %w", err)
+	} else if !v.keys.Later().Covers(m.Topology.CoinKeys) {
 		return fmt.Errorf("this coin.key lacks version %d, which the stored coins need: use the latest offline/, or copy the file from a validator", len(m.Topology.CoinKeys))
 	}
 	return nil
@@ -185,8 +190,8 @@ func (v *verifier) checkBases(ctx context.Context, records []Record, wanted uint
 		base, err := v.base(ctx, ref)
 		if err == nil {
 			err = v.checkFiles(ctx, base.files())
-			if ref == v.Base {
-				v.Audit, histories = base.Audit, v.histories(base, records)
+			if err == nil && ref == v.Base {
+				v.Audit, histories = base.Audit, v.histories(ctx, base, records[len(records)-1])
 			}
 		}
 		if err := v.note(err); err != nil {
@@ -216,36 +221,26 @@ func (v *verifier) checkFiles(ctx context.Context, files []File) error {
 	return err
 }
 
-// histories returns none if the base, or the logs since, are not whole.
-func (v *verifier) histories(base *Base, records []Record) []*history {
+// histories returns what a restore would take from the store, or none if the base, or the logs since, are not whole.
+func (v *verifier) histories(ctx context.Context, base *Base, newest Record) (histories []*history) {
 	files := base.files() // of which a replay reads no sealed one, though a restore needs them all
 	if i := slices.IndexFunc(files, func(f File) bool { return !v.checked[f.Pieces] }); i >= 0 {
 		v.fail(fmt.Errorf("base %d lacks its file %s", v.Base.Number, files[i].Name()))
 		return nil
 	}
-	byGroup := map[Group]*history{}
-	for group, g := range base.Groups {
-		byGroup[group] = &history{group: group, BaseGroup: g}
-	}
-	for _, record := range records {
-		if record.Base.Number >= v.Base.Number && record.Gap != "" {
-			v.fail(fmt.Errorf("the log since base %d has a gap: %s", v.Base.Number, record.Gap))
-			return nil
-		}
-		for _, run := range record.Runs {
-			if record.Number < v.Base.Number {
-				break
-			} else if byGroup[run.Group] == nil {
-				byGroup[run.Group] = &history{group: run.Group}
-			}
-			byGroup[run.Group].runs = append(byGroup[run.Group].runs, run)
-		}
-	}
-	if v.unreadable >= v.Base.Number {
-		v.fail(fmt.Errorf("the index since base %d is not whole", v.Base.Number))
+	source, err := v.sourceAt(ctx, newest, v.Base.Number, nil)
+	if err != nil {
+		v.fail(fmt.Errorf("the index since base %d is not whole: %w", v.Base.Number, err))
+		return nil
+	} else if err := source.Err(); err != nil {
+		v.fail(err)
 		return nil
 	}
-	return slices.SortedFunc(maps.Values(byGroup), func(a, b *history) int { return a.group.Compare(b.group) })
+	v.CurrentAt = source.WholeUpTo()
+	for _, log := range source.Logs {
+		histories = append(histories, &log.history)
+	}
+	return histories
 }
 
 func (v *verifier) replayGroup(ctx context.Context, h *history) (err error) {

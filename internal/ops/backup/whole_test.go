@@ -43,7 +43,11 @@ func TestAStoreClaimsNoPaymentsWithoutABaseOrAcrossAGap(t *testing.T) {
 			default:
 				whole, want = whole+1, record.CurrentAt
 			}
-			if got := record.WholeUpTo(); !got.Equal(want) {
+			var got time.Time
+			if source, err := r.reader().SourceAt(context.Background(), record); err == nil {
+				got = source.WholeUpTo()
+			}
+			if !got.Equal(want) {
 				r.t.Errorf("record %d, with base %d and the gap %q, claims all payments up to %s", record.Number, record.Base.Number, record.Gap, got)
 			}
 		}

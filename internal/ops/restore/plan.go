@@ -86,7 +86,7 @@ type planning struct {
 	replaces string    // the build whose ledger this is
 	signers  pki.Trust // of records and claims
 	records  []*record
-	maps     []*clustermap.Map
+	maps     []*clustermap.Map // the stored one first
 	newest   *clustermap.Map
 	input    Input
 }
@@ -170,7 +170,7 @@ func (p *planning) openSource(ctx context.Context) (err error) {
 		}
 		p.replaces = p.source.Newest.Build
 	}
-	p.Plan.Base, p.CurrentAt, p.input.Audit = p.source.Base.Number, p.source.Newest.WholeUpTo(), p.source.Audit
+	p.Plan.Base, p.CurrentAt, p.input.Audit = p.source.Base.Number, p.source.WholeUpTo(), p.source.Audit
 	p.newest, err = p.notary().DecodeCopy(signed, nil)
 	p.maps, p.signers = []*clustermap.Map{p.newest}, p.Store.Trust
 	// A retired authority may have been stolen. It counts only if the stored map is from before its successor was in use.
@@ -241,6 +241,7 @@ func (p *planning) groups() (groups []backup.Group) {
 	for _, log := range p.source.Logs {
 		groups = append(groups, log.Group)
 	}
+	groups = append(groups, backup.RemovedBetween(p.maps[0], p.newest)...) // since the backup ended
 	nodes := p.newest.AllNodes()
 	for _, r := range p.records {
 		nodes = append(nodes, r.node)
@@ -277,18 +278,21 @@ func (p *planning) openLogs(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		log.Complete = log.Complete || stored.Complete
 		told := LogPlan{Group: group, Stored: stored.Last.Index, StoredAt: stored.At, Kept: len(log.Entries), Complete: log.Complete}
 		if told.Kept > 0 {
 			told.Keeper = log.Keeper.String()
 		}
 		if stored.Ended != "" {
-			p.CurrentAt = time.Time{}
 			p.note("The stored log of %s ends at entry %d, since %s.", group, told.Stored, stored.Ended)
 		}
 		if withWord, _ := TailOf(stored.Last, survivors, ^protocol.SiteSet(0)); withWord.Complete && !log.Complete {
 			p.note("The log of %s would be complete, but retired replicas have lost their anchors. If their disks have not gone back, give --vouch with their sites.", group)
 		}
 		p.input.Logs, p.Logs = append(p.input.Logs, log), append(p.Logs, told)
+	}
+	if p.source.Lacks != "" && !slices.ContainsFunc(p.source.Logs, func(l *backup.StoredLog) bool { return l.Ended != "" }) {
+		p.note("The store may lack payments from any time since base %d: %s.", p.Plan.Base, p.source.Lacks)
 	}
 	return nil
 }
