@@ -2,140 +2,183 @@ package store
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
+	"path"
 	"slices"
+	"sync/atomic"
+	"syscall"
 
 	"kestrel.example/kestrel/internal/replica/storage"
 )
 
-// A dir is a store with a file for each object, which only its owner may read.
-type dir struct{ root string }
+// So much is written or listed between signs of progress.
+const (
+	stepBytes = 1 << 20
+	stepNames = 256
+)
+
+// A dir is a medium with a file for each object, which only its owner may read. Each call opens it once, and works through that
+// handle. So no call is split between two file systems, and between calls it can be unmounted and mounted again.
+type dir struct {
+	path   string
+	unmade atomic.Bool // it is to be made, and has never been seen
+}
 
 func openDir(path string, create bool) (Store, error) {
-	if create {
-		if err := storage.MakeDir(path); err != nil {
-			return nil, err
+	d := &dir{path: path}
+	d.unmade.Store(create)
+	_, err := call(context.Background(), d, false, func(context.Context, Store) (any, error) { return nil, nil })
+	if errors.Is(err, ErrGone) {
+		return nil, fmt.Errorf("%s: %w: check the name of the store, and that it is mounted", path, syscall.ENOENT)
+	} else if err != nil {
+		return nil, err
+	}
+	return guarded{medium: d}, nil
+}
+
+func (d *dir) lend(creates bool, call func(Store) error) error {
+	unmade := d.unmade.Load()
+	if creates && unmade {
+		if err := storage.MakeDir(d.path); err != nil {
+			return err
 		}
 	}
-	if info, err := os.Stat(path); err != nil {
-		return nil, fmt.Errorf("%w: check the name of the store, and that it is mounted", err)
-	} else if !info.IsDir() {
-		return nil, fmt.Errorf("%s is not a directory", path)
-	}
-	return dir{filepath.Clean(path)}, nil
-}
-
-// untilDone waits for work only until ctx ends, since a call to a file system that hangs cannot be interrupted.
-func untilDone[T any](ctx context.Context, work func() (T, error)) (none T, _ error) {
-	if ctx.Err() != nil {
-		return none, context.Cause(ctx)
-	}
-	var value T
-	done := make(chan error, 1)
-	go func() {
-		var err error
-		value, err = work()
-		done <- err
-	}()
-	select {
-	case err := <-done:
-		return value, err
-	case <-ctx.Done():
-		return none, context.Cause(ctx)
-	}
-}
-
-func (d dir) path(name string) string { return filepath.Join(d.root, filepath.FromSlash(name)) }
-
-func (d dir) Put(ctx context.Context, name string, content []byte) error {
-	_, err := untilDone(ctx, func() (any, error) { return nil, d.put(d.path(name), content) })
-	return err
-}
-
-func (d dir) put(path string, content []byte) error {
-	folder := filepath.Dir(path)
-	if err := d.makeFolder(folder); err != nil {
+	root, err := os.OpenRoot(d.path)
+	switch missing := errors.Is(err, fs.ErrNotExist); {
+	case missing && unmade:
+		return call(nothing{})
+	case missing:
+		return ErrGone
+	case err != nil:
 		return err
 	}
-	draft, err := os.CreateTemp(folder, filepath.Base(path)+".*"+storage.DraftSuffix)
+	defer root.Close()
+	d.unmade.Store(false)
+	return call(files{root})
+}
+
+// nothing stands for a directory that has yet to be made.
+type nothing struct{}
+
+func (nothing) Put(context.Context, string, []byte) error      { return ErrGone }
+func (nothing) Get(context.Context, string) ([]byte, error)    { return nil, fs.ErrNotExist }
+func (nothing) List(context.Context, string) ([]string, error) { return nil, nil }
+func (nothing) Delete(context.Context, string) error           { return nil }
+
+// files is a directory that is open.
+type files struct{ root *os.Root }
+
+func (f files) Put(ctx context.Context, name string, content []byte) error {
+	folder, draftName := path.Dir(name), name+"."+rand.Text()+storage.DraftSuffix
+	if err := f.makeFolder(folder); err != nil {
+		return err
+	}
+	draft, err := f.root.OpenFile(draftName, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
-	defer os.Remove(draft.Name())
-	_, err = draft.Write(content)
+	defer f.root.Remove(draftName)
+	f.giveToOwner(draftName)
+	for step := range slices.Chunk(content, stepBytes) {
+		if _, err = draft.Write(step); err != nil {
+			break
+		}
+		progress(ctx)
+	}
 	if err := errors.Join(err, draft.Sync(), draft.Close()); err != nil {
 		return err
 	}
-	err = os.Link(draft.Name(), path) // unlike a rename, it fails if the name is taken
-	if unsynced := syncFolder(folder); unsynced != nil {
+	err = f.root.Link(draftName, name) // unlike a rename, it fails if the name is taken
+	if unsynced := f.syncFolder(folder); unsynced != nil {
 		return unsynced
 	}
 	return err
 }
 
-// makeFolder never makes the root again. If that has gone, so has the store.
-func (d dir) makeFolder(path string) error {
-	if _, err := os.Stat(path); path == d.root || !errors.Is(err, fs.ErrNotExist) {
-		return err
+// giveToOwner keeps what root writes from shutting the store's owner out.
+func (f files) giveToOwner(name string) {
+	if os.Geteuid() != 0 {
+		return
 	}
-	if err := d.makeFolder(filepath.Dir(path)); err != nil {
-		return err
+	if info, err := f.root.Stat("."); err == nil {
+		if owner := info.Sys().(*syscall.Stat_t); owner.Uid != 0 {
+			_ = f.root.Lchown(name, int(owner.Uid), int(owner.Gid)) // a file system that refuses this picks its files' owners itself
+		}
 	}
-	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	return syncFolder(filepath.Dir(path))
 }
 
-func syncFolder(path string) error {
-	folder, err := os.Open(path)
+func (f files) makeFolder(name string) error {
+	_, err := f.root.Stat(name)
+	if name == "." {
+		return err
+	}
+	defer f.giveToOwner(name) // also one that a run which was killed has left
+	if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := f.makeFolder(path.Dir(name)); err != nil {
+		return err
+	}
+	if err := f.root.Mkdir(name, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return f.syncFolder(path.Dir(name))
+}
+
+func (f files) syncFolder(name string) error {
+	folder, err := f.root.Open(name)
 	if err != nil {
 		return err
 	}
 	return errors.Join(folder.Sync(), folder.Close())
 }
 
-func (d dir) Get(ctx context.Context, name string) ([]byte, error) {
-	return untilDone(ctx, func() ([]byte, error) {
-		file, err := os.Open(d.path(name))
-		if err != nil {
-			return nil, err
-		}
-		defer file.Close()
-		return io.ReadAll(io.LimitReader(file, MaxObjectBytes))
-	})
+func (f files) Get(ctx context.Context, name string) ([]byte, error) {
+	file, err := f.root.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return readObject(ctx, file)
 }
 
-func (d dir) List(ctx context.Context, folder string) ([]string, error) {
-	return untilDone(ctx, func() (names []string, err error) {
-		err = fs.WalkDir(os.DirFS(d.root), folder, func(name string, entry fs.DirEntry, err error) error {
-			if errors.Is(err, fs.ErrNotExist) {
-				return nil
-			} else if err == nil && !entry.IsDir() {
-				names = append(names, name)
+func (f files) List(ctx context.Context, name string) (names []string, _ error) {
+	folder, err := f.root.Open(name)
+	if err == nil {
+		defer folder.Close()
+	}
+	for err == nil {
+		var entries []fs.DirEntry
+		entries, err = folder.ReadDir(stepNames)
+		progress(ctx)
+		for _, entry := range entries {
+			found := []string{path.Join(name, entry.Name())}
+			if entry.IsDir() {
+				var err error
+				if found, err = f.List(ctx, found[0]); err != nil {
+					return nil, err
+				}
 			}
-			return err
-		})
-		slices.Sort(names)
-		return names, err
-	})
+			names = append(names, found...)
+		}
+	}
+	if errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) { // a folder goes with its last object
+		return names, nil
+	}
+	return nil, err
 }
 
-func (d dir) Delete(ctx context.Context, name string) error {
-	_, err := untilDone(ctx, func() (any, error) {
-		path := d.path(name)
-		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, err
-		}
-		if folder := filepath.Dir(path); folder != d.root {
-			_ = os.Remove(folder) // unless it holds more
-		}
-		return nil, nil
-	})
-	return err
+func (f files) Delete(_ context.Context, name string) error {
+	if err := f.root.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if folder := path.Dir(name); folder != "." {
+		_ = f.root.Remove(folder) // unless it holds more
+	}
+	return nil
 }

@@ -6,12 +6,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"net/http"
 	"net/url"
 	"path"
-	"slices"
 	"strings"
 
 	"github.com/minio/minio-go/v7"
@@ -54,7 +52,7 @@ func openS3(bucket, prefix string, o S3Options) (Store, error) {
 		return nil, fmt.Errorf("the S3 endpoint: %w", err)
 	}
 	client.SetS3EnableDualstack(strings.Contains(endpoint.Host, ".dualstack."))
-	return s3{client, bucket, path.Clean("/" + prefix)[1:]}, nil
+	return guarded{medium: fixed{s3{client, bucket, path.Clean("/" + prefix)[1:]}}}, nil
 }
 
 // oneHost refuses requests to any host but the one that the operator gave. The library picks its own for some well-known services.
@@ -87,7 +85,7 @@ func (s s3) explain(name string, err error) error {
 }
 
 func (s s3) Put(ctx context.Context, name string, content []byte) error {
-	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true}
+	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, Progress: meter{ctx}}
 	options.SetMatchETagExcept("*")
 	_, err := s.client.PutObject(ctx, s.bucket, s.key(name), bytes.NewReader(content), int64(len(content)), options)
 	return s.explain(name, err)
@@ -99,7 +97,7 @@ func (s s3) Get(ctx context.Context, name string) ([]byte, error) {
 		return nil, s.explain(name, err)
 	}
 	defer body.Close()
-	content, err := io.ReadAll(io.LimitReader(body, MaxObjectBytes))
+	content, err := readObject(ctx, body)
 	return content, s.explain(name, err)
 }
 
@@ -109,11 +107,11 @@ func (s s3) List(ctx context.Context, folder string) (names []string, _ error) {
 		if object.Err != nil {
 			return nil, s.explain(folder, object.Err)
 		}
+		progress(ctx)
 		if name := strings.TrimPrefix(object.Key, prefix); name != "" && !strings.HasSuffix(name, "/") {
 			names = append(names, folder+"/"+name)
 		}
 	}
-	slices.Sort(names)
 	return names, context.Cause(ctx) // at whose end the list stops without an error
 }
 

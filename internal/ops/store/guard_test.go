@@ -1,0 +1,119 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func everyCall(ctx context.Context, s Store) map[string]error {
+	_, getErr := s.Get(ctx, "index/2")
+	_, listErr := s.List(ctx, "index")
+	return map[string]error{"Get": getErr, "List": listErr, "Put": s.Put(ctx, "index/2", []byte{2}), "Delete": s.Delete(ctx, "index/1")}
+}
+
+func TestNothingIsWrittenOrMissedWhereTheStoreIsNot(t *testing.T) {
+	ctx, root := t.Context(), filepath.Join(t.TempDir(), "store")
+	s := must(Open(root, S3Options{}, true))
+	if _, err := os.Stat(root); len(must(s.List(ctx, "index"))) > 0 || must(Identity(ctx, s)) != "" || err == nil {
+		t.Fatal("the directory is there before anything is written")
+	}
+	must(0, s.Put(ctx, IdentityName, []byte("ours")))
+	s = Only(s, "ours")
+	must(0, os.Rename(root, root+".away"))
+	for files, replace := range []func() error{
+		func() error { return nil },
+		func() error { return os.Mkdir(root, 0o700) },
+		func() error { return os.WriteFile(filepath.Join(root, IdentityName), []byte("theirs"), 0o600) },
+	} {
+		must(0, replace())
+		for name, err := range everyCall(ctx, s) {
+			if !errors.Is(err, ErrGone) || errors.Is(err, fs.ErrNotExist) {
+				t.Errorf("in place %d, %s gives %v", files, name, err)
+			}
+		}
+		if left, _ := os.ReadDir(root); len(left) != files/2 {
+			t.Errorf("place %d has %v", files, left)
+		}
+	}
+	must(0, errors.Join(os.RemoveAll(root), os.Rename(root+".away", root), s.Put(ctx, "index/1", nil)))
+}
+
+func TestNoObjectIsCutShort(t *testing.T) {
+	ctx, root, large := t.Context(), t.TempDir(), make([]byte, MaxObjectBytes+1)
+	s := must(Open(root, S3Options{}, false))
+	if err := s.Put(ctx, "large", large); !errors.Is(err, ErrTooLarge) {
+		t.Errorf("writing gives %v", err)
+	}
+	path := filepath.Join(root, "large")
+	must(0, errors.Join(os.WriteFile(path, nil, 0o600), os.Truncate(path, MaxObjectBytes+1)))
+	if got, err := s.Get(ctx, "large"); !errors.Is(err, ErrTooLarge) {
+		t.Errorf("reading gives %d bytes, and %v", len(got), err)
+	}
+}
+
+// A dripping service sends each byte of its answers after a pause.
+type dripping struct {
+	pause  time.Duration
+	status int
+	ctx    context.Context
+	body   io.Reader
+}
+
+const listing = "<ListBucketResult><Contents><Key>index/1</Key></Contents></ListBucketResult>"
+
+func (d dripping) RoundTrip(r *http.Request) (*http.Response, error) {
+	d.ctx, d.body = r.Context(), strings.NewReader(listing)
+	header := http.Header{"Last-Modified": {time.Now().UTC().Format(http.TimeFormat)}, "Content-Length": {fmt.Sprint(len(listing))}}
+	return &http.Response{StatusCode: d.status, Header: header, Body: io.NopCloser(d), Request: r}, nil
+}
+
+func (d dripping) Read(b []byte) (int, error) {
+	select {
+	case <-time.After(d.pause):
+		return d.body.Read(b[:1])
+	case <-d.ctx.Done():
+		return 0, d.ctx.Err()
+	}
+}
+
+func (d dripping) open() Store {
+	return Only(s3{client: must(minio.New("s3.test", &minio.Options{Region: "us-east-1", Transport: d})), bucket: "bucket"}, "")
+}
+
+func TestEveryCallEndsOnceItStallsButNotWhileItGetsOn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 24*time.Hour)
+		defer cancel()
+		if _, err := (dripping{pause: 100 * time.Hour, status: http.StatusOK}).open().List(ctx, "index"); !errors.Is(err, ErrStalled) {
+			t.Errorf("a listing that stops after its headers gives %v", err)
+		}
+		began := time.Now()
+		for name, err := range everyCall(ctx, dripping{pause: 100 * time.Hour, status: http.StatusInternalServerError}.open()) {
+			if !errors.Is(err, ErrStalled) || time.Since(began) != 4*Patience {
+				t.Errorf("%s gives %v, and the four calls took %s", name, err, time.Since(began))
+			}
+		}
+		if got, err := (dripping{pause: Patience / 2, status: http.StatusOK}).open().Get(ctx, "index/1"); string(got) != listing {
+			t.Errorf("a slow object reads as %q, and %v", got, err)
+		}
+	})
+}
