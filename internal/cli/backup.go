@@ -68,7 +68,11 @@ func onBackupStore(cmd *cobra.Command, flag string, run func(*cluster.Cluster, b
 		if err != nil {
 			return fmt.Errorf("--%s: %w", flag, err)
 		}
-		return run(c, backup.Reader{Store: opened, Trust: trust, Ledger: c.Genesis.Digest()})
+		identity, err := store.Identity(cmd.Context(), opened)
+		if err != nil {
+			return fmt.Errorf("--%s: %w", flag, err)
+		}
+		return run(c, backup.Reader{Store: store.Only(opened, identity), Trust: trust, Ledger: c.Genesis.Digest()})
 	}
 	return cmd
 }
@@ -212,9 +216,11 @@ func printVerified(out *printer, v backup.Verified) error {
 
 func pruneBackupCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "prune --from STORE --keep PERIOD",
-		Short:   "Remove old bases, and the log that only they need",
-		Long:    "It never removes the newest base, or any outcome that the cluster still keeps. The backup may be running. Verify the store first.",
+		Use:   "prune --from STORE --keep PERIOD",
+		Short: "Remove old bases, and the log that only they need",
+		Long: `It never removes the newest base, any outcome that the cluster still keeps, or what a restore's build uses.
+It first reads the newest base and the log since, and removes nothing if they are damaged. The backup may be running.
+Verify the store first, since only that finds a base which a stolen replica has spoiled.`,
 		Example: "  kestrel backup prune --cluster cluster.toml --from file:///mnt/backup/kestrel --keep 48h",
 	}
 	out, dryRun, signIn := addPrinter(cmd), addDryRun(cmd), addBackupCredential(cmd)

@@ -111,7 +111,9 @@ func TestABackupFollowsAChangingClusterAndRaisesItsAlarms(t *testing.T) {
 	c.awaitProblem("is silent")
 	c.check(os.Rename(dir, dir+".unmounted")) // bug 683
 	c.refused("backup run --to "+place, "mount its file system")
-	c.check(os.Remove(dir))
+	if _, err := os.Stat(dir); err == nil {
+		t.Fatal("the backup that was refused has made its directory")
+	}
 	c.check(os.Rename(dir+".unmounted", dir))
 
 	objects, err := filepath.Glob(filepath.Join(dir, "objects", "*", "*[^p]"))

@@ -177,6 +177,9 @@ func (s *shipper) takeBase(ctx context.Context, files *copier) (_ *Base, failure
 		return nil, errChanged
 	}
 	s.next.Base, s.next.Gap = BaseRef{object.Number, time.Now().UTC(), object.Sum}, ""
+	if !s.distrusts.Load() { // or else more was found while this base was under way
+		s.next.Damage = ""
+	}
 	maps.DeleteFunc(s.next.Logs, func(group Group, _ Log) bool { return began.Logs[group].Ended })
 	s.Log.Info("a base is complete", "base", object.Number, "audit", base.Audit)
 	return base, nil

@@ -10,13 +10,16 @@
 //     compares the contents of a base's two checkpoints.
 //   - An object counts only once the index lists it, and is durable before that. So any step may be killed.
 //   - The index is numbered, chained by hash and signed, and all else is named by its SHA-256. So whatever is missing or
-//     altered is noticed, and named. Only the loss of the index's end looks like a backup that stopped then.
+//     altered is noticed, and named. Only the loss of all that came after some moment looks like a backup that stopped then.
+//   - A store claims only the payments that a restore would have; see [Source.WholeUpTo].
 //   - A base that is under way uses only its own objects and those of the newest base, and [Prune] removes neither.
 //
 // The store holds:
 //
+//	identity                      the [Record.Store] of all its records
 //	index/NUMBER                  a [Record], about one a second
 //	objects/THOUSANDS/NUMBER-SUM  a run of log, a piece of a file, a list of such pieces, a [Base], or part of a [Setup]
+//	objects/.../NUMBER-SUM.partN  the rest of one that is too large for the store
 //	pruned/NUMBER                 says that the records before this one were removed on purpose
 //	builds/                       what package restore has built from it
 package backup
@@ -138,6 +141,12 @@ type Record struct {
 	Base      BaseRef       `json:"base,omitzero"` // the newest
 	// Gap says what the logs lack since that base, if anything.
 	Gap string `json:"gap,omitempty"`
+	// Damage names an object that the backup has found damaged, until a new base has left it behind.
+	Damage string `json:"damage,omitempty"`
+	// Alarms has, by their kinds, those that a restart must not end.
+	Alarms map[string]Alarm `json:"alarms,omitempty"`
+	// Identified says that the store's identity has been written. An earlier release wrote none.
+	Identified bool `json:"identified,omitzero"`
 }
 
 // A Run lists a stretch of one group's log, as [storage.AppendRun] writes it.

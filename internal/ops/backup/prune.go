@@ -19,7 +19,8 @@ type Pruned struct {
 }
 
 // Prune removes the bases that were completed before a time, but never the newest, and all that only they need. A backup may be running.
-// It removes nothing if any object of the bases that stay is missing. With no credential, it only says what it would do.
+// It removes nothing if any object of the bases that stay is missing, or if any that a restore from the newest would read is altered.
+// It spares what builds use. With no credential, it only says what it would do.
 func Prune(ctx context.Context, r Reader, credential *pki.Credential, before time.Time) (Pruned, error) {
 	newest, err := r.Newest(ctx)
 	if err == nil && newest.Base.Number == 0 {
@@ -34,6 +35,7 @@ func Prune(ctx context.Context, r Reader, credential *pki.Credential, before tim
 	}
 	first := kept[len(kept)-1].Number
 	var needless []string
+	missing := maps.Clone(needed)
 	// Work that the index has yet to list has a number after the newest base's.
 	for folder, limit := range map[string]uint64{objectsFolder: newest.Base.Number, indexFolder: first, prunedFolder: first} {
 		names, err := r.Store.List(ctx, folder)
@@ -41,19 +43,41 @@ func Prune(ctx context.Context, r Reader, credential *pki.Credential, before tim
 			return Pruned{}, err
 		}
 		for _, name := range names {
-			if number, ours := numberIn(name); ours && number < limit && !needed[name] {
+			if number, ours := numberIn(name); ours && number < limit && !needed[wholeName(name)] {
 				needless = append(needless, name)
 			}
-			delete(needed, name)
+			delete(missing, name)
 		}
 	}
-	if len(needed) > 0 {
-		return Pruned{}, fmt.Errorf("nothing was removed, since what would stay is not whole: %w", &Damage{slices.Min(slices.Collect(maps.Keys(needed))), "it is missing"})
+	if len(missing) > 0 {
+		return Pruned{}, fmt.Errorf("nothing was removed, since what would stay is not whole: %w", &Damage{slices.Min(slices.Collect(maps.Keys(missing))), "it is missing"})
 	}
-	if credential != nil {
+	if err := r.checkRestorable(ctx, newest); err != nil {
+		return Pruned{}, fmt.Errorf("nothing was removed, since what would stay is not whole: %w", err)
+	}
+	built, err := r.usedByBuilds(ctx) // last, since the reading takes long
+	if err != nil {
+		return Pruned{}, fmt.Errorf("nothing was removed, since the builds cannot be read: %w", err)
+	}
+	if needless = slices.DeleteFunc(needless, func(name string) bool { return built[wholeName(name)] }); credential != nil {
 		err = r.remove(ctx, credential, first, needless)
 	}
 	return Pruned{kept, len(needless)}, err
+}
+
+// checkRestorable reads a record's base, and all that the index lists from there to the record.
+func (r Reader) checkRestorable(ctx context.Context, newest Record) error {
+	base, err := r.base(ctx, newest.Base)
+	if err != nil {
+		return err
+	}
+	files, unpaced := base.files(), func(context.Context, int) error { return nil }
+	for _, err := range inOrder(len(files), 4*readAhead, func(i int) (any, error) { return nil, r.checkFile(ctx, files[i], unpaced) }) {
+		if err != nil {
+			return err
+		}
+	}
+	return r.checkSinceBase(ctx, newest, unpaced)
 }
 
 // needed returns the bases that stay, and the names of the objects that they and the logs since need.

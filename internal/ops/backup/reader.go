@@ -5,8 +5,6 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
-	"fmt"
-	"io/fs"
 	"iter"
 	"slices"
 	"time"
@@ -17,14 +15,10 @@ import (
 )
 
 const (
-	// storeTimeout bounds the reading or writing of one object.
-	storeTimeout = time.Minute
 	// readAhead is how many large objects are fetched at once, and recordsAhead how many records.
 	readAhead    = 4
 	recordsAhead = 32
 )
-
-var errStoreTimeout = fmt.Errorf("the store has not answered in %s", storeTimeout)
 
 // ErrNoBase says that a store is of no use yet.
 var ErrNoBase = errors.New("the store has no base yet: check its name, and let `kestrel backup run` finish one")
@@ -34,26 +28,6 @@ type Reader struct {
 	Store  store.Store
 	Trust  pki.Trust
 	Ledger Sum
-}
-
-func (r Reader) get(ctx context.Context, name string) ([]byte, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, storeTimeout, errStoreTimeout)
-	defer cancel()
-	content, err := r.Store.Get(ctx, name)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, &Damage{name, "it is missing"}
-	} else if err != nil {
-		return nil, fmt.Errorf("reading %s: %w", name, err)
-	}
-	return content, nil
-}
-
-func (r Reader) object(ctx context.Context, ref Ref) ([]byte, error) {
-	content, err := r.get(ctx, ref.String())
-	if err == nil && sha256.Sum256(content) != ref.Sum {
-		return nil, &Damage{ref.String(), "its content does not match its name"}
-	}
-	return content, err
 }
 
 // A storedRecord is a record, and the sum by which the next names it.

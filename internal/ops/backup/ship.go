@@ -1,14 +1,11 @@
 package backup
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"maps"
 	"os"
@@ -106,7 +103,7 @@ func Ship(outer context.Context, cfg Config) error {
 		Config: cfg, reader: Reader{cfg.Store, cfg.Credential.Trust, cfg.Cluster.Genesis.Digest()}, began: time.Now(), fail: fail,
 		limiter: rate.NewLimiter(rate.Limit(cfg.BytesPerSecond), admin.PieceBytes), troubles: troubles{log: cfg.Log}, streams: map[Group]*stream{},
 	}
-	if err := s.resume(ctx); err != nil {
+	if err := s.open(ctx); err != nil {
 		fail(err)
 	} else {
 		s.Log.Info("backup started", "record", s.next.Number, "base", s.next.Base.Number)
@@ -121,101 +118,6 @@ func Ship(outer context.Context, cfg Config) error {
 		return nil
 	}
 	return context.Cause(ctx)
-}
-
-// resume takes up the index at its last record that can be read.
-func (s *shipper) resume(ctx context.Context) error {
-	numbers, err := s.reader.numbers(ctx, indexFolder)
-	if err != nil || len(numbers) == 0 {
-		s.next = Record{Store: rand.Text(), Number: 1, Logs: map[Group]Log{}}
-		if err == nil && s.hadStoreHere(ctx) {
-			err = errStoreGone
-		}
-		return err
-	}
-	last := numbers[len(numbers)-1]
-	for _, number := range slices.Backward(numbers[max(len(numbers)-maxDamagedEnd, 0):]) {
-		var record storedRecord
-		if record, err = s.reader.record(ctx, number); isDamage(err) {
-			s.noteDamage(err)
-			continue
-		} else if err != nil {
-			return err
-		}
-		if s.restoredSince(record.Setup.MapVersion) {
-			return errRestored
-		}
-		s.written, s.next = record.Record, record.Record
-		s.next.Number, s.next.Runs, s.next.Logs, s.next.Previous = last+1, nil, maps.Clone(record.Logs), Sum{}
-		if number == last {
-			s.next.Previous = record.sum
-		}
-		s.adoptStoredMap(ctx, record.Setup.Map)
-		return s.followFromBase(ctx)
-	}
-	return fmt.Errorf("%w. If this is another cluster's store, name this one's own, or a new one", err)
-}
-
-// followFromBase has all changes of the map since the newest base accounted for again.
-func (s *shipper) followFromBase(ctx context.Context) (err error) {
-	if s.next.Base.Number == 0 {
-		return nil
-	}
-	if s.followed, err = s.reader.mapAtBase(ctx, s.next.Base); isDamage(err) {
-		s.noteDamage(err)
-		return nil
-	}
-	return err
-}
-
-var errStoreGone = errors.New("the store is empty, but the cluster remembers that this backup has written to it: mount its file system. To begin afresh, name another directory or prefix")
-
-// hadStoreHere asks the map's replicas, and goes by most of the first three that answer. A store on a file
-// system that is not mounted looks empty, and one that was begun there would vanish under the mount.
-func (s *shipper) hadStoreHere(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
-	defer cancel()
-	answers, status := make(chan error, protocol.Sites), s.status()
-	for site := range protocol.Site(protocol.Sites) {
-		s.working.Go(func() { answers <- s.Nodes.Tell(ctx, s.mapReplica(site), status) })
-	}
-	yes, no := 0, 0
-	for range protocol.Sites {
-		if err := <-answers; errors.Is(err, admin.ErrOtherStore) {
-			yes++
-		} else if err == nil {
-			no++
-		}
-		if yes+no == protocol.Majority {
-			break
-		}
-	}
-	return yes > no
-}
-
-func (s *shipper) mapReplica(site protocol.Site) admin.Host {
-	node := protocol.Node{Role: protocol.Map, Site: site}
-	return admin.Host{Node: node, Endpoint: s.Cluster.Endpoint(node)}
-}
-
-// restoredSince reports whether the cluster file is of a restore that came after a version of the map.
-// That version would hide the new nodes. Only a restore founds any but the map's with the first version of an epoch.
-func (s *shipper) restoredSince(version uint64) bool {
-	for node, at := range s.Cluster.Nodes {
-		if node.Role != protocol.Map && at.Generation > version && at.Generation == clustermap.FirstVersion(clustermap.EpochOf(at.Generation)) {
-			return true
-		}
-	}
-	return false
-}
-
-// adoptStoredMap finds nodes that have moved since the cluster file was written. Without it, the file is all there is.
-func (s *shipper) adoptStoredMap(ctx context.Context, ref Ref) {
-	if text, err := s.reader.object(ctx, ref); err == nil {
-		if m, err := (cluster.Notary{Network: s.Cluster.Genesis.Network, Trust: s.Credential.WithRetired()}).DecodeCopy(text, nil); err == nil {
-			s.Cluster.Adopt(m)
-		}
-	}
 }
 
 // state returns a copy of the record that is gathering.
@@ -233,49 +135,42 @@ func (s *shipper) locked(do func()) {
 	do()
 }
 
-var errTaken = errors.New("the name is taken by other content")
-
-// putOnce stores an object, unless an earlier try has.
-func (r Reader) putOnce(ctx context.Context, name string, content []byte) error {
-	limited, cancel := context.WithTimeoutCause(ctx, storeTimeout, errStoreTimeout)
-	defer cancel()
-	err := r.Store.Put(limited, name, content)
-	if !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	if stored, err := r.get(ctx, name); err != nil || bytes.Equal(stored, content) {
-		return err
-	}
-	return errTaken
-}
-
-// put stores an object, however long that takes. It fails only if ctx ends, or with errTaken.
-func (s *shipper) put(ctx context.Context, name string, content []byte) error {
+// persist repeats a write, however long that takes. It fails only if ctx ends, or with errTaken.
+func (s *shipper) persist(ctx context.Context, write func() error) error {
 	for {
-		err := s.reader.putOnce(ctx, name, content)
+		err := write()
 		if err == nil || errors.Is(err, errTaken) || ctx.Err() != nil {
 			return err
 		}
-		if s.troubles.raise(storeFails, fmt.Errorf("the store does not take %s: %w", name, err)); !sleep.For(ctx, shipInterval) {
+		if s.troubles.raise(storeFails, err); !sleep.For(ctx, shipInterval) {
 			return ctx.Err()
 		}
 	}
 }
 
+func (s *shipper) put(ctx context.Context, name string, content []byte) error {
+	return s.persist(ctx, func() error { return s.reader.putOnce(ctx, name, content) })
+}
+
 // putObject stores an object under the name of its content.
-func (s *shipper) putObject(ctx context.Context, number uint64, content []byte) (Ref, error) {
-	ref := Ref{number, sha256.Sum256(content)}
-	err := s.put(ctx, ref.String(), content)
-	if errors.Is(err, errTaken) {
-		s.noteDamage(&Damage{ref.String(), "its content does not match its name"})
-		err = cmp.Or(s.Store.Delete(ctx, ref.String()), s.put(ctx, ref.String(), content))
-	}
+func (s *shipper) putObject(ctx context.Context, number uint64, content []byte) (ref Ref, err error) {
+	err = s.persist(ctx, func() (err error) {
+		ref, err = s.reader.putObject(ctx, number, content, s.noteDamage)
+		return err
+	})
 	return ref, err
 }
 
 func (s *shipper) noteDamage(err error) {
 	s.troubles.raise(storeDamaged, err)
-	s.distrusts.Store(true)
+	s.locked(func() {
+		s.next.Damage = err.Error()
+		s.distrusts.Store(true)
+	})
+}
+
+func errShared(name string) error {
+	return fmt.Errorf("another backup has written %s: give each backup a store or a prefix of its own", name)
 }
 
 // writeIndex is the only writer of the index.
@@ -291,7 +186,7 @@ func (s *shipper) writeIndex(ctx context.Context) {
 			err = s.put(ctx, name, text)
 		}
 		if errors.Is(err, errTaken) {
-			err = fmt.Errorf("another backup has written %s: give each backup a store or a prefix of its own", name)
+			err = errShared(name)
 		}
 		if err != nil {
 			s.fail(err)
@@ -319,7 +214,7 @@ func (s *shipper) closeRecord(anyway bool) (_ Record, due bool) {
 	if !currentAt.IsZero() { // even if it is earlier, or a clock that had once been ahead would hide any lag
 		next.CurrentAt = currentAt
 	}
-	if !anyway && maps.Equal(next.Logs, last.Logs) && next.Setup == last.Setup && next.Base == last.Base && next.Gap == last.Gap {
+	if next.Alarms = s.troubles.lasting(); !anyway && next.repeats(last) {
 		last.CurrentAt = next.CurrentAt // since the store lacks nothing
 		return Record{}, false
 	}
@@ -327,6 +222,13 @@ func (s *shipper) closeRecord(anyway bool) (_ Record, due bool) {
 	record.At = time.Now().UTC()
 	next.Number, next.Runs, next.Logs = next.Number+1, nil, maps.Clone(next.Logs)
 	return record, true
+}
+
+// repeats reports whether a record differs from another only in its times, and in the words of its alarms.
+func (r *Record) repeats(last *Record) bool {
+	sameContent := maps.Equal(r.Logs, last.Logs) && r.Setup == last.Setup && r.Base == last.Base
+	sameAlarms := r.Gap == last.Gap && r.Damage == last.Damage && maps.EqualFunc(r.Alarms, last.Alarms, func(Alarm, Alarm) bool { return true })
+	return sameContent && sameAlarms
 }
 
 // followMap stores each version of the map that it sees, and has a stream for each of its groups.
@@ -337,7 +239,7 @@ func (s *shipper) followMap(ctx context.Context) {
 		askedAt := time.Now()
 		m, err := s.Nodes.Latest(ctx)
 		switch {
-		case errors.Is(err, wire.ErrVersion) || m.Version == 0 && admin.IsFinal(err):
+		case mustStop(m, err):
 			s.fail(err)
 		case m.Version == 0 || admin.IsFinal(err):
 			s.troubles.raise(nodesFail, fmt.Errorf("no node gives the map: %w", err))
@@ -360,6 +262,11 @@ func (s *shipper) followMap(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// mustStop reports whether what [Nodes.Latest] has returned shows that this program or its credential will never do.
+func mustStop(m *clustermap.Map, err error) bool {
+	return errors.Is(err, wire.ErrVersion) || m.Version == 0 && admin.IsFinal(err)
 }
 
 var errRestored = errors.New("the cluster has been restored, and this store has the logs of another founding: keep it, and name a new store or prefix")

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"kestrel.example/kestrel/internal/ops/store"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/replica/storage"
 )
@@ -113,7 +114,7 @@ func TestAStoreThatIsFullOrHangsRaisesAnAlarmAndLosesNothing(t *testing.T) {
 			r.t.Errorf("it says that it is %d ms behind", r.status().BehindMS)
 		}
 		r.store.setHook(nil)
-		time.Sleep(storeTimeout + 5*second)
+		time.Sleep(store.Patience + 5*second)
 		r.wantWhole()
 		r.wantCurrent()
 		r.wantTrouble("")

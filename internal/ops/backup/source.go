@@ -97,6 +97,9 @@ func (r Reader) sourceAt(ctx context.Context, newest Record, wanted uint64, unus
 		}
 		s.takeWord(record, logs)
 	}
+	if newest.Damage != "" && s.Base == newest.Base {
+		s.lack("the backup has found that " + newest.Damage)
+	}
 	if err := s.addUnseen(ctx, r, logs); err != nil {
 		return nil, err
 	}

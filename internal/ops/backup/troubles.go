@@ -29,6 +29,15 @@ var lasts = [troubleKinds]time.Duration{
 	storeDamaged: 24 * time.Hour, sitesDiffer: 24 * time.Hour,
 }
 
+// lastingKinds names those whose causes a backup that is started again would not see, and which the index therefore keeps.
+var lastingKinds = map[string]trouble{"gap": logGap, "damage": storeDamaged, "difference": sitesDiffer}
+
+// An Alarm is a trouble as the index keeps it.
+type Alarm struct {
+	What  string    `json:"what"`
+	Until time.Time `json:"until"`
+}
+
 const (
 	// troubleLogInterval keeps a lasting trouble from filling the log.
 	troubleLogInterval = time.Minute
@@ -63,6 +72,29 @@ func (t *troubles) end(kind trouble) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.all[kind].until = time.Time{}
+}
+
+func (t *troubles) lasting() map[string]Alarm {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	alarms := map[string]Alarm{}
+	for name, kind := range lastingKinds {
+		if one := t.all[kind]; time.Now().Before(one.until) {
+			alarms[name] = Alarm{one.what, one.until.UTC()}
+		}
+	}
+	return alarms
+}
+
+// recall is the inverse of lasting. A clock that was once ahead does not prolong an alarm.
+func (t *troubles) recall(alarms map[string]Alarm) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for name, kind := range lastingKinds {
+		if left := time.Until(alarms[name].Until); left > 0 {
+			t.all[kind].what, t.all[kind].until = alarms[name].What, time.Now().Add(min(left, lasts[kind]))
+		}
+	}
 }
 
 func (t *troubles) list() (all []string) {

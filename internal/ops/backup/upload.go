@@ -3,7 +3,6 @@ package backup
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -15,19 +14,6 @@ import (
 )
 
 // This file moves checkpoints between a store and programs that are not the backup.
-
-// PutObject stores an object under the name of its content, in the place of any damaged copy.
-func (r Reader) PutObject(ctx context.Context, number uint64, content []byte) (Ref, error) {
-	ref := Ref{number, sha256.Sum256(content)}
-	err := r.putOnce(ctx, ref.String(), content)
-	if errors.Is(err, errTaken) {
-		err = cmp.Or(r.Store.Delete(ctx, ref.String()), r.putOnce(ctx, ref.String(), content))
-	}
-	if err != nil {
-		return ref, fmt.Errorf("the store does not take %s: %w", ref, err)
-	}
-	return ref, nil
-}
 
 // PutRecord adds a record to the index of a store that no backup writes, so that a restore can be tested and timed without a cluster.
 func (r Reader) PutRecord(ctx context.Context, credential *pki.Credential, record Record) error {

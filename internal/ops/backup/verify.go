@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"kestrel.example/kestrel/internal/coordinator"
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/ops/coinkey"
+	"kestrel.example/kestrel/internal/ops/store"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/protocol/health"
 	"kestrel.example/kestrel/internal/shard"
@@ -118,6 +120,10 @@ func (v *verifier) check(ctx context.Context, refs []Ref) error {
 
 // checkIndex reads the records and all that they list. It returns those that can be read, without their tables of logs.
 func (v *verifier) checkIndex(ctx context.Context) (records []Record, _ error) {
+	reached, err := v.reached(ctx) // first, since the backup may be running
+	if err != nil {
+		return nil, err
+	}
 	numbers, err := v.numbers(ctx, indexFolder)
 	if err != nil {
 		return nil, err
@@ -144,8 +150,31 @@ func (v *verifier) checkIndex(ctx context.Context) (records []Record, _ error) {
 	if len(records) == 0 {
 		return nil, errors.Join(append(v.Problems[:min(len(v.Problems), 1)], errors.New("no record of the index can be read: is this another cluster's store?"))...)
 	}
+	if last := numbers[len(numbers)-1]; last < reached {
+		v.Problems = append(v.Problems, &Damage{numbered(indexFolder, last+1), fmt.Sprint("it is missing, though other objects show that the index reached record ", reached)})
+	}
+	identity, err := store.Identity(ctx, v.Store)
+	if err := v.note(cmp.Or(err, records[len(records)-1].checkIdentity(identity))); err != nil {
+		return nil, err
+	}
 	v.Objects += len(records)
 	return records, v.check(ctx, refs)
+}
+
+// reached returns the number of a record that the names of the backup's objects show to have been written. An object has the
+// number of the record that was gathering, and only the one before that may not have been durable.
+func (r Reader) reached(ctx context.Context) (record uint64, _ error) {
+	names, err := r.Store.List(ctx, objectsFolder)
+	if err != nil {
+		return 0, err
+	}
+	built, err := r.usedByBuilds(ctx)
+	for _, name := range names {
+		if number, ours := numberIn(name); ours && number > record+2 && !built[wholeName(name)] {
+			record = number - 2
+		}
+	}
+	return record, err
 }
 
 // checkKeys refuses coin keys with which the store could not be restored. If the map is damaged, checkIndex has said so.

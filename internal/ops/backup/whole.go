@@ -28,7 +28,7 @@ func (s *Source) Err() error {
 	if s.Lacks == "" {
 		return nil
 	}
-	return fmt.Errorf("the log since base %d has a gap: %s", s.Base.Number, s.Lacks)
+	return fmt.Errorf("the store has a gap since base %d: %s", s.Base.Number, s.Lacks)
 }
 
 func (s *Source) lack(what string) { s.Lacks = cmp.Or(s.Lacks, what) }

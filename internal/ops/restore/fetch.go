@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path"
 	"path/filepath"
@@ -75,8 +76,14 @@ func (d *Desk) Fetch(ctx context.Context, to Delivery) (name string, nodes []*Fe
 	if f.registers, err = d.registers(); err != nil {
 		return "", nil, err
 	}
-	if f.build, err = d.readBuild(ctx, func(listing) bool { return true }); err != nil {
+	var fate string
+	if f.build, err = d.readBuild(ctx, func(l listing) bool { fate = l.fate; return true }); err != nil {
 		return "", nil, err
+	}
+	if fate != fetched { // after which it cannot be replaced, though another host's files may have been pruned
+		if err := d.Store.CheckPresent(ctx, slices.Concat(slices.Collect(maps.Values(f.Groups))...)); err != nil {
+			return "", nil, fmt.Errorf("the build is not whole, so build again: %w", err)
+		}
 	}
 	first, err := d.presentNotary().DecodeCopy(f.Map, nil) // as the nodes will
 	if err != nil {

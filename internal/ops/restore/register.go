@@ -22,9 +22,9 @@ type register struct {
 }
 
 const (
-	buildsFolder   = "builds"
+	buildsFolder   = backup.BuildsFolder
 	foundersFolder = "founders"
-	entrySuffix    = ".json"
+	entrySuffix    = backup.BuildSuffix
 
 	fetched, dropped = "fetched", "dropped"
 )

@@ -41,7 +41,19 @@ func openDir(path string, create bool) (Store, error) {
 	return guarded{medium: d}, nil
 }
 
-func (d *dir) lend(creates bool, call func(Store) error) error {
+// lend works beside its caller, since a call to a file system that hangs cannot be interrupted.
+func (d *dir) lend(ctx context.Context, creates bool, call func(Store) error) error {
+	done := make(chan error, 1)
+	go func() { done <- d.open(creates, call) }()
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (d *dir) open(creates bool, call func(Store) error) error {
 	unmade := d.unmade.Load()
 	if creates && unmade {
 		if err := storage.MakeDir(d.path); err != nil {

@@ -35,7 +35,7 @@ func Only(s Store, identity string) Store {
 // A fixed medium has nothing to open for a call.
 type fixed struct{ Store }
 
-func (f fixed) lend(_ bool, call func(Store) error) error { return call(f.Store) }
+func (f fixed) lend(_ context.Context, _ bool, call func(Store) error) error { return call(f.Store) }
 
 func (g guarded) identify(ctx context.Context, s Store) error {
 	if g.identity == "" {

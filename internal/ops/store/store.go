@@ -61,7 +61,8 @@ func Open(place string, s3 S3Options, create bool) (Store, error) {
 
 // A medium is a kind of store. It lends what is at its place now to one call, and calls [progress] as that gets on.
 type medium interface {
-	lend(creates bool, call func(Store) error) error
+	// lend returns once ctx ends, even if the call goes on.
+	lend(ctx context.Context, creates bool, call func(Store) error) error
 }
 
 // A guarded store applies the rules that all media share.
@@ -79,7 +80,7 @@ func progress(ctx context.Context) {
 	}
 }
 
-// call does not wait for work that has stalled, since a call to a file system that hangs cannot be interrupted.
+// call runs some work on a medium, until it ends or stalls.
 func call[T any](ctx context.Context, m medium, creates bool, work func(context.Context, Store) (T, error)) (none T, _ error) {
 	if ctx.Err() != nil {
 		return none, context.Cause(ctx)
@@ -89,22 +90,13 @@ func call[T any](ctx context.Context, m medium, creates bool, work func(context.
 	timer := time.AfterFunc(Patience, func() { cancel(ErrStalled) })
 	defer timer.Stop()
 	var value T
-	done := make(chan error, 1)
-	go func() {
-		done <- m.lend(creates, func(s Store) (err error) {
-			value, err = work(context.WithValue(ctx, progressKey{}, timer), s)
-			return err
-		})
-	}()
-	select {
-	case err := <-done:
-		if err != nil && ctx.Err() != nil {
-			err = context.Cause(ctx)
-		}
-		return value, err
-	case <-ctx.Done():
-		return none, context.Cause(ctx)
+	if err := m.lend(ctx, creates, func(s Store) (err error) {
+		value, err = work(context.WithValue(ctx, progressKey{}, timer), s)
+		return err
+	}); err != nil {
+		return none, cmp.Or(context.Cause(ctx), err)
 	}
+	return value, nil
 }
 
 func (g guarded) Put(ctx context.Context, name string, content []byte) error {
