@@ -28,3 +28,18 @@ func TestTrapB15ALentCheckpointOutlivesLaterOnes(t *testing.T) {
 	borrow(first.At.Index + 1)
 	g.require(!g.a.sound(head), "a loan that has been replaced is kept still")
 }
+
+func TestAnyThreeReplicasTellABackupOfEveryCommittedEntry(t *testing.T) {
+	g := newGroup(t)
+	for range 200 {
+		g.Run(7 * time.Millisecond)
+		var applied, saved []uint64
+		for _, n := range g.nodes {
+			span, err := n.Lender().KeepLog("backup", 0)
+			g.require(err == nil, "%s answers %v", n, err)
+			applied, saved = append(applied, span.Applied), append(saved, span.Saved)
+		}
+		slices.Sort(saved)
+		g.require(saved[2] >= slices.Max(applied), "they have applied %v, and say that they have saved %v", applied, saved)
+	}
+}

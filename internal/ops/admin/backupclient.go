@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -8,6 +9,8 @@ import (
 	"net/http"
 	"net/url"
 
+	"kestrel.example/kestrel/internal/base/timing"
+	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/ops/pki"
 	"kestrel.example/kestrel/internal/protocol"
@@ -29,6 +32,21 @@ func NewBackupClient(of *cluster.Cluster, credential *pki.Credential) BackupClie
 	c := NewClient(of, credential)
 	c.connections += MaxPiecesAtOnce + 1
 	return BackupClient{c}
+}
+
+// Latest is [Client.Latest], but gives the map's replicas a second try, with time for the longest round trip.
+func (c BackupClient) Latest(ctx context.Context) (*clustermap.Map, error) {
+	m, err := c.Client.Latest(ctx)
+	if err == nil || IsFinal(err) {
+		return m, err
+	}
+	c.askAll(ctx, timing.LongestRoundTrip+timing.Failover, c.cluster.NodesOf(protocol.Map), c.newerCopy(), func(a answer) bool {
+		if a.err == nil && a.standing != clustermap.Alone {
+			err = nil
+		}
+		return err == nil
+	})
+	return c.cluster.Map(), cmp.Or(c.outdated(), err)
 }
 
 func (c BackupClient) request(ctx context.Context, h Host, method, path string, body []byte) ([]byte, error) {

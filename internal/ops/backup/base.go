@@ -194,7 +194,7 @@ func (st *stream) copyCheckpoints(ctx context.Context, files *copier, began *beg
 	}
 	count, failure := 0, errors.New("fewer than two of its replicas answer")
 	for _, r := range replicas {
-		loan, err := st.borrow(ctx, r.Host, least)
+		loan, err := st.borrow(ctx, r.Host, least, r.timeout())
 		if err == nil {
 			copied[count], err = files.copyCheckpoint(ctx, r.Host, loan, began.Number)
 		}
@@ -208,11 +208,11 @@ func (st *stream) copyCheckpoints(ctx context.Context, files *copier, began *beg
 }
 
 // borrow waits for a checkpoint from which the stored log leads on.
-func (st *stream) borrow(ctx context.Context, h admin.Host, least uint64) (directory.Loan, error) {
+func (st *stream) borrow(ctx context.Context, h admin.Host, least uint64, timeout time.Duration) (directory.Loan, error) {
 	ctx, cancel := context.WithTimeout(ctx, borrowPatience)
 	defer cancel()
 	for {
-		asking, cancel := context.WithTimeout(ctx, askTimeout)
+		asking, cancel := context.WithTimeout(ctx, timeout)
 		loan, err := st.Nodes.Borrow(asking, h, least)
 		silent := asking.Err() != nil
 		if cancel(); err == nil {

@@ -3,10 +3,12 @@ package backup
 import (
 	"context"
 	"log/slog"
+	"math"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"kestrel.example/kestrel/internal/base/timing"
 	"kestrel.example/kestrel/internal/ops/admin"
 	"kestrel.example/kestrel/internal/protocol"
 	"kestrel.example/kestrel/internal/replica/directory"
@@ -50,5 +52,57 @@ func TestABackupThatReachesOnlyOneCurrentReplicaSaysThatItIsBehind(t *testing.T)
 		nodes.stuckAt.Store(never)
 		time.Sleep(5 * second)
 		r.wantCurrent()
+	})
+}
+
+// unapplied is a cluster whose replicas save every entry, and can be kept from applying those beyond one.
+type unapplied struct{ lagging }
+
+func (u *unapplied) KeepLog(ctx context.Context, h admin.Host, stored uint64) (directory.Span, error) {
+	span, err := u.rig.KeepLog(ctx, h, stored)
+	span.Saved, span.Applied = span.Applied+1, min(span.Applied, u.stuckAt.Load())
+	return span, err
+}
+
+func TestABackupIsBehindWhileItsReplicasHaveSavedMoreThanTheyHaveApplied(t *testing.T) {
+	withRig(t, func(r *rig) {
+		nodes := &unapplied{lagging{rig: r}}
+		nodes.stuckAt.Store(math.MaxUint64)
+		r.silent = protocol.SetOf(0, 1)
+		r.shipFrom(nodes, time.Hour)
+		time.Sleep(10 * second)
+		r.wantCurrent()
+
+		nodes.stuckAt.Store(r.applied())
+		time.Sleep(20 * second)
+		if r.status().BehindMS < 19_000 || time.Since(r.newest().CurrentAt) < 19*second {
+			r.t.Errorf("it has stored nothing for 20 s, and claims to be %d ms behind", r.status().BehindMS)
+		}
+		nodes.stuckAt.Store(math.MaxUint64)
+		time.Sleep(5 * second)
+		r.wantCurrent()
+	})
+}
+
+func TestABackupNamesTheSitesThatItCannotReach(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.silent = protocol.SetOf(1)
+		r.ship(time.Hour)
+		time.Sleep(unreachedTime + 2*second)
+		r.wantTrouble("coordinator-0-b")
+		r.set(func() { r.silent = 0 })
+		time.Sleep(timing.Recover)
+		r.wantTrouble("")
+	})
+}
+
+func TestABackupGoesOnOverTheLongestRoundTrips(t *testing.T) {
+	withRig(t, func(r *rig) {
+		r.roundTrip = timing.LongestRoundTrip
+		r.ship(time.Hour)
+		time.Sleep(3 * time.Minute)
+		if r.wantWhole(); time.Since(r.newest().CurrentAt) > 40*second {
+			r.t.Errorf("the store is current at %s", r.newest().CurrentAt)
+		}
 	})
 }

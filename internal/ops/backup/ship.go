@@ -34,8 +34,8 @@ const (
 	// shipInterval is the time between runs of one log. Replicas are asked how far they are, and the index is written, twice as often.
 	shipInterval = time.Second
 	pollInterval = shipInterval / 2
-	// askTimeout bounds a small request to a node.
-	askTimeout = timing.GiveUp
+	// askTimeout bounds a small request to a node whose round trip is not known.
+	askTimeout = timing.LongestRoundTrip + timing.Failover
 	// quietInterval is the time between records while nothing is new.
 	quietInterval = timing.Recover
 	// maxUnlistedRuns bounds those that wait for a record.
@@ -323,6 +323,9 @@ func (s *shipper) status() admin.BackupStatus {
 	status.BehindMS = time.Since(cmp.Or(s.written.CurrentAt, s.began)).Milliseconds()
 	if gap := cmp.Or(s.next.Gap, s.written.Gap); gap != "" {
 		status.Troubles = append(slices.DeleteFunc(status.Troubles, func(t string) bool { return t == gap }), gap+", so the store is of no use for later payments until the next base")
+	}
+	if nodes := s.unreached(); len(nodes) > 0 {
+		status.Troubles = append(status.Troubles, fmt.Sprintf("it gets no log from %d of the replicas, such as %s", len(nodes), nodes[0]))
 	}
 	if age := time.Since(status.BaseAt); !status.BaseAt.IsZero() && age > 2*max(s.BaseEvery, DefaultBaseEvery) {
 		status.Troubles = append(status.Troubles, fmt.Sprintf("its newest base is %s old", age.Round(time.Minute)))

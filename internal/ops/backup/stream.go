@@ -26,6 +26,10 @@ const (
 	// A replica whose run has failed or been slow is asked last for a while.
 	slowRun  = timing.Settle
 	shunTime = time.Minute
+	// unreachedTime is how long a replica may give no answer before the status names it.
+	unreachedTime = time.Minute
+	// maxGoals bounds those that a stream keeps. Once it has so many, each new one takes the place of the last.
+	maxGoals = 64
 )
 
 // A stream ships one group's log. All but the group and the shipper is under the shipper's lock.
@@ -35,7 +39,7 @@ type stream struct {
 	replicas  [protocol.Sites]replica
 	currentAt time.Time // see [Record.CurrentAt]
 	claimed   uint64    // the most that any one replica said it had applied by then
-	goal      goal      // the next that the stored log is to reach, if any
+	goals     []goal    // that the stored log has yet to reach, oldest first
 	removedAt time.Time // when the map was first seen without the group
 }
 
@@ -50,6 +54,7 @@ type replica struct {
 	admin.Host
 	directory.Span
 	askedAt      time.Time // for that answer; zero if it gave none
+	answeredAt   time.Time // when it last gave one, or else when the stream began
 	took         time.Duration
 	shunnedUntil time.Time
 	// answers ends when the replica falls silent, so that no transfer waits for a site that has vanished.
@@ -145,6 +150,7 @@ func (st *stream) hasEnded() bool {
 func (st *stream) poll(ctx context.Context, site protocol.Site) {
 	r, silence := &st.replicas[site], func() {}
 	defer func() { silence() }()
+	st.locked(func() { r.answeredAt = time.Now() })
 	for ok := true; ok; ok = sleep.For(ctx, pollInterval) {
 		var host admin.Host
 		var stored uint64
@@ -167,9 +173,29 @@ func (st *stream) poll(ctx context.Context, site protocol.Site) {
 			if r.Span, r.askedAt, r.took = span, askedAt, time.Since(askedAt); err == nil && (r.answers == nil || r.answers.Err() != nil) {
 				r.answers, silence = context.WithCancel(ctx)
 			}
+			if err == nil {
+				r.answeredAt = time.Now()
+			}
 		})
+		st.addGoal()
 	}
 }
+
+// unreached lists the replicas that have long given no answer. The caller holds the lock.
+func (s *shipper) unreached() (nodes []protocol.Node) {
+	for _, st := range s.streams {
+		for _, r := range st.replicas {
+			if !r.answeredAt.IsZero() && time.Since(r.answeredAt) >= unreachedTime {
+				nodes = append(nodes, r.Node)
+			}
+		}
+	}
+	slices.SortFunc(nodes, protocol.Node.Compare)
+	return nodes
+}
+
+// timeout bounds a small request to a replica that answers.
+func (r replica) timeout() time.Duration { return timing.Stretch(timing.GiveUp, 2, r.took) }
 
 // answering returns the replicas that answer, the best source first. The leader's link is the one that payments fill.
 func (st *stream) answering() (replicas []replica) {
@@ -227,23 +253,34 @@ func (st *stream) step(ctx context.Context, outOfPatience bool) (more bool, err 
 		log = Log{Last: run.Last, Run: run.Object.Sum}
 		st.locked(func() { st.next.Runs, st.next.Logs[st.group] = append(st.next.Runs, run), log })
 	}
-	if len(replicas) >= protocol.Majority { // two alone may be cut off from the rest
-		// Any two may lag, so of three that answer only the furthest shows where the log ends, though its word alone stores nothing.
-		askedAt := slices.MinFunc(replicas, func(a, b replica) int { return a.askedAt.Compare(b.askedAt) }).askedAt
-		st.reach(log.Last.Index, goal{askedAt, max(through, applied[protocol.Majority-1]), applied[len(applied)-1]})
-	}
+	st.reach(log.Last.Index)
 	return log.Last.Index < through, nil
 }
 
-// reach notes how far the log is stored. A goal is kept until it is reached, since the newest may always be a little ahead.
-func (st *stream) reach(stored uint64, newest goal) {
+// addGoal notes where the replicas' latest answers say that the log ends.
+func (st *stream) addGoal() {
+	replicas := st.answering()
+	if len(replicas) < protocol.Majority { // two alone may be cut off from the rest
+		return
+	}
+	applied := ascending(replicas, func(r replica) uint64 { return r.Applied })
+	saved := ascending(replicas, func(r replica) uint64 { return max(r.Saved, r.Applied) })
+	askedAt := slices.MinFunc(replicas, func(a, b replica) int { return a.askedAt.Compare(b.askedAt) }).askedAt
+	// Any two may lag, so of three that answer only the furthest shows where the log ends, though its word alone stores nothing.
+	g := goal{askedAt, max(applied[len(applied)-2], saved[protocol.Majority-1]), applied[len(applied)-1]}
+	st.locked(func() { st.goals = append(st.goals[:min(len(st.goals), maxGoals-1)], g) })
+}
+
+// reach notes how far the log is stored. The newest goal may always be a little ahead, and an older one may rest on a lie, or
+// on entries that were never committed. So the latest that has been reached counts, and ends all before it.
+func (st *stream) reach(stored uint64) {
 	st.mu.Lock()
 	defer st.mu.Unlock()
-	for _, g := range []goal{cmp.Or(st.goal, newest), newest} {
-		if st.goal = g; stored < min(g.index, newest.index) { // so a false goal ends with the lie
+	for i, g := range slices.Backward(st.goals) {
+		if g.index <= stored {
+			st.currentAt, st.claimed, st.goals = g.at, g.claimed, st.goals[i+1:]
 			return
 		}
-		st.currentAt, st.claimed, st.goal = g.at, g.claimed, goal{}
 	}
 }
 
@@ -302,7 +339,7 @@ func (st *stream) fetch(ctx context.Context, replicas []replica, log Log, throug
 func (st *stream) read(ctx context.Context, r replica, form admin.Form, after, through uint64) ([]byte, error) {
 	timeout := admin.TransferTimeout
 	if form == admin.Sum || !time.Now().Before(r.shunnedUntil) { // a slow link gets its time once no better is left
-		timeout = askTimeout
+		timeout = r.timeout()
 	}
 	asking, cancel := context.WithTimeout(r.answers, timeout)
 	defer cancel()

@@ -35,7 +35,10 @@ type Loan struct {
 type Span struct {
 	Base    uint64 `json:"base"` // the index before its first entry
 	Applied uint64 `json:"applied"`
-	Leads   bool   `json:"leads"`
+	// Saved is the index of its last entry, committed or not. Of any three replicas, one has saved every committed entry.
+	// A replica of an earlier release says 0.
+	Saved uint64 `json:"saved"`
+	Leads bool   `json:"leads"`
 }
 
 // A borrower is a backup, and what is kept for it. A restart forgets it.
@@ -97,7 +100,8 @@ func (l Lender) Log() (*storage.Log, Span, error) {
 		return nil, Span{}, ErrNotLending
 	}
 	s := l.host.RaftState()
-	return l.log, Span{l.logBase.Index, s.Applied.Index, s.Leads}, nil
+	_, last := l.log.Bounds()
+	return l.log, Span{l.logBase.Index, s.Applied.Index, last.Index, s.Leads}, nil
 }
 
 // Lend keeps the checkpoint in place of the backup's last loan. If that does not reach an index, it saves another.
