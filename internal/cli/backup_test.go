@@ -111,6 +111,7 @@ func TestABackupFollowsAChangingClusterAndRaisesItsAlarms(t *testing.T) {
 	c.awaitProblem("is silent")
 	c.check(os.Rename(dir, dir+".unmounted")) // bug 683
 	c.refused("backup run --to "+place, "mount its file system")
+	c.refused("backup run --to "+dir+"/", "mount its file system")
 	if _, err := os.Stat(dir); err == nil {
 		t.Fatal("the backup that was refused has made its directory")
 	}
@@ -126,6 +127,33 @@ func TestABackupFollowsAChangingClusterAndRaisesItsAlarms(t *testing.T) {
 	c.awaitProblem("does not match its name")
 	c.run("credential revoke --certificate " + c.Config.CredentialPath(protocol.Backup, "default"))
 	c.await("the revoked backup is forgotten", func() bool { return len(healthy().Backups) == 0 })
+}
+
+func TestARestoreHasAllThatABackupClaimsAfterItMissedAShardsLife(t *testing.T) {
+	c, coins := startQuiet(t, cluster.Plan{Layout: smallest})
+	place := "file://" + filepath.Join(t.TempDir(), "store")
+	c.run("credential issue backup default")
+	kill := c.backUp("--to " + place)
+	first := c.awaitStore(place, 1).Bases[0].Number.String()
+	kill()
+	c.check(c.Change(c.ctx, "add-shard"))
+	c.wantConfirmed("with a shard added", c.passOn(coins), time.Minute)
+	c.check(c.Change(c.ctx, "drain-shard", "1"))
+	kill = c.backUp("--to " + place)
+	c.awaitStore(place, 1)
+	kill()
+
+	c.run("backup verify --from " + place)
+	var plan struct {
+		Lost      []any
+		Unclaimed []any `json:"unclaimed_shares"`
+	}
+	var out strings.Builder
+	c.check(execute(c.ctx, "", &out, "restore", "plan", "--json", "--from", place, "--cluster", c.Config.Path()))
+	if c.check(json.Unmarshal([]byte(out.String()), &plan)); len(plan.Lost)+len(plan.Unclaimed) > 0 {
+		t.Errorf("a restore would lose %d payments, and finds %d shares of others", len(plan.Lost), len(plan.Unclaimed))
+	}
+	c.refused("backup verify --from "+place+" --base "+first, "not sound")
 }
 
 func TestABackupToS3IsCarriedOnVerifiedAndPruned(t *testing.T) {

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"kestrel.example/kestrel/internal/base/sleep"
 	"kestrel.example/kestrel/internal/clustermap"
@@ -34,8 +36,8 @@ func (s *shipper) open(ctx context.Context) error {
 	if err := cmp.Or(err, s.next.checkIdentity(found)); err != nil {
 		return err
 	}
-	if found == "" {
-		if err := s.put(ctx, store.IdentityName, []byte(s.next.Store)); errors.Is(err, errTaken) {
+	if found == "" { // It is tried only once, since by a later try another store may be at this place.
+		if err := s.reader.putOnce(ctx, store.IdentityName, []byte(s.next.Store)); errors.Is(err, errTaken) {
 			return errShared(store.IdentityName)
 		} else if err != nil {
 			return err
@@ -104,11 +106,17 @@ func (s *shipper) mayBegin(ctx context.Context) error {
 		if m, err := s.Nodes.Latest(ctx); mustStop(m, err) { // which also finds replicas that have moved
 			return err
 		}
-		switch had, err := s.hadStoreHere(ctx); {
-		case err != nil:
-			s.troubles.raise(nodesFail, fmt.Errorf("the store is empty, and none is begun until three replicas of the map say that there was none before: %w", err))
+		var err error
+		had := slices.ContainsFunc(s.places(), func(place string) bool {
+			had, unknown := s.hadStoreAt(ctx, place)
+			err = cmp.Or(err, unknown)
+			return had
+		})
+		switch {
 		case had:
 			return errStoreGone
+		case err != nil:
+			s.troubles.raise(nodesFail, fmt.Errorf("the store is empty, and none is begun until three replicas of the map say that there was none before: %w", err))
 		default:
 			s.troubles.end(nodesFail)
 			return nil
@@ -117,11 +125,22 @@ func (s *shipper) mayBegin(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// hadStoreHere takes two replicas' word for yes, since one may be stolen, and a majority's for no.
-func (s *shipper) hadStoreHere(ctx context.Context) (_ bool, unknown error) {
+// places returns the hashes by which the map's replicas may know the store's place. The first is what this backup tells them.
+// An earlier release told them of the name just as it was written.
+func (s *shipper) places() (hashes []string) {
+	endpoint, name, _ := strings.Cut(s.Place, " ")
+	for _, place := range slices.Compact([]string{strings.TrimRight(endpoint, "/") + " " + store.PlainName(name), s.Place}) {
+		hashes = append(hashes, fmt.Sprintf("%x", sha256.Sum256([]byte(place))))
+	}
+	return hashes
+}
+
+// hadStoreAt takes two replicas' word for yes, since one may be stolen, and a majority's for no.
+func (s *shipper) hadStoreAt(ctx context.Context, place string) (_ bool, unknown error) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	yes, no, status := 0, 0, s.status()
+	status.Place = place
 	for _, err := range inOrder(protocol.Sites, protocol.Sites, func(site int) (any, error) {
 		return nil, s.Nodes.Tell(ctx, s.mapReplica(protocol.Site(site)), status)
 	}) {

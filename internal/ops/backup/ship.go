@@ -65,7 +65,7 @@ type Config struct {
 	Credential *pki.Credential
 	Nodes      Nodes
 	Store      store.Store
-	Place      string // of the store, as the operator has named it
+	Place      string // of the store, as the operator has named it: any endpoint, a space, and the name
 	Log        *slog.Logger
 
 	BaseEvery      time.Duration
@@ -319,7 +319,7 @@ func (s *shipper) status() admin.BackupStatus {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	status := admin.BackupStatus{Store: s.next.Store, BaseAt: s.written.Base.At, Troubles: s.troubles.list(), Program: health.OwnProgram()}
-	status.Place, status.Empty = fmt.Sprintf("%x", sha256.Sum256([]byte(s.Place))), s.written.Number == 0
+	status.Place, status.Empty = s.places()[0], s.written.Number == 0
 	status.BehindMS = time.Since(cmp.Or(s.written.CurrentAt, s.began)).Milliseconds()
 	if gap := cmp.Or(s.next.Gap, s.written.Gap); gap != "" {
 		status.Troubles = append(slices.DeleteFunc(status.Troubles, func(t string) bool { return t == gap }), gap+", so the store is of no use for later payments until the next base")

@@ -32,7 +32,14 @@ type dir struct {
 func openDir(path string, create bool) (Store, error) {
 	d := &dir{path: path}
 	d.unmade.Store(create)
-	_, err := call(context.Background(), d, false, func(context.Context, Store) (any, error) { return nil, nil })
+	_, err := call(context.Background(), d, false, func(ctx context.Context, s Store) (any, error) {
+		if !create {
+			return nil, nil
+		} else if identity, err := Identity(ctx, s); err != nil || identity != "" {
+			return nil, err
+		}
+		return nil, checkMounted(os.DirFS("/"), path)
+	})
 	if errors.Is(err, ErrGone) {
 		return nil, fmt.Errorf("%s: %w: check the name of the store, and that it is mounted", path, syscall.ENOENT)
 	} else if err != nil {

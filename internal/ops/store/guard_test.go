@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/fstest"
 	"testing/synctest"
 	"time"
 
@@ -116,4 +117,27 @@ func TestEveryCallEndsOnceItStallsButNotWhileItGetsOn(t *testing.T) {
 			t.Errorf("a slow object reads as %q, and %v", got, err)
 		}
 	})
+}
+
+func TestNoStoreIsBegunWhereAFileSystemShouldBeMounted(t *testing.T) {
+	host := fstest.MapFS{
+		"etc/fstab":        {Data: []byte("/dev/a / ext4\n# /mnt/old nfs\n/dev/b none swap\nfiler:/x\t/mnt/my\\040backup/ nfs nofail\n/dev/c /srv xfs\n")},
+		"proc/self/mounts": {Data: []byte("/dev/c /srv xfs rw 0 0\n")},
+	}
+	for path, refused := range map[string]bool{"/mnt/my backup/kestrel": true, "/mnt/my backup": true, "/mnt/my backups": false, "/mnt/old/kestrel": false, "/srv/kestrel": false} {
+		if err := checkMounted(host, path); (err != nil) != refused {
+			t.Errorf("%s gives %v", path, err)
+		}
+	}
+}
+
+func TestAllWaysOfWritingAPlaceHaveOnePlainName(t *testing.T) {
+	t.Chdir("/")
+	for want, places := range map[string][]string{"file:///mnt/k": {"/mnt/k/", " file:///mnt//k", "./mnt/k"}, "s3://bucket/k": {"s3://bucket/k/"}, "s3://bucket": {"s3://bucket/"}} {
+		for _, place := range append(places, want) {
+			if got := PlainName(place); got != want {
+				t.Errorf("%q is called %q", place, got)
+			}
+		}
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"io"
 	"io/fs"
 	"net/url"
+	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -45,18 +46,39 @@ type Store interface {
 // Open returns the store at file:///DIR or s3://BUCKET/PREFIX. A plain path stands for the first.
 // If create is set, a directory that is missing is an empty store, and the first Put makes it.
 func Open(place string, s3 S3Options, create bool) (Store, error) {
+	switch u, err := parse(place); {
+	case err != nil:
+		return nil, err
+	case u.Scheme == "s3":
+		return openS3(u.Host, u.Path, s3)
+	default:
+		return openDir(u.Path, create)
+	}
+}
+
+func parse(place string) (*url.URL, error) {
 	place = strings.TrimSpace(place)
 	if place != "" && !strings.Contains(place, ":") || filepath.IsAbs(place) {
-		return openDir(place, create)
+		return &url.URL{Scheme: "file", Path: place}, nil
 	}
 	switch u, err := url.Parse(place); {
 	case err != nil || u.User != nil || u.RawQuery != "" || u.Fragment != "":
-	case u.Scheme == "file" && u.Host == "" && u.Path != "":
-		return openDir(u.Path, create)
-	case u.Scheme == "s3" && u.Host != "":
-		return openS3(u.Host, strings.Trim(u.Path, "/"), s3)
+	case u.Scheme == "file" && u.Host == "" && u.Path != "", u.Scheme == "s3" && u.Host != "":
+		return u, nil
 	}
 	return nil, errors.New("that is not the name of a store: write file:///DIR, with three slashes, or s3://BUCKET/PREFIX")
+}
+
+// PlainName returns the same name for all ways of writing one place.
+func PlainName(place string) string {
+	u, err := parse(place)
+	if err == nil && u.Scheme == "file" {
+		u.Path, err = filepath.Abs(u.Path)
+	}
+	if err != nil {
+		return place
+	}
+	return u.Scheme + "://" + path.Join(u.Host, u.Path)
 }
 
 // A medium is a kind of store. It lends what is at its place now to one call, and calls [progress] as that gets on.
