@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"kestrel.example/kestrel/internal/base/strict"
+	"kestrel.example/kestrel/internal/clustermap"
 	"kestrel.example/kestrel/internal/ops/cluster"
 	"kestrel.example/kestrel/internal/ops/pki"
 	"kestrel.example/kestrel/internal/protocol"
@@ -45,7 +46,7 @@ type BackupStatus struct {
 var ErrOtherStore = errors.New("this backup has had another store in that place")
 
 // backupsHeard is what a replica of the map has been told by backups. Their names outlive its process, so that
-// one which has stopped is never taken for one that was never begun. Only the revocation of its credential ends that,
+// one which has stopped is never taken for one that was never begun. Only the revocation of its last credential ends that,
 // or its going on with another: the same name and the same store make the same backup.
 type backupsHeard struct {
 	port Port
@@ -80,6 +81,14 @@ func newBackupsHeard(p Port) *backupsHeard {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		p.Log.Warn("the list of backups is unreadable, so this node will not miss one that has stopped", "error", err)
 	}
+	if errors.Is(err, fs.ErrNotExist) && h.isRefounded() { // What the old replicas had heard is lost, so any backup may have been begun.
+		for _, c := range h.credentials("") {
+			h.all = append(h.all, &heardBackup{Name: c.Name, Serial: c.Serial})
+		}
+		if err := h.save(new(heardBackup)); err != nil {
+			p.Log.Warn("the list of backups cannot be saved", "error", err)
+		}
+	}
 	h.all = slices.DeleteFunc(h.all, func(b *heardBackup) bool { return b == nil })
 	for _, b := range h.all {
 		b.at, b.saved = time.Now(), true
@@ -92,8 +101,36 @@ func (h *backupsHeard) path() string {
 	return filepath.Join(filepath.Dir(h.port.Cluster.DataDir(self)), backupsName)
 }
 
+// credentials lists those of backups that the map admits, oldest first. If it lists a serial, only later ones count.
+func (h *backupsHeard) credentials(after string) []clustermap.Caller {
+	m := h.port.Cluster.Map()
+	later := m.Callers[slices.IndexFunc(m.Callers, func(c clustermap.Caller) bool { return c.Serial == after })+1:]
+	return slices.DeleteFunc(slices.Clone(later), func(c clustermap.Caller) bool {
+		return c.Role != protocol.Backup || !m.Admits(c.Role, c.Name, c.Serial)
+	})
+}
+
+// dropRevoked forgets each backup whose credential is revoked, unless it has been issued another, under which it is then awaited.
 func (h *backupsHeard) dropRevoked() {
-	h.all = slices.DeleteFunc(h.all, func(b *heardBackup) bool { return !h.port.Cluster.Map().Admits(protocol.Backup, b.Name, b.Serial) })
+	revoked := func(b *heardBackup) bool { return !h.port.Cluster.Map().Admits(protocol.Backup, b.Name, b.Serial) }
+	for _, b := range h.all {
+		if !revoked(b) {
+			continue
+		}
+		for _, next := range h.credentials(b.Serial) {
+			if next.Name == b.Name && !slices.ContainsFunc(h.all, func(other *heardBackup) bool { return other.Serial == next.Serial }) {
+				b.Serial, b.saved = next.Serial, false
+				break
+			}
+		}
+	}
+	h.all = slices.DeleteFunc(h.all, revoked)
+}
+
+// isRefounded reports whether this replica founded the map again, for a ledger that went on.
+func (h *backupsHeard) isRefounded() bool {
+	generation := h.port.Credential.Generation
+	return generation > h.port.Cluster.Map().Topology.LastRestore().Version && generation == clustermap.FirstVersion(clustermap.EpochOf(generation))
 }
 
 // addTo returns a report with the backups in it.
@@ -138,7 +175,7 @@ func (h *backupsHeard) hear(id pki.Identity, status BackupStatus) (_ *heardBacku
 		return nil, false, ErrOtherStore
 	}
 	h.all = slices.DeleteFunc(h.all, func(b *heardBackup) bool {
-		return b.Serial != id.Serial && b.Name == id.Name && b.Store == status.Store
+		return b.Serial != id.Serial && b.Name == id.Name && cmp.Or(b.Store, status.Store) == status.Store
 	})
 	i := slices.IndexFunc(h.all, func(b *heardBackup) bool { return b.Serial == id.Serial })
 	if i < 0 {
