@@ -1,0 +1,32 @@
+# 861. A backup writes to the host's own disk when its store is not mounted
+
+Mended. 2027-01-09. It was in 1bac1a95. Its id is X8, with K21.
+
+## How it showed
+
+An outside test of faults unmounted the store under a running backup. It wrote 128 files to the bare mount point, started there again, and was called healthy.
+A review had read that a first start does the same, and so does one while no replica of the map answers.
+
+## Cause
+
+Any directory at the path was taken for the store, and a start that was refused had made one. Silence from the map was taken for its word that there had been no store.
+
+## Fix
+
+A store has an object `identity`. Each call opens the directory once, checks that through the handle, and works through the same handle. S3 is checked before each write. Pruning and restores keep to it too.
+Records say that the store has one, so only a store of 1bac1a95 is carried on without, and is then given its own. The directory is made by the first write.
+
+A store is begun only on three replicas' word, and the map knows a place by one name, however it is written. A first start is refused below a mount point of `/etc/fstab` that is not mounted.
+
+| other option | why not |
+|---|---|
+| Hold the directory open for the backup's life. | It could not be unmounted, and a handle that has gone stale never recovers. |
+| Begin a store only by a command of its own. | It breaks the released instructions, and can be run before the mount just as well. |
+
+The tests are `TestNothingIsWrittenOrMissedWhereTheStoreIsNot`, `TestABackupWritesNothingWhileItsStoreIsAwayAndThenCarriesOn`, `TestOnlyAStoreOfAnEarlierReleaseIsCarriedOnWithoutItsIdentity`,
+`TestNoStoreIsBegunUntilTheMapSaysThatThereWasNone` and `TestNoStoreIsBegunWhereAFileSystemShouldBeMounted`. The outside test holds.
+
+## Cost
+
+Each write takes one more small read. No store can be begun while three replicas of the map are away. Symbolic links may not lead out of a store, and a listing now looks at each file.
+Nothing can tell that a very first start was meant for a file system which no table lists. If that is mounted later, the backup raises its alarm.

@@ -1,0 +1,21 @@
+# 871. A rotation, or a new founding of the map, ends the alarm for a dead backup
+
+Mended. 2027-01-09. It was in 1bac1a95.
+
+## How it showed
+
+An outside test of operators' tools killed the backup, and rotated the authority. The status went from "is silent" to healthy, with "No backup has been begun". So it did after `refound-map`.
+
+## Cause
+
+The map's replicas forgot a backup whose credential was revoked, though it had been issued another. New replicas took their lack of a list for an empty one.
+
+## Fix
+
+A backup is awaited under the next credential of its name, with its place. A replica that founds the map again awaits every backup whose credential the map admits.
+Listing begun backups in the map itself would be exact, but needs a level.
+The test is `TestADeadBackupIsStillMissedAfterARotationOrANewFoundingOfTheMap`. The outside test holds for a rotation, a replacement and a new founding.
+
+## Cost
+
+After `refound-map`, a credential that was issued and never used raises the alarm until it is revoked. A backup is still forgotten if it stays dead while all five replicas of the map are moved or given new disks.
