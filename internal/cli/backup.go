@@ -68,7 +68,11 @@ func onBackupStore(cmd *cobra.Command, flag string, run func(*cluster.Cluster, b
 		if err != nil {
 			return fmt.Errorf("--%s: %w", flag, err)
 		}
-		return run(c, backup.Reader{Store: opened, Trust: trust, Ledger: c.Genesis.Digest()})
+		identity, err := store.Identity(cmd.Context(), opened)
+		if err != nil {
+			return fmt.Errorf("--%s: %w", flag, err)
+		}
+		return run(c, backup.Reader{Store: store.Only(opened, identity), Trust: trust, Ledger: c.Genesis.Digest()})
 	}
 	return cmd
 }
@@ -121,7 +125,7 @@ func backupStatusCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "status --from STORE",
 		Short: "List a store's bases, and say where its logs end",
-		Long:  "It reads only the end of the index and the list of bases, and needs no cluster. It exits with 1 if there is no base, or a gap since the newest.",
+		Long:  "It reads only the index since the newest base, the map and the list of bases, and needs no cluster. It exits with 1 if there is no base, or a gap since the newest.",
 	}
 	out := addPrinter(cmd)
 	return onBackupStore(cmd, "from", func(_ *cluster.Cluster, r backup.Reader) error {
@@ -130,12 +134,14 @@ func backupStatusCommand() *cobra.Command {
 			return err
 		}
 		bases, unsound := r.Bases(cmd.Context(), newest)
-		if unsound == nil && newest.Gap != "" {
-			unsound = fmt.Errorf("the log since the newest base has a gap: %s", newest.Gap)
-		} else if unsound == nil && len(bases) == 0 {
-			unsound = backup.ErrNoBase
+		var currentAt time.Time
+		gap := newest.Gap
+		source, err := r.SourceAt(cmd.Context(), newest)
+		if err == nil {
+			currentAt, gap, err = source.WholeUpTo(), source.Lacks, source.Err()
 		}
-		text := describeCurrent(newest.WholeUpTo())
+		unsound = cmp.Or(unsound, err)
+		text := describeCurrent(currentAt)
 		for _, base := range bases {
 			text += fmt.Sprintf("\nBase %d was completed at %s.", base.Number, base.At.Format(time.RFC3339))
 		}
@@ -145,7 +151,7 @@ func backupStatusCommand() *cobra.Command {
 			text += fmt.Sprintf("\nThe log of %s ends at entry %d.", group, ends[group])
 		}
 		return errors.Join(unsound, out.print(map[string]any{
-			"current_at": newest.WholeUpTo(), "bases": append([]backup.BaseRef{}, bases...), "logs": ends, "gap": newest.Gap, "map_version": newest.Setup.MapVersion,
+			"current_at": currentAt, "bases": append([]backup.BaseRef{}, bases...), "logs": ends, "gap": gap, "map_version": newest.Setup.MapVersion,
 		}, "%s\nThat is the index's word. Only `kestrel backup verify` finds objects that are missing or damaged.", text))
 	})
 }
@@ -210,9 +216,11 @@ func printVerified(out *printer, v backup.Verified) error {
 
 func pruneBackupCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "prune --from STORE --keep PERIOD",
-		Short:   "Remove old bases, and the log that only they need",
-		Long:    "It never removes the newest base, or any outcome that the cluster still keeps. The backup may be running. Verify the store first.",
+		Use:   "prune --from STORE --keep PERIOD",
+		Short: "Remove old bases, and the log that only they need",
+		Long: `It never removes the newest base, any outcome that the cluster still keeps, or what a restore's build uses.
+It first reads the newest base and the log since, and removes nothing if they are damaged. The backup may be running.
+Verify the store first, since only that finds a base which a stolen replica has spoiled.`,
 		Example: "  kestrel backup prune --cluster cluster.toml --from file:///mnt/backup/kestrel --keep 48h",
 	}
 	out, dryRun, signIn := addPrinter(cmd), addDryRun(cmd), addBackupCredential(cmd)
