@@ -17,20 +17,20 @@ func (p *planning) judgeClaimFiles() {
 	if p.Span == (protocol.Span{}) {
 		return
 	}
-	stopped, at := p.stoppedAt().Unix(), func(unix int64) string { return time.Unix(unix, 0).UTC().Format(time.RFC3339) }
+	stopped := p.stoppedAt().Unix()
 	for _, f := range p.input.Claims {
 		var lack string
 		switch {
 		case f.Covers == claims.Period{}:
 			lack = "does not say which time it covers"
 		case f.Covers.Written < stopped:
-			lack = fmt.Sprintf("was written at %s, and the cluster may have run until %s", at(f.Covers.Written), at(stopped))
+			lack = fmt.Sprintf("was written at %s, and the cluster may have run until %s", instant(f.Covers.Written), instant(stopped))
 		case f.Covers.Since > p.ClaimsSince:
-			lack = "begins only at " + at(f.Covers.Since)
+			lack = "begins only at " + instant(f.Covers.Since)
 		default:
 			continue
 		}
-		p.note("%s may lack claims, since it %s. Have %s write it again, with --since %s.", f.Path, lack, f.Provider, at(p.ClaimsSince))
+		p.note("%s may lack claims, since it %s. Have %s write it again, with --since %s.", f.Path, lack, f.Provider, instant(p.ClaimsSince))
 		p.Silent = append(p.Silent, f.Provider)
 	}
 	slices.Sort(p.Silent)
@@ -66,3 +66,16 @@ func (p *planning) compareBooks(books Terms) error {
 	}
 	return nil
 }
+
+// checkClock fails if this machine's clock alone would refuse a payment that a provider saw confirmed.
+func (p *planning) checkClock() error {
+	for _, c := range p.Report.Claims {
+		if c.Verdict == TooLate && c.Confirmed && p.Span != (protocol.Span{}) {
+			return fmt.Errorf("%s saw payment %s confirmed, which expires at %s, and this machine's clock says only %s. Set it right. If it is right, the claim is false: ask for a file without it",
+				c.Providers[0], c.ID, instant(c.Expiry), instant(p.input.Now.Unix()))
+		}
+	}
+	return nil
+}
+
+func instant(unix int64) string { return time.Unix(unix, 0).UTC().Format(time.RFC3339) }

@@ -66,3 +66,10 @@ func TestALostMintHidesNoLostRedeem(t *testing.T) {
 	wantError[restore.Built](t, "redeemed 7, and not 12")(d.afresh().Build(ctx, allDestroyed, restore.Terms{Supply: "6393", Redeemed: "12"}))
 	must(d.afresh().Build(ctx, allDestroyed, restore.Terms{Supply: "6393", Redeemed: "7"}))
 }
+
+func TestAClockThatIsBehindCostsABuildNoClaim(t *testing.T) {
+	d, o := newDesk(t).base(), allDestroyed
+	o.Claims, d.time = filepath.Join(d.dir, "claims"), time.Now().Add(time.Hour).Unix() // the true time at which the cluster stopped
+	d.writeClaims(o.Claims, protocol.Provider, d.transfer(1, d.coinAt(0)))
+	wantError[restore.Built](t, "this machine's clock")(d.Build(t.Context(), o, wholeSupply))
+}

@@ -52,7 +52,8 @@ type ClaimReport struct {
 	ID        string   `json:"id"`
 	Providers []string `json:"providers"`
 	Proven    bool     `json:"proven"`
-	Order     bool     `json:"order"` // of the issuer's
+	Confirmed bool     `json:"confirmed"` // by a provider's word
+	Order     bool     `json:"order"`     // of the issuer's
 	PaymentReport
 }
 
@@ -131,7 +132,7 @@ func (w *Ledger) noteDoubts(s *step) {
 func (w *Ledger) describe(claims []*claim) {
 	r, hasher, claimed := &w.Report, w.Keys.NewHasher(), map[held]bool{}
 	for _, c := range claims {
-		told := ClaimReport{c.id.String(), c.providers, c.proven, c.order != nil, c.report(hasher)}
+		told := ClaimReport{c.id.String(), c.providers, c.proven, c.asserted, c.order != nil, c.report(hasher)}
 		told.Verdict = c.result()
 		r.Claims = append(r.Claims, told)
 		for _, provider := range c.providers {

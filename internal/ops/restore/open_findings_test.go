@@ -1,0 +1,61 @@
+//go:build findings
+
+package restore_test
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"kestrel.example/kestrel/internal/ops/store"
+	"kestrel.example/kestrel/money"
+)
+
+// Each of these shows a loss that docs/known-issues.md lists, and so fails.
+
+func TestAClockThatIsAheadDoesNotSetARestoredClustersTime(t *testing.T) {
+	s := newStory(t).audit()
+	s.Now = s.Now.AddDate(1, 0, 0)
+	if ledger, refused := s.work(); refused == nil && time.Until(time.Unix(ledger.Report.LogTime, 0)) > time.Hour {
+		t.Errorf("the new cluster's clock starts at %v", time.Unix(ledger.Report.LogTime, 0))
+	}
+}
+
+func TestARestoreLosesNoPaymentOfASilentProvider(t *testing.T) {
+	s := newStory(t).audit()
+	p := s.transfer(1, s.coinAt(0)) // which was confirmed after the backup's end
+	s.restore().wantStanding(p)
+}
+
+func TestABuildNoticesALostSuccession(t *testing.T) {
+	d, heir := newDesk(t).base(), money.KeyFromSeed(money.Seed{2})
+	succession := d.sign(money.Payment{
+		Format: money.Format3, Kind: money.Succession, Secret: money.NewSecret(),
+		Inputs: []money.Coin{d.authority()}, Outputs: []money.Output{{KeyVersion: money.FirstKeyVersion, Owner: heir.Owner()}},
+	}, 1, d.issuerKeys[0], d.issuerKeys[1], heir)
+	if built, err := d.Build(t.Context(), allDestroyed, wholeSupply); err == nil && len(built.Orders) == 0 {
+		t.Errorf("the build lacks succession %s, so the former issuer can mint again", succession.id)
+	}
+}
+
+func TestNoTimeLockOpensEarlyAfterARestore(t *testing.T) {
+	s := newStory(t).audit()
+	if early := s.restore().LogTime - s.Now.Unix(); early > 0 {
+		t.Errorf("a cluster that starts at once opens time locks %d s early", early)
+	}
+}
+
+func TestASecondStoreWithASecondOfflineFoundsNoSecondLedger(t *testing.T) {
+	d, ctx := newDesk(t).base(), t.Context()
+	other := d.afresh()
+	other.Offline = copyDir(d.Offline, filepath.Join(d.dir, "offline"))
+	other.Store.Store = must(store.Open(copyDir(filepath.Join(d.dir, "backup"), filepath.Join(d.dir, "second")), store.S3Options{}, false))
+	must(d.afresh().Build(ctx, allDestroyed, wholeSupply))
+	d.fetch("bundle")
+	if _, err := other.Build(ctx, allDestroyed, wholeSupply); err != nil {
+		return
+	}
+	if _, _, err := other.Fetch(ctx, d.delivery("other")); err == nil {
+		t.Error("two builds of one ledger have been fetched")
+	}
+}
