@@ -31,6 +31,8 @@ type Format struct {
 	Mark string
 }
 
+func (f Format) allows(mark string) bool { return cmp.Or(f.Mark, mark) == mark }
+
 // A List is the payees of a file, and the line on which each begins.
 type List struct {
 	Payees []wallet.Payee
@@ -40,6 +42,7 @@ type List struct {
 
 type row struct {
 	line  int
+	text  string // as the file has it
 	cells []string
 }
 
@@ -51,7 +54,13 @@ func (r row) cell(i int) string {
 }
 
 // A layout says which columns count.
-type layout struct{ address, amount, reference, width int }
+type layout struct {
+	address, amount, reference int
+	headings                   row
+	delimiter                  string
+}
+
+const addressPrefix = "kes1"
 
 var headings = map[string][]string{
 	"address":   {"address", "to", "payeeaddress", "walletaddress"},
@@ -60,35 +69,44 @@ var headings = map[string][]string{
 }
 
 func hasAddress(r row) bool {
-	return slices.ContainsFunc(r.cells, func(cell string) bool { return strings.Contains(strings.ToLower(cell), "kes1") })
+	return slices.ContainsFunc(r.cells, func(cell string) bool { return strings.Contains(strings.ToLower(cell), addressPrefix) })
+}
+
+func trim(cell string) string {
+	return strings.TrimFunc(cell, func(r rune) bool { return unicode.IsSpace(r) || unicode.In(r, unicode.Cf, unicode.Cc) })
+}
+
+func lettersOf(heading string) string {
+	return strings.Join(strings.FieldsFunc(strings.ToLower(heading), func(r rune) bool { return !unicode.IsLetter(r) }), "")
 }
 
 func rowsOf(text string, delimiter rune) (rows []row, _ error) {
 	reader := csv.NewReader(strings.NewReader(text))
 	reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = delimiter, -1, delimiter != '\t'
 	for {
+		start := reader.InputOffset()
 		cells, err := reader.Read()
 		if err == io.EOF {
 			return rows, nil
+		} else if bad, ok := errors.AsType[*csv.ParseError](err); ok { // with these settings, only quote marks cause one
+			return rows, fmt.Errorf("line %d: %w", bad.StartLine, errQuoteMark)
 		} else if err != nil {
-			return rows, fmt.Errorf("%w: save the file again as CSV", err)
+			return rows, err
 		}
 		for i := range cells {
-			cells[i] = strings.TrimFunc(cells[i], func(r rune) bool { return unicode.IsSpace(r) || unicode.In(r, unicode.Cf, unicode.Cc) })
+			cells[i] = trim(cells[i])
 		}
 		if line, _ := reader.FieldPos(0); strings.Join(cells, "") != "" {
-			rows = append(rows, row{line, cells})
+			rows = append(rows, row{line, strings.Trim(text[start:reader.InputOffset()], "\n"), cells})
 		}
 	}
 }
 
 // layoutOf returns the layout that a row of headings gives. For a column, the heading that comes first in [headings] wins.
-func layoutOf(r row) (l layout, found bool, err error) {
+func layoutOf(r row, delimiter rune) (l layout, found bool, err error) {
 	column := func(name string) int {
 		for _, heading := range headings[name] {
-			is := func(cell string) bool {
-				return strings.Join(strings.FieldsFunc(strings.ToLower(cell), func(r rune) bool { return !unicode.IsLetter(r) }), "") == heading
-			}
+			is := func(cell string) bool { return lettersOf(cell) == heading }
 			if i := slices.IndexFunc(r.cells, is); i >= 0 && slices.ContainsFunc(r.cells[i+1:], is) {
 				err = fmt.Errorf("line %d: two columns are headed %q: rename one", r.line, heading)
 				return i
@@ -98,7 +116,7 @@ func layoutOf(r row) (l layout, found bool, err error) {
 		}
 		return -1
 	}
-	l = layout{column("address"), column("amount"), column("reference"), len(r.cells)}
+	l = layout{column("address"), column("amount"), column("reference"), r, string(delimiter)}
 	return l, l.address >= 0 && l.amount >= 0, err
 }
 
@@ -111,8 +129,8 @@ func table(text string) (layout, []row, error) {
 			if slices.Contains(rows[i].cells, "outcome") && slices.Contains(rows[i].cells, "receipt") {
 				return layout{}, nil, errors.New("it is a file of outcomes, whose lines may be paid already: give the list that it was written for")
 			}
-			if l, found, err := layoutOf(rows[i]); found {
-				return l, rows[i+1:], cmp.Or(err, unread)
+			if l, found, err := layoutOf(rows[i], delimiter); found {
+				return l, rows[i+1:], cmp.Or(err, l.checkAmountHeading(), unread)
 			}
 		}
 	}
@@ -130,11 +148,12 @@ func Parse(text string, format Format, issuer money.Owner) (List, error) {
 		total, rows = &rows[last], rows[:last]
 	}
 	list, errs := List{Payees: make([]wallet.Payee, len(rows))}, make([]error, len(rows))
+	shape := l.shapeOf(rows, format)
 	var checks errgroup.Group
 	for first, step := 0, runtime.GOMAXPROCS(0); first < step; first++ { // checking a key takes 50 µs
 		checks.Go(func() error {
 			for i := first; i < len(rows); i += step {
-				list.Payees[i], errs[i] = l.payee(rows[i], format, issuer)
+				list.Payees[i], errs[i] = l.payee(rows[i], shape, format, issuer)
 			}
 			return nil
 		})
@@ -163,14 +182,20 @@ func Parse(text string, format Format, issuer money.Owner) (List, error) {
 
 var isTotal = regexp.MustCompile(`(?i)^(grand )?(total|sum)s?:?$`)
 
-func (l layout) payee(r row, format Format, issuer money.Owner) (p wallet.Payee, err error) {
-	if strings.Join(r.cells[min(l.width, len(r.cells)):], "") != "" {
+func (l layout) payee(r row, s shape, format Format, issuer money.Owner) (p wallet.Payee, err error) {
+	if err := l.checkQuotes(r); err != nil {
+		return p, err
+	}
+	if strings.Join(r.cells[min(len(l.headings.cells), len(r.cells)):], "") != "" {
 		return p, errors.New("it has more cells than there are headings: put quotes around any cell that has the delimiter in it")
 	}
 	if p.To, err = wallet.ParseAddress(r.cell(l.address)); err != nil {
 		return p, err
 	}
 	if p.Amount, err = format.amount(r.cell(l.amount)); err != nil {
+		return p, err
+	}
+	if err := l.checkDelimiters(r, s, format); err != nil {
 		return p, err
 	}
 	if !utf8.ValidString(r.cell(l.reference)) {
@@ -194,7 +219,7 @@ var (
 func (f Format) amount(cell string) (uint64, error) {
 	var readings [][2]string
 	for mark, form := range amountForms {
-		if m := form.FindStringSubmatch(groupMarks.Replace(cell)); m != nil && cmp.Or(f.Mark, mark) == mark {
+		if m := form.FindStringSubmatch(groupMarks.Replace(cell)); m != nil && f.allows(mark) {
 			readings = append(readings, [2]string{notDigits.Replace(m[1]), m[2]})
 		}
 	}

@@ -1,0 +1,84 @@
+package paylist
+
+import (
+	"strings"
+	"testing"
+
+	"kestrel.example/kestrel/money"
+)
+
+func wantRefusals(t *testing.T, causes map[string]string) {
+	t.Helper()
+	for text, want := range causes {
+		if list, err := Parse(named.Replace(text), Format{Decimals: 2}, money.Owner{}); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q pays %d, with the error %v, and not %q", text, list.Total, err, want)
+		}
+	}
+}
+
+func TestQuoteMarksHideNoPayee(t *testing.T) {
+	wantRefusals(t, map[string]string{
+		"address,amount,reference\nANN,1,May\nANN,2,\"\nBOB,3,\"\n":  "line 3: a quote mark",
+		"address\tamount\tnote\nANN\t1\tMay\nANN\t2\t\"\nBOB\t3\t\"": "line 3: a quote mark",
+		"address;note;amount\r\nANN;\";2\r\nBOB;\";3\r\n":            "line 2: a quote mark",
+		"note,address,amount\n\",ANN,2\n\",BOB,3\n":                  "line 2: a quote mark",
+		"address,amount,note\nANN,2, \" \nmistyped,3, \"\n":          "line 2: a quote mark",
+		"address,month,site,amount,days\nANN,\",\",900,20\n":         "line 2: a quote mark",
+		"address,amount,note\nANN,2,\"May\nBOB,3,a pipe of 12\"\n":   "line 2: a quote mark",
+		"address,amount,note\nANN,1,May\nBOB,2,\"\n":                 "line 3: a quote mark",
+		"address,amount,note\nANN,2,\"\nBOB,3,\"May\"\n":             "line 2: a quote mark",
+	})
+}
+
+func TestADelimiterWithoutQuotesChangesNoAmount(t *testing.T) {
+	wantRefusals(t, map[string]string{
+		"address,amount,reference,note\nANN,950.00,May,\nBOB,1,250.00,May,\n": `line 3: its amount may be "1" or "1,250.00"`,
+		"address,amount,reference,note\nANN,950,May\nBOB,1,250,May\n":         "line 3: its amount may be",
+		"address,amount,reference,note\nANN,9500,4711,\nBOB,1,250,4712,\n":    "line 3: its amount may be",
+		"address,amount,reference\nANN,950\nBOB,1,250\n":                      "line 3: its amount may be",
+		"address,amount,reference\nANN,950,May\nBOB,1,250\n":                  "line 3: its amount may be",
+		"address,amount,reference\nBOB,1,250,\n":                              "line 2: its amount may be",
+		"address,amount,reference\nBOB,1,250.00\n":                            "line 2: its amount may be",
+		"address,amount,reference\nBOB,2,000\n":                               "line 2: its amount may be",
+		"address,amount,reference\nBOB,12,50,\n":                              "line 2: its amount may be",
+		"address,amount,reference,note\nBOB,1,250\n":                          "line 2: its amount may be",
+		"address,amount,\nBOB,1,250\n":                                        "line 2: its amount may be",
+		"address,gross,amount,note\nBOB,1,500.00,950.00,\n":                   `line 2: its amount may be "500.00" or "950.00"`,
+		"address,reference,amount,note\nANN,May,7,\nBOB,May, 2027,500,\n":     "line 3: its amount may be",
+		"address;name;id;amount;note\nANN;Ann;17;500\nBOB;Bob; Jr;18;600\n":   "line 3: its amount may be",
+	})
+}
+
+func TestAnotherColumnIsNotTakenForTheAmount(t *testing.T) {
+	wantRefusals(t, map[string]string{
+		"Address,Amount (EUR),Value\nANN,5,20270109\n": `line 1: both "Value" and "Amount (EUR)"`,
+		"Address,Sum,Net amount\nANN,5000,4000\n":      "line 1: both",
+		"Address,Sum,Value\nANN,5000,4000\n":           "line 1: both",
+		"Address,Amount %,Amount EUR\nANN,5,4000\n":    "line 1: both",
+	})
+}
+
+func TestSoundListsThatResembleSlipsAreRead(t *testing.T) {
+	for _, text := range []string{
+		"address,amount,note\nANN,500,\"1 High St,\nYork\n\"\nBOB,7,\"\nwas, until May:\nANN\"\n",
+		"address,amount,note\nANN,500,\"\"\"\"\nBOB,7,\",\"\n",
+		"note,address,amount\n\"York,\n12\",ANN,500\n,BOB,7\n",
+		"address,amount,reference\nANN,500,101\nBOB,7,102\n",
+		"address,amount,reference\nANN,500,001\nBOB,7,\nTotal,507\n",
+		"address,amount,reference\nANN,500,999,\nBOB,7,1000,\n",
+		"address,amount,reference\nANN,500,May,,\nBOB,7\n",
+		"address,amount,reference\nANN,500,\"101\"\nBOB,7\n",
+		"address, amount, reference\nANN, 500, 101\nBOB, 7\n",
+		"address,amount,reference\nANN,500.00,101\nBOB,7.00\n",
+		"address;amount;reference\nANN;500;101\nBOB;7\n",
+		"address,amount,gross\nANN,500,620.50\nBOB,7,8.25\n",
+		"address,name,amount,reference\nANN,Ann,500,1042\nBOB,Bob,7\n",
+		"address,name,amount,reference\nANN,Ann,500,1042,\nBOB,Bob,7,1043,\n",
+		"Address,Amount,Amount (USD),Value\nANN,500,5500,x\nBOB,7,7.7,y\n",
+		"Address,Value,Value date\nANN,500,2027-01-09\nBOB,7,2027-01-09\n",
+	} {
+		if list, err := Parse(named.Replace(text), Format{Decimals: 2}, money.Owner{}); err != nil || list.Total != 50700 {
+			t.Errorf("%q pays %d: %v", text, list.Total, err)
+		}
+	}
+}
