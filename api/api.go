@@ -25,6 +25,9 @@ const (
 	MaxProofs       = 64
 )
 
+// MaxResponseBytes is the longest answer that a validator writes in protobuf, and that a client of any release reads.
+const MaxResponseBytes = 1 << 20
+
 // HeartbeatInterval is the longest that a live server leaves a stream silent.
 const HeartbeatInterval = 100 * time.Millisecond
 

@@ -343,6 +343,7 @@ func (*AuthoritiesRequest) Descriptor() ([]byte, []int) {
 type AuthoritiesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each is an authority coin's bytes, followed by its lineage's. None is checked, and at most one is unspent.
+	// If all would take over 1 MiB, those whose coins are spent are left out.
 	Authorities   [][]byte `protobuf:"bytes,1,rep,name=authorities,proto3" json:"authorities,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -1619,6 +1619,96 @@ func (x *Attestation) GetSignature() []byte {
 	return nil
 }
 
+type LineageRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many successions the caller knows of.
+	KnownSuccessions uint32 `protobuf:"varint,1,opt,name=known_successions,json=knownSuccessions,proto3" json:"known_successions,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *LineageRequest) Reset() {
+	*x = LineageRequest{}
+	mi := &file_kestrel_v1_provider_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LineageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LineageRequest) ProtoMessage() {}
+
+func (x *LineageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_provider_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LineageRequest.ProtoReflect.Descriptor instead.
+func (*LineageRequest) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *LineageRequest) GetKnownSuccessions() uint32 {
+	if x != nil {
+		return x.KnownSuccessions
+	}
+	return 0
+}
+
+type LineageResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The lineage's bytes in base 64, or nothing if the validator knows of no more successions than the caller.
+	Lineage       string `protobuf:"bytes,1,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LineageResponse) Reset() {
+	*x = LineageResponse{}
+	mi := &file_kestrel_v1_provider_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LineageResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LineageResponse) ProtoMessage() {}
+
+func (x *LineageResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_kestrel_v1_provider_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LineageResponse.ProtoReflect.Descriptor instead.
+func (*LineageResponse) Descriptor() ([]byte, []int) {
+	return file_kestrel_v1_provider_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *LineageResponse) GetLineage() string {
+	if x != nil {
+		return x.Lineage
+	}
+	return ""
+}
+
 var File_kestrel_v1_provider_proto protoreflect.FileDescriptor
 
 const file_kestrel_v1_provider_proto_rawDesc = "" +
@@ -1722,7 +1812,11 @@ const file_kestrel_v1_provider_proto_rawDesc = "" +
 	"\vcoordinator\x18\x01 \x01(\rR\vcoordinator\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\rR\x04site\x12\x1a\n" +
 	"\brestores\x18\x03 \x01(\rR\brestores\x12\x1c\n" +
-	"\tsignature\x18\x04 \x01(\fR\tsignature*u\n" +
+	"\tsignature\x18\x04 \x01(\fR\tsignature\"=\n" +
+	"\x0eLineageRequest\x12+\n" +
+	"\x11known_successions\x18\x01 \x01(\rR\x10knownSuccessions\"+\n" +
+	"\x0fLineageResponse\x12\x18\n" +
+	"\alineage\x18\x01 \x01(\tR\alineage*u\n" +
 	"\x06Answer\x12\x16\n" +
 	"\x12ANSWER_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10ANSWER_CONFIRMED\x10\x01\x12\x13\n" +
@@ -1763,14 +1857,15 @@ const file_kestrel_v1_provider_proto_rawDesc = "" +
 	"\x16COIN_STATE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12COIN_STATE_UNSPENT\x10\x01\x12\x15\n" +
 	"\x11COIN_STATE_ABSENT\x10\x02\x12\x18\n" +
-	"\x14COIN_STATE_TRY_AGAIN\x10\x032\xc3\x03\n" +
+	"\x14COIN_STATE_TRY_AGAIN\x10\x032\x8c\x04\n" +
 	"\x0fProviderService\x12>\n" +
 	"\x04Info\x12\x17.kestrel.v1.InfoRequest\x1a\x18.kestrel.v1.InfoResponse\"\x03\x90\x02\x01\x12D\n" +
 	"\x06Submit\x12\x19.kestrel.v1.SubmitRequest\x1a\x1a.kestrel.v1.SubmitResponse\"\x03\x90\x02\x02\x12U\n" +
 	"\fSubmitStream\x12\x1f.kestrel.v1.SubmitStreamRequest\x1a .kestrel.v1.SubmitStreamResponse(\x010\x01\x12J\n" +
 	"\bOutcomes\x12\x1b.kestrel.v1.OutcomesRequest\x1a\x1c.kestrel.v1.OutcomesResponse\"\x03\x90\x02\x01\x12A\n" +
 	"\x05Coins\x12\x18.kestrel.v1.CoinsRequest\x1a\x19.kestrel.v1.CoinsResponse\"\x03\x90\x02\x01\x12D\n" +
-	"\x06Proofs\x12\x19.kestrel.v1.ProofsRequest\x1a\x1a.kestrel.v1.ProofsResponse\"\x03\x90\x02\x01B\x1dZ\x1bkestrel.example/kestrel/apib\x06proto3"
+	"\x06Proofs\x12\x19.kestrel.v1.ProofsRequest\x1a\x1a.kestrel.v1.ProofsResponse\"\x03\x90\x02\x01\x12G\n" +
+	"\aLineage\x12\x1a.kestrel.v1.LineageRequest\x1a\x1b.kestrel.v1.LineageResponse\"\x03\x90\x02\x01B\x1dZ\x1bkestrel.example/kestrel/apib\x06proto3"
 
 var (
 	file_kestrel_v1_provider_proto_rawDescOnce sync.Once
@@ -1785,7 +1880,7 @@ func file_kestrel_v1_provider_proto_rawDescGZIP() []byte {
 }
 
 var file_kestrel_v1_provider_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_kestrel_v1_provider_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_kestrel_v1_provider_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_kestrel_v1_provider_proto_goTypes = []any{
 	(Answer)(0),                  // 0: kestrel.v1.Answer
 	(Reason)(0),                  // 1: kestrel.v1.Reason
@@ -1811,6 +1906,8 @@ var file_kestrel_v1_provider_proto_goTypes = []any{
 	(*ProofsResponse)(nil),       // 21: kestrel.v1.ProofsResponse
 	(*Proof)(nil),                // 22: kestrel.v1.Proof
 	(*Attestation)(nil),          // 23: kestrel.v1.Attestation
+	(*LineageRequest)(nil),       // 24: kestrel.v1.LineageRequest
+	(*LineageResponse)(nil),      // 25: kestrel.v1.LineageResponse
 }
 var file_kestrel_v1_provider_proto_depIdxs = []int32{
 	8,  // 0: kestrel.v1.InfoResponse.limits:type_name -> kestrel.v1.Limits
@@ -1835,14 +1932,16 @@ var file_kestrel_v1_provider_proto_depIdxs = []int32{
 	14, // 19: kestrel.v1.ProviderService.Outcomes:input_type -> kestrel.v1.OutcomesRequest
 	18, // 20: kestrel.v1.ProviderService.Coins:input_type -> kestrel.v1.CoinsRequest
 	20, // 21: kestrel.v1.ProviderService.Proofs:input_type -> kestrel.v1.ProofsRequest
-	4,  // 22: kestrel.v1.ProviderService.Info:output_type -> kestrel.v1.InfoResponse
-	10, // 23: kestrel.v1.ProviderService.Submit:output_type -> kestrel.v1.SubmitResponse
-	12, // 24: kestrel.v1.ProviderService.SubmitStream:output_type -> kestrel.v1.SubmitStreamResponse
-	15, // 25: kestrel.v1.ProviderService.Outcomes:output_type -> kestrel.v1.OutcomesResponse
-	19, // 26: kestrel.v1.ProviderService.Coins:output_type -> kestrel.v1.CoinsResponse
-	21, // 27: kestrel.v1.ProviderService.Proofs:output_type -> kestrel.v1.ProofsResponse
-	22, // [22:28] is the sub-list for method output_type
-	16, // [16:22] is the sub-list for method input_type
+	24, // 22: kestrel.v1.ProviderService.Lineage:input_type -> kestrel.v1.LineageRequest
+	4,  // 23: kestrel.v1.ProviderService.Info:output_type -> kestrel.v1.InfoResponse
+	10, // 24: kestrel.v1.ProviderService.Submit:output_type -> kestrel.v1.SubmitResponse
+	12, // 25: kestrel.v1.ProviderService.SubmitStream:output_type -> kestrel.v1.SubmitStreamResponse
+	15, // 26: kestrel.v1.ProviderService.Outcomes:output_type -> kestrel.v1.OutcomesResponse
+	19, // 27: kestrel.v1.ProviderService.Coins:output_type -> kestrel.v1.CoinsResponse
+	21, // 28: kestrel.v1.ProviderService.Proofs:output_type -> kestrel.v1.ProofsResponse
+	25, // 29: kestrel.v1.ProviderService.Lineage:output_type -> kestrel.v1.LineageResponse
+	23, // [23:30] is the sub-list for method output_type
+	16, // [16:23] is the sub-list for method input_type
 	16, // [16:16] is the sub-list for extension type_name
 	16, // [16:16] is the sub-list for extension extendee
 	0,  // [0:16] is the sub-list for field type_name
@@ -1859,7 +1958,7 @@ func file_kestrel_v1_provider_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_kestrel_v1_provider_proto_rawDesc), len(file_kestrel_v1_provider_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -93,6 +93,7 @@ func (c *Client) followValidators() {
 				limit = followInterval
 			}
 			c.followClock(c.ctx)
+			c.learnLineage(c.ctx)
 		case <-c.ctx.Done():
 			return
 		}

@@ -21,6 +21,8 @@ type Info struct {
 	Network money.Network
 	// Issuer is the first, which genesis names. Successor is the one that the operator expects now, or zero if it has never named one.
 	Issuer, Successor money.Owner
+	// Lineage has the issuers since the first, as far as the validators have told.
+	Lineage *money.Lineage
 	// Format is the newest that the cluster takes.
 	Format money.Format
 	// KeyVersion is the one to give new outputs. It rises when the operator replaces a stolen key, so call [Client.Info] for each payment.
@@ -64,7 +66,7 @@ func (i Info) Expiry() int64 {
 func (c *Client) Info() Info {
 	info, offset := *c.info.Load(), time.Duration(c.clockOffset.Load())
 	info.ClockOffset, info.offset, info.offsetThen = offset, &c.clockOffset, offset
-	info.ClockLead = time.Duration(c.leads.agreed.Load())
+	info.ClockLead, info.Lineage = time.Duration(c.leads.agreed.Load()), c.lineage.Load()
 	return info
 }
 

@@ -133,7 +133,7 @@ func newValidator(transport http.RoundTripper, site, address string) validator {
 	httpClient, url := &http.Client{Transport: transport}, "https://"+address
 	options := connect.WithClientOptions(
 		connect.WithAcceptCompression("gzip", nil, nil), // hashes and signatures do not compress
-		connect.WithReadMaxBytes(api.MaxRequestBytes),
+		connect.WithReadMaxBytes(api.MaxResponseBytes),
 	)
 	return validator{
 		site:     site,

@@ -79,6 +79,24 @@ func (a *Authority) Verify(network Network, first Owner) error {
 	return a.Lineage.VerifySignatures()
 }
 
+// Verify checks that the successions lead on from the first issuer, and were signed.
+func (l *Lineage) Verify(network Network, first Owner) error {
+	if _, _, err := l.follow(network, first); err != nil {
+		return err
+	}
+	return l.VerifySignatures()
+}
+
+// Names reports whether any of the successions made an owner the issuer.
+func (l *Lineage) Names(owner Owner) bool {
+	for i := range l.all() {
+		if outputs := l.steps[i].succession.Outputs; len(outputs) > 0 && outputs[0].Owner == owner {
+			return true
+		}
+	}
+	return false
+}
+
 // follow applies every rule to the successions but the costly one. It returns the issuer to whom they lead, and the keys of all so far.
 func (l *Lineage) follow(network Network, first Owner) (issuer Owner, keys int, _ error) {
 	issuer, keys = first, first.keyCount()

@@ -100,10 +100,12 @@ func checkExpected(o *Order, info client.Info) error {
 	return nil
 }
 
-// checkNotSuccessor is the part of [checkPayable] that only the cluster can tell.
+// checkNotSuccessor is the part of [checkPayable] that only the cluster can tell. It refuses every issuer since the first, and the one that is expected.
 func checkNotSuccessor(payees []Payee, info client.Info) error {
-	if slices.ContainsFunc(payees, func(p Payee) bool { return p.To == info.Successor }) {
-		return invalid(checkPayable(info.Successor, info.Successor))
+	for _, p := range payees {
+		if p.To == info.Successor || info.Lineage.Names(p.To) {
+			return invalid(fmt.Errorf("%s: %w", p.To, checkPayable(p.To, p.To)))
+		}
 	}
 	return nil
 }

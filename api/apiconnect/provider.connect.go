@@ -47,6 +47,8 @@ const (
 	ProviderServiceCoinsProcedure = "/kestrel.v1.ProviderService/Coins"
 	// ProviderServiceProofsProcedure is the fully-qualified name of the ProviderService's Proofs RPC.
 	ProviderServiceProofsProcedure = "/kestrel.v1.ProviderService/Proofs"
+	// ProviderServiceLineageProcedure is the fully-qualified name of the ProviderService's Lineage RPC.
+	ProviderServiceLineageProcedure = "/kestrel.v1.ProviderService/Lineage"
 )
 
 // ProviderServiceClient is a client for the kestrel.v1.ProviderService service.
@@ -67,6 +69,9 @@ type ProviderServiceClient interface {
 	Coins(context.Context, *connect.Request[api.CoinsRequest]) (*connect.Response[api.CoinsResponse], error)
 	// Proofs has the coordinators' replicas sign for those of up to 64 payments that are confirmed.
 	Proofs(context.Context, *connect.Request[api.ProofsRequest]) (*connect.Response[api.ProofsResponse], error)
+	// Lineage returns the changes of issuer so far. No wallet can spend what is paid to an issuer's address.
+	// It is not a part of Info, since clients compare the sites' answers to that.
+	Lineage(context.Context, *connect.Request[api.LineageRequest]) (*connect.Response[api.LineageResponse], error)
 }
 
 // NewProviderServiceClient constructs a client for the kestrel.v1.ProviderService service. By
@@ -121,6 +126,13 @@ func NewProviderServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		lineage: connect.NewClient[api.LineageRequest, api.LineageResponse](
+			httpClient,
+			baseURL+ProviderServiceLineageProcedure,
+			connect.WithSchema(providerServiceMethods.ByName("Lineage")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -132,6 +144,7 @@ type providerServiceClient struct {
 	outcomes     *connect.Client[api.OutcomesRequest, api.OutcomesResponse]
 	coins        *connect.Client[api.CoinsRequest, api.CoinsResponse]
 	proofs       *connect.Client[api.ProofsRequest, api.ProofsResponse]
+	lineage      *connect.Client[api.LineageRequest, api.LineageResponse]
 }
 
 // Info calls kestrel.v1.ProviderService.Info.
@@ -164,6 +177,11 @@ func (c *providerServiceClient) Proofs(ctx context.Context, req *connect.Request
 	return c.proofs.CallUnary(ctx, req)
 }
 
+// Lineage calls kestrel.v1.ProviderService.Lineage.
+func (c *providerServiceClient) Lineage(ctx context.Context, req *connect.Request[api.LineageRequest]) (*connect.Response[api.LineageResponse], error) {
+	return c.lineage.CallUnary(ctx, req)
+}
+
 // ProviderServiceHandler is an implementation of the kestrel.v1.ProviderService service.
 type ProviderServiceHandler interface {
 	// Info describes the network. It needs no majority, and an auditor may call it too.
@@ -182,6 +200,9 @@ type ProviderServiceHandler interface {
 	Coins(context.Context, *connect.Request[api.CoinsRequest]) (*connect.Response[api.CoinsResponse], error)
 	// Proofs has the coordinators' replicas sign for those of up to 64 payments that are confirmed.
 	Proofs(context.Context, *connect.Request[api.ProofsRequest]) (*connect.Response[api.ProofsResponse], error)
+	// Lineage returns the changes of issuer so far. No wallet can spend what is paid to an issuer's address.
+	// It is not a part of Info, since clients compare the sites' answers to that.
+	Lineage(context.Context, *connect.Request[api.LineageRequest]) (*connect.Response[api.LineageResponse], error)
 }
 
 // NewProviderServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -232,6 +253,13 @@ func NewProviderServiceHandler(svc ProviderServiceHandler, opts ...connect.Handl
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	providerServiceLineageHandler := connect.NewUnaryHandler(
+		ProviderServiceLineageProcedure,
+		svc.Lineage,
+		connect.WithSchema(providerServiceMethods.ByName("Lineage")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/kestrel.v1.ProviderService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case ProviderServiceInfoProcedure:
@@ -246,6 +274,8 @@ func NewProviderServiceHandler(svc ProviderServiceHandler, opts ...connect.Handl
 			providerServiceCoinsHandler.ServeHTTP(w, r)
 		case ProviderServiceProofsProcedure:
 			providerServiceProofsHandler.ServeHTTP(w, r)
+		case ProviderServiceLineageProcedure:
+			providerServiceLineageHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -277,4 +307,8 @@ func (UnimplementedProviderServiceHandler) Coins(context.Context, *connect.Reque
 
 func (UnimplementedProviderServiceHandler) Proofs(context.Context, *connect.Request[api.ProofsRequest]) (*connect.Response[api.ProofsResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.ProviderService.Proofs is not implemented"))
+}
+
+func (UnimplementedProviderServiceHandler) Lineage(context.Context, *connect.Request[api.LineageRequest]) (*connect.Response[api.LineageResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("kestrel.v1.ProviderService.Lineage is not implemented"))
 }

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"bytes"
 	"context"
 	"slices"
 	"time"
@@ -120,24 +119,6 @@ func (q homeQuestions) start(w *worker, j *intake.Job) {
 	for i := j.From; i < j.To; i++ {
 		q.answers.put(i, int(homes.Of(new(w.checker.Question(q.refs[i])))))
 	}
-}
-
-// Authorities is the one call of the audit service that runs no audit.
-func (g *Gateway) Authorities(ctx context.Context, _ *connect.Request[api.AuthoritiesRequest]) (*connect.Response[api.AuthoritiesResponse], error) {
-	response, questions, heard := new(api.AuthoritiesResponse), map[uint16]protocol.Polled{}, map[uint16]int{}
-	for _, group := range g.config.Cluster.Map().Topology.Coordinators {
-		questions[group] = new(protocol.AuthorityAsk)
-	}
-	err := g.poll(ctx, questions, func(from protocol.Node, answer protocol.Polled) bool {
-		if m, ok := answer.(*protocol.Authorities); ok {
-			response.Authorities = append(response.Authorities, m.Left...)
-			heard[from.Group]++
-		}
-		return heard[from.Group] >= enoughSites
-	})
-	slices.SortFunc(response.Authorities, bytes.Compare)
-	response.Authorities = slices.CompactFunc(response.Authorities, bytes.Equal)
-	return connect.NewResponse(response), err
 }
 
 // paymentFormats lists those of a level. At the base level it lists none, so that the answer to Info is that of the first release.
