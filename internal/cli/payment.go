@@ -37,7 +37,12 @@ type siteAnswer struct {
 	TookMS    int64         `json:"took_ms"`
 }
 
-const outcomeUnknown = "unknown"
+const (
+	outcomeUnknown = "unknown"
+	// The cluster calls any old ref of which it has no record expired, or lost in a restore. That may be said of a payment only if an id shows that the ref is its own.
+	outcomeNoRecord     = "none is recorded under this ref"
+	outcomeNoRecordLeft = outcomeNoRecord + ", and a restore lost payments of its time"
+)
 
 func paymentCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -45,6 +50,7 @@ func paymentCommand() *cobra.Command {
 		Short: "Say what became of a payment",
 		Long: `Ask a validator at each site, as an operator. It changes nothing, and exits with 0 if two sites give one final outcome.
 Name the payment by its receipt, or by the "ref" that wallets and the API give in JSON.
+A ref has no checksum, so a payment is called expired only if its "id" is given too.
 The cluster keeps no amounts, parties or timings. The metric kestrel_stage_seconds shows where payments wait.`,
 		Example: `  kestrel payment '{"expiry": 1799430000, "digest": "HEX"}'`,
 		Args:    takes(1),
@@ -111,7 +117,7 @@ func (q *inquiry) judge(bySite [protocol.Sites]*admin.Outcome) {
 			continue
 		}
 		result := api.Result{Reason: o.Reason}
-		words, final := result.String(), result.Final()
+		words, final := q.wordsFor(result), result.Final()
 		q.Answers = append(q.Answers, siteAnswer{o.Validator, words, o.Took.Milliseconds()})
 		if sites[words]++; sites[words] == 2 && (final || !q.Final) {
 			if q.Outcome, q.Final, q.Home = words, final, health.GroupName(protocol.Node{Role: protocol.Coordinator, Group: o.Home}); final {
@@ -122,6 +128,16 @@ func (q *inquiry) judge(bySite [protocol.Sites]*admin.Outcome) {
 	if finals > 1 {
 		q.Outcome, q.Final = outcomeUnknown, false
 	}
+}
+
+func (q *inquiry) wordsFor(result api.Result) string {
+	switch {
+	case !q.checked && result.Reason == api.Reason_REASON_EXPIRED:
+		return outcomeNoRecord
+	case !q.checked && result.Reason == api.Reason_REASON_LOST_IN_RESTORE:
+		return outcomeNoRecordLeft
+	}
+	return result.String()
 }
 
 func (q inquiry) String() string {
@@ -135,9 +151,8 @@ func (q inquiry) String() string {
 		fmt.Fprintf(w, "\n%s:\t%s, after %d ms", a.Validator, a.Outcome, a.TookMS)
 	}
 	w.Flush()
-	unheardOf := func(reason api.Reason) bool { return q.Outcome == api.Result{Reason: reason}.String() }
-	if !q.checked && (unheardOf(api.Reason_REASON_EXPIRED) || unheardOf(api.Reason_REASON_LOST_IN_RESTORE)) {
-		text.WriteString("\nA mistyped ref gets that answer too, so compare the payment's id.")
+	if strings.HasPrefix(q.Outcome, outcomeNoRecord) {
+		text.WriteString("\nA mistyped ref gets that answer too. The payment is unpaid only if its id is the one above: add its \"id\" to the ref, to have that checked.")
 	}
 	return text.String()
 }
