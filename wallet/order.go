@@ -65,7 +65,12 @@ func parseOrder(text []byte) (*Order, error) {
 	if err := json.Unmarshal(text, &file); err != nil {
 		return nil, err
 	}
-	return newOrder(file)
+	o, err := newOrder(file)
+	if err != nil {
+		return nil, err
+	}
+	// No id covers the lineage's signatures, so a copy in which one is damaged would pass for the order, and be saved in its place.
+	return o, o.payment.Lineage.VerifySignatures()
 }
 
 func newOrder(file orderFile) (*Order, error) {

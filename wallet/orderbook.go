@@ -85,7 +85,7 @@ func (w *Wallet) Orders(ctx context.Context, c Cluster, more ...*Order) ([]Order
 		}
 		return w.checkNetwork(c)
 	})
-	booked, unread := list(w, account.orders)
+	booked, unread := list(w, func(a account) []bookedOrder { return a.orders(c.Info().AdmissionWindow) })
 	if err := errors.Join(err, unread); err != nil {
 		return nil, err
 	}
@@ -112,7 +112,7 @@ func (w *Wallet) Orders(ctx context.Context, c Cluster, more ...*Order) ([]Order
 }
 
 // orders returns the book. An order that is among the wallet's confirmed payments has settled, even if it is older than the book.
-func (a account) orders() []bookedOrder {
+func (a account) orders(window time.Duration) []bookedOrder {
 	all := decodeAll[bookedOrder](a.tx.Ascend(a.key(orderTable), nil))
 	for _, row := range a.tx.Ascend(a.key(paymentTable), nil) {
 		var s saved
@@ -121,14 +121,18 @@ func (a account) orders() []bookedOrder {
 		}
 		if decodeRow(row, &s); s.confirmed() && s.decode().Kind != money.Transfer {
 			p := s.decode()
-			settled := bookedOrder{OrderRecord: recordOf(p.Payment, OrderSettled, s.Time)}
-			if expiry := time.Unix(p.Expiry, 0); expiry.Before(s.Time) { // it was learnt of later
-				settled.Time = expiry.UTC()
-			}
+			settled := bookedOrder{OrderRecord: recordOf(p.Payment, OrderSettled, settledAt(p.Payment, s.Time, window))}
 			all = append(slices.DeleteFunc(all, func(o bookedOrder) bool { return o.Digest == settled.Digest }), settled)
 		}
 	}
 	return all
+}
+
+// settledAt returns the time nearest to when a confirmed order was saved, at which the cluster can have admitted that copy of it.
+// The order may have been pending for days, or have been learnt of long afterwards.
+func settledAt(confirmed money.Payment, saved time.Time, window time.Duration) time.Time {
+	expiry := time.Unix(confirmed.Expiry, 0)
+	return expiry.Add(-min(max(expiry.Sub(saved), 0), window))
 }
 
 func fateOf(ctx context.Context, c Cluster, booked bookedOrder) (OrderRecord, error) {
