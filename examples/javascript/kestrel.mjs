@@ -100,6 +100,7 @@ export async function signPayment(network, p, keys) {
 export const writeReceipt = (expiry, digest, coin) => "kesr1" + join(uint(8, expiry), hex(digest), encodeCoin(coin)).toString("base64url");
 
 export function coinOfReceipt(receipt) {
+  if (!receipt.startsWith("kesr1")) throw new Error("give the short receipt, which begins with kesr1");
   const coin = Buffer.from(receipt.slice(5), "base64url").subarray(40);
   return {
     payment: coin.toString("hex", 0, 32),

@@ -8,6 +8,12 @@ import { json } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 import { coinOfReceipt, deviceKeyFromPEM, keyFromSeed, signPayment, writeReceipt } from "./kestrel.mjs";
 
+// Node would exit with 1, which means "not paid". But this run or an earlier one may have paid.
+process.on("uncaughtException", (error) => {
+  console.error(`Not yet known: mend this, and run it again. ${error.message}`);
+  process.exit(3);
+});
+
 const [keyFile, dir] = process.argv.slice(2);
 const receipt = process.argv[4]?.trim();
 const payee = process.argv[5]?.trim().toLowerCase();
@@ -37,6 +43,7 @@ async function readOrCreate(file, makeText) {
   return readFileSync(file, "utf8").trim();
 }
 
+if (dir && !existsSync(keyFile)) throw new Error(`there is no key ${keyFile}, and a new one would own no coin`);
 const keyText = await readOrCreate(keyFile, () => randomBytes(32).toString("hex"));
 const key = keyText.includes("PRIVATE KEY") ? await deviceKeyFromPEM(keyText) : keyFromSeed(keyText);
 if (!dir) {

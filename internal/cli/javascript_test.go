@@ -41,6 +41,32 @@ func TestTheJavaScriptExampleMayBeRunAgain(t *testing.T) {
 	d.expect("wallet receive"+atDemo+" --wallet @bob.wallet "+first, "received", 40.0)
 }
 
+// This test needs Node.
+func TestTheJavaScriptExampleDoesNotCallItsOwnFailureUnpaid(t *testing.T) {
+	d := startDemo(t, t.TempDir())
+	pay := func(args ...string) (said string, exitCode int) {
+		cmd := exec.CommandContext(t.Context(), "node", append([]string{"../../examples/javascript/pay.mjs"}, args...)...)
+		out, _ := cmd.CombinedOutput()
+		return strings.TrimSpace(string(out)), cmd.ProcessState.ExitCode()
+	}
+	key, bob := d.path("js.key"), d.address("bob")
+	address, _ := pay(key)
+	paid := d.run("wallet pay" + atDemo + " --wallet @alice.wallet " + address + " 40")
+	coin := paid["receipt"].(string)
+	if said, exitCode := pay(key, d.dir, coin, bob); exitCode != 0 {
+		t.Fatalf("the first run exited with %d: %s", exitCode, said)
+	}
+	for cause, args := range map[string][]string{
+		"provider-default.pem": {key, d.path("elsewhere"), coin, bob},
+		"no key":               {key + "x", d.dir, coin, bob},
+		"short receipt":        {key, d.dir, paid["full_receipt"].(string), bob},
+	} {
+		if said, exitCode := pay(args...); exitCode != 3 || !strings.Contains(said, cause) {
+			t.Errorf("a repeat that should fail for %q exited with %d: %s", cause, exitCode, said)
+		}
+	}
+}
+
 // This test needs Node and OpenSSL.
 func TestTheJavaScriptExamplePaysWithAP256KeyThroughWebCrypto(t *testing.T) {
 	d := startDemo(t, t.TempDir())
