@@ -2,8 +2,11 @@ package cli
 
 import (
 	"context"
+	"io"
+	"os"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/text/encoding/unicode"
 
 	"kestrel.example/kestrel/money"
 	"kestrel.example/kestrel/wallet"
@@ -17,6 +20,26 @@ func wordOrFile(arg string) string {
 	return arg
 }
 
+// maxSignatureFileBytes is ample for a signature in any form.
+const maxSignatureFileBytes = 64 << 10
+
+// readDeviceSignature takes a signature or its file. Plain bytes may begin like UTF-16, so it tries them as they are first.
+func readDeviceSignature(arg string) (money.P256Signature, error) {
+	if file, err := os.Open(arg); err == nil {
+		defer file.Close()
+		content, err := io.ReadAll(io.LimitReader(file, maxSignatureFileBytes))
+		if err != nil {
+			return money.P256Signature{}, err
+		}
+		arg = string(content)
+	}
+	signature, err := wallet.ParseDeviceSignature(arg)
+	if text, notUTF16 := unicode.UTF16(unicode.LittleEndian, unicode.ExpectBOM).NewDecoder().String(arg); err != nil && notUTF16 == nil {
+		return wallet.ParseDeviceSignature(text)
+	}
+	return signature, err
+}
+
 func deviceSignCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "sign ID SIGNATURE", Short: "Give a payment the signature of its owner's device, and settle it", Args: takes(2)}
 	paying := &payingCommand{cmd: cmd}
@@ -25,7 +48,7 @@ func deviceSignCommand() *cobra.Command {
 		if err := id.UnmarshalText([]byte(pastedID(args[0]))); err != nil {
 			return err
 		}
-		signature, err := wallet.ParseDeviceSignature(wordOrFile(args[1]))
+		signature, err := readDeviceSignature(args[1])
 		if err != nil {
 			return err
 		}
