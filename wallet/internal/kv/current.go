@@ -13,6 +13,7 @@ import (
 // A store cannot mark a mirror that is away when it is replaced. If that mirror returns, an old copy of the store would
 // take it for the latest history. So a store that has changed its mirror keeps a note of the current one, in a small
 // sealed file that an old copy finds too. The note is safe before the new mirror takes its first change.
+// Where the store may add no file, the note of the last commit (seen.go) makes the old copy stale instead.
 type note struct {
 	Mirror  string
 	Lineage lineage

@@ -185,7 +185,7 @@ func (db *DB) run(alone, writes bool, do func(*Tx) error) (joined *group, err er
 		if t.isAlone = alone; !writes {
 			return do(t)
 		}
-		if err := db.Err(); err != nil {
+		if err := db.refusal(); err != nil {
 			return err
 		}
 		if err := do(t); err != nil {
@@ -327,8 +327,9 @@ func (db *DB) commitGroup() {
 		})
 	}
 	if err == nil && !g.quiet {
-		db.noteSeen(db.state.Position)
-	} else if err != nil {
+		err = db.noteSeen(db.state.Position)
+	}
+	if err != nil {
 		g.err = stopped{err}
 		if began { // the store may now be behind the mirror, and only opening it again mends that
 			g.err, err = stopped{fmt.Errorf("%w: %w", ErrUncertain, err)}, fmt.Errorf("an earlier write failed, so open the wallet again: %v", err)
